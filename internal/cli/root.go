@@ -1,0 +1,73 @@
+// Package cli implements the ledgerkv command, with one file per subcommand.
+// Results go to standard output and diagnostics to standard error.
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// The exit statuses.
+const (
+	exitSuccess = 0
+	exitFailure = 1
+	exitUsage   = 2
+)
+
+// usageError marks a failure that a different command line would avoid.
+type usageError struct{ error }
+
+func newUsageError(format string, arguments ...any) error {
+	return usageError{fmt.Errorf(format, arguments...)}
+}
+
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:           "ledgerkv",
+		Short:         "A replicated key-value store with an append-only, auditable ledger",
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	return root
+}
+
+// Run executes one command line and returns its exit status. SIGINT and
+// SIGTERM cancel the command's context.
+func Run(arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+
+	root := newRootCommand()
+	root.SetArgs(arguments)
+	root.SetIn(stdin)
+	root.SetOut(stdout)
+	root.SetErr(stderr)
+	// Cobra's own errors are untyped; all of them precede the start of a command.
+	started := false
+	root.PersistentPreRunE = func(command *cobra.Command, _ []string) error {
+		err := errors.Join(command.ValidateRequiredFlags(), command.ValidateFlagGroups())
+		started = err == nil
+		return err
+	}
+
+	command, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		return exitSuccess
+	}
+	fmt.Fprintf(stderr, "%s: %v\n", command.CommandPath(), err)
+	if started && !errors.As(err, new(usageError)) {
+		return exitFailure
+	}
+	fmt.Fprintf(stderr, "\nUsage:\n  %s\n", command.UseLine())
+	if command.Example != "" {
+		fmt.Fprintf(stderr, "\nExamples:\n%s\n", command.Example)
+	}
+	return exitUsage
+}

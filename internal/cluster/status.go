@@ -1,0 +1,45 @@
+package cluster
+
+import "hubbard.example/ledgerkv/ledger"
+
+// Role is a node's part in consensus.
+type Role string
+
+// The roles.
+const (
+	RoleLeader    Role = "leader"
+	RoleFollower  Role = "follower"
+	RoleCandidate Role = "candidate"
+	// RoleRecovering neither votes, acknowledges nor answers.
+	RoleRecovering Role = "recovering"
+)
+
+// MemberStatus describes one member as the reporting node sees it.
+type MemberStatus struct {
+	ID            ledger.NodeID `json:"id"`
+	PeerAddress   string        `json:"peer_address"`
+	ClientAddress string        `json:"client_address"`
+	Connected     bool          `json:"connected"`
+}
+
+// Status is the body of GET /v1/status.
+type Status struct {
+	NodeID        ledger.NodeID        `json:"node_id"`
+	Role          Role                 `json:"role"`
+	LeaderID      ledger.NodeID        `json:"leader_id"`
+	Term          ledger.Term          `json:"term"`
+	RollbackEpoch uint64               `json:"rollback_epoch"`
+	Committed     ledger.TransactionID `json:"committed"`
+	Members       []MemberStatus       `json:"members"`
+
+	ClusterName string `json:"cluster_name"`
+	LedgerID    string `json:"ledger_id"`
+	// Ready is set if the node can serve reads and writes.
+	Ready bool `json:"ready"`
+	// Detail says why the node is not ready, and what it waits for.
+	Detail string `json:"detail,omitempty"`
+	// CheckpointVersion and CheckpointRoot (hexadecimal) are those of the
+	// newest majority-signed checkpoint that matched this node's ledger.
+	CheckpointVersion ledger.Version `json:"checkpoint_version"`
+	CheckpointRoot    string         `json:"checkpoint_root"`
+}

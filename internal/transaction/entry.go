@@ -1,0 +1,38 @@
+package transaction
+
+import "hubbard.example/ledgerkv/ledger"
+
+// Entry is the last write of a key. The zero value means never written.
+type Entry struct {
+	ID      ledger.TransactionID
+	Value   []byte
+	Deleted bool
+}
+
+// HasValue reports whether the key exists.
+func (e Entry) HasValue() bool {
+	return !e.ID.IsZero() && !e.Deleted
+}
+
+// Item is an existing key as a read returns it.
+type Item struct {
+	Key   []byte
+	Value []byte
+	ID    ledger.TransactionID
+}
+
+// Page is the result of a read. All items are at the version ReadAt.
+type Page struct {
+	Items   []Item
+	HasMore bool
+	ReadAt  ledger.TransactionID
+}
+
+// ScanRange selects the keys that begin with Prefix and sort after StartAfter.
+// A page ends after Limit items, or with the item that reaches MaxBytes.
+type ScanRange struct {
+	Prefix     []byte
+	StartAfter []byte
+	Limit      int
+	MaxBytes   int
+}

@@ -1,0 +1,74 @@
+package transaction
+
+import "hubbard.example/ledgerkv/ledger"
+
+const (
+	// RetainedOutcomeCount is the number of outcomes that the request table
+	// keeps per client: those with the highest request numbers.
+	RetainedOutcomeCount = 1024
+	// MaxGroupRequests bounds the requests of one ordered submission. It is
+	// below RetainedOutcomeCount so that a resubmission finds every outcome.
+	MaxGroupRequests = 1000
+	// MaxGroupBytes bounds the keys and values of a submission of several requests.
+	MaxGroupBytes = 4 << 20
+)
+
+// Fingerprint is a hash of a request's content. It distinguishes a retry from
+// another request under the same request ID.
+type Fingerprint uint64
+
+// Outcome is the final, replicated decision on one request.
+type Outcome struct {
+	Fingerprint Fingerprint
+	// ID is zero if the request was refused.
+	ID ledger.TransactionID
+	// ConditionIndex is the first failed condition of a refused request.
+	ConditionIndex uint32
+}
+
+// RequestState is what the committed request table knows of a request ID.
+type RequestState uint8
+
+// The request states.
+const (
+	// RequestNew has never been decided.
+	RequestNew RequestState = iota
+	// RequestDecided has a retained Outcome.
+	RequestDecided
+	// RequestEvicted is at or below the client's expired_through number.
+	RequestEvicted
+)
+
+// ResultCode classifies the answer to one attempt.
+type ResultCode uint8
+
+// The result codes. Their meaning for a client is in docs/api.md.
+const (
+	Committed ResultCode = iota + 1
+	Accepted
+	ConditionFailed
+	RequestConflict
+	RequestExpired
+	Overloaded
+	Unavailable
+	Timeout
+	QuorumLost
+)
+
+// Result is the answer to one attempt.
+type Result struct {
+	Code           ResultCode
+	ID             ledger.TransactionID // for Committed and Accepted
+	ConditionIndex uint32               // for ConditionFailed
+}
+
+// Status is a node's knowledge of a transaction ID.
+type Status string
+
+// The statuses. Only StatusCommitted and StatusInvalid are final.
+const (
+	StatusCommitted Status = "committed"
+	StatusInvalid   Status = "invalid"
+	StatusPending   Status = "pending"
+	StatusUnknown   Status = "unknown"
+)

@@ -1,0 +1,212 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"math"
+
+	"hubbard.example/ledgerkv/internal/codec"
+)
+
+const (
+	// FrameHeaderBytes is the size of the body length and the CRC-32C that
+	// precede a record's body.
+	FrameHeaderBytes = 8
+	// MaxRecordBytes bounds a record's body: the largest transaction and its
+	// per-write metadata fit.
+	MaxRecordBytes = 5 << 20
+)
+
+var (
+	// ErrTruncated reports input that ends inside a frame.
+	ErrTruncated = errors.New("truncated ledger data")
+	// ErrCorrupt reports ledger bytes that fail a checksum or a format rule.
+	ErrCorrupt = errors.New("corrupt ledger data")
+
+	castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+)
+
+// RecordKind selects the content of a record.
+type RecordKind uint8
+
+// The record kinds.
+const (
+	// KindGenesis is version 1. Its payload holds the ledger's parameters.
+	KindGenesis RecordKind = 1
+	// KindTransaction holds a client's writes.
+	KindTransaction RecordKind = 2
+	// KindSnapshot takes every version that is a multiple of the snapshot
+	// interval, and no other. Its payload is the StateDigest at that version.
+	KindSnapshot RecordKind = 3
+	// KindCheckpoint holds a signed note over an earlier, committed tree root.
+	KindCheckpoint RecordKind = 4
+)
+
+// Timestamp is a leader's clock in microseconds since the Unix epoch. It never
+// decreases from one record to the next.
+type Timestamp int64
+
+// Record is one leaf of the ledger.
+type Record struct {
+	Kind RecordKind
+	ID   TransactionID
+	Time Timestamp
+
+	// Set for KindTransaction. ClientID is empty if the client gave no request ID.
+	Principal     []byte
+	ClientID      []byte
+	RequestNumber uint64
+	Writes        []Write
+
+	// Set for every other kind.
+	Payload []byte
+}
+
+// Write puts or deletes one key. A record writes a key at most once.
+type Write struct {
+	Key    []byte
+	Value  []byte
+	Delete bool
+	// PreviousVersion is the last earlier put or delete of Key, or 0. These
+	// links give a key's history without an index.
+	PreviousVersion Version
+	// Replaces is set if Key had a value; ReplacedHash is then that entry's
+	// hash. It lets a replay maintain the StateDigest without holding the state.
+	Replaces     bool
+	ReplacedHash Hash
+}
+
+const (
+	writeFlagDelete   = 1 << 0
+	writeFlagReplaces = 1 << 1
+	minWriteBytes     = 3
+)
+
+// AppendFrame appends the record's frame: body length, CRC-32C of the length
+// and the body (both little-endian uint32), then the body.
+func (r *Record) AppendFrame(buffer []byte) []byte {
+	start := len(buffer)
+	buffer = r.appendBody(append(buffer, make([]byte, FrameHeaderBytes)...))
+	frame := buffer[start:]
+	binary.LittleEndian.PutUint32(frame, uint32(len(frame)-FrameHeaderBytes))
+	binary.LittleEndian.PutUint32(frame[4:], computeFrameChecksum(frame))
+	return buffer
+}
+
+func (r *Record) appendBody(buffer []byte) []byte {
+	buffer = append(buffer, byte(r.Kind))
+	buffer = codec.AppendUvarint(buffer, r.ID.Term)
+	buffer = codec.AppendUvarint(buffer, r.ID.Version)
+	buffer = codec.AppendUvarint(buffer, r.Time)
+	if r.Kind != KindTransaction {
+		return append(buffer, r.Payload...)
+	}
+	buffer = codec.AppendBytes(buffer, r.Principal)
+	buffer = codec.AppendBytes(buffer, r.ClientID)
+	buffer = codec.AppendUvarint(buffer, r.RequestNumber)
+	buffer = codec.AppendUvarint(buffer, len(r.Writes))
+	for index := range r.Writes {
+		buffer = r.Writes[index].appendEncoding(buffer)
+	}
+	return buffer
+}
+
+func (w *Write) appendEncoding(buffer []byte) []byte {
+	var flags byte
+	if w.Delete {
+		flags |= writeFlagDelete
+	}
+	if w.Replaces {
+		flags |= writeFlagReplaces
+	}
+	buffer = codec.AppendBytes(append(buffer, flags), w.Key)
+	if !w.Delete {
+		buffer = codec.AppendBytes(buffer, w.Value)
+	}
+	buffer = codec.AppendUvarint(buffer, w.PreviousVersion)
+	if w.Replaces {
+		buffer = append(buffer, w.ReplacedHash[:]...)
+	}
+	return buffer
+}
+
+func computeFrameChecksum(frame []byte) uint32 {
+	return crc32.Update(crc32.Checksum(frame[:4], castagnoliTable), castagnoliTable, frame[FrameHeaderBytes:])
+}
+
+// GetFrameSize returns the size of the frame that starts buffer, from its header alone.
+func GetFrameSize(buffer []byte) (int, error) {
+	if len(buffer) < FrameHeaderBytes {
+		return 0, fmt.Errorf("%w: frame header has %d of %d bytes", ErrTruncated, len(buffer), FrameHeaderBytes)
+	}
+	bodyBytes := binary.LittleEndian.Uint32(buffer)
+	if bodyBytes == 0 || bodyBytes > MaxRecordBytes {
+		return 0, fmt.Errorf("%w: record length is %d, expected 1 to %d", ErrCorrupt, bodyBytes, MaxRecordBytes)
+	}
+	return FrameHeaderBytes + int(bodyBytes), nil
+}
+
+// CutFrame verifies the checksum of the frame that starts buffer, and returns
+// that frame and the bytes after it. The body is frame[FrameHeaderBytes:].
+func CutFrame(buffer []byte) (frame, remainder []byte, err error) {
+	frameBytes, err := GetFrameSize(buffer)
+	if err != nil {
+		return nil, nil, err
+	}
+	if frameBytes > len(buffer) {
+		return nil, nil, fmt.Errorf("%w: frame has %d of %d bytes", ErrTruncated, len(buffer), frameBytes)
+	}
+	frame = buffer[:frameBytes]
+	if stored, computed := binary.LittleEndian.Uint32(frame[4:]), computeFrameChecksum(frame); stored != computed {
+		return nil, nil, fmt.Errorf("%w: record checksum is %08x, computed %08x", ErrCorrupt, stored, computed)
+	}
+	return frame, buffer[frameBytes:], nil
+}
+
+// DecodeBody replaces r with the record in body. The byte slices of r then
+// alias body, and the array behind r.Writes is reused.
+func (r *Record) DecodeBody(body []byte) error {
+	decoder := codec.NewDecoder(body)
+	*r = Record{Kind: RecordKind(decoder.ReadUint8()), Writes: r.Writes[:0]}
+	r.ID = TransactionID{Term: Term(decoder.ReadUvarint()), Version: Version(decoder.ReadUvarint())}
+	time := decoder.ReadUvarint()
+	if time > math.MaxInt64 {
+		decoder.Fail("time %d is out of range", time)
+	}
+	r.Time = Timestamp(time)
+	switch r.Kind {
+	case KindTransaction:
+		r.Principal = decoder.ReadBytes()
+		r.ClientID = decoder.ReadBytes()
+		r.RequestNumber = decoder.ReadUvarint()
+		for count := decoder.ReadCount(minWriteBytes); count > 0; count-- {
+			r.Writes = append(r.Writes, readWrite(&decoder))
+		}
+	case KindGenesis, KindSnapshot, KindCheckpoint:
+		r.Payload = decoder.ReadRemainder()
+	default:
+		decoder.Fail("unknown record kind %d", r.Kind)
+	}
+	if err := decoder.Finish(); err != nil {
+		return fmt.Errorf("%w: decode record: %w", ErrCorrupt, err)
+	}
+	return nil
+}
+
+func readWrite(decoder *codec.Decoder) Write {
+	flags := decoder.ReadUint8()
+	if flags > writeFlagDelete|writeFlagReplaces {
+		decoder.Fail("unknown write flags %#x", flags)
+	}
+	write := Write{Key: decoder.ReadBytes(), Delete: flags&writeFlagDelete != 0, Replaces: flags&writeFlagReplaces != 0}
+	if !write.Delete {
+		write.Value = decoder.ReadBytes()
+	}
+	write.PreviousVersion = Version(decoder.ReadUvarint())
+	if write.Replaces {
+		copy(write.ReplacedHash[:], decoder.ReadFixed(len(write.ReplacedHash)))
+	}
+	return write
+}
