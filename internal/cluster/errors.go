@@ -1,0 +1,15 @@
+package cluster
+
+import "errors"
+
+// The errors of a read. They arrive wrapped with detail; match them with errors.Is.
+var (
+	// ErrUnavailable means that the node is recovering, stopping or cut off from the majority.
+	ErrUnavailable = errors.New("node is unavailable")
+	// ErrTimeout means that the deadline passed first.
+	ErrTimeout = errors.New("deadline exceeded")
+	// ErrOverloaded means that a bounded queue is full.
+	ErrOverloaded = errors.New("node is overloaded")
+	// ErrTransactionInvalid means that a transaction ID given by the client will never be committed.
+	ErrTransactionInvalid = errors.New("transaction ID is invalid")
+)
