@@ -1,0 +1,204 @@
+// Package fault runs a cluster of real `ledgerkv serve` processes on loopback
+// and injects process, disk and link faults from outside the product.
+//
+// The cluster is driven only through the command line and the HTTP API, so
+// Options.Binary may be any build.
+package fault
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+
+	"golang.org/x/sync/errgroup"
+
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// MaxNodeCount bounds Options.NodeCount.
+const MaxNodeCount = 15
+
+// Options describes a local cluster.
+type Options struct {
+	// Binary is the path of the ledgerkv executable.
+	Binary string
+	// Directory is empty or absent. It receives the configuration, the data
+	// and the logs, and the caller removes it.
+	Directory string
+	NodeCount int
+	// ChunkSizeBytes and SnapshotInterval keep the binary's defaults if zero.
+	ChunkSizeBytes   uint64
+	SnapshotInterval uint64
+	// UseProxies routes all peer traffic through one Link per directed pair.
+	UseProxies bool
+	// Environment holds NAME=VALUE entries added to each process's environment.
+	Environment []string
+}
+
+// Cluster is a set of local nodes. Its methods are safe for concurrent use.
+type Cluster struct {
+	// Nodes is in ID order: Nodes[0] has ID 1.
+	Nodes []*Node
+	// Network is nil unless Options.UseProxies is set.
+	Network *Network
+	// TrustPath is the path of the cluster's trust.json.
+	TrustPath string
+
+	ports            portAllocator
+	runtimeDirectory string
+}
+
+// StartCluster initializes a cluster, starts every node and waits until all
+// are ready or ctx ends. The caller must call Close.
+func StartCluster(ctx context.Context, options Options) (*Cluster, error) {
+	if options.NodeCount < 1 || options.NodeCount > MaxNodeCount {
+		return nil, fmt.Errorf("start cluster: node count is %d, expected 1 to %d", options.NodeCount, MaxNodeCount)
+	}
+	if entries, _ := os.ReadDir(options.Directory); len(entries) > 0 {
+		return nil, fmt.Errorf("start cluster: directory %q is not empty", options.Directory)
+	}
+	cluster := &Cluster{}
+	if err := cluster.start(ctx, options); err != nil {
+		return nil, errors.Join(fmt.Errorf("start cluster: %w", err), cluster.Close())
+	}
+	return cluster, nil
+}
+
+func (c *Cluster) start(ctx context.Context, options Options) (err error) {
+	if c.runtimeDirectory, err = createRuntimeDirectory(); err != nil {
+		return err
+	}
+	configDirectory := filepath.Join(options.Directory, "config")
+	c.TrustPath = filepath.Join(configDirectory, "trust.json")
+	for index := range options.NodeCount {
+		if err := c.addNode(ledger.NodeID(index+1), configDirectory, options); err != nil {
+			return err
+		}
+	}
+	if err := c.writeConfiguration(ctx, configDirectory, options); err != nil {
+		return err
+	}
+	if options.UseProxies {
+		c.Network = &Network{}
+		if err := c.Network.connectNodes(c.Nodes, &c.ports); err != nil {
+			return err
+		}
+	}
+	for _, node := range c.Nodes {
+		if err := node.Start(); err != nil {
+			return err
+		}
+	}
+	return c.WaitUntilReady(ctx)
+}
+
+// createRuntimeDirectory prefers tmpfs, where a deployed node keeps its witness file.
+func createRuntimeDirectory() (string, error) {
+	const pattern = "ledgerkv-runtime-"
+	if directory, err := os.MkdirTemp("/dev/shm", pattern); err == nil {
+		return directory, nil
+	}
+	return os.MkdirTemp("", pattern)
+}
+
+func (c *Cluster) addNode(id ledger.NodeID, configDirectory string, options Options) error {
+	peerAddress, peerErr := c.ports.reserveAddress()
+	clientAddress, clientErr := c.ports.reserveAddress()
+	name := fmt.Sprintf("node-%d", id)
+	node := &Node{
+		ID:               id,
+		Endpoint:         "http://" + clientAddress,
+		DataDirectory:    filepath.Join(options.Directory, name),
+		LogPath:          filepath.Join(options.Directory, name+".log"),
+		peerAddress:      peerAddress,
+		clientAddress:    clientAddress,
+		runtimeDirectory: filepath.Join(c.runtimeDirectory, name),
+		binary:           options.Binary,
+		environment:      append(os.Environ(), options.Environment...),
+	}
+	node.arguments = []string{
+		"serve", "--config", filepath.Join(configDirectory, name, "config.toml"),
+		"--data-dir", node.DataDirectory, "--runtime-dir", node.runtimeDirectory,
+	}
+	c.Nodes = append(c.Nodes, node)
+	return errors.Join(peerErr, clientErr, os.MkdirAll(options.Directory, 0o750), os.Mkdir(node.runtimeDirectory, 0o700))
+}
+
+// writeConfiguration runs the binary's own init, so that the configuration
+// format is the one that its servers read.
+func (c *Cluster) writeConfiguration(ctx context.Context, configDirectory string, options Options) error {
+	arguments := []string{"init", "--output-dir", configDirectory, "--name", "local", "--insecure"}
+	for _, node := range c.Nodes {
+		arguments = append(arguments, "--member", fmt.Sprintf("%d,%s,%s", node.ID, node.peerAddress, node.clientAddress))
+	}
+	if options.ChunkSizeBytes != 0 {
+		arguments = append(arguments, "--chunk-size", strconv.FormatUint(options.ChunkSizeBytes, 10))
+	}
+	if options.SnapshotInterval != 0 {
+		arguments = append(arguments, "--snapshot-interval", strconv.FormatUint(options.SnapshotInterval, 10))
+	}
+	command := exec.CommandContext(ctx, options.Binary, arguments...)
+	command.Env = c.Nodes[0].environment
+	if output, err := command.CombinedOutput(); err != nil {
+		firstLine, _, _ := bytes.Cut(output, []byte("\n"))
+		return fmt.Errorf("run %s init: %w: %s", options.Binary, err, firstLine)
+	}
+	return nil
+}
+
+// GetNode returns the node with id, which is from 1 to the node count.
+func (c *Cluster) GetNode(id ledger.NodeID) *Node {
+	return c.Nodes[id-1]
+}
+
+// GetEndpoints returns each node's client URL, in ID order.
+func (c *Cluster) GetEndpoints() []string {
+	endpoints := make([]string, len(c.Nodes))
+	for index, node := range c.Nodes {
+		endpoints[index] = node.Endpoint
+	}
+	return endpoints
+}
+
+// CheckExits reports every process that exited without being told to, or that
+// answered SIGTERM with a nonzero status, together with the end of its log.
+func (c *Cluster) CheckExits() error {
+	var failures []error
+	for _, node := range c.Nodes {
+		failures = append(failures, node.checkExits())
+	}
+	return errors.Join(failures...)
+}
+
+// Stop terminates all nodes at once and returns the result of CheckExits. The
+// files remain, and the nodes can be started again.
+func (c *Cluster) Stop(ctx context.Context) error {
+	var group errgroup.Group
+	for _, node := range c.Nodes {
+		group.Go(func() error { return node.Terminate(ctx) })
+	}
+	err := group.Wait()
+	if exitErr := c.CheckExits(); exitErr != nil {
+		return exitErr
+	}
+	return err
+}
+
+// Close kills the nodes and releases the proxies, the ports and the runtime
+// directory. It leaves Options.Directory in place.
+func (c *Cluster) Close() error {
+	var failures []error
+	for _, node := range c.Nodes {
+		failures = append(failures, node.Kill())
+	}
+	if c.Network != nil {
+		c.Network.closeLinks()
+	}
+	c.ports.releaseAll()
+	return errors.Join(append(failures, os.RemoveAll(c.runtimeDirectory))...)
+}
