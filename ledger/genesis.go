@@ -1,0 +1,205 @@
+package ledger
+
+import (
+	"bytes"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"slices"
+	"strings"
+
+	"golang.org/x/mod/sumdb/note"
+)
+
+const (
+	// FormatVersion is the version of the ledger format that this package reads and writes.
+	FormatVersion = 1
+	// DefaultChunkSizeBytes is the default limit on the size of a sealed chunk.
+	DefaultChunkSizeBytes = 64 << 20
+	// DefaultSnapshotInterval is the default number of versions between snapshots.
+	DefaultSnapshotInterval = 50_000
+
+	minChunkSizeBytes   = 1 << 10
+	maxChunkSizeBytes   = 1 << 30
+	minSnapshotInterval = 2
+	maxMemberCount      = 100 // The number of signatures that a signed note can hold.
+	maxGenesisBytes     = 1 << 20
+	ledgerIDBytes       = 16
+)
+
+// ErrUnsupportedFormat reports intact data in a format version that this package cannot read.
+var ErrUnsupportedFormat = errors.New("unsupported ledger format")
+
+var (
+	namePattern     = regexp.MustCompile(`^[\pL\pN._-]{1,64}$`)
+	ledgerIDPattern = regexp.MustCompile(`^[0-9a-f]{32}$`)
+)
+
+// Member is a node that signs checkpoints.
+type Member struct {
+	ID NodeID `json:"id"`
+	// PublicKey is a signed-note verifier key.
+	PublicKey string `json:"public_key"`
+}
+
+// Genesis holds the parameters of a ledger. Its compact JSON is the payload of
+// the first record; trust.json is the same JSON, indented.
+type Genesis struct {
+	FormatVersion int    `json:"format_version"`
+	Name          string `json:"name"`
+	// LedgerID is 32 random lowercase hexadecimal digits.
+	LedgerID         string    `json:"ledger_id"`
+	CreatedAt        Timestamp `json:"created_at"`
+	ChunkSizeBytes   int64     `json:"chunk_size_bytes"`
+	SnapshotInterval Version   `json:"snapshot_interval"`
+	// Members is in ascending order of ID.
+	Members []Member `json:"members"`
+}
+
+// NewGenesis creates the parameters of a new ledger, and returns them with each
+// member's signed-note signer key. The ledger ID and the keys come from random.
+func NewGenesis(name string, chunkSizeBytes int64, snapshotInterval Version, memberIDs []NodeID,
+	createdAt Timestamp, random io.Reader,
+) (*Genesis, map[NodeID]string, error) {
+	var ledgerID [ledgerIDBytes]byte
+	if _, err := io.ReadFull(random, ledgerID[:]); err != nil {
+		return nil, nil, fmt.Errorf("generate ledger ID: %w", err)
+	}
+	genesis := &Genesis{
+		FormatVersion:    FormatVersion,
+		Name:             name,
+		LedgerID:         hex.EncodeToString(ledgerID[:]),
+		CreatedAt:        createdAt,
+		ChunkSizeBytes:   chunkSizeBytes,
+		SnapshotInterval: snapshotInterval,
+	}
+	signerKeys := make(map[NodeID]string, len(memberIDs))
+	for _, id := range slices.Sorted(slices.Values(memberIDs)) {
+		signerKey, publicKey, err := note.GenerateKey(random, genesis.getKeyName(id))
+		if err != nil {
+			return nil, nil, fmt.Errorf("generate signing key of member %d: %w", id, err)
+		}
+		signerKeys[id] = signerKey
+		genesis.Members = append(genesis.Members, Member{ID: id, PublicKey: publicKey})
+	}
+	if err := genesis.Validate(); err != nil {
+		return nil, nil, err
+	}
+	return genesis, signerKeys, nil
+}
+
+// ParseGenesis parses and validates trust.json or the payload of a genesis record.
+func ParseGenesis(data []byte) (*Genesis, error) {
+	if len(data) > maxGenesisBytes {
+		return nil, fmt.Errorf("parse genesis: size is %d bytes, expected at most %d", len(data), maxGenesisBytes)
+	}
+	// The version is read first because a newer format may have other fields.
+	var envelope struct {
+		FormatVersion int `json:"format_version"`
+	}
+	if err := json.Unmarshal(data, &envelope); err != nil {
+		return nil, fmt.Errorf("parse genesis: %w", err)
+	}
+	if err := checkFormatVersion(envelope.FormatVersion); err != nil {
+		return nil, fmt.Errorf("parse genesis: %w", err)
+	}
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	genesis := &Genesis{}
+	if err := decoder.Decode(genesis); err != nil {
+		return nil, fmt.Errorf("parse genesis: %w", err)
+	}
+	if err := genesis.Validate(); err != nil {
+		return nil, fmt.Errorf("parse genesis: %w", err)
+	}
+	return genesis, nil
+}
+
+func checkFormatVersion(formatVersion int) error {
+	if formatVersion != FormatVersion {
+		return fmt.Errorf("%w: format version is %d, this release supports %d", ErrUnsupportedFormat, formatVersion, FormatVersion)
+	}
+	return nil
+}
+
+// Validate returns an error that names the first invalid parameter.
+func (g *Genesis) Validate() error {
+	if err := checkFormatVersion(g.FormatVersion); err != nil {
+		return err
+	}
+	switch {
+	case !namePattern.MatchString(g.Name):
+		return fmt.Errorf("name is %.80q, expected 1 to 64 letters, digits, '.', '_' or '-'", g.Name)
+	case !ledgerIDPattern.MatchString(g.LedgerID):
+		return fmt.Errorf("ledger ID is %.80q, expected 32 lowercase hexadecimal digits", g.LedgerID)
+	case g.CreatedAt < 0:
+		return fmt.Errorf("creation time is %d, expected at least 0", g.CreatedAt)
+	case g.ChunkSizeBytes < minChunkSizeBytes || g.ChunkSizeBytes > maxChunkSizeBytes:
+		return fmt.Errorf("chunk size is %d bytes, expected %d to %d", g.ChunkSizeBytes, minChunkSizeBytes, maxChunkSizeBytes)
+	case g.SnapshotInterval < minSnapshotInterval:
+		return fmt.Errorf("snapshot interval is %d, expected at least %d", g.SnapshotInterval, minSnapshotInterval)
+	case len(g.Members) == 0 || len(g.Members) > maxMemberCount:
+		return fmt.Errorf("member count is %d, expected 1 to %d", len(g.Members), maxMemberCount)
+	}
+	return g.validateMembers()
+}
+
+func (g *Genesis) validateMembers() error {
+	var previousID NodeID
+	keyOwners := make(map[string]NodeID, len(g.Members))
+	for _, member := range g.Members {
+		if member.ID <= previousID {
+			return fmt.Errorf("member ID %d is invalid: IDs start at 1, are distinct and ascend", member.ID)
+		}
+		previousID = member.ID
+		verifier, err := note.NewVerifier(member.PublicKey)
+		if err != nil {
+			return fmt.Errorf("public key of member %d: %w", member.ID, err)
+		}
+		if expected := g.getKeyName(member.ID); verifier.Name() != expected {
+			return fmt.Errorf("public key of member %d has name %.200q, expected %q", member.ID, verifier.Name(), expected)
+		}
+		// A key under two names would count twice towards a majority.
+		keyData := strings.SplitN(member.PublicKey, "+", 3)[2]
+		if owner, exists := keyOwners[keyData]; exists {
+			return fmt.Errorf("members %d and %d have the same public key", owner, member.ID)
+		}
+		keyOwners[keyData] = member.ID
+	}
+	return nil
+}
+
+// GetRecord returns the first record of the ledger.
+func (g *Genesis) GetRecord() Record {
+	payload, err := json.Marshal(g)
+	if err != nil {
+		panic(fmt.Sprintf("encode genesis, which holds only strings and integers: %v", err))
+	}
+	return Record{Kind: KindGenesis, ID: GenesisID, Time: g.CreatedAt, Payload: payload}
+}
+
+// GetMemberIDs returns the members' IDs in ascending order.
+func (g *Genesis) GetMemberIDs() []NodeID {
+	ids := make([]NodeID, len(g.Members))
+	for index, member := range g.Members {
+		ids[index] = member.ID
+	}
+	return ids
+}
+
+// IsSnapshotVersion reports whether a KindSnapshot record takes version.
+func (g *Genesis) IsSnapshotVersion(version Version) bool {
+	return version > 0 && version%g.SnapshotInterval == 0
+}
+
+// getOrigin returns the first line of the ledger's checkpoints.
+func (g *Genesis) getOrigin() string {
+	return "ledgerkv/" + g.Name + "/" + g.LedgerID
+}
+
+func (g *Genesis) getKeyName(id NodeID) string {
+	return fmt.Sprintf("%s/node-%d", g.getOrigin(), id)
+}
