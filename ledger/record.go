@@ -169,13 +169,8 @@ func CutFrame(buffer []byte) (frame, remainder []byte, err error) {
 // alias body, and the array behind r.Writes is reused.
 func (r *Record) DecodeBody(body []byte) error {
 	decoder := codec.NewDecoder(body)
-	*r = Record{Kind: RecordKind(decoder.ReadUint8()), Writes: r.Writes[:0]}
-	r.ID = TransactionID{Term: Term(decoder.ReadUvarint()), Version: Version(decoder.ReadUvarint())}
-	time := decoder.ReadUvarint()
-	if time > math.MaxInt64 {
-		decoder.Fail("time %d is out of range", time)
-	}
-	r.Time = Timestamp(time)
+	*r = Record{Writes: r.Writes[:0]}
+	r.Kind, r.ID, r.Time = readRecordPrefix(&decoder)
 	switch r.Kind {
 	case KindTransaction:
 		r.Principal = decoder.ReadBytes()
@@ -193,6 +188,28 @@ func (r *Record) DecodeBody(body []byte) error {
 		return fmt.Errorf("%w: decode record: %w", ErrCorrupt, err)
 	}
 	return nil
+}
+
+// DecodeRecordPrefix returns the ID and the time of the record in body, without
+// decoding the rest.
+func DecodeRecordPrefix(body []byte) (TransactionID, Timestamp, error) {
+	decoder := codec.NewDecoder(body)
+	_, id, time := readRecordPrefix(&decoder)
+	decoder.ReadRemainder()
+	if err := decoder.Finish(); err != nil {
+		return TransactionID{}, 0, fmt.Errorf("%w: decode record: %w", ErrCorrupt, err)
+	}
+	return id, time, nil
+}
+
+func readRecordPrefix(decoder *codec.Decoder) (RecordKind, TransactionID, Timestamp) {
+	kind := RecordKind(decoder.ReadUint8())
+	id := TransactionID{Term: Term(decoder.ReadUvarint()), Version: Version(decoder.ReadUvarint())}
+	time := decoder.ReadUvarint()
+	if time > math.MaxInt64 {
+		decoder.Fail("time %d is out of range", time)
+	}
+	return kind, id, Timestamp(time)
 }
 
 func readWrite(decoder *codec.Decoder) Write {
