@@ -1,0 +1,111 @@
+package transport
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+	"unicode"
+
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// protocolVersion covers the headers, the handshake, the frame layout and the
+// messages that frames carry.
+const protocolVersion = "1"
+
+// Every request carries all of these headers. Every response carries instanceHeader.
+const (
+	protocolHeader = "Ledger-Peer-Protocol"
+	ledgerHeader   = "Ledger-Id"
+	senderHeader   = "Ledger-Sender"
+	receiverHeader = "Ledger-Receiver"
+	instanceHeader = "Ledger-Instance"
+)
+
+const (
+	refusalStatus   = http.StatusMisdirectedRequest
+	maxRefusalBytes = 1024
+)
+
+// ErrIdentityMismatch means that the server at a peer's address is not that
+// member of this ledger, does not know this node, or uses another protocol version.
+var ErrIdentityMismatch = errors.New("peer identity mismatch")
+
+func formatNodeID(id ledger.NodeID) string {
+	return strconv.FormatUint(uint64(id), 10)
+}
+
+func (t *Transport) setIdentityHeaders(header http.Header, receiverID ledger.NodeID) {
+	header.Set(protocolHeader, protocolVersion)
+	header.Set(ledgerHeader, t.options.LedgerID)
+	header.Set(senderHeader, formatNodeID(t.options.NodeID))
+	header.Set(receiverHeader, formatNodeID(receiverID))
+	header.Set(instanceHeader, t.instanceID)
+}
+
+// identifySender checks a request's identity headers. It returns the peer that
+// the request names as its sender, if there is one, also with an error.
+func (t *Transport) identifySender(header http.Header) (*peerState, error) {
+	var peer *peerState
+	if senderID, err := strconv.ParseUint(header.Get(senderHeader), 10, 64); err == nil {
+		peer = t.peers[ledger.NodeID(senderID)]
+	}
+	nodeID := t.options.NodeID
+	switch {
+	case header.Get(protocolHeader) == "":
+		return peer, fmt.Errorf("request has no %s header: this is the peer port of node %d, and clients use the client port",
+			protocolHeader, nodeID)
+	case header.Get(protocolHeader) != protocolVersion:
+		return peer, fmt.Errorf("request has peer protocol version %.16q, but node %d supports version %q",
+			header.Get(protocolHeader), nodeID, protocolVersion)
+	case header.Get(ledgerHeader) != t.options.LedgerID:
+		return peer, fmt.Errorf("request is for ledger %.128q, but node %d belongs to ledger %q",
+			header.Get(ledgerHeader), nodeID, t.options.LedgerID)
+	case header.Get(receiverHeader) != formatNodeID(nodeID):
+		return peer, fmt.Errorf("request is for node %.20q, but this address belongs to node %d",
+			header.Get(receiverHeader), nodeID)
+	case peer == nil:
+		return nil, fmt.Errorf("request is from node %.20q, which is not a peer of node %d",
+			header.Get(senderHeader), nodeID)
+	}
+	return peer, nil
+}
+
+// refuseRequest logs cause and sends it to the other side, which logs it too.
+// peer is nil if the sender is unknown.
+func (t *Transport) refuseRequest(writer http.ResponseWriter, request *http.Request, peer *peerState, cause error) {
+	limiter := &t.unknownPeerLog
+	if peer != nil {
+		limiter = &peer.refusalLog
+	}
+	limiter.Do(func() {
+		t.options.Logger.Error("refused a peer request", "remote_address", request.RemoteAddr, "error", cause)
+	})
+	writer.Header().Set("Connection", "close")
+	http.Error(writer, cause.Error(), refusalStatus)
+}
+
+// checkResponseIdentity returns ErrIdentityMismatch, with the server's reason,
+// unless response comes from a peer port that accepted the identity headers.
+func checkResponseIdentity(response *http.Response) error {
+	if response.Header.Get(instanceHeader) == "" {
+		return fmt.Errorf("%w: the server answered with HTTP status %d and is not a ledgerkv peer port",
+			ErrIdentityMismatch, response.StatusCode)
+	}
+	if response.StatusCode != refusalStatus {
+		return nil
+	}
+	// A truncated reason is still the best available description.
+	reason, _ := io.ReadAll(io.LimitReader(response.Body, maxRefusalBytes))
+	return fmt.Errorf("%w: %s", ErrIdentityMismatch, strings.Map(dropUnprintable, string(reason)))
+}
+
+func dropUnprintable(character rune) rune {
+	if unicode.IsPrint(character) {
+		return character
+	}
+	return -1
+}

@@ -1,0 +1,194 @@
+package transport
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// queueEntryOverheadBytes is charged per queued message, so that the byte bound
+// also bounds the number of empty messages.
+const queueEntryOverheadBytes = 64
+
+// outboundStream is the sending end of one connection. Its queue ends with it:
+// a replacement never carries stale messages.
+type outboundStream struct {
+	connection     net.Conn
+	peerInstanceID string
+	maxQueuedBytes int
+
+	// ctx ends with the stream; its cause is the reason.
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+
+	mutex sync.Mutex
+	queue [][]byte
+	// queuedBytes includes the messages being written.
+	queuedBytes int
+	flushing    bool
+
+	sentBytes         atomic.Uint64
+	acknowledgedBytes atomic.Uint64
+
+	queueChanged chan struct{}
+	writeStarted chan struct{}
+	acknowledged chan struct{}
+}
+
+// startOutboundStream takes ownership of an activated connection.
+func (t *Transport) startOutboundStream(connection upgradedConnection, lane Lane) *outboundStream {
+	s := &outboundStream{
+		connection:     connection.Conn,
+		peerInstanceID: connection.peerInstanceID,
+		maxQueuedBytes: laneProperties[lane].maxQueuedBytes,
+		queueChanged:   make(chan struct{}, 1),
+		writeStarted:   make(chan struct{}, 1),
+		acknowledged:   make(chan struct{}, 1),
+	}
+	s.ctx, s.cancel = context.WithCancelCause(t.ctx)
+	t.goroutines.Go(s.writeMessages)
+	t.goroutines.Go(s.readAcknowledgements)
+	return s
+}
+
+func (s *outboundStream) isOpen() bool {
+	return s.ctx.Err() == nil
+}
+
+func (s *outboundStream) enqueueMessage(message []byte) bool {
+	sizeBytes := len(message) + queueEntryOverheadBytes
+	s.mutex.Lock()
+	accepted := s.isOpen() && !s.flushing && s.queuedBytes+sizeBytes <= s.maxQueuedBytes
+	if accepted {
+		s.queue = append(s.queue, message)
+		s.queuedBytes += sizeBytes
+	}
+	s.mutex.Unlock()
+	if accepted {
+		notify(s.queueChanged)
+	}
+	return accepted
+}
+
+// writeMessages sends everything that is queued with one vectored write.
+// Batches form while the previous write runs, never from a timer.
+func (s *outboundStream) writeMessages() {
+	var (
+		batch, vectors [][]byte
+		headers        []byte
+		unwritten      net.Buffers
+	)
+	for s.isOpen() {
+		<-s.queueChanged
+		s.mutex.Lock()
+		batch, s.queue = s.queue, batch[:0]
+		batchBytes, flushing := s.queuedBytes, s.flushing
+		s.mutex.Unlock()
+
+		headers, vectors = headers[:0], vectors[:0]
+		frameBytes := 0
+		for _, message := range batch {
+			headers = appendFrameHeader(headers, message)
+			vectors = append(vectors, headers[len(headers)-frameHeaderBytes:], message)
+			frameBytes += frameHeaderBytes + len(message)
+		}
+		s.sentBytes.Add(uint64(frameBytes))
+		notify(s.writeStarted)
+		unwritten = vectors
+		if _, err := unwritten.WriteTo(s.connection); err != nil {
+			s.cancel(fmt.Errorf("write messages: %w", err))
+			return
+		}
+		clear(batch)
+		clear(vectors)
+
+		s.mutex.Lock()
+		s.queuedBytes -= batchBytes
+		s.mutex.Unlock()
+		if flushing {
+			s.closeWrite()
+			return
+		}
+	}
+}
+
+// closeWrite sends EOF. The peer closes the connection once it has read
+// everything, which ends the stream.
+func (s *outboundStream) closeWrite() {
+	if connection, ok := s.connection.(interface{ CloseWrite() error }); ok {
+		if err := connection.CloseWrite(); err != nil {
+			s.cancel(err)
+		}
+	}
+}
+
+// readAcknowledgements also detects at once that the peer closed the connection.
+func (s *outboundStream) readAcknowledgements() {
+	context.AfterFunc(s.ctx, func() {
+		s.connection.Close()
+		notify(s.queueChanged)
+	})
+	for {
+		receivedBytes, err := readAcknowledgement(s.connection)
+		if err != nil {
+			s.cancel(fmt.Errorf("read acknowledgement: %w", err))
+			return
+		}
+		s.acknowledgedBytes.Store(receivedBytes)
+		notify(s.acknowledged)
+	}
+}
+
+// waitForAcknowledgement reports whether an acknowledgement arrived since the
+// previous call or within timeout.
+func (s *outboundStream) waitForAcknowledgement(timeout time.Duration) bool {
+	select {
+	case <-s.acknowledged:
+		return true
+	case <-time.After(timeout):
+	case <-s.ctx.Done():
+	}
+	return false
+}
+
+// waitUntilStalled returns when sent bytes have had no acknowledgement for
+// stallTimeout, or the stream has ended. No timer runs on an idle stream.
+func (s *outboundStream) waitUntilStalled() {
+	for {
+		for s.acknowledgedBytes.Load() < s.sentBytes.Load() {
+			if !s.waitForAcknowledgement(stallTimeout) {
+				return
+			}
+		}
+		select {
+		case <-s.writeStarted:
+		case <-s.ctx.Done():
+			return
+		}
+	}
+}
+
+// flushQueue refuses further messages and waits until the peer has read the
+// queued ones or ctx ends.
+func (s *outboundStream) flushQueue(ctx context.Context) {
+	s.mutex.Lock()
+	s.flushing = true
+	s.mutex.Unlock()
+	notify(s.queueChanged)
+	select {
+	case <-s.ctx.Done():
+	case <-ctx.Done():
+	}
+}
+
+// abortConnection ends the stream and also discards the kernel's send buffer,
+// which a plain close would keep retransmitting.
+func (s *outboundStream) abortConnection(cause error) {
+	if connection, ok := s.connection.(*net.TCPConn); ok {
+		_ = connection.SetLinger(0) // Fails only if the connection is already closed.
+	}
+	s.cancel(cause)
+}

@@ -1,0 +1,258 @@
+// Package transport carries all node-to-node traffic over the peer port.
+//
+// The port is an HTTP server. Each node dials each peer once per Lane and
+// upgrades the connection to a stream, which carries messages in one direction
+// and acknowledgements in the other. Any other request goes to Options.Routes.
+//
+// Invariant: the messages that a node receives from one peer on one lane are a
+// subsequence of those sent, never duplicated or reordered. A message that Send
+// accepted is lost only when its stream ends.
+package transport
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// MaxMessageBytes is the size of the largest message on the data lane.
+const MaxMessageBytes = 32 << 20
+
+const (
+	// flushTimeout bounds how long Close writes out queued messages.
+	flushTimeout = 100 * time.Millisecond
+	// logInterval is the minimum time between two log records of a recurring failure.
+	logInterval = 10 * time.Second
+	// maxHeaderBytes bounds the header of a request or response.
+	maxHeaderBytes = 16 << 10
+	// serverTimeout bounds reading a request, and the idle time between requests.
+	serverTimeout = 5 * time.Second
+)
+
+// Lane selects one of the streams to a peer. Lanes have separate queues and
+// connections, so that heartbeats and votes never wait behind bulk data.
+type Lane uint8
+
+// The lanes.
+const (
+	ControlLane Lane = iota
+	DataLane
+	laneCount
+)
+
+var laneProperties = [laneCount]struct {
+	name            string
+	maxQueuedBytes  int
+	readBufferBytes int
+}{
+	ControlLane: {name: "control", maxQueuedBytes: 1 << 20, readBufferBytes: 4 << 10},
+	DataLane:    {name: "data", maxQueuedBytes: 64 << 20, readBufferBytes: 64 << 10},
+}
+
+func (l Lane) String() string {
+	return laneProperties[l].name
+}
+
+// getMaxMessageBytes returns the size of the largest message that l carries.
+func (l Lane) getMaxMessageBytes() int {
+	return min(MaxMessageBytes, laneProperties[l].maxQueuedBytes-queueEntryOverheadBytes)
+}
+
+// Handler receives messages and connection events. Its methods are called
+// concurrently, possibly before Start returns, and never after Close returns.
+type Handler interface {
+	// HandleMessage takes ownership of message. Calls for one peer and lane are
+	// sequential. Blocking applies backpressure to that lane only.
+	HandleMessage(from ledger.NodeID, message []byte)
+	// HandleConnect reports that a data-lane stream to or from peer was
+	// established. Earlier messages may have been lost.
+	HandleConnect(peer ledger.NodeID)
+	// HandleDisconnect reports that the current control-lane stream from peer
+	// was closed or reset, which usually means that its process has exited.
+	HandleDisconnect(peer ledger.NodeID)
+}
+
+// Options configures a Transport.
+type Options struct {
+	NodeID   ledger.NodeID
+	LedgerID string
+	// Listener is the peer port. The Transport closes it.
+	Listener net.Listener
+	// PeerAddresses holds the address to dial for each peer. An entry for
+	// NodeID is ignored.
+	PeerAddresses map[ledger.NodeID]string
+	Handler       Handler
+	// Routes serves the peers' Get requests, after the identity check. It may be nil.
+	Routes http.Handler
+	// Logger defaults to slog.Default.
+	Logger *slog.Logger
+}
+
+// Transport is one node's end of the connections to all of its peers. Its
+// methods are safe for concurrent use.
+type Transport struct {
+	options Options
+	// instanceID is random per Start. It tells peers that this node restarted.
+	instanceID string
+	peers      map[ledger.NodeID]*peerState
+	server     *http.Server
+	client     *http.Transport
+
+	unknownPeerLog rate.Sometimes
+
+	// ctx is cancelled by Close, while it holds closeMutex.
+	ctx        context.Context
+	cancel     context.CancelFunc
+	closeMutex sync.Mutex
+	goroutines sync.WaitGroup
+}
+
+type peerState struct {
+	id         ledger.NodeID
+	address    string
+	links      [laneCount]*link
+	receivers  [laneCount]*receiver
+	refusalLog rate.Sometimes
+}
+
+// Start serves options.Listener and dials every peer in the background.
+func Start(options Options) *Transport {
+	if options.Logger == nil {
+		options.Logger = slog.Default()
+	}
+	if options.Routes == nil {
+		options.Routes = http.NotFoundHandler()
+	}
+	t := &Transport{
+		options:        options,
+		instanceID:     rand.Text(),
+		peers:          make(map[ledger.NodeID]*peerState),
+		client:         newHTTPClient(),
+		unknownPeerLog: rate.Sometimes{Interval: logInterval},
+	}
+	t.ctx, t.cancel = context.WithCancel(context.Background())
+	t.server = &http.Server{
+		Handler:        http.HandlerFunc(t.serveRequest),
+		ReadTimeout:    serverTimeout,
+		WriteTimeout:   inactivityTimeout,
+		MaxHeaderBytes: maxHeaderBytes,
+		ErrorLog:       slog.NewLogLogger(options.Logger.Handler(), slog.LevelWarn),
+		BaseContext:    func(net.Listener) context.Context { return t.ctx },
+	}
+	for id, address := range options.PeerAddresses {
+		if id == options.NodeID {
+			continue
+		}
+		peer := &peerState{id: id, address: address, refusalLog: rate.Sometimes{Interval: logInterval}}
+		for lane := range laneCount {
+			peer.links[lane] = newLink(t, peer, lane)
+			peer.receivers[lane] = newReceiver(t, peer, lane)
+		}
+		t.peers[id] = peer
+	}
+
+	for _, peer := range t.peers {
+		for _, link := range peer.links {
+			t.goroutines.Go(link.maintainStream)
+		}
+	}
+	t.goroutines.Go(func() {
+		if err := t.server.Serve(options.Listener); !errors.Is(err, http.ErrServerClosed) {
+			options.Logger.Error("peer port stopped accepting connections", "error", err)
+		}
+	})
+	return t
+}
+
+// Send queues message for peer and takes ownership of it: nobody may modify it
+// afterwards, but it may be passed to Send again. Send never blocks. It returns
+// false if it dropped message because the lane has no stream, its queue is
+// full, or message exceeds the lane's limit.
+func (t *Transport) Send(peer ledger.NodeID, lane Lane, message []byte) bool {
+	state := t.peers[peer]
+	return state != nil && state.links[lane].sendMessage(message)
+}
+
+// IsConnected reports whether both lanes have a stream to peer. A paused peer
+// counts as connected for up to maxStallDuration.
+func (t *Transport) IsConnected(peer ledger.NodeID) bool {
+	state := t.peers[peer]
+	return state != nil && state.links[ControlLane].isConnected() && state.links[DataLane].isConnected()
+}
+
+// Close writes out queued messages for at most 100 ms, closes every connection
+// and waits for running Handler and Routes calls. The caller must therefore
+// unblock a Handler that applies backpressure.
+func (t *Transport) Close() error {
+	ctx, cancel := context.WithTimeout(t.ctx, flushTimeout)
+	defer cancel()
+	var flushes sync.WaitGroup
+	for _, peer := range t.peers {
+		for _, link := range peer.links {
+			flushes.Go(func() { link.flushAndStop(ctx) })
+		}
+	}
+	flushes.Wait()
+
+	t.closeMutex.Lock()
+	t.cancel()
+	t.closeMutex.Unlock()
+	err := t.server.Close()
+	t.client.CloseIdleConnections()
+	t.goroutines.Wait()
+	if err != nil {
+		return fmt.Errorf("close peer port %s: %w", t.options.Listener.Addr(), err)
+	}
+	return nil
+}
+
+// beginRequest makes Close wait for the caller's t.goroutines.Done. It returns
+// false if Close no longer waits.
+func (t *Transport) beginRequest() bool {
+	t.closeMutex.Lock()
+	defer t.closeMutex.Unlock()
+	if t.ctx.Err() != nil {
+		return false
+	}
+	t.goroutines.Add(1)
+	return true
+}
+
+func (t *Transport) serveRequest(writer http.ResponseWriter, request *http.Request) {
+	if !t.beginRequest() {
+		panic(http.ErrAbortHandler)
+	}
+	defer t.goroutines.Done()
+
+	writer.Header().Set(instanceHeader, t.instanceID)
+	peer, err := t.identifySender(request.Header)
+	if err != nil {
+		t.refuseRequest(writer, request, peer, err)
+		return
+	}
+	for lane, receiver := range peer.receivers {
+		if request.URL.Path == getStreamPath(Lane(lane)) {
+			receiver.serveStream(writer, request)
+			return
+		}
+	}
+	t.options.Routes.ServeHTTP(deadlineWriter{writer}, request)
+}
+
+// notify leaves one pending notification in a channel of capacity 1.
+func notify(channel chan<- struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}
