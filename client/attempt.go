@@ -1,0 +1,154 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/valyala/fasthttp"
+)
+
+// attempt is one transmission of a request to one endpoint.
+type attempt struct {
+	endpoint  *endpoint
+	startTime time.Time
+	// connection is nil before the attempt connects and after it completes.
+	connection *connection
+	// sent is set once any byte of the request may have left this process.
+	sent bool
+
+	// The result: a latency if there was a response, and a body or a failure.
+	latency time.Duration
+	body    []byte
+	failure *Error
+}
+
+func (a *attempt) isFinal() bool {
+	return a.failure == nil || !a.failure.Code.isRetryable()
+}
+
+// maybeSubmitted reports whether the completed attempt can have entered a log.
+func (a *attempt) maybeSubmitted() bool {
+	return a.sent && (a.failure == nil || a.failure.Outcome != OutcomeNotSubmitted)
+}
+
+// runInline tries to complete an attempt on an idle connection before deadline,
+// without a goroutine or a channel. If it does not, runAttempt continues it.
+func (c *Client) runInline(a *attempt, r *request, deadline time.Time) (complete bool) {
+	// A larger request could block in the socket, where it cannot be resumed.
+	if len(r.body) > connectionBufferBytes {
+		return false
+	}
+	if a.connection = c.pool.takeConnection(a.endpoint); a.connection == nil {
+		return false
+	}
+	a.sent = true
+	if err := errors.Join(a.connection.socket.SetDeadline(deadline), a.connection.writeRequest(r)); err != nil {
+		c.completeAttempt(a, response{}, err)
+		return true
+	}
+	result, complete := a.connection.pollResponse()
+	if complete {
+		c.completeAttempt(a, result, nil)
+	}
+	return complete
+}
+
+// runAttempt starts or continues an attempt, and completes it.
+func (c *Client) runAttempt(ctx context.Context, a *attempt, r *request) {
+	ctx, cancel := context.WithDeadline(ctx, a.startTime.Add(c.options.AttemptTimeout))
+	defer cancel()
+	result, err := c.exchangeMessages(ctx, a, r)
+	if err != nil && ctx.Err() != nil {
+		err = errors.New("no response after " + time.Since(a.startTime).Round(time.Millisecond).String())
+	}
+	c.completeAttempt(a, result, err)
+}
+
+func (c *Client) exchangeMessages(ctx context.Context, a *attempt, r *request) (result response, err error) {
+	if a.connection == nil {
+		a.connection = c.pool.takeConnection(a.endpoint)
+	}
+	if a.connection == nil {
+		if a.connection, err = dialEndpoint(ctx, a.endpoint, c.options.TLSConfig); err != nil {
+			return response{}, err
+		}
+	}
+	if err := a.connection.socket.SetDeadline(time.Time{}); err != nil {
+		return response{}, err
+	}
+	stopWatching := context.AfterFunc(ctx, a.connection.close)
+	if !a.sent {
+		a.sent = true
+		err = a.connection.writeRequest(r)
+	}
+	// A node may refuse a request and close the connection before it has read the body.
+	result, readErr := a.connection.readResponse()
+	result.keepAlive = stopWatching() && result.keepAlive && err == nil
+	return result, readErr
+}
+
+// completeAttempt stores the result and disposes of the connection.
+func (c *Client) completeAttempt(a *attempt, result response, err error) {
+	now := time.Now()
+	if result.keepAlive {
+		c.pool.putConnection(a.connection, now)
+	} else if a.connection != nil {
+		a.connection.close()
+	}
+	a.connection = nil
+
+	switch {
+	case errors.Is(err, fasthttp.ErrBodyTooLarge):
+		a.failure = newError(ErrInvalidResponse, "%s: response body exceeds %d bytes", a.endpoint.url, maxResponseBodyBytes)
+	case err != nil:
+		a.failure = newError(ErrUnavailable, "%s: %v", a.endpoint.url, err)
+		a.failure.causes = []error{err}
+	case result.statusCode == http.StatusOK || result.statusCode == http.StatusAccepted:
+		a.latency, a.body = now.Sub(a.startTime), result.body
+	default:
+		a.latency, a.failure = now.Sub(a.startTime), decodeFailure(a.endpoint, result)
+	}
+}
+
+// failureBody is the JSON form of an error.
+type failureBody struct {
+	Error struct {
+		Code           Code   `json:"code"`
+		Message        string `json:"message"`
+		ConditionIndex int    `json:"condition_index"`
+	} `json:"error"`
+	Outcome Outcome       `json:"outcome"`
+	ReadAt  TransactionID `json:"read_at"`
+}
+
+func (b *failureBody) convertToError() *Error {
+	return &Error{
+		Code: b.Error.Code, Message: b.Error.Message, ConditionIndex: b.Error.ConditionIndex,
+		Outcome: b.Outcome, ReadAt: b.ReadAt,
+	}
+}
+
+// decodeFailure interprets an error response, which may come from a proxy.
+func decodeFailure(source *endpoint, result response) *Error {
+	var body failureBody
+	code := ErrInvalidResponse
+	switch {
+	case json.Unmarshal(result.body, &body) == nil && body.Error.Code != "":
+		return body.convertToError()
+	case result.statusCode == http.StatusTooManyRequests:
+		code = ErrOverloaded
+	case result.statusCode >= http.StatusInternalServerError || result.statusCode == http.StatusRequestTimeout:
+		code = ErrUnavailable
+	}
+	return newError(code, "%s: HTTP status %d with body %.128q", source.url, result.statusCode, result.body)
+}
+
+func decodeBody(body []byte, result any) *Error {
+	if err := json.Unmarshal(body, result); err != nil {
+		return newError(ErrInvalidResponse, "decode response %.128q: %v", body, err)
+	}
+	return nil
+}

@@ -1,0 +1,148 @@
+package client
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+)
+
+// An endpoint is penalized for a jittered interval that doubles with each
+// consecutive failure. Its clients return one by one as their penalties expire.
+const (
+	minPenalty = 2 * time.Second
+	maxPenalty = 16 * time.Second
+)
+
+// endpoint is one node's client port.
+type endpoint struct {
+	url     string
+	host    string // the Host header
+	address string // host:port
+	useTLS  bool
+	index   int // in balancer.endpoints
+
+	// Guarded by balancer.mutex.
+	attemptCount   int // in flight
+	failureCount   int // consecutive
+	penalizedUntil time.Time
+}
+
+func parseEndpoint(text string) (*endpoint, error) {
+	parsed, err := url.Parse(strings.TrimSuffix(strings.TrimSpace(text), "/"))
+	if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Hostname() == "" ||
+		parsed.User != nil || parsed.Path != "" || parsed.RawQuery != "" || parsed.Fragment != "" {
+		return nil, fmt.Errorf("endpoint %.128q is not of the form http://HOST:PORT or https://HOST:PORT", text)
+	}
+	return &endpoint{
+		url:     parsed.Scheme + "://" + parsed.Host,
+		host:    parsed.Host,
+		address: net.JoinHostPort(parsed.Hostname(), cmp.Or(parsed.Port(), parsed.Scheme)),
+		useTLS:  parsed.Scheme == "https",
+	}, nil
+}
+
+// balancer selects the endpoint of each attempt. Every client has its own
+// random order of endpoints, so a failed node's clients spread over the others.
+type balancer struct {
+	mutex     sync.Mutex
+	endpoints []*endpoint
+}
+
+func newBalancer(urls []string, preferredURL string) (*balancer, error) {
+	urls = slices.Clone(urls)
+	rand.Shuffle(len(urls), func(i, j int) { urls[i], urls[j] = urls[j], urls[i] })
+	if preferredURL != "" {
+		index := slices.Index(urls, preferredURL)
+		if index < 0 {
+			return nil, fmt.Errorf("Options.PreferredEndpoint %.128q is not in Options.Endpoints", preferredURL)
+		}
+		urls[0], urls[index] = urls[index], urls[0]
+	}
+	b := &balancer{}
+	for _, text := range urls {
+		parsed, err := parseEndpoint(text)
+		if err != nil {
+			return nil, err
+		}
+		if !slices.ContainsFunc(b.endpoints, func(other *endpoint) bool { return other.url == parsed.url }) {
+			parsed.index = len(b.endpoints)
+			b.endpoints = append(b.endpoints, parsed)
+		}
+	}
+	return b, nil
+}
+
+// endpointUsage is one call's use of one endpoint.
+type endpointUsage struct {
+	attemptCount int
+	inFlight     bool
+}
+
+// acquireEndpoint selects an endpoint on which the call has no attempt in
+// flight; one must exist. usage is indexed like b.endpoints, or nil for a first
+// attempt. The criteria are, in order: fewest attempts by this call, earliest
+// end of a penalty, fewest attempts in flight, and this client's order.
+func (b *balancer) acquireEndpoint(now time.Time, usage []endpointUsage) *endpoint {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	var best *endpoint
+	var bestRank [3]int64
+	for index, candidate := range b.endpoints {
+		rank := [3]int64{2: int64(candidate.attemptCount)}
+		if usage != nil {
+			if usage[index].inFlight {
+				continue
+			}
+			rank[0] = int64(usage[index].attemptCount)
+		}
+		if candidate.failureCount > 0 {
+			rank[1] = max(int64(candidate.penalizedUntil.Sub(now)), 0)
+		}
+		if best == nil || slices.Compare(rank[:], bestRank[:]) < 0 {
+			best, bestRank = candidate, rank
+		}
+	}
+	best.attemptCount++
+	return best
+}
+
+// endpointHealth is what one attempt showed about its endpoint.
+type endpointHealth int
+
+const (
+	healthUnknown endpointHealth = iota
+	healthGood
+	healthBad
+)
+
+// releaseEndpoint ends an attempt that acquireEndpoint started.
+func (b *balancer) releaseEndpoint(target *endpoint, health endpointHealth) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	target.attemptCount--
+	switch health {
+	case healthGood:
+		target.failureCount = 0
+	case healthBad:
+		// Concurrent calls that observe one failure count it once.
+		if now := time.Now(); target.failureCount == 0 || now.After(target.penalizedUntil) {
+			target.penalizedUntil = now.Add(computeBackoff(minPenalty, maxPenalty, target.failureCount))
+			target.failureCount++
+		}
+	case healthUnknown:
+	}
+}
+
+// computeBackoff returns a random delay in the upper half of
+// min(initial * 2^retryCount, limit).
+func computeBackoff(initial, limit time.Duration, retryCount int) time.Duration {
+	const maxExponent = 16
+	delay := min(initial<<min(retryCount, maxExponent), limit)
+	return delay/2 + rand.N(delay/2)
+}

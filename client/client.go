@@ -1,0 +1,161 @@
+// Package client is the Go client of ledgerkv.
+//
+// A call sends one request, under one request ID, to as many nodes as it takes
+// to get a final response. The cluster executes a request ID at most once, so
+// failover and hedging never duplicate a write. A failed write returns an
+// [*Error] whose [Outcome] covers every attempt of the call.
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"time"
+	"unicode/utf8"
+
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// The defaults of Options.
+const (
+	DefaultTimeout        = 30 * time.Second
+	DefaultAttemptTimeout = 5 * time.Second
+	DefaultMinHedgeDelay  = 10 * time.Millisecond
+)
+
+// TransactionID names a transaction. It is written "term.sequence".
+type TransactionID = ledger.TransactionID
+
+// Options configures a Client. Only Endpoints is required.
+type Options struct {
+	// Endpoints are the nodes' client URLs, such as "http://127.0.0.1:7401".
+	Endpoints []string
+	// PreferredEndpoint is the element of Endpoints to use while it responds.
+	// The default is a random one, which spreads clients over the nodes.
+	PreferredEndpoint string
+
+	// ClientID names this client in the ledger. Unless FirstRequestNumber is
+	// set, a random suffix is appended, so that a restarted process cannot
+	// receive the retained outcomes of its predecessor's requests.
+	ClientID string
+	// FirstRequestNumber makes the client use ClientID verbatim. It must exceed
+	// every request number that has ever been sent under that ClientID.
+	FirstRequestNumber uint64
+
+	// Timeout bounds a call whose context has no deadline.
+	Timeout time.Duration
+	// AttemptTimeout bounds one attempt on one node.
+	AttemptTimeout time.Duration
+	// MinHedgeDelay is the lower bound of the delay after which an unanswered
+	// request is also sent to another node. A negative value disables hedging.
+	MinHedgeDelay time.Duration
+
+	// TLSConfig applies to https endpoints. Nil selects the system's roots.
+	TLSConfig *tls.Config
+}
+
+// Client accesses one cluster. It is safe for concurrent use. An idle Client
+// has no goroutine and retains one connection.
+type Client struct {
+	options  Options
+	clientID string
+	window   requestWindow
+	balancer *balancer
+	hedging  hedgePolicy
+	pool     connectionPool
+
+	sessionMutex sync.Mutex
+	sessionToken TransactionID
+}
+
+// New validates options and returns a Client. It opens no connection.
+func New(options Options) (*Client, error) {
+	if err := options.validate(); err != nil {
+		return nil, fmt.Errorf("create client: %w", err)
+	}
+	balancer, err := newBalancer(options.Endpoints, options.PreferredEndpoint)
+	if err != nil {
+		return nil, fmt.Errorf("create client: %w", err)
+	}
+	setDefault(&options.Timeout, DefaultTimeout)
+	setDefault(&options.AttemptTimeout, DefaultAttemptTimeout)
+	setDefault(&options.MinHedgeDelay, DefaultMinHedgeDelay)
+
+	c := &Client{options: options, clientID: options.ClientID, balancer: balancer}
+	if options.FirstRequestNumber == 0 {
+		c.clientID = generateClientID(options.ClientID)
+	}
+	c.window.initialize(max(options.FirstRequestNumber, 1))
+	c.hedging.initialize(options.MinHedgeDelay)
+	return c, nil
+}
+
+func (o *Options) validate() error {
+	switch {
+	case len(o.Endpoints) == 0:
+		return errors.New("Options.Endpoints is empty")
+	case !utf8.ValidString(o.ClientID):
+		return fmt.Errorf("Options.ClientID %.64q is not valid UTF-8", o.ClientID)
+	case o.FirstRequestNumber != 0 && o.ClientID == "":
+		return fmt.Errorf("Options.FirstRequestNumber=%d requires Options.ClientID", o.FirstRequestNumber)
+	case o.Timeout < 0 || o.AttemptTimeout < 0:
+		return fmt.Errorf("Options.Timeout=%v and Options.AttemptTimeout=%v must not be negative", o.Timeout, o.AttemptTimeout)
+	}
+	return nil
+}
+
+func setDefault(duration *time.Duration, defaultValue time.Duration) {
+	if *duration == 0 {
+		*duration = defaultValue
+	}
+}
+
+// generateClientID appends 80 random bits to name.
+func generateClientID(name string) string {
+	suffix := strings.ToLower(rand.Text()[:16])
+	if name == "" {
+		return suffix
+	}
+	return name + "." + suffix
+}
+
+// GetClientID returns the client ID of this client's requests, with its suffix.
+func (c *Client) GetClientID() string {
+	return c.clientID
+}
+
+// Close closes the idle connections. Calls in progress complete, and later
+// calls fail with ErrClosed.
+func (c *Client) Close() {
+	c.pool.close()
+}
+
+// GetSessionToken returns the highest committed ID that this client has seen,
+// or the zero ID.
+func (c *Client) GetSessionToken() TransactionID {
+	c.sessionMutex.Lock()
+	defer c.sessionMutex.Unlock()
+	return c.sessionToken
+}
+
+// AdvanceSessionToken makes later session reads include the committed
+// transaction id, such as another client's token. A lower id has no effect.
+func (c *Client) AdvanceSessionToken(id TransactionID) {
+	c.sessionMutex.Lock()
+	defer c.sessionMutex.Unlock()
+	if id.Version > c.sessionToken.Version {
+		c.sessionToken = id
+	}
+}
+
+// getDeadline returns the deadline of a call that starts now.
+func (c *Client) getDeadline(ctx context.Context) time.Time {
+	if deadline, exists := ctx.Deadline(); exists {
+		return deadline
+	}
+	return time.Now().Add(c.options.Timeout)
+}

@@ -1,0 +1,131 @@
+package client
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"crypto/tls"
+	"io"
+	"net"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/valyala/fasthttp"
+)
+
+const (
+	connectionBufferBytes = 4 << 10
+	maxResponseHeadBytes  = 16 << 10
+	maxResponseBodyBytes  = 256 << 20
+)
+
+// request is the content of every attempt of one call.
+type request struct {
+	target      string // the escaped path and query
+	contentType string // set for POST, empty for GET
+	body        []byte
+	class       latencyClass
+	deadline    time.Time
+}
+
+// response is a complete HTTP response.
+type response struct {
+	statusCode int
+	body       []byte
+	keepAlive  bool
+}
+
+// connection is an HTTP/1.1 connection with at most one request in flight.
+// Unlike a general HTTP client, it can start an exchange on the caller's
+// goroutine and finish it on another.
+type connection struct {
+	endpoint *endpoint
+	socket   net.Conn
+	lastUsed time.Time
+	// buffer holds the request while it is written, then the first bytes of the response.
+	buffer []byte
+}
+
+func dialEndpoint(ctx context.Context, target *endpoint, tlsConfig *tls.Config) (*connection, error) {
+	dial := new(net.Dialer).DialContext
+	if target.useTLS {
+		dial = (&tls.Dialer{Config: tlsConfig}).DialContext
+	}
+	socket, err := dial(ctx, "tcp", target.address)
+	if err != nil {
+		return nil, err
+	}
+	return &connection{endpoint: target, socket: socket, buffer: make([]byte, 0, connectionBufferBytes)}, nil
+}
+
+func (c *connection) close() {
+	_ = c.socket.Close() // The result of the exchange does not depend on it.
+}
+
+func (c *connection) writeRequest(r *request) error {
+	method := "GET "
+	if r.contentType != "" {
+		method = "POST "
+	}
+	message := append(append(c.buffer[:0], method...), r.target...)
+	message = append(append(message, " HTTP/1.1\r\nHost: "...), c.endpoint.host...)
+	if r.contentType != "" {
+		message = append(append(message, "\r\nContent-Type: "...), r.contentType...)
+		message = strconv.AppendInt(append(message, "\r\nContent-Length: "...), int64(len(r.body)), 10)
+	}
+	message = append(message, "\r\n\r\n"...)
+	c.buffer = c.buffer[:0]
+	if len(message)+len(r.body) > cap(message) {
+		_, err := (&net.Buffers{message, r.body}).WriteTo(c.socket)
+		return err
+	}
+	_, err := c.socket.Write(append(message, r.body...))
+	return err
+}
+
+// pollResponse reads from the socket once. Unless that yields a complete
+// response, readResponse can continue the exchange, also after a timeout.
+func (c *connection) pollResponse() (result response, complete bool) {
+	byteCount, _ := c.socket.Read(c.buffer[:cap(c.buffer)]) // readResponse reports a lasting error.
+	c.buffer = c.buffer[:byteCount]
+	result, err := parseResponse(c.buffer, nil)
+	// Without keep-alive, only the end of the stream may delimit the body.
+	return result, err == nil && result.keepAlive
+}
+
+func (c *connection) readResponse() (response, error) {
+	return parseResponse(c.buffer, c.socket)
+}
+
+// responseParser is pooled so that an idle connection holds only one small buffer.
+type responseParser struct {
+	prefix   bytes.Reader
+	reader   *bufio.Reader
+	response fasthttp.Response
+}
+
+var responseParsers = sync.Pool{New: func() any {
+	return &responseParser{reader: bufio.NewReaderSize(nil, maxResponseHeadBytes)}
+}}
+
+// parseResponse parses a response from prefix and then from remainder, if not nil.
+func parseResponse(prefix []byte, remainder io.Reader) (response, error) {
+	parser := responseParsers.Get().(*responseParser)
+	defer responseParsers.Put(parser)
+	defer parser.response.ReleaseBody(connectionBufferBytes)
+	parser.prefix.Reset(prefix)
+	if remainder == nil {
+		parser.reader.Reset(&parser.prefix)
+	} else {
+		parser.reader.Reset(io.MultiReader(&parser.prefix, remainder))
+	}
+	if err := parser.response.ReadLimitBody(parser.reader, maxResponseBodyBytes); err != nil {
+		return response{}, err
+	}
+	return response{
+		statusCode: parser.response.StatusCode(),
+		body:       bytes.Clone(parser.response.Body()),
+		keepAlive:  !parser.response.ConnectionClose() && parser.reader.Buffered() == 0,
+	}, nil
+}

@@ -1,0 +1,209 @@
+package client
+
+import (
+	"context"
+	"iter"
+	"net/url"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// Consistency selects the guarantee of a read. Of several, the last applies.
+type Consistency int
+
+const (
+	// Linearizable, the default, includes every write that committed before the read began.
+	Linearizable Consistency = iota
+	// Session includes everything up to the session token. One node answers it
+	// alone, even without a majority.
+	Session
+)
+
+// Item is a key's committed value.
+type Item struct {
+	Key   string
+	Value []byte
+	// TransactionID is the transaction that wrote Value.
+	TransactionID TransactionID
+	// ReadAt is the version that was read.
+	ReadAt TransactionID
+}
+
+// Page holds items that were read at one version.
+type Page struct {
+	Items  []Item
+	ReadAt TransactionID
+	// HasMore is set if a scan has keys after the last item.
+	HasMore bool
+}
+
+// ScanOptions selects a range of keys.
+type ScanOptions struct {
+	Prefix     string
+	StartAfter string
+	// Limit is the maximum number of items of one page; 0 selects the node's default.
+	Limit int
+}
+
+// itemBody is the JSON form of an Item.
+type itemBody struct {
+	Key           string        `json:"key"`
+	Value         string        `json:"value"`
+	ValueBase64   []byte        `json:"value_base64"`
+	TransactionID TransactionID `json:"transaction_id"`
+}
+
+func (b *itemBody) convertToItem(readAt TransactionID) Item {
+	item := Item{Key: b.Key, Value: b.ValueBase64, TransactionID: b.TransactionID, ReadAt: readAt}
+	if item.Value == nil {
+		item.Value = []byte(b.Value)
+	}
+	return item
+}
+
+// readBody is the JSON form of one item or of a page.
+type readBody struct {
+	itemBody
+	Items   []itemBody    `json:"items"`
+	HasMore bool          `json:"has_more"`
+	ReadAt  TransactionID `json:"read_at"`
+}
+
+func (b *readBody) convertToPage() Page {
+	page := Page{Items: make([]Item, len(b.Items)), ReadAt: b.ReadAt, HasMore: b.HasMore}
+	for index := range b.Items {
+		page.Items[index] = b.Items[index].convertToItem(b.ReadAt)
+	}
+	return page
+}
+
+// Get returns the value of key, or ErrNotFound.
+func (c *Client) Get(ctx context.Context, key string, consistency ...Consistency) (Item, error) {
+	if err := validateKey(key); err != nil {
+		return Item{}, newError(ErrInvalidRequest, "%v", err)
+	}
+	// Escaped dots keep a proxy from treating the key as a relative path.
+	target := "/v1/kv/" + strings.ReplaceAll(url.PathEscape(key), ".", "%2E")
+	body, failure := c.executeRead(ctx, request{target: target, class: classLinearizableRead}, consistency)
+	if failure != nil {
+		return Item{}, failure
+	}
+	if body.Key != key {
+		return Item{}, newError(ErrInvalidResponse, "response has key %.64q, expected %.64q", body.Key, key)
+	}
+	return body.convertToItem(body.ReadAt), nil
+}
+
+// GetMany returns those of keys that exist, all at one version.
+func (c *Client) GetMany(ctx context.Context, keys []string, consistency ...Consistency) (Page, error) {
+	page, failure := c.readKeys(ctx, keys, consistency...)
+	if failure != nil {
+		return Page{}, failure
+	}
+	return page, nil
+}
+
+func (c *Client) readKeys(ctx context.Context, keys []string, consistency ...Consistency) (Page, *Error) {
+	const bulkKeyCount = 32
+	r := request{target: "/v1/reads", contentType: contentTypeJSON, body: []byte(`{"keys":[`), class: classLinearizableRead}
+	if len(keys) >= bulkKeyCount {
+		r.class = classBulk
+	}
+	for index, key := range keys {
+		if err := validateKey(key); err != nil {
+			return Page{}, newError(ErrInvalidRequest, "keys[%d]: %v", index, err)
+		}
+		if index > 0 {
+			r.body = append(r.body, ',')
+		}
+		r.body = appendString(r.body, key)
+	}
+	r.body = append(r.body, "]}"...)
+	body, failure := c.executeRead(ctx, r, consistency)
+	return body.convertToPage(), failure
+}
+
+// Scan returns one page of items in key order.
+func (c *Client) Scan(ctx context.Context, options ScanOptions, consistency ...Consistency) (Page, error) {
+	if !utf8.ValidString(options.Prefix) || !utf8.ValidString(options.StartAfter) {
+		return Page{}, newError(ErrInvalidRequest, "prefix %.64q and start_after %.64q must be valid UTF-8", options.Prefix, options.StartAfter)
+	}
+	query := url.Values{"prefix": {options.Prefix}}
+	if options.StartAfter != "" {
+		query.Set("start_after", options.StartAfter)
+	}
+	if options.Limit != 0 {
+		query.Set("limit", strconv.Itoa(options.Limit))
+	}
+	body, failure := c.executeRead(ctx, request{target: "/v1/kv?" + query.Encode(), class: classBulk}, consistency)
+	if failure != nil {
+		return Page{}, failure
+	}
+	if body.HasMore && (len(body.Items) == 0 || body.Items[len(body.Items)-1].Key <= options.StartAfter) {
+		return Page{}, newError(ErrInvalidResponse, "response has has_more=true but no key after %.64q", options.StartAfter)
+	}
+	return body.convertToPage(), nil
+}
+
+// ScanAll iterates over the whole range, page by page, and ends after an error.
+// Each page is read at its own version, never below that of the previous page.
+func (c *Client) ScanAll(ctx context.Context, options ScanOptions, consistency ...Consistency) iter.Seq2[Item, error] {
+	return func(yield func(Item, error) bool) {
+		for remaining := options; ; {
+			page, err := c.Scan(ctx, remaining, consistency...)
+			if err != nil {
+				yield(Item{}, err)
+				return
+			}
+			for _, item := range page.Items {
+				if !yield(item, nil) {
+					return
+				}
+				remaining.StartAfter = item.Key
+			}
+			if !page.HasMore {
+				return
+			}
+		}
+	}
+}
+
+// executeRead applies the consistency level and advances the session token.
+func (c *Client) executeRead(ctx context.Context, r request, consistency []Consistency) (readBody, *Error) {
+	if len(consistency) > 0 && consistency[len(consistency)-1] == Session {
+		token, separator := c.GetSessionToken(), "?"
+		if token.IsZero() {
+			token = ledger.GenesisID
+		}
+		if strings.Contains(r.target, "?") {
+			separator = "&"
+		}
+		r.target += separator + "consistency=session&min_transaction_id=" + token.String()
+		if r.class != classBulk {
+			r.class = classLocalRead
+		}
+	}
+	var body readBody
+	if failure := c.fetchJSON(ctx, r, &body); failure != nil {
+		c.AdvanceSessionToken(failure.ReadAt)
+		return readBody{}, failure
+	}
+	if body.ReadAt.IsZero() {
+		return readBody{}, newError(ErrInvalidResponse, "response has no read_at")
+	}
+	c.AdvanceSessionToken(body.ReadAt)
+	return body, nil
+}
+
+// fetchJSON executes a read-only request and decodes the response into body.
+func (c *Client) fetchJSON(ctx context.Context, r request, body any) *Error {
+	r.deadline = c.getDeadline(ctx)
+	result := c.executeRequest(ctx, r)
+	if result.failure != nil {
+		return result.failure
+	}
+	return decodeBody(result.body, body)
+}

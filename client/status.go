@@ -1,0 +1,94 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// TransactionStatus is a node's knowledge of a transaction ID.
+type TransactionStatus string
+
+// The statuses. Only StatusCommitted and StatusInvalid are final.
+const (
+	StatusCommitted TransactionStatus = "committed"
+	StatusInvalid   TransactionStatus = "invalid"
+	StatusPending   TransactionStatus = "pending"
+	StatusUnknown   TransactionStatus = "unknown"
+)
+
+// Member is a cluster member as the reporting node sees it.
+type Member struct {
+	ID            ledger.NodeID `json:"id"`
+	PeerAddress   string        `json:"peer_address"`
+	ClientAddress string        `json:"client_address"`
+	Connected     bool          `json:"connected"`
+}
+
+// NodeStatus is one node's local view of the cluster.
+type NodeStatus struct {
+	NodeID ledger.NodeID `json:"node_id"`
+	// Role is leader, follower, candidate, learner or recovering.
+	Role string `json:"role"`
+	// LeaderID is 0 if the node knows no leader.
+	LeaderID      ledger.NodeID `json:"leader_id"`
+	Term          ledger.Term   `json:"term"`
+	RollbackEpoch uint64        `json:"rollback_epoch"`
+	Committed     TransactionID `json:"committed"`
+	Members       []Member      `json:"members"`
+	ClusterName   string        `json:"cluster_name"`
+	LedgerID      string        `json:"ledger_id"`
+	// Ready is set if the node can serve reads and writes; otherwise Detail says why not.
+	Ready  bool   `json:"ready"`
+	Detail string `json:"detail,omitempty"`
+	// CheckpointVersion and CheckpointRoot describe the newest signed checkpoint.
+	CheckpointVersion ledger.Version `json:"checkpoint_version"`
+	CheckpointRoot    string         `json:"checkpoint_root"`
+}
+
+const statusPath = "/v1/status"
+
+// GetTransactionStatus returns one node's knowledge of id.
+func (c *Client) GetTransactionStatus(ctx context.Context, id TransactionID) (TransactionStatus, error) {
+	var body resultBody
+	if failure := c.fetchJSON(ctx, request{target: "/v1/transactions/" + id.String(), class: classLocalRead}, &body); failure != nil {
+		return "", failure
+	}
+	if body.TransactionID != id || body.Status == "" {
+		return "", newError(ErrInvalidResponse, "response has transaction_id=%s status=%.32q, expected the status of %s", body.TransactionID, body.Status, id)
+	}
+	if body.Status == StatusCommitted {
+		c.AdvanceSessionToken(id)
+	}
+	return body.Status, nil
+}
+
+// GetStatus returns the status of any node that responds.
+func (c *Client) GetStatus(ctx context.Context) (NodeStatus, error) {
+	var status NodeStatus
+	if failure := c.fetchJSON(ctx, request{target: statusPath, class: classLocalRead}, &status); failure != nil {
+		return NodeStatus{}, failure
+	}
+	return status, nil
+}
+
+// GetNodeStatus returns the status of the node at endpointURL, which need not
+// be in Options.Endpoints. It makes a single attempt.
+func (c *Client) GetNodeStatus(ctx context.Context, endpointURL string) (NodeStatus, error) {
+	target, err := parseEndpoint(endpointURL)
+	if err != nil {
+		return NodeStatus{}, newError(ErrInvalidRequest, "%v", err)
+	}
+	a := attempt{endpoint: target, startTime: time.Now()}
+	c.runAttempt(ctx, &a, &request{target: statusPath})
+	c.pool.closeConnections(target)
+	var status NodeStatus
+	if a.failure == nil {
+		a.failure = decodeBody(a.body, &status)
+	}
+	if a.failure != nil {
+		return NodeStatus{}, a.failure
+	}
+	return status, nil
+}

@@ -1,0 +1,213 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"time"
+)
+
+const (
+	contentTypeJSON = "application/json"
+	// bulkBodyBytes is the body size from which transfer time dominates latency.
+	bulkBodyBytes = 64 << 10
+
+	minPollInterval = 2 * time.Millisecond
+	maxPollInterval = 100 * time.Millisecond
+)
+
+// Result identifies a transaction and the request that produced it.
+type Result struct {
+	TransactionID TransactionID
+	RequestID     RequestID
+}
+
+// resultBody is the JSON form of a transaction's status.
+type resultBody struct {
+	TransactionID TransactionID     `json:"transaction_id"`
+	Status        TransactionStatus `json:"status"`
+}
+
+// Commit executes a transaction. A nil error means that it is durable on a
+// majority of the nodes. Any other error is an *Error with an Outcome.
+func (c *Client) Commit(ctx context.Context, transaction Transaction) (Result, error) {
+	body, failure := c.sendTransaction(ctx, &transaction, StatusCommitted)
+	if failure != nil {
+		return Result{RequestID: transaction.RequestID}, failure
+	}
+	return Result{TransactionID: body.TransactionID, RequestID: transaction.RequestID}, nil
+}
+
+// Put sets key to value if every condition holds.
+func (c *Client) Put(ctx context.Context, key string, value []byte, conditions ...Condition) (Result, error) {
+	return c.Commit(ctx, Transaction{Conditions: conditions, Writes: []Write{{Key: key, Value: value}}})
+}
+
+// Delete removes key if every condition holds.
+func (c *Client) Delete(ctx context.Context, key string, conditions ...Condition) (Result, error) {
+	return c.Commit(ctx, Transaction{Conditions: conditions, Writes: []Write{{Key: key, Delete: true}}})
+}
+
+// sendTransaction assigns a request ID if there is none, and waits until the
+// transaction has minStatus, which is StatusPending or StatusCommitted.
+func (c *Client) sendTransaction(ctx context.Context, transaction *Transaction, minStatus TransactionStatus) (resultBody, *Error) {
+	if failure := transaction.validate(); failure != nil {
+		return resultBody{}, failure
+	}
+	r := request{target: "/v1/transactions", contentType: contentTypeJSON, class: classWrite, deadline: c.getDeadline(ctx)}
+	if transaction.RequestID.Number == 0 {
+		number, err := c.window.acquireNumber(ctx, r.deadline)
+		if err != nil {
+			return resultBody{}, newContextError(err, nil).attributeToWrite(RequestID{}, false)
+		}
+		defer c.window.releaseNumber(number)
+		transaction.RequestID = RequestID{ClientID: c.clientID, Number: number}
+	} else if failure := c.checkCallerRequestID(transaction.RequestID); failure != nil {
+		return resultBody{}, failure
+	}
+	if minStatus == StatusPending {
+		r.target += "?wait=accepted"
+	}
+	if r.body = transaction.encodeJSON(); len(r.body) >= bulkBodyBytes {
+		r.class = classBulk
+	}
+
+	result := c.executeRequest(ctx, r)
+	var body resultBody
+	if result.failure == nil {
+		result.failure = decodeBody(result.body, &body)
+	}
+	if result.failure == nil {
+		result.failure = c.acceptResult(body, minStatus)
+	}
+	if result.failure != nil {
+		return resultBody{}, result.failure.attributeToWrite(transaction.RequestID, result.maybeSubmitted)
+	}
+	return body, nil
+}
+
+// checkCallerRequestID refuses an ID that this client would later assign to another request.
+func (c *Client) checkCallerRequestID(id RequestID) *Error {
+	if id.ClientID != c.clientID || id.Number < c.window.getNextNumber() {
+		return nil
+	}
+	return newError(ErrInvalidRequest, "request_number=%d of client_id=%q is reserved for this client's own requests; use another client_id",
+		id.Number, id.ClientID).attributeToWrite(id, false)
+}
+
+// acceptResult checks a successful write's response and advances the session token.
+func (c *Client) acceptResult(body resultBody, minStatus TransactionStatus) *Error {
+	if body.TransactionID.IsZero() || (body.Status != StatusCommitted && body.Status != minStatus) {
+		return newError(ErrInvalidResponse, "response has transaction_id=%s status=%.32q, expected status=%q", body.TransactionID, body.Status, minStatus)
+	}
+	if body.Status == StatusCommitted {
+		c.AdvanceSessionToken(body.TransactionID)
+	}
+	return nil
+}
+
+// Submission is a transaction in the leader's log. It is not durable, and its
+// ID is provisional, until WaitForCommit succeeds.
+type Submission struct {
+	TransactionID TransactionID
+	// Transaction includes the request ID. Its content must not be modified.
+	Transaction Transaction
+}
+
+// Submit returns as soon as the leader has accepted the transaction.
+func (c *Client) Submit(ctx context.Context, transaction Transaction) (Submission, error) {
+	body, failure := c.sendTransaction(ctx, &transaction, StatusPending)
+	if failure != nil {
+		return Submission{}, failure
+	}
+	return Submission{TransactionID: body.TransactionID, Transaction: transaction}, nil
+}
+
+// WaitForCommit returns the final result of a submission. If an election has
+// invalidated its ID, the request is sent again and receives another ID.
+func (c *Client) WaitForCommit(ctx context.Context, submission Submission) (Result, error) {
+	ctx, cancel := context.WithDeadline(ctx, c.getDeadline(ctx))
+	defer cancel()
+	requestID := submission.Transaction.RequestID
+	if requestID.Number == 0 {
+		return Result{}, newError(ErrInvalidRequest, "Submission.Transaction has no request ID").attributeToWrite(requestID, false)
+	}
+	// The status of an ID outlives the retained outcome of its request.
+	if status, err := c.GetTransactionStatus(ctx, submission.TransactionID); err == nil && status == StatusCommitted {
+		return Result{TransactionID: submission.TransactionID, RequestID: requestID}, nil
+	}
+	// A repeated request waits for the commit, which is faster than polling.
+	body, failure := c.sendTransaction(ctx, &submission.Transaction, StatusCommitted)
+	if failure == nil {
+		return Result{TransactionID: body.TransactionID, RequestID: requestID}, nil
+	}
+	if failure.Code == ErrRequestExpired && c.WaitForTransaction(ctx, submission.TransactionID) == nil {
+		return Result{TransactionID: submission.TransactionID, RequestID: requestID}, nil
+	}
+	return Result{RequestID: requestID}, failure.attributeToWrite(requestID, true)
+}
+
+// WaitForTransaction polls until id has a final status. It returns nil if id
+// is committed and ErrTransactionInvalid if it never will be.
+func (c *Client) WaitForTransaction(ctx context.Context, id TransactionID) error {
+	ctx, cancel := context.WithDeadline(ctx, c.getDeadline(ctx))
+	defer cancel()
+	// A node that is cut off reports pending indefinitely. A linearizable read
+	// fails there, which moves the polling to another node.
+	const pollsPerLivenessCheck = 8
+	for pollCount := 1; ; pollCount++ {
+		status, err := c.GetTransactionStatus(ctx, id)
+		switch {
+		case err != nil || status == StatusCommitted:
+			return err
+		case status == StatusInvalid:
+			return newError(ErrTransactionInvalid, "transaction %s was not committed and never will be", id)
+		case pollCount%pollsPerLivenessCheck == 0:
+			if _, err := c.Scan(ctx, ScanOptions{Limit: 1}); err != nil {
+				return err
+			}
+		}
+		if err := sleepContext(ctx, computeBackoff(minPollInterval, maxPollInterval, pollCount)); err != nil {
+			return newContextError(err, nil)
+		}
+	}
+}
+
+// Update is an atomic read-modify-write. It reads keys at one version, passes
+// those that exist to modify, and commits the returned writes on condition that
+// none of keys has changed. After a conflict it starts again, so modify may run
+// several times. An error from modify is returned as is. If modify returns no
+// writes, nothing is committed and the Result is zero.
+func (c *Client) Update(ctx context.Context, keys []string, modify func(items map[string]Item) ([]Write, error)) (Result, error) {
+	ctx, cancel := context.WithDeadline(ctx, c.getDeadline(ctx))
+	defer cancel()
+	for conflictCount := 0; ; conflictCount++ {
+		page, failure := c.readKeys(ctx, keys, Linearizable)
+		if failure != nil {
+			return Result{}, failure.attributeToWrite(RequestID{}, false)
+		}
+		items := make(map[string]Item, len(page.Items))
+		for _, item := range page.Items {
+			items[item.Key] = item
+		}
+		conditions := make([]Condition, len(keys))
+		for index, key := range keys {
+			conditions[index] = RequireAbsent(key)
+			if item, exists := items[key]; exists {
+				conditions[index] = RequireTransactionID(key, item.TransactionID)
+			}
+		}
+		writes, err := modify(items)
+		if err != nil || len(writes) == 0 {
+			return Result{}, err
+		}
+		transaction := Transaction{Conditions: conditions, Writes: writes}
+		result, err := c.Commit(ctx, transaction)
+		if !errors.Is(err, ErrConditionFailed) {
+			return result, err
+		}
+		if err := sleepContext(ctx, computeBackoff(minPollInterval, maxPollInterval, conflictCount)); err != nil {
+			conflict := newError(ErrConditionFailed, "%d consecutive conflicts", conflictCount+1)
+			return Result{}, newContextError(err, conflict).attributeToWrite(RequestID{}, false)
+		}
+	}
+}
