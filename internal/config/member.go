@@ -1,0 +1,117 @@
+package config
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// hostNamePattern requires a letter in the last label, which excludes malformed IPv4 addresses.
+var hostNamePattern = regexp.MustCompile(`^([a-z0-9_][a-z0-9_-]*\.)*([0-9][0-9_-]*)?[a-z][a-z0-9_-]*\.?$`)
+
+// Member is a node of the cluster, with the HOST:PORT addresses at which
+// other nodes and clients reach it.
+type Member struct {
+	ID            ledger.NodeID
+	PeerAddress   string
+	ClientAddress string
+}
+
+// ParseMember parses "ID,PEER_ADDR,CLIENT_ADDR". WriteCluster validates the addresses.
+func ParseMember(text string) (Member, error) {
+	fields := strings.Split(text, ",")
+	if len(fields) != 3 {
+		return Member{}, fmt.Errorf("%.200q is not of the form ID,PEER_ADDR,CLIENT_ADDR, such as 1,10.0.0.1:7500,10.0.0.1:7400", text)
+	}
+	id, err := parseNodeID(strings.TrimSpace(fields[0]))
+	if err != nil {
+		return Member{}, err
+	}
+	return Member{ID: id, PeerAddress: strings.TrimSpace(fields[1]), ClientAddress: strings.TrimSpace(fields[2])}, nil
+}
+
+// parseNodeID accepts only the IDs that a TOML integer can hold.
+func parseNodeID(text string) (ledger.NodeID, error) {
+	id, err := strconv.ParseUint(text, 10, 63)
+	if err != nil || id == 0 {
+		return 0, fmt.Errorf("member ID is %.32q, expected an integer from 1", text)
+	}
+	return ledger.NodeID(id), nil
+}
+
+func getMemberIDs(members []Member) []ledger.NodeID {
+	ids := make([]ledger.NodeID, len(members))
+	for index, member := range members {
+		ids[index] = member.ID
+	}
+	return ids
+}
+
+func sortMembers(members []Member) {
+	slices.SortFunc(members, func(a, b Member) int { return cmp.Compare(a.ID, b.ID) })
+}
+
+// memberError is an invalid field of one member.
+type memberError struct {
+	id    ledger.NodeID
+	field string
+	cause error
+}
+
+func (e *memberError) Error() string {
+	return fmt.Sprintf("%s of member %d %v", e.field, e.id, e.cause)
+}
+
+// validateMembers checks that IDs and addresses are well-formed and distinct.
+func validateMembers(members []Member) *memberError {
+	ids := make(map[ledger.NodeID]bool)
+	addressOwners := make(map[string]string)
+	for _, member := range members {
+		if ids[member.ID] {
+			return &memberError{member.ID, "ID", fmt.Errorf("appears twice in %v", getMemberIDs(members))}
+		}
+		ids[member.ID] = true
+		for _, field := range []struct{ name, address string }{{"peer_address", member.PeerAddress}, {"client_address", member.ClientAddress}} {
+			normalized, err := normalizeAddress(field.address)
+			if err != nil {
+				return &memberError{member.ID, field.name, fmt.Errorf("is %.300q, %w", field.address, err)}
+			}
+			if owner, exists := addressOwners[normalized]; exists {
+				return &memberError{member.ID, field.name, fmt.Errorf("is %q, which is also the %s", field.address, owner)}
+			}
+			addressOwners[normalized] = fmt.Sprintf("%s of member %d", field.name, member.ID)
+		}
+	}
+	return nil
+}
+
+// normalizeAddress returns the same string for all spellings of one address.
+// It resolves no name: the hosts need not exist yet.
+func normalizeAddress(address string) (string, error) {
+	host, portText, err := net.SplitHostPort(address)
+	if err != nil || strings.Contains(address, "/") {
+		return "", errors.New("expected HOST:PORT, such as 10.0.0.1:7400, db1.example:7400 or [fd00::1]:7400")
+	}
+	port, err := strconv.ParseUint(portText, 10, 16)
+	if err != nil || port == 0 {
+		return "", errors.New("expected a port from 1 to 65535")
+	}
+	ip, err := netip.ParseAddr(host)
+	switch {
+	case host == "" || ip.IsUnspecified():
+		return "", errors.New("expected a host that others can dial; to listen on every interface, use serve --peer-listen or --client-listen")
+	case err == nil && ip.Zone() == "":
+		host = ip.Unmap().String()
+	case !hostNamePattern.MatchString(strings.ToLower(host)):
+		return "", errors.New("expected an IP address or a host name before the port")
+	}
+	return net.JoinHostPort(strings.ToLower(host), strconv.FormatUint(port, 10)), nil
+}
