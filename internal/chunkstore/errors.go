@@ -1,0 +1,66 @@
+package chunkstore
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"syscall"
+
+	"hubbard.example/ledgerkv/ledger"
+)
+
+var (
+	// ErrClosed reports use of a Store after Close.
+	ErrClosed = errors.New("chunk store is closed")
+	// ErrVersionGap reports an appended record that does not follow the last version.
+	ErrVersionGap = errors.New("gap in ledger versions")
+	// ErrDiverged reports a replayed record whose term differs from that of the ledger's last record.
+	ErrDiverged = errors.New("record differs from the ledger")
+	// ErrNotFound reports a version past the end, or one at which no sealed chunk starts.
+	ErrNotFound = errors.New("not in the ledger")
+)
+
+// DamageError reports a local chunk that is missing, unreadable or invalid.
+// It matches ledger.ErrCorrupt.
+type DamageError struct {
+	FileName string
+	// FirstVersion identifies the chunk to ReplaceChunk.
+	FirstVersion ledger.Version
+	Offset       int64
+	Err          error
+}
+
+func (e *DamageError) Error() string {
+	return fmt.Sprintf("chunk %s is damaged at offset %d: %v", e.FileName, e.Offset, e.Err)
+}
+
+// Unwrap returns the cause and ledger.ErrCorrupt.
+func (e *DamageError) Unwrap() []error {
+	return []error{e.Err, ledger.ErrCorrupt}
+}
+
+// wrapChunkError returns a *DamageError if another copy of the chunk would cure
+// err. Other errors, such as exhausted file descriptors, must not start a repair.
+func wrapChunkError(name ledger.ChunkName, offset int64, err error) error {
+	for _, cause := range []error{
+		ledger.ErrCorrupt, ledger.ErrTruncated, ledger.ErrForeignLedger, fs.ErrNotExist, syscall.EIO,
+	} {
+		if errors.Is(err, cause) {
+			return &DamageError{FileName: name.String(), FirstVersion: name.FirstVersion, Offset: offset, Err: err}
+		}
+	}
+	return fmt.Errorf("read chunk %s: %w", name, err)
+}
+
+func isDamage(err error) bool {
+	var damage *DamageError
+	return errors.As(err, &damage)
+}
+
+// ignoreDamage returns err unless it is a *DamageError.
+func ignoreDamage(err error) error {
+	if isDamage(err) {
+		return nil
+	}
+	return err
+}

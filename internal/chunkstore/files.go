@@ -1,0 +1,118 @@
+package chunkstore
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"hubbard.example/ledgerkv/ledger"
+)
+
+const (
+	stagingSuffix    = ".tmp"
+	quarantineSuffix = ".damaged"
+)
+
+func (s *Store) getChunkPath(name ledger.ChunkName) string {
+	return s.fs.PathJoin(s.directory, name.String())
+}
+
+// closeReadOnly closes a handle that wrote nothing, so that no error of Close matters.
+func closeReadOnly(file io.Closer) {
+	_ = file.Close()
+}
+
+// createDirectory creates directory and its ancestors durably.
+func (s *Store) createDirectory(directory string) error {
+	parent := s.fs.PathDir(directory)
+	if _, err := s.fs.Stat(parent); errors.Is(err, fs.ErrNotExist) && parent != directory {
+		if err := s.createDirectory(parent); err != nil {
+			return err
+		}
+	}
+	if err := s.fs.MkdirAll(directory, 0o750); err != nil {
+		return fmt.Errorf("create directory %s: %w", directory, err)
+	}
+	return s.syncDirectory(parent)
+}
+
+func (s *Store) syncDirectory(directory string) error {
+	handle, err := s.fs.OpenDir(directory)
+	if err == nil {
+		defer closeReadOnly(handle)
+		err = handle.Sync()
+	}
+	if err != nil {
+		return fmt.Errorf("sync directory %s: %w", directory, err)
+	}
+	return nil
+}
+
+// createSiblingPath creates the sibling directory with suffix, and returns the path of fileName in it.
+func (s *Store) createSiblingPath(suffix, fileName string) (string, error) {
+	return s.fs.PathJoin(s.directory+suffix, fileName), s.createDirectory(s.directory + suffix)
+}
+
+// writeSiblingFile copies source to a synced file outside the ledger directory, and returns its path.
+func (s *Store) writeSiblingFile(suffix, fileName string, source io.Reader) (string, error) {
+	path, err := s.createSiblingPath(suffix, fileName)
+	if err != nil {
+		return "", err
+	}
+	file, err := s.fs.Create(path, writeCategory)
+	if err != nil {
+		return "", fmt.Errorf("create %s: %w", path, err)
+	}
+	// Periodic writeback keeps the final fsync from delaying the WAL on the same disk.
+	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: 1 << 20})
+	if _, err = io.Copy(file, source); err == nil {
+		err = file.Sync()
+	}
+	if err = errors.Join(err, file.Close()); err != nil {
+		return "", errors.Join(fmt.Errorf("write %s: %w", path, err), s.fs.Remove(path))
+	}
+	return path, nil
+}
+
+func (s *Store) renameFile(oldPath, newPath string) error {
+	if err := s.fs.Rename(oldPath, newPath); err != nil {
+		return fmt.Errorf("rename %s to %s: %w", oldPath, newPath, err)
+	}
+	return nil
+}
+
+// quarantineChunk moves a file out of the ledger directory, without deleting it.
+func (s *Store) quarantineChunk(name ledger.ChunkName) error {
+	path, err := s.createSiblingPath(quarantineSuffix, name.String())
+	if err != nil {
+		return err
+	}
+	if err := s.renameFile(s.getChunkPath(name), path); err != nil {
+		return err
+	}
+	return errors.Join(s.syncDirectory(s.directory+quarantineSuffix), s.syncDirectory(s.directory))
+}
+
+// truncateChunk moves the bytes from sizeBytes on to the quarantine directory.
+// vfs.FS cannot truncate, so the file is replaced by a copy of its prefix.
+func (s *Store) truncateChunk(name ledger.ChunkName, sizeBytes int64) error {
+	file, err := s.fs.Open(s.getChunkPath(name))
+	if err != nil {
+		return fmt.Errorf("open chunk %s to truncate it: %w", name, err)
+	}
+	defer closeReadOnly(file)
+	prefixPath, err := s.writeSiblingFile(stagingSuffix, name.String(), io.LimitReader(file, sizeBytes))
+	if err != nil {
+		return err
+	}
+	if _, err := s.writeSiblingFile(quarantineSuffix, fmt.Sprintf("%s.from-%d", name, sizeBytes), file); err != nil {
+		return err
+	}
+	if err := s.syncDirectory(s.directory + quarantineSuffix); err != nil {
+		return err
+	}
+	return s.renameFile(prefixPath, s.getChunkPath(name))
+}

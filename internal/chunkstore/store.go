@@ -1,0 +1,222 @@
+// Package chunkstore keeps a replica's committed records in chunk files.
+//
+// A chunk is open (being filled), pending (it has its footer, but is not yet
+// durable and keeps its ".open" name) or sealed. Appends only write to the page
+// cache; Sync makes chunks durable and seals them.
+//
+// Invariants:
+//   - File contents come from ledger.ChunkBuilder and the frames alone.
+//   - A file gets its ".chunk" name only after its content, and the content and
+//     directory entries of all earlier chunks, are durable.
+//   - The ledger directory holds chunks only. Temporary files are in the sibling
+//     "<directory>.tmp"; bytes that Open excludes are kept in "<directory>.damaged".
+package chunkstore
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"hubbard.example/ledgerkv/ledger"
+)
+
+const (
+	// writeThresholdBytes is the buffer size at which an append writes to the file.
+	writeThresholdBytes = 128 << 10
+	// maxPendingChunks bounds the file descriptors and memory that wait for Sync.
+	maxPendingChunks = 512
+
+	writeCategory vfs.DiskWriteCategory = "ledger"
+)
+
+// Store is the ledger directory of one replica. One goroutine at a time calls
+// AppendFrames; every other method is safe from any goroutine.
+type Store struct {
+	fs        vfs.FS
+	directory string
+	genesis   *ledger.Genesis
+
+	// Lock order: syncMutex or repairMutex, then renameMutex, then mutex.
+	// AppendFrames takes only mutex, which is never held during an fsync.
+
+	// syncMutex serializes Sync, StartWriteback and Close.
+	syncMutex sync.Mutex
+	// repairMutex serializes ReplaceChunk.
+	repairMutex sync.Mutex
+	// renameMutex keeps a file's name valid from its lookup until it is opened.
+	renameMutex sync.RWMutex
+
+	mutex sync.Mutex
+	// sealedFirsts holds the first version of each sealed chunk, and of each run
+	// of missing ones. A range ends where the next one, or unsealed[0], starts.
+	sealedFirsts []ledger.Version
+	// unsealed holds the pending chunks, then the open chunk.
+	unsealed []*unsealedChunk
+	// buffer holds the open chunk's frames that are not yet written.
+	buffer []byte
+	// terminalErr is ErrClosed or the first failure of a sync. After a failed
+	// fsync the page cache cannot be trusted, so the operation is not retried.
+	terminalErr error
+}
+
+type unsealedChunk struct {
+	builder *ledger.ChunkBuilder
+	// file stays open until the chunk is sealed, so that the kernel keeps the
+	// inode and with it any writeback error that fsync must report.
+	file         vfs.File
+	writtenBytes int64
+	// Guarded by syncMutex.
+	syncedBytes    int64
+	writebackBytes int64
+}
+
+func (c *unsealedChunk) getOpenName() ledger.ChunkName {
+	return ledger.ChunkName{FirstVersion: c.builder.GetHeader().GetFirstVersion()}
+}
+
+// writeAt writes data at an explicit offset, so that a failed write can be repeated.
+func (c *unsealedChunk) writeAt(data []byte, offset int64) error {
+	if _, err := c.file.WriteAt(data, offset); err != nil {
+		return fmt.Errorf("write %d bytes at offset %d of chunk %s: %w", len(data), offset, c.getOpenName(), err)
+	}
+	c.writtenBytes = offset + int64(len(data))
+	return nil
+}
+
+func (c *unsealedChunk) closeFile() error {
+	if err := c.file.Close(); err != nil {
+		return fmt.Errorf("close chunk %s: %w", c.getOpenName(), err)
+	}
+	return nil
+}
+
+// AppendFrames appends whole frames of committed records. It skips versions
+// that the ledger already holds and returns ErrVersionGap if one is omitted.
+// After an error the frames before the failing one remain appended, and after a
+// write error, such as a full disk, the call can be repeated.
+//
+// It does not fsync, unless maxPendingChunks chunks wait for Sync.
+func (s *Store) AppendFrames(frames []byte) error {
+	for {
+		remainder, err := s.appendWithinPendingLimit(frames)
+		if err != nil || len(remainder) == 0 {
+			return err
+		}
+		if err := s.Sync(); err != nil {
+			return err
+		}
+		frames = remainder
+	}
+}
+
+func (s *Store) appendWithinPendingLimit(frames []byte) (remainder []byte, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.terminalErr != nil {
+		return nil, s.terminalErr
+	}
+	for len(frames) > 0 && len(s.unsealed) <= maxPendingChunks {
+		var frame []byte
+		if frame, frames, err = ledger.CutFrame(frames); err == nil {
+			err = s.appendFrameLocked(frame)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("append to the ledger after record %s: %w", s.getOpenChunkLocked().builder.GetLastID(), err)
+		}
+	}
+	return frames, nil
+}
+
+func (s *Store) appendFrameLocked(frame []byte) error {
+	id, _, err := ledger.DecodeRecordPrefix(frame[ledger.FrameHeaderBytes:])
+	if err != nil {
+		return err
+	}
+	builder := s.getOpenChunkLocked().builder
+	switch lastID := builder.GetLastID(); {
+	case id.Version == lastID.Version && id != lastID:
+		return fmt.Errorf("%w: replayed record is %s", ErrDiverged, id)
+	case id.Version <= lastID.Version:
+		return nil
+	case id.Version > lastID.Version+1:
+		return fmt.Errorf("%w: record has version %d, expected %d", ErrVersionGap, id.Version, lastID.Version+1)
+	case !builder.HasCapacity(len(frame)):
+		err = s.completeOpenChunkLocked()
+	case len(s.buffer) >= writeThresholdBytes:
+		err = s.writeBufferedLocked()
+	}
+	if err != nil {
+		return err
+	}
+	if err := s.getOpenChunkLocked().builder.AddFrame(frame); err != nil {
+		return err
+	}
+	s.buffer = append(s.buffer, frame...)
+	return nil
+}
+
+// completeOpenChunkLocked writes the footer and starts the next chunk. Each step is idempotent.
+func (s *Store) completeOpenChunkLocked() error {
+	if err := s.writeBufferedLocked(); err != nil {
+		return err
+	}
+	chunk := s.getOpenChunkLocked()
+	if err := chunk.writeAt(chunk.builder.AppendFooter(nil), chunk.builder.GetSize()); err != nil {
+		return err
+	}
+	return s.startChunkLocked(chunk.builder.GetNextHeader())
+}
+
+func (s *Store) startChunkLocked(header *ledger.ChunkHeader) error {
+	chunk, err := s.openUnsealedChunk(ledger.NewChunkBuilder(s.genesis, header), 0)
+	if err != nil {
+		return err
+	}
+	if err := chunk.writeAt(header.AppendEncoding(nil, s.genesis), 0); err != nil {
+		return errors.Join(err, chunk.closeFile())
+	}
+	s.unsealed = append(s.unsealed, chunk)
+	return nil
+}
+
+func (s *Store) openUnsealedChunk(builder *ledger.ChunkBuilder, writtenBytes int64) (*unsealedChunk, error) {
+	chunk := &unsealedChunk{builder: builder, writtenBytes: writtenBytes}
+	file, err := s.fs.OpenReadWrite(s.getChunkPath(chunk.getOpenName()), writeCategory)
+	if err != nil {
+		return nil, fmt.Errorf("open chunk %s for writing: %w", chunk.getOpenName(), err)
+	}
+	chunk.file = file
+	return chunk, nil
+}
+
+// WriteBuffered writes the appended records to the file system, without fsync.
+func (s *Store) WriteBuffered() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.writeBufferedLocked()
+}
+
+func (s *Store) writeBufferedLocked() error {
+	if s.terminalErr != nil || len(s.buffer) == 0 {
+		return s.terminalErr
+	}
+	chunk := s.getOpenChunkLocked()
+	if err := chunk.writeAt(s.buffer, chunk.writtenBytes); err != nil {
+		return err
+	}
+	s.buffer = s.buffer[:0]
+	return nil
+}
+
+// GetLastID returns the ID of the last appended record.
+func (s *Store) GetLastID() ledger.TransactionID {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.getOpenChunkLocked().builder.GetLastID()
+}
+
+func (s *Store) getOpenChunkLocked() *unsealedChunk {
+	return s.unsealed[len(s.unsealed)-1]
+}

@@ -1,0 +1,206 @@
+package chunkstore
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"hubbard.example/ledgerkv/ledger"
+)
+
+const scanBufferBytes = 64 << 10
+
+// chunkView gives random access to the records that one chunk held at an
+// instant. It is used without locks, and the caller closes file.
+type chunkView struct {
+	genesis     *ledger.Genesis
+	name        ledger.ChunkName
+	file        vfs.File
+	lastVersion ledger.Version
+	// framesEnd is the offset after the last frame.
+	framesEnd int64
+	// blocks is the index of an unsealed chunk. The writer may still set the
+	// hash of the last entry, which is read only if that block was complete.
+	blocks []ledger.BlockEntry
+	// endRoot is the root in the trailer of a sealed chunk.
+	endRoot ledger.Hash
+}
+
+// openView opens the chunk that holds, or would next hold, version, which is at least 1.
+func (s *Store) openView(version ledger.Version) (*chunkView, error) {
+	s.renameMutex.RLock()
+	defer s.renameMutex.RUnlock()
+	view, err := s.locateChunk(version)
+	if err != nil {
+		return nil, err
+	}
+	return view, s.openViewFile(view)
+}
+
+func (s *Store) locateChunk(version ledger.Version) (*chunkView, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if version < s.unsealed[0].getOpenName().FirstVersion {
+		index, isFirst := slices.BinarySearch(s.sealedFirsts, version)
+		if !isFirst {
+			index--
+		}
+		return s.newView(s.getSealedNameLocked(index)), nil
+	}
+	if err := s.writeBufferedLocked(); err != nil {
+		return nil, err
+	}
+	index := len(s.unsealed) - 1
+	for s.unsealed[index].getOpenName().FirstVersion > version {
+		index--
+	}
+	chunk := s.unsealed[index]
+	view := s.newView(chunk.getOpenName())
+	view.lastVersion, view.framesEnd = chunk.builder.GetLastID().Version, chunk.builder.GetSize()
+	view.blocks = chunk.builder.GetBlocks()
+	return view, nil
+}
+
+func (s *Store) getSealedNameLocked(index int) ledger.ChunkName {
+	next := s.unsealed[0].getOpenName().FirstVersion
+	if index+1 < len(s.sealedFirsts) {
+		next = s.sealedFirsts[index+1]
+	}
+	return ledger.ChunkName{FirstVersion: s.sealedFirsts[index], LastVersion: next - 1}
+}
+
+func (s *Store) newView(name ledger.ChunkName) *chunkView {
+	return &chunkView{genesis: s.genesis, name: name, lastVersion: name.LastVersion}
+}
+
+func (s *Store) openChunk(name ledger.ChunkName) (vfs.File, error) {
+	file, err := s.fs.Open(s.getChunkPath(name))
+	if err != nil {
+		return nil, wrapChunkError(name, 0, err)
+	}
+	return file, nil
+}
+
+func (s *Store) openViewFile(view *chunkView) (err error) {
+	if view.file, err = s.openChunk(view.name); err != nil || !view.name.IsSealed() {
+		return err
+	}
+	if err := view.readTrailer(); err != nil {
+		closeReadOnly(view.file)
+		return err
+	}
+	return nil
+}
+
+// readTrailer locates the index. The index is addressed from the end of the
+// file, so the trailer is verified first, to detect a changed file size.
+func (v *chunkView) readTrailer() error {
+	info, err := v.file.Stat()
+	if err != nil {
+		return wrapChunkError(v.name, 0, err)
+	}
+	v.framesEnd = info.Size() - ledger.GetChunkFooterSize(v.name.FirstVersion, v.name.LastVersion)
+	if v.framesEnd <= 0 || v.framesEnd >= info.Size() {
+		return wrapChunkError(v.name, info.Size(), fmt.Errorf("%w: file is smaller than its footer", ledger.ErrTruncated))
+	}
+	offset := info.Size() - int64(ledger.ChunkTrailerBytes)
+	encoding, err := v.readSection(offset, ledger.ChunkTrailerBytes)
+	if err != nil {
+		return err
+	}
+	end, err := ledger.ParseChunkTrailer(encoding)
+	if err == nil && end.Version != v.name.LastVersion {
+		err = fmt.Errorf("%w: last version in the trailer is %d, expected %d", ledger.ErrCorrupt, end.Version, v.name.LastVersion)
+	}
+	if err != nil {
+		return wrapChunkError(v.name, offset, err)
+	}
+	v.endRoot = end.Root
+	return nil
+}
+
+func (v *chunkView) readSection(offset int64, sizeBytes int) ([]byte, error) {
+	section := make([]byte, sizeBytes)
+	count, err := v.file.ReadAt(section, offset)
+	if count == sizeBytes {
+		return section, nil
+	}
+	if errors.Is(err, io.EOF) {
+		err = fmt.Errorf("%w: section has %d of %d bytes", ledger.ErrTruncated, count, sizeBytes)
+	}
+	return nil, wrapChunkError(v.name, offset, err)
+}
+
+func (v *chunkView) readHeader() (ledger.ChunkHeader, error) {
+	// Reading up to the largest header lets a newer or foreign header be named as such.
+	encoding, err := io.ReadAll(io.NewSectionReader(v.file, 0, int64(ledger.MaxChunkHeaderBytes)))
+	if err != nil {
+		return ledger.ChunkHeader{}, wrapChunkError(v.name, 0, err)
+	}
+	header, err := v.genesis.ParseChunkHeader(encoding, v.name.FirstVersion)
+	if err != nil {
+		return ledger.ChunkHeader{}, wrapChunkError(v.name, 0, err)
+	}
+	return header, nil
+}
+
+// readBlocks returns the index entries from start up to, and excluding, end.
+func (v *chunkView) readBlocks(start, end int) ([]ledger.BlockEntry, error) {
+	if !v.name.IsSealed() {
+		return v.blocks[start:end], nil
+	}
+	offset := v.framesEnd + int64(len(ledger.FooterMagic)+start*ledger.BlockEntryBytes)
+	encoding, err := v.readSection(offset, (end-start)*ledger.BlockEntryBytes)
+	if err != nil {
+		return nil, err
+	}
+	blocks := make([]ledger.BlockEntry, end-start)
+	for index := range blocks {
+		entryOffset := index * ledger.BlockEntryBytes
+		if blocks[index], err = ledger.ParseBlockEntry(encoding[entryOffset:]); err != nil {
+			return nil, wrapChunkError(v.name, offset+int64(entryOffset), err)
+		}
+	}
+	return blocks, nil
+}
+
+// scanFrames passes the verified frames from version first to visit, until the
+// view ends or visit returns false. A frame is valid only during the call.
+func (v *chunkView) scanFrames(first ledger.Version, visit func(ledger.Version, []byte) bool) error {
+	blockIndex := ledger.GetBlockIndex(v.name.FirstVersion, first)
+	blocks, err := v.readBlocks(blockIndex, blockIndex+1)
+	if err != nil {
+		return err
+	}
+	start := int64(blocks[0].Offset)
+	sizeBytes := max(v.framesEnd-start, 0)
+	reader := ledger.NewFrameReader(io.NewSectionReader(v.file, start, sizeBytes), int(min(scanBufferBytes, sizeBytes)))
+	for version := max(v.name.FirstVersion, first-(first-1)%ledger.BlockVersions); version <= v.lastVersion; version++ {
+		offset := start + reader.GetOffset()
+		frame, err := readFrameOfVersion(reader, version)
+		if err != nil {
+			return wrapChunkError(v.name, offset, err)
+		}
+		if version >= first && !visit(version, frame) {
+			break
+		}
+	}
+	return nil
+}
+
+func readFrameOfVersion(reader *ledger.FrameReader, version ledger.Version) ([]byte, error) {
+	frame, err := reader.ReadFrame()
+	if errors.Is(err, io.EOF) {
+		return nil, fmt.Errorf("%w: frames end before version %d", ledger.ErrTruncated, version)
+	} else if err != nil {
+		return nil, err
+	}
+	id, _, err := ledger.DecodeRecordPrefix(frame[ledger.FrameHeaderBytes:])
+	if err == nil && id.Version != version {
+		err = fmt.Errorf("%w: record has version %d, expected %d", ledger.ErrCorrupt, id.Version, version)
+	}
+	return frame, err
+}
