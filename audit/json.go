@@ -1,0 +1,103 @@
+package audit
+
+import (
+	"encoding/base64"
+	"strconv"
+	"time"
+	"unicode"
+	"unicode/utf8"
+
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// timeLayout is RFC 3339 with a fixed width, so that times sort as text.
+const timeLayout = "2006-01-02T15:04:05.000000Z07:00"
+
+func appendTime(buffer []byte, timestamp ledger.Timestamp) []byte {
+	return time.UnixMicro(int64(timestamp)).UTC().AppendFormat(buffer, timeLayout)
+}
+
+func appendTransactionID(buffer []byte, id ledger.TransactionID) []byte {
+	buffer, _ = id.AppendText(buffer) // Never fails.
+	return buffer
+}
+
+// appendTransactionJSON appends a transaction as one line of JSON.
+func appendTransactionJSON(buffer []byte, record *ledger.Record) []byte {
+	buffer = appendTransactionID(append(buffer, `{"transaction_id":"`...), record.ID)
+	buffer = appendTime(append(buffer, `","time":"`...), record.Time)
+	buffer = appendJSONField(append(buffer, `",`...), "principal", record.Principal)
+	buffer = appendJSONField(append(buffer, ','), "client_id", record.ClientID)
+	buffer = strconv.AppendUint(append(buffer, `,"request_number":`...), record.RequestNumber, 10)
+	buffer = append(buffer, `,"writes":[`...)
+	for index := range record.Writes {
+		write := &record.Writes[index]
+		if index > 0 {
+			buffer = append(buffer, ',')
+		}
+		buffer = appendJSONField(append(buffer, '{'), "key", write.Key)
+		if write.Delete {
+			buffer = append(buffer, `,"delete":true`...)
+		} else {
+			buffer = appendJSONField(append(buffer, ','), "value", write.Value)
+		}
+		buffer = append(buffer, '}')
+	}
+	return append(buffer, "]}\n"...)
+}
+
+// AppendJSON appends the entry as a JSON object with the fields key, value (or
+// value_base64) and transaction_id, as in a scan response.
+func (e *Entry) AppendJSON(buffer []byte) []byte {
+	buffer = appendJSONField(append(buffer, '{'), "key", e.Key)
+	buffer = appendJSONField(append(buffer, ','), "value", e.Value)
+	buffer = appendTransactionID(append(buffer, `,"transaction_id":"`...), e.TransactionID)
+	return append(buffer, `"}`...)
+}
+
+// appendJSONField appends "name":"text" if value is UTF-8, else "name_base64":"base64".
+func appendJSONField(buffer []byte, name string, value []byte) []byte {
+	buffer = append(append(buffer, '"'), name...)
+	if utf8.Valid(value) {
+		buffer = appendJSONEscaped(append(buffer, `":"`...), value)
+	} else {
+		buffer = base64.StdEncoding.AppendEncode(append(buffer, `_base64":"`...), value)
+	}
+	return append(buffer, '"')
+}
+
+// appendJSONEscaped appends valid UTF-8 text as the content of a JSON string.
+func appendJSONEscaped(buffer, text []byte) []byte {
+	const hexDigits = "0123456789abcdef"
+	copiedBytes := 0
+	for offset := 0; offset < len(text); {
+		if next := text[offset]; next >= ' ' && next <= '~' && next != '"' && next != '\\' {
+			offset++
+			continue
+		}
+		character, size := utf8.DecodeRune(text[offset:])
+		buffer = append(buffer, text[copiedBytes:offset]...)
+		switch {
+		case character == '"' || character == '\\':
+			buffer = append(buffer, '\\', byte(character))
+		case character == '\n':
+			buffer = append(buffer, `\n`...)
+		case isControlCharacter(character):
+			buffer = append(buffer, '\\', 'u', hexDigits[character>>12], hexDigits[character>>8&15], hexDigits[character>>4&15], hexDigits[character&15])
+		default:
+			buffer = append(buffer, text[offset:offset+size]...)
+		}
+		offset += size
+		copiedBytes = offset
+	}
+	return append(buffer, text[copiedBytes:]...)
+}
+
+// isControlCharacter reports whether character can end a line, command a
+// terminal or reorder displayed text. All such characters are below U+10000.
+func isControlCharacter(character rune) bool {
+	if character <= unicode.MaxLatin1 {
+		return unicode.IsControl(character)
+	}
+	return character == '\u2028' || character == '\u2029' || unicode.Is(unicode.Bidi_Control, character)
+}

@@ -1,0 +1,81 @@
+package audit
+
+import (
+	"context"
+	"errors"
+
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// errRangeEnd stops a scan at the last requested version.
+var errRangeEnd = errors.New("end of the version range")
+
+// Range selects the versions From through To. Zero is the ledger's start or end.
+type Range struct {
+	From ledger.Version
+	To   ledger.Version
+}
+
+func (r Range) containsVersion(version ledger.Version) bool {
+	return version >= r.From && (r.To == 0 || version <= r.To)
+}
+
+// ReadRecords calls visit with each record, of every kind, of versions from
+// through to, in order. Zero selects the ledger's start or end, and to may exceed
+// the last version. The record and its byte slices are valid only during the call.
+//
+// An error of visit ends the iteration and is returned unchanged. An incomplete
+// frame at the end of the last open chunk is ignored.
+func ReadRecords(directory string, from, to ledger.Version, visit func(*ledger.Record) error) error {
+	return readRange(context.Background(), directory, Range{From: from, To: to}, func(record *ledger.Record, _ []byte, _ Location) error {
+		return visit(record)
+	})
+}
+
+func readRange(ctx context.Context, directory string, versions Range, visit func(*ledger.Record, []byte, Location) error) error {
+	files, genesis, err := listChunksWithoutTrust(directory, versions)
+	if err != nil {
+		return err
+	}
+	var sequence sequenceChecker
+	for _, file := range files {
+		scan, err := scanChunk(file, genesis, func(scan *chunkScan) error {
+			return scan.visitRecords(ctx, func(record *ledger.Record, frame []byte) error {
+				// No record is visited before its chunk is known to continue the previous one.
+				if sequence.previous != scan {
+					if err := sequence.addChunk(scan); err != nil {
+						return err
+					}
+				}
+				if versions.containsVersion(record.ID.Version) {
+					if err := visit(record, frame, scan.frameLocation); err != nil {
+						return err
+					}
+				}
+				if record.ID.Version == versions.To {
+					return errRangeEnd
+				}
+				return nil
+			})
+		})
+		if errors.Is(err, errRangeEnd) {
+			return nil
+		}
+		if err == nil && sequence.previous != scan {
+			err = sequence.addChunk(scan)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func listChunksWithoutTrust(directory string, versions Range) ([]chunkFile, *ledger.Genesis, error) {
+	files, err := listChunks(directory, versions.From, versions.To)
+	if err != nil {
+		return nil, nil, err
+	}
+	genesis, err := inferGenesis(files[0])
+	return files, genesis, err
+}

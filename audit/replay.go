@@ -1,0 +1,141 @@
+package audit
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// DefaultReplayMemoryBytes is the default size of the sort buffer of Replay.
+const DefaultReplayMemoryBytes = 256 << 20
+
+// Entry is a key of the replayed state.
+type Entry struct {
+	Key           []byte
+	Value         []byte
+	TransactionID ledger.TransactionID
+}
+
+// ReplayOptions configures Replay.
+type ReplayOptions struct {
+	// To is the version of the state; zero selects the last version.
+	To ledger.Version
+	// TemporaryDirectory needs space for all replayed writes. It defaults to os.TempDir.
+	TemporaryDirectory string
+	// MemoryBytes is the size of the sort buffer. It defaults to DefaultReplayMemoryBytes.
+	MemoryBytes int
+}
+
+// ReplayResult describes the replayed state.
+type ReplayResult struct {
+	LastID      ledger.TransactionID
+	KeyCount    uint64
+	StateDigest ledger.StateDigest
+}
+
+// Replay calls visit with each entry of the state at a version, in key order. The
+// entry is valid only during the call.
+//
+// It checks each snapshot's digest, and each write's previous version and replaced
+// hash against the key's preceding write. Together these imply that the digests
+// are those of the real states. The writes are checked in key order, so entries
+// can be visited before an error is returned.
+func Replay(ctx context.Context, directory string, options ReplayOptions, visit func(*Entry) error) (result ReplayResult, err error) {
+	runDirectory, err := os.MkdirTemp(options.TemporaryDirectory, "ledgerkv-replay-")
+	if err != nil {
+		return ReplayResult{}, fmt.Errorf("create temporary directory: %w", err)
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(runDirectory)) }()
+
+	sorter := newWriteSorter(runDirectory, cmp.Or(max(options.MemoryBytes, 0), DefaultReplayMemoryBytes))
+	if result, err = sortWrites(ctx, directory, options.To, sorter); err != nil {
+		return ReplayResult{}, err
+	}
+	var state keyState
+	visitLiveEntry := func() error {
+		if !state.exists {
+			return nil
+		}
+		result.KeyCount++
+		return visit(&state.Entry)
+	}
+	err = sorter.visitWrites(ctx, func(id ledger.TransactionID, write *ledger.Write) error {
+		if !bytes.Equal(write.Key, state.Key) {
+			if err := visitLiveEntry(); err != nil {
+				return err
+			}
+			state = keyState{Entry: Entry{Key: append(state.Key[:0], write.Key...), Value: state.Value[:0]}}
+		}
+		if err := state.applyWrite(id, write); err != nil {
+			return locateError(ctx, directory, id.Version, fmt.Errorf("write of key %.200q: %w", write.Key, err))
+		}
+		return nil
+	})
+	if err != nil {
+		return ReplayResult{}, err
+	}
+	err = visitLiveEntry()
+	return result, err
+}
+
+// sortWrites adds the writes through version to to sorter, and checks the snapshots.
+func sortWrites(ctx context.Context, directory string, to ledger.Version, sorter *writeSorter) (result ReplayResult, err error) {
+	err = readRange(ctx, directory, Range{To: to}, func(record *ledger.Record, _ []byte, location Location) error {
+		result.LastID = record.ID
+		result.StateDigest.ApplyRecord(record)
+		if record.Kind != ledger.KindSnapshot {
+			return sorter.addWrites(record)
+		}
+		recorded, err := parseStateDigest(record)
+		if err == nil {
+			err = checkStateDigest(recorded, result.StateDigest)
+		}
+		if err != nil {
+			return &CheckError{Location: location, Err: err}
+		}
+		return nil
+	})
+	if err == nil && result.LastID.Version < to {
+		err = fmt.Errorf("cannot replay to version %d: ledger ends at version %d", to, result.LastID.Version)
+	}
+	return result, err
+}
+
+// locateError attributes cause to the record of version.
+func locateError(ctx context.Context, directory string, version ledger.Version, cause error) error {
+	failure := &CheckError{Location: Location{File: directory, Version: version}, Err: cause}
+	err := readRange(ctx, directory, Range{From: version, To: version}, func(_ *ledger.Record, _ []byte, location Location) error {
+		failure.Location = location
+		return nil
+	})
+	return errors.Join(failure, err)
+}
+
+// keyState is the result of the writes of one key so far.
+type keyState struct {
+	Entry
+	exists bool
+}
+
+func (s *keyState) applyWrite(id ledger.TransactionID, write *ledger.Write) error {
+	previousVersion := s.TransactionID.Version
+	switch {
+	case previousVersion == id.Version:
+		return errors.New("record writes the key more than once")
+	case write.PreviousVersion != previousVersion:
+		return fmt.Errorf("previous version is %d, replay computed %d", write.PreviousVersion, previousVersion)
+	case write.Replaces != s.exists:
+		return fmt.Errorf("replaces flag is %t, replay computed %t", write.Replaces, s.exists)
+	case s.exists:
+		if expected := ledger.HashEntry(s.Key, previousVersion, s.Value); write.ReplacedHash != expected {
+			return fmt.Errorf("replaced hash is %s, replay computed %s", write.ReplacedHash, expected)
+		}
+	}
+	s.TransactionID, s.Value, s.exists = id, append(s.Value[:0], write.Value...), !write.Delete
+	return nil
+}

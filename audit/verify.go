@@ -1,0 +1,166 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// VerifyOptions configures Verify.
+type VerifyOptions struct {
+	// Genesis is the content of trust.json. It is required.
+	Genesis *ledger.Genesis
+	// Checkpoint is a signed note that the auditor kept, or nil. The ledger must
+	// reach its version and have its root there.
+	Checkpoint []byte
+	// Resume states that the ledger was verified through Checkpoint. Verification
+	// starts at the chunk of the last snapshot that Checkpoint covers, and earlier
+	// chunks are not read.
+	Resume bool
+	// ReportProgress, if set, is called after each chunk, never concurrently.
+	ReportProgress func(verifiedChunkCount, totalChunkCount int)
+}
+
+// VerifyResult describes the verified records, FirstVersion through LastID.
+type VerifyResult struct {
+	FirstVersion     ledger.Version       `json:"first_version"`
+	LastVersion      ledger.Version       `json:"last_version"`
+	LastID           ledger.TransactionID `json:"last_transaction_id"`
+	ChunkCount       int                  `json:"chunk_count"`
+	TransactionCount uint64               `json:"transaction_count"`
+	SnapshotCount    uint64               `json:"snapshot_count"`
+	CheckpointCount  uint64               `json:"checkpoint_count"`
+	// SignedVersion is the highest version that a checkpoint covers, or 0. The
+	// UnsignedRecordCount later records are consistent but not authenticated.
+	SignedVersion       ledger.Version `json:"signed_version"`
+	UnsignedRecordCount uint64         `json:"unsigned_record_count"`
+	// IncompleteTails holds the start of each header, frame or footer that an open chunk ends in.
+	IncompleteTails []Location `json:"incomplete_tails"`
+	// HasOpenChunk is false if the last file is sealed, so the copy omits the node's newest records.
+	HasOpenChunk bool `json:"has_open_chunk"`
+	// Checkpoint is the signed note of SignedVersion, or nil.
+	Checkpoint []byte `json:"-"`
+	// StateDigest is the digest of the state at LastID.
+	StateDigest ledger.StateDigest `json:"-"`
+}
+
+// Verify checks every byte of a ledger directory, on all cores. A failed check
+// is returned as a *CheckError.
+func Verify(ctx context.Context, directory string, options VerifyOptions) (*VerifyResult, error) {
+	if options.Genesis == nil || (options.Resume && options.Checkpoint == nil) {
+		return nil, errors.New("verify ledger: option Genesis is required, and option Resume requires option Checkpoint")
+	}
+	genesis := options.Genesis
+	signatures, err := ledger.NewVerifier(genesis)
+	if err != nil {
+		return nil, err
+	}
+	var kept ledger.Checkpoint
+	if options.Checkpoint != nil {
+		if kept, err = signatures.OpenNote(options.Checkpoint); err != nil {
+			return nil, fmt.Errorf("open kept checkpoint: %w", err)
+		}
+	}
+	var resumeVersion ledger.Version
+	if options.Resume {
+		resumeVersion = kept.Version - kept.Version%genesis.SnapshotInterval
+	}
+	files, err := listChunks(directory, resumeVersion, 0)
+	if err != nil {
+		return nil, err
+	}
+
+	verifier := ledgerVerifier{result: VerifyResult{FirstVersion: files[0].name.FirstVersion, IncompleteTails: []Location{}}}
+	err = scanChunksInParallel(ctx, files, genesis,
+		func(ctx context.Context, scan *chunkScan) (*chunkVerifier, error) {
+			chunk := &chunkVerifier{scan: scan, signatures: signatures, roots: rootFinder{files: files, genesis: genesis}}
+			return chunk, chunk.verifyRecords(ctx)
+		},
+		func(_ *chunkScan, chunk *chunkVerifier) error {
+			err := verifier.addChunk(chunk)
+			if err == nil && options.ReportProgress != nil {
+				options.ReportProgress(verifier.result.ChunkCount, len(files))
+			}
+			return err
+		})
+	if err != nil {
+		return nil, err
+	}
+	result := &verifier.result
+	if result.LastVersion == 0 {
+		return nil, newCheckError(verifier.lastScan.frameLocation, "%w: ledger has no genesis record", ledger.ErrTruncated)
+	}
+	result.SignedVersion, result.Checkpoint = verifier.lastCheckpoint.Version, verifier.lastCheckpoint.note
+	if kept.Version > 0 {
+		if err := verifier.checkKeptCheckpoint(ctx, &rootFinder{files: files, genesis: genesis}, kept); err != nil {
+			return nil, err
+		}
+		if kept.Version > result.SignedVersion {
+			result.SignedVersion, result.Checkpoint = kept.Version, options.Checkpoint
+		}
+	}
+	result.UnsignedRecordCount = uint64(result.LastVersion - result.SignedVersion)
+	return result, nil
+}
+
+// ledgerVerifier joins the results of the chunks, in ledger order.
+type ledgerVerifier struct {
+	result         VerifyResult
+	lastScan       *chunkScan
+	lastCheckpoint checkpointPoint
+}
+
+func (v *ledgerVerifier) addChunk(chunk *chunkVerifier) error {
+	result, scan := &v.result, chunk.scan
+	if previous := v.lastScan; previous != nil && scan.firstFrameBytes > 0 && previous.builder.HasCapacity(scan.firstFrameBytes) {
+		return newCheckError(previous.handle.getLocation(previous.builder.GetSize(), previous.getLastVersion()),
+			"chunk ends before its boundary: the next record of %d bytes fits in the chunk size of %d bytes", scan.firstFrameBytes, scan.genesis.ChunkSizeBytes)
+	}
+	if chunk.snapshotCount > 0 {
+		if result.FirstVersion > ledger.GenesisID.Version && result.SnapshotCount == 0 {
+			// The kept checkpoint authenticates the first snapshot after a resume point.
+			result.StateDigest = chunk.firstSnapshot.computeStartDigest()
+		} else if err := chunk.firstSnapshot.checkDigest(result.StateDigest); err != nil {
+			return &CheckError{Location: chunk.firstSnapshot.location, Err: err}
+		}
+	}
+	if chunk.checkpointCount > 0 {
+		if err := chunk.firstCheckpoint.checkOrder(v.lastCheckpoint); err != nil {
+			return &CheckError{Location: chunk.firstCheckpoint.location, Err: err}
+		}
+		v.lastCheckpoint = chunk.lastCheckpoint
+	}
+
+	v.lastScan = scan
+	result.StateDigest.AddHash(ledger.Hash(chunk.digestChange))
+	result.ChunkCount++
+	result.TransactionCount += chunk.transactionCount
+	result.SnapshotCount += chunk.snapshotCount
+	result.CheckpointCount += chunk.checkpointCount
+	result.HasOpenChunk = !scan.handle.name.IsSealed()
+	if scan.builder != nil {
+		result.LastID = scan.builder.GetLastID()
+		result.LastVersion = result.LastID.Version
+	}
+	if scan.incompleteTail != nil {
+		result.IncompleteTails = append(result.IncompleteTails, *scan.incompleteTail)
+	}
+	return nil
+}
+
+func (v *ledgerVerifier) checkKeptCheckpoint(ctx context.Context, roots *rootFinder, kept ledger.Checkpoint) error {
+	if kept.Version > v.result.LastVersion {
+		return newCheckError(v.lastScan.frameLocation, "ledger is truncated: it ends at version %d, and the kept checkpoint covers version %d",
+			v.result.LastVersion, kept.Version)
+	}
+	root, err := roots.findRoot(ctx, kept.Version)
+	if err != nil {
+		return err
+	}
+	if err := checkRoot(kept, root); err != nil {
+		return locateError(ctx, v.lastScan.handle.directory, kept.Version, fmt.Errorf("kept checkpoint: %w", err))
+	}
+	return nil
+}

@@ -1,0 +1,172 @@
+package audit
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// chunkVerifier checks the records of one chunk, independently of the verifiers
+// of other chunks. It retains what ledgerVerifier needs to join the results.
+type chunkVerifier struct {
+	scan       *chunkScan
+	signatures *ledger.Verifier
+	roots      rootFinder
+
+	previousTerm     ledger.Term
+	previousTime     ledger.Timestamp
+	transactionCount uint64
+	snapshotCount    uint64
+	checkpointCount  uint64
+	// digestChange is the sum of the chunk's changes to the state digest.
+	digestChange    ledger.StateDigest
+	firstSnapshot   snapshotPoint
+	firstCheckpoint checkpointPoint
+	lastCheckpoint  checkpointPoint
+}
+
+// snapshotPoint is a snapshot record with the chunk's digestChange up to it.
+type snapshotPoint struct {
+	location     Location
+	recorded     ledger.StateDigest
+	digestChange ledger.StateDigest
+}
+
+// computeStartDigest returns the digest before the chunk that the snapshot implies.
+func (p snapshotPoint) computeStartDigest() ledger.StateDigest {
+	p.recorded.SubtractHash(ledger.Hash(p.digestChange))
+	return p.recorded
+}
+
+func (p snapshotPoint) checkDigest(startDigest ledger.StateDigest) error {
+	startDigest.AddHash(ledger.Hash(p.digestChange))
+	return checkStateDigest(p.recorded, startDigest)
+}
+
+// checkpointPoint is a checkpoint record with valid signatures.
+type checkpointPoint struct {
+	ledger.Checkpoint
+	location Location
+	note     []byte
+}
+
+func (p checkpointPoint) checkOrder(previous checkpointPoint) error {
+	if p.Version < previous.Version {
+		return fmt.Errorf("checkpoint covers version %d, expected at least the previous checkpoint's %d", p.Version, previous.Version)
+	}
+	return nil
+}
+
+func (v *chunkVerifier) verifyRecords(ctx context.Context) error {
+	return v.scan.visitRecords(ctx, func(record *ledger.Record, frame []byte) error {
+		err := v.checkRecord(ctx, record, frame)
+		if err == nil || errors.Is(err, ctx.Err()) {
+			return err
+		}
+		return &CheckError{Location: v.scan.frameLocation, Err: err}
+	})
+}
+
+func (v *chunkVerifier) checkRecord(ctx context.Context, record *ledger.Record, frame []byte) error {
+	genesis, version := v.scan.genesis, record.ID.Version
+	if header := v.scan.builder.GetHeader(); version == header.GetFirstVersion() {
+		v.previousTerm, v.previousTime = header.PreviousTerm, header.PreviousTime
+	}
+	switch {
+	case record.ID.Term < v.previousTerm:
+		return fmt.Errorf("term is %d, expected at least the previous record's %d", record.ID.Term, v.previousTerm)
+	case record.Time < v.previousTime:
+		return fmt.Errorf("time is %d, expected at least the previous record's %d", record.Time, v.previousTime)
+	}
+	v.previousTerm, v.previousTime = record.ID.Term, record.Time
+
+	switch {
+	case version == ledger.GenesisID.Version:
+		if expected := genesis.GetRecord(); !bytes.Equal(frame, expected.AppendFrame(nil)) {
+			return errors.New("first record is not the genesis record of the trust file")
+		}
+		return nil
+	case genesis.IsSnapshotVersion(version) != (record.Kind == ledger.KindSnapshot):
+		return fmt.Errorf("record kind is %d, expected a snapshot record (kind %d) at exactly the multiples of %d",
+			record.Kind, ledger.KindSnapshot, genesis.SnapshotInterval)
+	case record.Kind == ledger.KindTransaction:
+		return v.checkTransaction(record)
+	case record.Kind == ledger.KindSnapshot:
+		return v.checkSnapshot(record)
+	case record.Kind == ledger.KindCheckpoint:
+		return v.checkCheckpoint(ctx, record)
+	default:
+		return fmt.Errorf("record kind %d is not valid after version 1", record.Kind)
+	}
+}
+
+func (v *chunkVerifier) checkTransaction(record *ledger.Record) error {
+	for index := range record.Writes {
+		switch write := &record.Writes[index]; {
+		case write.PreviousVersion >= record.ID.Version:
+			return fmt.Errorf("write of key %.200q has previous version %d, expected less than %d", write.Key, write.PreviousVersion, record.ID.Version)
+		case write.Replaces && write.PreviousVersion == 0:
+			return fmt.Errorf("write of key %.200q replaces a value but has no previous version", write.Key)
+		}
+	}
+	v.digestChange.ApplyRecord(record)
+	v.transactionCount++
+	return nil
+}
+
+// checkSnapshot checks later snapshots against the chunk's first, which
+// ledgerVerifier checks against the preceding chunks.
+func (v *chunkVerifier) checkSnapshot(record *ledger.Record) error {
+	recorded, err := parseStateDigest(record)
+	if err != nil {
+		return err
+	}
+	snapshot := snapshotPoint{location: v.scan.frameLocation, recorded: recorded, digestChange: v.digestChange}
+	if v.snapshotCount++; v.snapshotCount == 1 {
+		v.firstSnapshot = snapshot
+		return nil
+	}
+	return snapshot.checkDigest(v.firstSnapshot.computeStartDigest())
+}
+
+func (v *chunkVerifier) checkCheckpoint(ctx context.Context, record *ledger.Record) error {
+	signed, err := v.signatures.OpenNote(record.Payload)
+	if err != nil {
+		return err
+	}
+	if signed.Version == 0 || signed.Version >= record.ID.Version {
+		return fmt.Errorf("checkpoint covers version %d, expected 1 to %d", signed.Version, record.ID.Version-1)
+	}
+	checkpoint := checkpointPoint{Checkpoint: signed, location: v.scan.frameLocation, note: bytes.Clone(record.Payload)}
+	if err := checkpoint.checkOrder(v.lastCheckpoint); err != nil {
+		return err
+	}
+	v.lastCheckpoint = checkpoint
+	if v.checkpointCount++; v.checkpointCount == 1 {
+		v.firstCheckpoint = checkpoint
+	}
+
+	var root ledger.Hash
+	switch {
+	case signed.Version >= v.scan.handle.name.FirstVersion:
+		root, err = computeRoot(v.scan.handle, v.scan.builder, signed.Version)
+	case signed.Version >= v.roots.files[0].name.FirstVersion:
+		root, err = v.roots.findRoot(ctx, signed.Version)
+	default:
+		return nil // The root precedes the resume point, whose own root covers it.
+	}
+	if err != nil {
+		return err
+	}
+	return checkRoot(signed, root)
+}
+
+func checkRoot(signed ledger.Checkpoint, computed ledger.Hash) error {
+	if signed.Root != computed {
+		return fmt.Errorf("signed root of version %d is %s, computed %s: a record at or before that version was rewritten", signed.Version, signed.Root, computed)
+	}
+	return nil
+}
