@@ -111,8 +111,7 @@ func encodeGroup(buffer []byte, updates []Update) ([]byte, groupPayload, error) 
 	if len(payload.metadata) > MaxMetadataBytes {
 		return nil, payload, fmt.Errorf("metadata has %d bytes, limit is %d", len(payload.metadata), MaxMetadataBytes)
 	}
-	group := append(buffer[:0], make([]byte, groupHeaderBytes)...)
-	group = appendMetadata(group, payload.metadata)
+	group := appendMetadata(append(buffer[:0], make([]byte, groupHeaderBytes)...), payload.metadata)
 	for _, update := range updates {
 		for _, entry := range update.Entries {
 			group = codec.AppendUvarint(group, entry.GetIndex())
