@@ -12,8 +12,8 @@ import (
 	"time"
 )
 
-// An endpoint is penalized for a jittered interval that doubles with each
-// consecutive failure. Its clients return one by one as their penalties expire.
+// An endpoint is penalized for a jittered interval, which doubles if it fails
+// again soon afterwards. Its clients return one by one as their penalties expire.
 const (
 	minPenalty = 2 * time.Second
 	maxPenalty = 16 * time.Second
@@ -101,8 +101,8 @@ func (b *balancer) acquireEndpoint(now time.Time, usage []endpointUsage) *endpoi
 			}
 			rank[0] = int64(usage[index].attemptCount)
 		}
-		if candidate.failureCount > 0 {
-			rank[1] = max(int64(candidate.penalizedUntil.Sub(now)), 0)
+		if now.Before(candidate.penalizedUntil) {
+			rank[1] = int64(candidate.penalizedUntil.Sub(now))
 		}
 		if best == nil || slices.Compare(rank[:], bestRank[:]) < 0 {
 			best, bestRank = candidate, rank
@@ -112,31 +112,25 @@ func (b *balancer) acquireEndpoint(now time.Time, usage []endpointUsage) *endpoi
 	return best
 }
 
-// endpointHealth is what one attempt showed about its endpoint.
-type endpointHealth int
-
-const (
-	healthUnknown endpointHealth = iota
-	healthGood
-	healthBad
-)
-
 // releaseEndpoint ends an attempt that acquireEndpoint started.
-func (b *balancer) releaseEndpoint(target *endpoint, health endpointHealth) {
+func (b *balancer) releaseEndpoint(target *endpoint) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	target.attemptCount--
-	switch health {
-	case healthGood:
+}
+
+// penalizeEndpoint makes target a last choice for an interval.
+func (b *balancer) penalizeEndpoint(target *endpoint, now time.Time) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	switch {
+	case now.Before(target.penalizedUntil):
+		return // Concurrent calls that observe one failure count it once.
+	case now.After(target.penalizedUntil.Add(minPenalty)):
 		target.failureCount = 0
-	case healthBad:
-		// Concurrent calls that observe one failure count it once.
-		if now := time.Now(); target.failureCount == 0 || now.After(target.penalizedUntil) {
-			target.penalizedUntil = now.Add(computeBackoff(minPenalty, maxPenalty, target.failureCount))
-			target.failureCount++
-		}
-	case healthUnknown:
 	}
+	target.penalizedUntil = now.Add(computeBackoff(minPenalty, maxPenalty, target.failureCount))
+	target.failureCount++
 }
 
 // computeBackoff returns a random delay in the upper half of

@@ -31,7 +31,17 @@ type callResult struct {
 	failure *Error
 	// maybeSubmitted is set if any attempt can have entered a log.
 	maybeSubmitted bool
-	latency        time.Duration // of the final attempt
+	attemptCount   int
+	// The endpoint and the latency of the final attempt.
+	endpoint *endpoint
+	latency  time.Duration
+}
+
+func newCallResult(final *attempt, attemptCount int, maybeSubmitted bool) callResult {
+	return callResult{
+		body: final.body, failure: final.failure, endpoint: final.endpoint, latency: final.latency,
+		attemptCount: attemptCount, maybeSubmitted: maybeSubmitted,
+	}
 }
 
 // executeRequest sends r until a node gives a final response or the call ends.
@@ -51,8 +61,8 @@ func (c *Client) executeRequest(ctx context.Context, r request) (result callResu
 	first := attempt{endpoint: c.balancer.acquireEndpoint(now, nil), startTime: now}
 	complete := c.runInline(&first, &r, now.Add(min(hedgeDelay, maxInlineWait)))
 	if complete && first.isFinal() {
-		c.balancer.releaseEndpoint(first.endpoint, healthGood)
-		return callResult{body: first.body, failure: first.failure, maybeSubmitted: first.maybeSubmitted(), latency: first.latency}
+		c.balancer.releaseEndpoint(first.endpoint)
+		return newCallResult(&first, 1, first.maybeSubmitted())
 	}
 	call := &hedgedCall{
 		client:     c,
@@ -78,6 +88,7 @@ type hedgedCall struct {
 	retryDue      bool
 	lastStartTime time.Time
 
+	attemptCount   int
 	inFlightCount  int
 	failureCount   int
 	backoffCount   int
@@ -103,13 +114,13 @@ func (h *hedgedCall) runAttempts(ctx context.Context, first attempt, firstComple
 
 	// Only a completed attempt shows whether it was sent.
 	for h.inFlightCount > 0 {
-		loser, health := <-h.completed, healthUnknown
+		loser := <-h.completed
+		h.releaseAttempt(loser)
 		outrun := winner != nil && loser.startTime.Before(winner.startTime)
 		timedOut := winner == nil && errors.Is(contextErr, context.DeadlineExceeded)
 		if !loser.isFinal() && (outrun || timedOut) {
-			health = healthBad
+			h.client.recordFailure(loser.endpoint, loser.failure)
 		}
-		h.releaseAttempt(loser, health)
 		if winner == nil && loser.isFinal() {
 			winner = loser
 		} else if h.lastFailure == nil {
@@ -119,7 +130,7 @@ func (h *hedgedCall) runAttempts(ctx context.Context, first attempt, firstComple
 	if winner == nil {
 		return callResult{failure: newContextError(contextErr, h.lastFailure), maybeSubmitted: h.maybeSubmitted}
 	}
-	return callResult{body: winner.body, failure: winner.failure, maybeSubmitted: h.maybeSubmitted, latency: winner.latency}
+	return newCallResult(winner, h.attemptCount, h.maybeSubmitted)
 }
 
 // waitForFinalAttempt returns the first attempt with a final response, or nil when ctx ends.
@@ -133,7 +144,7 @@ func (h *hedgedCall) waitForFinalAttempt(ctx context.Context) *attempt {
 		case a := <-h.completed:
 			switch {
 			case a.isFinal():
-				h.releaseAttempt(a, healthGood)
+				h.releaseAttempt(a)
 				return a
 			case ctx.Err() != nil:
 				h.completed <- a // Interrupted, which is no evidence against the endpoint.
@@ -169,6 +180,7 @@ func (h *hedgedCall) registerAttempt(a *attempt) {
 	usage := &h.usage[a.endpoint.index]
 	usage.attemptCount++
 	usage.inFlight = true
+	h.attemptCount++
 	h.inFlightCount++
 	h.retryDue, h.lastStartTime = false, a.startTime
 	delay := h.hedgeDelay
@@ -178,14 +190,22 @@ func (h *hedgedCall) registerAttempt(a *attempt) {
 	h.timer.Reset(max(delay-time.Since(a.startTime), minHedgeWait))
 }
 
-func (h *hedgedCall) releaseAttempt(a *attempt, health endpointHealth) {
+func (h *hedgedCall) releaseAttempt(a *attempt) {
 	h.usage[a.endpoint.index].inFlight = false
 	h.inFlightCount--
 	h.maybeSubmitted = h.maybeSubmitted || a.maybeSubmitted()
-	h.client.balancer.releaseEndpoint(a.endpoint, health)
-	if health == healthBad {
-		h.client.pool.closeConnections(a.endpoint)
+	h.client.balancer.releaseEndpoint(a.endpoint)
+}
+
+// recordFailure moves later attempts away from an endpoint that failed or was
+// outrun. An overload concerns the whole cluster, and suspends hedging instead.
+func (c *Client) recordFailure(source *endpoint, failure *Error) {
+	if failure.Code == ErrOverloaded {
+		c.hedging.recordOverload(time.Now())
+		return
 	}
+	c.balancer.penalizeEndpoint(source, time.Now())
+	c.pool.closeConnections(source)
 }
 
 // scheduleRetry replaces a failed attempt: at once while other nodes are
@@ -193,13 +213,9 @@ func (h *hedgedCall) releaseAttempt(a *attempt, health endpointHealth) {
 func (h *hedgedCall) scheduleRetry(failed *attempt) {
 	h.lastFailure = failed.failure
 	h.failureCount++
+	h.releaseAttempt(failed)
+	h.client.recordFailure(failed.endpoint, failed.failure)
 	overloaded := failed.failure.Code == ErrOverloaded
-	if overloaded {
-		h.client.hedging.recordOverload(time.Now())
-		h.releaseAttempt(failed, healthUnknown)
-	} else {
-		h.releaseAttempt(failed, healthBad)
-	}
 	// During an overload, an attempt that is still in flight is not duplicated.
 	h.retryDue = !overloaded || h.inFlightCount == 0
 	var delay time.Duration

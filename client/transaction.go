@@ -96,9 +96,8 @@ func (t *Transaction) validate() *Error {
 	return nil
 }
 
-// encodeJSON encodes a valid transaction that has a request ID. It is written
-// without reflection because it runs once per commit.
-func (t *Transaction) encodeJSON() []byte {
+// estimateJSONBytes is an upper bound of the encoded size, unless keys need escapes.
+func (t *Transaction) estimateJSONBytes() int {
 	const syntaxBytes = 48
 	sizeBytes := 2*syntaxBytes + len(t.RequestID.ClientID)
 	for index := range t.Conditions {
@@ -107,8 +106,13 @@ func (t *Transaction) encodeJSON() []byte {
 	for _, write := range t.Writes {
 		sizeBytes += syntaxBytes + len(write.Key) + base64.StdEncoding.EncodedLen(len(write.Value))
 	}
+	return sizeBytes
+}
 
-	buffer := appendString(append(make([]byte, 0, sizeBytes), `{"client_id":`...), t.RequestID.ClientID)
+// encodeJSON encodes a valid transaction that has a request ID. It is written
+// without reflection because it runs once per commit.
+func (t *Transaction) encodeJSON() []byte {
+	buffer := appendString(append(make([]byte, 0, t.estimateJSONBytes()), `{"client_id":`...), t.RequestID.ClientID)
 	buffer = strconv.AppendUint(append(buffer, `,"request_number":`...), t.RequestID.Number, 10)
 	buffer = append(buffer, `,"conditions":[`...)
 	for index := range t.Conditions {

@@ -11,8 +11,8 @@ const (
 	// bulkBodyBytes is the body size from which transfer time dominates latency.
 	bulkBodyBytes = 64 << 10
 
-	minPollInterval = 2 * time.Millisecond
-	maxPollInterval = 100 * time.Millisecond
+	minConflictBackoff = 2 * time.Millisecond
+	maxConflictBackoff = 100 * time.Millisecond
 )
 
 // Result identifies a transaction and the request that produced it.
@@ -123,7 +123,7 @@ func (c *Client) Submit(ctx context.Context, transaction Transaction) (Submissio
 }
 
 // WaitForCommit returns the final result of a submission. If an election has
-// invalidated its ID, the request is sent again and receives another ID.
+// invalidated its ID, the request executes afresh and receives another ID.
 func (c *Client) WaitForCommit(ctx context.Context, submission Submission) (Result, error) {
 	ctx, cancel := context.WithDeadline(ctx, c.getDeadline(ctx))
 	defer cancel()
@@ -131,45 +131,18 @@ func (c *Client) WaitForCommit(ctx context.Context, submission Submission) (Resu
 	if requestID.Number == 0 {
 		return Result{}, newError(ErrInvalidRequest, "Submission.Transaction has no request ID").attributeToWrite(requestID, false)
 	}
-	// The status of an ID outlives the retained outcome of its request.
-	if status, err := c.GetTransactionStatus(ctx, submission.TransactionID); err == nil && status == StatusCommitted {
-		return Result{TransactionID: submission.TransactionID, RequestID: requestID}, nil
-	}
-	// A repeated request waits for the commit, which is faster than polling.
+	// A repeated request waits for the commit on the node, so no polling is needed.
 	body, failure := c.sendTransaction(ctx, &submission.Transaction, StatusCommitted)
 	if failure == nil {
 		return Result{TransactionID: body.TransactionID, RequestID: requestID}, nil
 	}
-	if failure.Code == ErrRequestExpired && c.WaitForTransaction(ctx, submission.TransactionID) == nil {
-		return Result{TransactionID: submission.TransactionID, RequestID: requestID}, nil
+	// The status of an ID outlives the retained outcome of its request.
+	if failure.Code == ErrRequestExpired {
+		if status, err := c.GetTransactionStatus(ctx, submission.TransactionID); err == nil && status == StatusCommitted {
+			return Result{TransactionID: submission.TransactionID, RequestID: requestID}, nil
+		}
 	}
 	return Result{RequestID: requestID}, failure.attributeToWrite(requestID, true)
-}
-
-// WaitForTransaction polls until id has a final status. It returns nil if id
-// is committed and ErrTransactionInvalid if it never will be.
-func (c *Client) WaitForTransaction(ctx context.Context, id TransactionID) error {
-	ctx, cancel := context.WithDeadline(ctx, c.getDeadline(ctx))
-	defer cancel()
-	// A node that is cut off reports pending indefinitely. A linearizable read
-	// fails there, which moves the polling to another node.
-	const pollsPerLivenessCheck = 8
-	for pollCount := 1; ; pollCount++ {
-		status, err := c.GetTransactionStatus(ctx, id)
-		switch {
-		case err != nil || status == StatusCommitted:
-			return err
-		case status == StatusInvalid:
-			return newError(ErrTransactionInvalid, "transaction %s was not committed and never will be", id)
-		case pollCount%pollsPerLivenessCheck == 0:
-			if _, err := c.Scan(ctx, ScanOptions{Limit: 1}); err != nil {
-				return err
-			}
-		}
-		if err := sleepContext(ctx, computeBackoff(minPollInterval, maxPollInterval, pollCount)); err != nil {
-			return newContextError(err, nil)
-		}
-	}
 }
 
 // Update is an atomic read-modify-write. It reads keys at one version, passes
@@ -200,12 +173,11 @@ func (c *Client) Update(ctx context.Context, keys []string, modify func(items ma
 		if err != nil || len(writes) == 0 {
 			return Result{}, err
 		}
-		transaction := Transaction{Conditions: conditions, Writes: writes}
-		result, err := c.Commit(ctx, transaction)
+		result, err := c.Commit(ctx, Transaction{Conditions: conditions, Writes: writes})
 		if !errors.Is(err, ErrConditionFailed) {
 			return result, err
 		}
-		if err := sleepContext(ctx, computeBackoff(minPollInterval, maxPollInterval, conflictCount)); err != nil {
+		if err := sleepContext(ctx, computeBackoff(minConflictBackoff, maxConflictBackoff, conflictCount)); err != nil {
 			conflict := newError(ErrConditionFailed, "%d consecutive conflicts", conflictCount+1)
 			return Result{}, newContextError(err, conflict).attributeToWrite(RequestID{}, false)
 		}

@@ -1,24 +1,135 @@
 package cli
 
 import (
+	"cmp"
 	"os"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
+
+	"hubbard.example/ledgerkv/client"
+	"hubbard.example/ledgerkv/ledger"
 )
 
 const (
-	endpointsVariable = "LEDGERKV_ENDPOINTS"
-	devEndpoints      = "http://127.0.0.1:7401,http://127.0.0.1:7402,http://127.0.0.1:7403,http://127.0.0.1:7404,http://127.0.0.1:7405"
+	endpointsVariable     = "LEDGERKV_ENDPOINTS"
+	devEndpoints          = "http://127.0.0.1:7401,http://127.0.0.1:7402,http://127.0.0.1:7403,http://127.0.0.1:7404,http://127.0.0.1:7405"
+	defaultRequestTimeout = 10 * time.Second
 )
 
 // addEndpointsFlag defines --endpoints. Its default is LEDGERKV_ENDPOINTS or,
 // if that is empty, the cluster of "ledgerkv dev".
 func addEndpointsFlag(command *cobra.Command) *[]string {
-	defaultValue := os.Getenv(endpointsVariable)
-	if defaultValue == "" {
-		defaultValue = devEndpoints
-	}
+	defaultValue := cmp.Or(os.Getenv(endpointsVariable), devEndpoints)
 	return command.Flags().StringSlice("endpoints", strings.Split(defaultValue, ","),
 		"comma-separated client `URLs` of the nodes; also read from "+endpointsVariable)
+}
+
+// clientFlags are the flags of every client command.
+type clientFlags struct {
+	endpoints *[]string
+	json      bool
+	timeout   time.Duration
+}
+
+func addClientFlags(command *cobra.Command, defaultTimeout time.Duration) *clientFlags {
+	flags := &clientFlags{endpoints: addEndpointsFlag(command)}
+	command.Flags().BoolVar(&flags.json, "json", false, "print JSON, one object per line")
+	command.Flags().DurationVar(&flags.timeout, "timeout", defaultTimeout, "time limit of each request, retries included")
+	return flags
+}
+
+// runWithClient calls run with a client and a printer for the command's output.
+func (f *clientFlags) runWithClient(command *cobra.Command, run func(*client.Client, *resultPrinter) error) error {
+	if f.timeout <= 0 {
+		return newUsageError("--timeout is %v, expected a positive duration", f.timeout)
+	}
+	connection, err := client.New(client.Options{
+		Endpoints:      *f.endpoints,
+		ClientID:       "cli",
+		Timeout:        f.timeout,
+		AttemptTimeout: max(f.timeout/2, client.DefaultAttemptTimeout),
+	})
+	if err != nil {
+		return newUsageError("--endpoints: %w", err)
+	}
+	defer connection.Close()
+	printer := newResultPrinter(command.OutOrStdout(), f.json)
+	return printer.finishOutput(run(connection, printer))
+}
+
+// transactionIDFlag is a flag value of the form term.sequence.
+type transactionIDFlag struct{ ledger.TransactionID }
+
+func (f *transactionIDFlag) Set(text string) error { return f.UnmarshalText([]byte(text)) }
+
+func (f *transactionIDFlag) Type() string { return "ID" }
+
+func (f *transactionIDFlag) String() string {
+	if f.IsZero() {
+		return ""
+	}
+	return f.TransactionID.String()
+}
+
+// sessionFlag selects a session read.
+type sessionFlag struct{ transactionIDFlag }
+
+func addSessionFlag(command *cobra.Command) *sessionFlag {
+	flag := &sessionFlag{}
+	command.Flags().Var(flag, "min-transaction-id", "read from any one node that has committed this ID, even without a majority (default: linearizable)")
+	return flag
+}
+
+// selectConsistency passes the flag's ID to the client and returns the level to read at.
+func (f *sessionFlag) selectConsistency(connection *client.Client) client.Consistency {
+	if f.IsZero() {
+		return client.Linearizable
+	}
+	connection.AdvanceSessionToken(f.TransactionID)
+	return client.Session
+}
+
+// writeFlags are the flags of put and delete.
+type writeFlags struct {
+	*clientFlags
+	ifValue         string
+	ifTransactionID transactionIDFlag
+	ifExists        bool
+	ifAbsent        bool
+	requestID       client.RequestID
+}
+
+func addWriteFlags(command *cobra.Command) *writeFlags {
+	flags := &writeFlags{clientFlags: addClientFlags(command, defaultRequestTimeout)}
+	set := command.Flags()
+	set.StringVar(&flags.ifValue, "if-value", "", "only if the key has this value")
+	set.Var(&flags.ifTransactionID, "if-transaction-id", "only if this transaction wrote the key last")
+	set.BoolVar(&flags.ifExists, "if-exists", false, "only if the key exists")
+	set.BoolVar(&flags.ifAbsent, "if-absent", false, "only if the key does not exist")
+	set.StringVar(&flags.requestID.ClientID, "client-id", "", "with --request-number: a request ID under which the command executes at most once")
+	set.Uint64Var(&flags.requestID.Number, "request-number", 0, "see --client-id; from 1")
+	for _, name := range []string{"if-value", "if-transaction-id", "if-exists"} {
+		command.MarkFlagsMutuallyExclusive("if-absent", name)
+	}
+	command.MarkFlagsRequiredTogether("client-id", "request-number")
+	return flags
+}
+
+// commitWrite commits one write under the conditions that the flags state.
+func (f *writeFlags) commitWrite(command *cobra.Command, write client.Write) error {
+	transaction := client.Transaction{Writes: []client.Write{write}, RequestID: f.requestID}
+	addCondition := func(enabled bool, condition client.Condition) {
+		if enabled {
+			transaction.Conditions = append(transaction.Conditions, condition)
+		}
+	}
+	addCondition(command.Flags().Changed("if-value"), client.RequireValue(write.Key, []byte(f.ifValue)))
+	addCondition(command.Flags().Changed("if-transaction-id"), client.RequireTransactionID(write.Key, f.ifTransactionID.TransactionID))
+	addCondition(f.ifExists, client.RequireExists(write.Key))
+	addCondition(f.ifAbsent, client.RequireAbsent(write.Key))
+	return f.runWithClient(command, func(connection *client.Client, printer *resultPrinter) error {
+		return printer.printCommit(connection.Commit(command.Context(), transaction))
+	})
 }

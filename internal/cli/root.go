@@ -35,6 +35,9 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
+	root.AddCommand(newDevCommand(), newInitCommand())
+	root.AddCommand(newGetCommand(), newPutCommand(), newDeleteCommand(), newScanCommand(), newTxnCommand(), newStatusCommand())
+	root.AddCommand(newAuditCommand())
 	return root
 }
 

@@ -1,0 +1,155 @@
+package client
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+)
+
+// maxTransactionJSONBytes admits a 4 MiB transaction in which every byte is escaped.
+const maxTransactionJSONBytes = 32 << 20
+
+// TransactionDecoder reads transactions in the JSON form of the HTTP API,
+// separated by white space, as in JSON Lines. Unknown or duplicate fields and
+// invalid UTF-8 are errors. A leading UTF-8 byte order mark is ignored.
+type TransactionDecoder struct {
+	buffered *bufio.Reader
+	limited  io.LimitedReader
+	decoder  *jsontext.Decoder
+	count    int
+}
+
+// NewTransactionDecoder returns a decoder that reads from input.
+func NewTransactionDecoder(input io.Reader) *TransactionDecoder {
+	d := &TransactionDecoder{buffered: bufio.NewReader(input)}
+	d.limited.R = d.buffered
+	d.decoder = jsontext.NewDecoder(&d.limited)
+	return d
+}
+
+// DecodeTransaction returns the next transaction, or io.EOF after the last.
+func (d *TransactionDecoder) DecodeTransaction() (Transaction, error) {
+	if d.count++; d.count == 1 {
+		if err := d.skipByteOrderMark(); err != nil {
+			return Transaction{}, err
+		}
+	}
+	d.limited.N = maxTransactionJSONBytes
+	var body transactionBody
+	var transaction Transaction
+	err := json.UnmarshalDecode(d.decoder, &body, json.RejectUnknownMembers(true))
+	switch {
+	case err == nil:
+		transaction, err = body.convertToTransaction()
+	case d.limited.N == 0:
+		err = fmt.Errorf("JSON text exceeds %d bytes", maxTransactionJSONBytes)
+	case errors.Is(err, io.EOF):
+		return Transaction{}, io.EOF
+	}
+	if semantic, found := errors.AsType[*json.SemanticError](err); found && errors.Is(err, json.ErrUnknownName) {
+		err = fmt.Errorf("unknown field %.128q", semantic.JSONPointer)
+	}
+	if err != nil {
+		return Transaction{}, fmt.Errorf("decode transaction %d: %w", d.count, err)
+	}
+	return transaction, nil
+}
+
+func (d *TransactionDecoder) skipByteOrderMark() error {
+	const utf8Mark = "\xef\xbb\xbf"
+	prefix, err := d.buffered.Peek(len(utf8Mark))
+	switch {
+	case string(prefix) == utf8Mark:
+		_, err = d.buffered.Discard(len(utf8Mark))
+	case bytes.HasPrefix(prefix, []byte("\xff\xfe")) || bytes.HasPrefix(prefix, []byte("\xfe\xff")):
+		err = errors.New("the input is UTF-16, expected UTF-8")
+	}
+	if err != nil && !errors.Is(err, io.EOF) {
+		return fmt.Errorf("decode transaction 1: %w", err)
+	}
+	return nil
+}
+
+type transactionBody struct {
+	ClientID      string          `json:"client_id"`
+	RequestNumber uint64          `json:"request_number"`
+	Conditions    []conditionBody `json:"conditions"`
+	Writes        []writeBody     `json:"writes"`
+}
+
+// operandBody holds the fields that conditions and writes share.
+type operandBody struct {
+	Key         string  `json:"key"`
+	Value       *string `json:"value"`
+	ValueBase64 *[]byte `json:"value_base64"`
+}
+
+// collectValues returns one element for each value field that is present.
+func (b *operandBody) collectValues() (values [][]byte) {
+	if b.Value != nil {
+		values = append(values, []byte(*b.Value))
+	}
+	if b.ValueBase64 != nil {
+		values = append(values, *b.ValueBase64)
+	}
+	return values
+}
+
+type conditionBody struct {
+	operandBody
+	TransactionID *TransactionID `json:"transaction_id"`
+	Exists        *bool          `json:"exists"`
+}
+
+// collectConditions returns one element for each predicate field that is present.
+func (b *conditionBody) collectConditions() (conditions []Condition) {
+	for _, value := range b.collectValues() {
+		conditions = append(conditions, RequireValue(b.Key, value))
+	}
+	if b.TransactionID != nil {
+		conditions = append(conditions, RequireTransactionID(b.Key, *b.TransactionID))
+	}
+	switch {
+	case b.Exists == nil:
+	case *b.Exists:
+		conditions = append(conditions, RequireExists(b.Key))
+	default:
+		conditions = append(conditions, RequireAbsent(b.Key))
+	}
+	return conditions
+}
+
+type writeBody struct {
+	operandBody
+	Delete bool `json:"delete"`
+}
+
+func (b *transactionBody) convertToTransaction() (Transaction, error) {
+	transaction := Transaction{RequestID: RequestID{ClientID: b.ClientID, Number: b.RequestNumber}}
+	for index := range b.Conditions {
+		conditions := b.Conditions[index].collectConditions()
+		if len(conditions) != 1 {
+			return Transaction{}, fmt.Errorf("conditions[%d] needs exactly one of value, value_base64, transaction_id and exists", index)
+		}
+		transaction.Conditions = append(transaction.Conditions, conditions[0])
+	}
+	for index, write := range b.Writes {
+		switch values := write.collectValues(); {
+		case write.Delete && len(values) == 0:
+			transaction.Writes = append(transaction.Writes, Write{Key: write.Key, Delete: true})
+		case !write.Delete && len(values) == 1:
+			transaction.Writes = append(transaction.Writes, Write{Key: write.Key, Value: values[0]})
+		default:
+			return Transaction{}, fmt.Errorf("writes[%d] needs exactly one of value, value_base64 and delete", index)
+		}
+	}
+	if failure := transaction.validate(); failure != nil {
+		return Transaction{}, errors.New(failure.Message)
+	}
+	return transaction, nil
+}

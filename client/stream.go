@@ -1,0 +1,202 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"sync"
+)
+
+const (
+	// maxBatchTransactions is below maxRequestSpan, so the cluster retains every
+	// outcome of a batch until the next batch is sent.
+	maxBatchTransactions = 1000
+	// maxBatchBytes bounds a batch of more than one transaction.
+	maxBatchBytes = 1 << 20
+)
+
+// Stream executes transactions in order, without waiting for each one.
+//
+// Transactions queue while one batch is in flight, and form the next batch.
+// After a failure, the batch is resent to another node from its first
+// transaction without a final result, under the same request IDs.
+type Stream struct {
+	client       *Client
+	handleResult func(Result, error)
+	// clientID is the stream's own, so that other calls cannot evict its outcomes.
+	clientID string
+	done     chan struct{}
+
+	mutex      sync.Mutex
+	changed    sync.Cond
+	queue      []streamEntry
+	queueBytes int
+	lastNumber uint64
+	closed     bool
+	failure    *Error // ends the stream
+}
+
+type streamEntry struct {
+	requestID RequestID
+	line      []byte
+}
+
+// NewStream starts a stream, which the caller must close. handleResult runs on
+// the stream's goroutine, in order, exactly once for each successful Send, and
+// must not call Send or Close. A refused transaction does not end the stream.
+// The stream fails when ctx ends or, if ctx has no deadline, when a batch is
+// incomplete after Options.Timeout.
+func (c *Client) NewStream(ctx context.Context, handleResult func(Result, error)) *Stream {
+	s := &Stream{client: c, handleResult: handleResult, clientID: generateClientID(c.options.ClientID), done: make(chan struct{})}
+	s.changed.L = &s.mutex
+	go s.sendBatches(ctx)
+	return s
+}
+
+// Send queues a transaction, and blocks while the queue is full. If it returns
+// an error, the transaction is not sent. It is safe for concurrent use.
+func (s *Stream) Send(transaction Transaction) error {
+	if failure := cmp.Or(transaction.validate(), s.client.checkCallerRequestID(transaction.RequestID)); failure != nil {
+		return failure
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for s.failure == nil && !s.closed && !s.hasCapacityLocked(transaction.estimateJSONBytes()) {
+		s.changed.Wait()
+	}
+	switch {
+	case s.failure != nil:
+		return s.failure.attributeToWrite(transaction.RequestID, false)
+	case s.closed:
+		return newError(ErrClosed, "the stream is closed").attributeToWrite(transaction.RequestID, false)
+	}
+	if transaction.RequestID.Number == 0 {
+		s.lastNumber++
+		transaction.RequestID = RequestID{ClientID: s.clientID, Number: s.lastNumber}
+	}
+	line := append(transaction.encodeJSON(), '\n')
+	s.queue = append(s.queue, streamEntry{requestID: transaction.RequestID, line: line})
+	s.queueBytes += len(line)
+	s.changed.Broadcast()
+	return nil
+}
+
+func (s *Stream) hasCapacityLocked(sizeBytes int) bool {
+	return len(s.queue) == 0 || (len(s.queue) < maxBatchTransactions && s.queueBytes+sizeBytes <= maxBatchBytes)
+}
+
+// Close waits until every queued transaction has been reported to handleResult.
+// It returns the failure that ended the stream early, if any.
+func (s *Stream) Close() error {
+	s.mutex.Lock()
+	s.closed = true
+	s.changed.Broadcast()
+	s.mutex.Unlock()
+	<-s.done
+	if s.failure != nil {
+		return s.failure
+	}
+	return nil
+}
+
+func (s *Stream) sendBatches(ctx context.Context) {
+	defer close(s.done)
+	for batch := s.takeBatch(); len(batch) > 0; batch = s.takeBatch() {
+		remainder, result := s.executeBatch(ctx, batch)
+		if result.failure == nil {
+			continue
+		}
+		// The outcome of the HTTP request does not describe its transactions.
+		result.failure.Outcome = ""
+		s.mutex.Lock()
+		s.failure = result.failure
+		s.mutex.Unlock()
+		s.reportFailure(remainder, result.maybeSubmitted)
+		s.reportFailure(s.takeBatch(), false)
+		return
+	}
+}
+
+// takeBatch empties the queue. It waits for a transaction while the stream is open.
+func (s *Stream) takeBatch() []streamEntry {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for len(s.queue) == 0 && !s.closed && s.failure == nil {
+		s.changed.Wait()
+	}
+	batch := s.queue
+	s.queue, s.queueBytes = nil, 0
+	s.changed.Broadcast()
+	return batch
+}
+
+func (s *Stream) reportFailure(entries []streamEntry, maybeSubmitted bool) {
+	for _, entry := range entries {
+		s.handleResult(Result{RequestID: entry.requestID}, s.failure.attributeToWrite(entry.requestID, maybeSubmitted))
+	}
+}
+
+// executeBatch reports the batch's results. On failure it returns the entries without one.
+func (s *Stream) executeBatch(ctx context.Context, batch []streamEntry) ([]streamEntry, callResult) {
+	deadline := s.client.getDeadline(ctx)
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	maybeSubmitted := false
+	for retryCount := 0; ; retryCount++ {
+		r := request{target: "/v1/transactions/stream", contentType: "application/x-ndjson", class: classBulk, deadline: deadline}
+		for _, entry := range batch {
+			r.body = append(r.body, entry.line...)
+		}
+		result := s.client.executeRequest(ctx, r)
+		if result.failure != nil {
+			result.maybeSubmitted = result.maybeSubmitted || maybeSubmitted
+			return batch, result
+		}
+		reportedCount, lineFailure := s.reportResults(batch, result.body, maybeSubmitted || result.attemptCount > 1)
+		if batch = batch[reportedCount:]; len(batch) == 0 {
+			return nil, callResult{}
+		}
+		maybeSubmitted = true
+		if !lineFailure.Code.isRetryable() {
+			return batch, callResult{failure: lineFailure, maybeSubmitted: true}
+		}
+		s.client.recordFailure(result.endpoint, lineFailure)
+		if reportedCount > 0 {
+			retryCount = 0
+		}
+		if err := sleepContext(ctx, computeBackoff(minRetryBackoff, maxRetryBackoff, retryCount)); err != nil {
+			return batch, callResult{failure: newContextError(err, lineFailure), maybeSubmitted: true}
+		}
+	}
+}
+
+// reportResults reports the leading final results in body. Unless they cover
+// the batch, it also returns why the next entry has none. resent states that
+// another copy of the batch may be in a log.
+func (s *Stream) reportResults(batch []streamEntry, body []byte, resent bool) (reportedCount int, failure *Error) {
+	for index, entry := range batch {
+		var line []byte
+		if line, body, _ = bytes.Cut(body, []byte{'\n'}); len(line) == 0 {
+			return index, newError(ErrUnavailable, "response has %d result lines, expected %d", index, len(batch))
+		}
+		var decoded struct {
+			resultBody
+			failureBody
+		}
+		if failure := decodeBody(line, &decoded); failure != nil {
+			return index, failure
+		}
+		switch code := decoded.Error.Code; {
+		case code.isRetryable():
+			return index, decoded.convertToError()
+		case code != "":
+			s.handleResult(Result{RequestID: entry.requestID}, decoded.convertToError().attributeToWrite(entry.requestID, resent))
+		default:
+			if failure := s.client.acceptResult(decoded.resultBody, StatusCommitted); failure != nil {
+				return index, failure
+			}
+			s.handleResult(Result{TransactionID: decoded.TransactionID, RequestID: entry.requestID}, nil)
+		}
+	}
+	return len(batch), nil
+}

@@ -1,0 +1,138 @@
+package cli
+
+import (
+	"bufio"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strconv"
+	"strings"
+	"unicode/utf16"
+	"unicode/utf8"
+
+	"hubbard.example/ledgerkv/client"
+)
+
+// resultPrinter writes the results of a client command as text or JSON Lines.
+// Its first write error is reported by finishOutput.
+type resultPrinter struct {
+	*bufio.Writer
+	json       bool
+	isTerminal bool
+	err        error
+}
+
+func newResultPrinter(output io.Writer, asJSON bool) *resultPrinter {
+	printer := &resultPrinter{Writer: bufio.NewWriter(output), json: asJSON}
+	if file, isFile := output.(*os.File); isFile {
+		info, err := file.Stat()
+		printer.isTerminal = err == nil && info.Mode()&os.ModeCharDevice != 0
+	}
+	return printer
+}
+
+// finishOutput flushes the output and returns the command's error. With --json,
+// a failed request is also printed in the form of the HTTP API.
+func (p *resultPrinter) finishOutput(commandErr error) error {
+	if failure, found := errors.AsType[*client.Error](commandErr); found {
+		if p.json {
+			p.printJSON(convertFailureToJSON(failure))
+		}
+		// The message of a node or a proxy may contain users' text.
+		commandErr = errors.New(escapeControlCharacters(commandErr.Error(), ""))
+	}
+	return errors.Join(commandErr, p.err, p.Flush())
+}
+
+// printJSON prints one line in which every character that is not graphic is escaped.
+func (p *resultPrinter) printJSON(value any) {
+	var encoded strings.Builder
+	encoder := json.NewEncoder(&encoded)
+	encoder.SetEscapeHTML(false)
+	p.err = errors.Join(p.err, encoder.Encode(value))
+	var line []byte
+	for _, character := range encoded.String() {
+		if strconv.IsGraphic(character) || character == '\n' {
+			line = utf8.AppendRune(line, character)
+			continue
+		}
+		for _, unit := range utf16.AppendRune(nil, character) {
+			line = fmt.Appendf(line, `\u%04x`, unit)
+		}
+	}
+	fmt.Fprintf(p, "%s", line)
+}
+
+// printCommit prints the result of a successful commit, or returns err.
+func (p *resultPrinter) printCommit(result client.Result, err error) error {
+	if err == nil {
+		p.printTransactionStatus(result.TransactionID, client.StatusCommitted)
+	}
+	return err
+}
+
+func (p *resultPrinter) printTransactionStatus(id client.TransactionID, status client.TransactionStatus) {
+	if p.json {
+		p.printJSON(struct {
+			TransactionID client.TransactionID     `json:"transaction_id"`
+			Status        client.TransactionStatus `json:"status"`
+		}{id, status})
+		return
+	}
+	fmt.Fprintln(p, escapeControlCharacters(string(status), ""), id)
+}
+
+func convertItemToJSON(item client.Item) any {
+	body := struct {
+		Key           string               `json:"key"`
+		Value         *string              `json:"value,omitempty"`
+		ValueBase64   []byte               `json:"value_base64,omitempty"`
+		TransactionID client.TransactionID `json:"transaction_id"`
+		ReadAt        client.TransactionID `json:"read_at"`
+	}{Key: item.Key, ValueBase64: item.Value, TransactionID: item.TransactionID, ReadAt: item.ReadAt}
+	if utf8.Valid(item.Value) {
+		body.Value, body.ValueBase64 = new(string(item.Value)), nil
+	}
+	return body
+}
+
+func convertFailureToJSON(failure *client.Error) any {
+	detail := map[string]any{"code": failure.Code, "message": failure.Message}
+	if failure.Code == client.ErrConditionFailed {
+		detail["condition_index"] = failure.ConditionIndex
+	}
+	return struct {
+		Error         map[string]any       `json:"error"`
+		Outcome       client.Outcome       `json:"outcome,omitempty"`
+		ClientID      string               `json:"client_id,omitempty"`
+		RequestNumber uint64               `json:"request_number,omitempty"`
+		ReadAt        client.TransactionID `json:"read_at,omitzero"`
+	}{detail, failure.Outcome, failure.RequestID.ClientID, failure.RequestID.Number, failure.ReadAt}
+}
+
+// escapeControlCharacters replaces invalid UTF-8 and every character that is
+// neither graphic nor in allowed with its Go escape sequence.
+func escapeControlCharacters(text, allowed string) string {
+	var escaped strings.Builder
+	for len(text) > 0 {
+		character, size := utf8.DecodeRuneInString(text)
+		part := text[:size]
+		if !utf8.ValidString(part) || (!strconv.IsGraphic(character) && !strings.ContainsRune(allowed, character)) {
+			part = strings.Trim(strconv.Quote(part), `"`)
+		}
+		escaped.WriteString(part)
+		text = text[size:]
+	}
+	return escaped.String()
+}
+
+// quoteField returns text as one unambiguous column: verbatim if possible,
+// otherwise as a Go string literal.
+func quoteField(text string) string {
+	if strings.HasPrefix(text, `"`) || escapeControlCharacters(text, "") != text {
+		return strconv.QuoteToGraphic(text)
+	}
+	return text
+}

@@ -1,0 +1,84 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"hubbard.example/ledgerkv/client"
+)
+
+// maxPutValueBytes is the cluster's limit on a value.
+const maxPutValueBytes = 1 << 20
+
+func newPutCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "put KEY [VALUE]",
+		Short: "Set the value of a key",
+		Long: `Set the value of a key and print the committed transaction ID. The value is the
+argument or the exact bytes of --file. A failed condition exits with status 1.`,
+		Example: `  ledgerkv put container/MSCU1234566 'held by A' --if-absent
+  ledgerkv put container/MSCU1234566 'held by B' --if-value 'held by A'
+  ledgerkv put manifest/9 --file manifest.pdf
+  gzip < manifest.xml | ledgerkv put manifest/10 --file -`,
+		Args: cobra.RangeArgs(1, 2),
+	}
+	flags := addWriteFlags(command)
+	path := command.Flags().String("file", "", "read the value from this `PATH`; - is standard input")
+	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		write := client.Write{Key: arguments[0]}
+		switch hasArgument := len(arguments) == 2; {
+		case hasArgument == (*path != ""):
+			return newUsageError("expected exactly one of VALUE and --file")
+		case hasArgument:
+			write.Value = []byte(arguments[1])
+		default:
+			if write.Value, err = readValue(command, *path); err != nil {
+				return err
+			}
+		}
+		return flags.commitWrite(command, write)
+	}
+	return command
+}
+
+func readValue(command *cobra.Command, path string) ([]byte, error) {
+	input, err := openInput(command, path)
+	if err != nil {
+		return nil, err
+	}
+	defer input.Close()
+	value, err := io.ReadAll(io.LimitReader(input, maxPutValueBytes+1))
+	if err != nil {
+		return nil, fmt.Errorf("read value: %w", err)
+	}
+	if len(value) > maxPutValueBytes {
+		return nil, fmt.Errorf("the value in --file %q exceeds the limit of %d bytes", path, maxPutValueBytes)
+	}
+	return value, nil
+}
+
+// openInput opens a file, or standard input if path is "-". Reads fail once
+// the command's context ends, so that a signal interrupts a blocked read.
+func openInput(command *cobra.Command, path string) (io.ReadCloser, error) {
+	source := io.NopCloser(command.InOrStdin())
+	if path != "-" {
+		file, err := os.Open(path)
+		if err != nil {
+			return nil, err
+		}
+		source = file
+	}
+	reader, writer := io.Pipe()
+	stopWatching := context.AfterFunc(command.Context(), func() { writer.CloseWithError(context.Cause(command.Context())) })
+	go func() {
+		defer stopWatching()
+		defer source.Close()
+		_, err := io.Copy(writer, source)
+		writer.CloseWithError(err)
+	}()
+	return reader, nil
+}

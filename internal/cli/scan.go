@@ -1,0 +1,57 @@
+package cli
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"hubbard.example/ledgerkv/client"
+)
+
+const scanPageItemCount = 1000
+
+func newScanCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "scan [PREFIX]",
+		Short: "List keys and values in key order",
+		Long: `List the keys that start with PREFIX, one per line: key, transaction ID and value,
+separated by tabs. A field with control characters or binary data is quoted.
+Each page of up to 1,000 keys is read at one version.`,
+		Example: `  ledgerkv scan container/
+  ledgerkv scan event/ --start-after event/MSCU1234566/42 --limit 10 --json`,
+		Args: cobra.MaximumNArgs(1),
+	}
+	flags, session := addClientFlags(command, defaultRequestTimeout), addSessionFlag(command)
+	options := client.ScanOptions{Limit: scanPageItemCount}
+	command.Flags().StringVar(&options.StartAfter, "start-after", "", "list only the keys after this `KEY`")
+	limit := command.Flags().Int("limit", 0, "maximum number of keys (default: all)")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if len(arguments) == 1 {
+			options.Prefix = arguments[0]
+		}
+		if *limit < 0 {
+			return newUsageError("--limit is %d, expected a positive number", *limit)
+		}
+		if *limit > 0 {
+			options.Limit = min(options.Limit, *limit)
+		}
+		return flags.runWithClient(command, func(connection *client.Client, printer *resultPrinter) error {
+			itemCount := 0
+			for item, err := range connection.ScanAll(command.Context(), options, session.selectConsistency(connection)) {
+				if err != nil {
+					return err
+				}
+				if printer.json {
+					printer.printJSON(convertItemToJSON(item))
+				} else {
+					fmt.Fprintf(printer, "%s\t%s\t%s\n", quoteField(item.Key), item.TransactionID, quoteField(string(item.Value)))
+				}
+				if itemCount++; itemCount == *limit {
+					break
+				}
+			}
+			return nil
+		})
+	}
+	return command
+}
