@@ -1,0 +1,37 @@
+package cli
+
+import (
+	"bufio"
+	"cmp"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"hubbard.example/ledgerkv/audit"
+)
+
+func newAuditSnapshotsCommand() *cobra.Command {
+	var versions audit.Range
+	var outputJSON bool
+	command := &cobra.Command{
+		Use:     "snapshots LEDGER_DIR",
+		Short:   "Print the version and state digest of each snapshot point",
+		Example: "  ledgerkv audit snapshots data/ledger",
+		Args:    requireDirectories(cobra.ExactArgs(1)),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			output := bufio.NewWriter(command.OutOrStdout())
+			err := audit.ReadSnapshots(command.Context(), arguments[0], versions, func(snapshot audit.Snapshot) (err error) {
+				if outputJSON {
+					_, err = fmt.Fprintf(output, `{"version":%d,"transaction_id":"%s","state_digest":"%s"}`+"\n", snapshot.ID.Version, snapshot.ID, snapshot.StateDigest)
+				} else {
+					_, err = fmt.Fprintf(output, "%d %s\n", snapshot.ID.Version, snapshot.StateDigest)
+				}
+				return err
+			})
+			return cmp.Or(err, output.Flush())
+		},
+	}
+	addRangeFlags(command, &versions)
+	command.Flags().BoolVar(&outputJSON, "json", false, "print JSON Lines")
+	return command
+}

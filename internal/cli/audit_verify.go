@@ -1,0 +1,175 @@
+package cli
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/time/rate"
+
+	"hubbard.example/ledgerkv/audit"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+const (
+	maxAuditInputBytes    = 1 << 20
+	auditProgressInterval = 200 * time.Millisecond
+	clearTerminalLine     = "\r\x1b[K"
+)
+
+type auditVerifyFlags struct {
+	trustPath          string
+	checkpointPath     string
+	saveCheckpointPath string
+	resume             bool
+	outputJSON         bool
+}
+
+func newAuditVerifyCommand() *cobra.Command {
+	var flags auditVerifyFlags
+	command := &cobra.Command{
+		Use:   "verify LEDGER_DIR --trust FILE",
+		Short: "Check every checksum, chunk boundary, snapshot digest and signature",
+		Example: `  ledgerkv audit verify data/ledger --trust trust.json --save-checkpoint kept.note
+  ledgerkv audit verify data/ledger --trust trust.json --checkpoint kept.note --resume`,
+		Args: requireDirectories(cobra.ExactArgs(1)),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			options, err := flags.readOptions()
+			if err != nil {
+				return err
+			}
+			stdout := command.OutOrStdout()
+			result, err := runAuditVerify(command, arguments[0], options, flags.saveCheckpointPath)
+			switch {
+			case err != nil && flags.outputJSON:
+				return printAuditFailureJSON(stdout, err)
+			case err != nil:
+				return err
+			case flags.outputJSON:
+				return json.NewEncoder(stdout).Encode(struct {
+					OK bool `json:"ok"`
+					*audit.VerifyResult
+					StateDigest string `json:"state_digest"`
+				}{true, result, result.StateDigest.String()})
+			}
+			printVerifyResult(stdout, result)
+			return nil
+		},
+	}
+	command.Flags().StringVar(&flags.trustPath, "trust", "", "the cluster's trust.json `file`")
+	command.Flags().StringVar(&flags.checkpointPath, "checkpoint", "", "`file` with a kept signed checkpoint that the ledger must match")
+	command.Flags().StringVar(&flags.saveCheckpointPath, "save-checkpoint", "", "write the newest signed checkpoint to this `file` after success")
+	command.Flags().BoolVar(&flags.resume, "resume", false, "skip the chunks that were verified when --checkpoint was saved")
+	command.Flags().BoolVar(&flags.outputJSON, "json", false, "print the result as JSON")
+	return command
+}
+
+func (f auditVerifyFlags) readOptions() (audit.VerifyOptions, error) {
+	options := audit.VerifyOptions{Resume: f.resume}
+	switch {
+	case f.trustPath == "":
+		return options, newUsageError("--trust is required: the trust.json that ledgerkv init wrote")
+	case f.resume && f.checkpointPath == "":
+		return options, newUsageError("--resume requires --checkpoint")
+	}
+	trust, err := readAuditInput(f.trustPath)
+	if err == nil {
+		options.Genesis, err = ledger.ParseGenesis(trust)
+	}
+	if err != nil {
+		return options, newUsageError("--trust: %w", err)
+	}
+	if f.checkpointPath != "" {
+		if options.Checkpoint, err = readAuditInput(f.checkpointPath); err != nil {
+			return options, newUsageError("--checkpoint: %w", err)
+		}
+	}
+	return options, nil
+}
+
+// readAuditInput returns non-nil content, also for an empty file.
+func readAuditInput(path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	content, err := io.ReadAll(io.LimitReader(file, maxAuditInputBytes+1))
+	if err == nil && len(content) > maxAuditInputBytes {
+		err = fmt.Errorf("%q is larger than %d bytes", path, maxAuditInputBytes)
+	}
+	return content, errors.Join(err, file.Close())
+}
+
+func runAuditVerify(command *cobra.Command, directory string, options audit.VerifyOptions, saveCheckpointPath string) (*audit.VerifyResult, error) {
+	if stderr := command.ErrOrStderr(); isCharacterDevice(stderr) {
+		throttle := rate.Sometimes{Interval: auditProgressInterval}
+		options.ReportProgress = func(verifiedChunkCount, totalChunkCount int) {
+			throttle.Do(func() {
+				fmt.Fprintf(stderr, "%sverified %d of %d chunks (%d%%)", clearTerminalLine, verifiedChunkCount, totalChunkCount, 100*verifiedChunkCount/totalChunkCount)
+			})
+		}
+		defer fmt.Fprint(stderr, clearTerminalLine)
+	}
+	result, err := audit.Verify(command.Context(), directory, options)
+	if err != nil || saveCheckpointPath == "" {
+		return result, err
+	}
+	if result.Checkpoint == nil {
+		return nil, errors.New("--save-checkpoint: the ledger is consistent, but holds no signed checkpoint yet")
+	}
+	if err := saveCheckpoint(saveCheckpointPath, result.Checkpoint); err != nil {
+		return nil, fmt.Errorf("--save-checkpoint: %w", err)
+	}
+	return result, nil
+}
+
+func isCharacterDevice(writer io.Writer) bool {
+	file, isFile := writer.(*os.File)
+	if !isFile {
+		return false
+	}
+	info, err := file.Stat()
+	return err == nil && info.Mode()&os.ModeCharDevice != 0
+}
+
+// saveCheckpoint replaces path atomically, because it may hold the auditor's only earlier checkpoint.
+func saveCheckpoint(path string, note []byte) error {
+	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
+		return fmt.Errorf("%q has mode %s, expected a regular file", path, info.Mode())
+	}
+	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*.tmp")
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(note)
+	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
+		err = os.Rename(file.Name(), path)
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(file.Name()))
+	}
+	return nil
+}
+
+func printVerifyResult(stdout io.Writer, result *audit.VerifyResult) {
+	fmt.Fprintf(stdout, "ok: versions %d to %d in %d chunks: %d transactions, %d snapshots, %d checkpoints\n",
+		result.FirstVersion, result.LastVersion, result.ChunkCount, result.TransactionCount, result.SnapshotCount, result.CheckpointCount)
+	fmt.Fprintf(stdout, "state digest at %s: %s\n", result.LastID, result.StateDigest)
+	if result.SignedVersion > 0 {
+		fmt.Fprintf(stdout, "signed by a majority through version %d\n", result.SignedVersion)
+	}
+	if result.UnsignedRecordCount > 0 {
+		fmt.Fprintf(stdout, "unsigned tail: versions %d to %d are consistent but not authenticated\n", result.SignedVersion+1, result.LastVersion)
+	}
+	for _, location := range result.IncompleteTails {
+		fmt.Fprintf(stdout, "incomplete write at the end of an open chunk: %s\n", location)
+	}
+	if !result.HasOpenChunk {
+		fmt.Fprintln(stdout, "no open chunk: the node's later records are not in this directory")
+	}
+}
