@@ -1,0 +1,124 @@
+package cli
+
+import (
+	"crypto/rand"
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/internal/chunkstore"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// writeAuditFixture writes trust.json and the ledgers a and b to the working
+// directory: genesis, a transaction, a snapshot and a checkpoint of version 3.
+func writeAuditFixture(t *testing.T) (digest ledger.StateDigest) {
+	genesis, signerKeys, err := ledger.NewGenesis("test", ledger.DefaultChunkSizeBytes, 3, []ledger.NodeID{1}, 0, rand.Reader)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile("trust.json", genesis.GetRecord().Payload, 0o600))
+	signer, err := ledger.NewSigner(genesis, signerKeys[1])
+	require.NoError(t, err)
+	verifier, err := ledger.NewVerifier(genesis)
+	require.NoError(t, err)
+
+	store, err := chunkstore.Open(vfs.Default, "a", genesis)
+	require.NoError(t, err)
+	appendRecord := func(record ledger.Record) {
+		record.ID = ledger.TransactionID{Term: 2, Version: store.GetLastID().Version + 1}
+		digest.ApplyRecord(&record)
+		require.NoError(t, store.AppendFrames(record.AppendFrame(nil)))
+	}
+	appendRecord(ledger.Record{Kind: ledger.KindTransaction, Writes: []ledger.Write{{Key: []byte("key"), Value: []byte("value")}}})
+	appendRecord(ledger.Record{Kind: ledger.KindSnapshot, Payload: digest[:]})
+	checkpoint := ledger.Checkpoint{Version: 3}
+	checkpoint.Root, err = store.GetRootHash(checkpoint.Version)
+	require.NoError(t, err)
+	appendRecord(ledger.Record{
+		Kind: ledger.KindCheckpoint, Payload: verifier.EncodeNote(checkpoint, map[ledger.NodeID][]byte{1: signer.SignCheckpoint(checkpoint)}),
+	})
+	require.NoError(t, store.Close())
+	require.NoError(t, os.CopyFS("b", os.DirFS("a")))
+	return digest
+}
+
+func runAuditCommand(t *testing.T, expectedStatus int, commandLine string) (stdout, stderr string) {
+	t.Helper()
+	var output, diagnostics strings.Builder
+	status := Run(strings.Fields("audit "+commandLine), strings.NewReader(""), &output, &diagnostics)
+	require.Equal(t, expectedStatus, status, "audit %s: %s", commandLine, &diagnostics)
+	return output.String(), diagnostics.String()
+}
+
+func TestAuditCommandsSucceed(t *testing.T) {
+	t.Chdir(t.TempDir())
+	digest := writeAuditFixture(t).String()
+	for _, testCase := range [][2]string{
+		{"verify a --trust trust.json --save-checkpoint kept", "unsigned tail: versions 4 to 4"},
+		{"verify b --trust trust.json --checkpoint kept --resume --save-checkpoint kept --json", `{"ok":true,"first_version":1,"last_version":4,`},
+		{"verify b --trust trust.json --checkpoint kept --json", `"state_digest":"` + digest},
+		{"compare a b", `"b" ends at version 4`},
+		{"compare a b --json", `"common_version":4`},
+		{"export a --from 2 --to 2 --prefix k", `"writes":[{"key":"key","value":"value"}]}`},
+		{"export a --format csv", `put,"key","value",`},
+		{"snapshots a", "3 " + digest + "\n"},
+		{"snapshots a --json", `{"version":3,"transaction_id":"2.3","state_digest":"` + digest + "\"}\n"},
+		{"replay a --to 2", `{"key":"key","value":"value","transaction_id":"2.2"}` + "\n"},
+	} {
+		stdout, _ := runAuditCommand(t, exitSuccess, testCase[0])
+		require.Contains(t, stdout, testCase[1])
+	}
+}
+
+func TestAuditCommandsReportDamage(t *testing.T) {
+	t.Chdir(t.TempDir())
+	writeAuditFixture(t)
+	path := filepath.Join("b", ledger.ChunkName{FirstVersion: 1}.String())
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	content[len(content)-1] ^= 1
+	require.NoError(t, os.WriteFile(path, content, 0o600))
+
+	for _, commandLine := range []string{"verify b --trust trust.json --save-checkpoint kept", "compare a b", "export b", "snapshots b", "replay b"} {
+		_, stderr := runAuditCommand(t, exitFailure, commandLine)
+		require.Regexp(t, `0001\.open", offset \d+, version 4: `, stderr)
+	}
+	require.NoFileExists(t, "kept")
+	for _, commandLine := range []string{"verify b --trust trust.json --json", "compare a b --json"} {
+		stdout, _ := runAuditCommand(t, exitFailure, commandLine)
+		var report struct {
+			OK    bool
+			Error map[string]any
+		}
+		require.NoError(t, json.Unmarshal([]byte(stdout), &report))
+		require.False(t, report.OK)
+		require.Equal(t, path, report.Error["file"])
+		require.EqualValues(t, 4, report.Error["version"])
+	}
+}
+
+func TestAuditCommandsRejectWrongUsage(t *testing.T) {
+	t.Chdir(t.TempDir())
+	writeAuditFixture(t)
+	for commandLine, expectedText := range map[string]string{
+		"":                                     "missing subcommand",
+		"check":                                "unknown command",
+		"verify a":                             "--trust is required",
+		"verify a --trust none":                "no such file",
+		"verify none --trust trust.json":       "no such file",
+		"verify a --trust trust.json --resume": "requires --checkpoint",
+		"compare a":                            "at least 2",
+		"export trust.json":                    "not a directory",
+		"export a --format xml":                "--format",
+		"export a --from 5 --to 4":             "--to is 4",
+		"snapshots a --to 0":                   "--to is 0",
+		"replay a --to 0":                      "--to is 0",
+	} {
+		_, stderr := runAuditCommand(t, exitUsage, commandLine)
+		require.Contains(t, stderr, expectedText)
+	}
+}
