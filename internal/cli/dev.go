@@ -1,0 +1,94 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"hubbard.example/ledgerkv/internal/devcluster"
+)
+
+func newDevCommand() *cobra.Command {
+	var options devcluster.Options
+	command := &cobra.Command{
+		Use:   "dev",
+		Short: "Run a local cluster for development",
+		Long: `Run a local cluster for development: one process per node, on loopback, over plain HTTP.
+
+Node N serves clients on base-port + N and peers on base-port + 100 + N. A cluster
+that the data directory already holds is resumed. A node that exits is restarted
+after two seconds. Ctrl-C stops every node and keeps the data.`,
+		Example: `  ledgerkv dev
+  ledgerkv dev --nodes 3 --data-dir /tmp/ledgerkv --base-port 8400`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return runDev(command, options) },
+	}
+	command.Flags().IntVar(&options.NodeCount, "nodes", devcluster.DefaultNodeCount, "`COUNT` of nodes")
+	command.Flags().StringVar(&options.Directory, "data-dir", "./ledgerkv-dev", "`DIR` for configuration, data and logs")
+	command.Flags().IntVar(&options.BasePort, "base-port", devcluster.DefaultBasePort, "node N serves clients on `PORT` + N")
+	return command
+}
+
+func runDev(command *cobra.Command, options devcluster.Options) (err error) {
+	switch {
+	case options.NodeCount < 1 || options.NodeCount > devcluster.MaxNodeCount:
+		return newUsageError("--nodes is %d, expected 1 to %d", options.NodeCount, devcluster.MaxNodeCount)
+	case options.BasePort < 1 || options.BasePort > devcluster.MaxBasePort:
+		return newUsageError("--base-port is %d, expected 1 to %d", options.BasePort, devcluster.MaxBasePort)
+	case options.Directory == "":
+		return newUsageError("--data-dir is empty")
+	}
+	// A default must not contradict the cluster that is being resumed.
+	if !command.Flags().Changed("nodes") {
+		options.NodeCount = 0
+	}
+	if !command.Flags().Changed("base-port") {
+		options.BasePort = 0
+	}
+	if options.Executable, err = os.Executable(); err != nil {
+		return fmt.Errorf("locate the ledgerkv executable: %w", err)
+	}
+	options.Logger = log.New(command.ErrOrStderr(), "", log.Ltime)
+	options.OnReady = func(nodes []devcluster.NodeStatus, resumed bool) {
+		printDevCluster(command.OutOrStdout(), options.Directory, nodes, resumed)
+	}
+	err = devcluster.Run(command.Context(), options)
+	if errors.Is(err, devcluster.ErrConflictingOptions) {
+		return usageError{err}
+	}
+	return err
+}
+
+func printDevCluster(stdout io.Writer, directory string, nodes []devcluster.NodeStatus, resumed bool) {
+	verb := "Started"
+	if resumed {
+		verb = "Resumed"
+	}
+	fmt.Fprintf(stdout, "%s a %d-node cluster in %s.\n\n", verb, len(nodes), directory)
+	const rowFormat = "  %-4v  %-22v  %-7v  %v\n"
+	fmt.Fprintf(stdout, rowFormat, "NODE", "ENDPOINT", "PID", "LOG")
+	endpoints := make([]string, len(nodes))
+	for index, node := range nodes {
+		fmt.Fprintf(stdout, rowFormat, node.ID, node.Endpoint, node.ProcessID, node.LogPath)
+		endpoints[index] = node.Endpoint
+	}
+
+	endpointsFlag := ""
+	if list := strings.Join(endpoints, ","); list != devEndpoints {
+		endpointsFlag = " --endpoints " + list
+	}
+	fmt.Fprintf(stdout, `
+Write to any node and read from any node:
+
+  curl -X PUT %s/v1/kv/container/MSCU1234566 -d 'held by A'
+  curl %s/v1/kv/container/MSCU1234566
+  ledgerkv status%s
+
+A node that you kill is restarted. Ctrl-C stops the cluster and keeps its data.
+`, endpoints[0], endpoints[len(endpoints)-1], endpointsFlag)
+}

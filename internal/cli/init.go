@@ -1,0 +1,114 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"hubbard.example/ledgerkv/internal/config"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+var plainShellWordPattern = regexp.MustCompile(`^[\w@%+=:,./-]+$`)
+
+type initFlags struct {
+	outputDirectory  string
+	name             string
+	members          []string
+	chunkSize        string
+	snapshotInterval uint64
+	insecure         bool
+}
+
+func newInitCommand() *cobra.Command {
+	var flags initFlags
+	command := &cobra.Command{
+		Use:   "init --output-dir DIR --name NAME --member ID,PEER_ADDR,CLIENT_ADDR [--member ...] --insecure",
+		Short: "Write the configuration and keys of a new cluster",
+		Long: `Write the configuration and keys of a new cluster.
+
+DIR/node-ID holds everything that one node needs; copy it to that node's host.
+DIR/trust.json is public, and is all that an auditor needs to authenticate the
+ledger. An existing cluster is never overwritten.`,
+		Example: `  ledgerkv init --output-dir cluster --name rotterdam --insecure \
+    --member 1,10.0.0.1:7500,10.0.0.1:7400 \
+    --member 2,10.0.0.2:7500,10.0.0.2:7400 \
+    --member 3,10.0.0.3:7500,10.0.0.3:7400`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return runInit(flags, command.OutOrStdout()) },
+	}
+	command.Flags().StringVar(&flags.outputDirectory, "output-dir", "", "`DIR` that receives the files")
+	command.Flags().StringVar(&flags.name, "name", "", "`NAME` of the cluster, recorded in the ledger")
+	command.Flags().StringArrayVar(&flags.members, "member", nil, "a node as `ID,PEER_ADDR,CLIENT_ADDR`; repeat for each node")
+	command.Flags().StringVar(&flags.chunkSize, "chunk-size", strconv.Itoa(ledger.DefaultChunkSizeBytes),
+		"maximum `BYTES` in a chunk file, with an optional unit such as MiB")
+	command.Flags().Uint64Var(&flags.snapshotInterval, "snapshot-interval", ledger.DefaultSnapshotInterval, "`VERSIONS` between snapshots")
+	command.Flags().BoolVar(&flags.insecure, "insecure", false, "use plain HTTP without authentication; the ledger is still signed")
+	for _, name := range []string{"output-dir", "name", "member"} {
+		cobra.CheckErr(command.MarkFlagRequired(name))
+	}
+	return command
+}
+
+func (f initFlags) parseClusterOptions() (config.ClusterOptions, error) {
+	options := config.ClusterOptions{Name: f.name, SnapshotInterval: ledger.Version(f.snapshotInterval), Insecure: f.insecure}
+	var err error
+	if options.ChunkSizeBytes, err = config.ParseSize(f.chunkSize); err != nil {
+		return options, newUsageError("--chunk-size: %w", err)
+	}
+	switch {
+	case f.outputDirectory == "":
+		return options, newUsageError("--output-dir is empty")
+	case options.ChunkSizeBytes == 0:
+		return options, newUsageError("--chunk-size is 0; omit it for the default")
+	case options.SnapshotInterval == 0:
+		return options, newUsageError("--snapshot-interval is 0; omit it for the default")
+	}
+	for _, text := range f.members {
+		member, err := config.ParseMember(text)
+		if err != nil {
+			return options, newUsageError("--member: %w", err)
+		}
+		options.Members = append(options.Members, member)
+	}
+	return options, nil
+}
+
+func runInit(flags initFlags, stdout io.Writer) error {
+	options, err := flags.parseClusterOptions()
+	if err != nil {
+		return err
+	}
+	directory := flags.outputDirectory
+	switch err := config.WriteCluster(directory, options); {
+	case errors.Is(err, config.ErrTLSUnsupported):
+		return newUsageError("%w: pass --insecure to use plain HTTP, on a trusted network only", err)
+	case errors.Is(err, config.ErrInvalidOptions):
+		return usageError{err}
+	case err != nil:
+		return err
+	}
+
+	fmt.Fprintf(stdout, "Created cluster %s. Auditors need only %s.\n\n", options.Name, quoteShellWord(config.GetTrustPath(directory)))
+	fmt.Fprintln(stdout, "Copy each node directory to its host, then start the nodes. The first start waits for all of them.")
+	for _, member := range options.Members {
+		dataDirectory := filepath.Join(config.GetNodeDirectory(directory, member.ID), "data")
+		fmt.Fprintf(stdout, "  ledgerkv serve --config %s --data-dir %s\n",
+			quoteShellWord(config.GetConfigPath(directory, member.ID)), quoteShellWord(dataDirectory))
+	}
+	return nil
+}
+
+// quoteShellWord makes text safe to paste into a POSIX shell.
+func quoteShellWord(text string) string {
+	if plainShellWordPattern.MatchString(text) {
+		return text
+	}
+	return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'"
+}

@@ -1,0 +1,41 @@
+// Package child runs server processes that must not outlive their parent.
+package child
+
+import (
+	"bytes"
+	"io"
+	"os"
+	"strings"
+)
+
+const (
+	logTailBytes = 2 << 10
+	// logSearchBytes bounds how far from the end a panic message is found.
+	logSearchBytes = 1 << 20
+)
+
+// ReadLogTail returns the last lines that were written to the log at path from
+// startOffset on. After a panic it returns the start of the panic message,
+// which the goroutine dump would displace. A read error becomes the text.
+func ReadLogTail(path string, startOffset int64) string {
+	file, err := os.Open(path)
+	if err != nil {
+		return err.Error()
+	}
+	defer func() { _ = file.Close() }()
+	info, err := file.Stat()
+	if err != nil {
+		return err.Error()
+	}
+	content, err := io.ReadAll(io.NewSectionReader(file, max(startOffset, info.Size()-logSearchBytes), logSearchBytes))
+	if err != nil {
+		return err.Error()
+	}
+	if start := max(bytes.LastIndex(content, []byte("panic: ")), bytes.LastIndex(content, []byte("fatal error: "))); start >= 0 {
+		content = content[start:min(len(content), start+logTailBytes)]
+	} else if len(content) > logTailBytes {
+		content = bytes.TrimSpace(content[len(content)-logTailBytes:])
+		content = content[bytes.IndexByte(content, '\n')+1:]
+	}
+	return strings.TrimSpace(string(content))
+}

@@ -1,0 +1,27 @@
+package child
+
+import (
+	"os/exec"
+	"runtime"
+	"syscall"
+)
+
+// Start starts a process that dies with this one, and calls onExit from
+// another goroutine after it has exited. Its own process group keeps a
+// terminal's SIGINT from reaching it.
+func Start(command *exec.Cmd, onExit func()) error {
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+	started := make(chan error)
+	go func() {
+		// Pdeathsig fires when the parent thread exits, so the thread must outlive the child.
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		err := command.Start()
+		started <- err
+		if err == nil {
+			_ = command.Wait() // onExit reads ProcessState.
+			onExit()
+		}
+	}()
+	return <-started
+}
