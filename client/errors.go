@@ -21,7 +21,7 @@ const (
 )
 
 // Code is an error code of the HTTP API. It is a target for errors.Is.
-type Code string
+type Code string //nolint:errname // Code is the name of the field in the HTTP API.
 
 func (c Code) Error() string { return string(c) }
 

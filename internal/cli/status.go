@@ -83,9 +83,9 @@ type nodeReport struct {
 // queryMembers queries the endpoints, and then the members that these name but
 // do not include. The result is in order of node ID.
 func queryMembers(ctx context.Context, connection *client.Client, endpoints []string, timeout time.Duration) []nodeReport {
-	nodes := make([]nodeReport, len(endpoints))
-	for index, endpoint := range endpoints {
-		nodes[index].Endpoint = strings.TrimSuffix(strings.TrimSpace(endpoint), "/")
+	var nodes []nodeReport
+	for _, endpoint := range endpoints {
+		nodes = append(nodes, nodeReport{Endpoint: strings.TrimSuffix(strings.TrimSpace(endpoint), "/")})
 	}
 	queryNodes(ctx, connection, nodes, timeout)
 	for _, source := range slices.Clone(nodes) {

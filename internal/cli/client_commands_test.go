@@ -1,0 +1,244 @@
+package cli
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/client"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+const (
+	mockCommitted = `{"transaction_id":"3.7","status":"committed"}`
+	mockRefusal   = `{"error":{"code":"condition_failed","message":"key \u001b[2J differs","condition_index":0},"outcome":"refused"}`
+)
+
+// mockResponder maps a request to a status code and a body.
+type mockResponder func(request *http.Request, body string) (int, string)
+
+func startMockEndpoint(t *testing.T, respond mockResponder) (url string) {
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		body, err := io.ReadAll(request.Body)
+		assert.NoError(t, err)
+		statusCode, response := respond(request, string(body))
+		writer.WriteHeader(statusCode)
+		fmt.Fprint(writer, response)
+	}))
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+// useMockEndpoint makes a mock the default of --endpoints.
+func useMockEndpoint(t *testing.T, respond mockResponder) {
+	t.Setenv(endpointsVariable, startMockEndpoint(t, respond))
+}
+
+func useFixedResponse(t *testing.T, statusCode int, body string) {
+	useMockEndpoint(t, func(*http.Request, string) (int, string) { return statusCode, body })
+}
+
+func runClientCommand(t *testing.T, expectedStatus int, stdin string, arguments ...string) (stdout, stderr string) {
+	t.Helper()
+	require.NotEmpty(t, os.Getenv(endpointsVariable), "a test must not use the default endpoints")
+	var output, diagnostics bytes.Buffer
+	require.Equal(t, expectedStatus, Run(arguments, strings.NewReader(stdin), &output, &diagnostics), diagnostics.String())
+	return output.String(), diagnostics.String()
+}
+
+func TestWriteCommandsSendConditionsAndValues(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "value")
+	require.NoError(t, os.WriteFile(path, []byte("from file"), 0o600))
+	for expected, arguments := range map[string][]string{
+		`[{"key":"k","exists":false}],"writes":[{"key":"k","value":"v"}]`:              {"put", "k", "v", "--if-absent"},
+		`[{"key":"k","value":""}],"writes":[{"key":"k","value":""}]`:                   {"put", "k", "", "--if-value", ""},
+		`[],"writes":[{"key":"k","value_base64":"/wo="}]`:                              {"put", "k", "--file", "-"},
+		`[{"key":"k","exists":true}],"writes":[{"key":"k","value":"from file"}]`:       {"put", "k", "--file", path, "--if-exists"},
+		`[{"key":"k","transaction_id":"2.5"}],"writes":[{"key":"k","delete":true}]`:    {"delete", "k", "--if-transaction-id", "2.5"},
+		`{"client_id":"gate","request_number":9,"conditions":[],"writes":[{"key":"k",`: {"delete", "k", "--client-id", "gate", "--request-number", "9"},
+	} {
+		useMockEndpoint(t, func(_ *http.Request, body string) (int, string) {
+			assert.Contains(t, body, expected)
+			return http.StatusOK, mockCommitted
+		})
+		stdout, _ := runClientCommand(t, exitSuccess, "\xff\n", arguments...)
+		require.Equal(t, "committed 3.7\n", stdout)
+	}
+}
+
+func TestRefusalExitsWithFailure(t *testing.T) {
+	useFixedResponse(t, http.StatusConflict, mockRefusal)
+	stdout, stderr := runClientCommand(t, exitFailure, "", "put", "k", "v", "--json", "--client-id", "gate", "--request-number", "9")
+	require.JSONEq(t, strings.TrimSuffix(mockRefusal, "}")+`,"client_id":"gate","request_number":9}`, stdout)
+	require.Contains(t, stderr, `key \x1b[2J differs (condition_index=0 outcome=refused)`)
+}
+
+func TestClientCommandsRejectBadInputWithoutRequest(t *testing.T) {
+	useMockEndpoint(t, func(request *http.Request, _ string) (int, string) {
+		t.Errorf("unexpected request %s", request.URL)
+		return http.StatusBadRequest, ""
+	})
+	for _, commandLine := range []string{
+		"get", "put k", "put k v --file -", "put k v --if-absent --if-exists", "delete k --if-transaction-id 7",
+		"delete k --client-id gate", "scan --limit -1", "status 7", "get k --timeout 0s", "get k --endpoints no-scheme",
+	} {
+		_, stderr := runClientCommand(t, exitUsage, "", strings.Fields(commandLine)...)
+		require.Contains(t, stderr, "Examples:")
+	}
+	_, stderr := runClientCommand(t, exitFailure, strings.Repeat("v", maxPutValueBytes+1), "put", "k", "--file", "-")
+	require.Contains(t, stderr, "exceeds the limit")
+	_, stderr = runClientCommand(t, exitFailure, `{"writes":[{"key":"k","value":"v"}],"condition":[]}`, "txn")
+	require.Contains(t, stderr, `unknown field "/condition"`)
+	_, stderr = runClientCommand(t, exitFailure, "\n", "txn")
+	require.Contains(t, stderr, "no transaction")
+}
+
+func TestGetPrintsExactBytesOrJSON(t *testing.T) {
+	const item = `{"key":"k","value_base64":"G/8=","transaction_id":"2.5","read_at":"3.7"}`
+	useFixedResponse(t, http.StatusOK, item)
+	stdout, _ := runClientCommand(t, exitSuccess, "", "get", "k")
+	require.Equal(t, "\x1b\xff", stdout)
+	stdout, _ = runClientCommand(t, exitSuccess, "", "get", "k", "--json")
+	require.JSONEq(t, item, stdout)
+
+	useMockEndpoint(t, func(request *http.Request, _ string) (int, string) {
+		assert.Equal(t, "consistency=session&min_transaction_id=3.7", request.URL.RawQuery)
+		return http.StatusNotFound, `{"error":{"code":"not_found","message":"no such key"},"read_at":"3.7"}`
+	})
+	stdout, stderr := runClientCommand(t, exitFailure, "", "get", "k", "--min-transaction-id", "3.7")
+	require.Empty(t, stdout)
+	require.Contains(t, stderr, "not_found")
+}
+
+func TestTerminalOutputHasNoControlCharacters(t *testing.T) {
+	const text = "é\n\x1b[2J\r\u009b\u202e\U000e0001"
+	var output bytes.Buffer
+	printer := newResultPrinter(&output, false)
+	printer.isTerminal = true
+	printer.printValue(client.Item{Value: []byte(text + "\xff")})
+	require.NoError(t, printer.finishOutput(nil))
+	require.Equal(t, "é\n"+`\x1b[2J\r\u009b\u202e\U000e0001\xff`+"\n", output.String())
+
+	output.Reset()
+	printer.printJSON(text)
+	require.NoError(t, printer.finishOutput(nil))
+	require.Equal(t, `"é\n\u001b[2J\r\u009b\u202e\udb40\udc01"`+"\n", output.String())
+}
+
+func TestScanReadsEveryPage(t *testing.T) {
+	useMockEndpoint(t, func(request *http.Request, _ string) (int, string) {
+		assert.Equal(t, "a", request.URL.Query().Get("prefix"))
+		if request.URL.Query().Get("start_after") == "a\t1" {
+			return http.StatusOK, `{"items":[{"key":"a2","value_base64":"/w==","transaction_id":"2.6"}],"read_at":"3.8"}`
+		}
+		return http.StatusOK, `{"items":[{"key":"a\t1","value":"v w","transaction_id":"2.5"}],"has_more":true,"read_at":"3.7"}`
+	})
+	stdout, _ := runClientCommand(t, exitSuccess, "", "scan", "a")
+	require.Equal(t, "\"a\\t1\"\t2.5\tv w\na2\t2.6\t\"\\xff\"\n", stdout)
+	stdout, _ = runClientCommand(t, exitSuccess, "", "scan", "a", "--limit", "1", "--json")
+	require.JSONEq(t, `{"key":"a\t1","value":"v w","transaction_id":"2.5","read_at":"3.7"}`, stdout)
+}
+
+func TestTxnPrintsOneResultPerTransaction(t *testing.T) {
+	const unconditional = `{"writes":[{"key":"k","value":"v"}]}` + "\r\n"
+	const conditional = `{"conditions":[{"key":"k","exists":false}],"writes":[{"key":"k","value":"v"}]}` + "\r\n"
+	useMockEndpoint(t, func(_ *http.Request, body string) (_ int, response string) {
+		for line := range strings.Lines(body) {
+			if strings.Contains(line, "exists") {
+				response += mockRefusal + "\n"
+			} else {
+				response += mockCommitted + "\n"
+			}
+		}
+		return http.StatusOK, response
+	})
+	stdout, _ := runClientCommand(t, exitSuccess, "\ufeff"+unconditional, "txn", "--json")
+	require.JSONEq(t, mockCommitted, stdout)
+	stdout, _ = runClientCommand(t, exitSuccess, strings.Repeat(unconditional, 2500), "txn")
+	require.Equal(t, strings.Repeat("committed 3.7\n", 2500), stdout)
+
+	stdout, stderr := runClientCommand(t, exitFailure, unconditional+conditional+unconditional, "txn")
+	require.Regexp(t, `^committed 3.7\ncondition_failed: .*\ncommitted 3.7\n$`, stdout)
+	require.Contains(t, stderr, "2 of 3 transactions")
+	stdout, stderr = runClientCommand(t, exitFailure, unconditional+unconditional+"{]\n"+unconditional, "txn")
+	require.Equal(t, "committed 3.7\ncommitted 3.7\n", stdout)
+	require.Contains(t, stderr, "decode transaction 3")
+}
+
+// useMockMembers starts one mock per status; a nil status drops the connection.
+// Only the first is passed as an endpoint.
+func useMockMembers(t *testing.T, statuses ...*client.NodeStatus) {
+	var members []client.Member
+	started := make(chan struct{})
+	defer close(started)
+	for index, status := range statuses {
+		url := startMockEndpoint(t, func(*http.Request, string) (int, string) {
+			if <-started; status == nil {
+				panic(http.ErrAbortHandler)
+			}
+			response := *status
+			response.Members = members
+			body, err := json.Marshal(response)
+			assert.NoError(t, err)
+			return http.StatusOK, string(body)
+		})
+		members = append(members, client.Member{ID: ledger.NodeID(index + 1), ClientAddress: strings.TrimPrefix(url, "http://"), Connected: status != nil})
+	}
+	t.Setenv(endpointsVariable, "http://"+members[0].ClientAddress)
+}
+
+func newMockStatus(nodeID ledger.NodeID, role string, version ledger.Version, root string) *client.NodeStatus {
+	return &client.NodeStatus{
+		NodeID: nodeID, Role: role, Term: 3, Committed: client.TransactionID{Term: 3, Version: version}, LedgerID: "ledger",
+		Ready: role != "recovering", Detail: "waiting for\tnode 4", CheckpointVersion: version / 100 * 100, CheckpointRoot: root,
+	}
+}
+
+func TestStatusShowsEveryMember(t *testing.T) {
+	useMockMembers(t, newMockStatus(1, "follower", 205, "aa"), newMockStatus(2, "leader", 210, "aa"), newMockStatus(3, "recovering", 110, "bb"), nil)
+	stdout, _ := runClientCommand(t, exitSuccess, "", "status")
+	for _, expected := range []string{
+		`1 +\S+ +follower +3 +3.205 +5 +200:aa +ready; no link to 4\n`,
+		`2 +\S+ +leader +3 +3.210 +0 `,
+		`3 +\S+ +recovering +3 +3.110 +100 +100:bb +not ready: waiting for\\tnode 4`,
+		`4 +\S+ +unreachable .*EOF`,
+		`Node 2 leads. 3 of 4 nodes respond. Checkpoint roots agree \(2 nodes compared\)`,
+	} {
+		require.Regexp(t, expected, stdout)
+	}
+}
+
+func TestStatusFailsOnDivergenceOrWithoutLeader(t *testing.T) {
+	useMockMembers(t, newMockStatus(1, "leader", 205, "aa"), newMockStatus(2, "follower", 205, "bb"))
+	stdout, stderr := runClientCommand(t, exitFailure, "", "status", "--json")
+	require.Contains(t, stdout, `"checkpoint_roots_differ":true`)
+	require.Contains(t, stderr, "roots of nodes 1 and 2 differ at version 200")
+
+	foreign := newMockStatus(2, "follower", 205, "aa")
+	foreign.LedgerID = "other"
+	useMockMembers(t, newMockStatus(1, "candidate", 205, "aa"), foreign)
+	_, stderr = runClientCommand(t, exitFailure, "", "status")
+	require.Contains(t, stderr, `no responding node is a ready leader; node 2 has ledger_id "other"`)
+
+	useMockMembers(t, nil)
+	_, stderr = runClientCommand(t, exitFailure, "", "status")
+	require.Contains(t, stderr, "no node responds")
+}
+
+func TestStatusOfTransaction(t *testing.T) {
+	for status, expectedStatus := range map[string]int{"committed": exitSuccess, "invalid": exitFailure} {
+		useFixedResponse(t, http.StatusOK, fmt.Sprintf(`{"transaction_id":"3.7","status":%q}`, status))
+		stdout, _ := runClientCommand(t, expectedStatus, "", "status", "3.7")
+		require.Equal(t, status+" 3.7\n", stdout)
+	}
+}
