@@ -67,7 +67,7 @@ func (s *Store) writeSiblingFile(suffix, fileName string, source io.Reader) (str
 		return "", fmt.Errorf("create %s: %w", path, err)
 	}
 	// Periodic writeback keeps the final fsync from delaying the WAL on the same disk.
-	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: 1 << 20})
+	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: 1 << 20, NoSyncOnClose: true})
 	if _, err = io.Copy(file, source); err == nil {
 		err = file.Sync()
 	}
