@@ -38,6 +38,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newDevCommand(), newInitCommand())
 	root.AddCommand(newGetCommand(), newPutCommand(), newDeleteCommand(), newScanCommand(), newTxnCommand(), newStatusCommand())
 	root.AddCommand(newAuditCommand())
+	root.AddCommand(newBenchCommand())
 	return root
 }
 

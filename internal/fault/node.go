@@ -1,7 +1,6 @@
 package fault
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -10,10 +9,9 @@ import (
 	"sync"
 	"syscall"
 
+	"hubbard.example/ledgerkv/internal/devcluster/child"
 	"hubbard.example/ledgerkv/ledger"
 )
-
-const logTailBytes = 4096
 
 // State is the state of a node's process.
 type State string
@@ -80,7 +78,7 @@ func (n *Node) Start() error {
 		defer logFile.Close()
 		process := &serverProcess{command: exec.Command(n.binary, n.arguments...), exited: make(chan struct{})}
 		process.command.Env, process.command.Stdout, process.command.Stderr = n.environment, logFile, logFile
-		if err := startChild(process.command, func() { n.recordExit(process) }); err != nil {
+		if err := child.Start(process.command, func() { n.recordExit(process) }); err != nil {
 			return err
 		}
 		n.process = process
@@ -122,18 +120,9 @@ func (n *Node) checkExits() error {
 	return errors.Join(n.exitFailures...)
 }
 
-// ReadLogTail returns the end of the node's log. After a panic it returns the
-// start of the panic message, which the goroutine dump would displace.
+// ReadLogTail returns the end of the node's log, or the start of its last panic message.
 func (n *Node) ReadLogTail() string {
-	content, err := os.ReadFile(n.LogPath)
-	if err != nil {
-		return err.Error()
-	}
-	start := max(bytes.LastIndex(content, []byte("panic: ")), bytes.LastIndex(content, []byte("fatal error: ")))
-	if start < 0 {
-		start = max(0, len(content)-logTailBytes)
-	}
-	return string(content[start:min(len(content), start+logTailBytes)])
+	return child.ReadLogTail(n.LogPath, 0)
 }
 
 // sendSignal returns a channel that is closed when the process has exited, or

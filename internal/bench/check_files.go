@@ -1,0 +1,135 @@
+package bench
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"hubbard.example/ledgerkv/audit"
+	"hubbard.example/ledgerkv/internal/fault"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// CheckReplicaFiles checks a stopped cluster: each replica's ledger passes
+// audit.Verify and reaches minVersion, the ledgers are equal byte for byte as
+// far as each extends, and so are the snapshot manifests that replicas share.
+func CheckReplicaFiles(ctx context.Context, cluster *fault.Cluster, minVersion ledger.Version) error {
+	trust, err := os.ReadFile(cluster.TrustPath)
+	if err != nil {
+		return err
+	}
+	genesis, err := ledger.ParseGenesis(trust)
+	if err != nil {
+		return fmt.Errorf("parse %s: %w", cluster.TrustPath, err)
+	}
+	var ledgerDirectories, snapshotDirectories []string
+	for _, node := range cluster.Nodes {
+		verified, err := audit.Verify(ctx, node.GetLedgerDirectory(), audit.VerifyOptions{Genesis: genesis})
+		if err != nil {
+			return fmt.Errorf("%w: verify the ledger of node %d: %w", ErrCheckFailed, node.ID, err)
+		}
+		if verified.LastVersion < minVersion {
+			return newCheckError("the ledger of node %d ends at version %d, expected at least %d", node.ID, verified.LastVersion, minVersion)
+		}
+		ledgerDirectories = append(ledgerDirectories, node.GetLedgerDirectory())
+		snapshotDirectories = append(snapshotDirectories, node.GetSnapshotDirectory())
+	}
+	if len(ledgerDirectories) > 1 {
+		if _, err := audit.Compare(ctx, ledgerDirectories); err != nil {
+			return fmt.Errorf("%w: compare the ledgers: %w", ErrCheckFailed, err)
+		}
+	}
+	return compareManifests(snapshotDirectories)
+}
+
+func compareManifests(directories []string) error {
+	type manifest struct {
+		path    string
+		content []byte
+	}
+	firstByName := map[string]manifest{}
+	for _, directory := range directories {
+		entries, err := os.ReadDir(directory)
+		if err != nil && !os.IsNotExist(err) {
+			return err
+		}
+		for _, entry := range entries {
+			if filepath.Ext(entry.Name()) != ".manifest" {
+				continue
+			}
+			current := manifest{path: filepath.Join(directory, entry.Name())}
+			if current.content, err = os.ReadFile(current.path); err != nil {
+				return err
+			}
+			if first, found := firstByName[entry.Name()]; !found {
+				firstByName[entry.Name()] = current
+			} else if !bytes.Equal(first.content, current.content) {
+				return newCheckError("manifests %s and %s differ", first.path, current.path)
+			}
+		}
+	}
+	return nil
+}
+
+// checkFiles reads the records of one replica, to which the others are equal.
+func checkFiles(ctx context.Context, cluster *fault.Cluster, committed ledger.Version, past *history) error {
+	var group errgroup.Group
+	group.Go(func() error { return CheckReplicaFiles(ctx, cluster, committed) })
+	group.Go(func() error {
+		return checkLedgerRecords(past, func(visit func(*ledger.Record) error) error {
+			return audit.ReadRecords(cluster.Nodes[0].GetLedgerDirectory(), 0, 0, visit)
+		})
+	})
+	return group.Wait()
+}
+
+// checkLedgerRecords checks that the ledger's transactions are exactly the
+// acknowledged ones, each once, under its ID and with its writes.
+func checkLedgerRecords(past *history, readRecords func(visit func(*ledger.Record) error) error) error {
+	sessionsByClientID := make(map[string]int, len(past.sessions))
+	isInLedger := make([][]bool, len(past.sessions))
+	for _, source := range past.sessions {
+		sessionsByClientID[source.clientID] = source.index
+		isInLedger[source.index] = make([]bool, len(source.transactions))
+	}
+	rebuilt := request{keys: past.keys}
+	err := readRecords(func(record *ledger.Record) error {
+		if record.Kind != ledger.KindTransaction {
+			return nil
+		}
+		sessionIndex, found := sessionsByClientID[string(record.ClientID)]
+		if !found {
+			return newCheckError("ledger record %s is from client %.100q, which is not part of this run", record.ID, record.ClientID)
+		}
+		writer := newStamp(sessionIndex, record.RequestNumber)
+		acknowledged, _ := past.findTransaction(writer)
+		if acknowledged.id != record.ID {
+			return newCheckError("ledger record %s holds %s", record.ID, past.describeWriter(writer))
+		}
+		if !hasSameWrites(record.Writes, rebuilt.rebuildWrites(acknowledged)) {
+			return newCheckError("ledger record %s does not hold the writes of %s", record.ID, writer)
+		}
+		isInLedger[sessionIndex][writer.getRequestNumber()-1] = true
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	for committed := range iterateCommitted(past.sessions) {
+		if !isInLedger[committed.writer.getSessionIndex()][committed.writer.getRequestNumber()-1] {
+			return newCheckError("%s is not in the ledger", past.describeWriter(committed.writer))
+		}
+	}
+	return nil
+}
+
+func hasSameWrites(actual []ledger.Write, expected []Write) bool {
+	return slices.EqualFunc(actual, expected, func(a ledger.Write, e Write) bool {
+		return bytes.Equal(a.Key, e.Key) && bytes.Equal(a.Value, e.Value) && a.Delete == (e.Value == nil)
+	})
+}

@@ -1,0 +1,159 @@
+package bench
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sort"
+
+	"golang.org/x/sync/errgroup"
+
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// checkHistory checks that every answer fits one serial execution: the
+// committed transactions in version order. The terminals have already checked
+// that versions respect real time, so together this shows linearizability.
+func checkHistory(past *history) error {
+	var group errgroup.Group
+	group.Go(func() error { return checkIDs(past) })
+	model := buildModel(past)
+	modelErr := cmp.Or(model.checkConditions(), model.checkRefusals(), model.checkObservations())
+	return cmp.Or(group.Wait(), modelErr)
+}
+
+// checkIDs checks that no version is acknowledged twice and that terms never decrease.
+func checkIDs(past *history) error {
+	var ids []ledger.TransactionID
+	for committed := range iterateCommitted(past.sessions) {
+		ids = append(ids, committed.id)
+	}
+	slices.SortFunc(ids, func(a, b ledger.TransactionID) int { return cmp.Compare(a.Version, b.Version) })
+	for index := 1; index < len(ids); index++ {
+		switch previous, id := ids[index-1], ids[index]; {
+		case id.Version == previous.Version:
+			return newCheckError("two transactions were acknowledged with one version: %s and %s", previous, id)
+		case id.Term < previous.Term:
+			return newCheckError("the term decreases from transaction %s to %s", previous, id)
+		}
+	}
+	return nil
+}
+
+// revision is a committed mutation.
+type revision struct {
+	version        ledger.Version
+	writer         stamp
+	expectedWriter stamp
+	isDelete       bool
+}
+
+// getVisibleWriter returns the stamp that a read sees after this revision.
+func (r revision) getVisibleWriter() stamp {
+	if r.isDelete {
+		return 0
+	}
+	return r.writer
+}
+
+// model is the state of every indexed key at every version.
+type model struct {
+	past *history
+	// revisions[offsets[key]:offsets[key+1]] are those of key, in version order.
+	offsets   []int
+	revisions []revision
+}
+
+func buildModel(past *history) *model {
+	// A counting sort: each offset starts at the end of its key and moves to the start.
+	offsets := make([]int, past.keys.keyCount+1)
+	for committed := range iterateCommitted(past.sessions) {
+		for _, change := range committed.mutations {
+			offsets[change.key]++
+		}
+	}
+	for key := range past.keys.keyCount {
+		offsets[key+1] += offsets[key]
+	}
+	built := &model{past: past, offsets: offsets, revisions: make([]revision, offsets[past.keys.keyCount])}
+	for committed := range iterateCommitted(past.sessions) {
+		for _, change := range committed.mutations {
+			offsets[change.key]--
+			built.revisions[offsets[change.key]] = revision{
+				version: committed.id.Version, writer: committed.writer,
+				expectedWriter: change.expectedWriter, isDelete: change.amount == deletedAmount,
+			}
+		}
+	}
+	for key := range keyIndex(past.keys.keyCount) {
+		slices.SortFunc(built.getRevisions(key), func(a, b revision) int { return cmp.Compare(a.version, b.version) })
+	}
+	return built
+}
+
+func (m *model) getRevisions(key keyIndex) []revision {
+	return m.revisions[m.offsets[key]:m.offsets[key+1]]
+}
+
+// getRevisionAt returns the zero revision if key is absent at version.
+func (m *model) getRevisionAt(key keyIndex, version ledger.Version) revision {
+	revisions := m.getRevisions(key)
+	count := sort.Search(len(revisions), func(index int) bool { return revisions[index].version > version })
+	if count == 0 || revisions[count-1].isDelete {
+		return revision{}
+	}
+	return revisions[count-1]
+}
+
+// checkConditions checks that each committed condition held at its version.
+func (m *model) checkConditions() error {
+	for key := range keyIndex(m.past.keys.keyCount) {
+		var current stamp
+		for _, next := range m.getRevisions(key) {
+			if next.expectedWriter != anyWriter && next.expectedWriter != current {
+				return newCheckError("%s required %s to hold %s, but it held %s", m.past.describeWriter(next.writer),
+					m.past.keys.formatKey(key), m.past.describeWriter(next.expectedWriter), m.past.describeWriter(current))
+			}
+			current = next.getVisibleWriter()
+		}
+	}
+	return nil
+}
+
+// checkRefusals checks that each refused transaction has a condition that was
+// false before its terminal's next commit. A replaced value never returns, but
+// absence does, so the refusal of a condition on absence is accepted.
+func (m *model) checkRefusals() error {
+	for _, source := range m.past.sessions {
+		latestVersion := ledger.Version(math.MaxUint64)
+		for index, record := range slices.Backward(source.transactions) {
+			if record.version != 0 {
+				latestVersion = record.version - 1
+				continue
+			}
+			refused := source.getTransaction(index)
+			if !slices.ContainsFunc(refused.mutations, func(change mutation) bool {
+				return change.expectedWriter == 0 ||
+					change.expectedWriter != anyWriter && change.expectedWriter != m.getRevisionAt(change.key, latestVersion).writer
+			}) {
+				return newCheckError("%s, which writes %s, was refused although its conditions held",
+					refused.writer, m.past.keys.formatKey(refused.mutations[0].key))
+			}
+		}
+	}
+	return nil
+}
+
+// checkObservations checks that each read shows exactly the state at its read_at.
+func (m *model) checkObservations() error {
+	for _, source := range m.past.sessions {
+		for _, actual := range source.observations {
+			if expected := m.getRevisionAt(actual.key, actual.readAt); actual.writer != expected.writer || actual.version != expected.version {
+				return newCheckError("a read of %s at version %d shows %s with version %d, expected %s",
+					m.past.keys.formatKey(actual.key), actual.readAt, m.past.describeWriter(actual.writer), actual.version,
+					m.past.describeWriter(expected.writer))
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,165 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"hubbard.example/ledgerkv/internal/fault"
+)
+
+// Fault chooses the next fault, such as by finding the leader, without
+// injecting it. ctx ends with the measured window.
+type Fault func(ctx context.Context, controls Controls) (Injection, error)
+
+// Controls are the faults that the generator can inject into itself.
+type Controls struct {
+	// ReconnectHalf makes every second terminal replace its connection.
+	ReconnectHalf func()
+}
+
+// Injection is one fault and its repair.
+type Injection struct {
+	Description string
+	Inject      func() error
+	// Undo may be nil.
+	Undo func() error
+}
+
+// FaultRecord is one injected fault. Times are relative to the start of the measured window.
+type FaultRecord struct {
+	Description  string  `json:"description"`
+	StartSeconds float64 `json:"start_seconds"`
+	EndSeconds   float64 `json:"end_seconds"`
+	// CommitGap is the longest gap between this fault and the next.
+	CommitGap Milliseconds `json:"commit_gap_ms"`
+}
+
+const (
+	maxFaultDuration   = time.Second
+	minFaultInterval   = 100 * time.Millisecond
+	slowFollowerDelay  = 100 * time.Millisecond
+	slowFollowerJitter = 20 * time.Millisecond
+)
+
+// injectFaults injects a fault a third into each interval, and undoes it a
+// third of an interval, or maxFaultDuration, later.
+func injectFaults(ctx context.Context, target Target, load *generator, windowStart, windowEnd time.Time) ([]FaultRecord, error) {
+	if err := checkRange("fault-interval", target.FaultInterval, minFaultInterval, maxDuration); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithDeadline(ctx, windowEnd)
+	defer cancel()
+	var records []FaultRecord
+	faultDuration := min(target.FaultInterval/3, maxFaultDuration)
+	for due := windowStart.Add(target.FaultInterval / 3); sleepUntil(ctx, due); due = due.Add(target.FaultInterval) {
+		injection, err := target.Fault(ctx, Controls{ReconnectHalf: load.reconnectHalf})
+		if ctx.Err() != nil {
+			break
+		} else if err != nil {
+			return nil, fmt.Errorf("choose a fault: %w", err)
+		}
+		startTime := time.Now()
+		if err = injection.Inject(); err == nil && injection.Undo != nil {
+			sleepUntil(ctx, startTime.Add(faultDuration))
+			err = injection.Undo()
+		}
+		if err != nil {
+			return nil, fmt.Errorf("fault %q: %w", injection.Description, err)
+		}
+		records = append(records, FaultRecord{
+			Description:  injection.Description,
+			StartSeconds: startTime.Sub(windowStart).Seconds(), EndSeconds: time.Since(windowStart).Seconds(),
+		})
+		// A fault that overran skips the intervals that it covered.
+		due = due.Add(time.Since(due).Truncate(target.FaultInterval))
+	}
+	return records, nil
+}
+
+// FaultKind names a fault of a local cluster.
+type FaultKind string
+
+// The fault kinds.
+const (
+	FaultNone          FaultKind = "none"
+	FaultLeaderKill    FaultKind = "leader-kill"
+	FaultLeaderTerm    FaultKind = "leader-term"
+	FaultLeaderPause   FaultKind = "leader-pause"
+	FaultLeaderCut     FaultKind = "leader-cut"
+	FaultFollowerKill  FaultKind = "follower-kill"
+	FaultFollowerPause FaultKind = "follower-pause"
+	FaultFollowerSlow  FaultKind = "follower-slow"
+	FaultReconnectHalf FaultKind = "reconnect-half"
+)
+
+// FaultKinds lists every fault kind.
+var FaultKinds = []FaultKind{
+	FaultNone, FaultLeaderKill, FaultLeaderTerm, FaultLeaderPause, FaultLeaderCut,
+	FaultFollowerKill, FaultFollowerPause, FaultFollowerSlow, FaultReconnectHalf,
+}
+
+func (k FaultKind) needsProxies() bool {
+	return k == FaultLeaderCut || k == FaultFollowerSlow
+}
+
+func (k FaultKind) targetsFollower() bool {
+	return k == FaultFollowerKill || k == FaultFollowerPause || k == FaultFollowerSlow
+}
+
+// ChooseReconnectHalf is the Fault of FaultReconnectHalf. It works with any Target.
+func ChooseReconnectHalf(_ context.Context, controls Controls) (Injection, error) {
+	return Injection{Description: string(FaultReconnectHalf), Inject: wrapInfallible(controls.ReconnectHalf)}, nil
+}
+
+func wrapInfallible(action func()) func() error {
+	return func() error {
+		action()
+		return nil
+	}
+}
+
+// newClusterFault returns nil for FaultNone.
+func newClusterFault(cluster *fault.Cluster, local LocalOptions, seed uint64) Fault {
+	switch local.Fault {
+	case FaultNone:
+		return nil
+	case FaultReconnectHalf:
+		return ChooseReconnectHalf
+	}
+	random := rand.New(rand.NewPCG(seed, 0))
+	return func(ctx context.Context, _ Controls) (Injection, error) {
+		node, err := cluster.WaitForLeader(ctx)
+		if err != nil {
+			return Injection{}, err
+		}
+		if nodeCount := len(cluster.Nodes); local.Fault.targetsFollower() {
+			node = cluster.Nodes[(int(node.ID)+random.IntN(nodeCount-1))%nodeCount]
+		}
+		injection := Injection{Description: fmt.Sprintf("%s node %d", local.Fault, node.ID)}
+		switch local.Fault {
+		case FaultLeaderKill, FaultFollowerKill:
+			injection.Inject, injection.Undo = node.Kill, node.Start
+		case FaultLeaderTerm:
+			injection.Inject, injection.Undo = func() error { return terminateNode(ctx, node) }, node.Start
+		case FaultLeaderPause, FaultFollowerPause:
+			injection.Inject, injection.Undo = node.Pause, node.Resume
+		case FaultLeaderCut:
+			links := cluster.Network.GetBoundaryLinks(node.ID)
+			injection.Inject, injection.Undo = wrapInfallible(links.Cut), wrapInfallible(links.Heal)
+		case FaultFollowerSlow:
+			links := cluster.Network.GetBoundaryLinks(node.ID)
+			injection.Inject = wrapInfallible(func() { links.SetDelay(local.LinkDelay+slowFollowerDelay, local.LinkJitter+slowFollowerJitter) })
+			injection.Undo = wrapInfallible(func() { links.SetDelay(local.LinkDelay, local.LinkJitter) })
+		}
+		return injection, nil
+	}
+}
+
+// terminateNode lets the node finish its shutdown even if the window ends meanwhile.
+func terminateNode(ctx context.Context, node *fault.Node) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), recoveryTimeout)
+	defer cancel()
+	return node.Terminate(ctx)
+}

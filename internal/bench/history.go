@@ -1,0 +1,154 @@
+package bench
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+	"math"
+
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// ErrCheckFailed marks a wrong answer or wrong files, as opposed to a run that could not finish.
+var ErrCheckFailed = errors.New("check failed")
+
+func newCheckError(format string, arguments ...any) error {
+	return fmt.Errorf("%w: %s", ErrCheckFailed, fmt.Sprintf(format, arguments...))
+}
+
+// stamp identifies a transaction by session and request number. Each value
+// carries its writer's stamp. Zero stands for an absent key.
+type stamp uint64
+
+const (
+	sessionBits = 20
+	// anyWriter is the expected writer of an unconditional mutation.
+	anyWriter stamp = math.MaxUint64
+	// deletedAmount is the amount of a mutation that deletes its key.
+	deletedAmount = math.MinInt32
+)
+
+func newStamp(sessionIndex int, requestNumber uint64) stamp {
+	return stamp(requestNumber<<sessionBits | uint64(sessionIndex))
+}
+
+func (s stamp) getSessionIndex() int     { return int(s & (1<<sessionBits - 1)) }
+func (s stamp) getRequestNumber() uint64 { return uint64(s >> sessionBits) }
+
+func (s stamp) String() string {
+	if s == 0 {
+		return "no value"
+	}
+	return fmt.Sprintf("request %d of terminal %d", s.getRequestNumber(), s.getSessionIndex())
+}
+
+// mutation is one write of an indexed key, and its condition. 16 bytes.
+type mutation struct {
+	expectedWriter stamp
+	key            keyIndex
+	amount         int32
+}
+
+// transactionRecord is a final outcome. 16 bytes.
+type transactionRecord struct {
+	version ledger.Version // 0 if refused
+	term    uint32
+	// mutationEnd is the length of session.mutations after this transaction.
+	mutationEnd uint32
+}
+
+// observation is what a read showed for one key. 32 bytes.
+type observation struct {
+	readAt  ledger.Version
+	version ledger.Version // of the value; 0 if absent
+	writer  stamp
+	key     keyIndex
+}
+
+// session is one terminal's history. It has a single writer, so it needs no
+// lock, and its slices hold no pointers, so the garbage collector skips them.
+type session struct {
+	index    int
+	clientID string
+	// addsEvents is set if each transaction also adds a unique event key.
+	addsEvents bool
+	// transactions[n-1] is request number n.
+	transactions []transactionRecord
+	mutations    []mutation
+	observations []observation
+}
+
+func (s *session) recordOutcome(id ledger.TransactionID, mutations []mutation) {
+	s.mutations = append(s.mutations, mutations...)
+	s.transactions = append(s.transactions, transactionRecord{version: id.Version, term: uint32(id.Term), mutationEnd: uint32(len(s.mutations))})
+}
+
+// pastTransaction is a transactionRecord in expanded form.
+type pastTransaction struct {
+	writer    stamp
+	id        ledger.TransactionID // zero if refused
+	mutations []mutation
+	addsEvent bool
+}
+
+func (s *session) getTransaction(index int) pastTransaction {
+	record, mutationStart := s.transactions[index], uint32(0)
+	if index > 0 {
+		mutationStart = s.transactions[index-1].mutationEnd
+	}
+	return pastTransaction{
+		writer:    newStamp(s.index, uint64(index)+1),
+		id:        ledger.TransactionID{Term: ledger.Term(record.term), Version: record.version},
+		mutations: s.mutations[mutationStart:record.mutationEnd],
+		addsEvent: s.addsEvents,
+	}
+}
+
+// history holds every answer of a run. It may be read only while no terminal runs.
+type history struct {
+	keys *keyspace
+	// clientIDPrefix is unique to the run, so a used cluster takes no request for a retry.
+	clientIDPrefix string
+	sessions       []*session
+}
+
+func (h *history) addSession() *session {
+	index := len(h.sessions)
+	h.sessions = append(h.sessions, &session{index: index, clientID: fmt.Sprintf("%s-%d", h.clientIDPrefix, index)})
+	return h.sessions[index]
+}
+
+// findTransaction returns false if writer names no transaction of this run.
+func (h *history) findTransaction(writer stamp) (pastTransaction, bool) {
+	index, number := writer.getSessionIndex(), writer.getRequestNumber()
+	if index >= len(h.sessions) || number == 0 || number > uint64(len(h.sessions[index].transactions)) {
+		return pastTransaction{}, false
+	}
+	return h.sessions[index].getTransaction(int(number - 1)), true
+}
+
+// describeWriter names a stamp and its outcome, for error messages.
+func (h *history) describeWriter(writer stamp) string {
+	switch past, found := h.findTransaction(writer); {
+	case writer == 0:
+		return writer.String()
+	case !found:
+		return fmt.Sprintf("%s (never sent)", writer)
+	case past.id.IsZero():
+		return fmt.Sprintf("%s (refused)", writer)
+	default:
+		return fmt.Sprintf("%s (acknowledged as %s)", writer, past.id)
+	}
+}
+
+func iterateCommitted(sessions []*session) iter.Seq[pastTransaction] {
+	return func(yield func(pastTransaction) bool) {
+		for _, source := range sessions {
+			for index, record := range source.transactions {
+				if record.version != 0 && !yield(source.getTransaction(index)) {
+					return
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,128 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"hubbard.example/ledgerkv/internal/fault"
+)
+
+// LocalOptions describes a fresh local cluster and its faults.
+type LocalOptions struct {
+	// Cluster.Directory is the parent of a new directory for the run; empty selects os.TempDir.
+	Cluster fault.Options
+	// KeepFiles keeps the run's directory. Otherwise only a failed run keeps it.
+	KeepFiles     bool
+	Fault         FaultKind
+	FaultInterval time.Duration
+	// LinkDelay and LinkJitter apply to each direction of every peer link.
+	LinkDelay, LinkJitter time.Duration
+
+	// NewTarget returns the Driver and the Description for the cluster's endpoints.
+	NewTarget func(endpoints []string) (Target, error)
+	Progress  io.Writer
+}
+
+// Validate reports every option that is out of range, under its flag name.
+func (o LocalOptions) Validate() error {
+	minNodeCount := 1
+	if o.Fault != FaultNone && o.Fault != FaultReconnectHalf {
+		minNodeCount = 3 // A majority must survive the fault.
+	}
+	return errors.Join(
+		checkChoice("fault", o.Fault, FaultKinds),
+		checkRange("nodes", o.Cluster.NodeCount, minNodeCount, fault.MaxNodeCount),
+		checkRange("fault-interval", o.FaultInterval, minFaultInterval, maxDuration),
+		checkRange("link-delay", o.LinkDelay, 0, time.Minute),
+		checkRange("link-jitter", o.LinkJitter, 0, time.Minute),
+	)
+}
+
+// RunLocal is Run on a fresh cluster, followed by a check of the cluster's files.
+func RunLocal(ctx context.Context, options Options, local LocalOptions) (*Result, error) {
+	if err := errors.Join(options.Validate(), local.Validate()); err != nil {
+		return nil, err
+	}
+	directory, err := os.MkdirTemp(local.Cluster.Directory, "ledgerkv-bench-")
+	if err != nil {
+		return nil, fmt.Errorf("create the cluster directory: %w", err)
+	}
+	local.Cluster.Directory = directory
+	local.Cluster.UseProxies = local.Fault.needsProxies() || local.LinkDelay > 0 || local.LinkJitter > 0
+	result, err := runOnFreshCluster(ctx, options, local)
+
+	entries, _ := os.ReadDir(directory)
+	if hasEvidence := err != nil && ctx.Err() == nil && len(entries) > 0; hasEvidence || local.KeepFiles {
+		printProgress(local.Progress, "the cluster's logs and data remain in %s", directory)
+		return result, err
+	}
+	return result, errors.Join(err, os.RemoveAll(directory))
+}
+
+func runOnFreshCluster(ctx context.Context, options Options, local LocalOptions) (result *Result, err error) {
+	printProgress(local.Progress, "starting %d nodes in %s", local.Cluster.NodeCount, local.Cluster.Directory)
+	startContext, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	defer cancel()
+	cluster, err := fault.StartCluster(startContext, local.Cluster)
+	if err != nil {
+		return nil, err
+	}
+	defer func() {
+		// A node's exit explains whatever else failed, but never hides a wrong answer.
+		if !errors.Is(err, ErrCheckFailed) {
+			err = cmp.Or(cluster.CheckExits(), err)
+		}
+		if err = errors.Join(err, cluster.Close()); err != nil {
+			result = nil
+		}
+	}()
+	if cluster.Network != nil {
+		cluster.Network.GetAllLinks().SetDelay(local.LinkDelay, local.LinkJitter)
+	}
+	target, err := local.NewTarget(cluster.GetEndpoints())
+	if err != nil {
+		return nil, err
+	}
+	target.Description += ", " + local.describeCluster()
+	target.GetUsage, target.Progress = newClusterUsageSource(cluster), local.Progress
+	target.Fault, target.FaultInterval = newClusterFault(cluster, local, options.Seed), local.FaultInterval
+	result, past, err := runWithHistory(ctx, options, target)
+	if err != nil {
+		return nil, err
+	}
+
+	printProgress(local.Progress, "stopping the nodes and checking their files")
+	stopContext, cancel := context.WithTimeout(ctx, 2*recoveryTimeout)
+	defer cancel()
+	committed, err := cluster.WaitUntilConverged(stopContext)
+	if err != nil {
+		return nil, err
+	}
+	if err := cluster.Stop(stopContext); err != nil {
+		return nil, err
+	}
+	result.Checks = append(result.Checks, "ledger records", "equal replicas", "audit")
+	return result, checkFiles(ctx, cluster, committed.Version, past)
+}
+
+func (o LocalOptions) describeCluster() string {
+	description := fmt.Sprintf("%d local nodes", o.Cluster.NodeCount)
+	if o.Cluster.ChunkSizeBytes != 0 {
+		description += fmt.Sprintf(", chunk size %d", o.Cluster.ChunkSizeBytes)
+	}
+	if o.Cluster.SnapshotInterval != 0 {
+		description += fmt.Sprintf(", snapshot interval %d", o.Cluster.SnapshotInterval)
+	}
+	if o.Cluster.UseProxies {
+		description += fmt.Sprintf(", proxied links with delay %s and jitter %s", o.LinkDelay, o.LinkJitter)
+	}
+	if o.Fault != FaultNone {
+		description += fmt.Sprintf(", %s every %s", o.Fault, o.FaultInterval)
+	}
+	return description
+}

@@ -1,0 +1,215 @@
+package bench
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/url"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"hubbard.example/ledgerkv/ledger"
+)
+
+const (
+	// DefaultAttemptTimeout is how long a terminal waits for one node.
+	DefaultAttemptTimeout = 300 * time.Millisecond
+
+	meanBackoff           = 10 * time.Millisecond
+	connectionBufferBytes = 2048
+	maxResponseBytes      = 64 << 20
+	// A scan gets one more attempt timeout for each scanKeysPerTimeout keys of its limit.
+	scanKeysPerTimeout = 100
+)
+
+// PlainDriver is a client without hedging or node selection: each terminal has
+// one keep-alive connection, and moves to its next node after a timeout or an error.
+type PlainDriver struct {
+	addresses      []string
+	attemptTimeout time.Duration
+}
+
+// NewPlainDriver returns a driver for endpoints of the form http://HOST:PORT.
+func NewPlainDriver(endpoints []string, attemptTimeout time.Duration) (*PlainDriver, error) {
+	if len(endpoints) == 0 {
+		return nil, errors.New("endpoints is empty, expected at least one URL")
+	}
+	driver := &PlainDriver{attemptTimeout: attemptTimeout}
+	for _, endpoint := range endpoints {
+		parsed, err := url.Parse(endpoint)
+		if err != nil || parsed.Scheme != "http" || parsed.Hostname() == "" || parsed.Path != "" && parsed.Path != "/" {
+			return nil, fmt.Errorf("endpoint %.200q is not of the form http://HOST:PORT", endpoint)
+		}
+		driver.addresses = append(driver.addresses, net.JoinHostPort(parsed.Hostname(), cmp.Or(parsed.Port(), "80")))
+	}
+	return driver, checkRange("attempt-timeout", attemptTimeout, time.Millisecond, time.Hour)
+}
+
+// route is the order in which one terminal tries the nodes.
+type route struct {
+	addresses    []string
+	position     int
+	failureCount int // since the last answer
+}
+
+// newRoute varies the order after the first node, so that the terminals of a
+// failed node spread over all the others.
+func (d *PlainDriver) newRoute(terminalIndex int) route {
+	nodeCount := len(d.addresses)
+	first := terminalIndex % nodeCount
+	others := slices.Concat(d.addresses[first+1:], d.addresses[:first])
+	rotation := terminalIndex / nodeCount % max(len(others), 1)
+	return route{addresses: slices.Concat(d.addresses[first:first+1], others[rotation:], others[:rotation])}
+}
+
+func (r *route) getAddress() string {
+	return r.addresses[r.position]
+}
+
+func (r *route) dialNode(ctx context.Context, deadline time.Time) (net.Conn, error) {
+	dialer := net.Dialer{Deadline: deadline}
+	return dialer.DialContext(ctx, "tcp", r.getAddress())
+}
+
+// prepareRetry returns nil if the request should be sent again. After an
+// overload it backs off and keeps the node. After any other retryable failure
+// it selects the next node, and backs off once every node has failed.
+func (r *route) prepareRetry(ctx context.Context, err error) (changedNode bool, finalErr error) {
+	failure, isRetryable := errors.AsType[retryableError](err)
+	if !isRetryable {
+		return false, err
+	}
+	r.failureCount++
+	if failure.isOverload || r.failureCount >= len(r.addresses) {
+		sleepUntil(ctx, time.Now().Add(meanBackoff/2+rand.N(meanBackoff)))
+	}
+	if ctx.Err() != nil {
+		return false, fmt.Errorf("%w; last attempt, at %s: %w", ctx.Err(), r.getAddress(), err)
+	}
+	if !failure.isOverload {
+		r.position = (r.position + 1) % len(r.addresses)
+	}
+	return !failure.isOverload, nil
+}
+
+type plainConnection struct {
+	route          route
+	attemptTimeout time.Duration
+	socket         net.Conn // nil while disconnected
+	reader         *bufio.Reader
+	writer         *bufio.Writer
+	request        fasthttp.Request
+	response       fasthttp.Response
+	buffer         []byte
+	page           Page
+}
+
+// NewConnection implements Driver.
+func (d *PlainDriver) NewConnection(terminalIndex int) (Connection, error) {
+	connection := &plainConnection{
+		route: d.newRoute(terminalIndex), attemptTimeout: d.attemptTimeout,
+		reader: bufio.NewReaderSize(nil, connectionBufferBytes), writer: bufio.NewWriterSize(nil, connectionBufferBytes),
+	}
+	return connection, nil
+}
+
+func (c *plainConnection) Execute(ctx context.Context, transaction *Transaction) (outcome Outcome, err error) {
+	c.buffer = appendTransactionJSON(c.buffer[:0], transaction)
+	c.request.Header.SetMethod(fasthttp.MethodPost)
+	c.request.Header.SetRequestURI("/v1/transactions")
+	c.request.Header.SetContentType("application/json")
+	c.request.SetBodyRaw(c.buffer)
+	outcome.RetryCount, err = c.sendWithRetries(ctx, c.attemptTimeout, func() (err error) {
+		outcome.ID, err = decodeOutcome(c.response.Body())
+		return err
+	})
+	return outcome, err
+}
+
+func (c *plainConnection) Get(ctx context.Context, key []byte, minID ledger.TransactionID) (Page, error) {
+	c.buffer = append(append(c.buffer[:0], "/v1/kv/"...), key...)
+	if !minID.IsZero() {
+		c.buffer, _ = minID.AppendText(append(c.buffer, "?consistency=session&min_transaction_id="...))
+	}
+	return c.readPage(ctx, c.attemptTimeout)
+}
+
+func (c *plainConnection) Scan(ctx context.Context, prefix, startAfter []byte, limit int) (Page, error) {
+	c.buffer = strconv.AppendInt(append(c.buffer[:0], "/v1/kv?limit="...), int64(limit), 10)
+	c.buffer = append(append(c.buffer, "&prefix="...), prefix...)
+	c.buffer = append(append(c.buffer, "&start_after="...), startAfter...)
+	return c.readPage(ctx, c.attemptTimeout*time.Duration(1+limit/scanKeysPerTimeout))
+}
+
+// readPage gets the URI in c.buffer.
+func (c *plainConnection) readPage(ctx context.Context, attemptTimeout time.Duration) (Page, error) {
+	c.request.Reset()
+	c.request.Header.SetRequestURIBytes(c.buffer)
+	retryCount, err := c.sendWithRetries(ctx, attemptTimeout, func() error {
+		return decodePage(c.response.StatusCode(), c.response.Body(), &c.page)
+	})
+	c.page.RetryCount = retryCount
+	return c.page, err
+}
+
+func (c *plainConnection) sendWithRetries(ctx context.Context, attemptTimeout time.Duration, decodeResponse func() error) (retryCount int, err error) {
+	for c.route.failureCount = 0; ; {
+		if err = c.sendAttempt(ctx, time.Now().Add(attemptTimeout)); err != nil {
+			err = retryableError{error: err}
+		} else if err = decodeResponse(); err == nil {
+			return c.route.failureCount, nil
+		}
+		changedNode, err := c.route.prepareRetry(ctx, err)
+		if changedNode || err != nil {
+			c.Close() // A late response must not be taken for the next request's.
+		}
+		if err != nil {
+			return c.route.failureCount, err
+		}
+	}
+}
+
+func (c *plainConnection) sendAttempt(ctx context.Context, deadline time.Time) error {
+	if err := c.ensureConnected(ctx, deadline); err != nil {
+		return err
+	}
+	c.request.Header.SetHost(c.route.getAddress())
+	if err := cmp.Or(c.socket.SetDeadline(deadline), c.request.Write(c.writer), c.writer.Flush()); err != nil {
+		return err
+	}
+	if err := c.response.ReadLimitBody(c.reader, maxResponseBytes); err != nil {
+		return err
+	}
+	if c.response.ConnectionClose() {
+		c.Close()
+	}
+	return nil
+}
+
+func (c *plainConnection) ensureConnected(ctx context.Context, deadline time.Time) (err error) {
+	if c.socket == nil {
+		c.socket, err = c.route.dialNode(ctx, deadline)
+		c.reader.Reset(c.socket)
+		c.writer.Reset(c.socket)
+	}
+	return err
+}
+
+func (c *plainConnection) Reconnect(ctx context.Context) {
+	c.Close()
+	_ = c.ensureConnected(ctx, time.Now().Add(c.attemptTimeout)) // The next request dials again.
+}
+
+func (c *plainConnection) Close() {
+	if c.socket != nil {
+		c.socket.Close()
+		c.socket = nil
+	}
+}

@@ -1,0 +1,165 @@
+package bench
+
+import (
+	_ "embed"
+	"fmt"
+	"html/template"
+	"io"
+	"math"
+	"strings"
+)
+
+//go:embed report.html.tmpl
+var reportSource string
+
+var reportTemplate = template.Must(template.New("report").Parse(reportSource))
+
+// Report is the content of an HTML report.
+type Report struct {
+	Title           string
+	Summary         []SummaryRow
+	DurationSeconds float64
+	// Writes and Reads may be nil.
+	Writes, Reads *Statistics
+	Faults        []FaultRecord
+}
+
+// GetReport returns the report of a run.
+func (r *Result) GetReport() Report {
+	return Report{
+		Title: "ledgerkv bench: " + string(r.Options.Workload), Summary: r.GetSummary(),
+		DurationSeconds: r.Options.Duration.Seconds(), Writes: r.Writes, Reads: r.Reads, Faults: r.Faults,
+	}
+}
+
+// WriteHTML writes one page with inline SVG charts, no script and no external resource.
+func (r Report) WriteHTML(output io.Writer) error {
+	var charts []chart
+	if r.Writes != nil {
+		charts = append(charts, r.drawLatency("Write wait, ms", r.Writes), r.drawThroughput("Transactions committed per second", r.Writes))
+	}
+	if r.Reads != nil {
+		charts = append(charts, r.drawLatency("Read wait, ms", r.Reads), r.drawThroughput("Reads answered per second", r.Reads))
+	}
+	return reportTemplate.Execute(output, struct {
+		Report
+		Charts        []chart
+		Width, Height int
+	}{r, charts, plotWidth, plotHeight})
+}
+
+// The plot area, in SVG units. The origin is its top left corner.
+const (
+	plotWidth  = 880
+	plotHeight = 220
+)
+
+type chart struct {
+	Title          string
+	XTicks, YTicks []chartTick
+	Lines          []chartLine
+	Bands          []chartBand
+}
+
+type chartTick struct {
+	Position float64
+	Label    string
+}
+
+type chartLine struct {
+	Name, Path string
+}
+
+type chartBand struct {
+	X, Width float64
+	Label    string
+}
+
+func roundCoordinate(coordinate float64) float64 {
+	return math.Round(coordinate*10) / 10
+}
+
+func (r Report) computeX(seconds float64) float64 {
+	return roundCoordinate(min(seconds/r.DurationSeconds, 1) * plotWidth)
+}
+
+func computeY(fraction float64) float64 {
+	return roundCoordinate((1 - min(max(fraction, 0), 1)) * plotHeight)
+}
+
+// chooseTickStep returns 1, 2 or 5 times a power of ten, for at most tickCount steps.
+func chooseTickStep(maximum, tickCount float64) float64 {
+	power := math.Pow(10, math.Floor(math.Log10(maximum/tickCount)))
+	for _, factor := range []float64{1, 2, 5} {
+		if factor*power*tickCount >= maximum {
+			return factor * power
+		}
+	}
+	return 10 * power
+}
+
+func (r Report) newChart(title string) chart {
+	created := chart{Title: title}
+	step := chooseTickStep(r.DurationSeconds, 12)
+	for index := 0.0; index*step <= r.DurationSeconds; index++ {
+		created.XTicks = append(created.XTicks, chartTick{r.computeX(index * step), fmt.Sprintf("%.6g s", index*step)})
+	}
+	for _, injected := range r.Faults {
+		start := r.computeX(injected.StartSeconds)
+		created.Bands = append(created.Bands, chartBand{start, roundCoordinate(max(r.computeX(injected.EndSeconds)-start, 1)), injected.Description})
+	}
+	return created
+}
+
+// drawPath breaks the line at each interval for which getFraction returns false.
+func (r Report) drawPath(intervals []Interval, getFraction func(Interval) (float64, bool)) string {
+	var path strings.Builder
+	command := 'M'
+	for _, interval := range intervals {
+		fraction, isPresent := getFraction(interval)
+		if !isPresent {
+			command = 'M'
+			continue
+		}
+		center := interval.StartSeconds + r.DurationSeconds/float64(2*len(intervals))
+		fmt.Fprintf(&path, "%c%g %g", command, r.computeX(center), computeY(fraction))
+		command = 'L'
+	}
+	return path.String()
+}
+
+func (r Report) drawThroughput(title string, statistics *Statistics) chart {
+	maximum := 5.0
+	for _, interval := range statistics.Intervals {
+		maximum = max(maximum, interval.SuccessPerSecond)
+	}
+	step := chooseTickStep(maximum, 5)
+	maximum = math.Ceil(maximum/step) * step
+	drawn := r.newChart(title)
+	for value := 0.0; value <= maximum; value += step {
+		drawn.YTicks = append(drawn.YTicks, chartTick{computeY(value / maximum), fmt.Sprintf("%.0f", value)})
+	}
+	drawn.Lines = []chartLine{{"rate", r.drawPath(statistics.Intervals, func(interval Interval) (float64, bool) {
+		return interval.SuccessPerSecond / maximum, true
+	})}}
+	return drawn
+}
+
+// drawLatency uses a logarithmic axis from 0.1 ms.
+func (r Report) drawLatency(title string, statistics *Statistics) chart {
+	const minExponent = -1
+	maxExponent := max(1, math.Ceil(math.Log10(float64(statistics.Latency.Max))))
+	getFraction := func(exponent float64) float64 { return (exponent - minExponent) / (maxExponent - minExponent) }
+	drawn := r.newChart(title)
+	for exponent := float64(minExponent); exponent <= maxExponent; exponent++ {
+		drawn.YTicks = append(drawn.YTicks, chartTick{computeY(getFraction(exponent)), fmt.Sprintf("%.7g", math.Pow(10, exponent))})
+	}
+	for index, name := range []string{"p50", "p90", "p99", "max"} {
+		drawn.Lines = append(drawn.Lines, chartLine{name, r.drawPath(statistics.Intervals, func(interval Interval) (float64, bool) {
+			latency := interval.Latency
+			value := []Milliseconds{latency.P50, latency.P90, latency.P99, latency.Max}[index]
+			return getFraction(math.Log10(float64(value))), latency.Count > 0
+		})})
+	}
+	return drawn
+}

@@ -1,0 +1,141 @@
+package bench
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+)
+
+// resultFormatVersion is the version of Result's JSON form.
+const resultFormatVersion = 1
+
+// Result holds the figures of a run that passed its checks. They cover the
+// measured window, except for the terms and the peak memory.
+type Result struct {
+	FormatVersion int     `json:"format_version"`
+	Target        string  `json:"target"`
+	Options       Options `json:"options"`
+	// Writes and Reads are nil if the workload has none.
+	Writes *Statistics `json:"writes,omitempty"`
+	Reads  *Statistics `json:"reads,omitempty"`
+
+	// LongestCommitGap is the longest time in which no terminal received a commit.
+	LongestCommitGap Milliseconds  `json:"longest_commit_gap_ms"`
+	Faults           []FaultRecord `json:"faults,omitempty"`
+	MedianFaultGap   Milliseconds  `json:"median_fault_gap_ms"`
+	WorstFaultGap    Milliseconds  `json:"worst_fault_gap_ms"`
+	// TermCount is the number of terms in which a write committed, warm-up
+	// included. TermIncrease also counts the elections between them that failed.
+	TermCount    int    `json:"terms"`
+	TermIncrease uint64 `json:"elections"`
+
+	// The costs are per committed transaction, or per read if there are no
+	// writes. Zero means not available.
+	NodeCPUMicroseconds      float64 `json:"node_cpu_us_per_operation"`
+	GeneratorCPUMicroseconds float64 `json:"generator_cpu_us_per_operation"`
+	DiskWriteBytes           float64 `json:"disk_write_bytes_per_operation"`
+	// PeakResidentBytes is that of the largest node.
+	PeakResidentBytes uint64 `json:"peak_resident_bytes"`
+	// SchedulingLag is the generator's own part of the latency.
+	SchedulingLag Percentiles `json:"scheduling_lag"`
+
+	// Checks names the checks that passed.
+	Checks []string `json:"checks"`
+}
+
+func newResult(options Options, target Target, measured *phase, usage windowUsage, faults []FaultRecord) *Result {
+	result := &Result{
+		FormatVersion: resultFormatVersion, Target: target.Description, Options: options,
+		Writes: measured.writes.GetStatistics(), Reads: measured.reads.GetStatistics(), Faults: faults,
+		PeakResidentBytes: usage.nodes.PeakResidentBytes, SchedulingLag: measured.schedulingLag.getPercentiles(),
+	}
+	costBasis := result.Reads
+	if result.Writes != nil {
+		costBasis = result.Writes
+		result.LongestCommitGap = toMilliseconds(measured.writes.GetLongestGap(options.Warmup, measured.endTime))
+		result.MedianFaultGap, result.WorstFaultGap = measured.writes.SetFaultGaps(faults)
+	}
+	if costBasis != nil && costBasis.SuccessPerSecond > 0 {
+		operationCount := costBasis.SuccessPerSecond * options.Duration.Seconds()
+		result.NodeCPUMicroseconds = float64(usage.nodes.CPUTime.Microseconds()) / operationCount
+		result.GeneratorCPUMicroseconds = float64(usage.generatorCPUTime.Microseconds()) / operationCount
+		result.DiskWriteBytes = float64(usage.nodes.DiskWriteBytes) / operationCount
+	}
+	return result
+}
+
+// SetFaultGaps sets CommitGap in faults, which are in time order, and returns the median and the worst.
+func (r *Recorder) SetFaultGaps(faults []FaultRecord) (median, worst Milliseconds) {
+	if len(faults) == 0 {
+		return 0, 0
+	}
+	gaps, end := make([]Milliseconds, len(faults)), r.end
+	for index := range slices.Backward(faults) {
+		start := r.start + time.Duration(faults[index].StartSeconds*float64(time.Second))
+		gaps[index] = toMilliseconds(r.GetLongestGap(start, end))
+		faults[index].CommitGap, end = gaps[index], start
+	}
+	slices.Sort(gaps)
+	return gaps[len(gaps)/2], gaps[len(gaps)-1]
+}
+
+// SummaryRow is one labelled line of a summary.
+type SummaryRow struct {
+	Label, Text string
+}
+
+func (p Percentiles) String() string {
+	return fmt.Sprintf("p50 %.2f  p90 %.2f  p99 %.2f  p99.9 %.2f  max %.2f ms", p.P50, p.P90, p.P99, p.P999, p.Max)
+}
+
+func (o Options) describeLoad() string {
+	pacing := "closed loop"
+	if o.Rate > 0 {
+		pacing = fmt.Sprintf("%d/s offered", o.Rate)
+	}
+	return fmt.Sprintf("%s, %d terminals, %s, %s after %s of excluded warm-up, seed %d",
+		o.Workload, o.TerminalCount, pacing, o.Duration, o.Warmup, o.Seed)
+}
+
+// GetSummary returns the figures as text.
+func (r *Result) GetSummary() []SummaryRow {
+	rows := []SummaryRow{{"target", r.Target}, {"load", r.Options.describeLoad()}}
+	addRow := func(isPresent bool, label, format string, arguments ...any) {
+		if isPresent {
+			rows = append(rows, SummaryRow{label, fmt.Sprintf(format, arguments...)})
+		}
+	}
+	unit := "read"
+	if writes := r.Writes; writes != nil {
+		unit = "transaction"
+		addRow(true, "writes", "%.0f committed/s; %d committed, %d refused, %d unknown, %d unsent, %d retries",
+			writes.SuccessPerSecond, writes.SuccessCount, writes.RefusedCount, writes.UnknownCount, writes.UnsentCount, writes.RetryCount)
+		addRow(true, "write wait", "%s", writes.Latency)
+		addRow(true, "commit gap", "longest %.1f ms; %d terms, %d elections", r.LongestCommitGap, r.TermCount, r.TermIncrease)
+		addRow(len(r.Faults) > 0, "faults", "%d injected; gap median %.1f ms, worst %.1f ms", len(r.Faults), r.MedianFaultGap, r.WorstFaultGap)
+	}
+	if reads := r.Reads; reads != nil {
+		addRow(true, "reads", "%.0f answered/s; %d answered, %d unknown, %d unsent, %d retries",
+			reads.SuccessPerSecond, reads.SuccessCount, reads.UnknownCount, reads.UnsentCount, reads.RetryCount)
+		addRow(true, "read wait", "%s", reads.Latency)
+	}
+	addRow(r.NodeCPUMicroseconds > 0, "node CPU", "%.1f µs per %s, all nodes together", r.NodeCPUMicroseconds, unit)
+	addRow(r.DiskWriteBytes > 0, "disk", "%.0f bytes written per %s, all nodes together", r.DiskWriteBytes, unit)
+	addRow(r.PeakResidentBytes > 0, "memory", "%d MiB peak resident, largest node", r.PeakResidentBytes>>20)
+	addRow(r.GeneratorCPUMicroseconds > 0, "generator", "%.1f µs CPU per %s", r.GeneratorCPUMicroseconds, unit)
+	addRow(r.SchedulingLag.Count > 0, "send lag", "%s", r.SchedulingLag)
+	addRow(true, "checks", "passed: %s", strings.Join(r.Checks, ", "))
+	return rows
+}
+
+// WriteSummary writes rows as two aligned columns.
+func WriteSummary(output io.Writer, rows []SummaryRow) error {
+	var text strings.Builder
+	for _, row := range rows {
+		fmt.Fprintf(&text, "%-11s %s\n", row.Label, row.Text)
+	}
+	_, err := io.WriteString(output, text.String())
+	return err
+}

@@ -1,0 +1,111 @@
+// Package bench generates load, checks every answer and measures latency,
+// throughput and resource use.
+//
+// Invariant: a Result exists only for a run that passed every check. In an
+// open loop, latency runs from the scheduled time of an operation, so time
+// spent behind a slow answer is counted.
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// Target is the store under test. Only Driver is required.
+type Target struct {
+	Driver Driver
+	// Description names the store and the driver in reports.
+	Description string
+	// GetUsage is called periodically from one goroutine. An error fails the run.
+	GetUsage func(ctx context.Context) (Usage, error)
+	// Fault is injected every FaultInterval of the measured window.
+	Fault         Fault
+	FaultInterval time.Duration
+	// Progress receives one line per stage.
+	Progress io.Writer
+}
+
+func printProgress(progress io.Writer, format string, arguments ...any) {
+	if progress != nil {
+		fmt.Fprintf(progress, format+"\n", arguments...)
+	}
+}
+
+// Run preloads the keys, applies the load and checks the answers and the final
+// state. A wrong answer gives an error that wraps ErrCheckFailed.
+func Run(ctx context.Context, options Options, target Target) (*Result, error) {
+	result, _, err := runWithHistory(ctx, options, target)
+	return result, err
+}
+
+func runWithHistory(ctx context.Context, options Options, target Target) (*Result, *history, error) {
+	if err := options.Validate(); err != nil {
+		return nil, nil, err
+	}
+	if _, canStream := target.Driver.(Streamer); options.Workload == WorkloadHandoffStream && !canStream {
+		return nil, nil, fmt.Errorf("workload %s needs a Streamer, and driver %T is not one", options.Workload, target.Driver)
+	}
+	load := newGenerator(options, target.Driver)
+	defer load.closeConnections()
+
+	printProgress(target.Progress, "preloading %d keys with seed %d", load.history.keys.keyCount-load.history.keys.events.count, options.Seed)
+	if err := load.preloadKeys(ctx); err != nil {
+		return nil, nil, err
+	}
+	if err := load.connectLoadTerminals(ctx); err != nil {
+		return nil, nil, err
+	}
+	printProgress(target.Progress, "running %s: %s of warm-up, then %s measured", options.Workload, options.Warmup, options.Duration)
+	result, err := measureLoad(ctx, load, target)
+	if err != nil {
+		return nil, nil, err
+	}
+	printProgress(target.Progress, "checking the answers and the final state")
+	if err := load.checkAnswers(ctx); err != nil {
+		return nil, nil, err
+	}
+	result.TermCount, result.TermIncrease = load.countTerms()
+	result.Checks = []string{"answers", "final state"}
+	return result, load.history, nil
+}
+
+func measureLoad(ctx context.Context, load *generator, target Target) (*Result, error) {
+	options := load.options
+	if options.Rate > 0 || options.ReadRate > 0 {
+		restore, err := raiseTimerResolution()
+		if err != nil {
+			return nil, err
+		}
+		defer restore()
+	}
+	measured := newPhase(options.Warmup, options.Duration)
+	windowStart, windowEnd := measured.startTime.Add(options.Warmup), measured.startTime.Add(measured.endTime)
+
+	var usage windowUsage
+	var faults []FaultRecord
+	group, groupContext := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		drainContext, cancel := context.WithDeadline(groupContext, windowEnd.Add(options.DrainTimeout))
+		defer cancel()
+		return runTerminals(drainContext, load.loadTerminals, measured, (*terminal).runPhase)
+	})
+	group.Go(func() (err error) {
+		usage, err = measureUsage(groupContext, target.GetUsage, windowStart, windowEnd)
+		return err
+	})
+	if target.Fault != nil {
+		group.Go(func() (err error) {
+			faults, err = injectFaults(groupContext, target, load, windowStart, windowEnd)
+			return err
+		})
+	}
+	if err := errors.Join(group.Wait(), context.Cause(ctx)); err != nil {
+		return nil, err
+	}
+	return newResult(options, target, measured, usage, faults), nil
+}

@@ -1,0 +1,8 @@
+//go:build !linux
+
+package bench
+
+// raiseTimerResolution has nothing to do: kqueue timeouts are in nanoseconds.
+func raiseTimerResolution() (restore func(), err error) {
+	return func() {}, nil
+}

@@ -1,0 +1,141 @@
+package bench
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync/atomic"
+)
+
+// workload decides what each arrival does. All terminals share one.
+type workload interface {
+	// planOperation performs the operation's reads through t and adds its
+	// writes, if any, to next.
+	planOperation(ctx context.Context, t *terminal, next *request) error
+	// noteOutcome is called once for each request that has writes.
+	noteOutcome(finished *request, isCommitted bool)
+}
+
+// statelessWorkload is a workload that does not depend on outcomes.
+type statelessWorkload func(ctx context.Context, t *terminal, next *request) error
+
+func (plan statelessWorkload) planOperation(ctx context.Context, t *terminal, next *request) error {
+	return plan(ctx, t, next)
+}
+
+func (statelessWorkload) noteOutcome(*request, bool) {}
+
+// newWorkload is called after the preload, which is then the whole of past.
+func newWorkload(options Options, past *history, chooseContainer keyChooser) workload {
+	switch options.Workload {
+	case WorkloadMixed:
+		return newMixedWorkload(past.keys, chooseContainer)
+	case WorkloadGet:
+		return newGetWorkload(chooseContainer)
+	case WorkloadHotKey:
+		return newPutWorkload(chooseContainer)
+	default:
+		return newHandoffWorkload(past, chooseContainer)
+	}
+}
+
+func newGetWorkload(chooseKey keyChooser) statelessWorkload {
+	return func(ctx context.Context, t *terminal, next *request) error {
+		_, err := t.getKey(ctx, chooseKey(t.random), readLinearizable, next.scheduledTime)
+		return err
+	}
+}
+
+func newPutWorkload(chooseKey keyChooser) statelessWorkload {
+	return func(_ context.Context, t *terminal, next *request) error {
+		next.addWrite(chooseKey(t.random), 0)
+		next.expectation = expectCommit
+		return nil
+	}
+}
+
+const (
+	preloadBatchKeyCount = 100
+	preloadBatchBytes    = 512 << 10
+)
+
+// newPreloadWorkload puts every key but the events once, in batches, and then
+// returns errWorkloadDone.
+func newPreloadWorkload(keys *keyspace) statelessWorkload {
+	batchKeyCount := uint64(max(1, min(preloadBatchKeyCount, preloadBatchBytes/keys.getMaxValueBytes())))
+	// Only handoffs have indexed events, and events are their last class.
+	keyCount := uint64(keys.keyCount - keys.events.count)
+	var claimedCount atomic.Uint64
+	return func(_ context.Context, _ *terminal, next *request) error {
+		first := claimedCount.Add(batchKeyCount) - batchKeyCount
+		if first >= keyCount {
+			return errWorkloadDone
+		}
+		for key := first; key < min(first+batchKeyCount, keyCount); key++ {
+			next.addWrite(keyIndex(key), 0)
+		}
+		next.expectation = expectCommit
+		return nil
+	}
+}
+
+const staleHandoffFraction = 0.01
+
+// containerState is owned by the handoff that has set isInFlight.
+type containerState struct {
+	isInFlight atomic.Bool
+	// staleWriter is the container's previous writer, or one that wrote nothing.
+	currentWriter, staleWriter stamp
+}
+
+// handoffWorkload has at most one handoff in flight per container, so it
+// knows the outcome that each must have.
+type handoffWorkload struct {
+	keys            *keyspace
+	chooseContainer keyChooser
+	// containers is indexed by keyIndex: containers are the first class.
+	containers []containerState
+}
+
+func newHandoffWorkload(past *history, chooseContainer keyChooser) *handoffWorkload {
+	containers := make([]containerState, past.keys.containers.count)
+	unusedStamp := newStamp(1, 0)
+	for preloaded := range iterateCommitted(past.sessions) {
+		for _, change := range preloaded.mutations {
+			containers[change.key].currentWriter, containers[change.key].staleWriter = preloaded.writer, unusedStamp
+		}
+	}
+	return &handoffWorkload{keys: past.keys, chooseContainer: chooseContainer, containers: containers}
+}
+
+func (w *handoffWorkload) claimContainer(random *rand.Rand) keyIndex {
+	for {
+		key := w.chooseContainer(random)
+		if isInFlight := &w.containers[key].isInFlight; !isInFlight.Load() && isInFlight.CompareAndSwap(false, true) {
+			return key
+		}
+	}
+}
+
+func (w *handoffWorkload) planOperation(_ context.Context, t *terminal, next *request) error {
+	key := w.claimContainer(t.random)
+	expected := content{writer: w.containers[key].currentWriter}
+	next.expectation = expectCommit
+	if t.random.Float64() < staleHandoffFraction {
+		expected.writer, next.expectation = w.containers[key].staleWriter, expectRefusal
+	}
+	next.addConditionalWrite(key, expected, 0)
+	if t.session.addsEvents {
+		next.addUniqueEvent()
+	} else {
+		next.addWrite(w.keys.events.drawKey(t.random), 0)
+	}
+	return nil
+}
+
+func (w *handoffWorkload) noteOutcome(finished *request, isCommitted bool) {
+	container := &w.containers[finished.mutations[0].key]
+	if isCommitted {
+		container.currentWriter, container.staleWriter = finished.writer, container.currentWriter
+	}
+	container.isInFlight.Store(false)
+}

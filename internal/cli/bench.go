@@ -1,0 +1,225 @@
+package cli
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"hubbard.example/ledgerkv/internal/bench"
+	"hubbard.example/ledgerkv/internal/config"
+)
+
+const (
+	// benchStreamTerminalCount replaces the default of --terminals for handoff-stream.
+	benchStreamTerminalCount = 20
+	// benchGCPercent makes collections in the generator rare, since they delay its sends.
+	benchGCPercent = 400
+)
+
+type benchFlags struct {
+	options bench.Options
+	local   bench.LocalOptions
+	// localOnly holds the flags that need --local.
+	localOnly *pflag.FlagSet
+
+	endpoints      *[]string
+	isLocal        bool
+	chunkSize      string
+	driver         string
+	attemptTimeout time.Duration
+	json           bool
+	reportPath     string
+}
+
+func newBenchCommand() *cobra.Command {
+	flags := &benchFlags{options: bench.GetDefaultOptions()}
+	command := &cobra.Command{
+		Use:   "bench",
+		Short: "Measure a cluster under load and check every answer",
+		Long: `Measure a cluster under load and check every answer.
+
+With --local, bench starts a fresh cluster, and also checks its ledger files.
+Otherwise it writes to the cluster at --endpoints, under a new prefix
+bench-ID/. Those keys and their ledger records remain.
+
+Each wait runs from the scheduled time of a request to its answer, retries
+included. If a check fails, bench prints no figures and exits with status 1.`,
+		Example: `  ledgerkv bench --local
+  ledgerkv bench --local --fault leader-kill --report report.html
+  ledgerkv bench --local --rate 0 --duration 20s
+  ledgerkv bench --workload mixed --terminals 100 --rate 2000 --keys 10000 --duration 10s`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return flags.runBench(command) },
+	}
+	command.Flags().SortFlags = false
+	flags.addLoadFlags(command.Flags())
+	flags.endpoints = addEndpointsFlag(command)
+	flags.addClusterFlags(command.Flags())
+	command.Flags().BoolVar(&flags.json, "json", false, "print the result as JSON")
+	command.Flags().StringVar(&flags.reportPath, "report", "", "also write an HTML report to `FILE`")
+	command.MarkFlagsMutuallyExclusive("local", "endpoints")
+	return command
+}
+
+func joinChoices[T ~string](choices []T) string {
+	names := make([]string, len(choices))
+	for index, choice := range choices {
+		names[index] = string(choice)
+	}
+	return strings.Join(names, ", ")
+}
+
+func (f *benchFlags) addLoadFlags(flags *pflag.FlagSet) {
+	options := &f.options
+	flags.StringVar((*string)(&options.Workload), "workload", string(options.Workload), "one of "+joinChoices(bench.Workloads))
+	flags.IntVar(&options.TerminalCount, "terminals", options.TerminalCount,
+		fmt.Sprintf("connections, each with one outstanding request; %d streams for handoff-stream", benchStreamTerminalCount))
+	flags.IntVar(&options.Rate, "rate", options.Rate, "operations offered per second; 0 is a closed loop")
+	flags.DurationVar(&options.Duration, "duration", options.Duration, "length of the measurement")
+	flags.DurationVar(&options.Warmup, "warmup", options.Warmup, "unmeasured load before the measurement")
+	flags.DurationVar(&options.DrainTimeout, "drain-timeout", options.DrainTimeout, "wait for outstanding requests after the measurement")
+	flags.IntVar(&options.ReadRate, "read-rate", 0, "linearizable gets per second beside the workload")
+	flags.IntVar(&options.ReadTerminalCount, "read-terminals", options.ReadTerminalCount, "connections for --read-rate")
+	flags.IntVar(&options.PipelineDepth, "pipeline", options.PipelineDepth, "outstanding transactions per stream in handoff-stream")
+	flags.IntVar(&options.KeyCount, "keys", options.KeyCount, "containers to preload")
+	flags.StringVar((*string)(&options.Distribution), "distribution", string(options.Distribution), "popularity of containers: zipf or uniform")
+	flags.IntVar(&options.ValueBytes, "value-size", options.ValueBytes, "bytes per value")
+	flags.IntVar(&options.EventKeyCount, "event-keys", 0, "overwrite this many event keys, which bounds the state; 0 adds one per handoff")
+	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the arrivals, key choices and values (default random)")
+	flags.StringVar(&f.driver, "driver", "plain", "plain (one connection, next node after a failure) or client (the Go client)")
+	flags.DurationVar(&f.attemptTimeout, "attempt-timeout", bench.DefaultAttemptTimeout, "the plain driver's wait for one node")
+}
+
+func (f *benchFlags) addClusterFlags(flags *pflag.FlagSet) {
+	local := &f.local
+	flags.BoolVar(&f.isLocal, "local", false, "start a fresh local cluster, and remove it after a successful run")
+	flags.StringVar((*string)(&local.Fault), "fault", string(bench.FaultNone),
+		"one of "+joinChoices(bench.FaultKinds)+"; all but the last need --local")
+	flags.DurationVar(&local.FaultInterval, "fault-interval", 3*time.Second, "time between faults; each lasts a third of it, at most 1s")
+
+	f.localOnly = pflag.NewFlagSet("local", pflag.ContinueOnError)
+	f.localOnly.IntVar(&local.Cluster.NodeCount, "nodes", 5, "number of local nodes")
+	f.localOnly.StringVar(&local.Cluster.Directory, "data-dir", "", "existing `DIR` in which to create the local cluster (default: the temporary directory)")
+	f.localOnly.BoolVar(&local.KeepFiles, "keep", false, "keep the local cluster's logs and data")
+	f.localOnly.StringVar(&local.Cluster.Binary, "binary", "", "ledgerkv `FILE` to run the local nodes with (default: this program)")
+	f.localOnly.StringVar(&f.chunkSize, "chunk-size", "", "chunk `size` of the local cluster (default: that of init)")
+	f.localOnly.Uint64Var(&local.Cluster.SnapshotInterval, "snapshot-interval", 0, "versions between snapshots of the local cluster (default: that of init)")
+	f.localOnly.DurationVar(&local.LinkDelay, "link-delay", 0, "one-way delay added between local nodes")
+	f.localOnly.DurationVar(&local.LinkJitter, "link-jitter", 0, "random extra one-way delay between local nodes, at most")
+	flags.AddFlagSet(f.localOnly)
+}
+
+// completeOptions validates the flags and applies the defaults that depend on other flags.
+func (f *benchFlags) completeOptions(flags *pflag.FlagSet) (err error) {
+	if !flags.Changed("seed") {
+		f.options.Seed = uint64(rand.Uint32())
+	}
+	if f.options.Workload == bench.WorkloadHandoffStream && !flags.Changed("terminals") {
+		f.options.TerminalCount = benchStreamTerminalCount
+	}
+	if f.chunkSize != "" {
+		sizeBytes, err := config.ParseSize(f.chunkSize)
+		if err != nil {
+			return fmt.Errorf("--chunk-size: %w", err)
+		}
+		f.local.Cluster.ChunkSizeBytes = uint64(sizeBytes)
+	}
+	if f.reportPath != "" {
+		if _, err := os.Stat(filepath.Dir(f.reportPath)); err != nil {
+			return fmt.Errorf("--report: %w", err)
+		}
+	}
+	if f.driver == "client" && flags.Changed("attempt-timeout") {
+		return errors.New("--attempt-timeout applies only to --driver plain")
+	}
+	_, targetErr := f.newTarget(*f.endpoints)
+	if err := errors.Join(f.options.Validate(), f.local.Validate(), targetErr); err != nil || f.isLocal {
+		return err
+	}
+	if f.local.Fault != bench.FaultNone && f.local.Fault != bench.FaultReconnectHalf {
+		return fmt.Errorf("--fault %s requires --local", f.local.Fault)
+	}
+	f.localOnly.VisitAll(func(flag *pflag.Flag) {
+		if flag.Changed {
+			err = fmt.Errorf("--%s requires --local", flag.Name)
+		}
+	})
+	return err
+}
+
+func (f *benchFlags) newTarget(endpoints []string) (target bench.Target, err error) {
+	target.Description = f.driver + " driver"
+	switch f.driver {
+	case "plain":
+		target.Driver, err = bench.NewPlainDriver(endpoints, f.attemptTimeout)
+	case "client":
+		target.Driver, err = bench.NewClientDriver(endpoints)
+	default:
+		err = fmt.Errorf("driver is %.64q, expected plain or client", f.driver)
+	}
+	return target, err
+}
+
+func (f *benchFlags) runBench(command *cobra.Command) error {
+	if err := f.completeOptions(command.Flags()); err != nil {
+		return usageError{err}
+	}
+	if os.Getenv("GOGC") == "" {
+		defer debug.SetGCPercent(debug.SetGCPercent(benchGCPercent))
+	}
+	run := f.runRemote
+	if f.isLocal {
+		run = f.runLocal
+	}
+	result, err := run(command)
+	if err != nil {
+		return err
+	}
+	if f.json {
+		err = json.NewEncoder(command.OutOrStdout()).Encode(result)
+	} else {
+		err = bench.WriteSummary(command.OutOrStdout(), result.GetSummary())
+	}
+	if err != nil || f.reportPath == "" {
+		return err
+	}
+	var page bytes.Buffer
+	if err := result.GetReport().WriteHTML(&page); err != nil {
+		return fmt.Errorf("render the report: %w", err)
+	}
+	return os.WriteFile(f.reportPath, page.Bytes(), 0o644)
+}
+
+func (f *benchFlags) runLocal(command *cobra.Command) (result *bench.Result, err error) {
+	if f.local.Cluster.Binary == "" {
+		if f.local.Cluster.Binary, err = os.Executable(); err != nil {
+			return nil, fmt.Errorf("find this program's path: %w", err)
+		}
+	}
+	f.local.NewTarget, f.local.Progress = f.newTarget, command.ErrOrStderr()
+	return bench.RunLocal(command.Context(), f.options, f.local)
+}
+
+func (f *benchFlags) runRemote(command *cobra.Command) (*bench.Result, error) {
+	target, err := f.newTarget(*f.endpoints)
+	if err != nil {
+		return nil, err
+	}
+	target.Description += fmt.Sprintf(", %d endpoints", len(*f.endpoints))
+	target.GetUsage, target.Progress = bench.NewMetricsUsageSource(*f.endpoints), command.ErrOrStderr()
+	if f.local.Fault == bench.FaultReconnectHalf {
+		target.Fault, target.FaultInterval = bench.ChooseReconnectHalf, f.local.FaultInterval
+	}
+	f.options.KeyPrefix = "bench-" + bench.NewRunID() + "/"
+	return bench.Run(command.Context(), f.options, target)
+}
