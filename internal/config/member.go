@@ -15,7 +15,7 @@ import (
 )
 
 // hostNamePattern requires a letter in the last label, which excludes malformed IPv4 addresses.
-var hostNamePattern = regexp.MustCompile(`^([a-z0-9_][a-z0-9_-]*\.)*([0-9][0-9_-]*)?[a-z][a-z0-9_-]*\.?$`)
+var hostNamePattern = regexp.MustCompile(`^(\w[\w-]*\.)*(\d[\d_-]*)?[A-Za-z][\w-]*\.?$`)
 
 // Member is a node of the cluster, with the HOST:PORT addresses at which
 // other nodes and clients reach it.
@@ -110,7 +110,7 @@ func normalizeAddress(address string) (string, error) {
 		return "", errors.New("expected a host that others can dial; to listen on every interface, use serve --peer-listen or --client-listen")
 	case err == nil && ip.Zone() == "":
 		host = ip.Unmap().String()
-	case !hostNamePattern.MatchString(strings.ToLower(host)):
+	case !hostNamePattern.MatchString(host):
 		return "", errors.New("expected an IP address or a host name before the port")
 	}
 	return net.JoinHostPort(strings.ToLower(host), strconv.FormatUint(port, 10)), nil
