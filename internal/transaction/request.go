@@ -3,6 +3,7 @@
 package transaction
 
 import (
+	"bytes"
 	"fmt"
 
 	"hubbard.example/ledgerkv/internal/codec"
@@ -28,6 +29,20 @@ type Condition struct {
 	ID    ledger.TransactionID // for IDEquals
 }
 
+// IsSatisfiedBy evaluates the condition on the key's entry.
+func (c *Condition) IsSatisfiedBy(entry Entry) bool {
+	switch c.Kind {
+	case ValueEquals:
+		return entry.HasValue() && bytes.Equal(entry.Value, c.Value)
+	case IDEquals:
+		return entry.HasValue() && entry.ID == c.ID
+	case KeyExists:
+		return entry.HasValue()
+	default:
+		return !entry.HasValue()
+	}
+}
+
 // Write puts or deletes one key.
 type Write struct {
 	Key    []byte
@@ -44,6 +59,19 @@ type Request struct {
 	Number     uint64
 	Conditions []Condition
 	Writes     []Write
+}
+
+// EstimateSizeBytes returns a capacity that holds the principal, the client ID and the content.
+func (r *Request) EstimateSizeBytes() int {
+	const overheadBytes = 8
+	sizeBytes := overheadBytes + len(r.Principal) + len(r.ClientID)
+	for _, condition := range r.Conditions {
+		sizeBytes += 3*overheadBytes + len(condition.Key) + len(condition.Value)
+	}
+	for _, write := range r.Writes {
+		sizeBytes += overheadBytes + len(write.Key) + len(write.Value)
+	}
+	return sizeBytes
 }
 
 // AppendContent appends the conditions and writes. Two copies of a request

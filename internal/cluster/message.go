@@ -1,0 +1,16 @@
+package cluster
+
+// MessageKind is the first byte of every message between nodes. The transport's
+// protocol version covers the layout of all of them.
+type MessageKind byte
+
+// The message kinds, with the package that encodes each.
+const (
+	RaftMessage      MessageKind = iota + 1 // consensus
+	ProbeMessage                            // rejoin
+	ReportMessage                           // rejoin
+	RequestsMessage                         // forward
+	RepliesMessage                          // forward
+	ResubmitMessage                         // no body: the leader discarded its queue
+	SignatureMessage                        // replica
+)

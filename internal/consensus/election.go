@@ -1,0 +1,211 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"hubbard.example/ledgerkv/internal/cluster"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// Raft's own election timer is never ticked on a follower. A follower keeps its
+// leader, and ignores candidates, until this file suspects that leader: when its
+// connection closes, or when it is silent for longer than its recent behaviour
+// explains. Successors then campaign in a fixed order, so votes do not split.
+// Timing here affects availability only.
+const (
+	// missedHeartbeatCount heartbeat intervals of silence cause suspicion.
+	missedHeartbeatCount = 5
+	// The timeout also covers twice the worst recent lateness, which halves per
+	// latenessHalfLife.
+	latenessHalfLife = 10 * time.Second
+	maxLateness      = time.Second
+
+	minRankDelay    = 2 * time.Millisecond
+	minRoundTimeout = 20 * time.Millisecond
+	// maxBackoff bounds what failed rounds add to the round timeout.
+	maxBackoff = 500 * time.Millisecond
+	// startupDelay lets a restarted node hear from the leader before it campaigns.
+	startupDelay = 100 * time.Millisecond
+	// A successor with more unapplied entries than this campaigns last.
+	maxSuccessorApplyLag = 256
+)
+
+type electionTimer struct {
+	// leaderID is the last leader heard from, even if it is now suspected.
+	leaderID          ledger.NodeID
+	contactAt         time.Time
+	heartbeatInterval time.Duration
+	commitLatency     time.Duration
+
+	lateness        time.Duration
+	latenessDecayAt time.Time
+	// silent describes a suspected leader until it is heard from again.
+	silent struct {
+		nodeID    ledger.NodeID
+		contactAt time.Time
+	}
+
+	campaignAt       time.Time
+	failedRoundCount int
+	// heldVoteRequests came from peers that suspected the leader before this node did.
+	heldVoteRequests []heldVoteRequest
+}
+
+type heldVoteRequest struct {
+	message    *raftpb.Message
+	receivedAt time.Time
+}
+
+func (e *electionTimer) getTimeout() time.Duration {
+	return missedHeartbeatCount*e.heartbeatInterval + 2*e.lateness
+}
+
+func (e *electionTimer) excusePause(pause time.Duration) {
+	e.contactAt = e.contactAt.Add(pause)
+	e.silent.contactAt = e.silent.contactAt.Add(pause)
+	e.campaignAt = e.campaignAt.Add(pause)
+}
+
+// observeSilence learns from a silence that ended. A long one was a real
+// failure, and says nothing about normal delay.
+func (e *electionTimer) observeSilence(silence time.Duration, now time.Time) {
+	if now.After(e.latenessDecayAt) {
+		e.lateness, e.latenessDecayAt = e.lateness/2, now.Add(latenessHalfLife)
+	}
+	if lateness := min(silence-e.heartbeatInterval, maxLateness); lateness > e.lateness && silence < 3*e.getTimeout() {
+		e.lateness, e.latenessDecayAt = lateness, now.Add(latenessHalfLife)
+	}
+}
+
+// observePeer notices that a suspected leader was only slow.
+func (e *electionTimer) observePeer(peerID ledger.NodeID, now time.Time) {
+	if peerID == e.silent.nodeID {
+		e.observeSilence(now.Sub(e.silent.contactAt), now)
+		e.silent.nodeID = 0
+	}
+}
+
+func (e *electionTimer) recordLeaderContact(leaderID ledger.NodeID, hints hints, now time.Time) {
+	if leaderID == e.leaderID {
+		e.observeSilence(now.Sub(e.contactAt), now)
+	}
+	e.leaderID, e.contactAt, e.failedRoundCount = leaderID, now, 0
+	e.heartbeatInterval, e.commitLatency = hints.heartbeatInterval, hints.commitLatency
+	// If a later term removes the leader, its candidate gets a full timeout.
+	e.campaignAt = now.Add(e.getTimeout())
+}
+
+func (n *Node) startElectionTimer() {
+	n.election.heartbeatInterval = busyHeartbeatInterval
+	n.election.campaignAt = n.now
+	if len(n.peerIDs) > 0 {
+		n.election.campaignAt = n.now.Add(startupDelay + n.getRankDelay())
+	}
+}
+
+// advanceElection runs on a node that does not lead.
+func (n *Node) advanceElection() time.Time {
+	timer := &n.election
+	if n.state.LeaderID != 0 {
+		if suspectAt := timer.contactAt.Add(timer.getTimeout()); n.now.Before(suspectAt) {
+			return suspectAt
+		}
+		n.options.Logger.Info("leader is silent", "leader_id", n.state.LeaderID, "term", n.state.Term, "timeout", timer.getTimeout())
+		timer.silent.nodeID, timer.silent.contactAt = n.state.LeaderID, timer.contactAt
+		n.suspectLeader()
+	}
+	if !n.now.Before(timer.campaignAt) {
+		n.deferCampaign()
+		timer.failedRoundCount++
+		n.startCampaign()
+	}
+	return timer.campaignAt
+}
+
+func (n *Node) startCampaign() {
+	if n.mayCampaign() {
+		_ = n.raft.Campaign()
+		n.refreshState()
+	}
+}
+
+func (n *Node) mayCampaign() bool {
+	return !n.isBelowFloor() && !n.leadership.resigning
+}
+
+// HandleDisconnect reports that a peer's connection has closed.
+func (n *Node) HandleDisconnect(peerID ledger.NodeID) {
+	if peerID == n.election.silent.nodeID {
+		n.election.silent.nodeID = 0
+	}
+	if n.raft != nil && n.state.LeaderID == peerID {
+		n.options.Logger.Info("leader closed its connection", "leader_id", peerID, "term", n.state.Term)
+		n.suspectLeader()
+	}
+}
+
+// HandleConnect reports a new connection to a peer; earlier messages may be lost.
+func (n *Node) HandleConnect() {
+	n.nextProbeAt = n.now
+	n.election.failedRoundCount = 0
+	if n.state.Role == cluster.RoleLeader {
+		n.leadership.heartbeatAt = n.now
+	}
+}
+
+func (n *Node) suspectLeader() {
+	timer := &n.election
+	timer.campaignAt = n.now.Add(n.getRankDelay())
+	timer.leaderID = 0
+	_ = n.raft.ForgetLeader()
+	n.refreshState()
+
+	held := timer.heldVoteRequests
+	timer.heldVoteRequests = nil
+	for _, request := range held {
+		if n.now.Sub(request.receivedAt) < timer.getTimeout() {
+			n.handleVoteRequest(request.message)
+		}
+	}
+	// A vote for a held request defers this node's own campaign.
+	n.Flush()
+}
+
+// getRankDelay orders the successors of the last leader by node ID, cyclically.
+func (n *Node) getRankDelay() time.Duration {
+	members := n.options.MemberIDs
+	rank := (slices.Index(members, n.options.NodeID) - slices.Index(members, n.election.leaderID) - 1 + len(members)) % len(members)
+	if n.state.CommitIndex > n.appliedIndex+maxSuccessorApplyLag {
+		rank += len(members)
+	}
+	return time.Duration(rank) * (minRankDelay + n.election.commitLatency/2)
+}
+
+// deferCampaign allows time for one election: two round trips and two syncs.
+func (n *Node) deferCampaign() {
+	const maxDoublingCount = 8
+	timer := &n.election
+	backoff := min(minRoundTimeout<<min(timer.failedRoundCount, maxDoublingCount), maxBackoff)
+	timeout := backoff + 3*max(timer.commitLatency, n.writer.syncLatency)
+	timer.campaignAt = n.now.Add(timeout + time.Duration(n.options.Random.Int64N(int64(timeout))))
+}
+
+func (n *Node) handleVoteRequest(message *raftpb.Message) {
+	candidateLog := cluster.LogPosition{Term: ledger.Term(message.GetLogTerm()), Index: cluster.LogIndex(message.GetIndex())}
+	if candidateLog.Compare(n.metadata.Floor) < 0 {
+		return
+	}
+	n.stepRaft(message)
+	if n.state.LeaderID == 0 || n.state.Role == cluster.RoleLeader {
+		return
+	}
+	// Raft ignored the request, as this node still has a leader. Keeping it
+	// saves a round if that leader is suspected a moment later.
+	held := slices.DeleteFunc(n.election.heldVoteRequests, func(request heldVoteRequest) bool {
+		return request.message.GetFrom() == message.GetFrom()
+	})
+	n.election.heldVoteRequests = append(held, heldVoteRequest{message: message, receivedAt: n.now})
+}

@@ -1,0 +1,146 @@
+package consensus
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
+	"hubbard.example/ledgerkv/internal/cluster"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+const (
+	// The leader announces its heartbeat interval, and followers scale their
+	// timeout by it. An idle cluster trades failover time for CPU.
+	busyHeartbeatInterval = 10 * time.Millisecond
+	idleHeartbeatInterval = 100 * time.Millisecond
+	idleDelay             = 10 * time.Second
+
+	// A leader that applies nothing for this long, while a follower does, hands over.
+	stalledDiskTimeout = time.Second
+	minTransferTimeout = 50 * time.Millisecond
+)
+
+type leadership struct {
+	heartbeatInterval time.Duration
+	heartbeatAt       time.Time
+	busyUntil         time.Time
+	followers         map[ledger.NodeID]followerContact
+
+	// One proposal at a time is timed, for the commit latency hint.
+	timedIndex cluster.LogIndex
+	timedAt    time.Time
+
+	applyProgressAt time.Time
+	resigning       bool
+	transferAbortAt time.Time
+	lastSuccessorID ledger.NodeID
+}
+
+type followerContact struct {
+	at           time.Time
+	appliedIndex cluster.LogIndex
+}
+
+func (n *Node) startLeadership() {
+	n.leadership = leadership{
+		heartbeatInterval: busyHeartbeatInterval,
+		heartbeatAt:       n.now.Add(busyHeartbeatInterval),
+		busyUntil:         n.now.Add(idleDelay),
+		followers:         map[ledger.NodeID]followerContact{},
+		applyProgressAt:   n.now,
+		resigning:         n.leadership.resigning,
+	}
+	n.election.leaderID, n.election.failedRoundCount = 0, 0
+}
+
+func (n *Node) recordProposal() {
+	state := &n.leadership
+	if state.timedIndex == 0 {
+		state.timedIndex, state.timedAt = n.lastPosition.Index, n.now
+	}
+	state.busyUntil = n.now.Add(idleDelay)
+	if state.heartbeatInterval != busyHeartbeatInterval {
+		state.heartbeatInterval, state.heartbeatAt = busyHeartbeatInterval, n.now
+	}
+}
+
+// advanceLeadership runs on the leader.
+func (n *Node) advanceLeadership() time.Time {
+	state := &n.leadership
+	if state.timedIndex != 0 && n.state.CommitIndex >= state.timedIndex {
+		n.election.commitLatency = smoothLatency(n.election.commitLatency, n.now.Sub(state.timedAt))
+		state.timedIndex = 0
+	}
+	if n.appliedIndex >= n.state.CommitIndex {
+		state.applyProgressAt = n.now
+	}
+	n.advanceTransfer()
+	if n.now.Before(state.heartbeatAt) {
+		return state.heartbeatAt
+	}
+
+	if n.now.After(state.busyUntil) {
+		state.heartbeatInterval = idleHeartbeatInterval
+	}
+	state.heartbeatAt = n.now.Add(state.heartbeatInterval)
+	n.replicatedIndex = n.lastPosition.Index
+	n.raft.WithProgress(func(_ uint64, _ raft.ProgressType, progress tracker.Progress) {
+		n.replicatedIndex = min(n.replicatedIndex, cluster.LogIndex(progress.Match))
+	})
+	n.raft.Tick()
+	n.refreshState()
+	return state.heartbeatAt
+}
+
+// Resign hands leadership to a follower, and stops this node from campaigning.
+// It continues to vote and to acknowledge.
+func (n *Node) Resign() {
+	n.leadership.resigning = true
+}
+
+func (n *Node) advanceTransfer() {
+	state := &n.leadership
+	if n.state.Transferring {
+		if n.now.After(state.transferAbortAt) {
+			n.raft.TransferLeader(uint64(n.options.NodeID))
+			n.refreshState()
+		}
+		return
+	}
+	stalled := n.now.Sub(state.applyProgressAt) > stalledDiskTimeout
+	if !state.resigning && !stalled {
+		return
+	}
+	successorID := n.chooseSuccessor()
+	if successorID == 0 || (!state.resigning && state.followers[successorID].appliedIndex <= n.appliedIndex) {
+		return
+	}
+	n.options.Logger.Info("handing over leadership", "successor_id", successorID, "term", n.state.Term, "disk_stalled", stalled)
+	state.lastSuccessorID, state.applyProgressAt = successorID, n.now
+	state.transferAbortAt = n.now.Add(minTransferTimeout + 4*n.election.commitLatency)
+	n.raft.TransferLeader(uint64(successorID))
+	n.refreshState()
+}
+
+// chooseSuccessor returns the responsive follower that can serve soonest, or 0.
+// It does not choose the same one twice in a row if there is another.
+func (n *Node) chooseSuccessor() (successorID ledger.NodeID) {
+	state := &n.leadership
+	var bestScore cluster.LogIndex
+	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		contact, found := state.followers[ledger.NodeID(id)]
+		if !found || n.now.Sub(contact.at) > 2*state.heartbeatInterval+2*n.election.commitLatency {
+			return
+		}
+		score := 2 + cluster.LogIndex(progress.Match) + contact.appliedIndex
+		if ledger.NodeID(id) == state.lastSuccessorID {
+			score = 1
+		}
+		if score > bestScore {
+			successorID, bestScore = ledger.NodeID(id), score
+		}
+	})
+	return successorID
+}

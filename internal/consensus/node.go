@@ -1,0 +1,279 @@
+// Package consensus runs etcd's Raft state machine with asynchronous storage,
+// and adds what that library leaves to its caller: election timing, the order of
+// disk writes and messages, and rejoining without a current disk.
+//
+// A Node belongs to the replica's loop. It reads no clock and never blocks on a write.
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"hubbard.example/ledgerkv/internal/cluster"
+	"hubbard.example/ledgerkv/internal/rejoin"
+	"hubbard.example/ledgerkv/internal/stage"
+	"hubbard.example/ledgerkv/internal/transport"
+	"hubbard.example/ledgerkv/internal/wal"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+const (
+	maxAppendBytes      = 1 << 20
+	maxInflightMessages = 1024
+	maxInflightBytes    = 16 << 20
+	maxApplyingBytes    = 4 << 20
+	// A leader that hears from no majority for this many heartbeats steps down.
+	checkQuorumHeartbeats = 30
+)
+
+var (
+	// ErrSuperseded reports that peers know a later incarnation of this node.
+	// The node must restart and poll them.
+	ErrSuperseded = errors.New("peers know a later incarnation of this node")
+	// ErrNotLeader reports a proposal from a term in which this node does not lead.
+	ErrNotLeader = errors.New("not the leader")
+)
+
+// Network sends messages without blocking. It may lose, delay, reorder or
+// duplicate them. Any goroutine may call it.
+type Network interface {
+	Send(peer ledger.NodeID, lane transport.Lane, message []byte) bool
+}
+
+// Options configures a Node.
+type Options struct {
+	NodeID ledger.NodeID
+	// MemberIDs is sorted and includes NodeID.
+	MemberIDs []ledger.NodeID
+	Log       *wal.Log
+	Recovery  wal.Recovery
+	Witness   *rejoin.Witness
+	// HasJoined is set if this node has been a member before, on any disk.
+	HasJoined bool
+	// OnJoined runs on the loop once the node may vote. An error stops it.
+	OnJoined func() error
+	// Applied is the position of the committed store.
+	Applied cluster.LogPosition
+	// Apply receives committed, locally durable entries in order. The caller
+	// reports each call's completion, in order, with ConfirmApplied.
+	Apply func(entries []*raftpb.Entry)
+	// OnReadIndex receives the answers to RequestReadIndex.
+	OnReadIndex func(context []byte, index cluster.LogIndex)
+
+	Network   Network
+	Scheduler stage.Scheduler
+	Random    *rand.Rand
+	Logger    *slog.Logger
+}
+
+// State is the part of a Node's state that its replica follows.
+type State struct {
+	Role        cluster.Role
+	Term        ledger.Term
+	LeaderID    ledger.NodeID
+	CommitIndex cluster.LogIndex
+	// Transferring is set while the leader hands over and accepts no proposal.
+	Transferring bool
+}
+
+// Node is one member's consensus state.
+type Node struct {
+	options Options
+	peerIDs []ledger.NodeID
+	now     time.Time
+
+	// Exactly one of raft and poll is set, except while the poll's result is being synced.
+	raft *raft.RawNode
+	poll *rejoin.Poll
+
+	metadata rejoin.Metadata
+	// incarnationEncoding caches metadata.Incarnations; nil after a change.
+	incarnationEncoding []byte
+	hardState           *raftpb.HardState
+	nextProbeAt         time.Time
+	forceRejoin         bool
+
+	state State
+	// lastPosition is the end of the log, written or not, as of the last Flush.
+	lastPosition cluster.LogPosition
+	appliedIndex cluster.LogIndex
+	applyReplies []*raftpb.Message
+
+	writer     logWriter
+	election   electionTimer
+	leadership leadership
+	// lastAcknowledgement lets a follower omit repeats.
+	lastAcknowledgement acknowledgement
+	// replicatedIndex is the highest index that every member is known to hold.
+	replicatedIndex cluster.LogIndex
+}
+
+// NewNode starts as a follower if the witness proves the disk current, and
+// polls its peers otherwise.
+func NewNode(options Options, now time.Time) (*Node, error) {
+	n := &Node{
+		options:      options,
+		peerIDs:      slices.DeleteFunc(slices.Clone(options.MemberIDs), func(id ledger.NodeID) bool { return id == options.NodeID }),
+		now:          now,
+		appliedIndex: options.Applied.Index,
+		writer:       logWriter{log: options.Log, witness: options.Witness, network: options.Network},
+	}
+	verdict, err := n.inspectDisk()
+	if err != nil {
+		return nil, err
+	}
+	if err := n.alignLogWithStore(); err != nil {
+		return nil, err
+	}
+	n.state = State{Role: cluster.RoleRecovering, Term: ledger.Term(n.hardState.GetTerm())}
+	if verdict == rejoin.DiskIsCurrent {
+		n.writer.incarnation = n.metadata.Incarnations[options.NodeID]
+		return n, n.startRaft()
+	}
+	n.poll = rejoin.NewPoll(options.NodeID, n.peerIDs, &n.metadata, options.Random)
+	return n, nil
+}
+
+func (n *Node) startRaft() (err error) {
+	n.raft, err = raft.NewRawNode(&raft.Config{
+		ID:                        uint64(n.options.NodeID),
+		HeartbeatTick:             1,
+		ElectionTick:              checkQuorumHeartbeats,
+		Storage:                   &raftStorage{Log: n.options.Log, hardState: n.hardState, memberIDs: n.options.MemberIDs},
+		Applied:                   uint64(n.appliedIndex),
+		AsyncStorageWrites:        true,
+		MaxSizePerMsg:             maxAppendBytes,
+		MaxCommittedSizePerReady:  maxApplyingBytes,
+		MaxInflightMsgs:           maxInflightMessages,
+		MaxInflightBytes:          maxInflightBytes,
+		CheckQuorum:               true,
+		PreVote:                   true,
+		DisableProposalForwarding: true,
+		Logger:                    &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
+	})
+	if err != nil {
+		return fmt.Errorf("start Raft: %w", err)
+	}
+	n.startElectionTimer()
+	n.refreshState()
+	return n.options.OnJoined()
+}
+
+// GetState returns the state as of the last call that could change it.
+func (n *Node) GetState() State {
+	return n.state
+}
+
+// GetLastPosition returns the end of the log as of the last Flush or Propose.
+func (n *Node) GetLastPosition() cluster.LogPosition {
+	return n.lastPosition
+}
+
+// GetReplicatedIndex returns the highest index that every member is known to hold.
+func (n *Node) GetReplicatedIndex() cluster.LogIndex {
+	return n.replicatedIndex
+}
+
+// refreshState must follow every call that can change Raft's term, role or commit index.
+func (n *Node) refreshState() {
+	status := n.raft.BasicStatus()
+	previous := n.state
+	n.state = State{
+		Role:         cluster.RoleFollower,
+		Term:         ledger.Term(status.GetTerm()),
+		LeaderID:     ledger.NodeID(status.Lead),
+		CommitIndex:  cluster.LogIndex(status.GetCommit()),
+		Transferring: status.LeadTransferee != raft.None,
+	}
+	switch {
+	case status.RaftState == raft.StateLeader:
+		n.state.Role = cluster.RoleLeader
+	case status.RaftState != raft.StateFollower:
+		n.state.Role = cluster.RoleCandidate
+	case n.isBelowFloor():
+		n.state.Role = cluster.RoleRecovering
+	}
+	if isLeader, wasLeader := n.state.Role == cluster.RoleLeader, previous.Role == cluster.RoleLeader; isLeader && !wasLeader {
+		n.startLeadership()
+	} else if wasLeader && !isLeader {
+		n.deferCampaign()
+	}
+}
+
+// stepRaft ignores Raft's errors: they reject a message, which equals its loss.
+func (n *Node) stepRaft(message *raftpb.Message) {
+	_ = n.raft.Step(message)
+	n.refreshState()
+}
+
+// Propose appends payload to the log and returns its index. It fails unless
+// this node leads in term, the term in which payload was evaluated. A failure
+// is definite: nothing was appended.
+func (n *Node) Propose(term ledger.Term, payload []byte) (cluster.LogIndex, error) {
+	if n.state.Role != cluster.RoleLeader || n.state.Term != term {
+		return 0, fmt.Errorf("%w: role=%s term=%d, expected leader in term=%d", ErrNotLeader, n.state.Role, n.state.Term, term)
+	}
+	if err := n.raft.Propose(payload); err != nil {
+		return 0, fmt.Errorf("append to the Raft log: %w", err)
+	}
+	// Sending now lets followers work on this batch while the next is evaluated.
+	n.Flush()
+	n.recordProposal()
+	return n.lastPosition.Index, nil
+}
+
+// RequestReadIndex asks for an index that covers every write committed before
+// the call. The answer may never come. context must be unique.
+func (n *Node) RequestReadIndex(context []byte) {
+	n.raft.ReadIndex(context)
+}
+
+// ConfirmApplied reports that the oldest outstanding call of Apply has completed.
+func (n *Node) ConfirmApplied() {
+	reply := n.applyReplies[0]
+	n.applyReplies[0], n.applyReplies = nil, n.applyReplies[1:]
+	n.appliedIndex = cluster.LogIndex(reply.Entries[len(reply.Entries)-1].GetIndex())
+	n.leadership.applyProgressAt = n.now
+	_ = n.raft.Step(reply)
+}
+
+// SetTime starts a round of the loop. pause is how long this process did not
+// run when it should have; that silence is not held against the leader.
+func (n *Node) SetTime(now time.Time, pause time.Duration) {
+	n.now = now
+	n.election.excusePause(pause)
+	n.leadership.applyProgressAt = n.leadership.applyProgressAt.Add(pause)
+}
+
+// CheckTimers acts on the timers that are due and returns when the next one is.
+func (n *Node) CheckTimers() time.Time {
+	switch {
+	case n.raft == nil:
+		return n.advancePoll()
+	case n.state.Role == cluster.RoleLeader:
+		return n.advanceLeadership()
+	default:
+		return n.advanceElection()
+	}
+}
+
+// DescribeRecovery says what a recovering node waits for.
+func (n *Node) DescribeRecovery() string {
+	switch {
+	case n.poll != nil:
+		return n.poll.DescribeWait(n.getReport(0))
+	case n.raft == nil:
+		return "recording the result of its rejoin"
+	default:
+		return fmt.Sprintf("catching up: its log ends at %v and must reach %v", n.lastPosition, n.metadata.Floor)
+	}
+}

@@ -1,0 +1,214 @@
+package consensus
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"hubbard.example/ledgerkv/internal/cluster"
+	"hubbard.example/ledgerkv/internal/rejoin"
+	"hubbard.example/ledgerkv/internal/transport"
+	"hubbard.example/ledgerkv/internal/wal"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+const (
+	probeInterval = 50 * time.Millisecond
+	// placeholderVoterID is a voter that never answers; see discountPromises.
+	placeholderVoterID = math.MaxInt64
+	// maxPendingWrites stops a stalled disk from accumulating reports.
+	maxPendingWrites = 4096
+)
+
+// inspectDisk loads the metadata and decides whether the disk is current.
+func (n *Node) inspectDisk() (verdict rejoin.Verdict, err error) {
+	recovery := n.options.Recovery
+	if n.metadata, err = rejoin.DecodeMetadata(recovery.Metadata); err != nil {
+		return rejoin.NoProof, err
+	}
+	verdict, err = n.options.Witness.CheckDisk(n.metadata.Incarnations[n.options.NodeID], recovery.Sequence)
+	if err != nil {
+		return rejoin.NoProof, err
+	}
+	if verdict == rejoin.DiskIsCurrent && recovery.Damage == nil && n.metadata.Disk == rejoin.DiskIntact {
+		return verdict, nil
+	}
+	if recovery.Damage != nil || verdict == rejoin.DiskIsOutdated || (n.metadata.Disk == rejoin.DiskNew && n.options.HasJoined) {
+		n.options.Logger.Warn("disk is empty, outdated or damaged; rejoining through peers", "wal_damage", recovery.Damage)
+		n.metadata.Disk = rejoin.DiskLost
+	}
+	// Revoke first: later writes raise the WAL sequence, which would make an
+	// outdated disk look current.
+	if err := n.options.Witness.Revoke(); err != nil {
+		return rejoin.NoProof, err
+	}
+	if n.metadata.Disk == rejoin.DiskLost {
+		if _, err := n.options.Log.Append([]wal.Update{{Metadata: n.metadata.Encode()}}); err != nil {
+			return rejoin.NoProof, fmt.Errorf("record the loss of disk contents: %w", err)
+		}
+	}
+	return rejoin.NoProof, nil
+}
+
+// alignLogWithStore makes the WAL continue from the committed store.
+func (n *Node) alignLogWithStore() error {
+	log, applied, stored := n.options.Log, n.options.Applied, n.options.Recovery.HardState
+	firstIndex, _ := log.FirstIndex()
+	if start := cluster.LogIndex(firstIndex - 1); applied.Index < start {
+		return &BehindError{RequiredIndex: start}
+	}
+	commitIndex := stored.GetCommit()
+	if term, err := log.Term(uint64(applied.Index)); err != nil || ledger.Term(term) != applied.Term {
+		// The store came from a peer, or outlived the WAL. Entries that
+		// conflict with its committed position can never commit.
+		if _, err := log.Reset(applied); err != nil {
+			return fmt.Errorf("restart the write-ahead log at %v: %w", applied, err)
+		}
+	}
+	lastIndex, _ := log.LastIndex()
+	lastTerm, err := log.Term(lastIndex)
+	if err != nil {
+		return fmt.Errorf("read the term of log index %d: %w", lastIndex, err)
+	}
+	n.lastPosition = cluster.LogPosition{Term: ledger.Term(lastTerm), Index: cluster.LogIndex(lastIndex)}
+	n.hardState = &raftpb.HardState{Term: stored.Term, Vote: stored.Vote, Commit: new(max(min(commitIndex, lastIndex), uint64(applied.Index)))}
+	if stored.GetTerm() < lastTerm {
+		n.hardState.Term, n.hardState.Vote = &lastTerm, new(uint64(n.options.NodeID))
+	}
+	return nil
+}
+
+func (n *Node) isBelowFloor() bool {
+	return n.lastPosition.Compare(n.metadata.Floor) < 0
+}
+
+// getReport describes this node as of the last Flush.
+func (n *Node) getReport(nonce uint64) rejoin.Report {
+	report := rejoin.Report{Nonce: nonce, Polling: n.raft == nil, Term: ledger.Term(n.hardState.GetTerm()), Metadata: n.metadata}
+	if !n.isBelowFloor() {
+		report.Floor = n.lastPosition
+	}
+	return report
+}
+
+// HandleProbe registers a polling peer's incarnation and reports to it.
+func (n *Node) HandleProbe(peerID ledger.NodeID, probe rejoin.Probe) error {
+	if n.writer.pendingCount > maxPendingWrites {
+		return nil
+	}
+	if err := n.learnIncarnations(rejoin.Incarnations{peerID: probe.Incarnation}); err != nil {
+		return err
+	}
+	n.Flush()
+	report := n.getReport(probe.Nonce)
+	write := &logWrite{messages: []outboundMessage{{peerID: peerID, lane: transport.ControlLane, payload: report.Encode()}}}
+	if n.poll != nil && probe.Incarnation != 0 {
+		// The poll may have merged this incarnation without storing it.
+		write.update.Metadata = n.metadata.Encode()
+	}
+	n.submitWrite(write)
+	return nil
+}
+
+// learnIncarnations merges and stores incarnations, and stops counting what the
+// earlier incarnations promised.
+func (n *Node) learnIncarnations(incarnations rejoin.Incarnations) error {
+	if !n.metadata.Incarnations.IsRaisedBy(incarnations) {
+		return nil
+	}
+	// What Raft has produced so far is addressed to the earlier incarnations.
+	n.Flush()
+	raised := n.metadata.Incarnations.Merge(incarnations)
+	n.incarnationEncoding = nil
+	if slices.Contains(raised, n.options.NodeID) {
+		return ErrSuperseded
+	}
+	n.submitWrite(&logWrite{update: wal.Update{Metadata: n.metadata.Encode()}})
+	n.election.heldVoteRequests = nil
+	for _, peerID := range raised {
+		n.discountPromises(peerID)
+	}
+	return nil
+}
+
+// discountPromises forgets a peer's acknowledgements and votes.
+func (n *Node) discountPromises(peerID ledger.NodeID) {
+	switch n.state.Role {
+	case cluster.RoleCandidate:
+		// A new campaign starts with an empty tally.
+		_ = n.raft.Campaign()
+	case cluster.RoleLeader:
+		// Raft resets a follower's progress only when it leaves and rejoins the
+		// configuration. These changes are local and never logged, and the
+		// placeholder keeps the majority from shrinking in between.
+		n.changeVoter(raftpb.ConfChangeAddNode, placeholderVoterID)
+		n.changeVoter(raftpb.ConfChangeRemoveNode, uint64(peerID))
+		n.changeVoter(raftpb.ConfChangeAddNode, uint64(peerID))
+		n.changeVoter(raftpb.ConfChangeRemoveNode, placeholderVoterID)
+	default:
+		return
+	}
+	n.refreshState()
+}
+
+func (n *Node) changeVoter(change raftpb.ConfChangeType, voterID uint64) {
+	n.raft.ApplyConfChange(&raftpb.ConfChange{Type: &change, NodeId: &voterID})
+}
+
+// HandleReport passes a peer's report to the poll.
+func (n *Node) HandleReport(peerID ledger.NodeID, report rejoin.Report) {
+	if n.poll != nil {
+		n.poll.AddReport(peerID, report)
+	}
+}
+
+// ForceRejoin is the operator's override: it completes the poll with the
+// reports that arrive soon, and drops a floor that the log has not reached.
+// Committed writes may be lost.
+func (n *Node) ForceRejoin() {
+	n.options.Logger.Warn("rejoin forced by the operator")
+	if n.raft == nil {
+		n.forceRejoin = true
+	} else if n.isBelowFloor() {
+		n.metadata.Floor = n.lastPosition
+		n.submitWrite(&logWrite{update: wal.Update{Metadata: n.metadata.Encode()}})
+		n.refreshState()
+	}
+}
+
+func (n *Node) advancePoll() time.Time {
+	if n.poll == nil {
+		return n.now.Add(probeInterval)
+	}
+	previousProbe, _ := n.poll.GetProbe()
+	probeIsDue := !n.now.Before(n.nextProbeAt)
+	if own := n.getReport(0); n.poll.Advance(own, n.forceRejoin && probeIsDue) {
+		n.completePoll(n.poll.GetResult(own))
+		return n.now.Add(probeInterval)
+	}
+	if probe, recipients := n.poll.GetProbe(); probeIsDue || probe != previousProbe {
+		n.nextProbeAt = n.now.Add(probeInterval)
+		for _, peerID := range recipients {
+			n.options.Network.Send(peerID, transport.ControlLane, probe.Encode())
+		}
+	}
+	return n.nextProbeAt
+}
+
+// completePoll stores the poll's result, and starts Raft once that is durable.
+func (n *Node) completePoll(term ledger.Term, floor cluster.LogPosition) {
+	n.poll, n.incarnationEncoding = nil, nil
+	n.metadata.Disk, n.metadata.Floor = rejoin.DiskIntact, floor
+	// A vote for itself, without a campaign, is a vote that nobody can count.
+	n.hardState = &raftpb.HardState{Term: new(uint64(term)), Vote: new(uint64(n.options.NodeID)), Commit: n.hardState.Commit}
+	incarnation := n.metadata.Incarnations[n.options.NodeID]
+	n.options.Logger.Info("rejoined", "incarnation", incarnation, "term", term, "floor", floor.String())
+	n.submitWrite(&logWrite{
+		update:    wal.Update{HardState: n.hardState, Metadata: n.metadata.Encode()},
+		certifies: incarnation,
+		onDurable: n.startRaft,
+	})
+}

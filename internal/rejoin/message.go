@@ -1,0 +1,64 @@
+package rejoin
+
+import (
+	"fmt"
+
+	"hubbard.example/ledgerkv/internal/cluster"
+	"hubbard.example/ledgerkv/internal/codec"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// Probe asks a peer for a Report.
+type Probe struct {
+	// Nonce is fresh for each phase of each poll, so a delayed report never counts.
+	Nonce uint64
+	// Incarnation is the number to register, or 0 in the first phase.
+	Incarnation Incarnation
+}
+
+// Encode returns the message.
+func (p Probe) Encode() []byte {
+	return codec.AppendUvarint(codec.AppendUvarint([]byte{byte(cluster.ProbeMessage)}, p.Nonce), p.Incarnation)
+}
+
+// DecodeProbe decodes the body of a message.
+func DecodeProbe(body []byte) (Probe, error) {
+	decoder := codec.NewDecoder(body)
+	probe := Probe{Nonce: decoder.ReadUvarint(), Incarnation: Incarnation(decoder.ReadUvarint())}
+	if err := decoder.Finish(); err != nil {
+		return Probe{}, fmt.Errorf("decode rejoin probe: %w", err)
+	}
+	return probe, nil
+}
+
+// Report answers a Probe. It is sent only when the registration and everything
+// that it reports are durable.
+type Report struct {
+	Nonce uint64
+	// Polling is set if the sender cannot vouch for its disk either.
+	Polling bool
+	Term    ledger.Term
+	// Metadata is the sender's, with Floor raised to the end of its log.
+	Metadata
+}
+
+// Encode returns the message.
+func (r *Report) Encode() []byte {
+	buffer := codec.AppendUvarint([]byte{byte(cluster.ReportMessage)}, r.Nonce)
+	return r.appendFields(codec.AppendUvarint(codec.AppendBool(buffer, r.Polling), r.Term))
+}
+
+// DecodeReport decodes the body of a message.
+func DecodeReport(body []byte) (Report, error) {
+	decoder := codec.NewDecoder(body)
+	report := Report{
+		Nonce:    decoder.ReadUvarint(),
+		Polling:  decoder.ReadBool(),
+		Term:     ledger.Term(decoder.ReadUvarint()),
+		Metadata: readMetadata(&decoder),
+	}
+	if err := decoder.Finish(); err != nil {
+		return Report{}, fmt.Errorf("decode rejoin report: %w", err)
+	}
+	return report, nil
+}

@@ -1,0 +1,55 @@
+// Package stage separates a replica's single-threaded loop from its blocking work.
+//
+// The loop owns all protocol state and never blocks. It hands each piece of
+// disk work to a Stage as a Task, and the Task's result returns to the loop as
+// an Event. Runner executes stages on goroutines; the simulator executes the
+// same tasks in a seeded order.
+package stage
+
+// Stage names a place of execution outside the loop. The tasks of one stage
+// run one at a time and in order, except those of Prefetch.
+type Stage uint8
+
+// The stages.
+const (
+	// Log appends to the WAL.
+	Log Stage = iota
+	// Apply moves committed entries into the store and the ledger.
+	Apply
+	// Flush makes the ledger and the store durable.
+	Flush
+	// Maintenance trims the WAL, prepares segments and starts writeback.
+	Maintenance
+	// Prefetch reads the committed store for the sequencer, in parallel.
+	Prefetch
+	// Count is the number of stages.
+	Count
+)
+
+// Event runs on the loop. An error stops the replica.
+type Event func() error
+
+// Task runs on a stage and returns its completion, or nil. It must not touch
+// state that the loop owns.
+type Task func() Event
+
+// Scheduler queues tasks. Schedule never blocks; callers bound what they queue.
+type Scheduler interface {
+	Schedule(stage Stage, task Task)
+}
+
+// ReportError returns an event that stops the replica with err, or nil if err is nil.
+func ReportError(err error) Event {
+	if err == nil {
+		return nil
+	}
+	return func() error { return err }
+}
+
+// NewEvent returns an event that runs action and cannot fail.
+func NewEvent(action func()) Event {
+	return func() error {
+		action()
+		return nil
+	}
+}
