@@ -185,7 +185,9 @@ func (c testChunk) getPath(directory string) string {
 	return filepath.Join(directory, c.name.String())
 }
 
+// writeContent removes the file first, because ext4 flushes a file that is truncated and rewritten.
 func (c testChunk) writeContent(t testing.TB, directory string, content []byte) {
+	require.NoError(t, os.RemoveAll(c.getPath(directory)))
 	require.NoError(t, os.WriteFile(c.getPath(directory), content, 0o600))
 }
 
@@ -205,12 +207,12 @@ func (l *testLedger) verifyDirectory(directory string) (*VerifyResult, error) {
 	return Verify(l.t.Context(), directory, VerifyOptions{Genesis: l.genesis})
 }
 
-func requireCheckError(t testing.TB, err error, expectedText string) *CheckError {
+func requireCheckError(t testing.TB, err error, expectedText string) Location {
 	t.Helper()
 	var failure *CheckError
 	require.ErrorAs(t, err, &failure)
 	require.ErrorContains(t, err, expectedText)
-	return failure
+	return failure.Location
 }
 
 func flipByte(content []byte, offset int, mask byte) []byte {

@@ -50,6 +50,6 @@ func TestReplayDetectsWrongLinks(t *testing.T) {
 		directory := writeChunks(t, chunks)
 		_, err := Replay(t.Context(), directory, ReplayOptions{MemoryBytes: 1 << 20}, func(*Entry) error { return nil })
 		expected := Location{File: chunks[0].getPath(directory), Offset: int64(chunks[0].frameOffsets[2]), Version: 3}
-		require.Equal(t, expected, requireCheckError(t, err, expectedText).Location)
+		require.Equal(t, expected, requireCheckError(t, err, expectedText))
 	}
 }
