@@ -128,6 +128,7 @@ func TestFailoverNeedsNoHedging(t *testing.T) {
 	for name, handler := range map[string]http.HandlerFunc{
 		"disconnect":      abortConnection,
 		"quorum lost":     respondWith(503, formatFailure(ErrQuorumLost, OutcomeUnknown)),
+		"internal error":  respondWith(500, formatFailure(ErrInternal, OutcomeUnknown)),
 		"attempt timeout": blockUntilDisconnect,
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -38,6 +38,8 @@ const (
 	ErrTimeout            Code = "timeout"
 	ErrQuorumLost         Code = "quorum_lost"
 	ErrRequestExpired     Code = "request_expired"
+	ErrRequestTimeout     Code = "request_timeout"
+	ErrInternal           Code = "internal"
 	ErrNotFound           Code = "not_found"
 	ErrTransactionInvalid Code = "transaction_invalid"
 )
@@ -105,7 +107,12 @@ func GetOutcome(err error) Outcome {
 
 // isRetryable reports whether another attempt can have a different result.
 func (c Code) isRetryable() bool {
-	return c == ErrOverloaded || c == ErrUnavailable || c == ErrTimeout || c == ErrQuorumLost
+	switch c {
+	case ErrOverloaded, ErrUnavailable, ErrTimeout, ErrQuorumLost, ErrRequestTimeout, ErrInternal:
+		return true
+	default:
+		return false
+	}
 }
 
 // attributeToWrite returns a copy of e that describes a whole write call.

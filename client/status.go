@@ -47,6 +47,15 @@ type NodeStatus struct {
 	CheckpointRoot    string         `json:"checkpoint_root"`
 }
 
+// Checkpoint is a signed root of the ledger's Merkle tree.
+type Checkpoint struct {
+	Version ledger.Version `json:"version"`
+	// Root is hexadecimal.
+	Root string `json:"root"`
+	// Note is the signed text. The client does not verify it; ledger.Verifier does.
+	Note string `json:"note"`
+}
+
 const statusPath = "/v1/status"
 
 // GetTransactionStatus returns one node's knowledge of id.
@@ -62,6 +71,15 @@ func (c *Client) GetTransactionStatus(ctx context.Context, id TransactionID) (Tr
 		c.AdvanceSessionToken(id)
 	}
 	return body.Status, nil
+}
+
+// GetCheckpoint returns one node's newest checkpoint, or ErrNotFound if it has none yet.
+func (c *Client) GetCheckpoint(ctx context.Context) (Checkpoint, error) {
+	var checkpoint Checkpoint
+	if failure := c.fetchJSON(ctx, request{target: "/v1/checkpoint", class: classLocalRead}, &checkpoint); failure != nil {
+		return Checkpoint{}, failure
+	}
+	return checkpoint, nil
 }
 
 // GetStatus returns the status of any node that responds.

@@ -1,0 +1,67 @@
+# Client retries and hedging
+
+## Problem
+
+A paused or isolated node closes no connection. With a 300 ms attempt timeout, the fifth of the terminals that
+use it wait 300 ms, against p99 targets of 25 ms (follower) and 120 ms (leader). A short fixed timeout would
+double the load at 40 ms round trips or 100 ms fsyncs. The load generator also runs 4,000 clients on the servers'
+machine, so client CPU and file descriptors count.
+
+All figures are rough: a shared 32-core machine, mock fasthttp servers in the same process, no real cluster.
+
+## Waiting for a paused node
+
+Five mock nodes answer after 1 ms; 1,000 clients make 7.5 calls/s each (Poisson) for 5 s; one node is paused
+for 2 s. The wait runs from the scheduled time. Three runs; in the second, the descriptor table was grown first.
+
+| Policy | p99, ms | Calls above 25 ms after the first 250 ms (runs 2, 3) | Requests per call |
+|---|---|---|---|
+| 300 ms attempt timeout | 240, 186, 229 | 673, 887 | 1.005-1.007 |
+| Hedge after 3 x median, at least 10 ms (chosen) | 205, 15, 47 | 0, 24 | 1.009-1.027 |
+
+Without a fault, hedging sent 1.000 requests per call at 1 ms latency, and 1.027 at 100 ms. That excess is one
+hedge per client, which matches a first call hedged at the initial delay of 50 ms.
+
+**Wrong guess:** that the hedge delay alone sets the wait. The first run had a p99 of 205 ms. The later runs
+recorded when calls were slow: nearly all while the process opened its first connections (595 in run 3), and 24
+at the start of the pause, when hedges took it past 2,048 descriptors. After a `dup2` to descriptor 16,000 at
+start-up, these fell to 178 and 0. The likely cause is that Linux waits for an RCU grace period whenever it
+doubles the descriptor table of a multi-threaded process. It was not profiled. Growing the table is a decision
+for a process, so the library does not do it.
+
+Chosen by reasoning, not measured separately:
+
+- The median, not a high percentile. A terminal has few samples, and one election would raise its maximum for
+  the next fault. Lasting slowness moves the median within five calls.
+- The first attempt stays in flight. If the leader is paused and the entry node is not, that attempt is the one
+  that the cluster resubmits. Three concurrent attempts reach a live node while two of five are paused.
+- Each client has a random order of endpoints and timed penalties. A failed node's clients spread evenly, and
+  return when the penalty expires. Staying with the last node that answered would collect all clients on the
+  node that failed least recently.
+
+## CPU per call
+
+200 clients, 300 `handoff` transactions each, process CPU time including the mock server; three alternating runs.
+
+| Transport | µs per call |
+|---|---|
+| net/http, one transport per client, no hedging | 135-138 |
+| Own connections; a goroutine, timer and context for every call | 111-114 |
+| Own connections; first attempt on the caller's goroutine under a read deadline (chosen) | 65-68 |
+
+`BenchmarkCommit` (one client, sequential): 23 µs, 4 allocations and 1,011 bytes per call. The inline attempt reads
+the socket once. After a timeout or a partial response, a goroutine continues the same exchange, so nothing is
+sent twice. The inline wait is at most 20 ms, which bounds cancellation without watching the context.
+
+## A client ID across restarts
+
+Numbering from 1 under a fixed ID returns an earlier process's outcome for an identical request, and the new write
+is lost silently. Numbering from the clock fails if the clock steps back or two processes share the ID. A random
+suffix depends on neither, and costs one request-table row per `Client`. `FirstRequestNumber` opts out.
+
+## The stream
+
+The request table retains 1,024 outcomes per client, so no design can have more unanswered transactions than that.
+Sending one batch of up to 1,000 per HTTP request therefore stays near the limit of a full-duplex stream, and reuses
+failover and hedging. The costs are the idle time between batches, and a new connection per batch, because the
+server closes it after a stream. Full duplex was not built or measured.
