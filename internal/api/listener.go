@@ -1,0 +1,63 @@
+package api
+
+import (
+	"errors"
+	"net"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+const acceptRetryInterval = 50 * time.Millisecond
+
+// limitedListener closes connections above the limit, and retries when the
+// process is out of descriptors or buffers: fasthttp would stop serving.
+type limitedListener struct {
+	net.Listener
+	server    *Server
+	closeOnce func() error
+	logLimit  rate.Sometimes
+}
+
+func newLimitedListener(listener net.Listener, server *Server) *limitedListener {
+	return &limitedListener{
+		Listener:  listener,
+		server:    server,
+		closeOnce: sync.OnceValue(listener.Close),
+		logLimit:  rate.Sometimes{Interval: 10 * time.Second},
+	}
+}
+
+func (l *limitedListener) Accept() (net.Conn, error) {
+	for {
+		connection, err := l.Listener.Accept()
+		switch {
+		case isResourceError(err):
+			l.logLimit.Do(func() { l.server.logger.Warn("accept client connection failed, retrying", "error", err) })
+			time.Sleep(acceptRetryInterval)
+		case err != nil:
+			return nil, err
+		case l.server.getConnectionCount() >= l.server.limits.maxConnections:
+			l.logLimit.Do(func() {
+				l.server.logger.Warn("closing new client connections", "max_connections", l.server.limits.maxConnections)
+			})
+			connection.Close()
+		default:
+			return connection, nil
+		}
+	}
+}
+
+func (l *limitedListener) Close() error {
+	return l.closeOnce()
+}
+
+func isResourceError(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOBUFS) || errors.Is(err, syscall.ENOMEM)
+}
+
+func (s *Server) getConnectionCount() int {
+	return int(s.httpServer.GetCurrentConcurrency())
+}

@@ -1,0 +1,98 @@
+package api
+
+import (
+	"bytes"
+	"net/http"
+	"strings"
+)
+
+// route is one method of one path.
+type route struct {
+	method string
+	// pattern is a path. A final {name} matches the rest of the path.
+	pattern    string
+	parameters []string
+	// maxBodyBytes is 0 if the handler does not call readBody.
+	maxBodyBytes int
+	isWrite      bool
+	handle       func(*Server, *exchange) *apiError
+
+	// prefix is pattern without its {name}.
+	prefix  string
+	metrics *routeMetrics
+}
+
+// newRoutes returns the routes. The first pattern that matches a path owns it.
+func newRoutes(metrics *serverMetrics) []*route {
+	writeParameters := []string{parameterTimeout, parameterWait}
+	readParameters := []string{parameterTimeout, parameterConsistency, parameterMinID}
+	scanParameters := append([]string{parameterPrefix, parameterStartAfter, parameterLimit}, readParameters...)
+	timeoutParameters := []string{parameterTimeout}
+	routes := []*route{
+		{method: http.MethodPost, pattern: "/v1/transactions", parameters: writeParameters, maxBodyBytes: maxTransactionBodyBytes, isWrite: true, handle: (*Server).handleTransaction},
+		{method: http.MethodGet, pattern: "/v1/kv/{key}", parameters: readParameters, handle: (*Server).handleGet},
+		{method: http.MethodPut, pattern: "/v1/kv/{key}", parameters: writeParameters, maxBodyBytes: maxValueBytes, isWrite: true, handle: (*Server).handleKeyWrite},
+		{method: http.MethodDelete, pattern: "/v1/kv/{key}", parameters: writeParameters, maxBodyBytes: maxValueBytes, isWrite: true, handle: (*Server).handleKeyWrite},
+		{method: http.MethodGet, pattern: "/v1/kv", parameters: scanParameters, handle: (*Server).handleScan},
+		{method: http.MethodPost, pattern: "/v1/reads", parameters: readParameters, maxBodyBytes: maxReadBodyBytes, handle: (*Server).handleMultiGet},
+		{method: http.MethodPost, pattern: "/v1/transactions/stream", parameters: timeoutParameters, isWrite: true, handle: (*Server).handleStream},
+		{method: http.MethodGet, pattern: "/v1/transactions/{id}", parameters: timeoutParameters, handle: (*Server).handleTransactionStatus},
+		{method: http.MethodGet, pattern: "/v1/checkpoint", handle: (*Server).handleCheckpoint},
+		{method: http.MethodGet, pattern: "/v1/status", handle: (*Server).handleStatus},
+		{method: http.MethodGet, pattern: "/healthz", handle: (*Server).handleHealth},
+		{method: http.MethodGet, pattern: "/readyz", handle: (*Server).handleReadiness},
+		{method: http.MethodGet, pattern: "/metrics", handle: (*Server).handleMetrics},
+	}
+	for _, route := range routes {
+		route.prefix, _, _ = strings.Cut(route.pattern, "{")
+		route.metrics = metrics.newRouteMetrics(route.method + " " + route.pattern)
+	}
+	return routes
+}
+
+// matchPath returns the part of path that the pattern's {name} stands for. Only
+// a key can span several segments.
+func (r *route) matchPath(path []byte) (argument []byte, matches bool) {
+	if len(path) < len(r.prefix) || string(path[:len(r.prefix)]) != r.prefix {
+		return nil, false
+	}
+	argument = path[len(r.prefix):]
+	switch r.pattern[len(r.prefix):] {
+	case "":
+		return nil, len(argument) == 0
+	case "{key}":
+		return argument, true
+	default:
+		return argument, bytes.IndexByte(argument, '/') < 0
+	}
+}
+
+// findRoute returns the route of a request and its path argument, still
+// percent-encoded. If there is none, it returns the methods that path allows.
+func (s *Server) findRoute(method, path []byte) (match *route, argument []byte, allowedMethods []string) {
+	if string(method) == http.MethodHead {
+		method = []byte(http.MethodGet)
+	}
+	for index, candidate := range s.routes {
+		argument, matches := candidate.matchPath(path)
+		if !matches {
+			continue
+		}
+		for _, route := range s.routes[index:] {
+			if route.pattern == candidate.pattern && route.method == string(method) {
+				return route, argument, nil
+			}
+		}
+		return nil, nil, s.listMethods(candidate.pattern)
+	}
+	return nil, nil, nil
+}
+
+func (s *Server) listMethods(pattern string) (methods []string) {
+	for _, route := range s.routes {
+		if route.pattern == pattern {
+			methods = append(methods, route.method)
+		}
+	}
+	return methods
+}

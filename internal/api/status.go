@@ -1,0 +1,67 @@
+package api
+
+import (
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+
+	"github.com/prometheus/common/expfmt"
+
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// checkpointBody is the body of GET /v1/checkpoint.
+type checkpointBody struct {
+	Version ledger.Version `json:"version"`
+	Root    string         `json:"root"`
+	Note    string         `json:"note"`
+}
+
+func (s *Server) handleCheckpoint(e *exchange) *apiError {
+	checkpoint, note, err := s.backend.GetCheckpoint()
+	if err != nil {
+		return s.convertError(err)
+	}
+	if note == nil {
+		return newError(codeNotFound, "this node has no signed checkpoint yet")
+	}
+	return s.writeJSON(e, checkpointBody{Version: checkpoint.Version, Root: hex.EncodeToString(checkpoint.Root[:]), Note: string(note)})
+}
+
+func (s *Server) handleStatus(e *exchange) *apiError {
+	return s.writeJSON(e, s.backend.GetStatus())
+}
+
+func (s *Server) handleHealth(e *exchange) *apiError {
+	return s.writeJSON(e, map[string]string{"status": "ok"})
+}
+
+func (s *Server) handleReadiness(e *exchange) *apiError {
+	if status := s.backend.GetStatus(); !status.Ready {
+		return newError(codeUnavailable, "node is not ready: %s", status.Detail)
+	}
+	return s.writeJSON(e, map[string]string{"status": "ready"})
+}
+
+func (s *Server) handleMetrics(e *exchange) *apiError {
+	families, err := s.registry.Gather()
+	if err != nil {
+		// Gather still returns the metrics of the other collectors.
+		s.logger.Error("gather metrics failed", "error", err)
+	}
+	for _, family := range families {
+		if _, err := expfmt.MetricFamilyToText(&e.output, family); err != nil {
+			return s.convertError(fmt.Errorf("encode metric %s: %w", family.GetName(), err))
+		}
+	}
+	e.SetContentType(string(expfmt.NewFormat(expfmt.TypeTextPlain)))
+	return nil
+}
+
+// writeJSON encodes by reflection, for the endpoints where speed does not matter.
+func (s *Server) writeJSON(e *exchange, body any) *apiError {
+	if err := json.NewEncoder(&e.output).Encode(body); err != nil {
+		return s.convertError(fmt.Errorf("encode %T: %w", body, err))
+	}
+	return nil
+}
