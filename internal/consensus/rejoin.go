@@ -64,7 +64,7 @@ func (n *Node) alignLogWithStore() error {
 	if term, err := log.Term(uint64(applied.Index)); err != nil || ledger.Term(term) != applied.Term {
 		// The store came from a peer, or outlived the WAL. Entries that
 		// conflict with its committed position can never commit.
-		if _, err := log.Reset(applied); err != nil {
+		if n.options.Recovery.Sequence, err = log.Reset(applied); err != nil {
 			return fmt.Errorf("restart the write-ahead log at %v: %w", applied, err)
 		}
 	}
