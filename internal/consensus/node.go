@@ -89,6 +89,7 @@ type State struct {
 type Node struct {
 	options Options
 	peerIDs []ledger.NodeID
+	startID uint64
 	now     time.Time
 
 	// Exactly one of raft and poll is set, except while the poll's result is being synced.
@@ -123,6 +124,7 @@ func NewNode(options Options, now time.Time) (*Node, error) {
 	n := &Node{
 		options:      options,
 		peerIDs:      slices.DeleteFunc(slices.Clone(options.MemberIDs), func(id ledger.NodeID) bool { return id == options.NodeID }),
+		startID:      options.Random.Uint64(),
 		now:          now,
 		appliedIndex: options.Applied.Index,
 		writer:       logWriter{log: options.Log, witness: options.Witness, network: options.Network},

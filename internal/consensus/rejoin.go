@@ -87,7 +87,7 @@ func (n *Node) isBelowFloor() bool {
 
 // getReport describes this node as of the last Flush.
 func (n *Node) getReport(nonce uint64) rejoin.Report {
-	report := rejoin.Report{Nonce: nonce, Polling: n.raft == nil, Term: ledger.Term(n.hardState.GetTerm()), Metadata: n.metadata}
+	report := rejoin.Report{Nonce: nonce, Polling: n.raft == nil, StartID: n.startID, Term: ledger.Term(n.hardState.GetTerm()), Metadata: n.metadata}
 	if !n.isBelowFloor() {
 		report.Floor = n.lastPosition
 	}

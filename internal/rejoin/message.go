@@ -10,7 +10,7 @@ import (
 
 // Probe asks a peer for a Report.
 type Probe struct {
-	// Nonce is fresh for each phase of each poll, so a delayed report never counts.
+	// Nonce is fresh for each round of each poll, so a delayed report never counts.
 	Nonce uint64
 	// Incarnation is the number to register, or 0 in the first phase.
 	Incarnation Incarnation
@@ -37,6 +37,8 @@ type Report struct {
 	Nonce uint64
 	// Polling is set if the sender cannot vouch for its disk either.
 	Polling bool
+	// StartID is random for each start of the sender.
+	StartID uint64
 	Term    ledger.Term
 	// Metadata is the sender's, with Floor raised to the end of its log.
 	Metadata
@@ -45,7 +47,8 @@ type Report struct {
 // Encode returns the message.
 func (r *Report) Encode() []byte {
 	buffer := codec.AppendUvarint([]byte{byte(cluster.ReportMessage)}, r.Nonce)
-	return r.appendFields(codec.AppendUvarint(codec.AppendBool(buffer, r.Polling), r.Term))
+	buffer = codec.AppendUvarint(codec.AppendBool(buffer, r.Polling), r.StartID)
+	return r.appendFields(codec.AppendUvarint(buffer, r.Term))
 }
 
 // DecodeReport decodes the body of a message.
@@ -54,6 +57,7 @@ func DecodeReport(body []byte) (Report, error) {
 	report := Report{
 		Nonce:    decoder.ReadUvarint(),
 		Polling:  decoder.ReadBool(),
+		StartID:  decoder.ReadUvarint(),
 		Term:     ledger.Term(decoder.ReadUvarint()),
 		Metadata: readMetadata(&decoder),
 	}

@@ -20,18 +20,20 @@ type Poll struct {
 	metadata *Metadata
 	probe    Probe
 	reports  map[ledger.NodeID]Report
+	// previousReports all arrived before the current probe was created.
+	previousReports map[ledger.NodeID]Report
 }
 
 // NewPoll starts the first phase.
 func NewPoll(nodeID ledger.NodeID, peerIDs []ledger.NodeID, metadata *Metadata, random *rand.Rand) *Poll {
 	poll := &Poll{nodeID: nodeID, peerIDs: peerIDs, random: random, metadata: metadata}
-	poll.startPhase(0)
+	poll.startRound(0)
 	return poll
 }
 
-func (p *Poll) startPhase(incarnation Incarnation) {
+func (p *Poll) startRound(incarnation Incarnation) {
 	p.probe = Probe{Nonce: p.random.Uint64(), Incarnation: incarnation}
-	p.reports = map[ledger.NodeID]Report{}
+	p.previousReports, p.reports = p.reports, map[ledger.NodeID]Report{}
 }
 
 // GetProbe returns the current probe and the peers that should receive it. A
@@ -66,11 +68,15 @@ func (p *Poll) Advance(own Report, force bool) (complete bool) {
 	if !force && !p.hasQuorum(own) {
 		return false
 	}
+	if !force && !p.hasCurrentQuorum() && !p.areReportsSimultaneous() {
+		p.startRound(p.probe.Incarnation)
+		return false
+	}
 	if p.probe.Incarnation != 0 && p.probe.Incarnation == known[p.nodeID] {
 		return true
 	}
 	known[p.nodeID]++
-	p.startPhase(known[p.nodeID])
+	p.startRound(known[p.nodeID])
 	return len(p.peerIDs) == 0 && p.Advance(own, force)
 }
 
@@ -83,7 +89,7 @@ func (p *Poll) getToleratedCount() int {
 // hasQuorum reports whether every majority that this node belonged to has a
 // member among the reports that still holds what the majority decided.
 func (p *Poll) hasQuorum(own Report) bool {
-	if p.countCurrentReports() > p.getToleratedCount() {
+	if p.hasCurrentQuorum() {
 		return true
 	}
 	if len(p.reports) < len(p.peerIDs) {
@@ -95,6 +101,23 @@ func (p *Poll) hasQuorum(own Report) bool {
 		return lostCount == 0
 	}
 	return newCount+lostCount <= p.getToleratedCount()
+}
+
+// hasCurrentQuorum reports whether the peers that are not polling suffice.
+func (p *Poll) hasCurrentQuorum() bool {
+	return p.countCurrentReports() > p.getToleratedCount()
+}
+
+// areReportsSimultaneous reports whether every polling peer has run since the
+// previous round. Their reports then describe the disks at one instant, at which
+// only a minority is outdated. Otherwise each could follow a separate loss.
+func (p *Poll) areReportsSimultaneous() bool {
+	for peerID, report := range p.reports {
+		if previous, found := p.previousReports[peerID]; report.Polling && (!found || previous.StartID != report.StartID) {
+			return false
+		}
+	}
+	return true
 }
 
 func (p *Poll) countCurrentReports() (count int) {
