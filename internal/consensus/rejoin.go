@@ -96,6 +96,9 @@ func (n *Node) getReport(nonce uint64) rejoin.Report {
 
 // HandleProbe registers a polling peer's incarnation and reports to it.
 func (n *Node) HandleProbe(peerID ledger.NodeID, probe rejoin.Probe) error {
+	if n.poll == nil && probe.RecipientIncarnation > n.metadata.Incarnations[n.options.NodeID] {
+		return ErrSuperseded
+	}
 	if n.writer.pendingCount > maxPendingWrites {
 		return nil
 	}
@@ -192,6 +195,7 @@ func (n *Node) advancePoll() time.Time {
 	if probe, recipients := n.poll.GetProbe(); probeIsDue || probe != previousProbe {
 		n.nextProbeAt = n.now.Add(probeInterval)
 		for _, peerID := range recipients {
+			probe.RecipientIncarnation = n.metadata.Incarnations[peerID]
 			n.options.Network.Send(peerID, transport.ControlLane, probe.Encode())
 		}
 	}

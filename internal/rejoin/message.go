@@ -14,17 +14,21 @@ type Probe struct {
 	Nonce uint64
 	// Incarnation is the number to register, or 0 in the first phase.
 	Incarnation Incarnation
+	// RecipientIncarnation is the highest that the sender knows of the
+	// recipient. The poll discards the report of an earlier one.
+	RecipientIncarnation Incarnation
 }
 
 // Encode returns the message.
 func (p Probe) Encode() []byte {
-	return codec.AppendUvarint(codec.AppendUvarint([]byte{byte(cluster.ProbeMessage)}, p.Nonce), p.Incarnation)
+	buffer := codec.AppendUvarint([]byte{byte(cluster.ProbeMessage)}, p.Nonce)
+	return codec.AppendUvarint(codec.AppendUvarint(buffer, p.Incarnation), p.RecipientIncarnation)
 }
 
 // DecodeProbe decodes the body of a message.
 func DecodeProbe(body []byte) (Probe, error) {
 	decoder := codec.NewDecoder(body)
-	probe := Probe{Nonce: decoder.ReadUvarint(), Incarnation: Incarnation(decoder.ReadUvarint())}
+	probe := Probe{Nonce: decoder.ReadUvarint(), Incarnation: Incarnation(decoder.ReadUvarint()), RecipientIncarnation: Incarnation(decoder.ReadUvarint())}
 	if err := decoder.Finish(); err != nil {
 		return Probe{}, fmt.Errorf("decode rejoin probe: %w", err)
 	}
