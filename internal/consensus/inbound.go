@@ -67,7 +67,8 @@ func (n *Node) checkIncarnations(peerID ledger.NodeID, envelope *Envelope) (bool
 		return false, err
 	}
 	known := n.metadata.Incarnations
-	if incarnations[n.options.NodeID] < known[n.options.NodeID] && envelope.message.GetType() == raftpb.MsgHeartbeat {
+	isPeriodic := envelope.message.GetType() == raftpb.MsgHeartbeat || envelope.message.GetType() == raftpb.MsgPreVote
+	if incarnations[n.options.NodeID] < known[n.options.NodeID] && isPeriodic {
 		// The sender missed this node's poll. A response without a term or a
 		// read context acknowledges nothing, and carries the incarnations.
 		n.sendRaftMessage(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: new(uint64(n.options.NodeID)), To: new(uint64(peerID)), Term: new(uint64(ledger.GenesisID.Term))})
