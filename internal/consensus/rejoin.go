@@ -29,7 +29,7 @@ func (n *Node) inspectDisk() (verdict rejoin.Verdict, err error) {
 	if n.metadata, err = rejoin.DecodeMetadata(recovery.Metadata); err != nil {
 		return rejoin.NoProof, err
 	}
-	verdict, err = n.options.Witness.CheckDisk(n.metadata.Incarnations[n.options.NodeID], recovery.Sequence)
+	verdict, err = n.options.Witness.CheckDisk(n.metadata.Certified, recovery.Sequence)
 	if err != nil {
 		return rejoin.NoProof, err
 	}
@@ -205,10 +205,10 @@ func (n *Node) advancePoll() time.Time {
 // completePoll stores the poll's result, and starts Raft once that is durable.
 func (n *Node) completePoll(term ledger.Term, floor cluster.LogPosition) {
 	n.poll, n.incarnationEncoding = nil, nil
-	n.metadata.Disk, n.metadata.Floor = rejoin.DiskIntact, floor
+	incarnation := n.metadata.Incarnations[n.options.NodeID]
+	n.metadata.Disk, n.metadata.Certified, n.metadata.Floor = rejoin.DiskIntact, incarnation, floor
 	// A vote for itself, without a campaign, is a vote that nobody can count.
 	n.hardState = &raftpb.HardState{Term: new(uint64(term)), Vote: new(uint64(n.options.NodeID)), Commit: n.hardState.Commit}
-	incarnation := n.metadata.Incarnations[n.options.NodeID]
 	n.options.Logger.Info("rejoined", "incarnation", incarnation, "term", term, "floor", floor.String())
 	n.submitWrite(&logWrite{
 		update:    wal.Update{HardState: n.hardState, Metadata: n.metadata.Encode()},

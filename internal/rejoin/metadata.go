@@ -90,7 +90,10 @@ const (
 
 // Metadata is the rejoin state that a node keeps in its WAL.
 type Metadata struct {
-	Disk         DiskState
+	Disk DiskState
+	// Certified is the incarnation of the last poll that completed on this disk.
+	// Unlike the number of an aborted poll, it is never used again.
+	Certified    Incarnation
 	Floor        cluster.LogPosition
 	Incarnations Incarnations
 }
@@ -117,7 +120,7 @@ func DecodeMetadata(encoding []byte) (Metadata, error) {
 }
 
 func (m *Metadata) appendFields(buffer []byte) []byte {
-	buffer = append(buffer, byte(m.Disk))
+	buffer = codec.AppendUvarint(append(buffer, byte(m.Disk)), m.Certified)
 	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, m.Floor.Term), m.Floor.Index)
 	return m.Incarnations.AppendEncoding(buffer)
 }
@@ -127,6 +130,7 @@ func readMetadata(decoder *codec.Decoder) Metadata {
 	if disk > DiskIntact {
 		decoder.Fail("unknown disk state %d", disk)
 	}
+	certified := Incarnation(decoder.ReadUvarint())
 	floor := cluster.LogPosition{Term: ledger.Term(decoder.ReadUvarint()), Index: cluster.LogIndex(decoder.ReadUvarint())}
-	return Metadata{Disk: disk, Floor: floor, Incarnations: ReadIncarnations(decoder)}
+	return Metadata{Disk: disk, Certified: certified, Floor: floor, Incarnations: ReadIncarnations(decoder)}
 }
