@@ -96,9 +96,9 @@ func (p *Poll) hasQuorum(own Report) bool {
 		return false
 	}
 	newCount, lostCount := p.countEmptyDisks(own)
-	if term, _ := p.GetResult(own); term == ledger.GenesisID.Term {
+	if term, _ := p.GetResult(own); term == ledger.GenesisID.Term && lostCount == 0 {
 		// First start. A node that joined before and now lacks its disk forbids it.
-		return lostCount == 0
+		return true
 	}
 	return newCount+lostCount <= p.getToleratedCount()
 }
