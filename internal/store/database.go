@@ -1,0 +1,238 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	databaseFormat = pebble.FormatValueSeparation
+	tableSuffix    = ".sst"
+	// writebackBytes is the unit of sync_file_range for deltas and compactions.
+	// A larger burst of writeback delays WAL syncs on the same disk.
+	writebackBytes = 256 << 10
+	// iteratorLifetimeBytes is how much a long scan reads before it replaces its
+	// iterator, which would otherwise retain every table compacted meanwhile.
+	iteratorLifetimeBytes = 16 << 20
+)
+
+// newPebbleOptions returns the tuning; journal/04 has the measurements.
+func newPebbleOptions(isDeterministic bool) *pebble.Options {
+	options := &pebble.Options{
+		FormatMajorVersion: databaseFormat,
+		DisableWAL:         true,
+		MemTableSize:       16 << 10, // never written
+		BytesPerSync:       writebackBytes,
+		// Each delta spans all keyspaces and so adds one sublevel. Pebble compacts
+		// at half of this threshold, and rewrites all of Lbase each time.
+		L0CompactionThreshold:      12,
+		L0StopWritesThreshold:      1 << 30, // applies to the memtable only; see waitForCompactions
+		LBaseMaxBytes:              256 << 20,
+		MaxManifestFileSize:        1 << 20, // each base holds a copy
+		MaxOpenFiles:               8192,
+		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 3 },
+		TargetFileSizes:            [...]int64{16 << 20, 16 << 20, 32 << 20, 64 << 20, 64 << 20, 64 << 20, 64 << 20},
+	}
+	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	options.Experimental.ReadSamplingMultiplier = -1
+	bottomLevel := len(options.Levels) - 1
+	options.Levels[0] = pebble.LevelOptions{
+		BlockSize:    4 << 10,
+		FilterPolicy: bloom.FilterPolicy(10),
+		Compression:  func() *sstable.CompressionProfile { return sstable.NoCompression },
+	}
+	// Get never reads a filter of the bottom level.
+	options.Levels[bottomLevel] = pebble.LevelOptions{
+		FilterPolicy: pebble.NoFilterPolicy,
+		Compression:  func() *sstable.CompressionProfile { return sstable.SnappyCompression },
+	}
+	if isDeterministic {
+		options.DisableAutomaticCompactions, options.DisableTableStats = true, true
+		options.Experimental.FileCacheShards = 1
+	}
+	return options
+}
+
+// tableOptions are for reading and writing deltas outside a database.
+var tableOptions = func() *pebble.Options {
+	options := newPebbleOptions(false)
+	options.FS = vfs.NewMem() // keeps EnsureDefaults from starting a disk monitor
+	options.EnsureDefaults()
+	return options
+}()
+
+// database is Pebble with its failures recorded, where its defaults would exit the process.
+type database struct {
+	*pebble.DB
+	ledgerID string
+	genesis  metadata
+	logger   *slog.Logger
+	damage   firstError
+	// writeFailure is a failed compaction or MANIFEST write. It ends all flushes.
+	writeFailure firstError
+}
+
+func openDatabase(options Options, path string, isReadOnly bool) (*database, error) {
+	opened := &database{ledgerID: options.Genesis.LedgerID, genesis: newGenesisMetadata(options.Genesis), logger: options.Logger}
+	pebbleOptions := newPebbleOptions(options.Deterministic || isReadOnly)
+	pebbleOptions.FS = &guardedFS{FS: options.DatabaseFS, database: opened, isReadOnly: isReadOnly}
+	pebbleOptions.Logger, pebbleOptions.ReadOnly = opened, isReadOnly
+	if !isReadOnly && !options.Deterministic {
+		pebbleOptions.CacheSize = options.CacheBytes
+	}
+	pebbleOptions.EventListener = &pebble.EventListener{
+		DataCorruption: func(info pebble.DataCorruptionInfo) {
+			opened.recordFailure(markDamage(fmt.Errorf("%s: %w", info.Path, info.Details)))
+		},
+		BackgroundError: opened.recordFailure,
+	}
+	// Without its MANIFEST marker, Pebble would start empty and delete the tables.
+	names, _ := options.DatabaseFS.List(path) // Open reports an unreadable directory.
+	pebbleOptions.ErrorIfNotExists = slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, tableSuffix) })
+
+	var err error
+	if opened.DB, err = pebble.Open(path, pebbleOptions); err != nil {
+		return nil, fmt.Errorf("open database %s: %w", path, classifyParseError(cmp.Or(opened.writeFailure.getError(), err)))
+	}
+	if err := opened.writeFailure.getError(); err != nil {
+		return nil, fmt.Errorf("open database %s: %w", path, errors.Join(err, opened.Close()))
+	}
+	return opened, nil
+}
+
+// Infof implements pebble.Logger.
+func (d *database) Infof(format string, arguments ...any) {
+	d.logger.Debug("pebble", "message", fmt.Sprintf(format, arguments...))
+}
+
+// Errorf implements pebble.Logger.
+func (d *database) Errorf(format string, arguments ...any) {
+	d.logger.Error("pebble", "message", fmt.Sprintf(format, arguments...))
+}
+
+// Fatalf implements pebble.Logger. Pebble passes an error if a MANIFEST write
+// failed. Any other call is a violated invariant, after which no read is trusted.
+func (d *database) Fatalf(format string, arguments ...any) {
+	for _, argument := range arguments {
+		if err, isError := argument.(error); isError {
+			d.recordFailure(err)
+			return
+		}
+	}
+	d.recordFailure(markDamage(fmt.Errorf(format, arguments...)))
+}
+
+func (d *database) recordFailure(err error) {
+	if err = d.checkError(err); !errors.Is(err, ErrDamaged) && d.writeFailure.setError(err) {
+		d.logger.Error("store write failed", "error", err)
+	}
+}
+
+// checkError classifies an error from Pebble and records it if it is damage.
+func (d *database) checkError(err error) error {
+	if err == nil {
+		return nil
+	}
+	if err = classifyError(err); errors.Is(err, ErrDamaged) && d.damage.setError(err) {
+		d.logger.Error("store is damaged", "error", err)
+	}
+	return err
+}
+
+// reportIfInvalid records the error of a row decoder as damage.
+func (d *database) reportIfInvalid(err error) error {
+	return d.checkError(markDamage(err))
+}
+
+// getRow returns a copy of a row's value, or nil. No row has an empty value.
+func (d *database) getRow(reader pebble.Reader, rowKey []byte) ([]byte, error) {
+	value, closer, err := reader.Get(rowKey)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	}
+	if err == nil {
+		value = bytes.Clone(value)
+		err = closer.Close()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read database row: %w", d.checkError(err))
+	}
+	return value, nil
+}
+
+func (d *database) readMetadata(reader pebble.Reader) (metadata, error) {
+	value, err := d.getRow(reader, keyspaceMetadata.encodeKey(nil))
+	if err != nil || value == nil {
+		return d.genesis, err
+	}
+	stored, err := decodeMetadata(value, d.ledgerID)
+	return stored, d.checkError(err)
+}
+
+// scanKeyspace visits the rows of a keyspace in order, without the prefix byte.
+// The content of reader must not change during the scan.
+func (d *database) scanKeyspace(reader pebble.Reader, space keyspace, visit func(key, value []byte) error) error {
+	for start := space.encodeKey(nil); start != nil; {
+		iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: (space + 1).encodeKey(nil)})
+		if err != nil {
+			return d.checkError(err)
+		}
+		start = nil
+		for isValid, readBytes := iterator.First(), 0; isValid && err == nil; isValid = iterator.Next() {
+			if readBytes >= iteratorLifetimeBytes {
+				start = bytes.Clone(iterator.Key())
+				break
+			}
+			key, value := iterator.Key(), iterator.Value()
+			readBytes += len(key) + len(value)
+			err = visit(key[1:], value)
+		}
+		if err = cmp.Or(d.checkError(iterator.Close()), err); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// guardedFS is the file system that Pebble uses.
+type guardedFS struct {
+	vfs.FS
+	database   *database
+	isReadOnly bool
+}
+
+// Create refuses after a failure, so that retried compactions do not consume the disk.
+func (f *guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if err := f.database.writeFailure.getError(); err != nil {
+		return nil, err
+	}
+	return f.FS.Create(name, category)
+}
+
+// Remove does nothing after a failure: a MANIFEST record whose sync failed may
+// yet be durable and refer to the file. The next Open removes obsolete files.
+func (f *guardedFS) Remove(name string) error {
+	if f.database.writeFailure.getError() != nil {
+		return nil
+	}
+	return f.FS.Remove(name)
+}
+
+// Lock creates no lock file in a base, which is immutable.
+func (f *guardedFS) Lock(name string) (io.Closer, error) {
+	if f.isReadOnly {
+		return io.NopCloser(nil), nil
+	}
+	return f.FS.Lock(name)
+}

@@ -1,0 +1,134 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"hubbard.example/ledgerkv/internal/requesttable"
+	"hubbard.example/ledgerkv/internal/snapshot"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+const (
+	// maxL0Sublevels bounds the tables that a lookup visits in L0.
+	maxL0Sublevels         = 32
+	compactionPollInterval = 10 * time.Millisecond
+	ingestLinkName         = "ingest" + snapshot.TemporarySuffix
+)
+
+// Flush is the frozen state of one flush point.
+type Flush struct {
+	metadata metadata
+	memtable *memtable
+	pages    requesttable.Changes
+}
+
+// GetPosition returns the position at the flush point.
+func (f *Flush) GetPosition() Position {
+	return f.metadata.Position
+}
+
+// WriteFlush makes a flush point durable. Flushes are written in order, by one
+// goroutine, after the ledger is synced through the flush point; root is the
+// tree root there. It blocks while compactions are far behind. After an error
+// the caller closes the store.
+func (s *Store) WriteFlush(flush *Flush, root ledger.Hash) error {
+	s.databaseMutex.RLock()
+	defer s.databaseMutex.RUnlock()
+	flush.metadata.root = root
+	err := s.addDelta(flush.metadata, func(path string) error { return writeDeltaFile(s.options, path, flush) })
+	if err != nil {
+		return fmt.Errorf("write flush at %s: %w", flush.metadata.Log, err)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.frozen = slices.Delete(s.frozen, 0, 1)
+	return nil
+}
+
+// addDelta advances the on-disk store by the delta that create writes. The
+// caller holds databaseMutex.
+func (s *Store) addDelta(delta metadata, create func(path string) error) error {
+	if durableIndex := s.GetDurableIndex(); delta.previousIndex != durableIndex {
+		return fmt.Errorf("delta follows log index %d, but the durable index is %d", delta.previousIndex, durableIndex)
+	}
+	if err := s.waitForCompactions(); err != nil {
+		return err
+	}
+	if err := s.snapshots.CreateAtomically(snapshot.FormatDeltaName(delta.Log.Index), create); err != nil {
+		return err
+	}
+	return s.commitDelta(delta)
+}
+
+func (s *Store) waitForCompactions() error {
+	for {
+		if err := cmp.Or(s.checkUsable(), s.database.writeFailure.getError()); err != nil {
+			return err
+		}
+		if s.options.Deterministic || s.database.Metrics().Levels[0].Sublevels < maxL0Sublevels {
+			return nil
+		}
+		time.Sleep(compactionPollInterval)
+	}
+}
+
+// commitDelta ingests a complete delta in the snapshots directory. Each step is
+// idempotent: Open repeats the call if a crash precedes the end of the ingest,
+// and repeats maintainSnapshots otherwise.
+func (s *Store) commitDelta(delta metadata) error {
+	if err := writeManifest(s.snapshots, s.options.Genesis, delta); err != nil {
+		return err
+	}
+	if err := s.snapshots.Sync(); err != nil {
+		return err
+	}
+	// Ingest removes its input, so it gets a second link to the delta.
+	deltaPath, linkPath := s.snapshots.GetPath(snapshot.FormatDeltaName(delta.Log.Index)), s.snapshots.GetPath(ingestLinkName)
+	if err := vfs.LinkOrCopy(s.options.FS, deltaPath, linkPath); err != nil {
+		return fmt.Errorf("link %s for ingest: %w", deltaPath, err)
+	}
+	s.ingestIndex.Store(uint64(delta.Log.Index))
+	ingested, err := s.database.IngestWithStats(context.Background(), []string{linkPath})
+	if err != nil {
+		return fmt.Errorf("ingest %s: %w", deltaPath, s.database.checkError(err))
+	}
+	s.deltaBytes.Add(ingested.Bytes)
+	s.mutex.Lock()
+	s.durable = delta
+	s.mutex.Unlock()
+	return s.maintainSnapshots()
+}
+
+// writeManifest writes the manifest of a flush point that is a snapshot point.
+func writeManifest(directory *snapshot.Directory, genesis *ledger.Genesis, point metadata) error {
+	if !point.isSnapshot {
+		return nil
+	}
+	return directory.WriteManifest(point.buildManifest(genesis.LedgerID))
+}
+
+// maintainSnapshots creates the base that is due at the durable flush point, if
+// any, and removes the files that are no longer retained.
+func (s *Store) maintainSnapshots() error {
+	durable := s.getDurableMetadata()
+	if durable.retention.NewestBase.Index == durable.Log.Index {
+		name := snapshot.FormatBaseName(durable.Log.Index)
+		exists, err := checkExists(s.options.FS, s.snapshots.GetPath(name))
+		if err == nil && !exists {
+			err = s.snapshots.CreateAtomically(name, func(path string) error { return s.database.checkError(s.database.Checkpoint(path)) })
+		}
+		if err == nil {
+			err = s.snapshots.Sync()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return s.snapshots.ApplyRetention(durable.retention)
+}

@@ -1,0 +1,200 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"hubbard.example/ledgerkv/internal/cluster"
+	"hubbard.example/ledgerkv/internal/snapshot"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// throttleUnitBytes is the amount of rows that is hashed between two Throttle calls.
+const throttleUnitBytes = 64 << 10
+
+// Throttle paces a verification. It is called with each amount read, and its
+// error ends the verification. A nil Throttle does not pace.
+type Throttle func(bytes int) error
+
+func (t Throttle) waitForBytes(bytes int) error {
+	if t == nil {
+		return nil
+	}
+	return t(bytes)
+}
+
+// VerifyDigest recomputes the state digest and the key count of the on-disk
+// store at its flush point. A mismatch wraps ErrDamaged.
+func (s *Store) VerifyDigest(throttle Throttle) error {
+	s.scrubMutex.Lock()
+	defer s.scrubMutex.Unlock()
+	if err := s.checkUsable(); err != nil {
+		return err
+	}
+	disk := s.database.NewSnapshot()
+	defer closeSnapshot(disk)
+	return s.database.verifyDigest(disk, func(bytes int) error {
+		if err := s.checkUsable(); err != nil {
+			return err
+		}
+		return throttle.waitForBytes(bytes)
+	})
+}
+
+func (d *database) verifyDigest(reader pebble.Reader, throttle Throttle) error {
+	expected, err := d.readMetadata(reader)
+	if err != nil {
+		return err
+	}
+	var digest ledger.StateDigest
+	var keyCount uint64
+	var pendingBytes int
+	err = d.scanKeyspace(reader, keyspaceLive, func(key, value []byte) error {
+		entry, err := decodeEntry(value)
+		if err != nil {
+			return d.reportIfInvalid(err)
+		}
+		digest.AddHash(ledger.HashEntry(key, entry.ID.Version, entry.Value))
+		keyCount++
+		if pendingBytes += len(key) + len(value); pendingBytes >= throttleUnitBytes {
+			err, pendingBytes = throttle.waitForBytes(pendingBytes), 0
+		}
+		return err
+	})
+	if err == nil {
+		err = throttle.waitForBytes(pendingBytes)
+	}
+	if err == nil && (digest != expected.Digest || keyCount != expected.KeyCount) {
+		err = d.reportIfInvalid(fmt.Errorf("computed digest=%s key_count=%d, expected digest=%s key_count=%d", digest, keyCount, expected.Digest, expected.KeyCount))
+	}
+	if err != nil {
+		return fmt.Errorf("verify state at %s: %w", expected.LastID, err)
+	}
+	return nil
+}
+
+// VerifyDelta checks every block of the delta at path and describes it.
+func VerifyDelta(options Options, path string) (Delta, error) {
+	delta, err := verifyDeltaFile(options.applyDefaults(), path, nil)
+	return Delta{PreviousIndex: delta.previousIndex, Position: delta.Position}, err
+}
+
+// VerifyBase checks every block and the state digest of the base directory at
+// path, which it does not modify, and returns its position.
+func VerifyBase(options Options, path string, throttle Throttle) (Position, error) {
+	options = options.applyDefaults()
+	names, err := options.FS.List(path)
+	if err != nil {
+		return Position{}, fmt.Errorf("list base %s: %w", path, classifyError(err))
+	}
+	for _, name := range names {
+		if err := verifyTable(options, options.FS.PathJoin(path, name), throttle); err != nil {
+			return Position{}, err
+		}
+	}
+	base, err := readBase(options, path, func(base *database) error { return base.verifyDigest(base.DB, throttle) })
+	return base.Position, err
+}
+
+// verifyTable checks the block checksums of path if it names an sstable.
+func verifyTable(options Options, path string, throttle Throttle) error {
+	if !strings.HasSuffix(path, tableSuffix) {
+		return nil
+	}
+	return readTable(options.FS, path, throttle, (*sstable.Reader).ValidateBlockChecksums)
+}
+
+// readBase opens a base read-only, calls verify if it is not nil, and returns the metadata.
+func readBase(options Options, path string, verify func(*database) error) (metadata, error) {
+	base, err := openDatabase(options, path, true)
+	if err != nil {
+		return metadata{}, err
+	}
+	stored, err := base.readMetadata(base.DB)
+	if err == nil && stored.retention.FlushOrdinal == 0 {
+		err = fmt.Errorf("%w: no metadata row", ErrDamaged)
+	}
+	if err == nil && verify != nil {
+		err = verify(base)
+	}
+	if err = errors.Join(err, base.Close()); err != nil {
+		return metadata{}, fmt.Errorf("read base %s: %w", path, err)
+	}
+	return stored, nil
+}
+
+// VerifySnapshotFiles checks that the retained deltas lead from a base to the
+// durable index, that the manifests match them, and every block checksum. A
+// failure wraps ErrDamaged, but leaves the store itself usable.
+func (s *Store) VerifySnapshotFiles(throttle Throttle) error {
+	// The pin covers the structure only: reading every block can take hours.
+	pin := s.PinSnapshots()
+	listing, err := pin.ListFiles()
+	if err == nil {
+		err = s.verifyListing(listing)
+	}
+	pin.Release()
+	if err != nil {
+		return err
+	}
+	for _, delta := range listing.Deltas {
+		if _, err := verifyDeltaFile(s.options, s.snapshots.GetPath(delta.Name), throttle); err != nil && !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
+	}
+	for _, base := range listing.Bases {
+		for _, file := range base.Files {
+			if err := verifyTable(s.options, s.snapshots.GetPath(file.Name), throttle); err != nil && !errors.Is(err, os.ErrNotExist) {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (s *Store) verifyListing(listing Listing) error {
+	var points []metadata
+	for _, base := range listing.Bases {
+		stored, err := readBase(s.options, s.snapshots.GetPath(snapshot.FormatBaseName(base.Index)), nil)
+		if err != nil {
+			return err
+		}
+		points = append(points, stored)
+	}
+	index := cluster.GenesisPosition.Index
+	if len(points) > 0 && (len(listing.Deltas) == 0 || listing.Deltas[0].PreviousIndex != index) {
+		index = points[0].Log.Index
+	}
+	for _, delta := range listing.Deltas {
+		if delta.PreviousIndex != index {
+			break
+		}
+		points, index = append(points, delta.metadata), delta.Position.Log.Index
+	}
+	if index != listing.DurableIndex {
+		return fmt.Errorf("%w: snapshot files reach log index %d, expected the durable index %d", ErrDamaged, index, listing.DurableIndex)
+	}
+	for _, point := range slices.DeleteFunc(points, func(point metadata) bool { return !point.isSnapshot }) {
+		manifest, err := s.snapshots.ReadManifest(point.LastID.Version)
+		if err == nil {
+			err = compareManifest(manifest, point, s.options.Genesis)
+		}
+		if err != nil {
+			return classifyParseError(err)
+		}
+	}
+	return nil
+}
+
+func compareManifest(manifest snapshot.Manifest, point metadata, genesis *ledger.Genesis) error {
+	if expected := point.buildManifest(genesis.LedgerID); manifest != expected {
+		return fmt.Errorf("%w: manifest is %q, but the state gives %q", ErrDamaged, fmt.Sprintf("%+v", manifest), fmt.Sprintf("%+v", expected))
+	}
+	return nil
+}
