@@ -20,7 +20,8 @@ const (
 	preloadPipelineDepth = 8
 	// connectConcurrency keeps the first connections within a listener's backlog.
 	connectConcurrency = 64
-	// recoveryTimeout bounds each unmeasured wait for the store.
+	firstAnswerTimeout = 10 * time.Second
+	// recoveryTimeout bounds each other unmeasured wait for the store.
 	recoveryTimeout = time.Minute
 )
 
@@ -97,10 +98,27 @@ func runTerminals(ctx context.Context, terminals []*terminal, current *phase, ru
 	return group.Wait()
 }
 
+// checkPrefixUnused keeps a run from overwriting data, and reports an unreachable store early.
+func checkPrefixUnused(ctx context.Context, connection Connection, prefix string) error {
+	ctx, cancel := context.WithTimeout(ctx, firstAnswerTimeout)
+	defer cancel()
+	page, err := connection.Scan(ctx, []byte(prefix), nil, 1)
+	if err != nil {
+		return fmt.Errorf("reach the cluster: %w", err)
+	}
+	if len(page.Items) > 0 {
+		return fmt.Errorf("key prefix %q is in use: the store holds key %.100q", prefix, page.Items[0].Key)
+	}
+	return nil
+}
+
 // preloadKeys fails if nothing commits for recoveryTimeout.
 func (g *generator) preloadKeys(ctx context.Context) error {
 	loaders, err := g.addTerminals(preloadTerminalCount, newPreloadWorkload(g.history.keys), preloadPipelineDepth)
 	if err != nil {
+		return err
+	}
+	if err := checkPrefixUnused(ctx, loaders[0].connection, g.options.KeyPrefix); err != nil {
 		return err
 	}
 	for _, loader := range loaders {

@@ -95,7 +95,7 @@ func (s *stream) runConnection(ctx context.Context) error {
 func (s *stream) writeLines(ctx context.Context, socket net.Conn, lines []byte, sent chan<- streamedTransaction) error {
 	output := fmt.Appendf(nil, "POST /v1/transactions/stream HTTP/1.1\r\nHost: %s\r\n"+
 		"Content-Type: application/x-ndjson\r\nTransfer-Encoding: chunked\r\n\r\n", s.route.getAddress())
-	for isOpen := true; ; {
+	for {
 		if len(lines) > 0 && (len(s.transactions) == 0 || len(lines) >= streamBufferBytes) {
 			output = append(append(fmt.Appendf(output, "%x\r\n", len(lines)), lines...), "\r\n"...)
 			if _, err := socket.Write(output); err != nil {
@@ -103,18 +103,17 @@ func (s *stream) writeLines(ctx context.Context, socket net.Conn, lines []byte, 
 			}
 			output, lines = output[:0], lines[:0]
 		}
-		var transaction *Transaction
 		select {
-		case transaction, isOpen = <-s.transactions:
+		case transaction, isOpen := <-s.transactions:
+			if !isOpen {
+				_, err := socket.Write(append(output, "0\r\n\r\n"...))
+				return err
+			}
+			lines = append(appendTransactionJSON(lines, transaction), '\n')
+			sent <- streamedTransaction{transaction: transaction}
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		if !isOpen {
-			_, err := socket.Write(append(output, "0\r\n\r\n"...))
-			return err
-		}
-		lines = append(appendTransactionJSON(lines, transaction), '\n')
-		sent <- streamedTransaction{transaction: transaction}
 	}
 }
 

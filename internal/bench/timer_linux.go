@@ -8,7 +8,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const timerResolution = 100 * time.Microsecond
+// timerResolution trades lag for CPU time; journal/08-load-generator.md has the figures.
+const timerResolution = 200 * time.Microsecond
 
 // raiseTimerResolution makes Go timers fire within about timerResolution until
 // restore is called. An idle Go process sleeps in epoll_wait, whose timeout is

@@ -67,7 +67,7 @@ func classifyError(failure *serverError) error {
 // decodeOutcome decodes the response to a transaction, or one line of a stream.
 func decodeOutcome(body []byte) (ledger.TransactionID, error) {
 	// The usual encoding of a commit is recognized without encoding/json.
-	if rest, found := bytes.CutPrefix(bytes.TrimSpace(body), []byte(`{"transaction_id":"`)); found {
+	if rest, found := bytes.CutPrefix(bytes.TrimSuffix(body, []byte("\n")), []byte(`{"transaction_id":"`)); found {
 		if text, found := bytes.CutSuffix(rest, []byte(`","status":"committed"}`)); found {
 			if id, err := ledger.ParseTransactionID(string(text)); err == nil && id.Version != 0 {
 				return id, nil

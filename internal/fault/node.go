@@ -75,7 +75,7 @@ func (n *Node) Start() error {
 		if err != nil {
 			return err
 		}
-		defer logFile.Close()
+		defer func() { _ = logFile.Close() }() // Only the child writes to it.
 		process := &serverProcess{command: exec.Command(n.binary, n.arguments...), exited: make(chan struct{})}
 		process.command.Env, process.command.Stdout, process.command.Stderr = n.environment, logFile, logFile
 		if err := child.Start(process.command, func() { n.recordExit(process) }); err != nil {
