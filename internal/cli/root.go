@@ -35,7 +35,7 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.AddCommand(newDevCommand(), newInitCommand())
+	root.AddCommand(newDevCommand(), newInitCommand(), newServeCommand(), newForceRejoinCommand())
 	root.AddCommand(newGetCommand(), newPutCommand(), newDeleteCommand(), newScanCommand(), newTxnCommand(), newStatusCommand())
 	root.AddCommand(newAuditCommand())
 	root.AddCommand(newBenchCommand())

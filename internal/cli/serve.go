@@ -1,0 +1,67 @@
+package cli
+
+import (
+	"log/slog"
+	"net"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"hubbard.example/ledgerkv/internal/config"
+	"hubbard.example/ledgerkv/internal/node"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+func newServeCommand() *cobra.Command {
+	var options node.Options
+	var configPath string
+	var routes []string
+	command := &cobra.Command{
+		Use:   "serve --config FILE --data-dir DIR",
+		Short: "Run one node",
+		Long: `Run one node of a cluster that "ledgerkv init" created.
+
+The same command serves a first start, a restart, and a restart with an empty or
+old data directory. A first start waits for every member. SIGTERM hands over
+leadership, answers the requests in flight and exits with status 0.`,
+		Example: "  ledgerkv serve --config cluster/node-1/config.toml --data-dir /var/lib/ledgerkv",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if options.Config, err = config.Load(configPath); err != nil {
+				return err
+			}
+			if options.PeerRoutes, err = parsePeerRoutes(routes, options.Config); err != nil {
+				return err
+			}
+			options.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)).With("node_id", options.Config.NodeID)
+			return node.Run(command.Context(), options)
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&configPath, "config", "", "the node's config.toml")
+	flags.StringVar(&options.DataDirectory, "data-dir", "", "directory of the node's data; created if absent")
+	flags.StringVar(&options.RuntimeDirectory, "runtime-dir", "", "directory of the witness file; never copy or restore it (default: on tmpfs)")
+	flags.StringVar(&options.PeerListenAddress, "peer-listen", "", "listen for peers on this address (default: the member's)")
+	flags.StringVar(&options.ClientListenAddress, "client-listen", "", "listen for clients on this address (default: the member's)")
+	flags.StringArrayVar(&routes, "peer-route", nil, "dial a peer at another address, as ID=HOST:PORT; repeatable")
+	_ = command.MarkFlagRequired("config")
+	_ = command.MarkFlagRequired("data-dir")
+	return command
+}
+
+func parsePeerRoutes(routes []string, nodeConfig *config.Config) (map[ledger.NodeID]string, error) {
+	addresses := map[ledger.NodeID]string{}
+	for _, route := range routes {
+		idText, address, _ := strings.Cut(route, "=")
+		id, idErr := strconv.ParseUint(idText, 10, 64)
+		if _, _, addressErr := net.SplitHostPort(address); idErr != nil || addressErr != nil {
+			return nil, newUsageError("--peer-route %q is not of the form ID=HOST:PORT", route)
+		}
+		if _, found := nodeConfig.GetMember(ledger.NodeID(id)); !found {
+			return nil, newUsageError("--peer-route %q names node %d, which is not a member", route, id)
+		}
+		addresses[ledger.NodeID(id)] = address
+	}
+	return addresses, nil
+}

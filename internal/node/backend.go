@@ -1,0 +1,190 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"hubbard.example/ledgerkv/internal/api"
+	"hubbard.example/ledgerkv/internal/cluster"
+	"hubbard.example/ledgerkv/internal/forward"
+	"hubbard.example/ledgerkv/internal/replica"
+	"hubbard.example/ledgerkv/internal/store"
+	"hubbard.example/ledgerkv/internal/transaction"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// statusSyncTimeout bounds how long a status query waits for this node to
+// learn of the latest commits before it answers from what it has.
+const statusSyncTimeout = 250 * time.Millisecond
+
+func (n *Node) getInstance() (*instance, error) {
+	if current := n.instance.Load(); current != nil {
+		return current, nil
+	}
+	return nil, fmt.Errorf("%w: %s", cluster.ErrUnavailable, *n.outage.Load())
+}
+
+// SubmitRequests implements api.Backend.
+func (n *Node) SubmitRequests(requests []transaction.Request, results []transaction.Result, deadline time.Time, waitAccepted bool) {
+	var completion sync.WaitGroup
+	completion.Add(1)
+	submission := forward.NewSubmission(requests, results, waitAccepted, deadline, completion.Done)
+	current, err := n.getInstance()
+	if err == nil {
+		err = current.postRequest(func() error {
+			current.replica.Submit(submission)
+			return nil
+		})
+	}
+	if err != nil {
+		submission.Reject(transaction.Unavailable)
+	}
+	completion.Wait()
+}
+
+// waitUntilReadable blocks until the store satisfies consistency.
+func (i *instance) waitUntilReadable(consistency api.Consistency, deadline time.Time) error {
+	var completion sync.WaitGroup
+	var readErr error
+	completion.Add(1)
+	read := &replica.Read{Session: consistency.Session, MinID: consistency.MinID, Deadline: deadline, OnComplete: func(err error) {
+		readErr = err
+		completion.Done()
+	}}
+	if err := i.postRequest(func() error {
+		i.replica.Read(read)
+		return nil
+	}); err != nil {
+		return err
+	}
+	completion.Wait()
+	return readErr
+}
+
+// readStore calls read with the store. Damage that it finds stops the replica for repair.
+func (i *instance) readStore(read func(*store.Store) error) error {
+	err := i.useReplica(func() error { return read(i.replica.GetStore()) })
+	if errors.Is(err, store.ErrDamaged) {
+		i.stopWithError(err)
+		return fmt.Errorf("%w: its store is damaged and will be repaired", cluster.ErrUnavailable)
+	}
+	return err
+}
+
+func (n *Node) readPage(consistency api.Consistency, deadline time.Time, read func(*store.Store) (transaction.Page, error)) (page transaction.Page, err error) {
+	current, err := n.getInstance()
+	if err != nil {
+		return page, err
+	}
+	if err := current.waitUntilReadable(consistency, deadline); err != nil {
+		return page, err
+	}
+	err = current.readStore(func(committed *store.Store) error {
+		if consistency.Session {
+			if status, err := committed.GetTransactionStatus(consistency.MinID); err != nil {
+				return err
+			} else if status != transaction.StatusCommitted {
+				return fmt.Errorf("%w: min_transaction_id=%v", cluster.ErrTransactionInvalid, consistency.MinID)
+			}
+		}
+		page, err = read(committed)
+		return err
+	})
+	return page, err
+}
+
+// GetItems implements api.Backend.
+func (n *Node) GetItems(keys [][]byte, maxBytes int, consistency api.Consistency, deadline time.Time) (transaction.Page, error) {
+	return n.readPage(consistency, deadline, func(committed *store.Store) (transaction.Page, error) {
+		return committed.GetItems(keys, maxBytes)
+	})
+}
+
+// ScanItems implements api.Backend.
+func (n *Node) ScanItems(scan transaction.ScanRange, consistency api.Consistency, deadline time.Time) (transaction.Page, error) {
+	return n.readPage(consistency, deadline, func(committed *store.Store) (transaction.Page, error) {
+		return committed.ScanItems(scan)
+	})
+}
+
+// GetTransactionStatus implements api.Backend. The leader answers a write
+// before any node has applied it, so a status that is not final is looked up
+// again after a linearizable wait.
+func (n *Node) GetTransactionStatus(id ledger.TransactionID, deadline time.Time) (status transaction.Status, err error) {
+	current, err := n.getInstance()
+	if err != nil {
+		return "", err
+	}
+	err = current.readStore(func(committed *store.Store) (err error) {
+		status, err = committed.GetTransactionStatus(id)
+		return err
+	})
+	if err != nil || status != transaction.StatusUnknown {
+		return status, err
+	}
+	if syncDeadline := time.Now().Add(statusSyncTimeout); syncDeadline.Before(deadline) {
+		deadline = syncDeadline
+	}
+	// Without a leader the node still answers from what it knows.
+	_ = current.waitUntilReadable(api.Consistency{}, deadline)
+	err = current.readStore(func(*store.Store) (err error) {
+		status, err = current.replica.GetTransactionStatus(id)
+		return err
+	})
+	return status, err
+}
+
+// GetCheckpoint implements api.Backend.
+func (n *Node) GetCheckpoint() (ledger.Checkpoint, []byte, error) {
+	current, err := n.getInstance()
+	if err != nil {
+		return ledger.Checkpoint{}, nil, err
+	}
+	status := current.getStatus()
+	return status.Checkpoint, status.CheckpointNote, nil
+}
+
+// getReplicaStatus describes the replica, or its absence.
+func (n *Node) getReplicaStatus() replica.Status {
+	if current := n.instance.Load(); current != nil {
+		return current.getStatus()
+	}
+	status := replica.Status{Detail: *n.outage.Load()}
+	status.Role = cluster.RoleRecovering
+	return status
+}
+
+// GetStatus implements api.Backend.
+func (n *Node) GetStatus() cluster.Status {
+	local := n.getReplicaStatus()
+	if n.stopping.Load() {
+		local.Detail = "stopping"
+	}
+	status := cluster.Status{
+		NodeID:            n.config.NodeID,
+		Role:              local.Role,
+		LeaderID:          local.LeaderID,
+		Term:              local.Term,
+		RollbackEpoch:     local.RollbackEpoch,
+		Committed:         local.Committed,
+		ClusterName:       n.config.Genesis.Name,
+		LedgerID:          n.config.Genesis.LedgerID,
+		Ready:             local.Detail == "",
+		Detail:            local.Detail,
+		CheckpointVersion: local.Checkpoint.Version,
+	}
+	if local.Checkpoint.Version != 0 {
+		status.CheckpointRoot = local.Checkpoint.Root.String()
+	}
+	for _, member := range n.config.Members {
+		status.Members = append(status.Members, cluster.MemberStatus{
+			ID:            member.ID,
+			PeerAddress:   member.PeerAddress,
+			ClientAddress: member.ClientAddress,
+			Connected:     member.ID == n.config.NodeID || n.transport.IsConnected(member.ID),
+		})
+	}
+	return status
+}

@@ -1,0 +1,174 @@
+// Package node is the server process. It gives a replica its sockets, goroutines
+// and clock, and outlives it: when the replica stops on a fault that can be
+// mended, the node repairs the data directory and opens a new replica, so every
+// recovery takes the same path as a restart.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"hubbard.example/ledgerkv/internal/api"
+	"hubbard.example/ledgerkv/internal/config"
+	"hubbard.example/ledgerkv/internal/transport"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+const (
+	handoverTimeout = time.Second
+	drainTimeout    = 5 * time.Second
+)
+
+// Options configures a node.
+type Options struct {
+	Config        *config.Config
+	DataDirectory string
+	// RuntimeDirectory holds the witness file. Empty selects a directory on tmpfs.
+	RuntimeDirectory string
+	// The listen addresses default to the member's.
+	PeerListenAddress   string
+	ClientListenAddress string
+	// PeerRoutes overrides the address at which a peer is dialled.
+	PeerRoutes map[ledger.NodeID]string
+	Logger     *slog.Logger
+}
+
+// Node is a running server.
+type Node struct {
+	options   Options
+	config    *config.Config
+	logger    *slog.Logger
+	directory *dataDirectory
+	transport *transport.Transport
+
+	// instance is nil while no replica is open; outage then says why.
+	instance atomic.Pointer[instance]
+	outage   atomic.Pointer[string]
+	stopping atomic.Bool
+}
+
+// Run serves until ctx ends, then hands over leadership, drains and returns nil.
+func Run(ctx context.Context, options Options) (err error) {
+	n := &Node{options: options, config: options.Config, logger: options.Logger}
+	n.setOutage("starting")
+	if n.directory, err = openDataDirectory(options); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, n.directory.close()) }()
+
+	peerListener, clientListener, err := n.listen(ctx)
+	if err != nil {
+		return err
+	}
+	n.transport = transport.Start(transport.Options{
+		NodeID:        n.config.NodeID,
+		LedgerID:      n.config.Genesis.LedgerID,
+		Listener:      peerListener,
+		PeerAddresses: n.getPeerAddresses(),
+		Handler:       peerHandler{n},
+		Logger:        n.logger,
+	})
+	defer func() { err = errors.Join(err, n.transport.Close()) }()
+
+	server := api.NewServer(api.Options{
+		Backend:      n,
+		Registry:     n.newMetricsRegistry(),
+		Logger:       n.logger,
+		LoopbackOnly: clientListener.Addr().(*net.TCPAddr).IP.IsLoopback(),
+	})
+	serverErrors, supervisorErrors := make(chan error, 1), make(chan error, 1)
+	// The replica must outlive ctx: it carries the handover and the last requests.
+	replicaContext, stopReplica := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopReplica()
+	go func() { serverErrors <- server.Serve(clientListener) }()
+	go func() { supervisorErrors <- n.superviseReplica(replicaContext) }()
+	n.logger.Info("listening", "client_address", clientListener.Addr().String(), "peer_address", peerListener.Addr().String())
+
+	select {
+	case err = <-supervisorErrors:
+		return errors.Join(err, n.drainClients(server))
+	case err = <-serverErrors:
+		err = fmt.Errorf("serve clients: %w", err)
+	case <-ctx.Done():
+	}
+	n.logger.Info("stopping")
+	n.stopping.Store(true)
+	if current := n.instance.Load(); current != nil {
+		current.resign(handoverTimeout)
+	}
+	err = errors.Join(err, n.drainClients(server))
+	stopReplica()
+	return errors.Join(err, <-supervisorErrors)
+}
+
+func (n *Node) drainClients(server *api.Server) error {
+	ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
+	defer cancel()
+	if err := server.Shutdown(ctx); !errors.Is(err, context.DeadlineExceeded) {
+		return err
+	}
+	n.logger.Warn("closing client connections that did not finish", "timeout", drainTimeout)
+	return nil
+}
+
+func (n *Node) listen(ctx context.Context) (peerListener, clientListener net.Listener, err error) {
+	member, _ := n.config.GetMember(n.config.NodeID)
+	if n.options.PeerListenAddress != "" {
+		member.PeerAddress = n.options.PeerListenAddress
+	}
+	if n.options.ClientListenAddress != "" {
+		member.ClientAddress = n.options.ClientListenAddress
+	}
+	var listenConfig net.ListenConfig
+	if peerListener, err = listenConfig.Listen(ctx, "tcp", member.PeerAddress); err != nil {
+		return nil, nil, fmt.Errorf("listen for peers: %w", err)
+	}
+	if clientListener, err = listenConfig.Listen(ctx, "tcp", member.ClientAddress); err != nil {
+		return nil, nil, errors.Join(fmt.Errorf("listen for clients: %w", err), peerListener.Close())
+	}
+	return peerListener, clientListener, nil
+}
+
+func (n *Node) getPeerAddresses() map[ledger.NodeID]string {
+	addresses := map[ledger.NodeID]string{}
+	for _, member := range n.config.Members {
+		addresses[member.ID] = member.PeerAddress
+		if route, found := n.options.PeerRoutes[member.ID]; found {
+			addresses[member.ID] = route
+		}
+	}
+	return addresses
+}
+
+func (n *Node) setOutage(format string, arguments ...any) {
+	n.outage.Store(new(fmt.Sprintf(format, arguments...)))
+}
+
+// peerHandler passes the transport's events to the open replica. Without one
+// they are dropped, like any lost message.
+type peerHandler struct{ node *Node }
+
+func (h peerHandler) HandleMessage(peerID ledger.NodeID, message []byte) {
+	if current := h.node.instance.Load(); current != nil {
+		if err := current.postMessage(peerID, message); err != nil {
+			h.node.logger.Warn("dropped a message", "peer_id", peerID, "error", err)
+		}
+	}
+}
+
+func (h peerHandler) HandleConnect(peerID ledger.NodeID) {
+	if current := h.node.instance.Load(); current != nil {
+		current.postAction(func() { current.replica.HandleConnect(peerID) })
+	}
+}
+
+func (h peerHandler) HandleDisconnect(peerID ledger.NodeID) {
+	if current := h.node.instance.Load(); current != nil {
+		current.postAction(func() { current.replica.HandleDisconnect(peerID) })
+	}
+}

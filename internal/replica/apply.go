@@ -1,0 +1,215 @@
+package replica
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"hubbard.example/ledgerkv/internal/chunkstore"
+	"hubbard.example/ledgerkv/internal/cluster"
+	"hubbard.example/ledgerkv/internal/stage"
+	"hubbard.example/ledgerkv/internal/store"
+	"hubbard.example/ledgerkv/internal/transaction"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+const (
+	// maxPendingFlushes bounds the frozen memtables. Beyond it, Raft is not told
+	// of applied entries, and soon releases no more.
+	maxPendingFlushes = 2
+	// ledgerWriteDelay is how long a record may stay in the chunk store's buffer.
+	ledgerWriteDelay = 5 * time.Millisecond
+	// writebackBytes of ledger go to the disk at a time. Small steps keep the
+	// disk's queue short for the WAL.
+	writebackBytes = 512 << 10
+)
+
+type applier struct {
+	// Owned by the Apply stage.
+	batch          transaction.Batch
+	checkpoint     ledger.Checkpoint
+	checkpointNote []byte
+	failure        error
+	// Owned by the Flush stage.
+	flushFailure error
+
+	// Owned by the loop.
+	unconfirmedCount int
+	pendingFlushes   int
+	ledgerWriteAt    time.Time
+	unwrittenBytes   int
+	sealing          bool
+}
+
+// applyResult is what one task of the Apply stage reports to the loop.
+type applyResult struct {
+	position   store.Position
+	checkpoint ledger.Checkpoint
+	flushes    []*store.Flush
+	signature  *signedCheckpoint
+	frameBytes int
+}
+
+func (r *Replica) scheduleApply(entries []*raftpb.Entry) {
+	r.options.Scheduler.Schedule(stage.Apply, func() stage.Event {
+		result := &applyResult{}
+		// After a failure, the tasks that were already queued change nothing.
+		for _, entry := range entries {
+			if r.applier.failure == nil {
+				r.applier.failure = r.applyEntry(entry, result)
+			}
+		}
+		if err := r.applier.failure; errors.Is(err, store.ErrDiverged) || errors.Is(err, chunkstore.ErrDiverged) {
+			return stage.ReportError(fmt.Errorf("%w: %w", ErrDiverged, err))
+		} else if err != nil {
+			return stage.ReportError(err)
+		}
+		result.checkpoint = r.applier.checkpoint
+		return stage.NewEvent(func() { r.completeApply(result) })
+	})
+}
+
+// applyEntry runs on the Apply stage. The store checks the batch's fence before
+// anything changes, so a batch from the wrong term or version reaches no file.
+func (r *Replica) applyEntry(entry *raftpb.Entry, result *applyResult) error {
+	position := cluster.LogPosition{Term: ledger.Term(entry.GetTerm()), Index: cluster.LogIndex(entry.GetIndex())}
+	var batch *transaction.Batch
+	if len(entry.Data) > 0 {
+		batch = &r.applier.batch
+		if err := batch.Decode(entry.Data); err != nil {
+			return fmt.Errorf("apply entry at %v: %w", position, err)
+		}
+	}
+	flush, err := r.store.ApplyEntry(position, batch)
+	if err != nil {
+		return fmt.Errorf("apply entry at %v: %w", position, err)
+	}
+	result.position = r.store.GetPosition()
+	if flush != nil {
+		result.flushes = append(result.flushes, flush)
+	}
+	if batch == nil {
+		return nil
+	}
+
+	if err := r.chunks.AppendFrames(batch.Frames); err != nil {
+		return fmt.Errorf("append versions from %d to the ledger: %w", batch.FirstVersion, err)
+	}
+	result.frameBytes += len(batch.Frames)
+	if err := r.verifyCheckpoint(result.position.CheckpointNote); err != nil {
+		return err
+	}
+	if batch.RequestsSignature {
+		result.signature, err = r.signLedger(result.position.LastID.Version)
+	}
+	return err
+}
+
+// verifyCheckpoint compares the ledger with the newest checkpoint record, once.
+func (r *Replica) verifyCheckpoint(note []byte) error {
+	if bytes.Equal(note, r.applier.checkpointNote) {
+		return nil
+	}
+	checkpoint, err := r.verifier.OpenNote(note)
+	if err != nil {
+		return fmt.Errorf("%w: checkpoint record after version %d: %w", ErrDiverged, r.applier.checkpoint.Version, err)
+	}
+	if err := r.checkRoot(checkpoint, r.applier.checkpoint.Version); err != nil {
+		return err
+	}
+	r.applier.checkpoint, r.applier.checkpointNote = checkpoint, note
+	return nil
+}
+
+func (r *Replica) completeApply(result *applyResult) {
+	r.applied, r.checkpoint = result.position, result.checkpoint
+	for _, flush := range result.flushes {
+		r.scheduleFlush(flush)
+	}
+	r.applier.unconfirmedCount++
+	r.confirmApplied()
+	if result.signature != nil {
+		r.sendSignature(result.signature)
+	}
+	if result.frameBytes > 0 && r.applier.ledgerWriteAt.IsZero() {
+		r.applier.ledgerWriteAt = r.now.Add(ledgerWriteDelay)
+	}
+	r.applier.unwrittenBytes += result.frameBytes
+}
+
+func (r *Replica) confirmApplied() {
+	for ; r.applier.unconfirmedCount > 0 && r.applier.pendingFlushes <= maxPendingFlushes; r.applier.unconfirmedCount-- {
+		r.consensus.ConfirmApplied()
+	}
+}
+
+// advanceLedgerWrites moves buffered records to their file, and seals complete chunks.
+func (r *Replica) advanceLedgerWrites() {
+	state := &r.applier
+	if state.ledgerWriteAt.IsZero() {
+		return
+	}
+	if r.now.Before(state.ledgerWriteAt) {
+		r.wakeBy(state.ledgerWriteAt)
+		return
+	}
+	state.ledgerWriteAt = time.Time{}
+	r.options.Scheduler.Schedule(stage.Apply, func() stage.Event { return stage.ReportError(r.chunks.WriteBuffered()) })
+	if state.unwrittenBytes >= writebackBytes {
+		state.unwrittenBytes = 0
+		r.options.Scheduler.Schedule(stage.Maintenance, func() stage.Event { return stage.ReportError(r.chunks.StartWriteback()) })
+	}
+	r.sealChunks()
+}
+
+func (r *Replica) sealChunks() {
+	if r.applier.sealing || !r.chunks.NeedsSync() {
+		return
+	}
+	r.applier.sealing = true
+	r.scheduleDurableWrite(r.chunks.Sync, func() {
+		r.applier.sealing = false
+		r.sealChunks()
+	})
+}
+
+// scheduleFlush makes a flush point durable. The ledger goes first, then the
+// store, and only then may the WAL drop the entries that both now hold.
+func (r *Replica) scheduleFlush(flush *store.Flush) {
+	position := flush.GetPosition()
+	r.applier.pendingFlushes++
+	r.scheduleDurableWrite(func() error {
+		if err := r.chunks.Sync(); err != nil {
+			return err
+		}
+		root, err := r.chunks.GetRootHash(position.LastID.Version)
+		if err != nil {
+			return err
+		}
+		return r.store.WriteFlush(flush, root)
+	}, func() {
+		r.applier.pendingFlushes--
+		r.confirmApplied()
+		replicatedIndex := r.consensus.GetReplicatedIndex()
+		r.options.Scheduler.Schedule(stage.Maintenance, func() stage.Event {
+			return stage.ReportError(r.log.Trim(position.Log.Index, replicatedIndex, r.options.WALRetentionBytes))
+		})
+	})
+}
+
+// scheduleDurableWrite runs write on the Flush stage, unless an earlier one
+// failed, and then onDurable on the loop.
+func (r *Replica) scheduleDurableWrite(write func() error, onDurable func()) {
+	r.options.Scheduler.Schedule(stage.Flush, func() stage.Event {
+		if r.applier.flushFailure == nil {
+			r.applier.flushFailure = write()
+		}
+		if err := r.applier.flushFailure; err != nil {
+			return stage.ReportError(fmt.Errorf("make committed data durable: %w", err))
+		}
+		return stage.NewEvent(onDurable)
+	})
+}

@@ -1,0 +1,102 @@
+package replica
+
+import (
+	"fmt"
+	"time"
+
+	"hubbard.example/ledgerkv/internal/cluster"
+	"hubbard.example/ledgerkv/internal/codec"
+	"hubbard.example/ledgerkv/internal/sequencer"
+	"hubbard.example/ledgerkv/internal/transport"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// While unsigned transactions exist, the leader marks one batch per
+// checkpointInterval. Each replica that applies it signs the root of its own
+// ledger, and the leader records the first root that a majority signed. A
+// signature thus covers committed records only, and no commit waits for one.
+const (
+	checkpointInterval = 500 * time.Millisecond
+	maxOpenCheckpoints = 32
+)
+
+type signedCheckpoint struct {
+	checkpoint ledger.Checkpoint
+	signature  []byte
+}
+
+// signatureCollector is speculative state: a rollback resets it.
+type signatureCollector struct {
+	// proposedVersion is the version that the newest proposed checkpoint covers.
+	proposedVersion ledger.Version
+	nextRequestAt   time.Time
+	signatures      map[ledger.Checkpoint]map[ledger.NodeID][]byte
+}
+
+func (r *Replica) activateSequencer() {
+	r.sequencer.Activate(sequencer.Base{Index: r.applied.Log.Index, LastVersion: r.applied.LastID.Version, Time: r.applied.Time, Digest: r.applied.Digest})
+	r.signatures = signatureCollector{proposedVersion: r.checkpoint.Version, signatures: map[ledger.Checkpoint]map[ledger.NodeID][]byte{}}
+}
+
+func (r *Replica) advanceCheckpoints() {
+	collector := &r.signatures
+	if r.applied.LastTransaction > collector.proposedVersion && !r.now.Before(collector.nextRequestAt) {
+		collector.nextRequestAt = r.now.Add(checkpointInterval)
+		r.sequencer.RequestSignatures()
+	}
+}
+
+// signLedger runs on the Apply stage.
+func (r *Replica) signLedger(version ledger.Version) (*signedCheckpoint, error) {
+	root, err := r.chunks.GetRootHash(version)
+	if err != nil {
+		return nil, fmt.Errorf("compute the tree root at version %d: %w", version, err)
+	}
+	checkpoint := ledger.Checkpoint{Version: version, Root: root}
+	return &signedCheckpoint{checkpoint: checkpoint, signature: r.options.Signer.SignCheckpoint(checkpoint)}, nil
+}
+
+func (r *Replica) sendSignature(signed *signedCheckpoint) {
+	if leaderID := r.observed.LeaderID; leaderID == r.nodeID {
+		r.addSignature(r.nodeID, signed)
+	} else if leaderID != 0 {
+		message := codec.AppendUvarint([]byte{byte(cluster.SignatureMessage)}, signed.checkpoint.Version)
+		message = append(append(message, signed.checkpoint.Root[:]...), signed.signature...)
+		r.options.Network.Send(leaderID, transport.ControlLane, message)
+	}
+}
+
+func (r *Replica) decodeSignature(peerID ledger.NodeID, body []byte) (*signedCheckpoint, error) {
+	decoder := codec.NewDecoder(body)
+	signed := &signedCheckpoint{checkpoint: ledger.Checkpoint{Version: ledger.Version(decoder.ReadUvarint())}}
+	copy(signed.checkpoint.Root[:], decoder.ReadFixed(len(signed.checkpoint.Root)))
+	signed.signature = decoder.ReadRemainder()
+	if err := decoder.Finish(); err != nil {
+		return nil, fmt.Errorf("decode checkpoint signature: %w", err)
+	}
+	if !r.verifier.VerifySignature(peerID, signed.checkpoint, signed.signature) {
+		return nil, fmt.Errorf("signature of node %d over version %d is invalid", peerID, signed.checkpoint.Version)
+	}
+	return signed, nil
+}
+
+func (r *Replica) addSignature(signerID ledger.NodeID, signed *signedCheckpoint) {
+	collector, checkpoint := &r.signatures, signed.checkpoint
+	if !r.sequencer.IsActive() || checkpoint.Version <= collector.proposedVersion {
+		return
+	}
+	signatures := collector.signatures[checkpoint]
+	if signatures == nil {
+		if len(collector.signatures) == maxOpenCheckpoints {
+			clear(collector.signatures)
+		}
+		signatures = map[ledger.NodeID][]byte{}
+		collector.signatures[checkpoint] = signatures
+	}
+	signatures[signerID] = signed.signature
+	if len(signatures) == cluster.GetMajority(len(r.genesis.Members)) {
+		collector.proposedVersion = checkpoint.Version
+		delete(collector.signatures, checkpoint)
+		r.sequencer.AddCheckpoint(r.verifier.EncodeNote(checkpoint, signatures))
+	}
+}

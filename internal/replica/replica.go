@@ -1,0 +1,214 @@
+// Package replica is one node without its sockets, goroutines and clock. It
+// connects forwarding, the sequencer, consensus and storage:
+//
+//	Submit -> forwarder -> (leader) sequencer -> consensus -> WAL
+//	                                                 |commit
+//	                          Apply stage: store, ledger -> Flush stage: snapshots
+//
+// One loop calls RunRound, and owns everything but the storage. Package node
+// drives it in production, and package simulation under a seeded scheduler.
+package replica
+
+import (
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"hubbard.example/ledgerkv/internal/chunkstore"
+	"hubbard.example/ledgerkv/internal/cluster"
+	"hubbard.example/ledgerkv/internal/consensus"
+	"hubbard.example/ledgerkv/internal/forward"
+	"hubbard.example/ledgerkv/internal/rejoin"
+	"hubbard.example/ledgerkv/internal/sequencer"
+	"hubbard.example/ledgerkv/internal/stage"
+	"hubbard.example/ledgerkv/internal/store"
+	"hubbard.example/ledgerkv/internal/wal"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// Options configures a Replica.
+type Options struct {
+	// Signer holds the member's key, and thereby its node ID.
+	Signer *ledger.Signer
+	// Store also names the file system, the data directory and the genesis record.
+	Store store.Options
+	// WAL is completed with the file system and the directory.
+	WAL               wal.Options
+	WALRetentionBytes int64
+
+	// Witness, HasJoined and OnJoined are those of consensus.Options.
+	Witness   *rejoin.Witness
+	HasJoined bool
+	OnJoined  func() error
+
+	Network   consensus.Network
+	Scheduler stage.Scheduler
+	// Random must be seeded differently at each start.
+	Random *rand.Rand
+	Logger *slog.Logger
+}
+
+// Replica is one member of a cluster. Unless a method says otherwise, only an
+// event of RunRound may call it.
+type Replica struct {
+	options  Options
+	nodeID   ledger.NodeID
+	genesis  *ledger.Genesis
+	verifier *ledger.Verifier
+
+	log    *wal.Log
+	chunks *chunkstore.Store
+	store  *store.Store
+
+	consensus *consensus.Node
+	sequencer *sequencer.Sequencer
+	forwarder *forward.Forwarder
+
+	now      time.Time
+	wallTime ledger.Timestamp
+	wakeAt   time.Time
+	stopped  bool
+
+	// observed is the consensus state that the sequencer's fence reflects.
+	observed consensus.State
+	// forwardedTo is the leadership that the held requests were last sent to.
+	forwardedTo     tenure
+	leaderlessSince time.Time
+	replies         map[ledger.NodeID][]forward.Reply
+
+	// applied and checkpoint trail the Apply stage by its completion events.
+	applied    store.Position
+	checkpoint ledger.Checkpoint
+
+	applier    applier
+	reads      readQueue
+	signatures signatureCollector
+}
+
+// tenure is one node's leadership in one term.
+type tenure struct {
+	term     ledger.Term
+	leaderID ledger.NodeID
+}
+
+// Open recovers a replica from its data directory. Errors that the caller can
+// mend are *consensus.BehindError, store.ErrDamaged and ledger.ErrCorrupt; RunRound returns them too.
+func Open(options Options, now time.Time) (_ *Replica, err error) {
+	r := &Replica{
+		options:         options,
+		nodeID:          options.Signer.GetNodeID(),
+		genesis:         options.Store.Genesis,
+		forwarder:       forward.NewForwarder(options.Random),
+		now:             now,
+		wakeAt:          now,
+		leaderlessSince: now,
+		replies:         map[ledger.NodeID][]forward.Reply{},
+	}
+	defer func() {
+		if err != nil {
+			err = errors.Join(err, r.Close(err))
+		}
+	}()
+	if r.verifier, err = ledger.NewVerifier(r.genesis); err != nil {
+		return nil, err
+	}
+	recovery, err := r.openStorage()
+	if err != nil {
+		return nil, err
+	}
+	r.consensus, err = consensus.NewNode(consensus.Options{
+		NodeID:      r.nodeID,
+		MemberIDs:   r.genesis.GetMemberIDs(),
+		Log:         r.log,
+		Recovery:    recovery,
+		Witness:     options.Witness,
+		HasJoined:   options.HasJoined,
+		OnJoined:    options.OnJoined,
+		Applied:     r.applied.Log,
+		Apply:       r.scheduleApply,
+		OnReadIndex: r.reads.confirmRound,
+		Network:     options.Network,
+		Scheduler:   options.Scheduler,
+		Random:      options.Random,
+		Logger:      options.Logger,
+	}, now)
+	if err != nil {
+		return nil, err
+	}
+	r.sequencer = sequencer.New(sequencer.Options{
+		Genesis:   r.genesis,
+		Committed: r.store,
+		Scheduler: options.Scheduler,
+		Propose:   r.consensus.Propose,
+		Reply:     r.queueReply,
+	})
+	return r, nil
+}
+
+// GetStore returns the committed store, which any goroutine may read until Close.
+func (r *Replica) GetStore() *store.Store {
+	return r.store
+}
+
+// GetChunks returns the ledger, which any goroutine may read until Close.
+func (r *Replica) GetChunks() *chunkstore.Store {
+	return r.chunks
+}
+
+// Resign hands over leadership and keeps this node from campaigning.
+func (r *Replica) Resign() {
+	r.consensus.Resign()
+}
+
+// ForceRejoin is the operator's override of the rejoin rules.
+func (r *Replica) ForceRejoin() {
+	r.consensus.ForceRejoin()
+}
+
+// Stop answers every held request. Submit and Read then refuse at once, and no
+// other event may run.
+func (r *Replica) Stop() {
+	r.stopped = true
+	r.forwarder.AbandonAll()
+	r.reads.failAll(errStopped)
+}
+
+// Status is a replica's state at the end of a round.
+type Status struct {
+	consensus.State
+	RollbackEpoch  uint64
+	Applied        cluster.LogIndex
+	Committed      ledger.TransactionID
+	KeyCount       uint64
+	Checkpoint     ledger.Checkpoint
+	CheckpointNote []byte
+	HeldRequests   int
+	WALBytes       int64
+	// Detail is empty if the replica can serve, and otherwise says why not.
+	Detail string
+}
+
+// GetStatus may also be called by the loop between rounds.
+func (r *Replica) GetStatus() Status {
+	status := Status{
+		State:          r.consensus.GetState(),
+		RollbackEpoch:  r.sequencer.GetFence().RollbackEpoch,
+		Applied:        r.applied.Log.Index,
+		Committed:      r.applied.LastID,
+		KeyCount:       r.applied.KeyCount,
+		Checkpoint:     r.checkpoint,
+		CheckpointNote: r.applied.CheckpointNote,
+		HeldRequests:   r.forwarder.GetHeldCount(),
+		WALBytes:       r.log.GetSizeBytes(),
+	}
+	switch {
+	case status.Role == cluster.RoleRecovering:
+		status.Detail = r.consensus.DescribeRecovery()
+	case status.LeaderID == 0:
+		status.Detail = "no leader is known"
+	case r.applied.Log.Term != status.Term:
+		status.Detail = "applying the log up to the current term"
+	}
+	return status
+}

@@ -1,0 +1,115 @@
+// Package tests runs the ledgerkv binary as its users do: real processes,
+// sockets and files. Timeouts here only bound a hang; no test asserts on speed.
+package tests
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/client"
+	"hubbard.example/ledgerkv/internal/fault"
+)
+
+const testTimeout = 3 * time.Minute
+
+// binaryPath is the ledgerkv executable that TestMain builds.
+var binaryPath string
+
+func TestMain(m *testing.M) {
+	os.Exit(runWithBinary(m))
+}
+
+func runWithBinary(m *testing.M) int {
+	directory, err := os.MkdirTemp("", "ledgerkv-tests-")
+	if err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		return 1
+	}
+	defer os.RemoveAll(directory)
+	binaryPath = filepath.Join(directory, "ledgerkv")
+	if output, err := exec.Command("go", "build", "-o", binaryPath, "../cmd/ledgerkv").CombinedOutput(); err != nil {
+		fmt.Fprintf(os.Stderr, "build ledgerkv: %v\n%s", err, output)
+		return 1
+	}
+	return m.Run()
+}
+
+func newContext(t *testing.T) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+// startCluster starts a cluster that ends with the test. Unset options select
+// five nodes, and chunks and snapshots small enough for a test to cross many.
+func startCluster(ctx context.Context, t *testing.T, options fault.Options) *fault.Cluster {
+	t.Helper()
+	options.Binary, options.Directory = binaryPath, t.TempDir()
+	options.NodeCount = cmp.Or(options.NodeCount, 5)
+	options.ChunkSizeBytes = cmp.Or(options.ChunkSizeBytes, 16<<10)
+	options.SnapshotInterval = cmp.Or(options.SnapshotInterval, 200)
+	cluster, err := fault.StartCluster(ctx, options)
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		if t.Failed() {
+			for _, node := range cluster.Nodes {
+				t.Logf("log of node %d:\n%s", node.ID, node.ReadLogTail())
+			}
+		}
+		require.NoError(t, cluster.Close())
+	})
+	return cluster
+}
+
+func newClient(t *testing.T, endpoints ...string) *client.Client {
+	t.Helper()
+	created, err := client.New(client.Options{Endpoints: endpoints})
+	require.NoError(t, err)
+	t.Cleanup(created.Close)
+	return created
+}
+
+func waitUntil(ctx context.Context, t *testing.T, description string, isSatisfied func() bool) {
+	t.Helper()
+	for !isSatisfied() {
+		require.NoError(t, ctx.Err(), "waiting until %s", description)
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
+// runCommand runs ledgerkv, requires exit status 0 and returns its standard output.
+func runCommand(ctx context.Context, t *testing.T, arguments ...string) string {
+	t.Helper()
+	var stderr strings.Builder
+	command := exec.CommandContext(ctx, binaryPath, arguments...)
+	command.Stderr = &stderr
+	output, err := command.Output()
+	require.NoError(t, err, "ledgerkv %v: %s%s", arguments, output, stderr.String())
+	return string(output)
+}
+
+// stopAndAudit stops the cluster once its nodes agree, and requires that their
+// ledgers verify and match.
+func stopAndAudit(ctx context.Context, t *testing.T, cluster *fault.Cluster) {
+	t.Helper()
+	_, err := cluster.WaitUntilConverged(ctx)
+	require.NoError(t, err)
+	require.NoError(t, cluster.Stop(ctx))
+	arguments := []string{"audit", "compare"}
+	for _, node := range cluster.Nodes {
+		runCommand(ctx, t, "audit", "verify", node.GetLedgerDirectory(), "--trust", cluster.TrustPath)
+		arguments = append(arguments, node.GetLedgerDirectory())
+	}
+	if len(cluster.Nodes) > 1 {
+		runCommand(ctx, t, arguments...)
+	}
+}
