@@ -41,7 +41,7 @@ func (s fieldSet) hasField(fieldIndex int) bool {
 func (s *scanner) readDocument(body []byte, fieldNames []string, readField func(fieldIndex int) *apiError) *apiError {
 	// No string is longer decoded than encoded, so the arena does not grow below.
 	if cap(s.arena)-len(s.arena) < len(body) {
-		s.arena = make([]byte, 0, max(len(body), 2*len(s.arena)))
+		s.arena = make([]byte, 0, max(len(body), 2*cap(s.arena)))
 	}
 	s.tokens.ResetBytes(bytes.TrimPrefix(body, byteOrderMark))
 	defer s.tokens.ResetBytes(nil)
