@@ -1,6 +1,9 @@
 package fault
 
 import (
+	"errors"
+	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 )
@@ -54,5 +57,31 @@ func replaceDirectory(target, source string) error {
 	if err := clearDirectory(target); err != nil {
 		return err
 	}
-	return os.CopyFS(target, os.DirFS(source))
+	return fs.WalkDir(os.DirFS(source), ".", func(name string, entry fs.DirEntry, err error) error {
+		sourcePath, targetPath := filepath.Join(source, name), filepath.Join(target, name)
+		switch extension := filepath.Ext(name); {
+		case err != nil:
+			return err
+		case entry.IsDir():
+			return os.MkdirAll(targetPath, 0o700)
+		case extension == ".chunk" || extension == ".sst" || extension == ".delta":
+			// A node never modifies these files, so a hard link is as good as a copy.
+			return os.Link(sourcePath, targetPath)
+		default:
+			return copyFile(targetPath, sourcePath)
+		}
+	})
+}
+
+func copyFile(targetPath, sourcePath string) error {
+	source, err := os.Open(sourcePath)
+	if err != nil {
+		return err
+	}
+	target, err := os.Create(targetPath)
+	if err != nil {
+		return errors.Join(err, source.Close())
+	}
+	_, err = io.Copy(target, source)
+	return errors.Join(err, target.Close(), source.Close())
 }
