@@ -28,6 +28,9 @@ type Target struct {
 	FaultInterval time.Duration
 	// Progress receives one line per stage.
 	Progress io.Writer
+
+	// activity is set by RunDuring.
+	activity Activity
 }
 
 func printProgress(progress io.Writer, format string, arguments ...any) {
@@ -84,6 +87,9 @@ func measureLoad(ctx context.Context, load *generator, target Target) (*Result, 
 		defer restore()
 	}
 	measured := newPhase(options.Warmup, options.Duration)
+	if target.activity != nil {
+		return measureActivity(ctx, load, target, measured)
+	}
 	windowStart, windowEnd := measured.startTime.Add(options.Warmup), measured.startTime.Add(measured.endTime)
 
 	var usage windowUsage

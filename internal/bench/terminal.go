@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,7 +21,9 @@ var errWorkloadDone = errors.New("workload is done")
 type phase struct {
 	startTime time.Time
 	// endTime is when arrivals cease, relative to startTime.
-	endTime       time.Duration
+	endTime time.Duration
+	// earlyEndTime, once set, replaces endTime.
+	earlyEndTime  atomic.Int64
 	writes, reads *Recorder
 	// schedulingLag is how late idle terminals woke for their arrivals.
 	schedulingLag histogram
@@ -28,6 +31,10 @@ type phase struct {
 
 func (p *phase) getElapsed() time.Duration {
 	return time.Since(p.startTime)
+}
+
+func (p *phase) getEndTime() time.Duration {
+	return cmp.Or(time.Duration(p.earlyEndTime.Load()), p.endTime)
 }
 
 // terminal is one client: a connection, a schedule and a history.
@@ -179,7 +186,7 @@ func (t *terminal) waitForArrival(ctx context.Context) (time.Duration, error) {
 	if t.arrivals.meanInterval > 0 {
 		scheduledTime = t.arrivals.drawArrivalTime()
 	}
-	if scheduledTime >= t.phase.endTime {
+	if scheduledTime >= t.phase.getEndTime() {
 		return 0, errWorkloadDone
 	}
 	for now < scheduledTime {
@@ -243,7 +250,7 @@ func (t *terminal) recordAbandonedOperations() {
 	}
 	for t.arrivals.meanInterval > 0 {
 		scheduledTime := t.arrivals.drawArrivalTime()
-		if scheduledTime >= min(t.phase.endTime, now) {
+		if scheduledTime >= min(t.phase.getEndTime(), now) {
 			return
 		}
 		recorder.RecordOperation(scheduledTime, now, AnswerUnsent, 0)
