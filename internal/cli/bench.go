@@ -17,6 +17,7 @@ import (
 
 	"hubbard.example/ledgerkv/internal/bench"
 	"hubbard.example/ledgerkv/internal/config"
+	"hubbard.example/ledgerkv/internal/fault"
 )
 
 const (
@@ -127,17 +128,8 @@ func (f *benchFlags) completeOptions(flags *pflag.FlagSet) (err error) {
 	if f.options.Workload == bench.WorkloadHandoffStream && !flags.Changed("terminals") {
 		f.options.TerminalCount = benchStreamTerminalCount
 	}
-	if f.chunkSize != "" {
-		sizeBytes, err := config.ParseSize(f.chunkSize)
-		if err != nil {
-			return fmt.Errorf("--chunk-size: %w", err)
-		}
-		f.local.Cluster.ChunkSizeBytes = uint64(sizeBytes)
-	}
-	if f.reportPath != "" {
-		if _, err := os.Stat(filepath.Dir(f.reportPath)); err != nil {
-			return fmt.Errorf("--report: %w", err)
-		}
+	if err := errors.Join(completeClusterOptions(&f.local.Cluster, f.chunkSize), checkReportPath(f.reportPath)); err != nil {
+		return err
 	}
 	if f.driver == "client" && flags.Changed("attempt-timeout") {
 		return errors.New("--attempt-timeout applies only to --driver plain")
@@ -190,22 +182,47 @@ func (f *benchFlags) runBench(command *cobra.Command) error {
 	} else {
 		err = bench.WriteSummary(command.OutOrStdout(), result.GetSummary())
 	}
-	if err != nil || f.reportPath == "" {
-		return err
-	}
-	var page bytes.Buffer
-	if err := result.GetReport().WriteHTML(&page); err != nil {
-		return fmt.Errorf("render the report: %w", err)
-	}
-	return os.WriteFile(f.reportPath, page.Bytes(), 0o644)
+	return errors.Join(err, writeReport(f.reportPath, result.GetReport()))
 }
 
-func (f *benchFlags) runLocal(command *cobra.Command) (result *bench.Result, err error) {
-	if f.local.Cluster.Binary == "" {
-		if f.local.Cluster.Binary, err = os.Executable(); err != nil {
-			return nil, fmt.Errorf("find this program's path: %w", err)
+// completeClusterOptions applies --chunk-size and the default of --binary.
+func completeClusterOptions(options *fault.Options, chunkSize string) (err error) {
+	if chunkSize != "" {
+		sizeBytes, err := config.ParseSize(chunkSize)
+		if err != nil {
+			return fmt.Errorf("--chunk-size: %w", err)
+		}
+		options.ChunkSizeBytes = uint64(sizeBytes)
+	}
+	if options.Binary == "" {
+		if options.Binary, err = os.Executable(); err != nil {
+			return fmt.Errorf("find this program's path: %w", err)
 		}
 	}
+	return nil
+}
+
+// checkReportPath finds a missing directory before the run rather than after it.
+func checkReportPath(path string) error {
+	if _, err := os.Stat(filepath.Dir(path)); err != nil {
+		return fmt.Errorf("--report: %w", err)
+	}
+	return nil
+}
+
+// writeReport does nothing if path is empty.
+func writeReport(path string, report bench.Report) error {
+	if path == "" {
+		return nil
+	}
+	var page bytes.Buffer
+	if err := report.WriteHTML(&page); err != nil {
+		return fmt.Errorf("render the report: %w", err)
+	}
+	return os.WriteFile(path, page.Bytes(), 0o644)
+}
+
+func (f *benchFlags) runLocal(command *cobra.Command) (*bench.Result, error) {
 	f.local.NewTarget, f.local.Progress = f.newTarget, command.ErrOrStderr()
 	return bench.RunLocal(command.Context(), f.options, f.local)
 }

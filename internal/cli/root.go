@@ -39,6 +39,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newGetCommand(), newPutCommand(), newDeleteCommand(), newScanCommand(), newTxnCommand(), newStatusCommand())
 	root.AddCommand(newAuditCommand())
 	root.AddCommand(newBenchCommand())
+	root.AddCommand(newChaosCommand())
 	return root
 }
 

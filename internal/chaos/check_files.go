@@ -1,0 +1,105 @@
+package chaos
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"runtime"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+)
+
+// maxOpenFileCount bounds memory: each chunk is read whole.
+const maxOpenFileCount = 8
+
+// checkFileValues checks P2 for every file under directories: each marked value
+// in them is committed. It returns the number of marked values.
+func (e *evidence) checkFileValues(ctx context.Context, directories []string) (valueCount int64, err error) {
+	var foundCount atomic.Int64
+	checkContent := func(content []byte) error {
+		const valueBytes = len(valueMarker) + valueDigitCount
+		for {
+			start := bytes.Index(content, []byte(valueMarker))
+			if start < 0 || start+valueBytes > len(content) {
+				return nil
+			}
+			foundCount.Add(1)
+			if err := e.checkValueCommitted(parseValue(content[start : start+valueBytes])); err != nil {
+				return err
+			}
+			content = content[start+valueBytes:]
+		}
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(min(runtime.GOMAXPROCS(0), maxOpenFileCount))
+	for _, directory := range directories {
+		err = errors.Join(err, filepath.WalkDir(directory, func(path string, file fs.DirEntry, err error) error {
+			if err != nil || file.IsDir() {
+				return err
+			}
+			group.Go(func() error {
+				if err := visitFileContent(ctx, path, checkContent); err != nil {
+					return fmt.Errorf("file %s: %w", path, err)
+				}
+				return nil
+			})
+			return nil
+		}))
+	}
+	err = errors.Join(err, group.Wait())
+	return foundCount.Load(), err
+}
+
+// visitFileContent passes each value of a table to visit, since tables may be
+// compressed, and the raw bytes of any other file.
+func visitFileContent(ctx context.Context, path string, visit func([]byte) error) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	if extension := filepath.Ext(path); extension == ".sst" || extension == ".delta" {
+		return visitTableValues(ctx, path, visit)
+	}
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	return visit(content)
+}
+
+func visitTableValues(ctx context.Context, path string, visit func([]byte) error) (err error) {
+	file, err := vfs.Default.Open(path)
+	if err != nil {
+		return err
+	}
+	readable, err := sstable.NewSimpleReadable(file)
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	reader, err := sstable.NewReader(ctx, readable, sstable.ReaderOptions{})
+	if err != nil {
+		return errors.Join(err, readable.Close())
+	}
+	defer func() { err = errors.Join(err, reader.Close()) }()
+	iterator, err := reader.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, iterator.Close()) }()
+	for pair := iterator.First(); pair != nil; pair = iterator.Next() {
+		value, _, err := pair.Value(nil)
+		if err == nil {
+			err = visit(value)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return iterator.Error()
+}
