@@ -1,6 +1,7 @@
 package fault
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -35,13 +36,13 @@ func (a *portAllocator) tryReserve(address string) error {
 	if err != nil {
 		return err
 	}
-	listener, err := net.Listen("tcp", address)
-	if err != nil {
-		_ = reservation.Close()
-		return err
+	// A trial listener would live on in any child that is being forked, and
+	// hold the port until that child's exec.
+	if connection, err := net.Dial("tcp", address); err == nil {
+		return errors.Join(fmt.Errorf("%s is in use", address), connection.Close(), reservation.Close())
 	}
 	a.reservations = append(a.reservations, reservation)
-	return listener.Close()
+	return nil
 }
 
 func (a *portAllocator) releaseAll() {
