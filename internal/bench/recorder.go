@@ -1,6 +1,8 @@
 package bench
 
 import (
+	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -118,19 +120,41 @@ func (r *Recorder) RecordOperation(scheduledTime, endTime time.Duration, answer 
 	}
 }
 
-// GetLongestGap returns the longest time without a success that overlaps the
-// span from start to end, or 0 if it is below 1 ms. It is valid after the window.
-func (r *Recorder) GetLongestGap(start, end time.Duration) time.Duration {
+// GetLongestGap returns the longest time without a success, or 0 if it is
+// below minGapDuration. It is valid after the window.
+func (r *Recorder) GetLongestGap() time.Duration {
+	return r.findLongestGap(r.start, math.MaxInt64)
+}
+
+// findLongestGap considers the gaps that end between start and end, or cover both.
+// The end of a gap decides, because its start is a success that precedes its cause.
+func (r *Recorder) findLongestGap(start, end time.Duration) time.Duration {
 	r.gapMutex.Lock()
 	defer r.gapMutex.Unlock()
 	unfinishedGap := timeSpan{start: time.Duration(r.lastSuccessTime.Load()), end: r.end}
 	var longest time.Duration
 	for _, gap := range append(r.gaps, unfinishedGap) {
-		if gap.start < end && gap.end > start && gap.end-gap.start >= minGapDuration {
+		isSelected := gap.end > start && (gap.end <= end || gap.start <= start)
+		if isSelected && gap.start < r.end && gap.end-gap.start >= minGapDuration {
 			longest = max(longest, gap.end-gap.start)
 		}
 	}
 	return longest
+}
+
+// SetFaultGaps sets CommitGap in faults, which are in time order, and returns the median and the worst.
+func (r *Recorder) SetFaultGaps(faults []FaultRecord) (median, worst Milliseconds) {
+	if len(faults) == 0 {
+		return 0, 0
+	}
+	gaps, end := make([]Milliseconds, len(faults)), time.Duration(math.MaxInt64)
+	for index := range slices.Backward(faults) {
+		start := r.start + time.Duration(faults[index].StartSeconds*float64(time.Second))
+		gaps[index] = toMilliseconds(r.findLongestGap(start, end))
+		faults[index].CommitGap, end = gaps[index], start
+	}
+	slices.Sort(gaps)
+	return gaps[len(gaps)/2], gaps[len(gaps)-1]
 }
 
 // GetStatistics summarizes the window, or returns nil if it had no operation.

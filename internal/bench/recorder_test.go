@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/internal/fault"
 )
 
 func TestPercentilesNeverUnderstate(t *testing.T) {
@@ -51,9 +53,10 @@ func TestRecorderExcludesWarmupAndAttributesGaps(t *testing.T) {
 	require.EqualValues(t, 7, statistics.Latency.Count)
 	require.EqualValues(t, 50, statistics.Latency.Max)
 	require.EqualValues(t, 50, statistics.Intervals[2].Latency.Max)
-	require.Equal(t, 300*ms, recorder.GetLongestGap(1000*ms, 2000*ms), "a refusal does not end a gap")
+	require.Equal(t, 300*ms, recorder.GetLongestGap(), "a refusal does not end a gap")
 
-	faults := []FaultRecord{{StartSeconds: 0.11}, {StartSeconds: 0.45}, {StartSeconds: 0.75}}
+	// Each fault follows the last success before its gap by 1 ms.
+	faults := []FaultRecord{{StartSeconds: 0.101}, {StartSeconds: 0.501}, {StartSeconds: 0.801}}
 	median, worst := recorder.SetFaultGaps(faults)
 	require.Equal(t, []Milliseconds{300, 150, 200}, []Milliseconds{faults[0].CommitGap, faults[1].CommitGap, faults[2].CommitGap})
 	require.Equal(t, []Milliseconds{200, 300}, []Milliseconds{median, worst})
@@ -72,7 +75,7 @@ func TestMetricsUsageSurvivesARestart(t *testing.T) {
 		cpuSeconds <- seconds
 		require.NoError(t, node.scrapeMetrics(t.Context(), server.Client()))
 	}
-	require.Equal(t, Usage{CPUTime: 8 * time.Second, PeakResidentBytes: 700}, node.usage)
+	require.Equal(t, fault.Usage{CPUTime: 8 * time.Second, PeakResidentBytes: 700}, node.usage)
 }
 
 // BenchmarkTimerLag reports how late 4,000 sleeping goroutines wake, and the

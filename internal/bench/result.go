@@ -3,9 +3,7 @@ package bench
 import (
 	"fmt"
 	"io"
-	"slices"
 	"strings"
-	"time"
 )
 
 // resultFormatVersion is the version of Result's JSON form.
@@ -54,7 +52,7 @@ func newResult(options Options, target Target, measured *phase, usage windowUsag
 	costBasis := result.Reads
 	if result.Writes != nil {
 		costBasis = result.Writes
-		result.LongestCommitGap = toMilliseconds(measured.writes.GetLongestGap(options.Warmup, measured.endTime))
+		result.LongestCommitGap = toMilliseconds(measured.writes.GetLongestGap())
 		result.MedianFaultGap, result.WorstFaultGap = measured.writes.SetFaultGaps(faults)
 	}
 	if costBasis != nil && costBasis.SuccessPerSecond > 0 {
@@ -64,21 +62,6 @@ func newResult(options Options, target Target, measured *phase, usage windowUsag
 		result.DiskWriteBytes = float64(usage.nodes.DiskWriteBytes) / operationCount
 	}
 	return result
-}
-
-// SetFaultGaps sets CommitGap in faults, which are in time order, and returns the median and the worst.
-func (r *Recorder) SetFaultGaps(faults []FaultRecord) (median, worst Milliseconds) {
-	if len(faults) == 0 {
-		return 0, 0
-	}
-	gaps, end := make([]Milliseconds, len(faults)), r.end
-	for index := range slices.Backward(faults) {
-		start := r.start + time.Duration(faults[index].StartSeconds*float64(time.Second))
-		gaps[index] = toMilliseconds(r.GetLongestGap(start, end))
-		faults[index].CommitGap, end = gaps[index], start
-	}
-	slices.Sort(gaps)
-	return gaps[len(gaps)/2], gaps[len(gaps)-1]
 }
 
 // SummaryRow is one labelled line of a summary.
@@ -122,7 +105,7 @@ func (r *Result) GetSummary() []SummaryRow {
 		addRow(true, "read wait", "%s", reads.Latency)
 	}
 	addRow(r.NodeCPUMicroseconds > 0, "node CPU", "%.1f µs per %s, all nodes together", r.NodeCPUMicroseconds, unit)
-	addRow(r.DiskWriteBytes > 0, "disk", "%.0f bytes written per %s, all nodes together", r.DiskWriteBytes, unit)
+	addRow(r.DiskWriteBytes > 0, "disk", "%.0f bytes per %s written to the device, by any process", r.DiskWriteBytes, unit)
 	addRow(r.PeakResidentBytes > 0, "memory", "%d MiB peak resident, largest node", r.PeakResidentBytes>>20)
 	addRow(r.GeneratorCPUMicroseconds > 0, "generator", "%.1f µs CPU per %s", r.GeneratorCPUMicroseconds, unit)
 	addRow(r.SchedulingLag.Count > 0, "send lag", "%s", r.SchedulingLag)

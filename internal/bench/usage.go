@@ -22,16 +22,19 @@ const (
 	maxMetricsBytes     = 8 << 20
 )
 
-// Usage is the cumulative CPU time and disk writes of all nodes together, and
-// the peak resident memory of the largest. Zero means not available.
-type Usage = fault.Usage
+// Usage is the resource use of a store so far. Zero means not available.
+type Usage struct {
+	// CPUTime is that of all nodes together.
+	CPUTime time.Duration
+	// PeakResidentBytes is that of the largest node.
+	PeakResidentBytes uint64
+	// DiskWriteBytes counts every write to the nodes' device.
+	DiskWriteBytes uint64
+}
 
-func addNodeUsage(total, node Usage) Usage {
-	return Usage{
-		CPUTime:           total.CPUTime + node.CPUTime,
-		PeakResidentBytes: max(total.PeakResidentBytes, node.PeakResidentBytes),
-		DiskWriteBytes:    total.DiskWriteBytes + node.DiskWriteBytes,
-	}
+func (u *Usage) addNode(node fault.Usage) {
+	u.CPUTime += node.CPUTime
+	u.PeakResidentBytes = max(u.PeakResidentBytes, node.PeakResidentBytes)
 }
 
 // windowUsage is the resource use within the measured window.
@@ -72,8 +75,9 @@ func measureUsage(ctx context.Context, getUsage func(context.Context) (Usage, er
 func newClusterUsageSource(cluster *fault.Cluster) func(context.Context) (Usage, error) {
 	return func(context.Context) (total Usage, err error) {
 		for _, node := range cluster.Nodes {
-			total = addNodeUsage(total, node.GetUsage())
+			total.addNode(node.GetUsage())
 		}
+		total.DiskWriteBytes = cluster.GetDeviceWriteBytes()
 		return total, cluster.CheckExits()
 	}
 }
@@ -83,7 +87,7 @@ type scrapedNode struct {
 	url         string
 	hasSample   bool
 	lastCPUTime time.Duration
-	usage       Usage
+	usage       fault.Usage
 }
 
 // NewMetricsUsageSource returns a Target.GetUsage that reads /metrics on each
@@ -104,7 +108,7 @@ func NewMetricsUsageSource(endpoints []string) func(context.Context) (Usage, err
 			if !node.hasSample {
 				return Usage{}, nil // A sum over some of the nodes would understate the cost.
 			}
-			total = addNodeUsage(total, node.usage)
+			total.addNode(node.usage)
 		}
 		return total, nil
 	}
