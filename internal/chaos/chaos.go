@@ -148,8 +148,13 @@ func (r *run) runOnFreshCluster(ctx context.Context) (err error) {
 		progressErr = r.requireRecovery(ctx)
 	}
 	committed, stopErr := r.stopCluster(ctx, progressErr == nil)
-	r.result.addCheck("progress and convergence", errors.Join(progressErr, stopErr), "all nodes committed "+committed.String())
-	r.result.addCheck("process exits", r.cluster.CheckExits(), "none unexpected")
+	progressErr = errors.Join(progressErr, stopErr)
+	exitErr := r.cluster.CheckExits()
+	if exitErr != nil && progressErr != nil {
+		progressErr = errors.New("a node exited") // The next check has its log.
+	}
+	r.result.addCheck("progress and convergence", progressErr, "all nodes committed "+committed.String())
+	r.result.addCheck("process exits", exitErr, "none unexpected")
 	r.result.addCheck("load answers and final state", loadErr, "every handoff")
 	r.printProgress("checking the history and the files")
 	r.runChecks(ctx, committed.Version, checkLoadRecords)
@@ -222,11 +227,7 @@ func (r *run) stopCluster(ctx context.Context, hasRecovered bool) (committed led
 	if hasRecovered {
 		committed, err = r.cluster.WaitUntilConverged(ctx)
 	}
-	// An unexpected exit has its own check.
-	if stopErr := r.cluster.Stop(ctx); r.cluster.CheckExits() == nil {
-		err = errors.Join(err, stopErr)
-	}
-	return committed, err
+	return committed, errors.Join(err, r.cluster.Stop(ctx))
 }
 
 func (r *run) writeHistory() error {
