@@ -1,0 +1,131 @@
+package catchup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"hubbard.example/ledgerkv/internal/chunkstore"
+	"hubbard.example/ledgerkv/internal/replica"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// extendLedger makes the ledger durable through version, and checks its root there.
+func (s *session) extendLedger(ctx context.Context, version ledger.Version, expectedRoot ledger.Hash) error {
+	if first := s.chunks.GetLastID().Version + 1; first <= version {
+		s.startStep("copying ledger versions %d to %d", first, version)
+		if err := s.fetchFrames(ctx, first, version); err != nil {
+			return fmt.Errorf("copy ledger versions %d to %d: %w", first, version, err)
+		}
+	}
+	if err := s.chunks.Sync(); err != nil {
+		return err
+	}
+	root, err := s.chunks.GetRootHash(version)
+	if damage, isDamaged := errors.AsType[*chunkstore.DamageError](err); isDamaged {
+		if err = s.repairChunk(ctx, damage); err == nil {
+			root, err = s.chunks.GetRootHash(version)
+		}
+	}
+	if err == nil && root != expectedRoot {
+		err = fmt.Errorf("%w: the first difference is in versions 1 to %d: tree root is %v, expected %v", replica.ErrDiverged, version, root, expectedRoot)
+	}
+	return err
+}
+
+// fetchFrames appends through the chunk store, which makes the files equal to the peer's.
+func (s *session) fetchFrames(ctx context.Context, first, last ledger.Version) error {
+	stream, err := s.peer.OpenFrames(ctx, first, last)
+	if err != nil {
+		return newPeerError("%v", err)
+	}
+	defer stream.Close()
+	reader := ledger.NewFrameReader(peerStream{stream, s.newTransferThrottle(ctx)}, transferBytes)
+	var flushedOffset int64
+	for version := first; version <= last; version++ {
+		frame, err := reader.ReadFrame()
+		if err == nil {
+			err = s.chunks.AppendFrames(frame)
+		}
+		if err != nil {
+			return attributeInvalidData(err, io.EOF, chunkstore.ErrVersionGap, chunkstore.ErrDiverged)
+		}
+		if reader.GetOffset()-flushedOffset >= transferBytes {
+			flushedOffset = reader.GetOffset()
+			if err := s.flushLedger(); err != nil {
+				return err
+			}
+		}
+	}
+	if end := s.chunks.GetLastID().Version; end != last {
+		return newPeerError("received frames end at version %d", end)
+	}
+	return nil
+}
+
+// flushLedger bounds the dirty pages, and what a power loss discards.
+func (s *session) flushLedger() error {
+	if s.chunks.NeedsSync() {
+		return s.chunks.Sync()
+	}
+	return s.chunks.StartWriteback()
+}
+
+// RepairChunk replaces the sealed chunks in the version range of damage that
+// fail verification. chunks may be in use. It returns ErrNoSource if no peer has
+// a copy that continues the neighbouring chunks.
+func RepairChunk(ctx context.Context, chunks *chunkstore.Store, damage *chunkstore.DamageError, peers []Peer, throttle Throttle) error {
+	damaged, _ := ledger.ParseChunkName(damage.FileName)
+	for first := damaged.FirstVersion; first <= damaged.LastVersion; {
+		if _, isSealed := findSealedChunk(chunks, first); !isSealed {
+			// Reopening the ledger removed the chunk from its end.
+			return nil
+		}
+		err := chunks.VerifyChunk(first, nil)
+		if errors.Is(err, ledger.ErrCorrupt) {
+			err = replaceChunk(ctx, chunks, first, peers, throttle)
+		}
+		if err != nil {
+			return fmt.Errorf("replace the chunk that starts at version %d: %w", first, err)
+		}
+		// In a run of missing files, each copy shortens the listed range.
+		name, _ := findSealedChunk(chunks, first)
+		first = name.LastVersion + 1
+	}
+	return nil
+}
+
+func findSealedChunk(chunks *chunkstore.Store, first ledger.Version) (ledger.ChunkName, bool) {
+	names := chunks.ListSealedChunks()
+	index, found := slices.BinarySearchFunc(names, first, func(name ledger.ChunkName, first ledger.Version) int {
+		return cmp.Compare(name.FirstVersion, first)
+	})
+	if !found {
+		return ledger.ChunkName{}, false
+	}
+	return names[index], true
+}
+
+func replaceChunk(ctx context.Context, chunks *chunkstore.Store, first ledger.Version, peers []Peer, throttle Throttle) error {
+	// The predecessor's root authenticates the copy, so it must be readable.
+	if first > ledger.GenesisID.Version {
+		_, err := chunks.GetRootHash(first - 1)
+		if damage, isDamaged := errors.AsType[*chunkstore.DamageError](err); isDamaged {
+			err = RepairChunk(ctx, chunks, damage, peers, throttle)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return tryPeers(ctx, peers, func(peer Peer) error {
+		stream, err := peer.OpenChunk(ctx, first)
+		if err != nil {
+			return newPeerError("%v", err)
+		}
+		defer stream.Close()
+		return attributeInvalidData(chunks.ReplaceChunk(first, peerStream{stream, throttle}))
+	})
+}

@@ -1,0 +1,138 @@
+package catchup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path"
+	"slices"
+
+	"hubbard.example/ledgerkv/internal/snapshot"
+	"hubbard.example/ledgerkv/internal/store"
+)
+
+// applyDeltas advances the open store.
+func (s *session) applyDeltas(ctx context.Context, deltas []Delta) error {
+	for group := range slices.Chunk(deltas, deltaGroupCount) {
+		if err := s.staging.resetAssembly(); err != nil {
+			return err
+		}
+		paths, err := s.assembleDeltas(ctx, group)
+		if err != nil {
+			return err
+		}
+		s.startStep("applying deltas through log index %d of %d", group[len(group)-1].Index, deltas[len(deltas)-1].Index)
+		if err := s.committed.ApplyDeltas(paths...); err != nil {
+			return err
+		}
+		if err := s.staging.retainDownloads(nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// rebuildStore replaces the store and the snapshot files. It starts from the
+// oldest retained base, so that every manifest of the peer is restorable here.
+func (s *session) rebuildStore(ctx context.Context, inventory Inventory) (err error) {
+	deltas := inventory.selectDeltasAfter(inventory.BaseIndex)
+	files := slices.Clone(inventory.BaseFiles)
+	for _, delta := range deltas {
+		files = append(files, delta.File)
+	}
+	if err := errors.Join(s.closeStore(), s.staging.resetAssembly(), s.staging.retainDownloads(files)); err != nil {
+		return err
+	}
+	if len(inventory.BaseFiles) > 0 {
+		if err := s.assembleBase(ctx, inventory); err != nil {
+			return err
+		}
+	}
+	if _, err := s.assembleDeltas(ctx, deltas); err != nil {
+		return err
+	}
+	s.startStep("rebuilding the store at log index %d", inventory.GetDurableIndex())
+	s.committed, err = store.Rebuild(s.Store, s.staging.getAssemblyPath(""))
+	return err
+}
+
+// assembleDeltas returns the paths of verified deltas, which the ledger then covers.
+func (s *session) assembleDeltas(ctx context.Context, deltas []Delta) ([]string, error) {
+	paths := make([]string, len(deltas))
+	for index, delta := range deltas {
+		s.startStep("copying delta %s", delta.Name)
+		verify := func(path string) error { return s.verifyDelta(path, delta) }
+		// A damaged store may have intact deltas.
+		source := s.staging.getRetainedPath(delta.Name)
+		err := verify(source)
+		if isInvalidFile(err) {
+			source, err = s.downloadFile(ctx, delta.File, verify)
+		}
+		if err == nil {
+			paths[index], err = s.staging.linkIntoAssembly(source, delta.Name)
+		}
+		if err == nil {
+			err = s.extendLedger(ctx, delta.Version, delta.Root)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return paths, nil
+}
+
+func (s *session) verifyDelta(path string, expected Delta) error {
+	actual, err := store.VerifyDelta(s.Store, path)
+	if err != nil {
+		return err
+	}
+	if actual.PreviousIndex != expected.PreviousIndex || actual.Position.Log.Index != expected.Index || actual.Position.LastID.Version != expected.Version {
+		return fmt.Errorf("%w: delta %s leads from log index %d to %d and version %d, which differs from the inventory",
+			store.ErrDamaged, expected.Name, actual.PreviousIndex, actual.Position.Log.Index, actual.Position.LastID.Version)
+	}
+	return nil
+}
+
+// assembleBase prefers the local base at the same flush point. Bases of
+// different replicas hold the same state in different files.
+func (s *session) assembleBase(ctx context.Context, inventory Inventory) error {
+	name := snapshot.FormatBaseName(inventory.BaseIndex)
+	if err := s.verifyBase(ctx, s.staging.getRetainedPath(name), inventory); err == nil {
+		return s.staging.linkRetainedBase(name)
+	} else if !isInvalidFile(err) {
+		return err
+	}
+	for index, file := range inventory.BaseFiles {
+		s.startStep("copying file %d of %d of %s", index+1, len(inventory.BaseFiles), path.Dir(file.Name))
+		source, err := s.downloadFile(ctx, file, func(string) error { return nil })
+		if err == nil {
+			_, err = s.staging.linkIntoAssembly(source, file.Name)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	err := s.verifyBase(ctx, s.staging.getAssemblyPath(name), inventory)
+	if !isInvalidFile(err) {
+		return err
+	}
+	if err := s.staging.removeAll(); err != nil {
+		return err
+	}
+	return newPeerError("received an invalid base: %v", err)
+}
+
+func (s *session) verifyBase(ctx context.Context, path string, inventory Inventory) error {
+	s.startStep("verifying the base at log index %d", inventory.BaseIndex)
+	position, err := store.VerifyBase(s.Store, path, func(bytes int) error { return s.renewLease(ctx, bytes) })
+	if err == nil && position.Log.Index != inventory.BaseIndex {
+		return fmt.Errorf("%w: base %s is at log index %d, expected %d", store.ErrDamaged, path, position.Log.Index, inventory.BaseIndex)
+	}
+	return err
+}
+
+// isInvalidFile reports whether another copy of a file would cure err.
+func isInvalidFile(err error) bool {
+	return errors.Is(err, store.ErrDamaged) || errors.Is(err, store.ErrIncompatible) || errors.Is(err, fs.ErrNotExist)
+}
