@@ -1,0 +1,26 @@
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+)
+
+// logHandler turns a replica's log into coverage counters and trace lines.
+type logHandler struct{ process *process }
+
+func (logHandler) Enabled(_ context.Context, level slog.Level) bool { return level >= slog.LevelInfo }
+func (h logHandler) WithAttrs([]slog.Attr) slog.Handler             { return h }
+func (h logHandler) WithGroup(string) slog.Handler                  { return h }
+
+func (h logHandler) Handle(_ context.Context, record slog.Record) error {
+	if h.process.ended {
+		return nil
+	}
+	subject := h.process.node.String()
+	for attribute := range record.Attrs {
+		subject += fmt.Sprintf(" %v", attribute)
+	}
+	h.process.cluster.recordEvent("log: "+record.Message, subject)
+	return nil
+}

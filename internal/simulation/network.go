@@ -1,0 +1,167 @@
+package simulation
+
+import (
+	"fmt"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"hubbard.example/ledgerkv/internal/cluster"
+	"hubbard.example/ledgerkv/internal/consensus"
+	"hubbard.example/ledgerkv/internal/replica"
+	"hubbard.example/ledgerkv/internal/transport"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// Message is a message between nodes, as a Filter sees it.
+type Message struct {
+	From, To ledger.NodeID
+	Lane     transport.Lane
+	// Kind is zero when the network asks whether the link as a whole works.
+	Kind cluster.MessageKind
+	// Raft is nil unless Kind is cluster.RaftMessage.
+	Raft *raftpb.Message
+
+	payload []byte
+}
+
+func (m *Message) String() string {
+	if m.Raft == nil {
+		return fmt.Sprintf("%d->%d kind=%d bytes=%d", m.From, m.To, m.Kind, len(m.payload))
+	}
+	return fmt.Sprintf("%d->%d %v term=%d log_term=%d index=%d entries=%d commit=%d reject=%t", m.From, m.To,
+		m.Raft.GetType(), m.Raft.GetTerm(), m.Raft.GetLogTerm(), m.Raft.GetIndex(), len(m.Raft.Entries), m.Raft.GetCommit(), m.Raft.GetReject())
+}
+
+// NetworkFaults holds the probabilities, per message, of random faults.
+type NetworkFaults struct {
+	Loss, Duplication, Delay float64
+	// MaxDelay bounds the delay of a duplicate or a delayed message, which later messages pass.
+	MaxDelay time.Duration
+}
+
+// network delivers the messages of each lane in order, unless a fault or a Rule
+// applies. A message reaches whichever process runs when it arrives.
+type network struct {
+	cluster    *Cluster
+	faults     NetworkFaults
+	rules      []*Rule
+	deliveryAt map[lane]time.Duration
+}
+
+type lane struct {
+	from, to ledger.NodeID
+	lane     transport.Lane
+}
+
+// SetNetworkFaults replaces the random faults of all links.
+func (c *Cluster) SetNetworkFaults(faults NetworkFaults) {
+	c.network.faults = faults
+}
+
+func (n *network) sendMessage(message *Message) {
+	c := n.cluster
+	_, _ = c.traceHash.Write(message.payload)
+	c.Coverage["message"]++
+	c.check(n.inspectMessage(message))
+	if n.applyRules(message) {
+		return
+	}
+	if c.random.Float64() < n.faults.Duplication {
+		c.recordEvent("message duplication", message)
+		c.timeline.scheduleStep(c.drawDuration(n.faults.MaxDelay), func() { n.deliverMessage(message) })
+	}
+	switch draw := c.random.Float64(); {
+	case draw < n.faults.Loss:
+		c.recordEvent("message loss", message)
+	case draw < n.faults.Loss+n.faults.Delay:
+		c.recordEvent("message delay", message)
+		c.timeline.scheduleStep(c.drawDuration(n.faults.MaxDelay), func() { n.deliverMessage(message) })
+	default:
+		n.transmitMessage(message)
+	}
+}
+
+// inspectMessage decodes message for the filters, and shows its log entries to the checker.
+func (n *network) inspectMessage(message *Message) error {
+	if message.Kind = cluster.MessageKind(message.payload[0]); message.Kind != cluster.RaftMessage {
+		return nil
+	}
+	envelope, err := consensus.DecodeEnvelope(message.payload[1:])
+	if err != nil {
+		return err
+	}
+	message.Raft = envelope.GetMessage()
+	for _, entry := range message.Raft.Entries {
+		if message.Raft.GetType() == raftpb.MsgApp && err == nil {
+			err = n.cluster.Checker.RecordProposal(cluster.LogPosition{Term: ledger.Term(entry.GetTerm()), Index: cluster.LogIndex(entry.GetIndex())}, entry.Data)
+		}
+	}
+	return err
+}
+
+func (n *network) transmitMessage(message *Message) {
+	n.scheduleInOrder(lane{message.From, message.To, message.Lane}, func() { n.deliverMessage(message) })
+}
+
+func (n *network) scheduleInOrder(link lane, deliver func()) {
+	c := n.cluster
+	n.deliveryAt[link] = max(n.deliveryAt[link], c.timeline.now+c.drawLatency(c.config.NetworkLatency))
+	c.timeline.scheduleStep(n.deliveryAt[link]-c.timeline.now, deliver)
+}
+
+func (n *network) deliverMessage(message *Message) {
+	recipient := n.cluster.GetNode(message.To)
+	if recipient.GetReplica() == nil {
+		return
+	}
+	n.cluster.trace("deliver %v", message)
+	event, err := recipient.GetReplica().DecodeMessage(message.From, message.payload)
+	if err != nil {
+		n.cluster.check(fmt.Errorf("decode message %v: %w", message, err))
+		return
+	}
+	recipient.process.postEvent(event)
+}
+
+// isReachable reports whether no Rule stops all traffic from one node to another.
+func (n *network) isReachable(from, to *Node) bool {
+	for _, rule := range n.rules {
+		if rule.action != watchAction && rule.matchesLink(from, to) {
+			return false
+		}
+	}
+	return true
+}
+
+// reportConnect tells both ends of a new connection, if one is possible.
+func (n *network) reportConnect(from, to *Node) {
+	n.scheduleInOrder(lane{from.ID, to.ID, transport.DataLane}, func() {
+		if from.IsRunning() && to.IsRunning() && n.isReachable(from, to) {
+			from.postAction(func(open *replica.Replica) { open.HandleConnect(to.ID) })
+			to.postAction(func(open *replica.Replica) { open.HandleConnect(from.ID) })
+		}
+	})
+}
+
+func (n *network) reportDisconnect(from, to *Node) {
+	if n.isReachable(from, to) {
+		n.scheduleInOrder(lane{from.ID, to.ID, transport.ControlLane}, func() {
+			to.postAction(func(open *replica.Replica) { open.HandleDisconnect(from.ID) })
+		})
+	}
+}
+
+func (n *network) reportExit(exited *Node) {
+	for _, peer := range n.cluster.GetOtherNodes(exited) {
+		n.reportDisconnect(exited, peer)
+	}
+}
+
+// ResetConnection closes the connections from one node to another, and loses
+// their messages until they are established again after downtime.
+func (c *Cluster) ResetConnection(from, to *Node, downtime time.Duration) {
+	c.recordEvent("connection reset", fmt.Sprintf("%d->%d", from.ID, to.ID))
+	c.network.reportDisconnect(from, to)
+	c.timeline.scheduleStep(downtime, c.DropMessages(From(from), To(to)).Remove)
+}

@@ -1,0 +1,119 @@
+package simulation
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"runtime/debug"
+	"slices"
+	"time"
+
+	"hubbard.example/ledgerkv/internal/simulation/memdisk"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// faultPhaseDuration is the simulated time for which clients and faults are active.
+const faultPhaseDuration = 1500 * time.Millisecond
+
+// SeedResult describes one random run.
+type SeedResult struct {
+	TraceHash uint64
+	Coverage  Coverage
+}
+
+// RunSeed runs the configuration, workload and faults that seed selects, and
+// then CheckInvariants. A panic in product code is returned as an error. trace may be nil.
+func RunSeed(seed uint64, trace io.Writer) (result SeedResult, err error) {
+	var reporter seedReporter
+	defer func() {
+		switch value := recover().(type) {
+		case nil:
+		case seedFailure:
+			err = value.err
+		default:
+			// The panic may have left locks held, so the replicas stay open.
+			err = fmt.Errorf("seed=%d: panic: %v\n%s", seed, value, debug.Stack())
+			return
+		}
+		reporter.cleanup()
+	}()
+
+	random := rand.New(rand.NewPCG(seed, 1))
+	config, clients := drawConfig(random), drawWorkloadConfig(random)
+	config.Seed, config.Trace = seed, trace
+	if clients.BulkCount > 0 {
+		config.SnapshotInterval = max(config.SnapshotInterval, 200) * 3
+	}
+	c := NewCluster(&reporter, config)
+	c.trace("* %+v %+v", config, clients)
+	if random.IntN(8) != 0 {
+		// Most runs spend no faults on the first start.
+		c.WaitUntilReady()
+	}
+
+	faults := &faultSchedule{
+		cluster:      c,
+		workload:     startWorkload(c, clients),
+		faults:       drawFaults(random),
+		meanInterval: drawElement[time.Duration](random, 40, 80, 80, 150) * time.Millisecond,
+		savedDisks:   map[*Node][]*memdisk.Disk{},
+	}
+	faults.scheduleNextFault()
+	c.RunFor(faultPhaseDuration)
+	faults.stopped, faults.workload.stopped = true, true
+	c.CheckInvariants()
+	return SeedResult{TraceHash: c.GetTraceHash(), Coverage: c.Coverage}, nil
+}
+
+func drawConfig(random *rand.Rand) Config {
+	return Config{
+		NodeCount:                   drawElement(random, 1, 3, 3, 3, 5, 5, 5, 5, 5, 5, 5, 5, 5, 5, 5, 7),
+		ChunkSizeBytes:              drawElement[int64](random, 1, 4, 16) << 10,
+		SnapshotInterval:            drawElement[ledger.Version](random, 20, 50, 100, 100, 1000) + ledger.Version(random.IntN(10)),
+		FlushBytes:                  drawElement(random, 16, 64, 1024) << 10,
+		WALSegmentBytes:             drawElement[int64](random, 8, 16, 32, 32) << 10,
+		WALCacheBytes:               drawElement(random, 1, 4<<10, 1<<20),
+		WALRetentionBytes:           drawElement[int64](random, 1, 128, 64<<10) << 10,
+		NetworkLatency:              drawElement[time.Duration](random, 50, 200, 200, 2000) * time.Microsecond,
+		DiskLatency:                 drawElement[time.Duration](random, 100, 500, 500, 3000) * time.Microsecond,
+		TaskLatency:                 drawElement[time.Duration](random, 20, 100, 300) * time.Microsecond,
+		SpikeProbability:            drawElement(random, 0, 0.001, 0.01),
+		UnsyncedSurvivalProbability: drawElement(random, 0, 0.5, 0.9),
+	}
+}
+
+func drawWorkloadConfig(random *rand.Rand) workloadConfig {
+	config := workloadConfig{
+		ClientCount:     1 + random.IntN(6),
+		KeyCount:        drawElement(random, 2, 6, 20),
+		MeanInterval:    drawElement[time.Duration](random, 10, 20, 40) * time.Millisecond,
+		MaxPaddingBytes: drawElement(random, 0, 40, 40, 1200),
+	}
+	if random.IntN(40) == 0 {
+		config.BulkCount, config.MaxPaddingBytes = 3, 0
+	}
+	return config
+}
+
+// drawFaults enables a random subset, since one kind of fault can mask another.
+func drawFaults(random *rand.Rand) []fault {
+	share := drawElement(random, 0.25, 0.5, 1)
+	enabled := slices.DeleteFunc(slices.Clone(allFaults), func(fault) bool { return random.Float64() >= share })
+	return append(enabled, drawElement(random, allFaults...))
+}
+
+func drawElement[Element any](random *rand.Rand, elements ...Element) Element {
+	return elements[random.IntN(len(elements))]
+}
+
+// seedReporter implements Reporter outside a test's goroutine.
+type seedReporter struct{ cleanup func() }
+
+type seedFailure struct{ err error }
+
+func (*seedReporter) Helper()                  {}
+func (r *seedReporter) Cleanup(cleanup func()) { r.cleanup = cleanup }
+
+func (*seedReporter) Fatalf(format string, arguments ...any) {
+	panic(seedFailure{fmt.Errorf(format, arguments...)})
+}

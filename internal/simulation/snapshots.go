@@ -1,0 +1,106 @@
+package simulation
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"log/slog"
+	"math"
+	"slices"
+
+	"hubbard.example/ledgerkv/internal/snapshot"
+	"hubbard.example/ledgerkv/internal/store"
+	"hubbard.example/ledgerkv/internal/transaction"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+const snapshotsDirectory = DataDirectory + "/" + store.SnapshotsDirectoryName
+
+var everyKey = transaction.ScanRange{Limit: math.MaxInt32, MaxBytes: math.MaxInt32}
+
+func (n *Node) listManifests() []ledger.Version {
+	contents, err := snapshot.NewDirectory(n.disk, snapshotsDirectory).ListContents()
+	n.check(err)
+	return contents.Manifests
+}
+
+// checkNewSnapshots checks each manifest when it appears, since retention removes it later.
+func (p *process) checkNewSnapshots() {
+	for _, version := range p.node.listManifests() {
+		if version > p.checkedSnapshot {
+			p.checkedSnapshot = version
+			p.node.check(p.node.checkManifest(version))
+		}
+	}
+}
+
+func (n *Node) checkManifest(version ledger.Version) error {
+	c := n.cluster
+	content, err := n.disk.ReadFile(snapshotsDirectory + "/" + snapshot.FormatManifestName(version))
+	if err != nil {
+		return err
+	}
+	if first, found := c.manifests[version]; found {
+		if !bytes.Equal(content, first) {
+			return fmt.Errorf("P3: manifest of version %d is %s, and on another replica %s", version, content, first)
+		}
+		return nil
+	}
+	c.manifests[version] = content
+	c.Coverage["snapshot point"]++
+	actual, err := snapshot.ParseManifest(content)
+	if err != nil {
+		return err
+	}
+	if version%c.Genesis.SnapshotInterval != 0 || version > c.Checker.GetLastID().Version {
+		return fmt.Errorf("P3: manifest of version %d is at no committed snapshot point", version)
+	}
+	id, digest := c.Checker.GetStateDigest(version)
+	expected := snapshot.Manifest{
+		FormatVersion: snapshot.ManifestFormatVersion,
+		LedgerID:      c.Genesis.LedgerID,
+		TransactionID: id,
+		LogIndex:      actual.LogIndex, // The ledger does not hold it.
+		StateDigest:   digest.String(),
+		KeyCount:      uint64(len(c.Checker.ScanItems(everyKey, version).Items)),
+		TreeRoot:      c.Checker.GetCheckpoint(version).Root.String(),
+	}
+	if actual != expected {
+		return fmt.Errorf("P3: manifest is %+v, expected %+v", actual, expected)
+	}
+	return nil
+}
+
+// checkSnapshotPoints requires that all nodes retain the same snapshots, through
+// the last snapshot point, and restores a random one of a random node.
+func (c *Cluster) checkSnapshotPoints() {
+	chosen := drawElement(c.random, c.Nodes...)
+	versions, lastVersion := chosen.listManifests(), c.Checker.GetLastID().Version
+	for _, node := range c.Nodes {
+		if actual := node.listManifests(); !slices.Equal(actual, versions) {
+			node.check(fmt.Errorf("P3: it retains the snapshots %v, and %v retains %v", actual, chosen, versions))
+		}
+	}
+	lastPoint := lastVersion - lastVersion%c.Genesis.SnapshotInterval
+	if lastPoint != 0 && c.manifests[lastPoint] == nil {
+		c.check(fmt.Errorf("P3: no replica wrote the snapshot of version %d", lastPoint))
+	}
+	if len(versions) > 0 {
+		chosen.check(chosen.checkRestoredSnapshot(drawElement(c.random, versions...)))
+	}
+}
+
+func (n *Node) checkRestoredSnapshot(version ledger.Version) error {
+	options := n.process.getStoreOptions()
+	options.FS, options.DataDirectory, options.Logger = n.disk.Clone(), "/restored", slog.New(slog.DiscardHandler)
+	restored, err := store.RestoreSnapshot(options, snapshotsDirectory, version)
+	if err != nil {
+		return fmt.Errorf("restore the snapshot of version %d: %w", version, err)
+	}
+	page, err := restored.ScanItems(everyKey)
+	if err == nil && page.ReadAt.Version != version {
+		err = fmt.Errorf("P3: snapshot of version %d holds the state at %v", version, page.ReadAt)
+	}
+	model := n.cluster.Checker
+	return cmp.Or(err, model.CheckPage(page, model.ScanItems(everyKey, version), version), restored.Close())
+}
