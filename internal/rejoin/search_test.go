@@ -1,0 +1,221 @@
+package rejoin
+
+import (
+	"flag"
+	"fmt"
+	"hash/maphash"
+	"math/rand/v2"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+var runLargeSearch = flag.Bool("large-search", false, "also search the large bounds, which takes minutes and gigabytes")
+
+// bounds limits the executions of one search. Node sets are bit masks of indexes.
+type bounds struct {
+	nodeCount int
+	// initialReplicas, if any, start with a committed entry of term 2.
+	// initialLeader, if any, is the one that still leads.
+	initialReplicas, initialLeader nodeSet
+	// candidates[term] may campaign in term.
+	candidates []nodeSet
+	// Fault i affects one node of faultTargets[i].
+	faultTargets []nodeSet
+	faultKinds   []faultKind
+	// One response at a time, from a node of delayedSenders, may stay in flight.
+	delayedSenders nodeSet
+	// The polls of stalledPollers make no progress.
+	stalledPollers nodeSet
+}
+
+var (
+	allFaults = []faultKind{faultReboot, faultOldDisk, faultEmptyDisk}
+	oldDisks  = []faultKind{faultOldDisk}
+
+	threeNodes = bounds{nodeCount: 3, candidates: []nodeSet{2: 0b111, 3: 0b111}, faultTargets: []nodeSet{0b100}, faultKinds: allFaults, delayedSenders: 0b111}
+	// A second fault can interrupt the first poll, on the same node or another.
+	threeNodesTwoFaults = bounds{nodeCount: 3, candidates: []nodeSet{2: 0b001, 3: 0b010}, faultTargets: []nodeSet{0b100, 0b111}, faultKinds: allFaults}
+	fiveNodesOneTerm    = bounds{nodeCount: 5, candidates: []nodeSet{2: 0b00011}, faultTargets: []nodeSet{0b00100}, faultKinds: oldDisks, delayedSenders: 0b00100}
+	fiveNodesTwoTerms   = bounds{nodeCount: 5, candidates: []nodeSet{2: 0b00001, 3: 0b00010}, faultTargets: []nodeSet{0b00100}, faultKinds: oldDisks}
+	// Each of the three replicas of a committed entry loses it in turn.
+	fiveNodesThreeLosses = bounds{
+		nodeCount: 5, initialReplicas: 0b00111, candidates: []nodeSet{3: 0b01000},
+		faultTargets: []nodeSet{0b001, 0b010, 0b100}, faultKinds: oldDisks, stalledPollers: 0b100,
+	}
+)
+
+type searchStep struct {
+	action      string
+	node, other int
+}
+
+// search is a depth-first search. It identifies a state by a 64-bit hash.
+type search struct {
+	model
+	seed      maphash.Seed
+	visited   map[uint64]struct{}
+	path      []searchStep
+	violation string
+	// hasRejoined is set once a poll completes after the last fault.
+	hasRejoined bool
+}
+
+func runSearch(t *testing.T, limits bounds, removedRule rule) *search {
+	if info, found := debug.ReadBuildInfo(); found && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		t.Skip("a search has one goroutine, so the race detector only slows it")
+	}
+	t.Parallel()
+	s := &search{
+		model:   model{bounds: limits, removedRule: removedRule, random: rand.New(rand.NewPCG(1, 1))},
+		seed:    maphash.MakeSeed(),
+		visited: map[uint64]struct{}{},
+	}
+	s.expandState(new(s.getInitialState()))
+	t.Logf("state_count=%d step_count=%d violation=%q", len(s.visited), len(s.path), s.violation)
+	return s
+}
+
+func (s *search) expandState(state *modelState) {
+	next := new(modelState)
+	tryStep := func(step searchStep, apply func() (enabled bool)) {
+		if *next = *state; s.violation == "" && apply() {
+			if int(state.faultCount) == len(s.faultTargets) && state.nodes[step.node].role == rolePolling && next.nodes[step.node].role != rolePolling {
+				s.hasRejoined = true
+			}
+			s.visitState(next, step)
+		}
+	}
+	if response := state.inFlight; response.term != 0 {
+		tryStep(searchStep{"deliver the delayed response to", int(response.sender), int(response.recipient)}, func() bool {
+			s.deliverResponse(next, response)
+			return true
+		})
+		tryStep(searchStep{"drop the delayed response to", int(response.sender), int(response.recipient)}, func() bool {
+			next.inFlight = modelResponse{}
+			return true
+		})
+	}
+	for index := range s.nodeCount {
+		for term, candidates := range s.candidates {
+			if candidates.hasNode(index) {
+				tryStep(searchStep{"campaign in term", index, term}, func() bool { return s.startCampaign(next, index, uint8(term)) })
+			}
+		}
+		if fault := int(state.faultCount); fault < len(s.faultTargets) && s.faultTargets[fault].hasNode(index) {
+			for _, kind := range s.faultKinds {
+				tryStep(searchStep{string(kind), index, index}, func() bool { return s.injectFault(next, index, kind) })
+			}
+		}
+		for peer := range s.nodeCount {
+			switch role := state.nodes[index].role; {
+			case peer == index || role == roleFollower:
+			case role == rolePolling:
+				tryStep(searchStep{"probe", index, peer}, func() bool { return !s.stalledPollers.hasNode(index) && s.exchangeProbe(next, index, peer) })
+			default:
+				tryStep(searchStep{"send a request to", index, peer}, func() bool {
+					s.deliverResponse(next, s.deliverRequest(next, index, peer))
+					return true
+				})
+				tryStep(searchStep{"send a request, with a delayed response, to", index, peer}, func() bool {
+					if !s.delayedSenders.hasNode(peer) || next.inFlight.term != 0 {
+						return false
+					}
+					next.inFlight = s.deliverRequest(next, index, peer)
+					return true
+				})
+			}
+		}
+	}
+}
+
+func (s *search) visitState(state *modelState, step searchStep) {
+	hash := maphash.Comparable(s.seed, *state)
+	if _, found := s.visited[hash]; found {
+		return
+	}
+	s.visited[hash] = struct{}{}
+	s.path = append(s.path, step)
+	if s.violation = state.findViolation(); s.violation == "" {
+		s.expandState(state)
+	}
+	if s.violation == "" {
+		s.path = s.path[:len(s.path)-1]
+	}
+}
+
+func (s *search) formatPath() string {
+	var text strings.Builder
+	for _, step := range s.path {
+		fmt.Fprintf(&text, "node %d: %s %d\n", step.node, step.action, step.other)
+	}
+	return text.String()
+}
+
+func requireNoViolation(t *testing.T, cases map[string]bounds) {
+	for name, limits := range cases {
+		t.Run(name, func(t *testing.T) {
+			result := runSearch(t, limits, "")
+			require.Empty(t, result.violation, result.formatPath())
+			require.True(t, result.hasRejoined, "no poll completes after the last fault")
+		})
+	}
+}
+
+func TestSearchFindsNoViolation(t *testing.T) {
+	t.Parallel()
+	requireNoViolation(t, map[string]bounds{
+		"3 nodes, 1 fault":  threeNodes,
+		"3 nodes, 2 faults": threeNodesTwoFaults,
+		"5 nodes, 1 term":   fiveNodesOneTerm,
+		"5 nodes, 2 terms":  fiveNodesTwoTerms,
+		"5 nodes, 3 losses": fiveNodesThreeLosses,
+	})
+}
+
+func TestLargeSearchFindsNoViolation(t *testing.T) {
+	if !*runLargeSearch {
+		t.Skip("needs -large-search")
+	}
+	threeLossesWithLeader := fiveNodesThreeLosses
+	threeLossesWithLeader.initialLeader = 0b00100
+	requireNoViolation(t, map[string]bounds{
+		"5 nodes, 3 losses": threeLossesWithLeader,
+		"3 nodes, 3 terms":  {nodeCount: 3, candidates: []nodeSet{2: 0b111, 3: 0b111, 4: 0b111}, faultTargets: []nodeSet{0b100}, faultKinds: allFaults, delayedSenders: 0b111},
+		"3 nodes, 2 faults": {nodeCount: 3, candidates: []nodeSet{2: 0b111, 3: 0b111}, faultTargets: []nodeSet{0b100, 0b110}, faultKinds: allFaults, delayedSenders: 0b111},
+		"3 nodes, 3 faults": {nodeCount: 3, candidates: []nodeSet{2: 0b001, 3: 0b010}, faultTargets: []nodeSet{0b100, 0b111, 0b111}, faultKinds: allFaults},
+		"4 nodes, 1 fault":  {nodeCount: 4, candidates: []nodeSet{2: 0b0111, 3: 0b0111}, faultTargets: []nodeSet{0b0100}, faultKinds: allFaults, delayedSenders: 0b0100},
+		"5 nodes, 1 fault":  {nodeCount: 5, candidates: []nodeSet{2: 0b00011, 3: 0b00010}, faultTargets: []nodeSet{0b00100}, faultKinds: oldDisks, delayedSenders: 0b00100},
+		"5 nodes, 2 faults": {nodeCount: 5, candidates: []nodeSet{2: 0b00011}, faultTargets: []nodeSet{0b00100, 0b01100}, faultKinds: oldDisks},
+	})
+}
+
+func TestSearchFindsViolationWithoutRule(t *testing.T) {
+	t.Parallel()
+	fiveNodesDelayed := fiveNodesTwoTerms
+	fiveNodesDelayed.delayedSenders = 0b00100
+	const twoLeaders, lostEntry = "two leaders", "lacks the committed entry"
+	for _, testCase := range []struct {
+		removedRule rule
+		limits      bounds
+		expected    string
+	}{
+		{ruleFloor, threeNodes, lostEntry},
+		{ruleNoVote, threeNodes, twoLeaders},
+		{ruleQuorumSize, threeNodesTwoFaults, twoLeaders},
+		{ruleQuorumSize, fiveNodesOneTerm, twoLeaders},
+		{ruleRelay, fiveNodesOneTerm, twoLeaders},
+		{ruleRelay, fiveNodesTwoTerms, lostEntry},
+		{ruleDiscount, fiveNodesOneTerm, twoLeaders},
+		{ruleDiscount, fiveNodesTwoTerms, lostEntry},
+		{ruleDropStale, fiveNodesDelayed, lostEntry},
+		{ruleSimultaneous, fiveNodesThreeLosses, lostEntry},
+	} {
+		t.Run(fmt.Sprintf("%s, %d nodes, %s", testCase.removedRule, testCase.limits.nodeCount, testCase.expected), func(t *testing.T) {
+			require.Contains(t, runSearch(t, testCase.limits, testCase.removedRule).violation, testCase.expected)
+		})
+	}
+}
