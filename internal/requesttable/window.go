@@ -78,7 +78,8 @@ func (w *window) insertEntry(added entry) bool {
 		if cap(target) < maxWindowCapacity {
 			target = make([]entry, 0, min(2*cap(target)+1, maxWindowCapacity))
 		}
-		w.buffer, w.start = append(target, w.getEntries()...), 0
+		target = append(target, w.getEntries()...)
+		w.buffer, w.start = target, 0
 	}
 	w.buffer = slices.Insert(w.buffer, w.start+index, added)
 	if len(w.getEntries()) > transaction.RetainedOutcomeCount {

@@ -14,11 +14,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"hubbard.example/ledgerkv/internal/snapshot"
 )
 
 const (
-	databaseFormat = pebble.FormatValueSeparation
-	tableSuffix    = ".sst"
+	databaseFormat       = pebble.FormatValueSeparation
+	tableSuffix          = ".sst"
+	manifestMarkerPrefix = "marker.manifest."
 	// writebackBytes is the unit of sync_file_range for deltas and compactions.
 	// A larger burst of writeback delays WAL syncs on the same disk.
 	writebackBytes = 256 << 10
@@ -216,6 +219,13 @@ type guardedFS struct {
 func (f *guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if err := f.database.writeFailure.getError(); err != nil {
 		return nil, err
+	}
+	// Pebble syncs a new MANIFEST's directory entry together with the marker that
+	// names it. A crash could keep only the marker, unless a sync separates them.
+	if strings.HasPrefix(f.PathBase(name), manifestMarkerPrefix) {
+		if err := snapshot.SyncDirectory(f.FS, f.PathDir(name)); err != nil {
+			return nil, err
+		}
 	}
 	return f.FS.Create(name, category)
 }
