@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -83,6 +84,20 @@ func Run(ctx context.Context, options Options) (err error) {
 		return err
 	}
 	return r.staging.removeAll()
+}
+
+// HasSource reports whether a peer's store is at requiredIndex or later, so that
+// a replica is not closed for a Run that cannot succeed.
+func HasSource(ctx context.Context, peers []Peer, nodeID ledger.NodeID, requiredIndex cluster.LogIndex) bool {
+	return slices.ContainsFunc(peers, func(peer Peer) bool {
+		probe := session{receiver: &receiver{Options: Options{NodeID: nodeID}}, peer: peer}
+		inventory, err := probe.getInventory(ctx)
+		if err != nil {
+			return false
+		}
+		probe.releaseLease(ctx)
+		return inventory.GetDurableIndex() >= requiredIndex
+	})
 }
 
 func (r *receiver) openStore() (err error) {

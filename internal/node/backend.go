@@ -21,7 +21,7 @@ const statusSyncTimeout = 250 * time.Millisecond
 
 func (n *Node) getInstance() (*instance, error) {
 	if current := n.instance.Load(); current != nil {
-		return current, nil
+		return current, n.repairs.checkStore()
 	}
 	return nil, fmt.Errorf("%w: %s", cluster.ErrUnavailable, *n.outage.Load())
 }
@@ -149,7 +149,11 @@ func (n *Node) GetCheckpoint() (ledger.Checkpoint, []byte, error) {
 // getReplicaStatus describes the replica, or its absence.
 func (n *Node) getReplicaStatus() replica.Status {
 	if current := n.instance.Load(); current != nil {
-		return current.getStatus()
+		status := current.getStatus()
+		if err := n.repairs.checkStore(); err != nil {
+			status.Role, status.Detail = cluster.RoleRecovering, err.Error()
+		}
+		return status
 	}
 	status := replica.Status{Detail: *n.outage.Load()}
 	status.Role = cluster.RoleRecovering

@@ -56,7 +56,7 @@ func openDataDirectory(options Options) (_ *dataDirectory, err error) {
 	if err := d.lockFile(filepath.Join(options.DataDirectory, lockFileName), "data directory "+options.DataDirectory); err != nil {
 		return nil, err
 	}
-	if err := checkIdentity(options); err != nil {
+	if err := checkIdentity(options); err != nil && !isDiskFull(err) {
 		return nil, err
 	}
 	if _, err := os.Stat(d.joinedPath); err == nil {

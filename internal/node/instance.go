@@ -76,6 +76,9 @@ func (n *Node) runReplica(ctx context.Context) error {
 		current.runner.Stop()
 		return err
 	}
+	if n.repairs.checkStore() != nil {
+		current.replica.Resign()
+	}
 	current.publishStatus()
 	n.instance.Store(current)
 

@@ -45,6 +45,7 @@ type Node struct {
 	logger    *slog.Logger
 	directory *dataDirectory
 	transport *transport.Transport
+	repairs   *repairState
 
 	// instance is nil while no replica is open; outage then says why.
 	instance atomic.Pointer[instance]
@@ -54,7 +55,7 @@ type Node struct {
 
 // Run serves until ctx ends, then hands over leadership, drains and returns nil.
 func Run(ctx context.Context, options Options) (err error) {
-	n := &Node{options: options, config: options.Config, logger: options.Logger}
+	n := &Node{options: options, config: options.Config, logger: options.Logger, repairs: newRepairState()}
 	n.setOutage("starting")
 	if n.directory, err = openDataDirectory(options); err != nil {
 		return err
@@ -71,6 +72,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		Listener:      peerListener,
 		PeerAddresses: n.getPeerAddresses(),
 		Handler:       peerHandler{n},
+		Routes:        n.repairs,
 		Logger:        n.logger,
 	})
 	defer func() { err = errors.Join(err, n.transport.Close()) }()

@@ -6,11 +6,18 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
+	"syscall"
 	"time"
 
+	"hubbard.example/ledgerkv/internal/catchup"
+	"hubbard.example/ledgerkv/internal/chunkstore"
 	"hubbard.example/ledgerkv/internal/cluster"
 	"hubbard.example/ledgerkv/internal/consensus"
 	"hubbard.example/ledgerkv/internal/replica"
+	"hubbard.example/ledgerkv/internal/store"
+	"hubbard.example/ledgerkv/internal/wal"
+	"hubbard.example/ledgerkv/ledger"
 )
 
 const (
@@ -20,47 +27,98 @@ const (
 )
 
 // superviseReplica keeps a replica open until ctx ends, or until an error that
-// only a new process or an operator can mend.
+// only a new process or an operator can correct.
 func (n *Node) superviseReplica(ctx context.Context) error {
-	divergedPath := filepath.Join(n.options.DataDirectory, divergedFileName)
+	if reason, err := os.ReadFile(n.getDataPath(divergedFileName)); err == nil {
+		n.refuseService(ctx, string(reason))
+	}
+	n.loadDamageMarker()
 	for ctx.Err() == nil {
-		if reason, err := os.ReadFile(divergedPath); err == nil {
-			n.logger.Error("not serving", "reason", string(reason))
-			n.setOutage("%s. Keep the data directory as evidence, and restart this node with an empty one", reason)
-			<-ctx.Done()
-			break
+		// If the disk was full at start-up, the identity is not yet written.
+		err := checkIdentity(n.options)
+		if err == nil {
+			err = n.runReplica(ctx)
 		}
-		err := n.runReplica(ctx)
-		switch {
-		case err == nil:
-		case errors.Is(err, replica.ErrDiverged):
-			if writeErr := writeFileDurably(divergedPath, []byte(err.Error())); writeErr != nil {
-				return errors.Join(err, writeErr)
+		if err != nil {
+			if err := n.handleFailure(ctx, err); err != nil {
+				return err
 			}
-		case errors.Is(err, consensus.ErrSuperseded):
-			n.logger.Warn("rejoining", "cause", err)
-		default:
-			return err
 		}
 	}
 	return nil
 }
 
-// watchReplica passes on what happens outside the loop: damage that the store
-// finds in the background, and the operator's override.
-func (n *Node) watchReplica(ctx context.Context, current *instance) {
-	ticker := time.NewTicker(watchInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
+// handleFailure returns nil once the replica may be opened again, or ctx has ended.
+func (n *Node) handleFailure(ctx context.Context, cause error) error {
+	_, isBehind := errors.AsType[*consensus.BehindError](cause)
+	_, isChunkDamaged := errors.AsType[*chunkstore.DamageError](cause)
+	if errors.Is(cause, store.ErrDamaged) {
+		n.recordStoreDamage(cause)
+	}
+	switch {
+	case errors.Is(cause, replica.ErrDiverged):
+		if err := writeFileDurably(n.getDataPath(divergedFileName), []byte(cause.Error())); err != nil {
+			return errors.Join(cause, err)
 		}
+		n.refuseService(ctx, cause.Error())
+	case isDiskFull(cause):
+		n.waitForDiskSpace(ctx, cause)
+	case errors.Is(cause, syscall.EIO) && !isChunkDamaged:
+		// After a failed write or fsync, the page cache may differ from the disk.
+		return fmt.Errorf("stopping after an I/O error in %s; check the disk before restarting: %w", n.options.DataDirectory, cause)
+	case isBehind, errors.Is(cause, errRebuildDue), errors.Is(cause, store.ErrDamaged), errors.Is(cause, ledger.ErrCorrupt):
+		return n.repairFiles(ctx, cause)
+	case errors.Is(cause, consensus.ErrSuperseded), errors.Is(cause, wal.ErrCorrupt):
+		n.logger.Warn("rejoining", "cause", cause)
+		sleepUntilCanceled(ctx, n.repairs.reopenBackoff.getNextDelay(maxRepairDelay))
+	default:
+		return cause
+	}
+	return nil
+}
+
+// repairFiles runs one repair. The replica is reopened even if no peer could
+// help, so that it votes and answers rejoin probes until the next attempt.
+func (n *Node) repairFiles(ctx context.Context, cause error) error {
+	sleepUntilCanceled(ctx, n.repairs.reopenBackoff.getNextDelay(maxRepairDelay))
+	switch err := n.runCatchUp(ctx, cause); {
+	case err == nil || ctx.Err() != nil:
+		return nil
+	case errors.Is(err, catchup.ErrNoSource), errors.Is(err, store.ErrDamaged):
+		n.logger.Warn("repair must wait for a peer", "cause", cause, "error", err)
+		n.setOutage("waiting for a peer to repair from: %v; %v", cause, err)
+		return nil
+	case errors.Is(err, replica.ErrDiverged), isDiskFull(err):
+		return n.handleFailure(ctx, err)
+	default:
+		return fmt.Errorf("repair %s: %w", n.options.DataDirectory, err)
+	}
+}
+
+// refuseService keeps the status endpoint up, and nothing else, until ctx ends.
+func (n *Node) refuseService(ctx context.Context, reason string) {
+	n.logger.Error("not serving", "reason", reason)
+	n.setOutage("%s. Keep the data directory as evidence, and restart this node with an empty one", reason)
+	<-ctx.Done()
+}
+
+func (n *Node) getDataPath(name string) string {
+	return filepath.Join(n.options.DataDirectory, name)
+}
+
+// watchReplica runs the work outside the loop of an open replica, until ctx ends.
+func (n *Node) watchReplica(ctx context.Context, current *instance) {
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	maintenance := newMaintainer(n, current)
+	for _, work := range []func(context.Context){maintenance.servePeers, maintenance.requestRebuild, maintenance.repairChunks, maintenance.scrubStore, maintenance.scrubChunks} {
+		workers.Go(func() { work(ctx) })
+	}
+	for sleepUntilCanceled(ctx, watchInterval) {
 		if err := current.replica.GetStore().GetDamage(); err != nil {
 			current.stopWithError(err)
 		}
-		if os.Remove(filepath.Join(n.options.DataDirectory, forceRejoinFileName)) == nil && current.getStatus().Role == cluster.RoleRecovering {
+		if os.Remove(n.getDataPath(forceRejoinFileName)) == nil && current.getStatus().Role == cluster.RoleRecovering {
 			current.postAction(current.replica.ForceRejoin)
 		}
 	}

@@ -1,0 +1,50 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"syscall"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"hubbard.example/ledgerkv/internal/store"
+)
+
+const (
+	// A node resumes when a tenth of its disk is free, or maxResumeBytes. It
+	// stops at none, so a few freed blocks do not make it flap.
+	resumeFractionDivisor = 10
+	maxResumeBytes        = 1 << 30
+	// maxDiskDelay spaces the retries if writes fail although the file system
+	// reports free space, as under a quota or without free inodes.
+	maxDiskDelay = 30 * time.Second
+)
+
+func isDiskFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+// waitForDiskSpace returns when the disk has enough free space, or ctx ends.
+func (n *Node) waitForDiskSpace(ctx context.Context, cause error) {
+	n.logger.Error("disk is full; not serving until space is free", "cause", cause)
+	n.setOutage("disk is full: %v", cause)
+	n.repairs.metrics.diskFull.Set(1)
+	defer n.repairs.metrics.diskFull.Set(0)
+	options := n.getStoreOptions()
+	// Opening the store removes the partial files of the failed write, which may
+	// be what fills the disk. Any failure recurs when the replica opens.
+	if committed, err := store.Open(options); err == nil {
+		_ = committed.Close()
+	}
+	for delay := max(n.repairs.diskBackoff.getNextDelay(maxDiskDelay), watchInterval); sleepUntilCanceled(ctx, delay); delay = watchInterval {
+		usage, err := options.FS.GetDiskUsage(options.DataDirectory)
+		resumeBytes := min(usage.TotalBytes/resumeFractionDivisor, maxResumeBytes)
+		if err != nil || usage.AvailBytes >= resumeBytes {
+			n.logger.Info("retrying after a full disk", "free_bytes", usage.AvailBytes)
+			return
+		}
+		n.setOutage("disk is full: %s has %s free, and the node resumes at %s",
+			options.DataDirectory, humanize.IBytes(usage.AvailBytes), humanize.IBytes(resumeBytes))
+	}
+}

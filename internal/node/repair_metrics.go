@@ -1,0 +1,68 @@
+package node
+
+import "github.com/prometheus/client_golang/prometheus"
+
+// The values of the label "kind".
+const (
+	kindCatchUp  = "catch_up"
+	kindChunk    = "chunk"
+	kindSnapshot = "snapshot"
+	kindStore    = "store"
+)
+
+type repairMetrics struct {
+	damageFound   *prometheus.CounterVec
+	repairs       *prometheus.CounterVec
+	receivedBytes prometheus.Counter
+	rebuildDue    prometheus.GaugeFunc
+	damagedChunks prometheus.Gauge
+	diskFull      prometheus.Gauge
+
+	scrubbedBytes   *prometheus.CounterVec
+	scrubPasses     *prometheus.CounterVec
+	scrubbedVersion prometheus.Gauge
+}
+
+func newRepairMetrics(state *repairState) repairMetrics {
+	describeMetric := func(name, help string) prometheus.Opts {
+		return prometheus.Opts{Namespace: "ledgerkv", Name: name, Help: help}
+	}
+	newCounters := func(name, help string, labels ...string) *prometheus.CounterVec {
+		return prometheus.NewCounterVec(prometheus.CounterOpts(describeMetric(name, help)), labels)
+	}
+	newGauge := func(name, help string) prometheus.Gauge {
+		return prometheus.NewGauge(prometheus.GaugeOpts(describeMetric(name, help)))
+	}
+	m := repairMetrics{
+		damageFound:   newCounters("damage_found_total", "Damaged or missing files found, by kind.", "kind"),
+		repairs:       newCounters("repairs_total", "Attempts to copy state from peers, by kind and result.", "kind", "result"),
+		receivedBytes: prometheus.NewCounter(prometheus.CounterOpts(describeMetric("catch_up_received_bytes_total", "Bytes copied from peers for catch-up and repair."))),
+		rebuildDue: prometheus.NewGaugeFunc(prometheus.GaugeOpts(describeMetric("rebuild_due", "1 while the store or a snapshot file is damaged.")),
+			func() float64 { return convertBool(state.needsRebuild()) }),
+		damagedChunks:   newGauge("damaged_chunks", "Damaged sealed chunks, or runs of missing ones, that wait for a copy."),
+		diskFull:        newGauge("disk_full", "1 while the node waits for disk space."),
+		scrubbedBytes:   newCounters("scrub_bytes_total", "Bytes that the scrub has verified, by kind.", "kind"),
+		scrubPasses:     newCounters("scrub_passes_total", "Completed scrub passes, by kind.", "kind"),
+		scrubbedVersion: newGauge("scrub_chunk_version", "Last version that the current or latest pass over the chunks has verified."),
+	}
+	// A series that starts at zero lets an alert see its first increase.
+	for _, kind := range []string{kindChunk, kindSnapshot, kindStore} {
+		m.damageFound.WithLabelValues(kind)
+		m.scrubPasses.WithLabelValues(kind)
+	}
+	return m
+}
+
+func (m repairMetrics) listCollectors() []prometheus.Collector {
+	return []prometheus.Collector{
+		m.damageFound, m.repairs, m.receivedBytes, m.rebuildDue, m.damagedChunks, m.diskFull, m.scrubbedBytes, m.scrubPasses, m.scrubbedVersion,
+	}
+}
+
+func (m repairMetrics) recordRepair(kind string, err error) {
+	result := "succeeded"
+	if err != nil {
+		result = "failed"
+	}
+	m.repairs.WithLabelValues(kind, result).Inc()
+}

@@ -1,0 +1,181 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"hubbard.example/ledgerkv/internal/catchup"
+	"hubbard.example/ledgerkv/internal/chunkstore"
+	"hubbard.example/ledgerkv/internal/cluster"
+	"hubbard.example/ledgerkv/internal/store"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+const (
+	// A lease ends after one to two leaseIntervals without a renewal.
+	leaseInterval = time.Minute
+	// maxOnlineRepairDelay spaces the attempts of a node that is serving.
+	maxOnlineRepairDelay = 30 * time.Second
+)
+
+// maintainer holds the workers that serve, verify and repair the files of one open replica.
+type maintainer struct {
+	*Node
+	current      *instance
+	scrubLimiter *rate.Limiter
+
+	rebuildSignal chan struct{}
+	chunkSignal   chan struct{}
+}
+
+func newMaintainer(n *Node, current *instance) *maintainer {
+	return &maintainer{
+		Node:          n,
+		current:       current,
+		scrubLimiter:  newLimiter(n.config.ScrubBytesPerSecond),
+		rebuildSignal: make(chan struct{}, 1),
+		chunkSignal:   make(chan struct{}, 1),
+	}
+}
+
+func sendSignal(signal chan<- struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
+	}
+}
+
+// waitForSignal reports whether signal came before ctx ended.
+func waitForSignal(ctx context.Context, signal <-chan struct{}) bool {
+	select {
+	case <-ctx.Done():
+	case <-signal:
+	}
+	return ctx.Err() == nil
+}
+
+// servePeers makes the replica a source for catch-up, unless its store is damaged.
+func (m *maintainer) servePeers(ctx context.Context) {
+	if m.repairs.checkStore() != nil {
+		return
+	}
+	source := catchup.NewSource(m.current.replica.GetStore(), m.current.replica.GetChunks())
+	defer source.Close()
+	m.repairs.sourceHandler.Store(new(catchup.NewHandler(source, func(err error) {
+		// A request that outlives the replica may fail because of the repair itself.
+		if ctx.Err() == nil {
+			m.reportDamage(err)
+		}
+	})))
+	defer m.repairs.sourceHandler.Store(nil)
+	for sleepUntilCanceled(ctx, leaseInterval) {
+		source.ExpireLeases()
+	}
+}
+
+// reportDamage starts the repair that err calls for, and reports whether there is one.
+func (m *maintainer) reportDamage(err error) bool {
+	if damage, isChunkDamaged := errors.AsType[*chunkstore.DamageError](err); isChunkDamaged {
+		m.reportChunkDamage(damage)
+		return true
+	}
+	if !errors.Is(err, store.ErrDamaged) {
+		return false
+	}
+	if storeErr := m.current.replica.GetStore().GetDamage(); storeErr != nil {
+		m.current.stopWithError(storeErr)
+	} else if !m.repairs.hasSnapshotDamage.Swap(true) {
+		m.logger.Error("snapshot files are damaged", "error", err)
+		m.repairs.metrics.damageFound.WithLabelValues(kindSnapshot).Inc()
+		sendSignal(m.rebuildSignal)
+	}
+	return true
+}
+
+func (m *maintainer) reportChunkDamage(damage *chunkstore.DamageError) {
+	if name, _ := ledger.ParseChunkName(damage.FileName); !name.IsSealed() {
+		// Reopening truncates an unsealed chunk at the damage; the rest is replayed or fetched.
+		m.current.stopWithError(damage)
+		return
+	}
+	m.repairs.chunkMutex.Lock()
+	defer m.repairs.chunkMutex.Unlock()
+	if m.repairs.damagedChunks[damage.FirstVersion] != nil {
+		return
+	}
+	m.logger.Error("chunk is damaged", "error", damage)
+	m.repairs.metrics.damageFound.WithLabelValues(kindChunk).Inc()
+	m.repairs.damagedChunks[damage.FirstVersion] = damage
+	m.repairs.metrics.damagedChunks.Set(float64(len(m.repairs.damagedChunks)))
+	sendSignal(m.chunkSignal)
+}
+
+// repairChunks replaces damaged sealed chunks while the replica serves.
+func (m *maintainer) repairChunks(ctx context.Context) {
+	sendSignal(m.chunkSignal) // An earlier replica may have left some.
+	throttle := newThrottle(ctx, newLimiter(catchUpBytesPerSecond), m.repairs.metrics.receivedBytes)
+	var retries backoff
+	for waitForSignal(ctx, m.chunkSignal) {
+		isComplete := true
+		for _, damage := range m.listDamagedChunks() {
+			isComplete = m.repairChunk(ctx, damage, throttle) && isComplete
+		}
+		if !isComplete && sleepUntilCanceled(ctx, retries.getNextDelay(maxOnlineRepairDelay)) {
+			sendSignal(m.chunkSignal)
+		}
+	}
+}
+
+func (m *maintainer) listDamagedChunks() (damaged []*chunkstore.DamageError) {
+	m.repairs.chunkMutex.Lock()
+	defer m.repairs.chunkMutex.Unlock()
+	for _, first := range slices.Sorted(maps.Keys(m.repairs.damagedChunks)) {
+		damaged = append(damaged, m.repairs.damagedChunks[first])
+	}
+	return damaged
+}
+
+func (m *maintainer) repairChunk(ctx context.Context, damage *chunkstore.DamageError, throttle catchup.Throttle) (isRepaired bool) {
+	err := catchup.RepairChunk(ctx, m.current.replica.GetChunks(), damage, m.listPeers(m.current.getStatus().LeaderID), throttle)
+	if ctx.Err() != nil {
+		return false
+	}
+	m.repairs.metrics.recordRepair(kindChunk, err)
+	switch {
+	case errors.Is(err, catchup.ErrNoSource):
+		m.logger.Warn("chunk repair must wait for a peer", "error", err)
+	case err != nil:
+		m.current.stopWithError(err)
+	default:
+		m.logger.Info("replaced a chunk from a peer", "file", damage.FileName)
+		m.repairs.chunkMutex.Lock()
+		defer m.repairs.chunkMutex.Unlock()
+		delete(m.repairs.damagedChunks, damage.FirstVersion)
+		m.repairs.metrics.damagedChunks.Set(float64(len(m.repairs.damagedChunks)))
+	}
+	return err == nil
+}
+
+// requestRebuild stops the replica for a rebuild that is due, once a peer can supply it.
+func (m *maintainer) requestRebuild(ctx context.Context) {
+	if !m.repairs.needsRebuild() && !waitForSignal(ctx, m.rebuildSignal) {
+		return
+	}
+	var retries backoff
+	for sleepUntilCanceled(ctx, max(retries.getNextDelay(maxRepairDelay), watchInterval)) {
+		status := m.current.getStatus()
+		if !catchup.HasSource(ctx, m.listPeers(status.LeaderID), m.config.NodeID, m.current.replica.GetStore().GetDurableIndex()) {
+			continue
+		}
+		if status.Role == cluster.RoleLeader {
+			m.current.resign(handoverTimeout)
+		}
+		m.current.stopWithError(errRebuildDue)
+		return
+	}
+}

@@ -1,0 +1,66 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
+)
+
+const (
+	minBackoffDelay = 50 * time.Millisecond
+	// backoffResetInterval without a failure makes the next retry immediate again.
+	backoffResetInterval = time.Minute
+	// throttleUnitBytes accumulate before a throttle consults its limiter.
+	throttleUnitBytes = 64 << 10
+	// throttleBurstBytes lets a transfer recover the time that a timer overslept.
+	throttleBurstBytes = 1 << 20
+)
+
+// backoff spaces the retries of an operation that keeps failing.
+type backoff struct {
+	delay   time.Duration
+	resetAt time.Time
+}
+
+// getNextDelay returns zero at first, then delays that double up to maxDelay.
+func (b *backoff) getNextDelay(maxDelay time.Duration) time.Duration {
+	if time.Now().After(b.resetAt) {
+		b.delay = 0
+	} else {
+		b.delay = min(max(2*b.delay, minBackoffDelay), maxDelay)
+	}
+	b.resetAt = time.Now().Add(b.delay + backoffResetInterval)
+	return b.delay
+}
+
+// sleepUntilCanceled reports whether duration passed before ctx ended.
+func sleepUntilCanceled(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(duration):
+	}
+	return ctx.Err() == nil
+}
+
+func newLimiter(bytesPerSecond int64) *rate.Limiter {
+	return rate.NewLimiter(rate.Limit(bytesPerSecond), throttleBurstBytes)
+}
+
+// newThrottle returns a function, for one goroutine, that counts bytes and
+// blocks to keep them within limiter. It fails when ctx ends.
+func newThrottle(ctx context.Context, limiter *rate.Limiter, counter prometheus.Counter) func(bytes int) error {
+	pendingBytes := 0
+	return func(bytes int) error {
+		counter.Add(float64(bytes))
+		for pendingBytes += bytes; pendingBytes >= throttleUnitBytes; {
+			stepBytes := min(pendingBytes, throttleBurstBytes)
+			if err := limiter.WaitN(ctx, stepBytes); err != nil {
+				return err
+			}
+			pendingBytes -= stepBytes
+		}
+		return ctx.Err()
+	}
+}
