@@ -103,7 +103,7 @@ func (f *faultSchedule) drawVictim() *Node {
 // drawGroup returns victim and up to maxCount-1 other nodes.
 func (f *faultSchedule) drawGroup(victim *Node, maxCount int) []*Node {
 	others := f.cluster.GetOtherNodes(victim)
-	f.cluster.random.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	shuffleElements(f.cluster.random, others)
 	return append(others[:f.cluster.random.IntN(max(maxCount, 1))], victim)
 }
 

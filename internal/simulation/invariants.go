@@ -46,9 +46,17 @@ func (c *Cluster) CheckInvariants() {
 	c.reporter.Helper()
 	c.HealFaults()
 	lastID := c.commitOnEveryNode()
-	c.RunUntil(fmt.Sprintf("all nodes have converged and checkpointed %v", lastID), func() bool { return c.hasConverged(lastID) })
-	c.RunFor(settleDuration)
-	c.RunUntil("all nodes are idle", func() bool { return c.hasConverged(lastID) })
+	var settledVersion ledger.Version
+	var settledAt time.Time
+	c.RunUntil(fmt.Sprintf("all nodes have converged and checkpointed %v", lastID), func() bool {
+		if !c.hasConverged(lastID) {
+			return false
+		}
+		if version := c.Checker.GetLastID().Version; version != settledVersion {
+			settledVersion, settledAt = version, c.GetTime().Add(settleDuration)
+		}
+		return c.GetTime().After(settledAt)
+	})
 
 	c.check(c.Checker.CheckAnswers())
 	chunkFiles, err := c.Checker.ComputeChunkFiles()

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"hubbard.example/ledgerkv/internal/catchup"
 	"hubbard.example/ledgerkv/internal/cluster"
 	"hubbard.example/ledgerkv/internal/consensus"
 	"hubbard.example/ledgerkv/internal/rejoin"
@@ -25,7 +26,6 @@ const (
 	witnessPath   = "/witness"
 
 	storeCacheBytes = 1 << 20
-	repairInterval  = 50 * time.Millisecond
 )
 
 // process is one replica from Open to Close, with the loop and the supervisor
@@ -38,8 +38,10 @@ type process struct {
 
 	// replica is nil while the process repairs its data directory.
 	replica *replica.Replica
-	witness *rejoin.Witness
+	source  *catchup.Source
 	status  replica.Status
+	// stopCatchUp, unless nil, ends a suspended catch-up.
+	stopCatchUp func()
 
 	ended, paused, resigning bool
 	// interruptible is set while product code runs, and not during checks.
@@ -91,8 +93,8 @@ func (p *process) getStoreOptions() store.Options {
 
 func (p *process) openReplica() {
 	c, n := p.cluster, p.node
-	var err error
-	if p.witness, err = rejoin.OpenWitness(n.volatileDisk, witnessPath, fmt.Sprint(n.bootCount)); err != nil {
+	witness, err := rejoin.OpenWitness(n.volatileDisk, witnessPath, fmt.Sprint(n.bootCount))
+	if err != nil {
 		c.check(err)
 		return
 	}
@@ -101,7 +103,7 @@ func (p *process) openReplica() {
 		Store:             p.getStoreOptions(),
 		WAL:               wal.Options{CacheBytes: c.config.WALCacheBytes, MinSegmentBytes: c.config.WALSegmentBytes, MaxSegmentBytes: c.config.WALSegmentBytes},
 		WALRetentionBytes: c.config.WALRetentionBytes,
-		Witness:           p.witness,
+		Witness:           witness,
 		HasJoined:         n.hasJoined,
 		OnJoined: func() error {
 			n.hasJoined = n.hasJoined || !p.ended
@@ -119,7 +121,7 @@ func (p *process) openReplica() {
 		p.handleError(err)
 		return
 	}
-	p.status = p.replica.GetStatus()
+	p.source, p.status = catchup.NewSource(p.replica.GetStore(), p.replica.GetChunks()), p.replica.GetStatus()
 	p.checkLedgerEnd()
 	p.checkNewSnapshots()
 	p.requestRound()
@@ -187,6 +189,7 @@ func (p *process) closeReplica(cause error) bool {
 	closing := p.replica
 	p.replica = nil
 	closing.Stop()
+	p.source.Close()
 	var err error
 	if !p.runInterruptibly(func() { err = closing.Close(cause) }) {
 		return false
@@ -209,6 +212,9 @@ func (p *process) endProcess() {
 // releaseResources stops the goroutines of a replica whose disk has been abandoned.
 func (p *process) releaseResources() {
 	p.ended = true
+	if p.stopCatchUp != nil {
+		p.stopCatchUp()
+	}
 	if p.replica != nil {
 		_ = p.replica.Close(nil)
 	}
@@ -219,7 +225,7 @@ func (p *process) handleError(cause error) {
 	c := p.cluster
 	if behind, isBehind := errors.AsType[*consensus.BehindError](cause); isBehind {
 		c.recordEvent("replica behind the WAL", fmt.Sprintf("%v: %v", p.node, cause))
-		p.rounds.addAction(c.drawLatency(c.config.DiskLatency), func() { p.catchUp(behind) })
+		p.rounds.addAction(c.drawLatency(c.config.DiskLatency), func() { p.startCatchUp(behind) })
 	} else if errors.Is(cause, consensus.ErrSuperseded) {
 		c.recordEvent("superseded incarnation", p.node)
 		p.rounds.addAction(c.drawLatency(c.config.DiskLatency), p.openReplica)

@@ -106,6 +106,10 @@ func drawElement[Element any](random *rand.Rand, elements ...Element) Element {
 	return elements[random.IntN(len(elements))]
 }
 
+func shuffleElements[Element any](random *rand.Rand, elements []Element) {
+	random.Shuffle(len(elements), func(i, j int) { elements[i], elements[j] = elements[j], elements[i] })
+}
+
 // seedReporter implements Reporter outside a test's goroutine.
 type seedReporter struct{ cleanup func() }
 

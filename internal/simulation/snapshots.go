@@ -18,15 +18,15 @@ const snapshotsDirectory = DataDirectory + "/" + store.SnapshotsDirectoryName
 
 var everyKey = transaction.ScanRange{Limit: math.MaxInt32, MaxBytes: math.MaxInt32}
 
-func (n *Node) listManifests() []ledger.Version {
+func (n *Node) listSnapshotFiles() snapshot.Contents {
 	contents, err := snapshot.NewDirectory(n.disk, snapshotsDirectory).ListContents()
 	n.check(err)
-	return contents.Manifests
+	return contents
 }
 
 // checkNewSnapshots checks each manifest when it appears, since retention removes it later.
 func (p *process) checkNewSnapshots() {
-	for _, version := range p.node.listManifests() {
+	for _, version := range p.node.listSnapshotFiles().Manifests {
 		if version > p.checkedSnapshot {
 			p.checkedSnapshot = version
 			p.node.check(p.node.checkManifest(version))
@@ -71,21 +71,25 @@ func (n *Node) checkManifest(version ledger.Version) error {
 	return nil
 }
 
-// checkSnapshotPoints requires that all nodes retain the same snapshots, through
-// the last snapshot point, and restores a random one of a random node.
+// checkSnapshotPoints requires a manifest for every snapshot point, and restores
+// a random snapshot of a random node. A catch-up's lease suspends retention, so
+// nodes may differ in how far back their files reach.
 func (c *Cluster) checkSnapshotPoints() {
-	chosen := drawElement(c.random, c.Nodes...)
-	versions, lastVersion := chosen.listManifests(), c.Checker.GetLastID().Version
-	for _, node := range c.Nodes {
-		if actual := node.listManifests(); !slices.Equal(actual, versions) {
-			node.check(fmt.Errorf("P3: it retains the snapshots %v, and %v retains %v", actual, chosen, versions))
+	for version := c.Genesis.SnapshotInterval; version <= c.Checker.GetLastID().Version; version += c.Genesis.SnapshotInterval {
+		manifest, err := snapshot.ParseManifest(c.manifests[version])
+		if err != nil {
+			c.check(fmt.Errorf("P3: no replica wrote the snapshot of version %d: %w", version, err))
+			return
+		}
+		for _, node := range c.Nodes {
+			files := node.listSnapshotFiles()
+			if isRetained := len(files.Deltas) == 0 || manifest.LogIndex >= files.Deltas[0]; isRetained && !slices.Contains(files.Manifests, version) {
+				node.check(fmt.Errorf("P3: it lacks the snapshot of version %d at log index %d, and has the deltas %v", version, manifest.LogIndex, files.Deltas))
+			}
 		}
 	}
-	lastPoint := lastVersion - lastVersion%c.Genesis.SnapshotInterval
-	if lastPoint != 0 && c.manifests[lastPoint] == nil {
-		c.check(fmt.Errorf("P3: no replica wrote the snapshot of version %d", lastPoint))
-	}
-	if len(versions) > 0 {
+	chosen := drawElement(c.random, c.Nodes...)
+	if versions := chosen.listSnapshotFiles().Manifests; len(versions) > 0 {
 		chosen.check(chosen.checkRestoredSnapshot(drawElement(c.random, versions...)))
 	}
 }
