@@ -126,7 +126,9 @@ func (n *Node) advanceElection() time.Time {
 }
 
 func (n *Node) startCampaign() {
-	if n.mayCampaign() {
+	if n.isBelowFloor() {
+		n.reviewFloor()
+	} else if n.mayCampaign() {
 		_ = n.raft.Campaign()
 		n.refreshState()
 	}

@@ -95,6 +95,8 @@ type Node struct {
 	// Exactly one of raft and poll is set, except while the poll's result is being synced.
 	raft *raft.RawNode
 	poll *rejoin.Poll
+	// floorReview starts when a node below its floor finds no leader.
+	floorReview *rejoin.FloorReview
 
 	metadata rejoin.Metadata
 	// incarnationEncoding caches metadata.Incarnations; nil after a change.

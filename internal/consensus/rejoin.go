@@ -87,7 +87,7 @@ func (n *Node) isBelowFloor() bool {
 
 // getReport describes this node as of the last Flush.
 func (n *Node) getReport(nonce uint64) rejoin.Report {
-	report := rejoin.Report{Nonce: nonce, Polling: n.raft == nil, StartID: n.startID, Term: ledger.Term(n.hardState.GetTerm()), Metadata: n.metadata}
+	report := rejoin.Report{Nonce: nonce, Polling: n.raft == nil, StartID: n.startID, Term: ledger.Term(n.hardState.GetTerm()), LogEnd: n.lastPosition, Metadata: n.metadata}
 	if !n.isBelowFloor() {
 		report.Floor = n.lastPosition
 	}
@@ -161,11 +161,39 @@ func (n *Node) changeVoter(change raftpb.ConfChangeType, voterID uint64) {
 	n.raft.ApplyConfChange(&raftpb.ConfChange{Type: &change, NodeId: &voterID})
 }
 
-// HandleReport passes a peer's report to the poll.
+// HandleReport passes a peer's report to the poll or the floor review.
 func (n *Node) HandleReport(peerID ledger.NodeID, report rejoin.Report) {
 	if n.poll != nil {
 		n.poll.AddReport(peerID, report)
 	}
+	if n.floorReview == nil || !n.floorReview.AddReport(peerID, report) {
+		return
+	}
+	n.Flush()
+	floor, complete := n.floorReview.EndRound(n.getReport(0))
+	if !complete {
+		n.sendProbes(n.floorReview.GetProbe())
+		return
+	}
+	n.floorReview = nil
+	if floor.Compare(n.metadata.Floor) < 0 {
+		n.options.Logger.Warn("lowering a floor that no disk holds", "floor", n.metadata.Floor.String(), "highest_log_end", floor.String())
+		n.lowerFloor(floor)
+	}
+}
+
+// reviewFloor takes the place of a campaign on a node below its floor.
+func (n *Node) reviewFloor() {
+	if n.floorReview == nil {
+		n.floorReview = rejoin.NewFloorReview(n.peerIDs, n.metadata.Certified, n.options.Random)
+	}
+	n.sendProbes(n.floorReview.GetProbe())
+}
+
+func (n *Node) lowerFloor(floor cluster.LogPosition) {
+	n.metadata.Floor = floor
+	n.submitWrite(&logWrite{update: wal.Update{Metadata: n.metadata.Encode()}})
+	n.refreshState()
 }
 
 // ForceRejoin is the operator's override: it completes the poll with the
@@ -176,9 +204,7 @@ func (n *Node) ForceRejoin() {
 	if n.raft == nil {
 		n.forceRejoin = true
 	} else if n.isBelowFloor() {
-		n.metadata.Floor = n.lastPosition
-		n.submitWrite(&logWrite{update: wal.Update{Metadata: n.metadata.Encode()}})
-		n.refreshState()
+		n.lowerFloor(n.lastPosition)
 	}
 }
 
@@ -189,17 +215,22 @@ func (n *Node) advancePoll() time.Time {
 	previousProbe, _ := n.poll.GetProbe()
 	probeIsDue := !n.now.Before(n.nextProbeAt)
 	if own := n.getReport(0); n.poll.Advance(own, n.forceRejoin && probeIsDue) {
+		n.metadata.FloorCoversLoss = own.IsKnownIncomplete()
 		n.completePoll(n.poll.GetResult(own))
 		return n.now.Add(probeInterval)
 	}
 	if probe, recipients := n.poll.GetProbe(); probeIsDue || probe != previousProbe {
 		n.nextProbeAt = n.now.Add(probeInterval)
-		for _, peerID := range recipients {
-			probe.RecipientIncarnation = n.metadata.Incarnations[peerID]
-			n.options.Network.Send(peerID, transport.ControlLane, probe.Encode())
-		}
+		n.sendProbes(probe, recipients)
 	}
 	return n.nextProbeAt
+}
+
+func (n *Node) sendProbes(probe rejoin.Probe, recipients []ledger.NodeID) {
+	for _, peerID := range recipients {
+		probe.RecipientIncarnation = n.metadata.Incarnations[peerID]
+		n.options.Network.Send(peerID, transport.ControlLane, probe.Encode())
+	}
 }
 
 // completePoll stores the poll's result, and starts Raft once that is durable.

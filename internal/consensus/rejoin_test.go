@@ -144,7 +144,7 @@ func TestCandidateLearnsIncarnationsFromNodesBelowFloor(t *testing.T) {
 	c.commitEntry(3, 4, 5)
 }
 
-func TestUnreachableFloorBlocksUntilForced(t *testing.T) {
+func TestFloorThatNoDiskHoldsIsLowered(t *testing.T) {
 	c := startCluster(t, 3)
 	position := c.commitEntry(c.memberIDs...)
 	c.isDelivered = isPollMessage
@@ -156,11 +156,24 @@ func TestUnreachableFloorBlocksUntilForced(t *testing.T) {
 	}
 	c.members[1].rebootWithDisk(vfs.NewCrashableMem())
 	c.connectOnly(c.memberIDs...)
+	c.requireEntrySurvives(position)
+}
+
+func TestFloorBlocksUntilForcedAfterSuccessiveLossesOfMajority(t *testing.T) {
+	c := startCluster(t, 3)
+	position := c.commitEntry(c.memberIDs...)
+	c.connectOnly(1, 2)
+	c.commitEntry(1, 2)
+	c.isDelivered = isPollMessage
+	for _, id := range []ledger.NodeID{2, 1} {
+		c.members[id].rebootWithDisk(vfs.NewCrashableMem())
+		c.waitUntilRejoined(id)
+	}
+	c.connectOnly(c.memberIDs...)
 	require.Nil(t, c.waitForLeader(c.memberIDs...))
 	require.Contains(t, c.members[2].node.DescribeRecovery(), "must reach")
 
 	c.members[2].node.ForceRejoin()
-	c.members[3].node.ForceRejoin()
 	c.requireEntrySurvives(position)
 }
 

@@ -44,15 +44,22 @@ type Report struct {
 	// StartID is random for each start of the sender.
 	StartID uint64
 	Term    ledger.Term
-	// Metadata is the sender's, with Floor raised to the end of its log.
+	LogEnd  cluster.LogPosition
+	// Metadata is the sender's, with Floor raised to LogEnd.
 	Metadata
+}
+
+// IsKnownIncomplete reports whether the sender knows that its disk lost data,
+// and has not regained it.
+func (r *Report) IsKnownIncomplete() bool {
+	return r.Disk != DiskIntact || r.FloorCoversLoss && r.LogEnd != r.Floor
 }
 
 // Encode returns the message.
 func (r *Report) Encode() []byte {
 	buffer := codec.AppendUvarint([]byte{byte(cluster.ReportMessage)}, r.Nonce)
 	buffer = codec.AppendUvarint(codec.AppendBool(buffer, r.Polling), r.StartID)
-	return r.appendFields(codec.AppendUvarint(buffer, r.Term))
+	return r.appendFields(appendPosition(codec.AppendUvarint(buffer, r.Term), r.LogEnd))
 }
 
 // DecodeReport decodes the body of a message.
@@ -63,6 +70,7 @@ func DecodeReport(body []byte) (Report, error) {
 		Polling:  decoder.ReadBool(),
 		StartID:  decoder.ReadUvarint(),
 		Term:     ledger.Term(decoder.ReadUvarint()),
+		LogEnd:   readPosition(&decoder),
 		Metadata: readMetadata(&decoder),
 	}
 	if err := decoder.Finish(); err != nil {

@@ -10,7 +10,8 @@
 //     forgotten promise first learns to discard that promise.
 //  2. A term in which it casts no vote, at least that of any vote that counted.
 //  3. A floor, at least every entry whose acknowledgement counted. It neither
-//     campaigns with nor votes for a log below the floor.
+//     campaigns with nor votes for a log below the floor. A FloorReview lowers
+//     a floor that no disk holds any more.
 //
 // docs/guarantees.md gives the argument.
 package rejoin
@@ -93,9 +94,11 @@ type Metadata struct {
 	Disk DiskState
 	// Certified is the incarnation of the last poll that completed on this disk.
 	// Unlike the number of an aborted poll, it is never used again.
-	Certified    Incarnation
-	Floor        cluster.LogPosition
-	Incarnations Incarnations
+	Certified Incarnation
+	Floor     cluster.LogPosition
+	// FloorCoversLoss is set if the disk was known to lack data when it got Floor.
+	FloorCoversLoss bool
+	Incarnations    Incarnations
 }
 
 // Encode returns the stored form.
@@ -121,7 +124,7 @@ func DecodeMetadata(encoding []byte) (Metadata, error) {
 
 func (m *Metadata) appendFields(buffer []byte) []byte {
 	buffer = codec.AppendUvarint(append(buffer, byte(m.Disk)), m.Certified)
-	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, m.Floor.Term), m.Floor.Index)
+	buffer = codec.AppendBool(appendPosition(buffer, m.Floor), m.FloorCoversLoss)
 	return m.Incarnations.AppendEncoding(buffer)
 }
 
@@ -130,7 +133,19 @@ func readMetadata(decoder *codec.Decoder) Metadata {
 	if disk > DiskIntact {
 		decoder.Fail("unknown disk state %d", disk)
 	}
-	certified := Incarnation(decoder.ReadUvarint())
-	floor := cluster.LogPosition{Term: ledger.Term(decoder.ReadUvarint()), Index: cluster.LogIndex(decoder.ReadUvarint())}
-	return Metadata{Disk: disk, Certified: certified, Floor: floor, Incarnations: ReadIncarnations(decoder)}
+	return Metadata{
+		Disk:            disk,
+		Certified:       Incarnation(decoder.ReadUvarint()),
+		Floor:           readPosition(decoder),
+		FloorCoversLoss: decoder.ReadBool(),
+		Incarnations:    ReadIncarnations(decoder),
+	}
+}
+
+func appendPosition(buffer []byte, position cluster.LogPosition) []byte {
+	return codec.AppendUvarint(codec.AppendUvarint(buffer, position.Term), position.Index)
+}
+
+func readPosition(decoder *codec.Decoder) cluster.LogPosition {
+	return cluster.LogPosition{Term: ledger.Term(decoder.ReadUvarint()), Index: cluster.LogIndex(decoder.ReadUvarint())}
 }
