@@ -1,0 +1,43 @@
+package main
+
+import (
+	"regexp"
+	"strings"
+
+	"hubbard.example/ledgerkv/internal/overlay"
+)
+
+// mutation is a deliberate defect and the test that must detect it.
+type mutation struct {
+	// name is unique and has the form "group/defect".
+	name  string
+	edits []overlay.Replacement
+	// packagePath is the package of the test, such as "./internal/simulation".
+	packagePath string
+	// test is the exact name of a test, or "Test/subtest".
+	test string
+	// expectedFailure must occur in the output of the failed test. It tells
+	// the intended consequence of the defect from an unrelated failure.
+	expectedFailure string
+}
+
+// mutations is the table that the mutations_*.go files fill.
+var mutations []mutation
+
+// registerMutations is called from the init function of each mutations_*.go file.
+func registerMutations(group ...mutation) {
+	mutations = append(mutations, group...)
+}
+
+func (m mutation) getPatch() overlay.Patch {
+	return overlay.Patch{Replacements: m.edits}
+}
+
+// getRunPattern returns the value for go test's -run flag that selects only m.test.
+func (m mutation) getRunPattern() string {
+	levels := strings.Split(m.test, "/")
+	for index, level := range levels {
+		levels[index] = "^" + regexp.QuoteMeta(level) + "$"
+	}
+	return strings.Join(levels, "/")
+}
