@@ -193,6 +193,10 @@ func (r *Replica) scheduleFlush(flush *store.Flush) {
 	}, func() {
 		r.applier.pendingFlushes--
 		r.confirmApplied()
+		if r.applier.unconfirmedCount > 0 {
+			// Raft reads the entries that it takes for unapplied. A pending flush trims instead.
+			return
+		}
 		replicatedIndex := r.consensus.GetReplicatedIndex()
 		r.options.Scheduler.Schedule(stage.Maintenance, func() stage.Event {
 			return stage.ReportError(r.log.Trim(position.Log.Index, replicatedIndex, r.options.WALRetentionBytes))
