@@ -24,9 +24,11 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
+// DeltaSuffix ends the name of a delta.
+const DeltaSuffix = ".delta"
+
 const (
 	basePrefix     = "base-"
-	deltaSuffix    = ".delta"
 	manifestSuffix = ".manifest"
 	numberDigits   = 20
 )
@@ -38,7 +40,7 @@ func FormatBaseName(index cluster.LogIndex) string {
 
 // FormatDeltaName returns the name of the delta that ends at index.
 func FormatDeltaName(index cluster.LogIndex) string {
-	return fmt.Sprintf("%0*d%s", numberDigits, index, deltaSuffix)
+	return fmt.Sprintf("%0*d%s", numberDigits, index, DeltaSuffix)
 }
 
 // FormatManifestName returns the name of the manifest of version.
@@ -100,7 +102,7 @@ func (d *Directory) ListContents() (Contents, error) {
 	for _, name := range names {
 		if index, ok := parseName(name, basePrefix, ""); ok {
 			contents.Bases = append(contents.Bases, cluster.LogIndex(index))
-		} else if index, ok := parseName(name, "", deltaSuffix); ok {
+		} else if index, ok := parseName(name, "", DeltaSuffix); ok {
 			contents.Deltas = append(contents.Deltas, cluster.LogIndex(index))
 		} else if version, ok := parseName(name, "", manifestSuffix); ok {
 			contents.Manifests = append(contents.Manifests, ledger.Version(version))

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -21,6 +22,7 @@ import (
 const (
 	databaseFormat       = pebble.FormatValueSeparation
 	tableSuffix          = ".sst"
+	walSuffix            = ".log"
 	manifestMarkerPrefix = "marker.manifest."
 	// writebackBytes is the unit of sync_file_range for deltas and compactions.
 	// A larger burst of writeback delays WAL syncs on the same disk.
@@ -104,11 +106,26 @@ func openDatabase(options Options, path string, isReadOnly bool) (*database, err
 	names, _ := options.DatabaseFS.List(path) // Open reports an unreadable directory.
 	pebbleOptions.ErrorIfNotExists = slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, tableSuffix) })
 
+	// Pebble creates empty WAL files even without a WAL. Replaying one makes Open
+	// flush, and Open repeats a failed flush forever, as on a full disk.
+	for _, name := range names {
+		if strings.HasSuffix(name, walSuffix) && !isReadOnly {
+			if err := options.DatabaseFS.Remove(options.DatabaseFS.PathJoin(path, name)); err != nil {
+				return nil, fmt.Errorf("open database %s: %w", path, err)
+			}
+		}
+	}
+
 	var err error
 	if opened.DB, err = pebble.Open(path, pebbleOptions); err != nil {
 		return nil, fmt.Errorf("open database %s: %w", path, classifyParseError(cmp.Or(opened.writeFailure.getError(), err)))
 	}
-	if err := opened.writeFailure.getError(); err != nil {
+	if !isReadOnly {
+		// A checkpoint is valid only after this process has written a MANIFEST. Excising
+		// a span outside every keyspace writes one, and unlike a flush it can fail.
+		err = opened.Excise(context.Background(), pebble.KeyRange{Start: []byte{0}, End: []byte{0, 0}})
+	}
+	if err := cmp.Or(opened.writeFailure.getError(), opened.checkError(err)); err != nil {
 		return nil, fmt.Errorf("open database %s: %w", path, errors.Join(err, opened.Close()))
 	}
 	return opened, nil
@@ -138,7 +155,7 @@ func (d *database) Fatalf(format string, arguments ...any) {
 
 func (d *database) recordFailure(err error) {
 	if err = d.checkError(err); !errors.Is(err, ErrDamaged) && d.writeFailure.setError(err) {
-		d.logger.Error("store write failed", "error", err)
+		d.logger.Error("store write failed", "error", err.Error())
 	}
 }
 
@@ -148,7 +165,7 @@ func (d *database) checkError(err error) error {
 		return nil
 	}
 	if err = classifyError(err); errors.Is(err, ErrDamaged) && d.damage.setError(err) {
-		d.logger.Error("store is damaged", "error", err)
+		d.logger.Error("store is damaged", "error", err.Error())
 	}
 	return err
 }

@@ -152,13 +152,7 @@ func TestFullDiskAtEveryWriteOfAFlush(t *testing.T) {
 		var remainingWrites atomic.Int64
 		remainingWrites.Store(1 << 30)
 		memory := vfs.NewMem()
-		store, err := Open(newTestOptions(errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-			needsSpace := slices.Contains([]errorfs.OpKind{errorfs.OpCreate, errorfs.OpLink, errorfs.OpFileWrite, errorfs.OpFileSync, errorfs.OpFileSyncData}, operation.Kind)
-			if needsSpace && remainingWrites.Add(-1) < 0 {
-				return syscall.ENOSPC
-			}
-			return nil
-		}))))
+		store, err := Open(newTestOptions(newFullDisk(memory, &remainingWrites)))
 		require.NoError(t, err)
 		var flush *Flush
 		for index := 2; flush == nil; index++ {
@@ -221,4 +215,38 @@ func FuzzDecodeRows(f *testing.F) {
 			require.Equal(t, decoded, actual)
 		}
 	})
+}
+
+func TestFullDiskAtEveryWriteOfOpen(t *testing.T) {
+	states := generateHistory(14, 20)
+	memory := vfs.NewMem()
+	store := openTestStore(t, newTestOptions(memory))
+	states.applyThrough(t, store, states.getLastIndex())
+	require.NoError(t, store.Close())
+	for allowedWrites := int64(0); ; allowedWrites++ {
+		var remainingWrites atomic.Int64
+		remainingWrites.Store(allowedWrites)
+		// Pebble panics if the fsync of its directory fails after a MANIFEST rotation.
+		store, err := Open(newTestOptions(newFullDisk(memory, &remainingWrites, "/data/store")))
+		if err == nil {
+			require.Positive(t, allowedWrites)
+			states.requireState(t, store)
+			remainingWrites.Store(1 << 30)
+			require.NoError(t, store.Close())
+			return
+		}
+		require.ErrorIs(t, err, syscall.ENOSPC)
+		require.NotErrorIs(t, err, ErrDamaged)
+	}
+}
+
+// newFullDisk fails every operation that needs space once remainingWrites is used up.
+func newFullDisk(fs vfs.FS, remainingWrites *atomic.Int64, exemptPaths ...string) vfs.FS {
+	return errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		needsSpace := slices.Contains([]errorfs.OpKind{errorfs.OpCreate, errorfs.OpLink, errorfs.OpFileWrite, errorfs.OpFileSync, errorfs.OpFileSyncData}, operation.Kind)
+		if needsSpace && !slices.Contains(exemptPaths, operation.Path) && remainingWrites.Add(-1) < 0 {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
 }

@@ -237,6 +237,12 @@ func (s *Store) GetDamage() error {
 	return s.database.damage.getError()
 }
 
+// GetWriteFailure returns the first failed write of the database, or nil. It may
+// be a background compaction's; the next flush fails with it.
+func (s *Store) GetWriteFailure() error {
+	return s.database.writeFailure.getError()
+}
+
 // GetPosition returns the position after the last applied entry.
 func (s *Store) GetPosition() Position {
 	s.mutex.RLock()

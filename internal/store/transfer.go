@@ -13,6 +13,7 @@ import (
 
 	"hubbard.example/ledgerkv/internal/cluster"
 	"hubbard.example/ledgerkv/internal/snapshot"
+	"hubbard.example/ledgerkv/ledger"
 )
 
 // File is an immutable file. Name is relative to the snapshots directory, with
@@ -32,6 +33,12 @@ type Base struct {
 type Delta struct {
 	PreviousIndex cluster.LogIndex
 	Position      Position
+	// Root is the ledger's tree root at Position.
+	Root ledger.Hash
+}
+
+func (m *metadata) describeDelta() Delta {
+	return Delta{PreviousIndex: m.previousIndex, Position: m.Position, Root: m.root}
 }
 
 // DeltaFile is a retained delta.
@@ -45,9 +52,11 @@ type DeltaFile struct {
 // A receiver needs no manifests: it derives them from the base and the deltas.
 type Listing struct {
 	DurableIndex cluster.LogIndex
-	Bases        []Base
-	Deltas       []DeltaFile
-	Manifests    []File
+	// OldestBaseIndex is where every replica's retained files start; a pin may keep older ones.
+	OldestBaseIndex cluster.LogIndex
+	Bases           []Base
+	Deltas          []DeltaFile
+	Manifests       []File
 }
 
 // Pin prevents the removal of snapshot files, also of those written after it.
@@ -78,6 +87,11 @@ func (p *Pin) OpenFile(name string) (vfs.File, error) {
 	return file, nil
 }
 
+// VerifyFile checks the block checksums of a file of a Listing, if it has any.
+func (p *Pin) VerifyFile(name string) error {
+	return VerifyTable(p.store.options, p.store.snapshots.GetPath(name), nil)
+}
+
 // ListFiles lists the files that exist now. A later call extends an earlier one.
 func (p *Pin) ListFiles() (Listing, error) {
 	durable := p.store.getDurableMetadata()
@@ -85,7 +99,7 @@ func (p *Pin) ListFiles() (Listing, error) {
 	if err != nil {
 		return Listing{}, err
 	}
-	listing := Listing{DurableIndex: durable.Log.Index}
+	listing := Listing{DurableIndex: durable.Log.Index, OldestBaseIndex: max(durable.retention.OldestBase.Index, cluster.GenesisPosition.Index)}
 	for _, index := range selectThrough(contents.Bases, durable.Log.Index) {
 		base, err := p.describeBase(index)
 		if err != nil {
@@ -142,7 +156,7 @@ func (p *Pin) describeDelta(index cluster.LogIndex) (delta DeltaFile, err error)
 		delta.metadata, err = readDeltaMetadata(reader, p.store.options.Genesis.LedgerID)
 		return err
 	})
-	delta.Delta = Delta{PreviousIndex: delta.metadata.previousIndex, Position: delta.metadata.Position}
+	delta.Delta = delta.metadata.describeDelta()
 	return delta, err
 }
 

@@ -82,7 +82,7 @@ func (d *database) verifyDigest(reader pebble.Reader, throttle Throttle) error {
 // VerifyDelta checks every block of the delta at path and describes it.
 func VerifyDelta(options Options, path string) (Delta, error) {
 	delta, err := verifyDeltaFile(options.applyDefaults(), path, nil)
-	return Delta{PreviousIndex: delta.previousIndex, Position: delta.Position}, err
+	return delta.describeDelta(), err
 }
 
 // VerifyBase checks every block and the state digest of the base directory at
@@ -94,7 +94,7 @@ func VerifyBase(options Options, path string, throttle Throttle) (Position, erro
 		return Position{}, fmt.Errorf("list base %s: %w", path, classifyError(err))
 	}
 	for _, name := range names {
-		if err := verifyTable(options, options.FS.PathJoin(path, name), throttle); err != nil {
+		if err := VerifyTable(options, options.FS.PathJoin(path, name), throttle); err != nil {
 			return Position{}, err
 		}
 	}
@@ -102,12 +102,12 @@ func VerifyBase(options Options, path string, throttle Throttle) (Position, erro
 	return base.Position, err
 }
 
-// verifyTable checks the block checksums of path if it names an sstable.
-func verifyTable(options Options, path string, throttle Throttle) error {
-	if !strings.HasSuffix(path, tableSuffix) {
+// VerifyTable checks the block checksums of path if it names a table or a delta.
+func VerifyTable(options Options, path string, throttle Throttle) error {
+	if !strings.HasSuffix(path, tableSuffix) && !strings.HasSuffix(path, snapshot.DeltaSuffix) {
 		return nil
 	}
-	return readTable(options.FS, path, throttle, (*sstable.Reader).ValidateBlockChecksums)
+	return readTable(options.applyDefaults().FS, path, throttle, (*sstable.Reader).ValidateBlockChecksums)
 }
 
 // readBase opens a base read-only, calls verify if it is not nil, and returns the metadata.
@@ -150,7 +150,7 @@ func (s *Store) VerifySnapshotFiles(throttle Throttle) error {
 	}
 	for _, base := range listing.Bases {
 		for _, file := range base.Files {
-			if err := verifyTable(s.options, s.snapshots.GetPath(file.Name), throttle); err != nil && !errors.Is(err, os.ErrNotExist) {
+			if err := VerifyTable(s.options, s.snapshots.GetPath(file.Name), throttle); err != nil && !errors.Is(err, os.ErrNotExist) {
 				return err
 			}
 		}
