@@ -1,17 +1,18 @@
 package catchup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"math"
+	"slices"
 	"sync"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"hubbard.example/ledgerkv/internal/chunkstore"
-	"hubbard.example/ledgerkv/internal/cluster"
-	"hubbard.example/ledgerkv/internal/snapshot"
 	"hubbard.example/ledgerkv/internal/store"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -118,22 +119,17 @@ func (s *Source) buildInventory(held *lease) (Inventory, error) {
 	if err != nil {
 		return Inventory{}, err
 	}
-	inventory := Inventory{FormatVersion: inventoryFormatVersion, BaseIndex: cluster.GenesisPosition.Index}
+	inventory := Inventory{FormatVersion: inventoryFormatVersion, BaseIndex: listing.OldestBaseIndex}
 	for _, listed := range listing.Deltas {
-		delta := Delta{PreviousIndex: listed.PreviousIndex, Index: listed.Position.Log.Index, Version: listed.Position.LastID.Version}
-		if delta.Root, err = s.chunks.GetRootHash(delta.Version); err != nil {
-			return Inventory{}, err
-		}
+		delta := Delta{PreviousIndex: listed.PreviousIndex, Index: listed.Position.Log.Index, Version: listed.Position.LastID.Version, Root: listed.Root}
 		if delta.File, err = held.describeFile(listed.Name); err != nil {
 			return Inventory{}, err
 		}
 		inventory.Deltas = append(inventory.Deltas, delta)
 	}
 	var base store.Base
-	for _, candidate := range listing.Bases {
-		if len(inventory.selectDeltasAfter(candidate.Index)) >= snapshot.BaseOverlapFlushes {
-			base, inventory.BaseIndex = candidate, candidate.Index
-		}
+	if index := slices.IndexFunc(listing.Bases, func(base store.Base) bool { return base.Index == inventory.BaseIndex }); index >= 0 {
+		base = listing.Bases[index]
 	}
 	inventory.BaseFiles = make([]File, len(base.Files))
 	for index, listed := range base.Files {
@@ -163,20 +159,36 @@ func (l *lease) describeFile(name string) (File, error) {
 	return File{Name: name, SizeBytes: info.Size(), ModifiedAt: info.ModTime().UnixNano()}, nil
 }
 
-// OpenSnapshotFile implements Peer.
-func (s *Source) OpenSnapshotFile(_ context.Context, receiverID ledger.NodeID, name string, offset int64) (io.ReadCloser, error) {
+// renewLease returns the pin of a lease that covers the named file.
+func (s *Source) renewLease(receiverID ledger.NodeID, name string) (*store.Pin, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	held := s.leases[receiverID]
-	if held == nil || !held.listedNames[name] || offset < 0 {
-		return nil, fmt.Errorf("open snapshot file %.128q at offset %d: no lease of node %d covers it", name, offset, receiverID)
+	if held == nil || !held.listedNames[name] {
+		return nil, fmt.Errorf("no lease of node %d covers snapshot file %.128q", receiverID, name)
 	}
 	held.isRenewed = true
-	file, err := held.pin.OpenFile(name)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%w: %w", store.ErrDamaged, err)
-	} else if err != nil {
+	return held.pin, nil
+}
+
+// OpenSnapshotFile implements Peer. It verifies the file first, so that damage
+// is found by the replica that must repair it.
+func (s *Source) OpenSnapshotFile(_ context.Context, receiverID ledger.NodeID, name string, offset int64) (io.ReadCloser, error) {
+	if offset < 0 {
+		return nil, fmt.Errorf("open snapshot file %.128q: offset is %d, expected at least 0", name, offset)
+	}
+	pin, err := s.renewLease(receiverID, name)
+	if err != nil {
 		return nil, err
+	}
+	var file vfs.File
+	if err = pin.VerifyFile(name); err == nil {
+		file, err = pin.OpenFile(name)
+	}
+	if err != nil {
+		// If the lease ended meanwhile, a missing file is not damage.
+		_, leaseErr := s.renewLease(receiverID, name)
+		return nil, cmp.Or(leaseErr, err)
 	}
 	return struct {
 		io.Reader

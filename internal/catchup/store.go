@@ -87,9 +87,9 @@ func (s *session) verifyDelta(path string, expected Delta) error {
 	if err != nil {
 		return err
 	}
-	if actual.PreviousIndex != expected.PreviousIndex || actual.Position.Log.Index != expected.Index || actual.Position.LastID.Version != expected.Version {
-		return fmt.Errorf("%w: delta %s leads from log index %d to %d and version %d, which differs from the inventory",
-			store.ErrDamaged, expected.Name, actual.PreviousIndex, actual.Position.Log.Index, actual.Position.LastID.Version)
+	if actual.PreviousIndex != expected.PreviousIndex || actual.Position.Log.Index != expected.Index || actual.Position.LastID.Version != expected.Version || actual.Root != expected.Root {
+		return fmt.Errorf("%w: delta %s leads from log index %d to %d, version %d and root %v, which differs from the inventory",
+			store.ErrDamaged, expected.Name, actual.PreviousIndex, actual.Position.Log.Index, actual.Position.LastID.Version, actual.Root)
 	}
 	return nil
 }
@@ -105,7 +105,7 @@ func (s *session) assembleBase(ctx context.Context, inventory Inventory) error {
 	}
 	for index, file := range inventory.BaseFiles {
 		s.startStep("copying file %d of %d of %s", index+1, len(inventory.BaseFiles), path.Dir(file.Name))
-		source, err := s.downloadFile(ctx, file, func(string) error { return nil })
+		source, err := s.downloadFile(ctx, file, func(path string) error { return store.VerifyTable(s.Store, path, nil) })
 		if err == nil {
 			_, err = s.staging.linkIntoAssembly(source, file.Name)
 		}

@@ -78,6 +78,14 @@ func (m *maintainer) servePeers(ctx context.Context) {
 	}
 }
 
+// releaseLeases lets peers remove the files that they retain for an interrupted
+// catch-up of this node. A lease that it cannot release expires.
+func (m *maintainer) releaseLeases(ctx context.Context) {
+	for _, peer := range m.listPeers(0) {
+		_ = peer.ReleaseLease(ctx, m.config.NodeID)
+	}
+}
+
 // reportDamage starts the repair that err calls for, and reports whether there is one.
 func (m *maintainer) reportDamage(err error) bool {
 	if damage, isChunkDamaged := errors.AsType[*chunkstore.DamageError](err); isChunkDamaged {

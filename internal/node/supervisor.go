@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -111,11 +112,15 @@ func (n *Node) watchReplica(ctx context.Context, current *instance) {
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	maintenance := newMaintainer(n, current)
-	for _, work := range []func(context.Context){maintenance.servePeers, maintenance.requestRebuild, maintenance.repairChunks, maintenance.scrubStore, maintenance.scrubChunks} {
+	for _, work := range []func(context.Context){
+		maintenance.servePeers, maintenance.releaseLeases, maintenance.requestRebuild,
+		maintenance.repairChunks, maintenance.scrubStore, maintenance.scrubChunks,
+	} {
 		workers.Go(func() { work(ctx) })
 	}
 	for sleepUntilCanceled(ctx, watchInterval) {
-		if err := current.replica.GetStore().GetDamage(); err != nil {
+		committed := current.replica.GetStore()
+		if err := cmp.Or(committed.GetDamage(), committed.GetWriteFailure()); err != nil {
 			current.stopWithError(err)
 		}
 		if os.Remove(n.getDataPath(forceRejoinFileName)) == nil && current.getStatus().Role == cluster.RoleRecovering {

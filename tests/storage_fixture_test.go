@@ -1,0 +1,192 @@
+package tests
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"hubbard.example/ledgerkv/client"
+	"hubbard.example/ledgerkv/internal/fault"
+	"hubbard.example/ledgerkv/internal/snapshot"
+)
+
+const (
+	storageSnapshotInterval = 25
+	storageValueBytes       = 2500
+	// baseWriteCount writes make the empty store unavailable as a base, and fill several WAL segments.
+	baseWriteCount = (snapshot.BaseIntervalFlushes + snapshot.BaseOverlapFlushes + 1) * storageSnapshotInterval
+)
+
+// storageCluster is three nodes that keep as little WAL as they can. Tests
+// damage victim and write through the other two.
+type storageCluster struct {
+	*fault.Cluster
+	ctx        context.Context
+	t          *testing.T
+	victim     *fault.Node
+	writer     *client.Client
+	writeCount int
+}
+
+func startStorageCluster(t *testing.T) *storageCluster {
+	t.Helper()
+	ctx := newContext(t)
+	local := startCluster(ctx, t, fault.Options{NodeCount: 3, ChunkSizeBytes: 128 << 10, SnapshotInterval: storageSnapshotInterval})
+	c := &storageCluster{Cluster: local, ctx: ctx, t: t, victim: local.Nodes[2], writer: newClient(t, local.GetEndpoints()[:2]...)}
+	require.NoError(t, c.Stop(ctx))
+	for _, node := range c.Nodes {
+		editFile(t, c.getConfigPath(node), func(content []byte) []byte {
+			return append([]byte("wal_retention = \"64 KiB\"\nscrub_per_second = \"100 MiB\"\n"), content...)
+		})
+		require.NoError(t, node.Start())
+	}
+	require.NoError(t, c.WaitUntilReady(ctx))
+	return c
+}
+
+func (c *storageCluster) getConfigPath(node *fault.Node) string {
+	return filepath.Join(filepath.Dir(c.TrustPath), fmt.Sprintf("node-%d", node.ID), "config.toml")
+}
+
+func formatStorageItem(index int) (key string, value []byte) {
+	key = fmt.Sprintf("key/%06d", index)
+	return key, bytes.Repeat([]byte(key), storageValueBytes/len(key))
+}
+
+// writeKeys commits count new keys.
+func (c *storageCluster) writeKeys(count int) {
+	c.t.Helper()
+	var writers errgroup.Group
+	writers.SetLimit(32)
+	for range count {
+		key, value := formatStorageItem(c.writeCount)
+		c.writeCount++
+		writers.Go(func() error {
+			_, err := c.writer.Put(c.ctx, key, value)
+			return err
+		})
+	}
+	require.NoError(c.t, writers.Wait())
+}
+
+// stopVictim stops the victim once it has flushed every snapshot point.
+func (c *storageCluster) stopVictim() {
+	c.t.Helper()
+	committed, err := c.WaitUntilConverged(c.ctx)
+	require.NoError(c.t, err)
+	path := filepath.Join(c.victim.GetSnapshotDirectory(), snapshot.FormatManifestName(committed.Version-committed.Version%storageSnapshotInterval))
+	waitUntil(c.ctx, c.t, path+" exists", func() bool {
+		_, err := os.Stat(path)
+		return err == nil
+	})
+	require.NoError(c.t, c.victim.Terminate(c.ctx))
+}
+
+// waitForMetric waits until the victim's series, given with its labels, is positive.
+func (c *storageCluster) waitForMetric(series string) {
+	c.t.Helper()
+	waitUntil(c.ctx, c.t, series+" is positive", func() bool {
+		require.NoError(c.t, c.CheckExits())
+		return c.getMetric(series) > 0
+	})
+}
+
+// getMetric returns 0 if the series is absent or the victim does not listen yet.
+func (c *storageCluster) getMetric(series string) float64 {
+	response, err := http.Get(c.victim.Endpoint + "/metrics")
+	if err != nil {
+		return 0
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	require.NoError(c.t, err)
+	match := regexp.MustCompile(`(?m)^ledgerkv_` + regexp.QuoteMeta(series) + ` (.*)$`).FindSubmatch(body)
+	if match == nil {
+		return 0
+	}
+	value, err := strconv.ParseFloat(string(match[1]), 64)
+	require.NoError(c.t, err)
+	return value
+}
+
+func formatRepairSeries(kind string) string {
+	return fmt.Sprintf(`repairs_total{kind=%q,result="succeeded"}`, kind)
+}
+
+// requireRecovery requires that the victim serves every write, and that all
+// nodes end with the same chunks and manifests.
+func (c *storageCluster) requireRecovery() {
+	c.t.Helper()
+	require.NoError(c.t, c.WaitUntilReady(c.ctx))
+	// A source removes the files that it retained for the victim at its next flush.
+	c.writeKeys(storageSnapshotInterval)
+	index := 0
+	for item, err := range newClient(c.t, c.victim.Endpoint).ScanAll(c.ctx, client.ScanOptions{Prefix: "key/"}) {
+		require.NoError(c.t, err)
+		key, value := formatStorageItem(index)
+		require.Equal(c.t, key, item.Key)
+		require.Equal(c.t, value, item.Value)
+		index++
+	}
+	require.Equal(c.t, c.writeCount, index)
+
+	waitUntil(c.ctx, c.t, "all nodes have the same sealed chunks and manifests", func() bool {
+		expected := readReplicatedFiles(c.victim)
+		return len(expected) > 0 && maps.Equal(expected, readReplicatedFiles(c.Nodes[0])) && maps.Equal(expected, readReplicatedFiles(c.Nodes[1]))
+	})
+	stopAndAudit(c.ctx, c.t, c.Cluster)
+	require.NoDirExists(c.t, filepath.Join(c.victim.DataDirectory, "catchup"))
+}
+
+// readReplicatedFiles skips a file that a running node removes meanwhile.
+func readReplicatedFiles(node *fault.Node) map[string]string {
+	contents := map[string]string{}
+	for _, pattern := range []string{"ledger/*.chunk", "snapshots/*.manifest"} {
+		paths, _ := filepath.Glob(filepath.Join(node.DataDirectory, pattern))
+		for _, path := range paths {
+			if content, err := os.ReadFile(path); err == nil {
+				contents[filepath.Base(path)] = string(content)
+			}
+		}
+	}
+	return contents
+}
+
+// listFiles returns the victim's files that match pattern, in order, and requires one.
+func (c *storageCluster) listFiles(pattern string) []string {
+	c.t.Helper()
+	paths, err := filepath.Glob(filepath.Join(c.victim.DataDirectory, pattern))
+	require.NoError(c.t, err)
+	require.NotEmpty(c.t, paths, pattern)
+	return paths
+}
+
+// editFile writes in place, so every hard link to the file changes.
+func editFile(t *testing.T, path string, edit func(content []byte) []byte) {
+	t.Helper()
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(path, edit(content), 0o600))
+}
+
+func flipMiddleByte(t *testing.T, path string) {
+	editFile(t, path, func(content []byte) []byte {
+		content[len(content)/2] ^= 1
+		return content
+	})
+}
+
+func removeFile(t *testing.T, path string) {
+	require.NoError(t, os.RemoveAll(path))
+}

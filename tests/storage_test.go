@@ -1,0 +1,239 @@
+package tests
+
+import (
+	"bytes"
+	"errors"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/internal/chunkstore"
+	"hubbard.example/ledgerkv/internal/config"
+	"hubbard.example/ledgerkv/internal/fault"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+func TestFollowerBehindTheWALCatchesUp(t *testing.T) {
+	t.Parallel()
+	for name, missedCount := range map[string]int{"from deltas": baseWriteCount - 10*storageSnapshotInterval, "from a base": baseWriteCount} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startStorageCluster(t)
+			c.writeKeys(2 * storageSnapshotInterval)
+			c.stopVictim()
+			c.writeKeys(missedCount)
+			require.NoError(t, c.victim.Start())
+			c.waitForMetric(formatRepairSeries("catch_up"))
+			c.requireRecovery()
+		})
+	}
+}
+
+func TestWipedNodeCatchesUpDuringWritesAndKills(t *testing.T) {
+	t.Parallel()
+	c := startStorageCluster(t)
+	c.writeKeys(baseWriteCount)
+	forEachNode(t, c.Nodes[2:], (*fault.Node).Kill, (*fault.Node).WipeDisk, (*fault.Node).Start)
+	c.waitForMetric("catch_up_received_bytes_total")
+	forEachNode(t, c.Nodes[2:], (*fault.Node).Kill, (*fault.Node).Start)
+	c.writeKeys(10 * storageSnapshotInterval)
+	c.requireRecovery()
+}
+
+func TestDamagedFileIsRepaired(t *testing.T) {
+	t.Parallel()
+	for target, scenario := range map[string]struct {
+		pattern, repairKind string
+		writeCount          int
+	}{
+		"sealed chunk": {"ledger/*.chunk", "chunk", 200},
+		"delta":        {"snapshots/*.delta", "store", 200},
+		"manifest":     {"snapshots/*.manifest", "store", 200},
+		"store table":  {"store/*.sst", "store", 60},
+		"base table":   {"snapshots/base-*/*.sst", "store", baseWriteCount},
+	} {
+		for action, damageFile := range map[string]func(*testing.T, string){"flipped byte in ": flipMiddleByte, "deleted ": removeFile} {
+			t.Run(action+target, func(t *testing.T) {
+				t.Parallel()
+				c := startStorageCluster(t)
+				c.writeKeys(scenario.writeCount)
+				c.stopVictim()
+				damageFile(t, c.listFiles(scenario.pattern)[0])
+				require.NoError(t, c.victim.Start())
+				c.waitForMetric(formatRepairSeries(scenario.repairKind))
+				c.requireRecovery()
+			})
+		}
+	}
+}
+
+func TestLostDirectoryOrOpenChunkIsRestored(t *testing.T) {
+	t.Parallel()
+	for _, pattern := range []string{"ledger", "ledger/*.open", "store", "snapshots", "wal"} {
+		t.Run(pattern, func(t *testing.T) {
+			t.Parallel()
+			c := startStorageCluster(t)
+			c.writeKeys(200)
+			c.stopVictim()
+			removeFile(t, c.listFiles(pattern)[0])
+			require.NoError(t, c.victim.Start())
+			c.requireRecovery()
+		})
+	}
+}
+
+func TestDamagedWALRejoins(t *testing.T) {
+	t.Parallel()
+	flipValue := func(keyIndex int) func(*testing.T, string) {
+		return func(t *testing.T, path string) {
+			editFile(t, path, func(content []byte) []byte {
+				_, value := formatStorageItem(keyIndex)
+				offset := bytes.Index(content, value)
+				require.Positive(t, offset)
+				content[offset] ^= 1
+				return content
+			})
+		}
+	}
+	flipLastGroup := func(t *testing.T, path string) {
+		editFile(t, path, func(content []byte) []byte {
+			content[len(bytes.TrimRight(content, "\x00"))-1] ^= 1
+			return content
+		})
+	}
+	for name, damageFile := range map[string]func(*testing.T, string){"middle": flipValue(30), "last group": flipLastGroup, "deleted segment": removeFile} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startStorageCluster(t)
+			c.writeKeys(40)
+			c.writeKeys(20)
+			c.stopVictim()
+			damageFile(t, c.listFiles("wal/*.segment")[0])
+			require.NoError(t, c.victim.Start())
+			require.NoError(t, c.WaitUntilReady(c.ctx))
+			require.Contains(t, c.victim.ReadLogTail(), "rejoining through peers")
+			c.requireRecovery()
+		})
+	}
+}
+
+func TestSourceRepairsDamageThatItFindsWhileServing(t *testing.T) {
+	t.Parallel()
+	c := startStorageCluster(t)
+	c.writeKeys(baseWriteCount)
+	// After this pass, the next is an hour away.
+	forEachNode(t, c.Nodes[2:], (*fault.Node).Kill, (*fault.Node).Start)
+	c.waitForMetric(`scrub_passes_total{kind="chunk"}`)
+	flipMiddleByte(t, c.listFiles("ledger/*.chunk")[1])
+	// Node 2 prefers node 3 as its source, unless that leads. A restarted node does not.
+	forEachNode(t, c.Nodes[1:2], (*fault.Node).Kill, (*fault.Node).WipeDisk, (*fault.Node).Start)
+	c.waitForMetric(formatRepairSeries("chunk"))
+	c.requireRecovery()
+}
+
+func TestDamagedStoreWaitsForAPeer(t *testing.T) {
+	t.Parallel()
+	c := startStorageCluster(t)
+	c.writeKeys(60)
+	c.stopVictim()
+	forEachNode(t, c.Nodes[:2], (*fault.Node).Kill)
+	flipMiddleByte(t, c.listFiles("store/*.sst")[0])
+	for range 2 {
+		forEachNode(t, c.Nodes[2:], (*fault.Node).Kill, (*fault.Node).Start)
+		waitUntilRecovering(c.ctx, t, c.victim, "waiting for a peer to repair from")
+		require.Equal(t, http.StatusServiceUnavailable, sendRequest(c.ctx, t, c.victim, http.MethodGet, "/v1/kv/key/000059?consistency=session&min_transaction_id=1.1", "").statusCode)
+	}
+	forEachNode(t, c.Nodes[:2], (*fault.Node).Start)
+	c.requireRecovery()
+}
+
+func TestForgedLedgerStopsServing(t *testing.T) {
+	t.Parallel()
+	c := startStorageCluster(t)
+	c.writeKeys(60)
+	c.stopVictim()
+	forgeLedger(t, c.getConfigPath(c.victim), c.victim.GetLedgerDirectory())
+	for range 2 {
+		forEachNode(t, c.Nodes[2:], (*fault.Node).Kill, (*fault.Node).Start)
+		waitUntilRecovering(c.ctx, t, c.victim, "replica differs from the cluster: the first difference is in versions 1 to 50")
+		require.Equal(t, http.StatusServiceUnavailable, sendRequest(c.ctx, t, c.victim, http.MethodGet, "/v1/kv/key/000000", "").statusCode)
+	}
+	forEachNode(t, c.Nodes[2:], (*fault.Node).Kill, (*fault.Node).WipeDisk, (*fault.Node).Start)
+	c.requireRecovery()
+}
+
+// forgeLedger changes the first value, and recomputes every checksum and tree hash.
+func forgeLedger(t *testing.T, configPath, directory string) {
+	configuration, err := config.Load(configPath)
+	require.NoError(t, err)
+	original, err := chunkstore.Open(vfs.Default, directory, configuration.Genesis)
+	require.NoError(t, err)
+	frames, err := original.ReadFrames(2, 64<<20)
+	require.NoError(t, errors.Join(err, original.Close(), os.RemoveAll(directory)))
+
+	var record ledger.Record
+	var prefix, frame []byte
+	for len(record.Writes) == 0 {
+		prefix = append(prefix, frame...)
+		frame, frames, err = ledger.CutFrame(frames)
+		require.NoError(t, err)
+		require.NoError(t, record.DecodeBody(frame[ledger.FrameHeaderBytes:]))
+	}
+	record.Writes[0].Value[0] ^= 1
+	forged, err := chunkstore.Open(vfs.Default, directory, configuration.Genesis)
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(forged.AppendFrames(append(record.AppendFrame(prefix), frames...)), forged.Close()))
+}
+
+func TestForeignOrNewerDataIsRefused(t *testing.T) {
+	t.Parallel()
+	c, other := startStorageCluster(t), startStorageCluster(t)
+	requireRefusal := func(dataDirectory, expected string) {
+		t.Helper()
+		output, err := exec.CommandContext(c.ctx, binaryPath, "serve", "--config", c.getConfigPath(c.victim), "--data-dir", dataDirectory, "--runtime-dir", t.TempDir()).CombinedOutput()
+		require.Error(t, err)
+		require.Contains(t, string(output), expected)
+	}
+	requireRefusal(c.victim.DataDirectory, "is another ledgerkv process using it?")
+
+	c.writeKeys(30)
+	c.stopVictim()
+	require.NoError(t, other.Stop(other.ctx))
+	requireRefusal(other.victim.DataDirectory, "belongs to node 3 of cluster")
+
+	require.NoError(t, c.victim.SaveDisk())
+	require.NoError(t, errors.Join(os.RemoveAll(c.victim.GetLedgerDirectory()), os.Rename(other.victim.GetLedgerDirectory(), c.victim.GetLedgerDirectory())))
+	requireRefusal(c.victim.DataDirectory, "chunk of another ledger")
+
+	require.NoError(t, c.victim.RestoreDisk())
+	editFile(t, filepath.Join(c.victim.DataDirectory, "identity.json"), func(content []byte) []byte {
+		return bytes.Replace(content, []byte(`"format_version":1`), []byte(`"format_version":2`), 1)
+	})
+	requireRefusal(c.victim.DataDirectory, "has format version 2, and this release reads 1")
+}
+
+func TestPeerOfAnotherClusterIsRefused(t *testing.T) {
+	t.Parallel()
+	c, other := startStorageCluster(t), startStorageCluster(t)
+	c.writeKeys(30)
+	c.stopVictim()
+	addressPattern := regexp.MustCompile(`peer_address = .*`)
+	otherConfig, err := os.ReadFile(other.getConfigPath(other.victim))
+	require.NoError(t, err)
+	editFile(t, c.getConfigPath(c.victim), func(content []byte) []byte {
+		return bytes.Replace(content, addressPattern.Find(content), addressPattern.Find(otherConfig), 1)
+	})
+	require.NoError(t, c.victim.Start())
+	for _, node := range []*fault.Node{c.victim, other.Nodes[0]} {
+		waitUntil(c.ctx, t, "both ends log the refusal", func() bool { return strings.Contains(node.ReadLogTail(), "but node 1 belongs to ledger") })
+	}
+	other.writeKeys(30)
+	other.requireRecovery()
+}
