@@ -13,7 +13,9 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-const catchUpRetryInterval = 50 * time.Millisecond
+// reopenDelay follows a catch-up that found no source. The reopened replica
+// votes and answers probes until it finds itself behind again.
+const reopenDelay = 20 * time.Millisecond
 
 var errPeerUnreachable = errors.New("peer is unreachable")
 
@@ -41,7 +43,7 @@ func (p *process) startCatchUp(behind *consensus.BehindError) {
 			p.rounds.addAction(c.drawLatency(2*c.config.NetworkLatency), advance)
 		case errors.Is(err, catchup.ErrNoSource):
 			c.recordEvent("catch-up without a source", fmt.Sprintf("%v: %v", p.node, err))
-			p.rounds.addAction(catchUpRetryInterval, func() { p.startCatchUp(behind) })
+			p.rounds.addAction(reopenDelay, p.openReplica)
 		case err != nil:
 			p.node.check(fmt.Errorf("catch-up failed: %w", err))
 		default:

@@ -232,7 +232,11 @@ func (n *Node) GetTransactionStatus(id ledger.TransactionID) transaction.Status 
 	if n.GetReplica() == nil {
 		return transaction.StatusUnknown
 	}
-	status, err := n.GetReplica().GetTransactionStatus(id)
+	// Like package node, search the log only if the store does not know.
+	status, err := n.GetReplica().GetStore().GetTransactionStatus(id)
+	if status == transaction.StatusUnknown {
+		status, err = n.GetReplica().GetTransactionStatus(id)
+	}
 	n.check(cmp.Or(err, n.cluster.Checker.RecordStatus(id, status)))
 	return status
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"hubbard.example/ledgerkv/internal/cluster"
+	"hubbard.example/ledgerkv/internal/requesttable"
 	"hubbard.example/ledgerkv/internal/simulation/checker"
 	"hubbard.example/ledgerkv/internal/simulation/memdisk"
 	"hubbard.example/ledgerkv/ledger"
@@ -49,6 +50,7 @@ type Config struct {
 	WALSegmentBytes   int64
 	WALCacheBytes     int
 	WALRetentionBytes int64
+	RequestLimits     requesttable.Limits
 
 	// Latencies are means. Each sample is between a half and one and a half of its mean.
 	NetworkLatency time.Duration
@@ -143,7 +145,9 @@ func (c *Cluster) createNodes() error {
 		}
 		c.Nodes = append(c.Nodes, node)
 	}
-	c.Checker, err = checker.New(genesis)
+	if c.Checker, err = checker.New(genesis); err == nil {
+		c.Checker.DeactivatesClients = c.config.RequestLimits != requesttable.Limits{}
+	}
 	return err
 }
 

@@ -86,6 +86,7 @@ func (p *process) getStoreOptions() store.Options {
 		Genesis:       p.cluster.Genesis,
 		CacheBytes:    storeCacheBytes,
 		FlushBytes:    p.cluster.config.FlushBytes,
+		RequestLimits: p.cluster.config.RequestLimits,
 		Deterministic: true,
 		Logger:        slog.New(logHandler{p}),
 	}

@@ -8,12 +8,16 @@ import (
 	"slices"
 	"time"
 
+	"hubbard.example/ledgerkv/internal/requesttable"
 	"hubbard.example/ledgerkv/internal/simulation/memdisk"
 	"hubbard.example/ledgerkv/ledger"
 )
 
 // faultPhaseDuration is the simulated time for which clients and faults are active.
 const faultPhaseDuration = 1500 * time.Millisecond
+
+// smallRequestLimits deactivate clients by count, by outcomes and after a jump of the wall clock.
+var smallRequestLimits = requesttable.Limits{IdleTimeout: 10 * time.Minute, MaxActiveClients: 4, MaxOutcomes: 60}
 
 // SeedResult describes one random run.
 type SeedResult struct {
@@ -55,7 +59,7 @@ func RunSeed(seed uint64, trace io.Writer) (result SeedResult, err error) {
 		cluster:      c,
 		workload:     startWorkload(c, clients),
 		faults:       drawFaults(random),
-		meanInterval: drawElement[time.Duration](random, 40, 80, 80, 150) * time.Millisecond,
+		meanInterval: drawElement[time.Duration](random, 25, 50, 50, 100) * time.Millisecond,
 		savedDisks:   map[*Node][]*memdisk.Disk{},
 	}
 	faults.scheduleNextFault()
@@ -74,6 +78,7 @@ func drawConfig(random *rand.Rand) Config {
 		WALSegmentBytes:             drawElement[int64](random, 8, 16, 32, 32) << 10,
 		WALCacheBytes:               drawElement(random, 1, 4<<10, 1<<20),
 		WALRetentionBytes:           drawElement[int64](random, 1, 128, 64<<10) << 10,
+		RequestLimits:               drawElement(random, requesttable.Limits{}, requesttable.Limits{}, requesttable.Limits{}, smallRequestLimits),
 		NetworkLatency:              drawElement[time.Duration](random, 50, 200, 200, 2000) * time.Microsecond,
 		DiskLatency:                 drawElement[time.Duration](random, 100, 500, 500, 3000) * time.Microsecond,
 		TaskLatency:                 drawElement[time.Duration](random, 20, 100, 300) * time.Microsecond,
@@ -99,7 +104,7 @@ func drawWorkloadConfig(random *rand.Rand) workloadConfig {
 func drawFaults(random *rand.Rand) []fault {
 	share := drawElement(random, 0.25, 0.5, 1)
 	enabled := slices.DeleteFunc(slices.Clone(allFaults), func(fault) bool { return random.Float64() >= share })
-	return append(enabled, drawElement(random, allFaults...))
+	return append(enabled, drawElement(random, allFaults...), (*faultSchedule).forceElection)
 }
 
 func drawElement[Element any](random *rand.Rand, elements ...Element) Element {

@@ -78,7 +78,7 @@ func (w *workload) startBurst(duration time.Duration) {
 	for range 1 + w.cluster.random.IntN(maxOperationCount) {
 		w.scheduleAction(duration, w.startOperation)
 	}
-	if w.BulkCount > 0 {
+	if w.BulkCount > 0 && w.cluster.GetLeader() != nil && w.cluster.random.IntN(2) == 0 {
 		w.BulkCount--
 		w.submitGroup(w.drawGroup(0, transaction.MaxGroupRequests/2+w.cluster.random.IntN(transaction.MaxGroupRequests/4)), false, 1)
 	}

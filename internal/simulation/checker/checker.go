@@ -15,6 +15,10 @@ import (
 
 // Checker holds the history of one cluster.
 type Checker struct {
+	// DeactivatesClients is set if the request table's limits are so small that
+	// a client may lose every outcome but its highest at any time.
+	DeactivatesClients bool
+
 	genesis  *ledger.Genesis
 	verifier *ledger.Verifier
 

@@ -115,7 +115,10 @@ func (c *Checker) RecordResult(request *Request, result transaction.Result) erro
 		request.effectiveAttemptCount--
 		return request.checkOutcome()
 	case transaction.RequestExpired:
-		return request.checkExpiry()
+		if !c.mayHaveExpired(request) {
+			return fmt.Errorf("%v expired, but its client used too few higher request numbers", request)
+		}
+		return nil
 	case transaction.Accepted:
 		return c.recordDisclosure(request, result.ID)
 	case transaction.Committed:
@@ -180,17 +183,15 @@ func (r *Request) checkOutcome() error {
 	return nil
 }
 
-func (r *Request) checkExpiry() error {
+func (c *Checker) mayHaveExpired(request *Request) bool {
 	higherCount := 0
-	for number := range r.client {
-		if number > r.Number {
+	for number := range request.client {
+		if number > request.Number {
 			higherCount++
 		}
 	}
-	if higherCount < transaction.RetainedOutcomeCount {
-		return fmt.Errorf("%v expired, but its client used only %d higher request numbers", r, higherCount)
-	}
-	return nil
+	// The reserved client of an anonymous request is unknown here.
+	return higherCount >= transaction.RetainedOutcomeCount || c.DeactivatesClients && (higherCount > 0 || request.client == nil)
 }
 
 // CheckAnswers checks every answer against the ledger, which must by now hold all that has committed.
@@ -199,7 +200,7 @@ func (c *Checker) CheckAnswers() error {
 		if request.answer.Code == transaction.Committed && request.committedID.IsZero() {
 			return fmt.Errorf("P1: %v was acknowledged as %v, but is not in the ledger, which ends at %v", request, request.answer.ID, c.GetLastID())
 		}
-		if err := cmp.Or(c.checkRefusal(request), request.checkOrder()); err != nil {
+		if err := cmp.Or(c.checkRefusal(request), c.checkOrder(request)); err != nil {
 			return err
 		}
 	}
@@ -230,18 +231,18 @@ func (c *Checker) checkRefusal(request *Request) error {
 }
 
 // checkOrder requires that the earlier requests of the group took effect first.
-func (r *Request) checkOrder() error {
-	if r.committedID.IsZero() {
+func (c *Checker) checkOrder(request *Request) error {
+	if request.committedID.IsZero() {
 		return nil
 	}
-	for earlier := r.predecessor; earlier != nil; earlier = earlier.predecessor {
+	for earlier := request.predecessor; earlier != nil; earlier = earlier.predecessor {
 		switch {
-		case earlier.committedID.Version > r.committedID.Version:
-			return fmt.Errorf("%v committed as %v, before its predecessor %v", r, r.committedID, earlier.committedID)
+		case earlier.committedID.Version > request.committedID.Version:
+			return fmt.Errorf("%v committed as %v, before its predecessor %v", request, request.committedID, earlier.committedID)
 		case !earlier.committedID.IsZero():
 			return nil
-		case len(earlier.Conditions) == 0 && len(earlier.getVariants()) == 1 && earlier.checkExpiry() != nil:
-			return fmt.Errorf("%v committed as %v without its unconditional predecessor %v", r, r.committedID, earlier)
+		case len(earlier.Conditions) == 0 && len(earlier.getVariants()) == 1 && !c.mayHaveExpired(earlier):
+			return fmt.Errorf("%v committed as %v without its unconditional predecessor %v", request, request.committedID, earlier)
 		}
 	}
 	return nil
