@@ -10,7 +10,19 @@ import (
 	"golang.org/x/time/rate"
 )
 
-const acceptRetryInterval = 50 * time.Millisecond
+const (
+	acceptRetryInterval = 50 * time.Millisecond
+	// reservedDescriptorCount covers the store's open tables, the ledger, the WAL and the peers.
+	reservedDescriptorCount = 10_000
+)
+
+// computeConnectionLimit keeps clients from taking the descriptors that storage
+// needs. A connection that its client has abandoned is held until its request
+// ends, so an outage multiplies the connections of retrying clients.
+func computeConnectionLimit(descriptorLimit uint64) int {
+	available := descriptorLimit - min(descriptorLimit/2, reservedDescriptorCount)
+	return int(min(available, uint64(defaultLimits.maxConnections)))
+}
 
 // limitedListener closes connections above the limit, and retries when the
 // process is out of descriptors or buffers: fasthttp would stop serving.

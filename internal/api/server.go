@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"runtime/debug"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -33,7 +34,12 @@ type Server struct {
 
 // NewServer returns a server and registers its metrics. Backend, Registry and Logger are required.
 func NewServer(options Options) *Server {
-	return newServerWithLimits(options, defaultLimits)
+	limits := defaultLimits
+	var descriptors syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptors); err == nil {
+		limits.maxConnections = computeConnectionLimit(descriptors.Cur)
+	}
+	return newServerWithLimits(options, limits)
 }
 
 func newServerWithLimits(options Options, limits serverLimits) *Server {
