@@ -68,8 +68,8 @@ func (r *Result) GetSummary() (rows []bench.SummaryRow) {
 		writes := load.Writes
 		addRow("load", "%d/s offered by %d terminals for %.1fs; commits in %d terms",
 			load.Options.Rate, load.Options.TerminalCount, load.Options.Duration.Seconds(), load.TermCount)
-		addRow("handoffs", "%d committed, %d refused, %d unknown, %d unsent, %d retries",
-			writes.SuccessCount, writes.RefusedCount, writes.UnknownCount, writes.UnsentCount, writes.RetryCount)
+		addRow("handoffs", "%.0f committed/s; %d committed, %d refused, %d unknown, %d unsent, %d retries",
+			writes.SuccessPerSecond, writes.SuccessCount, writes.RefusedCount, writes.UnknownCount, writes.UnsentCount, writes.RetryCount)
 		addRow("write wait", "%s", writes.Latency)
 	}
 	addRow("history", "%d operations on contended keys", r.OperationCount)
