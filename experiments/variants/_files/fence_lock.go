@@ -1,0 +1,40 @@
+package sequencer
+
+import (
+	"sync"
+
+	"hubbard.example/ledgerkv/internal/transaction"
+)
+
+// fenceLock is embedded in Sequencer. Its mutex guards Sequencer.fence.
+type fenceLock struct {
+	fenceMutex sync.Mutex
+}
+
+// fencedReader checks the fence under the mutex before each prefetch read. The
+// store is read outside the mutex, which is the best case for a lock.
+type fencedReader struct {
+	sequencer *Sequencer
+	fence     Fence
+}
+
+// isStale lets a read be skipped, because its prefetch will be discarded.
+func (r fencedReader) isStale() bool {
+	r.sequencer.fenceMutex.Lock()
+	defer r.sequencer.fenceMutex.Unlock()
+	return r.fence != r.sequencer.fence
+}
+
+func (r fencedReader) GetEntry(key []byte) (transaction.Entry, error) {
+	if r.isStale() {
+		return transaction.Entry{}, nil
+	}
+	return r.sequencer.options.Committed.GetEntry(key)
+}
+
+func (r fencedReader) GetOutcome(client []byte, number uint64) (transaction.RequestState, transaction.Outcome, error) {
+	if r.isStale() {
+		return transaction.RequestEvicted, transaction.Outcome{}, nil
+	}
+	return r.sequencer.options.Committed.GetOutcome(client, number)
+}

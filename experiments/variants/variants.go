@@ -1,0 +1,110 @@
+package main
+
+import (
+	"embed"
+	"fmt"
+	"path"
+	"slices"
+
+	"hubbard.example/ledgerkv/internal/overlay"
+)
+
+// addedFiles compile only inside the product's packages.
+//
+//go:embed _files/*.go
+var addedFiles embed.FS
+
+// variant is one change to the product.
+type variant struct {
+	name, description string
+	replacements      []overlay.Replacement
+	// addedPath is where the file of the same name in _files is added. It may be empty.
+	addedPath string
+}
+
+const (
+	sequencerPath = "internal/sequencer/sequencer.go"
+	serverPath    = "internal/api/server.go"
+)
+
+var variants = []variant{
+	newLockVariant("lock-per-entry", "a fence mutex, held for each request",
+		insertAfter("internal/sequencer/evaluate.go", "evaluateNextRequest(builder *batchBuilder) {", lockFence)),
+	newLockVariant("lock-per-batch", "a fence mutex, held for each batch",
+		insertAfter(sequencerPath, "proposeBatch(now time.Time, wallTime ledger.Timestamp) error {", lockFence)),
+	newBatchVariant(1),
+	newBatchVariant(50),
+	newBatchVariant(500),
+	// 5,000 handoffs exceed the default byte limit.
+	newBatchVariant(5000, overlay.Replacement{Path: sequencerPath, Old: "maxBatchBytes = ", New: "maxBatchBytes = 3<<20 + "}),
+	{
+		name: "net-http", description: "net/http accepts all connections and serves POST /v1/transactions",
+		addedPath: "internal/api/net_http.go",
+		replacements: []overlay.Replacement{
+			insertAfter(serverPath, "type Server struct {", "standardServer http.Server"),
+			{Path: serverPath, Old: "s.httpServer.Serve(", New: "s.serveBothServers("},
+			{Path: serverPath, Old: "s.httpServer.ShutdownWithContext(", New: "s.shutDownBothServers("},
+		},
+	},
+	{
+		name: "encoding-json", description: "encoding/json decodes POST /v1/transactions",
+		addedPath: "internal/api/encoding_json.go",
+		replacements: []overlay.Replacement{
+			{Path: "internal/api/writes.go", Old: ".decodeTransaction(", New: ".unmarshalTransaction("},
+		},
+	},
+}
+
+const lockFence = "s.fenceMutex.Lock(); defer s.fenceMutex.Unlock()"
+
+func insertAfter(filePath, anchor, line string) overlay.Replacement {
+	return overlay.Replacement{Path: filePath, Old: anchor, New: anchor + "\n" + line}
+}
+
+// newLockVariant shares one mutex between evaluation, rollback and every prefetch read.
+func newLockVariant(name, description string, lockEvaluation overlay.Replacement) variant {
+	return variant{name: name, description: description, addedPath: "internal/sequencer/fence_lock.go", replacements: []overlay.Replacement{
+		insertAfter(sequencerPath, "type Sequencer struct {", "fenceLock"),
+		insertAfter(sequencerPath, "RollBack(term ledger.Term) {", lockFence),
+		{Path: "internal/sequencer/prefetch.go", Old: "s.options.Committed", New: "fencedReader{s, attempt.fence}"},
+		lockEvaluation,
+	}}
+}
+
+func newBatchVariant(recordCount int, others ...overlay.Replacement) variant {
+	return variant{
+		name: fmt.Sprint("batch-", recordCount), description: fmt.Sprintf("at most %d records per Raft entry", recordCount),
+		// The comment marker disables the product's own value, whatever it is.
+		replacements: append(others, overlay.Replacement{Path: sequencerPath, Old: "MaxBatchRecords = ", New: fmt.Sprintf("MaxBatchRecords = %d // ", recordCount)}),
+	}
+}
+
+// combineVariants returns the patch that applies all the named variants.
+func combineVariants(names []string) (overlay.Patch, error) {
+	patch := overlay.Patch{AddedFiles: map[string]string{}}
+	// owners maps each anchor to the variant that changes it.
+	owners := map[[2]string]string{}
+	for _, name := range names {
+		index := slices.IndexFunc(variants, func(candidate variant) bool { return candidate.name == name })
+		if index < 0 {
+			return patch, fmt.Errorf("variant %q is unknown; --help lists the variants", name)
+		}
+		selected := variants[index]
+		for _, replacement := range selected.replacements {
+			anchor := [2]string{replacement.Path, replacement.Old}
+			if owner, isTaken := owners[anchor]; isTaken {
+				return patch, fmt.Errorf("variants %s and %s both change %q in %s", owner, name, replacement.Old, replacement.Path)
+			}
+			owners[anchor] = name
+		}
+		patch.Replacements = append(patch.Replacements, selected.replacements...)
+		if selected.addedPath != "" {
+			content, err := addedFiles.ReadFile("_files/" + path.Base(selected.addedPath))
+			if err != nil {
+				return patch, fmt.Errorf("variant %s: %w", name, err)
+			}
+			patch.AddedFiles[selected.addedPath] = string(content)
+		}
+	}
+	return patch, nil
+}
