@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"syscall"
@@ -26,9 +27,9 @@ type outboundMessage struct {
 // earlier ones are durable. The update may be empty.
 type logWrite struct {
 	update wal.Update
-	// certifies is nonzero on the write that completes a poll: from then on the
-	// witness vouches for this incarnation.
-	certifies rejoin.Incarnation
+	// certifies is nonzero on the write that stores a WriterID: from then on the
+	// witness vouches for that writer.
+	certifies rejoin.WriterID
 	messages  []outboundMessage
 	responses []*raftpb.Message
 	onDurable func() error
@@ -47,9 +48,9 @@ type logWriter struct {
 	queue   stage.Queue[*logWrite]
 
 	// Owned by the Log stage while a write is pending.
-	incarnation rejoin.Incarnation
-	updates     []wal.Update
-	failure     error
+	writerID rejoin.WriterID
+	updates  []wal.Update
+	failure  error
 
 	// Owned by the loop.
 	pendingCount   int
@@ -95,7 +96,7 @@ func (w *logWriter) syncUpdates(writes []*logWrite) error {
 		if write.hasUpdate() {
 			w.updates = append(w.updates, write.update)
 		}
-		w.incarnation = max(w.incarnation, write.certifies)
+		w.writerID = cmp.Or(write.certifies, w.writerID)
 	}
 	if len(w.updates) == 0 {
 		return nil
@@ -109,10 +110,10 @@ func (w *logWriter) syncUpdates(writes []*logWrite) error {
 		// After a failed sync the page cache may show data that the disk lacks.
 		return errors.Join(err, w.witness.Revoke())
 	}
-	if w.incarnation == 0 {
+	if w.writerID == 0 {
 		return nil
 	}
-	return w.witness.RecordSync(w.incarnation, sequence)
+	return w.witness.RecordSync(w.writerID, sequence)
 }
 
 func sendMessages(network Network, messages []outboundMessage) {

@@ -140,10 +140,7 @@ func NewNode(options Options, now time.Time) (*Node, error) {
 	}
 	n.state = State{Role: cluster.RoleRecovering, Term: ledger.Term(n.hardState.GetTerm())}
 	if verdict == rejoin.DiskIsCurrent {
-		n.writer.incarnation = n.metadata.Certified
-		// A crash between a sync and its witness update leaves the witness one
-		// write behind, and Raft repeats that write's promises without a new sync.
-		if err := options.Witness.RecordSync(n.writer.incarnation, n.options.Recovery.Sequence); err != nil {
+		if err := n.claimDisk(); err != nil {
 			return nil, err
 		}
 		return n, n.startRaft()

@@ -29,7 +29,7 @@ func (n *Node) inspectDisk() (verdict rejoin.Verdict, err error) {
 	if n.metadata, err = rejoin.DecodeMetadata(recovery.Metadata); err != nil {
 		return rejoin.NoProof, err
 	}
-	verdict, err = n.options.Witness.CheckDisk(n.metadata.Certified, recovery.Sequence)
+	verdict, err = n.options.Witness.CheckDisk(n.metadata.WriterID, recovery.Sequence)
 	if err != nil {
 		return rejoin.NoProof, err
 	}
@@ -51,6 +51,18 @@ func (n *Node) inspectDisk() (verdict rejoin.Verdict, err error) {
 		}
 	}
 	return rejoin.NoProof, nil
+}
+
+// claimDisk stores this start's WriterID on a current disk, which makes every
+// other copy of it outdated. The witness then also covers a write that preceded
+// a crash, whose promises Raft repeats without a new sync.
+func (n *Node) claimDisk() error {
+	writerID := rejoin.WriterID(n.startID)
+	if err := n.options.Witness.RecordClaim(n.metadata.WriterID, writerID, n.options.Recovery.Sequence); err != nil {
+		return err
+	}
+	n.metadata.WriterID = writerID
+	return n.writer.syncUpdates([]*logWrite{{update: wal.Update{Metadata: n.metadata.Encode()}, certifies: writerID}})
 }
 
 // alignLogWithStore makes the WAL continue from the committed store.
@@ -238,12 +250,13 @@ func (n *Node) completePoll(term ledger.Term, floor cluster.LogPosition) {
 	n.poll, n.incarnationEncoding = nil, nil
 	incarnation := n.metadata.Incarnations[n.options.NodeID]
 	n.metadata.Disk, n.metadata.Certified, n.metadata.Floor = rejoin.DiskIntact, incarnation, floor
+	n.metadata.WriterID = rejoin.WriterID(n.startID)
 	// A vote for itself, without a campaign, is a vote that nobody can count.
 	n.hardState = &raftpb.HardState{Term: new(uint64(term)), Vote: new(uint64(n.options.NodeID)), Commit: n.hardState.Commit}
 	n.options.Logger.Info("rejoined", "incarnation", incarnation, "term", term, "floor", floor.String())
 	n.submitWrite(&logWrite{
 		update:    wal.Update{HardState: n.hardState, Metadata: n.metadata.Encode()},
-		certifies: incarnation,
+		certifies: n.metadata.WriterID,
 		onDurable: n.startRaft,
 	})
 }

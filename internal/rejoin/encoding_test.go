@@ -9,7 +9,7 @@ import (
 	"hubbard.example/ledgerkv/internal/codec/codectest"
 )
 
-var sampleMetadata = Metadata{Disk: DiskIntact, Certified: 3, Floor: cluster.LogPosition{Term: 7, Index: 300}, FloorCoversLoss: true, Incarnations: Incarnations{1: 4, 5: 200}}
+var sampleMetadata = Metadata{Disk: DiskIntact, WriterID: 1 << 63, Certified: 3, Floor: cluster.LogPosition{Term: 7, Index: 300}, FloorCoversLoss: true, Incarnations: Incarnations{1: 4, 5: 200}}
 
 func FuzzDecodeMetadata(f *testing.F) {
 	codectest.FuzzDecoder(f, sampleMetadata, func(metadata Metadata) []byte { return metadata.Encode() }, DecodeMetadata)

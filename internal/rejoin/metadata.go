@@ -92,6 +92,8 @@ const (
 // Metadata is the rejoin state that a node keeps in its WAL.
 type Metadata struct {
 	Disk DiskState
+	// WriterID names the last start that could make promises from this disk.
+	WriterID WriterID
 	// Certified is the incarnation of the last poll that completed on this disk.
 	// Unlike the number of an aborted poll, it is never used again.
 	Certified Incarnation
@@ -123,7 +125,8 @@ func DecodeMetadata(encoding []byte) (Metadata, error) {
 }
 
 func (m *Metadata) appendFields(buffer []byte) []byte {
-	buffer = codec.AppendUvarint(append(buffer, byte(m.Disk)), m.Certified)
+	buffer = codec.AppendUvarint(append(buffer, byte(m.Disk)), m.WriterID)
+	buffer = codec.AppendUvarint(buffer, m.Certified)
 	buffer = codec.AppendBool(appendPosition(buffer, m.Floor), m.FloorCoversLoss)
 	return m.Incarnations.AppendEncoding(buffer)
 }
@@ -135,6 +138,7 @@ func readMetadata(decoder *codec.Decoder) Metadata {
 	}
 	return Metadata{
 		Disk:            disk,
+		WriterID:        WriterID(decoder.ReadUvarint()),
 		Certified:       Incarnation(decoder.ReadUvarint()),
 		Floor:           readPosition(decoder),
 		FloorCoversLoss: decoder.ReadBool(),

@@ -9,15 +9,21 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"hubbard.example/ledgerkv/internal/codec"
 	"hubbard.example/ledgerkv/internal/wal"
 )
 
 // A witness file is one write of a fixed size: the SHA-256 of the format
-// version and the boot ID, then the incarnation and the WAL sequence.
+// version and the boot ID, then two writer IDs and the WAL sequence.
 const (
 	witnessFormat = "ledgerkv witness 1\n"
-	witnessBytes  = sha256.Size + 8 + 8
+	witnessBytes  = sha256.Size + 3*8
 )
+
+// WriterID is random for each start of a node, and is stored on the disk before
+// that start makes a promise. WAL sequences compare only under one WriterID:
+// two starts may continue two copies of a disk differently.
+type WriterID uint64
 
 // Verdict is what a witness says about a disk.
 type Verdict uint8
@@ -50,7 +56,7 @@ func OpenWitness(fs vfs.FS, path, bootID string) (*Witness, error) {
 }
 
 // CheckDisk compares the witness with what the WAL recovered.
-func (w *Witness) CheckDisk(incarnation Incarnation, sequence wal.Sequence) (Verdict, error) {
+func (w *Witness) CheckDisk(writerID WriterID, sequence wal.Sequence) (Verdict, error) {
 	var content [witnessBytes]byte
 	if _, err := w.file.ReadAt(content[:], 0); errors.Is(err, io.EOF) {
 		return NoProof, nil
@@ -60,24 +66,27 @@ func (w *Witness) CheckDisk(incarnation Incarnation, sequence wal.Sequence) (Ver
 	if [sha256.Size]byte(content[:]) != w.boot {
 		return NoProof, nil
 	}
-	witnessedIncarnation := Incarnation(binary.LittleEndian.Uint64(content[sha256.Size:]))
-	witnessedSequence := wal.Sequence(binary.LittleEndian.Uint64(content[sha256.Size+8:]))
-	switch {
-	case incarnation > witnessedIncarnation:
-		return NoProof, nil
-	case incarnation < witnessedIncarnation || sequence < witnessedSequence:
+	decoder := codec.NewDecoder(content[sha256.Size:])
+	witnessedID, claimantID, witnessedSequence := WriterID(decoder.ReadUint64()), WriterID(decoder.ReadUint64()), wal.Sequence(decoder.ReadUint64())
+	if writerID != witnessedID && writerID != claimantID || sequence < witnessedSequence {
 		return DiskIsOutdated, nil
-	default:
-		return DiskIsCurrent, nil
 	}
+	return DiskIsCurrent, nil
 }
 
 // RecordSync must follow each WAL sync and precede the messages that depend on it.
-func (w *Witness) RecordSync(incarnation Incarnation, sequence wal.Sequence) error {
+func (w *Witness) RecordSync(writerID WriterID, sequence wal.Sequence) error {
+	return w.RecordClaim(writerID, writerID, sequence)
+}
+
+// RecordClaim must precede the write that replaces writerID by claimantID on a
+// current disk. Until the next RecordSync, the disk is current with either.
+func (w *Witness) RecordClaim(writerID, claimantID WriterID, sequence wal.Sequence) error {
 	var content [witnessBytes]byte
 	copy(content[:], w.boot[:])
-	binary.LittleEndian.PutUint64(content[sha256.Size:], uint64(incarnation))
-	binary.LittleEndian.PutUint64(content[sha256.Size+8:], uint64(sequence))
+	for index, field := range [...]uint64{uint64(writerID), uint64(claimantID), uint64(sequence)} {
+		binary.LittleEndian.PutUint64(content[sha256.Size+8*index:], field)
+	}
 	return w.writeContent(content)
 }
 

@@ -11,6 +11,7 @@ import (
 
 func TestWitnessVerdict(t *testing.T) {
 	keepFile := func(*Witness) error { return nil }
+	claimDisk := func(witness *Witness) error { return witness.RecordClaim(3, 4, 10) }
 	truncateFile := func(fs vfs.FS) error {
 		file, err := fs.Create("witness", vfs.WriteCategoryUnspecified)
 		require.NoError(t, err)
@@ -23,16 +24,18 @@ func TestWitnessVerdict(t *testing.T) {
 		beforeClose   func(*Witness) error
 		beforeRestart func(vfs.FS) error
 		bootID        string
-		incarnation   Incarnation
+		writerID      WriterID
 		sequence      wal.Sequence
 		expected      Verdict
 	}{
 		{"same write", keepFile, nil, "boot", 3, 10, DiskIsCurrent},
 		{"crash between sync and record", keepFile, nil, "boot", 3, 11, DiskIsCurrent},
 		{"earlier write", keepFile, nil, "boot", 3, 9, DiskIsOutdated},
-		{"earlier incarnation with more writes", keepFile, nil, "boot", 2, 99, DiskIsOutdated},
+		{"other writer with more writes", keepFile, nil, "boot", 2, 99, DiskIsOutdated},
 		{"empty disk", keepFile, nil, "boot", 0, 0, DiskIsOutdated},
-		{"later incarnation", keepFile, nil, "boot", 4, 10, NoProof},
+		{"other writer with the same sequence", keepFile, nil, "boot", 4, 10, DiskIsOutdated},
+		{"crash before the claimant's write", claimDisk, nil, "boot", 3, 10, DiskIsCurrent},
+		{"crash after the claimant's write", claimDisk, nil, "boot", 4, 11, DiskIsCurrent},
 		{"reboot", keepFile, nil, "other boot", 3, 10, NoProof},
 		{"revoked", (*Witness).Revoke, nil, "boot", 3, 10, NoProof},
 		{"truncated file", keepFile, truncateFile, "boot", 3, 10, NoProof},
@@ -51,7 +54,7 @@ func TestWitnessVerdict(t *testing.T) {
 
 			witness, err = OpenWitness(fs, "witness", testCase.bootID)
 			require.NoError(t, err)
-			actual, err := witness.CheckDisk(testCase.incarnation, testCase.sequence)
+			actual, err := witness.CheckDisk(testCase.writerID, testCase.sequence)
 			require.NoError(t, err)
 			require.Equal(t, testCase.expected, actual)
 			require.NoError(t, witness.Close())
