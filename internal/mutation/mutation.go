@@ -41,3 +41,13 @@ func (m mutation) getRunPattern() string {
 	}
 	return strings.Join(levels, "/")
 }
+
+// newSimulationMutation returns a mutation that a test of the simulator must detect.
+func newSimulationMutation(name, test, expectedFailure string, edits ...overlay.Replacement) mutation {
+	return mutation{name: name, edits: edits, packagePath: "./internal/simulation", test: test, expectedFailure: expectedFailure}
+}
+
+// replaceText changes the only occurrence of oldText in the file internal/path.
+func replaceText(path, oldText, newText string) overlay.Replacement {
+	return overlay.Replacement{Path: "internal/" + path, Old: oldText, New: newText}
+}
