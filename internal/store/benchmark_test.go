@@ -3,48 +3,76 @@ package store
 import (
 	"fmt"
 	"math/rand/v2"
+	"strconv"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"hubbard.example/ledgerkv/internal/transaction"
 	"hubbard.example/ledgerkv/ledger"
 )
 
 const (
-	containerCount = 1_000_000
-	terminalCount  = 4000
+	terminalCount    = 4000
+	batchRecordCount = 100
+	readerCount      = 4
 )
 
-// handoffLoad writes batches of the handoff workload. It omits the replaced
-// hashes, so its digest does not match the stored keys.
+// handoffShape describes a variant of the handoff workload.
+type handoffShape struct {
+	name           string
+	containerCount uint64
+	valueBytes     int
+	isUniform      bool
+}
+
+// handoffLoad drives one store as a leader does. It omits the replaced hashes,
+// so its digest does not match the stored keys.
 type handoffLoad struct {
-	store         *Store
-	source        *rand.ChaCha8
-	zipf          *rand.Zipf
-	count         uint64
-	applyDuration time.Duration
-	flushDuration time.Duration
-	buildDuration time.Duration
+	handoffShape
+	store   *Store
+	source  *rand.ChaCha8
+	zipf    *rand.Zipf
+	count   uint64
+	values  []byte
+	records []ledger.Record
+
+	buildDuration, applyDuration, flushDuration time.Duration
+	// readNanoseconds is indexed like a record's writes: container, event.
+	readNanoseconds [2]atomic.Int64
 }
 
 func formatContainerKey(prefix string, rank uint64) []byte {
-	return fmt.Appendf(make([]byte, 0, 40), "%s/%011d", prefix, rank*2654435761%100_000_000_000)
+	return strconv.AppendUint(append(make([]byte, 0, 32), prefix...), 1<<56|rank*0x9e3779b97f4a7c15>>8, 36)
 }
 
-// applyBatch applies 30 transactions. The first containerCount of them create the containers.
-func (l *handoffLoad) applyBatch(b *testing.B) {
-	start, position := time.Now(), l.store.GetPosition()
-	position.Log.Index++
-	batch := transaction.Batch{
-		BatchHeader: transaction.BatchHeader{Term: 1, FirstVersion: position.LastID.Version + 1, Time: position.Time},
-		Frames:      make([]byte, 0, 12<<10),
+// buildWrites returns the next transaction. The first containerCount of them create the containers.
+func (l *handoffLoad) buildWrites(values []byte) []ledger.Write {
+	_, _ = l.source.Read(values)
+	if l.count < l.containerCount {
+		return []ledger.Write{{Key: formatContainerKey("container/", l.count), Value: values[:l.valueBytes]}}
 	}
-	var values [256]byte
-	for ; batch.RecordCount < 30; batch.RecordCount++ {
+	rank := l.zipf.Uint64()
+	if l.isUniform {
+		rank = l.source.Uint64() % l.containerCount
+	}
+	return []ledger.Write{
+		{Key: formatContainerKey("container/", rank), Value: values[:l.valueBytes], Replaces: true},
+		{Key: strconv.AppendUint(append(formatContainerKey("event/", rank), '/'), l.source.Uint64()>>24, 36), Value: values[l.valueBytes:]},
+	}
+}
+
+func (l *handoffLoad) buildBatch(position Position) *transaction.Batch {
+	batch := &transaction.Batch{
+		BatchHeader: transaction.BatchHeader{Term: 1, FirstVersion: position.LastID.Version + 1, Time: position.Time},
+		Frames:      make([]byte, 0, batchRecordCount*(2*l.valueBytes+160)),
+	}
+	for l.records = l.records[:0]; batch.RecordCount < batchRecordCount; batch.RecordCount++ {
 		record := ledger.Record{Kind: ledger.KindTransaction, ID: ledger.TransactionID{Term: 1, Version: batch.FirstVersion + ledger.Version(batch.RecordCount)}, Time: batch.Time}
 		if l.store.options.Genesis.IsSnapshotVersion(record.ID.Version) {
 			if batch.RecordCount == 0 {
@@ -53,30 +81,58 @@ func (l *handoffLoad) applyBatch(b *testing.B) {
 			}
 			break
 		}
-		_, _ = l.source.Read(values[:])
-		record.Writes = []ledger.Write{{Key: formatContainerKey("container", l.count), Value: values[:128]}}
-		if l.count >= containerCount {
-			rank := l.zipf.Uint64()
-			record.Writes[0].Key = formatContainerKey("container", rank)
-			record.Writes = append(record.Writes, ledger.Write{Key: fmt.Appendf(formatContainerKey("event", rank), "/%d", l.count), Value: values[128:]})
-		}
-		batch.Frames = record.AppendFrame(batch.Frames)
+		record.Writes = l.buildWrites(l.values)
+		batch.Frames, l.records = record.AppendFrame(batch.Frames), append(l.records, record)
 		batch.Decisions = append(batch.Decisions, transaction.Decision{
 			Client: formatClient(int(l.count % terminalCount)), Number: l.count/terminalCount + 1,
 			Outcome: transaction.Outcome{Fingerprint: transaction.Fingerprint(l.source.Uint64()), ID: record.ID},
 		})
 		l.count++
 	}
-	built := time.Now()
-	flush, err := l.store.ApplyEntry(position.Log, &batch)
-	applied := time.Now()
+	return batch
+}
+
+// readKeys looks up each key of the last batch, as the leader's prefetch does.
+func (l *handoffLoad) readKeys() error {
+	var readers errgroup.Group
+	for reader := range readerCount {
+		readers.Go(func() error {
+			for index := reader; index < len(l.records); index += readerCount {
+				for writeIndex, write := range l.records[index].Writes {
+					start := time.Now()
+					entry, err := l.store.GetEntry(write.Key)
+					l.readNanoseconds[writeIndex].Add(int64(time.Since(start)))
+					if err != nil {
+						return err
+					}
+					if entry.HasValue() != write.Replaces {
+						return fmt.Errorf("key %q has_value=%t, expected %t", write.Key, entry.HasValue(), write.Replaces)
+					}
+				}
+			}
+			return nil
+		})
+	}
+	return readers.Wait()
+}
+
+func (l *handoffLoad) applyBatch(b *testing.B, isLeader bool) {
+	start, position := time.Now(), l.store.GetPosition()
+	position.Log.Index++
+	batch := l.buildBatch(position)
+	l.buildDuration += time.Since(start)
+	if isLeader {
+		require.NoError(b, l.readKeys())
+	}
+	start = time.Now()
+	flush, err := l.store.ApplyEntry(position.Log, batch)
+	l.applyDuration += time.Since(start)
 	if err == nil && flush != nil {
+		start = time.Now()
 		err = writeTestFlush(l.store, flush)
+		l.flushDuration += time.Since(start)
 	}
 	require.NoError(b, err)
-	l.buildDuration += built.Sub(start)
-	l.applyDuration += applied.Sub(built)
-	l.flushDuration += time.Since(applied)
 }
 
 func getProcessCPUTime(b *testing.B) time.Duration {
@@ -85,42 +141,51 @@ func getProcessCPUTime(b *testing.B) time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-// BenchmarkHandoff needs millions of iterations to reach compaction: -benchtime 4000000x.
+// BenchmarkHandoff needs gigabytes of writes to reach compaction: for 128-byte
+// values, -benchtime 5000000x. A follower does no lookups.
 func BenchmarkHandoff(b *testing.B) {
+	for _, shape := range []handoffShape{
+		{name: "zipf", containerCount: 1_000_000, valueBytes: 128},
+		{name: "uniform", containerCount: 1_000_000, valueBytes: 128, isUniform: true},
+		{name: "1KiB", containerCount: 200_000, valueBytes: 1 << 10},
+		{name: "64KiB", containerCount: 4000, valueBytes: 64 << 10},
+	} {
+		b.Run(shape.name+"/leader", func(b *testing.B) { runHandoffs(b, shape, true) })
+		b.Run(shape.name+"/follower", func(b *testing.B) { runHandoffs(b, shape, false) })
+	}
+}
+
+func runHandoffs(b *testing.B, shape handoffShape, isLeader bool) {
 	options := Options{DataDirectory: b.TempDir(), Genesis: &ledger.Genesis{SnapshotInterval: ledger.DefaultSnapshotInterval}}
 	source := rand.NewChaCha8([32]byte{})
-	load := handoffLoad{store: openTestStore(b, options), source: source, zipf: rand.NewZipf(rand.New(source), 1.001, 1, containerCount-1)}
-	for load.count < containerCount {
-		load.applyBatch(b)
+	load := handoffLoad{
+		handoffShape: shape, store: openTestStore(b, options), source: source, values: make([]byte, 2*shape.valueBytes),
+		// The offset of 10 approximates the exclusion of containers in flight.
+		zipf: rand.NewZipf(rand.New(source), 1.001, 10, shape.containerCount-1),
+	}
+	for load.count < shape.containerCount {
+		load.applyBatch(b, false)
 	}
 	load.applyDuration, load.flushDuration, load.buildDuration = 0, 0, 0
 	before, startCPUTime, expectedCount := load.store.GetMetrics(), getProcessCPUTime(b), load.count
+	var maxSublevels int
 	for b.Loop() {
 		if expectedCount++; load.count < expectedCount {
-			load.applyBatch(b)
+			load.applyBatch(b, isLeader)
+		}
+		if expectedCount%1024 == 0 {
+			maxSublevels = max(maxSublevels, load.store.GetMetrics().L0Sublevels)
 		}
 	}
 	after, count := load.store.GetMetrics(), float64(b.N)
 	b.ReportMetric(float64(getProcessCPUTime(b)-startCPUTime-load.buildDuration)/count, "cpu-ns/op")
 	b.ReportMetric(float64(load.applyDuration)/count, "apply-ns/op")
 	b.ReportMetric(float64(load.flushDuration)/count, "flush-ns/op")
+	b.ReportMetric(float64(load.readNanoseconds[0].Load())/count, "present-ns/op")
+	b.ReportMetric(float64(load.readNanoseconds[1].Load())/count, "absent-ns/op")
 	b.ReportMetric(float64(after.FlushBytes-before.FlushBytes)/count, "delta-B/op")
 	b.ReportMetric(float64(after.CompactionBytes-before.CompactionBytes)/count, "compaction-B/op")
-	b.ReportMetric(float64(after.L0Sublevels), "sublevels")
-
-	const lookupCount = 200_000
-	for _, prefix := range []string{"container", "event"} {
-		start := time.Now()
-		for range lookupCount {
-			_, err := load.store.GetEntry(formatContainerKey(prefix, load.zipf.Uint64()))
-			require.NoError(b, err)
-		}
-		b.ReportMetric(float64(time.Since(start))/lookupCount, prefix+"-ns/get")
-	}
-	require.NoError(b, load.store.Close())
-	start := time.Now()
-	openTestStore(b, options)
-	b.ReportMetric(float64(time.Since(start).Milliseconds()), "open-ms")
+	b.ReportMetric(float64(maxSublevels), "max-sublevels")
 }
 
 func BenchmarkOpenDeterministic(b *testing.B) {
