@@ -57,10 +57,8 @@ func newPebbleOptions(isDeterministic bool) *pebble.Options {
 		FilterPolicy: bloom.FilterPolicy(10),
 		Compression:  func() *sstable.CompressionProfile { return sstable.NoCompression },
 	}
-	// Get never reads a filter of the bottom level.
 	options.Levels[bottomLevel] = pebble.LevelOptions{
-		FilterPolicy: pebble.NoFilterPolicy,
-		Compression:  func() *sstable.CompressionProfile { return sstable.SnappyCompression },
+		Compression: func() *sstable.CompressionProfile { return sstable.SnappyCompression },
 	}
 	if isDeterministic {
 		options.DisableAutomaticCompactions, options.DisableTableStats = true, true
@@ -86,6 +84,8 @@ type database struct {
 	damage   firstError
 	// writeFailure is a failed compaction or MANIFEST write. It ends all flushes.
 	writeFailure firstError
+
+	readers readerPool
 }
 
 func openDatabase(options Options, path string, isReadOnly bool) (*database, error) {
@@ -101,6 +101,9 @@ func openDatabase(options Options, path string, isReadOnly bool) (*database, err
 			opened.recordFailure(markDamage(fmt.Errorf("%s: %w", info.Path, info.Details)))
 		},
 		BackgroundError: opened.recordFailure,
+		// An idle reader would retain the replaced tables. Pebble calls this with a
+		// mutex held that closing an iterator needs.
+		CompactionEnd: func(pebble.CompactionInfo) { go opened.discardReaders() },
 	}
 	// Without its MANIFEST marker, Pebble would start empty and delete the tables.
 	names, _ := options.DatabaseFS.List(path) // Open reports an unreadable directory.
@@ -129,6 +132,12 @@ func openDatabase(options Options, path string, isReadOnly bool) (*database, err
 		return nil, fmt.Errorf("open database %s: %w", path, errors.Join(err, opened.Close()))
 	}
 	return opened, nil
+}
+
+// Close closes the idle readers and Pebble. No reader may be in use.
+func (d *database) Close() error {
+	d.discardReaders()
+	return d.DB.Close()
 }
 
 // Infof implements pebble.Logger.

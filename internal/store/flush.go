@@ -98,6 +98,7 @@ func (s *Store) commitDelta(delta metadata) error {
 	if err != nil {
 		return fmt.Errorf("ingest %s: %w", deltaPath, s.database.checkError(err))
 	}
+	s.database.discardReaders()
 	s.deltaBytes.Add(ingested.Bytes)
 	s.mutex.Lock()
 	s.durable = delta

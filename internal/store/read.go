@@ -1,8 +1,6 @@
 package store
 
 import (
-	"github.com/cockroachdb/pebble/v2"
-
 	"hubbard.example/ledgerkv/internal/requesttable"
 	"hubbard.example/ledgerkv/internal/transaction"
 	"hubbard.example/ledgerkv/ledger"
@@ -49,19 +47,6 @@ func (s *Store) readRow(rowKey []byte, answerLocked func() bool) (value []byte, 
 	return value, err
 }
 
-// getEntry reads a live row or a tombstone. It returns the zero entry if there is none.
-func (d *database) getEntry(reader pebble.Reader, space keyspace, key []byte) (transaction.Entry, error) {
-	value, err := d.getRow(reader, space.encodeKey(key))
-	if value == nil {
-		return transaction.Entry{}, err
-	}
-	entry, err := decodeEntry(value)
-	if space == keyspaceTombstones {
-		entry.Value, entry.Deleted = nil, true
-	}
-	return entry, d.reportIfInvalid(err)
-}
-
 // GetEntry returns the last applied write of key, which may be a delete.
 func (s *Store) GetEntry(key []byte) (transaction.Entry, error) {
 	entry, _, err := s.readEntry(key, true)
@@ -73,11 +58,13 @@ func (s *Store) readEntry(key []byte, needsTombstone bool) (entry transaction.En
 		readAt = s.applied.LastID
 		entry, found = s.findEntryLocked(key)
 		return found
-	}, func() (err error) {
-		entry, err = s.database.getEntry(s.database.DB, keyspaceLive, key)
-		if err == nil && entry.ID.IsZero() && needsTombstone {
-			entry, err = s.database.getEntry(s.database.DB, keyspaceTombstones, key)
+	}, func() error {
+		disk, err := s.database.acquireReader()
+		if err != nil {
+			return err
 		}
+		defer s.database.releaseReader(disk)
+		entry, err = disk.getEntry(key, needsTombstone)
 		return err
 	})
 	return entry, readAt, err
@@ -110,31 +97,30 @@ func (s *Store) GetItems(keys [][]byte, maxBytes int) (transaction.Page, error) 
 	if err := s.checkUsable(); err != nil {
 		return transaction.Page{}, err
 	}
-	// Many disk reads could outlast every retry of readAtOnePosition, so they use a snapshot.
+	// Many disk reads could outlast every retry of readAtOnePosition, so
+	// their reader is acquired under the lock.
 	entries := make([]transaction.Entry, len(keys))
 	s.mutex.RLock()
 	page.ReadAt = s.applied.LastID
 	for index, key := range keys {
 		entries[index], _ = s.findEntryLocked(key)
 	}
-	disk := s.database.NewSnapshot()
+	disk, err := s.database.acquireReader()
 	s.mutex.RUnlock()
-	defer closeSnapshot(disk)
+	if err != nil {
+		return transaction.Page{}, err
+	}
+	defer s.database.releaseReader(disk)
 
 	for index := 0; index < len(keys) && !page.HasMore; index++ {
 		if entries[index].ID.IsZero() {
-			var err error
-			if entries[index], err = s.database.getEntry(disk, keyspaceLive, keys[index]); err != nil {
+			if entries[index], err = disk.getEntry(keys[index], false); err != nil {
 				return transaction.Page{}, err
 			}
 		}
 		addItem(keys[index], entries[index])
 	}
 	return page, nil
-}
-
-func closeSnapshot(disk *pebble.Snapshot) {
-	_ = disk.Close() // It performs no I/O and returns nil.
 }
 
 // GetOutcome looks up a request ID in the committed request table.

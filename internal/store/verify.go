@@ -38,7 +38,7 @@ func (s *Store) VerifyDigest(throttle Throttle) error {
 		return err
 	}
 	disk := s.database.NewSnapshot()
-	defer closeSnapshot(disk)
+	defer func() { _ = disk.Close() }() // It performs no I/O and returns nil.
 	return s.database.verifyDigest(disk, func(bytes int) error {
 		if err := s.checkUsable(); err != nil {
 			return err
