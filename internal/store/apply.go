@@ -21,14 +21,9 @@ const (
 // stagedBatch is a checked batch that has not yet changed the store.
 type stagedBatch struct {
 	progress
-	writes     []stagedWrite
+	writes     []keyWrite
 	isSnapshot bool
 	record     ledger.Record // decode buffer
-}
-
-type stagedWrite struct {
-	key   string
-	entry transaction.Entry
 }
 
 // ApplyEntry applies the next committed log entry; batch is nil for an empty
@@ -47,8 +42,8 @@ func (s *Store) ApplyEntry(position cluster.LogPosition, batch *transaction.Batc
 	}
 
 	s.mutex.Lock()
-	for index := range staged.writes {
-		s.active.entries.Set(staged.writes[index].key, staged.writes[index].entry)
+	for _, write := range staged.writes {
+		s.active.addWrite(write)
 	}
 	if last := s.applied.LastID; staged.LastID.Term != last.Term {
 		s.active.rows[string(encodeTermKey(last.Term))] = versionRange{first: s.applied.termFirstVersion, last: last.Version}.encodeRow()
@@ -119,9 +114,10 @@ func (s *Store) freezeMemtable(isSnapshot bool) *Flush {
 	}
 	s.unflushedBytes = 0
 	flush := &Flush{metadata: s.lastFlush, memtable: s.active, pages: s.requests.TakeChanges(s.lastFlush.retention.FlushOrdinal)}
+	next := newMemtable(len(s.active.writes), len(s.active.lastWrites))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.frozen, s.active = append(s.frozen, s.active), newMemtable()
+	s.frozen, s.active = append(s.frozen, s.active), next
 	return flush
 }
 
@@ -203,7 +199,7 @@ func (b *stagedBatch) stageWrites(record *ledger.Record) {
 		if !write.Delete {
 			b.KeyCount++
 		}
-		b.writes = append(b.writes, stagedWrite{
+		b.writes = append(b.writes, keyWrite{
 			key:   aliasString(write.Key),
 			entry: transaction.Entry{ID: record.ID, Value: write.Value, Deleted: write.Delete},
 		})

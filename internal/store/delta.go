@@ -54,10 +54,10 @@ func writeDeltaFile(options Options, path string, flush *Flush) error {
 		writer.addRow(keyspace(rowKey[0]), rowKey[1:], flush.memtable.rows[rowKey])
 	}
 	var value []byte
-	var deletes []stagedWrite
-	for key, entry := range flush.memtable.entries.Scan {
+	var deletes []keyWrite
+	for key, entry := range flush.memtable.iterateSorted {
 		if entry.Deleted {
-			deletes = append(deletes, stagedWrite{key: key, entry: transaction.Entry{ID: entry.ID}})
+			deletes = append(deletes, keyWrite{key: key, entry: transaction.Entry{ID: entry.ID}})
 			writer.addRow(keyspaceLive, key, nil)
 			continue
 		}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"slices"
+	"strings"
 	"unsafe"
 
 	"github.com/tidwall/btree"
@@ -9,19 +10,90 @@ import (
 	"hubbard.example/ledgerkv/internal/transaction"
 )
 
-// memtableDegree gives nodes of up to 31 entries.
-const memtableDegree = 16
+const (
+	// scanIndexDegree gives nodes of up to 31 keys.
+	scanIndexDegree = 16
+	keyBlockBytes   = 8 << 10
+)
 
-// memtable holds the writes between two flush points.
-type memtable struct {
-	// The keys and values of entries alias committed log entries, which are immutable.
-	entries *btree.Map[string, transaction.Entry]
-	// rows holds encoded inactive client rows and term rows, by database key.
-	rows map[string][]byte
+// keyWrite is one put or delete.
+type keyWrite struct {
+	key   string
+	entry transaction.Entry
 }
 
-func newMemtable() *memtable {
-	return &memtable{entries: btree.NewMap[string, transaction.Entry](memtableDegree), rows: map[string][]byte{}}
+// memtable holds the writes between two flush points. Applying a write does not
+// order it: the flush sorts once, and only scans maintain an ordered index.
+type memtable struct {
+	// writes is append-only, so a prefix can be read without the lock. The values
+	// alias committed log entries, which are immutable.
+	writes []keyWrite
+	// lastWrites maps each key to an index in writes.
+	lastWrites map[string]int32
+	// keyBlock receives copies of the keys. Left in the log entries, each key
+	// would cost the sort its own cache miss.
+	keyBlock []byte
+	// rows holds encoded inactive client rows and term rows, by database key.
+	rows map[string][]byte
+
+	// scanIndex is lastWrites, in key order, as of writes[:indexedCount].
+	// Store.scanMutex guards both.
+	scanIndex    *btree.Map[string, int32]
+	indexedCount int
+}
+
+func newMemtable(writeCapacity, keyCapacity int) *memtable {
+	return &memtable{
+		writes:     make([]keyWrite, 0, writeCapacity),
+		lastWrites: make(map[string]int32, keyCapacity),
+		rows:       map[string][]byte{},
+		scanIndex:  btree.NewMap[string, int32](scanIndexDegree),
+	}
+}
+
+func (m *memtable) addWrite(write keyWrite) {
+	if len(write.key) > cap(m.keyBlock)-len(m.keyBlock) {
+		m.keyBlock = make([]byte, 0, keyBlockBytes)
+	}
+	start := len(m.keyBlock)
+	m.keyBlock = append(m.keyBlock, write.key...)
+	write.key = aliasString(m.keyBlock[start:])
+	m.lastWrites[write.key] = int32(len(m.writes))
+	m.writes = append(m.writes, write)
+}
+
+func (m *memtable) findEntry(key []byte) (transaction.Entry, bool) {
+	if index, found := m.lastWrites[aliasString(key)]; found {
+		return m.writes[index].entry, true
+	}
+	return transaction.Entry{}, false
+}
+
+// iterateSorted yields the last write of each key of a frozen memtable, in key order.
+func (m *memtable) iterateSorted(yield func(key string, entry transaction.Entry) bool) {
+	type sortItem struct {
+		key   string
+		index int32
+	}
+	items := make([]sortItem, 0, len(m.lastWrites))
+	for key, index := range m.lastWrites {
+		items = append(items, sortItem{key: key, index: index})
+	}
+	slices.SortFunc(items, func(left, right sortItem) int { return strings.Compare(left.key, right.key) })
+	for _, item := range items {
+		if !yield(item.key, m.writes[item.index].entry) {
+			return
+		}
+	}
+}
+
+// buildScanIndex returns an immutable ordered index of writes, a prefix of
+// m.writes at least as long as in any earlier call. Each write is indexed once.
+func (m *memtable) buildScanIndex(writes []keyWrite) *btree.Map[string, int32] {
+	for ; m.indexedCount < len(writes); m.indexedCount++ {
+		m.scanIndex.Set(writes[m.indexedCount].key, int32(m.indexedCount))
+	}
+	return m.scanIndex.Copy()
 }
 
 // aliasString returns key as a string. key must not change while the string is in use.
@@ -31,15 +103,11 @@ func aliasString(key []byte) string {
 
 // findEntryLocked returns the last write of key after the durable flush point.
 func (s *Store) findEntryLocked(key []byte) (transaction.Entry, bool) {
-	if entry, found := s.active.entries.Get(aliasString(key)); found {
-		return entry, true
+	entry, found := s.active.findEntry(key)
+	for index := len(s.frozen) - 1; !found && index >= 0; index-- {
+		entry, found = s.frozen[index].findEntry(key)
 	}
-	for _, frozen := range slices.Backward(s.frozen) {
-		if entry, found := frozen.entries.Get(aliasString(key)); found {
-			return entry, true
-		}
-	}
-	return transaction.Entry{}, false
+	return entry, found
 }
 
 // findRowLocked returns the last value of a row after the durable flush point, or nil.

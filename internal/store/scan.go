@@ -11,6 +11,7 @@ import (
 	"github.com/tidwall/btree"
 
 	"hubbard.example/ledgerkv/internal/transaction"
+	"hubbard.example/ledgerkv/ledger"
 )
 
 // ScanItems returns one page of existing keys, in key order and at one version.
@@ -26,17 +27,8 @@ func (s *Store) ScanItems(scan transaction.ScanRange) (transaction.Page, error) 
 		start = max(start, string(scan.StartAfter)+"\x00")
 	}
 
-	// Copy marks the tree as shared, which is a write.
-	s.mutex.Lock()
-	page := transaction.Page{ReadAt: s.applied.LastID}
-	merged := mergeIterator{prefix: string(scan.Prefix), memory: []memtableCursor{{MapIter: s.active.entries.Copy().Iter()}}}
-	for _, frozen := range slices.Backward(s.frozen) {
-		merged.memory = append(merged.memory, memtableCursor{MapIter: frozen.entries.Iter()})
-	}
-	var err error
-	merged.disk, err = s.database.NewIter(&pebble.IterOptions{UpperBound: computePrefixEnd(keyspaceLive.encodeKey(scan.Prefix))})
-	s.mutex.Unlock()
-
+	merged, readAt, err := s.openMergeIterator(scan.Prefix)
+	page := transaction.Page{ReadAt: readAt}
 	if err == nil {
 		merged.seekKey(start)
 		err = cmp.Or(merged.fillPage(&page, scan), merged.disk.Close())
@@ -45,6 +37,28 @@ func (s *Store) ScanItems(scan transaction.ScanRange) (transaction.Page, error) 
 		return transaction.Page{}, fmt.Errorf("scan prefix %.64q: %w", scan.Prefix, s.database.checkError(err))
 	}
 	return page, nil
+}
+
+// openMergeIterator returns an unpositioned iterator over the state at readAt.
+func (s *Store) openMergeIterator(prefix []byte) (merged mergeIterator, readAt ledger.TransactionID, err error) {
+	s.scanMutex.Lock()
+	defer s.scanMutex.Unlock()
+
+	s.mutex.RLock()
+	memtables := append(slices.Clone(s.frozen), s.active)
+	slices.Reverse(memtables)
+	merged, readAt = mergeIterator{prefix: string(prefix)}, s.applied.LastID
+	for _, table := range memtables {
+		merged.memory = append(merged.memory, memtableCursor{writes: table.writes})
+	}
+	merged.disk, err = s.database.NewIter(&pebble.IterOptions{UpperBound: computePrefixEnd(keyspaceLive.encodeKey(prefix))})
+	s.mutex.RUnlock()
+
+	// Indexing can take milliseconds, and must not delay ApplyEntry.
+	for index, table := range memtables {
+		merged.memory[index].MapIter = table.buildScanIndex(merged.memory[index].writes).Iter()
+	}
+	return merged, readAt, err
 }
 
 // computePrefixEnd returns the lowest key above all keys with the prefix, which
@@ -58,7 +72,8 @@ func computePrefixEnd(prefix []byte) []byte {
 }
 
 type memtableCursor struct {
-	btree.MapIter[string, transaction.Entry]
+	btree.MapIter[string, int32]
+	writes  []keyWrite
 	isValid bool
 }
 
@@ -85,7 +100,7 @@ func (m *mergeIterator) readNext() (key []byte, entry transaction.Entry, err err
 	for index := range m.memory {
 		cursor := &m.memory[index]
 		if cursor.isValid && strings.HasPrefix(cursor.Key(), m.prefix) && (entry.ID.IsZero() || cursor.Key() < memoryKey) {
-			memoryKey, entry = cursor.Key(), cursor.Value()
+			memoryKey, entry = cursor.Key(), cursor.writes[cursor.Value()].entry
 		}
 	}
 	if m.disk.Valid() {

@@ -1,8 +1,8 @@
 // Package store holds the committed state of one replica: keys, the request
 // table and the terms of committed versions.
 //
-// Committed batches go into an ordered memtable. At a flush point the memtable
-// is frozen, written as one sstable (the delta), and ingested into Pebble, which
+// Committed batches go into a memtable. At a flush point the memtable is frozen,
+// sorted, written as one sstable (the delta), and ingested into Pebble, which
 // receives no other write.
 //
 // Invariants:
@@ -84,7 +84,7 @@ type Store struct {
 	snapshots     *snapshot.Directory
 	database      *database
 
-	// Lock order: scrubMutex, databaseMutex, mutex.
+	// Lock order: scrubMutex, databaseMutex, scanMutex, mutex.
 	scrubMutex sync.Mutex
 	// databaseMutex is held shared while database is used, and exclusively to
 	// close it or to move it past the applied position.
@@ -93,6 +93,9 @@ type Store struct {
 	// ingestIndex is never below the log index of the on-disk store.
 	ingestIndex atomic.Uint64
 	deltaBytes  atomic.Uint64
+
+	// scanMutex guards the scan index of every memtable.
+	scanMutex sync.Mutex
 
 	// mutex is never held during I/O. Only the apply goroutine modifies applied,
 	// active and requests, so it reads them without the lock.
@@ -199,7 +202,7 @@ func (s *Store) loadDurableState() error {
 	requests := loader.BuildTable(s.options.RequestLimits)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.applied, s.active, s.requests = s.durable.progress, newMemtable(), requests
+	s.applied, s.active, s.requests = s.durable.progress, newMemtable(0, 0), requests
 	s.lastFlush, s.unflushedBytes = s.durable, 0
 	return nil
 }
