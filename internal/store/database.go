@@ -30,6 +30,10 @@ const (
 	// iteratorLifetimeBytes is how much a long scan reads before it replaces its
 	// iterator, which would otherwise retain every table compacted meanwhile.
 	iteratorLifetimeBytes = 16 << 20
+	// smallCacheBytes is the block cache of a base and of the simulator.
+	smallCacheBytes = 8 << 20
+	// filterPolicy has 14 bits per key, since a lookup probes dozens of filters.
+	filterPolicy = bloom.FilterPolicy(14)
 )
 
 // newPebbleOptions returns the tuning; journal/04 has the measurements.
@@ -54,7 +58,7 @@ func newPebbleOptions(isDeterministic bool) *pebble.Options {
 	bottomLevel := len(options.Levels) - 1
 	options.Levels[0] = pebble.LevelOptions{
 		BlockSize:    4 << 10,
-		FilterPolicy: bloom.FilterPolicy(10),
+		FilterPolicy: filterPolicy,
 		Compression:  func() *sstable.CompressionProfile { return sstable.NoCompression },
 	}
 	options.Levels[bottomLevel] = pebble.LevelOptions{
@@ -85,7 +89,7 @@ type database struct {
 	// writeFailure is a failed compaction or MANIFEST write. It ends all flushes.
 	writeFailure firstError
 
-	readers readerPool
+	tables *tableCatalog
 }
 
 func openDatabase(options Options, path string, isReadOnly bool) (*database, error) {
@@ -93,17 +97,18 @@ func openDatabase(options Options, path string, isReadOnly bool) (*database, err
 	pebbleOptions := newPebbleOptions(options.Deterministic || isReadOnly)
 	pebbleOptions.FS = &guardedFS{FS: options.DatabaseFS, database: opened, isReadOnly: isReadOnly}
 	pebbleOptions.Logger, pebbleOptions.ReadOnly = opened, isReadOnly
-	if !isReadOnly && !options.Deterministic {
-		pebbleOptions.CacheSize = options.CacheBytes
+	cacheBytes := options.CacheBytes / 2
+	if isReadOnly || options.Deterministic {
+		cacheBytes = smallCacheBytes
 	}
+	pebbleOptions.Cache = pebble.NewCache(cacheBytes)
+	defer pebbleOptions.Cache.Unref()
 	pebbleOptions.EventListener = &pebble.EventListener{
 		DataCorruption: func(info pebble.DataCorruptionInfo) {
 			opened.recordFailure(markDamage(fmt.Errorf("%s: %w", info.Path, info.Details)))
 		},
 		BackgroundError: opened.recordFailure,
-		// An idle reader would retain the replaced tables. Pebble calls this with a
-		// mutex held that closing an iterator needs.
-		CompactionEnd: func(pebble.CompactionInfo) { go opened.discardReaders() },
+		TableDeleted:    func(pebble.TableDeleteInfo) { opened.tables.queueRefresh(opened.recordFailure) },
 	}
 	// Without its MANIFEST marker, Pebble would start empty and delete the tables.
 	names, _ := options.DatabaseFS.List(path) // Open reports an unreadable directory.
@@ -120,13 +125,18 @@ func openDatabase(options Options, path string, isReadOnly bool) (*database, err
 	}
 
 	var err error
+	opened.tables = newTableCatalog(options.DatabaseFS, path, pebbleOptions.Cache, options.CacheBytes/2)
 	if opened.DB, err = pebble.Open(path, pebbleOptions); err != nil {
+		err = errors.Join(err, opened.tables.closeCatalog())
 		return nil, fmt.Errorf("open database %s: %w", path, classifyParseError(cmp.Or(opened.writeFailure.getError(), err)))
 	}
 	if !isReadOnly {
 		// A checkpoint is valid only after this process has written a MANIFEST. Excising
 		// a span outside every keyspace writes one, and unlike a flush it can fail.
 		err = opened.Excise(context.Background(), pebble.KeyRange{Start: []byte{0}, End: []byte{0, 0}})
+		if err == nil {
+			err = opened.tables.startCatalog(opened.DB)
+		}
 	}
 	if err := cmp.Or(opened.writeFailure.getError(), opened.checkError(err)); err != nil {
 		return nil, fmt.Errorf("open database %s: %w", path, errors.Join(err, opened.Close()))
@@ -134,10 +144,9 @@ func openDatabase(options Options, path string, isReadOnly bool) (*database, err
 	return opened, nil
 }
 
-// Close closes the idle readers and Pebble. No reader may be in use.
+// Close closes the tables of the current view, and Pebble.
 func (d *database) Close() error {
-	d.discardReaders()
-	return d.DB.Close()
+	return errors.Join(d.tables.closeCatalog(), d.DB.Close())
 }
 
 // Infof implements pebble.Logger.
@@ -184,29 +193,16 @@ func (d *database) reportIfInvalid(err error) error {
 	return d.checkError(markDamage(err))
 }
 
-// getRow returns a copy of a row's value, or nil. No row has an empty value.
-func (d *database) getRow(reader pebble.Reader, rowKey []byte) ([]byte, error) {
-	value, closer, err := reader.Get(rowKey)
+func (d *database) readMetadata(reader pebble.Reader) (metadata, error) {
+	value, closer, err := reader.Get(keyspaceMetadata.encodeKey(nil))
 	if errors.Is(err, pebble.ErrNotFound) {
-		return nil, nil
-	}
-	if err == nil {
-		value = bytes.Clone(value)
-		err = closer.Close()
+		return d.genesis, nil
 	}
 	if err != nil {
-		return nil, fmt.Errorf("read database row: %w", d.checkError(err))
-	}
-	return value, nil
-}
-
-func (d *database) readMetadata(reader pebble.Reader) (metadata, error) {
-	value, err := d.getRow(reader, keyspaceMetadata.encodeKey(nil))
-	if err != nil || value == nil {
-		return d.genesis, err
+		return metadata{}, fmt.Errorf("read metadata row: %w", d.checkError(err))
 	}
 	stored, err := decodeMetadata(value, d.ledgerID)
-	return stored, d.checkError(err)
+	return stored, d.checkError(cmp.Or(err, closer.Close()))
 }
 
 // scanKeyspace visits the rows of a keyspace in order, without the prefix byte.

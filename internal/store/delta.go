@@ -1,9 +1,7 @@
 package store
 
 import (
-	"bytes"
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -93,14 +91,8 @@ func readTable(fs vfs.FS, path string, throttle Throttle, read func(*sstable.Rea
 		return fmt.Errorf("open table: %w", classifyError(err))
 	}
 	throttled := &throttledFile{File: file, throttle: throttle}
-	readable, err := sstable.NewSimpleReadable(throttled)
-	var reader *sstable.Reader
+	reader, err := openTableReader(throttled, tableOptions.MakeReaderOptions())
 	if err == nil {
-		reader, err = sstable.NewReader(context.Background(), readable, tableOptions.MakeReaderOptions())
-	}
-	if err != nil {
-		err = errors.Join(err, file.Close())
-	} else {
 		err = errors.Join(read(reader), reader.Close())
 	}
 	if err != nil {
@@ -110,17 +102,8 @@ func readTable(fs vfs.FS, path string, throttle Throttle, read func(*sstable.Rea
 }
 
 func readDeltaMetadata(reader *sstable.Reader, ledgerID string) (metadata, error) {
-	rowKey := keyspaceMetadata.encodeKey(nil)
-	iterator, err := reader.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
+	value, _, err := seekRow(reader, keyspaceMetadata.encodeKey(nil))
 	if err != nil {
-		return metadata{}, err
-	}
-	var value []byte
-	if row := iterator.SeekGE(rowKey, 0); row != nil && bytes.Equal(row.K.UserKey, rowKey) {
-		value, _, err = row.Value(nil)
-		value = bytes.Clone(value)
-	}
-	if err = cmp.Or(err, iterator.Error(), iterator.Close()); err != nil {
 		return metadata{}, err
 	}
 	return decodeMetadata(value, ledgerID)

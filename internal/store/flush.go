@@ -93,16 +93,17 @@ func (s *Store) commitDelta(delta metadata) error {
 	if err := vfs.LinkOrCopy(s.options.FS, deltaPath, linkPath); err != nil {
 		return fmt.Errorf("link %s for ingest: %w", deltaPath, err)
 	}
-	s.ingestIndex.Store(uint64(delta.Log.Index))
 	ingested, err := s.database.IngestWithStats(context.Background(), []string{linkPath})
 	if err != nil {
 		return fmt.Errorf("ingest %s: %w", deltaPath, s.database.checkError(err))
 	}
-	s.database.discardReaders()
 	s.deltaBytes.Add(ingested.Bytes)
 	s.mutex.Lock()
 	s.durable = delta
 	s.mutex.Unlock()
+	if err := s.database.tables.refreshView(); err != nil {
+		return s.database.checkError(err)
+	}
 	return s.maintainSnapshots()
 }
 

@@ -10,64 +10,66 @@ import (
 // reports an answer, readDisk without it.
 //
 // A row that no memtable holds is equal at every flush point from the durable
-// one through the applied position. So the two calls observe one position,
-// unless a later flush point was ingested between them; then both are repeated.
-func (s *Store) readAtOnePosition(readMemory func() (isAnswered bool), readDisk func() error) error {
+// one through the applied position. The view that is current under the lock is
+// at one of those, so the two calls observe one position.
+func (s *Store) readAtOnePosition(readMemory func() (isAnswered bool), readDisk func(*tableView) error) error {
 	s.databaseMutex.RLock()
 	defer s.databaseMutex.RUnlock()
 	if err := s.checkUsable(); err != nil {
 		return err
 	}
-	for {
-		s.mutex.RLock()
-		isAnswered, appliedIndex := readMemory(), s.applied.Log.Index
+	s.mutex.RLock()
+	if readMemory() {
 		s.mutex.RUnlock()
-		if isAnswered {
-			return nil
-		}
-		if err := readDisk(); err != nil || s.ingestIndex.Load() <= uint64(appliedIndex) {
-			return err
-		}
+		return nil
 	}
+	view := s.database.tables.acquireView()
+	defer view.releaseView()
+	s.mutex.RUnlock()
+	return s.database.checkError(readDisk(view))
 }
 
 // readRow returns the value of an inactive client row or a term row, or nil.
 // It also returns nil if answerLocked, called under the read lock, reports true.
 func (s *Store) readRow(rowKey []byte, answerLocked func() bool) (value []byte, err error) {
 	err = s.readAtOnePosition(func() bool {
-		if value = nil; answerLocked() {
+		if answerLocked() {
 			return true
 		}
 		value = s.findRowLocked(rowKey)
 		return value != nil
-	}, func() (err error) {
-		value, err = s.database.getRow(s.database.DB, rowKey)
+	}, func(view *tableView) (err error) {
+		value, err = view.getRow(rowKey)
 		return err
 	})
 	return value, err
 }
 
-// GetEntry returns the last applied write of key, which may be a delete.
-func (s *Store) GetEntry(key []byte) (transaction.Entry, error) {
-	entry, _, err := s.readEntry(key, true)
-	return entry, err
+// getEntry reads a live row or a tombstone. It returns the zero entry if there is none.
+func (v *tableView) getEntry(space keyspace, key []byte) (transaction.Entry, error) {
+	value, err := v.getRow(space.encodeKey(key))
+	if value == nil {
+		return transaction.Entry{}, err
+	}
+	entry, err := decodeEntry(value)
+	if space == keyspaceTombstones {
+		entry.Value, entry.Deleted = nil, true
+	}
+	return entry, markDamage(err)
 }
 
-func (s *Store) readEntry(key []byte, needsTombstone bool) (entry transaction.Entry, readAt ledger.TransactionID, err error) {
+// GetEntry returns the last applied write of key, which may be a delete.
+func (s *Store) GetEntry(key []byte) (entry transaction.Entry, err error) {
 	err = s.readAtOnePosition(func() (found bool) {
-		readAt = s.applied.LastID
 		entry, found = s.findEntryLocked(key)
 		return found
-	}, func() error {
-		disk, err := s.database.acquireReader()
-		if err != nil {
-			return err
+	}, func(view *tableView) (err error) {
+		if entry, err = view.getEntry(keyspaceLive, key); err == nil && entry.ID.IsZero() {
+			entry, err = view.getEntry(keyspaceTombstones, key)
 		}
-		defer s.database.releaseReader(disk)
-		entry, err = disk.getEntry(key, needsTombstone)
 		return err
 	})
-	return entry, readAt, err
+	return entry, err
 }
 
 // GetItems returns those of keys that exist, in request order and at one
@@ -75,50 +77,31 @@ func (s *Store) readEntry(key []byte, needsTombstone bool) (entry transaction.En
 // item that exceeds it and has HasMore set. The items alias keys.
 func (s *Store) GetItems(keys [][]byte, maxBytes int) (transaction.Page, error) {
 	var page transaction.Page
-	addItem := func(key []byte, entry transaction.Entry) {
-		if entry.HasValue() {
-			page.Items = append(page.Items, transaction.Item{Key: key, Value: entry.Value, ID: entry.ID})
-			maxBytes -= len(key) + len(entry.Value)
-			page.HasMore = maxBytes < 0
-		}
-	}
-	if len(keys) == 1 {
-		entry, readAt, err := s.readEntry(keys[0], false)
-		if err != nil {
-			return transaction.Page{}, err
-		}
-		page.ReadAt = readAt
-		addItem(keys[0], entry)
-		return page, nil
-	}
-
-	s.databaseMutex.RLock()
-	defer s.databaseMutex.RUnlock()
-	if err := s.checkUsable(); err != nil {
-		return transaction.Page{}, err
-	}
-	// Many disk reads could outlast every retry of readAtOnePosition, so
-	// their reader is acquired under the lock.
 	entries := make([]transaction.Entry, len(keys))
-	s.mutex.RLock()
-	page.ReadAt = s.applied.LastID
-	for index, key := range keys {
-		entries[index], _ = s.findEntryLocked(key)
-	}
-	disk, err := s.database.acquireReader()
-	s.mutex.RUnlock()
-	if err != nil {
-		return transaction.Page{}, err
-	}
-	defer s.database.releaseReader(disk)
-
-	for index := 0; index < len(keys) && !page.HasMore; index++ {
-		if entries[index].ID.IsZero() {
-			if entries[index], err = disk.getEntry(keys[index], false); err != nil {
-				return transaction.Page{}, err
+	err := s.readAtOnePosition(func() bool {
+		page.ReadAt = s.applied.LastID
+		for index, key := range keys {
+			entries[index], _ = s.findEntryLocked(key)
+		}
+		return false
+	}, func(view *tableView) (err error) {
+		for index := 0; index < len(keys) && !page.HasMore; index++ {
+			key, entry := keys[index], entries[index]
+			if entry.ID.IsZero() {
+				if entry, err = view.getEntry(keyspaceLive, key); err != nil {
+					return err
+				}
+			}
+			if entry.HasValue() {
+				page.Items = append(page.Items, transaction.Item{Key: key, Value: entry.Value, ID: entry.ID})
+				maxBytes -= len(key) + len(entry.Value)
+				page.HasMore = maxBytes < 0
 			}
 		}
-		addItem(keys[index], entries[index])
+		return nil
+	})
+	if err != nil {
+		return transaction.Page{}, err
 	}
 	return page, nil
 }

@@ -47,7 +47,8 @@ type Options struct {
 	FS            vfs.FS
 	DataDirectory string
 	Genesis       *ledger.Genesis
-	// CacheBytes bounds the block cache, which is allocated on demand. Default: 512 MiB.
+	// CacheBytes bounds the block cache and the Bloom filters in memory, half for
+	// each. Both are allocated on demand. Default: 512 MiB.
 	CacheBytes int64
 	// FlushBytes is the log volume after which a flush point occurs even without
 	// a snapshot record. It must be equal on all replicas. Default: 64 MiB.
@@ -90,9 +91,7 @@ type Store struct {
 	// close it or to move it past the applied position.
 	databaseMutex sync.RWMutex
 	isClosed      atomic.Bool
-	// ingestIndex is never below the log index of the on-disk store.
-	ingestIndex atomic.Uint64
-	deltaBytes  atomic.Uint64
+	deltaBytes    atomic.Uint64
 
 	// scanMutex guards the scan index of every memtable.
 	scanMutex sync.Mutex

@@ -207,6 +207,5 @@ func (s *Store) ApplyDeltas(paths ...string) error {
 		// Without the reload, memory would shadow newer rows on disk.
 		err = errors.Join(err, s.database.reportIfInvalid(s.loadDurableState()))
 	}
-	s.ingestIndex.Store(uint64(s.durable.Log.Index))
 	return err
 }

@@ -1,0 +1,81 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
+	"github.com/cockroachdb/pebble/v2/sstable/block/blockkind"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// table is an open sstable of the database. It stays readable after Pebble has removed its file.
+type table struct {
+	path   string
+	reader *sstable.Reader
+	// firstKey and lastKey are inclusive bounds.
+	firstKey, lastKey []byte
+	// filter is the Bloom filter, or nil if it is not in memory.
+	filter []byte
+}
+
+// openTableReader takes ownership of file.
+func openTableReader(file vfs.File, options sstable.ReaderOptions) (reader *sstable.Reader, err error) {
+	readable, err := sstable.NewSimpleReadable(file)
+	if err == nil {
+		reader, err = sstable.NewReader(context.Background(), readable, options)
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return reader, nil
+}
+
+// readFilter returns a copy of the Bloom filter, or nil if the table has none.
+func readFilter(reader *sstable.Reader) ([]byte, error) {
+	layout, err := reader.Layout()
+	if err != nil {
+		return nil, err
+	}
+	location, hasFilter := layout.FilterByName("fullfilter." + filterPolicy.Name())
+	if !hasFilter {
+		return nil, nil
+	}
+	filter, err := reader.BlockReader().Read(context.Background(), block.NoReadEnv, nil, location, blockkind.Filter, func(*block.Metadata, []byte) error { return nil })
+	if err != nil {
+		return nil, err
+	}
+	defer filter.Release()
+	return bytes.Clone(filter.BlockData()), nil
+}
+
+// mayContainRow performs no I/O. The caller has compared rowKey with lastKey.
+func (t *table) mayContainRow(rowKey []byte) bool {
+	return bytes.Compare(t.firstKey, rowKey) <= 0 && (t.filter == nil || filterPolicy.MayContain(pebble.TableFilter, t.filter, rowKey))
+}
+
+// seekRow returns a copy of the newest value of rowKey in one sstable. If that
+// write is a delete, found is true and value is nil.
+func seekRow(reader *sstable.Reader, rowKey []byte) (value []byte, found bool, err error) {
+	iterator, err := reader.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
+	if err != nil {
+		return nil, false, err
+	}
+	row := iterator.SeekGE(rowKey, 0)
+	if found = row != nil && bytes.Equal(row.K.UserKey, rowKey); found {
+		switch kind := row.Kind(); kind {
+		case sstable.InternalKeyKindSet, sstable.InternalKeyKindSetWithDelete:
+			value, _, err = row.Value(nil)
+			value = bytes.Clone(value)
+		case sstable.InternalKeyKindDelete:
+		default:
+			err = markDamage(fmt.Errorf("row %.64q has kind %s, expected a put or a delete", rowKey, kind))
+		}
+	}
+	return value, found, cmp.Or(err, iterator.Error(), iterator.Close())
+}

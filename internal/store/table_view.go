@@ -1,0 +1,210 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"sort"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// tableView is the database's tables at one flush point. It serves point
+// lookups, for which pebble.DB.Get would open an iterator on every table that
+// spans the key; here such a table costs one filter probe. See journal/13.
+//
+// It relies on what deltas contain: puts and deletes of single rows, with
+// inline values. Tables are then never virtual, and the first write found is
+// the newest.
+type tableView struct {
+	// runs holds each table of L0 and then each lower level, newest first. The
+	// tables of a run are disjoint and in key order.
+	runs [][]table
+	// err is set if the view could not be built.
+	err error
+	// users is held shared by each lookup. It is locked, permanently, once the view is replaced.
+	users sync.RWMutex
+}
+
+// getRow returns a copy of a row's value, or nil. No row has an empty value.
+func (v *tableView) getRow(rowKey []byte) ([]byte, error) {
+	for _, run := range v.runs {
+		index := sort.Search(len(run), func(index int) bool { return bytes.Compare(run[index].lastKey, rowKey) >= 0 })
+		if index == len(run) || !run[index].mayContainRow(rowKey) {
+			continue
+		}
+		value, found, err := seekRow(run[index].reader, rowKey)
+		if err != nil {
+			return nil, fmt.Errorf("read table %s: %w", run[index].path, err)
+		}
+		if found {
+			return value, nil
+		}
+	}
+	return nil, v.err
+}
+
+func (v *tableView) releaseView() {
+	v.users.RUnlock()
+}
+
+// tableCatalog maintains the current tableView. A compaction does not
+// invalidate a view; it is refreshed then only to release the removed files.
+type tableCatalog struct {
+	fs        vfs.FS
+	directory string
+	// readerOptions name the block cache.
+	readerOptions sstable.ReaderOptions
+	// filterLimitBytes bounds the filters in memory, which the newest tables get first.
+	filterLimitBytes int64
+	current          atomic.Pointer[tableView]
+
+	// mutex serializes refreshes and guards the fields below.
+	mutex sync.Mutex
+	// source is nil before startCatalog and after closeCatalog.
+	source     *pebble.DB
+	openTables map[pebble.TableNum]table
+
+	isRefreshQueued atomic.Bool
+}
+
+func newTableCatalog(fs vfs.FS, directory string, cache *pebble.Cache, filterLimitBytes int64) *tableCatalog {
+	catalog := &tableCatalog{fs: fs, directory: directory, readerOptions: tableOptions.MakeReaderOptions(), filterLimitBytes: filterLimitBytes}
+	catalog.readerOptions.CacheOpts.CacheHandle = cache.NewHandle()
+	catalog.openTables = map[pebble.TableNum]table{}
+	catalog.current.Store(&tableView{err: ErrClosed})
+	return catalog
+}
+
+func (c *tableCatalog) startCatalog(source *pebble.DB) error {
+	c.mutex.Lock()
+	c.source = source
+	c.mutex.Unlock()
+	return c.refreshView()
+}
+
+// closeCatalog waits for the lookups in progress and closes every table.
+func (c *tableCatalog) closeCatalog() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.source = nil
+	err := c.replaceView(&tableView{err: ErrClosed})
+	c.readerOptions.CacheOpts.CacheHandle.Close()
+	return err
+}
+
+// acquireView returns the current view without blocking. The caller releases it.
+func (c *tableCatalog) acquireView() *tableView {
+	for {
+		if view := c.current.Load(); view.users.TryRLock() {
+			return view
+		}
+	}
+}
+
+// queueRefresh refreshes the view in the background, unless a refresh is about to start.
+func (c *tableCatalog) queueRefresh(reportError func(error)) {
+	if c.isRefreshQueued.Swap(true) {
+		return
+	}
+	go func() {
+		if err := c.refreshView(); err != nil {
+			reportError(err)
+		}
+	}()
+}
+
+// refreshView installs a view that includes every ingest that has returned.
+// After an error, lookups fail with it: the previous view may be out of date.
+func (c *tableCatalog) refreshView() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isRefreshQueued.Store(false)
+	if c.source == nil {
+		return nil
+	}
+	view := &tableView{}
+	for previousPath := ""; ; {
+		var path string
+		view.runs, path, view.err = c.openRuns()
+		// Pebble may remove a table after listing it. One that is listed again is missing.
+		if !errors.Is(view.err, os.ErrNotExist) || path == previousPath {
+			return errors.Join(view.err, c.replaceView(view))
+		}
+		previousPath = path
+	}
+}
+
+// openRuns opens the tables that Pebble lists now. failedPath accompanies an error.
+func (c *tableCatalog) openRuns() (runs [][]table, failedPath string, err error) {
+	levels, err := c.source.SSTables()
+	if err != nil {
+		return nil, "", fmt.Errorf("list tables: %w", err)
+	}
+	slices.Reverse(levels[0]) // Pebble lists L0 oldest first.
+	var filterBytes int64
+	for _, listedRun := range slices.Concat(slices.Collect(slices.Chunk(levels[0], 1)), levels[1:]) {
+		run := make([]table, len(listedRun))
+		for index := range listedRun {
+			if run[index], err = c.openTable(&listedRun[index], filterBytes < c.filterLimitBytes); err != nil {
+				return nil, run[index].path, fmt.Errorf("open table %s: %w", run[index].path, classifyParseError(err))
+			}
+			filterBytes += int64(len(run[index].filter))
+		}
+		if len(run) > 0 {
+			runs = append(runs, run)
+		}
+	}
+	return runs, "", nil
+}
+
+// openTable reuses the reader and the filter of an earlier call.
+func (c *tableCatalog) openTable(info *pebble.SSTableInfo, needsFilter bool) (opened table, err error) {
+	opened, isOpen := c.openTables[info.FileNum]
+	if !isOpen {
+		opened = table{path: c.fs.PathJoin(c.directory, info.BackingSSTNum.String()+tableSuffix), firstKey: info.Smallest.UserKey, lastKey: info.Largest.UserKey}
+		if info.Virtual {
+			return opened, errors.New("table is virtual, expected a physical table")
+		}
+		file, err := c.fs.Open(opened.path, vfs.RandomReadsOption)
+		if err != nil {
+			return opened, err
+		}
+		options := c.readerOptions
+		options.CacheOpts.FileNum = info.BackingSSTNum
+		if opened.reader, err = openTableReader(file, options); err != nil {
+			return opened, err
+		}
+	}
+	if !needsFilter {
+		opened.filter = nil
+	} else if opened.filter == nil {
+		opened.filter, err = readFilter(opened.reader)
+	}
+	c.openTables[info.FileNum] = opened
+	return opened, err
+}
+
+// replaceView installs view and closes the tables that are not in it. Closing a
+// removed file frees its blocks, which is too slow to leave to the last lookup.
+func (c *tableCatalog) replaceView(view *tableView) (err error) {
+	c.current.Swap(view).users.Lock()
+	isInView := map[*sstable.Reader]bool{}
+	for _, listed := range slices.Concat(view.runs...) {
+		isInView[listed.reader] = true
+	}
+	for number, opened := range c.openTables {
+		if !isInView[opened.reader] {
+			delete(c.openTables, number)
+			c.readerOptions.CacheOpts.CacheHandle.EvictFile(opened.reader.BlockReader().FileNum())
+			err = errors.Join(err, opened.reader.Close())
+		}
+	}
+	return err
+}
