@@ -249,6 +249,9 @@ func (f *guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 			return nil, err
 		}
 	}
+	if strings.HasSuffix(name, tableSuffix) {
+		return createBufferedFile(f.FS, name, category)
+	}
 	return f.FS.Create(name, category)
 }
 

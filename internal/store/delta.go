@@ -36,7 +36,7 @@ func (w *deltaWriter) addRow(space keyspace, key string, value []byte) {
 
 // writeDeltaFile writes and syncs the sstable of flush.
 func writeDeltaFile(options Options, path string, flush *Flush) error {
-	file, err := options.FS.Create(path, vfs.WriteCategoryUnspecified)
+	file, err := createBufferedFile(options.FS, path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
