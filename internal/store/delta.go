@@ -14,11 +14,15 @@ import (
 	"hubbard.example/ledgerkv/internal/transaction"
 )
 
+// encodeGroupSize is the number of values that are encoded before they are added.
+const encodeGroupSize = 32
+
 // deltaWriter adds rows in key order and retains the first error.
 type deltaWriter struct {
-	table *sstable.Writer
-	key   []byte
-	err   error
+	table  *sstable.Writer
+	key    []byte
+	values [encodeGroupSize][]byte
+	err    error
 }
 
 // addRow adds a put, or a delete if value is nil.
@@ -31,6 +35,21 @@ func (w *deltaWriter) addRow(space keyspace, key string, value []byte) {
 		w.err = w.table.Delete(w.key)
 	} else {
 		w.err = w.table.Set(w.key, value)
+	}
+}
+
+// addLiveRows adds at most encodeGroupSize writes. Their values are scattered
+// over the log entries; copied in one loop, their cache misses overlap.
+func (w *deltaWriter) addLiveRows(writes []keyWrite) {
+	for index := range writes {
+		w.values[index] = appendEntry(w.values[index][:0], writes[index].entry)
+	}
+	for index, write := range writes {
+		if write.entry.Deleted {
+			w.addRow(keyspaceLive, write.key, nil)
+		} else {
+			w.addRow(keyspaceLive, write.key, w.values[index])
+		}
 	}
 }
 
@@ -51,21 +70,15 @@ func writeDeltaFile(options Options, path string, flush *Flush) error {
 	for _, rowKey := range slices.Sorted(maps.Keys(flush.memtable.rows)) {
 		writer.addRow(keyspace(rowKey[0]), rowKey[1:], flush.memtable.rows[rowKey])
 	}
-	var value []byte
-	var deletes []keyWrite
-	for key, entry := range flush.memtable.iterateSorted {
-		if entry.Deleted {
-			deletes = append(deletes, keyWrite{key: key, entry: transaction.Entry{ID: entry.ID}})
-			writer.addRow(keyspaceLive, key, nil)
-			continue
-		}
-		value = appendEntry(value[:0], entry)
-		writer.addRow(keyspaceLive, key, value)
+	writes := flush.memtable.sortWrites()
+	for group := range slices.Chunk(writes, encodeGroupSize) {
+		writer.addLiveRows(group)
 	}
 	writer.addRow(keyspaceMetadata, "", flush.metadata.encodeRow(options.Genesis.LedgerID))
-	for _, deleted := range deletes {
-		value = appendEntry(value[:0], deleted.entry)
-		writer.addRow(keyspaceTombstones, deleted.key, value)
+	for _, write := range writes {
+		if write.entry.Deleted {
+			writer.addRow(keyspaceTombstones, write.key, appendEntry(nil, transaction.Entry{ID: write.entry.ID}))
+		}
 	}
 	return cmp.Or(writer.err, writer.table.Close())
 }

@@ -69,8 +69,8 @@ func (m *memtable) findEntry(key []byte) (transaction.Entry, bool) {
 	return transaction.Entry{}, false
 }
 
-// iterateSorted yields the last write of each key of a frozen memtable, in key order.
-func (m *memtable) iterateSorted(yield func(key string, entry transaction.Entry) bool) {
+// sortWrites returns the last write of each key of a frozen memtable, in key order.
+func (m *memtable) sortWrites() []keyWrite {
 	type sortItem struct {
 		key   string
 		index int32
@@ -80,11 +80,12 @@ func (m *memtable) iterateSorted(yield func(key string, entry transaction.Entry)
 		items = append(items, sortItem{key: key, index: index})
 	}
 	slices.SortFunc(items, func(left, right sortItem) int { return strings.Compare(left.key, right.key) })
-	for _, item := range items {
-		if !yield(item.key, m.writes[item.index].entry) {
-			return
-		}
+	// In a loop of their own, the cache misses of these reads overlap.
+	sorted := make([]keyWrite, len(items))
+	for index, item := range items {
+		sorted[index] = m.writes[item.index]
 	}
+	return sorted
 }
 
 // buildScanIndex returns an immutable ordered index of writes, a prefix of
