@@ -36,7 +36,7 @@ const (
 	filterPolicy = bloom.FilterPolicy(14)
 )
 
-// newPebbleOptions returns the tuning; journal/04 has the measurements.
+// newPebbleOptions returns the tuning; journal/13 has the measurements.
 func newPebbleOptions(isDeterministic bool) *pebble.Options {
 	options := &pebble.Options{
 		FormatMajorVersion: databaseFormat,
@@ -45,9 +45,9 @@ func newPebbleOptions(isDeterministic bool) *pebble.Options {
 		BytesPerSync:       writebackBytes,
 		// Each delta spans all keyspaces and so adds one sublevel. Pebble compacts
 		// at half of this threshold, and rewrites all of Lbase each time.
-		L0CompactionThreshold:      12,
+		L0CompactionThreshold:      48,
 		L0StopWritesThreshold:      1 << 30, // applies to the memtable only; see waitForCompactions
-		LBaseMaxBytes:              256 << 20,
+		LBaseMaxBytes:              512 << 20,
 		MaxManifestFileSize:        1 << 20, // each base holds a copy
 		MaxOpenFiles:               8192,
 		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 3 },

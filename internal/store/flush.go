@@ -16,7 +16,7 @@ import (
 
 const (
 	// maxL0Sublevels bounds the tables that a lookup visits in L0.
-	maxL0Sublevels         = 32
+	maxL0Sublevels         = 64
 	compactionPollInterval = 10 * time.Millisecond
 	ingestLinkName         = "ingest" + snapshot.TemporarySuffix
 )
