@@ -80,16 +80,33 @@ func (c *storageCluster) writeKeys(count int) {
 	require.NoError(c.t, writers.Wait())
 }
 
-// stopVictim stops the victim once it has flushed every snapshot point.
-func (c *storageCluster) stopVictim() {
+// waitUntilFlushed waits until nodes have flushed every snapshot point.
+func (c *storageCluster) waitUntilFlushed(nodes ...*fault.Node) {
 	c.t.Helper()
 	committed, err := c.WaitUntilConverged(c.ctx)
 	require.NoError(c.t, err)
-	path := filepath.Join(c.victim.GetSnapshotDirectory(), snapshot.FormatManifestName(committed.Version-committed.Version%storageSnapshotInterval))
-	waitUntil(c.ctx, c.t, path+" exists", func() bool {
-		_, err := os.Stat(path)
-		return err == nil
-	})
+	name := snapshot.FormatManifestName(committed.Version - committed.Version%storageSnapshotInterval)
+	for _, node := range nodes {
+		waitUntil(c.ctx, c.t, name+" exists", func() bool {
+			_, err := os.Stat(filepath.Join(node.GetSnapshotDirectory(), name))
+			return err == nil
+		})
+	}
+}
+
+// trimWALs makes nodes drop their full WAL segments. A trim follows a flush
+// asynchronously and spares the active segment, so it takes further flushes.
+func (c *storageCluster) trimWALs(nodes ...*fault.Node) {
+	c.t.Helper()
+	for range 3 {
+		c.writeKeys(storageSnapshotInterval)
+		c.waitUntilFlushed(nodes...)
+	}
+}
+
+func (c *storageCluster) stopVictim() {
+	c.t.Helper()
+	c.waitUntilFlushed(c.victim)
 	require.NoError(c.t, c.victim.Terminate(c.ctx))
 }
 

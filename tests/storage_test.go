@@ -29,6 +29,7 @@ func TestFollowerBehindTheWALCatchesUp(t *testing.T) {
 			c.writeKeys(2 * storageSnapshotInterval)
 			c.stopVictim()
 			c.writeKeys(missedCount)
+			c.trimWALs(c.Nodes[:2]...)
 			require.NoError(t, c.victim.Start())
 			c.waitForMetric(formatRepairSeries("catch_up"))
 			c.requireRecovery()
@@ -40,6 +41,7 @@ func TestWipedNodeCatchesUpDuringWritesAndKills(t *testing.T) {
 	t.Parallel()
 	c := startStorageCluster(t)
 	c.writeKeys(baseWriteCount)
+	c.trimWALs(c.Nodes...)
 	forEachNode(t, c.Nodes[2:], (*fault.Node).Kill, (*fault.Node).WipeDisk, (*fault.Node).Start)
 	c.waitForMetric("catch_up_received_bytes_total")
 	forEachNode(t, c.Nodes[2:], (*fault.Node).Kill, (*fault.Node).Start)
@@ -128,13 +130,18 @@ func TestSourceRepairsDamageThatItFindsWhileServing(t *testing.T) {
 	t.Parallel()
 	c := startStorageCluster(t)
 	c.writeKeys(baseWriteCount)
+	c.trimWALs(c.Nodes...)
 	// After this pass, the next is an hour away.
 	forEachNode(t, c.Nodes[2:], (*fault.Node).Kill, (*fault.Node).Start)
 	c.waitForMetric(`scrub_passes_total{kind="chunk"}`)
-	flipMiddleByte(t, c.listFiles("ledger/*.chunk")[1])
-	// Node 2 prefers node 3 as its source, unless that leads. A restarted node does not.
+	paths := c.listFiles("ledger/*.chunk")
+	flipMiddleByte(t, paths[3])
+	// If node 2 starts with node 1 as its source, earlier damage there sends it to the victim.
+	flipMiddleByte(t, filepath.Join(c.Nodes[0].GetLedgerDirectory(), filepath.Base(paths[1])))
 	forEachNode(t, c.Nodes[1:2], (*fault.Node).Kill, (*fault.Node).WipeDisk, (*fault.Node).Start)
 	c.waitForMetric(formatRepairSeries("chunk"))
+	// A restart starts a scrub.
+	forEachNode(t, c.Nodes[:1], (*fault.Node).Kill, (*fault.Node).Start)
 	c.requireRecovery()
 }
 
