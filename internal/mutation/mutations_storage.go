@@ -1,0 +1,119 @@
+package main
+
+import "hubbard.example/ledgerkv/internal/overlay"
+
+func init() {
+	const (
+		simulation   = "./internal/simulation"
+		applyPath    = "internal/replica/apply.go"
+		deltaPath    = "internal/store/delta.go"
+		readsPath    = "internal/replica/reads.go"
+		outboundPath = "internal/consensus/outbound.go"
+		trimmedWAL   = "the WAL was trimmed past the durable ledger or store"
+	)
+	registerMutations(
+		mutation{
+			name: "storage/no-wal-sync",
+			edits: []overlay.Replacement{{
+				Path: "internal/wal/append.go",
+				Old:  "err := writeAndSync(target.file, group, offset)",
+				New:  "_, err := target.file.WriteAt(group, offset)",
+			}},
+			packagePath:     simulation,
+			test:            "TestWriteIsAcknowledgedOnlyAfterMajoritySync",
+			expectedFailure: "5 of 5 nodes have an empty, outdated or damaged disk",
+		},
+		mutation{
+			name: "storage/acknowledgement-before-sync",
+			edits: []overlay.Replacement{{
+				Path: outboundPath,
+				Old:  "write.messages = n.appendOutbound(write.messages, response)",
+				New:  "n.sendRaftMessage(response)",
+			}},
+			packagePath:     simulation,
+			test:            "TestWriteIsAcknowledgedOnlyAfterMajoritySync",
+			expectedFailure: "a write was answered after two syncs of five",
+		},
+		mutation{
+			name: "storage/vote-request-before-sync",
+			edits: []overlay.Replacement{{
+				Path: outboundPath,
+				Old:  "write.messages = n.appendOutbound(write.messages, message)",
+				New:  "n.sendRaftMessage(message)",
+			}},
+			packagePath:     simulation,
+			test:            "TestH29OneNodeLeadsOneTermOnce",
+			expectedFailure: "has two leaders",
+		},
+		mutation{
+			name:            "storage/no-ledger-sync-before-flush",
+			edits:           []overlay.Replacement{{Path: applyPath, Old: "err := r.chunks.Sync()", New: "err := r.chunks.WriteBuffered()"}},
+			packagePath:     simulation,
+			test:            "TestH25PowerLossAfterTrimLosesNothing/flush_durable",
+			expectedFailure: trimmedWAL,
+		},
+		mutation{
+			name: "storage/no-delta-sync",
+			edits: []overlay.Replacement{
+				{Path: deltaPath, Old: "NewFileWritable(file)", New: "NewFileWritable(unsyncedFile{file})"},
+				{Path: deltaPath, Old: "func writeDeltaFile(", New: "type unsyncedFile struct{ vfs.File }\n\nfunc (unsyncedFile) Sync() error { return nil }\n\nfunc writeDeltaFile("},
+			},
+			packagePath:     simulation,
+			test:            "TestH25PowerLossAfterTrimLosesNothing/flush_durable",
+			expectedFailure: "open the store",
+		},
+		mutation{
+			name: "storage/trim-before-flush-is-durable",
+			edits: []overlay.Replacement{{
+				Path: applyPath,
+				Old:  "r.applier.pendingFlushes++",
+				New:  "r.applier.pendingFlushes++; defer r.log.Trim(position.Log.Index, position.Log.Index, 0)",
+			}},
+			packagePath:     simulation,
+			test:            "TestH25PowerLossAfterTrimLosesNothing/flush_pending",
+			expectedFailure: trimmedWAL,
+		},
+		mutation{
+			name:            "storage/corruption-taken-for-torn-tail",
+			edits:           []overlay.Replacement{{Path: "internal/wal/open.go", Old: `if state.damage != ""`, New: "if false"}},
+			packagePath:     simulation,
+			test:            "TestH31CorruptAcknowledgedRecordIsNotATornTail/middle_record_after_reboot",
+			expectedFailure: "reports of damage",
+		},
+		mutation{
+			name:            "storage/stalled-leader-keeps-leading",
+			edits:           []overlay.Replacement{{Path: "internal/consensus/leadership.go", Old: "> stalledDiskTimeout", New: "> time.Hour"}},
+			packagePath:     simulation,
+			test:            "TestH32LeaderWithStalledDiskStepsDown/Log",
+			expectedFailure: "waiting until another node leads",
+		},
+		mutation{
+			name:            "storage/unbounded-speculation",
+			edits:           []overlay.Replacement{{Path: "internal/sequencer/sequencer.go", Old: "< maxUnappliedBytes", New: "< 1<<40"}},
+			packagePath:     simulation,
+			test:            "TestH32IsolatedLeaderHoldsBoundedMemoryAndStepsDown",
+			expectedFailure: "speculative writes",
+		},
+		mutation{
+			name:            "read/session-does-not-wait",
+			edits:           []overlay.Replacement{{Path: readsPath, Old: ">= read.MinID.Version", New: "> 0"}},
+			packagePath:     simulation,
+			test:            "TestH21ReadWaitsForLaggingOrReplayingNode",
+			expectedFailure: "released a session read",
+		},
+		mutation{
+			name:            "read/does-not-wait-for-apply",
+			edits:           []overlay.Replacement{{Path: readsPath, Old: "index <= appliedIndex", New: "index > 0"}},
+			packagePath:     simulation,
+			test:            "TestH21ReadWaitsForLaggingOrReplayingNode",
+			expectedFailure: "is stale",
+		},
+		mutation{
+			name:            "read/confirmation-covers-later-rounds",
+			edits:           []overlay.Replacement{{Path: readsPath, Old: "q.rounds[:last+1]", New: "q.rounds[max(last, 0):]"}},
+			packagePath:     simulation,
+			test:            "TestH22DelayedConfirmationAnswersNoLaterRead",
+			expectedFailure: "is stale",
+		},
+	)
+}
