@@ -68,13 +68,13 @@ Thousands of lookups per second: median (range).
 | yes | no | 5000 | 244 (243-252) | 9 (8-14) | 517 (483-524) |
 
 A second series, at a load average near 180, agreed on the large differences. With readers and rollbacks at batch 500 it gave
-202, 575 and 639 thousand entries per second. Differences below about 25% did not keep their sign between the series.
+202, 575 and 639 thousand entries per second. Single cells moved by up to 41% between the series, so small differences mean nothing.
 
 ## Reading
 
 - **F3 is real, and its main cause is sharing the lock with readers.** At batch 500 a lock per entry is 23-32% slower than the
   other two without readers, and reaches about a third of their rate with readers. Larger batches do not help it.
-- **A lock per batch moves the cost to the readers.** Its throughput equals the single owner's at 500 and 5,000, but lookups
+- **A lock per batch moves the cost to the readers.** Its throughput is close to the single owner's at 500 and 5,000, but lookups
   fall to 34,000 per second at 500 and 9,000 at 5,000. The main job needs 60,000: two keys for each of 30,000 handoffs.
 - **Only a lock per entry interrupts a batch**, so only its rollback latency is independent of the batch size. The single
   owner finishes the current batch: about 0.5 ms at 500 and 2.4 to 3.1 ms at 5,000. A lock per batch takes more than
