@@ -61,6 +61,8 @@ type Config struct {
 	// UnsyncedSurvivalProbability is the share of unsynced sectors that a power loss keeps.
 	UnsyncedSurvivalProbability float64
 
+	// MaxMessageCount, unless zero, fails a run whose nodes exchange messages without end.
+	MaxMessageCount int
 	// Trace, unless nil, receives one line per step.
 	Trace io.Writer
 }

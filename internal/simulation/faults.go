@@ -55,7 +55,7 @@ func (f *faultSchedule) scheduleAction(delay time.Duration, action func()) {
 // drawFaultDuration covers faults that no timer notices, those that race with
 // an election, and those that outlast several.
 func (f *faultSchedule) drawFaultDuration() time.Duration {
-	return f.cluster.drawDuration(drawElement[time.Duration](f.cluster.random, 5, 100, 100, 300, 300, 1000) * time.Millisecond)
+	return f.cluster.drawDuration(drawMultiple(f.cluster.random, time.Millisecond, 5, 100, 100, 300, 300, 1000))
 }
 
 func (f *faultSchedule) scheduleNextFault() {

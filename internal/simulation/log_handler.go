@@ -17,10 +17,10 @@ func (h logHandler) Handle(_ context.Context, record slog.Record) error {
 	if h.process.ended {
 		return nil
 	}
-	subject := h.process.node.String()
+	subject := []byte(h.process.node.String())
 	for attribute := range record.Attrs {
-		subject += fmt.Sprintf(" %v", attribute)
+		subject = fmt.Appendf(subject, " %v", attribute)
 	}
-	h.process.cluster.recordEvent("log: "+record.Message, subject)
+	h.process.cluster.recordEvent("log: "+record.Message, string(subject))
 	return nil
 }

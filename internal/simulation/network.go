@@ -62,7 +62,9 @@ func (c *Cluster) SetNetworkFaults(faults NetworkFaults) {
 func (n *network) sendMessage(message *Message) {
 	c := n.cluster
 	_, _ = c.traceHash.Write(message.payload)
-	c.Coverage["message"]++
+	if c.Coverage["message"]++; c.Coverage["message"] == c.config.MaxMessageCount {
+		c.check(fmt.Errorf("nodes have sent max_message_count=%d messages; the last is from node %d to node %d", c.config.MaxMessageCount, message.From, message.To))
+	}
 	c.check(n.inspectMessage(message))
 	if n.applyRules(message) {
 		return

@@ -13,8 +13,12 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// faultPhaseDuration is the simulated time for which clients and faults are active.
-const faultPhaseDuration = 1500 * time.Millisecond
+const (
+	// faultPhaseDuration is the simulated time for which clients and faults are active.
+	faultPhaseDuration = 1500 * time.Millisecond
+	// maxSeedMessageCount is about thirty times the mean of a run.
+	maxSeedMessageCount = 100_000
+)
 
 // smallRequestLimits deactivate clients by count, by outcomes and after a jump of the wall clock.
 var smallRequestLimits = requesttable.Limits{IdleTimeout: 10 * time.Minute, MaxActiveClients: 4, MaxOutcomes: 60}
@@ -44,7 +48,7 @@ func RunSeed(seed uint64, trace io.Writer) (result SeedResult, err error) {
 
 	random := rand.New(rand.NewPCG(seed, 1))
 	config, clients := drawConfig(random), drawWorkloadConfig(random)
-	config.Seed, config.Trace = seed, trace
+	config.Seed, config.Trace, config.MaxMessageCount = seed, trace, maxSeedMessageCount
 	if clients.BulkCount > 0 {
 		config.SnapshotInterval = max(config.SnapshotInterval, 200) * 3
 	}
@@ -59,7 +63,7 @@ func RunSeed(seed uint64, trace io.Writer) (result SeedResult, err error) {
 		cluster:      c,
 		workload:     startWorkload(c, clients),
 		faults:       drawFaults(random),
-		meanInterval: drawElement[time.Duration](random, 25, 50, 50, 100) * time.Millisecond,
+		meanInterval: drawMultiple(random, time.Millisecond, 25, 50, 50, 100),
 		savedDisks:   map[*Node][]*memdisk.Disk{},
 	}
 	faults.scheduleNextFault()
@@ -79,9 +83,9 @@ func drawConfig(random *rand.Rand) Config {
 		WALCacheBytes:               drawElement(random, 1, 4<<10, 1<<20),
 		WALRetentionBytes:           drawElement[int64](random, 1, 128, 64<<10) << 10,
 		RequestLimits:               drawElement(random, requesttable.Limits{}, requesttable.Limits{}, requesttable.Limits{}, smallRequestLimits),
-		NetworkLatency:              drawElement[time.Duration](random, 50, 200, 200, 2000) * time.Microsecond,
-		DiskLatency:                 drawElement[time.Duration](random, 100, 500, 500, 3000) * time.Microsecond,
-		TaskLatency:                 drawElement[time.Duration](random, 20, 100, 300) * time.Microsecond,
+		NetworkLatency:              drawMultiple(random, time.Microsecond, 50, 200, 200, 2000),
+		DiskLatency:                 drawMultiple(random, time.Microsecond, 100, 500, 500, 3000),
+		TaskLatency:                 drawMultiple(random, time.Microsecond, 20, 100, 300),
 		SpikeProbability:            drawElement(random, 0, 0.001, 0.01),
 		UnsyncedSurvivalProbability: drawElement(random, 0, 0.5, 0.9),
 	}
@@ -91,7 +95,7 @@ func drawWorkloadConfig(random *rand.Rand) workloadConfig {
 	config := workloadConfig{
 		ClientCount:     1 + random.IntN(6),
 		KeyCount:        drawElement(random, 2, 6, 20),
-		MeanInterval:    drawElement[time.Duration](random, 10, 20, 40) * time.Millisecond,
+		MeanInterval:    drawMultiple(random, time.Millisecond, 10, 20, 40),
 		MaxPaddingBytes: drawElement(random, 0, 40, 40, 1200),
 	}
 	if random.IntN(40) == 0 {
@@ -109,6 +113,10 @@ func drawFaults(random *rand.Rand) []fault {
 
 func drawElement[Element any](random *rand.Rand, elements ...Element) Element {
 	return elements[random.IntN(len(elements))]
+}
+
+func drawMultiple(random *rand.Rand, unit time.Duration, factors ...int) time.Duration {
+	return time.Duration(drawElement(random, factors...)) * unit
 }
 
 func shuffleElements[Element any](random *rand.Rand, elements []Element) {

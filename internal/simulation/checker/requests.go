@@ -38,11 +38,11 @@ type Request struct {
 type clientHistory map[uint64][]*Request
 
 func (r *Request) String() string {
-	description := fmt.Sprintf("request{principal=%q client_id=%q number=%d", r.Principal, r.ClientID, r.Number)
+	description := fmt.Appendf(nil, "request{principal=%q client_id=%q number=%d", r.Principal, r.ClientID, r.Number)
 	for _, write := range r.Writes {
-		description += fmt.Sprintf(" %q=%.24q", write.Key, write.Value)
+		description = fmt.Appendf(description, " %q=%.24q", write.Key, write.Value)
 	}
-	return description + "}"
+	return string(description) + "}"
 }
 
 // getVariants returns every request with this request ID.
