@@ -12,7 +12,6 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -32,8 +31,6 @@ const (
 	iteratorLifetimeBytes = 16 << 20
 	// smallCacheBytes is the block cache of a base and of the simulator.
 	smallCacheBytes = 8 << 20
-	// filterPolicy has 14 bits per key, since a lookup probes dozens of filters.
-	filterPolicy = bloom.FilterPolicy(14)
 )
 
 // newPebbleOptions returns the tuning; journal/13 has the measurements.
@@ -58,7 +55,7 @@ func newPebbleOptions(isDeterministic bool) *pebble.Options {
 	bottomLevel := len(options.Levels) - 1
 	options.Levels[0] = pebble.LevelOptions{
 		BlockSize:    4 << 10,
-		FilterPolicy: filterPolicy,
+		FilterPolicy: filterPolicy{},
 		Compression:  func() *sstable.CompressionProfile { return sstable.NoCompression },
 	}
 	options.Levels[bottomLevel] = pebble.LevelOptions{

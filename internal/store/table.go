@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/sstable/block/blockkind"
@@ -20,8 +19,8 @@ type table struct {
 	reader *sstable.Reader
 	// firstKey and lastKey are inclusive bounds.
 	firstKey, lastKey []byte
-	// filter is the Bloom filter, or nil if it is not in memory.
-	filter []byte
+	// filter is nil if it is not in memory.
+	filter bloomFilter
 }
 
 // openTableReader takes ownership of file.
@@ -37,12 +36,12 @@ func openTableReader(file vfs.File, options sstable.ReaderOptions) (reader *ssta
 }
 
 // readFilter returns a copy of the Bloom filter, or nil if the table has none.
-func readFilter(reader *sstable.Reader) ([]byte, error) {
+func readFilter(reader *sstable.Reader) (bloomFilter, error) {
 	layout, err := reader.Layout()
 	if err != nil {
 		return nil, err
 	}
-	location, hasFilter := layout.FilterByName("fullfilter." + filterPolicy.Name())
+	location, hasFilter := layout.FilterByName("fullfilter." + filterName)
 	if !hasFilter {
 		return nil, nil
 	}
@@ -52,11 +51,6 @@ func readFilter(reader *sstable.Reader) ([]byte, error) {
 	}
 	defer filter.Release()
 	return bytes.Clone(filter.BlockData()), nil
-}
-
-// mayContainRow performs no I/O. The caller has compared rowKey with lastKey.
-func (t *table) mayContainRow(rowKey []byte) bool {
-	return bytes.Compare(t.firstKey, rowKey) <= 0 && (t.filter == nil || filterPolicy.MayContain(pebble.TableFilter, t.filter, rowKey))
 }
 
 // seekRow returns a copy of the newest value of rowKey in one sstable. If that

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -34,9 +35,10 @@ type tableView struct {
 
 // getRow returns a copy of a row's value, or nil. No row has an empty value.
 func (v *tableView) getRow(rowKey []byte) ([]byte, error) {
+	probe := newFilterProbe(xxhash.Sum64(rowKey))
 	for _, run := range v.runs {
 		index := sort.Search(len(run), func(index int) bool { return bytes.Compare(run[index].lastKey, rowKey) >= 0 })
-		if index == len(run) || !run[index].mayContainRow(rowKey) {
+		if index == len(run) || !run[index].filter.mayContain(&probe) || bytes.Compare(run[index].firstKey, rowKey) > 0 {
 			continue
 		}
 		value, found, err := seekRow(run[index].reader, rowKey)

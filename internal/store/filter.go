@@ -1,0 +1,94 @@
+package store
+
+import (
+	"encoding/binary"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2"
+)
+
+const (
+	// filterName is stored in each table and versions the format. A table with
+	// another name is read without its filter.
+	filterName = "ledgerkv.SplitBlockBloom.1"
+	// filterBitsPerKey is high because a lookup probes dozens of filters.
+	filterBitsPerKey = 16
+	filterBlockBytes = 32
+)
+
+// bloomFilter is a split block Bloom filter: a key sets two bits in each
+// little-endian word of one block. Unlike Pebble's filter, it is probed with
+// one hash for all tables and with no unpredictable branch, so the cache misses
+// of consecutive probes overlap.
+type bloomFilter []byte
+
+// filterProbe selects a block and the bits to test in it.
+type filterProbe struct {
+	blockHash uint64 // 32 bits
+	masks     [filterBlockBytes / 8]uint64
+}
+
+func newFilterProbe(keyHash uint64) filterProbe {
+	probe := filterProbe{blockHash: keyHash >> 32}
+	// The high bits of the product depend on every bit of keyHash.
+	bitIndexes := keyHash * 0x9e3779b97f4a7c15
+	for index := range probe.masks {
+		probe.masks[index] = 1<<(bitIndexes>>58) | 1<<(bitIndexes>>52&63)
+		bitIndexes <<= 12
+	}
+	return probe
+}
+
+func (f bloomFilter) getBlock(probe *filterProbe) *[filterBlockBytes]byte {
+	blockIndex := probe.blockHash * uint64(len(f)/filterBlockBytes) >> 32
+	return (*[filterBlockBytes]byte)(f[blockIndex*filterBlockBytes:])
+}
+
+// mayContain reports true if f is empty, which stands for no filter.
+func (f bloomFilter) mayContain(probe *filterProbe) bool {
+	if len(f) < filterBlockBytes {
+		return true
+	}
+	block := f.getBlock(probe)
+	var missingBits uint64
+	for index := range probe.masks {
+		missingBits |= probe.masks[index] &^ binary.LittleEndian.Uint64(block[8*index:])
+	}
+	return missingBits == 0
+}
+
+// filterPolicy implements pebble.FilterPolicy with bloomFilter.
+type filterPolicy struct{}
+
+func (filterPolicy) Name() string { return filterName }
+
+func (filterPolicy) MayContain(_ pebble.FilterType, filter, key []byte) bool {
+	probe := newFilterProbe(xxhash.Sum64(key))
+	return bloomFilter(filter).mayContain(&probe)
+}
+
+func (filterPolicy) NewWriter(pebble.FilterType) pebble.FilterWriter { return &filterWriter{} }
+
+// filterWriter implements pebble.FilterWriter.
+type filterWriter struct {
+	keyHashes []uint64
+}
+
+func (w *filterWriter) AddKey(key []byte) {
+	w.keyHashes = append(w.keyHashes, xxhash.Sum64(key))
+}
+
+func (w *filterWriter) Finish(buffer []byte) []byte {
+	start, blockCount := len(buffer), 1+len(w.keyHashes)*filterBitsPerKey/(8*filterBlockBytes)
+	buffer = append(buffer, make([]byte, blockCount*filterBlockBytes)...)
+	for _, keyHash := range w.keyHashes {
+		probe := newFilterProbe(keyHash)
+		block := bloomFilter(buffer[start:]).getBlock(&probe)
+		for index, mask := range probe.masks {
+			word := block[8*index:]
+			binary.LittleEndian.PutUint64(word, binary.LittleEndian.Uint64(word)|mask)
+		}
+	}
+	w.keyHashes = w.keyHashes[:0]
+	return buffer
+}
