@@ -148,7 +148,7 @@ func (r *run) runOnFreshCluster(ctx context.Context) (err error) {
 		progressErr = r.requireRecovery(ctx)
 	}
 	committed, stopErr := r.stopCluster(ctx, progressErr == nil)
-	progressErr = errors.Join(progressErr, stopErr)
+	progressErr = errors.Join(progressErr, stopErr, r.checkLeaderChangeCount())
 	exitErr := r.cluster.CheckExits()
 	if exitErr != nil && progressErr != nil {
 		progressErr = errors.New("a node exited") // The next check has its log.
@@ -198,10 +198,14 @@ func (r *run) runFaults(ctx context.Context) error {
 			r.printProgress("%.0fs: %d faults, %d leader changes", elapsed.Seconds(), len(r.injector.records), r.injector.leaderChangeCount)
 		}
 	}
-	if err == nil && r.injector.leaderChangeCount < requiredCount {
-		return fmt.Errorf("%d leader changes within the duration of %s, expected %d", r.injector.leaderChangeCount, r.options.Duration, requiredCount)
-	}
 	return err
+}
+
+func (r *run) checkLeaderChangeCount() error {
+	if actual, expected := r.injector.leaderChangeCount, r.options.LeaderChangeCount; actual < expected {
+		return fmt.Errorf("%d leader changes within the duration of %s, expected %d", actual, r.options.Duration, expected)
+	}
+	return nil
 }
 
 // requireRecovery requires every node to become ready and to serve writes and reads.
