@@ -121,7 +121,9 @@ func TestAcceptedWriteAndSessionRead(t *testing.T) {
 	t.Parallel()
 	ctx := newContext(t)
 	cluster := startCluster(ctx, t, fault.Options{NodeCount: 3})
-	get := func(path string) response { return sendUntilAnswered(ctx, t, cluster.Nodes[2], http.MethodGet, path, "") }
+	get := func(path string) response {
+		return sendUntilAnswered(ctx, t, cluster.Nodes[2], http.MethodGet, path, "")
+	}
 
 	// An accepted ID can become invalid in an election; the request is then sent again.
 	var id ledger.TransactionID

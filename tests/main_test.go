@@ -34,7 +34,7 @@ func runWithBinary(m *testing.M) int {
 		fmt.Fprintln(os.Stderr, err)
 		return 1
 	}
-	defer os.RemoveAll(directory)
+	defer func() { _ = os.RemoveAll(directory) }()
 	binaryPath = filepath.Join(directory, "ledgerkv")
 	if output, err := exec.Command("go", "build", "-o", binaryPath, "../cmd/ledgerkv").CombinedOutput(); err != nil {
 		fmt.Fprintf(os.Stderr, "build ledgerkv: %v\n%s", err, output)

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -18,6 +19,7 @@ import (
 	"hubbard.example/ledgerkv/internal/bench"
 	"hubbard.example/ledgerkv/internal/config"
 	"hubbard.example/ledgerkv/internal/fault"
+	"hubbard.example/ledgerkv/internal/host"
 )
 
 const (
@@ -162,10 +164,24 @@ func (f *benchFlags) newTarget(endpoints []string) (target bench.Target, err err
 	return target, err
 }
 
+// getProcessorCount sizes the generator to its load. Spare processors spin on
+// every arrival, and take CPU from servers on the same host.
+func (f *benchFlags) getProcessorCount() int {
+	const closedLoopRate, ratePerProcessor = 200_000, 20_000
+	count := 3 + (cmp.Or(f.options.Rate, closedLoopRate)+f.options.ReadRate)/ratePerProcessor
+	if f.driver == "client" || f.local.Fault == bench.FaultLeaderCut || f.local.Fault == bench.FaultFollowerSlow || f.local.LinkDelay > 0 {
+		// Hedges arrive in bursts, and link proxies run in this process.
+		count *= 3
+	}
+	return count
+}
+
 func (f *benchFlags) runBench(command *cobra.Command) error {
 	if err := f.completeOptions(command.Flags()); err != nil {
 		return usageError{err}
 	}
+	host.LimitProcessors(f.getProcessorCount())
+	host.GrowDescriptorTable()
 	if os.Getenv("GOGC") == "" {
 		defer debug.SetGCPercent(debug.SetGCPercent(benchGCPercent))
 	}

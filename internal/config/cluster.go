@@ -27,7 +27,7 @@ insecure = %[4]t
 
 # A size is a byte count or a string with a unit. The defaults are shown.
 
-# Memory for caches and write buffers.
+# Memory of the node. Whatever exceeds the default becomes cache for the store.
 # memory_budget = %[5]q
 
 # Write-ahead log kept so that a lagging node can catch up from it.

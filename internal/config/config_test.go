@@ -67,7 +67,7 @@ func TestNodeDirectoryIsSelfContained(t *testing.T) {
 	require.EqualValues(t, 2, actual.Signer.GetNodeID())
 	require.Equal(t, &Config{
 		Directory: movedDirectory, NodeID: 2, Members: newClusterOptions().Members, Insecure: true,
-		MemoryBudgetBytes: 4 << 30, WALRetentionBytes: 2 << 30, ScrubBytesPerSecond: 8 << 20,
+		MemoryBudgetBytes: 2 << 30, WALRetentionBytes: 2 << 30, ScrubBytesPerSecond: 8 << 20,
 		Genesis: genesis, Signer: actual.Signer,
 	}, actual)
 

@@ -20,7 +20,7 @@ import (
 const formatVersion = 1
 
 const (
-	defaultMemoryBudgetBytes   = 4 << 30
+	defaultMemoryBudgetBytes   = 2 << 30
 	defaultWALRetentionBytes   = 2 << 30
 	defaultScrubBytesPerSecond = 8 << 20
 )

@@ -10,8 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"hubbard.example/ledgerkv/internal/cluster"
 	"hubbard.example/ledgerkv/internal/replica"
 	"hubbard.example/ledgerkv/internal/stage"
@@ -19,12 +17,8 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-const (
-	// maxInboxBytes bounds the peer messages that wait for the loop.
-	maxInboxBytes = 256 << 20
-	// cacheBudgetDivisor gives the store's block cache its share of the memory budget.
-	cacheBudgetDivisor = 4
-)
+// maxInboxBytes bounds the peer messages that wait for the loop.
+const maxInboxBytes = 256 << 20
 
 // instance is one replica from Open to Close, with its loop and stages.
 type instance struct {
@@ -45,10 +39,10 @@ type instance struct {
 
 func (n *Node) getStoreOptions() store.Options {
 	return store.Options{
-		FS:            vfs.Default,
+		FS:            n.fileSystem,
 		DataDirectory: n.options.DataDirectory,
 		Genesis:       n.config.Genesis,
-		CacheBytes:    n.config.MemoryBudgetBytes / cacheBudgetDivisor,
+		CacheBytes:    n.config.GetCacheBytes(),
 		Logger:        n.logger,
 	}
 }

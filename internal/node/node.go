@@ -13,8 +13,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"hubbard.example/ledgerkv/internal/api"
 	"hubbard.example/ledgerkv/internal/config"
+	"hubbard.example/ledgerkv/internal/host"
 	"hubbard.example/ledgerkv/internal/transport"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -40,12 +43,13 @@ type Options struct {
 
 // Node is a running server.
 type Node struct {
-	options   Options
-	config    *config.Config
-	logger    *slog.Logger
-	directory *dataDirectory
-	transport *transport.Transport
-	repairs   *repairState
+	options    Options
+	config     *config.Config
+	logger     *slog.Logger
+	fileSystem vfs.FS
+	directory  *dataDirectory
+	transport  *transport.Transport
+	repairs    *repairState
 
 	// instance is nil while no replica is open; outage then says why.
 	instance atomic.Pointer[instance]
@@ -55,7 +59,7 @@ type Node struct {
 
 // Run serves until ctx ends, then hands over leadership, drains and returns nil.
 func Run(ctx context.Context, options Options) (err error) {
-	n := &Node{options: options, config: options.Config, logger: options.Logger, repairs: newRepairState()}
+	n := &Node{options: options, config: options.Config, logger: options.Logger, fileSystem: host.NewFileSystem(), repairs: newRepairState()}
 	n.setOutage("starting")
 	if n.directory, err = openDataDirectory(options); err != nil {
 		return err

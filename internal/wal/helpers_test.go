@@ -128,7 +128,7 @@ func readFile(t testing.TB, fs vfs.FS, name string) []byte {
 func writeFile(t testing.TB, fs vfs.FS, name string, contents []byte) {
 	t.Helper()
 	require.NoError(t, createDirectory(fs, testDirectory))
-	file, err := fs.Create(fs.PathJoin(testDirectory, name), writeCategory)
+	file, err := fs.Create(fs.PathJoin(testDirectory, name), WriteCategory)
 	require.NoError(t, err)
 	require.NoError(t, writeAndSync(file, contents, 0))
 	require.NoError(t, file.Close())
@@ -138,7 +138,7 @@ func writeFile(t testing.TB, fs vfs.FS, name string, contents []byte) {
 // flipByte durably inverts one byte in place.
 func flipByte(t testing.TB, fs vfs.FS, name string, offset int64) {
 	t.Helper()
-	file, err := fs.OpenReadWrite(fs.PathJoin(testDirectory, name), writeCategory)
+	file, err := fs.OpenReadWrite(fs.PathJoin(testDirectory, name), WriteCategory)
 	require.NoError(t, err)
 	var value [1]byte
 	_, err = file.ReadAt(value[:], offset)

@@ -138,7 +138,7 @@ func (l *Log) readManifest() (manifest, error) {
 // writeManifest replaces the manifest atomically and durably.
 func (l *Log) writeManifest(m manifest) error {
 	fs, temporaryPath := l.options.FS, l.getPath(temporaryManifestName)
-	file, err := fs.Create(temporaryPath, writeCategory)
+	file, err := fs.Create(temporaryPath, WriteCategory)
 	if err != nil {
 		return err
 	}
