@@ -14,7 +14,9 @@ import (
 const (
 	maxHeldReads = 65536
 	// One round confirms every read that arrived before it started. The next
-	// starts when it is answered, or after readRoundTimeout if it may be lost.
+	// starts when it is answered, but on a slow link after maxReadDelay if reads
+	// are waiting, and after readRoundTimeout in any case, as it may be lost.
+	maxReadDelay     = 2 * time.Millisecond
 	readRoundTimeout = 20 * time.Millisecond
 	readScanInterval = 10 * time.Millisecond
 )
@@ -50,7 +52,7 @@ type readQueue struct {
 	arrived  []*Read
 	// rounds is in start order. The confirmed rounds are a prefix.
 	rounds      []*readRound
-	nextRoundAt time.Time
+	lastRoundAt time.Time
 	nextScanAt  time.Time
 	heldCount   int
 }
@@ -101,8 +103,16 @@ func (r *Replica) advanceReads() {
 
 func (r *Replica) startReadRound() {
 	queue := &r.reads
-	isUnconfirmed := len(queue.rounds) > 0 && queue.rounds[len(queue.rounds)-1].index == 0
-	if isUnconfirmed && r.now.Before(queue.nextRoundAt) || !isUnconfirmed && len(queue.arrived) == 0 {
+	if isUnconfirmed := len(queue.rounds) > 0 && queue.rounds[len(queue.rounds)-1].index == 0; isUnconfirmed {
+		dueAt := queue.lastRoundAt.Add(readRoundTimeout)
+		if len(queue.arrived) > 0 {
+			dueAt = queue.lastRoundAt.Add(maxReadDelay)
+		}
+		if r.now.Before(dueAt) {
+			r.wakeBy(dueAt)
+			return
+		}
+	} else if len(queue.arrived) == 0 {
 		return
 	}
 	// Raft lets a sole voter answer before it has committed in its term.
@@ -111,7 +121,7 @@ func (r *Replica) startReadRound() {
 	}
 	context := binary.LittleEndian.AppendUint64(nil, r.options.Random.Uint64())
 	queue.rounds = append(queue.rounds, &readRound{context: context, reads: queue.arrived})
-	queue.arrived, queue.nextRoundAt = nil, r.now.Add(readRoundTimeout)
+	queue.arrived, queue.lastRoundAt = nil, r.now
 	r.consensus.RequestReadIndex(context)
 }
 
@@ -127,7 +137,7 @@ func (q *readQueue) confirmRound(context []byte, index cluster.LogIndex) {
 
 // restartRounds starts another round at once, since the last may be lost.
 func (q *readQueue) restartRounds() {
-	q.nextRoundAt = time.Time{}
+	q.lastRoundAt = time.Time{}
 }
 
 func (q *readQueue) hasAnswerableRound(appliedIndex cluster.LogIndex) bool {
