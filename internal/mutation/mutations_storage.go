@@ -55,7 +55,7 @@ func init() {
 		mutation{
 			name: "storage/no-delta-sync",
 			edits: []overlay.Replacement{
-				{Path: deltaPath, Old: "NewFileWritable(file)", New: "NewFileWritable(unsyncedFile{file})"},
+				{Path: deltaPath, Old: "if !options.Deterministic {", New: "if file = (unsyncedFile{file}); !options.Deterministic {"},
 				{Path: deltaPath, Old: "func writeDeltaFile(", New: "type unsyncedFile struct{ vfs.File }\n\nfunc (unsyncedFile) Sync() error { return nil }\n\nfunc writeDeltaFile("},
 			},
 			packagePath:     simulation,

@@ -188,6 +188,8 @@ func TestH22DelayedConfirmationAnswersNoLaterRead(t *testing.T) {
 
 func TestH23StatusStaysFinal(t *testing.T) {
 	c := startLedCluster(t, trimmingConfig)
+	// Without signatures, an idle term has no checkpoint record.
+	c.DropMessages(OfKind(cluster.SignatureMessage))
 	nodeA, nodeB, nodeC, nodeD, nodeE := getFiveNodes(c)
 	committedID := commitWrites(nodeA, 1)
 	isolation := c.IsolateNodes(nodeA)
