@@ -88,11 +88,8 @@ A poll can wait indefinitely, so an operator could not check that condition.
   and adopts it as the floor; the leader's disk is lost before it replicates the entry. Nothing committed is lost,
   but no leader is elected until `force-rejoin` runs on a majority (`TestUnreachableFloorBlocksUntilForced`).
   Lowering a floor automatically is unsafe as the reports stand: they cannot tell this from a committed entry
-  whose copies were lost one after another.
-- **Two restores around one crash** (from reading, not tested). The process crashes between sync s+1 and the
-  witness update; the copy at s is restored and is rightly current; the node writes a different s+1; the first
-  disk is restored before any further write. Sequences are equal, so it passes. A checksum of the last write in the
-  witness would close this.
+  whose copies were lost one after another. Fixed later: reports now say whether a disk is known to be incomplete,
+  and `FloorReview` lowers the floor (`TestFloorThatNoDiskHoldsIsLowered` replaced the test above).
 - A polling node syncs its metadata for each second-phase probe that it answers, so two polls that both wait in
   that phase write to their WALs every 50 ms.
 
@@ -158,3 +155,32 @@ is removed.
 | 8 | 6.0-6.8 | 3.1-3.5 | 10 |
 | 64 | 4.4-5.2 | 2.2-2.5 | 8 |
 | 500 | 4.0-4.8 | 1.8-2.2 | 8 |
+
+## Two restores around one crash
+
+The review listed this as an untested gap. The process crashes between sync s+1 and the witness update; the copy at
+s is restored and is rightly current; the node writes and acknowledges a different s+1; the first disk is restored.
+The sequences are equal, so it passed. `TestWitnessExposesDiskOfAbandonedHistory` reproduced it in the simulator:
+C, D and E elected a leader without a write that A, B and C had committed.
+
+| Option | Result |
+|---|---|
+| A checksum of the last write in the witness | Not built. It compares equal sequences only. A start can reset the WAL before it updates the witness, so an abandoned disk can be two writes ahead. The WAL manifest would also need the checksum, as a reset leaves no group. |
+| Announce each write in the witness before its sync | Not built. It adds a system call to every commit. |
+| **A random writer ID per start, in the WAL and the witness** | Chosen. One more sync per start, and nothing per commit. |
+
+Sequences now compare only under one writer ID, and the writes of one start form one history. The ID replaces the
+incarnation in the witness, so it also covers bugs 2 and 3. A start first records the old and the new ID in the
+witness, then stores the new one in the WAL, then drops the old one. A crash between these steps thus forces no
+poll (`TestCrashDuringStartKeepsDiskCurrent`).
+
+Wrong guess: ignoring the ID was expected to fail the reproducing test. It did not, because the write at start
+already raises the sequence above that of the abandoned disk. That test fails without the write, and
+`TestWitnessExposesReplacedDisk` fails without the comparison.
+
+## Scripts and mutations
+
+The scripts for H17 to H32 and for the rejoin cases found no other bug. Of the first 30 mutations, three survived,
+and each showed a weak script. One is the wrong guess above. In the second, the probe of the rejoining node reached
+the leader directly, so the relay was never needed. In the third, the isolated leader ran for 60 ms, and at one
+1 MiB batch per 2 ms it never reached its 32 MiB limit.
