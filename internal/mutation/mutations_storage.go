@@ -55,6 +55,8 @@ func init() {
 		mutation{
 			name: "storage/no-delta-sync",
 			edits: []overlay.Replacement{
+				// The write buffer is flushed by Sync, so it goes too.
+				{Path: deltaPath, Old: "createBufferedFile(options.FS, ", New: "options.FS.Create("},
 				{Path: deltaPath, Old: "if !options.Deterministic {", New: "if file = (unsyncedFile{file}); !options.Deterministic {"},
 				{Path: deltaPath, Old: "func writeDeltaFile(", New: "type unsyncedFile struct{ vfs.File }\n\nfunc (unsyncedFile) Sync() error { return nil }\n\nfunc writeDeltaFile("},
 			},
