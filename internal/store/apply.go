@@ -114,10 +114,9 @@ func (s *Store) freezeMemtable(isSnapshot bool) *Flush {
 	}
 	s.unflushedBytes = 0
 	flush := &Flush{metadata: s.lastFlush, memtable: s.active, pages: s.requests.TakeChanges(s.lastFlush.retention.FlushOrdinal)}
-	next := newMemtable(len(s.active.writes), len(s.active.lastWrites))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.frozen, s.active = append(s.frozen, s.active), next
+	s.frozen, s.active = append(s.frozen, s.active), newMemtable()
 	return flush
 }
 

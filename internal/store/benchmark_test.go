@@ -3,6 +3,7 @@ package store
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"syscall"
@@ -31,6 +32,8 @@ type handoffShape struct {
 	isUniform      bool
 }
 
+var defaultShape = handoffShape{name: "zipf", containerCount: 1_000_000, valueBytes: 128}
+
 // handoffLoad drives one store as a leader does. It omits the replaced hashes,
 // so its digest does not match the stored keys.
 type handoffLoad struct {
@@ -43,6 +46,8 @@ type handoffLoad struct {
 	records []ledger.Record
 
 	buildDuration, applyDuration, flushDuration time.Duration
+	// freezeDurations are those of the entries that end at a flush point.
+	freezeDurations []time.Duration
 	// readNanoseconds is indexed like a record's writes: container, event.
 	readNanoseconds [2]atomic.Int64
 }
@@ -127,6 +132,9 @@ func (l *handoffLoad) applyBatch(b *testing.B, isLeader bool) {
 	start = time.Now()
 	flush, err := l.store.ApplyEntry(position.Log, batch)
 	l.applyDuration += time.Since(start)
+	if flush != nil {
+		l.freezeDurations = append(l.freezeDurations, time.Since(start))
+	}
 	if err == nil && flush != nil {
 		start = time.Now()
 		err = writeTestFlush(l.store, flush)
@@ -145,7 +153,7 @@ func getProcessCPUTime(b *testing.B) time.Duration {
 // values, -benchtime 5000000x. A follower does no lookups.
 func BenchmarkHandoff(b *testing.B) {
 	for _, shape := range []handoffShape{
-		{name: "zipf", containerCount: 1_000_000, valueBytes: 128},
+		defaultShape,
 		{name: "uniform", containerCount: 1_000_000, valueBytes: 128, isUniform: true},
 		{name: "1KiB", containerCount: 200_000, valueBytes: 1 << 10},
 		{name: "64KiB", containerCount: 4000, valueBytes: 64 << 10},
@@ -155,10 +163,11 @@ func BenchmarkHandoff(b *testing.B) {
 	}
 }
 
-func runHandoffs(b *testing.B, shape handoffShape, isLeader bool) {
+// newHandoffLoad returns a load whose containers exist.
+func newHandoffLoad(b *testing.B, shape handoffShape) *handoffLoad {
 	options := Options{DataDirectory: b.TempDir(), Genesis: &ledger.Genesis{SnapshotInterval: ledger.DefaultSnapshotInterval}}
 	source := rand.NewChaCha8([32]byte{})
-	load := handoffLoad{
+	load := &handoffLoad{
 		handoffShape: shape, store: openTestStore(b, options), source: source, values: make([]byte, 2*shape.valueBytes),
 		// The offset of 10 approximates the exclusion of containers in flight.
 		zipf: rand.NewZipf(rand.New(source), 1.001, 10, shape.containerCount-1),
@@ -167,6 +176,11 @@ func runHandoffs(b *testing.B, shape handoffShape, isLeader bool) {
 		load.applyBatch(b, false)
 	}
 	load.applyDuration, load.flushDuration, load.buildDuration = 0, 0, 0
+	return load
+}
+
+func runHandoffs(b *testing.B, shape handoffShape, isLeader bool) {
+	load := newHandoffLoad(b, shape)
 	before, startCPUTime, expectedCount := load.store.GetMetrics(), getProcessCPUTime(b), load.count
 	var maxSublevels int
 	for b.Loop() {
@@ -186,6 +200,33 @@ func runHandoffs(b *testing.B, shape handoffShape, isLeader bool) {
 	b.ReportMetric(float64(after.FlushBytes-before.FlushBytes)/count, "delta-B/op")
 	b.ReportMetric(float64(after.CompactionBytes-before.CompactionBytes)/count, "compaction-B/op")
 	b.ReportMetric(float64(maxSublevels), "max-sublevels")
+	reportMedian(b, load.freezeDurations, "median-freeze-us")
+}
+
+// BenchmarkScan reads 100 containers after every so many handoffs. Its ns/op includes the handoffs.
+func BenchmarkScan(b *testing.B) {
+	for _, handoffCount := range []int{100, 20_000} {
+		b.Run(fmt.Sprint("every-", handoffCount), func(b *testing.B) {
+			load := newHandoffLoad(b, defaultShape)
+			var durations []time.Duration
+			for b.Loop() {
+				for range handoffCount / batchRecordCount {
+					load.applyBatch(b, false)
+				}
+				start := time.Now()
+				page, err := load.store.ScanItems(transaction.ScanRange{StartAfter: formatContainerKey("container/", load.count), Limit: 100, MaxBytes: 1 << 20})
+				durations = append(durations, time.Since(start))
+				require.NoError(b, err)
+				require.Len(b, page.Items, 100)
+			}
+			reportMedian(b, durations, "median-scan-us")
+		})
+	}
+}
+
+func reportMedian(b *testing.B, durations []time.Duration, unit string) {
+	slices.Sort(durations)
+	b.ReportMetric(float64(durations[len(durations)/2].Microseconds()), unit)
 }
 
 func BenchmarkOpenDeterministic(b *testing.B) {

@@ -14,6 +14,7 @@ const (
 	// scanIndexDegree gives nodes of up to 31 keys.
 	scanIndexDegree = 16
 	keyBlockBytes   = 8 << 10
+	writeBlockSize  = 256
 )
 
 // keyWrite is one put or delete.
@@ -22,33 +23,46 @@ type keyWrite struct {
 	entry transaction.Entry
 }
 
+// writeList is append-only, so a copy of it can be read without the lock. It
+// grows by blocks: reallocating one slice would stall ApplyEntry for milliseconds.
+type writeList struct {
+	blocks []*[writeBlockSize]keyWrite
+	count  uint32
+}
+
+func (l *writeList) appendWrite(write keyWrite) {
+	if l.count%writeBlockSize == 0 {
+		l.blocks = append(l.blocks, new([writeBlockSize]keyWrite))
+	}
+	*l.getWrite(l.count) = write
+	l.count++
+}
+
+func (l *writeList) getWrite(index uint32) *keyWrite {
+	return &l.blocks[index/writeBlockSize][index%writeBlockSize]
+}
+
 // memtable holds the writes between two flush points. Applying a write does not
 // order it: the flush sorts once, and only scans maintain an ordered index.
 type memtable struct {
-	// writes is append-only, so a prefix can be read without the lock. The values
-	// alias committed log entries, which are immutable.
-	writes []keyWrite
+	// The values of writes alias committed log entries, which are immutable.
+	writes writeList
 	// lastWrites maps each key to an index in writes.
-	lastWrites map[string]int32
+	lastWrites map[string]uint32
 	// keyBlock receives copies of the keys. Left in the log entries, each key
 	// would cost the sort its own cache miss.
 	keyBlock []byte
 	// rows holds encoded inactive client rows and term rows, by database key.
 	rows map[string][]byte
 
-	// scanIndex is lastWrites, in key order, as of writes[:indexedCount].
+	// scanIndex is lastWrites, in key order, as of the first indexedCount writes.
 	// Store.scanMutex guards both.
-	scanIndex    *btree.Map[string, int32]
-	indexedCount int
+	scanIndex    *btree.Map[string, uint32]
+	indexedCount uint32
 }
 
-func newMemtable(writeCapacity, keyCapacity int) *memtable {
-	return &memtable{
-		writes:     make([]keyWrite, 0, writeCapacity),
-		lastWrites: make(map[string]int32, keyCapacity),
-		rows:       map[string][]byte{},
-		scanIndex:  btree.NewMap[string, int32](scanIndexDegree),
-	}
+func newMemtable() *memtable {
+	return &memtable{lastWrites: map[string]uint32{}, rows: map[string][]byte{}, scanIndex: btree.NewMap[string, uint32](scanIndexDegree)}
 }
 
 func (m *memtable) addWrite(write keyWrite) {
@@ -58,13 +72,13 @@ func (m *memtable) addWrite(write keyWrite) {
 	start := len(m.keyBlock)
 	m.keyBlock = append(m.keyBlock, write.key...)
 	write.key = aliasString(m.keyBlock[start:])
-	m.lastWrites[write.key] = int32(len(m.writes))
-	m.writes = append(m.writes, write)
+	m.lastWrites[write.key] = m.writes.count
+	m.writes.appendWrite(write)
 }
 
 func (m *memtable) findEntry(key []byte) (transaction.Entry, bool) {
 	if index, found := m.lastWrites[aliasString(key)]; found {
-		return m.writes[index].entry, true
+		return m.writes.getWrite(index).entry, true
 	}
 	return transaction.Entry{}, false
 }
@@ -73,7 +87,7 @@ func (m *memtable) findEntry(key []byte) (transaction.Entry, bool) {
 func (m *memtable) sortWrites() []keyWrite {
 	type sortItem struct {
 		key   string
-		index int32
+		index uint32
 	}
 	items := make([]sortItem, 0, len(m.lastWrites))
 	for key, index := range m.lastWrites {
@@ -83,16 +97,16 @@ func (m *memtable) sortWrites() []keyWrite {
 	// In a loop of their own, the cache misses of these reads overlap.
 	sorted := make([]keyWrite, len(items))
 	for index, item := range items {
-		sorted[index] = m.writes[item.index]
+		sorted[index] = *m.writes.getWrite(item.index)
 	}
 	return sorted
 }
 
-// buildScanIndex returns an immutable ordered index of writes, a prefix of
-// m.writes at least as long as in any earlier call. Each write is indexed once.
-func (m *memtable) buildScanIndex(writes []keyWrite) *btree.Map[string, int32] {
-	for ; m.indexedCount < len(writes); m.indexedCount++ {
-		m.scanIndex.Set(writes[m.indexedCount].key, int32(m.indexedCount))
+// buildScanIndex returns an immutable ordered index of writes, a copy of
+// m.writes no older than in any earlier call. Each write is indexed once.
+func (m *memtable) buildScanIndex(writes *writeList) *btree.Map[string, uint32] {
+	for ; m.indexedCount < writes.count; m.indexedCount++ {
+		m.scanIndex.Set(writes.getWrite(m.indexedCount).key, m.indexedCount)
 	}
 	return m.scanIndex.Copy()
 }

@@ -56,7 +56,7 @@ func (s *Store) openMergeIterator(prefix []byte) (merged mergeIterator, readAt l
 
 	// Indexing can take milliseconds, and must not delay ApplyEntry.
 	for index, table := range memtables {
-		merged.memory[index].MapIter = table.buildScanIndex(merged.memory[index].writes).Iter()
+		merged.memory[index].MapIter = table.buildScanIndex(&merged.memory[index].writes).Iter()
 	}
 	return merged, readAt, err
 }
@@ -72,8 +72,8 @@ func computePrefixEnd(prefix []byte) []byte {
 }
 
 type memtableCursor struct {
-	btree.MapIter[string, int32]
-	writes  []keyWrite
+	btree.MapIter[string, uint32]
+	writes  writeList
 	isValid bool
 }
 
@@ -100,7 +100,7 @@ func (m *mergeIterator) readNext() (key []byte, entry transaction.Entry, err err
 	for index := range m.memory {
 		cursor := &m.memory[index]
 		if cursor.isValid && strings.HasPrefix(cursor.Key(), m.prefix) && (entry.ID.IsZero() || cursor.Key() < memoryKey) {
-			memoryKey, entry = cursor.Key(), cursor.writes[cursor.Value()].entry
+			memoryKey, entry = cursor.Key(), cursor.writes.getWrite(cursor.Value()).entry
 		}
 	}
 	if m.disk.Valid() {

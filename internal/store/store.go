@@ -201,7 +201,7 @@ func (s *Store) loadDurableState() error {
 	requests := loader.BuildTable(s.options.RequestLimits)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.applied, s.active, s.requests = s.durable.progress, newMemtable(0, 0), requests
+	s.applied, s.active, s.requests = s.durable.progress, newMemtable(), requests
 	s.lastFlush, s.unflushedBytes = s.durable, 0
 	return nil
 }
