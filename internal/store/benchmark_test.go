@@ -203,25 +203,28 @@ func runHandoffs(b *testing.B, shape handoffShape, isLeader bool) {
 	reportMedian(b, load.freezeDurations, "median-freeze-us")
 }
 
-// BenchmarkScan reads 100 containers after every so many handoffs. Its ns/op includes the handoffs.
+// BenchmarkScan scans after every so many handoffs. Its ns/op includes the handoffs.
 func BenchmarkScan(b *testing.B) {
 	for _, handoffCount := range []int{100, 20_000} {
-		b.Run(fmt.Sprint("every-", handoffCount), func(b *testing.B) {
-			load := newHandoffLoad(b, defaultShape)
-			var durations []time.Duration
-			for b.Loop() {
-				for range handoffCount / batchRecordCount {
-					load.applyBatch(b, false)
-				}
-				start := time.Now()
-				page, err := load.store.ScanItems(transaction.ScanRange{StartAfter: formatContainerKey("container/", load.count), Limit: 100, MaxBytes: 1 << 20})
-				durations = append(durations, time.Since(start))
-				require.NoError(b, err)
-				require.Len(b, page.Items, 100)
-			}
-			reportMedian(b, durations, "median-scan-us")
-		})
+		b.Run(fmt.Sprint("wide/every-", handoffCount), func(b *testing.B) { runScans(b, handoffCount, []byte("container/")) })
+		b.Run(fmt.Sprint("narrow/every-", handoffCount), func(b *testing.B) { runScans(b, handoffCount, formatContainerKey("container/", 1)[:13]) })
 	}
+}
+
+func runScans(b *testing.B, handoffCount int, prefix []byte) {
+	load := newHandoffLoad(b, defaultShape)
+	var durations []time.Duration
+	for b.Loop() {
+		for range handoffCount / batchRecordCount {
+			load.applyBatch(b, false)
+		}
+		start := time.Now()
+		page, err := load.store.ScanItems(transaction.ScanRange{Prefix: prefix, Limit: 100, MaxBytes: 1 << 20})
+		durations = append(durations, time.Since(start))
+		require.NoError(b, err)
+		require.Len(b, page.Items, 100)
+	}
+	reportMedian(b, durations, "median-scan-us")
 }
 
 func reportMedian(b *testing.B, durations []time.Duration, unit string) {

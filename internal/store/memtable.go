@@ -13,8 +13,10 @@ import (
 const (
 	// scanIndexDegree gives nodes of up to 31 keys.
 	scanIndexDegree = 16
-	keyBlockBytes   = 8 << 10
-	writeBlockSize  = 256
+	// scanIndexStep is the number of writes that a scan indexes before it filters the rest.
+	scanIndexStep  = 1024
+	keyBlockBytes  = 8 << 10
+	writeBlockSize = 256
 )
 
 // keyWrite is one put or delete.
@@ -102,13 +104,34 @@ func (m *memtable) sortWrites() []keyWrite {
 	return sorted
 }
 
-// buildScanIndex returns an immutable ordered index of writes, a copy of
-// m.writes no older than in any earlier call. Each write is indexed once.
-func (m *memtable) buildScanIndex(writes *writeList) *btree.Map[string, uint32] {
-	for ; m.indexedCount < writes.count; m.indexedCount++ {
+// buildScanIndex returns an ordered index of writes that is complete for the
+// keys with prefix. writes is a copy of m.writes no older than in any earlier call.
+//
+// Frequent scans keep scanIndex current. After a pause, filtering by prefix is
+// far cheaper than indexing, unless many keys match.
+func (m *memtable) buildScanIndex(writes *writeList, prefix string) *btree.Map[string, uint32] {
+	m.extendScanIndex(writes, min(writes.count, m.indexedCount+scanIndexStep))
+	var matches []uint32
+	for index := m.indexedCount; index < writes.count; index++ {
+		if strings.HasPrefix(writes.getWrite(index).key, prefix) {
+			matches = append(matches, index)
+		}
+		if len(matches) > scanIndexStep {
+			m.extendScanIndex(writes, writes.count)
+			return m.scanIndex.Copy()
+		}
+	}
+	extended := m.scanIndex.Copy()
+	for _, index := range matches {
+		extended.Set(writes.getWrite(index).key, index)
+	}
+	return extended
+}
+
+func (m *memtable) extendScanIndex(writes *writeList, count uint32) {
+	for ; m.indexedCount < count; m.indexedCount++ {
 		m.scanIndex.Set(writes.getWrite(m.indexedCount).key, m.indexedCount)
 	}
-	return m.scanIndex.Copy()
 }
 
 // aliasString returns key as a string. key must not change while the string is in use.

@@ -56,7 +56,7 @@ func (s *Store) openMergeIterator(prefix []byte) (merged mergeIterator, readAt l
 
 	// Indexing can take milliseconds, and must not delay ApplyEntry.
 	for index, table := range memtables {
-		merged.memory[index].MapIter = table.buildScanIndex(&merged.memory[index].writes).Iter()
+		merged.memory[index].MapIter = table.buildScanIndex(&merged.memory[index].writes, merged.prefix).Iter()
 	}
 	return merged, readAt, err
 }
