@@ -1,0 +1,63 @@
+# The chaos command
+
+## Problem
+
+P1 to P4 must hold with real processes, sockets and files, at 30,000 tx/s, through hundreds of leader changes. The
+handoff load alone is weak evidence: it has no conflicts and no reads, and its terminals leave a faulty node after 300 ms.
+
+## Decisions
+
+- **Two workloads.** The handoff load supplies volume and has its own checks. Beside it, 22 recorded clients contend on
+  three groups of four keys. Ten never leave their node, and calls time out after 30 to 500 ms, so new requests keep
+  arriving at a paused or deposed leader.
+- **Every value names its writer.** One rule then covers reads, chunks and snapshot tables: a value that appears must be
+  in the ledger, and its client must not have been refused. This includes writes that failed to replicate.
+- **A bounded Porcupine search.** Groups change every 6,000 operations and are checked separately. The ledger decides
+  each unknown write, and the model requires writes to apply in version order. Both only remove legal orders, so
+  neither can turn a failure into a pass. A model with free write order was not measured. A checker timeout is a failure.
+- **No wait for catch-up between faults**, only for a leader. A disk fault that would leave more than a minority
+  without its data degrades to SIGKILL. A node counts as caught up once it answers a linearizable read.
+- **Leader changes are a lower bound.** The leader is sampled once per round, and a re-election of the same node does not count.
+
+## The checks can fail
+
+The tests doctor a correct history in 27 ways, and put uncommitted values into raw and compressed files. A build whose
+leader answers linearizable reads locally failed a 12 s run at 300 tx/s (seed 1) on linearizability and on both P4 checks.
+
+## Bugs found
+
+| Seed | Symptom | Cause | Fix |
+|---|---|---|---|
+| 1, 21 | A node with a wiped or old disk exits: "committed state ends before log index 1695" | Catch-up from peers was not yet connected to the supervisor | "Repair, scrub and wait for disk space in the supervisor". Both seeds then passed |
+| 31, small chunks | After 357 s a node exits: "too many open files" on opening a chunk | A connection that its client abandons is held until its request ends. During outages, retrying terminals took all 20,000 descriptors; the connection limit was 65,536 | "Reserve file descriptors for storage". In the same command afterwards the nodes logged the new limit 20 times, and none exited |
+
+No run of the product gave a wrong answer or unequal files.
+
+The second run of seed 31 still failed: it reached 125 of 130 leader changes within 10 minutes. Its other 14 checks
+passed; at that time a shortfall also skipped the convergence check. It is not counted below.
+
+## Passing runs
+
+`ledgerkv chaos --seed S --leader-changes 40`, 30,000 tx/s offered; seed 21 used `--duration 30s`. Small chunks are
+`--chunk-size 262144 --snapshot-interval 5000`. The runs are shorter than seed 31's because that one slowed to 0.2 leader
+changes per second; the fault schedule is the same. The machine (32 vCPU) was shared, with load averages of 80 to 208,
+and two of these runs at a time. Seeds 21 and 49 ended at load averages of 34 and 42.
+
+| Chunks | Seeds | Leader changes | Seconds per run | Committed/s |
+|---|---|---|---|---|
+| default | 21 | 24 | 30 | 889,623 in total, none unsent |
+| default | 49 | 40 | 52 | 28,814, none unsent |
+| default | 41, 43, 44, 46, 47, 62 | 240 | 72-135 | 4,123-10,016 |
+| small | 42, 45, 48, 61, 63 | 200 | 104-164 | 5,697-7,287 |
+
+Of the 504 leader changes, only 64 were in runs that carried the whole offered load, and none of those had small chunks.
+
+## Wrong guesses and open problems
+
+- The schedule was meant to give two leader changes per second. It gives 1.0 to 1.4 at low rates, and 0.8 at 30,000 tx/s.
+  Many short cuts and pauses cause no election, because followers learn from them and lengthen their timeout (1.2 s was logged).
+- Catch-up of about 1 GB took 17 to 40 s in seed 31, and faults interrupted it repeatedly. The cluster then ran on three
+  nodes, where each fault is a full outage.
+- Each timed-out attempt leaves a connection and a held request behind, and every election resubmits the held requests.
+  The overloaded runs had one to four retries per commit. How much of their low throughput comes from this, and how much
+  from the shared machine, was not separated.
