@@ -206,8 +206,6 @@ func (n *Node) handleVoteRequest(message *raftpb.Message) {
 	}
 	// Raft ignored the request, as this node still has a leader. Keeping it
 	// saves a round if that leader is suspected a moment later.
-	held := slices.DeleteFunc(n.election.heldVoteRequests, func(request heldVoteRequest) bool {
-		return request.message.GetFrom() == message.GetFrom()
-	})
-	n.election.heldVoteRequests = append(held, heldVoteRequest{message: message, receivedAt: n.now})
+	isEarlierRequest := func(request heldVoteRequest) bool { return request.message.GetFrom() == message.GetFrom() }
+	n.election.heldVoteRequests = append(slices.DeleteFunc(n.election.heldVoteRequests, isEarlierRequest), heldVoteRequest{message: message, receivedAt: n.now})
 }

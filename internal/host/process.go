@@ -7,8 +7,6 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
-
-	"golang.org/x/sys/unix"
 )
 
 const (
@@ -16,7 +14,6 @@ const (
 	// add threads that spin or collect garbage, and delay those with work.
 	serverProcessorCount = 8
 	serverGCPercent      = 200
-	maxDescriptorTable   = 32768
 )
 
 // TuneServer sets up the runtime for a node whose Go heap should stay within
@@ -37,18 +34,5 @@ func TuneServer(heapBudgetBytes int64) {
 func LimitProcessors(count int) {
 	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > count {
 		runtime.GOMAXPROCS(count)
-	}
-}
-
-// GrowDescriptorTable makes the kernel allocate the descriptor table now. Each
-// later doubling would block every accept and open for an RCU grace period,
-// just when a failed node's clients reconnect. Failure costs only that delay.
-func GrowDescriptorTable() {
-	var limit unix.Rlimit
-	if unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) != nil {
-		return
-	}
-	if descriptor, err := unix.FcntlInt(os.Stderr.Fd(), unix.F_DUPFD_CLOEXEC, int(min(limit.Cur, maxDescriptorTable))-1); err == nil {
-		_ = unix.Close(descriptor)
 	}
 }

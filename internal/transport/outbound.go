@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"hubbard.example/ledgerkv/internal/host"
 )
 
 // queueEntryOverheadBytes is charged per queued message, so that the byte bound
@@ -49,6 +51,10 @@ func (t *Transport) startOutboundStream(connection upgradedConnection, lane Lane
 		acknowledged:   make(chan struct{}, 1),
 	}
 	s.ctx, s.cancel = context.WithCancelCause(t.ctx)
+	if lane == ControlLane {
+		// The end of this stream starts an election.
+		context.AfterFunc(s.ctx, host.CloseFirstAtExit(s.connection))
+	}
 	t.goroutines.Go(s.writeMessages)
 	t.goroutines.Go(s.readAcknowledgements)
 	return s
