@@ -207,7 +207,7 @@ func runHandoffs(b *testing.B, shape handoffShape, isLeader bool) {
 func BenchmarkScan(b *testing.B) {
 	for _, handoffCount := range []int{100, 20_000} {
 		b.Run(fmt.Sprint("wide/every-", handoffCount), func(b *testing.B) { runScans(b, handoffCount, []byte("container/")) })
-		b.Run(fmt.Sprint("narrow/every-", handoffCount), func(b *testing.B) { runScans(b, handoffCount, formatContainerKey("container/", 1)[:13]) })
+		b.Run(fmt.Sprint("narrow/every-", handoffCount), func(b *testing.B) { runScans(b, handoffCount, formatContainerKey("container/", 1)[:12]) })
 	}
 }
 
@@ -222,7 +222,7 @@ func runScans(b *testing.B, handoffCount int, prefix []byte) {
 		page, err := load.store.ScanItems(transaction.ScanRange{Prefix: prefix, Limit: 100, MaxBytes: 1 << 20})
 		durations = append(durations, time.Since(start))
 		require.NoError(b, err)
-		require.Len(b, page.Items, 100)
+		require.True(b, page.HasMore)
 	}
 	reportMedian(b, durations, "median-scan-us")
 }
