@@ -1,6 +1,7 @@
 package store
 
 import (
+	"hash/maphash"
 	"slices"
 	"strings"
 	"unsafe"
@@ -18,6 +19,9 @@ const (
 	keyBlockBytes  = 8 << 10
 	writeBlockSize = 256
 )
+
+// keyHashSeed is random, so that clients cannot choose colliding keys.
+var keyHashSeed = maphash.MakeSeed()
 
 // keyWrite is one put or delete.
 type keyWrite struct {
@@ -49,22 +53,23 @@ func (l *writeList) getWrite(index uint32) *keyWrite {
 type memtable struct {
 	// The values of writes alias committed log entries, which are immutable.
 	writes writeList
-	// lastWrites maps each key to an index in writes.
-	lastWrites map[string]uint32
+	// lastWrites maps a hash of each key to the index of its last write; see
+	// findSlot. Unlike a map by key, it grows without reading the keys again.
+	lastWrites map[uint64]uint32
 	// keyBlock receives copies of the keys. Left in the log entries, each key
 	// would cost the sort its own cache miss.
 	keyBlock []byte
 	// rows holds encoded inactive client rows and term rows, by database key.
 	rows map[string][]byte
 
-	// scanIndex is lastWrites, in key order, as of the first indexedCount writes.
+	// scanIndex maps each key to its last write, as of the first indexedCount writes.
 	// Store.scanMutex guards both.
 	scanIndex    *btree.Map[string, uint32]
 	indexedCount uint32
 }
 
 func newMemtable() *memtable {
-	return &memtable{lastWrites: map[string]uint32{}, rows: map[string][]byte{}, scanIndex: btree.NewMap[string, uint32](scanIndexDegree)}
+	return &memtable{lastWrites: map[uint64]uint32{}, rows: map[string][]byte{}, scanIndex: btree.NewMap[string, uint32](scanIndexDegree)}
 }
 
 func (m *memtable) addWrite(write keyWrite) {
@@ -74,13 +79,28 @@ func (m *memtable) addWrite(write keyWrite) {
 	start := len(m.keyBlock)
 	m.keyBlock = append(m.keyBlock, write.key...)
 	write.key = aliasString(m.keyBlock[start:])
-	m.lastWrites[write.key] = m.writes.count
+	slot, _ := m.findSlot(write.key, maphash.String(keyHashSeed, write.key))
+	m.lastWrites[slot] = m.writes.count
 	m.writes.appendWrite(write)
 }
 
+// findSlot returns the first slot of lastWrites from keyHash on that holds key,
+// with its last write, or that is free, with nil.
+func (m *memtable) findSlot(key string, keyHash uint64) (slot uint64, last *keyWrite) {
+	for slot = keyHash; ; slot++ {
+		index, isUsed := m.lastWrites[slot]
+		if !isUsed {
+			return slot, nil
+		}
+		if last = m.writes.getWrite(index); last.key == key {
+			return slot, last
+		}
+	}
+}
+
 func (m *memtable) findEntry(key []byte) (transaction.Entry, bool) {
-	if index, found := m.lastWrites[aliasString(key)]; found {
-		return m.writes.getWrite(index).entry, true
+	if _, last := m.findSlot(aliasString(key), maphash.Bytes(keyHashSeed, key)); last != nil {
+		return last.entry, true
 	}
 	return transaction.Entry{}, false
 }
@@ -92,8 +112,8 @@ func (m *memtable) sortWrites() []keyWrite {
 		index uint32
 	}
 	items := make([]sortItem, 0, len(m.lastWrites))
-	for key, index := range m.lastWrites {
-		items = append(items, sortItem{key: key, index: index})
+	for _, index := range m.lastWrites {
+		items = append(items, sortItem{key: m.writes.getWrite(index).key, index: index})
 	}
 	slices.SortFunc(items, func(left, right sortItem) int { return strings.Compare(left.key, right.key) })
 	// In a loop of their own, the cache misses of these reads overlap.
