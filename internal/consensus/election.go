@@ -18,10 +18,11 @@ import (
 const (
 	// missedHeartbeatCount heartbeat intervals of silence cause suspicion.
 	missedHeartbeatCount = 5
-	// The timeout also covers twice the worst recent lateness, which halves per
-	// latenessHalfLife.
+	// The timeout also covers twice the commit latency, and twice the worst
+	// recent lateness of the leader, which halves per latenessHalfLife. A silence
+	// beyond maxLateness is a fault: to learn from it would slow the next failover.
 	latenessHalfLife = 10 * time.Second
-	maxLateness      = time.Second
+	maxLateness      = 50 * time.Millisecond
 
 	minRankDelay    = 2 * time.Millisecond
 	minRoundTimeout = 20 * time.Millisecond
@@ -34,7 +35,7 @@ const (
 )
 
 type electionTimer struct {
-	// leaderID is the last leader heard from, even if it is now suspected.
+	// leaderID is the last leader heard from, or 0 once it is suspected.
 	leaderID          ledger.NodeID
 	contactAt         time.Time
 	heartbeatInterval time.Duration
@@ -42,11 +43,6 @@ type electionTimer struct {
 
 	lateness        time.Duration
 	latenessDecayAt time.Time
-	// silent describes a suspected leader until it is heard from again.
-	silent struct {
-		nodeID    ledger.NodeID
-		contactAt time.Time
-	}
 
 	campaignAt       time.Time
 	failedRoundCount int
@@ -60,31 +56,20 @@ type heldVoteRequest struct {
 }
 
 func (e *electionTimer) getTimeout() time.Duration {
-	return missedHeartbeatCount*e.heartbeatInterval + 2*e.lateness
+	return missedHeartbeatCount*e.heartbeatInterval + 2*(e.commitLatency+e.lateness)
 }
 
 func (e *electionTimer) excusePause(pause time.Duration) {
 	e.contactAt = e.contactAt.Add(pause)
-	e.silent.contactAt = e.silent.contactAt.Add(pause)
 	e.campaignAt = e.campaignAt.Add(pause)
 }
 
-// observeSilence learns from a silence that ended. A long one was a real
-// failure, and says nothing about normal delay.
 func (e *electionTimer) observeSilence(silence time.Duration, now time.Time) {
 	if now.After(e.latenessDecayAt) {
 		e.lateness, e.latenessDecayAt = e.lateness/2, now.Add(latenessHalfLife)
 	}
-	if lateness := min(silence-e.heartbeatInterval, maxLateness); lateness > e.lateness && silence < 3*e.getTimeout() {
+	if lateness := silence - e.heartbeatInterval; lateness > e.lateness && lateness <= maxLateness {
 		e.lateness, e.latenessDecayAt = lateness, now.Add(latenessHalfLife)
-	}
-}
-
-// observePeer notices that a suspected leader was only slow.
-func (e *electionTimer) observePeer(peerID ledger.NodeID, now time.Time) {
-	if peerID == e.silent.nodeID {
-		e.observeSilence(now.Sub(e.silent.contactAt), now)
-		e.silent.nodeID = 0
 	}
 }
 
@@ -114,7 +99,6 @@ func (n *Node) advanceElection() time.Time {
 			return suspectAt
 		}
 		n.options.Logger.Info("leader is silent", "leader_id", n.state.LeaderID, "term", n.state.Term, "timeout", timer.getTimeout())
-		timer.silent.nodeID, timer.silent.contactAt = n.state.LeaderID, timer.contactAt
 		n.suspectLeader()
 	}
 	if !n.now.Before(timer.campaignAt) {
@@ -140,9 +124,6 @@ func (n *Node) mayCampaign() bool {
 
 // HandleDisconnect reports that a peer's connection has closed.
 func (n *Node) HandleDisconnect(peerID ledger.NodeID) {
-	if peerID == n.election.silent.nodeID {
-		n.election.silent.nodeID = 0
-	}
 	if n.raft != nil && n.state.LeaderID == peerID {
 		n.options.Logger.Info("leader closed its connection", "leader_id", peerID, "term", n.state.Term)
 		n.suspectLeader()

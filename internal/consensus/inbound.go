@@ -21,7 +21,6 @@ func (n *Node) HandleEnvelope(peerID ledger.NodeID, envelope *Envelope) error {
 	if isCurrent, err := n.checkIncarnations(peerID, envelope); err != nil || !isCurrent {
 		return err
 	}
-	n.election.observePeer(peerID, n.now)
 
 	switch message.GetType() {
 	case raftpb.MsgPreVote, raftpb.MsgVote:
