@@ -3,12 +3,15 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/valyala/fasthttp"
 )
+
+var errNoResponse = errors.New("no response")
 
 // attempt is one transmission of a request to one endpoint.
 type attempt struct {
@@ -18,6 +21,8 @@ type attempt struct {
 	connection *connection
 	// sent is set once any byte of the request may have left this process.
 	sent bool
+	// cancel interrupts an attempt that runs on its own goroutine.
+	cancel context.CancelFunc
 
 	// The result: a latency if there was a response, and a body or a failure.
 	latency time.Duration
@@ -34,22 +39,22 @@ func (a *attempt) maybeSubmitted() bool {
 	return a.sent && (a.failure == nil || a.failure.Outcome != OutcomeNotSubmitted)
 }
 
-// runInline tries to complete an attempt on an idle connection before deadline,
+// runInline tries to complete an attempt on an idle connection within timeout,
 // without a goroutine or a channel. If it does not, runAttempt continues it.
-func (c *Client) runInline(a *attempt, r *request, deadline time.Time) (complete bool) {
-	// A larger request could block in the socket, where it cannot be resumed.
-	if len(r.body) > connectionBufferBytes {
+func (c *Client) runInline(ctx context.Context, a *attempt, r *request, timeout time.Duration) (complete bool) {
+	// A larger request could block in the socket, where it cannot be interrupted.
+	if len(r.target)+len(r.body) > connectionBufferBytes {
 		return false
 	}
 	if a.connection = c.pool.takeConnection(a.endpoint); a.connection == nil {
 		return false
 	}
 	a.sent = true
-	if err := errors.Join(a.connection.socket.SetDeadline(deadline), a.connection.writeRequest(r)); err != nil {
+	if err := a.connection.writeRequest(r); err != nil {
 		c.completeAttempt(a, response{}, err)
 		return true
 	}
-	result, complete := a.connection.pollResponse()
+	result, complete := a.connection.pollResponse(ctx, a.startTime.Add(timeout))
 	if complete {
 		c.completeAttempt(a, result, nil)
 	}
@@ -62,7 +67,7 @@ func (c *Client) runAttempt(ctx context.Context, a *attempt, r *request) {
 	defer cancel()
 	result, err := c.exchangeMessages(ctx, a, r)
 	if err != nil && ctx.Err() != nil {
-		err = errors.New("no response after " + time.Since(a.startTime).Round(time.Millisecond).String())
+		err = fmt.Errorf("%w after %v", errNoResponse, time.Since(a.startTime).Round(time.Millisecond))
 	}
 	c.completeAttempt(a, result, err)
 }
@@ -76,7 +81,7 @@ func (c *Client) exchangeMessages(ctx context.Context, a *attempt, r *request) (
 			return response{}, err
 		}
 	}
-	if err := a.connection.socket.SetDeadline(time.Time{}); err != nil {
+	if err := a.connection.socket.SetReadDeadline(time.Time{}); err != nil {
 		return response{}, err
 	}
 	stopWatching := context.AfterFunc(ctx, a.connection.close)
@@ -106,6 +111,9 @@ func (c *Client) completeAttempt(a *attempt, result response, err error) {
 	case err != nil:
 		a.failure = newError(ErrUnavailable, "%s: %v", a.endpoint.url, err)
 		a.failure.causes = []error{err}
+		if !errors.Is(err, errNoResponse) {
+			c.pool.closeConnections(a.endpoint) // A restart of the node has broken them too.
+		}
 	case result.statusCode == http.StatusOK || result.statusCode == http.StatusAccepted:
 		a.latency, a.body = now.Sub(a.startTime), result.body
 	default:

@@ -31,6 +31,8 @@ type endpoint struct {
 	attemptCount   int // in flight
 	failureCount   int // consecutive
 	penalizedUntil time.Time
+	// draining is set while an attempt that no call awaits is in flight.
+	draining bool
 }
 
 func parseEndpoint(text string) (*endpoint, error) {
@@ -84,32 +86,59 @@ type endpointUsage struct {
 	inFlight     bool
 }
 
-// acquireEndpoint selects an endpoint on which the call has no attempt in
-// flight; one must exist. usage is indexed like b.endpoints, or nil for a first
-// attempt. The criteria are, in order: fewest attempts by this call, earliest
-// end of a penalty, fewest attempts in flight, and this client's order.
+// acquireEndpoint starts an attempt on the result of selectEndpointLocked.
 func (b *balancer) acquireEndpoint(now time.Time, usage []endpointUsage) *endpoint {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	selected := b.selectEndpointLocked(now, usage)
+	selected.attemptCount++
+	return selected
+}
+
+// selectStandby returns the endpoint of a new call's hedge. It needs two endpoints.
+func (b *balancer) selectStandby(now time.Time) *endpoint {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	usage := make([]endpointUsage, len(b.endpoints))
+	usage[b.selectEndpointLocked(now, nil).index].inFlight = true
+	return b.selectEndpointLocked(now, usage)
+}
+
+// selectEndpointLocked selects an endpoint on which the call has no attempt in
+// flight; one must exist. usage is indexed like b.endpoints, or nil for a first
+// attempt. The criteria are, in order: fewest attempts by this call, not
+// draining, earliest end of a penalty, fewest attempts in flight, and this
+// client's order.
+func (b *balancer) selectEndpointLocked(now time.Time, usage []endpointUsage) *endpoint {
 	var best *endpoint
-	var bestRank [3]int64
+	var bestRank [4]int64
 	for index, candidate := range b.endpoints {
-		rank := [3]int64{2: int64(candidate.attemptCount)}
+		rank := [4]int64{3: int64(candidate.attemptCount)}
 		if usage != nil {
 			if usage[index].inFlight {
 				continue
 			}
 			rank[0] = int64(usage[index].attemptCount)
 		}
+		if candidate.draining {
+			rank[1] = 1
+		}
 		if now.Before(candidate.penalizedUntil) {
-			rank[1] = int64(candidate.penalizedUntil.Sub(now))
+			rank[2] = int64(candidate.penalizedUntil.Sub(now))
 		}
 		if best == nil || slices.Compare(rank[:], bestRank[:]) < 0 {
 			best, bestRank = candidate, rank
 		}
 	}
-	best.attemptCount++
 	return best
+}
+
+// swapDraining sets target.draining and returns its previous value.
+func (b *balancer) swapDraining(target *endpoint, draining bool) (wasDraining bool) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	wasDraining, target.draining = target.draining, draining
+	return wasDraining
 }
 
 // releaseEndpoint ends an attempt that acquireEndpoint started.

@@ -1,25 +1,24 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 )
 
 const (
-	// maxInlineWait bounds the time for which a call ignores its context.
-	maxInlineWait = 20 * time.Millisecond
 	// maxConcurrentAttempts reaches a live node while two of five are paused.
 	maxConcurrentAttempts = 3
 	// minHedgeWait lets a response that arrived while this process was stalled
 	// be read before the request is hedged.
 	minHedgeWait = time.Millisecond
-	// secondHedgeMultiplier times the hedge delay separates the second hedge from the first.
-	secondHedgeMultiplier = 4
-	// After failoverMultiplier times the hedge delay, a node is presumed dead
-	// and another attempt needs no budget.
-	failoverMultiplier = 30
+	// After failoverMultiplier times the hedge delay, the nodes in use are
+	// presumed dead and another attempt needs no budget. It outlasts an election,
+	// during which a third attempt would only add to the new leader's backlog.
+	failoverMultiplier = 20
 
 	minRetryBackoff = 10 * time.Millisecond
 	maxRetryBackoff = 500 * time.Millisecond
@@ -48,7 +47,7 @@ func newCallResult(final *attempt, attemptCount int, maybeSubmitted bool) callRe
 func (c *Client) executeRequest(ctx context.Context, r request) (result callResult) {
 	now := time.Now()
 	switch {
-	case c.pool.isClosed():
+	case c.lifetime.Err() != nil:
 		return callResult{failure: newError(ErrClosed, "the client is closed")}
 	case ctx.Err() != nil:
 		return callResult{failure: newContextError(ctx.Err(), nil)}
@@ -57,9 +56,10 @@ func (c *Client) executeRequest(ctx context.Context, r request) (result callResu
 	}
 	hedgeDelay := c.hedging.beginCall(r.class)
 	defer func() { c.hedging.endCall(r.class, result.latency) }()
+	defer c.maintainStandby(now)
 
 	first := attempt{endpoint: c.balancer.acquireEndpoint(now, nil), startTime: now}
-	complete := c.runInline(&first, &r, now.Add(min(hedgeDelay, maxInlineWait)))
+	complete := c.runInline(ctx, &first, &r, min(hedgeDelay, c.options.AttemptTimeout, r.deadline.Sub(now)))
 	if complete && first.isFinal() {
 		c.balancer.releaseEndpoint(first.endpoint)
 		return newCallResult(&first, 1, first.maybeSubmitted())
@@ -81,6 +81,7 @@ type hedgedCall struct {
 	request    request
 	hedgeDelay time.Duration
 	usage      []endpointUsage
+	inFlight   []*attempt
 	completed  chan *attempt
 
 	// timer fires when the next attempt is due: a retry if retryDue, else a hedge.
@@ -89,7 +90,6 @@ type hedgedCall struct {
 	lastStartTime time.Time
 
 	attemptCount   int
-	inFlightCount  int
 	failureCount   int
 	backoffCount   int
 	lastFailure    *Error
@@ -104,27 +104,43 @@ func (h *hedgedCall) runAttempts(ctx context.Context, first attempt, firstComple
 
 	h.registerAttempt(&first)
 	if firstComplete {
+		first.cancel = func() {}
 		h.completed <- &first
 	} else {
-		go h.reportAttempt(ctx, &first)
+		h.launchAttempt(&first)
 	}
-	winner := h.waitForFinalAttempt(ctx)
-	contextErr := ctx.Err()
-	cancel()
+	if winner := h.waitForFinalAttempt(ctx); winner != nil {
+		h.detachAttempts()
+		return newCallResult(winner, h.attemptCount, h.maybeSubmitted)
+	}
+	return h.interruptAttempts(ctx.Err())
+}
 
-	// Only a completed attempt shows whether it was sent.
-	for h.inFlightCount > 0 {
-		loser := <-h.completed
-		h.releaseAttempt(loser)
-		outrun := winner != nil && loser.startTime.Before(winner.startTime)
-		timedOut := winner == nil && errors.Is(contextErr, context.DeadlineExceeded)
-		if !loser.isFinal() && (outrun || timedOut) {
-			h.client.recordFailure(loser.endpoint, loser.failure)
+// detachAttempts lets the attempts that lost complete in the background.
+func (h *hedgedCall) detachAttempts() {
+	if len(h.inFlight) > 0 {
+		h.maybeSubmitted = true
+		h.client.drainAttempts(h.inFlight, h.completed, gracePeriodMultiplier*h.hedgeDelay)
+	}
+}
+
+// interruptAttempts ends a call whose context has ended. It waits for the
+// attempts, because only a completed attempt shows whether it was sent.
+func (h *hedgedCall) interruptAttempts(contextErr error) callResult {
+	for _, a := range h.inFlight {
+		a.cancel()
+	}
+	var winner *attempt
+	for len(h.inFlight) > 0 {
+		a := <-h.completed
+		h.releaseAttempt(a)
+		if a.isFinal() {
+			winner = a
+			continue
 		}
-		if winner == nil && loser.isFinal() {
-			winner = loser
-		} else if h.lastFailure == nil {
-			h.lastFailure = loser.failure
+		h.lastFailure = cmp.Or(h.lastFailure, a.failure)
+		if errors.Is(contextErr, context.DeadlineExceeded) {
+			h.client.recordFailure(a.endpoint, a.failure)
 		}
 	}
 	if winner == nil {
@@ -140,23 +156,19 @@ func (h *hedgedCall) waitForFinalAttempt(ctx context.Context) *attempt {
 		case <-ctx.Done():
 			return nil
 		case <-h.timer.C:
-			h.startDueAttempt(ctx)
+			h.startDueAttempt()
 		case a := <-h.completed:
-			switch {
-			case a.isFinal():
-				h.releaseAttempt(a)
+			h.releaseAttempt(a)
+			if a.isFinal() {
 				return a
-			case ctx.Err() != nil:
-				h.completed <- a // Interrupted, which is no evidence against the endpoint.
-				return nil
 			}
 			h.scheduleRetry(a)
 		}
 	}
 }
 
-func (h *hedgedCall) startDueAttempt(ctx context.Context) {
-	if h.inFlightCount >= min(maxConcurrentAttempts, len(h.usage)) {
+func (h *hedgedCall) startDueAttempt() {
+	if len(h.inFlight) >= min(maxConcurrentAttempts, len(h.usage)) {
 		return // The next failure resets the timer.
 	}
 	now := time.Now()
@@ -167,12 +179,18 @@ func (h *hedgedCall) startDueAttempt(ctx context.Context) {
 	}
 	a := &attempt{endpoint: h.client.balancer.acquireEndpoint(now, h.usage), startTime: now}
 	h.registerAttempt(a)
-	go h.reportAttempt(ctx, a)
+	h.launchAttempt(a)
 }
 
-func (h *hedgedCall) reportAttempt(ctx context.Context, a *attempt) {
-	h.client.runAttempt(ctx, a, &h.request)
-	h.completed <- a
+// launchAttempt runs a on its own goroutine, which can outlive the call.
+func (h *hedgedCall) launchAttempt(a *attempt) {
+	ctx, cancel := context.WithCancel(context.Background())
+	a.cancel = cancel
+	go func() {
+		defer cancel()
+		h.client.runAttempt(ctx, a, &h.request)
+		h.completed <- a
+	}()
 }
 
 // registerAttempt counts a started attempt and schedules its hedge.
@@ -181,31 +199,30 @@ func (h *hedgedCall) registerAttempt(a *attempt) {
 	usage.attemptCount++
 	usage.inFlight = true
 	h.attemptCount++
-	h.inFlightCount++
+	h.inFlight = append(h.inFlight, a)
 	h.retryDue, h.lastStartTime = false, a.startTime
 	delay := h.hedgeDelay
-	if h.inFlightCount > 1 {
-		delay *= secondHedgeMultiplier
+	if len(h.inFlight) > 1 {
+		delay *= failoverMultiplier
 	}
 	h.timer.Reset(max(delay-time.Since(a.startTime), minHedgeWait))
 }
 
 func (h *hedgedCall) releaseAttempt(a *attempt) {
 	h.usage[a.endpoint.index].inFlight = false
-	h.inFlightCount--
+	h.inFlight = slices.DeleteFunc(h.inFlight, func(other *attempt) bool { return other == a })
 	h.maybeSubmitted = h.maybeSubmitted || a.maybeSubmitted()
 	h.client.balancer.releaseEndpoint(a.endpoint)
 }
 
-// recordFailure moves later attempts away from an endpoint that failed or was
-// outrun. An overload concerns the whole cluster, and suspends hedging instead.
+// recordFailure moves later attempts away from an endpoint that failed.
+// An overload concerns the whole cluster, and suspends hedging instead.
 func (c *Client) recordFailure(source *endpoint, failure *Error) {
 	if failure.Code == ErrOverloaded {
 		c.hedging.recordOverload(time.Now())
 		return
 	}
 	c.balancer.penalizeEndpoint(source, time.Now())
-	c.pool.closeConnections(source)
 }
 
 // scheduleRetry replaces a failed attempt: at once while other nodes are
@@ -213,11 +230,10 @@ func (c *Client) recordFailure(source *endpoint, failure *Error) {
 func (h *hedgedCall) scheduleRetry(failed *attempt) {
 	h.lastFailure = failed.failure
 	h.failureCount++
-	h.releaseAttempt(failed)
 	h.client.recordFailure(failed.endpoint, failed.failure)
 	overloaded := failed.failure.Code == ErrOverloaded
 	// During an overload, an attempt that is still in flight is not duplicated.
-	h.retryDue = !overloaded || h.inFlightCount == 0
+	h.retryDue = !overloaded || len(h.inFlight) == 0
 	var delay time.Duration
 	if overloaded || h.failureCount >= len(h.usage) {
 		delay = computeBackoff(minRetryBackoff, maxRetryBackoff, h.backoffCount)

@@ -91,6 +91,7 @@ func TestHedgingBypassesTwoPausedNodes(t *testing.T) {
 	requests := live.getRequests()
 	require.Contains(t, requests[len(requests)-1], expected)
 	require.Equal(t, live.url, c.balancer.acquireEndpoint(time.Now(), nil).url)
+	c.Close()
 	waitUntil(t, func() bool { return first.connectionCount.Load()+second.connectionCount.Load() == 0 })
 }
 
@@ -111,7 +112,7 @@ func TestSlowResponseIsReadWithoutResending(t *testing.T) {
 	node := startMockNode(t, func(writer http.ResponseWriter, _ *http.Request) {
 		fmt.Fprint(writer, `{"key":"key","transaction_id":"3.7",`)
 		writer.(http.Flusher).Flush()
-		time.Sleep(2 * maxInlineWait)
+		time.Sleep(2 * contextPollInterval)
 		fmt.Fprintf(writer, `"read_at":"3.9","value":%q}`, value)
 	})
 	c := newMockClient(t, Options{}, node)

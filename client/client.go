@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 	"unicode/utf8"
 
@@ -59,7 +60,7 @@ type Options struct {
 }
 
 // Client accesses one cluster. It is safe for concurrent use. An idle Client
-// has no goroutine and retains one connection.
+// has no goroutine and retains at most three connections.
 type Client struct {
 	options  Options
 	clientID string
@@ -67,6 +68,12 @@ type Client struct {
 	balancer *balancer
 	hedging  hedgePolicy
 	pool     connectionPool
+
+	// lifetime ends at Close. It bounds the attempts that no call awaits.
+	lifetime    context.Context
+	endLifetime context.CancelFunc
+	// nextStandbyCheck is nil before the first call.
+	nextStandbyCheck atomic.Pointer[time.Time]
 
 	sessionMutex sync.Mutex
 	sessionToken TransactionID
@@ -89,6 +96,7 @@ func New(options Options) (*Client, error) {
 	if options.FirstRequestNumber == 0 {
 		c.clientID = generateClientID(options.ClientID)
 	}
+	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
 	c.window.initialize(max(options.FirstRequestNumber, 1))
 	c.hedging.initialize(options.MinHedgeDelay)
 	return c, nil
@@ -128,9 +136,10 @@ func (c *Client) GetClientID() string {
 	return c.clientID
 }
 
-// Close closes the idle connections. Calls in progress complete, and later
-// calls fail with ErrClosed.
+// Close closes the connections that no call uses. Calls in progress complete,
+// and later calls fail with ErrClosed.
 func (c *Client) Close() {
+	c.endLifetime()
 	c.pool.close()
 }
 

@@ -5,8 +5,10 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"errors"
 	"io"
 	"net"
+	"os"
 	"strconv"
 	"sync"
 	"time"
@@ -18,6 +20,8 @@ const (
 	connectionBufferBytes = 4 << 10
 	maxResponseHeadBytes  = 16 << 10
 	maxResponseBodyBytes  = 256 << 20
+	// contextPollInterval bounds the time for which pollResponse ignores its context.
+	contextPollInterval = 20 * time.Millisecond
 )
 
 // request is the content of every attempt of one call.
@@ -84,11 +88,21 @@ func (c *connection) writeRequest(r *request) error {
 	return err
 }
 
-// pollResponse reads from the socket once. Unless that yields a complete
-// response, readResponse can continue the exchange, also after a timeout.
-func (c *connection) pollResponse() (result response, complete bool) {
-	byteCount, _ := c.socket.Read(c.buffer[:cap(c.buffer)]) // readResponse reports a lasting error.
-	c.buffer = c.buffer[:byteCount]
+// pollResponse waits for the first bytes of the response until deadline, or
+// until ctx ends. Unless they are a complete response, readResponse can continue
+// the exchange, and reports any lasting error.
+func (c *connection) pollResponse(ctx context.Context, deadline time.Time) (result response, complete bool) {
+	for len(c.buffer) == 0 {
+		now := time.Now()
+		if !now.Before(deadline) || ctx.Err() != nil || c.socket.SetReadDeadline(now.Add(min(deadline.Sub(now), contextPollInterval))) != nil {
+			return response{}, false
+		}
+		byteCount, err := c.socket.Read(c.buffer[:cap(c.buffer)])
+		c.buffer = c.buffer[:byteCount]
+		if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
+			return response{}, false
+		}
+	}
 	result, err := parseResponse(c.buffer, nil)
 	// Without keep-alive, only the end of the stream may delimit the body.
 	return result, err == nil && result.keepAlive

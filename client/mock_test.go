@@ -22,10 +22,13 @@ const (
 
 var committedID = TransactionID{Term: 3, Version: 7}
 
-// mockNode is an HTTP server with a replaceable handler. It records requests.
+// mockNode is an HTTP server with a replaceable handler. It answers probes itself
+// and records the other requests.
 type mockNode struct {
 	url             string
 	connectionCount atomic.Int64 // open
+	acceptCount     atomic.Int64
+	probeCount      atomic.Int64
 
 	mutex    sync.Mutex
 	handler  http.HandlerFunc
@@ -39,6 +42,7 @@ func startMockNode(t *testing.T, handler http.HandlerFunc) *mockNode {
 		switch state {
 		case http.StateNew:
 			node.connectionCount.Add(1)
+			node.acceptCount.Add(1)
 		case http.StateClosed, http.StateHijacked:
 			node.connectionCount.Add(-1)
 		default:
@@ -51,6 +55,10 @@ func startMockNode(t *testing.T, handler http.HandlerFunc) *mockNode {
 }
 
 func (n *mockNode) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	if request.RequestURI == probePath {
+		n.probeCount.Add(1)
+		return
+	}
 	body, err := io.ReadAll(request.Body)
 	if err != nil {
 		return

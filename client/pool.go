@@ -6,8 +6,14 @@ import (
 	"time"
 )
 
-// spareIdleTimeout closes every idle connection but the most recently used.
-const spareIdleTimeout = 500 * time.Millisecond
+const (
+	// retainedEndpointCount covers the preferred endpoint, its standby, and the
+	// standby's own standby while the preferred endpoint is penalized.
+	retainedEndpointCount = 3
+	// spareIdleTimeout closes every idle connection but the newest one to each
+	// of the retainedEndpointCount most recently used endpoints.
+	spareIdleTimeout = 500 * time.Millisecond
+)
 
 // connectionPool holds a client's idle connections.
 type connectionPool struct {
@@ -43,8 +49,34 @@ func (p *connectionPool) putConnection(idle *connection, now time.Time) {
 	p.scheduleSweepLocked()
 }
 
+// hasConnection reports whether an idle connection to target was used after minLastUsed.
+func (p *connectionPool) hasConnection(target *endpoint, minLastUsed time.Time) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return slices.ContainsFunc(p.idle, func(idle *connection) bool {
+		return idle.endpoint == target && idle.lastUsed.After(minLastUsed)
+	})
+}
+
+// findRetainedLocked returns the idle connections that spareIdleTimeout exempts, and then nils.
+func (p *connectionPool) findRetainedLocked() (retained [retainedEndpointCount]*connection, retainedCount int) {
+	for _, idle := range slices.Backward(p.idle) {
+		if retainedCount == len(retained) {
+			break
+		}
+		if !slices.ContainsFunc(retained[:retainedCount], func(other *connection) bool { return other.endpoint == idle.endpoint }) {
+			retained[retainedCount] = idle
+			retainedCount++
+		}
+	}
+	return retained, retainedCount
+}
+
 func (p *connectionPool) scheduleSweepLocked() {
-	if len(p.idle) > 1 && !p.sweepScheduled {
+	if p.sweepScheduled {
+		return
+	}
+	if _, retainedCount := p.findRetainedLocked(); len(p.idle) > retainedCount {
 		p.sweepScheduled = true
 		time.AfterFunc(spareIdleTimeout, p.closeSpareConnections)
 	}
@@ -54,12 +86,9 @@ func (p *connectionPool) closeSpareConnections() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.sweepScheduled = false
-	if len(p.idle) == 0 {
-		return
-	}
-	newest := p.idle[len(p.idle)-1]
+	retained, _ := p.findRetainedLocked()
 	p.closeMatchingLocked(func(idle *connection) bool {
-		return idle != newest && time.Since(idle.lastUsed) >= spareIdleTimeout
+		return !slices.Contains(retained[:], idle) && time.Since(idle.lastUsed) >= spareIdleTimeout
 	})
 	p.scheduleSweepLocked()
 }
@@ -86,10 +115,4 @@ func (p *connectionPool) close() {
 	defer p.mutex.Unlock()
 	p.closed = true
 	p.closeMatchingLocked(func(*connection) bool { return true })
-}
-
-func (p *connectionPool) isClosed() bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return p.closed
 }

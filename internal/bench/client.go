@@ -116,7 +116,7 @@ func (c *clientConnection) Reconnect(ctx context.Context) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, DefaultAttemptTimeout)
 	defer cancel()
-	_, _ = c.client.GetNodeStatus(ctx, c.options.PreferredEndpoint) // The next request dials again.
+	_, _ = c.client.GetStatus(ctx) // The next request dials again.
 }
 
 func (c *clientConnection) Close() {
