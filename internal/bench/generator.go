@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"hubbard.example/ledgerkv/internal/timing"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -231,10 +232,5 @@ func (g *generator) closeConnections() {
 
 // sleepUntil returns false if ctx ends before deadline.
 func sleepUntil(ctx context.Context, deadline time.Time) bool {
-	select {
-	case <-time.After(time.Until(deadline)):
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
-	}
+	return timing.SleepContext(ctx, time.Until(deadline))
 }

@@ -10,7 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"hubbard.example/ledgerkv/internal/snapshot"
+	"hubbard.example/ledgerkv/internal/durable"
 	"hubbard.example/ledgerkv/internal/store"
 )
 
@@ -58,7 +58,7 @@ func (a stagingArea) resetAssembly() error {
 	if err != nil {
 		return fmt.Errorf("create the staging directories: %w", err)
 	}
-	return errors.Join(snapshot.SyncDirectory(a.fs, a.fs.PathJoin(a.dataDirectory, StagingDirectoryName)), snapshot.SyncDirectory(a.fs, a.dataDirectory))
+	return errors.Join(durable.SyncDirectory(a.fs, a.fs.PathJoin(a.dataDirectory, StagingDirectoryName)), durable.SyncDirectory(a.fs, a.dataDirectory))
 }
 
 // retainDownloads removes every download but those of files.
@@ -151,5 +151,5 @@ func (s *session) appendToDownload(ctx context.Context, file File, target string
 	if err := output.Sync(); err != nil {
 		return err
 	}
-	return snapshot.SyncDirectory(s.staging.fs, s.staging.getDownloadPath(""))
+	return durable.SyncDirectory(s.staging.fs, s.staging.getDownloadPath(""))
 }

@@ -13,6 +13,7 @@ import (
 	"hubbard.example/ledgerkv/client"
 	"hubbard.example/ledgerkv/internal/bench"
 	"hubbard.example/ledgerkv/internal/fault"
+	"hubbard.example/ledgerkv/internal/timing"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -70,10 +71,10 @@ func (i *injector) observeLeader(ctx context.Context) error {
 // runRound leaves no fault active, even if it fails.
 func (i *injector) runRound(ctx context.Context) (err error) {
 	planned, firstRecord := drawRound(i.random, len(i.cluster.Nodes)), len(i.records)
-	for index := 0; index < len(planned.faults) && err == nil && sleepContext(ctx, planned.faults[index].delay); index++ {
+	for index := 0; index < len(planned.faults) && err == nil && timing.SleepContext(ctx, planned.faults[index].delay); index++ {
 		err = i.injectFault(ctx, planned.faults[index])
 	}
-	sleepContext(ctx, planned.holdTime)
+	timing.SleepContext(ctx, planned.holdTime)
 	err = errors.Join(err, i.repairFaults(planned.discardsBytes))
 	for index := firstRecord; index < len(i.records); index++ {
 		i.records[index].EndSeconds = i.history.getElapsed().Seconds()
@@ -216,9 +217,9 @@ func (i *injector) injectLinkFault(ctx context.Context, planned plannedFault, ta
 		i.closeOutages() // These links may be part of an earlier cut.
 		for range flapCount {
 			links.Cut()
-			sleepContext(ctx, flapCutTime)
+			timing.SleepContext(ctx, flapCutTime)
 			links.Heal()
-			sleepContext(ctx, flapHealTime)
+			timing.SleepContext(ctx, flapHealTime)
 		}
 		return
 	}

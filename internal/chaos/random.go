@@ -1,7 +1,6 @@
 package chaos
 
 import (
-	"context"
 	"math/rand/v2"
 	"time"
 )
@@ -25,13 +24,4 @@ func drawWeighted[T any](random *rand.Rand, choices []weighted[T]) T {
 
 func drawDuration(random *rand.Rand, minimum, maximum time.Duration) time.Duration {
 	return minimum + time.Duration(random.Int64N(int64(maximum-minimum)))
-}
-
-// sleepContext returns false if ctx ends before duration has passed.
-func sleepContext(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"hubbard.example/ledgerkv/client"
+	"hubbard.example/ledgerkv/internal/timing"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -79,7 +80,7 @@ func (w *worker) runOperations(ctx context.Context) {
 		{25, w.sendWrite}, {8, w.sendAcceptedWrite}, {6, w.sendAnonymousWrite}, {1, w.sendMalformedWrite},
 		{3, w.sendStream}, {55, w.sendRandomRead}, {2, w.repeatStatusRequest},
 	}
-	for sleepContext(ctx, drawDuration(w.random, 0, maxThinkTime)) {
+	for timing.SleepContext(ctx, drawDuration(w.random, 0, maxThinkTime)) {
 		group := w.history.getOperationCount()/operationsPerGeneration*activeGroupCount + w.random.IntN(activeGroupCount)
 		drawWeighted(w.random, actions)(ctx, group)
 	}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"hubbard.example/ledgerkv/client"
+	"hubbard.example/ledgerkv/internal/timing"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -128,7 +129,7 @@ func (w *worker) sendAcceptedWrite(ctx context.Context, group int) {
 // pollStatus returns the first final status, or the last one when ctx ends.
 func (w *worker) pollStatus(ctx context.Context, nodeID ledger.NodeID, id ledger.TransactionID) client.TransactionStatus {
 	for {
-		if status, _ := w.requestStatus(ctx, nodeID, id); isFinalStatus(status) || !sleepContext(ctx, statusPollInterval) {
+		if status, _ := w.requestStatus(ctx, nodeID, id); isFinalStatus(status) || !timing.SleepContext(ctx, statusPollInterval) {
 			return status
 		}
 	}

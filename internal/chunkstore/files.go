@@ -4,16 +4,17 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"hubbard.example/ledgerkv/internal/durable"
 	"hubbard.example/ledgerkv/ledger"
 )
 
 const (
 	stagingSuffix    = ".tmp"
 	quarantineSuffix = ".damaged"
+	directoryMode    = 0o750
 )
 
 func (s *Store) getChunkPath(name ledger.ChunkName) string {
@@ -25,35 +26,9 @@ func closeReadOnly(file io.Closer) {
 	_ = file.Close()
 }
 
-// createDirectory creates directory and its ancestors durably.
-func (s *Store) createDirectory(directory string) error {
-	parent := s.fs.PathDir(directory)
-	if _, err := s.fs.Stat(parent); errors.Is(err, fs.ErrNotExist) && parent != directory {
-		if err := s.createDirectory(parent); err != nil {
-			return err
-		}
-	}
-	if err := s.fs.MkdirAll(directory, 0o750); err != nil {
-		return fmt.Errorf("create directory %s: %w", directory, err)
-	}
-	return s.syncDirectory(parent)
-}
-
-func (s *Store) syncDirectory(directory string) error {
-	handle, err := s.fs.OpenDir(directory)
-	if err == nil {
-		defer closeReadOnly(handle)
-		err = handle.Sync()
-	}
-	if err != nil {
-		return fmt.Errorf("sync directory %s: %w", directory, err)
-	}
-	return nil
-}
-
 // createSiblingPath creates the sibling directory with suffix, and returns the path of fileName in it.
 func (s *Store) createSiblingPath(suffix, fileName string) (string, error) {
-	return s.fs.PathJoin(s.directory+suffix, fileName), s.createDirectory(s.directory + suffix)
+	return s.fs.PathJoin(s.directory+suffix, fileName), durable.CreateDirectory(s.fs, s.directory+suffix, directoryMode)
 }
 
 // writeSiblingFile copies source to a synced file outside the ledger directory, and returns its path.
@@ -93,7 +68,7 @@ func (s *Store) quarantineChunk(name ledger.ChunkName) error {
 	if err := s.renameFile(s.getChunkPath(name), path); err != nil {
 		return err
 	}
-	return errors.Join(s.syncDirectory(s.directory+quarantineSuffix), s.syncDirectory(s.directory))
+	return errors.Join(durable.SyncDirectory(s.fs, s.directory+quarantineSuffix), durable.SyncDirectory(s.fs, s.directory))
 }
 
 // truncateChunk moves the bytes from sizeBytes on to the quarantine directory.
@@ -111,7 +86,7 @@ func (s *Store) truncateChunk(name ledger.ChunkName, sizeBytes int64) error {
 	if _, err := s.writeSiblingFile(quarantineSuffix, fmt.Sprintf("%s.from-%d", name, sizeBytes), file); err != nil {
 		return err
 	}
-	if err := s.syncDirectory(s.directory + quarantineSuffix); err != nil {
+	if err := durable.SyncDirectory(s.fs, s.directory+quarantineSuffix); err != nil {
 		return err
 	}
 	return s.renameFile(prefixPath, s.getChunkPath(name))

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"hubbard.example/ledgerkv/internal/durable"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -32,7 +33,7 @@ func (s *Store) recoverLedger() error {
 	if err := s.genesis.Validate(); err != nil {
 		return fmt.Errorf("validate genesis: %w", err)
 	}
-	if err := s.createDirectory(s.directory); err != nil {
+	if err := durable.CreateDirectory(s.fs, s.directory, directoryMode); err != nil {
 		return err
 	}
 	sealed, unsealed, err := s.listChunks()

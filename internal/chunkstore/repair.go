@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"hubbard.example/ledgerkv/internal/durable"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -166,7 +167,7 @@ func (s *Store) ReplaceChunk(first ledger.Version, source io.Reader) error {
 	if err := s.installCopy(path, name, listedName); err != nil {
 		return err
 	}
-	return s.syncDirectory(s.directory)
+	return durable.SyncDirectory(s.fs, s.directory)
 }
 
 // verifyCopy returns the name of the chunk at path.

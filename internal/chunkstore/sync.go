@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"hubbard.example/ledgerkv/internal/durable"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -78,7 +79,7 @@ func (s *Store) syncRanges(ranges []writtenRange) error {
 		written.chunk.syncedBytes = written.sizeBytes
 	}
 	if hasNewFile {
-		return s.syncDirectory(s.directory)
+		return durable.SyncDirectory(s.fs, s.directory)
 	}
 	return nil
 }
@@ -106,7 +107,7 @@ func (s *Store) sealChunks(pending []writtenRange) error {
 			return err
 		}
 	}
-	return s.syncDirectory(s.directory)
+	return durable.SyncDirectory(s.fs, s.directory)
 }
 
 func (s *Store) sealOldestChunk(chunk *unsealedChunk) error {

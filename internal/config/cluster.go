@@ -12,8 +12,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/dustin/go-humanize"
 
+	"hubbard.example/ledgerkv/internal/durable"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -97,7 +99,7 @@ func writeClusterFiles(directory string, options ClusterOptions, genesis *ledger
 	if err := checkNoCluster(directory); err != nil {
 		return err
 	}
-	if err := createDirectories(directory); err != nil {
+	if err := durable.CreateDirectoryIfMissing(vfs.Default, directory, 0o755); err != nil {
 		return err
 	}
 
@@ -119,18 +121,18 @@ func writeClusterFiles(directory string, options ClusterOptions, genesis *ledger
 			createFile(filepath.Join(nodeDirectory, keyFileName), []byte(signingKeys[member.ID]+"\n"), 0o600),
 			createFile(GetConfigPath(directory, member.ID), formatConfig(member.ID, options), 0o644),
 			createFile(GetTrustPath(nodeDirectory), trust, 0o644),
-			syncDirectory(nodeDirectory),
+			durable.SyncDirectory(vfs.Default, nodeDirectory),
 		); err != nil {
 			return err
 		}
 	}
-	if err := syncDirectory(directory); err != nil {
+	if err := durable.SyncDirectory(vfs.Default, directory); err != nil {
 		return err
 	}
 	if err := createFile(GetTrustPath(directory), trust, 0o644); err != nil {
 		return err
 	}
-	return syncDirectory(directory)
+	return durable.SyncDirectory(vfs.Default, directory)
 }
 
 // checkNoCluster also refuses the node directories of other IDs, which would

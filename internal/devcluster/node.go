@@ -16,6 +16,7 @@ import (
 
 	"hubbard.example/ledgerkv/internal/config"
 	"hubbard.example/ledgerkv/internal/devcluster/child"
+	"hubbard.example/ledgerkv/internal/timing"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -154,9 +155,7 @@ func (n *node) restartOnExit(ctx context.Context, logger *log.Logger) error {
 			report += "; " + n.describeLog()
 		}
 		logger.Print(report)
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
+		if !timing.SleepContext(ctx, delay) {
 			return nil
 		}
 		if err := n.startProcess(); err != nil {

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"hubbard.example/ledgerkv/internal/timing"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -138,10 +139,7 @@ func (l *Link) drawDeliveryTime() time.Time {
 // It returns false if ctx ends first.
 func (l *Link) waitForDelivery(ctx context.Context, deliveryTime time.Time) bool {
 	if remaining := time.Until(deliveryTime); remaining > 0 {
-		select {
-		case <-time.After(remaining):
-		case <-ctx.Done():
-		}
+		timing.SleepContext(ctx, remaining)
 	}
 	l.mutex.Lock()
 	healed := l.healed

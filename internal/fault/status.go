@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"hubbard.example/ledgerkv/internal/cluster"
+	"hubbard.example/ledgerkv/internal/timing"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -84,10 +85,8 @@ func (c *Cluster) waitUntil(ctx context.Context, description string, check func(
 		if lastErr == nil || ctx.Err() == nil {
 			lastErr = err
 		}
-		select {
-		case <-ctx.Done():
+		if !timing.SleepContext(ctx, pollInterval) {
 			return fmt.Errorf("wait until %s: %w: %w", description, ctx.Err(), lastErr)
-		case <-time.After(pollInterval):
 		}
 	}
 }

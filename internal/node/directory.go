@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"hubbard.example/ledgerkv/internal/durable"
 	"hubbard.example/ledgerkv/internal/rejoin"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -83,7 +84,7 @@ func checkIdentity(options Options) error {
 	content, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		content, _ = json.Marshal(expected)
-		return errors.Join(writeFileDurably(path, append(content, '\n')), syncDirectory(filepath.Join(options.DataDirectory, "..")))
+		return errors.Join(durable.ReplaceFile(vfs.Default, path, append(content, '\n')), durable.SyncDirectory(vfs.Default, filepath.Join(options.DataDirectory, "..")))
 	}
 	var actual identity
 	if err == nil {
@@ -134,7 +135,7 @@ func (d *dataDirectory) markJoined() error {
 	if d.hasJoined {
 		return nil
 	}
-	if err := writeFileDurably(d.joinedPath, []byte(joinedFileText)); err != nil {
+	if err := durable.ReplaceFile(vfs.Default, d.joinedPath, []byte(joinedFileText)); err != nil {
 		return fmt.Errorf("the configuration directory must be writable at first start: %w", err)
 	}
 	d.hasJoined = true
@@ -146,29 +147,4 @@ func (d *dataDirectory) close() (err error) {
 		err = errors.Join(err, closer.Close())
 	}
 	return err
-}
-
-// writeFileDurably creates or replaces path atomically.
-func writeFileDurably(path string, content []byte) error {
-	temporaryPath := path + ".tmp"
-	file, err := os.Create(temporaryPath)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(content)
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if err := os.Rename(temporaryPath, path); err != nil {
-		return err
-	}
-	return syncDirectory(filepath.Dir(path))
-}
-
-func syncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }

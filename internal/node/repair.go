@@ -12,13 +12,14 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/dustin/go-humanize"
 
 	"hubbard.example/ledgerkv/internal/catchup"
 	"hubbard.example/ledgerkv/internal/chunkstore"
 	"hubbard.example/ledgerkv/internal/cluster"
 	"hubbard.example/ledgerkv/internal/consensus"
-	"hubbard.example/ledgerkv/internal/snapshot"
+	"hubbard.example/ledgerkv/internal/durable"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -95,7 +96,7 @@ func (n *Node) recordStoreDamage(cause error) {
 	}
 	n.repairs.metrics.damageFound.WithLabelValues(kindStore).Inc()
 	n.logger.Error("store must be rebuilt", "cause", cause)
-	if err := writeFileDurably(n.getDataPath(damageFileName), []byte(cause.Error())); err != nil {
+	if err := durable.ReplaceFile(vfs.Default, n.getDataPath(damageFileName), []byte(cause.Error())); err != nil {
 		n.logger.Error("a restart will not know of the damage", "error", err)
 	}
 }
@@ -106,7 +107,7 @@ func (n *Node) clearDamage() error {
 	}
 	n.repairs.storeDamage.Store(nil)
 	n.repairs.hasSnapshotDamage.Store(false)
-	return snapshot.SyncDirectory(n.getStoreOptions().FS, n.options.DataDirectory)
+	return durable.SyncDirectory(vfs.Default, n.options.DataDirectory)
 }
 
 // runCatchUp repairs what stopped the replica, which is closed.

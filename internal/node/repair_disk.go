@@ -9,6 +9,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"hubbard.example/ledgerkv/internal/store"
+	"hubbard.example/ledgerkv/internal/timing"
 )
 
 const (
@@ -37,7 +38,7 @@ func (n *Node) waitForDiskSpace(ctx context.Context, cause error) {
 	if committed, err := store.Open(options); err == nil {
 		_ = committed.Close()
 	}
-	for delay := max(n.repairs.diskBackoff.getNextDelay(maxDiskDelay), watchInterval); sleepUntilCanceled(ctx, delay); delay = watchInterval {
+	for delay := max(n.repairs.diskBackoff.getNextDelay(maxDiskDelay), watchInterval); timing.SleepContext(ctx, delay); delay = watchInterval {
 		usage, err := options.FS.GetDiskUsage(options.DataDirectory)
 		resumeBytes := min(usage.TotalBytes/resumeFractionDivisor, maxResumeBytes)
 		if err != nil || usage.AvailBytes >= resumeBytes {

@@ -13,6 +13,7 @@ import (
 	"hubbard.example/ledgerkv/internal/chunkstore"
 	"hubbard.example/ledgerkv/internal/cluster"
 	"hubbard.example/ledgerkv/internal/store"
+	"hubbard.example/ledgerkv/internal/timing"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -73,7 +74,7 @@ func (m *maintainer) servePeers(ctx context.Context) {
 		}
 	})))
 	defer m.repairs.sourceHandler.Store(nil)
-	for sleepUntilCanceled(ctx, leaseInterval) {
+	for timing.SleepContext(ctx, leaseInterval) {
 		source.ExpireLeases()
 	}
 }
@@ -133,7 +134,7 @@ func (m *maintainer) repairChunks(ctx context.Context) {
 		for _, damage := range m.listDamagedChunks() {
 			isComplete = m.repairChunk(ctx, damage, throttle) && isComplete
 		}
-		if !isComplete && sleepUntilCanceled(ctx, retries.getNextDelay(maxOnlineRepairDelay)) {
+		if !isComplete && timing.SleepContext(ctx, retries.getNextDelay(maxOnlineRepairDelay)) {
 			sendSignal(m.chunkSignal)
 		}
 	}
@@ -175,7 +176,7 @@ func (m *maintainer) requestRebuild(ctx context.Context) {
 		return
 	}
 	var retries backoff
-	for sleepUntilCanceled(ctx, max(retries.getNextDelay(maxRepairDelay), watchInterval)) {
+	for timing.SleepContext(ctx, max(retries.getNextDelay(maxRepairDelay), watchInterval)) {
 		status := m.current.getStatus()
 		if !catchup.HasSource(ctx, m.listPeers(status.LeaderID), m.config.NodeID, m.current.replica.GetStore().GetDurableIndex()) {
 			continue

@@ -35,15 +35,6 @@ func (b *backoff) getNextDelay(maxDelay time.Duration) time.Duration {
 	return b.delay
 }
 
-// sleepUntilCanceled reports whether duration passed before ctx ended.
-func sleepUntilCanceled(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
-	return ctx.Err() == nil
-}
-
 func newLimiter(bytesPerSecond int64) *rate.Limiter {
 	return rate.NewLimiter(rate.Limit(bytesPerSecond), throttleBurstBytes)
 }

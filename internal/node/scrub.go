@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"hubbard.example/ledgerkv/internal/store"
+	"hubbard.example/ledgerkv/internal/timing"
 )
 
 const (
@@ -20,7 +21,7 @@ const (
 
 // waitForScrub reports whether dueAt came before ctx ended.
 func waitForScrub(ctx context.Context, dueAt time.Time) bool {
-	return sleepUntilCanceled(ctx, max(time.Until(dueAt), scrubStartDelay))
+	return timing.SleepContext(ctx, max(time.Until(dueAt), scrubStartDelay))
 }
 
 // checkScrubResult reports whether the scrub continues. A failure that is not

@@ -11,12 +11,16 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"hubbard.example/ledgerkv/internal/catchup"
 	"hubbard.example/ledgerkv/internal/chunkstore"
 	"hubbard.example/ledgerkv/internal/cluster"
 	"hubbard.example/ledgerkv/internal/consensus"
+	"hubbard.example/ledgerkv/internal/durable"
 	"hubbard.example/ledgerkv/internal/replica"
 	"hubbard.example/ledgerkv/internal/store"
+	"hubbard.example/ledgerkv/internal/timing"
 	"hubbard.example/ledgerkv/internal/wal"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -58,7 +62,7 @@ func (n *Node) handleFailure(ctx context.Context, cause error) error {
 	}
 	switch {
 	case errors.Is(cause, replica.ErrDiverged):
-		if err := writeFileDurably(n.getDataPath(divergedFileName), []byte(cause.Error())); err != nil {
+		if err := durable.ReplaceFile(vfs.Default, n.getDataPath(divergedFileName), []byte(cause.Error())); err != nil {
 			return errors.Join(cause, err)
 		}
 		n.refuseService(ctx, cause.Error())
@@ -71,7 +75,7 @@ func (n *Node) handleFailure(ctx context.Context, cause error) error {
 		return n.repairFiles(ctx, cause)
 	case errors.Is(cause, consensus.ErrSuperseded), errors.Is(cause, wal.ErrCorrupt):
 		n.logger.Warn("rejoining", "cause", cause)
-		sleepUntilCanceled(ctx, n.repairs.reopenBackoff.getNextDelay(maxRepairDelay))
+		timing.SleepContext(ctx, n.repairs.reopenBackoff.getNextDelay(maxRepairDelay))
 	default:
 		return cause
 	}
@@ -81,7 +85,7 @@ func (n *Node) handleFailure(ctx context.Context, cause error) error {
 // repairFiles runs one repair. The replica is reopened even if no peer could
 // help, so that it votes and answers rejoin probes until the next attempt.
 func (n *Node) repairFiles(ctx context.Context, cause error) error {
-	sleepUntilCanceled(ctx, n.repairs.reopenBackoff.getNextDelay(maxRepairDelay))
+	timing.SleepContext(ctx, n.repairs.reopenBackoff.getNextDelay(maxRepairDelay))
 	switch err := n.runCatchUp(ctx, cause); {
 	case err == nil || ctx.Err() != nil:
 		return nil
@@ -118,7 +122,7 @@ func (n *Node) watchReplica(ctx context.Context, current *instance) {
 	} {
 		workers.Go(func() { work(ctx) })
 	}
-	for sleepUntilCanceled(ctx, watchInterval) {
+	for timing.SleepContext(ctx, watchInterval) {
 		committed := current.replica.GetStore()
 		if err := cmp.Or(committed.GetDamage(), committed.GetWriteFailure()); err != nil {
 			current.stopWithError(err)

@@ -21,6 +21,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"hubbard.example/ledgerkv/internal/cluster"
+	"hubbard.example/ledgerkv/internal/durable"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -79,7 +80,7 @@ func (d *Directory) GetPath(name string) string {
 
 // Sync makes the names in d durable.
 func (d *Directory) Sync() error {
-	return SyncDirectory(d.fs, d.path)
+	return durable.SyncDirectory(d.fs, d.path)
 }
 
 // Contents lists a directory. Each slice is in ascending order.

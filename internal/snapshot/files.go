@@ -1,26 +1,9 @@
 package snapshot
 
-import (
-	"errors"
-	"fmt"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
-)
+import "fmt"
 
 // TemporarySuffix marks a file or directory that is not complete.
 const TemporarySuffix = ".tmp"
-
-// SyncDirectory makes the entries of the directory at path durable.
-func SyncDirectory(fs vfs.FS, path string) error {
-	directory, err := fs.OpenDir(path)
-	if err == nil {
-		err = errors.Join(directory.Sync(), directory.Close())
-	}
-	if err != nil {
-		return fmt.Errorf("sync directory %s: %w", path, err)
-	}
-	return nil
-}
 
 // CreateAtomically calls create with a temporary path, then renames the result
 // to name. create must sync what it writes. The name is durable after Sync.

@@ -15,7 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"hubbard.example/ledgerkv/internal/snapshot"
+	"hubbard.example/ledgerkv/internal/durable"
 )
 
 const (
@@ -242,7 +242,7 @@ func (f *guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 	// Pebble syncs a new MANIFEST's directory entry together with the marker that
 	// names it. A crash could keep only the marker, unless a sync separates them.
 	if strings.HasPrefix(f.PathBase(name), manifestMarkerPrefix) {
-		if err := snapshot.SyncDirectory(f.FS, f.PathDir(name)); err != nil {
+		if err := durable.SyncDirectory(f.FS, f.PathDir(name)); err != nil {
 			return nil, err
 		}
 	}

@@ -7,8 +7,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"hubbard.example/ledgerkv/internal/snapshot"
+	"hubbard.example/ledgerkv/internal/durable"
 )
+
+const directoryMode = 0o750
 
 func checkExists(fs vfs.FS, path string) (bool, error) {
 	_, err := fs.Stat(path)
@@ -16,25 +18,6 @@ func checkExists(fs vfs.FS, path string) (bool, error) {
 		return false, nil
 	}
 	return err == nil, err
-}
-
-// createDirectory creates path and its missing parents durably.
-func createDirectory(fs vfs.FS, path string) error {
-	parent := fs.PathDir(path)
-	exists, err := checkExists(fs, path)
-	if exists || parent == path {
-		return nil
-	}
-	if err == nil {
-		err = createDirectory(fs, parent)
-	}
-	if err == nil {
-		err = fs.MkdirAll(path, 0o750)
-	}
-	if err != nil {
-		return fmt.Errorf("create directory %s: %w", path, err)
-	}
-	return snapshot.SyncDirectory(fs, parent)
 }
 
 // linkDurably links or copies an immutable file, whose writer may not have synced it.
@@ -54,7 +37,7 @@ func linkDurably(fs vfs.FS, source, target string) error {
 func linkBase(fs vfs.FS, source, target string) error {
 	names, err := fs.List(source)
 	if err == nil {
-		err = createDirectory(fs, target)
+		err = durable.CreateDirectoryIfMissing(fs, target, directoryMode)
 	}
 	for index := 0; index < len(names) && err == nil; index++ {
 		err = linkDurably(fs, fs.PathJoin(source, names[index]), fs.PathJoin(target, names[index]))
@@ -62,5 +45,5 @@ func linkBase(fs vfs.FS, source, target string) error {
 	if err != nil {
 		return fmt.Errorf("link base %s to %s: %w", source, target, err)
 	}
-	return snapshot.SyncDirectory(fs, target)
+	return durable.SyncDirectory(fs, target)
 }

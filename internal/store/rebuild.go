@@ -6,6 +6,7 @@ import (
 	"math"
 
 	"hubbard.example/ledgerkv/internal/cluster"
+	"hubbard.example/ledgerkv/internal/durable"
 	"hubbard.example/ledgerkv/internal/snapshot"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -121,7 +122,7 @@ func finishRebuild(options Options) error {
 		return err
 	}
 	// The commit is durable before the first step, and each step before the next.
-	if err := snapshot.SyncDirectory(fs, options.DataDirectory); err != nil {
+	if err := durable.SyncDirectory(fs, options.DataDirectory); err != nil {
 		return err
 	}
 	for _, step := range []func() error{
@@ -132,7 +133,7 @@ func finishRebuild(options Options) error {
 		if err := step(); err != nil {
 			return fmt.Errorf("install rebuilt store %s: %w", committedPath, err)
 		}
-		if err := snapshot.SyncDirectory(fs, options.DataDirectory); err != nil {
+		if err := durable.SyncDirectory(fs, options.DataDirectory); err != nil {
 			return err
 		}
 	}

@@ -25,6 +25,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"hubbard.example/ledgerkv/internal/cluster"
+	"hubbard.example/ledgerkv/internal/durable"
 	"hubbard.example/ledgerkv/internal/requesttable"
 	"hubbard.example/ledgerkv/internal/snapshot"
 	"hubbard.example/ledgerkv/ledger"
@@ -120,7 +121,7 @@ func Open(options Options) (*Store, error) {
 // openLocked locks the data directory, calls prepare, and opens the store.
 func openLocked(options Options, prepare func(Options) error) (*Store, error) {
 	options = options.applyDefaults()
-	if err := createDirectory(options.FS, options.DataDirectory); err != nil {
+	if err := durable.CreateDirectoryIfMissing(options.FS, options.DataDirectory, directoryMode); err != nil {
 		return nil, err
 	}
 	directoryLock, err := options.FS.Lock(options.getPath(lockFileName))
@@ -146,7 +147,7 @@ func openLocked(options Options, prepare func(Options) error) (*Store, error) {
 
 // recoverFiles opens the database and completes a flush that a crash interrupted.
 func (s *Store) recoverFiles() (err error) {
-	if err := createDirectory(s.options.FS, s.options.getPath(SnapshotsDirectoryName)); err != nil {
+	if err := durable.CreateDirectoryIfMissing(s.options.FS, s.options.getPath(SnapshotsDirectoryName), directoryMode); err != nil {
 		return err
 	}
 	if err := s.snapshots.RemoveTemporaryFiles(); err != nil {

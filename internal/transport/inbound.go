@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"hubbard.example/ledgerkv/internal/timing"
 )
 
 // acknowledgementInterval is the time between acknowledgements on a busy stream.
@@ -138,9 +140,7 @@ func (s *inboundStream) sendAcknowledgements(ctx context.Context) {
 				return
 			}
 		}
-		select {
-		case <-time.After(acknowledgementInterval):
-		case <-ctx.Done():
+		if !timing.SleepContext(ctx, acknowledgementInterval) {
 			return
 		}
 	}

@@ -12,6 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"hubbard.example/ledgerkv/internal/durable"
 )
 
 const fixtureGroupCount = 4
@@ -101,7 +103,7 @@ func TestDamageIsReportedUntilMetadataIsAppended(t *testing.T) {
 	removeFile := func(name string) func(*testing.T, vfs.FS) {
 		return func(t *testing.T, fs vfs.FS) {
 			require.NoError(t, fs.Remove(fs.PathJoin(testDirectory, name)))
-			require.NoError(t, syncDirectory(fs, testDirectory))
+			require.NoError(t, durable.SyncDirectory(fs, testDirectory))
 		}
 	}
 	for _, test := range []struct {

@@ -9,6 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"hubbard.example/ledgerkv/internal/durable"
 )
 
 const testDirectory = "data/wal"
@@ -127,12 +129,12 @@ func readFile(t testing.TB, fs vfs.FS, name string) []byte {
 // writeFile durably creates or replaces a file.
 func writeFile(t testing.TB, fs vfs.FS, name string, contents []byte) {
 	t.Helper()
-	require.NoError(t, createDirectory(fs, testDirectory))
+	require.NoError(t, durable.CreateDirectory(fs, testDirectory, 0o700))
 	file, err := fs.Create(fs.PathJoin(testDirectory, name), WriteCategory)
 	require.NoError(t, err)
 	require.NoError(t, writeAndSync(file, contents, 0))
 	require.NoError(t, file.Close())
-	require.NoError(t, syncDirectory(fs, testDirectory))
+	require.NoError(t, durable.SyncDirectory(fs, testDirectory))
 }
 
 // flipByte durably inverts one byte in place.

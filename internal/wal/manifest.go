@@ -9,6 +9,7 @@ import (
 
 	"hubbard.example/ledgerkv/internal/cluster"
 	"hubbard.example/ledgerkv/internal/codec"
+	"hubbard.example/ledgerkv/internal/durable"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -148,5 +149,5 @@ func (l *Log) writeManifest(m manifest) error {
 	if err := fs.Rename(temporaryPath, l.getPath(manifestName)); err != nil {
 		return err
 	}
-	return syncDirectory(fs, l.options.Directory)
+	return durable.SyncDirectory(fs, l.options.Directory)
 }

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"hubbard.example/ledgerkv/internal/cluster"
+	"hubbard.example/ledgerkv/internal/durable"
 )
 
 // Open recovers the log in options.Directory, or creates one that starts after
@@ -37,7 +38,7 @@ func Open(options Options) (*Log, Recovery, error) {
 
 // recoverDirectory runs before the log is shared, so it needs no lock.
 func (l *Log) recoverDirectory() error {
-	if err := createDirectory(l.options.FS, l.options.Directory); err != nil {
+	if err := durable.CreateDirectory(l.options.FS, l.options.Directory, 0o700); err != nil {
 		return err
 	}
 	numbers, err := l.listSegmentFiles()

@@ -5,11 +5,12 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"os"
 	"strconv"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"hubbard.example/ledgerkv/internal/durable"
 )
 
 const (
@@ -95,7 +96,7 @@ func (l *Log) createSegment(number uint64, sizeBytes int64) (*segment, error) {
 		err = writeAndSync(file, zeros[:min(zeroFillBytes, sizeBytes-offset)], offset)
 	}
 	if err == nil {
-		err = syncDirectory(l.options.FS, l.options.Directory)
+		err = durable.SyncDirectory(l.options.FS, l.options.Directory)
 	}
 	if err != nil {
 		return nil, errors.Join(err, l.deleteSegment(created))
@@ -113,26 +114,4 @@ func writeAndSync(file vfs.File, data []byte, offset int64) error {
 		return err
 	}
 	return file.SyncData()
-}
-
-func syncDirectory(fs vfs.FS, path string) error {
-	directory, err := fs.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
-}
-
-// createDirectory durably creates path and its missing ancestors.
-func createDirectory(fs vfs.FS, path string) error {
-	parent := fs.PathDir(fs.PathJoin(path))
-	if _, err := fs.Stat(parent); errors.Is(err, os.ErrNotExist) && parent != path {
-		if err := createDirectory(fs, parent); err != nil {
-			return err
-		}
-	}
-	if err := fs.MkdirAll(path, 0o700); err != nil {
-		return err
-	}
-	return syncDirectory(fs, parent)
 }
