@@ -1,6 +1,6 @@
 // Package node is the server process. It gives a replica its sockets, goroutines
 // and clock, and outlives it: when the replica stops on a fault that can be
-// mended, the node repairs the data directory and opens a new replica, so every
+// corrected, the node repairs the data directory and opens a new replica, so every
 // recovery takes the same path as a restart.
 package node
 

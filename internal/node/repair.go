@@ -84,10 +84,10 @@ func (s *repairState) needsRebuild() bool {
 	return s.storeDamage.Load() != nil || s.hasSnapshotDamage.Load()
 }
 
-func (n *Node) loadDamageMarker() {
-	if reason, err := os.ReadFile(n.getDataPath(damageFileName)); err == nil {
-		n.repairs.storeDamage.Store(new(string(reason)))
-	}
+func (n *Node) loadDamageMarker() error {
+	reason, err := n.readMarker(damageFileName)
+	n.repairs.storeDamage.Store(reason)
+	return err
 }
 
 func (n *Node) recordStoreDamage(cause error) {

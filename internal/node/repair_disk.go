@@ -14,7 +14,7 @@ import (
 
 const (
 	// A node resumes when a tenth of its disk is free, or maxResumeBytes. It
-	// stops at none, so a few freed blocks do not make it flap.
+	// stops at none, so a few freed blocks do not make it restart repeatedly.
 	resumeFractionDivisor = 10
 	maxResumeBytes        = 1 << 30
 	// maxDiskDelay spaces the retries if writes fail although the file system

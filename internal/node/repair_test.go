@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -37,8 +38,18 @@ func TestStoreDamageIsKnownAfterARestart(t *testing.T) {
 	directory := t.TempDir()
 	newUnstartedNode(directory).recordStoreDamage(errors.New("digest differs"))
 	restarted := newUnstartedNode(directory)
-	restarted.loadDamageMarker()
+	require.NoError(t, restarted.loadDamageMarker())
 	require.ErrorContains(t, restarted.repairs.checkStore(), "digest differs")
+}
+
+func TestUnreadableMarkerStopsTheNode(t *testing.T) {
+	for _, name := range []string{divergedFileName, damageFileName} {
+		n := newUnstartedNode(t.TempDir())
+		require.NoError(t, os.Mkdir(n.getDataPath(name), 0o700))
+		ctx, cancel := context.WithCancel(t.Context())
+		cancel()
+		require.ErrorIs(t, n.superviseReplica(ctx), syscall.EISDIR, name)
+	}
 }
 
 func TestBackoffDoublesAndResets(t *testing.T) {

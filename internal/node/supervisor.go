@@ -26,18 +26,20 @@ import (
 )
 
 const (
-	divergedFileName    = "diverged"
-	forceRejoinFileName = "force-rejoin"
-	watchInterval       = 500 * time.Millisecond
+	divergedFileName = "diverged"
+	watchInterval    = 500 * time.Millisecond
 )
 
 // superviseReplica keeps a replica open until ctx ends, or until an error that
 // only a new process or an operator can correct.
 func (n *Node) superviseReplica(ctx context.Context) error {
-	if reason, err := os.ReadFile(n.getDataPath(divergedFileName)); err == nil {
-		n.refuseService(ctx, string(reason))
+	divergence, err := n.readMarker(divergedFileName)
+	if err := errors.Join(err, n.loadDamageMarker()); err != nil {
+		return err
 	}
-	n.loadDamageMarker()
+	if divergence != nil {
+		n.refuseService(ctx, *divergence)
+	}
 	for ctx.Err() == nil {
 		// If the disk was full at start-up, the identity is not yet written.
 		err := checkIdentity(n.options)
@@ -111,6 +113,19 @@ func (n *Node) getDataPath(name string) string {
 	return filepath.Join(n.options.DataDirectory, name)
 }
 
+// readMarker returns the reason in a marker file, or nil if there is no such
+// file. An unreadable marker is an error, because it may forbid service.
+func (n *Node) readMarker(name string) (*string, error) {
+	reason, err := os.ReadFile(n.getDataPath(name))
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read the marker %q: %w", name, err)
+	}
+	return new(string(reason)), nil
+}
+
 // watchReplica runs the work outside the loop of an open replica, until ctx ends.
 func (n *Node) watchReplica(ctx context.Context, current *instance) {
 	var workers sync.WaitGroup
@@ -127,25 +142,8 @@ func (n *Node) watchReplica(ctx context.Context, current *instance) {
 		if err := cmp.Or(committed.GetDamage(), committed.GetWriteFailure()); err != nil {
 			current.stopWithError(err)
 		}
-		if os.Remove(n.getDataPath(forceRejoinFileName)) == nil && current.getStatus().Role == cluster.RoleRecovering {
+		if takeForceRejoinRequest(n.options.DataDirectory) && current.getStatus().Role == cluster.RoleRecovering {
 			current.postAction(current.replica.ForceRejoin)
 		}
 	}
-}
-
-// ForceRejoin makes the node that runs on dataDirectory stop waiting for its
-// peers. The request is withdrawn unless that node takes it before ctx ends, so
-// it never affects a later start.
-func ForceRejoin(ctx context.Context, dataDirectory string) error {
-	path := filepath.Join(dataDirectory, forceRejoinFileName)
-	if err := os.WriteFile(path, nil, 0o600); err != nil {
-		return err
-	}
-	for ctx.Err() == nil {
-		time.Sleep(watchInterval / 10)
-		if _, err := os.Stat(path); errors.Is(err, os.ErrNotExist) {
-			return nil
-		}
-	}
-	return errors.Join(fmt.Errorf("no running node took the request in %s", dataDirectory), os.Remove(path))
 }

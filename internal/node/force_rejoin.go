@@ -1,0 +1,67 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"syscall"
+	"time"
+)
+
+// A request to force a rejoin is this file, and is valid only while its author
+// holds a lock on the data directory. A file left by a killed command, or
+// restored from a backup, therefore never overrides the rejoin rules.
+const forceRejoinFileName = "force-rejoin"
+
+// ForceRejoin makes the node that runs on dataDirectory stop waiting for its
+// peers. The request is withdrawn unless that node takes it before ctx ends, so
+// it never affects a later start.
+func ForceRejoin(ctx context.Context, dataDirectory string) (err error) {
+	lock, err := lockDirectory(dataDirectory, syscall.LOCK_SH)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, lock.Close()) }()
+	path := filepath.Join(dataDirectory, forceRejoinFileName)
+	if err := os.WriteFile(path, nil, 0o600); err != nil {
+		return err
+	}
+	for ctx.Err() == nil {
+		time.Sleep(watchInterval / 10)
+		if _, err := os.Stat(path); errors.Is(err, os.ErrNotExist) {
+			return nil
+		}
+	}
+	return errors.Join(fmt.Errorf("no running node took the request in %s", dataDirectory), os.Remove(path))
+}
+
+// takeForceRejoinRequest removes the request file, and reports whether a call
+// of ForceRejoin was waiting for that.
+func takeForceRejoinRequest(dataDirectory string) bool {
+	path := filepath.Join(dataDirectory, forceRejoinFileName)
+	if _, err := os.Stat(path); err != nil {
+		return false
+	}
+	lock, lockErr := lockDirectory(dataDirectory, syscall.LOCK_EX|syscall.LOCK_NB)
+	if lockErr == nil {
+		// Held across the removal, the lock delays a new request until after it.
+		defer func() { _ = lock.Close() }()
+	} else if !errors.Is(lockErr, syscall.EWOULDBLOCK) {
+		return false
+	}
+	return os.Remove(path) == nil && lockErr != nil
+}
+
+// lockDirectory calls flock with operation. Closing the result releases the lock.
+func lockDirectory(path string, operation int) (*os.File, error) {
+	directory, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(directory.Fd()), operation); err != nil {
+		return nil, errors.Join(fmt.Errorf("lock directory %s: %w", path, err), directory.Close())
+	}
+	return directory, nil
+}

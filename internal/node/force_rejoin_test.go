@@ -1,0 +1,35 @@
+package node
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestForceRejoinFileWithoutAWaitingCommandIsDiscarded(t *testing.T) {
+	directory := t.TempDir()
+	path := filepath.Join(directory, forceRejoinFileName)
+	require.NoError(t, os.WriteFile(path, nil, 0o600))
+	require.False(t, takeForceRejoinRequest(directory))
+	require.NoFileExists(t, path)
+}
+
+func TestForceRejoinRequestIsTakenOnce(t *testing.T) {
+	directory, result := t.TempDir(), make(chan error, 1)
+	go func() { result <- ForceRejoin(t.Context(), directory) }()
+	require.Eventually(t, func() bool { return takeForceRejoinRequest(directory) }, time.Minute, time.Millisecond)
+	require.False(t, takeForceRejoinRequest(directory))
+	require.NoError(t, <-result)
+}
+
+func TestForceRejoinRequestIsWithdrawnWithoutANode(t *testing.T) {
+	directory := t.TempDir()
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	require.ErrorContains(t, ForceRejoin(ctx, directory), "no running node took the request")
+	require.NoFileExists(t, filepath.Join(directory, forceRejoinFileName))
+}
