@@ -80,12 +80,12 @@ func (r *Replica) applyEntry(entry *raftpb.Entry, result *applyResult) error {
 	if len(entry.Data) > 0 {
 		batch = &r.applier.batch
 		if err := batch.Decode(entry.Data); err != nil {
-			return fmt.Errorf("apply entry at %v: %w", position, err)
+			return fmt.Errorf("apply entry %s: %w", position, err)
 		}
 	}
 	flush, err := r.store.ApplyEntry(position, batch)
 	if err != nil {
-		return fmt.Errorf("apply entry at %v: %w", position, err)
+		return err
 	}
 	result.position = r.store.GetPosition()
 	if flush != nil {

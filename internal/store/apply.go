@@ -34,7 +34,7 @@ type stagedBatch struct {
 func (s *Store) ApplyEntry(position cluster.LogPosition, batch *transaction.Batch) (*Flush, error) {
 	staged := &s.staged
 	if err := staged.stageEntry(s.applied, position, batch, s.options.Genesis); err != nil {
-		return nil, fmt.Errorf("%w: apply entry %s: %w", ErrDiverged, position, err)
+		return nil, fmt.Errorf("apply entry %s: %w: %w", position, ErrDiverged, err)
 	}
 	inactiveClients, err := s.readInactiveClients(batch)
 	if err != nil {

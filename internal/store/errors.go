@@ -14,7 +14,7 @@ var (
 	// ErrDamaged reports corrupt or missing files. Rebuild repairs the store.
 	ErrDamaged = errors.New("store is damaged")
 	// ErrDiverged reports a committed entry that does not follow from the applied state.
-	ErrDiverged = errors.New("replica has diverged")
+	ErrDiverged = errors.New("entry contradicts the applied state")
 	// ErrClosed reports a call after Close.
 	ErrClosed = errors.New("store is closed")
 	// ErrIncompatible reports intact files of another ledger or format version.
