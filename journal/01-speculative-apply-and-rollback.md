@@ -24,7 +24,7 @@ side, they have three shapes:
    its own undo and its own fence. Every bug above is a missing one. Rejected.
 2. **No speculation:** log the request and evaluate it at apply, as etcd does. Simplest, but every replica
    then reads the store for every transaction (five times the disk reads at 200 GB), serially, and a refused
-   request's values are in every WAL. The brief also requires speculation. Rejected.
+   request's values are in every WAL. Speculation is also a requirement. Rejected.
 3. **An overlay that one goroutine owns** (ZooKeeper, KRaft). Chosen.
 
 ## The design

@@ -3,7 +3,7 @@
 ## Problem
 
 A version, and everything derived from it, must not be applied after a rollback that came since its fence was read. A lock per
-entry guarantees that, and the brief warns (F3) that it can cost throughput once batches are large. The product's
+entry guarantees that, but it can cost throughput once batches are large (F3). The product's
 sequencer has no lock: one goroutine owns the speculative layer and also performs rollbacks. That choice was made by reasoning.
 This entry measures it.
 

@@ -29,12 +29,12 @@ const (
 )
 
 // storageCluster is three nodes that keep as little WAL as they can. Tests
-// damage victim and write through the other two.
+// damage target and write through the other two.
 type storageCluster struct {
 	*fault.Cluster
 	ctx        context.Context
 	t          *testing.T
-	victim     *fault.Node
+	target     *fault.Node
 	writer     *client.Client
 	writeCount int
 }
@@ -43,7 +43,7 @@ func startStorageCluster(t *testing.T) *storageCluster {
 	t.Helper()
 	ctx := newContext(t)
 	local := startCluster(ctx, t, fault.Options{NodeCount: 3, ChunkSizeBytes: 128 << 10, SnapshotInterval: storageSnapshotInterval})
-	c := &storageCluster{Cluster: local, ctx: ctx, t: t, victim: local.Nodes[2], writer: newClient(t, local.GetEndpoints()[:2]...)}
+	c := &storageCluster{Cluster: local, ctx: ctx, t: t, target: local.Nodes[2], writer: newClient(t, local.GetEndpoints()[:2]...)}
 	require.NoError(t, c.Stop(ctx))
 	for _, node := range c.Nodes {
 		editFile(t, c.getConfigPath(node), func(content []byte) []byte {
@@ -104,13 +104,13 @@ func (c *storageCluster) trimWALs(nodes ...*fault.Node) {
 	}
 }
 
-func (c *storageCluster) stopVictim() {
+func (c *storageCluster) stopTarget() {
 	c.t.Helper()
-	c.waitUntilFlushed(c.victim)
-	require.NoError(c.t, c.victim.Terminate(c.ctx))
+	c.waitUntilFlushed(c.target)
+	require.NoError(c.t, c.target.Terminate(c.ctx))
 }
 
-// waitForMetric waits until the victim's series, given with its labels, is positive.
+// waitForMetric waits until the target's series, given with its labels, is positive.
 func (c *storageCluster) waitForMetric(series string) {
 	c.t.Helper()
 	waitUntil(c.ctx, c.t, series+" is positive", func() bool {
@@ -119,9 +119,9 @@ func (c *storageCluster) waitForMetric(series string) {
 	})
 }
 
-// getMetric returns 0 if the series is absent or the victim does not listen yet.
+// getMetric returns 0 if the series is absent or the target does not listen yet.
 func (c *storageCluster) getMetric(series string) float64 {
-	response, err := http.Get(c.victim.Endpoint + "/metrics")
+	response, err := http.Get(c.target.Endpoint + "/metrics")
 	if err != nil {
 		return 0
 	}
@@ -141,15 +141,15 @@ func formatRepairSeries(kind string) string {
 	return fmt.Sprintf(`repairs_total{kind=%q,result="succeeded"}`, kind)
 }
 
-// requireRecovery requires that the victim serves every write, and that all
+// requireRecovery requires that the target serves every write, and that all
 // nodes end with the same chunks and manifests.
 func (c *storageCluster) requireRecovery() {
 	c.t.Helper()
 	require.NoError(c.t, c.WaitUntilReady(c.ctx))
-	// A source removes the files that it retained for the victim at its next flush.
+	// A source removes the files that it retained for the target at its next flush.
 	c.writeKeys(storageSnapshotInterval)
 	index := 0
-	for item, err := range newClient(c.t, c.victim.Endpoint).ScanAll(c.ctx, client.ScanOptions{Prefix: "key/"}) {
+	for item, err := range newClient(c.t, c.target.Endpoint).ScanAll(c.ctx, client.ScanOptions{Prefix: "key/"}) {
 		require.NoError(c.t, err)
 		key, value := formatStorageItem(index)
 		require.Equal(c.t, key, item.Key)
@@ -159,11 +159,11 @@ func (c *storageCluster) requireRecovery() {
 	require.Equal(c.t, c.writeCount, index)
 
 	waitUntil(c.ctx, c.t, "all nodes have the same sealed chunks and manifests", func() bool {
-		expected := readReplicatedFiles(c.victim)
+		expected := readReplicatedFiles(c.target)
 		return len(expected) > 0 && maps.Equal(expected, readReplicatedFiles(c.Nodes[0])) && maps.Equal(expected, readReplicatedFiles(c.Nodes[1]))
 	})
 	stopAndAudit(c.ctx, c.t, c.Cluster)
-	require.NoDirExists(c.t, filepath.Join(c.victim.DataDirectory, "catchup"))
+	require.NoDirExists(c.t, filepath.Join(c.target.DataDirectory, "catchup"))
 }
 
 // readReplicatedFiles skips a file that a running node removes meanwhile.
@@ -180,10 +180,10 @@ func readReplicatedFiles(node *fault.Node) map[string]string {
 	return contents
 }
 
-// listFiles returns the victim's files that match pattern, in order, and requires one.
+// listFiles returns the target's files that match pattern, in order, and requires one.
 func (c *storageCluster) listFiles(pattern string) []string {
 	c.t.Helper()
-	paths, err := filepath.Glob(filepath.Join(c.victim.DataDirectory, pattern))
+	paths, err := filepath.Glob(filepath.Join(c.target.DataDirectory, pattern))
 	require.NoError(c.t, err)
 	require.NotEmpty(c.t, paths, pattern)
 	return paths

@@ -59,22 +59,22 @@ func TestFullDiskRefusesWritesAndRecovers(t *testing.T) {
 	}
 	c := startStorageCluster(t)
 	c.writeKeys(baseWriteCount)
-	c.stopVictim()
-	if err := syscall.Mount("tmpfs", c.victim.DataDirectory, "tmpfs", 0, "size=128m"); err != nil {
+	c.stopTarget()
+	if err := syscall.Mount("tmpfs", c.target.DataDirectory, "tmpfs", 0, "size=128m"); err != nil {
 		t.Skipf("mount a tmpfs: %v", err)
 	}
-	t.Cleanup(func() { require.NoError(t, syscall.Unmount(c.victim.DataDirectory, syscall.MNT_DETACH)) })
-	fillerPath := filepath.Join(c.victim.DataDirectory, "filler")
+	t.Cleanup(func() { require.NoError(t, syscall.Unmount(c.target.DataDirectory, syscall.MNT_DETACH)) })
+	fillerPath := filepath.Join(c.target.DataDirectory, "filler")
 	requireRefusal := func() {
 		t.Helper()
-		waitUntilRecovering(c.ctx, t, c.victim, "disk is full")
-		require.Equal(t, "not_submitted", sendRequest(c.ctx, t, c.victim, http.MethodPut, "/v1/kv/key/refused", "x").Outcome)
+		waitUntilRecovering(c.ctx, t, c.target, "disk is full")
+		require.Equal(t, "not_submitted", sendRequest(c.ctx, t, c.target, http.MethodPut, "/v1/kv/key/refused", "x").Outcome)
 		require.NoError(t, c.CheckExits())
 	}
 
 	// The disk is empty and full at start-up.
 	fillDisk(t, fillerPath)
-	require.NoError(t, c.victim.Start())
+	require.NoError(t, c.target.Start())
 	requireRefusal()
 	removeFile(t, fillerPath)
 	require.NoError(t, c.WaitUntilReady(c.ctx))
@@ -85,7 +85,7 @@ func TestFullDiskRefusesWritesAndRecovers(t *testing.T) {
 	requireRefusal()
 	forEachNode(t, c.Nodes[2:], (*fault.Node).Kill)
 	fillerBytes += fillDisk(t, fillerPath)
-	require.NoError(t, c.victim.Start())
+	require.NoError(t, c.target.Start())
 	requireRefusal()
 
 	// A little free space does not end the wait.

@@ -27,10 +27,10 @@ func TestFollowerBehindTheWALCatchesUp(t *testing.T) {
 			t.Parallel()
 			c := startStorageCluster(t)
 			c.writeKeys(2 * storageSnapshotInterval)
-			c.stopVictim()
+			c.stopTarget()
 			c.writeKeys(missedCount)
 			c.trimWALs(c.Nodes[:2]...)
-			require.NoError(t, c.victim.Start())
+			require.NoError(t, c.target.Start())
 			c.waitForMetric(formatRepairSeries("catch_up"))
 			c.requireRecovery()
 		})
@@ -66,9 +66,9 @@ func TestDamagedFileIsRepaired(t *testing.T) {
 				t.Parallel()
 				c := startStorageCluster(t)
 				c.writeKeys(scenario.writeCount)
-				c.stopVictim()
+				c.stopTarget()
 				damageFile(t, c.listFiles(scenario.pattern)[0])
-				require.NoError(t, c.victim.Start())
+				require.NoError(t, c.target.Start())
 				c.waitForMetric(formatRepairSeries(scenario.repairKind))
 				c.requireRecovery()
 			})
@@ -83,9 +83,9 @@ func TestLostDirectoryOrOpenChunkIsRestored(t *testing.T) {
 			t.Parallel()
 			c := startStorageCluster(t)
 			c.writeKeys(200)
-			c.stopVictim()
+			c.stopTarget()
 			removeFile(t, c.listFiles(pattern)[0])
-			require.NoError(t, c.victim.Start())
+			require.NoError(t, c.target.Start())
 			c.requireRecovery()
 		})
 	}
@@ -116,11 +116,11 @@ func TestDamagedWALRejoins(t *testing.T) {
 			c := startStorageCluster(t)
 			c.writeKeys(40)
 			c.writeKeys(20)
-			c.stopVictim()
+			c.stopTarget()
 			damageFile(t, c.listFiles("wal/*.segment")[0])
-			require.NoError(t, c.victim.Start())
+			require.NoError(t, c.target.Start())
 			require.NoError(t, c.WaitUntilReady(c.ctx))
-			require.Contains(t, c.victim.ReadLogTail(), "rejoining through peers")
+			require.Contains(t, c.target.ReadLogTail(), "rejoining through peers")
 			c.requireRecovery()
 		})
 	}
@@ -136,7 +136,7 @@ func TestSourceRepairsDamageThatItFindsWhileServing(t *testing.T) {
 	c.waitForMetric(`scrub_passes_total{kind="chunk"}`)
 	paths := c.listFiles("ledger/*.chunk")
 	flipMiddleByte(t, paths[3])
-	// If node 2 starts with node 1 as its source, earlier damage there sends it to the victim.
+	// If node 2 starts with node 1 as its source, earlier damage there sends it to the target.
 	flipMiddleByte(t, filepath.Join(c.Nodes[0].GetLedgerDirectory(), filepath.Base(paths[1])))
 	forEachNode(t, c.Nodes[1:2], (*fault.Node).Kill, (*fault.Node).WipeDisk, (*fault.Node).Start)
 	c.waitForMetric(formatRepairSeries("chunk"))
@@ -149,13 +149,13 @@ func TestDamagedStoreWaitsForAPeer(t *testing.T) {
 	t.Parallel()
 	c := startStorageCluster(t)
 	c.writeKeys(60)
-	c.stopVictim()
+	c.stopTarget()
 	forEachNode(t, c.Nodes[:2], (*fault.Node).Kill)
 	flipMiddleByte(t, c.listFiles("store/*.sst")[0])
 	for range 2 {
 		forEachNode(t, c.Nodes[2:], (*fault.Node).Kill, (*fault.Node).Start)
-		waitUntilRecovering(c.ctx, t, c.victim, "waiting for a peer to repair from")
-		require.Equal(t, http.StatusServiceUnavailable, sendRequest(c.ctx, t, c.victim, http.MethodGet, "/v1/kv/key/000059?consistency=session&min_transaction_id=1.1", "").statusCode)
+		waitUntilRecovering(c.ctx, t, c.target, "waiting for a peer to repair from")
+		require.Equal(t, http.StatusServiceUnavailable, sendRequest(c.ctx, t, c.target, http.MethodGet, "/v1/kv/key/000059?consistency=session&min_transaction_id=1.1", "").statusCode)
 	}
 	forEachNode(t, c.Nodes[:2], (*fault.Node).Start)
 	c.requireRecovery()
@@ -165,12 +165,12 @@ func TestForgedLedgerStopsServing(t *testing.T) {
 	t.Parallel()
 	c := startStorageCluster(t)
 	c.writeKeys(60)
-	c.stopVictim()
-	forgeLedger(t, c.getConfigPath(c.victim), c.victim.GetLedgerDirectory())
+	c.stopTarget()
+	forgeLedger(t, c.getConfigPath(c.target), c.target.GetLedgerDirectory())
 	for range 2 {
 		forEachNode(t, c.Nodes[2:], (*fault.Node).Kill, (*fault.Node).Start)
-		waitUntilRecovering(c.ctx, t, c.victim, "replica differs from the cluster: the first difference is in versions 1 to 50")
-		require.Equal(t, http.StatusServiceUnavailable, sendRequest(c.ctx, t, c.victim, http.MethodGet, "/v1/kv/key/000000", "").statusCode)
+		waitUntilRecovering(c.ctx, t, c.target, "replica differs from the cluster: the first difference is in versions 1 to 50")
+		require.Equal(t, http.StatusServiceUnavailable, sendRequest(c.ctx, t, c.target, http.MethodGet, "/v1/kv/key/000000", "").statusCode)
 	}
 	forEachNode(t, c.Nodes[2:], (*fault.Node).Kill, (*fault.Node).WipeDisk, (*fault.Node).Start)
 	c.requireRecovery()
@@ -204,41 +204,41 @@ func TestForeignOrNewerDataIsRefused(t *testing.T) {
 	c, other := startStorageCluster(t), startStorageCluster(t)
 	requireRefusal := func(dataDirectory, expected string) {
 		t.Helper()
-		output, err := exec.CommandContext(c.ctx, binaryPath, "serve", "--config", c.getConfigPath(c.victim), "--data-dir", dataDirectory, "--runtime-dir", t.TempDir()).CombinedOutput()
+		output, err := exec.CommandContext(c.ctx, binaryPath, "serve", "--config", c.getConfigPath(c.target), "--data-dir", dataDirectory, "--runtime-dir", t.TempDir()).CombinedOutput()
 		require.Error(t, err)
 		require.Contains(t, string(output), expected)
 	}
-	requireRefusal(c.victim.DataDirectory, "is another ledgerkv process using it?")
+	requireRefusal(c.target.DataDirectory, "is another ledgerkv process using it?")
 
 	c.writeKeys(30)
-	c.stopVictim()
+	c.stopTarget()
 	require.NoError(t, other.Stop(other.ctx))
-	requireRefusal(other.victim.DataDirectory, "belongs to node 3 of cluster")
+	requireRefusal(other.target.DataDirectory, "belongs to node 3 of cluster")
 
-	require.NoError(t, c.victim.SaveDisk())
-	require.NoError(t, errors.Join(os.RemoveAll(c.victim.GetLedgerDirectory()), os.Rename(other.victim.GetLedgerDirectory(), c.victim.GetLedgerDirectory())))
-	requireRefusal(c.victim.DataDirectory, "chunk of another ledger")
+	require.NoError(t, c.target.SaveDisk())
+	require.NoError(t, errors.Join(os.RemoveAll(c.target.GetLedgerDirectory()), os.Rename(other.target.GetLedgerDirectory(), c.target.GetLedgerDirectory())))
+	requireRefusal(c.target.DataDirectory, "chunk of another ledger")
 
-	require.NoError(t, c.victim.RestoreDisk())
-	editFile(t, filepath.Join(c.victim.DataDirectory, "identity.json"), func(content []byte) []byte {
+	require.NoError(t, c.target.RestoreDisk())
+	editFile(t, filepath.Join(c.target.DataDirectory, "identity.json"), func(content []byte) []byte {
 		return bytes.Replace(content, []byte(`"format_version":1`), []byte(`"format_version":2`), 1)
 	})
-	requireRefusal(c.victim.DataDirectory, "has format version 2, and this release reads 1")
+	requireRefusal(c.target.DataDirectory, "has format version 2, and this release reads 1")
 }
 
 func TestPeerOfAnotherClusterIsRefused(t *testing.T) {
 	t.Parallel()
 	c, other := startStorageCluster(t), startStorageCluster(t)
 	c.writeKeys(30)
-	c.stopVictim()
+	c.stopTarget()
 	addressPattern := regexp.MustCompile(`peer_address = .*`)
-	otherConfig, err := os.ReadFile(other.getConfigPath(other.victim))
+	otherConfig, err := os.ReadFile(other.getConfigPath(other.target))
 	require.NoError(t, err)
-	editFile(t, c.getConfigPath(c.victim), func(content []byte) []byte {
+	editFile(t, c.getConfigPath(c.target), func(content []byte) []byte {
 		return bytes.Replace(content, addressPattern.Find(content), addressPattern.Find(otherConfig), 1)
 	})
-	require.NoError(t, c.victim.Start())
-	for _, node := range []*fault.Node{c.victim, other.Nodes[0]} {
+	require.NoError(t, c.target.Start())
+	for _, node := range []*fault.Node{c.target, other.Nodes[0]} {
 		waitUntil(c.ctx, t, "both ends log the refusal", func() bool { return strings.Contains(node.ReadLogTail(), "but node 1 belongs to ledger") })
 	}
 	other.writeKeys(30)

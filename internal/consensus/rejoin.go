@@ -194,7 +194,7 @@ func (n *Node) HandleReport(peerID ledger.NodeID, report rejoin.Report) {
 	}
 }
 
-// reviewFloor takes the place of a campaign on a node below its floor.
+// reviewFloor replaces a campaign on a node below its floor.
 func (n *Node) reviewFloor() {
 	if n.floorReview == nil {
 		n.floorReview = rejoin.NewFloorReview(n.peerIDs, n.metadata.Certified, n.options.Random)

@@ -46,7 +46,7 @@ func init() {
 			packagePath: "./internal/sequencer", test: "TestPrefetchIsRepeatedAfterEviction", expectedFailure: "expected: transaction.Outcome{",
 		},
 
-		newSimulationMutation("request-table/survives-rollback", "TestH13RequestOutcomeAfterRollback", "the retry got the ID of the rolled-back write",
+		newSimulationMutation("request-table/survives-rollback", "TestH13RequestOutcomeAfterRollback", "the retry received the ID of the rolled-back write",
 			replaceText("sequencer/sequencer.go", "type Sequencer struct {", "type Sequencer struct {\ndecisions map[requestKey]speculativeDecision"),
 			replaceText("sequencer/sequencer.go", "s.speculation = newSpeculation(base)",
 				"s.speculation = newSpeculation(base)\nif s.decisions == nil {\ns.decisions = s.speculation.decisions\n}\ns.speculation.decisions = s.decisions")),

@@ -3,7 +3,7 @@
 //
 // A node that holds a Witness for its disk restarts as in plain Raft. Any other
 // node runs a Poll, and takes no part in Raft until that completes. The poll
-// gives it three things:
+// gives it three values:
 //
 //  1. A new Incarnation, registered with its peers. Every Raft message carries
 //     the sender's Incarnations, so whoever could complete a majority with a
@@ -98,7 +98,7 @@ type Metadata struct {
 	// Unlike the number of an aborted poll, it is never used again.
 	Certified Incarnation
 	Floor     cluster.LogPosition
-	// FloorCoversLoss is set if the disk was known to lack data when it got Floor.
+	// FloorCoversLoss is set if the disk was known to lack data when it adopted Floor.
 	FloorCoversLoss bool
 	Incarnations    Incarnations
 }

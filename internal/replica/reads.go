@@ -22,10 +22,10 @@ const (
 )
 
 var (
-	errStopped    = fmt.Errorf("%w: it is stopping or repairing its data", cluster.ErrUnavailable)
-	errRecovering = fmt.Errorf("%w: it is recovering", cluster.ErrUnavailable)
-	errNoLeader   = fmt.Errorf("%w: it reaches no leader", cluster.ErrUnavailable)
-	errTooMany    = fmt.Errorf("%w: %d reads are waiting", cluster.ErrOverloaded, maxHeldReads)
+	errStopped      = fmt.Errorf("%w: it is stopping or repairing its data", cluster.ErrUnavailable)
+	errRecovering   = fmt.Errorf("%w: it is recovering", cluster.ErrUnavailable)
+	errNoLeader     = fmt.Errorf("%w: it reaches no leader", cluster.ErrUnavailable)
+	errTooManyReads = fmt.Errorf("%w: %d reads are waiting", cluster.ErrOverloaded, maxHeldReads)
 )
 
 // Read waits until the store is recent enough to be read.
@@ -66,7 +66,7 @@ func (r *Replica) Read(read *Read) {
 	case r.consensus.GetState().Role == cluster.RoleRecovering:
 		read.OnComplete(errRecovering)
 	case queue.heldCount >= maxHeldReads:
-		read.OnComplete(errTooMany)
+		read.OnComplete(errTooManyReads)
 	case read.Session:
 		queue.heldCount++
 		queue.sessions = append(queue.sessions, read)

@@ -93,7 +93,7 @@ type tenure struct {
 }
 
 // Open recovers a replica from its data directory. Errors that the caller can
-// mend are *consensus.BehindError, store.ErrDamaged and ledger.ErrCorrupt; RunRound returns them too.
+// repair are *consensus.BehindError, store.ErrDamaged and ledger.ErrCorrupt; RunRound returns them too.
 func Open(options Options, now time.Time) (_ *Replica, err error) {
 	r := &Replica{
 		options:         options,

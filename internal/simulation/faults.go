@@ -13,7 +13,7 @@ import (
 const electionDuration = 30 * time.Millisecond
 
 // fault injects one kind of fault, centred on a running node, and schedules its end.
-type fault func(f *faultSchedule, victim *Node)
+type fault func(f *faultSchedule, target *Node)
 
 // allFaults repeats the kinds that should be drawn more often.
 var allFaults = []fault{
@@ -69,12 +69,12 @@ func (f *faultSchedule) scheduleNextFault() {
 }
 
 // armFault injects a fault while a burst of requests is in the pipeline, or
-// just after a message whose sender or recipient is then the victim.
+// just after a message whose sender or recipient is then the target.
 func (f *faultSchedule) armFault() {
 	c := f.cluster
-	injectFault := func(victim *Node) {
-		if victim.IsRunning() {
-			drawElement(c.random, f.faults...)(f, victim)
+	injectFault := func(target *Node) {
+		if target.IsRunning() {
+			drawElement(c.random, f.faults...)(f, target)
 		}
 	}
 	if c.random.IntN(4) == 0 {
@@ -84,7 +84,7 @@ func (f *faultSchedule) armFault() {
 	commitLatency := 2*c.config.NetworkLatency + c.config.DiskLatency
 	f.workload.startBurst(2 * commitLatency)
 	if c.random.IntN(2) == 0 {
-		f.scheduleAction(c.drawDuration(2*commitLatency), func() { injectFault(f.drawVictim()) })
+		f.scheduleAction(c.drawDuration(2*commitLatency), func() { injectFault(f.drawTarget()) })
 		return
 	}
 	trigger := c.WatchMessages(drawElement(c.random,
@@ -99,16 +99,16 @@ func (f *faultSchedule) armFault() {
 	}
 }
 
-func (f *faultSchedule) drawVictim() *Node {
+func (f *faultSchedule) drawTarget() *Node {
 	if leader := f.cluster.GetLeader(); leader != nil && f.cluster.random.IntN(3) != 0 {
 		return leader
 	}
 	return drawElement(f.cluster.random, f.cluster.Nodes...)
 }
 
-// drawGroup returns victim and up to maxCount-1 other nodes.
-func (f *faultSchedule) drawGroup(victim *Node, maxCount int) []*Node {
-	others := f.cluster.GetOtherNodes(victim)
+// drawGroup returns target and up to maxCount-1 other nodes.
+func (f *faultSchedule) drawGroup(target *Node, maxCount int) []*Node {
+	others := f.cluster.GetOtherNodes(target)
 	shuffleElements(f.cluster.random, others)
-	return append(others[:f.cluster.random.IntN(max(maxCount, 1))], victim)
+	return append(others[:f.cluster.random.IntN(max(maxCount, 1))], target)
 }

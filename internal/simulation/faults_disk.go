@@ -9,46 +9,46 @@ import (
 )
 
 // loseDisk keeps to the fault model: at most a minority of disks lack promises at any time.
-func (f *faultSchedule) loseDisk(victim *Node) {
+func (f *faultSchedule) loseDisk(target *Node) {
 	c := f.cluster
-	others := c.selectNodes(func(node *Node) bool { return node != victim && node.lacksPromises })
+	others := c.selectNodes(func(node *Node) bool { return node != target && node.lacksPromises })
 	if len(others) >= len(c.Nodes)-cluster.GetMajority(len(c.Nodes)) {
 		return
 	}
 	if c.random.IntN(2) == 0 {
-		victim.CutPower()
+		target.CutPower()
 	}
-	switch saved := f.savedDisks[victim]; {
+	switch saved := f.savedDisks[target]; {
 	case len(saved) > 0 && c.random.IntN(3) != 0:
-		victim.RestoreDisk(drawBiasedElement(c, saved))
+		target.RestoreDisk(drawBiasedElement(c, saved))
 	case c.random.IntN(3) == 0:
-		victim.CorruptWAL()
+		target.CorruptWAL()
 	default:
-		victim.WipeDisk()
+		target.WipeDisk()
 	}
-	f.scheduleStart(victim)
-	// The loss matters most while the other holders of the victim's promises are unreachable.
-	if holder := f.drawVictim(); c.random.IntN(2) == 0 && holder != victim {
-		side := slices.DeleteFunc(f.drawGroup(holder, len(c.Nodes)/2), func(node *Node) bool { return node == victim })
+	f.scheduleStart(target)
+	// The loss matters most while the other holders of the target's promises are unreachable.
+	if holder := f.drawTarget(); c.random.IntN(2) == 0 && holder != target {
+		side := slices.DeleteFunc(f.drawGroup(holder, len(c.Nodes)/2), func(node *Node) bool { return node == target })
 		c.recordEvent("symmetric partition", side)
 		f.scheduleAction(2*f.drawFaultDuration(), drawElement(c.random, c.DropMessages, c.HoldMessages)(Across(side...)).Remove)
 	}
 }
 
 // loseDiskWithPromisesInFlight delays a follower's votes and acknowledgements
-// for the victim past the loss of that follower's disk, and then replaces the leader.
-func (f *faultSchedule) loseDiskWithPromisesInFlight(victim *Node) {
+// for the target past the loss of that follower's disk, and then replaces the leader.
+func (f *faultSchedule) loseDiskWithPromisesInFlight(target *Node) {
 	c := f.cluster
-	outsiders := c.GetOtherNodes(victim)
+	outsiders := c.GetOtherNodes(target)
 	if len(outsiders) == 0 {
 		return
 	}
 	shuffleElements(c.random, outsiders)
 	follower, outsiders := outsiders[0], outsiders[1:]
-	promises := c.HoldMessages(From(follower), To(victim), OfType(raftpb.MsgAppResp, raftpb.MsgVoteResp))
+	promises := c.HoldMessages(From(follower), To(target), OfType(raftpb.MsgAppResp, raftpb.MsgVoteResp))
 	c.recordEvent("promises in flight", follower)
-	// Only a bare majority, with the follower in it, receives the victim's entries.
-	partition := c.DropMessages(From(victim), To(outsiders[:(len(c.Nodes)-1)/2]...), OfType(raftpb.MsgApp))
+	// Only a bare majority, with the follower in it, receives the target's entries.
+	partition := c.DropMessages(From(target), To(outsiders[:(len(c.Nodes)-1)/2]...), OfType(raftpb.MsgApp))
 	f.workload.startBurst(0)
 	f.scheduleAction(c.drawDuration(electionDuration), func() {
 		f.loseDisk(follower)

@@ -8,9 +8,9 @@ import (
 	"hubbard.example/ledgerkv/internal/cluster"
 )
 
-func (f *faultSchedule) cutLinks(victim *Node) {
+func (f *faultSchedule) cutLinks(target *Node) {
 	c := f.cluster
-	side := f.drawGroup(victim, cluster.GetMajority(len(c.Nodes)))
+	side := f.drawGroup(target, cluster.GetMajority(len(c.Nodes)))
 	filters, name := []Filter{Across(side...)}, "one-way partition"
 	switch c.random.IntN(5) {
 	case 0:
@@ -18,7 +18,7 @@ func (f *faultSchedule) cutLinks(victim *Node) {
 	case 1:
 		filters = append(filters, To(side...))
 	case 2:
-		filters, name = append(filters, Across(f.drawGroup(victim, len(c.Nodes))...)), "partial partition"
+		filters, name = append(filters, Across(f.drawGroup(target, len(c.Nodes))...)), "partial partition"
 	default:
 		name = "symmetric partition"
 	}
@@ -29,10 +29,10 @@ func (f *faultSchedule) cutLinks(victim *Node) {
 }
 
 // delayMessageType keeps one type of message in flight while later ones pass it.
-func (f *faultSchedule) delayMessageType(victim *Node) {
+func (f *faultSchedule) delayMessageType(target *Node) {
 	c := f.cluster
-	c.recordEvent("delay of one message type", victim)
-	rule := c.HoldMessages(drawElement(c.random, From, To)(victim), drawElement(c.random,
+	c.recordEvent("delay of one message type", target)
+	rule := c.HoldMessages(drawElement(c.random, From, To)(target), drawElement(c.random,
 		OfType(raftpb.MsgApp), OfType(raftpb.MsgAppResp), OfType(raftpb.MsgHeartbeatResp, raftpb.MsgReadIndexResp),
 		OfType(raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgTimeoutNow), OfKind(cluster.RequestsMessage, cluster.RepliesMessage),
 		OfKind(cluster.ProbeMessage, cluster.ReportMessage)))
@@ -49,10 +49,10 @@ func (f *faultSchedule) degradeNetwork(*Node) {
 	f.scheduleAction(2*f.drawFaultDuration(), func() { c.SetNetworkFaults(NetworkFaults{}) })
 }
 
-func (f *faultSchedule) resetConnections(victim *Node) {
-	for _, peer := range f.cluster.GetOtherNodes(victim) {
+func (f *faultSchedule) resetConnections(target *Node) {
+	for _, peer := range f.cluster.GetOtherNodes(target) {
 		if f.cluster.random.IntN(4) != 0 {
-			f.cluster.ResetConnection(victim, peer, f.cluster.drawDuration(20*time.Millisecond))
+			f.cluster.ResetConnection(target, peer, f.cluster.drawDuration(20*time.Millisecond))
 		}
 	}
 }

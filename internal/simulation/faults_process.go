@@ -9,8 +9,8 @@ import (
 )
 
 // suspendProcess calls begin, and end after duration unless the process has ended.
-func (f *faultSchedule) suspendProcess(victim *Node, duration time.Duration, begin, end func()) {
-	suspended := victim.process
+func (f *faultSchedule) suspendProcess(target *Node, duration time.Duration, begin, end func()) {
+	suspended := target.process
 	begin()
 	f.scheduleAction(duration, func() {
 		if !suspended.ended {
@@ -19,34 +19,34 @@ func (f *faultSchedule) suspendProcess(victim *Node, duration time.Duration, beg
 	})
 }
 
-func (f *faultSchedule) pauseProcess(victim *Node) {
+func (f *faultSchedule) pauseProcess(target *Node) {
 	if f.cluster.random.IntN(3) == 0 {
-		f.suspendProcess(victim, f.drawFaultDuration(), victim.HoldLoop, victim.ReleaseLoop)
+		f.suspendProcess(target, f.drawFaultDuration(), target.HoldLoop, target.ReleaseLoop)
 	} else {
-		f.suspendProcess(victim, f.drawFaultDuration(), victim.PauseProcess, victim.ResumeProcess)
+		f.suspendProcess(target, f.drawFaultDuration(), target.PauseProcess, target.ResumeProcess)
 	}
 }
 
-func (f *faultSchedule) holdStage(victim *Node) {
-	f.holdRandomStage(victim, f.drawFaultDuration()+f.drawFaultDuration())
+func (f *faultSchedule) holdStage(target *Node) {
+	f.holdRandomStage(target, f.drawFaultDuration()+f.drawFaultDuration())
 }
 
-func (f *faultSchedule) holdRandomStage(victim *Node, duration time.Duration) {
+func (f *faultSchedule) holdRandomStage(target *Node, duration time.Duration) {
 	held := drawElement(f.cluster.random, stage.Log, stage.Log, stage.Apply, stage.Flush, stage.Maintenance, stage.Prefetch, stage.Prefetch)
-	hold, release := victim.HoldStage, victim.ReleaseStage
+	hold, release := target.HoldStage, target.ReleaseStage
 	if f.cluster.random.IntN(2) == 0 {
-		hold, release = victim.HoldCompletions, victim.ReleaseCompletions
+		hold, release = target.HoldCompletions, target.ReleaseCompletions
 	}
-	f.suspendProcess(victim, duration, func() { hold(held) }, func() { release(held) })
+	f.suspendProcess(target, duration, func() { hold(held) }, func() { release(held) })
 }
 
-// holdStageAcrossElections suspends work of the victim while leadership leaves it and returns.
-func (f *faultSchedule) holdStageAcrossElections(victim *Node) {
-	f.holdRandomStage(victim, 3*electionDuration+f.drawFaultDuration())
+// holdStageAcrossElections suspends work of the target while leadership leaves it and returns.
+func (f *faultSchedule) holdStageAcrossElections(target *Node) {
+	f.holdRandomStage(target, 3*electionDuration+f.drawFaultDuration())
 	f.workload.startBurst(electionDuration)
-	f.scheduleAction(electionDuration/2, func() { f.forceElection(victim) })
+	f.scheduleAction(electionDuration/2, func() { f.forceElection(target) })
 	f.scheduleAction(2*electionDuration, func() {
-		f.promoteNode(victim, 2*electionDuration)
+		f.promoteNode(target, 2*electionDuration)
 		f.workload.startBurst(2 * electionDuration)
 	})
 }
@@ -55,57 +55,57 @@ func (f *faultSchedule) scheduleStart(node *Node) {
 	f.scheduleAction(f.drawFaultDuration(), node.StartProcess)
 }
 
-func (f *faultSchedule) crashNodes(victim *Node) {
+func (f *faultSchedule) crashNodes(target *Node) {
 	c := f.cluster
-	victims := drawElement(c.random, []*Node{victim}, []*Node{victim}, f.drawGroup(victim, len(c.Nodes)), c.Nodes)
+	targets := drawElement(c.random, []*Node{target}, []*Node{target}, f.drawGroup(target, len(c.Nodes)), c.Nodes)
 	crash := drawElement(c.random, (*Node).KillProcess, (*Node).CutPower)
-	if len(victims) == len(c.Nodes) {
-		c.recordEvent("crash of all nodes", victims)
+	if len(targets) == len(c.Nodes) {
+		c.recordEvent("crash of all nodes", targets)
 	}
-	for _, node := range victims {
+	for _, node := range targets {
 		crash(node)
 		f.scheduleStart(node)
 	}
 }
 
-// crashInsideTask crashes the victim in the middle of disk work, which may be that of its own recovery.
-func (f *faultSchedule) crashInsideTask(victim *Node) {
+// crashInsideTask crashes the target in the middle of disk work, which may be that of its own recovery.
+func (f *faultSchedule) crashInsideTask(target *Node) {
 	random := f.cluster.random
-	crash := drawElement(random, victim.KillProcess, victim.CutPower, victim.CutPower)
+	crash := drawElement(random, target.KillProcess, target.CutPower, target.CutPower)
 	if random.IntN(3) == 0 {
 		crash()
-		f.scheduleStart(victim)
+		f.scheduleStart(target)
 	}
 	pathPrefix := drawElement(random, "", "", DataDirectory+"/wal", DataDirectory+"/ledger", snapshotsDirectory, databaseDirectory)
-	victim.CrashAtOperation(1+random.IntN(drawElement(random, 4, 16, 48)), pathPrefix, func() {
+	target.CrashAtOperation(1+random.IntN(drawElement(random, 4, 16, 48)), pathPrefix, func() {
 		crash()
-		f.scheduleStart(victim)
+		f.scheduleStart(target)
 	})
 }
 
 // crashCandidate lets a follower campaign with a stalled WAL, and again after a crash.
-func (f *faultSchedule) crashCandidate(victim *Node) {
+func (f *faultSchedule) crashCandidate(target *Node) {
 	c := f.cluster
 	candidate := drawElement(c.random, c.Nodes...)
 	if !candidate.IsRunning() || candidate.IsLeader() {
-		candidate = victim
+		candidate = target
 	}
 	candidate.HoldStage(stage.Log)
 	f.promoteNode(candidate, 10*electionDuration)
-	f.scheduleAction(2*electionDuration, c.DropMessages(From(candidate), To(f.drawGroup(victim, len(c.Nodes))...), OfType(raftpb.MsgApp)).Remove)
+	f.scheduleAction(2*electionDuration, c.DropMessages(From(candidate), To(f.drawGroup(target, len(c.Nodes))...), OfType(raftpb.MsgApp)).Remove)
 	f.scheduleAction(c.drawDuration(2*electionDuration), func() {
 		candidate.KillProcess()
 		candidate.StartProcess()
 	})
 }
 
-func (f *faultSchedule) terminateProcess(victim *Node) {
-	terminated := victim.process
-	victim.TerminateProcess()
+func (f *faultSchedule) terminateProcess(target *Node) {
+	terminated := target.process
+	target.TerminateProcess()
 	var startAfterExit func()
 	startAfterExit = func() {
 		if terminated.ended {
-			victim.StartProcess()
+			target.StartProcess()
 		} else {
 			f.scheduleAction(f.drawFaultDuration(), startAfterExit)
 		}
@@ -113,6 +113,6 @@ func (f *faultSchedule) terminateProcess(victim *Node) {
 	startAfterExit()
 }
 
-func (f *faultSchedule) shiftWallClock(victim *Node) {
-	victim.ShiftWallClock(f.cluster.drawDuration(2*time.Hour) - time.Hour)
+func (f *faultSchedule) shiftWallClock(target *Node) {
+	target.ShiftWallClock(f.cluster.drawDuration(2*time.Hour) - time.Hour)
 }

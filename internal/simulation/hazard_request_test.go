@@ -76,7 +76,7 @@ func TestH13RequestOutcomeAfterRollback(t *testing.T) {
 	s.requireValue("counter", "0")
 
 	retryID := s.acceptRequest(s.leader, request)
-	require.Equal(t, s.leader.GetStatus().Term, retryID.Term, "the retry got the ID of the rolled-back write")
+	require.Equal(t, s.leader.GetStatus().Term, retryID.Term, "the retry received the ID of the rolled-back write")
 	require.Equal(t, retryID, s.leader.CommitRequests(request))
 	s.requireValue("counter", "1")
 	s.CheckInvariants()

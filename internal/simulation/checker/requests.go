@@ -128,11 +128,11 @@ func (c *Checker) RecordResult(request *Request, result transaction.Result) erro
 		}
 	case transaction.RequestConflict:
 		if len(request.getVariants()) < 2 {
-			return fmt.Errorf("%v got a conflict, but nothing else has its request ID", request)
+			return fmt.Errorf("%v received a conflict, but nothing else has its request ID", request)
 		}
 	case transaction.ConditionFailed:
 	default:
-		return fmt.Errorf("%v got the unknown result code %d", request, result.Code)
+		return fmt.Errorf("%v received the unknown result code %d", request, result.Code)
 	}
 	if request.answer.Code == 0 {
 		request.answer, request.answeredAt = result, c.clock
