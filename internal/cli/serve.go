@@ -11,6 +11,7 @@ import (
 	"hubbard.example/ledgerkv/internal/config"
 	"hubbard.example/ledgerkv/internal/host"
 	"hubbard.example/ledgerkv/internal/node"
+	"hubbard.example/ledgerkv/internal/store"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -35,7 +36,7 @@ leadership, answers the requests in flight and exits with status 0.`,
 			if options.PeerRoutes, err = parsePeerRoutes(routes, options.Config); err != nil {
 				return err
 			}
-			host.TuneServer(options.Config.MemoryBudgetBytes - options.Config.GetCacheBytes())
+			host.TuneServer(options.Config.MemoryBudgetBytes - store.GetBlockCacheBytes(options.Config.GetCacheBytes()))
 			options.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)).With("node_id", options.Config.NodeID)
 			return node.Run(command.Context(), options)
 		},

@@ -47,7 +47,7 @@ type Config struct {
 }
 
 // GetCacheBytes returns the part of the memory budget that caches the store's
-// blocks. The rest of the default budget covers the node's bounded queues.
+// blocks and filters. The rest of the default budget covers the node's bounded queues.
 func (c *Config) GetCacheBytes() int64 {
 	const cacheShareDivisor = 16
 	return min(c.MemoryBudgetBytes, defaultMemoryBudgetBytes)/cacheShareDivisor + max(c.MemoryBudgetBytes-defaultMemoryBudgetBytes, 0)

@@ -89,12 +89,20 @@ type database struct {
 	tables *tableCatalog
 }
 
+// GetBlockCacheBytes returns the part of Options.CacheBytes that caches blocks,
+// outside the Go heap. Filters get the rest: they save more reads per byte, up
+// to the size that covers 1.7 billion keys.
+func GetBlockCacheBytes(cacheBytes int64) int64 {
+	const maxFilterBytes = 2 << 30
+	return max(cacheBytes/4, cacheBytes-maxFilterBytes)
+}
+
 func openDatabase(options Options, path string, isReadOnly bool) (*database, error) {
 	opened := &database{ledgerID: options.Genesis.LedgerID, genesis: newGenesisMetadata(options.Genesis), logger: options.Logger}
 	pebbleOptions := newPebbleOptions(options.Deterministic || isReadOnly)
 	pebbleOptions.FS = &guardedFS{FS: options.DatabaseFS, database: opened, isReadOnly: isReadOnly}
 	pebbleOptions.Logger, pebbleOptions.ReadOnly = opened, isReadOnly
-	cacheBytes := options.CacheBytes / 2
+	cacheBytes := GetBlockCacheBytes(options.CacheBytes)
 	if isReadOnly || options.Deterministic {
 		cacheBytes = smallCacheBytes
 	}
@@ -122,7 +130,7 @@ func openDatabase(options Options, path string, isReadOnly bool) (*database, err
 	}
 
 	var err error
-	opened.tables = newTableCatalog(options.DatabaseFS, path, pebbleOptions.Cache, options.CacheBytes/2)
+	opened.tables = newTableCatalog(options.DatabaseFS, path, pebbleOptions.Cache, options.CacheBytes-GetBlockCacheBytes(options.CacheBytes))
 	if opened.DB, err = pebble.Open(path, pebbleOptions); err != nil {
 		err = errors.Join(err, opened.tables.closeCatalog())
 		return nil, fmt.Errorf("open database %s: %w", path, classifyParseError(cmp.Or(opened.writeFailure.getError(), err)))

@@ -48,8 +48,8 @@ type Options struct {
 	FS            vfs.FS
 	DataDirectory string
 	Genesis       *ledger.Genesis
-	// CacheBytes bounds the block cache and the Bloom filters in memory, half for
-	// each. Both are allocated on demand. Default: 512 MiB.
+	// CacheBytes bounds the block cache and the Bloom filters in memory together.
+	// Zero selects 512 MiB.
 	CacheBytes int64
 	// FlushBytes is the log volume after which a flush point occurs even without
 	// a snapshot record. It must be equal on all replicas. Default: 64 MiB.
