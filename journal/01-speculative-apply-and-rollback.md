@@ -9,7 +9,7 @@ agreed. When leadership is lost, some suffix of those transactions will never co
 does not know which. Everything computed from them is then suspect: the writes, the next version, the
 record of request IDs, refusals that they caused, entry sizes, tree leaves, snapshot flags, waiting clients.
 
-The research notes list about twenty CCF, TiKV, Kafka and CockroachDB bugs of this kind. Read side by
+CCF, TiKV, Kafka and CockroachDB have reported about twenty bugs of this kind. Read side by
 side, they have three shapes:
 
 | Shape | Examples | What removes it |
