@@ -22,7 +22,9 @@ func formatRequestID(fields string) string {
 
 // invalidTransactions maps a body to the start of its error message.
 var invalidTransactions = map[string]string{
-	``:                          "body: JSON type is invalid, expected object",
+	``:                          "body: is empty or not JSON, expected a JSON object",
+	`// comment`:                "body: is empty or not JSON",
+	"\xff\xfe{\x00}\x00":        "body: is UTF-16, expected UTF-8",
 	`[]`:                        "body: JSON type is array",
 	`{"writes":[`:               "writes: malformed JSON",
 	`{}`:                        "writes: a transaction needs at least one write",

@@ -55,6 +55,18 @@ func TestPathKeysAreNotNormalized(t *testing.T) {
 	}
 }
 
+func TestPostRefusesWriteHeaders(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	for _, path := range []string{"/v1/transactions", "/v1/transactions/stream"} {
+		for _, name := range writeHeaders {
+			f.sendRequest("POST", path, formatPut("k", "v"), "Content-Type", "application/json", name, "1").
+				requireError(400, "invalid_request", "refused", "header "+name+": applies to PUT and DELETE only")
+		}
+	}
+	require.Empty(t, f.backend.getWrittenKeys())
+}
+
 func TestConditionalHeaders(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t)

@@ -75,7 +75,7 @@ var resultErrors = map[transaction.ResultCode]*apiError{
 	transaction.RequestConflict: newError(codeRequestConflict, "this client_id and request_number were used for a transaction with other content"),
 	transaction.RequestExpired:  newError(codeRequestExpired, "the outcome of this client_id and request_number is no longer retained; the request was not executed again"),
 	transaction.Overloaded:      newError(codeOverloaded, "too many requests are in flight; send the same request again"),
-	transaction.Unavailable:     newError(codeUnavailable, "this node cannot reach a leader; send the same request again to any node"),
+	transaction.Unavailable:     newError(codeUnavailable, "this node is not serving, or reached no leader in time; send the same request again to any node"),
 	transaction.Timeout:         newError(codeTimeout, "the transaction was not decided within the timeout; send the same request again to learn its outcome"),
 	transaction.QuorumLost:      newError(codeQuorumLost, "the majority was lost after submission; send the same request again to learn its outcome"),
 }

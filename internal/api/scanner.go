@@ -39,6 +39,9 @@ func (s fieldSet) hasField(fieldIndex int) bool {
 
 // readDocument reads a body that consists of one object.
 func (s *scanner) readDocument(body []byte, fieldNames []string, readField func(fieldIndex int) *apiError) *apiError {
+	if bytes.HasPrefix(body, []byte("\xff\xfe")) || bytes.HasPrefix(body, []byte("\xfe\xff")) {
+		return newError(codeInvalidRequest, "body: is UTF-16, expected UTF-8")
+	}
 	// No string is longer decoded than encoded, so the arena does not grow below.
 	if cap(s.arena)-len(s.arena) < len(body) {
 		s.arena = make([]byte, 0, max(len(body), 2*cap(s.arena)))
@@ -175,10 +178,14 @@ func (s *scanner) readLiteral(expectedType jx.Type) ([]byte, *apiError) {
 }
 
 func (s *scanner) checkType(expectedType jx.Type) *apiError {
-	if actualType := s.tokens.Next(); actualType != expectedType {
+	switch actualType := s.tokens.Next(); actualType {
+	case expectedType:
+		return nil
+	case jx.Invalid:
+		return newError(codeInvalidRequest, ": is empty or not JSON, expected a JSON %s", expectedType)
+	default:
 		return newError(codeInvalidRequest, ": JSON type is %s, expected %s", actualType, expectedType)
 	}
-	return nil
 }
 
 // newSyntaxError returns nil if err is nil.

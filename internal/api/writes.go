@@ -15,7 +15,24 @@ const (
 	headerRequestNumber = "Ledger-Request-Number"
 )
 
+// writeHeaders state the request ID and the conditions of a PUT or DELETE.
+var writeHeaders = []string{headerClientID, headerRequestNumber, fasthttp.HeaderIfMatch, fasthttp.HeaderIfNoneMatch}
+
+// checkNoWriteHeaders applies to a POST, which would otherwise execute without
+// the condition or the request ID that its sender intended.
+func checkNoWriteHeaders(header *fasthttp.RequestHeader) *apiError {
+	for _, name := range writeHeaders {
+		if len(header.PeekAll(name)) > 0 {
+			return newError(codeInvalidRequest, "header %s: applies to PUT and DELETE only; use the fields conditions, client_id and request_number", name)
+		}
+	}
+	return nil
+}
+
 func (s *Server) handleTransaction(e *exchange) *apiError {
+	if failure := checkNoWriteHeaders(&e.Request.Header); failure != nil {
+		return failure
+	}
 	if failure := checkContentType(&e.Request.Header); failure != nil {
 		return failure
 	}
@@ -83,7 +100,7 @@ func (e *exchange) decodePathKey() ([]byte, *apiError) {
 // parseWriteHeaders returns the request ID and the conditions of a PUT or DELETE.
 func parseWriteHeaders(header *fasthttp.RequestHeader, key []byte) (transaction.Request, *apiError) {
 	var request transaction.Request
-	for _, name := range []string{headerClientID, headerRequestNumber, fasthttp.HeaderIfMatch, fasthttp.HeaderIfNoneMatch} {
+	for _, name := range writeHeaders {
 		var failure *apiError
 		switch values := header.PeekAll(name); len(values) {
 		case 0:
