@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"golang.org/x/mod/sumdb/note"
 )
@@ -33,8 +34,12 @@ const (
 // ErrUnsupportedFormat reports intact data in a format version that this package cannot read.
 var ErrUnsupportedFormat = errors.New("unsupported ledger format")
 
+// maxNameLength limits the characters of a cluster name.
+const maxNameLength = 64
+
 var (
-	namePattern     = regexp.MustCompile(`^[\pL\pN._-]{1,64}$`)
+	// A counted repetition of these classes takes 9 ms to compile, at every process start.
+	namePattern     = regexp.MustCompile(`^[\pL\pN._-]+$`)
 	ledgerIDPattern = regexp.MustCompile(`^[0-9a-f]{32}$`)
 )
 
@@ -131,8 +136,8 @@ func (g *Genesis) Validate() error {
 		return err
 	}
 	switch {
-	case !namePattern.MatchString(g.Name):
-		return fmt.Errorf("name is %.80q, expected 1 to 64 letters, digits, '.', '_' or '-'", g.Name)
+	case !namePattern.MatchString(g.Name) || utf8.RuneCountInString(g.Name) > maxNameLength:
+		return fmt.Errorf("name is %.80q, expected 1 to %d letters, digits, '.', '_' or '-'", g.Name, maxNameLength)
 	case !ledgerIDPattern.MatchString(g.LedgerID):
 		return fmt.Errorf("ledger ID is %.80q, expected 32 lowercase hexadecimal digits", g.LedgerID)
 	case g.CreatedAt < 0:

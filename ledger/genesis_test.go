@@ -46,6 +46,7 @@ func TestValidateNamesInvalidParameter(t *testing.T) {
 	}{
 		{"format version is 2", func(g *ledger.Genesis) { g.FormatVersion = 2 }},
 		{`name is ""`, func(g *ledger.Genesis) { g.Name = "" }},
+		{"expected 1 to 64 letters", func(g *ledger.Genesis) { g.Name = strings.Repeat("é", 65) }},
 		{`name is "a b"`, func(g *ledger.Genesis) { g.Name = "a b" }},
 		{`name is "a+b"`, func(g *ledger.Genesis) { g.Name = "a+b" }},
 		{`name is "a\n"`, func(g *ledger.Genesis) { g.Name = "a\n" }},
