@@ -52,6 +52,10 @@ func (p *resultPrinter) printJSON(value any) {
 	encoder := json.NewEncoder(&encoded)
 	encoder.SetEscapeHTML(false)
 	p.err = errors.Join(p.err, encoder.Encode(value))
+	if isPrintableASCII(strings.TrimSuffix(encoded.String(), "\n")) {
+		fmt.Fprint(p, encoded.String())
+		return
+	}
 	var line []byte
 	for _, character := range encoded.String() {
 		if strconv.IsGraphic(character) || character == '\n' {
@@ -112,9 +116,22 @@ func convertFailureToJSON(failure *client.Error) any {
 	}{detail, failure.Outcome, failure.RequestID.ClientID, failure.RequestID.Number, failure.ReadAt}
 }
 
+// isPrintableASCII reports the common case in which text needs no escaping.
+func isPrintableASCII(text string) bool {
+	for index := range len(text) {
+		if text[index] < ' ' || text[index] > '~' {
+			return false
+		}
+	}
+	return true
+}
+
 // escapeControlCharacters replaces invalid UTF-8 and every character that is
 // neither graphic nor in allowed with its Go escape sequence.
 func escapeControlCharacters(text, allowed string) string {
+	if isPrintableASCII(text) {
+		return text
+	}
 	var escaped strings.Builder
 	for len(text) > 0 {
 		character, size := utf8.DecodeRuneInString(text)

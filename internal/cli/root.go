@@ -71,6 +71,9 @@ func Run(arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
 		return exitFailure
 	}
 	fmt.Fprintf(stderr, "\nUsage:\n  %s\n", command.UseLine())
+	if command.HasAvailableSubCommands() {
+		fmt.Fprintf(stderr, "\nRun %q for the list of commands.\n", command.CommandPath()+" --help")
+	}
 	if command.Example != "" {
 		fmt.Fprintf(stderr, "\nExamples:\n%s\n", command.Example)
 	}
