@@ -81,9 +81,6 @@ func (c *Client) exchangeMessages(ctx context.Context, a *attempt, r *request) (
 			return response{}, err
 		}
 	}
-	if err := a.connection.socket.SetReadDeadline(time.Time{}); err != nil {
-		return response{}, err
-	}
 	stopWatching := context.AfterFunc(ctx, a.connection.close)
 	if !a.sent {
 		a.sent = true

@@ -3,6 +3,7 @@ package client
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -92,14 +93,13 @@ func (c *connection) writeRequest(r *request) error {
 // until ctx ends. Unless they are a complete response, readResponse can continue
 // the exchange, and reports any lasting error.
 func (c *connection) pollResponse(ctx context.Context, deadline time.Time) (result response, complete bool) {
+	defer c.socket.SetReadDeadline(time.Time{}) //nolint:errcheck // It fails only on a closed socket, as the next read does.
 	for len(c.buffer) == 0 {
 		now := time.Now()
 		if !now.Before(deadline) || ctx.Err() != nil || c.socket.SetReadDeadline(now.Add(min(deadline.Sub(now), contextPollInterval))) != nil {
 			return response{}, false
 		}
-		byteCount, err := c.socket.Read(c.buffer[:cap(c.buffer)])
-		c.buffer = c.buffer[:byteCount]
-		if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
+		if err := c.fillBuffer(); err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
 			return response{}, false
 		}
 	}
@@ -108,7 +108,20 @@ func (c *connection) pollResponse(ctx context.Context, deadline time.Time) (resu
 	return result, err == nil && result.keepAlive
 }
 
+func (c *connection) fillBuffer() error {
+	byteCount, err := c.socket.Read(c.buffer[:cap(c.buffer)])
+	c.buffer = c.buffer[:byteCount]
+	return err
+}
+
+// readResponse takes a parser only after the first bytes have arrived, so that
+// the attempts that wait out an election do not allocate one each.
 func (c *connection) readResponse() (response, error) {
+	if len(c.buffer) == 0 {
+		if err := c.fillBuffer(); len(c.buffer) == 0 {
+			return response{}, cmp.Or(err, io.ErrNoProgress)
+		}
+	}
 	return parseResponse(c.buffer, c.socket)
 }
 

@@ -23,7 +23,7 @@ func TestDecoderAcceptsByteOrderMarkAndCRLF(t *testing.T) {
 		},
 		Writes: []Write{{Key: `é"`, Value: []byte{0xff, 0}}, {Key: "f", Delete: true}},
 	}
-	decoder := NewTransactionDecoder(strings.NewReader("\ufeff" + exampleJSON + "\r\n\r\n" + string(expected.encodeJSON()) + "\r\n"))
+	decoder := NewTransactionDecoder(strings.NewReader("\ufeff" + exampleJSON + "\r\n\r\n" + string(expected.appendJSON(nil)) + "\r\n"))
 	for range 2 {
 		actual, err := decoder.DecodeTransaction()
 		require.NoError(t, err)
@@ -63,7 +63,7 @@ func FuzzDecodeTransaction(f *testing.F) {
 		if err != nil {
 			return
 		}
-		actual, err := NewTransactionDecoder(bytes.NewReader(expected.encodeJSON())).DecodeTransaction()
+		actual, err := NewTransactionDecoder(bytes.NewReader(expected.appendJSON(nil))).DecodeTransaction()
 		require.NoError(t, err)
 		require.Equal(t, expected, actual)
 	})

@@ -74,7 +74,7 @@ func (s *Stream) Send(transaction Transaction) error {
 		s.lastNumber++
 		transaction.RequestID = RequestID{ClientID: s.clientID, Number: s.lastNumber}
 	}
-	line := append(transaction.encodeJSON(), '\n')
+	line := append(transaction.appendJSON(nil), '\n')
 	s.queue = append(s.queue, streamEntry{requestID: transaction.RequestID, line: line})
 	s.queueBytes += len(line)
 	s.changed.Broadcast()

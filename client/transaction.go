@@ -3,6 +3,7 @@ package client
 import (
 	"encoding/base64"
 	"fmt"
+	"slices"
 	"strconv"
 	"unicode/utf8"
 
@@ -109,10 +110,10 @@ func (t *Transaction) estimateJSONBytes() int {
 	return sizeBytes
 }
 
-// encodeJSON encodes a valid transaction that has a request ID. It is written
+// appendJSON encodes a valid transaction that has a request ID. It is written
 // without reflection because it runs once per commit.
-func (t *Transaction) encodeJSON() []byte {
-	buffer := appendString(append(make([]byte, 0, t.estimateJSONBytes()), `{"client_id":`...), t.RequestID.ClientID)
+func (t *Transaction) appendJSON(buffer []byte) []byte {
+	buffer = appendString(append(slices.Grow(buffer, t.estimateJSONBytes()), `{"client_id":`...), t.RequestID.ClientID)
 	buffer = strconv.AppendUint(append(buffer, `,"request_number":`...), t.RequestID.Number, 10)
 	buffer = append(buffer, `,"conditions":[`...)
 	for index := range t.Conditions {

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 )
 
@@ -14,6 +15,9 @@ const (
 	minConflictBackoff = 2 * time.Millisecond
 	maxConflictBackoff = 100 * time.Millisecond
 )
+
+// bodyBuffers hold encoded transactions, which would be most of a commit's garbage.
+var bodyBuffers = sync.Pool{New: func() any { return new([connectionBufferBytes]byte) }}
 
 // Result identifies a transaction and the request that produced it.
 type Result struct {
@@ -67,11 +71,15 @@ func (c *Client) sendTransaction(ctx context.Context, transaction *Transaction, 
 	if minStatus == StatusPending {
 		r.target += "?wait=accepted"
 	}
-	if r.body = transaction.encodeJSON(); len(r.body) >= bulkBodyBytes {
+	buffer := bodyBuffers.Get().(*[connectionBufferBytes]byte)
+	if r.body = transaction.appendJSON(buffer[:0]); len(r.body) >= bulkBodyBytes {
 		r.class = classBulk
 	}
 
 	result := c.executeRequest(ctx, r)
+	if result.attemptCount == 1 { // Otherwise an attempt that lost may still read the buffer.
+		bodyBuffers.Put(buffer)
+	}
 	var body resultBody
 	if result.failure == nil {
 		result.failure = decodeBody(result.body, &body)
