@@ -23,7 +23,11 @@ const (
 	// median ignores an election, but follows a lasting change within five calls.
 	latencySampleCount = 9
 	medianMultiplier   = 3
-	// Multiples of Options.MinHedgeDelay.
+	// A slow final attempt shows that no node was faster, as in the backlog after
+	// an election. It raises the next call's delay to a multiple of its latency.
+	latestMultiplier = 2
+	// Multiples of the minimum delay.
+	maxRaiseMultiplier     = 10
 	initialDelayMultiplier = 5
 	bulkDelayMultiplier    = 20
 
@@ -53,7 +57,8 @@ func (e *latencyEstimator) addSample(latency time.Duration) {
 	samples := e.samples
 	sorted := samples[:min(e.sampleCount, latencySampleCount)]
 	slices.Sort(sorted)
-	e.hedgeDelay = max(e.minDelay, medianMultiplier*sorted[(len(sorted)-1)/2])
+	raisedDelay := min(latestMultiplier*latency, maxRaiseMultiplier*e.minDelay)
+	e.hedgeDelay = max(e.minDelay, raisedDelay, medianMultiplier*sorted[(len(sorted)-1)/2])
 }
 
 // hedgePolicy decides when an unanswered request is also sent to another node.

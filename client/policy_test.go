@@ -63,8 +63,10 @@ func TestHedgeDelayFollowsMedianLatency(t *testing.T) {
 		return policy.estimators[classWrite].hedgeDelay
 	}
 	require.Equal(t, DefaultMinHedgeDelay, recordCalls(latencySampleCount, time.Millisecond))
-	require.Equal(t, DefaultMinHedgeDelay, recordCalls(4, 100*time.Millisecond))
-	require.Equal(t, 300*time.Millisecond, recordCalls(1, 100*time.Millisecond))
+	require.Equal(t, 40*time.Millisecond, recordCalls(1, 20*time.Millisecond))
+	require.Equal(t, maxRaiseMultiplier*DefaultMinHedgeDelay, recordCalls(3, 100*time.Millisecond))
+	require.Equal(t, DefaultMinHedgeDelay, recordCalls(1, time.Millisecond))
+	require.Equal(t, 300*time.Millisecond, recordCalls(2, 100*time.Millisecond))
 	require.Equal(t, initialDelayMultiplier*DefaultMinHedgeDelay, policy.beginCall(classLinearizableRead))
 }
 
