@@ -133,8 +133,11 @@ func (r *Replica) advanceSequencer() {
 		}
 		r.activateSequencer()
 	}
+	// Clients get their answers before the next batch is evaluated.
+	r.sequencer.ReleaseCommittedBatches(r.observed.CommitIndex)
+	r.sendReplies()
 	r.advanceCheckpoints()
-	dueAt, err := r.sequencer.Advance(r.now, r.wallTime, r.observed.CommitIndex, r.applied.Log.Index, !r.observed.Transferring)
+	dueAt, err := r.sequencer.Advance(r.now, r.wallTime, r.applied.Log.Index, !r.observed.Transferring)
 	r.wakeBy(dueAt)
 	r.sendReplies()
 	if err != nil {

@@ -37,7 +37,8 @@ func BenchmarkSequencer(b *testing.B) {
 			sequencer.RollBack(2)
 			sequencer.Activate(store.base)
 			advanceSequencer := func() {
-				if _, err := sequencer.Advance(time.Now(), 1, lastIndex, lastIndex, true); err != nil {
+				sequencer.ReleaseCommittedBatches(lastIndex)
+				if _, err := sequencer.Advance(time.Now(), 1, lastIndex, true); err != nil {
 					b.Fatal(err)
 				}
 			}

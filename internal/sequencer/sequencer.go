@@ -150,19 +150,15 @@ func (s *Sequencer) AddCheckpoint(note []byte) {
 	s.speculation.checkpointNote = note
 }
 
-// Advance releases the answers of committed batches, evicts applied ones,
-// starts prefetches and, if mayPropose, proposes. The caller has checked, since
-// it last stepped Raft, that it still leads in the fence's term: only then does
-// commitIndex speak of this sequencer's batches.
+// Advance evicts applied batches, starts prefetches and, if mayPropose, proposes.
 //
 // It returns when to call it again at the latest, or the zero time. After an
 // error the speculative state is ahead of the log, and the caller must roll back.
-func (s *Sequencer) Advance(now time.Time, wallTime ledger.Timestamp, commitIndex, appliedIndex cluster.LogIndex, mayPropose bool) (time.Time, error) {
+func (s *Sequencer) Advance(now time.Time, wallTime ledger.Timestamp, appliedIndex cluster.LogIndex, mayPropose bool) (time.Time, error) {
 	state := s.speculation
 	if state == nil {
 		return time.Time{}, nil
 	}
-	s.releaseCommittedBatches(commitIndex)
 	state.evictAppliedBatches(appliedIndex)
 	defer s.startPrefetches()
 
@@ -201,7 +197,11 @@ func (s *Sequencer) proposeBatch(now time.Time, wallTime ledger.Timestamp) error
 	return nil
 }
 
-func (s *Sequencer) releaseCommittedBatches(commitIndex cluster.LogIndex) {
+// ReleaseCommittedBatches answers the requests of the batches through
+// commitIndex. The sequencer must be active. The caller has checked, since it
+// last stepped Raft, that it still leads in the fence's term: only then does
+// commitIndex speak of this sequencer's batches.
+func (s *Sequencer) ReleaseCommittedBatches(commitIndex cluster.LogIndex) {
 	state := s.speculation
 	for len(state.uncommitted) > 0 && state.uncommitted[0].index <= commitIndex {
 		batch := popFront(&state.uncommitted)

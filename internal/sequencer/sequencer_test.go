@@ -222,7 +222,10 @@ func (l *testLeader) advanceSequencer() {
 	}
 	l.now = l.now.Add(maxBatchDelay / 2)
 	wallTime := ledger.Timestamp(l.now.UnixMicro() + l.random.Int64N(10_000))
-	if _, err := l.sequencer.Advance(l.now, wallTime, l.commitIndex, l.reportedIndex, l.random.IntN(10) > 0); err != nil {
+	if l.sequencer.IsActive() {
+		l.sequencer.ReleaseCommittedBatches(l.commitIndex)
+	}
+	if _, err := l.sequencer.Advance(l.now, wallTime, l.reportedIndex, l.random.IntN(10) > 0); err != nil {
 		require.ErrorIs(l.t, err, errProposalDropped)
 		l.rollBack()
 	}

@@ -91,7 +91,10 @@ func (s *sequencerScript) restartSpeculation() {
 }
 
 func (s *sequencerScript) advanceSequencer() error {
-	_, err := s.sequencer.Advance(startTime, s.base.Time, s.base.Index, s.base.Index, true)
+	if s.sequencer.IsActive() {
+		s.sequencer.ReleaseCommittedBatches(s.base.Index)
+	}
+	_, err := s.sequencer.Advance(startTime, s.base.Time, s.base.Index, true)
 	return err
 }
 
