@@ -1,0 +1,112 @@
+# Independent promise check
+
+Written by a reviewer who wrote none of the system. No safety promise was violated in eight runs with 712,622
+acknowledged writes. One stability claim was: see [Findings](#findings).
+
+## Method
+
+Five servers of 4 cores and a client of 8 ran on separate virtual machines, with default settings. Their traffic used
+software tunnels and their processors vary, so timings are rough; each run was made once. The build was ab2e056,
+and 5f0fa82 for the last run.
+
+The recorder and checker are a standard-library Go program outside the repository. It logs every HTTP attempt of 60
+writers (48 contended keys, conditions, deletions, `wait=accepted`, no request ID, replays of old requests), 30
+readers (get, multi-get and scan; linearizable and session), 5 streams and a status poll of each node. Each write also
+creates a unique key. Beside it ran
+
+    ledgerkv bench --endpoints URLS --rate RATE --keys KEYS --event-keys 200000
+
+with its own checks. The machines just held 30,000 tx/s (p50 77 ms), so later runs offered less. After each run the
+recorder scanned its keys on every node, and the nodes stopped. `audit verify` ran on each ledger, `audit compare` on
+all five, and `cmp` on the sealed chunks, the retained manifests, `audit snapshots` and `audit export`. The export is
+the checker's model.
+
+| Promise | Rule |
+|---|---|
+| P1: an acknowledged write survives | It is in the export with that ID and content, and in every node's final scan |
+| P2: no trace | No refused or `not_submitted` request is in the export; every record was sent; every read equals the export at `read_at` |
+| P3: identical replicas | The file comparisons, and the final scans |
+| P4: no stale answer | A session read is at or after its token. A node without a majority acknowledges no new write and answers no linearizable read |
+| Linearizability; one version per response | Writes and default reads follow every version that any client saw before they started |
+| Atomic conditions | They hold at the preceding version. A refusal has a version in its interval at which one fails |
+| Exactly once | One record per request; no two attempts have different final outcomes |
+| Stream order | Request numbers are consecutive in the export |
+| Final statuses | `committed` and `invalid` agree with the export; an ID names one transaction; a version has one term |
+| Rejoin, full disk, stalled disk, SIGTERM | All nodes serve at the end without an operator; exit status 0 after SIGTERM |
+
+Eleven alterations of a passing record each made the expected rule fail: a missing, duplicated, refused,
+`not_submitted` or reordered write; a wrong, stale or regressing read; a changed status; a stream out of order; and a
+commit without a majority.
+
+Promised but not checked here: the Go client and client commands; PUT and DELETE; validation, limits and browser
+rules; `audit replay`, CSV and kept checkpoints; detection of damaged or forged files; clock jumps; that
+`request_expired` occurs only beyond 1,024 requests. Snapshot data files were not restored.
+
+## Runs
+
+Every run passed the checker, the checks of `bench` and the file comparisons. A gap is the time between two of the
+recorder's acknowledgements.
+
+| Run | Offered tx/s | Faults | Acknowledged; ledger versions | Gaps |
+|---|---|---|---|---|
+| Calm | 30,000 | None | 14,577; 312,357 | None over 250 ms |
+| Power | 30,000 | Power loss of the leader (3), two nodes (3) and all five (4); the runtime directory was kept once in each group | 135,577; 3,886,850 | At most 250 ms for a minority; 2.2 to 3.3 s for all five, of which 1 s powered off |
+| Network | 20,000 | Leader cut off alone, with a follower, in each direction only, and partially; a 2+2+1 split; 3 leader pauses; a majority paused; SIGTERM of leaders and of all five; SIGKILL | 156,706; 2,393,717 | At most 448 ms with a majority |
+| Disk | 20,000 | Leader wiped; old disk; an old and a wiped disk at once across reboots, then a leader kill; leader's disk at 10 IOPS; full disk on the leader, then on all five | 195,142; 2,516,196 | 1.0 s while only two nodes were current; 9.0 s for 8 s of full disks. The stalled leader handed over in about 1.4 s |
+| Delay | 20,000 | Round trip of 40 to 60 ms; 2 leader kills | 59,585; 1,803,542 | None over 250 ms |
+| 60 ms fsync | 5,000 | All disks at 100 IOPS; 3 leader kills | 61,435; 497,427 | Up to 3.4 s after a kill and restart |
+| 100 ms fsync | 5,000 | All disks at 60 IOPS; 2 leader kills; 2 power losses of all five | 58,253; 668,321 | Up to 3.5 s after a kill and restart |
+| 100 ms fsync, late restart | 5,000 | Leader killed, restarted after 20 s; power loss of all five | 31,347; 413,931 | 432 ms after the kill; up to 1.4 s after the restart |
+
+| Condition | Elections in 60 s without a fault | Recorder's p50; p99 per 10 s | Leader kill |
+|---|---|---|---|
+| Round trip of 40 to 60 ms | 0 | 123 to 131; 283 to 410 ms | One election each; `bench` saw a gap of 248 ms |
+| 60 ms fsync | 0 | 72 to 192; 141 to 340 ms | One election each; gaps of 0.3 to 0.7 s |
+| 100 ms fsync | 0 | 133 to 401; 320 to 780 ms | One election each; gaps of 0.4 to 1.0 s |
+
+## Findings
+
+None is fixed here.
+
+1. **With slow disks, a returning follower deposes leaders.** At 100 ms per fsync, a node rejoined after 26 s. Within
+   5 s two successive leaders were suspected (silent for over 550 ms) and replaced, with no other fault. The probable
+   cause, from reading the code and not from a profile: Raft calls `wal.Log.Entries` on the consensus loop. Entries
+   older than the 32 MiB cache are read there one by one, and the WAL is written with `O_DIRECT`, so they are not in the
+   page cache. Heartbeats wait meanwhile. The remedy is to read them off the loop. Restarts after 2 s caused no
+   election, but gaps of 2.4 to 3.5 s that are unexplained.
+2. **Recovery of all five nodes is slow at 60 IOPS.** The first commit came 10 and 18 s after the power loss. Then
+   commits stopped again under a stable leader: for 5.5 s, and in the other run for the 12.6 s until the next fault.
+   In the former, the leader's reads took most of its IOPS, which suggests cold caches.
+3. **`bench` recovers from an outage much later than the cluster.** After outages of seconds it reported waits of up to
+   60 s, while the recorder's p99 was back below 100 ms in the disk run. Its plain driver closes the connection on every
+   503 and redials within about 10 ms. One sample showed 45,164 sockets in TIME_WAIT, 16,384 ephemeral ports and 45%
+   system time. So committed load was below the offered one: 18,470, 17,098 and 16,154 tx/s in the power, network and
+   disk runs.
+4. **These power losses cannot expose a missing WAL sync.** The machines drop unsynced buffered writes, but keep
+   `O_DIRECT` ones. They test the chunks, store and snapshots; for the WAL's sync the evidence is the simulator.
+
+## Review of the simulator's corrections
+
+**The 20 ms quiet period is sound.** The comparison is still exact, on names and bytes. The period is simulated time,
+four times `ledgerWriteDelay`, and forces no write, so a replica that never writes its buffer still fails.
+
+**The snapshot correction is justified, but in one respect less strict.** A pin does suspend retention, so equal lists
+were the wrong requirement. The new check also requires a manifest for every snapshot point, not only the last.
+But each node's own oldest delta now decides what it must hold: a node that deletes too many deltas together with their
+manifests passes this rule, which the old one caught if its peers differed. A pin can only keep more. An equally strict
+check would require every manifest from `Retention.OldestBase` on, which is a function of the log.
+
+## Review of `rejoin.FloorReview` (be49e71)
+
+By reading, it cannot lose a committed write within the fault model of docs/guarantees.md. No run above lowered a floor.
+
+- Equal `StartID`s in two rounds give an instant at which all five processes ran. Fewer than half of the disks lack
+  data then, so each committed entry is in some log, and stays there until that process reports.
+- The new floor is the highest log end, so it is at or above every such entry.
+- An entry that commits later cannot count the node's forgotten acknowledgement: the first round has registered its
+  incarnation with every peer. For these reasons a review that completes late is safe too.
+
+The argument needs a disk to count as lost *until its node has caught up*. `10-rejoin.md` counts it only until the poll
+completes. Under that wider model, with old disks restored across reboots, the cluster can continue without a committed
+write and reissue its ID, where it used to wait; `11-simulator.md` says so. The exhaustive search does not include the
+review.
