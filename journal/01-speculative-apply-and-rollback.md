@@ -1,6 +1,6 @@
 # 1. How speculative apply interacts with rollback
 
-Written before the consensus code; the last section was added when that code first ran.
+These decisions were made before the code, and written down before it first ran.
 
 ## The problem
 

@@ -25,6 +25,9 @@ type variant struct {
 const (
 	sequencerPath = "internal/sequencer/sequencer.go"
 	serverPath    = "internal/api/server.go"
+	applyPath     = "internal/replica/apply.go"
+	filesPath     = "internal/host/files_linux.go"
+	processPath   = "internal/host/process.go"
 )
 
 var variants = []variant{
@@ -53,6 +56,32 @@ var variants = []variant{
 			{Path: "internal/api/writes.go", Old: ".decodeTransaction(", New: ".unmarshalTransaction("},
 		},
 	},
+	{
+		name: "staggered-flush", description: "replicas take turns to write a snapshot delta",
+		addedPath: "internal/replica/flush_timing.go",
+		replacements: []overlay.Replacement{
+			{Path: applyPath, Old: "r.scheduleFlush(flush)", New: "r.addFlushPoint(flush)"},
+			insertAfter(applyPath, "completeApply(result *applyResult) {", "r.flushTimer.idleAt = r.now.Add(flushIdleDelay)"),
+			insertAfter("internal/replica/loop.go", "r.advanceLedgerWrites()", "r.advanceFlushTimer()"),
+			insertAfter("internal/replica/replica.go", "type Replica struct {", "flushTimer flushTimer"),
+		},
+	},
+	newEditVariant("pipeline-1", "one partial batch in flight", sequencerPath, "pipelineDepth = ", "pipelineDepth = 1 // "),
+	newEditVariant("pipeline-64", "propose at once, without waiting for a commit", sequencerPath, "pipelineDepth = ", "pipelineDepth = 64 // "),
+	{
+		name: "direct-wal", description: "WAL writes bypass the page cache (Linux)",
+		addedPath: "internal/host/direct_linux.go",
+		replacements: []overlay.Replacement{
+			insertAfter(filesPath, "f.FS.Create(name, category)", "if err == nil && category == walCategory { return openDirect(name, file), nil }"),
+		},
+	},
+	newEditVariant("unpaced-writes", "tables are written back as Pebble chooses", filesPath, "&pacedFile{File: file, writeback: &f.writeback}", "file"),
+	newEditVariant("small-pages", "no huge pages for the heap", processPath, "adviseHugePages(heapBudgetBytes)", ""),
+	newEditVariant("all-processors", "GOMAXPROCS is not limited", processPath, "LimitProcessors(serverProcessorCount)", ""),
+}
+
+func newEditVariant(name, description, filePath, oldText, newText string) variant {
+	return variant{name: name, description: description, replacements: []overlay.Replacement{{Path: filePath, Old: oldText, New: newText}}}
 }
 
 const lockFence = "s.fenceMutex.Lock(); defer s.fenceMutex.Unlock()"

@@ -150,11 +150,18 @@ func NewNode(options Options, now time.Time) (*Node, error) {
 }
 
 func (n *Node) startRaft() (err error) {
+	storage := &raftStorage{
+		Log:          n.options.Log,
+		hardState:    n.hardState,
+		memberIDs:    n.options.MemberIDs,
+		appliedIndex: &n.appliedIndex,
+		backlog:      backlogReader{log: n.options.Log, scheduler: n.options.Scheduler},
+	}
 	n.raft, err = raft.NewRawNode(&raft.Config{
 		ID:                        uint64(n.options.NodeID),
 		HeartbeatTick:             1,
 		ElectionTick:              checkQuorumHeartbeats,
-		Storage:                   &raftStorage{Log: n.options.Log, hardState: n.hardState, memberIDs: n.options.MemberIDs},
+		Storage:                   storage,
 		Applied:                   uint64(n.appliedIndex),
 		AsyncStorageWrites:        true,
 		MaxSizePerMsg:             maxAppendBytes,

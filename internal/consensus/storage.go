@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"hubbard.example/ledgerkv/internal/cluster"
 	"hubbard.example/ledgerkv/internal/wal"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -16,6 +17,9 @@ type raftStorage struct {
 	*wal.Log
 	hardState *raftpb.HardState
 	memberIDs []ledger.NodeID
+	// appliedIndex points into the Node.
+	appliedIndex *cluster.LogIndex
+	backlog      backlogReader
 }
 
 // storageFailure carries a read error through Raft, which has no error path for one.
@@ -38,6 +42,10 @@ func (s *raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, erro
 }
 
 func (s *raftStorage) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
+	// Raft reads applied entries only to send them, and accepts an empty result then.
+	if appliedIndex := uint64(*s.appliedIndex); low <= appliedIndex && s.IsEvicted(cluster.LogIndex(low)) {
+		return s.backlog.takeEntries(low, min(high, appliedIndex+1), maxSize), nil
+	}
 	entries, err := s.Log.Entries(low, high, maxSize)
 	if err != nil && !errors.Is(err, raft.ErrCompacted) {
 		panic(storageFailure{fmt.Errorf("read log entries [%d, %d): %w", low, high, err)})

@@ -130,7 +130,7 @@ func readFile(t testing.TB, fs vfs.FS, name string) []byte {
 func writeFile(t testing.TB, fs vfs.FS, name string, contents []byte) {
 	t.Helper()
 	require.NoError(t, durable.CreateDirectory(fs, testDirectory, 0o700))
-	file, err := fs.Create(fs.PathJoin(testDirectory, name), WriteCategory)
+	file, err := fs.Create(fs.PathJoin(testDirectory, name), writeCategory)
 	require.NoError(t, err)
 	require.NoError(t, writeAndSync(file, contents, 0))
 	require.NoError(t, file.Close())
@@ -140,7 +140,7 @@ func writeFile(t testing.TB, fs vfs.FS, name string, contents []byte) {
 // flipByte durably inverts one byte in place.
 func flipByte(t testing.TB, fs vfs.FS, name string, offset int64) {
 	t.Helper()
-	file, err := fs.OpenReadWrite(fs.PathJoin(testDirectory, name), WriteCategory)
+	file, err := fs.OpenReadWrite(fs.PathJoin(testDirectory, name), writeCategory)
 	require.NoError(t, err)
 	var value [1]byte
 	_, err = file.ReadAt(value[:], offset)

@@ -139,7 +139,7 @@ func (l *Log) readManifest() (manifest, error) {
 // writeManifest replaces the manifest atomically and durably.
 func (l *Log) writeManifest(m manifest) error {
 	fs, temporaryPath := l.options.FS, l.getPath(temporaryManifestName)
-	file, err := fs.Create(temporaryPath, WriteCategory)
+	file, err := fs.Create(temporaryPath, writeCategory)
 	if err != nil {
 		return err
 	}

@@ -122,7 +122,7 @@ func (l *Log) replaySegments(numbers []uint64) (*replay, error) {
 
 // openSegment opens an existing file. The caller sets the salt.
 func (l *Log) openSegment(number uint64) (*segment, error) {
-	file, err := l.options.FS.OpenReadWrite(l.getSegmentPath(number), WriteCategory)
+	file, err := l.options.FS.OpenReadWrite(l.getSegmentPath(number), writeCategory)
 	if err != nil {
 		return nil, err
 	}

@@ -67,6 +67,13 @@ func (l *Log) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
 	return entries, nil
 }
 
+// IsEvicted reports whether the log holds the entry at index only in a file.
+func (l *Log) IsEvicted(index cluster.LogIndex) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return index > l.index.start.Index && index <= l.index.getLastIndex() && l.index.getRecords(index, index+1)[0].cached == nil
+}
+
 // selectRecords copies the records for Entries. Raft compares its sentinel
 // errors with ==, so they are not wrapped.
 func (l *Log) selectRecords(low, high cluster.LogIndex, maxSize uint64) ([]entryRecord, error) {

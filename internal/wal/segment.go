@@ -18,8 +18,7 @@ const (
 	// zeroFillBytes is written per sync, which bounds the delay for a concurrent Append.
 	zeroFillBytes = 256 << 10
 
-	// WriteCategory marks the files of a log, so that a file system can favour them.
-	WriteCategory vfs.DiskWriteCategory = "raft-log"
+	writeCategory vfs.DiskWriteCategory = "raft-log"
 )
 
 // segmentDescriptor is a segment's entry in the manifest.
@@ -86,7 +85,7 @@ func (l *Log) getSegmentPath(number uint64) string {
 // createSegment creates a durable, zero-filled file. Overwriting written blocks
 // needs no file system journal commit, unlike extending or using fallocate.
 func (l *Log) createSegment(number uint64, sizeBytes int64) (*segment, error) {
-	file, err := l.options.FS.Create(l.getSegmentPath(number), WriteCategory)
+	file, err := l.options.FS.Create(l.getSegmentPath(number), writeCategory)
 	if err != nil {
 		return nil, err
 	}
