@@ -142,6 +142,23 @@ func TestH25PowerLossAfterTrimLosesNothing(t *testing.T) {
 	}
 }
 
+func TestLaggingFollowerIsServedOutsideLoop(t *testing.T) {
+	c := startLedCluster(t, Config{NodeCount: 3, WALCacheBytes: 1})
+	leader, follower := c.Nodes[0], c.Nodes[2]
+	follower.KillProcess()
+	missedID := commitWrites(leader, 10)
+	hasCaughtUp := func() bool { return follower.GetReplica().GetStatus().Committed.Version >= missedID.Version }
+
+	leader.HoldStage(stage.Maintenance)
+	follower.StartProcess()
+	require.False(t, c.RunUntilOrTimeout(10*deliveryWindow, hasCaughtUp), "the leader read its WAL on the loop")
+	require.Equal(t, missedID.Term, commitWrites(leader, 1).Term)
+
+	leader.ReleaseStage(stage.Maintenance)
+	c.RunUntil("the follower has caught up", hasCaughtUp)
+	requireWriteSurvives(t, c, missedID)
+}
+
 func TestWriteIsAcknowledgedOnlyAfterMajoritySync(t *testing.T) {
 	c := startLedCluster(t, Config{})
 	nodeA, _, nodeC, nodeD, nodeE := getFiveNodes(c)

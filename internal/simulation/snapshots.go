@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 
+	"hubbard.example/ledgerkv/internal/cluster"
 	"hubbard.example/ledgerkv/internal/snapshot"
 	"hubbard.example/ledgerkv/internal/store"
 	"hubbard.example/ledgerkv/internal/transaction"
@@ -73,8 +74,14 @@ func (n *Node) checkManifest(version ledger.Version) error {
 
 // checkSnapshotPoints requires a manifest for every snapshot point, and restores
 // a random snapshot of a random node. A catch-up's lease suspends retention, so
-// nodes may differ in how far back their files reach.
+// a node may hold older files than the log requires of every node.
 func (c *Cluster) checkSnapshotPoints() {
+	oldestBaseIndex := c.Nodes[0].getOldestBaseIndex()
+	for _, node := range c.Nodes {
+		if actual := node.getOldestBaseIndex(); actual != oldestBaseIndex {
+			node.check(fmt.Errorf("P3: it retains snapshots from log index %d, and %v from %d", actual, c.Nodes[0], oldestBaseIndex))
+		}
+	}
 	for version := c.Genesis.SnapshotInterval; version <= c.Checker.GetLastID().Version; version += c.Genesis.SnapshotInterval {
 		manifest, err := snapshot.ParseManifest(c.manifests[version])
 		if err != nil {
@@ -83,7 +90,7 @@ func (c *Cluster) checkSnapshotPoints() {
 		}
 		for _, node := range c.Nodes {
 			files := node.listSnapshotFiles()
-			if isRetained := len(files.Deltas) == 0 || manifest.LogIndex >= files.Deltas[0]; isRetained && !slices.Contains(files.Manifests, version) {
+			if isRetained := manifest.LogIndex >= oldestBaseIndex || len(files.Deltas) == 0 || manifest.LogIndex >= files.Deltas[0]; isRetained && !slices.Contains(files.Manifests, version) {
 				node.check(fmt.Errorf("P3: it lacks the snapshot of version %d at log index %d, and has the deltas %v", version, manifest.LogIndex, files.Deltas))
 			}
 		}
@@ -92,6 +99,14 @@ func (c *Cluster) checkSnapshotPoints() {
 	if versions := chosen.listSnapshotFiles().Manifests; len(versions) > 0 {
 		chosen.check(chosen.checkRestoredSnapshot(drawElement(c.random, versions...)))
 	}
+}
+
+func (n *Node) getOldestBaseIndex() cluster.LogIndex {
+	pin := n.GetReplica().GetStore().PinSnapshots()
+	defer pin.Release()
+	listing, err := pin.ListFiles()
+	n.check(err)
+	return listing.OldestBaseIndex
 }
 
 func (n *Node) checkRestoredSnapshot(version ledger.Version) error {
