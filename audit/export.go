@@ -3,6 +3,7 @@ package audit
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -35,6 +36,12 @@ type ExportOptions struct {
 	Format Format
 }
 
+// frameSpan is the bytes of a chunk from one selected frame through another.
+type frameSpan struct {
+	start     Location
+	endOffset int64
+}
+
 type exportBatch struct {
 	frames []byte
 	text   []byte
@@ -42,6 +49,9 @@ type exportBatch struct {
 
 // Export writes the selected transactions to output in ledger order. After a
 // failed check, output holds every selected transaction before the failure.
+//
+// Each chunk is read twice: to check it, and to encode the selected spans. Both
+// passes use all cores, and no chunk's text is held while earlier ones are written.
 func Export(ctx context.Context, directory string, options ExportOptions, output io.Writer) error {
 	appendTransaction := appendTransactionJSON
 	switch options.Format {
@@ -54,55 +64,98 @@ func Export(ctx context.Context, directory string, options ExportOptions, output
 	default:
 		return fmt.Errorf("export format is %q, expected %q or %q", options.Format, FormatJSONLines, FormatCSV)
 	}
+	files, genesis, err := listChunksWithoutTrust(directory, options.Range)
+	if err != nil {
+		return err
+	}
+	selector := recordSelector{versions: options.Range, prefix: []byte(options.Prefix)}
 	batchPool := sync.Pool{New: func() any { return new(exportBatch) }}
 	return runPipeline(ctx,
 		func(submit func(*exportBatch) error) error {
-			batch, prefix := batchPool.Get().(*exportBatch), []byte(options.Prefix)
-			readErr := readRange(ctx, directory, options.Range, func(record *ledger.Record, frame []byte, _ Location) error {
-				if !matchesPrefix(record, prefix) {
-					return nil
-				}
-				if batch.frames = append(batch.frames, frame...); len(batch.frames) < exportBatchBytes {
-					return nil
-				}
-				fullBatch := batch
-				batch = batchPool.Get().(*exportBatch)
-				return submit(fullBatch)
+			return scanChunksInParallel(ctx, files, genesis, selector.findSpans, func(scan *chunkScan, spans []frameSpan) error {
+				return readSpans(scan.handle.chunkFile, spans, &batchPool, submit)
 			})
-			if err := submit(batch); err != nil {
-				return err
-			}
-			return readErr
 		},
 		func(_ context.Context, batch *exportBatch) (*exportBatch, error) {
-			return batch, batch.encodeFrames(appendTransaction)
+			return batch, batch.encodeFrames(selector, appendTransaction)
 		},
 		func(batch *exportBatch) error {
 			if _, err := output.Write(batch.text); err != nil {
 				return fmt.Errorf("write export: %w", err)
 			}
-			batch.frames, batch.text = batch.frames[:0], batch.text[:0]
+			batch.text = batch.text[:0]
 			batchPool.Put(batch)
 			return nil
 		})
 }
 
-func matchesPrefix(record *ledger.Record, prefix []byte) bool {
-	return record.Kind == ledger.KindTransaction && (len(prefix) == 0 ||
-		slices.ContainsFunc(record.Writes, func(write ledger.Write) bool { return bytes.HasPrefix(write.Key, prefix) }))
+type recordSelector struct {
+	versions Range
+	prefix   []byte
 }
 
-func (b *exportBatch) encodeFrames(appendTransaction func([]byte, *ledger.Record) []byte) error {
+func (s recordSelector) matchesRecord(record *ledger.Record) bool {
+	return record.Kind == ledger.KindTransaction && s.versions.containsVersion(record.ID.Version) && (len(s.prefix) == 0 ||
+		slices.ContainsFunc(record.Writes, func(write ledger.Write) bool { return bytes.HasPrefix(write.Key, s.prefix) }))
+}
+
+// findSpans checks a chunk and returns spans that cover its selected frames. A
+// span exceeds exportBatchBytes only if it is a single frame.
+func (s recordSelector) findSpans(ctx context.Context, scan *chunkScan) (spans []frameSpan, err error) {
+	err = scan.visitRecords(ctx, func(record *ledger.Record, frame []byte) error {
+		if s.matchesRecord(record) {
+			endOffset := scan.frameLocation.Offset + int64(len(frame))
+			if last := len(spans) - 1; last >= 0 && endOffset-spans[last].start.Offset <= exportBatchBytes {
+				spans[last].endOffset = endOffset
+			} else {
+				spans = append(spans, frameSpan{start: scan.frameLocation, endOffset: endOffset})
+			}
+		}
+		if record.ID.Version == s.versions.To {
+			return errRangeEnd
+		}
+		return nil
+	})
+	if errors.Is(err, errRangeEnd) {
+		err = nil
+	}
+	return spans, err
+}
+
+// readSpans submits each span of file as one batch.
+func readSpans(file chunkFile, spans []frameSpan, batchPool *sync.Pool, submit func(*exportBatch) error) error {
+	handle, err := openChunk(file)
+	if err != nil {
+		return err
+	}
+	defer handle.closeFile()
+	for _, span := range spans {
+		batch, sizeBytes := batchPool.Get().(*exportBatch), int(span.endOffset-span.start.Offset)
+		batch.frames = slices.Grow(batch.frames[:0], sizeBytes)[:sizeBytes]
+		if _, err := io.ReadFull(handle.newReader(span.start.Offset), batch.frames); err != nil {
+			return newCheckError(span.start, "read %d checked bytes again: %w", sizeBytes, err)
+		}
+		if err := submit(batch); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (b *exportBatch) encodeFrames(selector recordSelector, appendTransaction func([]byte, *ledger.Record) []byte) error {
 	var record ledger.Record
 	for remainder := b.frames; len(remainder) > 0; {
-		frameBytes, err := ledger.GetFrameSize(remainder)
+		frame, next, err := ledger.CutFrame(remainder)
+		if err == nil {
+			err = record.DecodeBody(frame[ledger.FrameHeaderBytes:])
+		}
 		if err != nil {
-			return err
+			return fmt.Errorf("a chunk changed after it was checked: %w", err)
 		}
-		if err := record.DecodeBody(remainder[ledger.FrameHeaderBytes:frameBytes]); err != nil {
-			return err
+		if selector.matchesRecord(&record) {
+			b.text = appendTransaction(b.text, &record)
 		}
-		b.text, remainder = appendTransaction(b.text, &record), remainder[frameBytes:]
+		remainder = next
 	}
 	return nil
 }

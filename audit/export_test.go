@@ -69,6 +69,25 @@ func TestExportKeepsOrderAcrossBatchesAndStopsAtDamage(t *testing.T) {
 	require.ErrorIs(t, Export(t.Context(), directory, ExportOptions{}, closed), os.ErrClosed)
 }
 
+func TestExportSelectsRecordsInsideSpans(t *testing.T) {
+	l := newTestLedger(t, 1, 1<<20, 1000)
+	options := ExportOptions{Range: Range{From: 50, To: 250}, Prefix: "0/"}
+	var expected []byte
+	for index := range 300 {
+		l.appendTransaction(ledger.Write{Key: fmt.Appendf(nil, "%d/%d", index%3, index), Value: bytes.Repeat([]byte("v"), 10_000)})
+		if version := index + 2; index%3 == 0 && version >= 50 && version <= 250 {
+			expected = appendTransactionJSON(expected, &l.records[version-1])
+		}
+	}
+	chunks := l.encodeChunks()
+	last := &chunks[len(chunks)-1]
+	last.content = flipByte(last.content, len(last.content)-1, 1) // Beyond options.To.
+
+	var output bytes.Buffer
+	require.NoError(t, Export(t.Context(), writeChunks(t, chunks), options, &output))
+	require.True(t, bytes.Equal(expected, output.Bytes()))
+}
+
 // FuzzExportEncoding checks that both formats are reversible, and that neither
 // holds a control character or a formula.
 func FuzzExportEncoding(f *testing.F) {

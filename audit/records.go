@@ -27,12 +27,12 @@ func (r Range) containsVersion(version ledger.Version) bool {
 // An error of visit ends the iteration and is returned unchanged. An incomplete
 // frame at the end of the last open chunk is ignored.
 func ReadRecords(directory string, from, to ledger.Version, visit func(*ledger.Record) error) error {
-	return readRange(context.Background(), directory, Range{From: from, To: to}, func(record *ledger.Record, _ []byte, _ Location) error {
+	return readRange(context.Background(), directory, Range{From: from, To: to}, func(record *ledger.Record, _ Location) error {
 		return visit(record)
 	})
 }
 
-func readRange(ctx context.Context, directory string, versions Range, visit func(*ledger.Record, []byte, Location) error) error {
+func readRange(ctx context.Context, directory string, versions Range, visit func(*ledger.Record, Location) error) error {
 	files, genesis, err := listChunksWithoutTrust(directory, versions)
 	if err != nil {
 		return err
@@ -40,7 +40,7 @@ func readRange(ctx context.Context, directory string, versions Range, visit func
 	var sequence sequenceChecker
 	for _, file := range files {
 		scan, err := scanChunk(file, genesis, func(scan *chunkScan) error {
-			return scan.visitRecords(ctx, func(record *ledger.Record, frame []byte) error {
+			return scan.visitRecords(ctx, func(record *ledger.Record, _ []byte) error {
 				// No record is visited before its chunk is known to continue the previous one.
 				if sequence.previous != scan {
 					if err := sequence.addChunk(scan); err != nil {
@@ -48,7 +48,7 @@ func readRange(ctx context.Context, directory string, versions Range, visit func
 					}
 				}
 				if versions.containsVersion(record.ID.Version) {
-					if err := visit(record, frame, scan.frameLocation); err != nil {
+					if err := visit(record, scan.frameLocation); err != nil {
 						return err
 					}
 				}

@@ -85,7 +85,7 @@ func Replay(ctx context.Context, directory string, options ReplayOptions, visit 
 
 // sortWrites adds the writes through version to to sorter, and checks the snapshots.
 func sortWrites(ctx context.Context, directory string, to ledger.Version, sorter *writeSorter) (result ReplayResult, err error) {
-	err = readRange(ctx, directory, Range{To: to}, func(record *ledger.Record, _ []byte, location Location) error {
+	err = readRange(ctx, directory, Range{To: to}, func(record *ledger.Record, location Location) error {
 		result.LastID = record.ID
 		result.StateDigest.ApplyRecord(record)
 		if record.Kind != ledger.KindSnapshot {
@@ -109,7 +109,7 @@ func sortWrites(ctx context.Context, directory string, to ledger.Version, sorter
 // locateError attributes cause to the record of version.
 func locateError(ctx context.Context, directory string, version ledger.Version, cause error) error {
 	failure := &CheckError{Location: Location{File: directory, Version: version}, Err: cause}
-	err := readRange(ctx, directory, Range{From: version, To: version}, func(_ *ledger.Record, _ []byte, location Location) error {
+	err := readRange(ctx, directory, Range{From: version, To: version}, func(_ *ledger.Record, location Location) error {
 		failure.Location = location
 		return nil
 	})
