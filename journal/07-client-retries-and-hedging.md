@@ -1,5 +1,7 @@
 # Client retries and hedging
 
+The last section revises the first design after runs against a real cluster.
+
 ## Problem
 
 A paused or isolated node closes no connection. With a 300 ms attempt timeout, the fifth of the terminals that
@@ -65,3 +67,22 @@ The request table retains 1,024 outcomes per client, so no design can have more 
 Sending one batch of up to 1,000 per HTTP request therefore stays near the limit of a full-duplex stream, and reuses
 failover and hedging. The costs are the idle time between batches, and a new connection per batch, because the
 server closes it after a stream. Full duplex was not built or measured.
+
+## Against a real cluster
+
+With 4,000 clients and the leader paused, the first design had a p99 of 134 ms, 264 ms and, on a busy host, 1,036 ms.
+Every client hedges during an election, although four in five are on a healthy node. Each hedge dialled a connection and
+closed the loser's, at about 250 µs of CPU, just when the new leader had a backlog to clear.
+
+Single 13 s runs of `ledgerkv bench --local --driver client` at 30,000 tx/s on a shared host; each row includes those above it.
+
+| Change | Leader paused: p90, p99, median gap (ms) | Follower paused: p99 |
+|---|---|---|
+| First design | 23.8, 134, 103 | 23.8 |
+| Hedge on a standby connection; let the loser finish; third attempt after 20 delays | 11.2, 120, 119 and 12.0, 89, 96 | 16.5 |
+| Fewer allocations per call (two intermediate builds) | 21.3, 117, 78 and 13.5, 134, 133 | |
+| A slow call raises the next call's hedge delay, so the backlog is not hedged again | 4.1, 67, 67 | 14.7 |
+
+The final design also gave a p99 of 16.8 ms with a slow follower, 33.8 ms with a killed one, and 152 ms with the leader cut
+off (the link proxies share the generator's process). Hedging is not free: at saturation it committed 118,000 tx/s, against
+131,000 with hedging off, and calm runs had a p99 of 7 to 39 ms against 9 to 11 ms without it. At a 40 ms round trip it made no difference.
