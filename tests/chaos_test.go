@@ -34,6 +34,7 @@ func TestChaosKeepsEveryPromise(t *testing.T) {
 	for _, promise := range []string{"linearizability", "P1", "P2", "P3", "P4"} {
 		require.Contains(t, string(report), promise)
 	}
+	require.NotContains(t, string(report), "nothing to check")
 	remaining, err := os.ReadDir(directory)
 	require.NoError(t, err)
 	require.Empty(t, remaining)

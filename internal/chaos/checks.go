@@ -48,7 +48,11 @@ func (r *run) addFileCheck(ctx context.Context, e *evidence, name string, getDir
 		directories = append(directories, getDirectory(node))
 	}
 	valueCount, err := e.checkFileValues(ctx, directories)
-	r.result.addCheck(name, err, fmt.Sprintf("%d committed values found", valueCount))
+	detail := fmt.Sprintf("%d committed values found", valueCount)
+	if valueCount == 0 {
+		detail = "nothing to check, because no such file holds a value; lower --snapshot-interval or run longer"
+	}
+	r.result.addCheck(name, err, detail)
 }
 
 // readLedger indexes the workers' records and passes the others to checkLoadRecords, whose result is loadErr.
