@@ -104,7 +104,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	}
 	n.logger.Info("stopping")
 	n.stopping.Store(true)
-	if current := n.instance.Load(); current != nil {
+	if current := n.instance.Load(); current != nil && len(n.config.Members) > 1 {
 		current.resign(handoverTimeout)
 	}
 	err = errors.Join(err, n.drainClients(server))
