@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -89,11 +90,17 @@ func waitUntil(ctx context.Context, t *testing.T, description string, isSatisfie
 // runCommand runs ledgerkv, requires exit status 0 and returns its standard output.
 func runCommand(ctx context.Context, t *testing.T, arguments ...string) string {
 	t.Helper()
+	return runWithInput(ctx, t, 0, nil, arguments...)
+}
+
+// runWithInput runs ledgerkv, requires expectedStatus and returns its standard output.
+func runWithInput(ctx context.Context, t *testing.T, expectedStatus int, input io.Reader, arguments ...string) string {
+	t.Helper()
 	var stderr strings.Builder
 	command := exec.CommandContext(ctx, binaryPath, arguments...)
-	command.Stderr = &stderr
+	command.Stdin, command.Stderr = input, &stderr
 	output, err := command.Output()
-	require.NoError(t, err, "ledgerkv %v: %s%s", arguments, output, stderr.String())
+	require.Equal(t, expectedStatus, command.ProcessState.ExitCode(), "ledgerkv %v: %v: %s%s", arguments, err, output, stderr.String())
 	return string(output)
 }
 
