@@ -122,7 +122,7 @@ No search of the complete protocol found a violation:
 | Large | 5 | 1 | 2 old disks, overlapping polls | no | 5,686,889 |
 | Large | 5 | 1, after a commit, with a leader | 3 old disks in turn | no | 5,809,677 |
 
-The large bounds run with `go test ./internal/rejoin -run LargeSearch -large-search -timeout 30m`; the longest took
+The large bounds run with `go test ./internal/rejoin -run SearchFindsNoViolation -large-search -timeout 30m`; the longest took
 221 s. The CI bounds, with the removals below, took 17 s on two cores of a busy machine. They are skipped under
 the race detector.
 

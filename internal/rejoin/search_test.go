@@ -174,12 +174,12 @@ func TestSearchFindsNoViolation(t *testing.T) {
 		"5 nodes, 2 terms":  fiveNodesTwoTerms,
 		"5 nodes, 3 losses": fiveNodesThreeLosses,
 	})
+	if *runLargeSearch {
+		t.Run("large", checkLargeBounds)
+	}
 }
 
-func TestLargeSearchFindsNoViolation(t *testing.T) {
-	if !*runLargeSearch {
-		t.Skip("needs -large-search")
-	}
+func checkLargeBounds(t *testing.T) {
 	threeLossesWithLeader := fiveNodesThreeLosses
 	threeLossesWithLeader.initialLeader = 0b00100
 	requireNoViolation(t, map[string]bounds{
