@@ -34,7 +34,7 @@ func init() {
 			replaceText("transaction/request.go", "entry.ID == c.ID", "entry.ID.Version == c.ID.Version")),
 
 		newSimulationMutation("eviction/at-commit", "TestEvictionKeepsUnappliedWrite", "P3: write of key",
-			replaceText("sequencer/sequencer.go", "evictAppliedBatches(appliedIndex)", "evictAppliedBatches(appliedIndex + cluster.LogIndex(len(state.unapplied)))")),
+			replaceText("sequencer/sequencer.go", "evictAppliedBatches(appliedIndex)", "evictAppliedBatches(state.appliedIndex + cluster.LogIndex(len(state.unapplied)))")),
 		newSimulationMutation("eviction/rewritten-key", "TestEvictionKeepsUnappliedWrite", "result is condition_failed, expected committed",
 			replaceText("sequencer/speculation.go", "s.writes[key].entry.ID.Version <= batch.lastVersion", "true")),
 		newSimulationMutation("eviction/during-prefetch", "TestEvictionKeepsWriteThatPrefetchMissed", "the prefetch was repeated",
