@@ -61,3 +61,24 @@ Of the 504 leader changes, only 64 were in runs that carried the whole offered l
 - Each timed-out attempt leaves a connection and a held request behind, and every election resubmits the held requests.
   The overloaded runs had one to four retries per commit. How much of their low throughput comes from this, and how much
   from the shared machine, was not separated.
+
+## The gate, on a quiet machine
+
+After the election timeout stopped learning from faults (journal 20), with nothing else running. Every run passed all 15 checks,
+with 30,000 tx/s offered. Seed 31 is the command that had failed, unchanged.
+
+| Chunks | Seed | Leader changes | Committed/s | Unsent |
+|---|---|---|---|---|
+| small | 31 | 130 | 18,842 | 2,628,972 |
+| default | 71 | 130 | 22,013 | 590,020 |
+| small | 81, 82, 84 | 40 each | 29,738; 29,792; 27,416 | 0 |
+| small | 83 | 40 | 18,808 | 261,241 |
+| default | 91, 92, 93 | 40 each | 29,899; 29,719; 29,715 | 0 |
+
+That is 540 leader changes, 240 of them in runs that sent the whole load. A 120-change run (seed 72) was stopped in its first
+seconds to make time for the shorter ones.
+
+The slow runs are those in which faults outpace recovery. A wiped node needs 7-33 s to copy a ledger of several gigabytes, further
+faults interrupt it, and meanwhile each fault on another node or two is an outage. With small chunks the shared disk also saturates:
+in seed 31 a leader applied nothing for a second, and handed over, 23 times. The plain terminals then redial on every 503, which
+cost the generator nine cores. The shares of these three causes were not separated.
