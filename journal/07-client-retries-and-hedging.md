@@ -9,7 +9,8 @@ use it wait 300 ms, against p99 targets of 25 ms (follower) and 120 ms (leader).
 double the load at 40 ms round trips or 100 ms fsyncs. The load generator also runs 4,000 clients on the servers'
 machine, so client CPU and file descriptors count.
 
-All figures are rough: a shared 32-core machine, mock fasthttp servers in the same process, no real cluster.
+All figures are rough: a shared 32-core machine and, except under "On a real cluster", mock fasthttp servers in the
+same process.
 
 ## Waiting for a paused node
 
@@ -51,9 +52,57 @@ Chosen by reasoning, not measured separately:
 | Own connections; a goroutine, timer and context for every call | 111-114 |
 | Own connections; first attempt on the caller's goroutine under a read deadline (chosen) | 65-68 |
 
-`BenchmarkCommit` (one client, sequential): 23 µs, 4 allocations and 1,011 bytes per call. The inline attempt reads
+`BenchmarkCommit` (one client, sequential) first took 23 µs, 4 allocations and 1,011 bytes per call. The inline attempt reads
 the socket once. After a timeout or a partial response, a goroutine continues the same exchange, so nothing is
-sent twice. The inline wait is at most 20 ms, which bounds cancellation without watching the context.
+sent twice. The inline wait checks the context every 20 ms, which bounds cancellation without watching it.
+
+## On a real cluster
+
+`bench --local --driver client --duration 13s --warmup 4s --keys 100000 --fault F`, with temporary counters in the
+client. The load average was 13-22, and other builds ran meanwhile. Each figure is one run, and the runs did not
+alternate, so the counts are better evidence than the latencies. Every run passed its checks.
+
+The first client opened 7,000-13,600 connections in the second of a leader pause, and up to 3,600 of them took
+over 5 ms. Every hedge dialed, about 2,000 calls hedged a second time before the election ended, and the losers'
+connections were closed. No hedge was denied by the budget and no node answered 429, which were the other suspects.
+
+| Change, cumulative | leader-pause: gap; p90; p99, ms | Dials in a fault's second | Hedges in that second |
+|---|---|---|---|
+| None | 103; 24; 134 | 4,600-13,600 | 4,400-13,700 |
+| 1. Standby connection, drained losers, second hedge after 20 delays | 119; 11; 120 and 96; 12; 89 | 36-1,968 (first run) | 2,500-9,100 |
+| 2. Pooled request bodies (1,011 to 90 bytes per call), read deadline cleared | 78; 21; 117 | 299-1,195 | 2,100-7,700 |
+| 3. No response parser (16 KiB) while an attempt waits; perf attached | 133; 14; 134 | 217-2,013 | 3,100-8,600 |
+| 4. A slow call raises the next hedge delay | 67; 4; 67 | 101-766 | 2,000-3,200 |
+
+The three parts of change 1 were not measured separately. The loser doubles as the probe: its node is avoided until
+it answers, so no call waits for a paused node twice. Changes 2 and 3 show no gain in latency above the noise; after
+change 2 a calm window had no garbage collection, where one had stalled the generator for 38 ms. Change 4 ends a
+feedback loop: calls in the backlog after an election exceeded 10 ms and were hedged too. From change 2 on, the
+nodes also had a newer election timeout rule.
+
+| Final client | Result | Comparison |
+|---|---|---|
+| leader-pause | p99 67 ms, gap 67 | Plain driver 303, gap 63 |
+| leader-cut | **p99 152 ms, misses 120**; gap 131 | Plain driver 291, gap 74 |
+| follower-pause | p99 15 ms | First client 24 |
+| follower-slow | p99 17 ms | |
+| follower-kill | **p99 34 ms, misses 25**; gap 32 | Not measured |
+| Calm | p50 2.7, p99 20, p99.9 39 ms; earlier builds p99 7-36 | No hedging 2.2, 11, 23; plain driver 2.3, 9, 17 |
+| `--rate 0`, 5 s | 118,400/s, p99 72 ms; 484 hedges in the run | No hedging 130,700/s, 59 ms |
+| `--link-delay 20ms`, 5 s | p50 100, p99 500 ms; about one hedge per client, at its start | No hedging 100, 520 |
+
+Open:
+
+- p99 follows the commit gap, and the gap was often longer than with the plain driver. Nodes add twice any lateness
+  of up to 50 ms to their election timeout. Under leader-cut the peer links pass through the generator's process,
+  which stalled for up to 36 ms (7 with the plain driver); 55 + 2 x 36 matches the gap. That is an inference.
+  **Wrong guess:** that garbage collection explains it. Without any, the stall was 20 ms, the gap 95 and p99 144.
+- Hedging is not free without a fault. A stall above 10 ms makes 1,000-3,000 calls hedge, on the same processors as
+  the nodes, and the calm p99.9 was worse than without hedging in every run. A larger `MinHedgeDelay` was not tried.
+- The 9% at saturation comes from one pair of runs. So few hedges cannot explain it; noise or the 4,000 standby
+  connections might.
+- The generator uses 109-127 µs per calm call, against 75 with the plain driver. Much of that is its processor
+  count, 12 against 4: with 4 it used 87 µs, and with 12 the scheduler took 39% of a leader-pause profile.
 
 ## A client ID across restarts
 
