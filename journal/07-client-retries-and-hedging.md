@@ -1,6 +1,6 @@
 # Client retries and hedging
 
-The last section revises the first design after runs against a real cluster.
+"On a real cluster" revises the first design.
 
 ## Problem
 
@@ -62,7 +62,11 @@ sent twice. The inline wait checks the context every 20 ms, which bounds cancell
 client. The load average was 13-22, and other builds ran meanwhile. Each figure is one run, and the runs did not
 alternate, so the counts are better evidence than the latencies. Every run passed its checks.
 
-The first client opened 7,000-13,600 connections in the second of a leader pause, and up to 3,600 of them took
+With the leader paused, the first client had a p99 of 134 ms here, and in earlier runs 264 ms and, on a busy host,
+1,036 ms. Every client hedges during an election, although four in five are on a healthy node, and a new connection
+costs about 250 µs of CPU.
+
+The first client opened 4,600-13,600 connections in the second of a leader pause, and up to 3,600 of them took
 over 5 ms. Every hedge dialed, about 2,000 calls hedged a second time before the election ended, and the losers'
 connections were closed. No hedge was denied by the budget and no node answered 429, which were the other suspects.
 
@@ -84,10 +88,10 @@ nodes also had a newer election timeout rule.
 |---|---|---|
 | leader-pause | p99 67 ms, gap 67 | Plain driver 303, gap 63 |
 | leader-cut | **p99 152 ms, misses 120**; gap 131 | Plain driver 291, gap 74 |
-| follower-pause | p99 15 ms | First client 24 |
+| follower-pause | p99 15 ms | First client 24; after change 1, 17 |
 | follower-slow | p99 17 ms | |
 | follower-kill | **p99 34 ms, misses 25**; gap 32 | Not measured |
-| Calm | p50 2.7, p99 20, p99.9 39 ms; earlier builds p99 7-36 | No hedging 2.2, 11, 23; plain driver 2.3, 9, 17 |
+| Calm | p50 2.7, p99 20, p99.9 39 ms; earlier builds p99 7-39 | No hedging 2.2, 11, 23; plain driver 2.3, 9, 17 |
 | `--rate 0`, 5 s | 118,400/s, p99 72 ms; 484 hedges in the run | No hedging 130,700/s, 59 ms |
 | `--link-delay 20ms`, 5 s | p50 100, p99 500 ms; about one hedge per client, at its start | No hedging 100, 520 |
 
@@ -116,22 +120,3 @@ The request table retains 1,024 outcomes per client, so no design can have more 
 Sending one batch of up to 1,000 per HTTP request therefore stays near the limit of a full-duplex stream, and reuses
 failover and hedging. The costs are the idle time between batches, and a new connection per batch, because the
 server closes it after a stream. Full duplex was not built or measured.
-
-## Against a real cluster
-
-With 4,000 clients and the leader paused, the first design had a p99 of 134 ms, 264 ms and, on a busy host, 1,036 ms.
-Every client hedges during an election, although four in five are on a healthy node. Each hedge dialled a connection and
-closed the loser's, at about 250 µs of CPU, just when the new leader had a backlog to clear.
-
-Single 13 s runs of `ledgerkv bench --local --driver client` at 30,000 tx/s on a shared host; each row includes those above it.
-
-| Change | Leader paused: p90, p99, median gap (ms) | Follower paused: p99 |
-|---|---|---|
-| First design | 23.8, 134, 103 | 23.8 |
-| Hedge on a standby connection; let the loser finish; third attempt after 20 delays | 11.2, 120, 119 and 12.0, 89, 96 | 16.5 |
-| Fewer allocations per call (two intermediate builds) | 21.3, 117, 78 and 13.5, 134, 133 | |
-| A slow call raises the next call's hedge delay, so the backlog is not hedged again | 4.1, 67, 67 | 14.7 |
-
-The final design also gave a p99 of 16.8 ms with a slow follower, 33.8 ms with a killed one, and 152 ms with the leader cut
-off (the link proxies share the generator's process). Hedging is not free: at saturation it committed 118,000 tx/s, against
-131,000 with hedging off, and calm runs had a p99 of 7 to 39 ms against 9 to 11 ms without it. At a 40 ms round trip it made no difference.
