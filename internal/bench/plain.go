@@ -22,7 +22,10 @@ const (
 	// DefaultAttemptTimeout is how long a terminal waits for one node.
 	DefaultAttemptTimeout = 300 * time.Millisecond
 
-	meanBackoff           = 10 * time.Millisecond
+	// Once every node has failed, meanBackoff doubles with each failure, up to maxBackoffDoublingCount times.
+	meanBackoff             = 10 * time.Millisecond
+	maxBackoffDoublingCount = 4
+
 	connectionBufferBytes = 2048
 	maxResponseBytes      = 64 << 20
 	// A scan gets one more attempt timeout for each scanKeysPerTimeout keys of its limit.
@@ -88,7 +91,8 @@ func (r *route) prepareRetry(ctx context.Context, err error) (changedNode bool, 
 	}
 	r.failureCount++
 	if failure.isOverload || r.failureCount >= len(r.addresses) {
-		sleepUntil(ctx, time.Now().Add(meanBackoff/2+rand.N(meanBackoff)))
+		backoff := meanBackoff << min(max(r.failureCount-len(r.addresses), 0), maxBackoffDoublingCount)
+		sleepUntil(ctx, time.Now().Add(backoff/2+rand.N(backoff)))
 	}
 	if ctx.Err() != nil {
 		return false, fmt.Errorf("%w; last attempt, at %s: %w", ctx.Err(), r.getAddress(), err)
@@ -103,18 +107,21 @@ type plainConnection struct {
 	route          route
 	attemptTimeout time.Duration
 	socket         net.Conn // nil while disconnected
-	reader         *bufio.Reader
-	writer         *bufio.Writer
-	request        fasthttp.Request
-	response       fasthttp.Response
-	buffer         []byte
-	page           Page
+	// idleSockets holds, by address, the sockets of nodes that answered the
+	// current request with an error. An outage thus costs one dial per node.
+	idleSockets map[string]net.Conn
+	reader      *bufio.Reader
+	writer      *bufio.Writer
+	request     fasthttp.Request
+	response    fasthttp.Response
+	buffer      []byte
+	page        Page
 }
 
 // NewConnection implements Driver.
 func (d *PlainDriver) NewConnection(terminalIndex int) (Connection, error) {
 	connection := &plainConnection{
-		route: d.newRoute(terminalIndex), attemptTimeout: d.attemptTimeout,
+		route: d.newRoute(terminalIndex), attemptTimeout: d.attemptTimeout, idleSockets: map[string]net.Conn{},
 		reader: bufio.NewReaderSize(nil, connectionBufferBytes), writer: bufio.NewWriterSize(nil, connectionBufferBytes),
 	}
 	return connection, nil
@@ -160,19 +167,29 @@ func (c *plainConnection) readPage(ctx context.Context, attemptTimeout time.Dura
 }
 
 func (c *plainConnection) sendWithRetries(ctx context.Context, attemptTimeout time.Duration, decodeResponse func() error) (retryCount int, err error) {
+	defer c.closeIdleSockets()
 	for c.route.failureCount = 0; ; {
+		address := c.route.getAddress()
 		if err = c.sendAttempt(ctx, time.Now().Add(attemptTimeout)); err != nil {
+			c.Close() // A late response must not be taken for the next request's.
 			err = retryableError{error: err}
 		} else if err = decodeResponse(); err == nil {
 			return c.route.failureCount, nil
 		}
 		changedNode, err := c.route.prepareRetry(ctx, err)
-		if changedNode || err != nil {
-			c.Close() // A late response must not be taken for the next request's.
-		}
 		if err != nil {
 			return c.route.failureCount, err
 		}
+		if changedNode && c.socket != nil {
+			c.idleSockets[address], c.socket = c.socket, nil
+		}
+	}
+}
+
+func (c *plainConnection) closeIdleSockets() {
+	for address, socket := range c.idleSockets {
+		socket.Close()
+		delete(c.idleSockets, address)
 	}
 }
 
@@ -194,11 +211,16 @@ func (c *plainConnection) sendAttempt(ctx context.Context, deadline time.Time) e
 }
 
 func (c *plainConnection) ensureConnected(ctx context.Context, deadline time.Time) (err error) {
-	if c.socket == nil {
-		c.socket, err = c.route.dialNode(ctx, deadline)
-		c.reader.Reset(c.socket)
-		c.writer.Reset(c.socket)
+	if c.socket != nil {
+		return nil
 	}
+	address := c.route.getAddress()
+	if c.socket = c.idleSockets[address]; c.socket == nil {
+		c.socket, err = c.route.dialNode(ctx, deadline)
+	}
+	delete(c.idleSockets, address)
+	c.reader.Reset(c.socket)
+	c.writer.Reset(c.socket)
 	return err
 }
 
