@@ -51,13 +51,18 @@ func (d *TransactionDecoder) DecodeTransaction() (Transaction, error) {
 	case errors.Is(err, io.EOF):
 		return Transaction{}, io.EOF
 	}
-	if semantic, found := errors.AsType[*json.SemanticError](err); found && errors.Is(err, json.ErrUnknownName) {
-		err = fmt.Errorf("unknown field %.128q", semantic.JSONPointer)
-	}
 	if err != nil {
-		return Transaction{}, fmt.Errorf("decode transaction %d: %w", d.count, err)
+		return Transaction{}, fmt.Errorf("decode transaction %d: %w", d.count, describeUnknownField(err))
 	}
 	return transaction, nil
+}
+
+// describeUnknownField replaces the JSON library's message, which names Go types.
+func describeUnknownField(err error) error {
+	if semantic, found := errors.AsType[*json.SemanticError](err); found && errors.Is(err, json.ErrUnknownName) {
+		return fmt.Errorf("unknown field %.128q", semantic.JSONPointer)
+	}
+	return err
 }
 
 func (d *TransactionDecoder) skipByteOrderMark() error {

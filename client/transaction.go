@@ -113,9 +113,17 @@ func (t *Transaction) estimateJSONBytes() int {
 // appendJSON encodes a valid transaction that has a request ID. It is written
 // without reflection because it runs once per commit.
 func (t *Transaction) appendJSON(buffer []byte) []byte {
-	buffer = appendString(append(slices.Grow(buffer, t.estimateJSONBytes()), `{"client_id":`...), t.RequestID.ClientID)
-	buffer = strconv.AppendUint(append(buffer, `,"request_number":`...), t.RequestID.Number, 10)
-	buffer = append(buffer, `,"conditions":[`...)
+	return t.appendContentJSON(t.RequestID.appendJSONPrefix(slices.Grow(buffer, t.estimateJSONBytes())))
+}
+
+// appendJSONPrefix starts a transaction's object, which appendContentJSON completes.
+func (id RequestID) appendJSONPrefix(buffer []byte) []byte {
+	buffer = appendString(append(buffer, `{"client_id":`...), id.ClientID)
+	return append(strconv.AppendUint(append(buffer, `,"request_number":`...), id.Number, 10), ',')
+}
+
+func (t *Transaction) appendContentJSON(buffer []byte) []byte {
+	buffer = append(buffer, `"conditions":[`...)
 	for index := range t.Conditions {
 		condition := &t.Conditions[index]
 		buffer = appendElementStart(buffer, index, condition.key)

@@ -1,18 +1,19 @@
 package api
 
-import "time"
+import (
+	"time"
+
+	"hubbard.example/ledgerkv/internal/transaction"
+)
 
 // Limits on a request. docs/api.md lists them.
 const (
-	maxKeyBytes      = 1 << 10
-	maxValueBytes    = 1 << 20
-	maxClientIDBytes = 128
-	// maxOperationCount bounds the conditions plus writes of a transaction.
-	maxOperationCount = 1000
-	// maxTransactionBytes bounds the decoded keys and values of a transaction.
-	maxTransactionBytes = 4 << 20
-	// maxTransactionBodyBytes leaves room for base64 and escape sequences.
-	maxTransactionBodyBytes = 8 << 20
+	maxKeyBytes             = transaction.MaxKeyBytes
+	maxValueBytes           = transaction.MaxValueBytes
+	maxClientIDBytes        = transaction.MaxClientIDBytes
+	maxOperationCount       = transaction.MaxOperationCount
+	maxTransactionBytes     = transaction.MaxContentBytes
+	maxTransactionBodyBytes = transaction.MaxJSONBytes
 	// maxReadBodyBytes holds maxItemCount keys of maxKeyBytes.
 	maxReadBodyBytes = 12 << 20
 	// maxHeaderBytes holds two keys of maxKeyBytes, fully percent-encoded.

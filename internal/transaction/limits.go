@@ -1,0 +1,14 @@
+package transaction
+
+// The limits of a client's request. docs/api.md lists them.
+const (
+	MaxKeyBytes      = 1 << 10
+	MaxValueBytes    = 1 << 20
+	MaxClientIDBytes = 128
+	// MaxOperationCount bounds the conditions plus writes.
+	MaxOperationCount = 1000
+	// MaxContentBytes bounds the decoded keys and values.
+	MaxContentBytes = 4 << 20
+	// MaxJSONBytes leaves room for base64 and escape sequences.
+	MaxJSONBytes = 8 << 20
+)
