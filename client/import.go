@@ -1,0 +1,155 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"hubbard.example/ledgerkv/internal/importfile"
+)
+
+// ImportMapping says how a file is read, and which of its columns form a write.
+// docs/import.md describes the fields.
+type ImportMapping = importfile.Options
+
+// ImportOptions configures an import. The zero value reads rows of key and value,
+// or transactions, from CSV or JSON.
+type ImportOptions struct {
+	Mapping ImportMapping
+	// KeyPrefix is prepended to every key.
+	KeyPrefix string
+	// IfAbsent refuses a row that writes a key which exists.
+	IfAbsent bool
+	// Name makes a new import of rows that were imported under another name.
+	Name string
+	// OnProgress, unless nil, is called often: first while the rows are counted, then while they execute.
+	OnProgress func(ImportResult)
+	// OnRefusal, unless nil, receives each row that counts as refused.
+	OnRefusal func(line int, failure *Error)
+}
+
+// ImportResult counts the rows of an import.
+type ImportResult struct {
+	// ClientID identifies the import in the ledger. It is empty until every row is read.
+	ClientID string `json:"client_id"`
+	RowCount int    `json:"row_count"`
+	// CommittedCount rows committed during this call.
+	CommittedCount int `json:"committed_count"`
+	// SkippedCount rows were executed by an earlier call, which reported their outcomes.
+	SkippedCount int `json:"skipped_count"`
+	// RefusedCount rows have a failed condition, or a request ID of their own that is expired or in use.
+	RefusedCount int `json:"refused_count"`
+}
+
+// GetFinishedCount returns the number of leading rows that need no further call.
+func (r ImportResult) GetFinishedCount() int {
+	return r.CommittedCount + r.SkippedCount + r.RefusedCount
+}
+
+// Import executes each row of a CSV or JSON file as one transaction, in order.
+// It first checks every row, copying it to a temporary file, and sends nothing
+// if one is invalid. A refused row does not end the import.
+//
+// The rows' request IDs follow from their content, so calling Import again as the
+// same principal, after any interruption, executes exactly the remaining rows.
+func (c *Client) Import(ctx context.Context, input io.Reader, options ImportOptions) (result ImportResult, err error) {
+	run := &importRun{options: options}
+	spool, err := createImportSpool(options.Name)
+	if err != nil {
+		return result, err
+	}
+	defer func() { err = errors.Join(err, spool.close()) }()
+	for row, err := range ReadImportRows(input, options) {
+		if err = cmp.Or(err, ctx.Err()); err == nil {
+			err = spool.appendRow(&row)
+		}
+		if err != nil {
+			return run.result, fmt.Errorf("%w; nothing was sent", err)
+		}
+		if run.result.RowCount++; run.result.RowCount%maxBatchTransactions == 0 {
+			run.reportProgress()
+		}
+	}
+	if run.result.RowCount == 0 {
+		return run.result, errors.New("the input holds no rows")
+	}
+	if run.result.ClientID, err = spool.finishWriting(); err == nil {
+		err = run.executeRows(ctx, c, spool)
+	}
+	return run.result, err
+}
+
+// importRun is the state of one call of Import.
+type importRun struct {
+	options ImportOptions
+	result  ImportResult
+	// committedBefore tells the rows of an earlier call from those of this one.
+	committedBefore TransactionID
+	// lines holds the line of each row that awaits its result.
+	lines   []int
+	failure error
+}
+
+func (r *importRun) reportProgress() {
+	if r.options.OnProgress != nil {
+		r.options.OnProgress(r.result)
+	}
+}
+
+// executeRows sends one batch at a time. A stream stops at the first row that has
+// no recorded outcome, and so does this loop: the executed rows are always a prefix
+// of the file, and an expired request number proves that its row was executed.
+func (r *importRun) executeRows(ctx context.Context, c *Client, spool *importSpool) error {
+	status, err := c.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	r.committedBefore = status.Committed
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream := &Stream{client: c, handleResult: func(result Result, err error) {
+		if r.failure == nil {
+			r.failure = r.countResult(result, err)
+		}
+		if r.failure != nil {
+			cancel()
+		}
+	}}
+	for r.failure == nil && r.result.GetFinishedCount() < r.result.RowCount {
+		r.reportProgress()
+		var batch []streamEntry
+		if batch, r.lines, err = spool.readBatch(); err != nil {
+			return err
+		}
+		if _, result := stream.executeBatch(ctx, batch); result.failure != nil && r.failure == nil {
+			result.failure.Outcome = ""
+			r.failure = fmt.Errorf("line %d: %w", r.lines[0], result.failure)
+		}
+	}
+	r.reportProgress()
+	return r.failure
+}
+
+// countResult returns an error if the row was not executed and could still be.
+func (r *importRun) countResult(result Result, err error) error {
+	line := r.lines[0]
+	failure, _ := errors.AsType[*Error](err)
+	isExpired := errors.Is(err, ErrRequestExpired)
+	switch {
+	case err == nil && result.TransactionID.Version > r.committedBefore.Version:
+		r.result.CommittedCount++
+	case err == nil, isExpired && result.RequestID.ClientID == r.result.ClientID:
+		r.result.SkippedCount++
+	case isExpired, errors.Is(err, ErrConditionFailed), errors.Is(err, ErrRequestConflict):
+		r.result.RefusedCount++
+		if r.options.OnRefusal != nil {
+			r.options.OnRefusal(line, failure)
+		}
+	default:
+		return fmt.Errorf("line %d: %w", line, err)
+	}
+	r.lines = r.lines[1:]
+	return nil
+}

@@ -1,0 +1,123 @@
+package client
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"hubbard.example/ledgerkv/internal/importfile"
+	"hubbard.example/ledgerkv/internal/transaction"
+)
+
+// ImportRow is the transaction of one row of a file.
+type ImportRow struct {
+	// Line is the line of the file on which the row starts.
+	Line        int
+	Transaction Transaction
+}
+
+// MarshalJSON returns the transaction in the form of the HTTP API.
+func (r ImportRow) MarshalJSON() ([]byte, error) {
+	if r.Transaction.RequestID.Number == 0 {
+		return r.Transaction.appendContentJSON([]byte("{")), nil
+	}
+	return r.Transaction.appendJSON(nil), nil
+}
+
+// ReadImportRows yields the rows that Import would execute, and ends after the
+// first error. A row's values are valid until the next row.
+func ReadImportRows(input io.Reader, options ImportOptions) iter.Seq2[ImportRow, error] {
+	return func(yield func(ImportRow, error) bool) {
+		for source, err := range importfile.ReadRows(input, options.Mapping) {
+			row := ImportRow{Line: source.Line}
+			if err == nil {
+				if row.Transaction, err = convertImportRow(source, options); err != nil {
+					err = fmt.Errorf("line %d: %w", row.Line, err)
+				}
+			}
+			if !yield(row, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+func convertImportRow(row importfile.Row, options ImportOptions) (converted Transaction, err error) {
+	if row.Transaction == nil {
+		converted.Writes = []Write{{Key: row.Key, Value: row.Value, Delete: row.Delete}}
+	} else if converted, err = decodeImportedTransaction(row.Transaction); err != nil {
+		return converted, err
+	}
+	for index := range converted.Conditions {
+		converted.Conditions[index].key = options.KeyPrefix + converted.Conditions[index].key
+	}
+	for index := range converted.Writes {
+		write := &converted.Writes[index]
+		if write.Key = options.KeyPrefix + write.Key; options.IfAbsent {
+			converted.Conditions = append(converted.Conditions, RequireAbsent(write.Key))
+		}
+	}
+	if failure := converted.validate(); failure != nil {
+		return converted, errors.New(failure.Message)
+	}
+	return converted, converted.checkLimits()
+}
+
+// decodeImportedTransaction also reads a line of `audit export`, whose request ID
+// belongs to another ledger and is dropped.
+func decodeImportedTransaction(text []byte) (Transaction, error) {
+	var body struct {
+		transactionBody
+		TransactionID jsontext.Value `json:"transaction_id"`
+		Time          jsontext.Value `json:"time"`
+		Principal     jsontext.Value `json:"principal"`
+	}
+	if err := json.Unmarshal(text, &body, json.RejectUnknownMembers(true)); err != nil {
+		return Transaction{}, describeUnknownField(err)
+	}
+	switch {
+	case body.TransactionID != nil && body.Time != nil && body.Principal != nil:
+		body.ClientID, body.RequestNumber = "", 0
+	case body.TransactionID != nil || body.Time != nil || body.Principal != nil:
+		return Transaction{}, errors.New("transaction_id, time and principal are accepted only together, in a line of audit export")
+	}
+	return body.convertToTransaction()
+}
+
+// checkLimits anticipates the refusals that use no request number, which an import must not meet.
+func (t *Transaction) checkLimits() error {
+	var err error
+	checkLimit := func(name string, actual, limit int) {
+		if actual > limit {
+			err = cmp.Or(err, fmt.Errorf("%s is %d, the limit is %d", name, actual, limit))
+		}
+	}
+	contentBytes := 0
+	checkOperand := func(key string, value []byte) {
+		checkLimit("the size of a key", len(key), transaction.MaxKeyBytes)
+		checkLimit("the size of a value", len(value), transaction.MaxValueBytes)
+		contentBytes += len(key) + len(value)
+	}
+	for _, condition := range t.Conditions {
+		checkOperand(condition.key, condition.value)
+	}
+	writtenKeys := map[string]bool{}
+	for _, write := range t.Writes {
+		if checkOperand(write.Key, write.Value); writtenKeys[write.Key] {
+			return fmt.Errorf("key %.64q is written twice", write.Key)
+		}
+		writtenKeys[write.Key] = true
+	}
+	if len(t.Writes) == 0 {
+		return errors.New("the transaction has no writes")
+	}
+	checkLimit("the size of client_id", len(t.RequestID.ClientID), transaction.MaxClientIDBytes)
+	checkLimit("the number of conditions and writes", len(t.Conditions)+len(t.Writes), transaction.MaxOperationCount)
+	checkLimit("the size of the keys and values", contentBytes, transaction.MaxContentBytes)
+	return err
+}

@@ -1,0 +1,162 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/text/encoding/htmlindex"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/time/rate"
+
+	"hubbard.example/ledgerkv/client"
+)
+
+const (
+	importBatchTimeout = 30 * time.Second
+	// importLogInterval separates the progress lines of an import whose standard error is not a terminal.
+	importLogInterval = 10 * time.Second
+)
+
+func newImportCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "import FILE",
+		Short: "Execute the rows of a CSV or JSON Lines file, exactly once",
+		Long: `Execute each row of FILE ("-" is standard input) as one transaction, in order.
+Every row is checked before the first is sent. After an interruption of any length,
+run the same command again: the rows that were executed are skipped.
+
+A row has the columns key and value, or those that the flags select. A JSON row
+may also be a transaction, or a line of "scan --json" or "audit export".
+Refused rows are printed with their line, and make the exit status 1.`,
+		Example: `  ledgerkv import containers.csv
+  ledgerkv import yard.csv --key-column container --key-prefix container/ --row-as-json --dry-run
+  ledgerkv import handoffs.jsonl`,
+		Args: cobra.ExactArgs(1),
+	}
+	flags := addClientFlags(command, importBatchTimeout)
+	var options client.ImportOptions
+	set, mapping := command.Flags(), &options.Mapping
+	set.StringVar(&mapping.KeyColumn, "key-column", "", "`name` of the column or JSON field that holds the key (default key)")
+	set.StringVar(&mapping.ValueColumn, "value-column", "", "`name` of the column or JSON field to store; the others are ignored")
+	set.BoolVar(&mapping.RowAsJSON, "row-as-json", false, "store the whole row as a JSON object")
+	set.StringSliceVar(&mapping.Columns, "columns", nil, "comma-separated column `names` of a CSV file without a header")
+	set.BoolVar(&mapping.TrimSpace, "trim-space", false, "remove the white space around each cell")
+	set.StringVar((*string)(&mapping.Format), "format", "", "csv or json (default: json if the file starts with { or [)")
+	set.StringVar(&options.KeyPrefix, "key-prefix", "", "`text` to prepend to every key")
+	set.BoolVar(&options.IfAbsent, "if-absent", false, "refuse a row whose key exists")
+	set.StringVar(&options.Name, "name", "", "execute rows again that were imported under another name or none")
+	encodingName := set.String("encoding", "utf-8", "encoding of a file without a byte order mark, such as windows-1252")
+	dryRun := set.Bool("dry-run", false, "print each row's transaction as JSON, and send nothing")
+
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		// The UTF-8 decoder would replace invalid bytes, which must be reported.
+		if encoding, err := htmlindex.Get(*encodingName); err != nil {
+			return newUsageError("--encoding is %q, expected a name such as utf-8, utf-16le or windows-1252", *encodingName)
+		} else if encoding != unicode.UTF8 {
+			mapping.Encoding = encoding
+		}
+		if err := mapping.Validate(); err != nil {
+			return usageError{err}
+		}
+		input, err := openInput(command, arguments[0])
+		if err != nil {
+			return err
+		}
+		defer input.Close()
+		if *dryRun {
+			printer := newResultPrinter(command.OutOrStdout(), true)
+			return printer.finishOutput(printImportRows(input, options, printer))
+		}
+		return flags.runWithClient(command, func(connection *client.Client, printer *resultPrinter) error {
+			return runImport(command, connection, input, options, printer)
+		})
+	}
+	return command
+}
+
+func printImportRows(input io.Reader, options client.ImportOptions, printer *resultPrinter) error {
+	for row, err := range client.ReadImportRows(input, options) {
+		if err != nil {
+			return err
+		}
+		printer.printJSON(row)
+	}
+	return nil
+}
+
+func runImport(command *cobra.Command, connection *client.Client, input io.Reader, options client.ImportOptions, printer *resultPrinter) error {
+	progress := newImportProgress(command.ErrOrStderr())
+	options.OnProgress = func(result client.ImportResult) {
+		// A rerun may no longer know a refusal, so its line must not wait in a buffer.
+		printer.err = errors.Join(printer.err, printer.Flush())
+		progress.printProgress(result)
+	}
+	options.OnRefusal = func(line int, failure *client.Error) {
+		progress.clearLine()
+		if printer.json {
+			printer.printJSON(map[string]any{"line": line, "result": convertFailureToJSON(failure)})
+			return
+		}
+		fmt.Fprintf(printer, "line %d: ", line)
+		printer.printFailure(failure)
+	}
+	result, err := connection.Import(command.Context(), input, options)
+	progress.clearLine()
+	switch {
+	case result.ClientID == "":
+		return err
+	case printer.json:
+		printer.printJSON(result)
+	default:
+		fmt.Fprintf(printer, "%d rows: %d committed, %d executed by an earlier run, %d refused (client ID %s)\n",
+			result.RowCount, result.CommittedCount, result.SkippedCount, result.RefusedCount, result.ClientID)
+	}
+	switch {
+	case err != nil:
+		return fmt.Errorf("%w; %d of %d rows are finished, and the same command continues the import", err, result.GetFinishedCount(), result.RowCount)
+	case result.RefusedCount > 0:
+		return fmt.Errorf("%d of %d rows were refused", result.RefusedCount, result.RowCount)
+	case result.SkippedCount == result.RowCount:
+		fmt.Fprintln(command.ErrOrStderr(), "These rows were imported before. To execute them again, add --name with a new name.")
+	}
+	return nil
+}
+
+// importProgress redraws one line on a terminal, and otherwise logs a line now and then.
+type importProgress struct {
+	output     io.Writer
+	isTerminal bool
+	throttle   rate.Sometimes
+}
+
+func newImportProgress(output io.Writer) *importProgress {
+	progress := &importProgress{output: output, isTerminal: isCharacterDevice(output)}
+	if progress.throttle.Interval = auditProgressInterval; !progress.isTerminal {
+		progress.throttle.Interval = importLogInterval
+	}
+	progress.throttle.Do(func() {}) // A short import prints no progress.
+	return progress
+}
+
+func (p *importProgress) printProgress(result client.ImportResult) {
+	p.throttle.Do(func() {
+		p.clearLine()
+		if finishedCount := result.GetFinishedCount(); result.ClientID == "" {
+			fmt.Fprintf(p.output, "checked %d rows", result.RowCount)
+		} else {
+			fmt.Fprintf(p.output, "finished %d of %d rows (%d%%)", finishedCount, result.RowCount, 100*finishedCount/result.RowCount)
+		}
+		if !p.isTerminal {
+			fmt.Fprintln(p.output)
+		}
+	})
+}
+
+func (p *importProgress) clearLine() {
+	if p.isTerminal {
+		fmt.Fprint(p.output, clearTerminalLine)
+	}
+}

@@ -1,0 +1,141 @@
+// Package importfile reads the rows of CSV and JSON files for an import.
+//
+// Invariant: a row is read as the file states it, or not at all. Whatever has
+// two readings is an error that names the line and the option that decides it.
+package importfile
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+const (
+	// maxRowBytes admits a 4 MiB transaction in which every byte is escaped.
+	maxRowBytes = 32 << 20
+	// sampleBytes at the start of a file decide its format and hold its header.
+	sampleBytes = 256 << 10
+)
+
+var errRowTooLarge = fmt.Errorf("the row exceeds %d bytes", maxRowBytes)
+
+// Format is the syntax of a file.
+type Format string
+
+// The formats. The zero value selects JSON if the file starts with { or [, and otherwise CSV.
+const (
+	FormatCSV  Format = "csv"
+	FormatJSON Format = "json"
+)
+
+// Options maps a file's columns, or the fields of its JSON objects, to writes.
+// By default a row has the columns key and one of value, value_base64 and delete.
+type Options struct {
+	Format Format
+	// Encoding applies to a file without a byte order mark. The default is UTF-8.
+	Encoding encoding.Encoding
+	// Columns names the columns of a CSV file that has no header.
+	Columns []string
+	// KeyColumn defaults to "key". Column names match in any case.
+	KeyColumn string
+	// ValueColumn selects the value; the other columns are then ignored.
+	ValueColumn string
+	// RowAsJSON stores the whole row as a JSON object.
+	RowAsJSON bool
+	// TrimSpace removes the white space around each cell.
+	TrimSpace bool
+}
+
+// Row is one write or, if Transaction is set, a transaction in the JSON form of the HTTP API.
+type Row struct {
+	Line        int
+	Key         string
+	Value       []byte
+	Delete      bool
+	Transaction []byte
+}
+
+// Validate refuses options that contradict each other.
+func (o Options) Validate() error {
+	switch {
+	case o.Format != "" && o.Format != FormatCSV && o.Format != FormatJSON:
+		return fmt.Errorf("--format is %q, expected %s or %s", o.Format, FormatCSV, FormatJSON)
+	case o.ValueColumn != "" && o.RowAsJSON:
+		return errors.New("--value-column and --row-as-json exclude each other")
+	}
+	return nil
+}
+
+// ReadRows yields the rows of input, and ends after the first error. A row's
+// byte slices are valid until the next row.
+func ReadRows(input io.Reader, options Options) iter.Seq2[Row, error] {
+	return func(yield func(Row, error) bool) {
+		errStopped := errors.New("the consumer stopped")
+		err := readRows(input, options, func(row Row) error {
+			if !yield(row, nil) {
+				return errStopped
+			}
+			return nil
+		})
+		if err != nil && !errors.Is(err, errStopped) {
+			yield(Row{}, err)
+		}
+	}
+}
+
+func readRows(input io.Reader, options Options, handleRow func(Row) error) error {
+	if err := options.Validate(); err != nil {
+		return err
+	}
+	var decoder transform.Transformer = transform.Nop
+	if options.Encoding != nil {
+		decoder = options.Encoding.NewDecoder()
+	}
+	text := bufio.NewReaderSize(transform.NewReader(input, unicode.BOMOverride(decoder)), sampleBytes)
+	sample, err := text.Peek(sampleBytes)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return err
+	}
+	content := bytes.TrimSpace(sample)
+	switch {
+	case len(content) == 0 && err != nil:
+		return nil
+	case bytes.HasPrefix(content, []byte("PK\x03\x04")):
+		return errors.New("the file is a zip archive or a spreadsheet workbook; save it as CSV")
+	case options.Format == FormatJSON, options.Format == "" && bytes.IndexAny(content, "{[") == 0:
+		if options.Columns != nil {
+			return errors.New("--columns applies to CSV, but the file is read as JSON")
+		}
+		return readJSONRows(text, bytes.HasPrefix(content, []byte("[")), options, handleRow)
+	default:
+		return readCSVRows(text, sample, options, handleRow)
+	}
+}
+
+// rowLimiter fails once more than maxRowBytes are read between two calls of startRow.
+type rowLimiter struct {
+	source    io.Reader
+	readBytes int
+}
+
+func (l *rowLimiter) startRow() { l.readBytes = 0 }
+
+func (l *rowLimiter) Read(buffer []byte) (int, error) {
+	if l.readBytes > maxRowBytes {
+		return 0, errRowTooLarge
+	}
+	readBytes, err := l.source.Read(buffer)
+	l.readBytes += readBytes
+	return readBytes, err
+}
+
+func newLineError(line int, err error) error {
+	return fmt.Errorf("line %d: %w", line, err)
+}
