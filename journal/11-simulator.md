@@ -22,23 +22,28 @@ A seed identifies a run only at one commit: any change to the schedule or the pr
 
 ## Results
 
-Seeds 1 to 20,000 pass at commit 7391236. On a loaded, shared machine a seed took about 0.1 CPU-seconds, and 12
-cores ran about 80 seeds a second with `GOGC=400`. The default batch of 200 seeds and the reproducibility tests took
-13 s on two cores. 600 seeds gave the same trace hash twice, and 60 passed under the race detector. No
-nondeterminism was found in product code. 100,000 seeds have not been run.
+Seeds 1 to 100,000 pass at commit b4c92e9: 0 failures, 9,714 CPU-seconds, under four minutes on seven separate
+8-core machines. They ran as 56 processes of 1,786 seeds each (the last 1,770):
 
-| Event in those 20,000 seeds | Count | Seeds |
+    go test -c -o simulation.test ./internal/simulation
+    GOMAXPROCS=2 GOGC=400 ./simulation.test -test.run 'TestRandomSchedules$' -test.v -test.timeout 1h -first-seed N -seed-count 1786
+
+At commit 7391236, the default batch of 200 seeds and the reproducibility tests took 13 s on two cores. 600 seeds gave
+the same trace hash twice, and 60 passed under the race detector. No nondeterminism was found in product code.
+
+| Event in the 100,000 seeds | Count | Seeds |
 |---|---|---|
-| Election, the first included | 98,186 | 20,000 |
-| Committed record | 2,888,107 | 20,000 |
-| Checked read | 1,043,960 | 20,000 |
-| Replicated record discarded by a rollback | 164,002 | 11,112 |
-| Prefetch completed after a rollback | 37,339 | 3,061 |
-| Kill; power loss | 83,640; 80,687 | 17,983; 17,717 |
-| Crash before a write; before a sync; before a rename | 7,833; 9,258; 898 | 5,807; 6,561; 876 |
-| Empty disk; old disk; corrupt WAL | 19,410; 12,352; 9,669 | 10,966; 7,865; 7,114 |
-| Completed catch-up | 15,482 | 7,468 |
-| Lowered floor | 531 | 189 |
+| Election, the first included | 493,628 | 100,000 |
+| Committed record | 14,459,076 | 100,000 |
+| Checked read | 5,220,266 | 100,000 |
+| Replicated record discarded by a rollback | 835,195 | 55,544 |
+| Prefetch completed after a rollback | 197,077 | 15,213 |
+| Kill; power loss | 417,795; 405,338 | 90,142; 88,563 |
+| Crash before a write; before a sync; before a rename | 39,198; 45,271; 4,706 | 29,055; 32,305; 4,523 |
+| Empty disk; old disk; corrupt WAL | 97,099; 62,256; 48,124 | 54,434; 39,213; 35,250 |
+| Completed catch-up | 83,035 | 38,596 |
+| Sealed chunk; snapshot point | 1,927,683; 160,702 | 84,663; 63,771 |
+| Lowered floor | 2,588 | 948 |
 
 ## Bug 1: a reboot and one lost disk left no leader, for good
 
