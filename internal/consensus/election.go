@@ -16,9 +16,7 @@ import (
 // explains. Successors then campaign in a fixed order, so votes do not split.
 // Timing here affects availability only.
 const (
-	// missedHeartbeatCount heartbeat intervals of silence cause suspicion.
-	missedHeartbeatCount = 5
-	// The timeout also covers twice the commit latency, and twice the worst
+	// The timeout is getSilenceTimeout plus twice the commit latency, and twice the worst
 	// recent lateness of the leader, which halves per latenessHalfLife. A silence
 	// beyond maxLateness is a fault: to learn from it would slow the next failover.
 	latenessHalfLife = 10 * time.Second
@@ -56,7 +54,7 @@ type heldVoteRequest struct {
 }
 
 func (e *electionTimer) getTimeout() time.Duration {
-	return missedHeartbeatCount*e.heartbeatInterval + 2*(e.commitLatency+e.lateness)
+	return getSilenceTimeout(e.heartbeatInterval) + 2*(e.commitLatency+e.lateness)
 }
 
 func (e *electionTimer) excusePause(pause time.Duration) {

@@ -11,12 +11,6 @@ import (
 )
 
 const (
-	// The leader announces its heartbeat interval, and followers scale their
-	// timeout by it. An idle cluster trades failover time for CPU.
-	busyHeartbeatInterval = 10 * time.Millisecond
-	idleHeartbeatInterval = 100 * time.Millisecond
-	idleDelay             = 10 * time.Second
-
 	// A leader that applies nothing for this long, while a follower does, hands over.
 	stalledDiskTimeout = time.Second
 	minTransferTimeout = 50 * time.Millisecond
@@ -25,7 +19,8 @@ const (
 type leadership struct {
 	heartbeatInterval time.Duration
 	heartbeatAt       time.Time
-	busyUntil         time.Time
+	slowdownAt        time.Time
+	sample            loadSample
 	followers         map[ledger.NodeID]followerContact
 
 	// One proposal at a time is timed, for the commit latency hint.
@@ -45,9 +40,11 @@ type followerContact struct {
 
 func (n *Node) startLeadership() {
 	n.leadership = leadership{
-		heartbeatInterval: busyHeartbeatInterval,
+		// The load is unknown, so the previous leader's interval continues.
+		heartbeatInterval: max(n.election.heartbeatInterval, busyHeartbeatInterval),
 		heartbeatAt:       n.now.Add(busyHeartbeatInterval),
-		busyUntil:         n.now.Add(idleDelay),
+		slowdownAt:        n.now.Add(slowdownDelay),
+		sample:            loadSample{startAt: n.now},
 		followers:         map[ledger.NodeID]followerContact{},
 		applyProgressAt:   n.now,
 		resigning:         n.leadership.resigning,
@@ -55,15 +52,12 @@ func (n *Node) startLeadership() {
 	n.election.leaderID, n.election.failedRoundCount = 0, 0
 }
 
-func (n *Node) recordProposal() {
+func (n *Node) recordProposal(payloadBytes int) {
 	state := &n.leadership
 	if state.timedIndex == 0 {
 		state.timedIndex, state.timedAt = n.lastPosition.Index, n.now
 	}
-	state.busyUntil = n.now.Add(idleDelay)
-	if state.heartbeatInterval != busyHeartbeatInterval {
-		state.heartbeatInterval, state.heartbeatAt = busyHeartbeatInterval, n.now
-	}
+	state.recordLoad(payloadBytes, n.now)
 }
 
 // advanceLeadership runs on the leader.
@@ -77,20 +71,9 @@ func (n *Node) advanceLeadership() time.Time {
 		state.applyProgressAt = n.now
 	}
 	n.advanceTransfer()
-	if n.now.Before(state.heartbeatAt) {
-		return state.heartbeatAt
+	if !n.now.Before(state.heartbeatAt) {
+		n.sendHeartbeat()
 	}
-
-	if n.now.After(state.busyUntil) {
-		state.heartbeatInterval = idleHeartbeatInterval
-	}
-	state.heartbeatAt = n.now.Add(state.heartbeatInterval)
-	n.replicatedIndex = n.lastPosition.Index
-	n.raft.WithProgress(func(_ uint64, _ raft.ProgressType, progress tracker.Progress) {
-		n.replicatedIndex = min(n.replicatedIndex, cluster.LogIndex(progress.Match))
-	})
-	n.raft.Tick()
-	n.refreshState()
 	return state.heartbeatAt
 }
 

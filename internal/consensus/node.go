@@ -240,7 +240,7 @@ func (n *Node) Propose(term ledger.Term, payload []byte) (cluster.LogIndex, erro
 	}
 	// Sending now lets followers work on this batch while the next is evaluated.
 	n.Flush()
-	n.recordProposal()
+	n.recordProposal(len(payload))
 	return n.lastPosition.Index, nil
 }
 

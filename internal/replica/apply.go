@@ -126,6 +126,7 @@ func (r *Replica) verifyCheckpoint(note []byte) error {
 
 func (r *Replica) completeApply(result *applyResult) {
 	r.applied, r.checkpoint = result.position, result.checkpoint
+	r.compaction.appliedAt = r.now
 	for _, flush := range result.flushes {
 		r.scheduleFlush(flush)
 	}
@@ -181,6 +182,7 @@ func (r *Replica) sealChunks() {
 func (r *Replica) scheduleFlush(flush *store.Flush) {
 	position := flush.GetPosition()
 	r.applier.pendingFlushes++
+	r.compaction.flushIndex, r.compaction.flushAt = position.Log.Index, r.now
 	r.scheduleDurableWrite(func() error {
 		if err := r.chunks.Sync(); err != nil {
 			return err

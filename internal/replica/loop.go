@@ -46,6 +46,7 @@ func (r *Replica) RunRound(now time.Time, wallTime ledger.Timestamp, events []st
 		r.advanceSequencer()
 		r.advanceReads()
 		r.advanceLedgerWrites()
+		r.shrinkLogIfIdle()
 		// Flush can step Raft and confirm reads, which the steps above must see.
 		before := r.consensus.GetState()
 		r.consensus.Flush()
@@ -137,6 +138,7 @@ func (r *Replica) advanceSequencer() {
 	r.sequencer.ReleaseCommittedBatches(r.observed.CommitIndex)
 	r.sendReplies()
 	r.advanceCheckpoints()
+	r.requestFlushIfDue()
 	dueAt, err := r.sequencer.Advance(r.now, r.wallTime, r.applied.Log.Index, !r.observed.Transferring)
 	r.wakeBy(dueAt)
 	r.sendReplies()

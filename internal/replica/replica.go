@@ -82,6 +82,7 @@ type Replica struct {
 	checkpoint ledger.Checkpoint
 
 	applier    applier
+	compaction compaction
 	reads      readQueue
 	signatures signatureCollector
 }
@@ -117,6 +118,7 @@ func Open(options Options, now time.Time) (_ *Replica, err error) {
 	if err != nil {
 		return nil, err
 	}
+	r.compaction = compaction{appliedAt: now, flushIndex: r.applied.Log.Index, flushAt: now}
 	r.consensus, err = consensus.NewNode(consensus.Options{
 		NodeID:      r.nodeID,
 		MemberIDs:   r.genesis.GetMemberIDs(),

@@ -29,7 +29,7 @@ func (s *speculation) startBatch(genesis *ledger.Genesis, term ledger.Term, wall
 		state:   s,
 		genesis: genesis,
 		batch: transaction.Batch{
-			BatchHeader: transaction.BatchHeader{Term: term, FirstVersion: s.lastVersion + 1, Time: s.time, RequestsSignature: s.signaturesRequested},
+			BatchHeader: transaction.BatchHeader{Term: term, FirstVersion: s.lastVersion + 1, Time: s.time, RequestsSignature: s.signaturesRequested, RequestsFlush: s.flushRequested},
 			Frames:      b.batch.Frames[:0],
 			Decisions:   b.batch.Decisions[:0],
 		},
@@ -42,12 +42,12 @@ func (s *speculation) startBatch(genesis *ledger.Genesis, term ledger.Term, wall
 	if s.checkpointNote != nil {
 		b.appendRecord(&ledger.Record{Kind: ledger.KindCheckpoint, Payload: s.checkpointNote})
 	}
-	s.signaturesRequested, s.checkpointNote = false, nil
+	s.signaturesRequested, s.flushRequested, s.checkpointNote = false, false, nil
 	return b
 }
 
 func (b *batchBuilder) isEmpty() bool {
-	return b.batch.RecordCount == 0 && len(b.batch.Decisions) == 0 && !b.batch.RequestsSignature
+	return b.batch.RecordCount == 0 && len(b.batch.Decisions) == 0 && !b.batch.RequestsSignature && !b.batch.RequestsFlush
 }
 
 func (b *batchBuilder) isFull() bool {

@@ -144,6 +144,11 @@ func (s *Sequencer) RequestSignatures() {
 	s.speculation.signaturesRequested = true
 }
 
+// RequestFlush makes the next batch a flush point. The sequencer must be active.
+func (s *Sequencer) RequestFlush() {
+	s.speculation.flushRequested = true
+}
+
 // AddCheckpoint makes the next batch record a majority-signed note. The
 // sequencer must be active.
 func (s *Sequencer) AddCheckpoint(note []byte) {

@@ -38,6 +38,7 @@ type speculation struct {
 	readyRequestCount int
 
 	signaturesRequested bool
+	flushRequested      bool
 	checkpointNote      []byte
 
 	// builder is kept for its buffers.
@@ -89,7 +90,7 @@ func newSpeculation(base Base) *speculation {
 }
 
 func (s *speculation) hasWork() bool {
-	return len(s.ready) > 0 || s.signaturesRequested || s.checkpointNote != nil
+	return len(s.ready) > 0 || s.signaturesRequested || s.flushRequested || s.checkpointNote != nil
 }
 
 func (s *speculation) addProposedBatch(batch *pendingBatch, index cluster.LogIndex, payloadBytes int, now time.Time) {

@@ -58,7 +58,8 @@ func (s *Store) ApplyEntry(position cluster.LogPosition, batch *transaction.Batc
 
 	clear(staged.writes)
 	s.unflushedBytes += computeCostBytes(batch)
-	if !staged.isSnapshot && s.unflushedBytes < s.options.FlushBytes {
+	isRequested := batch != nil && batch.RequestsFlush
+	if !staged.isSnapshot && !isRequested && s.unflushedBytes < s.options.FlushBytes {
 		return nil, nil
 	}
 	return s.freezeMemtable(staged.isSnapshot), nil

@@ -28,6 +28,8 @@ type BatchHeader struct {
 	Time         ledger.Timestamp
 	// RequestsSignature asks each replica to sign its tree root after this batch.
 	RequestsSignature bool
+	// RequestsFlush makes the end of this batch a flush point.
+	RequestsFlush bool
 }
 
 // Batch is the payload of one Raft entry. A snapshot record ends its batch.
@@ -46,7 +48,7 @@ func (b *Batch) Encode() []byte {
 	buffer = AppendID(buffer, ledger.TransactionID{Term: b.Term, Version: b.FirstVersion})
 	buffer = codec.AppendUvarint(buffer, b.RecordCount)
 	buffer = codec.AppendUvarint(buffer, b.Time)
-	buffer = codec.AppendBool(buffer, b.RequestsSignature)
+	buffer = codec.AppendBool(codec.AppendBool(buffer, b.RequestsSignature), b.RequestsFlush)
 	buffer = codec.AppendBytes(buffer, b.Frames)
 	buffer = codec.AppendUvarint(buffer, len(b.Decisions))
 	for _, decision := range b.Decisions {
@@ -71,6 +73,7 @@ func (b *Batch) Decode(payload []byte) error {
 		RecordCount:       decoder.ReadCount(ledger.FrameHeaderBytes),
 		Time:              ledger.Timestamp(decoder.ReadUvarint()),
 		RequestsSignature: decoder.ReadBool(),
+		RequestsFlush:     decoder.ReadBool(),
 	}
 	b.Frames = decoder.ReadBytes()
 	b.Decisions = b.Decisions[:0]

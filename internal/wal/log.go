@@ -115,6 +115,9 @@ type Log struct {
 	// groupBuffer is reused by Append.
 	groupBuffer []byte
 
+	// maintenanceMutex excludes Shrink during Trim and PrepareSpare.
+	maintenanceMutex sync.Mutex
+
 	// fileMutex is read-locked during a read from a segment, and write-locked,
 	// without I/O, to remove segments. It is acquired before mutex.
 	fileMutex sync.RWMutex

@@ -27,12 +27,11 @@ func (l *Log) NeedsSpare() bool {
 // caller must call PrepareSpare when NeedsSpare reports true. If the file cannot
 // be filled, it is removed and the log remains writable.
 func (l *Log) PrepareSpare() error {
+	l.maintenanceMutex.Lock()
+	defer l.maintenanceMutex.Unlock()
 	l.mutex.Lock()
 	err, spareCount, sizeBytes := l.writeErr, l.getSpareCountLocked(), l.getNextSegmentBytesLocked()
-	number := uint64(1)
-	for _, segment := range l.segments {
-		number = max(number, segment.number+1)
-	}
+	number := l.getNextSegmentNumberLocked()
 	l.mutex.Unlock()
 	if err != nil || spareCount > 0 {
 		return err
@@ -48,6 +47,8 @@ func (l *Log) PrepareSpare() error {
 // and drops entries above replicatedIndex only while the log, without spares,
 // exceeds retentionBytes.
 func (l *Log) Trim(durableIndex, replicatedIndex cluster.LogIndex, retentionBytes int64) error {
+	l.maintenanceMutex.Lock()
+	defer l.maintenanceMutex.Unlock()
 	spares, obsolete, err := l.detachPrefix(durableIndex, replicatedIndex, retentionBytes)
 	if err != nil || len(spares)+len(obsolete) == 0 {
 		return err
@@ -160,6 +161,14 @@ func (l *Log) commitManifest(newSpares, obsolete []*segment) error {
 		err = errors.Join(err, l.deleteSegment(segment))
 	}
 	return err
+}
+
+func (l *Log) getNextSegmentNumberLocked() uint64 {
+	number := uint64(1)
+	for _, segment := range l.segments {
+		number = max(number, segment.number+1)
+	}
+	return number
 }
 
 func (l *Log) getSpareCountLocked() int {
