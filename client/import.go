@@ -72,9 +72,6 @@ func (c *Client) Import(ctx context.Context, input io.Reader, options ImportOpti
 			run.reportProgress()
 		}
 	}
-	if run.result.RowCount == 0 {
-		return run.result, errors.New("the input holds no rows")
-	}
 	if run.result.ClientID, err = spool.finishWriting(); err == nil {
 		err = run.executeRows(ctx, c, spool)
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"unicode/utf8"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -21,12 +22,18 @@ type ImportRow struct {
 	Transaction Transaction
 }
 
-// MarshalJSON returns the transaction in the form of the HTTP API.
+// MarshalJSON returns the transaction in the form of the HTTP API, with text values as text.
 func (r ImportRow) MarshalJSON() ([]byte, error) {
-	if r.Transaction.RequestID.Number == 0 {
-		return r.Transaction.appendContentJSON([]byte("{")), nil
+	buffer := []byte("{")
+	if id := r.Transaction.RequestID; id.Number != 0 {
+		buffer = id.appendJSONPrefix(nil)
 	}
-	return r.Transaction.appendJSON(nil), nil
+	return r.Transaction.appendContentJSON(buffer, func(buffer, value []byte) []byte {
+		if !utf8.Valid(value) {
+			return appendValue(buffer, value)
+		}
+		return appendString(append(buffer, `"value":`...), string(value))
+	}), nil
 }
 
 // ReadImportRows yields the rows that Import would execute, and ends after the

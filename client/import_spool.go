@@ -60,7 +60,7 @@ func (s *importSpool) appendRow(row *ImportRow) error {
 	hashedOffset := len(record)
 	record = codec.AppendUvarint(codec.AppendBytes(record, id.ClientID), id.Number)
 	contentOffset := len(record)
-	record = append(row.Transaction.appendContentJSON(record), '\n')
+	record = append(row.Transaction.appendContentJSON(record, appendValue), '\n')
 	if jsonBytes, limit := len(record)-contentOffset, transaction.MaxJSONBytes-maxRequestIDJSONBytes; jsonBytes > limit {
 		return fmt.Errorf("line %d: the size of the transaction as JSON is %d, the limit is %d", row.Line, jsonBytes, limit)
 	}

@@ -113,7 +113,7 @@ func (t *Transaction) estimateJSONBytes() int {
 // appendJSON encodes a valid transaction that has a request ID. It is written
 // without reflection because it runs once per commit.
 func (t *Transaction) appendJSON(buffer []byte) []byte {
-	return t.appendContentJSON(t.RequestID.appendJSONPrefix(slices.Grow(buffer, t.estimateJSONBytes())))
+	return t.appendContentJSON(t.RequestID.appendJSONPrefix(slices.Grow(buffer, t.estimateJSONBytes())), appendValue)
 }
 
 // appendJSONPrefix starts a transaction's object, which appendContentJSON completes.
@@ -122,14 +122,14 @@ func (id RequestID) appendJSONPrefix(buffer []byte) []byte {
 	return append(strconv.AppendUint(append(buffer, `,"request_number":`...), id.Number, 10), ',')
 }
 
-func (t *Transaction) appendContentJSON(buffer []byte) []byte {
+func (t *Transaction) appendContentJSON(buffer []byte, encodeValue func(buffer, value []byte) []byte) []byte {
 	buffer = append(buffer, `"conditions":[`...)
 	for index := range t.Conditions {
 		condition := &t.Conditions[index]
 		buffer = appendElementStart(buffer, index, condition.key)
 		switch condition.kind {
 		case valueEquals:
-			buffer = appendValue(buffer, condition.value)
+			buffer = encodeValue(buffer, condition.value)
 		case transactionIDEquals:
 			buffer = appendString(append(buffer, `"transaction_id":`...), condition.id.String())
 		case keyExists, keyAbsent:
@@ -143,7 +143,7 @@ func (t *Transaction) appendContentJSON(buffer []byte) []byte {
 		if write.Delete {
 			buffer = append(buffer, `"delete":true`...)
 		} else {
-			buffer = appendValue(buffer, write.Value)
+			buffer = encodeValue(buffer, write.Value)
 		}
 		buffer = append(buffer, '}')
 	}

@@ -3,12 +3,14 @@ package importfile
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
 	"strings"
+	"unicode"
 	"unicode/utf8"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -16,6 +18,8 @@ import (
 
 // separators is in order of preference, for a header that has a single column.
 const separators = ",;\t|"
+
+var totalLabels = []string{"total", "totals", "subtotal", "grand total", "sum"}
 
 // csvLayout says where a file's table starts and how it is written.
 type csvLayout struct {
@@ -175,7 +179,21 @@ func (t *csvTable) convertCells(cells []string) (Row, error) {
 	if t.options.RowAsJSON {
 		row.Value = t.encodeObject(cells)
 	}
-	return row, err
+	return row, cmp.Or(err, checkKey(row.Key, cells))
+}
+
+// checkKey refuses what is more often a spreadsheet's artefact than a key: the ledger cannot forget it.
+func checkKey(key string, cells []string) error {
+	isTotal := slices.ContainsFunc(totalLabels, func(label string) bool { return strings.EqualFold(label, key) })
+	switch {
+	case trimCell(key) != key:
+		return fmt.Errorf("key %.64q starts or ends with white space; --trim-space removes it", key)
+	case strings.ContainsFunc(key, unicode.IsControl):
+		return fmt.Errorf("key %.64q contains a control character; if that is intended, import the row from JSON", key)
+	case isTotal && slices.Contains(cells, ""):
+		return fmt.Errorf("key %q and an empty cell suggest a row of totals; remove it, or import it from JSON", key)
+	}
+	return nil
 }
 
 // encodeObject returns the named cells as JSON strings, in the file's order.

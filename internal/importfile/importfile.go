@@ -78,12 +78,17 @@ func (o Options) Validate() error {
 func ReadRows(input io.Reader, options Options) iter.Seq2[Row, error] {
 	return func(yield func(Row, error) bool) {
 		errStopped := errors.New("the consumer stopped")
+		isEmpty := true
 		err := readRows(input, options, func(row Row) error {
+			isEmpty = false
 			if !yield(row, nil) {
 				return errStopped
 			}
 			return nil
 		})
+		if err == nil && isEmpty {
+			err = errors.New("the input holds no rows")
+		}
 		if err != nil && !errors.Is(err, errStopped) {
 			yield(Row{}, err)
 		}

@@ -60,9 +60,9 @@ func newMapping(columns []string, options Options) (mapping, error) {
 	for index, column := range columns {
 		// The output of scan and get can be imported as it is.
 		isIgnored := trimCell(column) == "" || column == "read_at" || (column == "transaction_id" && slices.Contains(columns, "read_at"))
-		isAmbiguous = isAmbiguous || !(isIgnored || slices.Contains([]int{m.key, m.value, m.base64, m.deleted}, index))
+		isAmbiguous = isAmbiguous || (!isIgnored && !slices.Contains([]int{m.key, m.value, m.base64, m.deleted}, index))
 	}
-	if isAmbiguous {
+	if isAmbiguous && err == nil {
 		return m, fmt.Errorf("the columns are %s; store one of them with --value-column, or all with --row-as-json", formatColumns(columns))
 	}
 	return m, err
@@ -84,11 +84,8 @@ func (m *mapping) convertCells(cells []string) (row Row, err error) {
 		}
 		return cells[index]
 	}
-	switch row.Key = getCell(m.key); {
-	case row.Key == "":
+	if row.Key = getCell(m.key); row.Key == "" {
 		return row, fmt.Errorf("column %q is empty", m.options.getKeyColumn())
-	case trimCell(row.Key) != row.Key:
-		return row, fmt.Errorf("key %.64q starts or ends with white space; --trim-space removes it", row.Key)
 	}
 	if flag := getCell(m.deleted); flag != "" {
 		if row.Delete, err = strconv.ParseBool(flag); err != nil {

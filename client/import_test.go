@@ -1,0 +1,58 @@
+package client
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// A release that derives another client ID would repeat the rows of an import that an older one began.
+func TestImportClientIDIsStable(t *testing.T) {
+	spool, err := createImportSpool("name")
+	require.NoError(t, err)
+	defer func() { require.NoError(t, spool.close()) }()
+	const rows = `{"key":"a","value":"é"} {"key":"b","delete":true}
+		{"client_id":"gate","request_number":7,"conditions":[{"key":"a","transaction_id":"2.3"}],"writes":[{"key":"a","value":"x"}]}`
+	for row, err := range ReadImportRows(strings.NewReader(rows), ImportOptions{IfAbsent: true}) {
+		require.NoError(t, err)
+		require.NoError(t, spool.appendRow(&row))
+	}
+	clientID, err := spool.finishWriting()
+	require.NoError(t, err)
+	require.Equal(t, "import.1afd4bf514ba914ec4dca5e3", clientID)
+
+	batch, lines, err := spool.readBatch()
+	require.NoError(t, err)
+	require.Equal(t, []int{1, 1, 2}, lines)
+	require.Equal(t, RequestID{ClientID: clientID, Number: 2}, batch[1].requestID)
+	require.Equal(t, RequestID{ClientID: "gate", Number: 7}, batch[2].requestID)
+}
+
+func TestImportSendsNothingIfARowIsInvalid(t *testing.T) {
+	connection, _ := startAPINodes(t, nil)
+	formatWrites := func(count, valueBytes int) string {
+		writes := make([]string, count)
+		for index := range writes {
+			writes[index] = fmt.Sprintf(`{"key":"%d","value":%q}`, index, strings.Repeat("x", valueBytes))
+		}
+		return `{"writes":[` + strings.Join(writes, ",") + "]}"
+	}
+	for _, test := range [][2]string{
+		{formatWrites(0, 0), "has no writes"},
+		{formatWrites(1001, 0), "conditions and writes is 1001"},
+		{formatWrites(1, 1<<20+1), "size of a value is 1048577"},
+		{formatWrites(4, 1<<20), "size of the keys and values"},
+		{`{"key":"` + strings.Repeat("k", 1025) + `","value":""}`, "size of a key is 1025"},
+		{`{"writes":[{"key":"a","value":""},{"key":"a","delete":true}]}`, "written twice"},
+		{`{"condition":[],"writes":[{"key":"a","value":""}]}`, `unknown field "/condition"`},
+		{`{"transaction_id":"2.3","writes":[{"key":"a","value":""}]}`, "only together"},
+	} {
+		_, err := connection.Import(t.Context(), strings.NewReader("{\"key\":\"first\",\"value\":\"\"}\n"+test[0]), ImportOptions{})
+		require.ErrorContains(t, err, "line 2: ")
+		require.ErrorContains(t, err, test[1])
+	}
+	_, err := connection.Get(t.Context(), "first")
+	require.ErrorIs(t, err, ErrNotFound)
+}

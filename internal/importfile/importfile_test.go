@@ -1,0 +1,175 @@
+package importfile
+
+import (
+	"bytes"
+	"encoding/csv"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"testing/iotest"
+	"unicode/utf8"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/charmap"
+	"golang.org/x/text/encoding/unicode"
+)
+
+// formatRows returns one "key=value" per row, and the rows' lines.
+func formatRows(input io.Reader, options Options) (rows []string, lines []int, err error) {
+	for row, err := range ReadRows(input, options) {
+		switch lines = append(lines, row.Line); {
+		case err != nil:
+			return nil, nil, err
+		case row.Transaction != nil:
+			rows = append(rows, string(row.Transaction))
+		case row.Delete:
+			rows = append(rows, "delete "+row.Key)
+		default:
+			rows = append(rows, row.Key+"="+string(row.Value))
+		}
+	}
+	return rows, lines, nil
+}
+
+func encodeText(t *testing.T, target encoding.Encoding, text string) string {
+	encoded, err := target.NewEncoder().String(text)
+	require.NoError(t, err)
+	return encoded
+}
+
+func TestSavedFormsGiveTheSameRows(t *testing.T) {
+	const clean = "key,value\na,\"Müller, Söhne\"\nb,007\n"
+	for name, test := range map[string]struct {
+		text    string
+		options Options
+	}{
+		"clean":            {text: clean},
+		"BOM and CRLF":     {text: "\ufeff" + strings.ReplaceAll(clean, "\n", "\r\n")},
+		"CR":               {text: strings.ReplaceAll(clean, "\n", "\r")},
+		"UTF-16":           {text: encodeText(t, unicode.UTF16(unicode.LittleEndian, unicode.UseBOM), clean)},
+		"Windows-1252":     {encodeText(t, charmap.Windows1252, clean), Options{Encoding: charmap.Windows1252}},
+		"semicolons":       {text: "sep=;\nKEY;Value\na;Müller, Söhne\nb;007"},
+		"tabs":             {text: "value\tkey\nMüller, Söhne\ta\n007\tb\n"},
+		"title, padding":   {text: "Yard list,,,\n,,,\n,key,value,\n,a,\"Müller, Söhne\",\n\n,,,\n,b,007,\n,,,\n"},
+		"spaces":           {"key | value\n a | Müller, Söhne\n b | 007\n", Options{TrimSpace: true}},
+		"no header":        {"a;Müller, Söhne;x\nb;007;y\n", Options{Columns: []string{"key", "value", "note"}, ValueColumn: "value"}},
+		"other names":      {"box,note,holder\na,x,\"Müller, Söhne\"\nb,y,007\n", Options{KeyColumn: "box", ValueColumn: "holder"}},
+		"base64":           {text: "key,value,value_base64\na,\"Müller, Söhne\",\nb,,MDA3\n"},
+		"JSON Lines":       {text: "\ufeff{\"key\":\"a\",\"value\":\"M\\u00fcller, Söhne\"}\r\n\r\n{\"value_base64\":\"MDA3\",\"key\":\"b\"}"},
+		"JSON array":       {text: "[\n {\"key\": \"a\",\n  \"value\": \"Müller, Söhne\"},\n {\"key\": \"b\", \"value\": \"007\"}\n]\n"},
+		"output of a scan": {text: `{"key":"a","value":"Müller, Söhne","transaction_id":"2.3","read_at":"2.9"} {"key":"b","value":"007"}`},
+	} {
+		rows, _, err := formatRows(iotest.OneByteReader(strings.NewReader(test.text)), test.options)
+		require.NoError(t, err, name)
+		require.Equal(t, []string{"a=Müller, Söhne", "b=007"}, rows, name)
+	}
+}
+
+func TestRowsHaveTheirLinesAndValues(t *testing.T) {
+	for _, test := range []struct {
+		text          string
+		options       Options
+		expectedRows  []string
+		expectedLines []int
+	}{
+		{"title\n\nkey,value,delete\na,\"1\n2\",\n\nb,,TRUE\n", Options{}, []string{"a=1\n2", "delete b"}, []int{4, 7}},
+		{"id,kg\n7,\"1,5\"\n", Options{KeyColumn: "id", RowAsJSON: true}, []string{`7={"id":"7","kg":"1,5"}`}, []int{2}},
+		{"\n{\"id\": 7, \"kg\": 1.50, \"x\": null}", Options{KeyColumn: "id", RowAsJSON: true}, []string{`7={"id":7,"kg":1.50,"x":null}`}, []int{2}},
+		{"{\"key\":\" a\",\n\"value\":[1, 2]}\n\n{\"key\":\"b\",\"delete\":true}\n{\"writes\":[]}", Options{}, []string{" a=[1,2]", "delete b", `{"writes":[]}`}, []int{1, 4, 5}},
+	} {
+		rows, lines, err := formatRows(strings.NewReader(test.text), test.options)
+		require.NoError(t, err, test.text)
+		require.Equal(t, test.expectedRows, rows)
+		require.Equal(t, test.expectedLines, lines)
+	}
+}
+
+func TestAmbiguousInputNamesItsCause(t *testing.T) {
+	for text, expectedMessage := range map[string]string{
+		"":                                  "holds no rows",
+		"key,value\n":                       "holds no rows",
+		"PK\x03\x04":                        "save it as CSV",
+		"a,1\nb,2\n":                        "--columns",
+		"key,value,note\na,1,x\n":           `line 1: the columns are ["key" "value" "note"]`,
+		"key,value,Value\na,1,2\n":          `two columns are named "value"`,
+		"key, value\na, 1\n":                "line 1: column \" value\" starts with a space",
+		"key,value\na\u00a0,1\n":            "line 2: key \"a\\u00a0\" starts or ends with white space",
+		"key,value\na\x00,1\n":              "control character",
+		"key,value\na,M\xfcller\n":          "line 2: the text is not UTF-8",
+		"key,value\na,1\nb\n":               "line 3: the row has 1 cells, expected 2",
+		"key,value\na,1,5\n":                "line 2: the row has 3 cells, expected 2",
+		"key,,value\na,x,1\n":               "column 2 holds \"x\" but has no name",
+		"key,value\na,1\nkey,value\n":       "line 3: the row repeats the header",
+		"key,value\na,1\nTotal,\n":          "row of totals",
+		"key,value\n,1\n":                   `line 2: column "key" is empty`,
+		"x\nkey,value\na,\"1\nb,2\n":        `line 3: extraneous or missing "`,
+		"key,value,delete\na,1,true\n":      "more than one of",
+		"key,delete\na,no\n":                `delete is "no"`,
+		`{"key":"a","delete":false}`:        "has no value",
+		`{"key":"a","value":null}`:          `field "value" is null`,
+		`{"key":"a","vaule":"1"}`:           `["key" "vaule"]`,
+		`{"key":"a","key":"b","value":"1"}`: "duplicate",
+		`[["a","1"]]`:                       "expected a JSON object",
+		`[{"key":"a","value":"1"}`:          "unexpected EOF",
+		"{\"key\":\"a\",\"value\":1}\n{\"k": "line 2: invalid JSON",
+	} {
+		_, _, err := formatRows(strings.NewReader(text), Options{})
+		require.ErrorContains(t, err, expectedMessage, "%q", text)
+	}
+}
+
+type endlessReader struct{}
+
+func (endlessReader) Read(buffer []byte) (int, error) {
+	return copy(buffer, bytes.Repeat([]byte("x"), len(buffer))), nil
+}
+
+func TestEndlessRowIsRefused(t *testing.T) {
+	for _, start := range []string{"key,value\na,\"", `{"key":"a","value":"`} {
+		_, _, err := formatRows(io.MultiReader(strings.NewReader(start), endlessReader{}), Options{})
+		require.ErrorIs(t, err, errRowTooLarge, start)
+	}
+}
+
+func TestRandomTablesSurviveCSV(t *testing.T) {
+	alphabet := []rune("ab ,;|\t\"\n'=é曹")
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		var text bytes.Buffer
+		writer := csv.NewWriter(&text)
+		writer.Comma, writer.UseCRLF = rune(separators[random.IntN(len(separators))]), random.IntN(2) == 0
+		records, expected := [][]string{{"key", "value"}}, []string{}
+		for index := range 1 + random.IntN(20) {
+			value := make([]rune, random.IntN(10))
+			for offset := range value {
+				value[offset] = alphabet[random.IntN(len(alphabet))]
+			}
+			records = append(records, []string{fmt.Sprint(index), string(value)})
+			expected = append(expected, fmt.Sprint(index, "=", string(value)))
+		}
+		require.NoError(t, writer.WriteAll(records))
+		actual, _, err := formatRows(&text, Options{})
+		require.NoError(t, err, "seed %d", seed)
+		require.Equal(t, expected, actual, "seed %d", seed)
+	}
+}
+
+func FuzzReadRows(f *testing.F) {
+	for _, text := range []string{"key,value\na,\"b\"\n", "\xff\xfek\x00e\x00y\x00", "sep=;\r,key;x\r1;2", `[{"key":1,"value":{}}]`, `{"writes":[]}`} {
+		f.Add(text, false)
+		f.Add(text, true)
+	}
+	f.Fuzz(func(t *testing.T, text string, rowAsJSON bool) {
+		previousLine := 1
+		for row, err := range ReadRows(strings.NewReader(text), Options{RowAsJSON: rowAsJSON}) {
+			if err == nil {
+				require.True(t, row.Transaction != nil || (row.Key != "" && utf8.ValidString(row.Key)), "%+v", row)
+				require.GreaterOrEqual(t, row.Line, previousLine)
+				previousLine = row.Line
+			}
+		}
+	})
+}
