@@ -11,6 +11,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"hubbard.example/ledgerkv/internal/access"
 	"hubbard.example/ledgerkv/internal/cluster"
 	"hubbard.example/ledgerkv/internal/transaction"
 	"hubbard.example/ledgerkv/ledger"
@@ -50,4 +51,7 @@ type Options struct {
 	// LoopbackOnly states that the listener is on loopback. The server then
 	// refuses any other Host header, which prevents DNS rebinding.
 	LoopbackOnly bool
+	// Principals authenticates requests. If it is nil, every request is access.Anonymous.
+	// The Backend updates it before a read can observe the version of a change.
+	Principals *access.Table
 }

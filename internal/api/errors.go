@@ -32,6 +32,7 @@ var (
 	codeTooLarge           = &errorCode{"too_large", http.StatusRequestEntityTooLarge, outcomeRefused}
 	codeOverloaded         = &errorCode{"overloaded", http.StatusTooManyRequests, outcomeNotSubmitted}
 	codeUnavailable        = &errorCode{"unavailable", http.StatusServiceUnavailable, outcomeNotSubmitted}
+	codeUnauthenticated    = &errorCode{"unauthenticated", http.StatusUnauthorized, outcomeNotSubmitted}
 	codePermissionDenied   = &errorCode{"permission_denied", http.StatusForbidden, outcomeNotSubmitted}
 	codeRequestConflict    = &errorCode{"request_conflict", http.StatusUnprocessableEntity, outcomeNotSubmitted}
 	codeNotFound           = &errorCode{"not_found", http.StatusNotFound, outcomeNotSubmitted}
@@ -72,12 +73,13 @@ var errInternal = newError(codeInternal, "internal error; the node's log has the
 
 // resultErrors holds the results whose error does not depend on the request.
 var resultErrors = map[transaction.ResultCode]*apiError{
-	transaction.RequestConflict: newError(codeRequestConflict, "this client_id and request_number were used for a transaction with other content"),
-	transaction.RequestExpired:  newError(codeRequestExpired, "the outcome of this client_id and request_number is no longer retained; the request was not executed again"),
-	transaction.Overloaded:      newError(codeOverloaded, "too many requests are in flight; send the same request again"),
-	transaction.Unavailable:     newError(codeUnavailable, "this node is not serving, or reached no leader in time; send the same request again to any node"),
-	transaction.Timeout:         newError(codeTimeout, "the transaction was not decided within the timeout; send the same request again to learn its outcome"),
-	transaction.QuorumLost:      newError(codeQuorumLost, "the majority was lost after submission; send the same request again to learn its outcome"),
+	transaction.RequestConflict:  newError(codeRequestConflict, "this client_id and request_number were used for a transaction with other content"),
+	transaction.RequestExpired:   newError(codeRequestExpired, "the outcome of this client_id and request_number is no longer retained; the request was not executed again"),
+	transaction.Overloaded:       newError(codeOverloaded, "too many requests are in flight; send the same request again"),
+	transaction.Unavailable:      newError(codeUnavailable, "this node is not serving, or reached no leader in time; send the same request again to any node"),
+	transaction.PrincipalChanged: errPrincipalChanged,
+	transaction.Timeout:          newError(codeTimeout, "the transaction was not decided within the timeout; send the same request again to learn its outcome"),
+	transaction.QuorumLost:       newError(codeQuorumLost, "the majority was lost after submission; send the same request again to learn its outcome"),
 }
 
 // getResultError returns nil if result is Committed or Accepted.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/valyala/fasthttp"
 
+	"hubbard.example/ledgerkv/internal/access"
 	"hubbard.example/ledgerkv/internal/transaction"
 )
 
@@ -30,6 +31,11 @@ type exchange struct {
 	// argument is the percent-encoded {key} or {id} of the path.
 	argument []byte
 	query    query
+	// credentials holds what the request presented; unused elements are zero.
+	credentials [2]access.Credential
+	// principal is nil only on a route that needs nothing.
+	principal         *access.Principal
+	hasAuthorizedKeys bool
 	// memory covers body and output.
 	memory reservation
 	// isBodyRead is set once the request body has been read to its end.
@@ -189,6 +195,9 @@ func (e *exchange) setError(failure *apiError, hasOutcome bool) {
 	e.SetStatusCode(failure.code.httpStatus)
 	if status := failure.code.httpStatus; status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable {
 		e.Response.Header.Set(fasthttp.HeaderRetryAfter, "1")
+	}
+	if failure.code == codeUnauthenticated {
+		e.Response.Header.Set(fasthttp.HeaderWWWAuthenticate, `Bearer realm="ledgerkv"`)
 	}
 }
 

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strconv"
 	"time"
+
+	"hubbard.example/ledgerkv/internal/transaction"
 )
 
 // The names of the query parameters.
@@ -73,13 +75,21 @@ func (q *query) setParameter(name string, encodedValue []byte) *apiError {
 		q.hasMinID = true
 		q.consistency.MinID, failure = parseTransactionID(value)
 	case parameterPrefix:
-		q.prefix, failure = value, checkSize(value, maxKeyBytes)
+		q.prefix, failure = value, checkPrefix(value)
 	case parameterStartAfter:
 		q.startAfter, failure = value, checkSize(value, maxKeyBytes)
 	case parameterLimit:
 		q.limit, failure = parseLimit(value)
 	}
 	return failure
+}
+
+// checkPrefix accepts a prefix that ends inside a character, but none of a system key.
+func checkPrefix(prefix []byte) *apiError {
+	if transaction.IsSystemKey(prefix) {
+		return newError(codeInvalidRequest, ": begins with the byte 0xFF, expected the start of a UTF-8 key")
+	}
+	return checkSize(prefix, maxKeyBytes)
 }
 
 func parseTimeout(text []byte) (time.Duration, *apiError) {

@@ -3,6 +3,7 @@ package api
 import (
 	"github.com/valyala/fasthttp"
 
+	"hubbard.example/ledgerkv/internal/access"
 	"hubbard.example/ledgerkv/internal/transaction"
 )
 
@@ -15,6 +16,9 @@ const (
 func (s *Server) handleGet(e *exchange) *apiError {
 	key, failure := e.decodePathKey()
 	if failure != nil {
+		return failure
+	}
+	if failure := s.authorizeKey(e, access.Read, key); failure != nil {
 		return failure
 	}
 	e.decoder.keys = append(e.decoder.keys, key)
@@ -48,6 +52,9 @@ func (s *Server) handleMultiGet(e *exchange) *apiError {
 	if failure != nil {
 		return failure
 	}
+	if failure := s.authorizeKey(e, access.Read, keys...); failure != nil {
+		return failure
+	}
 	deadline := e.getDeadline()
 	page, failure := s.readPage(e, len(keys)+1, func(maxBytes int, consistency Consistency) (transaction.Page, error) {
 		return s.backend.GetItems(keys, maxBytes, consistency, deadline)
@@ -66,6 +73,9 @@ func (s *Server) handleMultiGet(e *exchange) *apiError {
 }
 
 func (s *Server) handleScan(e *exchange) *apiError {
+	if failure := s.authorizeKey(e, access.Read, e.query.prefix); failure != nil {
+		return failure
+	}
 	deadline := e.getDeadline()
 	page, failure := s.readPage(e, e.query.limit, func(maxBytes int, consistency Consistency) (transaction.Page, error) {
 		scan := transaction.ScanRange{Prefix: e.query.prefix, StartAfter: e.query.startAfter, Limit: e.query.limit, MaxBytes: maxBytes}

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"net/http"
 	"strings"
+
+	"hubbard.example/ledgerkv/internal/access"
 )
 
 // route is one method of one path.
@@ -15,6 +17,7 @@ type route struct {
 	// maxBodyBytes is 0 if the handler does not call readBody.
 	maxBodyBytes int
 	isWrite      bool
+	needs        requirement
 	handle       func(*Server, *exchange) *apiError
 
 	// prefix is pattern without its {name}.
@@ -29,21 +32,24 @@ func newRoutes(metrics *serverMetrics) []*route {
 	scanParameters := append([]string{parameterPrefix, parameterStartAfter, parameterLimit}, readParameters...)
 	timeoutParameters := []string{parameterTimeout}
 	routes := []*route{
-		{method: http.MethodPost, pattern: "/v1/transactions", parameters: writeParameters, maxBodyBytes: maxTransactionBodyBytes, isWrite: true, handle: (*Server).handleTransaction},
-		{method: http.MethodGet, pattern: "/v1/kv/{key}", parameters: readParameters, handle: (*Server).handleGet},
-		{method: http.MethodPut, pattern: "/v1/kv/{key}", parameters: writeParameters, maxBodyBytes: maxValueBytes, isWrite: true, handle: (*Server).handleKeyWrite},
-		{method: http.MethodDelete, pattern: "/v1/kv/{key}", parameters: writeParameters, maxBodyBytes: maxValueBytes, isWrite: true, handle: (*Server).handleKeyWrite},
-		{method: http.MethodGet, pattern: "/v1/kv", parameters: scanParameters, handle: (*Server).handleScan},
-		{method: http.MethodPost, pattern: "/v1/reads", parameters: readParameters, maxBodyBytes: maxReadBodyBytes, handle: (*Server).handleMultiGet},
-		{method: http.MethodPost, pattern: "/v1/transactions/stream", parameters: timeoutParameters, isWrite: true, handle: (*Server).handleStream},
-		{method: http.MethodGet, pattern: "/v1/transactions/{id}", parameters: timeoutParameters, handle: (*Server).handleTransactionStatus},
-		{method: http.MethodGet, pattern: "/v1/checkpoint", handle: (*Server).handleCheckpoint},
-		{method: http.MethodGet, pattern: "/v1/status", handle: (*Server).handleStatus},
-		{method: http.MethodGet, pattern: "/healthz", handle: (*Server).handleHealth},
-		{method: http.MethodGet, pattern: "/readyz", handle: (*Server).handleReadiness},
-		{method: http.MethodGet, pattern: "/metrics", handle: (*Server).handleMetrics},
+		{method: http.MethodPost, pattern: "/v1/transactions", parameters: writeParameters, maxBodyBytes: maxTransactionBodyBytes, isWrite: true, needs: needsRightOnKeys(access.Write), handle: (*Server).handleTransaction},
+		{method: http.MethodGet, pattern: "/v1/kv/{key}", parameters: readParameters, needs: needsRightOnKeys(access.Read), handle: (*Server).handleGet},
+		{method: http.MethodPut, pattern: "/v1/kv/{key}", parameters: writeParameters, maxBodyBytes: maxValueBytes, isWrite: true, needs: needsRightOnKeys(access.Write), handle: (*Server).handleKeyWrite},
+		{method: http.MethodDelete, pattern: "/v1/kv/{key}", parameters: writeParameters, maxBodyBytes: maxValueBytes, isWrite: true, needs: needsRightOnKeys(access.Write), handle: (*Server).handleKeyWrite},
+		{method: http.MethodGet, pattern: "/v1/kv", parameters: scanParameters, needs: needsRightOnKeys(access.Read), handle: (*Server).handleScan},
+		{method: http.MethodPost, pattern: "/v1/reads", parameters: readParameters, maxBodyBytes: maxReadBodyBytes, needs: needsRightOnKeys(access.Read), handle: (*Server).handleMultiGet},
+		{method: http.MethodPost, pattern: "/v1/transactions/stream", parameters: timeoutParameters, isWrite: true, needs: needsRightOnKeys(access.Write), handle: (*Server).handleStream},
+		{method: http.MethodGet, pattern: "/v1/transactions/{id}", parameters: timeoutParameters, needs: needsRight(access.AllRights), handle: (*Server).handleTransactionStatus},
+		{method: http.MethodGet, pattern: "/v1/checkpoint", needs: needsRight(access.AllRights), handle: (*Server).handleCheckpoint},
+		{method: http.MethodGet, pattern: "/v1/status", needs: needsPrincipal, handle: (*Server).handleStatus},
+		{method: http.MethodGet, pattern: "/healthz", needs: needsNothing, handle: (*Server).handleHealth},
+		{method: http.MethodGet, pattern: "/readyz", needs: needsNothing, handle: (*Server).handleReadiness},
+		{method: http.MethodGet, pattern: "/metrics", needs: needsPrincipal, handle: (*Server).handleMetrics},
 	}
 	for _, route := range routes {
+		if route.needs.scope == 0 {
+			panic("route " + route.method + " " + route.pattern + " declares no requirement")
+		}
 		route.prefix, _, _ = strings.Cut(route.pattern, "{")
 		route.metrics = metrics.newRouteMetrics(route.method + " " + route.pattern)
 	}

@@ -14,6 +14,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/valyala/fasthttp"
+
+	"hubbard.example/ledgerkv/internal/access"
 )
 
 // Server serves the client API.
@@ -22,6 +24,7 @@ type Server struct {
 	registry     *prometheus.Registry
 	logger       *slog.Logger
 	loopbackOnly bool
+	principals   *access.Table
 	limits       serverLimits
 	budget       memoryBudget
 	metrics      *serverMetrics
@@ -48,6 +51,7 @@ func newServerWithLimits(options Options, limits serverLimits) *Server {
 		registry:     options.Registry,
 		logger:       options.Logger,
 		loopbackOnly: options.LoopbackOnly,
+		principals:   options.Principals,
 		limits:       limits,
 		budget:       memoryBudget{limitBytes: limits.bodyBudgetBytes},
 	}
@@ -141,7 +145,10 @@ func (s *Server) dispatchRequest(e *exchange) (failure *apiError) {
 	if e.query, failure = parseQuery(e.URI().QueryString(), e.route.parameters); failure != nil {
 		return failure
 	}
-	return e.route.handle(s, e)
+	if failure := s.authorizeRoute(e); failure != nil {
+		return failure
+	}
+	return s.runHandler(e)
 }
 
 // handleExpect answers "Expect: 100-continue", so that a client need not send an oversized body.

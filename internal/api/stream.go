@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"hubbard.example/ledgerkv/internal/access"
 )
 
 const (
@@ -30,6 +32,8 @@ type stream struct {
 	server     *Server
 	connection net.Conn
 	body       bodyReader
+	// principal is fixed: any change of it ends the stream.
+	principal *access.Principal
 	// timeout bounds the execution of each group.
 	timeout time.Duration
 
@@ -65,9 +69,11 @@ func (s *Server) handleStream(e *exchange) *apiError {
 		server:       s,
 		connection:   e.Conn(),
 		body:         getBodyReader(e.RequestCtx),
+		principal:    e.principal,
 		timeout:      e.query.timeout,
 		resultMemory: reservation{budget: &s.budget},
 	}
+	e.hasAuthorizedKeys = true // By authorizeGroup.
 	lines.changed.L = &lines.mutex
 	e.closeAfterResponse()
 	e.SetContentType("application/x-ndjson")
@@ -92,8 +98,17 @@ func (s *stream) WriteTo(writer io.Writer) (sentBytes int64, err error) {
 	stopWatching := context.AfterFunc(s.server.shutdownContext, func() {
 		s.updateState(func() { s.limitInputLocked(streamShutdownTimeout) })
 	})
+	finished := make(chan struct{})
+	workers.Go(func() {
+		select {
+		case <-s.principal.GetSupersededSignal():
+			s.updateState(func() { s.limitInputLocked(streamShutdownTimeout) })
+		case <-finished:
+		}
+	})
 	defer func() {
 		stopWatching()
+		close(finished)
 		s.abortStream()
 		workers.Wait()
 		if s.pending != nil {

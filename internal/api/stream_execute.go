@@ -50,6 +50,7 @@ func (s *stream) executeGroup(group *lineGroup, stopReason *apiError) *apiError 
 	defer group.releaseGroup()
 	var submittedResults []transaction.Result
 	if stopReason == nil {
+		s.authorizeGroup(group)
 		submittedResults = s.submitGroup(group)
 	}
 
@@ -85,11 +86,35 @@ func (s *stream) executeGroup(group *lineGroup, stopReason *apiError) *apiError 
 	return stopReason
 }
 
+// authorizeGroup gives a failure to the first valid line that the principal may
+// not submit. That stops the stream, so the requests from there on are never used.
+func (s *stream) authorizeGroup(group *lineGroup) {
+	isCurrent := s.server.attributeRequests(s.principal, group.requests)
+	requests := group.requests
+	for index, failure := range group.failures {
+		if failure != nil {
+			continue
+		}
+		if failure = checkTransactionRights(s.principal, &requests[0]); failure == nil && isCurrent {
+			requests = requests[1:]
+			continue
+		}
+		// This node may not yet have applied a new grant.
+		if syncFailure := s.server.syncPrincipals(time.Now().Add(s.timeout)); syncFailure != nil {
+			failure = syncFailure
+		} else if s.principal.IsSuperseded() {
+			failure = errPrincipalChanged
+		}
+		group.failures[index] = failure
+		return
+	}
+}
+
 // stopsStream reports whether a line with this failure may execute later, by
 // itself or when the client sends it again. No later line may then precede it.
 func stopsStream(failure *apiError) bool {
 	switch failure.code {
-	case codeOverloaded, codeUnavailable, codeTimeout, codeQuorumLost, codeInternal:
+	case codeOverloaded, codeUnavailable, codeTimeout, codeQuorumLost, codeInternal, codeUnauthenticated, codePermissionDenied:
 		return true
 	default:
 		return false

@@ -117,6 +117,9 @@ func (s *stream) convertInputError(err error) *apiError {
 	if s.server.shutdownContext.Err() != nil {
 		return errShutdown
 	}
+	if s.principal.IsSuperseded() {
+		return errPrincipalChanged
+	}
 	if convertTransferError(err).code == codeRequestTimeout {
 		return newError(codeUnavailable, "the stream was closed after %v without input", s.server.limits.idleTimeout)
 	}

@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"net/http"
 	"net/url"
+	"time"
 
 	"github.com/valyala/fasthttp"
 
+	"hubbard.example/ledgerkv/internal/access"
 	"hubbard.example/ledgerkv/internal/transaction"
 )
 
@@ -74,9 +76,13 @@ func (s *Server) submitRequest(e *exchange, request transaction.Request) *apiErr
 	if e.query.waitAccepted && request.Number == 0 {
 		return newError(codeInvalidRequest, "query parameter wait=accepted needs a request ID: client_id and request_number")
 	}
-	e.requests[0] = request
-	s.backend.SubmitRequests(e.requests[:], e.results[:], e.getDeadline(), e.query.waitAccepted)
-	result := e.results[0]
+	e.requests[0], e.hasAuthorizedKeys = request, true
+	result, failure := s.submitAuthorized(e, func(principal *access.Principal) *apiError {
+		return checkTransactionRights(principal, &e.requests[0])
+	})
+	if failure != nil {
+		return failure
+	}
 	if failure := getResultError(result); failure != nil {
 		return failure
 	}
@@ -87,6 +93,28 @@ func (s *Server) submitRequest(e *exchange, request transaction.Request) *apiErr
 	}
 	e.output.writeStatus(result.ID, status)
 	return nil
+}
+
+// submitAuthorized submits e.requests[0] if check accepts the principal. If the
+// principal changes before the request is ordered, it checks the new version.
+func (s *Server) submitAuthorized(e *exchange, check func(*access.Principal) *apiError) (transaction.Result, *apiError) {
+	for deadline := e.getDeadline(); ; {
+		if failure := s.authorizeWith(e, check); failure != nil {
+			return transaction.Result{}, failure
+		}
+		if s.attributeRequests(e.principal, e.requests[:]) {
+			s.backend.SubmitRequests(e.requests[:], e.results[:], deadline, e.query.waitAccepted)
+			if e.results[0].Code != transaction.PrincipalChanged {
+				return e.results[0], nil
+			}
+		}
+		if !time.Now().Before(deadline) {
+			return transaction.Result{}, errPrincipalChanged
+		}
+		if failure := s.refreshPrincipal(e); failure != nil {
+			return transaction.Result{}, failure
+		}
+	}
 }
 
 func (e *exchange) decodePathKey() ([]byte, *apiError) {

@@ -54,6 +54,9 @@ type Write struct {
 // every write applies; otherwise none does.
 type Request struct {
 	Principal []byte
+	// AuthorizedAt is a version at which Principal had the rights for this request.
+	// If its record has changed since, the result is PrincipalChanged. Zero skips the check.
+	AuthorizedAt ledger.Version
 	// ClientID and Number form the request ID. Both are zero if the client gave none.
 	ClientID   []byte
 	Number     uint64

@@ -53,6 +53,9 @@ const (
 	Unavailable
 	Timeout
 	QuorumLost
+	// PrincipalChanged means that no copy of the attempt has committed or can commit.
+	// It uses no request number.
+	PrincipalChanged
 )
 
 // Result is the answer to one attempt.

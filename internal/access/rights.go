@@ -1,0 +1,75 @@
+// Package access decides who may do what. A principal's record is an ordinary
+// write to a system key; each node mirrors the committed records in a Table.
+package access
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// Rights is a set of rights. No right implies another.
+type Rights uint8
+
+// The rights. docs/security.md lists the endpoints that each one opens.
+const (
+	Read Rights = 1 << iota
+	Write
+	Audit
+	Admin
+
+	AllRights = Read | Write | Audit | Admin
+)
+
+var rightNames = []string{"read", "write", "audit", "admin"}
+
+// ParseRights returns the set with the given names.
+func ParseRights(names []string) (Rights, error) {
+	var rights Rights
+	for _, name := range names {
+		index := slices.Index(rightNames, name)
+		if index < 0 {
+			return 0, fmt.Errorf("right is %.40q, expected one of %v", name, rightNames)
+		}
+		rights |= 1 << index
+	}
+	return rights, nil
+}
+
+// GetNames returns the names of the rights in the set.
+func (r Rights) GetNames() []string {
+	names := []string{}
+	for index, name := range rightNames {
+		if r&(1<<index) != 0 {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// String lists the rights as alternatives, which is how a requirement reads.
+func (r Rights) String() string {
+	return strings.Join(r.GetNames(), " or ")
+}
+
+// MarshalJSON writes an array of names.
+func (r Rights) MarshalJSON() ([]byte, error) {
+	return json.Marshal(r.GetNames())
+}
+
+// UnmarshalJSON reads an array of names.
+func (r *Rights) UnmarshalJSON(data []byte) (err error) {
+	var names []string
+	if err := json.Unmarshal(data, &names); err != nil {
+		return fmt.Errorf("rights are %.40q, expected an array with some of %q", data, rightNames)
+	}
+	*r, err = ParseRights(names)
+	return err
+}
+
+// Grant gives rights on the keys that begin with Prefix.
+type Grant struct {
+	Prefix string `json:"prefix"`
+	Rights Rights `json:"rights"`
+}
