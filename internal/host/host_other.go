@@ -10,3 +10,5 @@ func NewFileSystem() vfs.FS {
 }
 
 func adviseHugePages(int64) {}
+
+func allowHugePages(bool) {}

@@ -32,3 +32,12 @@ func adviseHugePages(heapBudgetBytes int64) {
 	clear(reservations)
 	runtime.GC()
 }
+
+// allowHugePages overrides the advice and the system's setting for later page faults.
+func allowHugePages(isAllowed bool) {
+	var disable uintptr
+	if !isAllowed {
+		disable = 1
+	}
+	_ = unix.Prctl(unix.PR_SET_THP_DISABLE, disable, 0, 0, 0) // A failure costs memory only.
+}

@@ -1,6 +1,7 @@
 // Package host adapts a process and its file I/O to the operating system, for
-// latency. Nothing here affects results; journal/17-commit-latency.md has what
-// each measure gains.
+// latency under load and a small footprint without. Nothing here affects
+// results; journal/17-commit-latency.md and
+// journal/34-fleet.md have what each measure gains.
 package host
 
 import (
@@ -20,8 +21,18 @@ const (
 // heapBudgetBytes. GOMAXPROCS, GOGC and GOMEMLIMIT override it.
 func TuneServer(heapBudgetBytes int64) {
 	LimitProcessors(serverProcessorCount)
+	g := &governor{}
+	if os.Getenv("GOMAXPROCS") == "" {
+		g.busyProcessorCount = runtime.GOMAXPROCS(0)
+	}
+	g.applyMode()
+	// Nothing reads a heap profile, whose table takes 1.4 MB.
+	runtime.MemProfileRate = 0
 	go GrowDescriptorTable()
 	adviseHugePages(heapBudgetBytes)
+	g.classifier.last = takeCPUSample()
+	serverGovernor.Store(g)
+	go g.watchProcess()
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(serverGCPercent)
 	}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"hubbard.example/ledgerkv/internal/cluster"
+	"hubbard.example/ledgerkv/internal/host"
 	"hubbard.example/ledgerkv/internal/replica"
 	"hubbard.example/ledgerkv/internal/stage"
 	"hubbard.example/ledgerkv/internal/store"
@@ -108,6 +109,7 @@ func (i *instance) runLoop(ctx context.Context) error {
 		// Requests come first and cannot fail, so an error loses none of them.
 		round = append(append(round, requests...), events...)
 		now := time.Now()
+		host.ObserveLoad(now)
 		wakeAt, err := i.replica.RunRound(now, ledger.Timestamp(now.UnixMicro()), round)
 		if err != nil {
 			return err

@@ -1,0 +1,101 @@
+package host
+
+import (
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+// A lightly loaded node runs on one processor and without huge pages: goroutines
+// then hand work to each other without waking a thread, and the heap is not
+// rounded up to 2 MiB. CPU shares are fractions of one core.
+const (
+	sampleInterval = 25 * time.Millisecond
+	// One sample above busyCPUShare selects the busy mode.
+	busyCPUShare = 0.7
+	// A mean below lightCPUShare over lightDelay selects the light mode.
+	lightCPUShare = 0.3
+	lightDelay    = 5 * time.Second
+)
+
+// cpuSample is the CPU time that the process had used at an instant.
+type cpuSample struct {
+	at      time.Time
+	cpuTime time.Duration
+}
+
+func (s cpuSample) getShareSince(earlier cpuSample) float64 {
+	return float64(s.cpuTime-earlier.cpuTime) / float64(s.at.Sub(earlier.at))
+}
+
+// loadClassifier decides between the modes. It starts in the light one.
+type loadClassifier struct {
+	isBusy            bool
+	last, windowStart cpuSample
+}
+
+// addSample reports whether isBusy changed.
+func (c *loadClassifier) addSample(sample cpuSample) bool {
+	wasBusy := c.isBusy
+	if !c.isBusy {
+		c.isBusy, c.windowStart = sample.getShareSince(c.last) > busyCPUShare, sample
+	} else if sample.at.Sub(c.windowStart.at) >= lightDelay {
+		c.isBusy, c.windowStart = sample.getShareSince(c.windowStart) >= lightCPUShare, sample
+	}
+	c.last = sample
+	return c.isBusy != wasBusy
+}
+
+// governor applies the mode to the process.
+type governor struct {
+	// busyProcessorCount is 0 if the environment sets GOMAXPROCS.
+	busyProcessorCount int
+
+	mutex      sync.Mutex
+	classifier loadClassifier
+}
+
+// serverGovernor is nil before TuneServer.
+var serverGovernor atomic.Pointer[governor]
+
+// ObserveLoad lets the process react to a burst within sampleInterval, without
+// a timer that would run while it is idle. Nearly all calls return at once.
+func ObserveLoad(now time.Time) {
+	g := serverGovernor.Load()
+	if g == nil || !g.mutex.TryLock() {
+		return
+	}
+	defer g.mutex.Unlock()
+	if now.Sub(g.classifier.last.at) >= sampleInterval && g.classifier.addSample(takeCPUSample()) {
+		go g.applyMode()
+	}
+}
+
+func takeCPUSample() cpuSample {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails for invalid arguments only.
+	return cpuSample{at: time.Now(), cpuTime: time.Duration(usage.Utime.Nano() + usage.Stime.Nano())}
+}
+
+// applyMode may wait for a garbage collection to end.
+func (g *governor) applyMode() {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	allowHugePages(g.classifier.isBusy)
+	if g.classifier.isBusy {
+		runtime.GOMAXPROCS(g.busyProcessorCount)
+	} else {
+		runtime.GOMAXPROCS(min(g.busyProcessorCount, 1))
+	}
+}
+
+// watchProcess never returns. It also covers work that does not call ObserveLoad.
+func (g *governor) watchProcess() {
+	var releaser memoryReleaser
+	for now := range time.Tick(watchInterval) {
+		ObserveLoad(now)
+		releaser.releaseIfIdle()
+	}
+}
