@@ -53,7 +53,7 @@ type exportBatch struct {
 // Each chunk is read twice: to check it, and to encode the selected spans. Both
 // passes use all cores, and no chunk's text is held while earlier ones are written.
 func Export(ctx context.Context, directory string, options ExportOptions, output io.Writer) error {
-	appendTransaction := appendTransactionJSON
+	appendTransaction := AppendTransactionJSON
 	switch options.Format {
 	case "", FormatJSONLines:
 	case FormatCSV:

@@ -51,7 +51,7 @@ func TestExportKeepsOrderAcrossBatchesAndStopsAtDamage(t *testing.T) {
 	var expected []byte
 	for index := range 300 {
 		l.appendTransaction(ledger.Write{Key: fmt.Append(nil, index), Value: bytes.Repeat([]byte("v"), 10_000)})
-		expected = appendTransactionJSON(expected, &l.records[index+1])
+		expected = AppendTransactionJSON(expected, &l.records[index+1])
 	}
 	l.appendTransaction(ledger.Write{Key: []byte("damaged"), Delete: true})
 	chunks := l.encodeChunks()
@@ -76,7 +76,7 @@ func TestExportSelectsRecordsInsideSpans(t *testing.T) {
 	for index := range 300 {
 		l.appendTransaction(ledger.Write{Key: fmt.Appendf(nil, "%d/%d", index%3, index), Value: bytes.Repeat([]byte("v"), 10_000)})
 		if version := index + 2; index%3 == 0 && version >= 50 && version <= 250 {
-			expected = appendTransactionJSON(expected, &l.records[version-1])
+			expected = AppendTransactionJSON(expected, &l.records[version-1])
 		}
 	}
 	chunks := l.encodeChunks()
@@ -99,7 +99,7 @@ func FuzzExportEncoding(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, content []byte) {
 		record := &ledger.Record{Principal: content, ClientID: content, Writes: []ledger.Write{{Key: content, Value: content}}}
-		line, row := string(appendTransactionJSON(nil, record)), string(appendTransactionCSV(nil, record))
+		line, row := string(AppendTransactionJSON(nil, record)), string(appendTransactionCSV(nil, record))
 		for _, text := range []string{strings.TrimSuffix(line, "\n"), strings.TrimSuffix(row, "\r\n")} {
 			require.True(t, utf8.ValidString(text))
 			require.False(t, strings.ContainsFunc(text, unicode.IsControl))

@@ -22,28 +22,40 @@ func appendTransactionID(buffer []byte, id ledger.TransactionID) []byte {
 	return buffer
 }
 
-// appendTransactionJSON appends a transaction as one line of JSON.
-func appendTransactionJSON(buffer []byte, record *ledger.Record) []byte {
-	buffer = appendTransactionID(append(buffer, `{"transaction_id":"`...), record.ID)
-	buffer = appendTime(append(buffer, `","time":"`...), record.Time)
-	buffer = appendJSONField(append(buffer, `",`...), "principal", record.Principal)
-	buffer = appendJSONField(append(buffer, ','), "client_id", record.ClientID)
-	buffer = strconv.AppendUint(append(buffer, `,"request_number":`...), record.RequestNumber, 10)
-	buffer = append(buffer, `,"writes":[`...)
+// AppendTransactionJSON appends a transaction as one line of JSON, as Export does.
+func AppendTransactionJSON(buffer []byte, record *ledger.Record) []byte {
+	buffer = append(appendRecordFields(append(buffer, '{'), record), `,"writes":[`...)
 	for index := range record.Writes {
 		write := &record.Writes[index]
 		if index > 0 {
 			buffer = append(buffer, ',')
 		}
 		buffer = appendJSONField(append(buffer, '{'), "key", write.Key)
-		if write.Delete {
-			buffer = append(buffer, `,"delete":true`...)
-		} else {
-			buffer = appendJSONField(append(buffer, ','), "value", write.Value)
-		}
-		buffer = append(buffer, '}')
+		buffer = append(appendValueField(append(buffer, ','), write), '}')
 	}
 	return append(buffer, "]}\n"...)
+}
+
+// AppendHistoryJSON appends one write of record, without its key, as a JSON
+// object that is an item of a history response.
+func AppendHistoryJSON(buffer []byte, record *ledger.Record, write *ledger.Write) []byte {
+	buffer = appendRecordFields(append(buffer, '{'), record)
+	return append(appendValueField(append(buffer, ','), write), '}')
+}
+
+func appendRecordFields(buffer []byte, record *ledger.Record) []byte {
+	buffer = appendTransactionID(append(buffer, `"transaction_id":"`...), record.ID)
+	buffer = appendTime(append(buffer, `","time":"`...), record.Time)
+	buffer = appendJSONField(append(buffer, `",`...), "principal", record.Principal)
+	buffer = appendJSONField(append(buffer, ','), "client_id", record.ClientID)
+	return strconv.AppendUint(append(buffer, `,"request_number":`...), record.RequestNumber, 10)
+}
+
+func appendValueField(buffer []byte, write *ledger.Write) []byte {
+	if write.Delete {
+		return append(buffer, `"delete":true`...)
+	}
+	return appendJSONField(buffer, "value", write.Value)
 }
 
 // AppendJSON appends the entry as a JSON object with the fields key, value (or

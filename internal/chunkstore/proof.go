@@ -1,0 +1,134 @@
+package chunkstore
+
+import (
+	"fmt"
+
+	"github.com/transparency-dev/merkle/compact"
+	"github.com/transparency-dev/merkle/proof"
+	"github.com/transparency-dev/merkle/rfc6962"
+
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// ProveInclusion returns the RFC 6962 inclusion proof of version in the tree of treeSize.
+func (s *Store) ProveInclusion(version, treeSize ledger.Version) ([][]byte, error) {
+	nodes, err := proof.Inclusion(uint64(version-1), uint64(treeSize))
+	if err != nil {
+		return nil, fmt.Errorf("prove inclusion of version %d: %w", version, err)
+	}
+	return s.buildProof(nodes, version-1, treeSize)
+}
+
+// ProveConsistency returns the RFC 6962 proof that the tree of treeSize extends that of oldSize.
+func (s *Store) ProveConsistency(oldSize, treeSize ledger.Version) ([][]byte, error) {
+	nodes, err := proof.Consistency(uint64(oldSize), uint64(treeSize))
+	if err != nil {
+		return nil, fmt.Errorf("prove consistency with version %d: %w", oldSize, err)
+	}
+	return s.buildProof(nodes, oldSize, treeSize)
+}
+
+// buildProof makes one forward pass from startSize to treeSize. Each node is in
+// the compact range of one of these sizes, or is a right sibling, and those
+// ascend. It reads no chunk before startSize, and at most one chunk per node.
+func (s *Store) buildProof(nodes proof.Nodes, startSize, treeSize ledger.Version) ([][]byte, error) {
+	cursor := treeCursor{reader: s.NewRecordReader()}
+	defer cursor.reader.Close()
+	hashes := make([][]byte, len(nodes.IDs))
+	collectCompactRange := func(size ledger.Version) error {
+		err := cursor.advanceTo(size)
+		for index, node := range nodes.IDs {
+			if isInCompactRange(node, size) {
+				hash := cursor.tree.GetSubtreeHash(int(node.Level))
+				hashes[index] = hash[:]
+			}
+		}
+		return err
+	}
+	if err := collectCompactRange(startSize); err != nil {
+		return nil, err
+	}
+	for index, node := range nodes.IDs {
+		if hashes[index] == nil && !isInCompactRange(node, treeSize) {
+			hash, err := cursor.computeSubtreeHash(node)
+			if err != nil {
+				return nil, err
+			}
+			hashes[index] = hash[:]
+		}
+	}
+	if err := collectCompactRange(treeSize); err != nil {
+		return nil, err
+	}
+	return nodes.Rehash(hashes, rfc6962.DefaultHasher.HashChildren)
+}
+
+func isInCompactRange(node compact.NodeID, size ledger.Version) bool {
+	return node.Index%2 == 0 && uint64(size)>>node.Level == node.Index+1
+}
+
+// treeCursor computes the tree at ascending sizes from chunk headers, block
+// hashes and at most one block of records per size.
+type treeCursor struct {
+	reader *RecordReader
+	tree   ledger.Tree
+	// blocks is the index of the chunk of versions firstVersion through lastVersion.
+	blocks                    []ledger.BlockEntry
+	firstVersion, lastVersion ledger.Version
+}
+
+// advanceToBlock completes every block before that of version.
+func (c *treeCursor) advanceToBlock(version ledger.Version) error {
+	if version > c.lastVersion {
+		if err := c.reader.selectChunk(version); err != nil {
+			return err
+		}
+		view := c.reader.view
+		header, err := view.readHeader()
+		if err != nil {
+			return err
+		}
+		if c.blocks, err = view.readBlocks(0, view.getBlockCount()); err != nil {
+			return err
+		}
+		c.tree, c.firstVersion, c.lastVersion = header.Tree, view.name.FirstVersion, view.lastVersion
+	}
+	for index := ledger.GetBlockIndex(c.firstVersion, c.tree.GetSize()+1); index < ledger.GetBlockIndex(c.firstVersion, version); index++ {
+		c.tree.CompleteBlock(c.blocks[index].Hash)
+	}
+	return nil
+}
+
+// advanceTo makes c.tree the tree of size.
+func (c *treeCursor) advanceTo(size ledger.Version) error {
+	if size == c.tree.GetSize() {
+		return nil
+	}
+	if err := c.advanceToBlock(size); err != nil {
+		return err
+	}
+	return c.reader.VisitBodies(c.tree.GetSize()+1, size, func(body []byte) error {
+		c.tree.AppendLeaf(body)
+		return nil
+	})
+}
+
+// computeSubtreeHash returns the hash of a node that ends after c.tree.
+func (c *treeCursor) computeSubtreeHash(node compact.NodeID) (hash ledger.Hash, err error) {
+	_, end := node.Coverage()
+	last := ledger.Version(end)
+	if 1<<node.Level >= ledger.BlockVersions {
+		if err := c.advanceToBlock(last); err != nil {
+			return hash, err
+		}
+		return c.tree.HashWithBlock(int(node.Level), c.blocks[ledger.GetBlockIndex(c.firstVersion, last)].Hash), nil
+	}
+	if err := c.advanceTo(last - 1); err != nil {
+		return hash, err
+	}
+	err = c.reader.VisitBodies(last, last, func(body []byte) error {
+		hash = c.tree.HashWithLeaf(int(node.Level), body)
+		return nil
+	})
+	return hash, err
+}

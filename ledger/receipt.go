@@ -1,0 +1,169 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/go-json-experiment/json"
+	"github.com/transparency-dev/merkle/proof"
+	"github.com/transparency-dev/merkle/rfc6962"
+)
+
+const (
+	// ProofFormatVersion is the version of the JSON forms of Receipt and ConsistencyProof.
+	ProofFormatVersion = 1
+	// MaxReceiptBytes bounds the JSON form of a Receipt.
+	MaxReceiptBytes = 16 << 20
+)
+
+var (
+	// ErrInvalidReceipt reports a receipt that is malformed or does not prove its record.
+	ErrInvalidReceipt = errors.New("invalid receipt")
+	// ErrInconsistent reports a ledger that is not shown to extend an earlier checkpoint.
+	ErrInconsistent = errors.New("ledger is not consistent with the checkpoint")
+)
+
+// Receipt proves that a record is committed. Nothing in it is authentic until Verify succeeds.
+type Receipt struct {
+	FormatVersion int           `json:"format_version"`
+	TransactionID TransactionID `json:"transaction_id"`
+	// Record is the record's body, which is the Merkle leaf.
+	Record []byte `json:"record"`
+	// InclusionProof is the RFC 6962 audit path, from the leaf to the root.
+	InclusionProof [][]byte `json:"inclusion_proof"`
+	SignedCheckpoint
+}
+
+// SignedCheckpoint is a checkpoint with everything that authenticates it, given the genesis record.
+type SignedCheckpoint struct {
+	// Note is the signed note.
+	Note string `json:"checkpoint"`
+}
+
+// openNote is the only place in which a proof's signatures are verified.
+func (s *SignedCheckpoint) openNote(genesis *Genesis, note []byte) (Checkpoint, error) {
+	verifier, err := NewVerifier(genesis)
+	if err != nil {
+		return Checkpoint{}, err
+	}
+	return verifier.OpenNote(note)
+}
+
+// ParseReceipt parses the JSON form of a receipt. Unknown and duplicate fields
+// are errors, so that a receipt carries no text that its proof does not cover.
+func ParseReceipt(data []byte) (*Receipt, error) {
+	if len(data) > MaxReceiptBytes {
+		return nil, fmt.Errorf("%w: size exceeds %d bytes", ErrInvalidReceipt, MaxReceiptBytes)
+	}
+	// The version is read first because a newer format may have other fields.
+	var envelope struct {
+		FormatVersion int `json:"format_version"`
+	}
+	if err := json.Unmarshal(data, &envelope); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidReceipt, err)
+	}
+	if err := checkProofFormatVersion(envelope.FormatVersion); err != nil {
+		return nil, err
+	}
+	receipt := &Receipt{}
+	if err := json.Unmarshal(data, receipt, json.RejectUnknownMembers(true)); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidReceipt, err)
+	}
+	return receipt, nil
+}
+
+func checkProofFormatVersion(formatVersion int) error {
+	if formatVersion != ProofFormatVersion {
+		return fmt.Errorf("%w: format_version of the proof is %d, this release supports %d", ErrUnsupportedFormat, formatVersion, ProofFormatVersion)
+	}
+	return nil
+}
+
+// Verify returns the record and the checkpoint that covers it, if a majority of
+// the members of genesis signed that checkpoint. The record aliases r.Record.
+func (r *Receipt) Verify(genesis *Genesis) (*Record, Checkpoint, error) {
+	if err := checkProofFormatVersion(r.FormatVersion); err != nil {
+		return nil, Checkpoint{}, err
+	}
+	checkpoint, err := r.openNote(genesis, []byte(r.Note))
+	if err != nil {
+		return nil, Checkpoint{}, fmt.Errorf("%w: %w", ErrInvalidReceipt, err)
+	}
+	record, err := r.CheckInclusion(checkpoint)
+	if err != nil {
+		return nil, Checkpoint{}, err
+	}
+	return record, checkpoint, nil
+}
+
+// CheckInclusion is Verify for a checkpoint that the caller already trusts.
+func (r *Receipt) CheckInclusion(checkpoint Checkpoint) (*Record, error) {
+	leafHash := HashLeaf(r.Record)
+	if err := proof.VerifyInclusion(rfc6962.DefaultHasher, uint64(r.TransactionID.Version-1), uint64(checkpoint.Version),
+		leafHash[:], r.InclusionProof, checkpoint.Root[:]); err != nil {
+		return nil, fmt.Errorf("%w: the record is not version %d of the signed tree of size %d: %w",
+			ErrInvalidReceipt, r.TransactionID.Version, checkpoint.Version, describeProofError(err))
+	}
+	record := &Record{}
+	if err := record.DecodeBody(r.Record); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidReceipt, err)
+	}
+	if record.ID != r.TransactionID {
+		return nil, fmt.Errorf("%w: transaction_id is %s, but the record is %s", ErrInvalidReceipt, r.TransactionID, record.ID)
+	}
+	return record, nil
+}
+
+// describeProofError replaces the library's text of a mismatch, which prints hashes as decimal lists.
+func describeProofError(err error) error {
+	if mismatch, isMismatch := errors.AsType[proof.RootMismatchError](err); isMismatch {
+		return fmt.Errorf("the proof gives root %.32x, expected %.32x", mismatch.CalculatedRoot, mismatch.ExpectedRoot)
+	}
+	return err
+}
+
+// ConsistencyProof proves that a checkpoint extends an earlier one.
+type ConsistencyProof struct {
+	FormatVersion int `json:"format_version"`
+	// FromVersion is the tree size of the earlier checkpoint.
+	FromVersion Version `json:"from_version"`
+	// Hashes is the RFC 6962 consistency proof. It is empty unless the tree has grown.
+	Hashes [][]byte `json:"consistency_proof"`
+	SignedCheckpoint
+}
+
+// Verify returns the proof's checkpoint if it and keptNote are signed by a
+// majority, and its tree starts with every record that keptNote covers.
+func (p *ConsistencyProof) Verify(genesis *Genesis, keptNote []byte) (Checkpoint, error) {
+	if err := checkProofFormatVersion(p.FormatVersion); err != nil {
+		return Checkpoint{}, err
+	}
+	kept, err := p.openNote(genesis, keptNote)
+	if err != nil {
+		return Checkpoint{}, fmt.Errorf("kept checkpoint: %w", err)
+	}
+	current, err := p.openNote(genesis, []byte(p.Note))
+	if err != nil {
+		return Checkpoint{}, fmt.Errorf("checkpoint of the proof: %w", err)
+	}
+	switch {
+	case p.FromVersion != kept.Version:
+		return Checkpoint{}, fmt.Errorf("the proof starts at version %d, expected %d", p.FromVersion, kept.Version)
+	case current.Version < kept.Version:
+		return Checkpoint{}, fmt.Errorf("%w: it is truncated: its newest checkpoint has version %d, expected at least %d", ErrInconsistent, current.Version, kept.Version)
+	}
+	if err := proof.VerifyConsistency(rfc6962.DefaultHasher, uint64(kept.Version), uint64(current.Version), p.Hashes, kept.Root[:], current.Root[:]); err != nil {
+		return Checkpoint{}, fmt.Errorf("%w: versions 1 to %d were rewritten, or the proof is damaged: %w", ErrInconsistent, kept.Version, describeProofError(err))
+	}
+	return current, nil
+}
+
+// ReadNoteVersion returns the tree size that a checkpoint of genesis states,
+// without verifying it. It selects the consistency proof to request.
+func ReadNoteVersion(genesis *Genesis, note []byte) (Version, error) {
+	checkpoint, err := parseCheckpointText(string(note), genesis.getOrigin())
+	if err != nil {
+		return 0, fmt.Errorf("%w: %w", ErrInvalidCheckpoint, err)
+	}
+	return checkpoint.Version, nil
+}
