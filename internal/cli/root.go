@@ -12,6 +12,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"hubbard.example/ledgerkv/internal/buildinfo"
 )
 
 // The exit statuses.
@@ -32,6 +34,7 @@ func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "ledgerkv",
 		Short:         "A replicated key-value store with an append-only, auditable ledger",
+		Version:       buildinfo.Describe(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}

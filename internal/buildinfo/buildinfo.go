@@ -1,0 +1,28 @@
+// Package buildinfo identifies the running build.
+package buildinfo
+
+import (
+	"fmt"
+	"runtime"
+	"runtime/debug"
+)
+
+// Version is the release. CHANGELOG.md has a section for it.
+const Version = "0.1.0"
+
+// Describe returns the release, the commit if the build recorded one, the compiler and the platform.
+func Describe() string {
+	const revisionLength = 12
+	commit := ""
+	if info, found := debug.ReadBuildInfo(); found {
+		for _, setting := range info.Settings {
+			switch {
+			case setting.Key == "vcs.revision":
+				commit += fmt.Sprintf("commit %.*s, ", revisionLength, setting.Value)
+			case setting.Key == "vcs.modified" && setting.Value == "true":
+				commit += "modified, "
+			}
+		}
+	}
+	return fmt.Sprintf("%s (%s%s, %s/%s)", Version, commit, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+}
