@@ -97,9 +97,9 @@ func checkLedgerRecords(past *history, readRecords func(visit func(*ledger.Recor
 		sessionsByClientID[source.clientID] = source.index
 		isInLedger[source.index] = make([]bool, len(source.transactions))
 	}
-	rebuilt := request{keys: past.keys}
+	rebuilt, datasetClientPrefix := request{keys: past.keys}, []byte(past.getDatasetClientPrefix())
 	err := readRecords(func(record *ledger.Record) error {
-		if record.Kind != ledger.KindTransaction {
+		if record.Kind != ledger.KindTransaction || bytes.HasPrefix(record.ClientID, datasetClientPrefix) {
 			return nil
 		}
 		sessionIndex, found := sessionsByClientID[string(record.ClientID)]

@@ -40,11 +40,15 @@ func checkIDs(past *history) error {
 	return nil
 }
 
+// lastVersion follows every committed version.
+const lastVersion ledger.Version = math.MaxUint64
+
 // revision is a committed mutation.
 type revision struct {
 	version        ledger.Version
 	writer         stamp
 	expectedWriter stamp
+	key            keyIndex
 	isDelete       bool
 }
 
@@ -59,62 +63,49 @@ func (r revision) getVisibleWriter() stamp {
 // model is the state of every indexed key at every version.
 type model struct {
 	past *history
-	// revisions[offsets[key]:offsets[key+1]] are those of key, in version order.
-	offsets   []int
+	// revisions is ordered by key, then by version.
 	revisions []revision
 }
 
 func buildModel(past *history) *model {
-	// A counting sort: each offset starts at the end of its key and moves to the start.
-	offsets := make([]int, past.keys.keyCount+1)
+	built := &model{past: past}
 	for committed := range iterateCommitted(past.sessions) {
 		for _, change := range committed.mutations {
-			offsets[change.key]++
-		}
-	}
-	for key := range past.keys.keyCount {
-		offsets[key+1] += offsets[key]
-	}
-	built := &model{past: past, offsets: offsets, revisions: make([]revision, offsets[past.keys.keyCount])}
-	for committed := range iterateCommitted(past.sessions) {
-		for _, change := range committed.mutations {
-			offsets[change.key]--
-			built.revisions[offsets[change.key]] = revision{
-				version: committed.id.Version, writer: committed.writer,
+			built.revisions = append(built.revisions, revision{
+				key: change.key, version: committed.id.Version, writer: committed.writer,
 				expectedWriter: change.expectedWriter, isDelete: change.amount == deletedAmount,
-			}
+			})
 		}
 	}
-	for key := range keyIndex(past.keys.keyCount) {
-		slices.SortFunc(built.getRevisions(key), func(a, b revision) int { return cmp.Compare(a.version, b.version) })
-	}
+	slices.SortFunc(built.revisions, func(a, b revision) int { return cmp.Or(cmp.Compare(a.key, b.key), cmp.Compare(a.version, b.version)) })
 	return built
-}
-
-func (m *model) getRevisions(key keyIndex) []revision {
-	return m.revisions[m.offsets[key]:m.offsets[key+1]]
 }
 
 // getRevisionAt returns the zero revision if key is absent at version.
 func (m *model) getRevisionAt(key keyIndex, version ledger.Version) revision {
-	revisions := m.getRevisions(key)
-	count := sort.Search(len(revisions), func(index int) bool { return revisions[index].version > version })
-	if count == 0 || revisions[count-1].isDelete {
+	count := sort.Search(len(m.revisions), func(index int) bool {
+		return m.revisions[index].key > key || m.revisions[index].key == key && m.revisions[index].version > version
+	})
+	switch {
+	case count == 0 || m.revisions[count-1].key != key:
+		return revision{writer: m.past.keys.initialWriter}
+	case m.revisions[count-1].isDelete:
 		return revision{}
+	default:
+		return m.revisions[count-1]
 	}
-	return revisions[count-1]
 }
 
 // checkConditions checks that each committed condition held at its version.
 func (m *model) checkConditions() error {
-	for key := range keyIndex(m.past.keys.keyCount) {
-		var current stamp
-		for _, next := range m.getRevisions(key) {
-			if next.expectedWriter != anyWriter && next.expectedWriter != current {
-				return newCheckError("%s required %s to hold %s, but it held %s", m.past.describeWriter(next.writer),
-					m.past.keys.formatKey(key), m.past.describeWriter(next.expectedWriter), m.past.describeWriter(current))
-			}
-			current = next.getVisibleWriter()
+	for index, next := range m.revisions {
+		current := m.past.keys.initialWriter
+		if index > 0 && m.revisions[index-1].key == next.key {
+			current = m.revisions[index-1].getVisibleWriter()
+		}
+		if next.expectedWriter != anyWriter && next.expectedWriter != current {
+			return newCheckError("%s required %s to hold %s, but it held %s", m.past.describeWriter(next.writer),
+				m.past.keys.formatKey(next.key), m.past.describeWriter(next.expectedWriter), m.past.describeWriter(current))
 		}
 	}
 	return nil
@@ -125,7 +116,7 @@ func (m *model) checkConditions() error {
 // absence does, so the refusal of a condition on absence is accepted.
 func (m *model) checkRefusals() error {
 	for _, source := range m.past.sessions {
-		latestVersion := ledger.Version(math.MaxUint64)
+		latestVersion := lastVersion
 		for index, record := range slices.Backward(source.transactions) {
 			if record.version != 0 {
 				latestVersion = record.version - 1
@@ -148,7 +139,8 @@ func (m *model) checkRefusals() error {
 func (m *model) checkObservations() error {
 	for _, source := range m.past.sessions {
 		for _, actual := range source.observations {
-			if expected := m.getRevisionAt(actual.key, actual.readAt); actual.writer != expected.writer || actual.version != expected.version {
+			if expected := m.getRevisionAt(actual.key, actual.readAt); actual.writer != expected.writer ||
+				actual.version != expected.version && expected.writer != datasetWriter {
 				return newCheckError("a read of %s at version %d shows %s with version %d, expected %s",
 					m.past.keys.formatKey(actual.key), actual.readAt, m.past.describeWriter(actual.writer), actual.version,
 					m.past.describeWriter(expected.writer))

@@ -39,7 +39,7 @@ func splitState(keys *keyspace, hasUniqueEvents bool) []stateRange {
 	return ranges
 }
 
-// readFinalState scans every key of the run. Indexed keys become observations,
+// readFinalState scans every key of the run, but those of a dataset. Indexed keys become observations,
 // which checkHistory compares; unique events are checked here.
 func (g *generator) readFinalState(ctx context.Context) error {
 	var expectedEventCount int64
@@ -49,6 +49,9 @@ func (g *generator) readFinalState(ctx context.Context) error {
 		}
 	}
 	ranges := splitState(g.history.keys, expectedEventCount > 0)
+	if g.options.UsesDataset {
+		ranges = splitDatasetEvents(g.history.keys)
+	}
 	readers, err := g.addTerminals(min(stateReaderCount, len(ranges)), nil, 1)
 	if err != nil {
 		return err

@@ -2,21 +2,25 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"time"
 
 	"hubbard.example/ledgerkv/internal/fault"
+	"hubbard.example/ledgerkv/ledger"
 )
 
 // Fault chooses the next fault, such as by finding the leader, without
 // injecting it. ctx ends with the measured window.
 type Fault func(ctx context.Context, controls Controls) (Injection, error)
 
-// Controls are the faults that the generator can inject into itself.
+// Controls give a Fault access to the generator.
 type Controls struct {
 	// ReconnectHalf makes every second terminal replace its connection.
 	ReconnectHalf func()
+	// GetCommittedVersion returns the highest version that a terminal has seen.
+	GetCommittedVersion func() ledger.Version
 }
 
 // Injection is one fault and its repair.
@@ -25,6 +29,8 @@ type Injection struct {
 	Inject      func() error
 	// Undo may be nil.
 	Undo func() error
+	// WaitForRecovery, unless nil, follows Undo. It returns nil if the window ends first.
+	WaitForRecovery func() *Recovery
 }
 
 // FaultRecord is one injected fault. Times are relative to the start of the measured window.
@@ -34,6 +40,8 @@ type FaultRecord struct {
 	EndSeconds   float64 `json:"end_seconds"`
 	// CommitGap is the longest gap between this fault and the next.
 	CommitGap Milliseconds `json:"commit_gap_ms"`
+	// Recovery is nil unless the fault restarted a node, and the node was current within the window.
+	Recovery *Recovery `json:"recovery,omitempty"`
 }
 
 const (
@@ -54,7 +62,7 @@ func injectFaults(ctx context.Context, target Target, load *generator, windowSta
 	var records []FaultRecord
 	faultDuration := min(target.FaultInterval/3, maxFaultDuration)
 	for due := windowStart.Add(target.FaultInterval / 3); sleepUntil(ctx, due); due = due.Add(target.FaultInterval) {
-		injection, err := target.Fault(ctx, Controls{ReconnectHalf: load.reconnectHalf})
+		injection, err := target.Fault(ctx, Controls{ReconnectHalf: load.reconnectHalf, GetCommittedVersion: load.getCommittedVersion})
 		if ctx.Err() != nil {
 			break
 		} else if err != nil {
@@ -72,6 +80,9 @@ func injectFaults(ctx context.Context, target Target, load *generator, windowSta
 			Description:  injection.Description,
 			StartSeconds: startTime.Sub(windowStart).Seconds(), EndSeconds: time.Since(windowStart).Seconds(),
 		})
+		if injection.WaitForRecovery != nil {
+			records[len(records)-1].Recovery = injection.WaitForRecovery()
+		}
 		// A fault that overran skips the intervals that it covered.
 		due = due.Add(time.Since(due).Truncate(target.FaultInterval))
 	}
@@ -89,6 +100,7 @@ const (
 	FaultLeaderPause   FaultKind = "leader-pause"
 	FaultLeaderCut     FaultKind = "leader-cut"
 	FaultFollowerKill  FaultKind = "follower-kill"
+	FaultFollowerWipe  FaultKind = "follower-wipe"
 	FaultFollowerPause FaultKind = "follower-pause"
 	FaultFollowerSlow  FaultKind = "follower-slow"
 	FaultReconnectHalf FaultKind = "reconnect-half"
@@ -97,15 +109,19 @@ const (
 // FaultKinds lists every fault kind.
 var FaultKinds = []FaultKind{
 	FaultNone, FaultLeaderKill, FaultLeaderTerm, FaultLeaderPause, FaultLeaderCut,
-	FaultFollowerKill, FaultFollowerPause, FaultFollowerSlow, FaultReconnectHalf,
+	FaultFollowerKill, FaultFollowerWipe, FaultFollowerPause, FaultFollowerSlow, FaultReconnectHalf,
 }
 
 func (k FaultKind) needsProxies() bool {
 	return k == FaultLeaderCut || k == FaultFollowerSlow
 }
 
+func (k FaultKind) restartsNode() bool {
+	return k == FaultLeaderKill || k == FaultLeaderTerm || k == FaultFollowerKill || k == FaultFollowerWipe
+}
+
 func (k FaultKind) targetsFollower() bool {
-	return k == FaultFollowerKill || k == FaultFollowerPause || k == FaultFollowerSlow
+	return k == FaultFollowerKill || k == FaultFollowerWipe || k == FaultFollowerPause || k == FaultFollowerSlow
 }
 
 // ChooseReconnectHalf is the Fault of FaultReconnectHalf. It works with any Target.
@@ -129,7 +145,7 @@ func newClusterFault(cluster *fault.Cluster, local LocalOptions, seed uint64) Fa
 		return ChooseReconnectHalf
 	}
 	random := rand.New(rand.NewPCG(seed, 0))
-	return func(ctx context.Context, _ Controls) (Injection, error) {
+	return func(ctx context.Context, controls Controls) (Injection, error) {
 		node, err := cluster.WaitForLeader(ctx)
 		if err != nil {
 			return Injection{}, err
@@ -141,6 +157,8 @@ func newClusterFault(cluster *fault.Cluster, local LocalOptions, seed uint64) Fa
 		switch local.Fault {
 		case FaultLeaderKill, FaultFollowerKill:
 			injection.Inject, injection.Undo = node.Kill, node.Start
+		case FaultFollowerWipe:
+			injection.Inject, injection.Undo = func() error { return errors.Join(node.Kill(), node.WipeDisk()) }, node.Start
 		case FaultLeaderTerm:
 			injection.Inject, injection.Undo = func() error { return terminateNode(ctx, node) }, node.Start
 		case FaultLeaderPause, FaultFollowerPause:
@@ -152,6 +170,9 @@ func newClusterFault(cluster *fault.Cluster, local LocalOptions, seed uint64) Fa
 			links := cluster.Network.GetBoundaryLinks(node.ID)
 			injection.Inject = wrapInfallible(func() { links.SetDelay(local.LinkDelay+slowFollowerDelay, local.LinkJitter+slowFollowerJitter) })
 			injection.Undo = wrapInfallible(func() { links.SetDelay(local.LinkDelay, local.LinkJitter) })
+		}
+		if local.Fault.restartsNode() {
+			injection.WaitForRecovery = func() *Recovery { return waitForRecovery(ctx, node, controls.GetCommittedVersion) }
 		}
 		return injection, nil
 	}

@@ -5,6 +5,7 @@ import (
 	cryptorand "crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"math/rand/v2"
 	"sync/atomic"
@@ -33,6 +34,7 @@ type generator struct {
 	history *history
 	// terminals are all that were created; loadTerminals are the measured ones.
 	terminals, loadTerminals []*terminal
+	datasetClients           []*datasetClient
 	highestVersion           atomic.Int64
 }
 
@@ -42,7 +44,12 @@ func NewRunID() string {
 }
 
 func newGenerator(options Options, driver Driver) *generator {
-	return &generator{options: options, driver: driver, history: &history{keys: newKeyspace(options), clientIDPrefix: NewRunID()}}
+	past := &history{keys: newKeyspace(options), clientIDPrefix: NewRunID()}
+	if options.UsesDataset {
+		past.keys.initialWriter = datasetWriter
+		past.keys.events.prefix += past.clientIDPrefix + "/"
+	}
+	return &generator{options: options, driver: driver, history: past}
 }
 
 func newPhase(warmup, duration time.Duration) *phase {
@@ -114,7 +121,11 @@ func checkPrefixUnused(ctx context.Context, connection Connection, prefix string
 }
 
 // preloadKeys fails if nothing commits for recoveryTimeout.
-func (g *generator) preloadKeys(ctx context.Context) error {
+func (g *generator) preloadKeys(ctx context.Context, progress io.Writer) error {
+	if g.options.UsesDataset {
+		return g.openDataset(ctx, progress)
+	}
+	printProgress(progress, "preloading %d keys with seed %d", g.history.keys.keyCount-g.history.keys.events.count, g.options.Seed)
 	loaders, err := g.addTerminals(preloadTerminalCount, newPreloadWorkload(g.history.keys), preloadPipelineDepth)
 	if err != nil {
 		return err
@@ -206,7 +217,14 @@ func (g *generator) checkAnswers(ctx context.Context) error {
 	if err := g.readFinalState(ctx); err != nil {
 		return err
 	}
-	return checkHistory(g.history)
+	if err := checkHistory(g.history); err != nil || !g.options.UsesDataset {
+		return err
+	}
+	return g.restoreDataset(ctx, buildModel(g.history))
+}
+
+func (g *generator) getCommittedVersion() ledger.Version {
+	return ledger.Version(g.highestVersion.Load())
 }
 
 // countTerms returns the number of terms in which the load committed a write,
@@ -227,6 +245,9 @@ func (g *generator) countTerms() (termCount int, termIncrease uint64) {
 func (g *generator) closeConnections() {
 	for _, t := range g.terminals {
 		t.connection.Close()
+	}
+	for _, client := range g.datasetClients {
+		client.connection.Close()
 	}
 }
 

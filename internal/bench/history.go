@@ -132,6 +132,8 @@ func (h *history) describeWriter(writer stamp) string {
 	switch past, found := h.findTransaction(writer); {
 	case writer == 0:
 		return writer.String()
+	case writer == datasetWriter:
+		return "the dataset's value"
 	case !found:
 		return fmt.Sprintf("%s (never sent)", writer)
 	case past.id.IsZero():

@@ -36,6 +36,8 @@ type keyspace struct {
 	classes []*keyClass // in byte order of their prefixes
 	// keyCount is the number of indexes.
 	keyCount int
+	// initialWriter wrote every key before the run. It is zero without a dataset.
+	initialWriter stamp
 
 	accounts, containers, counters, events, holds, manifests *keyClass
 }
@@ -162,7 +164,10 @@ func (k *keyspace) appendEventValue(buffer []byte, container keyIndex, writer st
 // shrink: one random word, the content masked by that word, and random filler.
 func (k *keyspace) appendSaltedValue(buffer []byte, salt uint64, value content, valueBytes int) []byte {
 	end := len(buffer) + valueBytes
-	state := mixBits(mixBits(mixBits(k.seed+salt)+uint64(value.writer)) + uint64(value.amount))
+	if value.writer != datasetWriter {
+		salt += k.seed
+	}
+	state := mixBits(mixBits(mixBits(salt)+uint64(value.writer)) + uint64(value.amount))
 	buffer = binary.LittleEndian.AppendUint64(buffer, state)
 	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(value.writer)^mixBits(state))
 	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(value.amount)^uint32(mixBits(^state)))

@@ -89,7 +89,7 @@ func runOnFreshCluster(ctx context.Context, options Options, local LocalOptions)
 		return nil, err
 	}
 	target.Description += ", " + local.describeCluster()
-	target.GetUsage, target.Progress = newClusterUsageSource(cluster), local.Progress
+	target.GetUsage, target.MetricsEndpoints, target.Progress = newClusterUsageSource(cluster), cluster.GetEndpoints(), local.Progress
 	target.Fault, target.FaultInterval = newClusterFault(cluster, local, options.Seed), local.FaultInterval
 	result, past, err := runWithHistory(ctx, options, target)
 	if err != nil {

@@ -42,7 +42,7 @@ const (
 	MaxPipelineDepth = 1024
 
 	maxTerminalCount = 100_000
-	maxKeyCount      = 1_000_000_000
+	maxKeyCount      = 2_000_000_000
 	maxValueBytes    = 1 << 20
 	maxRate          = 10_000_000
 	maxDuration      = 7 * 24 * time.Hour
@@ -77,6 +77,9 @@ type Options struct {
 	EventKeyCount int `json:"event_keys"`
 	// KeyPrefix starts every key. The store must hold no other key with this prefix.
 	KeyPrefix string `json:"key_prefix"`
+	// UsesDataset keeps the containers under KeyPrefix for later runs, and reuses
+	// those of an earlier one. Only the keys that the run writes are checked.
+	UsesDataset bool `json:"dataset"`
 	// Seed determines the arrivals, the key choices and the values.
 	Seed uint64 `json:"seed"`
 }
@@ -112,6 +115,9 @@ func (o Options) Validate() error {
 	}
 	if !keyPrefixPattern.MatchString(o.KeyPrefix) {
 		return fmt.Errorf("key prefix %.80q does not match %s", o.KeyPrefix, keyPrefixPattern)
+	}
+	if o.UsesDataset && (!o.isHandoff() && o.Workload != WorkloadGet || o.EventKeyCount > 0) {
+		return fmt.Errorf("dataset needs a handoff workload or get, and event-keys 0; workload is %s and event-keys is %d", o.Workload, o.EventKeyCount)
 	}
 	if inFlightCount := o.TerminalCount * o.getPipelineDepth(); o.isHandoff() && o.KeyCount < 2*inFlightCount {
 		return fmt.Errorf("keys is %d, expected at least %d: each of %d handoffs in flight needs its own container",

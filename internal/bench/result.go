@@ -36,6 +36,8 @@ type Result struct {
 	DiskWriteBytes           float64 `json:"disk_write_bytes_per_operation"`
 	// PeakResidentBytes is that of the largest node.
 	PeakResidentBytes uint64 `json:"peak_resident_bytes"`
+	// Store is nil if no node reported a snapshot.
+	Store *StoreUsage `json:"store,omitempty"`
 	// SchedulingLag is the generator's own part of the latency.
 	SchedulingLag Percentiles `json:"scheduling_lag"`
 
@@ -54,6 +56,7 @@ func newResult(options Options, target Target, measured *phase, usage windowUsag
 		costBasis = result.Writes
 		result.LongestCommitGap = toMilliseconds(measured.writes.GetLongestGap())
 		result.MedianFaultGap, result.WorstFaultGap = measured.writes.SetFaultGaps(faults)
+		measured.writes.setRecoveryLatencies(faults)
 	}
 	if costBasis != nil && costBasis.SuccessPerSecond > 0 {
 		operationCount := costBasis.SuccessPerSecond * options.Duration.Seconds()
@@ -99,6 +102,14 @@ func (r *Result) GetSummary() []SummaryRow {
 		addRow(true, "commit gap", "longest %.1f ms; %d terms, %d elections", r.LongestCommitGap, r.TermCount, r.TermIncrease)
 		addRow(len(r.Faults) > 0, "faults", "%d injected; gap median %.1f ms, worst %.1f ms", len(r.Faults), r.MedianFaultGap, r.WorstFaultGap)
 	}
+	if recoveries := listRecoveries(r.Faults); len(recoveries) > 0 {
+		addRow(true, "restarts", "%d of %d current within the window; median %.0f ms, worst %.0f ms",
+			len(recoveries), len(r.Faults), recoveries[len(recoveries)/2].Duration, recoveries[len(recoveries)-1].Duration)
+		for _, recovery := range recoveries {
+			addRow(recovery.CopiedBytes > 0, "rebuild", "%d MB in %.1f s, %.0f MB/s; write p99 meanwhile %.2f ms", recovery.CopiedBytes/1e6,
+				recovery.Duration/1e3, float64(recovery.CopiedBytes)/1e3/float64(recovery.Duration), recovery.WriteLatency.P99)
+		}
+	}
 	if reads := r.Reads; reads != nil {
 		addRow(true, "reads", "%.0f answered/s; %d answered, %d unknown, %d unsent, %d retries",
 			reads.SuccessPerSecond, reads.SuccessCount, reads.UnknownCount, reads.UnsentCount, reads.RetryCount)
@@ -106,6 +117,10 @@ func (r *Result) GetSummary() []SummaryRow {
 	}
 	addRow(r.NodeCPUMicroseconds > 0, "node CPU", "%.1f µs per %s, all nodes together", r.NodeCPUMicroseconds, unit)
 	addRow(r.DiskWriteBytes > 0, "disk", "%.0f bytes per %s written to the device, by any process", r.DiskWriteBytes, unit)
+	if store := r.Store; store != nil {
+		addRow(true, "store", "%d keys in %d MB; write amplification %.1f; %.0f ms per snapshot; %d L0 sublevels",
+			store.KeyCount, store.SizeBytes/1e6, store.WriteAmplification, store.FlushDuration, store.L0Sublevels)
+	}
 	addRow(r.PeakResidentBytes > 0, "memory", "%d MiB peak resident, largest node", r.PeakResidentBytes>>20)
 	addRow(r.GeneratorCPUMicroseconds > 0, "generator", "%.1f µs CPU per %s", r.GeneratorCPUMicroseconds, unit)
 	addRow(r.SchedulingLag.Count > 0, "send lag", "%s", r.SchedulingLag)

@@ -23,6 +23,8 @@ type Target struct {
 	Description string
 	// GetUsage is called periodically from one goroutine. An error fails the run.
 	GetUsage func(ctx context.Context) (Usage, error)
+	// MetricsEndpoints are the nodes whose /metrics give Result.Store.
+	MetricsEndpoints []string
 	// Fault is injected every FaultInterval of the measured window.
 	Fault         Fault
 	FaultInterval time.Duration
@@ -56,8 +58,7 @@ func runWithHistory(ctx context.Context, options Options, target Target) (*Resul
 	load := newGenerator(options, target.Driver)
 	defer load.closeConnections()
 
-	printProgress(target.Progress, "preloading %d keys with seed %d", load.history.keys.keyCount-load.history.keys.events.count, options.Seed)
-	if err := load.preloadKeys(ctx); err != nil {
+	if err := load.preloadKeys(ctx, target.Progress); err != nil {
 		return nil, nil, err
 	}
 	if err := load.connectLoadTerminals(ctx); err != nil {
@@ -93,6 +94,7 @@ func measureLoad(ctx context.Context, load *generator, target Target) (*Result, 
 	windowStart, windowEnd := measured.startTime.Add(options.Warmup), measured.startTime.Add(measured.endTime)
 
 	var usage windowUsage
+	var storeUsage *StoreUsage
 	var faults []FaultRecord
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error {
@@ -104,6 +106,10 @@ func measureLoad(ctx context.Context, load *generator, target Target) (*Result, 
 		usage, err = measureUsage(groupContext, target.GetUsage, windowStart, windowEnd)
 		return err
 	})
+	group.Go(func() error {
+		storeUsage = measureStoreUsage(groupContext, target.MetricsEndpoints, windowStart, windowEnd)
+		return nil
+	})
 	if target.Fault != nil {
 		group.Go(func() (err error) {
 			faults, err = injectFaults(groupContext, target, load, windowStart, windowEnd)
@@ -113,5 +119,7 @@ func measureLoad(ctx context.Context, load *generator, target Target) (*Result, 
 	if err := errors.Join(group.Wait(), context.Cause(ctx)); err != nil {
 		return nil, err
 	}
-	return newResult(options, target, measured, usage, faults), nil
+	result := newResult(options, target, measured, usage, faults)
+	result.Store = storeUsage
+	return result, nil
 }

@@ -2,16 +2,15 @@ package bench
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"sync"
 	"syscall"
 	"time"
 
 	"github.com/prometheus/common/expfmt"
 	metricmodel "github.com/prometheus/common/model"
-	"golang.org/x/sync/errgroup"
 
 	"hubbard.example/ledgerkv/internal/fault"
 )
@@ -82,9 +81,49 @@ func newClusterUsageSource(cluster *fault.Cluster) func(context.Context) (Usage,
 	}
 }
 
+// metricValues holds the sum of each counter's or gauge's series.
+type metricValues map[string]float64
+
+// metricsClient keeps no connection, which a restart would leave stale.
+var metricsClient = &http.Client{Timeout: scrapeTimeout, Transport: &http.Transport{DisableKeepAlives: true}}
+
+func scrapeMetrics(ctx context.Context, endpoint string) (metricValues, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, endpoint+"/metrics", nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := metricsClient.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	parser := expfmt.NewTextParser(metricmodel.UTF8Validation)
+	families, err := parser.TextToMetricFamilies(io.LimitReader(response.Body, maxMetricsBytes))
+	if err != nil {
+		return nil, fmt.Errorf("parse %s: %w", request.URL, err)
+	}
+	values := metricValues{}
+	for name, family := range families {
+		for _, metric := range family.GetMetric() {
+			values[name] += metric.GetCounter().GetValue() + metric.GetGauge().GetValue()
+		}
+	}
+	return values, nil
+}
+
+// scrapeNodes returns nil for each node that does not answer.
+func scrapeNodes(ctx context.Context, endpoints []string) []metricValues {
+	values := make([]metricValues, len(endpoints))
+	var group sync.WaitGroup
+	for index, endpoint := range endpoints {
+		group.Go(func() { values[index], _ = scrapeMetrics(ctx, endpoint) })
+	}
+	group.Wait()
+	return values
+}
+
 // scrapedNode accumulates the standard Prometheus process metrics of one node across its restarts.
 type scrapedNode struct {
-	url         string
 	hasSample   bool
 	lastCPUTime time.Duration
 	usage       fault.Usage
@@ -94,16 +133,10 @@ type scrapedNode struct {
 // endpoint. A node that does not answer keeps its previous figures.
 func NewMetricsUsageSource(endpoints []string) func(context.Context) (Usage, error) {
 	nodes := make([]scrapedNode, len(endpoints))
-	for index, endpoint := range endpoints {
-		nodes[index].url = endpoint + "/metrics"
-	}
-	client := &http.Client{Timeout: scrapeTimeout, Transport: &http.Transport{DisableKeepAlives: true}}
 	return func(ctx context.Context) (total Usage, err error) {
-		var group errgroup.Group
-		for index := range nodes {
-			group.Go(func() error { return nodes[index].scrapeMetrics(ctx, client) })
+		for index, values := range scrapeNodes(ctx, endpoints) {
+			nodes[index].addSample(values)
 		}
-		_ = group.Wait() // A node may be down.
 		for _, node := range nodes {
 			if !node.hasSample {
 				return Usage{}, nil // A sum over some of the nodes would understate the cost.
@@ -114,33 +147,16 @@ func NewMetricsUsageSource(endpoints []string) func(context.Context) (Usage, err
 	}
 }
 
-func (n *scrapedNode) scrapeMetrics(ctx context.Context, client *http.Client) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, n.url, nil)
-	if err != nil {
-		return err
+func (n *scrapedNode) addSample(values metricValues) {
+	cpuSeconds, found := values["process_cpu_seconds_total"]
+	if !found {
+		return
 	}
-	response, err := client.Do(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	parser := expfmt.NewTextParser(metricmodel.UTF8Validation)
-	families, err := parser.TextToMetricFamilies(io.LimitReader(response.Body, maxMetricsBytes))
-	if err != nil {
-		return fmt.Errorf("parse %s: %w", n.url, err)
-	}
-	cpuMetrics := families["process_cpu_seconds_total"].GetMetric()
-	if len(cpuMetrics) == 0 {
-		return errors.New(n.url + " has no process_cpu_seconds_total")
-	}
-	cpuTime := time.Duration(cpuMetrics[0].GetCounter().GetValue() * float64(time.Second))
+	cpuTime := time.Duration(cpuSeconds * float64(time.Second))
 	if cpuTime < n.lastCPUTime {
 		n.lastCPUTime = 0 // The process restarted.
 	}
 	n.usage.CPUTime += cpuTime - n.lastCPUTime
 	n.hasSample, n.lastCPUTime = true, cpuTime
-	for _, metric := range families["process_resident_memory_bytes"].GetMetric() {
-		n.usage.PeakResidentBytes = max(n.usage.PeakResidentBytes, uint64(metric.GetGauge().GetValue()))
-	}
-	return nil
+	n.usage.PeakResidentBytes = max(n.usage.PeakResidentBytes, uint64(values["process_resident_memory_bytes"]))
 }

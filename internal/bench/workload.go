@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 )
 
@@ -78,13 +79,23 @@ func newPreloadWorkload(keys *keyspace) statelessWorkload {
 	}
 }
 
-const staleHandoffFraction = 0.01
+const (
+	staleHandoffFraction = 0.01
+	containerShardCount  = 256
+	// unusedWriter wrote nothing: no request has the number 0.
+	unusedWriter stamp = 1
+)
 
-// containerState is owned by the handoff that has set isInFlight.
 type containerState struct {
-	isInFlight atomic.Bool
-	// staleWriter is the container's previous writer, or one that wrote nothing.
+	isInFlight bool
+	// staleWriter is the container's previous writer, or unusedWriter.
 	currentWriter, staleWriter stamp
+}
+
+// containerShard holds the containers that the run has used.
+type containerShard struct {
+	mutex  sync.Mutex
+	states map[keyIndex]containerState
 }
 
 // handoffWorkload has at most one handoff in flight per container, so it
@@ -92,36 +103,56 @@ type containerState struct {
 type handoffWorkload struct {
 	keys            *keyspace
 	chooseContainer keyChooser
-	// containers is indexed by keyIndex: containers are the first class.
-	containers []containerState
+	shards          [containerShardCount]containerShard
 }
 
 func newHandoffWorkload(past *history, chooseContainer keyChooser) *handoffWorkload {
-	containers := make([]containerState, past.keys.containers.count)
-	unusedStamp := newStamp(1, 0)
+	handoffs := &handoffWorkload{keys: past.keys, chooseContainer: chooseContainer}
+	for index := range handoffs.shards {
+		handoffs.shards[index].states = map[keyIndex]containerState{}
+	}
 	for preloaded := range iterateCommitted(past.sessions) {
 		for _, change := range preloaded.mutations {
-			containers[change.key].currentWriter, containers[change.key].staleWriter = preloaded.writer, unusedStamp
+			handoffs.updateContainer(change.key, func(containerState) containerState {
+				return containerState{currentWriter: preloaded.writer, staleWriter: unusedWriter}
+			})
 		}
 	}
-	return &handoffWorkload{keys: past.keys, chooseContainer: chooseContainer, containers: containers}
+	return handoffs
 }
 
-func (w *handoffWorkload) claimContainer(random *rand.Rand) keyIndex {
+// updateContainer returns the state before the update.
+func (w *handoffWorkload) updateContainer(key keyIndex, update func(containerState) containerState) containerState {
+	shard := &w.shards[key%containerShardCount]
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	previous, found := shard.states[key]
+	if !found {
+		previous = containerState{currentWriter: w.keys.initialWriter, staleWriter: unusedWriter}
+	}
+	shard.states[key] = update(previous)
+	return previous
+}
+
+func (w *handoffWorkload) claimContainer(random *rand.Rand) (keyIndex, containerState) {
 	for {
 		key := w.chooseContainer(random)
-		if isInFlight := &w.containers[key].isInFlight; !isInFlight.Load() && isInFlight.CompareAndSwap(false, true) {
-			return key
+		previous := w.updateContainer(key, func(state containerState) containerState {
+			state.isInFlight = true
+			return state
+		})
+		if !previous.isInFlight {
+			return key, previous
 		}
 	}
 }
 
 func (w *handoffWorkload) planOperation(_ context.Context, t *terminal, next *request) error {
-	key := w.claimContainer(t.random)
-	expected := content{writer: w.containers[key].currentWriter}
+	key, state := w.claimContainer(t.random)
+	expected := content{writer: state.currentWriter}
 	next.expectation = expectCommit
 	if t.random.Float64() < staleHandoffFraction {
-		expected.writer, next.expectation = w.containers[key].staleWriter, expectRefusal
+		expected.writer, next.expectation = state.staleWriter, expectRefusal
 	}
 	next.addConditionalWrite(key, expected, 0)
 	if t.session.addsEvents {
@@ -133,9 +164,11 @@ func (w *handoffWorkload) planOperation(_ context.Context, t *terminal, next *re
 }
 
 func (w *handoffWorkload) noteOutcome(finished *request, isCommitted bool) {
-	container := &w.containers[finished.mutations[0].key]
-	if isCommitted {
-		container.currentWriter, container.staleWriter = finished.writer, container.currentWriter
-	}
-	container.isInFlight.Store(false)
+	w.updateContainer(finished.mutations[0].key, func(state containerState) containerState {
+		if isCommitted {
+			state.currentWriter, state.staleWriter = finished.writer, state.currentWriter
+		}
+		state.isInFlight = false
+		return state
+	})
 }

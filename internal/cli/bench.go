@@ -37,6 +37,7 @@ type benchFlags struct {
 
 	endpoints      *[]string
 	isLocal        bool
+	dataset        string
 	chunkSize      string
 	driver         string
 	attemptTimeout time.Duration
@@ -55,11 +56,16 @@ With --local, bench starts a fresh cluster, and also checks its ledger files.
 Otherwise it writes to the cluster at --endpoints, under a new prefix
 bench-ID/. Those keys and their ledger records remain.
 
+With --dataset, the first run loads the containers and later runs reuse them.
+The generator's memory then follows the writes of a run, and not --keys. Each
+run ends by restoring the containers that it wrote, so runs must not overlap.
+
 Each wait runs from the scheduled time of a request to its answer, retries
 included. If a check fails, bench prints no figures and exits with status 1.`,
 		Example: `  ledgerkv bench --local
   ledgerkv bench --local --fault leader-kill --report report.html
   ledgerkv bench --local --rate 0 --duration 20s
+  ledgerkv bench --local --dataset large --keys 10000000 --fault follower-wipe
   ledgerkv bench --workload mixed --terminals 100 --rate 2000 --keys 10000 --duration 10s`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return flags.runBench(command) },
@@ -95,6 +101,7 @@ func (f *benchFlags) addLoadFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&options.ReadTerminalCount, "read-terminals", options.ReadTerminalCount, "connections for --read-rate")
 	flags.IntVar(&options.PipelineDepth, "pipeline", options.PipelineDepth, "outstanding transactions per stream in handoff-stream")
 	flags.IntVar(&options.KeyCount, "keys", options.KeyCount, "containers to preload")
+	flags.StringVar(&f.dataset, "dataset", "", "keep the containers under `NAME`/ and reuse them in later runs; for large --keys")
 	flags.StringVar((*string)(&options.Distribution), "distribution", string(options.Distribution), "popularity of containers: zipf or uniform")
 	flags.IntVar(&options.ValueBytes, "value-size", options.ValueBytes, "bytes per value")
 	flags.IntVar(&options.EventKeyCount, "event-keys", 0, "overwrite this many event keys, which bounds the state; 0 adds one per handoff")
@@ -129,6 +136,9 @@ func (f *benchFlags) completeOptions(flags *pflag.FlagSet) (err error) {
 	}
 	if f.options.Workload == bench.WorkloadHandoffStream && !flags.Changed("terminals") {
 		f.options.TerminalCount = benchStreamTerminalCount
+	}
+	if f.dataset != "" {
+		f.options.UsesDataset, f.options.KeyPrefix = true, f.dataset+"/"
 	}
 	if err := errors.Join(completeClusterOptions(&f.local.Cluster, f.chunkSize), checkReportPath(f.reportPath)); err != nil {
 		return err
@@ -249,10 +259,10 @@ func (f *benchFlags) runRemote(command *cobra.Command) (*bench.Result, error) {
 		return nil, err
 	}
 	target.Description += fmt.Sprintf(", %d endpoints", len(*f.endpoints))
-	target.GetUsage, target.Progress = bench.NewMetricsUsageSource(*f.endpoints), command.ErrOrStderr()
+	target.GetUsage, target.MetricsEndpoints, target.Progress = bench.NewMetricsUsageSource(*f.endpoints), *f.endpoints, command.ErrOrStderr()
 	if f.local.Fault == bench.FaultReconnectHalf {
 		target.Fault, target.FaultInterval = bench.ChooseReconnectHalf, f.local.FaultInterval
 	}
-	f.options.KeyPrefix = "bench-" + bench.NewRunID() + "/"
+	f.options.KeyPrefix = cmp.Or(f.options.KeyPrefix, "bench-"+bench.NewRunID()+"/")
 	return bench.Run(command.Context(), f.options, target)
 }
