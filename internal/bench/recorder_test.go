@@ -70,10 +70,10 @@ func TestMetricsUsageSurvivesARestart(t *testing.T) {
 			"# TYPE process_resident_memory_bytes gauge\nprocess_resident_memory_bytes %d\n", seconds, 100*seconds)
 	}))
 	defer server.Close()
-	node := scrapedNode{url: server.URL}
+	node := scrapedNode{}
 	for _, seconds := range []int{5, 7, 1} {
 		cpuSeconds <- seconds
-		require.NoError(t, node.scrapeMetrics(t.Context(), server.Client()))
+		node.addSample(scrapeNodes(t.Context(), []string{server.URL})[0])
 	}
 	require.Equal(t, fault.Usage{CPUTime: 8 * time.Second, PeakResidentBytes: 700}, node.usage)
 }

@@ -36,7 +36,7 @@ leadership, answers the requests in flight and exits with status 0.`,
 			if options.PeerRoutes, err = parsePeerRoutes(routes, options.Config); err != nil {
 				return err
 			}
-			host.TuneServer(options.Config.MemoryBudgetBytes - store.GetBlockCacheBytes(options.Config.GetCacheBytes()))
+			host.TuneServer(options.Config.MemoryBudgetBytes - store.GetOffHeapBytes(options.Config.GetCacheBytes()))
 			options.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)).With("node_id", options.Config.NodeID)
 			return node.Run(command.Context(), options)
 		},

@@ -31,6 +31,7 @@ const DeltaSuffix = ".delta"
 const (
 	basePrefix     = "base-"
 	manifestSuffix = ".manifest"
+	expiredSuffix  = ".expired"
 	numberDigits   = 20
 )
 
@@ -64,13 +65,17 @@ type Directory struct {
 	fs   vfs.FS
 	path string
 
+	// retentionMutex guards retention, the last one applied, and pins.
 	retentionMutex sync.Mutex
-	pinCount       int
+	retention      Retention
+	pins           map[*Retention]bool
+	// removalMutex is held during RemoveExpiredBases.
+	removalMutex sync.Mutex
 }
 
 // NewDirectory returns the directory at path. It performs no I/O.
 func NewDirectory(fs vfs.FS, path string) *Directory {
-	return &Directory{fs: fs, path: path}
+	return &Directory{fs: fs, path: path, pins: map[*Retention]bool{}}
 }
 
 // GetPath returns the path of the named file in d.
@@ -89,7 +94,7 @@ type Contents struct {
 	Deltas    []cluster.LogIndex
 	Manifests []ledger.Version
 
-	temporaryNames []string
+	temporaryNames, expiredNames []string
 }
 
 // ListContents lists d. It ignores names of any other form.
@@ -109,6 +114,8 @@ func (d *Directory) ListContents() (Contents, error) {
 			contents.Manifests = append(contents.Manifests, ledger.Version(version))
 		} else if strings.HasSuffix(name, TemporarySuffix) {
 			contents.temporaryNames = append(contents.temporaryNames, name)
+		} else if _, ok := parseName(name, basePrefix, expiredSuffix); ok {
+			contents.expiredNames = append(contents.expiredNames, name)
 		}
 	}
 	return contents, nil

@@ -1,7 +1,8 @@
 package snapshot
 
 import (
-	"sync"
+	"fmt"
+	"slices"
 
 	"hubbard.example/ledgerkv/internal/cluster"
 	"hubbard.example/ledgerkv/ledger"
@@ -40,48 +41,98 @@ func (r Retention) AddFlush(point Point) Retention {
 	return r
 }
 
-// Pin suspends ApplyRetention until release is called. release is idempotent.
-func (d *Directory) Pin() (release func()) {
-	d.addPins(1)
-	return sync.OnceFunc(func() { d.addPins(-1) })
+func (r Retention) retainsBase(index cluster.LogIndex) bool {
+	return index == r.OldestBase.Index || index == r.NewestBase.Index
 }
 
-func (d *Directory) addPins(count int) {
+// Pin keeps the files of the retention that was last applied, and all later
+// deltas and manifests, until release is called. Later bases expire as usual:
+// together they would hold everything that compactions write. release is idempotent.
+func (d *Directory) Pin() (pinned Retention, release func()) {
 	d.retentionMutex.Lock()
 	defer d.retentionMutex.Unlock()
-	d.pinCount += count
+	pin := new(d.retention)
+	d.pins[pin] = true
+	return *pin, func() {
+		d.retentionMutex.Lock()
+		defer d.retentionMutex.Unlock()
+		delete(d.pins, pin)
+	}
 }
 
-// ApplyRetention removes every file that describes a state before the oldest
-// base, unless d is pinned. The removals are not synced: the next call repeats
-// any that a crash undoes.
-func (d *Directory) ApplyRetention(retention Retention) error {
+// ListRetained lists the files that a pin of retention keeps.
+func (d *Directory) ListRetained(retention Retention) (Contents, error) {
 	d.retentionMutex.Lock()
 	defer d.retentionMutex.Unlock()
-	if d.pinCount > 0 {
+	contents, err := d.ListContents()
+	deltaCount, manifestCount := d.countFilesBefore(contents, retention.OldestBase)
+	return Contents{
+		Bases:     slices.DeleteFunc(contents.Bases, func(index cluster.LogIndex) bool { return !retention.retainsBase(index) }),
+		Deltas:    contents.Deltas[deltaCount:],
+		Manifests: contents.Manifests[manifestCount:],
+	}, err
+}
+
+// countFilesBefore counts the files that are not needed from base on.
+func (d *Directory) countFilesBefore(contents Contents, base Point) (deltaCount, manifestCount int) {
+	deltaCount, _ = slices.BinarySearch(contents.Deltas, base.Index+1)
+	manifestCount, found := slices.BinarySearch(contents.Manifests, base.Version)
+	if found && d.isManifestBefore(base.Version, base.Index) {
+		manifestCount++
+	}
+	return deltaCount, manifestCount
+}
+
+// ApplyRetention removes the files that neither retention nor a pin keeps. It
+// only renames a base, and reports whether RemoveExpiredBases has work. Nothing
+// is synced: the next call repeats what a crash undoes.
+func (d *Directory) ApplyRetention(retention Retention) (hasExpiredBases bool, err error) {
+	d.retentionMutex.Lock()
+	defer d.retentionMutex.Unlock()
+	d.retention = retention
+	contents, err := d.ListContents()
+	if err != nil {
+		return false, err
+	}
+	oldestBase := retention.OldestBase
+	expiredBases := slices.DeleteFunc(contents.Bases, func(index cluster.LogIndex) bool { return index >= oldestBase.Index })
+	for pin := range d.pins {
+		expiredBases = slices.DeleteFunc(expiredBases, pin.retainsBase)
+		if pin.OldestBase.Index < oldestBase.Index {
+			oldestBase = pin.OldestBase
+		}
+	}
+	deltaCount, manifestCount := d.countFilesBefore(contents, oldestBase)
+	var names []string
+	for _, version := range contents.Manifests[:manifestCount] {
+		names = append(names, FormatManifestName(version))
+	}
+	for _, index := range contents.Deltas[:deltaCount] {
+		names = append(names, FormatDeltaName(index))
+	}
+	if err := d.removeFiles(names); err != nil {
+		return false, err
+	}
+	for _, index := range expiredBases {
+		path := d.GetPath(FormatBaseName(index))
+		if err := d.fs.Rename(path, path+expiredSuffix); err != nil {
+			return false, fmt.Errorf("expire base %s: %w", path, err)
+		}
+	}
+	return len(expiredBases)+len(contents.expiredNames) > 0, nil
+}
+
+// RemoveExpiredBases frees the bases that ApplyRetention has renamed, unless another call is doing so.
+func (d *Directory) RemoveExpiredBases() error {
+	if !d.removalMutex.TryLock() {
 		return nil
 	}
+	defer d.removalMutex.Unlock()
 	contents, err := d.ListContents()
 	if err != nil {
 		return err
 	}
-	var names []string
-	for _, version := range contents.Manifests {
-		if version < retention.OldestBase.Version || version == retention.OldestBase.Version && d.isManifestBefore(version, retention.OldestBase.Index) {
-			names = append(names, FormatManifestName(version))
-		}
-	}
-	for _, index := range contents.Bases {
-		if index < retention.OldestBase.Index {
-			names = append(names, FormatBaseName(index))
-		}
-	}
-	for _, index := range contents.Deltas {
-		if index <= retention.OldestBase.Index {
-			names = append(names, FormatDeltaName(index))
-		}
-	}
-	return d.removeFiles(names)
+	return d.removeFiles(contents.expiredNames)
 }
 
 // isManifestBefore distinguishes a snapshot point from a later flush point of

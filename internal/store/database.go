@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -87,22 +88,22 @@ type database struct {
 	writeFailure firstError
 
 	tables *tableCatalog
-}
-
-// GetBlockCacheBytes returns the part of Options.CacheBytes that caches blocks,
-// outside the Go heap. Filters get the rest: they save more reads per byte, up
-// to the size that covers 1.7 billion keys.
-func GetBlockCacheBytes(cacheBytes int64) int64 {
-	const maxFilterBytes = 2 << 30
-	return max(cacheBytes/4, cacheBytes-maxFilterBytes)
+	// isClosing aborts the running compactions, which Close would wait for.
+	isClosing atomic.Bool
 }
 
 func openDatabase(options Options, path string, isReadOnly bool) (*database, error) {
 	opened := &database{ledgerID: options.Genesis.LedgerID, genesis: newGenesisMetadata(options.Genesis), logger: options.Logger}
 	pebbleOptions := newPebbleOptions(options.Deterministic || isReadOnly)
+	if options.sizeDivisor > 0 {
+		pebbleOptions.LBaseMaxBytes /= options.sizeDivisor
+		for level := range pebbleOptions.TargetFileSizes {
+			pebbleOptions.TargetFileSizes[level] /= options.sizeDivisor
+		}
+	}
 	pebbleOptions.FS = &guardedFS{FS: options.DatabaseFS, database: opened, isReadOnly: isReadOnly}
 	pebbleOptions.Logger, pebbleOptions.ReadOnly = opened, isReadOnly
-	cacheBytes := GetBlockCacheBytes(options.CacheBytes)
+	cacheBytes := getBlockCacheBytes(options.CacheBytes)
 	if isReadOnly || options.Deterministic {
 		cacheBytes = smallCacheBytes
 	}
@@ -130,7 +131,7 @@ func openDatabase(options Options, path string, isReadOnly bool) (*database, err
 	}
 
 	var err error
-	opened.tables = newTableCatalog(options.DatabaseFS, path, pebbleOptions.Cache, options.CacheBytes-GetBlockCacheBytes(options.CacheBytes))
+	opened.tables = newTableCatalog(options.DatabaseFS, path, pebbleOptions.Cache, options.CacheBytes-getBlockCacheBytes(options.CacheBytes))
 	if opened.DB, err = pebble.Open(path, pebbleOptions); err != nil {
 		err = errors.Join(err, opened.tables.closeCatalog())
 		return nil, fmt.Errorf("open database %s: %w", path, classifyParseError(cmp.Or(opened.writeFailure.getError(), err)))
@@ -151,7 +152,9 @@ func openDatabase(options Options, path string, isReadOnly bool) (*database, err
 
 // Close closes the tables of the current view, and Pebble.
 func (d *database) Close() error {
-	return errors.Join(d.tables.closeCatalog(), d.DB.Close())
+	err := d.tables.closeCatalog()
+	d.isClosing.Store(true)
+	return errors.Join(err, d.DB.Close())
 }
 
 // Infof implements pebble.Logger.
@@ -177,6 +180,9 @@ func (d *database) Fatalf(format string, arguments ...any) {
 }
 
 func (d *database) recordFailure(err error) {
+	if errors.Is(err, errCompactionAborted) {
+		return
+	}
 	if err = d.checkError(err); !errors.Is(err, ErrDamaged) && d.writeFailure.setError(err) {
 		d.logger.Error("store write failed", "error", err.Error())
 	}
@@ -213,8 +219,13 @@ func (d *database) readMetadata(reader pebble.Reader) (metadata, error) {
 // scanKeyspace visits the rows of a keyspace in order, without the prefix byte.
 // The content of reader must not change during the scan.
 func (d *database) scanKeyspace(reader pebble.Reader, space keyspace, visit func(key, value []byte) error) error {
-	for start := space.encodeKey(nil); start != nil; {
-		iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: (space + 1).encodeKey(nil)})
+	return d.scanRows(reader, space.encodeKey(nil), (space + 1).encodeKey(nil), visit)
+}
+
+// scanRows is scanKeyspace for the rows from start up to end.
+func (d *database) scanRows(reader pebble.Reader, start, end []byte, visit func(key, value []byte) error) error {
+	for start != nil {
+		iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
 		if err != nil {
 			return d.checkError(err)
 		}
@@ -255,9 +266,28 @@ func (f *guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 		}
 	}
 	if strings.HasSuffix(name, tableSuffix) {
-		return createBufferedFile(f.FS, name, category)
+		file, err := createBufferedFile(f.FS, name, category)
+		if err != nil {
+			return nil, err
+		}
+		return &compactionOutput{File: file, database: f.database}, nil
 	}
 	return f.FS.Create(name, category)
+}
+
+var errCompactionAborted = errors.New("compaction aborted by Close")
+
+// compactionOutput is a table that Pebble writes.
+type compactionOutput struct {
+	vfs.File
+	database *database
+}
+
+func (f *compactionOutput) Write(data []byte) (int, error) {
+	if f.database.isClosing.Load() {
+		return 0, errCompactionAborted
+	}
+	return f.File.Write(data)
 }
 
 // Remove does nothing after a failure: a MANIFEST record whose sync failed may

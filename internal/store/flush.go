@@ -41,10 +41,13 @@ func (s *Store) WriteFlush(flush *Flush, root ledger.Hash) error {
 	s.databaseMutex.RLock()
 	defer s.databaseMutex.RUnlock()
 	flush.metadata.root = root
+	startTime := time.Now()
 	err := s.addDelta(flush.metadata, func(path string) error { return writeDeltaFile(s.options, path, flush) })
 	if err != nil {
 		return fmt.Errorf("write flush at %s: %w", flush.metadata.Log, err)
 	}
+	s.flushCount.Add(1)
+	s.flushDuration.Add(uint64(time.Since(startTime)))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.frozen = slices.Delete(s.frozen, 0, 1)
@@ -132,5 +135,19 @@ func (s *Store) maintainSnapshots() error {
 			return err
 		}
 	}
-	return s.snapshots.ApplyRetention(durable.retention)
+	hasExpiredBases, err := s.snapshots.ApplyRetention(durable.retention)
+	if err != nil || !hasExpiredBases {
+		return err
+	}
+	if s.options.Deterministic {
+		return s.snapshots.RemoveExpiredBases()
+	}
+	// A base holds the last link to every table that was compacted during its
+	// life. In a large store, freeing them takes longer than a flush may.
+	s.removals.Go(func() {
+		if err := s.snapshots.RemoveExpiredBases(); err != nil {
+			s.database.recordFailure(err)
+		}
+	})
+	return nil
 }

@@ -43,12 +43,21 @@ func TestEveryRetainedSnapshotRestores(t *testing.T) {
 
 func TestRetentionIsBoundedUnlessPinned(t *testing.T) {
 	const maxDeltaCount = snapshot.BaseIntervalFlushes + snapshot.BaseOverlapFlushes
-	states := generateHistory(8, 520)
+	states := generateHistory(8, 860)
 	store := openTestStore(t, newTestOptions(vfs.NewMem()))
-	pin := store.PinSnapshots()
-	states.applyThrough(t, store, 250)
-	listing := listFiles(t, store)
-	require.Greater(t, len(listing.Deltas), maxDeltaCount)
+	for len(listFiles(t, store).Bases) == 0 || listFiles(t, store).OldestBaseIndex != listFiles(t, store).Bases[0].Index {
+		states.applyThrough(t, store, store.GetPosition().Log.Index+1)
+	}
+	pin, pinnedBases := store.PinSnapshots(), listFiles(t, store).Bases
+	states.applyThrough(t, store, 640)
+	listing, err := pin.ListFiles()
+	require.NoError(t, err)
+	require.Greater(t, len(listing.Deltas), 2*maxDeltaCount)
+	require.Equal(t, pinnedBases, listing.Bases)
+	require.NoError(t, store.verifyListing(listing))
+	contents, err := store.snapshots.ListContents()
+	require.NoError(t, err)
+	require.Equal(t, len(listFiles(t, store).Bases)+1, len(contents.Bases), "a pin retains no later base")
 	file, err := pin.OpenFile(listing.Bases[0].Files[0].Name)
 	require.NoError(t, err)
 	require.NoError(t, file.Close())
@@ -56,7 +65,7 @@ func TestRetentionIsBoundedUnlessPinned(t *testing.T) {
 	require.ErrorContains(t, err, "outside the snapshots directory")
 	pin.Release()
 
-	for _, state := range states[260:] {
+	for _, state := range states[650:] {
 		states.applyThrough(t, store, state.position.Log.Index)
 		contents, err := store.snapshots.ListContents()
 		require.NoError(t, err)

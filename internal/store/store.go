@@ -62,6 +62,9 @@ type Options struct {
 	Deterministic bool
 	// DatabaseFS, if set, is the view of FS that Pebble itself uses.
 	DatabaseFS vfs.FS
+
+	// sizeDivisor shrinks tables and levels, so that a benchmark gets the shape of a larger store.
+	sizeDivisor int64
 }
 
 func (o Options) applyDefaults() Options {
@@ -92,7 +95,10 @@ type Store struct {
 	// close it or to move it past the applied position.
 	databaseMutex sync.RWMutex
 	isClosed      atomic.Bool
-	deltaBytes    atomic.Uint64
+	// flushCount and flushDuration, in nanoseconds, are those of WriteFlush.
+	deltaBytes, flushCount, flushDuration atomic.Uint64
+	// removals counts the goroutines that remove expired bases.
+	removals sync.WaitGroup
 
 	// scanMutex guards the scan index of every memtable.
 	scanMutex sync.Mutex
@@ -217,6 +223,7 @@ func (s *Store) Close() (err error) {
 	defer s.scrubMutex.Unlock()
 	s.databaseMutex.Lock()
 	defer s.databaseMutex.Unlock()
+	s.removals.Wait()
 	if s.database != nil {
 		err = s.database.Close()
 	}
@@ -269,32 +276,4 @@ func (s *Store) GetDurableIndex() cluster.LogIndex {
 func (s *Store) GetDurableRoot() (ledger.Version, ledger.Hash, bool) {
 	durable := s.getDurableMetadata()
 	return durable.LastID.Version, durable.root, durable.retention.FlushOrdinal > 0
-}
-
-// Metrics are a store's gauges, and its counters since Open.
-type Metrics struct {
-	DiskBytes       uint64 // of the database, without snapshot files
-	L0Sublevels     int
-	FlushBytes      uint64
-	CompactionBytes uint64
-	ActiveClients   int
-}
-
-// GetMetrics returns the current metrics, or zeros after Close.
-func (s *Store) GetMetrics() Metrics {
-	s.databaseMutex.RLock()
-	defer s.databaseMutex.RUnlock()
-	if s.isClosed.Load() {
-		return Metrics{}
-	}
-	database := s.database.Metrics()
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	return Metrics{
-		DiskBytes:       database.DiskSpaceUsage(),
-		L0Sublevels:     int(database.Levels[0].Sublevels),
-		FlushBytes:      s.deltaBytes.Load(),
-		CompactionBytes: database.Total().TableBytesCompacted,
-		ActiveClients:   s.requests.GetClientCount(),
-	}
 }

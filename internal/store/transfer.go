@@ -7,6 +7,7 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -52,22 +53,31 @@ type DeltaFile struct {
 // A receiver needs no manifests: it derives them from the base and the deltas.
 type Listing struct {
 	DurableIndex cluster.LogIndex
-	// OldestBaseIndex is where every replica's retained files start; a pin may keep older ones.
+	// OldestBaseIndex is where every replica's retained files started when the pin was taken.
 	OldestBaseIndex cluster.LogIndex
 	Bases           []Base
 	Deltas          []DeltaFile
 	Manifests       []File
 }
 
-// Pin prevents the removal of snapshot files, also of those written after it.
+// Pin prevents the removal of the bases that are retained at its start, and of
+// every delta and manifest that follows the oldest of them.
 type Pin struct {
-	store   *Store
-	release func()
+	store     *Store
+	retention snapshot.Retention
+	release   func()
+
+	// mutex guards deltas, which saves a repeated listing from reading each file again.
+	mutex  sync.Mutex
+	deltas map[cluster.LogIndex]DeltaFile
 }
 
-// PinSnapshots suspends retention. Disk use grows until Release.
+// PinSnapshots retains the current snapshot files. Disk use grows until Release,
+// by the later deltas and by at most the size of the pinned bases.
 func (s *Store) PinSnapshots() *Pin {
-	return &Pin{store: s, release: s.snapshots.Pin()}
+	pin := &Pin{store: s, deltas: map[cluster.LogIndex]DeltaFile{}}
+	pin.retention, pin.release = s.snapshots.Pin()
+	return pin
 }
 
 // Release ends the pin; the next flush applies retention. It is idempotent.
@@ -92,14 +102,14 @@ func (p *Pin) VerifyFile(name string) error {
 	return VerifyTable(p.store.options, p.store.snapshots.GetPath(name), nil)
 }
 
-// ListFiles lists the files that exist now. A later call extends an earlier one.
+// ListFiles lists the pinned files that exist now. A later call extends an earlier one.
 func (p *Pin) ListFiles() (Listing, error) {
 	durable := p.store.getDurableMetadata()
-	contents, err := p.store.snapshots.ListContents()
+	contents, err := p.store.snapshots.ListRetained(p.retention)
 	if err != nil {
 		return Listing{}, err
 	}
-	listing := Listing{DurableIndex: durable.Log.Index, OldestBaseIndex: max(durable.retention.OldestBase.Index, cluster.GenesisPosition.Index)}
+	listing := Listing{DurableIndex: durable.Log.Index, OldestBaseIndex: max(p.retention.OldestBase.Index, cluster.GenesisPosition.Index)}
 	for _, index := range selectThrough(contents.Bases, durable.Log.Index) {
 		base, err := p.describeBase(index)
 		if err != nil {
@@ -149,6 +159,11 @@ func (p *Pin) describeBase(index cluster.LogIndex) (Base, error) {
 }
 
 func (p *Pin) describeDelta(index cluster.LogIndex) (delta DeltaFile, err error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if delta, isKnown := p.deltas[index]; isKnown {
+		return delta, nil
+	}
 	if delta.File, err = p.describeFile(snapshot.FormatDeltaName(index)); err != nil {
 		return DeltaFile{}, err
 	}
@@ -156,7 +171,9 @@ func (p *Pin) describeDelta(index cluster.LogIndex) (delta DeltaFile, err error)
 		delta.metadata, err = readDeltaMetadata(reader, p.store.options.Genesis.LedgerID)
 		return err
 	})
-	delta.Delta = delta.metadata.describeDelta()
+	if delta.Delta = delta.metadata.describeDelta(); err == nil {
+		p.deltas[index] = delta
+	}
 	return delta, err
 }
 

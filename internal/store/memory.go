@@ -1,0 +1,17 @@
+package store
+
+// getBlockCacheBytes returns the part of Options.CacheBytes that caches blocks.
+// Filters get the rest: they save more reads per byte, up to the size that
+// covers 1.6 billion rows.
+func getBlockCacheBytes(cacheBytes int64) int64 {
+	const maxFilterBytes = 3 << 30
+	return max(cacheBytes/4, cacheBytes-maxFilterBytes)
+}
+
+// GetOffHeapBytes returns the part of Options.CacheBytes that lies outside the Go heap.
+func GetOffHeapBytes(cacheBytes int64) int64 {
+	if isBlockCacheOnHeap {
+		return 0
+	}
+	return getBlockCacheBytes(cacheBytes)
+}
