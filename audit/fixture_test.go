@@ -26,10 +26,12 @@ type testLedger struct {
 	t          testing.TB
 	genesis    *ledger.Genesis
 	signerKeys map[ledger.NodeID]string
-	random     *rand.Rand
-	term       ledger.Term
-	records    []ledger.Record
-	digest     ledger.StateDigest
+	// members holds every member so far, in order of ID.
+	members []ledger.Member
+	random  *rand.Rand
+	term    ledger.Term
+	records []ledger.Record
+	digest  ledger.StateDigest
 	// entries includes deleted keys, with a nil value.
 	entries map[string]Entry
 }
@@ -39,7 +41,7 @@ func newTestLedger(t testing.TB, seed byte, chunkSizeBytes int64, snapshotInterv
 	genesis, signerKeys, err := ledger.NewGenesis("test", chunkSizeBytes, snapshotInterval, []ledger.NodeID{1, 2, 3}, testStartTime, source)
 	require.NoError(t, err)
 	return &testLedger{
-		t: t, genesis: genesis, signerKeys: signerKeys, random: rand.New(source), term: 2,
+		t: t, genesis: genesis, signerKeys: signerKeys, members: slices.Clone(genesis.Members), random: rand.New(source), term: 2,
 		records: []ledger.Record{genesis.GetRecord()}, entries: map[string]Entry{},
 	}
 }
@@ -116,13 +118,17 @@ func (l *testLedger) signVersion(version ledger.Version, signerIDs ...ledger.Nod
 }
 
 func (l *testLedger) signCheckpoint(checkpoint ledger.Checkpoint, signerIDs ...ledger.NodeID) []byte {
+	// A ledger with the same origin, whose members are the signers, encodes any set of signatures.
+	signers := *l.genesis
+	signers.Members = nil
 	signatures := map[ledger.NodeID][]byte{}
-	for _, id := range signerIDs {
+	for _, id := range slices.Sorted(slices.Values(signerIDs)) {
 		signer, err := ledger.NewSigner(l.genesis, l.signerKeys[id])
 		require.NoError(l.t, err)
 		signatures[id] = signer.SignCheckpoint(checkpoint)
+		signers.Members = append(signers.Members, l.members[id-1])
 	}
-	verifier, err := ledger.NewVerifier(l.genesis)
+	verifier, err := ledger.NewVerifier(&signers)
 	require.NoError(l.t, err)
 	return verifier.EncodeNote(checkpoint, signatures)
 }

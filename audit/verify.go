@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -40,7 +41,11 @@ type VerifyResult struct {
 	IncompleteTails []Location `json:"incomplete_tails"`
 	// HasOpenChunk is false if the last file is sealed, so the copy omits the node's newest records.
 	HasOpenChunk bool `json:"has_open_chunk"`
-	// Checkpoint is the signed note of SignedVersion, or nil.
+	// Membership is the newest one that its previous voters signed.
+	// PendingMembership is a later record without their signatures, or nil.
+	Membership        *ledger.Membership `json:"membership"`
+	PendingMembership *ledger.Membership `json:"pending_membership,omitempty"`
+	// Checkpoint is the signed note of SignedVersion with its handovers, or nil.
 	Checkpoint []byte `json:"-"`
 	// StateDigest is the digest of the state at LastID.
 	StateDigest ledger.StateDigest `json:"-"`
@@ -53,15 +58,9 @@ func Verify(ctx context.Context, directory string, options VerifyOptions) (*Veri
 		return nil, errors.New("verify ledger: option Genesis is required, and option Resume requires option Checkpoint")
 	}
 	genesis := options.Genesis
-	signatures, err := ledger.NewVerifier(genesis)
+	kept, err := readKeptCheckpoint(options)
 	if err != nil {
 		return nil, err
-	}
-	var kept ledger.Checkpoint
-	if options.Checkpoint != nil {
-		if kept, err = signatures.OpenNote(options.Checkpoint); err != nil {
-			return nil, fmt.Errorf("open kept checkpoint: %w", err)
-		}
 	}
 	var resumeVersion ledger.Version
 	if options.Resume {
@@ -72,14 +71,20 @@ func Verify(ctx context.Context, directory string, options VerifyOptions) (*Veri
 		return nil, err
 	}
 
+	// The scan reads the membership records from its first chunk on.
+	trust, err := ledger.NewVerifier(genesis, kept.trust.GetChain(files[0].name.FirstVersion)...)
+	if err != nil {
+		return nil, err
+	}
 	verifier := ledgerVerifier{result: VerifyResult{FirstVersion: files[0].name.FirstVersion, IncompleteTails: []Location{}}}
+	verifier.trust.Store(trust)
 	err = scanChunksInParallel(ctx, files, genesis,
 		func(ctx context.Context, scan *chunkScan) (*chunkVerifier, error) {
-			chunk := &chunkVerifier{scan: scan, signatures: signatures, roots: rootFinder{files: files, genesis: genesis}}
+			chunk := &chunkVerifier{scan: scan, trust: newTrustChecker(verifier.trust.Load()), roots: rootFinder{files: files, genesis: genesis}}
 			return chunk, chunk.verifyRecords(ctx)
 		},
 		func(_ *chunkScan, chunk *chunkVerifier) error {
-			err := verifier.addChunk(chunk)
+			err := verifier.addChunk(ctx, chunk)
 			if err == nil && options.ReportProgress != nil {
 				options.ReportProgress(verifier.result.ChunkCount, len(files))
 			}
@@ -92,15 +97,19 @@ func Verify(ctx context.Context, directory string, options VerifyOptions) (*Veri
 	if result.LastVersion == 0 {
 		return nil, newCheckError(verifier.lastScan.frameLocation, "%w: ledger has no genesis record", ledger.ErrTruncated)
 	}
-	result.SignedVersion, result.Checkpoint = verifier.lastCheckpoint.Version, verifier.lastCheckpoint.note
-	if kept.Version > 0 {
+	newestNote := verifier.lastCheckpoint.note
+	result.SignedVersion = verifier.lastCheckpoint.Version
+	if options.Checkpoint != nil {
 		if err := verifier.checkKeptCheckpoint(ctx, &rootFinder{files: files, genesis: genesis}, kept); err != nil {
 			return nil, err
 		}
 		if kept.Version > result.SignedVersion {
-			result.SignedVersion, result.Checkpoint = kept.Version, options.Checkpoint
+			result.SignedVersion, newestNote = kept.Version, kept.note
 		}
 	}
+	trust = verifier.trust.Load()
+	result.Checkpoint = ledger.EncodeKeptCheckpoint(newestNote, trust.GetChain(result.SignedVersion))
+	result.Membership, result.PendingMembership = trust.GetMembership(), trust.GetPendingMembership()
 	result.UnsignedRecordCount = uint64(result.LastVersion - result.SignedVersion)
 	return result, nil
 }
@@ -110,14 +119,21 @@ type ledgerVerifier struct {
 	result         VerifyResult
 	lastScan       *chunkScan
 	lastCheckpoint checkpointPoint
+	// trust is the state after the joined chunks. The readers of later chunks load it.
+	trust atomic.Pointer[ledger.Verifier]
 }
 
-func (v *ledgerVerifier) addChunk(chunk *chunkVerifier) error {
+func (v *ledgerVerifier) addChunk(ctx context.Context, chunk *chunkVerifier) error {
 	result, scan := &v.result, chunk.scan
 	if previous := v.lastScan; previous != nil && scan.firstFrameBytes > 0 && previous.builder.HasCapacity(scan.firstFrameBytes) {
 		return newCheckError(previous.handle.getLocation(previous.builder.GetSize(), previous.getLastVersion()),
 			"chunk ends before its boundary: the next record of %d bytes fits in the chunk size of %d bytes", scan.firstFrameBytes, scan.genesis.ChunkSizeBytes)
 	}
+	trust, err := chunk.trust.confirmTrust(ctx, scan, v.trust.Load())
+	if err != nil {
+		return err
+	}
+	v.trust.Store(trust)
 	if chunk.snapshotCount > 0 {
 		if result.FirstVersion > ledger.GenesisID.Version && result.SnapshotCount == 0 {
 			// The kept checkpoint authenticates the first snapshot after a resume point.
@@ -150,16 +166,19 @@ func (v *ledgerVerifier) addChunk(chunk *chunkVerifier) error {
 	return nil
 }
 
-func (v *ledgerVerifier) checkKeptCheckpoint(ctx context.Context, roots *rootFinder, kept ledger.Checkpoint) error {
+func (v *ledgerVerifier) checkKeptCheckpoint(ctx context.Context, roots *rootFinder, kept keptCheckpoint) error {
 	if kept.Version > v.result.LastVersion {
 		return newCheckError(v.lastScan.frameLocation, "ledger is truncated: it ends at version %d, and the kept checkpoint covers version %d",
 			v.result.LastVersion, kept.Version)
+	}
+	if _, err := v.trust.Load().OpenNote(kept.note); err != nil {
+		return fmt.Errorf("open kept checkpoint: %w", err)
 	}
 	root, err := roots.findRoot(ctx, kept.Version)
 	if err != nil {
 		return err
 	}
-	if err := checkRoot(kept, root); err != nil {
+	if err := checkRoot(kept.Checkpoint, root); err != nil {
 		return locateError(ctx, v.lastScan.handle.directory, kept.Version, fmt.Errorf("kept checkpoint: %w", err))
 	}
 	return nil

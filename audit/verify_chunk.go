@@ -12,9 +12,9 @@ import (
 // chunkVerifier checks the records of one chunk, independently of the verifiers
 // of other chunks. It retains what ledgerVerifier needs to join the results.
 type chunkVerifier struct {
-	scan       *chunkScan
-	signatures *ledger.Verifier
-	roots      rootFinder
+	scan  *chunkScan
+	trust trustChecker
+	roots rootFinder
 
 	previousTerm     ledger.Term
 	previousTime     ledger.Timestamp
@@ -46,7 +46,7 @@ func (p snapshotPoint) checkDigest(startDigest ledger.StateDigest) error {
 	return checkStateDigest(p.recorded, startDigest)
 }
 
-// checkpointPoint is a checkpoint record with valid signatures.
+// checkpointPoint is a checkpoint record.
 type checkpointPoint struct {
 	ledger.Checkpoint
 	location Location
@@ -62,6 +62,7 @@ func (p checkpointPoint) checkOrder(previous checkpointPoint) error {
 
 func (v *chunkVerifier) verifyRecords(ctx context.Context) error {
 	return v.scan.visitRecords(ctx, func(record *ledger.Record, frame []byte) error {
+		v.trust.addRecord(record, frame, v.scan.frameLocation)
 		err := v.checkRecord(ctx, record, frame)
 		if err == nil || errors.Is(err, ctx.Err()) {
 			return err
@@ -98,6 +99,8 @@ func (v *chunkVerifier) checkRecord(ctx context.Context, record *ledger.Record, 
 		return v.checkSnapshot(record)
 	case record.Kind == ledger.KindCheckpoint:
 		return v.checkCheckpoint(ctx, record)
+	case record.Kind == ledger.KindMembership:
+		return nil // The trustChecker checks it.
 	default:
 		return fmt.Errorf("record kind %d is not valid after version 1", record.Kind)
 	}
@@ -133,7 +136,7 @@ func (v *chunkVerifier) checkSnapshot(record *ledger.Record) error {
 }
 
 func (v *chunkVerifier) checkCheckpoint(ctx context.Context, record *ledger.Record) error {
-	signed, err := v.signatures.OpenNote(record.Payload)
+	signed, err := v.scan.genesis.ParseNote(record.Payload)
 	if err != nil {
 		return err
 	}

@@ -33,7 +33,8 @@ func TestVerifyAcceptsValidLedgers(t *testing.T) {
 			FirstVersion: 1, LastVersion: l.getLastVersion(), LastID: l.records[len(l.records)-1].ID, ChunkCount: len(chunks),
 			TransactionCount: counts[ledger.KindTransaction], SnapshotCount: counts[ledger.KindSnapshot], CheckpointCount: counts[ledger.KindCheckpoint],
 			SignedVersion: signedVersion, UnsignedRecordCount: uint64(l.getLastVersion() - signedVersion),
-			IncompleteTails: []Location{}, HasOpenChunk: true, Checkpoint: l.signVersion(signedVersion, 1, 3), StateDigest: l.digest,
+			IncompleteTails: []Location{}, HasOpenChunk: true,
+			Membership: l.genesis.GetMembership(), Checkpoint: l.signVersion(signedVersion, 1, 3), StateDigest: l.digest,
 		}, result)
 		require.Equal(t, [2]int{len(chunks), len(chunks)}, progress)
 	}

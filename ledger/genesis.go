@@ -29,6 +29,7 @@ const (
 	maxMemberCount      = 100 // The number of signatures that a signed note can hold.
 	maxGenesisBytes     = 1 << 20
 	ledgerIDBytes       = 16
+	encodedKeyBytes     = 44
 )
 
 // ErrUnsupportedFormat reports intact data in a format version that this package cannot read.
@@ -83,17 +84,26 @@ func NewGenesis(name string, chunkSizeBytes int64, snapshotInterval Version, mem
 	}
 	signerKeys := make(map[NodeID]string, len(memberIDs))
 	for _, id := range slices.Sorted(slices.Values(memberIDs)) {
-		signerKey, publicKey, err := note.GenerateKey(random, genesis.getKeyName(id))
+		member, signerKey, err := genesis.GenerateMember(id, random)
 		if err != nil {
-			return nil, nil, fmt.Errorf("generate signing key of member %d: %w", id, err)
+			return nil, nil, err
 		}
 		signerKeys[id] = signerKey
-		genesis.Members = append(genesis.Members, Member{ID: id, PublicKey: publicKey})
+		genesis.Members = append(genesis.Members, member)
 	}
 	if err := genesis.Validate(); err != nil {
 		return nil, nil, err
 	}
 	return genesis, signerKeys, nil
+}
+
+// GenerateMember returns a member of this ledger with a new key pair, and its signed-note signer key.
+func (g *Genesis) GenerateMember(id NodeID, random io.Reader) (Member, string, error) {
+	signerKey, publicKey, err := note.GenerateKey(random, g.getKeyName(id))
+	if err != nil {
+		return Member{}, "", fmt.Errorf("generate signing key of member %d: %w", id, err)
+	}
+	return Member{ID: id, PublicKey: publicKey}, signerKey, nil
 }
 
 // ParseGenesis parses and validates trust.json or the payload of a genesis record.
@@ -149,13 +159,13 @@ func (g *Genesis) Validate() error {
 	case len(g.Members) == 0 || len(g.Members) > maxMemberCount:
 		return fmt.Errorf("member count is %d, expected 1 to %d", len(g.Members), maxMemberCount)
 	}
-	return g.validateMembers()
+	return g.validateMembers(g.Members)
 }
 
-func (g *Genesis) validateMembers() error {
+func (g *Genesis) validateMembers(members []Member) error {
 	var previousID NodeID
-	keyOwners := make(map[string]NodeID, len(g.Members))
-	for _, member := range g.Members {
+	keyOwners := make(map[string]NodeID, len(members))
+	for _, member := range members {
 		if member.ID <= previousID {
 			return fmt.Errorf("member ID %d is invalid: IDs start at 1, are distinct and ascend", member.ID)
 		}
@@ -169,6 +179,10 @@ func (g *Genesis) validateMembers() error {
 		}
 		// A key under two names would count twice towards a majority.
 		keyData := strings.SplitN(member.PublicKey, "+", 3)[2]
+		if len(keyData) != encodedKeyBytes {
+			// The base64 decoder skips line ends, which would give one key several spellings.
+			return fmt.Errorf("public key of member %d has %d characters of key data, expected %d", member.ID, len(keyData), encodedKeyBytes)
+		}
 		if owner, exists := keyOwners[keyData]; exists {
 			return fmt.Errorf("members %d and %d have the same public key", owner, member.ID)
 		}

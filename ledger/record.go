@@ -42,6 +42,8 @@ const (
 	KindSnapshot RecordKind = 3
 	// KindCheckpoint holds a signed note over an earlier, committed tree root.
 	KindCheckpoint RecordKind = 4
+	// KindMembership holds a Membership, which takes effect at its Handover.
+	KindMembership RecordKind = 5
 )
 
 // Timestamp is a leader's clock in microseconds since the Unix epoch. It never
@@ -179,7 +181,7 @@ func (r *Record) DecodeBody(body []byte) error {
 		for count := decoder.ReadCount(minWriteBytes); count > 0; count-- {
 			r.Writes = append(r.Writes, readWrite(&decoder))
 		}
-	case KindGenesis, KindSnapshot, KindCheckpoint:
+	case KindGenesis, KindSnapshot, KindCheckpoint, KindMembership:
 		r.Payload = decoder.ReadRemainder()
 	default:
 		decoder.Fail("unknown record kind %d", r.Kind)

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	maxAuditInputBytes    = 1 << 20
+	maxAuditInputBytes    = 16 << 20
 	auditProgressInterval = 200 * time.Millisecond
 	clearTerminalLine     = "\r\x1b[K"
 )
@@ -162,6 +162,12 @@ func printVerifyResult(stdout io.Writer, result *audit.VerifyResult) {
 	fmt.Fprintf(stdout, "state digest at %s: %s\n", result.LastID, result.StateDigest)
 	if result.SignedVersion > 0 {
 		fmt.Fprintf(stdout, "signed by a majority through version %d\n", result.SignedVersion)
+	}
+	if result.Membership.Version > ledger.GenesisID.Version {
+		fmt.Fprintf(stdout, "voters since version %d: %v\n", result.Membership.Version, result.Membership.GetVoterIDs())
+	}
+	if pending := result.PendingMembership; pending != nil {
+		fmt.Fprintf(stdout, "the membership record at version %d is not signed yet and does not count\n", pending.Version)
 	}
 	if result.UnsignedRecordCount > 0 {
 		fmt.Fprintf(stdout, "unsigned tail: versions %d to %d are consistent but not authenticated\n", result.SignedVersion+1, result.LastVersion)

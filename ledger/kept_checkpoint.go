@@ -1,0 +1,32 @@
+package ledger
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+)
+
+// EncodeKeptCheckpoint returns a file that verifies with trust.json alone: the
+// signed note and, unless chain is empty, an empty line and chain as JSON.
+func EncodeKeptCheckpoint(signedNote []byte, chain []Handover) []byte {
+	if len(chain) == 0 {
+		return signedNote
+	}
+	encodedChain, err := json.Marshal(chain)
+	if err != nil {
+		panic(fmt.Sprintf("encode handovers, which hold only strings: %v", err))
+	}
+	return fmt.Appendf(nil, "%s\n%s\n", signedNote, encodedChain)
+}
+
+// DecodeKeptCheckpoint splits what EncodeKeptCheckpoint returned. It verifies nothing.
+func DecodeKeptCheckpoint(content []byte) (signedNote []byte, chain []Handover, err error) {
+	index := bytes.Index(content, []byte("\n\n["))
+	if index < 0 {
+		return content, nil, nil
+	}
+	if err := json.Unmarshal(content[index:], &chain); err != nil {
+		return nil, nil, fmt.Errorf("%w: parse the handovers after the note: %w", ErrInvalidCheckpoint, err)
+	}
+	return content[:index+1], chain, nil
+}
