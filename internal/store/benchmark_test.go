@@ -45,6 +45,9 @@ type handoffLoad struct {
 	values  []byte
 	records []ledger.Record
 
+	clientCount uint64
+	nextWrites  func() []ledger.Write
+
 	buildDuration, applyDuration, flushDuration time.Duration
 	// freezeDurations are those of the entries that end at a flush point.
 	freezeDurations []time.Duration
@@ -57,7 +60,8 @@ func formatContainerKey(prefix string, rank uint64) []byte {
 }
 
 // buildWrites returns the next transaction. The first containerCount of them create the containers.
-func (l *handoffLoad) buildWrites(values []byte) []ledger.Write {
+func (l *handoffLoad) buildWrites() []ledger.Write {
+	values := l.values
 	_, _ = l.source.Read(values)
 	if l.count < l.containerCount {
 		return []ledger.Write{{Key: formatContainerKey("container/", l.count), Value: values[:l.valueBytes]}}
@@ -86,10 +90,10 @@ func (l *handoffLoad) buildBatch(position Position) *transaction.Batch {
 			}
 			break
 		}
-		record.Writes = l.buildWrites(l.values)
+		record.Writes = l.nextWrites()
 		batch.Frames, l.records = record.AppendFrame(batch.Frames), append(l.records, record)
 		batch.Decisions = append(batch.Decisions, transaction.Decision{
-			Client: formatClient(int(l.count % terminalCount)), Number: l.count/terminalCount + 1,
+			Client: formatClient(int(l.count % l.clientCount)), Number: l.count/l.clientCount + 1,
 			Outcome: transaction.Outcome{Fingerprint: transaction.Fingerprint(l.source.Uint64()), ID: record.ID},
 		})
 		l.count++
@@ -172,6 +176,7 @@ func newHandoffLoad(b *testing.B, shape handoffShape) *handoffLoad {
 		// The offset of 10 approximates the exclusion of containers in flight.
 		zipf: rand.NewZipf(rand.New(source), 1.001, 10, shape.containerCount-1),
 	}
+	load.clientCount, load.nextWrites = terminalCount, load.buildWrites
 	for load.count < shape.containerCount {
 		load.applyBatch(b, false)
 	}
