@@ -16,8 +16,8 @@ import (
 // explains. Successors then campaign in a fixed order, so votes do not split.
 // Timing here affects availability only.
 const (
-	// The timeout is getSilenceTimeout plus twice the commit latency, and twice the worst
-	// recent lateness of the leader, which halves per latenessHalfLife. A silence
+	// The timeout is twice the commit latency plus getSilenceTimeout, extended to cover three
+	// times the worst recent lateness of the leader, which halves per latenessHalfLife. A silence
 	// beyond maxLateness is a fault: to learn from it would slow the next failover.
 	latenessHalfLife = 10 * time.Second
 	maxLateness      = 50 * time.Millisecond
@@ -54,7 +54,7 @@ type heldVoteRequest struct {
 }
 
 func (e *electionTimer) getTimeout() time.Duration {
-	return getSilenceTimeout(e.heartbeatInterval) + 2*(e.commitLatency+e.lateness)
+	return 2*e.commitLatency + max(getSilenceTimeout(e.heartbeatInterval), e.heartbeatInterval+3*e.lateness)
 }
 
 func (e *electionTimer) excusePause(pause time.Duration) {
