@@ -86,6 +86,7 @@ func (g *governor) applyMode() {
 	allowHugePages(g.classifier.isBusy)
 	if g.classifier.isBusy {
 		runtime.GOMAXPROCS(g.busyProcessorCount)
+		reduceTimerSlack()
 	} else {
 		runtime.GOMAXPROCS(min(g.busyProcessorCount, 1))
 	}

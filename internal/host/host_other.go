@@ -2,7 +2,12 @@
 
 package host
 
-import "github.com/cockroachdb/pebble/v2/vfs"
+import (
+	"errors"
+	"net"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
 
 // NewFileSystem returns the operating system's file system.
 func NewFileSystem() vfs.FS {
@@ -12,3 +17,17 @@ func NewFileSystem() vfs.FS {
 func adviseHugePages(int64) {}
 
 func allowHugePages(bool) {}
+
+func reduceTimerSlack() {}
+
+func startSocketHolder() {}
+
+// CanHoldUntilExit reports whether HoldUntilExit is available in this process.
+func CanHoldUntilExit() bool {
+	return false
+}
+
+// HoldUntilExit is available on Linux only.
+func HoldUntilExit(net.Conn) error {
+	return errors.ErrUnsupported
+}

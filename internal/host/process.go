@@ -18,8 +18,10 @@ const (
 )
 
 // TuneServer sets up the runtime for a node whose Go heap should stay within
-// heapBudgetBytes. GOMAXPROCS, GOGC and GOMEMLIMIT override it.
+// heapBudgetBytes. GOMAXPROCS, GOGC and GOMEMLIMIT override it. It must precede
+// every lock and listener.
 func TuneServer(heapBudgetBytes int64) {
+	startSocketHolder()
 	LimitProcessors(serverProcessorCount)
 	g := &governor{}
 	if os.Getenv("GOMAXPROCS") == "" {
