@@ -25,6 +25,9 @@ import (
 
 // memoryBackend is a single-copy store with a request table.
 type memoryBackend struct {
+	// Backend is nil: it stands for the methods that no test calls.
+	api.Backend
+
 	mutex    sync.Mutex
 	entries  map[string]transaction.Entry
 	outcomes map[RequestID]transaction.Result

@@ -40,6 +40,8 @@ type Backend interface {
 	// GetCheckpoint returns the newest checkpoint and its signed note, which is nil if there is none yet.
 	GetCheckpoint() (ledger.Checkpoint, []byte, error)
 	GetStatus() cluster.Status
+	// GetLedgerRoot computes the Merkle root of the local ledger through version.
+	GetLedgerRoot(version ledger.Version) (ledger.Hash, error)
 }
 
 // Options configures a Server.

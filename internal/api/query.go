@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"hubbard.example/ledgerkv/internal/transaction"
+	"hubbard.example/ledgerkv/ledger"
 )
 
 // The names of the query parameters.
@@ -30,6 +31,9 @@ type query struct {
 	prefix       []byte
 	startAfter   []byte
 	limit        int
+	// rootVersion is 0 for the committed version.
+	hasRootAt   bool
+	rootVersion ledger.Version
 }
 
 // parseQuery accepts each of allowedNames at most once. The result may alias text.
@@ -78,6 +82,9 @@ func (q *query) setParameter(name string, encodedValue []byte) *apiError {
 		q.prefix, failure = value, checkPrefix(value)
 	case parameterStartAfter:
 		q.startAfter, failure = value, checkSize(value, maxKeyBytes)
+	case parameterRootAt:
+		q.hasRootAt = true
+		q.rootVersion, failure = parseRootAt(value)
 	case parameterLimit:
 		q.limit, failure = parseLimit(value)
 	}

@@ -41,7 +41,7 @@ func newRoutes(metrics *serverMetrics) []*route {
 		{method: http.MethodPost, pattern: "/v1/transactions/stream", parameters: timeoutParameters, isWrite: true, needs: needsRightOnKeys(access.Write), handle: (*Server).handleStream},
 		{method: http.MethodGet, pattern: "/v1/transactions/{id}", parameters: timeoutParameters, needs: needsRight(access.AllRights), handle: (*Server).handleTransactionStatus},
 		{method: http.MethodGet, pattern: "/v1/checkpoint", needs: needsRight(access.AllRights), handle: (*Server).handleCheckpoint},
-		{method: http.MethodGet, pattern: "/v1/status", needs: needsPrincipal, handle: (*Server).handleStatus},
+		{method: http.MethodGet, pattern: "/v1/status", parameters: []string{parameterRootAt}, needs: needsPrincipal, handle: (*Server).handleStatus},
 		{method: http.MethodGet, pattern: "/healthz", needs: needsNothing, handle: (*Server).handleHealth},
 		{method: http.MethodGet, pattern: "/readyz", needs: needsNothing, handle: (*Server).handleReadiness},
 		{method: http.MethodGet, pattern: "/metrics", needs: needsPrincipal, handle: (*Server).handleMetrics},

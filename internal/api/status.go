@@ -29,7 +29,11 @@ func (s *Server) handleCheckpoint(e *exchange) *apiError {
 }
 
 func (s *Server) handleStatus(e *exchange) *apiError {
-	return s.writeJSON(e, s.backend.GetStatus())
+	status := s.backend.GetStatus()
+	if e.query.hasRootAt {
+		s.addLedgerRoot(&status, e.query.rootVersion)
+	}
+	return s.writeJSON(e, status)
 }
 
 func (s *Server) handleHealth(e *exchange) *apiError {

@@ -54,7 +54,7 @@ const (
 // injectFaults injects a fault a third into each interval, and undoes it a
 // third of an interval, or maxFaultDuration, later.
 func injectFaults(ctx context.Context, target Target, load *generator, windowStart, windowEnd time.Time) ([]FaultRecord, error) {
-	if err := checkRange("fault-interval", target.FaultInterval, minFaultInterval, maxDuration); err != nil {
+	if err := CheckRange("fault-interval", target.FaultInterval, minFaultInterval, maxDuration); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithDeadline(ctx, windowEnd)

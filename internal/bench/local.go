@@ -36,10 +36,10 @@ func (o LocalOptions) Validate() error {
 	}
 	return errors.Join(
 		checkChoice("fault", o.Fault, FaultKinds),
-		checkRange("nodes", o.Cluster.NodeCount, minNodeCount, fault.MaxNodeCount),
-		checkRange("fault-interval", o.FaultInterval, minFaultInterval, maxDuration),
-		checkRange("link-delay", o.LinkDelay, 0, time.Minute),
-		checkRange("link-jitter", o.LinkJitter, 0, time.Minute),
+		CheckRange("nodes", o.Cluster.NodeCount, minNodeCount, fault.MaxNodeCount),
+		CheckRange("fault-interval", o.FaultInterval, minFaultInterval, maxDuration),
+		CheckRange("link-delay", o.LinkDelay, 0, time.Minute),
+		CheckRange("link-jitter", o.LinkJitter, 0, time.Minute),
 	)
 }
 
@@ -97,17 +97,12 @@ func runOnFreshCluster(ctx context.Context, options Options, local LocalOptions)
 	}
 
 	printProgress(local.Progress, "stopping the nodes and checking their files")
-	stopContext, cancel := context.WithTimeout(ctx, 2*recoveryTimeout)
-	defer cancel()
-	committed, err := cluster.WaitUntilConverged(stopContext)
+	committed, err := stopConvergedCluster(ctx, cluster)
 	if err != nil {
 		return nil, err
 	}
-	if err := cluster.Stop(stopContext); err != nil {
-		return nil, err
-	}
 	result.Checks = append(result.Checks, "ledger records", "equal replicas", "audit")
-	return result, checkFiles(ctx, cluster, committed.Version, past)
+	return result, checkFiles(ctx, cluster, committed, past)
 }
 
 func (o LocalOptions) describeCluster() string {

@@ -98,17 +98,17 @@ func (o Options) Validate() error {
 	err := errors.Join(
 		checkChoice("workload", o.Workload, Workloads),
 		checkChoice("distribution", o.Distribution, []Distribution{DistributionZipf, DistributionUniform}),
-		checkRange("terminals", o.TerminalCount, 1, maxTerminalCount),
-		checkRange("rate", o.Rate, 0, maxRate),
-		checkRange("read-rate", o.ReadRate, 0, maxRate),
-		checkRange("read-terminals", o.ReadTerminalCount, 1, maxTerminalCount),
-		checkRange("pipeline", o.PipelineDepth, 1, MaxPipelineDepth),
-		checkRange("warmup", o.Warmup, 0, maxDuration),
-		checkRange("duration", o.Duration, time.Millisecond, maxDuration),
-		checkRange("drain-timeout", o.DrainTimeout, time.Millisecond, maxDuration),
-		checkRange("keys", o.KeyCount, 1, maxKeyCount),
-		checkRange("value-size", o.ValueBytes, minValueBytes, maxValueBytes),
-		checkRange("event-keys", o.EventKeyCount, 0, maxKeyCount),
+		CheckRange("terminals", o.TerminalCount, 1, maxTerminalCount),
+		CheckRange("rate", o.Rate, 0, maxRate),
+		CheckRange("read-rate", o.ReadRate, 0, maxRate),
+		CheckRange("read-terminals", o.ReadTerminalCount, 1, maxTerminalCount),
+		CheckRange("pipeline", o.PipelineDepth, 1, MaxPipelineDepth),
+		CheckRange("warmup", o.Warmup, 0, maxDuration),
+		CheckRange("duration", o.Duration, time.Millisecond, maxDuration),
+		CheckRange("drain-timeout", o.DrainTimeout, time.Millisecond, maxDuration),
+		CheckRange("keys", o.KeyCount, 1, maxKeyCount),
+		CheckRange("value-size", o.ValueBytes, minValueBytes, maxValueBytes),
+		CheckRange("event-keys", o.EventKeyCount, 0, maxKeyCount),
 	)
 	if err != nil {
 		return err
@@ -137,8 +137,9 @@ func (o Options) getPipelineDepth() int {
 	return 1
 }
 
-func checkRange[T int | time.Duration](name string, value, minimum, maximum T) error {
-	if value < minimum || value > maximum {
+// CheckRange reports a value outside its bounds, or NaN, under a flag's name.
+func CheckRange[T int | float64 | time.Duration](name string, value, minimum, maximum T) error {
+	if isInRange := value >= minimum && value <= maximum; !isInRange {
 		return fmt.Errorf("%s is %v, expected %v to %v", name, value, minimum, maximum)
 	}
 	return nil

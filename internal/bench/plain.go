@@ -52,7 +52,7 @@ func NewPlainDriver(endpoints []string, attemptTimeout time.Duration) (*PlainDri
 		}
 		driver.addresses = append(driver.addresses, net.JoinHostPort(parsed.Hostname(), cmp.Or(parsed.Port(), "80")))
 	}
-	return driver, checkRange("attempt-timeout", attemptTimeout, time.Millisecond, time.Hour)
+	return driver, CheckRange("attempt-timeout", attemptTimeout, time.Millisecond, time.Hour)
 }
 
 // route is the order in which one terminal tries the nodes.

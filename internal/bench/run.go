@@ -103,7 +103,7 @@ func measureLoad(ctx context.Context, load *generator, target Target) (*Result, 
 		return runTerminals(drainContext, load.loadTerminals, measured, (*terminal).runPhase)
 	})
 	group.Go(func() (err error) {
-		usage, err = measureUsage(groupContext, target.GetUsage, windowStart, windowEnd)
+		usage, err = measureUsage(groupContext, usageSampleInterval, target.GetUsage, windowStart, windowEnd)
 		return err
 	})
 	group.Go(func() error {

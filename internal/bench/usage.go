@@ -42,10 +42,10 @@ type windowUsage struct {
 	generatorCPUTime time.Duration
 }
 
-// measureUsage samples throughout the window, to observe memory peaks and restarts.
-func measureUsage(ctx context.Context, getUsage func(context.Context) (Usage, error), windowStart, windowEnd time.Time) (windowUsage, error) {
+// measureUsage samples at each interval of the window, to observe memory peaks and restarts.
+func measureUsage(ctx context.Context, interval time.Duration, getUsage func(context.Context) (Usage, error), windowStart, windowEnd time.Time) (windowUsage, error) {
 	var first, last windowUsage
-	for due := windowStart; sleepUntil(ctx, due); due = due.Add(min(usageSampleInterval, windowEnd.Sub(due))) {
+	for due := windowStart; sleepUntil(ctx, due); due = due.Add(min(interval, windowEnd.Sub(due))) {
 		var rusage syscall.Rusage
 		err := syscall.Getrusage(syscall.RUSAGE_SELF, &rusage)
 		last.generatorCPUTime = time.Duration(rusage.Utime.Nano() + rusage.Stime.Nano())

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"bytes"
-	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
@@ -16,7 +15,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/client"
-	"hubbard.example/ledgerkv/ledger"
 )
 
 const (
@@ -173,66 +171,6 @@ func TestTxnPrintsOneResultPerTransaction(t *testing.T) {
 	stdout, stderr = runClientCommand(t, exitFailure, unconditional+unconditional+"{]\n"+unconditional, "txn")
 	require.Equal(t, "committed 3.7\ncommitted 3.7\n", stdout)
 	require.Contains(t, stderr, "decode transaction 3")
-}
-
-// useMockMembers starts one mock per status; a nil status drops the connection.
-// Only the first is passed as an endpoint.
-func useMockMembers(t *testing.T, statuses ...*client.NodeStatus) {
-	var members []client.Member
-	started := make(chan struct{})
-	defer close(started)
-	for index, status := range statuses {
-		url := startMockEndpoint(t, func(*http.Request, string) (int, string) {
-			if <-started; status == nil {
-				panic(http.ErrAbortHandler)
-			}
-			response := *status
-			response.Members = members
-			body, err := json.Marshal(response)
-			assert.NoError(t, err)
-			return http.StatusOK, string(body)
-		})
-		members = append(members, client.Member{ID: ledger.NodeID(index + 1), ClientAddress: strings.TrimPrefix(url, "http://"), Connected: status != nil})
-	}
-	t.Setenv(endpointsVariable, "http://"+members[0].ClientAddress)
-}
-
-func newMockStatus(nodeID ledger.NodeID, role string, version ledger.Version, root string) *client.NodeStatus {
-	return &client.NodeStatus{
-		NodeID: nodeID, Role: role, Term: 3, Committed: client.TransactionID{Term: 3, Version: version}, LedgerID: "ledger",
-		Ready: role != "recovering", Detail: "waiting for\tnode 4", CheckpointVersion: version / 100 * 100, CheckpointRoot: root,
-	}
-}
-
-func TestStatusShowsEveryMember(t *testing.T) {
-	useMockMembers(t, newMockStatus(1, "follower", 205, "aa"), newMockStatus(2, "leader", 210, "aa"), newMockStatus(3, "recovering", 110, "bb"), nil)
-	stdout, _ := runClientCommand(t, exitSuccess, "", "status")
-	for _, expected := range []string{
-		`1 +\S+ +follower +3 +3.205 +5 +200:aa +ready; no link to 4\n`,
-		`2 +\S+ +leader +3 +3.210 +0 `,
-		`3 +\S+ +recovering +3 +3.110 +100 +100:bb +not ready: waiting for\\tnode 4`,
-		`4 +\S+ +unreachable .*EOF`,
-		`Node 2 leads. 3 of 4 nodes respond. Checkpoint roots agree \(2 nodes compared\)`,
-	} {
-		require.Regexp(t, expected, stdout)
-	}
-}
-
-func TestStatusFailsOnDivergenceOrWithoutLeader(t *testing.T) {
-	useMockMembers(t, newMockStatus(1, "leader", 205, "aa"), newMockStatus(2, "follower", 205, "bb"))
-	stdout, stderr := runClientCommand(t, exitFailure, "", "status", "--json")
-	require.Contains(t, stdout, `"checkpoint_roots_differ":true`)
-	require.Contains(t, stderr, "roots of nodes 1 and 2 differ at version 200")
-
-	foreign := newMockStatus(2, "follower", 205, "aa")
-	foreign.LedgerID = "other"
-	useMockMembers(t, newMockStatus(1, "candidate", 205, "aa"), foreign)
-	_, stderr = runClientCommand(t, exitFailure, "", "status")
-	require.Contains(t, stderr, `no responding node is a ready leader; node 2 has ledger_id "other"`)
-
-	useMockMembers(t, nil)
-	_, stderr = runClientCommand(t, exitFailure, "", "status")
-	require.Contains(t, stderr, "no node responds")
 }
 
 func TestStatusOfTransaction(t *testing.T) {

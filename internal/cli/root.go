@@ -18,13 +18,17 @@ import (
 
 // The exit statuses.
 const (
-	exitSuccess = 0
-	exitFailure = 1
-	exitUsage   = 2
+	exitSuccess  = 0
+	exitFailure  = 1
+	exitUsage    = 2
+	exitDegraded = 3
 )
 
 // usageError marks a failure that a different command line would avoid.
 type usageError struct{ error }
+
+// degradedError marks a finding that needs attention but is no failure.
+type degradedError struct{ error }
 
 func newUsageError(format string, arguments ...any) error {
 	return usageError{fmt.Errorf(format, arguments...)}
@@ -43,6 +47,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newAuditCommand())
 	root.AddCommand(newBenchCommand())
 	root.AddCommand(newChaosCommand())
+	root.AddCommand(newFleetCommand())
 	return root
 }
 
@@ -70,6 +75,9 @@ func Run(arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
 		return exitSuccess
 	}
 	fmt.Fprintf(stderr, "%s: %v\n", command.CommandPath(), err)
+	if errors.As(err, new(degradedError)) {
+		return exitDegraded
+	}
 	if started && !errors.As(err, new(usageError)) {
 		return exitFailure
 	}

@@ -42,4 +42,7 @@ type Status struct {
 	// newest majority-signed checkpoint that matched this node's ledger.
 	CheckpointVersion ledger.Version `json:"checkpoint_version"`
 	CheckpointRoot    string         `json:"checkpoint_root"`
+	// Root is that of this node's own ledger at RootVersion. Both are set on request only.
+	RootVersion ledger.Version `json:"root_version,omitempty"`
+	Root        string         `json:"root,omitempty"`
 }

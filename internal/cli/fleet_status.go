@@ -1,0 +1,116 @@
+package cli
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"hubbard.example/ledgerkv/client"
+	"hubbard.example/ledgerkv/internal/fleet"
+)
+
+func newFleetStatusCommand() *cobra.Command {
+	var options fleet.QueryOptions
+	var asJSON, problemsOnly bool
+	command := &cobra.Command{
+		Use:   "status INVENTORY",
+		Short: "Show leader, lag and ledger agreement of every cluster in an inventory",
+		Long: `Query every node of every cluster in parallel, and compare the nodes' Merkle roots.
+
+INVENTORY is a CSV file with the columns name and endpoints, and for clusters
+with TLS also ca_file and token_file. Separate endpoints with spaces:
+
+  name,endpoints,ca_file,token_file
+  rotterdam,https://10.0.0.1:7400 https://10.0.0.2:7400,rotterdam/ca.pem,rotterdam/token
+
+The worst clusters are printed last. The exit status is 0 if all are ok, 1 if
+one is unavailable or diverged, and 3 if the worst is degraded.`,
+		Example: `  ledgerkv fleet status ports.csv
+  ledgerkv fleet status ports.csv --problems --json`,
+		Args: cobra.ExactArgs(1),
+	}
+	flags := command.Flags()
+	flags.BoolVar(&asJSON, "json", false, "print JSON, one object per cluster and line, in the inventory's order")
+	flags.BoolVar(&problemsOnly, "problems", false, "omit the clusters that are ok")
+	flags.DurationVar(&options.Timeout, "timeout", fleet.DefaultTimeout, "time limit of a cluster's query")
+	flags.Uint64Var((*uint64)(&options.MaxLag), "max-lag", fleet.DefaultMaxLag, "`versions` that a node may lack before its cluster is degraded")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if options.Timeout <= 0 {
+			return newUsageError("--timeout is %v, expected a positive duration", options.Timeout)
+		}
+		clusters, err := fleet.LoadInventory(arguments[0])
+		if err != nil {
+			return usageError{err}
+		}
+		reports := fleet.QueryFleet(command.Context(), clusters, newInventoryClient, options)
+		summary, healthErr := summarizeFleet(reports)
+		if problemsOnly {
+			reports = slices.DeleteFunc(reports, func(report fleet.ClusterReport) bool { return report.Health == fleet.HealthOK })
+		}
+		printer := newResultPrinter(command.OutOrStdout(), asJSON)
+		if asJSON {
+			for _, report := range reports {
+				printer.printJSON(report)
+			}
+		} else {
+			printer.printFleetTable(reports)
+			fmt.Fprintf(printer, "\n%s\n", summary)
+		}
+		return printer.finishOutput(healthErr)
+	}
+	return command
+}
+
+func newInventoryClient(cluster fleet.Cluster) (*client.Client, error) {
+	return client.New(client.Options{Endpoints: cluster.Endpoints})
+}
+
+// summarizeFleet returns an error that selects the exit status, unless all clusters are ok.
+func summarizeFleet(reports []fleet.ClusterReport) (summary string, err error) {
+	counts := map[fleet.Health]int{}
+	for _, report := range reports {
+		counts[report.Health]++
+	}
+	var parts []string
+	for _, health := range fleet.HealthLevels {
+		if counts[health] == 0 {
+			continue
+		}
+		parts = append(parts, fmt.Sprintf("%d %s", counts[health], health))
+		if health != fleet.HealthOK {
+			err = fmt.Errorf("%d of %d clusters are %s", counts[health], len(reports), health)
+		}
+		if health == fleet.HealthDegraded {
+			err = degradedError{err}
+		}
+	}
+	return fmt.Sprintf("%d clusters: %s.", len(reports), strings.Join(parts, ", ")), err
+}
+
+func (p *resultPrinter) printFleetTable(reports []fleet.ClusterReport) {
+	slices.SortStableFunc(reports, func(a, b fleet.ClusterReport) int { return a.Health.GetSeverity() - b.Health.GetSeverity() })
+	rows := [][]string{{"CLUSTER", "HEALTH", "LEADER", "NODES", "COMMITTED", "LAG", "LEDGER", "PROBLEM"}}
+	for _, report := range reports {
+		var committed, lag, problem string
+		if report.RespondingCount > 0 {
+			committed, lag = report.Committed.String(), fmt.Sprint(report.MaxLag)
+		}
+		agreement := string(report.Ledger)
+		if report.Ledger == fleet.LedgerAgrees {
+			agreement = fmt.Sprintf("%d agree", report.ComparedCount)
+		}
+		if len(report.Problems) > 0 {
+			problem = report.Problems[0]
+		}
+		if len(report.Problems) > 1 {
+			problem += fmt.Sprintf(" (and %d more)", len(report.Problems)-1)
+		}
+		rows = append(rows, []string{
+			report.Name, string(report.Health), formatNodeID(report.LeaderID),
+			fmt.Sprintf("%d/%d", report.RespondingCount, len(report.Nodes)), committed, lag, agreement, problem,
+		})
+	}
+	p.printAlignedRows(rows)
+}

@@ -1,0 +1,83 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"strings"
+	"text/tabwriter"
+
+	"hubbard.example/ledgerkv/internal/fleet"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// printAlignedRows escapes every field, because nodes and inventories supply them.
+func (p *resultPrinter) printAlignedRows(rows [][]string) {
+	table := tabwriter.NewWriter(p, 0, 0, 2, ' ', 0)
+	for _, fields := range rows {
+		for index, field := range fields {
+			fields[index] = cmp.Or(escapeControlCharacters(field, ""), "-")
+		}
+		fmt.Fprintln(table, strings.Join(fields, "\t"))
+	}
+	p.err = errors.Join(p.err, table.Flush())
+}
+
+func formatNodeID(id ledger.NodeID) string {
+	if id == 0 {
+		return ""
+	}
+	return fmt.Sprint(id)
+}
+
+func (p *resultPrinter) printClusterReport(report fleet.ClusterReport) {
+	rows := [][]string{{"NODE", "ENDPOINT", "ROLE", "TERM", "COMMITTED", "LAG", "LEDGER", "STATE"}}
+	for _, node := range report.Nodes {
+		rows = append(rows, formatNodeRow(node, report.GetReferenceID()))
+	}
+	p.printAlignedRows(rows)
+
+	leader, ledgers := "No leader", "No two ledgers could be compared"
+	if report.LeaderID != 0 {
+		leader = fmt.Sprintf("Node %d leads", report.LeaderID)
+	}
+	if report.Ledger == fleet.LedgerDiffers {
+		ledgers = "THE LEDGERS DIFFER"
+	} else if report.Ledger == fleet.LedgerAgrees {
+		ledgers = fmt.Sprintf("The ledgers of %d nodes agree", report.ComparedCount)
+	}
+	fmt.Fprintf(p, "\n%s. %d of %d nodes respond. %s.\n", leader, report.RespondingCount, len(report.Nodes), ledgers)
+}
+
+func formatNodeRow(node fleet.NodeReport, referenceID ledger.NodeID) []string {
+	status := node.Status
+	if status == nil {
+		return []string{formatNodeID(node.NodeID), node.Endpoint, "unreachable", "", "", "", "", node.Error}
+	}
+	var agreement string
+	switch {
+	case node.Comparison != nil && node.Comparison.IsEqual:
+		agreement = "agrees"
+	case node.Comparison != nil:
+		agreement = "DIFFERS"
+	case node.NodeID == referenceID:
+		agreement = "reference"
+	}
+	state := "ready"
+	if !status.Ready {
+		state = "not ready: " + status.Detail
+	}
+	var disconnected []string
+	for _, member := range status.Members {
+		if !member.Connected && member.ID != status.NodeID {
+			disconnected = append(disconnected, fmt.Sprint(member.ID))
+		}
+	}
+	if len(disconnected) > 0 {
+		state += "; no link to " + strings.Join(disconnected, ",")
+	}
+	return []string{
+		formatNodeID(node.NodeID), node.Endpoint, status.Role, fmt.Sprint(status.Term), status.Committed.String(),
+		fmt.Sprint(node.Lag), agreement, state,
+	}
+}

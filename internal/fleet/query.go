@@ -1,0 +1,182 @@
+package fleet
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"net"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"hubbard.example/ledgerkv/client"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+const (
+	// DefaultTimeout keeps a command within 5 s.
+	DefaultTimeout = 4 * time.Second
+	// DefaultMaxLag is one second of the main job.
+	DefaultMaxLag = 30_000
+	// maxConcurrentClusters bounds the open sockets.
+	maxConcurrentClusters = 1000
+)
+
+// QueryOptions configures a query.
+type QueryOptions struct {
+	// Timeout bounds the query of one cluster, however many nodes hang.
+	Timeout time.Duration
+	// MaxLag is the most versions that a node of a healthy cluster may lack.
+	MaxLag ledger.Version
+}
+
+// QueryCluster queries endpoints, then the members that these name but do not
+// include, and then the roots that it compares.
+func QueryCluster(ctx context.Context, connection *client.Client, endpoints []string, options QueryOptions) ClusterReport {
+	startTime := time.Now()
+	runStage := func(quarters time.Duration, run func(context.Context)) {
+		ctx, cancel := context.WithDeadline(ctx, startTime.Add(options.Timeout*quarters/4))
+		defer cancel()
+		run(ctx)
+	}
+	var nodes []NodeReport
+	for _, endpoint := range endpoints {
+		nodes = append(nodes, NodeReport{Endpoint: normalizeEndpoint(endpoint)})
+	}
+	runStage(2, func(ctx context.Context) { queryNodes(ctx, connection, nodes) })
+	nodes = addUnlistedMembers(nodes)
+	runStage(3, func(ctx context.Context) { queryNodes(ctx, connection, nodes[len(endpoints):]) })
+	nodes = removeAliases(nodes)
+	runStage(4, func(ctx context.Context) { compareRoots(ctx, connection, nodes) })
+	return newClusterReport(nodes, options.MaxLag)
+}
+
+func queryNodes(ctx context.Context, connection *client.Client, nodes []NodeReport) {
+	var group sync.WaitGroup
+	for index := range nodes {
+		node := &nodes[index]
+		group.Go(func() {
+			if status, err := connection.GetNodeStatusWithRoot(ctx, node.Endpoint, 0); err != nil {
+				node.Error = describeError(ctx, err)
+			} else {
+				node.NodeID, node.Status = status.NodeID, &status
+			}
+		})
+	}
+	group.Wait()
+}
+
+func describeError(ctx context.Context, err error) string {
+	if deadline, _ := ctx.Deadline(); !time.Now().Before(deadline) {
+		return "no response within the timeout"
+	}
+	if networkErr, found := errors.AsType[*net.OpError](err); found {
+		return networkErr.Err.Error()
+	}
+	return err.Error()
+}
+
+// addUnlistedMembers also gives an ID to each unreachable endpoint that is a member's address.
+func addUnlistedMembers(nodes []NodeReport) []NodeReport {
+	for _, source := range slices.Clone(nodes) {
+		if source.Status == nil {
+			continue
+		}
+		scheme, _, _ := strings.Cut(source.Endpoint, "://")
+		for _, member := range source.Status.Members {
+			if slices.ContainsFunc(nodes, func(node NodeReport) bool { return node.NodeID == member.ID }) {
+				continue
+			}
+			endpoint := scheme + "://" + member.ClientAddress
+			if index := slices.IndexFunc(nodes, func(node NodeReport) bool { return node.NodeID == 0 && node.Endpoint == endpoint }); index >= 0 {
+				nodes[index].NodeID = member.ID
+			} else if len(nodes) < 2*maxNodeCount {
+				nodes = append(nodes, NodeReport{NodeID: member.ID, Endpoint: endpoint})
+			}
+		}
+	}
+	return nodes
+}
+
+// removeAliases sorts by node ID. A node that answers at two endpoints stays
+// once, or it would be compared with itself.
+func removeAliases(nodes []NodeReport) []NodeReport {
+	slices.SortStableFunc(nodes, func(a, b NodeReport) int {
+		return cmp.Compare(cmp.Or(a.NodeID, math.MaxUint64), cmp.Or(b.NodeID, math.MaxUint64))
+	})
+	return slices.CompactFunc(nodes, func(a, b NodeReport) bool {
+		return a.Status != nil && b.Status != nil && a.NodeID == b.NodeID && a.Status.LedgerID == b.Status.LedgerID && a.Status.Root == b.Status.Root
+	})
+}
+
+// compareRoots compares each node's whole ledger with the same prefix of the
+// longest one, so a node that lags does not weaken the check of the others.
+func compareRoots(ctx context.Context, connection *client.Client, nodes []NodeReport) {
+	var reference *NodeReport
+	for index := range nodes {
+		if node := &nodes[index]; node.hasRoot() && (reference == nil || node.Status.RootVersion > reference.Status.RootVersion) {
+			reference = node
+		}
+	}
+	var group sync.WaitGroup
+	for index := range nodes {
+		node := &nodes[index]
+		if node == reference || !node.hasRoot() || node.Status.LedgerID != reference.Status.LedgerID {
+			continue
+		}
+		group.Go(func() {
+			expected, version := *reference.Status, node.Status.RootVersion
+			if expected.RootVersion != version {
+				var err error
+				if expected, err = connection.GetNodeStatusWithRoot(ctx, reference.Endpoint, version); err != nil {
+					return
+				}
+			}
+			if expected.Root != "" && expected.RootVersion == version {
+				node.Comparison = &Comparison{ReferenceID: reference.NodeID, Version: version, IsEqual: expected.Root == node.Status.Root}
+			}
+		})
+	}
+	group.Wait()
+}
+
+// QueryFleet queries the clusters in parallel and returns their reports in the
+// same order. An error of newClient makes only that cluster unavailable.
+func QueryFleet(ctx context.Context, clusters []Cluster, newClient func(Cluster) (*client.Client, error), options QueryOptions) []ClusterReport {
+	reports := make([]ClusterReport, len(clusters))
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentClusters)
+	for index, cluster := range clusters {
+		group.Go(func() error {
+			if connection, err := newClient(cluster); err != nil {
+				reports[index] = ClusterReport{Ledger: LedgerUnchecked, Nodes: []NodeReport{}}
+				reports[index].addProblem(HealthUnavailable, "%v", err)
+			} else {
+				defer connection.Close()
+				reports[index] = QueryCluster(ctx, connection, cluster.Endpoints, options)
+			}
+			reports[index].Name = cluster.Name
+			return nil
+		})
+	}
+	_ = group.Wait()
+	reportDuplicateLedgers(reports)
+	return reports
+}
+
+// reportDuplicateLedgers finds copied inventory rows, which leave a cluster unwatched.
+func reportDuplicateLedgers(reports []ClusterReport) {
+	namesByLedgerID := map[string]string{}
+	for index := range reports {
+		report := &reports[index]
+		if name, found := namesByLedgerID[report.LedgerID]; found {
+			report.addProblem(HealthDegraded, "its endpoints belong to cluster %q", name)
+		} else if report.LedgerID != "" {
+			namesByLedgerID[report.LedgerID] = report.Name
+		}
+	}
+}

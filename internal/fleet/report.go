@@ -1,0 +1,187 @@
+package fleet
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"hubbard.example/ledgerkv/client"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// Health is the worst finding about a cluster.
+type Health string
+
+// The health levels.
+const (
+	HealthOK Health = "ok"
+	// HealthDegraded serves, but a node is unreachable, not ready, behind or not compared.
+	HealthDegraded Health = "degraded"
+	// HealthUnavailable has no responding, ready leader.
+	HealthUnavailable Health = "unavailable"
+	// HealthDiverged has nodes with different ledgers.
+	HealthDiverged Health = "diverged"
+)
+
+// HealthLevels lists the levels from best to worst.
+var HealthLevels = []Health{HealthOK, HealthDegraded, HealthUnavailable, HealthDiverged}
+
+// GetSeverity returns the index of h in HealthLevels.
+func (h Health) GetSeverity() int {
+	return slices.Index(HealthLevels, h)
+}
+
+// IsFailure reports whether h is worse than HealthDegraded.
+func (h Health) IsFailure() bool {
+	return h.GetSeverity() > HealthDegraded.GetSeverity()
+}
+
+// Agreement is the result of comparing the ledgers of a cluster.
+type Agreement string
+
+// The results.
+const (
+	LedgerAgrees  Agreement = "agree"
+	LedgerDiffers Agreement = "differ"
+	// LedgerUnchecked means that no two nodes could be compared.
+	LedgerUnchecked Agreement = "unchecked"
+)
+
+// Comparison is a node's Merkle root at Version against that of node ReferenceID.
+type Comparison struct {
+	ReferenceID ledger.NodeID  `json:"reference_id"`
+	Version     ledger.Version `json:"version"`
+	IsEqual     bool           `json:"equal"`
+}
+
+// NodeReport is the response of one endpoint, or the reason why there is none.
+type NodeReport struct {
+	// NodeID is 0 for an unreachable endpoint that is no member's client address.
+	NodeID   ledger.NodeID              `json:"node_id"`
+	Endpoint string                     `json:"endpoint"`
+	Status   *client.NodeStatusWithRoot `json:"status,omitempty"`
+	Error    string                     `json:"error,omitempty"`
+	// Lag is the number of versions that the node lacks.
+	Lag ledger.Version `json:"lag"`
+	// Comparison is nil for the reference, and for a node that was not compared.
+	Comparison *Comparison `json:"comparison,omitempty"`
+}
+
+func (n *NodeReport) hasRoot() bool {
+	return n.Status != nil && n.Status.Root != ""
+}
+
+// ClusterReport is the state of one cluster.
+type ClusterReport struct {
+	Name     string `json:"name"`
+	LedgerID string `json:"ledger_id"`
+	Health   Health `json:"health"`
+	// LeaderID is the ready leader of the highest term, or 0.
+	LeaderID        ledger.NodeID        `json:"leader_id"`
+	Committed       ledger.TransactionID `json:"committed"`
+	MaxLag          ledger.Version       `json:"max_lag"`
+	RespondingCount int                  `json:"responding_count"`
+	Ledger          Agreement            `json:"ledger"`
+	// ComparedCount counts the nodes whose roots were compared.
+	ComparedCount int `json:"compared_count"`
+	// Problems has the most severe first.
+	Problems []string     `json:"problems"`
+	Nodes    []NodeReport `json:"nodes"`
+}
+
+func (r *ClusterReport) addProblem(health Health, format string, arguments ...any) {
+	r.Problems = append(r.Problems, fmt.Sprintf(format, arguments...))
+	if health.GetSeverity() > r.Health.GetSeverity() {
+		r.Health = health
+	}
+}
+
+func newClusterReport(nodes []NodeReport, maxLag ledger.Version) ClusterReport {
+	report := ClusterReport{Health: HealthOK, Ledger: LedgerUnchecked, Problems: []string{}, Nodes: nodes}
+	var leaderTerm ledger.Term
+	for _, node := range nodes {
+		status := node.Status
+		if status == nil {
+			continue
+		}
+		report.RespondingCount++
+		report.Name = cmp.Or(report.Name, status.ClusterName)
+		if status.Committed.Version > report.Committed.Version {
+			report.Committed = status.Committed
+		}
+		if status.Role == "leader" && status.Ready && status.Term > leaderTerm {
+			report.LeaderID, leaderTerm = status.NodeID, status.Term
+		}
+	}
+	report.checkLedgers()
+	if report.RespondingCount == 0 {
+		report.addProblem(HealthUnavailable, "no node responds: %s", nodes[0].Error)
+		return report
+	}
+	if report.LeaderID == 0 {
+		report.addProblem(HealthUnavailable, "no responding node is a ready leader")
+	}
+	for index := range nodes {
+		report.checkNode(&nodes[index], maxLag)
+	}
+	return report
+}
+
+func (r *ClusterReport) checkLedgers() {
+	var firstID ledger.NodeID
+	for _, node := range r.Nodes {
+		if node.Status == nil || node.Status.LedgerID == "" {
+			continue
+		}
+		if r.LedgerID == "" {
+			firstID, r.LedgerID = node.NodeID, node.Status.LedgerID
+		}
+		if node.Status.LedgerID != r.LedgerID {
+			r.addProblem(HealthDiverged, "node %d has ledger_id %.64q, but node %d has %.64q", node.NodeID, node.Status.LedgerID, firstID, r.LedgerID)
+		}
+		if comparison := node.Comparison; comparison != nil {
+			r.ComparedCount++
+			if !comparison.IsEqual {
+				r.addProblem(HealthDiverged, "the Merkle roots of nodes %d and %d differ at version %d", node.NodeID, comparison.ReferenceID, comparison.Version)
+			}
+		}
+	}
+	if r.ComparedCount > 0 {
+		r.ComparedCount++ // The reference.
+		r.Ledger = LedgerAgrees
+	}
+	if r.Health == HealthDiverged {
+		r.Ledger = LedgerDiffers
+	}
+}
+
+// GetReferenceID returns the node that the others were compared with, or 0.
+func (r *ClusterReport) GetReferenceID() ledger.NodeID {
+	for _, node := range r.Nodes {
+		if node.Comparison != nil {
+			return node.Comparison.ReferenceID
+		}
+	}
+	return 0
+}
+
+func (r *ClusterReport) checkNode(node *NodeReport, maxLag ledger.Version) {
+	name := node.Endpoint
+	if node.NodeID != 0 {
+		name = fmt.Sprint("node ", node.NodeID)
+	}
+	if node.Status == nil {
+		r.addProblem(HealthDegraded, "%s is unreachable: %s", name, node.Error)
+		return
+	}
+	node.Lag = r.Committed.Version - node.Status.Committed.Version
+	r.MaxLag = max(r.MaxLag, node.Lag)
+	switch {
+	case !node.Status.Ready:
+		r.addProblem(HealthDegraded, "%s is not ready: %s", name, node.Status.Detail)
+	case node.Lag > maxLag:
+		r.addProblem(HealthDegraded, "%s lags by %d versions", name, node.Lag)
+	case node.Comparison == nil && node.NodeID != r.GetReferenceID() && r.RespondingCount > 1:
+		r.addProblem(HealthDegraded, "the ledger of %s was not compared", name)
+	}
+}
