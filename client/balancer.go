@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"crypto/tls"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -9,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -26,6 +28,10 @@ type endpoint struct {
 	address string // host:port
 	useTLS  bool
 	index   int // in balancer.endpoints
+	// authorization is the Authorization header, or empty.
+	authorization string
+	// tlsConfig is created by the first dial. It caches this node's session.
+	tlsConfig *atomic.Pointer[tls.Config]
 
 	// Guarded by balancer.mutex.
 	attemptCount   int // in flight
@@ -46,7 +52,36 @@ func parseEndpoint(text string) (*endpoint, error) {
 		host:    parsed.Host,
 		address: net.JoinHostPort(parsed.Hostname(), cmp.Or(parsed.Port(), parsed.Scheme)),
 		useTLS:  parsed.Scheme == "https",
+
+		tlsConfig: new(atomic.Pointer[tls.Config]),
 	}, nil
+}
+
+// setToken makes every request to the endpoint carry token, unless that is empty.
+func (e *endpoint) setToken(token string) error {
+	if token == "" {
+		return nil
+	}
+	if host, _, _ := net.SplitHostPort(e.address); !e.useTLS && host != "localhost" && !net.ParseIP(host).IsLoopback() {
+		return fmt.Errorf("endpoint %.128q would receive the token unencrypted; use https", e.url)
+	}
+	e.authorization = "Bearer " + token
+	return nil
+}
+
+// getTLSConfig returns base with a session cache for this endpoint. A shared cache
+// is keyed by host name, and would mix the sessions of the nodes on one host.
+func (e *endpoint) getTLSConfig(base *tls.Config) *tls.Config {
+	config := e.tlsConfig.Load()
+	if config == nil {
+		config = cmp.Or(base.Clone(), &tls.Config{})
+		config.DynamicRecordSizingDisabled = true
+		if config.ClientSessionCache == nil {
+			config.ClientSessionCache = tls.NewLRUClientSessionCache(1)
+		}
+		e.tlsConfig.Store(config)
+	}
+	return config
 }
 
 // balancer selects the endpoint of each attempt. Every client has its own

@@ -55,8 +55,12 @@ type Options struct {
 	// request is also sent to another node. A negative value disables hedging.
 	MinHedgeDelay time.Duration
 
-	// TLSConfig applies to https endpoints. Nil selects the system's roots.
+	// TLSConfig applies to https endpoints, and may hold a client certificate.
+	// Nil selects the system's roots. LoadCredentials fills it from files.
 	TLSConfig *tls.Config
+	// Token is a bearer token. It takes precedence over a client certificate,
+	// and is sent over plain HTTP only to loopback.
+	Token string
 }
 
 // Client accesses one cluster. It is safe for concurrent use. An idle Client
@@ -88,6 +92,11 @@ func New(options Options) (*Client, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create client: %w", err)
 	}
+	for _, target := range balancer.endpoints {
+		if err := target.setToken(options.Token); err != nil {
+			return nil, fmt.Errorf("create client: %w", err)
+		}
+	}
 	setDefault(&options.Timeout, DefaultTimeout)
 	setDefault(&options.AttemptTimeout, DefaultAttemptTimeout)
 	setDefault(&options.MinHedgeDelay, DefaultMinHedgeDelay)
@@ -110,6 +119,8 @@ func (o *Options) validate() error {
 		return fmt.Errorf("Options.ClientID %.64q is not valid UTF-8", o.ClientID)
 	case o.FirstRequestNumber != 0 && o.ClientID == "":
 		return fmt.Errorf("Options.FirstRequestNumber=%d requires Options.ClientID", o.FirstRequestNumber)
+	case strings.ContainsFunc(o.Token, func(character rune) bool { return character <= ' ' || character > '~' }):
+		return errors.New("the token has a space, a control character or a character outside ASCII")
 	case o.Timeout < 0 || o.AttemptTimeout < 0:
 		return fmt.Errorf("Options.Timeout=%v and Options.AttemptTimeout=%v must not be negative", o.Timeout, o.AttemptTimeout)
 	}

@@ -28,7 +28,8 @@ const (
 // request is the content of every attempt of one call.
 type request struct {
 	target      string // the escaped path and query
-	contentType string // set for POST, empty for GET
+	contentType string // set if there is a body
+	method      string // empty for POST with a contentType, and for GET without
 	body        []byte
 	class       latencyClass
 	deadline    time.Time
@@ -55,7 +56,7 @@ type connection struct {
 func dialEndpoint(ctx context.Context, target *endpoint, tlsConfig *tls.Config) (*connection, error) {
 	dial := new(net.Dialer).DialContext
 	if target.useTLS {
-		dial = (&tls.Dialer{Config: tlsConfig}).DialContext
+		dial = (&tls.Dialer{Config: target.getTLSConfig(tlsConfig)}).DialContext
 	}
 	socket, err := dial(ctx, "tcp", target.address)
 	if err != nil {
@@ -65,16 +66,24 @@ func dialEndpoint(ctx context.Context, target *endpoint, tlsConfig *tls.Config) 
 }
 
 func (c *connection) close() {
-	_ = c.socket.Close() // The result of the exchange does not depend on it.
+	socket := c.socket
+	// The alert that closes a TLS connection can block for seconds on a paused node.
+	if secured, ok := socket.(*tls.Conn); ok {
+		socket = secured.NetConn()
+	}
+	_ = socket.Close() // The result of the exchange does not depend on it.
 }
 
 func (c *connection) writeRequest(r *request) error {
-	method := "GET "
+	method := "GET"
 	if r.contentType != "" {
-		method = "POST "
+		method = "POST"
 	}
-	message := append(append(c.buffer[:0], method...), r.target...)
+	message := append(append(append(c.buffer[:0], cmp.Or(r.method, method)...), ' '), r.target...)
 	message = append(append(message, " HTTP/1.1\r\nHost: "...), c.endpoint.host...)
+	if c.endpoint.authorization != "" {
+		message = append(append(message, "\r\nAuthorization: "...), c.endpoint.authorization...)
+	}
 	if r.contentType != "" {
 		message = append(append(message, "\r\nContent-Type: "...), r.contentType...)
 		message = strconv.AppendInt(append(message, "\r\nContent-Length: "...), int64(len(r.body)), 10)

@@ -95,6 +95,9 @@ func (c *Client) GetStatus(ctx context.Context) (NodeStatus, error) {
 // be in Options.Endpoints. It makes a single attempt.
 func (c *Client) GetNodeStatus(ctx context.Context, endpointURL string) (NodeStatus, error) {
 	target, err := parseEndpoint(endpointURL)
+	if err == nil {
+		err = target.setToken(c.options.Token)
+	}
 	if err != nil {
 		return NodeStatus{}, newError(ErrInvalidRequest, "%v", err)
 	}

@@ -97,6 +97,23 @@ func (t *Table) GetVersion() ledger.Version {
 	return ledger.Version(t.version.Load())
 }
 
+// GetRevision returns the version of the last change that the table holds.
+func (t *Table) GetRevision() ledger.Version {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.revision.ID.Version
+}
+
+// GetKeyCount returns the number of system keys that the table mirrors.
+func (t *Table) GetKeyCount() int {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	if t.revision.ID.IsZero() {
+		return 0
+	}
+	return len(t.byName) + 1
+}
+
 // FindPrincipal returns the holder of credential, or nil.
 func (t *Table) FindPrincipal(credential Credential) *Principal {
 	t.mutex.RLock()
@@ -125,6 +142,9 @@ func (t *Table) GetItems() []transaction.Item {
 	t.mutex.RLock()
 	revision, principals := t.revision, slices.Collect(maps.Values(t.byName))
 	t.mutex.RUnlock()
+	if revision.ID.IsZero() {
+		return nil
+	}
 	items := []transaction.Item{revision}
 	for _, principal := range principals {
 		if !principal.ID.IsZero() {

@@ -27,7 +27,7 @@ func (e *exchange) readCredentials() *apiError {
 		e.credentials[0] = access.Credential{TokenSHA256: access.ComputeHash(token)}
 		return nil
 	}
-	return errNoCredential
+	return e.readCertificate()
 }
 
 // findPrincipal returns the holder of the request's credentials in this node's table, or nil.

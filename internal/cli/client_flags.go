@@ -1,9 +1,6 @@
 package cli
 
 import (
-	"cmp"
-	"os"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -12,29 +9,17 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-const (
-	endpointsVariable     = "LEDGERKV_ENDPOINTS"
-	devEndpoints          = "http://127.0.0.1:7401,http://127.0.0.1:7402,http://127.0.0.1:7403,http://127.0.0.1:7404,http://127.0.0.1:7405"
-	defaultRequestTimeout = 10 * time.Second
-)
-
-// addEndpointsFlag defines --endpoints. Its default is LEDGERKV_ENDPOINTS or,
-// if that is empty, the cluster of "ledgerkv dev".
-func addEndpointsFlag(command *cobra.Command) *[]string {
-	defaultValue := cmp.Or(os.Getenv(endpointsVariable), devEndpoints)
-	return command.Flags().StringSlice("endpoints", strings.Split(defaultValue, ","),
-		"comma-separated client `URLs` of the nodes; also read from "+endpointsVariable)
-}
+const defaultRequestTimeout = 10 * time.Second
 
 // clientFlags are the flags of every client command.
 type clientFlags struct {
-	endpoints *[]string
-	json      bool
-	timeout   time.Duration
+	*connectionFlags
+	json    bool
+	timeout time.Duration
 }
 
 func addClientFlags(command *cobra.Command, defaultTimeout time.Duration) *clientFlags {
-	flags := &clientFlags{endpoints: addEndpointsFlag(command)}
+	flags := &clientFlags{connectionFlags: addConnectionFlags(command)}
 	command.Flags().BoolVar(&flags.json, "json", false, "print JSON, one object per line")
 	command.Flags().DurationVar(&flags.timeout, "timeout", defaultTimeout, "time limit of each request, retries included")
 	return flags
@@ -45,14 +30,14 @@ func (f *clientFlags) runWithClient(command *cobra.Command, run func(*client.Cli
 	if f.timeout <= 0 {
 		return newUsageError("--timeout is %v, expected a positive duration", f.timeout)
 	}
-	connection, err := client.New(client.Options{
-		Endpoints:      *f.endpoints,
-		ClientID:       "cli",
-		Timeout:        f.timeout,
-		AttemptTimeout: max(f.timeout/2, client.DefaultAttemptTimeout),
-	})
+	options, err := f.loadClientOptions()
 	if err != nil {
-		return newUsageError("--endpoints: %w", err)
+		return err
+	}
+	options.ClientID, options.Timeout, options.AttemptTimeout = "cli", f.timeout, max(f.timeout/2, client.DefaultAttemptTimeout)
+	connection, err := client.New(options)
+	if err != nil {
+		return usageError{err}
 	}
 	defer connection.Close()
 	printer := newResultPrinter(command.OutOrStdout(), f.json)

@@ -24,19 +24,21 @@ type initFlags struct {
 	chunkSize        string
 	snapshotInterval uint64
 	insecure         bool
+	certificates     config.CertificateOptions
 }
 
 func newInitCommand() *cobra.Command {
 	var flags initFlags
 	command := &cobra.Command{
-		Use:   "init --output-dir DIR --name NAME --member ID,PEER_ADDR,CLIENT_ADDR [--member ...] --insecure",
+		Use:   "init --output-dir DIR --name NAME --member ID,PEER_ADDR,CLIENT_ADDR [--member ...]",
 		Short: "Write the configuration and keys of a new cluster",
 		Long: `Write the configuration and keys of a new cluster.
 
 DIR/node-ID holds everything that one node needs; copy it to that node's host.
 DIR/trust.json is public, and is all that an auditor needs to authenticate the
-ledger. An existing cluster is never overwritten.`,
-		Example: `  ledgerkv init --output-dir cluster --name rotterdam --insecure \
+ledger. DIR/admin is the first credential, and DIR/ca.key signs the nodes'
+certificates: keep both secret, and off the nodes. An existing cluster is never overwritten.`,
+		Example: `  ledgerkv init --output-dir cluster --name rotterdam \
     --member 1,10.0.0.1:7500,10.0.0.1:7400 \
     --member 2,10.0.0.2:7500,10.0.0.2:7400 \
     --member 3,10.0.0.3:7500,10.0.0.3:7400`,
@@ -50,6 +52,10 @@ ledger. An existing cluster is never overwritten.`,
 		"maximum `BYTES` in a chunk file, with an optional unit such as MiB")
 	command.Flags().Uint64Var(&flags.snapshotInterval, "snapshot-interval", ledger.DefaultSnapshotInterval, "`VERSIONS` between snapshots")
 	command.Flags().BoolVar(&flags.insecure, "insecure", false, "use plain HTTP without authentication; the ledger is still signed")
+	addCertificateFlags(command, &flags.certificates)
+	for _, name := range []string{"ca-cert", "tls-host", "valid-days"} {
+		command.MarkFlagsMutuallyExclusive("insecure", name)
+	}
 	for _, name := range []string{"output-dir", "name", "member"} {
 		cobra.CheckErr(command.MarkFlagRequired(name))
 	}
@@ -57,7 +63,7 @@ ledger. An existing cluster is never overwritten.`,
 }
 
 func (f initFlags) parseClusterOptions() (config.ClusterOptions, error) {
-	options := config.ClusterOptions{Name: f.name, SnapshotInterval: ledger.Version(f.snapshotInterval), Insecure: f.insecure}
+	options := config.ClusterOptions{Name: f.name, SnapshotInterval: ledger.Version(f.snapshotInterval), Insecure: f.insecure, Certificates: f.certificates}
 	var err error
 	if options.ChunkSizeBytes, err = config.ParseSize(f.chunkSize); err != nil {
 		return options, newUsageError("--chunk-size: %w", err)
@@ -87,8 +93,6 @@ func runInit(flags initFlags, stdout io.Writer) error {
 	}
 	directory := flags.outputDirectory
 	switch err := config.WriteCluster(directory, options); {
-	case errors.Is(err, config.ErrTLSUnsupported):
-		return newUsageError("%w: pass --insecure to use plain HTTP, on a trusted network only", err)
 	case errors.Is(err, config.ErrInvalidOptions):
 		return usageError{err}
 	case err != nil:
@@ -101,6 +105,9 @@ func runInit(flags initFlags, stdout io.Writer) error {
 		dataDirectory := filepath.Join(config.GetNodeDirectory(directory, member.ID), "data")
 		fmt.Fprintf(stdout, "  ledgerkv serve --config %s --data-dir %s\n",
 			quoteShellWord(config.GetConfigPath(directory, member.ID)), quoteShellWord(dataDirectory))
+	}
+	if !options.Insecure {
+		fmt.Fprintf(stdout, "\nThen, as the first admin:\n  ledgerkv status --credentials %s\n", quoteShellWord(config.GetAdminDirectory(directory)))
 	}
 	return nil
 }

@@ -40,7 +40,9 @@ func TestInitRefusesInvalidFlags(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "cluster")
 	for flags, expected := range map[string]string{
 		"--insecure":                                          `"member" not set`,
-		"--member 1,a:1,a:2":                                  "pass --insecure",
+		"--member 1,a:1,a:2 --tls-host a:2":                   "without a port",
+		"--member 1,a:1,a:2 --ca-cert ca.crt":                 "missing [ca-key]",
+		"--member 1,a:1,a:2 --valid-days 0":                   "expected an integer from 1",
 		"--insecure --member 1,a:1":                           "not of the form ID,PEER_ADDR,CLIENT_ADDR",
 		"--insecure --member 0,a:1,a:2":                       "expected an integer from 1",
 		"--insecure --member 1,a:1,http://a:2":                "client_address of member 1",

@@ -20,11 +20,11 @@ import (
 )
 
 const configTemplate = `# Node %[1]d of the ledgerkv cluster %[2]q. Keep this file in one directory with
-# trust.json and signing.key. Changes take effect when the node restarts.
+# trust.json and the keys. Changes take effect when the node restarts.
 format_version = %[3]d
 node_id = %[1]d
 
-# Plain HTTP without authentication on both ports. The ledger is still signed.
+# If true, both ports use plain HTTP without authentication. The ledger is still signed.
 insecure = %[4]t
 
 # A size is a byte count or a string with a unit. The defaults are shown.
@@ -59,6 +59,10 @@ type ClusterOptions struct {
 	ChunkSizeBytes   int64
 	SnapshotInterval ledger.Version
 	Insecure         bool
+	// Certificates and AdminName apply unless Insecure is set. AdminName defaults to
+	// "admin". It must be new if the ledger starts from the state of another.
+	Certificates CertificateOptions
+	AdminName    string
 }
 
 // WriteCluster creates the keys and configuration of a new ledger:
@@ -66,11 +70,17 @@ type ClusterOptions struct {
 //	outputDirectory/trust.json
 //	outputDirectory/node-ID/{config.toml,trust.json,signing.key}
 //
+// and, unless options.Insecure:
+//
+//	outputDirectory/{ca.crt,ca.key,first-admin.json}
+//	outputDirectory/admin/{ca.crt,endpoints,token}
+//	outputDirectory/node-ID/{ca.crt,node.crt,node.key,first-admin.json}
+//
 // It overwrites nothing: an existing cluster gives fs.ErrExist. The outer
 // trust.json is written last, so its presence means that every file is durable.
 func WriteCluster(outputDirectory string, options ClusterOptions) error {
-	if !options.Insecure {
-		return ErrTLSUnsupported
+	if err := options.Certificates.validate(); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidOptions, err)
 	}
 	options.Members = slices.Clone(options.Members)
 	sortMembers(options.Members)
@@ -103,10 +113,10 @@ func writeClusterFiles(directory string, options ClusterOptions, genesis *ledger
 		return err
 	}
 
-	var createdDirectories []string
+	var createdPaths []string
 	defer func() {
 		if err != nil {
-			for _, created := range createdDirectories {
+			for _, created := range createdPaths {
 				err = errors.Join(err, os.RemoveAll(created))
 			}
 		}
@@ -116,13 +126,18 @@ func writeClusterFiles(directory string, options ClusterOptions, genesis *ledger
 		if err := os.Mkdir(nodeDirectory, 0o755); err != nil {
 			return err
 		}
-		createdDirectories = append(createdDirectories, nodeDirectory)
+		createdPaths = append(createdPaths, nodeDirectory)
 		if err := errors.Join(
 			createFile(filepath.Join(nodeDirectory, keyFileName), []byte(signingKeys[member.ID]+"\n"), 0o600),
 			createFile(GetConfigPath(directory, member.ID), formatConfig(member.ID, options), 0o644),
 			createFile(GetTrustPath(nodeDirectory), trust, 0o644),
 			durable.SyncDirectory(vfs.Default, nodeDirectory),
 		); err != nil {
+			return err
+		}
+	}
+	if !options.Insecure {
+		if err := writeClusterSecrets(directory, options, genesis, func(path string) { createdPaths = append(createdPaths, path) }); err != nil {
 			return err
 		}
 	}

@@ -1,5 +1,5 @@
 // Package config writes and loads the directory that configures one node:
-// config.toml, a copy of the cluster's trust.json, and the node's signing key.
+// config.toml, a copy of the cluster's trust.json, and the node's keys and certificates.
 //
 // The files refer to no path outside their directory, so it can be moved to
 // another host. Parameters that determine ledger bytes are in trust.json only.
@@ -25,10 +25,6 @@ const (
 
 	maxFileBytes = 1 << 20
 )
-
-// ErrTLSUnsupported refuses a cluster that is not marked insecure, which would
-// otherwise run in plain text without its operator's knowledge.
-var ErrTLSUnsupported = errors.New("this release supports neither TLS nor authentication")
 
 // Config is the validated configuration of one node.
 type Config struct {

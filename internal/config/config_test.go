@@ -106,7 +106,6 @@ func TestLoadErrorsNameFileLineAndKey(t *testing.T) {
 		{"node_id = 1", "node_id = -1", ":2: node_id: "},
 		{"node_id = 1", `node_id = "one"`, ":2: node_id: "},
 		{"node_id = 1", "node_id 1", ":2: "},
-		{"insecure = true", "insecure = false", ":3: insecure: must be true"},
 		{"# settings", "chunk_size = 1", ":4: chunk_size: unknown key"},
 		{"# settings", `"\u001b[2J" = 1`, `:4: \x1b[2J: unknown key`},
 		{"# settings", "node_id = 1", ":4: node_id: "},
@@ -173,7 +172,7 @@ func TestWriteClusterNeverOverwrites(t *testing.T) {
 func TestWriteClusterValidatesBeforeWriting(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "cluster")
 	for expected, modify := range map[string]func(*ClusterOptions){
-		"neither TLS":       func(options *ClusterOptions) { options.Insecure = false },
+		"without a port":    func(options *ClusterOptions) { options.Certificates.ExtraHosts = []string{"db:443"} },
 		"name is":           func(options *ClusterOptions) { options.Name = "two\nlines" },
 		"member count is 0": func(options *ClusterOptions) { options.Members = nil },
 		"appears twice":     func(options *ClusterOptions) { options.Members[1].ID = 1 },

@@ -51,9 +51,6 @@ func (d document) parseConfig() (*Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !values.Insecure {
-		return nil, d.newKeyError("insecure", fmt.Errorf("must be true: %w", ErrTLSUnsupported))
-	}
 	config := &Config{NodeID: ledger.NodeID(values.NodeID), Insecure: values.Insecure}
 	if config.Members, err = d.parseMembers(values); err != nil {
 		return nil, err

@@ -6,6 +6,7 @@ import (
 	"hubbard.example/ledgerkv/internal/cluster"
 	"hubbard.example/ledgerkv/internal/codec"
 	"hubbard.example/ledgerkv/internal/transaction"
+	"hubbard.example/ledgerkv/ledger"
 )
 
 // Ticket identifies one request to the node that forwarded it.
@@ -33,8 +34,10 @@ type Request struct {
 	// stay out of the ledger.
 	Reserved  bool
 	Principal []byte
-	ClientID  []byte
-	Number    uint64
+	// AuthorizedAt is that of transaction.Request.
+	AuthorizedAt ledger.Version
+	ClientID     []byte
+	Number       uint64
 	// Content is the output of transaction.Request.AppendContent.
 	Content []byte
 }
@@ -53,6 +56,7 @@ func (r *Request) appendEncoding(buffer []byte) []byte {
 	buffer = appendTicket(buffer, r.Ticket)
 	buffer = codec.AppendBool(codec.AppendBool(buffer, r.WaitAccepted), r.Reserved)
 	buffer = codec.AppendBytes(codec.AppendBytes(buffer, r.Principal), r.ClientID)
+	buffer = codec.AppendUvarint(buffer, r.AuthorizedAt)
 	return codec.AppendBytes(codec.AppendUvarint(buffer, r.Number), r.Content)
 }
 
@@ -69,6 +73,7 @@ func DecodeRequests(body []byte) ([]Request, error) {
 			Reserved:     decoder.ReadBool(),
 			Principal:    decoder.ReadBytes(),
 			ClientID:     decoder.ReadBytes(),
+			AuthorizedAt: ledger.Version(decoder.ReadUvarint()),
 			Number:       decoder.ReadUvarint(),
 			Content:      decoder.ReadBytes(),
 		}

@@ -50,6 +50,7 @@ func NewSubmission(requests []transaction.Request, results []transaction.Result,
 			Reserved:     len(request.ClientID) == 0,
 			Principal:    buffer[:clientOffset],
 			ClientID:     buffer[clientOffset:contentOffset],
+			AuthorizedAt: request.AuthorizedAt,
 			Number:       request.Number,
 			Content:      buffer[contentOffset:],
 		}

@@ -54,10 +54,12 @@ func (n *Node) runReplica(ctx context.Context) error {
 	current.runner = stage.StartRunner(current.events.Post)
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:])
+	storeOptions := n.getStoreOptions()
+	storeOptions.SystemObserver = n.getSystemObserver()
 	var err error
 	current.replica, err = replica.Open(replica.Options{
 		Signer:            n.config.Signer,
-		Store:             n.getStoreOptions(),
+		Store:             storeOptions,
 		WALRetentionBytes: n.config.WALRetentionBytes,
 		Witness:           n.directory.witness,
 		HasJoined:         n.directory.hasJoined,

@@ -23,10 +23,11 @@ func (n *Node) newMetricsRegistry() *prometheus.Registry {
 	addGauge("checkpoint_version", "Last version that a majority-signed checkpoint covers.", func(s replica.Status) float64 { return float64(s.Checkpoint.Version) })
 	addGauge("unapplied_entries", "Committed log entries that the store lacks.", func(s replica.Status) float64 { return float64(max(s.CommitIndex, s.Applied) - s.Applied) })
 	addGauge("held_requests", "Client writes that wait for their answer.", func(s replica.Status) float64 { return float64(s.HeldRequests) })
-	addGauge("keys", "Keys that have a value.", func(s replica.Status) float64 { return float64(s.KeyCount) })
+	addGauge("keys", "Keys that have a value.", func(s replica.Status) float64 { return float64(n.countUserKeys(s.KeyCount)) })
 	addGauge("wal_size_bytes", "Size of the write-ahead log.", func(s replica.Status) float64 { return float64(s.WALBytes) })
 	registry.MustRegister(n.repairs.metrics.listCollectors()...)
 	registry.MustRegister(storeCollector{n})
+	registry.MustRegister(n.security.listCollectors()...)
 	return registry
 }
 

@@ -50,6 +50,7 @@ type Node struct {
 	directory  *dataDirectory
 	transport  *transport.Transport
 	repairs    *repairState
+	security   security
 
 	// instance is nil while no replica is open; outage then says why.
 	instance atomic.Pointer[instance]
@@ -61,6 +62,9 @@ type Node struct {
 func Run(ctx context.Context, options Options) (err error) {
 	n := &Node{options: options, config: options.Config, logger: options.Logger, fileSystem: host.NewFileSystem(), repairs: newRepairState()}
 	n.setOutage("starting")
+	if err := n.loadSecurity(); err != nil {
+		return err
+	}
 	if n.directory, err = openDataDirectory(options); err != nil {
 		return err
 	}
@@ -74,9 +78,10 @@ func Run(ctx context.Context, options Options) (err error) {
 		NodeID:        n.config.NodeID,
 		LedgerID:      n.config.Genesis.LedgerID,
 		Listener:      peerListener,
+		Identity:      n.security.identity,
 		PeerAddresses: n.getPeerAddresses(),
 		Handler:       peerHandler{n},
-		Routes:        n.repairs,
+		Routes:        n.addPrincipalsRoute(n.repairs),
 		Logger:        n.logger,
 	})
 	defer func() { err = errors.Join(err, n.transport.Close()) }()
@@ -85,13 +90,15 @@ func Run(ctx context.Context, options Options) (err error) {
 		Backend:      n,
 		Registry:     n.newMetricsRegistry(),
 		Logger:       n.logger,
-		LoopbackOnly: clientListener.Addr().(*net.TCPAddr).IP.IsLoopback(),
+		Principals:   n.security.principals,
+		LoopbackOnly: n.config.Insecure && clientListener.Addr().(*net.TCPAddr).IP.IsLoopback(),
 	})
 	serverErrors, supervisorErrors := make(chan error, 1), make(chan error, 1)
 	// The replica must outlive ctx: it carries the handover and the last requests.
 	replicaContext, stopReplica := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopReplica()
-	go func() { serverErrors <- server.Serve(clientListener) }()
+	go func() { serverErrors <- server.Serve(n.secureClientListener(clientListener)) }()
+	go n.followPeerPrincipals(replicaContext)
 	go func() { supervisorErrors <- n.superviseReplica(replicaContext) }()
 	n.logger.Info("listening", "client_address", clientListener.Addr().String(), "peer_address", peerListener.Addr().String())
 

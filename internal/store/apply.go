@@ -41,6 +41,7 @@ func (s *Store) ApplyEntry(position cluster.LogPosition, batch *transaction.Batc
 		return nil, fmt.Errorf("apply entry %s: %w", position, err)
 	}
 
+	s.reportStagedSystemKeys(staged)
 	s.mutex.Lock()
 	for _, write := range staged.writes {
 		s.active.addWrite(write)

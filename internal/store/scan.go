@@ -15,7 +15,8 @@ import (
 )
 
 // ScanItems returns one page of existing keys, in key order and at one version.
-// HasMore is set exactly if another key is in the range.
+// HasMore is set exactly if another key is in the range. The empty prefix
+// excludes the system keys.
 func (s *Store) ScanItems(scan transaction.ScanRange) (transaction.Page, error) {
 	s.databaseMutex.RLock()
 	defer s.databaseMutex.RUnlock()
@@ -126,7 +127,7 @@ func (m *mergeIterator) readNext() (key []byte, entry transaction.Entry, err err
 func (m *mergeIterator) fillPage(page *transaction.Page, scan transaction.ScanRange) error {
 	for pageBytes := 0; ; {
 		key, entry, err := m.readNext()
-		if err != nil || entry.ID.IsZero() {
+		if err != nil || entry.ID.IsZero() || len(scan.Prefix) == 0 && transaction.IsSystemKey(key) {
 			return err
 		}
 		if entry.Deleted {

@@ -62,6 +62,8 @@ type Options struct {
 	Deterministic bool
 	// DatabaseFS, if set, is the view of FS that Pebble itself uses.
 	DatabaseFS vfs.FS
+	// SystemObserver, if set, is called by Open and by ApplyEntry.
+	SystemObserver SystemObserver
 
 	// sizeDivisor shrinks tables and levels, so that a benchmark gets the shape of a larger store.
 	sizeDivisor int64
@@ -144,6 +146,9 @@ func openLocked(options Options, prepare func(Options) error) (*Store, error) {
 	}
 	if err == nil {
 		err = store.recoverFiles()
+	}
+	if err == nil {
+		err = store.reportStoredSystemKeys()
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open store in %s: %w", options.DataDirectory, err), store.Close())

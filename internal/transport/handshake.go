@@ -3,12 +3,15 @@ package transport
 import (
 	"bufio"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"time"
+
+	"hubbard.example/ledgerkv/internal/pki"
 )
 
 // A stream is opened in two round trips:
@@ -37,13 +40,25 @@ func getStreamPath(lane Lane) string {
 	return "/stream/" + lane.String()
 }
 
-// dialAddress opens every outbound connection. The net package sets TCP_NODELAY.
-func dialAddress(ctx context.Context, address string) (net.Conn, error) {
+// dialPeer opens every outbound connection. The net package sets TCP_NODELAY.
+// The first write performs the TLS handshake, so a paused peer stalls there.
+func (t *Transport) dialPeer(ctx context.Context, peer *peerState) (net.Conn, error) {
 	dialer := net.Dialer{
 		Timeout:         handshakeTimeout,
 		KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: 5 * time.Second, Interval: time.Second, Count: 5},
 	}
-	return dialer.DialContext(ctx, "tcp", address)
+	socket, err := dialer.DialContext(ctx, "tcp", peer.address)
+	if err != nil || t.options.Identity == nil {
+		return socket, err
+	}
+	return securedConnection{tls.Client(socket, t.options.Identity.NewPeerDialConfig(peer.id))}, nil
+}
+
+// securedConnection is a dialled TLS connection whose Close never blocks.
+type securedConnection struct{ *tls.Conn }
+
+func (c securedConnection) Close() error {
+	return c.NetConn().Close()
 }
 
 // upgradedConnection has completed the first round trip.
@@ -60,7 +75,7 @@ func (t *Transport) dialUpgraded(ctx context.Context, peer *peerState, lane Lane
 	if err != nil {
 		return upgradedConnection{}, err
 	}
-	connection, err := dialAddress(ctx, peer.address)
+	connection, err := t.dialPeer(ctx, peer)
 	if err != nil {
 		return upgradedConnection{}, err
 	}
@@ -77,7 +92,9 @@ func (t *Transport) dialUpgraded(ctx context.Context, peer *peerState, lane Lane
 }
 
 func requestUpgrade(connection net.Conn, request *http.Request) (peerInstanceID string, err error) {
-	if err := request.Write(connection); err != nil {
+	if err := request.Write(connection); errors.Is(err, pki.ErrUntrustedPeer) {
+		return "", fmt.Errorf("%w: %w", ErrIdentityMismatch, err)
+	} else if err != nil {
 		return "", fmt.Errorf("write upgrade request: %w", err)
 	}
 	// The peer sends nothing more before activation, so the buffer can be dropped.

@@ -74,6 +74,17 @@ func (t *Transport) identifySender(header http.Header) (*peerState, error) {
 	return peer, nil
 }
 
+// checkSenderCertificate binds the sender that the headers name to the connection's certificate.
+func (t *Transport) checkSenderCertificate(request *http.Request, sender *peerState) error {
+	if t.options.Identity == nil {
+		return nil
+	}
+	if err := t.options.Identity.CheckNodeName(request.TLS.PeerCertificates[0], sender.id); err != nil {
+		return fmt.Errorf("request is from node %d, but its %w", sender.id, err)
+	}
+	return nil
+}
+
 // refuseRequest logs cause and sends it to the other side, which logs it too.
 // peer is nil if the sender is unknown.
 func (t *Transport) refuseRequest(writer http.ResponseWriter, request *http.Request, peer *peerState, cause error) {

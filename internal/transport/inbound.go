@@ -63,7 +63,7 @@ func (r *receiver) serveStream(writer http.ResponseWriter, request *http.Request
 	defer acknowledger.Wait()
 	ctx, cancel := context.WithCancel(r.transport.ctx)
 	defer cancel()
-	context.AfterFunc(ctx, func() { connection.Close() })
+	context.AfterFunc(ctx, func() { getSocket(connection).Close() })
 
 	if err := acceptUpgrade(connection, r.transport.instanceID); err != nil {
 		r.logger.Debug("a peer did not activate its stream", "error", err)

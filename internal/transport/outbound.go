@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bufio"
 	"context"
 	"fmt"
 	"net"
@@ -53,7 +54,7 @@ func (t *Transport) startOutboundStream(connection upgradedConnection, lane Lane
 	s.ctx, s.cancel = context.WithCancelCause(t.ctx)
 	if lane == ControlLane {
 		// The end of this stream starts an election.
-		context.AfterFunc(s.ctx, host.CloseFirstAtExit(s.connection))
+		context.AfterFunc(s.ctx, host.CloseFirstAtExit(getSocket(s.connection)))
 	}
 	t.goroutines.Go(s.writeMessages)
 	t.goroutines.Go(s.readAcknowledgements)
@@ -85,8 +86,8 @@ func (s *outboundStream) writeMessages() {
 	var (
 		batch, vectors [][]byte
 		headers        []byte
-		unwritten      net.Buffers
 	)
+	writeVectors := newVectorWriter(s.connection)
 	for s.isOpen() {
 		<-s.queueChanged
 		s.mutex.Lock()
@@ -103,8 +104,7 @@ func (s *outboundStream) writeMessages() {
 		}
 		s.sentBytes.Add(uint64(frameBytes))
 		notify(s.writeStarted)
-		unwritten = vectors
-		if _, err := unwritten.WriteTo(s.connection); err != nil {
+		if err := writeVectors(vectors); err != nil {
 			s.cancel(fmt.Errorf("write messages: %w", err))
 			return
 		}
@@ -118,6 +118,27 @@ func (s *outboundStream) writeMessages() {
 			s.closeWrite()
 			return
 		}
+	}
+}
+
+// newVectorWriter returns a function that writes vectors, which it may modify.
+func newVectorWriter(connection net.Conn) func(vectors [][]byte) error {
+	var unwritten net.Buffers
+	if _, isSecured := connection.(securedConnection); !isSecured {
+		return func(vectors [][]byte) error {
+			unwritten = vectors
+			_, err := unwritten.WriteTo(connection)
+			return err
+		}
+	}
+	// TLS has no vectored write: each vector would be a record and a system call.
+	const maxRecordBytes = 16 << 10
+	writer := bufio.NewWriterSize(connection, maxRecordBytes)
+	return func(vectors [][]byte) error {
+		for _, vector := range vectors {
+			_, _ = writer.Write(vector) // Flush returns the error.
+		}
+		return writer.Flush()
 	}
 }
 
@@ -193,7 +214,7 @@ func (s *outboundStream) flushQueue(ctx context.Context) {
 // abortConnection ends the stream and also discards the kernel's send buffer,
 // which a plain close would keep retransmitting.
 func (s *outboundStream) abortConnection(cause error) {
-	if connection, ok := s.connection.(*net.TCPConn); ok {
+	if connection, ok := getSocket(s.connection).(*net.TCPConn); ok {
 		_ = connection.SetLinger(0) // Fails only if the connection is already closed.
 	}
 	s.cancel(cause)

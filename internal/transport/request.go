@@ -38,7 +38,7 @@ func (t *Transport) sendRequest(ctx context.Context, peer *peerState, path strin
 	if err != nil {
 		return nil, err
 	}
-	response, err := t.client.RoundTrip(request)
+	response, err := peer.client.RoundTrip(request)
 	if err != nil {
 		return nil, err
 	}
@@ -64,11 +64,12 @@ func (t *Transport) newRequest(ctx context.Context, peer *peerState, path string
 	return request, nil
 }
 
-// newHTTPClient returns a client that uses no proxy and follows no redirect.
-func newHTTPClient() *http.Transport {
+// newHTTPClient returns a client that uses no proxy and follows no redirect. TLS is
+// below it, so its URLs have the scheme http.
+func (t *Transport) newHTTPClient(peer *peerState) *http.Transport {
 	return &http.Transport{
-		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
-			connection, err := dialAddress(ctx, address)
+		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+			connection, err := t.dialPeer(ctx, peer)
 			if err != nil {
 				return nil, err
 			}

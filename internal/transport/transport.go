@@ -14,6 +14,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"log"
 	"log/slog"
 	"net"
 	"net/http"
@@ -22,6 +23,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"hubbard.example/ledgerkv/internal/pki"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -88,6 +90,8 @@ type Options struct {
 	LedgerID string
 	// Listener is the peer port. The Transport closes it.
 	Listener net.Listener
+	// Identity gives both directions mutual TLS. It is nil in an insecure cluster.
+	Identity *pki.Identity
 	// PeerAddresses holds the address to dial for each peer. An entry for
 	// NodeID is ignored.
 	PeerAddresses map[ledger.NodeID]string
@@ -106,7 +110,6 @@ type Transport struct {
 	instanceID string
 	peers      map[ledger.NodeID]*peerState
 	server     *http.Server
-	client     *http.Transport
 
 	unknownPeerLog rate.Sometimes
 
@@ -120,6 +123,7 @@ type Transport struct {
 type peerState struct {
 	id         ledger.NodeID
 	address    string
+	client     *http.Transport
 	links      [laneCount]*link
 	receivers  [laneCount]*receiver
 	refusalLog rate.Sometimes
@@ -137,7 +141,6 @@ func Start(options Options) *Transport {
 		options:        options,
 		instanceID:     rand.Text(),
 		peers:          make(map[ledger.NodeID]*peerState),
-		client:         newHTTPClient(),
 		unknownPeerLog: rate.Sometimes{Interval: logInterval},
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
@@ -146,7 +149,8 @@ func Start(options Options) *Transport {
 		ReadTimeout:    serverTimeout,
 		WriteTimeout:   inactivityTimeout,
 		MaxHeaderBytes: maxHeaderBytes,
-		ErrorLog:       slog.NewLogLogger(options.Logger.Handler(), slog.LevelWarn),
+		ErrorLog:       log.New(&serverLog{logger: options.Logger, limiter: rate.Sometimes{Interval: logInterval}}, "", 0),
+		ConnContext:    addConnectionToContext,
 		BaseContext:    func(net.Listener) context.Context { return t.ctx },
 	}
 	for id, address := range options.PeerAddresses {
@@ -154,6 +158,7 @@ func Start(options Options) *Transport {
 			continue
 		}
 		peer := &peerState{id: id, address: address, refusalLog: rate.Sometimes{Interval: logInterval}}
+		peer.client = t.newHTTPClient(peer)
 		for lane := range laneCount {
 			peer.links[lane] = newLink(t, peer, lane)
 			peer.receivers[lane] = newReceiver(t, peer, lane)
@@ -166,8 +171,12 @@ func Start(options Options) *Transport {
 			t.goroutines.Go(link.maintainStream)
 		}
 	}
+	listener := &peerListener{Listener: options.Listener}
+	if options.Identity != nil {
+		listener.tlsConfig = options.Identity.NewPeerPortConfig()
+	}
 	t.goroutines.Go(func() {
-		if err := t.server.Serve(options.Listener); !errors.Is(err, http.ErrServerClosed) {
+		if err := t.server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 			options.Logger.Error("peer port stopped accepting connections", "error", err)
 		}
 	})
@@ -208,7 +217,9 @@ func (t *Transport) Close() error {
 	t.cancel()
 	t.closeMutex.Unlock()
 	err := t.server.Close()
-	t.client.CloseIdleConnections()
+	for _, peer := range t.peers {
+		peer.client.CloseIdleConnections()
+	}
 	t.goroutines.Wait()
 	if err != nil {
 		return fmt.Errorf("close peer port %s: %w", t.options.Listener.Addr(), err)
@@ -236,10 +247,14 @@ func (t *Transport) serveRequest(writer http.ResponseWriter, request *http.Reque
 
 	writer.Header().Set(instanceHeader, t.instanceID)
 	peer, err := t.identifySender(request.Header)
+	if err == nil {
+		err = t.checkSenderCertificate(request, peer)
+	}
 	if err != nil {
 		t.refuseRequest(writer, request, peer, err)
 		return
 	}
+	markIdentified(request.Context())
 	for lane, receiver := range peer.receivers {
 		if request.URL.Path == getStreamPath(Lane(lane)) {
 			receiver.serveStream(writer, request)

@@ -149,7 +149,7 @@ func TestPeerPortRefusesOtherRequests(t *testing.T) {
 		request, err := first.newRequest(t.Context(), first.peers[2], getStreamPath(ControlLane), nil)
 		require.NoError(t, err)
 		request.Header.Set(testCase.header, testCase.value)
-		response, err := first.client.RoundTrip(request)
+		response, err := first.peers[2].client.RoundTrip(request)
 		require.NoError(t, err)
 		body, err := io.ReadAll(response.Body)
 		response.Body.Close()

@@ -1,0 +1,105 @@
+package client
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+)
+
+// The files of a credentials directory, such as the one that "ledgerkv init"
+// writes to DIR/admin. Each is optional.
+const (
+	AuthorityFileName   = "ca.crt"
+	EndpointsFileName   = "endpoints"
+	TokenFileName       = "token"
+	CertificateFileName = "client.crt"
+	KeyFileName         = "client.key"
+)
+
+// CredentialFiles names the files with which a client trusts a cluster and
+// authenticates to it. An empty field selects no file.
+type CredentialFiles struct {
+	// Authority holds the PEM certificates of the trusted CAs. The default is the system's roots.
+	Authority string
+	// Endpoints holds client URLs, one per line.
+	Endpoints string
+	// Token holds a bearer token.
+	Token string
+	// Certificate and Key hold a client certificate and its key in PEM form.
+	Certificate string
+	Key         string
+}
+
+// FindCredentialFiles returns the files that exist in a credentials directory.
+func FindCredentialFiles(directory string) (CredentialFiles, error) {
+	var files CredentialFiles
+	for name, field := range map[string]*string{
+		AuthorityFileName: &files.Authority, EndpointsFileName: &files.Endpoints, TokenFileName: &files.Token,
+		CertificateFileName: &files.Certificate, KeyFileName: &files.Key,
+	} {
+		path := filepath.Join(directory, name)
+		if _, err := os.Stat(path); err == nil {
+			*field = path
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return files, fmt.Errorf("find credentials: %w", err)
+		}
+	}
+	if files == (CredentialFiles{}) {
+		return files, fmt.Errorf("find credentials: %s has none of the files %s, %s and %s", directory, AuthorityFileName, TokenFileName, CertificateFileName)
+	}
+	return files, nil
+}
+
+// LoadCredentials returns the Endpoints, Token and TLSConfig of a credentials directory.
+func LoadCredentials(directory string) (Options, error) {
+	files, err := FindCredentialFiles(directory)
+	if err != nil {
+		return Options{}, err
+	}
+	return files.LoadOptions()
+}
+
+// LoadOptions returns Endpoints, Token and TLSConfig from the files. Each
+// handshake rereads the certificate, so it can be renewed in place.
+func (f CredentialFiles) LoadOptions() (Options, error) {
+	contents := map[string]string{}
+	for _, path := range []string{f.Authority, f.Endpoints, f.Token} {
+		if path == "" {
+			continue
+		}
+		content, err := os.ReadFile(path)
+		if contents[path] = strings.TrimSpace(strings.TrimPrefix(string(content), "\ufeff")); err == nil && contents[path] == "" {
+			err = fmt.Errorf("%s is empty", path)
+		}
+		if err != nil {
+			return Options{}, fmt.Errorf("load credentials: %w", err)
+		}
+	}
+	options := Options{Endpoints: strings.Fields(contents[f.Endpoints]), Token: contents[f.Token], TLSConfig: &tls.Config{}}
+	if f.Authority != "" {
+		options.TLSConfig.RootCAs = x509.NewCertPool()
+		if !options.TLSConfig.RootCAs.AppendCertsFromPEM([]byte(contents[f.Authority])) {
+			return Options{}, fmt.Errorf("load credentials: %s holds no PEM certificate", f.Authority)
+		}
+	}
+	if f.Certificate == "" && f.Key == "" {
+		return options, nil
+	}
+	initial, err := tls.LoadX509KeyPair(f.Certificate, f.Key)
+	if err != nil {
+		return Options{}, fmt.Errorf("load client certificate %q with key %q: %w", f.Certificate, f.Key, err)
+	}
+	options.TLSConfig.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+		// The two files do not match while they are being replaced.
+		if current, err := tls.LoadX509KeyPair(f.Certificate, f.Key); err == nil {
+			return &current, nil
+		}
+		return &initial, nil
+	}
+	return options, nil
+}

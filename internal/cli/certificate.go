@@ -1,0 +1,89 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"hubbard.example/ledgerkv/internal/config"
+	"hubbard.example/ledgerkv/internal/pki"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+const (
+	day             = 24 * time.Hour
+	maxValidityDays = 36500
+)
+
+// validityFlag is a duration in whole days. Zero stands for pki.DefaultValidity.
+type validityFlag time.Duration
+
+func (f *validityFlag) Set(text string) error {
+	dayCount, err := strconv.Atoi(text)
+	if err != nil || dayCount < 1 || dayCount > maxValidityDays {
+		return fmt.Errorf("expected an integer from 1 to %d", maxValidityDays)
+	}
+	*f = validityFlag(time.Duration(dayCount) * day)
+	return nil
+}
+
+func (f *validityFlag) Type() string { return "DAYS" }
+
+func (f *validityFlag) String() string {
+	return strconv.Itoa(int(time.Duration(*f) / day))
+}
+
+func addValidityFlag(command *cobra.Command, validity *time.Duration) {
+	*validity = pki.DefaultValidity
+	command.Flags().Var((*validityFlag)(validity), "valid-days", "lifetime of a new certificate")
+}
+
+// addCertificateFlags defines the flags of every command that issues node certificates.
+func addCertificateFlags(command *cobra.Command, options *config.CertificateOptions) {
+	flags := command.Flags()
+	flags.StringVar(&options.AuthorityPath, "ca-cert", "", "sign with your own CA, whose certificate is first in this `FILE`")
+	flags.StringVar(&options.AuthorityKeyPath, "ca-key", "", "`FILE` with the key of --ca-cert; it is not copied")
+	flags.StringSliceVar(&options.ExtraHosts, "tls-host", nil, "a further `HOST` by which clients reach the nodes, such as a load balancer; repeatable")
+	addValidityFlag(command, &options.Validity)
+	command.MarkFlagsRequiredTogether("ca-cert", "ca-key")
+}
+
+func newRenewCertificateCommand() *cobra.Command {
+	var clusterDirectory string
+	var nodeIDs []uint
+	var options config.CertificateOptions
+	command := &cobra.Command{
+		Use:   "renew-certificate --cluster-dir DIR --node ID[,ID...]",
+		Short: "Issue new TLS certificates for nodes",
+		Long: `Replace node.crt and node.key in DIR/node-ID. Copy both files to the node's
+host; the node uses them for new connections, without a restart.`,
+		Example: "  ledgerkv renew-certificate --cluster-dir cluster --node 1,2,3",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			for _, id := range nodeIDs {
+				nodeConfig, err := config.Load(config.GetConfigPath(clusterDirectory, ledger.NodeID(id)))
+				if err != nil {
+					return err
+				}
+				if nodeConfig.Insecure {
+					return errors.New("the cluster was created with --insecure and has no certificates")
+				}
+				member, _ := nodeConfig.GetMember(nodeConfig.NodeID)
+				if err := config.WriteNodeCertificate(clusterDirectory, nodeConfig.Directory, nodeConfig.Genesis.LedgerID, member, options); err != nil {
+					return err
+				}
+				fmt.Fprintf(command.OutOrStdout(), "Renewed %s and %s in %s.\n", pki.NodeCertificateFileName, pki.NodeKeyFileName, quoteShellWord(nodeConfig.Directory))
+			}
+			return nil
+		},
+	}
+	command.Flags().StringVar(&clusterDirectory, "cluster-dir", "", "`DIR` that init wrote")
+	command.Flags().UintSliceVar(&nodeIDs, "node", nil, "`IDs` of the nodes")
+	addCertificateFlags(command, &options)
+	_ = command.MarkFlagRequired("cluster-dir")
+	_ = command.MarkFlagRequired("node")
+	return command
+}

@@ -1,0 +1,88 @@
+package cli
+
+import (
+	"cmp"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"hubbard.example/ledgerkv/client"
+)
+
+const (
+	endpointsVariable = "LEDGERKV_ENDPOINTS"
+	// tokenVariable has no flag, since every user of a host can see a command line.
+	tokenVariable = "LEDGERKV_TOKEN"
+	devEndpoints  = "http://127.0.0.1:7401,http://127.0.0.1:7402,http://127.0.0.1:7403,http://127.0.0.1:7404,http://127.0.0.1:7405"
+)
+
+// addEndpointsFlag defines --endpoints. Its default is LEDGERKV_ENDPOINTS or,
+// if that is empty, the cluster of "ledgerkv dev".
+func addEndpointsFlag(command *cobra.Command) *[]string {
+	defaultValue := cmp.Or(os.Getenv(endpointsVariable), devEndpoints)
+	return command.Flags().StringSlice("endpoints", strings.Split(defaultValue, ","),
+		"comma-separated client `URLs` of the nodes; also read from "+endpointsVariable+", then from --credentials")
+}
+
+// connectionFlags say where a cluster is, and how to trust it and authenticate to it.
+type connectionFlags struct {
+	command *cobra.Command
+	// endpoints is final after loadClientOptions.
+	endpoints *[]string
+	directory string
+	files     client.CredentialFiles
+}
+
+func addConnectionFlags(command *cobra.Command) *connectionFlags {
+	flags := &connectionFlags{command: command, endpoints: addEndpointsFlag(command)}
+	addPathFlag := func(path *string, name, usage string) {
+		variable := "LEDGERKV_" + strings.ToUpper(strings.ReplaceAll(name, "-", "_"))
+		command.Flags().StringVar(path, name, os.Getenv(variable), usage+"; also read from "+variable)
+	}
+	addPathFlag(&flags.directory, "credentials", "credentials `DIR`, as written by init or principal add")
+	addPathFlag(&flags.files.Authority, "ca-file", "`FILE` with the CA certificates to trust")
+	addPathFlag(&flags.files.Token, "token-file", "`FILE` with a bearer token, in place of "+tokenVariable)
+	addPathFlag(&flags.files.Certificate, "cert-file", "`FILE` with a client certificate")
+	addPathFlag(&flags.files.Key, "key-file", "`FILE` with the key of the client certificate")
+	return flags
+}
+
+// findCredentialFiles merges the flags with the directory. A token or certificate
+// that is given by itself replaces both of the directory's.
+func (f *connectionFlags) findCredentialFiles() (files client.CredentialFiles, token string, err error) {
+	if files = f.files; (files.Certificate == "") != (files.Key == "") {
+		return files, "", newUsageError("--cert-file and --key-file must be given together")
+	}
+	hasOwnCredential := files.Token != "" || files.Certificate != ""
+	// A credential on the command line takes precedence over the environment.
+	if !hasOwnCredential && !f.command.Flags().Changed("credentials") {
+		token = strings.TrimSpace(os.Getenv(tokenVariable))
+	}
+	if f.directory == "" {
+		return files, token, nil
+	}
+	found, err := client.FindCredentialFiles(f.directory)
+	files.Authority, files.Endpoints = cmp.Or(files.Authority, found.Authority), found.Endpoints
+	if !hasOwnCredential && token == "" {
+		files.Token, files.Certificate, files.Key = found.Token, found.Certificate, found.Key
+	}
+	return files, token, err
+}
+
+// loadClientOptions returns Endpoints, Token and TLSConfig.
+func (f *connectionFlags) loadClientOptions() (client.Options, error) {
+	files, token, err := f.findCredentialFiles()
+	if err != nil {
+		return client.Options{}, err
+	}
+	options, err := files.LoadOptions()
+	if err != nil {
+		return client.Options{}, err
+	}
+	if len(options.Endpoints) > 0 && !f.command.Flags().Changed("endpoints") && os.Getenv(endpointsVariable) == "" {
+		*f.endpoints = options.Endpoints
+	}
+	options.Endpoints, options.Token = *f.endpoints, cmp.Or(options.Token, token)
+	return options, nil
+}

@@ -1,0 +1,95 @@
+package pki
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net"
+	"sync/atomic"
+
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// ErrUntrustedPeer marks a handshake whose other end is not the expected member.
+var ErrUntrustedPeer = errors.New("untrusted peer certificate")
+
+func (i *Identity) newConfig(minVersion uint16) *tls.Config {
+	return &tls.Config{
+		MinVersion: minVersion,
+		// Small first records help browsers, and would cost a system call each here.
+		DynamicRecordSizingDisabled: true,
+		GetCertificate:              func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &i.getMaterial().certificate, nil },
+	}
+}
+
+// NewClientPortConfig accepts any client certificate, or none. The handshake
+// proves possession of its key; the API decides whose it is.
+func (i *Identity) NewClientPortConfig() *tls.Config {
+	config := i.newConfig(tls.VersionTLS12)
+	config.ClientAuth = tls.RequestClientCert
+	return config
+}
+
+// NewPeerPortConfig accepts node certificates from a trusted CA. The caller
+// checks the ledger and node ID with CheckNodeName, and can then state its refusal.
+func (i *Identity) NewPeerPortConfig() *tls.Config {
+	config := i.newConfig(tls.VersionTLS13)
+	config.ClientAuth, config.SessionTicketsDisabled = tls.RequireAnyClientCert, true
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		if !IsNodeCertificate(state.PeerCertificates[0]) {
+			return fmt.Errorf("%w: it is not a node certificate", ErrUntrustedPeer)
+		}
+		_, err := i.getMaterial().verifyChain(state.PeerCertificates, x509.ExtKeyUsageClientAuth)
+		return err
+	}
+	return config
+}
+
+// NewPeerDialConfig accepts only member id, at whichever address it is dialled.
+func (i *Identity) NewPeerDialConfig(id ledger.NodeID) *tls.Config {
+	config := i.newConfig(tls.VersionTLS13)
+	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &i.getMaterial().certificate, nil }
+	// This disables the check of the host name. VerifyConnection checks the chain and the URI.
+	config.InsecureSkipVerify = true
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		_, err := i.getMaterial().verifyChain(state.PeerCertificates, x509.ExtKeyUsageServerAuth)
+		if err == nil {
+			err = i.CheckNodeName(state.PeerCertificates[0], id)
+		}
+		if err != nil {
+			return fmt.Errorf("%w: %w", ErrUntrustedPeer, err)
+		}
+		return nil
+	}
+	return config
+}
+
+// maxHandshakeBytes holds a long certificate chain. crypto/tls alone would buffer 256 KiB.
+const maxHandshakeBytes = 32 << 10
+
+var errHandshakeTooLarge = fmt.Errorf("handshake exceeds the limit of %d bytes", maxHandshakeBytes)
+
+// LimitedConnection fails once it has read maxHandshakeBytes, unless RemoveLimit was called.
+type LimitedConnection struct {
+	net.Conn
+	readBytes   int
+	isUnlimited atomic.Bool
+}
+
+// RemoveLimit marks the end of the handshake.
+func (c *LimitedConnection) RemoveLimit() {
+	c.isUnlimited.Store(true)
+}
+
+func (c *LimitedConnection) Read(buffer []byte) (int, error) {
+	if c.isUnlimited.Load() {
+		return c.Conn.Read(buffer)
+	}
+	if c.readBytes >= maxHandshakeBytes {
+		return 0, errHandshakeTooLarge
+	}
+	byteCount, err := c.Conn.Read(buffer[:min(len(buffer), maxHandshakeBytes-c.readBytes)])
+	c.readBytes += byteCount
+	return byteCount, err
+}
