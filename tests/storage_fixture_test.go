@@ -41,8 +41,13 @@ type storageCluster struct {
 
 func startStorageCluster(t *testing.T) *storageCluster {
 	t.Helper()
+	return startStorageClusterWithProxies(t, false)
+}
+
+func startStorageClusterWithProxies(t *testing.T, useProxies bool) *storageCluster {
+	t.Helper()
 	ctx := newContext(t)
-	local := startCluster(ctx, t, fault.Options{NodeCount: 3, ChunkSizeBytes: 128 << 10, SnapshotInterval: storageSnapshotInterval})
+	local := startCluster(ctx, t, fault.Options{NodeCount: 3, ChunkSizeBytes: 128 << 10, SnapshotInterval: storageSnapshotInterval, UseProxies: useProxies})
 	c := &storageCluster{Cluster: local, ctx: ctx, t: t, target: local.Nodes[2], writer: newClient(t, local.GetEndpoints()[:2]...)}
 	require.NoError(t, c.Stop(ctx))
 	for _, node := range c.Nodes {

@@ -56,10 +56,7 @@ func TestDamagedFileIsRepaired(t *testing.T) {
 		writeCount          int
 	}{
 		"sealed chunk": {"ledger/*.chunk", "chunk", 200},
-		"delta":        {"snapshots/*.delta", "store", 200},
-		"manifest":     {"snapshots/*.manifest", "store", 200},
 		"store table":  {"store/*.sst", "store", 60},
-		"base table":   {"snapshots/base-*/*.sst", "store", baseWriteCount},
 	} {
 		for action, damageFile := range map[string]func(*testing.T, string){"flipped byte in ": flipMiddleByte, "deleted ": removeFile} {
 			t.Run(action+target, func(t *testing.T) {

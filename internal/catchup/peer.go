@@ -1,5 +1,5 @@
 // Package catchup copies committed state from peers into a data directory whose
-// replica is closed, and replaces sealed chunks of an open one.
+// replica is closed, and replaces sealed chunks and snapshot files of an open one.
 //
 // Invariants:
 //  1. The write-ahead log is never read or written: it holds promises.
@@ -9,8 +9,8 @@
 //  4. A staged file is verified before use, so a crash at any step leaves a
 //     directory that Run completes, from any peer.
 //
-// Source and Run start no goroutine and read no clock. Transfers are streams,
-// so the peer reads ahead while the receiver verifies and writes.
+// Source and Run read no clock, and with a deterministic store they start no
+// goroutine. Otherwise the files of a base are copied and verified in parallel.
 package catchup
 
 import (

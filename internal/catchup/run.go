@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -19,8 +21,10 @@ import (
 const (
 	// deltaGroupCount deltas are applied per call, which reloads the request table.
 	deltaGroupCount = 8
-	// leaseRenewalBytes of transfer or verification pass between two renewals.
+	// leaseRenewalBytes of transfer pass between two renewals.
 	leaseRenewalBytes = 128 << 20
+	// verificationSpeedRatio bytes of local verification count as one of transfer.
+	verificationSpeedRatio = 8
 )
 
 // Options configures Run.
@@ -38,6 +42,10 @@ type Options struct {
 	// DamagedChunk, unless nil, is replaced if it is sealed and still damaged.
 	DamagedChunk *chunkstore.DamageError
 	Throttle     Throttle
+	// WaitForPeer, unless nil, is called after each failure of a peer, with the
+	// bytes of its base that another peer would have to send again. It returns
+	// true to try that peer again.
+	WaitForPeer func(stagedBytes int64, failureCount int) bool
 	// OnProgress, unless nil, is called for each amount received or verified.
 	OnProgress func(Progress)
 }
@@ -57,7 +65,15 @@ type receiver struct {
 	// committed is nil until a damaged store is rebuilt.
 	committed *store.Store
 	staging   stagingArea
-	progress  Progress
+
+	// mutex guards progress and the lease fields of a session, and serializes the callbacks of Options.
+	mutex    sync.Mutex
+	progress Progress
+}
+
+func newReceiver(options Options) *receiver {
+	options.Store.FS = cmp.Or(options.Store.FS, vfs.Default)
+	return &receiver{Options: options, staging: newStagingArea(options.Store)}
 }
 
 // Run brings the ledger and the store of a closed replica to within one flush of
@@ -65,9 +81,8 @@ type receiver struct {
 // help, and replica.ErrDiverged if the local ledger contradicts a flush point.
 // Any other error is that of ctx, of Throttle or of the local file system.
 func Run(ctx context.Context, options Options) (err error) {
-	options.Store.FS = cmp.Or(options.Store.FS, vfs.Default)
-	r := &receiver{Options: options, staging: newStagingArea(options.Store)}
-	fs := options.Store.FS
+	r := newReceiver(options)
+	fs := r.Store.FS
 	if r.chunks, err = chunkstore.Open(fs, fs.PathJoin(options.Store.DataDirectory, replica.LedgerDirectoryName), options.Store.Genesis); err != nil {
 		return err
 	}
@@ -80,7 +95,7 @@ func Run(ctx context.Context, options Options) (err error) {
 			return err
 		}
 	}
-	if err := tryPeers(ctx, options.Peers, func(peer Peer) error { return (&session{receiver: r, peer: peer}).copyState(ctx) }); err != nil {
+	if err := tryPeers(ctx, r.orderPeers(ctx), func(peer Peer) error { return (&session{receiver: r, peer: peer}).copyStateWithRetries(ctx) }); err != nil {
 		return err
 	}
 	return r.staging.removeAll()
@@ -126,6 +141,8 @@ func (r *receiver) repairChunk(ctx context.Context, damage *chunkstore.DamageErr
 }
 
 func (r *receiver) startStep(format string, arguments ...any) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	r.progress.Step = fmt.Sprintf(format, arguments...)
 	r.reportProgress()
 }
@@ -137,6 +154,8 @@ func (r *receiver) reportProgress() {
 }
 
 func (r *receiver) recordReceivedBytes(bytes int) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	r.progress.ReceivedBytes += int64(bytes)
 	r.reportProgress()
 	if r.Throttle == nil {
@@ -151,6 +170,10 @@ type session struct {
 	peer           Peer
 	holdsLease     bool
 	unrenewedBytes int
+	// stagedBaseBytes counts the verified files of an incomplete base.
+	stagedBaseBytes atomic.Int64
+	// checkProgress, unless nil, can end a transfer or a verification.
+	checkProgress func() error
 }
 
 // copyState runs rounds until the store is current. Each round reduces the
@@ -218,10 +241,22 @@ func (s *session) getInventory(ctx context.Context) (Inventory, error) {
 // renewLease accounts for work, and renews the lease after enough of it. A
 // failed renewal does not stop local work; the next request to the peer reports it.
 func (s *session) renewLease(ctx context.Context, workBytes int) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	if s.unrenewedBytes += workBytes; s.holdsLease && s.unrenewedBytes >= leaseRenewalBytes {
 		_, _ = s.getInventory(ctx)
 	}
+	if s.checkProgress != nil {
+		return cmp.Or(ctx.Err(), s.checkProgress())
+	}
 	return ctx.Err()
+}
+
+// noteLeaseRenewal saves the inventory of a renewal, which lists every table of the base.
+func (s *session) noteLeaseRenewal() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.unrenewedBytes = 0
 }
 
 // releaseLease ignores a failure, because the lease also expires.

@@ -7,10 +7,12 @@ import (
 	"io"
 	"io/fs"
 	"path"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"hubbard.example/ledgerkv/internal/durable"
+	"hubbard.example/ledgerkv/internal/snapshot"
 	"hubbard.example/ledgerkv/internal/store"
 )
 
@@ -46,6 +48,10 @@ func (a stagingArea) getDownloadPath(name string) string {
 // peer reuses the tables that it shares with an interrupted one.
 func formatDownloadName(file File) string {
 	return fmt.Sprintf("%d-%d-%s", file.ModifiedAt, file.SizeBytes, path.Base(file.Name))
+}
+
+func isBaseDownload(name string) bool {
+	return !strings.HasSuffix(name, snapshot.DeltaSuffix)
 }
 
 func (a stagingArea) removeAll() error {
@@ -126,6 +132,7 @@ func (s *session) appendToDownload(ctx context.Context, file File, target string
 		return newPeerError("%v", err)
 	}
 	defer stream.Close()
+	s.noteLeaseRenewal()
 	output, err := s.staging.fs.OpenReadWrite(target, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err

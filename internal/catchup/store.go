@@ -5,9 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"path"
 	"slices"
 
+	"hubbard.example/ledgerkv/internal/cluster"
 	"hubbard.example/ledgerkv/internal/snapshot"
 	"hubbard.example/ledgerkv/internal/store"
 )
@@ -53,33 +53,39 @@ func (s *session) rebuildStore(ctx context.Context, inventory Inventory) (err er
 		return err
 	}
 	s.startStep("rebuilding the store at log index %d", inventory.GetDurableIndex())
-	s.committed, err = store.Rebuild(s.Store, s.staging.getAssemblyPath(""))
-	return err
+	if s.committed, err = store.Rebuild(s.Store, s.staging.getAssemblyPath("")); err != nil {
+		return err
+	}
+	// The staged links would keep every table of the base after its compaction.
+	s.stagedBaseBytes.Store(0)
+	return s.staging.removeAll()
 }
 
 // assembleDeltas returns the paths of verified deltas, which the ledger then covers.
 func (s *session) assembleDeltas(ctx context.Context, deltas []Delta) ([]string, error) {
 	paths := make([]string, len(deltas))
-	for index, delta := range deltas {
-		s.startStep("copying delta %s", delta.Name)
-		verify := func(path string) error { return s.verifyDelta(path, delta) }
-		// A damaged store may have intact deltas.
-		source := s.staging.getRetainedPath(delta.Name)
-		err := verify(source)
-		if isInvalidFile(err) {
-			source, err = s.downloadFile(ctx, delta.File, verify)
-		}
+	err := s.Store.RunTasks(len(deltas), func(index int) error {
+		source, err := s.obtainDelta(ctx, deltas[index])
 		if err == nil {
-			paths[index], err = s.staging.linkIntoAssembly(source, delta.Name)
+			paths[index], err = s.staging.linkIntoAssembly(source, deltas[index].Name)
 		}
-		if err == nil {
-			err = s.extendLedger(ctx, delta.Version, delta.Root)
-		}
-		if err != nil {
-			return nil, err
-		}
+		return err
+	})
+	for index := 0; index < len(deltas) && err == nil; index++ {
+		err = s.extendLedger(ctx, deltas[index].Version, deltas[index].Root)
 	}
-	return paths, nil
+	return paths, err
+}
+
+// obtainDelta returns the path of a verified copy: the retained file if that is intact.
+func (s *session) obtainDelta(ctx context.Context, delta Delta) (string, error) {
+	s.startStep("copying delta %s", delta.Name)
+	verify := func(path string) error { return s.verifyDelta(path, delta) }
+	retainedPath := s.staging.getRetainedPath(delta.Name)
+	if err := verify(retainedPath); !isInvalidFile(err) {
+		return retainedPath, err
+	}
+	return s.downloadFile(ctx, delta.File, verify)
 }
 
 func (s *session) verifyDelta(path string, expected Delta) error {
@@ -97,14 +103,21 @@ func (s *session) verifyDelta(path string, expected Delta) error {
 // assembleBase prefers the local base at the same flush point. Bases of
 // different replicas hold the same state in different files.
 func (s *session) assembleBase(ctx context.Context, inventory Inventory) error {
-	name := snapshot.FormatBaseName(inventory.BaseIndex)
-	if err := s.verifyBase(ctx, s.staging.getRetainedPath(name), inventory); err == nil {
-		return s.staging.linkRetainedBase(name)
+	if err := s.verifyRetainedBase(ctx, inventory.BaseIndex); err == nil {
+		return s.staging.linkRetainedBase(snapshot.FormatBaseName(inventory.BaseIndex))
 	} else if !isInvalidFile(err) {
 		return err
 	}
-	for index, file := range inventory.BaseFiles {
-		s.startStep("copying file %d of %d of %s", index+1, len(inventory.BaseFiles), path.Dir(file.Name))
+	return s.downloadBase(ctx, inventory)
+}
+
+// downloadBase puts the peer's base, verified, into the assembly directory.
+func (s *session) downloadBase(ctx context.Context, inventory Inventory) error {
+	name := snapshot.FormatBaseName(inventory.BaseIndex)
+	s.stagedBaseBytes.Store(0)
+	err := s.Store.RunTasks(len(inventory.BaseFiles), func(index int) error {
+		file := inventory.BaseFiles[index]
+		s.startStep("copying file %d of %d of %s", index+1, len(inventory.BaseFiles), name)
 		source, err := s.downloadFile(ctx, file, func(path string) error { return store.VerifyTable(s.Store, path, nil) })
 		if err == nil {
 			_, err = s.staging.linkIntoAssembly(source, file.Name)
@@ -112,22 +125,33 @@ func (s *session) assembleBase(ctx context.Context, inventory Inventory) error {
 		if err != nil {
 			return err
 		}
+		s.stagedBaseBytes.Add(file.SizeBytes)
+		// A file of an earlier attempt was verified without any request to the peer.
+		return s.renewLease(ctx, int(file.SizeBytes/verificationSpeedRatio))
+	})
+	if err != nil {
+		return err
 	}
-	err := s.verifyBase(ctx, s.staging.getAssemblyPath(name), inventory)
+	err = s.verifyBase(ctx, s.staging.getAssemblyPath(name), inventory.BaseIndex, store.VerifyBaseDigest)
 	if !isInvalidFile(err) {
 		return err
 	}
+	s.stagedBaseBytes.Store(0)
 	if err := s.staging.removeAll(); err != nil {
 		return err
 	}
 	return newPeerError("received an invalid base: %v", err)
 }
 
-func (s *session) verifyBase(ctx context.Context, path string, inventory Inventory) error {
-	s.startStep("verifying the base at log index %d", inventory.BaseIndex)
-	position, err := store.VerifyBase(s.Store, path, func(bytes int) error { return s.renewLease(ctx, bytes) })
-	if err == nil && position.Log.Index != inventory.BaseIndex {
-		return fmt.Errorf("%w: base %s is at log index %d, expected %d", store.ErrDamaged, path, position.Log.Index, inventory.BaseIndex)
+func (s *session) verifyRetainedBase(ctx context.Context, index cluster.LogIndex) error {
+	return s.verifyBase(ctx, s.staging.getRetainedPath(snapshot.FormatBaseName(index)), index, store.VerifyBase)
+}
+
+func (s *session) verifyBase(ctx context.Context, path string, index cluster.LogIndex, verify func(store.Options, string, store.Throttle) (store.Position, error)) error {
+	s.startStep("verifying the base at log index %d", index)
+	position, err := verify(s.Store, path, func(bytes int) error { return s.renewLease(ctx, bytes/verificationSpeedRatio) })
+	if err == nil && position.Log.Index != index {
+		return fmt.Errorf("%w: base %s is at log index %d, expected %d", store.ErrDamaged, path, position.Log.Index, index)
 	}
 	return err
 }

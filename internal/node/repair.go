@@ -20,6 +20,7 @@ import (
 	"hubbard.example/ledgerkv/internal/cluster"
 	"hubbard.example/ledgerkv/internal/consensus"
 	"hubbard.example/ledgerkv/internal/durable"
+	"hubbard.example/ledgerkv/internal/timing"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -32,10 +33,13 @@ const (
 	catchUpBytesPerSecond = 256 << 20
 	peerStallTimeout      = 5 * time.Second
 	maxRepairDelay        = 2 * time.Second
+	// A source that fails is retried every sourceRetryDelay, for at most maxSourceWait.
+	sourceRetryDelay = 500 * time.Millisecond
+	maxSourceWait    = 2 * time.Minute
 )
 
-// errRebuildDue stops a replica whose store or snapshot files a peer can replace.
-var errRebuildDue = errors.New("store or snapshot files are damaged")
+// errRebuildDue stops a replica whose store a peer can replace.
+var errRebuildDue = errors.New("store is damaged")
 
 // repairState is what repair remembers from one replica to the next.
 type repairState struct {
@@ -81,7 +85,7 @@ func (s *repairState) checkStore() error {
 }
 
 func (s *repairState) needsRebuild() bool {
-	return s.storeDamage.Load() != nil || s.hasSnapshotDamage.Load()
+	return s.storeDamage.Load() != nil
 }
 
 func (n *Node) loadDamageMarker() error {
@@ -105,8 +109,10 @@ func (n *Node) clearDamage() error {
 	if err := os.Remove(n.getDataPath(damageFileName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	n.repairs.storeDamage.Store(nil)
-	n.repairs.hasSnapshotDamage.Store(false)
+	if n.repairs.storeDamage.Swap(nil) != nil {
+		// The rebuild has replaced the snapshot files too.
+		n.repairs.hasSnapshotDamage.Store(false)
+	}
 	return durable.SyncDirectory(vfs.Default, n.options.DataDirectory)
 }
 
@@ -117,6 +123,9 @@ func (n *Node) runCatchUp(ctx context.Context, cause error) error {
 		NodeID:       n.config.NodeID,
 		StoreDamaged: n.repairs.needsRebuild(),
 		Throttle:     newThrottle(ctx, newLimiter(catchUpBytesPerSecond), n.repairs.metrics.receivedBytes),
+		WaitForPeer: func(stagedBytes int64, failureCount int) bool {
+			return isWorthRetrying(stagedBytes, failureCount) && timing.SleepContext(ctx, sourceRetryDelay)
+		},
 		OnProgress: func(progress catchup.Progress) {
 			n.setOutage("catching up from peers: %s; %s received", progress.Step, humanize.IBytes(uint64(progress.ReceivedBytes)))
 		},
@@ -137,6 +146,12 @@ func (n *Node) runCatchUp(ctx context.Context, cause error) error {
 	}
 	n.logger.Info("caught up from peers", "duration", time.Since(startedAt))
 	return n.clearDamage()
+}
+
+// isWorthRetrying waits no longer for a source than another would need to send stagedBytes again.
+func isWorthRetrying(stagedBytes int64, failureCount int) bool {
+	copyDuration := time.Duration(float64(stagedBytes) / catchUpBytesPerSecond * float64(time.Second))
+	return time.Duration(failureCount)*sourceRetryDelay <= min(copyDuration, maxSourceWait)
 }
 
 func getRepairKind(options catchup.Options) string {

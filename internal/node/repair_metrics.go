@@ -38,7 +38,7 @@ func newRepairMetrics(state *repairState) repairMetrics {
 		repairs:       newCounters("repairs_total", "Attempts to copy state from peers, by kind and result.", "kind", "result"),
 		receivedBytes: prometheus.NewCounter(prometheus.CounterOpts(describeMetric("catch_up_received_bytes_total", "Bytes copied from peers for catch-up and repair."))),
 		rebuildDue: prometheus.NewGaugeFunc(prometheus.GaugeOpts(describeMetric("rebuild_due", "1 while the store or a snapshot file is damaged.")),
-			func() float64 { return convertBool(state.needsRebuild()) }),
+			func() float64 { return convertBool(state.needsRebuild() || state.hasSnapshotDamage.Load()) }),
 		damagedChunks:   newGauge("damaged_chunks", "Damaged sealed chunks, or runs of missing ones, that wait for a copy."),
 		diskFull:        newGauge("disk_full", "1 while the node waits for disk space."),
 		scrubbedBytes:   newCounters("scrub_bytes_total", "Bytes that the scrub has verified, by kind.", "kind"),

@@ -30,17 +30,17 @@ type maintainer struct {
 	current      *instance
 	scrubLimiter *rate.Limiter
 
-	rebuildSignal chan struct{}
-	chunkSignal   chan struct{}
+	snapshotSignal chan struct{}
+	chunkSignal    chan struct{}
 }
 
 func newMaintainer(n *Node, current *instance) *maintainer {
 	return &maintainer{
-		Node:          n,
-		current:       current,
-		scrubLimiter:  newLimiter(n.config.ScrubBytesPerSecond),
-		rebuildSignal: make(chan struct{}, 1),
-		chunkSignal:   make(chan struct{}, 1),
+		Node:           n,
+		current:        current,
+		scrubLimiter:   newLimiter(n.config.ScrubBytesPerSecond),
+		snapshotSignal: make(chan struct{}, 1),
+		chunkSignal:    make(chan struct{}, 1),
 	}
 }
 
@@ -101,7 +101,7 @@ func (m *maintainer) reportDamage(err error) bool {
 	} else if !m.repairs.hasSnapshotDamage.Swap(true) {
 		m.logger.Error("snapshot files are damaged", "error", err)
 		m.repairs.metrics.damageFound.WithLabelValues(kindSnapshot).Inc()
-		sendSignal(m.rebuildSignal)
+		sendSignal(m.snapshotSignal)
 	}
 	return true
 }
@@ -170,9 +170,43 @@ func (m *maintainer) repairChunk(ctx context.Context, damage *chunkstore.DamageE
 	return err == nil
 }
 
+// repairSnapshots replaces damaged snapshot files while the replica serves.
+func (m *maintainer) repairSnapshots(ctx context.Context) {
+	sendSignal(m.snapshotSignal) // An earlier replica may have left some.
+	committed := m.current.replica.GetStore()
+	var retries backoff
+	for m.repairs.checkStore() == nil && waitForSignal(ctx, m.snapshotSignal) {
+		if !m.repairs.hasSnapshotDamage.Load() {
+			continue
+		}
+		if !timing.SleepContext(ctx, retries.getNextDelay(maxOnlineRepairDelay)) {
+			return
+		}
+		err := catchup.RepairSnapshots(ctx, committed, catchup.Options{
+			Store: m.getStoreOptions(), NodeID: m.config.NodeID, Peers: m.listPeers(m.current.getStatus().LeaderID),
+			Throttle: newThrottle(ctx, newLimiter(catchUpBytesPerSecond), m.repairs.metrics.receivedBytes),
+		}, newThrottle(ctx, newLimiter(catchUpBytesPerSecond), m.repairs.metrics.scrubbedBytes.WithLabelValues(kindStore)))
+		if ctx.Err() != nil {
+			return
+		}
+		m.repairs.metrics.recordRepair(kindSnapshot, err)
+		switch {
+		case err == nil:
+			m.logger.Info("repaired the snapshot files")
+			m.repairs.hasSnapshotDamage.Store(false)
+		case errors.Is(err, catchup.ErrNoSource), errors.Is(err, store.ErrDamaged) && committed.GetDamage() == nil:
+			m.logger.Warn("snapshot repair must be repeated", "error", err)
+			sendSignal(m.snapshotSignal)
+		default:
+			m.current.stopWithError(err)
+			return
+		}
+	}
+}
+
 // requestRebuild stops the replica for a rebuild that is due, once a peer can supply it.
 func (m *maintainer) requestRebuild(ctx context.Context) {
-	if !m.repairs.needsRebuild() && !waitForSignal(ctx, m.rebuildSignal) {
+	if !m.repairs.needsRebuild() {
 		return
 	}
 	var retries backoff

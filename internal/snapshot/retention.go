@@ -1,7 +1,9 @@
 package snapshot
 
 import (
+	"errors"
 	"fmt"
+	"os"
 	"slices"
 
 	"hubbard.example/ledgerkv/internal/cluster"
@@ -140,4 +142,29 @@ func (d *Directory) RemoveExpiredBases() error {
 func (d *Directory) isManifestBefore(version ledger.Version, index cluster.LogIndex) bool {
 	manifest, err := d.ReadManifest(version)
 	return err == nil && manifest.LogIndex < index
+}
+
+// ReplaceBase replaces the base at index with the directory that create makes,
+// or removes it if create is nil. It adds no base that has expired.
+func (d *Directory) ReplaceBase(index cluster.LogIndex, create func(temporaryPath string) error) error {
+	name := FormatBaseName(index)
+	added, removed := name+".new"+TemporarySuffix, name+".old"+TemporarySuffix
+	err := d.removeFiles([]string{added, removed})
+	if err == nil && create != nil {
+		err = create(d.GetPath(added))
+	}
+	if err == nil {
+		d.retentionMutex.Lock()
+		if err = d.fs.Rename(d.GetPath(name), d.GetPath(removed)); errors.Is(err, os.ErrNotExist) {
+			err = nil
+		}
+		if err == nil && create != nil && d.retention.retainsBase(index) {
+			err = d.fs.Rename(d.GetPath(added), d.GetPath(name))
+		}
+		d.retentionMutex.Unlock()
+	}
+	if err = errors.Join(err, d.Sync(), d.removeFiles([]string{added, removed})); err != nil {
+		return fmt.Errorf("replace base %s: %w", d.GetPath(name), err)
+	}
+	return nil
 }

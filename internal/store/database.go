@@ -34,7 +34,7 @@ const (
 	smallCacheBytes = 8 << 20
 )
 
-// newPebbleOptions returns the tuning; journal/13 has the measurements.
+// newPebbleOptions returns the tuning; journal/13 and journal/30 have the measurements.
 func newPebbleOptions(isDeterministic bool) *pebble.Options {
 	options := &pebble.Options{
 		FormatMajorVersion: databaseFormat,
@@ -53,6 +53,7 @@ func newPebbleOptions(isDeterministic bool) *pebble.Options {
 	}
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	options.Experimental.ReadSamplingMultiplier = -1
+	options.Experimental.LevelMultiplier = 5
 	bottomLevel := len(options.Levels) - 1
 	options.Levels[0] = pebble.LevelOptions{
 		BlockSize:    4 << 10,
@@ -114,7 +115,7 @@ func openDatabase(options Options, path string, isReadOnly bool) (*database, err
 			opened.recordFailure(markDamage(fmt.Errorf("%s: %w", info.Path, info.Details)))
 		},
 		BackgroundError: opened.recordFailure,
-		TableDeleted:    func(pebble.TableDeleteInfo) { opened.tables.queueRefresh(opened.recordFailure) },
+		TableDeleted:    func(pebble.TableDeleteInfo) { opened.tables.queueRefresh() },
 	}
 	// Without its MANIFEST marker, Pebble would start empty and delete the tables.
 	names, _ := options.DatabaseFS.List(path) // Open reports an unreadable directory.
@@ -131,7 +132,7 @@ func openDatabase(options Options, path string, isReadOnly bool) (*database, err
 	}
 
 	var err error
-	opened.tables = newTableCatalog(options.DatabaseFS, path, pebbleOptions.Cache, options.CacheBytes-getBlockCacheBytes(options.CacheBytes))
+	opened.tables = newTableCatalog(options, path, pebbleOptions.Cache, opened.recordFailure)
 	if opened.DB, err = pebble.Open(path, pebbleOptions); err != nil {
 		err = errors.Join(err, opened.tables.closeCatalog())
 		return nil, fmt.Errorf("open database %s: %w", path, classifyParseError(cmp.Or(opened.writeFailure.getError(), err)))

@@ -45,7 +45,11 @@ func readFilter(reader *sstable.Reader) (bloomFilter, error) {
 	if !hasFilter {
 		return nil, nil
 	}
-	filter, err := reader.BlockReader().Read(context.Background(), block.NoReadEnv, nil, location, blockkind.Filter, func(*block.Metadata, []byte) error { return nil })
+	// Read into a buffer pool, the block does not displace others from the cache.
+	var buffers block.BufferPool
+	buffers.Init(1)
+	defer buffers.Release()
+	filter, err := reader.BlockReader().Read(context.Background(), block.ReadEnv{BufferPool: &buffers}, nil, location, blockkind.Filter, func(*block.Metadata, []byte) error { return nil })
 	if err != nil {
 		return nil, err
 	}

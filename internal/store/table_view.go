@@ -16,6 +16,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
+// maxRefreshFilterBytes bounds the filters that one refresh reads, so that
+// neither Open nor a flush waits for those of a large store. Further refreshes follow.
+const maxRefreshFilterBytes = 2 << 20
+
 // tableView is the database's tables at one flush point. It serves point
 // lookups, for which pebble.DB.Get would open an iterator on every table that
 // spans the key; here such a table costs one filter probe. See journal/13.
@@ -59,8 +63,10 @@ func (v *tableView) releaseView() {
 // tableCatalog maintains the current tableView. A compaction does not
 // invalidate a view; it is refreshed then only to release the removed files.
 type tableCatalog struct {
-	fs        vfs.FS
-	directory string
+	options Options
+	// reportError receives the failure of a refresh in the background.
+	reportError func(error)
+	directory   string
 	// readerOptions name the block cache.
 	readerOptions sstable.ReaderOptions
 	// filterLimitBytes bounds the filters in memory, which the newest tables get first.
@@ -76,8 +82,11 @@ type tableCatalog struct {
 	isRefreshQueued atomic.Bool
 }
 
-func newTableCatalog(fs vfs.FS, directory string, cache *pebble.Cache, filterLimitBytes int64) *tableCatalog {
-	catalog := &tableCatalog{fs: fs, directory: directory, readerOptions: tableOptions.MakeReaderOptions(), filterLimitBytes: filterLimitBytes}
+func newTableCatalog(options Options, directory string, cache *pebble.Cache, reportError func(error)) *tableCatalog {
+	catalog := &tableCatalog{
+		options: options, directory: directory, reportError: reportError, readerOptions: tableOptions.MakeReaderOptions(),
+		filterLimitBytes: options.CacheBytes - getBlockCacheBytes(options.CacheBytes),
+	}
 	catalog.readerOptions.CacheOpts.CacheHandle = cache.NewHandle()
 	catalog.openTables = map[pebble.TableNum]table{}
 	catalog.current.Store(&tableView{err: ErrClosed})
@@ -111,13 +120,13 @@ func (c *tableCatalog) acquireView() *tableView {
 }
 
 // queueRefresh refreshes the view in the background, unless a refresh is about to start.
-func (c *tableCatalog) queueRefresh(reportError func(error)) {
+func (c *tableCatalog) queueRefresh() {
 	if c.isRefreshQueued.Swap(true) {
 		return
 	}
 	go func() {
 		if err := c.refreshView(); err != nil {
-			reportError(err)
+			c.reportError(err)
 		}
 	}()
 }
@@ -150,14 +159,28 @@ func (c *tableCatalog) openRuns() (runs [][]table, failedPath string, err error)
 		return nil, "", fmt.Errorf("list tables: %w", err)
 	}
 	slices.Reverse(levels[0]) // Pebble lists L0 oldest first.
-	var filterBytes int64
+	if failedPath, err := c.openNewTables(levels); err != nil {
+		return nil, failedPath, fmt.Errorf("open table %s: %w", failedPath, classifyParseError(err))
+	}
+	var filterBytes, readBytes int64
 	for _, listedRun := range slices.Concat(slices.Collect(slices.Chunk(levels[0], 1)), levels[1:]) {
 		run := make([]table, len(listedRun))
 		for index := range listedRun {
-			if run[index], err = c.openTable(&listedRun[index], filterBytes < c.filterLimitBytes); err != nil {
-				return nil, run[index].path, fmt.Errorf("open table %s: %w", run[index].path, classifyParseError(err))
+			opened := c.openTables[listedRun[index].FileNum]
+			switch {
+			case filterBytes >= c.filterLimitBytes:
+				opened.filter = nil
+			case opened.filter != nil:
+			case readBytes >= maxRefreshFilterBytes && !c.options.Deterministic:
+				c.queueRefresh()
+			default:
+				if opened.filter, err = readFilter(opened.reader); err != nil {
+					return nil, opened.path, fmt.Errorf("read the filter of table %s: %w", opened.path, classifyParseError(err))
+				}
+				readBytes += int64(len(opened.filter))
 			}
-			filterBytes += int64(len(run[index].filter))
+			filterBytes += int64(len(opened.filter))
+			run[index], c.openTables[listedRun[index].FileNum] = opened, opened
 		}
 		if len(run) > 0 {
 			runs = append(runs, run)
@@ -166,30 +189,44 @@ func (c *tableCatalog) openRuns() (runs [][]table, failedPath string, err error)
 	return runs, "", nil
 }
 
-// openTable reuses the reader and the filter of an earlier call.
-func (c *tableCatalog) openTable(info *pebble.SSTableInfo, needsFilter bool) (opened table, err error) {
-	opened, isOpen := c.openTables[info.FileNum]
-	if !isOpen {
-		opened = table{path: c.fs.PathJoin(c.directory, info.BackingSSTNum.String()+tableSuffix), firstKey: info.Smallest.UserKey, lastKey: info.Largest.UserKey}
-		if info.Virtual {
-			return opened, errors.New("table is virtual, expected a physical table")
-		}
-		file, err := c.fs.Open(opened.path, vfs.RandomReadsOption)
-		if err != nil {
-			return opened, err
-		}
-		options := c.readerOptions
-		options.CacheOpts.FileNum = info.BackingSSTNum
-		if opened.reader, err = openTableReader(file, options); err != nil {
-			return opened, err
+// openNewTables adds the tables that are missing from openTables. At Open, that is all of them.
+func (c *tableCatalog) openNewTables(levels [][]pebble.SSTableInfo) (failedPath string, err error) {
+	var infos []*pebble.SSTableInfo
+	for _, level := range levels {
+		for index := range level {
+			if _, isOpen := c.openTables[level[index].FileNum]; !isOpen {
+				infos = append(infos, &level[index])
+			}
 		}
 	}
-	if !needsFilter {
-		opened.filter = nil
-	} else if opened.filter == nil {
-		opened.filter, err = readFilter(opened.reader)
+	tables, failures := make([]table, len(infos)), make([]error, len(infos))
+	_ = c.options.RunTasks(len(infos), func(index int) error {
+		tables[index], failures[index] = c.openTable(infos[index])
+		return failures[index]
+	})
+	for index, opened := range tables {
+		if opened.reader != nil {
+			c.openTables[infos[index].FileNum] = opened
+		} else if err == nil {
+			failedPath, err = opened.path, failures[index]
+		}
 	}
-	c.openTables[info.FileNum] = opened
+	return failedPath, err
+}
+
+func (c *tableCatalog) openTable(info *pebble.SSTableInfo) (table, error) {
+	fs := c.options.DatabaseFS
+	opened := table{path: fs.PathJoin(c.directory, info.BackingSSTNum.String()+tableSuffix), firstKey: info.Smallest.UserKey, lastKey: info.Largest.UserKey}
+	if info.Virtual {
+		return opened, errors.New("table is virtual, expected a physical table")
+	}
+	file, err := fs.Open(opened.path, vfs.RandomReadsOption)
+	if err != nil {
+		return opened, err
+	}
+	options := c.readerOptions
+	options.CacheOpts.FileNum = info.BackingSSTNum
+	opened.reader, err = openTableReader(file, options)
 	return opened, err
 }
 

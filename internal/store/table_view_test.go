@@ -2,15 +2,19 @@ package store
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
@@ -88,4 +92,31 @@ func TestLookupsFailAfterAFailedRefresh(t *testing.T) {
 		require.ErrorIs(t, err, openError)
 		require.Equal(t, errors.Is(openError, os.ErrNotExist), errors.Is(err, ErrDamaged))
 	}
+}
+
+func TestFiltersOfALargeStoreLoadAfterOpen(t *testing.T) {
+	options := newTestOptions(vfs.NewMem())
+	options.Deterministic = false
+	store := openTestStore(t, options)
+	const tableCount, keyCount = 3, maxRefreshFilterBytes * 8 / filterBitsPerKey / 2
+	for tableIndex := range tableCount {
+		file, err := options.FS.Create("/large.sst", vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		writer := deltaWriter{table: sstable.NewWriter(objstorageprovider.NewFileWritable(file), tableOptions.MakeWriterOptions(0, databaseFormat.MaxTableFormat()))}
+		for index := range uint32(keyCount) {
+			writer.addRow(keyspaceLive, string(binary.BigEndian.AppendUint32([]byte{byte(tableIndex)}, index)), []byte{1})
+		}
+		require.NoError(t, errors.Join(writer.err, writer.table.Close()))
+		require.NoError(t, store.database.Ingest(t.Context(), []string{"/large.sst"}))
+	}
+	countFilters := func(runs ...[]table) int {
+		return len(slices.DeleteFunc(slices.Concat(runs...), func(listed table) bool { return listed.filter == nil }))
+	}
+	catalog := store.database.tables
+	catalog.mutex.Lock()
+	runs, _, err := catalog.openRuns()
+	catalog.mutex.Unlock()
+	require.NoError(t, err)
+	require.Equal(t, tableCount-1, countFilters(runs...))
+	require.Eventually(t, func() bool { return countFilters(listViewTables(store)) == tableCount }, time.Minute, time.Millisecond)
 }

@@ -198,11 +198,12 @@ func selectAfter[Number cmp.Ordered](sorted []Number, limit Number) []Number {
 // of the deltas may have been applied.
 func (s *Store) ApplyDeltas(paths ...string) error {
 	deltas := make([]metadata, len(paths))
-	for index, deltaPath := range paths {
-		var err error
-		if deltas[index], err = verifyDeltaFile(s.options, deltaPath, nil); err != nil {
-			return err
-		}
+	err := s.options.RunTasks(len(paths), func(index int) (err error) {
+		deltas[index], err = verifyDeltaFile(s.options, paths[index], nil)
+		return err
+	})
+	if err != nil {
+		return err
 	}
 
 	s.databaseMutex.Lock()
@@ -213,7 +214,6 @@ func (s *Store) ApplyDeltas(paths ...string) error {
 	if len(deltas) > 0 && deltas[0].Log.Index <= s.applied.Log.Index {
 		return fmt.Errorf("apply delta %s: it ends at log index %d, but the applied index is %d", paths[0], deltas[0].Log.Index, s.applied.Log.Index)
 	}
-	var err error
 	for index := 0; index < len(deltas) && err == nil; index++ {
 		err = s.addDelta(deltas[index], func(target string) error { return linkDurably(s.options.FS, paths[index], target) })
 		if err != nil {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -39,29 +40,55 @@ func (s *Store) VerifyDigest(throttle Throttle) error {
 	}
 	disk := s.database.NewSnapshot()
 	defer func() { _ = disk.Close() }() // It performs no I/O and returns nil.
-	return s.database.verifyDigest(disk, func(bytes int) error {
+	return s.database.verifyDigest(disk, nil, s.options, s.endAtClose(throttle))
+}
+
+// endAtClose returns a Throttle that also fails once the store is closed or damaged.
+func (s *Store) endAtClose(throttle Throttle) Throttle {
+	return func(bytes int) error {
 		if err := s.checkUsable(); err != nil {
 			return err
 		}
 		return throttle.waitForBytes(bytes)
-	})
+	}
 }
 
-func (d *database) verifyDigest(reader pebble.Reader, throttle Throttle) error {
+// verifyDigest hashes the ranges between boundaries, which are live rows in key order, as separate tasks.
+func (d *database) verifyDigest(reader pebble.Reader, boundaries [][]byte, options Options, throttle Throttle) error {
 	expected, err := d.readMetadata(reader)
 	if err != nil {
 		return err
 	}
-	var digest ledger.StateDigest
-	var keyCount uint64
+	boundaries = slices.Concat([][]byte{keyspaceLive.encodeKey(nil)}, boundaries, [][]byte{(keyspaceLive + 1).encodeKey(nil)})
+	parts := make([]Position, len(boundaries)-1)
+	err = options.RunTasks(len(parts), func(index int) (err error) {
+		parts[index], err = d.hashRows(reader, boundaries[index], boundaries[index+1], throttle)
+		return err
+	})
+	var actual Position
+	for _, part := range parts {
+		actual.Digest.AddHash(ledger.Hash(part.Digest))
+		actual.KeyCount += part.KeyCount
+	}
+	if err == nil && (actual.Digest != expected.Digest || actual.KeyCount != expected.KeyCount) {
+		err = d.reportIfInvalid(fmt.Errorf("computed digest=%s key_count=%d, expected digest=%s key_count=%d", actual.Digest, actual.KeyCount, expected.Digest, expected.KeyCount))
+	}
+	if err != nil {
+		return fmt.Errorf("verify state at %s: %w", expected.LastID, err)
+	}
+	return nil
+}
+
+// hashRows returns the Digest and the KeyCount of the live rows from start up to end.
+func (d *database) hashRows(reader pebble.Reader, start, end []byte, throttle Throttle) (part Position, err error) {
 	var pendingBytes int
-	err = d.scanKeyspace(reader, keyspaceLive, func(key, value []byte) error {
+	err = d.scanRows(reader, start, end, func(key, value []byte) error {
 		entry, err := decodeEntry(value)
 		if err != nil {
 			return d.reportIfInvalid(err)
 		}
-		digest.AddHash(ledger.HashEntry(key, entry.ID.Version, entry.Value))
-		keyCount++
+		part.Digest.AddHash(ledger.HashEntry(key, entry.ID.Version, entry.Value))
+		part.KeyCount++
 		if pendingBytes += len(key) + len(value); pendingBytes >= throttleUnitBytes {
 			err, pendingBytes = throttle.waitForBytes(pendingBytes), 0
 		}
@@ -70,13 +97,19 @@ func (d *database) verifyDigest(reader pebble.Reader, throttle Throttle) error {
 	if err == nil {
 		err = throttle.waitForBytes(pendingBytes)
 	}
-	if err == nil && (digest != expected.Digest || keyCount != expected.KeyCount) {
-		err = d.reportIfInvalid(fmt.Errorf("computed digest=%s key_count=%d, expected digest=%s key_count=%d", digest, keyCount, expected.Digest, expected.KeyCount))
+	return part, err
+}
+
+// listTableBoundaries returns the live rows that start a table, in key order.
+func (d *database) listTableBoundaries() (boundaries [][]byte, err error) {
+	levels, err := d.SSTables()
+	for _, table := range slices.Concat(levels...) {
+		if key := table.Smallest.UserKey; len(key) > 1 && keyspace(key[0]) == keyspaceLive {
+			boundaries = append(boundaries, key)
+		}
 	}
-	if err != nil {
-		return fmt.Errorf("verify state at %s: %w", expected.LastID, err)
-	}
-	return nil
+	slices.SortFunc(boundaries, bytes.Compare)
+	return slices.CompactFunc(boundaries, bytes.Equal), d.checkError(err)
 }
 
 // VerifyDelta checks every block of the delta at path and describes it.
@@ -93,12 +126,24 @@ func VerifyBase(options Options, path string, throttle Throttle) (Position, erro
 	if err != nil {
 		return Position{}, fmt.Errorf("list base %s: %w", path, classifyError(err))
 	}
-	for _, name := range names {
-		if err := VerifyTable(options, options.FS.PathJoin(path, name), throttle); err != nil {
-			return Position{}, err
-		}
+	throttle = throttle.serializeCalls()
+	err = options.RunTasks(len(names), func(index int) error { return VerifyTable(options, options.FS.PathJoin(path, names[index]), throttle) })
+	if err != nil {
+		return Position{}, err
 	}
-	base, err := readBase(options, path, func(base *database) error { return base.verifyDigest(base.DB, throttle) })
+	return VerifyBaseDigest(options, path, throttle)
+}
+
+// VerifyBaseDigest is VerifyBase for a base whose tables have passed VerifyTable.
+func VerifyBaseDigest(options Options, path string, throttle Throttle) (Position, error) {
+	options = options.applyDefaults()
+	base, err := readBase(options, path, func(base *database) error {
+		boundaries, err := base.listTableBoundaries()
+		if err != nil {
+			return err
+		}
+		return base.verifyDigest(base.DB, boundaries, options, throttle.serializeCalls())
+	})
 	return base.Position, err
 }
 
@@ -159,11 +204,19 @@ func (s *Store) VerifySnapshotFiles(throttle Throttle) error {
 }
 
 func (s *Store) verifyListing(listing Listing) error {
-	var points []metadata
+	points, err := s.listSnapshotPoints(listing)
+	for index := 0; index < len(points) && err == nil; index++ {
+		err = s.verifyManifest(points[index])
+	}
+	return err
+}
+
+// listSnapshotPoints checks that the deltas of listing lead from a base to its durable index.
+func (s *Store) listSnapshotPoints(listing Listing) (points []metadata, err error) {
 	for _, base := range listing.Bases {
 		stored, err := readBase(s.options, s.snapshots.GetPath(snapshot.FormatBaseName(base.Index)), nil)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		points = append(points, stored)
 	}
@@ -178,18 +231,17 @@ func (s *Store) verifyListing(listing Listing) error {
 		points, index = append(points, delta.metadata), delta.Position.Log.Index
 	}
 	if index != listing.DurableIndex {
-		return fmt.Errorf("%w: snapshot files reach log index %d, expected the durable index %d", ErrDamaged, index, listing.DurableIndex)
+		return nil, fmt.Errorf("%w: snapshot files reach log index %d, expected the durable index %d", ErrDamaged, index, listing.DurableIndex)
 	}
-	for _, point := range slices.DeleteFunc(points, func(point metadata) bool { return !point.isSnapshot }) {
-		manifest, err := s.snapshots.ReadManifest(point.LastID.Version)
-		if err == nil {
-			err = compareManifest(manifest, point, s.options.Genesis)
-		}
-		if err != nil {
-			return classifyParseError(err)
-		}
+	return slices.DeleteFunc(points, func(point metadata) bool { return !point.isSnapshot }), nil
+}
+
+func (s *Store) verifyManifest(point metadata) error {
+	manifest, err := s.snapshots.ReadManifest(point.LastID.Version)
+	if err == nil {
+		err = compareManifest(manifest, point, s.options.Genesis)
 	}
-	return nil
+	return classifyParseError(err)
 }
 
 func compareManifest(manifest snapshot.Manifest, point metadata, genesis *ledger.Genesis) error {

@@ -1,0 +1,43 @@
+package catchup
+
+import (
+	"context"
+	"slices"
+)
+
+// Each peer holds its base in different files, so a partial copy is of use only
+// with the peer that it came from.
+
+// orderPeers moves the peer of an interrupted base copy to the front.
+func (r *receiver) orderPeers(ctx context.Context) []Peer {
+	names, _ := r.staging.fs.List(r.staging.getDownloadPath("")) // Without a listing, any order is as good.
+	if !slices.ContainsFunc(names, isBaseDownload) {
+		return r.Peers
+	}
+	slices.Sort(names)
+	for index, peer := range r.Peers {
+		probe := session{receiver: r, peer: peer}
+		inventory, err := probe.getInventory(ctx)
+		if err != nil {
+			continue
+		}
+		if slices.ContainsFunc(inventory.BaseFiles, func(file File) bool {
+			_, found := slices.BinarySearch(names, formatDownloadName(file))
+			return found && file.SizeBytes > 0
+		}) {
+			return slices.Concat([]Peer{peer}, r.Peers[:index], r.Peers[index+1:])
+		}
+		probe.releaseLease(ctx)
+	}
+	return r.Peers
+}
+
+// copyStateWithRetries stays with a failing peer for as long as Options.WaitForPeer allows.
+func (s *session) copyStateWithRetries(ctx context.Context) error {
+	for failureCount := 1; ; failureCount++ {
+		err := s.copyState(ctx)
+		if !isPeerError(err) || s.WaitForPeer == nil || !s.WaitForPeer(s.stagedBaseBytes.Load(), failureCount) {
+			return err
+		}
+	}
+}
