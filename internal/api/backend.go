@@ -47,6 +47,8 @@ type Backend interface {
 // Options configures a Server.
 type Options struct {
 	Backend Backend
+	// Ledger serves history, receipts and watches.
+	Ledger LedgerBackend
 	// Registry receives the request metrics and is served at /metrics.
 	Registry *prometheus.Registry
 	Logger   *slog.Logger

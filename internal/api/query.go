@@ -20,6 +20,10 @@ const (
 	parameterPrefix      = "prefix"
 	parameterStartAfter  = "start_after"
 	parameterLimit       = "limit"
+	parameterAsOf        = "as_of"
+	parameterBefore      = "before"
+	parameterAfter       = "after"
+	parameterFrom        = "from"
 )
 
 // query holds the validated query parameters of a request, or their defaults.
@@ -31,6 +35,9 @@ type query struct {
 	prefix       []byte
 	startAfter   []byte
 	limit        int
+	// boundID is as_of, before or after; no route accepts two of them.
+	boundID     *ledger.TransactionID
+	fromVersion ledger.Version
 	// rootVersion is 0 for the committed version.
 	hasRootAt   bool
 	rootVersion ledger.Version
@@ -85,6 +92,11 @@ func (q *query) setParameter(name string, encodedValue []byte) *apiError {
 	case parameterRootAt:
 		q.hasRootAt = true
 		q.rootVersion, failure = parseRootAt(value)
+	case parameterAsOf, parameterBefore, parameterAfter:
+		q.boundID = new(ledger.TransactionID)
+		*q.boundID, failure = parseTransactionID(value)
+	case parameterFrom:
+		q.fromVersion, failure = parseTreeSize(value)
 	case parameterLimit:
 		q.limit, failure = parseLimit(value)
 	}

@@ -18,11 +18,13 @@ func (s *Server) handleGet(e *exchange) *apiError {
 	if failure != nil {
 		return failure
 	}
+	if e.query.boundID != nil && e.query.hasMinID {
+		return newError(codeInvalidRequest, "query parameter as_of selects the version, and excludes consistency=session")
+	}
 	if failure := s.authorizeKey(e, access.Read, key); failure != nil {
 		return failure
 	}
-	e.decoder.keys = append(e.decoder.keys, key)
-	page, err := s.backend.GetItems(e.decoder.keys, maxPageBytes, e.query.consistency, e.getDeadline())
+	page, err := s.getItem(e, key)
 	if err != nil {
 		return s.convertError(err)
 	}
@@ -42,6 +44,14 @@ func (s *Server) handleGet(e *exchange) *apiError {
 	e.Response.Header.SetBytesV(fasthttp.HeaderETag, e.output.Buf[bodyBytes:])
 	e.output.Buf = e.output.Buf[:bodyBytes]
 	return nil
+}
+
+func (s *Server) getItem(e *exchange, key []byte) (transaction.Page, error) {
+	if e.query.boundID != nil {
+		return s.getItemAsOf(key, *e.query.boundID, e.getDeadline())
+	}
+	e.decoder.keys = append(e.decoder.keys, key)
+	return s.backend.GetItems(e.decoder.keys, maxPageBytes, e.query.consistency, e.getDeadline())
 }
 
 func (s *Server) handleMultiGet(e *exchange) *apiError {

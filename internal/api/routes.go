@@ -11,7 +11,7 @@ import (
 // route is one method of one path.
 type route struct {
 	method string
-	// pattern is a path. A final {name} matches the rest of the path.
+	// pattern is a path. A final {key} matches the rest of the path, and another {name} one segment.
 	pattern    string
 	parameters []string
 	// maxBodyBytes is 0 if the handler does not call readBody.
@@ -20,9 +20,9 @@ type route struct {
 	needs        requirement
 	handle       func(*Server, *exchange) *apiError
 
-	// prefix is pattern without its {name}.
-	prefix  string
-	metrics *routeMetrics
+	// prefix and suffix are the parts of pattern around its {name}.
+	prefix, suffix string
+	metrics        *routeMetrics
 }
 
 // newRoutes returns the routes. The first pattern that matches a path owns it.
@@ -30,16 +30,22 @@ func newRoutes(metrics *serverMetrics) []*route {
 	writeParameters := []string{parameterTimeout, parameterWait}
 	readParameters := []string{parameterTimeout, parameterConsistency, parameterMinID}
 	scanParameters := append([]string{parameterPrefix, parameterStartAfter, parameterLimit}, readParameters...)
+	getParameters := append([]string{parameterAsOf}, readParameters...)
+	historyParameters := append([]string{parameterBefore, parameterLimit}, readParameters...)
 	timeoutParameters := []string{parameterTimeout}
 	routes := []*route{
 		{method: http.MethodPost, pattern: "/v1/transactions", parameters: writeParameters, maxBodyBytes: maxTransactionBodyBytes, isWrite: true, needs: needsRightOnKeys(access.Write), handle: (*Server).handleTransaction},
-		{method: http.MethodGet, pattern: "/v1/kv/{key}", parameters: readParameters, needs: needsRightOnKeys(access.Read), handle: (*Server).handleGet},
+		{method: http.MethodGet, pattern: "/v1/kv/{key}", parameters: getParameters, needs: needsRightOnKeys(access.Read), handle: (*Server).handleGet},
 		{method: http.MethodPut, pattern: "/v1/kv/{key}", parameters: writeParameters, maxBodyBytes: maxValueBytes, isWrite: true, needs: needsRightOnKeys(access.Write), handle: (*Server).handleKeyWrite},
 		{method: http.MethodDelete, pattern: "/v1/kv/{key}", parameters: writeParameters, maxBodyBytes: maxValueBytes, isWrite: true, needs: needsRightOnKeys(access.Write), handle: (*Server).handleKeyWrite},
 		{method: http.MethodGet, pattern: "/v1/kv", parameters: scanParameters, needs: needsRightOnKeys(access.Read), handle: (*Server).handleScan},
 		{method: http.MethodPost, pattern: "/v1/reads", parameters: readParameters, maxBodyBytes: maxReadBodyBytes, needs: needsRightOnKeys(access.Read), handle: (*Server).handleMultiGet},
 		{method: http.MethodPost, pattern: "/v1/transactions/stream", parameters: timeoutParameters, isWrite: true, needs: needsRightOnKeys(access.Write), handle: (*Server).handleStream},
 		{method: http.MethodGet, pattern: "/v1/transactions/{id}", parameters: timeoutParameters, needs: needsRight(access.AllRights), handle: (*Server).handleTransactionStatus},
+		{method: http.MethodGet, pattern: "/v1/transactions/{id}/receipt", parameters: timeoutParameters, needs: needsRightOnKeys(ledgerReadRights), handle: (*Server).handleReceipt},
+		{method: http.MethodGet, pattern: "/v1/history/{key}", parameters: historyParameters, needs: needsRightOnKeys(ledgerReadRights), handle: (*Server).handleHistory},
+		{method: http.MethodGet, pattern: "/v1/watch", parameters: []string{parameterPrefix, parameterAfter, parameterTimeout}, needs: needsRightOnKeys(ledgerReadRights), handle: (*Server).handleWatch},
+		{method: http.MethodGet, pattern: "/v1/checkpoint/consistency", parameters: []string{parameterFrom, parameterTimeout}, needs: needsRight(access.AllRights), handle: (*Server).handleConsistencyProof},
 		{method: http.MethodGet, pattern: "/v1/checkpoint", needs: needsRight(access.AllRights), handle: (*Server).handleCheckpoint},
 		{method: http.MethodGet, pattern: "/v1/status", parameters: []string{parameterRootAt}, needs: needsPrincipal, handle: (*Server).handleStatus},
 		{method: http.MethodGet, pattern: "/healthz", needs: needsNothing, handle: (*Server).handleHealth},
@@ -51,6 +57,7 @@ func newRoutes(metrics *serverMetrics) []*route {
 			panic("route " + route.method + " " + route.pattern + " declares no requirement")
 		}
 		route.prefix, _, _ = strings.Cut(route.pattern, "{")
+		_, route.suffix, _ = strings.Cut(route.pattern, "}")
 		route.metrics = metrics.newRouteMetrics(route.method + " " + route.pattern)
 	}
 	return routes
@@ -69,7 +76,8 @@ func (r *route) matchPath(path []byte) (argument []byte, matches bool) {
 	case "{key}":
 		return argument, true
 	default:
-		return argument, bytes.IndexByte(argument, '/') < 0
+		argument, matches = bytes.CutSuffix(argument, []byte(r.suffix))
+		return argument, matches && bytes.IndexByte(argument, '/') < 0
 	}
 }
 

@@ -21,6 +21,7 @@ import (
 // Server serves the client API.
 type Server struct {
 	backend      Backend
+	ledger       LedgerBackend
 	registry     *prometheus.Registry
 	logger       *slog.Logger
 	loopbackOnly bool
@@ -48,6 +49,7 @@ func NewServer(options Options) *Server {
 func newServerWithLimits(options Options, limits serverLimits) *Server {
 	s := &Server{
 		backend:      options.Backend,
+		ledger:       options.Ledger,
 		registry:     options.Registry,
 		logger:       options.Logger,
 		loopbackOnly: options.LoopbackOnly,

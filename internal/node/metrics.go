@@ -28,6 +28,7 @@ func (n *Node) newMetricsRegistry() *prometheus.Registry {
 	registry.MustRegister(n.repairs.metrics.listCollectors()...)
 	registry.MustRegister(storeCollector{n})
 	registry.MustRegister(n.security.listCollectors()...)
+	registry.MustRegister(n.ledger.listCollectors()...)
 	return registry
 }
 

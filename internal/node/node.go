@@ -50,6 +50,7 @@ type Node struct {
 	directory  *dataDirectory
 	transport  *transport.Transport
 	repairs    *repairState
+	ledger     *ledgerService
 	security   security
 
 	// instance is nil while no replica is open; outage then says why.
@@ -61,6 +62,7 @@ type Node struct {
 // Run serves until ctx ends, then hands over leadership, drains and returns nil.
 func Run(ctx context.Context, options Options) (err error) {
 	n := &Node{options: options, config: options.Config, logger: options.Logger, fileSystem: host.NewFileSystem(), repairs: newRepairState()}
+	n.ledger = newLedgerService(n)
 	n.setOutage("starting")
 	if err := n.loadSecurity(); err != nil {
 		return err
@@ -88,6 +90,7 @@ func Run(ctx context.Context, options Options) (err error) {
 
 	server := api.NewServer(api.Options{
 		Backend:      n,
+		Ledger:       n.ledger,
 		Registry:     n.newMetricsRegistry(),
 		Logger:       n.logger,
 		Principals:   n.security.principals,

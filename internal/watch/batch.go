@@ -6,11 +6,10 @@ import (
 	"sort"
 
 	"hubbard.example/ledgerkv/audit"
+	"hubbard.example/ledgerkv/internal/cluster"
+	"hubbard.example/ledgerkv/internal/transaction"
 	"hubbard.example/ledgerkv/ledger"
 )
-
-// systemKeyByte starts every system key, and no UTF-8 text.
-const systemKeyByte = 0xFF
 
 // batch is consecutive records, and their events for each watched prefix.
 type batch struct {
@@ -42,7 +41,7 @@ type eventStart struct {
 // newBatch takes verified frames from firstVersion.
 func newBatch(firstVersion ledger.Version, frames []byte) (*batch, error) {
 	if len(frames) == 0 {
-		return nil, fmt.Errorf("read the ledger for watchers: committed version %d is missing", firstVersion)
+		return nil, fmt.Errorf("%w: it has reopened its ledger, which does not yet hold version %d", cluster.ErrUnavailable, firstVersion)
 	}
 	var lastBody []byte
 	err := visitBodies(frames, func(body []byte) error {
@@ -119,7 +118,7 @@ func (b *batch) encodeEvents(maxBytes int) error {
 func (b *batch) matchWrites(record *ledger.Record, matches []*prefixGroup) []*prefixGroup {
 	version := record.ID.Version
 	for _, write := range record.Writes {
-		if len(write.Key) > 0 && write.Key[0] == systemKeyByte {
+		if transaction.IsSystemKey(write.Key) {
 			continue
 		}
 		for _, length := range b.prefixLengths {

@@ -91,7 +91,7 @@ func (s *memorySource) listEvents(prefix string, after int) (events []string) {
 	for index, keys := range s.keys[after:] {
 		event := ""
 		for _, key := range keys {
-			if strings.HasPrefix(key, prefix) && key[0] != systemKeyByte {
+			if strings.HasPrefix(key, prefix) && key[0] != 0xFF {
 				event += " " + key
 			}
 		}

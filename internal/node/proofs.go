@@ -1,0 +1,89 @@
+package node
+
+import (
+	"fmt"
+	"time"
+
+	"hubbard.example/ledgerkv/internal/api"
+	"hubbard.example/ledgerkv/internal/chunkstore"
+	"hubbard.example/ledgerkv/internal/cluster"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+const (
+	// checkpointTimeout covers the signing interval and an election. A node that waits longer is probably cut off.
+	checkpointTimeout      = 3 * time.Second
+	checkpointPollInterval = 20 * time.Millisecond
+)
+
+// getSignedCheckpoint returns the newest checkpoint in the form that proofs carry. Both are zero if there is none.
+func (i *instance) getSignedCheckpoint() (ledger.Checkpoint, ledger.SignedCheckpoint) {
+	status := i.getStatus()
+	return status.Checkpoint, ledger.SignedCheckpoint{Note: string(status.CheckpointNote)}
+}
+
+// waitForCheckpoint blocks until a checkpoint covers version.
+func (i *instance) waitForCheckpoint(version ledger.Version, deadline time.Time) error {
+	deadline = time.Now().Add(min(time.Until(deadline), checkpointTimeout))
+	for i.getStatus().Checkpoint.Version < version {
+		if !time.Now().Before(deadline) {
+			return fmt.Errorf("%w: version %d is committed, but no signed checkpoint covers it yet", cluster.ErrTimeout, version)
+		}
+		time.Sleep(checkpointPollInterval)
+	}
+	return nil
+}
+
+// ProveRecord implements api.LedgerBackend.
+func (s *ledgerService) ProveRecord(id ledger.TransactionID, body []byte, deadline time.Time) (*ledger.Receipt, error) {
+	current, err := s.node.getInstance()
+	if err == nil {
+		err = current.waitForCheckpoint(id.Version, deadline)
+	}
+	if err != nil {
+		return nil, err
+	}
+	checkpoint, signed := current.getSignedCheckpoint()
+	receipt := &ledger.Receipt{FormatVersion: ledger.ProofFormatVersion, TransactionID: id, Record: body, SignedCheckpoint: signed}
+	if err := s.readChunksBy(current, deadline, func(chunks *chunkstore.Store) (err error) {
+		receipt.InclusionProof, err = chunks.ProveInclusion(id.Version, checkpoint.Version)
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	// The client may verify the receipt only years later.
+	if _, err := receipt.CheckInclusion(checkpoint); err != nil {
+		return nil, fmt.Errorf("check the receipt of %s: %w", id, err)
+	}
+	return receipt, nil
+}
+
+// ProveConsistency implements api.LedgerBackend.
+func (s *ledgerService) ProveConsistency(from ledger.Version, deadline time.Time) (*ledger.ConsistencyProof, error) {
+	current, err := s.node.getInstance()
+	// Without the linearizable wait, the ledger of a node that is behind would appear truncated.
+	if err == nil {
+		err = current.waitUntilReadable(api.Consistency{}, deadline)
+	}
+	if err == nil {
+		err = current.waitForStatus(deadline)
+	}
+	if err != nil {
+		return nil, err
+	}
+	checkpoint, signed := current.getSignedCheckpoint()
+	proof := &ledger.ConsistencyProof{FormatVersion: ledger.ProofFormatVersion, FromVersion: from, Hashes: [][]byte{}, SignedCheckpoint: signed}
+	if from >= checkpoint.Version {
+		return proof, nil
+	}
+	return proof, s.readChunksBy(current, deadline, func(chunks *chunkstore.Store) (err error) {
+		proof.Hashes, err = chunks.ProveConsistency(from, checkpoint.Version)
+		return err
+	})
+}
+
+// waitForStatus blocks until getStatus reflects every completed read. The loop
+// publishes the status after the round that completes a read, and before the next.
+func (i *instance) waitForStatus(deadline time.Time) error {
+	return i.waitUntilReadable(api.Consistency{Session: true, MinID: ledger.GenesisID}, deadline)
+}
