@@ -12,6 +12,7 @@ import (
 
 	"hubbard.example/ledgerkv/audit"
 	"hubbard.example/ledgerkv/internal/fault"
+	"hubbard.example/ledgerkv/internal/transaction"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -99,7 +100,8 @@ func checkLedgerRecords(past *history, readRecords func(visit func(*ledger.Recor
 	}
 	rebuilt, datasetClientPrefix := request{keys: past.keys}, []byte(past.getDatasetClientPrefix())
 	err := readRecords(func(record *ledger.Record) error {
-		if record.Kind != ledger.KindTransaction || bytes.HasPrefix(record.ClientID, datasetClientPrefix) {
+		if record.Kind != ledger.KindTransaction || bytes.HasPrefix(record.ClientID, datasetClientPrefix) ||
+			len(record.Writes) > 0 && transaction.IsSystemKey(record.Writes[0].Key) {
 			return nil
 		}
 		sessionIndex, found := sessionsByClientID[string(record.ClientID)]

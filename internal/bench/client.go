@@ -14,13 +14,12 @@ import (
 // calls that failed as a whole. Streams use the embedded PlainDriver.
 type ClientDriver struct {
 	*PlainDriver
-	endpoints []string
 }
 
-// NewClientDriver returns a driver for endpoints of the form http://HOST:PORT.
-func NewClientDriver(endpoints []string) (*ClientDriver, error) {
-	plain, err := NewPlainDriver(endpoints, DefaultAttemptTimeout)
-	return &ClientDriver{PlainDriver: plain, endpoints: endpoints}, err
+// NewClientDriver returns a driver for the Endpoints, TLSConfig and Token of cluster.
+func NewClientDriver(cluster client.Options) (*ClientDriver, error) {
+	plain, err := NewPlainDriver(cluster, DefaultAttemptTimeout)
+	return &ClientDriver{PlainDriver: plain}, err
 }
 
 type clientConnection struct {
@@ -34,7 +33,8 @@ type clientConnection struct {
 
 // NewConnection implements Driver.
 func (d *ClientDriver) NewConnection(terminalIndex int) (Connection, error) {
-	options := client.Options{Endpoints: d.endpoints, PreferredEndpoint: d.endpoints[terminalIndex%len(d.endpoints)]}
+	options := d.cluster
+	options.PreferredEndpoint = options.Endpoints[terminalIndex%len(options.Endpoints)]
 	created, err := client.New(options)
 	return &clientConnection{options: options, client: created}, err
 }

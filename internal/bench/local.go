@@ -9,6 +9,7 @@ import (
 	"os"
 	"time"
 
+	"hubbard.example/ledgerkv/client"
 	"hubbard.example/ledgerkv/internal/fault"
 )
 
@@ -23,8 +24,8 @@ type LocalOptions struct {
 	// LinkDelay and LinkJitter apply to each direction of every peer link.
 	LinkDelay, LinkJitter time.Duration
 
-	// NewTarget returns the Driver and the Description for the cluster's endpoints.
-	NewTarget func(endpoints []string) (Target, error)
+	// NewTarget returns the Driver and the Description for the cluster's endpoints and credentials.
+	NewTarget func(cluster client.Options) (Target, error)
 	Progress  io.Writer
 }
 
@@ -84,12 +85,12 @@ func runOnFreshCluster(ctx context.Context, options Options, local LocalOptions)
 	if cluster.Network != nil {
 		cluster.Network.GetAllLinks().SetDelay(local.LinkDelay, local.LinkJitter)
 	}
-	target, err := local.NewTarget(cluster.GetEndpoints())
+	target, err := local.NewTarget(cluster.GetClientOptions())
 	if err != nil {
 		return nil, err
 	}
 	target.Description += ", " + local.describeCluster()
-	target.GetUsage, target.MetricsEndpoints, target.Progress = newClusterUsageSource(cluster), cluster.GetEndpoints(), local.Progress
+	target.GetUsage, target.MetricsSource, target.Progress = newClusterUsageSource(cluster), cluster.GetClientOptions(), local.Progress
 	target.Fault, target.FaultInterval = newClusterFault(cluster, local, options.Seed), local.FaultInterval
 	result, past, err := runWithHistory(ctx, options, target)
 	if err != nil {
@@ -107,6 +108,9 @@ func runOnFreshCluster(ctx context.Context, options Options, local LocalOptions)
 
 func (o LocalOptions) describeCluster() string {
 	description := fmt.Sprintf("%d local nodes", o.Cluster.NodeCount)
+	if o.Cluster.UseTLS {
+		description += ", TLS with a bearer token"
+	}
 	if o.Cluster.ChunkSizeBytes != 0 {
 		description += fmt.Sprintf(", chunk size %d", o.Cluster.ChunkSizeBytes)
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"hubbard.example/ledgerkv/client"
 	"hubbard.example/ledgerkv/internal/fault"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -24,8 +25,8 @@ func TestRunLocalWithRealServers(t *testing.T) {
 	local := LocalOptions{
 		Cluster: fault.Options{Binary: binary, Directory: t.TempDir(), NodeCount: 3, ChunkSizeBytes: 128 << 10, SnapshotInterval: 200},
 		Fault:   FaultLeaderKill, FaultInterval: options.Duration, KeepFiles: true,
-		NewTarget: func(endpoints []string) (Target, error) {
-			driver, err := NewPlainDriver(endpoints, DefaultAttemptTimeout)
+		NewTarget: func(cluster client.Options) (Target, error) {
+			driver, err := NewPlainDriver(cluster, DefaultAttemptTimeout)
 			return Target{Driver: driver}, err
 		},
 	}

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/valyala/fasthttp"
 
+	"hubbard.example/ledgerkv/client"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -35,22 +37,32 @@ const (
 // PlainDriver is a client without hedging or node selection: each terminal has
 // one keep-alive connection, and moves to its next node after a timeout or an error.
 type PlainDriver struct {
+	cluster        client.Options
+	usesTLS        bool
 	addresses      []string
 	attemptTimeout time.Duration
 }
 
-// NewPlainDriver returns a driver for endpoints of the form http://HOST:PORT.
-func NewPlainDriver(endpoints []string, attemptTimeout time.Duration) (*PlainDriver, error) {
-	if len(endpoints) == 0 {
+// NewPlainDriver returns a driver for the Endpoints, TLSConfig and Token of cluster.
+func NewPlainDriver(cluster client.Options, attemptTimeout time.Duration) (*PlainDriver, error) {
+	if len(cluster.Endpoints) == 0 {
 		return nil, errors.New("endpoints is empty, expected at least one URL")
 	}
-	driver := &PlainDriver{attemptTimeout: attemptTimeout}
-	for _, endpoint := range endpoints {
+	driver := &PlainDriver{cluster: cluster, attemptTimeout: attemptTimeout}
+	for index, endpoint := range cluster.Endpoints {
 		parsed, err := url.Parse(endpoint)
-		if err != nil || parsed.Scheme != "http" || parsed.Hostname() == "" || parsed.Path != "" && parsed.Path != "/" {
-			return nil, fmt.Errorf("endpoint %.200q is not of the form http://HOST:PORT", endpoint)
+		if err != nil || parsed.Scheme != "http" && parsed.Scheme != "https" || parsed.Hostname() == "" || parsed.Path != "" && parsed.Path != "/" {
+			return nil, fmt.Errorf("endpoint %.200q is not of the form http://HOST:PORT or https://HOST:PORT", endpoint)
 		}
-		driver.addresses = append(driver.addresses, net.JoinHostPort(parsed.Hostname(), cmp.Or(parsed.Port(), "80")))
+		if index > 0 && driver.usesTLS != (parsed.Scheme == "https") {
+			return nil, fmt.Errorf("endpoints %.200q and %.200q have different schemes", cluster.Endpoints[0], endpoint)
+		}
+		driver.usesTLS = parsed.Scheme == "https"
+		driver.addresses = append(driver.addresses, net.JoinHostPort(parsed.Hostname(), cmp.Or(parsed.Port(), parsed.Scheme)))
+	}
+	// The Go client's rules for where a token may be sent apply here too.
+	if _, err := client.New(cluster); err != nil {
+		return nil, err
 	}
 	return driver, CheckRange("attempt-timeout", attemptTimeout, time.Millisecond, time.Hour)
 }
@@ -60,6 +72,10 @@ type route struct {
 	addresses    []string
 	position     int
 	failureCount int // since the last answer
+	// tlsConfigs is parallel to addresses, or nil. Each caches the terminal's session with one node.
+	tlsConfigs []*tls.Config
+	// authorization is the Authorization header, or empty.
+	authorization string
 }
 
 // newRoute varies the order after the first node, so that the terminals of a
@@ -69,7 +85,16 @@ func (d *PlainDriver) newRoute(terminalIndex int) route {
 	first := terminalIndex % nodeCount
 	others := slices.Concat(d.addresses[first+1:], d.addresses[:first])
 	rotation := terminalIndex / nodeCount % max(len(others), 1)
-	return route{addresses: slices.Concat(d.addresses[first:first+1], others[rotation:], others[:rotation])}
+	result := route{addresses: slices.Concat(d.addresses[first:first+1], others[rotation:], others[:rotation])}
+	if d.cluster.Token != "" {
+		result.authorization = "Bearer " + d.cluster.Token
+	}
+	for index := 0; d.usesTLS && index < nodeCount; index++ {
+		config := cmp.Or(d.cluster.TLSConfig.Clone(), &tls.Config{})
+		config.ClientSessionCache, config.DynamicRecordSizingDisabled = tls.NewLRUClientSessionCache(1), true
+		result.tlsConfigs = append(result.tlsConfigs, config)
+	}
+	return result
 }
 
 func (r *route) getAddress() string {
@@ -78,7 +103,21 @@ func (r *route) getAddress() string {
 
 func (r *route) dialNode(ctx context.Context, deadline time.Time) (net.Conn, error) {
 	dialer := net.Dialer{Deadline: deadline}
-	return dialer.DialContext(ctx, "tcp", r.getAddress())
+	if r.tlsConfigs == nil {
+		return dialer.DialContext(ctx, "tcp", r.getAddress())
+	}
+	socket, err := (&tls.Dialer{NetDialer: &dialer, Config: r.tlsConfigs[r.position]}).DialContext(ctx, "tcp", r.getAddress())
+	if err != nil {
+		return nil, err
+	}
+	return tlsSocket{socket.(*tls.Conn)}, nil
+}
+
+// tlsSocket closes without the TLS alert, which can block on a paused node.
+type tlsSocket struct{ *tls.Conn }
+
+func (s tlsSocket) Close() error {
+	return s.NetConn().Close()
 }
 
 // prepareRetry returns nil if the request should be sent again. After an
@@ -198,6 +237,9 @@ func (c *plainConnection) sendAttempt(ctx context.Context, deadline time.Time) e
 		return err
 	}
 	c.request.Header.SetHost(c.route.getAddress())
+	if c.route.authorization != "" {
+		c.request.Header.Set(fasthttp.HeaderAuthorization, c.route.authorization)
+	}
 	if err := cmp.Or(c.socket.SetDeadline(deadline), c.request.Write(c.writer), c.writer.Flush()); err != nil {
 		return err
 	}

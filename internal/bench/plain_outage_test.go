@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/client"
 )
 
 func TestOutageCostsOneDialPerNodeAndBacksOff(t *testing.T) {
@@ -34,7 +36,7 @@ func TestOutageCostsOneDialPerNodeAndBacksOff(t *testing.T) {
 		t.Cleanup(server.Close)
 		endpoints = append(endpoints, server.URL)
 	}
-	driver, err := NewPlainDriver(endpoints, time.Minute)
+	driver, err := NewPlainDriver(client.Options{Endpoints: endpoints}, time.Minute)
 	require.NoError(t, err)
 	connection, err := driver.NewConnection(0)
 	require.NoError(t, err)

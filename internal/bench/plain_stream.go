@@ -94,7 +94,11 @@ func (s *stream) runConnection(ctx context.Context) error {
 // together share an HTTP chunk.
 func (s *stream) writeLines(ctx context.Context, socket net.Conn, lines []byte, sent chan<- streamedTransaction) error {
 	output := fmt.Appendf(nil, "POST /v1/transactions/stream HTTP/1.1\r\nHost: %s\r\n"+
-		"Content-Type: application/x-ndjson\r\nTransfer-Encoding: chunked\r\n\r\n", s.route.getAddress())
+		"Content-Type: application/x-ndjson\r\nTransfer-Encoding: chunked\r\n", s.route.getAddress())
+	if s.route.authorization != "" {
+		output = fmt.Appendf(output, "Authorization: %s\r\n", s.route.authorization)
+	}
+	output = append(output, "\r\n"...)
 	for {
 		if len(lines) > 0 && (len(s.transactions) == 0 || len(lines) >= streamBufferBytes) {
 			output = append(append(fmt.Appendf(output, "%x\r\n", len(lines)), lines...), "\r\n"...)

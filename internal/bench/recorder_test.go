@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"hubbard.example/ledgerkv/client"
 	"hubbard.example/ledgerkv/internal/fault"
 )
 
@@ -73,7 +74,7 @@ func TestMetricsUsageSurvivesARestart(t *testing.T) {
 	node := scrapedNode{}
 	for _, seconds := range []int{5, 7, 1} {
 		cpuSeconds <- seconds
-		node.addSample(scrapeNodes(t.Context(), []string{server.URL})[0])
+		node.addSample(scrapeNodes(t.Context(), client.Options{Endpoints: []string{server.URL}})[0])
 	}
 	require.Equal(t, fault.Usage{CPUTime: 8 * time.Second, PeakResidentBytes: 700}, node.usage)
 }

@@ -29,7 +29,7 @@ func waitForRecovery(ctx context.Context, node *fault.Node, getCommittedVersion 
 	for version := getCommittedVersion(); timing.SleepContext(ctx, recoveryPollInterval); version = getCommittedVersion() {
 		if status, err := node.GetStatus(ctx); err == nil && status.Ready && status.Committed.Version >= version {
 			duration := toMilliseconds(time.Since(startTime))
-			values, err := scrapeMetrics(ctx, node.Endpoint)
+			values, err := scrapeMetrics(ctx, node.GetClientOptions(), node.Endpoint)
 			if err == nil {
 				return &Recovery{Duration: duration, CopiedBytes: uint64(values["ledgerkv_catch_up_received_bytes_total"])}
 			}

@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"hubbard.example/ledgerkv/client"
 )
 
 // Target is the store under test. Only Driver is required.
@@ -23,8 +25,8 @@ type Target struct {
 	Description string
 	// GetUsage is called periodically from one goroutine. An error fails the run.
 	GetUsage func(ctx context.Context) (Usage, error)
-	// MetricsEndpoints are the nodes whose /metrics give Result.Store.
-	MetricsEndpoints []string
+	// MetricsSource names the nodes whose /metrics give Result.Store, and a credential for them.
+	MetricsSource client.Options
 	// Fault is injected every FaultInterval of the measured window.
 	Fault         Fault
 	FaultInterval time.Duration
@@ -107,7 +109,7 @@ func measureLoad(ctx context.Context, load *generator, target Target) (*Result, 
 		return err
 	})
 	group.Go(func() error {
-		storeUsage = measureStoreUsage(groupContext, target.MetricsEndpoints, windowStart, windowEnd)
+		storeUsage = measureStoreUsage(groupContext, target.MetricsSource, windowStart, windowEnd)
 		return nil
 	})
 	if target.Fault != nil {

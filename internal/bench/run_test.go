@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"hubbard.example/ledgerkv/client"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -23,7 +24,7 @@ func getTestOptions(load Workload) Options {
 }
 
 func newTestTarget(t *testing.T, store *mockStore) Target {
-	driver, err := NewPlainDriver(store.endpoints, time.Minute)
+	driver, err := NewPlainDriver(client.Options{Endpoints: store.endpoints}, time.Minute)
 	require.NoError(t, err)
 	return Target{Driver: driver, Description: "mock"}
 }
@@ -50,7 +51,7 @@ func TestCorrectStorePassesWithDroppedConnections(t *testing.T) {
 				store := startMockStore(t, &mockStore{interceptAnswer: dropEveryFiftiethAnswer})
 				target, options := newTestTarget(t, store), getTestOptions(load)
 				if driverName == "client" {
-					driver, err := NewClientDriver(store.endpoints)
+					driver, err := NewClientDriver(client.Options{Endpoints: store.endpoints})
 					require.NoError(t, err)
 					target.Driver = driver
 				}
@@ -192,7 +193,7 @@ func TestTimeoutMovesToTheNextNode(t *testing.T) {
 		}
 		return false
 	}})
-	driver, err := NewPlainDriver(store.endpoints, DefaultAttemptTimeout)
+	driver, err := NewPlainDriver(client.Options{Endpoints: store.endpoints}, DefaultAttemptTimeout)
 	require.NoError(t, err)
 	result, err := runAndCheckLedger(t, getTestOptions(WorkloadHandoff), Target{Driver: driver}, store)
 	require.NoError(t, err)

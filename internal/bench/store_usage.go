@@ -3,6 +3,8 @@ package bench
 import (
 	"context"
 	"time"
+
+	"hubbard.example/ledgerkv/client"
 )
 
 // StoreUsage describes the stores of the nodes that ran throughout the measured window.
@@ -19,13 +21,13 @@ type StoreUsage struct {
 }
 
 // measureStoreUsage returns nil unless a node reports a flush between windowStart and windowEnd.
-func measureStoreUsage(ctx context.Context, endpoints []string, windowStart, windowEnd time.Time) *StoreUsage {
-	if len(endpoints) == 0 || !sleepUntil(ctx, windowStart) {
+func measureStoreUsage(ctx context.Context, cluster client.Options, windowStart, windowEnd time.Time) *StoreUsage {
+	if len(cluster.Endpoints) == 0 || !sleepUntil(ctx, windowStart) {
 		return nil
 	}
-	first := scrapeNodes(ctx, endpoints)
+	first := scrapeNodes(ctx, cluster)
 	sleepUntil(ctx, windowEnd)
-	return computeStoreUsage(first, scrapeNodes(ctx, endpoints))
+	return computeStoreUsage(first, scrapeNodes(ctx, cluster))
 }
 
 func computeStoreUsage(first, last []metricValues) *StoreUsage {

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/common/expfmt"
 	metricmodel "github.com/prometheus/common/model"
 
+	"hubbard.example/ledgerkv/client"
 	"hubbard.example/ledgerkv/internal/fault"
 )
 
@@ -84,15 +85,14 @@ func newClusterUsageSource(cluster *fault.Cluster) func(context.Context) (Usage,
 // metricValues holds the sum of each counter's or gauge's series.
 type metricValues map[string]float64
 
-// metricsClient keeps no connection, which a restart would leave stale.
-var metricsClient = &http.Client{Timeout: scrapeTimeout, Transport: &http.Transport{DisableKeepAlives: true}}
-
-func scrapeMetrics(ctx context.Context, endpoint string) (metricValues, error) {
+func scrapeMetrics(ctx context.Context, credentials client.Options, endpoint string) (metricValues, error) {
+	ctx, cancel := context.WithTimeout(ctx, scrapeTimeout)
+	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, endpoint+"/metrics", nil)
 	if err != nil {
 		return nil, err
 	}
-	response, err := metricsClient.Do(request)
+	response, err := fault.NewHTTPClient(credentials, false).Do(request)
 	if err != nil {
 		return nil, err
 	}
@@ -112,11 +112,11 @@ func scrapeMetrics(ctx context.Context, endpoint string) (metricValues, error) {
 }
 
 // scrapeNodes returns nil for each node that does not answer.
-func scrapeNodes(ctx context.Context, endpoints []string) []metricValues {
-	values := make([]metricValues, len(endpoints))
+func scrapeNodes(ctx context.Context, cluster client.Options) []metricValues {
+	values := make([]metricValues, len(cluster.Endpoints))
 	var group sync.WaitGroup
-	for index, endpoint := range endpoints {
-		group.Go(func() { values[index], _ = scrapeMetrics(ctx, endpoint) })
+	for index, endpoint := range cluster.Endpoints {
+		group.Go(func() { values[index], _ = scrapeMetrics(ctx, cluster, endpoint) })
 	}
 	group.Wait()
 	return values
@@ -132,9 +132,14 @@ type scrapedNode struct {
 // NewMetricsUsageSource returns a Target.GetUsage that reads /metrics on each
 // endpoint. A node that does not answer keeps its previous figures.
 func NewMetricsUsageSource(endpoints []string) func(context.Context) (Usage, error) {
-	nodes := make([]scrapedNode, len(endpoints))
+	return NewAuthenticatedUsageSource(client.Options{Endpoints: endpoints})
+}
+
+// NewAuthenticatedUsageSource is NewMetricsUsageSource with the credentials of cluster.
+func NewAuthenticatedUsageSource(cluster client.Options) func(context.Context) (Usage, error) {
+	nodes := make([]scrapedNode, len(cluster.Endpoints))
 	return func(ctx context.Context) (total Usage, err error) {
-		for index, values := range scrapeNodes(ctx, endpoints) {
+		for index, values := range scrapeNodes(ctx, cluster) {
 			nodes[index].addSample(values)
 		}
 		for _, node := range nodes {

@@ -131,7 +131,7 @@ func (r *run) runOnFreshCluster(ctx context.Context) (err error) {
 	if err := r.createWorkers(); err != nil {
 		return err
 	}
-	driver, err := bench.NewPlainDriver(r.cluster.GetEndpoints(), bench.DefaultAttemptTimeout)
+	driver, err := bench.NewPlainDriver(r.cluster.GetClientOptions(), bench.DefaultAttemptTimeout)
 	if err != nil {
 		return err
 	}
@@ -169,7 +169,7 @@ func (r *run) createWorkers() error {
 		if index < pinnedCount {
 			nodeID = r.cluster.Nodes[index/pinnedWorkersPerNode].ID
 		}
-		created, err := newWorker(index, nodeID, r.cluster.GetEndpoints(), r.history, r.options.Seed)
+		created, err := newWorker(index, nodeID, r.cluster.GetClientOptions(), r.history, r.options.Seed)
 		if err != nil {
 			return err
 		}

@@ -153,7 +153,9 @@ func (i *injector) findLaggingNodes(ctx context.Context) (lagging []ledger.NodeI
 
 // hasCaughtUp uses a linearizable read, which a node answers only once it has applied every earlier commit.
 func hasCaughtUp(ctx context.Context, node *fault.Node) bool {
-	reader, err := client.New(client.Options{Endpoints: []string{node.Endpoint}, Timeout: catchUpProbeTimeout})
+	options := node.GetClientOptions()
+	options.Timeout = catchUpProbeTimeout
+	reader, err := client.New(options)
 	if err != nil {
 		return false
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"hubbard.example/ledgerkv/client"
+	"hubbard.example/ledgerkv/internal/fault"
 	"hubbard.example/ledgerkv/internal/timing"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -47,14 +48,15 @@ type worker struct {
 	acceptedIDs []ledger.TransactionID
 }
 
-func newWorker(index int, pinnedNodeID ledger.NodeID, endpoints []string, recorded *history, seed uint64) (*worker, error) {
+func newWorker(index int, pinnedNodeID ledger.NodeID, cluster client.Options, recorded *history, seed uint64) (*worker, error) {
+	endpoints := cluster.Endpoints
 	w := &worker{
 		index: index, history: recorded, random: rand.New(rand.NewPCG(seed, uint64(index)+1)),
 		pinnedNodeID: pinnedNodeID, endpoints: endpoints,
-		httpClient: &http.Client{Transport: &http.Transport{}}, knownStates: map[int]groupState{},
+		httpClient: fault.NewHTTPClient(cluster, true), knownStates: map[int]groupState{},
 	}
 	for nodeID := range len(endpoints) + 1 {
-		options := client.Options{Endpoints: endpoints}
+		options := cluster
 		if nodeID != int(anyNode) {
 			options.Endpoints = endpoints[nodeID-1 : nodeID]
 		}

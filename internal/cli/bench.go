@@ -16,6 +16,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"hubbard.example/ledgerkv/client"
 	"hubbard.example/ledgerkv/internal/bench"
 	"hubbard.example/ledgerkv/internal/config"
 	"hubbard.example/ledgerkv/internal/fault"
@@ -35,7 +36,9 @@ type benchFlags struct {
 	// localOnly holds the flags that need --local.
 	localOnly *pflag.FlagSet
 
-	endpoints      *[]string
+	connection *connectionFlags
+	// remote holds the endpoints and the credentials, without --local.
+	remote         client.Options
 	isLocal        bool
 	dataset        string
 	chunkSize      string
@@ -72,11 +75,13 @@ included. If a check fails, bench prints no figures and exits with status 1.`,
 	}
 	command.Flags().SortFlags = false
 	flags.addLoadFlags(command.Flags())
-	flags.endpoints = addEndpointsFlag(command)
+	flags.connection = addConnectionFlags(command)
 	flags.addClusterFlags(command.Flags())
 	command.Flags().BoolVar(&flags.json, "json", false, "print the result as JSON")
 	command.Flags().StringVar(&flags.reportPath, "report", "", "also write an HTML report to `FILE`")
-	command.MarkFlagsMutuallyExclusive("local", "endpoints")
+	for _, name := range []string{"endpoints", "credentials", "ca-file", "token-file", "cert-file"} {
+		command.MarkFlagsMutuallyExclusive("local", name)
+	}
 	return command
 }
 
@@ -120,6 +125,7 @@ func (f *benchFlags) addClusterFlags(flags *pflag.FlagSet) {
 	f.localOnly = pflag.NewFlagSet("local", pflag.ContinueOnError)
 	f.localOnly.IntVar(&local.Cluster.NodeCount, "nodes", 5, "number of local nodes")
 	f.localOnly.StringVar(&local.Cluster.Directory, "data-dir", "", "existing `DIR` in which to create the local cluster (default: the temporary directory)")
+	f.localOnly.BoolVar(&local.Cluster.UseTLS, "tls", false, "give the local cluster TLS and authentication on both ports")
 	f.localOnly.BoolVar(&local.KeepFiles, "keep", false, "keep the local cluster's logs and data")
 	f.localOnly.StringVar(&local.Cluster.Binary, "binary", "", "ledgerkv `FILE` to run the local nodes with (default: this program)")
 	f.localOnly.StringVar(&f.chunkSize, "chunk-size", "", "chunk `size` of the local cluster (default: that of init)")
@@ -146,7 +152,12 @@ func (f *benchFlags) completeOptions(flags *pflag.FlagSet) (err error) {
 	if f.driver == "client" && flags.Changed("attempt-timeout") {
 		return errors.New("--attempt-timeout applies only to --driver plain")
 	}
-	_, targetErr := f.newTarget(*f.endpoints)
+	if f.remote.Endpoints = *f.connection.endpoints; !f.isLocal {
+		if f.remote, err = f.connection.loadClientOptions(); err != nil {
+			return err
+		}
+	}
+	_, targetErr := f.newTarget(f.remote)
 	if err := errors.Join(f.options.Validate(), f.local.Validate(), targetErr); err != nil || f.isLocal {
 		return err
 	}
@@ -161,13 +172,13 @@ func (f *benchFlags) completeOptions(flags *pflag.FlagSet) (err error) {
 	return err
 }
 
-func (f *benchFlags) newTarget(endpoints []string) (target bench.Target, err error) {
+func (f *benchFlags) newTarget(cluster client.Options) (target bench.Target, err error) {
 	target.Description = f.driver + " driver"
 	switch f.driver {
 	case "plain":
-		target.Driver, err = bench.NewPlainDriver(endpoints, f.attemptTimeout)
+		target.Driver, err = bench.NewPlainDriver(cluster, f.attemptTimeout)
 	case "client":
-		target.Driver, err = bench.NewClientDriver(endpoints)
+		target.Driver, err = bench.NewClientDriver(cluster)
 	default:
 		err = fmt.Errorf("driver is %.64q, expected plain or client", f.driver)
 	}
@@ -179,8 +190,9 @@ func (f *benchFlags) newTarget(endpoints []string) (target bench.Target, err err
 func (f *benchFlags) getProcessorCount() int {
 	const closedLoopRate, ratePerProcessor = 200_000, 20_000
 	count := 3 + (cmp.Or(f.options.Rate, closedLoopRate)+f.options.ReadRate)/ratePerProcessor
-	if f.driver == "client" || f.local.Fault == bench.FaultLeaderCut || f.local.Fault == bench.FaultFollowerSlow || f.local.LinkDelay > 0 {
-		// Hedges arrive in bursts, and link proxies run in this process.
+	hasHandshakeBursts := f.local.Cluster.UseTLS && f.local.Fault != bench.FaultNone
+	if f.driver == "client" || hasHandshakeBursts || f.local.Fault == bench.FaultLeaderCut || f.local.Fault == bench.FaultFollowerSlow || f.local.LinkDelay > 0 {
+		// Hedges and handshakes arrive in bursts, and link proxies run in this process.
 		count *= 3
 	}
 	return count
@@ -254,12 +266,12 @@ func (f *benchFlags) runLocal(command *cobra.Command) (*bench.Result, error) {
 }
 
 func (f *benchFlags) runRemote(command *cobra.Command) (*bench.Result, error) {
-	target, err := f.newTarget(*f.endpoints)
+	target, err := f.newTarget(f.remote)
 	if err != nil {
 		return nil, err
 	}
-	target.Description += fmt.Sprintf(", %d endpoints", len(*f.endpoints))
-	target.GetUsage, target.MetricsEndpoints, target.Progress = bench.NewMetricsUsageSource(*f.endpoints), *f.endpoints, command.ErrOrStderr()
+	target.Description += fmt.Sprintf(", %d endpoints", len(f.remote.Endpoints))
+	target.GetUsage, target.MetricsSource, target.Progress = bench.NewAuthenticatedUsageSource(f.remote), f.remote, command.ErrOrStderr()
 	if f.local.Fault == bench.FaultReconnectHalf {
 		target.Fault, target.FaultInterval = bench.ChooseReconnectHalf, f.local.FaultInterval
 	}

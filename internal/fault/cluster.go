@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"hubbard.example/ledgerkv/client"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -36,6 +37,8 @@ type Options struct {
 	SnapshotInterval uint64
 	// UseProxies routes all peer traffic through one Link per directed pair.
 	UseProxies bool
+	// UseTLS selects TLS and authentication on both ports, as plain init does.
+	UseTLS bool
 	// Environment holds NAME=VALUE entries added to each process's environment.
 	Environment []string
 }
@@ -48,6 +51,8 @@ type Cluster struct {
 	Network *Network
 	// TrustPath is the path of the cluster's trust.json.
 	TrustPath string
+	// AdminDirectory is the first admin's credentials directory, with Options.UseTLS.
+	AdminDirectory string
 
 	ports            portAllocator
 	runtimeDirectory string
@@ -83,6 +88,16 @@ func (c *Cluster) start(ctx context.Context, options Options) (err error) {
 	if err := c.writeConfiguration(ctx, configDirectory, options); err != nil {
 		return err
 	}
+	if options.UseTLS {
+		c.AdminDirectory = filepath.Join(configDirectory, "admin")
+		credentials, err := client.LoadCredentials(c.AdminDirectory)
+		if err != nil {
+			return err
+		}
+		for _, node := range c.Nodes {
+			node.credentials = credentials
+		}
+	}
 	if options.UseProxies {
 		c.Network = &Network{}
 		if err := c.Network.connectNodes(c.Nodes, &c.ports); err != nil {
@@ -109,10 +124,13 @@ func createRuntimeDirectory() (string, error) {
 func (c *Cluster) addNode(id ledger.NodeID, configDirectory string, options Options) error {
 	peerAddress, peerErr := c.ports.reserveAddress()
 	clientAddress, clientErr := c.ports.reserveAddress()
-	name := fmt.Sprintf("node-%d", id)
+	name, scheme := fmt.Sprintf("node-%d", id), "http://"
+	if options.UseTLS {
+		scheme = "https://"
+	}
 	node := &Node{
 		ID:               id,
-		Endpoint:         "http://" + clientAddress,
+		Endpoint:         scheme + clientAddress,
 		DataDirectory:    filepath.Join(options.Directory, name),
 		LogPath:          filepath.Join(options.Directory, name+".log"),
 		peerAddress:      peerAddress,
@@ -132,7 +150,10 @@ func (c *Cluster) addNode(id ledger.NodeID, configDirectory string, options Opti
 // writeConfiguration runs the binary's own init, so that the configuration
 // format is the one that its servers read.
 func (c *Cluster) writeConfiguration(ctx context.Context, configDirectory string, options Options) error {
-	arguments := []string{"init", "--output-dir", configDirectory, "--name", "local", "--insecure"}
+	arguments := []string{"init", "--output-dir", configDirectory, "--name", "local"}
+	if !options.UseTLS {
+		arguments = append(arguments, "--insecure")
+	}
 	for _, node := range c.Nodes {
 		arguments = append(arguments, "--member", fmt.Sprintf("%d,%s,%s", node.ID, node.peerAddress, node.clientAddress))
 	}

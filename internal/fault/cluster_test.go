@@ -139,7 +139,7 @@ func TestUnexpectedExitIsReportedWithItsLog(t *testing.T) {
 	t.Parallel()
 	local := startMockCluster(t)
 	node := local.GetNode(1)
-	if response, err := statusClient.Get(node.Endpoint + "/crash"); err == nil {
+	if response, err := NewHTTPClient(node.credentials, false).Get(node.Endpoint + "/crash"); err == nil {
 		response.Body.Close()
 	}
 	require.Eventually(t, func() bool { return node.GetState() == StateStopped }, time.Minute, time.Millisecond)

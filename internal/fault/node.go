@@ -9,6 +9,7 @@ import (
 	"sync"
 	"syscall"
 
+	"hubbard.example/ledgerkv/client"
 	"hubbard.example/ledgerkv/internal/devcluster/child"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -36,6 +37,7 @@ type Node struct {
 	runtimeDirectory           string
 	binary                     string
 	arguments, environment     []string
+	credentials                client.Options
 
 	mutex        sync.Mutex
 	process      *serverProcess // nil while stopped

@@ -21,20 +21,19 @@ const (
 	maxStatusBytes = 1 << 20
 )
 
-// statusClient keeps no connection, which a restart would leave stale.
-var statusClient = &http.Client{Timeout: statusTimeout, Transport: &http.Transport{DisableKeepAlives: true}}
-
 // GetStatus returns the node's answer to GET /v1/status. It fails at once if
 // the node is stopped or paused.
 func (n *Node) GetStatus(ctx context.Context) (status cluster.Status, err error) {
 	if state := n.GetState(); state != StateRunning {
 		return status, fmt.Errorf("get status: node %d is %s", n.ID, state)
 	}
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, n.Endpoint+"/v1/status", nil)
 	if err != nil {
 		return status, err
 	}
-	response, err := statusClient.Do(request)
+	response, err := NewHTTPClient(n.credentials, false).Do(request)
 	if err != nil {
 		return status, fmt.Errorf("get status of node %d: %w", n.ID, err)
 	}

@@ -127,7 +127,7 @@ func (r *runner) startCluster(ctx context.Context, member *bench.GroupMember) (e
 	if err != nil {
 		return err
 	}
-	if member.Driver, err = bench.NewPlainDriver(member.Cluster.GetEndpoints(), attemptTimeout); err != nil {
+	if member.Driver, err = bench.NewPlainDriver(member.Cluster.GetClientOptions(), attemptTimeout); err != nil {
 		return err
 	}
 	return member.PreloadKeys(ctx)
