@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"time"
 
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -93,23 +92,7 @@ func (c *Client) GetStatus(ctx context.Context) (NodeStatus, error) {
 
 // GetNodeStatus returns the status of the node at endpointURL, which need not
 // be in Options.Endpoints. It makes a single attempt.
-func (c *Client) GetNodeStatus(ctx context.Context, endpointURL string) (NodeStatus, error) {
-	target, err := parseEndpoint(endpointURL)
-	if err == nil {
-		err = target.setToken(c.options.Token)
-	}
-	if err != nil {
-		return NodeStatus{}, newError(ErrInvalidRequest, "%v", err)
-	}
-	a := attempt{endpoint: target, startTime: time.Now()}
-	c.runAttempt(ctx, &a, &request{target: statusPath})
-	c.pool.closeConnections(target)
-	var status NodeStatus
-	if a.failure == nil {
-		a.failure = decodeBody(a.body, &status)
-	}
-	if a.failure != nil {
-		return NodeStatus{}, a.failure
-	}
-	return status, nil
+func (c *Client) GetNodeStatus(ctx context.Context, endpointURL string) (status NodeStatus, err error) {
+	err = c.fetchFromNode(ctx, endpointURL, statusPath, &status)
+	return status, err
 }

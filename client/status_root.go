@@ -30,6 +30,9 @@ func (c *Client) GetNodeStatusWithRoot(ctx context.Context, endpointURL string, 
 // fetchFromNode makes a single attempt, and leaves no connection open.
 func (c *Client) fetchFromNode(ctx context.Context, endpointURL, path string, body any) error {
 	target, err := parseEndpoint(endpointURL)
+	if err == nil {
+		err = target.setToken(c.options.Token)
+	}
 	if err != nil {
 		return newError(ErrInvalidRequest, "%v", err)
 	}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"hubbard.example/ledgerkv/client"
 	"hubbard.example/ledgerkv/internal/fleet"
 )
 
@@ -19,11 +18,13 @@ func newFleetStatusCommand() *cobra.Command {
 		Short: "Show leader, lag and ledger agreement of every cluster in an inventory",
 		Long: `Query every node of every cluster in parallel, and compare the nodes' Merkle roots.
 
-INVENTORY is a CSV file with the columns name and endpoints, and for clusters
-with TLS also ca_file and token_file. Separate endpoints with spaces:
+INVENTORY is a CSV file with the column name, and endpoints (separated by spaces)
+or credentials (a directory such as the admin directory of init) or both. The
+columns ca_file and token_file name single files instead:
 
-  name,endpoints,ca_file,token_file
-  rotterdam,https://10.0.0.1:7400 https://10.0.0.2:7400,rotterdam/ca.pem,rotterdam/token
+  name,endpoints,credentials
+  rotterdam,,credentials/rotterdam
+  test,http://10.0.0.1:7401 http://10.0.0.2:7401,
 
 The worst clusters are printed last. The exit status is 0 if all are ok, 1 if
 one is unavailable or diverged, and 3 if the worst is degraded.`,
@@ -44,7 +45,7 @@ one is unavailable or diverged, and 3 if the worst is degraded.`,
 		if err != nil {
 			return usageError{err}
 		}
-		reports := fleet.QueryFleet(command.Context(), clusters, newInventoryClient, options)
+		reports := fleet.QueryFleet(command.Context(), clusters, options)
 		summary, healthErr := summarizeFleet(reports)
 		if problemsOnly {
 			reports = slices.DeleteFunc(reports, func(report fleet.ClusterReport) bool { return report.Health == fleet.HealthOK })
@@ -61,10 +62,6 @@ one is unavailable or diverged, and 3 if the worst is degraded.`,
 		return printer.finishOutput(healthErr)
 	}
 	return command
-}
-
-func newInventoryClient(cluster fleet.Cluster) (*client.Client, error) {
-	return client.New(client.Options{Endpoints: cluster.Endpoints})
 }
 
 // summarizeFleet returns an error that selects the exit status, unless all clusters are ok.

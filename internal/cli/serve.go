@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"log/slog"
 	"net"
 	"strconv"
 	"strings"
@@ -19,6 +18,7 @@ func newServeCommand() *cobra.Command {
 	var options node.Options
 	var configPath string
 	var routes []string
+	var logging *logFlags
 	command := &cobra.Command{
 		Use:   "serve --config FILE --data-dir DIR",
 		Short: "Run one node",
@@ -30,6 +30,10 @@ leadership, answers the requests in flight and exits with status 0.`,
 		Example: "  ledgerkv serve --config cluster/node-1/config.toml --data-dir /var/lib/ledgerkv",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
+			logger, err := logging.newLogger(command.ErrOrStderr())
+			if err != nil {
+				return err
+			}
 			if options.Config, err = config.Load(configPath); err != nil {
 				return err
 			}
@@ -37,7 +41,7 @@ leadership, answers the requests in flight and exits with status 0.`,
 				return err
 			}
 			host.TuneServer(options.Config.MemoryBudgetBytes - store.GetOffHeapBytes(options.Config.GetCacheBytes()))
-			options.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)).With("node_id", options.Config.NodeID)
+			options.Logger = logger.With("cluster", options.Config.Genesis.Name, "node_id", options.Config.NodeID)
 			return node.Run(command.Context(), options)
 		},
 	}
@@ -48,6 +52,7 @@ leadership, answers the requests in flight and exits with status 0.`,
 	flags.StringVar(&options.PeerListenAddress, "peer-listen", "", "listen for peers on this address (default: the member's)")
 	flags.StringVar(&options.ClientListenAddress, "client-listen", "", "listen for clients on this address (default: the member's)")
 	flags.StringArrayVar(&routes, "peer-route", nil, "dial a peer at another address, as ID=HOST:PORT; repeatable")
+	logging = addLogFlags(command)
 	_ = command.MarkFlagRequired("config")
 	_ = command.MarkFlagRequired("data-dir")
 	return command

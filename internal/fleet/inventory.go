@@ -3,6 +3,7 @@
 package fleet
 
 import (
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -31,8 +32,8 @@ const (
 type Cluster struct {
 	Name      string
 	Endpoints []string
-	// CAFile and TokenFile are paths, or empty.
-	CAFile, TokenFile string
+	// The paths may be empty. So may Endpoints, if CredentialsDirectory is not.
+	CredentialsDirectory, CAFile, TokenFile string
 }
 
 type column int
@@ -40,6 +41,7 @@ type column int
 const (
 	nameColumn column = iota + 1
 	endpointsColumn
+	credentialsColumn
 	caFileColumn
 	tokenFileColumn
 )
@@ -48,7 +50,7 @@ const (
 var columnsByHeading = map[string]column{
 	"name": nameColumn, "cluster": nameColumn, "clustername": nameColumn,
 	"endpoints": endpointsColumn, "endpoint": endpointsColumn,
-	"cafile": caFileColumn, "tokenfile": tokenFileColumn,
+	"credentials": credentialsColumn, "cafile": caFileColumn, "tokenfile": tokenFileColumn,
 }
 
 // LoadInventory reads the CSV file that docs/fleet.md describes. Relative
@@ -84,7 +86,7 @@ func ParseInventory(source io.Reader, directory string) ([]Cluster, error) {
 			return parser.parseRows()
 		}
 	}
-	return nil, errors.New(`found no header row with the columns "name" and "endpoints", separated by commas, semicolons or tabs`)
+	return nil, errors.New(`found no header row with the columns "name" and "endpoints" or "credentials", separated by commas, semicolons or tabs`)
 }
 
 type inventoryParser struct {
@@ -105,7 +107,7 @@ func identifyColumns(row []string) (columns []column) {
 }
 
 func isHeader(columns []column) bool {
-	return slices.Contains(columns, nameColumn) && slices.Contains(columns, endpointsColumn)
+	return slices.Contains(columns, nameColumn) && (slices.Contains(columns, endpointsColumn) || slices.Contains(columns, credentialsColumn))
 }
 
 // findHeader skips titles and notes above the header.
@@ -162,6 +164,8 @@ func (p *inventoryParser) addRow(row []string) error {
 			entry.Endpoints = append(entry.Endpoints, strings.FieldsFunc(field, isEndpointSeparator)...)
 		case strings.Contains(field, "://"):
 			return fmt.Errorf("field %d is %.64q, expected a file path; separate endpoints with spaces", index+1, field)
+		case p.columns[index] == credentialsColumn:
+			entry.CredentialsDirectory = p.resolvePath(field)
 		case p.columns[index] == caFileColumn:
 			entry.CAFile = p.resolvePath(field)
 		case p.columns[index] == tokenFileColumn:
@@ -184,8 +188,8 @@ func (p *inventoryParser) resolvePath(path string) string {
 
 // addEntry merges the rows of one name, so that a file may have a row per node.
 func (p *inventoryParser) addEntry(entry Cluster) error {
-	if entry.Name == "" || len(entry.Endpoints) == 0 {
-		return fmt.Errorf("the row has name %.64q and %d endpoints, expected both; begin a note with #", entry.Name, len(entry.Endpoints))
+	if entry.Name == "" || len(entry.Endpoints) == 0 && entry.CredentialsDirectory == "" {
+		return fmt.Errorf("the row has name %.64q and %d endpoints, expected a name, and endpoints or credentials; begin a note with #", entry.Name, len(entry.Endpoints))
 	}
 	index, found := p.indexesByName[entry.Name]
 	if !found {
@@ -204,12 +208,13 @@ func (p *inventoryParser) addEntry(entry Cluster) error {
 		}
 	}
 	// The client opens no connection; it defines what a valid endpoint is.
-	connection, err := client.New(client.Options{Endpoints: entry.Endpoints})
-	if err != nil {
-		return errors.Unwrap(err)
+	if connection, err := client.New(client.Options{Endpoints: entry.Endpoints}); err == nil {
+		connection.Close()
+	} else if len(entry.Endpoints) > 0 {
+		return cmp.Or(errors.Unwrap(err), err)
 	}
-	connection.Close()
-	return errors.Join(mergePath(&cluster.CAFile, entry.CAFile), mergePath(&cluster.TokenFile, entry.TokenFile))
+	return errors.Join(mergePath(&cluster.CredentialsDirectory, entry.CredentialsDirectory),
+		mergePath(&cluster.CAFile, entry.CAFile), mergePath(&cluster.TokenFile, entry.TokenFile))
 }
 
 func mergePath(current *string, path string) error {

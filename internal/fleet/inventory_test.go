@@ -60,7 +60,7 @@ func FuzzParseInventory(f *testing.F) {
 		require.Equal(t, err != nil, len(clusters) == 0)
 		for _, cluster := range clusters {
 			require.NotEmpty(t, cluster.Name)
-			require.NotEmpty(t, cluster.Endpoints)
+			require.True(t, len(cluster.Endpoints) > 0 || cluster.CredentialsDirectory != "")
 		}
 	})
 }

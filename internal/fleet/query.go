@@ -145,19 +145,19 @@ func compareRoots(ctx context.Context, connection *client.Client, nodes []NodeRe
 }
 
 // QueryFleet queries the clusters in parallel and returns their reports in the
-// same order. An error of newClient makes only that cluster unavailable.
-func QueryFleet(ctx context.Context, clusters []Cluster, newClient func(Cluster) (*client.Client, error), options QueryOptions) []ClusterReport {
+// same order. Unreadable credentials make only that cluster unavailable.
+func QueryFleet(ctx context.Context, clusters []Cluster, options QueryOptions) []ClusterReport {
 	reports := make([]ClusterReport, len(clusters))
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentClusters)
 	for index, cluster := range clusters {
 		group.Go(func() error {
-			if connection, err := newClient(cluster); err != nil {
+			if connection, endpoints, err := cluster.newClient(); err != nil {
 				reports[index] = ClusterReport{Ledger: LedgerUnchecked, Nodes: []NodeReport{}}
 				reports[index].addProblem(HealthUnavailable, "%v", err)
 			} else {
 				defer connection.Close()
-				reports[index] = QueryCluster(ctx, connection, cluster.Endpoints, options)
+				reports[index] = QueryCluster(ctx, connection, endpoints, options)
 			}
 			reports[index].Name = cluster.Name
 			return nil

@@ -1,0 +1,74 @@
+# Prometheus alert rules. They expect the job "ledgerkv", and a label "cluster" on every target.
+groups:
+  - name: ledgerkv
+    rules:
+      - alert: LedgerkvNoLeader
+        expr: count by (cluster) (up{job="ledgerkv"}) unless on (cluster) (ledgerkv_leader == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "The cluster has no leader and accepts no write."}
+      - alert: LedgerkvMajorityAtRisk
+        expr: >-
+          sum by (cluster) (ledgerkv_ready) < count by (cluster) (up{job="ledgerkv"})
+          and sum by (cluster) (ledgerkv_ready) - 1 <= count by (cluster) (up{job="ledgerkv"}) / 2
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "One more failed node stops the cluster."}
+      - alert: LedgerkvNodeDown
+        expr: up{job="ledgerkv"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The node does not answer scrapes."}
+      - alert: LedgerkvNodeNotReady
+        expr: ledgerkv_ready == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The node cannot serve; ledgerkv status says why."}
+      - alert: LedgerkvFrequentElections
+        expr: max by (cluster) (ledgerkv_term) - max by (cluster) (ledgerkv_term offset 10m) > 20
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "More than 20 elections took place in 10 minutes."}
+      - alert: LedgerkvNodeLagging
+        expr: ledgerkv_committed_version < on (cluster) group_left max by (cluster) (ledgerkv_committed_version offset 2m)
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The node lacks versions that were committed two minutes ago."}
+      - alert: LedgerkvCheckpointsStalled
+        expr: delta(ledgerkv_committed_version[5m]) > 10 and changes(ledgerkv_checkpoint_version[5m]) == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Transactions commit, but no checkpoint is signed."}
+      - alert: LedgerkvSlowWrites
+        expr: >-
+          histogram_quantile(0.99, sum by (cluster, le) (
+            rate(ledgerkv_http_request_duration_seconds_bucket{route=~"POST /v1/transactions|(PUT|DELETE) /v1/kv/.*"}[5m]))) > 0.128
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "The p99 write wait exceeds 128 ms."}
+      - alert: LedgerkvRequestErrors
+        expr: >-
+          sum by (cluster) (rate(ledgerkv_http_requests_total{code=~"429|5..",route!="GET /readyz"}[5m]))
+          / sum by (cluster) (rate(ledgerkv_http_requests_total[5m])) > 0.01
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "More than 1% of the requests get status 429 or 5xx."}
+      - alert: LedgerkvDiskFull
+        expr: ledgerkv_disk_full == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "The node waits for disk space."}
+      - alert: LedgerkvDamageFound
+        expr: sum without (kind) (increase(ledgerkv_damage_found_total[1h])) > 0
+        labels: {severity: warning}
+        annotations: {summary: "The node found a damaged file; check its disk."}
+      - alert: LedgerkvDamageNotRepaired
+        expr: ledgerkv_damaged_chunks + ledgerkv_rebuild_due > 0
+        for: 15m
+        labels: {severity: critical}
+        annotations: {summary: "The node could not repair a damaged file from a peer."}
+      - alert: LedgerkvDescriptorsLow
+        expr: process_open_fds{job="ledgerkv"} / process_max_fds > 0.8
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The node uses more than 80% of its file descriptors."}

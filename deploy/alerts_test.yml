@@ -1,0 +1,164 @@
+# Run with "promtool test rules". In each test, the cluster "bad" must fire and "good" must not.
+rule_files: [alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="ledgerkv",cluster="bad",instance="bad1"}', values: 1x30}
+      - {series: 'up{job="ledgerkv",cluster="good",instance="good1"}', values: 1x30}
+      - {series: 'ledgerkv_leader{job="ledgerkv",cluster="bad",instance="bad1"}', values: 0x30}
+      - {series: 'ledgerkv_leader{job="ledgerkv",cluster="good",instance="good1"}', values: 1x30}
+    alert_rule_test:
+      - alertname: LedgerkvNoLeader
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {cluster: bad, severity: critical}
+            exp_annotations: {summary: "The cluster has no leader and accepts no write."}
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="ledgerkv",cluster="bad",instance="bad0"}', values: 1x30}
+      - {series: 'up{job="ledgerkv",cluster="bad",instance="bad1"}', values: 1x30}
+      - {series: 'up{job="ledgerkv",cluster="bad",instance="bad2"}', values: 1x30}
+      - {series: 'up{job="ledgerkv",cluster="bad",instance="bad3"}', values: 1x30}
+      - {series: 'up{job="ledgerkv",cluster="bad",instance="bad4"}', values: 1x30}
+      - {series: 'ledgerkv_ready{job="ledgerkv",cluster="bad",instance="bad0"}', values: 1x30}
+      - {series: 'ledgerkv_ready{job="ledgerkv",cluster="bad",instance="bad1"}', values: 1x30}
+      - {series: 'ledgerkv_ready{job="ledgerkv",cluster="bad",instance="bad2"}', values: 1x30}
+      - {series: 'up{job="ledgerkv",cluster="good",instance="good0"}', values: 1x30}
+      - {series: 'up{job="ledgerkv",cluster="good",instance="good1"}', values: 1x30}
+      - {series: 'up{job="ledgerkv",cluster="good",instance="good2"}', values: 1x30}
+      - {series: 'up{job="ledgerkv",cluster="good",instance="good3"}', values: 1x30}
+      - {series: 'up{job="ledgerkv",cluster="good",instance="good4"}', values: 1x30}
+      - {series: 'ledgerkv_ready{job="ledgerkv",cluster="good",instance="good0"}', values: 1x30}
+      - {series: 'ledgerkv_ready{job="ledgerkv",cluster="good",instance="good1"}', values: 1x30}
+      - {series: 'ledgerkv_ready{job="ledgerkv",cluster="good",instance="good2"}', values: 1x30}
+      - {series: 'ledgerkv_ready{job="ledgerkv",cluster="good",instance="good3"}', values: 1x30}
+    alert_rule_test:
+      - alertname: LedgerkvMajorityAtRisk
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {cluster: bad, severity: critical}
+            exp_annotations: {summary: "One more failed node stops the cluster."}
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="ledgerkv",cluster="bad",instance="bad1"}', values: 0x30}
+      - {series: 'up{job="ledgerkv",cluster="good",instance="good1"}', values: 0 0 1x28}
+    alert_rule_test:
+      - alertname: LedgerkvNodeDown
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {job: ledgerkv, cluster: bad, instance: bad1, severity: warning}
+            exp_annotations: {summary: "The node does not answer scrapes."}
+  - interval: 1m
+    input_series:
+      - {series: 'ledgerkv_ready{job="ledgerkv",cluster="bad",instance="bad1"}', values: 0x30}
+      - {series: 'ledgerkv_ready{job="ledgerkv",cluster="good",instance="good1"}', values: 1x30}
+    alert_rule_test:
+      - alertname: LedgerkvNodeNotReady
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {job: ledgerkv, cluster: bad, instance: bad1, severity: warning}
+            exp_annotations: {summary: "The node cannot serve; ledgerkv status says why."}
+  - interval: 1m
+    input_series:
+      - {series: 'ledgerkv_term{job="ledgerkv",cluster="bad",instance="bad1"}', values: 0+3x30}
+      - {series: 'ledgerkv_term{job="ledgerkv",cluster="good",instance="good1"}', values: 0+1x30}
+    alert_rule_test:
+      - alertname: LedgerkvFrequentElections
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {cluster: bad, severity: warning}
+            exp_annotations: {summary: "More than 20 elections took place in 10 minutes."}
+  - interval: 1m
+    input_series:
+      - {series: 'ledgerkv_committed_version{job="ledgerkv",cluster="bad",instance="bad1"}', values: 0+10x30}
+      - {series: 'ledgerkv_committed_version{job="ledgerkv",cluster="good",instance="good1"}', values: 0+990x30}
+      - {series: 'ledgerkv_committed_version{job="ledgerkv",cluster="bad",instance="bad2"}', values: 0+1000x30}
+      - {series: 'ledgerkv_committed_version{job="ledgerkv",cluster="good",instance="good2"}', values: 0+1000x30}
+    alert_rule_test:
+      - alertname: LedgerkvNodeLagging
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {job: ledgerkv, cluster: bad, instance: bad1, severity: warning}
+            exp_annotations: {summary: "The node lacks versions that were committed two minutes ago."}
+  - interval: 1m
+    input_series:
+      - {series: 'ledgerkv_committed_version{job="ledgerkv",cluster="bad",instance="bad1"}', values: 0+100x30}
+      - {series: 'ledgerkv_committed_version{job="ledgerkv",cluster="good",instance="good1"}', values: 0+100x30}
+      - {series: 'ledgerkv_checkpoint_version{job="ledgerkv",cluster="bad",instance="bad1"}', values: 5x30}
+      - {series: 'ledgerkv_checkpoint_version{job="ledgerkv",cluster="good",instance="good1"}', values: 0+100x30}
+    alert_rule_test:
+      - alertname: LedgerkvCheckpointsStalled
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {job: ledgerkv, cluster: bad, instance: bad1, severity: warning}
+            exp_annotations: {summary: "Transactions commit, but no checkpoint is signed."}
+  - interval: 1m
+    input_series:
+      - {series: 'ledgerkv_http_request_duration_seconds_bucket{job="ledgerkv",cluster="bad",instance="bad1",route="POST /v1/transactions",le="0.128"}', values: 0+90x30}
+      - {series: 'ledgerkv_http_request_duration_seconds_bucket{job="ledgerkv",cluster="good",instance="good1",route="POST /v1/transactions",le="0.128"}', values: 0+100x30}
+      - {series: 'ledgerkv_http_request_duration_seconds_bucket{job="ledgerkv",cluster="bad",instance="bad1",route="POST /v1/transactions",le="0.256"}', values: 0+100x30}
+      - {series: 'ledgerkv_http_request_duration_seconds_bucket{job="ledgerkv",cluster="good",instance="good1",route="POST /v1/transactions",le="0.256"}', values: 0+100x30}
+      - {series: 'ledgerkv_http_request_duration_seconds_bucket{job="ledgerkv",cluster="bad",instance="bad1",route="POST /v1/transactions",le="+Inf"}', values: 0+100x30}
+      - {series: 'ledgerkv_http_request_duration_seconds_bucket{job="ledgerkv",cluster="good",instance="good1",route="POST /v1/transactions",le="+Inf"}', values: 0+100x30}
+    alert_rule_test:
+      - alertname: LedgerkvSlowWrites
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {cluster: bad, severity: warning}
+            exp_annotations: {summary: "The p99 write wait exceeds 128 ms."}
+  - interval: 1m
+    input_series:
+      - {series: 'ledgerkv_http_requests_total{job="ledgerkv",cluster="bad",instance="bad1",route="POST /v1/transactions",code="200"}', values: 0+1000x30}
+      - {series: 'ledgerkv_http_requests_total{job="ledgerkv",cluster="good",instance="good1",route="POST /v1/transactions",code="200"}', values: 0+1000x30}
+      - {series: 'ledgerkv_http_requests_total{job="ledgerkv",cluster="bad",instance="bad1",route="POST /v1/transactions",code="503"}', values: 0+50x30}
+      - {series: 'ledgerkv_http_requests_total{job="ledgerkv",cluster="good",instance="good1",route="POST /v1/transactions",code="503"}', values: 0+1x30}
+    alert_rule_test:
+      - alertname: LedgerkvRequestErrors
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {cluster: bad, severity: warning}
+            exp_annotations: {summary: "More than 1% of the requests get status 429 or 5xx."}
+  - interval: 1m
+    input_series:
+      - {series: 'ledgerkv_disk_full{job="ledgerkv",cluster="bad",instance="bad1"}', values: 1x30}
+      - {series: 'ledgerkv_disk_full{job="ledgerkv",cluster="good",instance="good1"}', values: 0x30}
+    alert_rule_test:
+      - alertname: LedgerkvDiskFull
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {job: ledgerkv, cluster: bad, instance: bad1, severity: critical}
+            exp_annotations: {summary: "The node waits for disk space."}
+  - interval: 1m
+    input_series:
+      - {series: 'ledgerkv_damage_found_total{job="ledgerkv",cluster="bad",instance="bad1",kind="chunk"}', values: 0x10 1x20}
+      - {series: 'ledgerkv_damage_found_total{job="ledgerkv",cluster="good",instance="good1",kind="chunk"}', values: 3x30}
+    alert_rule_test:
+      - alertname: LedgerkvDamageFound
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {job: ledgerkv, cluster: bad, instance: bad1, severity: warning}
+            exp_annotations: {summary: "The node found a damaged file; check its disk."}
+  - interval: 1m
+    input_series:
+      - {series: 'ledgerkv_damaged_chunks{job="ledgerkv",cluster="bad",instance="bad1"}', values: 1x30}
+      - {series: 'ledgerkv_damaged_chunks{job="ledgerkv",cluster="good",instance="good1"}', values: 1x3 0x27}
+      - {series: 'ledgerkv_rebuild_due{job="ledgerkv",cluster="bad",instance="bad1"}', values: 0x30}
+      - {series: 'ledgerkv_rebuild_due{job="ledgerkv",cluster="good",instance="good1"}', values: 0x30}
+    alert_rule_test:
+      - alertname: LedgerkvDamageNotRepaired
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {job: ledgerkv, cluster: bad, instance: bad1, severity: critical}
+            exp_annotations: {summary: "The node could not repair a damaged file from a peer."}
+  - interval: 1m
+    input_series:
+      - {series: 'process_open_fds{job="ledgerkv",cluster="bad",instance="bad1"}', values: 900x30}
+      - {series: 'process_open_fds{job="ledgerkv",cluster="good",instance="good1"}', values: 100x30}
+      - {series: 'process_max_fds{job="ledgerkv",cluster="bad",instance="bad1"}', values: 1000x30}
+      - {series: 'process_max_fds{job="ledgerkv",cluster="good",instance="good1"}', values: 1000x30}
+    alert_rule_test:
+      - alertname: LedgerkvDescriptorsLow
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {job: ledgerkv, cluster: bad, instance: bad1, severity: warning}
+            exp_annotations: {summary: "The node uses more than 80% of its file descriptors."}
