@@ -124,28 +124,40 @@ func (m *memtable) sortWrites() []keyWrite {
 	return sorted
 }
 
-// buildScanIndex returns an ordered index of writes that is complete for the
-// keys with prefix. writes is a copy of m.writes no older than in any earlier call.
+// scanWindow is the keys that a scan needs: the lowest keyCount from start on that have prefix.
+type scanWindow struct {
+	prefix, start string
+	keyCount      int
+}
+
+// buildScanIndex returns an ordered index of writes. It is complete for the keys
+// of window, through lastKey unless that is empty. writes is a copy of m.writes
+// no older than in any earlier call.
 //
-// Frequent scans keep scanIndex current. After a pause, filtering by prefix is
-// far cheaper than indexing, unless many keys match.
-func (m *memtable) buildScanIndex(writes *writeList, prefix string) *btree.Map[string, uint32] {
+// Frequent scans keep scanIndex current. After a pause, selecting a short window
+// is far cheaper than indexing.
+func (m *memtable) buildScanIndex(writes *writeList, window scanWindow) (ordered *btree.Map[string, uint32], lastKey string) {
 	m.extendScanIndex(writes, min(writes.count, m.indexedCount+scanIndexStep))
-	var matches []uint32
+	selected := btree.NewMap[string, uint32](scanIndexDegree)
 	for index := m.indexedCount; index < writes.count; index++ {
-		if strings.HasPrefix(writes.getWrite(index).key, prefix) {
-			matches = append(matches, index)
+		key := writes.getWrite(index).key
+		if lastKey != "" && key > lastKey || key < window.start || !strings.HasPrefix(key, window.prefix) {
+			continue
 		}
-		if len(matches) > scanIndexStep {
+		selected.Set(key, index)
+		if selected.Len() > window.keyCount {
+			selected.PopMax()
+			lastKey, _, _ = selected.Max()
+		} else if selected.Len() > scanIndexStep {
 			m.extendScanIndex(writes, writes.count)
-			return m.scanIndex.Copy()
+			return m.scanIndex.Copy(), ""
 		}
 	}
-	extended := m.scanIndex.Copy()
-	for _, index := range matches {
-		extended.Set(writes.getWrite(index).key, index)
+	ordered = m.scanIndex.Copy()
+	for key, index := range selected.Scan {
+		ordered.Set(key, index)
 	}
-	return extended
+	return ordered, lastKey
 }
 
 func (m *memtable) extendScanIndex(writes *writeList, count uint32) {

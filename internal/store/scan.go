@@ -3,7 +3,9 @@ package store
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -13,6 +15,9 @@ import (
 	"hubbard.example/ledgerkv/internal/transaction"
 	"hubbard.example/ledgerkv/ledger"
 )
+
+// errWindowExhausted reports that deletes left too few keys in a scanWindow to fill the page.
+var errWindowExhausted = errors.New("scan window is exhausted")
 
 // ScanItems returns one page of existing keys, in key order and at one version.
 // HasMore is set exactly if another key is in the range. The empty prefix
@@ -28,11 +33,12 @@ func (s *Store) ScanItems(scan transaction.ScanRange) (transaction.Page, error) 
 		start = max(start, string(scan.StartAfter)+"\x00")
 	}
 
-	merged, readAt, err := s.openMergeIterator(scan.Prefix)
-	page := transaction.Page{ReadAt: readAt}
-	if err == nil {
-		merged.seekKey(start)
-		err = cmp.Or(merged.fillPage(&page, scan), merged.disk.Close())
+	// One key beyond the limit decides HasMore.
+	window := scanWindow{prefix: string(scan.Prefix), start: start, keyCount: min(max(scan.Limit, 0), math.MaxInt-1) + 1}
+	page, err := s.readPage(scan, window)
+	if errors.Is(err, errWindowExhausted) {
+		window.keyCount = math.MaxInt
+		page, err = s.readPage(scan, window)
 	}
 	if err != nil {
 		return transaction.Page{}, fmt.Errorf("scan prefix %.64q: %w", scan.Prefix, s.database.checkError(err))
@@ -40,24 +46,39 @@ func (s *Store) ScanItems(scan transaction.ScanRange) (transaction.Page, error) 
 	return page, nil
 }
 
+func (s *Store) readPage(scan transaction.ScanRange, window scanWindow) (transaction.Page, error) {
+	merged, readAt, err := s.openMergeIterator(window)
+	if err != nil {
+		return transaction.Page{}, err
+	}
+	page := transaction.Page{ReadAt: readAt}
+	merged.seekKey(window.start)
+	err = cmp.Or(merged.fillPage(&page, scan), merged.disk.Close())
+	return page, err
+}
+
 // openMergeIterator returns an unpositioned iterator over the state at readAt.
-func (s *Store) openMergeIterator(prefix []byte) (merged mergeIterator, readAt ledger.TransactionID, err error) {
+func (s *Store) openMergeIterator(window scanWindow) (merged mergeIterator, readAt ledger.TransactionID, err error) {
 	s.scanMutex.Lock()
 	defer s.scanMutex.Unlock()
 
 	s.mutex.RLock()
 	memtables := append(slices.Clone(s.frozen), s.active)
 	slices.Reverse(memtables)
-	merged, readAt = mergeIterator{prefix: string(prefix)}, s.applied.LastID
+	merged, readAt = mergeIterator{prefix: window.prefix}, s.applied.LastID
 	for _, table := range memtables {
 		merged.memory = append(merged.memory, memtableCursor{writes: table.writes})
 	}
-	merged.disk, err = s.database.NewIter(&pebble.IterOptions{UpperBound: computePrefixEnd(keyspaceLive.encodeKey(prefix))})
+	merged.disk, err = s.database.NewIter(&pebble.IterOptions{UpperBound: computePrefixEnd(appendRowKey(nil, keyspaceLive, window.prefix))})
 	s.mutex.RUnlock()
 
 	// Indexing can take milliseconds, and must not delay ApplyEntry.
 	for index, table := range memtables {
-		merged.memory[index].MapIter = table.buildScanIndex(&merged.memory[index].writes, merged.prefix).Iter()
+		ordered, lastKey := table.buildScanIndex(&merged.memory[index].writes, window)
+		merged.memory[index].MapIter = ordered.Iter()
+		if lastKey != "" && (merged.lastKey == "" || lastKey < merged.lastKey) {
+			merged.lastKey = lastKey
+		}
 	}
 	return merged, readAt, err
 }
@@ -81,8 +102,10 @@ type memtableCursor struct {
 // mergeIterator yields the newest entry of each key that has the prefix.
 type mergeIterator struct {
 	prefix string
-	memory []memtableCursor // newest first
-	disk   *pebble.Iterator
+	// lastKey, unless empty, is the highest key that every cursor covers.
+	lastKey string
+	memory  []memtableCursor // newest first
+	disk    *pebble.Iterator
 }
 
 func (m *mergeIterator) seekKey(key string) {
@@ -127,6 +150,9 @@ func (m *mergeIterator) readNext() (key []byte, entry transaction.Entry, err err
 func (m *mergeIterator) fillPage(page *transaction.Page, scan transaction.ScanRange) error {
 	for pageBytes := 0; ; {
 		key, entry, err := m.readNext()
+		if err == nil && m.lastKey != "" && (entry.ID.IsZero() || string(key) > m.lastKey) {
+			return errWindowExhausted
+		}
 		if err != nil || entry.ID.IsZero() || len(scan.Prefix) == 0 && transaction.IsSystemKey(key) {
 			return err
 		}
