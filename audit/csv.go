@@ -25,7 +25,7 @@ func appendTransactionCSV(buffer []byte, record *ledger.Record) []byte {
 		buffer = appendTransactionID(buffer, record.ID)
 		buffer = strconv.AppendUint(append(buffer, ','), uint64(record.ID.Term), 10)
 		buffer = strconv.AppendUint(append(buffer, ','), uint64(record.ID.Version), 10)
-		buffer = appendTime(append(buffer, ','), record.Time)
+		buffer = AppendTime(append(buffer, ','), record.Time)
 		buffer = appendCSVCell(append(buffer, ','), record.Principal)
 		buffer = appendCSVCell(append(buffer, ','), record.ClientID)
 		buffer = strconv.AppendUint(append(buffer, ','), record.RequestNumber, 10)

@@ -13,7 +13,8 @@ import (
 // timeLayout is RFC 3339 with a fixed width, so that times sort as text.
 const timeLayout = "2006-01-02T15:04:05.000000Z07:00"
 
-func appendTime(buffer []byte, timestamp ledger.Timestamp) []byte {
+// AppendTime appends a time in the form of every JSON and CSV output.
+func AppendTime(buffer []byte, timestamp ledger.Timestamp) []byte {
 	return time.UnixMicro(int64(timestamp)).UTC().AppendFormat(buffer, timeLayout)
 }
 
@@ -45,7 +46,7 @@ func AppendHistoryJSON(buffer []byte, record *ledger.Record, write *ledger.Write
 
 func appendRecordFields(buffer []byte, record *ledger.Record) []byte {
 	buffer = appendTransactionID(append(buffer, `"transaction_id":"`...), record.ID)
-	buffer = appendTime(append(buffer, `","time":"`...), record.Time)
+	buffer = AppendTime(append(buffer, `","time":"`...), record.Time)
 	buffer = appendJSONField(append(buffer, `",`...), "principal", record.Principal)
 	buffer = appendJSONField(append(buffer, ','), "client_id", record.ClientID)
 	return strconv.AppendUint(append(buffer, `,"request_number":`...), record.RequestNumber, 10)

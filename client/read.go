@@ -82,12 +82,19 @@ func (b *readBody) convertToPage() Page {
 
 // Get returns the value of key, or ErrNotFound.
 func (c *Client) Get(ctx context.Context, key string, consistency ...Consistency) (Item, error) {
+	return c.readKey(ctx, key, "", classLinearizableRead, consistency)
+}
+
+// escapeKey escapes dots too, which keeps a proxy from treating the key as a relative path.
+func escapeKey(key string) string {
+	return strings.ReplaceAll(url.PathEscape(key), ".", "%2E")
+}
+
+func (c *Client) readKey(ctx context.Context, key, query string, class latencyClass, consistency []Consistency) (Item, error) {
 	if err := validateKey(key); err != nil {
 		return Item{}, newError(ErrInvalidRequest, "%v", err)
 	}
-	// Escaped dots keep a proxy from treating the key as a relative path.
-	target := "/v1/kv/" + strings.ReplaceAll(url.PathEscape(key), ".", "%2E")
-	body, failure := c.executeRead(ctx, request{target: target, class: classLinearizableRead}, consistency)
+	body, failure := c.executeRead(ctx, request{target: "/v1/kv/" + escapeKey(key) + query, class: class}, consistency)
 	if failure != nil {
 		return Item{}, failure
 	}
@@ -171,8 +178,7 @@ func (c *Client) ScanAll(ctx context.Context, options ScanOptions, consistency .
 	}
 }
 
-// executeRead applies the consistency level and advances the session token.
-func (c *Client) executeRead(ctx context.Context, r request, consistency []Consistency) (readBody, *Error) {
+func (c *Client) applyConsistency(r *request, consistency []Consistency) {
 	if len(consistency) > 0 && consistency[len(consistency)-1] == Session {
 		token, separator := c.GetSessionToken(), "?"
 		if token.IsZero() {
@@ -186,6 +192,11 @@ func (c *Client) executeRead(ctx context.Context, r request, consistency []Consi
 			r.class = classLocalRead
 		}
 	}
+}
+
+// executeRead applies the consistency level and advances the session token.
+func (c *Client) executeRead(ctx context.Context, r request, consistency []Consistency) (readBody, *Error) {
+	c.applyConsistency(&r, consistency)
 	var body readBody
 	if failure := c.fetchJSON(ctx, r, &body); failure != nil {
 		c.AdvanceSessionToken(failure.ReadAt)

@@ -38,15 +38,26 @@ type Receipt struct {
 type SignedCheckpoint struct {
 	// Note is the signed note.
 	Note string `json:"checkpoint"`
+	// Chain holds the membership changes that lead to the note's signers.
+	Chain []Handover `json:"chain,omitempty"`
 }
 
-// openNote is the only place in which a proof's signatures are verified.
-func (s *SignedCheckpoint) openNote(genesis *Genesis, note []byte) (Checkpoint, error) {
-	verifier, err := NewVerifier(genesis)
+// Open returns the checkpoint if a majority of its voters signed it.
+func (s *SignedCheckpoint) Open(genesis *Genesis) (Checkpoint, error) {
+	verifier, err := NewVerifier(genesis, s.Chain...)
 	if err != nil {
 		return Checkpoint{}, err
 	}
-	return verifier.OpenNote(note)
+	return verifier.OpenNote([]byte(s.Note))
+}
+
+// OpenKeptCheckpoint is SignedCheckpoint.Open for the result of EncodeKeptCheckpoint.
+func OpenKeptCheckpoint(genesis *Genesis, content []byte) (Checkpoint, error) {
+	signedNote, chain, err := DecodeKeptCheckpoint(content)
+	if err != nil {
+		return Checkpoint{}, err
+	}
+	return (&SignedCheckpoint{Note: string(signedNote), Chain: chain}).Open(genesis)
 }
 
 // ParseReceipt parses the JSON form of a receipt. Unknown and duplicate fields
@@ -79,13 +90,13 @@ func checkProofFormatVersion(formatVersion int) error {
 	return nil
 }
 
-// Verify returns the record and the checkpoint that covers it, if a majority of
-// the members of genesis signed that checkpoint. The record aliases r.Record.
+// Verify returns the record and the checkpoint that covers it, if a majority
+// of the ledger's voters signed that checkpoint. The record aliases r.Record.
 func (r *Receipt) Verify(genesis *Genesis) (*Record, Checkpoint, error) {
 	if err := checkProofFormatVersion(r.FormatVersion); err != nil {
 		return nil, Checkpoint{}, err
 	}
-	checkpoint, err := r.openNote(genesis, []byte(r.Note))
+	checkpoint, err := r.Open(genesis)
 	if err != nil {
 		return nil, Checkpoint{}, fmt.Errorf("%w: %w", ErrInvalidReceipt, err)
 	}
@@ -132,17 +143,17 @@ type ConsistencyProof struct {
 	SignedCheckpoint
 }
 
-// Verify returns the proof's checkpoint if it and keptNote are signed by a
-// majority, and its tree starts with every record that keptNote covers.
-func (p *ConsistencyProof) Verify(genesis *Genesis, keptNote []byte) (Checkpoint, error) {
+// Verify returns the proof's checkpoint if it and the kept one are signed by a
+// majority, and its tree starts with every record that the kept one covers.
+func (p *ConsistencyProof) Verify(genesis *Genesis, keptContent []byte) (Checkpoint, error) {
 	if err := checkProofFormatVersion(p.FormatVersion); err != nil {
 		return Checkpoint{}, err
 	}
-	kept, err := p.openNote(genesis, keptNote)
+	kept, err := OpenKeptCheckpoint(genesis, keptContent)
 	if err != nil {
 		return Checkpoint{}, fmt.Errorf("kept checkpoint: %w", err)
 	}
-	current, err := p.openNote(genesis, []byte(p.Note))
+	current, err := p.Open(genesis)
 	if err != nil {
 		return Checkpoint{}, fmt.Errorf("checkpoint of the proof: %w", err)
 	}
@@ -156,14 +167,4 @@ func (p *ConsistencyProof) Verify(genesis *Genesis, keptNote []byte) (Checkpoint
 		return Checkpoint{}, fmt.Errorf("%w: versions 1 to %d were rewritten, or the proof is damaged: %w", ErrInconsistent, kept.Version, describeProofError(err))
 	}
 	return current, nil
-}
-
-// ReadNoteVersion returns the tree size that a checkpoint of genesis states,
-// without verifying it. It selects the consistency proof to request.
-func ReadNoteVersion(genesis *Genesis, note []byte) (Version, error) {
-	checkpoint, err := parseCheckpointText(string(note), genesis.getOrigin())
-	if err != nil {
-		return 0, fmt.Errorf("%w: %w", ErrInvalidCheckpoint, err)
-	}
-	return checkpoint.Version, nil
 }

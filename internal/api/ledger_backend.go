@@ -28,7 +28,7 @@ type LedgerBackend interface {
 	// ProveRecord returns the receipt of a result of ReadRecord, once a checkpoint covers it.
 	ProveRecord(id ledger.TransactionID, body []byte, deadline time.Time) (*ledger.Receipt, error)
 	// ProveConsistency proves that the newest checkpoint extends the tree of
-	// size from. If the checkpoint is below from, the proof has no hashes.
+	// size from. If from is 0 or above the checkpoint, the proof has no hashes.
 	ProveConsistency(from ledger.Version, deadline time.Time) (*ledger.ConsistencyProof, error)
 	// StartWatcher starts after the given ID or, if that is nil, after all that is committed.
 	StartWatcher(prefix []byte, after *ledger.TransactionID, deadline time.Time) (*watch.Watcher, error)

@@ -48,9 +48,6 @@ func checkRecordRights(principal *access.Principal, record *ledger.Record) *apiE
 }
 
 func (s *Server) handleConsistencyProof(e *exchange) *apiError {
-	if e.query.fromVersion == 0 {
-		return newError(codeInvalidRequest, "query parameter %s is required: the tree size of the earlier checkpoint", parameterFrom)
-	}
 	proof, err := s.ledger.ProveConsistency(e.query.fromVersion, e.getDeadline())
 	if err != nil {
 		return s.convertError(err)
@@ -63,8 +60,8 @@ func (s *Server) handleConsistencyProof(e *exchange) *apiError {
 
 func parseTreeSize(text []byte) (ledger.Version, *apiError) {
 	size, err := strconv.ParseUint(string(text), 10, 63)
-	if err != nil || size == 0 {
-		return 0, newError(codeInvalidRequest, ": is %.40q, expected a version from 1", text)
+	if err != nil {
+		return 0, newError(codeInvalidRequest, ": is %.40q, expected the tree size of a checkpoint", text)
 	}
 	return ledger.Version(size), nil
 }

@@ -71,18 +71,12 @@ func newAuditVerifyCommand() *cobra.Command {
 
 func (f auditVerifyFlags) readOptions() (audit.VerifyOptions, error) {
 	options := audit.VerifyOptions{Resume: f.resume}
-	switch {
-	case f.trustPath == "":
-		return options, newUsageError("--trust is required: the trust.json that ledgerkv init wrote")
-	case f.resume && f.checkpointPath == "":
+	var err error
+	if options.Genesis, err = readTrustFile(f.trustPath); err != nil {
+		return options, err
+	}
+	if f.resume && f.checkpointPath == "" {
 		return options, newUsageError("--resume requires --checkpoint")
-	}
-	trust, err := readAuditInput(f.trustPath)
-	if err == nil {
-		options.Genesis, err = ledger.ParseGenesis(trust)
-	}
-	if err != nil {
-		return options, newUsageError("--trust: %w", err)
 	}
 	if f.checkpointPath != "" {
 		if options.Checkpoint, err = readAuditInput(f.checkpointPath); err != nil {
@@ -90,6 +84,21 @@ func (f auditVerifyFlags) readOptions() (audit.VerifyOptions, error) {
 		}
 	}
 	return options, nil
+}
+
+// readTrustFile reads the file of --trust. Its errors are usage errors.
+func readTrustFile(path string) (genesis *ledger.Genesis, err error) {
+	if path == "" {
+		return nil, newUsageError("--trust is required: the trust.json that ledgerkv init wrote")
+	}
+	trust, err := readAuditInput(path)
+	if err == nil {
+		genesis, err = ledger.ParseGenesis(trust)
+	}
+	if err != nil {
+		return nil, newUsageError("--trust: %w", err)
+	}
+	return genesis, nil
 }
 
 // readAuditInput returns non-nil content, also for an empty file.

@@ -17,13 +17,21 @@ func newGetCommand() *cobra.Command {
 terminal, control characters are escaped. A missing key exits with status 1.`,
 		Example: `  ledgerkv get container/MSCU1234566
   ledgerkv get manifest/9 > manifest.pdf
-  ledgerkv get container/MSCU1234566 --json`,
+  ledgerkv get container/MSCU1234566 --as-of 3.1052 --json`,
 		Args: cobra.ExactArgs(1),
 	}
 	flags, session := addClientFlags(command, defaultRequestTimeout), addSessionFlag(command)
+	var asOf transactionIDFlag
+	command.Flags().Var(&asOf, "as-of", "read the value that the key had after this transaction")
+	command.MarkFlagsMutuallyExclusive("as-of", "min-transaction-id")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		return flags.runWithClient(command, func(connection *client.Client, printer *resultPrinter) error {
-			item, err := connection.Get(command.Context(), arguments[0], session.selectConsistency(connection))
+		return flags.runWithClient(command, func(connection *client.Client, printer *resultPrinter) (err error) {
+			var item client.Item
+			if command.Flags().Changed("as-of") {
+				item, err = connection.GetAsOf(command.Context(), arguments[0], asOf.TransactionID)
+			} else {
+				item, err = connection.Get(command.Context(), arguments[0], session.selectConsistency(connection))
+			}
 			if err == nil {
 				printer.printValue(item)
 			}

@@ -44,6 +44,7 @@ func newRootCommand() *cobra.Command {
 	}
 	root.AddCommand(newDevCommand(), newInitCommand(), newServeCommand(), newForceRejoinCommand())
 	root.AddCommand(newGetCommand(), newPutCommand(), newDeleteCommand(), newScanCommand(), newTxnCommand(), newImportCommand(), newStatusCommand())
+	root.AddCommand(newHistoryCommand(), newWatchCommand(), newReceiptCommand(), newCheckpointCommand())
 	root.AddCommand(newAuditCommand())
 	root.AddCommand(newBenchCommand())
 	root.AddCommand(newChaosCommand())

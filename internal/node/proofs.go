@@ -73,7 +73,7 @@ func (s *ledgerService) ProveConsistency(from ledger.Version, deadline time.Time
 	}
 	checkpoint, signed := current.getSignedCheckpoint()
 	proof := &ledger.ConsistencyProof{FormatVersion: ledger.ProofFormatVersion, FromVersion: from, Hashes: [][]byte{}, SignedCheckpoint: signed}
-	if from >= checkpoint.Version {
+	if from == 0 || from >= checkpoint.Version {
 		return proof, nil
 	}
 	return proof, s.readChunksBy(current, deadline, func(chunks *chunkstore.Store) (err error) {

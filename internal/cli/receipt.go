@@ -1,0 +1,145 @@
+package cli
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"hubbard.example/ledgerkv/audit"
+	"hubbard.example/ledgerkv/client"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+var recordKindNames = map[ledger.RecordKind]string{
+	ledger.KindGenesis: "genesis", ledger.KindTransaction: "transaction", ledger.KindSnapshot: "snapshot",
+	ledger.KindCheckpoint: "checkpoint", ledger.KindMembership: "membership",
+}
+
+func newReceiptCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "receipt COMMAND",
+		Short: "Get and verify the proof that a transaction is committed",
+		Args:  cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error {
+			return newUsageError("missing subcommand: expected get or verify")
+		},
+	}
+	command.AddCommand(newReceiptGetCommand(), newReceiptVerifyCommand())
+	return command
+}
+
+func newReceiptGetCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "get TRANSACTION_ID",
+		Short: "Print the receipt of a committed transaction, as JSON",
+		Long: `Print the receipt of a committed transaction: its whole record, a Merkle inclusion
+proof and a checkpoint that a majority of the nodes signed.`,
+		Example: "  ledgerkv receipt get 3.1052 > receipt.json",
+		Args:    cobra.ExactArgs(1),
+	}
+	flags := addClientFlags(command, defaultRequestTimeout)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		id, err := ledger.ParseTransactionID(arguments[0])
+		if err != nil {
+			return usageError{err}
+		}
+		return flags.runWithClient(command, func(connection *client.Client, printer *resultPrinter) error {
+			receipt, err := connection.GetReceipt(command.Context(), id)
+			if err == nil {
+				printer.printJSON(receipt)
+			}
+			return err
+		})
+	}
+	return command
+}
+
+func newReceiptVerifyCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "verify FILE --trust FILE",
+		Short: "Verify a receipt offline and print what it proves",
+		Long:  `Verify a receipt with only trust.json, and print its record. "-" reads standard input.`,
+		Example: `  ledgerkv receipt verify receipt.json --trust trust.json
+  ledgerkv receipt get 3.1052 | ledgerkv receipt verify - --trust trust.json --json`,
+		Args: cobra.ExactArgs(1),
+	}
+	trustPath := command.Flags().String("trust", "", "the cluster's trust.json `file`")
+	outputJSON := command.Flags().Bool("json", false, "print the result as JSON")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		genesis, err := readTrustFile(*trustPath)
+		if err != nil {
+			return err
+		}
+		content, err := readReceiptFile(arguments[0], command.InOrStdin())
+		if err != nil {
+			return usageError{err}
+		}
+		printer := newResultPrinter(command.OutOrStdout(), *outputJSON)
+		return printer.finishOutput(printer.reportProofFailure(printer.verifyReceipt(genesis, content)))
+	}
+	return command
+}
+
+// readReceiptFile reads one byte more than ledger.ParseReceipt accepts, at most.
+func readReceiptFile(path string, stdin io.Reader) ([]byte, error) {
+	if path == "-" {
+		return io.ReadAll(io.LimitReader(stdin, ledger.MaxReceiptBytes+1))
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	content, err := readReceiptFile("-", file)
+	return content, errors.Join(err, file.Close())
+}
+
+// reportProofFailure returns err in a form that is safe to display, since it can quote the proof.
+func (p *resultPrinter) reportProofFailure(err error) error {
+	if err == nil {
+		return nil
+	}
+	err = errors.New(escapeControlCharacters(err.Error(), ""))
+	if p.json {
+		return printAuditFailureJSON(p, err)
+	}
+	return err
+}
+
+// verifyReceipt prints only what the proof covers.
+func (p *resultPrinter) verifyReceipt(genesis *ledger.Genesis, content []byte) error {
+	receipt, err := ledger.ParseReceipt(content)
+	if err != nil {
+		return err
+	}
+	record, checkpoint, err := receipt.Verify(genesis)
+	if err != nil {
+		return err
+	}
+	kind, isTransaction := recordKindNames[record.Kind], record.Kind == ledger.KindTransaction
+	if p.json {
+		result := struct {
+			verifiedCheckpoint
+			TransactionID ledger.TransactionID `json:"transaction_id"`
+			Kind          string               `json:"kind"`
+			Transaction   json.RawMessage      `json:"transaction,omitempty"`
+		}{verifiedCheckpoint: newVerifiedCheckpoint(genesis, checkpoint), TransactionID: record.ID, Kind: kind}
+		if isTransaction {
+			result.Transaction = audit.AppendTransactionJSON(nil, record)
+		}
+		p.printJSON(result)
+		return nil
+	}
+	fmt.Fprintf(p, "ok: %s %s is committed in ledger %s (%s)\nsigned by a majority through version %d\ntime: %s\n",
+		kind, record.ID, genesis.Name, genesis.LedgerID, checkpoint.Version, audit.AppendTime(nil, record.Time))
+	if isTransaction {
+		fmt.Fprintf(p, "principal: %s\nclient ID: %s\nrequest number: %d\n", quoteOptionalField(record.Principal), quoteOptionalField(record.ClientID), record.RequestNumber)
+	}
+	for _, write := range record.Writes {
+		fmt.Fprintln(p, formatWrite(write))
+	}
+	return nil
+}
