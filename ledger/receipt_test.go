@@ -81,7 +81,7 @@ func TestReceiptProvesOnlyItsRecord(t *testing.T) {
 	}
 	for message, encoded := range map[string][]byte{
 		"signed by 1 of 3":      l.encodeReceipt(t, 2),
-		"no verifiable":         newProvingLedger(t, 2, "held by A").encodeReceipt(t, 1, 3),
+		"expected origin":       newProvingLedger(t, 2, "held by A").encodeReceipt(t, 1, 3),
 		"but the record is 2.5": replaceText(`"2.5"`, `"3.5"`),
 		"is not version 6":      replaceText(`"2.5"`, `"2.6"`),
 		"is not version 0":      replaceText(`"2.5"`, `"2.0"`),
