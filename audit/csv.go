@@ -29,7 +29,10 @@ func appendTransactionCSV(buffer []byte, record *ledger.Record) []byte {
 		buffer = appendCSVCell(append(buffer, ','), record.Principal)
 		buffer = appendCSVCell(append(buffer, ','), record.ClientID)
 		buffer = strconv.AppendUint(append(buffer, ','), record.RequestNumber, 10)
-		switch {
+		switch name, isSystem := cutSystemPrefix(write.Key); {
+		case isSystem && !write.Delete && isCSVText(write.Value):
+			buffer = appendCSVCell(append(buffer, ",put_system,"...), name)
+			buffer = append(appendCSVText(append(buffer, ','), write.Value), ',')
 		case write.Delete:
 			buffer = append(appendCSVCell(append(buffer, ",delete,"...), write.Key), ",,"...)
 		case isCSVText(write.Value):

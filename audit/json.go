@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"bytes"
 	"encoding/base64"
 	"strconv"
 	"time"
@@ -31,7 +32,7 @@ func AppendTransactionJSON(buffer []byte, record *ledger.Record) []byte {
 		if index > 0 {
 			buffer = append(buffer, ',')
 		}
-		buffer = appendJSONField(append(buffer, '{'), "key", write.Key)
+		buffer = appendKeyField(append(buffer, '{'), write.Key)
 		buffer = append(appendValueField(append(buffer, ','), write), '}')
 	}
 	return append(buffer, "]}\n"...)
@@ -52,6 +53,20 @@ func appendRecordFields(buffer []byte, record *ledger.Record) []byte {
 	return strconv.AppendUint(append(buffer, `,"request_number":`...), record.RequestNumber, 10)
 }
 
+// appendKeyField names a system key "system_key" and omits its first byte.
+func appendKeyField(buffer, key []byte) []byte {
+	if name, isSystem := cutSystemPrefix(key); isSystem {
+		return appendJSONField(buffer, "system_key", name)
+	}
+	return appendJSONField(buffer, "key", key)
+}
+
+// cutSystemPrefix reports whether key is the prefix followed by text.
+func cutSystemPrefix(key []byte) (name []byte, isSystem bool) {
+	name, isSystem = bytes.CutPrefix(key, []byte(ledger.SystemKeyPrefix))
+	return name, isSystem && len(name) > 0 && utf8.Valid(name)
+}
+
 func appendValueField(buffer []byte, write *ledger.Write) []byte {
 	if write.Delete {
 		return append(buffer, `"delete":true`...)
@@ -62,7 +77,7 @@ func appendValueField(buffer []byte, write *ledger.Write) []byte {
 // AppendJSON appends the entry as a JSON object with the fields key, value (or
 // value_base64) and transaction_id, as in a scan response.
 func (e *Entry) AppendJSON(buffer []byte) []byte {
-	buffer = appendJSONField(append(buffer, '{'), "key", e.Key)
+	buffer = appendKeyField(append(buffer, '{'), e.Key)
 	buffer = appendJSONField(append(buffer, ','), "value", e.Value)
 	buffer = appendTransactionID(append(buffer, `,"transaction_id":"`...), e.TransactionID)
 	return append(buffer, `"}`...)

@@ -83,7 +83,7 @@ func (e *Error) Error() string {
 	if e.Outcome != "" {
 		details = append(details, "outcome="+string(e.Outcome))
 	}
-	if e.Outcome == OutcomeUnknown {
+	if e.Outcome == OutcomeUnknown && e.RequestID.Number != 0 {
 		details = append(details, fmt.Sprintf("client_id=%q request_number=%d", e.RequestID.ClientID, e.RequestID.Number))
 	}
 	if len(details) == 0 {

@@ -11,12 +11,8 @@ import (
 // MaxPrincipalCount bounds the names, revoked ones included, that every node keeps in memory.
 const MaxPrincipalCount = 100_000
 
-var (
-	// ErrNotManaged means that a record has a grant outside the prefixes on which the caller has Admin.
-	ErrNotManaged = errors.New("not managed by this principal")
-	// ErrConflict means that a change contradicts the current principals.
-	ErrConflict = errors.New("conflict")
-)
+// ErrNotManaged means that a record has a grant outside the prefixes on which the caller has Admin.
+var ErrNotManaged = errors.New("not managed by this principal")
 
 // CanManage reports whether the principal may see and change record: it has
 // Admin on the prefix of each grant, or on every key if there is no grant.
@@ -52,15 +48,15 @@ func (t *Table) PlanChange(caller, previous *Principal, record *Record) (transac
 func (t *Table) checkChangeLocked(caller, previous *Principal, record *Record) error {
 	switch {
 	case previous != nil && previous.Revoked:
-		return fmt.Errorf("%w: principal %q was revoked by transaction %s, and a name is never issued again", ErrConflict, record.Name, previous.ID)
+		return fmt.Errorf("principal %q was revoked by transaction %s, and a name is never issued again", record.Name, previous.ID)
 	case previous != nil && !caller.CanManage(&previous.Record), !record.Revoked && !caller.CanManage(record):
 		return fmt.Errorf("principal %q is %w: %q needs admin on the prefix of each of its grants", record.Name, ErrNotManaged, caller.Name)
 	case previous == nil && len(t.byName) >= MaxPrincipalCount:
-		return fmt.Errorf("%w: the cluster has %d principals, which is the limit", ErrConflict, len(t.byName))
+		return fmt.Errorf("the cluster has %d principals, which is the limit", len(t.byName))
 	}
 	for index, credential := range record.Credentials {
 		if holder := t.byCredential[credential]; holder != nil && holder.Name != record.Name {
-			return fmt.Errorf("%w: credentials[%d] belongs to another principal", ErrConflict, index)
+			return fmt.Errorf("credentials[%d] belongs to another principal", index)
 		}
 	}
 	if previous == nil || !previous.allowsPrefix(Admin, "") || record.allowsPrefix(Admin, "") {
@@ -71,7 +67,7 @@ func (t *Table) checkChangeLocked(caller, previous *Principal, record *Record) e
 			return nil
 		}
 	}
-	return fmt.Errorf("%w: %q is the last principal with admin on every key; add another first", ErrConflict, record.Name)
+	return fmt.Errorf("%q is the last principal with admin on every key; add another first", record.Name)
 }
 
 // PlanFirstRecord returns the transaction that enters the first admin into the

@@ -61,15 +61,17 @@ func (s *Server) authorizeRoute(e *exchange) *apiError {
 	if failure := s.authenticateRequest(e); failure != nil || needs.scope == scopeLocal {
 		return failure
 	}
-	return s.authorizeWith(e, func(principal *access.Principal) *apiError {
-		switch {
-		case needs.scope == scopeAllKeys && !principal.Allows(needs.rights, nil):
-			return newError(codePermissionDenied, "principal %q lacks the right %v on every key", principal.Name, needs.rights)
-		case !principal.HasRight(needs.rights):
-			return newError(codePermissionDenied, "principal %q lacks the right %v", principal.Name, needs.rights)
-		}
-		return nil
-	})
+	return s.authorizeWith(e, needs.checkPrincipal)
+}
+
+func (r requirement) checkPrincipal(principal *access.Principal) *apiError {
+	switch {
+	case r.scope == scopeAllKeys && !principal.Allows(r.rights, nil):
+		return newError(codePermissionDenied, "principal %q lacks the right %v on every key", principal.Name, r.rights)
+	case !principal.HasRight(r.rights):
+		return newError(codePermissionDenied, "principal %q lacks the right %v", principal.Name, r.rights)
+	}
+	return nil
 }
 
 // authorizeWith returns the result of check. Before it returns a refusal, it

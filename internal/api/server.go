@@ -31,6 +31,8 @@ type Server struct {
 	metrics      *serverMetrics
 	routes       []*route
 	httpServer   *fasthttp.Server
+	// principalChangeSlot is a semaphore of one.
+	principalChangeSlot chan struct{}
 	// shutdownContext is canceled when Shutdown starts.
 	shutdownContext context.Context
 	startShutdown   context.CancelFunc
@@ -57,6 +59,7 @@ func newServerWithLimits(options Options, limits serverLimits) *Server {
 		limits:       limits,
 		budget:       memoryBudget{limitBytes: limits.bodyBudgetBytes},
 	}
+	s.principalChangeSlot = make(chan struct{}, 1)
 	s.shutdownContext, s.startShutdown = context.WithCancel(context.Background())
 	s.httpServer = &fasthttp.Server{
 		Handler:       s.handleRequest,

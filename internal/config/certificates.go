@@ -14,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"hubbard.example/ledgerkv/client"
 	"hubbard.example/ledgerkv/internal/access"
 	"hubbard.example/ledgerkv/internal/durable"
 	"hubbard.example/ledgerkv/internal/pki"
@@ -63,8 +64,8 @@ func writeClusterSecrets(directory string, options ClusterOptions, genesis *ledg
 	if err != nil {
 		return err
 	}
-	token, credential := GenerateToken()
-	admin := access.Record{Name: cmp.Or(options.AdminName, defaultAdminName), Grants: []access.Grant{{Rights: access.AllRights}}, Credentials: []access.Credential{credential}}
+	token, credential := client.GenerateToken()
+	admin := access.Record{Name: cmp.Or(options.AdminName, defaultAdminName), Grants: []access.Grant{{Rights: access.AllRights}}, Credentials: []access.Credential{access.Credential(credential)}}
 	if err := admin.Validate(); err != nil {
 		return fmt.Errorf("first admin: %w", err)
 	}

@@ -1,8 +1,6 @@
 package config
 
 import (
-	"crypto/rand"
-	"encoding/base64"
 	"errors"
 	"fmt"
 	"os"
@@ -12,7 +10,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"hubbard.example/ledgerkv/client"
-	"hubbard.example/ledgerkv/internal/access"
 	"hubbard.example/ledgerkv/internal/durable"
 	"hubbard.example/ledgerkv/internal/pki"
 )
@@ -24,14 +21,6 @@ type Credentials struct {
 	Endpoints []string
 	Token     string
 	KeyPair   pki.KeyPair
-}
-
-// GenerateToken returns a bearer token of 256 random bits. Its prefix lets secret scanners find it.
-func GenerateToken() (string, access.Credential) {
-	var secret [32]byte
-	_, _ = rand.Read(secret[:]) // It never fails.
-	token := "lkv_" + base64.RawURLEncoding.EncodeToString(secret[:])
-	return token, access.Credential{TokenSHA256: access.ComputeHash([]byte(token))}
 }
 
 // WriteCredentials creates directory, which only its owner can read. It must not exist.

@@ -115,10 +115,14 @@ func (a *Authority) IssueNodeCertificate(ledgerID string, id ledger.NodeID, host
 	return createKeyPair(template, validity, a)
 }
 
-// IssueClientCertificate signs a new key for a client. With a nil Authority the
-// certificate is self-signed, which suffices for a principal that names its hash.
+// IssueClientCertificate signs a new key for a client.
 func (a *Authority) IssueClientCertificate(commonName string, validity time.Duration) (KeyPair, error) {
 	return createKeyPair(newLeafTemplate(commonName, x509.ExtKeyUsageClientAuth), validity, a)
+}
+
+// CreateSelfSignedClientCertificate needs no CA key. It suits a principal that names the certificate's hash.
+func CreateSelfSignedClientCertificate(commonName string, validity time.Duration) (KeyPair, error) {
+	return createKeyPair(newLeafTemplate(commonName, x509.ExtKeyUsageClientAuth), validity, nil)
 }
 
 func newLeafTemplate(commonName string, usages ...x509.ExtKeyUsage) *x509.Certificate {

@@ -70,6 +70,12 @@ func ReadCertificates(path string) ([]*x509.Certificate, error) {
 	return certificates, nil
 }
 
+// ReadAuthorityFile returns a PEM file's certificates, without any key that it also holds.
+func ReadAuthorityFile(path string) ([]byte, error) {
+	certificates, err := ReadCertificates(path)
+	return (&Authority{certificates: certificates}).EncodeCertificates(), err
+}
+
 func parseCertificates(content []byte) (certificates []*x509.Certificate, err error) {
 	for block, remainder := pem.Decode(content); block != nil; block, remainder = pem.Decode(remainder) {
 		if block.Type != certificateBlockType {

@@ -1,8 +1,9 @@
 package transaction
 
-// SystemKeyPrefix begins the keys that hold the cluster's own records. The byte
-// never occurs in UTF-8, so no client can name such a key, and they sort last.
-const SystemKeyPrefix = "\xff"
+import "hubbard.example/ledgerkv/ledger"
+
+// SystemKeyPrefix sorts after every client's key.
+const SystemKeyPrefix = ledger.SystemKeyPrefix
 
 // PrincipalKeyPrefix, followed by a name, is the key of that principal's record.
 const PrincipalKeyPrefix = SystemKeyPrefix + "principal/"

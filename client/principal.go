@@ -1,0 +1,137 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/x509"
+	"encoding/base64"
+	"encoding/hex"
+	"net/http"
+	"net/url"
+
+	"github.com/go-json-experiment/json"
+)
+
+// ErrPrincipalConflict is a change that contradicts the current principals.
+const ErrPrincipalConflict Code = "principal_conflict"
+
+const principalsPath = "/v1/principals"
+
+// Right is something that a principal may do with keys. No right implies another.
+type Right string
+
+// The rights.
+const (
+	RightRead  Right = "read"
+	RightWrite Right = "write"
+	RightAudit Right = "audit"
+	RightAdmin Right = "admin"
+)
+
+// Grant gives rights on the keys that begin with Prefix.
+type Grant struct {
+	Prefix string  `json:"prefix"`
+	Rights []Right `json:"rights"`
+}
+
+// Credential identifies what a client presents, without any secret. Exactly one field is set.
+type Credential struct {
+	TokenSHA256       string `json:"token_sha256,omitempty"`
+	CertificateSHA256 string `json:"certificate_sha256,omitempty"`
+	// CommonName matches every client certificate with this subject common name that the cluster's CA signed.
+	CommonName string `json:"common_name,omitempty"`
+}
+
+// GenerateToken returns a bearer token of 256 random bits, and its Credential.
+// The token's prefix lets secret scanners find it.
+func GenerateToken() (string, Credential) {
+	var secret [32]byte
+	_, _ = rand.Read(secret[:]) // It never fails.
+	token := "lkv_" + base64.RawURLEncoding.EncodeToString(secret[:])
+	hash := sha256.Sum256([]byte(token))
+	return token, Credential{TokenSHA256: hex.EncodeToString(hash[:])}
+}
+
+// NewCertificateCredential returns the Credential that accepts exactly certificate, whoever signed it.
+func NewCertificateCredential(certificate *x509.Certificate) Credential {
+	hash := sha256.Sum256(certificate.Raw)
+	return Credential{CertificateSHA256: hex.EncodeToString(hash[:])}
+}
+
+// Principal is a party that may use the cluster.
+type Principal struct {
+	Name        string       `json:"name"`
+	Grants      []Grant      `json:"grants"`
+	Credentials []Credential `json:"credentials"`
+	Revoked     bool         `json:"revoked"`
+	// TransactionID is the last change.
+	TransactionID TransactionID `json:"transaction_id,omitzero"`
+}
+
+// GetOwnPrincipal returns the principal of this client's credential, as one node knows it.
+func (c *Client) GetOwnPrincipal(ctx context.Context) (Principal, error) {
+	return c.fetchPrincipal(ctx, request{target: "/v1/whoami", class: classLocalRead})
+}
+
+// GetPrincipal returns a principal that the caller manages, or ErrNotFound.
+func (c *Client) GetPrincipal(ctx context.Context, name string) (Principal, error) {
+	return c.fetchPrincipal(ctx, request{target: principalsPath + "/" + url.PathEscape(name), class: classLinearizableRead})
+}
+
+func (c *Client) fetchPrincipal(ctx context.Context, r request) (Principal, error) {
+	var principal Principal
+	if failure := c.fetchJSON(ctx, r, &principal); failure != nil {
+		return Principal{}, failure
+	}
+	return principal, nil
+}
+
+// ListPrincipals returns the principals that the caller manages, in order of name.
+func (c *Client) ListPrincipals(ctx context.Context) ([]Principal, error) {
+	var principals []Principal
+	for startAfter := ""; ; startAfter = principals[len(principals)-1].Name {
+		var page struct {
+			Items   []Principal `json:"items"`
+			HasMore bool        `json:"has_more"`
+		}
+		target := principalsPath + "?limit=1000&start_after=" + url.QueryEscape(startAfter)
+		if failure := c.fetchJSON(ctx, request{target: target, class: classBulk}, &page); failure != nil {
+			return nil, failure
+		}
+		if principals = append(principals, page.Items...); !page.HasMore || len(page.Items) == 0 {
+			return principals, nil
+		}
+	}
+}
+
+// PutPrincipal adds principal or, if its TransactionID is set, replaces that
+// version of it. The call may be repeated. Any other existing version gives ErrPrincipalConflict.
+func (c *Client) PutPrincipal(ctx context.Context, principal Principal) (TransactionID, error) {
+	body, err := json.Marshal(principal)
+	if err != nil {
+		return TransactionID{}, newError(ErrInvalidRequest, "encode principal: %v", err).attributeToWrite(RequestID{}, false)
+	}
+	return c.changePrincipal(ctx, principal.Name, request{method: http.MethodPut, contentType: contentTypeJSON, body: body})
+}
+
+// RevokePrincipal ends a principal's access for good. The call may be repeated.
+func (c *Client) RevokePrincipal(ctx context.Context, name string) (TransactionID, error) {
+	return c.changePrincipal(ctx, name, request{method: http.MethodDelete})
+}
+
+func (c *Client) changePrincipal(ctx context.Context, name string, r request) (TransactionID, error) {
+	r.target, r.class, r.deadline = principalsPath+"/"+url.PathEscape(name), classBulk, c.getDeadline(ctx)
+	result := c.executeRequest(ctx, r)
+	var body resultBody
+	if result.failure == nil {
+		result.failure = decodeBody(result.body, &body)
+	}
+	if result.failure == nil {
+		result.failure = c.acceptResult(body, StatusCommitted)
+	}
+	if result.failure != nil {
+		return TransactionID{}, result.failure.attributeToWrite(RequestID{}, result.maybeSubmitted)
+	}
+	return body.TransactionID, nil
+}

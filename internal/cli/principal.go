@@ -1,0 +1,253 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"hubbard.example/ledgerkv/client"
+	"hubbard.example/ledgerkv/internal/access"
+)
+
+func newPrincipalCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "principal",
+		Short: "Issue, list, change and revoke access",
+		Long: `Issue, list, change and revoke access on a running cluster.
+
+Each change is a ledger record that holds no secret. All commands but whoami
+need the right admin, which DIR/admin from init has.`,
+		Args: cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error { return newUsageError("expected a command") },
+	}
+	command.AddCommand(newPrincipalAddCommand(), newPrincipalListCommand(), newPrincipalUpdateCommand(),
+		newPrincipalRotateCommand(), newPrincipalRevokeCommand(), newPrincipalWhoamiCommand())
+	return command
+}
+
+// grantsFlag collects values of the form RIGHT[,RIGHT...][:PREFIX].
+type grantsFlag []client.Grant
+
+func (f *grantsFlag) Set(text string) error {
+	names, prefix, _ := strings.Cut(text, ":")
+	rights, err := access.ParseRights(strings.Split(names, ","))
+	if err != nil {
+		return err
+	}
+	if strings.HasSuffix(prefix, "*") {
+		return fmt.Errorf("prefix %.80q ends in *, but a prefix has no wildcards", prefix)
+	}
+	grant := client.Grant{Prefix: prefix}
+	for _, name := range rights.GetNames() {
+		grant.Rights = append(grant.Rights, client.Right(name))
+	}
+	*f = append(*f, grant)
+	return nil
+}
+
+func (f *grantsFlag) Type() string { return "RIGHTS[:PREFIX]" }
+
+func (f *grantsFlag) String() string {
+	var texts []string
+	for _, grant := range *f {
+		text := strings.ReplaceAll(joinChoices(grant.Rights), " ", "")
+		if strings.Contains(grant.Prefix, " ") {
+			text += ":" + strconv.QuoteToGraphic(grant.Prefix)
+		} else if grant.Prefix != "" {
+			text += ":" + quoteField(grant.Prefix)
+		}
+		texts = append(texts, text)
+	}
+	return strings.Join(texts, " ")
+}
+
+func addGrantsFlag(command *cobra.Command) *grantsFlag {
+	grants := &grantsFlag{}
+	command.Flags().Var(grants, "grant", "some of read,write,audit,admin on the keys that begin with PREFIX, or on every key; repeatable")
+	return grants
+}
+
+// checkPrincipalName is the Args of a command that takes NAME.
+func checkPrincipalName(command *cobra.Command, arguments []string) error {
+	if err := cobra.ExactArgs(1)(command, arguments); err != nil {
+		return err
+	}
+	return access.CheckName(arguments[0])
+}
+
+func newPrincipalAddCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "add NAME [--grant RIGHTS[:PREFIX] ...] [--output-dir DIR]",
+		Short: "Add a principal and issue its credential",
+		Long: `Add a principal and issue its credential: a bearer token, unless a flag selects a
+certificate. The secret is created here and only its hash is sent to the cluster.
+
+A condition needs read on its key. A principal without grants can see only the
+status and the metrics.`,
+		Example: `  ledgerkv principal add gate-17 --grant read,write:container/ --grant write:event/ --output-dir gate-17
+  ledgerkv principal add auditor --grant audit --certificate --output-dir auditor
+  ledgerkv principal add prometheus > prometheus.token`,
+		Args: checkPrincipalName,
+	}
+	flags, grants, issuer := addClientFlags(command, defaultRequestTimeout), addGrantsFlag(command), addIssueFlags(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		return flags.runWithClient(command, func(connection *client.Client, printer *resultPrinter) error {
+			return issuer.issueCredential(command, flags, connection, printer, client.Principal{Name: arguments[0], Grants: *grants})
+		})
+	}
+	return command
+}
+
+func newPrincipalRotateCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "rotate NAME [--keep-current] [--output-dir DIR]",
+		Short: "Replace a principal's credential",
+		Long: `Replace a principal's credential. Its name, grants and request IDs stay.
+
+To rotate without an interruption, use --keep-current, deploy the new credential,
+and then run "principal update NAME --drop-old-credentials".`,
+		Example: "  ledgerkv principal rotate gate-17 --output-dir gate-17-new",
+		Args:    checkPrincipalName,
+	}
+	flags, issuer := addClientFlags(command, defaultRequestTimeout), addIssueFlags(command)
+	keepsCurrent := command.Flags().Bool("keep-current", false, "keep the current credentials valid as well")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		return flags.runWithClient(command, func(connection *client.Client, printer *resultPrinter) error {
+			principal, err := getActivePrincipal(command, connection, arguments[0])
+			if err != nil {
+				return err
+			}
+			if !*keepsCurrent {
+				principal.Credentials = nil
+			}
+			return issuer.issueCredential(command, flags, connection, printer, principal)
+		})
+	}
+	return command
+}
+
+func getActivePrincipal(command *cobra.Command, connection *client.Client, name string) (client.Principal, error) {
+	principal, err := connection.GetPrincipal(command.Context(), name)
+	if err == nil && principal.Revoked {
+		err = fmt.Errorf("principal %q was revoked by transaction %s, and a name is never issued again", name, principal.TransactionID)
+	}
+	return principal, err
+}
+
+func newPrincipalUpdateCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "update NAME [--grant RIGHTS[:PREFIX] ...] [--drop-old-credentials]",
+		Short:   "Replace a principal's grants, or end a rotation",
+		Example: "  ledgerkv principal update gate-17 --grant read:container/",
+		Args:    checkPrincipalName,
+	}
+	flags, grants := addClientFlags(command, defaultRequestTimeout), addGrantsFlag(command)
+	dropsGrants := command.Flags().Bool("drop-grants", false, "remove every grant, which suspends the principal")
+	dropsCredentials := command.Flags().Bool("drop-old-credentials", false, "keep only the newest credential")
+	command.MarkFlagsOneRequired("grant", "drop-grants", "drop-old-credentials")
+	command.MarkFlagsMutuallyExclusive("grant", "drop-grants")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		return flags.runWithClient(command, func(connection *client.Client, printer *resultPrinter) error {
+			principal, err := getActivePrincipal(command, connection, arguments[0])
+			if err != nil {
+				return err
+			}
+			if len(*grants) > 0 || *dropsGrants {
+				principal.Grants = *grants
+			}
+			if *dropsCredentials {
+				principal.Credentials = principal.Credentials[max(len(principal.Credentials)-1, 0):]
+			}
+			id, err := connection.PutPrincipal(command.Context(), principal)
+			return printer.printCommit(client.Result{TransactionID: id}, err)
+		})
+	}
+	return command
+}
+
+func newPrincipalRevokeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "revoke NAME",
+		Short: "End a principal's access for good",
+		Long: `End a principal's access for good. No write of it follows the revocation in the
+ledger, and its name is never issued again. To replace a lost secret, use rotate.`,
+		Example: "  ledgerkv principal revoke gate-17",
+		Args:    checkPrincipalName,
+	}
+	flags := addClientFlags(command, defaultRequestTimeout)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		return flags.runWithClient(command, func(connection *client.Client, printer *resultPrinter) error {
+			id, err := connection.RevokePrincipal(command.Context(), arguments[0])
+			return printer.printCommit(client.Result{TransactionID: id}, err)
+		})
+	}
+	return command
+}
+
+func newPrincipalListCommand() *cobra.Command {
+	command := &cobra.Command{Use: "list", Short: "List the principals that you manage", Args: cobra.NoArgs}
+	flags := addClientFlags(command, defaultRequestTimeout)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		return flags.runWithClient(command, func(connection *client.Client, printer *resultPrinter) error {
+			principals, err := connection.ListPrincipals(command.Context())
+			if err != nil {
+				return err
+			}
+			return printer.printPrincipals(principals...)
+		})
+	}
+	return command
+}
+
+func newPrincipalWhoamiCommand() *cobra.Command {
+	command := &cobra.Command{Use: "whoami", Short: "Show the principal of your credential", Args: cobra.NoArgs}
+	flags := addClientFlags(command, defaultRequestTimeout)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		return flags.runWithClient(command, func(connection *client.Client, printer *resultPrinter) error {
+			principal, err := connection.GetOwnPrincipal(command.Context())
+			if err != nil {
+				return err
+			}
+			return printer.printPrincipals(principal)
+		})
+	}
+	return command
+}
+
+func (p *resultPrinter) printPrincipals(principals ...client.Principal) error {
+	if p.json {
+		for _, principal := range principals {
+			p.printJSON(principal)
+		}
+		return nil
+	}
+	table := tabwriter.NewWriter(p, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "NAME\tCHANGED\tCREDENTIALS\tGRANTS")
+	for _, principal := range principals {
+		var credentials []string
+		for _, credential := range principal.Credentials {
+			credentials = append(credentials, describeCredential(credential))
+		}
+		if principal.Revoked {
+			credentials = []string{"revoked"}
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", cmp.Or(quoteField(principal.Name), "-"), principal.TransactionID,
+			cmp.Or(strings.Join(credentials, " "), "-"), cmp.Or((*grantsFlag)(&principal.Grants).String(), "-"))
+	}
+	return table.Flush()
+}
+
+func describeCredential(credential client.Credential) string {
+	switch {
+	case credential.TokenSHA256 != "":
+		return fmt.Sprintf("token:%.8s", quoteField(credential.TokenSHA256))
+	case credential.CertificateSHA256 != "":
+		return fmt.Sprintf("certificate:%.8s", quoteField(credential.CertificateSHA256))
+	default:
+		return "common-name:" + quoteField(credential.CommonName)
+	}
+}
