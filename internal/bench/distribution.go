@@ -20,8 +20,13 @@ func newKeyChooser(class *keyClass, distribution Distribution) keyChooser {
 	}
 	ranks := newZipfRanks(class.count)
 	return func(random *rand.Rand) keyIndex {
-		return class.first + keyIndex((ranks.drawRank(random)+1)*scramblePrime%uint64(class.count))
+		return class.getKeyOfRank(ranks.drawRank(random))
 	}
+}
+
+// getKeyOfRank returns the key that is drawn most often for rank 0.
+func (c *keyClass) getKeyOfRank(rank uint64) keyIndex {
+	return c.first + keyIndex((rank+1)*scramblePrime%uint64(c.count))
 }
 
 // zipfRanks draws rank r with a probability proportional to (r+1)^-zipfExponent,

@@ -9,8 +9,10 @@ import (
 	"os"
 	"time"
 
+	"hubbard.example/ledgerkv/audit"
 	"hubbard.example/ledgerkv/client"
 	"hubbard.example/ledgerkv/internal/fault"
+	"hubbard.example/ledgerkv/ledger"
 )
 
 // LocalOptions describes a fresh local cluster and its faults.
@@ -23,6 +25,8 @@ type LocalOptions struct {
 	FaultInterval time.Duration
 	// LinkDelay and LinkJitter apply to each direction of every peer link.
 	LinkDelay, LinkJitter time.Duration
+	// WatcherCount and HistoryRate, in pages per second, add readers of the ledger beside the load.
+	WatcherCount, HistoryRate int
 
 	// NewTarget returns the Driver and the Description for the cluster's endpoints and credentials.
 	NewTarget func(cluster client.Options) (Target, error)
@@ -39,6 +43,8 @@ func (o LocalOptions) Validate() error {
 		checkChoice("fault", o.Fault, FaultKinds),
 		CheckRange("nodes", o.Cluster.NodeCount, minNodeCount, fault.MaxNodeCount),
 		CheckRange("fault-interval", o.FaultInterval, minFaultInterval, maxDuration),
+		CheckRange("watchers", o.WatcherCount, 0, maxWatcherCount),
+		CheckRange("history-rate", o.HistoryRate, 0, maxRate),
 		CheckRange("link-delay", o.LinkDelay, 0, time.Minute),
 		CheckRange("link-jitter", o.LinkJitter, 0, time.Minute),
 	)
@@ -92,6 +98,9 @@ func runOnFreshCluster(ctx context.Context, options Options, local LocalOptions)
 	target.Description += ", " + local.describeCluster()
 	target.GetUsage, target.MetricsSource, target.Progress = newClusterUsageSource(cluster), cluster.GetClientOptions(), local.Progress
 	target.Fault, target.FaultInterval = newClusterFault(cluster, local, options.Seed), local.FaultInterval
+	if local.WatcherCount > 0 || local.HistoryRate > 0 {
+		target.observers = &observers{cluster: cluster.GetClientOptions(), watcherCount: local.WatcherCount, historyRate: local.HistoryRate}
+	}
 	result, past, err := runWithHistory(ctx, options, target)
 	if err != nil {
 		return nil, err
@@ -101,6 +110,13 @@ func runOnFreshCluster(ctx context.Context, options Options, local LocalOptions)
 	committed, err := stopConvergedCluster(ctx, cluster)
 	if err != nil {
 		return nil, err
+	}
+	if observed := target.observers; observed != nil {
+		result.Observers, result.Checks = &observed.result, append(result.Checks, "watch events", "history pages")
+		directory := cluster.Nodes[0].GetLedgerDirectory()
+		if err := observed.checkAnswers(func(visit func(*ledger.Record) error) error { return audit.ReadRecords(directory, 0, 0, visit) }); err != nil {
+			return nil, err
+		}
 	}
 	result.Checks = append(result.Checks, "ledger records", "equal replicas", "audit")
 	return result, checkFiles(ctx, cluster, committed, past)
@@ -119,6 +135,9 @@ func (o LocalOptions) describeCluster() string {
 	}
 	if o.Cluster.UseProxies {
 		description += fmt.Sprintf(", proxied links with delay %s and jitter %s", o.LinkDelay, o.LinkJitter)
+	}
+	if o.WatcherCount > 0 {
+		description += fmt.Sprintf(", %d watchers", o.WatcherCount)
 	}
 	if o.Fault != FaultNone {
 		description += fmt.Sprintf(", %s every %s", o.Fault, o.FaultInterval)

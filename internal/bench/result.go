@@ -18,6 +18,8 @@ type Result struct {
 	// Writes and Reads are nil if the workload has none.
 	Writes *Statistics `json:"writes,omitempty"`
 	Reads  *Statistics `json:"reads,omitempty"`
+	// Observers is nil without watchers and history reads.
+	Observers *ObserverResult `json:"observers,omitempty"`
 
 	// LongestCommitGap is the longest time in which no terminal received a commit.
 	LongestCommitGap Milliseconds  `json:"longest_commit_gap_ms"`
@@ -114,6 +116,9 @@ func (r *Result) GetSummary() []SummaryRow {
 		addRow(true, "reads", "%.0f answered/s; %d answered, %d unknown, %d unsent, %d retries",
 			reads.SuccessPerSecond, reads.SuccessCount, reads.UnknownCount, reads.UnsentCount, reads.RetryCount)
 		addRow(true, "read wait", "%s", reads.Latency)
+	}
+	if r.Observers != nil {
+		rows = append(rows, r.Observers.getSummary()...)
 	}
 	addRow(r.NodeCPUMicroseconds > 0, "node CPU", "%.1f µs per %s, all nodes together", r.NodeCPUMicroseconds, unit)
 	addRow(r.DiskWriteBytes > 0, "disk", "%.0f bytes per %s written to the device, by any process", r.DiskWriteBytes, unit)

@@ -35,6 +35,8 @@ type Target struct {
 
 	// activity is set by RunDuring.
 	activity Activity
+	// observers is set by RunLocal.
+	observers *observers
 }
 
 func printProgress(progress io.Writer, format string, arguments ...any) {
@@ -112,6 +114,9 @@ func measureLoad(ctx context.Context, load *generator, target Target) (*Result, 
 		storeUsage = measureStoreUsage(groupContext, target.MetricsSource, windowStart, windowEnd)
 		return nil
 	})
+	if target.observers != nil {
+		group.Go(func() error { return target.observers.runPhase(groupContext, load, measured) })
+	}
 	if target.Fault != nil {
 		group.Go(func() (err error) {
 			faults, err = injectFaults(groupContext, target, load, windowStart, windowEnd)

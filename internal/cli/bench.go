@@ -28,6 +28,8 @@ const (
 	benchStreamTerminalCount = 20
 	// benchGCPercent makes collections in the generator rare, since they delay its sends.
 	benchGCPercent = 400
+	// observerProcessorCount decodes the events of --watchers and the pages of --history-rate.
+	observerProcessorCount = 3
 )
 
 type benchFlags struct {
@@ -132,6 +134,8 @@ func (f *benchFlags) addClusterFlags(flags *pflag.FlagSet) {
 	f.localOnly.Uint64Var(&local.Cluster.SnapshotInterval, "snapshot-interval", 0, "versions between snapshots of the local cluster (default: that of init)")
 	f.localOnly.DurationVar(&local.LinkDelay, "link-delay", 0, "one-way delay added between local nodes")
 	f.localOnly.DurationVar(&local.LinkJitter, "link-jitter", 0, "random extra one-way delay between local nodes, at most")
+	f.localOnly.IntVar(&local.WatcherCount, "watchers", 0, "watchers beside the load: one of every key, the others of a two-letter container or event prefix each")
+	f.localOnly.IntVar(&local.HistoryRate, "history-rate", 0, "reads per second of the newest 100 entries of one of the 1,000 most popular containers")
 	flags.AddFlagSet(f.localOnly)
 }
 
@@ -194,6 +198,9 @@ func (f *benchFlags) getProcessorCount() int {
 	if f.driver == "client" || hasHandshakeBursts || f.local.Fault == bench.FaultLeaderCut || f.local.Fault == bench.FaultFollowerSlow || f.local.LinkDelay > 0 {
 		// Hedges and handshakes arrive in bursts, and link proxies run in this process.
 		count *= 3
+	}
+	if f.local.WatcherCount > 0 || f.local.HistoryRate > 0 {
+		count += observerProcessorCount
 	}
 	return count
 }

@@ -133,7 +133,7 @@ func (n *Node) watchReplica(ctx context.Context, current *instance) {
 	maintenance := newMaintainer(n, current)
 	for _, work := range []func(context.Context){
 		maintenance.servePeers, maintenance.releaseLeases, maintenance.requestRebuild,
-		maintenance.repairChunks, maintenance.repairSnapshots, maintenance.scrubStore, maintenance.scrubChunks,
+		maintenance.reportReadDamage, maintenance.repairChunks, maintenance.repairSnapshots, maintenance.scrubStore, maintenance.scrubChunks,
 	} {
 		workers.Go(func() { work(ctx) })
 	}
