@@ -6,6 +6,10 @@ import (
 	"strings"
 )
 
+// PrunedMarkerSuffix, after the path of a ledger directory, names the file that
+// holds the header of its first chunk if the earlier ones are pruned.
+const PrunedMarkerSuffix = ".pruned"
+
 // ChunkName is the file name of a chunk. LastVersion is 0 while the chunk is open.
 type ChunkName struct {
 	FirstVersion Version
@@ -15,18 +19,26 @@ type ChunkName struct {
 // ParseChunkName parses "<first>-<last>.chunk" or "<first>.open", with 20
 // digits per version. It reports false for any other file name.
 func ParseChunkName(fileName string) (ChunkName, bool) {
-	stem, _, _ := strings.Cut(fileName, ".")
-	firstText, lastText, isSealed := strings.Cut(stem, "-")
-	if !isSealed {
-		lastText = "0"
+	if stem, isOpen := strings.CutSuffix(fileName, ".open"); isOpen {
+		first := parseNameVersion(stem)
+		return ChunkName{FirstVersion: first}, first != 0
 	}
-	first, firstErr := strconv.ParseUint(firstText, 10, 64)
-	last, lastErr := strconv.ParseUint(lastText, 10, 64)
-	name := ChunkName{FirstVersion: Version(first), LastVersion: Version(last)}
-	if firstErr != nil || lastErr != nil || first == 0 || (isSealed && last < first) || name.String() != fileName {
+	stem, isSealed := strings.CutSuffix(fileName, ".chunk")
+	firstText, lastText, _ := strings.Cut(stem, "-")
+	name := ChunkName{FirstVersion: parseNameVersion(firstText), LastVersion: parseNameVersion(lastText)}
+	if !isSealed || name.FirstVersion == 0 || name.LastVersion < name.FirstVersion {
 		return ChunkName{}, false
 	}
 	return name, true
+}
+
+// parseNameVersion returns 0 unless text is a version of 20 digits.
+func parseNameVersion(text string) Version {
+	version, err := strconv.ParseUint(text, 10, 64)
+	if err != nil || len(text) != 20 {
+		return 0
+	}
+	return Version(version)
 }
 
 // IsSealed reports whether the name is that of an immutable chunk.

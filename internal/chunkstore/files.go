@@ -61,14 +61,18 @@ func (s *Store) renameFile(oldPath, newPath string) error {
 
 // quarantineChunk moves a file out of the ledger directory, without deleting it.
 func (s *Store) quarantineChunk(name ledger.ChunkName) error {
-	path, err := s.createSiblingPath(quarantineSuffix, name.String())
+	return s.moveChunkToSibling(name, quarantineSuffix)
+}
+
+func (s *Store) moveChunkToSibling(name ledger.ChunkName, suffix string) error {
+	path, err := s.createSiblingPath(suffix, name.String())
 	if err != nil {
 		return err
 	}
 	if err := s.renameFile(s.getChunkPath(name), path); err != nil {
 		return err
 	}
-	return errors.Join(durable.SyncDirectory(s.fs, s.directory+quarantineSuffix), durable.SyncDirectory(s.fs, s.directory))
+	return errors.Join(durable.SyncDirectory(s.fs, s.directory+suffix), durable.SyncDirectory(s.fs, s.directory))
 }
 
 // truncateChunk moves the bytes from sizeBytes on to the quarantine directory.

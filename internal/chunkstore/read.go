@@ -45,11 +45,14 @@ func (s *Store) scanChunk(first ledger.Version, visit func(ledger.Version, []byt
 }
 
 // GetRootHash returns the Merkle root over versions 1 through version. For the
-// last version it reads no file; for an earlier one it reads one chunk's header,
-// a part of its index and at most one block.
+// last version and the last pruned one it reads no file; for another it reads one
+// chunk's header, a part of its index and at most one block.
 func (s *Store) GetRootHash(version ledger.Version) (ledger.Hash, error) {
 	s.mutex.Lock()
 	tree := s.getOpenChunkLocked().builder.GetNextHeader().Tree
+	if version != 0 && version == s.start.Tree.GetSize() {
+		tree = s.start.Tree
+	}
 	s.mutex.Unlock()
 	switch {
 	case version == tree.GetSize():

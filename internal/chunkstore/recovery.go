@@ -36,11 +36,20 @@ func (s *Store) recoverLedger() error {
 	if err := durable.CreateDirectory(s.fs, s.directory, directoryMode); err != nil {
 		return err
 	}
-	sealed, unsealed, err := s.listChunks()
+	sealed, unsealed, err := listChunks(s.fs, s.directory)
 	if err != nil {
 		return err
 	}
 	if err := s.checkOwnership(sealed, unsealed); err != nil {
+		return err
+	}
+	if err := s.recoverStart(slices.Concat(sealed[:min(len(sealed), 1)], unsealed)); err != nil {
+		return err
+	}
+	if sealed, err = s.detachChunks(sealed); err != nil {
+		return err
+	}
+	if unsealed, err = s.detachChunks(unsealed); err != nil {
 		return err
 	}
 	if err := s.fs.RemoveAll(s.directory + stagingSuffix); err != nil {
@@ -53,7 +62,7 @@ func (s *Store) recoverLedger() error {
 	if err != nil {
 		return err
 	}
-	if s.sealedFirsts, err = listRangeFirsts(sealed); err != nil {
+	if s.sealedFirsts, err = listRangeFirsts(s.start.GetFirstVersion(), sealed); err != nil {
 		return err
 	}
 	if err := s.recoverUnsealedChunks(&start, unsealed); err != nil {
@@ -71,12 +80,12 @@ func (s *Store) encodeGenesisFrame() []byte {
 }
 
 // listChunks returns the chunk names in order of first version, and ignores other files.
-func (s *Store) listChunks() (sealed, unsealed []ledger.ChunkName, err error) {
-	fileNames, err := s.fs.List(s.directory)
+func listChunks(fs vfs.FS, directory string) (sealed, unsealed []ledger.ChunkName, err error) {
+	fileNames, err := fs.List(directory)
 	if err != nil {
 		return nil, nil, fmt.Errorf("list chunks: %w", err)
 	}
-	slices.Sort(fileNames)
+	sealed = make([]ledger.ChunkName, 0, len(fileNames))
 	for _, fileName := range fileNames {
 		if name, isChunk := ledger.ParseChunkName(fileName); isChunk && name.IsSealed() {
 			sealed = append(sealed, name)
@@ -84,7 +93,13 @@ func (s *Store) listChunks() (sealed, unsealed []ledger.ChunkName, err error) {
 			unsealed = append(unsealed, name)
 		}
 	}
+	slices.SortFunc(sealed, compareChunkNames)
+	slices.SortFunc(unsealed, compareChunkNames)
 	return sealed, unsealed, nil
+}
+
+func compareChunkNames(left, right ledger.ChunkName) int {
+	return cmp.Or(cmp.Compare(left.FirstVersion, right.FirstVersion), cmp.Compare(left.LastVersion, right.LastVersion))
 }
 
 // checkOwnership fails if the newest chunks have another ledger ID or format, or
@@ -137,7 +152,7 @@ func (s *Store) finishRenames(sealed, unsealed []ledger.ChunkName) (_, _ []ledge
 		index, isRenamed := slices.BinarySearchFunc(sealed, name, func(left, right ledger.ChunkName) int {
 			return cmp.Compare(left.FirstVersion, right.FirstVersion)
 		})
-		builder, hasFooter, err := s.replayChunk(name, nil)
+		builder, hasFooter, err := s.replayChunk(name)
 		switch {
 		case ignoreDamage(err) != nil:
 		case !hasFooter:
@@ -166,7 +181,7 @@ func (s *Store) recoverSealedEnd(sealed, unsealed []ledger.ChunkName) ([]ledger.
 				return sealed, header, err
 			}
 		}
-		builder, _, err := s.replayChunk(last, nil)
+		builder, _, err := s.replayChunk(last)
 		if err == nil {
 			return sealed, *builder.GetNextHeader(), nil
 		}
@@ -177,7 +192,7 @@ func (s *Store) recoverSealedEnd(sealed, unsealed []ledger.ChunkName) ([]ledger.
 			return nil, ledger.ChunkHeader{}, err
 		}
 	}
-	return nil, ledger.ChunkHeader{}, nil
+	return nil, s.start, nil
 }
 
 // readSuccessorHeader returns the header of successor, unless an intact trailer of last contradicts it.
@@ -198,9 +213,8 @@ func (s *Store) readSuccessorHeader(last, successor ledger.ChunkName) (ledger.Ch
 }
 
 // listRangeFirsts returns the first version of each chunk and of each gap before one.
-func listRangeFirsts(sealed []ledger.ChunkName) ([]ledger.Version, error) {
+func listRangeFirsts(next ledger.Version, sealed []ledger.ChunkName) ([]ledger.Version, error) {
 	firsts := make([]ledger.Version, 0, len(sealed))
-	next := ledger.GenesisID.Version
 	for index, name := range sealed {
 		if name.FirstVersion < next {
 			return nil, fmt.Errorf("%w: chunks %s and %s overlap; remove the one that other replicas lack",
@@ -222,7 +236,7 @@ func listRangeFirsts(sealed []ledger.ChunkName) ([]ledger.Version, error) {
 func (s *Store) recoverUnsealedChunks(next *ledger.ChunkHeader, names []ledger.ChunkName) error {
 	// next is nil once the open chunk is found.
 	for ; next != nil && len(names) > 0 && names[0].FirstVersion == next.GetFirstVersion(); names = names[1:] {
-		builder, hasFooter, replayErr := s.replayChunk(names[0], nil)
+		builder, hasFooter, replayErr := s.replayChunk(names[0])
 		if ignoreDamage(replayErr) != nil {
 			return replayErr
 		}

@@ -13,7 +13,7 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// ListSealedChunks returns the version ranges before the unsealed chunks, in
+// ListSealedChunks returns the local version ranges before the unsealed chunks, in
 // order. A run of missing files is listed as one range, which fails verification.
 func (s *Store) ListSealedChunks() []ledger.ChunkName {
 	s.mutex.Lock()
@@ -26,39 +26,68 @@ func (s *Store) ListSealedChunks() []ledger.ChunkName {
 }
 
 func (s *Store) findSealedChunk(first ledger.Version) (ledger.ChunkName, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	index, exists := slices.BinarySearch(s.sealedFirsts, first)
-	if !exists {
+	name, exists := s.FindSealedChunk(first)
+	if !exists || name.FirstVersion != first {
 		return ledger.ChunkName{}, fmt.Errorf("sealed chunk with first version %d is %w", first, ErrNotFound)
 	}
-	return s.getSealedNameLocked(index), nil
+	return name, nil
 }
 
-// OpenChunkFile opens the sealed chunk that starts at first, without verifying
-// it. The caller closes the file.
-func (s *Store) OpenChunkFile(first ledger.Version) (vfs.File, error) {
-	name, err := s.findSealedChunk(first)
+// OpenChunkFile opens the sealed chunk that starts at first, local or archived,
+// without verifying a local one. The caller closes the file.
+func (s *Store) OpenChunkFile(first ledger.Version) (io.ReadCloser, error) {
+	_, file, err := s.openLocalSealedChunk(first)
+	if first == 0 || first >= s.GetFirstLocalVersion() || err == nil {
+		return file, err
+	}
+	view, err := s.openArchivedView(first)
 	if err != nil {
 		return nil, err
 	}
-	return s.openChunk(name)
+	if view.name.FirstVersion != first {
+		return nil, fmt.Errorf("sealed chunk with first version %d is %w", first, ErrNotFound)
+	}
+	return io.NopCloser(io.NewSectionReader(view.file, 0, view.sizeBytes)), nil
+}
+
+func (s *Store) openLocalSealedChunk(first ledger.Version) (ledger.ChunkName, vfs.File, error) {
+	s.renameMutex.RLock()
+	defer s.renameMutex.RUnlock()
+	name, err := s.findSealedChunk(first)
+	if err != nil {
+		return name, nil, err
+	}
+	file, err := s.openChunk(name)
+	return name, file, err
 }
 
 // VerifyChunk reads the whole sealed chunk that starts at first, and returns a
 // *DamageError if it is missing, invalid or contradicts its successor's header.
 // throttle, unless nil, is called after each read; its error ends the verification.
+// A pruned chunk has no local bytes, and passes.
 func (s *Store) VerifyChunk(first ledger.Version, throttle func(bytes int) error) error {
-	name, err := s.findSealedChunk(first)
+	err := s.CopyVerifiedChunk(first, io.Discard, throttle)
+	if errors.Is(err, ErrNotFound) && first != 0 && first < s.GetFirstLocalVersion() {
+		return nil
+	}
+	return err
+}
+
+// CopyVerifiedChunk is VerifyChunk of a local chunk, and also writes what it reads to output.
+func (s *Store) CopyVerifiedChunk(first ledger.Version, output io.Writer, throttle func(bytes int) error) error {
+	name, file, err := s.openLocalSealedChunk(first)
 	if err != nil {
 		return err
 	}
-	builder, _, err := s.replayChunk(name, throttle)
+	defer closeReadOnly(file)
+	builder, _, err := s.replayStream(name, throttledReader{source: io.TeeReader(file, output), throttle: throttle})
 	if err != nil {
 		return err
 	}
-	successor, err := s.readStartState(name.LastVersion + 1)
-	if err != nil {
+	successor, err := s.ReadChunkHeader(name.LastVersion + 1)
+	if errors.Is(err, errPruned) {
+		return nil
+	} else if err != nil {
 		return ignoreDamage(err)
 	}
 	if err := checkContinuity(builder.GetNextHeader(), &successor); err != nil {
@@ -68,13 +97,13 @@ func (s *Store) VerifyChunk(first ledger.Version, throttle func(bytes int) error
 }
 
 // replayChunk reads a whole chunk of the ledger directory; see replayStream.
-func (s *Store) replayChunk(name ledger.ChunkName, throttle func(int) error) (*ledger.ChunkBuilder, bool, error) {
+func (s *Store) replayChunk(name ledger.ChunkName) (*ledger.ChunkBuilder, bool, error) {
 	file, err := s.openChunk(name)
 	if err != nil {
 		return nil, false, err
 	}
 	defer closeReadOnly(file)
-	return s.replayStream(name, throttledReader{source: file, throttle: throttle})
+	return s.replayStream(name, file)
 }
 
 // replayStream verifies that source is a chunk with the given name. It returns
@@ -114,11 +143,11 @@ func (r throttledReader) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-// readStartState returns the header of the chunk that starts at first.
-func (s *Store) readStartState(first ledger.Version) (ledger.ChunkHeader, error) {
+// ReadChunkHeader returns the header of the local chunk that holds version.
+func (s *Store) ReadChunkHeader(version ledger.Version) (ledger.ChunkHeader, error) {
 	s.renameMutex.RLock()
 	defer s.renameMutex.RUnlock()
-	view, err := s.locateChunk(first)
+	view, err := s.locateChunk(version)
 	if err != nil {
 		return ledger.ChunkHeader{}, err
 	}
@@ -212,7 +241,7 @@ func (s *Store) checkNeighbours(builder *ledger.ChunkBuilder, hasSuccessor bool)
 		}
 	}
 	if hasSuccessor {
-		if successor, err := s.readStartState(end.GetFirstVersion()); err == nil {
+		if successor, err := s.ReadChunkHeader(end.GetFirstVersion()); err == nil {
 			return checkContinuity(end, &successor)
 		} else if !isDamage(err) {
 			return err

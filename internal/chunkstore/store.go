@@ -10,12 +10,16 @@
 //     directory entries of all earlier chunks, are durable.
 //   - The ledger directory holds chunks only. Temporary files are in the sibling
 //     "<directory>.tmp"; bytes that Open excludes are kept in "<directory>.damaged".
+//   - The file "<directory>.pruned", if it exists, holds the header of the first
+//     local chunk. Earlier versions are read from the Archive, and no lock is
+//     held meanwhile. Open, AppendFrames and Sync never use the Archive.
 package chunkstore
 
 import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -38,18 +42,23 @@ type Store struct {
 	directory string
 	genesis   *ledger.Genesis
 
+	archive         atomic.Pointer[Archive]
+	archivedVersion atomic.Uint64
+
 	// Lock order: syncMutex or repairMutex, then renameMutex, then mutex.
 	// AppendFrames takes only mutex, which is never held during an fsync.
 
 	// syncMutex serializes Sync, StartWriteback and Close.
 	syncMutex sync.Mutex
-	// repairMutex serializes ReplaceChunk.
+	// repairMutex serializes ReplaceChunk and Prune.
 	repairMutex sync.Mutex
 	// renameMutex keeps a file's name valid from its lookup until it is opened.
 	renameMutex sync.RWMutex
 
 	mutex sync.Mutex
-	// sealedFirsts holds the first version of each sealed chunk, and of each run
+	// start is the state before the first local chunk.
+	start ledger.ChunkHeader
+	// sealedFirsts holds the first version of each local sealed chunk, and of each run
 	// of missing ones. A range ends where the next one, or unsealed[0], starts.
 	sealedFirsts []ledger.Version
 	// unsealed holds the pending chunks, then the open chunk.

@@ -16,9 +16,11 @@ const scanBufferBytes = 64 << 10
 // chunkView gives random access to the records that one chunk held at an
 // instant. It is used without locks, and the caller closes file.
 type chunkView struct {
-	genesis     *ledger.Genesis
-	name        ledger.ChunkName
-	file        vfs.File
+	genesis *ledger.Genesis
+	name    ledger.ChunkName
+	file    chunkFile
+	// sizeBytes is the size of a sealed chunk.
+	sizeBytes   int64
 	lastVersion ledger.Version
 	// framesEnd is the offset after the last frame.
 	framesEnd int64
@@ -31,6 +33,14 @@ type chunkView struct {
 
 // openView opens the chunk that holds, or would next hold, version, which is at least 1.
 func (s *Store) openView(version ledger.Version) (*chunkView, error) {
+	view, err := s.openLocalView(version)
+	if errors.Is(err, errPruned) {
+		return s.openArchivedView(version)
+	}
+	return view, err
+}
+
+func (s *Store) openLocalView(version ledger.Version) (*chunkView, error) {
 	s.renameMutex.RLock()
 	defer s.renameMutex.RUnlock()
 	view, err := s.locateChunk(version)
@@ -43,12 +53,11 @@ func (s *Store) openView(version ledger.Version) (*chunkView, error) {
 func (s *Store) locateChunk(version ledger.Version) (*chunkView, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if version < s.unsealed[0].getOpenName().FirstVersion {
-		index, isFirst := slices.BinarySearch(s.sealedFirsts, version)
-		if !isFirst {
-			index--
-		}
-		return s.newView(s.getSealedNameLocked(index)), nil
+	if version < s.start.GetFirstVersion() {
+		return nil, errPruned
+	}
+	if name, isSealed := s.findSealedChunkLocked(version); isSealed {
+		return s.newView(name), nil
 	}
 	if err := s.writeBufferedLocked(); err != nil {
 		return nil, err
@@ -62,6 +71,21 @@ func (s *Store) locateChunk(version ledger.Version) (*chunkView, error) {
 	view.lastVersion, view.framesEnd = chunk.builder.GetLastID().Version, chunk.builder.GetSize()
 	view.blocks = chunk.builder.GetBlocks()
 	return view, nil
+}
+
+// FindSealedChunk returns the range of ListSealedChunks that holds version, if there is one.
+func (s *Store) FindSealedChunk(version ledger.Version) (ledger.ChunkName, bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.findSealedChunkLocked(version)
+}
+
+func (s *Store) findSealedChunkLocked(version ledger.Version) (ledger.ChunkName, bool) {
+	if version < s.start.GetFirstVersion() || version >= s.unsealed[0].getOpenName().FirstVersion {
+		return ledger.ChunkName{}, false
+	}
+	count, _ := slices.BinarySearch(s.sealedFirsts, version+1)
+	return s.getSealedNameLocked(count - 1), true
 }
 
 func (s *Store) getSealedNameLocked(index int) ledger.ChunkName {
@@ -84,29 +108,32 @@ func (s *Store) openChunk(name ledger.ChunkName) (vfs.File, error) {
 	return file, nil
 }
 
-func (s *Store) openViewFile(view *chunkView) (err error) {
-	if view.file, err = s.openChunk(view.name); err != nil || !view.name.IsSealed() {
+func (s *Store) openViewFile(view *chunkView) error {
+	file, err := s.openChunk(view.name)
+	if view.file = file; err != nil || !view.name.IsSealed() {
 		return err
 	}
-	if err := view.readTrailer(); err != nil {
-		closeReadOnly(view.file)
-		return err
+	info, err := file.Stat()
+	if err == nil {
+		view.sizeBytes = info.Size()
+		err = view.readTrailer()
+	} else {
+		err = wrapChunkError(view.name, 0, err)
 	}
-	return nil
+	if err != nil {
+		closeReadOnly(file)
+	}
+	return err
 }
 
 // readTrailer locates the index. The index is addressed from the end of the
 // file, so the trailer is verified first, to detect a changed file size.
 func (v *chunkView) readTrailer() error {
-	info, err := v.file.Stat()
-	if err != nil {
-		return wrapChunkError(v.name, 0, err)
+	v.framesEnd = v.sizeBytes - ledger.GetChunkFooterSize(v.name.FirstVersion, v.name.LastVersion)
+	if v.framesEnd <= 0 || v.framesEnd >= v.sizeBytes {
+		return wrapChunkError(v.name, v.sizeBytes, fmt.Errorf("%w: file is smaller than its footer", ledger.ErrTruncated))
 	}
-	v.framesEnd = info.Size() - ledger.GetChunkFooterSize(v.name.FirstVersion, v.name.LastVersion)
-	if v.framesEnd <= 0 || v.framesEnd >= info.Size() {
-		return wrapChunkError(v.name, info.Size(), fmt.Errorf("%w: file is smaller than its footer", ledger.ErrTruncated))
-	}
-	offset := info.Size() - int64(ledger.ChunkTrailerBytes)
+	offset := v.sizeBytes - int64(ledger.ChunkTrailerBytes)
 	encoding, err := v.readSection(offset, ledger.ChunkTrailerBytes)
 	if err != nil {
 		return err

@@ -1,0 +1,310 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"hubbard.example/ledgerkv/internal/chunkstore"
+	"hubbard.example/ledgerkv/internal/objectstore"
+	"hubbard.example/ledgerkv/internal/store"
+	"hubbard.example/ledgerkv/internal/timing"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+const (
+	defaultPollInterval = time.Second
+	// The other delays are multiples of the poll interval.
+	maxRetryPolls   = 16
+	alarmRetryPolls = 30
+	takeoverPolls   = 15
+
+	// maxAlarmCount stops the work that would raise more.
+	maxAlarmCount = 100
+)
+
+// Options configures an Archiver.
+type Options struct {
+	Bucket objectstore.Bucket
+	// Location names Bucket in the status and in the progress file.
+	Location      string
+	FS            vfs.FS
+	DataDirectory string
+	Genesis       *ledger.Genesis
+	Signer        *ledger.Signer
+	// RetentionBytes of sealed chunks stay local, rounded up to whole chunks.
+	RetentionBytes   int64
+	SnapshotInterval time.Duration
+	// SnapshotCount is the number of archived snapshots to keep, at least 2.
+	SnapshotCount int
+	// NewThrottle returns a Throttle, for one goroutine, that fails when ctx ends.
+	NewThrottle func(ctx context.Context, transfer Transfer) Throttle
+	// PollInterval is the time between checks for work. The default is 1 s.
+	PollInterval time.Duration
+	Logger       *slog.Logger
+}
+
+// Transfer is a kind of traffic.
+type Transfer string
+
+// The kinds of traffic.
+const (
+	TransferChunk    Transfer = "chunk"
+	TransferSnapshot Transfer = "snapshot"
+	TransferScrub    Transfer = "scrub"
+)
+
+// Replica is what an Archiver needs of an open replica.
+type Replica struct {
+	Chunks *chunkstore.Store
+	Store  *store.Store
+	// GetCheckpointVersion returns the size of the newest majority-signed checkpoint that matched Chunks.
+	GetCheckpointVersion func() ledger.Version
+	// GetChain returns the ledger's handovers.
+	GetChain func() []ledger.Handover
+	// ListLiveMembers returns this node and the members that it is connected to, in ascending order.
+	ListLiveMembers func() []ledger.NodeID
+	// ReportDamage starts the repair of local files that err calls for, and reports whether there is one.
+	ReportDamage func(err error) bool
+}
+
+// Status describes an Archiver.
+type Status struct {
+	// ArchivedVersion ends the chunks that this node has found in the archive and attested.
+	ArchivedVersion ledger.Version
+	// SnapshotVersion and SnapshotTime are those of the newest archived snapshot that this node knows of.
+	SnapshotVersion ledger.Version
+	SnapshotTime    time.Time
+	// Failure is why work is being retried, or empty.
+	Failure string
+	// Alarms describes the objects that differ or are missing.
+	Alarms []string
+}
+
+// alarmKind says which check raised an alarm, and repeats until it passes.
+type alarmKind int
+
+const (
+	// alarmConflict is a local chunk that differs from its object. Pruning stops before it.
+	alarmConflict alarmKind = iota
+	// alarmPruned is a pruned chunk that the archive cannot supply.
+	alarmPruned
+	// alarmDetached is a detached chunk that differs from its object.
+	alarmDetached
+	// alarmSnapshot is an archived snapshot whose manifest differs from this node's.
+	alarmSnapshot
+)
+
+type alarmKey struct {
+	kind    alarmKind
+	version ledger.Version
+}
+
+// Archiver archives, prunes and scrubs for one node. It outlives that node's replicas.
+type Archiver struct {
+	options Options
+	archive *Archive
+
+	// saved is the content of the progress file. Only Run uses it.
+	saved progress
+
+	mutex    sync.Mutex
+	progress progress
+	alarms   map[alarmKey]string
+	// failures holds the last error of each task that is failing.
+	failures       map[string]error
+	newestSnapshot Snapshot
+}
+
+// NewArchiver reads the node's progress file, and does not contact the archive.
+func NewArchiver(options Options) *Archiver {
+	if options.PollInterval == 0 {
+		options.PollInterval = defaultPollInterval
+	}
+	a := &Archiver{options: options, archive: New(options.Bucket, options.Genesis.LedgerID), alarms: map[alarmKey]string{}, failures: map[string]error{}}
+	a.loadProgress()
+	return a
+}
+
+// GetStatus does not block on I/O.
+func (a *Archiver) GetStatus() Status {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	status := Status{
+		ArchivedVersion: a.limitToAlarmsLocked(alarmConflict, a.progress.ArchivedVersion),
+		SnapshotVersion: a.newestSnapshot.GetVersion(),
+		SnapshotTime:    a.newestSnapshot.CreatedAt,
+		Alarms:          slices.Sorted(maps.Values(a.alarms)),
+	}
+	if tasks := slices.Sorted(maps.Keys(a.failures)); len(tasks) > 0 {
+		status.Failure = fmt.Sprintf("%s: %v", tasks[0], a.failures[tasks[0]])
+	}
+	return status
+}
+
+// NewReader returns the source of the pruned chunks of replica. Damage that it meets raises an alarm.
+func (a *Archiver) NewReader(ctx context.Context, replica Replica) *Reader {
+	reader := a.archive.NewReader(ctx, (&session{Archiver: a, Replica: replica}).getVerifier)
+	reader.onDamage = func(version ledger.Version, err error) { _ = a.updateAlarm(alarmKey{alarmPruned, version}, err) }
+	return reader
+}
+
+// session is the work for one open replica.
+type session struct {
+	*Archiver
+	Replica
+}
+
+// task is a step that repeats. It reports whether more work is ready.
+type task func(context.Context) (hasMore bool, err error)
+
+// Run works until ctx ends.
+func (a *Archiver) Run(ctx context.Context, replica Replica) {
+	s := &session{Archiver: a, Replica: replica}
+	var workers sync.WaitGroup
+	for name, step := range map[string]task{
+		"archive chunks":   newUploader(ctx, s).archiveNextChunk,
+		"prune chunks":     newPruner(ctx, s).pruneChunks,
+		"scrub archive":    newScrubber(ctx, s).scrubNextChunk,
+		"archive snapshot": newSnapshotter(ctx, s).archiveSnapshotIfDue,
+	} {
+		workers.Go(func() { s.repeatTask(ctx, name, step) })
+	}
+	for timing.SleepContext(ctx, a.options.PollInterval) {
+		s.Chunks.SetArchivedVersion(a.GetStatus().ArchivedVersion)
+		a.recordResult("save progress", a.saveProgress())
+	}
+	workers.Wait()
+	a.recordResult("save progress", a.saveProgress())
+}
+
+func (s *session) repeatTask(ctx context.Context, name string, step task) {
+	retryPolls := 1
+	for delay := s.options.PollInterval; delay == 0 || timing.SleepContext(ctx, delay); {
+		hasMore, err := step(ctx)
+		if ctx.Err() != nil {
+			return
+		}
+		s.recordResult(name, err)
+		switch {
+		case err != nil:
+			s.ReportDamage(err)
+			delay, retryPolls = s.getDelay(retryPolls), min(2*retryPolls, maxRetryPolls)
+		case hasMore:
+			delay, retryPolls = 0, 1
+		default:
+			delay, retryPolls = s.options.PollInterval, 1
+		}
+	}
+}
+
+func (a *Archiver) getDelay(pollCount int) time.Duration {
+	return time.Duration(pollCount) * a.options.PollInterval
+}
+
+// recordResult logs the start and the end of a run of failures.
+func (a *Archiver) recordResult(taskName string, err error) {
+	a.mutex.Lock()
+	wasFailing := a.failures[taskName] != nil
+	if a.failures[taskName] = err; err == nil {
+		delete(a.failures, taskName)
+	}
+	a.mutex.Unlock()
+	if err != nil && !wasFailing {
+		a.options.Logger.Warn("archive task failed and will be retried", "task", taskName, "error", err)
+	} else if err == nil && wasFailing {
+		a.options.Logger.Info("archive task resumed", "task", taskName)
+	}
+}
+
+// updateAlarm takes the result of a check: ErrDamaged raises the alarm, and nil
+// clears it. Any other error decides nothing, and is returned.
+func (a *Archiver) updateAlarm(key alarmKey, result error) error {
+	if result != nil && !errors.Is(result, ErrDamaged) {
+		return result
+	}
+	a.mutex.Lock()
+	_, wasRaised := a.alarms[key]
+	isFull := !wasRaised && len(a.listAlarmsLocked(key.kind)) >= maxAlarmCount
+	if result == nil {
+		delete(a.alarms, key)
+	} else if !isFull {
+		a.alarms[key] = result.Error()
+	}
+	a.mutex.Unlock()
+	switch {
+	case result != nil && isFull:
+		return fmt.Errorf("%d alarms are unresolved: %w", maxAlarmCount, result)
+	case result != nil && !wasRaised:
+		a.options.Logger.Error("archive alarm", "version", key.version, "error", result)
+	case result == nil && wasRaised:
+		a.options.Logger.Info("archive alarm cleared", "version", key.version)
+	}
+	return nil
+}
+
+func (a *Archiver) listAlarmsLocked(kind alarmKind) (versions []ledger.Version) {
+	for key := range a.alarms {
+		if key.kind == kind {
+			versions = append(versions, key.version)
+		}
+	}
+	return versions
+}
+
+// limitToAlarmsLocked lowers a position to before the first alarm, so that a restart raises that alarm again.
+func (a *Archiver) limitToAlarmsLocked(kind alarmKind, position ledger.Version) ledger.Version {
+	for _, version := range a.listAlarmsLocked(kind) {
+		position = min(position, version-1)
+	}
+	return position
+}
+
+// recheckAlarms repeats check for each alarm of kind, if *dueAt has passed.
+func (a *Archiver) recheckAlarms(kind alarmKind, dueAt *time.Time, check func(ledger.Version) error) error {
+	if time.Now().Before(*dueAt) {
+		return nil
+	}
+	a.mutex.Lock()
+	versions := a.listAlarmsLocked(kind)
+	a.mutex.Unlock()
+	for _, version := range versions {
+		if err := a.updateAlarm(alarmKey{kind, version}, check(version)); err != nil {
+			return err
+		}
+	}
+	*dueAt = time.Now().Add(a.getDelay(alarmRetryPolls))
+	return nil
+}
+
+func (s *session) getVerifier() (*ledger.Verifier, error) {
+	return ledger.NewVerifier(s.options.Genesis, s.GetChain()...)
+}
+
+// getRank returns the number of live members with a lower ID.
+func (s *session) getRank() int {
+	rank, _ := slices.BinarySearch(s.ListLiveMembers(), s.options.Signer.GetNodeID())
+	return rank
+}
+
+// prepareArchive precedes each upload. It does not start an archive a second
+// time, because an unmounted directory looks like a new one.
+func (s *session) prepareArchive(ctx context.Context) error {
+	_, err := s.archive.ReadGenesis(ctx)
+	switch {
+	case !errors.Is(err, objectstore.ErrNotFound):
+		return err
+	case s.Chunks.GetFirstLocalVersion() > ledger.GenesisID.Version:
+		return fmt.Errorf("the archive lacks the pruned part of this ledger; mount it, or copy the earlier archive to this location: %w", err)
+	case s.getProgress().ArchivedVersion > 0:
+		return fmt.Errorf("the archive lacks what this node archived; mount it, or stop the node and delete %s to start again: %w", s.getProgressPath(), err)
+	}
+	return s.archive.Initialize(ctx, s.options.Genesis)
+}

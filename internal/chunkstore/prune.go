@@ -1,0 +1,177 @@
+package chunkstore
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"hubbard.example/ledgerkv/internal/durable"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// detachedSuffix names the sibling directory of chunks that precede the local
+// ledger and wait for a comparison with the archive.
+const detachedSuffix = ".detached"
+
+// errPruned tells the caller to use the archive, after releasing its locks.
+var errPruned = errors.New("version is pruned")
+
+// GetFirstLocalVersion returns the version at which the local files start: 1, unless earlier ones are pruned.
+func (s *Store) GetFirstLocalVersion() ledger.Version {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.start.GetFirstVersion()
+}
+
+// GetArchivedVersion returns the value of the last SetArchivedVersion, or the last pruned version if that is higher.
+func (s *Store) GetArchivedVersion() ledger.Version {
+	return max(ledger.Version(s.archivedVersion.Load()), s.GetFirstLocalVersion()-1)
+}
+
+// SetArchivedVersion records that the archive holds every chunk that ends at or before version.
+func (s *Store) SetArchivedVersion(version ledger.Version) {
+	s.archivedVersion.Store(uint64(version))
+}
+
+// Prune deletes the sealed chunks before the one that starts at first. The
+// caller has verified their archived copies.
+func (s *Store) Prune(first ledger.Version) error {
+	s.repairMutex.Lock()
+	defer s.repairMutex.Unlock()
+	if first <= s.GetFirstLocalVersion() {
+		return nil
+	}
+	start, err := s.ReadChunkHeader(first)
+	if err != nil {
+		return err
+	}
+	if start.GetFirstVersion() != first {
+		return fmt.Errorf("prune the ledger: a chunk with first version %d is %w", first, ErrNotFound)
+	}
+	if err := s.writeStart(&start); err != nil {
+		return err
+	}
+	// The removals are not synced: Open detaches the files that a crash brings back.
+	for _, name := range s.advanceStart(&start) {
+		if err := s.fs.Remove(s.getChunkPath(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("prune chunk %s: %w", name, err)
+		}
+	}
+	return nil
+}
+
+// advanceStart returns the chunks before start, which no later lookup finds.
+func (s *Store) advanceStart(start *ledger.ChunkHeader) (pruned []ledger.ChunkName) {
+	s.renameMutex.Lock()
+	defer s.renameMutex.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	count, _ := slices.BinarySearch(s.sealedFirsts, start.GetFirstVersion())
+	for index := range count {
+		pruned = append(pruned, s.getSealedNameLocked(index))
+	}
+	s.start, s.sealedFirsts = *start, s.sealedFirsts[count:]
+	return pruned
+}
+
+// SkipTo continues the ledger at the chunk with header start, which is past its
+// end. The archive must hold every earlier version. The present files are
+// detached. No other call may be in progress, and after an error the caller closes the Store.
+func (s *Store) SkipTo(start *ledger.ChunkHeader) error {
+	if last := s.GetLastID().Version; start.Tree.GetSize() <= last {
+		return fmt.Errorf("skip to version %d: the ledger already ends at version %d", start.GetFirstVersion(), last)
+	}
+	if err := s.Close(); err != nil {
+		return err
+	}
+	if err := s.writeStart(start); err != nil {
+		return err
+	}
+	s.unsealed, s.terminalErr = nil, nil
+	return s.recoverLedger()
+}
+
+func (s *Store) writeStart(start *ledger.ChunkHeader) error {
+	if err := durable.ReplaceFile(s.fs, s.directory+ledger.PrunedMarkerSuffix, start.AppendEncoding(nil, s.genesis)); err != nil {
+		return fmt.Errorf("record that the ledger starts at version %d: %w", start.GetFirstVersion(), err)
+	}
+	return nil
+}
+
+// recoverStart reads the marker of a pruned ledger. If the marker is damaged,
+// the oldest chunk supplies the same header.
+func (s *Store) recoverStart(names []ledger.ChunkName) error {
+	path := s.directory + ledger.PrunedMarkerSuffix
+	file, err := s.fs.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer closeReadOnly(file)
+	encoding, err := io.ReadAll(io.LimitReader(file, int64(ledger.MaxChunkHeaderBytes)))
+	if err != nil {
+		return fmt.Errorf("read %s: %w", path, err)
+	}
+	start, ledgerID, err := ledger.ParseChunkHeader(encoding)
+	switch {
+	case errors.Is(err, ledger.ErrUnsupportedFormat):
+		return fmt.Errorf("%s: %w", path, err)
+	case err == nil && ledgerID != s.genesis.LedgerID:
+		return fmt.Errorf("%s: %w: ledger ID is %s, expected %s", path, ledger.ErrForeignLedger, ledgerID, s.genesis.LedgerID)
+	case err == nil:
+		s.start = start
+	case len(names) > 0:
+		if start, err = s.readChunkHeader(names[0]); err != nil {
+			return ignoreDamage(err)
+		}
+		s.start = start
+		return s.writeStart(&start)
+	}
+	return nil
+}
+
+// detachChunks moves the chunks before the start out of the ledger directory, and returns the others.
+func (s *Store) detachChunks(names []ledger.ChunkName) ([]ledger.ChunkName, error) {
+	for ; len(names) > 0 && names[0].FirstVersion < s.start.GetFirstVersion(); names = names[1:] {
+		if err := s.moveChunkToSibling(names[0], detachedSuffix); err != nil {
+			return nil, err
+		}
+	}
+	return names, nil
+}
+
+// ListDetachedChunks returns the files that SkipTo or an interrupted Prune left.
+func (s *Store) ListDetachedChunks() ([]ledger.ChunkName, error) {
+	sealed, unsealed, err := listChunks(s.fs, s.directory+detachedSuffix)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return append(sealed, unsealed...), err
+}
+
+// OpenDetachedChunk opens a file of ListDetachedChunks. The caller closes it.
+func (s *Store) OpenDetachedChunk(name ledger.ChunkName) (vfs.File, error) {
+	return s.fs.Open(s.GetDetachedPath(name))
+}
+
+// RemoveDetachedChunk deletes a file of ListDetachedChunks.
+func (s *Store) RemoveDetachedChunk(name ledger.ChunkName) error {
+	return s.fs.Remove(s.GetDetachedPath(name))
+}
+
+// GetDetachedPath returns the path of a file of ListDetachedChunks.
+func (s *Store) GetDetachedPath(name ledger.ChunkName) string {
+	return s.fs.PathJoin(s.directory+detachedSuffix, name.String())
+}
+
+// CountSealedChunks returns the length of ListSealedChunks.
+func (s *Store) CountSealedChunks() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.sealedFirsts)
+}

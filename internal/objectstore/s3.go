@@ -1,0 +1,130 @@
+package objectstore
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path"
+	"strings"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+)
+
+const defaultEndpoint = "https://s3.amazonaws.com"
+
+// s3Bucket writes each object with one PUT, which limits it to 5 GiB.
+type s3Bucket struct {
+	client         *minio.Core
+	bucket, prefix string
+}
+
+func newS3Bucket(location Location, credentialsFile string) (*s3Bucket, error) {
+	endpoint, err := parseEndpoint(cmp.Or(location.Endpoint, os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), defaultEndpoint))
+	if err != nil {
+		return nil, err
+	}
+	// The library's providers that ask a metadata service are left out.
+	source := credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}})
+	if credentialsFile != "" {
+		source = credentials.NewFileAWSCredentials(credentialsFile, "")
+	}
+	client, err := minio.NewCore(endpoint.Host, &minio.Options{
+		Creds:      source,
+		Secure:     endpoint.Scheme == "https",
+		Region:     cmp.Or(location.Region, os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")),
+		MaxRetries: 1, // The library counts the first attempt.
+	})
+	return &s3Bucket{client: client, bucket: location.Bucket, prefix: location.Prefix}, err
+}
+
+func (b *s3Bucket) getKey(name string) string {
+	return path.Join(b.prefix, name)
+}
+
+func translateS3Error(err error) error {
+	response, isResponse := errors.AsType[minio.ErrorResponse](err)
+	switch {
+	case !isResponse:
+		return err
+	case response.Code == minio.NoSuchKey:
+		return ErrNotFound
+	case response.StatusCode == http.StatusPreconditionFailed:
+		return ErrExists
+	default:
+		return fmt.Errorf("HTTP status %d, code %.64q: %.256q", response.StatusCode, response.Code, response.Message)
+	}
+}
+
+// CreateObject checks for the name first, because some servers ignore
+// If-None-Match, and because that saves the transfer.
+func (b *s3Bucket) CreateObject(ctx context.Context, name string, content io.Reader, digest Digest) error {
+	if _, err := b.GetObjectSize(ctx, name); !errors.Is(err, ErrNotFound) {
+		return cmp.Or(err, ErrExists)
+	}
+	// The option turns off chunked signing; the request is signed with the digest instead.
+	options := minio.PutObjectOptions{DisableContentSha256: true}
+	options.SetMatchETagExcept("*")
+	_, err := b.client.PutObject(ctx, b.bucket, b.getKey(name), content, digest.SizeBytes, "", hex.EncodeToString(digest.SHA256[:]), options)
+	return translateS3Error(err)
+}
+
+func (b *s3Bucket) ReadObject(ctx context.Context, name string, offset, lengthBytes int64, output io.Writer) error {
+	var options minio.GetObjectOptions
+	if lengthBytes != ToEnd {
+		options.Set("Range", fmt.Sprintf("bytes=%d-%d", offset, offset+lengthBytes-1))
+	} else if offset > 0 {
+		options.Set("Range", fmt.Sprintf("bytes=%d-", offset))
+	}
+	body, _, header, err := b.client.GetObject(ctx, b.bucket, b.getKey(name), options)
+	if minio.ToErrorResponse(err).StatusCode == http.StatusRequestedRangeNotSatisfiable {
+		return nil
+	} else if err != nil {
+		return translateS3Error(err)
+	}
+	defer body.Close()
+	if actual := header.Get("Content-Range"); offset > 0 && !strings.HasPrefix(actual, fmt.Sprintf("bytes %d-", offset)) {
+		return fmt.Errorf("response has Content-Range %.64q, expected a range from offset %d", actual, offset)
+	}
+	var source io.Reader = body
+	if lengthBytes != ToEnd {
+		source = io.LimitReader(body, lengthBytes)
+	}
+	_, err = io.CopyBuffer(output, source, make([]byte, copyBufferBytes))
+	return err
+}
+
+func (b *s3Bucket) GetObjectSize(ctx context.Context, name string) (int64, error) {
+	info, err := b.client.StatObject(ctx, b.bucket, b.getKey(name), minio.StatObjectOptions{})
+	return info.Size, translateS3Error(err)
+}
+
+func (b *s3Bucket) ListObjects(ctx context.Context, directory, startAfter string, limit int) (objects []Object, err error) {
+	keyPrefix := strings.TrimPrefix(b.prefix+"/", "/")
+	options := minio.ListObjectsOptions{Prefix: keyPrefix + strings.TrimPrefix(directory+"/", "/"), Recursive: true, MaxKeys: min(limit, listPageObjects)}
+	if startAfter != "" {
+		options.StartAfter = keyPrefix + startAfter
+	}
+	for info := range b.client.ListObjectsIter(ctx, b.bucket, options) {
+		if info.Err != nil {
+			return nil, translateS3Error(info.Err)
+		}
+		if strings.HasSuffix(info.Key, "/") {
+			continue // Some servers and tools list a marker for each directory.
+		}
+		if objects = append(objects, Object{Name: strings.TrimPrefix(info.Key, keyPrefix), SizeBytes: info.Size}); len(objects) == limit {
+			return objects, nil
+		}
+	}
+	// The iterator ends silently when ctx does.
+	return objects, ctx.Err()
+}
+
+func (b *s3Bucket) DeleteObject(ctx context.Context, name string) error {
+	return translateS3Error(b.client.RemoveObject(ctx, b.bucket, b.getKey(name), minio.RemoveObjectOptions{}))
+}
