@@ -24,6 +24,12 @@ const (
 	// rollback each cause a resend at once.
 	initialResendInterval = time.Second
 	expiryScanInterval    = 10 * time.Millisecond
+
+	// Under a backlog, new requests wait until they are one in backlogPerMessage of
+	// the held ones, but at most maxSendInterval after the last send. Messages then
+	// grow with the queue, and the wait stays a small share of the time in it.
+	backlogPerMessage = 24
+	maxSendInterval   = time.Millisecond
 )
 
 // Forwarder holds a node's unanswered submissions. It belongs to the loop.
@@ -37,6 +43,10 @@ type Forwarder struct {
 	heldRequests int
 	heldBytes    int
 	nextScanAt   time.Time
+
+	// addedRequests have arrived since the last send, and are due at sendAt.
+	addedRequests int
+	sendAt        time.Time
 }
 
 // NewForwarder returns an empty Forwarder. random must be unique to this process start.
@@ -56,6 +66,7 @@ func (f *Forwarder) AddSubmission(submission *Submission) {
 	}
 	f.heldRequests += len(submission.requests)
 	f.heldBytes += submission.sizeBytes
+	f.addedRequests += len(submission.requests)
 	f.reservedClients.assignRequestIDs(submission)
 	f.nextSubmission++
 	for index := range submission.requests {
@@ -71,12 +82,16 @@ func (f *Forwarder) AddSubmission(submission *Submission) {
 
 // ResubmitAll makes the next SendRequests include every unanswered request.
 func (f *Forwarder) ResubmitAll() {
-	f.firstUnsent = f.arrivalOrder.Front()
+	f.firstUnsent, f.sendAt = f.arrivalOrder.Front(), time.Time{}
 }
 
 // SendRequests passes the unsent requests to send, one message per call.
 func (f *Forwarder) SendRequests(now time.Time, send func([]Request)) {
-	var requests []Request
+	if f.firstUnsent == nil || f.isSendDeferred(now) {
+		return
+	}
+	requests := make([]Request, 0, min(f.addedRequests, f.heldRequests))
+	f.addedRequests, f.sendAt = 0, now.Add(maxSendInterval)
 	messageBytes := 0
 	for f.firstUnsent != nil {
 		submission := f.firstUnsent.Value.(*Submission)
@@ -89,6 +104,10 @@ func (f *Forwarder) SendRequests(now time.Time, send func([]Request)) {
 			requests, messageBytes = nil, 0
 		}
 	}
+}
+
+func (f *Forwarder) isSendDeferred(now time.Time) bool {
+	return f.firstUnsent != nil && now.Before(f.sendAt) && f.addedRequests*backlogPerMessage < f.heldRequests
 }
 
 // HandleReplies records answers. Duplicates and late answers are ignored.
@@ -107,15 +126,22 @@ func (f *Forwarder) HandleReplies(replies []Reply) {
 }
 
 // CheckDeadlines answers the submissions whose deadline has passed, and
-// schedules a resend if an answer is overdue. It returns when to call it again,
-// or the zero time.
+// schedules a resend if an answer is overdue. It returns when to call it and
+// SendRequests again, or the zero time.
 func (f *Forwarder) CheckDeadlines(now time.Time) time.Time {
 	if f.arrivalOrder.Len() == 0 {
 		return time.Time{}
 	}
-	if now.Before(f.nextScanAt) {
-		return f.nextScanAt
+	if !now.Before(f.nextScanAt) {
+		f.scanSubmissions(now)
 	}
+	if f.isSendDeferred(now) && f.sendAt.Before(f.nextScanAt) {
+		return f.sendAt
+	}
+	return f.nextScanAt
+}
+
+func (f *Forwarder) scanSubmissions(now time.Time) {
 	f.nextScanAt = now.Add(expiryScanInterval)
 	overdue := false
 	for element := f.arrivalOrder.Front(); element != nil; {
@@ -132,7 +158,6 @@ func (f *Forwarder) CheckDeadlines(now time.Time) time.Time {
 	if overdue {
 		f.ResubmitAll()
 	}
-	return f.nextScanAt
 }
 
 // AbandonAll answers every submission, because no leader can be reached.

@@ -163,9 +163,9 @@ func TestReservedIDsAreUniqueAndOutcomesStayRetained(t *testing.T) {
 	forwarder, random := newTestForwarder(1), rand.New(rand.NewPCG(2, 0))
 	lastNumbers := map[string]uint64{}
 	var unanswered [][]Request
-	for range 1000 {
+	for step := range 1000 {
 		submitRequests(forwarder, newRequests(1+random.IntN(300), 1))
-		sent := collectRequests(forwarder, startTime)
+		sent := collectRequests(forwarder, startTime.Add(time.Duration(step)*maxSendInterval))
 		for _, request := range sent {
 			lastNumbers[string(request.ClientID)]++
 			require.True(t, request.Reserved && request.Number == lastNumbers[string(request.ClientID)])
@@ -181,6 +181,27 @@ func TestReservedIDsAreUniqueAndOutcomesStayRetained(t *testing.T) {
 		}
 	}
 	require.LessOrEqual(t, len(lastNumbers), 10, "idle reserved clients are reused")
+}
+
+func TestBacklogDefersSmallMessagesUntilTheSendInterval(t *testing.T) {
+	forwarder := newTestForwarder(1)
+	for range backlogPerMessage {
+		submitRequests(forwarder, newRequests(1, 1))
+		require.Len(t, collectRequests(forwarder, startTime), 1, "a short queue defers nothing")
+	}
+	submitRequests(forwarder, newRequests(1, 1))
+	require.Empty(t, collectRequests(forwarder, startTime))
+	submitRequests(forwarder, newRequests(1, 1))
+	require.Len(t, collectRequests(forwarder, startTime), 2)
+
+	submitRequests(forwarder, newRequests(1, 1))
+	dueAt := forwarder.CheckDeadlines(startTime)
+	require.Equal(t, startTime.Add(maxSendInterval), dueAt)
+	require.Empty(t, collectRequests(forwarder, dueAt.Add(-1)))
+	require.Len(t, collectRequests(forwarder, dueAt), 1)
+
+	forwarder.ResubmitAll()
+	require.Len(t, collectRequests(forwarder, dueAt), forwarder.GetHeldCount(), "a resubmission is never deferred")
 }
 
 func TestClientRequestIDIsKeptAndScoped(t *testing.T) {
