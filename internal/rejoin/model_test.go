@@ -9,7 +9,7 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// The model is a minimal Raft around the production Poll and Incarnations.
+// The model is a minimal Raft around the production Poll, FloorReview and Incarnations.
 //
 // A leader appends one entry, so a log is a set of terms. A request is delivered
 // while its sender campaigns or leads, any number of times or never. A vote or
@@ -83,9 +83,12 @@ type modelNode struct {
 	known      modelIncarnations
 	disk       DiskState
 	startID    uint8
-	// outdated is set from a disk loss until the poll completes.
+	// outdated is set from a disk loss until the poll completes; see countsAsOutdated.
 	outdated bool
 	poll     modelPoll
+	// The remaining fields stay zero in a search without reviewers.
+	floorCoversLoss, hasLostDisk bool
+	review                       modelReview
 }
 
 // modelResponse is a vote for a candidate or an acknowledgement for a leader.
@@ -132,6 +135,9 @@ const (
 	ruleDropStale    rule = "dropping stale responses"
 	ruleQuorumSize   rule = "quorum size"
 	ruleSimultaneous rule = "simultaneous reports"
+
+	ruleReviewLogEnds      rule = "the peers' log ends in a review"
+	ruleReviewSimultaneous rule = "simultaneous reports in a review"
 )
 
 type faultKind string
@@ -172,7 +178,7 @@ func (m *model) getInitialState() (state modelState) {
 
 func (m *model) startCampaign(s *modelState, index int, term uint8) bool {
 	node := &s.nodes[index]
-	if node.role == rolePolling || term <= node.term || node.log.getLastTerm() < node.floorTerm {
+	if node.role == rolePolling || term <= node.term || node.isBelowFloor() {
 		return false
 	}
 	node.role, node.term, node.votedFor, node.supporters = roleCandidate, term, 1<<index, 1<<index
@@ -181,7 +187,7 @@ func (m *model) startCampaign(s *modelState, index int, term uint8) bool {
 
 func (m *model) startPoll(s *modelState, index int) {
 	node := &s.nodes[index]
-	node.role, node.supporters, node.poll = rolePolling, 0, modelPoll{}
+	node.role, node.supporters, node.poll, node.review = rolePolling, 0, modelPoll{}, modelReview{}
 	node.startID++
 }
 
@@ -190,7 +196,7 @@ func (m *model) injectFault(s *modelState, index int, kind faultKind) bool {
 	node := &s.nodes[index]
 	if startID := node.startID; kind != faultReboot {
 		*node = m.getInitialNode()
-		node.startID, node.outdated = startID, true
+		node.startID, node.outdated, node.hasLostDisk = startID, true, m.reviewers != 0
 	}
 	if kind == faultEmptyDisk {
 		node.disk, node.known = DiskLost, modelIncarnations{}
@@ -199,7 +205,7 @@ func (m *model) injectFault(s *modelState, index int, kind faultKind) bool {
 	s.faultCount++
 	outdatedCount := 0
 	for index := range s.nodes {
-		if s.nodes[index].outdated {
+		if s.nodes[index].countsAsOutdated() {
 			outdatedCount++
 		}
 	}
@@ -347,19 +353,27 @@ func packPoll(poll *Poll) modelPoll {
 	return packed
 }
 
+// deliverProbe registers incarnation with peer, and reports whether peer answers.
+func (m *model) deliverProbe(s *modelState, index, peer int, incarnation uint8) bool {
+	if s.nodes[peer].role != rolePolling && s.nodes[index].known[peer] > s.nodes[peer].known[peer] {
+		m.startPoll(s, peer)
+		return false
+	}
+	registration := s.nodes[peer].known
+	registration[index] = max(registration[index], incarnation)
+	m.learnIncarnations(s, peer, registration)
+	return true
+}
+
 // exchangeProbe delivers a probe and its report, and advances the poll.
 func (m *model) exchangeProbe(s *modelState, index, peer int) bool {
 	node := &s.nodes[index]
 	if stored := node.poll.reports[peer]; stored.received && !stored.polling {
 		return false
 	}
-	if s.nodes[peer].role != rolePolling && node.known[peer] > s.nodes[peer].known[peer] {
-		m.startPoll(s, peer)
+	if !m.deliverProbe(s, index, peer, node.poll.incarnation) {
 		return true
 	}
-	registration := s.nodes[peer].known
-	registration[index] = max(registration[index], node.poll.incarnation)
-	m.learnIncarnations(s, peer, registration)
 
 	poll := m.loadPoll(node, index)
 	report := m.getReport(s, peer).expandToReport(peer)
@@ -378,6 +392,7 @@ func (m *model) exchangeProbe(s *modelState, index, peer int) bool {
 		return true
 	}
 	term, floor := poll.GetResult(own)
+	node.floorCoversLoss = m.reviewers != 0 && new(node.getReviewReport()).IsKnownIncomplete()
 	node.role, node.disk, node.outdated, node.poll = roleFollower, DiskIntact, false, modelPoll{}
 	node.term, node.votedFor, node.floorTerm = uint8(term), 1<<index, uint8(floor.Term)
 	if m.removedRule == ruleFloor {

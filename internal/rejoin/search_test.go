@@ -30,6 +30,8 @@ type bounds struct {
 	delayedSenders nodeSet
 	// The polls of stalledPollers make no progress.
 	stalledPollers nodeSet
+	// Only reviewers review their floor.
+	reviewers nodeSet
 }
 
 var (
@@ -45,6 +47,13 @@ var (
 	fiveNodesThreeLosses = bounds{
 		nodeCount: 5, initialReplicas: 0b00111, candidates: []nodeSet{3: 0b01000},
 		faultTargets: []nodeSet{0b001, 0b010, 0b100}, faultKinds: oldDisks, stalledPollers: 0b100,
+	}
+	// A reboot adopts an uncommitted entry as the floor, and its holder may then lose it.
+	threeNodesReview = bounds{nodeCount: 3, candidates: []nodeSet{2: 0b001, 3: 0b110}, faultTargets: []nodeSet{0b100, 0b011}, faultKinds: allFaults, reviewers: 0b100}
+	// A committed entry can move to a peer that has reported, and leave those that have not.
+	fiveNodesReview = bounds{
+		nodeCount: 5, initialReplicas: 0b00111, initialLeader: 0b00100, candidates: []nodeSet{3: 0b01000},
+		faultTargets: []nodeSet{0b001, 0b010, 0b100}, faultKinds: oldDisks, stalledPollers: 0b100, reviewers: 0b001,
 	}
 )
 
@@ -62,6 +71,8 @@ type search struct {
 	violation string
 	// hasRejoined is set once a poll completes after the last fault.
 	hasRejoined bool
+	// hasLoweredFloor is set once a review lowers a floor.
+	hasLoweredFloor bool
 }
 
 func runSearch(t *testing.T, limits bounds, removedRule rule) *search {
@@ -111,6 +122,13 @@ func (s *search) expandState(state *modelState) {
 			}
 		}
 		for peer := range s.nodeCount {
+			if peer != index && s.reviewers.hasNode(index) {
+				tryStep(searchStep{"review the floor with", index, peer}, func() bool {
+					enabled := s.exchangeReviewProbe(next, index, peer)
+					s.hasLoweredFloor = s.hasLoweredFloor || next.nodes[index].floorTerm < state.nodes[index].floorTerm
+					return enabled
+				})
+			}
 			switch role := state.nodes[index].role; {
 			case peer == index || role == roleFollower:
 			case role == rolePolling:
@@ -161,6 +179,8 @@ func requireNoViolation(t *testing.T, cases map[string]bounds) {
 			result := runSearch(t, limits, "")
 			require.Empty(t, result.violation, result.formatPath())
 			require.True(t, result.hasRejoined, "no poll completes after the last fault")
+			// A floor can be lowered only if it is uncommitted, which initialReplicas excludes.
+			require.Equal(t, limits.reviewers != 0 && limits.initialReplicas == 0, result.hasLoweredFloor, "whether a review lowers a floor")
 		})
 	}
 }
@@ -173,6 +193,7 @@ func TestSearchFindsNoViolation(t *testing.T) {
 		"5 nodes, 1 term":   fiveNodesOneTerm,
 		"5 nodes, 2 terms":  fiveNodesTwoTerms,
 		"5 nodes, 3 losses": fiveNodesThreeLosses,
+		"3 nodes, review":   threeNodesReview,
 	})
 	if *runLargeSearch {
 		t.Run("large", checkLargeBounds)
@@ -184,6 +205,8 @@ func checkLargeBounds(t *testing.T) {
 	threeLossesWithLeader.initialLeader = 0b00100
 	requireNoViolation(t, map[string]bounds{
 		"5 nodes, 3 losses": threeLossesWithLeader,
+		"5 nodes, review":   fiveNodesReview,
+		"3 nodes, reviews":  {nodeCount: 3, candidates: []nodeSet{2: 0b001, 3: 0b111}, faultTargets: []nodeSet{0b110, 0b111}, faultKinds: allFaults, delayedSenders: 0b110, reviewers: 0b111},
 		"3 nodes, 3 terms":  {nodeCount: 3, candidates: []nodeSet{2: 0b111, 3: 0b111, 4: 0b111}, faultTargets: []nodeSet{0b100}, faultKinds: allFaults, delayedSenders: 0b111},
 		"3 nodes, 2 faults": {nodeCount: 3, candidates: []nodeSet{2: 0b111, 3: 0b111}, faultTargets: []nodeSet{0b100, 0b110}, faultKinds: allFaults, delayedSenders: 0b111},
 		"3 nodes, 3 faults": {nodeCount: 3, candidates: []nodeSet{2: 0b001, 3: 0b010}, faultTargets: []nodeSet{0b100, 0b111, 0b111}, faultKinds: allFaults},
@@ -213,6 +236,8 @@ func TestSearchFindsViolationWithoutRule(t *testing.T) {
 		{ruleDiscount, fiveNodesTwoTerms, lostEntry},
 		{ruleDropStale, fiveNodesDelayed, lostEntry},
 		{ruleSimultaneous, fiveNodesThreeLosses, lostEntry},
+		{ruleReviewLogEnds, threeNodesReview, lostEntry},
+		{ruleReviewSimultaneous, fiveNodesReview, lostEntry},
 	} {
 		t.Run(fmt.Sprintf("%s, %d nodes, %s", testCase.removedRule, testCase.limits.nodeCount, testCase.expected), func(t *testing.T) {
 			require.Contains(t, runSearch(t, testCase.limits, testCase.removedRule).violation, testCase.expected)

@@ -78,9 +78,10 @@ func (n *Node) checkManifest(version ledger.Version) error {
 func (c *Cluster) checkSnapshotPoints() {
 	oldestBaseIndex := c.Nodes[0].getOldestBaseIndex()
 	for _, node := range c.Nodes {
-		if actual := node.getOldestBaseIndex(); actual != oldestBaseIndex {
-			node.check(fmt.Errorf("P3: it retains snapshots from log index %d, and %v from %d", actual, c.Nodes[0], oldestBaseIndex))
-		}
+		node.check(node.checkRetainedFiles(c.Nodes[0], oldestBaseIndex))
+	}
+	if oldestBaseIndex > cluster.GenesisPosition.Index {
+		c.Coverage["removal of old snapshots"]++
 	}
 	for version := c.Genesis.SnapshotInterval; version <= c.Checker.GetLastID().Version; version += c.Genesis.SnapshotInterval {
 		manifest, err := snapshot.ParseManifest(c.manifests[version])
@@ -99,6 +100,25 @@ func (c *Cluster) checkSnapshotPoints() {
 	if versions := chosen.listSnapshotFiles().Manifests; len(versions) > 0 {
 		chosen.check(chosen.checkRestoredSnapshot(drawElement(c.random, versions...)))
 	}
+}
+
+// checkRetainedFiles requires the oldest base, and the same later bases and deltas as reference has.
+func (n *Node) checkRetainedFiles(reference *Node, oldestBaseIndex cluster.LogIndex) error {
+	if actual := n.getOldestBaseIndex(); actual != oldestBaseIndex {
+		return fmt.Errorf("P3: it retains snapshots from log index %d, and %v from %d", actual, reference, oldestBaseIndex)
+	}
+	actual, expected := n.listSnapshotFiles(), reference.listSnapshotFiles()
+	if oldestBaseIndex > cluster.GenesisPosition.Index && !slices.Contains(actual.Bases, oldestBaseIndex) {
+		return fmt.Errorf("P3: it lacks the base of log index %d, and has the bases %v", oldestBaseIndex, actual.Bases)
+	}
+	selectLater := func(indexes []cluster.LogIndex) []cluster.LogIndex {
+		start, _ := slices.BinarySearch(indexes, oldestBaseIndex+1)
+		return indexes[start:]
+	}
+	if !slices.Equal(selectLater(actual.Bases), selectLater(expected.Bases)) || !slices.Equal(selectLater(actual.Deltas), selectLater(expected.Deltas)) {
+		return fmt.Errorf("P3: after log index %d its snapshot files are %+v, and those of %v are %+v", oldestBaseIndex, actual, reference, expected)
+	}
+	return nil
 }
 
 func (n *Node) getOldestBaseIndex() cluster.LogIndex {
