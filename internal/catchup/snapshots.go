@@ -21,7 +21,7 @@ func RepairSnapshots(ctx context.Context, committed *store.Store, options Option
 	r.committed = committed
 	err := tryPeers(ctx, options.Peers, func(peer Peer) error { return (&session{receiver: r, peer: peer}).repairSnapshots(ctx) })
 	if err == nil {
-		err = cmp.Or(r.staging.removeAll(), committed.RepairManifests())
+		err = cmp.Or(r.staging.removeAll(), committed.RemoveSpareDeltas(), committed.RepairManifests())
 	}
 	if err != nil {
 		return err

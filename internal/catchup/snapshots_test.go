@@ -124,3 +124,35 @@ func TestParallelRunCopiesAndVerifiesABase(t *testing.T) {
 	require.NoError(t, Run(t.Context(), node.getOptions(startServer(t, NewHandler(source.openSource(), func(error) {})))))
 	node.requireEqual(source)
 }
+
+func TestSpareDeltasReplaceTheCopyOfABase(t *testing.T) {
+	h := generateSmallHistory(t, 11, baseFlushCount+snapshot.BaseIntervalFlushes)
+	source := h.newNode(t, 0)
+	source.options.SpareDeltaBytes = 64 << 10
+	peer := source.openSource()
+	source.applyThrough(len(h.batches))
+	spareDeltas := source.listFiles("snapshots", ".delta")
+	spareDeltas = spareDeltas[:len(spareDeltas)-snapshot.BaseOverlapFlushes]
+	require.InDelta(t, 20, len(spareDeltas), 10)
+	require.NoError(t, source.committed.VerifySnapshotFiles(nil))
+	isBaseCopied := func(flushCount int) bool {
+		node, counter := h.newNode(t, flushCount), newInterceptingPeer(peer, nil)
+		require.NoError(t, Run(t.Context(), node.getOptions(counter)))
+		node.requireEqual(source)
+		return counter.sumReadBytes("base-") > 0
+	}
+	firstFlushCount := 2*snapshot.BaseIntervalFlushes - len(spareDeltas)
+	require.False(t, isBaseCopied(firstFlushCount))
+	require.True(t, isBaseCopied(firstFlushCount-1))
+
+	// A missing one shortens the chain, and is no damage.
+	require.NoError(t, source.options.FS.Remove(spareDeltas[1]))
+	require.NoError(t, source.committed.VerifySnapshotFiles(nil))
+	require.True(t, isBaseCopied(firstFlushCount))
+	require.False(t, isBaseCopied(firstFlushCount+2))
+
+	source.damageOneLink(spareDeltas[3])
+	require.ErrorIs(t, source.committed.VerifySnapshotFiles(nil), store.ErrDamaged)
+	require.NoError(t, RepairSnapshots(t.Context(), source.committed, source.getOptions(h.newNode(t, len(h.batches)).openSource()), nil))
+	require.NoError(t, source.committed.VerifySnapshotFiles(nil))
+}

@@ -6,6 +6,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
+
+	"hubbard.example/ledgerkv/internal/timing"
 )
 
 const (
@@ -17,6 +19,21 @@ const (
 	// throttleBurstBytes lets a transfer recover the time that a timer overslept.
 	throttleBurstBytes = 1 << 20
 )
+
+// maxStoreScrubDuration bounds a pass over the store that has the scrub's rate to
+// itself. Until the pass ends, the store keeps every value that is overwritten.
+const maxStoreScrubDuration = time.Hour
+
+func getScrubRate(configuredBytesPerSecond int64, storeBytes uint64) rate.Limit {
+	return rate.Limit(max(float64(configuredBytesPerSecond), float64(storeBytes)/maxStoreScrubDuration.Seconds()))
+}
+
+// adjustScrubRate follows the size of the store.
+func (m *maintainer) adjustScrubRate(ctx context.Context) {
+	for isRunning := true; isRunning; isRunning = timing.SleepContext(ctx, time.Minute) {
+		m.scrubLimiter.SetLimit(getScrubRate(m.config.ScrubBytesPerSecond, m.current.replica.GetStore().GetMetrics().DiskBytes))
+	}
+}
 
 // backoff spaces the retries of an operation that keeps failing.
 type backoff struct {

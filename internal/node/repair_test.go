@@ -77,3 +77,8 @@ func TestThrottleKeepsItsRateInVirtualTime(t *testing.T) {
 		require.ErrorIs(t, throttle(1), context.Canceled)
 	})
 }
+
+func TestScrubRateRisesWithALargeStore(t *testing.T) {
+	require.EqualValues(t, 8<<20, getScrubRate(8<<20, 10e9))
+	require.EqualValues(t, 50e6, getScrubRate(8<<20, 180e9))
+}

@@ -132,7 +132,7 @@ func (n *Node) watchReplica(ctx context.Context, current *instance) {
 	defer workers.Wait()
 	maintenance := newMaintainer(n, current)
 	for _, work := range []func(context.Context){
-		maintenance.servePeers, maintenance.releaseLeases, maintenance.requestRebuild,
+		maintenance.servePeers, maintenance.releaseLeases, maintenance.adjustScrubRate, maintenance.requestRebuild,
 		maintenance.reportReadDamage, maintenance.repairChunks, maintenance.repairSnapshots, maintenance.scrubStore, maintenance.scrubChunks,
 	} {
 		workers.Go(func() { work(ctx) })

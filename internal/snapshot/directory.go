@@ -65,17 +65,17 @@ type Directory struct {
 	fs   vfs.FS
 	path string
 
-	// retentionMutex guards retention, the last one applied, and pins.
+	// retentionMutex guards retained and pins.
 	retentionMutex sync.Mutex
-	retention      Retention
-	pins           map[*Retention]bool
+	retained       Retained
+	pins           map[*Retained]bool
 	// removalMutex is held during RemoveExpiredBases.
 	removalMutex sync.Mutex
 }
 
 // NewDirectory returns the directory at path. It performs no I/O.
 func NewDirectory(fs vfs.FS, path string) *Directory {
-	return &Directory{fs: fs, path: path, pins: map[*Retention]bool{}}
+	return &Directory{fs: fs, path: path, pins: map[*Retained]bool{}}
 }
 
 // GetPath returns the path of the named file in d.

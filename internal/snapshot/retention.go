@@ -47,13 +47,20 @@ func (r Retention) retainsBase(index cluster.LogIndex) bool {
 	return index == r.OldestBase.Index || index == r.NewestBase.Index
 }
 
-// Pin keeps the files of the retention that was last applied, and all later
-// deltas and manifests, until release is called. Later bases expire as usual:
-// together they would hold everything that compactions write. release is idempotent.
-func (d *Directory) Pin() (pinned Retention, release func()) {
+// Retained describes the files that ApplyRetention has left.
+type Retained struct {
+	Retention
+	// firstDelta is the index from which deltas are kept. Those through OldestBase are spare.
+	firstDelta cluster.LogIndex
+}
+
+// Pin keeps the files that are retained now, and all later deltas and
+// manifests, until release is called. Later bases expire as usual: together
+// they would hold everything that compactions write. release is idempotent.
+func (d *Directory) Pin() (pinned Retained, release func()) {
 	d.retentionMutex.Lock()
 	defer d.retentionMutex.Unlock()
-	pin := new(d.retention)
+	pin := new(d.retained)
 	d.pins[pin] = true
 	return *pin, func() {
 		d.retentionMutex.Lock()
@@ -62,57 +69,95 @@ func (d *Directory) Pin() (pinned Retention, release func()) {
 	}
 }
 
-// ListRetained lists the files that a pin of retention keeps.
-func (d *Directory) ListRetained(retention Retention) (Contents, error) {
+// ListPinned lists the files that a pin keeps.
+func (d *Directory) ListPinned(pinned Retained) (Contents, error) {
 	d.retentionMutex.Lock()
 	defer d.retentionMutex.Unlock()
 	contents, err := d.ListContents()
-	deltaCount, manifestCount := d.countFilesBefore(contents, retention.OldestBase)
 	return Contents{
-		Bases:     slices.DeleteFunc(contents.Bases, func(index cluster.LogIndex) bool { return !retention.retainsBase(index) }),
-		Deltas:    contents.Deltas[deltaCount:],
-		Manifests: contents.Manifests[manifestCount:],
+		Bases:     slices.DeleteFunc(contents.Bases, func(index cluster.LogIndex) bool { return !pinned.retainsBase(index) }),
+		Deltas:    contents.Deltas[countBelow(contents.Deltas, pinned.firstDelta):],
+		Manifests: contents.Manifests[d.countManifestsBefore(contents.Manifests, pinned.OldestBase):],
 	}, err
 }
 
-// countFilesBefore counts the files that are not needed from base on.
-func (d *Directory) countFilesBefore(contents Contents, base Point) (deltaCount, manifestCount int) {
-	deltaCount, _ = slices.BinarySearch(contents.Deltas, base.Index+1)
-	manifestCount, found := slices.BinarySearch(contents.Manifests, base.Version)
-	if found && d.isManifestBefore(base.Version, base.Index) {
-		manifestCount++
-	}
-	return deltaCount, manifestCount
+func countBelow(indexes []cluster.LogIndex, limit cluster.LogIndex) int {
+	count, _ := slices.BinarySearch(indexes, limit)
+	return count
 }
 
-// ApplyRetention removes the files that neither retention nor a pin keeps. It
-// only renames a base, and reports whether RemoveExpiredBases has work. Nothing
-// is synced: the next call repeats what a crash undoes.
-func (d *Directory) ApplyRetention(retention Retention) (hasExpiredBases bool, err error) {
+func (d *Directory) countManifestsBefore(versions []ledger.Version, base Point) int {
+	count, found := slices.BinarySearch(versions, base.Version)
+	if found && d.isManifestBefore(base.Version, base.Index) {
+		count++
+	}
+	return count
+}
+
+// findFirstDelta returns the index from which the deltas through baseIndex fit into spareBytes.
+func (d *Directory) findFirstDelta(deltas []cluster.LogIndex, baseIndex cluster.LogIndex, spareBytes int64) cluster.LogIndex {
+	first := baseIndex + 1
+	for position := countBelow(deltas, first) - 1; position >= 0 && spareBytes > 0; position-- {
+		info, err := d.fs.Stat(d.GetPath(FormatDeltaName(deltas[position])))
+		if err != nil || info.Size() > spareBytes {
+			break
+		}
+		first, spareBytes = deltas[position], spareBytes-info.Size()
+	}
+	return first
+}
+
+// getOldestBaseLocked returns the oldest base that is retained or pinned.
+func (d *Directory) getOldestBaseLocked() Point {
+	oldest := d.retained.OldestBase
+	for pin := range d.pins {
+		if pin.OldestBase.Index < oldest.Index {
+			oldest = pin.OldestBase
+		}
+	}
+	return oldest
+}
+
+func (d *Directory) removeDeltasBelow(deltas []cluster.LogIndex, limit cluster.LogIndex) error {
+	var names []string
+	for _, index := range deltas[:countBelow(deltas, limit)] {
+		names = append(names, FormatDeltaName(index))
+	}
+	return d.removeFiles(names)
+}
+
+// RemoveSpareDeltas removes the deltas that no retained or pinned base needs.
+func (d *Directory) RemoveSpareDeltas() error {
 	d.retentionMutex.Lock()
 	defer d.retentionMutex.Unlock()
-	d.retention = retention
+	contents, err := d.ListContents()
+	if err != nil {
+		return err
+	}
+	return d.removeDeltasBelow(contents.Deltas, d.getOldestBaseLocked().Index+1)
+}
+
+// ApplyRetention removes the files that neither retention nor a pin keeps, but
+// for spareBytes of the newest deltas. It only renames a base, and reports whether
+// RemoveExpiredBases has work. Nothing is synced: the next call repeats what a crash undoes.
+func (d *Directory) ApplyRetention(retention Retention, spareBytes int64) (hasExpiredBases bool, err error) {
+	d.retentionMutex.Lock()
+	defer d.retentionMutex.Unlock()
 	contents, err := d.ListContents()
 	if err != nil {
 		return false, err
 	}
-	oldestBase := retention.OldestBase
-	expiredBases := slices.DeleteFunc(contents.Bases, func(index cluster.LogIndex) bool { return index >= oldestBase.Index })
+	d.retained = Retained{Retention: retention, firstDelta: d.findFirstDelta(contents.Deltas, retention.OldestBase.Index, spareBytes)}
+	firstDelta := d.retained.firstDelta
+	expiredBases := contents.Bases[:countBelow(contents.Bases, retention.OldestBase.Index)]
 	for pin := range d.pins {
-		expiredBases = slices.DeleteFunc(expiredBases, pin.retainsBase)
-		if pin.OldestBase.Index < oldestBase.Index {
-			oldestBase = pin.OldestBase
-		}
+		expiredBases, firstDelta = slices.DeleteFunc(expiredBases, pin.retainsBase), min(firstDelta, pin.firstDelta)
 	}
-	deltaCount, manifestCount := d.countFilesBefore(contents, oldestBase)
 	var names []string
-	for _, version := range contents.Manifests[:manifestCount] {
+	for _, version := range contents.Manifests[:d.countManifestsBefore(contents.Manifests, d.getOldestBaseLocked())] {
 		names = append(names, FormatManifestName(version))
 	}
-	for _, index := range contents.Deltas[:deltaCount] {
-		names = append(names, FormatDeltaName(index))
-	}
-	if err := d.removeFiles(names); err != nil {
+	if err := errors.Join(d.removeFiles(names), d.removeDeltasBelow(contents.Deltas, firstDelta)); err != nil {
 		return false, err
 	}
 	for _, index := range expiredBases {
@@ -158,7 +203,7 @@ func (d *Directory) ReplaceBase(index cluster.LogIndex, create func(temporaryPat
 		if err = d.fs.Rename(d.GetPath(name), d.GetPath(removed)); errors.Is(err, os.ErrNotExist) {
 			err = nil
 		}
-		if err == nil && create != nil && d.retention.retainsBase(index) {
+		if err == nil && create != nil && d.retained.retainsBase(index) {
 			err = d.fs.Rename(d.GetPath(added), d.GetPath(name))
 		}
 		d.retentionMutex.Unlock()

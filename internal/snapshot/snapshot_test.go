@@ -22,7 +22,7 @@ func TestRetentionKeepsExactlyTheRestorableManifests(t *testing.T) {
 		for _, name := range []string{FormatBaseName(10), FormatBaseName(baseIndex), FormatDeltaName(baseIndex), FormatDeltaName(30), "30.delta"} {
 			require.NoError(t, fs.MkdirAll(directory.GetPath(name), 0o750))
 		}
-		hasExpiredBases, err := directory.ApplyRetention(Retention{OldestBase: Point{Index: baseIndex, Version: 200}})
+		hasExpiredBases, err := directory.ApplyRetention(Retention{OldestBase: Point{Index: baseIndex, Version: 200}}, 0)
 		require.NoError(t, err)
 		require.True(t, hasExpiredBases)
 		require.NoError(t, directory.RemoveExpiredBases())

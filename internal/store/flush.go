@@ -135,7 +135,7 @@ func (s *Store) maintainSnapshots() error {
 			return err
 		}
 	}
-	hasExpiredBases, err := s.snapshots.ApplyRetention(durable.retention)
+	hasExpiredBases, err := s.snapshots.ApplyRetention(durable.retention, s.getSpareDeltaBytes())
 	if err != nil || !hasExpiredBases {
 		return err
 	}

@@ -54,6 +54,9 @@ type Options struct {
 	// FlushBytes is the log volume after which a flush point occurs even without
 	// a snapshot record. It must be equal on all replicas. Default: 64 MiB.
 	FlushBytes int
+	// SpareDeltaBytes bounds the deltas that are kept from before the oldest base.
+	// Zero selects a share of a large store.
+	SpareDeltaBytes int64
 	// RequestLimits must be equal on all replicas. Default: requesttable.DefaultLimits.
 	RequestLimits requesttable.Limits
 	Logger        *slog.Logger
@@ -90,6 +93,7 @@ type Store struct {
 	directoryLock io.Closer
 	snapshots     *snapshot.Directory
 	database      *database
+	spareDeltas   spareDeltaCache
 
 	// Lock order: scrubMutex, databaseMutex, scanMutex, mutex.
 	scrubMutex sync.Mutex

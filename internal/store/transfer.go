@@ -56,16 +56,17 @@ type Listing struct {
 	// OldestBaseIndex is where every replica's retained files started when the pin was taken.
 	OldestBaseIndex cluster.LogIndex
 	Bases           []Base
-	Deltas          []DeltaFile
-	Manifests       []File
+	// Deltas may start before OldestBaseIndex.
+	Deltas    []DeltaFile
+	Manifests []File
 }
 
 // Pin prevents the removal of the bases that are retained at its start, and of
 // every delta and manifest that follows the oldest of them.
 type Pin struct {
-	store     *Store
-	retention snapshot.Retention
-	release   func()
+	store   *Store
+	pinned  snapshot.Retained
+	release func()
 
 	// mutex guards deltas, which saves a repeated listing from reading each file again.
 	mutex  sync.Mutex
@@ -76,7 +77,7 @@ type Pin struct {
 // by the later deltas and by at most the size of the pinned bases.
 func (s *Store) PinSnapshots() *Pin {
 	pin := &Pin{store: s, deltas: map[cluster.LogIndex]DeltaFile{}}
-	pin.retention, pin.release = s.snapshots.Pin()
+	pin.pinned, pin.release = s.snapshots.Pin()
 	return pin
 }
 
@@ -105,11 +106,11 @@ func (p *Pin) VerifyFile(name string) error {
 // ListFiles lists the pinned files that exist now. A later call extends an earlier one.
 func (p *Pin) ListFiles() (Listing, error) {
 	durable := p.store.getDurableMetadata()
-	contents, err := p.store.snapshots.ListRetained(p.retention)
+	contents, err := p.store.snapshots.ListPinned(p.pinned)
 	if err != nil {
 		return Listing{}, err
 	}
-	listing := Listing{DurableIndex: durable.Log.Index, OldestBaseIndex: max(p.retention.OldestBase.Index, cluster.GenesisPosition.Index)}
+	listing := Listing{DurableIndex: durable.Log.Index, OldestBaseIndex: max(p.pinned.OldestBase.Index, cluster.GenesisPosition.Index)}
 	for _, index := range selectThrough(contents.Bases, durable.Log.Index) {
 		base, err := p.describeBase(index)
 		if err != nil {
@@ -117,7 +118,8 @@ func (p *Pin) ListFiles() (Listing, error) {
 		}
 		listing.Bases = append(listing.Bases, base)
 	}
-	for _, index := range selectThrough(contents.Deltas, durable.Log.Index) {
+	listing.Deltas = p.listSpareDeltas(selectThrough(contents.Deltas, listing.OldestBaseIndex), listing.OldestBaseIndex)
+	for _, index := range selectAfter(selectThrough(contents.Deltas, durable.Log.Index), listing.OldestBaseIndex) {
 		delta, err := p.describeDelta(index)
 		if err != nil {
 			return Listing{}, err

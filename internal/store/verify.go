@@ -220,11 +220,12 @@ func (s *Store) listSnapshotPoints(listing Listing) (points []metadata, err erro
 		}
 		points = append(points, stored)
 	}
+	deltas := slices.DeleteFunc(slices.Clone(listing.Deltas), func(spare DeltaFile) bool { return spare.Position.Log.Index <= listing.OldestBaseIndex })
 	index := cluster.GenesisPosition.Index
-	if len(points) > 0 && (len(listing.Deltas) == 0 || listing.Deltas[0].PreviousIndex != index) {
+	if len(points) > 0 && (len(deltas) == 0 || deltas[0].PreviousIndex != index) {
 		index = points[0].Log.Index
 	}
-	for _, delta := range listing.Deltas {
+	for _, delta := range deltas {
 		if delta.PreviousIndex != index {
 			break
 		}
