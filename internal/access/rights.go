@@ -3,10 +3,12 @@
 package access
 
 import (
-	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/go-json-experiment/json"
 )
 
 // Rights is a set of rights. No right implies another.
@@ -72,4 +74,20 @@ func (r *Rights) UnmarshalJSON(data []byte) (err error) {
 type Grant struct {
 	Prefix string `json:"prefix"`
 	Rights Rights `json:"rights"`
+}
+
+// UnmarshalJSON requires the prefix, so that an omission cannot grant every key.
+func (g *Grant) UnmarshalJSON(data []byte) error {
+	var fields struct {
+		Prefix *string `json:"prefix"`
+		Rights Rights  `json:"rights"`
+	}
+	if err := json.Unmarshal(data, &fields, json.RejectUnknownMembers(true)); err != nil {
+		return err
+	}
+	if fields.Prefix == nil {
+		return errors.New(`prefix is missing; "" selects every key`)
+	}
+	*g = Grant{Prefix: *fields.Prefix, Rights: fields.Rights}
+	return nil
 }

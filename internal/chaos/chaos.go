@@ -80,7 +80,9 @@ type run struct {
 	history  *history
 	injector *injector
 	workers  []*worker
-	result   *Result
+	// guests is nil without TLS.
+	guests *guestCycle
+	result *Result
 }
 
 // Run performs one run. A failed check is reported in the Result, and keeps the
@@ -187,6 +189,10 @@ func (r *run) runFaults(ctx context.Context) error {
 	defer cancel()
 	for _, next := range r.workers {
 		workers.Go(func() { next.runOperations(ctx) })
+	}
+	if r.options.Cluster.UseTLS {
+		r.guests = &guestCycle{cluster: r.cluster}
+		workers.Go(func() { r.guests.runGuests(ctx) })
 	}
 
 	requiredCount, nextProgressTime := r.options.LeaderChangeCount, progressInterval

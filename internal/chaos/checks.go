@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -40,6 +41,7 @@ func (r *run) runChecks(ctx context.Context, committed ledger.Version, checkLoad
 		fmt.Sprintf("%d answers; %d provisional IDs became invalid", len(e.Statuses), counts.invalidIDs))
 	r.result.addCheck("stream order", e.checkStreamOrder(), fmt.Sprintf("%d writes", counts.streamed))
 	r.result.addCheck("errors and repeated requests", e.checkResponses(), fmt.Sprintf("%d repeated", counts.repeated))
+	r.addPrincipalChecks(source.GetLedgerDirectory())
 }
 
 func (r *run) addFileCheck(ctx context.Context, e *evidence, name string, getDirectory func(*fault.Node) string) {
@@ -61,7 +63,7 @@ func readLedger(directory string, checkLoadRecords bench.LedgerCheck) (index *le
 		index = &ledgerIndex{}
 		var visitErr error
 		err = audit.ReadRecords(directory, 0, 0, func(record *ledger.Record) error {
-			if !index.addRecord(record) && visitErr == nil {
+			if !index.addRecord(record) && !bytes.HasPrefix(record.Principal, []byte(guestPrefix)) && visitErr == nil {
 				visitErr = visitLoadRecord(record)
 			}
 			return nil
