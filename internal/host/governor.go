@@ -12,12 +12,14 @@ import (
 // then hand work to each other without waking a thread, and the heap is not
 // rounded up to 2 MiB. CPU shares are fractions of one core.
 const (
-	sampleInterval = 25 * time.Millisecond
+	// sampleInterval outlasts a collection or a flush under light load.
+	sampleInterval = 60 * time.Millisecond
 	// One sample above busyCPUShare selects the busy mode.
 	busyCPUShare = 0.7
 	// A mean below lightCPUShare over lightDelay selects the light mode.
 	lightCPUShare = 0.3
 	lightDelay    = 5 * time.Second
+	idleCPUShare  = 0.01
 )
 
 // cpuSample is the CPU time that the process had used at an instant.
@@ -86,17 +88,29 @@ func (g *governor) applyMode() {
 	allowHugePages(g.classifier.isBusy)
 	if g.classifier.isBusy {
 		runtime.GOMAXPROCS(g.busyProcessorCount)
-		reduceTimerSlack()
 	} else {
 		runtime.GOMAXPROCS(min(g.busyProcessorCount, 1))
 	}
 }
 
 // watchProcess never returns. It also covers work that does not call ObserveLoad.
-func (g *governor) watchProcess() {
+func watchProcess() {
 	var releaser memoryReleaser
+	// This adds threads permanently, so a short burst must not cause it.
+	reduceTimerSlackOnce := sync.OnceFunc(reduceTimerSlack)
+	lastSample, lastTotals := takeCPUSample(), readSchedulingTotals()
 	for now := range time.Tick(watchInterval) {
 		ObserveLoad(now)
 		releaser.releaseIfIdle()
+		sample, totals := takeCPUSample(), lastTotals
+		cpuShare := sample.getShareSince(lastSample)
+		if cpuShare > busyCPUShare {
+			reduceTimerSlackOnce()
+		}
+		if cpuShare > idleCPUShare {
+			totals = readSchedulingTotals()
+		}
+		isOversubscribed.Store(totals.showOversubscription(lastTotals, IsOversubscribed()))
+		lastSample, lastTotals = sample, totals
 	}
 }

@@ -1,7 +1,7 @@
 // Package host adapts a process and its file I/O to the operating system, for
 // latency under load and a small footprint without. Nothing here affects
-// results; journal/17-commit-latency.md and
-// journal/34-fleet.md have what each measure gains.
+// results; journal/17-commit-latency.md and journal/34-fleet.md have what each
+// measure gains.
 package host
 
 import (
@@ -34,7 +34,7 @@ func TuneServer(heapBudgetBytes int64) {
 	adviseHugePages(heapBudgetBytes)
 	g.classifier.last = takeCPUSample()
 	serverGovernor.Store(g)
-	go g.watchProcess()
+	go watchProcess()
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(serverGCPercent)
 	}
