@@ -71,8 +71,8 @@ type Replica struct {
 	GetChain func() []ledger.Handover
 	// ListLiveMembers returns this node and the members that it is connected to, in ascending order.
 	ListLiveMembers func() []ledger.NodeID
-	// ReportDamage starts the repair of local files that err calls for, and reports whether there is one.
-	ReportDamage func(err error) bool
+	// ReportDamage starts the repair of a local chunk, if err calls for one.
+	ReportDamage func(err error)
 }
 
 // Status describes an Archiver.

@@ -84,6 +84,11 @@ func NewHandler(source Peer, onError func(error)) http.Handler {
 	addRoute(chunkPath, []string{"first"}, func(ctx context.Context, numbers []uint64, _ string) (io.ReadCloser, error) {
 		return source.OpenChunk(ctx, ledger.Version(numbers[0]))
 	})
+	if archiving, isArchiving := source.(archivingPeer); isArchiving {
+		addRoute(ledgerStartPath, nil, func(ctx context.Context, _ []uint64, _ string) (io.ReadCloser, error) {
+			return archiving.OpenLedgerStart(ctx)
+		})
+	}
 	return mux
 }
 

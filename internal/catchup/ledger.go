@@ -1,12 +1,10 @@
 package catchup
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 
 	"hubbard.example/ledgerkv/internal/chunkstore"
 	"hubbard.example/ledgerkv/internal/replica"
@@ -15,6 +13,11 @@ import (
 
 // extendLedger makes the ledger durable through version, and checks its root there.
 func (s *session) extendLedger(ctx context.Context, version ledger.Version, expectedRoot ledger.Hash) error {
+	if s.chunks.GetLastID().Version < version {
+		if err := s.skipArchivedLedger(ctx); err != nil {
+			return err
+		}
+	}
 	if first := s.chunks.GetLastID().Version + 1; first <= version {
 		s.startStep("copying ledger versions %d to %d", first, version)
 		if err := s.fetchFrames(ctx, first, version); err != nil {
@@ -23,6 +26,10 @@ func (s *session) extendLedger(ctx context.Context, version ledger.Version, expe
 	}
 	if err := s.chunks.Sync(); err != nil {
 		return err
+	}
+	if s.chunks.IsRootPruned(version) {
+		// The replica opens only once its store is past the pruned versions, at a root that is checked.
+		return nil
 	}
 	root, err := s.chunks.GetRootHash(version)
 	if damage, isDamaged := errors.AsType[*chunkstore.DamageError](err); isDamaged {
@@ -80,33 +87,26 @@ func (s *session) flushLedger() error {
 func RepairChunk(ctx context.Context, chunks *chunkstore.Store, damage *chunkstore.DamageError, peers []Peer, throttle Throttle) error {
 	damaged, _ := ledger.ParseChunkName(damage.FileName)
 	for first := damaged.FirstVersion; first <= damaged.LastVersion; {
-		if _, isSealed := findSealedChunk(chunks, first); !isSealed {
-			// Reopening the ledger removed the chunk from its end.
+		first = max(first, chunks.GetFirstLocalVersion())
+		if name, isSealed := chunks.FindSealedChunk(first); !isSealed || name.FirstVersion != first || first > damaged.LastVersion {
+			// The chunk was pruned, or reopening the ledger removed it from the end.
 			return nil
 		}
 		err := chunks.VerifyChunk(first, nil)
 		if errors.Is(err, ledger.ErrCorrupt) {
 			err = replaceChunk(ctx, chunks, first, peers, throttle)
 		}
+		if first < chunks.GetFirstLocalVersion() {
+			continue
+		}
 		if err != nil {
 			return fmt.Errorf("replace the chunk that starts at version %d: %w", first, err)
 		}
 		// In a run of missing files, each copy shortens the listed range.
-		name, _ := findSealedChunk(chunks, first)
-		first = name.LastVersion + 1
+		name, _ := chunks.FindSealedChunk(first)
+		first = max(first, name.LastVersion+1)
 	}
 	return nil
-}
-
-func findSealedChunk(chunks *chunkstore.Store, first ledger.Version) (ledger.ChunkName, bool) {
-	names := chunks.ListSealedChunks()
-	index, found := slices.BinarySearchFunc(names, first, func(name ledger.ChunkName, first ledger.Version) int {
-		return cmp.Compare(name.FirstVersion, first)
-	})
-	if !found {
-		return ledger.ChunkName{}, false
-	}
-	return names[index], true
 }
 
 func replaceChunk(ctx context.Context, chunks *chunkstore.Store, first ledger.Version, peers []Peer, throttle Throttle) error {

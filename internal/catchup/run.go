@@ -37,6 +37,8 @@ type Options struct {
 	Peers []Peer
 	// RequiredIndex is the log index that the store must reach.
 	RequiredIndex cluster.LogIndex
+	// HasArchive lets the ledger skip the chunks that a peer has found in the archive.
+	HasArchive bool
 	// StoreDamaged rebuilds the store and the snapshot files, even if they open.
 	StoreDamaged bool
 	// DamagedChunk, unless nil, is replaced if it is sealed and still damaged.

@@ -27,6 +27,16 @@ func (s *Store) GetFirstLocalVersion() ledger.Version {
 	return s.start.GetFirstVersion()
 }
 
+// IsRootPruned reports whether GetRootHash needs the Archive for version.
+func (s *Store) IsRootPruned(version ledger.Version) bool {
+	return version+1 < s.GetFirstLocalVersion()
+}
+
+// EncodeChunkHeader returns the bytes of header in this ledger.
+func (s *Store) EncodeChunkHeader(header *ledger.ChunkHeader) []byte {
+	return header.AppendEncoding(nil, s.genesis)
+}
+
 // GetArchivedVersion returns the value of the last SetArchivedVersion, or the last pruned version if that is higher.
 func (s *Store) GetArchivedVersion() ledger.Version {
 	return max(ledger.Version(s.archivedVersion.Load()), s.GetFirstLocalVersion()-1)
@@ -96,7 +106,7 @@ func (s *Store) SkipTo(start *ledger.ChunkHeader) error {
 }
 
 func (s *Store) writeStart(start *ledger.ChunkHeader) error {
-	if err := durable.ReplaceFile(s.fs, s.directory+ledger.PrunedMarkerSuffix, start.AppendEncoding(nil, s.genesis)); err != nil {
+	if err := durable.ReplaceFile(s.fs, s.directory+ledger.PrunedMarkerSuffix, s.EncodeChunkHeader(start)); err != nil {
 		return fmt.Errorf("record that the ledger starts at version %d: %w", start.GetFirstVersion(), err)
 	}
 	return nil

@@ -85,9 +85,7 @@ func (s *Store) CopyVerifiedChunk(first ledger.Version, output io.Writer, thrott
 		return err
 	}
 	successor, err := s.ReadChunkHeader(name.LastVersion + 1)
-	if errors.Is(err, errPruned) {
-		return nil
-	} else if err != nil {
+	if err != nil || first < s.GetFirstLocalVersion() {
 		return ignoreDamage(err)
 	}
 	if err := checkContinuity(builder.GetNextHeader(), &successor); err != nil {
@@ -143,11 +141,12 @@ func (r throttledReader) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-// ReadChunkHeader returns the header of the local chunk that holds version.
+// ReadChunkHeader returns the header of the local chunk that holds version or, if
+// that is pruned, of the first local chunk.
 func (s *Store) ReadChunkHeader(version ledger.Version) (ledger.ChunkHeader, error) {
 	s.renameMutex.RLock()
 	defer s.renameMutex.RUnlock()
-	view, err := s.locateChunk(version)
+	view, err := s.locateChunk(max(version, s.GetFirstLocalVersion()))
 	if err != nil {
 		return ledger.ChunkHeader{}, err
 	}

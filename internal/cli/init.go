@@ -25,6 +25,7 @@ type initFlags struct {
 	snapshotInterval uint64
 	insecure         bool
 	certificates     config.CertificateOptions
+	archive          config.ArchiveOptions
 }
 
 func newInitCommand() *cobra.Command {
@@ -52,6 +53,7 @@ certificates: keep both secret, and off the nodes. An existing cluster is never 
 		"maximum `BYTES` in a chunk file, with an optional unit such as MiB")
 	command.Flags().Uint64Var(&flags.snapshotInterval, "snapshot-interval", ledger.DefaultSnapshotInterval, "`VERSIONS` between snapshots")
 	command.Flags().BoolVar(&flags.insecure, "insecure", false, "use plain HTTP without authentication; the ledger is still signed")
+	addArchiveSettingFlags(command, &flags.archive)
 	addCertificateFlags(command, &flags.certificates)
 	for _, name := range []string{"ca-cert", "tls-host", "valid-days"} {
 		command.MarkFlagsMutuallyExclusive("insecure", name)
@@ -64,7 +66,11 @@ certificates: keep both secret, and off the nodes. An existing cluster is never 
 
 func (f initFlags) parseClusterOptions() (config.ClusterOptions, error) {
 	options := config.ClusterOptions{Name: f.name, SnapshotInterval: ledger.Version(f.snapshotInterval), Insecure: f.insecure, Certificates: f.certificates}
-	var err error
+	options.Archive = f.archive
+	err := resolveArchiveLocation(&options.Archive.Location)
+	if err != nil {
+		return options, err
+	}
 	if options.ChunkSizeBytes, err = config.ParseSize(f.chunkSize); err != nil {
 		return options, newUsageError("--chunk-size: %w", err)
 	}

@@ -63,6 +63,7 @@ type ClusterOptions struct {
 	// "admin". It must be new if the ledger starts from the state of another.
 	Certificates CertificateOptions
 	AdminName    string
+	Archive      ArchiveOptions
 }
 
 // WriteCluster creates the keys and configuration of a new ledger:
@@ -79,7 +80,7 @@ type ClusterOptions struct {
 // It overwrites nothing: an existing cluster gives fs.ErrExist. The outer
 // trust.json is written last, so its presence means that every file is durable.
 func WriteCluster(outputDirectory string, options ClusterOptions) error {
-	if err := options.Certificates.validate(); err != nil {
+	if err := errors.Join(options.Certificates.validate(), options.Archive.Validate()); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidOptions, err)
 	}
 	options.Members = slices.Clone(options.Members)
@@ -171,5 +172,5 @@ func formatConfig(id ledger.NodeID, options ClusterOptions) []byte {
 	for _, member := range options.Members {
 		content = fmt.Appendf(content, memberTemplate, member.ID, member.PeerAddress, member.ClientAddress)
 	}
-	return content
+	return append(content, options.Archive.formatSection()...)
 }

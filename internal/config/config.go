@@ -38,8 +38,10 @@ type Config struct {
 	MemoryBudgetBytes   int64
 	WALRetentionBytes   int64
 	ScrubBytesPerSecond int64
-	Genesis             *ledger.Genesis
-	Signer              *ledger.Signer
+	// Archive is nil without an [archive] section.
+	Archive *Archive
+	Genesis *ledger.Genesis
+	Signer  *ledger.Signer
 }
 
 // GetCacheBytes returns the part of the memory budget that caches the store's

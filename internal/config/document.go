@@ -27,12 +27,13 @@ const (
 
 // schema is the layout of config.toml. A size is an integer or a string.
 type schema struct {
-	FormatVersion int64  `toml:"format_version"`
-	NodeID        uint64 `toml:"node_id"`
-	Insecure      bool   `toml:"insecure"`
-	MemoryBudget  any    `toml:"memory_budget"`
-	WALRetention  any    `toml:"wal_retention"`
-	ScrubRate     any    `toml:"scrub_per_second"`
+	FormatVersion int64          `toml:"format_version"`
+	NodeID        uint64         `toml:"node_id"`
+	Insecure      bool           `toml:"insecure"`
+	MemoryBudget  any            `toml:"memory_budget"`
+	WALRetention  any            `toml:"wal_retention"`
+	ScrubRate     any            `toml:"scrub_per_second"`
+	Archive       *archiveSchema `toml:"archive"`
 	Members       map[string]struct {
 		PeerAddress   string `toml:"peer_address"`
 		ClientAddress string `toml:"client_address"`
@@ -57,6 +58,10 @@ func (d document) parseConfig() (*Config, error) {
 	}
 	if _, exists := config.GetMember(config.NodeID); !exists {
 		return nil, d.newKeyError("node_id", fmt.Errorf("is %d, expected one of the member IDs %v", config.NodeID, getMemberIDs(config.Members)))
+	}
+
+	if config.Archive, err = d.parseArchive(values.Archive); err != nil {
+		return nil, err
 	}
 
 	// The minimums catch an omitted unit, as in memory_budget = 4.

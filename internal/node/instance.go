@@ -77,11 +77,13 @@ func (n *Node) runReplica(ctx context.Context) error {
 		current.replica.Resign()
 	}
 	current.publishStatus()
+	watchContext, stopWatching := context.WithCancel(ctx)
+	n.archive.attachReader(watchContext, current)
 	n.instance.Store(current)
 
-	watchContext, stopWatching := context.WithCancel(ctx)
 	var watchers sync.WaitGroup
 	watchers.Go(func() { n.watchReplica(watchContext, current) })
+	watchers.Go(func() { n.archive.archiveLedger(watchContext, current) })
 	err = current.runLoop(ctx)
 	n.setOutage("reopening its data directory")
 	n.instance.Store(nil)

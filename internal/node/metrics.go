@@ -29,6 +29,7 @@ func (n *Node) newMetricsRegistry() *prometheus.Registry {
 	registry.MustRegister(storeCollector{n})
 	registry.MustRegister(n.security.listCollectors()...)
 	registry.MustRegister(n.ledger.listCollectors()...)
+	registry.MustRegister(n.archive.listCollectors()...)
 	return registry
 }
 

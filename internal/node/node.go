@@ -52,6 +52,7 @@ type Node struct {
 	repairs    *repairState
 	ledger     *ledgerService
 	security   security
+	archive    *archiveService
 
 	// instance is nil while no replica is open; outage then says why.
 	instance atomic.Pointer[instance]
@@ -71,6 +72,9 @@ func Run(ctx context.Context, options Options) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, n.directory.close()) }()
+	if n.archive, err = newArchiveService(ctx, n); err != nil {
+		return err
+	}
 
 	peerListener, clientListener, err := n.listen(ctx)
 	if err != nil {

@@ -59,7 +59,6 @@ type repairState struct {
 	reopenBackoff, diskBackoff backoff
 	// Each is owned by one worker of the open replica.
 	storeScrubDueAt, chunkScrubDueAt time.Time
-	chunkScrubVersion                ledger.Version
 }
 
 func newRepairState() *repairState {
@@ -121,6 +120,7 @@ func (n *Node) runCatchUp(ctx context.Context, cause error) error {
 	options := catchup.Options{
 		Store:        n.getStoreOptions(),
 		NodeID:       n.config.NodeID,
+		HasArchive:   n.archive != nil,
 		StoreDamaged: n.repairs.needsRebuild(),
 		Throttle:     newThrottle(ctx, newLimiter(catchUpBytesPerSecond), n.repairs.metrics.receivedBytes),
 		WaitForPeer: func(stagedBytes int64, failureCount int) bool {

@@ -55,22 +55,38 @@ func (m *maintainer) scrubStore(ctx context.Context) {
 	}
 }
 
-// scrubChunks verifies the sealed chunks in order. A pass continues across reopened replicas.
+// scrubChunks verifies the local sealed chunks in order. A pass continues across restarts.
 func (m *maintainer) scrubChunks(ctx context.Context) {
 	chunks, state := m.current.replica.GetChunks(), m.repairs
 	throttle := newThrottle(ctx, m.scrubLimiter, state.metrics.scrubbedBytes.WithLabelValues(kindChunk))
+	position := m.loadScrubPosition()
+	// Damage is known only in memory, so the position that is saved stays before it.
+	savePosition := func() {
+		saved := position
+		if damaged := m.listDamagedChunks(); len(damaged) > 0 {
+			saved = min(saved, damaged[0].FirstVersion-1)
+		}
+		m.saveScrubPosition(saved)
+	}
+	defer savePosition()
 	for waitForScrub(ctx, state.chunkScrubDueAt) {
-		for _, name := range chunks.ListSealedChunks() {
-			if name.LastVersion <= state.chunkScrubVersion {
-				continue
+		for passEnd, savedAt := chunks.GetLastID().Version, time.Now(); position < passEnd; {
+			name, isSealed := chunks.FindSealedChunk(max(position+1, chunks.GetFirstLocalVersion()))
+			if !isSealed {
+				break
 			}
 			if !m.checkScrubResult(ctx, chunks.VerifyChunk(name.FirstVersion, throttle)) {
 				return
 			}
-			state.chunkScrubVersion = name.LastVersion
-			state.metrics.scrubbedVersion.Set(float64(name.LastVersion))
+			position = name.LastVersion
+			state.metrics.scrubbedVersion.Set(float64(position))
+			if time.Since(savedAt) >= scrubSaveInterval {
+				savePosition()
+				savedAt = time.Now()
+			}
 		}
-		state.chunkScrubVersion, state.chunkScrubDueAt = 0, time.Now().Add(scrubInterval)
+		position, state.chunkScrubDueAt = 0, time.Now().Add(scrubInterval)
+		savePosition()
 		state.metrics.scrubPasses.WithLabelValues(kindChunk).Inc()
 	}
 }

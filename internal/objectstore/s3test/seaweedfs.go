@@ -105,12 +105,15 @@ func StartServer(t testing.TB) *Server {
 func (s *Server) waitUntilWritable(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
-	// A small object would be stored without a volume, and the first volumes take 15 s to appear.
+	// After its first volume, a new master makes writes wait for up to 15 s.
 	content := make([]byte, 300<<10)
-	for ; ; time.Sleep(50 * time.Millisecond) {
+	for writeCount := 0; ; time.Sleep(50 * time.Millisecond) {
 		_ = s.Client.MakeBucket(ctx, BucketName, minio.MakeBucketOptions{}) // The PUT shows whether it exists.
 		_, err := s.Client.PutObject(ctx, BucketName, "ready", bytes.NewReader(content), int64(len(content)), "", "", minio.PutObjectOptions{})
-		if err == nil || ctx.Err() != nil {
+		if err == nil {
+			writeCount++
+		}
+		if writeCount == 3 || ctx.Err() != nil {
 			return err
 		}
 	}

@@ -1,0 +1,64 @@
+package catchup
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+
+	"hubbard.example/ledgerkv/ledger"
+)
+
+const ledgerStartPath = "/catchup/v1/ledger-start"
+
+// archivingPeer is a Peer that can say how much of the ledger a receiver with an archive need not copy.
+type archivingPeer interface {
+	// OpenLedgerStart streams the header of the first chunk to copy. The archive holds every earlier version.
+	OpenLedgerStart(ctx context.Context) (io.ReadCloser, error)
+}
+
+// OpenLedgerStart implements archivingPeer. The chunks after the oldest base are
+// copied even if they are archived, because the deltas are checked against them.
+func (s *Source) OpenLedgerStart(context.Context) (io.ReadCloser, error) {
+	skippedVersion := min(s.chunks.GetArchivedVersion(), s.store.GetOldestBaseVersion())
+	start, err := s.chunks.ReadChunkHeader(skippedVersion + 1)
+	if err != nil {
+		return nil, err
+	}
+	return io.NopCloser(bytes.NewReader(s.chunks.EncodeChunkHeader(&start))), nil
+}
+
+// OpenLedgerStart implements archivingPeer.
+func (c Client) OpenLedgerStart(ctx context.Context) (io.ReadCloser, error) {
+	return c.openStream(ctx, ledgerStartPath)
+}
+
+// skipArchivedLedger moves the end of the ledger past what the peer has found in
+// the archive, without contacting the archive. The next root check covers the header.
+func (s *session) skipArchivedLedger(ctx context.Context) error {
+	peer, isArchiving := s.peer.(archivingPeer)
+	if !s.HasArchive || !isArchiving {
+		return nil
+	}
+	stream, err := peer.OpenLedgerStart(ctx)
+	if err != nil {
+		return newPeerError("%v", err)
+	}
+	defer stream.Close()
+	encoding, err := io.ReadAll(io.LimitReader(peerStream{ReadCloser: stream}, int64(ledger.MaxChunkHeaderBytes)))
+	if err != nil {
+		return err
+	}
+	start, ledgerID, err := ledger.ParseChunkHeader(encoding)
+	if err == nil && ledgerID != s.Store.Genesis.LedgerID {
+		err = fmt.Errorf("%w: ledger ID is %s", ledger.ErrForeignLedger, ledgerID)
+	}
+	if err != nil {
+		return attributeInvalidData(err)
+	}
+	if start.Tree.GetSize() <= s.chunks.GetLastID().Version {
+		return nil
+	}
+	s.startStep("skipping the archived versions through %d", start.Tree.GetSize())
+	return s.chunks.SkipTo(&start)
+}

@@ -1,0 +1,28 @@
+package cli
+
+import (
+	"fmt"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"hubbard.example/ledgerkv/internal/config"
+	"hubbard.example/ledgerkv/internal/objectstore"
+)
+
+// addArchiveSettingFlags adds the flags that fill the [archive] section of a new cluster.
+func addArchiveSettingFlags(command *cobra.Command, options *config.ArchiveOptions) {
+	command.Flags().StringVar(&options.Location, "archive", "", "archive chunks and snapshots at `LOCATION`: an existing directory, or s3://BUCKET/PREFIX?endpoint=URL&region=NAME")
+	command.Flags().StringVar(&options.LocalRetention, "local-retention", "", "`SIZE` of the archived chunks that each node keeps (default 100 GiB)")
+	command.Flags().StringVar(&options.SnapshotEvery, "archive-snapshot-every", "", "`DURATION` between archived snapshots (default 24h)")
+}
+
+// resolveArchiveLocation makes a directory absolute.
+func resolveArchiveLocation(location *string) (err error) {
+	if *location != "" && !objectstore.IsURL(*location) {
+		if *location, err = filepath.Abs(*location); err != nil {
+			return fmt.Errorf("--archive: %w", err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,17 @@
+package cluster
+
+import "hubbard.example/ledgerkv/ledger"
+
+// ArchiveStatus describes a node's use of its archive.
+type ArchiveStatus struct {
+	// ArchivedVersion ends the chunks that the node has found in the archive.
+	ArchivedVersion ledger.Version `json:"archived_version"`
+	// PrunedVersion is the last version without a local copy, or 0.
+	PrunedVersion   ledger.Version `json:"pruned_version"`
+	SnapshotVersion ledger.Version `json:"snapshot_version"`
+	// Failure is why archiving is being retried.
+	Failure string `json:"failure,omitempty"`
+	// Alarms describes the first of AlarmCount objects that differ or are missing.
+	AlarmCount int      `json:"alarm_count"`
+	Alarms     []string `json:"alarms,omitempty"`
+}
