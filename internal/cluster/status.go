@@ -10,6 +10,10 @@ const (
 	RoleLeader    Role = "leader"
 	RoleFollower  Role = "follower"
 	RoleCandidate Role = "candidate"
+	// RoleLearner copies the log and serves clients, but does not count towards a majority.
+	RoleLearner Role = "learner"
+	// RoleRemoved is no longer a member, and serves nothing.
+	RoleRemoved Role = "removed"
 	// RoleRecovering neither votes, acknowledges nor answers.
 	RoleRecovering Role = "recovering"
 )

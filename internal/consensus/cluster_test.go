@@ -83,9 +83,13 @@ func (m *testMember) startProcess() {
 	require.NoError(c.t, err)
 	witness, err := rejoin.OpenWitness(m.tmpfs, "witness", "boot")
 	require.NoError(c.t, err)
+	var genesis ledger.Genesis
+	for _, id := range c.memberIDs {
+		genesis.Members = append(genesis.Members, ledger.Member{ID: id})
+	}
 	m.tasks = nil
 	m.node, err = NewNode(Options{
-		NodeID: m.id, MemberIDs: c.memberIDs, Log: log, Recovery: recovery, Witness: witness,
+		NodeID: m.id, Membership: genesis.GetMembership(), Log: log, Recovery: recovery, Witness: witness,
 		HasJoined: m.hasJoined, OnJoined: func() error { m.hasJoined = true; return nil },
 		Applied: cluster.GenesisPosition,
 		Apply: func([]*raftpb.Entry) {

@@ -84,7 +84,7 @@ func (e *electionTimer) recordLeaderContact(leaderID ledger.NodeID, hints hints,
 func (n *Node) startElectionTimer() {
 	n.election.heartbeatInterval = busyHeartbeatInterval
 	n.election.campaignAt = n.now
-	if len(n.peerIDs) > 0 {
+	if !slices.Equal(n.membership.GetVoterIDs(), []ledger.NodeID{n.options.NodeID}) {
 		n.election.campaignAt = n.now.Add(startupDelay + n.getRankDelay())
 	}
 }
@@ -157,7 +157,7 @@ func (n *Node) suspectLeader() {
 
 // getRankDelay orders the successors of the last leader by node ID, cyclically.
 func (n *Node) getRankDelay() time.Duration {
-	members := n.options.MemberIDs
+	members := n.membership.GetVoterIDs()
 	rank := (slices.Index(members, n.options.NodeID) - slices.Index(members, n.election.leaderID) - 1 + len(members)) % len(members)
 	if n.state.CommitIndex > n.appliedIndex+maxSuccessorApplyLag {
 		rank += len(members)

@@ -31,6 +31,11 @@ func (n *Node) HandleEnvelope(peerID ledger.NodeID, envelope *Envelope) error {
 			return nil
 		}
 		n.deferCampaign()
+	case raftpb.MsgReadIndex:
+		// Raft lets a sole voter answer a learner before it has committed in its term.
+		if n.state.Role == cluster.RoleLeader && n.state.CommitIndex < n.leadership.firstIndex {
+			return nil
+		}
 	case raftpb.MsgSnap:
 		if mayStep, err := n.checkSnapshotNotice(message); !mayStep {
 			return err

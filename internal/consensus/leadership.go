@@ -17,6 +17,9 @@ const (
 )
 
 type leadership struct {
+	// firstIndex is that of the term's first entry.
+	firstIndex cluster.LogIndex
+
 	heartbeatInterval time.Duration
 	heartbeatAt       time.Time
 	slowdownAt        time.Time
@@ -50,6 +53,12 @@ func (n *Node) startLeadership() {
 		resigning:         n.leadership.resigning,
 	}
 	n.election.leaderID, n.election.failedRoundCount = 0, 0
+	// A new leader's own progress ends before the entry that it has just appended.
+	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if ledger.NodeID(id) == n.options.NodeID {
+			n.leadership.firstIndex = cluster.LogIndex(progress.Match) + 1
+		}
+	})
 }
 
 func (n *Node) recordProposal(payloadBytes int) {
@@ -100,6 +109,24 @@ func (n *Node) advanceTransfer() {
 	if successorID == 0 || (!state.resigning && state.followers[successorID].appliedIndex <= n.appliedIndex) {
 		return
 	}
+	n.startTransfer(successorID, stalled)
+}
+
+// TransferLeadership starts to hand over to successorID, or to the best voter if
+// that is 0, and reports whether it did. The attempt may fail without notice.
+func (n *Node) TransferLeadership(successorID ledger.NodeID) bool {
+	if successorID == 0 {
+		successorID = n.chooseSuccessor()
+	}
+	if successorID == 0 || successorID == n.options.NodeID || n.state.Role != cluster.RoleLeader || n.state.Transferring {
+		return false
+	}
+	n.startTransfer(successorID, false)
+	return true
+}
+
+func (n *Node) startTransfer(successorID ledger.NodeID, stalled bool) {
+	state := &n.leadership
 	n.options.Logger.Info("handing over leadership", "successor_id", successorID, "term", n.state.Term, "disk_stalled", stalled)
 	state.lastSuccessorID, state.applyProgressAt = successorID, n.now
 	state.transferAbortAt = n.now.Add(minTransferTimeout + 4*n.election.commitLatency)
@@ -114,7 +141,7 @@ func (n *Node) chooseSuccessor() (successorID ledger.NodeID) {
 	var bestScore cluster.LogIndex
 	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		contact, found := state.followers[ledger.NodeID(id)]
-		if !found || n.now.Sub(contact.at) > 2*state.heartbeatInterval+2*n.election.commitLatency {
+		if !found || progress.IsLearner || n.now.Sub(contact.at) > 2*state.heartbeatInterval+2*n.election.commitLatency {
 			return
 		}
 		score := 2 + cluster.LogIndex(progress.Match) + contact.appliedIndex

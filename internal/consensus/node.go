@@ -52,11 +52,17 @@ type Network interface {
 // Options configures a Node.
 type Options struct {
 	NodeID ledger.NodeID
-	// MemberIDs is sorted and includes NodeID.
-	MemberIDs []ledger.NodeID
-	Log       *wal.Log
-	Recovery  wal.Recovery
-	Witness   *rejoin.Witness
+	// Membership is that of the committed store. It need not include NodeID.
+	Membership *ledger.Membership
+	// Rosters are those that the node knows besides the one in its WAL.
+	Rosters []rejoin.Roster
+	// OnRoster receives the roster at the start, unless it is zero, and each
+	// newer one once it is durable. An error stops the node.
+	OnRoster func(rejoin.Roster) error
+
+	Log      *wal.Log
+	Recovery wal.Recovery
+	Witness  *rejoin.Witness
 	// HasJoined is set if this node has been a member before, on any disk.
 	HasJoined bool
 	// OnJoined runs on the loop once the node may vote. An error stops it.
@@ -88,9 +94,10 @@ type State struct {
 // Node is one member's consensus state.
 type Node struct {
 	options Options
-	peerIDs []ledger.NodeID
-	startID uint64
-	now     time.Time
+	// membership is Raft's configuration.
+	membership *ledger.Membership
+	startID    uint64
+	now        time.Time
 
 	// Exactly one of raft and poll is set, except while the poll's result is being synced.
 	raft *raft.RawNode
@@ -103,6 +110,7 @@ type Node struct {
 	incarnationEncoding []byte
 	hardState           *raftpb.HardState
 	nextProbeAt         time.Time
+	nextRosterAt        time.Time
 	forceRejoin         bool
 
 	state State
@@ -125,7 +133,7 @@ type Node struct {
 func NewNode(options Options, now time.Time) (*Node, error) {
 	n := &Node{
 		options:      options,
-		peerIDs:      slices.DeleteFunc(slices.Clone(options.MemberIDs), func(id ledger.NodeID) bool { return id == options.NodeID }),
+		membership:   options.Membership,
 		startID:      options.Random.Uint64(),
 		now:          now,
 		appliedIndex: options.Applied.Index,
@@ -133,6 +141,14 @@ func NewNode(options Options, now time.Time) (*Node, error) {
 	}
 	verdict, err := n.inspectDisk()
 	if err != nil {
+		return nil, err
+	}
+	for _, roster := range options.Rosters {
+		if roster.IsNewerThan(n.metadata.Roster) {
+			n.metadata.Roster = roster
+		}
+	}
+	if err := n.publishRoster(n.metadata.Roster); err != nil {
 		return nil, err
 	}
 	if err := n.alignLogWithStore(); err != nil {
@@ -145,7 +161,8 @@ func NewNode(options Options, now time.Time) (*Node, error) {
 		}
 		return n, n.startRaft()
 	}
-	n.poll = rejoin.NewPoll(options.NodeID, n.peerIDs, &n.metadata, options.Random)
+	peerIDs := slices.DeleteFunc(n.membership.GetVoterIDs(), func(id ledger.NodeID) bool { return id == options.NodeID })
+	n.poll = rejoin.NewPoll(options.NodeID, peerIDs, &n.metadata, options.Random)
 	return n, nil
 }
 
@@ -153,7 +170,7 @@ func (n *Node) startRaft() (err error) {
 	storage := &raftStorage{
 		Log:          n.options.Log,
 		hardState:    n.hardState,
-		memberIDs:    n.options.MemberIDs,
+		getConfState: n.getConfState,
 		appliedIndex: &n.appliedIndex,
 		backlog:      backlogReader{log: n.options.Log, scheduler: n.options.Scheduler},
 	}
@@ -171,7 +188,11 @@ func (n *Node) startRaft() (err error) {
 		CheckQuorum:               true,
 		PreVote:                   true,
 		DisableProposalForwarding: true,
-		Logger:                    &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
+		StepDownOnRemoval:         true,
+		// Raft would silently replace a change that it takes for a second one by
+		// an empty entry. ProposeHandover states the rule that holds instead.
+		DisableConfChangeValidation: true,
+		Logger:                      &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
 	})
 	if err != nil {
 		return fmt.Errorf("start Raft: %w", err)
@@ -214,6 +235,8 @@ func (n *Node) refreshState() {
 		n.state.Role = cluster.RoleCandidate
 	case n.isBelowFloor():
 		n.state.Role = cluster.RoleRecovering
+	case !n.membership.IsVoter(n.options.NodeID):
+		n.state.Role = cluster.RoleLearner
 	}
 	if isLeader, wasLeader := n.state.Role == cluster.RoleLeader, previous.Role == cluster.RoleLeader; isLeader && !wasLeader {
 		n.startLeadership()
@@ -232,15 +255,19 @@ func (n *Node) stepRaft(message *raftpb.Message) {
 // this node leads in term, the term in which payload was evaluated. A failure
 // is definite: nothing was appended.
 func (n *Node) Propose(term ledger.Term, payload []byte) (cluster.LogIndex, error) {
+	return n.appendProposal(term, len(payload), func() error { return n.raft.Propose(payload) })
+}
+
+func (n *Node) appendProposal(term ledger.Term, payloadBytes int, propose func() error) (cluster.LogIndex, error) {
 	if n.state.Role != cluster.RoleLeader || n.state.Term != term {
 		return 0, fmt.Errorf("%w: role=%s term=%d, expected leader in term=%d", ErrNotLeader, n.state.Role, n.state.Term, term)
 	}
-	if err := n.raft.Propose(payload); err != nil {
+	if err := propose(); err != nil {
 		return 0, fmt.Errorf("append to the Raft log: %w", err)
 	}
 	// Sending now lets followers work on this batch while the next is evaluated.
 	n.Flush()
-	n.recordProposal(len(payload))
+	n.recordProposal(payloadBytes)
 	return n.lastPosition.Index, nil
 }
 
@@ -269,6 +296,7 @@ func (n *Node) SetTime(now time.Time, pause time.Duration) {
 
 // CheckTimers acts on the timers that are due and returns when the next one is.
 func (n *Node) CheckTimers() time.Time {
+	n.announceRoster()
 	switch {
 	case n.raft == nil:
 		return n.advancePoll()
@@ -282,6 +310,8 @@ func (n *Node) CheckTimers() time.Time {
 // DescribeRecovery says what a recovering node waits for.
 func (n *Node) DescribeRecovery() string {
 	switch {
+	case !n.isAdded():
+		return fmt.Sprintf("waiting to hear from a member that node %d has been added to the cluster", n.options.NodeID)
 	case n.poll != nil:
 		return n.poll.DescribeWait(n.getReport(0))
 	case n.raft == nil:

@@ -100,6 +100,7 @@ func (n *Node) addStorageAppend(write *logWrite, message *raftpb.Message) {
 	if voteChanged || len(message.Entries) > 0 {
 		write.update.HardState = n.hardState
 	}
+	n.addRosterToWrite(write)
 	if len(message.Entries) > 0 {
 		last := message.Entries[len(message.Entries)-1]
 		n.lastPosition = cluster.LogPosition{Term: ledger.Term(last.GetTerm()), Index: cluster.LogIndex(last.GetIndex())}

@@ -156,32 +156,39 @@ func (n *Node) discountPromises(peerID ledger.NodeID) {
 		// A new campaign starts with an empty tally.
 		_ = n.raft.Campaign()
 	case cluster.RoleLeader:
+		peer, isMember := n.membership.GetNode(peerID)
+		if !isMember {
+			return
+		}
 		// Raft resets a follower's progress only when it leaves and rejoins the
 		// configuration. These changes are local and never logged, and the
 		// placeholder keeps the majority from shrinking in between.
-		n.changeVoter(raftpb.ConfChangeAddNode, placeholderVoterID)
-		n.changeVoter(raftpb.ConfChangeRemoveNode, uint64(peerID))
-		n.changeVoter(raftpb.ConfChangeAddNode, uint64(peerID))
-		n.changeVoter(raftpb.ConfChangeRemoveNode, placeholderVoterID)
+		n.changeMember(raftpb.ConfChangeAddNode, placeholderVoterID)
+		n.changeMember(raftpb.ConfChangeRemoveNode, uint64(peerID))
+		n.changeMember(getAddition(peer), uint64(peerID))
+		n.changeMember(raftpb.ConfChangeRemoveNode, placeholderVoterID)
 	default:
 		return
 	}
 	n.refreshState()
 }
 
-func (n *Node) changeVoter(change raftpb.ConfChangeType, voterID uint64) {
-	n.raft.ApplyConfChange(&raftpb.ConfChange{Type: &change, NodeId: &voterID})
-}
-
 // HandleReport passes a peer's report to the poll or the floor review.
 func (n *Node) HandleReport(peerID ledger.NodeID, report rejoin.Report) {
+	n.LearnRoster(report.Roster)
 	if n.poll != nil {
 		n.poll.AddReport(peerID, report)
 	}
-	if n.floorReview == nil || !n.floorReview.AddReport(peerID, report) {
+	if n.floorReview != nil && n.floorReview.AddReport(peerID, report) {
+		n.endReviewRound()
+	}
+}
+
+func (n *Node) endReviewRound() {
+	// A handover among the entries that this appends ends the review.
+	if n.Flush(); n.floorReview == nil {
 		return
 	}
-	n.Flush()
 	floor, complete := n.floorReview.EndRound(n.getReport(0))
 	if !complete {
 		n.sendProbes(n.floorReview.GetProbe())
@@ -197,9 +204,17 @@ func (n *Node) HandleReport(peerID ledger.NodeID, report rejoin.Report) {
 // reviewFloor replaces a campaign on a node below its floor.
 func (n *Node) reviewFloor() {
 	if n.floorReview == nil {
-		n.floorReview = rejoin.NewFloorReview(n.peerIDs, n.metadata.Certified, n.options.Random)
+		voterIDs := n.membership.GetVoterIDs()
+		if sets := n.metadata.Roster.GetVoterSets(); len(sets) > 0 {
+			voterIDs = sets[0]
+		}
+		n.floorReview = rejoin.NewVoterReview(n.options.NodeID, voterIDs, n.metadata.Certified, n.options.Random)
 	}
-	n.sendProbes(n.floorReview.GetProbe())
+	if probe, recipients := n.floorReview.GetProbe(); len(recipients) > 0 {
+		n.sendProbes(probe, recipients)
+	} else {
+		n.endReviewRound()
+	}
 }
 
 func (n *Node) lowerFloor(floor cluster.LogPosition) {
@@ -226,7 +241,7 @@ func (n *Node) advancePoll() time.Time {
 	}
 	previousProbe, _ := n.poll.GetProbe()
 	probeIsDue := !n.now.Before(n.nextProbeAt)
-	if own := n.getReport(0); n.poll.Advance(own, n.forceRejoin && probeIsDue) {
+	if own := n.getReport(0); n.isAdded() && n.poll.Advance(own, n.forceRejoin && probeIsDue) {
 		n.metadata.FloorCoversLoss = own.IsKnownIncomplete()
 		n.completePoll(n.poll.GetResult(own))
 		return n.now.Add(probeInterval)

@@ -9,14 +9,13 @@ import (
 
 	"hubbard.example/ledgerkv/internal/cluster"
 	"hubbard.example/ledgerkv/internal/wal"
-	"hubbard.example/ledgerkv/ledger"
 )
 
 // raftStorage presents the WAL to Raft.
 type raftStorage struct {
 	*wal.Log
-	hardState *raftpb.HardState
-	memberIDs []ledger.NodeID
+	hardState    *raftpb.HardState
+	getConfState func() *raftpb.ConfState
 	// appliedIndex points into the Node.
 	appliedIndex *cluster.LogIndex
 	backlog      backlogReader
@@ -62,12 +61,4 @@ func (s *raftStorage) Snapshot() (*raftpb.Snapshot, error) {
 		return nil, raft.ErrSnapshotTemporarilyUnavailable
 	}
 	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: new(firstIndex - 1), Term: &term, ConfState: s.getConfState()}}, nil
-}
-
-func (s *raftStorage) getConfState() *raftpb.ConfState {
-	state := &raftpb.ConfState{}
-	for _, memberID := range s.memberIDs {
-		state.Voters = append(state.Voters, uint64(memberID))
-	}
-	return state
 }

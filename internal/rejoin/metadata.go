@@ -13,6 +13,8 @@
 //     campaigns with nor votes for a log below the floor. A FloorReview lowers
 //     a floor that no disk holds any more.
 //
+// It also gives the newest Roster, and needs a quorum of each voter set in that.
+//
 // docs/guarantees.md gives the argument.
 package rejoin
 
@@ -101,6 +103,7 @@ type Metadata struct {
 	// FloorCoversLoss is set if the disk was known to lack data when it adopted Floor.
 	FloorCoversLoss bool
 	Incarnations    Incarnations
+	Roster          Roster
 }
 
 // Encode returns the stored form.
@@ -128,7 +131,7 @@ func (m *Metadata) appendFields(buffer []byte) []byte {
 	buffer = codec.AppendUvarint(append(buffer, byte(m.Disk)), m.WriterID)
 	buffer = codec.AppendUvarint(buffer, m.Certified)
 	buffer = codec.AppendBool(appendPosition(buffer, m.Floor), m.FloorCoversLoss)
-	return m.Incarnations.AppendEncoding(buffer)
+	return m.Roster.AppendEncoding(m.Incarnations.AppendEncoding(buffer))
 }
 
 func readMetadata(decoder *codec.Decoder) Metadata {
@@ -143,6 +146,7 @@ func readMetadata(decoder *codec.Decoder) Metadata {
 		Floor:           readPosition(decoder),
 		FloorCoversLoss: decoder.ReadBool(),
 		Incarnations:    ReadIncarnations(decoder),
+		Roster:          ReadRoster(decoder),
 	}
 }
 

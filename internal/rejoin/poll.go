@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"slices"
 
 	"hubbard.example/ledgerkv/internal/cluster"
 	"hubbard.example/ledgerkv/ledger"
@@ -13,7 +14,8 @@ import (
 // The first phase learns its highest incarnation; the second registers a higher
 // one and collects terms and log positions. It performs no I/O.
 type Poll struct {
-	nodeID  ledger.NodeID
+	nodeID ledger.NodeID
+	// peerIDs are the other members of the genesis record. A roster replaces them.
 	peerIDs []ledger.NodeID
 	random  *rand.Rand
 	// metadata is the node's own. The poll merges incarnations into it.
@@ -40,7 +42,7 @@ func (p *Poll) startRound(incarnation Incarnation) {
 // peer that is polling is asked again, since it may have finished.
 func (p *Poll) GetProbe() (Probe, []ledger.NodeID) {
 	var recipients []ledger.NodeID
-	for _, peerID := range p.peerIDs {
+	for _, peerID := range p.getPeerIDs() {
 		if report, found := p.reports[peerID]; !found || report.Polling {
 			recipients = append(recipients, peerID)
 		}
@@ -65,10 +67,12 @@ func (p *Poll) Advance(own Report, force bool) (complete bool) {
 	maps.DeleteFunc(p.reports, func(peerID ledger.NodeID, report Report) bool {
 		return !report.Polling && report.Incarnations[peerID] < known[peerID]
 	})
-	if !force && !p.hasQuorum(own) {
+	electorates := p.getElectorates()
+	if !force && slices.ContainsFunc(electorates, func(voters electorate) bool { return !p.hasQuorum(voters, own) }) {
 		return false
 	}
-	if !force && !p.hasCurrentQuorum() && !p.areReportsSimultaneous() {
+	needsAllPeers := slices.ContainsFunc(electorates, func(voters electorate) bool { return !p.hasCurrentQuorum(voters) })
+	if !force && needsAllPeers && !p.areReportsSimultaneous() {
 		p.startRound(p.probe.Incarnation)
 		return false
 	}
@@ -77,35 +81,88 @@ func (p *Poll) Advance(own Report, force bool) (complete bool) {
 	}
 	known[p.nodeID]++
 	p.startRound(known[p.nodeID])
-	return len(p.peerIDs) == 0 && p.Advance(own, force)
+	return len(p.getPeerIDs()) == 0 && p.Advance(own, force)
+}
+
+// electorate is one set of voters, as this node sees it.
+type electorate struct {
+	peerIDs []ledger.NodeID
+	// hasSelf is set if this node is one of the voters.
+	hasSelf bool
+}
+
+func newElectorate(voterIDs []ledger.NodeID, nodeID ledger.NodeID) electorate {
+	peerIDs := slices.DeleteFunc(slices.Clone(voterIDs), func(id ledger.NodeID) bool { return id == nodeID })
+	return electorate{peerIDs: peerIDs, hasSelf: len(peerIDs) < len(voterIDs)}
+}
+
+func (e electorate) getVoterCount() int {
+	if e.hasSelf {
+		return len(e.peerIDs) + 1
+	}
+	return len(e.peerIDs)
 }
 
 // getToleratedCount returns the number of disks whose loss no majority depends on.
-func (p *Poll) getToleratedCount() int {
-	memberCount := len(p.peerIDs) + 1
-	return memberCount - cluster.GetMajority(memberCount)
+func (e electorate) getToleratedCount() int {
+	return e.getVoterCount() - cluster.GetMajority(e.getVoterCount())
 }
 
-// hasQuorum reports whether every majority that this node belonged to has a
-// member among the reports that still holds what the majority decided.
-func (p *Poll) hasQuorum(own Report) bool {
-	if p.hasCurrentQuorum() {
+// getQuorumSize returns the number of peers that meets every majority. Together
+// with this node, if that is a voter, they are a majority, and so also meet every
+// majority of the next membership.
+func (e electorate) getQuorumSize() int {
+	if !e.hasSelf {
+		return cluster.GetMajority(len(e.peerIDs))
+	}
+	return e.getToleratedCount() + 1
+}
+
+// getElectorates returns the voter sets that each need a quorum, the largest last.
+func (p *Poll) getElectorates() (electorates []electorate) {
+	if p.metadata.Roster.Current == nil {
+		return []electorate{{peerIDs: p.peerIDs, hasSelf: true}}
+	}
+	for _, voterIDs := range p.metadata.Roster.GetVoterSets() {
+		electorates = append(electorates, newElectorate(voterIDs, p.nodeID))
+	}
+	return electorates
+}
+
+func (p *Poll) getPeerIDs() []ledger.NodeID {
+	electorates := p.getElectorates()
+	return electorates[len(electorates)-1].peerIDs
+}
+
+// hasQuorum reports whether every majority of voters that this node belonged to
+// has a member among the reports that still holds what the majority decided.
+func (p *Poll) hasQuorum(voters electorate, own Report) bool {
+	if p.hasCurrentQuorum(voters) {
 		return true
 	}
-	if len(p.reports) < len(p.peerIDs) {
+	if len(p.getSilentPeerIDs(voters)) > 0 {
 		return false
 	}
-	newCount, lostCount := p.countEmptyDisks(own)
-	if term, _ := p.GetResult(own); term == ledger.GenesisID.Term && lostCount == 0 {
+	newCount, lostCount := p.countEmptyDisks(voters, own)
+	if term, _ := p.GetResult(own); term == ledger.GenesisID.Term && lostCount == 0 && p.metadata.Roster.Current == nil {
 		// First start. A node that joined before and now lacks its disk forbids it.
 		return true
 	}
-	return newCount+lostCount <= p.getToleratedCount()
+	return newCount+lostCount <= voters.getToleratedCount()
 }
 
 // hasCurrentQuorum reports whether the peers that are not polling suffice.
-func (p *Poll) hasCurrentQuorum() bool {
-	return p.countCurrentReports() > p.getToleratedCount()
+func (p *Poll) hasCurrentQuorum(voters electorate) bool {
+	return p.countCurrentReports(voters) >= voters.getQuorumSize()
+}
+
+func (p *Poll) getSilentPeerIDs(voters electorate) (silent []ledger.NodeID) {
+	for _, peerID := range voters.peerIDs {
+		if _, found := p.reports[peerID]; !found {
+			silent = append(silent, peerID)
+		}
+	}
+	return silent
 }
 
 // areReportsSimultaneous reports whether every polling peer has run since the
@@ -120,20 +177,23 @@ func (p *Poll) areReportsSimultaneous() bool {
 	return true
 }
 
-func (p *Poll) countCurrentReports() (count int) {
-	for _, report := range p.reports {
-		if !report.Polling {
+func (p *Poll) countCurrentReports(voters electorate) (count int) {
+	for _, peerID := range voters.peerIDs {
+		if report, found := p.reports[peerID]; found && !report.Polling {
 			count++
 		}
 	}
 	return count
 }
 
-func (p *Poll) countEmptyDisks(own Report) (newCount, lostCount int) {
+// countEmptyDisks requires a report from every peer.
+func (p *Poll) countEmptyDisks(voters electorate, own Report) (newCount, lostCount int) {
 	var counts [DiskIntact + 1]int
-	counts[own.Disk]++
-	for _, report := range p.reports {
-		counts[report.Disk]++
+	if voters.hasSelf {
+		counts[own.Disk]++
+	}
+	for _, peerID := range voters.peerIDs {
+		counts[p.reports[peerID].Disk]++
 	}
 	return counts[DiskNew], counts[DiskLost]
 }
@@ -152,17 +212,13 @@ func (p *Poll) GetResult(own Report) (ledger.Term, cluster.LogPosition) {
 
 // DescribeWait says whom the poll waits for.
 func (p *Poll) DescribeWait(own Report) string {
-	var silent []ledger.NodeID
-	for _, peerID := range p.peerIDs {
-		if _, found := p.reports[peerID]; !found {
-			silent = append(silent, peerID)
-		}
-	}
-	if len(silent) > 0 {
+	electorates := p.getElectorates()
+	voters := electorates[max(slices.IndexFunc(electorates, func(voters electorate) bool { return !p.hasQuorum(voters, own) }), 0)]
+	if silent := p.getSilentPeerIDs(voters); len(silent) > 0 {
 		return fmt.Sprintf("cannot prove that its disk is current; waiting for nodes %v (needs an answer from every peer, or from %d that are not recovering; has %d)",
-			silent, p.getToleratedCount()+1, p.countCurrentReports())
+			silent, voters.getQuorumSize(), p.countCurrentReports(voters))
 	}
-	newCount, lostCount := p.countEmptyDisks(own)
+	newCount, lostCount := p.countEmptyDisks(voters, own)
 	return fmt.Sprintf("%d of %d nodes have an empty, outdated or damaged disk, so committed writes may be missing; restore the data directories, or see `ledgerkv force-rejoin --help`",
-		newCount+lostCount, len(p.peerIDs)+1)
+		newCount+lostCount, voters.getVoterCount())
 }

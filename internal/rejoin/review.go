@@ -17,9 +17,11 @@ import (
 // in some log, so the highest end of all logs at one instant is a valid floor.
 type FloorReview struct {
 	peerIDs []ledger.NodeID
-	random  *rand.Rand
-	probe   Probe
-	reports map[ledger.NodeID]Report
+	// excludesOwnLog is set if this node is not one of the voters under review.
+	excludesOwnLog bool
+	random         *rand.Rand
+	probe          Probe
+	reports        map[ledger.NodeID]Report
 	// previousReports all arrived before the current probe was created.
 	previousReports map[ledger.NodeID]Report
 }
@@ -28,6 +30,18 @@ type FloorReview struct {
 // peer, so no leader counts a forgotten acknowledgement after the first round.
 func NewFloorReview(peerIDs []ledger.NodeID, incarnation Incarnation, random *rand.Rand) *FloorReview {
 	return &FloorReview{peerIDs: peerIDs, random: random, probe: Probe{Nonce: random.Uint64(), Incarnation: incarnation}, reports: map[ledger.NodeID]Report{}}
+}
+
+// NewVoterReview starts the review of nodeID, which need not be among voterIDs.
+//
+// During a membership change, voterIDs is the smaller set. Every majority of
+// either set has more members in it than may lose their disks, and only its
+// members can be elected whether or not the handover commits.
+func NewVoterReview(nodeID ledger.NodeID, voterIDs []ledger.NodeID, incarnation Incarnation, random *rand.Rand) *FloorReview {
+	voters := newElectorate(voterIDs, nodeID)
+	review := NewFloorReview(voters.peerIDs, incarnation, random)
+	review.excludesOwnLog = !voters.hasSelf
+	return review
 }
 
 // GetProbe returns the current probe and the peers that have not answered it.
@@ -55,7 +69,10 @@ func (r *FloorReview) EndRound(own Report) (floor cluster.LogPosition, complete 
 		r.probe.Nonce, r.previousReports, r.reports = r.random.Uint64(), r.reports, map[ledger.NodeID]Report{}
 		return own.Floor, false
 	}
-	reports, completeCount := append(slices.Collect(maps.Values(r.reports)), own), 0
+	reports, completeCount := slices.Collect(maps.Values(r.reports)), 0
+	if !r.excludesOwnLog {
+		reports = append(reports, own)
+	}
 	for _, report := range reports {
 		if report.LogEnd.Compare(floor) > 0 {
 			floor = report.LogEnd

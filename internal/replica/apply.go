@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"hubbard.example/ledgerkv/internal/chunkstore"
 	"hubbard.example/ledgerkv/internal/cluster"
+	"hubbard.example/ledgerkv/internal/consensus"
 	"hubbard.example/ledgerkv/internal/stage"
 	"hubbard.example/ledgerkv/internal/store"
 	"hubbard.example/ledgerkv/internal/transaction"
@@ -28,6 +30,8 @@ const (
 )
 
 type applier struct {
+	// verifier is written by the Apply stage only.
+	verifier atomic.Pointer[ledger.Verifier]
 	// Owned by the Apply stage.
 	batch          transaction.Batch
 	checkpoint     ledger.Checkpoint
@@ -48,9 +52,12 @@ type applier struct {
 type applyResult struct {
 	position   store.Position
 	checkpoint ledger.Checkpoint
-	flushes    []*store.Flush
-	signature  *signedCheckpoint
-	frameBytes int
+	verifier   *ledger.Verifier
+	// memberships holds one element per handover.
+	memberships []*ledger.Membership
+	flushes     []*store.Flush
+	signature   *signedCheckpoint
+	frameBytes  int
 }
 
 func (r *Replica) scheduleApply(entries []*raftpb.Entry) {
@@ -67,7 +74,7 @@ func (r *Replica) scheduleApply(entries []*raftpb.Entry) {
 		} else if err != nil {
 			return stage.ReportError(err)
 		}
-		result.checkpoint = r.applier.checkpoint
+		result.checkpoint, result.verifier = r.applier.checkpoint, r.applier.verifier.Load()
 		return stage.NewEvent(func() { r.completeApply(result) })
 	})
 }
@@ -76,10 +83,14 @@ func (r *Replica) scheduleApply(entries []*raftpb.Entry) {
 // anything changes, so a batch from the wrong term or version reaches no file.
 func (r *Replica) applyEntry(entry *raftpb.Entry, result *applyResult) error {
 	position := cluster.LogPosition{Term: ledger.Term(entry.GetTerm()), Index: cluster.LogIndex(entry.GetIndex())}
+	payload, err := consensus.GetPayload(entry)
+	if err != nil {
+		return err
+	}
 	var batch *transaction.Batch
-	if len(entry.Data) > 0 {
+	if len(payload) > 0 {
 		batch = &r.applier.batch
-		if err := batch.Decode(entry.Data); err != nil {
+		if err := batch.Decode(payload); err != nil {
 			return fmt.Errorf("apply entry %s: %w", position, err)
 		}
 	}
@@ -99,6 +110,9 @@ func (r *Replica) applyEntry(entry *raftpb.Entry, result *applyResult) error {
 		return fmt.Errorf("append versions from %d to the ledger: %w", batch.FirstVersion, err)
 	}
 	result.frameBytes += len(batch.Frames)
+	if err := r.applyMembershipRecords(entry, result); err != nil {
+		return err
+	}
 	if err := r.verifyCheckpoint(result.position.CheckpointNote); err != nil {
 		return err
 	}
@@ -113,7 +127,7 @@ func (r *Replica) verifyCheckpoint(note []byte) error {
 	if bytes.Equal(note, r.applier.checkpointNote) {
 		return nil
 	}
-	checkpoint, err := r.verifier.OpenNote(note)
+	checkpoint, err := r.applier.verifier.Load().OpenNote(note)
 	if err != nil {
 		return fmt.Errorf("%w: checkpoint record after version %d: %w", ErrDiverged, r.applier.checkpoint.Version, err)
 	}
@@ -126,6 +140,7 @@ func (r *Replica) verifyCheckpoint(note []byte) error {
 
 func (r *Replica) completeApply(result *applyResult) {
 	r.applied, r.checkpoint = result.position, result.checkpoint
+	r.followMembership(result)
 	r.compaction.appliedAt = r.now
 	for _, flush := range result.flushes {
 		r.scheduleFlush(flush)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"time"
 
 	"hubbard.example/ledgerkv/internal/cluster"
@@ -35,6 +36,9 @@ func (r *Replica) RunRound(now time.Time, wallTime ledger.Timestamp, events []st
 
 	for _, event := range events {
 		if err := event(); err != nil {
+			if errors.Is(err, consensus.ErrRemoved) {
+				r.completeChanges(nil, r.removesThisNode)
+			}
 			return time.Time{}, err
 		}
 		r.followConsensus()
@@ -43,6 +47,7 @@ func (r *Replica) RunRound(now time.Time, wallTime ledger.Timestamp, events []st
 		r.wakeAt = r.consensus.CheckTimers()
 		r.followConsensus()
 		r.advanceForwarder()
+		r.advanceHeldChanges()
 		r.advanceSequencer()
 		r.advanceReads()
 		r.advanceLedgerWrites()
@@ -82,7 +87,7 @@ func (r *Replica) followConsensus() {
 
 func (r *Replica) rollBack() {
 	r.sequencer.RollBack(r.observed.Term)
-	r.signatures = signatureCollector{}
+	r.signatures, r.coordinator = signatureCollector{}, changeCoordinator{}
 }
 
 func (r *Replica) resubmitHeldRequests() {
@@ -138,6 +143,7 @@ func (r *Replica) advanceSequencer() {
 	r.sequencer.ReleaseCommittedBatches(r.observed.CommitIndex)
 	r.sendReplies()
 	r.advanceCheckpoints()
+	r.advanceMemberChanges()
 	r.requestFlushIfDue()
 	dueAt, err := r.sequencer.Advance(r.now, r.wallTime, r.applied.Log.Index, !r.observed.Transferring)
 	r.wakeBy(dueAt)
@@ -152,28 +158,32 @@ func (r *Replica) advanceSequencer() {
 func (r *Replica) requestResubmission() {
 	r.forwarder.ResubmitAll()
 	r.wakeBy(r.now)
-	for _, memberID := range r.genesis.GetMemberIDs() {
-		if memberID != r.nodeID {
-			r.options.Network.Send(memberID, transport.DataLane, []byte{byte(cluster.ResubmitMessage)})
+	for _, member := range r.verifier.GetMembership().Nodes {
+		if member.ID != r.nodeID {
+			r.options.Network.Send(member.ID, transport.DataLane, []byte{byte(cluster.ResubmitMessage)})
 		}
 	}
 }
 
 func (r *Replica) queueReply(origin ledger.NodeID, reply forward.Reply) {
-	r.replies[origin] = append(r.replies[origin], reply)
+	replies, found := r.replies[origin]
+	if !found {
+		r.originIDs = append(r.originIDs, origin)
+	}
+	r.replies[origin] = append(replies, reply)
 }
 
 func (r *Replica) sendReplies() {
-	for _, member := range r.genesis.Members {
-		replies := r.replies[member.ID]
+	for _, originID := range r.originIDs {
+		replies := r.replies[originID]
 		if len(replies) == 0 {
 			continue
 		}
-		if member.ID == r.nodeID {
+		if originID == r.nodeID {
 			r.forwarder.HandleReplies(replies)
 		} else {
-			r.options.Network.Send(member.ID, transport.DataLane, forward.EncodeReplies(replies))
+			r.options.Network.Send(originID, transport.DataLane, forward.EncodeReplies(replies))
 		}
-		r.replies[member.ID] = replies[:0]
+		r.replies[originID] = replies[:0]
 	}
 }

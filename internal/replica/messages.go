@@ -7,6 +7,7 @@ import (
 	"hubbard.example/ledgerkv/internal/cluster"
 	"hubbard.example/ledgerkv/internal/consensus"
 	"hubbard.example/ledgerkv/internal/forward"
+	"hubbard.example/ledgerkv/internal/membership"
 	"hubbard.example/ledgerkv/internal/rejoin"
 	"hubbard.example/ledgerkv/internal/stage"
 	"hubbard.example/ledgerkv/ledger"
@@ -40,6 +41,15 @@ func (r *Replica) DecodeMessage(peerID ledger.NodeID, message []byte) (stage.Eve
 	case cluster.SignatureMessage:
 		signature, err := r.decodeSignature(peerID, body)
 		return stage.NewEvent(func() { r.addSignature(peerID, signature) }), err
+	case cluster.RosterMessage:
+		roster, err := rejoin.DecodeRoster(body)
+		return stage.NewEvent(func() { r.consensus.LearnRoster(roster) }), err
+	case cluster.ChangeRequestMessage:
+		request, err := membership.DecodeRequest(body)
+		return stage.NewEvent(func() { r.handleChangeRequest(peerID, request) }), err
+	case cluster.ChangeRefusalMessage:
+		refusal, err := membership.DecodeRefusal(body)
+		return stage.NewEvent(func() { r.handleRefusal(refusal) }), err
 	default:
 		return nil, fmt.Errorf("unknown message kind %d", message[0])
 	}

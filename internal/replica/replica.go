@@ -19,6 +19,7 @@ import (
 	"hubbard.example/ledgerkv/internal/cluster"
 	"hubbard.example/ledgerkv/internal/consensus"
 	"hubbard.example/ledgerkv/internal/forward"
+	"hubbard.example/ledgerkv/internal/membership"
 	"hubbard.example/ledgerkv/internal/rejoin"
 	"hubbard.example/ledgerkv/internal/sequencer"
 	"hubbard.example/ledgerkv/internal/stage"
@@ -41,6 +42,11 @@ type Options struct {
 	Witness   *rejoin.Witness
 	HasJoined bool
 	OnJoined  func() error
+	// Roster is the last one that OnRoster received, on any disk.
+	Roster   rejoin.Roster
+	OnRoster func(rejoin.Roster) error
+	// GetAddresses returns the configured addresses of a member of the genesis record.
+	GetAddresses func(ledger.NodeID) (peerAddress, clientAddress string)
 
 	Network   consensus.Network
 	Scheduler stage.Scheduler
@@ -52,10 +58,9 @@ type Options struct {
 // Replica is one member of a cluster. Unless a method says otherwise, only an
 // event of RunRound may call it.
 type Replica struct {
-	options  Options
-	nodeID   ledger.NodeID
-	genesis  *ledger.Genesis
-	verifier *ledger.Verifier
+	options Options
+	nodeID  ledger.NodeID
+	genesis *ledger.Genesis
 
 	log    *wal.Log
 	chunks *chunkstore.Store
@@ -76,8 +81,11 @@ type Replica struct {
 	forwardedTo     tenure
 	leaderlessSince time.Time
 	replies         map[ledger.NodeID][]forward.Reply
+	// originIDs holds the keys of replies, in a reproducible order.
+	originIDs []ledger.NodeID
 
-	// applied and checkpoint trail the Apply stage by its completion events.
+	// applied, checkpoint and verifier trail the Apply stage by its completion events.
+	verifier   *ledger.Verifier
 	applied    store.Position
 	checkpoint ledger.Checkpoint
 
@@ -85,6 +93,11 @@ type Replica struct {
 	compaction compaction
 	reads      readQueue
 	signatures signatureCollector
+
+	heldChanges []*MemberChange
+	coordinator changeCoordinator
+	// refusals keeps a delayed copy of a refused request from being executed.
+	refusals []membership.Refusal
 }
 
 // tenure is one node's leadership in one term.
@@ -111,9 +124,6 @@ func Open(options Options, now time.Time) (_ *Replica, err error) {
 			err = errors.Join(err, r.Close(err))
 		}
 	}()
-	if r.verifier, err = ledger.NewVerifier(r.genesis); err != nil {
-		return nil, err
-	}
 	recovery, err := r.openStorage()
 	if err != nil {
 		return nil, err
@@ -121,7 +131,9 @@ func Open(options Options, now time.Time) (_ *Replica, err error) {
 	r.compaction = compaction{appliedAt: now, flushIndex: r.applied.Log.Index, flushAt: now}
 	r.consensus, err = consensus.NewNode(consensus.Options{
 		NodeID:      r.nodeID,
-		MemberIDs:   r.genesis.GetMemberIDs(),
+		Membership:  r.verifier.GetMembership(),
+		Rosters:     []rejoin.Roster{options.Roster, r.getAppliedRoster()},
+		OnRoster:    r.handleRoster,
 		Log:         r.log,
 		Recovery:    recovery,
 		Witness:     options.Witness,
@@ -139,11 +151,12 @@ func Open(options Options, now time.Time) (_ *Replica, err error) {
 		return nil, err
 	}
 	r.sequencer = sequencer.New(sequencer.Options{
-		Genesis:   r.genesis,
-		Committed: r.store,
-		Scheduler: options.Scheduler,
-		Propose:   r.consensus.Propose,
-		Reply:     r.queueReply,
+		Genesis:         r.genesis,
+		Committed:       r.store,
+		Scheduler:       options.Scheduler,
+		Propose:         r.consensus.Propose,
+		ProposeHandover: r.proposeHandover,
+		Reply:           r.queueReply,
 	})
 	return r, nil
 }
@@ -174,6 +187,7 @@ func (r *Replica) Stop() {
 	r.stopped = true
 	r.forwarder.AbandonAll()
 	r.reads.failAll(errStopped)
+	r.completeChanges(errStopped, func(*MemberChange) bool { return true })
 }
 
 // Status is a replica's state at the end of a round.
@@ -185,8 +199,11 @@ type Status struct {
 	KeyCount       uint64
 	Checkpoint     ledger.Checkpoint
 	CheckpointNote []byte
-	HeldRequests   int
-	WALBytes       int64
+	// Membership is the applied one. IsChanging is set until the last change is settled.
+	Membership   *ledger.Membership
+	IsChanging   bool
+	HeldRequests int
+	WALBytes     int64
 	// Detail is empty if the replica can serve, and otherwise says why not.
 	Detail string
 }
@@ -201,6 +218,8 @@ func (r *Replica) GetStatus() Status {
 		KeyCount:       r.applied.KeyCount,
 		Checkpoint:     r.checkpoint,
 		CheckpointNote: r.applied.CheckpointNote,
+		Membership:     r.verifier.GetMembership(),
+		IsChanging:     r.applied.PendingMembership != nil || !r.isMembershipSettled(),
 		HeldRequests:   r.forwarder.GetHeldCount(),
 		WALBytes:       r.log.GetSizeBytes(),
 	}

@@ -4,6 +4,7 @@ import (
 	"math"
 	"sort"
 
+	"hubbard.example/ledgerkv/internal/consensus"
 	"hubbard.example/ledgerkv/internal/transaction"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -33,7 +34,10 @@ func (r *Replica) isInLog(id ledger.TransactionID) bool {
 		}
 		var batch transaction.Batch
 		entries, err := r.log.Entries(index, index+1, math.MaxUint64)
-		if err != nil || batch.Decode(entries[0].Data) != nil {
+		if err != nil {
+			return false
+		}
+		if payload, err := consensus.GetPayload(entries[0]); err != nil || batch.Decode(payload) != nil {
 			return false
 		}
 		if batch.FirstVersion > id.Version {

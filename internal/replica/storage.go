@@ -44,10 +44,13 @@ func (r *Replica) openStorage() (recovery wal.Recovery, err error) {
 			return recovery, err
 		}
 	}
+	if err := r.loadVerifier(&r.applied); err != nil {
+		return recovery, err
+	}
 	if err := r.verifyCheckpoint(r.applied.CheckpointNote); err != nil {
 		return recovery, err
 	}
-	r.checkpoint = r.applier.checkpoint
+	r.checkpoint, r.verifier = r.applier.checkpoint, r.applier.verifier.Load()
 
 	walOptions := r.options.WAL
 	walOptions.FS, walOptions.Directory = fs, fs.PathJoin(directory, WALDirectoryName)

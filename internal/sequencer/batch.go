@@ -19,6 +19,7 @@ type batchBuilder struct {
 	// acceptWaiters are answered as soon as the batch is in the log.
 	acceptWaiters    []waiter
 	endsWithSnapshot bool
+	holdsHandover    bool
 }
 
 func (s *speculation) startBatch(genesis *ledger.Genesis, term ledger.Term, wallTime ledger.Timestamp) *batchBuilder {
@@ -41,6 +42,11 @@ func (s *speculation) startBatch(genesis *ledger.Genesis, term ledger.Term, wall
 	}
 	if s.checkpointNote != nil {
 		b.appendRecord(&ledger.Record{Kind: ledger.KindCheckpoint, Payload: s.checkpointNote})
+		b.holdsHandover = s.isHandover
+	} else if s.membership != nil {
+		// One system record per batch, since a snapshot record may follow it.
+		b.appendRecord(&ledger.Record{Kind: ledger.KindMembership, Payload: s.membership})
+		s.membership = nil
 	}
 	s.signaturesRequested, s.flushRequested, s.checkpointNote = false, false, nil
 	return b

@@ -70,6 +70,8 @@ type Options struct {
 	Scheduler stage.Scheduler
 	// Propose appends payload to the log if this node leads in term.
 	Propose func(term ledger.Term, payload []byte) (cluster.LogIndex, error)
+	// ProposeHandover is Propose for the batch that holds a handover.
+	ProposeHandover func(term ledger.Term, payload []byte) (cluster.LogIndex, error)
 	// Reply sends an answer to the node that forwarded the request.
 	Reply func(origin ledger.NodeID, reply forward.Reply)
 }
@@ -151,8 +153,14 @@ func (s *Sequencer) RequestFlush() {
 
 // AddCheckpoint makes the next batch record a majority-signed note. The
 // sequencer must be active.
-func (s *Sequencer) AddCheckpoint(note []byte) {
-	s.speculation.checkpointNote = note
+func (s *Sequencer) AddCheckpoint(note []byte, isHandover bool) {
+	s.speculation.checkpointNote, s.speculation.isHandover = note, isHandover
+}
+
+// AddMembership makes a coming batch hold a membership record with payload. The
+// sequencer must be active.
+func (s *Sequencer) AddMembership(payload []byte) {
+	s.speculation.membership = payload
 }
 
 // Advance evicts applied batches, starts prefetches and, if mayPropose, proposes.
@@ -190,7 +198,11 @@ func (s *Sequencer) proposeBatch(now time.Time, wallTime ledger.Timestamp) error
 		return nil
 	}
 	payload := builder.batch.Encode()
-	index, err := s.options.Propose(s.fence.Term, payload)
+	propose := s.options.Propose
+	if builder.holdsHandover {
+		propose = s.options.ProposeHandover
+	}
+	index, err := propose(s.fence.Term, payload)
 	if err != nil {
 		return fmt.Errorf("propose batch with term=%d first_version=%d: %w", s.fence.Term, builder.batch.FirstVersion, err)
 	}

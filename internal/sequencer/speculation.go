@@ -40,6 +40,8 @@ type speculation struct {
 	signaturesRequested bool
 	flushRequested      bool
 	checkpointNote      []byte
+	isHandover          bool
+	membership          []byte
 
 	// builder is kept for its buffers.
 	builder batchBuilder
@@ -90,7 +92,7 @@ func newSpeculation(base Base) *speculation {
 }
 
 func (s *speculation) hasWork() bool {
-	return len(s.ready) > 0 || s.signaturesRequested || s.flushRequested || s.checkpointNote != nil
+	return len(s.ready) > 0 || s.signaturesRequested || s.flushRequested || s.checkpointNote != nil || s.membership != nil
 }
 
 func (s *speculation) addProposedBatch(batch *pendingBatch, index cluster.LogIndex, payloadBytes int, now time.Time) {

@@ -2,7 +2,9 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
+	"slices"
 
 	"hubbard.example/ledgerkv/internal/cluster"
 	"hubbard.example/ledgerkv/internal/codec"
@@ -26,6 +28,10 @@ type Position struct {
 	LastTransaction ledger.Version
 	// CheckpointNote is the payload of the newest checkpoint record.
 	CheckpointNote []byte
+	// Chain holds every membership change that has its handover, in order.
+	Chain []ledger.Handover
+	// PendingMembership is the body of a later membership record, or nil.
+	PendingMembership []byte
 }
 
 // progress is the part of the metadata that changes with every entry.
@@ -33,6 +39,24 @@ type progress struct {
 	Position
 	// termFirstVersion is the first version of LastID.Term, which has no term row yet.
 	termFirstVersion ledger.Version
+}
+
+// followMembership applies a record to Chain and PendingMembership. The replica verifies both.
+func (p *progress) followMembership(record *ledger.Record, genesis *ledger.Genesis) error {
+	switch {
+	case record.Kind == ledger.KindMembership && p.PendingMembership != nil:
+		return errors.New("the previous membership record has no handover")
+	case record.Kind == ledger.KindMembership:
+		p.PendingMembership = record.AppendFrame(nil)[ledger.FrameHeaderBytes:]
+	case record.Kind == ledger.KindCheckpoint && p.PendingMembership != nil:
+		checkpoint, err := genesis.ParseNote(record.Payload)
+		if err != nil || !checkpoint.IsHandover() {
+			return err
+		}
+		handover := ledger.Handover{Record: p.PendingMembership, Checkpoint: string(record.Payload)}
+		p.Chain, p.PendingMembership = append(slices.Clip(p.Chain), handover), nil
+	}
+	return nil
 }
 
 // metadata describes a flush point. Each delta holds it as one row.
@@ -73,6 +97,10 @@ func (m *metadata) encodeRow(ledgerID string) []byte {
 	for _, base := range []snapshot.Point{m.retention.NewestBase, m.retention.OldestBase} {
 		value = codec.AppendUvarint(codec.AppendUvarint(value, base.Index), base.Version)
 	}
+	value = codec.AppendUvarint(codec.AppendBytes(value, m.PendingMembership), len(m.Chain))
+	for _, handover := range m.Chain {
+		value = codec.AppendBytes(codec.AppendBytes(value, handover.Record), handover.Checkpoint)
+	}
 	return append(append(codec.AppendBool(value, m.isSnapshot), m.Digest[:]...), m.root[:]...)
 }
 
@@ -95,6 +123,12 @@ func decodeMetadata(value []byte, ledgerID string) (metadata, error) {
 	m.previousIndex, m.retention.FlushOrdinal = cluster.LogIndex(decoder.ReadUvarint()), decoder.ReadUvarint()
 	for _, base := range []*snapshot.Point{&m.retention.NewestBase, &m.retention.OldestBase} {
 		*base = snapshot.Point{Index: cluster.LogIndex(decoder.ReadUvarint()), Version: ledger.Version(decoder.ReadUvarint())}
+	}
+	if body := decoder.ReadBytes(); len(body) > 0 {
+		m.PendingMembership = bytes.Clone(body)
+	}
+	for count := decoder.ReadCount(2); count > 0; count-- {
+		m.Chain = append(m.Chain, ledger.Handover{Record: bytes.Clone(decoder.ReadBytes()), Checkpoint: string(decoder.ReadBytes())})
 	}
 	m.isSnapshot = decoder.ReadBool()
 	copy(m.Digest[:], decoder.ReadFixed(len(m.Digest)))
