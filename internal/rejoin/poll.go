@@ -153,7 +153,7 @@ func (p *Poll) hasQuorum(voters electorate, own Report) bool {
 
 // hasCurrentQuorum reports whether the peers that are not polling suffice.
 func (p *Poll) hasCurrentQuorum(voters electorate) bool {
-	return p.countCurrentReports(voters) >= voters.getQuorumSize()
+	return p.countCurrentVoters(voters) >= voters.getQuorumSize()
 }
 
 func (p *Poll) getSilentPeerIDs(voters electorate) (silent []ledger.NodeID) {
@@ -177,7 +177,7 @@ func (p *Poll) areReportsSimultaneous() bool {
 	return true
 }
 
-func (p *Poll) countCurrentReports(voters electorate) (count int) {
+func (p *Poll) countCurrentVoters(voters electorate) (count int) {
 	for _, peerID := range voters.peerIDs {
 		if report, found := p.reports[peerID]; found && !report.Polling {
 			count++
@@ -216,7 +216,7 @@ func (p *Poll) DescribeWait(own Report) string {
 	voters := electorates[max(slices.IndexFunc(electorates, func(voters electorate) bool { return !p.hasQuorum(voters, own) }), 0)]
 	if silent := p.getSilentPeerIDs(voters); len(silent) > 0 {
 		return fmt.Sprintf("cannot prove that its disk is current; waiting for nodes %v (needs an answer from every peer, or from %d that are not recovering; has %d)",
-			silent, voters.getQuorumSize(), p.countCurrentReports(voters))
+			silent, voters.getQuorumSize(), p.countCurrentVoters(voters))
 	}
 	newCount, lostCount := p.countEmptyDisks(voters, own)
 	return fmt.Sprintf("%d of %d nodes have an empty, outdated or damaged disk, so committed writes may be missing; restore the data directories, or see `ledgerkv force-rejoin --help`",

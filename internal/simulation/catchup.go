@@ -27,7 +27,9 @@ func (p *process) startCatchUp(behind *consensus.BehindError) {
 	var err error
 	resume, stop := iter.Pull(func(yield func(struct{}) bool) {
 		for _, peer := range c.GetOtherNodes(p.node) {
-			options.Peers = append(options.Peers, &peerConnection{receiver: p, peer: peer, yield: yield})
+			if p.node.knowsAddress(peer.ID) && !peer.roster.IsRetired(p.node.ID) {
+				options.Peers = append(options.Peers, &peerConnection{receiver: p, peer: peer, yield: yield})
+			}
 		}
 		shuffleElements(c.random, options.Peers)
 		err = catchup.Run(context.Background(), options)

@@ -84,12 +84,14 @@ type Coverage map[string]int
 // Cluster is a simulated cluster. Nothing runs except during RunFor, RunUntil
 // and the methods that say that they wait.
 type Cluster struct {
-	// Nodes[i] has node ID i+1.
+	// Nodes is in ID order, and lacks the nodes that have learned of their removal.
 	Nodes    []*Node
 	Genesis  *ledger.Genesis
 	Checker  *checker.Checker
 	Coverage Coverage
 
+	// allNodes[i] has node ID i+1.
+	allNodes []*Node
 	reporter Reporter
 	config   Config
 	random   *rand.Rand
@@ -141,11 +143,11 @@ func (c *Cluster) createNodes() error {
 	}
 	c.Genesis = genesis
 	for _, id := range memberIDs {
-		node := &Node{ID: id, cluster: c, disk: memdisk.New(), volatileDisk: memdisk.New(), lacksPromises: true}
+		node := &Node{ID: id, cluster: c, disk: memdisk.New(), volatileDisk: memdisk.New(), configured: genesis.GetMembership(), lacksPromises: true}
 		if node.signer, err = ledger.NewSigner(genesis, signerKeys[id]); err != nil {
 			return err
 		}
-		c.Nodes = append(c.Nodes, node)
+		c.allNodes, c.Nodes = append(c.allNodes, node), append(c.Nodes, node)
 	}
 	if c.Checker, err = checker.New(genesis); err == nil {
 		c.Checker.DeactivatesClients = c.config.RequestLimits != requesttable.Limits{}
@@ -171,7 +173,7 @@ func (c *Cluster) releaseCrashedProcesses() {
 
 // GetNode returns the node with the given ID, from 1.
 func (c *Cluster) GetNode(id ledger.NodeID) *Node {
-	return c.Nodes[id-1]
+	return c.allNodes[id-1]
 }
 
 // GetOtherNodes returns, in ID order, every node that is not in excluded.

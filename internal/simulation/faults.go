@@ -41,6 +41,7 @@ type faultSchedule struct {
 	meanInterval time.Duration
 	stopped      bool
 	savedDisks   map[*Node][]*memdisk.Disk
+	operator     operator
 }
 
 // scheduleAction runs action after delay, unless the schedule has stopped by then.

@@ -5,15 +5,23 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"hubbard.example/ledgerkv/internal/cluster"
+	"hubbard.example/ledgerkv/internal/rejoin"
 )
 
 // loseDisk keeps to the fault model: at most a minority of disks lack promises at any time.
 func (f *faultSchedule) loseDisk(target *Node) {
 	c := f.cluster
-	others := c.selectNodes(func(node *Node) bool { return node != target && node.lacksPromises })
-	if len(others) >= len(c.Nodes)-cluster.GetMajority(len(c.Nodes)) {
+	if !f.isWithinFaultModel(target) {
 		return
+	}
+	if roster := target.roster; roster.Current != nil && c.random.IntN(2) == 0 {
+		// The configuration directory is restored too, so the node knows an outdated member list.
+		target.KillProcess()
+		if target.roster = (rejoin.Roster{}); f.isWithinFaultModel(target) {
+			c.recordEvent("outdated member list", target)
+		} else {
+			target.roster = roster
+		}
 	}
 	if c.random.IntN(2) == 0 {
 		target.CutPower()

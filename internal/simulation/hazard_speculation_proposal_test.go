@@ -184,7 +184,7 @@ func TestProposeRefusesBatchOfAnotherTerm(t *testing.T) {
 	require.NoError(t, err)
 	var scheduler manualScheduler
 	node, err := consensus.NewNode(consensus.Options{
-		NodeID: 1, MemberIDs: []ledger.NodeID{1}, Log: log, Recovery: recovery, Witness: witness, OnJoined: func() error { return nil },
+		NodeID: 1, Membership: (&ledger.Genesis{Members: []ledger.Member{{ID: 1}}}).GetMembership(), Log: log, Recovery: recovery, Witness: witness, OnJoined: func() error { return nil },
 		Applied: cluster.GenesisPosition, Apply: func([]*raftpb.Entry) {},
 		Scheduler: &scheduler, Random: rand.New(rand.NewPCG(1, 1)), Logger: slog.New(slog.DiscardHandler),
 	}, startTime)

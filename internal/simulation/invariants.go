@@ -45,6 +45,7 @@ func (c *Cluster) HealFaults() {
 func (c *Cluster) CheckInvariants() {
 	c.reporter.Helper()
 	c.HealFaults()
+	c.stopRemovedNodes()
 	lastID := c.commitOnEveryNode()
 	var settledVersion ledger.Version
 	var settledAt time.Time

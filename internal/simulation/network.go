@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -96,7 +97,9 @@ func (n *network) inspectMessage(message *Message) error {
 	message.Raft = envelope.GetMessage()
 	for _, entry := range message.Raft.Entries {
 		if message.Raft.GetType() == raftpb.MsgApp && err == nil {
-			err = n.cluster.Checker.RecordProposal(cluster.LogPosition{Term: ledger.Term(entry.GetTerm()), Index: cluster.LogIndex(entry.GetIndex())}, entry.Data)
+			payload, decodeErr := consensus.GetPayload(entry)
+			position := cluster.LogPosition{Term: ledger.Term(entry.GetTerm()), Index: cluster.LogIndex(entry.GetIndex())}
+			err = errors.Join(decodeErr, n.cluster.Checker.RecordProposal(position, payload))
 		}
 	}
 	return err
@@ -114,7 +117,7 @@ func (n *network) scheduleInOrder(link lane, deliver func()) {
 
 func (n *network) deliverMessage(message *Message) {
 	recipient := n.cluster.GetNode(message.To)
-	if recipient.GetReplica() == nil {
+	if recipient.GetReplica() == nil || recipient.refusesPeer(n.cluster.GetNode(message.From)) {
 		return
 	}
 	n.cluster.trace("deliver %v", message)
@@ -139,7 +142,7 @@ func (n *network) isReachable(from, to *Node) bool {
 // reportConnect tells both ends of a new connection, if one is possible.
 func (n *network) reportConnect(from, to *Node) {
 	n.scheduleInOrder(lane{from.ID, to.ID, transport.DataLane}, func() {
-		if from.IsRunning() && to.IsRunning() && n.isReachable(from, to) {
+		if from.IsRunning() && to.IsRunning() && n.isReachable(from, to) && !(from.knowsAddress(to.ID) && to.refusesPeer(from)) {
 			from.postAction(func(open *replica.Replica) { open.HandleConnect(to.ID) })
 			to.postAction(func(open *replica.Replica) { open.HandleConnect(from.ID) })
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"hubbard.example/ledgerkv/internal/cluster"
+	"hubbard.example/ledgerkv/internal/rejoin"
 	"hubbard.example/ledgerkv/internal/replica"
 	"hubbard.example/ledgerkv/internal/simulation/memdisk"
 	"hubbard.example/ledgerkv/internal/stage"
@@ -21,7 +22,12 @@ type Node struct {
 
 	cluster *Cluster
 	signer  *ledger.Signer
-	disk    *memdisk.Disk
+	// publicKey is set on a node that joined after genesis.
+	publicKey string
+	// configured holds the members in the node's configuration; roster is the file beside that.
+	configured *ledger.Membership
+	roster     rejoin.Roster
+	disk       *memdisk.Disk
 	// volatileDisk holds the witness. It survives a process, but not a power loss.
 	volatileDisk    *memdisk.Disk
 	bootCount       int
@@ -96,7 +102,7 @@ func (n *Node) postAction(action func(*replica.Replica)) bool {
 
 // StartProcess starts a process on the node's disk, unless one is running.
 func (n *Node) StartProcess() {
-	if n.process != nil {
+	if n.process != nil || n.IsRemoved() {
 		return
 	}
 	n.cluster.recordEvent("process start", n)
@@ -159,6 +165,6 @@ func (n *Node) describeState() string {
 		return fmt.Sprintf("%v: down", n)
 	}
 	status := &n.process.status
-	return fmt.Sprintf("%v: %s term=%d leader_id=%d commit_index=%d applied_index=%d committed=%v checkpoint=%d %s",
-		n, status.Role, status.Term, status.LeaderID, status.CommitIndex, status.Applied, status.Committed, status.Checkpoint.Version, status.Detail)
+	return fmt.Sprintf("%v: %s term=%d leader_id=%d commit_index=%d applied_index=%d committed=%v checkpoint=%d roster=%v %s",
+		n, status.Role, status.Term, status.LeaderID, status.CommitIndex, status.Applied, status.Committed, status.Checkpoint.Version, n.roster.GetVoterSets(), status.Detail)
 }

@@ -110,10 +110,18 @@ func (p *process) openReplica() {
 			n.hasJoined = n.hasJoined || !p.ended
 			return nil
 		},
-		Network:   p,
-		Scheduler: p,
-		Random:    rand.New(rand.NewPCG(c.random.Uint64(), c.random.Uint64())),
-		Logger:    slog.New(logHandler{p}),
+		Roster: n.roster,
+		OnRoster: func(roster rejoin.Roster) error {
+			if !p.ended {
+				n.roster = roster
+			}
+			return nil
+		},
+		GetAddresses: getAddresses,
+		Network:      p,
+		Scheduler:    p,
+		Random:       rand.New(rand.NewPCG(c.random.Uint64(), c.random.Uint64())),
+		Logger:       slog.New(logHandler{p}),
 	}
 	if !p.runInterruptibly(func() { p.replica, err = replica.Open(options, c.GetTime()) }) {
 		return
@@ -130,7 +138,7 @@ func (p *process) openReplica() {
 
 // Send implements consensus.Network.
 func (p *process) Send(peerID ledger.NodeID, lane transport.Lane, payload []byte) bool {
-	if !p.ended {
+	if !p.ended && p.node.knowsAddress(peerID) {
 		p.cluster.network.sendMessage(&Message{From: p.node.ID, To: peerID, Lane: lane, payload: payload})
 	}
 	return true
@@ -227,6 +235,8 @@ func (p *process) handleError(cause error) {
 	if behind, isBehind := errors.AsType[*consensus.BehindError](cause); isBehind {
 		c.recordEvent("replica behind the WAL", fmt.Sprintf("%v: %v", p.node, cause))
 		p.rounds.addAction(c.drawLatency(c.config.DiskLatency), func() { p.startCatchUp(behind) })
+	} else if errors.Is(cause, consensus.ErrRemoved) {
+		p.node.retireNode()
 	} else if errors.Is(cause, consensus.ErrSuperseded) {
 		c.recordEvent("superseded incarnation", p.node)
 		p.rounds.addAction(c.drawLatency(c.config.DiskLatency), p.openReplica)

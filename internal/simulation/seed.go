@@ -31,7 +31,16 @@ type SeedResult struct {
 
 // RunSeed runs the configuration, workload and faults that seed selects, and
 // then CheckInvariants. A panic in product code is returned as an error. trace may be nil.
-func RunSeed(seed uint64, trace io.Writer) (result SeedResult, err error) {
+func RunSeed(seed uint64, trace io.Writer) (SeedResult, error) {
+	return runSeed(seed, trace, false)
+}
+
+// RunMembershipSeed is RunSeed with an operator who adds, replaces and removes members.
+func RunMembershipSeed(seed uint64, trace io.Writer) (SeedResult, error) {
+	return runSeed(seed, trace, true)
+}
+
+func runSeed(seed uint64, trace io.Writer, changesMembers bool) (result SeedResult, err error) {
 	var reporter seedReporter
 	defer func() {
 		switch value := recover().(type) {
@@ -52,6 +61,9 @@ func RunSeed(seed uint64, trace io.Writer) (result SeedResult, err error) {
 	if clients.BulkCount > 0 {
 		config.SnapshotInterval = max(config.SnapshotInterval, 200) * 3
 	}
+	if changesMembers {
+		config.NodeCount, config.MaxMessageCount = drawElement(random, 1, 2, 3, 3, 3, 4, 5, 5, 5, 7), 3*maxSeedMessageCount
+	}
 	c := NewCluster(&reporter, config)
 	c.trace("* %+v %+v", config, clients)
 	if random.IntN(8) != 0 {
@@ -67,8 +79,18 @@ func RunSeed(seed uint64, trace io.Writer) (result SeedResult, err error) {
 		savedDisks:   map[*Node][]*memdisk.Disk{},
 	}
 	faults.scheduleNextFault()
+	if changesMembers {
+		// A change needs several commits in a row, which dense faults rarely allow.
+		faults.meanInterval *= time.Duration(drawElement(random, 1, 2, 4))
+		faults.operator.removals = map[ledger.NodeID]bool{}
+		faults.scheduleNextChange(drawMultiple(random, time.Millisecond, 20, 50, 100))
+		c.RunFor(faultPhaseDuration)
+	}
 	c.RunFor(faultPhaseDuration)
 	faults.stopped, faults.workload.stopped = true, true
+	if changesMembers {
+		faults.finishChanges()
+	}
 	c.CheckInvariants()
 	return SeedResult{TraceHash: c.GetTraceHash(), Coverage: c.Coverage}, nil
 }

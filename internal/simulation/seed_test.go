@@ -26,20 +26,28 @@ var (
 
 // TestRandomSchedules prints its coverage counters with -v.
 func TestRandomSchedules(t *testing.T) {
+	checkSeeds(t, *seedCount, RunSeed)
+}
+
+// TestRandomMembershipChanges runs a quarter of the seeds, each of which takes longer.
+func TestRandomMembershipChanges(t *testing.T) {
+	checkSeeds(t, max(*seedCount/4, 1), RunMembershipSeed)
+}
+
+func checkSeeds(t *testing.T, count uint64, run func(uint64, io.Writer) (SeedResult, error)) {
 	var trace io.Writer
-	count := *seedCount
 	if *printsTrace {
 		trace, count = os.Stdout, 1
 	}
 	var mutex sync.Mutex
 	totals, seedCounts, failureCount := Coverage{}, Coverage{}, 0
 	runSeeds(*firstSeed, count, func(seed uint64) {
-		result, err := RunSeed(seed, trace)
+		result, err := run(seed, trace)
 		mutex.Lock()
 		defer mutex.Unlock()
 		if err != nil {
 			if failureCount++; failureCount <= maxReportedFailures {
-				t.Errorf("%v\nreproduce: go test ./internal/simulation -run TestRandomSchedules -first-seed %d -print-trace", err, seed)
+				t.Errorf("%v\nreproduce: go test ./internal/simulation -run %s -first-seed %d -print-trace", err, t.Name(), seed)
 			}
 		}
 		for name, eventCount := range result.Coverage {

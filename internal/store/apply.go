@@ -183,6 +183,9 @@ func (b *stagedBatch) stageRecord(record *ledger.Record, genesis *ledger.Genesis
 		b.LastTransaction = record.ID.Version
 		b.stageWrites(record)
 	}
+	if err := b.followMembership(record, genesis); err != nil {
+		return err
+	}
 	if record.ID.Term != b.LastID.Term {
 		b.termFirstVersion = record.ID.Version
 	}

@@ -21,6 +21,9 @@ type Checker struct {
 
 	genesis  *ledger.Genesis
 	verifier *ledger.Verifier
+	// memberships holds the genesis membership and each that has its handover.
+	memberships       []*ledger.Membership
+	checkpointVersion ledger.Version
 
 	// records[v-1] is version v of the agreed ledger.
 	records []agreedRecord
@@ -52,6 +55,7 @@ func New(genesis *ledger.Genesis) (*Checker, error) {
 	c := &Checker{
 		genesis:           genesis,
 		verifier:          verifier,
+		memberships:       []*ledger.Membership{genesis.GetMembership()},
 		state:             state{},
 		requestsByContent: map[string]*Request{},
 		clients:           map[string]clientHistory{},

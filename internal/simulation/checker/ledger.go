@@ -101,14 +101,8 @@ func (c *Checker) checkRecord(record *ledger.Record) error {
 		return fmt.Errorf("P3: kind=%d contradicts snapshot_interval=%d", record.Kind, c.genesis.SnapshotInterval)
 	case isSnapshotVersion && !bytes.Equal(record.Payload, c.digest[:]):
 		return fmt.Errorf("P3: state digest is %x, expected %v", record.Payload, c.digest)
-	case record.Kind != ledger.KindCheckpoint:
-		return nil
 	}
-	checkpoint, err := c.verifier.OpenNote(record.Payload)
-	if err == nil && (checkpoint.Version > previous.id.Version || checkpoint != c.GetCheckpoint(checkpoint.Version)) {
-		err = fmt.Errorf("P3: checkpoint of version %d does not match the ledger", checkpoint.Version)
-	}
-	return err
+	return c.followSignatures(record)
 }
 
 // commitRequest checks that request may take effect as record, and applies it.
