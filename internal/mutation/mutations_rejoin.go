@@ -51,14 +51,14 @@ func init() {
 		},
 		mutation{
 			name:            "rejoin/quorum-one-report-smaller",
-			edits:           []overlay.Replacement{{Path: "internal/rejoin/poll.go", Old: "p.countCurrentReports() > p", New: "p.countCurrentReports() >= p"}},
+			edits:           []overlay.Replacement{{Path: "internal/rejoin/poll.go", Old: "return e.getToleratedCount() + 1", New: "return e.getToleratedCount()"}},
 			packagePath:     simulation,
 			test:            "TestH30NodeWithLostDiskElectsNoLeader/empty_disk",
 			expectedFailure: elected,
 		},
 		mutation{
 			name:            "rejoin/quorum-counts-polling-peers",
-			edits:           []overlay.Replacement{{Path: "internal/rejoin/poll.go", Old: "return p.countCurrentReports() >", New: "return len(p.reports) >"}},
+			edits:           []overlay.Replacement{{Path: "internal/rejoin/poll.go", Old: "return p.countCurrentVoters(voters) >=", New: "return len(p.reports) >="}},
 			packagePath:     simulation,
 			test:            "TestTwoOldDisksAtOnceElectNoLeader",
 			expectedFailure: elected,
@@ -72,7 +72,7 @@ func init() {
 		},
 		mutation{
 			name:            "rejoin/majority-of-empty-disks-accepted",
-			edits:           []overlay.Replacement{{Path: "internal/rejoin/poll.go", Old: "newCount+lostCount <= p.getToleratedCount()", New: "newCount >= 0"}},
+			edits:           []overlay.Replacement{{Path: "internal/rejoin/poll.go", Old: "newCount+lostCount <= voters.getToleratedCount()", New: "newCount >= 0"}},
 			packagePath:     simulation,
 			test:            "TestMajorityOfEmptyDisksElectsNoLeader/empty_count=3",
 			expectedFailure: elected,
@@ -163,7 +163,7 @@ func init() {
 		},
 		mutation{
 			name:            "rejoin/first-start-with-a-majority",
-			edits:           []overlay.Replacement{{Path: "internal/rejoin/poll.go", Old: "len(p.reports) < len(p.peerIDs)", New: "len(p.reports) < p.getToleratedCount()"}},
+			edits:           []overlay.Replacement{{Path: "internal/rejoin/poll.go", Old: "len(p.getSilentPeerIDs(voters)) > 0", New: "len(p.reports) < voters.getToleratedCount()"}},
 			packagePath:     simulation,
 			test:            "TestFirstStartNeedsEveryMember",
 			expectedFailure: elected,
