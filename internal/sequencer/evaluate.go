@@ -50,6 +50,10 @@ func (s *Sequencer) answerRequest(builder *batchBuilder, origin ledger.NodeID, r
 
 	decision, isDuplicate := s.speculation.decisions[prepared.key]
 	if !isDuplicate {
+		if s.speculation.hasPrincipalChanged(request, prepared) {
+			s.refuseOutdatedRequest(origin, reply)
+			return
+		}
 		decision = builder.decideRequest(prepared)
 	}
 	reply.Result = getResult(decision.outcome, prepared.fingerprint)
@@ -111,5 +115,8 @@ func (s *speculation) applyWrite(write *ledger.Write, id ledger.TransactionID) s
 		s.digest.AddHash(next.hash)
 	}
 	s.writes[key] = next
+	if transaction.IsSystemKey(key) {
+		s.lastSystemWrite = systemWrite{version: id.Version, batch: s.builder.pending}
+	}
 	return key
 }

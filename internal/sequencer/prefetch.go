@@ -52,6 +52,8 @@ type preparedRequest struct {
 	// Set for RequestNew, as of the committed state.
 	conditionHolds []bool
 	recordWrites   []ledger.Write
+	// principalVersion is 0 if loadPrincipal had no need to read it.
+	principalVersion ledger.Version
 }
 
 func (s *Sequencer) startPrefetches() {
@@ -59,6 +61,7 @@ func (s *Sequencer) startPrefetches() {
 	for len(s.waiting) > 0 && s.prefetchTaskCount+maxJobTasks <= stage.MaxPrefetchTasks {
 		job := popFront(&s.waiting)
 		attempt := &prefetch{job: job, fence: s.fence, readIndex: state.appliedIndex, requests: make([]preparedRequest, len(job.requests))}
+		systemVersion := state.lastSystemWrite.version
 		state.started = append(state.started, attempt)
 		taskRequests := max(minTaskRequests, (len(job.requests)+maxJobTasks-1)/maxJobTasks)
 		for start := 0; start < len(job.requests); start += taskRequests {
@@ -67,7 +70,7 @@ func (s *Sequencer) startPrefetches() {
 			attempt.remainingTaskCount++
 			s.prefetchTaskCount++
 			s.options.Scheduler.Schedule(stage.Prefetch, func() stage.Event {
-				if err := prepareRequests(s.options.Committed, requests, prepared); err != nil {
+				if err := prepareRequests(s.options.Committed, requests, prepared, systemVersion); err != nil {
 					return stage.ReportError(err)
 				}
 				return stage.NewEvent(func() { s.completePrefetchTask(attempt) })
@@ -91,10 +94,14 @@ func (s *Sequencer) completePrefetchTask(attempt *prefetch) {
 }
 
 // prepareRequests runs on the Prefetch stage.
-func prepareRequests(committed CommittedState, requests []forward.Request, prepared []preparedRequest) error {
+func prepareRequests(committed CommittedState, requests []forward.Request, prepared []preparedRequest, systemVersion ledger.Version) error {
 	reader := entryReader{committed: committed}
 	for index := range requests {
-		if err := prepared[index].load(&requests[index], &reader); err != nil {
+		err := prepared[index].load(&requests[index], &reader)
+		if err == nil {
+			err = prepared[index].loadPrincipal(&requests[index], systemVersion, &reader)
+		}
+		if err != nil {
 			return fmt.Errorf("prefetch for client_id=%q request_number=%d: %w", requests[index].ClientID, requests[index].Number, err)
 		}
 	}

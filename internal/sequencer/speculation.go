@@ -25,6 +25,8 @@ type speculation struct {
 	time        ledger.Timestamp
 	digest      ledger.StateDigest
 
+	lastSystemWrite systemWrite
+
 	// A batch moves through these queues in log order.
 	uncommitted, unapplied, retained []*pendingBatch
 	unappliedBytes, retainedBytes    int
@@ -88,6 +90,8 @@ func newSpeculation(base Base) *speculation {
 		digest:       base.Digest,
 		appliedIndex: base.Index,
 		evictedIndex: base.Index,
+
+		lastSystemWrite: systemWrite{version: base.LastVersion},
 	}
 }
 
