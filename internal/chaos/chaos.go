@@ -138,6 +138,8 @@ func (r *run) runOnFreshCluster(ctx context.Context) (err error) {
 		return err
 	}
 
+	watchers := r.startWatchers(ctx)
+
 	// A failure to recover does not end the load, so that its answers are still checked.
 	progressErr := errors.New("the load failed before the first fault")
 	target := bench.Target{Driver: driver, Description: fmt.Sprintf("%d local nodes", len(r.cluster.Nodes)), Progress: r.options.Progress}
@@ -149,6 +151,7 @@ func (r *run) runOnFreshCluster(ctx context.Context) (err error) {
 	if progressErr == nil {
 		progressErr = r.requireRecovery(ctx)
 	}
+	watchErr := r.stopWatchers(ctx, watchers, progressErr == nil)
 	committed, stopErr := r.stopCluster(ctx, progressErr == nil)
 	progressErr = errors.Join(progressErr, stopErr, r.checkLeaderChangeCount())
 	exitErr := r.cluster.CheckExits()
@@ -160,6 +163,7 @@ func (r *run) runOnFreshCluster(ctx context.Context) (err error) {
 	r.result.addCheck("load answers and final state", loadErr, "every handoff")
 	r.printProgress("checking the history and the files")
 	r.runChecks(ctx, committed.Version, checkLoadRecords)
+	r.addWatcherCheck(watchers, watchErr)
 	r.result.summarizeRun(r.injector, r.history)
 	return nil
 }
