@@ -19,7 +19,6 @@ const (
 	// A mean below lightCPUShare over lightDelay selects the light mode.
 	lightCPUShare = 0.3
 	lightDelay    = 5 * time.Second
-	idleCPUShare  = 0.01
 )
 
 // cpuSample is the CPU time that the process had used at an instant.
@@ -98,19 +97,14 @@ func watchProcess() {
 	var releaser memoryReleaser
 	// This adds threads permanently, so a short burst must not cause it.
 	reduceTimerSlackOnce := sync.OnceFunc(reduceTimerSlack)
-	lastSample, lastTotals := takeCPUSample(), readSchedulingTotals()
+	lastSample := takeCPUSample()
 	for now := range time.Tick(watchInterval) {
 		ObserveLoad(now)
 		releaser.releaseIfIdle()
-		sample, totals := takeCPUSample(), lastTotals
-		cpuShare := sample.getShareSince(lastSample)
-		if cpuShare > busyCPUShare {
+		sample := takeCPUSample()
+		if sample.getShareSince(lastSample) > busyCPUShare {
 			reduceTimerSlackOnce()
 		}
-		if cpuShare > idleCPUShare {
-			totals = readSchedulingTotals()
-		}
-		isOversubscribed.Store(totals.showOversubscription(lastTotals, IsOversubscribed()))
-		lastSample, lastTotals = sample, totals
+		lastSample = sample
 	}
 }

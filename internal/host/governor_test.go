@@ -45,15 +45,3 @@ func TestMemoryIsReleasedOnlyAfterLoadEnds(t *testing.T) {
 	require.Equal(t, 3, countReleases(10<<10), "after load")
 	require.Zero(t, countReleases(10<<10), "while idle")
 }
-
-func TestOversubscriptionHasHysteresis(t *testing.T) {
-	check := func(sliceCount int64, meanDelay time.Duration, wasOversubscribed bool) bool {
-		earlier := schedulingTotals{runDelay: time.Hour, sliceCount: 7}
-		return schedulingTotals{runDelay: time.Hour + meanDelay*time.Duration(sliceCount), sliceCount: 7 + sliceCount}.showOversubscription(earlier, wasOversubscribed)
-	}
-	require.True(t, check(1000, 2*time.Millisecond, false))
-	require.False(t, check(1000, 500*time.Microsecond, false))
-	require.True(t, check(1000, 500*time.Microsecond, true))
-	require.False(t, check(1000, 50*time.Microsecond, true))
-	require.False(t, check(0, time.Second, true))
-}
