@@ -68,10 +68,10 @@ type upgradedConnection struct {
 }
 
 // dialUpgraded connects to peer and performs the first round trip.
-func (t *Transport) dialUpgraded(ctx context.Context, peer *peerState, lane Lane) (upgradedConnection, error) {
+func (t *Transport) dialUpgraded(ctx context.Context, peer *peerState, path string) (upgradedConnection, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	request, err := t.newRequest(ctx, peer, getStreamPath(lane), http.Header{"Connection": {"Upgrade"}, "Upgrade": {upgradeProtocol}})
+	request, err := t.newRequest(ctx, peer, path, http.Header{"Connection": {"Upgrade"}, "Upgrade": {upgradeProtocol}})
 	if err != nil {
 		return upgradedConnection{}, err
 	}

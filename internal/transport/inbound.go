@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"hubbard.example/ledgerkv/internal/host"
 	"hubbard.example/ledgerkv/internal/timing"
 )
 
@@ -74,6 +75,9 @@ func (r *receiver) serveStream(writer http.ResponseWriter, request *http.Request
 	}
 	stream := &inboundStream{connection: connection, readReturned: make(chan struct{}, 1)}
 	acknowledger.Go(func() { stream.sendAcknowledgements(ctx) })
+	if r.lane == ControlLane && host.CanHoldUntilExit() {
+		r.transport.goroutines.Go(func() { r.transport.watchPeerExit(ctx, r.peer) })
+	}
 	for _, link := range r.peer.links {
 		link.handlePeerConnected(request.Header.Get(instanceHeader))
 	}

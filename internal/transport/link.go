@@ -132,7 +132,7 @@ func (l *link) dialPeer() (upgradedConnection, error) {
 	ctx, cancel := context.WithCancel(l.transport.ctx)
 	defer cancel()
 	l.cancelDial.Store(&cancel)
-	return l.transport.dialUpgraded(ctx, l.peer, l.lane)
+	return l.transport.dialUpgraded(ctx, l.peer, getStreamPath(l.lane))
 }
 
 // activateStream makes connection the lane's stream at both ends.

@@ -120,7 +120,7 @@ func TestRestartedPeerIsRedialedWithoutTraffic(t *testing.T) {
 
 func TestAbandonedHandshakeKeepsCurrentStream(t *testing.T) {
 	first, second := startDirectPair(t)
-	connection, err := first.dialUpgraded(t.Context(), first.peers[2], ControlLane)
+	connection, err := first.dialUpgraded(t.Context(), first.peers[2], getStreamPath(ControlLane))
 	require.NoError(t, err)
 	connection.Close()
 	require.True(t, first.Send(2, ControlLane, []byte("heartbeat")))

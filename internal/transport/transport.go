@@ -79,8 +79,9 @@ type Handler interface {
 	// HandleConnect reports that a data-lane stream to or from peer was
 	// established. Earlier messages may have been lost.
 	HandleConnect(peer ledger.NodeID)
-	// HandleDisconnect reports that the current control-lane stream from peer
-	// was closed or reset, which usually means that its process has exited.
+	// HandleDisconnect reports that the current control-lane stream from peer, or
+	// its exit connection, was closed or reset, which usually means that its process
+	// has exited. One exit may be reported several times.
 	HandleDisconnect(peer ledger.NodeID)
 }
 
@@ -260,6 +261,10 @@ func (t *Transport) serveRequest(writer http.ResponseWriter, request *http.Reque
 			receiver.serveStream(writer, request)
 			return
 		}
+	}
+	if request.URL.Path == exitPath {
+		t.serveExitConnection(writer, request)
+		return
 	}
 	t.options.Routes.ServeHTTP(deadlineWriter{writer}, request)
 }
