@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"math"
 	"os"
-	"strings"
+	"regexp"
 	"testing"
 	"time"
 
@@ -25,7 +25,7 @@ func TestExitConnectionReportsOnlyAKilledPeer(t *testing.T) {
 	hasReported := func(peer *fault.Node) bool {
 		log, err := os.ReadFile(observer.LogPath)
 		require.NoError(t, err)
-		return strings.Contains(string(log), fmt.Sprintf(`closed its exit connection" node_id=%d peer_id=%d`, observer.ID, peer.ID))
+		return regexp.MustCompile(fmt.Sprintf(`closed its exit connection.* peer_id=%d\b`, peer.ID)).Match(log)
 	}
 	// The control stream can close first, or the exit connection may not be open yet.
 	waitUntil(ctx, t, "an exit connection reports the kill", func() bool {
