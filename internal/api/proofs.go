@@ -22,12 +22,12 @@ func (s *Server) handleReceipt(e *exchange) *apiError {
 	if err != nil {
 		return s.convertError(err)
 	}
-	e.hasAuthorizedKeys = true
-	if failure := s.authorizeWith(e, func(principal *access.Principal) *apiError { return checkRecordRights(principal, &record) }); failure != nil {
-		return failure
-	}
 	// This covers the body and its base64 encoding.
 	if failure := e.reserveMemory(3 * len(body)); failure != nil {
+		return failure
+	}
+	e.hasAuthorizedKeys = true
+	if failure := s.authorizeWith(e, func(principal *access.Principal) *apiError { return checkRecordRights(principal, &record) }); failure != nil {
 		return failure
 	}
 	receipt, err := s.ledger.ProveRecord(id, body, deadline)

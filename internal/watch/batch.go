@@ -11,21 +11,31 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// batch is consecutive records, and their events for each watched prefix.
+// typicalEventBytes saves the reallocations of a group's first event.
+const typicalEventBytes = 512
+
+// batch is consecutive records, and their events for each watched prefix. Each
+// reader reuses one, so that a watcher without events costs no allocation.
 type batch struct {
 	frames       []byte
 	firstVersion ledger.Version
 	lastID       ledger.TransactionID
-	// groups and prefixLengths, which ascends, are the index: a key takes one lookup per distinct length.
-	groups        map[string]*prefixGroup
+	recipients   []recipient
+	groups       []prefixGroup
+	// groupIndexes and prefixLengths, which ascends, index groups by prefix: a key takes one lookup per distinct length.
+	groupIndexes  map[string]int
 	prefixLengths []int
 }
 
-// prefixGroup is the watchers of one prefix, which share its events.
+type recipient struct {
+	watcher    *Watcher
+	groupIndex int
+}
+
+// prefixGroup is the events of one prefix, which its watchers share.
 type prefixGroup struct {
-	watchers []*Watcher
-	events   []byte
-	starts   []eventStart
+	events []byte
+	starts []eventStart
 	// events is complete from minVersion through lastID.
 	minVersion ledger.Version
 	lastID     ledger.TransactionID
@@ -38,21 +48,33 @@ type eventStart struct {
 	offset  int
 }
 
-// newBatch takes verified frames from firstVersion.
-func newBatch(firstVersion ledger.Version, frames []byte) (*batch, error) {
+func newBatch() *batch {
+	return &batch{groupIndexes: map[string]int{}}
+}
+
+// setFrames starts a batch with verified frames from firstVersion.
+func (b *batch) setFrames(firstVersion ledger.Version, frames []byte) error {
 	if len(frames) == 0 {
-		return nil, fmt.Errorf("%w: it has reopened its ledger, which does not yet hold version %d", cluster.ErrUnavailable, firstVersion)
+		return fmt.Errorf("%w: it has reopened its ledger, which does not yet hold version %d", cluster.ErrUnavailable, firstVersion)
 	}
+	b.frames, b.firstVersion = frames, firstVersion
 	var lastBody []byte
 	err := visitBodies(frames, func(body []byte) error {
 		lastBody = body
 		return nil
 	})
-	b := &batch{frames: frames, firstVersion: firstVersion, groups: map[string]*prefixGroup{}}
 	if err == nil {
 		b.lastID, _, err = ledger.DecodeRecordPrefix(lastBody)
 	}
-	return b, err
+	return err
+}
+
+// releaseEvents drops every reference to frames, events and watchers.
+func (b *batch) releaseEvents() {
+	clear(b.recipients)
+	clear(b.groups)
+	clear(b.groupIndexes)
+	b.frames, b.recipients, b.groups, b.prefixLengths = nil, b.recipients[:0], b.groups[:0], b.prefixLengths[:0]
 }
 
 func visitBodies(frames []byte, visit func(body []byte) error) error {
@@ -75,16 +97,17 @@ func (b *batch) continuesPosition(version ledger.Version) bool {
 }
 
 func (b *batch) addWatcher(w *Watcher) {
-	group := b.groups[w.prefix]
-	if group == nil {
-		group = &prefixGroup{minVersion: b.lastID.Version, lastID: b.lastID}
-		b.groups[w.prefix] = group
+	groupIndex, isIndexed := b.groupIndexes[w.prefix]
+	if !isIndexed {
+		groupIndex = len(b.groups)
+		b.groupIndexes[w.prefix] = groupIndex
+		b.groups = append(b.groups, prefixGroup{minVersion: b.lastID.Version, lastID: b.lastID})
 		if index, isPresent := slices.BinarySearch(b.prefixLengths, len(w.prefix)); !isPresent {
 			b.prefixLengths = slices.Insert(b.prefixLengths, index, len(w.prefix))
 		}
 	}
-	group.watchers = append(group.watchers, w)
-	group.minVersion = min(group.minVersion, w.position.Version+1)
+	b.recipients = append(b.recipients, recipient{watcher: w, groupIndex: groupIndex})
+	b.groups[groupIndex].minVersion = min(b.groups[groupIndex].minVersion, w.position.Version+1)
 }
 
 // encodeEvents decodes each record once. After maxBytes of events, a group ends
@@ -125,7 +148,11 @@ func (b *batch) matchWrites(record *ledger.Record, matches []*prefixGroup) []*pr
 			if length > len(write.Key) {
 				break
 			}
-			if group := b.groups[string(write.Key[:length])]; group != nil && group.minVersion <= version && version <= group.lastID.Version {
+			groupIndex, isWatched := b.groupIndexes[string(write.Key[:length])]
+			if !isWatched {
+				continue
+			}
+			if group := &b.groups[groupIndex]; group.minVersion <= version && version <= group.lastID.Version {
 				if len(group.writes) == 0 {
 					matches = append(matches, group)
 				}
@@ -141,6 +168,7 @@ func (g *prefixGroup) appendEvent(record ledger.Record) int {
 	offset := len(g.events)
 	g.starts = append(g.starts, eventStart{version: record.ID.Version, offset: offset})
 	record.Writes = g.writes
+	g.events = slices.Grow(g.events, typicalEventBytes)
 	g.events, _ = record.ID.AppendText(append(g.events, "id: "...)) // AppendText never fails.
 	g.events = append(audit.AppendTransactionJSON(append(g.events, "\ndata: "...), &record), '\n')
 	return len(g.events) - offset

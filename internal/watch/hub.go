@@ -104,6 +104,20 @@ func (h *Hub) GetUsage() (watcherCount, unsentBytes int) {
 	return len(h.watchers), h.unsentBytes
 }
 
+// queueEventsLocked advances w through group, unless it has ended, is full or was advanced by another reader meanwhile.
+func (h *Hub) queueEventsLocked(w *Watcher, group *prefixGroup) {
+	if w.ctx.Err() != nil || w.position.Version >= group.lastID.Version || !h.hasCapacityLocked(w) {
+		return
+	}
+	if events := group.getEventsAfter(w.position.Version); len(events) > 0 {
+		w.queue = append(w.queue, events)
+		w.unsentBytes += len(events)
+		h.unsentBytes += len(events)
+		sendSignal(w.signal)
+	}
+	w.position = group.lastID
+}
+
 // removeWatcherLocked ends w with cause, unless it has ended.
 func (h *Hub) removeWatcherLocked(w *Watcher, cause error) {
 	if w.ctx.Err() != nil {

@@ -211,7 +211,7 @@ func TestWatcherThatDoesNotReadIsBoundedAndLosesNothing(t *testing.T) {
 	require.Equal(t, source.listEvents("", 1), events)
 }
 
-func TestStalledWatchersReleaseTheMemoryThatOthersNeed(t *testing.T) {
+func TestStalledWatcherEndsWhenTheTotalLimitIsReached(t *testing.T) {
 	const recordCount = 2000
 	hub, _ := newTestHub(recordCount, func(limits *Limits) {
 		limits.TotalBytes, limits.ReadBytes, limits.ProgressInterval = 16<<10, 1<<10, 20*time.Millisecond
@@ -292,7 +292,7 @@ func BenchmarkDeliverBatch(b *testing.B) {
 		source.appendRecord(fmt.Sprintf("container/%03d1234", index*7%watcherCount), fmt.Sprintf("event/%d", index))
 	}
 	hub := NewHub(source, DefaultLimits)
-	readers := &readerGroup{hub: hub, ctx: b.Context()}
+	readers, reused := &readerGroup{hub: hub, ctx: b.Context()}, newBatch()
 	for index := range watcherCount {
 		hub.watchers = append(hub.watchers, &Watcher{hub: hub, prefix: fmt.Sprintf("container/%03d", index), ctx: b.Context()})
 	}
@@ -300,7 +300,7 @@ func BenchmarkDeliverBatch(b *testing.B) {
 		for _, w := range hub.watchers {
 			w.position, w.queue, w.unsentBytes, hub.unsentBytes = ledger.TransactionID{}, nil, 0, 0
 		}
-		_, err := readers.deliverBatch(1)
+		_, err := readers.deliverBatch(reused, 1)
 		require.NoError(b, err)
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*recordCount), "ns/record")

@@ -67,28 +67,28 @@ func selectAll(*Watcher) bool {
 
 // followLedger is the live reader.
 func (g *readerGroup) followLedger(version ledger.Version) {
-	hub := g.hub
+	hub, b := g.hub, newBatch()
 	for g.ctx.Err() == nil {
 		err := hub.source.WaitForVersion(version+1, time.Now().Add(hub.limits.ProgressInterval))
 		if errors.Is(err, cluster.ErrTimeout) {
 			continue
 		}
-		var delivered *batch
+		var frameBytes int
 		if err == nil {
-			delivered, err = g.deliverBatch(version + 1)
+			frameBytes, err = g.deliverBatch(b, version+1)
 		}
 		if err != nil {
 			g.failWatchers(err, selectAll)
 			return
 		}
-		version = delivered.lastID.Version
+		version = b.lastID.Version
 		g.updateHub(func() {
 			g.liveVersion = version
 			for _, w := range hub.watchers {
 				g.wakeForWatcherLocked(w)
 			}
 		})
-		if len(delivered.frames) < hub.limits.ReadBytes/2 {
+		if frameBytes < hub.limits.ReadBytes/2 {
 			time.Sleep(hub.limits.BatchInterval)
 		}
 	}
@@ -113,7 +113,7 @@ func (g *readerGroup) wakeForWatcherLocked(w *Watcher) {
 }
 
 func (g *readerGroup) serveLaggingWatchers(reader *catchUpReader) {
-	for g.ctx.Err() == nil {
+	for b := newBatch(); g.ctx.Err() == nil; {
 		var first ledger.Version
 		g.updateHub(func() { first = g.selectFirstVersionLocked(reader) })
 		if first == 0 {
@@ -123,7 +123,7 @@ func (g *readerGroup) serveLaggingWatchers(reader *catchUpReader) {
 			}
 			continue
 		}
-		if _, err := g.deliverBatch(first); err != nil {
+		if _, err := g.deliverBatch(b, first); err != nil {
 			g.failWatchers(err, func(w *Watcher) bool { return w.position.Version+1 == first })
 		}
 		// Requests that became runnable during the batch need not wait for preemption.
@@ -159,16 +159,17 @@ func (g *readerGroup) selectFirstVersionLocked(reader *catchUpReader) ledger.Ver
 	return lowest + 1
 }
 
-// deliverBatch reads from version first, which the ledger holds, and serves every watcher that it can.
-func (g *readerGroup) deliverBatch(first ledger.Version) (*batch, error) {
+// deliverBatch reads from version first, which the ledger holds, and serves
+// every watcher that it can. It returns the size of the frames, and sets b.lastID.
+func (g *readerGroup) deliverBatch(b *batch, first ledger.Version) (frameBytes int, err error) {
 	hub := g.hub
+	defer b.releaseEvents()
 	frames, err := hub.source.ReadFrames(first, hub.limits.ReadBytes)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		err = b.setFrames(first, frames)
 	}
-	b, err := newBatch(first, frames)
 	if err != nil {
-		return nil, err
+		return 0, err
 	}
 	g.updateHub(func() {
 		for _, w := range hub.watchers {
@@ -178,26 +179,14 @@ func (g *readerGroup) deliverBatch(first ledger.Version) (*batch, error) {
 		}
 	})
 	if err := b.encodeEvents(hub.limits.EncodedBytes); err != nil {
-		return nil, err
+		return 0, err
 	}
 	g.updateHub(func() {
-		for _, group := range b.groups {
-			for _, w := range group.watchers {
-				// Another reader may have advanced w meanwhile.
-				if w.ctx.Err() != nil || w.position.Version >= group.lastID.Version || !hub.hasCapacityLocked(w) {
-					continue
-				}
-				if events := group.getEventsAfter(w.position.Version); len(events) > 0 {
-					w.queue = append(w.queue, events)
-					w.unsentBytes += len(events)
-					hub.unsentBytes += len(events)
-					sendSignal(w.signal)
-				}
-				w.position = group.lastID
-			}
+		for _, next := range b.recipients {
+			hub.queueEventsLocked(next.watcher, &b.groups[next.groupIndex])
 		}
 	})
-	return b, nil
+	return len(frames), nil
 }
 
 // reportProgress sends progress events for as long as the node is in contact
