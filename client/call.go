@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"slices"
@@ -93,6 +94,7 @@ type hedgedCall struct {
 	failureCount   int
 	backoffCount   int
 	lastFailure    *Error
+	untrusted      []*endpoint
 	maybeSubmitted bool
 }
 
@@ -159,12 +161,24 @@ func (h *hedgedCall) waitForFinalAttempt(ctx context.Context) *attempt {
 			h.startDueAttempt()
 		case a := <-h.completed:
 			h.releaseAttempt(a)
-			if a.isFinal() {
+			if a.isFinal() || h.recordUntrusted(a) {
 				return a
 			}
 			h.scheduleRetry(a)
 		}
 	}
+}
+
+// recordUntrusted reports whether every endpoint has now failed verification of
+// its certificate. No retry corrects that: the client trusts the wrong CA.
+func (h *hedgedCall) recordUntrusted(failed *attempt) bool {
+	if _, isUntrusted := errors.AsType[*tls.CertificateVerificationError](failed.failure); !isUntrusted {
+		return false
+	}
+	if !slices.Contains(h.untrusted, failed.endpoint) {
+		h.untrusted = append(h.untrusted, failed.endpoint)
+	}
+	return len(h.untrusted) == len(h.usage)
 }
 
 func (h *hedgedCall) startDueAttempt() {

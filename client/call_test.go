@@ -63,13 +63,21 @@ func TestOutcomeIncludesAttemptInFlight(t *testing.T) {
 }
 
 func TestDialFailureIsNotSubmitted(t *testing.T) {
-	// The client does not trust this certificate, so no request is ever written.
-	server := httptest.NewTLSServer(respondCommitted)
-	defer server.Close()
-	options := Options{Endpoints: []string{server.URL}, Timeout: 100 * time.Millisecond}
+	// This server has no TLS, so no request is ever written.
+	plain := httptest.NewServer(respondCommitted)
+	defer plain.Close()
+	options := Options{Endpoints: []string{"https://" + plain.Listener.Addr().String()}, Timeout: 100 * time.Millisecond}
 	_, err := newMockClient(t, options).Put(t.Context(), "key", nil)
 	requireFailure(t, err, ErrTimeout, OutcomeNotSubmitted)
 	require.ErrorIs(t, err, context.DeadlineExceeded)
+
+	// An untrusted certificate on every endpoint ends the call without a timeout.
+	server := httptest.NewTLSServer(respondCommitted)
+	defer server.Close()
+	options = Options{Endpoints: []string{server.URL}}
+	_, err = newMockClient(t, options).Put(t.Context(), "key", nil)
+	requireFailure(t, err, ErrUnavailable, OutcomeNotSubmitted)
+	require.NotErrorIs(t, err, ErrTimeout)
 
 	roots := x509.NewCertPool()
 	roots.AddCert(server.Certificate())

@@ -1,6 +1,8 @@
 package api
 
 import (
+	"net/http"
+
 	"hubbard.example/ledgerkv/internal/access"
 	"hubbard.example/ledgerkv/internal/transaction"
 )
@@ -60,6 +62,12 @@ func (s *Server) authorizeRoute(e *exchange) *apiError {
 	}
 	if failure := s.authenticateRequest(e); failure != nil || needs.scope == scopeLocal {
 		return failure
+	}
+	// A change of the cluster is no transaction, so the leader does not check its principal.
+	if needs.scope == scopeAllKeys && e.route.method != http.MethodGet {
+		if failure := s.refreshPrincipal(e); failure != nil {
+			return failure
+		}
 	}
 	return s.authorizeWith(e, needs.checkPrincipal)
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"runtime"
 	"sync"
 	"time"
 
@@ -18,8 +17,9 @@ const (
 	handshakeTimeout = 10 * time.Second
 	// closeTimeout bounds sending the alert that ends a TLS connection.
 	closeTimeout = 100 * time.Millisecond
-	// coresPerHandshake leaves most cores to commits while a failed node's clients reconnect.
-	coresPerHandshake = 4
+	// maxConcurrentHandshakes leaves most of a node's processors to commits while
+	// a failed node's clients reconnect. See journal/22-tls.md.
+	maxConcurrentHandshakes = 2
 )
 
 // tlsListener adds TLS. Each handshake runs on its connection's goroutine.
@@ -37,7 +37,7 @@ type tlsListener struct {
 func NewTLSListener(listener net.Listener, identity *pki.Identity) net.Listener {
 	l := &tlsListener{
 		Listener: listener, identity: identity, config: identity.NewClientPortConfig(), timeout: handshakeTimeout,
-		slots: make(chan struct{}, max(1, runtime.NumCPU()/coresPerHandshake)),
+		slots: make(chan struct{}, maxConcurrentHandshakes),
 	}
 	l.config.NextProtos = []string{"http/1.1"}
 	l.config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
