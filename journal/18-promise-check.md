@@ -1,7 +1,8 @@
 # Independent promise check
 
-Written by a reviewer who wrote none of the system. No safety promise was violated in eight runs with 712,622
-acknowledged writes. One stability claim was: see [Findings](#findings).
+Two reviewers, who wrote none of the system, each made one round with a checker of their own. No safety promise was
+violated. Round 1 had eight runs with 712,622 acknowledged writes, and refuted one stability claim: see
+[Findings](#findings). [Round 2](#round-2) confirms its fix, and shows that power loss now exposes a missing WAL sync.
 
 ## Method
 
@@ -108,5 +109,61 @@ By reading, it cannot lose a committed write within the fault model of docs/guar
 
 The argument needs a disk to count as lost *until its node has caught up*. `10-rejoin.md` counts it only until the poll
 completes. Under that wider model, with old disks restored across reboots, the cluster can continue without a committed
-write and reissue its ID, where it used to wait; `11-simulator.md` says so. The exhaustive search does not include the
-review.
+write and reissue its ID, where it used to wait; `11-simulator.md` says so. The exhaustive search did not include the
+review then; it [does now](11-simulator.md#the-floor-review-in-the-exhaustive-search).
+
+## Round 2
+
+Commit b4c92e9 with default settings, on five servers and two clients of 8 cores each. The WAL is now written through
+the page cache, and these machines drop unsynced buffered writes at a power loss.
+
+The recorder and checker are new, use only Go's standard library, and are outside the repository. One client records
+40 writers on 32 contended keys, 15 readers, 3 streams and a status poll of each node. The other runs `bench` with its
+own checks. The rules are those of round 1, and also cover PUT, DELETE, `request_conflict`, early `request_expired`,
+one leader per term, and reads of writes not yet sent. Afterwards every node is scanned and passes `audit verify`; the
+exports, sealed chunks and manifests are compared by SHA-256.
+
+Not checked here: the Go client and client commands, validation and limits, damaged files, full disks, clock jumps,
+and restoring snapshot data files.
+
+| Run | Offered tx/s | Faults | Acknowledged; refused; reads | Result |
+|---|---|---|---|---|
+| Power | 20,000 | Power loss of two nodes (4, each with the leader) and of all five (5, one during the recovery from another); the runtime directory was kept once in each group | 69,087; 8,752; 62,100 | Pass. No gap over 400 ms for a minority. For all five, 2.0 to 2.4 s, of which 1.3 s without processes |
+| Network and disks | 20,000 | Two nodes cut off (3, twice with the leader); 2+2+1; one-way (2) and partial cuts; leader paused (4, three of them at once); all paused; leader wiped; a wiped and an old disk at once, then a leader kill | 87,000; 11,564; 76,408 | Pass. 22 issued IDs became `invalid`. Nodes without a majority gave no outcome in 11,789 writes and no answer in 4,258 default reads. Gaps of at most 692 ms with a majority |
+| 100 ms fsync (3 clusters) | 5,000 | All disks at 60 IOPS; a follower down for 25 s; leader killed and restarted (7 in all); power loss of all five | 47,320; 6,612; 95,857 | All three pass. `bench` committed 2,927 to 3,269 tx/s |
+
+### The checker can fail
+
+- Each of 21 alterations of the power run's record made the matching rule fail.
+- The control is a build without the WAL's sync (mutation `storage/no-wal-sync`), with one power loss of all five under
+  20,000 tx/s. Every node reported a damaged WAL, and the cluster refused to serve. After `force-rejoin` on all nodes,
+  the checker found 4,304 to 5,346 of about 13,000 acknowledged writes missing, in each of the 15 ledgers of three
+  clusters. It also found stale reads, changed statuses and versions with two terms, and `bench` failed its checks.
+- The first two attempts at the control gave no history. The recorder waited 120 s for nodes that would never serve,
+  and was stopped before it saved. That wait is now a flag.
+
+### Slow disks
+
+**A returning follower no longer deposes the leader** (fix f4de019). None of the three clusters held an election during
+its absence or in the 29 s after its return. The longest gap after the return was 407 ms.
+
+**The gaps after a leader kill recur, and come from a cold cache on the new leader.** The longest was 4.5 s; the other
+two clusters had at most 0.6 and 1.9 s. It began before the killed node restarted, so round 1's guess that the restart
+causes them was wrong. Disk counters, sampled twice a second on the successor in that cluster:
+
+| Its role | Reads of the data volume per second | Versions per second |
+|---|---|---|
+| Follower | 0 to 2 | 4,000 to 7,000 |
+| Leader, first 2 s | 54 to 64, of 8 KB each: the whole limit | 150 to 700 |
+
+The size is that of a store block, and only a leader reads the store to evaluate conditions. A follower has just
+written those files, so they would normally be in the page cache. These machines seem to evict idle pages: the root
+volume was read too, and the product never drops its cache. Reading a follower's store ahead of time would cost the
+same IOPS all the time, and was not tried.
+
+Two results are not explained:
+
+- One leader was silent for about 0.6 s and was replaced, 3 s after a killed node restarted. That is the only election
+  before the power loss that no fault explains. A page fault on the limited root volume is possible, but not shown.
+- After power loss of all five, the first commit took 14, 15 and 19 s, as in round 1. In the slowest cluster, 15 s
+  passed between `listening` and `rejoined`, when a node opens its store and reads its WAL.
