@@ -35,34 +35,29 @@ type replicaChunk struct {
 	scan         *chunkScan
 }
 
-// Compare checks that the bytes of each directory are a prefix of the longest
-// one's. The first difference or damage is returned as a *CheckError.
-func Compare(ctx context.Context, directories []string) (*CompareResult, error) {
-	return CompareFrom(ctx, directories, 0)
-}
-
-// CompareFrom is Compare for the chunks from the one that holds version from.
-// That chunk's header covers all earlier records.
-func CompareFrom(ctx context.Context, directories []string, from ledger.Version) (*CompareResult, error) {
-	if len(directories) < 2 {
-		return nil, fmt.Errorf("compare ledgers: directory count is %d, expected at least 2", len(directories))
+// CompareSources checks that the bytes of each source are a prefix of the longest
+// one's. The first difference or damage is returned as a *CheckError. It starts
+// at the chunk that holds version from, whose header covers all earlier records.
+func CompareSources(ctx context.Context, sources []Source, from ledger.Version) (*CompareResult, error) {
+	if len(sources) < 2 {
+		return nil, fmt.Errorf("compare ledgers: directory count is %d, expected at least 2", len(sources))
 	}
-	result := &CompareResult{Replicas: make([]Replica, len(directories))}
-	geneses := make([]*ledger.Genesis, len(directories))
+	result := &CompareResult{Replicas: make([]Replica, len(sources))}
+	geneses := make([]*ledger.Genesis, len(sources))
 	copiesByFirstVersion := make(map[ledger.Version][]replicaChunk)
-	for index, directory := range directories {
-		files, genesis, err := listChunksWithoutTrust(directory, Range{From: from})
+	for index, source := range sources {
+		files, genesis, err := listChunksWithoutTrust(source, Range{From: from})
 		if err != nil {
 			return nil, err
 		}
-		result.Replicas[index].Directory, geneses[index] = directory, genesis
+		result.Replicas[index].Directory, geneses[index] = source.String(), genesis
 		for _, file := range files {
 			first := file.name.FirstVersion
 			copiesByFirstVersion[first] = append(copiesByFirstVersion[first], replicaChunk{replicaIndex: index, file: file})
 		}
 	}
 
-	sequences := make([]sequenceChecker, len(directories))
+	sequences := make([]sequenceChecker, len(sources))
 	err := runPipeline(ctx, submitAll(slices.Sorted(maps.Keys(copiesByFirstVersion))),
 		func(ctx context.Context, first ledger.Version) ([]replicaChunk, error) {
 			copies := copiesByFirstVersion[first]
@@ -133,6 +128,10 @@ func compareCopies(ctx context.Context, copies []replicaChunk) error {
 
 func compareWithReference(ctx context.Context, scan, reference *chunkScan) error {
 	handle := scan.handle
+	if handle.isArchived && handle.getStartLocation() == reference.handle.getStartLocation() {
+		scan.builder = reference.builder // Both sources supply the same object.
+		return nil
+	}
 	offset, err := findFileDifference(handle, reference.handle)
 	if err != nil {
 		return err

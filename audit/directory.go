@@ -19,13 +19,18 @@ const maxListingCount = 5
 
 // chunkFile is an entry of a directory listing.
 type chunkFile struct {
-	directory string
-	name      ledger.ChunkName
-	isLast    bool
+	source     Source
+	name       ledger.ChunkName
+	isArchived bool
+	isLast     bool
 }
 
 func (f chunkFile) getLocation(offset int64, version ledger.Version) Location {
-	return Location{File: filepath.Join(f.directory, f.name.String()), Offset: offset, Version: version}
+	path := filepath.Join(f.source.Directory, f.name.String())
+	if f.isArchived {
+		path = f.source.Archive.GetLocation() + "/" + f.name.String()
+	}
+	return Location{File: path, Offset: offset, Version: version}
 }
 
 func (f chunkFile) getStartLocation() Location {
@@ -34,18 +39,18 @@ func (f chunkFile) getStartLocation() Location {
 
 // listChunks returns the chunks that can hold versions from through to, in order.
 // The first one starts at or before from. Zero selects the ledger's start or end.
-func listChunks(directory string, from, to ledger.Version) ([]chunkFile, error) {
-	files, err := readStableListing(directory)
+func listChunks(source Source, from, to ledger.Version) ([]chunkFile, error) {
+	from = max(from, ledger.GenesisID.Version)
+	files, err := source.listFiles(from)
 	if err != nil {
 		return nil, err
 	}
-	from = max(from, ledger.GenesisID.Version)
 	if len(files) == 0 {
-		return nil, newCheckError(Location{File: directory, Version: from}, "directory has no chunk file, expected a node's ledger directory")
+		return nil, newCheckError(Location{File: source.String(), Version: from}, "directory has no chunk file, expected a node's ledger directory")
 	}
 	start := findChunkIndex(files, from)
 	if start < 0 {
-		return nil, newGapError(files[0], from)
+		return nil, explainMissingStart(files[0], from)
 	}
 	// The chunk after the range is listed only if it proves that part of the range is missing.
 	end := len(files)
@@ -64,23 +69,23 @@ func findChunkIndex(files []chunkFile, version ledger.Version) int {
 }
 
 // newGapError reports that file does not start at the expected version.
-func newGapError(file chunkFile, expected ledger.Version) error {
+func newGapError(file chunkFile, expected ledger.Version) *CheckError {
 	first := file.name.FirstVersion
 	if first < expected {
-		return newCheckError(file.getStartLocation(), "chunk overlaps its predecessor, which ends at version %d", expected-1)
+		return &CheckError{Location: file.getStartLocation(), Err: fmt.Errorf("chunk overlaps its predecessor, which ends at version %d", expected-1)}
 	}
 	missing := ledger.ChunkName{FirstVersion: expected, LastVersion: first - 1}
-	return newCheckError(file.getLocation(0, expected), "versions %d to %d are missing before this file: expected %s, or several chunks that cover that range",
-		expected, first-1, missing)
+	return &CheckError{Location: file.getLocation(0, expected), Err: fmt.Errorf(
+		"versions %d to %d are missing before this file: expected %s, or several chunks that cover that range", expected, first-1, missing)}
 }
 
-// readStableListing lists directory until two listings are equal, because a file
+// readStableListing lists the directory until two listings are equal, because a file
 // that is renamed during a listing can appear under both names or neither.
-func readStableListing(directory string) ([]chunkFile, error) {
-	files, err := readListing(directory)
+func readStableListing(source Source) ([]chunkFile, error) {
+	files, err := readListing(source)
 	for count := 1; err == nil && count < maxListingCount; count++ {
 		previous := files
-		if files, err = readListing(directory); slices.Equal(files, previous) {
+		if files, err = readListing(source); slices.Equal(files, previous) {
 			break
 		}
 	}
@@ -95,8 +100,8 @@ func readStableListing(directory string) ([]chunkFile, error) {
 	return files, nil
 }
 
-func readListing(directory string) ([]chunkFile, error) {
-	entries, err := os.ReadDir(directory)
+func readListing(source Source) ([]chunkFile, error) {
+	entries, err := os.ReadDir(source.Directory)
 	if err != nil {
 		return nil, fmt.Errorf("list ledger directory: %w", err)
 	}
@@ -104,10 +109,10 @@ func readListing(directory string) ([]chunkFile, error) {
 	for index, entry := range entries {
 		name, isChunk := ledger.ParseChunkName(entry.Name())
 		if !isChunk {
-			return nil, newCheckError(Location{File: filepath.Join(directory, entry.Name())},
+			return nil, newCheckError(Location{File: filepath.Join(source.Directory, entry.Name())},
 				"foreign file: a ledger directory (DATA/ledger) holds only <first>-<last>.chunk and <first>.open files")
 		}
-		files[index] = chunkFile{directory: directory, name: name, isLast: index == len(entries)-1}
+		files[index] = chunkFile{source: source, name: name, isLast: index == len(entries)-1}
 	}
 	return files, nil
 }
@@ -116,13 +121,21 @@ func readListing(directory string) ([]chunkFile, error) {
 type chunkHandle struct {
 	chunkFile
 	content *io.SectionReader
-	file    *os.File
+	// file is nil for an archived chunk.
+	file *os.File
 }
 
 func openChunk(chunk chunkFile) (*chunkHandle, error) {
+	if chunk.isArchived {
+		return openArchivedChunk(chunk)
+	}
 	handle, err := openListedName(chunk)
+	if errors.Is(err, fs.ErrNotExist) && chunk.name.IsSealed() && chunk.source.Archive != nil {
+		// The node has pruned the chunk since the listing.
+		return openArchivedChunk(chunk)
+	}
 	if errors.Is(err, fs.ErrNotExist) && !chunk.name.IsSealed() {
-		files, listErr := readListing(chunk.directory)
+		files, listErr := readListing(chunk.source)
 		if listErr != nil {
 			return nil, listErr
 		}
@@ -158,7 +171,9 @@ func openListedName(chunk chunkFile) (*chunkHandle, error) {
 }
 
 func (h *chunkHandle) closeFile() {
-	_ = h.file.Close() // The file is read-only, so no data can be lost.
+	if h.file != nil {
+		_ = h.file.Close() // The file is read-only, so no data can be lost.
+	}
 }
 
 // newReader returns an independent reader of the bytes from offset.

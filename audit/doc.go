@@ -1,5 +1,5 @@
-// Package audit verifies, compares, exports and replays ledger directories
-// offline. It needs no node, and never writes to a ledger directory.
+// Package audit verifies, compares, exports and replays ledger directories and
+// archives offline. It needs no node, and never writes to a Source.
 //
 // Only Verify authenticates a ledger. Every other function checks checksums,
 // footers and the continuity of the chunks that it reads, which detects damage

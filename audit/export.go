@@ -52,7 +52,7 @@ type exportBatch struct {
 //
 // Each chunk is read twice: to check it, and to encode the selected spans. Both
 // passes use all cores, and no chunk's text is held while earlier ones are written.
-func Export(ctx context.Context, directory string, options ExportOptions, output io.Writer) error {
+func (s Source) Export(ctx context.Context, options ExportOptions, output io.Writer) error {
 	appendTransaction := AppendTransactionJSON
 	switch options.Format {
 	case "", FormatJSONLines:
@@ -64,7 +64,7 @@ func Export(ctx context.Context, directory string, options ExportOptions, output
 	default:
 		return fmt.Errorf("export format is %q, expected %q or %q", options.Format, FormatJSONLines, FormatCSV)
 	}
-	files, genesis, err := listChunksWithoutTrust(directory, options.Range)
+	files, genesis, err := listChunksWithoutTrust(s, options.Range)
 	if err != nil {
 		return err
 	}

@@ -26,14 +26,14 @@ func (r Range) containsVersion(version ledger.Version) bool {
 //
 // An error of visit ends the iteration and is returned unchanged. An incomplete
 // frame at the end of the last open chunk is ignored.
-func ReadRecords(directory string, from, to ledger.Version, visit func(*ledger.Record) error) error {
-	return readRange(context.Background(), directory, Range{From: from, To: to}, func(record *ledger.Record, _ Location) error {
+func (s Source) ReadRecords(from, to ledger.Version, visit func(*ledger.Record) error) error {
+	return readRange(context.Background(), s, Range{From: from, To: to}, func(record *ledger.Record, _ Location) error {
 		return visit(record)
 	})
 }
 
-func readRange(ctx context.Context, directory string, versions Range, visit func(*ledger.Record, Location) error) error {
-	files, genesis, err := listChunksWithoutTrust(directory, versions)
+func readRange(ctx context.Context, source Source, versions Range, visit func(*ledger.Record, Location) error) error {
+	files, genesis, err := listChunksWithoutTrust(source, versions)
 	if err != nil {
 		return err
 	}
@@ -71,8 +71,8 @@ func readRange(ctx context.Context, directory string, versions Range, visit func
 	return nil
 }
 
-func listChunksWithoutTrust(directory string, versions Range) ([]chunkFile, *ledger.Genesis, error) {
-	files, err := listChunks(directory, versions.From, versions.To)
+func listChunksWithoutTrust(source Source, versions Range) ([]chunkFile, *ledger.Genesis, error) {
+	files, err := listChunks(source, versions.From, versions.To)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -45,7 +45,7 @@ type ReplayResult struct {
 // hash against the key's preceding write. Together these imply that the digests
 // are those of the real states. The writes are checked in key order, so entries
 // can be visited before an error is returned.
-func Replay(ctx context.Context, directory string, options ReplayOptions, visit func(*Entry) error) (result ReplayResult, err error) {
+func (s Source) Replay(ctx context.Context, options ReplayOptions, visit func(*Entry) error) (result ReplayResult, err error) {
 	runDirectory, err := os.MkdirTemp(options.TemporaryDirectory, "ledgerkv-replay-")
 	if err != nil {
 		return ReplayResult{}, fmt.Errorf("create temporary directory: %w", err)
@@ -53,7 +53,7 @@ func Replay(ctx context.Context, directory string, options ReplayOptions, visit 
 	defer func() { err = errors.Join(err, os.RemoveAll(runDirectory)) }()
 
 	sorter := newWriteSorter(runDirectory, cmp.Or(max(options.MemoryBytes, 0), DefaultReplayMemoryBytes))
-	if result, err = sortWrites(ctx, directory, options.To, sorter); err != nil {
+	if result, err = sortWrites(ctx, s, options.To, sorter); err != nil {
 		return ReplayResult{}, err
 	}
 	var state keyState
@@ -72,7 +72,7 @@ func Replay(ctx context.Context, directory string, options ReplayOptions, visit 
 			state = keyState{Entry: Entry{Key: append(state.Key[:0], write.Key...), Value: state.Value[:0]}}
 		}
 		if err := state.applyWrite(id, write); err != nil {
-			return locateError(ctx, directory, id.Version, fmt.Errorf("write of key %.200q: %w", write.Key, err))
+			return locateError(ctx, s, id.Version, fmt.Errorf("write of key %.200q: %w", write.Key, err))
 		}
 		return nil
 	})
@@ -84,8 +84,8 @@ func Replay(ctx context.Context, directory string, options ReplayOptions, visit 
 }
 
 // sortWrites adds the writes through version to to sorter, and checks the snapshots.
-func sortWrites(ctx context.Context, directory string, to ledger.Version, sorter *writeSorter) (result ReplayResult, err error) {
-	err = readRange(ctx, directory, Range{To: to}, func(record *ledger.Record, location Location) error {
+func sortWrites(ctx context.Context, source Source, to ledger.Version, sorter *writeSorter) (result ReplayResult, err error) {
+	err = readRange(ctx, source, Range{To: to}, func(record *ledger.Record, location Location) error {
 		result.LastID = record.ID
 		result.StateDigest.ApplyRecord(record)
 		if record.Kind != ledger.KindSnapshot {
@@ -107,9 +107,9 @@ func sortWrites(ctx context.Context, directory string, to ledger.Version, sorter
 }
 
 // locateError attributes cause to the record of version.
-func locateError(ctx context.Context, directory string, version ledger.Version, cause error) error {
-	failure := &CheckError{Location: Location{File: directory, Version: version}, Err: cause}
-	err := readRange(ctx, directory, Range{From: version, To: version}, func(_ *ledger.Record, location Location) error {
+func locateError(ctx context.Context, source Source, version ledger.Version, cause error) error {
+	failure := &CheckError{Location: Location{File: source.String(), Version: version}, Err: cause}
+	err := readRange(ctx, source, Range{From: version, To: version}, func(_ *ledger.Record, location Location) error {
 		failure.Location = location
 		return nil
 	})

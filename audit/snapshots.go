@@ -15,8 +15,8 @@ type Snapshot struct {
 
 // ReadSnapshots calls visit with each snapshot record in versions, in order. The
 // digests are the recorded ones; Verify and Replay recompute them.
-func ReadSnapshots(ctx context.Context, directory string, versions Range, visit func(Snapshot) error) error {
-	files, genesis, err := listChunksWithoutTrust(directory, versions)
+func (s Source) ReadSnapshots(ctx context.Context, versions Range, visit func(Snapshot) error) error {
+	files, genesis, err := listChunksWithoutTrust(s, versions)
 	if err != nil {
 		return err
 	}

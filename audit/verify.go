@@ -51,9 +51,9 @@ type VerifyResult struct {
 	StateDigest ledger.StateDigest `json:"-"`
 }
 
-// Verify checks every byte of a ledger directory, on all cores. A failed check
+// Verify checks every byte of the ledger, on all cores. A failed check
 // is returned as a *CheckError.
-func Verify(ctx context.Context, directory string, options VerifyOptions) (*VerifyResult, error) {
+func (s Source) Verify(ctx context.Context, options VerifyOptions) (*VerifyResult, error) {
 	if options.Genesis == nil || (options.Resume && options.Checkpoint == nil) {
 		return nil, errors.New("verify ledger: option Genesis is required, and option Resume requires option Checkpoint")
 	}
@@ -66,7 +66,7 @@ func Verify(ctx context.Context, directory string, options VerifyOptions) (*Veri
 	if options.Resume {
 		resumeVersion = kept.Version - kept.Version%genesis.SnapshotInterval
 	}
-	files, err := listChunks(directory, resumeVersion, 0)
+	files, err := listChunks(s, resumeVersion, 0)
 	if err != nil {
 		return nil, err
 	}
@@ -179,7 +179,7 @@ func (v *ledgerVerifier) checkKeptCheckpoint(ctx context.Context, roots *rootFin
 		return err
 	}
 	if err := checkRoot(kept.Checkpoint, root); err != nil {
-		return locateError(ctx, v.lastScan.handle.directory, kept.Version, fmt.Errorf("kept checkpoint: %w", err))
+		return locateError(ctx, v.lastScan.handle.source, kept.Version, fmt.Errorf("kept checkpoint: %w", err))
 	}
 	return nil
 }

@@ -22,8 +22,9 @@ const (
 
 // recentItems is a cache of a few items that evicts the least recently used.
 type recentItems[Item any] struct {
-	mutex sync.Mutex
-	items []Item
+	maxCount int
+	mutex    sync.Mutex
+	items    []Item
 }
 
 func (c *recentItems[Item]) findItem(matches func(Item) bool) (item Item, found bool) {
@@ -38,10 +39,10 @@ func (c *recentItems[Item]) findItem(matches func(Item) bool) (item Item, found 
 	return item, true
 }
 
-func (c *recentItems[Item]) addItem(item Item, maxCount int) {
+func (c *recentItems[Item]) addItem(item Item) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.items = append(slices.Delete(c.items, 0, max(len(c.items)+1-maxCount, 0)), item)
+	c.items = append(slices.Delete(c.items, 0, max(len(c.items)+1-c.maxCount, 0)), item)
 }
 
 type segment struct {
@@ -112,7 +113,7 @@ func (c *chunkObject) getSegment(index int) ([]byte, error) {
 			}
 		}
 		// The copy keeps one cached segment from holding the whole response.
-		c.segments.addItem(segment{chunk: c.name, index: next, content: bytes.Clone(content)}, cachedSegmentCount)
+		c.segments.addItem(segment{chunk: c.name, index: next, content: bytes.Clone(content)})
 	}
 	return first, nil
 }
@@ -131,7 +132,9 @@ type Reader struct {
 
 // NewReader returns a Reader whose calls fail once ctx ends.
 func (a *Archive) NewReader(ctx context.Context, getVerifier func() (*ledger.Verifier, error)) *Reader {
-	return &Reader{ctx: ctx, archive: a, getVerifier: getVerifier}
+	reader := &Reader{ctx: ctx, archive: a, getVerifier: getVerifier}
+	reader.attestations.maxCount, reader.segments.maxCount = cachedAttestationCount, cachedSegmentCount
+	return reader
 }
 
 // OpenChunk returns the chunk that holds version.
@@ -172,7 +175,7 @@ func (r *Reader) getAttestation(version ledger.Version) (*ledger.ChunkAttestatio
 	if err := checkAttestationCovers(attestation, version); err != nil {
 		return nil, err
 	}
-	r.attestations.addItem(attestation, cachedAttestationCount)
+	r.attestations.addItem(attestation)
 	return attestation, nil
 }
 

@@ -1,45 +1,112 @@
 package cli
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 
 	"github.com/spf13/cobra"
 
 	"hubbard.example/ledgerkv/audit"
+	"hubbard.example/ledgerkv/internal/archive"
 	"hubbard.example/ledgerkv/ledger"
 )
 
+type auditCompareFlags struct {
+	archive    *archiveFlags
+	trustPath  string
+	from       ledger.Version
+	outputJSON bool
+}
+
+// compareReport has a CompareResult if directories were given, and Attestations if an archive was.
+type compareReport struct {
+	OK bool `json:"ok"`
+	*audit.CompareResult
+	Attestations *archive.AttestationReport `json:"attestations,omitempty"`
+}
+
 func newAuditCompareCommand() *cobra.Command {
-	var from ledger.Version
-	var outputJSON bool
+	var flags auditCompareFlags
 	command := &cobra.Command{
-		Use:     "compare LEDGER_DIR LEDGER_DIR...",
-		Short:   "Check that replicas hold the same bytes, or name the first differing version",
-		Example: "  ledgerkv audit compare node-1/ledger node-2/ledger node-3/ledger",
-		Args:    requireDirectories(cobra.MinimumNArgs(2)),
+		Use:   "compare LEDGER_DIR LEDGER_DIR...",
+		Short: "Check that replicas hold the same bytes, or name the first differing version",
+		Long: `Check that replicas hold the same bytes, or name the first differing version.
+
+With --archive and --trust, any number of directories is compared with the archive,
+and each archived chunk with the signed attestation of every replica that held it.`,
+		Example: `  ledgerkv audit compare node-1/ledger node-2/ledger node-3/ledger
+  ledgerkv audit compare --archive s3://ledgers/rotterdam --trust trust.json`,
+		Args: func(command *cobra.Command, directories []string) error {
+			if flags.archive.location != "" {
+				return requireDirectories(cobra.ArbitraryArgs)(command, directories)
+			}
+			return requireDirectories(cobra.MinimumNArgs(2))(command, directories)
+		},
 		RunE: func(command *cobra.Command, directories []string) error {
 			stdout := command.OutOrStdout()
-			result, err := audit.CompareFrom(command.Context(), directories, from)
-			switch {
-			case err != nil && outputJSON:
+			report, err := flags.compareReplicas(command.Context(), directories)
+			switch err = explainAuditError(err); {
+			case err != nil && flags.outputJSON:
 				return printAuditFailureJSON(stdout, err)
 			case err != nil:
 				return err
-			case outputJSON:
-				return json.NewEncoder(stdout).Encode(struct {
-					OK bool `json:"ok"`
-					*audit.CompareResult
-				}{true, result})
+			case flags.outputJSON:
+				return json.NewEncoder(stdout).Encode(report)
 			}
-			fmt.Fprintf(stdout, "ok: %d replicas agree; all hold version %d\n", len(result.Replicas), result.CommonVersion)
-			for _, replica := range result.Replicas {
-				fmt.Fprintf(stdout, "%q ends at version %d\n", replica.Directory, replica.LastVersion)
-			}
+			report.printText(stdout)
 			return nil
 		},
 	}
-	addVersionFlag(command, &from, "from", "start at the chunk that holds this `version` (default: 1)")
-	command.Flags().BoolVar(&outputJSON, "json", false, "print the result as JSON")
+	flags.archive = addArchiveFlags(command)
+	command.Flags().StringVar(&flags.trustPath, "trust", "", "the cluster's trust.json `file`; needed with --archive")
+	addVersionFlag(command, &flags.from, "from", "start at the chunk that holds this `version` (default: 1)")
+	command.Flags().BoolVar(&flags.outputJSON, "json", false, "print the result as JSON")
 	return command
+}
+
+func (f auditCompareFlags) compareReplicas(ctx context.Context, directories []string) (report compareReport, err error) {
+	report.OK = true
+	if f.archive.location == "" {
+		report.CompareResult, err = audit.CompareFrom(ctx, directories, f.from)
+		return report, err
+	}
+	genesis, err := readTrustFile(f.trustPath)
+	if err != nil {
+		return report, err
+	}
+	archived, err := f.archive.openArchive(ctx, "", genesis)
+	if err != nil {
+		return report, err
+	}
+	if len(directories) > 0 {
+		var sources []audit.Source
+		for _, directory := range directories {
+			sources = append(sources, audit.Source{Directory: directory, Archive: archived})
+		}
+		if report.CompareResult, err = audit.CompareSources(ctx, append(sources, audit.Source{Archive: archived}), f.from); err != nil {
+			return report, err
+		}
+	}
+	if report.Attestations, err = archived.CompareAttestations(genesis, f.from); err == nil && len(report.Attestations.Replicas) == 0 {
+		err = fmt.Errorf("nothing was compared: %s has no attestation from version %d on", archived.GetLocation(), max(f.from, 1))
+	}
+	return report, err
+}
+
+func (r compareReport) printText(stdout io.Writer) {
+	if r.CompareResult != nil {
+		fmt.Fprintf(stdout, "ok: %d replicas agree; all hold version %d\n", len(r.Replicas), r.CommonVersion)
+		for _, replica := range r.Replicas {
+			fmt.Fprintf(stdout, "%q ends at version %d\n", replica.Directory, replica.LastVersion)
+		}
+	}
+	if r.Attestations != nil {
+		fmt.Fprintf(stdout, "ok: the attestations of %d nodes match the archive; %d of its %d chunks have none\n",
+			len(r.Attestations.Replicas), r.Attestations.UnattestedCount, r.Attestations.ChunkCount)
+		for _, attested := range r.Attestations.Replicas {
+			fmt.Fprintf(stdout, "node %d attests %d chunks between versions %d and %d\n", attested.NodeID, attested.ChunkCount, attested.FirstVersion, attested.LastVersion)
+		}
+	}
 }

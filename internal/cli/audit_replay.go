@@ -14,27 +14,33 @@ const replayOutputBufferBytes = 256 << 10
 
 func newAuditReplayCommand() *cobra.Command {
 	var options audit.ReplayOptions
+	var archived *archiveFlags
 	command := &cobra.Command{
-		Use:     "replay LEDGER_DIR",
+		Use:     "replay [LEDGER_DIR]",
 		Short:   "Rebuild the state at a version and print it in key order as JSON Lines",
 		Example: "  ledgerkv audit replay data/ledger --to 50000 > state.jsonl",
-		Args:    requireDirectories(cobra.ExactArgs(1)),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if command.Flags().Changed("to") && options.To == 0 {
 				return newUsageError("--to is 0, expected at least 1")
 			}
+			source, err := archived.openSource(command.Context(), arguments, nil)
+			if err != nil {
+				return explainAuditError(err)
+			}
 			output := bufio.NewWriterSize(command.OutOrStdout(), replayOutputBufferBytes)
-			result, err := audit.Replay(command.Context(), arguments[0], options, func(entry *audit.Entry) error {
+			result, err := source.Replay(command.Context(), options, func(entry *audit.Entry) error {
 				_, err := output.Write(append(entry.AppendJSON(output.AvailableBuffer()), '\n'))
 				return err
 			})
-			if err := cmp.Or(err, output.Flush()); err != nil {
+			if err := cmp.Or(explainAuditError(err), output.Flush()); err != nil {
 				return err
 			}
 			fmt.Fprintf(command.ErrOrStderr(), "state at %s: %d keys, digest %s\n", result.LastID, result.KeyCount, result.StateDigest)
 			return nil
 		},
 	}
+	archived = addArchiveFlags(command)
+	command.Args = archived.checkSingleSource
 	addVersionFlag(command, &options.To, "to", "`version` of the state (default: the ledger's last)")
 	command.Flags().StringVar(&options.TemporaryDirectory, "temp-dir", "", "`directory` for the sorted writes (default: $TMPDIR)")
 	return command

@@ -13,14 +13,18 @@ import (
 func newAuditSnapshotsCommand() *cobra.Command {
 	var versions audit.Range
 	var outputJSON bool
+	var archived *archiveFlags
 	command := &cobra.Command{
-		Use:     "snapshots LEDGER_DIR",
+		Use:     "snapshots [LEDGER_DIR]",
 		Short:   "Print the version and state digest of each snapshot point",
 		Example: "  ledgerkv audit snapshots data/ledger",
-		Args:    requireDirectories(cobra.ExactArgs(1)),
 		RunE: func(command *cobra.Command, arguments []string) error {
+			source, err := archived.openSource(command.Context(), arguments, nil)
+			if err != nil {
+				return explainAuditError(err)
+			}
 			output := bufio.NewWriter(command.OutOrStdout())
-			err := audit.ReadSnapshots(command.Context(), arguments[0], versions, func(snapshot audit.Snapshot) (err error) {
+			err = source.ReadSnapshots(command.Context(), versions, func(snapshot audit.Snapshot) (err error) {
 				if outputJSON {
 					_, err = fmt.Fprintf(output, `{"version":%d,"transaction_id":"%s","state_digest":"%s"}`+"\n", snapshot.ID.Version, snapshot.ID, snapshot.StateDigest)
 				} else {
@@ -28,9 +32,11 @@ func newAuditSnapshotsCommand() *cobra.Command {
 				}
 				return err
 			})
-			return cmp.Or(err, output.Flush())
+			return cmp.Or(explainAuditError(err), output.Flush())
 		},
 	}
+	archived = addArchiveFlags(command)
+	command.Args = archived.checkSingleSource
 	addRangeFlags(command, &versions)
 	command.Flags().BoolVar(&outputJSON, "json", false, "print JSON Lines")
 	return command

@@ -32,20 +32,25 @@ type auditVerifyFlags struct {
 
 func newAuditVerifyCommand() *cobra.Command {
 	var flags auditVerifyFlags
+	var archived *archiveFlags
 	command := &cobra.Command{
-		Use:   "verify LEDGER_DIR --trust FILE",
+		Use:   "verify [LEDGER_DIR] --trust FILE",
 		Short: "Check every checksum, chunk boundary, snapshot digest and signature",
 		Example: `  ledgerkv audit verify data/ledger --trust trust.json --save-checkpoint kept.note
-  ledgerkv audit verify data/ledger --trust trust.json --checkpoint kept.note --resume`,
-		Args: requireDirectories(cobra.ExactArgs(1)),
+  ledgerkv audit verify data/ledger --trust trust.json --checkpoint kept.note --resume
+  ledgerkv audit verify data/ledger --trust trust.json --archive s3://ledgers/rotterdam`,
 		RunE: func(command *cobra.Command, arguments []string) error {
 			options, err := flags.readOptions()
 			if err != nil {
 				return err
 			}
 			stdout := command.OutOrStdout()
-			result, err := runAuditVerify(command, arguments[0], options, flags.saveCheckpointPath)
-			switch {
+			var result *audit.VerifyResult
+			source, err := archived.openSource(command.Context(), arguments, options.Genesis)
+			if err == nil {
+				result, err = runAuditVerify(command, source, options, flags.saveCheckpointPath)
+			}
+			switch err = explainAuditError(err); {
 			case err != nil && flags.outputJSON:
 				return printAuditFailureJSON(stdout, err)
 			case err != nil:
@@ -61,6 +66,8 @@ func newAuditVerifyCommand() *cobra.Command {
 			return nil
 		},
 	}
+	archived = addArchiveFlags(command)
+	command.Args = archived.checkSingleSource
 	command.Flags().StringVar(&flags.trustPath, "trust", "", "the cluster's trust.json `file`")
 	command.Flags().StringVar(&flags.checkpointPath, "checkpoint", "", "`file` with a kept signed checkpoint that the ledger must match")
 	command.Flags().StringVar(&flags.saveCheckpointPath, "save-checkpoint", "", "write the newest signed checkpoint to this `file` after success")
@@ -114,7 +121,7 @@ func readAuditInput(path string) ([]byte, error) {
 	return content, errors.Join(err, file.Close())
 }
 
-func runAuditVerify(command *cobra.Command, directory string, options audit.VerifyOptions, saveCheckpointPath string) (*audit.VerifyResult, error) {
+func runAuditVerify(command *cobra.Command, source audit.Source, options audit.VerifyOptions, saveCheckpointPath string) (*audit.VerifyResult, error) {
 	if stderr := command.ErrOrStderr(); isCharacterDevice(stderr) {
 		throttle := rate.Sometimes{Interval: auditProgressInterval}
 		options.ReportProgress = func(verifiedChunkCount, totalChunkCount int) {
@@ -124,7 +131,7 @@ func runAuditVerify(command *cobra.Command, directory string, options audit.Veri
 		}
 		defer fmt.Fprint(stderr, clearTerminalLine)
 	}
-	result, err := audit.Verify(command.Context(), directory, options)
+	result, err := source.Verify(command.Context(), options)
 	if err != nil || saveCheckpointPath == "" {
 		return result, err
 	}

@@ -1,0 +1,152 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"hubbard.example/ledgerkv/ledger"
+)
+
+var (
+	// ErrPruned reports a directory whose node has pruned the requested versions. Nothing was checked.
+	ErrPruned = errors.New("ledger directory is pruned")
+	// ErrArchiveUnreadable reports a failed request to an Archive. It says nothing about the ledger.
+	ErrArchiveUnreadable = errors.New("archive could not be read")
+)
+
+// Source is a ledger directory, an archive, or a pruned directory joined with
+// the archive that holds its earlier chunks.
+type Source struct {
+	Directory string
+	Archive   Archive
+}
+
+// Archive is an untrusted store of one ledger's sealed chunks. It is called concurrently.
+type Archive interface {
+	// GetLocation names the directory of the chunks, for messages.
+	GetLocation() string
+	// ListChunks returns the chunks in order. It may omit those that end before from.
+	ListChunks(from ledger.Version) ([]ledger.ChunkName, error)
+	OpenChunk(name ledger.ChunkName) (*io.SectionReader, error)
+}
+
+// String returns the directory or, without one, the location of the archive.
+func (s Source) String() string {
+	if s.Directory == "" && s.Archive != nil {
+		return s.Archive.GetLocation()
+	}
+	return s.Directory
+}
+
+// Verify is Source.Verify for a directory.
+func Verify(ctx context.Context, directory string, options VerifyOptions) (*VerifyResult, error) {
+	return Source{Directory: directory}.Verify(ctx, options)
+}
+
+// Export is Source.Export for a directory.
+func Export(ctx context.Context, directory string, options ExportOptions, output io.Writer) error {
+	return Source{Directory: directory}.Export(ctx, options, output)
+}
+
+// Replay is Source.Replay for a directory.
+func Replay(ctx context.Context, directory string, options ReplayOptions, visit func(*Entry) error) (ReplayResult, error) {
+	return Source{Directory: directory}.Replay(ctx, options, visit)
+}
+
+// ReadRecords is Source.ReadRecords for a directory.
+func ReadRecords(directory string, from, to ledger.Version, visit func(*ledger.Record) error) error {
+	return Source{Directory: directory}.ReadRecords(from, to, visit)
+}
+
+// ReadSnapshots is Source.ReadSnapshots for a directory.
+func ReadSnapshots(ctx context.Context, directory string, versions Range, visit func(Snapshot) error) error {
+	return Source{Directory: directory}.ReadSnapshots(ctx, versions, visit)
+}
+
+// Compare is CompareSources for whole directories.
+func Compare(ctx context.Context, directories []string) (*CompareResult, error) {
+	return CompareFrom(ctx, directories, 0)
+}
+
+// CompareFrom is CompareSources for directories.
+func CompareFrom(ctx context.Context, directories []string, from ledger.Version) (*CompareResult, error) {
+	sources := make([]Source, len(directories))
+	for index, directory := range directories {
+		sources[index].Directory = directory
+	}
+	return CompareSources(ctx, sources, from)
+}
+
+// listFiles returns the local chunks, after the archived ones that precede them.
+// The directory is listed first, so that a chunk pruned in between is not missed.
+func (s Source) listFiles(from ledger.Version) (files []chunkFile, err error) {
+	if s.Directory != "" || s.Archive == nil {
+		if files, err = readStableListing(s); err != nil || len(files) == 0 {
+			return nil, err
+		}
+	}
+	if s.Archive == nil || (len(files) > 0 && files[0].name.FirstVersion <= from) {
+		return files, nil
+	}
+	names, err := s.Archive.ListChunks(from)
+	if err != nil {
+		return nil, newArchiveError(err)
+	}
+	var archived []chunkFile
+	for _, name := range names {
+		if len(files) == 0 || name.FirstVersion < files[0].name.FirstVersion {
+			archived = append(archived, chunkFile{source: s, name: name, isArchived: true})
+		}
+	}
+	if files = slices.Concat(archived, files); len(files) > 0 {
+		files[len(files)-1].isLast = true
+	}
+	return files, nil
+}
+
+// newArchiveError hides cause, which may wrap io.EOF without the chunk being truncated.
+func newArchiveError(cause error) error {
+	return fmt.Errorf("%w: %s", ErrArchiveUnreadable, cause.Error())
+}
+
+type archivedContent struct {
+	*io.SectionReader
+}
+
+func (c archivedContent) ReadAt(buffer []byte, offset int64) (int, error) {
+	count, err := c.SectionReader.ReadAt(buffer, offset)
+	if err != nil && err != io.EOF { //nolint:errorlint // A wrapped io.EOF is a broken connection.
+		err = newArchiveError(err)
+	}
+	return count, err
+}
+
+func openArchivedChunk(chunk chunkFile) (*chunkHandle, error) {
+	content, err := chunk.source.Archive.OpenChunk(chunk.name)
+	if err != nil {
+		return nil, newArchiveError(err)
+	}
+	chunk.isArchived = true
+	return &chunkHandle{chunkFile: chunk, content: io.NewSectionReader(archivedContent{content}, 0, content.Size())}, nil
+}
+
+// explainMissingStart reports that the first file of a listing starts after from.
+// Only the marker that a node writes beside its directory tells pruning from loss.
+func explainMissingStart(first chunkFile, from ledger.Version) error {
+	gap := newGapError(first, from)
+	if first.source.Archive != nil {
+		return gap
+	}
+	if marker, err := os.ReadFile(filepath.Clean(first.source.Directory) + ledger.PrunedMarkerSuffix); err == nil {
+		if start, _, err := ledger.ParseChunkHeader(marker); err == nil && start.GetFirstVersion() >= first.name.FirstVersion {
+			return fmt.Errorf("%w: %q starts at version %d, and the earlier versions are in its archive", ErrPruned, first.source.Directory, first.name.FirstVersion)
+		}
+	}
+	gap.Err = fmt.Errorf("%w; if the node has pruned them, add its archive", gap.Err)
+	return gap
+}

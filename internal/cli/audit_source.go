@@ -1,0 +1,119 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"hubbard.example/ledgerkv/audit"
+	"hubbard.example/ledgerkv/internal/archive"
+	"hubbard.example/ledgerkv/internal/objectstore"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// archiveFlags selects one ledger in an archive.
+type archiveFlags struct {
+	location        string
+	credentialsPath string
+	ledgerID        string
+}
+
+func addArchiveFlags(command *cobra.Command) *archiveFlags {
+	f := &archiveFlags{}
+	command.Flags().StringVar(&f.location, "archive", "", "`LOCATION` of the archive, alone or for the chunks that LEDGER_DIR has pruned")
+	command.Flags().StringVar(&f.credentialsPath, "archive-credentials", "", "AWS credentials `file` (default: the AWS environment variables and ~/.aws)")
+	command.Flags().StringVar(&f.ledgerID, "ledger-id", "", "`ID` of the ledger in the archive (default: that of --trust or LEDGER_DIR, or the only one)")
+	return f
+}
+
+// checkSingleSource is the argument check of a command that reads one ledger.
+func (f *archiveFlags) checkSingleSource(command *cobra.Command, arguments []string) error {
+	if f.location != "" {
+		return requireDirectories(cobra.MaximumNArgs(1))(command, arguments)
+	}
+	return requireDirectories(cobra.ExactArgs(1))(command, arguments)
+}
+
+// openSource joins the optional directory in arguments with the optional archive. genesis may be nil.
+func (f *archiveFlags) openSource(ctx context.Context, arguments []string, genesis *ledger.Genesis) (source audit.Source, err error) {
+	if len(arguments) > 0 {
+		source.Directory = arguments[0]
+	}
+	if f.location != "" {
+		source.Archive, err = f.openArchive(ctx, source.Directory, genesis)
+	}
+	return source, err
+}
+
+func (f *archiveFlags) openArchive(ctx context.Context, directory string, genesis *ledger.Genesis) (*archive.AuditSource, error) {
+	location, err := objectstore.ParseLocation(f.location)
+	if err != nil {
+		return nil, newUsageError("--archive: %w", err)
+	}
+	bucket, err := objectstore.Open(location, objectstore.Options{CredentialsFile: f.credentialsPath})
+	if err != nil {
+		return nil, newUsageError("--archive: %w", err)
+	}
+	ledgerID := f.ledgerID
+	if genesis != nil {
+		if ledgerID = cmp.Or(ledgerID, genesis.LedgerID); ledgerID != genesis.LedgerID {
+			return nil, newUsageError("--ledger-id is %.64q, and --trust is for ledger %s", ledgerID, genesis.LedgerID)
+		}
+	}
+	if ledgerID = cmp.Or(ledgerID, readLedgerID(directory)); ledgerID == "" {
+		const shownCount = 5
+		ledgerIDs, err := archive.ListLedgerIDs(ctx, bucket, shownCount)
+		if err != nil {
+			return nil, fmt.Errorf("%w: %w", audit.ErrArchiveUnreadable, err)
+		}
+		if len(ledgerIDs) != 1 {
+			return nil, newUsageError("--archive: expected one ledger in %s, or --ledger-id; the first ones are %v", location, ledgerIDs)
+		}
+		ledgerID = ledgerIDs[0]
+	}
+	selected := archive.New(bucket, ledgerID)
+	if _, err := selected.ReadGenesis(ctx); errors.Is(err, objectstore.ErrNotFound) {
+		return nil, newUsageError("--archive: %s holds nothing of ledger %.64q", location, ledgerID)
+	} else if err != nil {
+		return nil, fmt.Errorf("%w: %w", audit.ErrArchiveUnreadable, err)
+	}
+	return selected.NewAuditSource(ctx, location.String()), nil
+}
+
+// readLedgerID returns the ID in the first readable chunk header of directory, or "".
+func readLedgerID(directory string) string {
+	entries, _ := os.ReadDir(directory)
+	for _, entry := range entries {
+		if !entry.Type().IsRegular() {
+			continue
+		}
+		if file, err := os.Open(filepath.Join(directory, entry.Name())); err == nil {
+			start, _ := io.ReadAll(io.LimitReader(file, int64(ledger.MaxChunkHeaderBytes)))
+			_ = file.Close()
+			if _, ledgerID, err := ledger.ParseChunkHeader(start); err == nil {
+				return ledgerID
+			}
+		}
+	}
+	return ""
+}
+
+// explainAuditError separates the errors that are no verdict on the ledger from failed checks.
+func explainAuditError(err error) error {
+	if errors.Is(err, audit.ErrPruned) {
+		return newUsageError("%w: add --archive LOCATION", err)
+	}
+	if failure, isCheckError := errors.AsType[*audit.CheckError](err); isCheckError && errors.Is(err, audit.ErrArchiveUnreadable) {
+		err = failure.Err
+	}
+	if errors.Is(err, audit.ErrArchiveUnreadable) {
+		return fmt.Errorf("the audit is incomplete: %w", err)
+	}
+	return err
+}
