@@ -181,7 +181,7 @@ func TestVerifyNamesMissingAndForeignFiles(t *testing.T) {
 
 func TestOpenChunkFollowsRename(t *testing.T) {
 	_, chunks := generateSmallChunks(t)
-	handle, err := openChunk(chunkFile{source: Source{Directory: writeChunks}(t, chunks), name: ledger.ChunkName{FirstVersion: chunks[1].name.FirstVersion}})
+	handle, err := openChunk(chunkFile{source: Source{Directory: writeChunks(t, chunks)}, name: ledger.ChunkName{FirstVersion: chunks[1].name.FirstVersion}})
 	require.NoError(t, err)
 	defer handle.closeFile()
 	require.Equal(t, chunks[1].name, handle.name)

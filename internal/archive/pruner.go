@@ -36,8 +36,7 @@ func (p *pruner) pruneChunks(ctx context.Context) (hasMore bool, err error) {
 		}
 		p.detachedDueAt = time.Now().Add(p.getDelay(alarmRetryPolls))
 	}
-	// The ledger after the oldest base stays, so that catch-up and start-up need no archive.
-	lastPrunable := min(p.GetStatus().ArchivedVersion, p.Store.GetOldestBaseVersion())
+	lastPrunable := min(p.GetStatus().ArchivedVersion, p.Store.GetLastPrunableVersion())
 	retainedCount := int((p.options.RetentionBytes-1)/p.options.Genesis.ChunkSizeBytes + 1)
 	if p.options.RetentionBytes == 0 {
 		retainedCount = 0

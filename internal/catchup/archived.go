@@ -20,7 +20,7 @@ type archivingPeer interface {
 // OpenLedgerStart implements archivingPeer. The chunks after the oldest base are
 // copied even if they are archived, because the deltas are checked against them.
 func (s *Source) OpenLedgerStart(context.Context) (io.ReadCloser, error) {
-	skippedVersion := min(s.chunks.GetArchivedVersion(), s.store.GetOldestBaseVersion())
+	skippedVersion := min(s.chunks.GetArchivedVersion(), s.store.GetLastPrunableVersion())
 	start, err := s.chunks.ReadChunkHeader(skippedVersion + 1)
 	if err != nil {
 		return nil, err

@@ -39,6 +39,10 @@ func (r *Replica) openStorage() (recovery wal.Recovery, err error) {
 	if r.chunks.GetLastID().Version < r.applied.LastID.Version {
 		return recovery, &consensus.BehindError{RequiredIndex: r.applied.Log.Index}
 	}
+	if r.chunks.IsRootPruned(r.applied.LastID.Version) {
+		// A catch-up skipped archived chunks and was interrupted. Applying entries must not need the archive.
+		return recovery, &consensus.BehindError{RequiredIndex: r.applied.Log.Index + 1}
+	}
 	if version, root, found := r.store.GetDurableRoot(); found {
 		if err := r.checkRoot(ledger.Checkpoint{Version: version, Root: root}, 0); err != nil {
 			return recovery, err
@@ -63,6 +67,9 @@ func (r *Replica) openStorage() (recovery wal.Recovery, err error) {
 // checkRoot compares the local ledger with a root that it must have. The two
 // are known to agree through agreedVersion.
 func (r *Replica) checkRoot(expected ledger.Checkpoint, agreedVersion ledger.Version) error {
+	if r.chunks.IsRootPruned(expected.Version) {
+		return nil // The root at the store's flush point covers it.
+	}
 	root, err := r.chunks.GetRootHash(expected.Version)
 	if err != nil {
 		return fmt.Errorf("compute the tree root at version %d: %w", expected.Version, err)
