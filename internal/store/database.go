@@ -104,6 +104,7 @@ func openDatabase(options Options, path string, isReadOnly bool) (*database, err
 	}
 	pebbleOptions.FS = &guardedFS{FS: options.DatabaseFS, database: opened, isReadOnly: isReadOnly}
 	pebbleOptions.Logger, pebbleOptions.ReadOnly = opened, isReadOnly
+	pebbleOptions.Experimental.CompactionScheduler = newCompactionScheduler()
 	cacheBytes := getBlockCacheBytes(options.CacheBytes)
 	if isReadOnly || options.Deterministic {
 		cacheBytes = smallCacheBytes
