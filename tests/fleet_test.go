@@ -2,12 +2,15 @@ package tests
 
 import (
 	"encoding/json"
+	"fmt"
 	"os"
+	"path/filepath"
 	"runtime"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"hubbard.example/ledgerkv/internal/fault"
 	"hubbard.example/ledgerkv/internal/fleet"
 	"hubbard.example/ledgerkv/internal/fleetbench"
 )
@@ -30,4 +33,21 @@ func TestFleetBenchChecksEveryCluster(t *testing.T) {
 	entries, err := os.ReadDir(directory)
 	require.NoError(t, err)
 	require.Empty(t, entries)
+}
+
+func TestFleetStatusUsesEachClustersCredentials(t *testing.T) {
+	t.Parallel()
+	ctx := newContext(t)
+	first := startCluster(ctx, t, fault.Options{NodeCount: 3, UseTLS: true})
+	second := startCluster(ctx, t, fault.Options{NodeCount: 1, UseTLS: true})
+	path := filepath.Join(t.TempDir(), "ports.csv")
+	runStatus := func(expectedStatus int, secondToken string) string {
+		inventory := fmt.Sprintf("name,credentials,endpoints,ca_file,token_file\nfirst,%s\nsecond,,%s,%s/ca.crt,%s/token\n",
+			first.AdminDirectory, second.Nodes[0].Endpoint, second.AdminDirectory, secondToken)
+		require.NoError(t, os.WriteFile(path, []byte(inventory), 0o600))
+		return runWithInput(ctx, t, expectedStatus, nil, "fleet", "status", path, "--timeout", "1m")
+	}
+	require.Regexp(t, `first +ok .* 3/3 .* 3 agree .*\nsecond +ok .* 1/1 `, runStatus(0, second.AdminDirectory))
+	require.Regexp(t, `first +ok .*\nsecond +unavailable .*unauthenticated`, runStatus(1, first.AdminDirectory))
+	require.Regexp(t, `first +ok .*\nsecond +unavailable .*no such file`, runStatus(1, t.TempDir()))
 }
