@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"iter"
 	"net/http"
 	"os"
 	"os/exec"
@@ -23,7 +24,7 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// securedCluster is a cluster from plain init, with a client of its first admin.
+// securedCluster is a three-node cluster from plain init, with a client of its first admin.
 type securedCluster struct {
 	*fault.Cluster
 	t     *testing.T
@@ -31,9 +32,9 @@ type securedCluster struct {
 	admin *client.Client
 }
 
-func startSecuredCluster(t *testing.T, nodeCount int) *securedCluster {
+func startSecuredCluster(t *testing.T) *securedCluster {
 	ctx := newContext(t)
-	c := &securedCluster{t: t, ctx: ctx, Cluster: startCluster(ctx, t, fault.Options{NodeCount: nodeCount, UseTLS: true, UseProxies: true})}
+	c := &securedCluster{t: t, ctx: ctx, Cluster: startCluster(ctx, t, fault.Options{NodeCount: 3, UseTLS: true, UseProxies: true})}
 	c.admin = c.newClient(c.GetClientOptions())
 	return c
 }
@@ -86,7 +87,7 @@ func newPut(key, value string) client.Transaction {
 }
 
 func TestRightsApplyByPrefixThroughTheCommandLine(t *testing.T) {
-	c := startSecuredCluster(t, 3)
+	c := startSecuredCluster(t)
 	clerk := c.addPrincipal("clerk", "--grant", "read,write:container/", "--grant", "write:event/")
 	auditor := c.addPrincipal("auditor", "--grant", "audit", "--certificate")
 	requireRefusal := func(credentials, expectedCode string, arguments ...string) {
@@ -154,7 +155,7 @@ func TestCurlAuthenticatesByTokenAndByCertificate(t *testing.T) {
 	if _, err := exec.LookPath("curl"); err != nil {
 		t.Skip("curl is not installed")
 	}
-	c := startSecuredCluster(t, 3)
+	c := startSecuredCluster(t)
 	clerk := c.addPrincipal("clerk", "--grant", "read,write", "--certificate")
 	runCurl := func(path string, arguments ...string) string {
 		arguments = append(arguments, "-q", "--silent", "--show-error", "--noproxy", "*", "--cacert", filepath.Join(clerk, "ca.crt"), c.Nodes[1].Endpoint+path)
@@ -179,7 +180,7 @@ func TestCurlAuthenticatesByTokenAndByCertificate(t *testing.T) {
 }
 
 func TestRevocationHoldsOnALaggingNode(t *testing.T) {
-	c := startSecuredCluster(t, 3)
+	c := startSecuredCluster(t)
 	directory := c.addPrincipal("clerk", "--grant", "read,write")
 	leader, err := c.WaitForLeader(c.ctx)
 	require.NoError(t, err)
@@ -188,24 +189,15 @@ func TestRevocationHoldsOnALaggingNode(t *testing.T) {
 	clerk := c.newClient(options)
 	first, err := clerk.Commit(c.ctx, newPut("key", "before"))
 	require.NoError(t, err)
-	isWatching, watchErr := make(chan struct{}), make(chan error, 1)
-	go func() {
-		for event, err := range clerk.Watch(c.ctx, client.WatchOptions{After: ledger.GenesisID}) {
-			if err != nil {
-				watchErr <- err
-			} else if event.TransactionID == first.TransactionID {
-				close(isWatching)
-			} else if len(event.Writes) > 0 {
-				watchErr <- fmt.Errorf("the watch delivered %+v", event)
-				return
-			}
-		}
-	}()
-	select {
-	case <-isWatching:
-	case err := <-watchErr:
+	nextEvent, stopWatch := iter.Pull2(clerk.Watch(c.ctx, client.WatchOptions{After: ledger.GenesisID}))
+	defer stopWatch()
+	requireEvent := func(expected client.Result) {
+		t.Helper()
+		event, err, _ := nextEvent()
 		require.NoError(t, err)
+		require.Equal(t, expected.TransactionID, event.TransactionID, "a watch shows no change of a principal")
 	}
+	requireEvent(first)
 
 	// The node still reaches the leader, but learns of the revocation late.
 	inbound := c.Network.SelectLinks(func(_, to ledger.NodeID) bool { return to == lagging.ID })
@@ -215,17 +207,9 @@ func TestRevocationHoldsOnALaggingNode(t *testing.T) {
 	require.NoError(t, err)
 	newOptions := options
 	newOptions.Token = token
-	_, err = c.newClient(newOptions).Commit(c.ctx, newPut("key", "new"))
+	second, err := c.newClient(newOptions).Commit(c.ctx, newPut("key", "new"))
 	require.NoError(t, err, "a new credential works at once")
-	require.ErrorContains(t, <-watchErr, "new")
-	go func() {
-		for event, err := range clerk.Watch(c.ctx, client.WatchOptions{Prefix: "secret", After: first.TransactionID}) {
-			if err != nil || len(event.Writes) > 0 {
-				watchErr <- err
-				return
-			}
-		}
-	}()
+	requireEvent(second)
 	_, err = admin.RevokePrincipal(c.ctx, "clerk")
 	require.NoError(t, err)
 	_, err = admin.Commit(c.ctx, newPut("secret", "after"))
@@ -245,14 +229,15 @@ func TestRevocationHoldsOnALaggingNode(t *testing.T) {
 		})
 	}
 	require.NoError(t, attempts.Wait())
-	require.ErrorIs(t, <-watchErr, client.ErrUnauthenticated)
+	_, err, _ = nextEvent()
+	require.ErrorIs(t, err, client.ErrUnauthenticated)
 	item, err := admin.Get(c.ctx, "key")
 	require.NoError(t, err)
 	require.Equal(t, "new", string(item.Value))
 }
 
 func TestAdminsCannotRevokeEachOther(t *testing.T) {
-	c := startSecuredCluster(t, 3)
+	c := startSecuredCluster(t)
 	admins := map[string]*client.Client{"admin": c.newClient(c.Nodes[0].GetClientOptions())}
 	for index, name := range []string{"second", "third"} {
 		admins[name] = c.newClient(c.loadOptions(c.addPrincipal(name, "--grant", "admin"), c.Nodes[index+1]))
@@ -275,7 +260,7 @@ func TestAdminsCannotRevokeEachOther(t *testing.T) {
 }
 
 func TestRecoveringNodeShowsItsStatusToCurrentPrincipals(t *testing.T) {
-	c := startSecuredCluster(t, 3)
+	c := startSecuredCluster(t)
 	monitor, successor := c.addPrincipal("monitor"), c.addPrincipal("successor", "--grant", "read,admin")
 	_, err := c.WaitUntilConverged(c.ctx)
 	require.NoError(t, err)
@@ -310,7 +295,7 @@ func TestRecoveringNodeShowsItsStatusToCurrentPrincipals(t *testing.T) {
 }
 
 func TestAuthorityIsReplacedWithoutARestart(t *testing.T) {
-	c := startSecuredCluster(t, 3)
+	c := startSecuredCluster(t)
 	clusterDirectory, ownDirectory := filepath.Dir(c.TrustPath), t.TempDir()
 	authority, key, err := pki.NewAuthority("operator")
 	require.NoError(t, err)
