@@ -60,8 +60,12 @@ func (s *Server) authorizeRoute(e *exchange) *apiError {
 	if needs.scope == scopePublic {
 		return nil
 	}
-	if failure := s.authenticateRequest(e); failure != nil || needs.scope == scopeLocal {
+	if failure := s.authenticateRequest(e); failure != nil {
 		return failure
+	}
+	e.markAuthenticated()
+	if needs.scope == scopeLocal {
+		return nil
 	}
 	// A change of the cluster is no transaction, so the leader does not check its principal.
 	if needs.scope == scopeAllKeys && e.route.method != http.MethodGet {

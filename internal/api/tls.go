@@ -20,6 +20,8 @@ const (
 	// maxConcurrentHandshakes leaves most of a node's processors to commits while
 	// a failed node's clients reconnect. See journal/22-tls.md.
 	maxConcurrentHandshakes = 2
+	// maxUnauthenticatedConnections lets all 4,000 terminals, with a standby each, connect to one node at once.
+	maxUnauthenticatedConnections = 8192
 )
 
 // tlsListener adds TLS. Each handshake runs on its connection's goroutine.
@@ -31,13 +33,16 @@ type tlsListener struct {
 	// slots is a semaphore for the key exchange and the signature. It is held
 	// from a complete ClientHello to the response, never while waiting for a client.
 	slots chan struct{}
+
+	admission               pki.AdmissionLimit
+	maxUnauthenticatedCount int
 }
 
 // NewTLSListener returns a listener for Server.Serve whose clients can present certificates.
 func NewTLSListener(listener net.Listener, identity *pki.Identity) net.Listener {
 	l := &tlsListener{
 		Listener: listener, identity: identity, config: identity.NewClientPortConfig(), timeout: handshakeTimeout,
-		slots: make(chan struct{}, maxConcurrentHandshakes),
+		slots: make(chan struct{}, maxConcurrentHandshakes), maxUnauthenticatedCount: maxUnauthenticatedConnections,
 	}
 	l.config.NextProtos = []string{"http/1.1"}
 	l.config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
@@ -51,13 +56,13 @@ func (l *tlsListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	socket := &handshakeSocket{LimitedConnection: pki.LimitedConnection{Conn: accepted}, listener: l}
+	socket := &handshakeSocket{LimitedConnection: l.admission.AdmitConnection(accepted, l.maxUnauthenticatedCount), listener: l}
 	return &tlsConnection{Conn: tls.Server(socket, l.config), socket: socket}, nil
 }
 
 // handshakeSocket is the connection below TLS.
 type handshakeSocket struct {
-	pki.LimitedConnection
+	*pki.LimitedConnection
 	listener  *tlsListener
 	holdsSlot bool
 }
@@ -103,7 +108,7 @@ func (c *tlsConnection) Handshake() error {
 	err := c.HandshakeContext(ctx)
 	c.socket.releaseSlot()
 	if err == nil {
-		c.socket.RemoveLimit()
+		c.socket.FinishHandshake()
 		return nil
 	}
 	if header, ok := errors.AsType[tls.RecordHeaderError](err); ok && header.Conn != nil {
@@ -140,6 +145,13 @@ func (c *tlsConnection) inspectCertificate() {
 		if c.socket.listener.identity.IsTrustedClient(presented) {
 			c.credentials[1].CommonName = leaf.Subject.CommonName
 		}
+	}
+}
+
+// markAuthenticated keeps the connection from being closed in favour of a newer one.
+func (e *exchange) markAuthenticated() {
+	if connection, isTLS := e.Conn().(*tlsConnection); isTLS {
+		connection.socket.MarkAuthenticated()
 	}
 }
 

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bufio"
 	"bytes"
 	"crypto/tls"
 	"io"
@@ -21,6 +22,8 @@ import (
 	"hubbard.example/ledgerkv/internal/pki"
 	"hubbard.example/ledgerkv/internal/transaction"
 )
+
+const testUnauthenticatedCount = 50
 
 // tlsFixture is a fixture with the files of plain init, and one handshake slot.
 type tlsFixture struct {
@@ -45,6 +48,7 @@ func startTLSFixture(t testing.TB, timeout time.Duration) *tlsFixture {
 	f := &tlsFixture{fixture: &fixture{t: t, server: newServerWithLimits(options, limits), address: socket.Addr().String()}}
 	f.listener = NewTLSListener(socket, identity).(*tlsListener)
 	f.listener.timeout, f.listener.slots = timeout, make(chan struct{}, 1)
+	f.listener.maxUnauthenticatedCount = testUnauthenticatedCount
 	f.options, err = client.LoadCredentials(config.GetAdminDirectory(directory))
 	require.NoError(t, err)
 	f.options.Endpoints, f.options.TLSConfig.ServerName = []string{"https://" + f.address}, "localhost"
@@ -73,6 +77,28 @@ func TestStalledHandshakesHoldNoSlot(t *testing.T) {
 		require.Error(t, tls.Client(writeOnlyConnection{f.dialServer()}, f.options.TLSConfig).Handshake())
 	}
 	require.NoError(t, tls.Client(f.dialServer(), f.options.TLSConfig).Handshake())
+}
+
+func TestUnauthenticatedConnectionsEvictOnlyOneAnother(t *testing.T) {
+	f := startTLSFixture(t, time.Hour)
+	sendRequest := func(connection net.Conn, path string) {
+		_, err := io.WriteString(connection, "GET "+path+" HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer "+f.options.Token+"\r\n\r\n")
+		require.NoError(t, err)
+		response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+		require.NoError(t, err)
+		defer response.Body.Close()
+		require.Equal(t, http.StatusOK, readResponse(t, response).statusCode)
+	}
+	authenticated, probing := tls.Client(f.dialServer(), f.options.TLSConfig), tls.Client(f.dialServer(), f.options.TLSConfig)
+	sendRequest(authenticated, "/v1/whoami")
+	sendRequest(probing, "/healthz")
+	for range 2 * testUnauthenticatedCount {
+		f.dialServer()
+	}
+	requireClosed(t, probing)
+	sendRequest(tls.Client(f.dialServer(), f.options.TLSConfig), "/v1/whoami")
+	sendRequest(authenticated, "/v1/whoami")
+	f.waitUntil(func() bool { return f.server.getConnectionCount() == testUnauthenticatedCount+1 })
 }
 
 func TestOversizedAndMalformedHandshakesAreClosed(t *testing.T) {

@@ -5,8 +5,6 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"net"
-	"sync/atomic"
 
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -63,33 +61,4 @@ func (i *Identity) NewPeerDialConfig(id ledger.NodeID) *tls.Config {
 		return nil
 	}
 	return config
-}
-
-// maxHandshakeBytes holds a long certificate chain. crypto/tls alone would buffer 256 KiB.
-const maxHandshakeBytes = 32 << 10
-
-var errHandshakeTooLarge = fmt.Errorf("handshake exceeds the limit of %d bytes", maxHandshakeBytes)
-
-// LimitedConnection fails once it has read maxHandshakeBytes, unless RemoveLimit was called.
-type LimitedConnection struct {
-	net.Conn
-	readBytes   int
-	isUnlimited atomic.Bool
-}
-
-// RemoveLimit marks the end of the handshake.
-func (c *LimitedConnection) RemoveLimit() {
-	c.isUnlimited.Store(true)
-}
-
-func (c *LimitedConnection) Read(buffer []byte) (int, error) {
-	if c.isUnlimited.Load() {
-		return c.Conn.Read(buffer)
-	}
-	if c.readBytes >= maxHandshakeBytes {
-		return 0, errHandshakeTooLarge
-	}
-	byteCount, err := c.Conn.Read(buffer[:min(len(buffer), maxHandshakeBytes-c.readBytes)])
-	c.readBytes += byteCount
-	return byteCount, err
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"hubbard.example/ledgerkv/internal/host"
+	"hubbard.example/ledgerkv/internal/pki"
 	"hubbard.example/ledgerkv/internal/timing"
 )
 
@@ -44,7 +45,7 @@ func (t *Transport) watchPeerExit(ctx context.Context, peer *peerState) {
 
 // serveExitConnection acknowledges the activation only if the socket is held.
 func (t *Transport) serveExitConnection(writer http.ResponseWriter, request *http.Request) {
-	socket := request.Context().Value(acceptedConnectionKey{}).(*acceptedConnection).Conn
+	socket := request.Context().Value(acceptedConnectionKey{}).(*pki.LimitedConnection).Conn
 	connection, _, err := http.NewResponseController(writer).Hijack()
 	if err != nil {
 		return

@@ -1,39 +1,27 @@
 package transport
 
 import (
-	"container/list"
 	"context"
 	"crypto/tls"
 	"io"
 	"log/slog"
 	"net"
 	"strings"
-	"sync"
 
 	"golang.org/x/time/rate"
 
 	"hubbard.example/ledgerkv/internal/pki"
 )
 
-// maxUnidentifiedConnections bounds the connections that have passed no identity
-// check. The oldest is closed to admit another, so idle ones cannot exclude a peer.
+// maxUnidentifiedConnections bounds the connections that have passed no identity check.
 const maxUnidentifiedConnections = 256
 
-// peerListener bounds what strangers can hold on the peer port, and adds TLS.
+// peerListener bounds what unidentified clients can hold on the peer port, and adds TLS.
 type peerListener struct {
 	net.Listener
 	// tlsConfig is nil in an insecure cluster.
 	tlsConfig *tls.Config
-
-	mutex        sync.Mutex
-	unidentified list.List
-}
-
-// acceptedConnection is the socket of an inbound connection.
-type acceptedConnection struct {
-	pki.LimitedConnection
-	listener *peerListener
-	element  *list.Element
+	admission pki.AdmissionLimit
 }
 
 type acceptedConnectionKey struct{}
@@ -43,36 +31,11 @@ func (l *peerListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	accepted := &acceptedConnection{LimitedConnection: pki.LimitedConnection{Conn: socket}, listener: l}
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if l.unidentified.Len() >= maxUnidentifiedConnections {
-		l.unidentified.Remove(l.unidentified.Front()).(net.Conn).Close()
-	}
-	accepted.element = l.unidentified.PushBack(socket)
+	accepted := l.admission.AdmitConnection(socket, maxUnidentifiedConnections)
 	if l.tlsConfig == nil {
 		return accepted, nil
 	}
 	return tls.Server(accepted, l.tlsConfig), nil
-}
-
-func (c *acceptedConnection) stopTracking() {
-	c.listener.mutex.Lock()
-	defer c.listener.mutex.Unlock()
-	c.listener.unidentified.Remove(c.element)
-}
-
-func (c *acceptedConnection) Close() error {
-	c.stopTracking()
-	return c.Conn.Close()
-}
-
-// CloseWrite lets http.Server deliver a refusal before it closes with input unread.
-func (c *acceptedConnection) CloseWrite() error {
-	if socket, ok := c.Conn.(*net.TCPConn); ok {
-		return socket.CloseWrite()
-	}
-	return nil
 }
 
 func addConnectionToContext(ctx context.Context, connection net.Conn) context.Context {
@@ -81,9 +44,9 @@ func addConnectionToContext(ctx context.Context, connection net.Conn) context.Co
 
 // markIdentified lifts the limits from the connection of a request's context.
 func markIdentified(ctx context.Context) {
-	accepted := ctx.Value(acceptedConnectionKey{}).(*acceptedConnection)
-	accepted.RemoveLimit()
-	accepted.stopTracking()
+	accepted := ctx.Value(acceptedConnectionKey{}).(*pki.LimitedConnection)
+	accepted.FinishHandshake()
+	accepted.MarkAuthenticated()
 }
 
 // getSocket returns the connection below TLS, if there is any.

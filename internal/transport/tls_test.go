@@ -125,7 +125,7 @@ func TestDialerAcceptsOnlyTheExpectedMember(t *testing.T) {
 	}
 }
 
-func TestPeerPortBoundsStrangers(t *testing.T) {
+func TestPeerPortBoundsUnidentifiedConnections(t *testing.T) {
 	firstOptions, secondOptions := newSecuredPairOptions(t, newAuthority(t))
 	second := startNode(t, secondOptions)
 	dialPort := func(content []byte) net.Conn {

@@ -1,0 +1,83 @@
+package pki
+
+import (
+	"container/list"
+	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+)
+
+// maxHandshakeBytes holds a long certificate chain. crypto/tls alone would buffer 256 KiB.
+const maxHandshakeBytes = 32 << 10
+
+var errHandshakeTooLarge = fmt.Errorf("handshake exceeds the limit of %d bytes", maxHandshakeBytes)
+
+// AdmissionLimit bounds the connections of a port that have not authenticated. It
+// closes the oldest to admit another, so idle ones cannot exclude a real client.
+type AdmissionLimit struct {
+	mutex   sync.Mutex
+	sockets list.List
+}
+
+// AdmitConnection leaves at most maxCount such connections, socket included.
+func (l *AdmissionLimit) AdmitConnection(socket net.Conn, maxCount int) *LimitedConnection {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.sockets.Len() >= maxCount {
+		_ = l.sockets.Remove(l.sockets.Front()).(net.Conn).Close() // Its owner sees the next read fail.
+	}
+	connection := &LimitedConnection{Conn: socket, limit: l}
+	connection.element.Store(l.sockets.PushBack(socket))
+	return connection
+}
+
+// LimitedConnection fails once it has read maxHandshakeBytes, unless FinishHandshake was called.
+type LimitedConnection struct {
+	net.Conn
+	limit *AdmissionLimit
+	// element is nil once the connection no longer counts toward the limit.
+	element     atomic.Pointer[list.Element]
+	readBytes   int
+	isUnlimited atomic.Bool
+}
+
+// FinishHandshake removes the limit on bytes.
+func (c *LimitedConnection) FinishHandshake() {
+	c.isUnlimited.Store(true)
+}
+
+// MarkAuthenticated exempts the connection from its AdmissionLimit.
+func (c *LimitedConnection) MarkAuthenticated() {
+	if element := c.element.Swap(nil); element != nil {
+		c.limit.mutex.Lock()
+		defer c.limit.mutex.Unlock()
+		c.limit.sockets.Remove(element)
+	}
+}
+
+func (c *LimitedConnection) Read(buffer []byte) (int, error) {
+	if c.isUnlimited.Load() {
+		return c.Conn.Read(buffer)
+	}
+	if c.readBytes >= maxHandshakeBytes {
+		return 0, errHandshakeTooLarge
+	}
+	byteCount, err := c.Conn.Read(buffer[:min(len(buffer), maxHandshakeBytes-c.readBytes)])
+	c.readBytes += byteCount
+	return byteCount, err
+}
+
+// CloseWrite lets a server deliver a refusal before it closes with input unread.
+func (c *LimitedConnection) CloseWrite() error {
+	if socket, ok := c.Conn.(*net.TCPConn); ok {
+		return socket.CloseWrite()
+	}
+	return nil
+}
+
+// Close also frees the connection's slot in its AdmissionLimit.
+func (c *LimitedConnection) Close() error {
+	c.MarkAuthenticated()
+	return c.Conn.Close()
+}
