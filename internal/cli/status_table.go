@@ -37,14 +37,17 @@ func (p *resultPrinter) printClusterReport(report fleet.ClusterReport) {
 	}
 	p.printAlignedRows(rows)
 
-	leader, ledgers := "No leader", "No two ledgers could be compared"
+	leader, ledgers := "No leader", ""
 	if report.LeaderID != 0 {
 		leader = fmt.Sprintf("Node %d leads", report.LeaderID)
 	}
-	if report.Ledger == fleet.LedgerDiffers {
+	switch report.Ledger {
+	case fleet.LedgerDiffers:
 		ledgers = "THE LEDGERS DIFFER"
-	} else if report.Ledger == fleet.LedgerAgrees {
+	case fleet.LedgerAgrees:
 		ledgers = fmt.Sprintf("The ledgers of %d nodes agree", report.ComparedCount)
+	case fleet.LedgerUnchecked:
+		ledgers = "No two ledgers could be compared"
 	}
 	fmt.Fprintf(p, "\n%s. %d of %d nodes respond. %s.\n", leader, report.RespondingCount, len(report.Nodes), ledgers)
 }

@@ -38,8 +38,8 @@ type QueryOptions struct {
 // include, and then the roots that it compares.
 func QueryCluster(ctx context.Context, connection *client.Client, endpoints []string, options QueryOptions) ClusterReport {
 	startTime := time.Now()
-	runStage := func(quarters time.Duration, run func(context.Context)) {
-		ctx, cancel := context.WithDeadline(ctx, startTime.Add(options.Timeout*quarters/4))
+	runStage := func(endFraction float64, run func(context.Context)) {
+		ctx, cancel := context.WithDeadline(ctx, startTime.Add(time.Duration(float64(options.Timeout)*endFraction)))
 		defer cancel()
 		run(ctx)
 	}
@@ -47,11 +47,11 @@ func QueryCluster(ctx context.Context, connection *client.Client, endpoints []st
 	for _, endpoint := range endpoints {
 		nodes = append(nodes, NodeReport{Endpoint: normalizeEndpoint(endpoint)})
 	}
-	runStage(2, func(ctx context.Context) { queryNodes(ctx, connection, nodes) })
+	runStage(0.5, func(ctx context.Context) { queryNodes(ctx, connection, nodes) })
 	nodes = addUnlistedMembers(nodes)
-	runStage(3, func(ctx context.Context) { queryNodes(ctx, connection, nodes[len(endpoints):]) })
+	runStage(0.75, func(ctx context.Context) { queryNodes(ctx, connection, nodes[len(endpoints):]) })
 	nodes = removeAliases(nodes)
-	runStage(4, func(ctx context.Context) { compareRoots(ctx, connection, nodes) })
+	runStage(1, func(ctx context.Context) { compareRoots(ctx, connection, nodes) })
 	return newClusterReport(nodes, options.MaxLag)
 }
 

@@ -2,6 +2,7 @@ package fleetbench
 
 import (
 	"fmt"
+	"strings"
 
 	"github.com/dustin/go-humanize"
 
@@ -35,13 +36,13 @@ func (s Spread) String() string {
 }
 
 func (s StatusRun) String() string {
-	text := fmt.Sprintf("%.2f s; ledgers agree in %d", s.Seconds, s.AgreeingCount)
+	parts := []string{fmt.Sprintf("%.2f s; ledgers agree in %d", s.Seconds, s.AgreeingCount)}
 	for _, health := range fleet.HealthLevels {
 		if count := s.HealthCounts[health]; count > 0 {
-			text += fmt.Sprintf(", %d %s", count, health)
+			parts = append(parts, fmt.Sprintf("%d %s", count, health))
 		}
 	}
-	return text
+	return strings.Join(parts, ", ")
 }
 
 // GetSummary returns the figures as text.
