@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"io"
 	"iter"
@@ -75,6 +76,7 @@ func (w *watchCall) runConnections(ctx context.Context) *Error {
 	c := w.client
 	startDeadline := time.Now().Add(c.options.Timeout)
 	usage := make([]endpointUsage, len(c.balancer.endpoints))
+	untrusted := map[*endpoint]bool{}
 	var failure *Error
 	for failureCount := 0; c.lifetime.Err() == nil && ctx.Err() == nil; {
 		// A watch is no attempt in flight: it must not divert this client's other calls.
@@ -87,6 +89,11 @@ func (w *watchCall) runConnections(ctx context.Context) *Error {
 		if ctx.Err() != nil {
 			failure = nil // It is only the effect of the cancellation.
 			break
+		}
+		if _, isUntrusted := errors.AsType[*tls.CertificateVerificationError](failure); isUntrusted && w.eventCount == 0 {
+			if untrusted[target] = true; len(untrusted) == len(usage) {
+				return failure // The client trusts the wrong CA.
+			}
 		}
 		if w.eventCount == 0 && time.Now().After(startDeadline) {
 			return newContextError(context.DeadlineExceeded, failure)

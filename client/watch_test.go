@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"log"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -87,6 +88,20 @@ func TestWatchEnds(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	require.ErrorIs(t, getFinalError(ctx, cancel), ErrCanceled)
 	require.ErrorIs(t, getFinalError(t.Context(), watcher.Close), ErrClosed)
+}
+
+func TestWatchFailsAtOnceWithTheWrongCA(t *testing.T) {
+	server := httptest.NewUnstartedServer(http.NotFoundHandler())
+	server.Config.ErrorLog = log.New(io.Discard, "", 0)
+	server.StartTLS()
+	defer server.Close()
+	watcher, err := New(Options{Endpoints: []string{server.URL}})
+	require.NoError(t, err)
+	defer watcher.Close()
+	for _, err = range watcher.Watch(t.Context(), WatchOptions{OnRetry: func(err error) { require.NoError(t, err) }}) {
+		require.Error(t, err)
+	}
+	require.ErrorContains(t, err, "certificate")
 }
 
 // FuzzEventScanner requires that a cut stream gives only events of the whole stream.
