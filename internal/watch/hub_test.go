@@ -227,11 +227,11 @@ func TestStalledWatcherEndsWhenTheTotalLimitIsReached(t *testing.T) {
 
 func TestLaggingWatchersShareAScan(t *testing.T) {
 	const recordCount, watcherCount = 100_000, 100
-	hub, source := newTestHub(recordCount, func(*Limits) {})
+	hub, source := newTestHub(recordCount, func(limits *Limits) { limits.ReadBytes = 8 << 10 })
 	source.mutex.Lock() // No batch is read until every watcher is added.
 	var group errgroup.Group
 	for index := range watcherCount {
-		w, err := hub.AddWatcher(fmt.Append(nil, "key/", index, "/"), getID(1+index*500), recordCount)
+		w, err := hub.AddWatcher(fmt.Append(nil, "key/", index, "/"), getID(1+index*37%watcherCount*500), recordCount)
 		require.NoError(t, err)
 		defer w.Close(ErrClosed)
 		group.Go(func() error {
