@@ -61,10 +61,16 @@ const (
 	TransferScrub    Transfer = "scrub"
 )
 
+// Store is the part of *store.Store that an Archiver uses.
+type Store interface {
+	GetLastPrunableVersion() ledger.Version
+	PinSnapshots() *store.Pin
+}
+
 // Replica is what an Archiver needs of an open replica.
 type Replica struct {
 	Chunks *chunkstore.Store
-	Store  *store.Store
+	Store  Store
 	// GetCheckpointVersion returns the size of the newest majority-signed checkpoint that matched Chunks.
 	GetCheckpointVersion func() ledger.Version
 	// GetChain returns the ledger's handovers.

@@ -28,20 +28,21 @@ func CheckReplicaFiles(ctx context.Context, cluster *fault.Cluster, minVersion l
 	if err != nil {
 		return fmt.Errorf("parse %s: %w", cluster.TrustPath, err)
 	}
-	var ledgerDirectories, snapshotDirectories []string
+	var ledgers []audit.Source
+	var snapshotDirectories []string
 	for _, node := range cluster.Nodes {
-		verified, err := audit.Verify(ctx, node.GetLedgerDirectory(), audit.VerifyOptions{Genesis: genesis})
+		verified, err := cluster.GetLedger(node).Verify(ctx, audit.VerifyOptions{Genesis: genesis})
 		if err != nil {
 			return fmt.Errorf("%w: verify the ledger of node %d: %w", ErrCheckFailed, node.ID, err)
 		}
 		if verified.LastVersion < minVersion {
 			return newCheckError("the ledger of node %d ends at version %d, expected at least %d", node.ID, verified.LastVersion, minVersion)
 		}
-		ledgerDirectories = append(ledgerDirectories, node.GetLedgerDirectory())
+		ledgers = append(ledgers, cluster.GetLedger(node))
 		snapshotDirectories = append(snapshotDirectories, node.GetSnapshotDirectory())
 	}
-	if len(ledgerDirectories) > 1 {
-		if _, err := audit.Compare(ctx, ledgerDirectories); err != nil {
+	if len(ledgers) > 1 {
+		if _, err := audit.CompareSources(ctx, ledgers, 0); err != nil {
 			return fmt.Errorf("%w: compare the ledgers: %w", ErrCheckFailed, err)
 		}
 	}
@@ -83,7 +84,7 @@ func checkFiles(ctx context.Context, cluster *fault.Cluster, committed ledger.Ve
 	group.Go(func() error { return CheckReplicaFiles(ctx, cluster, committed) })
 	group.Go(func() error {
 		return checkLedgerRecords(past, func(visit func(*ledger.Record) error) error {
-			return audit.ReadRecords(cluster.Nodes[0].GetLedgerDirectory(), 0, 0, visit)
+			return cluster.GetLedger(cluster.Nodes[0]).ReadRecords(0, 0, visit)
 		})
 	})
 	return group.Wait()

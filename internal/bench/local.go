@@ -9,7 +9,6 @@ import (
 	"os"
 	"time"
 
-	"hubbard.example/ledgerkv/audit"
 	"hubbard.example/ledgerkv/client"
 	"hubbard.example/ledgerkv/internal/fault"
 	"hubbard.example/ledgerkv/ledger"
@@ -113,10 +112,13 @@ func runOnFreshCluster(ctx context.Context, options Options, local LocalOptions)
 	}
 	if observed := target.observers; observed != nil {
 		result.Observers, result.Checks = &observed.result, append(result.Checks, "watch events", "history pages")
-		directory := cluster.Nodes[0].GetLedgerDirectory()
-		if err := observed.checkAnswers(func(visit func(*ledger.Record) error) error { return audit.ReadRecords(directory, 0, 0, visit) }); err != nil {
+		source := cluster.GetLedger(cluster.Nodes[0])
+		if err := observed.checkAnswers(func(visit func(*ledger.Record) error) error { return source.ReadRecords(0, 0, visit) }); err != nil {
 			return nil, err
 		}
+	}
+	if cluster.Archive != nil {
+		printArchiveProgress(local.Progress, cluster)
 	}
 	result.Checks = append(result.Checks, "ledger records", "equal replicas", "audit")
 	return result, checkFiles(ctx, cluster, committed, past)
@@ -133,6 +135,9 @@ func (o LocalOptions) describeCluster() string {
 	if o.Cluster.SnapshotInterval != 0 {
 		description += fmt.Sprintf(", snapshot interval %d", o.Cluster.SnapshotInterval)
 	}
+	if o.Cluster.Archive.Location != "" {
+		description += ", archive"
+	}
 	if o.Cluster.UseProxies {
 		description += fmt.Sprintf(", proxied links with delay %s and jitter %s", o.LinkDelay, o.LinkJitter)
 	}
@@ -143,4 +148,15 @@ func (o LocalOptions) describeCluster() string {
 		description += fmt.Sprintf(", %s every %s", o.Fault, o.FaultInterval)
 	}
 	return description
+}
+
+// printArchiveProgress shows whether archiving kept up with the load.
+func printArchiveProgress(output io.Writer, cluster *fault.Cluster) {
+	archived, err := cluster.Archive.Chunks.ListChunks(0)
+	local, localErr := os.ReadDir(cluster.Nodes[0].GetLedgerDirectory())
+	if err := errors.Join(err, localErr); err != nil {
+		printProgress(output, "count the archived chunks: %v", err)
+		return
+	}
+	printProgress(output, "the archive holds %d chunks, and node 1 keeps %d", len(archived), len(local))
 }

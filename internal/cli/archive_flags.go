@@ -4,17 +4,17 @@ import (
 	"fmt"
 	"path/filepath"
 
-	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"hubbard.example/ledgerkv/internal/config"
 	"hubbard.example/ledgerkv/internal/objectstore"
 )
 
 // addArchiveSettingFlags adds the flags that fill the [archive] section of a new cluster.
-func addArchiveSettingFlags(command *cobra.Command, options *config.ArchiveOptions) {
-	command.Flags().StringVar(&options.Location, "archive", "", "archive chunks and snapshots at `LOCATION`: an existing directory, or s3://BUCKET/PREFIX?endpoint=URL&region=NAME")
-	command.Flags().StringVar(&options.LocalRetention, "local-retention", "", "`SIZE` of the archived chunks that each node keeps (default 100 GiB)")
-	command.Flags().StringVar(&options.SnapshotEvery, "archive-snapshot-every", "", "`DURATION` between archived snapshots (default 24h)")
+func addArchiveSettingFlags(flags *pflag.FlagSet, options *config.ArchiveOptions) {
+	flags.StringVar(&options.Location, "archive", "", "archive chunks and snapshots at `LOCATION`: an existing directory, or s3://BUCKET/PREFIX?endpoint=URL&region=NAME")
+	flags.StringVar(&options.LocalRetention, "local-retention", "", "`SIZE` of the archived chunks that each node keeps (default 100 GiB)")
+	flags.StringVar(&options.SnapshotEvery, "archive-snapshot-every", "", "`DURATION` between archived snapshots (default 24h)")
 }
 
 // resolveArchiveLocation makes a directory absolute.

@@ -130,6 +130,7 @@ func (f *benchFlags) addClusterFlags(flags *pflag.FlagSet) {
 	f.localOnly.BoolVar(&local.Cluster.UseTLS, "tls", false, "give the local cluster TLS and authentication on both ports")
 	f.localOnly.BoolVar(&local.KeepFiles, "keep", false, "keep the local cluster's logs and data")
 	f.localOnly.StringVar(&local.Cluster.Binary, "binary", "", "ledgerkv `FILE` to run the local nodes with (default: this program)")
+	addArchiveSettingFlags(f.localOnly, &f.local.Cluster.Archive)
 	f.localOnly.StringVar(&f.chunkSize, "chunk-size", "", "chunk `size` of the local cluster (default: that of init)")
 	f.localOnly.Uint64Var(&local.Cluster.SnapshotInterval, "snapshot-interval", 0, "versions between snapshots of the local cluster (default: that of init)")
 	f.localOnly.DurationVar(&local.LinkDelay, "link-delay", 0, "one-way delay added between local nodes")
@@ -238,6 +239,9 @@ func completeClusterOptions(options *fault.Options, chunkSize string) (err error
 			return fmt.Errorf("--chunk-size: %w", err)
 		}
 		options.ChunkSizeBytes = uint64(sizeBytes)
+	}
+	if err := cmp.Or(resolveArchiveLocation(&options.Archive.Location), options.Archive.Validate()); err != nil {
+		return err
 	}
 	if options.Binary == "" {
 		if options.Binary, err = os.Executable(); err != nil {

@@ -53,7 +53,7 @@ certificates: keep both secret, and off the nodes. An existing cluster is never 
 		"maximum `BYTES` in a chunk file, with an optional unit such as MiB")
 	command.Flags().Uint64Var(&flags.snapshotInterval, "snapshot-interval", ledger.DefaultSnapshotInterval, "`VERSIONS` between snapshots")
 	command.Flags().BoolVar(&flags.insecure, "insecure", false, "use plain HTTP without authentication; the ledger is still signed")
-	addArchiveSettingFlags(command, &flags.archive)
+	addArchiveSettingFlags(command.Flags(), &flags.archive)
 	addCertificateFlags(command, &flags.certificates)
 	for _, name := range []string{"ca-cert", "tls-host", "valid-days"} {
 		command.MarkFlagsMutuallyExclusive("insecure", name)

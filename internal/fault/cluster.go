@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"hubbard.example/ledgerkv/client"
+	"hubbard.example/ledgerkv/internal/config"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -39,6 +40,8 @@ type Options struct {
 	UseProxies bool
 	// UseTLS selects TLS and authentication on both ports, as plain init does.
 	UseTLS bool
+	// Archive, if it has a Location, turns on archiving. A directory is created.
+	Archive config.ArchiveOptions
 	// Environment holds NAME=VALUE entries added to each process's environment.
 	Environment []string
 }
@@ -53,6 +56,8 @@ type Cluster struct {
 	TrustPath string
 	// AdminDirectory is the first admin's credentials directory, with Options.UseTLS.
 	AdminDirectory string
+	// Archive is nil unless Options.Archive has a Location.
+	Archive *Archive
 
 	ports            portAllocator
 	runtimeDirectory string
@@ -86,6 +91,9 @@ func (c *Cluster) start(ctx context.Context, options Options) (err error) {
 		}
 	}
 	if err := c.writeConfiguration(ctx, configDirectory, options); err != nil {
+		return err
+	}
+	if err := c.openArchive(configDirectory, options.Archive); err != nil {
 		return err
 	}
 	if options.UseTLS {
@@ -163,7 +171,11 @@ func (c *Cluster) writeConfiguration(ctx context.Context, configDirectory string
 	if options.SnapshotInterval != 0 {
 		arguments = append(arguments, "--snapshot-interval", strconv.FormatUint(options.SnapshotInterval, 10))
 	}
-	command := exec.CommandContext(ctx, options.Binary, arguments...)
+	archiveArguments, err := listArchiveArguments(options.Archive)
+	if err != nil {
+		return err
+	}
+	command := exec.CommandContext(ctx, options.Binary, append(arguments, archiveArguments...)...)
 	command.Env = c.Nodes[0].environment
 	if output, err := command.CombinedOutput(); err != nil {
 		firstLine, _, _ := bytes.Cut(output, []byte("\n"))

@@ -1,0 +1,184 @@
+package chunkstore
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// OpenChunk makes the fixture the Archive of its own chunks.
+func (f *fixture) OpenChunk(version ledger.Version) (ledger.ChunkName, *io.SectionReader, error) {
+	name := f.sealed[slices.IndexFunc(f.sealed, func(name ledger.ChunkName) bool { return name.LastVersion >= version })]
+	return name, io.NewSectionReader(bytes.NewReader(f.getFile(name)), 0, int64(len(f.getFile(name)))), nil
+}
+
+func TestReadsDuringPruning(t *testing.T) {
+	f := newFixture(t, 2048, 600, 1)
+	store := f.openStore(t, f.copyFiles(t))
+	store.SetArchive(f)
+	var pruner sync.WaitGroup
+	var pruneErr error
+	pruner.Go(func() {
+		for _, name := range append(f.sealed[1:], f.open) {
+			pruneErr = errors.Join(pruneErr, store.Prune(name.FirstVersion))
+		}
+	})
+	random := rand.New(rand.NewPCG(1, 1))
+	for range 300 {
+		version := 1 + random.IntN(len(f.frames))
+		f.checkRootHash(t, store, ledger.Version(version))
+		frames, err := store.ReadFrames(ledger.Version(version), 1<<20)
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(f.joinFrames(version-1, len(f.frames)), frames))
+		name := f.sealed[random.IntN(len(f.sealed))]
+		require.NoError(t, store.VerifyChunk(name.FirstVersion, nil))
+		file, err := store.OpenChunkFile(name.FirstVersion)
+		require.NoError(t, err)
+		content, err := io.ReadAll(file)
+		require.NoError(t, errors.Join(err, file.Close()))
+		require.True(t, bytes.Equal(f.getFile(name), content))
+	}
+	pruner.Wait()
+	require.NoError(t, pruneErr)
+	require.Len(t, readFiles(t, store.fs, testDirectory), 1)
+
+	store = f.openStore(t, store.fs)
+	f.checkRootHash(t, store, f.open.FirstVersion-1)
+	_, err := store.ReadFrames(1, 1)
+	require.ErrorIs(t, err, ErrArchiveUnavailable)
+}
+
+type blockedArchive struct{ entered, released chan struct{} }
+
+func (a blockedArchive) OpenChunk(ledger.Version) (ledger.ChunkName, *io.SectionReader, error) {
+	close(a.entered)
+	<-a.released
+	return ledger.ChunkName{}, nil, io.EOF
+}
+
+func TestHangingArchiveBlocksNoOtherCall(t *testing.T) {
+	f := newFixture(t, 2048, 600, 1)
+	store := f.openStore(t, vfs.NewMem())
+	require.NoError(t, errors.Join(store.AppendFrames(f.joinFrames(0, 200)), store.Sync(), store.Prune(f.sealed[1].FirstVersion)))
+	archive := blockedArchive{make(chan struct{}), make(chan struct{})}
+	store.SetArchive(archive)
+	readErrors := make(chan error)
+	go func() {
+		_, err := store.ReadFrames(1, 1)
+		readErrors <- err
+	}()
+	<-archive.entered
+	require.NoError(t, errors.Join(store.AppendFrames(f.joinFrames(200, 600)), store.Sync(), store.Prune(f.sealed[2].FirstVersion), store.Close()))
+	close(archive.released)
+	require.ErrorIs(t, <-readErrors, ErrArchiveUnavailable)
+}
+
+func TestCrashAtEachStepOfPruneAndSkip(t *testing.T) {
+	f := newFixture(t, 2048, 400, 1)
+	reference := f.openStore(t, f.copyFiles(t))
+	start, err := reference.ReadChunkHeader(f.sealed[12].FirstVersion)
+	require.NoError(t, err)
+	fs, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 1))
+	var crashes []*vfs.MemFS
+	isRecording := false
+	store := f.openStore(t, wrapFS(fs, func(errorfs.Op) error {
+		if isRecording {
+			crashes = append(crashes, fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: random}))
+		}
+		return nil
+	}))
+	require.NoError(t, errors.Join(store.AppendFrames(f.joinFrames(0, 150)), store.Sync()))
+	isRecording = true
+	require.NoError(t, errors.Join(store.Prune(f.sealed[3].FirstVersion), store.SkipTo(&start)))
+
+	seenFirsts := map[ledger.Version]bool{}
+	for _, crashed := range crashes {
+		store := f.openStore(t, crashed)
+		first := store.GetFirstLocalVersion()
+		seenFirsts[first] = true
+		require.NoError(t, errors.Join(store.AppendFrames(f.joinFrames(int(store.GetLastID().Version), 400)), store.Close()))
+		expected := map[string][]byte{}
+		for _, name := range append(f.sealed, f.open) {
+			if name.FirstVersion >= first {
+				expected[name.String()] = f.getFile(name)
+			}
+		}
+		require.Equal(t, expected, readFiles(t, crashed, testDirectory))
+		if first == start.GetFirstVersion() {
+			detached, err := store.ListDetachedChunks()
+			require.NoError(t, err)
+			require.Contains(t, detached, f.sealed[3], "an unverified chunk is never deleted")
+		}
+	}
+	require.Equal(t, map[ledger.Version]bool{1: true, f.sealed[3].FirstVersion: true, start.GetFirstVersion(): true}, seenFirsts)
+}
+
+func TestDamagedMarkerIsRebuiltFromTheFirstChunk(t *testing.T) {
+	f := newFixture(t, 2048, 400, 1)
+	fs := f.copyFiles(t)
+	store := f.openStore(t, fs)
+	require.NoError(t, errors.Join(store.Prune(f.sealed[3].FirstVersion), store.Close()))
+	writeFile(t, fs, "../ledger"+ledger.PrunedMarkerSuffix, []byte("damage"))
+	require.Equal(t, f.sealed[3:], f.openStore(t, fs).ListSealedChunks())
+}
+
+// BenchmarkOpen opens a ledger of chunks of 1 KiB on disk.
+func BenchmarkOpen(b *testing.B) {
+	genesis, directory := newGenesis(b, 1, 1<<10), ""
+	openStore := func(b *testing.B, fs vfs.FS) *Store {
+		store, err := Open(fs, directory, genesis)
+		require.NoError(b, err)
+		return store
+	}
+	measureOpen := func(b *testing.B) {
+		for b.Loop() {
+			require.NoError(b, openStore(b, vfs.Default).Close())
+		}
+		var before, after runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&before)
+		store := openStore(b, vfs.Default)
+		runtime.GC()
+		runtime.ReadMemStats(&after)
+		b.ReportMetric(float64(after.HeapAlloc)-float64(before.HeapAlloc), "retained-B")
+		require.NoError(b, store.Close())
+	}
+	for _, chunkCount := range []int{1_000, 10_000, 100_000} {
+		directory = fmt.Sprintf("%s/%d/ledger", b.TempDir(), chunkCount)
+		store := openStore(b, unsyncedFS{vfs.Default})
+		for version := range ledger.Version(chunkCount) {
+			require.NoError(b, store.AppendFrames(appendFrame(nil, ledger.TransactionID{Term: 2, Version: version + 2}, make([]byte, 600))))
+		}
+		require.NoError(b, store.Close())
+		b.Run(fmt.Sprintf("chunks=%d/unpruned", chunkCount), measureOpen)
+		store = openStore(b, vfs.Default)
+		require.NoError(b, errors.Join(store.Prune(ledger.Version(chunkCount-100)), store.Close()))
+		b.Run(fmt.Sprintf("chunks=%d/pruned", chunkCount), measureOpen)
+	}
+}
+
+// unsyncedFS makes writing many chunks fast.
+type unsyncedFS struct{ vfs.FS }
+
+type unsyncedFile struct{ vfs.File }
+
+func (f unsyncedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := f.FS.Open(name, options...)
+	return unsyncedFile{file}, err
+}
+
+func (unsyncedFile) SyncData() error {
+	return nil
+}
