@@ -17,6 +17,7 @@ package watch
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -139,8 +140,9 @@ func (h *Hub) removeWatcherLocked(w *Watcher, cause error) {
 
 // removeWatchersLocked ends the selected watchers with cause.
 func (h *Hub) removeWatchersLocked(cause error, isSelected func(*Watcher) bool) {
-	for index := len(h.watchers) - 1; index >= 0; index-- {
-		if w := h.watchers[index]; isSelected(w) {
+	// A removal moves the last watcher, which this order has already visited.
+	for _, w := range slices.Backward(h.watchers) {
+		if isSelected(w) {
 			h.removeWatcherLocked(w, cause)
 		}
 	}
