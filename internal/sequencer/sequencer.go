@@ -38,7 +38,7 @@ const (
 	// Batches form from load: a partial batch waits while pipelineDepth batches
 	// are uncommitted, but no longer than maxBatchDelay, so that a long round
 	// trip is not paid twice.
-	pipelineDepth = 2
+	pipelineDepth = 3
 	maxBatchDelay = 2 * time.Millisecond
 
 	// maxUnappliedBytes stops an isolated or stalled leader from proposing more.

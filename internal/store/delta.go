@@ -115,7 +115,7 @@ func readTable(fs vfs.FS, path string, throttle Throttle, read func(*sstable.Rea
 }
 
 func readDeltaMetadata(reader *sstable.Reader, ledgerID string) (metadata, error) {
-	value, _, err := seekRow(reader, keyspaceMetadata.encodeKey(nil))
+	value, _, err := seekRow(reader, keyspaceMetadata.encodeKey(nil), false)
 	if err != nil {
 		return metadata{}, err
 	}

@@ -58,9 +58,22 @@ func readFilter(reader *sstable.Reader) (bloomFilter, error) {
 }
 
 // seekRow returns a copy of the newest value of rowKey in one sstable. If that
-// write is a delete, found is true and value is nil.
-func seekRow(reader *sstable.Reader, rowKey []byte) (value []byte, found bool, err error) {
-	iterator, err := reader.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
+// write is a delete, found is true and value is nil. Unless fillsCache, blocks
+// that the cache lacks are read into temporary buffers.
+func seekRow(reader *sstable.Reader, rowKey []byte, fillsCache bool) (value []byte, found bool, err error) {
+	options := sstable.IterOptions{
+		FilterBlockSizeLimit: sstable.NeverUseFilterBlock,
+		ReaderProvider:       sstable.MakeTrivialReaderProvider(reader),
+		BlobContext:          sstable.AssertNoBlobHandles,
+	}
+	if !fillsCache {
+		const blocksPerSeek = 3 // two index levels and the data
+		var buffers block.BufferPool
+		buffers.Init(blocksPerSeek)
+		defer buffers.Release()
+		options.Env.Block.BufferPool = &buffers
+	}
+	iterator, err := reader.NewPointIter(context.Background(), options)
 	if err != nil {
 		return nil, false, err
 	}

@@ -20,6 +20,11 @@ import (
 // neither Open nor a flush waits for those of a large store. Further refreshes follow.
 const maxRefreshFilterBytes = 2 << 20
 
+// seeksPerCacheFill keeps most blocks that are read once out of the block cache,
+// where each insertion locks a shard and evicts. Index blocks and popular rows
+// enter soon. journal/32-block-cache-admission.md has the figures.
+const seeksPerCacheFill = 16
+
 // tableView is the database's tables at one flush point. It serves point
 // lookups, for which pebble.DB.Get would open an iterator on every table that
 // spans the key; here such a table costs one filter probe. See journal/13.
@@ -34,7 +39,8 @@ type tableView struct {
 	// err is set if the view could not be built.
 	err error
 	// users is held shared by each lookup. It is locked, permanently, once the view is replaced.
-	users sync.RWMutex
+	users     sync.RWMutex
+	seekCount atomic.Uint64
 }
 
 // getRow returns a copy of a row's value, or nil. No row has an empty value.
@@ -45,7 +51,7 @@ func (v *tableView) getRow(rowKey []byte) ([]byte, error) {
 		if index == len(run) || !run[index].filter.mayContain(&probe) || bytes.Compare(run[index].firstKey, rowKey) > 0 {
 			continue
 		}
-		value, found, err := seekRow(run[index].reader, rowKey)
+		value, found, err := seekRow(run[index].reader, rowKey, v.seekCount.Add(1)%seeksPerCacheFill == 0)
 		if err != nil {
 			return nil, fmt.Errorf("read table %s: %w", run[index].path, err)
 		}
