@@ -128,7 +128,7 @@ and restoring snapshot data files.
 
 | Run | Offered tx/s | Faults | Acknowledged; refused; reads | Result |
 |---|---|---|---|---|
-| Power | 20,000 | Power loss of two nodes (4, each with the leader) and of all five (5, one during the recovery from another); the runtime directory was kept once in each group | 69,087; 8,752; 62,100 | Pass. No gap over 400 ms for a minority. For all five, 2.0 to 2.4 s, of which 1.3 s without processes |
+| Power | 20,000 | Power loss of two nodes (4, three of them with the leader) and of all five (5, one during the recovery from another); the runtime directory was kept once in each group | 69,087; 8,752; 62,100 | Pass. No gap over 400 ms for a minority. For all five, 2.0 to 2.4 s, of which 1.3 s without processes, and 4.1 s for the double loss |
 | Network and disks | 20,000 | Two nodes cut off (3, twice with the leader); 2+2+1; one-way (2) and partial cuts; leader paused (4, three of them at once); all paused; leader wiped; a wiped and an old disk at once, then a leader kill | 87,000; 11,564; 76,408 | Pass. 22 issued IDs became `invalid`. Nodes without a majority gave no outcome in 11,789 writes and no answer in 4,258 default reads. Gaps of at most 692 ms with a majority |
 | 100 ms fsync (3 clusters) | 5,000 | All disks at 60 IOPS; a follower down for 25 s; leader killed and restarted (7 in all); power loss of all five | 47,320; 6,612; 95,857 | All three pass. `bench` committed 2,927 to 3,269 tx/s |
 
@@ -148,8 +148,8 @@ and restoring snapshot data files.
 its absence or in the 29 s after its return. The longest gap after the return was 407 ms.
 
 **The gaps after a leader kill recur, and come from a cold cache on the new leader.** The longest was 4.5 s; the other
-two clusters had at most 0.6 and 1.9 s. It began before the killed node restarted, so round 1's guess that the restart
-causes them was wrong. Disk counters, sampled twice a second on the successor in that cluster:
+two clusters had at most 0.6 and 1.9 s. It ended before the killed node restarted, so the restart is not
+the cause. Disk counters, sampled twice a second on the successor in that cluster:
 
 | Its role | Reads of the data volume per second | Versions per second |
 |---|---|---|
@@ -159,7 +159,7 @@ causes them was wrong. Disk counters, sampled twice a second on the successor in
 The size is that of a store block, and only a leader reads the store to evaluate conditions. A follower has just
 written those files, so they would normally be in the page cache. These machines seem to evict idle pages: the root
 volume was read too, and the product never drops its cache. Reading a follower's store ahead of time would cost the
-same IOPS all the time, and was not tried.
+same IOPS all the time, and was not tried. The sampling and fault scripts shared the limit too.
 
 Two results are not explained:
 

@@ -1,6 +1,8 @@
 package rejoin
 
 import (
+	"slices"
+
 	"hubbard.example/ledgerkv/internal/cluster"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -76,6 +78,9 @@ func packReview(review *FloorReview) (packed modelReview) {
 func (m *model) exchangeReviewProbe(s *modelState, index, peer int) bool {
 	node := &s.nodes[index]
 	if node.role == rolePolling || node.review.reports[peer].received || node.review == (modelReview{}) && !node.isBelowFloor() {
+		return false
+	}
+	if next := slices.IndexFunc(m.reviewOrder, func(peer int) bool { return !node.review.reports[peer].received }); next >= 0 && m.reviewOrder[next] != peer {
 		return false
 	}
 	if !m.deliverProbe(s, index, peer, node.known[index]) {

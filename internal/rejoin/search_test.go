@@ -32,6 +32,8 @@ type bounds struct {
 	stalledPollers nodeSet
 	// Only reviewers review their floor.
 	reviewers nodeSet
+	// reviewOrder, unless nil, is the only order in which peers answer each round of a review.
+	reviewOrder []int
 }
 
 var (
@@ -53,7 +55,7 @@ var (
 	// A committed entry can move to a peer that has reported, and leave those that have not.
 	fiveNodesReview = bounds{
 		nodeCount: 5, initialReplicas: 0b00111, initialLeader: 0b00100, candidates: []nodeSet{3: 0b01000},
-		faultTargets: []nodeSet{0b001, 0b010, 0b100}, faultKinds: oldDisks, stalledPollers: 0b100, reviewers: 0b001,
+		faultTargets: []nodeSet{0b001, 0b010, 0b100}, faultKinds: oldDisks, stalledPollers: 0b100, reviewers: 0b001, reviewOrder: []int{3, 4, 1, 2},
 	}
 )
 
