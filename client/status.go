@@ -22,13 +22,14 @@ type Member struct {
 	ID            ledger.NodeID `json:"id"`
 	PeerAddress   string        `json:"peer_address"`
 	ClientAddress string        `json:"client_address"`
+	IsLearner bool `json:"learner"`
 	Connected     bool          `json:"connected"`
 }
 
 // NodeStatus is one node's local view of the cluster.
 type NodeStatus struct {
 	NodeID ledger.NodeID `json:"node_id"`
-	// Role is leader, follower, candidate, learner or recovering.
+	// Role is leader, follower, candidate, learner, recovering or removed.
 	Role string `json:"role"`
 	// LeaderID is 0 if the node knows no leader.
 	LeaderID      ledger.NodeID `json:"leader_id"`

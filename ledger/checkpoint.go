@@ -83,20 +83,27 @@ type Signer struct {
 	nodeID NodeID
 	origin string
 	key    note.Signer
+	publicKey string
 }
 
 // NewSigner returns the Signer of the member that owns signerKey. The key of a
-// member that joined after genesis is checked for its name only; see HasPublicKey.
+// member that joined after genesis is checked for its name only.
 func NewSigner(genesis *Genesis, signerKey string) (*Signer, error) {
 	key, err := note.NewSigner(signerKey)
 	if err != nil {
 		return nil, fmt.Errorf("parse signing key: %w", err)
 	}
+	// note.NewSigner has checked the encoding: five fields, the last a type byte and the seed.
+	seed, _ := base64.StdEncoding.DecodeString(strings.SplitN(signerKey, "+", 5)[4])
+	_, publicKey, err := note.GenerateKey(bytes.NewReader(seed[1:]), key.Name())
+	if err != nil {
+		return nil, fmt.Errorf("derive the public key: %w", err)
+	}
 	id, err := strconv.ParseUint(key.Name()[strings.LastIndex(key.Name(), "-")+1:], 10, 64)
-	signer := &Signer{nodeID: NodeID(id), origin: genesis.getOrigin(), key: key}
+	signer := &Signer{nodeID: NodeID(id), origin: genesis.getOrigin(), key: key, publicKey: publicKey}
 	membership := genesis.GetMembership()
 	node, _ := membership.GetNode(signer.nodeID)
-	if err != nil || key.Name() != genesis.getKeyName(signer.nodeID) || signer.nodeID <= membership.HighestID && !signer.HasPublicKey(node.PublicKey) {
+	if err != nil || key.Name() != genesis.getKeyName(signer.nodeID) || signer.nodeID <= membership.HighestID && publicKey != node.PublicKey {
 		return nil, fmt.Errorf("signing key %.200q belongs to no member of ledger %s", key.Name(), genesis.LedgerID)
 	}
 	return signer, nil
@@ -107,10 +114,9 @@ func (s *Signer) GetNodeID() NodeID {
 	return s.nodeID
 }
 
-// HasPublicKey reports whether publicKey verifies the signer's signatures.
-func (s *Signer) HasPublicKey(publicKey string) bool {
-	verifier, err := note.NewVerifier(publicKey)
-	return err == nil && verifier.Verify(Checkpoint{}.formatText(s.origin), s.SignCheckpoint(Checkpoint{}))
+// GetPublicKey returns the signed-note verifier key.
+func (s *Signer) GetPublicKey() string {
+	return s.publicKey
 }
 
 // SignCheckpoint returns the Ed25519 signature of checkpoint. The caller must

@@ -119,7 +119,7 @@ func DecodeMembership(version Version, payload []byte) (*Membership, error) {
 // CheckMembershipChange returns an error unless next adds one learner to
 // previous, promotes one learner, or removes one member.
 func (g *Genesis) CheckMembershipChange(previous, next *Membership) error {
-	err := g.validateNodes(next)
+	err := g.ValidateMembership(next)
 	if err == nil {
 		err = checkSingleChange(previous, next)
 	}
@@ -129,7 +129,8 @@ func (g *Genesis) CheckMembershipChange(previous, next *Membership) error {
 	return nil
 }
 
-func (g *Genesis) validateNodes(membership *Membership) error {
+// ValidateMembership checks the rules that do not depend on the previous membership.
+func (g *Genesis) ValidateMembership(membership *Membership) error {
 	if len(membership.GetVoterIDs()) == 0 || len(membership.Nodes) > maxMemberCount {
 		return fmt.Errorf("it has %d voters and %d members, expected at least 1 and at most %d",
 			len(membership.GetVoterIDs()), len(membership.Nodes), maxMemberCount)

@@ -49,6 +49,8 @@ type Options struct {
 	Backend Backend
 	// Ledger serves history, receipts and watches.
 	Ledger LedgerBackend
+	// Members lists and changes the members.
+	Members MemberBackend
 	// Registry receives the request metrics and is served at /metrics.
 	Registry *prometheus.Registry
 	Logger   *slog.Logger

@@ -22,6 +22,7 @@ import (
 type Server struct {
 	backend      Backend
 	ledger       LedgerBackend
+	members MemberBackend
 	registry     *prometheus.Registry
 	logger       *slog.Logger
 	loopbackOnly bool
@@ -52,6 +53,7 @@ func newServerWithLimits(options Options, limits serverLimits) *Server {
 	s := &Server{
 		backend:      options.Backend,
 		ledger:       options.Ledger,
+		members: options.Members,
 		registry:     options.Registry,
 		logger:       options.Logger,
 		loopbackOnly: options.LoopbackOnly,

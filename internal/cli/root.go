@@ -45,7 +45,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newDevCommand(), newInitCommand(), newServeCommand(), newForceRejoinCommand())
 	root.AddCommand(newGetCommand(), newPutCommand(), newDeleteCommand(), newScanCommand(), newTxnCommand(), newImportCommand(), newStatusCommand())
 	root.AddCommand(newHistoryCommand(), newWatchCommand(), newReceiptCommand(), newCheckpointCommand())
-	root.AddCommand(newPrincipalCommand(), newRenewCertificateCommand())
+	root.AddCommand(newMemberCommand(), newPrincipalCommand(), newRenewCertificateCommand())
 	root.AddCommand(newAuditCommand())
 	root.AddCommand(newBenchCommand())
 	root.AddCommand(newChaosCommand())

@@ -22,10 +22,10 @@ func newServeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "serve --config FILE --data-dir DIR",
 		Short: "Run one node",
-		Long: `Run one node of a cluster that "ledgerkv init" created.
+		Long: `Run the node whose directory "ledgerkv init" or "ledgerkv member add" wrote.
 
 The same command serves a first start, a restart, and a restart with an empty or
-old data directory. A first start waits for every member. SIGTERM hands over
+old data directory. A cluster's first start waits for every member. SIGTERM hands over
 leadership, answers the requests in flight and exits with status 0.`,
 		Example: "  ledgerkv serve --config cluster/node-1/config.toml --data-dir /var/lib/ledgerkv",
 		Args:    cobra.NoArgs,
@@ -66,7 +66,8 @@ func parsePeerRoutes(routes []string, nodeConfig *config.Config) (map[ledger.Nod
 		if _, _, addressErr := net.SplitHostPort(address); idErr != nil || addressErr != nil {
 			return nil, newUsageError("--peer-route %q is not of the form ID=HOST:PORT", route)
 		}
-		if _, found := nodeConfig.GetMember(ledger.NodeID(id)); !found {
+		_, isConfigured := nodeConfig.GetMember(ledger.NodeID(id))
+		if current := nodeConfig.Roster.Current; !isConfigured && (current == nil || id == 0 || ledger.NodeID(id) > current.HighestID) {
 			return nil, newUsageError("--peer-route %q names node %d, which is not a member", route, id)
 		}
 		addresses[ledger.NodeID(id)] = address

@@ -38,8 +38,9 @@ insecure = %[4]t
 # Stored data that the background integrity check reads each second.
 # scrub_per_second = %[7]q
 
-# The addresses at which nodes and clients reach each member. The IDs must be
-# those of trust.json, which also fixes the chunk size and snapshot interval.
+# The addresses at which nodes and clients reach the members that this node was
+# created with. Keep the IDs: "ledgerkv member" changes the members, and the node
+# follows. trust.json fixes the chunk size and the snapshot interval.
 `
 
 const memberTemplate = `
@@ -128,12 +129,7 @@ func writeClusterFiles(directory string, options ClusterOptions, genesis *ledger
 			return err
 		}
 		createdPaths = append(createdPaths, nodeDirectory)
-		if err := errors.Join(
-			createFile(filepath.Join(nodeDirectory, keyFileName), []byte(signingKeys[member.ID]+"\n"), 0o600),
-			createFile(GetConfigPath(directory, member.ID), formatConfig(member.ID, options), 0o644),
-			createFile(GetTrustPath(nodeDirectory), trust, 0o644),
-			durable.SyncDirectory(vfs.Default, nodeDirectory),
-		); err != nil {
+		if err := writeNodeFiles(directory, member.ID, options, signingKeys[member.ID], trust); err != nil {
 			return err
 		}
 	}
@@ -149,6 +145,17 @@ func writeClusterFiles(directory string, options ClusterOptions, genesis *ledger
 		return err
 	}
 	return durable.SyncDirectory(vfs.Default, directory)
+}
+
+// writeNodeFiles fills the existing, empty directory of node id.
+func writeNodeFiles(clusterDirectory string, id ledger.NodeID, options ClusterOptions, signingKey string, trust []byte) error {
+	nodeDirectory := GetNodeDirectory(clusterDirectory, id)
+	return errors.Join(
+		createFile(filepath.Join(nodeDirectory, keyFileName), []byte(signingKey+"\n"), 0o600),
+		createFile(GetConfigPath(clusterDirectory, id), formatConfig(id, options), 0o644),
+		createFile(GetTrustPath(nodeDirectory), trust, 0o644),
+		durable.SyncDirectory(vfs.Default, nodeDirectory),
+	)
 }
 
 // checkNoCluster also refuses the node directories of other IDs, which would

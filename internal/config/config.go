@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strings"
 
+	"hubbard.example/ledgerkv/internal/rejoin"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -31,8 +32,12 @@ type Config struct {
 	// Directory is the absolute path of the directory that holds config.toml.
 	Directory string
 	NodeID    ledger.NodeID
-	// Members includes this node and is in ascending order of ID.
+	// Members includes this node and is in ascending order of ID. It lists the
+	// members when the node was created; ListNodes gives the current ones.
 	Members []Member
+	// Roster and IsRemoved are what the node had learned when it last ran.
+	Roster rejoin.Roster
+	IsRemoved bool
 	// Insecure selects plain HTTP without authentication on both ports.
 	Insecure            bool
 	MemoryBudgetBytes   int64
@@ -80,7 +85,8 @@ func Load(path string) (*Config, error) {
 		return nil, err
 	}
 	trustPath := GetTrustPath(config.Directory)
-	if actual, expected := getMemberIDs(config.Members), config.Genesis.GetMemberIDs(); !slices.Equal(actual, expected) {
+	actual, expected := getMemberIDs(config.Members), config.Genesis.GetMemberIDs()
+	if isFirstMember := config.NodeID <= slices.Max(expected); isFirstMember && !slices.Equal(actual, expected) {
 		return nil, source.newKeyError("members", fmt.Errorf("IDs are %v, but %s lists %v", actual, trustPath, expected))
 	}
 
@@ -94,6 +100,9 @@ func Load(path string) (*Config, error) {
 	}
 	if owner := config.Signer.GetNodeID(); owner != config.NodeID {
 		return nil, source.newKeyError("node_id", fmt.Errorf("is %d, but %s belongs to node %d", config.NodeID, keyPath, owner))
+	}
+	if err := config.loadMembershipFiles(); err != nil {
+		return nil, err
 	}
 	return config, nil
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"net"
+	"slices"
 
 	"hubbard.example/ledgerkv/internal/config"
 	"hubbard.example/ledgerkv/ledger"
@@ -38,7 +39,7 @@ func newMember(id ledger.NodeID, basePort int) config.Member {
 // prepareDirectory returns the members of the cluster in options.Directory,
 // creating it if there is none. All of their ports were free just now.
 func prepareDirectory(options Options) (members []config.Member, resumed bool, err error) {
-	genesis, err := config.LoadGenesis(options.Directory)
+	_, err = config.LoadGenesis(options.Directory)
 	if errors.Is(err, fs.ErrNotExist) {
 		members, err = createCluster(options)
 		return members, false, err
@@ -46,7 +47,7 @@ func prepareDirectory(options Options) (members []config.Member, resumed bool, e
 	if err != nil {
 		return nil, false, err
 	}
-	if members, err = loadMembers(options, genesis.GetMemberIDs()); err != nil {
+	if members, err = loadMembers(options); err != nil {
 		return nil, false, err
 	}
 	if err := checkPortsFree(members); err != nil {
@@ -69,19 +70,23 @@ func createCluster(options Options) ([]config.Member, error) {
 }
 
 // loadMembers returns each node's own addresses, which are those it listens on.
-func loadMembers(options Options, ids []ledger.NodeID) ([]config.Member, error) {
+func loadMembers(options Options) ([]config.Member, error) {
 	const remedy = "omit the flag to resume it, or choose another --data-dir"
-	if options.NodeCount != 0 && options.NodeCount != len(ids) {
-		return nil, fmt.Errorf("%w: --nodes is %d, but the cluster in %s has %d; %s",
-			ErrConflictingOptions, options.NodeCount, options.Directory, len(ids), remedy)
+	nodes, err := config.LoadNodes(options.Directory)
+	if err != nil {
+		return nil, err
 	}
-	members := make([]config.Member, len(ids))
-	for index, id := range ids {
-		path := config.GetConfigPath(options.Directory, id)
-		nodeConfig, err := config.Load(path)
-		if err != nil {
-			return nil, err
-		}
+	known := slices.Clone(nodes)
+	nodes = slices.DeleteFunc(nodes, func(node *config.Config) bool {
+		return node.IsRemoved || slices.ContainsFunc(known, func(other *config.Config) bool { return other.Roster.IsRetired(node.NodeID) })
+	})
+	if options.NodeCount != 0 && options.NodeCount != len(nodes) {
+		return nil, fmt.Errorf("%w: --nodes is %d, but the cluster in %s has %d; %s",
+			ErrConflictingOptions, options.NodeCount, options.Directory, len(nodes), remedy)
+	}
+	members := make([]config.Member, len(nodes))
+	for index, nodeConfig := range nodes {
+		id, path := nodeConfig.NodeID, config.GetConfigPath(options.Directory, nodeConfig.NodeID)
 		member, _ := nodeConfig.GetMember(nodeConfig.NodeID)
 		if options.BasePort != 0 && member != newMember(id, options.BasePort) {
 			return nil, fmt.Errorf("%w: --base-port is %d, but node %d in %s serves clients on %s and peers on %s; %s",

@@ -65,7 +65,7 @@ func (s *archiveService) describeReplica(current *instance) archive.Replica {
 		Chunks:               current.replica.GetChunks(),
 		Store:                current.replica.GetStore(),
 		GetCheckpointVersion: func() ledger.Version { return current.getStatus().Checkpoint.Version },
-		GetChain:             func() []ledger.Handover { return nil },
+		GetChain:             func() []ledger.Handover { return current.getStatus().Chain },
 		ListLiveMembers: func() (ids []ledger.NodeID) {
 			for _, member := range s.node.GetStatus().Members {
 				if member.Connected {

@@ -156,7 +156,9 @@ func (n *Node) getReplicaStatus() replica.Status {
 		return status
 	}
 	status := replica.Status{Detail: *n.outage.Load()}
-	status.Role = cluster.RoleRecovering
+	if status.Role = cluster.RoleRecovering; n.members.isRemoved.Load() {
+		status.Role = cluster.RoleRemoved
+	}
 	return status
 }
 
@@ -182,13 +184,6 @@ func (n *Node) GetStatus() cluster.Status {
 	if local.Checkpoint.Version != 0 {
 		status.CheckpointRoot = local.Checkpoint.Root.String()
 	}
-	for _, member := range n.config.Members {
-		status.Members = append(status.Members, cluster.MemberStatus{
-			ID:            member.ID,
-			PeerAddress:   member.PeerAddress,
-			ClientAddress: member.ClientAddress,
-			Connected:     member.ID == n.config.NodeID || n.transport.IsConnected(member.ID),
-		})
-	}
+	status.Members = n.listMemberStatuses()
 	return status
 }

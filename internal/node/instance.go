@@ -64,6 +64,9 @@ func (n *Node) runReplica(ctx context.Context) error {
 		Witness:           n.directory.witness,
 		HasJoined:         n.directory.hasJoined,
 		OnJoined:          n.directory.markJoined,
+		Roster: n.members.view.Load().roster,
+		OnRoster: n.followRoster,
+		GetAddresses: n.getConfiguredAddresses,
 		Network:           n.transport,
 		Scheduler:         current.runner,
 		Random:            rand.New(rand.NewChaCha8(seed)),
@@ -80,6 +83,9 @@ func (n *Node) runReplica(ctx context.Context) error {
 	watchContext, stopWatching := context.WithCancel(ctx)
 	n.archive.attachReader(watchContext, current)
 	n.instance.Store(current)
+	if n.members.isRemoved.Load() {
+		n.handleRemoval()
+	}
 
 	var watchers sync.WaitGroup
 	watchers.Go(func() { n.watchReplica(watchContext, current) })

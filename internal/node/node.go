@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"hubbard.example/ledgerkv/internal/api"
+	"hubbard.example/ledgerkv/internal/cluster"
 	"hubbard.example/ledgerkv/internal/config"
 	"hubbard.example/ledgerkv/internal/host"
 	"hubbard.example/ledgerkv/internal/transport"
@@ -52,6 +53,7 @@ type Node struct {
 	repairs    *repairState
 	ledger     *ledgerService
 	security   security
+	members memberState
 	archive    *archiveService
 
 	// instance is nil while no replica is open; outage then says why.
@@ -65,6 +67,9 @@ func Run(ctx context.Context, options Options) (err error) {
 	n := &Node{options: options, config: options.Config, logger: options.Logger, fileSystem: host.NewFileSystem(), repairs: newRepairState()}
 	n.ledger = newLedgerService(n)
 	n.setOutage("starting")
+	n.storeRoster(n.config.Roster)
+	n.members.isRemoved.Store(n.config.IsRemoved)
+	defer n.members.saves.Wait()
 	if err := n.loadSecurity(); err != nil {
 		return err
 	}
@@ -85,7 +90,8 @@ func Run(ctx context.Context, options Options) (err error) {
 		LedgerID:      n.config.Genesis.LedgerID,
 		Listener:      peerListener,
 		Identity:      n.security.identity,
-		PeerAddresses: n.getPeerAddresses(),
+		Peers: n.getPeers(),
+		OnRemoved: n.handleRemoval,
 		Handler:       peerHandler{n},
 		Routes:        n.addPrincipalsRoute(n.repairs),
 		Logger:        n.logger,
@@ -95,6 +101,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	server := api.NewServer(api.Options{
 		Backend:      n,
 		Ledger:       n.ledger,
+		Members: n,
 		Registry:     n.newMetricsRegistry(),
 		Logger:       n.logger,
 		Principals:   n.security.principals,
@@ -118,7 +125,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	}
 	n.logger.Info("stopping")
 	n.stopping.Store(true)
-	if current := n.instance.Load(); current != nil && len(n.config.Members) > 1 {
+	if current := n.instance.Load(); current != nil && n.members.hasOtherVoter(n.config.NodeID) {
 		current.resign(handoverTimeout)
 	}
 	err = errors.Join(err, n.drainClients(server))
@@ -154,26 +161,19 @@ func (n *Node) listen(ctx context.Context) (peerListener, clientListener net.Lis
 	return peerListener, clientListener, nil
 }
 
-func (n *Node) getPeerAddresses() map[ledger.NodeID]string {
-	addresses := map[ledger.NodeID]string{}
-	for _, member := range n.config.Members {
-		addresses[member.ID] = member.PeerAddress
-		if route, found := n.options.PeerRoutes[member.ID]; found {
-			addresses[member.ID] = route
-		}
-	}
-	return addresses
-}
-
 func (n *Node) setOutage(format string, arguments ...any) {
 	n.outage.Store(new(fmt.Sprintf(format, arguments...)))
 }
 
 // peerHandler passes the transport's events to the open replica. Without one
-// they are dropped, like any lost message.
+// they are dropped, like any lost message. A stranger may only announce the roster.
 type peerHandler struct{ node *Node }
 
 func (h peerHandler) HandleMessage(peerID ledger.NodeID, message []byte) {
+	isRoster := len(message) > 0 && cluster.MessageKind(message[0]) == cluster.RosterMessage
+	if !isRoster && !h.node.members.containsID(peerID) {
+		return
+	}
 	if current := h.node.instance.Load(); current != nil {
 		if err := current.postMessage(peerID, message); err != nil {
 			h.node.logger.Warn("dropped a message", "peer_id", peerID, "error", err)

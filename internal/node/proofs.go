@@ -19,7 +19,7 @@ const (
 // getSignedCheckpoint returns the newest checkpoint in the form that proofs carry. Both are zero if there is none.
 func (i *instance) getSignedCheckpoint() (ledger.Checkpoint, ledger.SignedCheckpoint) {
 	status := i.getStatus()
-	return status.Checkpoint, ledger.SignedCheckpoint{Note: string(status.CheckpointNote)}
+	return status.Checkpoint, ledger.SignedCheckpoint{Note: string(status.CheckpointNote), Chain: status.Chain}
 }
 
 // waitForCheckpoint blocks until a checkpoint covers version.

@@ -168,10 +168,16 @@ func getRepairKind(options catchup.Options) string {
 // listPeers puts connected peers first, and the leader last among them. Each
 // node starts at its successor, so concurrent repairs use different sources.
 func (n *Node) listPeers(leaderID ledger.NodeID) []catchup.Peer {
-	memberIDs := n.config.Genesis.GetMemberIDs()
-	ownIndex := slices.Index(memberIDs, n.config.NodeID)
+	var lowerIDs, higherIDs []ledger.NodeID
+	for _, member := range n.members.list() {
+		if member.ID < n.config.NodeID {
+			lowerIDs = append(lowerIDs, member.ID)
+		} else if member.ID > n.config.NodeID {
+			higherIDs = append(higherIDs, member.ID)
+		}
+	}
 	var followers, leaders, disconnected []catchup.Peer
-	for _, peerID := range slices.Concat(memberIDs[ownIndex+1:], memberIDs[:ownIndex]) {
+	for _, peerID := range slices.Concat(higherIDs, lowerIDs) {
 		peer := catchup.Client{PeerID: peerID, Get: n.transport.Get, StallTimeout: peerStallTimeout}
 		switch {
 		case !n.transport.IsConnected(peerID):

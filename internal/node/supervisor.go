@@ -41,6 +41,10 @@ func (n *Node) superviseReplica(ctx context.Context) error {
 		n.refuseService(ctx, *divergence)
 	}
 	for ctx.Err() == nil {
+		if n.members.isRemoved.Load() {
+			n.refuseAfterRemoval(ctx)
+			break
+		}
 		// If the disk was full at start-up, the identity is not yet written.
 		err := checkIdentity(n.options)
 		if err == nil {
@@ -63,6 +67,8 @@ func (n *Node) handleFailure(ctx context.Context, cause error) error {
 		n.recordStoreDamage(cause)
 	}
 	switch {
+	case errors.Is(cause, consensus.ErrRemoved):
+		n.refuseAfterRemoval(ctx)
 	case errors.Is(cause, replica.ErrDiverged):
 		if err := durable.ReplaceFile(vfs.Default, n.getDataPath(divergedFileName), []byte(cause.Error())); err != nil {
 			return errors.Join(cause, err)

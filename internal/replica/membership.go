@@ -69,7 +69,7 @@ func (r *Replica) getAppliedRoster() rejoin.Roster {
 }
 
 func (r *Replica) handleRoster(roster rejoin.Roster) error {
-	if node, found := roster.Current.GetNode(r.nodeID); found && !r.options.Signer.HasPublicKey(node.PublicKey) {
+	if node, found := roster.Current.GetNode(r.nodeID); found && node.PublicKey != r.options.Signer.GetPublicKey() {
 		return fmt.Errorf("node %d was added to the cluster with another signing key; start it from the directory that the successful `ledgerkv member add` wrote", r.nodeID)
 	}
 	return r.options.OnRoster(roster)

@@ -219,6 +219,7 @@ func (r *Replica) GetStatus() Status {
 		Checkpoint:     r.checkpoint,
 		CheckpointNote: r.applied.CheckpointNote,
 		Membership:     r.verifier.GetMembership(),
+		Chain: r.applied.Chain,
 		IsChanging:     r.applied.PendingMembership != nil || !r.isMembershipSettled(),
 		HeldRequests:   r.forwarder.GetHeldCount(),
 		WALBytes:       r.log.GetSizeBytes(),

@@ -120,6 +120,9 @@ func (n *network) deliverMessage(message *Message) {
 	if recipient.GetReplica() == nil || recipient.refusesPeer(n.cluster.GetNode(message.From)) {
 		return
 	}
+	if message.Kind != cluster.RosterMessage && !recipient.knowsAddress(message.From) {
+		return
+	}
 	n.cluster.trace("deliver %v", message)
 	event, err := recipient.GetReplica().DecodeMessage(message.From, message.payload)
 	if err != nil {

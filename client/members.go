@@ -1,0 +1,73 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+
+	"hubbard.example/ledgerkv/ledger"
+)
+
+const membersPath = "/v1/members"
+
+// ErrChangeRefused is a membership change that is invalid or would lose the majority.
+const ErrChangeRefused Code = "change_refused"
+
+// MemberList is a cluster's committed membership.
+type MemberList struct {
+	LedgerID string `json:"ledger_id"`
+	// Version is that of the membership record, or 1 if there is none.
+	Version ledger.Version `json:"version"`
+	// HighestID is the highest ID that a member ever had. A new member takes the next one.
+	HighestID ledger.NodeID `json:"highest_id"`
+	LeaderID  ledger.NodeID `json:"leader_id"`
+	// IsChanging is set until every learner is promoted and every replaced member removed.
+	IsChanging bool          `json:"changing"`
+	Members    []ledger.Node `json:"members"`
+}
+
+// ListMembers returns the current members. It is linearizable.
+func (c *Client) ListMembers(ctx context.Context) (MemberList, error) {
+	var list MemberList
+	if failure := c.fetchJSON(ctx, request{target: membersPath, class: classLinearizableRead}, &list); failure != nil {
+		return MemberList{}, failure
+	}
+	return list, nil
+}
+
+// AddMember adds node as a learner. The leader promotes it once it has caught
+// up, and then removes node.ReplacedID, if that is set. The call may be repeated.
+func (c *Client) AddMember(ctx context.Context, node ledger.Node) (MemberList, error) {
+	return c.changeMembers(ctx, request{method: http.MethodPut, target: fmt.Sprintf("%s/%d", membersPath, node.ID)}, map[string]any{
+		"public_key": node.PublicKey, "peer_address": node.PeerAddress, "client_address": node.ClientAddress, "replaces": node.ReplacedID,
+	})
+}
+
+// RemoveMember removes a member for good. The call may be repeated.
+func (c *Client) RemoveMember(ctx context.Context, id ledger.NodeID) (MemberList, error) {
+	return c.changeMembers(ctx, request{method: http.MethodDelete, target: fmt.Sprintf("%s/%d", membersPath, id)}, nil)
+}
+
+// TransferLeadership makes the voter id the leader, or any other voter if id is 0.
+func (c *Client) TransferLeadership(ctx context.Context, id ledger.NodeID) (MemberList, error) {
+	return c.changeMembers(ctx, request{method: http.MethodPut, target: "/v1/leader"}, map[string]any{"id": id})
+}
+
+func (c *Client) changeMembers(ctx context.Context, r request, body map[string]any) (list MemberList, err error) {
+	if body != nil {
+		r.contentType = contentTypeJSON
+		if r.body, err = json.Marshal(body); err != nil {
+			return MemberList{}, newError(ErrInvalidRequest, "encode membership change: %v", err).attributeToWrite(RequestID{}, false)
+		}
+	}
+	r.class, r.deadline = classBulk, c.getDeadline(ctx)
+	result := c.executeRequest(ctx, r)
+	if result.failure == nil {
+		result.failure = decodeBody(result.body, &list)
+	}
+	if result.failure != nil {
+		return MemberList{}, result.failure.attributeToWrite(RequestID{}, result.maybeSubmitted)
+	}
+	return list, nil
+}

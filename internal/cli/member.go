@@ -1,0 +1,219 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"hubbard.example/ledgerkv/client"
+	"hubbard.example/ledgerkv/internal/config"
+	"hubbard.example/ledgerkv/internal/timing"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+const memberPollInterval = 200 * time.Millisecond
+
+func newMemberCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "member",
+		Short: "List, add, remove and replace nodes, and move leadership",
+		Long: `Change the nodes of a running cluster. The other nodes need no restart and no
+new configuration, and trust.json stays valid. A change that would lose the
+majority, counting the members that are down, is refused.`,
+		Args: cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error { return newUsageError("a subcommand is required") },
+	}
+	command.AddCommand(newMemberListCommand(), newMemberAddCommand(), newMemberReplaceCommand(), newMemberRemoveCommand(), newTransferLeaderCommand())
+	return command
+}
+
+// memberFlags are the flags of every member command.
+type memberFlags struct {
+	*clientFlags
+	clusterDirectory string
+}
+
+func addMemberFlags(command *cobra.Command) *memberFlags {
+	flags := &memberFlags{clientFlags: addClientFlags(command, defaultRequestTimeout)}
+	command.Flags().StringVar(&flags.clusterDirectory, "cluster-dir", "", "`DIR` that init wrote; it also gives the default endpoints and credentials")
+	return flags
+}
+
+// runMemberCommand prints the list that run returns.
+func (f *memberFlags) runMemberCommand(command *cobra.Command, run func(*client.Client) (client.MemberList, error)) error {
+	if err := f.applyClusterDirectory(command); err != nil {
+		return err
+	}
+	return f.runWithClient(command, func(connection *client.Client, printer *resultPrinter) error {
+		list, err := run(connection)
+		if err != nil {
+			return err
+		}
+		printer.printMembers(list)
+		return f.updateAdminEndpoints(list)
+	})
+}
+
+func (f *memberFlags) applyClusterDirectory(command *cobra.Command) error {
+	if f.clusterDirectory == "" {
+		return nil
+	}
+	if _, err := config.LoadGenesis(f.clusterDirectory); err != nil {
+		return newUsageError("--cluster-dir: %w", err)
+	}
+	if _, err := os.Stat(config.GetAdminDirectory(f.clusterDirectory)); err == nil {
+		if f.directory == "" {
+			f.directory = config.GetAdminDirectory(f.clusterDirectory)
+		}
+		return nil
+	}
+	if command.Flags().Changed("endpoints") || os.Getenv(endpointsVariable) != "" {
+		return nil
+	}
+	nodes, err := config.LoadNodes(f.clusterDirectory)
+	*f.endpoints = nil
+	for _, node := range nodes {
+		if own, _ := node.GetMember(node.NodeID); node.Insecure && !node.IsRemoved {
+			*f.endpoints = append(*f.endpoints, "http://"+own.ClientAddress)
+		}
+	}
+	if err == nil && len(*f.endpoints) == 0 && f.directory == "" {
+		return newUsageError("--cluster-dir names no endpoint; give --endpoints or --credentials")
+	}
+	return err
+}
+
+// updateAdminEndpoints lets the cluster directory's credential follow the members.
+func (f *memberFlags) updateAdminEndpoints(list client.MemberList) error {
+	if f.clusterDirectory == "" {
+		return nil
+	}
+	var added, removed []string
+	for id := ledger.NodeID(1); id <= list.HighestID; id++ {
+		if index := slices.IndexFunc(list.Members, func(member ledger.Node) bool { return member.ID == id }); index >= 0 {
+			added = append(added, list.Members[index].ClientAddress)
+		} else if former, err := config.Load(config.GetConfigPath(f.clusterDirectory, id)); err == nil {
+			own, _ := former.GetMember(id)
+			removed = append(removed, own.ClientAddress)
+		}
+	}
+	return config.UpdateAdminEndpoints(f.clusterDirectory, added, removed)
+}
+
+func (p *resultPrinter) printMembers(list client.MemberList) {
+	if p.json {
+		p.printJSON(list)
+		return
+	}
+	rows := [][]string{{"NODE", "ROLE", "PEER", "CLIENT", "NOTE"}}
+	for _, member := range list.Members {
+		role, note := "voter", ""
+		switch {
+		case member.IsLearner && member.ReplacedID != 0:
+			role, note = "learner", fmt.Sprintf("replaces node %d once it has caught up", member.ReplacedID)
+		case member.IsLearner:
+			role, note = "learner", "becomes a voter once it has caught up"
+		case member.ReplacedID != 0:
+			note = fmt.Sprintf("replaces node %d, which leaves once a majority is up without it", member.ReplacedID)
+		}
+		if member.ID == list.LeaderID {
+			role = "leader"
+		}
+		rows = append(rows, []string{formatNodeID(member.ID), role, member.PeerAddress, member.ClientAddress, note})
+	}
+	p.printAlignedRows(rows)
+}
+
+func parseNodeIDArgument(text string) (ledger.NodeID, error) {
+	id, err := strconv.ParseUint(text, 10, 63)
+	if err != nil || id == 0 {
+		return 0, newUsageError("node ID is %.32q, expected an integer from 1", text)
+	}
+	return ledger.NodeID(id), nil
+}
+
+func newMemberListCommand() *cobra.Command {
+	var waitTimeout time.Duration
+	command := &cobra.Command{
+		Use:     "list",
+		Short:   "Print the voters and learners",
+		Example: "  ledgerkv member list --cluster-dir cluster --wait 1h",
+		Args:    cobra.NoArgs,
+	}
+	flags := addMemberFlags(command)
+	command.Flags().DurationVar(&waitTimeout, "wait", 0, "first wait this long at most for every promotion and replacement")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		return flags.runMemberCommand(command, func(connection *client.Client) (client.MemberList, error) {
+			if waitTimeout <= 0 {
+				return connection.ListMembers(command.Context())
+			}
+			return waitForMembers(command.Context(), connection, waitTimeout)
+		})
+	}
+	return command
+}
+
+func waitForMembers(ctx context.Context, connection *client.Client, timeout time.Duration) (client.MemberList, error) {
+	for deadline := time.Now().Add(timeout); ; {
+		list, err := connection.ListMembers(ctx)
+		if err != nil || !list.IsChanging {
+			return list, err
+		}
+		if time.Now().After(deadline) || !timing.SleepContext(ctx, memberPollInterval) {
+			return list, fmt.Errorf("the members are still changing after --wait %v; `ledgerkv status` shows whether each learner is up and how far it lags", timeout)
+		}
+	}
+}
+
+func newMemberRemoveCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "remove ID",
+		Short: "Remove a node for good",
+		Long: `Remove a voter or a learner, running or not. If it leads, it first hands over.
+A running node learns of its removal and stops serving. Its ID is never reused.`,
+		Example: "  ledgerkv member remove 3 --cluster-dir cluster",
+		Args:    cobra.ExactArgs(1),
+	}
+	flags := addMemberFlags(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		id, err := parseNodeIDArgument(arguments[0])
+		if err != nil {
+			return err
+		}
+		return flags.runMemberCommand(command, func(connection *client.Client) (client.MemberList, error) {
+			list, err := connection.RemoveMember(command.Context(), id)
+			if err == nil {
+				fmt.Fprintf(command.ErrOrStderr(), "Node %d is no longer a member. Stop it, and delete its keys and its data directory.\n", id)
+			}
+			return list, err
+		})
+	}
+	return command
+}
+
+func newTransferLeaderCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "transfer-leader [ID]",
+		Short:   "Make a voter the leader; without ID, the one that is furthest ahead",
+		Example: "  ledgerkv member transfer-leader 2",
+		Args:    cobra.MaximumNArgs(1),
+	}
+	flags := addMemberFlags(command)
+	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		var id ledger.NodeID
+		if len(arguments) == 1 {
+			if id, err = parseNodeIDArgument(arguments[0]); err != nil {
+				return err
+			}
+		}
+		return flags.runMemberCommand(command, func(connection *client.Client) (client.MemberList, error) {
+			return connection.TransferLeadership(command.Context(), id)
+		})
+	}
+	return command
+}

@@ -1,0 +1,113 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"hubbard.example/ledgerkv/client"
+	"hubbard.example/ledgerkv/internal/config"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+const additionFlagsUsage = "--cluster-dir DIR --peer-address HOST:PORT --client-address HOST:PORT"
+
+func newMemberAddCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "add " + additionFlagsUsage,
+		Short: "Add a node, and write its directory",
+		Long: `Write DIR/node-ID with the next ID, a signing key and a certificate, and add that
+node as a learner. Start it with "ledgerkv serve". It copies the ledger and the
+state from its peers, and becomes a voter once it has caught up.`,
+		Example: "  ledgerkv member add --cluster-dir cluster --peer-address 10.0.0.6:7500 --client-address 10.0.0.6:7400",
+		Args:    cobra.NoArgs,
+	}
+	flags := addAdditionFlags(command)
+	command.RunE = func(command *cobra.Command, _ []string) error { return flags.runAddition(command, 0) }
+	return command
+}
+
+func newMemberReplaceCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "replace ID " + additionFlagsUsage,
+		Short: "Add a node that takes the place of another",
+		Long: `Do what "member add" does. Once the new node is a voter, the cluster removes node
+ID, running or not. The new node may use the addresses of that node, if that has stopped.`,
+		Example: "  ledgerkv member replace 3 --cluster-dir cluster --peer-address 10.0.0.6:7500 --client-address 10.0.0.6:7400",
+		Args:    cobra.ExactArgs(1),
+	}
+	flags := addAdditionFlags(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		id, err := parseNodeIDArgument(arguments[0])
+		if err != nil {
+			return err
+		}
+		return flags.runAddition(command, id)
+	}
+	return command
+}
+
+type additionFlags struct {
+	*memberFlags
+	member       config.Member
+	certificates config.CertificateOptions
+}
+
+func addAdditionFlags(command *cobra.Command) *additionFlags {
+	flags := &additionFlags{memberFlags: addMemberFlags(command)}
+	command.Flags().StringVar(&flags.member.PeerAddress, "peer-address", "", "`HOST:PORT` at which the other nodes reach the new one")
+	command.Flags().StringVar(&flags.member.ClientAddress, "client-address", "", "`HOST:PORT` at which clients reach it")
+	addCertificateFlags(command, &flags.certificates)
+	for _, name := range []string{"cluster-dir", "peer-address", "client-address"} {
+		_ = command.MarkFlagRequired(name)
+	}
+	return flags
+}
+
+func (f *additionFlags) runAddition(command *cobra.Command, replacedID ledger.NodeID) error {
+	return f.runMemberCommand(command, func(connection *client.Client) (client.MemberList, error) {
+		list, err := connection.ListMembers(command.Context())
+		if err != nil {
+			return list, err
+		}
+		added, isNew, err := f.writeNode(list, replacedID)
+		if err != nil {
+			return list, err
+		}
+		list, err = connection.AddMember(command.Context(), added.ResolveAddresses(ledger.Node{
+			Member: ledger.Member{ID: added.NodeID, PublicKey: added.Signer.GetPublicKey()}, ReplacedID: replacedID,
+		}))
+		switch {
+		case err == nil:
+			fmt.Fprintf(command.ErrOrStderr(), "Added node %d as a learner. Copy %s to its host and start it:\n\n  ledgerkv serve --config %s --data-dir DATA\n\n",
+				added.NodeID, quoteShellWord(config.GetNodeDirectory(f.clusterDirectory, added.NodeID)), quoteShellWord(config.GetConfigPath(f.clusterDirectory, added.NodeID)))
+			return list, nil
+		case isNew && client.GetOutcome(err) != client.OutcomeUnknown:
+			return list, errors.Join(err, os.RemoveAll(added.Directory))
+		}
+		return list, fmt.Errorf("%w; %s is kept, since node %d may have been added: see `ledgerkv member list`, or repeat this command", err, added.Directory, added.NodeID)
+	})
+}
+
+func (f *additionFlags) writeNode(list client.MemberList, replacedID ledger.NodeID) (_ *config.Config, isNew bool, err error) {
+	if genesis, err := config.LoadGenesis(f.clusterDirectory); err != nil {
+		return nil, false, err
+	} else if genesis.LedgerID != list.LedgerID {
+		return nil, false, fmt.Errorf("the endpoints serve ledger %.64q, but %s belongs to ledger %q", list.LedgerID, f.clusterDirectory, genesis.LedgerID)
+	}
+	var peers []config.Member
+	for _, member := range list.Members {
+		// The new node learns of the replaced one, whose addresses it may have, from the others.
+		if member.ID != replacedID {
+			peers = append(peers, config.Member{ID: member.ID, PeerAddress: member.PeerAddress, ClientAddress: member.ClientAddress})
+		}
+	}
+	f.member.ID = list.HighestID + 1
+	added, isNew, err := config.WriteNode(f.clusterDirectory, f.member, peers, f.certificates)
+	if errors.Is(err, config.ErrInvalidOptions) {
+		err = usageError{err}
+	}
+	return added, isNew, err
+}

@@ -1,0 +1,180 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"hubbard.example/ledgerkv/internal/api"
+	"hubbard.example/ledgerkv/internal/cluster"
+	"hubbard.example/ledgerkv/internal/consensus"
+	"hubbard.example/ledgerkv/internal/membership"
+	"hubbard.example/ledgerkv/internal/rejoin"
+	"hubbard.example/ledgerkv/internal/replica"
+	"hubbard.example/ledgerkv/internal/transport"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// memberState is what the node knows of the members. It outlives a replica.
+type memberState struct {
+	view      atomic.Pointer[memberView]
+	isRemoved atomic.Bool
+	// saveMutex orders the writes of the roster file; saves counts them.
+	saveMutex sync.Mutex
+	saves     sync.WaitGroup
+}
+
+type memberView struct {
+	roster rejoin.Roster
+	nodes  []ledger.Node
+}
+
+func (m *memberState) list() []ledger.Node {
+	return m.view.Load().nodes
+}
+
+func (m *memberState) containsID(id ledger.NodeID) bool {
+	return slices.ContainsFunc(m.list(), func(node ledger.Node) bool { return node.ID == id })
+}
+
+func (m *memberState) hasOtherVoter(ownID ledger.NodeID) bool {
+	return slices.ContainsFunc(m.list(), func(node ledger.Node) bool { return node.ID != ownID && !node.IsLearner })
+}
+
+func (n *Node) storeRoster(roster rejoin.Roster) {
+	n.members.view.Store(&memberView{roster: roster, nodes: n.config.ListNodes(roster)})
+}
+
+// getPeers returns no address on a removed node, which dials nobody.
+func (n *Node) getPeers() transport.Peers {
+	view := n.members.view.Load()
+	peers := transport.Peers{Addresses: map[ledger.NodeID]string{}, IsRetired: view.roster.IsRetired}
+	if n.members.isRemoved.Load() {
+		return peers
+	}
+	for _, node := range view.nodes {
+		peers.Addresses[node.ID] = node.PeerAddress
+		if route, found := n.options.PeerRoutes[node.ID]; found {
+			peers.Addresses[node.ID] = route
+		}
+	}
+	return peers
+}
+
+// followRoster runs on the loop. The file only helps a later start that lacks
+// the data directory, so it is written in the background and may fail.
+func (n *Node) followRoster(roster rejoin.Roster) error {
+	if !roster.IsNewerThan(n.members.view.Load().roster) {
+		return nil
+	}
+	n.storeRoster(roster)
+	n.transport.SetPeers(n.getPeers())
+	n.members.saves.Go(func() {
+		n.members.saveMutex.Lock()
+		defer n.members.saveMutex.Unlock()
+		if err := n.config.SaveRoster(n.members.view.Load().roster); err != nil {
+			n.logger.Warn("cannot record the members beside config.toml", "error", err)
+		}
+	})
+	return nil
+}
+
+func (n *Node) getConfiguredAddresses(id ledger.NodeID) (peerAddress, clientAddress string) {
+	member, _ := n.config.GetMember(id)
+	return member.PeerAddress, member.ClientAddress
+}
+
+// handleRemoval receives a peer's statement that this node was removed.
+func (n *Node) handleRemoval() {
+	n.members.isRemoved.Store(true)
+	if current := n.instance.Load(); current != nil {
+		current.stopWithError(consensus.ErrRemoved)
+	}
+}
+
+// refuseAfterRemoval keeps the status endpoint up, and nothing else, until ctx ends.
+func (n *Node) refuseAfterRemoval(ctx context.Context) {
+	n.members.isRemoved.Store(true)
+	n.transport.SetPeers(n.getPeers())
+	n.setOutage("node %d was removed from the cluster; stop it, and delete its keys and its data directory", n.config.NodeID)
+	n.logger.Warn("not serving", "reason", *n.outage.Load())
+	if err := n.config.MarkRemoved(); err != nil {
+		n.logger.Warn("cannot record the removal beside config.toml", "error", err)
+	}
+	<-ctx.Done()
+}
+
+func (n *Node) listMemberStatuses() (statuses []cluster.MemberStatus) {
+	view := n.members.view.Load()
+	for _, node := range view.nodes {
+		if current := view.roster.Current; !n.members.isRemoved.Load() && (current == nil || !current.IsRetired(node.ID)) {
+			statuses = append(statuses, cluster.MemberStatus{
+				ID:            node.ID,
+				PeerAddress:   node.PeerAddress,
+				ClientAddress: node.ClientAddress,
+				IsLearner:     node.IsLearner,
+				Connected:     node.ID == n.config.NodeID || n.transport.IsConnected(node.ID),
+			})
+		}
+	}
+	return statuses
+}
+
+// ListMembers implements api.MemberBackend.
+func (n *Node) ListMembers(deadline time.Time) (api.MemberList, error) {
+	current, err := n.getInstance()
+	if err == nil {
+		err = current.waitUntilReadable(api.Consistency{}, deadline)
+	}
+	if err == nil {
+		err = current.waitForStatus(deadline)
+	}
+	if err != nil {
+		return api.MemberList{}, err
+	}
+	return n.describeMembers(current.getStatus()), nil
+}
+
+func (n *Node) describeMembers(status replica.Status) api.MemberList {
+	list := api.MemberList{
+		LedgerID: n.config.Genesis.LedgerID, Version: status.Membership.Version, HighestID: status.Membership.HighestID,
+		LeaderID: status.LeaderID, IsChanging: status.IsChanging || membership.HasRemainingSteps(status.Membership),
+	}
+	for _, node := range status.Membership.Nodes {
+		list.Members = append(list.Members, n.config.ResolveAddresses(node))
+	}
+	return list
+}
+
+// ChangeMembers implements api.MemberBackend.
+func (n *Node) ChangeMembers(change membership.Change, deadline time.Time) (api.MemberList, error) {
+	current, err := n.getInstance()
+	if err != nil {
+		return api.MemberList{}, err
+	}
+	var status replica.Status
+	completion := make(chan error, 1)
+	held := &replica.MemberChange{Change: change, Deadline: deadline, OnComplete: func(err error) {
+		if err == nil {
+			status = current.replica.GetStatus()
+		}
+		completion <- err
+	}}
+	if err := current.postRequest(func() error {
+		current.replica.ChangeMembers(held)
+		return nil
+	}); err != nil {
+		return api.MemberList{}, err
+	}
+	if err := <-completion; err != nil {
+		return api.MemberList{}, err
+	}
+	list := n.describeMembers(status)
+	// A node may learn of its own removal from a peer, without having applied it.
+	list.Members = slices.DeleteFunc(list.Members, func(node ledger.Node) bool {
+		return change.Kind == membership.RemoveMember && node.ID == change.Node.ID
+	})
+	return list, nil
+}
