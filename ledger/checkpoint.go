@@ -80,9 +80,9 @@ func parseHashField(name, text string) (Hash, error) {
 
 // Signer signs checkpoints as one member. It is safe for concurrent use.
 type Signer struct {
-	nodeID NodeID
-	origin string
-	key    note.Signer
+	nodeID    NodeID
+	origin    string
+	key       note.Signer
 	publicKey string
 }
 

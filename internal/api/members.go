@@ -10,7 +10,6 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"hubbard.example/ledgerkv/internal/cluster"
-	"hubbard.example/ledgerkv/internal/config"
 	"hubbard.example/ledgerkv/internal/membership"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -35,6 +34,7 @@ type MemberList struct {
 type MemberBackend interface {
 	// ListMembers is linearizable.
 	ListMembers(deadline time.Time) (MemberList, error)
+	ValidateAddresses(node ledger.Node) error
 	// ChangeMembers may also fail with membership.ErrRefused.
 	ChangeMembers(change membership.Change, deadline time.Time) (MemberList, error)
 }
@@ -82,12 +82,11 @@ func (s *Server) handleAddMember(e *exchange) *apiError {
 	if failure != nil {
 		return failure
 	}
-	if err := config.ValidateMember(config.Member{ID: id, PeerAddress: body.PeerAddress, ClientAddress: body.ClientAddress}); err != nil {
+	node := ledger.Node{Member: ledger.Member{ID: id, PublicKey: body.PublicKey}, ReplacedID: body.ReplacedID, PeerAddress: body.PeerAddress, ClientAddress: body.ClientAddress}
+	if err := s.members.ValidateAddresses(node); err != nil {
 		return newError(codeInvalidRequest, "%v", err)
 	}
-	return s.changeMembers(e, membership.AddMember, ledger.Node{
-		Member: ledger.Member{ID: id, PublicKey: body.PublicKey}, ReplacedID: body.ReplacedID, PeerAddress: body.PeerAddress, ClientAddress: body.ClientAddress,
-	})
+	return s.changeMembers(e, membership.AddMember, node)
 }
 
 func (s *Server) handleRemoveMember(e *exchange) *apiError {

@@ -22,7 +22,7 @@ import (
 type Server struct {
 	backend      Backend
 	ledger       LedgerBackend
-	members MemberBackend
+	members      MemberBackend
 	registry     *prometheus.Registry
 	logger       *slog.Logger
 	loopbackOnly bool
@@ -53,7 +53,7 @@ func newServerWithLimits(options Options, limits serverLimits) *Server {
 	s := &Server{
 		backend:      options.Backend,
 		ledger:       options.Ledger,
-		members: options.Members,
+		members:      options.Members,
 		registry:     options.Registry,
 		logger:       options.Logger,
 		loopbackOnly: options.LoopbackOnly,

@@ -20,7 +20,7 @@ const memberPollInterval = 200 * time.Millisecond
 
 func newMemberCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "member",
+		Use:   "member COMMAND",
 		Short: "List, add, remove and replace nodes, and move leadership",
 		Long: `Change the nodes of a running cluster. The other nodes need no restart and no
 new configuration, and trust.json stays valid. A change that would lose the

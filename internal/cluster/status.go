@@ -23,7 +23,7 @@ type MemberStatus struct {
 	ID            ledger.NodeID `json:"id"`
 	PeerAddress   string        `json:"peer_address"`
 	ClientAddress string        `json:"client_address"`
-	IsLearner bool `json:"learner"`
+	IsLearner     bool          `json:"learner"`
 	Connected     bool          `json:"connected"`
 }
 

@@ -36,7 +36,7 @@ type Config struct {
 	// members when the node was created; ListNodes gives the current ones.
 	Members []Member
 	// Roster and IsRemoved are what the node had learned when it last ran.
-	Roster rejoin.Roster
+	Roster    rejoin.Roster
 	IsRemoved bool
 	// Insecure selects plain HTTP without authentication on both ports.
 	Insecure            bool

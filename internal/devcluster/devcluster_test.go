@@ -205,7 +205,7 @@ func TestClusterOutsideLoopbackIsRefused(t *testing.T) {
 	directory := t.TempDir()
 	members := []config.Member{{ID: 1, PeerAddress: "192.0.2.1:7501", ClientAddress: "127.0.0.1:7401"}}
 	require.NoError(t, config.WriteCluster(directory, config.ClusterOptions{Name: "remote", Members: members, Insecure: true}))
-	_, err := loadMembers(Options{Directory: directory}, []ledger.NodeID{1})
+	_, err := loadMembers(Options{Directory: directory})
 	require.ErrorContains(t, err, "192.0.2.1:7501 is not on loopback")
 }
 

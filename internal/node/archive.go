@@ -68,7 +68,7 @@ func (s *archiveService) describeReplica(current *instance) archive.Replica {
 		GetChain:             func() []ledger.Handover { return current.getStatus().Chain },
 		ListLiveMembers: func() (ids []ledger.NodeID) {
 			for _, member := range s.node.GetStatus().Members {
-				if member.Connected {
+				if member.Connected && !member.IsLearner {
 					ids = append(ids, member.ID)
 				}
 			}

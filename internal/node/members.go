@@ -9,6 +9,7 @@ import (
 
 	"hubbard.example/ledgerkv/internal/api"
 	"hubbard.example/ledgerkv/internal/cluster"
+	"hubbard.example/ledgerkv/internal/config"
 	"hubbard.example/ledgerkv/internal/consensus"
 	"hubbard.example/ledgerkv/internal/membership"
 	"hubbard.example/ledgerkv/internal/rejoin"
@@ -146,6 +147,11 @@ func (n *Node) describeMembers(status replica.Status) api.MemberList {
 		list.Members = append(list.Members, n.config.ResolveAddresses(node))
 	}
 	return list
+}
+
+// ValidateAddresses implements api.MemberBackend.
+func (n *Node) ValidateAddresses(node ledger.Node) error {
+	return config.ValidateMember(config.Member{ID: node.ID, PeerAddress: node.PeerAddress, ClientAddress: node.ClientAddress})
 }
 
 // ChangeMembers implements api.MemberBackend.

@@ -53,7 +53,7 @@ type Node struct {
 	repairs    *repairState
 	ledger     *ledgerService
 	security   security
-	members memberState
+	members    memberState
 	archive    *archiveService
 
 	// instance is nil while no replica is open; outage then says why.
@@ -86,22 +86,22 @@ func Run(ctx context.Context, options Options) (err error) {
 		return err
 	}
 	n.transport = transport.Start(transport.Options{
-		NodeID:        n.config.NodeID,
-		LedgerID:      n.config.Genesis.LedgerID,
-		Listener:      peerListener,
-		Identity:      n.security.identity,
-		Peers: n.getPeers(),
+		NodeID:    n.config.NodeID,
+		LedgerID:  n.config.Genesis.LedgerID,
+		Listener:  peerListener,
+		Identity:  n.security.identity,
+		Peers:     n.getPeers(),
 		OnRemoved: n.handleRemoval,
-		Handler:       peerHandler{n},
-		Routes:        n.addPrincipalsRoute(n.repairs),
-		Logger:        n.logger,
+		Handler:   peerHandler{n},
+		Routes:    n.addPrincipalsRoute(n.repairs),
+		Logger:    n.logger,
 	})
 	defer func() { err = errors.Join(err, n.transport.Close()) }()
 
 	server := api.NewServer(api.Options{
 		Backend:      n,
 		Ledger:       n.ledger,
-		Members: n,
+		Members:      n,
 		Registry:     n.newMetricsRegistry(),
 		Logger:       n.logger,
 		Principals:   n.security.principals,

@@ -27,7 +27,8 @@ type MemberChange struct {
 	ticket   uint64
 	resendAt time.Time
 	// firstLeaderID is the leader that the request was first sent to.
-	firstLeaderID ledger.NodeID
+	firstLeaderID       ledger.NodeID
+	isConfirmingRefusal bool
 }
 
 // ChangeMembers takes ownership of change, and completes it by its deadline.
@@ -53,8 +54,7 @@ func (r *Replica) advanceHeldChanges() {
 	r.completeChanges(cluster.ErrTimeout, func(change *MemberChange) bool { return !r.now.Before(change.Deadline) })
 	r.completeChanges(errNoLeader, func(*MemberChange) bool { return r.hasLostQuorum() })
 	r.wakeBy(r.now.Add(changeResendInterval))
-	// The leader's own refusal changes heldChanges.
-	for _, change := range slices.Clone(r.heldChanges) {
+	for _, change := range r.heldChanges {
 		if r.observed.LeaderID != 0 && !r.now.Before(change.resendAt) {
 			r.sendChange(change)
 		}
@@ -90,11 +90,20 @@ func (r *Replica) removesThisNode(change *MemberChange) bool {
 	return change.Kind == membership.RemoveMember && change.Node.ID == r.nodeID
 }
 
-// handleRefusal ignores a former leader: a later one may have the request too.
+// handleRefusal passes a refusal on once a read has confirmed its leader. A
+// deposed leader may refuse from outdated members, and its successor may have the request too.
 func (r *Replica) handleRefusal(refusal membership.Refusal) {
-	r.completeChanges(fmt.Errorf("%w: %s", membership.ErrRefused, refusal.Reason), func(change *MemberChange) bool {
-		return change.ticket == refusal.Ticket && refusal.Term == r.observed.Term
-	})
+	index := slices.IndexFunc(r.heldChanges, func(change *MemberChange) bool { return change.ticket == refusal.Ticket })
+	if index < 0 || r.heldChanges[index].isConfirmingRefusal {
+		return
+	}
+	refused := r.heldChanges[index]
+	refused.isConfirmingRefusal = true
+	r.Read(&Read{Deadline: refused.Deadline, OnComplete: func(err error) {
+		if refused.isConfirmingRefusal = false; err == nil && refusal.Term == r.observed.Term {
+			r.completeChanges(fmt.Errorf("%w: %s", membership.ErrRefused, refusal.Reason), func(change *MemberChange) bool { return change == refused })
+		}
+	}})
 }
 
 func (r *Replica) completeChanges(err error, isSelected func(*MemberChange) bool) {

@@ -200,8 +200,10 @@ type Status struct {
 	Checkpoint     ledger.Checkpoint
 	CheckpointNote []byte
 	// Membership is the applied one. IsChanging is set until the last change is settled.
-	Membership   *ledger.Membership
-	IsChanging   bool
+	Membership *ledger.Membership
+	IsChanging bool
+	// Chain holds the handovers, which lead from trust.json to the signers of Checkpoint.
+	Chain        []ledger.Handover
 	HeldRequests int
 	WALBytes     int64
 	// Detail is empty if the replica can serve, and otherwise says why not.
@@ -219,7 +221,7 @@ func (r *Replica) GetStatus() Status {
 		Checkpoint:     r.checkpoint,
 		CheckpointNote: r.applied.CheckpointNote,
 		Membership:     r.verifier.GetMembership(),
-		Chain: r.applied.Chain,
+		Chain:          r.applied.Chain,
 		IsChanging:     r.applied.PendingMembership != nil || !r.isMembershipSettled(),
 		HeldRequests:   r.forwarder.GetHeldCount(),
 		WALBytes:       r.log.GetSizeBytes(),

@@ -96,8 +96,8 @@ func listenOnLoopback(t testing.TB) net.Listener {
 func newPairOptions(t testing.TB) (first, second Options) {
 	first = Options{NodeID: 1, LedgerID: testLedgerID, Listener: listenOnLoopback(t)}
 	second = Options{NodeID: 2, LedgerID: testLedgerID, Listener: listenOnLoopback(t)}
-	first.PeerAddresses = map[ledger.NodeID]string{1: first.Listener.Addr().String(), 2: second.Listener.Addr().String()}
-	second.PeerAddresses = map[ledger.NodeID]string{1: first.Listener.Addr().String()}
+	first.Peers.Addresses = map[ledger.NodeID]string{1: first.Listener.Addr().String(), 2: second.Listener.Addr().String()}
+	second.Peers.Addresses = map[ledger.NodeID]string{1: first.Listener.Addr().String()}
 	return first, second
 }
 
@@ -125,8 +125,8 @@ func startPair(t testing.TB, firstOptions, secondOptions Options) (first, second
 // startProxiedPair routes the connections that first dials through the proxy.
 func startProxiedPair(t testing.TB) (first, second *testNode, proxy *testProxy) {
 	firstOptions, secondOptions := newPairOptions(t)
-	proxy = startProxy(t, firstOptions.PeerAddresses[2])
-	firstOptions.PeerAddresses[2] = proxy.listener.Addr().String()
+	proxy = startProxy(t, firstOptions.Peers.Addresses[2])
+	firstOptions.Peers.Addresses[2] = proxy.listener.Addr().String()
 	first, second = startPair(t, firstOptions, secondOptions)
 	waitUntilConnectCount(t, 2, first, second)
 	return first, second, proxy

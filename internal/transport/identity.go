@@ -25,6 +25,9 @@ const (
 	instanceHeader = "Ledger-Instance"
 )
 
+// removedHeader marks the refusal of a retired node.
+const removedHeader = "Ledger-Removed"
+
 const (
 	refusalStatus   = http.StatusMisdirectedRequest
 	maxRefusalBytes = 1024
@@ -46,41 +49,51 @@ func (t *Transport) setIdentityHeaders(header http.Header, receiverID ledger.Nod
 	header.Set(instanceHeader, t.instanceID)
 }
 
-// identifySender checks a request's identity headers. It returns the peer that
-// the request names as its sender, if there is one, also with an error.
-func (t *Transport) identifySender(header http.Header) (*peerState, error) {
-	var peer *peerState
-	if senderID, err := strconv.ParseUint(header.Get(senderHeader), 10, 64); err == nil {
-		peer = t.peers[ledger.NodeID(senderID)]
-	}
+// identifySender checks a request's identity headers. It returns the node that
+// the request names as its sender, or 0, also with an error.
+func (t *Transport) identifySender(header http.Header) (ledger.NodeID, error) {
+	parsed, err := strconv.ParseUint(header.Get(senderHeader), 10, 64)
+	senderID := ledger.NodeID(parsed)
 	nodeID := t.options.NodeID
 	switch {
 	case header.Get(protocolHeader) == "":
-		return peer, fmt.Errorf("request has no %s header: this is the peer port of node %d, and clients use the client port",
+		return senderID, fmt.Errorf("request has no %s header: this is the peer port of node %d, and clients use the client port",
 			protocolHeader, nodeID)
 	case header.Get(protocolHeader) != protocolVersion:
-		return peer, fmt.Errorf("request has peer protocol version %.16q, but node %d supports version %q",
+		return senderID, fmt.Errorf("request has peer protocol version %.16q, but node %d supports version %q",
 			header.Get(protocolHeader), nodeID, protocolVersion)
 	case header.Get(ledgerHeader) != t.options.LedgerID:
-		return peer, fmt.Errorf("request is for ledger %.128q, but node %d belongs to ledger %q",
+		return senderID, fmt.Errorf("request is for ledger %.128q, but node %d belongs to ledger %q",
 			header.Get(ledgerHeader), nodeID, t.options.LedgerID)
 	case header.Get(receiverHeader) != formatNodeID(nodeID):
-		return peer, fmt.Errorf("request is for node %.20q, but this address belongs to node %d",
+		return senderID, fmt.Errorf("request is for node %.20q, but this address belongs to node %d",
 			header.Get(receiverHeader), nodeID)
-	case peer == nil:
-		return nil, fmt.Errorf("request is from node %.20q, which is not a peer of node %d",
+	case err != nil || senderID == 0 || senderID == nodeID:
+		return 0, fmt.Errorf("request is from node %.20q, which is not a peer of node %d",
 			header.Get(senderHeader), nodeID)
+	}
+	return senderID, nil
+}
+
+// admitSender lets a stranger open streams only, and a retired node nothing.
+func (t *Transport) admitSender(id ledger.NodeID, path string) (*peerState, error) {
+	peer := t.admitPeer(id)
+	switch {
+	case t.isRetired(id):
+		return nil, fmt.Errorf("request is from node %d, and %w", id, errRemoved)
+	case peer == nil || peer.address == "" && path != getStreamPath(ControlLane) && path != getStreamPath(DataLane):
+		return nil, fmt.Errorf("request is from node %d, which is not a peer of node %d", id, t.options.NodeID)
 	}
 	return peer, nil
 }
 
 // checkSenderCertificate binds the sender that the headers name to the connection's certificate.
-func (t *Transport) checkSenderCertificate(request *http.Request, sender *peerState) error {
+func (t *Transport) checkSenderCertificate(request *http.Request, senderID ledger.NodeID) error {
 	if t.options.Identity == nil {
 		return nil
 	}
-	if err := t.options.Identity.CheckNodeName(request.TLS.PeerCertificates[0], sender.id); err != nil {
-		return fmt.Errorf("request is from node %d, but its %w", sender.id, err)
+	if err := t.options.Identity.CheckNodeName(request.TLS.PeerCertificates[0], senderID); err != nil {
+		return fmt.Errorf("request is from node %d, but its %w", senderID, err)
 	}
 	return nil
 }
@@ -95,6 +108,9 @@ func (t *Transport) refuseRequest(writer http.ResponseWriter, request *http.Requ
 	limiter.Do(func() {
 		t.options.Logger.Error("refused a peer request", "remote_address", request.RemoteAddr, "error", cause)
 	})
+	if errors.Is(cause, errRemoved) {
+		writer.Header().Set(removedHeader, "true")
+	}
 	writer.Header().Set("Connection", "close")
 	http.Error(writer, cause.Error(), refusalStatus)
 }
@@ -108,6 +124,9 @@ func checkResponseIdentity(response *http.Response) error {
 	}
 	if response.StatusCode != refusalStatus {
 		return nil
+	}
+	if response.Header.Get(removedHeader) != "" {
+		return fmt.Errorf("%w: %w", ErrIdentityMismatch, errRemoved)
 	}
 	// A truncated reason is still the best available description.
 	reason, _ := io.ReadAll(io.LimitReader(response.Body, maxRefusalBytes))

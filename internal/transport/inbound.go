@@ -62,7 +62,7 @@ func (r *receiver) serveStream(writer http.ResponseWriter, request *http.Request
 	}
 	var acknowledger sync.WaitGroup
 	defer acknowledger.Wait()
-	ctx, cancel := context.WithCancel(r.transport.ctx)
+	ctx, cancel := context.WithCancel(r.peer.ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { getSocket(connection).Close() })
 

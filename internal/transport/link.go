@@ -102,7 +102,7 @@ func (l *link) handlePeerConnected(peerInstanceID string) {
 	notify(l.peerConnected)
 }
 
-// maintainStream dials, supervises and redials until the Transport closes.
+// maintainStream dials, supervises and redials until the peer leaves or the Transport closes.
 func (l *link) maintainStream() {
 	interval := minRedialInterval
 	for !l.stopped.Load() {
@@ -121,7 +121,7 @@ func (l *link) maintainStream() {
 		select {
 		case <-time.After(interval - time.Since(dialTime)):
 		case <-l.peerConnected:
-		case <-l.transport.ctx.Done():
+		case <-l.peer.ctx.Done():
 		}
 		interval = min(2*interval, maxRedialInterval)
 	}
@@ -129,7 +129,7 @@ func (l *link) maintainStream() {
 
 // dialPeer returns context.Canceled if handlePeerConnected interrupts it.
 func (l *link) dialPeer() (upgradedConnection, error) {
-	ctx, cancel := context.WithCancel(l.transport.ctx)
+	ctx, cancel := context.WithCancel(l.peer.ctx)
 	defer cancel()
 	l.cancelDial.Store(&cancel)
 	return l.transport.dialUpgraded(ctx, l.peer, getStreamPath(l.lane))
@@ -137,13 +137,13 @@ func (l *link) dialPeer() (upgradedConnection, error) {
 
 // activateStream makes connection the lane's stream at both ends.
 func (l *link) activateStream(connection upgradedConnection) (*outboundStream, error) {
-	stop := context.AfterFunc(l.transport.ctx, func() { connection.Close() })
+	stop := context.AfterFunc(l.peer.ctx, func() { connection.Close() })
 	defer stop()
 	if err := requestActivation(connection); err != nil {
 		connection.Close()
 		return nil, fmt.Errorf("activate stream: %w", err)
 	}
-	stream := l.transport.startOutboundStream(connection, l.lane)
+	stream := l.transport.startOutboundStream(l.peer.ctx, connection, l.lane)
 	l.stream.Store(stream)
 	l.logger.Debug("opened a stream to a peer")
 	if l.lane == DataLane {
@@ -199,6 +199,8 @@ func (l *link) resolveStall(stream *outboundStream) (*outboundStream, error) {
 func (l *link) logDialFailure(err error) {
 	switch {
 	case l.stopped.Load() || errors.Is(err, context.Canceled):
+	case errors.Is(err, errRemoved) && l.transport.options.OnRemoved != nil:
+		l.transport.options.OnRemoved()
 	case errors.Is(err, ErrIdentityMismatch):
 		l.mismatchLog.Do(func() { l.logger.Error("a peer refused this node", "error", err) })
 	default:

@@ -95,7 +95,7 @@ func TestIdleStreamIsNotTested(t *testing.T) {
 	first, second, proxy := startProxiedPair(t)
 	require.True(t, first.Send(2, DataLane, []byte("last")))
 	second.receiveMessage(t)
-	stream := first.peers[2].links[DataLane].stream.Load()
+	stream := first.getPeer(2).links[DataLane].stream.Load()
 	waitUntil(t, "the message is acknowledged", func() bool { return stream.acknowledgedBytes.Load() == frameHeaderBytes+4 })
 	expected := proxy.connectionCount.Load()
 	time.Sleep(2 * stallTimeout)
@@ -120,7 +120,7 @@ func TestRestartedPeerIsRedialedWithoutTraffic(t *testing.T) {
 
 func TestAbandonedHandshakeKeepsCurrentStream(t *testing.T) {
 	first, second := startDirectPair(t)
-	connection, err := first.dialUpgraded(t.Context(), first.peers[2], getStreamPath(ControlLane))
+	connection, err := first.dialUpgraded(t.Context(), first.getPeer(2), getStreamPath(ControlLane))
 	require.NoError(t, err)
 	connection.Close()
 	require.True(t, first.Send(2, ControlLane, []byte("heartbeat")))

@@ -42,7 +42,7 @@ type outboundStream struct {
 }
 
 // startOutboundStream takes ownership of an activated connection.
-func (t *Transport) startOutboundStream(connection upgradedConnection, lane Lane) *outboundStream {
+func (t *Transport) startOutboundStream(ctx context.Context, connection upgradedConnection, lane Lane) *outboundStream {
 	s := &outboundStream{
 		connection:     connection.Conn,
 		peerInstanceID: connection.peerInstanceID,
@@ -51,7 +51,7 @@ func (t *Transport) startOutboundStream(connection upgradedConnection, lane Lane
 		writeStarted:   make(chan struct{}, 1),
 		acknowledged:   make(chan struct{}, 1),
 	}
-	s.ctx, s.cancel = context.WithCancelCause(t.ctx)
+	s.ctx, s.cancel = context.WithCancelCause(ctx)
 	if lane == ControlLane {
 		// The end of this stream starts an election.
 		context.AfterFunc(s.ctx, host.CloseFirstAtExit(getSocket(s.connection)))

@@ -15,7 +15,7 @@ import (
 const maxStrangerCount = 64
 
 // errRemoved is a peer's refusal of a node that it knows to be retired.
-var errRemoved = errors.New("this node was removed from the cluster")
+var errRemoved = errors.New("that node was removed from the cluster")
 
 // Peers says whom a Transport dials and whom it refuses.
 //

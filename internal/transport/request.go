@@ -19,8 +19,8 @@ const inactivityTimeout = 30 * time.Second
 // may have a query; header may be nil. The caller checks the status and closes
 // the body. A refusal by the identity check is ErrIdentityMismatch.
 func (t *Transport) Get(ctx context.Context, peer ledger.NodeID, path string, header http.Header) (*http.Response, error) {
-	state := t.peers[peer]
-	if state == nil {
+	state := t.getPeer(peer)
+	if state == nil || state.address == "" {
 		return nil, fmt.Errorf("get %q: node %d is not a peer of node %d", path, peer, t.options.NodeID)
 	}
 	response, err := t.sendRequest(ctx, state, path, header)

@@ -19,6 +19,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -93,10 +94,11 @@ type Options struct {
 	Listener net.Listener
 	// Identity gives both directions mutual TLS. It is nil in an insecure cluster.
 	Identity *pki.Identity
-	// PeerAddresses holds the address to dial for each peer. An entry for
-	// NodeID is ignored.
-	PeerAddresses map[ledger.NodeID]string
-	Handler       Handler
+	// Peers applies until SetPeers.
+	Peers Peers
+	// OnRemoved, unless nil, is called whenever a peer refuses this node as retired.
+	OnRemoved func()
+	Handler   Handler
 	// Routes serves the peers' Get requests, after the identity check. It may be nil.
 	Routes http.Handler
 	// Logger defaults to slog.Default.
@@ -109,8 +111,9 @@ type Transport struct {
 	options Options
 	// instanceID is random per Start. It tells peers that this node restarted.
 	instanceID string
-	peers      map[ledger.NodeID]*peerState
-	server     *http.Server
+	// peers is replaced while closeMutex is held.
+	peers  atomic.Pointer[peerTable]
+	server *http.Server
 
 	unknownPeerLog rate.Sometimes
 
@@ -119,15 +122,6 @@ type Transport struct {
 	cancel     context.CancelFunc
 	closeMutex sync.Mutex
 	goroutines sync.WaitGroup
-}
-
-type peerState struct {
-	id         ledger.NodeID
-	address    string
-	client     *http.Transport
-	links      [laneCount]*link
-	receivers  [laneCount]*receiver
-	refusalLog rate.Sometimes
 }
 
 // Start serves options.Listener and dials every peer in the background.
@@ -141,7 +135,6 @@ func Start(options Options) *Transport {
 	t := &Transport{
 		options:        options,
 		instanceID:     rand.Text(),
-		peers:          make(map[ledger.NodeID]*peerState),
 		unknownPeerLog: rate.Sometimes{Interval: logInterval},
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
@@ -154,24 +147,8 @@ func Start(options Options) *Transport {
 		ConnContext:    addConnectionToContext,
 		BaseContext:    func(net.Listener) context.Context { return t.ctx },
 	}
-	for id, address := range options.PeerAddresses {
-		if id == options.NodeID {
-			continue
-		}
-		peer := &peerState{id: id, address: address, refusalLog: rate.Sometimes{Interval: logInterval}}
-		peer.client = t.newHTTPClient(peer)
-		for lane := range laneCount {
-			peer.links[lane] = newLink(t, peer, lane)
-			peer.receivers[lane] = newReceiver(t, peer, lane)
-		}
-		t.peers[id] = peer
-	}
-
-	for _, peer := range t.peers {
-		for _, link := range peer.links {
-			t.goroutines.Go(link.maintainStream)
-		}
-	}
+	t.peers.Store(&peerTable{})
+	t.SetPeers(options.Peers)
 	listener := &peerListener{Listener: options.Listener}
 	if options.Identity != nil {
 		listener.tlsConfig = options.Identity.NewPeerPortConfig()
@@ -189,14 +166,14 @@ func Start(options Options) *Transport {
 // false if it dropped message because the lane has no stream, its queue is
 // full, or message exceeds the lane's limit.
 func (t *Transport) Send(peer ledger.NodeID, lane Lane, message []byte) bool {
-	state := t.peers[peer]
+	state := t.getPeer(peer)
 	return state != nil && state.links[lane].sendMessage(message)
 }
 
 // IsConnected reports whether both lanes have a stream to peer. A paused peer
 // counts as connected for up to maxStallDuration.
 func (t *Transport) IsConnected(peer ledger.NodeID) bool {
-	state := t.peers[peer]
+	state := t.getPeer(peer)
 	return state != nil && state.links[ControlLane].isConnected() && state.links[DataLane].isConnected()
 }
 
@@ -207,7 +184,7 @@ func (t *Transport) Close() error {
 	ctx, cancel := context.WithTimeout(t.ctx, flushTimeout)
 	defer cancel()
 	var flushes sync.WaitGroup
-	for _, peer := range t.peers {
+	for _, peer := range t.peers.Load().states {
 		for _, link := range peer.links {
 			flushes.Go(func() { link.flushAndStop(ctx) })
 		}
@@ -218,7 +195,7 @@ func (t *Transport) Close() error {
 	t.cancel()
 	t.closeMutex.Unlock()
 	err := t.server.Close()
-	for _, peer := range t.peers {
+	for _, peer := range t.peers.Load().states {
 		peer.client.CloseIdleConnections()
 	}
 	t.goroutines.Wait()
@@ -247,12 +224,16 @@ func (t *Transport) serveRequest(writer http.ResponseWriter, request *http.Reque
 	defer t.goroutines.Done()
 
 	writer.Header().Set(instanceHeader, t.instanceID)
-	peer, err := t.identifySender(request.Header)
+	senderID, err := t.identifySender(request.Header)
 	if err == nil {
-		err = t.checkSenderCertificate(request, peer)
+		err = t.checkSenderCertificate(request, senderID)
+	}
+	var peer *peerState
+	if err == nil {
+		peer, err = t.admitSender(senderID, request.URL.Path)
 	}
 	if err != nil {
-		t.refuseRequest(writer, request, peer, err)
+		t.refuseRequest(writer, request, t.getPeer(senderID), err)
 		return
 	}
 	markIdentified(request.Context())

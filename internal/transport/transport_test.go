@@ -112,7 +112,6 @@ func TestIdentityMismatchIsRefusedAndLoggedOnBothSides(t *testing.T) {
 	for expected, modify := range map[string]func(*Options){
 		"belongs to ledger":              func(options *Options) { options.LedgerID = "ledger-b" },
 		"this address belongs to node 3": func(options *Options) { options.NodeID = 3 },
-		"which is not a peer of node 2":  func(options *Options) { options.PeerAddresses = nil },
 	} {
 		t.Run(expected, func(t *testing.T) {
 			firstOptions, secondOptions := newPairOptions(t)
@@ -146,10 +145,10 @@ func TestPeerPortRefusesOtherRequests(t *testing.T) {
 		{"Upgrade", "websocket", http.StatusUpgradeRequired, upgradeProtocol},
 		{"Padding", strings.Repeat("x", 2*maxHeaderBytes), http.StatusRequestHeaderFieldsTooLarge, "Too Large"},
 	} {
-		request, err := first.newRequest(t.Context(), first.peers[2], getStreamPath(ControlLane), nil)
+		request, err := first.newRequest(t.Context(), first.getPeer(2), getStreamPath(ControlLane), nil)
 		require.NoError(t, err)
 		request.Header.Set(testCase.header, testCase.value)
-		response, err := first.peers[2].client.RoundTrip(request)
+		response, err := first.getPeer(2).client.RoundTrip(request)
 		require.NoError(t, err)
 		body, err := io.ReadAll(response.Body)
 		response.Body.Close()
@@ -164,7 +163,7 @@ func TestAddressOfAnotherServerIsReported(t *testing.T) {
 	server := httptest.NewServer(http.NotFoundHandler())
 	t.Cleanup(server.Close)
 	options, _ := newPairOptions(t)
-	options.PeerAddresses[2] = server.Listener.Addr().String()
+	options.Peers.Addresses[2] = server.Listener.Addr().String()
 	_, err := startNode(t, options).Get(t.Context(), 2, "/chunks", nil)
 	require.ErrorContains(t, err, "not a ledgerkv peer port")
 }
