@@ -216,7 +216,7 @@ func TestInvalidAdditionLeavesNoDirectory(t *testing.T) {
 		`{"peer_address": "127.0.0.1:2", "client_address": "/"}`:                                http.StatusBadRequest,
 		`{"peer_address": "127.0.0.1:2", "client_address": "127.0.0.1:1", "public_key": "key"}`: http.StatusConflict,
 	} {
-		require.Equal(t, expectedStatus, sendRequest(c.ctx, t, c.Nodes[0], http.MethodPut, "/v1/members/2", body).status, body)
+		require.Equal(t, expectedStatus, sendRequest(c.ctx, t, c.Nodes[0], http.MethodPut, "/v1/members/2", body).statusCode, body)
 	}
 	require.Equal(t, ledger.GenesisID.Version, c.requireVoters().Version)
 }

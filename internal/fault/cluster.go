@@ -13,6 +13,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 
 	"golang.org/x/sync/errgroup"
@@ -48,7 +49,7 @@ type Options struct {
 
 // Cluster is a set of local nodes. Its methods are safe for concurrent use.
 type Cluster struct {
-	// Nodes is in ID order: Nodes[0] has ID 1.
+	// Nodes is in ID order.
 	Nodes []*Node
 	// Network is nil unless Options.UseProxies is set.
 	Network *Network
@@ -59,6 +60,8 @@ type Cluster struct {
 	// Archive is nil unless Options.Archive has a Location.
 	Archive *Archive
 
+	options          Options
+	highestID        ledger.NodeID
 	ports            portAllocator
 	runtimeDirectory string
 }
@@ -72,7 +75,7 @@ func StartCluster(ctx context.Context, options Options) (*Cluster, error) {
 	if entries, _ := os.ReadDir(options.Directory); len(entries) > 0 {
 		return nil, fmt.Errorf("start cluster: directory %q is not empty", options.Directory)
 	}
-	cluster := &Cluster{}
+	cluster := &Cluster{options: options}
 	if err := cluster.start(ctx, options); err != nil {
 		return nil, errors.Join(fmt.Errorf("start cluster: %w", err), cluster.Close())
 	}
@@ -151,7 +154,7 @@ func (c *Cluster) addNode(id ledger.NodeID, configDirectory string, options Opti
 		"serve", "--config", filepath.Join(configDirectory, name, "config.toml"),
 		"--data-dir", node.DataDirectory, "--runtime-dir", node.runtimeDirectory,
 	}
-	c.Nodes = append(c.Nodes, node)
+	c.Nodes, c.highestID = append(c.Nodes, node), id
 	return errors.Join(peerErr, clientErr, os.MkdirAll(options.Directory, 0o750), os.Mkdir(node.runtimeDirectory, 0o700))
 }
 
@@ -184,9 +187,9 @@ func (c *Cluster) writeConfiguration(ctx context.Context, configDirectory string
 	return nil
 }
 
-// GetNode returns the node with id, which is from 1 to the node count.
+// GetNode returns the node with id, which must be in Nodes.
 func (c *Cluster) GetNode(id ledger.NodeID) *Node {
-	return c.Nodes[id-1]
+	return c.Nodes[slices.IndexFunc(c.Nodes, func(node *Node) bool { return node.ID == id })]
 }
 
 // GetEndpoints returns each node's client URL, in ID order.

@@ -50,8 +50,8 @@ func newSecuredPairOptions(t *testing.T, authority *pki.Authority) (first, secon
 
 func TestTLSCarriesMessagesRequestsAndDisconnects(t *testing.T) {
 	firstOptions, secondOptions := newSecuredPairOptions(t, newAuthority(t))
-	proxy := startProxy(t, firstOptions.PeerAddresses[2])
-	firstOptions.PeerAddresses[2] = proxy.listener.Addr().String()
+	proxy := startProxy(t, firstOptions.Peers.Addresses[2])
+	firstOptions.Peers.Addresses[2] = proxy.listener.Addr().String()
 	first, second := startPair(t, firstOptions, secondOptions)
 	sizes := []int{4, 100, 16 << 10, 5 << 20, 4}
 	for number, sizeBytes := range sizes {

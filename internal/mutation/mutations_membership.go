@@ -1,0 +1,45 @@
+package main
+
+import "hubbard.example/ledgerkv/internal/overlay"
+
+func init() {
+	const elected = "expected no leader"
+	newQuorumMutation := func(name string, edit overlay.Replacement) mutation {
+		return mutation{name: name, edits: []overlay.Replacement{edit}, packagePath: "./internal/rejoin", test: "TestPollQuorumFollowsRoster", expectedFailure: "completion of the poll"}
+	}
+	newTrustMutation := func(name, oldText, newText string) mutation {
+		return mutation{
+			name: name, edits: []overlay.Replacement{{Path: "ledger/verifier.go", Old: oldText, New: newText}},
+			packagePath: "./audit", test: "TestVerifyRejectsForgedMembership", expectedFailure: "An error is expected but got nil",
+		}
+	}
+	registerMutations(
+		newSimulationMutation("membership/poll-ignores-roster", "TestOutdatedMemberListElectsNoLeader", elected,
+			replaceText("rejoin/poll.go", "if p.metadata.Roster.Current == nil {\n\t\treturn []electorate", "if p.nodeID <= 3 {\n\t\treturn []electorate")),
+		newSimulationMutation("membership/roster-follows-apply-only", "TestUnappliedHandoverIsReportedToAPoll", elected,
+			replaceText("consensus/outbound.go", "n.addRosterToWrite(write)", "")),
+		newSimulationMutation("membership/handover-is-a-normal-entry", "TestNodeWithUnappliedHandoversDoesNotCampaign", elected,
+			replaceText("replica/replica.go", "r.proposeHandover,", "r.consensus.Propose,"),
+			replaceText("replica/membership.go", "if isHandover != (", "if false && isHandover != (")),
+		newSimulationMutation("membership/roster-never-settles", "TestLastVoterRebootsWithoutTheRemovedNode", "the last voter leads",
+			replaceText("replica/membership.go", "case r.isMembershipSettled():", "case false:")),
+		newSimulationMutation("membership/rejoined-learner-becomes-voter", "TestLearnerWithANewIncarnationStaysALearner", "two of three voters did not commit",
+			replaceText("consensus/rejoin.go", "getAddition(peer)", "getAddition(ledger.Node{Member: peer.Member})")),
+		newSimulationMutation("membership/sole-voter-read-index", "TestLearnerReadsNothingStaleFromARestartedSoleVoter", "P4",
+			replaceText("consensus/inbound.go", "n.state.CommitIndex < n.leadership.firstIndex", "false")),
+		newSimulationMutation("membership/majority-unchecked", "TestRemovalThatLosesTheMajorityIsRefused", "the removal was not refused",
+			replaceText("membership/change.go", "len(voters)-len(unavailable) < majority", "false")),
+		newSimulationMutation("membership/refusal-forgotten", "TestRemovalThatLosesTheMajorityIsRefused", "a refused request was executed",
+			replaceText("replica/member_changes.go", "}); index >= 0 {", "}); index >= maxRememberedRefusals {")),
+		newSimulationMutation("membership/refusal-unconfirmed", "TestDeposedLeaderRefusesNothing", "a deposed leader answered",
+			replaceText("replica/member_requests.go", "err == nil && refusal.Term", "refusal.Term")),
+
+		newQuorumMutation("membership/previous-voters-need-no-quorum",
+			replaceText("rejoin/roster.go", "if membership != nil {\n\t\t\tsets", "if membership == r.Current && membership != nil {\n\t\t\tsets")),
+		newQuorumMutation("membership/learner-quorum-is-no-majority", replaceText("rejoin/poll.go", "if !e.hasSelf {", "if false {")),
+		newQuorumMutation("membership/new-member-starts-a-ledger", replaceText("rejoin/poll.go", " && p.metadata.Roster.Current == nil {", " {")),
+
+		newTrustMutation("membership/keys-count-without-handover", "v.pending != nil && checkpoint.Version > v.pending.membership.Version", "false"),
+		newTrustMutation("membership/learners-sign", "if node.IsLearner {", "if node.IsLearner && node.ID > membership.HighestID {"),
+	)
+}
