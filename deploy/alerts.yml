@@ -72,3 +72,12 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "The node uses more than 80% of its file descriptors."}
+      - alert: LedgerkvArchiveAlarm
+        expr: ledgerkv_archive_alarms > 0
+        labels: {severity: critical}
+        annotations: {summary: "An archived object differs or is missing; ledgerkv status says which."}
+      - alert: LedgerkvArchiveFailing
+        expr: ledgerkv_archive_reachable == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "The node cannot archive, so its ledger is not pruned."}

@@ -162,3 +162,23 @@ tests:
         exp_alerts:
           - exp_labels: {job: ledgerkv, cluster: bad, instance: bad1, severity: warning}
             exp_annotations: {summary: "The node uses more than 80% of its file descriptors."}
+  - interval: 1m
+    input_series:
+      - {series: 'ledgerkv_archive_alarms{job="ledgerkv",cluster="bad",instance="bad1"}', values: 1x30}
+      - {series: 'ledgerkv_archive_alarms{job="ledgerkv",cluster="good",instance="good1"}', values: 0x30}
+    alert_rule_test:
+      - alertname: LedgerkvArchiveAlarm
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {job: ledgerkv, cluster: bad, instance: bad1, severity: critical}
+            exp_annotations: {summary: "An archived object differs or is missing; ledgerkv status says which."}
+  - interval: 1m
+    input_series:
+      - {series: 'ledgerkv_archive_reachable{job="ledgerkv",cluster="bad",instance="bad1"}', values: 0x30}
+      - {series: 'ledgerkv_archive_reachable{job="ledgerkv",cluster="good",instance="good1"}', values: 1x30}
+    alert_rule_test:
+      - alertname: LedgerkvArchiveFailing
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {job: ledgerkv, cluster: bad, instance: bad1, severity: warning}
+            exp_annotations: {summary: "The node cannot archive, so its ledger is not pruned."}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"hubbard.example/ledgerkv/internal/config"
 	"hubbard.example/ledgerkv/internal/fault"
 )
 
@@ -41,7 +42,7 @@ func runChecker(t *testing.T, input, program string, arguments ...string) string
 func TestNodeHasEveryDeployedMetricAndPassesPromtool(t *testing.T) {
 	t.Parallel()
 	ctx := newContext(t)
-	endpoint := startCluster(ctx, t, fault.Options{NodeCount: 1}).Nodes[0].Endpoint
+	endpoint := startCluster(ctx, t, fault.Options{NodeCount: 1, Archive: config.ArchiveOptions{Location: t.TempDir()}}).Nodes[0].Endpoint
 	runCommand(ctx, t, "put", "key", "value", "--endpoints", endpoint)
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, endpoint+"/metrics", nil)
 	require.NoError(t, err)
