@@ -25,8 +25,9 @@ const maxChunkReads = 32
 type ledgerService struct {
 	node *Node
 	hub  *watch.Hub
-	// readSlots is held per block or proof, so that a long search delays no short one.
-	readSlots chan struct{}
+	// A slot is held per block or proof, so that a long search delays no short
+	// one. Pruned versions have their own, so that a slow archive delays no local read.
+	localSlots, archiveSlots chan struct{}
 	// damages passes damaged chunks to the maintainer. Further reports are dropped while it is full.
 	damages chan readDamage
 }
@@ -37,7 +38,8 @@ type readDamage struct {
 }
 
 func newLedgerService(n *Node) *ledgerService {
-	s := &ledgerService{node: n, readSlots: make(chan struct{}, maxChunkReads), damages: make(chan readDamage, 1)}
+	s := &ledgerService{node: n, damages: make(chan readDamage, 1)}
+	s.localSlots, s.archiveSlots = make(chan struct{}, maxChunkReads), make(chan struct{}, maxChunkReads)
 	s.hub = watch.NewHub(s, watch.DefaultLimits)
 	return s
 }
@@ -69,24 +71,29 @@ func (s *ledgerService) readChunks(current *instance, read func(*chunkstore.Stor
 	return err
 }
 
-// readChunksBy is readChunks in one of the read slots, unless deadline has passed.
-func (s *ledgerService) readChunksBy(current *instance, deadline time.Time, read func(*chunkstore.Store) error) error {
-	errTimeout := func() error { return fmt.Errorf("%w while reading the ledger", cluster.ErrTimeout) }
-	timeout := time.Until(deadline)
+// readChunksFrom is readChunks for a read of versions from first. It starts by deadline, or not at all.
+func (s *ledgerService) readChunksFrom(current *instance, first ledger.Version, deadline time.Time, read func(*chunkstore.Store) error) error {
+	slots := s.localSlots
+	if first < current.replica.GetChunks().GetFirstLocalVersion() {
+		slots = s.archiveSlots
+	}
+	if !acquireSlot(slots, time.Until(deadline)) {
+		return fmt.Errorf("%w while reading the ledger at version %d", cluster.ErrTimeout, first)
+	}
+	defer func() { <-slots }()
+	return s.readChunks(current, read)
+}
+
+func acquireSlot(slots chan<- struct{}, timeout time.Duration) bool {
 	if timeout <= 0 {
-		return errTimeout()
+		return false
 	}
 	select {
-	case s.readSlots <- struct{}{}:
-	default:
-		select {
-		case s.readSlots <- struct{}{}:
-		case <-time.After(timeout):
-			return errTimeout()
-		}
+	case slots <- struct{}{}:
+		return true
+	case <-time.After(timeout):
+		return false
 	}
-	defer func() { <-s.readSlots }()
-	return s.readChunks(current, read)
 }
 
 // waitForVersion blocks until the chunks hold version. The store receives each batch before them.
@@ -148,7 +155,7 @@ func (s *ledgerService) VisitHistory(query api.HistoryQuery, deadline time.Time,
 	reader := current.replica.GetChunks().NewRecordReader()
 	defer reader.Close()
 	return page.ReadAt, history.VisitWrites(func(first, last ledger.Version, visitBody func([]byte) error) error {
-		return s.readChunksBy(current, deadline, func(*chunkstore.Store) error { return reader.VisitBodies(first, last, visitBody) })
+		return s.readChunksFrom(current, first, deadline, func(*chunkstore.Store) error { return reader.VisitBodies(first, last, visitBody) })
 	}, selection, visit)
 }
 
@@ -164,7 +171,7 @@ func (s *ledgerService) ReadRecord(id ledger.TransactionID, deadline time.Time) 
 	if err != nil {
 		return nil, err
 	}
-	err = s.readChunksBy(current, deadline, func(chunks *chunkstore.Store) error {
+	err = s.readChunksFrom(current, id.Version, deadline, func(chunks *chunkstore.Store) error {
 		reader := chunks.NewRecordReader()
 		defer reader.Close()
 		return reader.VisitBodies(id.Version, id.Version, func(read []byte) error {

@@ -45,7 +45,7 @@ func (s *ledgerService) ProveRecord(id ledger.TransactionID, body []byte, deadli
 	}
 	checkpoint, signed := current.getSignedCheckpoint()
 	receipt := &ledger.Receipt{FormatVersion: ledger.ProofFormatVersion, TransactionID: id, Record: body, SignedCheckpoint: signed}
-	if err := s.readChunksBy(current, deadline, func(chunks *chunkstore.Store) (err error) {
+	if err := s.readChunksFrom(current, id.Version, deadline, func(chunks *chunkstore.Store) (err error) {
 		receipt.InclusionProof, err = chunks.ProveInclusion(id.Version, checkpoint.Version)
 		return err
 	}); err != nil {
@@ -76,7 +76,7 @@ func (s *ledgerService) ProveConsistency(from ledger.Version, deadline time.Time
 	if from == 0 || from >= checkpoint.Version {
 		return proof, nil
 	}
-	return proof, s.readChunksBy(current, deadline, func(chunks *chunkstore.Store) (err error) {
+	return proof, s.readChunksFrom(current, from, deadline, func(chunks *chunkstore.Store) (err error) {
 		proof.Hashes, err = chunks.ProveConsistency(from, checkpoint.Version)
 		return err
 	})
