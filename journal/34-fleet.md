@@ -1,0 +1,82 @@
+# 34. Idle cost, and many clusters on one host
+
+## The problem
+
+1,500 nodes must share 32 cores at about 100 tx/s per cluster. At the start an idle follower used 1.6% of a core and a
+leader 3.6%: 30 cores for the idle fleet. At 100 tx/s a transaction cost 12 ms of CPU, and the WAL grew by one 4 KiB block per
+transaction until the next snapshot, 200 MB later.
+
+All figures are single runs on a 32 vCPU virtual machine that other work loaded heavily (load average 10 to 150). CPU time and
+sizes repeat well. Latencies and saturated rates do not: equal runs differed by a quarter.
+
+## One cluster, each change added to the previous ones
+
+| Change | Idle CPU, follower / leader | Private memory, fresh / after 100 tx/s | CPU per transaction at 100 tx/s | Threads |
+|---|---|---|---|---|
+| Start | 1.6% / 3.6% | 13-16 / 24-28 MB | 12.1 ms | 14 |
+| Only `GOMAXPROCS=1`, for comparison | 1.2% / 2.1% | 12 / 21-24 MB | 8.6 ms | 8 |
+| Heartbeats follow the load | 0.9% / 1.2% | 13-17 MB / not read | 10.8 ms | 15 |
+| One processor, no huge pages, idle release | 0.7% / 0.9% | 7 / 10-14 MB | 7.0 ms | 8 |
+| No Pebble ticker | 0.4% / 0.6% | 8 / 10-12 MB | 7.7 ms | 9 |
+
+**Heartbeats.** One per eight small transactions, between 10 and 500 ms. Counting Raft entries alone would slow a loaded
+cluster on a long link, which has few, large entries, so bytes count too. Raft counts its quorum check in heartbeats, which
+would have kept a cut-off idle leader for 15 s; ticks now run at 10 ms while the majority is silent. The cost: below 800 tx/s
+a silent leader is noticed later, at worst after 1.25 s, where it was 55 ms within 10 s of a write and 0.5 s otherwise.
+
+**WAL.** Deleting the spare segments alone would have left the active one, up to 16 MiB, and everything since the last flush
+point. A local flush is no option, since flush points must be equal on all replicas. So the leader marks one in the log, and an
+idle replica replaces its whole WAL. After 60,000 transactions at 3,000 tx/s the WAL was 972 KiB. What remains is data: 24 MB of
+ledger and 10 MB of deltas.
+
+**Processors.** A timer fast enough to see a burst would cost what the rest saves, so the loop samples CPU time as it runs. The
+first window was 25 ms. A collection or a flush filled it on nodes at 100 tx/s, and the busy mode adds threads for good, which
+matters with `pid_max` at 32,768. It is now 60 ms. The cost: a burst on an idle node runs on one processor for that long.
+
+**Pebble** wakes every 100 ms to see whether more compactions may run. `strace` showed it as the last periodic timer of note.
+
+**Resident memory is missed.** 30 MB were pages of the executable at the start, and 35 MB after other features landed. All nodes
+share them. Unmapping them when idle would lower the figure and free nothing, so I did not. After 3,000 tx/s the private part
+stays at 28-38 MB, of which 18 MB is Go heap in use; I did not attribute the rest, and suspect the block cache.
+
+## Saturation: a tenth of the fleet on a tenth of the cores
+
+`taskset` and `fleet bench` give a scale model. Every run passed its checks.
+
+| Clusters, cores | Offered tx/s | Committed tx/s | CPU per transaction |
+|---|---|---|---|
+| 30, 4, with faults | 3,000 | 1,278 | 2.8 ms |
+| 28, 3, with faults | 2,800 | 692 | 4.0 ms |
+| 28, 3, with faults | 933 | 654 and 696 | 4.0 ms |
+| 15, 2, no faults | 1,000 | 825 to 969 | 1.9 to 2.2 ms |
+
+That projects to 7,000-15,000 tx/s for 300 clusters on 32 cores, not 30,000. The profile is flat, apart from thread switches: the
+runtime's monitor thread takes 25-32% with its 20 µs sleeps, `fdatasync` 8%, sending 6%, checkpoint verification 5%.
+
+| Tried | Result |
+|---|---|
+| A fixed 40 or 80 ms between partial batches (22 clusters, 3 cores, 2,200 offered) | 1,397 and 840 tx/s. With 14 terminals per cluster, each waiting for its answer, the delay limits the rate before it fills a batch |
+| Four commit latencies between batches, at most 50 ms, while threads wait over 1 ms for a core | 622 and 820 tx/s, against 825 and 930 without. Removed |
+| Timer slack of 2 or 4 ms, inherited from the shell | 1.5, 1.8, 1.3 cores against 1.9, 1.7, 1.8, at 958-987 against 890-969 tx/s. The monitor's share fell to 10% |
+| 2 ms of slack and 40 ms between batches (15 clusters, 2 cores, 300 terminals, 1,500 offered) | 1,480 tx/s at 1.2 ms each, against 872 with the slack alone. The best figure, from one run |
+| `SCHED_BATCH` | 620 tx/s alone; with 4 ms of slack 985 tx/s at a p50 of 40 ms. Too noisy to decide |
+
+I expected batching alone to fix it, since the sequencer sends a partial batch after 2 ms however slow the commits are. It helped
+only together with the slack. The slack is not automatic: only a privileged process can set it on the monitor thread, and its
+effect on the main job is not measured. The next step is to repeat the last two rows on a quiet machine.
+
+## Comparing ledgers
+
+| Option | Verdict |
+|---|---|
+| Newest checkpoint roots, as `status` did | Nodes at different checkpoints are not compared, and the root is the cluster's, not the node's |
+| Every node's root at the lowest committed version | One lagging node shrinks the check of all |
+| Each node's root at its own version, against the longest ledger | Chosen. One round trip when idle, two under load |
+
+The three stages (listed nodes, unlisted members, roots) end at a half, three quarters and all of the timeout, so a hung node
+cannot take the comparison's time. With the cores saturated the command took 3.1 to 5.2 s, its own start included.
+
+## The harness
+
+One generator per cluster would have needed 300 timers of 5 kHz and gigabytes of histograms, so all clusters share two
+recorders. Proxies need 120 descriptors per cluster and double the cost of a message, so only clusters with link cuts have them.
