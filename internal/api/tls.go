@@ -17,9 +17,9 @@ const (
 	handshakeTimeout = 10 * time.Second
 	// closeTimeout bounds sending the alert that ends a TLS connection.
 	closeTimeout = 100 * time.Millisecond
-	// maxConcurrentHandshakes leaves most of a node's processors to commits while
+	// maxConcurrentHandshakes leaves half of a node's eight processors to commits while
 	// a failed node's clients reconnect. See journal/22-tls.md.
-	maxConcurrentHandshakes = 2
+	maxConcurrentHandshakes = 4
 	// maxUnauthenticatedConnections lets all 4,000 terminals, with a standby each, connect to one node at once.
 	maxUnauthenticatedConnections = 8192
 )
