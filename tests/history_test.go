@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/client"
+	"hubbard.example/ledgerkv/internal/config"
 	"hubbard.example/ledgerkv/internal/fault"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -207,4 +209,34 @@ func TestLedgerReadsFollowRights(t *testing.T) {
 	require.NoError(t, err)
 	_, err = readEvent()
 	require.ErrorIs(t, err, client.ErrUnauthenticated)
+}
+
+func TestLedgerReadsIncludePrunedChunks(t *testing.T) {
+	t.Parallel()
+	ctx := newContext(t)
+	cluster := startCluster(ctx, t, fault.Options{
+		NodeCount: 3, ChunkSizeBytes: 4 << 10, SnapshotInterval: 5,
+		Archive: config.ArchiveOptions{Location: filepath.Join(t.TempDir(), "archive"), LocalRetention: "0"},
+	})
+	expected, laterIDs := writeCustody(ctx, t, cluster, 60)
+	node := cluster.Nodes[0]
+	reader, prunedIndex := newClient(t, node.Endpoint), len(expected)-25
+	waitUntil(ctx, t, "a part of the history is pruned", func() bool {
+		_, err := reader.Put(ctx, "filler", make([]byte, 1000))
+		require.NoError(t, err)
+		paths, err := filepath.Glob(filepath.Join(node.GetLedgerDirectory(), "0*"))
+		require.NoError(t, err)
+		first, _ := ledger.ParseChunkName(filepath.Base(paths[0]))
+		return first.FirstVersion > laterIDs[prunedIndex].Version
+	})
+
+	require.Equal(t, expected, readHistory(ctx, t, reader, client.HistoryOptions{Limit: 7}))
+	item, err := reader.GetAsOf(ctx, custodyKey, laterIDs[prunedIndex])
+	require.NoError(t, err)
+	require.Equal(t, expected[prunedIndex].Value, item.Value)
+	var events []client.Event
+	for _, entry := range slices.Backward(expected) {
+		events = append(events, client.Event{Provenance: entry.Provenance, Writes: []client.Write{entry.Write}})
+	}
+	requireEvents(t, startWatch(ctx, t, reader, client.WatchOptions{Prefix: "container/", After: ledger.GenesisID}), events)
 }
