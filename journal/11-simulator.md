@@ -63,8 +63,8 @@ replaced before any of them has caught up. No protocol can both wait there and p
 *know* that they lost data and have not regained it, the review lowers nothing and the cluster still waits. If too
 few know, because old disks were restored across reboots, the cluster now continues without that entry, of which no
 copy exists; before, it waited for an operator. That needs a majority of disks to lack data at once, which is
-outside the simulator's fault model but inside the wider one of `10-rejoin.md`. The exhaustive search there does not
-include the review.
+outside the simulator's fault model but inside the wider one of `10-rejoin.md`. The exhaustive search [now includes](#the-floor-review-in-the-exhaustive-search)
+the review, under the narrower model.
 
 The rejected option was to let the simulator act as the operator, which would have exempted the case from its
 progress check. No seed has shown a safety violation in unmodified code.
@@ -101,6 +101,36 @@ harmless for the same reason (0 of 500).
 - Comparing the nodes' lists of snapshots is wrong once a catch-up's lease suspends retention. Each node must now
   have the manifest of every snapshot point from its oldest delta on, and all copies of a manifest must be equal.
 - One mutant made two nodes exchange appends without end, which hung the batch. A run now fails at 100,000 messages.
+
+## Review of the snapshot check
+
+A second reviewer compared commit 36ff81a with what it replaced. It only adds conditions, so it is at least as strict.
+It still had three gaps:
+
+| Gap | Change |
+|---|---|
+| No run reached retention, which first removes a file at flush 40: 0 of 3,000 seeds. So a mutant that removed files too early survived, and the 100,000 seeds say nothing about retention | `TestRetentionKeepsEverySnapshotFromOldestBase` passes flushes 40 and 72, with a follower that is down and one that is wiped, and restores the oldest snapshot of every node |
+| Only manifests were required. A missing base or delta showed only if the one random restore needed it | Every node must hold the oldest base, and the same later bases and deltas |
+| The oldest base comes from the product, so an error common to all replicas passed | The new test computes the expected manifests itself |
+
+The test kills the three mutations `retention/*`. Seeds 1 to 3,000 pass with the stricter check at commit bd27e78.
+Retention under random faults remains untested.
+
+## The floor review in the exhaustive search
+
+The model of `internal/rejoin` now runs the production `FloorReview`. In these searches a lost disk counts until its node
+has caught up, as in docs/guarantees.md. None found a violation.
+
+| Bounds | States | Runs |
+|---|---|---|
+| 3 nodes, 2 faults, one reviewer; some executions lower a floor | 555,724 | By default |
+| 3 nodes, 2 faults, three reviewers, delayed responses | 33,284,078 | With `-large-search` |
+| 5 nodes; three replicas lose a committed entry in turn; peers answer in one order | 16,101,066 | With `-large-search`, 5 minutes |
+| The same in every order | 49,542,642 | Once: 14 minutes and 3 GB |
+
+The search loses a committed entry if the review ignores the peers' log ends (3 nodes), or accepts one round of
+reports (5 nodes). The first five-node bounds could not show the latter, because they stalled the poll of the node to
+which the entry has to move.
 
 ## Not simulated
 

@@ -13,7 +13,7 @@ func init() {
 			expectedFailure: expectedFailure,
 		})
 	}
-	register("removes-through-newest-base", "var names []string", "var names []string; retention.OldestBase = retention.NewestBase", "P3: it lacks the")
-	register("removes-oldest-base", "index < retention.OldestBase.Index", "index <= retention.OldestBase.Index", "has 0 files")
+	register("removes-through-newest-base", "d.retained = Retained{", "retention.OldestBase = retention.NewestBase; d.retained = Retained{", "retained snapshots of")
+	register("removes-oldest-base", "countBelow(contents.Bases, retention.OldestBase.Index)", "countBelow(contents.Bases, retention.OldestBase.Index+1)", "has 0 files")
 	register("no-overlap", "r.NewestBase = point", "r.NewestBase, r.OldestBase = point, point", "retained snapshots of")
 }
