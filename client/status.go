@@ -42,6 +42,8 @@ type NodeStatus struct {
 	// Ready is set if the node can serve reads and writes; otherwise Detail says why not.
 	Ready  bool   `json:"ready"`
 	Detail string `json:"detail,omitempty"`
+	// Archive is nil on a node without one.
+	Archive *ArchiveStatus `json:"archive,omitempty"`
 	// CheckpointVersion and CheckpointRoot describe the newest signed checkpoint.
 	CheckpointVersion ledger.Version `json:"checkpoint_version"`
 	CheckpointRoot    string         `json:"checkpoint_root"`

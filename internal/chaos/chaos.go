@@ -43,6 +43,8 @@ type Options struct {
 	LeaderChangeCount int
 	// Rate, TerminalCount and KeyCount describe the handoff load.
 	Rate, TerminalCount, KeyCount int
+	// UseArchive archives to a directory, prunes, and disconnects that directory repeatedly.
+	UseArchive bool
 	// Cluster.Directory is the parent of a new directory for the run; empty selects os.TempDir.
 	Cluster fault.Options
 	// Progress receives a line per stage. It may be nil.
@@ -83,6 +85,8 @@ type run struct {
 	// guests is nil without TLS.
 	guests *guestCycle
 	result *Result
+	// archive is nil without Options.UseArchive.
+	archive *archiveCycle
 }
 
 // Run performs one run. A failed check is reported in the Result, and keeps the
@@ -96,6 +100,12 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 		return nil, fmt.Errorf("create the cluster directory: %w", err)
 	}
 	options.Cluster.Directory, options.Cluster.UseProxies = directory, true
+	if options.UseArchive {
+		if directory, err = filepath.Abs(directory); err != nil {
+			return nil, err
+		}
+		options.Cluster.Archive = getArchiveOptions(directory)
+	}
 	r := &run{options: options, history: &history{}, result: &Result{FormatVersion: resultFormatVersion, Seed: options.Seed}}
 	err = r.runOnFreshCluster(ctx)
 	switch {
@@ -152,6 +162,9 @@ func (r *run) runOnFreshCluster(ctx context.Context) (err error) {
 		progressErr = r.requireRecovery(ctx)
 	}
 	watchErr := r.stopWatchers(ctx, watchers, progressErr == nil)
+	if r.archive != nil && progressErr == nil {
+		r.archive.requireRecovery(ctx)
+	}
 	committed, stopErr := r.stopCluster(ctx, progressErr == nil)
 	progressErr = errors.Join(progressErr, stopErr, r.checkLeaderChangeCount())
 	exitErr := r.cluster.CheckExits()
@@ -197,6 +210,11 @@ func (r *run) runFaults(ctx context.Context) error {
 	if r.options.Cluster.UseTLS {
 		r.guests = &guestCycle{cluster: r.cluster}
 		workers.Go(func() { r.guests.runGuests(ctx) })
+	}
+
+	if r.options.UseArchive {
+		r.archive = &archiveCycle{cluster: r.cluster}
+		workers.Go(func() { r.archive.runOutages(ctx, r.options.Seed) })
 	}
 
 	requiredCount, nextProgressTime := r.options.LeaderChangeCount, progressInterval

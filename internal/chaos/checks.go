@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 
 	"hubbard.example/ledgerkv/audit"
 	"hubbard.example/ledgerkv/internal/bench"
@@ -18,8 +19,8 @@ func (r *run) runChecks(ctx context.Context, committed ledger.Version, checkLoad
 	go func() { replicaErr <- bench.CheckReplicaFiles(ctx, r.cluster, committed) }()
 
 	// The leader's ledger is the longest even if the nodes did not converge.
-	source := r.cluster.GetNode(max(r.injector.leaderID, 1))
-	index, loadErr, err := readLedger(source.GetLedgerDirectory(), checkLoadRecords)
+	source := r.cluster.GetLedger(r.cluster.GetNode(max(r.injector.leaderID, 1)))
+	index, loadErr, err := readLedger(source, checkLoadRecords)
 	if err != nil {
 		r.result.addCheck("ledger records", errors.Join(err, <-replicaErr), "")
 		return
@@ -31,7 +32,12 @@ func (r *run) runChecks(ctx context.Context, committed ledger.Version, checkLoad
 	r.result.addCheck("P1 acknowledged writes survive", errors.Join(e.checkAcknowledgedWrites(), loadErr),
 		fmt.Sprintf("%d writes and every handoff, once each", counts.acknowledged))
 	r.result.addCheck("P2 refused writes in no read", e.checkRefusedWrites(), fmt.Sprintf("%d writes that did not commit", counts.uncommitted))
-	r.addFileCheck(ctx, e, "P2 refused writes in no chunk", (*fault.Node).GetLedgerDirectory)
+	var archivedDirectories []string
+	if archived := r.cluster.Archive; archived != nil {
+		// The directory is absent if no chunk was sealed.
+		archivedDirectories, _ = filepath.Glob(filepath.Join(archived.Location.Directory, "*", "ledger"))
+	}
+	r.addFileCheck(ctx, e, "P2 refused writes in no chunk", (*fault.Node).GetLedgerDirectory, archivedDirectories...)
 	r.addFileCheck(ctx, e, "P2 refused writes in no snapshot", (*fault.Node).GetSnapshotDirectory)
 	r.result.addCheck("P3 equal chunks and manifests", <-replicaErr, fmt.Sprintf("%d versions; every replica passes audit", index.lastVersion))
 	r.result.addCheck("P3 equal state at each version", e.checkReadStates(), fmt.Sprintf("%d reads", counts.reads))
@@ -41,11 +47,11 @@ func (r *run) runChecks(ctx context.Context, committed ledger.Version, checkLoad
 		fmt.Sprintf("%d answers; %d provisional IDs became invalid", len(e.Statuses), counts.invalidIDs))
 	r.result.addCheck("stream order", e.checkStreamOrder(), fmt.Sprintf("%d writes", counts.streamed))
 	r.result.addCheck("errors and repeated requests", e.checkResponses(), fmt.Sprintf("%d repeated", counts.repeated))
-	r.addPrincipalChecks(source.GetLedgerDirectory())
+	r.addPrincipalChecks(source)
+	r.addArchiveChecks(ctx, e, source)
 }
 
-func (r *run) addFileCheck(ctx context.Context, e *evidence, name string, getDirectory func(*fault.Node) string) {
-	var directories []string
+func (r *run) addFileCheck(ctx context.Context, e *evidence, name string, getDirectory func(*fault.Node) string, directories ...string) {
 	for _, node := range r.cluster.Nodes {
 		directories = append(directories, getDirectory(node))
 	}
@@ -58,11 +64,11 @@ func (r *run) addFileCheck(ctx context.Context, e *evidence, name string, getDir
 }
 
 // readLedger indexes the workers' records and passes the others to checkLoadRecords, whose result is loadErr.
-func readLedger(directory string, checkLoadRecords bench.LedgerCheck) (index *ledgerIndex, loadErr, err error) {
+func readLedger(source audit.Source, checkLoadRecords bench.LedgerCheck) (index *ledgerIndex, loadErr, err error) {
 	readRecords := func(visitLoadRecord func(*ledger.Record) error) error {
 		index = &ledgerIndex{}
 		var visitErr error
-		err = audit.ReadRecords(directory, 0, 0, func(record *ledger.Record) error {
+		err = source.ReadRecords(0, 0, func(record *ledger.Record) error {
 			if !index.addRecord(record) && !bytes.HasPrefix(record.Principal, []byte(guestPrefix)) && visitErr == nil {
 				visitErr = visitLoadRecord(record)
 			}

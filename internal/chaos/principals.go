@@ -137,9 +137,9 @@ func (g *guestCycle) sendGuestRequests(ctx context.Context, node *fault.Node, na
 
 // checkAuthors checks that the ledger alone shows the authority for each of its
 // transactions: the author's record precedes it, and allows every write.
-func checkAuthors(ledgerDirectory string) error {
+func checkAuthors(source audit.Source) error {
 	records := map[string]access.Record{}
-	return audit.ReadRecords(ledgerDirectory, 0, 0, func(record *ledger.Record) error {
+	return source.ReadRecords(0, 0, func(record *ledger.Record) error {
 		author, isKnown := records[string(record.Principal)]
 		isFirst := len(records) == 0
 		for _, write := range record.Writes {
@@ -164,9 +164,9 @@ func checkAuthors(ledgerDirectory string) error {
 }
 
 // addPrincipalChecks runs after runGuests has returned.
-func (r *run) addPrincipalChecks(ledgerDirectory string) {
+func (r *run) addPrincipalChecks(source audit.Source) {
 	if guests := r.guests; guests != nil {
 		r.result.addCheck("revocation holds on every node", guests.failure, fmt.Sprintf("%d revocations, %d refused requests", guests.revokedCount, guests.refusedCount))
-		r.result.addCheck("every record has an authorized author", checkAuthors(ledgerDirectory), "replayed from the ledger")
+		r.result.addCheck("every record has an authorized author", checkAuthors(source), "replayed from the ledger")
 	}
 }

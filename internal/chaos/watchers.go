@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	"hubbard.example/ledgerkv/audit"
 	"hubbard.example/ledgerkv/internal/bench"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -36,8 +35,8 @@ func (r *run) stopWatchers(ctx context.Context, watchers *bench.Watchers, hasRec
 }
 
 func (r *run) addWatcherCheck(watchers *bench.Watchers, stopErr error) {
-	directory := r.cluster.GetNode(max(r.injector.leaderID, 1)).GetLedgerDirectory()
-	err := watchers.CheckEvents(func(visit func(*ledger.Record) error) error { return audit.ReadRecords(directory, 0, 0, visit) })
+	source := r.cluster.GetLedger(r.cluster.GetNode(max(r.injector.leaderID, 1)))
+	err := watchers.CheckEvents(func(visit func(*ledger.Record) error) error { return source.ReadRecords(0, 0, visit) })
 	eventCount, reconnectCount := watchers.GetCounts()
 	r.result.addCheck("watches have no gap or duplicate", errors.Join(err, stopErr), fmt.Sprintf("%d events; %d reconnects", eventCount, reconnectCount))
 }

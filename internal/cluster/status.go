@@ -43,6 +43,8 @@ type Status struct {
 	Ready bool `json:"ready"`
 	// Detail says why the node is not ready, and what it waits for.
 	Detail string `json:"detail,omitempty"`
+	// Archive is nil on a node without one.
+	Archive *ArchiveStatus `json:"archive,omitempty"`
 	// CheckpointVersion and CheckpointRoot (hexadecimal) are those of the
 	// newest majority-signed checkpoint that matched this node's ledger.
 	CheckpointVersion ledger.Version `json:"checkpoint_version"`

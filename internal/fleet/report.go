@@ -174,6 +174,11 @@ func (r *ClusterReport) checkNode(node *NodeReport, maxLag ledger.Version) {
 		r.addProblem(HealthDegraded, "%s is unreachable: %s", name, node.Error)
 		return
 	}
+	if archive := node.Status.Archive; archive != nil && len(archive.Alarms) > 0 {
+		r.addProblem(HealthDegraded, "%s has %d archive alarms: %s", name, archive.AlarmCount, archive.Alarms[0])
+	} else if archive != nil && archive.Failure != "" {
+		r.addProblem(HealthDegraded, "%s cannot use its archive: %s", name, archive.Failure)
+	}
 	node.Lag = r.Committed.Version - node.Status.Committed.Version
 	r.MaxLag = max(r.MaxLag, node.Lag)
 	switch {

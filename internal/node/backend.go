@@ -179,6 +179,7 @@ func (n *Node) GetStatus() cluster.Status {
 		LedgerID:          n.config.Genesis.LedgerID,
 		Ready:             local.Detail == "",
 		Detail:            local.Detail,
+		Archive:           n.archive.getStatus(),
 		CheckpointVersion: local.Checkpoint.Version,
 	}
 	if local.Checkpoint.Version != 0 {
