@@ -39,6 +39,9 @@ func WriteNode(clusterDirectory string, member Member, peers []Member, certifica
 	if err := validateMembers(options.Members); err != nil {
 		return nil, false, fmt.Errorf("%w: %w", ErrInvalidOptions, err)
 	}
+	if options.archiveSection, err = copyArchiveSection(clusterDirectory, peers); err != nil {
+		return nil, false, err
+	}
 	nodeDirectory := GetNodeDirectory(clusterDirectory, member.ID)
 	if err := os.Mkdir(nodeDirectory, 0o755); errors.Is(err, fs.ErrExist) {
 		existing, err := loadUnusedNode(clusterDirectory, member)

@@ -3,6 +3,7 @@ package config
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/dustin/go-humanize"
+	"github.com/pelletier/go-toml/v2"
 
 	"hubbard.example/ledgerkv/internal/objectstore"
 )
@@ -59,10 +61,10 @@ type Archive struct {
 
 type archiveSchema struct {
 	Location        string `toml:"location"`
-	CredentialsFile string `toml:"credentials_file"`
+	CredentialsFile string `toml:"credentials_file,omitempty"`
 	LocalRetention  any    `toml:"local_retention"`
 	TransferRate    any    `toml:"transfer_per_second"`
-	SnapshotEvery   string `toml:"snapshot_every"`
+	SnapshotEvery   string `toml:"snapshot_every,omitempty"`
 	KeepSnapshots   *int   `toml:"keep_snapshots"`
 }
 
@@ -175,6 +177,30 @@ func (o ArchiveOptions) formatSection() string {
 		formatSetting("local_retention", o.LocalRetention, humanize.IBytes(defaultLocalRetentionBytes)),
 		formatSetting("snapshot_every", o.SnapshotEvery, defaultArchiveSnapshotPeriod),
 		defaultArchivedSnapshotCount, humanize.IBytes(defaultArchiveBytesPerSecond))
+}
+
+// copyArchiveSection returns the [archive] section of the first of peers whose
+// config.toml in clusterDirectory has one, or "". Without it, a new member would
+// copy and keep the whole ledger.
+func copyArchiveSection(clusterDirectory string, peers []Member) (string, error) {
+	for _, peer := range peers {
+		source := document{path: GetConfigPath(clusterDirectory, peer.ID)}
+		var err error
+		if source.content, err = readTextFile(source.path); errors.Is(err, fs.ErrNotExist) {
+			continue
+		} else if err != nil {
+			return "", err
+		}
+		values, err := source.decodeSchema()
+		if err != nil {
+			return "", err
+		}
+		if values.Archive != nil {
+			settings, err := toml.Marshal(values.Archive)
+			return fmt.Sprintf("\n# As on node %d.\n[archive]\n%s", peer.ID, settings), err
+		}
+	}
+	return "", nil
 }
 
 // OpenArchive returns the bucket of c.Archive, which is not nil. It contacts nothing.

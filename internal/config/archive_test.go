@@ -52,3 +52,15 @@ func TestInvalidArchiveSettingsAreNamed(t *testing.T) {
 		require.ErrorContains(t, options.Validate(), expected)
 	}
 }
+
+func TestAddedNodeInheritsTheArchive(t *testing.T) {
+	directory, peers := t.TempDir(), []Member{{ID: 1, PeerAddress: "127.0.0.1:1", ClientAddress: "127.0.0.1:2"}}
+	options := ClusterOptions{Name: "test", Members: peers, Insecure: true, Archive: ArchiveOptions{Location: "/archive", LocalRetention: "0"}}
+	require.NoError(t, WriteCluster(directory, options))
+	first, err := Load(GetConfigPath(directory, 1))
+	require.NoError(t, err)
+	added, _, err := WriteNode(directory, Member{ID: 2, PeerAddress: "127.0.0.1:3", ClientAddress: "127.0.0.1:4"}, peers, CertificateOptions{})
+	require.NoError(t, err)
+	require.NotNil(t, added.Archive)
+	require.Equal(t, first.Archive, added.Archive)
+}

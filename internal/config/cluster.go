@@ -65,6 +65,8 @@ type ClusterOptions struct {
 	Certificates CertificateOptions
 	AdminName    string
 	Archive      ArchiveOptions
+	// archiveSection, unless empty, takes the place of Archive.
+	archiveSection string
 }
 
 // WriteCluster creates the keys and configuration of a new ledger:
@@ -179,5 +181,5 @@ func formatConfig(id ledger.NodeID, options ClusterOptions) []byte {
 	for _, member := range options.Members {
 		content = fmt.Appendf(content, memberTemplate, member.ID, member.PeerAddress, member.ClientAddress)
 	}
-	return append(content, options.Archive.formatSection()...)
+	return append(content, cmp.Or(options.archiveSection, options.Archive.formatSection())...)
 }
