@@ -63,6 +63,16 @@ func TestEveryRouteRefusesMissingAndInsufficientCredentials(t *testing.T) {
 			_, suffix, _ := strings.Cut(route.pattern, "}")
 			target += suffix
 		}
+		// The checks below follow the declaration, so a wrong one must fail here.
+		if route.method != http.MethodGet && route.pattern != "/v1/reads" {
+			require.Contains(t, []access.Rights{access.Write, access.Admin}, route.needs.rights, route.pattern)
+		}
+		if strings.HasPrefix(route.pattern, "/v1/principals") {
+			require.Equal(t, access.Admin, route.needs.rights, route.pattern)
+		}
+		if strings.Contains(route.pattern, "{key}") || slices.Contains(route.parameters, parameterPrefix) || body != "" {
+			require.Equal(t, scopeKeys, route.needs.scope, route.pattern)
+		}
 		if route.needs.scope == scopePublic {
 			publicPatterns = append(publicPatterns, route.pattern)
 			continue

@@ -3,6 +3,7 @@ package api
 import (
 	"net/http"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -61,16 +62,14 @@ func TestRevocationEndsAnIdleStream(t *testing.T) {
 	require.Contains(t, readResponse(t, header).body, "changed or revoked")
 }
 
-// hookedBackend calls beforeRead in each GetItems of a key.
+// hookedBackend calls beforeRead in each GetItems.
 type hookedBackend struct {
 	*memoryBackend
 	beforeRead func()
 }
 
 func (b hookedBackend) GetItems(keys [][]byte, maxBytes int, consistency Consistency, deadline time.Time) (transaction.Page, error) {
-	if len(keys) > 0 {
-		b.beforeRead()
-	}
+	b.beforeRead()
 	return b.memoryBackend.GetItems(keys, maxBytes, consistency, deadline)
 }
 
@@ -82,7 +81,7 @@ func TestChangeDuringARequestIsChecked(t *testing.T) {
 		expectedReadStatus, expectedWriteStatus int
 	}{{widened, 404, 200}, {narrowed, 503, 403}, {access.Record{Name: "clerk", Revoked: true}, 401, 401}} {
 		f := startAuthenticatedFixture(t, clerkRecord)
-		f.server.backend = hookedBackend{f.backend, func() { f.applyRecord(testCase.record) }}
+		f.server.backend = hookedBackend{f.backend, sync.OnceFunc(func() { f.applyRecord(testCase.record) })}
 		f.backend.getOverride = func(request transaction.Request) transaction.ResultCode {
 			if request.AuthorizedAt > 3 {
 				return 0
@@ -93,6 +92,14 @@ func TestChangeDuringARequestIsChecked(t *testing.T) {
 		require.Equal(t, testCase.expectedReadStatus, f.sendAs("clerk", "GET", "/v1/kv/own/1", "").statusCode)
 		f.applyRecord(clerkRecord)
 		require.Equal(t, testCase.expectedWriteStatus, f.sendAs("clerk", "PUT", "/v1/kv/own/1", "v").statusCode)
+	}
+}
+
+func TestLaggingNodeRefusesARevokedAdmin(t *testing.T) {
+	for _, request := range [][2]string{{"DELETE", "/v1/members/2"}, {"PUT", "/v1/leader"}, {"DELETE", "/v1/principals/clerk"}, {"GET", "/v1/principals"}} {
+		f := startAuthenticatedFixture(t, clerkRecord, newTokenRecord("root", access.Grant{Rights: access.Admin}))
+		f.server.backend = hookedBackend{f.backend, func() { f.applyRecord(access.Record{Name: "root", Revoked: true}) }}
+		require.Equal(t, http.StatusUnauthorized, f.sendAs("root", request[0], request[1], "").statusCode, request)
 	}
 }
 
