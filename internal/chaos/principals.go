@@ -154,7 +154,7 @@ func checkAuthors(source audit.Source) error {
 			if isSystem {
 				right = access.Admin
 			}
-			if !(isFirst && isSystem) && !(&access.Principal{Record: author}).Allows(right, write.Key) {
+			if isAllowed := isFirst && isSystem || (&access.Principal{Record: author}).Allows(right, write.Key); !isAllowed {
 				return fmt.Errorf("record %s writes %q as principal %q, which lacks the right (known=%t revoked=%t)",
 					record.ID, write.Key, record.Principal, isKnown, author.Revoked)
 			}
