@@ -57,8 +57,8 @@ runtime's monitor thread takes 25-32% with its 20 µs sleeps, `fdatasync` 8%, se
 |---|---|
 | A fixed 40 or 80 ms between partial batches (22 clusters, 3 cores, 2,200 offered) | 1,397 and 840 tx/s. With 14 terminals per cluster, each waiting for its answer, the delay limits the rate before it fills a batch |
 | Four commit latencies between batches, at most 50 ms, while threads wait over 1 ms for a core | 622 and 820 tx/s, against 825 and 930 without. Removed |
-| Timer slack of 2 or 4 ms, inherited from the shell | 1.5, 1.8, 1.3 cores against 1.9, 1.7, 1.8, at 958-987 against 890-969 tx/s. The monitor's share fell to 10% |
-| 2 ms of slack and 40 ms between batches (15 clusters, 2 cores, 300 terminals, 1,500 offered) | 1,480 tx/s at 1.2 ms each, against 872 with the slack alone. The best figure, from one run |
+| Timer slack of 2 or 4 ms, inherited from the shell | 1.5, 1.8, 1.3 cores against 1.9, 1.7, 1.8, at 958-987 against 890-969 tx/s. |
+| 2 ms of slack and 40 ms between batches (15 clusters, 2 cores, 300 terminals, 1,500 offered) | 1,480 tx/s at 1.2 ms each, against 872 with the slack alone. The monitor's share was 10%. The best figure, from one run |
 | `SCHED_BATCH` | 620 tx/s alone; with 4 ms of slack 985 tx/s at a p50 of 40 ms. Too noisy to decide |
 
 I expected batching alone to fix it, since the sequencer sends a partial batch after 2 ms however slow the commits are. It helped

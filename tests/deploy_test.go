@@ -42,11 +42,12 @@ func runChecker(t *testing.T, input, program string, arguments ...string) string
 func TestNodeHasEveryDeployedMetricAndPassesPromtool(t *testing.T) {
 	t.Parallel()
 	ctx := newContext(t)
-	endpoint := startCluster(ctx, t, fault.Options{NodeCount: 1, Archive: config.ArchiveOptions{Location: t.TempDir()}}).Nodes[0].Endpoint
-	runCommand(ctx, t, "put", "key", "value", "--endpoints", endpoint)
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, endpoint+"/metrics", nil)
+	// Some metrics exist only with TLS or with an archive.
+	cluster := startCluster(ctx, t, fault.Options{NodeCount: 1, UseTLS: true, Archive: config.ArchiveOptions{Location: t.TempDir()}})
+	runCommand(ctx, t, "put", "key", "value", "--credentials", cluster.AdminDirectory)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, cluster.Nodes[0].Endpoint+"/metrics", nil)
 	require.NoError(t, err)
-	response, err := http.DefaultClient.Do(request)
+	response, err := fault.NewHTTPClient(cluster.GetClientOptions(), false).Do(request)
 	require.NoError(t, err)
 	defer response.Body.Close()
 	metrics, err := io.ReadAll(response.Body)
