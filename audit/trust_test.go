@@ -135,7 +135,7 @@ func TestVerifyRejectsForgedMembership(t *testing.T) {
 		"has no handover": func(l *changingLedger) {
 			l.appendMembership(promoteLastMember)
 			l.appendWrites(30)
-			l.appendSigned(l.getLastVersion(), 1, 2, 3, 4)
+			l.appendSigned(l.getLastVersion(), 2, 3)
 		},
 		"invalid membership: the membership record": func(l *changingLedger) {
 			l.appendMembership(removeFirstMember)

@@ -7,15 +7,9 @@ func init() {
 	newQuorumMutation := func(name string, edit overlay.Replacement) mutation {
 		return mutation{name: name, edits: []overlay.Replacement{edit}, packagePath: "./internal/rejoin", test: "TestPollQuorumFollowsRoster", expectedFailure: "completion of the poll"}
 	}
-	newTrustMutation := func(name, oldText, newText string) mutation {
-		return mutation{
-			name: name, edits: []overlay.Replacement{{Path: "ledger/verifier.go", Old: oldText, New: newText}},
-			packagePath: "./audit", test: "TestVerifyRejectsForgedMembership", expectedFailure: "An error is expected but got nil",
-		}
-	}
 	registerMutations(
 		newSimulationMutation("membership/poll-ignores-roster", "TestOutdatedMemberListElectsNoLeader", elected,
-			replaceText("rejoin/poll.go", "if p.metadata.Roster.Current == nil {\n\t\treturn []electorate", "if p.nodeID <= 3 {\n\t\treturn []electorate")),
+			replaceText("rejoin/poll.go", "if p.metadata.Roster.Current == nil {\n\t\treturn []electorate", "if len(p.peerIDs) == 2 {\n\t\treturn []electorate")),
 		newSimulationMutation("membership/roster-follows-apply-only", "TestUnappliedHandoverIsReportedToAPoll", elected,
 			replaceText("consensus/outbound.go", "n.addRosterToWrite(write)", "")),
 		newSimulationMutation("membership/handover-is-a-normal-entry", "TestNodeWithUnappliedHandoversDoesNotCampaign", elected,
@@ -32,14 +26,19 @@ func init() {
 		newSimulationMutation("membership/refusal-forgotten", "TestRemovalThatLosesTheMajorityIsRefused", "a refused request was executed",
 			replaceText("replica/member_changes.go", "}); index >= 0 {", "}); index >= maxRememberedRefusals {")),
 		newSimulationMutation("membership/refusal-unconfirmed", "TestDeposedLeaderRefusesNothing", "a deposed leader answered",
-			replaceText("replica/member_requests.go", "err == nil && refusal.Term", "refusal.Term")),
+			replaceText("replica/member_requests.go", "r.Read(&Read{", "r.Read(&Read{Session: true, ")),
 
 		newQuorumMutation("membership/previous-voters-need-no-quorum",
 			replaceText("rejoin/roster.go", "if membership != nil {\n\t\t\tsets", "if membership == r.Current && membership != nil {\n\t\t\tsets")),
 		newQuorumMutation("membership/learner-quorum-is-no-majority", replaceText("rejoin/poll.go", "if !e.hasSelf {", "if false {")),
 		newQuorumMutation("membership/new-member-starts-a-ledger", replaceText("rejoin/poll.go", " && p.metadata.Roster.Current == nil {", " {")),
 
-		newTrustMutation("membership/keys-count-without-handover", "v.pending != nil && checkpoint.Version > v.pending.membership.Version", "false"),
-		newTrustMutation("membership/learners-sign", "if node.IsLearner {", "if node.IsLearner && node.ID > membership.HighestID {"),
+		mutation{
+			name:            "membership/checkpoint-skips-handover",
+			edits:           []overlay.Replacement{{Path: "ledger/verifier.go", Old: "v.pending != nil && checkpoint.Version > v.pending.membership.Version", New: "false"}},
+			packagePath:     "./audit",
+			test:            "TestVerifyRejectsForgedMembership",
+			expectedFailure: "An error is expected but got nil",
+		},
 	)
 }

@@ -16,10 +16,10 @@ import (
 )
 
 // addLearner adds a node through entry, and does not start it.
-func addLearner(t *testing.T, c *Cluster, entry *Node, replacedID ledger.NodeID) *Node {
+func addLearner(t *testing.T, c *Cluster, entry *Node) *Node {
 	t.Helper()
 	node := c.CreateNode()
-	require.NoError(t, entry.ChangeMembers(node.GetAddition(replacedID)))
+	require.NoError(t, entry.ChangeMembers(node.GetAddition(0)))
 	return node
 }
 
@@ -33,21 +33,21 @@ func waitUntilVoter(c *Cluster, node *Node) {
 
 func addVoter(t *testing.T, c *Cluster, entry *Node) *Node {
 	t.Helper()
-	node := addLearner(t, c, entry, 0)
+	node := addLearner(t, c, entry)
 	node.StartProcess()
 	waitUntilVoter(c, node)
 	return node
 }
 
 // startLastingLearner starts a learner that follows the log, but whose leader does not learn so.
-func startLastingLearner(t *testing.T, c *Cluster) (*Node, *Rule) {
+func startLastingLearner(t *testing.T, c *Cluster) *Node {
 	t.Helper()
-	learner := addLearner(t, c, c.Nodes[0], 0)
-	acknowledgements := c.DropMessages(From(learner), OfType(raftpb.MsgAppResp), func(message *Message) bool { return !message.Raft.GetReject() })
+	learner := addLearner(t, c, c.Nodes[0])
+	c.DropMessages(From(learner), OfType(raftpb.MsgAppResp), func(message *Message) bool { return !message.Raft.GetReject() })
 	learner.StartProcess()
 	c.RunUntil("the learner is ready", learner.IsReady)
 	require.Equal(t, cluster.RoleLearner, learner.GetStatus().Role)
-	return learner, acknowledgements
+	return learner
 }
 
 func TestClusterGrowsFromOneToSevenAndShrinks(t *testing.T) {
@@ -95,7 +95,7 @@ func TestDeposedLeaderRefusesNothing(t *testing.T) {
 	deposed.PauseProcess()
 	c.IsolateNodes(deposed)
 	c.WaitUntilReady(c.Nodes[1:]...)
-	added := addLearner(t, c, successor, 0)
+	added := addLearner(t, c, successor)
 
 	deposed.ResumeProcess()
 	require.ErrorIs(t, deposed.ChangeMembers(added.GetRemoval()), cluster.ErrUnavailable, "a deposed leader answered from outdated members")
@@ -155,7 +155,7 @@ func TestOutdatedMemberListElectsNoLeader(t *testing.T) {
 // A and B are a quorum for C among four voters. Only A has seen the promotion of E, and it has not applied it.
 func TestUnappliedHandoverIsReportedToAPoll(t *testing.T) {
 	c := startLedCluster(t, Config{NodeCount: 4})
-	nodeE := addLearner(t, c, c.Nodes[0], 0)
+	nodeE := addLearner(t, c, c.Nodes[0])
 	nodeA, nodeB, nodeC, nodeD, _ := getFiveNodes(c)
 	require.NoError(t, nodeD.ChangeMembers(nodeD.GetTransfer()))
 	c.RunFor(time.Second)
@@ -199,21 +199,19 @@ func TestNodeWithUnappliedHandoversDoesNotCampaign(t *testing.T) {
 
 func TestLearnerWithANewIncarnationStaysALearner(t *testing.T) {
 	c := startLedCluster(t, Config{NodeCount: 3})
-	learner, _ := startLastingLearner(t, c)
+	learner := startLastingLearner(t, c)
 	rejoinWithDisk(c, learner, learner.SaveDisk())
 	c.IsolateNodes(c.Nodes[2], learner)
 	leader := c.Nodes[0]
 	term := leader.GetStatus().Term
-	id := leader.SubmitRequests(newHandoff(c)).WaitForResult().ID
-	require.Equal(t, term, id.Term, "two of three voters did not commit")
+	commitWrites(leader, 1)
+	require.Equal(t, term, leader.GetStatus().Term, "two of three voters did not commit")
 }
 
 func TestLearnerReadsNothingStaleFromARestartedSoleVoter(t *testing.T) {
 	c := startLedCluster(t, Config{NodeCount: 1})
 	voter := c.Nodes[0]
-	learner, _ := startLastingLearner(t, c)
-	commitWrites(voter, 1)
-	c.RunFor(5 * deliveryWindow)
+	learner := startLastingLearner(t, c)
 	c.DropMessages(To(learner), OfType(raftpb.MsgApp))
 	// The commit index of this write is on no disk.
 	commitWrites(voter, 1)

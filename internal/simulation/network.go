@@ -145,7 +145,7 @@ func (n *network) isReachable(from, to *Node) bool {
 // reportConnect tells both ends of a new connection, if one is possible.
 func (n *network) reportConnect(from, to *Node) {
 	n.scheduleInOrder(lane{from.ID, to.ID, transport.DataLane}, func() {
-		if from.IsRunning() && to.IsRunning() && n.isReachable(from, to) && !(from.knowsAddress(to.ID) && to.refusesPeer(from)) {
+		if from.IsRunning() && to.IsRunning() && n.isReachable(from, to) && (!from.knowsAddress(to.ID) || !to.refusesPeer(from)) {
 			from.postAction(func(open *replica.Replica) { open.HandleConnect(to.ID) })
 			to.postAction(func(open *replica.Replica) { open.HandleConnect(from.ID) })
 		}

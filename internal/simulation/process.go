@@ -232,15 +232,16 @@ func (p *process) releaseResources() {
 // handleError does what the supervisor of package node does after a replica has stopped.
 func (p *process) handleError(cause error) {
 	c := p.cluster
-	if behind, isBehind := errors.AsType[*consensus.BehindError](cause); isBehind {
+	switch behind, isBehind := errors.AsType[*consensus.BehindError](cause); {
+	case isBehind:
 		c.recordEvent("replica behind the WAL", fmt.Sprintf("%v: %v", p.node, cause))
 		p.rounds.addAction(c.drawLatency(c.config.DiskLatency), func() { p.startCatchUp(behind) })
-	} else if errors.Is(cause, consensus.ErrRemoved) {
+	case errors.Is(cause, consensus.ErrRemoved):
 		p.node.retireNode()
-	} else if errors.Is(cause, consensus.ErrSuperseded) {
+	case errors.Is(cause, consensus.ErrSuperseded):
 		c.recordEvent("superseded incarnation", p.node)
 		p.rounds.addAction(c.drawLatency(c.config.DiskLatency), p.openReplica)
-	} else {
+	default:
 		c.check(fmt.Errorf("%v stopped with an unexpected error: %w", p.node, cause))
 	}
 }
