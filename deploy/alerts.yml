@@ -82,10 +82,10 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "The node cannot archive, so its ledger is not pruned."}
       - alert: LedgerkvCertificateExpiring
-        expr: ledgerkv_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        expr: ledgerkv_tls_certificate_expiry_timestamp_seconds - time() < 14 * 86400
         labels: {severity: warning}
         annotations: {summary: "The node's certificate expires within 14 days."}
       - alert: LedgerkvAuthorityExpiring
-        expr: ledgerkv_ca_expiry_timestamp_seconds - time() < 60 * 86400
+        expr: ledgerkv_tls_ca_expiry_timestamp_seconds - time() < 60 * 86400
         labels: {severity: warning}
         annotations: {summary: "A CA certificate expires within 60 days."}

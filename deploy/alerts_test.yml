@@ -184,8 +184,8 @@ tests:
             exp_annotations: {summary: "The node cannot archive, so its ledger is not pruned."}
   - interval: 1m
     input_series:
-      - {series: 'ledgerkv_certificate_expiry_timestamp_seconds{job="ledgerkv",cluster="bad",instance="bad1"}', values: 1000000x30}
-      - {series: 'ledgerkv_certificate_expiry_timestamp_seconds{job="ledgerkv",cluster="good",instance="good1"}', values: 2000000x30}
+      - {series: 'ledgerkv_tls_certificate_expiry_timestamp_seconds{job="ledgerkv",cluster="bad",instance="bad1"}', values: 1000000x30}
+      - {series: 'ledgerkv_tls_certificate_expiry_timestamp_seconds{job="ledgerkv",cluster="good",instance="good1"}', values: 2000000x30}
     alert_rule_test:
       - alertname: LedgerkvCertificateExpiring
         eval_time: 25m
@@ -194,8 +194,8 @@ tests:
             exp_annotations: {summary: "The node's certificate expires within 14 days."}
   - interval: 1m
     input_series:
-      - {series: 'ledgerkv_ca_expiry_timestamp_seconds{job="ledgerkv",cluster="bad",instance="bad1"}', values: 5000000x30}
-      - {series: 'ledgerkv_ca_expiry_timestamp_seconds{job="ledgerkv",cluster="good",instance="good1"}', values: 6000000x30}
+      - {series: 'ledgerkv_tls_ca_expiry_timestamp_seconds{job="ledgerkv",cluster="bad",instance="bad1"}', values: 5000000x30}
+      - {series: 'ledgerkv_tls_ca_expiry_timestamp_seconds{job="ledgerkv",cluster="good",instance="good1"}', values: 6000000x30}
     alert_rule_test:
       - alertname: LedgerkvAuthorityExpiring
         eval_time: 25m
