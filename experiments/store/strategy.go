@@ -3,11 +3,13 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -15,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
 const (
@@ -34,6 +37,7 @@ type strategy struct {
 var strategies = []strategy{
 	{name: "sort and ingest (the product)", writeInterval: ingestDelta},
 	{name: "sort and ingest, value separation", writeInterval: ingestDelta, separatesValues: true},
+	{name: "delta and batches, value separation", writeInterval: writeDeltaAndBatches, separatesValues: true},
 	{name: "checkpoint", writeInterval: writeCheckpoint},
 	{name: "checkpoint, value separation", writeInterval: writeCheckpoint, separatesValues: true},
 }
@@ -42,6 +46,7 @@ type database struct {
 	*pebble.DB
 	options   *pebble.Options
 	directory string
+	readCount atomic.Int64
 }
 
 // errorLogger omits Pebble's informational messages.
@@ -50,31 +55,44 @@ type errorLogger struct{ pebble.Logger }
 func (errorLogger) Infof(string, ...any) {}
 
 // openDatabase uses the product's level sizes for every strategy.
-func openDatabase(candidate strategy, directory string) (*database, error) {
+func openDatabase(candidate strategy, directory string, sizeDivisor int64) (*database, error) {
+	state := &database{directory: directory}
 	options := &pebble.Options{
-		FormatMajorVersion:         pebble.FormatValueSeparation,
+		FormatMajorVersion: pebble.FormatValueSeparation,
+		FS: errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileReadAt {
+				state.readCount.Add(1)
+			}
+			return nil
+		})),
+		MaxOpenFiles:               16384,
 		DisableWAL:                 true,
 		Logger:                     errorLogger{pebble.DefaultLogger},
 		MemTableSize:               128 << 20,
-		CacheSize:                  512 << 20,
+		CacheSize:                  max(512<<20/sizeDivisor, 64<<20),
 		L0CompactionThreshold:      48,
 		L0StopWritesThreshold:      1 << 30,
-		LBaseMaxBytes:              512 << 20,
+		LBaseMaxBytes:              512 << 20 / sizeDivisor,
 		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 3 },
 		TargetFileSizes:            [...]int64{16 << 20, 16 << 20, 32 << 20, 64 << 20, 64 << 20, 64 << 20, 64 << 20},
 	}
+	for level := range options.TargetFileSizes {
+		options.TargetFileSizes[level] /= sizeDivisor
+	}
+	options.Experimental.LevelMultiplier, options.Experimental.ReadSamplingMultiplier = 5, -1
 	options.Levels[0] = pebble.LevelOptions{
 		FilterPolicy: bloom.FilterPolicy(14),
 		Compression:  func() *sstable.CompressionProfile { return sstable.NoCompression },
 	}
 	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
 		return pebble.ValueSeparationPolicy{
-			Enabled: candidate.separatesValues, MinimumSize: 64, MaxBlobReferenceDepth: 100, RewriteMinimumAge: time.Minute, TargetGarbageRatio: 0.3,
+			Enabled: candidate.separatesValues, MinimumSize: 64, MaxBlobReferenceDepth: 100, RewriteMinimumAge: time.Minute / time.Duration(sizeDivisor), TargetGarbageRatio: 0.3,
 		}
 	}
 	options.EnsureDefaults()
 	opened, err := pebble.Open(filepath.Join(directory, "database"), options)
-	return &database{DB: opened, options: options, directory: directory}, err
+	state.DB, state.options = opened, options
+	return state, err
 }
 
 func (d *database) waitForCompactions() {
@@ -91,8 +109,7 @@ func (d *database) removeExpiredSnapshot(interval int) error {
 	return os.RemoveAll(d.getSnapshotPath(interval - retainedSnapshotCount))
 }
 
-// writeCheckpoint commits Pebble batches, flushes them and hard-links every file.
-func writeCheckpoint(state *database, interval int, writes []keyWrite) error {
+func flushBatches(state *database, writes []keyWrite) error {
 	for group := range slices.Chunk(writes, batchWriteCount) {
 		batch := state.NewBatch()
 		var err error
@@ -103,7 +120,12 @@ func writeCheckpoint(state *database, interval int, writes []keyWrite) error {
 			return err
 		}
 	}
-	if err := state.Flush(); err != nil {
+	return state.Flush()
+}
+
+// writeCheckpoint commits Pebble batches, flushes them and hard-links every file.
+func writeCheckpoint(state *database, interval int, writes []keyWrite) error {
+	if err := flushBatches(state, writes); err != nil {
 		return err
 	}
 	if err := state.Checkpoint(state.getSnapshotPath(interval)); err != nil {
@@ -112,13 +134,12 @@ func writeCheckpoint(state *database, interval int, writes []keyWrite) error {
 	return state.removeExpiredSnapshot(interval)
 }
 
-// ingestDelta sorts the interval into one sstable, retains it and ingests a link to it.
-func ingestDelta(state *database, interval int, writes []keyWrite) error {
+// writeDelta sorts the interval into one sstable.
+func writeDelta(state *database, deltaPath string, writes []keyWrite) error {
 	values := make(map[string][]byte, len(writes))
 	for _, write := range writes {
 		values[write.key] = write.value
 	}
-	deltaPath, linkPath := state.getSnapshotPath(interval), filepath.Join(state.directory, "ingest")
 	file, err := vfs.Default.Create(deltaPath, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
@@ -127,7 +148,19 @@ func ingestDelta(state *database, interval int, writes []keyWrite) error {
 	for _, key := range slices.Sorted(maps.Keys(values)) {
 		err = cmp.Or(err, writer.Set([]byte(key), values[key]))
 	}
-	if err := cmp.Or(err, writer.Close()); err != nil {
+	return cmp.Or(err, writer.Close())
+}
+
+// writeDeltaAndBatches keeps a delta as the snapshot, and gives Pebble batches,
+// whose values a flush separates. Its written bytes omit the delta.
+func writeDeltaAndBatches(state *database, interval int, writes []keyWrite) error {
+	return errors.Join(writeDelta(state, state.getSnapshotPath(interval), writes), flushBatches(state, writes), state.removeExpiredSnapshot(interval))
+}
+
+// ingestDelta retains a delta and ingests a link to it.
+func ingestDelta(state *database, interval int, writes []keyWrite) error {
+	deltaPath, linkPath := state.getSnapshotPath(interval), filepath.Join(state.directory, "ingest")
+	if err := writeDelta(state, deltaPath, writes); err != nil {
 		return err
 	}
 	if err := os.Link(deltaPath, linkPath); err != nil {

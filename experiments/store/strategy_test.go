@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-var testWorkload = workload{containerCount: 100, intervalCount: 3, intervalHandoffs: 300, valueBytes: 128}
+var testWorkload = workload{containerCount: 100, intervalCount: 3, intervalHandoffs: 300, valueBytes: 128, sizeDivisor: 1}
 
 func TestEveryStrategyStoresTheWorkload(t *testing.T) {
 	for _, candidate := range strategies {
@@ -17,8 +17,16 @@ func TestEveryStrategyStoresTheWorkload(t *testing.T) {
 	}
 }
 
+func TestPreloadedWorkloadIsStored(t *testing.T) {
+	load := testWorkload
+	load.isPreloaded = true
+	result, err := measureStrategy(strategies[0], t.TempDir(), load)
+	require.NoError(t, err)
+	require.InEpsilon(t, load.getMeasuredIntervalCount()*(int(load.containerCount)+load.intervalHandoffs)*160, result.writtenBytes, 0.25)
+}
+
 func TestVerifyStateRejectsMissingAndWrongValues(t *testing.T) {
-	state, err := openDatabase(strategies[0], t.TempDir())
+	state, err := openDatabase(strategies[0], t.TempDir(), 1)
 	require.NoError(t, err)
 	require.ErrorContains(t, testWorkload.verifyState(state.DB), "state has 0 keys")
 	for _, writes := range testWorkload.iterateIntervals {
