@@ -41,6 +41,7 @@ type instance struct {
 func (n *Node) getStoreOptions() store.Options {
 	return store.Options{
 		FS:            n.fileSystem,
+		UnpacedFS:     n.fileSystem.Unwrap(),
 		DataDirectory: n.options.DataDirectory,
 		Genesis:       n.config.Genesis,
 		CacheBytes:    n.config.GetCacheBytes(),
@@ -143,6 +144,7 @@ func (i *instance) close(cause error) error {
 	for _, request := range i.requests.Drain(nil) {
 		_ = request()
 	}
+	i.replica.GetStore().AbortStalledFlushes()
 	i.runner.Stop()
 	return i.replica.Close(cause)
 }

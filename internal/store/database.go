@@ -91,6 +91,8 @@ type database struct {
 	tables *tableCatalog
 	// isClosing aborts the running compactions, which Close would wait for.
 	isClosing atomic.Bool
+	// isBehind is set while L0 has at least urgentL0Sublevels.
+	isBehind atomic.Bool
 }
 
 func openDatabase(options Options, path string, isReadOnly bool) (*database, error) {
@@ -102,7 +104,7 @@ func openDatabase(options Options, path string, isReadOnly bool) (*database, err
 			pebbleOptions.TargetFileSizes[level] /= options.sizeDivisor
 		}
 	}
-	pebbleOptions.FS = &guardedFS{FS: options.DatabaseFS, database: opened, isReadOnly: isReadOnly}
+	pebbleOptions.FS = &guardedFS{FS: options.DatabaseFS, unpaced: options.UnpacedFS, database: opened, isReadOnly: isReadOnly}
 	pebbleOptions.Logger, pebbleOptions.ReadOnly = opened, isReadOnly
 	pebbleOptions.Experimental.CompactionScheduler = newCompactionScheduler()
 	cacheBytes := getBlockCacheBytes(options.CacheBytes)
@@ -251,6 +253,7 @@ func (d *database) scanRows(reader pebble.Reader, start, end []byte, visit func(
 // guardedFS is the file system that Pebble uses.
 type guardedFS struct {
 	vfs.FS
+	unpaced    vfs.FS
 	database   *database
 	isReadOnly bool
 }
@@ -268,7 +271,11 @@ func (f *guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 		}
 	}
 	if strings.HasSuffix(name, tableSuffix) {
-		file, err := createBufferedFile(f.FS, name, category)
+		fs := f.FS
+		if f.database.isBehind.Load() {
+			fs = f.unpaced
+		}
+		file, err := createBufferedFile(fs, name, category)
 		if err != nil {
 			return nil, err
 		}

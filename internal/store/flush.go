@@ -16,7 +16,9 @@ import (
 
 const (
 	// maxL0Sublevels bounds the tables that a lookup visits in L0.
-	maxL0Sublevels         = 64
+	maxL0Sublevels = 64
+	// urgentL0Sublevels is not reached while compactions keep up.
+	urgentL0Sublevels      = 44
 	compactionPollInterval = 10 * time.Millisecond
 	ingestLinkName         = "ingest" + snapshot.TemporarySuffix
 )
@@ -69,13 +71,27 @@ func (s *Store) addDelta(delta metadata, create func(path string) error) error {
 	return s.commitDelta(delta)
 }
 
+// AbortStalledFlushes makes WriteFlush fail instead of waiting for compactions,
+// which can take a minute. It precedes Close.
+func (s *Store) AbortStalledFlushes() {
+	s.isStopping.Store(true)
+}
+
 func (s *Store) waitForCompactions() error {
 	for {
 		if err := cmp.Or(s.checkUsable(), s.database.writeFailure.getError()); err != nil {
 			return err
 		}
-		if s.options.Deterministic || s.database.Metrics().Levels[0].Sublevels < maxL0Sublevels {
+		if s.options.Deterministic {
 			return nil
+		}
+		sublevels := s.database.Metrics().Levels[0].Sublevels
+		s.database.isBehind.Store(sublevels >= urgentL0Sublevels)
+		if sublevels < maxL0Sublevels {
+			return nil
+		}
+		if s.isStopping.Load() {
+			return ErrClosed
 		}
 		time.Sleep(compactionPollInterval)
 	}

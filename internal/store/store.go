@@ -65,6 +65,9 @@ type Options struct {
 	Deterministic bool
 	// DatabaseFS, if set, is the view of FS that Pebble itself uses.
 	DatabaseFS vfs.FS
+	// UnpacedFS, if set, is DatabaseFS without a limit on writeback. Compactions
+	// use it while they are behind: slower WAL syncs cost less than a write stall.
+	UnpacedFS vfs.FS
 	// SystemObserver, if set, is called by Open and by ApplyEntry.
 	SystemObserver SystemObserver
 
@@ -75,6 +78,7 @@ type Options struct {
 func (o Options) applyDefaults() Options {
 	o.FS = cmp.Or(o.FS, vfs.Default)
 	o.DatabaseFS = cmp.Or(o.DatabaseFS, o.FS)
+	o.UnpacedFS = cmp.Or(o.UnpacedFS, o.DatabaseFS)
 	o.CacheBytes = cmp.Or(o.CacheBytes, defaultCacheBytes)
 	o.FlushBytes = cmp.Or(o.FlushBytes, defaultFlushBytes)
 	o.RequestLimits = cmp.Or(o.RequestLimits, requesttable.DefaultLimits)
@@ -101,6 +105,7 @@ type Store struct {
 	// close it or to move it past the applied position.
 	databaseMutex sync.RWMutex
 	isClosed      atomic.Bool
+	isStopping    atomic.Bool
 	// flushCount and flushDuration, in nanoseconds, are those of WriteFlush.
 	deltaBytes, flushCount, flushDuration atomic.Uint64
 	// removals counts the goroutines that remove expired bases.
