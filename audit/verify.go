@@ -20,6 +20,9 @@ type VerifyOptions struct {
 	// starts at the chunk of the last snapshot that Checkpoint covers, and earlier
 	// chunks are not read.
 	Resume bool
+	// Child, if set, is the trust.json of a ledger that was restored from this one.
+	// This ledger must have the root and the state that Child names.
+	Child *ledger.Genesis
 	// ReportProgress, if set, is called after each chunk, never concurrently.
 	ReportProgress func(verifiedChunkCount, totalChunkCount int)
 }
@@ -45,6 +48,10 @@ type VerifyResult struct {
 	// PendingMembership is a later record without their signatures, or nil.
 	Membership        *ledger.Membership `json:"membership"`
 	PendingMembership *ledger.Membership `json:"pending_membership,omitempty"`
+	// Parent is that of trust.json, if the restored records were read and are the state that it names.
+	Parent *ledger.Parent `json:"parent,omitempty"`
+	// ChildID is the ledger ID of VerifyOptions.Child.
+	ChildID string `json:"child_ledger_id,omitempty"`
 	// Checkpoint is the signed note of SignedVersion with its handovers, or nil.
 	Checkpoint []byte `json:"-"`
 	// StateDigest is the digest of the state at LastID.
@@ -58,13 +65,19 @@ func (s Source) Verify(ctx context.Context, options VerifyOptions) (*VerifyResul
 		return nil, errors.New("verify ledger: option Genesis is required, and option Resume requires option Checkpoint")
 	}
 	genesis := options.Genesis
+	if child := options.Child; child != nil && (child.Parent == nil || child.Parent.LedgerID != genesis.LedgerID) {
+		return nil, fmt.Errorf("verify ledger: ledger %s was not restored from ledger %s", child.LedgerID, genesis.LedgerID)
+	}
 	kept, err := readKeptCheckpoint(options)
 	if err != nil {
 		return nil, err
 	}
 	var resumeVersion ledger.Version
 	if options.Resume {
-		resumeVersion = kept.Version - kept.Version%genesis.SnapshotInterval
+		if resumeVersion = kept.Version; options.Child != nil {
+			resumeVersion = min(resumeVersion, options.Child.Parent.TransactionID.Version)
+		}
+		resumeVersion -= resumeVersion % genesis.SnapshotInterval
 	}
 	files, err := listChunks(s, resumeVersion, 0)
 	if err != nil {
@@ -97,6 +110,18 @@ func (s Source) Verify(ctx context.Context, options VerifyOptions) (*VerifyResul
 	if result.LastVersion == 0 {
 		return nil, newCheckError(verifier.lastScan.frameLocation, "%w: ledger has no genesis record", ledger.ErrTruncated)
 	}
+	if genesis.Parent != nil && result.FirstVersion == ledger.GenesisID.Version {
+		if err := verifier.restored.checkComplete(genesis.Parent); err != nil {
+			return nil, &CheckError{Location: files[0].getStartLocation(), Err: err}
+		}
+		result.Parent = genesis.Parent
+	}
+	if options.Child != nil {
+		if err := verifier.checkChild(ctx, &rootFinder{files: files, genesis: genesis}, options.Child.Parent); err != nil {
+			return nil, err
+		}
+		result.ChildID = options.Child.LedgerID
+	}
 	newestNote := verifier.lastCheckpoint.note
 	result.SignedVersion = verifier.lastCheckpoint.Version
 	if options.Checkpoint != nil {
@@ -119,6 +144,7 @@ type ledgerVerifier struct {
 	result         VerifyResult
 	lastScan       *chunkScan
 	lastCheckpoint checkpointPoint
+	restored       restoredState
 	// trust is the state after the joined chunks. The readers of later chunks load it.
 	trust atomic.Pointer[ledger.Verifier]
 }
@@ -151,6 +177,7 @@ func (v *ledgerVerifier) addChunk(ctx context.Context, chunk *chunkVerifier) err
 
 	v.lastScan = scan
 	result.StateDigest.AddHash(ledger.Hash(chunk.digestChange))
+	v.restored.addState(chunk.restored)
 	result.ChunkCount++
 	result.TransactionCount += chunk.transactionCount
 	result.SnapshotCount += chunk.snapshotCount

@@ -23,6 +23,7 @@ type chunkVerifier struct {
 	checkpointCount  uint64
 	// digestChange is the sum of the chunk's changes to the state digest.
 	digestChange    ledger.StateDigest
+	restored        restoredState
 	firstSnapshot   snapshotPoint
 	firstCheckpoint checkpointPoint
 	lastCheckpoint  checkpointPoint
@@ -84,12 +85,16 @@ func (v *chunkVerifier) checkRecord(ctx context.Context, record *ledger.Record, 
 	}
 	v.previousTerm, v.previousTime = record.ID.Term, record.Time
 
-	switch {
-	case version == ledger.GenesisID.Version:
+	if version == ledger.GenesisID.Version {
 		if expected := genesis.GetRecord(); !bytes.Equal(frame, expected.AppendFrame(nil)) {
 			return errors.New("first record is not the genesis record of the trust file")
 		}
 		return nil
+	}
+	if err := v.restored.addRecord(genesis.Parent, record); err != nil {
+		return err
+	}
+	switch {
 	case genesis.IsSnapshotVersion(version) != (record.Kind == ledger.KindSnapshot):
 		return fmt.Errorf("record kind is %d, expected a snapshot record (kind %d) at exactly the multiples of %d",
 			record.Kind, ledger.KindSnapshot, genesis.SnapshotInterval)

@@ -63,6 +63,8 @@ type Genesis struct {
 	SnapshotInterval Version   `json:"snapshot_interval"`
 	// Members is in ascending order of ID.
 	Members []Member `json:"members"`
+	// Parent is nil unless the ledger was restored or recovered from another.
+	Parent *Parent `json:"parent,omitempty"`
 }
 
 // NewGenesis creates the parameters of a new ledger, and returns them with each
@@ -158,6 +160,11 @@ func (g *Genesis) Validate() error {
 		return fmt.Errorf("snapshot interval is %d, expected at least %d", g.SnapshotInterval, minSnapshotInterval)
 	case len(g.Members) == 0 || len(g.Members) > maxMemberCount:
 		return fmt.Errorf("member count is %d, expected 1 to %d", len(g.Members), maxMemberCount)
+	}
+	if g.Parent != nil {
+		if err := g.Parent.validate(g.LedgerID); err != nil {
+			return err
+		}
 	}
 	return g.validateMembers(g.Members)
 }

@@ -24,6 +24,7 @@ const (
 
 type auditVerifyFlags struct {
 	trustPath          string
+	childPath          string
 	checkpointPath     string
 	saveCheckpointPath string
 	resume             bool
@@ -71,6 +72,7 @@ func newAuditVerifyCommand() *cobra.Command {
 	command.Flags().StringVar(&flags.trustPath, "trust", "", "the cluster's trust.json `file`")
 	command.Flags().StringVar(&flags.checkpointPath, "checkpoint", "", "`file` with a kept signed checkpoint that the ledger must match")
 	command.Flags().StringVar(&flags.saveCheckpointPath, "save-checkpoint", "", "write the newest signed checkpoint to this `file` after success")
+	command.Flags().StringVar(&flags.childPath, "child", "", "trust.json `file` of a ledger that was restored from this one; checks the link")
 	command.Flags().BoolVar(&flags.resume, "resume", false, "skip the chunks that were verified when --checkpoint was saved")
 	command.Flags().BoolVar(&flags.outputJSON, "json", false, "print the result as JSON")
 	return command
@@ -81,6 +83,11 @@ func (f auditVerifyFlags) readOptions() (audit.VerifyOptions, error) {
 	var err error
 	if options.Genesis, err = readTrustFile(f.trustPath); err != nil {
 		return options, err
+	}
+	if f.childPath != "" {
+		if options.Child, err = readGenesisFile("--child", f.childPath); err != nil {
+			return options, err
+		}
 	}
 	if f.resume && f.checkpointPath == "" {
 		return options, newUsageError("--resume requires --checkpoint")
@@ -94,16 +101,20 @@ func (f auditVerifyFlags) readOptions() (audit.VerifyOptions, error) {
 }
 
 // readTrustFile reads the file of --trust. Its errors are usage errors.
-func readTrustFile(path string) (genesis *ledger.Genesis, err error) {
+func readTrustFile(path string) (*ledger.Genesis, error) {
 	if path == "" {
 		return nil, newUsageError("--trust is required: the trust.json that ledgerkv init wrote")
 	}
+	return readGenesisFile("--trust", path)
+}
+
+func readGenesisFile(flagName, path string) (genesis *ledger.Genesis, err error) {
 	trust, err := readAuditInput(path)
 	if err == nil {
 		genesis, err = ledger.ParseGenesis(trust)
 	}
 	if err != nil {
-		return nil, newUsageError("--trust: %w", err)
+		return nil, newUsageError("%s: %w", flagName, err)
 	}
 	return genesis, nil
 }
@@ -176,6 +187,12 @@ func printVerifyResult(stdout io.Writer, result *audit.VerifyResult) {
 	fmt.Fprintf(stdout, "ok: versions %d to %d in %d chunks: %d transactions, %d snapshots, %d checkpoints\n",
 		result.FirstVersion, result.LastVersion, result.ChunkCount, result.TransactionCount, result.SnapshotCount, result.CheckpointCount)
 	fmt.Fprintf(stdout, "state digest at %s: %s\n", result.LastID, result.StateDigest)
+	if parent := result.Parent; parent != nil {
+		fmt.Fprintf(stdout, "starts with the %d keys of ledger %s at %s; verify that ledger with --child to check the link\n", parent.KeyCount, parent.LedgerID, parent.TransactionID)
+	}
+	if result.ChildID != "" {
+		fmt.Fprintf(stdout, "ledger %s was restored from this ledger\n", result.ChildID)
+	}
 	if result.SignedVersion > 0 {
 		fmt.Fprintf(stdout, "signed by a majority through version %d\n", result.SignedVersion)
 	}
