@@ -134,6 +134,8 @@ func TestHistoryReadRepairsADamagedChunk(t *testing.T) {
 	c := &storageCluster{Cluster: local, ctx: ctx, t: t, target: local.Nodes[2]}
 	expected, _ := writeCustody(ctx, t, local, 90)
 	waitUntil(ctx, t, "three chunks are sealed", func() bool { return len(c.listFiles("ledger/*.chunk")) >= 3 })
+	// The next pass is an hour away, so only the read can find the damage.
+	c.waitForMetric(`scrub_passes_total{kind="chunk"}`)
 	removeFile(t, c.listFiles("ledger/*.chunk")[1])
 
 	// The client retries this node until it has the chunk again.
