@@ -67,7 +67,10 @@ does not cover. The node checks each inclusion proof before it sends it, because
 A writer without the right to read gets no receipt of its own transaction. The record holds the hash of each replaced value,
 from which a short value can be guessed.
 
-## Wrong guess
+## Wrong guesses
 
 The test for truncation first restored the old disk of a one-node cluster and waited forever: the witness file revealed the old
 disk, and the node refused to serve. The test now also removes that file, as a reboot does.
+
+The test that a history read starts the repair of a missing chunk also passed with that wiring removed: the scrubber's first pass
+found the damage. It now waits for that pass before it removes the file, and fails without the wiring.

@@ -77,3 +77,5 @@ timeout would let a few hundred stalled connections stop every other watcher for
 `bench` and `chaos` keep an order-dependent digest of each watcher's events and recompute it from the ledger files.
 `chaos --duration 30s --rate 1500 --terminals 100 --keys 5000`, seed 1210999078: 94 faults, 51 leader changes, 15 watchers,
 278 reconnects, 131,889 events, no difference.
+With `--tls --duration 40s --chunk-size 256KiB --snapshot-interval 2000`, seed 1496195968: 122 faults, 81 leader changes,
+451 reconnects, 198,237 events, no difference.
