@@ -221,6 +221,12 @@ func TestInvalidAdditionLeavesNoDirectory(t *testing.T) {
 	require.Equal(t, ledger.GenesisID.Version, c.requireVoters().Version)
 }
 
+func TestChaosWithMembershipChanges(t *testing.T) {
+	t.Parallel()
+	output := runCommand(newContext(t), t, getChaosArguments(t.TempDir(), "--seed", "3", "--nodes", "3", "--members", "--duration", "3s")...)
+	require.Regexp(t, `membership changes complete.*[1-9]\d* nodes were added`, output)
+}
+
 func TestNodeWithOutdatedMemberListRejoins(t *testing.T) {
 	t.Parallel()
 	c := startChangingCluster(t, fault.Options{NodeCount: 3})

@@ -45,6 +45,8 @@ type Options struct {
 	Rate, TerminalCount, KeyCount int
 	// UseArchive archives to a directory, prunes, and disconnects that directory repeatedly.
 	UseArchive bool
+	// ChangesMembers adds and removes one more node repeatedly.
+	ChangesMembers bool
 	// Cluster.Directory is the parent of a new directory for the run; empty selects os.TempDir.
 	Cluster fault.Options
 	// Progress receives a line per stage. It may be nil.
@@ -62,6 +64,9 @@ func (o Options) Validate() error {
 	}
 	if nodeCount := o.Cluster.NodeCount; nodeCount < minNodeCount || nodeCount > fault.MaxNodeCount {
 		failures = append(failures, fmt.Errorf("nodes is %d, expected %d to %d", nodeCount, minNodeCount, fault.MaxNodeCount))
+	}
+	if o.ChangesMembers && (o.Cluster.NodeCount%2 == 0 || o.Cluster.NodeCount == fault.MaxNodeCount) {
+		failures = append(failures, fmt.Errorf("nodes is %d, and members requires an odd number below %d", o.Cluster.NodeCount, fault.MaxNodeCount))
 	}
 	load := o.getLoadOptions()
 	load.Duration = time.Second // Duration is validated above.
@@ -87,6 +92,8 @@ type run struct {
 	result *Result
 	// archive is nil without Options.UseArchive.
 	archive *archiveCycle
+	// members is nil without Options.ChangesMembers.
+	members *memberCycle
 }
 
 // Run performs one run. A failed check is reported in the Result, and keeps the
@@ -177,6 +184,7 @@ func (r *run) runOnFreshCluster(ctx context.Context) (err error) {
 	r.printProgress("checking the history and the files")
 	r.runChecks(ctx, committed.Version, checkLoadRecords)
 	r.addWatcherCheck(watchers, watchErr)
+	r.addMemberCheck()
 	r.result.summarizeRun(r.injector, r.history)
 	return nil
 }
@@ -202,8 +210,13 @@ func (r *run) runFaults(ctx context.Context) error {
 	r.history.startTime = time.Now()
 	var workers sync.WaitGroup
 	defer workers.Wait()
+	runContext := ctx
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	if r.options.ChangesMembers {
+		r.members, r.injector.hasUnproxiedMember = &memberCycle{cluster: r.cluster}, true
+		workers.Go(func() { r.members.runCycles(runContext, ctx) })
+	}
 	for _, next := range r.workers {
 		workers.Go(func() { next.runOperations(ctx) })
 	}

@@ -44,6 +44,8 @@ type injector struct {
 	hasSavedDisk map[ledger.NodeID]bool
 	cutLinks     fault.Links
 	openOutages  []outage
+	// hasUnproxiedMember is set if a node that no cut affects may lead both sides.
+	hasUnproxiedMember bool
 }
 
 func newInjector(cluster *fault.Cluster, recorded *history, seed uint64) *injector {
@@ -227,7 +229,7 @@ func (i *injector) injectLinkFault(ctx context.Context, planned plannedFault, ta
 	}
 	links.Cut()
 	i.cutLinks = append(i.cutLinks, links...)
-	if planned.kind == faultFullCut {
+	if planned.kind == faultFullCut && !i.hasUnproxiedMember {
 		for _, side := range [][]ledger.NodeID{targets, others} {
 			if len(side) <= getMinority(len(i.cluster.Nodes)) || len(others) == 0 {
 				i.openOutage(side)

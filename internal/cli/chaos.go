@@ -56,6 +56,7 @@ status 1. At the default rate, five nodes fill about 100 MB of disk per second.`
 	flags.IntVar(&options.Cluster.NodeCount, "nodes", 5, "number of nodes")
 	flags.BoolVar(&options.Cluster.UseTLS, "tls", false, "use TLS and authentication, and also issue and revoke principals during the faults")
 	flags.BoolVar(&options.UseArchive, "archive", false, "also archive and prune, with outages of the archive")
+	flags.BoolVar(&options.ChangesMembers, "members", false, "also add, promote and remove one more node, again and again")
 	flags.StringVar(&f.chunkSize, "chunk-size", "", "chunk `size` (default: that of init)")
 	flags.Uint64Var(&options.Cluster.SnapshotInterval, "snapshot-interval", 0, "versions between snapshots (default: that of init)")
 	flags.StringVar(&options.Cluster.Directory, "data-dir", "", "existing `DIR` in which to create the cluster (default: the temporary directory)")

@@ -88,10 +88,12 @@ func (c *Cluster) start(ctx context.Context, options Options) (err error) {
 	}
 	configDirectory := filepath.Join(options.Directory, "config")
 	c.TrustPath = filepath.Join(configDirectory, "trust.json")
-	for index := range options.NodeCount {
-		if err := c.addNode(ledger.NodeID(index+1), configDirectory, options); err != nil {
+	for range options.NodeCount {
+		node, err := c.CreateNode()
+		if err != nil {
 			return err
 		}
+		c.Nodes = append(c.Nodes, node)
 	}
 	if err := c.writeConfiguration(ctx, configDirectory, options); err != nil {
 		return err
@@ -132,7 +134,10 @@ func createRuntimeDirectory() (string, error) {
 	return os.MkdirTemp("", pattern)
 }
 
-func (c *Cluster) addNode(id ledger.NodeID, configDirectory string, options Options) error {
+// CreateNode reserves the next ID, two addresses and the directories of a node. It does not join Nodes.
+func (c *Cluster) CreateNode() (*Node, error) {
+	c.highestID++
+	id, configDirectory, options := c.highestID, c.GetConfigDirectory(), c.options
 	peerAddress, peerErr := c.ports.reserveAddress()
 	clientAddress, clientErr := c.ports.reserveAddress()
 	name, scheme := fmt.Sprintf("node-%d", id), "http://"
@@ -154,8 +159,10 @@ func (c *Cluster) addNode(id ledger.NodeID, configDirectory string, options Opti
 		"serve", "--config", filepath.Join(configDirectory, name, "config.toml"),
 		"--data-dir", node.DataDirectory, "--runtime-dir", node.runtimeDirectory,
 	}
-	c.Nodes, c.highestID = append(c.Nodes, node), id
-	return errors.Join(peerErr, clientErr, os.MkdirAll(options.Directory, 0o750), os.Mkdir(node.runtimeDirectory, 0o700))
+	if len(c.Nodes) > 0 {
+		node.credentials = c.Nodes[0].credentials
+	}
+	return node, errors.Join(peerErr, clientErr, os.MkdirAll(options.Directory, 0o750), os.Mkdir(node.runtimeDirectory, 0o700))
 }
 
 // writeConfiguration runs the binary's own init, so that the configuration

@@ -2,6 +2,7 @@ package fault
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os/exec"
 	"path/filepath"
@@ -15,15 +16,20 @@ func (c *Cluster) GetConfigDirectory() string {
 	return filepath.Dir(c.TrustPath)
 }
 
-// AddMember runs `member add`, or `member replace` unless replacedID is 0, and
-// returns the new node, which is not started. Its links have no proxies.
-// It changes Nodes, so no other method may run meanwhile.
+// AddMember creates a node, requests its addition and appends it to Nodes. It
+// does not start it. No other method may run meanwhile.
 func (c *Cluster) AddMember(ctx context.Context, replacedID ledger.NodeID) (*Node, error) {
-	if err := c.addNode(c.highestID+1, c.GetConfigDirectory(), c.options); err != nil {
+	node, err := c.CreateNode()
+	if err != nil {
 		return nil, err
 	}
-	node := c.Nodes[len(c.Nodes)-1]
-	node.credentials = c.Nodes[0].credentials
+	c.Nodes = append(c.Nodes, node)
+	return node, c.RequestAddition(ctx, node, replacedID)
+}
+
+// RequestAddition runs `member add`, or `member replace` unless replacedID is 0.
+// The node's links have no proxies.
+func (c *Cluster) RequestAddition(ctx context.Context, node *Node, replacedID ledger.NodeID) error {
 	arguments := []string{"member", "add"}
 	if replacedID != 0 {
 		arguments = []string{"member", "replace", fmt.Sprint(replacedID)}
@@ -32,16 +38,18 @@ func (c *Cluster) AddMember(ctx context.Context, replacedID ledger.NodeID) (*Nod
 		"--cluster-dir", c.GetConfigDirectory(), "--peer-address", node.peerAddress, "--client-address", node.clientAddress)...)
 	command.Env = node.environment
 	if output, err := command.CombinedOutput(); err != nil {
-		return nil, fmt.Errorf("add node %d: %w: %s", node.ID, err, output)
+		return fmt.Errorf("add node %d: %w: %s", node.ID, err, output)
 	}
-	return node, nil
+	return nil
 }
 
 // DiscardNode kills a node that was removed, and takes it out of Nodes. No other method may run meanwhile.
 func (c *Cluster) DiscardNode(node *Node) error {
 	c.Nodes = slices.DeleteFunc(slices.Clone(c.Nodes), func(other *Node) bool { return other == node })
-	if err := node.Kill(); err != nil {
-		return err
-	}
-	return node.checkExits()
+	return node.Discard()
+}
+
+// Discard kills a node that is not in Nodes, and reports its unexpected exits.
+func (n *Node) Discard() error {
+	return errors.Join(n.Kill(), n.checkExits())
 }

@@ -9,7 +9,7 @@ func init() {
 	}
 	registerMutations(
 		newSimulationMutation("membership/poll-ignores-roster", "TestOutdatedMemberListElectsNoLeader", elected,
-			replaceText("rejoin/poll.go", "if p.metadata.Roster.Current == nil {\n\t\treturn []electorate", "if len(p.peerIDs) == 2 {\n\t\treturn []electorate")),
+			replaceText("rejoin/poll.go", "if p.metadata.Roster.Current == nil {\n\t\treturn []electorate", "if p.metadata.Roster.Current == nil || len(p.peerIDs) == 2 {\n\t\treturn []electorate")),
 		newSimulationMutation("membership/roster-follows-apply-only", "TestUnappliedHandoverIsReportedToAPoll", elected,
 			replaceText("consensus/outbound.go", "n.addRosterToWrite(write)", "")),
 		newSimulationMutation("membership/handover-is-a-normal-entry", "TestNodeWithUnappliedHandoversDoesNotCampaign", elected,
