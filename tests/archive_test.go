@@ -107,6 +107,7 @@ func (c *storageCluster) auditWithArchive(location string) {
 }
 
 func TestDirectoryArchive(t *testing.T) {
+	t.Parallel()
 	location := t.TempDir()
 	c, firstID := startArchivingCluster(t, location)
 	c.rebuildTarget()
@@ -138,6 +139,27 @@ func TestDirectoryArchive(t *testing.T) {
 	c.waitForMetric("archive_alarms")
 	require.Contains(t, c.getArchiveStatus(c.target).Alarms[0], filepath.Base(chunkPaths[0]))
 	require.Contains(t, c.target.ReadLogTail(), "archive alarm")
+}
+
+func TestAddedMemberUsesTheArchive(t *testing.T) {
+	t.Parallel()
+	location := t.TempDir()
+	c, firstID := startArchivingCluster(t, location)
+	c.trimWALs(c.Nodes...)
+	added, err := c.AddMember(c.ctx, 0)
+	require.NoError(t, err)
+	require.NoError(t, added.Start())
+	c.target = added
+	c.waitForMetric("ready")
+	skippedVersion := c.getArchiveStatus(added).PrunedVersion
+	require.NotZero(t, skippedVersion)
+	c.requirePrunedRecord(firstID)
+	waitUntil(c.ctx, t, "the new member attests a chunk", func() bool {
+		c.writeKeys(1)
+		return c.getArchiveStatus(added).ArchivedVersion > skippedVersion
+	})
+	// trust.json lacks the new member's key, which only the archived handovers supply.
+	require.Contains(t, runCommand(c.ctx, t, "audit", "compare", "--archive", location, "--trust", c.TrustPath), "node 4 attests")
 }
 
 func TestS3ArchiveThatHangs(t *testing.T) {

@@ -106,6 +106,8 @@ const (
 	alarmDetached
 	// alarmSnapshot is an archived snapshot whose manifest differs from this node's.
 	alarmSnapshot
+	// alarmSnapshotFile is an object that differs from the file of the snapshot being uploaded.
+	alarmSnapshotFile
 )
 
 type alarmKey struct {
@@ -174,6 +176,9 @@ type task func(context.Context) (hasMore bool, err error)
 // Run works until ctx ends.
 func (a *Archiver) Run(ctx context.Context, replica Replica) {
 	s := &session{Archiver: a, Replica: replica}
+	a.mutex.Lock()
+	clear(a.failures)
+	a.mutex.Unlock()
 	var workers sync.WaitGroup
 	for name, step := range map[string]task{
 		"archive chunks":   newUploader(ctx, s).archiveNextChunk,

@@ -10,7 +10,6 @@ import (
 	"path"
 	"slices"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -24,9 +23,6 @@ const (
 	maxChunkVersions = 1 << 27
 	// auditConcurrency chunks are compared with their attestations at a time.
 	auditConcurrency = 8
-	// An audit can take days, so it outlasts a short outage.
-	auditAttemptCount = 5
-	auditRetryDelay   = 250 * time.Millisecond
 )
 
 // AuditSource gives an auditor the archived chunks as they are. It implements audit.Archive.
@@ -39,21 +35,6 @@ type AuditSource struct {
 // NewAuditSource returns the chunks of a for package audit. location names the bucket in messages.
 func (a *Archive) NewAuditSource(ctx context.Context, location string) *AuditSource {
 	return &AuditSource{ctx: ctx, archive: a, location: location}
-}
-
-// retryRequest repeats request, with growing delays, while its failure may be temporary.
-func retryRequest(ctx context.Context, request func() error) error {
-	for attempt := 1; ; attempt++ {
-		err := request()
-		if err == nil || errors.Is(err, ErrDamaged) || errors.Is(err, objectstore.ErrNotFound) || attempt == auditAttemptCount {
-			return err
-		}
-		select {
-		case <-ctx.Done():
-			return err
-		case <-time.After(auditRetryDelay << (attempt - 1)):
-		}
-	}
 }
 
 // GetLocation implements audit.Archive.

@@ -43,7 +43,8 @@ type snapshotter struct {
 	checkDueAt time.Time
 	// waitingSince is when a snapshot was first seen to be due and unclaimed, or zero.
 	waitingSince time.Time
-	needsExpiry  bool
+	// expiryDueAt is zero unless old snapshots wait for their deletion.
+	expiryDueAt time.Time
 }
 
 func newSnapshotter(ctx context.Context, s *session) *snapshotter {
@@ -57,10 +58,13 @@ func (s *session) getStagedPath(name string) string {
 }
 
 func (s *snapshotter) archiveSnapshotIfDue(ctx context.Context) (hasMore bool, err error) {
-	if s.needsExpiry {
+	if !s.expiryDueAt.IsZero() && !time.Now().Before(s.expiryDueAt) {
 		// A bucket may forbid deletions, which must not stop later snapshots.
-		s.needsExpiry = false
-		s.recordResult("expire snapshots", s.archive.expireSnapshots(ctx, s.options.SnapshotCount))
+		err := s.archive.expireSnapshots(ctx, s.options.SnapshotCount)
+		if s.expiryDueAt = (time.Time{}); err != nil {
+			s.expiryDueAt = time.Now().Add(s.getDelay(maxRetryPolls))
+		}
+		s.recordResult("expire snapshots", err)
 	}
 	signedVersion := s.GetCheckpointVersion()
 	newestPoint := signedVersion - signedVersion%s.options.Genesis.SnapshotInterval
@@ -77,12 +81,14 @@ func (s *snapshotter) archiveSnapshotIfDue(ctx context.Context) (hasMore bool, e
 		s.waitingSince, s.checkDueAt = time.Time{}, time.Now().Add(remaining)
 		return false, nil
 	}
-	if isUploader, err := s.isUploader(ctx, previous); err != nil || !isUploader {
-		s.checkDueAt = time.Now().Add(min(s.getDelay(claimRenewalPolls), s.options.SnapshotInterval))
-		return false, err
+	isUploader, err := s.isUploader(ctx, previous)
+	if isUploader {
+		err = errors.Join(s.uploadSnapshot(ctx, previous, signedVersion), s.options.FS.RemoveAll(s.getStagedPath("")))
 	}
-	err = s.uploadSnapshot(ctx, previous, signedVersion)
-	return s.needsExpiry, errors.Join(err, s.options.FS.RemoveAll(s.getStagedPath("")))
+	if err == nil {
+		s.checkDueAt = time.Now().Add(min(s.getDelay(claimRenewalPolls), s.options.SnapshotInterval))
+	}
+	return isUploader && s.GetStatus().SnapshotVersion > previous.GetVersion(), err
 }
 
 // readNewestSnapshot returns the zero Snapshot if there is none.
@@ -183,7 +189,9 @@ func (s *snapshotter) uploadSnapshot(ctx context.Context, previous Snapshot, sig
 	for index := range staged.Files {
 		file := &staged.Files[index]
 		file.Generation = previous.GetVersion()
-		if err := s.archiveFile(ctx, file, reusable[path.Base(file.Name)]); err != nil {
+		// One failed request must not discard hours of work.
+		if err := retryRequest(ctx, func() error { return s.archiveFile(ctx, file, reusable[path.Base(file.Name)]) }); err != nil {
+			_ = s.updateAlarm(alarmKey{kind: alarmSnapshotFile}, err)
 			return fmt.Errorf("snapshot of version %d: file %s: %w", staged.GetVersion(), file.Name, err)
 		}
 		if err := s.options.FS.Remove(s.getStagedPath(file.Name)); err != nil {
@@ -198,8 +206,8 @@ func (s *snapshotter) uploadSnapshot(ctx context.Context, previous Snapshot, sig
 	}
 	s.options.Logger.Info("archived a snapshot", "version", staged.GetVersion(), "file_count", len(staged.Files))
 	s.setNewestSnapshot(staged)
-	s.waitingSince, s.needsExpiry = time.Time{}, true
-	return nil
+	s.waitingSince, s.expiryDueAt = time.Time{}, time.Now()
+	return s.updateAlarm(alarmKey{kind: alarmSnapshotFile}, nil)
 }
 
 // stageSnapshot links the files of the newest snapshot point through lastVersion.

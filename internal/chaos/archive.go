@@ -15,6 +15,7 @@ import (
 	"hubbard.example/ledgerkv/audit"
 	"hubbard.example/ledgerkv/client"
 	"hubbard.example/ledgerkv/internal/config"
+	"hubbard.example/ledgerkv/internal/durable"
 	"hubbard.example/ledgerkv/internal/fault"
 	"hubbard.example/ledgerkv/internal/store"
 	"hubbard.example/ledgerkv/internal/timing"
@@ -43,9 +44,24 @@ type archiveCycle struct {
 	prunedVersion ledger.Version
 }
 
+// shortenWALRetention takes effect at each node's next start. A node that is far
+// behind then catches up from a pruned peer, and not from the log.
+func (a *archiveCycle) shortenWALRetention() error {
+	paths, err := filepath.Glob(filepath.Join(a.cluster.GetConfigDirectory(), "node-*", "config.toml"))
+	for _, path := range paths {
+		content, readErr := os.ReadFile(path)
+		if readErr != nil {
+			return readErr
+		}
+		err = errors.Join(err, durable.ReplaceFile(vfs.Default, path, append([]byte("wal_retention = \"64 KiB\"\n"), content...)))
+	}
+	return err
+}
+
 // runOutages disconnects the archive repeatedly, and leaves it connected.
 func (a *archiveCycle) runOutages(ctx context.Context, seed uint64) {
 	random := rand.New(rand.NewPCG(seed, archiveRandomStream))
+	a.failure = a.shortenWALRetention()
 	for a.failure == nil && timing.SleepContext(ctx, drawDuration(random, time.Second, 5*time.Second)) {
 		var reconnect func() error
 		if reconnect, a.failure = a.cluster.Archive.Disconnect(); a.failure == nil {
@@ -100,7 +116,7 @@ func (a *archiveCycle) waitForArchiving(ctx context.Context, node *fault.Node) (
 
 // checkPrunedReceipt asks node for the status and the receipt of a pruned record.
 func (a *archiveCycle) checkPrunedReceipt(ctx context.Context, node *fault.Node, prunedVersion ledger.Version) error {
-	genesis, err := config.LoadGenesis(filepath.Dir(a.cluster.TrustPath))
+	genesis, err := config.LoadGenesis(a.cluster.GetConfigDirectory())
 	if err != nil {
 		return err
 	}
@@ -140,7 +156,7 @@ func (r *run) addArchiveChecks(ctx context.Context, e *evidence, source audit.So
 	}
 	r.result.addCheck("archiving resumes without an alarm", errors.Join(cycle.failure, cycle.checkNoAlarm()), detail)
 
-	genesis, err := config.LoadGenesis(filepath.Dir(r.cluster.TrustPath))
+	genesis, err := config.LoadGenesis(r.cluster.GetConfigDirectory())
 	if err != nil {
 		r.result.addCheck("archive", err, "")
 		return

@@ -70,6 +70,11 @@ func (m *maintainer) scrubChunks(ctx context.Context) {
 	}
 	defer savePosition()
 	for waitForScrub(ctx, state.chunkScrubDueAt) {
+		// The rest of an interrupted pass is followed by the next without a pause.
+		idleTime := scrubInterval
+		if position > 0 {
+			idleTime = 0
+		}
 		for passEnd, savedAt := chunks.GetLastID().Version, time.Now(); position < passEnd; {
 			name, isSealed := chunks.FindSealedChunk(max(position+1, chunks.GetFirstLocalVersion()))
 			if !isSealed {
@@ -85,7 +90,7 @@ func (m *maintainer) scrubChunks(ctx context.Context) {
 				savedAt = time.Now()
 			}
 		}
-		position, state.chunkScrubDueAt = 0, time.Now().Add(scrubInterval)
+		position, state.chunkScrubDueAt = 0, time.Now().Add(idleTime)
 		savePosition()
 		state.metrics.scrubPasses.WithLabelValues(kindChunk).Inc()
 	}
