@@ -16,28 +16,38 @@ type Snapshot struct {
 // ReadSnapshots calls visit with each snapshot record in versions, in order. The
 // digests are the recorded ones; Verify and Replay recompute them.
 func (s Source) ReadSnapshots(ctx context.Context, versions Range, visit func(Snapshot) error) error {
-	files, genesis, err := listChunksWithoutTrust(s, versions)
+	return readRecordsOfKind(ctx, s, ledger.KindSnapshot, versions, func(record *ledger.Record) (Snapshot, error) {
+		digest, err := parseStateDigest(record)
+		return Snapshot{ID: record.ID, StateDigest: digest}, err
+	}, visit)
+}
+
+// readRecordsOfKind runs parse on all cores, and visit in ledger order. The result of parse must not alias its record.
+func readRecordsOfKind[Value any](ctx context.Context, source Source, kind ledger.RecordKind, versions Range,
+	parse func(*ledger.Record) (Value, error), visit func(Value) error,
+) error {
+	files, genesis, err := listChunksWithoutTrust(source, versions)
 	if err != nil {
 		return err
 	}
 	return scanChunksInParallel(ctx, files, genesis,
-		func(ctx context.Context, scan *chunkScan) (snapshots []Snapshot, err error) {
+		func(ctx context.Context, scan *chunkScan) (values []Value, err error) {
 			err = scan.visitRecords(ctx, func(record *ledger.Record, _ []byte) error {
-				if record.Kind != ledger.KindSnapshot || !versions.containsVersion(record.ID.Version) {
+				if record.Kind != kind || !versions.containsVersion(record.ID.Version) {
 					return nil
 				}
-				digest, err := parseStateDigest(record)
+				value, err := parse(record)
 				if err != nil {
 					return &CheckError{Location: scan.frameLocation, Err: err}
 				}
-				snapshots = append(snapshots, Snapshot{ID: record.ID, StateDigest: digest})
+				values = append(values, value)
 				return nil
 			})
-			return snapshots, err
+			return values, err
 		},
-		func(_ *chunkScan, snapshots []Snapshot) error {
-			for _, snapshot := range snapshots {
-				if err := visit(snapshot); err != nil {
+		func(_ *chunkScan, values []Value) error {
+			for _, value := range values {
+				if err := visit(value); err != nil {
 					return err
 				}
 			}

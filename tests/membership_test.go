@@ -2,6 +2,7 @@ package tests
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -16,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/client"
+	"hubbard.example/ledgerkv/internal/config"
 	"hubbard.example/ledgerkv/internal/fault"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -169,6 +171,9 @@ func TestClusterGrowsToSevenAndShrinksToOne(t *testing.T) {
 	stopAndAudit(c.ctx, t, c.Cluster)
 	output := runCommand(c.ctx, t, "audit", "verify", c.Nodes[0].GetLedgerDirectory(), "--trust", c.TrustPath, "--checkpoint", keptPath, "--resume")
 	require.Contains(t, output, ": [7]")
+	output = runCommand(c.ctx, t, "audit", "members", c.Nodes[0].GetLedgerDirectory())
+	require.Equal(t, 6+6+6, strings.Count(output, "\n"))
+	require.Contains(t, output, `principal="admin" voters=[1] learners=[2]`)
 }
 
 func TestChangeThatLosesTheMajorityIsRefused(t *testing.T) {
@@ -219,6 +224,32 @@ func TestInvalidAdditionLeavesNoDirectory(t *testing.T) {
 		require.Equal(t, expectedStatus, sendRequest(c.ctx, t, c.Nodes[0], http.MethodPut, "/v1/members/2", body).statusCode, body)
 	}
 	require.Equal(t, ledger.GenesisID.Version, c.requireVoters().Version)
+}
+
+func TestLearnerWithAnotherKeyDoesNotJoin(t *testing.T) {
+	t.Parallel()
+	c := startChangingCluster(t, fault.Options{NodeCount: 1})
+	node, err := c.CreateNode()
+	require.NoError(t, err)
+	for range 2 {
+		require.NoError(t, c.RequestAddition(c.ctx, node, 0), "the command may be repeated")
+	}
+	require.NoDirExists(t, config.GetNodeDirectory(c.GetConfigDirectory(), 3))
+
+	genesis, err := config.LoadGenesis(c.GetConfigDirectory())
+	require.NoError(t, err)
+	_, otherKey, err := genesis.GenerateMember(node.ID, rand.Reader)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(config.GetNodeDirectory(c.GetConfigDirectory(), node.ID), "signing.key"), []byte(otherKey), 0o600))
+	require.NoError(t, node.Start())
+	waitUntil(c.ctx, t, "the node exits", func() bool { return node.GetState() == fault.StateStopped })
+	require.ErrorContains(t, node.Discard(), "another signing key")
+
+	// A learner that never starts stops no write, and can be removed.
+	putValue(c.ctx, t, c.Nodes[0], "key")
+	c.runMember(1, "list", "--wait", "1ms")
+	c.runMember(0, "remove", "2")
+	c.requireVoters()
 }
 
 func TestChaosWithMembershipChanges(t *testing.T) {

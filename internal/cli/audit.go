@@ -19,11 +19,11 @@ func newAuditCommand() *cobra.Command {
 		Short: "Verify, compare, export and replay ledger directories offline",
 		Args:  cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
-			return newUsageError("missing subcommand: expected verify, compare, export, snapshots or replay")
+			return newUsageError("missing subcommand: expected verify, compare, export, snapshots, members or replay")
 		},
 	}
 	command.AddCommand(newAuditVerifyCommand(), newAuditCompareCommand(), newAuditExportCommand(),
-		newAuditSnapshotsCommand(), newAuditReplayCommand())
+		newAuditSnapshotsCommand(), newAuditMembersCommand(), newAuditReplayCommand())
 	return command
 }
 

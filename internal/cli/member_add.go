@@ -91,6 +91,18 @@ func (f *additionFlags) runAddition(command *cobra.Command, replacedID ledger.No
 	})
 }
 
+// findEarlierAddition returns the configuration of member if an earlier run of this command added it, or nil.
+func (f *additionFlags) findEarlierAddition(member ledger.Node, replacedID ledger.NodeID) *config.Config {
+	if !member.IsLearner || member.ReplacedID != replacedID || member.PeerAddress != f.member.PeerAddress || member.ClientAddress != f.member.ClientAddress {
+		return nil
+	}
+	existing, err := config.Load(config.GetConfigPath(f.clusterDirectory, member.ID))
+	if err != nil || existing.Signer.GetPublicKey() != member.PublicKey {
+		return nil
+	}
+	return existing
+}
+
 func (f *additionFlags) writeNode(list client.MemberList, replacedID ledger.NodeID) (_ *config.Config, isNew bool, err error) {
 	if genesis, err := config.LoadGenesis(f.clusterDirectory); err != nil {
 		return nil, false, err
@@ -99,6 +111,9 @@ func (f *additionFlags) writeNode(list client.MemberList, replacedID ledger.Node
 	}
 	var peers []config.Member
 	for _, member := range list.Members {
+		if existing := f.findEarlierAddition(member, replacedID); existing != nil {
+			return existing, false, nil
+		}
 		// The new node learns of the replaced one, whose addresses it may have, from the others.
 		if member.ID != replacedID {
 			peers = append(peers, config.Member{ID: member.ID, PeerAddress: member.PeerAddress, ClientAddress: member.ClientAddress})

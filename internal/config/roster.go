@@ -56,8 +56,8 @@ func parseRoster(content []byte, genesis *ledger.Genesis) (rejoin.Roster, error)
 	switch {
 	case file.FormatVersion != formatVersion:
 		return rejoin.Roster{}, fmt.Errorf("format_version is %d, expected %d", file.FormatVersion, formatVersion)
-	case file.Current == nil:
-		return rejoin.Roster{}, errors.New("it has no current members")
+	case file.Current == nil || file.Current.Version == 0 || file.Previous != nil && file.Previous.Version == 0:
+		return rejoin.Roster{}, errors.New("it lacks the current members or a version")
 	}
 	// The key names tie the file to this ledger.
 	err := genesis.ValidateMembership(file.Current)

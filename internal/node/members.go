@@ -55,8 +55,12 @@ func (n *Node) getPeers() transport.Peers {
 	if n.members.isRemoved.Load() {
 		return peers
 	}
+	ownAddress, _ := n.getConfiguredAddresses(n.config.NodeID)
 	for _, node := range view.nodes {
-		peers.Addresses[node.ID] = node.PeerAddress
+		// A replacement may have taken the address of the node that it replaces.
+		if node.PeerAddress != ownAddress {
+			peers.Addresses[node.ID] = node.PeerAddress
+		}
 		if route, found := n.options.PeerRoutes[node.ID]; found {
 			peers.Addresses[node.ID] = route
 		}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"net/http"
 	"strconv"
 	"strings"
@@ -105,12 +106,14 @@ func (t *Transport) refuseRequest(writer http.ResponseWriter, request *http.Requ
 	if peer != nil {
 		limiter = &peer.refusalLog
 	}
-	limiter.Do(func() {
-		t.options.Logger.Error("refused a peer request", "remote_address", request.RemoteAddr, "error", cause)
-	})
+	level := slog.LevelError
 	if errors.Is(cause, errRemoved) {
+		level = slog.LevelInfo
 		writer.Header().Set(removedHeader, "true")
 	}
+	limiter.Do(func() {
+		t.options.Logger.Log(request.Context(), level, "refused a peer request", "remote_address", request.RemoteAddr, "error", cause)
+	})
 	writer.Header().Set("Connection", "close")
 	http.Error(writer, cause.Error(), refusalStatus)
 }

@@ -1,0 +1,57 @@
+package cli
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"hubbard.example/ledgerkv/audit"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+func newAuditMembersCommand() *cobra.Command {
+	var versions audit.Range
+	var outputJSON bool
+	var archived *archiveFlags
+	command := &cobra.Command{
+		Use:     "members [LEDGER_DIR]",
+		Short:   "Print who changed the members, when, and to what",
+		Example: "  ledgerkv audit members data/ledger",
+		RunE: func(command *cobra.Command, arguments []string) error {
+			source, err := archived.openSource(command.Context(), arguments, nil)
+			if err != nil {
+				return explainAuditError(err)
+			}
+			printer := newResultPrinter(command.OutOrStdout(), outputJSON)
+			return printer.finishOutput(explainAuditError(source.ReadMemberships(command.Context(), versions, func(record audit.MembershipRecord) error {
+				printer.printMembershipRecord(record)
+				return nil
+			})))
+		},
+	}
+	archived = addArchiveFlags(command)
+	command.Args = archived.checkSingleSource
+	addRangeFlags(command, &versions)
+	command.Flags().BoolVar(&outputJSON, "json", false, "print JSON Lines, with the keys and addresses")
+	return command
+}
+
+func (p *resultPrinter) printMembershipRecord(record audit.MembershipRecord) {
+	recordedAt := time.UnixMicro(int64(record.Time)).UTC().Format(time.RFC3339Nano)
+	if p.json {
+		p.printJSON(struct {
+			ID   ledger.TransactionID `json:"transaction_id"`
+			Time string               `json:"time"`
+			*ledger.Membership
+		}{record.ID, recordedAt, record.Membership})
+		return
+	}
+	var learnerIDs []ledger.NodeID
+	for _, node := range record.Nodes {
+		if node.IsLearner {
+			learnerIDs = append(learnerIDs, node.ID)
+		}
+	}
+	fmt.Fprintf(p, "%s %s principal=%q voters=%v learners=%v\n", record.ID, recordedAt, record.Principal, record.GetVoterIDs(), learnerIDs)
+}
