@@ -100,5 +100,35 @@ all four batch sizes.
 their three reads per handoff. They read the store outside it, which is the best case for a lock. Rollback still runs on the loop,
 so its latency appears as part of the commit gap in a run with `--fault leader-term`.
 
-`lock-per-entry batch-1` and `lock-per-batch batch-5000` passed every check of `ledgerkv bench --local`, at saturation and across a
-leader change. Those runs shared the machine, so they give no timing.
+An isolated 32 vCPU machine ran each build three times, alternately, for 2 s. Only pipelined streams fill large batches, so the load is
+`--rate 0 --workload handoff-stream --pipeline 1024 --terminals 10 --keys 50000`. "Yes" adds
+`--read-rate 10000 --read-terminals 2000 --fault leader-term --fault-interval 2s`; the prefetch workers read in both cases. Every run passed its checks.
+
+Thousands of commits per second: median (range).
+
+| readers and a rollback | batch | lock per entry | lock per batch | single owner |
+|---|---|---|---|---|
+| no | 1 | 61 (50-63) | 60 (53-63) | 59 (49-60) |
+| no | 50 | 138 (135-144) | 137 (131-142) | 146 (123-150) |
+| no | 500 | 178 (169-178) | 171 (157-174) | 188 (170-203) |
+| no | 5000 | 170 (162-175) | 164 (162-170) | 194 (184-198) |
+| yes | 1 | 60 (51-62) | 58 (54-59) | 59 (56-65) |
+| yes | 50 | 132 (131-139) | 135 (129-144) | 145 (139-148) |
+| yes | 500 | 165 (164-171) | 161 (154-172) | 183 (161-188) |
+| yes | 5000 | 168 (163-169) | 162 (160-170) | 196 (175-199) |
+
+Longest commit gap from the leader change on, in ms. It bounds the rollback latency, but at saturation it is mostly queueing: runs without
+a fault had gaps of 53-117 ms at batch 1 and 18-47 ms otherwise.
+
+| batch | lock per entry | lock per batch | single owner |
+|---|---|---|---|
+| 1 | 79 (60-105) | 71 (58-75) | 62 (52-91) |
+| 50 | 29 (29-37) | 22 (20-29) | 44 (29-82) |
+| 500 | 29 (22-31) | 19 (18-23) | 35 (30-37) |
+| 5000 | 27 (24-29) | 23 (23-24) | 28 (25-32) |
+
+- At batch 500 a lock per entry costs 5-10% of the median rate and a lock per batch 9-12%, but the ranges overlap. At 5,000 both cost 14-18%, and
+  the ranges do not. The loss is far below the isolated one, because evaluation is about half of the loop's work.
+- The batch limit matters more than the fence: 1 gives a third of the rate of 500, and 5,000 gains 4-7% over 500.
+- **Wrong guess:** that the single owner also has the shortest gap. A lock per batch does, by about 15 ms at batch 500. The likely cause is that
+  it throttles prefetch, so fewer batches are queued for the successor to apply. That was not profiled.
