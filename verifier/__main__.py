@@ -1,0 +1,101 @@
+"""Verifies a ledgerkv ledger, receipt or consistency proof, as docs/ledger-format.md specifies.
+
+Prints one JSON object. The exit status is 0 on success, 1 if a check failed and 2 for wrong usage.
+"""
+
+import argparse
+import json
+import sys
+from dataclasses import asdict
+from pathlib import Path
+
+from chunks import DirectoryVerifier, Position
+from codec import CheckError, JSONObject, require_that
+from genesis import parse_genesis
+from proofs import verify_consistency, verify_receipt
+from records import Record, Transaction
+from replay import Replay
+from trust import verify_kept_checkpoint
+
+MAXIMUM_INPUT_SIZE = 16 << 20
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="python3 verifier", description=__doc__)
+    parser.set_defaults(checkpoint=None, restored_trust=None)
+    commands = parser.add_subparsers(dest="command", required=True)
+    ledger = commands.add_parser("ledger", help="verify a ledger directory")
+    receipt = commands.add_parser("receipt", help="verify a receipt")
+    consistency = commands.add_parser("consistency", help="verify a consistency proof")
+    for command, metavar in ((ledger, "LEDGER_DIR"), (receipt, "FILE"), (consistency, "FILE")):
+        command.add_argument("path", type=Path, metavar=metavar)
+        command.add_argument("--trust", type=Path, metavar="FILE", required=True, help="the ledger's trust.json")
+    for command in (ledger, consistency):
+        command.add_argument(
+            "--checkpoint", type=Path, metavar="FILE", required=command is consistency, help="a kept checkpoint"
+        )
+    ledger.add_argument(
+        "--restored-trust", type=Path, metavar="FILE", help="the trust.json of a ledger that was restored from this one"
+    )
+    return parser.parse_args()
+
+
+def read_input(path: Path, position: Position) -> bytes:
+    position.file = str(path)
+    with path.open("rb") as file:
+        data = file.read(MAXIMUM_INPUT_SIZE + 1)
+    require_that(len(data) <= MAXIMUM_INPUT_SIZE, f"the file has more than {MAXIMUM_INPUT_SIZE} bytes")
+    return data
+
+
+def describe_record(record: Record) -> JSONObject:
+    """A byte that is not UTF-8 becomes the code point U+DC00 plus its value."""
+
+    def decode_field(data: bytes | None) -> str | None:
+        return None if data is None else data.decode(errors="surrogateescape")
+
+    result: JSONObject = {"transaction_id": f"{record.term}.{record.version}", "time": record.time}
+    if isinstance(transaction := record.content, Transaction):
+        result["principal"] = decode_field(transaction.principal)
+        result["writes"] = [{"key": decode_field(write.key), "value": decode_field(write.value)} for write in transaction.writes]
+    return result
+
+
+def run_command(arguments: argparse.Namespace, position: Position) -> JSONObject:
+    genesis = parse_genesis(read_input(arguments.trust, position))
+    kept = link = None
+    if arguments.checkpoint:
+        kept = verify_kept_checkpoint(genesis, read_input(arguments.checkpoint, position))
+    if arguments.restored_trust:
+        link = parse_genesis(read_input(arguments.restored_trust, position)).parent
+        require_that(link is not None, "the file has no field parent")
+
+    if arguments.command == "receipt":
+        record, checkpoint = verify_receipt(genesis, read_input(arguments.path, position))
+        return {"signed_version": checkpoint.tree_size} | describe_record(record)
+    if arguments.command == "consistency" and kept:
+        return {"signed_version": verify_consistency(genesis, read_input(arguments.path, position), kept).tree_size}
+    position.file = str(arguments.path)
+    replay = Replay(genesis, kept, link)
+    DirectoryVerifier(replay, position).verify_directory(arguments.path)
+    return {
+        "last_version": replay.tree.size,
+        "signed_version": replay.signed_tree.size,
+        "unsigned_record_count": replay.tree.size - replay.signed_tree.size,
+        "transaction_count": replay.transaction_count,
+        "tree_root": replay.tree.compute_root().hex(),
+    }
+
+
+def run_verifier() -> int:
+    position = Position(file="")
+    try:
+        print(json.dumps({"ok": True} | run_command(parse_arguments(), position)))
+    except (CheckError, OSError) as error:
+        print(json.dumps({"ok": False, "error": asdict(position) | {"message": str(error)}}))
+        return 1
+    return 0
+
+
+if __name__ == "__main__":
+    sys.exit(run_verifier())

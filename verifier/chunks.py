@@ -1,0 +1,149 @@
+"""Reads the chunk files of a ledger directory, and checks their headers, frames, boundaries and footers."""
+
+import re
+from dataclasses import dataclass
+from pathlib import Path
+from typing import BinaryIO
+
+from codec import (
+    HASH_SIZE,
+    CheckError,
+    append_crc,
+    compute_crc,
+    decode_integer,
+    encode_u32,
+    encode_u64,
+    require_equal,
+    require_range,
+    require_that,
+)
+from genesis import FORMAT_VERSION
+from replay import BLOCK_SIZE, Replay
+
+_NAME_PATTERN = re.compile(r"(?P<first>[0-9]{20})(?:-(?P<last>[0-9]{20})\.chunk|\.open)")
+_FOOTER_MAGIC = b"LKVINDEX"
+_FRAME_HEADER_SIZE = 8
+_MAXIMUM_BODY_SIZE = 5_242_880
+
+
+@dataclass
+class Position:
+    """The location that a failure names."""
+
+    file: str
+    offset: int = 0
+    version: int = 0
+
+
+class _ChunkLayout:
+    """The boundary rule and the expected footer of one chunk."""
+
+    def __init__(self, replay: Replay) -> None:
+        self._replay = replay
+        self._index: list[tuple[int, bytes]] = []
+        self.first_version = replay.tree.size + 1
+        self.header = append_crc(b"LKVCHUNK" + encode_u32(FORMAT_VERSION)) + append_crc(
+            replay.genesis.ledger_id
+            + b"".join(map(encode_u64, (self.first_version, replay.term, replay.time)))
+            + b"".join(replay.tree.hashes)
+        )
+        self.end_offset = len(self.header)
+
+    def has_records(self) -> bool:
+        return bool(self._index)
+
+    def accepts_frame(self, frame_size: int) -> bool:
+        """Reports whether the next record belongs in this chunk."""
+        block_count = self._replay.tree.size // BLOCK_SIZE - (self.first_version - 1) // BLOCK_SIZE + 1
+        chunk_size = self.end_offset + frame_size + 52 + 40 * block_count
+        return not self.has_records() or chunk_size <= self._replay.genesis.chunk_size_bytes
+
+    def add_frame(self, frame_size: int) -> None:
+        """Accounts for the record that the replay has just appended."""
+        block_tree = self._replay.block_tree
+        if not self.has_records() or block_tree.size == 1:
+            self._index.append((self.end_offset, bytes(HASH_SIZE)))
+        if block_tree.size == BLOCK_SIZE:
+            self._index[-1] = (self._index[-1][0], block_tree.compute_root())
+        self.end_offset += frame_size
+
+    def encode_footer(self) -> bytes:
+        tree = self._replay.tree
+        index = b"".join(append_crc(encode_u32(offset) + block_hash) for offset, block_hash in self._index)
+        return _FOOTER_MAGIC + index + append_crc(encode_u64(tree.size) + tree.compute_root())
+
+
+class DirectoryVerifier:
+    """Feeds the records of a directory to a Replay. After a CheckError, position is that of the failure."""
+
+    def __init__(self, replay: Replay, position: Position) -> None:
+        self._replay = replay
+        self._position = position
+        self._previous_layout: _ChunkLayout | None = None
+
+    def verify_directory(self, directory: Path) -> None:
+        paths = sorted(directory.iterdir())
+        has_open_chunk = False
+        for path in paths:
+            self._position.file, self._position.offset = str(path), 0
+            self._position.version = self._replay.tree.size + 1
+            name = _NAME_PATTERN.fullmatch(path.name)
+            if not name or not path.is_file():
+                raise CheckError("the file is not a chunk file")
+            require_equal("the first version in the name", int(name["first"]), self._position.version)
+            is_sealed = name["last"] is not None
+            require_that(not (is_sealed and has_open_chunk), "a sealed chunk follows an open chunk")
+            has_open_chunk = not is_sealed
+            with path.open("rb") as file:
+                self._verify_chunk(file, may_be_incomplete=has_open_chunk and path == paths[-1])
+            if is_sealed:
+                require_equal("the last version in the name", int(name["last"]), self._replay.tree.size)
+        self._position.version = self._replay.tree.size + 1
+        self._replay.check_end()
+
+    def _verify_chunk(self, file: BinaryIO, may_be_incomplete: bool) -> None:
+        layout = _ChunkLayout(self._replay)
+        if not self._compare_bytes("header", file.read(len(layout.header)), layout.header, may_be_incomplete):
+            return
+        while True:
+            self._position.offset, self._position.version = layout.end_offset, self._replay.tree.size + 1
+            frame_header = file.read(_FRAME_HEADER_SIZE)
+            if frame_header == _FOOTER_MAGIC:
+                break
+            body = _read_body(file, frame_header)
+            if body is None:
+                require_that(may_be_incomplete, "the file ends before its footer")
+                return
+            frame_size = _FRAME_HEADER_SIZE + len(body)
+            require_that(layout.accepts_frame(frame_size), "the record belongs in the next chunk")
+            if self._previous_layout and not layout.has_records():
+                require_that(not self._previous_layout.accepts_frame(frame_size), "the record belongs in the previous chunk")
+            self._replay.append_record(body)
+            layout.add_frame(frame_size)
+
+        require_that(layout.has_records(), "the footer follows no record")
+        self._position.version = self._replay.tree.size
+        footer = layout.encode_footer()
+        self._compare_bytes("footer", frame_header + file.read(len(footer) - len(frame_header)), footer, may_be_incomplete)
+        require_that(not file.read(1), "bytes follow the footer")
+        self._previous_layout = layout
+
+    def _compare_bytes(self, name: str, actual: bytes, expected: bytes, may_be_incomplete: bool) -> bool:
+        """Advances the position over actual, and reports whether actual is complete."""
+        for actual_byte, expected_byte in zip(actual, expected):
+            require_equal(f"the {name} byte", actual_byte, expected_byte)
+            self._position.offset += 1
+        require_that(len(actual) == len(expected) or may_be_incomplete, f"the file ends inside its {name}")
+        return len(actual) == len(expected)
+
+
+def _read_body(file: BinaryIO, frame_header: bytes) -> bytes | None:
+    """Returns None if the file ends inside the frame."""
+    if len(frame_header) < _FRAME_HEADER_SIZE:
+        return None
+    length = require_range("the body length", decode_integer(frame_header[:4]), 1, _MAXIMUM_BODY_SIZE)
+    body = file.read(length)
+    if len(body) < length:
+        return None
+    require_equal("the frame's checksum", frame_header[4:], compute_crc(frame_header[:4] + body))
+    return body

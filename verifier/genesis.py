@@ -1,0 +1,139 @@
+"""Parses trust.json and public keys."""
+
+import json
+import re
+from dataclasses import dataclass
+from hashlib import sha256
+
+from codec import (
+    JSONObject,
+    check_fields,
+    decode_base64,
+    decode_integer,
+    decode_text,
+    parse_json,
+    require_equal,
+    require_range,
+    require_that,
+)
+from records import MAXIMUM_MEMBER_COUNT, MAXIMUM_TIME, Member, Membership, parse_transaction_id
+
+FORMAT_VERSION = 1
+_GENESIS_FIELDS: dict[str, type] = {
+    "format_version": int,
+    "name": str,
+    "ledger_id": str,
+    "created_at": int,
+    "chunk_size_bytes": int,
+    "snapshot_interval": int,
+    "members": list,
+    "parent": dict,
+}
+_PARENT_FIELDS: dict[str, type] = {
+    "ledger_id": str,
+    "transaction_id": str,
+    "tree_root": str,
+    "state_digest": str,
+    "key_count": int,
+    "first_term": int,
+}
+
+
+@dataclass(frozen=True)
+class Parent:
+    ledger_id: bytes
+    term: int
+    version: int
+    tree_root: bytes
+    state_digest: int
+    key_count: int
+    first_term: int
+
+
+@dataclass(frozen=True)
+class Genesis:
+    payload: bytes  # The rest of the body of record 1.
+    origin: str
+    ledger_id: bytes
+    created_at: int
+    chunk_size_bytes: int
+    snapshot_interval: int
+    membership: Membership
+    parent: Parent | None
+
+
+@dataclass(frozen=True)
+class PublicKey:
+    name: str
+    key_hash: bytes
+    ed25519_key: bytes
+
+
+def parse_public_keys(origin: str, members: dict[int, Member]) -> dict[int, PublicKey]:
+    keys = {}
+    for member_id, member in members.items():
+        parts = decode_text("a public key", member.public_key).split("+", 2)
+        require_equal("the number of parts of a public key", len(parts), 3)
+        name, key_data = parts[0], decode_base64("the key data", parts[2])
+        require_equal("a key name", name, f"{origin}/node-{member_id}")
+        require_that(len(key_data) == 33 and key_data[0] == 1, f"the key of {name} is not an Ed25519 key")
+        key_hash = sha256(name.encode() + b"\n" + key_data).digest()[:4]
+        require_equal(f"the key hash of {name}", parts[1], key_hash.hex())
+        keys[member_id] = PublicKey(name, key_hash, key_data[1:])
+    require_equal("the number of distinct keys", len({key.ed25519_key for key in keys.values()}), len(keys))
+    return keys
+
+
+def _decode_hexadecimal(fields: JSONObject, name: str, digit_count: int) -> bytes:
+    is_valid = re.fullmatch(f"[0-9a-f]{{{digit_count}}}", fields[name]) is not None
+    require_that(is_valid, f"{name} is not {digit_count} lowercase hexadecimal digits")
+    return bytes.fromhex(fields[name])
+
+
+def _parse_parent(fields: JSONObject, child_ledger_id: bytes) -> Parent:
+    ledger_id = _decode_hexadecimal(fields, "ledger_id", 32)
+    require_that(ledger_id != child_ledger_id, "the parent has this ledger's ID")
+    term, version = parse_transaction_id(fields["transaction_id"])
+    return Parent(
+        ledger_id,
+        term,
+        version,
+        _decode_hexadecimal(fields, "tree_root", 64),
+        decode_integer(_decode_hexadecimal(fields, "state_digest", 64)),
+        require_range("key_count", fields["key_count"], 0),
+        require_range("first_term", fields["first_term"], term + 1, 2**52),
+    )
+
+
+def parse_genesis(data: bytes) -> Genesis:
+    fields = check_fields(parse_json(data), _GENESIS_FIELDS, optional=["parent"])
+    require_equal("format_version", fields["format_version"], FORMAT_VERSION)
+    name = fields["name"]
+    require_range("the length of name", len(name), 1, 64)
+    has_valid_name = all(character.isalpha() or character.isdecimal() or character in "._-" for character in name)
+    require_that(has_valid_name, f"name {name!r} has a character other than a letter, a digit, '.', '_' or '-'")
+    ledger_id = _decode_hexadecimal(fields, "ledger_id", 32)
+    origin = f"ledgerkv/{name}/{ledger_id.hex()}"
+
+    require_range("the member count", len(fields["members"]), 1, MAXIMUM_MEMBER_COUNT)
+    fields["members"] = [check_fields(member, {"id": int, "public_key": str}) for member in fields["members"]]
+    members: dict[int, Member] = {}
+    for member in fields["members"]:
+        member_id = require_range("a member's ID", member["id"], max(members, default=0) + 1)
+        members[member_id] = Member(member["public_key"].encode(errors="replace"), is_learner=False)
+    parse_public_keys(origin, members)
+
+    parent = None
+    if "parent" in fields:
+        fields["parent"] = check_fields(fields["parent"], _PARENT_FIELDS)
+        parent = _parse_parent(fields["parent"], ledger_id)
+    return Genesis(
+        json.dumps(fields, separators=(",", ":"), ensure_ascii=False).encode(),
+        origin,
+        ledger_id,
+        require_range("created_at", fields["created_at"], 0, MAXIMUM_TIME),
+        require_range("chunk_size_bytes", fields["chunk_size_bytes"], 1024, 2**30),
+        require_range("snapshot_interval", fields["snapshot_interval"], 2),
+        Membership(previous_version=0, highest_id=max(members), members=members),
+        parent,
+    )

@@ -1,0 +1,129 @@
+"""Decodes record bodies, and checks the rules that need no other record."""
+
+import re
+from dataclasses import dataclass
+from enum import IntEnum
+from hashlib import sha256
+
+from codec import (
+    HASH_SIZE,
+    BodyReader,
+    CheckError,
+    decode_integer,
+    encode_u32,
+    encode_u64,
+    require_equal,
+    require_range,
+    require_that,
+)
+
+MAXIMUM_TIME = 2**63 - 1
+MAXIMUM_MEMBER_COUNT = 100
+MAXIMUM_ADDRESS_SIZE = 300
+DIGEST_MODULUS = 2**256
+FLAG_DELETE, FLAG_REPLACES = 1, 2
+
+
+class Kind(IntEnum):
+    GENESIS = 1
+    TRANSACTION = 2
+    SNAPSHOT = 3
+    CHECKPOINT = 4
+    MEMBERSHIP = 5
+
+
+@dataclass(frozen=True)
+class Write:
+    key: bytes
+    value: bytes | None  # None for a delete.
+    previous_version: int
+    replaced_hash: int | None
+
+
+@dataclass(frozen=True)
+class Transaction:
+    principal: bytes
+    client_id: bytes
+    request_number: int
+    writes: list[Write]
+
+
+@dataclass(frozen=True)
+class Member:
+    public_key: bytes
+    is_learner: bool
+
+
+@dataclass(frozen=True)
+class Membership:
+    previous_version: int
+    highest_id: int
+    members: dict[int, Member]
+
+
+@dataclass(frozen=True)
+class Record:
+    kind: Kind
+    term: int
+    version: int
+    time: int
+    content: Transaction | Membership | bytes
+
+
+def compute_entry_hash(version: int, key: bytes, value: bytes) -> int:
+    return decode_integer(sha256(b"\x02" + encode_u64(version) + encode_u32(len(key)) + key + value).digest())
+
+
+def parse_transaction_id(text: str) -> tuple[int, int]:
+    """Returns the term and the version."""
+    match = re.fullmatch(r"([1-9][0-9]{0,19})\.([1-9][0-9]{0,19})", text)
+    if not match:
+        raise CheckError(f"transaction ID {text!r} is not <term>.<version>")
+    return require_range("the term", int(match[1]), 1), require_range("the version", int(match[2]), 1)
+
+
+def _read_write(reader: BodyReader, version: int) -> Write:
+    flags = require_range("a write's flags", reader.read_u8(), 0, FLAG_DELETE | FLAG_REPLACES)
+    key = reader.read_bytes()
+    value = None if flags & FLAG_DELETE else reader.read_bytes()
+    previous_version = require_range("a write's previous version", reader.read_varint(), 0, version - 1)
+    replaced_hash = decode_integer(reader.read_fixed(HASH_SIZE)) if flags & FLAG_REPLACES else None
+    return Write(key, value, previous_version, replaced_hash)
+
+
+def _read_transaction(reader: BodyReader, version: int) -> Transaction:
+    principal, client_id, request_number = reader.read_bytes(), reader.read_bytes(), reader.read_varint()
+    writes = [_read_write(reader, version) for _ in range(reader.read_varint())]
+    require_equal("the number of distinct keys", len({write.key for write in writes}), len(writes))
+    return Transaction(principal, client_id, request_number, writes)
+
+
+def _read_membership(reader: BodyReader) -> Membership:
+    reader.read_bytes()  # The principal.
+    previous_version, highest_id = reader.read_varint(), reader.read_varint()
+    members: dict[int, Member] = {}
+    for _ in range(require_range("the member count", reader.read_varint(), 1, MAXIMUM_MEMBER_COUNT)):
+        member_id = require_range("a member's ID", reader.read_varint(), max(members, default=0) + 1)
+        role = require_range("a member's role", reader.read_u8(), 0, 1)
+        reader.read_varint()  # The member to replace.
+        members[member_id] = Member(reader.read_bytes(), is_learner=role == 1)
+        for name in ("peer", "client"):
+            require_range(f"the size of a {name} address", len(reader.read_bytes()), 0, MAXIMUM_ADDRESS_SIZE)
+    return Membership(previous_version, highest_id, members)
+
+
+def decode_record(body: bytes) -> Record:
+    reader = BodyReader(body)
+    kind = Kind(require_range("the kind", reader.read_u8(), min(Kind).value, max(Kind).value))
+    term = require_range("the term", reader.read_varint(), 1)
+    version = require_range("the version", reader.read_varint(), 1)
+    time = require_range("the time", reader.read_varint(), 0, MAXIMUM_TIME)
+    content: Transaction | Membership | bytes
+    if kind == Kind.TRANSACTION:
+        content = _read_transaction(reader, version)
+    elif kind == Kind.MEMBERSHIP:
+        content = _read_membership(reader)
+    else:
+        content = reader.read_fixed(HASH_SIZE) if kind == Kind.SNAPSHOT else reader.read_rest()
+    require_that(not reader.read_rest(), "bytes follow the last field of the body")
+    return Record(kind, term, version, time, content)

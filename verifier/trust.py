@@ -1,0 +1,145 @@
+"""Signed checkpoints, membership changes and the chain of trust."""
+
+import re
+from dataclasses import dataclass
+
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
+
+from codec import (
+    CheckError,
+    check_fields,
+    decode_base64,
+    decode_hash,
+    decode_text,
+    parse_json,
+    require_equal,
+    require_range,
+    require_that,
+)
+from genesis import Genesis, PublicKey, parse_public_keys
+from merkle import hash_leaf
+from records import Member, Membership, decode_record
+
+_NOTE_PATTERN = re.compile(
+    r"(?P<text>(?P<origin>.+)\n(?P<size>[1-9][0-9]{0,19})\n(?P<root>.+)\n(?:membership (?P<membership>.+)\n)?)"
+    r"\n(?P<signatures>(?:— \S+ \S+\n)+)"
+)
+
+
+@dataclass(frozen=True)
+class Checkpoint:
+    tree_size: int
+    root: bytes
+    membership_hash: bytes | None
+
+
+@dataclass(frozen=True)
+class _MembershipEntry:
+    version: int
+    leaf_hash: bytes | None  # None for the members of trust.json.
+    membership: Membership
+    voter_keys: list[PublicKey]
+
+
+def _check_single_change(previous: Membership, current: Membership) -> None:
+    old, new = previous.members, current.members
+    changed_ids = [member_id for member_id in old | new if old.get(member_id) != new.get(member_id)]
+    require_equal("the number of changed members", len(changed_ids), 1)
+    member_id = changed_ids[0]
+    if member_id not in old:
+        require_that(new[member_id].is_learner, f"member {member_id} is added as a voter")
+        require_range("the added member's ID", member_id, previous.highest_id + 1)
+    elif member_id in new:
+        is_promotion = new[member_id] == Member(old[member_id].public_key, is_learner=False)
+        require_that(is_promotion, f"member {member_id} changes its key or becomes a learner")
+    require_equal("the highest ID", current.highest_id, max(previous.highest_id, member_id))
+
+
+def _check_signatures(text: str, signature_lines: list[str], voter_keys: list[PublicKey]) -> None:
+    # One iterator for all lines enforces ascending IDs, and so distinct signers.
+    remaining_keys = iter(voter_keys)
+    for line in signature_lines:
+        _, name, encoded = line.split(" ")
+        key = next((key for key in remaining_keys if key.name == name), None)
+        if key is None:
+            raise CheckError(f"the signature of {name!r} is not a voter's, or is out of order")
+        signature = decode_base64("a signature", encoded)
+        require_equal(f"the key hash in the signature of {name}", signature[:4], key.key_hash)
+        try:
+            Ed25519PublicKey.from_public_bytes(key.ed25519_key).verify(signature[4:], text.encode())
+        except InvalidSignature as error:
+            raise CheckError(f"the signature of {name} is invalid") from error
+    require_range("the signature count", len(signature_lines), len(voter_keys) // 2 + 1, len(voter_keys))
+
+
+class TrustChain:
+    """The memberships of a ledger. Only the newest can lack a handover."""
+
+    def __init__(self, genesis: Genesis) -> None:
+        self._origin = genesis.origin
+        self._entries: list[_MembershipEntry] = []
+        self._pending_version: int | None = None
+        self._append_entry(1, None, genesis.membership)
+
+    def _append_entry(self, version: int, leaf_hash: bytes | None, membership: Membership) -> None:
+        keys = parse_public_keys(self._origin, membership.members)
+        voter_keys = [key for member_id, key in keys.items() if not membership.members[member_id].is_learner]
+        require_that(len(voter_keys) > 0, "the membership has no voter")
+        self._entries.append(_MembershipEntry(version, leaf_hash, membership, voter_keys))
+
+    def _require_handover(self) -> None:
+        require_that(self._pending_version is None, f"membership record {self._pending_version} has no handover")
+
+    def add_membership(self, version: int, leaf_hash: bytes, membership: Membership) -> None:
+        self._require_handover()
+        previous = self._entries[-1]
+        require_range("the membership record's version", version, previous.version + 1)
+        require_equal("the previous membership version", membership.previous_version, previous.version)
+        _check_single_change(previous.membership, membership)
+        self._append_entry(version, leaf_hash, membership)
+        self._pending_version = version
+
+    def verify_note(self, note: str) -> Checkpoint:
+        """Verifies note against its signers. A handover makes the newest membership effective."""
+        match = _NOTE_PATTERN.fullmatch(note)
+        if not match:
+            raise CheckError("the checkpoint is not a signed note with the specified lines")
+        require_equal("the checkpoint's origin", match["origin"], self._origin)
+        tree_size = require_range("the tree size", int(match["size"]), 1)
+        if tree_size > self._entries[-1].version:
+            self._require_handover()
+        signers = next((entry for entry in reversed(self._entries) if entry.version < tree_size), self._entries[0])
+        _check_signatures(match["text"], match["signatures"].split("\n")[:-1], signers.voter_keys)
+
+        membership_hash = decode_hash("the membership hash", match["membership"]) if match["membership"] else None
+        for entry in self._entries:
+            if entry.version == tree_size:
+                require_equal("the checkpoint's membership hash", membership_hash, entry.leaf_hash)
+        if tree_size == self._pending_version:
+            self._pending_version = None
+        return Checkpoint(tree_size, decode_hash("the root", match["root"]), membership_hash)
+
+
+def verify_checkpoint(genesis: Genesis, note: str, chain: object) -> Checkpoint:
+    """Verifies note without the chunks. chain is the parsed JSON array of handovers."""
+    if not isinstance(chain, list):
+        raise CheckError("the chain is not a JSON array")
+    trust_chain = TrustChain(genesis)
+    for element in chain:
+        fields = check_fields(element, {"record": str, "checkpoint": str})
+        body = decode_base64("a record of the chain", fields["record"])
+        record = decode_record(body)
+        if not isinstance(record.content, Membership):
+            raise CheckError(f"record {record.version} of the chain is not a membership record")
+        trust_chain.add_membership(record.version, hash_leaf(body), record.content)
+        handover = trust_chain.verify_note(fields["checkpoint"])
+        require_equal("a handover's tree size", handover.tree_size, record.version)
+    return trust_chain.verify_note(note)
+
+
+def verify_kept_checkpoint(genesis: Genesis, data: bytes) -> Checkpoint:
+    note, separator, chain = data.partition(b"\n\n[")
+    if not separator:
+        return verify_checkpoint(genesis, decode_text("the checkpoint", note), [])
+    return verify_checkpoint(genesis, decode_text("the checkpoint", note + b"\n"), parse_json(b"[" + chain))
