@@ -79,29 +79,6 @@ func (s *Store) encodeGenesisFrame() []byte {
 	return record.AppendFrame(nil)
 }
 
-// listChunks returns the chunk names in order of first version, and ignores other files.
-func listChunks(fs vfs.FS, directory string) (sealed, unsealed []ledger.ChunkName, err error) {
-	fileNames, err := fs.List(directory)
-	if err != nil {
-		return nil, nil, fmt.Errorf("list chunks: %w", err)
-	}
-	sealed = make([]ledger.ChunkName, 0, len(fileNames))
-	for _, fileName := range fileNames {
-		if name, isChunk := ledger.ParseChunkName(fileName); isChunk && name.IsSealed() {
-			sealed = append(sealed, name)
-		} else if isChunk {
-			unsealed = append(unsealed, name)
-		}
-	}
-	slices.SortFunc(sealed, compareChunkNames)
-	slices.SortFunc(unsealed, compareChunkNames)
-	return sealed, unsealed, nil
-}
-
-func compareChunkNames(left, right ledger.ChunkName) int {
-	return cmp.Or(cmp.Compare(left.FirstVersion, right.FirstVersion), cmp.Compare(left.LastVersion, right.LastVersion))
-}
-
 // checkOwnership fails if the newest chunks have another ledger ID or format, or
 // the genesis record differs. With another chunk size, for example, recovery
 // would take valid records for damage.
