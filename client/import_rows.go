@@ -1,11 +1,13 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"iter"
+	"slices"
 	"unicode/utf8"
 
 	"github.com/go-json-experiment/json"
@@ -40,18 +42,40 @@ func (r ImportRow) MarshalJSON() ([]byte, error) {
 // first error. A row's values are valid until the next row.
 func ReadImportRows(input io.Reader, options ImportOptions) iter.Seq2[ImportRow, error] {
 	return func(yield func(ImportRow, error) bool) {
+		isEmpty := true
 		for source, err := range importfile.ReadRows(input, options.Mapping) {
 			row := ImportRow{Line: source.Line}
 			if err == nil {
+				if isPrincipalChange(source.Transaction) {
+					continue
+				}
 				if row.Transaction, err = convertImportRow(source, options); err != nil {
 					err = fmt.Errorf("line %d: %w", row.Line, err)
 				}
 			}
-			if !yield(row, err) || err != nil {
+			if isEmpty = false; !yield(row, err) || err != nil {
 				return
 			}
 		}
+		if isEmpty {
+			yield(ImportRow{}, errors.New("the input holds no rows but changes of principals"))
+		}
 	}
+}
+
+// isPrincipalChange reports whether text is a line of `audit export` that writes system keys only.
+func isPrincipalChange(text []byte) bool {
+	if !bytes.Contains(text, []byte(`"system_key"`)) {
+		return false
+	}
+	type exportedWrite struct {
+		SystemKey string `json:"system_key"`
+	}
+	var body struct {
+		TransactionID string          `json:"transaction_id"`
+		Writes        []exportedWrite `json:"writes"`
+	}
+	return json.Unmarshal(text, &body) == nil && body.TransactionID != "" && len(body.Writes) > 0 && !slices.Contains(body.Writes, exportedWrite{})
 }
 
 func convertImportRow(row importfile.Row, options ImportOptions) (converted Transaction, err error) {

@@ -48,6 +48,7 @@ func TestImportSendsNothingIfARowIsInvalid(t *testing.T) {
 		{`{"writes":[{"key":"a","value":""},{"key":"a","delete":true}]}`, "written twice"},
 		{`{"condition":[],"writes":[{"key":"a","value":""}]}`, `unknown field "/condition"`},
 		{`{"transaction_id":"2.3","writes":[{"key":"a","value":""}]}`, "only together"},
+		{`{"writes":[{"system_key":"principals","value":""}]}`, `unknown field "/writes/0/system_key"`},
 	} {
 		_, err := connection.Import(t.Context(), strings.NewReader("{\"key\":\"first\",\"value\":\"\"}\n"+test[0]), ImportOptions{})
 		require.ErrorContains(t, err, "line 2: ")
@@ -55,4 +56,16 @@ func TestImportSendsNothingIfARowIsInvalid(t *testing.T) {
 	}
 	_, err := connection.Get(t.Context(), "first")
 	require.ErrorIs(t, err, ErrNotFound)
+}
+
+func TestImportSkipsExportedPrincipalChanges(t *testing.T) {
+	const provenance = `"transaction_id":"2.3","time":"2027-01-15T08:00:00.000001Z","principal":"admin"`
+	exported := `{` + provenance + `,"writes":[{"system_key":"principals","value":"admin"}]}
+		{` + provenance + `,"writes":[{"key":"system_key","value":"1"}]}`
+	var rows []ImportRow
+	for row, err := range ReadImportRows(strings.NewReader(exported), ImportOptions{}) {
+		require.NoError(t, err)
+		rows = append(rows, row)
+	}
+	require.Equal(t, []ImportRow{{Line: 2, Transaction: Transaction{Writes: []Write{{Key: "system_key", Value: []byte("1")}}}}}, rows)
 }

@@ -108,7 +108,7 @@ func findLayout(sample []byte, options Options) (csvLayout, error) {
 			}
 			if len(matches) > 0 {
 				layout.separator = matches[0]
-				return layout, nil
+				return layout, checkTitles(sample[:layout.skippedBytes], splitLine(line, layout.separator), layout.separator)
 			}
 		}
 		layout.skippedBytes += len(line)
@@ -121,15 +121,39 @@ func findLayout(sample []byte, options Options) (csvLayout, error) {
 // findSeparators returns the separators with which line is the start of the table.
 func findSeparators(line []byte, options Options) (matches []rune) {
 	for _, separator := range separators {
-		reader := newCSVReader(bytes.NewReader(line), separator)
-		reader.LazyQuotes = true
-		cells, _ := reader.Read() // A line that does not parse has no cells.
+		cells := splitLine(line, separator)
 		isHeader := slices.ContainsFunc(cells, func(cell string) bool { return isNamed(cell, options.getKeyColumn()) })
 		if (options.Columns == nil && isHeader) || (options.Columns != nil && len(cells) == len(options.Columns)) {
 			matches = append(matches, separator)
 		}
 	}
 	return matches
+}
+
+// splitLine returns no cells for a line that does not parse.
+func splitLine(line []byte, separator rune) []string {
+	reader := newCSVReader(bytes.NewReader(line), separator)
+	reader.LazyQuotes = true
+	cells, _ := reader.Read()
+	return cells
+}
+
+// checkTitles refuses a line above the header that could be a row. Sorting a
+// file moves its header between the rows, and those above it would be lost.
+func checkTitles(titles []byte, header []string, separator rune) error {
+	countFilledCells := func(cells []string) int {
+		return len(slices.DeleteFunc(slices.Clone(cells), func(cell string) bool { return trimCell(cell) == "" }))
+	}
+	columnCount, lineNumber := countFilledCells(header), 0
+	for line := range bytes.Lines(titles) {
+		lineNumber++
+		cells := splitLine(line, separator)
+		isComment := bytes.HasPrefix(line, []byte("# ")) || bytes.HasPrefix(line, []byte("sep="))
+		if !isComment && len(cells) >= columnCount && countFilledCells(cells) >= min(2, columnCount) {
+			return newLineError(lineNumber, fmt.Errorf("%s is above the header but has the form of a row; move the header to the top or, if this is a title, remove it or start it with \"# \"", formatColumns(cells)))
+		}
+	}
+	return nil
 }
 
 // csvTable converts the rows below one header.
