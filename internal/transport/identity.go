@@ -19,7 +19,9 @@ const protocolVersion = "1"
 
 // Every request carries all of these headers. Every response carries instanceHeader.
 const (
-	protocolHeader = "Ledger-Peer-Protocol"
+	// Browsers forbid scripts to set a header that begins with Sec-, so a web page
+	// cannot read an insecure cluster's files through DNS rebinding.
+	protocolHeader = "Sec-Ledger-Peer-Protocol"
 	ledgerHeader   = "Ledger-Id"
 	senderHeader   = "Ledger-Sender"
 	receiverHeader = "Ledger-Receiver"

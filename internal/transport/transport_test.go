@@ -159,6 +159,21 @@ func TestPeerPortRefusesOtherRequests(t *testing.T) {
 	require.Zero(t, second.disconnectCount.Load())
 }
 
+func TestPeerPortRefusesEveryHeaderThatAWebPageCanSet(t *testing.T) {
+	first, _ := startDirectPair(t)
+	request, err := first.newRequest(t.Context(), first.getPeer(2), "/inventory", nil)
+	require.NoError(t, err)
+	for name := range request.Header {
+		if strings.HasPrefix(name, "Sec-") {
+			request.Header.Del(name)
+		}
+	}
+	response, err := first.getPeer(2).client.RoundTrip(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	require.Equal(t, refusalStatus, response.StatusCode)
+}
+
 func TestAddressOfAnotherServerIsReported(t *testing.T) {
 	server := httptest.NewServer(http.NotFoundHandler())
 	t.Cleanup(server.Close)
