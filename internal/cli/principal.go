@@ -33,10 +33,14 @@ need the right admin, which DIR/admin from init has.`,
 type grantsFlag []client.Grant
 
 func (f *grantsFlag) Set(text string) error {
-	names, prefix, _ := strings.Cut(text, ":")
+	names, prefix, hasPrefix := strings.Cut(text, ":")
 	rights, err := access.ParseRights(strings.Split(names, ","))
 	if err != nil {
 		return err
+	}
+	// An unset shell variable must not widen a grant.
+	if hasPrefix && prefix == "" {
+		return fmt.Errorf("the prefix after the colon is empty; for every key, write %q", names)
 	}
 	if strings.HasSuffix(prefix, "*") {
 		return fmt.Errorf("prefix %.80q ends in *, but a prefix has no wildcards", prefix)
