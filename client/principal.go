@@ -69,17 +69,27 @@ type Principal struct {
 	TransactionID TransactionID `json:"transaction_id,omitzero"`
 }
 
-// GetOwnPrincipal returns the principal of this client's credential, as one node knows it.
+// GetOwnPrincipal returns the principal of this client's credential.
 func (c *Client) GetOwnPrincipal(ctx context.Context) (Principal, error) {
-	return c.fetchPrincipal(ctx, request{target: "/v1/whoami", class: classLocalRead})
+	own, err := c.fetchOwnPrincipal(ctx)
+	return own.Principal, err
+}
+
+type ownPrincipalBody struct {
+	Principal
+	ReadAt TransactionID `json:"read_at"`
+}
+
+func (c *Client) fetchOwnPrincipal(ctx context.Context) (own ownPrincipalBody, err error) {
+	if failure := c.fetchJSON(ctx, request{target: "/v1/whoami", class: classLinearizableRead}, &own); failure != nil {
+		return ownPrincipalBody{}, failure
+	}
+	return own, nil
 }
 
 // GetPrincipal returns a principal that the caller manages, or ErrNotFound.
 func (c *Client) GetPrincipal(ctx context.Context, name string) (Principal, error) {
-	return c.fetchPrincipal(ctx, request{target: principalsPath + "/" + url.PathEscape(name), class: classLinearizableRead})
-}
-
-func (c *Client) fetchPrincipal(ctx context.Context, r request) (Principal, error) {
+	r := request{target: principalsPath + "/" + url.PathEscape(name), class: classLinearizableRead}
 	var principal Principal
 	if failure := c.fetchJSON(ctx, r, &principal); failure != nil {
 		return Principal{}, failure

@@ -237,3 +237,23 @@ func TestBrowserGuards(t *testing.T) {
 		require.Equal(t, 200, f.sendRequest("GET", "/healthz", "", "Host", host, "Sec-Fetch-Site", "none").statusCode, host)
 	}
 }
+
+func TestWriteRefusesHeadersThatItCannotHonor(t *testing.T) {
+	f := startFixture(t)
+	for _, headers := range [][]string{
+		{"Content-Range", "bytes 6-9/10"},
+		{"If-Unmodified-Since", "Sat, 01 Jan 2000 00:00:00 GMT"},
+		{"Content-Encoding", "identity", "Content-Encoding", "gzip"},
+	} {
+		f.sendRequest("PUT", "/v1/kv/k", "6789", headers...).requireError(400, "invalid_request", "refused", headers[0])
+	}
+	require.Empty(t, f.backend.getWrittenKeys())
+}
+
+func TestCachesMayNotStoreReads(t *testing.T) {
+	f := startFixture(t)
+	f.sendRequest("PUT", "/v1/kv/k", "v")
+	for _, target := range []string{"/v1/kv/k", "/v1/kv/absent", "/v1/kv", "/v1/transactions/2.9"} {
+		require.Equal(t, "no-store", f.sendRequest("GET", target, "").header.Get("Cache-Control"), target)
+	}
+}

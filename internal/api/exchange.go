@@ -5,9 +5,11 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strings"
 	"sync"
 	"time"
 
+	"github.com/go-json-experiment/json"
 	"github.com/valyala/fasthttp"
 
 	"hubbard.example/ledgerkv/internal/access"
@@ -33,6 +35,8 @@ type exchange struct {
 	query    query
 	// credentials holds what the request presented; unused elements are zero.
 	credentials [2]access.Credential
+	// credentialsExpireAt is zero for a token.
+	credentialsExpireAt time.Time
 	// principal is nil only on a route that needs nothing.
 	principal         *access.Principal
 	hasAuthorizedKeys bool
@@ -60,6 +64,10 @@ func (s *Server) acquireExchange(ctx *fasthttp.RequestCtx) *exchange {
 	ctx.SetUserValue(exchangeKey{}, e)
 	ctx.Response.Header.SetContentType("application/json")
 	ctx.Response.Header.SetCanonical([]byte("X-Content-Type-Options"), []byte("nosniff"))
+	// Without this, a proxy may answer a later read from its cache (RFC 9111, section 4.2.2).
+	if ctx.IsGet() || ctx.IsHead() {
+		ctx.Response.Header.SetCanonical([]byte(fasthttp.HeaderCacheControl), []byte("no-store"))
+	}
 	return e
 }
 
@@ -149,6 +157,20 @@ func (e *exchange) readBody() *apiError {
 		return newError(codeTooLarge, "body: exceeds the limit of %d bytes", e.route.maxBodyBytes)
 	}
 	e.isBodyRead = true
+	return nil
+}
+
+// decodeJSONBody reads and decodes by reflection, for the endpoints where speed does not matter.
+func (e *exchange) decodeJSONBody(body any) *apiError {
+	if failure := checkContentType(&e.Request.Header); failure != nil {
+		return failure
+	}
+	if failure := e.readBody(); failure != nil {
+		return failure
+	}
+	if err := json.Unmarshal(e.body, body, json.RejectUnknownMembers(true)); err != nil {
+		return newError(codeInvalidRequest, "body: %.300s", strings.ToValidUTF8(err.Error(), "?"))
+	}
 	return nil
 }
 

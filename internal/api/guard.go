@@ -50,8 +50,20 @@ func checkBodyHeaders(header *fasthttp.RequestHeader, route *route) *apiError {
 	if route.isBodyTooLarge(header) {
 		return newError(codeTooLarge, "body: has %d bytes, the limit is %d", header.ContentLength(), route.maxBodyBytes)
 	}
-	if encoding := header.ContentEncoding(); len(encoding) > 0 && !bytes.EqualFold(encoding, []byte("identity")) {
-		return newError(codeInvalidRequest, "header Content-Encoding is %.40q, but compressed bodies are not supported", encoding)
+	for _, encoding := range header.PeekAll(fasthttp.HeaderContentEncoding) {
+		if len(encoding) > 0 && !bytes.EqualFold(encoding, []byte("identity")) {
+			return newError(codeInvalidRequest, "header Content-Encoding is %.40q, but compressed bodies are not supported", encoding)
+		}
+	}
+	if !route.isWrite {
+		return nil
+	}
+	// Ignoring the first would store a part as the whole value, and the second would drop a condition.
+	if part := header.PeekCanonical([]byte(fasthttp.HeaderContentRange)); len(part) > 0 {
+		return newError(codeInvalidRequest, "header Content-Range is %.40q, but a write takes its whole body", part)
+	}
+	if date := header.PeekCanonical([]byte(fasthttp.HeaderIfUnmodifiedSince)); len(date) > 0 {
+		return newError(codeInvalidRequest, "header If-Unmodified-Since is %.40q, but a condition takes a transaction ID, not a time", date)
 	}
 	return nil
 }

@@ -34,6 +34,10 @@ type limitedListener struct {
 }
 
 func newLimitedListener(listener net.Listener, server *Server) *limitedListener {
+	// Under a low open-file limit, unauthenticated connections would reach the node's limit before their own.
+	if secured, isTLS := listener.(*tlsListener); isTLS {
+		secured.maxUnauthenticatedCount = min(secured.maxUnauthenticatedCount, server.limits.maxConnections/2)
+	}
 	return &limitedListener{
 		Listener:  listener,
 		server:    server,

@@ -7,8 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/go-json-experiment/json"
-
 	"hubbard.example/ledgerkv/internal/cluster"
 	"hubbard.example/ledgerkv/internal/membership"
 	"hubbard.example/ledgerkv/ledger"
@@ -55,19 +53,6 @@ func (e *exchange) decodeNodeID() (ledger.NodeID, *apiError) {
 	return ledger.NodeID(id), nil
 }
 
-func (e *exchange) decodeMemberBody(body any) *apiError {
-	if failure := checkContentType(&e.Request.Header); failure != nil {
-		return failure
-	}
-	if failure := e.readBody(); failure != nil {
-		return failure
-	}
-	if err := json.Unmarshal(e.body, body, json.RejectUnknownMembers(true)); err != nil {
-		return newError(codeInvalidRequest, "body: %.300s", strings.ToValidUTF8(err.Error(), "?"))
-	}
-	return nil
-}
-
 func (s *Server) handleAddMember(e *exchange) *apiError {
 	var body struct {
 		PublicKey     string        `json:"public_key"`
@@ -77,7 +62,7 @@ func (s *Server) handleAddMember(e *exchange) *apiError {
 	}
 	id, failure := e.decodeNodeID()
 	if failure == nil {
-		failure = e.decodeMemberBody(&body)
+		failure = e.decodeJSONBody(&body)
 	}
 	if failure != nil {
 		return failure
@@ -101,7 +86,7 @@ func (s *Server) handleTransferLeadership(e *exchange) *apiError {
 	var body struct {
 		ID ledger.NodeID `json:"id"`
 	}
-	if failure := e.decodeMemberBody(&body); failure != nil {
+	if failure := e.decodeJSONBody(&body); failure != nil {
 		return failure
 	}
 	return s.changeMembers(e, membership.TransferLeadership, ledger.Node{Member: ledger.Member{ID: body.ID}})

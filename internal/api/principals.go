@@ -3,7 +3,6 @@ package api
 import (
 	"errors"
 	"net/url"
-	"strings"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -36,8 +35,21 @@ func (s *Server) writePrincipalJSON(e *exchange, body any) *apiError {
 	return e.reserveMemory(0)
 }
 
+// handleOwnPrincipal is the one linearizable read that needs no right.
 func (s *Server) handleOwnPrincipal(e *exchange) *apiError {
-	return s.writePrincipalJSON(e, principalBody{e.principal.Record, e.principal.ID})
+	page, err := s.backend.GetItems(nil, 0, Consistency{}, e.getDeadline())
+	if err != nil {
+		return s.convertError(err)
+	}
+	if s.principals != nil {
+		if e.principal = s.findPrincipal(e); e.principal == nil {
+			return errUnknownCredential
+		}
+	}
+	return s.writePrincipalJSON(e, struct {
+		principalBody
+		ReadAt ledger.TransactionID `json:"read_at"`
+	}{principalBody{e.principal.Record, e.principal.ID}, page.ReadAt})
 }
 
 // syncAdmin brings the table and the caller up to date, which makes a read linearizable.
@@ -105,19 +117,15 @@ func (s *Server) handleGetPrincipal(e *exchange) *apiError {
 
 func (s *Server) handlePutPrincipal(e *exchange) *apiError {
 	name, failure := e.decodePathName()
+	body := principalBody{Record: access.Record{Name: name}}
 	if failure == nil {
-		failure = checkContentType(&e.Request.Header)
-	}
-	if failure == nil {
-		failure = e.readBody()
+		failure = e.decodeJSONBody(&body)
 	}
 	if failure != nil {
 		return failure
 	}
-	body := principalBody{Record: access.Record{Name: name}}
-	err := json.Unmarshal(e.body, &body, json.RejectUnknownMembers(true))
+	var err error
 	switch {
-	case err != nil:
 	case body.Name != name:
 		err = errors.New("name differs from the name in the path")
 	case body.Revoked:
@@ -126,7 +134,7 @@ func (s *Server) handlePutPrincipal(e *exchange) *apiError {
 		err = body.Validate()
 	}
 	if err != nil {
-		return newError(codeInvalidRequest, "body: %.300s", strings.ToValidUTF8(err.Error(), "?"))
+		return newError(codeInvalidRequest, "body: %v", err)
 	}
 	return s.changePrincipal(e, &body)
 }

@@ -34,6 +34,8 @@ type stream struct {
 	body       bodyReader
 	// principal is fixed: any change of it ends the stream.
 	principal *access.Principal
+	// expiresAt, unless zero, is when the client's certificate expires, which ends the stream too.
+	expiresAt time.Time
 	// timeout bounds the execution of each group.
 	timeout time.Duration
 
@@ -70,6 +72,7 @@ func (s *Server) handleStream(e *exchange) *apiError {
 		connection:   e.Conn(),
 		body:         getBodyReader(e.RequestCtx),
 		principal:    e.principal,
+		expiresAt:    e.credentialsExpireAt,
 		timeout:      e.query.timeout,
 		resultMemory: reservation{budget: &s.budget},
 	}
@@ -103,6 +106,8 @@ func (s *stream) WriteTo(writer io.Writer) (sentBytes int64, err error) {
 		select {
 		case <-s.principal.GetSupersededSignal():
 			s.updateState(func() { s.limitInputLocked(streamShutdownTimeout) })
+		case <-newExpirySignal(s.expiresAt):
+			s.updateState(func() { s.limitInputLocked(0) })
 		case <-finished:
 		}
 	})

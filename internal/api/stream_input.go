@@ -120,6 +120,9 @@ func (s *stream) convertInputError(err error) *apiError {
 	if s.principal.IsSuperseded() {
 		return errPrincipalChanged
 	}
+	if !s.expiresAt.IsZero() && !time.Now().Before(s.expiresAt) {
+		return errCertificateExpired
+	}
 	if convertTransferError(err).code == codeRequestTimeout {
 		return newError(codeUnavailable, "the stream was closed after %v without input", s.server.limits.idleTimeout)
 	}

@@ -24,6 +24,8 @@ const (
 	maxUnauthenticatedConnections = 8192
 )
 
+var errCertificateExpired = newError(codeUnavailable, "the client certificate of this connection has expired; reconnect")
+
 // tlsListener adds TLS. Each handshake runs on its connection's goroutine.
 type tlsListener struct {
 	net.Listener
@@ -165,8 +167,16 @@ func (e *exchange) readCertificate() *apiError {
 	if connection.failure == nil && time.Now().After(connection.expiresAt) {
 		// The client may have a renewed certificate for its next connection.
 		e.SetConnectionClose()
-		return newError(codeUnavailable, "the client certificate of this connection has expired; reconnect")
+		return errCertificateExpired
 	}
-	e.credentials = connection.credentials
+	e.credentials, e.credentialsExpireAt = connection.credentials, connection.expiresAt
 	return connection.failure
+}
+
+// newExpirySignal returns a channel that receives at expiresAt, or never if that is zero.
+func newExpirySignal(expiresAt time.Time) <-chan time.Time {
+	if expiresAt.IsZero() {
+		return nil
+	}
+	return time.After(time.Until(expiresAt))
 }

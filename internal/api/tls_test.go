@@ -18,9 +18,12 @@ import (
 
 	"hubbard.example/ledgerkv/client"
 	"hubbard.example/ledgerkv/internal/access"
+	"hubbard.example/ledgerkv/internal/cluster"
 	"hubbard.example/ledgerkv/internal/config"
 	"hubbard.example/ledgerkv/internal/pki"
 	"hubbard.example/ledgerkv/internal/transaction"
+	"hubbard.example/ledgerkv/internal/watch"
+	"hubbard.example/ledgerkv/ledger"
 )
 
 const testUnauthenticatedCount = 50
@@ -32,7 +35,7 @@ type tlsFixture struct {
 	options  client.Options
 }
 
-func startTLSFixture(t testing.TB, timeout time.Duration) *tlsFixture {
+func startTLSFixture(t testing.TB, timeout time.Duration, configure ...func(*Options, *serverLimits)) *tlsFixture {
 	directory, logger := t.TempDir(), slog.New(slog.DiscardHandler)
 	require.NoError(t, config.WriteCluster(directory, config.ClusterOptions{Name: "test", Members: []config.Member{{ID: 1, PeerAddress: "localhost:1", ClientAddress: "localhost:2"}}}))
 	nodeConfig, err := config.Load(config.GetConfigPath(directory, 1))
@@ -45,6 +48,9 @@ func startTLSFixture(t testing.TB, timeout time.Duration) *tlsFixture {
 	limits := defaultLimits
 	limits.transferTimeout = timeout
 	options := Options{Backend: &memoryBackend{items: map[string]transaction.Item{}, version: 1}, Registry: prometheus.NewRegistry(), Logger: logger, Principals: access.NewTable(firstAdmin)}
+	for _, apply := range configure {
+		apply(&options, &limits)
+	}
 	f := &tlsFixture{fixture: &fixture{t: t, server: newServerWithLimits(options, limits), address: socket.Addr().String()}}
 	f.listener = NewTLSListener(socket, identity).(*tlsListener)
 	f.listener.timeout, f.listener.slots = timeout, make(chan struct{}, 1)
@@ -99,6 +105,14 @@ func TestUnauthenticatedConnectionsEvictOnlyOneAnother(t *testing.T) {
 	sendRequest(tls.Client(f.dialServer(), f.options.TLSConfig), "/v1/whoami")
 	sendRequest(authenticated, "/v1/whoami")
 	f.waitUntil(func() bool { return f.server.getConnectionCount() == testUnauthenticatedCount+1 })
+}
+
+func TestUnauthenticatedConnectionsCannotFillALowConnectionLimit(t *testing.T) {
+	f := startTLSFixture(t, time.Hour, func(_ *Options, limits *serverLimits) { limits.maxConnections = testUnauthenticatedCount / 2 })
+	for range testUnauthenticatedCount / 2 {
+		f.dialServer()
+	}
+	f.waitUntil(func() bool { return tls.Client(f.dialServer(), f.options.TLSConfig).Handshake() == nil })
 }
 
 func TestOversizedAndMalformedHandshakesAreClosed(t *testing.T) {
@@ -158,6 +172,48 @@ func TestCertificateAuthenticatesResumedSessionsUntilItExpires(t *testing.T) {
 		f.applyRecord(access.Record{Name: "clerk", Revoked: true})
 		status, _ := sendWith(config)
 		require.Equal(t, http.StatusUnauthorized, status)
+	}
+}
+
+// idleLedger is a LedgerBackend for watches, in which nothing commits.
+type idleLedger struct {
+	LedgerBackend
+	watch.Source
+}
+
+func (l idleLedger) StartWatcher(prefix []byte, _ *ledger.TransactionID, _ time.Time) (*watch.Watcher, error) {
+	return watch.NewHub(l, watch.DefaultLimits).AddWatcher(prefix, ledger.GenesisID, ledger.GenesisID.Version)
+}
+
+func (idleLedger) WaitForVersion(_ ledger.Version, deadline time.Time) error {
+	time.Sleep(time.Until(deadline))
+	return cluster.ErrTimeout
+}
+
+func (idleLedger) ConfirmCurrent(time.Time) error { return nil }
+
+func TestCertificateExpiryEndsWatchesAndStreams(t *testing.T) {
+	f := startTLSFixture(t, time.Hour, func(options *Options, _ *serverLimits) { options.Ledger = idleLedger{} })
+	pair, err := pki.CreateSelfSignedClientCertificate("clerk", 2*time.Second)
+	require.NoError(t, err)
+	certificate, err := tls.X509KeyPair(pair.Certificate, pair.Key)
+	require.NoError(t, err)
+	f.applyRecord(access.Record{
+		Name: "clerk", Grants: []access.Grant{{Rights: access.AllRights}},
+		Credentials: []access.Credential{{CertificateSHA256: access.ComputeHash(certificate.Leaf.Raw)}},
+	})
+	config := f.options.TLSConfig.Clone()
+	config.Certificates = []tls.Certificate{certificate}
+	var connections []net.Conn
+	for _, head := range []string{"GET /v1/watch HTTP/1.1", "POST /v1/transactions/stream HTTP/1.1\r\nTransfer-Encoding: chunked"} {
+		connection := tls.Client(f.dialServer(), config)
+		_, err := io.WriteString(connection, head+"\r\nHost: localhost\r\nConnection: close\r\n\r\n")
+		require.NoError(t, err)
+		connections = append(connections, connection)
+	}
+	for _, connection := range connections {
+		// On a loaded machine the certificate can expire before the request.
+		require.Regexp(t, "certificate (of this connection has expired|is valid only)", requireClosed(t, connection))
 	}
 }
 

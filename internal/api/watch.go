@@ -8,8 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/valyala/fasthttp"
-
 	"hubbard.example/ledgerkv/internal/access"
 	"hubbard.example/ledgerkv/internal/watch"
 )
@@ -39,6 +37,7 @@ type eventStream struct {
 	server     *Server
 	watcher    *watch.Watcher
 	principal  *access.Principal
+	expiresAt  time.Time
 	connection net.Conn
 	chunks     io.Writer
 	// endDeadline bounds all writes after the watcher has ended.
@@ -67,9 +66,8 @@ func (s *Server) handleWatch(e *exchange) *apiError {
 	}
 	e.SetConnectionClose()
 	e.SetContentType("text/event-stream")
-	e.Response.Header.Set(fasthttp.HeaderCacheControl, "no-store")
 	e.Response.Header.Set("X-Accel-Buffering", "no") // nginx would hold events back.
-	e.SetBodyStream(&eventStream{server: s, watcher: watcher, principal: e.principal, connection: e.Conn()}, -1)
+	e.SetBodyStream(&eventStream{server: s, watcher: watcher, principal: e.principal, expiresAt: e.credentialsExpireAt, connection: e.Conn()}, -1)
 	return nil
 }
 
@@ -118,6 +116,8 @@ func (s *eventStream) monitorWatcher() {
 		s.watcher.Close(errWatchShutdown)
 	case <-s.principal.GetSupersededSignal():
 		s.watcher.Close(errWatchPrincipal)
+	case <-newExpirySignal(s.expiresAt):
+		s.watcher.Close(watchEndError{errCertificateExpired})
 	}
 	s.setWriteTimeout(watchEndTimeout)
 }
