@@ -3,6 +3,7 @@ package tests
 import (
 	"encoding/json"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -76,6 +77,11 @@ func (c *storageCluster) requirePrunedRecord(firstID ledger.TransactionID) {
 	page, err := reader.GetHistory(c.ctx, "first", client.HistoryOptions{})
 	require.NoError(c.t, err)
 	require.Len(c.t, page.Entries, 1)
+	for event, err := range reader.Watch(c.ctx, client.WatchOptions{After: ledger.GenesisID}) {
+		require.NoError(c.t, err)
+		require.Equal(c.t, firstID, event.TransactionID)
+		break
+	}
 	receipt, err := reader.GetReceipt(c.ctx, firstID)
 	require.NoError(c.t, err)
 	genesis, err := config.LoadGenesis(filepath.Dir(c.TrustPath))
@@ -174,8 +180,18 @@ func TestS3ArchiveThatHangs(t *testing.T) {
 	require.NoError(t, server.Process.Signal(syscall.SIGSTOP))
 	committed, err := c.WaitUntilConverged(c.ctx)
 	require.NoError(t, err)
+	// This read still waits for the archive when its node is stopped.
+	readStatuses := make(chan int, 1)
+	go func() {
+		defer close(readStatuses)
+		if response, err := http.Get(c.target.Endpoint + "/v1/history/first"); err == nil {
+			readStatuses <- response.StatusCode
+			_ = response.Body.Close()
+		}
+	}()
 	c.writeKeys(baseWriteCount)
 	c.rebuildTarget()
+	require.Equal(t, http.StatusServiceUnavailable, <-readStatuses)
 	require.LessOrEqual(t, c.getArchiveStatus(c.Nodes[0]).PrunedVersion, committed.Version)
 
 	require.NoError(t, server.Process.Signal(syscall.SIGCONT))

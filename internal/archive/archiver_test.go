@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -349,4 +350,16 @@ func FuzzParseObjects(f *testing.F) {
 			require.Equal(t, formatVersion, stored.FormatVersion)
 		}
 	})
+}
+
+func TestListLedgerIDsSkipsOtherObjects(t *testing.T) {
+	bucket, err := objectstore.Open(objectstore.Location{Directory: t.TempDir()}, objectstore.Options{})
+	require.NoError(t, err)
+	expected := []string{strings.Repeat("1", 32), strings.Repeat("b", 32)}
+	for _, name := range []string{expected[0] + "/archive.json", expected[0] + "/ledger/x", "README", "a/b/c", expected[1] + "/archive.json", "z/ü"} {
+		require.NoError(t, objectstore.CreateSmallObject(t.Context(), bucket, name, nil))
+	}
+	actual, err := ListLedgerIDs(t.Context(), bucket, 5)
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
 }
