@@ -206,7 +206,7 @@ func TestS3ArchiveThatHangs(t *testing.T) {
 
 func TestChaosWithArchive(t *testing.T) {
 	output := runCommand(newContext(t), t, "chaos", "--archive", "--data-dir", t.TempDir(), "--rate", "300", "--terminals", "30", "--keys", "1000",
-		"--chunk-size", "32768", "--snapshot-interval", "50", "--seed", "3", "--duration", "8s", "--json")
+		"--chunk-size", "32768", "--snapshot-interval", "25", "--seed", "3", "--duration", "8s", "--json")
 	var result chaos.Result
 	require.NoError(t, json.Unmarshal([]byte(output), &result))
 	require.True(t, result.Passed)

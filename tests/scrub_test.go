@@ -16,7 +16,9 @@ func TestScrubContinuesAfterARestart(t *testing.T) {
 	c.writeKeys(1600)
 	c.stopTarget()
 	// At this rate the remaining 3 MB take many seconds, so the pass is interrupted.
-	editFile(t, c.getConfigPath(c.target), func(content []byte) []byte { return bytes.Replace(content, []byte(`"100 MiB"`), []byte(`"128 KiB"`), 1) })
+	editFile(t, c.getConfigPath(c.target), func(content []byte) []byte {
+		return bytes.Replace(content, []byte(`"100 MiB"`), []byte(`"128 KiB"`), 1)
+	})
 	positionPath := filepath.Join(c.target.DataDirectory, "scrub.json")
 	require.NoError(t, os.WriteFile(positionPath, []byte(`{"format_version": 1, "chunk_version": 400}`), 0o600))
 	require.NoError(t, c.target.Start())

@@ -65,17 +65,16 @@ func TestS3Bucket(t *testing.T) {
 	options := objectstore.Options{CredentialsFile: s3test.WriteCredentialsFile(t, s3test.SecretAccessKey)}
 	checkBucketContract(t, openBucket(t, server.GetLocation("some/prefix"), options))
 
-	t.Run("server honours conditional puts and digests", func(t *testing.T) {
+	t.Run("server honours conditional puts", func(t *testing.T) {
 		putOptions := minio.PutObjectOptions{DisableContentSha256: true}
 		putOptions.SetMatchETagExcept("*")
-		putText := func(key, text, digestText string) error {
-			digest := sha256.Sum256([]byte(digestText))
+		putText := func(key, text string) error {
+			digest := sha256.Sum256([]byte(text))
 			_, err := server.Client.PutObject(t.Context(), s3test.BucketName, key, strings.NewReader(text), int64(len(text)), "", hex.EncodeToString(digest[:]), putOptions)
 			return err
 		}
-		require.NoError(t, putText("conditional", "first", "first"))
-		require.Equal(t, http.StatusPreconditionFailed, minio.ToErrorResponse(putText("conditional", "second", "second")).StatusCode)
-		t.Logf("PUT with a wrong SHA-256: %v", putText("digest", "content", "other"))
+		require.NoError(t, putText("conditional", "first"))
+		require.Equal(t, http.StatusPreconditionFailed, minio.ToErrorResponse(putText("conditional", "second")).StatusCode)
 	})
 	t.Run("credentials from the environment", func(t *testing.T) {
 		t.Setenv("AWS_ACCESS_KEY_ID", s3test.AccessKeyID)
