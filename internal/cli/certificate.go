@@ -59,7 +59,8 @@ func newRenewCertificateCommand() *cobra.Command {
 		Use:   "renew-certificate --cluster-dir DIR --node ID[,ID...]",
 		Short: "Issue new TLS certificates for nodes",
 		Long: `Replace node.crt and node.key in DIR/node-ID. Copy both files to the node's
-host; the node uses them for new connections, without a restart.`,
+host; the node uses them for new connections, without a restart. The host names
+stay, unless --tls-host replaces them.`,
 		Example: "  ledgerkv renew-certificate --cluster-dir cluster --node 1,2,3",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {

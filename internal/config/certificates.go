@@ -35,6 +35,7 @@ type CertificateOptions struct {
 	AuthorityPath    string
 	AuthorityKeyPath string
 	// ExtraHosts are further names by which clients reach a node, such as a load balancer's.
+	// If it is nil, a renewed certificate keeps the names of the one that it replaces.
 	ExtraHosts []string
 	// Validity is pki.DefaultValidity if zero.
 	Validity time.Duration
@@ -122,6 +123,9 @@ func WriteNodeCertificate(clusterDirectory, nodeDirectory, ledgerID string, memb
 		return fmt.Errorf("client address of member %d: %w", member.ID, err)
 	}
 	hosts := append([]string{host}, options.ExtraHosts...)
+	if options.ExtraHosts == nil {
+		hosts = append(hosts, readCertificateHosts(filepath.Join(nodeDirectory, pki.NodeCertificateFileName))...)
+	}
 	for index := range hosts {
 		hosts[index] = strings.TrimSuffix(hosts[index], ".")
 	}
@@ -135,6 +139,19 @@ func WriteNodeCertificate(clusterDirectory, nodeDirectory, ledgerID string, memb
 		}
 	}
 	return installNodeCertificate(nodeDirectory, ledgerID, member.ID, pair)
+}
+
+// readCertificateHosts returns none for a missing or damaged file, which must remain replaceable.
+func readCertificateHosts(path string) []string {
+	certificates, err := pki.ReadCertificates(path)
+	if err != nil {
+		return nil
+	}
+	hosts := certificates[0].DNSNames
+	for _, address := range certificates[0].IPAddresses {
+		hosts = append(hosts, address.String())
+	}
+	return hosts
 }
 
 func copyFileIfMissing(source, destination string) error {

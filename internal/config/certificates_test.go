@@ -117,3 +117,15 @@ func TestReloadKeepsTheLastValidFiles(t *testing.T) {
 	require.Eventually(t, func() bool { return !identity.GetState().IsStale }, time.Minute, 10*time.Millisecond)
 	require.WithinDuration(t, time.Now(), identity.GetState().NodeExpiresAt, 2*time.Hour)
 }
+
+func TestRenewalKeepsHostNamesUnlessTheyAreReplaced(t *testing.T) {
+	directory := writeSecuredCluster(t, CertificateOptions{ExtraHosts: []string{"ledger.example", "192.0.2.1"}})
+	config, err := Load(GetConfigPath(directory, 2))
+	require.NoError(t, err)
+	renewCertificate := func(options CertificateOptions) []string {
+		require.NoError(t, WriteNodeCertificate(directory, config.Directory, config.Genesis.LedgerID, config.Members[1], options))
+		return readCertificateHosts(filepath.Join(config.Directory, pki.NodeCertificateFileName))
+	}
+	require.Equal(t, []string{"db2.example", "ledger.example", "localhost", "127.0.0.1", "192.0.2.1", "::1"}, renewCertificate(CertificateOptions{}))
+	require.Equal(t, []string{"db2.example", "localhost", "new.example", "127.0.0.1", "::1"}, renewCertificate(CertificateOptions{ExtraHosts: []string{"new.example"}}))
+}
