@@ -51,12 +51,20 @@ func addConnectionFlags(command *cobra.Command) *connectionFlags {
 // findCredentialFiles merges the flags with the directory. A token or certificate
 // that is given by itself replaces both of the directory's.
 func (f *connectionFlags) findCredentialFiles() (files client.CredentialFiles, token string, err error) {
-	if files = f.files; (files.Certificate == "") != (files.Key == "") {
+	// A credential on the command line takes precedence over any in the environment.
+	isGiven := f.command.Flags().Changed
+	usesEnvironment := !isGiven("credentials") && !isGiven("token-file") && !isGiven("cert-file")
+	if files = f.files; !usesEnvironment && !isGiven("token-file") {
+		files.Token = ""
+	}
+	if !usesEnvironment && !isGiven("cert-file") && !isGiven("key-file") {
+		files.Certificate, files.Key = "", ""
+	}
+	if (files.Certificate == "") != (files.Key == "") {
 		return files, "", newUsageError("--cert-file and --key-file must be given together")
 	}
 	hasOwnCredential := files.Token != "" || files.Certificate != ""
-	// A credential on the command line takes precedence over the environment.
-	if !hasOwnCredential && !f.command.Flags().Changed("credentials") {
+	if !hasOwnCredential && usesEnvironment {
 		token = strings.TrimSpace(os.Getenv(tokenVariable))
 	}
 	if f.directory == "" {

@@ -1,0 +1,36 @@
+package cli
+
+import (
+	"testing"
+
+	"github.com/spf13/cobra"
+	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/client"
+	"hubbard.example/ledgerkv/internal/config"
+)
+
+func TestCredentialFlagReplacesEveryCredentialOfTheEnvironment(t *testing.T) {
+	directory := t.TempDir() + "/clerk"
+	require.NoError(t, config.WriteCredentials(directory, config.Credentials{Token: "clerk"}))
+	for name, value := range map[string]string{"TOKEN": "admin", "TOKEN_FILE": "admin.token", "CERT_FILE": "admin.crt", "KEY_FILE": "admin.key", "CREDENTIALS": "", "CA_FILE": ""} {
+		t.Setenv("LEDGERKV_"+name, value)
+	}
+	for _, test := range []struct {
+		arguments []string
+		expected  client.CredentialFiles
+	}{
+		{nil, client.CredentialFiles{Token: "admin.token", Certificate: "admin.crt", Key: "admin.key"}},
+		{[]string{"--credentials", directory}, client.CredentialFiles{Token: directory + "/token"}},
+		{[]string{"--token-file", "clerk.token"}, client.CredentialFiles{Token: "clerk.token"}},
+		{[]string{"--cert-file", "clerk.crt", "--key-file", "clerk.key"}, client.CredentialFiles{Certificate: "clerk.crt", Key: "clerk.key"}},
+	} {
+		command := &cobra.Command{}
+		flags := addConnectionFlags(command)
+		require.NoError(t, command.ParseFlags(test.arguments))
+		actual, token, err := flags.findCredentialFiles()
+		require.NoError(t, err)
+		require.Equal(t, test.expected, actual, test.arguments)
+		require.Empty(t, token)
+	}
+}
