@@ -94,8 +94,8 @@ func (c *Client) exchangeMessages(ctx context.Context, a *attempt, r *request) (
 
 // completeAttempt stores the result and disposes of the connection.
 func (c *Client) completeAttempt(a *attempt, result response, err error) {
-	now := time.Now()
-	if result.keepAlive {
+	now, link := time.Now(), a.connection
+	if result.keepAlive && result.statusCode != http.StatusUnauthorized {
 		c.pool.putConnection(a.connection, now)
 	} else if a.connection != nil {
 		a.connection.close()
@@ -114,7 +114,7 @@ func (c *Client) completeAttempt(a *attempt, result response, err error) {
 	case result.statusCode == http.StatusOK || result.statusCode == http.StatusAccepted:
 		a.latency, a.body = now.Sub(a.startTime), result.body
 	default:
-		a.latency, a.failure = now.Sub(a.startTime), decodeFailure(a.endpoint, result)
+		a.latency, a.failure = now.Sub(a.startTime), c.retryWithCurrentCertificate(link, decodeFailure(a.endpoint, result))
 	}
 }
 

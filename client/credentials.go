@@ -103,3 +103,19 @@ func (f CredentialFiles) LoadOptions() (Options, error) {
 	}
 	return options, nil
 }
+
+// retryWithCurrentCertificate makes a refused certificate retryable if it may be
+// outdated: a reused connection and a resumed session keep that of their first handshake.
+func (c *Client) retryWithCurrentCertificate(link *connection, failure *Error) *Error {
+	secured, isTLS := link.socket.(*tls.Conn)
+	config := c.options.TLSConfig
+	if failure.Code != ErrUnauthenticated || !isTLS || c.options.Token != "" || config == nil || config.GetClientCertificate == nil {
+		return failure
+	}
+	link.endpoint.tlsConfig.Store(nil) // This drops the session, unless the cache is the caller's.
+	c.pool.closeConnections(link.endpoint)
+	if !link.lastUsed.IsZero() || secured.ConnectionState().DidResume && config.ClientSessionCache == nil {
+		failure.Code = ErrUnavailable
+	}
+	return failure
+}

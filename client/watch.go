@@ -148,7 +148,7 @@ func (w *watchCall) receiveEvents(ctx context.Context, target *endpoint) *Error 
 	}
 	if reply.StatusCode != http.StatusOK {
 		body, _ := io.ReadAll(io.LimitReader(reply.Body, maxResponseHeadBytes)) // decodeFailure accepts any part.
-		return decodeFailure(target, response{statusCode: reply.StatusCode, body: body})
+		return w.client.retryWithCurrentCertificate(link, decodeFailure(target, response{statusCode: reply.StatusCode, body: body}))
 	}
 	for events := newEventScanner(reply.Body); ; {
 		event, err := events.readEvent()
