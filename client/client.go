@@ -167,7 +167,7 @@ func (c *Client) GetSessionToken() TransactionID {
 func (c *Client) AdvanceSessionToken(id TransactionID) {
 	c.sessionMutex.Lock()
 	defer c.sessionMutex.Unlock()
-	if id.Version > c.sessionToken.Version {
+	if id.IsAfter(c.sessionToken) {
 		c.sessionToken = id
 	}
 }

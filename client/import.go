@@ -135,7 +135,7 @@ func (r *importRun) countResult(result Result, err error) error {
 	failure, _ := errors.AsType[*Error](err)
 	isExpired := errors.Is(err, ErrRequestExpired)
 	switch {
-	case err == nil && result.TransactionID.Version > r.committedBefore.Version:
+	case err == nil && result.TransactionID.IsAfter(r.committedBefore):
 		r.result.CommittedCount++
 	case err == nil, isExpired && result.RequestID.ClientID == r.result.ClientID:
 		r.result.SkippedCount++

@@ -42,6 +42,11 @@ func (id TransactionID) IsZero() bool {
 	return id == TransactionID{}
 }
 
+// IsAfter reports whether id follows other in a ledger and its ancestors, where versions restart and terms do not.
+func (id TransactionID) IsAfter(other TransactionID) bool {
+	return id.Term > other.Term || id.Term == other.Term && id.Version > other.Version
+}
+
 // AppendText implements encoding.TextAppender. It never fails.
 func (id TransactionID) AppendText(buffer []byte) ([]byte, error) {
 	buffer = append(strconv.AppendUint(buffer, uint64(id.Term), 10), '.')

@@ -38,6 +38,7 @@ type query struct {
 	// boundID is as_of, before or after; no route accepts two of them.
 	boundID     *ledger.TransactionID
 	fromVersion ledger.Version
+	offsetBytes int64
 	// rootVersion is 0 for the committed version.
 	hasRootAt   bool
 	rootVersion ledger.Version
@@ -97,6 +98,8 @@ func (q *query) setParameter(name string, encodedValue []byte) *apiError {
 		*q.boundID, failure = parseTransactionID(value)
 	case parameterFrom:
 		q.fromVersion, failure = parseTreeSize(value)
+	case parameterOffset:
+		q.offsetBytes, failure = parseOffset(value)
 	case parameterLimit:
 		q.limit, failure = parseLimit(value)
 	}

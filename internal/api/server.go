@@ -23,6 +23,7 @@ type Server struct {
 	backend      Backend
 	ledger       LedgerBackend
 	members      MemberBackend
+	backups      BackupBackend
 	registry     *prometheus.Registry
 	logger       *slog.Logger
 	loopbackOnly bool
@@ -54,6 +55,7 @@ func newServerWithLimits(options Options, limits serverLimits) *Server {
 		backend:      options.Backend,
 		ledger:       options.Ledger,
 		members:      options.Members,
+		backups:      options.Backups,
 		registry:     options.Registry,
 		logger:       options.Logger,
 		loopbackOnly: options.LoopbackOnly,

@@ -30,6 +30,8 @@ type AuditSource struct {
 	ctx      context.Context
 	archive  *Archive
 	location string
+	// tailNames maps each open chunk that ListChunks returned to its object.
+	tailNames sync.Map
 }
 
 // NewAuditSource returns the chunks of a for package audit. location names the bucket in messages.
@@ -42,9 +44,17 @@ func (s *AuditSource) GetLocation() string {
 	return s.location + "/" + s.archive.getName(chunkDirectory)
 }
 
-// ListChunks implements audit.Archive.
+// ListChunks implements audit.Archive. The last chunk of a backup is open.
 func (s *AuditSource) ListChunks(from ledger.Version) (names []ledger.ChunkName, err error) {
 	startAfter := s.archive.getName(chunkDirectory, fmt.Sprintf("%020d", max(from, maxChunkVersions)-maxChunkVersions))
+	// Listed first, a tail never follows a chunk that the second listing lacks.
+	var tails []tail
+	if err := retryRequest(s.ctx, func() (err error) {
+		tails, err = s.archive.listTails(s.ctx)
+		return err
+	}); err != nil {
+		return nil, err
+	}
 	err = retryRequest(s.ctx, func() error {
 		for object, err := range objectstore.IterateObjects(s.ctx, s.archive.bucket, s.archive.getName(chunkDirectory), startAfter) {
 			if err != nil {
@@ -57,14 +67,26 @@ func (s *AuditSource) ListChunks(from ledger.Version) (names []ledger.ChunkName,
 		}
 		return nil
 	})
+	if len(tails) > 0 {
+		if newest := tails[len(tails)-1]; len(names) == 0 || newest.name.FirstVersion > names[len(names)-1].LastVersion {
+			s.tailNames.Store(newest.name, newest.objectName)
+			names = append(names, newest.name)
+		}
+	}
 	return names, err
+}
+
+func (c *chunkObject) getObjectName() string {
+	return cmp.Or(c.tailName, c.archive.getChunkObjectName(c.name))
 }
 
 // OpenChunk implements audit.Archive.
 func (s *AuditSource) OpenChunk(name ledger.ChunkName) (*io.SectionReader, error) {
 	object := &chunkObject{ctx: s.ctx, archive: s.archive, name: name, segments: &recentItems[segment]{maxCount: readAheadSegments + 2}}
+	tailName, _ := s.tailNames.Load(name)
+	object.tailName, _ = tailName.(string)
 	err := retryRequest(s.ctx, func() (err error) {
-		object.sizeBytes, err = s.archive.bucket.GetObjectSize(s.ctx, s.archive.getChunkObjectName(name))
+		object.sizeBytes, err = s.archive.bucket.GetObjectSize(s.ctx, object.getObjectName())
 		return err
 	})
 	return io.NewSectionReader(retryingObject{object}, 0, object.sizeBytes), err
@@ -119,7 +141,7 @@ func (s *AuditSource) CompareAttestations(genesis *ledger.Genesis, from ledger.V
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", audit.ErrArchiveUnreadable, err)
 	}
-	names = slices.DeleteFunc(names, func(name ledger.ChunkName) bool { return name.LastVersion < from })
+	names = slices.DeleteFunc(names, func(name ledger.ChunkName) bool { return !name.IsSealed() || name.LastVersion < from })
 	report := &AttestationReport{ChunkCount: len(names), UnattestedCount: len(names) - comparison.attestedCount, Replicas: []AttestedRange{}}
 	for _, id := range slices.Sorted(maps.Keys(comparison.ranges)) {
 		report.Replicas = append(report.Replicas, *comparison.ranges[id])

@@ -53,9 +53,11 @@ type segment struct {
 
 // chunkObject is an io.ReaderAt over an archived chunk.
 type chunkObject struct {
-	ctx       context.Context
-	archive   *Archive
-	name      ledger.ChunkName
+	ctx     context.Context
+	archive *Archive
+	name    ledger.ChunkName
+	// tailName is the object of an open chunk, and otherwise empty.
+	tailName  string
 	sizeBytes int64
 	segments  *recentItems[segment]
 	// verifySegment is nil if the caller verifies the content.
@@ -94,7 +96,7 @@ func (c *chunkObject) getSegment(index int) ([]byte, error) {
 		lengthBytes *= readAheadSegments
 	}
 	lengthBytes = min(lengthBytes, c.sizeBytes-offset)
-	objectName := c.archive.getChunkObjectName(c.name)
+	objectName := c.getObjectName()
 	received := bytes.NewBuffer(make([]byte, 0, lengthBytes))
 	if err := c.archive.bucket.ReadObject(c.ctx, objectName, offset, lengthBytes, received); err != nil {
 		return nil, markMissingAsDamage(err)

@@ -90,12 +90,28 @@ func (a *Archive) ReadSnapshot(ctx context.Context, version ledger.Version) (sto
 	if stored.GetVersion() != version || stored.Manifest.LedgerID != a.ledgerID {
 		return Snapshot{}, fmt.Errorf("%w: object %q describes another snapshot", ErrDamaged, a.getSnapshotName(version))
 	}
-	for _, file := range stored.Files {
-		if !fs.ValidPath(file.Name) || file.SizeBytes < 0 {
-			return Snapshot{}, fmt.Errorf("%w: object %q lists the invalid file %.128q of %d bytes", ErrDamaged, a.getSnapshotName(version), file.Name, file.SizeBytes)
-		}
+	if err := stored.validateFiles(); err != nil {
+		return Snapshot{}, fmt.Errorf("%w: object %q %w", ErrDamaged, a.getSnapshotName(version), err)
 	}
 	return stored, nil
+}
+
+// ReadNewestSnapshot returns the zero Snapshot if there is none.
+func (a *Archive) ReadNewestSnapshot(ctx context.Context) (Snapshot, error) {
+	versions, err := a.ListSnapshots(ctx)
+	if err != nil || len(versions) == 0 {
+		return Snapshot{}, err
+	}
+	return a.ReadSnapshot(ctx, versions[len(versions)-1])
+}
+
+func (s Snapshot) validateFiles() error {
+	for _, file := range s.Files {
+		if !fs.ValidPath(file.Name) || file.SizeBytes < 0 {
+			return fmt.Errorf("lists the invalid file %.128q of %d bytes", file.Name, file.SizeBytes)
+		}
+	}
+	return nil
 }
 
 // DownloadSnapshot writes the verified files of stored to directory, from which

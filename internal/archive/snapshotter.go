@@ -4,16 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"path"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"hubbard.example/ledgerkv/internal/cluster"
 	"hubbard.example/ledgerkv/internal/objectstore"
 	"hubbard.example/ledgerkv/internal/snapshot"
 	"hubbard.example/ledgerkv/internal/store"
@@ -93,10 +88,7 @@ func (s *snapshotter) archiveSnapshotIfDue(ctx context.Context) (hasMore bool, e
 
 // readNewestSnapshot returns the zero Snapshot if there is none.
 func (s *snapshotter) readNewestSnapshot(ctx context.Context) (newest Snapshot, err error) {
-	versions, err := s.archive.ListSnapshots(ctx)
-	if err == nil && len(versions) > 0 {
-		newest, err = s.archive.ReadSnapshot(ctx, versions[len(versions)-1])
-	}
+	newest, err = s.archive.ReadNewestSnapshot(ctx)
 	if err != nil {
 		return Snapshot{}, err
 	}
@@ -164,7 +156,9 @@ func (s *snapshotter) deleteClaimsBefore(ctx context.Context, name string) {
 }
 
 func (s *snapshotter) uploadSnapshot(ctx context.Context, previous Snapshot, signedVersion ledger.Version) error {
-	staged, err := s.stageSnapshot(signedVersion)
+	staged, err := Staging{
+		FS: s.options.FS, DataDirectory: s.options.DataDirectory, Directory: s.getStagedPath(""), Genesis: s.options.Genesis, NodeID: s.options.Signer.GetNodeID(),
+	}.StageSnapshot(s.Store, signedVersion)
 	if err != nil || staged.GetVersion() <= previous.GetVersion() {
 		return err
 	}
@@ -180,19 +174,14 @@ func (s *snapshotter) uploadSnapshot(ctx context.Context, previous Snapshot, sig
 		s.deleteClaimsBefore(ctx, s.getClaimName(time.Now()))
 	}()
 
-	reusable := map[string]SnapshotFile{}
-	if previous.NodeID == staged.NodeID {
-		for _, file := range previous.Files {
-			reusable[path.Base(file.Name)] = file
-		}
-	}
+	upload := s.archive.NewSnapshotUpload(previous, staged.NodeID)
 	for index := range staged.Files {
 		file := &staged.Files[index]
-		file.Generation = previous.GetVersion()
-		// One failed request must not discard hours of work.
-		if err := retryRequest(ctx, func() error { return s.archiveFile(ctx, file, reusable[path.Base(file.Name)]) }); err != nil {
-			_ = s.updateAlarm(alarmKey{kind: alarmSnapshotFile}, err)
-			return fmt.Errorf("snapshot of version %d: file %s: %w", staged.GetVersion(), file.Name, err)
+		if !upload.ReuseFile(ctx, file) {
+			if err := upload.UploadFile(ctx, file, s.options.FS, s.getStagedPath(file.Name), s.throttle); err != nil {
+				_ = s.updateAlarm(alarmKey{kind: alarmSnapshotFile}, err)
+				return fmt.Errorf("snapshot of version %d: file %s: %w", staged.GetVersion(), file.Name, err)
+			}
 		}
 		if err := s.options.FS.Remove(s.getStagedPath(file.Name)); err != nil {
 			return err
@@ -208,100 +197,4 @@ func (s *snapshotter) uploadSnapshot(ctx context.Context, previous Snapshot, sig
 	s.setNewestSnapshot(staged)
 	s.waitingSince, s.expiryDueAt = time.Time{}, time.Now()
 	return s.updateAlarm(alarmKey{kind: alarmSnapshotFile}, nil)
-}
-
-// stageSnapshot links the files of the newest snapshot point through lastVersion.
-// It returns the zero Snapshot if no retained base leads to one.
-func (s *snapshotter) stageSnapshot(lastVersion ledger.Version) (Snapshot, error) {
-	pin := s.Store.PinSnapshots()
-	defer pin.Release()
-	listing, err := pin.ListFiles()
-	if err != nil {
-		return Snapshot{}, err
-	}
-	local := s.getLocalSnapshots()
-	staged := Snapshot{FormatVersion: formatVersion, NodeID: s.options.Signer.GetNodeID(), CreatedAt: time.Now().UTC()}
-	var files []store.File
-	for _, delta := range slices.Backward(listing.Deltas) {
-		version := delta.Position.LastID.Version
-		if version -= version % s.options.Genesis.SnapshotInterval; version == 0 || version > lastVersion {
-			continue
-		}
-		index := slices.IndexFunc(listing.Manifests, func(file store.File) bool { return file.Name == snapshot.FormatManifestName(version) })
-		if index < 0 {
-			return Snapshot{}, nil
-		}
-		if staged.Manifest, err = local.ReadManifest(version); err != nil {
-			return Snapshot{}, err
-		}
-		var isComplete bool
-		if files, isComplete = selectFiles(listing, staged.Manifest.LogIndex); !isComplete {
-			return Snapshot{}, nil
-		}
-		files = append(files, listing.Manifests[index])
-		break
-	}
-	for _, file := range files {
-		stagedPath := s.getStagedPath(file.Name)
-		info, err := s.options.FS.Stat(local.GetPath(file.Name))
-		if err != nil {
-			return Snapshot{}, err
-		}
-		if err := errors.Join(s.options.FS.MkdirAll(s.options.FS.PathDir(stagedPath), directoryMode), vfs.LinkOrCopy(s.options.FS, local.GetPath(file.Name), stagedPath)); err != nil {
-			return Snapshot{}, err
-		}
-		staged.Files = append(staged.Files, SnapshotFile{Name: file.Name, SizeBytes: info.Size(), ModifiedAt: info.ModTime().UnixNano()})
-	}
-	return staged, nil
-}
-
-// selectFiles returns the newest base through lastIndex, and the deltas from there to lastIndex.
-func selectFiles(listing store.Listing, lastIndex cluster.LogIndex) (files []store.File, isComplete bool) {
-	index := cluster.GenesisPosition.Index
-	for _, base := range listing.Bases {
-		if base.Index <= lastIndex {
-			files, index = slices.Clone(base.Files), base.Index
-		}
-	}
-	for _, delta := range listing.Deltas {
-		if delta.PreviousIndex == index && index < lastIndex {
-			files, index = append(files, delta.File), delta.Position.Log.Index
-		}
-	}
-	return files, index == lastIndex
-}
-
-// archiveFile completes file, and uploads it unless it is previous or an interrupted attempt left it.
-func (s *snapshotter) archiveFile(ctx context.Context, file *SnapshotFile, previous SnapshotFile) error {
-	// Only tables and deltas are never rewritten under one name.
-	isImmutable := strings.HasSuffix(file.Name, ".sst") || strings.HasSuffix(file.Name, snapshot.DeltaSuffix)
-	if isImmutable && previous.Name != "" && previous.SizeBytes == file.SizeBytes && previous.ModifiedAt == file.ModifiedAt {
-		if sizeBytes, err := s.archive.bucket.GetObjectSize(ctx, s.archive.getSnapshotFileName(previous)); err == nil && sizeBytes == file.SizeBytes {
-			file.SHA256, file.Generation = previous.SHA256, previous.Generation
-			return nil
-		}
-	}
-	stagedPath := s.getStagedPath(file.Name)
-	if err := store.VerifyTable(store.Options{FS: s.options.FS}, stagedPath, store.Throttle(s.throttle)); err != nil {
-		return err
-	}
-	content, err := s.options.FS.Open(stagedPath)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = content.Close() }() // The file is only read.
-	// The verification has paid for reading the file into the page cache.
-	digest := objectstore.NewDigestWriter()
-	if _, err := io.Copy(digest, io.NewSectionReader(content, 0, file.SizeBytes)); err != nil {
-		return err
-	}
-	file.SHA256 = digest.GetDigest().SHA256
-	name := s.archive.getSnapshotFileName(*file)
-	if _, err = s.archive.bucket.GetObjectSize(ctx, name); errors.Is(err, objectstore.ErrNotFound) {
-		err = s.archive.bucket.CreateObject(ctx, name, io.TeeReader(io.NewSectionReader(content, 0, file.SizeBytes), s.throttle), file.getDigest())
-	}
-	if ignoreExists(err) != nil {
-		return err
-	}
-	return s.archive.copyVerifiedObject(ctx, name, file.getDigest(), s.throttle)
 }

@@ -65,6 +65,8 @@ type ClusterOptions struct {
 	Certificates CertificateOptions
 	AdminName    string
 	Archive      ArchiveOptions
+	// Parent is set by a restore, which must also fill the data directories.
+	Parent *ledger.Parent
 	// archiveSection, unless empty, takes the place of Archive.
 	archiveSection string
 }
@@ -95,6 +97,10 @@ func WriteCluster(outputDirectory string, options ClusterOptions) error {
 		cmp.Or(options.ChunkSizeBytes, ledger.DefaultChunkSizeBytes),
 		cmp.Or(options.SnapshotInterval, ledger.DefaultSnapshotInterval),
 		getMemberIDs(options.Members), ledger.Timestamp(time.Now().UnixMicro()), rand.Reader)
+	if err == nil {
+		genesis.Parent = options.Parent
+		err = genesis.Validate()
+	}
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidOptions, err)
 	}

@@ -105,8 +105,12 @@ func (i *instance) waitForVersion(version ledger.Version, deadline time.Time) er
 	return i.waitUntilReadable(api.Consistency{Session: true, MinID: ledger.TransactionID{Term: math.MaxUint64, Version: version}}, deadline)
 }
 
-// waitUntilCommitted blocks until the store holds id, or it is invalid.
+// waitUntilCommitted blocks until the store holds id, or it is invalid or names no record of this ledger.
 func (i *instance) waitUntilCommitted(id ledger.TransactionID, deadline time.Time) error {
+	if genesis := i.replica.GetGenesis(); genesis.IsAncestorID(id) {
+		return fmt.Errorf("%w in this ledger: %s precedes the restore from ledger %s at %s, which holds the earlier records",
+			cluster.ErrTransactionInvalid, id, genesis.Parent.LedgerID, genesis.Parent.TransactionID)
+	}
 	if err := i.waitUntilReadable(api.Consistency{Session: true, MinID: id}, deadline); errors.Is(err, cluster.ErrTimeout) {
 		return fmt.Errorf("%w: %s is not committed on this node", err, id)
 	} else if err != nil {

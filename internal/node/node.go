@@ -102,6 +102,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		Backend:      n,
 		Ledger:       n.ledger,
 		Members:      n,
+		Backups:      newBackupService(n),
 		Registry:     n.newMetricsRegistry(),
 		Logger:       n.logger,
 		Principals:   n.security.principals,

@@ -83,6 +83,9 @@ func (r *Replica) advanceReads() {
 		return
 	}
 	queue.sessions = queue.completeReads(queue.sessions, nil, func(read *Read) bool {
+		if r.genesis.IsAncestorID(read.MinID) {
+			return r.applied.IsRestoreComplete(r.genesis)
+		}
 		return r.applied.LastID.Version >= read.MinID.Version || r.applied.Log.Term > read.MinID.Term
 	})
 	for queue.hasAnswerableRound(r.applied.Log.Index) {
@@ -175,4 +178,9 @@ func (q *readQueue) completeReads(reads []*Read, err error, isSelected func(*Rea
 
 func selectAll(*Read) bool {
 	return true
+}
+
+// GetGenesis returns the parameters of the ledger. Any goroutine may call it.
+func (r *Replica) GetGenesis() *ledger.Genesis {
+	return r.genesis
 }

@@ -108,12 +108,27 @@ func prepareRequests(committed CommittedState, requests []forward.Request, prepa
 	return nil
 }
 
+// matchReplayedOutcome recognizes the retry of a request whose outcome a restore rebuilt from the ledger.
+func (p *preparedRequest) matchReplayedOutcome(content []byte) {
+	if p.state != transaction.RequestDecided || p.outcome.Fingerprint == p.fingerprint {
+		return
+	}
+	var retry transaction.Request
+	if retry.DecodeContent(content) == nil && transaction.ComputeWritesFingerprint(retry.Writes) == p.outcome.Fingerprint {
+		p.fingerprint = p.outcome.Fingerprint
+	}
+}
+
 func (p *preparedRequest) load(request *forward.Request, reader *entryReader) (err error) {
 	p.clientKey = request.GetClientKey()
 	p.key = requestKey{client: string(p.clientKey), number: request.Number}
 	p.fingerprint = transaction.Fingerprint(xxhash.Sum64(request.Content))
-	if p.state, p.outcome, err = reader.committed.GetOutcome(p.clientKey, request.Number); err != nil || p.state != transaction.RequestNew {
+	if p.state, p.outcome, err = reader.committed.GetOutcome(p.clientKey, request.Number); err != nil {
 		return err
+	}
+	if p.state != transaction.RequestNew {
+		p.matchReplayedOutcome(request.Content)
+		return nil
 	}
 	if err := p.DecodeContent(request.Content); err != nil {
 		return err

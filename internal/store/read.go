@@ -123,6 +123,9 @@ func (s *Store) GetOutcome(client []byte, number uint64) (state transaction.Requ
 // GetTransactionStatus returns committed, invalid or unknown. Only the holder
 // of the log can refine unknown to pending.
 func (s *Store) GetTransactionStatus(id ledger.TransactionID) (transaction.Status, error) {
+	if s.options.Genesis.IsAncestorID(id) {
+		return s.getAncestorStatus(id)
+	}
 	var applied progress
 	var versions versionRange // of id.Term
 	value, err := s.readRow(encodeTermKey(id.Term), func() bool {
