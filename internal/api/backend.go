@@ -51,6 +51,7 @@ type Options struct {
 	Ledger LedgerBackend
 	// Members lists and changes the members.
 	Members MemberBackend
+	Backups BackupBackend
 	// Registry receives the request metrics and is served at /metrics.
 	Registry *prometheus.Registry
 	Logger   *slog.Logger

@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"hubbard.example/ledgerkv/internal/backup"
 	"hubbard.example/ledgerkv/internal/config"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -46,25 +47,29 @@ certificates: keep both secret, and off the nodes. An existing cluster is never 
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return runInit(flags, command.OutOrStdout()) },
 	}
-	command.Flags().StringVar(&flags.outputDirectory, "output-dir", "", "`DIR` that receives the files")
-	command.Flags().StringVar(&flags.name, "name", "", "`NAME` of the cluster, recorded in the ledger")
-	command.Flags().StringArrayVar(&flags.members, "member", nil, "a node as `ID,PEER_ADDR,CLIENT_ADDR`; repeat for each node")
-	command.Flags().StringVar(&flags.chunkSize, "chunk-size", strconv.Itoa(ledger.DefaultChunkSizeBytes),
-		"maximum `BYTES` in a chunk file, with an optional unit such as MiB")
-	command.Flags().Uint64Var(&flags.snapshotInterval, "snapshot-interval", ledger.DefaultSnapshotInterval, "`VERSIONS` between snapshots")
-	command.Flags().BoolVar(&flags.insecure, "insecure", false, "use plain HTTP without authentication; the ledger is still signed")
-	addArchiveSettingFlags(command.Flags(), &flags.archive)
-	addCertificateFlags(command, &flags.certificates)
-	for _, name := range []string{"ca-cert", "tls-host", "valid-days"} {
-		command.MarkFlagsMutuallyExclusive("insecure", name)
-	}
+	flags.addFlags(command)
 	for _, name := range []string{"output-dir", "name", "member"} {
 		cobra.CheckErr(command.MarkFlagRequired(name))
 	}
 	return command
 }
 
-func (f initFlags) parseClusterOptions() (config.ClusterOptions, error) {
+func (f *initFlags) addFlags(command *cobra.Command) {
+	command.Flags().StringVar(&f.outputDirectory, "output-dir", "", "`DIR` that receives the files")
+	command.Flags().StringVar(&f.name, "name", "", "`NAME` of the cluster, recorded in the ledger")
+	command.Flags().StringArrayVar(&f.members, "member", nil, "a node as `ID,PEER_ADDR,CLIENT_ADDR`; repeat for each node")
+	command.Flags().StringVar(&f.chunkSize, "chunk-size", strconv.Itoa(ledger.DefaultChunkSizeBytes),
+		"maximum `BYTES` in a chunk file, with an optional unit such as MiB")
+	command.Flags().Uint64Var(&f.snapshotInterval, "snapshot-interval", ledger.DefaultSnapshotInterval, "`VERSIONS` between snapshots")
+	command.Flags().BoolVar(&f.insecure, "insecure", false, "use plain HTTP without authentication; the ledger is still signed")
+	addArchiveSettingFlags(command.Flags(), &f.archive)
+	addCertificateFlags(command, &f.certificates)
+	for _, name := range []string{"ca-cert", "tls-host", "valid-days"} {
+		command.MarkFlagsMutuallyExclusive("insecure", name)
+	}
+}
+
+func (f *initFlags) parseClusterOptions() (config.ClusterOptions, error) {
 	options := config.ClusterOptions{Name: f.name, SnapshotInterval: ledger.Version(f.snapshotInterval), Insecure: f.insecure, Certificates: f.certificates}
 	options.Archive = f.archive
 	err := resolveArchiveLocation(&options.Archive.Location)
@@ -106,16 +111,20 @@ func runInit(flags initFlags, stdout io.Writer) error {
 	}
 
 	fmt.Fprintf(stdout, "Created cluster %s. Auditors need only %s.\n\n", options.Name, quoteShellWord(config.GetTrustPath(directory)))
+	printStartCommands(stdout, directory, options)
+	return nil
+}
+
+func printStartCommands(stdout io.Writer, directory string, options config.ClusterOptions) {
 	fmt.Fprintln(stdout, "Copy each node directory to its host, then start the nodes. The first start waits for all of them.")
 	for _, member := range options.Members {
-		dataDirectory := filepath.Join(config.GetNodeDirectory(directory, member.ID), "data")
+		dataDirectory := filepath.Join(config.GetNodeDirectory(directory, member.ID), backup.DataDirectoryName)
 		fmt.Fprintf(stdout, "  ledgerkv serve --config %s --data-dir %s\n",
 			quoteShellWord(config.GetConfigPath(directory, member.ID)), quoteShellWord(dataDirectory))
 	}
 	if !options.Insecure {
 		fmt.Fprintf(stdout, "\nThen, as the first admin:\n  ledgerkv status --credentials %s\n", quoteShellWord(config.GetAdminDirectory(directory)))
 	}
-	return nil
 }
 
 // quoteShellWord makes text safe to paste into a POSIX shell.

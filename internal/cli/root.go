@@ -46,6 +46,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newGetCommand(), newPutCommand(), newDeleteCommand(), newScanCommand(), newTxnCommand(), newImportCommand(), newStatusCommand())
 	root.AddCommand(newHistoryCommand(), newWatchCommand(), newReceiptCommand(), newCheckpointCommand())
 	root.AddCommand(newMemberCommand(), newPrincipalCommand(), newRenewCertificateCommand())
+	root.AddCommand(newBackupCommand(), newRestoreCommand(), newRecoverCommand())
 	root.AddCommand(newAuditCommand())
 	root.AddCommand(newBenchCommand())
 	root.AddCommand(newChaosCommand())

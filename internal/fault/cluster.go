@@ -43,6 +43,8 @@ type Options struct {
 	UseTLS bool
 	// Archive, if it has a Location, turns on archiving. A directory is created.
 	Archive config.ArchiveOptions
+	// CreateCommand, if set, takes the place of init: restore or recover, with its source.
+	CreateCommand []string
 	// Environment holds NAME=VALUE entries added to each process's environment.
 	Environment []string
 }
@@ -168,7 +170,11 @@ func (c *Cluster) CreateNode() (*Node, error) {
 // writeConfiguration runs the binary's own init, so that the configuration
 // format is the one that its servers read.
 func (c *Cluster) writeConfiguration(ctx context.Context, configDirectory string, options Options) error {
-	arguments := []string{"init", "--output-dir", configDirectory, "--name", "local"}
+	arguments := []string{"init", "--name", "local"}
+	if options.CreateCommand != nil {
+		arguments = slices.Clone(options.CreateCommand)
+	}
+	arguments = append(arguments, "--output-dir", configDirectory)
 	if !options.UseTLS {
 		arguments = append(arguments, "--insecure")
 	}
@@ -189,7 +195,15 @@ func (c *Cluster) writeConfiguration(ctx context.Context, configDirectory string
 	command.Env = c.Nodes[0].environment
 	if output, err := command.CombinedOutput(); err != nil {
 		firstLine, _, _ := bytes.Cut(output, []byte("\n"))
-		return fmt.Errorf("run %s init: %w: %s", options.Binary, err, firstLine)
+		return fmt.Errorf("run %s %s: %w: %s", options.Binary, arguments[0], err, firstLine)
+	}
+	if options.CreateCommand == nil {
+		return nil
+	}
+	for _, node := range c.Nodes {
+		if err := os.Rename(filepath.Join(config.GetNodeDirectory(configDirectory, node.ID), "data"), node.DataDirectory); err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -60,7 +61,10 @@ func openDataDirectory(options Options) (_ *dataDirectory, err error) {
 	if err := checkIdentity(options); err != nil && !isDiskFull(err) {
 		return nil, err
 	}
-	if _, err := os.Stat(d.joinedPath); err == nil {
+	// The first members of a restored ledger start with data, so an empty disk is a lost one.
+	genesis := options.Config.Genesis
+	isRestored := genesis.Parent != nil && slices.Contains(genesis.GetMemberIDs(), options.Config.NodeID)
+	if _, err := os.Stat(d.joinedPath); err == nil || isRestored {
 		d.hasJoined = true
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("check whether this node has joined before: %w", err)

@@ -1,0 +1,134 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"hubbard.example/ledgerkv/internal/chunkstore"
+	"hubbard.example/ledgerkv/internal/cluster"
+	"hubbard.example/ledgerkv/internal/rejoin"
+	"hubbard.example/ledgerkv/internal/replica"
+	"hubbard.example/ledgerkv/internal/snapshot"
+	"hubbard.example/ledgerkv/internal/store"
+	"hubbard.example/ledgerkv/internal/transaction"
+	"hubbard.example/ledgerkv/internal/wal"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+const (
+	scanPageKeys  = 10_000
+	scanPageBytes = 4 << 20
+	chunkSuffix   = ".chunk"
+)
+
+// immutableExtensions are those of the files that no node rewrites.
+var immutableExtensions = []string{chunkSuffix, ".sst", snapshot.DeltaSuffix}
+
+// writeDataDirectory creates the files of a replica that has applied the restored records of genesis.
+func writeDataDirectory(ctx context.Context, directory string, genesis *ledger.Genesis, parent *store.Store) (err error) {
+	child := &stateWriter{}
+	defer func() { err = errors.Join(err, child.close()) }()
+	if child.store, err = store.Open(getStoreOptions(directory, genesis)); err != nil {
+		return err
+	}
+	if child.chunks, err = chunkstore.Open(vfs.Default, filepath.Join(directory, replica.LedgerDirectoryName), genesis); err != nil {
+		return err
+	}
+	flush := func() error { return child.flushState(genesis.Parent.FirstTerm) }
+	if err := child.store.InheritFrom(parent, flush); err != nil {
+		return err
+	}
+	if err := writeRestoredRecords(ctx, child, genesis, parent); err != nil {
+		return err
+	}
+	if err := flush(); err != nil {
+		return err
+	}
+	return writeLog(filepath.Join(directory, replica.WALDirectoryName), child.store.GetPosition().Log)
+}
+
+// writeRestoredRecords also recomputes the parent's digest, as an auditor of the new ledger does.
+func writeRestoredRecords(ctx context.Context, child *stateWriter, genesis *ledger.Genesis, parent *store.Store) error {
+	var frame []byte
+	id := ledger.TransactionID{Term: genesis.Parent.FirstTerm, Version: ledger.GenesisID.Version}
+	addRecord := func(record *ledger.Record) error {
+		id.Version++
+		record.ID, record.Time = id, genesis.CreatedAt
+		frame = record.AppendFrame(frame[:0])
+		return child.addFrame(frame)
+	}
+	var record ledger.Record
+	var digest, parentDigest ledger.StateDigest
+	addSnapshotIfDue := func() error {
+		if !genesis.IsSnapshotVersion(id.Version + 1) {
+			return nil
+		}
+		return addRecord(&ledger.Record{Kind: ledger.KindSnapshot, Payload: digest[:]})
+	}
+	if err := visitItems(ctx, parent, func(item transaction.Item) error {
+		// Only the smallest interval has a snapshot right after the genesis record.
+		if err := addSnapshotIfDue(); err != nil {
+			return err
+		}
+		record.SetRestoredKey(item.Key, item.Value, item.ID)
+		parentHash, err := genesis.Parent.HashRestoredKey(&record)
+		if err == nil {
+			err = addRecord(&record)
+		}
+		if err != nil {
+			return err
+		}
+		parentDigest.AddHash(parentHash)
+		digest.ApplyRecord(&record)
+		return addSnapshotIfDue()
+	}); err != nil {
+		return err
+	}
+	if parentDigest.String() != genesis.Parent.StateDigest {
+		return fmt.Errorf("%w: the restored keys have digest %s, expected %s", store.ErrDamaged, parentDigest, genesis.Parent.StateDigest)
+	}
+	return nil
+}
+
+// visitItems passes every key to visit in order, the system keys last.
+func visitItems(ctx context.Context, state *store.Store, visit func(transaction.Item) error) error {
+	for _, prefix := range []string{"", transaction.SystemKeyPrefix} {
+		scan := transaction.ScanRange{Prefix: []byte(prefix), Limit: scanPageKeys, MaxBytes: scanPageBytes}
+		for hasMore := true; hasMore; {
+			page, err := state.ScanItems(scan)
+			if err := errors.Join(err, ctx.Err()); err != nil {
+				return err
+			}
+			for _, item := range page.Items {
+				if err := visit(item); err != nil {
+					return err
+				}
+				scan.StartAfter = item.Key
+			}
+			hasMore = page.HasMore
+		}
+	}
+	return nil
+}
+
+// writeLog creates an intact log that starts after position. The first start is
+// then that of a cluster after a power loss.
+func writeLog(directory string, position cluster.LogPosition) (err error) {
+	log, _, err := wal.Open(wal.Options{FS: vfs.Default, Directory: directory})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, log.Close()) }()
+	if _, err := log.Reset(position); err != nil {
+		return err
+	}
+	metadata := rejoin.Metadata{Disk: rejoin.DiskIntact}
+	hardState := &raftpb.HardState{Term: new(uint64(position.Term)), Commit: new(uint64(position.Index))}
+	_, err = log.Append([]wal.Update{{HardState: hardState, Metadata: metadata.Encode()}})
+	return err
+}

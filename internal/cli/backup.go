@@ -1,0 +1,101 @@
+package cli
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"hubbard.example/ledgerkv/internal/backup"
+	"hubbard.example/ledgerkv/internal/config"
+	"hubbard.example/ledgerkv/internal/objectstore"
+)
+
+const minBackupBytesPerSecond = 64 << 10
+
+func addStorageCredentialsFlag(command *cobra.Command) *string {
+	return command.Flags().String("s3-credentials", "", "AWS credentials `file` for LOCATION (default: the AWS environment variables and ~/.aws)")
+}
+
+func openLocation(text, credentialsPath string) (objectstore.Bucket, error) {
+	err := resolveArchiveLocation(&text)
+	if err != nil {
+		return nil, err
+	}
+	location, err := objectstore.ParseLocation(text)
+	if err != nil {
+		return nil, newUsageError("LOCATION: %w", err)
+	}
+	bucket, err := objectstore.Open(location, objectstore.Options{CredentialsFile: credentialsPath})
+	if err != nil {
+		return nil, newUsageError("LOCATION: %w", err)
+	}
+	return bucket, nil
+}
+
+func newBackupCommand() *cobra.Command {
+	var options backup.Options
+	command := &cobra.Command{
+		Use:   "backup LOCATION",
+		Short: "Copy a running cluster to a directory or an S3 bucket",
+		Long: `Copy a running cluster to a directory or an S3 bucket, which must exist.
+
+The backup holds every write that was acknowledged before the command began. It
+copies only what LOCATION lacks, and continues on another node after a failure.
+It needs the right audit or admin on every key.`,
+		Example: `  ledgerkv backup /mnt/backups --credentials cluster/admin
+  ledgerkv backup 's3://backups/ports?region=eu-1' --rate 200MiB --keep-snapshots 14`,
+		Args: cobra.ExactArgs(1),
+	}
+	connection, credentialsPath, flags := addConnectionFlags(command), addStorageCredentialsFlag(command), command.Flags()
+	trustPath := flags.String("trust", "", "trust.json `file` that the cluster must have (default: the one that it reports)")
+	rateText := flags.String("rate", "64MiB", "`SIZE` to read from the cluster per second")
+	outputJSON := flags.Bool("json", false, "print the result as JSON")
+	flags.DurationVar(&options.OutageTimeout, "timeout", time.Minute, "fail when no node answers for this long")
+	flags.BoolVar(&options.SkipHistory, "skip-history", false, "omit the records before the snapshot, for a cluster whose archive has them")
+	flags.IntVar(&options.KeptSnapshotCount, "keep-snapshots", 0, "delete all but the newest `COUNT` snapshots; records are never deleted (default: keep all)")
+	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		switch options.BytesPerSecond, err = config.ParseSize(*rateText); {
+		case err != nil:
+			return newUsageError("--rate: %w", err)
+		case options.BytesPerSecond < minBackupBytesPerSecond:
+			return newUsageError("--rate is %d bytes, expected at least %d", options.BytesPerSecond, minBackupBytesPerSecond)
+		case options.OutageTimeout <= 0:
+			return newUsageError("--timeout is %v, expected a positive duration", options.OutageTimeout)
+		case options.KeptSnapshotCount != 0 && options.KeptSnapshotCount < 2:
+			return newUsageError("--keep-snapshots is %d, expected at least 2", options.KeptSnapshotCount)
+		case *trustPath != "":
+			if options.Genesis, err = readTrustFile(*trustPath); err != nil {
+				return err
+			}
+		}
+		if options.Bucket, err = openLocation(arguments[0], *credentialsPath); err != nil {
+			return err
+		}
+		if options.Client, err = connection.loadClientOptions(); err != nil {
+			return err
+		}
+		options.ReportRetry = func(err error) { fmt.Fprintf(command.ErrOrStderr(), "continuing on another node: %v\n", err) }
+		result, err := backup.Run(command.Context(), options)
+		if err != nil {
+			return err
+		}
+		if *outputJSON {
+			return json.NewEncoder(command.OutOrStdout()).Encode(result)
+		}
+		printBackupResult(command.OutOrStdout(), result)
+		return nil
+	}
+	return command
+}
+
+func printBackupResult(stdout io.Writer, result *backup.Result) {
+	fmt.Fprintf(stdout, "Backed up ledger %s through %s, signed through version %d.\n", result.LedgerID, result.LastID, result.SignedVersion)
+	fmt.Fprintf(stdout, "Received %s, with the records from version %d.\n", humanize.IBytes(uint64(result.ReceivedBytes)), result.FirstVersion)
+	if result.SnapshotVersion != 0 {
+		fmt.Fprintf(stdout, "The newest snapshot is at version %d; %d files were reused.\n", result.SnapshotVersion, result.ReusedFileCount)
+	}
+}

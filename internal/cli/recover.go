@@ -1,0 +1,72 @@
+package cli
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"hubbard.example/ledgerkv/internal/backup"
+	"hubbard.example/ledgerkv/internal/replica"
+)
+
+func newRecoverCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "recover DATA_DIR... --trust FILE --output-dir DIR --member ID,PEER_ADDR,CLIENT_ADDR [--member ...]",
+		Short: "Create a cluster from the survivors of one that lost its majority for good",
+		Long: `Create a cluster from the survivors of one that lost its majority for good.
+
+Stop the survivors, and name each one's data directory or a copy of it; they are
+only read. The most up-to-date log is kept through its last entry. A write that
+reached only the lost nodes is lost, so use --dry-run first. DIR receives what
+restore writes, and the old ledger through the last kept record.`,
+		Example: `  ledgerkv recover node-2/data node-5/data --trust old/trust.json --output-dir cluster --dry-run`,
+		Args:    cobra.MinimumNArgs(1),
+	}
+	flags := addNewLedgerFlags(command)
+	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		options := backup.RecoverOptions{Directories: arguments}
+		if options.Target, options.Genesis, err = flags.parseTarget(command); err != nil {
+			return err
+		}
+		result, err := backup.Recover(command.Context(), options)
+		if err != nil {
+			return markInvalidOptions(err)
+		}
+		if flags.outputJSON {
+			return json.NewEncoder(command.OutOrStdout()).Encode(result)
+		}
+		printRecoverResult(command.OutOrStdout(), options.Target, result)
+		return nil
+	}
+	return command
+}
+
+func printRecoverResult(stdout io.Writer, target backup.Target, result *backup.RecoverResult) {
+	for _, survivor := range result.Survivors {
+		fmt.Fprintf(stdout, "Node %d in %s: committed through %s, log through %s.\n", survivor.NodeID, quoteShellWord(survivor.Directory), survivor.CommittedID, survivor.LastID)
+		if survivor.Damage != "" {
+			fmt.Fprintf(stdout, "  It counts as missing: %s.\n", survivor.Damage)
+		}
+		if survivor.Conflict != nil {
+			fmt.Fprintf(stdout, "  Its records from %s on are not kept: a later leader replaced them on node %d. To keep them instead, name only this directory.\n", survivor.Conflict, result.SourceID)
+		}
+	}
+	printKeptState(stdout, result.NewLedger)
+	if lastID := result.Parent.TransactionID; lastID.IsAfter(result.CommittedID) {
+		fmt.Fprintf(stdout, "Versions %d to %d are only in the write-ahead log of node %d. They may have been acknowledged, so they are kept.\n",
+			result.CommittedID.Version+1, lastID.Version, result.SourceID)
+	}
+	if result.MayLoseWrites {
+		fmt.Fprintf(stdout, "May be lost: the conflicting records, if any, and later writes and revocations that reached only the missing nodes %v.\n", result.MissingIDs)
+	} else {
+		fmt.Fprintln(stdout, "Every majority includes one of these nodes: if their directories are current, no acknowledged write is lost.")
+	}
+	if !target.DryRun {
+		fmt.Fprintf(stdout, "Keep %s for the auditors: it is the old ledger through that record.\n",
+			quoteShellWord(filepath.Join(target.OutputDirectory, backup.ParentDirectoryName, replica.LedgerDirectoryName)))
+	}
+	printNewLedger(stdout, target, result.NewLedger)
+}

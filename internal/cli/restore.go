@@ -1,0 +1,143 @@
+package cli
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"hubbard.example/ledgerkv/internal/backup"
+	"hubbard.example/ledgerkv/internal/config"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// newLedgerFlags are the flags that restore and recover share.
+type newLedgerFlags struct {
+	initFlags
+	trustPath  string
+	dryRun     bool
+	outputJSON bool
+}
+
+func addNewLedgerFlags(command *cobra.Command) *newLedgerFlags {
+	f := &newLedgerFlags{}
+	f.addFlags(command)
+	for _, name := range []string{"name", "chunk-size", "snapshot-interval"} {
+		flag := command.Flags().Lookup(name)
+		flag.Usage, flag.DefValue = flag.Usage+" (default: the old cluster's)", map[string]string{"uint64": "0"}[flag.Value.Type()]
+	}
+	command.Flags().StringVar(&f.trustPath, "trust", "", "the old cluster's trust.json `file`")
+	command.Flags().BoolVar(&f.dryRun, "dry-run", false, "build and check the state, say what would be kept, and leave no file")
+	command.Flags().BoolVar(&f.outputJSON, "json", false, "print the result as JSON")
+	cobra.CheckErr(command.MarkFlagRequired("output-dir"))
+	return f
+}
+
+func (f *newLedgerFlags) parseTarget(command *cobra.Command) (target backup.Target, genesis *ledger.Genesis, err error) {
+	target = backup.Target{OutputDirectory: f.outputDirectory, DryRun: f.dryRun}
+	if target.Cluster, err = f.parseClusterOptions(); err != nil {
+		return target, nil, err
+	}
+	if len(f.members) == 0 && !f.dryRun {
+		return target, nil, newUsageError("--member is required, unless --dry-run is given")
+	}
+	if !command.Flags().Changed("chunk-size") {
+		target.Cluster.ChunkSizeBytes = 0
+	}
+	if !command.Flags().Changed("snapshot-interval") {
+		target.Cluster.SnapshotInterval = 0
+	}
+	genesis, err = readTrustFile(f.trustPath)
+	return target, genesis, err
+}
+
+func markInvalidOptions(err error) error {
+	if errors.Is(err, config.ErrInvalidOptions) {
+		return usageError{err}
+	}
+	return err
+}
+
+func printKeptState(stdout io.Writer, created *backup.NewLedger) {
+	parent := created.Parent
+	fmt.Fprintf(stdout, "Keeps ledger %s through %s of %s: %d keys.\n", parent.LedgerID, parent.TransactionID, created.ParentTime.Format(time.RFC3339Nano), parent.KeyCount)
+}
+
+func printNewLedger(stdout io.Writer, target backup.Target, created *backup.NewLedger) {
+	for _, warning := range created.Warnings {
+		fmt.Fprintf(stdout, "Warning: %s\n", warning)
+	}
+	if target.DryRun {
+		fmt.Fprintln(stdout, "\nThis was a dry run; no cluster was created.")
+		return
+	}
+	fmt.Fprintf(stdout, "\nCreated ledger %s. Auditors need %s, and the old trust.json.\n", created.LedgerID, quoteShellWord(config.GetTrustPath(target.OutputDirectory)))
+	fmt.Fprintln(stdout, "Stop every old node for good: none can join this cluster, but a majority of them would still serve clients.")
+	if !target.Cluster.Insecure {
+		fmt.Fprintf(stdout, "The old principals keep their credentials; give their clients the new ca.crt. The new admin is %s.\n", created.AdminName)
+	}
+	fmt.Fprintln(stdout)
+	printStartCommands(stdout, target.OutputDirectory, target.Cluster)
+}
+
+func newRestoreCommand() *cobra.Command {
+	var options backup.RestoreOptions
+	command := &cobra.Command{
+		Use:   "restore LOCATION --trust FILE --output-dir DIR --member ID,PEER_ADDR,CLIENT_ADDR [--member ...]",
+		Short: "Create a cluster from a backup or an archive",
+		Long: `Create a cluster with the state of a backup or an archive at one version.
+
+It is init with data: DIR receives new keys, a new ledger ID and a filled data
+directory for each node. The new ledger names the old one as its parent.
+LOCATION is authenticated against the old trust.json, and is only read.`,
+		Example: `  ledgerkv restore /mnt/backups --trust old/trust.json --output-dir cluster --dry-run
+  ledgerkv restore /mnt/backups --trust old/trust.json --output-dir cluster --to 1052 \
+    --member 1,10.0.1.1:7500,10.0.1.1:7400 --member 2,10.0.1.2:7500,10.0.1.2:7400 --member 3,10.0.1.3:7500,10.0.1.3:7400`,
+		Args: cobra.ExactArgs(1),
+	}
+	flags, credentialsPath := addNewLedgerFlags(command), addStorageCredentialsFlag(command)
+	addVersionFlag(command, &options.Version, "to", "last `version` to keep (default: the newest signed one)")
+	command.Flags().BoolVar(&options.IncludeUnsigned, "include-unsigned", false, "also keep the last records, which no checkpoint in LOCATION covers")
+	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		if command.Flags().Changed("to") && options.Version == 0 {
+			return newUsageError("--to is 0, expected at least 1")
+		}
+		if options.Target, options.Genesis, err = flags.parseTarget(command); err != nil {
+			return err
+		}
+		if options.Bucket, err = openLocation(arguments[0], *credentialsPath); err != nil {
+			return err
+		}
+		result, err := backup.Restore(command.Context(), options)
+		if err != nil {
+			return markInvalidOptions(err)
+		}
+		if flags.outputJSON {
+			return json.NewEncoder(command.OutOrStdout()).Encode(result)
+		}
+		printRestoreResult(command.OutOrStdout(), options, result)
+		return nil
+	}
+	return command
+}
+
+func printRestoreResult(stdout io.Writer, options backup.RestoreOptions, result *backup.RestoreResult) {
+	printKeptState(stdout, result.NewLedger)
+	fmt.Fprintf(stdout, "The source ends at version %d, and is signed through version %d. %d later transactions in it are not kept.\n",
+		result.LastVersion, result.SignedVersion, result.DiscardedCount)
+	if options.Version == 0 && result.DiscardedCount > 0 {
+		fmt.Fprintln(stdout, "They are unsigned; --include-unsigned keeps them.")
+	}
+	fmt.Fprintln(stdout, "Writes and revocations after the end of the source are lost.")
+	for _, change := range result.LaterPrincipals {
+		if change.IsRevoked {
+			fmt.Fprintf(stdout, "Warning: principal %q was revoked later, by %s, and is valid again; run: ledgerkv principal revoke %s\n", change.Name, change.TransactionID, quoteShellWord(change.Name))
+		} else {
+			fmt.Fprintf(stdout, "Warning: principal %q was changed later, by %s, and has its earlier grants and credentials again\n", change.Name, change.TransactionID)
+		}
+	}
+	printNewLedger(stdout, options.Target, result.NewLedger)
+}

@@ -1,0 +1,402 @@
+package tests
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/client"
+	"hubbard.example/ledgerkv/internal/backup"
+	"hubbard.example/ledgerkv/internal/config"
+	"hubbard.example/ledgerkv/internal/fault"
+	"hubbard.example/ledgerkv/internal/objectstore/s3test"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+const terminalCount = 16
+
+// acknowledgedWrite is a conditional put of a new key, so a second execution would be refused.
+type acknowledgedWrite struct {
+	transaction client.Transaction
+	id          ledger.TransactionID
+}
+
+// terminalLoad writes until it is stopped, and records each acknowledgement.
+type terminalLoad struct {
+	stop   func()
+	mutex  sync.Mutex
+	writes []acknowledgedWrite
+}
+
+func connectToCluster(t *testing.T, options client.Options) *client.Client {
+	t.Helper()
+	connection, err := client.New(options)
+	require.NoError(t, err)
+	t.Cleanup(connection.Close)
+	return connection
+}
+
+func startTerminalLoad(ctx context.Context, t *testing.T, cluster *fault.Cluster, name string) *terminalLoad {
+	ctx, cancel := context.WithCancel(ctx)
+	var terminals sync.WaitGroup
+	load := &terminalLoad{stop: func() { cancel(); terminals.Wait() }}
+	for terminal := range terminalCount {
+		connection := connectToCluster(t, cluster.GetClientOptions())
+		terminals.Go(func() {
+			clientID := fmt.Sprintf("%s-%d", name, terminal)
+			for number := uint64(1); ctx.Err() == nil; number++ {
+				key := fmt.Sprintf("%s/%d", clientID, number)
+				transaction := client.Transaction{
+					RequestID:  client.RequestID{ClientID: clientID, Number: number},
+					Conditions: []client.Condition{client.RequireAbsent(key)},
+					Writes:     []client.Write{{Key: key, Value: []byte(strings.Repeat(key, 10))}},
+				}
+				if result, err := connection.Commit(ctx, transaction); err == nil {
+					load.mutex.Lock()
+					load.writes = append(load.writes, acknowledgedWrite{transaction, result.TransactionID})
+					load.mutex.Unlock()
+				}
+				time.Sleep(5 * time.Millisecond)
+			}
+		})
+	}
+	t.Cleanup(load.stop)
+	return load
+}
+
+func (l *terminalLoad) getWrites() []acknowledgedWrite {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return slices.Clone(l.writes)
+}
+
+// waitForWrites returns all writes after count more were acknowledged.
+func (l *terminalLoad) waitForWrites(ctx context.Context, t *testing.T, count int) []acknowledgedWrite {
+	count += len(l.getWrites())
+	waitUntil(ctx, t, "writes are acknowledged", func() bool { return len(l.getWrites()) >= count })
+	return l.getWrites()
+}
+
+func runJSONCommand[Result any](ctx context.Context, t *testing.T, arguments ...string) (result Result) {
+	t.Helper()
+	require.NoError(t, json.Unmarshal([]byte(runCommand(ctx, t, append(arguments, "--json")...)), &result))
+	return result
+}
+
+// runFailingCommand requires expectedStatus and returns all output.
+func runFailingCommand(ctx context.Context, t *testing.T, expectedStatus int, arguments ...string) string {
+	t.Helper()
+	command := exec.CommandContext(ctx, binaryPath, arguments...)
+	output, _ := command.CombinedOutput()
+	require.Equal(t, expectedStatus, command.ProcessState.ExitCode(), "ledgerkv %v: %s", arguments, output)
+	return string(output)
+}
+
+func listBackupArguments(cluster *fault.Cluster, location string, extra ...string) []string {
+	arguments := []string{"backup", location, "--endpoints", strings.Join(cluster.GetEndpoints(), ",")}
+	if cluster.AdminDirectory != "" {
+		arguments = append(arguments, "--credentials", cluster.AdminDirectory)
+	}
+	return append(arguments, extra...)
+}
+
+func listDryRunArguments(t *testing.T, cluster *fault.Cluster, arguments ...string) []string {
+	return append(arguments, "--trust", cluster.TrustPath, "--output-dir", filepath.Join(t.TempDir(), "cluster"), "--dry-run")
+}
+
+func startChildCluster(ctx context.Context, t *testing.T, parent *fault.Cluster, nodeCount int, command ...string) (*fault.Cluster, *ledger.Parent) {
+	t.Helper()
+	child := startCluster(ctx, t, fault.Options{NodeCount: nodeCount, UseTLS: parent.AdminDirectory != "", CreateCommand: append(command, "--trust", parent.TrustPath)})
+	genesis, err := config.LoadGenesis(child.GetConfigDirectory())
+	require.NoError(t, err)
+	return child, genesis.Parent
+}
+
+// requireWritesThrough requires the effects, statuses and outcomes of the writes through lastID, and none of the later ones.
+func requireWritesThrough(ctx context.Context, t *testing.T, connection *client.Client, writes []acknowledgedWrite, lastID ledger.TransactionID) {
+	t.Helper()
+	values := map[string][]byte{}
+	for item, err := range connection.ScanAll(ctx, client.ScanOptions{}) {
+		require.NoError(t, err)
+		values[item.Key] = item.Value
+	}
+	for index, write := range writes {
+		put, isKept := write.transaction.Writes[0], !write.id.IsAfter(lastID)
+		require.Equal(t, isKept, bytes.Equal(put.Value, values[put.Key]), "key %s of %s", put.Key, write.id)
+		if index%7 != 0 && index < len(writes)-2*terminalCount {
+			continue
+		}
+		status, err := connection.GetTransactionStatus(ctx, write.id)
+		require.NoError(t, err)
+		require.Equal(t, map[bool]client.TransactionStatus{true: client.StatusCommitted, false: client.StatusInvalid}[isKept], status, write.id)
+		retry, err := connection.Commit(ctx, write.transaction)
+		require.NoError(t, err, "retry of %s", write.id)
+		if isKept {
+			require.Equal(t, write.id, retry.TransactionID)
+		} else {
+			require.True(t, retry.TransactionID.IsAfter(writes[len(writes)-1].id), "ID %s is not new", retry.TransactionID)
+		}
+	}
+}
+
+func getLastID(writes []acknowledgedWrite) (lastID ledger.TransactionID) {
+	for _, write := range writes {
+		if write.id.IsAfter(lastID) {
+			lastID = write.id
+		}
+	}
+	return lastID
+}
+
+// readTree returns the content of every file under directory.
+func readTree(t *testing.T, directory string) map[string]string {
+	files := map[string]string{}
+	require.NoError(t, filepath.WalkDir(directory, func(path string, entry os.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			var content []byte
+			content, err = os.ReadFile(path)
+			files[path] = string(content)
+		}
+		return err
+	}))
+	return files
+}
+
+func TestBackupSurvivesCrashesAndRestoresEveryAcknowledgedWrite(t *testing.T) {
+	t.Parallel()
+	ctx, location := newContext(t), t.TempDir()
+	cluster := startCluster(ctx, t, fault.Options{NodeCount: 3, UseTLS: true})
+	load := startTerminalLoad(ctx, t, cluster, "gate")
+	before := load.waitForWrites(ctx, t, 2500)
+
+	// Every node crashes in turn, so both the source and the leader do.
+	var output bytes.Buffer
+	command := exec.CommandContext(ctx, binaryPath, listBackupArguments(cluster, location, "--rate", "256KiB")...)
+	command.Stdout, command.Stderr = &output, &output
+	require.NoError(t, command.Start())
+	waitUntil(ctx, t, "the backup has started", func() bool { return len(readDirectoryNames(location)) > 0 })
+	for _, node := range cluster.Nodes {
+		require.NoError(t, node.Kill())
+		load.waitForWrites(ctx, t, 100)
+		require.NoError(t, node.Start())
+		require.NoError(t, cluster.WaitUntilReady(ctx))
+	}
+	require.NoError(t, command.Wait(), output.String())
+	t.Log(output.String())
+	dryRun := runJSONCommand[backup.RestoreResult](ctx, t, listDryRunArguments(t, cluster, "restore", location)...)
+	require.False(t, getLastID(before).IsAfter(dryRun.Parent.TransactionID))
+	require.Empty(t, dryRun.Warnings)
+
+	before = load.waitForWrites(ctx, t, 100)
+	second := runJSONCommand[backup.Result](ctx, t, listBackupArguments(cluster, location, "--trust", cluster.TrustPath)...)
+	require.Greater(t, second.FirstVersion, dryRun.Parent.TransactionID.Version-200, "only the open chunk is copied again")
+	load.waitForWrites(ctx, t, 100)
+	load.stop()
+	require.NoError(t, cluster.Stop(ctx))
+	runCommand(ctx, t, "audit", "compare", "--archive", location, "--trust", cluster.TrustPath, cluster.Nodes[0].GetLedgerDirectory())
+
+	child, parent := startChildCluster(ctx, t, cluster, 3, "restore", location)
+	require.False(t, getLastID(before).IsAfter(parent.TransactionID))
+	// The old admin's token stays valid, and request IDs are scoped to it.
+	options := child.GetClientOptions()
+	options.Token = cluster.GetClientOptions().Token
+	requireWritesThrough(ctx, t, connectToCluster(t, options), load.getWrites(), parent.TransactionID)
+
+	require.NoError(t, child.Nodes[0].Kill())
+	require.NoError(t, child.Nodes[0].WipeDisk())
+	require.NoError(t, child.Nodes[0].Start())
+	startTerminalLoad(ctx, t, child, "scanner").waitForWrites(ctx, t, 1)
+	third := runJSONCommand[backup.Result](ctx, t, listBackupArguments(child, location)...)
+	require.NotEqual(t, second.LedgerID, third.LedgerID)
+	require.Contains(t, runCommand(ctx, t, "audit", "verify", "--archive", location, "--trust", child.TrustPath), "starts with the")
+	require.Contains(t, runCommand(ctx, t, "audit", "verify", "--archive", location, "--trust", cluster.TrustPath, "--child", child.TrustPath), "was restored from this ledger")
+}
+
+func readDirectoryNames(directory string) (names []string) {
+	entries, _ := os.ReadDir(directory)
+	for _, entry := range entries {
+		names = append(names, entry.Name())
+	}
+	return names
+}
+
+func TestRestoreToAVersionStartsALinkedLedger(t *testing.T) {
+	t.Parallel()
+	ctx, location := newContext(t), t.TempDir()
+	cluster := startCluster(ctx, t, fault.Options{NodeCount: 1, UseTLS: true})
+	admin := []string{"--credentials", cluster.AdminDirectory}
+	gate := filepath.Join(t.TempDir(), "gate")
+	runCommand(ctx, t, append(admin, "principal", "add", "gate-17", "--grant", "read,write", "--output-dir", gate)...)
+	require.Contains(t, runFailingCommand(ctx, t, 1, "backup", location, "--credentials", gate), "permission_denied")
+	load := startTerminalLoad(ctx, t, cluster, "gate")
+	load.waitForWrites(ctx, t, 300)
+	runCommand(ctx, t, listBackupArguments(cluster, location)...)
+	chosen := getLastID(load.waitForWrites(ctx, t, 250))
+	runCommand(ctx, t, append(admin, "principal", "revoke", "gate-17")...)
+	load.waitForWrites(ctx, t, 300)
+	load.stop()
+	require.Positive(t, runJSONCommand[backup.Result](ctx, t, listBackupArguments(cluster, location)...).ReusedFileCount)
+
+	restore := []string{"restore", location, "--to", fmt.Sprint(chosen.Version)}
+	require.Contains(t, runCommand(ctx, t, listDryRunArguments(t, cluster, restore...)...), `principal "gate-17" was revoked later`)
+	child, parent := startChildCluster(ctx, t, cluster, 3, restore...)
+	require.Equal(t, chosen, parent.TransactionID)
+	options := child.GetClientOptions()
+	options.Token = cluster.GetClientOptions().Token
+	connection, writes := connectToCluster(t, options), load.getWrites()
+
+	// A session continues from an ID of the parent, unless the restore discarded it.
+	first, key := writes[0], writes[0].transaction.Writes[0].Key
+	connection.AdvanceSessionToken(chosen)
+	item, err := connection.Get(ctx, key, client.Session)
+	require.NoError(t, err)
+	require.Equal(t, item.ReadAt, connection.GetSessionToken())
+	stale := connectToCluster(t, options)
+	stale.AdvanceSessionToken(getLastID(writes))
+	_, err = stale.Get(ctx, key, client.Session)
+	require.ErrorIs(t, err, client.ErrTransactionInvalid)
+
+	history := runCommand(ctx, t, "history", key, "--json", "--credentials", child.AdminDirectory)
+	require.Contains(t, history, fmt.Sprintf(`"principal":"(parent)","client_id":"%s"`, first.id))
+	_, err = connection.GetReceipt(ctx, first.id)
+	require.ErrorContains(t, err, parent.LedgerID)
+	_, err = connection.Put(ctx, key, nil, client.RequireTransactionID(key, first.id))
+	require.ErrorIs(t, err, client.ErrConditionFailed)
+	requireWritesThrough(ctx, t, connection, writes, chosen)
+	changed := writes[slices.IndexFunc(writes, func(write acknowledgedWrite) bool { return write.id == chosen })].transaction
+	changed.Writes = []client.Write{{Key: "other"}}
+	_, err = connection.Commit(ctx, changed)
+	require.ErrorIs(t, err, client.ErrRequestConflict)
+	_, err = connection.Put(ctx, "added", nil, client.RequireTransactionID(key, item.TransactionID))
+	require.NoError(t, err)
+
+	// A second restore still knows the first ledger's requests.
+	runCommand(ctx, t, listBackupArguments(child, location)...)
+	grandchild, _ := startChildCluster(ctx, t, child, 1, "restore", location)
+	options = grandchild.GetClientOptions()
+	options.Token = cluster.GetClientOptions().Token
+	kept := slices.DeleteFunc(writes, func(write acknowledgedWrite) bool { return write.id.IsAfter(chosen) })
+	requireWritesThrough(ctx, t, connectToCluster(t, options), kept, chosen)
+
+	require.NoError(t, child.Nodes[1].Kill())
+	require.NoError(t, child.Nodes[1].WipeDisk())
+	require.NoError(t, child.Nodes[1].Start())
+	stopAndAudit(ctx, t, child)
+	replayed := runCommand(ctx, t, "audit", "replay", child.Nodes[1].GetLedgerDirectory(), "--to", fmt.Sprint(item.ReadAt.Version))
+	original := runCommand(ctx, t, "audit", "replay", "--archive", location, "--ledger-id", parent.LedgerID, "--to", fmt.Sprint(chosen.Version))
+	require.Equal(t, parent.KeyCount, uint64(strings.Count(original, "\n")))
+	require.GreaterOrEqual(t, strings.Count(replayed, "\n"), strings.Count(original, "\n"))
+
+	// Without the restored data, the nodes never start an empty ledger under these keys.
+	for _, node := range child.Nodes {
+		require.NoError(t, node.WipeDisk())
+		require.NoError(t, node.ClearRuntimeDirectory())
+		require.NoError(t, node.Start())
+	}
+	waitUntil(ctx, t, "a node reports the empty disks", func() bool {
+		status, _ := child.Nodes[0].GetStatus(ctx)
+		return strings.Contains(fmt.Sprint(status), "3 of 3 nodes have an empty")
+	})
+}
+
+func TestRestoreAuthenticatesItsSource(t *testing.T) {
+	t.Parallel()
+	ctx, location := newContext(t), t.TempDir()
+	cluster := startCluster(ctx, t, fault.Options{NodeCount: 1})
+	load := startTerminalLoad(ctx, t, cluster, "gate")
+	load.waitForWrites(ctx, t, 500)
+	load.stop()
+	result := runJSONCommand[backup.Result](ctx, t, listBackupArguments(cluster, location)...)
+	require.NoError(t, cluster.Stop(ctx))
+	restore := func(extra ...string) []string {
+		return listDryRunArguments(t, cluster, append([]string{"restore", location}, extra...)...)
+	}
+	expected := runJSONCommand[backup.RestoreResult](ctx, t, restore()...)
+	require.Equal(t, result.SnapshotVersion, expected.SnapshotVersion)
+	last := fmt.Sprint(result.LastID.Version)
+	require.Contains(t, runFailingCommand(ctx, t, 1, restore("--to", last)...), "--include-unsigned")
+	require.Contains(t, runCommand(ctx, t, restore("--to", last, "--include-unsigned")...), "without a signature")
+	require.Contains(t, runFailingCommand(ctx, t, 1, restore("--to", "99999999")...), "the source ends at version "+last)
+	require.Contains(t, runFailingCommand(ctx, t, 2, append(restore(), "--output-dir", location)...), "is never overwritten")
+
+	// A snapshot that the ledger does not vouch for is replaced by a replay.
+	files := readTree(t, location)
+	paths := slices.Sorted(maps.Keys(files))
+	findPath := func(part string) string {
+		return paths[slices.IndexFunc(paths, func(path string) bool { return strings.Contains(path, part) })]
+	}
+	editObject := func(path string, edit func([]byte) []byte) {
+		require.NoError(t, os.Remove(path))
+		require.NoError(t, os.WriteFile(path, edit([]byte(files[path])), 0o600))
+	}
+	for path, edit := range map[string]func([]byte) []byte{
+		findPath("/snapshots/"): func(content []byte) []byte {
+			return bytes.Replace(content, []byte(`"state_digest": "`), []byte(`"state_digest": "0`), 1)
+		},
+		findPath("/snapshot-files/"): func(content []byte) []byte { return append([]byte{0}, content[:len(content)-1]...) },
+	} {
+		editObject(path, edit)
+		actual := runJSONCommand[backup.RestoreResult](ctx, t, restore()...)
+		require.Zero(t, actual.SnapshotVersion)
+		require.Len(t, actual.Warnings, 1)
+		require.Equal(t, []string{expected.Parent.StateDigest, expected.Parent.TreeRoot}, []string{actual.Parent.StateDigest, actual.Parent.TreeRoot})
+		editObject(path, func(content []byte) []byte { return content })
+	}
+
+	// Other keys under the same ledger ID did not sign these checkpoints.
+	genesis, err := config.LoadGenesis(cluster.GetConfigDirectory())
+	require.NoError(t, err)
+	genesis.Members[0], _, err = genesis.GenerateMember(1, strings.NewReader(strings.Repeat("k", 32)))
+	require.NoError(t, err)
+	otherTrust := filepath.Join(t.TempDir(), "trust.json")
+	require.NoError(t, os.WriteFile(otherTrust, genesis.GetRecord().Payload, 0o600))
+	require.Contains(t, runFailingCommand(ctx, t, 1, append(restore(), "--trust", otherTrust)...), "not authentic")
+}
+
+func TestBackupToS3WithoutHistory(t *testing.T) {
+	t.Parallel()
+	location := s3test.StartServer(t).GetLocation("backups")
+	credentials := []string{"--s3-credentials", s3test.WriteCredentialsFile(t, s3test.SecretAccessKey)}
+	ctx := newContext(t)
+	cluster := startCluster(ctx, t, fault.Options{NodeCount: 1})
+	load := startTerminalLoad(ctx, t, cluster, "gate")
+	for range 3 {
+		load.waitForWrites(ctx, t, 500)
+		result := runJSONCommand[backup.Result](ctx, t, listBackupArguments(cluster, location, append(credentials, "--skip-history", "--keep-snapshots", "2")...)...)
+		require.Greater(t, result.FirstVersion, result.SnapshotVersion-200)
+	}
+	load.stop()
+	child, parent := startChildCluster(ctx, t, cluster, 1, append([]string{"restore", location}, credentials...)...)
+	requireWritesThrough(ctx, t, connectToCluster(t, child.GetClientOptions()), load.getWrites(), parent.TransactionID)
+}
+
+func TestRestoreFromTheArchive(t *testing.T) {
+	t.Parallel()
+	ctx, location := newContext(t), filepath.Join(t.TempDir(), "archive")
+	cluster := startCluster(ctx, t, fault.Options{NodeCount: 3, Archive: config.ArchiveOptions{Location: location, LocalRetention: "0"}})
+	load := startTerminalLoad(ctx, t, cluster, "gate")
+	load.waitForWrites(ctx, t, 600)
+	var dryRun backup.RestoreResult
+	waitUntil(ctx, t, "the archive has a snapshot and its signed record", func() bool {
+		output, _ := exec.CommandContext(ctx, binaryPath, listDryRunArguments(t, cluster, "restore", location, "--json")...).Output()
+		return json.Unmarshal(output, &dryRun) == nil && dryRun.SnapshotVersion > 0
+	})
+	require.Contains(t, runFailingCommand(ctx, t, 1, listBackupArguments(cluster, location)...), "a location of its own")
+	load.stop()
+	require.NoError(t, cluster.Stop(ctx))
+	child, parent := startChildCluster(ctx, t, cluster, 1, "restore", location)
+	requireWritesThrough(ctx, t, connectToCluster(t, child.GetClientOptions()), load.getWrites(), parent.TransactionID)
+	runCommand(ctx, t, "audit", "verify", "--archive", location, "--trust", cluster.TrustPath, "--child", child.TrustPath)
+}

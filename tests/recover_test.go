@@ -1,0 +1,107 @@
+package tests
+
+import (
+	"maps"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/client"
+	"hubbard.example/ledgerkv/internal/backup"
+	"hubbard.example/ledgerkv/internal/config"
+	"hubbard.example/ledgerkv/internal/fault"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// With two of five nodes down, every acknowledged write is in the log of each of the other three.
+func TestRecoverKeepsEveryWriteThatASurvivorHolds(t *testing.T) {
+	t.Parallel()
+	ctx := newContext(t)
+	cluster := startCluster(ctx, t, fault.Options{UseTLS: true})
+	load := startTerminalLoad(ctx, t, cluster, "gate")
+	load.waitForWrites(ctx, t, 300)
+	outdated := cluster.Nodes[0]
+	require.Contains(t, runFailingCommand(ctx, t, 1, listDryRunArguments(t, cluster, "recover", outdated.DataDirectory)...), "stop that node first")
+	require.NoError(t, outdated.Kill())
+	require.NoError(t, cluster.Nodes[1].Kill())
+	load.waitForWrites(ctx, t, 300)
+	leader, err := cluster.WaitForLeader(ctx)
+	require.NoError(t, err)
+	survivor := cluster.Nodes[2+slices.IndexFunc(cluster.Nodes[2:], func(node *fault.Node) bool { return node != leader })]
+	require.NoError(t, survivor.Kill())
+	for _, node := range cluster.Nodes {
+		require.NoError(t, node.Kill())
+	}
+	load.stop()
+
+	before := []map[string]string{readTree(t, outdated.DataDirectory), readTree(t, survivor.DataDirectory)}
+	command := []string{"recover", outdated.DataDirectory, survivor.DataDirectory}
+	dryRunArguments := listDryRunArguments(t, cluster, command...)
+	dryRun := runJSONCommand[backup.RecoverResult](ctx, t, dryRunArguments...)
+	require.Empty(t, readDirectoryNames(filepath.Dir(dryRunArguments[len(dryRunArguments)-2])))
+	require.Equal(t, survivor.ID, dryRun.SourceID)
+	require.True(t, dryRun.MayLoseWrites)
+	require.Len(t, dryRun.MissingIDs, 3)
+	t.Log(runCommand(ctx, t, dryRunArguments...))
+
+	child, parent := startChildCluster(ctx, t, cluster, 3, command...)
+	require.Equal(t, dryRun.Parent.TransactionID, parent.TransactionID)
+	require.False(t, getLastID(load.getWrites()).IsAfter(parent.TransactionID))
+	require.True(t, maps.Equal(before[0], readTree(t, outdated.DataDirectory)) && maps.Equal(before[1], readTree(t, survivor.DataDirectory)), "a survivor's files changed")
+	options := child.GetClientOptions()
+	options.Token = cluster.GetClientOptions().Token
+	requireWritesThrough(ctx, t, connectToCluster(t, options), load.getWrites(), parent.TransactionID)
+	parentLedger := filepath.Join(child.GetConfigDirectory(), backup.ParentDirectoryName, "ledger")
+	runCommand(ctx, t, "audit", "verify", parentLedger, "--trust", cluster.TrustPath, "--child", child.TrustPath)
+	require.Contains(t, runFailingCommand(ctx, t, 1, "audit", "verify", outdated.GetLedgerDirectory(), "--trust", cluster.TrustPath, "--child", child.TrustPath), "truncated")
+	stopAndAudit(ctx, t, child)
+
+	require.Contains(t, runFailingCommand(ctx, t, 1, "serve", "--config", config.GetConfigPath(child.GetConfigDirectory(), 1),
+		"--data-dir", outdated.DataDirectory, "--runtime-dir", t.TempDir()), "belongs to node 1")
+}
+
+func TestRecoverKeepsUncommittedEntriesAndReportsConflicts(t *testing.T) {
+	t.Parallel()
+	ctx := newContext(t)
+	cluster := startCluster(ctx, t, fault.Options{NodeCount: 3, UseProxies: true})
+	load := startTerminalLoad(ctx, t, cluster, "gate")
+	load.waitForWrites(ctx, t, 100)
+	load.stop()
+
+	// A leader that is cut off appends a write that it never learns to be committed.
+	var isolated *fault.Node
+	var accepted ledger.TransactionID
+	waitUntil(ctx, t, "an isolated leader accepts a write", func() bool {
+		cluster.Network.GetAllLinks().Heal()
+		_, err := cluster.WaitUntilConverged(ctx)
+		require.NoError(t, err)
+		isolated, err = cluster.WaitForLeader(ctx)
+		require.NoError(t, err)
+		cluster.Network.GetBoundaryLinks(isolated.ID).Cut()
+		submission, err := newClient(t, isolated.Endpoint).Submit(ctx, client.Transaction{Writes: []client.Write{{Key: "accepted", Value: []byte("value")}}})
+		accepted = submission.TransactionID
+		return err == nil
+	})
+	other := cluster.Nodes[slices.IndexFunc(cluster.Nodes, func(node *fault.Node) bool { return node != isolated })]
+	replacement, err := newClient(t, other.Endpoint).Put(ctx, "replacement", []byte("value"))
+	require.NoError(t, err)
+	require.NoError(t, cluster.Stop(ctx))
+
+	both := runJSONCommand[backup.RecoverResult](ctx, t, listDryRunArguments(t, cluster, "recover", isolated.DataDirectory, other.DataDirectory)...)
+	require.False(t, replacement.TransactionID.IsAfter(both.Parent.TransactionID))
+	require.NotNil(t, both.Survivors[0].Conflict)
+	require.False(t, both.Survivors[0].Conflict.IsAfter(accepted))
+	require.Contains(t, runCommand(ctx, t, listDryRunArguments(t, cluster, "recover", isolated.DataDirectory)...), "only in the write-ahead log")
+
+	child, _ := startChildCluster(ctx, t, cluster, 1, "recover", isolated.DataDirectory)
+	connection := newClient(t, child.GetEndpoints()...)
+	_, err = connection.Get(ctx, "accepted")
+	require.NoError(t, err)
+	for id, expected := range map[ledger.TransactionID]client.TransactionStatus{accepted: client.StatusCommitted, replacement.TransactionID: client.StatusInvalid} {
+		status, err := connection.GetTransactionStatus(ctx, id)
+		require.NoError(t, err)
+		require.Equal(t, expected, status, id)
+	}
+}
