@@ -50,19 +50,23 @@ func (r ImportResult) GetFinishedCount() int {
 
 // Import executes each row of a CSV or JSON file as one transaction, in order.
 // It first checks every row, copying it to a temporary file, and sends nothing
-// if one is invalid. A refused row does not end the import.
+// if one is invalid or outside the principal's rights. A refused row does not end the import.
 //
 // The rows' request IDs follow from their content, so calling Import again as the
 // same principal, after any interruption, executes exactly the remaining rows.
 func (c *Client) Import(ctx context.Context, input io.Reader, options ImportOptions) (result ImportResult, err error) {
-	run := &importRun{options: options}
+	own, err := c.fetchOwnPrincipal(ctx)
+	if err != nil {
+		return result, err
+	}
+	run := &importRun{options: options, committedBefore: own.ReadAt}
 	spool, err := createImportSpool(options.Name)
 	if err != nil {
 		return result, err
 	}
 	defer func() { err = errors.Join(err, spool.close()) }()
 	for row, err := range ReadImportRows(input, options) {
-		if err = cmp.Or(err, ctx.Err()); err == nil {
+		if err = cmp.Or(err, ctx.Err(), row.checkRights(&own.Principal)); err == nil {
 			err = spool.appendRow(&row)
 		}
 		if err != nil {
@@ -98,12 +102,7 @@ func (r *importRun) reportProgress() {
 // executeRows sends one batch at a time. A stream stops at the first row that has
 // no recorded outcome, and so does this loop: the executed rows are always a prefix
 // of the file, and an expired request number proves that its row was executed.
-func (r *importRun) executeRows(ctx context.Context, c *Client, spool *importSpool) error {
-	status, err := c.GetStatus(ctx)
-	if err != nil {
-		return err
-	}
-	r.committedBefore = status.Committed
+func (r *importRun) executeRows(ctx context.Context, c *Client, spool *importSpool) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stream := &Stream{client: c, handleResult: func(result Result, err error) {

@@ -8,6 +8,7 @@ import (
 	"io"
 	"iter"
 	"slices"
+	"strings"
 	"unicode/utf8"
 
 	"github.com/go-json-experiment/json"
@@ -150,5 +151,25 @@ func (t *Transaction) checkLimits() error {
 	checkLimit("the size of client_id", len(t.RequestID.ClientID), transaction.MaxClientIDBytes)
 	checkLimit("the number of conditions and writes", len(t.Conditions)+len(t.Writes), transaction.MaxOperationCount)
 	checkLimit("the size of the keys and values", contentBytes, transaction.MaxContentBytes)
+	return err
+}
+
+// checkRights anticipates permission_denied. A file that is corrected after a
+// partial run is a new import, and would execute the earlier rows again.
+func (r *ImportRow) checkRights(principal *Principal) (err error) {
+	requireRight := func(right Right, key string) {
+		isGranted := func(grant Grant) bool {
+			return strings.HasPrefix(key, grant.Prefix) && slices.Contains(grant.Rights, right)
+		}
+		if err == nil && !slices.ContainsFunc(principal.Grants, isGranted) {
+			err = fmt.Errorf("line %d: %w", r.Line, newError(ErrPermissionDenied, "principal %q lacks the right %s on %.80q", principal.Name, right, key))
+		}
+	}
+	for _, condition := range r.Transaction.Conditions {
+		requireRight(RightRead, condition.key)
+	}
+	for _, write := range r.Transaction.Writes {
+		requireRight(RightWrite, write.Key)
+	}
 	return err
 }

@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/client"
 	"hubbard.example/ledgerkv/internal/fault"
+	"hubbard.example/ledgerkv/ledger"
 )
 
 func TestInterruptedImportExecutesEachRowOnce(t *testing.T) {
@@ -94,4 +96,54 @@ func TestImportReportsInvalidAndRefusedRows(t *testing.T) {
 	stopAndAudit(ctx, t, cluster)
 	exported := runCommand(ctx, t, "audit", "export", cluster.Nodes[0].GetLedgerDirectory())
 	require.Equal(t, 9, strings.Count(runWithInput(ctx, t, 0, strings.NewReader(exported), "import", "-", "--dry-run"), "\n"))
+}
+
+func TestImportExecutesEachRowOnceWhileItsPrincipalChanges(t *testing.T) {
+	t.Parallel()
+	const rowCount = 5000
+	c := startSecuredCluster(t)
+	directory := c.addPrincipal("clerk", "--grant", "write:yard/")
+	var file strings.Builder
+	file.WriteString("key,value\n")
+	for index := range rowCount {
+		fmt.Fprintf(&file, "yard/%d/,row %d\n", index%3, index)
+	}
+	importRows := func(text string, options client.ImportOptions, nodes ...*fault.Node) (client.ImportResult, error) {
+		return c.newClient(c.loadOptions(directory, nodes...)).Import(c.ctx, strings.NewReader(text), options)
+	}
+	result, err := importRows(file.String()+"quay/1,outside\n", client.ImportOptions{})
+	require.ErrorIs(t, err, client.ErrPermissionDenied)
+	require.Zero(t, result.GetFinishedCount())
+	_, err = importRows(file.String(), client.ImportOptions{IfAbsent: true})
+	require.ErrorContains(t, err, `line 2: permission_denied: principal "clerk" lacks the right read`)
+
+	// Two of three rows stay permitted, and must not overtake the first that is denied.
+	result, err = importRows(file.String(), client.ImportOptions{OnProgress: func(progress client.ImportResult) {
+		if progress.GetFinishedCount() == 2000 {
+			c.runAs(c.AdminDirectory, 0, "principal", "update", "clerk", "--grant", "write:yard/0/", "--grant", "write:yard/2/")
+		}
+	}})
+	require.ErrorIs(t, err, client.ErrPermissionDenied)
+	require.Equal(t, 2002, result.CommittedCount)
+
+	c.runAs(c.AdminDirectory, 0, "principal", "update", "clerk", "--grant", "write:yard/")
+	leader, err := c.WaitForLeader(c.ctx)
+	require.NoError(t, err)
+	lagging := c.Nodes[int(leader.ID)%len(c.Nodes)]
+	inbound := c.Network.SelectLinks(func(_, to ledger.NodeID) bool { return to == lagging.ID })
+	inbound.SetDelay(40*time.Millisecond, 0)
+	result, err = importRows(file.String(), client.ImportOptions{}, leader)
+	require.NoError(t, err)
+	require.Equal(t, 2002, result.SkippedCount)
+	result, err = importRows(file.String(), client.ImportOptions{}, lagging)
+	require.NoError(t, err)
+	require.Zero(t, result.CommittedCount, "a lagging node must not make earlier rows appear new")
+
+	stopAndAudit(c.ctx, t, c.Cluster)
+	exported := runCommand(c.ctx, t, "audit", "export", c.Nodes[0].GetLedgerDirectory())
+	rows := strings.Split(strings.TrimSpace(runWithInput(c.ctx, t, 0, strings.NewReader(exported), "import", "-", "--dry-run")), "\n")
+	require.Len(t, rows, rowCount)
+	for index, line := range rows {
+		require.Contains(t, line, fmt.Sprintf(`"row %d"`, index))
+	}
 }
