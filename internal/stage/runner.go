@@ -6,7 +6,7 @@ const (
 	// MaxPrefetchTasks bounds the Prefetch tasks that are queued or running.
 	MaxPrefetchTasks = 512
 	// prefetchWorkerCount is the queue depth that prefetch offers the disk.
-	prefetchWorkerCount = 32
+	prefetchWorkerCount = 128
 )
 
 // Runner is the production Scheduler: one goroutine per ordered stage and a

@@ -45,7 +45,7 @@ func newPebbleOptions(isDeterministic bool) *pebble.Options {
 		// at half of this threshold, and rewrites all of Lbase each time.
 		L0CompactionThreshold:      48,
 		L0StopWritesThreshold:      1 << 30, // applies to the memtable only; see waitForCompactions
-		LBaseMaxBytes:              512 << 20,
+		LBaseMaxBytes:              128 << 20,
 		MaxManifestFileSize:        1 << 20, // each base holds a copy
 		MaxOpenFiles:               8192,
 		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 3 },
@@ -91,7 +91,7 @@ type database struct {
 	tables *tableCatalog
 	// isClosing aborts the running compactions, which Close would wait for.
 	isClosing atomic.Bool
-	// isBehind is set while L0 has at least urgentL0Sublevels.
+	// isBehind is set while L0 is at l0Limits.urgent or deeper.
 	isBehind atomic.Bool
 }
 

@@ -15,12 +15,22 @@ import (
 )
 
 const (
-	// maxL0Sublevels bounds the tables that a lookup visits in L0.
-	maxL0Sublevels = 64
-	// urgentL0Sublevels is not reached while compactions keep up.
-	urgentL0Sublevels      = 44
 	compactionPollInterval = 10 * time.Millisecond
 	ingestLinkName         = "ingest" + snapshot.TemporarySuffix
+)
+
+// l0Limits are numbers of sublevels. Compaction starts at 24.
+type l0Limits struct {
+	// From urgent on, compactions are behind. At stall, a flush waits for them.
+	urgent, stall int32
+}
+
+var (
+	// snapshotL0Limits bound the tables that a lookup visits in L0.
+	snapshotL0Limits = l0Limits{urgent: 44, stall: 64}
+	// bulkL0Limits apply to the larger deltas between snapshot points. Pebble takes
+	// 500 MB of L0 at a time, so a deeper backlog would later stall ordinary traffic.
+	bulkL0Limits = l0Limits{urgent: 28, stall: 34}
 )
 
 // Flush is the frozen state of one flush point.
@@ -62,7 +72,11 @@ func (s *Store) addDelta(delta metadata, create func(path string) error) error {
 	if durableIndex := s.GetDurableIndex(); delta.previousIndex != durableIndex {
 		return fmt.Errorf("delta follows log index %d, but the durable index is %d", delta.previousIndex, durableIndex)
 	}
-	if err := s.waitForCompactions(); err != nil {
+	limits := bulkL0Limits
+	if delta.isSnapshot {
+		limits = snapshotL0Limits
+	}
+	if err := s.waitForCompactions(limits); err != nil {
 		return err
 	}
 	if err := s.snapshots.CreateAtomically(snapshot.FormatDeltaName(delta.Log.Index), create); err != nil {
@@ -77,7 +91,7 @@ func (s *Store) AbortStalledFlushes() {
 	s.isStopping.Store(true)
 }
 
-func (s *Store) waitForCompactions() error {
+func (s *Store) waitForCompactions(limits l0Limits) error {
 	for {
 		if err := cmp.Or(s.checkUsable(), s.database.writeFailure.getError()); err != nil {
 			return err
@@ -86,8 +100,8 @@ func (s *Store) waitForCompactions() error {
 			return nil
 		}
 		sublevels := s.database.Metrics().Levels[0].Sublevels
-		s.database.isBehind.Store(sublevels >= urgentL0Sublevels)
-		if sublevels < maxL0Sublevels {
+		s.database.isBehind.Store(sublevels >= limits.urgent)
+		if sublevels < limits.stall {
 			return nil
 		}
 		if s.isStopping.Load() {

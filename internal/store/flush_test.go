@@ -26,12 +26,13 @@ func TestStalledFlushAndItsCompactionEndAtClose(t *testing.T) {
 	}))
 	store := openTestStore(t, options)
 	blocked.Store(store)
-	for store.GetMetrics().L0Sublevels < maxL0Sublevels {
+	for store.GetMetrics().L0Sublevels < int(bulkL0Limits.stall) {
 		states.applyThrough(t, store, store.GetPosition().Log.Index+1)
 	}
-	require.True(t, store.database.isBehind.Load())
 	store.AbortStalledFlushes()
-	require.ErrorIs(t, store.waitForCompactions(), ErrClosed)
+	require.NoError(t, store.waitForCompactions(snapshotL0Limits))
+	require.ErrorIs(t, store.waitForCompactions(bulkL0Limits), ErrClosed)
+	require.True(t, store.database.isBehind.Load())
 	require.NoError(t, store.Close())
 	require.NoError(t, store.GetWriteFailure())
 
