@@ -82,3 +82,10 @@ The slow runs are those in which faults outpace recovery. A wiped node needs 7-3
 faults interrupt it, and meanwhile each fault on another node or two is an outage. With small chunks the shared disk also saturates:
 in seed 31 a leader applied nothing for a second, and handed over, 23 times. The plain terminals then redial on every 503, which
 cost the generator nine cores. The shares of these three causes were not separated.
+
+## The generator ran out of descriptors
+
+To stop the redials, the plain terminals first kept one connection per node during an outage. Seed 101 at 30,000 tx/s then failed
+after 92 leader changes: 4,000 terminals times five nodes is this machine's limit of 20,000 descriptors, the link proxies live in
+the same process, and so the outage could never end. The safety checks that could run passed. A terminal now holds one connection
+again, and in an outage gives a node that still answers four attempts before it dials the next.

@@ -27,6 +27,8 @@ const (
 	// Once every node has failed, meanBackoff doubles with each failure, up to maxBackoffDoublingCount times.
 	meanBackoff             = 10 * time.Millisecond
 	maxBackoffDoublingCount = 4
+	// From then on, a node that still answers gets this many attempts, so that an outage costs few dials.
+	outageAttemptsPerNode = 4
 
 	connectionBufferBytes = 2048
 	maxResponseBytes      = 64 << 20
@@ -123,7 +125,7 @@ func (s tlsSocket) Close() error {
 // prepareRetry returns nil if the request should be sent again. After an
 // overload it backs off and keeps the node. After any other retryable failure
 // it selects the next node, and backs off once every node has failed.
-func (r *route) prepareRetry(ctx context.Context, err error) (changedNode bool, finalErr error) {
+func (r *route) prepareRetry(ctx context.Context, err error, isConnected bool) (changedNode bool, finalErr error) {
 	failure, isRetryable := errors.AsType[retryableError](err)
 	if !isRetryable {
 		return false, err
@@ -136,31 +138,29 @@ func (r *route) prepareRetry(ctx context.Context, err error) (changedNode bool, 
 	if ctx.Err() != nil {
 		return false, fmt.Errorf("%w; last attempt, at %s: %w", ctx.Err(), r.getAddress(), err)
 	}
-	if !failure.isOverload {
-		r.position = (r.position + 1) % len(r.addresses)
+	if failure.isOverload || (isConnected && r.failureCount > len(r.addresses) && r.failureCount%outageAttemptsPerNode != 0) {
+		return false, nil
 	}
-	return !failure.isOverload, nil
+	r.position = (r.position + 1) % len(r.addresses)
+	return true, nil
 }
 
 type plainConnection struct {
 	route          route
 	attemptTimeout time.Duration
 	socket         net.Conn // nil while disconnected
-	// idleSockets holds, by address, the sockets of nodes that answered the
-	// current request with an error. An outage thus costs one dial per node.
-	idleSockets map[string]net.Conn
-	reader      *bufio.Reader
-	writer      *bufio.Writer
-	request     fasthttp.Request
-	response    fasthttp.Response
-	buffer      []byte
-	page        Page
+	reader         *bufio.Reader
+	writer         *bufio.Writer
+	request        fasthttp.Request
+	response       fasthttp.Response
+	buffer         []byte
+	page           Page
 }
 
 // NewConnection implements Driver.
 func (d *PlainDriver) NewConnection(terminalIndex int) (Connection, error) {
 	connection := &plainConnection{
-		route: d.newRoute(terminalIndex), attemptTimeout: d.attemptTimeout, idleSockets: map[string]net.Conn{},
+		route: d.newRoute(terminalIndex), attemptTimeout: d.attemptTimeout,
 		reader: bufio.NewReaderSize(nil, connectionBufferBytes), writer: bufio.NewWriterSize(nil, connectionBufferBytes),
 	}
 	return connection, nil
@@ -206,29 +206,20 @@ func (c *plainConnection) readPage(ctx context.Context, attemptTimeout time.Dura
 }
 
 func (c *plainConnection) sendWithRetries(ctx context.Context, attemptTimeout time.Duration, decodeResponse func() error) (retryCount int, err error) {
-	defer c.closeIdleSockets()
 	for c.route.failureCount = 0; ; {
-		address := c.route.getAddress()
 		if err = c.sendAttempt(ctx, time.Now().Add(attemptTimeout)); err != nil {
 			c.Close() // A late response must not be taken for the next request's.
 			err = retryableError{error: err}
 		} else if err = decodeResponse(); err == nil {
 			return c.route.failureCount, nil
 		}
-		changedNode, err := c.route.prepareRetry(ctx, err)
+		changedNode, err := c.route.prepareRetry(ctx, err, c.socket != nil)
 		if err != nil {
 			return c.route.failureCount, err
 		}
-		if changedNode && c.socket != nil {
-			c.idleSockets[address], c.socket = c.socket, nil
+		if changedNode {
+			c.Close()
 		}
-	}
-}
-
-func (c *plainConnection) closeIdleSockets() {
-	for address, socket := range c.idleSockets {
-		socket.Close()
-		delete(c.idleSockets, address)
 	}
 }
 
@@ -256,11 +247,7 @@ func (c *plainConnection) ensureConnected(ctx context.Context, deadline time.Tim
 	if c.socket != nil {
 		return nil
 	}
-	address := c.route.getAddress()
-	if c.socket = c.idleSockets[address]; c.socket == nil {
-		c.socket, err = c.route.dialNode(ctx, deadline)
-	}
-	delete(c.idleSockets, address)
+	c.socket, err = c.route.dialNode(ctx, deadline)
 	c.reader.Reset(c.socket)
 	c.writer.Reset(c.socket)
 	return err

@@ -45,7 +45,7 @@ func (d *PlainDriver) StreamTransactions(ctx context.Context, terminalIndex int,
 		if err == nil {
 			return nil
 		}
-		if _, err := current.route.prepareRetry(ctx, err); err != nil {
+		if _, err := current.route.prepareRetry(ctx, err, false); err != nil {
 			return fmt.Errorf("stream transactions: %w", err)
 		}
 	}
