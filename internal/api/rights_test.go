@@ -124,3 +124,27 @@ func TestInvalidPrincipalChangesAreRefused(t *testing.T) {
 	require.Contains(t, f.sendAs("root", "GET", "/v1/principals?limit=1&start_after=admin", "").body, `"transaction_id":"2.1"}],"has_more":true`)
 	startFixture(t).sendRequest("GET", "/v1/principals", "").requireError(400, "invalid_request", "", "--insecure")
 }
+
+func TestPrefixAdminSeesOnlyThePrincipalsThatItManages(t *testing.T) {
+	f := startAuthenticatedFixture(t, clerkRecord, newTokenRecord("manager", access.Grant{Prefix: "own/", Rights: access.Admin}),
+		newTokenRecord("reader", access.Grant{Prefix: "own/1", Rights: access.Read}))
+	require.Equal(t, http.StatusOK, f.sendAs("manager", "GET", "/v1/principals/reader", "").statusCode)
+	for _, name := range []string{"clerk", "absent"} {
+		f.sendAs("manager", "GET", "/v1/principals/"+name, "").requireError(404, "not_found", "", "no principal that the caller manages")
+	}
+}
+
+// The watcher has an event before monitorWatcher can end it, as after a revocation in the middle of a batch.
+func TestWatchSendsNoEventOnceItsPrincipalIsSuperseded(t *testing.T) {
+	f := startAuthenticatedFixture(t, clerkRecord)
+	principal := f.server.principals.GetPrincipal("clerk")
+	f.applyRecord(access.Record{Name: "clerk", Revoked: true})
+	for range 20 {
+		watcher, err := idleLedger{}.StartWatcher(nil, nil, time.Time{})
+		require.NoError(t, err)
+		var sent strings.Builder
+		_, err = (&eventStream{server: f.server, watcher: watcher, principal: principal, connection: f.dialServer()}).WriteTo(&sent)
+		require.NoError(t, err)
+		require.Regexp(t, "^event: error\n", sent.String())
+	}
+}

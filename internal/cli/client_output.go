@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"strconv"
 	"strings"
 	"unicode/utf16"
@@ -25,12 +24,7 @@ type resultPrinter struct {
 }
 
 func newResultPrinter(output io.Writer, asJSON bool) *resultPrinter {
-	printer := &resultPrinter{Writer: bufio.NewWriter(output), json: asJSON}
-	if file, isFile := output.(*os.File); isFile {
-		info, err := file.Stat()
-		printer.isTerminal = err == nil && info.Mode()&os.ModeCharDevice != 0
-	}
-	return printer
+	return &resultPrinter{Writer: bufio.NewWriter(output), json: asJSON, isTerminal: isCharacterDevice(output)}
 }
 
 // finishOutput flushes the output and returns the command's error. With --json,

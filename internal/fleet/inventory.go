@@ -94,6 +94,7 @@ type inventoryParser struct {
 	directory string
 	// columns has one element per field of the header; 0 is an ignored column.
 	columns       []column
+	titles        [][]string
 	clusters      []Cluster
 	indexesByName map[string]int
 }
@@ -117,7 +118,7 @@ func (p *inventoryParser) findHeader() bool {
 		if errors.Is(err, io.EOF) {
 			return false
 		}
-		p.columns = identifyColumns(row)
+		p.columns, p.titles = identifyColumns(row), append(p.titles, row)
 	}
 	return true
 }
@@ -126,6 +127,13 @@ func (p *inventoryParser) parseRows() ([]Cluster, error) {
 	for index, kind := range p.columns {
 		if first := slices.Index(p.columns, kind); kind != 0 && kind != endpointsColumn && first != index {
 			return nil, fmt.Errorf("columns %d and %d of the header have the same meaning", first+1, index+1)
+		}
+	}
+	// Sorting a file moves its header between the rows, and nobody would watch the clusters above it.
+	for _, title := range p.titles {
+		trial := inventoryParser{columns: p.columns, indexesByName: map[string]int{}}
+		if trial.addRow(title) == nil && len(trial.clusters) > 0 {
+			return nil, fmt.Errorf("cluster %.64q is above the header; move the header to the top, or begin a note with #", trial.clusters[0].Name)
 		}
 	}
 	for {

@@ -64,3 +64,8 @@ func FuzzParseInventory(f *testing.F) {
 		}
 	})
 }
+
+func TestClusterAboveTheHeaderIsRefused(t *testing.T) {
+	_, err := ParseInventory(strings.NewReader("hull,http://c:1\nname,endpoints\nrotterdam,http://a:1\n"), "base")
+	require.ErrorContains(t, err, `cluster "hull" is above the header`)
+}
