@@ -6,8 +6,11 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"hubbard.example/ledgerkv/internal/cluster"
 	"hubbard.example/ledgerkv/internal/membership"
+	"hubbard.example/ledgerkv/internal/stage"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -53,9 +56,44 @@ func (f *faultSchedule) requestRandomChange() {
 	default:
 		f.repeatChange("transfer of leadership", target.GetTransfer(), func(error, bool) {})
 	}
-	if c.random.IntN(2) == 0 {
+	switch c.random.IntN(4) {
+	case 0:
 		// The steps of a change take a few commits.
 		f.scheduleAction(c.drawDuration(8*(2*c.config.NetworkLatency+c.config.DiskLatency)), f.armFault)
+	case 1:
+		f.armHandoverFault()
+	}
+}
+
+func containsHandover(message *Message) bool {
+	return message.Raft != nil && slices.ContainsFunc(message.Raft.Entries, func(entry *raftpb.Entry) bool { return entry.GetType() == raftpb.EntryConfChange })
+}
+
+// armHandoverFault keeps a group of nodes from applying the next handover, or
+// from receiving it, and injects a fault while the nodes disagree on the members.
+func (f *faultSchedule) armHandoverFault() {
+	c := f.cluster
+	trigger := c.WatchMessages(OfType(raftpb.MsgApp), containsHandover)
+	trigger.onMatch = func(message *Message) {
+		if trigger.Remove(); f.stopped || c.GetNode(message.To).IsRemoved() {
+			return
+		}
+		c.recordEvent("fault at a handover", message)
+		group := f.drawGroup(c.GetNode(message.To), len(c.Nodes)/2+1)
+		for _, node := range group {
+			f.savedDisks[node] = append(f.savedDisks[node], node.SaveDisk())
+			if c.random.IntN(2) == 0 {
+				f.scheduleAction(f.drawFaultDuration(), c.DropMessages(To(node), OfType(raftpb.MsgApp)).Remove)
+			} else if node.IsRunning() {
+				f.suspendProcess(node, f.drawFaultDuration(), func() { node.HoldStage(stage.Apply) }, func() { node.ReleaseStage(stage.Apply) })
+			}
+		}
+		f.workload.startBurst(electionDuration)
+		f.scheduleAction(c.drawDuration(electionDuration), func() {
+			if target := f.drawTarget(); target.IsRunning() {
+				drawElement(c.random, (*faultSchedule).loseDisk, (*faultSchedule).crashNodes, (*faultSchedule).cutLinks, (*faultSchedule).forceElection)(f, target)
+			}
+		})
 	}
 }
 
