@@ -57,3 +57,33 @@ This is an argument. The exhaustive search still has fixed members.
   holds the settled roster durably.
 - A node may know only members that have left. The others announce the roster to silent members, and the peer port
   accepts that one message from any node of the ledger.
+
+## Simulation
+
+`TestRandomMembershipChanges` adds an operator to the random schedules: overlapping additions, replacements, removals
+and transfers on clusters that start with 1 to 7 nodes. Half of the disk losses also lose the roster file where the
+fault model allows it. The simulated transport dials only known addresses.
+
+| Run | Seeds | Membership records | Failures |
+|---|---|---|---|
+| First | 1,000 | 21,596 | 2: a refusal from a deposed leader ([28](28-membership-and-trust.md)) |
+| After that fix | 5,000 | about 111,000 | 0 |
+| With faults aimed at each handover: withheld entries and held Apply stages | 2,000 | 33,227 | 1: the deadlock below |
+
+Wrong guess: 5,000 clean seeds were taken as enough. Faults at random times rarely fall into the few milliseconds in
+which nodes disagree on the members.
+
+**Deadlock, seed 1835.** Voters {3, 4} remove node 3. Leader 4 sends an entry after the handover, commits the handover,
+and crashes before it syncs either that entry or the commit index. Node 3 has applied its removal, so it does not
+campaign. Node 4 still needs its vote, and is refused for its shorter log. A leader that never removes itself had been
+expected to rule this out; asynchronous writes give a follower the longer log too.
+
+| Option | Result |
+|---|---|
+| Propose nothing while a handover is uncommitted | Stalls writes at each change, and a new leader's empty entry has the same effect |
+| A removed node votes regardless of logs | It may hold a committed entry that the candidate lacks |
+| **Nodes without a leader announce their applied position with the roster** | Chosen. A node whose log holds that position commits it. It also covers a promoted learner that has the longer log and does not know that it votes |
+
+Of the first 14 mutations, three survived and three failed in another way than intended. All six were weak scripts or
+badly written mutations: one script accepted a write that a later leader had committed, and in another the learner
+never received the entry that the stale read needed.

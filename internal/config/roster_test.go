@@ -55,9 +55,9 @@ func FuzzParseRoster(f *testing.F) {
 	f.Add([]byte(`{"format_version": 1, "current": {}}`))
 	f.Fuzz(func(t *testing.T, content []byte) {
 		if roster, err := parseRoster(content, config.Genesis); err == nil {
-			decoded, err := rejoin.DecodeRoster(roster.Encode()[1:])
+			decoded, err := rejoin.DecodeAnnouncement(rejoin.Announcement{Roster: roster}.Encode()[1:])
 			require.NoError(t, err)
-			require.Equal(t, roster.GetVoterSets(), decoded.GetVoterSets())
+			require.Equal(t, roster.GetVoterSets(), decoded.Roster.GetVoterSets())
 		}
 	})
 }

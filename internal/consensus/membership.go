@@ -108,11 +108,35 @@ func (n *Node) announceRoster() {
 		return
 	}
 	n.nextRosterAt = n.now.Add(rosterInterval)
+	announcement := rejoin.Announcement{Roster: roster}
+	if term, err := n.options.Log.Term(uint64(n.appliedIndex)); err == nil {
+		announcement.Committed = cluster.LogPosition{Term: ledger.Term(term), Index: n.appliedIndex}
+	}
 	for _, node := range roster.GetNodes() {
 		if node.ID != n.options.NodeID && (!isLeader || n.now.Sub(n.leadership.followers[node.ID].at) > 2*n.leadership.heartbeatInterval) {
-			n.options.Network.Send(node.ID, transport.ControlLane, roster.Encode())
+			n.options.Network.Send(node.ID, transport.ControlLane, announcement.Encode())
 		}
 	}
+}
+
+// HandleAnnouncement learns a peer's roster and, without a leader, its commit index.
+//
+// Two nodes that disagree on whether a handover has committed could otherwise
+// block every election: one needs the vote of the other, which has the longer
+// log and takes itself for no voter.
+func (n *Node) HandleAnnouncement(announcement rejoin.Announcement) {
+	n.LearnRoster(announcement.Roster)
+	committed := announcement.Committed
+	if n.raft == nil || n.state.LeaderID != 0 || n.metadata.Roster.Previous == nil || committed.Index <= n.state.CommitIndex {
+		return
+	}
+	// Raft commits on an empty append only if its log holds that position. The answer is never sent.
+	_ = n.raft.Step(&raftpb.Message{
+		Type: raftpb.MsgApp.Enum(), From: new(uint64(placeholderVoterID)), To: new(uint64(n.options.NodeID)), Term: new(uint64(n.state.Term)),
+		LogTerm: new(uint64(committed.Term)), Index: new(uint64(committed.Index)), Commit: new(uint64(committed.Index)),
+	})
+	_ = n.raft.ForgetLeader()
+	n.refreshState()
 }
 
 // isAdded reports whether this node knows of the change that made it a member.

@@ -17,6 +17,8 @@ func init() {
 			replaceText("replica/membership.go", "if isHandover != (", "if false && isHandover != (")),
 		newSimulationMutation("membership/roster-never-settles", "TestLastVoterRebootsWithoutTheRemovedNode", "the last voter leads",
 			replaceText("replica/membership.go", "case r.isMembershipSettled():", "case false:")),
+		newSimulationMutation("membership/commit-index-not-announced", "TestVoterLearnsTheCommitIndexFromTheRemovedNode", "the voter leads",
+			replaceText("consensus/membership.go", "committed.Index <= n.state.CommitIndex", "committed.Index > 0")),
 		newSimulationMutation("membership/rejoined-learner-becomes-voter", "TestLearnerWithANewIncarnationStaysALearner", "two of three voters did not commit",
 			replaceText("consensus/rejoin.go", "getAddition(peer)", "getAddition(ledger.Node{Member: peer.Member})")),
 		newSimulationMutation("membership/sole-voter-read-index", "TestLearnerReadsNothingStaleFromARestartedSoleVoter", "P4",

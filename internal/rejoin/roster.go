@@ -91,17 +91,24 @@ func readMembership(decoder *codec.Decoder) *ledger.Membership {
 	return membership
 }
 
-// Encode returns the message.
-func (r Roster) Encode() []byte {
-	return r.AppendEncoding([]byte{byte(cluster.RosterMessage)})
+// Announcement tells a peer what the sender knows of the members and of the commit point.
+type Announcement struct {
+	Roster Roster
+	// Committed is a log position that the sender has applied, or zero.
+	Committed cluster.LogPosition
 }
 
-// DecodeRoster decodes the body of a message.
-func DecodeRoster(body []byte) (Roster, error) {
+// Encode returns the message.
+func (a Announcement) Encode() []byte {
+	return appendPosition(a.Roster.AppendEncoding([]byte{byte(cluster.RosterMessage)}), a.Committed)
+}
+
+// DecodeAnnouncement decodes the body of a message.
+func DecodeAnnouncement(body []byte) (Announcement, error) {
 	decoder := codec.NewDecoder(body)
-	roster := ReadRoster(&decoder)
+	announcement := Announcement{Roster: ReadRoster(&decoder), Committed: readPosition(&decoder)}
 	if err := decoder.Finish(); err != nil {
-		return Roster{}, fmt.Errorf("decode roster: %w", err)
+		return Announcement{}, fmt.Errorf("decode roster announcement: %w", err)
 	}
-	return roster, nil
+	return announcement, nil
 }

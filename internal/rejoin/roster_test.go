@@ -83,7 +83,8 @@ func TestReviewIgnoresTheLogOfANonVoter(t *testing.T) {
 	}
 }
 
-func FuzzDecodeRoster(f *testing.F) {
-	sample := Roster{Current: newTestMembership(9, "v-vv"), Previous: newTestMembership(5, "v-vl")}
-	codectest.FuzzDecoder(f, sample, func(roster Roster) []byte { return roster.Encode()[1:] }, DecodeRoster)
+func FuzzDecodeAnnouncement(f *testing.F) {
+	roster := Roster{Current: newTestMembership(9, "v-vv"), Previous: newTestMembership(5, "v-vl")}
+	sample := Announcement{Roster: roster, Committed: cluster.LogPosition{Term: 3, Index: 300}}
+	codectest.FuzzDecoder(f, sample, func(announcement Announcement) []byte { return announcement.Encode()[1:] }, DecodeAnnouncement)
 }

@@ -42,8 +42,8 @@ func (r *Replica) DecodeMessage(peerID ledger.NodeID, message []byte) (stage.Eve
 		signature, err := r.decodeSignature(peerID, body)
 		return stage.NewEvent(func() { r.addSignature(peerID, signature) }), err
 	case cluster.RosterMessage:
-		roster, err := rejoin.DecodeRoster(body)
-		return stage.NewEvent(func() { r.consensus.LearnRoster(roster) }), err
+		announcement, err := rejoin.DecodeAnnouncement(body)
+		return stage.NewEvent(func() { r.consensus.HandleAnnouncement(announcement) }), err
 	case cluster.ChangeRequestMessage:
 		request, err := membership.DecodeRequest(body)
 		return stage.NewEvent(func() { r.handleChangeRequest(peerID, request) }), err

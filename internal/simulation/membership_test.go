@@ -130,6 +130,26 @@ func TestLastVoterRebootsWithoutTheRemovedNode(t *testing.T) {
 	c.RunUntil("the last voter leads", last.IsLeader)
 }
 
+// The removed node has applied its handover and has the longer log. The voter does not know that the handover committed.
+func TestVoterLearnsTheCommitIndexFromTheRemovedNode(t *testing.T) {
+	c := startLedCluster(t, Config{NodeCount: 2})
+	voter, removed := c.Nodes[0], c.Nodes[1]
+	handover := c.WatchMessages(containsHandover)
+	voter.SubmitChange(removed.GetRemoval())
+	c.RunUntil("the handover is proposed", handover.HasMatched)
+	acknowledgements := c.HoldMessages(From(removed), OfType(raftpb.MsgAppResp))
+	c.RunFor(deliveryWindow)
+	voter.HoldStage(stage.Log)
+	voter.SubmitRequests(newHandoff(c))
+	c.RunFor(deliveryWindow)
+	acknowledgements.Remove()
+	c.RunUntil("the removed node has applied its handover", func() bool { return !removed.GetStatus().Membership.IsVoter(removed.ID) })
+
+	restartProcess(voter)
+	c.RunUntil("the voter leads", voter.IsLeader)
+	c.CheckInvariants()
+}
+
 // The three first members are a quorum of the list that node C knows, and no majority of the five.
 func TestOutdatedMemberListElectsNoLeader(t *testing.T) {
 	c := startLedCluster(t, Config{NodeCount: 3})
