@@ -37,7 +37,7 @@ For 4, the cost is that `whoami` needs a majority; `/v1/status` remains the loca
   100 unread scans of 16 MB, 600 unread gets and history pages, 300 unread watches. A new client's write took 0.03 s in each
   phase, on a shared machine. Resident memory peaked at 2.1 GB, four times the body budget.
 
-I applied 11 one-line mutations to the authorization code. Three survived. One let a prefix admin read any principal's
+I applied 10 one-line mutations to the authorization code. Three survived. One let a prefix admin read any principal's
 record, and one let a watch send events after a revocation; both now have tests. The third only delays the end of a
 watch until its next progress event.
 
