@@ -400,3 +400,36 @@ func TestRestoreFromTheArchive(t *testing.T) {
 	requireWritesThrough(ctx, t, connectToCluster(t, child.GetClientOptions()), load.getWrites(), parent.TransactionID)
 	runCommand(ctx, t, "audit", "verify", "--archive", location, "--trust", cluster.TrustPath, "--child", child.TrustPath)
 }
+
+func TestRestoreAndRecoverFollowTheMembers(t *testing.T) {
+	t.Parallel()
+	ctx, location := newContext(t), t.TempDir()
+	cluster := startCluster(ctx, t, fault.Options{NodeCount: 1})
+	first := cluster.Nodes[0]
+	// An empty ledger has neither a key nor a snapshot.
+	runCommand(ctx, t, listBackupArguments(cluster, location)...)
+	empty, _ := startChildCluster(ctx, t, cluster, 1, "restore", location)
+	_, err := newClient(t, empty.GetEndpoints()...).Put(ctx, "key", nil)
+	require.NoError(t, err)
+	stopAndAudit(ctx, t, empty)
+
+	added, err := cluster.AddMember(ctx, first.ID)
+	require.NoError(t, err)
+	members := newClient(t, added.Endpoint)
+	waitUntil(ctx, t, "the first member is replaced", func() bool {
+		status, err := members.GetStatus(ctx)
+		return err == nil && len(status.Members) == 1 && status.LeaderID == added.ID
+	})
+	require.NoError(t, cluster.DiscardNode(first))
+	load := startTerminalLoad(ctx, t, cluster, "gate")
+	load.waitForWrites(ctx, t, 300)
+	load.stop()
+	runCommand(ctx, t, listBackupArguments(cluster, location, "--trust", cluster.TrustPath)...)
+	require.NoError(t, added.Kill())
+	restored := runJSONCommand[backup.RestoreResult](ctx, t, listDryRunArguments(t, cluster, "restore", location)...)
+	recovered := runJSONCommand[backup.RecoverResult](ctx, t, listDryRunArguments(t, cluster, "recover", added.DataDirectory)...)
+	require.False(t, recovered.MayLoseWrites)
+	for _, parent := range []ledger.Parent{restored.Parent, recovered.Parent} {
+		require.False(t, getLastID(load.getWrites()).IsAfter(parent.TransactionID))
+	}
+}

@@ -17,8 +17,8 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// maxUnsignedBytes of frames wait for a checkpoint. Only the restored records of a ledger exceed it.
-const maxUnsignedBytes = 128 << 20
+// unsignedBufferBytes of frames wait for a checkpoint. Only the restored records of a ledger exceed it.
+const unsignedBufferBytes = 128 << 20
 
 // errNotAuthentic reports records that the keys of trust.json do not vouch for.
 var errNotAuthentic = errors.New("records are not authentic")
@@ -27,7 +27,8 @@ var errNotAuthentic = errors.New("records are not authentic")
 // them. Beyond maxUnsignedBytes it passes them earlier, so a caller relies on a
 // frame only if its version is at most signedVersion.
 type authenticator struct {
-	verifier *ledger.Verifier
+	verifier         *ledger.Verifier
+	maxUnsignedBytes int
 	// visit owns the frame, which is the last leaf of tree during the call.
 	visit func(frame []byte) error
 	// tree starts from an untrusted chunk header, which the first root authenticates.
@@ -55,8 +56,10 @@ func (a *authenticator) addFrame(frame []byte) error {
 		}
 	}
 	a.unsigned, a.unsignedBytes = append(a.unsigned, bytes.Clone(frame)), a.unsignedBytes+len(frame)
-	if a.unsignedBytes > maxUnsignedBytes {
-		return a.releaseFrames(len(a.unsigned) / 8)
+	for a.unsignedBytes > a.maxUnsignedBytes {
+		if err := a.releaseFrames(1); err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -31,7 +31,7 @@ func (c *copier) copyLedger(ctx context.Context) error {
 	}
 	writer := &chunkWriter{destination: c.destination, genesis: plan.Genesis}
 	writer.startChunk(&start)
-	records := &authenticator{verifier: verifier, tree: start.Tree}
+	records := &authenticator{verifier: verifier, maxUnsignedBytes: unsignedBufferBytes, tree: start.Tree}
 	records.visit = func(frame []byte) error {
 		if records.tree.GetSize() == plan.Snapshot.GetVersion() {
 			if err := checkManifest(plan.Snapshot.Manifest, frame, &records.tree); err != nil {

@@ -112,8 +112,7 @@ type replay struct {
 
 	records     authenticator
 	keptVersion ledger.Version
-	// keptTree is the tree at keptVersion, once a later frame was visited.
-	keptTree ledger.Tree
+	keptTree    ledger.Tree
 	// discardsTail is set while the frames that no checkpoint covers are only examined.
 	discardsTail bool
 	record       ledger.Record
@@ -125,7 +124,7 @@ func (r *replay) loadState(ctx context.Context) (err error) {
 	if r.records.verifier, err = r.source.LoadVerifier(ctx, r.Genesis); err != nil {
 		return err
 	}
-	r.changes = map[string]PrincipalChange{}
+	r.changes, r.records.maxUnsignedBytes = map[string]PrincipalChange{}, unsignedBufferBytes
 	r.records.visit = func(frame []byte) error { return r.visitFrame(ctx, frame) }
 	if err := r.readChunks(ctx); err != nil {
 		return err

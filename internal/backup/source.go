@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -120,10 +121,14 @@ func (s *clusterSource) readPage(ctx context.Context, target string) ([]byte, er
 
 // readPageFromAnyNode tries the nodes in turn, for at most outageTimeout.
 func (s *clusterSource) readPageFromAnyNode(ctx context.Context, target string) ([]byte, error) {
+	untrustedCount := 0
 	for deadline := time.Now().Add(s.outageTimeout); ; s.selectNextNode() {
 		page, err := s.readPage(ctx, target)
+		if untrustedCount++; !errors.As(err, new(*tls.CertificateVerificationError)) {
+			untrustedCount = 0
+		}
 		switch {
-		case err == nil || errors.Is(err, errRefused):
+		case err == nil || errors.Is(err, errRefused) || untrustedCount == len(s.endpoints):
 			return page, err
 		case time.Now().After(deadline):
 			return nil, fmt.Errorf("no node answered for %v; the last failure: %w", s.outageTimeout, err)

@@ -89,7 +89,8 @@ func (f auditCompareFlags) compareReplicas(ctx context.Context, directories []st
 			return report, err
 		}
 	}
-	if report.Attestations, err = archived.CompareAttestations(genesis, f.from); err == nil && len(report.Attestations.Replicas) == 0 {
+	// A backup has no attestation, and is compared with directories only.
+	if report.Attestations, err = archived.CompareAttestations(genesis, f.from); err == nil && len(report.Attestations.Replicas) == 0 && len(directories) == 0 {
 		err = fmt.Errorf("nothing was compared: %s has no attestation from version %d on", archived.GetLocation(), max(f.from, 1))
 	}
 	return report, err

@@ -1,0 +1,66 @@
+package backup
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/ledger"
+)
+
+func newTestGenesis(t *testing.T, seed byte, snapshotInterval ledger.Version) (*ledger.Genesis, *ledger.Signer) {
+	genesis, keys, err := ledger.NewGenesis("test", 4<<10, snapshotInterval, []ledger.NodeID{1}, 1, rand.NewChaCha8([32]byte{seed}))
+	require.NoError(t, err)
+	signer, err := ledger.NewSigner(genesis, keys[1])
+	require.NoError(t, err)
+	return genesis, signer
+}
+
+// Whatever the checkpoints' lag and the buffer's size, signedVersion never covers a rewritten record.
+func TestAuthenticatorSignsOnlyTheOriginalRecords(t *testing.T) {
+	genesis, signer := newTestGenesis(t, 1, 1000)
+	verifier, err := ledger.NewVerifier(genesis)
+	require.NoError(t, err)
+	for seed := range uint64(100) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		var records []ledger.Record
+		trees, signedVersion := []ledger.Tree{{}}, 1
+		for version := 1; version <= 80; version++ {
+			record := ledger.Record{Kind: ledger.KindTransaction, ID: ledger.TransactionID{Term: 2, Version: ledger.Version(version)}}
+			if version > 1 && random.IntN(15) == 0 || version == 80 {
+				signedVersion = max(signedVersion, version-1-random.IntN(4))
+				checkpoint := verifier.NewCheckpoint(ledger.Version(signedVersion), trees[signedVersion].GetRootHash())
+				record.Kind, record.Payload = ledger.KindCheckpoint, verifier.EncodeNote(checkpoint, map[ledger.NodeID][]byte{1: signer.SignCheckpoint(checkpoint)})
+			}
+			tree := trees[version-1]
+			tree.AppendLeaf(record.AppendFrame(nil)[ledger.FrameHeaderBytes:])
+			records, trees = append(records, record), append(trees, tree)
+		}
+		skippedCount, isBuffered := random.IntN(40), seed%2 == 0
+		authenticate := func(records []ledger.Record) (*authenticator, error) {
+			actual := &authenticator{verifier: verifier, tree: trees[skippedCount], maxUnsignedBytes: map[bool]int{true: 1 << 20, false: 600}[isBuffered]}
+			actual.visit = func([]byte) error {
+				require.True(t, !isBuffered || actual.tree.GetSize() <= actual.signedVersion)
+				return nil
+			}
+			for index := range records[skippedCount:] {
+				if err := actual.addFrame(records[skippedCount+index].AppendFrame(nil)); err != nil {
+					return actual, err
+				}
+				require.LessOrEqual(t, actual.unsignedBytes, actual.maxUnsignedBytes)
+			}
+			return actual, nil
+		}
+		actual, err := authenticate(records)
+		require.NoError(t, err, seed)
+		require.EqualValues(t, signedVersion, actual.signedVersion, seed)
+
+		rewritten, index := slices.Clone(records), skippedCount+random.IntN(signedVersion-skippedCount)
+		rewritten[index].Time++
+		actual, err = authenticate(rewritten)
+		require.ErrorIs(t, err, errNotAuthentic, seed)
+		require.LessOrEqual(t, actual.signedVersion, ledger.Version(index), seed)
+	}
+}
