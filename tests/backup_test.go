@@ -415,6 +415,7 @@ func TestRestoreAndRecoverFollowTheMembers(t *testing.T) {
 
 	added, err := cluster.AddMember(ctx, first.ID)
 	require.NoError(t, err)
+	require.NoError(t, added.Start())
 	members := newClient(t, added.Endpoint)
 	waitUntil(ctx, t, "the first member is replaced", func() bool {
 		status, err := members.GetStatus(ctx)
