@@ -31,6 +31,7 @@ type Archive interface {
 	// GetLocation names the directory of the chunks, for messages.
 	GetLocation() string
 	// ListChunks returns the chunks in order. It may omit those that end before from.
+	// It returns a *CheckError for a foreign file.
 	ListChunks(from ledger.Version) ([]ledger.ChunkName, error)
 	OpenChunk(name ledger.ChunkName) (*io.SectionReader, error)
 }
@@ -94,7 +95,9 @@ func (s Source) listFiles(from ledger.Version) (files []chunkFile, err error) {
 		return files, nil
 	}
 	names, err := s.Archive.ListChunks(from)
-	if err != nil {
+	if failure, isCheckError := errors.AsType[*CheckError](err); isCheckError {
+		return nil, failure
+	} else if err != nil {
 		return nil, newArchiveError(err)
 	}
 	var archived []chunkFile

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -27,6 +28,8 @@ type chunkVerifier struct {
 	firstSnapshot   snapshotPoint
 	firstCheckpoint checkpointPoint
 	lastCheckpoint  checkpointPoint
+	// sortedKeys is the buffer of findRepeatedKey.
+	sortedKeys [][]byte
 }
 
 // snapshotPoint is a snapshot record with the chunk's digestChange up to it.
@@ -120,9 +123,26 @@ func (v *chunkVerifier) checkTransaction(record *ledger.Record) error {
 			return fmt.Errorf("write of key %.200q replaces a value but has no previous version", write.Key)
 		}
 	}
+	if key, found := v.findRepeatedKey(record.Writes); found {
+		return fmt.Errorf("record writes key %.200q more than once", key)
+	}
 	v.digestChange.ApplyRecord(record)
 	v.transactionCount++
 	return nil
+}
+
+func (v *chunkVerifier) findRepeatedKey(writes []ledger.Write) ([]byte, bool) {
+	v.sortedKeys = v.sortedKeys[:0]
+	for index := range writes {
+		v.sortedKeys = append(v.sortedKeys, writes[index].Key)
+	}
+	slices.SortFunc(v.sortedKeys, bytes.Compare)
+	for index := 1; index < len(v.sortedKeys); index++ {
+		if bytes.Equal(v.sortedKeys[index-1], v.sortedKeys[index]) {
+			return v.sortedKeys[index], true
+		}
+	}
+	return nil, false
 }
 
 // checkSnapshot checks later snapshots against the chunk's first, which

@@ -15,14 +15,14 @@ from genesis import parse_genesis
 from proofs import verify_consistency, verify_receipt
 from records import Record, Transaction
 from replay import Replay
-from trust import verify_kept_checkpoint
+from trust import check_signers, verify_kept_checkpoint
 
 MAXIMUM_INPUT_SIZE = 16 << 20
 
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="python3 verifier", description=__doc__)
-    parser.set_defaults(checkpoint=None, restored_trust=None)
+    parser.set_defaults(restored_trust=None)
     commands = parser.add_subparsers(dest="command", required=True)
     ledger = commands.add_parser("ledger", help="verify a ledger directory")
     receipt = commands.add_parser("receipt", help="verify a receipt")
@@ -30,7 +30,6 @@ def parse_arguments() -> argparse.Namespace:
     for command, metavar in ((ledger, "LEDGER_DIR"), (receipt, "FILE"), (consistency, "FILE")):
         command.add_argument("path", type=Path, metavar=metavar)
         command.add_argument("--trust", type=Path, metavar="FILE", required=True, help="the ledger's trust.json")
-    for command in (ledger, consistency):
         command.add_argument(
             "--checkpoint", type=Path, metavar="FILE", required=command is consistency, help="a kept checkpoint"
         )
@@ -72,6 +71,8 @@ def run_command(arguments: argparse.Namespace, position: Position) -> JSONObject
 
     if arguments.command == "receipt":
         record, checkpoint = verify_receipt(genesis, read_input(arguments.path, position))
+        if kept:
+            check_signers(checkpoint, kept)
         return {"signed_version": checkpoint.tree_size} | describe_record(record)
     if arguments.command == "consistency" and kept:
         return {"signed_version": verify_consistency(genesis, read_input(arguments.path, position), kept).tree_size}

@@ -83,7 +83,6 @@ class DirectoryVerifier:
 
     def verify_directory(self, directory: Path) -> None:
         paths = sorted(directory.iterdir())
-        has_open_chunk = False
         for path in paths:
             self._position.file, self._position.offset = str(path), 0
             self._position.version = self._replay.tree.size + 1
@@ -92,23 +91,22 @@ class DirectoryVerifier:
                 raise CheckError("the file is not a chunk file")
             require_equal("the first version in the name", int(name["first"]), self._position.version)
             is_sealed = name["last"] is not None
-            require_that(not (is_sealed and has_open_chunk), "a sealed chunk follows an open chunk")
-            has_open_chunk = not is_sealed
             with path.open("rb") as file:
-                self._verify_chunk(file, may_be_incomplete=has_open_chunk and path == paths[-1])
+                self._verify_chunk(file, is_open=not is_sealed, is_last=path == paths[-1])
             if is_sealed:
                 require_equal("the last version in the name", int(name["last"]), self._replay.tree.size)
         self._position.version = self._replay.tree.size + 1
         self._replay.check_end()
 
-    def _verify_chunk(self, file: BinaryIO, may_be_incomplete: bool) -> None:
+    def _verify_chunk(self, file: BinaryIO, is_open: bool, is_last: bool) -> None:
+        may_be_incomplete = is_open and is_last
         layout = _ChunkLayout(self._replay)
         if not self._compare_bytes("header", file.read(len(layout.header)), layout.header, may_be_incomplete):
             return
         while True:
             self._position.offset, self._position.version = layout.end_offset, self._replay.tree.size + 1
             frame_header = file.read(_FRAME_HEADER_SIZE)
-            if frame_header == _FOOTER_MAGIC:
+            if frame_header == _FOOTER_MAGIC or (layout.has_records() and _FOOTER_MAGIC.startswith(frame_header)):
                 break
             body = _read_body(file, frame_header)
             if body is None:
@@ -124,7 +122,7 @@ class DirectoryVerifier:
         require_that(layout.has_records(), "the footer follows no record")
         self._position.version = self._replay.tree.size
         footer = layout.encode_footer()
-        self._compare_bytes("footer", frame_header + file.read(len(footer) - len(frame_header)), footer, may_be_incomplete)
+        self._compare_bytes("footer", frame_header + file.read(len(footer) - len(frame_header)), footer, is_open)
         require_that(not file.read(1), "bytes follow the footer")
         self._previous_layout = layout
 
@@ -144,6 +142,11 @@ def _read_body(file: BinaryIO, frame_header: bytes) -> bytes | None:
     length = require_range("the body length", decode_integer(frame_header[:4]), 1, _MAXIMUM_BODY_SIZE)
     body = file.read(length)
     if len(body) < length:
+        # Otherwise a damaged length would hide this record and all later ones.
+        damaged = {length ^ mask << shift for shift in range(0, 32, 8) for mask in range(1, 256)} | {len(body)}
+        for size in damaged:
+            if 0 < size <= len(body) and frame_header[4:] == compute_crc(encode_u32(size) + body[:size]):
+                raise CheckError(f"the body length is {length}, and the checksum matches length {size}")
         return None
     require_equal("the frame's checksum", frame_header[4:], compute_crc(frame_header[:4] + body))
     return body

@@ -4,6 +4,7 @@ import json
 import re
 from dataclasses import dataclass
 from hashlib import sha256
+from unicodedata import category
 
 from codec import (
     JSONObject,
@@ -110,7 +111,7 @@ def parse_genesis(data: bytes) -> Genesis:
     require_equal("format_version", fields["format_version"], FORMAT_VERSION)
     name = fields["name"]
     require_range("the length of name", len(name), 1, 64)
-    has_valid_name = all(character.isalpha() or character.isdecimal() or character in "._-" for character in name)
+    has_valid_name = all(category(character)[0] in "LN" or character in "._-" for character in name)
     require_that(has_valid_name, f"name {name!r} has a character other than a letter, a digit, '.', '_' or '-'")
     ledger_id = _decode_hexadecimal(fields, "ledger_id", 32)
     origin = f"ledgerkv/{name}/{ledger_id.hex()}"

@@ -4,7 +4,7 @@ from codec import JSONObject, check_fields, decode_base64, decode_hash, parse_js
 from genesis import Genesis
 from merkle import compute_consistency_roots, compute_inclusion_root, hash_leaf
 from records import Record, decode_record
-from trust import Checkpoint, verify_checkpoint
+from trust import Checkpoint, check_signers, verify_checkpoint
 
 PROOF_FORMAT_VERSION = 1
 
@@ -35,6 +35,7 @@ def verify_consistency(genesis: Genesis, data: bytes, kept: Checkpoint) -> Check
         checkpoint.tree_size >= kept.tree_size,
         f"the ledger was truncated: tree size {checkpoint.tree_size}, kept tree size {kept.tree_size}",
     )
+    check_signers(checkpoint, kept)
     proof = [decode_hash("a hash of consistency_proof", text) for text in fields["consistency_proof"]]
     old_root, new_root = compute_consistency_roots(kept.root, kept.tree_size, checkpoint.tree_size, proof)
     require_equal("the old root of consistency_proof", old_root, kept.root)

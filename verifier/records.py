@@ -88,6 +88,7 @@ def _read_write(reader: BodyReader, version: int) -> Write:
     value = None if flags & FLAG_DELETE else reader.read_bytes()
     previous_version = require_range("a write's previous version", reader.read_varint(), 0, version - 1)
     replaced_hash = decode_integer(reader.read_fixed(HASH_SIZE)) if flags & FLAG_REPLACES else None
+    require_that(replaced_hash is None or previous_version > 0, "a write replaces a value but has no previous version")
     return Write(key, value, previous_version, replaced_hash)
 
 

@@ -32,6 +32,7 @@ class Checkpoint:
     tree_size: int
     root: bytes
     membership_hash: bytes | None
+    preceding_changes: list[bytes | None]  # The leaf hashes of the membership records below tree_size.
 
 
 @dataclass(frozen=True)
@@ -118,7 +119,8 @@ class TrustChain:
                 require_equal("the checkpoint's membership hash", membership_hash, entry.leaf_hash)
         if tree_size == self._pending_version:
             self._pending_version = None
-        return Checkpoint(tree_size, decode_hash("the root", match["root"]), membership_hash)
+        preceding_changes = [entry.leaf_hash for entry in self._entries[1:] if entry.version < tree_size]
+        return Checkpoint(tree_size, decode_hash("the root", match["root"]), membership_hash, preceding_changes)
 
 
 def verify_checkpoint(genesis: Genesis, note: str, chain: object) -> Checkpoint:
@@ -136,6 +138,12 @@ def verify_checkpoint(genesis: Genesis, note: str, chain: object) -> Checkpoint:
         handover = trust_chain.verify_note(fields["checkpoint"])
         require_equal("a handover's tree size", handover.tree_size, record.version)
     return trust_chain.verify_note(note)
+
+
+def check_signers(checkpoint: Checkpoint, kept: Checkpoint) -> None:
+    """Refuses signers that precede a membership change that kept proves."""
+    expected = kept.preceding_changes + ([kept.membership_hash] if kept.membership_hash and checkpoint != kept else [])
+    require_that(checkpoint.preceding_changes[: len(expected)] == expected, "the checkpoint is signed by former voters")
 
 
 def verify_kept_checkpoint(genesis: Genesis, data: bytes) -> Checkpoint:

@@ -62,24 +62,34 @@ func newReceiptVerifyCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "verify FILE --trust FILE",
 		Short: "Verify a receipt offline and print what it proves",
-		Long:  `Verify a receipt with only trust.json, and print its record. "-" reads standard input.`,
+		Long: `Verify a receipt with only trust.json, and print its record. "-" reads standard input.
+
+trust.json cannot show which members were removed later. With --checkpoint, a
+receipt is refused if its signers precede a membership change in that file.`,
 		Example: `  ledgerkv receipt verify receipt.json --trust trust.json
   ledgerkv receipt get 3.1052 | ledgerkv receipt verify - --trust trust.json --json`,
 		Args: cobra.ExactArgs(1),
 	}
 	trustPath := command.Flags().String("trust", "", "the cluster's trust.json `file`")
+	keptPath := command.Flags().String("checkpoint", "", "`file` with a kept signed checkpoint; refuses the signatures of earlier memberships")
 	outputJSON := command.Flags().Bool("json", false, "print the result as JSON")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		genesis, err := readTrustFile(*trustPath)
 		if err != nil {
 			return err
 		}
+		var kept []byte
+		if command.Flags().Changed("checkpoint") {
+			if kept, err = readAuditInput(*keptPath); err != nil {
+				return newUsageError("--checkpoint: %w", err)
+			}
+		}
 		content, err := readReceiptFile(arguments[0], command.InOrStdin())
 		if err != nil {
 			return usageError{err}
 		}
 		printer := newResultPrinter(command.OutOrStdout(), *outputJSON)
-		return printer.finishOutput(printer.reportProofFailure(printer.verifyReceipt(genesis, content)))
+		return printer.finishOutput(printer.reportProofFailure(printer.verifyReceipt(genesis, content, kept)))
 	}
 	return command
 }
@@ -109,13 +119,16 @@ func (p *resultPrinter) reportProofFailure(err error) error {
 	return err
 }
 
-// verifyReceipt prints only what the proof covers.
-func (p *resultPrinter) verifyReceipt(genesis *ledger.Genesis, content []byte) error {
+// verifyReceipt prints only what the proof covers. kept may be nil.
+func (p *resultPrinter) verifyReceipt(genesis *ledger.Genesis, content, kept []byte) error {
 	receipt, err := ledger.ParseReceipt(content)
 	if err != nil {
 		return err
 	}
 	record, checkpoint, err := receipt.Verify(genesis)
+	if err == nil && kept != nil {
+		err = receipt.CheckSigners(genesis, kept)
+	}
 	if err != nil {
 		return err
 	}

@@ -41,10 +41,15 @@ func (r *Replica) activateSequencer() {
 
 func (r *Replica) advanceCheckpoints() {
 	collector := &r.signatures
-	if r.needsCheckpoint() && !r.now.Before(collector.nextRequestAt) {
+	if !r.needsCheckpoint() {
+		return
+	}
+	if !r.now.Before(collector.nextRequestAt) {
 		collector.nextRequestAt = r.now.Add(checkpointInterval)
 		r.sequencer.RequestSignatures()
 	}
+	// An idle leader would otherwise sleep until its next heartbeat.
+	r.wakeBy(collector.nextRequestAt)
 }
 
 func (r *Replica) needsCheckpoint() bool {
