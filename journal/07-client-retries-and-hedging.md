@@ -108,6 +108,24 @@ Open:
 - The generator uses 109-127 µs per calm call, against 75 with the plain driver. Much of that is its processor
   count, 12 against 4: with 4 it used 87 µs, and with 12 the scheduler took 39% of a leader-pause profile.
 
+## On an isolated machine
+
+The open points above were measured again with nothing else running. Journal 19 has the final runs.
+
+- The follower-kill miss did not recur: p99 8.6 ms, gaps of 5-10 ms. On the shared machine, the slow intervals of such a run began before the kill
+  and between kills, so the 32 ms gap is attributed to other load.
+- The leader-cut inference was right: the logs showed timeouts of 78-92 ms. Journal 20 has the new rule. The proxies remain in the generator's process.
+- **Wrong guess:** that hedging causes the calm tail. Two alternating runs each:
+
+| Client | p99, ms | p99.9, ms |
+|---|---|---|
+| No hedging | 6.4, 6.8 | 44, 41 |
+| Hedge after 10 ms (the default) | 7.9, 6.9 | 47, 41 |
+| Hedge after 16 ms | 5.1, 6.3 | 9, 34 |
+
+Five of the six runs had one stall of 46-58 ms, four of them 5 s after the load began. The plain driver has none. The likely cause is a collection in the generator,
+where 4,000 clients share one heap. A run with its collector off had no stall then, but one later on a busy host, so this is not proved. The default stays.
+
 ## A client ID across restarts
 
 Numbering from 1 under a fixed ID returns an earlier process's outcome for an identical request, and the new write

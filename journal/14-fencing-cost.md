@@ -127,8 +127,8 @@ a fault had gaps of 53-117 ms at batch 1 and 18-47 ms otherwise.
 | 500 | 29 (22-31) | 19 (18-23) | 35 (30-37) |
 | 5000 | 27 (24-29) | 23 (23-24) | 28 (25-32) |
 
-- At batch 500 a lock per entry costs 5-10% of the median rate and a lock per batch 9-12%, but the ranges overlap. At 5,000 both cost 14-18%, and
-  the ranges do not. The loss is far below the isolated one, because evaluation is about half of the loop's work.
+- At batch 500 a lock per entry costs 5-10% of the median rate and a lock per batch 9-12%, but the ranges overlap. At 5,000 both cost 13-18%, and
+  the ranges do not. The loss is far below the isolated one, presumably because the loop also does work outside the lock.
 - The batch limit matters more than the fence: 1 gives a third of the rate of 500, and 5,000 gains 4-7% over 500.
 - **Wrong guess:** that the single owner also has the shortest gap. A lock per batch does, by about 15 ms at batch 500. The likely cause is that
   it throttles prefetch, so fewer batches are queued for the successor to apply. That was not profiled.

@@ -73,7 +73,21 @@ them had a busy host. Repeated, it gains nothing, and it kept a lagging follower
 100 ms fsyncs the leader then read them from disk on its loop, missed heartbeats and was deposed (journal 18). The WAL is
 buffered again (`direct-wal` is the variant), and entries that left its cache are read on another stage.
 
-## What remains
+## net/http and encoding/json in the running cluster
+
+Saturation on an isolated machine, 200,000 keys, three alternating runs of 3 s, after the changes of journal 32:
+
+| Build | tx/s | CPU µs, all nodes |
+|---|---|---|
+| Product: fasthttp and its own decoder | 140,745; 139,672; 153,346 | 125; 125; 117 |
+| `net-http` | 139,353; 113,787; 139,853 | 137; 150; 138 |
+| `encoding-json` | 140,353; 124,988; 140,804 | 135; 142; 134 |
+
+Either would miss the target of 130 µs.
+
+## What remained
+
+Journals 32 and 33 continue from here, and refute some of the guesses below.
 
 At saturation, 170 µs per handoff over five nodes divide as follows.
 

@@ -65,9 +65,34 @@ period, during which no `accept` or `open` returns. The client's author saw p99 
 one run of three with a table grown in advance. The server and the load generator now grow theirs at start. It was not
 measured alone on the server.
 
+## A connection that closes before the memory is freed
+
+Huge pages only shorten the delay. Under load a node still had 120-138 MiB of small pages: 45 in malloc's arenas, 47-89 of heap that the
+scavenger had split, and 27 of the executable. `CGO_ENABLED=0` removes the first part, which is why it was faster. A large cache would undo either.
+
+Only the last thread to exit frees the memory; every other closes its descriptor table at once. **Wrong guess** above: that a thread with its own table
+needs a raw clone. `close_range` with `CLOSE_RANGE_UNSHARE` on a locked thread is enough. That thread now holds one idle connection from each peer
+(`internal/host/exit_linux.go`). If it happens to exit last, or the kernel lacks the call, the control stream closes as before.
+
+| Isolated machine, 300,000 keys, one run each | Gaps, ms | p99, ms | p99.9, ms |
+|---|---|---|---|
+| Control stream only | 13, 15, 15 | 8.6 | 24.1 |
+| With the exit connection | 6, 6, 5 | 6.8 | 17.3 |
+
+The killed node's own clients still wait until its memory is freed. A child process that shares the address space would help them too, but it would show as a second node in `ps`.
+
+## Lateness no longer adds to the timeout
+
+With the Go client, a pause or a cut cost 86-100 ms. The logs showed timeouts of 78-92 ms: 50 ms, plus twice a lateness of 12-19 ms that
+50 ms already covers. The timeout is now the larger of five heartbeats, and one heartbeat plus three times the lateness. At the limit of 50 ms of lateness it is
+10 ms longer than before. The next run with pauses had gaps of 64, 60 and 64 ms, and a p99 of 61 ms; journal 19 has the repeated runs.
+
+## Two cores
+
+With all five nodes confined to two vCPUs (`taskset -c 0,1`), 15 s at 3,000 tx/s had no election, with p50 4.9 ms and p99 114 ms. With the generator
+on the same two vCPUs, 10 s at saturation had none either, at 9,148 tx/s. Each is one run.
+
 ## What is left
 
-- With a large `memory_budget` and cgo, freeing the cache takes longer than the heartbeat timeout, and a kill costs as
-  much as a pause.
 - A new leader's block cache is cold. Filters are in memory on every replica, so only reads of present keys pay.
-- After 10 s without a write the timeout is about 0.5 s, to keep an idle node cheap.
+- Under light load the heartbeat interval and the timeout grow (journal 34).
