@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"hubbard.example/ledgerkv/ledger"
@@ -40,6 +41,8 @@ type VerifyResult struct {
 	// UnsignedRecordCount later records are consistent but not authenticated.
 	SignedVersion       ledger.Version `json:"signed_version"`
 	UnsignedRecordCount uint64         `json:"unsigned_record_count"`
+	// UnsignedTransactionCount of those are transactions, which anyone could have written.
+	UnsignedTransactionCount uint64 `json:"unsigned_transaction_count"`
 	// IncompleteTails holds the start of each header, frame or footer that an open chunk ends in.
 	IncompleteTails []Location `json:"incomplete_tails"`
 	// HasOpenChunk is false if the last file is sealed, so the copy omits the node's newest records.
@@ -136,6 +139,7 @@ func (s Source) Verify(ctx context.Context, options VerifyOptions) (*VerifyResul
 	result.Checkpoint = ledger.EncodeKeptCheckpoint(newestNote, trust.GetChain(result.SignedVersion))
 	result.Membership, result.PendingMembership = trust.GetMembership(), trust.GetPendingMembership()
 	result.UnsignedRecordCount = uint64(result.LastVersion - result.SignedVersion)
+	result.UnsignedTransactionCount = verifier.countTransactionsAfter(max(result.SignedVersion, ledger.GenesisID.Version), genesis.SnapshotInterval)
 	return result, nil
 }
 
@@ -145,6 +149,8 @@ type ledgerVerifier struct {
 	lastScan       *chunkScan
 	lastCheckpoint checkpointPoint
 	restored       restoredState
+	// trustVersions holds the versions of the checkpoint and membership records in the unsigned tail.
+	trustVersions []ledger.Version
 	// trust is the state after the joined chunks. The readers of later chunks load it.
 	trust atomic.Pointer[ledger.Verifier]
 }
@@ -176,6 +182,7 @@ func (v *ledgerVerifier) addChunk(ctx context.Context, chunk *chunkVerifier) err
 	}
 
 	v.lastScan = scan
+	v.trustVersions = dropVersionsThrough(append(v.trustVersions, chunk.trustVersions...), v.lastCheckpoint.Version)
 	result.StateDigest.AddHash(ledger.Hash(chunk.digestChange))
 	v.restored.addState(chunk.restored)
 	result.ChunkCount++
@@ -191,6 +198,18 @@ func (v *ledgerVerifier) addChunk(ctx context.Context, chunk *chunkVerifier) err
 		result.IncompleteTails = append(result.IncompleteTails, *scan.incompleteTail)
 	}
 	return nil
+}
+
+func dropVersionsThrough(sorted []ledger.Version, last ledger.Version) []ledger.Version {
+	index, _ := slices.BinarySearch(sorted, last+1)
+	return sorted[index:]
+}
+
+// countTransactionsAfter requires a version that is not below the newest checkpoint's.
+func (v *ledgerVerifier) countTransactionsAfter(version, snapshotInterval ledger.Version) uint64 {
+	last := v.result.LastVersion
+	snapshotCount := last/snapshotInterval - version/snapshotInterval
+	return uint64(last-version-snapshotCount) - uint64(len(dropVersionsThrough(v.trustVersions, version)))
 }
 
 func (v *ledgerVerifier) checkKeptCheckpoint(ctx context.Context, roots *rootFinder, kept keptCheckpoint) error {

@@ -28,6 +28,8 @@ type chunkVerifier struct {
 	firstSnapshot   snapshotPoint
 	firstCheckpoint checkpointPoint
 	lastCheckpoint  checkpointPoint
+	// trustVersions holds the versions of the checkpoint and membership records.
+	trustVersions []ledger.Version
 	// sortedKeys is the buffer of findRepeatedKey.
 	sortedKeys [][]byte
 }
@@ -96,6 +98,9 @@ func (v *chunkVerifier) checkRecord(ctx context.Context, record *ledger.Record, 
 	}
 	if err := v.restored.addRecord(genesis.Parent, record); err != nil {
 		return err
+	}
+	if record.Kind == ledger.KindCheckpoint || record.Kind == ledger.KindMembership {
+		v.trustVersions = append(v.trustVersions, version)
 	}
 	switch {
 	case genesis.IsSnapshotVersion(version) != (record.Kind == ledger.KindSnapshot):

@@ -33,7 +33,7 @@ func TestVerifyAcceptsValidLedgers(t *testing.T) {
 			FirstVersion: 1, LastVersion: l.getLastVersion(), LastID: l.records[len(l.records)-1].ID, ChunkCount: len(chunks),
 			TransactionCount: counts[ledger.KindTransaction], SnapshotCount: counts[ledger.KindSnapshot], CheckpointCount: counts[ledger.KindCheckpoint],
 			SignedVersion: signedVersion, UnsignedRecordCount: uint64(l.getLastVersion() - signedVersion),
-			IncompleteTails: []Location{}, HasOpenChunk: true,
+			IncompleteTails: []Location{}, HasOpenChunk: true, UnsignedTransactionCount: countTransactions(l.records[signedVersion:]),
 			Membership: l.genesis.GetMembership(), Checkpoint: l.signVersion(signedVersion, 1, 3), StateDigest: l.digest,
 		}, result)
 		require.Equal(t, [2]int{len(chunks), len(chunks)}, progress)
@@ -219,4 +219,13 @@ func FuzzVerify(f *testing.F) {
 			require.GreaterOrEqual(t, result.LastVersion, chunk.name.FirstVersion-1)
 		}
 	})
+}
+
+func countTransactions(records []ledger.Record) (count uint64) {
+	for index := range records {
+		if records[index].Kind == ledger.KindTransaction {
+			count++
+		}
+	}
+	return count
 }

@@ -25,6 +25,7 @@ type verdict struct {
 	LastVersion      ledger.Version `json:"last_version"`
 	SignedVersion    ledger.Version `json:"signed_version"`
 	TransactionCount int            `json:"transaction_count"`
+	UnsignedCount    int            `json:"unsigned_transaction_count"`
 	Error            audit.Location `json:"error"`
 }
 
@@ -156,6 +157,40 @@ func TestPythonVerifierAgreesWithAuditVerify(t *testing.T) {
 	pair.checkProofs(proof, oldReceipt, oldKept, receipt, kept)
 	pair.checkDamagedFiles(directory)
 	pair.checkRewrittenRecords(directory, kept)
+}
+
+func TestPythonVerifierFollowsARestore(t *testing.T) {
+	t.Parallel()
+	interpreter, ctx, location := findPython(t), newContext(t), t.TempDir()
+	parent := startCluster(ctx, t, fault.Options{NodeCount: 1, SnapshotInterval: 10})
+	writer := newClient(t, parent.GetEndpoints()...)
+	var id ledger.TransactionID
+	for index := range 40 {
+		result, err := writer.Put(ctx, fmt.Sprint("container/", index%25), []byte{byte(index)})
+		require.NoError(t, err)
+		id = result.TransactionID
+	}
+	runCommand(ctx, t, "receipt", "get", id.String(), "--endpoints", parent.Nodes[0].Endpoint)
+	runCommand(ctx, t, listBackupArguments(parent, location)...)
+	child, _ := startChildCluster(ctx, t, parent, 1, "restore", location)
+	_, err := newClient(t, child.GetEndpoints()...).Put(ctx, "container/1", nil)
+	require.NoError(t, err)
+	stopAndAudit(ctx, t, parent)
+	stopAndAudit(ctx, t, child)
+
+	pair, directory := verifierPair{t, interpreter, child.TrustPath}, child.Nodes[0].GetLedgerDirectory()
+	require.Equal(t, 26, pair.verifyLedger("restored", directory).TransactionCount)
+	records := readAllRecords(t, directory)[:5]
+	genesis, err := ledger.ParseGenesis(records[0].Payload)
+	require.NoError(t, err)
+	require.False(t, pair.runPython("ledger", writeLedger(t, genesis, records)).OK, "restored records are missing")
+	records[2].Principal = []byte("clerk")
+	require.False(t, pair.verifyLedger("principal of a restored record", writeLedger(t, genesis, records)).OK)
+
+	pair.trustPath, directory = parent.TrustPath, parent.Nodes[0].GetLedgerDirectory()
+	require.True(t, pair.verifyLedger("link", directory, "--child", child.TrustPath).OK)
+	genesis.Parent.StateDigest = genesis.Parent.TreeRoot
+	require.False(t, pair.verifyLedger("wrong link", directory, "--child", pair.writeFile(genesis.GetRecord().Payload)).OK)
 }
 
 func (p verifierPair) checkProofs(proof ledger.ConsistencyProof, oldReceipt, oldKept, receipt, kept string) {

@@ -13,7 +13,7 @@ from chunks import DirectoryVerifier, Position
 from codec import CheckError, JSONObject, require_that
 from genesis import parse_genesis
 from proofs import verify_consistency, verify_receipt
-from records import Record, Transaction
+from records import Kind, Record, Transaction
 from replay import Replay
 from trust import check_signers, verify_kept_checkpoint
 
@@ -22,7 +22,7 @@ MAXIMUM_INPUT_SIZE = 16 << 20
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="python3 verifier", description=__doc__)
-    parser.set_defaults(restored_trust=None)
+    parser.set_defaults(child=None)
     commands = parser.add_subparsers(dest="command", required=True)
     ledger = commands.add_parser("ledger", help="verify a ledger directory")
     receipt = commands.add_parser("receipt", help="verify a receipt")
@@ -34,7 +34,7 @@ def parse_arguments() -> argparse.Namespace:
             "--checkpoint", type=Path, metavar="FILE", required=command is consistency, help="a kept checkpoint"
         )
     ledger.add_argument(
-        "--restored-trust", type=Path, metavar="FILE", help="the trust.json of a ledger that was restored from this one"
+        "--child", type=Path, metavar="FILE", help="the trust.json of a ledger that was restored from this one"
     )
     return parser.parse_args()
 
@@ -65,8 +65,8 @@ def run_command(arguments: argparse.Namespace, position: Position) -> JSONObject
     kept = link = None
     if arguments.checkpoint:
         kept = verify_kept_checkpoint(genesis, read_input(arguments.checkpoint, position))
-    if arguments.restored_trust:
-        link = parse_genesis(read_input(arguments.restored_trust, position)).parent
+    if arguments.child:
+        link = parse_genesis(read_input(arguments.child, position)).parent
         require_that(link is not None, "the file has no field parent")
 
     if arguments.command == "receipt":
@@ -79,10 +79,13 @@ def run_command(arguments: argparse.Namespace, position: Position) -> JSONObject
     position.file = str(arguments.path)
     replay = Replay(genesis, kept, link)
     DirectoryVerifier(replay, position).verify_directory(arguments.path)
+    signed_version = max(replay.signed_tree.size, kept.tree_size if kept else 0)
+    unsigned_kinds = [kind for _, kind in replay.unsigned_leaves][signed_version - replay.signed_tree.size :]
     return {
         "last_version": replay.tree.size,
-        "signed_version": replay.signed_tree.size,
-        "unsigned_record_count": replay.tree.size - replay.signed_tree.size,
+        "signed_version": signed_version,
+        "unsigned_record_count": len(unsigned_kinds),
+        "unsigned_transaction_count": unsigned_kinds.count(Kind.TRANSACTION),
         "transaction_count": replay.transaction_count,
         "tree_root": replay.tree.compute_root().hex(),
     }

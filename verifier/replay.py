@@ -72,7 +72,7 @@ class Replay:
         self._link = link
         self._state_digest = 0
         self._trust_chain = TrustChain(genesis)
-        self._unsigned_leaf_hashes: deque[bytes] = deque()
+        self.unsigned_leaves: deque[tuple[bytes, Kind]] = deque()
         self._membership_versions: set[int] = set()
         self._restored_records = RestoredRecords(genesis.parent) if genesis.parent else None
 
@@ -96,7 +96,7 @@ class Replay:
 
         self.term, self.time = record.term, record.time
         self.tree.append_leaf(leaf_hash)
-        self._unsigned_leaf_hashes.append(leaf_hash)
+        self.unsigned_leaves.append((leaf_hash, record.kind))
         if self.block_tree.size == BLOCK_SIZE:
             self.block_tree = CompactRange()
         self.block_tree.append_leaf(leaf_hash)
@@ -130,7 +130,7 @@ class Replay:
         is_handover = checkpoint.membership_hash is not None
         require_equal("the presence of the membership line", is_handover, tree_size in self._membership_versions)
         while self.signed_tree.size < tree_size:
-            self.signed_tree.append_leaf(self._unsigned_leaf_hashes.popleft())
+            self.signed_tree.append_leaf(self.unsigned_leaves.popleft()[0])
         require_equal("the checkpoint's root", checkpoint.root, self.signed_tree.compute_root())
 
     def _check_external_roots(self) -> None:

@@ -27,6 +27,9 @@ const (
 
 // AuditSource gives an auditor the archived chunks as they are. It implements audit.Archive.
 type AuditSource struct {
+	// RejectsForeignFiles makes an object among the chunks that is no chunk a failed check. A restore ignores it.
+	RejectsForeignFiles bool
+
 	ctx      context.Context
 	archive  *Archive
 	location string
@@ -55,6 +58,7 @@ func (s *AuditSource) ListChunks(from ledger.Version) (names []ledger.ChunkName,
 	}); err != nil {
 		return nil, err
 	}
+	var foreignName string
 	err = retryRequest(s.ctx, func() error {
 		for object, err := range objectstore.IterateObjects(s.ctx, s.archive.bucket, s.archive.getName(chunkDirectory), startAfter) {
 			if err != nil {
@@ -63,10 +67,19 @@ func (s *AuditSource) ListChunks(from ledger.Version) (names []ledger.ChunkName,
 			startAfter = object.Name
 			if name, _ := ledger.ParseChunkName(path.Base(object.Name)); name.IsSealed() && object.Name == s.archive.getChunkObjectName(name) {
 				names = append(names, name)
+			} else if s.RejectsForeignFiles {
+				foreignName = object.Name
+				break
 			}
 		}
 		return nil
 	})
+	if foreignName != "" {
+		return nil, &audit.CheckError{
+			Location: audit.Location{File: s.location + "/" + foreignName},
+			Err:      errors.New("foreign file: the ledger directory of an archive holds only <first>-<last>.chunk files"),
+		}
+	}
 	if len(tails) > 0 {
 		if newest := tails[len(tails)-1]; len(names) == 0 || newest.name.FirstVersion > names[len(names)-1].LastVersion {
 			s.tailNames.Store(newest.name, newest.objectName)
@@ -138,7 +151,9 @@ func (s *AuditSource) CompareAttestations(genesis *ledger.Genesis, from ledger.V
 	}
 	// Listed last, this holds every chunk that was compared, also while nodes add more.
 	names, err := s.ListChunks(from)
-	if err != nil {
+	if failure, isCheckError := errors.AsType[*audit.CheckError](err); isCheckError {
+		return nil, failure
+	} else if err != nil {
 		return nil, fmt.Errorf("%w: %w", audit.ErrArchiveUnreadable, err)
 	}
 	names = slices.DeleteFunc(names, func(name ledger.ChunkName) bool { return !name.IsSealed() || name.LastVersion < from })

@@ -83,7 +83,9 @@ func (f *archiveFlags) openArchive(ctx context.Context, directory string, genesi
 	} else if err != nil {
 		return nil, fmt.Errorf("%w: %w", audit.ErrArchiveUnreadable, err)
 	}
-	return selected.NewAuditSource(ctx, location.String()), nil
+	source := selected.NewAuditSource(ctx, location.String())
+	source.RejectsForeignFiles = true
+	return source, nil
 }
 
 // readLedgerID returns the ID in the first readable chunk header of directory, or "".

@@ -205,6 +205,9 @@ func printVerifyResult(stdout io.Writer, result *audit.VerifyResult) {
 	if result.UnsignedRecordCount > 0 {
 		fmt.Fprintf(stdout, "unsigned tail: versions %d to %d are consistent but not authenticated\n", result.SignedVersion+1, result.LastVersion)
 	}
+	if result.UnsignedTransactionCount > 0 {
+		fmt.Fprintf(stdout, "no signature covers the last %d of the %d transactions: anyone could have written them\n", result.UnsignedTransactionCount, result.TransactionCount)
+	}
 	for _, location := range result.IncompleteTails {
 		fmt.Fprintf(stdout, "incomplete write at the end of an open chunk: %s\n", location)
 	}
