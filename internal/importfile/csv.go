@@ -64,8 +64,8 @@ func readCSVRows(text io.Reader, sample []byte, options Options, handleRow func(
 		var row Row
 		switch {
 		case !hasContent(cells):
-		case slices.ContainsFunc(cells, func(cell string) bool { return !utf8.ValidString(cell) }):
-			err = errors.New("the text is not UTF-8; name its encoding, for example with --encoding windows-1252")
+		case slices.ContainsFunc(cells, func(cell string) bool { return strings.ContainsRune(cell, utf8.RuneError) }):
+			err = errInvalidText
 		case table == nil:
 			table, err = newCSVTable(cells, options)
 		default:

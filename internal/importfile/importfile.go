@@ -24,7 +24,11 @@ const (
 	sampleBytes = 256 << 10
 )
 
-var errRowTooLarge = fmt.Errorf("the row exceeds %d bytes", maxRowBytes)
+var (
+	errRowTooLarge = fmt.Errorf("the row exceeds %d bytes", maxRowBytes)
+	// A decoder replaces what it cannot read with U+FFFD, and reports nothing.
+	errInvalidText = errors.New("the text is not valid in its encoding, or holds U+FFFD; name the encoding, for example with --encoding windows-1252")
+)
 
 // Format is the syntax of a file.
 type Format string

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"unicode/utf8"
 
 	"github.com/go-json-experiment/json/jsontext"
 )
@@ -76,6 +77,9 @@ type objectConverter struct {
 func (c *objectConverter) convertObject(object jsontext.Value) (row Row, err error) {
 	if object.Kind() != '{' {
 		return row, fmt.Errorf("the row is %.40q, expected a JSON object", object)
+	}
+	if c.options.Encoding != nil && bytes.ContainsRune(object, utf8.RuneError) {
+		return row, errInvalidText
 	}
 	if err := c.splitObject(object); err != nil {
 		return row, err
