@@ -45,7 +45,7 @@ watch until its next progress event.
 
 | Finding | Why |
 |---|---|
-| Proofs hold unsalted leaf hashes of other records. A principal with any right can confirm a guess of a whole record, including its time in microseconds and its client ID | It needs a salt in each record: a format change, and bytes on the commit path. Stated in security.md |
+| Proofs hold unsalted leaf hashes of other records. A principal with any right can confirm a guess of a whole record, including its time in microseconds and its client ID | It needs a salt in each record: a format change, and bytes on the commit path. Fixed afterwards, while the format was unreleased: 8 random bytes per transaction, 2% of a handoff record |
 | Any principal sees the number of keys, so on an idle cluster a writer can tell whether a key existed | Monitoring needs the metric. Stated in security.md |
 | A prefix admin who has someone's certificate can pin it, which takes precedence over its common name, and so locks out and renames that client | The reverse order has the same weakness. Stated in security.md |
 | A prefix admin can tell from 403 and 409 that a name exists, and cannot use `--drop-grants` | Names are in every history item. It can revoke |
@@ -54,6 +54,6 @@ watch until its next progress event.
 | One principal can take all 10,000 watches or the body budget; small writes still succeed | No quotas, as documented |
 | Waiting handshakes are served in order of arrival, so a flood of complete ClientHellos delays new connections | Not measured. Open connections are unaffected |
 | After a day of idleness, an import's rerun cannot report the refusals of the interrupted batch | The request table keeps one outcome |
-| Invalid UTF-16 or Shift-JIS in an import becomes U+FFFD, and CRLF inside a quoted cell becomes LF | The decoders report no error |
+| Invalid UTF-16 or Shift-JIS in an import becomes U+FFFD, and CRLF inside a quoted cell becomes LF | The decoders report no error. Afterwards U+FFFD became an error in CSV, and in JSON with `--encoding` |
 | `member add` does not copy the other nodes' `--tls-host` names | It takes the flag |
 | The import and the fleet inventory each have a CSV header search | Their rules differ: the inventory has synonyms and repeated columns |

@@ -66,7 +66,7 @@ func reencodeChunk(genesis *ledger.Genesis, first ledger.Version, source io.Read
 
 func TestChunkBytesAreStable(t *testing.T) {
 	_, encoded := encodeChunk(t)
-	require.Equal(t, "07eb18b55b43548b56aea50046467dbcdf031dac7c2f959427be320de3db34bd", ledger.Hash(sha256.Sum256(encoded)).String(),
+	require.Equal(t, "c4b1985f6dd97237b0f389e11d005ab44eeaf1997786aa945bc22df27634bac6", ledger.Hash(sha256.Sum256(encoded)).String(),
 		"a change to the chunk bytes requires a new format version")
 }
 

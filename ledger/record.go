@@ -61,6 +61,9 @@ type Record struct {
 	ClientID      []byte
 	RequestNumber uint64
 	Writes        []Write
+	// Salt is random, so that the leaf hash, which the proofs of other records
+	// disclose, cannot confirm a guess of this record.
+	Salt uint64
 
 	// Set for every other kind.
 	Payload []byte
@@ -105,7 +108,7 @@ func (r *Record) appendBody(buffer []byte) []byte {
 	if r.Kind != KindTransaction {
 		return append(buffer, r.Payload...)
 	}
-	buffer = codec.AppendBytes(buffer, r.Principal)
+	buffer = codec.AppendBytes(binary.LittleEndian.AppendUint64(buffer, r.Salt), r.Principal)
 	buffer = codec.AppendBytes(buffer, r.ClientID)
 	buffer = codec.AppendUvarint(buffer, r.RequestNumber)
 	buffer = codec.AppendUvarint(buffer, len(r.Writes))
@@ -175,6 +178,7 @@ func (r *Record) DecodeBody(body []byte) error {
 	r.Kind, r.ID, r.Time = readRecordPrefix(&decoder)
 	switch r.Kind {
 	case KindTransaction:
+		r.Salt = decoder.ReadUint64()
 		r.Principal = decoder.ReadBytes()
 		r.ClientID = decoder.ReadBytes()
 		r.RequestNumber = decoder.ReadUvarint()

@@ -43,11 +43,12 @@ func TestParseTransactionID(t *testing.T) {
 
 func TestRecordLayout(t *testing.T) {
 	expected := newTransactionRecord()
+	expected.Salt = 0x0807060504030201
 	frame, remainder, err := ledger.CutFrame(append(expected.AppendFrame(nil), "next"...))
 	require.NoError(t, err)
 	require.Equal(t, "next", string(remainder))
 	body := frame[ledger.FrameHeaderBytes:]
-	require.Equal(t, "\x02\x03\x9c\x08\x05\x01p\x01c\x2a\x02"+"\x00\x01a\x01x\x00"+"\x03\x01b\x07\x01"+string(make([]byte, 31)), string(body))
+	require.Equal(t, "\x02\x03\x9c\x08\x05"+"\x01\x02\x03\x04\x05\x06\x07\x08"+"\x01p\x01c\x2a\x02"+"\x00\x01a\x01x\x00"+"\x03\x01b\x07\x01"+string(make([]byte, 31)), string(body))
 
 	var actual ledger.Record
 	require.NoError(t, actual.DecodeBody(body))
@@ -81,9 +82,9 @@ func TestDecodeBodyRejectsInvalidRecords(t *testing.T) {
 	for body, expected := range map[string]string{
 		"\x09\x01\x01\x00": "unknown record kind 9",
 		"\x03\x01\x01\x80\x80\x80\x80\x80\x80\x80\x80\x80\x01": "out of range",
-		"\x02\x01\x01\x00\x00\x00\x00\x01\x04\x00\x00":         "unknown write flags",
-		"\x02\x01\x01\x00\x00\x00\x00\x7f":                     "length 127 exceeds",
-		"\x02\x01\x01\x00\x00\x00\x00\x00\x00":                 "trailing bytes",
+		"\x02\x01\x01\x00saltsalt\x00\x00\x00\x01\x04\x00\x00": "unknown write flags",
+		"\x02\x01\x01\x00saltsalt\x00\x00\x00\x7f":             "length 127 exceeds",
+		"\x02\x01\x01\x00saltsalt\x00\x00\x00\x00\x00":         "trailing bytes",
 	} {
 		err := new(ledger.Record).DecodeBody([]byte(body))
 		require.ErrorIs(t, err, ledger.ErrCorrupt)

@@ -93,6 +93,7 @@ def _read_write(reader: BodyReader, version: int) -> Write:
 
 
 def _read_transaction(reader: BodyReader, version: int) -> Transaction:
+    reader.read_fixed(8)  # The salt.
     principal, client_id, request_number = reader.read_bytes(), reader.read_bytes(), reader.read_varint()
     writes = [_read_write(reader, version) for _ in range(reader.read_varint())]
     require_equal("the number of distinct keys", len({write.key for write in writes}), len(writes))

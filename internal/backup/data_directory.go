@@ -2,8 +2,10 @@ package backup
 
 import (
 	"context"
+	cryptorand "crypto/rand"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -62,6 +64,9 @@ func writeRestoredRecords(ctx context.Context, child *stateWriter, genesis *ledg
 		frame = record.AppendFrame(frame[:0])
 		return child.addFrame(frame)
 	}
+	var saltSeed [32]byte
+	_, _ = cryptorand.Read(saltSeed[:]) // It never returns an error.
+	salts := rand.NewChaCha8(saltSeed)
 	var record ledger.Record
 	var digest, parentDigest ledger.StateDigest
 	addSnapshotIfDue := func() error {
@@ -76,6 +81,7 @@ func writeRestoredRecords(ctx context.Context, child *stateWriter, genesis *ledg
 			return err
 		}
 		record.SetRestoredKey(item.Key, item.Value, item.ID)
+		record.Salt = salts.Uint64()
 		parentHash, err := genesis.Parent.HashRestoredKey(&record)
 		if err == nil {
 			err = addRecord(&record)

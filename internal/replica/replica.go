@@ -50,7 +50,7 @@ type Options struct {
 
 	Network   consensus.Network
 	Scheduler stage.Scheduler
-	// Random must be seeded differently at each start.
+	// Random must be unpredictable, and seeded differently at each start.
 	Random *rand.Rand
 	Logger *slog.Logger
 }
@@ -150,7 +150,12 @@ func Open(options Options, now time.Time) (_ *Replica, err error) {
 	if err != nil {
 		return nil, err
 	}
+	var saltSeed [32]byte
+	for index := range saltSeed {
+		saltSeed[index] = byte(options.Random.Uint32())
+	}
 	r.sequencer = sequencer.New(sequencer.Options{
+		SaltSeed:        saltSeed,
 		Genesis:         r.genesis,
 		Committed:       r.store,
 		Scheduler:       options.Scheduler,

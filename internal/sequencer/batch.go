@@ -73,6 +73,7 @@ func (b *batchBuilder) decideRequest(request *preparedRequest) speculativeDecisi
 			ClientID:      request.ClientID,
 			RequestNumber: request.Number,
 			Writes:        request.recordWrites,
+			Salt:          b.state.salts.Uint64(),
 		})
 	}
 	b.batch.Decisions = append(b.batch.Decisions, transaction.Decision{Client: request.clientKey, Number: request.key.number, Outcome: outcome})

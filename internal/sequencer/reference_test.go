@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/cespare/xxhash/v2"
@@ -14,6 +15,7 @@ import (
 // referenceStore executes requests one at a time, without speculation. It is
 // both the committed store and the check of every batch that reaches it.
 type referenceStore struct {
+	salts    []uint64
 	genesis  *ledger.Genesis
 	base     Base
 	entries  map[string]transaction.Entry
@@ -62,6 +64,14 @@ func (r *referenceStore) applyBatch(t *testing.T, batch *transaction.Batch) {
 	appendRecord := func(record ledger.Record) {
 		r.base.LastVersion++
 		record.ID, record.Time = ledger.TransactionID{Term: batch.Term, Version: r.base.LastVersion}, batch.Time
+		if record.Kind == ledger.KindTransaction {
+			frame, _, err := ledger.CutFrame(batch.Frames[len(frames):])
+			require.NoError(t, err)
+			var actual ledger.Record
+			require.NoError(t, actual.DecodeBody(frame[ledger.FrameHeaderBytes:]))
+			require.False(t, slices.Contains(r.salts, actual.Salt), "a salt is used twice")
+			record.Salt, r.salts = actual.Salt, append(r.salts, actual.Salt)
+		}
 		frames = record.AppendFrame(frames)
 	}
 	for index, decision := range batch.Decisions {

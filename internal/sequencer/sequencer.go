@@ -19,6 +19,7 @@ package sequencer
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"hubbard.example/ledgerkv/internal/cluster"
@@ -68,6 +69,8 @@ type Options struct {
 	Genesis   *ledger.Genesis
 	Committed CommittedState
 	Scheduler stage.Scheduler
+	// SaltSeed must be secret, and differ at each start.
+	SaltSeed [32]byte
 	// Propose appends payload to the log if this node leads in term.
 	Propose func(term ledger.Term, payload []byte) (cluster.LogIndex, error)
 	// ProposeHandover is Propose for the batch that holds a handover.
@@ -88,6 +91,7 @@ type Base struct {
 type Sequencer struct {
 	options Options
 	fence   Fence
+	salts   *rand.ChaCha8
 	// speculation is nil from RollBack until Activate.
 	speculation *speculation
 	// waiting holds the jobs whose prefetch has not started.
@@ -99,7 +103,7 @@ type Sequencer struct {
 
 // New returns an inactive Sequencer.
 func New(options Options) *Sequencer {
-	return &Sequencer{options: options}
+	return &Sequencer{options: options, salts: rand.NewChaCha8(options.SaltSeed)}
 }
 
 // GetFence returns the current fence.
@@ -125,6 +129,7 @@ func (s *Sequencer) RollBack(term ledger.Term) {
 // applied its whole log, which ends at base.Index.
 func (s *Sequencer) Activate(base Base) {
 	s.speculation = newSpeculation(base)
+	s.speculation.salts = s.salts
 }
 
 // Enqueue accepts the requests of one message, to be executed in order.

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"math/rand/v2"
 	"time"
 
 	"hubbard.example/ledgerkv/internal/cluster"
@@ -18,6 +19,9 @@ const maxRetainedBytes = 32 << 20
 // evictedIndex. A value that was read from the store at evictedIndex or later
 // is therefore current unless the layer has its key.
 type speculation struct {
+	// salts outlives a rollback, so that no salt is used twice.
+	salts *rand.ChaCha8
+
 	writes    map[string]speculativeWrite
 	decisions map[requestKey]speculativeDecision
 
