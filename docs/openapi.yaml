@@ -1,0 +1,1111 @@
+openapi: 3.1.0
+info:
+  title: ledgerkv
+  version: 0.1.0
+  description: |
+    A replicated key-value store with an append-only, auditable ledger. Every node accepts every request over HTTP/1.1.
+
+    After 408, 429, 503, 504 or a broken connection, send the same request again to any node. A write with a request ID
+    (`client_id` and `request_number`) then gets its first outcome and is never executed twice.
+
+    Unknown or duplicate query parameters and request fields are errors, and so is `null`. Ignore unknown response fields.
+    A path that does not exist gives 404 `not_found`, and a method that does not 405 `method_not_allowed`.
+externalDocs: {url: api.md, description: Guarantees and limits}
+servers:
+  - {url: "http://127.0.0.1:7401", description: "Node 1 of `ledgerkv dev`, which needs no credential"}
+  - url: "https://{host}:{port}"
+    description: Any node of a cluster from `ledgerkv init`
+    variables: {host: {default: localhost}, port: {default: "7401"}}
+security:
+  - bearerToken: []
+  - clientCertificate: []
+tags:
+  - {name: writes, description: Transactions and their status}
+  - {name: reads, description: "Committed state, linearizable by default"}
+  - {name: ledger, description: "History, watches and proofs"}
+  - {name: principals, description: Issuing and revoking access}
+  - {name: members, description: Listing and changing the nodes}
+  - {name: node, description: Answered by one node alone}
+
+paths:
+  /v1/transactions:
+    post:
+      operationId: commitTransaction
+      tags: [writes]
+      summary: Write several keys under conditions
+      description: All conditions hold and all writes apply, or nothing does. Needs `write` on each written key and `read` on each condition's key.
+      parameters:
+        - $ref: "#/components/parameters/Timeout"
+        - $ref: "#/components/parameters/Wait"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Transaction"}
+      responses:
+        "200": {$ref: "#/components/responses/Committed"}
+        "202": {$ref: "#/components/responses/Accepted"}
+        "400": {$ref: "#/components/responses/InvalidRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/PermissionDenied"}
+        "409": {$ref: "#/components/responses/ConditionFailed"}
+        "410": {$ref: "#/components/responses/RequestExpired"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "422": {$ref: "#/components/responses/RequestConflict"}
+        default: {$ref: "#/components/responses/Retryable"}
+
+  /v1/transactions/stream:
+    post:
+      operationId: streamTransactions
+      tags: [writes]
+      summary: Execute pipelined transactions in order
+      description: |
+        The body is JSON Lines of any total size. Lines execute in order, across elections too, and `timeout` applies to each
+        group of lines. The stream continues after a `refused` line, `request_conflict` and `request_expired`. After any other
+        error no further line is submitted: open a new stream from that line, with the same request IDs.
+      parameters:
+        - $ref: "#/components/parameters/Timeout"
+      requestBody:
+        required: true
+        content:
+          application/x-ndjson:
+            schema:
+              type: array
+              description: One element per line.
+              items: {$ref: "#/components/schemas/Transaction"}
+      responses:
+        "200":
+          description: One result per transaction, in order.
+          content:
+            application/x-ndjson:
+              schema:
+                type: array
+                description: One element per line.
+                items:
+                  oneOf:
+                    - $ref: "#/components/schemas/TransactionStatus"
+                    - $ref: "#/components/schemas/Error"
+        "400": {$ref: "#/components/responses/InvalidRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/PermissionDenied"}
+        default: {$ref: "#/components/responses/Retryable"}
+
+  /v1/transactions/{id}:
+    get:
+      operationId: getTransactionStatus
+      tags: [writes]
+      summary: Get the status of a transaction ID
+      description: Needs any right.
+      parameters:
+        - $ref: "#/components/parameters/TransactionID"
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200":
+          description: The status on this node.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/TransactionStatus"}
+        "400": {$ref: "#/components/responses/InvalidRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/PermissionDenied"}
+        default: {$ref: "#/components/responses/Retryable"}
+
+  /v1/kv/{key}:
+    parameters:
+      - $ref: "#/components/parameters/Key"
+      - $ref: "#/components/parameters/Timeout"
+    get:
+      operationId: getKey
+      tags: [reads]
+      summary: Read one key
+      description: Needs `read` on the key.
+      parameters:
+        - $ref: "#/components/parameters/Consistency"
+        - $ref: "#/components/parameters/MinTransactionID"
+        - name: as_of
+          in: query
+          description: Read the value that the key had after this committed transaction.
+          schema: {$ref: "#/components/schemas/TransactionID"}
+      responses:
+        "200":
+          description: The key exists.
+          headers:
+            ETag:
+              description: The quoted `transaction_id`.
+              required: true
+              schema: {type: string, pattern: '^"[0-9]+\.[0-9]+"$'}
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/KeyValue"}
+        "400": {$ref: "#/components/responses/InvalidRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/PermissionDenied"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/TransactionInvalid"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        default: {$ref: "#/components/responses/Retryable"}
+    put:
+      operationId: putKey
+      tags: [writes]
+      summary: Write one key
+      description: Needs `write` on the key, and `read` for a condition.
+      parameters:
+        - $ref: "#/components/parameters/Wait"
+        - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/IfNoneMatch"
+        - $ref: "#/components/parameters/ClientID"
+        - $ref: "#/components/parameters/RequestNumber"
+      requestBody:
+        description: The raw value, of at most 1 MiB. Content-Type is ignored.
+        content:
+          application/octet-stream:
+            schema: {type: string, format: binary}
+            example: held by A
+      responses:
+        "200": {$ref: "#/components/responses/Committed"}
+        "202": {$ref: "#/components/responses/Accepted"}
+        "400": {$ref: "#/components/responses/InvalidRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/PermissionDenied"}
+        "409": {$ref: "#/components/responses/ConditionFailed"}
+        "410": {$ref: "#/components/responses/RequestExpired"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "422": {$ref: "#/components/responses/RequestConflict"}
+        default: {$ref: "#/components/responses/Retryable"}
+    delete:
+      operationId: deleteKey
+      tags: [writes]
+      summary: Delete one key
+      description: Also commits if the key does not exist. Needs `write` on the key, and `read` for a condition.
+      parameters:
+        - $ref: "#/components/parameters/Wait"
+        - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/IfNoneMatch"
+        - $ref: "#/components/parameters/ClientID"
+        - $ref: "#/components/parameters/RequestNumber"
+      responses:
+        "200": {$ref: "#/components/responses/Committed"}
+        "202": {$ref: "#/components/responses/Accepted"}
+        "400": {$ref: "#/components/responses/InvalidRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/PermissionDenied"}
+        "409": {$ref: "#/components/responses/ConditionFailed"}
+        "410": {$ref: "#/components/responses/RequestExpired"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "422": {$ref: "#/components/responses/RequestConflict"}
+        default: {$ref: "#/components/responses/Retryable"}
+
+  /v1/kv:
+    get:
+      operationId: scanKeys
+      tags: [reads]
+      summary: Read one page of keys, in key order
+      description: Needs one grant of `read` that covers the whole prefix.
+      parameters:
+        - $ref: "#/components/parameters/Prefix"
+        - $ref: "#/components/parameters/StartAfter"
+        - $ref: "#/components/parameters/Limit"
+        - $ref: "#/components/parameters/Consistency"
+        - $ref: "#/components/parameters/MinTransactionID"
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200":
+          description: One page, at one version.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/ScanPage"}
+        "400": {$ref: "#/components/responses/InvalidRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/PermissionDenied"}
+        "409": {$ref: "#/components/responses/TransactionInvalid"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        default: {$ref: "#/components/responses/Retryable"}
+
+  /v1/reads:
+    post:
+      operationId: getKeys
+      tags: [reads]
+      summary: Read several keys at one version
+      description: Needs `read` on each key.
+      parameters:
+        - $ref: "#/components/parameters/Consistency"
+        - $ref: "#/components/parameters/MinTransactionID"
+        - $ref: "#/components/parameters/Timeout"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [keys]
+              properties:
+                keys: {type: array, maxItems: 10000, items: {$ref: "#/components/schemas/Key"}}
+            example: {keys: [container/MSCU1234566, hold/MSCU1234566]}
+      responses:
+        "200":
+          description: The keys that exist. More than 16 MiB of them gives 413.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [items, read_at]
+                properties:
+                  items: {type: array, items: {$ref: "#/components/schemas/Item"}}
+                  read_at: {$ref: "#/components/schemas/TransactionID"}
+        "400": {$ref: "#/components/responses/InvalidRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/PermissionDenied"}
+        "409": {$ref: "#/components/responses/TransactionInvalid"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        default: {$ref: "#/components/responses/Retryable"}
+
+  /v1/history/{key}:
+    get:
+      operationId: getHistory
+      tags: [ledger]
+      summary: Read a key's committed writes, newest first
+      description: Needs `read` or `audit` on the key.
+      parameters:
+        - $ref: "#/components/parameters/Key"
+        - name: before
+          in: query
+          description: Only writes before this committed ID. While `has_more` is true, pass the last item's ID.
+          schema: {$ref: "#/components/schemas/TransactionID"}
+        - $ref: "#/components/parameters/Limit"
+        - $ref: "#/components/parameters/Consistency"
+        - $ref: "#/components/parameters/MinTransactionID"
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200":
+          description: One page. A key that was never written has no items.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/HistoryPage"}
+        "400": {$ref: "#/components/responses/InvalidRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/PermissionDenied"}
+        "409": {$ref: "#/components/responses/TransactionInvalid"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        default: {$ref: "#/components/responses/Retryable"}
+
+  /v1/watch:
+    get:
+      operationId: watchPrefix
+      tags: [ledger]
+      summary: Follow committed transactions, in ledger order
+      description: |
+        Reconnect to any node after an `error` event, a closed connection or 3 s of silence, and send the last event's `id`.
+        Needs one grant of `read` or `audit` that covers the whole prefix.
+      parameters:
+        - $ref: "#/components/parameters/Prefix"
+        - name: after
+          in: query
+          description: Start after this committed ID; `1.1` replays the whole ledger. The default is the next commit.
+          schema: {$ref: "#/components/schemas/TransactionID"}
+        - name: Last-Event-ID
+          in: header
+          description: Takes precedence over `after`.
+          schema: {$ref: "#/components/schemas/TransactionID"}
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200":
+          description: |
+            Server-sent events. One without a type is a transaction. `progress` says that every transaction through an ID has
+            been sent, and `error` why the stream ends.
+          content:
+            text/event-stream:
+              schema:
+                type: array
+                description: One element per event, which is its `data` field.
+                items:
+                  oneOf:
+                    - $ref: "#/components/schemas/TransactionEvent"
+                    - $ref: "#/components/schemas/ProgressEvent"
+                    - $ref: "#/components/schemas/Error"
+        "400": {$ref: "#/components/responses/InvalidRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/PermissionDenied"}
+        "409": {$ref: "#/components/responses/TransactionInvalid"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        default: {$ref: "#/components/responses/Retryable"}
+
+  /v1/transactions/{id}/receipt:
+    get:
+      operationId: getReceipt
+      tags: [ledger]
+      summary: Get the proof that a record is committed
+      description: Waits for the ID to commit and for a checkpoint that covers it. Needs `read` or `audit` on every key of the record.
+      parameters:
+        - $ref: "#/components/parameters/TransactionID"
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200":
+          description: The receipt, which `ledgerkv receipt verify` checks offline.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Receipt"}
+        "400": {$ref: "#/components/responses/InvalidRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/PermissionDenied"}
+        "409": {$ref: "#/components/responses/TransactionInvalid"}
+        default: {$ref: "#/components/responses/Retryable"}
+
+  /v1/checkpoint:
+    get:
+      operationId: getCheckpoint
+      tags: [ledger]
+      summary: Get this node's newest signed checkpoint
+      description: Needs any right. 404 before the first checkpoint.
+      responses:
+        "200":
+          description: The checkpoint.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Checkpoint"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/PermissionDenied"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        default: {$ref: "#/components/responses/Retryable"}
+
+  /v1/checkpoint/consistency:
+    get:
+      operationId: getConsistencyProof
+      tags: [ledger]
+      summary: Get the proof that the newest checkpoint extends an earlier one
+      description: Linearizable. Needs any right. 404 before the first checkpoint.
+      parameters:
+        - name: from
+          in: query
+          description: The tree size of the earlier checkpoint. Without it, the proof is empty.
+          schema: {$ref: "#/components/schemas/Version"}
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200":
+          description: The newest checkpoint and the proof.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/ConsistencyProof"}
+        "400": {$ref: "#/components/responses/InvalidRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/PermissionDenied"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        default: {$ref: "#/components/responses/Retryable"}
+
+  /v1/principals:
+    get:
+      operationId: listPrincipals
+      tags: [principals]
+      summary: List the principals that the caller manages, by name
+      description: Needs `admin`. A cluster without authentication answers 400.
+      parameters:
+        - $ref: "#/components/parameters/StartAfter"
+        - $ref: "#/components/parameters/Limit"
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200":
+          description: One page.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [items, has_more]
+                properties:
+                  items: {type: array, items: {$ref: "#/components/schemas/Principal"}}
+                  has_more: {type: boolean}
+        "400": {$ref: "#/components/responses/InvalidRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/PermissionDenied"}
+        default: {$ref: "#/components/responses/Retryable"}
+
+  /v1/principals/{name}:
+    parameters:
+      - name: name
+        in: path
+        required: true
+        schema: {type: string, pattern: "^[A-Za-z0-9._@-]{1,64}$"}
+        example: gate-17
+      - $ref: "#/components/parameters/Timeout"
+    get:
+      operationId: getPrincipal
+      tags: [principals]
+      summary: Read one principal
+      description: Needs `admin` on a prefix that covers its grants.
+      responses:
+        "200": {$ref: "#/components/responses/Principal"}
+        "400": {$ref: "#/components/responses/InvalidRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/PermissionDenied"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        default: {$ref: "#/components/responses/Retryable"}
+    put:
+      operationId: putPrincipal
+      tags: [principals]
+      summary: Create or replace a principal
+      description: May be repeated after any failure. Needs `admin` on a prefix that covers its grants.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/PrincipalChange"}
+      responses:
+        "200": {$ref: "#/components/responses/Committed"}
+        "400": {$ref: "#/components/responses/InvalidRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/PermissionDenied"}
+        "409": {$ref: "#/components/responses/PrincipalConflict"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        default: {$ref: "#/components/responses/Retryable"}
+    delete:
+      operationId: revokePrincipal
+      tags: [principals]
+      summary: Revoke a principal permanently
+      description: May be repeated after any failure. Needs `admin` on a prefix that covers its grants.
+      responses:
+        "200": {$ref: "#/components/responses/Committed"}
+        "400": {$ref: "#/components/responses/InvalidRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/PermissionDenied"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/PrincipalConflict"}
+        default: {$ref: "#/components/responses/Retryable"}
+
+  /v1/whoami:
+    get:
+      operationId: getOwnPrincipal
+      tags: [principals]
+      summary: Read the caller's principal
+      responses:
+        "200": {$ref: "#/components/responses/Principal"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        default: {$ref: "#/components/responses/Retryable"}
+
+  /v1/members:
+    get:
+      operationId: listMembers
+      tags: [members]
+      summary: List the members
+      description: Linearizable. Needs any right.
+      parameters:
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200": {$ref: "#/components/responses/MemberList"}
+        "400": {$ref: "#/components/responses/InvalidRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/PermissionDenied"}
+        default: {$ref: "#/components/responses/Retryable"}
+
+  /v1/members/{id}:
+    parameters:
+      - name: id
+        in: path
+        required: true
+        description: A node ID. IDs are never reused.
+        schema: {type: integer, format: int64, minimum: 1}
+      - $ref: "#/components/parameters/Timeout"
+    put:
+      operationId: addMember
+      tags: [members]
+      summary: Add a learner, which becomes a voter once it has caught up
+      description: "`ledgerkv member add` also writes the node's keys. May be repeated. Needs `admin` on the empty prefix."
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [public_key, peer_address, client_address]
+              properties:
+                public_key: {type: string, description: A signed-note verifier key.}
+                peer_address: {type: string, examples: ["db6:7501"]}
+                client_address: {type: string, examples: ["db6:7401"]}
+                replaces: {type: integer, format: int64, description: The node to remove once this one is a voter.}
+      responses:
+        "200": {$ref: "#/components/responses/MemberList"}
+        "400": {$ref: "#/components/responses/InvalidRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/PermissionDenied"}
+        "409": {$ref: "#/components/responses/ChangeRefused"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        default: {$ref: "#/components/responses/Retryable"}
+    delete:
+      operationId: removeMember
+      tags: [members]
+      summary: Remove a member
+      description: May be repeated. Needs `admin` on the empty prefix.
+      responses:
+        "200": {$ref: "#/components/responses/MemberList"}
+        "400": {$ref: "#/components/responses/InvalidRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/PermissionDenied"}
+        "409": {$ref: "#/components/responses/ChangeRefused"}
+        default: {$ref: "#/components/responses/Retryable"}
+
+  /v1/leader:
+    put:
+      operationId: transferLeadership
+      tags: [members]
+      summary: Make another voter the leader
+      description: Needs `admin` on the empty prefix.
+      parameters:
+        - $ref: "#/components/parameters/Timeout"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                id: {type: integer, format: int64, description: The default is any other voter.}
+            example: {id: 2}
+      responses:
+        "200": {$ref: "#/components/responses/MemberList"}
+        "400": {$ref: "#/components/responses/InvalidRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/PermissionDenied"}
+        "409": {$ref: "#/components/responses/ChangeRefused"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        default: {$ref: "#/components/responses/Retryable"}
+
+  /v1/status:
+    get:
+      operationId: getStatus
+      tags: [node]
+      summary: Get this node's role, position and view of the members
+      parameters:
+        - name: root_at
+          in: query
+          description: "`committed` or a version. Adds the Merkle root of this node's own ledger, if it has that version."
+          schema: {type: string, pattern: "^(committed|[1-9][0-9]*)$"}
+      responses:
+        "200":
+          description: The status.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/NodeStatus"}
+        "400": {$ref: "#/components/responses/InvalidRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        default: {$ref: "#/components/responses/Retryable"}
+
+  /healthz:
+    get:
+      operationId: checkHealth
+      tags: [node]
+      summary: Check that the process is up
+      security: []
+      responses:
+        "200": {$ref: "#/components/responses/Probe"}
+        default: {$ref: "#/components/responses/Retryable"}
+
+  /readyz:
+    get:
+      operationId: checkReadiness
+      tags: [node]
+      summary: Check that the node can serve reads and writes
+      description: Otherwise 503, with the reason in the message.
+      security: []
+      responses:
+        "200": {$ref: "#/components/responses/Probe"}
+        default: {$ref: "#/components/responses/Retryable"}
+
+  /metrics:
+    get:
+      operationId: getMetrics
+      tags: [node]
+      summary: Get this node's metrics
+      responses:
+        "200":
+          description: The Prometheus text format.
+          content:
+            text/plain:
+              schema: {type: string}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        default: {$ref: "#/components/responses/Retryable"}
+
+components:
+  securitySchemes:
+    bearerToken:
+      type: http
+      scheme: bearer
+      description: From `ledgerkv principal add`. It takes precedence over a certificate.
+    clientCertificate:
+      type: mutualTLS
+      description: A certificate that a principal names by its SHA-256 or its common name.
+
+  parameters:
+    Key:
+      name: key
+      in: path
+      required: true
+      description: Percent-encoded; `/` may stay literal. Paths are not normalized.
+      schema: {$ref: "#/components/schemas/Key"}
+    TransactionID:
+      name: id
+      in: path
+      required: true
+      schema: {$ref: "#/components/schemas/TransactionID"}
+    Timeout:
+      name: timeout
+      in: query
+      description: Bounds the wait, as in `2s` or `300ms`. More than 60s counts as 60s.
+      schema: {type: string, default: 10s}
+    Wait:
+      name: wait
+      in: query
+      description: "`accepted` needs a request ID, and returns 202 once the transaction is in the leader's log."
+      schema: {type: string, enum: [committed, accepted], default: committed}
+    Consistency:
+      name: consistency
+      in: query
+      description: With `session`, the node answers alone once it has committed through `min_transaction_id`.
+      schema: {type: string, enum: [linearizable, session], default: linearizable}
+    MinTransactionID:
+      name: min_transaction_id
+      in: query
+      description: The highest committed ID or `read_at` that the client has seen. Required with `session`, and refused without.
+      schema: {$ref: "#/components/schemas/TransactionID"}
+    Prefix:
+      name: prefix
+      in: query
+      description: Only keys that begin with this. The default is every key.
+      schema: {type: string, maxLength: 1024}
+      example: container/
+    StartAfter:
+      name: start_after
+      in: query
+      description: While `has_more` is true, pass the last key or name of the previous page.
+      schema: {type: string, maxLength: 1024}
+    Limit:
+      name: limit
+      in: query
+      description: The most items of a page. A page also ends at 16 MiB.
+      schema: {type: integer, minimum: 1, maximum: 10000, default: 100}
+    IfMatch:
+      name: If-Match
+      in: header
+      description: The ID of the key's last write, quoted or bare, or `*` for any. A mismatch gives 409, not 412.
+      schema: {type: string}
+      example: '"3.1052"'
+    IfNoneMatch:
+      name: If-None-Match
+      in: header
+      description: The key must not exist.
+      schema: {type: string, enum: ["*"]}
+    ClientID:
+      name: Ledger-Client-Id
+      in: header
+      description: The `client_id` of the request ID.
+      schema: {type: string, minLength: 1, maxLength: 128}
+    RequestNumber:
+      name: Ledger-Request-Number
+      in: header
+      description: The `request_number` of the request ID.
+      schema: {type: integer, format: int64, minimum: 1}
+
+  responses:
+    Committed:
+      description: Committed, which means fsynced on a majority.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/TransactionStatus"}
+          example: {transaction_id: "3.1052", status: committed}
+    Accepted:
+      description: In the leader's log. Poll the ID's status; if it becomes `invalid`, send the request again to learn its outcome.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/TransactionStatus"}
+          example: {transaction_id: "3.1052", status: pending}
+    Principal:
+      description: The principal.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Principal"}
+    MemberList:
+      description: The members.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/MemberList"}
+    Probe:
+      description: The check passed.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [status]
+            properties:
+              status: {type: string, enum: [ok, ready]}
+    InvalidRequest:
+      description: "`invalid_request`. The message names the field. No request number is used."
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Error"}
+          example: {error: {code: invalid_request, message: 'unknown field "conditons"'}, outcome: refused}
+    Unauthenticated:
+      description: "`unauthenticated`. The credential is missing, unknown or revoked."
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Error"}
+    PermissionDenied:
+      description: "`permission_denied`. The principal lacks a right, or a web page caused the request."
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Error"}
+    NotFound:
+      description: "`not_found`. For a key, the body also has `read_at`."
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Error"}
+    ConditionFailed:
+      description: "`condition_failed`. Nothing was written, and with a request ID no delayed copy commits either."
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Error"}
+          example: {error: {code: condition_failed, message: condition 0 does not hold, condition_index: 0}, outcome: refused}
+    TransactionInvalid:
+      description: "`transaction_invalid`. A transaction ID of the request can never commit."
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Error"}
+    PrincipalConflict:
+      description: "`principal_conflict`. The principal has another version, a credential belongs to another principal, or no admin would remain."
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Error"}
+    ChangeRefused:
+      description: "`change_refused`. The message gives the reason, such as that the majority would be lost."
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Error"}
+    RequestExpired:
+      description: "`request_expired`. The first outcome of this request ID is no longer retained. It was not executed again."
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Error"}
+    TooLarge:
+      description: "`too_large`. The message names the limit. No request number is used."
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Error"}
+    RequestConflict:
+      description: "`request_conflict`. This request ID was used for a transaction with other content."
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Error"}
+    Retryable:
+      description: |
+        Any other error. After `request_timeout` (408), `overloaded` (429), `internal` (500), `unavailable` or
+        `quorum_lost` (503) and `timeout` (504), send the same request again to any node.
+      headers:
+        Retry-After:
+          description: Seconds, with 429 and 503. Another node may be tried at once.
+          schema: {type: integer}
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Error"}
+          example: {error: {code: timeout, message: the transaction was not decided within the timeout}, outcome: unknown}
+
+  schemas:
+    Key: {type: string, minLength: 1, maxLength: 1024, description: At most 1 KiB of UTF-8., examples: [container/MSCU1234566]}
+    Value: {type: string, description: A value of at most 1 MiB that is valid UTF-8.}
+    Base64: {type: string, contentEncoding: base64, pattern: "^[A-Za-z0-9+/]*={0,2}$", description: "Bytes in the standard alphabet, padded."}
+    Hash: {type: string, pattern: "^[0-9a-f]{64}$", description: SHA-256 in hexadecimal.}
+    Version: {type: integer, format: int64, minimum: 0, description: "A ledger version, which is also a tree size."}
+    TransactionID: {type: string, pattern: '^[0-9]+\.[0-9]+$', description: "`term.sequence`. The sequence is the ledger version.", examples: ["3.1052"]}
+
+    Transaction:
+      type: object
+      description: At most 1,000 conditions plus writes, and 4 MiB of keys and values. No key may be written twice.
+      additionalProperties: false
+      required: [writes]
+      dependentRequired: {client_id: [request_number], request_number: [client_id]}
+      properties:
+        client_id: {type: string, minLength: 1, maxLength: 128, description: "With `request_number`, the request ID. It is scoped to the principal."}
+        request_number: {type: integer, format: int64, minimum: 1, description: "Increases per client. Gaps and up to 1,024 in flight are allowed."}
+        conditions: {type: array, maxItems: 999, items: {$ref: "#/components/schemas/Condition"}}
+        writes: {type: array, minItems: 1, maxItems: 1000, items: {$ref: "#/components/schemas/Write"}}
+      examples:
+        - client_id: gate-17
+          request_number: 42
+          conditions:
+            - {key: container/MSCU1234566, value: held by A}
+            - {key: event/MSCU1234566/42, exists: false}
+          writes:
+            - {key: container/MSCU1234566, value: held by B}
+            - {key: event/MSCU1234566/42, value: A to B}
+            - {key: hold/MSCU1234566, delete: true}
+    Condition:
+      type: object
+      description: "`key` and exactly one other field. `transaction_id` is that of the key's last write."
+      additionalProperties: false
+      required: [key]
+      minProperties: 2
+      maxProperties: 2
+      properties:
+        key: {$ref: "#/components/schemas/Key"}
+        value: {$ref: "#/components/schemas/Value"}
+        value_base64: {$ref: "#/components/schemas/Base64"}
+        transaction_id: {$ref: "#/components/schemas/TransactionID"}
+        exists: {type: boolean}
+    Write:
+      type: object
+      description: "`key` and exactly one other field."
+      additionalProperties: false
+      required: [key]
+      minProperties: 2
+      maxProperties: 2
+      properties:
+        key: {$ref: "#/components/schemas/Key"}
+        value: {$ref: "#/components/schemas/Value"}
+        value_base64: {$ref: "#/components/schemas/Base64"}
+        delete: {type: boolean, enum: [true]}
+    TransactionStatus:
+      type: object
+      required: [transaction_id, status]
+      properties:
+        transaction_id: {$ref: "#/components/schemas/TransactionID"}
+        status:
+          type: string
+          enum: [committed, invalid, pending, unknown]
+          description: "`committed` and `invalid` are final. `invalid` describes the ID only, and not the request."
+
+    Error:
+      type: object
+      required: [error]
+      properties:
+        error:
+          type: object
+          required: [code, message]
+          properties:
+            code:
+              type: string
+              enum: [condition_failed, invalid_request, too_large, overloaded, unavailable, unauthenticated, permission_denied,
+                principal_conflict, change_refused, request_conflict, transaction_invalid, not_found, method_not_allowed,
+                request_timeout, timeout, quorum_lost, request_expired, internal]
+            message: {type: string}
+            condition_index: {type: integer, minimum: 0, description: "With `condition_failed`, the first condition that does not hold."}
+        outcome:
+          type: string
+          enum: [refused, not_submitted, unknown]
+          description: |
+            Present on writes, and on requests too malformed to classify.
+            - `refused` (`condition_failed`, `invalid_request`, `too_large`): final; the request never commits.
+            - `unknown` (`timeout`, `quorum_lost`, `request_expired`, `internal`): it may have committed, or may yet.
+            - `not_submitted` (every other code): this attempt entered no log, but an earlier attempt may have.
+        read_at: {$ref: "#/components/schemas/TransactionID"}
+
+    Item:
+      type: object
+      description: Has `value` if the bytes are valid UTF-8, and otherwise `value_base64`. `transaction_id` is that of the last write.
+      required: [key, transaction_id]
+      properties:
+        key: {$ref: "#/components/schemas/Key"}
+        value: {$ref: "#/components/schemas/Value"}
+        value_base64: {$ref: "#/components/schemas/Base64"}
+        transaction_id: {$ref: "#/components/schemas/TransactionID"}
+    KeyValue:
+      type: object
+      description: An Item, and the ID of the version that was read.
+      required: [key, transaction_id, read_at]
+      properties:
+        key: {$ref: "#/components/schemas/Key"}
+        value: {$ref: "#/components/schemas/Value"}
+        value_base64: {$ref: "#/components/schemas/Base64"}
+        transaction_id: {$ref: "#/components/schemas/TransactionID"}
+        read_at: {$ref: "#/components/schemas/TransactionID"}
+      examples:
+        - {key: container/MSCU1234566, value: held by B, transaction_id: "3.1052", read_at: "3.1060"}
+    ScanPage:
+      type: object
+      required: [items, has_more, read_at]
+      properties:
+        items: {type: array, items: {$ref: "#/components/schemas/Item"}}
+        has_more: {type: boolean}
+        read_at: {$ref: "#/components/schemas/TransactionID"}
+
+    HistoryPage:
+      type: object
+      required: [key, items, has_more, read_at]
+      properties:
+        key: {$ref: "#/components/schemas/Key"}
+        items: {type: array, items: {$ref: "#/components/schemas/HistoryItem"}}
+        has_more: {type: boolean}
+        read_at: {$ref: "#/components/schemas/TransactionID"}
+    HistoryItem:
+      type: object
+      description: Has one of `value`, `value_base64` and `delete`.
+      required: [transaction_id, time, principal, request_number]
+      properties:
+        transaction_id: {$ref: "#/components/schemas/TransactionID"}
+        time: {type: string, format: date-time, description: The leader's clock.}
+        principal: {type: string, description: Empty in a cluster without authentication.}
+        client_id: {type: string, description: Empty without a request ID.}
+        client_id_base64: {$ref: "#/components/schemas/Base64"}
+        request_number: {type: integer, format: int64, description: 0 without a request ID.}
+        value: {$ref: "#/components/schemas/Value"}
+        value_base64: {$ref: "#/components/schemas/Base64"}
+        delete: {type: boolean, enum: [true]}
+      examples:
+        - {transaction_id: "3.1052", time: "2027-01-15T08:05:00.000412Z", principal: clerk-4, client_id: gate-17, request_number: 42, value: held by B}
+    TransactionEvent:
+      type: object
+      description: A transaction, with only its writes under the prefix. The other fields are those of a HistoryItem.
+      required: [transaction_id, time, principal, request_number, writes]
+      properties:
+        transaction_id: {$ref: "#/components/schemas/TransactionID"}
+        time: {type: string, format: date-time}
+        principal: {type: string}
+        client_id: {type: string}
+        client_id_base64: {$ref: "#/components/schemas/Base64"}
+        request_number: {type: integer, format: int64}
+        writes: {type: array, items: {$ref: "#/components/schemas/Write"}}
+    ProgressEvent:
+      type: object
+      required: [transaction_id]
+      maxProperties: 1
+      properties:
+        transaction_id: {$ref: "#/components/schemas/TransactionID"}
+
+    Checkpoint:
+      type: object
+      required: [version, root, note]
+      properties:
+        version: {$ref: "#/components/schemas/Version"}
+        root: {$ref: "#/components/schemas/Hash"}
+        note: {type: string, description: The signed note.}
+    Receipt:
+      type: object
+      externalDocs: {url: "ledger-format.md#receipts"}
+      required: [format_version, transaction_id, record, inclusion_proof, checkpoint]
+      properties:
+        format_version: {type: integer, enum: [1]}
+        transaction_id: {$ref: "#/components/schemas/TransactionID"}
+        record: {$ref: "#/components/schemas/Base64"}
+        inclusion_proof: {type: array, description: The RFC 6962 audit path., items: {$ref: "#/components/schemas/Base64"}}
+        checkpoint: {type: string, description: The signed note.}
+        chain: {$ref: "#/components/schemas/Chain"}
+    ConsistencyProof:
+      type: object
+      externalDocs: {url: "ledger-format.md#consistency-proofs"}
+      required: [format_version, from_version, consistency_proof, checkpoint]
+      properties:
+        format_version: {type: integer, enum: [1]}
+        from_version: {$ref: "#/components/schemas/Version"}
+        consistency_proof: {type: array, description: The RFC 6962 proof., items: {$ref: "#/components/schemas/Base64"}}
+        checkpoint: {type: string, description: The signed note.}
+        chain: {$ref: "#/components/schemas/Chain"}
+    Chain:
+      type: array
+      description: The membership changes that lead from trust.json to the signers of a checkpoint.
+      items:
+        type: object
+        required: [record, checkpoint]
+        properties:
+          record: {$ref: "#/components/schemas/Base64"}
+          checkpoint: {type: string, description: The signed note in which the previous voters name the membership record.}
+
+    Principal:
+      type: object
+      description: Only `/v1/whoami` gives `read_at`.
+      required: [name, grants, credentials, revoked]
+      properties:
+        name: {type: string}
+        grants: {type: array, items: {$ref: "#/components/schemas/Grant"}}
+        credentials: {type: array, items: {$ref: "#/components/schemas/Credential"}}
+        revoked: {type: boolean}
+        read_at: {$ref: "#/components/schemas/TransactionID"}
+        transaction_id: {$ref: "#/components/schemas/TransactionID"}
+    PrincipalChange:
+      type: object
+      description: To replace a principal, give its current `transaction_id`. A modified Principal is a valid body.
+      additionalProperties: false
+      properties:
+        name: {type: string, description: Equal to the name in the path.}
+        grants: {type: array, maxItems: 64, items: {$ref: "#/components/schemas/Grant"}}
+        credentials: {type: array, maxItems: 8, items: {$ref: "#/components/schemas/Credential"}}
+        revoked: {type: boolean, enum: [false]}
+        transaction_id: {$ref: "#/components/schemas/TransactionID"}
+      examples:
+        - grants: [{prefix: container/, rights: [read, write]}]
+          credentials: [{token_sha256: 2080a5eb577a8590a96ada2b5ac1115657b7573e70bf78cb435f986664f8e2a3}]
+    Grant:
+      type: object
+      description: Rights on the keys that begin with `prefix`. No right implies another.
+      additionalProperties: false
+      required: [prefix, rights]
+      properties:
+        prefix: {type: string}
+        rights: {type: array, minItems: 1, items: {type: string, enum: [read, write, audit, admin]}}
+    Credential:
+      type: object
+      description: Exactly one field. None is a secret.
+      additionalProperties: false
+      minProperties: 1
+      maxProperties: 1
+      properties:
+        token_sha256: {$ref: "#/components/schemas/Hash"}
+        certificate_sha256: {$ref: "#/components/schemas/Hash"}
+        common_name: {type: string, description: Matches every client certificate with this common name from the cluster's CA.}
+
+    MemberList:
+      type: object
+      required: [ledger_id, version, highest_id, leader_id, changing, members]
+      properties:
+        ledger_id: {type: string}
+        version: {$ref: "#/components/schemas/Version"}
+        highest_id: {type: integer, format: int64, description: The highest ID that a member ever had.}
+        leader_id: {type: integer, format: int64}
+        changing: {type: boolean, description: True until every step of every change is complete.}
+        members:
+          type: array
+          items:
+            type: object
+            required: [id, public_key, learner, peer_address, client_address]
+            properties:
+              id: {type: integer, format: int64}
+              public_key: {type: string}
+              learner: {type: boolean}
+              replaces: {type: integer, format: int64}
+              peer_address: {type: string}
+              client_address: {type: string}
+    NodeStatus:
+      type: object
+      required: [node_id, role, leader_id, term, rollback_epoch, committed, members, cluster_name, ledger_id, ready, checkpoint_version, checkpoint_root]
+      properties:
+        node_id: {type: integer, format: int64}
+        role: {type: string, enum: [leader, follower, candidate, learner, recovering, removed]}
+        leader_id: {type: integer, format: int64, description: 0 if there is none.}
+        term: {type: integer, format: int64}
+        rollback_epoch: {type: integer, format: int64}
+        committed: {$ref: "#/components/schemas/TransactionID"}
+        members:
+          type: array
+          items:
+            type: object
+            required: [id, peer_address, client_address, learner, connected]
+            properties:
+              id: {type: integer, format: int64}
+              peer_address: {type: string}
+              client_address: {type: string}
+              learner: {type: boolean}
+              connected: {type: boolean}
+        cluster_name: {type: string}
+        ledger_id: {type: string}
+        ready: {type: boolean}
+        detail: {type: string, description: Why the node is not ready.}
+        checkpoint_version: {$ref: "#/components/schemas/Version"}
+        checkpoint_root: {type: string, description: "The Merkle root of the newest signed checkpoint, in hexadecimal."}
+        root_version: {$ref: "#/components/schemas/Version"}
+        root: {$ref: "#/components/schemas/Hash"}
+        archive:
+          type: object
+          description: Present on a node with an archive.
+          required: [archived_version, pruned_version, snapshot_version, alarm_count]
+          properties:
+            archived_version: {$ref: "#/components/schemas/Version"}
+            pruned_version: {$ref: "#/components/schemas/Version"}
+            snapshot_version: {$ref: "#/components/schemas/Version"}
+            failure: {type: string, description: Why archiving is being retried.}
+            alarm_count: {type: integer}
+            alarms: {type: array, description: The first objects that differ or are missing., items: {type: string}}

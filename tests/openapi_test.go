@@ -1,0 +1,232 @@
+package tests
+
+import (
+	"crypto/rand"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/getkin/kin-openapi/openapi3"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/mod/sumdb/note"
+
+	"hubbard.example/ledgerkv/client"
+	"hubbard.example/ledgerkv/internal/config"
+	"hubbard.example/ledgerkv/internal/fault"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+const containerPath = "/v1/kv/container%2FA"
+
+func TestServerConformsToOpenAPI(t *testing.T) {
+	t.Parallel()
+	ctx := newContext(t)
+	document, router := loadOpenAPI(t)
+	cluster := startCluster(ctx, t, fault.Options{NodeCount: 3, UseTLS: true, Archive: config.ArchiveOptions{Location: filepath.Join(t.TempDir(), "archive")}})
+	c := apiChecker{t: t, ctx: ctx, router: router, options: cluster.Nodes[0].GetClientOptions(), successes: map[string]apiCall{}, usedNames: map[string]bool{}}
+
+	id := checkWriteOperations(c)
+	checkStreamOperation(c)
+	checkReadOperations(c, id)
+	checkMemberOperations(c)
+	checkLedgerOperations(c, id)
+	tokenWithoutRights := checkPrincipalOperations(c)
+	for _, path := range []string{"/v1/status", "/v1/status?root_at=committed", "/healthz", "/readyz", "/metrics"} {
+		c.checkCall(apiCall{request: "GET " + path})
+	}
+	checkEveryOperation(c, document, tokenWithoutRights)
+
+	for _, node := range cluster.Nodes[1:] {
+		require.NoError(t, node.Kill())
+	}
+	waitUntil(ctx, t, "the node is not ready", func() bool {
+		_, result := c.sendCall(apiCall{request: "GET /readyz"})
+		return result.Error.Code == "unavailable"
+	})
+	_, result := c.sendCall(apiCall{request: "PUT " + containerPath + "?timeout=1s", body: "x"})
+	require.Contains(t, []string{"unavailable not_submitted", "quorum_lost unknown", "timeout unknown"}, result.Error.Code+" "+result.Outcome)
+	require.Contains(t, c.checkCall(apiCall{request: "GET /v1/status"}).body, `"detail"`)
+}
+
+// checkEveryOperation requires that each operation and parameter was in a
+// successful call, and repeats that call to get the errors that all share.
+func checkEveryOperation(c apiChecker, document *openapi3.T, tokenWithoutRights string) {
+	for _, item := range document.Paths.Map() {
+		for _, operation := range item.Operations() {
+			call, found := c.successes[operation.OperationID]
+			require.True(c.t, found, "no call of operation %s succeeded", operation.OperationID)
+			for _, parameter := range slices.Concat(item.Parameters, operation.Parameters) {
+				require.True(c.t, parameter.Value.In == openapi3.ParameterInPath || c.usedNames[parameter.Value.Name], "no call used parameter %s", parameter.Value.Name)
+			}
+			if operation.Security == nil {
+				call.status, call.code = http.StatusUnauthorized, "unauthenticated"
+				c.useToken("").checkCall(call)
+			}
+			if operation.Responses.Status(http.StatusForbidden) != nil {
+				call.status, call.code = http.StatusForbidden, "permission_denied"
+				c.useToken(tokenWithoutRights).checkCall(call)
+			} else {
+				c.useToken(tokenWithoutRights).checkCall(c.successes[operation.OperationID])
+			}
+			if operation.Responses.Status(http.StatusBadRequest) != nil {
+				path, _, _ := strings.Cut(call.request, "?")
+				call.request, call.status, call.code = path+"?from=1&misspelled=1", http.StatusBadRequest, "invalid_request"
+				c.checkCall(call)
+			}
+		}
+	}
+}
+
+// checkWriteOperations returns the ID of the handoff.
+func checkWriteOperations(c apiChecker) ledger.TransactionID {
+	const post = "POST /v1/transactions"
+	requestID := func(number string) map[string]string {
+		return map[string]string{"Ledger-Client-Id": "crane-2", "Ledger-Request-Number": number}
+	}
+	headers := requestID("1")
+	headers["If-None-Match"] = "*"
+	first := c.checkCall(apiCall{request: "PUT " + containerPath, body: "ship", headers: headers})
+	c.checkCall(apiCall{request: "PUT /v1/kv/binary", body: "\xff\x00"})
+	handoff := c.checkCall(apiCall{request: post + "?timeout=30s", body: formatHandoff(1, "ship", "yard")})
+	c.checkCall(apiCall{request: post, body: fmt.Sprintf(`{"client_id": "c", "request_number": 1,
+		"conditions": [{"key": "container/A", "transaction_id": "%s"}, {"key": "binary", "value_base64": "/wA="}],
+		"writes": [{"key": "hold", "value_base64": "/w=="}, {"key": "event/1", "delete": true}]}`, handoff.TransactionID)})
+	headers = requestID("2")
+	headers["If-Match"] = "*"
+	c.checkCall(apiCall{request: "DELETE /v1/kv/hold", headers: headers})
+
+	// The final response replaces 202 if it is already known.
+	number := 2
+	waitUntil(c.ctx, c.t, "a write gets 202", func() bool {
+		number++
+		_, result := c.sendCall(apiCall{request: "PUT /v1/kv/accepted?wait=accepted", headers: requestID(fmt.Sprint(number))})
+		return result.statusCode == http.StatusAccepted && result.Status == "pending"
+	})
+	require.Equal(c.t, "committed", c.checkCall(apiCall{request: "GET /v1/transactions/" + first.TransactionID.String()}).Status)
+	c.checkCall(apiCall{request: "DELETE /v1/kv/accepted?wait=committed"})
+
+	oversizedKey := strings.Repeat("k", 1025)
+	for outcome, calls := range map[string][]apiCall{
+		"refused": {
+			{request: post, body: formatHandoff(2, "ship", "truck"), status: 409, code: "condition_failed"},
+			{request: "PUT " + containerPath, headers: map[string]string{"If-Match": `"` + first.TransactionID.String() + `"`}, status: 409, code: "condition_failed"},
+			{request: "DELETE " + containerPath, headers: map[string]string{"If-None-Match": "*"}, status: 409, code: "condition_failed"},
+			{request: post + "?wait=accepted", body: `{"writes": [{"key": "k", "value": ""}]}`, status: 400, code: "invalid_request"},
+			{request: post, body: `{"writes": [{"key": "` + oversizedKey + `", "value": ""}]}`, status: 413, code: "too_large", violatesSchema: true},
+			{request: "PUT /v1/kv/" + oversizedKey, status: 413, code: "too_large", violatesSchema: true},
+		},
+		"not_submitted": {
+			{request: post, body: formatHandoff(1, "ship", "truck"), status: 422, code: "request_conflict"},
+			{request: "PUT /v1/kv/other", headers: requestID("1"), status: 422, code: "request_conflict"},
+		},
+	} {
+		for _, call := range calls {
+			require.Equal(c.t, outcome, c.checkCall(call).Outcome, call.request)
+		}
+	}
+	for _, body := range []string{
+		`{"conditons": [], "writes": [{"key": "k", "value": ""}]}`, `{"conditions": null, "writes": [{"key": "k", "value": ""}]}`,
+		`{"writes": []}`, `{"writes": [{"key": "k"}]}`, `{"writes": [{"key": "", "value": ""}]}`, `{"writes": [{"key": "k", "delete": false}]}`,
+		`{"writes": [{"key": "k", "value": "", "delete": true}]}`, `{"writes": [{"key": "k", "value_base64": "_"}]}`,
+		`{"client_id": "c", "request_number": 0, "writes": [{"key": "k", "value": ""}]}`,
+	} {
+		c.checkCall(apiCall{request: post, body: body, status: 400, code: "invalid_request", violatesSchema: true})
+	}
+	return handoff.TransactionID
+}
+
+// checkStreamOperation sends enough lines to expire the first one's outcome.
+func checkStreamOperation(c apiChecker) {
+	formatLine := func(number int) string {
+		return fmt.Sprintf(`{"client_id": "stream", "request_number": %d, "conditions": [{"key": "row/%d", "exists": false}], "writes": [{"key": "row/%[2]d", "value": ""}]}`+"\n", number, number%1090)
+	}
+	var lines strings.Builder
+	for number := 1; number <= 1100; number++ {
+		lines.WriteString(formatLine(number))
+	}
+	results := c.checkCall(apiCall{request: "POST /v1/transactions/stream?timeout=60s", body: lines.String()})
+	require.Equal(c.t, 1090, strings.Count(results.body, `"committed"`))
+	require.Equal(c.t, 10, strings.Count(results.body, `"condition_failed"`))
+	require.Equal(c.t, "unknown", c.checkCall(apiCall{request: "POST /v1/transactions", body: formatLine(1), status: 410, code: "request_expired"}).Outcome)
+	c.checkCall(apiCall{request: "POST /v1/transactions/stream", body: formatLine(1101)})
+}
+
+func checkReadOperations(c apiChecker, id ledger.TransactionID) {
+	require.Equal(c.t, "yard", c.checkCall(apiCall{request: "GET " + containerPath + "?as_of=" + id.String()}).Value)
+	require.Contains(c.t, c.checkCall(apiCall{request: "GET /v1/kv/binary"}).body, `"value_base64":"/wA="`)
+	require.NotZero(c.t, c.checkCall(apiCall{request: "GET /v1/kv/absent", status: 404, code: "not_found"}).ReadAt)
+	require.True(c.t, c.checkCall(apiCall{request: "GET /v1/kv?prefix=row/&start_after=row/1&limit=2"}).HasMore)
+	require.Len(c.t, c.checkCall(apiCall{request: "GET /v1/kv"}).Items, 100)
+	c.checkCall(apiCall{request: "GET /v1/kv?limit=10001", status: 400, code: "invalid_request", violatesSchema: true})
+	require.Len(c.t, c.checkCall(apiCall{request: "GET /v1/history/container%2FA?before=" + id.String()}).Items, 1)
+
+	const session = "?consistency=session&min_transaction_id="
+	invalidID, undecidedID := ledger.TransactionID{Term: id.Term + 1000, Version: id.Version}, ledger.TransactionID{Term: id.Term + 1000, Version: 1 << 40}
+	for _, call := range []apiCall{
+		{request: "GET " + containerPath}, {request: "GET /v1/kv"}, {request: "GET /v1/history/hold"},
+		{request: "POST /v1/reads", body: `{"keys": ["container/A", "binary", "absent"]}`},
+	} {
+		c.checkCall(apiCall{request: call.request + session + id.String(), body: call.body})
+		c.checkCall(apiCall{request: call.request + session + invalidID.String(), body: call.body, status: 409, code: "transaction_invalid"})
+		c.checkCall(apiCall{request: call.request + session + undecidedID.String() + "&timeout=20ms", body: call.body, status: 504, code: "timeout"})
+	}
+	c.checkCall(apiCall{request: "GET /v1/watch?after=" + invalidID.String(), status: 409, code: "transaction_invalid"})
+	c.checkCall(apiCall{request: "GET /v1/transactions/" + invalidID.String() + "/receipt", status: 409, code: "transaction_invalid"})
+}
+
+// checkMemberOperations adds and removes a learner that never starts.
+func checkMemberOperations(c apiChecker) {
+	var list client.MemberList
+	require.NoError(c.t, json.Unmarshal([]byte(c.checkCall(apiCall{request: "GET /v1/members"}).body), &list))
+	keyName, _, _ := strings.Cut(list.Members[0].PublicKey, "+")
+	_, publicKey, err := note.GenerateKey(rand.Reader, strings.TrimSuffix(keyName, "1")+"4")
+	require.NoError(c.t, err)
+	addresses, releaseAddresses, err := fault.ReserveAddresses(2)
+	require.NoError(c.t, err)
+	c.t.Cleanup(releaseAddresses)
+	member := fmt.Sprintf(`{"public_key": %q, "peer_address": %q, "client_address": %q, "replaces": 3}`, publicKey, addresses[0], addresses[1])
+
+	require.Contains(c.t, c.checkCall(apiCall{request: "PUT /v1/members/4?timeout=60s", body: member}).body, `"replaces":3`)
+	c.checkCall(apiCall{request: "DELETE /v1/members/4?timeout=60s"})
+	c.checkCall(apiCall{request: "PUT /v1/members/4", body: member, status: 409, code: "change_refused"})
+	c.checkCall(apiCall{request: "DELETE /v1/members/9", status: 409, code: "change_refused"})
+	c.checkCall(apiCall{request: "PUT /v1/leader", body: `{"id": 9}`, status: 409, code: "change_refused"})
+	c.checkCall(apiCall{request: "PUT /v1/leader", body: `{"id": 2}`})
+}
+
+func checkLedgerOperations(c apiChecker, id ledger.TransactionID) {
+	require.Contains(c.t, c.checkCall(apiCall{request: "GET /v1/transactions/" + id.String() + "/receipt"}).body, `"chain"`)
+	c.checkCall(apiCall{request: "GET /v1/checkpoint"})
+	c.checkCall(apiCall{request: "GET /v1/checkpoint/consistency"})
+	c.checkCall(apiCall{request: fmt.Sprint("GET /v1/checkpoint/consistency?from=", id.Version)})
+	for _, call := range []apiCall{
+		{request: "GET /v1/watch?after=1.1", lastEvent: `"row/1"`},
+		{request: "GET /v1/watch?prefix=hold", headers: map[string]string{"Last-Event-ID": id.String()}, lastEvent: `"delete":true`},
+	} {
+		waitUntil(c.ctx, c.t, "a watch sends "+call.lastEvent, func() bool { return strings.Contains(c.checkCall(call).body, call.lastEvent) })
+	}
+}
+
+func checkPrincipalOperations(c apiChecker) (tokenWithoutRights string) {
+	formatPrincipal := func(grants string) (token, body string) {
+		token, credential := client.GenerateToken()
+		return token, fmt.Sprintf(`{"grants": [%s], "credentials": [{"token_sha256": %q}]}`, grants, credential.TokenSHA256)
+	}
+	tokenWithoutRights, monitor := formatPrincipal("")
+	_, gate := formatPrincipal(`{"prefix": "container/", "rights": ["read", "write"]}`)
+	c.checkCall(apiCall{request: "PUT /v1/principals/monitor", body: monitor})
+	c.checkCall(apiCall{request: "PUT /v1/principals/gate-17", body: gate})
+	c.checkCall(apiCall{request: "PUT /v1/principals/gate-17", body: c.checkCall(apiCall{request: "GET /v1/principals/gate-17"}).body})
+	c.checkCall(apiCall{request: "PUT /v1/principals/copy", body: gate, status: 409, code: "principal_conflict"})
+	c.checkCall(apiCall{request: "DELETE /v1/principals/admin", status: 409, code: "principal_conflict"})
+	c.checkCall(apiCall{request: "DELETE /v1/principals/gate-17"})
+	c.checkCall(apiCall{request: "GET /v1/principals/absent", status: 404, code: "not_found"})
+	c.checkCall(apiCall{request: "DELETE /v1/principals/absent", status: 404, code: "not_found"})
+	require.Len(c.t, c.checkCall(apiCall{request: "GET /v1/principals?start_after=admin&limit=5"}).Items, 2)
+	c.checkCall(apiCall{request: "GET /v1/whoami"})
+	return tokenWithoutRights
+}
