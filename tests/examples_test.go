@@ -1,0 +1,56 @@
+package tests
+
+import (
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/internal/fault"
+)
+
+var exampleOutputPattern = regexp.MustCompile(`^ship to yard: committed as (\S+)\nthe same request again: committed as (\S+)\n` +
+	`ship to truck: refused\ncustody of container/\w+, newest first:\n  (\S+) \S+ yard\n  \S+ \S+ ship\n(receipt verified)?`)
+
+func TestExamplesHandOverExactlyOnce(t *testing.T) {
+	t.Parallel()
+	ctx, directory := newContext(t), t.TempDir()
+	goExample := filepath.Join(directory, "handoff")
+	output, err := exec.CommandContext(ctx, "go", "build", "-o", goExample, "../examples/handoff").CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	pythonExample, err := filepath.Abs("../examples/handoff.py")
+	require.NoError(t, err)
+
+	basePort := findDevBasePort(ctx, t)
+	startDev(t, "--data-dir", filepath.Join(directory, "ledgerkv-dev"), "--nodes", "1", "--base-port", strconv.Itoa(basePort))
+	devArguments := []string{fmt.Sprint("--endpoints=http://127.0.0.1:", basePort+1)}
+	// With the first endpoint down, each example must retry on another.
+	cluster := startCluster(ctx, t, fault.Options{NodeCount: 3, UseTLS: true})
+	require.NoError(t, cluster.Nodes[0].Terminate(ctx))
+
+	runExample := func(t *testing.T, program string, arguments ...string) (verifiesReceipt bool) {
+		command := exec.CommandContext(ctx, program, arguments...)
+		command.Dir = directory
+		output, err := command.CombinedOutput()
+		require.NoError(t, err, "%s", output)
+		match := exampleOutputPattern.FindStringSubmatch(string(output))
+		require.NotNil(t, match, "%s", output)
+		require.Equal(t, []string{match[1], match[1]}, match[2:4])
+		return match[4] != ""
+	}
+	t.Run("go", func(t *testing.T) {
+		require.True(t, runExample(t, goExample, devArguments...))
+		require.True(t, runExample(t, goExample, "-credentials", cluster.AdminDirectory, "-trust", cluster.TrustPath))
+	})
+	t.Run("python", func(t *testing.T) {
+		if _, err := exec.LookPath("python3"); err != nil {
+			t.Skip("python3 is not installed")
+		}
+		runExample(t, pythonExample, devArguments...)
+		runExample(t, pythonExample, "--credentials", cluster.AdminDirectory)
+	})
+}
