@@ -94,22 +94,23 @@ type FaultKind string
 
 // The fault kinds.
 const (
-	FaultNone          FaultKind = "none"
-	FaultLeaderKill    FaultKind = "leader-kill"
-	FaultLeaderTerm    FaultKind = "leader-term"
-	FaultLeaderPause   FaultKind = "leader-pause"
-	FaultLeaderCut     FaultKind = "leader-cut"
-	FaultFollowerKill  FaultKind = "follower-kill"
-	FaultFollowerWipe  FaultKind = "follower-wipe"
-	FaultFollowerPause FaultKind = "follower-pause"
-	FaultFollowerSlow  FaultKind = "follower-slow"
-	FaultReconnectHalf FaultKind = "reconnect-half"
+	FaultNone           FaultKind = "none"
+	FaultLeaderKill     FaultKind = "leader-kill"
+	FaultLeaderTerm     FaultKind = "leader-term"
+	FaultLeaderPause    FaultKind = "leader-pause"
+	FaultLeaderCut      FaultKind = "leader-cut"
+	FaultFollowerKill   FaultKind = "follower-kill"
+	FaultFollowerWipe   FaultKind = "follower-wipe"
+	FaultFollowerPause  FaultKind = "follower-pause"
+	FaultFollowerSlow   FaultKind = "follower-slow"
+	FaultRollingRestart FaultKind = "rolling-restart"
+	FaultReconnectHalf  FaultKind = "reconnect-half"
 )
 
 // FaultKinds lists every fault kind.
 var FaultKinds = []FaultKind{
 	FaultNone, FaultLeaderKill, FaultLeaderTerm, FaultLeaderPause, FaultLeaderCut,
-	FaultFollowerKill, FaultFollowerWipe, FaultFollowerPause, FaultFollowerSlow, FaultReconnectHalf,
+	FaultFollowerKill, FaultFollowerWipe, FaultFollowerPause, FaultFollowerSlow, FaultRollingRestart, FaultReconnectHalf,
 }
 
 func (k FaultKind) needsProxies() bool {
@@ -143,6 +144,8 @@ func newClusterFault(cluster *fault.Cluster, local LocalOptions, seed uint64) Fa
 		return nil
 	case FaultReconnectHalf:
 		return ChooseReconnectHalf
+	case FaultRollingRestart:
+		return newRollingRestart(cluster)
 	}
 	random := rand.New(rand.NewPCG(seed, 0))
 	return func(ctx context.Context, controls Controls) (Injection, error) {
