@@ -25,6 +25,7 @@ tags:
   - {name: ledger, description: "History, watches and proofs"}
   - {name: principals, description: Issuing and revoking access}
   - {name: members, description: Listing and changing the nodes}
+  - {name: backup, description: "The requests of `ledgerkv backup`, all to one node. They need `audit` or `admin` on the empty prefix"}
   - {name: node, description: Answered by one node alone}
 
 paths:
@@ -569,6 +570,56 @@ paths:
         "413": {$ref: "#/components/responses/TooLarge"}
         default: {$ref: "#/components/responses/Retryable"}
 
+  /v1/backup:
+    get:
+      operationId: planBackup
+      tags: [backup]
+      summary: Retain a snapshot, and list what a backup must copy
+      parameters:
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200":
+          description: The plan.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/BackupPlan"}
+        "400": {$ref: "#/components/responses/InvalidRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/PermissionDenied"}
+        default: {$ref: "#/components/responses/Retryable"}
+
+  /v1/backup/records:
+    get:
+      operationId: getBackupRecords
+      tags: [backup]
+      summary: Read at least one frame of the ledger
+      parameters:
+        - {name: from, in: query, required: true, description: The first version., schema: {type: integer, format: int64, minimum: 1}}
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200": {$ref: "#/components/responses/BackupPage"}
+        "400": {$ref: "#/components/responses/InvalidRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/PermissionDenied"}
+        default: {$ref: "#/components/responses/Retryable"}
+
+  /v1/backup/files/{id}:
+    get:
+      operationId: getBackupFile
+      tags: [backup]
+      summary: Read a part of a file of the retained snapshot
+      description: 404 once the snapshot is no longer retained.
+      parameters:
+        - {name: id, in: path, required: true, description: "The plan's `lease_id`, `-`, and the index in `snapshot.files`.", schema: {type: string}}
+        - {name: offset, in: query, description: In bytes., schema: {type: integer, format: int64, minimum: 0, default: 0}}
+      responses:
+        "200": {$ref: "#/components/responses/BackupPage"}
+        "400": {$ref: "#/components/responses/InvalidRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/PermissionDenied"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        default: {$ref: "#/components/responses/Retryable"}
+
   /v1/status:
     get:
       operationId: getStatus
@@ -727,6 +778,11 @@ components:
       content:
         application/json:
           schema: {$ref: "#/components/schemas/MemberList"}
+    BackupPage:
+      description: At most 1 MiB, unless it is one larger record.
+      content:
+        application/octet-stream:
+          schema: {type: string, format: binary}
     Probe:
       description: The check passed.
       content:
@@ -996,7 +1052,7 @@ components:
         checkpoint: {type: string, description: The signed note.}
         chain: {$ref: "#/components/schemas/Chain"}
     Chain:
-      type: array
+      type: [array, "null"]
       description: The membership changes that lead from trust.json to the signers of a checkpoint.
       items:
         type: object
@@ -1069,6 +1125,18 @@ components:
               replaces: {type: integer, format: int64}
               peer_address: {type: string}
               client_address: {type: string}
+    BackupPlan:
+      type: object
+      required: [format_version, genesis, required_version, last_version, snapshot, lease_id]
+      properties:
+        format_version: {type: integer, enum: [1]}
+        genesis: {type: object, description: The content of trust.json; ledger-format.md has its fields.}
+        chain: {$ref: "#/components/schemas/Chain"}
+        required_version: {$ref: "#/components/schemas/Version"}
+        last_version: {$ref: "#/components/schemas/Version"}
+        snapshot: {type: object, description: "Its `manifest` and `files`, in the archive's format. Its version is 0 if the node retains none."}
+        chunk_header: {type: [string, "null"], contentEncoding: base64}
+        lease_id: {type: string}
     NodeStatus:
       type: object
       required: [node_id, role, leader_id, term, rollback_epoch, committed, members, cluster_name, ledger_id, ready, checkpoint_version, checkpoint_root]

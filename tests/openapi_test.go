@@ -15,6 +15,7 @@ import (
 	"golang.org/x/mod/sumdb/note"
 
 	"hubbard.example/ledgerkv/client"
+	"hubbard.example/ledgerkv/internal/archive"
 	"hubbard.example/ledgerkv/internal/config"
 	"hubbard.example/ledgerkv/internal/fault"
 	"hubbard.example/ledgerkv/ledger"
@@ -34,6 +35,7 @@ func TestServerConformsToOpenAPI(t *testing.T) {
 	checkReadOperations(c, id)
 	checkMemberOperations(c)
 	checkLedgerOperations(c, id)
+	checkBackupOperations(c)
 	tokenWithoutRights := checkPrincipalOperations(c)
 	for _, path := range []string{"/v1/status", "/v1/status?root_at=committed", "/healthz", "/readyz", "/metrics"} {
 		c.checkCall(apiCall{request: "GET " + path})
@@ -209,6 +211,17 @@ func checkLedgerOperations(c apiChecker, id ledger.TransactionID) {
 	} {
 		waitUntil(c.ctx, c.t, "a watch sends "+call.lastEvent, func() bool { return strings.Contains(c.checkCall(call).body, call.lastEvent) })
 	}
+}
+
+func checkBackupOperations(c apiChecker) {
+	var plan archive.BackupPlan
+	waitUntil(c.ctx, c.t, "a backup plan has a snapshot", func() bool {
+		require.NoError(c.t, json.Unmarshal([]byte(c.checkCall(apiCall{request: "GET /v1/backup"}).body), &plan))
+		return len(plan.Snapshot.Files) > 0
+	})
+	c.checkCall(apiCall{request: "GET /v1/backup/files/" + plan.GetFileID(0) + "?offset=0"})
+	c.checkCall(apiCall{request: "GET /v1/backup/files/absent", status: 404, code: "not_found"})
+	c.checkCall(apiCall{request: "GET /v1/backup/records?from=2"})
 }
 
 func checkPrincipalOperations(c apiChecker) (tokenWithoutRights string) {
