@@ -610,7 +610,7 @@ paths:
       summary: Read a part of a file of the retained snapshot
       description: 404 once the snapshot is no longer retained.
       parameters:
-        - {name: id, in: path, required: true, description: "The plan's `lease_id`, `-`, and the index in `snapshot.files`.", schema: {type: string}}
+        - {name: id, in: path, required: true, description: "The plan's `lease_id`, a dot, and the index in `snapshot.files`.", schema: {type: string}}
         - {name: offset, in: query, description: In bytes., schema: {type: integer, format: int64, minimum: 0, default: 0}}
       responses:
         "200": {$ref: "#/components/responses/BackupPage"}
