@@ -59,3 +59,14 @@ node now confirms the leader with a linearizable read before it passes a refusal
 
 A removed node that was down learns nothing from the log. Answering it by message would require dialling an address
 that a replacement may have taken, so the peer port's refusal tells it.
+
+## On real processes
+
+All runs shared a busy 32 vCPU machine, so the times are indications.
+
+| Run | Result |
+|---|---|
+| `chaos --members --rate 2000 --terminals 100 --keys 10000` for 40 to 45 s: 5 nodes with TLS, 3 with an archive, 7 with both | Every check passed, with 109, 136 and 113 faults. The first run added, promoted and removed 32 nodes |
+| Five nodes at 4,000 tx/s for 10 s, one run each: without a change, and with the leader replaced twice | Longest commit gap 11.0 and 11.2 ms; longest wait 21 and 18 ms. A replacement took 0.8 s with 20,000 keys |
+
+Not measured: a change at 30,000 tx/s, and a learner that copies 200 GB.

@@ -68,3 +68,12 @@ func (id TransactionID) String() string {
 	text, _ := id.MarshalText()
 	return string(text)
 }
+
+// ParseNodeID accepts the IDs from 1 that a signed 64-bit integer can hold.
+func ParseNodeID(text string) (NodeID, error) {
+	id, err := strconv.ParseUint(text, 10, 63)
+	if err != nil || id == 0 {
+		return 0, fmt.Errorf("member ID is %.32q, expected an integer from 1", text)
+	}
+	return NodeID(id), nil
+}

@@ -3,7 +3,6 @@ package api
 import (
 	"errors"
 	"net/http"
-	"strconv"
 	"strings"
 	"time"
 
@@ -46,11 +45,11 @@ func (s *Server) handleListMembers(e *exchange) *apiError {
 }
 
 func (e *exchange) decodeNodeID() (ledger.NodeID, *apiError) {
-	id, err := strconv.ParseUint(string(e.argument), 10, 63)
-	if err != nil || id == 0 {
-		return 0, newError(codeInvalidRequest, "node ID is %.40q, expected an integer from 1", e.argument)
+	id, err := ledger.ParseNodeID(string(e.argument))
+	if err != nil {
+		return 0, newError(codeInvalidRequest, "%v", err)
 	}
-	return ledger.NodeID(id), nil
+	return id, nil
 }
 
 func (s *Server) handleAddMember(e *exchange) *apiError {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -132,11 +131,11 @@ func (p *resultPrinter) printMembers(list client.MemberList) {
 }
 
 func parseNodeIDArgument(text string) (ledger.NodeID, error) {
-	id, err := strconv.ParseUint(text, 10, 63)
-	if err != nil || id == 0 {
-		return 0, newUsageError("node ID is %.32q, expected an integer from 1", text)
+	id, err := ledger.ParseNodeID(text)
+	if err != nil {
+		return 0, usageError{err}
 	}
-	return ledger.NodeID(id), nil
+	return id, nil
 }
 
 func newMemberListCommand() *cobra.Command {

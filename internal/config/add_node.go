@@ -103,7 +103,7 @@ func LoadNodes(clusterDirectory string) (nodes []*Config, err error) {
 	var ids []ledger.NodeID
 	for _, entry := range entries {
 		if idText, isNode := strings.CutPrefix(entry.Name(), "node-"); isNode && entry.IsDir() {
-			if id, err := parseNodeID(idText); err == nil {
+			if id, err := ledger.ParseNodeID(idText); err == nil {
 				ids = append(ids, id)
 			}
 		}

@@ -103,7 +103,7 @@ func (d document) parseMembers(values schema) ([]Member, error) {
 	}
 	var members []Member
 	for _, idText := range slices.Sorted(maps.Keys(values.Members)) {
-		id, err := parseNodeID(idText)
+		id, err := ledger.ParseNodeID(idText)
 		if err != nil {
 			return nil, d.newKeyError("members."+idText, err)
 		}

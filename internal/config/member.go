@@ -31,20 +31,11 @@ func ParseMember(text string) (Member, error) {
 	if len(fields) != 3 {
 		return Member{}, fmt.Errorf("%.200q is not of the form ID,PEER_ADDR,CLIENT_ADDR, such as 1,10.0.0.1:7500,10.0.0.1:7400", text)
 	}
-	id, err := parseNodeID(strings.TrimSpace(fields[0]))
+	id, err := ledger.ParseNodeID(strings.TrimSpace(fields[0]))
 	if err != nil {
 		return Member{}, err
 	}
 	return Member{ID: id, PeerAddress: strings.TrimSpace(fields[1]), ClientAddress: strings.TrimSpace(fields[2])}, nil
-}
-
-// parseNodeID accepts only the IDs that a TOML integer can hold.
-func parseNodeID(text string) (ledger.NodeID, error) {
-	id, err := strconv.ParseUint(text, 10, 63)
-	if err != nil || id == 0 {
-		return 0, fmt.Errorf("member ID is %.32q, expected an integer from 1", text)
-	}
-	return ledger.NodeID(id), nil
 }
 
 func getMemberIDs(members []Member) []ledger.NodeID {
