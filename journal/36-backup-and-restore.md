@@ -69,5 +69,12 @@ One run each on a shared 32 vCPU machine, so the times are indications only. One
 | `restore` | 4.0 million | 28.8 s | 54.4 s | 227 MiB |
 | `recover --dry-run` | 4.0 million | 0.9 s | 1.6 s | 72 MiB |
 
-At 7 µs per key, 200 GB of such keys would take over two hours. That size was not run. The second backup reused no table: the
+Those restores ran on one goroutine. Encoding, applying and flushing now overlap. `BenchmarkWriteNewLedger` with 1.5 million keys,
+alternately on the same loaded machine, gave 6.2, 8.4 and 7.7 µs per key before, and 4.2, 3.4 and 3.0 µs after. 200 GB of such
+keys would still take over an hour, besides the download. That size was not run.
+
+My first crash test proved nothing: the rate limit's burst of 1 MiB let the whole backup finish before the first crash. The test now
+stops the backup in each phase, and requires the message of the restart.
+
+The second backup reused no table: the
 state had grown fourfold with random keys, and compaction had rewritten all of it.

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -61,7 +62,7 @@ func startTerminalLoad(ctx context.Context, t *testing.T, cluster *fault.Cluster
 				transaction := client.Transaction{
 					RequestID:  client.RequestID{ClientID: clientID, Number: number},
 					Conditions: []client.Condition{client.RequireAbsent(key)},
-					Writes:     []client.Write{{Key: key, Value: []byte(strings.Repeat(key, 10))}},
+					Writes:     []client.Write{{Key: key, Value: []byte(strings.Repeat(key, 25))}},
 				}
 				if result, err := connection.Commit(ctx, transaction); err == nil {
 					load.mutex.Lock()
@@ -179,22 +180,28 @@ func TestBackupSurvivesCrashesAndRestoresEveryAcknowledgedWrite(t *testing.T) {
 	ctx, location := newContext(t), t.TempDir()
 	cluster := startCluster(ctx, t, fault.Options{NodeCount: 3, UseTLS: true})
 	load := startTerminalLoad(ctx, t, cluster, "gate")
-	before := load.waitForWrites(ctx, t, 2500)
+	before := load.waitForWrites(ctx, t, 1500)
 
-	// Every node crashes in turn, so both the source and the leader do.
 	var output bytes.Buffer
-	command := exec.CommandContext(ctx, binaryPath, listBackupArguments(cluster, location, "--rate", "256KiB")...)
+	command := exec.CommandContext(ctx, binaryPath, listBackupArguments(cluster, location, "--rate", "1MiB")...)
 	command.Stdout, command.Stderr = &output, &output
 	require.NoError(t, command.Start())
-	waitUntil(ctx, t, "the backup has started", func() bool { return len(readDirectoryNames(location)) > 0 })
-	for _, node := range cluster.Nodes {
-		require.NoError(t, node.Kill())
-		load.waitForWrites(ctx, t, 100)
-		require.NoError(t, node.Start())
-		require.NoError(t, cluster.WaitUntilReady(ctx))
+	// Every node crashes in turn, so both the source and the leader do: during the snapshot, and during the ledger.
+	for _, directory := range []string{"snapshot-files", "ledger"} {
+		waitUntil(ctx, t, "the backup writes to "+directory, func() bool {
+			paths, _ := filepath.Glob(filepath.Join(location, "*", directory, "0*"))
+			return len(paths) > 0
+		})
+		require.NoError(t, command.Process.Signal(syscall.SIGSTOP))
+		for _, node := range cluster.Nodes {
+			require.NoError(t, node.Kill())
+			require.NoError(t, node.Start())
+			require.NoError(t, cluster.WaitUntilReady(ctx))
+		}
+		require.NoError(t, command.Process.Signal(syscall.SIGCONT))
 	}
 	require.NoError(t, command.Wait(), output.String())
-	t.Log(output.String())
+	require.Contains(t, output.String(), "continuing on another node")
 	dryRun := runJSONCommand[backup.RestoreResult](ctx, t, listDryRunArguments(t, cluster, "restore", location)...)
 	require.False(t, getLastID(before).IsAfter(dryRun.Parent.TransactionID))
 	require.Empty(t, dryRun.Warnings)
@@ -433,4 +440,17 @@ func TestRestoreAndRecoverFollowTheMembers(t *testing.T) {
 	for _, parent := range []ledger.Parent{restored.Parent, recovered.Parent} {
 		require.False(t, getLastID(load.getWrites()).IsAfter(parent.TransactionID))
 	}
+}
+
+func TestBackupAndRecoverFromPrunedNodes(t *testing.T) {
+	t.Parallel()
+	archiveLocation, location := filepath.Join(t.TempDir(), "archive"), t.TempDir()
+	c, _ := startArchivingCluster(t, archiveLocation)
+	runCommand(c.ctx, t, listBackupArguments(c.Cluster, location)...)
+	require.Contains(t, runCommand(c.ctx, t, "audit", "verify", "--archive", location, "--trust", c.TrustPath), "versions 1 to")
+	require.NoError(t, c.Stop(c.ctx))
+	child, parent := startChildCluster(c.ctx, t, c.Cluster, 1, "recover", c.Nodes[0].DataDirectory, c.Nodes[1].DataDirectory)
+	require.EqualValues(t, c.writeCount+1, parent.KeyCount)
+	parentLedger := filepath.Join(child.GetConfigDirectory(), backup.ParentDirectoryName, "ledger")
+	runCommand(c.ctx, t, "audit", "verify", parentLedger, "--archive", archiveLocation, "--trust", c.TrustPath, "--child", child.TrustPath)
 }

@@ -2,12 +2,14 @@ package tests
 
 import (
 	"maps"
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"hubbard.example/ledgerkv/audit"
 	"hubbard.example/ledgerkv/client"
 	"hubbard.example/ledgerkv/internal/backup"
 	"hubbard.example/ledgerkv/internal/config"
@@ -44,7 +46,7 @@ func TestRecoverKeepsEveryWriteThatASurvivorHolds(t *testing.T) {
 	require.Equal(t, survivor.ID, dryRun.SourceID)
 	require.True(t, dryRun.MayLoseWrites)
 	require.Len(t, dryRun.MissingIDs, 3)
-	t.Log(runCommand(ctx, t, dryRunArguments...))
+	require.Contains(t, runCommand(ctx, t, dryRunArguments...), "May be lost")
 
 	child, parent := startChildCluster(ctx, t, cluster, 3, command...)
 	require.Equal(t, dryRun.Parent.TransactionID, parent.TransactionID)
@@ -60,6 +62,19 @@ func TestRecoverKeepsEveryWriteThatASurvivorHolds(t *testing.T) {
 
 	require.Contains(t, runFailingCommand(ctx, t, 1, "serve", "--config", config.GetConfigPath(child.GetConfigDirectory(), 1),
 		"--data-dir", outdated.DataDirectory, "--runtime-dir", t.TempDir()), "belongs to node 1")
+
+	// A store that does not open is an error, unless the operator omits that survivor.
+	deltas, err := filepath.Glob(filepath.Join(survivor.GetSnapshotDirectory(), "*.delta"))
+	require.NoError(t, err)
+	require.NoError(t, os.Truncate(deltas[0], 10))
+	require.Contains(t, runFailingCommand(ctx, t, 1, dryRunArguments...), "without that directory")
+
+	// Without its log, a survivor still supplies its ledger.
+	require.NoError(t, os.RemoveAll(filepath.Join(outdated.DataDirectory, "wal")))
+	withoutLog := runJSONCommand[backup.RecoverResult](ctx, t, listDryRunArguments(t, cluster, "recover", outdated.DataDirectory)...)
+	verified := runJSONCommand[audit.VerifyResult](ctx, t, "audit", "verify", outdated.GetLedgerDirectory(), "--trust", cluster.TrustPath)
+	require.Equal(t, verified.LastID, withoutLog.Parent.TransactionID)
+	require.NotEmpty(t, withoutLog.Survivors[0].Damage)
 }
 
 func TestRecoverKeepsUncommittedEntriesAndReportsConflicts(t *testing.T) {

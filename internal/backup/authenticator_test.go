@@ -10,7 +10,7 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-func newTestGenesis(t *testing.T, seed byte, snapshotInterval ledger.Version) (*ledger.Genesis, *ledger.Signer) {
+func newTestGenesis(t testing.TB, seed byte, snapshotInterval ledger.Version) (*ledger.Genesis, *ledger.Signer) {
 	genesis, keys, err := ledger.NewGenesis("test", 4<<10, snapshotInterval, []ledger.NodeID{1}, 1, rand.NewChaCha8([32]byte{seed}))
 	require.NoError(t, err)
 	signer, err := ledger.NewSigner(genesis, keys[1])

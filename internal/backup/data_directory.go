@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/sync/errgroup"
 
 	"hubbard.example/ledgerkv/internal/chunkstore"
 	"hubbard.example/ledgerkv/internal/cluster"
@@ -23,9 +24,10 @@ import (
 )
 
 const (
-	scanPageKeys  = 10_000
-	scanPageBytes = 4 << 20
-	chunkSuffix   = ".chunk"
+	scanPageKeys    = 10_000
+	scanPageBytes   = 4 << 20
+	queuedPageCount = 8
+	chunkSuffix     = ".chunk"
 )
 
 // immutableExtensions are those of the files that no node rewrites.
@@ -54,15 +56,52 @@ func writeDataDirectory(ctx context.Context, directory string, genesis *ledger.G
 	return writeLog(filepath.Join(directory, replica.WALDirectoryName), child.store.GetPosition().Log)
 }
 
-// writeRestoredRecords also recomputes the parent's digest, as an auditor of the new ledger does.
+// writeRestoredRecords encodes in one goroutine and applies in another, since each takes half of the time.
 func writeRestoredRecords(ctx context.Context, child *stateWriter, genesis *ledger.Genesis, parent *store.Store) error {
-	var frame []byte
+	group, ctx := errgroup.WithContext(ctx)
+	pages := make(chan []byte, queuedPageCount)
+	group.Go(func() error {
+		defer close(pages)
+		return encodeRestoredRecords(ctx, genesis, parent, func(frames []byte) error {
+			select {
+			case pages <- frames:
+				return nil
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		})
+	})
+	group.Go(func() (err error) {
+		for frames := range pages {
+			for len(frames) > 0 {
+				var frame []byte
+				if frame, frames, err = ledger.CutFrame(frames); err == nil {
+					err = child.addFrame(frame)
+				}
+				if err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
+	return group.Wait()
+}
+
+// encodeRestoredRecords gives send the frames in pages. It recomputes the
+// parent's digest, as an auditor of the new ledger does.
+func encodeRestoredRecords(ctx context.Context, genesis *ledger.Genesis, parent *store.Store, send func(frames []byte) error) error {
+	var frames []byte
 	id := ledger.TransactionID{Term: genesis.Parent.FirstTerm, Version: ledger.GenesisID.Version}
 	addRecord := func(record *ledger.Record) error {
 		id.Version++
 		record.ID, record.Time = id, genesis.CreatedAt
-		frame = record.AppendFrame(frame[:0])
-		return child.addFrame(frame)
+		if frames = record.AppendFrame(frames); len(frames) < maxBatchBytes {
+			return nil
+		}
+		page := frames
+		frames = make([]byte, 0, cap(page))
+		return send(page)
 	}
 	var saltSeed [32]byte
 	_, _ = cryptorand.Read(saltSeed[:]) // It never returns an error.
@@ -98,7 +137,7 @@ func writeRestoredRecords(ctx context.Context, child *stateWriter, genesis *ledg
 	if parentDigest.String() != genesis.Parent.StateDigest {
 		return fmt.Errorf("%w: the restored keys have digest %s, expected %s", store.ErrDamaged, parentDigest, genesis.Parent.StateDigest)
 	}
-	return nil
+	return send(frames)
 }
 
 // visitItems passes every key to visit in order, the system keys last.

@@ -27,7 +27,8 @@ const (
 	transferTimeout = 10 * time.Second
 	statusTimeout   = time.Second
 	retryDelay      = 100 * time.Millisecond
-	throttleBytes   = 1 << 20
+	// throttleBytes is the burst of the rate limit.
+	throttleBytes = 64 << 10
 )
 
 // errRefused marks a response that no other node or attempt would change.

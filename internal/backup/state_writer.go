@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 
+	"golang.org/x/sync/errgroup"
+
 	"hubbard.example/ledgerkv/internal/chunkstore"
 	"hubbard.example/ledgerkv/internal/cluster"
 	"hubbard.example/ledgerkv/internal/forward"
@@ -25,6 +27,8 @@ type stateWriter struct {
 	chunks *chunkstore.Store
 	batch  transaction.Batch
 	record ledger.Record
+	// flushes writes one flush at a time, while the next entries are applied.
+	flushes errgroup.Group
 }
 
 // addFrame copies the next record, and adds its request's outcome to the request table.
@@ -81,7 +85,10 @@ func (w *stateWriter) flushState(term ledger.Term) error {
 	}
 	position := w.store.GetPosition()
 	header := transaction.BatchHeader{Term: max(term, position.Log.Term), FirstVersion: position.LastID.Version + 1, Time: position.Time, RequestsFlush: true}
-	return w.applyEntry(header.Term, &transaction.Batch{BatchHeader: header})
+	if err := w.applyEntry(header.Term, &transaction.Batch{BatchHeader: header}); err != nil {
+		return err
+	}
+	return w.flushes.Wait()
 }
 
 // applyEntry applies the next log entry. batch is nil for an empty one.
@@ -93,6 +100,14 @@ func (w *stateWriter) applyEntry(term ledger.Term, batch *transaction.Batch) err
 	if err != nil || flush == nil {
 		return err
 	}
+	if err := w.flushes.Wait(); err != nil {
+		return err
+	}
+	w.flushes.Go(func() error { return w.writeFlush(flush) })
+	return nil
+}
+
+func (w *stateWriter) writeFlush(flush *store.Flush) (err error) {
 	var root ledger.Hash
 	if w.chunks != nil {
 		if err := w.chunks.Sync(); err != nil {
@@ -105,7 +120,10 @@ func (w *stateWriter) applyEntry(term ledger.Term, batch *transaction.Batch) err
 	return w.store.WriteFlush(flush, root)
 }
 
-func (w *stateWriter) close() (err error) {
+func (w *stateWriter) close() error {
+	// A caller that needs the flushes has received their error from flushState.
+	_ = w.flushes.Wait()
+	var err error
 	if w.store != nil {
 		err = w.store.Close()
 	}

@@ -55,7 +55,8 @@ func openSurvivor(directory, logDirectory string, genesis *ledger.Genesis) (*Sur
 	if err := s.readLedgerEnd(); err != nil {
 		return s, err
 	}
-	if err := cloneDirectory(filepath.Join(directory, replica.WALDirectoryName), logDirectory, func(string) bool { return false }); err != nil {
+	// A missing log opens as an empty one, which counts as a lost disk.
+	if err := ignoreNotExist(cloneDirectory(filepath.Join(directory, replica.WALDirectoryName), logDirectory, func(string) bool { return false })); err != nil {
 		return s, err
 	}
 	return s, s.readLog(logDirectory)
@@ -157,7 +158,7 @@ func (s *Survivor) readLog(logDirectory string) (err error) {
 	if recovery.Damage != nil {
 		s.Damage = "its write-ahead log is damaged, and was read up to the damage"
 	} else if metadata.Disk != rejoin.DiskIntact || s.logEnd.Compare(metadata.Floor) < 0 {
-		s.Damage = "it had lost its disk contents, and had not yet caught up"
+		s.Damage = "its write-ahead log is empty, or had not yet caught up after a loss"
 	}
 	return err
 }
