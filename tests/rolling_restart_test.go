@@ -21,6 +21,8 @@ func TestRollingRestartGivesClientNoError(t *testing.T) {
 			"--rate=300", "--terminals=50", "--keys=2000", "--warmup=0s", fmt.Sprintf("--duration=%ds", seconds), "--data-dir", t.TempDir())
 		require.NoError(t, json.Unmarshal([]byte(output), &result))
 		require.Positive(t, result.Writes.SuccessCount)
+		// With this driver, a retry follows an error that the client returned.
+		require.Zero(t, result.Writes.RetryCount)
 		require.Zero(t, result.Writes.UnknownCount)
 		require.Zero(t, result.Writes.UnsentCount)
 	}
