@@ -69,6 +69,7 @@ fault model allows it. The simulated transport dials only known addresses.
 | First | 1,000 | 21,596 | 2: a refusal from a deposed leader ([28](28-membership-and-trust.md)) |
 | After that fix | 5,000 | 110,472 | 0 |
 | With faults aimed at each handover: withheld entries and held Apply stages | 2,000 | 33,227 | 1: the deadlock below |
+| The same after that fix, from seed 5001 | 3,000 | 50,151 | 0 |
 
 Wrong guess: 5,000 clean seeds were taken as enough. Faults at random times rarely fall into the few milliseconds in
 which nodes disagree on the members.
