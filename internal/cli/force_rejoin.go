@@ -23,7 +23,8 @@ A node that cannot prove that its disk is current waits until enough peers have
 told it what it may have acknowledged; "ledgerkv status" shows for whom. If those
 peers are gone for good, this command lets it vote on what the reachable ones
 know. Writes that only the missing nodes held are lost, and their transaction IDs
-may be issued again. Restart the missing nodes only with empty data directories.`,
+may be issued again. Restart the missing nodes only with empty data directories.
+If a majority is gone, use "ledgerkv recover", which issues no ID again.`,
 		Example: "  ledgerkv force-rejoin --data-dir /var/lib/ledgerkv --accept-data-loss",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
