@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"fmt"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -211,15 +212,24 @@ func TestInvalidAdditionLeavesNoDirectory(t *testing.T) {
 	t.Parallel()
 	c := startChangingCluster(t, fault.Options{NodeCount: 1})
 	existing := c.requireVoters().Members[0]
-	c.runMember(2, "add", "--peer-address", existing.PeerAddress, "--client-address", "127.0.0.1:1")
-	c.runMember(2, "add", "--peer-address", "no port", "--client-address", "127.0.0.1:1")
-	c.runMember(1, "replace", "5", "--peer-address", "127.0.0.1:2", "--client-address", "127.0.0.1:1")
+	// The test owns the addresses, in case an addition is wrongly accepted and the node dials them.
+	var addresses [2]string
+	for index := range addresses {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = listener.Close() })
+		addresses[index] = listener.Addr().String()
+	}
+	peerAddress, clientAddress := addresses[0], addresses[1]
+	c.runMember(2, "add", "--peer-address", existing.PeerAddress, "--client-address", clientAddress)
+	c.runMember(2, "add", "--peer-address", "no port", "--client-address", clientAddress)
+	c.runMember(1, "replace", "5", "--peer-address", peerAddress, "--client-address", clientAddress)
 	require.NoDirExists(t, filepath.Join(c.GetConfigDirectory(), "node-2"))
 	c.runMember(1, "remove", "1")
 	for body, expectedStatus := range map[string]int{
-		`{"peer_address": "127.0.0.1:2", "client_address": "127.0.0.1:1", "voter": true}`:       http.StatusBadRequest,
-		`{"peer_address": "127.0.0.1:2", "client_address": "/"}`:                                http.StatusBadRequest,
-		`{"peer_address": "127.0.0.1:2", "client_address": "127.0.0.1:1", "public_key": "key"}`: http.StatusConflict,
+		fmt.Sprintf(`{"peer_address": %q, "client_address": %q, "voter": true}`, peerAddress, clientAddress):       http.StatusBadRequest,
+		fmt.Sprintf(`{"peer_address": %q, "client_address": "/"}`, peerAddress):                                    http.StatusBadRequest,
+		fmt.Sprintf(`{"peer_address": %q, "client_address": %q, "public_key": "key"}`, peerAddress, clientAddress): http.StatusConflict,
 	} {
 		require.Equal(t, expectedStatus, sendRequest(c.ctx, t, c.Nodes[0], http.MethodPut, "/v1/members/2", body).statusCode, body)
 	}

@@ -13,16 +13,16 @@ const Version = "0.1.0"
 // Describe returns the release, the commit if the build recorded one, the compiler and the platform.
 func Describe() string {
 	const revisionLength = 12
-	commit := ""
+	var commit, modified string
 	if info, found := debug.ReadBuildInfo(); found {
 		for _, setting := range info.Settings {
 			switch {
 			case setting.Key == "vcs.revision":
-				commit += fmt.Sprintf("commit %.*s, ", revisionLength, setting.Value)
+				commit = fmt.Sprintf("commit %.*s, ", revisionLength, setting.Value)
 			case setting.Key == "vcs.modified" && setting.Value == "true":
-				commit += "modified, "
+				modified = "modified, "
 			}
 		}
 	}
-	return fmt.Sprintf("%s (%s%s, %s/%s)", Version, commit, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+	return fmt.Sprintf("%s (%s%s, %s/%s)", Version, commit+modified, runtime.Version(), runtime.GOOS, runtime.GOARCH)
 }

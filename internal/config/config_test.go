@@ -189,7 +189,7 @@ func TestWriteClusterValidatesBeforeWriting(t *testing.T) {
 
 func TestNormalizeAddress(t *testing.T) {
 	for address, expected := range map[string]string{
-		"Node0:80":             "node0:80",
+		"Db1:80":               "db1:80",
 		"3com.example.:1":      "3com.example.:1",
 		"[0::1]:65535":         "[::1]:65535",
 		"[::ffff:10.0.0.1]:80": "10.0.0.1:80",

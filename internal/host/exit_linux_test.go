@@ -38,7 +38,7 @@ func TestHeldSocketEndsWithItsPeerOrItsProcess(t *testing.T) {
 	}
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	require.NoError(t, err)
-	defer listener.Close()
+	defer func() { _ = listener.Close() }()
 	holder := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
 	holder.Env = append(os.Environ(), holderAddressVariable+"="+listener.Addr().String())
 	output, err := holder.StdoutPipe()
@@ -59,10 +59,10 @@ func TestHeldSocketEndsWithItsPeerOrItsProcess(t *testing.T) {
 	}
 	released, err := listener.AcceptTCP()
 	require.NoError(t, err)
-	defer released.Close()
+	defer func() { _ = released.Close() }()
 	retained, err := listener.AcceptTCP()
 	require.NoError(t, err)
-	defer retained.Close()
+	defer func() { _ = retained.Close() }()
 
 	require.NoError(t, released.CloseWrite())
 	require.ErrorIs(t, readWithin(released, 30*time.Second), io.EOF)
