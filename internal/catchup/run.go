@@ -245,6 +245,7 @@ func (s *session) getInventory(ctx context.Context) (Inventory, error) {
 func (s *session) renewLease(ctx context.Context, workBytes int) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.reportProgress()
 	if s.unrenewedBytes += workBytes; s.holdsLease && s.unrenewedBytes >= leaseRenewalBytes {
 		_, _ = s.getInventory(ctx)
 	}

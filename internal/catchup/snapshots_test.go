@@ -68,7 +68,7 @@ func TestRepairSnapshotsAbandonsABaseThatExpires(t *testing.T) {
 	node := h.newNode(t, baseFlushCount)
 	require.NoError(t, node.options.FS.RemoveAll(node.getPath("snapshots", snapshot.FormatBaseName(getFlushIndex(snapshot.BaseIntervalFlushes)))))
 	node.openSource()
-	counter := newInterceptingPeer(h.newNode(t, baseFlushCount).openSource(), func(name string, stream io.Reader) io.Reader {
+	counter := newInterceptingPeer(h.newNode(t, baseFlushCount).openSource(), func(_ string, stream io.Reader) io.Reader {
 		node.applyThrough(len(h.batches))
 		return stream
 	})

@@ -20,6 +20,7 @@ import (
 	"hubbard.example/ledgerkv/internal/cluster"
 	"hubbard.example/ledgerkv/internal/consensus"
 	"hubbard.example/ledgerkv/internal/durable"
+	"hubbard.example/ledgerkv/internal/host"
 	"hubbard.example/ledgerkv/internal/timing"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -28,9 +29,9 @@ const (
 	// damageFileName keeps a damaged store from serving after a restart: some
 	// damage shows only in a recomputed digest, hours into a scrub.
 	damageFileName = "store-damaged"
-	// catchUpBytesPerSecond is about ten times what a cluster at full load
-	// produces, and a quarter of a disk's bandwidth.
-	catchUpBytesPerSecond = 256 << 20
+	// catchUpBytesPerSecond is about 18 times what a cluster at full load
+	// produces, and less than half of a disk's bandwidth.
+	catchUpBytesPerSecond = 384 << 20
 	peerStallTimeout      = 5 * time.Second
 	maxRepairDelay        = 2 * time.Second
 	// A source that fails is retried every sourceRetryDelay, for at most maxSourceWait.
@@ -127,6 +128,7 @@ func (n *Node) runCatchUp(ctx context.Context, cause error) error {
 			return isWorthRetrying(stagedBytes, failureCount) && timing.SleepContext(ctx, sourceRetryDelay)
 		},
 		OnProgress: func(progress catchup.Progress) {
+			host.ObserveLoad(time.Now())
 			n.setOutage("catching up from peers: %s; %s received", progress.Step, humanize.IBytes(uint64(progress.ReceivedBytes)))
 		},
 	}
