@@ -1,6 +1,7 @@
 package tests
 
 import (
+	"context"
 	"maps"
 	"os"
 	"path/filepath"
@@ -77,17 +78,8 @@ func TestRecoverKeepsEveryWriteThatASurvivorHolds(t *testing.T) {
 	require.NotEmpty(t, withoutLog.Survivors[0].Damage)
 }
 
-func TestRecoverKeepsUncommittedEntriesAndReportsConflicts(t *testing.T) {
-	t.Parallel()
-	ctx := newContext(t)
-	cluster := startCluster(ctx, t, fault.Options{NodeCount: 3, UseProxies: true})
-	load := startTerminalLoad(ctx, t, cluster, "gate")
-	load.waitForWrites(ctx, t, 100)
-	load.stop()
-
-	// A leader that is cut off appends a write that it never learns to be committed.
-	var isolated *fault.Node
-	var accepted ledger.TransactionID
+// acceptWriteOnIsolatedLeader has a leader append a write that no other node receives.
+func acceptWriteOnIsolatedLeader(ctx context.Context, t *testing.T, cluster *fault.Cluster) (isolated, other *fault.Node, accepted ledger.TransactionID) {
 	waitUntil(ctx, t, "an isolated leader accepts a write", func() bool {
 		cluster.Network.GetAllLinks().Heal()
 		_, err := cluster.WaitUntilConverged(ctx)
@@ -99,7 +91,36 @@ func TestRecoverKeepsUncommittedEntriesAndReportsConflicts(t *testing.T) {
 		accepted = submission.TransactionID
 		return err == nil
 	})
-	other := cluster.Nodes[slices.IndexFunc(cluster.Nodes, func(node *fault.Node) bool { return node != isolated })]
+	other = cluster.Nodes[slices.IndexFunc(cluster.Nodes, func(node *fault.Node) bool { return node != isolated })]
+	return isolated, other, accepted
+}
+
+// The newer log ends with a leader's empty entry, so the outdated one has the later record.
+func TestRecoverDiscardsAWriteThatASurvivorReportedInvalid(t *testing.T) {
+	t.Parallel()
+	ctx := newContext(t)
+	cluster := startCluster(ctx, t, fault.Options{NodeCount: 3, UseProxies: true})
+	isolated, other, accepted := acceptWriteOnIsolatedLeader(ctx, t, cluster)
+	waitUntil(ctx, t, "the write is invalid", func() bool {
+		status, _ := newClient(t, other.Endpoint).GetTransactionStatus(ctx, accepted)
+		return status == "invalid"
+	})
+	require.NoError(t, cluster.Stop(ctx))
+
+	result := runJSONCommand[backup.RecoverResult](ctx, t, listDryRunArguments(t, cluster, "recover", isolated.DataDirectory, other.DataDirectory)...)
+	require.Equal(t, other.ID, result.SourceID)
+	require.NotNil(t, result.Survivors[0].Conflict)
+}
+
+func TestRecoverKeepsUncommittedEntriesAndReportsConflicts(t *testing.T) {
+	t.Parallel()
+	ctx := newContext(t)
+	cluster := startCluster(ctx, t, fault.Options{NodeCount: 3, UseProxies: true})
+	load := startTerminalLoad(ctx, t, cluster, "gate")
+	load.waitForWrites(ctx, t, 100)
+	load.stop()
+
+	isolated, other, accepted := acceptWriteOnIsolatedLeader(ctx, t, cluster)
 	replacement, err := newClient(t, other.Endpoint).Put(ctx, "replacement", []byte("value"))
 	require.NoError(t, err)
 	require.NoError(t, cluster.Stop(ctx))

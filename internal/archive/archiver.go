@@ -40,7 +40,9 @@ type Options struct {
 	Genesis       *ledger.Genesis
 	Signer        *ledger.Signer
 	// RetentionBytes of sealed chunks stay local, rounded up to whole chunks.
-	RetentionBytes   int64
+	RetentionBytes int64
+	// IsDiskLow, unless nil, suspends the retention while it returns true.
+	IsDiskLow        func() bool
 	SnapshotInterval time.Duration
 	// SnapshotCount is the number of archived snapshots to keep, at least 2.
 	SnapshotCount int
@@ -120,7 +122,7 @@ type Archiver struct {
 	options Options
 	archive *Archive
 
-	// saved is the content of the progress file. Only Run uses it.
+	// saved is the content of the progress file. Only runTasks uses it.
 	saved progress
 
 	mutex    sync.Mutex
@@ -176,16 +178,29 @@ type task func(context.Context) (hasMore bool, err error)
 // Run works until ctx ends.
 func (a *Archiver) Run(ctx context.Context, replica Replica) {
 	s := &session{Archiver: a, Replica: replica}
+	a.runTasks(ctx, s, map[string]task{
+		"archive chunks":   newUploader(ctx, s).archiveNextChunk,
+		"prune chunks":     newPruner(ctx, s, replica.Store.GetLastPrunableVersion).pruneChunks,
+		"scrub archive":    newScrubber(ctx, s).scrubNextChunk,
+		"archive snapshot": newSnapshotter(ctx, s).archiveSnapshotIfDue,
+	})
+}
+
+// ReclaimSpace is Run for a replica whose store is closed. It only archives and prunes chunks.
+func (a *Archiver) ReclaimSpace(ctx context.Context, replica Replica, lastPrunable ledger.Version) {
+	s := &session{Archiver: a, Replica: replica}
+	a.runTasks(ctx, s, map[string]task{
+		"archive chunks": newUploader(ctx, s).archiveNextChunk,
+		"prune chunks":   newPruner(ctx, s, func() ledger.Version { return lastPrunable }).pruneChunks,
+	})
+}
+
+func (a *Archiver) runTasks(ctx context.Context, s *session, tasks map[string]task) {
 	a.mutex.Lock()
 	clear(a.failures)
 	a.mutex.Unlock()
 	var workers sync.WaitGroup
-	for name, step := range map[string]task{
-		"archive chunks":   newUploader(ctx, s).archiveNextChunk,
-		"prune chunks":     newPruner(ctx, s).pruneChunks,
-		"scrub archive":    newScrubber(ctx, s).scrubNextChunk,
-		"archive snapshot": newSnapshotter(ctx, s).archiveSnapshotIfDue,
-	} {
+	for name, step := range tasks {
 		workers.Go(func() { s.repeatTask(ctx, name, step) })
 	}
 	for timing.SleepContext(ctx, a.options.PollInterval) {

@@ -141,7 +141,7 @@ func newTestCluster(t *testing.T, chunkSizeBytes int64, maxValueBytes int) *test
 
 func (n *testNode) startArchiver(options Options, replica Replica) {
 	n.session = &session{Archiver: NewArchiver(options), Replica: replica}
-	n.uploader, n.pruner = newUploader(n.t.Context(), n.session), newPruner(n.t.Context(), n.session)
+	n.uploader, n.pruner = newUploader(n.t.Context(), n.session), newPruner(n.t.Context(), n.session, replica.Store.GetLastPrunableVersion)
 	n.Chunks.SetArchive(n.NewReader(n.t.Context(), replica))
 }
 

@@ -20,13 +20,14 @@ const (
 // pruner deletes the local chunks that are archived and past the retention.
 type pruner struct {
 	*session
-	throttle Throttle
+	throttle               Throttle
+	getLastPrunableVersion func() ledger.Version
 	// detachedDueAt is when the detached chunks are examined next.
 	detachedDueAt time.Time
 }
 
-func newPruner(ctx context.Context, s *session) *pruner {
-	return &pruner{session: s, throttle: s.options.NewThrottle(ctx, TransferChunk)}
+func newPruner(ctx context.Context, s *session, getLastPrunableVersion func() ledger.Version) *pruner {
+	return &pruner{session: s, throttle: s.options.NewThrottle(ctx, TransferChunk), getLastPrunableVersion: getLastPrunableVersion}
 }
 
 func (p *pruner) pruneChunks(ctx context.Context) (hasMore bool, err error) {
@@ -36,9 +37,9 @@ func (p *pruner) pruneChunks(ctx context.Context) (hasMore bool, err error) {
 		}
 		p.detachedDueAt = time.Now().Add(p.getDelay(alarmRetryPolls))
 	}
-	lastPrunable := min(p.GetStatus().ArchivedVersion, p.Store.GetLastPrunableVersion())
+	lastPrunable := min(p.GetStatus().ArchivedVersion, p.getLastPrunableVersion())
 	retainedCount := int((p.options.RetentionBytes-1)/p.options.Genesis.ChunkSizeBytes + 1)
-	if p.options.RetentionBytes == 0 {
+	if p.options.RetentionBytes == 0 || p.options.IsDiskLow != nil && p.options.IsDiskLow() {
 		retainedCount = 0
 	}
 	first := p.Chunks.GetFirstLocalVersion()

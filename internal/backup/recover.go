@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -92,16 +93,13 @@ func (r *recovery) openSurvivors(directory string) error {
 	return nil
 }
 
-// loadNewestState tries each survivor that holds the newest record, since one's store may be damaged.
+// loadNewestState tries each survivor that ends like the most up-to-date one, since one's store may be damaged.
 func (r *recovery) loadNewestState(ctx context.Context, directory string) error {
 	candidates := slices.Clone(r.result.Survivors)
 	slices.SortStableFunc(candidates, func(left, right *Survivor) int {
-		if left.LastID == right.LastID {
-			return right.logEnd.Compare(left.logEnd)
-		} else if left.LastID.IsAfter(right.LastID) {
-			return -1
-		}
-		return 1
+		// The term comes first, as in an election: a leader's empty entry replaces the later records of earlier terms.
+		return cmp.Or(cmp.Compare(max(right.logEnd.Term, right.LastID.Term), max(left.logEnd.Term, left.LastID.Term)),
+			cmp.Compare(right.LastID.Version, left.LastID.Version), right.logEnd.Compare(left.logEnd))
 	})
 	var failures error
 	for _, source := range candidates {

@@ -50,6 +50,7 @@ func newArchiveService(stopping context.Context, n *Node) (*archiveService, erro
 		Genesis:          n.config.Genesis,
 		Signer:           n.config.Signer,
 		RetentionBytes:   settings.LocalRetentionBytes,
+		IsDiskLow:        n.isDiskLow,
 		SnapshotInterval: settings.SnapshotPeriod,
 		SnapshotCount:    settings.KeptSnapshotCount,
 		NewThrottle: func(ctx context.Context, transfer archive.Transfer) archive.Throttle {
@@ -66,18 +67,20 @@ func (s *archiveService) describeReplica(current *instance) archive.Replica {
 		Store:                current.replica.GetStore(),
 		GetCheckpointVersion: func() ledger.Version { return current.getStatus().Checkpoint.Version },
 		GetChain:             func() []ledger.Handover { return current.getStatus().Chain },
-		ListLiveMembers: func() (ids []ledger.NodeID) {
-			for _, member := range s.node.GetStatus().Members {
-				if member.Connected && !member.IsLearner {
-					ids = append(ids, member.ID)
-				}
-			}
-			return ids
-		},
+		ListLiveMembers:      s.listLiveVoters,
 		ReportDamage: func(err error) {
 			_ = s.node.ledger.readChunks(current, func(*chunkstore.Store) error { return err })
 		},
 	}
+}
+
+func (s *archiveService) listLiveVoters() (ids []ledger.NodeID) {
+	for _, member := range s.node.listMemberStatuses() {
+		if member.Connected && !member.IsLearner {
+			ids = append(ids, member.ID)
+		}
+	}
+	return ids
 }
 
 // attachReader makes the pruned chunks of current readable until ctx ends or the node begins to stop.

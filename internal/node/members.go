@@ -22,6 +22,8 @@ import (
 type memberState struct {
 	view      atomic.Pointer[memberView]
 	isRemoved atomic.Bool
+	// followMutex orders the changes of view.
+	followMutex sync.Mutex
 	// saveMutex orders the writes of the roster file; saves counts them.
 	saveMutex sync.Mutex
 	saves     sync.WaitGroup
@@ -68,9 +70,11 @@ func (n *Node) getPeers() transport.Peers {
 	return peers
 }
 
-// followRoster runs on the loop. The file only helps a later start that lacks
+// followRoster may run on the loop. The file only helps a later start that lacks
 // the data directory, so it is written in the background and may fail.
 func (n *Node) followRoster(roster rejoin.Roster) error {
+	n.members.followMutex.Lock()
+	defer n.members.followMutex.Unlock()
 	if !roster.IsNewerThan(n.members.view.Load().roster) {
 		return nil
 	}

@@ -19,6 +19,7 @@ import (
 	"hubbard.example/ledgerkv/internal/cluster"
 	"hubbard.example/ledgerkv/internal/config"
 	"hubbard.example/ledgerkv/internal/host"
+	"hubbard.example/ledgerkv/internal/rejoin"
 	"hubbard.example/ledgerkv/internal/transport"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -85,6 +86,8 @@ func Run(ctx context.Context, options Options) (err error) {
 	if err != nil {
 		return err
 	}
+	// An announcement can arrive before Start returns, and followRoster uses the transport.
+	n.members.followMutex.Lock()
 	n.transport = transport.Start(transport.Options{
 		NodeID:    n.config.NodeID,
 		LedgerID:  n.config.Genesis.LedgerID,
@@ -96,6 +99,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		Routes:    n.addPrincipalsRoute(n.repairs),
 		Logger:    n.logger,
 	})
+	n.members.followMutex.Unlock()
 	defer func() { err = errors.Join(err, n.transport.Close()) }()
 
 	server := api.NewServer(api.Options{
@@ -167,7 +171,7 @@ func (n *Node) setOutage(format string, arguments ...any) {
 }
 
 // peerHandler passes the transport's events to the open replica. Without one
-// they are dropped, like any lost message. A stranger may only announce the roster.
+// all but the roster are dropped, like any lost message. A stranger may only announce the roster.
 type peerHandler struct{ node *Node }
 
 func (h peerHandler) HandleMessage(peerID ledger.NodeID, message []byte) {
@@ -178,6 +182,11 @@ func (h peerHandler) HandleMessage(peerID ledger.NodeID, message []byte) {
 	if current := h.node.instance.Load(); current != nil {
 		if err := current.postMessage(peerID, message); err != nil {
 			h.node.logger.Warn("dropped a message", "peer_id", peerID, "error", err)
+		}
+	} else if isRoster {
+		// The replica may open only after a catch-up, and every peer that this node knows may have left.
+		if announcement, err := rejoin.DecodeAnnouncement(message[1:]); err == nil {
+			_ = h.node.followRoster(announcement.Roster)
 		}
 	}
 }

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"sync"
 	"syscall"
 	"time"
 
@@ -26,6 +27,17 @@ func isDiskFull(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
+func (n *Node) getDiskSpace() (freeBytes, resumeBytes uint64, err error) {
+	usage, err := n.fileSystem.GetDiskUsage(n.options.DataDirectory)
+	return usage.AvailBytes, min(usage.TotalBytes/resumeFractionDivisor, maxResumeBytes), err
+}
+
+// isDiskLow turns true before the disk is full, and stays true until a node has resumed.
+func (n *Node) isDiskLow() bool {
+	freeBytes, resumeBytes, err := n.getDiskSpace()
+	return err == nil && freeBytes < 2*resumeBytes
+}
+
 // waitForDiskSpace returns when the disk has enough free space, or ctx ends.
 func (n *Node) waitForDiskSpace(ctx context.Context, cause error) {
 	n.logger.Error("disk is full; not serving until space is free", "cause", cause)
@@ -38,14 +50,22 @@ func (n *Node) waitForDiskSpace(ctx context.Context, cause error) {
 	if committed, err := store.Open(options); err == nil {
 		_ = committed.Close()
 	}
+	reclaimContext, stopReclaiming := context.WithCancel(ctx)
+	var reclaimer sync.WaitGroup
+	defer reclaimer.Wait()
+	defer stopReclaiming()
+	reclaimer.Go(func() {
+		if err := n.archive.reclaimSpace(reclaimContext); err != nil {
+			n.logger.Warn("cannot prune while the disk is full", "error", err)
+		}
+	})
 	for delay := max(n.repairs.diskBackoff.getNextDelay(maxDiskDelay), watchInterval); timing.SleepContext(ctx, delay); delay = watchInterval {
-		usage, err := options.FS.GetDiskUsage(options.DataDirectory)
-		resumeBytes := min(usage.TotalBytes/resumeFractionDivisor, maxResumeBytes)
-		if err != nil || usage.AvailBytes >= resumeBytes {
-			n.logger.Info("retrying after a full disk", "free_bytes", usage.AvailBytes)
+		freeBytes, resumeBytes, err := n.getDiskSpace()
+		if err != nil || freeBytes >= resumeBytes {
+			n.logger.Info("retrying after a full disk", "free_bytes", freeBytes)
 			return
 		}
 		n.setOutage("disk is full: %s has %s free, and the node resumes at %s",
-			options.DataDirectory, humanize.IBytes(usage.AvailBytes), humanize.IBytes(resumeBytes))
+			options.DataDirectory, humanize.IBytes(freeBytes), humanize.IBytes(resumeBytes))
 	}
 }

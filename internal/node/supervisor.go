@@ -48,6 +48,7 @@ func (n *Node) superviseReplica(ctx context.Context) error {
 		// If the disk was full at start-up, the identity is not yet written.
 		err := checkIdentity(n.options)
 		if err == nil {
+			n.archive.allocateReserve()
 			err = n.runReplica(ctx)
 		}
 		if err != nil {
