@@ -52,5 +52,44 @@ new [--duration 7s --rate 200000 --terminals 16000 --fault reconnect-half --drai
 An earlier pass ran only the new build, because the baseline's binary was missing: calm p99 4.05 and 3.60 ms; leader-kill p99
 7.3 and 8.6 ms; saturation 136,089 and 102,377 tx/s.
 
-Not yet measured on this build: runs longer than 10 s, ten calm minutes, F3 in the running cluster, the net/http and
-encoding/json variants, cut links, follower faults, and five separate machines.
+## On isolated machines, after journals 32 and 33
+
+Each group is one fresh 32 vCPU virtual machine, and every run passed its checks. Three runs are separated by semicolons, in the order run. Latencies are
+p50/p99/p99.9 in ms, and each gap belongs to one fault. In the first pass of each group the vCPUs waited 38-52 s for the host, and in later ones 1-10 s.
+
+The first group, 1,000,000 keys, 9 s after 3 s of warm-up (4 s after 2 s with `--rate`). Its build had `GOGC=500` while busy; "new" ran it with
+`GOGC=200`, which is the product.
+
+```text
+new      calm         2.43/5.44/8.4; 2.38/4.99/7.4; 2.50/5.66/9.2
+baseline calm         4.32/13.82/19.7; 4.09/13.25/20.0; 4.29/13.76/22.8
+new      leader-kill  2.46/6.66/14.7 gaps 7,5,9; 2.35/7.49/21.1 gaps 15,12,12; 2.40/7.97/23.7 gaps 14,11,8
+baseline leader-kill  4.29/73.73/111.1 gaps 52,65,74; 3.94/55.55/78.8 gaps 61,57,59; 4.35/66.56/95.7 gaps 54,76,62
+GOGC=500 --rate 0     110712/s 150 µs; 145768/s 124 µs; 144992/s 126 µs
+baseline --rate 0     63504/s 289 µs; 75293/s 256 µs; 73780/s 263 µs
+GOGC=500 100000/s     11.20/50.43/84.0; 4.54/13.50/19.8; 6.69/23.17/41.2
+GOGC=500 overload     120247/s; 143200/s; 136470/s
+```
+
+The second group, commit 9d4b96b, after 2 s of warm-up, with the flags of docs/performance.md:
+
+```text
+leader-term            3.57/26.24/42.8 gaps 11,6,8; 2.53/7.29/14.0 gaps 5,5,7; 2.46/7.58/22.0 gaps 14,5,5
+leader-pause, plain    2.75/303.10/307.2 gaps 67,68,67; 2.37/303.10/305.2 gaps 58,58,57; 2.58/303.10/309.2 gaps 59,59,58
+leader-pause, client   2.59/54.27/80.9 gaps 59,60,55; 2.53/51.71/74.8 gaps 61,59,62; 2.62/53.25/80.4 gaps 59,59,61
+leader-cut, client     3.77/83.45/113.7 gaps 68,66,73; 3.68/86.53/114.7 gaps 75,77,73; 3.60/90.62/116.7 gaps 93,84,79
+follower-kill, client  2.62/8.38/22.1 gaps 7,6,7; 2.54/7.17/14.3 gaps 5,7,10; 2.46/6.94/13.8 gaps 6,6,7
+follower-pause, client 2.54/12.54/15.2 gaps 8,7,6; 2.45/9.47/15.0 gaps 7,4,4; 2.48/13.31/19.2 gaps 7,3,4
+follower-slow, client  3.87/17.15/44.5 gaps 3,9,3; 3.41/19.33/48.6 gaps 4,21,2; 3.52/20.48/50.9 gaps 4,15,3
+--rate 0               117346/s 150 µs; 135848/s 130 µs; 135652/s 129 µs
+overload               132936/s 784 MiB; 138102/s 802 MiB; 132899/s 931 MiB
+--rate 100000          5.79/20.48/31.9; 5.57/21.50/39.4; 6.05/21.12/32.0
+--read-rate, reads     1.98/6.43/10.4; 1.81/5.50/8.9; 1.94/6.33/11.8
+--read-rate, writes    2.85/7.42/11.2; 2.51/6.11/10.3; 2.73/7.10/11.6
+```
+
+The last leader-cut run had four elections for three faults. No run without a leader fault had any.
+
+The calm p50 is above the 2.0 ms measured earlier, but so is the baseline's (4.3 against 2.9 ms): these machines are slower than the first.
+
+etcd, on a third machine: 13,048; 15,390; 18,960 tx/s at 1,166; 979; 819 µs. With leader kills at 4,000 tx/s: median gap 150; 156; 196 ms, and p99 315; 315; 311 ms.
