@@ -32,6 +32,7 @@ From reading; none was reproduced.
 |---|---|
 | A replica that opens between a skip and the end of its catch-up could sign a pending membership record at a pruned version. The Apply stage would then read the archive, and an outage would end the process | It needs a crash between two deltas, with the skip between a membership record and its handover. A restart retries, and no answer is wrong |
 | A skip detaches every local chunk, also those within `local_retention` | Reads of them go to the archive |
+| A node counts a chunk as archived without reading it, if another's attestation and the size match. New members skip it. If that object differs or vanishes, and every node is replaced before it would have pruned the chunk, no copy remains | The uploader raises an alarm for an object that differs, and the scrub for one that vanishes, but possibly too late. Skipping only what the peer has pruned would close this, at the price of copying up to `local_retention` in each rebuild. Not measured |
 | A node attests a chunk in a directory archive that it finds by name, perhaps before the uploader has synced that directory | It needs the uploader and then the archive's machine to crash, on a file system that does not order the attestation's sync after the link |
 | Nothing keeps the socket holder off the main thread, where `/proc/PID/fd` would show its descriptors | It was on another thread in all six processes sampled. Only monitoring would be wrong |
 | `recover` reports `may_lose_writes` for any conflicting log, even if a later term proves those records uncommitted | It errs towards a warning |
@@ -49,4 +50,5 @@ From reading; none was reproduced.
 | Spare deltas confuse a rebuild or a staged snapshot | Both select deltas from their base's index |
 | Threads inherit the socket holder's descriptor table | The Go runtime starts no thread from a locked one |
 
-Not read: the archive's reader, scrubber, snapshotter and audit, receipts, and the node's security, watch and backup services.
+Not read: the archive's audit, receipts, and the node's security and watch services. Of the libraries, the behaviour of Raft,
+Pebble and minio-go was judged from knowledge of their source, which was not read again.

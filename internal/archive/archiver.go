@@ -189,6 +189,7 @@ func (a *Archiver) Run(ctx context.Context, replica Replica) {
 // ReclaimSpace is Run for a replica whose store is closed. It only archives and prunes chunks.
 func (a *Archiver) ReclaimSpace(ctx context.Context, replica Replica, lastPrunable ledger.Version) {
 	s := &session{Archiver: a, Replica: replica}
+	_ = a.options.FS.RemoveAll(s.getStagedPath("")) // A crash may have left links to compacted tables.
 	a.runTasks(ctx, s, map[string]task{
 		"archive chunks": newUploader(ctx, s).archiveNextChunk,
 		"prune chunks":   newPruner(ctx, s, func() ledger.Version { return lastPrunable }).pruneChunks,

@@ -32,7 +32,7 @@ func startSocketHolder() {
 	if err != nil {
 		return
 	}
-	defer unix.Close(pair[1])
+	defer func() { _ = unix.Close(pair[1]) }() // The holder has its own copy.
 	// This also creates the descriptors of the runtime's poller, which every thread needs.
 	channel := os.NewFile(uintptr(pair[0]), "socket holder")
 	started := make(chan error)
