@@ -32,7 +32,7 @@ From reading; none was reproduced.
 |---|---|
 | A replica that opens between a skip and the end of its catch-up could sign a pending membership record at a pruned version. The Apply stage would then read the archive, and an outage would end the process | It needs a crash between two deltas, with the skip between a membership record and its handover. A restart retries, and no answer is wrong |
 | A skip detaches every local chunk, also those within `local_retention` | Reads of them go to the archive |
-| A node counts a chunk as archived without reading it, if another's attestation and the size match. New members skip it. If that object differs or vanishes, and every node is replaced before it would have pruned the chunk, no copy remains | The uploader raises an alarm for an object that differs, and the scrub for one that vanishes, but possibly too late. Skipping only what the peer has pruned would close this, at the price of copying up to `local_retention` in each rebuild. Not measured |
+| A node counts a chunk as archived without reading it, if another's attestation and the size match. New members skip it. If that object differs or vanishes, and every node is replaced before it would have pruned the chunk, no copy remains | The uploader raises an alarm for an object that differs, and the scrub for one that vanishes, but possibly too late. Skipping only what the peer has pruned would close this, at the price of copying up to `local_retention` in each rebuild. Not measured. Afterwards every node was made to read the object before it counts it, which doubles the reads of the archive. An archive that loses a verified object is outside the fault model |
 | A node attests a chunk in a directory archive that it finds by name, perhaps before the uploader has synced that directory | It needs the uploader and then the archive's machine to crash, on a file system that does not order the attestation's sync after the link |
 | Nothing keeps the socket holder off the main thread, where `/proc/PID/fd` would show its descriptors | It was on another thread in all six processes sampled. Only monitoring would be wrong |
 | `recover` reports `may_lose_writes` for any conflicting log, even if a later term proves those records uncommitted | It errs towards a warning |

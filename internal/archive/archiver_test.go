@@ -123,6 +123,18 @@ func TestObjectThatChangesAfterItsUploadIsNotPruned(t *testing.T) {
 	require.FileExists(t, c.getChunkPath(sealed[1]), "a node that still has a lost chunk uploads it again")
 }
 
+func TestDamagedObjectDoesNotCountAsArchived(t *testing.T) {
+	c := newTestCluster(t, 4096, 600)
+	c.commitSnapshots(8)
+	sealed := c.nodes[0].Chunks.ListSealedChunks()
+	c.nodes[0].archiveAndPrune()
+	c.flipByte(c.getChunkPath(sealed[3]), 2000)
+	c.nodes[1].options.RetentionBytes = 1 << 30
+	c.nodes[1].archiveAndPrune()
+	require.Equal(t, sealed, c.nodes[1].Chunks.ListSealedChunks())
+	require.Equal(t, sealed[2].LastVersion, c.nodes[1].GetStatus().ArchivedVersion)
+}
+
 func TestEmptyDirectoryIsNotTakenForTheArchive(t *testing.T) {
 	c := newTestCluster(t, 4096, 600)
 	c.commitSnapshots(4)

@@ -42,7 +42,7 @@ func (u *uploader) archiveNextChunk(ctx context.Context) (hasMore bool, err erro
 	}()
 	if err := u.recheckAlarms(alarmConflict, &u.recheckDueAt, func(first ledger.Version) error {
 		if name, isLocal := u.Chunks.FindSealedChunk(first); isLocal {
-			return u.archiveChunk(ctx, name, nil)
+			return u.archiveChunk(ctx, name)
 		}
 		return nil
 	}); err != nil {
@@ -65,7 +65,7 @@ func (u *uploader) archiveNextChunk(ctx context.Context) (hasMore bool, err erro
 		return false, nil
 	}
 	u.hasTakenOver = attested == nil
-	if err := u.updateAlarm(alarmKey{alarmConflict, name.FirstVersion}, u.archiveChunk(ctx, name, attested)); err != nil {
+	if err := u.updateAlarm(alarmKey{alarmConflict, name.FirstVersion}, u.archiveChunk(ctx, name)); err != nil {
 		return false, err
 	}
 	u.updateProgress(func(p *progress) { p.ArchivedVersion = name.LastVersion })
@@ -82,9 +82,9 @@ func (u *uploader) claimUpload() bool {
 }
 
 // archiveChunk makes sure that the archive holds the chunk and this node's
-// attestation. If attested, from another node, is equal to it, the object is not
-// read; the pruner does that. The attestation is written even if the object differs.
-func (u *uploader) archiveChunk(ctx context.Context, name ledger.ChunkName, attested *ledger.ChunkAttestation) error {
+// attestation. It reads the object whoever uploaded it, because a rebuilt peer does
+// not copy what this node counts as archived. The attestation is written even if the object differs.
+func (u *uploader) archiveChunk(ctx context.Context, name ledger.ChunkName) error {
 	if err := u.prepareArchive(ctx); err != nil {
 		return err
 	}
@@ -99,13 +99,11 @@ func (u *uploader) archiveChunk(ctx context.Context, name ledger.ChunkName, atte
 		return err
 	}
 	own := content.buildAttestation(name)
-	sizeBytes, err := u.archive.bucket.GetObjectSize(ctx, u.archive.getChunkObjectName(name))
-	switch {
-	case errors.Is(err, objectstore.ErrNotFound):
-		if err = ignoreExists(u.uploadChunk(ctx, own)); err == nil {
-			err = u.archive.verifyChunk(ctx, own, u.throttle)
-		}
-	case err == nil && (attested == nil || attested.SHA256 != own.SHA256 || sizeBytes != own.SizeBytes):
+	_, err := u.archive.bucket.GetObjectSize(ctx, u.archive.getChunkObjectName(name))
+	if errors.Is(err, objectstore.ErrNotFound) {
+		err = ignoreExists(u.uploadChunk(ctx, own))
+	}
+	if err == nil {
 		err = u.archive.verifyChunk(ctx, own, u.throttle)
 	}
 	if err != nil && !errors.Is(err, ErrDamaged) {
