@@ -20,13 +20,9 @@ import (
 // audit.Verify and reaches minVersion, the ledgers are equal byte for byte as
 // far as each extends, and so are the snapshot manifests that replicas share.
 func CheckReplicaFiles(ctx context.Context, cluster *fault.Cluster, minVersion ledger.Version) error {
-	trust, err := os.ReadFile(cluster.TrustPath)
+	genesis, err := readGenesis(cluster)
 	if err != nil {
 		return err
-	}
-	genesis, err := ledger.ParseGenesis(trust)
-	if err != nil {
-		return fmt.Errorf("parse %s: %w", cluster.TrustPath, err)
 	}
 	var ledgers []audit.Source
 	var snapshotDirectories []string
@@ -49,6 +45,19 @@ func CheckReplicaFiles(ctx context.Context, cluster *fault.Cluster, minVersion l
 	return compareManifests(snapshotDirectories)
 }
 
+func readGenesis(cluster *fault.Cluster) (*ledger.Genesis, error) {
+	trust, err := os.ReadFile(cluster.TrustPath)
+	if err != nil {
+		return nil, err
+	}
+	genesis, err := ledger.ParseGenesis(trust)
+	if err != nil {
+		return nil, fmt.Errorf("parse %s: %w", cluster.TrustPath, err)
+	}
+	return genesis, nil
+}
+
+// compareManifests ignores a manifest that a running node deletes meanwhile.
 func compareManifests(directories []string) error {
 	type manifest struct {
 		path    string
@@ -65,7 +74,9 @@ func compareManifests(directories []string) error {
 				continue
 			}
 			current := manifest{path: filepath.Join(directory, entry.Name())}
-			if current.content, err = os.ReadFile(current.path); err != nil {
+			if current.content, err = os.ReadFile(current.path); os.IsNotExist(err) {
+				continue
+			} else if err != nil {
 				return err
 			}
 			if first, found := firstByName[entry.Name()]; !found {
@@ -90,35 +101,67 @@ func checkFiles(ctx context.Context, cluster *fault.Cluster, committed ledger.Ve
 	return group.Wait()
 }
 
+// recordMatcher relates ledger records to the transactions of a history.
+type recordMatcher struct {
+	sessionsByClientID  map[string]int
+	datasetClientPrefix []byte
+	rebuilt             request
+}
+
+func newRecordMatcher(past *history) *recordMatcher {
+	matcher := &recordMatcher{
+		sessionsByClientID: make(map[string]int, len(past.sessions)), datasetClientPrefix: []byte(past.getDatasetClientPrefix()),
+		rebuilt: request{keys: past.keys},
+	}
+	for _, source := range past.sessions {
+		matcher.sessionsByClientID[source.clientID] = source.index
+	}
+	return matcher
+}
+
+// findWriter returns false for a record that no terminal is expected to have sent.
+func (m *recordMatcher) findWriter(record *ledger.Record) (writer stamp, found bool, err error) {
+	if record.Kind != ledger.KindTransaction || bytes.HasPrefix(record.ClientID, m.datasetClientPrefix) ||
+		len(record.Writes) > 0 && transaction.IsSystemKey(record.Writes[0].Key) {
+		return 0, false, nil
+	}
+	sessionIndex, found := m.sessionsByClientID[string(record.ClientID)]
+	if !found {
+		return 0, false, newCheckError("ledger record %s is from client %.100q, which is not part of this run", record.ID, record.ClientID)
+	}
+	return newStamp(sessionIndex, record.RequestNumber), true, nil
+}
+
+// checkRecord checks that record has the ID and the writes of answered.
+func (m *recordMatcher) checkRecord(record *ledger.Record, answered pastTransaction) error {
+	if answered.id != record.ID {
+		return newCheckError("ledger record %s holds %s", record.ID, answered)
+	}
+	if !hasSameWrites(record.Writes, m.rebuilt.rebuildWrites(answered)) {
+		return newCheckError("ledger record %s does not hold the writes of %s", record.ID, answered.writer)
+	}
+	return nil
+}
+
 // checkLedgerRecords checks that the ledger's transactions are exactly the
 // acknowledged ones, each once, under its ID and with its writes.
 func checkLedgerRecords(past *history, readRecords func(visit func(*ledger.Record) error) error) error {
-	sessionsByClientID := make(map[string]int, len(past.sessions))
 	isInLedger := make([][]bool, len(past.sessions))
 	for _, source := range past.sessions {
-		sessionsByClientID[source.clientID] = source.index
 		isInLedger[source.index] = make([]bool, len(source.transactions))
 	}
-	rebuilt, datasetClientPrefix := request{keys: past.keys}, []byte(past.getDatasetClientPrefix())
+	matcher := newRecordMatcher(past)
 	err := readRecords(func(record *ledger.Record) error {
-		if record.Kind != ledger.KindTransaction || bytes.HasPrefix(record.ClientID, datasetClientPrefix) ||
-			len(record.Writes) > 0 && transaction.IsSystemKey(record.Writes[0].Key) {
-			return nil
-		}
-		sessionIndex, found := sessionsByClientID[string(record.ClientID)]
+		writer, found, err := matcher.findWriter(record)
 		if !found {
-			return newCheckError("ledger record %s is from client %.100q, which is not part of this run", record.ID, record.ClientID)
+			return err
 		}
-		writer := newStamp(sessionIndex, record.RequestNumber)
-		acknowledged, _ := past.findTransaction(writer)
-		if acknowledged.id != record.ID {
+		answered, found := past.findTransaction(writer)
+		if !found {
 			return newCheckError("ledger record %s holds %s", record.ID, past.describeWriter(writer))
 		}
-		if !hasSameWrites(record.Writes, rebuilt.rebuildWrites(acknowledged)) {
-			return newCheckError("ledger record %s does not hold the writes of %s", record.ID, writer)
-		}
-		isInLedger[sessionIndex][writer.getRequestNumber()-1] = true
-		return nil
+		isInLedger[writer.getSessionIndex()][writer.getRequestNumber()-1] = true
+		return matcher.checkRecord(record, answered)
 	})
 	if err != nil {
 		return err

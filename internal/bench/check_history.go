@@ -52,6 +52,18 @@ type revision struct {
 	isDelete       bool
 }
 
+func newRevision(committed pastTransaction, change mutation) revision {
+	return revision{
+		key: change.key, version: committed.id.Version, writer: committed.writer,
+		expectedWriter: change.expectedWriter, isDelete: change.amount == deletedAmount,
+	}
+}
+
+// isConditionMet takes the visible writer of the preceding revision.
+func (r revision) isConditionMet(current stamp) bool {
+	return r.expectedWriter == anyWriter || r.expectedWriter == current
+}
+
 // getVisibleWriter returns the stamp that a read sees after this revision.
 func (r revision) getVisibleWriter() stamp {
 	if r.isDelete {
@@ -71,10 +83,7 @@ func buildModel(past *history) *model {
 	built := &model{past: past}
 	for committed := range iterateCommitted(past.sessions) {
 		for _, change := range committed.mutations {
-			built.revisions = append(built.revisions, revision{
-				key: change.key, version: committed.id.Version, writer: committed.writer,
-				expectedWriter: change.expectedWriter, isDelete: change.amount == deletedAmount,
-			})
+			built.revisions = append(built.revisions, newRevision(committed, change))
 		}
 	}
 	slices.SortFunc(built.revisions, func(a, b revision) int { return cmp.Or(cmp.Compare(a.key, b.key), cmp.Compare(a.version, b.version)) })
@@ -103,7 +112,7 @@ func (m *model) checkConditions() error {
 		if index > 0 && m.revisions[index-1].key == next.key {
 			current = m.revisions[index-1].getVisibleWriter()
 		}
-		if next.expectedWriter != anyWriter && next.expectedWriter != current {
+		if !next.isConditionMet(current) {
 			return newCheckError("%s required %s to hold %s, but it held %s", m.past.describeWriter(next.writer),
 				m.past.keys.formatKey(next.key), m.past.describeWriter(next.expectedWriter), m.past.describeWriter(current))
 		}

@@ -207,14 +207,19 @@ func (g *generator) reconnectHalf() {
 	}
 }
 
-// checkAnswers resolves the unknown outcomes, reads the final state and checks the history.
-func (g *generator) checkAnswers(ctx context.Context) error {
+// collectFinalAnswers resolves the unknown outcomes and reads the final state.
+func (g *generator) collectFinalAnswers(ctx context.Context) error {
 	resolveContext, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
 	if err := runTerminals(resolveContext, g.loadTerminals, newUnmeasuredPhase(), (*terminal).resolveUnknownOutcomes); err != nil {
 		return err
 	}
-	if err := g.readFinalState(ctx); err != nil {
+	return g.readFinalState(ctx)
+}
+
+// checkAnswers completes the history and checks it.
+func (g *generator) checkAnswers(ctx context.Context) error {
+	if err := g.collectFinalAnswers(ctx); err != nil {
 		return err
 	}
 	if err := checkHistory(g.history); err != nil || !g.options.UsesDataset {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"math"
+	"sync"
 
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -53,7 +54,7 @@ type mutation struct {
 type transactionRecord struct {
 	version ledger.Version // 0 if refused
 	term    uint32
-	// mutationEnd is the length of session.mutations after this transaction.
+	// mutationEnd is the number of mutations through this transaction, modulo 2^32.
 	mutationEnd uint32
 }
 
@@ -65,22 +66,45 @@ type observation struct {
 	key     keyIndex
 }
 
-// session is one terminal's history. It has a single writer, so it needs no
-// lock, and its slices hold no pointers, so the garbage collector skips them.
+// session is one terminal's history. Its slices hold no pointers, so the garbage collector skips them.
 type session struct {
 	index    int
 	clientID string
 	// addsEvents is set if each transaction also adds a unique event key.
 	addsEvents bool
-	// transactions[n-1] is request number n.
-	transactions []transactionRecord
-	mutations    []mutation
-	observations []observation
+	// answeredCount and observations belong to the terminal.
+	answeredCount uint64
+	observations  []observation
+
+	// mutex lets a soak check and discard transactions while the terminal adds more.
+	mutex sync.Mutex
+	// transactions[n-1] is request number discardedCount+n.
+	transactions   []transactionRecord
+	mutations      []mutation
+	discardedCount uint64
+	// mutationStart is the mutationEnd of the last discarded transaction.
+	mutationStart uint32
 }
 
 func (s *session) recordOutcome(id ledger.TransactionID, mutations []mutation) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.answeredCount++
 	s.mutations = append(s.mutations, mutations...)
-	s.transactions = append(s.transactions, transactionRecord{version: id.Version, term: uint32(id.Term), mutationEnd: uint32(len(s.mutations))})
+	s.transactions = append(s.transactions, transactionRecord{version: id.Version, term: uint32(id.Term), mutationEnd: s.mutationStart + uint32(len(s.mutations))})
+}
+
+// takeOldestTransaction discards the oldest transaction and returns it, or false if there is none.
+func (s *session) takeOldestTransaction() (pastTransaction, bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.transactions) == 0 {
+		return pastTransaction{}, false
+	}
+	oldest := s.getTransaction(0)
+	s.discardedCount, s.mutationStart = s.discardedCount+1, s.transactions[0].mutationEnd
+	s.transactions, s.mutations = s.transactions[1:], s.mutations[len(oldest.mutations):]
+	return oldest, true
 }
 
 // pastTransaction is a transactionRecord in expanded form.
@@ -92,14 +116,14 @@ type pastTransaction struct {
 }
 
 func (s *session) getTransaction(index int) pastTransaction {
-	record, mutationStart := s.transactions[index], uint32(0)
+	record, mutationStart := s.transactions[index], s.mutationStart
 	if index > 0 {
 		mutationStart = s.transactions[index-1].mutationEnd
 	}
 	return pastTransaction{
-		writer:    newStamp(s.index, uint64(index)+1),
+		writer:    newStamp(s.index, s.discardedCount+uint64(index)+1),
 		id:        ledger.TransactionID{Term: ledger.Term(record.term), Version: record.version},
-		mutations: s.mutations[mutationStart:record.mutationEnd],
+		mutations: s.mutations[mutationStart-s.mutationStart : record.mutationEnd-s.mutationStart],
 		addsEvent: s.addsEvents,
 	}
 }
@@ -121,26 +145,40 @@ func (h *history) addSession() *session {
 // findTransaction returns false if writer names no transaction of this run.
 func (h *history) findTransaction(writer stamp) (pastTransaction, bool) {
 	index, number := writer.getSessionIndex(), writer.getRequestNumber()
-	if index >= len(h.sessions) || number == 0 || number > uint64(len(h.sessions[index].transactions)) {
+	if index >= len(h.sessions) {
 		return pastTransaction{}, false
 	}
-	return h.sessions[index].getTransaction(int(number - 1)), true
+	source := h.sessions[index]
+	if number <= source.discardedCount || number > source.answeredCount {
+		return pastTransaction{}, false
+	}
+	return source.getTransaction(int(number - source.discardedCount - 1)), true
 }
 
 // describeWriter names a stamp and its outcome, for error messages.
 func (h *history) describeWriter(writer stamp) string {
 	switch past, found := h.findTransaction(writer); {
-	case writer == 0:
+	case writer == 0 || !found && h.isDiscarded(writer):
 		return writer.String()
 	case writer == datasetWriter:
 		return "the dataset's value"
 	case !found:
 		return fmt.Sprintf("%s (never sent)", writer)
-	case past.id.IsZero():
-		return fmt.Sprintf("%s (refused)", writer)
 	default:
-		return fmt.Sprintf("%s (acknowledged as %s)", writer, past.id)
+		return past.String()
 	}
+}
+
+func (h *history) isDiscarded(writer stamp) bool {
+	index, number := writer.getSessionIndex(), writer.getRequestNumber()
+	return index < len(h.sessions) && number > 0 && number <= h.sessions[index].discardedCount
+}
+
+func (p pastTransaction) String() string {
+	if p.id.IsZero() {
+		return fmt.Sprintf("%s (refused)", p.writer)
+	}
+	return fmt.Sprintf("%s (acknowledged as %s)", p.writer, p.id)
 }
 
 func iterateCommitted(sessions []*session) iter.Seq[pastTransaction] {

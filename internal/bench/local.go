@@ -7,9 +7,11 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"time"
 
 	"hubbard.example/ledgerkv/client"
+	"hubbard.example/ledgerkv/internal/config"
 	"hubbard.example/ledgerkv/internal/fault"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -30,6 +32,9 @@ type LocalOptions struct {
 	// NewTarget returns the Driver and the Description for the cluster's endpoints and credentials.
 	NewTarget func(cluster client.Options) (Target, error)
 	Progress  io.Writer
+
+	// isSoak is set by RunSoak.
+	isSoak bool
 }
 
 // Validate reports every option that is out of range, under its flag name.
@@ -49,6 +54,11 @@ func (o LocalOptions) Validate() error {
 	)
 }
 
+// NeedsProxies reports whether peer traffic passes through this process.
+func (o LocalOptions) NeedsProxies() bool {
+	return o.Fault.needsProxies() || o.LinkDelay > 0 || o.LinkJitter > 0
+}
+
 // RunLocal is Run on a fresh cluster, followed by a check of the cluster's files.
 func RunLocal(ctx context.Context, options Options, local LocalOptions) (*Result, error) {
 	if err := errors.Join(options.Validate(), local.Validate()); err != nil {
@@ -59,7 +69,10 @@ func RunLocal(ctx context.Context, options Options, local LocalOptions) (*Result
 		return nil, fmt.Errorf("create the cluster directory: %w", err)
 	}
 	local.Cluster.Directory = directory
-	local.Cluster.UseProxies = local.Fault.needsProxies() || local.LinkDelay > 0 || local.LinkJitter > 0
+	if local.isSoak {
+		local.Cluster.Archive = config.ArchiveOptions{Location: filepath.Join(directory, "archive"), LocalRetention: "0"}
+	}
+	local.Cluster.UseProxies = local.NeedsProxies()
 	result, err := runOnFreshCluster(ctx, options, local)
 
 	entries, _ := os.ReadDir(directory)
@@ -97,6 +110,9 @@ func runOnFreshCluster(ctx context.Context, options Options, local LocalOptions)
 	target.Description += ", " + local.describeCluster()
 	target.GetUsage, target.MetricsSource, target.Progress = newClusterUsageSource(cluster), cluster.GetClientOptions(), local.Progress
 	target.Fault, target.FaultInterval = newClusterFault(cluster, local, options.Seed), local.FaultInterval
+	if local.isSoak {
+		return runSoakOnCluster(ctx, options, target, cluster, local)
+	}
 	if local.WatcherCount > 0 || local.HistoryRate > 0 {
 		target.observers = &observers{cluster: cluster.GetClientOptions(), watcherCount: local.WatcherCount, historyRate: local.HistoryRate}
 	}

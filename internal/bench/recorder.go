@@ -44,6 +44,7 @@ type Recorder struct {
 	retryCount       atomic.Uint64
 
 	lastSuccessTime atomic.Int64
+	minGap          time.Duration
 	gapMutex        sync.Mutex
 	gaps            []timeSpan
 }
@@ -81,7 +82,7 @@ type Statistics struct {
 func NewRecorder(warmup, duration time.Duration) *Recorder {
 	intervalCount := min(max(duration/minIntervalDuration, 1), maxIntervalCount)
 	recorder := &Recorder{
-		start: warmup, end: warmup + duration,
+		start: warmup, end: warmup + duration, minGap: minGapDuration,
 		intervalDuration: (duration + intervalCount - 1) / intervalCount,
 		intervals:        make([]intervalRecord, intervalCount),
 	}
@@ -95,6 +96,15 @@ func (r *Recorder) findInterval(instant time.Duration) *intervalRecord {
 		return nil
 	}
 	return &r.intervals[(instant-r.start)/r.intervalDuration]
+}
+
+// getLatencyBetween summarizes the intervals that overlap start to end, which are relative to the window.
+func (r *Recorder) getLatencyBetween(start, end time.Duration) Percentiles {
+	var latencies histogram
+	for index := int(start / r.intervalDuration); index <= min(int(end/r.intervalDuration), len(r.intervals)-1); index++ {
+		latencies.addHistogram(&r.intervals[index].latencies)
+	}
+	return latencies.getPercentiles()
 }
 
 // RecordOperation records an operation that was scheduled at scheduledTime and
@@ -113,7 +123,7 @@ func (r *Recorder) RecordOperation(scheduledTime, endTime time.Duration, answer 
 	if interval := r.findInterval(endTime); interval != nil {
 		interval.successCount.Add(1)
 	}
-	if previous := time.Duration(raiseMaximum(&r.lastSuccessTime, int64(endTime))); endTime-previous >= minGapDuration {
+	if previous := time.Duration(raiseMaximum(&r.lastSuccessTime, int64(endTime))); endTime-previous >= r.minGap {
 		r.gapMutex.Lock()
 		r.gaps = append(r.gaps, timeSpan{start: previous, end: endTime})
 		r.gapMutex.Unlock()
@@ -135,7 +145,7 @@ func (r *Recorder) findLongestGap(start, end time.Duration) time.Duration {
 	var longest time.Duration
 	for _, gap := range append(r.gaps, unfinishedGap) {
 		isSelected := gap.end > start && (gap.end <= end || gap.start <= start)
-		if isSelected && gap.start < r.end && gap.end-gap.start >= minGapDuration {
+		if isSelected && gap.start < r.end && gap.end-gap.start >= r.minGap {
 			longest = max(longest, gap.end-gap.start)
 		}
 	}

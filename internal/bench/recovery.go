@@ -46,11 +46,7 @@ func (r *Recorder) setRecoveryLatencies(faults []FaultRecord) {
 		}
 		start := time.Duration(record.EndSeconds * float64(time.Second))
 		end := start + time.Duration(float64(record.Recovery.Duration)*float64(time.Millisecond))
-		var latencies histogram
-		for index := int(start / r.intervalDuration); index <= min(int(end/r.intervalDuration), len(r.intervals)-1); index++ {
-			latencies.addHistogram(&r.intervals[index].latencies)
-		}
-		record.Recovery.WriteLatency = latencies.getPercentiles()
+		record.Recovery.WriteLatency = r.getLatencyBetween(start, end)
 	}
 }
 

@@ -22,14 +22,20 @@ type Report struct {
 	// Writes and Reads may be nil.
 	Writes, Reads *Statistics
 	Faults        []FaultRecord
+	// Samples are evenly spaced over the duration.
+	Samples []ResourceSample
 }
 
 // GetReport returns the report of a run.
 func (r *Result) GetReport() Report {
-	return Report{
+	report := Report{
 		Title: "ledgerkv bench: " + string(r.Options.Workload), Summary: r.GetSummary(),
 		DurationSeconds: r.Options.Duration.Seconds(), Writes: r.Writes, Reads: r.Reads, Faults: r.Faults,
 	}
+	if r.Soak != nil {
+		report.Title, report.Samples = "ledgerkv soak", r.Soak.Samples
+	}
+	return report
 }
 
 // WriteHTML writes one page with inline SVG charts, no script and no external resource.
@@ -40,6 +46,11 @@ func (r Report) WriteHTML(output io.Writer) error {
 	}
 	if r.Reads != nil {
 		charts = append(charts, r.drawLatency("Read wait, ms", r.Reads), r.drawThroughput("Reads answered per second", r.Reads))
+	}
+	if len(r.Samples) > 0 {
+		for _, plotted := range resources {
+			charts = append(charts, r.drawResource(plotted))
+		}
 	}
 	return reportTemplate.Execute(output, struct {
 		Report
@@ -111,37 +122,61 @@ func (r Report) newChart(title string) chart {
 	return created
 }
 
-// drawPath breaks the line at each interval for which getFraction returns false.
-func (r Report) drawPath(intervals []Interval, getFraction func(Interval) (float64, bool)) string {
+// drawPath spaces pointCount points evenly, and breaks the line at each for which getFraction returns false.
+func (r Report) drawPath(pointCount int, getFraction func(index int) (float64, bool)) string {
 	var path strings.Builder
 	command := 'M'
-	for _, interval := range intervals {
-		fraction, isPresent := getFraction(interval)
+	for index := range pointCount {
+		fraction, isPresent := getFraction(index)
 		if !isPresent {
 			command = 'M'
 			continue
 		}
-		center := interval.StartSeconds + r.DurationSeconds/float64(2*len(intervals))
-		fmt.Fprintf(&path, "%c%g %g", command, r.computeX(center), computeY(fraction))
+		fmt.Fprintf(&path, "%c%g %g", command, r.computeX((float64(index)+0.5)*r.DurationSeconds/float64(pointCount)), computeY(fraction))
 		command = 'L'
 	}
 	return path.String()
 }
 
+// newLinearChart returns a chart whose axis runs from 0 to top, which is at least maximum.
+func (r Report) newLinearChart(title string, maximum float64) (drawn chart, top float64) {
+	maximum = max(maximum, 5)
+	step := chooseTickStep(maximum, 5)
+	drawn, top = r.newChart(title), math.Ceil(maximum/step)*step
+	for value := 0.0; value <= top; value += step {
+		drawn.YTicks = append(drawn.YTicks, chartTick{computeY(value / top), fmt.Sprintf("%.0f", value)})
+	}
+	return drawn, top
+}
+
 func (r Report) drawThroughput(title string, statistics *Statistics) chart {
-	maximum := 5.0
+	maximum := 0.0
 	for _, interval := range statistics.Intervals {
 		maximum = max(maximum, interval.SuccessPerSecond)
 	}
-	step := chooseTickStep(maximum, 5)
-	maximum = math.Ceil(maximum/step) * step
-	drawn := r.newChart(title)
-	for value := 0.0; value <= maximum; value += step {
-		drawn.YTicks = append(drawn.YTicks, chartTick{computeY(value / maximum), fmt.Sprintf("%.0f", value)})
-	}
-	drawn.Lines = []chartLine{{"rate", r.drawPath(statistics.Intervals, func(interval Interval) (float64, bool) {
-		return interval.SuccessPerSecond / maximum, true
+	drawn, top := r.newLinearChart(title, maximum)
+	drawn.Lines = []chartLine{{"rate", r.drawPath(len(statistics.Intervals), func(index int) (float64, bool) {
+		return statistics.Intervals[index].SuccessPerSecond / top, true
 	})}}
+	return drawn
+}
+
+// drawResource draws one line per process, with a gap while it was stopped.
+func (r Report) drawResource(plotted resource) chart {
+	maximum := 0.0
+	for _, sample := range r.Samples {
+		for _, process := range sample {
+			maximum = max(maximum, plotted.getValue(process))
+		}
+	}
+	drawn, top := r.newLinearChart(plotted.name, maximum)
+	drawn.Bands = nil
+	for processIndex, process := range r.Samples[0] {
+		drawn.Lines = append(drawn.Lines, chartLine{process.Name, r.drawPath(len(r.Samples), func(index int) (float64, bool) {
+			value := plotted.getValue(r.Samples[index][processIndex])
+			return value / top, value > 0
+		})})
+	}
 	return drawn
 }
 
@@ -155,8 +190,8 @@ func (r Report) drawLatency(title string, statistics *Statistics) chart {
 		drawn.YTicks = append(drawn.YTicks, chartTick{computeY(getFraction(exponent)), fmt.Sprintf("%.7g", math.Pow(10, exponent))})
 	}
 	for index, name := range []string{"p50", "p90", "p99", "max"} {
-		drawn.Lines = append(drawn.Lines, chartLine{name, r.drawPath(statistics.Intervals, func(interval Interval) (float64, bool) {
-			latency := interval.Latency
+		drawn.Lines = append(drawn.Lines, chartLine{name, r.drawPath(len(statistics.Intervals), func(intervalIndex int) (float64, bool) {
+			latency := statistics.Intervals[intervalIndex].Latency
 			value := []Milliseconds{latency.P50, latency.P90, latency.P99, latency.Max}[index]
 			return getFraction(math.Log10(float64(value))), latency.Count > 0
 		})})

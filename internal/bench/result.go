@@ -20,6 +20,8 @@ type Result struct {
 	Reads  *Statistics `json:"reads,omitempty"`
 	// Observers is nil without watchers and history reads.
 	Observers *ObserverResult `json:"observers,omitempty"`
+	// Soak is nil unless RunSoak gave the result.
+	Soak *SoakResult `json:"soak,omitempty"`
 
 	// LongestCommitGap is the longest time in which no terminal received a commit.
 	LongestCommitGap Milliseconds  `json:"longest_commit_gap_ms"`
@@ -129,6 +131,9 @@ func (r *Result) GetSummary() []SummaryRow {
 	addRow(r.PeakResidentBytes > 0, "memory", "%d MiB peak resident, largest node", r.PeakResidentBytes>>20)
 	addRow(r.GeneratorCPUMicroseconds > 0, "generator", "%.1f µs CPU per %s", r.GeneratorCPUMicroseconds, unit)
 	addRow(r.SchedulingLag.Count > 0, "send lag", "%s", r.SchedulingLag)
+	if r.Soak != nil {
+		rows = append(rows, r.Soak.getSummary()...)
+	}
 	addRow(true, "checks", "passed: %s", strings.Join(r.Checks, ", "))
 	return rows
 }

@@ -37,6 +37,8 @@ type Target struct {
 	activity Activity
 	// observers is set by RunLocal.
 	observers *observers
+	// soak is set by RunSoak.
+	soak *soak
 }
 
 func printProgress(progress io.Writer, format string, arguments ...any) {
@@ -62,14 +64,7 @@ func runWithHistory(ctx context.Context, options Options, target Target) (*Resul
 	load := newGenerator(options, target.Driver)
 	defer load.closeConnections()
 
-	if err := load.preloadKeys(ctx, target.Progress); err != nil {
-		return nil, nil, err
-	}
-	if err := load.connectLoadTerminals(ctx); err != nil {
-		return nil, nil, err
-	}
-	printProgress(target.Progress, "running %s: %s of warm-up, then %s measured", options.Workload, options.Warmup, options.Duration)
-	result, err := measureLoad(ctx, load, target)
+	result, err := prepareAndMeasureLoad(ctx, load, target)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -80,6 +75,18 @@ func runWithHistory(ctx context.Context, options Options, target Target) (*Resul
 	result.TermCount, result.TermIncrease = load.countTerms()
 	result.Checks = []string{"answers", "final state"}
 	return result, load.history, nil
+}
+
+func prepareAndMeasureLoad(ctx context.Context, load *generator, target Target) (*Result, error) {
+	options := load.options
+	if err := load.preloadKeys(ctx, target.Progress); err != nil {
+		return nil, err
+	}
+	if err := load.connectLoadTerminals(ctx); err != nil {
+		return nil, err
+	}
+	printProgress(target.Progress, "running %s: %s of warm-up, then %s measured", options.Workload, options.Warmup, options.Duration)
+	return measureLoad(ctx, load, target)
 }
 
 func measureLoad(ctx context.Context, load *generator, target Target) (*Result, error) {
@@ -101,6 +108,10 @@ func measureLoad(ctx context.Context, load *generator, target Target) (*Result, 
 	var storeUsage *StoreUsage
 	var faults []FaultRecord
 	group, groupContext := errgroup.WithContext(ctx)
+	if target.soak != nil {
+		measured.writes.minGap = soakMinGapDuration
+		group.Go(func() error { return target.soak.runPhase(groupContext, load, measured) })
+	}
 	group.Go(func() error {
 		drainContext, cancel := context.WithDeadline(groupContext, windowEnd.Add(options.DrainTimeout))
 		defer cancel()

@@ -72,7 +72,7 @@ func (t *terminal) getRequest(requestNumber uint64) *request {
 
 // getOldestUnanswered returns nil if every request has an outcome.
 func (t *terminal) getOldestUnanswered() *request {
-	if answeredCount := uint64(len(t.session.transactions)); answeredCount < t.sentCount {
+	if answeredCount := t.session.answeredCount; answeredCount < t.sentCount {
 		return t.getRequest(answeredCount + 1)
 	}
 	return nil
@@ -209,7 +209,7 @@ func (t *terminal) waitForArrival(ctx context.Context) (time.Duration, error) {
 
 // finishRequest checks and records the outcome of the oldest unanswered request.
 func (t *terminal) finishRequest(outcome Outcome) error {
-	finished := t.getRequest(uint64(len(t.session.transactions)) + 1)
+	finished := t.getRequest(t.session.answeredCount + 1)
 	isCommitted := !outcome.ID.IsZero()
 	answer := AnswerRefused
 	switch {
@@ -241,7 +241,7 @@ func (t *terminal) noteCommittedID(id ledger.TransactionID) {
 // until now, a lower bound of its latency.
 func (t *terminal) recordAbandonedOperations() {
 	now := t.phase.getElapsed()
-	for number := uint64(len(t.session.transactions)) + 1; number <= t.sentCount; number++ {
+	for number := t.session.answeredCount + 1; number <= t.sentCount; number++ {
 		t.phase.writes.RecordOperation(t.getRequest(number).scheduledTime, now, AnswerUnknown, 0)
 	}
 	recorder := t.phase.writes

@@ -196,7 +196,7 @@ func (f *benchFlags) getProcessorCount() int {
 	const closedLoopRate, ratePerProcessor = 200_000, 20_000
 	count := 3 + (cmp.Or(f.options.Rate, closedLoopRate)+f.options.ReadRate)/ratePerProcessor
 	hasHandshakeBursts := f.local.Cluster.UseTLS && f.local.Fault != bench.FaultNone
-	if f.driver == "client" || hasHandshakeBursts || f.local.Fault == bench.FaultLeaderCut || f.local.Fault == bench.FaultFollowerSlow || f.local.LinkDelay > 0 {
+	if f.driver == "client" || hasHandshakeBursts || f.local.NeedsProxies() {
 		// Hedges and handshakes arrive in bursts, and link proxies run in this process.
 		count *= 3
 	}
@@ -210,14 +210,17 @@ func (f *benchFlags) runBench(command *cobra.Command) error {
 	if err := f.completeOptions(command.Flags()); err != nil {
 		return usageError{err}
 	}
+	if f.isLocal {
+		return f.runAndReport(command, f.runLocal)
+	}
+	return f.runAndReport(command, f.runRemote)
+}
+
+func (f *benchFlags) runAndReport(command *cobra.Command, run func(*cobra.Command) (*bench.Result, error)) error {
 	host.LimitProcessors(f.getProcessorCount())
 	host.GrowDescriptorTable()
 	if os.Getenv("GOGC") == "" {
 		defer debug.SetGCPercent(debug.SetGCPercent(benchGCPercent))
-	}
-	run := f.runRemote
-	if f.isLocal {
-		run = f.runLocal
 	}
 	result, err := run(command)
 	if err != nil {
@@ -228,7 +231,7 @@ func (f *benchFlags) runBench(command *cobra.Command) error {
 	} else {
 		err = bench.WriteSummary(command.OutOrStdout(), result.GetSummary())
 	}
-	return errors.Join(err, writeReport(f.reportPath, result.GetReport()))
+	return errors.Join(err, writeReport(f.reportPath, result.GetReport()), result.CheckGrowth())
 }
 
 // completeClusterOptions applies --chunk-size and the default of --binary.

@@ -48,7 +48,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newMemberCommand(), newPrincipalCommand(), newRenewCertificateCommand())
 	root.AddCommand(newBackupCommand(), newRestoreCommand(), newRecoverCommand())
 	root.AddCommand(newAuditCommand())
-	root.AddCommand(newBenchCommand())
+	root.AddCommand(newBenchCommand(), newSoakCommand())
 	root.AddCommand(newChaosCommand())
 	root.AddCommand(newFleetCommand())
 	return root

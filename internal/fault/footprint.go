@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 )
 
@@ -16,14 +17,42 @@ type Memory struct {
 	PrivateBytes uint64
 }
 
-// GetMemory needs Linux and a node that has a process.
-func (n *Node) GetMemory() (Memory, error) {
+// GetProcessID fails if the node is stopped.
+func (n *Node) GetProcessID() (int, error) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if n.process == nil {
-		return Memory{}, fmt.Errorf("get memory: node %d is stopped", n.ID)
+		return 0, fmt.Errorf("node %d is stopped", n.ID)
 	}
-	content, err := os.ReadFile(fmt.Sprintf("/proc/%d/statm", n.process.command.Process.Pid))
+	return n.process.command.Process.Pid, nil
+}
+
+// GetMemory needs Linux and a node that has a process.
+func (n *Node) GetMemory() (Memory, error) {
+	processID, err := n.GetProcessID()
+	if err != nil {
+		return Memory{}, fmt.Errorf("get memory: %w", err)
+	}
+	return ReadMemory(processID)
+}
+
+// CountDescriptors returns the open sockets and the other open descriptors of a process. It needs Linux.
+func CountDescriptors(processID int) (socketCount, fileCount int, err error) {
+	directory := fmt.Sprintf("/proc/%d/fd", processID)
+	entries, err := os.ReadDir(directory)
+	for _, entry := range entries {
+		if target, err := os.Readlink(filepath.Join(directory, entry.Name())); strings.HasPrefix(target, "socket:") {
+			socketCount++
+		} else if err == nil {
+			fileCount++
+		}
+	}
+	return socketCount, fileCount, err
+}
+
+// ReadMemory needs Linux.
+func ReadMemory(processID int) (Memory, error) {
+	content, err := os.ReadFile(fmt.Sprintf("/proc/%d/statm", processID))
 	var virtualPages, residentPages, sharedPages uint64
 	if err == nil {
 		_, err = fmt.Sscan(string(content), &virtualPages, &residentPages, &sharedPages)
