@@ -45,3 +45,37 @@ Applying deltas costs their compaction, 12 times their size. Beyond about half a
   time are equal on all peers. Empty files no longer identify a peer.
 - A node took 16 s to stop during a bulk load: a flush was waiting for compactions, and shutdown waited for the flush.
 
+- **Wrong guess: that one processor explained the slow digest.** A node starts with one, and with its replica closed it
+  sampled its load only every 2 s. Progress reports now sample it, but the step went only from 5 to 4 s for 10 million keys.
+
+## Measurements
+
+Single runs; each passed the checks of `bench`.
+
+**Loopback**, three nodes at 5,000 tx/s with 10 million keys, on a shared 32 vCPU machine at load average 23 to 34:
+
+    ledgerkv bench --local --nodes 3 --dataset d --keys 10000000 --snapshot-interval 5000 --rate 5000 --terminals 500 \
+      --warmup 40s --duration 45s --fault follower-wipe --fault-interval 45s
+
+| Rate limit | Copied | Ledger | Base | Digest | Rest | Start to current | p99 meanwhile |
+|---|---|---|---|---|---|---|---|
+| 256 MiB/s | 3,303 MB | 6.7 s | 6.7 s | 5 s | 2.5 s | 20.9 s, 158 MB/s | 9.9 ms |
+| 384 MiB/s (chosen), with load sampling | 3,273 MB | 5.1 s | 4.4 s | 4 s | 1.5 s | 15.0 s, 218 MB/s | 13.8 ms |
+
+**Five separate machines** at 30,000 tx/s, as in journal/30. A plain HTTP download between two of them reached 117 MB/s.
+
+| Keys | Limit | Copied | Time | Rate | p99 meanwhile (without a rebuild) |
+|---|---|---|---|---|---|
+| 45 million | 256 MiB/s | 17.0 GB | 112 s | 152 MB/s | 74 ms (63) |
+| 17 million | 384 MiB/s | 8.5 GB | 131 s | 65 MB/s | 680 ms (44) |
+
+The ledger is one TCP stream, which ran at about 105 and 75 MB/s; the base uses four. The second run's p99 is unexplained.
+The copy shares the source's tunnel with its clients and its Raft traffic, which may be the cause.
+
+Both loads ended (after 80 and 55 s) before the rebuild did. **Convergence was therefore seen only at 5,000 tx/s.**
+
+## Limits
+
+- The rate limit is fixed. On a link slower than it, the copy fills the link.
+- A node with an outdated store keeps it until the new one is complete, so it needs space for both.
+- The source keeps its pinned base until the receiver is current, which can add the size of the store to its disk use.
