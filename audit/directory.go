@@ -105,6 +105,7 @@ func readListing(source Source) ([]chunkFile, error) {
 	if err != nil {
 		return nil, fmt.Errorf("list ledger directory: %w", err)
 	}
+	entries = slices.DeleteFunc(entries, func(entry fs.DirEntry) bool { return ledger.IsFileManagerMetadata(entry.Name()) })
 	files := make([]chunkFile, len(entries))
 	for index, entry := range entries {
 		name, isChunk := ledger.ParseChunkName(entry.Name())

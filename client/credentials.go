@@ -9,6 +9,8 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+
+	"hubbard.example/ledgerkv/internal/textfile"
 )
 
 // The files of a credentials directory, such as the one that "ledgerkv init"
@@ -38,6 +40,11 @@ type CredentialFiles struct {
 // FindCredentialFiles returns the files that exist in a credentials directory.
 func FindCredentialFiles(directory string) (CredentialFiles, error) {
 	var files CredentialFiles
+	if info, err := os.Stat(directory); err != nil {
+		return files, fmt.Errorf("find credentials: %w", err)
+	} else if !info.IsDir() {
+		return files, fmt.Errorf("find credentials: %s is a file, expected a directory", directory)
+	}
 	for name, field := range map[string]*string{
 		AuthorityFileName: &files.Authority, EndpointsFileName: &files.Endpoints, TokenFileName: &files.Token,
 		CertificateFileName: &files.Certificate, KeyFileName: &files.Key,
@@ -73,7 +80,7 @@ func (f CredentialFiles) LoadOptions() (Options, error) {
 			continue
 		}
 		content, err := os.ReadFile(path)
-		if contents[path] = strings.TrimSpace(strings.TrimPrefix(string(content), "\ufeff")); err == nil && contents[path] == "" {
+		if contents[path] = strings.TrimSpace(string(textfile.NormalizeText(content))); err == nil && contents[path] == "" {
 			err = fmt.Errorf("%s is empty", path)
 		}
 		if err != nil {

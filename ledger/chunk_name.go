@@ -53,3 +53,9 @@ func (n ChunkName) String() string {
 	}
 	return fmt.Sprintf("%020d.open", n.FirstVersion)
 }
+
+// IsFileManagerMetadata reports whether macOS or Windows adds a file of this name
+// to a directory that is copied or opened. An audit ignores such a file.
+func IsFileManagerMetadata(fileName string) bool {
+	return fileName == ".DS_Store" || fileName == "Thumbs.db" || fileName == "desktop.ini" || strings.HasPrefix(fileName, "._")
+}

@@ -118,12 +118,13 @@ func TestReceiptAndCheckpointCommands(t *testing.T) {
 	require.Contains(t, checkKept(1), "truncated")
 	commitSigned(20, "held by C")
 	require.Contains(t, checkKept(1), "rewritten")
+	require.Contains(t, runWithInput(ctx, t, 1, nil, "checkpoint", trust, endpoints, "--json", "--save-checkpoint", keptPath), "rewritten")
 
 	require.NoError(t, cluster.Stop(ctx))
 	verifyReceipt := func(expectedStatus int, content string, flags ...string) string {
 		return runWithInput(ctx, t, expectedStatus, strings.NewReader(content), append([]string{"receipt", "verify", "-", trust}, flags...)...)
 	}
-	output := verifyReceipt(0, receipt)
+	output := verifyReceipt(0, "\ufeff"+receipt+"\r\n")
 	require.Contains(t, output, "ok: transaction "+id.String()+" is committed")
 	require.Contains(t, output, "put\tcontainer/A\t\"held by B\\x1b[2J\"\n")
 	require.Contains(t, verifyReceipt(0, receipt, "--json"), `"writes":[{"key":"container/A","value":"held by B\u001b[2J"}]`)

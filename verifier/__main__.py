@@ -4,6 +4,7 @@ Prints one JSON object. The exit status is 0 on success, 1 if a check failed and
 """
 
 import argparse
+import codecs
 import json
 import sys
 from dataclasses import asdict
@@ -44,7 +45,11 @@ def read_input(path: Path, position: Position) -> bytes:
     with path.open("rb") as file:
         data = file.read(MAXIMUM_INPUT_SIZE + 1)
     require_that(len(data) <= MAXIMUM_INPUT_SIZE, f"the file has more than {MAXIMUM_INPUT_SIZE} bytes")
-    return data
+    if data.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)):
+        data = data.decode("utf-16", errors="replace").encode()
+    else:
+        data = data.removeprefix(codecs.BOM_UTF8)
+    return data.replace(b"\r\n", b"\n")
 
 
 def describe_record(record: Record) -> JSONObject:

@@ -20,6 +20,7 @@ from codec import (
 from genesis import FORMAT_VERSION
 from replay import BLOCK_SIZE, Replay
 
+_METADATA_PATTERN = re.compile(r"\.DS_Store|Thumbs\.db|desktop\.ini|\._.*", re.DOTALL)
 _NAME_PATTERN = re.compile(r"(?P<first>[0-9]{20})(?:-(?P<last>[0-9]{20})\.chunk|\.open)")
 _FOOTER_MAGIC = b"LKVINDEX"
 _FRAME_HEADER_SIZE = 8
@@ -82,7 +83,7 @@ class DirectoryVerifier:
         self._previous_layout: _ChunkLayout | None = None
 
     def verify_directory(self, directory: Path) -> None:
-        paths = sorted(directory.iterdir())
+        paths = sorted(path for path in directory.iterdir() if not _METADATA_PATTERN.fullmatch(path.name))
         for path in paths:
             self._position.file, self._position.offset = str(path), 0
             self._position.version = self._replay.tree.size + 1

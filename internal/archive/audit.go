@@ -67,7 +67,7 @@ func (s *AuditSource) ListChunks(from ledger.Version) (names []ledger.ChunkName,
 			startAfter = object.Name
 			if name, _ := ledger.ParseChunkName(path.Base(object.Name)); name.IsSealed() && object.Name == s.archive.getChunkObjectName(name) {
 				names = append(names, name)
-			} else if s.RejectsForeignFiles {
+			} else if s.RejectsForeignFiles && !ledger.IsFileManagerMetadata(path.Base(object.Name)) {
 				foreignName = object.Name
 				break
 			}

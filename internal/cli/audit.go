@@ -3,14 +3,11 @@ package cli
 import (
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
-	"os"
 
 	"github.com/spf13/cobra"
 
 	"hubbard.example/ledgerkv/audit"
-	"hubbard.example/ledgerkv/ledger"
 )
 
 func newAuditCommand() *cobra.Command {
@@ -25,26 +22,6 @@ func newAuditCommand() *cobra.Command {
 	command.AddCommand(newAuditVerifyCommand(), newAuditCompareCommand(), newAuditExportCommand(),
 		newAuditSnapshotsCommand(), newAuditMembersCommand(), newAuditReplayCommand())
 	return command
-}
-
-// requireDirectories extends checkCount with a check that each argument is a directory.
-func requireDirectories(checkCount cobra.PositionalArgs) cobra.PositionalArgs {
-	return cobra.MatchAll(checkCount, func(_ *cobra.Command, arguments []string) error {
-		for _, directory := range arguments {
-			info, err := os.Stat(directory)
-			if err != nil {
-				return fmt.Errorf("LEDGER_DIR: %w", err)
-			}
-			if !info.IsDir() {
-				return fmt.Errorf("LEDGER_DIR %q is not a directory", directory)
-			}
-		}
-		return nil
-	})
-}
-
-func addVersionFlag(command *cobra.Command, version *ledger.Version, name, usage string) {
-	command.Flags().Uint64Var((*uint64)(version), name, 0, usage)
 }
 
 func addRangeFlags(command *cobra.Command, versions *audit.Range) {

@@ -20,14 +20,13 @@ import (
 // archiveFlags selects one ledger in an archive.
 type archiveFlags struct {
 	location        string
-	credentialsPath string
+	credentialsPath *string
 	ledgerID        string
 }
 
 func addArchiveFlags(command *cobra.Command) *archiveFlags {
-	f := &archiveFlags{}
+	f := &archiveFlags{credentialsPath: addStorageCredentialsFlag(command)}
 	command.Flags().StringVar(&f.location, "archive", "", "`LOCATION` of the archive, alone or for the chunks that LEDGER_DIR has pruned")
-	command.Flags().StringVar(&f.credentialsPath, "archive-credentials", "", "AWS credentials `file` (default: the AWS environment variables and ~/.aws)")
 	command.Flags().StringVar(&f.ledgerID, "ledger-id", "", "`ID` of the ledger in the archive (default: that of --trust or LEDGER_DIR, or the only one)")
 	return f
 }
@@ -52,11 +51,14 @@ func (f *archiveFlags) openSource(ctx context.Context, arguments []string, genes
 }
 
 func (f *archiveFlags) openArchive(ctx context.Context, directory string, genesis *ledger.Genesis) (*archive.AuditSource, error) {
+	if err := checkLocationLevel(f.location); err != nil {
+		return nil, err
+	}
 	location, err := objectstore.ParseLocation(f.location)
 	if err != nil {
 		return nil, newUsageError("--archive: %w", err)
 	}
-	bucket, err := objectstore.Open(location, objectstore.Options{CredentialsFile: f.credentialsPath})
+	bucket, err := objectstore.Open(location, objectstore.Options{CredentialsFile: *f.credentialsPath})
 	if err != nil {
 		return nil, newUsageError("--archive: %w", err)
 	}

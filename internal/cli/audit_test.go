@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/text/encoding/unicode"
 
 	"hubbard.example/ledgerkv/internal/chunkstore"
 	"hubbard.example/ledgerkv/ledger"
@@ -104,6 +105,10 @@ func TestAuditCommandsReportDamage(t *testing.T) {
 func TestAuditCommandsRejectWrongUsage(t *testing.T) {
 	t.Chdir(t.TempDir())
 	writeAuditFixture(t)
+	ledgerID := strings.Repeat("0f", 16)
+	require.NoError(t, os.Mkdir("ledger", 0o700))
+	require.NoError(t, os.MkdirAll("backups/"+ledgerID, 0o700))
+	require.NoError(t, os.WriteFile("backups/"+ledgerID+"/archive.json", nil, 0o600))
 	for commandLine, expectedText := range map[string]string{
 		"":                                     "missing subcommand",
 		"check":                                "unknown command",
@@ -112,6 +117,12 @@ func TestAuditCommandsRejectWrongUsage(t *testing.T) {
 		"verify none --trust trust.json":       "no such file",
 		"verify a --trust trust.json --resume": "requires --checkpoint",
 		"compare a":                            "at least 2",
+		"compare a b ./a/":                     "same directory",
+		"export .":                             `its ledger directory is "ledger"`,
+		"export backups":                       "name it with --archive",
+		"export --archive backups/" + ledgerID: `expected its parent "backups"`,
+		"export a --to 2.3":                    "that of transaction 2.3 is 3",
+		"export a --to 0x3":                    "expected a decimal integer",
 		"export trust.json":                    "not a directory",
 		"export a --format xml":                "--format",
 		"export a --from 5 --to 4":             "--to is 4",
@@ -121,4 +132,47 @@ func TestAuditCommandsRejectWrongUsage(t *testing.T) {
 		_, stderr := runAuditCommand(t, exitUsage, commandLine)
 		require.Contains(t, stderr, expectedText)
 	}
+}
+
+func TestZeroPaddedVersionIsDecimal(t *testing.T) {
+	t.Chdir(t.TempDir())
+	writeAuditFixture(t)
+	_, stderr := runAuditCommand(t, exitFailure, "replay a --to 00000000000000000010")
+	require.Contains(t, stderr, "cannot replay to version 10:")
+}
+
+func TestSavingACheckpointFirstChecksTheOneThatItReplaces(t *testing.T) {
+	t.Chdir(t.TempDir())
+	writeAuditFixture(t)
+	const commandLine = "verify a --trust trust.json --save-checkpoint "
+	runAuditCommand(t, exitSuccess, commandLine+"kept")
+	runAuditCommand(t, exitSuccess, commandLine+"kept")
+	expected, err := os.ReadFile("kept")
+	require.NoError(t, err)
+
+	t.Chdir(t.TempDir())
+	writeAuditFixture(t)
+	require.NoError(t, os.WriteFile("kept", expected, 0o600))
+	runAuditCommand(t, exitFailure, commandLine+"kept")
+	actual, err := os.ReadFile("kept")
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+}
+
+func TestAuditAcceptsFilesFromWindowsAndMacOS(t *testing.T) {
+	t.Chdir(t.TempDir())
+	writeAuditFixture(t)
+	runAuditCommand(t, exitSuccess, "verify a --trust trust.json --save-checkpoint kept")
+	for _, path := range []string{"trust.json", "kept"} {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		encoded, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(strings.ReplaceAll(string(content), "\n", "\r\n"))
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(path, []byte(encoded), 0o600))
+	}
+	for _, name := range []string{".DS_Store", "Thumbs.db", "desktop.ini", "._" + ledger.ChunkName{FirstVersion: 1}.String()} {
+		require.NoError(t, os.WriteFile(filepath.Join("a", name), []byte("metadata"), 0o600))
+	}
+	runAuditCommand(t, exitSuccess, "verify a --trust trust.json --checkpoint kept")
+	runAuditCommand(t, exitSuccess, "compare a b")
 }

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"hubbard.example/ledgerkv/audit"
+	"hubbard.example/ledgerkv/internal/textfile"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -70,7 +71,7 @@ func newAuditVerifyCommand() *cobra.Command {
 	archived = addArchiveFlags(command)
 	command.Args = archived.checkSingleSource
 	command.Flags().StringVar(&flags.trustPath, "trust", "", "the cluster's trust.json `file`")
-	command.Flags().StringVar(&flags.checkpointPath, "checkpoint", "", "`file` with a kept signed checkpoint that the ledger must match")
+	command.Flags().StringVar(&flags.checkpointPath, "checkpoint", "", "`file` with a kept signed checkpoint that the ledger must match (default: an existing --save-checkpoint)")
 	command.Flags().StringVar(&flags.saveCheckpointPath, "save-checkpoint", "", "write the newest signed checkpoint to this `file` after success")
 	command.Flags().StringVar(&flags.childPath, "child", "", "trust.json `file` of a ledger that was restored from this one; checks the link")
 	command.Flags().BoolVar(&flags.resume, "resume", false, "skip the chunks that were verified when --checkpoint was saved")
@@ -92,12 +93,21 @@ func (f auditVerifyFlags) readOptions() (audit.VerifyOptions, error) {
 	if f.resume && f.checkpointPath == "" {
 		return options, newUsageError("--resume requires --checkpoint")
 	}
-	if f.checkpointPath != "" {
-		if options.Checkpoint, err = readAuditInput(f.checkpointPath); err != nil {
+	if keptPath := selectKeptPath(f.checkpointPath, f.saveCheckpointPath); keptPath != "" {
+		if options.Checkpoint, err = readAuditInput(keptPath); err != nil {
 			return options, newUsageError("--checkpoint: %w", err)
 		}
 	}
 	return options, nil
+}
+
+// selectKeptPath returns the file with the checkpoint that the ledger must extend, or "".
+// The default is the file that would be replaced: it may be the only evidence of a rewritten ledger.
+func selectKeptPath(checkpointPath, savePath string) string {
+	if info, err := os.Stat(savePath); checkpointPath == "" && err == nil && info.Mode().IsRegular() && info.Size() > 0 {
+		return savePath
+	}
+	return checkpointPath
 }
 
 // readTrustFile reads the file of --trust. Its errors are usage errors.
@@ -119,7 +129,7 @@ func readGenesisFile(flagName, path string) (genesis *ledger.Genesis, err error)
 	return genesis, nil
 }
 
-// readAuditInput returns non-nil content, also for an empty file.
+// readAuditInput returns the normalized text, which is non-nil also for an empty file.
 func readAuditInput(path string) ([]byte, error) {
 	file, err := os.Open(path)
 	if err != nil {
@@ -129,7 +139,7 @@ func readAuditInput(path string) ([]byte, error) {
 	if err == nil && len(content) > maxAuditInputBytes {
 		err = fmt.Errorf("%q is larger than %d bytes", path, maxAuditInputBytes)
 	}
-	return content, errors.Join(err, file.Close())
+	return textfile.NormalizeText(content), errors.Join(err, file.Close())
 }
 
 func runAuditVerify(command *cobra.Command, source audit.Source, options audit.VerifyOptions, saveCheckpointPath string) (*audit.VerifyResult, error) {

@@ -2,8 +2,12 @@ package cli
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -20,10 +24,20 @@ func addStorageCredentialsFlag(command *cobra.Command) *string {
 	return command.Flags().String("s3-credentials", "", "AWS credentials `file` for LOCATION (default: the AWS environment variables and ~/.aws)")
 }
 
+// checkLocationLevel refuses the directory of one ledger in place of the location that holds it.
+func checkLocationLevel(location string) error {
+	if isArchivedLedger(location) {
+		return newUsageError("LOCATION %q is the directory of one ledger, expected its parent %q", location, filepath.Dir(filepath.Clean(location)))
+	}
+	return nil
+}
+
 func openLocation(text, credentialsPath string) (objectstore.Bucket, error) {
-	err := resolveArchiveLocation(&text)
-	if err != nil {
+	if err := errors.Join(checkLocationLevel(text), resolveArchiveLocation(&text)); err != nil {
 		return nil, err
+	}
+	if _, err := os.Stat(text); !objectstore.IsURL(text) && errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("LOCATION %q does not exist; mount or create it", text)
 	}
 	location, err := objectstore.ParseLocation(text)
 	if err != nil {

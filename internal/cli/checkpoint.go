@@ -40,21 +40,21 @@ also verify that the ledger still starts with every record that the kept
 checkpoint covers. A truncated or rewritten ledger exits with status 1.
 The files are those of "audit verify".`,
 		Example: `  ledgerkv checkpoint --trust trust.json --save-checkpoint kept.note
-  ledgerkv checkpoint --trust trust.json --checkpoint kept.note --save-checkpoint kept.note`,
+  ledgerkv checkpoint --trust trust.json --checkpoint january.note --save-checkpoint february.note`,
 		Args: cobra.NoArgs,
 	}
 	flags := addClientFlags(command, defaultRequestTimeout)
 	var check checkpointCheck
 	trustPath := command.Flags().String("trust", "", "the cluster's trust.json `file`")
-	keptPath := command.Flags().String("checkpoint", "", "`file` with a kept signed checkpoint that the ledger must extend")
+	keptPath := command.Flags().String("checkpoint", "", "`file` with a kept signed checkpoint that the ledger must extend (default: an existing --save-checkpoint)")
 	command.Flags().StringVar(&check.savePath, "save-checkpoint", "", "write the newest signed checkpoint to this `file` after success")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		if check.genesis, err = readTrustFile(*trustPath); err != nil {
 			return err
 		}
-		if command.Flags().Changed("checkpoint") {
-			if err := check.readKeptCheckpoint(*keptPath); err != nil {
-				return newUsageError("--checkpoint: %s", escapeControlCharacters(err.Error(), ""))
+		if path := selectKeptPath(*keptPath, check.savePath); path != "" || command.Flags().Changed("checkpoint") {
+			if err := check.readKeptCheckpoint(path); err != nil {
+				return newUsageError("kept checkpoint %q: %s", path, escapeControlCharacters(err.Error(), ""))
 			}
 		}
 		return flags.runWithClient(command, func(connection *client.Client, printer *resultPrinter) error {

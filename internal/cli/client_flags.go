@@ -1,6 +1,9 @@
 package cli
 
 import (
+	"crypto/x509"
+	"errors"
+	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -41,7 +44,11 @@ func (f *clientFlags) runWithClient(command *cobra.Command, run func(*client.Cli
 	}
 	defer connection.Close()
 	printer := newResultPrinter(command.OutOrStdout(), f.json)
-	return printer.finishOutput(run(connection, printer))
+	err = run(connection, printer)
+	if _, isUntrusted := errors.AsType[x509.UnknownAuthorityError](err); isUntrusted {
+		err = fmt.Errorf("%w; name this cluster's ca.crt with --credentials or --ca-file", err)
+	}
+	return printer.finishOutput(err)
 }
 
 // transactionIDFlag is a flag value of the form term.sequence.
@@ -94,7 +101,7 @@ func addWriteFlags(command *cobra.Command) *writeFlags {
 	set.BoolVar(&flags.ifExists, "if-exists", false, "only if the key exists")
 	set.BoolVar(&flags.ifAbsent, "if-absent", false, "only if the key does not exist")
 	set.StringVar(&flags.requestID.ClientID, "client-id", "", "with --request-number: a request ID under which the command executes at most once")
-	set.Uint64Var(&flags.requestID.Number, "request-number", 0, "see --client-id; from 1")
+	set.Var((*decimalFlag)(&flags.requestID.Number), "request-number", "see --client-id; from 1")
 	for _, name := range []string{"if-value", "if-transaction-id", "if-exists"} {
 		command.MarkFlagsMutuallyExclusive("if-absent", name)
 	}

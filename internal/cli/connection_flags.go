@@ -22,7 +22,7 @@ const (
 func addEndpointsFlag(command *cobra.Command) *[]string {
 	defaultValue := cmp.Or(os.Getenv(endpointsVariable), devEndpoints)
 	return command.Flags().StringSlice("endpoints", strings.Split(defaultValue, ","),
-		"comma-separated client `URLs` of the nodes; also read from "+endpointsVariable+", then from --credentials")
+		"comma-separated client `URLs` of the nodes; also read from --credentials and "+endpointsVariable)
 }
 
 // connectionFlags say where a cluster is, and how to trust it and authenticate to it.
@@ -88,8 +88,16 @@ func (f *connectionFlags) loadClientOptions() (client.Options, error) {
 	if err != nil {
 		return client.Options{}, err
 	}
-	if len(options.Endpoints) > 0 && !f.command.Flags().Changed("endpoints") && os.Getenv(endpointsVariable) == "" {
+	// As with credentials, the command line takes precedence over the environment.
+	isGiven := f.command.Flags().Changed
+	hasVariable := os.Getenv(endpointsVariable) != ""
+	switch {
+	case isGiven("endpoints"):
+	case len(options.Endpoints) > 0 && (!hasVariable || isGiven("credentials")):
 		*f.endpoints = options.Endpoints
+	case !hasVariable && strings.Join(*f.endpoints, ",") == devEndpoints && (files != client.CredentialFiles{} || token != ""):
+		// The dev cluster takes no credentials, so they are meant for another one.
+		return client.Options{}, newUsageError("the credentials name no endpoint: give --endpoints, or a --credentials directory with the file %s, such as CLUSTER/admin", client.EndpointsFileName)
 	}
 	options.Endpoints, options.Token = *f.endpoints, cmp.Or(options.Token, token)
 	return options, nil

@@ -34,3 +34,26 @@ func TestCredentialFlagReplacesEveryCredentialOfTheEnvironment(t *testing.T) {
 		require.Empty(t, token)
 	}
 }
+
+func TestCredentialsSelectTheirOwnEndpoints(t *testing.T) {
+	loadEndpoints := func(credentials config.Credentials) ([]string, error) {
+		directory := t.TempDir() + "/clerk"
+		require.NoError(t, config.WriteCredentials(directory, credentials))
+		command := &cobra.Command{}
+		flags := addConnectionFlags(command)
+		require.NoError(t, command.ParseFlags([]string{"--credentials", directory}))
+		options, err := flags.loadClientOptions()
+		return options.Endpoints, err
+	}
+	t.Setenv(endpointsVariable, "")
+	_, err := loadEndpoints(config.Credentials{Token: "clerk"})
+	require.ErrorContains(t, err, "name no endpoint")
+
+	t.Setenv(endpointsVariable, "http://variable.invalid:1")
+	actual, err := loadEndpoints(config.Credentials{Token: "clerk"})
+	require.NoError(t, err)
+	require.Equal(t, []string{"http://variable.invalid:1"}, actual)
+	actual, err = loadEndpoints(config.Credentials{Token: "clerk", Endpoints: []string{"https://directory.invalid:1"}})
+	require.NoError(t, err)
+	require.Equal(t, []string{"https://directory.invalid:1"}, actual)
+}

@@ -122,6 +122,7 @@ func printStartCommands(stdout io.Writer, directory string, options config.Clust
 		fmt.Fprintf(stdout, "  ledgerkv serve --config %s --data-dir %s\n",
 			quoteShellWord(config.GetConfigPath(directory, member.ID)), quoteShellWord(dataDirectory))
 	}
+	fmt.Fprintln(stdout, "In production, keep --data-dir on another volume than the node directory.")
 	if !options.Insecure {
 		fmt.Fprintf(stdout, "\nThen, as the first admin:\n  ledgerkv status --credentials %s\n", quoteShellWord(config.GetAdminDirectory(directory)))
 	}

@@ -47,10 +47,19 @@ func addMemberFlags(command *cobra.Command) *memberFlags {
 
 // runMemberCommand prints the list that run returns.
 func (f *memberFlags) runMemberCommand(command *cobra.Command, run func(*client.Client) (client.MemberList, error)) error {
-	if err := f.applyClusterDirectory(command); err != nil {
+	ledgerID, err := f.applyClusterDirectory(command)
+	if err != nil {
 		return err
 	}
 	return f.runWithClient(command, func(connection *client.Client, printer *resultPrinter) error {
+		if ledgerID != "" {
+			if list, err := connection.ListMembers(command.Context()); err != nil {
+				return err
+			} else if list.LedgerID != ledgerID {
+				return fmt.Errorf("the endpoints serve ledger %.64q, but %s belongs to ledger %q; check --endpoints, --credentials and their LEDGERKV_ variables",
+					list.LedgerID, f.clusterDirectory, ledgerID)
+			}
+		}
 		list, err := run(connection)
 		if err != nil {
 			return err
@@ -60,13 +69,19 @@ func (f *memberFlags) runMemberCommand(command *cobra.Command, run func(*client.
 	})
 }
 
-func (f *memberFlags) applyClusterDirectory(command *cobra.Command) error {
+// applyClusterDirectory returns the ID of the ledger that --cluster-dir selects, or "".
+func (f *memberFlags) applyClusterDirectory(command *cobra.Command) (ledgerID string, err error) {
 	if f.clusterDirectory == "" {
-		return nil
+		return "", nil
 	}
-	if _, err := config.LoadGenesis(f.clusterDirectory); err != nil {
-		return newUsageError("--cluster-dir: %w", err)
+	genesis, err := config.LoadGenesis(f.clusterDirectory)
+	if err != nil {
+		return "", newUsageError("--cluster-dir: %w", err)
 	}
+	return genesis.LedgerID, f.applyConnectionDefaults(command)
+}
+
+func (f *memberFlags) applyConnectionDefaults(command *cobra.Command) error {
 	if _, err := os.Stat(config.GetAdminDirectory(f.clusterDirectory)); err == nil {
 		if f.directory == "" {
 			f.directory = config.GetAdminDirectory(f.clusterDirectory)

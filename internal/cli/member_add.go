@@ -104,11 +104,6 @@ func (f *additionFlags) findEarlierAddition(member ledger.Node, replacedID ledge
 }
 
 func (f *additionFlags) writeNode(list client.MemberList, replacedID ledger.NodeID) (_ *config.Config, isNew bool, err error) {
-	if genesis, err := config.LoadGenesis(f.clusterDirectory); err != nil {
-		return nil, false, err
-	} else if genesis.LedgerID != list.LedgerID {
-		return nil, false, fmt.Errorf("the endpoints serve ledger %.64q, but %s belongs to ledger %q", list.LedgerID, f.clusterDirectory, genesis.LedgerID)
-	}
 	var peers []config.Member
 	for _, member := range list.Members {
 		if existing := f.findEarlierAddition(member, replacedID); existing != nil {

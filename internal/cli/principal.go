@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -100,7 +101,11 @@ status and the metrics.`,
 	flags, grants, issuer := addClientFlags(command, defaultRequestTimeout), addGrantsFlag(command), addIssueFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		return flags.runWithClient(command, func(connection *client.Client, printer *resultPrinter) error {
-			return issuer.issueCredential(command, flags, connection, printer, client.Principal{Name: arguments[0], Grants: *grants})
+			err := issuer.issueCredential(command, flags, connection, printer, client.Principal{Name: arguments[0], Grants: *grants})
+			if errors.Is(err, client.ErrPrincipalConflict) {
+				err = fmt.Errorf(`%w; "principal update" and "principal rotate" change an existing principal`, err)
+			}
+			return err
 		})
 	}
 	return command

@@ -22,6 +22,7 @@ func newPutCommand() *cobra.Command {
 argument or the exact bytes of --file. A failed condition exits with status 1.`,
 		Example: `  ledgerkv put container/MSCU1234566 'held by A' --if-absent
   ledgerkv put container/MSCU1234566 'held by B' --if-value 'held by A'
+  ledgerkv put -- reefer/7/celsius -18
   ledgerkv put manifest/9 --file manifest.pdf
   gzip < manifest.xml | ledgerkv put manifest/10 --file -`,
 		Args: cobra.RangeArgs(1, 2),

@@ -11,6 +11,7 @@ import (
 
 	"hubbard.example/ledgerkv/audit"
 	"hubbard.example/ledgerkv/client"
+	"hubbard.example/ledgerkv/internal/textfile"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -97,7 +98,11 @@ receipt is refused if its signers precede a membership change in that file.`,
 // readReceiptFile reads one byte more than ledger.ParseReceipt accepts, at most.
 func readReceiptFile(path string, stdin io.Reader) ([]byte, error) {
 	if path == "-" {
-		return io.ReadAll(io.LimitReader(stdin, ledger.MaxReceiptBytes+1))
+		content, err := io.ReadAll(io.LimitReader(stdin, ledger.MaxReceiptBytes+1))
+		if len(content) <= ledger.MaxReceiptBytes {
+			content = textfile.NormalizeText(content)
+		}
+		return content, err
 	}
 	file, err := os.Open(path)
 	if err != nil {

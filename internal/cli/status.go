@@ -39,7 +39,7 @@ then 1 unless it is committed.`,
 			} else {
 				printer.printClusterReport(report)
 			}
-			if report.RespondingCount == 0 {
+			if report.RespondingCount == 0 && strings.Join(*flags.endpoints, ",") == devEndpoints {
 				report.Problems = append(report.Problems, `check --endpoints, or start a local cluster with "ledgerkv dev"`)
 			}
 			if report.Health.IsFailure() {

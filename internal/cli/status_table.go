@@ -79,6 +79,11 @@ func formatNodeRow(node fleet.NodeReport, referenceID ledger.NodeID) []string {
 	if len(disconnected) > 0 {
 		state += "; no link to " + strings.Join(disconnected, ",")
 	}
+	if archive := status.Archive; archive != nil && len(archive.Alarms) > 0 {
+		state += "; archive alarm: " + archive.Alarms[0]
+	} else if archive != nil && archive.Failure != "" {
+		state += "; archive failure: " + archive.Failure
+	}
 	return []string{
 		formatNodeID(node.NodeID), node.Endpoint, status.Role, fmt.Sprint(status.Term), status.Committed.String(),
 		fmt.Sprint(node.Lag), agreement, state,

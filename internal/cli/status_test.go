@@ -88,6 +88,10 @@ func TestStatusFailsOnDivergenceOrWithoutLeader(t *testing.T) {
 	require.Contains(t, stderr, `node 2 has ledger_id "other"`)
 	require.Contains(t, stderr, "no responding node is a ready leader")
 
+	useMockMembers(t, mockMember{role: "leader", version: 5}, mockMember{role: "down"}, mockMember{role: "down"})
+	_, stderr = runClientCommand(t, exitFailure, "", "status")
+	require.Contains(t, stderr, "links to a majority")
+
 	useMockMembers(t, mockMember{role: "down"})
 	_, stderr = runClientCommand(t, exitFailure, "", "status")
 	require.Contains(t, stderr, "no node responds")
@@ -111,4 +115,10 @@ func TestFleetStatusReportsWorstCluster(t *testing.T) {
 	addCluster("d", startMockMembers(t, "d", leader, follower, mockMember{role: "hung"}), exitFailure, `d +degraded +1 +2/3 .* 2 agree +node 3 is unreachable: no response`)
 
 	runClientCommand(t, exitUsage, "", "fleet", "status", path+".missing")
+}
+
+func TestStatusShowsArchiveFailure(t *testing.T) {
+	useFixedResponse(t, http.StatusOK, `{"node_id":1,"role":"leader","term":2,"ready":true,"archive":{"failure":"no such directory"}}`)
+	stdout, _ := runClientCommand(t, exitSuccess, "", "status")
+	require.Contains(t, stdout, "ready; archive failure: no such directory")
 }
