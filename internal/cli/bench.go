@@ -30,6 +30,8 @@ const (
 	benchGCPercent = 400
 	// observerProcessorCount decodes the events of --watchers and the pages of --history-rate.
 	observerProcessorCount = 3
+	// soakProcessorCount verifies the chunks that sealed since the last check, in parallel.
+	soakProcessorCount = 4
 )
 
 type benchFlags struct {
@@ -42,6 +44,7 @@ type benchFlags struct {
 	// remote holds the endpoints and the credentials, without --local.
 	remote         client.Options
 	isLocal        bool
+	isSoak         bool
 	dataset        string
 	chunkSize      string
 	driver         string
@@ -202,6 +205,9 @@ func (f *benchFlags) getProcessorCount() int {
 	}
 	if f.local.WatcherCount > 0 || f.local.HistoryRate > 0 {
 		count += observerProcessorCount
+	}
+	if f.isSoak {
+		count += soakProcessorCount
 	}
 	return count
 }

@@ -14,7 +14,7 @@ import (
 func newSoakCommand() *cobra.Command {
 	f := &benchFlags{
 		options: bench.GetDefaultOptions(), local: bench.LocalOptions{Cluster: fault.Options{NodeCount: 5, UseTLS: true}},
-		driver: "plain", attemptTimeout: bench.DefaultAttemptTimeout,
+		driver: "plain", attemptTimeout: bench.DefaultAttemptTimeout, isSoak: true,
 	}
 	command := &cobra.Command{
 		Use:   "soak",
