@@ -13,6 +13,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/unicode"
 
 	"hubbard.example/ledgerkv/audit"
 	"hubbard.example/ledgerkv/internal/fault"
@@ -153,6 +155,16 @@ func TestPythonVerifierAgreesWithAuditVerify(t *testing.T) {
 
 	for _, keptPath := range []string{oldKept, kept} {
 		require.True(t, pair.verifyLedger("intact", directory, "--checkpoint", keptPath).OK)
+	}
+	keptContent, err := os.ReadFile(kept)
+	require.NoError(t, err)
+	copied := t.TempDir()
+	require.NoError(t, os.CopyFS(copied, os.DirFS(directory)))
+	require.NoError(t, os.WriteFile(filepath.Join(copied, ".DS_Store"), nil, 0o600))
+	for _, saved := range []encoding.Encoding{unicode.UTF8BOM, unicode.UTF16(unicode.LittleEndian, unicode.UseBOM)} {
+		content, err := saved.NewEncoder().Bytes(bytes.ReplaceAll(keptContent, []byte("\n"), []byte("\r\n")))
+		require.NoError(t, err)
+		require.True(t, pair.verifyLedger("saved on Windows", copied, "--checkpoint", pair.writeFile(content)).OK)
 	}
 	pair.checkProofs(proof, oldReceipt, oldKept, receipt, kept)
 	pair.checkDamagedFiles(directory)

@@ -42,6 +42,9 @@ func requireDirectories(checkCount cobra.PositionalArgs) cobra.PositionalArgs {
 // explainEnclosingDirectory returns an error if directory holds no chunk and is a
 // data directory, an archive or a backup. The audit reports every other mistake.
 func explainEnclosingDirectory(directory string) error {
+	if isArchivedLedger(directory) {
+		return fmt.Errorf("LEDGER_DIR %q is part of an archive or a backup; name its parent with --archive", directory)
+	}
 	entries, _ := os.ReadDir(directory)
 	var explanation error
 	for _, entry := range entries {

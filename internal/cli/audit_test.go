@@ -119,6 +119,7 @@ func TestAuditCommandsRejectWrongUsage(t *testing.T) {
 		"compare a":                            "at least 2",
 		"compare a b ./a/":                     "same directory",
 		"export .":                             `its ledger directory is "ledger"`,
+		"export backups/" + ledgerID:           "name its parent with --archive",
 		"export backups":                       "name it with --archive",
 		"export --archive backups/" + ledgerID: `expected its parent "backups"`,
 		"export a --to 2.3":                    "that of transaction 2.3 is 3",
