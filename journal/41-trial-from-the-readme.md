@@ -25,7 +25,7 @@ Every documented procedure worked as printed. The findings came from mistakes, a
 | One flag had the names `--archive-credentials` and `--s3-credentials` | The second |
 | No cause or remedy for: a missing backup or credentials directory, an untrusted CA, `principal add` run twice. `status` suggested `dev` for explicit endpoints | Messages |
 | `init` printed a data directory inside the node directory, which operations.md forbids | The commands stay pasteable for a local trial, and a line states the rule |
-| The README linked neither history.md nor import.md. guarantees.md had no promise for history, watches, receipts, import, pruning or backup, and an outdated row on snapshot files. architecture.md lacked three mechanisms and several packages | Rewritten |
+| The README linked neither history.md nor import.md. guarantees.md had no promise for history, watches, receipts, import, pruning or backup. architecture.md lacked three mechanisms and several packages | Rewritten |
 
 ## Left
 
