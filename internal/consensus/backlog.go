@@ -55,8 +55,8 @@ func (b *backlogReader) startRead(low, high uint64) {
 		return
 	}
 	b.isReading = true
-	b.scheduler.Schedule(stage.Maintenance, func() stage.Event {
-		entries, err := b.log.Entries(low, high, backlogReadBytes)
+	b.scheduler.Schedule(stage.Backlog, func() stage.Event {
+		entries, err := b.log.ReadBacklog(low, high, backlogReadBytes)
 		if err != nil && !errors.Is(err, raft.ErrCompacted) {
 			return stage.ReportError(fmt.Errorf("read log entries [%d, %d): %w", low, high, err))
 		}

@@ -32,7 +32,7 @@ func (f *faultSchedule) holdStage(target *Node) {
 }
 
 func (f *faultSchedule) holdRandomStage(target *Node, duration time.Duration) {
-	held := drawElement(f.cluster.random, stage.Log, stage.Log, stage.Apply, stage.Flush, stage.Maintenance, stage.Prefetch, stage.Prefetch)
+	held := drawElement(f.cluster.random, stage.Log, stage.Log, stage.Apply, stage.Flush, stage.Maintenance, stage.Backlog, stage.Prefetch, stage.Prefetch)
 	hold, release := target.HoldStage, target.ReleaseStage
 	if f.cluster.random.IntN(2) == 0 {
 		hold, release = target.HoldCompletions, target.ReleaseCompletions

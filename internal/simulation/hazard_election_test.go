@@ -32,8 +32,17 @@ func submitWritesUntil(node *Node, description string, isMet func() bool) (submi
 func TestH18LateCompletionDoesNotActOnNextEpoch(t *testing.T) {
 	for delayed := range stage.Count {
 		t.Run(stageNames[delayed], func(t *testing.T) {
-			c := startLedCluster(t, Config{SnapshotInterval: 10})
-			nodeA, nodeB, _, _, _ := getFiveNodes(c)
+			config := Config{SnapshotInterval: 10}
+			if delayed == stage.Backlog {
+				config.WALCacheBytes = 1
+			}
+			c := startLedCluster(t, config)
+			nodeA, nodeB, _, _, nodeE := getFiveNodes(c)
+			if delayed == stage.Backlog {
+				nodeE.KillProcess()
+				commitWrites(nodeA, 3)
+				nodeE.StartProcess()
+			}
 			before := nodeA.GetStatus()
 			nodeA.HoldCompletions(delayed)
 			submissions := submitWritesUntil(nodeA, "a completion is held", func() bool { return nodeA.CountPendingCompletions(delayed) > 0 })

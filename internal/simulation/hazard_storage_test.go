@@ -149,13 +149,16 @@ func TestLaggingFollowerIsServedOutsideLoop(t *testing.T) {
 	missedID := commitWrites(leader, 10)
 	hasCaughtUp := func() bool { return follower.GetReplica().GetStatus().Committed.Version >= missedID.Version }
 
+	// Maintenance stays held, as by a slow disk on which the growing WAL needs new segments.
 	leader.HoldStage(stage.Maintenance)
+	leader.HoldStage(stage.Backlog)
 	follower.StartProcess()
 	require.False(t, c.RunUntilOrTimeout(10*deliveryWindow, hasCaughtUp), "the leader read its WAL on the loop")
 	require.Equal(t, missedID.Term, commitWrites(leader, 1).Term)
 
-	leader.ReleaseStage(stage.Maintenance)
+	leader.ReleaseStage(stage.Backlog)
 	c.RunUntil("the follower has caught up", hasCaughtUp)
+	leader.ReleaseStage(stage.Maintenance)
 	requireWriteSurvives(t, c, missedID)
 }
 

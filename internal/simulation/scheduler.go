@@ -7,7 +7,7 @@ import (
 )
 
 // stageNames is indexed by stage.Stage.
-var stageNames = [stage.Count]string{"Log", "Apply", "Flush", "Maintenance", "Prefetch"}
+var stageNames = [stage.Count]string{"Log", "Apply", "Flush", "Maintenance", "Backlog", "Prefetch"}
 
 // actionQueue runs each action of one process as its own step, after a latency,
 // and never while the queue is held or the process is paused.

@@ -20,6 +20,9 @@ const (
 	Flush
 	// Maintenance trims the WAL, prepares segments and starts writeback.
 	Maintenance
+	// Backlog reads the WAL for a lagging follower. The WAL grows while one lags,
+	// so on Maintenance each read would wait for a new segment.
+	Backlog
 	// Prefetch reads the committed store for the sequencer, in parallel.
 	Prefetch
 	// Count is the number of stages.

@@ -118,6 +118,10 @@ type Log struct {
 	// maintenanceMutex excludes Shrink during Trim and PrepareSpare.
 	maintenanceMutex sync.Mutex
 
+	// backlogMutex makes Trim wait for ReadBacklog before it requests fileMutex,
+	// because a waiting writer of fileMutex would block Entries.
+	backlogMutex sync.Mutex
+
 	// fileMutex is read-locked during a read from a segment, and write-locked,
 	// without I/O, to remove segments. It is acquired before mutex.
 	fileMutex sync.RWMutex

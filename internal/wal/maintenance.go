@@ -58,6 +58,8 @@ func (l *Log) Trim(durableIndex, replicatedIndex cluster.LogIndex, retentionByte
 
 // detachPrefix is the in-memory step of Trim.
 func (l *Log) detachPrefix(durableIndex, replicatedIndex cluster.LogIndex, retentionBytes int64) (spares, obsolete []*segment, err error) {
+	l.backlogMutex.Lock()
+	defer l.backlogMutex.Unlock()
 	l.fileMutex.Lock()
 	defer l.fileMutex.Unlock()
 	l.mutex.Lock()

@@ -67,6 +67,13 @@ func (l *Log) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
 	return entries, nil
 }
 
+// ReadBacklog is Entries for a long read. It delays no call of Entries, even during Trim.
+func (l *Log) ReadBacklog(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
+	l.backlogMutex.Lock()
+	defer l.backlogMutex.Unlock()
+	return l.Entries(low, high, maxSize)
+}
+
 // IsEvicted reports whether the log holds the entry at index only in a file.
 func (l *Log) IsEvicted(index cluster.LogIndex) bool {
 	l.mutex.Lock()
