@@ -1,5 +1,8 @@
 # Figures on separate machines
 
+The first sections are from an earlier build. [Ten clusters](#ten-clusters-together) and the sections after it are from
+commit 37eed33.
+
 Commit b4c92e9, default settings, plain HTTP, `CGO_ENABLED=0`. Each cluster had five servers and two clients, all
 8-core virtual machines. Every scenario ran once on each of three such clusters, from empty disks, so the three
 values in a cell are different hardware. Every run passed the checks of `bench` and `audit verify`, and the five
@@ -61,3 +64,49 @@ missed. Both are closed loops, with 4,000 and 5,120 transactions outstanding, an
 The delay applied between servers. Both clients ran `--rate 15000 --terminals 4000 --keys 100000` for 60 s. Each cluster
 **kept its first leader** and committed over 29,700 tx/s. p50 was 121 to 136 ms, p99 485 to 639 ms, and the longest
 commit gap 33 ms. [The promise check](18-promise-check.md#slow-disks) covers 100 ms fsyncs.
+
+## Ten clusters together
+
+Commit 37eed33 with the defaults of `init`, so TLS and a token. 50 servers and 10 clients of 8 cores each started
+`ledgerkv bench --endpoints URLS` within 0.2 s of each other. The second run was added to sample the processors.
+
+**In each run nine of the ten clusters held the full rate, and one did not.** The full rate is about 29,700 committed
+tx/s, since the workload refuses 1%. All twenty passed the checks of `bench` and `audit verify`, had equal sealed chunks
+on their five nodes, and held no election.
+
+| Cluster | Run 1: tx/s | p50 | p99 | Run 2: tx/s | p50 | p99 | Leader's idle; stolen time in run 2 |
+|---|---|---|---|---|---|---|---|
+| 0 | 29,714 | 18 | 54 | 29,757 | 78 | 799 | 25%; 20% |
+| 1 | 29,705 | 30 | 137 | 29,679 | 19 | 54 | 37%; 7% |
+| 2 | 29,711 | 29 | 104 | **28,600** | 451 | 5,538 | 23%; 14% |
+| 3 | 29,684 | 20 | 82 | 29,729 | 28 | 174 | 28%; 8% |
+| 4 | 29,727 | 18 | 52 | 29,700 | 29 | 174 | 28%; 8% |
+| 5 | **26,756** | 104 | 15,860 | 29,664 | 21 | 77 | 38%; 4% |
+| 6 | 29,687 | 17 | 64 | 29,731 | 18 | 55 | 35%; 5% |
+| 7 | 29,720 | 30 | 131 | 29,719 | 14 | 41 | 38%; 0% |
+| 8 | 29,698 | 18 | 82 | 29,724 | 14 | 44 | 49%; 0% |
+| 9 | 29,717 | 17 | 57 | 29,703 | 12 | 40 | 47%; 0% |
+| Sum | 294,119 | | | 296,006 | | | |
+
+The wait follows the time that the hypervisor takes from the leader's machine. Cluster 5's leader in run 1 took 38 s for
+the store flushes that took its followers 12 to 14 s. In run 2 that machine was a follower with 18% stolen time, and the
+cluster held the rate. So an 8-core leader has little reserve here, and nothing moves leadership off a slow machine.
+
+`ledgerkv fleet status` over all ten took 0.16 s under load and 0.07 s after run 1, with ten `ok` and `5 agree`. After run 2
+it reported cluster 0 as `degraded`, correctly: see [the lagging follower](#a-lagging-follower-did-not-catch-up).
+
+## The scenarios again
+
+The same machines and commit, with plain HTTP as before. All scenarios ran at once, on different clusters, and passed
+the same checks. The cells compare with [the first table](#30000-txs).
+
+| Scenario | Committed tx/s | p50 | p99 | p99.9 | Longest commit gap | Elections |
+|---|---|---|---|---|---|---|
+| Calm | **26,293**, 29,722, 29,705 | 6,980, 14, 15 | 14,549, 38, 44 | 16,908, 88, 88 | 57, 14, 25 | 0, 0, 0 |
+| Leader SIGKILL, 20 times | 29,706, 29,687, 29,680 | 26, 21, 33 | 363, 266, 602 | 659, 598, 1,057 | 109, 161, 104 | 20, 22, 22 |
+| Round trip of 40 to 60 ms | 29,672, 29,690, 29,694 | 126, 128, 120 | 524, 532, 469 | 774, 770, 668 | 19, 21, 25 | 0, 0, 0 |
+| 100 ms fsync (60 IOPS), one cluster, 5,000 offered | 5,005 | 553 | 3,015 | 4,227 | 382 | 0 |
+
+The third row used `--terminals 8000 --keys 100000 --attempt-timeout 1s`, and the fourth `--rate 5000 --keys 100000
+--attempt-timeout 3s`. The leader of the first calm cluster was the machine with 20% stolen time in the table above.
+The stability targets are met. The latency targets, which are for one host, are missed as before.
