@@ -65,6 +65,46 @@ I expected batching alone to fix it, since the sequencer sends a partial batch a
 only together with the slack. The slack is not automatic: only a privileged process can set it on the monitor thread, and its
 effect on the main job is not measured. The next step is to repeat the last two rows on a quiet machine.
 
+## Full size
+
+300 clusters on an isolated 32 vCPU machine with one virtual disk, built as a release is, 30,000 tx/s offered for 15 s, with
+faults. Each row is one run, in the order of execution, and every run passed its checks. "Committed" counts the window only.
+"Host wait" is the time that the virtual CPUs waited for the hypervisor; rows above 100 s say little.
+
+| Terminals | Storage | Slack | Batching | Scan | Committed tx/s | Node cores | Host wait |
+|---|---|---|---|---|---|---|---|
+| 6,400 | disk | 2 ms | every 40 ms | 10 ms | 9,967 | 22.9 | 25 s |
+| 6,400 | disk | 2 ms | 2 × queueing delay | 10 ms | 12,363 | 24.6 | 4 s |
+| 6,400 | disk | 2 ms | default | 10 ms | 12,623 | 25.0 | 2 s |
+| 6,400 | disk | default | 2 × queueing delay | 10 ms | 3,803 | not valid | 42 s |
+| 6,400 | disk | 4 ms | 1 × queueing delay | 10 ms | 12,551 | 23.2 | 10 s |
+| 6,400 | disk | default | default | 10 ms | 3,991 | not valid | 68 s |
+| 9,000 | tmpfs | 4 ms | 2 × queueing delay | when due | 2,796 | not valid | 672 s |
+| 9,000 | tmpfs | 4 ms | default | 10 ms | 13,254 | 22.6 | 156 s |
+| 9,000 | disk | 4 ms | 2 × queueing delay | when due | 15,529 | 19.5 | 128 s |
+| 9,000 | tmpfs | 4 ms | every 40 ms | when due | **30,239** | 23.7 | 13 s |
+| 9,000 | tmpfs | 4 ms | default | when due | 24,376 | 27.7 | 14 s |
+| 9,000 | disk | 4 ms | default | when due | 18,078 | 22.5 | 29 s |
+
+"Not valid": `vmstat` showed 89-90% busy or, in the last case, 54% stolen, while the harness counted 8 to 12 cores; I suspect its sampling was starved.
+
+**The slack triples the rate**, far more than the scale model showed. Without it the host switches threads 930,000 times a
+second, and `fleet status` under load takes 15 to 18 s.
+
+**The disk was the limit that I had not modelled.** In every run on it about 1,500 threads were blocked on I/O, one per node,
+and the device completed 14,000 to 22,000 writes and about 600 flushes a second. A sync then takes about 80 ms, so an interval of
+40 ms changes nothing. Five syncs per batch allow 3,000 to 4,400 batches a second for all clusters together.
+
+**The scan.** A node that holds an unanswered request wakes every 10 ms to look for expired ones. With slow commits that is up
+to 150,000 wake-ups a second on the host. "When due" sleeps until the earliest deadline or resend instead. Its gain alone is not
+isolated: the rows that differ in it differ in terminals or host wait too.
+
+**Batching by queueing delay** (mean commit latency above the lowest seen, per 250 ms, at most 80 ms) gained nothing on the disk,
+and its one run on tmpfs was void. A fixed interval held the full rate on tmpfs, with 19% of the CPU idle: p50 94 ms and p99 358 ms in the
+clusters without faults, p99 3.8 s in the others.
+
+Neither the scan nor the interval is in the product: they were not tested in time for the final check of its promises.
+
 ## Comparing ledgers
 
 | Option | Verdict |

@@ -52,8 +52,11 @@ func estimateResources(group bench.Group) resources {
 		needed.memoryBytes += nodesPerCluster*nodeMemoryBytes + uint64(options.Rate)*rateMemoryBytes
 		needed.diskBytes += nodesPerCluster*nodeDiskBytes + uint64(float64(options.Rate)*(options.Warmup+options.Duration).Seconds())*transactionDiskBytes
 		needed.threadCount += nodesPerCluster * nodeThreadCount
-		// During a fault, a terminal may be connected to two nodes.
-		needed.descriptorCount += nodesPerCluster*nodeDescriptorCount + 2*uint64(options.TerminalCount)
+		needed.descriptorCount += nodesPerCluster*nodeDescriptorCount + uint64(options.TerminalCount)
+		if member.Fault != bench.FaultNone {
+			// During a fault, a terminal may be connected to two nodes.
+			needed.descriptorCount += uint64(options.TerminalCount)
+		}
 		if member.Fault == bench.FaultLeaderCut {
 			needed.descriptorCount += nodesPerCluster * (nodesPerCluster - 1) * linkDescriptorCount
 		}

@@ -3,6 +3,7 @@ package fleetbench
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -28,7 +29,9 @@ type IdleFootprint struct {
 	ResidentMB Spread `json:"resident_mb"`
 	// PrivateMB omits the executable, which the nodes share.
 	PrivateMB Spread `json:"private_mb"`
-	DiskMB    Spread `json:"disk_mb"`
+	// ProportionalMB divides each shared page among the processes that map it.
+	ProportionalMB Spread `json:"proportional_mb"`
+	DiskMB         Spread `json:"disk_mb"`
 	// DiskWithoutLedgerMB is the state, its snapshots and the WAL.
 	DiskWithoutLedgerMB Spread `json:"disk_without_ledger_mb"`
 }
@@ -49,20 +52,35 @@ func (r *runner) measureIdleNodes(ctx context.Context, duration time.Duration) (
 	if !timing.SleepContext(ctx, duration) {
 		return IdleFootprint{}, context.Cause(ctx)
 	}
-	var cpu, resident, private, disk, diskWithoutLedger []float64
+	var cpu, resident, private, proportional, disk, diskWithoutLedger []float64
 	for _, first := range starts {
 		cpu = append(cpu, 100*(first.node.GetUsage().CPUTime-first.cpuTime).Seconds()/time.Since(first.at).Seconds())
 		memory, memoryErr := first.node.GetMemory()
+		proportionalBytes, proportionalErr := measureProportionalBytes(first.node)
 		ledgerBytes, ledgerErr := fault.MeasureDiskBytes(first.node.GetLedgerDirectory())
 		diskBytes, diskErr := fault.MeasureDiskBytes(first.node.DataDirectory)
-		if err := errors.Join(memoryErr, ledgerErr, diskErr); err != nil {
+		if err := errors.Join(memoryErr, proportionalErr, ledgerErr, diskErr); err != nil {
 			return IdleFootprint{}, err
 		}
 		resident, private = append(resident, float64(memory.ResidentBytes)/megabyte), append(private, float64(memory.PrivateBytes)/megabyte)
+		proportional = append(proportional, float64(proportionalBytes)/megabyte)
 		disk, diskWithoutLedger = append(disk, float64(diskBytes)/megabyte), append(diskWithoutLedger, (float64(diskBytes)-float64(ledgerBytes))/megabyte)
 	}
 	return IdleFootprint{
-		CPUPercent: computeSpread(cpu), ResidentMB: computeSpread(resident), PrivateMB: computeSpread(private),
+		CPUPercent: computeSpread(cpu), ResidentMB: computeSpread(resident), PrivateMB: computeSpread(private), ProportionalMB: computeSpread(proportional),
 		DiskMB: computeSpread(disk), DiskWithoutLedgerMB: computeSpread(diskWithoutLedger),
 	}, nil
+}
+
+func measureProportionalBytes(node *fault.Node) (uint64, error) {
+	processID, err := node.GetProcessID()
+	if err != nil {
+		return 0, err
+	}
+	path := fmt.Sprintf("/proc/%d/smaps_rollup", processID)
+	kibibytes := readNumber(path, "Pss:", 0)
+	if kibibytes == 0 {
+		return 0, fmt.Errorf("read the Pss field of %s", path)
+	}
+	return kibibytes << 10, nil
 }

@@ -69,6 +69,7 @@ func (r *Result) GetSummary() (rows []bench.SummaryRow) {
 	addRow("", "with hung nodes: %s", r.StatusWithHungNodes)
 	addRow("idle CPU", "%s %% of a core", r.Idle.CPUPercent)
 	addRow("idle memory", "%s MB resident; private: %s", r.Idle.ResidentMB, r.Idle.PrivateMB)
+	addRow("", "proportional: %s", r.Idle.ProportionalMB)
 	addRow("idle disk", "%s MB; without the ledger: %s", r.Idle.DiskMB, r.Idle.DiskWithoutLedgerMB)
 	addRow("checks", "passed in every cluster: answers, final state, fleet status, ledger records, equal replicas, audit")
 	return rows
