@@ -35,7 +35,7 @@ matters with `pid_max` at 32,768. It is now 60 ms. The cost: a burst on an idle 
 
 **Pebble** wakes every 100 ms to see whether more compactions may run. `strace` showed it as the last periodic timer of note.
 
-**Resident memory is missed.** 30 MB were pages of the executable at the start, and 35 MB after other features landed. All nodes
+**Resident memory was missed here.** 30 MB were pages of the executable at the start, and 35 MB after other features landed. All nodes
 share them. Unmapping them when idle would lower the figure and free nothing, so I did not. After 3,000 tx/s the private part
 stays at 28-38 MB, of which 18 MB is Go heap in use; I did not attribute the rest, and suspect the block cache.
 
@@ -63,7 +63,7 @@ runtime's monitor thread takes 25-32% with its 20 µs sleeps, `fdatasync` 8%, se
 
 I expected batching alone to fix it, since the sequencer sends a partial batch after 2 ms however slow the commits are. It helped
 only together with the slack. The slack is not automatic: only a privileged process can set it on the monitor thread, and its
-effect on the main job is not measured. The next step is to repeat the last two rows on a quiet machine.
+effect on the main job is not measured.
 
 ## Full size
 
@@ -103,7 +103,31 @@ isolated: the rows that differ in it differ in terminals or host wait too.
 and its one run on tmpfs was void. A fixed interval held the full rate on tmpfs, with 19% of the CPU idle: p50 94 ms and p99 358 ms in the
 clusters without faults, p99 3.8 s in the others.
 
-Neither the scan nor the interval is in the product: they were not tested in time for the final check of its promises.
+A third series alternated the product with the prototype (scan when due, and a fixed interval that does not delay 64 ready
+requests). All had 9,000 terminals and 4 ms of slack, and passed their checks. The machine's memory was touched beforehand, since I
+suspected first use of causing the host waits above. Latencies are of the clusters without faults.
+
+| Build | Storage | Offered | Committed tx/s | p50 | p99 | Node cores | `fleet status` | Host wait |
+|---|---|---|---|---|---|---|---|---|
+| Product | disk | 10,000 | 9,625 | 518 ms | 1.9 s | 24.1 | 4.4 s | 10 s |
+| 100 ms | disk | 30,000 | 19,070 | 3.9 s | 12.6 s | 22.1 | 1.3 s | 65 s |
+| Product | disk | 7,000 | 6,017 | 807 ms | 3.3 s | 21.5 | 8.6 s | 38 s |
+| 40 ms | tmpfs | 30,000 | **29,747** | 42 ms | 160 ms | 25.1 | 1.4 s | 6 s |
+| Product | disk | 7,000 | 6,363 | 565 ms | 2.5 s | 22.9 | 8.2 s | 24 s |
+| 100 ms | disk | 20,000 | 16,952 | 1.0 s | 5.3 s | 22.2 | 1.5 s | 35 s |
+
+I expected the product to be comfortable at 7,000 tx/s, about half its saturated rate. It is not: less load only makes the batches
+smaller, and the cores stay full. I also expected 100 ms to fit the disk, at about 2,300 batches a second. It did not, and I did not
+find out why; the writes that grow each WAL are a suspect. No profile was taken at full size. One of ten clusters on one core, with
+2 ms and 40 ms, start and checks included, is flat: system calls 38%, of them `fdatasync` 7% and sending 7%; allocation 10%; the
+scheduler 9%; the monitor thread 6%; signature verification 3%. So I left the checkpoints alone.
+
+Neither the scan nor the interval is in the product: they were not tested in time for the final check of its promises, and their
+effect on the main job is not measured.
+
+**Resident memory** is 37.5 MB at the median with the release's flags, 28 MB of it the executable. The earlier 45.6 MB was of another
+build and load. Proportional memory equals private memory, since 1,500 processes share those pages. The largest nodes keep 39 MB of private
+memory after 10,000 tx/s and 85 MB after 30,000; I did not attribute it.
 
 ## Comparing ledgers
 
