@@ -117,7 +117,7 @@ suspected first use of causing the host waits above. Latencies are of the cluste
 | 100 ms | disk | 20,000 | 16,952 | 1.0 s | 5.3 s | 22.2 | 1.5 s | 35 s |
 
 I expected the product to be comfortable at 7,000 tx/s, about half its saturated rate. It is not: less load only makes the batches
-smaller, and the cores stay full. I also expected 100 ms to fit the disk, at about 2,300 batches a second. It did not, and I did not
+smaller, and the nodes still use 22 cores. I also expected 100 ms to fit the disk, at about 2,300 batches a second. It did not, and I did not
 find out why; the writes that grow each WAL are a suspect. No profile was taken at full size. One of ten clusters on one core, with
 2 ms and 40 ms, start and checks included, is flat: system calls 38%, of them `fdatasync` 7% and sending 7%; allocation 10%; the
 scheduler 9%; the monitor thread 6%; signature verification 3%. So I left the checkpoints alone.
