@@ -63,7 +63,7 @@ runtime's monitor thread takes 25-32% with its 20 µs sleeps, `fdatasync` 8%, se
 
 I expected batching alone to fix it, since the sequencer sends a partial batch after 2 ms however slow the commits are. It helped
 only together with the slack. The slack is not automatic: only a privileged process can set it on the monitor thread, and its
-effect on the main job is not measured.
+effect on the main job is not measured. Both are in [experiments/fleet-batching.patch](../experiments/fleet-batching.patch).
 
 ## Full size
 
@@ -123,7 +123,7 @@ find out why; the writes that grow each WAL are a suspect. No profile was taken 
 scheduler 9%; the monitor thread 6%; signature verification 3%. So I left the checkpoints alone.
 
 Neither the scan nor the interval is in the product: they were not tested in time for the final check of its promises, and their
-effect on the main job is not measured.
+effect on the main job is not measured. Both are in [experiments/fleet-batching.patch](../experiments/fleet-batching.patch).
 
 **Resident memory** is 37.5 MB at the median with the release's flags, 28 MB of it the executable. The earlier 45.6 MB was of another
 build and load. Proportional memory equals private memory, since 1,500 processes share those pages. The largest nodes keep 39 MB of private
