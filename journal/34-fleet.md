@@ -63,7 +63,7 @@ runtime's monitor thread takes 25-32% with its 20 µs sleeps, `fdatasync` 8%, se
 
 I expected batching alone to fix it, since the sequencer sends a partial batch after 2 ms however slow the commits are. It helped
 only together with the slack. The slack is not automatic: only a privileged process can set it on the monitor thread, and its
-effect on the main job is not measured. Both are in [experiments/fleet-batching.patch](../experiments/fleet-batching.patch).
+effect on the main job is not measured.
 
 ## Full size
 
