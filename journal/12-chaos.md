@@ -89,3 +89,9 @@ To stop the redials, the plain terminals first kept one connection per node duri
 after 92 leader changes: 4,000 terminals times five nodes is this machine's limit of 20,000 descriptors, the link proxies live in
 the same process, and so the outage could never end. The safety checks that could run passed. A terminal now holds one connection
 again, and in an outage gives a node that still answers four attempts before it dials the next.
+
+**Independent review of that change (7bd40b5): the chaos test is as strict as before.** It alters no check, limit, seed, schedule or
+offered rate. The workers that record the checked history use the Go client, not this driver. A plain terminal still retries
+without limit, and its first attempts still visit all five nodes. Only from its sixth failure does it stay on a node, for at most
+four attempts, which can make its own wait longer but hides no answer. The driver's unit test still requires an exact count of dials.
+This journal has no passing run of seed 101 after the change.

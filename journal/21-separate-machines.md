@@ -110,3 +110,29 @@ the same checks. The cells compare with [the first table](#30000-txs).
 The third row used `--terminals 8000 --keys 100000 --attempt-timeout 1s`, and the fourth `--rate 5000 --keys 100000
 --attempt-timeout 3s`. The leader of the first calm cluster was the machine with 20% stolen time in the table above.
 The stability targets are met. The latency targets, which are for one host, are missed as before.
+
+## A lagging follower did not catch up
+
+In run 2, a follower of cluster 0 fell behind early and then received only about two thirds of the load. It was 336,000
+versions behind after the load, although its own machine was over 90% idle. Its ledger was correct, and complete seconds later.
+
+**Cause.** The leader read a lagging follower's entries on the Maintenance stage, 8 MiB at a time. A lagging follower also
+stops the WAL from reusing segments, so the same stage zero-fills a 16 MiB segment, with 64 syncs, about every second. Where
+those syncs fill the second, each read waits for a whole segment, and the lag sustains itself. This is inferred from the code
+and the experiment below; the slow leader itself was not profiled.
+
+**Fix.** The reads have their own stage, Backlog. They can then overlap `Trim`, whose request for the write lock would
+block the loop's reads behind a slow one, so `Trim` first waits on another mutex. `TestLaggingFollowerIsServedOutsideLoop`
+and `wal/TestStalledBacklogReadAndTrimDoNotBlockEntries` each fail without their half.
+
+A follower was paused for 8 s at 30,000 tx/s, with the leader's disk at 400 IOPS. Its lag in thousands of versions, every 2 s:
+
+| Build, in the order of the runs | Lag |
+|---|---|
+| Before | 210, 181, 153, 110, 69, 0 |
+| After | 207, 0 |
+| Before | 224, 172, 56, 0 |
+
+That is one run after the fix, and too few for a figure. Three other experiments could not separate the builds. Without a limit the
+old build needed at most 6 s after a pause of 6 s. With the limit on all five disks, the follower's own disk set the pace. With 4 MiB
+chunks and a snapshot every 5,000 versions, the limited node could not keep up itself.
