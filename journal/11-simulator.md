@@ -45,6 +45,27 @@ the same trace hash twice, and 60 passed under the race detector. No nondetermin
 | Sealed chunk; snapshot point | 1,927,683; 160,702 | 84,663; 63,771 |
 | Lowered floor | 2,588 | 948 |
 
+## Results with membership, at commit 413629f
+
+Seeds 1 to 100,000 of `TestRandomSchedules` and 1 to 20,000 of `TestRandomMembershipChanges` pass: 0 failures, and 29,000
+seconds of user time together. They ran as 64 processes on eight separate 8-core machines, in at most 12 minutes, with the
+command above. The membership test runs a quarter of `-seed-count`.
+
+| Event | 100,000 schedules | 20,000 with membership changes |
+|---|---|---|
+| Election, the first included | 496,706 | 217,469 |
+| Committed record | 14,551,252 | 5,308,205 |
+| Checked read | 5,217,154 | 1,441,911 |
+| Replicated record discarded by a rollback | 845,837 | 235,025 |
+| Kill; power loss; crash of all nodes | 419,237; 407,521; 55,517 | 296,199; 180,056; 27,867 |
+| Empty disk; old disk; corrupt WAL | 97,354; 61,786; 48,740 | 14,912; 25,756; 7,466 |
+| Completed catch-up | 84,308 | 99,294 |
+| Membership record; fault at a handover | | 336,668; 219,293 |
+| Outdated member list | | 19,496 |
+| Removal of old snapshots | 0 | 3 |
+
+The membership runs ended with one to seven voters. Retention is still almost never reached under random faults.
+
 ## Bug 1: a reboot and one lost disk left no leader, for good
 
 Seeds 76, 99, 126, 287, 522, 1364 and 1560 of the first 2,000, at commit 06ff01f. In seed 99 all five nodes lose power
