@@ -1,6 +1,6 @@
 # Independent promise check
 
-Two reviewers, who wrote none of the system, each made one round with a checker of their own. No safety promise was
+Three reviewers, who wrote none of the system, each made one round; [round 3](#round-3) is of the final build. No safety promise was
 violated. Round 1 had eight runs with 712,622 acknowledged writes, and refuted one stability claim: see
 [Findings](#findings). [Round 2](#round-2) confirms its fix, and shows that power loss now exposes a missing WAL sync.
 
@@ -167,3 +167,65 @@ Two results are not explained:
   before the power loss that no fault explains. A page fault on the limited root volume is possible, but not shown.
 - After power loss of all five, the first commit took 14, 15 and 19 s, as in round 1. In the slowest cluster, 15 s
   passed between `listening` and `rejoined`, when a node opens its store and reads its WAL.
+
+## Round 3
+
+Commit 413629f, with TLS, bearer tokens, and an archive on SeaweedFS with `--local-retention 0`. Two clusters of five servers
+and two clients, all separate 8-core machines, ran at once. Cluster A had the default chunk size and snapshot interval. Cluster B
+had 4 MiB and 5,000, so that it pruned sooner. The reviewer wrote one change in this build, [the Backlog stage](21-separate-machines.md#a-lagging-follower-did-not-catch-up).
+
+The recorder and checker of round 2 keep their rules and gain these. They still share no code with ledgerkv.
+
+| Promise | Clients | Rule |
+|---|---|---|
+| Watch | 5 watchers, which resume on a random node with `after` or `Last-Event-ID`; one replays from version 1 | Each connection's events equal the export under its prefix: no gap, duplicate or uncommitted event. No `progress` skips a write. Each watcher reaches the last write |
+| History and `as_of` | 10 readers, with old, recent and never committed IDs | Each page and value equals the export, authors included. A default page is linearizable. An uncommitted ID gets no answer |
+| Receipts | The same | The record holds the transaction, its audit path gives the checkpoint's root, three members signed that, and a tree size has one root |
+| Revocation | 2 loops that create a principal, use it on all nodes, and revoke it in use | No record, watch event or read state of the principal follows the revocation, and no later request succeeds. A new credential gets no 401 or 403. Each record names its sender |
+| Pruning | | `audit verify` and `audit export` with `--archive` pass and agree on all five nodes; `audit compare` accepts the attestations; no alarm |
+| Membership | A loop that replaces one node again and again | Every rule holds meanwhile, and the first `trust.json` verifies the ledger |
+
+Apart from the two cases that follow the table, every run passed the checker, the file comparisons and, where it ran, the checks of `bench`. Cells give A; B.
+
+| Run | Offered tx/s | Faults | Acknowledged | Watch events | Revocations |
+|---|---|---|---|---|---|
+| Power | 20,000 | Power loss of two nodes (4; with the leader in 3; 1) and of all five (5, one during the recovery from another). Both clusters pruned | 84,920; 64,605 | 248,921; 183,734 | 159; 141 |
+| Network and disks | 10,000 | Two nodes cut off (3); 2+2+1; one-way (2) and partial cuts; leader paused (4; 3); all paused; the archive paused for 18 s, and meanwhile the leader wiped (2; 1); a wiped and an old disk at once, then a leader kill; SIGTERM of leaders. B pruned | 107,165; 104,694 | 317,116; 307,495 | 199; 202 |
+| Idle (A); one writer (B) | Bursts | Power loss of all five (9), 5 to 7 s after a burst of 2.5 s | 30,414; 32,456 | 87,047; 93,271 | 27; 34 |
+| Members | 5,000 | 14; 12 replacements in a row, a third of them of the leader, with the new node beside the old on one machine. Meanwhile power loss of all nodes (9) and a partition. B pruned | 82,648; 73,561 | 241,724; 209,265 | 148; 152 |
+
+In the network run, 32 issued IDs became `invalid`. Nodes without a majority gave no outcome in 35,527 writes and no answer in
+13,050 default reads. After power loss of all five at 20,000 tx/s, commits resumed in 2.4 to 5.0 s, with 1.3 s without processes.
+
+### A failed run, caused by the test
+
+In the first membership run, both clusters stopped serving after a power loss of all nodes, and the checker reported 320 and 107
+acknowledged writes as missing. The script started the replacement node only after it had read the member list, which needs a
+leader. That node was already a voter, and the others were `waiting for nodes [17]` and `[9]`, as docs/guarantees.md says. The
+writes were in the WALs, but not yet in the chunk files that the export reads.
+
+With that node started on the same disks, both clusters elected a leader within 9 s, and the same histories passed every rule but
+those that need a serving cluster at the end. The script now starts every node; the plan of faults is unchanged.
+
+So **a node that is being added must be started too after a power loss of all nodes**, once it is a voter. The status names it.
+
+### A wrong sentence in the docs
+
+In the second membership run, the checker reported one duplicate among 242,724 watch events. It was the first event of a watch
+without `after`, and that connection received it once. The checker took the first event for the `progress` that docs/history.md put
+"at the start", but transactions that commit while a watch starts are sent before it. A client that resumes from its last ID loses
+nothing. The sentence now says so, and the checker starts such a connection just before its first transaction. The same record then
+passes. Nobody else has reviewed that change of the checker.
+
+### The checker can fail
+
+Each of 40 alterations of both power runs' records made the matching rule fail; 19 are new. The first membership run also
+violated the rules for watch events, history, `as_of` and uncommitted IDs, on a real ledger that lacked its last records.
+
+### Not covered
+
+Import; backup, restore and `recover`; tamper evidence, kept checkpoints and consistency proofs; an archive that alters or loses
+objects; restoring an archived snapshot; rights by prefix, rotation, client certificates and their renewal; revocation of an open
+stream; slow watchers; growing or shrinking a cluster, and refused changes; the Go client and client commands; validation and
+limits; damaged files, full disks and clock jumps. Receipt signatures were checked against all past and present members' keys,
+not against the chain of handovers.
