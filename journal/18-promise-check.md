@@ -193,9 +193,19 @@ Apart from the two cases that follow the table, every run passed the checker, th
 | Network and disks | 10,000 | Two nodes cut off (3); 2+2+1; one-way (2) and partial cuts; leader paused (4; 3); all paused; the archive paused for 18 s, and meanwhile the leader wiped (2; 1); a wiped and an old disk at once, then a leader kill; SIGTERM of leaders. B pruned | 107,165; 104,694 | 317,116; 307,495 | 199; 202 |
 | Idle (A); one writer (B) | Bursts | Power loss of all five (9), 5 to 7 s after a burst of 2.5 s | 30,414; 32,456 | 87,047; 93,271 | 27; 34 |
 | Members | 5,000 | 14; 12 replacements in a row, a third of them of the leader, with the new node beside the old on one machine. Meanwhile power loss of all nodes (9) and a partition. B pruned | 82,648; 73,561 | 241,724; 209,265 | 148; 152 |
+| Idle, aimed at the WAL's replacement (B) | Bursts | Power loss of all five (9), 6.4 to 7.5 s after a burst | 28,121 | 78,384 | 30 |
+| 100 ms fsync (A) | 3,000 | All disks at 60 IOPS; a follower killed and restarted; the leader too; power loss of all five | 22,908 | 60,788 | 87 |
 
 In the network run, 32 issued IDs became `invalid`. Nodes without a majority gave no outcome in 35,527 writes and no answer in
 13,050 default reads. After power loss of all five at 20,000 tx/s, commits resumed in 2.4 to 5.0 s, with 1.3 s without processes.
+
+An idle node replaces its WAL about 6.5 s after the last write. The directory's size at each reboot shows whether the new segment
+existed: in 2 of A's 9 idle power losses, and in nearly all of the aimed run, where the old segments were partly deleted. A rehearsal
+expected it after 3 s, and never reached it.
+
+**Slow disks are safe, but two weaknesses of round 2 remain.** The leader was silent for 0.46 s once and was replaced, 7 s after a follower
+was killed. The fault script's own reads shared the limit, so a page fault is possible, but not shown. After the power loss, the first commit
+took 20 s. A leader then handed over because its disk had stalled, and commits stopped for another 16.7 s, until about when the limit was lifted.
 
 ### A failed run, caused by the test
 
@@ -221,6 +231,8 @@ passes. Nobody else has reviewed that change of the checker.
 
 Each of 40 alterations of both power runs' records made the matching rule fail; 19 are new. The first membership run also
 violated the rules for watch events, history, `as_of` and uncommitted IDs, on a real ledger that lacked its last records.
+The changed checker detected all 40 in the aimed idle run. The control without the WAL's sync gave no result in this round: its
+power loss also killed the step that collects the ledgers, and it was not repeated.
 
 ### Not covered
 
