@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -75,8 +76,13 @@ func (a *archiveCycle) runOutages(ctx context.Context, seed uint64) {
 func (a *archiveCycle) requireRecovery(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
+	// Pruning trails archiving, and replicas can prune the same chunks: if one has begun, all must.
+	mustPrune := slices.ContainsFunc(a.cluster.Nodes, func(node *fault.Node) bool {
+		prunedVersion, _ := a.waitForArchiving(ctx, node, false) // The loop below reports a failure.
+		return prunedVersion > 0
+	})
 	for index, node := range a.cluster.Nodes {
-		prunedVersion, err := a.waitForArchiving(ctx, node)
+		prunedVersion, err := a.waitForArchiving(ctx, node, mustPrune)
 		if err == nil && prunedVersion > 0 {
 			err = a.checkPrunedReceipt(ctx, node, prunedVersion)
 		}
@@ -89,7 +95,7 @@ func (a *archiveCycle) requireRecovery(ctx context.Context) {
 	}
 }
 
-func (a *archiveCycle) waitForArchiving(ctx context.Context, node *fault.Node) (prunedVersion ledger.Version, err error) {
+func (a *archiveCycle) waitForArchiving(ctx context.Context, node *fault.Node, mustPrune bool) (prunedVersion ledger.Version, err error) {
 	for {
 		status, err := node.GetStatus(ctx)
 		if err != nil {
@@ -105,11 +111,11 @@ func (a *archiveCycle) waitForArchiving(ctx context.Context, node *fault.Node) (
 				expected = max(expected, name.LastVersion)
 			}
 		}
-		if status.Archive.ArchivedVersion >= expected && status.Archive.Failure == "" {
+		if status.Archive.ArchivedVersion >= expected && status.Archive.Failure == "" && (status.Archive.PrunedVersion > 0 || !mustPrune) {
 			return status.Archive.PrunedVersion, nil
 		}
 		if !timing.SleepContext(ctx, archivePollInterval) {
-			return 0, fmt.Errorf("archiving did not reach version %d: %+v", expected, *status.Archive)
+			return 0, fmt.Errorf("archiving did not reach version %d with must_prune=%t: %+v", expected, mustPrune, *status.Archive)
 		}
 	}
 }
