@@ -95,3 +95,24 @@ offered rate. The workers that record the checked history use the Go client, not
 without limit, and its first attempts still visit all five nodes. Only from its sixth failure does it stay on a node, for at most
 four attempts, which can make its own wait longer but hides no answer. The driver's unit test still requires an exact count of dials.
 This journal has no passing run of seed 101 after the change.
+
+## Runs with all features
+
+30,000 tx/s offered by 4,000 terminals, on a machine that other work also loaded. The wait is no result here: a majority is down for much of each run.
+
+| Seed | Flags | Leader changes | Committed/s; unsent | Result |
+|---|---|---|---|---|
+| 101, after the generator's fix | 64 MiB chunks | 130 | 25,750; 0 | Passed |
+| 102 | `--chunk-size 256KiB --snapshot-interval 5000` | 130 | 22,089; 1,009,545 | Passed |
+| 103 | `--tls --archive` | 130 | 22,311; 1,810,453 | Passed |
+| 104 | `--members --chunk-size 1MiB --snapshot-interval 20000` | 120 | 29,701; 0 | **Failed** "membership changes complete"; the other 16 checks passed |
+| 105 | 64 MiB chunks | 115 | 29,745; 0 | Passed |
+
+Seed 104 is **open**, and was not rerun. Its ninth added node was not promoted within the two minutes allowed. The three before it had caught up in 20, 26 and
+36 s, as the ledger grew. The ninth copied at the same time as a rebuilding voter, which needed 113 s, while six nodes with 55 GB of data shared one nearly full
+disk. That suggests a slow copy rather than a hang, but the learner logs no progress, so it is not proved. To repeat it:
+
+    ledgerkv chaos --seed 104 --leader-changes 120 --members --chunk-size 1MiB --snapshot-interval 20000
+
+`TestChaosWithArchive` failed once under the race detector, because one node had pruned nothing yet. The harness waited for archiving only, and then
+sampled pruning, which is a separate task. It now also requires every node to prune once any has, so a node that never prunes fails the run.

@@ -241,3 +241,7 @@ objects; restoring an archived snapshot; rights by prefix, rotation, client cert
 stream; slow watchers; growing or shrinking a cluster, and refused changes; the Go client and client commands; validation and
 limits; damaged files, full disks and clock jumps. Receipt signatures were checked against all past and present members' keys,
 not against the chain of handovers.
+
+A second reader confirmed that the reported duplicate was false and that ce5d982 is correct. It found two omissions in the checker: where
+a watch without an ID starts, and the terms of `progress` IDs. It also found that `wal.Shrink` can wait for a slow backlog read, which
+blocks the loop's reads meanwhile; that needs an idle node, and is left.
