@@ -5,15 +5,42 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
+	"sync"
 )
 
-// The range is below the ephemeral ports of Linux and macOS, so no outgoing
-// connection takes the port of a node while that node is down.
 const (
 	firstPort       = 10000
-	portCount       = 32768 - firstPort
+	lastPort        = 65535
 	maxPortAttempts = 1000
 )
+
+// portRange includes both ends.
+type portRange struct{ first, last int }
+
+// getEphemeralPorts returns the ports that outgoing connections use. One of them
+// could take the port of a node while that node is down.
+var getEphemeralPorts = sync.OnceValue(func() portRange {
+	var ports portRange
+	setting, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range")
+	if _, err := fmt.Sscan(string(setting), &ports.first, &ports.last); err != nil {
+		return portRange{first: 49152, last: lastPort} // The default of macOS.
+	}
+	return ports
+})
+
+// pickPort returns a random port outside avoided, unless avoided leaves none.
+func pickPort(avoided portRange) int {
+	lowCount, highCount := max(avoided.first-firstPort, 0), lastPort-max(avoided.last, firstPort-1)
+	if lowCount+highCount == 0 {
+		return firstPort + rand.IntN(lastPort-firstPort+1)
+	}
+	index := rand.IntN(lowCount + highCount)
+	if index < lowCount {
+		return firstPort + index
+	}
+	return lastPort - (index - lowCount)
+}
 
 // portAllocator reserves loopback TCP ports. A bound UDP socket with the same
 // number is the reservation, which allocators in other processes also observe.
@@ -23,7 +50,7 @@ type portAllocator struct {
 
 func (a *portAllocator) reserveAddress() (address string, err error) {
 	for range maxPortAttempts {
-		address = fmt.Sprintf("127.0.0.1:%d", firstPort+rand.IntN(portCount))
+		address = fmt.Sprintf("127.0.0.1:%d", pickPort(getEphemeralPorts()))
 		if err = a.tryReserve(address); err == nil {
 			return address, nil
 		}
