@@ -155,10 +155,11 @@ func (n *Node) getReplicaStatus() replica.Status {
 		}
 		return status
 	}
-	status := replica.Status{Detail: *n.outage.Load()}
-	if status.Role = cluster.RoleRecovering; n.members.isRemoved.Load() {
+	var status replica.Status
+	if status.Role = cluster.RoleRecovering; n.members.reportsRemoval.Load() {
 		status.Role = cluster.RoleRemoved
 	}
+	status.Detail = *n.outage.Load()
 	return status
 }
 

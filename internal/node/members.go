@@ -22,6 +22,9 @@ import (
 type memberState struct {
 	view      atomic.Pointer[memberView]
 	isRemoved atomic.Bool
+	// reportsRemoval is set after the write of the marker file, because the role
+	// "removed" tells an operator that the process may be killed.
+	reportsRemoval atomic.Bool
 	// followMutex orders the changes of view.
 	followMutex sync.Mutex
 	// saveMutex orders the writes of the roster file; saves counts them.
@@ -107,11 +110,12 @@ func (n *Node) handleRemoval() {
 func (n *Node) refuseAfterRemoval(ctx context.Context) {
 	n.members.isRemoved.Store(true)
 	n.transport.SetPeers(n.getPeers())
-	n.setOutage("node %d was removed from the cluster; stop it, and delete its keys and its data directory", n.config.NodeID)
-	n.logger.Warn("not serving", "reason", *n.outage.Load())
 	if err := n.config.MarkRemoved(); err != nil {
 		n.logger.Warn("cannot record the removal beside config.toml", "error", err)
 	}
+	n.setOutage("node %d was removed from the cluster; stop it, and delete its keys and its data directory", n.config.NodeID)
+	n.members.reportsRemoval.Store(true)
+	n.logger.Warn("not serving", "reason", *n.outage.Load())
 	<-ctx.Done()
 }
 
