@@ -74,14 +74,14 @@ func BenchmarkAudit(b *testing.B) {
 		return err
 	})
 	runOperation("compare", func() error {
-		_, err := Compare(b.Context(), []string{directory, directory, directory, directory, directory})
+		_, err := Compare(b.Context(), newSources(directory, directory, directory, directory, directory), 0)
 		return err
 	})
 	runOperation("export", func() error {
-		return Export(b.Context(), directory, ExportOptions{}, io.Discard)
+		return Source{Directory: directory}.Export(b.Context(), ExportOptions{}, io.Discard)
 	})
 	runOperation("replay", func() error {
-		_, err := Replay(b.Context(), directory, ReplayOptions{}, func(*Entry) error { return nil })
+		_, err := Source{Directory: directory}.Replay(b.Context(), ReplayOptions{}, func(*Entry) error { return nil })
 		return err
 	})
 }

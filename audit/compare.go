@@ -35,10 +35,10 @@ type replicaChunk struct {
 	scan         *chunkScan
 }
 
-// CompareSources checks that the bytes of each source are a prefix of the longest
+// Compare checks that the bytes of each source are a prefix of the longest
 // one's. The first difference or damage is returned as a *CheckError. It starts
 // at the chunk that holds version from, whose header covers all earlier records.
-func CompareSources(ctx context.Context, sources []Source, from ledger.Version) (*CompareResult, error) {
+func Compare(ctx context.Context, sources []Source, from ledger.Version) (*CompareResult, error) {
 	if len(sources) < 2 {
 		return nil, fmt.Errorf("compare ledgers: directory count is %d, expected at least 2", len(sources))
 	}

@@ -220,7 +220,7 @@ func TestAuditOfLiveChunkStore(t *testing.T) {
 		}
 		result, err = l.verifyDirectory(directory)
 		require.NoError(t, err)
-		_, err = Compare(t.Context(), []string{directory, reference})
+		_, err = Compare(t.Context(), newSources(directory, reference), 0)
 		require.NoError(t, err)
 	}
 	require.Equal(t, l.getLastVersion(), result.LastVersion)

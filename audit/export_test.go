@@ -41,7 +41,7 @@ func TestExportFormats(t *testing.T) {
 			`2.3,2,3,2027-01-15T08:00:00.000002Z,"clerk","gate-17",2,put,"event/1",,base64:+/8=` + "\r\n",
 	} {
 		var output strings.Builder
-		require.NoError(t, Export(t.Context(), directory, options, &output))
+		require.NoError(t, Source{Directory: directory}.Export(t.Context(), options, &output))
 		require.Equal(t, expected, output.String(), "options %+v", options)
 	}
 }
@@ -60,13 +60,13 @@ func TestExportKeepsOrderAcrossBatchesAndStopsAtDamage(t *testing.T) {
 	directory := writeChunks(t, chunks)
 
 	var output bytes.Buffer
-	require.ErrorIs(t, Export(t.Context(), directory, ExportOptions{}, &output), ledger.ErrCorrupt)
+	require.ErrorIs(t, Source{Directory: directory}.Export(t.Context(), ExportOptions{}, &output), ledger.ErrCorrupt)
 	require.True(t, bytes.Equal(expected, output.Bytes()))
 
 	closed, err := os.Create(filepath.Join(t.TempDir(), "output"))
 	require.NoError(t, err)
 	require.NoError(t, closed.Close())
-	require.ErrorIs(t, Export(t.Context(), directory, ExportOptions{}, closed), os.ErrClosed)
+	require.ErrorIs(t, Source{Directory: directory}.Export(t.Context(), ExportOptions{}, closed), os.ErrClosed)
 }
 
 func TestExportSelectsRecordsInsideSpans(t *testing.T) {
@@ -84,7 +84,7 @@ func TestExportSelectsRecordsInsideSpans(t *testing.T) {
 	last.content = flipByte(last.content, len(last.content)-1, 1) // Beyond options.To.
 
 	var output bytes.Buffer
-	require.NoError(t, Export(t.Context(), writeChunks(t, chunks), options, &output))
+	require.NoError(t, Source{Directory: writeChunks(t, chunks)}.Export(t.Context(), options, &output))
 	require.True(t, bytes.Equal(expected, output.Bytes()))
 }
 

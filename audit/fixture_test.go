@@ -210,7 +210,7 @@ func (l *testLedger) writeDirectory() string {
 }
 
 func (l *testLedger) verifyDirectory(directory string) (*VerifyResult, error) {
-	return Verify(l.t.Context(), directory, VerifyOptions{Genesis: l.genesis})
+	return Source{Directory: directory}.Verify(l.t.Context(), VerifyOptions{Genesis: l.genesis})
 }
 
 func requireCheckError(t testing.TB, err error, expectedText string) Location {
@@ -225,4 +225,11 @@ func flipByte(content []byte, offset int, mask byte) []byte {
 	content = bytes.Clone(content)
 	content[offset] ^= mask
 	return content
+}
+
+func newSources(directories ...string) (sources []Source) {
+	for _, directory := range directories {
+		sources = append(sources, Source{Directory: directory})
+	}
+	return sources
 }

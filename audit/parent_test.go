@@ -72,7 +72,7 @@ func TestVerifyChecksTheLinkFromAChild(t *testing.T) {
 			edited, link := *child, *child.Parent
 			edited.Parent = &link
 			edit(&link)
-			_, err := Verify(t.Context(), directory, VerifyOptions{Genesis: parent.genesis, Child: &edited})
+			_, err := Source{Directory: directory}.Verify(t.Context(), VerifyOptions{Genesis: parent.genesis, Child: &edited})
 			return err
 		}
 		require.NoError(t, verify(func(*ledger.Parent) {}))

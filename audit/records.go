@@ -20,14 +20,14 @@ func (r Range) containsVersion(version ledger.Version) bool {
 	return version >= r.From && (r.To == 0 || version <= r.To)
 }
 
-// ReadRecords calls visit with each record, of every kind, of versions from
-// through to, in order. Zero selects the ledger's start or end, and to may exceed
-// the last version. The record and its byte slices are valid only during the call.
+// ReadRecords calls visit with each record in versions, of every kind, in order.
+// versions.To may exceed the last version. The record and its byte slices are
+// valid only during the call.
 //
 // An error of visit ends the iteration and is returned unchanged. An incomplete
 // frame at the end of the last open chunk is ignored.
-func (s Source) ReadRecords(from, to ledger.Version, visit func(*ledger.Record) error) error {
-	return readRange(context.Background(), s, Range{From: from, To: to}, func(record *ledger.Record, _ Location) error {
+func (s Source) ReadRecords(ctx context.Context, versions Range, visit func(*ledger.Record) error) error {
+	return readRange(ctx, s, versions, func(record *ledger.Record, _ Location) error {
 		return visit(record)
 	})
 }

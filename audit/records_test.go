@@ -21,7 +21,7 @@ func TestReadRecordsVisitsEveryRange(t *testing.T) {
 					expected = record.AppendFrame(expected)
 				}
 			}
-			require.NoError(t, ReadRecords(directory, from, to, func(record *ledger.Record) error {
+			require.NoError(t, Source{Directory: directory}.ReadRecords(t.Context(), Range{From: from, To: to}, func(record *ledger.Record) error {
 				actual = record.AppendFrame(actual)
 				return nil
 			}))
@@ -29,7 +29,7 @@ func TestReadRecordsVisitsEveryRange(t *testing.T) {
 		}
 	}
 	visitErr := errors.New("visitor failed")
-	require.Same(t, visitErr, ReadRecords(directory, 0, 0, func(*ledger.Record) error { return visitErr }))
+	require.Same(t, visitErr, Source{Directory: directory}.ReadRecords(t.Context(), Range{}, func(*ledger.Record) error { return visitErr }))
 }
 
 func TestReadRecordsRequiresOnlyChunksInRange(t *testing.T) {
@@ -38,7 +38,7 @@ func TestReadRecordsRequiresOnlyChunksInRange(t *testing.T) {
 	directory := writeChunks(t, slices.Delete(slices.Clone(chunks), 1, 2))
 	for from := ledger.Version(1); from <= missing.LastVersion+2; from++ {
 		for to := from; to <= missing.LastVersion+2; to++ {
-			err := ReadRecords(directory, from, to, func(record *ledger.Record) error {
+			err := Source{Directory: directory}.ReadRecords(t.Context(), Range{From: from, To: to}, func(record *ledger.Record) error {
 				require.True(t, record.ID.Version < missing.FirstVersion || from > missing.LastVersion)
 				return nil
 			})
@@ -57,7 +57,7 @@ func TestReadSnapshots(t *testing.T) {
 	for _, version := range []int{14, 21, 28, 35} {
 		expected = append(expected, Snapshot{ID: l.records[version-1].ID, StateDigest: ledger.StateDigest(l.records[version-1].Payload)})
 	}
-	require.NoError(t, ReadSnapshots(t.Context(), l.writeDirectory(), Range{From: 8, To: 35}, func(snapshot Snapshot) error {
+	require.NoError(t, Source{Directory: l.writeDirectory()}.ReadSnapshots(t.Context(), Range{From: 8, To: 35}, func(snapshot Snapshot) error {
 		actual = append(actual, snapshot)
 		return nil
 	}))

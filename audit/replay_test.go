@@ -18,7 +18,7 @@ func TestReplayMatchesModel(t *testing.T) {
 		for _, memoryBytes := range []int{1, 2000, 1 << 20} {
 			options := ReplayOptions{To: model.getLastVersion(), TemporaryDirectory: t.TempDir(), MemoryBytes: memoryBytes}
 			var entries []Entry
-			result, err := Replay(t.Context(), directory, options, func(entry *Entry) error {
+			result, err := Source{Directory: directory}.Replay(t.Context(), options, func(entry *Entry) error {
 				entries = append(entries, Entry{bytes.Clone(entry.Key), bytes.Clone(entry.Value), entry.TransactionID})
 				return nil
 			})
@@ -30,7 +30,7 @@ func TestReplayMatchesModel(t *testing.T) {
 			require.Empty(t, remaining)
 		}
 	}
-	_, err := Replay(t.Context(), directory, ReplayOptions{To: 999, MemoryBytes: 1 << 20}, func(*Entry) error { return nil })
+	_, err := Source{Directory: directory}.Replay(t.Context(), ReplayOptions{To: 999, MemoryBytes: 1 << 20}, func(*Entry) error { return nil })
 	require.ErrorContains(t, err, "cannot replay to version 999")
 }
 
@@ -48,7 +48,7 @@ func TestReplayDetectsWrongLinks(t *testing.T) {
 		forge(&l.records[2])
 		chunks := l.encodeChunks()
 		directory := writeChunks(t, chunks)
-		_, err := Replay(t.Context(), directory, ReplayOptions{MemoryBytes: 1 << 20}, func(*Entry) error { return nil })
+		_, err := Source{Directory: directory}.Replay(t.Context(), ReplayOptions{MemoryBytes: 1 << 20}, func(*Entry) error { return nil })
 		expected := Location{File: chunks[0].getPath(directory), Offset: int64(chunks[0].frameOffsets[2]), Version: 3}
 		require.Equal(t, expected, requireCheckError(t, err, expectedText))
 	}

@@ -1,7 +1,6 @@
 package audit
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -42,45 +41,6 @@ func (s Source) String() string {
 		return s.Archive.GetLocation()
 	}
 	return s.Directory
-}
-
-// Verify is Source.Verify for a directory.
-func Verify(ctx context.Context, directory string, options VerifyOptions) (*VerifyResult, error) {
-	return Source{Directory: directory}.Verify(ctx, options)
-}
-
-// Export is Source.Export for a directory.
-func Export(ctx context.Context, directory string, options ExportOptions, output io.Writer) error {
-	return Source{Directory: directory}.Export(ctx, options, output)
-}
-
-// Replay is Source.Replay for a directory.
-func Replay(ctx context.Context, directory string, options ReplayOptions, visit func(*Entry) error) (ReplayResult, error) {
-	return Source{Directory: directory}.Replay(ctx, options, visit)
-}
-
-// ReadRecords is Source.ReadRecords for a directory.
-func ReadRecords(directory string, from, to ledger.Version, visit func(*ledger.Record) error) error {
-	return Source{Directory: directory}.ReadRecords(from, to, visit)
-}
-
-// ReadSnapshots is Source.ReadSnapshots for a directory.
-func ReadSnapshots(ctx context.Context, directory string, versions Range, visit func(Snapshot) error) error {
-	return Source{Directory: directory}.ReadSnapshots(ctx, versions, visit)
-}
-
-// Compare is CompareSources for whole directories.
-func Compare(ctx context.Context, directories []string) (*CompareResult, error) {
-	return CompareFrom(ctx, directories, 0)
-}
-
-// CompareFrom is CompareSources for directories.
-func CompareFrom(ctx context.Context, directories []string, from ledger.Version) (*CompareResult, error) {
-	sources := make([]Source, len(directories))
-	for index, directory := range directories {
-		sources[index].Directory = directory
-	}
-	return CompareSources(ctx, sources, from)
 }
 
 // listFiles returns the local chunks, after the archived ones that precede them.

@@ -104,7 +104,7 @@ func TestVerifyFollowsMembership(t *testing.T) {
 		_, err = ledger.NewVerifier(l.genesis, slices.Delete(slices.Clone(chain), index, index+1)...)
 		require.ErrorIs(t, err, ledger.ErrInvalidMembership, "chain without handover %d", index)
 	}
-	_, err = Verify(t.Context(), l.writeDirectory(), VerifyOptions{Genesis: l.genesis, Checkpoint: signedNote})
+	_, err = Source{Directory: l.writeDirectory()}.Verify(t.Context(), VerifyOptions{Genesis: l.genesis, Checkpoint: signedNote})
 	require.NoError(t, err, "a complete audit needs no chain")
 }
 
@@ -122,7 +122,7 @@ func TestVerifyResumesAtEveryStepOfAChange(t *testing.T) {
 				require.NoError(t, os.Remove(chunk.getPath(directory)))
 			}
 		}
-		result, err := Verify(t.Context(), directory, VerifyOptions{Genesis: l.genesis, Checkpoint: earlier.Checkpoint, Resume: true})
+		result, err := Source{Directory: directory}.Verify(t.Context(), VerifyOptions{Genesis: l.genesis, Checkpoint: earlier.Checkpoint, Resume: true})
 		require.NoError(t, err, "resume after %d records", length)
 		require.Equal(t, l.membership, result.Membership)
 	}

@@ -25,7 +25,7 @@ func TestVerifyAcceptsValidLedgers(t *testing.T) {
 		}
 
 		var progress [2]int
-		result, err := Verify(t.Context(), writeChunks(t, chunks), VerifyOptions{
+		result, err := Source{Directory: writeChunks(t, chunks)}.Verify(t.Context(), VerifyOptions{
 			Genesis: l.genesis, ReportProgress: func(verified, total int) { progress = [2]int{verified, total} },
 		})
 		require.NoError(t, err)
@@ -136,7 +136,7 @@ func TestVerifyChecksKeptCheckpoint(t *testing.T) {
 	l := generateLedger(t, 1, 60)
 	last := l.getLastVersion()
 	options := VerifyOptions{Genesis: l.genesis, Checkpoint: l.signVersion(last, 1, 2)}
-	result, err := Verify(t.Context(), l.writeDirectory(), options)
+	result, err := Source{Directory: l.writeDirectory()}.Verify(t.Context(), options)
 	require.NoError(t, err)
 	require.Equal(t, options.Checkpoint, result.Checkpoint)
 	require.Zero(t, result.UnsignedRecordCount)
@@ -145,17 +145,17 @@ func TestVerifyChecksKeptCheckpoint(t *testing.T) {
 	directory := l.writeDirectory()
 	_, err = l.verifyDirectory(directory)
 	require.NoError(t, err, "the rewritten record is in the unsigned tail")
-	_, err = Verify(t.Context(), directory, options)
+	_, err = Source{Directory: directory}.Verify(t.Context(), options)
 	require.Equal(t, last, requireCheckError(t, err, "was rewritten").Version)
 
 	l.records = l.records[:last-1]
 	directory = l.writeDirectory()
-	_, err = Verify(t.Context(), directory, options)
+	_, err = Source{Directory: directory}.Verify(t.Context(), options)
 	require.Equal(t, last, requireCheckError(t, err, "ledger is truncated").Version)
 
 	for _, invalid := range [][]byte{{}, l.signVersion(5, 1)} {
 		options.Checkpoint = invalid
-		_, err = Verify(t.Context(), directory, options)
+		_, err = Source{Directory: directory}.Verify(t.Context(), options)
 		require.ErrorIs(t, err, ledger.ErrInvalidCheckpoint)
 	}
 }
@@ -167,7 +167,7 @@ func TestVerifyResumesWithoutEarlierChunks(t *testing.T) {
 		snapshotVersion := version - version%testSnapshotInterval
 		start := slices.IndexFunc(chunks, func(chunk testChunk) bool { return !chunk.name.IsSealed() || chunk.name.LastVersion >= snapshotVersion })
 		options := VerifyOptions{Genesis: l.genesis, Checkpoint: l.signVersion(version, 1, 2), Resume: true}
-		result, err := Verify(t.Context(), writeChunks(t, chunks[start:]), options)
+		result, err := Source{Directory: writeChunks(t, chunks[start:])}.Verify(t.Context(), options)
 		require.NoError(t, err)
 		require.Equal(t, chunks[start].name.FirstVersion, result.FirstVersion)
 		require.Equal(t, l.digest, result.StateDigest)
@@ -175,12 +175,12 @@ func TestVerifyResumesWithoutEarlierChunks(t *testing.T) {
 
 	options := VerifyOptions{Genesis: l.genesis, Checkpoint: l.signVersion(60, 1, 2), Resume: true}
 	l.records[62].Payload[0] ^= 1
-	_, err := Verify(t.Context(), l.writeDirectory(), options)
+	_, err := Source{Directory: l.writeDirectory()}.Verify(t.Context(), options)
 	require.EqualValues(t, 63, requireCheckError(t, err, "state digest").Version)
 
 	l.records[62].Payload[0] ^= 1
 	l.records[1].Principal = bytes.ToUpper(l.records[1].Principal)
-	_, err = Verify(t.Context(), l.writeDirectory(), options)
+	_, err = Source{Directory: l.writeDirectory()}.Verify(t.Context(), options)
 	requireCheckError(t, err, "was rewritten")
 }
 
@@ -188,7 +188,7 @@ func TestVerifyStopsWhenCanceled(t *testing.T) {
 	l := generateLedger(t, 1, 30)
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	_, err := Verify(ctx, l.writeDirectory(), VerifyOptions{Genesis: l.genesis})
+	_, err := Source{Directory: l.writeDirectory()}.Verify(ctx, VerifyOptions{Genesis: l.genesis})
 	require.ErrorIs(t, err, context.Canceled)
 }
 
@@ -204,9 +204,9 @@ func FuzzVerify(f *testing.F) {
 	f.Fuzz(func(t *testing.T, index uint8, content []byte) {
 		chunk, directory := chunks[int(index)%len(chunks)], writeChunks(t, chunks)
 		chunk.writeContent(t, directory, content)
-		result, err := Verify(t.Context(), directory, VerifyOptions{Genesis: l.genesis})
-		_, compareErr := Compare(t.Context(), []string{reference, directory})
-		exportErr := Export(t.Context(), directory, ExportOptions{}, new(bytes.Buffer))
+		result, err := Source{Directory: directory}.Verify(t.Context(), VerifyOptions{Genesis: l.genesis})
+		_, compareErr := Compare(t.Context(), newSources(reference, directory), 0)
+		exportErr := Source{Directory: directory}.Export(t.Context(), ExportOptions{}, new(bytes.Buffer))
 		switch {
 		case err != nil:
 			require.ErrorAs(t, err, new(*CheckError))

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -121,7 +122,7 @@ func (s *Survivor) readLedgerEnd() error {
 			from = name.FirstVersion
 		}
 	}
-	err = s.getLedger().ReadRecords(from, 0, func(record *ledger.Record) error {
+	err = s.getLedger().ReadRecords(context.Background(), audit.Range{From: from}, func(record *ledger.Record) error {
 		s.ledgerID = record.ID
 		return nil
 	})

@@ -54,7 +54,7 @@ func TestNewLedgerInheritsEveryOutcomeAndVerifies(t *testing.T) {
 		child, err := config.LoadGenesis(target.OutputDirectory)
 		require.NoError(t, err)
 		data := filepath.Join(config.GetNodeDirectory(target.OutputDirectory, 2), DataDirectoryName)
-		verified, err := audit.Verify(t.Context(), filepath.Join(data, "ledger"), audit.VerifyOptions{Genesis: child})
+		verified, err := audit.Source{Directory: filepath.Join(data, "ledger")}.Verify(t.Context(), audit.VerifyOptions{Genesis: child})
 		require.NoError(t, err)
 		require.Equal(t, created.Parent, *verified.Parent)
 		require.EqualValues(t, keyCount, verified.TransactionCount)

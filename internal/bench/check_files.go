@@ -38,7 +38,7 @@ func CheckReplicaFiles(ctx context.Context, cluster *fault.Cluster, minVersion l
 		snapshotDirectories = append(snapshotDirectories, node.GetSnapshotDirectory())
 	}
 	if len(ledgers) > 1 {
-		if _, err := audit.CompareSources(ctx, ledgers, 0); err != nil {
+		if _, err := audit.Compare(ctx, ledgers, 0); err != nil {
 			return fmt.Errorf("%w: compare the ledgers: %w", ErrCheckFailed, err)
 		}
 	}
@@ -95,7 +95,7 @@ func checkFiles(ctx context.Context, cluster *fault.Cluster, committed ledger.Ve
 	group.Go(func() error { return CheckReplicaFiles(ctx, cluster, committed) })
 	group.Go(func() error {
 		return checkLedgerRecords(past, func(visit func(*ledger.Record) error) error {
-			return cluster.GetLedger(cluster.Nodes[0]).ReadRecords(0, 0, visit)
+			return cluster.GetLedger(cluster.Nodes[0]).ReadRecords(ctx, audit.Range{}, visit)
 		})
 	})
 	return group.Wait()

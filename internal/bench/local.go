@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"hubbard.example/ledgerkv/audit"
 	"hubbard.example/ledgerkv/client"
 	"hubbard.example/ledgerkv/internal/config"
 	"hubbard.example/ledgerkv/internal/fault"
@@ -129,7 +130,7 @@ func runOnFreshCluster(ctx context.Context, options Options, local LocalOptions)
 	if observed := target.observers; observed != nil {
 		result.Observers, result.Checks = &observed.result, append(result.Checks, "watch events", "history pages")
 		source := cluster.GetLedger(cluster.Nodes[0])
-		if err := observed.checkAnswers(func(visit func(*ledger.Record) error) error { return source.ReadRecords(0, 0, visit) }); err != nil {
+		if err := observed.checkAnswers(func(visit func(*ledger.Record) error) error { return source.ReadRecords(ctx, audit.Range{}, visit) }); err != nil {
 			return nil, err
 		}
 	}

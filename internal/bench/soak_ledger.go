@@ -161,7 +161,8 @@ func (f *ledgerFollower) verifyNewRecords(ctx context.Context) error {
 	if verified.LastVersion <= f.records.version {
 		return nil
 	}
-	return source.ReadRecords(f.records.version+1, verified.LastVersion, func(record *ledger.Record) error { return f.records.addRecord(ctx, record) })
+	newVersions := audit.Range{From: f.records.version + 1, To: verified.LastVersion}
+	return source.ReadRecords(ctx, newVersions, func(record *ledger.Record) error { return f.records.addRecord(ctx, record) })
 }
 
 func (f *ledgerFollower) discardChunks(ctx context.Context) error {
@@ -194,7 +195,7 @@ func (f *ledgerFollower) checkStoppedCluster(ctx context.Context, committed ledg
 	for _, node := range f.cluster.Nodes {
 		sources = append(sources, f.cluster.GetLedger(node))
 	}
-	compared, err := audit.CompareSources(ctx, sources, f.discardedVersion+1)
+	compared, err := audit.Compare(ctx, sources, f.discardedVersion+1)
 	if err != nil {
 		return fmt.Errorf("%w: compare the ledgers: %w", ErrCheckFailed, err)
 	}

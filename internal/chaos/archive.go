@@ -128,7 +128,7 @@ func (a *archiveCycle) checkPrunedReceipt(ctx context.Context, node *fault.Node,
 	}
 	var id ledger.TransactionID
 	version := 1 + rand.N(prunedVersion)
-	if err := (audit.Source{Archive: a.cluster.Archive.Chunks}).ReadRecords(version, version, func(record *ledger.Record) error {
+	if err := (audit.Source{Archive: a.cluster.Archive.Chunks}).ReadRecords(ctx, audit.Range{From: version, To: version}, func(record *ledger.Record) error {
 		id = record.ID
 		return nil
 	}); err != nil {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"hubbard.example/ledgerkv/audit"
 	"hubbard.example/ledgerkv/internal/bench"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -36,7 +37,9 @@ func (r *run) stopWatchers(ctx context.Context, watchers *bench.Watchers, hasRec
 
 func (r *run) addWatcherCheck(watchers *bench.Watchers, stopErr error) {
 	source := r.cluster.GetLedger(r.cluster.GetNode(max(r.injector.leaderID, 1)))
-	err := watchers.CheckEvents(func(visit func(*ledger.Record) error) error { return source.ReadRecords(0, 0, visit) })
+	err := watchers.CheckEvents(func(visit func(*ledger.Record) error) error {
+		return source.ReadRecords(context.Background(), audit.Range{}, visit)
+	})
 	eventCount, reconnectCount := watchers.GetCounts()
 	r.result.addCheck("watches have no gap or duplicate", errors.Join(err, stopErr), fmt.Sprintf("%d events; %d reconnects", eventCount, reconnectCount))
 }

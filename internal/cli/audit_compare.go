@@ -69,7 +69,7 @@ and each archived chunk with the signed attestation of every replica that held i
 func (f auditCompareFlags) compareReplicas(ctx context.Context, directories []string) (report compareReport, err error) {
 	report.OK = true
 	if f.archive.location == "" {
-		report.CompareResult, err = audit.CompareFrom(ctx, directories, f.from)
+		report.CompareResult, err = audit.Compare(ctx, newAuditSources(directories, nil), f.from)
 		return report, err
 	}
 	genesis, err := readTrustFile(f.trustPath)
@@ -81,11 +81,8 @@ func (f auditCompareFlags) compareReplicas(ctx context.Context, directories []st
 		return report, err
 	}
 	if len(directories) > 0 {
-		var sources []audit.Source
-		for _, directory := range directories {
-			sources = append(sources, audit.Source{Directory: directory, Archive: archived})
-		}
-		if report.CompareResult, err = audit.CompareSources(ctx, append(sources, audit.Source{Archive: archived}), f.from); err != nil {
+		sources := append(newAuditSources(directories, archived), audit.Source{Archive: archived})
+		if report.CompareResult, err = audit.Compare(ctx, sources, f.from); err != nil {
 			return report, err
 		}
 	}
@@ -94,6 +91,14 @@ func (f auditCompareFlags) compareReplicas(ctx context.Context, directories []st
 		err = fmt.Errorf("nothing was compared: %s has no attestation from version %d on", archived.GetLocation(), max(f.from, 1))
 	}
 	return report, err
+}
+
+// newAuditSources joins each directory with archived, which may be nil.
+func newAuditSources(directories []string, archived audit.Archive) (sources []audit.Source) {
+	for _, directory := range directories {
+		sources = append(sources, audit.Source{Directory: directory, Archive: archived})
+	}
+	return sources
 }
 
 func (r compareReport) printText(stdout io.Writer) {
