@@ -122,8 +122,17 @@ find out why; the writes that grow each WAL are a suspect. No profile was taken 
 2 ms and 40 ms, start and checks included, is flat: system calls 38%, of them `fdatasync` 7% and sending 7%; allocation 10%; the
 scheduler 9%; the monitor thread 6%; signature verification 3%. So I left the checkpoints alone.
 
-Neither the scan nor the interval is in the product: they were not tested in time for the final check of its promises, and their
-effect on the main job is not measured. Both are in [experiments/fleet-batching.patch](../experiments/fleet-batching.patch).
+Both were first kept as a patch, and later merged: the scan always, and the interval as `serve --batch-interval`.
+
+**Why 100 ms did not fit the disk.** The guess about WAL growth was wrong. With 50 clusters on a separate 8-core machine, `strace` shows exactly one
+4 KiB write and one `fdatasync` per batch and node, about 2,600 a second in all. The device counted 7,100 write requests a second, nearly three per sync. I take them to be
+the block, the inode (this ext4 has no journal) and the flush. A device that completes 20,000 requests a second therefore
+allows about 1,400 batches a second, and 300 clusters need an interval above 200 ms. On that machine, at 5,000 tx/s offered, one run each:
+
+| Interval | Committed tx/s | p50, p99 of the calm clusters | Node cores | Device writes/s | Elections in calm clusters |
+|---|---|---|---|---|---|
+| None | 4,480 | 365 ms, 2.9 s | 6.8 | 19,600 | 2 |
+| 100 ms | 4,944 | 95 ms, 322 ms | 5.4 | 7,100 | 0 |
 
 **Resident memory** is 37.5 MB at the median with the release's flags, 28 MB of it the executable. The earlier 45.6 MB was of another
 build and load. Proportional memory equals private memory, since 1,500 processes share those pages. The largest nodes keep 39 MB of private

@@ -22,7 +22,7 @@ func TestFleetBenchChecksEveryCluster(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
 	output := runCommand(newContext(t), t, "fleet", "bench", "--clusters", "3", "--rate", "150", "--terminals", "12", "--fault-share", "0.6",
-		"--fault-interval", "1500ms", "--warmup", "0s", "--duration", "3s", "--idle", "1s", "--data-dir", directory, "--json")
+		"--fault-interval", "1500ms", "--warmup", "0s", "--duration", "3s", "--idle", "1s", "--batch-interval", "20ms", "--data-dir", directory, "--json")
 	var result fleetbench.Result
 	require.NoError(t, json.Unmarshal([]byte(output), &result))
 	require.Positive(t, result.Load.Calm.SuccessCount)

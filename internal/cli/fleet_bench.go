@@ -27,7 +27,7 @@ A run that cannot fit the host's memory, disk, threads or descriptors is refused
 and one that is about to exhaust them stops. If a check fails, the command prints
 no figures and exits with status 1. It needs Linux.`,
 		Example: `  ledgerkv fleet bench
-  ledgerkv fleet bench --clusters 300 --rate 30000 --terminals 4000`,
+  ledgerkv fleet bench --clusters 300 --rate 30000 --terminals 9000 --batch-interval 250ms`,
 		Args: cobra.NoArgs,
 	}
 	flags := command.Flags()
@@ -38,6 +38,7 @@ no figures and exits with status 1. It needs Linux.`,
 	flags.Float64Var(&options.Skew, "skew", options.Skew, "cluster k gets a share in proportion to 1/k^skew; 0 is even")
 	flags.Float64Var(&options.FaultShare, "fault-share", options.FaultShare, "fraction of the clusters with leader pauses, leader cuts or follower pauses")
 	flags.DurationVar(&options.FaultInterval, "fault-interval", options.FaultInterval, "time between a cluster's faults; each lasts a third of it, at most 1s")
+	flags.DurationVar(&options.BatchInterval, "batch-interval", 0, "the nodes' minimum time between small batches")
 	flags.DurationVar(&options.Duration, "duration", options.Duration, "length of the measurement")
 	flags.DurationVar(&options.Warmup, "warmup", options.Warmup, "unmeasured load before the measurement")
 	flags.DurationVar(&options.Idle, "idle", options.Idle, "time without load; its last third is measured")

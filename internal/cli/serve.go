@@ -4,6 +4,7 @@ import (
 	"net"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -13,6 +14,9 @@ import (
 	"hubbard.example/ledgerkv/internal/store"
 	"hubbard.example/ledgerkv/ledger"
 )
+
+// maxBatchInterval keeps a checkpoint, which takes two batches, within about a second.
+const maxBatchInterval = 250 * time.Millisecond
 
 func newServeCommand() *cobra.Command {
 	var options node.Options
@@ -30,6 +34,9 @@ leadership, answers the requests in flight and exits with status 0.`,
 		Example: "  ledgerkv serve --config cluster/node-1/config.toml --data-dir /var/lib/ledgerkv",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if options.BatchInterval < 0 || options.BatchInterval > maxBatchInterval {
+				return newUsageError("--batch-interval %s is not between 0 and %s", options.BatchInterval, maxBatchInterval)
+			}
 			logger, err := logging.newLogger(command.ErrOrStderr())
 			if err != nil {
 				return err
@@ -52,6 +59,7 @@ leadership, answers the requests in flight and exits with status 0.`,
 	flags.StringVar(&options.PeerListenAddress, "peer-listen", "", "listen for peers on this address (default: the member's)")
 	flags.StringVar(&options.ClientListenAddress, "client-listen", "", "listen for clients on this address (default: the member's)")
 	flags.StringArrayVar(&routes, "peer-route", nil, "dial a peer at another address, as ID=HOST:PORT; repeatable")
+	flags.DurationVar(&options.BatchInterval, "batch-interval", 0, "minimum time between small batches; for a host that many clusters share")
 	logging = addLogFlags(command)
 	_ = command.MarkFlagRequired("config")
 	_ = command.MarkFlagRequired("data-dir")

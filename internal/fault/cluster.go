@@ -47,6 +47,8 @@ type Options struct {
 	CreateCommand []string
 	// Environment holds NAME=VALUE entries added to each process's environment.
 	Environment []string
+	// ServeArguments are added to the command line of each initial node.
+	ServeArguments []string
 }
 
 // Cluster is a set of local nodes. Its methods are safe for concurrent use.
@@ -161,6 +163,7 @@ func (c *Cluster) CreateNode() (*Node, error) {
 		"serve", "--config", filepath.Join(configDirectory, name, "config.toml"),
 		"--data-dir", node.DataDirectory, "--runtime-dir", node.runtimeDirectory,
 	}
+	node.arguments = append(node.arguments, options.ServeArguments...)
 	if len(c.Nodes) > 0 {
 		node.credentials = c.Nodes[0].credentials
 	}

@@ -33,6 +33,8 @@ type Options struct {
 	// FaultShare of the clusters get a fault every FaultInterval.
 	FaultShare    float64       `json:"fault_share"`
 	FaultInterval time.Duration `json:"fault_interval_ns"`
+	// BatchInterval is passed to every node.
+	BatchInterval time.Duration `json:"batch_interval_ns"`
 
 	Warmup   time.Duration `json:"warmup_ns"`
 	Duration time.Duration `json:"duration_ns"`

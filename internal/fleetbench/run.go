@@ -122,7 +122,7 @@ func (r *runner) startCluster(ctx context.Context, member *bench.GroupMember) (e
 	defer cancel()
 	member.Cluster, err = fault.StartCluster(startContext, fault.Options{
 		Binary: r.options.Binary, Directory: filepath.Join(r.directory, member.Name), NodeCount: nodesPerCluster,
-		UseProxies: member.Fault == bench.FaultLeaderCut,
+		UseProxies: member.Fault == bench.FaultLeaderCut, ServeArguments: []string{"--batch-interval", r.options.BatchInterval.String()},
 	})
 	if err != nil {
 		return err

@@ -23,7 +23,8 @@ const (
 	// Resending by timer is a fallback: a new leader, a new connection and a
 	// rollback each cause a resend at once.
 	initialResendInterval = time.Second
-	expiryScanInterval    = 10 * time.Millisecond
+	// minScanInterval bounds the cost of the scans for deadlines and resends.
+	minScanInterval = 10 * time.Millisecond
 
 	// Under a backlog, new requests wait until they are one in backlogPerMessage of
 	// the held ones, but at most maxSendInterval after the last send. Messages then
@@ -42,7 +43,9 @@ type Forwarder struct {
 	firstUnsent  *list.Element
 	heldRequests int
 	heldBytes    int
-	nextScanAt   time.Time
+	// No submission expires or is overdue before scanDueAt, so a node that waits
+	// for a slow commit sleeps. See journal/34-fleet.md.
+	scannedAt, scanDueAt time.Time
 
 	// addedRequests have arrived since the last send, and are due at sendAt.
 	addedRequests int
@@ -73,6 +76,7 @@ func (f *Forwarder) AddSubmission(submission *Submission) {
 		submission.requests[index].Ticket = Ticket{Submission: f.nextSubmission, Index: index}
 	}
 	f.submissions[f.nextSubmission] = submission
+	f.scheduleScanBy(submission.deadline)
 	submission.resendInterval = initialResendInterval
 	submission.element = f.arrivalOrder.PushBack(submission)
 	if f.firstUnsent == nil {
@@ -132,28 +136,50 @@ func (f *Forwarder) CheckDeadlines(now time.Time) time.Time {
 	if f.arrivalOrder.Len() == 0 {
 		return time.Time{}
 	}
-	if !now.Before(f.nextScanAt) {
+	if !now.Before(f.getNextScanTime()) {
 		f.scanSubmissions(now)
 	}
-	if f.isSendDeferred(now) && f.sendAt.Before(f.nextScanAt) {
+	nextScanAt := f.getNextScanTime()
+	if f.isSendDeferred(now) && f.sendAt.Before(nextScanAt) {
 		return f.sendAt
 	}
-	return f.nextScanAt
+	return nextScanAt
+}
+
+func (f *Forwarder) getNextScanTime() time.Time {
+	if earliest := f.scannedAt.Add(minScanInterval); f.scanDueAt.Before(earliest) {
+		return earliest
+	}
+	return f.scanDueAt
+}
+
+func (f *Forwarder) scheduleScanBy(dueAt time.Time) {
+	if dueAt.Before(f.scanDueAt) {
+		f.scanDueAt = dueAt
+	}
 }
 
 func (f *Forwarder) scanSubmissions(now time.Time) {
-	f.nextScanAt = now.Add(expiryScanInterval)
+	// A request that is sent after this scan cannot be overdue before scanDueAt.
+	f.scannedAt, f.scanDueAt = now, now.Add(initialResendInterval)
 	overdue := false
 	for element := f.arrivalOrder.Front(); element != nil; {
 		submission := element.Value.(*Submission)
 		element = element.Next()
 		if !now.Before(submission.deadline) {
 			f.abandonSubmission(submission, transaction.Timeout)
-		} else if !submission.resendAt.IsZero() && now.After(submission.resendAt) {
+			continue
+		}
+		f.scheduleScanBy(submission.deadline)
+		if submission.resendAt.IsZero() {
+			continue
+		}
+		if now.After(submission.resendAt) {
 			submission.resendInterval *= 2
 			submission.resendAt = now.Add(submission.resendInterval)
 			overdue = true
 		}
+		f.scheduleScanBy(submission.resendAt)
 	}
 	if overdue {
 		f.ResubmitAll()

@@ -124,7 +124,7 @@ func TestOutcomeIsUnknownOnlyIfSent(t *testing.T) {
 		answerRequests(forwarder, transaction.Committed, collectRequests(forwarder, startTime)[0])
 		unsent := submitRequests(forwarder, newRequests(1, 1))
 		forwarder.ResubmitAll()
-		forwarder.CheckDeadlines(startTime.Add(testTimeout - expiryScanInterval))
+		forwarder.CheckDeadlines(startTime.Add(testTimeout - minScanInterval))
 		require.Equal(t, 3, forwarder.GetHeldCount())
 
 		abandon(forwarder)
@@ -138,7 +138,7 @@ func TestResendIntervalDoubles(t *testing.T) {
 	forwarder := newTestForwarder(1)
 	submitRequests(forwarder, newRequests(1, 1))
 	var sendTimes []time.Duration
-	for elapsed := time.Duration(0); elapsed < testTimeout; elapsed += expiryScanInterval {
+	for elapsed := time.Duration(0); elapsed < testTimeout; elapsed += minScanInterval {
 		forwarder.CheckDeadlines(startTime.Add(elapsed))
 		if len(collectRequests(forwarder, startTime.Add(elapsed))) > 0 {
 			sendTimes = append(sendTimes, elapsed.Round(initialResendInterval)/initialResendInterval)
@@ -215,4 +215,16 @@ func TestClientRequestIDIsKeptAndScoped(t *testing.T) {
 	require.NotEqual(t, sent[0].GetClientKey(), sent[1].GetClientKey())
 	reserved := Request{Reserved: true, ClientID: sent[0].GetClientKey()}
 	require.NotEqual(t, sent[0].GetClientKey(), reserved.GetClientKey())
+}
+
+func TestScanWaitsUntilASubmissionIsDue(t *testing.T) {
+	forwarder := newTestForwarder(1)
+	submitRequests(forwarder, newRequests(1, 1))
+	require.Equal(t, startTime.Add(initialResendInterval), forwarder.CheckDeadlines(startTime))
+	collectRequests(forwarder, startTime)
+
+	deadline := startTime.Add(initialResendInterval / 4)
+	forwarder.scheduleScanBy(deadline)
+	require.Equal(t, deadline, forwarder.CheckDeadlines(startTime.Add(minScanInterval)))
+	require.Equal(t, startTime.Add(initialResendInterval), forwarder.CheckDeadlines(deadline))
 }

@@ -62,6 +62,7 @@ func (n *Node) runReplica(ctx context.Context) error {
 		Signer:            n.config.Signer,
 		Store:             storeOptions,
 		WALRetentionBytes: n.config.WALRetentionBytes,
+		BatchInterval:     n.options.BatchInterval,
 		Witness:           n.directory.witness,
 		HasJoined:         n.directory.hasJoined,
 		OnJoined:          n.directory.markJoined,

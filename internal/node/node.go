@@ -40,7 +40,9 @@ type Options struct {
 	ClientListenAddress string
 	// PeerRoutes overrides the address at which a peer is dialled.
 	PeerRoutes map[ledger.NodeID]string
-	Logger     *slog.Logger
+	// BatchInterval is that of sequencer.Options.
+	BatchInterval time.Duration
+	Logger        *slog.Logger
 }
 
 // Node is a running server.

@@ -37,6 +37,8 @@ type Options struct {
 	// WAL is completed with the file system and the directory.
 	WAL               wal.Options
 	WALRetentionBytes int64
+	// BatchInterval is that of sequencer.Options.
+	BatchInterval time.Duration
 
 	// Witness, HasJoined and OnJoined are those of consensus.Options.
 	Witness   *rejoin.Witness
@@ -155,6 +157,7 @@ func Open(options Options, now time.Time) (_ *Replica, err error) {
 		saltSeed[index] = byte(options.Random.Uint32())
 	}
 	r.sequencer = sequencer.New(sequencer.Options{
+		BatchInterval:   options.BatchInterval,
 		SaltSeed:        saltSeed,
 		Genesis:         r.genesis,
 		Committed:       r.store,

@@ -41,6 +41,8 @@ const (
 	// trip is not paid twice.
 	pipelineDepth = 3
 	maxBatchDelay = 2 * time.Millisecond
+	// Options.BatchInterval does not delay maxDelayedRequests ready requests.
+	maxDelayedRequests = 64
 
 	// maxUnappliedBytes stops an isolated or stalled leader from proposing more.
 	maxUnappliedBytes = 32 << 20
@@ -69,6 +71,10 @@ type Options struct {
 	Genesis   *ledger.Genesis
 	Committed CommittedState
 	Scheduler stage.Scheduler
+	// BatchInterval is the minimum time between small batches. It adds latency, so
+	// it is 0 by default. On a host whose nodes together saturate the CPU or the
+	// disk, it raises the total rate; see journal/34-fleet.md.
+	BatchInterval time.Duration
 	// SaltSeed must be secret, and differ at each start.
 	SaltSeed [32]byte
 	// Propose appends payload to the log if this node leads in term.
@@ -183,6 +189,10 @@ func (s *Sequencer) Advance(now time.Time, wallTime ledger.Timestamp, appliedInd
 	for mayPropose && state.hasWork() && state.unappliedBytes < maxUnappliedBytes {
 		dueAt := state.lastProposedAt.Add(maxBatchDelay)
 		if len(state.uncommitted) >= pipelineDepth && state.readyRequestCount < MaxBatchRecords && now.Before(dueAt) {
+			return dueAt, nil
+		}
+		dueAt = state.lastProposedAt.Add(s.options.BatchInterval)
+		if state.readyRequestCount < maxDelayedRequests && now.Before(dueAt) {
 			return dueAt, nil
 		}
 		if err := s.proposeBatch(now, wallTime); err != nil {
