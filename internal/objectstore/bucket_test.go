@@ -204,6 +204,7 @@ func TestParseLocationRefusesInvalidURLs(t *testing.T) {
 		"gs://bucket":                       "neither a directory nor a URL",
 		"s3://key:secret@bucket":            "holds credentials",
 		"s3://":                             "bucket",
+		"s3://bucket--usw2-az1--x-s3":       "directory bucket",
 		"s3://bucket/a/../b":                "prefix",
 		"s3://bucket?key=secret":            `parameter "key" is unknown`,
 		"s3://bucket?endpoint=host":         "endpoint is not of the form",

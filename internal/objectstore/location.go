@@ -52,6 +52,9 @@ func ParseLocation(text string) (Location, error) {
 	if err := s3utils.CheckValidBucketName(location.Bucket); err != nil {
 		return Location{}, fmt.Errorf("bucket %.64q: %w", location.Bucket, err)
 	}
+	if s3utils.IsS3ExpressBucket(location.Bucket) {
+		return Location{}, fmt.Errorf("bucket %q is a directory bucket, which cannot list from a given name; use a general purpose bucket", location.Bucket)
+	}
 	if location.Prefix != "" && !isValidName(location.Prefix) {
 		return Location{}, fmt.Errorf("prefix %.128q has an empty, \".\" or \"..\" element, or is not UTF-8", location.Prefix)
 	}

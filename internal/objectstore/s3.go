@@ -3,6 +3,7 @@ package objectstore
 import (
 	"cmp"
 	"context"
+	"encoding/base64"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -13,7 +14,6 @@ import (
 	"strings"
 
 	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/credentials"
 )
 
 const defaultEndpoint = "https://s3.amazonaws.com"
@@ -29,14 +29,15 @@ func newS3Bucket(location Location, credentialsFile string) (*s3Bucket, error) {
 	if err != nil {
 		return nil, err
 	}
-	// The library's providers that ask a metadata service are left out.
-	source := credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}})
-	if credentialsFile != "" {
-		source = credentials.NewFileAWSCredentials(credentialsFile, "")
+	isSecure := endpoint.Scheme == "https"
+	transport, err := minio.DefaultTransport(isSecure)
+	if err != nil {
+		return nil, err
 	}
 	client, err := minio.NewCore(endpoint.Host, &minio.Options{
-		Creds:      source,
-		Secure:     endpoint.Scheme == "https",
+		Creds:      newCredentials(credentialsFile),
+		Transport:  checkedTransport{transport},
+		Secure:     isSecure,
 		Region:     cmp.Or(location.Region, os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")),
 		MaxRetries: 1, // The library counts the first attempt.
 	})
@@ -56,6 +57,8 @@ func translateS3Error(err error) error {
 		return ErrNotFound
 	case response.StatusCode == http.StatusPreconditionFailed:
 		return ErrExists
+	case response.StatusCode == http.StatusMovedPermanently && response.Region != "":
+		return fmt.Errorf("HTTP status 301: the bucket's region is %.64q; set the parameter region of the location", response.Region)
 	default:
 		return fmt.Errorf("HTTP status %d, code %.64q: %.256q", response.StatusCode, response.Code, response.Message)
 	}
@@ -69,6 +72,8 @@ func (b *s3Bucket) CreateObject(ctx context.Context, name string, content io.Rea
 	}
 	// The option turns off chunked signing; the request is signed with the digest instead.
 	options := minio.PutObjectOptions{DisableContentSha256: true}
+	// A bucket with Object Lock requires a checksum header. The library passes this name on unchanged.
+	options.UserMetadata = map[string]string{minio.ChecksumSHA256.Key(): base64.StdEncoding.EncodeToString(digest.SHA256[:])}
 	options.SetMatchETagExcept("*")
 	_, err := b.client.PutObject(ctx, b.bucket, b.getKey(name), content, digest.SizeBytes, "", hex.EncodeToString(digest.SHA256[:]), options)
 	return translateS3Error(err)
@@ -110,6 +115,7 @@ func (b *s3Bucket) ListObjects(ctx context.Context, directory, startAfter string
 	if startAfter != "" {
 		options.StartAfter = keyPrefix + startAfter
 	}
+	previousKey := options.StartAfter
 	for info := range b.client.ListObjectsIter(ctx, b.bucket, options) {
 		if info.Err != nil {
 			return nil, translateS3Error(info.Err)
@@ -117,6 +123,11 @@ func (b *s3Bucket) ListObjects(ctx context.Context, directory, startAfter string
 		if strings.HasSuffix(info.Key, "/") {
 			continue // Some servers and tools list a marker for each directory.
 		}
+		// Lookups depend on the order. At the root, other programs' names can sort by directory first.
+		if directory != "" && info.Key <= previousKey {
+			return nil, fmt.Errorf("the server lists %.256q after %.256q, expected ascending order and support for start-after", info.Key, previousKey)
+		}
+		previousKey = info.Key
 		if objects = append(objects, Object{Name: strings.TrimPrefix(info.Key, keyPrefix), SizeBytes: info.Size}); len(objects) == limit {
 			return objects, nil
 		}
@@ -126,5 +137,9 @@ func (b *s3Bucket) ListObjects(ctx context.Context, directory, startAfter string
 }
 
 func (b *s3Bucket) DeleteObject(ctx context.Context, name string) error {
-	return translateS3Error(b.client.RemoveObject(ctx, b.bucket, b.getKey(name), minio.RemoveObjectOptions{}))
+	err := translateS3Error(b.client.RemoveObject(ctx, b.bucket, b.getKey(name), minio.RemoveObjectOptions{}))
+	if errors.Is(err, ErrNotFound) {
+		return nil // Amazon answers 204 for a missing object, but not every server does.
+	}
+	return err
 }

@@ -1,0 +1,48 @@
+package objectstore
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+)
+
+// maxPrologBytes bounds the text before the root element of a response.
+const maxPrologBytes = 1 << 10
+
+// checkedTransport fails a 404 or a listing that is not an S3 document, such as
+// the page of a proxy whose backend is down. The library would take the first
+// for a missing object and the second for an empty directory.
+type checkedTransport struct {
+	http.RoundTripper
+}
+
+func (t checkedTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := t.RoundTripper.RoundTrip(request)
+	var expectedElement string
+	switch {
+	case err != nil:
+		return nil, err
+	case response.StatusCode == http.StatusNotFound && request.Method != http.MethodHead:
+		expectedElement = "<Error"
+	case response.StatusCode == http.StatusOK && request.URL.Query().Has("list-type"):
+		expectedElement = "<ListBucket"
+	default:
+		return response, nil
+	}
+	body := bufio.NewReaderSize(response.Body, maxPrologBytes)
+	start, err := body.Peek(maxPrologBytes)
+	if err == nil || errors.Is(err, io.EOF) {
+		if bytes.Contains(start, []byte(expectedElement)) {
+			response.Body = struct {
+				io.Reader
+				io.Closer
+			}{body, response.Body}
+			return response, nil
+		}
+		err = fmt.Errorf("HTTP status %d has the body %.128q, expected an S3 response", response.StatusCode, start)
+	}
+	return nil, errors.Join(err, response.Body.Close())
+}
