@@ -12,16 +12,16 @@ import (
 
 var (
 	errNoCredential      = newError(codeUnauthenticated, "the request has no credential: send the header Authorization: Bearer TOKEN, or a client certificate")
-	errMalformedToken    = newError(codeUnauthenticated, "header Authorization is malformed, expected Bearer and a token of at least %d characters", access.MinTokenBytes)
+	errMalformedToken    = newError(codeUnauthenticated, "header Authorization is malformed or repeated, expected Bearer and a token of at least %d characters", access.MinTokenBytes)
 	errUnknownCredential = newError(codeUnauthenticated, "the credential belongs to no principal: it was never issued, or has been revoked or replaced")
 )
 
 // readCredentials sets e.credentials. A token takes precedence over the
 // connection's certificate, so that a gateway can act for several principals.
 func (e *exchange) readCredentials() *apiError {
-	if header := e.Request.Header.Peek(fasthttp.HeaderAuthorization); len(header) > 0 {
-		scheme, token, _ := bytes.Cut(header, []byte(" "))
-		if token = bytes.TrimSpace(token); !bytes.EqualFold(scheme, []byte("Bearer")) || len(token) < access.MinTokenBytes {
+	if headers := e.Request.Header.PeekAll(fasthttp.HeaderAuthorization); len(headers) > 0 {
+		scheme, token, _ := bytes.Cut(headers[0], []byte(" "))
+		if token = bytes.TrimSpace(token); len(headers) > 1 || !bytes.EqualFold(scheme, []byte("Bearer")) || len(token) < access.MinTokenBytes {
 			return errMalformedToken
 		}
 		e.credentials[0] = access.Credential{TokenSHA256: access.ComputeHash(token)}

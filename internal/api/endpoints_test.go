@@ -61,7 +61,7 @@ func TestPostRefusesWriteHeaders(t *testing.T) {
 	for _, path := range []string{"/v1/transactions", "/v1/transactions/stream"} {
 		for _, name := range writeHeaders {
 			f.sendRequest("POST", path, formatPut("k", "v"), "Content-Type", "application/json", name, "1").
-				requireError(400, "invalid_request", "refused", "header "+name+": applies to PUT and DELETE only")
+				requireError(400, "invalid_request", "refused", "header "+name+": applies to PUT and DELETE of a key only")
 		}
 	}
 	require.Empty(t, f.backend.getWrittenKeys())
@@ -153,7 +153,7 @@ func TestInvalidRequests(t *testing.T) {
 	f.sendRequest("POST", "/v1/transactions/2.2/x", "").requireError(404, "not_found", "not_submitted", "no endpoint")
 	actual := f.sendRequest("POST", "/v1/kv/k", "")
 	actual.requireError(405, "method_not_allowed", "not_submitted", "POST")
-	require.Equal(t, "GET, PUT, DELETE", actual.header.Get("Allow"))
+	require.Equal(t, "GET, HEAD, PUT, DELETE", actual.header.Get("Allow"))
 	require.Empty(t, f.backend.getWrittenKeys())
 }
 

@@ -21,6 +21,8 @@ const (
 	maxPooledBufferBytes = 16 << 10
 	// maxDrainedBodyBytes is the largest unread body that leaves its connection reusable.
 	maxDrainedBodyBytes = 64 << 10
+	// chunkedLength is the content length that fasthttp reports for a chunked body.
+	chunkedLength = -1
 	// lingerTimeout bounds how long unread input is discarded before a close.
 	lingerTimeout = 2 * time.Second
 )
@@ -160,6 +162,15 @@ func (e *exchange) readBody() *apiError {
 	return nil
 }
 
+// readEmptyBody refuses the body of a DELETE, whose sender may intend a condition.
+func (e *exchange) readEmptyBody() *apiError {
+	failure := e.readBody()
+	if failure == nil && len(e.body) > 0 {
+		return newError(codeInvalidRequest, "body: has %d bytes, but DELETE takes none; a condition on a key goes in If-Match", len(e.body))
+	}
+	return failure
+}
+
 // decodeJSONBody reads and decodes by reflection, for the endpoints where speed does not matter.
 func (e *exchange) decodeJSONBody(body any) *apiError {
 	if failure := checkContentType(&e.Request.Header); failure != nil {
@@ -229,8 +240,12 @@ func (e *exchange) finishResponse() {
 		return
 	}
 	declaredBytes := e.Request.Header.ContentLength()
-	if isChunked := declaredBytes == -1; !e.isBodyRead && (isChunked || declaredBytes > maxDrainedBodyBytes) {
-		e.closeAfterResponse()
+	if !e.isBodyRead && (declaredBytes > 0 || declaredBytes == chunkedLength) {
+		// fasthttp drains an unread body only from a connection that stays open.
+		isLastRequest := e.Request.Header.ConnectionClose() || e.Response.ConnectionClose()
+		if isLastRequest || declaredBytes == chunkedLength || declaredBytes > maxDrainedBodyBytes {
+			e.closeAfterResponse()
+		}
 	}
 	e.body = resetBuffer(e.body)
 	e.decoder.resetBuffers(maxPooledBufferBytes)

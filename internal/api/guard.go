@@ -45,6 +45,21 @@ func checkContentType(header *fasthttp.RequestHeader) *apiError {
 	return nil
 }
 
+// hasUnframedBody detects "Transfer-Encoding: identity" without a length. fasthttp drops that
+// header, and takes the body for empty and its bytes for the next request.
+func hasUnframedBody(header *fasthttp.RequestHeader) bool {
+	const name = "Transfer-Encoding:"
+	if declaredBytes := header.ContentLength(); declaredBytes > 0 || declaredBytes == chunkedLength {
+		return false
+	}
+	for line := range bytes.Lines(header.RawHeaders()) {
+		if len(line) > len(name) && bytes.EqualFold(line[:len(name)], []byte(name)) {
+			return true
+		}
+	}
+	return false
+}
+
 // checkBodyHeaders refuses a body before any of it is read.
 func checkBodyHeaders(header *fasthttp.RequestHeader, route *route) *apiError {
 	if route.isBodyTooLarge(header) {
@@ -64,6 +79,9 @@ func checkBodyHeaders(header *fasthttp.RequestHeader, route *route) *apiError {
 	}
 	if date := header.PeekCanonical([]byte(fasthttp.HeaderIfUnmodifiedSince)); len(date) > 0 {
 		return newError(codeInvalidRequest, "header If-Unmodified-Since is %.40q, but a condition takes a transaction ID, not a time", date)
+	}
+	if route.pattern != keyPattern {
+		return checkNoWriteHeaders(header)
 	}
 	return nil
 }

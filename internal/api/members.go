@@ -75,6 +75,9 @@ func (s *Server) handleAddMember(e *exchange) *apiError {
 
 func (s *Server) handleRemoveMember(e *exchange) *apiError {
 	id, failure := e.decodeNodeID()
+	if failure == nil {
+		failure = e.readEmptyBody()
+	}
 	if failure != nil {
 		return failure
 	}

@@ -141,6 +141,9 @@ func (s *Server) handlePutPrincipal(e *exchange) *apiError {
 
 func (s *Server) handleRevokePrincipal(e *exchange) *apiError {
 	name, failure := e.decodePathName()
+	if failure == nil {
+		failure = e.readEmptyBody()
+	}
 	if failure != nil {
 		return failure
 	}
@@ -150,11 +153,6 @@ func (s *Server) handleRevokePrincipal(e *exchange) *apiError {
 // changePrincipal needs no request ID. A repeated request finds its record and
 // succeeds, and a delayed copy fails because it names the version that it replaces.
 func (s *Server) changePrincipal(e *exchange, change *principalBody) *apiError {
-	for _, name := range writeHeaders {
-		if len(e.Request.Header.Peek(name)) > 0 {
-			return newError(codeInvalidRequest, "header %s: does not apply to principals; the field transaction_id makes a change conditional", name)
-		}
-	}
 	// Changes conflict with one another, so this node sends one at a time.
 	deadline := e.getDeadline()
 	select {

@@ -8,6 +8,8 @@ import (
 	"hubbard.example/ledgerkv/internal/access"
 )
 
+const keyPattern = "/v1/kv/{key}"
+
 // route is one method of one path.
 type route struct {
 	method string
@@ -35,9 +37,9 @@ func newRoutes(metrics *serverMetrics) []*route {
 	timeoutParameters := []string{parameterTimeout}
 	routes := []*route{
 		{method: http.MethodPost, pattern: "/v1/transactions", parameters: writeParameters, maxBodyBytes: maxTransactionBodyBytes, isWrite: true, needs: needsRightOnKeys(access.Write), handle: (*Server).handleTransaction},
-		{method: http.MethodGet, pattern: "/v1/kv/{key}", parameters: getParameters, needs: needsRightOnKeys(access.Read), handle: (*Server).handleGet},
-		{method: http.MethodPut, pattern: "/v1/kv/{key}", parameters: writeParameters, maxBodyBytes: maxValueBytes, isWrite: true, needs: needsRightOnKeys(access.Write), handle: (*Server).handleKeyWrite},
-		{method: http.MethodDelete, pattern: "/v1/kv/{key}", parameters: writeParameters, maxBodyBytes: maxValueBytes, isWrite: true, needs: needsRightOnKeys(access.Write), handle: (*Server).handleKeyWrite},
+		{method: http.MethodGet, pattern: keyPattern, parameters: getParameters, needs: needsRightOnKeys(access.Read), handle: (*Server).handleGet},
+		{method: http.MethodPut, pattern: keyPattern, parameters: writeParameters, maxBodyBytes: maxValueBytes, isWrite: true, needs: needsRightOnKeys(access.Write), handle: (*Server).handleKeyWrite},
+		{method: http.MethodDelete, pattern: keyPattern, parameters: writeParameters, maxBodyBytes: maxValueBytes, isWrite: true, needs: needsRightOnKeys(access.Write), handle: (*Server).handleKeyWrite},
 		{method: http.MethodGet, pattern: "/v1/kv", parameters: scanParameters, needs: needsRightOnKeys(access.Read), handle: (*Server).handleScan},
 		{method: http.MethodPost, pattern: "/v1/reads", parameters: readParameters, maxBodyBytes: maxReadBodyBytes, needs: needsRightOnKeys(access.Read), handle: (*Server).handleMultiGet},
 		{method: http.MethodPost, pattern: "/v1/transactions/stream", parameters: timeoutParameters, isWrite: true, needs: needsRightOnKeys(access.Write), handle: (*Server).handleStream},
@@ -50,10 +52,10 @@ func newRoutes(metrics *serverMetrics) []*route {
 		{method: http.MethodGet, pattern: "/v1/principals", parameters: []string{parameterStartAfter, parameterLimit, parameterTimeout}, needs: needsRight(access.Admin), handle: (*Server).handleListPrincipals},
 		{method: http.MethodGet, pattern: "/v1/principals/{name}", parameters: timeoutParameters, needs: needsRight(access.Admin), handle: (*Server).handleGetPrincipal},
 		{method: http.MethodPut, pattern: "/v1/principals/{name}", parameters: timeoutParameters, maxBodyBytes: maxPrincipalBodyBytes, isWrite: true, needs: needsRight(access.Admin), handle: (*Server).handlePutPrincipal},
-		{method: http.MethodDelete, pattern: "/v1/principals/{name}", parameters: timeoutParameters, isWrite: true, needs: needsRight(access.Admin), handle: (*Server).handleRevokePrincipal},
+		{method: http.MethodDelete, pattern: "/v1/principals/{name}", parameters: timeoutParameters, maxBodyBytes: maxPrincipalBodyBytes, isWrite: true, needs: needsRight(access.Admin), handle: (*Server).handleRevokePrincipal},
 		{method: http.MethodGet, pattern: "/v1/members", parameters: timeoutParameters, needs: needsRight(access.AllRights), handle: (*Server).handleListMembers},
 		{method: http.MethodPut, pattern: "/v1/members/{id}", parameters: timeoutParameters, maxBodyBytes: maxMemberBodyBytes, isWrite: true, needs: needsRightOnAllKeys(access.Admin), handle: (*Server).handleAddMember},
-		{method: http.MethodDelete, pattern: "/v1/members/{id}", parameters: timeoutParameters, isWrite: true, needs: needsRightOnAllKeys(access.Admin), handle: (*Server).handleRemoveMember},
+		{method: http.MethodDelete, pattern: "/v1/members/{id}", parameters: timeoutParameters, maxBodyBytes: maxMemberBodyBytes, isWrite: true, needs: needsRightOnAllKeys(access.Admin), handle: (*Server).handleRemoveMember},
 		{method: http.MethodPut, pattern: "/v1/leader", parameters: timeoutParameters, maxBodyBytes: maxMemberBodyBytes, isWrite: true, needs: needsRightOnAllKeys(access.Admin), handle: (*Server).handleTransferLeadership},
 		{method: http.MethodGet, pattern: "/v1/backup", parameters: timeoutParameters, needs: needsRightOnAllKeys(backupRights), handle: (*Server).handleBackupPlan},
 		{method: http.MethodGet, pattern: "/v1/backup/records", parameters: []string{parameterFrom, parameterTimeout}, needs: needsRightOnAllKeys(backupRights), handle: (*Server).handleBackupRecords},
@@ -117,7 +119,9 @@ func (s *Server) findRoute(method, path []byte) (match *route, argument []byte, 
 func (s *Server) listMethods(pattern string) (methods []string) {
 	for _, route := range s.routes {
 		if route.pattern == pattern {
-			methods = append(methods, route.method)
+			if methods = append(methods, route.method); route.method == http.MethodGet {
+				methods = append(methods, http.MethodHead)
+			}
 		}
 	}
 	return methods

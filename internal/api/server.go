@@ -136,6 +136,10 @@ func (s *Server) dispatchRequest(e *exchange) (failure *apiError) {
 	header, path := &e.Request.Header, e.URI().PathOriginal()
 	var allowedMethods []string
 	e.route, e.argument, allowedMethods = s.findRoute(header.Method(), path)
+	if hasUnframedBody(header) {
+		e.closeAfterResponse()
+		return newError(codeInvalidRequest, "header Transfer-Encoding is identity, expected chunked or Content-Length")
+	}
 	if failure := s.checkOrigin(header); failure != nil {
 		return failure
 	}

@@ -61,9 +61,6 @@ func (s *Server) handleStream(e *exchange) *apiError {
 	if !e.Request.Header.IsHTTP11() {
 		return newError(codeInvalidRequest, "the stream endpoint requires HTTP/1.1")
 	}
-	if failure := checkNoWriteHeaders(&e.Request.Header); failure != nil {
-		return failure
-	}
 	if failure := e.reserveMemory(streamBufferBytes); failure != nil {
 		return failure
 	}

@@ -46,7 +46,7 @@ func NewTLSListener(listener net.Listener, identity *pki.Identity) net.Listener 
 		Listener: listener, identity: identity, config: identity.NewClientPortConfig(), timeout: handshakeTimeout,
 		slots: make(chan struct{}, maxConcurrentHandshakes), maxUnauthenticatedCount: maxUnauthenticatedConnections,
 	}
-	l.config.NextProtos = []string{"http/1.1"}
+	l.config.NextProtos = []string{"http/1.1", "http/1.0"}
 	l.config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		return nil, hello.Conn.(*handshakeSocket).acquireSlot(hello.Context())
 	}

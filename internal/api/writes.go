@@ -20,21 +20,18 @@ const (
 // writeHeaders state the request ID and the conditions of a PUT or DELETE.
 var writeHeaders = []string{headerClientID, headerRequestNumber, fasthttp.HeaderIfMatch, fasthttp.HeaderIfNoneMatch}
 
-// checkNoWriteHeaders applies to a POST, which would otherwise execute without
-// the condition or the request ID that its sender intended.
+// checkNoWriteHeaders applies to every other write, which would otherwise execute
+// without the condition or the request ID that its sender intended.
 func checkNoWriteHeaders(header *fasthttp.RequestHeader) *apiError {
 	for _, name := range writeHeaders {
 		if len(header.PeekAll(name)) > 0 {
-			return newError(codeInvalidRequest, "header %s: applies to PUT and DELETE only; use the fields conditions, client_id and request_number", name)
+			return newError(codeInvalidRequest, "header %s: applies to PUT and DELETE of a key only; a transaction has the fields conditions, client_id and request_number, and a principal has transaction_id", name)
 		}
 	}
 	return nil
 }
 
 func (s *Server) handleTransaction(e *exchange) *apiError {
-	if failure := checkNoWriteHeaders(&e.Request.Header); failure != nil {
-		return failure
-	}
 	if failure := checkContentType(&e.Request.Header); failure != nil {
 		return failure
 	}
@@ -58,15 +55,15 @@ func (s *Server) handleKeyWrite(e *exchange) *apiError {
 	if failure != nil {
 		return failure
 	}
-	if failure := e.readBody(); failure != nil {
-		return failure
+	write := transaction.Write{Key: key, Delete: e.IsDelete()}
+	if write.Delete {
+		failure = e.readEmptyBody()
+	} else {
+		failure = e.readBody()
+		write.Value = e.body
 	}
-	write := transaction.Write{Key: key, Value: e.body}
-	if e.IsDelete() {
-		if len(e.body) > 0 {
-			return newError(codeInvalidRequest, "body: has %d bytes, but DELETE takes none; conditions go in If-Match", len(e.body))
-		}
-		write = transaction.Write{Key: key, Delete: true}
+	if failure != nil {
+		return failure
 	}
 	request.Writes = []transaction.Write{write}
 	return s.submitRequest(e, request)
