@@ -1,7 +1,7 @@
 // Package audit verifies, compares, exports and replays ledger directories and
 // archives offline. It needs no node, and never writes to a Source.
 //
-// Only Verify authenticates a ledger. Every other function checks checksums,
+// Only [Source.Verify] authenticates a ledger. Every other function checks checksums,
 // footers and the continuity of the chunks that it reads, which detects damage
 // but not forgery.
 //
