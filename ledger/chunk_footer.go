@@ -1,9 +1,6 @@
 package ledger
 
-import (
-	"encoding/binary"
-	"fmt"
-)
+import "encoding/binary"
 
 const (
 	blockLevel = 6
@@ -63,11 +60,4 @@ func ParseChunkTrailer(buffer []byte) (Checkpoint, error) {
 		return Checkpoint{}, err
 	}
 	return Checkpoint{Version: Version(binary.LittleEndian.Uint64(buffer)), Root: Hash(buffer[8:])}, nil
-}
-
-func verifyFixedSection(sectionName string, buffer []byte, sizeBytes int) error {
-	if len(buffer) < sizeBytes {
-		return fmt.Errorf("%w: %s has %d of %d bytes", ErrTruncated, sectionName, len(buffer), sizeBytes)
-	}
-	return verifyChecksum(sectionName, buffer[:sizeBytes])
 }

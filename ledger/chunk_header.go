@@ -5,15 +5,13 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"math"
 
 	"hubbard.example/ledgerkv/internal/codec"
 )
 
 const (
-	headerMagic   = "LKVCHUNK"
-	checksumBytes = 4
+	headerMagic = "LKVCHUNK"
 	// headerPreambleBytes covers the magic, the format version and their
 	// checksum. Every format version keeps this preamble, so that a newer
 	// format is distinguished from a damaged version field.
@@ -123,18 +121,4 @@ func checkHeaderPreamble(buffer []byte) error {
 		return err
 	}
 	return checkFormatVersion(int(binary.LittleEndian.Uint32(buffer[len(headerMagic):])))
-}
-
-// appendChecksum appends the CRC-32C of buffer[start:].
-func appendChecksum(buffer []byte, start int) []byte {
-	return binary.LittleEndian.AppendUint32(buffer, crc32.Checksum(buffer[start:], castagnoliTable))
-}
-
-// verifyChecksum checks a section that ends with the CRC-32C of its other bytes.
-func verifyChecksum(sectionName string, section []byte) error {
-	end := len(section) - checksumBytes
-	if stored, computed := binary.LittleEndian.Uint32(section[end:]), crc32.Checksum(section[:end], castagnoliTable); stored != computed {
-		return fmt.Errorf("%w: %s checksum is %08x, computed %08x", ErrCorrupt, sectionName, stored, computed)
-	}
-	return nil
 }

@@ -30,3 +30,12 @@ func DecodeKeptCheckpoint(content []byte) (signedNote []byte, chain []Handover, 
 	}
 	return content[:index+1], chain, nil
 }
+
+// OpenKeptCheckpoint is SignedCheckpoint.Open for the result of EncodeKeptCheckpoint.
+func OpenKeptCheckpoint(genesis *Genesis, content []byte) (Checkpoint, error) {
+	signedNote, chain, err := DecodeKeptCheckpoint(content)
+	if err != nil {
+		return Checkpoint{}, err
+	}
+	return (&SignedCheckpoint{Note: string(signedNote), Chain: chain}).Open(genesis)
+}

@@ -3,7 +3,6 @@ package ledger
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/go-json-experiment/json"
 	"github.com/transparency-dev/merkle/proof"
@@ -33,68 +32,6 @@ type Receipt struct {
 	// InclusionProof is the RFC 6962 audit path, from the leaf to the root.
 	InclusionProof [][]byte `json:"inclusion_proof"`
 	SignedCheckpoint
-}
-
-// SignedCheckpoint is a checkpoint with everything that authenticates it, given the genesis record.
-type SignedCheckpoint struct {
-	// Note is the signed note.
-	Note string `json:"checkpoint"`
-	// Chain holds the membership changes that lead to the note's signers.
-	Chain []Handover `json:"chain,omitempty"`
-}
-
-// Open returns the checkpoint if a majority of its voters signed it.
-func (s *SignedCheckpoint) Open(genesis *Genesis) (Checkpoint, error) {
-	checkpoint, _, err := s.listPrecedingChanges(genesis)
-	return checkpoint, err
-}
-
-// OpenKeptCheckpoint is SignedCheckpoint.Open for the result of EncodeKeptCheckpoint.
-func OpenKeptCheckpoint(genesis *Genesis, content []byte) (Checkpoint, error) {
-	signedNote, chain, err := DecodeKeptCheckpoint(content)
-	if err != nil {
-		return Checkpoint{}, err
-	}
-	return (&SignedCheckpoint{Note: string(signedNote), Chain: chain}).Open(genesis)
-}
-
-// CheckSigners returns ErrInconsistent if the note's signers precede a membership
-// change that the kept checkpoint proves. Open accepts any past majority, since
-// whoever presents a chain can shorten it.
-func (s *SignedCheckpoint) CheckSigners(genesis *Genesis, keptContent []byte) error {
-	keptNote, keptChain, err := DecodeKeptCheckpoint(keptContent)
-	if err != nil {
-		return fmt.Errorf("kept checkpoint: %w", err)
-	}
-	kept, expected, err := (&SignedCheckpoint{Note: string(keptNote), Chain: keptChain}).listPrecedingChanges(genesis)
-	if err != nil {
-		return fmt.Errorf("kept checkpoint: %w", err)
-	}
-	current, actual, err := s.listPrecedingChanges(genesis)
-	if err != nil {
-		return err
-	}
-	if kept.IsHandover() && current != kept {
-		expected = append(expected, kept.MembershipHash)
-	}
-	if len(actual) < len(expected) || !slices.Equal(actual[:len(expected)], expected) {
-		return fmt.Errorf("%w: version %d is signed by former voters: its chain lacks a membership change that the kept checkpoint of version %d proves",
-			ErrInconsistent, current.Version, kept.Version)
-	}
-	return nil
-}
-
-// listPrecedingChanges is Open that also returns the leaf hashes of the membership records below the tree size.
-func (s *SignedCheckpoint) listPrecedingChanges(genesis *Genesis) (checkpoint Checkpoint, leafHashes []Hash, err error) {
-	verifier, err := NewVerifier(genesis, s.Chain...)
-	if err != nil {
-		return Checkpoint{}, nil, err
-	}
-	checkpoint, err = verifier.OpenNote([]byte(s.Note))
-	for _, handover := range verifier.GetChain(checkpoint.Version) {
-		leafHashes = append(leafHashes, HashLeaf(handover.Record))
-	}
-	return checkpoint, leafHashes, err
 }
 
 // ParseReceipt parses the JSON form of a receipt. Unknown and duplicate fields
@@ -168,43 +105,4 @@ func describeProofError(err error) error {
 		return fmt.Errorf("the proof gives root %.32x, expected %.32x", mismatch.CalculatedRoot, mismatch.ExpectedRoot)
 	}
 	return err
-}
-
-// ConsistencyProof proves that a checkpoint extends an earlier one.
-type ConsistencyProof struct {
-	FormatVersion int `json:"format_version"`
-	// FromVersion is the tree size of the earlier checkpoint.
-	FromVersion Version `json:"from_version"`
-	// Hashes is the RFC 6962 consistency proof. It is empty unless the tree has grown.
-	Hashes [][]byte `json:"consistency_proof"`
-	SignedCheckpoint
-}
-
-// Verify returns the proof's checkpoint if it and the kept one are signed by a
-// majority, and its tree starts with every record that the kept one covers.
-func (p *ConsistencyProof) Verify(genesis *Genesis, keptContent []byte) (Checkpoint, error) {
-	if err := checkProofFormatVersion(p.FormatVersion); err != nil {
-		return Checkpoint{}, err
-	}
-	kept, err := OpenKeptCheckpoint(genesis, keptContent)
-	if err != nil {
-		return Checkpoint{}, fmt.Errorf("kept checkpoint: %w", err)
-	}
-	current, err := p.Open(genesis)
-	if err != nil {
-		return Checkpoint{}, fmt.Errorf("checkpoint of the proof: %w", err)
-	}
-	switch {
-	case p.FromVersion != kept.Version:
-		return Checkpoint{}, fmt.Errorf("the proof starts at version %d, expected %d", p.FromVersion, kept.Version)
-	case current.Version < kept.Version:
-		return Checkpoint{}, fmt.Errorf("%w: it is truncated: its newest checkpoint has version %d, expected at least %d", ErrInconsistent, current.Version, kept.Version)
-	}
-	if err := p.CheckSigners(genesis, keptContent); err != nil {
-		return Checkpoint{}, err
-	}
-	if err := proof.VerifyConsistency(rfc6962.DefaultHasher, uint64(kept.Version), uint64(current.Version), p.Hashes, kept.Root[:], current.Root[:]); err != nil {
-		return Checkpoint{}, fmt.Errorf("%w: versions 1 to %d were rewritten, or the proof is damaged: %w", ErrInconsistent, kept.Version, describeProofError(err))
-	}
-	return current, nil
 }

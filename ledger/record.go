@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"math"
 
 	"hubbard.example/ledgerkv/internal/codec"
@@ -24,8 +23,6 @@ var (
 	ErrTruncated = errors.New("truncated ledger data")
 	// ErrCorrupt reports ledger bytes that fail a checksum or a format rule.
 	ErrCorrupt = errors.New("corrupt ledger data")
-
-	castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 )
 
 // RecordKind selects the content of a record.
@@ -89,17 +86,6 @@ const (
 	minWriteBytes     = 3
 )
 
-// AppendFrame appends the record's frame: body length, CRC-32C of the length
-// and the body (both little-endian uint32), then the body.
-func (r *Record) AppendFrame(buffer []byte) []byte {
-	start := len(buffer)
-	buffer = r.appendBody(append(buffer, make([]byte, FrameHeaderBytes)...))
-	frame := buffer[start:]
-	binary.LittleEndian.PutUint32(frame, uint32(len(frame)-FrameHeaderBytes))
-	binary.LittleEndian.PutUint32(frame[4:], computeFrameChecksum(frame))
-	return buffer
-}
-
 func (r *Record) appendBody(buffer []byte) []byte {
 	buffer = append(buffer, byte(r.Kind))
 	buffer = codec.AppendUvarint(buffer, r.ID.Term)
@@ -135,39 +121,6 @@ func (w *Write) appendEncoding(buffer []byte) []byte {
 		buffer = append(buffer, w.ReplacedHash[:]...)
 	}
 	return buffer
-}
-
-func computeFrameChecksum(frame []byte) uint32 {
-	return crc32.Update(crc32.Checksum(frame[:4], castagnoliTable), castagnoliTable, frame[FrameHeaderBytes:])
-}
-
-// GetFrameSize returns the size of the frame that starts buffer, from its header alone.
-func GetFrameSize(buffer []byte) (int, error) {
-	if len(buffer) < FrameHeaderBytes {
-		return 0, fmt.Errorf("%w: frame header has %d of %d bytes", ErrTruncated, len(buffer), FrameHeaderBytes)
-	}
-	bodyBytes := binary.LittleEndian.Uint32(buffer)
-	if bodyBytes == 0 || bodyBytes > MaxRecordBytes {
-		return 0, fmt.Errorf("%w: record length is %d, expected 1 to %d", ErrCorrupt, bodyBytes, MaxRecordBytes)
-	}
-	return FrameHeaderBytes + int(bodyBytes), nil
-}
-
-// CutFrame verifies the checksum of the frame that starts buffer, and returns
-// that frame and the bytes after it. The body is frame[FrameHeaderBytes:].
-func CutFrame(buffer []byte) (frame, remainder []byte, err error) {
-	frameBytes, err := GetFrameSize(buffer)
-	if err != nil {
-		return nil, nil, err
-	}
-	if frameBytes > len(buffer) {
-		return nil, nil, fmt.Errorf("%w: frame has %d of %d bytes", ErrTruncated, len(buffer), frameBytes)
-	}
-	frame = buffer[:frameBytes]
-	if stored, computed := binary.LittleEndian.Uint32(frame[4:]), computeFrameChecksum(frame); stored != computed {
-		return nil, nil, fmt.Errorf("%w: record checksum is %08x, computed %08x", ErrCorrupt, stored, computed)
-	}
-	return frame, buffer[frameBytes:], nil
 }
 
 // DecodeBody replaces r with the record in body. The byte slices of r then
@@ -233,3 +186,7 @@ func readWrite(decoder *codec.Decoder) Write {
 	}
 	return write
 }
+
+// SystemKeyPrefix begins the keys that hold the cluster's own records, such as
+// its principals. The byte never occurs in UTF-8, so no client can name such a key.
+const SystemKeyPrefix = "\xff"
