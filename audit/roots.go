@@ -1,12 +1,14 @@
 package audit
 
 import (
-	"bufio"
 	"context"
 	"fmt"
 
 	"hubbard.example/ledgerkv/ledger"
 )
+
+// blockBufferBytes is small, since computeRoot reads at most one block of frames.
+const blockBufferBytes = 4 << 10
 
 // rootFinder computes the Merkle root at past versions, so that no leaf hashes are retained.
 type rootFinder struct {
@@ -44,11 +46,10 @@ func computeRoot(handle *chunkHandle, builder *ledger.ChunkBuilder, version ledg
 		tree.CompleteBlock(block.Hash)
 	}
 	offset := int64(blocks[blockIndex].Offset)
-	source := bufio.NewReader(handle.newReader(offset))
-	var frame []byte
+	frames := ledger.NewFrameReader(handle.newReader(offset), blockBufferBytes)
 	for tree.GetSize() < version {
-		var err error
-		if frame, err = readFrame(source, frame); err != nil {
+		frame, err := frames.ReadFrame()
+		if err != nil {
 			return ledger.Hash{}, &CheckError{Location: handle.getLocation(offset, tree.GetSize()+1), Err: fmt.Errorf("read record again: %w", err)}
 		}
 		tree.AppendLeaf(frame[ledger.FrameHeaderBytes:])

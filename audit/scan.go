@@ -4,9 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"io"
-	"slices"
 
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -176,26 +174,4 @@ func scanChunksInParallel[Result any](ctx context.Context, files []chunkFile, ge
 			}
 			return completed.err
 		})
-}
-
-// readFrame reads one frame from source into buffer. It returns io.EOF only between frames.
-func readFrame(source io.Reader, buffer []byte) ([]byte, error) {
-	buffer = slices.Grow(buffer[:0], ledger.FrameHeaderBytes)[:ledger.FrameHeaderBytes]
-	if _, err := io.ReadFull(source, buffer); err != nil {
-		return nil, err
-	}
-	frameBytes, err := ledger.GetFrameSize(buffer)
-	if err != nil {
-		return nil, err
-	}
-	buffer = slices.Grow(buffer, frameBytes-len(buffer))[:frameBytes]
-	count, err := io.ReadFull(source, buffer[ledger.FrameHeaderBytes:])
-	if errors.Is(err, io.EOF) {
-		err = io.ErrUnexpectedEOF
-	}
-	if err != nil {
-		return nil, fmt.Errorf("read frame body after %d bytes: %w", count, err)
-	}
-	frame, _, err := ledger.CutFrame(buffer)
-	return frame, err
 }

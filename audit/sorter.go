@@ -123,7 +123,7 @@ func mergeRuns(ctx context.Context, paths []string, visit func(*runReader) error
 			return fmt.Errorf("open sorted run: %w", openErr)
 		}
 		defer func() { err = errors.Join(err, file.Close(), os.Remove(path)) }()
-		run := &runReader{path: path, source: bufio.NewReaderSize(file, runBufferBytes)}
+		run := &runReader{path: path, frames: ledger.NewFrameReader(file, runBufferBytes)}
 		if found, err := run.readWrite(); err != nil {
 			return err
 		} else if found {
@@ -151,14 +151,14 @@ func mergeRuns(ctx context.Context, paths []string, visit func(*runReader) error
 
 type runReader struct {
 	path   string
-	source io.Reader
+	frames *ledger.FrameReader
 	record ledger.Record
 	item   sortItem
 }
 
 // readWrite advances to the next write, and returns false at the end of the run.
 func (r *runReader) readWrite() (bool, error) {
-	frame, err := readFrame(r.source, r.item.frame)
+	frame, err := r.frames.ReadFrame()
 	if errors.Is(err, io.EOF) {
 		return false, nil
 	}
