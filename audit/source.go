@@ -77,27 +77,6 @@ func newArchiveError(cause error) error {
 	return fmt.Errorf("%w: %s", ErrArchiveUnreadable, cause.Error())
 }
 
-type archivedContent struct {
-	*io.SectionReader
-}
-
-func (c archivedContent) ReadAt(buffer []byte, offset int64) (int, error) {
-	count, err := c.SectionReader.ReadAt(buffer, offset)
-	if err != nil && err != io.EOF { //nolint:errorlint // A wrapped io.EOF is a broken connection.
-		err = newArchiveError(err)
-	}
-	return count, err
-}
-
-func openArchivedChunk(chunk chunkFile) (*chunkHandle, error) {
-	content, err := chunk.source.Archive.OpenChunk(chunk.name)
-	if err != nil {
-		return nil, newArchiveError(err)
-	}
-	chunk.isArchived = true
-	return &chunkHandle{chunkFile: chunk, content: io.NewSectionReader(archivedContent{content}, 0, content.Size())}, nil
-}
-
 // explainMissingStart reports that the first file of a listing starts after from.
 // Only the marker that a node writes beside its directory tells pruning from loss.
 func explainMissingStart(first chunkFile, from ledger.Version) error {

@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
-	"sync/atomic"
 
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -26,6 +24,28 @@ type VerifyOptions struct {
 	Child *ledger.Genesis
 	// ReportProgress, if set, is called after each chunk, never concurrently.
 	ReportProgress func(verifiedChunkCount, totalChunkCount int)
+}
+
+func (o *VerifyOptions) validate() error {
+	switch {
+	case o.Genesis == nil || (o.Resume && o.Checkpoint == nil):
+		return errors.New("verify ledger: option Genesis is required, and option Resume requires option Checkpoint")
+	case o.Child != nil && (o.Child.Parent == nil || o.Child.Parent.LedgerID != o.Genesis.LedgerID):
+		return fmt.Errorf("verify ledger: ledger %s was not restored from ledger %s", o.Child.LedgerID, o.Genesis.LedgerID)
+	}
+	return nil
+}
+
+// getResumeVersion returns the snapshot version at which verification starts, or 0 for the whole ledger.
+func (o *VerifyOptions) getResumeVersion(keptVersion ledger.Version) ledger.Version {
+	if !o.Resume {
+		return 0
+	}
+	version := keptVersion
+	if o.Child != nil {
+		version = min(version, o.Child.Parent.TransactionID.Version)
+	}
+	return version - version%o.Genesis.SnapshotInterval
 }
 
 // VerifyResult describes the verified records, FirstVersion through LastID.
@@ -64,25 +84,15 @@ type VerifyResult struct {
 // Verify checks every byte of the ledger, on all cores. A failed check
 // is returned as a *CheckError.
 func (s Source) Verify(ctx context.Context, options VerifyOptions) (*VerifyResult, error) {
-	if options.Genesis == nil || (options.Resume && options.Checkpoint == nil) {
-		return nil, errors.New("verify ledger: option Genesis is required, and option Resume requires option Checkpoint")
+	if err := options.validate(); err != nil {
+		return nil, err
 	}
 	genesis := options.Genesis
-	if child := options.Child; child != nil && (child.Parent == nil || child.Parent.LedgerID != genesis.LedgerID) {
-		return nil, fmt.Errorf("verify ledger: ledger %s was not restored from ledger %s", child.LedgerID, genesis.LedgerID)
-	}
 	kept, err := readKeptCheckpoint(options)
 	if err != nil {
 		return nil, err
 	}
-	var resumeVersion ledger.Version
-	if options.Resume {
-		if resumeVersion = kept.Version; options.Child != nil {
-			resumeVersion = min(resumeVersion, options.Child.Parent.TransactionID.Version)
-		}
-		resumeVersion -= resumeVersion % genesis.SnapshotInterval
-	}
-	files, err := listChunks(s, resumeVersion, 0)
+	files, err := listChunks(s, options.getResumeVersion(kept.Version), 0)
 	if err != nil {
 		return nil, err
 	}
@@ -109,123 +119,5 @@ func (s Source) Verify(ctx context.Context, options VerifyOptions) (*VerifyResul
 	if err != nil {
 		return nil, err
 	}
-	result := &verifier.result
-	if result.LastVersion == 0 {
-		return nil, newCheckError(verifier.lastScan.frameLocation, "%w: ledger has no genesis record", ledger.ErrTruncated)
-	}
-	if genesis.Parent != nil && result.FirstVersion == ledger.GenesisID.Version {
-		if err := verifier.restored.checkComplete(genesis.Parent); err != nil {
-			return nil, &CheckError{Location: files[0].getStartLocation(), Err: err}
-		}
-		result.Parent = genesis.Parent
-	}
-	if options.Child != nil {
-		if err := verifier.checkChild(ctx, &rootFinder{files: files, genesis: genesis}, options.Child.Parent); err != nil {
-			return nil, err
-		}
-		result.ChildID = options.Child.LedgerID
-	}
-	newestNote := verifier.lastCheckpoint.note
-	result.SignedVersion = verifier.lastCheckpoint.Version
-	if options.Checkpoint != nil {
-		if err := verifier.checkKeptCheckpoint(ctx, &rootFinder{files: files, genesis: genesis}, kept); err != nil {
-			return nil, err
-		}
-		if kept.Version > result.SignedVersion {
-			result.SignedVersion, newestNote = kept.Version, kept.note
-		}
-	}
-	trust = verifier.trust.Load()
-	result.Checkpoint = ledger.EncodeKeptCheckpoint(newestNote, trust.GetChain(result.SignedVersion))
-	result.Membership, result.PendingMembership = trust.GetMembership(), trust.GetPendingMembership()
-	result.UnsignedRecordCount = uint64(result.LastVersion - result.SignedVersion)
-	result.UnsignedTransactionCount = verifier.countTransactionsAfter(max(result.SignedVersion, ledger.GenesisID.Version), genesis.SnapshotInterval)
-	return result, nil
-}
-
-// ledgerVerifier joins the results of the chunks, in ledger order.
-type ledgerVerifier struct {
-	result         VerifyResult
-	lastScan       *chunkScan
-	lastCheckpoint checkpointPoint
-	restored       restoredState
-	// trustVersions holds the versions of the checkpoint and membership records in the unsigned tail.
-	trustVersions []ledger.Version
-	// trust is the state after the joined chunks. The readers of later chunks load it.
-	trust atomic.Pointer[ledger.Verifier]
-}
-
-func (v *ledgerVerifier) addChunk(ctx context.Context, chunk *chunkVerifier) error {
-	result, scan := &v.result, chunk.scan
-	if previous := v.lastScan; previous != nil && scan.firstFrameBytes > 0 && previous.builder.HasCapacity(scan.firstFrameBytes) {
-		return newCheckError(previous.handle.getLocation(previous.builder.GetSize(), previous.getLastVersion()),
-			"chunk ends before its boundary: the next record of %d bytes fits in the chunk size of %d bytes", scan.firstFrameBytes, scan.genesis.ChunkSizeBytes)
-	}
-	trust, err := chunk.trust.confirmTrust(ctx, scan, v.trust.Load())
-	if err != nil {
-		return err
-	}
-	v.trust.Store(trust)
-	if chunk.snapshotCount > 0 {
-		if result.FirstVersion > ledger.GenesisID.Version && result.SnapshotCount == 0 {
-			// The kept checkpoint authenticates the first snapshot after a resume point.
-			result.StateDigest = chunk.firstSnapshot.computeStartDigest()
-		} else if err := chunk.firstSnapshot.checkDigest(result.StateDigest); err != nil {
-			return &CheckError{Location: chunk.firstSnapshot.location, Err: err}
-		}
-	}
-	if chunk.checkpointCount > 0 {
-		if err := chunk.firstCheckpoint.checkOrder(v.lastCheckpoint); err != nil {
-			return &CheckError{Location: chunk.firstCheckpoint.location, Err: err}
-		}
-		v.lastCheckpoint = chunk.lastCheckpoint
-	}
-
-	v.lastScan = scan
-	v.trustVersions = dropVersionsThrough(append(v.trustVersions, chunk.trustVersions...), v.lastCheckpoint.Version)
-	result.StateDigest.AddHash(ledger.Hash(chunk.digestChange))
-	v.restored.addState(chunk.restored)
-	result.ChunkCount++
-	result.TransactionCount += chunk.transactionCount
-	result.SnapshotCount += chunk.snapshotCount
-	result.CheckpointCount += chunk.checkpointCount
-	result.HasOpenChunk = !scan.handle.name.IsSealed()
-	if scan.builder != nil {
-		result.LastID = scan.builder.GetLastID()
-		result.LastVersion = result.LastID.Version
-	}
-	if scan.incompleteTail != nil {
-		result.IncompleteTails = append(result.IncompleteTails, *scan.incompleteTail)
-	}
-	return nil
-}
-
-func dropVersionsThrough(sorted []ledger.Version, last ledger.Version) []ledger.Version {
-	index, _ := slices.BinarySearch(sorted, last+1)
-	return sorted[index:]
-}
-
-// countTransactionsAfter requires a version that is not below the newest checkpoint's.
-func (v *ledgerVerifier) countTransactionsAfter(version, snapshotInterval ledger.Version) uint64 {
-	last := v.result.LastVersion
-	snapshotCount := last/snapshotInterval - version/snapshotInterval
-	return uint64(last-version-snapshotCount) - uint64(len(dropVersionsThrough(v.trustVersions, version)))
-}
-
-func (v *ledgerVerifier) checkKeptCheckpoint(ctx context.Context, roots *rootFinder, kept keptCheckpoint) error {
-	if kept.Version > v.result.LastVersion {
-		return newCheckError(v.lastScan.frameLocation, "ledger is truncated: it ends at version %d, and the kept checkpoint covers version %d",
-			v.result.LastVersion, kept.Version)
-	}
-	if _, err := v.trust.Load().OpenNote(kept.note); err != nil {
-		return fmt.Errorf("open kept checkpoint: %w", err)
-	}
-	root, err := roots.findRoot(ctx, kept.Version)
-	if err != nil {
-		return err
-	}
-	if err := checkRoot(kept.Checkpoint, root); err != nil {
-		return locateError(ctx, v.lastScan.handle.source, kept.Version, fmt.Errorf("kept checkpoint: %w", err))
-	}
-	return nil
+	return verifier.completeResult(ctx, options, files, kept)
 }

@@ -1,0 +1,114 @@
+package audit
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math"
+	"os"
+
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// chunkHandle is an opened chunk, limited to the size that it had when opened.
+type chunkHandle struct {
+	chunkFile
+	content *io.SectionReader
+	// file is nil for an archived chunk.
+	file *os.File
+}
+
+func openChunk(chunk chunkFile) (*chunkHandle, error) {
+	if chunk.isArchived {
+		return openArchivedChunk(chunk)
+	}
+	handle, err := openListedName(chunk)
+	if errors.Is(err, fs.ErrNotExist) && chunk.name.IsSealed() && chunk.source.Archive != nil {
+		// The node has pruned the chunk since the listing.
+		return openArchivedChunk(chunk)
+	}
+	if errors.Is(err, fs.ErrNotExist) && !chunk.name.IsSealed() {
+		files, listErr := readListing(chunk.source)
+		if listErr != nil {
+			return nil, listErr
+		}
+		for _, renamed := range files {
+			if renamed.name.FirstVersion == chunk.name.FirstVersion && renamed.name.IsSealed() {
+				chunk.name = renamed.name
+				handle, err = openListedName(chunk)
+				break
+			}
+		}
+	}
+	if err != nil {
+		return nil, &CheckError{Location: chunk.getStartLocation(), Err: err}
+	}
+	return handle, nil
+}
+
+func openListedName(chunk chunkFile) (*chunkHandle, error) {
+	// The type is checked first because opening a named pipe blocks.
+	path := chunk.getStartLocation().File
+	info, err := os.Stat(path)
+	if err != nil {
+		return nil, err
+	}
+	if !info.Mode().IsRegular() {
+		return nil, fmt.Errorf("file mode is %s, expected a regular file", info.Mode())
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	return &chunkHandle{chunkFile: chunk, content: io.NewSectionReader(file, 0, info.Size()), file: file}, nil
+}
+
+func (h *chunkHandle) closeFile() {
+	if h.file != nil {
+		_ = h.file.Close() // The file is read-only, so no data can be lost.
+	}
+}
+
+// newReader returns an independent reader of the bytes from offset.
+func (h *chunkHandle) newReader(offset int64) io.Reader {
+	return io.NewSectionReader(h.content, offset, h.content.Size()-offset)
+}
+
+// inferGenesis returns the parameters for reading without trust.json: the ledger
+// ID in the header of file, and a chunk size that excludes no chunk.
+func inferGenesis(file chunkFile) (*ledger.Genesis, error) {
+	handle, err := openChunk(file)
+	if err != nil {
+		return nil, err
+	}
+	defer handle.closeFile()
+	start, err := io.ReadAll(io.LimitReader(handle.newReader(0), int64(ledger.MaxChunkHeaderBytes)))
+	if err != nil {
+		return nil, &CheckError{Location: file.getStartLocation(), Err: err}
+	}
+	// An invalid header leaves the ID empty; scanChunk reports it.
+	_, ledgerID, _ := ledger.ParseChunkHeader(start)
+	return &ledger.Genesis{LedgerID: ledgerID, ChunkSizeBytes: math.MaxUint32}, nil
+}
+
+type archivedContent struct {
+	*io.SectionReader
+}
+
+func (c archivedContent) ReadAt(buffer []byte, offset int64) (int, error) {
+	count, err := c.SectionReader.ReadAt(buffer, offset)
+	if err != nil && err != io.EOF { //nolint:errorlint // A wrapped io.EOF is a broken connection.
+		err = newArchiveError(err)
+	}
+	return count, err
+}
+
+func openArchivedChunk(chunk chunkFile) (*chunkHandle, error) {
+	content, err := chunk.source.Archive.OpenChunk(chunk.name)
+	if err != nil {
+		return nil, newArchiveError(err)
+	}
+	chunk.isArchived = true
+	return &chunkHandle{chunkFile: chunk, content: io.NewSectionReader(archivedContent{content}, 0, content.Size())}, nil
+}

@@ -1,0 +1,134 @@
+package audit
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// ledgerVerifier joins the results of the chunks, in ledger order.
+type ledgerVerifier struct {
+	result         VerifyResult
+	lastScan       *chunkScan
+	lastCheckpoint checkpointPoint
+	restored       restoredState
+	// trustVersions holds the versions of the checkpoint and membership records in the unsigned tail.
+	trustVersions []ledger.Version
+	// trust is the state after the joined chunks. The readers of later chunks load it.
+	trust atomic.Pointer[ledger.Verifier]
+}
+
+func (v *ledgerVerifier) addChunk(ctx context.Context, chunk *chunkVerifier) error {
+	result, scan := &v.result, chunk.scan
+	if previous := v.lastScan; previous != nil && scan.firstFrameBytes > 0 && previous.builder.HasCapacity(scan.firstFrameBytes) {
+		return newCheckError(previous.handle.getLocation(previous.builder.GetSize(), previous.getLastVersion()),
+			"chunk ends before its boundary: the next record of %d bytes fits in the chunk size of %d bytes", scan.firstFrameBytes, scan.genesis.ChunkSizeBytes)
+	}
+	trust, err := chunk.trust.confirmTrust(ctx, scan, v.trust.Load())
+	if err != nil {
+		return err
+	}
+	v.trust.Store(trust)
+	if chunk.snapshotCount > 0 {
+		if result.FirstVersion > ledger.GenesisID.Version && result.SnapshotCount == 0 {
+			// The kept checkpoint authenticates the first snapshot after a resume point.
+			result.StateDigest = chunk.firstSnapshot.computeStartDigest()
+		} else if err := chunk.firstSnapshot.checkDigest(result.StateDigest); err != nil {
+			return &CheckError{Location: chunk.firstSnapshot.location, Err: err}
+		}
+	}
+	if chunk.checkpointCount > 0 {
+		if err := chunk.firstCheckpoint.checkOrder(v.lastCheckpoint); err != nil {
+			return &CheckError{Location: chunk.firstCheckpoint.location, Err: err}
+		}
+		v.lastCheckpoint = chunk.lastCheckpoint
+	}
+
+	v.lastScan = scan
+	v.trustVersions = dropVersionsThrough(append(v.trustVersions, chunk.trustVersions...), v.lastCheckpoint.Version)
+	result.StateDigest.AddHash(ledger.Hash(chunk.digestChange))
+	v.restored.addState(chunk.restored)
+	result.ChunkCount++
+	result.TransactionCount += chunk.transactionCount
+	result.SnapshotCount += chunk.snapshotCount
+	result.CheckpointCount += chunk.checkpointCount
+	result.HasOpenChunk = !scan.handle.name.IsSealed()
+	if scan.builder != nil {
+		result.LastID = scan.builder.GetLastID()
+		result.LastVersion = result.LastID.Version
+	}
+	if scan.incompleteTail != nil {
+		result.IncompleteTails = append(result.IncompleteTails, *scan.incompleteTail)
+	}
+	return nil
+}
+
+// completeResult runs the checks that need the whole ledger, after the last addChunk.
+func (v *ledgerVerifier) completeResult(ctx context.Context, options VerifyOptions, files []chunkFile, kept keptCheckpoint) (*VerifyResult, error) {
+	result, genesis := &v.result, options.Genesis
+	roots := &rootFinder{files: files, genesis: genesis}
+	if result.LastVersion == 0 {
+		return nil, newCheckError(v.lastScan.frameLocation, "%w: ledger has no genesis record", ledger.ErrTruncated)
+	}
+	if genesis.Parent != nil && result.FirstVersion == ledger.GenesisID.Version {
+		if err := v.restored.checkComplete(genesis.Parent); err != nil {
+			return nil, &CheckError{Location: files[0].getStartLocation(), Err: err}
+		}
+		result.Parent = genesis.Parent
+	}
+	if options.Child != nil {
+		if err := v.checkChild(ctx, roots, options.Child.Parent); err != nil {
+			return nil, err
+		}
+		result.ChildID = options.Child.LedgerID
+	}
+	newestNote := v.lastCheckpoint.note
+	result.SignedVersion = v.lastCheckpoint.Version
+	if options.Checkpoint != nil {
+		if err := v.checkKeptCheckpoint(ctx, roots, kept); err != nil {
+			return nil, err
+		}
+		if kept.Version > result.SignedVersion {
+			result.SignedVersion, newestNote = kept.Version, kept.note
+		}
+	}
+	trust := v.trust.Load()
+	result.Checkpoint = ledger.EncodeKeptCheckpoint(newestNote, trust.GetChain(result.SignedVersion))
+	result.Membership, result.PendingMembership = trust.GetMembership(), trust.GetPendingMembership()
+	result.UnsignedRecordCount = uint64(result.LastVersion - result.SignedVersion)
+	result.UnsignedTransactionCount = v.countTransactionsAfter(max(result.SignedVersion, ledger.GenesisID.Version), genesis.SnapshotInterval)
+	return result, nil
+}
+
+func dropVersionsThrough(sorted []ledger.Version, last ledger.Version) []ledger.Version {
+	index, _ := slices.BinarySearch(sorted, last+1)
+	return sorted[index:]
+}
+
+// countTransactionsAfter requires a version that is not below the newest checkpoint's.
+func (v *ledgerVerifier) countTransactionsAfter(version, snapshotInterval ledger.Version) uint64 {
+	last := v.result.LastVersion
+	snapshotCount := last/snapshotInterval - version/snapshotInterval
+	return uint64(last-version-snapshotCount) - uint64(len(dropVersionsThrough(v.trustVersions, version)))
+}
+
+func (v *ledgerVerifier) checkKeptCheckpoint(ctx context.Context, roots *rootFinder, kept keptCheckpoint) error {
+	if kept.Version > v.result.LastVersion {
+		return newCheckError(v.lastScan.frameLocation, "ledger is truncated: it ends at version %d, and the kept checkpoint covers version %d",
+			v.result.LastVersion, kept.Version)
+	}
+	if _, err := v.trust.Load().OpenNote(kept.note); err != nil {
+		return fmt.Errorf("open kept checkpoint: %w", err)
+	}
+	root, err := roots.findRoot(ctx, kept.Version)
+	if err != nil {
+		return err
+	}
+	if err := checkRoot(kept.Checkpoint, root); err != nil {
+		return locateError(ctx, v.lastScan.handle.source, kept.Version, fmt.Errorf("kept checkpoint: %w", err))
+	}
+	return nil
+}
