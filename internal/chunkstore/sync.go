@@ -3,6 +3,7 @@ package chunkstore
 import (
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -90,12 +91,24 @@ func (s *Store) flushChunk(chunk *unsealedChunk, flush func(vfs.File) error) err
 	file, err := s.fs.Open(s.getChunkPath(chunk.getOpenName()))
 	if err == nil {
 		defer closeReadOnly(file)
-		err = flush(file)
+		if err = flush(file); err != nil {
+			err = errors.Join(err, s.rewriteUnsyncedBytes(chunk, file))
+		}
 	}
 	if err != nil {
 		return fmt.Errorf("sync chunk %s: %w", chunk.getOpenName(), err)
 	}
 	return nil
+}
+
+// rewriteUnsyncedBytes follows a failed writeback, after which Linux keeps the
+// unwritten pages as clean. Open would read them, and its fsync would skip them.
+func (s *Store) rewriteUnsyncedBytes(chunk *unsealedChunk, source io.ReaderAt) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	unsynced := io.NewSectionReader(source, chunk.syncedBytes, chunk.writtenBytes-chunk.syncedBytes)
+	_, err := io.Copy(io.NewOffsetWriter(chunk.file, chunk.syncedBytes), unsynced)
+	return err
 }
 
 func (s *Store) sealChunks(pending []writtenRange) error {
