@@ -23,6 +23,7 @@ const (
 	databaseFormat       = pebble.FormatValueSeparation
 	tableSuffix          = ".sst"
 	walSuffix            = ".log"
+	manifestPrefix       = "MANIFEST-"
 	manifestMarkerPrefix = "marker.manifest."
 	// writebackBytes is the unit of sync_file_range for deltas and compactions.
 	// A larger burst of writeback delays WAL syncs on the same disk.
@@ -281,7 +282,25 @@ func (f *guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 		}
 		return &compactionOutput{File: file, database: f.database}, nil
 	}
-	return f.FS.Create(name, category)
+	file, err := f.FS.Create(name, category)
+	if err == nil && strings.HasPrefix(f.PathBase(name), manifestPrefix) {
+		file = &manifestFile{File: file, database: f.database}
+	}
+	return file, err
+}
+
+// manifestFile accepts no record after a failure. Pebble expects Fatalf not to
+// return: it would append edits that contradict the one whose sync failed.
+type manifestFile struct {
+	vfs.File
+	database *database
+}
+
+func (f *manifestFile) Write(data []byte) (int, error) {
+	if err := f.database.writeFailure.getError(); err != nil {
+		return 0, err
+	}
+	return f.File.Write(data)
 }
 
 var errCompactionAborted = errors.New("compaction aborted by Close")

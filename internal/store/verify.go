@@ -218,6 +218,10 @@ func (s *Store) listSnapshotPoints(listing Listing) (points []metadata, err erro
 		if err != nil {
 			return nil, err
 		}
+		// Pebble takes a corrupt MANIFEST record for a torn write, and opens the state before it.
+		if stored.Log.Index != base.Index {
+			return nil, fmt.Errorf("%w: %s is at log index %d", ErrDamaged, snapshot.FormatBaseName(base.Index), stored.Log.Index)
+		}
 		points = append(points, stored)
 	}
 	deltas := slices.DeleteFunc(slices.Clone(listing.Deltas), func(spare DeltaFile) bool { return spare.Position.Log.Index <= listing.OldestBaseIndex })
