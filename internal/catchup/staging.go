@@ -152,11 +152,17 @@ func (s *session) appendToDownload(ctx context.Context, file File, target string
 		offset += int64(len(block))
 		// Early writeback keeps the final fsync from delaying other writers of the disk.
 		if _, err := output.SyncTo(offset); err != nil {
-			return err
+			return s.staging.discardUnsyncedFile(target, err)
 		}
 	}
 	if err := output.Sync(); err != nil {
-		return err
+		return s.staging.discardUnsyncedFile(target, err)
 	}
 	return durable.SyncDirectory(s.staging.fs, s.staging.getDownloadPath(""))
+}
+
+// discardUnsyncedFile removes a file whose sync failed with cause. Its pages may
+// remain readable and clean, so it would pass verification without being on disk.
+func (a stagingArea) discardUnsyncedFile(path string, cause error) error {
+	return errors.Join(cause, a.fs.Remove(path))
 }
