@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -49,6 +50,7 @@ func TestFailedChaosRunKeepsItsDirectory(t *testing.T) {
 	histories, err := filepath.Glob(filepath.Join(directory, "*", "history.json"))
 	require.NoError(t, err)
 	require.Len(t, histories, 1)
+	require.Regexp(t, `remain in `+regexp.QuoteMeta(filepath.Dir(histories[0]))+` \([1-9][\d.]* [KM]iB\)`, string(output))
 }
 
 func TestChaosRefusesInvalidFlags(t *testing.T) {

@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -26,7 +25,6 @@ import (
 const (
 	// archiveRandomStream separates the outages from the other uses of the seed.
 	archiveRandomStream = 0xa2c417e
-	archivePollInterval = 100 * time.Millisecond
 	// alarmLogText is in the log line of every archive alarm.
 	alarmLogText = "archive alarm"
 )
@@ -39,6 +37,7 @@ func getArchiveOptions(directory string) config.ArchiveOptions {
 // archiveCycle is the part of a run that concerns the archive.
 type archiveCycle struct {
 	cluster     *fault.Cluster
+	genesis     *ledger.Genesis
 	outageCount int
 	failure     error
 	// prunedVersion is what every node had pruned, and served a receipt from, at the end.
@@ -72,17 +71,12 @@ func (a *archiveCycle) runOutages(ctx context.Context, seed uint64) {
 	}
 }
 
-// requireRecovery requires every node to archive its chunks again, and to answer from the pruned ones.
+// requireRecovery requires every node to archive and prune what it can, and to answer from the pruned chunks.
 func (a *archiveCycle) requireRecovery(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
-	// Pruning trails archiving, and replicas can prune the same chunks: if one has begun, all must.
-	mustPrune := slices.ContainsFunc(a.cluster.Nodes, func(node *fault.Node) bool {
-		prunedVersion, _ := a.waitForArchiving(ctx, node, false) // The loop below reports a failure.
-		return prunedVersion > 0
-	})
 	for index, node := range a.cluster.Nodes {
-		prunedVersion, err := a.waitForArchiving(ctx, node, mustPrune)
+		prunedVersion, err := a.waitForArchiving(ctx, node)
 		if err == nil && prunedVersion > 0 {
 			err = a.checkPrunedReceipt(ctx, node, prunedVersion)
 		}
@@ -93,39 +87,11 @@ func (a *archiveCycle) requireRecovery(ctx context.Context) {
 			a.prunedVersion = prunedVersion
 		}
 	}
-}
-
-func (a *archiveCycle) waitForArchiving(ctx context.Context, node *fault.Node, mustPrune bool) (prunedVersion ledger.Version, err error) {
-	for {
-		status, err := node.GetStatus(ctx)
-		if err != nil {
-			return 0, err
-		}
-		entries, err := os.ReadDir(node.GetLedgerDirectory())
-		if err != nil {
-			return 0, err
-		}
-		var expected ledger.Version
-		for _, entry := range entries {
-			if name, _ := ledger.ParseChunkName(entry.Name()); name.LastVersion <= status.CheckpointVersion {
-				expected = max(expected, name.LastVersion)
-			}
-		}
-		if status.Archive.ArchivedVersion >= expected && status.Archive.Failure == "" && (status.Archive.PrunedVersion > 0 || !mustPrune) {
-			return status.Archive.PrunedVersion, nil
-		}
-		if !timing.SleepContext(ctx, archivePollInterval) {
-			return 0, fmt.Errorf("archiving did not reach version %d with must_prune=%t: %+v", expected, mustPrune, *status.Archive)
-		}
-	}
+	a.waitForSnapshot(ctx)
 }
 
 // checkPrunedReceipt asks node for the status and the receipt of a pruned record.
 func (a *archiveCycle) checkPrunedReceipt(ctx context.Context, node *fault.Node, prunedVersion ledger.Version) error {
-	genesis, err := config.LoadGenesis(a.cluster.GetConfigDirectory())
-	if err != nil {
-		return err
-	}
 	var id ledger.TransactionID
 	version := 1 + rand.N(prunedVersion)
 	if err := (audit.Source{Archive: a.cluster.Archive.Chunks}).ReadRecords(ctx, audit.Range{From: version, To: version}, func(record *ledger.Record) error {
@@ -143,7 +109,7 @@ func (a *archiveCycle) checkPrunedReceipt(ctx context.Context, node *fault.Node,
 	if err != nil {
 		return fmt.Errorf("get the receipt of the pruned record %s: %w", id, err)
 	}
-	record, _, err := receipt.Verify(genesis)
+	record, _, err := receipt.Verify(a.genesis)
 	if err == nil && record.ID != id {
 		err = fmt.Errorf("receipt is for record %s, expected %s", record.ID, id)
 	}
@@ -162,17 +128,12 @@ func (r *run) addArchiveChecks(ctx context.Context, e *evidence, source audit.So
 	}
 	r.result.addCheck("archiving resumes without an alarm", errors.Join(cycle.failure, cycle.checkNoAlarm()), detail)
 
-	genesis, err := config.LoadGenesis(r.cluster.GetConfigDirectory())
-	if err != nil {
-		r.result.addCheck("archive", err, "")
-		return
-	}
-	report, err := r.cluster.Archive.Chunks.CompareAttestations(genesis, 0)
+	report, err := r.cluster.Archive.Chunks.CompareAttestations(cycle.genesis, 0)
 	if err == nil {
 		detail = fmt.Sprintf("%d chunks, %d nodes", report.ChunkCount, len(report.Replicas))
 	}
 	r.result.addCheck("P3 attestations match the archive", err, detail)
-	detail, err = r.checkArchivedSnapshots(ctx, e, genesis, source)
+	detail, err = r.checkArchivedSnapshots(ctx, e, cycle.genesis, source)
 	r.result.addCheck("archived snapshots restore", err, detail)
 }
 

@@ -16,9 +16,11 @@ import (
 	"sync"
 	"time"
 
+	"github.com/dustin/go-humanize"
 	"golang.org/x/sync/errgroup"
 
 	"hubbard.example/ledgerkv/internal/bench"
+	"hubbard.example/ledgerkv/internal/config"
 	"hubbard.example/ledgerkv/internal/fault"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -119,12 +121,21 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	case ctx.Err() != nil:
 		return nil, errors.Join(fmt.Errorf("interrupted: %w", ctx.Err()), os.RemoveAll(directory))
 	case err != nil:
-		return nil, fmt.Errorf("%w; the logs remain in %s", err, directory)
+		return nil, fmt.Errorf("%w; the logs remain in %s", err, DescribeDirectory(directory))
 	case r.result.Passed:
 		return r.result, os.RemoveAll(directory)
 	}
 	r.result.Directory = directory
 	return r.result, r.writeHistory()
+}
+
+// DescribeDirectory returns the path of a directory that a failed run keeps, and the disk space that it uses.
+func DescribeDirectory(directory string) string {
+	sizeBytes, err := fault.MeasureDiskBytes(directory)
+	if err != nil {
+		return fmt.Sprintf("%s (size unknown: %v)", directory, err)
+	}
+	return fmt.Sprintf("%s (%s)", directory, humanize.IBytes(sizeBytes))
 }
 
 func (r *run) printProgress(format string, arguments ...any) {
@@ -226,7 +237,11 @@ func (r *run) runFaults(ctx context.Context) error {
 	}
 
 	if r.options.UseArchive {
-		r.archive = &archiveCycle{cluster: r.cluster}
+		genesis, err := config.LoadGenesis(r.cluster.GetConfigDirectory())
+		if err != nil {
+			return err
+		}
+		r.archive = &archiveCycle{cluster: r.cluster, genesis: genesis}
 		workers.Go(func() { r.archive.runOutages(ctx, r.options.Seed) })
 	}
 
@@ -256,6 +271,11 @@ func (r *run) requireRecovery(ctx context.Context) error {
 	defer cancel()
 	if err := r.cluster.WaitUntilReady(ctx); err != nil {
 		return err
+	}
+	if r.archive != nil {
+		if err := r.archive.writeUntilPrunable(ctx, r.workers[0]); err != nil {
+			return err
+		}
 	}
 	groupCount := (r.history.getOperationCount()/operationsPerGeneration + 1) * activeGroupCount
 	var group errgroup.Group

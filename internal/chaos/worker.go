@@ -224,11 +224,9 @@ func (w *worker) repeatStatusRequest(ctx context.Context, _ int) {
 // succeed: a write, a local read of every group, and each provisional ID's status.
 func (w *worker) runFinalOperations(ctx context.Context, groupCount int) error {
 	nodeID := w.chooseSingleNode()
-	final := w.history.beginOperation(&operation{Kind: kindWrite, ClientIndex: w.index, NodeID: nodeID, Writes: []write{{}}})
-	result, err := w.clients[nodeID].Commit(ctx, final.buildTransaction())
-	final.answer = final.convertResult(result, err)
-	if w.finishOperation(final); err != nil {
-		return fmt.Errorf("write through node %d: %w", nodeID, err)
+	finalID, err := w.commitWrite(ctx, nodeID)
+	if err != nil {
+		return err
 	}
 	for group := range groupCount {
 		if err := w.sendRead(ctx, &operation{Kind: kindScan, Group: group, NodeID: nodeID, ReadKeys: getAllKeys(), IsSession: true}); err != nil {
@@ -239,8 +237,19 @@ func (w *worker) runFinalOperations(ctx context.Context, groupCount int) error {
 		if status, err := w.requestStatus(ctx, nodeID, id); err != nil {
 			return fmt.Errorf("get the status of transaction %s on node %d: %w", id, nodeID, err)
 		} else if !isFinalStatus(status) {
-			return fmt.Errorf("transaction %s is still %.32q on node %d, which has committed the later %s", id, status, nodeID, final.ID)
+			return fmt.Errorf("transaction %s is still %.32q on node %d, which has committed the later %s", id, status, nodeID, finalID)
 		}
 	}
 	return nil
+}
+
+// commitWrite records one unconditional write, which must succeed.
+func (w *worker) commitWrite(ctx context.Context, nodeID ledger.NodeID) (ledger.TransactionID, error) {
+	next := w.history.beginOperation(&operation{Kind: kindWrite, ClientIndex: w.index, NodeID: nodeID, Writes: []write{{}}})
+	result, err := w.clients[nodeID].Commit(ctx, next.buildTransaction())
+	next.answer = next.convertResult(result, err)
+	if w.finishOperation(next); err != nil {
+		return ledger.TransactionID{}, fmt.Errorf("write through node %d: %w", nodeID, err)
+	}
+	return next.ID, nil
 }

@@ -93,7 +93,7 @@ func (f *chaosFlags) runChaos(command *cobra.Command) error {
 	}
 	err = errors.Join(err, writeReport(f.reportPath, result.GetReport()))
 	if !result.Passed {
-		err = errors.Join(fmt.Errorf("seed %d failed a check; the logs, the data and the history remain in %s", result.Seed, result.Directory), err)
+		err = errors.Join(fmt.Errorf("seed %d failed a check; the logs, the data and the history remain in %s", result.Seed, chaos.DescribeDirectory(result.Directory)), err)
 	}
 	return err
 }
