@@ -74,14 +74,6 @@ func (e *Envelope) GetMessage() *raftpb.Message {
 	return e.message
 }
 
-// getIncarnationEncoding returns this node's incarnations as an envelope carries them.
-func (n *Node) getIncarnationEncoding() []byte {
-	if n.incarnationEncoding == nil {
-		n.incarnationEncoding = n.metadata.Incarnations.AppendEncoding(nil)
-	}
-	return n.incarnationEncoding
-}
-
 func (e *Envelope) decodeIncarnations() (rejoin.Incarnations, error) {
 	decoder := codec.NewDecoder(e.incarnations)
 	incarnations := rejoin.ReadIncarnations(&decoder)

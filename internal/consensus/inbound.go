@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"bytes"
 	"fmt"
 
 	"go.etcd.io/raft/v3"
@@ -54,30 +53,6 @@ func (n *Node) HandleEnvelope(peerID ledger.NodeID, envelope *Envelope) error {
 		n.replicatedIndex = envelope.hints.replicatedIndex
 	}
 	return nil
-}
-
-// checkIncarnations learns the envelope's incarnations, and reports whether it
-// is from the peer's current incarnation to this node's.
-func (n *Node) checkIncarnations(peerID ledger.NodeID, envelope *Envelope) (bool, error) {
-	if bytes.Equal(envelope.incarnations, n.getIncarnationEncoding()) {
-		return true, nil
-	}
-	incarnations, err := envelope.decodeIncarnations()
-	if err != nil {
-		n.options.Logger.Warn("dropped a malformed Raft message", "peer_id", peerID, "error", err)
-		return false, nil
-	}
-	if err := n.learnIncarnations(incarnations); err != nil {
-		return false, err
-	}
-	known := n.metadata.Incarnations
-	isPeriodic := envelope.message.GetType() == raftpb.MsgHeartbeat || envelope.message.GetType() == raftpb.MsgPreVote
-	if incarnations[n.options.NodeID] < known[n.options.NodeID] && isPeriodic {
-		// The sender missed this node's poll. A response without a term or a
-		// read context acknowledges nothing, and carries the incarnations.
-		n.sendRaftMessage(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: new(uint64(n.options.NodeID)), To: new(uint64(peerID)), Term: new(uint64(ledger.GenesisID.Term))})
-	}
-	return incarnations[peerID] == known[peerID] && incarnations[n.options.NodeID] == known[n.options.NodeID], nil
 }
 
 // checkSnapshotNotice handles a leader's statement of where its WAL starts.

@@ -1,9 +1,7 @@
 package consensus
 
 import (
-	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -22,80 +20,6 @@ const (
 	// maxPendingWrites stops a stalled disk from accumulating reports.
 	maxPendingWrites = 4096
 )
-
-// inspectDisk loads the metadata and decides whether the disk is current.
-func (n *Node) inspectDisk() (verdict rejoin.Verdict, err error) {
-	recovery := n.options.Recovery
-	if n.metadata, err = rejoin.DecodeMetadata(recovery.Metadata); err != nil {
-		return rejoin.NoProof, err
-	}
-	verdict, err = n.options.Witness.CheckDisk(n.metadata.WriterID, recovery.Sequence)
-	if err != nil {
-		return rejoin.NoProof, err
-	}
-	if verdict == rejoin.DiskIsCurrent && recovery.Damage == nil && n.metadata.Disk == rejoin.DiskIntact {
-		return verdict, nil
-	}
-	if recovery.Damage != nil || verdict == rejoin.DiskIsOutdated || (n.metadata.Disk == rejoin.DiskNew && n.options.HasJoined) {
-		n.options.Logger.Warn("disk is empty, outdated or damaged; rejoining through peers", "wal_damage", recovery.Damage)
-		n.metadata.Disk = rejoin.DiskLost
-	}
-	// Revoke first: later writes raise the WAL sequence, which would make an
-	// outdated disk look current.
-	if err := n.options.Witness.Revoke(); err != nil {
-		return rejoin.NoProof, err
-	}
-	if n.metadata.Disk == rejoin.DiskLost {
-		if _, err := n.options.Log.Append([]wal.Update{{Metadata: n.metadata.Encode()}}); err != nil {
-			return rejoin.NoProof, fmt.Errorf("record the loss of disk contents: %w", err)
-		}
-	}
-	return rejoin.NoProof, nil
-}
-
-// claimDisk stores this start's WriterID on a current disk, which makes every
-// other copy of it outdated. The witness then also covers a write that preceded
-// a crash, whose promises Raft repeats without a new sync.
-func (n *Node) claimDisk() error {
-	writerID := rejoin.WriterID(n.startID)
-	if err := n.options.Witness.RecordClaim(n.metadata.WriterID, writerID, n.options.Recovery.Sequence); err != nil {
-		return err
-	}
-	n.metadata.WriterID = writerID
-	return n.writer.syncUpdates([]*logWrite{{update: wal.Update{Metadata: n.metadata.Encode()}, certifies: writerID}})
-}
-
-// alignLogWithStore makes the WAL continue from the committed store.
-func (n *Node) alignLogWithStore() error {
-	log, applied, stored := n.options.Log, n.options.Applied, n.options.Recovery.HardState
-	firstIndex, _ := log.FirstIndex()
-	if start := cluster.LogIndex(firstIndex - 1); applied.Index < start {
-		return &BehindError{RequiredIndex: start}
-	}
-	commitIndex := stored.GetCommit()
-	if term, err := log.Term(uint64(applied.Index)); err != nil || ledger.Term(term) != applied.Term {
-		// The store came from a peer, or outlived the WAL. Entries that
-		// conflict with its committed position can never commit.
-		if n.options.Recovery.Sequence, err = log.Reset(applied); err != nil {
-			return fmt.Errorf("restart the write-ahead log at %v: %w", applied, err)
-		}
-	}
-	lastIndex, _ := log.LastIndex()
-	lastTerm, err := log.Term(lastIndex)
-	if err != nil {
-		return fmt.Errorf("read the term of log index %d: %w", lastIndex, err)
-	}
-	n.lastPosition = cluster.LogPosition{Term: ledger.Term(lastTerm), Index: cluster.LogIndex(lastIndex)}
-	n.hardState = &raftpb.HardState{Term: stored.Term, Vote: stored.Vote, Commit: new(max(min(commitIndex, lastIndex), uint64(applied.Index)))}
-	if stored.GetTerm() < lastTerm {
-		n.hardState.Term, n.hardState.Vote = &lastTerm, new(uint64(n.options.NodeID))
-	}
-	return nil
-}
-
-func (n *Node) isBelowFloor() bool {
-	return n.lastPosition.Compare(n.metadata.Floor) < 0
-}
 
 // getReport describes this node as of the last Flush.
 func (n *Node) getReport(nonce uint64) rejoin.Report {
@@ -128,51 +52,6 @@ func (n *Node) HandleProbe(peerID ledger.NodeID, probe rejoin.Probe) error {
 	return nil
 }
 
-// learnIncarnations merges and stores incarnations, and stops counting what the
-// earlier incarnations promised.
-func (n *Node) learnIncarnations(incarnations rejoin.Incarnations) error {
-	if !n.metadata.Incarnations.IsRaisedBy(incarnations) {
-		return nil
-	}
-	// What Raft has produced so far is addressed to the earlier incarnations.
-	n.Flush()
-	raised := n.metadata.Incarnations.Merge(incarnations)
-	n.incarnationEncoding = nil
-	if slices.Contains(raised, n.options.NodeID) {
-		return ErrSuperseded
-	}
-	n.submitWrite(&logWrite{update: wal.Update{Metadata: n.metadata.Encode()}})
-	n.election.heldVoteRequests = nil
-	for _, peerID := range raised {
-		n.discountPromises(peerID)
-	}
-	return nil
-}
-
-// discountPromises forgets a peer's acknowledgements and votes.
-func (n *Node) discountPromises(peerID ledger.NodeID) {
-	switch n.state.Role {
-	case cluster.RoleCandidate:
-		// A new campaign starts with an empty tally.
-		_ = n.raft.Campaign()
-	case cluster.RoleLeader:
-		peer, isMember := n.membership.GetNode(peerID)
-		if !isMember {
-			return
-		}
-		// Raft resets a follower's progress only when it leaves and rejoins the
-		// configuration. These changes are local and never logged, and the
-		// placeholder keeps the majority from shrinking in between.
-		n.changeMember(raftpb.ConfChangeAddNode, placeholderVoterID)
-		n.changeMember(raftpb.ConfChangeRemoveNode, uint64(peerID))
-		n.changeMember(getAddition(peer), uint64(peerID))
-		n.changeMember(raftpb.ConfChangeRemoveNode, placeholderVoterID)
-	default:
-		return
-	}
-	n.refreshState()
-}
-
 // HandleReport passes a peer's report to the poll or the floor review.
 func (n *Node) HandleReport(peerID ledger.NodeID, report rejoin.Report) {
 	n.LearnRoster(report.Roster)
@@ -182,45 +61,6 @@ func (n *Node) HandleReport(peerID ledger.NodeID, report rejoin.Report) {
 	if n.floorReview != nil && n.floorReview.AddReport(peerID, report) {
 		n.endReviewRound()
 	}
-}
-
-func (n *Node) endReviewRound() {
-	// A handover among the entries that this appends ends the review.
-	if n.Flush(); n.floorReview == nil {
-		return
-	}
-	floor, complete := n.floorReview.EndRound(n.getReport(0))
-	if !complete {
-		n.sendProbes(n.floorReview.GetProbe())
-		return
-	}
-	n.floorReview = nil
-	if floor.Compare(n.metadata.Floor) < 0 {
-		n.options.Logger.Warn("lowering a floor that no disk holds", "floor", n.metadata.Floor.String(), "highest_log_end", floor.String())
-		n.lowerFloor(floor)
-	}
-}
-
-// reviewFloor replaces a campaign on a node below its floor.
-func (n *Node) reviewFloor() {
-	if n.floorReview == nil {
-		voterIDs := n.membership.GetVoterIDs()
-		if sets := n.metadata.Roster.GetVoterSets(); len(sets) > 0 {
-			voterIDs = sets[0]
-		}
-		n.floorReview = rejoin.NewVoterReview(n.options.NodeID, voterIDs, n.metadata.Certified, n.options.Random)
-	}
-	if probe, recipients := n.floorReview.GetProbe(); len(recipients) > 0 {
-		n.sendProbes(probe, recipients)
-	} else {
-		n.endReviewRound()
-	}
-}
-
-func (n *Node) lowerFloor(floor cluster.LogPosition) {
-	n.metadata.Floor = floor
-	n.submitWrite(&logWrite{update: wal.Update{Metadata: n.metadata.Encode()}})
-	n.refreshState()
 }
 
 // ForceRejoin is the operator's override: it completes the poll with the

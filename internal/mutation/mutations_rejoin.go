@@ -27,7 +27,7 @@ func init() {
 		mutation{
 			name: "rejoin/start-does-not-claim-disk",
 			edits: []overlay.Replacement{{
-				Path: "internal/consensus/rejoin.go",
+				Path: "internal/consensus/disk.go",
 				Old:  "claimDisk() error {",
 				New:  "claimDisk() error { if n.writer.writerID = n.metadata.WriterID; true { return nil }",
 			}},
@@ -44,7 +44,7 @@ func init() {
 		},
 		mutation{
 			name:            "rejoin/disk-trusted-without-witness",
-			edits:           []overlay.Replacement{{Path: "internal/consensus/rejoin.go", Old: "if verdict == rejoin.DiskIsCurrent &&", New: "if verdict = rejoin.DiskIsCurrent;"}},
+			edits:           []overlay.Replacement{{Path: "internal/consensus/disk.go", Old: "if verdict == rejoin.DiskIsCurrent &&", New: "if verdict = rejoin.DiskIsCurrent;"}},
 			packagePath:     simulation,
 			test:            "TestH30NodeWithLostDiskElectsNoLeader/old_disk_after_reboot",
 			expectedFailure: elected,
@@ -114,35 +114,35 @@ func init() {
 		},
 		mutation{
 			name:            "rejoin/message-from-earlier-incarnation",
-			edits:           []overlay.Replacement{{Path: "internal/consensus/inbound.go", Old: "incarnations[peerID] == known[peerID] && ", New: ""}},
+			edits:           []overlay.Replacement{{Path: "internal/consensus/incarnations.go", Old: "incarnations[peerID] == known[peerID] && ", New: ""}},
 			packagePath:     simulation,
 			test:            "TestForgottenAcknowledgementCommitsNothing/in_flight",
 			expectedFailure: committed,
 		},
 		mutation{
 			name:            "rejoin/message-to-earlier-incarnation",
-			edits:           []overlay.Replacement{{Path: "internal/consensus/inbound.go", Old: " && incarnations[n.options.NodeID] == known[n.options.NodeID]", New: ""}},
+			edits:           []overlay.Replacement{{Path: "internal/consensus/incarnations.go", Old: " && incarnations[n.options.NodeID] == known[n.options.NodeID]", New: ""}},
 			packagePath:     simulation,
 			test:            "TestVoteForEarlierIncarnationElectsNobody",
 			expectedFailure: "a vote for an earlier incarnation completed a majority",
 		},
 		mutation{
 			name:            "rejoin/no-relay-to-leader",
-			edits:           []overlay.Replacement{{Path: "internal/consensus/inbound.go", Old: "n.learnIncarnations(incarnations)", New: "n.learnIncarnations(nil)"}},
+			edits:           []overlay.Replacement{{Path: "internal/consensus/incarnations.go", Old: "n.learnIncarnations(incarnations)", New: "n.learnIncarnations(nil)"}},
 			packagePath:     simulation,
 			test:            "TestForgottenAcknowledgementCommitsNothing/counted",
 			expectedFailure: committed,
 		},
 		mutation{
 			name:            "rejoin/no-relay-to-candidate",
-			edits:           []overlay.Replacement{{Path: "internal/consensus/inbound.go", Old: "n.learnIncarnations(incarnations)", New: "n.learnIncarnations(nil)"}},
+			edits:           []overlay.Replacement{{Path: "internal/consensus/incarnations.go", Old: "n.learnIncarnations(incarnations)", New: "n.learnIncarnations(nil)"}},
 			packagePath:     simulation,
 			test:            "TestForgottenVoteElectsNoSecondLeader/in_flight",
 			expectedFailure: twoLeaders,
 		},
 		mutation{
 			name:            "rejoin/leader-does-not-discount",
-			edits:           []overlay.Replacement{{Path: "internal/consensus/rejoin.go", Old: "case cluster.RoleLeader:", New: "case cluster.RoleLeader: return"}},
+			edits:           []overlay.Replacement{{Path: "internal/consensus/incarnations.go", Old: "case cluster.RoleLeader:", New: "case cluster.RoleLeader: return"}},
 			packagePath:     simulation,
 			test:            "TestForgottenAcknowledgementCommitsNothing/counted",
 			expectedFailure: committed,
@@ -156,7 +156,7 @@ func init() {
 		},
 		mutation{
 			name:            "rejoin/joined-marker-ignored",
-			edits:           []overlay.Replacement{{Path: "internal/consensus/rejoin.go", Old: "n.options.HasJoined", New: "false"}},
+			edits:           []overlay.Replacement{{Path: "internal/consensus/disk.go", Old: "n.options.HasJoined", New: "false"}},
 			packagePath:     simulation,
 			test:            "TestMajorityOfEmptyDisksElectsNoLeader/empty_count=5",
 			expectedFailure: twoLeaders,
