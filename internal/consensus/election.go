@@ -57,7 +57,8 @@ func (e *electionTimer) getTimeout() time.Duration {
 	return 2*e.commitLatency + max(getSilenceTimeout(e.heartbeatInterval), e.heartbeatInterval+3*e.lateness)
 }
 
-func (e *electionTimer) excusePause(pause time.Duration) {
+// excludePause keeps a pause of this process from counting as the leader's silence.
+func (e *electionTimer) excludePause(pause time.Duration) {
 	e.contactAt = e.contactAt.Add(pause)
 	e.campaignAt = e.campaignAt.Add(pause)
 }

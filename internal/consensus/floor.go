@@ -34,7 +34,7 @@ func (n *Node) reviewFloor() {
 		if sets := n.metadata.Roster.GetVoterSets(); len(sets) > 0 {
 			voterIDs = sets[0]
 		}
-		n.floorReview = rejoin.NewVoterReview(n.options.NodeID, voterIDs, n.metadata.Certified, n.options.Random)
+		n.floorReview = rejoin.NewFloorReview(n.options.NodeID, voterIDs, n.metadata.Certified, n.options.Random)
 	}
 	if probe, recipients := n.floorReview.GetProbe(); len(recipients) > 0 {
 		n.sendProbes(probe, recipients)

@@ -73,7 +73,7 @@ func (n *Node) discountPromises(peerID ledger.NodeID) {
 		// placeholder keeps the majority from shrinking in between.
 		n.changeMember(raftpb.ConfChangeAddNode, placeholderVoterID)
 		n.changeMember(raftpb.ConfChangeRemoveNode, uint64(peerID))
-		n.changeMember(getAddition(peer), uint64(peerID))
+		n.changeMember(getAddChangeType(peer), uint64(peerID))
 		n.changeMember(raftpb.ConfChangeRemoveNode, placeholderVoterID)
 	default:
 		return

@@ -64,14 +64,14 @@ func (n *Node) ApplyMembership(next *ledger.Membership) {
 	}
 	for _, node := range next.Nodes {
 		if previous, found := n.membership.GetNode(node.ID); !found || previous.IsLearner != node.IsLearner {
-			n.changeMember(getAddition(node), uint64(node.ID))
+			n.changeMember(getAddChangeType(node), uint64(node.ID))
 		}
 	}
 	n.membership = next
 	n.refreshState()
 }
 
-func getAddition(node ledger.Node) raftpb.ConfChangeType {
+func getAddChangeType(node ledger.Node) raftpb.ConfChangeType {
 	if node.IsLearner {
 		return raftpb.ConfChangeAddLearnerNode
 	}

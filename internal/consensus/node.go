@@ -287,10 +287,10 @@ func (n *Node) ConfirmApplied() {
 }
 
 // SetTime starts a round of the loop. pause is how long this process did not
-// run when it should have; that silence is not held against the leader.
+// run when it should have; that time does not count as silence of the leader.
 func (n *Node) SetTime(now time.Time, pause time.Duration) {
 	n.now = now
-	n.election.excusePause(pause)
+	n.election.excludePause(pause)
 	n.leadership.applyProgressAt = n.leadership.applyProgressAt.Add(pause)
 }
 

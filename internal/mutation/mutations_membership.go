@@ -9,7 +9,7 @@ func init() {
 	}
 	registerMutations(
 		newSimulationMutation("membership/poll-ignores-roster", "TestOutdatedMemberListElectsNoLeader", elected,
-			replaceText("rejoin/poll.go", "if p.metadata.Roster.Current == nil {\n\t\treturn []electorate", "if p.metadata.Roster.Current == nil || len(p.peerIDs) == 2 {\n\t\treturn []electorate")),
+			replaceText("rejoin/poll.go", "if p.metadata.Roster.Current == nil {\n\t\treturn []voterSet", "if p.metadata.Roster.Current == nil || len(p.peerIDs) == 2 {\n\t\treturn []voterSet")),
 		newSimulationMutation("membership/roster-follows-apply-only", "TestUnappliedHandoverIsReportedToAPoll", elected,
 			replaceText("consensus/outbound.go", "n.addRosterToWrite(write)", "")),
 		newSimulationMutation("membership/handover-is-a-normal-entry", "TestNodeWithUnappliedHandoversDoesNotCampaign", elected,
@@ -32,7 +32,7 @@ func init() {
 
 		newQuorumMutation("membership/previous-voters-need-no-quorum",
 			replaceText("rejoin/roster.go", "if membership != nil {\n\t\t\tsets", "if membership == r.Current && membership != nil {\n\t\t\tsets")),
-		newQuorumMutation("membership/learner-quorum-is-no-majority", replaceText("rejoin/poll.go", "if !e.hasSelf {", "if false {")),
+		newQuorumMutation("membership/learner-quorum-is-no-majority", replaceText("rejoin/poll.go", "if !s.hasSelf {", "if false {")),
 		newQuorumMutation("membership/new-member-starts-a-ledger", replaceText("rejoin/poll.go", " && p.metadata.Roster.Current == nil {", " {")),
 
 		mutation{

@@ -51,7 +51,7 @@ func init() {
 		},
 		mutation{
 			name:            "rejoin/quorum-one-report-smaller",
-			edits:           []overlay.Replacement{{Path: "internal/rejoin/poll.go", Old: "return e.getToleratedCount() + 1", New: "return e.getToleratedCount()"}},
+			edits:           []overlay.Replacement{{Path: "internal/rejoin/voter_set.go", Old: "return s.getToleratedCount() + 1", New: "return s.getToleratedCount()"}},
 			packagePath:     simulation,
 			test:            "TestH30NodeWithLostDiskElectsNoLeader/empty_disk",
 			expectedFailure: elected,

@@ -67,11 +67,11 @@ func (p *Poll) Advance(own Report, force bool) (complete bool) {
 	maps.DeleteFunc(p.reports, func(peerID ledger.NodeID, report Report) bool {
 		return !report.Polling && report.Incarnations[peerID] < known[peerID]
 	})
-	electorates := p.getElectorates()
-	if !force && slices.ContainsFunc(electorates, func(voters electorate) bool { return !p.hasQuorum(voters, own) }) {
+	voterSets := p.getVoterSets()
+	if !force && slices.ContainsFunc(voterSets, func(voters voterSet) bool { return !p.hasQuorum(voters, own) }) {
 		return false
 	}
-	needsAllPeers := slices.ContainsFunc(electorates, func(voters electorate) bool { return !p.hasCurrentQuorum(voters) })
+	needsAllPeers := slices.ContainsFunc(voterSets, func(voters voterSet) bool { return !p.hasCurrentQuorum(voters) })
 	if !force && needsAllPeers && !p.areReportsSimultaneous() {
 		p.startRound(p.probe.Incarnation)
 		return false
@@ -84,59 +84,25 @@ func (p *Poll) Advance(own Report, force bool) (complete bool) {
 	return len(p.getPeerIDs()) == 0 && p.Advance(own, force)
 }
 
-// electorate is one set of voters, as this node sees it.
-type electorate struct {
-	peerIDs []ledger.NodeID
-	// hasSelf is set if this node is one of the voters.
-	hasSelf bool
-}
-
-func newElectorate(voterIDs []ledger.NodeID, nodeID ledger.NodeID) electorate {
-	peerIDs := slices.DeleteFunc(slices.Clone(voterIDs), func(id ledger.NodeID) bool { return id == nodeID })
-	return electorate{peerIDs: peerIDs, hasSelf: len(peerIDs) < len(voterIDs)}
-}
-
-func (e electorate) getVoterCount() int {
-	if e.hasSelf {
-		return len(e.peerIDs) + 1
-	}
-	return len(e.peerIDs)
-}
-
-// getToleratedCount returns the number of disks whose loss no majority depends on.
-func (e electorate) getToleratedCount() int {
-	return e.getVoterCount() - cluster.GetMajority(e.getVoterCount())
-}
-
-// getQuorumSize returns the number of peers that meets every majority. Together
-// with this node, if that is a voter, they are a majority, and so also meet every
-// majority of the next membership.
-func (e electorate) getQuorumSize() int {
-	if !e.hasSelf {
-		return cluster.GetMajority(len(e.peerIDs))
-	}
-	return e.getToleratedCount() + 1
-}
-
-// getElectorates returns the voter sets that each need a quorum, the largest last.
-func (p *Poll) getElectorates() (electorates []electorate) {
+// getVoterSets returns the voter sets that each need a quorum, the largest last.
+func (p *Poll) getVoterSets() (voterSets []voterSet) {
 	if p.metadata.Roster.Current == nil {
-		return []electorate{{peerIDs: p.peerIDs, hasSelf: true}}
+		return []voterSet{{peerIDs: p.peerIDs, hasSelf: true}}
 	}
 	for _, voterIDs := range p.metadata.Roster.GetVoterSets() {
-		electorates = append(electorates, newElectorate(voterIDs, p.nodeID))
+		voterSets = append(voterSets, newVoterSet(voterIDs, p.nodeID))
 	}
-	return electorates
+	return voterSets
 }
 
 func (p *Poll) getPeerIDs() []ledger.NodeID {
-	electorates := p.getElectorates()
-	return electorates[len(electorates)-1].peerIDs
+	voterSets := p.getVoterSets()
+	return voterSets[len(voterSets)-1].peerIDs
 }
 
 // hasQuorum reports whether every majority of voters that this node belonged to
 // has a member among the reports that still holds what the majority decided.
-func (p *Poll) hasQuorum(voters electorate, own Report) bool {
+func (p *Poll) hasQuorum(voters voterSet, own Report) bool {
 	if p.hasCurrentQuorum(voters) {
 		return true
 	}
@@ -152,11 +118,11 @@ func (p *Poll) hasQuorum(voters electorate, own Report) bool {
 }
 
 // hasCurrentQuorum reports whether the peers that are not polling suffice.
-func (p *Poll) hasCurrentQuorum(voters electorate) bool {
+func (p *Poll) hasCurrentQuorum(voters voterSet) bool {
 	return p.countCurrentVoters(voters) >= voters.getQuorumSize()
 }
 
-func (p *Poll) getSilentPeerIDs(voters electorate) (silent []ledger.NodeID) {
+func (p *Poll) getSilentPeerIDs(voters voterSet) (silent []ledger.NodeID) {
 	for _, peerID := range voters.peerIDs {
 		if _, found := p.reports[peerID]; !found {
 			silent = append(silent, peerID)
@@ -177,7 +143,7 @@ func (p *Poll) areReportsSimultaneous() bool {
 	return true
 }
 
-func (p *Poll) countCurrentVoters(voters electorate) (count int) {
+func (p *Poll) countCurrentVoters(voters voterSet) (count int) {
 	for _, peerID := range voters.peerIDs {
 		if report, found := p.reports[peerID]; found && !report.Polling {
 			count++
@@ -187,7 +153,7 @@ func (p *Poll) countCurrentVoters(voters electorate) (count int) {
 }
 
 // countEmptyDisks requires a report from every peer.
-func (p *Poll) countEmptyDisks(voters electorate, own Report) (newCount, lostCount int) {
+func (p *Poll) countEmptyDisks(voters voterSet, own Report) (newCount, lostCount int) {
 	var counts [DiskIntact + 1]int
 	if voters.hasSelf {
 		counts[own.Disk]++
@@ -212,8 +178,8 @@ func (p *Poll) GetResult(own Report) (ledger.Term, cluster.LogPosition) {
 
 // DescribeWait says whom the poll waits for.
 func (p *Poll) DescribeWait(own Report) string {
-	electorates := p.getElectorates()
-	voters := electorates[max(slices.IndexFunc(electorates, func(voters electorate) bool { return !p.hasQuorum(voters, own) }), 0)]
+	voterSets := p.getVoterSets()
+	voters := voterSets[max(slices.IndexFunc(voterSets, func(voters voterSet) bool { return !p.hasQuorum(voters, own) }), 0)]
 	if silent := p.getSilentPeerIDs(voters); len(silent) > 0 {
 		return fmt.Sprintf("cannot prove that its disk is current; waiting for nodes %v (needs an answer from every peer, or from %d that are not recovering; has %d)",
 			silent, voters.getQuorumSize(), p.countCurrentVoters(voters))

@@ -26,22 +26,22 @@ type FloorReview struct {
 	previousReports map[ledger.NodeID]Report
 }
 
-// NewFloorReview starts a review. Its probes register incarnation with every
-// peer, so no leader counts a forgotten acknowledgement after the first round.
-func NewFloorReview(peerIDs []ledger.NodeID, incarnation Incarnation, random *rand.Rand) *FloorReview {
-	return &FloorReview{peerIDs: peerIDs, random: random, probe: Probe{Nonce: random.Uint64(), Incarnation: incarnation}, reports: map[ledger.NodeID]Report{}}
-}
-
-// NewVoterReview starts the review of nodeID, which need not be among voterIDs.
+// NewFloorReview starts the review of nodeID, which need not be among voterIDs.
+// Its probes register incarnation with every peer, so no leader counts a
+// forgotten acknowledgement after the first round.
 //
 // During a membership change, voterIDs is the smaller set. Every majority of
 // either set has more members in it than may lose their disks, and only its
 // members can be elected whether or not the handover commits.
-func NewVoterReview(nodeID ledger.NodeID, voterIDs []ledger.NodeID, incarnation Incarnation, random *rand.Rand) *FloorReview {
-	voters := newElectorate(voterIDs, nodeID)
-	review := NewFloorReview(voters.peerIDs, incarnation, random)
-	review.excludesOwnLog = !voters.hasSelf
-	return review
+func NewFloorReview(nodeID ledger.NodeID, voterIDs []ledger.NodeID, incarnation Incarnation, random *rand.Rand) *FloorReview {
+	voters := newVoterSet(voterIDs, nodeID)
+	return &FloorReview{
+		peerIDs:        voters.peerIDs,
+		excludesOwnLog: !voters.hasSelf,
+		random:         random,
+		probe:          Probe{Nonce: random.Uint64(), Incarnation: incarnation},
+		reports:        map[ledger.NodeID]Report{},
+	}
 }
 
 // GetProbe returns the current probe and the peers that have not answered it.

@@ -20,7 +20,7 @@ func newReviewReport(endIndex cluster.LogIndex, coversLoss bool) Report {
 }
 
 func newTestReview() *FloorReview {
-	return NewFloorReview([]ledger.NodeID{2, 3}, 1, rand.New(rand.NewPCG(1, 1)))
+	return NewFloorReview(1, []ledger.NodeID{1, 2, 3}, 1, rand.New(rand.NewPCG(1, 1)))
 }
 
 func runReviewRound(t *testing.T, review *FloorReview, own, second, third Report) (cluster.LogPosition, bool) {

@@ -13,8 +13,8 @@ import (
 )
 
 // countCurrentReports and getToleratedCount serve the search, whose members are fixed.
-func (p *Poll) countCurrentReports() int { return p.countCurrentVoters(p.getElectorates()[0]) }
-func (p *Poll) getToleratedCount() int   { return p.getElectorates()[0].getToleratedCount() }
+func (p *Poll) countCurrentReports() int { return p.countCurrentVoters(p.getVoterSets()[0]) }
+func (p *Poll) getToleratedCount() int   { return p.getVoterSets()[0].getToleratedCount() }
 
 // newTestMembership decodes one character per node ID from 1: v is a voter, l a learner, - no member.
 func newTestMembership(version ledger.Version, roles string) *ledger.Membership {
@@ -70,7 +70,7 @@ func TestPollQuorumFollowsRoster(t *testing.T) {
 }
 
 func TestReviewIgnoresTheLogOfANonVoter(t *testing.T) {
-	review := NewVoterReview(1, []ledger.NodeID{2}, 1, rand.New(rand.NewPCG(1, 1)))
+	review := NewFloorReview(1, []ledger.NodeID{2}, 1, rand.New(rand.NewPCG(1, 1)))
 	voterEnd, ownEnd := cluster.LogPosition{Term: 2, Index: 5}, cluster.LogPosition{Term: 2, Index: 7}
 	own := Report{LogEnd: ownEnd, Metadata: Metadata{Disk: DiskIntact, Floor: cluster.LogPosition{Term: 2, Index: 9}}}
 	for complete := false; !complete; {

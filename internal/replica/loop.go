@@ -78,7 +78,7 @@ func (r *Replica) followConsensus() {
 	if previous.LeaderID != 0 {
 		r.leaderlessSince = r.now
 	}
-	if current := (tenure{state.Term, state.LeaderID}); state.LeaderID != 0 && current != r.forwardedTo {
+	if current := (leaderTerm{state.Term, state.LeaderID}); state.LeaderID != 0 && current != r.forwardedTo {
 		r.options.Logger.Info("leader changed", "leader_id", state.LeaderID, "term", state.Term)
 		r.forwardedTo = current
 		r.resubmitHeldRequests()

@@ -80,7 +80,7 @@ type Replica struct {
 	// observed is the consensus state that the sequencer's fence reflects.
 	observed consensus.State
 	// forwardedTo is the leadership that the held requests were last sent to.
-	forwardedTo     tenure
+	forwardedTo     leaderTerm
 	leaderlessSince time.Time
 	replies         map[ledger.NodeID][]forward.Reply
 	// originIDs holds the keys of replies, in a reproducible order.
@@ -102,8 +102,8 @@ type Replica struct {
 	refusals []membership.Refusal
 }
 
-// tenure is one node's leadership in one term.
-type tenure struct {
+// leaderTerm is one node's leadership in one term.
+type leaderTerm struct {
 	term     ledger.Term
 	leaderID ledger.NodeID
 }
