@@ -16,12 +16,12 @@ func init() {
 		removeElectionRollback = replaceText("replica/loop.go", "if state.Term != previous.Term || (state.Role == cluster.RoleLeader) != (previous.Role == cluster.RoleLeader) {",
 			"if !r.sequencer.IsActive() {")
 		removeProposeTermCheck     = replaceText("consensus/node.go", " || n.state.Term != term {", " {")
-		removeProposeErrorRollback = replaceText("replica/loop.go", "r.rollBack()\n\t\tr.requestResubmission()", "r.requestResubmission()")
+		removeProposeErrorRollback = replaceText("replica/sequencing.go", "r.rollBack()\n\t\tr.requestResubmission()", "r.requestResubmission()")
 		removeApplyTermCheck       = replaceText("store/apply.go", "case batch.Term != position.Term:", "case false:")
 		removeApplyVersionCheck    = replaceText("store/apply.go", "case batch.FirstVersion != applied.LastID.Version+1:", "case false:")
 		removeApplyRecordIDCheck   = replaceText("store/apply.go", "case record.ID != expectedID:", "case false:")
-		activateBeforeApply        = replaceText("replica/loop.go", "r.applied.Log != r.consensus.GetLastPosition()", "false")
-		proposeDuringTransfer      = replaceText("replica/loop.go", "!r.observed.Transferring)", "true)")
+		activateBeforeApply        = replaceText("replica/sequencing.go", "r.applied.Log != r.consensus.GetLastPosition()", "false")
+		proposeDuringTransfer      = replaceText("replica/sequencing.go", "!r.observed.Transferring)", "true)")
 	)
 	registerMutations(
 		newSimulationMutation("fence/prefetch", "TestH01ReadAndAllocationInDifferentTerms/leader", `reads stale="1"`,

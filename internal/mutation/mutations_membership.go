@@ -18,9 +18,9 @@ func init() {
 		newSimulationMutation("membership/roster-never-settles", "TestLastVoterRebootsWithoutTheRemovedNode", "the last voter leads",
 			replaceText("replica/membership.go", "case r.isMembershipSettled():", "case false:")),
 		newSimulationMutation("membership/commit-index-not-announced", "TestVoterLearnsTheCommitIndexFromTheRemovedNode", "the voter leads",
-			replaceText("consensus/membership.go", "committed.Index <= n.state.CommitIndex", "committed.Index > 0")),
+			replaceText("consensus/roster.go", "committed.Index <= n.state.CommitIndex", "committed.Index > 0")),
 		newSimulationMutation("membership/rejoined-learner-becomes-voter", "TestLearnerWithANewIncarnationStaysALearner", "two of three voters did not commit",
-			replaceText("consensus/rejoin.go", "getAddition(peer)", "getAddition(ledger.Node{Member: peer.Member})")),
+			replaceText("consensus/incarnations.go", "getAddChangeType(peer)", "getAddition(ledger.Node{Member: peer.Member})")),
 		newSimulationMutation("membership/sole-voter-read-index", "TestLearnerReadsNothingStaleFromARestartedSoleVoter", "P4",
 			replaceText("consensus/inbound.go", "n.state.CommitIndex < n.leadership.firstIndex", "false")),
 		newSimulationMutation("membership/majority-unchecked", "TestRemovalThatLosesTheMajorityIsRefused", "the removal was not refused",
@@ -32,7 +32,7 @@ func init() {
 
 		newQuorumMutation("membership/previous-voters-need-no-quorum",
 			replaceText("rejoin/roster.go", "if membership != nil {\n\t\t\tsets", "if membership == r.Current && membership != nil {\n\t\t\tsets")),
-		newQuorumMutation("membership/learner-quorum-is-no-majority", replaceText("rejoin/poll.go", "if !s.hasSelf {", "if false {")),
+		newQuorumMutation("membership/learner-quorum-is-no-majority", replaceText("rejoin/voter_set.go", "if !s.hasSelf {", "if false {")),
 		newQuorumMutation("membership/new-member-starts-a-ledger", replaceText("rejoin/poll.go", " && p.metadata.Roster.Current == nil {", " {")),
 
 		mutation{

@@ -149,7 +149,7 @@ func init() {
 		},
 		mutation{
 			name:            "rejoin/candidate-does-not-discount",
-			edits:           []overlay.Replacement{{Path: "internal/consensus/rejoin.go", Old: "_ = n.raft.Campaign()", New: ""}},
+			edits:           []overlay.Replacement{{Path: "internal/consensus/incarnations.go", Old: "_ = n.raft.Campaign()", New: ""}},
 			packagePath:     simulation,
 			test:            "TestForgottenVoteElectsNoSecondLeader/counted",
 			expectedFailure: twoLeaders,

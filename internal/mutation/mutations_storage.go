@@ -5,7 +5,7 @@ import "hubbard.example/ledgerkv/internal/overlay"
 func init() {
 	const (
 		simulation   = "./internal/simulation"
-		applyPath    = "internal/replica/apply.go"
+		flushPath    = "internal/replica/flush.go"
 		deltaPath    = "internal/store/delta.go"
 		readsPath    = "internal/replica/reads.go"
 		outboundPath = "internal/consensus/outbound.go"
@@ -47,7 +47,7 @@ func init() {
 		},
 		mutation{
 			name:            "storage/no-ledger-sync-before-flush",
-			edits:           []overlay.Replacement{{Path: applyPath, Old: "err := r.chunks.Sync()", New: "err := r.chunks.WriteBuffered()"}},
+			edits:           []overlay.Replacement{{Path: flushPath, Old: "err := r.chunks.Sync()", New: "err := r.chunks.WriteBuffered()"}},
 			packagePath:     simulation,
 			test:            "TestH25PowerLossAfterTrimLosesNothing/flush_durable",
 			expectedFailure: trimmedWAL,
@@ -67,7 +67,7 @@ func init() {
 		mutation{
 			name: "storage/trim-before-flush-is-durable",
 			edits: []overlay.Replacement{{
-				Path: applyPath,
+				Path: flushPath,
 				Old:  "r.applier.pendingFlushes++",
 				New:  "r.applier.pendingFlushes++; defer r.log.Trim(position.Log.Index, position.Log.Index, 0)",
 			}},

@@ -7,7 +7,6 @@ import (
 
 	"hubbard.example/ledgerkv/internal/cluster"
 	"hubbard.example/ledgerkv/internal/codec"
-	"hubbard.example/ledgerkv/internal/sequencer"
 	"hubbard.example/ledgerkv/internal/transport"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -32,11 +31,6 @@ type signatureCollector struct {
 	proposedVersion ledger.Version
 	nextRequestAt   time.Time
 	signatures      map[ledger.Checkpoint]map[ledger.NodeID][]byte
-}
-
-func (r *Replica) activateSequencer() {
-	r.sequencer.Activate(sequencer.Base{Index: r.applied.Log.Index, LastVersion: r.applied.LastID.Version, Time: r.applied.Time, Digest: r.applied.Digest})
-	r.signatures = signatureCollector{proposedVersion: r.checkpoint.Version, signatures: map[ledger.Checkpoint]map[ledger.NodeID][]byte{}}
 }
 
 func (r *Replica) advanceCheckpoints() {

@@ -179,8 +179,3 @@ func (q *readQueue) completeReads(reads []*Read, err error, isSelected func(*Rea
 func selectAll(*Read) bool {
 	return true
 }
-
-// GetGenesis returns the parameters of the ledger. Any goroutine may call it.
-func (r *Replica) GetGenesis() *ledger.Genesis {
-	return r.genesis
-}

@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"hubbard.example/ledgerkv/internal/chunkstore"
-	"hubbard.example/ledgerkv/internal/cluster"
 	"hubbard.example/ledgerkv/internal/consensus"
 	"hubbard.example/ledgerkv/internal/forward"
 	"hubbard.example/ledgerkv/internal/membership"
@@ -198,49 +197,7 @@ func (r *Replica) Stop() {
 	r.completeChanges(errStopped, func(*MemberChange) bool { return true })
 }
 
-// Status is a replica's state at the end of a round.
-type Status struct {
-	consensus.State
-	RollbackEpoch  uint64
-	Applied        cluster.LogIndex
-	Committed      ledger.TransactionID
-	KeyCount       uint64
-	Checkpoint     ledger.Checkpoint
-	CheckpointNote []byte
-	// Membership is the applied one. IsChanging is set until the last change is settled.
-	Membership *ledger.Membership
-	IsChanging bool
-	// Chain holds the handovers, which lead from trust.json to the signers of Checkpoint.
-	Chain        []ledger.Handover
-	HeldRequests int
-	WALBytes     int64
-	// Detail is empty if the replica can serve, and otherwise says why not.
-	Detail string
-}
-
-// GetStatus may also be called by the loop between rounds.
-func (r *Replica) GetStatus() Status {
-	status := Status{
-		State:          r.consensus.GetState(),
-		RollbackEpoch:  r.sequencer.GetFence().RollbackEpoch,
-		Applied:        r.applied.Log.Index,
-		Committed:      r.applied.LastID,
-		KeyCount:       r.applied.KeyCount,
-		Checkpoint:     r.checkpoint,
-		CheckpointNote: r.applied.CheckpointNote,
-		Membership:     r.verifier.GetMembership(),
-		Chain:          r.applied.Chain,
-		IsChanging:     r.applied.PendingMembership != nil || !r.isMembershipSettled(),
-		HeldRequests:   r.forwarder.GetHeldCount(),
-		WALBytes:       r.log.GetSizeBytes(),
-	}
-	switch {
-	case status.Role == cluster.RoleRecovering:
-		status.Detail = r.consensus.DescribeRecovery()
-	case status.LeaderID == 0:
-		status.Detail = "no leader is known"
-	case r.applied.Log.Term != status.Term:
-		status.Detail = "applying the log up to the current term"
-	}
-	return status
+// GetGenesis returns the parameters of the ledger. Any goroutine may call it.
+func (r *Replica) GetGenesis() *ledger.Genesis {
+	return r.genesis
 }

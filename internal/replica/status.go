@@ -1,50 +1,54 @@
 package replica
 
 import (
-	"math"
-	"sort"
-
+	"hubbard.example/ledgerkv/internal/cluster"
 	"hubbard.example/ledgerkv/internal/consensus"
-	"hubbard.example/ledgerkv/internal/transaction"
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// GetTransactionStatus returns this node's knowledge of id. Any goroutine may call it until Close.
-func (r *Replica) GetTransactionStatus(id ledger.TransactionID) (transaction.Status, error) {
-	// The log is read first: an entry leaves it only after the store has it.
-	isLogged := r.isInLog(id)
-	status, err := r.store.GetTransactionStatus(id)
-	if status == transaction.StatusUnknown && isLogged {
-		status = transaction.StatusPending
-	}
-	return status, err
+// Status is a replica's state at the end of a round.
+type Status struct {
+	consensus.State
+	RollbackEpoch  uint64
+	Applied        cluster.LogIndex
+	Committed      ledger.TransactionID
+	KeyCount       uint64
+	Checkpoint     ledger.Checkpoint
+	CheckpointNote []byte
+	// Membership is the applied one. IsChanging is set until the last change is settled.
+	Membership *ledger.Membership
+	IsChanging bool
+	// Chain holds the handovers, which lead from trust.json to the signers of Checkpoint.
+	Chain        []ledger.Handover
+	HeldRequests int
+	WALBytes     int64
+	// Detail is empty if the replica can serve, and otherwise says why not.
+	Detail string
 }
 
-// isInLog reports whether the WAL holds a batch with id. The log may change
-// meanwhile, which can only confuse the two statuses that are not final.
-func (r *Replica) isInLog(id ledger.TransactionID) bool {
-	firstIndex, _ := r.log.FirstIndex()
-	lastIndex, _ := r.log.LastIndex()
-	// Entries ascend by term and first version; a term's empty entry is its first.
-	var candidate transaction.BatchHeader
-	sort.Search(int(lastIndex+1-firstIndex), func(offset int) bool {
-		index := firstIndex + uint64(offset)
-		if term, err := r.log.Term(index); err != nil || ledger.Term(term) != id.Term {
-			return ledger.Term(term) > id.Term
-		}
-		var batch transaction.Batch
-		entries, err := r.log.Entries(index, index+1, math.MaxUint64)
-		if err != nil {
-			return false
-		}
-		if payload, err := consensus.GetPayload(entries[0]); err != nil || batch.Decode(payload) != nil {
-			return false
-		}
-		if batch.FirstVersion > id.Version {
-			return true
-		}
-		candidate = batch.BatchHeader
-		return false
-	})
-	return id.Version < candidate.FirstVersion+ledger.Version(candidate.RecordCount)
+// GetStatus may also be called by the loop between rounds.
+func (r *Replica) GetStatus() Status {
+	status := Status{
+		State:          r.consensus.GetState(),
+		RollbackEpoch:  r.sequencer.GetFence().RollbackEpoch,
+		Applied:        r.applied.Log.Index,
+		Committed:      r.applied.LastID,
+		KeyCount:       r.applied.KeyCount,
+		Checkpoint:     r.checkpoint,
+		CheckpointNote: r.applied.CheckpointNote,
+		Membership:     r.verifier.GetMembership(),
+		Chain:          r.applied.Chain,
+		IsChanging:     r.applied.PendingMembership != nil || !r.isMembershipSettled(),
+		HeldRequests:   r.forwarder.GetHeldCount(),
+		WALBytes:       r.log.GetSizeBytes(),
+	}
+	switch {
+	case status.Role == cluster.RoleRecovering:
+		status.Detail = r.consensus.DescribeRecovery()
+	case status.LeaderID == 0:
+		status.Detail = "no leader is known"
+	case r.applied.Log.Term != status.Term:
+		status.Detail = "applying the log up to the current term"
+	}
+	return status
 }
