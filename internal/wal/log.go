@@ -118,8 +118,8 @@ type Log struct {
 	// maintenanceMutex excludes Shrink during Trim and PrepareSpare.
 	maintenanceMutex sync.Mutex
 
-	// backlogMutex makes Trim wait for ReadBacklog before it requests fileMutex,
-	// because a waiting writer of fileMutex would block Entries.
+	// backlogMutex keeps Trim and Shrink from requesting fileMutex during
+	// ReadBacklog, because a waiting writer of fileMutex would block Entries.
 	backlogMutex sync.Mutex
 
 	// fileMutex is read-locked during a read from a segment, and write-locked,

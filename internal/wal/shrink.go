@@ -16,13 +16,18 @@ func (l *Log) IsOversized() bool {
 
 // Shrink replaces all segments with one empty, minimal segment. It keeps the
 // last position, the hard state, the metadata and the sequence number. It does
-// nothing if the log has an entry above droppableIndex, or while Trim or
-// PrepareSpare runs. Only the goroutine that calls Append may call it.
+// nothing if the log has an entry above droppableIndex, or while Trim,
+// PrepareSpare or ReadBacklog runs, since waiting would delay appends. Only the
+// goroutine that calls Append may call it.
 func (l *Log) Shrink(droppableIndex cluster.LogIndex) error {
 	if !l.maintenanceMutex.TryLock() {
 		return nil
 	}
 	defer l.maintenanceMutex.Unlock()
+	if !l.backlogMutex.TryLock() {
+		return nil
+	}
+	defer l.backlogMutex.Unlock()
 	l.mutex.Lock()
 	err, lastIndex, number := l.writeErr, l.index.getLastIndex(), l.getNextSegmentNumberLocked()
 	l.mutex.Unlock()
