@@ -6,32 +6,13 @@ import (
 
 	"hubbard.example/ledgerkv/internal/api"
 	"hubbard.example/ledgerkv/internal/chunkstore"
-	"hubbard.example/ledgerkv/internal/cluster"
 	"hubbard.example/ledgerkv/ledger"
-)
-
-const (
-	// checkpointTimeout covers the signing interval and an election. A node that waits longer is probably cut off.
-	checkpointTimeout      = 3 * time.Second
-	checkpointPollInterval = 20 * time.Millisecond
 )
 
 // getSignedCheckpoint returns the newest checkpoint in the form that proofs carry. Both are zero if there is none.
 func (i *instance) getSignedCheckpoint() (ledger.Checkpoint, ledger.SignedCheckpoint) {
 	status := i.getStatus()
 	return status.Checkpoint, ledger.SignedCheckpoint{Note: string(status.CheckpointNote), Chain: status.Chain}
-}
-
-// waitForCheckpoint blocks until a checkpoint covers version.
-func (i *instance) waitForCheckpoint(version ledger.Version, deadline time.Time) error {
-	deadline = time.Now().Add(min(time.Until(deadline), checkpointTimeout))
-	for i.getStatus().Checkpoint.Version < version {
-		if !time.Now().Before(deadline) {
-			return fmt.Errorf("%w: version %d is committed, but no signed checkpoint covers it yet", cluster.ErrTimeout, version)
-		}
-		time.Sleep(checkpointPollInterval)
-	}
-	return nil
 }
 
 // ProveRecord implements api.LedgerBackend.
@@ -82,8 +63,15 @@ func (s *ledgerService) ProveConsistency(from ledger.Version, deadline time.Time
 	})
 }
 
-// waitForStatus blocks until getStatus reflects every completed read. The loop
-// publishes the status after the round that completes a read, and before the next.
-func (i *instance) waitForStatus(deadline time.Time) error {
-	return i.waitUntilReadable(api.Consistency{Session: true, MinID: ledger.GenesisID}, deadline)
+// GetLedgerRoot implements api.Backend.
+func (n *Node) GetLedgerRoot(version ledger.Version) (root ledger.Hash, err error) {
+	current, err := n.getInstance()
+	if err != nil {
+		return root, err
+	}
+	err = current.useReplica(func() (err error) {
+		root, err = current.replica.GetChunks().GetRootHash(version)
+		return err
+	})
+	return root, err
 }

@@ -7,8 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"hubbard.example/ledgerkv/internal/catchup"
 	"hubbard.example/ledgerkv/internal/chunkstore"
 	"hubbard.example/ledgerkv/internal/cluster"
@@ -23,42 +21,6 @@ const (
 	// maxOnlineRepairDelay spaces the attempts of a node that is serving.
 	maxOnlineRepairDelay = 30 * time.Second
 )
-
-// maintainer holds the workers that serve, verify and repair the files of one open replica.
-type maintainer struct {
-	*Node
-	current      *instance
-	scrubLimiter *rate.Limiter
-
-	snapshotSignal chan struct{}
-	chunkSignal    chan struct{}
-}
-
-func newMaintainer(n *Node, current *instance) *maintainer {
-	return &maintainer{
-		Node:           n,
-		current:        current,
-		scrubLimiter:   newLimiter(n.config.ScrubBytesPerSecond),
-		snapshotSignal: make(chan struct{}, 1),
-		chunkSignal:    make(chan struct{}, 1),
-	}
-}
-
-func sendSignal(signal chan<- struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
-}
-
-// waitForSignal reports whether signal came before ctx ended.
-func waitForSignal(ctx context.Context, signal <-chan struct{}) bool {
-	select {
-	case <-ctx.Done():
-	case <-signal:
-	}
-	return ctx.Err() == nil
-}
 
 // servePeers makes the replica a source for catch-up, unless its store is damaged.
 func (m *maintainer) servePeers(ctx context.Context) {
@@ -220,5 +182,19 @@ func (m *maintainer) requestRebuild(ctx context.Context) {
 		}
 		m.current.stopWithError(errRebuildDue)
 		return
+	}
+}
+
+// reportReadDamage starts the repair of the chunks that clients' reads find damaged.
+func (m *maintainer) reportReadDamage(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case damage := <-m.ledger.damages:
+			if damage.source == m.current {
+				m.reportChunkDamage(damage.err)
+			}
+		}
 	}
 }

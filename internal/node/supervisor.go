@@ -1,13 +1,11 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
-	"sync"
 	"syscall"
 	"time"
 
@@ -15,7 +13,6 @@ import (
 
 	"hubbard.example/ledgerkv/internal/catchup"
 	"hubbard.example/ledgerkv/internal/chunkstore"
-	"hubbard.example/ledgerkv/internal/cluster"
 	"hubbard.example/ledgerkv/internal/consensus"
 	"hubbard.example/ledgerkv/internal/durable"
 	"hubbard.example/ledgerkv/internal/replica"
@@ -131,26 +128,4 @@ func (n *Node) readMarker(name string) (*string, error) {
 		return nil, fmt.Errorf("read the marker %q: %w", name, err)
 	}
 	return new(string(reason)), nil
-}
-
-// watchReplica runs the work outside the loop of an open replica, until ctx ends.
-func (n *Node) watchReplica(ctx context.Context, current *instance) {
-	var workers sync.WaitGroup
-	defer workers.Wait()
-	maintenance := newMaintainer(n, current)
-	for _, work := range []func(context.Context){
-		maintenance.servePeers, maintenance.releaseLeases, maintenance.adjustScrubRate, maintenance.requestRebuild,
-		maintenance.reportReadDamage, maintenance.repairChunks, maintenance.repairSnapshots, maintenance.scrubStore, maintenance.scrubChunks,
-	} {
-		workers.Go(func() { work(ctx) })
-	}
-	for timing.SleepContext(ctx, watchInterval) {
-		committed := current.replica.GetStore()
-		if err := cmp.Or(committed.GetDamage(), committed.GetWriteFailure()); err != nil {
-			current.stopWithError(err)
-		}
-		if takeForceRejoinRequest(n.options.DataDirectory) && current.getStatus().Role == cluster.RoleRecovering {
-			current.postAction(current.replica.ForceRejoin)
-		}
-	}
 }
