@@ -13,7 +13,6 @@ import (
 	"sync"
 	"time"
 
-	"hubbard.example/ledgerkv/internal/api"
 	"hubbard.example/ledgerkv/internal/archive"
 	"hubbard.example/ledgerkv/internal/chunkstore"
 	"hubbard.example/ledgerkv/internal/cluster"
@@ -61,10 +60,7 @@ func (s *backupService) removeLinks(directory string) {
 
 // PlanBackup implements api.BackupBackend.
 func (s *backupService) PlanBackup(deadline time.Time) (*archive.BackupPlan, error) {
-	current, err := s.node.getInstance()
-	if err == nil {
-		err = current.waitUntilReadable(api.Consistency{}, deadline)
-	}
+	current, err := s.node.waitUntilCurrent(deadline)
 	if err != nil {
 		return nil, err
 	}

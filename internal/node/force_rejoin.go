@@ -29,7 +29,7 @@ func ForceRejoin(ctx context.Context, dataDirectory string) (err error) {
 		return err
 	}
 	for ctx.Err() == nil {
-		time.Sleep(watchInterval / 10)
+		time.Sleep(pollInterval / 10)
 		if _, err := os.Stat(path); errors.Is(err, os.ErrNotExist) {
 			return nil
 		}

@@ -82,21 +82,21 @@ func (n *Node) runReplica(ctx context.Context) error {
 		current.replica.Resign()
 	}
 	current.publishStatus()
-	watchContext, stopWatching := context.WithCancel(ctx)
-	n.archive.attachReader(watchContext, current)
+	workerContext, stopWorkers := context.WithCancel(ctx)
+	n.archive.attachReader(workerContext, current)
 	n.instance.Store(current)
 	if n.members.isRemoved.Load() {
 		n.handleRemoval()
 	}
 
-	var watchers sync.WaitGroup
-	watchers.Go(func() { n.watchReplica(watchContext, current) })
-	watchers.Go(func() { n.archive.archiveLedger(watchContext, current) })
+	var workers sync.WaitGroup
+	workers.Go(func() { n.maintainReplica(workerContext, current) })
+	workers.Go(func() { n.archive.archiveLedger(workerContext, current) })
 	err = current.runLoop(ctx)
 	n.setOutage("reopening its data directory")
 	n.instance.Store(nil)
-	stopWatching()
-	watchers.Wait()
+	stopWorkers()
+	workers.Wait()
 	return errors.Join(err, current.close(err))
 }
 

@@ -21,8 +21,8 @@ type ledgerService struct {
 	// A slot is held per block or proof, so that a long search delays no short
 	// one. Pruned versions have their own, so that a slow archive delays no local read.
 	localSlots, archiveSlots chan struct{}
-	// damages passes damaged chunks to the maintainer. Further reports are dropped while it is full.
-	damages chan readDamage
+	// damageReports passes damaged chunks to the maintainer. Further reports are dropped while it is full.
+	damageReports chan readDamage
 }
 
 type readDamage struct {
@@ -31,7 +31,7 @@ type readDamage struct {
 }
 
 func newLedgerService(n *Node) *ledgerService {
-	s := &ledgerService{node: n, damages: make(chan readDamage, 1)}
+	s := &ledgerService{node: n, damageReports: make(chan readDamage, 1)}
 	s.localSlots, s.archiveSlots = make(chan struct{}, maxChunkReads), make(chan struct{}, maxChunkReads)
 	s.hub = watch.NewHub(s, watch.DefaultLimits)
 	return s
@@ -42,7 +42,7 @@ func (s *ledgerService) readChunks(current *instance, read func(*chunkstore.Stor
 	err := current.useReplica(func() error { return read(current.replica.GetChunks()) })
 	if damage, isDamaged := errors.AsType[*chunkstore.DamageError](err); isDamaged {
 		select {
-		case s.damages <- readDamage{source: current, err: damage}:
+		case s.damageReports <- readDamage{source: current, err: damage}:
 		default:
 		}
 		return fmt.Errorf("%w: its chunk %s is damaged and will be repaired", cluster.ErrUnavailable, damage.FileName)

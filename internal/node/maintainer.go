@@ -47,8 +47,8 @@ func waitForSignal(ctx context.Context, signal <-chan struct{}) bool {
 	return ctx.Err() == nil
 }
 
-// watchReplica runs the work outside the loop of an open replica, until ctx ends.
-func (n *Node) watchReplica(ctx context.Context, current *instance) {
+// maintainReplica runs the work outside the loop of an open replica, until ctx ends.
+func (n *Node) maintainReplica(ctx context.Context, current *instance) {
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	maintenance := newMaintainer(n, current)
@@ -58,7 +58,7 @@ func (n *Node) watchReplica(ctx context.Context, current *instance) {
 	} {
 		workers.Go(func() { work(ctx) })
 	}
-	for timing.SleepContext(ctx, watchInterval) {
+	for timing.SleepContext(ctx, pollInterval) {
 		committed := current.replica.GetStore()
 		if err := cmp.Or(committed.GetDamage(), committed.GetWriteFailure()); err != nil {
 			current.stopWithError(err)

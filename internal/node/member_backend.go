@@ -13,10 +13,7 @@ import (
 
 // ListMembers implements api.MemberBackend.
 func (n *Node) ListMembers(deadline time.Time) (api.MemberList, error) {
-	current, err := n.getInstance()
-	if err == nil {
-		err = current.waitUntilReadable(api.Consistency{}, deadline)
-	}
+	current, err := n.waitUntilCurrent(deadline)
 	if err == nil {
 		err = current.waitForStatus(deadline)
 	}

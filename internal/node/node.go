@@ -86,12 +86,19 @@ func Run(ctx context.Context, options Options) (err error) {
 	if err != nil {
 		return err
 	}
+	n.startTransport(peerListener)
+	defer func() { err = errors.Join(err, n.transport.Close()) }()
+	return n.serveUntilStopped(ctx, clientListener, peerListener.Addr())
+}
+
+func (n *Node) startTransport(listener net.Listener) {
 	// An announcement can arrive before Start returns, and followRoster uses the transport.
 	n.members.followMutex.Lock()
+	defer n.members.followMutex.Unlock()
 	n.transport = transport.Start(transport.Options{
 		NodeID:    n.config.NodeID,
 		LedgerID:  n.config.Genesis.LedgerID,
-		Listener:  peerListener,
+		Listener:  listener,
 		Identity:  n.security.identity,
 		Peers:     n.getPeers(),
 		OnRemoved: n.handleRemoval,
@@ -99,9 +106,10 @@ func Run(ctx context.Context, options Options) (err error) {
 		Routes:    n.addPrincipalsRoute(n.repairs),
 		Logger:    n.logger,
 	})
-	n.members.followMutex.Unlock()
-	defer func() { err = errors.Join(err, n.transport.Close()) }()
+}
 
+// serveUntilStopped runs the client port and the replica until either fails or ctx ends.
+func (n *Node) serveUntilStopped(ctx context.Context, clientListener net.Listener, peerAddress net.Addr) (err error) {
 	server := api.NewServer(api.Options{
 		Backend:      n,
 		Ledger:       n.ledger,
@@ -119,7 +127,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	go func() { serverErrors <- server.Serve(n.secureClientListener(clientListener)) }()
 	go n.followPeerPrincipals(replicaContext)
 	go func() { supervisorErrors <- n.superviseReplica(replicaContext) }()
-	n.logger.Info("listening", "client_address", clientListener.Addr().String(), "peer_address", peerListener.Addr().String())
+	n.logger.Info("listening", "client_address", clientListener.Addr().String(), "peer_address", peerAddress.String())
 
 	select {
 	case err = <-supervisorErrors:

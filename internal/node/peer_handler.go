@@ -7,7 +7,7 @@ import (
 )
 
 // peerHandler passes the transport's events to the open replica. Without one
-// all but the roster are dropped, like any lost message. A stranger may only announce the roster.
+// all but the roster are dropped, like any lost message. A peer that is no member may only announce the roster.
 type peerHandler struct{ node *Node }
 
 func (h peerHandler) HandleMessage(peerID ledger.NodeID, message []byte) {

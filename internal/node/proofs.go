@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"time"
 
-	"hubbard.example/ledgerkv/internal/api"
 	"hubbard.example/ledgerkv/internal/chunkstore"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -41,11 +40,8 @@ func (s *ledgerService) ProveRecord(id ledger.TransactionID, body []byte, deadli
 
 // ProveConsistency implements api.LedgerBackend.
 func (s *ledgerService) ProveConsistency(from ledger.Version, deadline time.Time) (*ledger.ConsistencyProof, error) {
-	current, err := s.node.getInstance()
 	// Without the linearizable wait, the ledger of a node that is behind would appear truncated.
-	if err == nil {
-		err = current.waitUntilReadable(api.Consistency{}, deadline)
-	}
+	current, err := s.node.waitUntilCurrent(deadline)
 	if err == nil {
 		err = current.waitForStatus(deadline)
 	}

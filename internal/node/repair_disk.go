@@ -59,7 +59,7 @@ func (n *Node) waitForDiskSpace(ctx context.Context, cause error) {
 			n.logger.Warn("cannot prune while the disk is full", "error", err)
 		}
 	})
-	for delay := max(n.repairs.diskBackoff.getNextDelay(maxDiskDelay), watchInterval); timing.SleepContext(ctx, delay); delay = watchInterval {
+	for delay := max(n.repairs.diskBackoff.getNextDelay(maxDiskDelay), pollInterval); timing.SleepContext(ctx, delay); delay = pollInterval {
 		freeBytes, resumeBytes, err := n.getDiskSpace()
 		if err != nil || freeBytes >= resumeBytes {
 			n.logger.Info("retrying after a full disk", "free_bytes", freeBytes)

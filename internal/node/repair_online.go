@@ -172,7 +172,7 @@ func (m *maintainer) requestRebuild(ctx context.Context) {
 		return
 	}
 	var retries backoff
-	for timing.SleepContext(ctx, max(retries.getNextDelay(maxRepairDelay), watchInterval)) {
+	for timing.SleepContext(ctx, max(retries.getNextDelay(maxRepairDelay), pollInterval)) {
 		status := m.current.getStatus()
 		if !catchup.HasSource(ctx, m.listPeers(status.LeaderID), m.config.NodeID, m.current.replica.GetStore().GetDurableIndex()) {
 			continue
@@ -191,7 +191,7 @@ func (m *maintainer) reportReadDamage(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case damage := <-m.ledger.damages:
+		case damage := <-m.ledger.damageReports:
 			if damage.source == m.current {
 				m.reportChunkDamage(damage.err)
 			}

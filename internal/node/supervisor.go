@@ -24,7 +24,8 @@ import (
 
 const (
 	divergedFileName = "diverged"
-	watchInterval    = 500 * time.Millisecond
+	// pollInterval separates the checks for store damage, free disk space and a forced rejoin.
+	pollInterval = 500 * time.Millisecond
 )
 
 // superviseReplica keeps a replica open until ctx ends, or until an error that

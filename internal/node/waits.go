@@ -13,6 +13,15 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
+// waitUntilCurrent returns the open replica once its store holds every write that committed before the call.
+func (n *Node) waitUntilCurrent(deadline time.Time) (*instance, error) {
+	current, err := n.getInstance()
+	if err != nil {
+		return nil, err
+	}
+	return current, current.waitUntilReadable(api.Consistency{}, deadline)
+}
+
 // waitForVersion blocks until the chunks hold version. The store receives each batch before them.
 func (i *instance) waitForVersion(version ledger.Version, deadline time.Time) error {
 	if i.replica.GetChunks().GetLastID().Version >= version {

@@ -5,7 +5,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"hubbard.example/ledgerkv/internal/api"
 	"hubbard.example/ledgerkv/internal/chunkstore"
 	"hubbard.example/ledgerkv/internal/watch"
 	"hubbard.example/ledgerkv/ledger"
@@ -13,10 +12,7 @@ import (
 
 // StartWatcher implements api.LedgerBackend. A node that is cut off accepts no watcher.
 func (s *ledgerService) StartWatcher(prefix []byte, after *ledger.TransactionID, deadline time.Time) (*watch.Watcher, error) {
-	current, err := s.node.getInstance()
-	if err == nil {
-		err = current.waitUntilReadable(api.Consistency{}, deadline)
-	}
+	current, err := s.node.waitUntilCurrent(deadline)
 	if err == nil && after != nil {
 		err = current.waitUntilCommitted(*after, deadline)
 	}
@@ -54,11 +50,8 @@ func (s *ledgerService) WaitForVersion(version ledger.Version, deadline time.Tim
 
 // ConfirmCurrent implements watch.Source.
 func (s *ledgerService) ConfirmCurrent(deadline time.Time) error {
-	current, err := s.node.getInstance()
-	if err != nil {
-		return err
-	}
-	return current.waitUntilReadable(api.Consistency{}, deadline)
+	_, err := s.node.waitUntilCurrent(deadline)
+	return err
 }
 
 func (s *ledgerService) listCollectors() []prometheus.Collector {
