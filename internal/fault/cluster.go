@@ -45,6 +45,9 @@ type Options struct {
 	Archive config.ArchiveOptions
 	// CreateCommand, if set, takes the place of init: restore or recover, with its source.
 	CreateCommand []string
+	// IsInitialized means that Directory holds the files of an earlier cluster with
+	// these options. Its nodes start at new addresses. It needs UseProxies.
+	IsInitialized bool
 	// Environment holds NAME=VALUE entries added to each process's environment.
 	Environment []string
 	// ServeArguments are added to the command line of each initial node.
@@ -76,7 +79,7 @@ func StartCluster(ctx context.Context, options Options) (*Cluster, error) {
 	if options.NodeCount < 1 || options.NodeCount > MaxNodeCount {
 		return nil, fmt.Errorf("start cluster: node count is %d, expected 1 to %d", options.NodeCount, MaxNodeCount)
 	}
-	if entries, _ := os.ReadDir(options.Directory); len(entries) > 0 {
+	if entries, _ := os.ReadDir(options.Directory); len(entries) > 0 && !options.IsInitialized {
 		return nil, fmt.Errorf("start cluster: directory %q is not empty", options.Directory)
 	}
 	cluster := &Cluster{options: options}
@@ -99,8 +102,10 @@ func (c *Cluster) start(ctx context.Context, options Options) (err error) {
 		}
 		c.Nodes = append(c.Nodes, node)
 	}
-	if err := c.writeConfiguration(ctx, configDirectory, options); err != nil {
-		return err
+	if !options.IsInitialized {
+		if err := c.writeConfiguration(ctx, configDirectory, options); err != nil {
+			return err
+		}
 	}
 	if err := c.openArchive(configDirectory, options.Archive); err != nil {
 		return err
@@ -164,6 +169,9 @@ func (c *Cluster) CreateNode() (*Node, error) {
 		"--data-dir", node.DataDirectory, "--runtime-dir", node.runtimeDirectory,
 	}
 	node.arguments = append(node.arguments, options.ServeArguments...)
+	if options.IsInitialized {
+		node.arguments = append(node.arguments, "--peer-listen", peerAddress, "--client-listen", clientAddress)
+	}
 	if len(c.Nodes) > 0 {
 		node.credentials = c.Nodes[0].credentials
 	}

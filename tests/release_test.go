@@ -1,0 +1,178 @@
+package tests
+
+import (
+	"archive/zip"
+	"bytes"
+	"context"
+	"encoding/json"
+	"flag"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/client"
+	"hubbard.example/ledgerkv/internal/config"
+	"hubbard.example/ledgerkv/internal/fault"
+	"hubbard.example/ledgerkv/internal/pki"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+const releaseNodeCount = 3
+
+var releaseOutputPath = flag.String("write-release", "", "save this build's stored formats in this new ZIP file")
+
+// A file in testdata/releases is never changed or removed: a build that fails on it needs a migration.
+func TestDataOfEveryReleaseOpens(t *testing.T) {
+	t.Parallel()
+	paths, err := filepath.Glob("testdata/releases/*.zip")
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	for _, path := range paths {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			content, err := os.ReadFile(path)
+			require.NoError(t, err)
+			checkRelease(t, content)
+		})
+	}
+}
+
+func TestDataOfThisBuildOpens(t *testing.T) {
+	t.Parallel()
+	content := writeRelease(t)
+	checkRelease(t, content)
+	if *releaseOutputPath != "" {
+		require.NoFileExists(t, *releaseOutputPath)
+		require.NoError(t, os.WriteFile(*releaseOutputPath, content, 0o600))
+	}
+}
+
+// checkRelease audits, serves and restores the result of writeRelease.
+func checkRelease(t *testing.T, content []byte) {
+	ctx, directory := newContext(t), extractRelease(t, content)
+	getPath := func(name string) string { return filepath.Join(directory, name) }
+	var answers releaseAnswers
+	encoded, err := os.ReadFile(getPath("answers.json"))
+	require.NoError(t, err)
+	require.NoError(t, json.Unmarshal(encoded, &answers))
+
+	trust := getPath("config/trust.json")
+	runCommand(ctx, t, "receipt", "verify", getPath("receipt.json"), "--trust", trust)
+	auditLedger := func(ledgerDirectory string) {
+		runCommand(ctx, t, "audit", "verify", ledgerDirectory, "--archive", getPath("archive"), "--trust", trust, "--checkpoint", getPath("checkpoint.note"))
+	}
+	auditLedger(getPath("node-3/ledger"))
+	runCommand(ctx, t, "audit", "verify", "--archive", getPath("backup"), "--trust", trust, "--child", getPath("restored/config/trust.json"))
+
+	c, err := fault.StartCluster(ctx, fault.Options{
+		Binary: binaryPath, Directory: directory, NodeCount: releaseNodeCount, IsInitialized: true, UseProxies: true, UseTLS: true,
+	})
+	require.NoError(t, err)
+	defer func() { require.NoError(t, c.Close()) }()
+	clerk := connectAsPrincipal(t, c, getPath("clerk"))
+	requireReleaseState(ctx, t, clerk, answers.Requests)
+	requireReleaseHistory(ctx, t, clerk, answers.Requests)
+	_, err = connectAsPrincipal(t, c, getPath("revoked")).Get(ctx, answers.Requests[0].Key)
+	require.ErrorIs(t, err, client.ErrUnauthenticated)
+	for _, request := range answers.Requests[len(answers.Requests)-20:] {
+		result, err := clerk.Commit(ctx, request.getTransaction())
+		require.Equal(t, request.ID, result.TransactionID, "a retry has its first answer: %v", err)
+		require.Equal(t, request.ID.IsZero(), err != nil, "%v", err)
+	}
+	_, err = clerk.Put(ctx, "container/new", []byte("value"))
+	require.NoError(t, err)
+	_, err = c.WaitUntilConverged(ctx)
+	require.NoError(t, err)
+	require.NoError(t, c.Stop(ctx))
+	for _, node := range c.Nodes {
+		auditLedger(node.GetLedgerDirectory())
+		log, err := os.ReadFile(node.LogPath)
+		require.NoError(t, err)
+		require.NotRegexp(t, `msg="[^"]*(damage|repair|rebuilt)`, string(log), "a node must open its own files, not replace them")
+	}
+
+	restored, err := fault.StartCluster(ctx, fault.Options{Binary: binaryPath, Directory: getPath("restored"), NodeCount: 1, IsInitialized: true, UseProxies: true})
+	require.NoError(t, err)
+	defer func() { require.NoError(t, restored.Close()) }()
+	requireReleaseState(ctx, t, newClient(t, restored.GetEndpoints()...), answers.Requests[:answers.BackedUpCount])
+
+	child, _ := startChildCluster(ctx, t, c, 1, "restore", getPath("backup"))
+	requireReleaseState(ctx, t, connectAsPrincipal(t, child, getPath("clerk")), answers.Requests[:answers.BackedUpCount])
+}
+
+// extractRelease returns a directory with the files of content, ready to be served.
+func extractRelease(t *testing.T, content []byte) string {
+	directory := t.TempDir()
+	files, err := zip.NewReader(bytes.NewReader(content), int64(len(content)))
+	require.NoError(t, err)
+	require.NoError(t, os.CopyFS(directory, files))
+	require.NoError(t, fs.WalkDir(files, ".", func(name string, _ fs.DirEntry, err error) error {
+		if err != nil {
+			return err
+		}
+		return os.Chmod(filepath.Join(directory, name), 0o700)
+	}))
+
+	// Certificates expire, so a new CA replaces them, after a check of their names.
+	configDirectory := filepath.Join(directory, "config")
+	genesis, err := config.LoadGenesis(configDirectory)
+	require.NoError(t, err)
+	authority, _, err := pki.NewAuthority("release test")
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(configDirectory, "admin", "ca.crt"), authority.EncodeCertificates(), 0o600))
+	for id := ledger.NodeID(1); id <= releaseNodeCount; id++ {
+		nodeDirectory := config.GetNodeDirectory(configDirectory, id)
+		released, err := pki.ReadCertificates(filepath.Join(nodeDirectory, "node.crt"))
+		require.NoError(t, err)
+		require.Equal(t, pki.GetNodeURI(genesis.LedgerID, id).String(), released[0].URIs[0].String())
+		pair, err := authority.IssueNodeCertificate(genesis.LedgerID, id, []string{"127.0.0.1"}, time.Hour)
+		require.NoError(t, err)
+		for name, content := range map[string][]byte{"ca.crt": authority.EncodeCertificates(), "node.crt": pair.Certificate, "node.key": pair.Key} {
+			require.NoError(t, os.WriteFile(filepath.Join(nodeDirectory, name), content, 0o600))
+		}
+		editFile(t, config.GetConfigPath(configDirectory, id), func(content []byte) []byte {
+			return bytes.ReplaceAll(content, []byte(releaseDirectoryMarker), []byte(directory))
+		})
+	}
+	return directory
+}
+
+func requireReleaseState(ctx context.Context, t *testing.T, reader *client.Client, requests []releaseRequest) {
+	expected, actual := map[string]string{}, map[string]string{}
+	for _, request := range requests {
+		switch {
+		case request.ID.IsZero():
+		case request.Value == nil:
+			delete(expected, request.Key)
+		default:
+			expected[request.Key] = string(request.Value)
+		}
+	}
+	for item, err := range reader.ScanAll(ctx, client.ScanOptions{Prefix: "container/"}) {
+		require.NoError(t, err)
+		actual[item.Key] = string(item.Value)
+	}
+	require.Equal(t, expected, actual)
+}
+
+func requireReleaseHistory(ctx context.Context, t *testing.T, reader *client.Client, requests []releaseRequest) {
+	expected := map[string][]client.TransactionID{}
+	for _, request := range slices.Backward(requests) {
+		if !request.ID.IsZero() {
+			expected[request.Key] = append(expected[request.Key], request.ID)
+		}
+	}
+	for key, expectedIDs := range expected {
+		var ids []client.TransactionID
+		for entry, err := range reader.IterateHistory(ctx, key, client.HistoryOptions{}) {
+			require.NoError(t, err)
+			require.Equal(t, "clerk", entry.Principal)
+			ids = append(ids, entry.TransactionID)
+		}
+		require.Equal(t, expectedIDs, ids, "history of %q", key)
+	}
+}
