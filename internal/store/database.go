@@ -6,17 +6,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"slices"
 	"strings"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/sstable"
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"hubbard.example/ledgerkv/internal/durable"
 )
 
 const (
@@ -34,50 +29,6 @@ const (
 	// smallCacheBytes is the block cache of a base and of the simulator.
 	smallCacheBytes = 8 << 20
 )
-
-// newPebbleOptions returns the tuning; journal/13 and journal/30 have the measurements.
-func newPebbleOptions(isDeterministic bool) *pebble.Options {
-	options := &pebble.Options{
-		FormatMajorVersion: databaseFormat,
-		DisableWAL:         true,
-		MemTableSize:       16 << 10, // never written
-		BytesPerSync:       writebackBytes,
-		// Each delta spans all keyspaces and so adds one sublevel. Pebble compacts
-		// at half of this threshold, and rewrites all of Lbase each time.
-		L0CompactionThreshold:      48,
-		L0StopWritesThreshold:      1 << 30, // applies to the memtable only; see waitForCompactions
-		LBaseMaxBytes:              128 << 20,
-		MaxManifestFileSize:        1 << 20, // each base holds a copy
-		MaxOpenFiles:               8192,
-		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 3 },
-		TargetFileSizes:            [...]int64{16 << 20, 16 << 20, 32 << 20, 64 << 20, 64 << 20, 64 << 20, 64 << 20},
-	}
-	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
-	options.Experimental.ReadSamplingMultiplier = -1
-	options.Experimental.LevelMultiplier = 5
-	bottomLevel := len(options.Levels) - 1
-	options.Levels[0] = pebble.LevelOptions{
-		BlockSize:    4 << 10,
-		FilterPolicy: filterPolicy{},
-		Compression:  func() *sstable.CompressionProfile { return sstable.NoCompression },
-	}
-	options.Levels[bottomLevel] = pebble.LevelOptions{
-		Compression: func() *sstable.CompressionProfile { return sstable.SnappyCompression },
-	}
-	if isDeterministic {
-		options.DisableAutomaticCompactions, options.DisableTableStats = true, true
-		options.Experimental.FileCacheShards = 1
-	}
-	return options
-}
-
-// tableOptions are for reading and writing deltas outside a database.
-var tableOptions = func() *pebble.Options {
-	options := newPebbleOptions(false)
-	options.FS = vfs.NewMem() // keeps EnsureDefaults from starting a disk monitor
-	options.EnsureDefaults()
-	return options
-}()
 
 // database is Pebble with its failures recorded, where its defaults would exit the process.
 type database struct {
@@ -249,88 +200,4 @@ func (d *database) scanRows(reader pebble.Reader, start, end []byte, visit func(
 		}
 	}
 	return nil
-}
-
-// guardedFS is the file system that Pebble uses.
-type guardedFS struct {
-	vfs.FS
-	unpaced    vfs.FS
-	database   *database
-	isReadOnly bool
-}
-
-// Create refuses after a failure, so that retried compactions do not consume the disk.
-func (f *guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if err := f.database.writeFailure.getError(); err != nil {
-		return nil, err
-	}
-	// Pebble syncs a new MANIFEST's directory entry together with the marker that
-	// names it. A crash could keep only the marker, unless a sync separates them.
-	if strings.HasPrefix(f.PathBase(name), manifestMarkerPrefix) {
-		if err := durable.SyncDirectory(f.FS, f.PathDir(name)); err != nil {
-			return nil, err
-		}
-	}
-	if strings.HasSuffix(name, tableSuffix) {
-		fs := f.FS
-		if f.database.isBehind.Load() {
-			fs = f.unpaced
-		}
-		file, err := createBufferedFile(fs, name, category)
-		if err != nil {
-			return nil, err
-		}
-		return &compactionOutput{File: file, database: f.database}, nil
-	}
-	file, err := f.FS.Create(name, category)
-	if err == nil && strings.HasPrefix(f.PathBase(name), manifestPrefix) {
-		file = &manifestFile{File: file, database: f.database}
-	}
-	return file, err
-}
-
-// manifestFile accepts no record after a failure. Pebble expects Fatalf not to
-// return: it would append edits that contradict the one whose sync failed.
-type manifestFile struct {
-	vfs.File
-	database *database
-}
-
-func (f *manifestFile) Write(data []byte) (int, error) {
-	if err := f.database.writeFailure.getError(); err != nil {
-		return 0, err
-	}
-	return f.File.Write(data)
-}
-
-var errCompactionAborted = errors.New("compaction aborted by Close")
-
-// compactionOutput is a table that Pebble writes.
-type compactionOutput struct {
-	vfs.File
-	database *database
-}
-
-func (f *compactionOutput) Write(data []byte) (int, error) {
-	if f.database.isClosing.Load() {
-		return 0, errCompactionAborted
-	}
-	return f.File.Write(data)
-}
-
-// Remove does nothing after a failure: a MANIFEST record whose sync failed may
-// yet be durable and refer to the file. The next Open removes obsolete files.
-func (f *guardedFS) Remove(name string) error {
-	if f.database.writeFailure.getError() != nil {
-		return nil
-	}
-	return f.FS.Remove(name)
-}
-
-// Lock creates no lock file in a base, which is immutable.
-func (f *guardedFS) Lock(name string) (io.Closer, error) {
-	if f.isReadOnly {
-		return io.NopCloser(nil), nil
-	}
-	return f.FS.Lock(name)
 }
