@@ -39,7 +39,7 @@ func (e *DamageError) Unwrap() []error {
 	return []error{e.Err, ledger.ErrCorrupt}
 }
 
-// wrapChunkError returns a *DamageError if another copy of the chunk would cure
+// wrapChunkError returns a *DamageError if another copy of the chunk would correct
 // err. Other errors, such as exhausted file descriptors, must not start a repair.
 func wrapChunkError(name ledger.ChunkName, offset int64, err error) error {
 	for _, cause := range []error{

@@ -67,7 +67,7 @@ func (r *RecordReader) selectChunk(version ledger.Version) error {
 func (r *RecordReader) VisitBodies(first, last ledger.Version, visit func(body []byte) error) (err error) {
 	for first <= last && err == nil {
 		if err = r.selectChunk(first); err == nil {
-			end := min(last, r.view.lastVersion, first-(first-1)%ledger.BlockVersions+ledger.BlockVersions-1)
+			end := min(last, r.view.lastVersion, getBlockFirstVersion(first)+ledger.BlockVersions-1)
 			err = r.visitBlock(first, end, visit)
 			first = end + 1
 		}
@@ -87,7 +87,7 @@ func (r *RecordReader) visitBlock(first, last ledger.Version, visit func(body []
 	if len(blocks) == 2 {
 		endOffset = int64(blocks[1].Offset)
 	}
-	for version := max(view.name.FirstVersion, first-(first-1)%ledger.BlockVersions); version <= last; version++ {
+	for version := max(view.name.FirstVersion, getBlockFirstVersion(first)); version <= last; version++ {
 		frameBytes, err := r.readFrameSize(offset, endOffset)
 		var body []byte
 		if err == nil && version >= first {
@@ -104,10 +104,6 @@ func (r *RecordReader) visitBlock(first, last ledger.Version, visit func(body []
 		offset += int64(frameBytes)
 	}
 	return nil
-}
-
-func (v *chunkView) getBlockCount() int {
-	return ledger.GetBlockIndex(v.name.FirstVersion, v.lastVersion) + 1
 }
 
 func (r *RecordReader) readFrameSize(offset, endOffset int64) (int, error) {
@@ -128,11 +124,7 @@ func (r *RecordReader) readBody(version ledger.Version, offset int64, frameBytes
 		return nil, err
 	}
 	body := frame[ledger.FrameHeaderBytes:]
-	id, _, err := ledger.DecodeRecordPrefix(body)
-	if err == nil && id.Version != version {
-		err = fmt.Errorf("%w: record has version %d, expected %d", ledger.ErrCorrupt, id.Version, version)
-	}
-	return body, err
+	return body, checkRecordVersion(body, version)
 }
 
 // readWindow returns sizeBytes from offset. It reads ahead, but not past endOffset.

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -71,29 +70,6 @@ func (s *Store) locateChunk(version ledger.Version) (*chunkView, error) {
 	view.lastVersion, view.framesEnd = chunk.builder.GetLastID().Version, chunk.builder.GetSize()
 	view.blocks = chunk.builder.GetBlocks()
 	return view, nil
-}
-
-// FindSealedChunk returns the range of ListSealedChunks that holds version, if there is one.
-func (s *Store) FindSealedChunk(version ledger.Version) (ledger.ChunkName, bool) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.findSealedChunkLocked(version)
-}
-
-func (s *Store) findSealedChunkLocked(version ledger.Version) (ledger.ChunkName, bool) {
-	if version < s.start.GetFirstVersion() || version >= s.unsealed[0].getOpenName().FirstVersion {
-		return ledger.ChunkName{}, false
-	}
-	count, _ := slices.BinarySearch(s.sealedFirsts, version+1)
-	return s.getSealedNameLocked(count - 1), true
-}
-
-func (s *Store) getSealedNameLocked(index int) ledger.ChunkName {
-	next := s.unsealed[0].getOpenName().FirstVersion
-	if index+1 < len(s.sealedFirsts) {
-		next = s.sealedFirsts[index+1]
-	}
-	return ledger.ChunkName{FirstVersion: s.sealedFirsts[index], LastVersion: next - 1}
 }
 
 func (s *Store) newView(name ledger.ChunkName) *chunkView {
@@ -205,7 +181,7 @@ func (v *chunkView) scanFrames(first ledger.Version, visit func(ledger.Version, 
 	start := int64(blocks[0].Offset)
 	sizeBytes := max(v.framesEnd-start, 0)
 	reader := ledger.NewFrameReader(io.NewSectionReader(v.file, start, sizeBytes), int(min(scanBufferBytes, sizeBytes)))
-	for version := max(v.name.FirstVersion, first-(first-1)%ledger.BlockVersions); version <= v.lastVersion; version++ {
+	for version := max(v.name.FirstVersion, getBlockFirstVersion(first)); version <= v.lastVersion; version++ {
 		offset := start + reader.GetOffset()
 		frame, err := readFrameOfVersion(reader, version)
 		if err != nil {
@@ -225,9 +201,43 @@ func readFrameOfVersion(reader *ledger.FrameReader, version ledger.Version) ([]b
 	} else if err != nil {
 		return nil, err
 	}
-	id, _, err := ledger.DecodeRecordPrefix(frame[ledger.FrameHeaderBytes:])
-	if err == nil && id.Version != version {
-		err = fmt.Errorf("%w: record has version %d, expected %d", ledger.ErrCorrupt, id.Version, version)
+	return frame, checkRecordVersion(frame[ledger.FrameHeaderBytes:], version)
+}
+
+func checkRecordVersion(body []byte, expected ledger.Version) error {
+	id, _, err := ledger.DecodeRecordPrefix(body)
+	if err == nil && id.Version != expected {
+		err = fmt.Errorf("%w: record has version %d, expected %d", ledger.ErrCorrupt, id.Version, expected)
 	}
-	return frame, err
+	return err
+}
+
+// getBlockFirstVersion returns the first version of the block that holds version.
+func getBlockFirstVersion(version ledger.Version) ledger.Version {
+	return version - (version-1)%ledger.BlockVersions
+}
+
+// ReadChunkHeader returns the header of the local chunk that holds version or, if
+// that is pruned, of the first local chunk.
+func (s *Store) ReadChunkHeader(version ledger.Version) (ledger.ChunkHeader, error) {
+	s.renameMutex.RLock()
+	defer s.renameMutex.RUnlock()
+	view, err := s.locateChunk(max(version, s.GetFirstLocalVersion()))
+	if err != nil {
+		return ledger.ChunkHeader{}, err
+	}
+	return s.readChunkHeader(view.name)
+}
+
+func (s *Store) readChunkHeader(name ledger.ChunkName) (header ledger.ChunkHeader, err error) {
+	view := s.newView(name)
+	if view.file, err = s.openChunk(name); err != nil {
+		return ledger.ChunkHeader{}, err
+	}
+	defer closeReadOnly(view.file)
+	return view.readHeader()
+}
+
+func (v *chunkView) getBlockCount() int {
+	return ledger.GetBlockIndex(v.name.FirstVersion, v.lastVersion) + 1
 }
