@@ -1,12 +1,14 @@
 package api
 
 import (
-	"encoding/hex"
+	"cmp"
 	"encoding/json"
 	"fmt"
+	"strconv"
 
 	"github.com/prometheus/common/expfmt"
 
+	"hubbard.example/ledgerkv/internal/cluster"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -25,7 +27,7 @@ func (s *Server) handleCheckpoint(e *exchange) *apiError {
 	if note == nil {
 		return newError(codeNotFound, "this node has no signed checkpoint yet")
 	}
-	return s.writeJSON(e, checkpointBody{Version: checkpoint.Version, Root: hex.EncodeToString(checkpoint.Root[:]), Note: string(note)})
+	return s.writeJSON(e, checkpointBody{Version: checkpoint.Version, Root: checkpoint.Root.String(), Note: string(note)})
 }
 
 func (s *Server) handleStatus(e *exchange) *apiError {
@@ -68,4 +70,26 @@ func (s *Server) writeJSON(e *exchange, body any) *apiError {
 		return s.convertError(fmt.Errorf("encode %T: %w", body, err))
 	}
 	return nil
+}
+
+const parameterRootAt = "root_at"
+
+// parseRootAt returns 0 for the node's committed version.
+func parseRootAt(text []byte) (ledger.Version, *apiError) {
+	if string(text) == "committed" {
+		return 0, nil
+	}
+	version, err := strconv.ParseUint(string(text), 10, 64)
+	if err != nil || version == 0 {
+		return 0, newError(codeInvalidRequest, ": is %.40q, expected committed or a version from 1", text)
+	}
+	return ledger.Version(version), nil
+}
+
+// addLedgerRoot leaves the root out if the node lacks version: a status request never fails.
+func (s *Server) addLedgerRoot(status *cluster.Status, version ledger.Version) {
+	version = cmp.Or(version, status.Committed.Version)
+	if root, err := s.backend.GetLedgerRoot(version); err == nil {
+		status.RootVersion, status.Root = version, root.String()
+	}
 }
