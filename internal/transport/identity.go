@@ -78,7 +78,7 @@ func (t *Transport) identifySender(header http.Header) (ledger.NodeID, error) {
 	return senderID, nil
 }
 
-// admitSender lets a stranger open streams only, and a retired node nothing.
+// admitSender lets a non-member open streams only, and a retired node nothing.
 func (t *Transport) admitSender(id ledger.NodeID, path string) (*peerState, error) {
 	peer := t.admitPeer(id)
 	switch {

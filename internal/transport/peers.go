@@ -11,15 +11,15 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// maxStrangerCount bounds the nodes that may connect without being in Peers.Addresses.
-const maxStrangerCount = 64
+// maxPeerStateCount bounds the known nodes, beyond which no non-member may connect.
+const maxPeerStateCount = 64
 
 // errRemoved is a peer's refusal of a node that it knows to be retired.
 var errRemoved = errors.New("that node was removed from the cluster")
 
 // Peers says whom a Transport dials and whom it refuses.
 //
-// Any other node of the ledger is a stranger: it may send messages, but is not
+// Any other node of the ledger is a non-member: it may send messages, but is not
 // answered. That is how a node with an outdated member list learns the current one.
 type Peers struct {
 	// Addresses holds the address to dial for each peer. An entry for this node is ignored.
@@ -36,7 +36,7 @@ type peerTable struct {
 
 type peerState struct {
 	id ledger.NodeID
-	// address is empty for a stranger, whose links never dial.
+	// address is empty for a non-member, whose links never dial.
 	address string
 	// ctx ends when the peer leaves the table or the Transport closes.
 	ctx        context.Context
@@ -87,12 +87,12 @@ func (t *Transport) SetPeers(peers Peers) {
 	}
 }
 
-// admitPeer returns the state of an authenticated sender, or nil if it would be one stranger too many.
+// admitPeer returns the state of an authenticated sender, or nil for a non-member beyond maxPeerStateCount.
 func (t *Transport) admitPeer(id ledger.NodeID) *peerState {
 	t.closeMutex.Lock()
 	defer t.closeMutex.Unlock()
 	table := t.peers.Load()
-	if peer := table.states[id]; peer != nil || len(table.states) >= maxStrangerCount || t.isRetired(id) {
+	if peer := table.states[id]; peer != nil || len(table.states) >= maxPeerStateCount || t.isRetired(id) {
 		return peer
 	}
 	states := maps.Clone(table.states)

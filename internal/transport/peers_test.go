@@ -10,13 +10,13 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-func TestStrangerMaySendUntilItBecomesAPeer(t *testing.T) {
+func TestNonMemberMaySendUntilItBecomesAPeer(t *testing.T) {
 	firstOptions, secondOptions := newPairOptions(t)
 	peers := secondOptions.Peers
 	secondOptions.Peers = Peers{}
 	secondOptions.Routes = http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})
 	first, second := startNode(t, firstOptions), startNode(t, secondOptions)
-	waitUntil(t, "the stranger is connected", func() bool { return first.IsConnected(2) })
+	waitUntil(t, "the non-member is connected", func() bool { return first.IsConnected(2) })
 	require.True(t, first.Send(2, ControlLane, []byte("roster")))
 	require.Equal(t, "roster", string(<-second.messages))
 	require.False(t, second.Send(1, ControlLane, []byte("answer")))
