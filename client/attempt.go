@@ -102,7 +102,9 @@ func (c *Client) completeAttempt(a *attempt, result response, err error) {
 	}
 	a.connection = nil
 
-	switch {
+	switch mismatch := c.checkLedgerID(a.endpoint, result.ledgerID); {
+	case mismatch != nil:
+		a.failure = mismatch
 	case errors.Is(err, fasthttp.ErrBodyTooLarge):
 		a.failure = newError(ErrInvalidResponse, "%s: response body exceeds %d bytes", a.endpoint.url, maxResponseBodyBytes)
 	case err != nil:

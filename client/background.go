@@ -74,7 +74,7 @@ func (c *Client) maintainStandby(now time.Time) {
 	}
 	go func() {
 		probe := attempt{endpoint: standby, startTime: time.Now()}
-		c.runAttempt(c.lifetime, &probe, &request{target: probePath})
+		c.runAttempt(c.lifetime, &probe, &request{target: probePath, ledgerID: c.getLedgerID()})
 		c.finishDraining(&probe, probe.startTime.Add(c.options.AttemptTimeout))
 	}()
 }

@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"slices"
@@ -55,6 +54,7 @@ func (c *Client) executeRequest(ctx context.Context, r request) (result callResu
 	case !now.Before(r.deadline):
 		return callResult{failure: newContextError(context.DeadlineExceeded, nil)}
 	}
+	r.ledgerID = c.getLedgerID()
 	hedgeDelay := c.hedging.beginCall(r.class)
 	defer func() { c.hedging.endCall(r.class, result.latency) }()
 	defer c.maintainStandby(now)
@@ -94,7 +94,7 @@ type hedgedCall struct {
 	failureCount   int
 	backoffCount   int
 	lastFailure    *Error
-	untrusted      []*endpoint
+	foreign        []*endpoint
 	maybeSubmitted bool
 }
 
@@ -161,7 +161,7 @@ func (h *hedgedCall) waitForFinalAttempt(ctx context.Context) *attempt {
 			h.startDueAttempt()
 		case a := <-h.completed:
 			h.releaseAttempt(a)
-			if a.isFinal() || h.recordUntrusted(a) {
+			if a.isFinal() || h.recordForeign(a) {
 				return a
 			}
 			h.scheduleRetry(a)
@@ -169,16 +169,16 @@ func (h *hedgedCall) waitForFinalAttempt(ctx context.Context) *attempt {
 	}
 }
 
-// recordUntrusted reports whether every endpoint has now failed verification of
-// its certificate. No retry corrects that: the client trusts the wrong CA.
-func (h *hedgedCall) recordUntrusted(failed *attempt) bool {
-	if _, isUntrusted := errors.AsType[*tls.CertificateVerificationError](failed.failure); !isUntrusted {
+// recordForeign reports whether every endpoint has now shown an untrusted
+// certificate or another ledger. No retry corrects that.
+func (h *hedgedCall) recordForeign(failed *attempt) bool {
+	if !isForeign(failed.failure) {
 		return false
 	}
-	if !slices.Contains(h.untrusted, failed.endpoint) {
-		h.untrusted = append(h.untrusted, failed.endpoint)
+	if !slices.Contains(h.foreign, failed.endpoint) {
+		h.foreign = append(h.foreign, failed.endpoint)
 	}
-	return len(h.untrusted) == len(h.usage)
+	return len(h.foreign) == len(h.usage)
 }
 
 func (h *hedgedCall) startDueAttempt() {

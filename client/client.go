@@ -38,6 +38,10 @@ type Options struct {
 	// PreferredEndpoint is the element of Endpoints to use while it responds.
 	// The default is a random one, which spreads clients over the nodes.
 	PreferredEndpoint string
+	// LedgerID is the ledger_id of the cluster's trust.json. A node of another
+	// ledger, such as one that outlived a restore, serves no call of this client.
+	// The default is the ledger of the first node that responds.
+	LedgerID string
 
 	// ClientID names this client in the ledger. Unless FirstRequestNumber is
 	// set, a random suffix is appended, so that a restarted process cannot
@@ -73,6 +77,9 @@ type Client struct {
 	hedging  hedgePolicy
 	pool     connectionPool
 
+	// ledgerID is nil until Options or a response names the ledger, and then constant.
+	ledgerID atomic.Pointer[string]
+
 	// lifetime ends at Close. It bounds the attempts that no call awaits.
 	lifetime    context.Context
 	endLifetime context.CancelFunc
@@ -105,6 +112,9 @@ func New(options Options) (*Client, error) {
 	if options.FirstRequestNumber == 0 {
 		c.clientID = generateClientID(options.ClientID)
 	}
+	if options.LedgerID != "" {
+		c.ledgerID.Store(&options.LedgerID)
+	}
 	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
 	c.window.initialize(max(options.FirstRequestNumber, 1))
 	c.hedging.initialize(options.MinHedgeDelay)
@@ -121,6 +131,8 @@ func (o *Options) validate() error {
 		return fmt.Errorf("Options.FirstRequestNumber=%d requires Options.ClientID", o.FirstRequestNumber)
 	case strings.ContainsFunc(o.Token, func(character rune) bool { return character <= ' ' || character > '~' }):
 		return errors.New("the token has a space, a control character or a character outside ASCII")
+	case strings.Trim(o.LedgerID, "0123456789abcdef") != "":
+		return fmt.Errorf("Options.LedgerID is %.64q, expected the lowercase hexadecimal ledger_id of trust.json", o.LedgerID)
 	case o.Timeout < 0 || o.AttemptTimeout < 0:
 		return fmt.Errorf("Options.Timeout=%v and Options.AttemptTimeout=%v must not be negative", o.Timeout, o.AttemptTimeout)
 	}

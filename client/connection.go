@@ -30,6 +30,7 @@ type request struct {
 	target      string // the escaped path and query
 	contentType string // set if there is a body
 	method      string // empty for POST with a contentType, and for GET without
+	ledgerID    string // the Ledger-Id header, if any
 	body        []byte
 	class       latencyClass
 	deadline    time.Time
@@ -40,6 +41,7 @@ type response struct {
 	statusCode int
 	body       []byte
 	keepAlive  bool
+	ledgerID   string // set only in the response to anyLedgerID
 }
 
 // connection is an HTTP/1.1 connection with at most one request in flight.
@@ -83,6 +85,9 @@ func (c *connection) writeRequest(r *request) error {
 	message = append(append(message, " HTTP/1.1\r\nHost: "...), c.endpoint.host...)
 	if c.endpoint.authorization != "" {
 		message = append(append(message, "\r\nAuthorization: "...), c.endpoint.authorization...)
+	}
+	if r.ledgerID != "" {
+		message = append(append(message, "\r\n"+headerLedgerID+": "...), r.ledgerID...)
 	}
 	if r.contentType != "" {
 		message = append(append(message, "\r\nContent-Type: "...), r.contentType...)
@@ -162,6 +167,7 @@ func parseResponse(prefix []byte, remainder io.Reader) (response, error) {
 	return response{
 		statusCode: parser.response.StatusCode(),
 		body:       bytes.Clone(parser.response.Body()),
+		ledgerID:   string(parser.response.Header.Peek(headerLedgerID)),
 		keepAlive:  !parser.response.ConnectionClose() && parser.reader.Buffered() == 0,
 	}, nil
 }

@@ -18,6 +18,7 @@ import (
 const (
 	AuthorityFileName   = "ca.crt"
 	EndpointsFileName   = "endpoints"
+	LedgerIDFileName    = "ledger_id"
 	TokenFileName       = "token"
 	CertificateFileName = "client.crt"
 	KeyFileName         = "client.key"
@@ -30,6 +31,8 @@ type CredentialFiles struct {
 	Authority string
 	// Endpoints holds client URLs, one per line.
 	Endpoints string
+	// LedgerID holds Options.LedgerID.
+	LedgerID string
 	// Token holds a bearer token.
 	Token string
 	// Certificate and Key hold a client certificate and its key in PEM form.
@@ -47,7 +50,7 @@ func FindCredentialFiles(directory string) (CredentialFiles, error) {
 	}
 	for name, field := range map[string]*string{
 		AuthorityFileName: &files.Authority, EndpointsFileName: &files.Endpoints, TokenFileName: &files.Token,
-		CertificateFileName: &files.Certificate, KeyFileName: &files.Key,
+		CertificateFileName: &files.Certificate, KeyFileName: &files.Key, LedgerIDFileName: &files.LedgerID,
 	} {
 		path := filepath.Join(directory, name)
 		if _, err := os.Stat(path); err == nil {
@@ -62,7 +65,7 @@ func FindCredentialFiles(directory string) (CredentialFiles, error) {
 	return files, nil
 }
 
-// LoadCredentials returns the Endpoints, Token and TLSConfig of a credentials directory.
+// LoadCredentials returns the Endpoints, LedgerID, Token and TLSConfig of a credentials directory.
 func LoadCredentials(directory string) (Options, error) {
 	files, err := FindCredentialFiles(directory)
 	if err != nil {
@@ -71,11 +74,11 @@ func LoadCredentials(directory string) (Options, error) {
 	return files.LoadOptions()
 }
 
-// LoadOptions returns Endpoints, Token and TLSConfig from the files. Each
+// LoadOptions returns Endpoints, LedgerID, Token and TLSConfig from the files. Each
 // handshake rereads the certificate, so it can be renewed in place.
 func (f CredentialFiles) LoadOptions() (Options, error) {
 	contents := map[string]string{}
-	for _, path := range []string{f.Authority, f.Endpoints, f.Token} {
+	for _, path := range []string{f.Authority, f.Endpoints, f.LedgerID, f.Token} {
 		if path == "" {
 			continue
 		}
@@ -87,7 +90,7 @@ func (f CredentialFiles) LoadOptions() (Options, error) {
 			return Options{}, fmt.Errorf("load credentials: %w", err)
 		}
 	}
-	options := Options{Endpoints: strings.Fields(contents[f.Endpoints]), Token: contents[f.Token], TLSConfig: &tls.Config{}}
+	options := Options{Endpoints: strings.Fields(contents[f.Endpoints]), LedgerID: contents[f.LedgerID], Token: contents[f.Token], TLSConfig: &tls.Config{}}
 	if f.Authority != "" {
 		options.TLSConfig.RootCAs = x509.NewCertPool()
 		if !options.TLSConfig.RootCAs.AppendCertsFromPEM([]byte(contents[f.Authority])) {

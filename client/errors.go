@@ -38,6 +38,8 @@ const (
 	ErrTimeout            Code = "timeout"
 	ErrQuorumLost         Code = "quorum_lost"
 	ErrRequestExpired     Code = "request_expired"
+	ErrLedgerRestored     Code = "ledger_restored"
+	ErrWrongLedger        Code = "wrong_ledger"
 	ErrRequestTimeout     Code = "request_timeout"
 	ErrInternal           Code = "internal"
 	ErrNotFound           Code = "not_found"
@@ -108,7 +110,7 @@ func GetOutcome(err error) Outcome {
 // isRetryable reports whether another attempt can have a different result.
 func (c Code) isRetryable() bool {
 	switch c {
-	case ErrOverloaded, ErrUnavailable, ErrTimeout, ErrQuorumLost, ErrRequestTimeout, ErrInternal:
+	case ErrOverloaded, ErrUnavailable, ErrTimeout, ErrQuorumLost, ErrRequestTimeout, ErrInternal, ErrWrongLedger:
 		return true
 	default:
 		return false

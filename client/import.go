@@ -138,7 +138,8 @@ func (r *importRun) countResult(result Result, err error) error {
 		r.result.CommittedCount++
 	case err == nil, isExpired && result.RequestID.ClientID == r.result.ClientID:
 		r.result.SkippedCount++
-	case isExpired, errors.Is(err, ErrConditionFailed), errors.Is(err, ErrRequestConflict):
+	case isExpired, errors.Is(err, ErrLedgerRestored) && result.RequestID.ClientID != r.result.ClientID,
+		errors.Is(err, ErrConditionFailed), errors.Is(err, ErrRequestConflict):
 		r.result.RefusedCount++
 		if r.options.OnRefusal != nil {
 			r.options.OnRefusal(line, failure)

@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"io"
 	"iter"
@@ -76,7 +75,7 @@ func (w *watchCall) runConnections(ctx context.Context) *Error {
 	c := w.client
 	startDeadline := time.Now().Add(c.options.Timeout)
 	usage := make([]endpointUsage, len(c.balancer.endpoints))
-	untrusted := map[*endpoint]bool{}
+	foreign := map[*endpoint]bool{}
 	var failure *Error
 	for failureCount := 0; c.lifetime.Err() == nil && ctx.Err() == nil; {
 		// A watch is no attempt in flight: it must not divert this client's other calls.
@@ -90,9 +89,9 @@ func (w *watchCall) runConnections(ctx context.Context) *Error {
 			failure = nil // It is only the effect of the cancellation.
 			break
 		}
-		if _, isUntrusted := errors.AsType[*tls.CertificateVerificationError](failure); isUntrusted && w.eventCount == 0 {
-			if untrusted[target] = true; len(untrusted) == len(usage) {
-				return failure // The client trusts the wrong CA.
+		if isForeign(failure) && (w.eventCount == 0 || failure.Code == ErrWrongLedger) {
+			if foreign[target] = true; len(foreign) == len(usage) {
+				return failure // The client trusts the wrong CA, or the ledger was replaced.
 			}
 		}
 		if w.eventCount == 0 && time.Now().After(startDeadline) {
@@ -138,13 +137,16 @@ func (w *watchCall) receiveEvents(ctx context.Context, target *endpoint) *Error 
 	if !w.options.After.IsZero() {
 		query.Set("after", w.options.After.String())
 	}
-	if err := link.writeRequest(&request{target: "/v1/watch?" + query.Encode()}); err != nil {
+	if err := link.writeRequest(&request{target: "/v1/watch?" + query.Encode(), ledgerID: w.client.getLedgerID()}); err != nil {
 		return describeFailure(err)
 	}
 	// The body is not closed, since that would read it to its end. The socket is.
 	reply, err := http.ReadResponse(bufio.NewReader(silenceLimitedReader{link.socket}), nil)
 	if err != nil {
 		return describeFailure(err)
+	}
+	if mismatch := w.client.checkLedgerID(target, reply.Header.Get(headerLedgerID)); mismatch != nil {
+		return mismatch
 	}
 	if reply.StatusCode != http.StatusOK {
 		body, _ := io.ReadAll(io.LimitReader(reply.Body, maxResponseHeadBytes)) // decodeFailure accepts any part.

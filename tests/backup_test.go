@@ -133,6 +133,13 @@ func requireWritesThrough(ctx context.Context, t *testing.T, connection *client.
 		require.NoError(t, err)
 		values[item.Key] = item.Value
 	}
+	// A terminal without a kept write may have begun after the end of the source.
+	knownClientIDs := map[string]bool{}
+	for _, write := range writes {
+		if !write.id.IsAfter(lastID) {
+			knownClientIDs[write.transaction.RequestID.ClientID] = true
+		}
+	}
 	for index, write := range writes {
 		put, isKept := write.transaction.Writes[0], !write.id.IsAfter(lastID)
 		require.Equal(t, isKept, bytes.Equal(put.Value, values[put.Key]), "key %s of %s", put.Key, write.id)
@@ -143,12 +150,18 @@ func requireWritesThrough(ctx context.Context, t *testing.T, connection *client.
 		require.NoError(t, err)
 		require.Equal(t, map[bool]client.TransactionStatus{true: client.StatusCommitted, false: client.StatusInvalid}[isKept], status, write.id)
 		retry, err := connection.Commit(ctx, write.transaction)
-		require.NoError(t, err, "retry of %s", write.id)
 		if isKept {
+			require.NoError(t, err, "retry of %s", write.id)
 			require.Equal(t, write.id, retry.TransactionID)
-		} else {
-			require.True(t, retry.TransactionID.IsAfter(writes[len(writes)-1].id), "ID %s is not new", retry.TransactionID)
+			continue
 		}
+		if knownClientIDs[write.transaction.RequestID.ClientID] || err != nil {
+			require.ErrorIs(t, err, client.ErrLedgerRestored, "retry of %s", write.id)
+			write.transaction.RequestID = client.RequestID{}
+			retry, err = connection.Commit(ctx, write.transaction)
+			require.NoError(t, err)
+		}
+		require.True(t, retry.TransactionID.IsAfter(writes[len(writes)-1].id), "ID %s is not new", retry.TransactionID)
 	}
 }
 

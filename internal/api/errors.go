@@ -39,9 +39,11 @@ var (
 	codeMethodNotAllowed   = &errorCode{"method_not_allowed", http.StatusMethodNotAllowed, outcomeNotSubmitted}
 	codeRequestTimeout     = &errorCode{"request_timeout", http.StatusRequestTimeout, outcomeNotSubmitted}
 	codeTransactionInvalid = &errorCode{"transaction_invalid", http.StatusConflict, outcomeNotSubmitted}
+	codeWrongLedger        = &errorCode{"wrong_ledger", http.StatusMisdirectedRequest, outcomeNotSubmitted}
 	codeTimeout            = &errorCode{"timeout", http.StatusGatewayTimeout, outcomeUnknown}
 	codeQuorumLost         = &errorCode{"quorum_lost", http.StatusServiceUnavailable, outcomeUnknown}
 	codeRequestExpired     = &errorCode{"request_expired", http.StatusGone, outcomeUnknown}
+	codeLedgerRestored     = &errorCode{"ledger_restored", http.StatusGone, outcomeUnknown}
 	codeInternal           = &errorCode{"internal", http.StatusInternalServerError, outcomeUnknown}
 )
 
@@ -75,6 +77,7 @@ var errInternal = newError(codeInternal, "internal error; the node's log has the
 var resultErrors = map[transaction.ResultCode]*apiError{
 	transaction.RequestConflict:  newError(codeRequestConflict, "this client_id and request_number were used for a transaction with other content"),
 	transaction.RequestExpired:   newError(codeRequestExpired, "the outcome of this client_id and request_number is no longer retained; the request was not executed again"),
+	transaction.LedgerRestored:   newError(codeLedgerRestored, "the ledger was restored, and this client_id is older: the request has no effect here, and any earlier outcome is lost; send new requests under a new client_id"),
 	transaction.Overloaded:       newError(codeOverloaded, "too many requests are in flight; send the same request again"),
 	transaction.Unavailable:      newError(codeUnavailable, "this node is not serving, or reached no leader in time; send the same request again to any node"),
 	transaction.PrincipalChanged: errPrincipalChanged,

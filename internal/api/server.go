@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"runtime/debug"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -33,6 +34,7 @@ type Server struct {
 	metrics      *serverMetrics
 	routes       []*route
 	httpServer   *fasthttp.Server
+	getLedgerID  func() string
 	// principalChangeSlot is a semaphore of one.
 	principalChangeSlot chan struct{}
 	// shutdownContext is canceled when Shutdown starts.
@@ -63,6 +65,7 @@ func newServerWithLimits(options Options, limits serverLimits) *Server {
 		limits:       limits,
 		budget:       memoryBudget{limitBytes: limits.bodyBudgetBytes},
 	}
+	s.getLedgerID = sync.OnceValue(func() string { return s.backend.GetStatus().LedgerID })
 	s.principalChangeSlot = make(chan struct{}, 1)
 	s.shutdownContext, s.startShutdown = context.WithCancel(context.Background())
 	s.httpServer = &fasthttp.Server{
@@ -141,6 +144,9 @@ func (s *Server) dispatchRequest(e *exchange) (failure *apiError) {
 		return newError(codeInvalidRequest, "header Transfer-Encoding is identity, expected chunked or Content-Length")
 	}
 	if failure := s.checkOrigin(header); failure != nil {
+		return failure
+	}
+	if failure := s.checkLedgerID(e); failure != nil {
 		return failure
 	}
 	switch {

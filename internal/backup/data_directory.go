@@ -34,7 +34,7 @@ const (
 var immutableExtensions = []string{chunkSuffix, ".sst", snapshot.DeltaSuffix}
 
 // writeDataDirectory creates the files of a replica that has applied the restored records of genesis.
-func writeDataDirectory(ctx context.Context, directory string, genesis *ledger.Genesis, parent *store.Store) (err error) {
+func writeDataDirectory(ctx context.Context, directory string, genesis *ledger.Genesis, parent *store.Store, retiresClients bool) (err error) {
 	child := &stateWriter{}
 	defer func() { err = errors.Join(err, child.close()) }()
 	if child.store, err = store.Open(getStoreOptions(directory, genesis)); err != nil {
@@ -44,7 +44,7 @@ func writeDataDirectory(ctx context.Context, directory string, genesis *ledger.G
 		return err
 	}
 	flush := func() error { return child.flushState(genesis.Parent.FirstTerm) }
-	if err := child.store.InheritFrom(parent, flush); err != nil {
+	if err := child.store.InheritFrom(parent, retiresClients, flush); err != nil {
 		return err
 	}
 	if err := writeRestoredRecords(ctx, child, genesis, parent); err != nil {

@@ -20,6 +20,9 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
+// maxRetirementsPerBatch bounds the memory for the clients of discarded transactions.
+const maxRetirementsPerBatch = 50_000
+
 // RestoreOptions configures Restore.
 type RestoreOptions struct {
 	Target
@@ -117,7 +120,9 @@ type replay struct {
 	discardsTail bool
 	record       ledger.Record
 	changes      map[string]PrincipalChange
-	result       RestoreResult
+	// discardedClients holds the client keys of discarded transactions that are not yet retired.
+	discardedClients map[string]struct{}
+	result           RestoreResult
 }
 
 func (r *replay) loadState(ctx context.Context) (err error) {
@@ -125,6 +130,7 @@ func (r *replay) loadState(ctx context.Context) (err error) {
 		return err
 	}
 	r.changes, r.records.maxUnsignedBytes = map[string]PrincipalChange{}, unsignedBufferBytes
+	r.discardedClients = map[string]struct{}{}
 	r.records.visit = func(frame []byte) error { return r.visitFrame(ctx, frame) }
 	if err := r.readChunks(ctx); err != nil {
 		return err
@@ -149,6 +155,9 @@ func (r *replay) loadState(ctx context.Context) (err error) {
 		r.parent.addWarning("without a snapshot, the request IDs and transaction IDs of ledger %s are forgotten", r.Genesis.Parent.LedgerID)
 	}
 	r.parent.root = r.keptTree.GetRootHash()
+	if err := r.retireDiscardedClients(); err != nil {
+		return err
+	}
 	return r.listPrincipalChanges()
 }
 
@@ -250,7 +259,19 @@ func (r *replay) examineDiscarded(frame []byte) error {
 			r.changes[name] = PrincipalChange{Name: name, TransactionID: r.record.ID, IsRevoked: err != nil || principal.Revoked}
 		}
 	}
-	return nil
+	// The request table lacks a client that began after the restored version.
+	if r.record.RequestNumber != 0 && !r.KeepClientIDs && r.parent.store != nil {
+		r.discardedClients[string(getClientKey(&r.record))] = struct{}{}
+	}
+	if len(r.discardedClients) < maxRetirementsPerBatch {
+		return nil
+	}
+	return r.retireDiscardedClients()
+}
+
+func (r *replay) retireDiscardedClients() error {
+	defer clear(r.discardedClients)
+	return r.parent.retireClients(maps.Keys(r.discardedClients))
 }
 
 func (r *replay) listPrincipalChanges() error {

@@ -3,12 +3,14 @@ package backup
 import (
 	"errors"
 	"fmt"
+	"iter"
 
 	"golang.org/x/sync/errgroup"
 
 	"hubbard.example/ledgerkv/internal/chunkstore"
 	"hubbard.example/ledgerkv/internal/cluster"
 	"hubbard.example/ledgerkv/internal/forward"
+	"hubbard.example/ledgerkv/internal/requesttable"
 	"hubbard.example/ledgerkv/internal/store"
 	"hubbard.example/ledgerkv/internal/transaction"
 	"hubbard.example/ledgerkv/ledger"
@@ -56,14 +58,27 @@ func (w *stateWriter) addFrame(frame []byte) error {
 	return nil
 }
 
+func getClientKey(record *ledger.Record) []byte {
+	request := forward.Request{Principal: record.Principal, ClientID: record.ClientID}
+	return request.GetClientKey()
+}
+
+// retireClients applies an entry without records that retires the clients.
+func (w *stateWriter) retireClients(clientKeys iter.Seq[string]) error {
+	batch := &transaction.Batch{}
+	for key := range clientKeys {
+		batch.Decisions = append(batch.Decisions, requesttable.NewRetirement([]byte(key)))
+	}
+	return w.applyWithoutRecords(0, batch)
+}
+
 func rebuildDecision(record *ledger.Record) transaction.Decision {
 	writes := make([]transaction.Write, len(record.Writes))
 	for index, write := range record.Writes {
 		writes[index] = transaction.Write{Key: write.Key, Value: write.Value, Delete: write.Delete}
 	}
-	request := forward.Request{Principal: record.Principal, ClientID: record.ClientID}
 	return transaction.Decision{
-		Client: request.GetClientKey(), Number: record.RequestNumber,
+		Client: getClientKey(record), Number: record.RequestNumber,
 		Outcome: transaction.Outcome{ID: record.ID, Fingerprint: transaction.ComputeWritesFingerprint(writes)},
 	}
 }
@@ -80,15 +95,20 @@ func (w *stateWriter) applyPending() error {
 
 // flushState makes everything that was added durable, with an entry of at least term.
 func (w *stateWriter) flushState(term ledger.Term) error {
+	if err := w.applyWithoutRecords(term, &transaction.Batch{BatchHeader: transaction.BatchHeader{RequestsFlush: true}}); err != nil {
+		return err
+	}
+	return w.flushes.Wait()
+}
+
+// applyWithoutRecords applies batch after everything that was added, with a term of at least term.
+func (w *stateWriter) applyWithoutRecords(term ledger.Term, batch *transaction.Batch) error {
 	if err := w.applyPending(); err != nil {
 		return err
 	}
 	position := w.store.GetPosition()
-	header := transaction.BatchHeader{Term: max(term, position.Log.Term), FirstVersion: position.LastID.Version + 1, Time: position.Time, RequestsFlush: true}
-	if err := w.applyEntry(header.Term, &transaction.Batch{BatchHeader: header}); err != nil {
-		return err
-	}
-	return w.flushes.Wait()
+	batch.Term, batch.FirstVersion, batch.Time = max(term, position.Log.Term), position.LastID.Version+1, position.Time
+	return w.applyEntry(batch.Term, batch)
 }
 
 // applyEntry applies the next log entry. batch is nil for an empty one.

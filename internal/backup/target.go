@@ -34,6 +34,9 @@ type Target struct {
 	OutputDirectory string
 	// Cluster takes the parent's name, chunk size and snapshot interval where they are zero.
 	Cluster config.ClusterOptions
+	// KeepClientIDs lets the parent's clients continue under their client IDs. A request
+	// whose outcome is lost then executes if it is sent again, even if it was refused.
+	KeepClientIDs bool
 	// DryRun builds and checks the state beside OutputDirectory, and then removes it.
 	DryRun bool
 }
@@ -164,7 +167,7 @@ func (t Target) writeCluster(ctx context.Context, directory string, parent *pare
 	for _, id := range genesis.GetMemberIDs() {
 		data := filepath.Join(config.GetNodeDirectory(directory, id), DataDirectoryName)
 		if firstData == "" {
-			firstData, err = data, writeDataDirectory(ctx, data, genesis, parent.store)
+			firstData, err = data, writeDataDirectory(ctx, data, genesis, parent.store, !t.KeepClientIDs)
 		} else {
 			err = cloneDirectory(firstData, data, func(name string) bool { return slices.Contains(immutableExtensions, filepath.Ext(name)) })
 		}

@@ -66,6 +66,9 @@ func TestNewLedgerInheritsEveryOutcomeAndVerifies(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, transaction.RequestDecided, state)
 			require.EqualValues(t, index, outcome.ConditionIndex)
+			state, _, err = restored.GetOutcome(getClient(index), 8)
+			require.NoError(t, err)
+			require.Equal(t, transaction.RequestRetired, state)
 		}
 		require.NoError(t, restored.Close())
 	}

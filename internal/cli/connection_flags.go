@@ -31,20 +31,22 @@ type connectionFlags struct {
 	// endpoints is final after loadClientOptions.
 	endpoints *[]string
 	directory string
+	ledgerID  string
 	files     client.CredentialFiles
 }
 
 func addConnectionFlags(command *cobra.Command) *connectionFlags {
 	flags := &connectionFlags{command: command, endpoints: addEndpointsFlag(command)}
-	addPathFlag := func(path *string, name, usage string) {
+	addStringFlag := func(value *string, name, usage string) {
 		variable := "LEDGERKV_" + strings.ToUpper(strings.ReplaceAll(name, "-", "_"))
-		command.Flags().StringVar(path, name, os.Getenv(variable), usage+"; also read from "+variable)
+		command.Flags().StringVar(value, name, os.Getenv(variable), usage+"; also read from "+variable)
 	}
-	addPathFlag(&flags.directory, "credentials", "credentials `DIR`, as written by init or principal add")
-	addPathFlag(&flags.files.Authority, "ca-file", "`FILE` with the CA certificates to trust")
-	addPathFlag(&flags.files.Token, "token-file", "`FILE` with a bearer token, in place of "+tokenVariable)
-	addPathFlag(&flags.files.Certificate, "cert-file", "`FILE` with a client certificate")
-	addPathFlag(&flags.files.Key, "key-file", "`FILE` with the key of the client certificate")
+	addStringFlag(&flags.directory, "credentials", "credentials `DIR`, as written by init or principal add")
+	addStringFlag(&flags.files.Authority, "ca-file", "`FILE` with the CA certificates to trust")
+	addStringFlag(&flags.files.Token, "token-file", "`FILE` with a bearer token, in place of "+tokenVariable)
+	addStringFlag(&flags.files.Certificate, "cert-file", "`FILE` with a client certificate")
+	addStringFlag(&flags.files.Key, "key-file", "`FILE` with the key of the client certificate")
+	addStringFlag(&flags.ledgerID, "ledger-id", "`ID` of the only ledger whose nodes may answer")
 	return flags
 }
 
@@ -72,13 +74,14 @@ func (f *connectionFlags) findCredentialFiles() (files client.CredentialFiles, t
 	}
 	found, err := client.FindCredentialFiles(f.directory)
 	files.Authority, files.Endpoints = cmp.Or(files.Authority, found.Authority), found.Endpoints
+	files.LedgerID = found.LedgerID
 	if !hasOwnCredential && token == "" {
 		files.Token, files.Certificate, files.Key = found.Token, found.Certificate, found.Key
 	}
 	return files, token, err
 }
 
-// loadClientOptions returns Endpoints, Token and TLSConfig.
+// loadClientOptions returns Endpoints, LedgerID, Token and TLSConfig.
 func (f *connectionFlags) loadClientOptions() (client.Options, error) {
 	files, token, err := f.findCredentialFiles()
 	if err != nil {
@@ -91,6 +94,9 @@ func (f *connectionFlags) loadClientOptions() (client.Options, error) {
 	// As with credentials, the command line takes precedence over the environment.
 	isGiven := f.command.Flags().Changed
 	hasVariable := os.Getenv(endpointsVariable) != ""
+	if f.ledgerID != "" && (options.LedgerID == "" || isGiven("ledger-id") || !isGiven("credentials")) {
+		options.LedgerID = f.ledgerID
+	}
 	switch {
 	case isGiven("endpoints"):
 	case len(options.Endpoints) > 0 && (!hasVariable || isGiven("credentials")):

@@ -64,7 +64,7 @@ func (f *issueFlags) createCredential(command *cobra.Command, name string) (cred
 	return client.NewCertificateCredential(parsed.Leaf), secrets, nil
 }
 
-// writeDirectory also copies the caller's CA certificates and endpoints.
+// writeDirectory also copies the caller's CA certificates, endpoints and ledger ID.
 func (f *issueFlags) writeDirectory(flags *clientFlags, secrets config.Credentials) error {
 	files, _, err := flags.findCredentialFiles()
 	if err == nil && files.Authority != "" {
@@ -73,7 +73,11 @@ func (f *issueFlags) writeDirectory(flags *clientFlags, secrets config.Credentia
 	if err != nil {
 		return err
 	}
-	secrets.Endpoints = *flags.endpoints
+	options, err := flags.loadClientOptions()
+	if err != nil {
+		return err
+	}
+	secrets.Endpoints, secrets.LedgerID = options.Endpoints, options.LedgerID
 	return config.WriteCredentials(f.outputDirectory, secrets)
 }
 

@@ -17,9 +17,10 @@ import (
 // newLedgerFlags are the flags that restore and recover share.
 type newLedgerFlags struct {
 	initFlags
-	trustPath  string
-	dryRun     bool
-	outputJSON bool
+	trustPath     string
+	dryRun        bool
+	keepClientIDs bool
+	outputJSON    bool
 }
 
 func addNewLedgerFlags(command *cobra.Command) *newLedgerFlags {
@@ -31,13 +32,15 @@ func addNewLedgerFlags(command *cobra.Command) *newLedgerFlags {
 	}
 	command.Flags().StringVar(&f.trustPath, "trust", "", "the old cluster's trust.json `file`")
 	command.Flags().BoolVar(&f.dryRun, "dry-run", false, "build and check the state, say what would be kept, and leave no file")
+	command.Flags().BoolVar(&f.keepClientIDs, "keep-client-ids", false,
+		"let clients continue under their old client IDs; a resent request whose outcome is lost then executes, even if it was refused")
 	command.Flags().BoolVar(&f.outputJSON, "json", false, "print the result as JSON")
 	cobra.CheckErr(command.MarkFlagRequired("output-dir"))
 	return f
 }
 
 func (f *newLedgerFlags) parseTarget(command *cobra.Command) (target backup.Target, genesis *ledger.Genesis, err error) {
-	target = backup.Target{OutputDirectory: f.outputDirectory, DryRun: f.dryRun}
+	target = backup.Target{OutputDirectory: f.outputDirectory, DryRun: f.dryRun, KeepClientIDs: f.keepClientIDs}
 	if target.Cluster, err = f.parseClusterOptions(); err != nil {
 		return target, nil, err
 	}
@@ -70,6 +73,9 @@ func printNewLedger(stdout io.Writer, target backup.Target, created *backup.NewL
 	for _, warning := range created.Warnings {
 		fmt.Fprintf(stdout, "Warning: %s\n", warning)
 	}
+	if !target.KeepClientIDs {
+		fmt.Fprintln(stdout, "Every client needs a new client_id, as the Go client has after a restart: new requests under an old one get ledger_restored.")
+	}
 	if target.DryRun {
 		fmt.Fprintln(stdout, "\nThis was a dry run; no cluster was created.")
 		return
@@ -77,7 +83,7 @@ func printNewLedger(stdout io.Writer, target backup.Target, created *backup.NewL
 	fmt.Fprintf(stdout, "\nCreated ledger %s. Auditors need %s, and the old trust.json.\n", created.LedgerID, quoteShellWord(config.GetTrustPath(target.OutputDirectory)))
 	fmt.Fprintln(stdout, "Stop every old node for good: none can join this cluster, but a majority of them would still serve clients.")
 	if !target.Cluster.Insecure {
-		fmt.Fprintf(stdout, "The old principals keep their credentials; give their clients the new ca.crt. The new admin is %s.\n", created.AdminName)
+		fmt.Fprintf(stdout, "The old principals keep their credentials; give their clients the new ca.crt and ledger_id. The new admin is %s.\n", created.AdminName)
 	}
 	fmt.Fprintln(stdout)
 	printStartCommands(stdout, target.OutputDirectory, target.Cluster)

@@ -82,7 +82,7 @@ func writeClusterSecrets(directory string, options ClusterOptions, genesis *ledg
 			onCreated(path)
 		}
 	}
-	credentials := Credentials{Authority: authority.EncodeCertificates(), Token: token}
+	credentials := Credentials{Authority: authority.EncodeCertificates(), LedgerID: genesis.LedgerID, Token: token}
 	for _, member := range options.Members {
 		credentials.Endpoints = append(credentials.Endpoints, "https://"+member.ClientAddress)
 		if err := WriteNodeCertificate(directory, GetNodeDirectory(directory, member.ID), genesis.LedgerID, member, options.Certificates); err != nil {

@@ -19,6 +19,7 @@ import (
 type Credentials struct {
 	Authority []byte
 	Endpoints []string
+	LedgerID  string
 	Token     string
 	KeyPair   pki.KeyPair
 }
@@ -36,6 +37,7 @@ func WriteCredentials(directory string, credentials Credentials) error {
 	for name, content := range map[string]string{
 		client.AuthorityFileName:   string(credentials.Authority),
 		client.EndpointsFileName:   strings.Join(credentials.Endpoints, "\n"),
+		client.LedgerIDFileName:    credentials.LedgerID,
 		client.TokenFileName:       credentials.Token,
 		client.CertificateFileName: string(credentials.KeyPair.Certificate),
 		client.KeyFileName:         string(credentials.KeyPair.Key),

@@ -46,9 +46,15 @@ func pickPort(avoided portRange) int {
 // number is the reservation, which allocators in other processes also observe.
 type portAllocator struct {
 	reservations []net.PacketConn
+	// inherited are the next addresses. Another allocator has reserved them.
+	inherited []string
 }
 
 func (a *portAllocator) reserveAddress() (address string, err error) {
+	if len(a.inherited) > 0 {
+		address, a.inherited = a.inherited[0], a.inherited[1:]
+		return address, nil
+	}
 	for range maxPortAttempts {
 		address = fmt.Sprintf("127.0.0.1:%d", pickPort(getEphemeralPorts()))
 		if err = a.tryReserve(address); err == nil {

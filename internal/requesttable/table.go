@@ -113,6 +113,9 @@ func (t *Table) activateClient(name string, stored map[string]InactiveClient) *c
 	t.clients[name] = active
 	if row, ok := stored[name]; ok {
 		active.expiredThrough = row.expiredThrough
+		if row.isRetired {
+			t.insertEntry(active, retirement)
+		}
 		t.insertEntry(active, row.highest)
 	}
 	return active

@@ -58,11 +58,14 @@ func (w *window) findEntry(number uint64) (index int, found bool) {
 }
 
 func (w *window) getOutcome(number uint64) (transaction.RequestState, transaction.Outcome) {
-	if index, found := w.findEntry(number); found {
+	if index, found := w.findEntry(number); found && w.getEntries()[index] != retirement {
 		return transaction.RequestDecided, w.getEntries()[index].getOutcome()
 	}
 	if number <= w.expiredThrough {
 		return transaction.RequestEvicted, transaction.Outcome{}
+	}
+	if w.isRetired() {
+		return transaction.RequestRetired, transaction.Outcome{}
 	}
 	return transaction.RequestNew, transaction.Outcome{}
 }
@@ -91,8 +94,11 @@ func (w *window) insertEntry(added entry) bool {
 
 // shrinkToRow returns the window with all but its highest outcome expired.
 func (w *window) shrinkToRow() InactiveClient {
-	row := InactiveClient{expiredThrough: w.expiredThrough}
+	row := InactiveClient{expiredThrough: w.expiredThrough, isRetired: w.isRetired()}
 	entries := w.getEntries()
+	if row.isRetired {
+		entries = entries[:len(entries)-1]
+	}
 	if len(entries) > 0 {
 		row.highest = entries[len(entries)-1]
 	}

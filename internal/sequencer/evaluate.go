@@ -45,6 +45,10 @@ func (s *Sequencer) answerRequest(builder *batchBuilder, origin ledger.NodeID, r
 		reply.Result.Code = transaction.RequestExpired
 		s.options.Reply(origin, reply)
 		return
+	case transaction.RequestRetired:
+		reply.Result.Code = transaction.LedgerRestored
+		s.options.Reply(origin, reply)
+		return
 	case transaction.RequestNew:
 	}
 

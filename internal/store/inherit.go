@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 
+	"hubbard.example/ledgerkv/internal/requesttable"
 	"hubbard.example/ledgerkv/internal/transaction"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -14,7 +15,8 @@ const inheritedRowCostBytes = 96
 // InheritFrom gives a store at its genesis the request table and the term rows
 // of parent, which is at a flush point and accepts no entry afterwards. It calls
 // flush, which makes the next entry a flush point, whenever the memtable is full.
-func (s *Store) InheritFrom(parent *Store, flush func() error) error {
+// With retiresClients, no inherited client executes another request.
+func (s *Store) InheritFrom(parent *Store, retiresClients bool, flush func() error) error {
 	if position := parent.GetPosition(); position.Log.Index != parent.GetDurableIndex() {
 		return fmt.Errorf("inherit from the store at log index %d: its durable index is %d", position.Log.Index, parent.GetDurableIndex())
 	}
@@ -23,6 +25,13 @@ func (s *Store) InheritFrom(parent *Store, flush func() error) error {
 	var pendingBytes int
 	for _, space := range []keyspace{keyspaceTerms, keyspaceInactive} {
 		if err := parent.database.scanKeyspace(parent.database.DB, space, func(key, value []byte) error {
+			if space == keyspaceInactive && retiresClients {
+				inactive, err := requesttable.DecodeInactiveClient(value)
+				if err != nil {
+					return err
+				}
+				value = inactive.RetireClient().Encode()
+			}
 			s.active.rows[string(space.encodeKey(key))] = bytes.Clone(value)
 			if pendingBytes += inheritedRowCostBytes + len(key) + len(value); pendingBytes < s.options.FlushBytes {
 				return nil
@@ -35,6 +44,9 @@ func (s *Store) InheritFrom(parent *Store, flush func() error) error {
 	}
 	// The table comes last, since a client that it deactivates replaces an inherited row.
 	s.requests = parent.requests
+	if retiresClients {
+		s.requests.RetireClients()
+	}
 	s.requests.ResetPages()
 	return nil
 }

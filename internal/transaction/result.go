@@ -37,6 +37,9 @@ const (
 	RequestDecided
 	// RequestEvicted is at or below the client's expired_through number.
 	RequestEvicted
+	// RequestRetired has no retained outcome, and its client predates a restore.
+	// The parent ledger may have refused or committed it.
+	RequestRetired
 )
 
 // ResultCode classifies the answer to one attempt.
@@ -56,6 +59,8 @@ const (
 	// PrincipalChanged means that no copy of the attempt has committed or can commit.
 	// It uses no request number.
 	PrincipalChanged
+	// LedgerRestored is the answer to a request in the state RequestRetired.
+	LedgerRestored
 )
 
 // Result is the answer to one attempt.

@@ -1,0 +1,39 @@
+package client
+
+import (
+	"crypto/tls"
+	"errors"
+)
+
+const (
+	headerLedgerID = "Ledger-Id"
+	// anyLedgerID asks a node to serve the request, and to name its ledger.
+	anyLedgerID = "*"
+)
+
+// getLedgerID returns the value of a request's Ledger-Id header.
+func (c *Client) getLedgerID() string {
+	if ledgerID := c.ledgerID.Load(); ledgerID != nil {
+		return *ledgerID
+	}
+	return anyLedgerID
+}
+
+// checkLedgerID binds the client to the first ledger that a response names, and
+// rejects the concurrent responses of any other. actual is empty if the response names none.
+func (c *Client) checkLedgerID(source *endpoint, actual string) *Error {
+	if actual == "" {
+		return nil
+	}
+	c.ledgerID.CompareAndSwap(nil, new(actual))
+	if expected := c.getLedgerID(); actual != expected {
+		return newError(ErrWrongLedger, "%s serves ledger %.64q, expected %.64q", source.url, actual, expected)
+	}
+	return nil
+}
+
+// isForeign reports whether a failure shows that the endpoint is no node of the client's cluster.
+func isForeign(failure *Error) bool {
+	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](failure)
+	return isUntrusted || failure.Code == ErrWrongLedger
+}
