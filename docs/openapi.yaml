@@ -8,6 +8,9 @@ info:
     After 408, 429, 503, 504 or a broken connection, send the same request again to any node. A write with a request ID
     (`client_id` and `request_number`) then gets its first outcome and is never executed twice.
 
+    Any request may have the header `Ledger-Id`, with the `ledger_id` of `trust.json`. A node of another ledger then answers
+    421 `wrong_ledger`. With the value `*`, the response has that header with the node's ID.
+
     Unknown or duplicate query parameters and request fields are errors, and so is `null`. Ignore unknown response fields.
     A path that does not exist gives 404 `not_found`, and a method that does not 405 `method_not_allowed`.
 externalDocs: {url: api.md, description: Guarantees and limits}
@@ -62,7 +65,8 @@ paths:
       summary: Execute pipelined transactions in order
       description: |
         The body is JSON Lines of any total size. Lines execute in order, across elections too, and `timeout` applies to each
-        group of lines. The stream continues after a `refused` line, `request_conflict` and `request_expired`. After any other
+        group of lines. The stream continues after a `refused` line, `request_conflict`, `request_expired`
+        and `ledger_restored`. After any other
         error no further line is submitted: open a new stream from that line, with the same request IDs.
       parameters:
         - $ref: "#/components/parameters/Timeout"
@@ -835,7 +839,9 @@ components:
         application/json:
           schema: {$ref: "#/components/schemas/Error"}
     RequestExpired:
-      description: "`request_expired`. The first outcome of this request ID is no longer retained. It was not executed again."
+      description: |
+        `request_expired`: the first outcome of this request ID is no longer retained. It was not executed again.
+        `ledger_restored`: this `client_id` predates a restore, and the request has no effect here. Use a new `client_id`.
       content:
         application/json:
           schema: {$ref: "#/components/schemas/Error"}
@@ -938,7 +944,7 @@ components:
               type: string
               enum: [condition_failed, invalid_request, too_large, overloaded, unavailable, unauthenticated, permission_denied,
                 principal_conflict, change_refused, request_conflict, transaction_invalid, not_found, method_not_allowed,
-                request_timeout, timeout, quorum_lost, request_expired, internal]
+                request_timeout, timeout, quorum_lost, request_expired, ledger_restored, wrong_ledger, internal]
             message: {type: string}
             condition_index: {type: integer, minimum: 0, description: "With `condition_failed`, the first condition that does not hold."}
         outcome:
@@ -947,7 +953,7 @@ components:
           description: |
             Present on writes, and on requests too malformed to classify.
             - `refused` (`condition_failed`, `invalid_request`, `too_large`): final; the request never commits.
-            - `unknown` (`timeout`, `quorum_lost`, `request_expired`, `internal`): it may have committed, or may yet.
+            - `unknown` (`timeout`, `quorum_lost`, `request_expired`, `ledger_restored`, `internal`): it may have committed, or may yet.
             - `not_submitted` (every other code): this attempt entered no log, but an earlier attempt may have.
         read_at: {$ref: "#/components/schemas/TransactionID"}
 

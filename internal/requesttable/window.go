@@ -58,8 +58,10 @@ func (w *window) findEntry(number uint64) (index int, found bool) {
 }
 
 func (w *window) getOutcome(number uint64) (transaction.RequestState, transaction.Outcome) {
-	if index, found := w.findEntry(number); found && w.getEntries()[index] != retirement {
-		return transaction.RequestDecided, w.getEntries()[index].getOutcome()
+	if index, found := w.findEntry(number); found {
+		if decided := w.getEntries()[index]; decided != retirement {
+			return transaction.RequestDecided, decided.getOutcome()
+		}
 	}
 	if number <= w.expiredThrough {
 		return transaction.RequestEvicted, transaction.Outcome{}
