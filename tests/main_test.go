@@ -113,7 +113,8 @@ func stopAndAudit(ctx context.Context, t *testing.T, cluster *fault.Cluster) {
 	require.NoError(t, cluster.Stop(ctx))
 	arguments := []string{"audit", "compare"}
 	for _, node := range cluster.Nodes {
-		runCommand(ctx, t, "audit", "verify", node.GetLedgerDirectory(), "--trust", cluster.TrustPath)
+		// The cluster may have stopped between its first write and its first checkpoint.
+		runCommand(ctx, t, "audit", "verify", node.GetLedgerDirectory(), "--trust", cluster.TrustPath, "--allow-unsigned")
 		arguments = append(arguments, node.GetLedgerDirectory())
 	}
 	if len(cluster.Nodes) > 1 {

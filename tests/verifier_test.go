@@ -185,16 +185,20 @@ func TestPythonVerifierFollowsARestore(t *testing.T) {
 	runCommand(ctx, t, "receipt", "get", id.String(), "--endpoints", parent.Nodes[0].Endpoint)
 	runCommand(ctx, t, listBackupArguments(parent, location)...)
 	child, _ := startChildCluster(ctx, t, parent, 1, "restore", location)
-	_, err := newClient(t, child.GetEndpoints()...).Put(ctx, "container/1", nil)
+	added, err := newClient(t, child.GetEndpoints()...).Put(ctx, "container/1", nil)
 	require.NoError(t, err)
+	runCommand(ctx, t, "receipt", "get", added.TransactionID.String(), "--endpoints", child.Nodes[0].Endpoint)
 	stopAndAudit(ctx, t, parent)
 	stopAndAudit(ctx, t, child)
 
 	pair, directory := verifierPair{t, interpreter, child.TrustPath}, child.Nodes[0].GetLedgerDirectory()
 	require.Equal(t, 26, pair.verifyLedger("restored", directory).TransactionCount)
-	records := readAllRecords(t, directory)[:5]
+	records := readAllRecords(t, directory)
 	genesis, err := ledger.ParseGenesis(records[0].Payload)
 	require.NoError(t, err)
+	restored := records[:slices.IndexFunc(records, func(r ledger.Record) bool { return r.ID.Term > genesis.Parent.FirstTerm })]
+	require.Equal(t, 25, pair.verifyLedger("before the first start", writeLedger(t, genesis, restored)).UnsignedCount)
+	records = records[:5]
 	require.False(t, pair.runPython("ledger", writeLedger(t, genesis, records)).OK, "restored records are missing")
 	records[2].Principal = []byte("clerk")
 	require.False(t, pair.verifyLedger("principal of a restored record", writeLedger(t, genesis, records)).OK)
@@ -272,8 +276,25 @@ func (p verifierPair) checkRewrittenRecords(directory, keptPath string) {
 	require.NoError(p.t, err)
 	require.True(p.t, p.verifyLedger("encoded again", writeLedger(p.t, genesis, original)).OK)
 	truncated := writeLedger(p.t, genesis, original[:len(original)/2])
-	require.True(p.t, p.verifyLedger("truncated", truncated).OK)
+	require.True(p.t, p.verifyLedger("truncated", truncated, "--allow-unsigned").OK)
 	require.False(p.t, p.verifyLedger("truncated below the kept checkpoint", truncated, "--checkpoint", keptPath).OK)
+
+	// Without a key, anyone can append transactions to the genesis record, or to a checkpoint record.
+	appendForgery := func(kept []ledger.Record) string {
+		last := kept[len(kept)-1]
+		forgery := ledger.Record{Kind: ledger.KindTransaction, ID: last.ID, Time: last.Time, Writes: []ledger.Write{{Key: []byte("forged")}}}
+		forgery.ID.Version++
+		return writeLedger(p.t, genesis, append(slices.Clone(kept), forgery))
+	}
+	unsigned := appendForgery(original[:1])
+	require.False(p.t, p.verifyLedger("no signature", unsigned).OK)
+	require.Equal(p.t, 1, p.verifyLedger("no signature, allowed", unsigned, "--allow-unsigned").UnsignedCount)
+	require.True(p.t, p.verifyLedger("no transaction", writeLedger(p.t, genesis, original[:1]), "--require-signed").OK)
+	tail := appendForgery(original[:1+slices.IndexFunc(original, func(r ledger.Record) bool {
+		return r.Kind == ledger.KindCheckpoint && !genesis.IsSnapshotVersion(r.ID.Version+1)
+	})])
+	require.Positive(p.t, p.verifyLedger("unsigned tail", tail).UnsignedCount)
+	require.False(p.t, p.verifyLedger("unsigned tail, refused", tail, "--require-signed").OK)
 
 	changePayload := func(r *ledger.Record) { r.Payload[len(r.Payload)-5] ^= 1 }
 	for description, test := range map[string]struct {

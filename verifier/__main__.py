@@ -37,6 +37,9 @@ def parse_arguments() -> argparse.Namespace:
     ledger.add_argument(
         "--child", type=Path, metavar="FILE", help="the trust.json of a ledger that was restored from this one"
     )
+    policy = ledger.add_mutually_exclusive_group()
+    policy.add_argument("--allow-unsigned", action="store_true", help="accept transactions without any signature")
+    policy.add_argument("--require-signed", action="store_true", help="also fail if the unsigned tail has a transaction")
     return parser.parse_args()
 
 
@@ -86,11 +89,21 @@ def run_command(arguments: argparse.Namespace, position: Position) -> JSONObject
     DirectoryVerifier(replay, position).verify_directory(arguments.path)
     signed_version = max(replay.signed_tree.size, kept.tree_size if kept else 0)
     unsigned_kinds = [kind for _, kind in replay.unsigned_leaves][signed_version - replay.signed_tree.size :]
+    unsigned_count = unsigned_kinds.count(Kind.TRANSACTION)
+    position.file, position.offset, position.version = "", 0, 0
+    # A trust.json authenticates restored keys, and that of --child the records that were restored.
+    restored_count = genesis.parent.key_count if genesis.parent and not signed_version else 0
+    if unsigned_count > restored_count:
+        require_that(not arguments.require_signed, f"no signature covers the last {unsigned_count} transactions")
+        require_that(
+            signed_version > 0 or link is not None or arguments.allow_unsigned,
+            f"no signature covers any of the {unsigned_count} transactions; --allow-unsigned checks only their consistency",
+        )
     return {
         "last_version": replay.tree.size,
         "signed_version": signed_version,
         "unsigned_record_count": len(unsigned_kinds),
-        "unsigned_transaction_count": unsigned_kinds.count(Kind.TRANSACTION),
+        "unsigned_transaction_count": unsigned_count,
         "transaction_count": replay.transaction_count,
         "tree_root": replay.tree.compute_root().hex(),
     }

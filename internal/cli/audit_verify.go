@@ -29,6 +29,8 @@ type auditVerifyFlags struct {
 	checkpointPath     string
 	saveCheckpointPath string
 	resume             bool
+	allowUnsigned      bool
+	requireSigned      bool
 	outputJSON         bool
 }
 
@@ -50,7 +52,7 @@ func newAuditVerifyCommand() *cobra.Command {
 			var result *audit.VerifyResult
 			source, err := archived.openSource(command.Context(), arguments, options.Genesis)
 			if err == nil {
-				result, err = runAuditVerify(command, source, options, flags.saveCheckpointPath)
+				result, err = runAuditVerify(command, source, options, flags)
 			}
 			switch err = explainAuditError(err); {
 			case err != nil && flags.outputJSON:
@@ -75,6 +77,8 @@ func newAuditVerifyCommand() *cobra.Command {
 	command.Flags().StringVar(&flags.saveCheckpointPath, "save-checkpoint", "", "write the newest signed checkpoint to this `file` after success")
 	command.Flags().StringVar(&flags.childPath, "child", "", "trust.json `file` of a ledger that was restored from this one; checks the link")
 	command.Flags().BoolVar(&flags.resume, "resume", false, "skip the chunks that were verified when --checkpoint was saved")
+	command.Flags().BoolVar(&flags.allowUnsigned, "allow-unsigned", false, "accept a ledger that has transactions, but no signature at all")
+	command.Flags().BoolVar(&flags.requireSigned, "require-signed", false, "also fail if the unsigned tail has a transaction")
 	command.Flags().BoolVar(&flags.outputJSON, "json", false, "print the result as JSON")
 	return command
 }
@@ -89,6 +93,9 @@ func (f auditVerifyFlags) readOptions() (audit.VerifyOptions, error) {
 		if options.Child, err = readGenesisFile("--child", f.childPath); err != nil {
 			return options, err
 		}
+	}
+	if f.allowUnsigned && f.requireSigned {
+		return options, newUsageError("--allow-unsigned and --require-signed exclude each other")
 	}
 	if f.resume && f.checkpointPath == "" {
 		return options, newUsageError("--resume requires --checkpoint")
@@ -142,7 +149,7 @@ func readAuditInput(path string) ([]byte, error) {
 	return textfile.NormalizeText(content), errors.Join(err, file.Close())
 }
 
-func runAuditVerify(command *cobra.Command, source audit.Source, options audit.VerifyOptions, saveCheckpointPath string) (*audit.VerifyResult, error) {
+func runAuditVerify(command *cobra.Command, source audit.Source, options audit.VerifyOptions, flags auditVerifyFlags) (*audit.VerifyResult, error) {
 	if stderr := command.ErrOrStderr(); isCharacterDevice(stderr) {
 		throttle := rate.Sometimes{Interval: auditProgressInterval}
 		options.ReportProgress = func(verifiedChunkCount, totalChunkCount int) {
@@ -153,16 +160,35 @@ func runAuditVerify(command *cobra.Command, source audit.Source, options audit.V
 		defer fmt.Fprint(stderr, clearTerminalLine)
 	}
 	result, err := source.Verify(command.Context(), options)
-	if err != nil || saveCheckpointPath == "" {
+	if err == nil {
+		err = flags.checkSigned(result)
+	}
+	if err != nil || flags.saveCheckpointPath == "" {
 		return result, err
 	}
 	if result.Checkpoint == nil {
 		return nil, errors.New("--save-checkpoint: the ledger is consistent, but holds no signed checkpoint yet")
 	}
-	if err := saveCheckpoint(saveCheckpointPath, result.Checkpoint); err != nil {
+	if err := saveCheckpoint(flags.saveCheckpointPath, result.Checkpoint); err != nil {
 		return nil, fmt.Errorf("--save-checkpoint: %w", err)
 	}
 	return result, nil
+}
+
+// checkSigned refuses a ledger that anyone could have written in full. A trust.json
+// authenticates restored keys, and that of --child the records that were restored.
+func (f auditVerifyFlags) checkSigned(result *audit.VerifyResult) error {
+	hasSignature := result.SignedVersion > 0
+	switch count := result.UnsignedTransactionCount; {
+	case count == 0, !hasSignature && result.Parent != nil && count == result.Parent.KeyCount:
+		return nil
+	case f.requireSigned:
+		return fmt.Errorf("no signature covers %d transactions in versions %d to %d, and --require-signed is given", count, result.SignedVersion+1, result.LastVersion)
+	case hasSignature || result.ChildID != "" || f.allowUnsigned:
+		return nil
+	default:
+		return fmt.Errorf("no signature covers any of versions 1 to %d, so anyone could have written their %d transactions; --allow-unsigned checks only their consistency", result.LastVersion, count)
+	}
 }
 
 func isCharacterDevice(writer io.Writer) bool {

@@ -88,10 +88,6 @@ func TestStatusFailsOnDivergenceOrWithoutLeader(t *testing.T) {
 	require.Contains(t, stderr, `node 2 has ledger_id "other"`)
 	require.Contains(t, stderr, "no responding node is a ready leader")
 
-	useMockMembers(t, mockMember{role: "leader", version: 5}, mockMember{role: "down"}, mockMember{role: "down"})
-	_, stderr = runClientCommand(t, exitFailure, "", "status")
-	require.Contains(t, stderr, "links to a majority")
-
 	useMockMembers(t, mockMember{role: "down"})
 	_, stderr = runClientCommand(t, exitFailure, "", "status")
 	require.Contains(t, stderr, "no node responds")

@@ -109,7 +109,7 @@ func newClusterReport(nodes []NodeReport, maxLag ledger.Version) ClusterReport {
 		if status.Committed.Version > report.Committed.Version {
 			report.Committed = status.Committed
 		}
-		if status.Role == "leader" && status.Ready && status.Term > leaderTerm && !lacksMajority(status.NodeStatus) {
+		if status.Role == "leader" && status.Ready && status.Term > leaderTerm {
 			report.LeaderID, leaderTerm = status.NodeID, status.Term
 		}
 	}
@@ -125,21 +125,6 @@ func newClusterReport(nodes []NodeReport, maxLag ledger.Version) ClusterReport {
 		report.checkNode(&nodes[index], maxLag)
 	}
 	return report
-}
-
-// lacksMajority reports whether the node has no link to half of the voters or more.
-// An idle leader steps down only a second or two later.
-func lacksMajority(status client.NodeStatus) bool {
-	var voterCount, disconnectedCount int
-	for _, member := range status.Members {
-		if !member.IsLearner {
-			voterCount++
-			if !member.Connected && member.ID != status.NodeID {
-				disconnectedCount++
-			}
-		}
-	}
-	return disconnectedCount > 0 && 2*disconnectedCount >= voterCount
 }
 
 func (r *ClusterReport) checkLedgers() {

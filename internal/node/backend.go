@@ -169,6 +169,10 @@ func (n *Node) GetStatus() cluster.Status {
 	if n.stopping.Load() {
 		local.Detail = "stopping"
 	}
+	members := n.listMemberStatuses()
+	if local.Detail == "" && local.Role == cluster.RoleLeader {
+		local.Detail = describeMissingMajority(members)
+	}
 	status := cluster.Status{
 		NodeID:            n.config.NodeID,
 		Role:              local.Role,
@@ -176,6 +180,7 @@ func (n *Node) GetStatus() cluster.Status {
 		Term:              local.Term,
 		RollbackEpoch:     local.RollbackEpoch,
 		Committed:         local.Committed,
+		Members:           members,
 		ClusterName:       n.config.Genesis.Name,
 		LedgerID:          n.config.Genesis.LedgerID,
 		Ready:             local.Detail == "",
@@ -186,6 +191,5 @@ func (n *Node) GetStatus() cluster.Status {
 	if local.Checkpoint.Version != 0 {
 		status.CheckpointRoot = local.Checkpoint.Root.String()
 	}
-	status.Members = n.listMemberStatuses()
 	return status
 }
