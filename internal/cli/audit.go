@@ -15,9 +15,7 @@ func newAuditCommand() *cobra.Command {
 		Use:   "audit COMMAND",
 		Short: "Verify, compare, export and replay ledger directories offline",
 		Args:  cobra.NoArgs,
-		RunE: func(*cobra.Command, []string) error {
-			return newUsageError("missing subcommand: expected verify, compare, export, snapshots, members or replay")
-		},
+		RunE:  refuseMissingSubcommand,
 	}
 	command.AddCommand(newAuditVerifyCommand(), newAuditCompareCommand(), newAuditExportCommand(),
 		newAuditSnapshotsCommand(), newAuditMembersCommand(), newAuditReplayCommand())

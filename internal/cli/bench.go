@@ -1,14 +1,12 @@
 package cli
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"path/filepath"
 	"runtime/debug"
 	"strings"
 	"time"
@@ -18,8 +16,6 @@ import (
 
 	"hubbard.example/ledgerkv/client"
 	"hubbard.example/ledgerkv/internal/bench"
-	"hubbard.example/ledgerkv/internal/config"
-	"hubbard.example/ledgerkv/internal/fault"
 	"hubbard.example/ledgerkv/internal/host"
 )
 
@@ -238,46 +234,6 @@ func (f *benchFlags) runAndReport(command *cobra.Command, run func(*cobra.Comman
 		err = bench.WriteSummary(command.OutOrStdout(), result.GetSummary())
 	}
 	return errors.Join(err, writeReport(f.reportPath, result.GetReport()), result.CheckGrowth())
-}
-
-// completeClusterOptions applies --chunk-size and the default of --binary.
-func completeClusterOptions(options *fault.Options, chunkSize string) (err error) {
-	if chunkSize != "" {
-		sizeBytes, err := config.ParseSize(chunkSize)
-		if err != nil {
-			return fmt.Errorf("--chunk-size: %w", err)
-		}
-		options.ChunkSizeBytes = uint64(sizeBytes)
-	}
-	if err := cmp.Or(resolveArchiveLocation(&options.Archive.Location), options.Archive.Validate()); err != nil {
-		return err
-	}
-	if options.Binary == "" {
-		if options.Binary, err = os.Executable(); err != nil {
-			return fmt.Errorf("find this program's path: %w", err)
-		}
-	}
-	return nil
-}
-
-// checkReportPath finds a missing directory before the run rather than after it.
-func checkReportPath(path string) error {
-	if _, err := os.Stat(filepath.Dir(path)); err != nil {
-		return fmt.Errorf("--report: %w", err)
-	}
-	return nil
-}
-
-// writeReport does nothing if path is empty.
-func writeReport(path string, report bench.Report) error {
-	if path == "" {
-		return nil
-	}
-	var page bytes.Buffer
-	if err := report.WriteHTML(&page); err != nil {
-		return fmt.Errorf("render the report: %w", err)
-	}
-	return os.WriteFile(path, page.Bytes(), 0o644)
 }
 
 func (f *benchFlags) runLocal(command *cobra.Command) (*bench.Result, error) {

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/client"
+	"hubbard.example/ledgerkv/internal/transaction"
 )
 
 const (
@@ -93,7 +94,7 @@ func TestClientCommandsRejectBadInputWithoutRequest(t *testing.T) {
 		_, stderr := runClientCommand(t, exitUsage, "", strings.Fields(commandLine)...)
 		require.Contains(t, stderr, "Examples:")
 	}
-	_, stderr := runClientCommand(t, exitFailure, strings.Repeat("v", maxPutValueBytes+1), "put", "k", "--file", "-")
+	_, stderr := runClientCommand(t, exitFailure, strings.Repeat("v", transaction.MaxValueBytes+1), "put", "k", "--file", "-")
 	require.Contains(t, stderr, "exceeds the limit")
 	_, stderr = runClientCommand(t, exitFailure, `{"writes":[{"key":"k","value":"v"}],"condition":[]}`, "txn")
 	require.Contains(t, stderr, `unknown field "/condition"`)

@@ -7,7 +7,7 @@ func newFleetCommand() *cobra.Command {
 		Use:   "fleet",
 		Short: "Watch many clusters, or measure how many one host carries",
 		Args:  cobra.NoArgs,
-		RunE:  func(*cobra.Command, []string) error { return newUsageError("a subcommand is required") },
+		RunE:  refuseMissingSubcommand,
 	}
 	command.AddCommand(newFleetStatusCommand(), newFleetBenchCommand())
 	return command

@@ -2,9 +2,7 @@ package cli
 
 import (
 	"encoding/json"
-	"fmt"
 	"math/rand/v2"
-	"os"
 
 	"github.com/spf13/cobra"
 
@@ -46,17 +44,15 @@ no figures and exits with status 1. It needs Linux.`,
 	flags.StringVar(&options.Directory, "data-dir", "", "existing `DIR` in which to create the clusters (default: the temporary directory)")
 	flags.StringVar(&options.Binary, "binary", "", "ledgerkv `FILE` to run the nodes with (default: this program)")
 	flags.BoolVar(&asJSON, "json", false, "print the result as JSON")
-	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+	command.RunE = func(command *cobra.Command, _ []string) error {
 		if err := options.Validate(); err != nil {
 			return usageError{err}
 		}
 		if !flags.Changed("seed") {
 			options.Seed = uint64(rand.Uint32())
 		}
-		if options.Binary == "" {
-			if options.Binary, err = os.Executable(); err != nil {
-				return fmt.Errorf("find this program's path: %w", err)
-			}
+		if err := resolveBinary(&options.Binary); err != nil {
+			return err
 		}
 		// Spare processors spin on every arrival, and take CPU from the nodes.
 		const ratePerProcessor = 4000

@@ -1,13 +1,10 @@
 package cli
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
-	"regexp"
 	"strconv"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -15,8 +12,6 @@ import (
 	"hubbard.example/ledgerkv/internal/config"
 	"hubbard.example/ledgerkv/ledger"
 )
-
-var plainShellWordPattern = regexp.MustCompile(`^[\w@%+=:,./-]+$`)
 
 type initFlags struct {
 	outputDirectory  string
@@ -103,11 +98,8 @@ func runInit(flags initFlags, stdout io.Writer) error {
 		return err
 	}
 	directory := flags.outputDirectory
-	switch err := config.WriteCluster(directory, options); {
-	case errors.Is(err, config.ErrInvalidOptions):
-		return usageError{err}
-	case err != nil:
-		return err
+	if err := config.WriteCluster(directory, options); err != nil {
+		return markInvalidOptions(err)
 	}
 
 	fmt.Fprintf(stdout, "Created cluster %s. Auditors need only %s.\n\n", options.Name, quoteShellWord(config.GetTrustPath(directory)))
@@ -126,12 +118,4 @@ func printStartCommands(stdout io.Writer, directory string, options config.Clust
 	if !options.Insecure {
 		fmt.Fprintf(stdout, "\nThen, as the first admin:\n  ledgerkv status --credentials %s\n", quoteShellWord(config.GetAdminDirectory(directory)))
 	}
-}
-
-// quoteShellWord makes text safe to paste into a POSIX shell.
-func quoteShellWord(text string) string {
-	if plainShellWordPattern.MatchString(text) {
-		return text
-	}
-	return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'"
 }

@@ -25,9 +25,7 @@ func newMemberCommand() *cobra.Command {
 new configuration, and trust.json stays valid. A change that would lose the
 majority, counting the members that are down, is refused.`,
 		Args: cobra.NoArgs,
-		RunE: func(*cobra.Command, []string) error {
-			return newUsageError("missing subcommand: expected list, add, replace, remove or transfer-leader")
-		},
+		RunE: refuseMissingSubcommand,
 	}
 	command.AddCommand(newMemberListCommand(), newMemberAddCommand(), newMemberReplaceCommand(), newMemberRemoveCommand(), newTransferLeaderCommand())
 	return command

@@ -116,8 +116,5 @@ func (f *additionFlags) writeNode(list client.MemberList, replacedID ledger.Node
 	}
 	f.member.ID = list.HighestID + 1
 	added, isNew, err := config.WriteNode(f.clusterDirectory, f.member, peers, f.certificates)
-	if errors.Is(err, config.ErrInvalidOptions) {
-		err = usageError{err}
-	}
-	return added, isNew, err
+	return added, isNew, markInvalidOptions(err)
 }

@@ -23,7 +23,7 @@ func newPrincipalCommand() *cobra.Command {
 Each change is a ledger record that holds no secret. All commands but whoami
 need the right admin, which DIR/admin from init has.`,
 		Args: cobra.NoArgs,
-		RunE: func(*cobra.Command, []string) error { return newUsageError("expected a command") },
+		RunE: refuseMissingSubcommand,
 	}
 	command.AddCommand(newPrincipalAddCommand(), newPrincipalListCommand(), newPrincipalUpdateCommand(),
 		newPrincipalRotateCommand(), newPrincipalRevokeCommand(), newPrincipalWhoamiCommand())

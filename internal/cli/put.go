@@ -1,18 +1,14 @@
 package cli
 
 import (
-	"context"
 	"fmt"
 	"io"
-	"os"
 
 	"github.com/spf13/cobra"
 
 	"hubbard.example/ledgerkv/client"
+	"hubbard.example/ledgerkv/internal/transaction"
 )
-
-// maxPutValueBytes is the cluster's limit on a value.
-const maxPutValueBytes = 1 << 20
 
 func newPutCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -52,34 +48,12 @@ func readValue(command *cobra.Command, path string) ([]byte, error) {
 		return nil, err
 	}
 	defer input.Close()
-	value, err := io.ReadAll(io.LimitReader(input, maxPutValueBytes+1))
+	value, err := io.ReadAll(io.LimitReader(input, transaction.MaxValueBytes+1))
 	if err != nil {
 		return nil, fmt.Errorf("read value: %w", err)
 	}
-	if len(value) > maxPutValueBytes {
-		return nil, fmt.Errorf("the value in --file %q exceeds the limit of %d bytes", path, maxPutValueBytes)
+	if len(value) > transaction.MaxValueBytes {
+		return nil, fmt.Errorf("the value in --file %q exceeds the limit of %d bytes", path, transaction.MaxValueBytes)
 	}
 	return value, nil
-}
-
-// openInput opens a file, or standard input if path is "-". Reads fail once
-// the command's context ends, so that a signal interrupts a blocked read.
-func openInput(command *cobra.Command, path string) (io.ReadCloser, error) {
-	source := io.NopCloser(command.InOrStdin())
-	if path != "-" {
-		file, err := os.Open(path)
-		if err != nil {
-			return nil, err
-		}
-		source = file
-	}
-	reader, writer := io.Pipe()
-	stopWatching := context.AfterFunc(command.Context(), func() { writer.CloseWithError(context.Cause(command.Context())) })
-	go func() {
-		defer stopWatching()
-		defer source.Close()
-		_, err := io.Copy(writer, source)
-		writer.CloseWithError(err)
-	}()
-	return reader, nil
 }

@@ -25,9 +25,7 @@ func newReceiptCommand() *cobra.Command {
 		Use:   "receipt COMMAND",
 		Short: "Get and verify the proof that a transaction is committed",
 		Args:  cobra.NoArgs,
-		RunE: func(*cobra.Command, []string) error {
-			return newUsageError("missing subcommand: expected get or verify")
-		},
+		RunE:  refuseMissingSubcommand,
 	}
 	command.AddCommand(newReceiptGetCommand(), newReceiptVerifyCommand())
 	return command

@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -34,6 +35,15 @@ func newUsageError(format string, arguments ...any) error {
 	return usageError{fmt.Errorf(format, arguments...)}
 }
 
+// refuseMissingSubcommand is the RunE of a command that only groups others.
+func refuseMissingSubcommand(command *cobra.Command, _ []string) error {
+	var names []string
+	for _, subcommand := range command.Commands() {
+		names = append(names, subcommand.Name())
+	}
+	return newUsageError("missing subcommand: expected one of %s", strings.Join(names, ", "))
+}
+
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "ledgerkv",
@@ -47,10 +57,8 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newHistoryCommand(), newWatchCommand(), newReceiptCommand(), newCheckpointCommand())
 	root.AddCommand(newMemberCommand(), newPrincipalCommand(), newRenewCertificateCommand())
 	root.AddCommand(newBackupCommand(), newRestoreCommand(), newRecoverCommand())
-	root.AddCommand(newAuditCommand())
-	root.AddCommand(newBenchCommand(), newSoakCommand())
-	root.AddCommand(newChaosCommand())
-	root.AddCommand(newFleetCommand())
+	root.AddCommand(newAuditCommand(), newFleetCommand())
+	root.AddCommand(newBenchCommand(), newSoakCommand(), newChaosCommand())
 	return root
 }
 
