@@ -132,16 +132,9 @@ func (c *Client) RevokePrincipal(ctx context.Context, name string) (TransactionI
 
 func (c *Client) changePrincipal(ctx context.Context, name string, r request) (TransactionID, error) {
 	r.target, r.class, r.deadline = principalsPath+"/"+url.PathEscape(name), classBulk, c.getDeadline(ctx)
-	result := c.executeRequest(ctx, r)
-	var body resultBody
-	if result.failure == nil {
-		result.failure = decodeBody(result.body, &body)
-	}
-	if result.failure == nil {
-		result.failure = c.acceptResult(body, StatusCommitted)
-	}
-	if result.failure != nil {
-		return TransactionID{}, result.failure.attributeToWrite(RequestID{}, result.maybeSubmitted)
+	body, failure := c.decodeWriteResult(c.executeRequest(ctx, r), RequestID{}, StatusCommitted)
+	if failure != nil {
+		return TransactionID{}, failure
 	}
 	return body.TransactionID, nil
 }

@@ -4,10 +4,12 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"hubbard.example/ledgerkv/internal/transaction"
 )
 
 // maxRequestSpan is the number of outcomes that the cluster retains per client.
-const maxRequestSpan = 1024
+const maxRequestSpan = transaction.RetainedOutcomeCount
 
 // RequestID identifies a request across retries, nodes and processes.
 type RequestID struct {

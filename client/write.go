@@ -2,18 +2,13 @@ package client
 
 import (
 	"context"
-	"errors"
 	"sync"
-	"time"
 )
 
 const (
 	contentTypeJSON = "application/json"
 	// bulkBodyBytes is the body size from which transfer time dominates latency.
 	bulkBodyBytes = 64 << 10
-
-	minConflictBackoff = 2 * time.Millisecond
-	maxConflictBackoff = 100 * time.Millisecond
 )
 
 // bodyBuffers hold encoded transactions, which would be most of a commit's garbage.
@@ -80,6 +75,11 @@ func (c *Client) sendTransaction(ctx context.Context, transaction *Transaction, 
 	if result.attemptCount == 1 { // Otherwise an attempt that lost may still read the buffer.
 		bodyBuffers.Put(buffer)
 	}
+	return c.decodeWriteResult(result, transaction.RequestID, minStatus)
+}
+
+// decodeWriteResult returns the response to a write, or a failure that covers every attempt of the call.
+func (c *Client) decodeWriteResult(result callResult, requestID RequestID, minStatus TransactionStatus) (resultBody, *Error) {
 	var body resultBody
 	if result.failure == nil {
 		result.failure = decodeBody(result.body, &body)
@@ -88,7 +88,7 @@ func (c *Client) sendTransaction(ctx context.Context, transaction *Transaction, 
 		result.failure = c.acceptResult(body, minStatus)
 	}
 	if result.failure != nil {
-		return resultBody{}, result.failure.attributeToWrite(transaction.RequestID, result.maybeSubmitted)
+		return resultBody{}, result.failure.attributeToWrite(requestID, result.maybeSubmitted)
 	}
 	return body, nil
 }
@@ -151,43 +151,4 @@ func (c *Client) WaitForCommit(ctx context.Context, submission Submission) (Resu
 		}
 	}
 	return Result{RequestID: requestID}, failure.attributeToWrite(requestID, true)
-}
-
-// Update is an atomic read-modify-write. It reads keys at one version, passes
-// those that exist to modify, and commits the returned writes on condition that
-// none of keys has changed. After a conflict it starts again, so modify may run
-// several times. An error from modify is returned as is. If modify returns no
-// writes, nothing is committed and the Result is zero.
-func (c *Client) Update(ctx context.Context, keys []string, modify func(items map[string]Item) ([]Write, error)) (Result, error) {
-	ctx, cancel := context.WithDeadline(ctx, c.getDeadline(ctx))
-	defer cancel()
-	for conflictCount := 0; ; conflictCount++ {
-		page, failure := c.readKeys(ctx, keys, Linearizable)
-		if failure != nil {
-			return Result{}, failure.attributeToWrite(RequestID{}, false)
-		}
-		items := make(map[string]Item, len(page.Items))
-		for _, item := range page.Items {
-			items[item.Key] = item
-		}
-		conditions := make([]Condition, len(keys))
-		for index, key := range keys {
-			conditions[index] = RequireAbsent(key)
-			if item, exists := items[key]; exists {
-				conditions[index] = RequireTransactionID(key, item.TransactionID)
-			}
-		}
-		writes, err := modify(items)
-		if err != nil || len(writes) == 0 {
-			return Result{}, err
-		}
-		result, err := c.Commit(ctx, Transaction{Conditions: conditions, Writes: writes})
-		if !errors.Is(err, ErrConditionFailed) {
-			return result, err
-		}
-		if err := sleepContext(ctx, computeBackoff(minConflictBackoff, maxConflictBackoff, conflictCount)); err != nil {
-			conflict := newError(ErrConditionFailed, "%d consecutive conflicts", conflictCount+1)
-			return Result{}, newContextError(err, conflict).attributeToWrite(RequestID{}, false)
-		}
-	}
 }
