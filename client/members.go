@@ -44,7 +44,7 @@ func (c *Client) AddMember(ctx context.Context, node ledger.Node) (MemberList, e
 	})
 }
 
-// RemoveMember removes a member for good. The call may be repeated.
+// RemoveMember removes a member permanently. The call may be repeated.
 func (c *Client) RemoveMember(ctx context.Context, id ledger.NodeID) (MemberList, error) {
 	return c.changeMembers(ctx, request{method: http.MethodDelete, target: fmt.Sprintf("%s/%d", membersPath, id)}, nil)
 }

@@ -125,7 +125,7 @@ func (c *Client) PutPrincipal(ctx context.Context, principal Principal) (Transac
 	return c.changePrincipal(ctx, principal.Name, request{method: http.MethodPut, contentType: contentTypeJSON, body: body})
 }
 
-// RevokePrincipal ends a principal's access for good. The call may be repeated.
+// RevokePrincipal ends a principal's access permanently. The call may be repeated.
 func (c *Client) RevokePrincipal(ctx context.Context, name string) (TransactionID, error) {
 	return c.changePrincipal(ctx, name, request{method: http.MethodDelete})
 }

@@ -21,7 +21,7 @@ func newForceRejoinCommand() *cobra.Command {
 
 A node that cannot prove that its disk is current waits until enough peers have
 told it what it may have acknowledged; "ledgerkv status" shows for whom. If those
-peers are gone for good, this command lets it vote on what the reachable ones
+peers are gone permanently, this command lets it vote on what the reachable ones
 know. Writes that only the missing nodes held are lost, and their transaction IDs
 may be issued again. Restart the missing nodes only with empty data directories.
 If a majority is gone, use "ledgerkv recover", which issues no ID again.`,

@@ -187,7 +187,7 @@ func waitForMembers(ctx context.Context, connection *client.Client, timeout time
 func newMemberRemoveCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "remove ID",
-		Short: "Remove a node for good",
+		Short: "Remove a node permanently",
 		Long: `Remove a voter or a learner, running or not. If it leads, it first hands over.
 A running node learns of its removal and stops serving. Its ID is never reused.`,
 		Example: "  ledgerkv member remove 3 --cluster-dir cluster",

@@ -181,8 +181,8 @@ func newPrincipalUpdateCommand() *cobra.Command {
 func newPrincipalRevokeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "revoke NAME",
-		Short: "End a principal's access for good",
-		Long: `End a principal's access for good. No write of it follows the revocation in the
+		Short: "End a principal's access permanently",
+		Long: `End a principal's access permanently. No write of it follows the revocation in the
 ledger, and its name is never issued again. To replace a lost secret, use rotate.`,
 		Example: "  ledgerkv principal revoke gate-17",
 		Args:    checkPrincipalName,

@@ -15,8 +15,8 @@ import (
 func newRecoverCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "recover DATA_DIR... --trust FILE --output-dir DIR --member ID,PEER_ADDR,CLIENT_ADDR [--member ...]",
-		Short: "Create a cluster from the survivors of one that lost its majority for good",
-		Long: `Create a cluster from the survivors of one that lost its majority for good.
+		Short: "Create a cluster from the survivors of one that lost its majority permanently",
+		Long: `Create a cluster from the survivors of one that lost its majority permanently.
 
 Stop the survivors, and name each one's data directory or a copy of it; they are
 only read. The most up-to-date log is kept through its last entry. A write that
