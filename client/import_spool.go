@@ -83,6 +83,8 @@ func (s *importSpool) finishWriting() (clientID string, err error) {
 
 // readBatch returns the next rows and their lines. A row without a request ID gets the next number.
 func (s *importSpool) readBatch() (batch []streamEntry, lines []int, err error) {
+	capacity := min(s.pendingCount, maxBatchTransactions)
+	batch, lines = make([]streamEntry, 0, capacity), make([]int, 0, capacity)
 	for batchBytes := 0; s.pendingCount > 0 && len(batch) < maxBatchTransactions && batchBytes < maxBatchBytes; s.pendingCount-- {
 		var recordBytes uint32
 		if err := binary.Read(s.buffer, binary.LittleEndian, &recordBytes); err != nil {

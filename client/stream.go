@@ -143,10 +143,7 @@ func (s *Stream) executeBatch(ctx context.Context, batch []streamEntry) ([]strea
 	defer cancel()
 	maybeSubmitted := false
 	for retryCount := 0; ; retryCount++ {
-		r := request{target: "/v1/transactions/stream", contentType: "application/x-ndjson", class: classBulk, deadline: deadline}
-		for _, entry := range batch {
-			r.body = append(r.body, entry.line...)
-		}
+		r := request{target: "/v1/transactions/stream", contentType: "application/x-ndjson", body: joinLines(batch), class: classBulk, deadline: deadline}
 		result := s.client.executeRequest(ctx, r)
 		if result.failure != nil {
 			result.maybeSubmitted = result.maybeSubmitted || maybeSubmitted
@@ -168,6 +165,14 @@ func (s *Stream) executeBatch(ctx context.Context, batch []streamEntry) ([]strea
 			return batch, callResult{failure: newContextError(err, lineFailure), maybeSubmitted: true}
 		}
 	}
+}
+
+func joinLines(batch []streamEntry) []byte {
+	lines := make([][]byte, len(batch))
+	for index := range batch {
+		lines[index] = batch[index].line
+	}
+	return bytes.Join(lines, nil)
 }
 
 // reportResults reports the leading final results in body. Unless they cover

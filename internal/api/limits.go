@@ -34,6 +34,8 @@ type serverLimits struct {
 	bodyBudgetBytes int64
 	// maxStreamResultBytes bounds the results that one stream's client has not read.
 	maxStreamResultBytes int
+	// streamCollectTimeout bounds the wait for the first group of a stream with Content-Length to fill.
+	streamCollectTimeout time.Duration
 	// transferTimeout bounds receiving one request, and sending one response.
 	transferTimeout time.Duration
 	// idleTimeout bounds the wait for a connection's next request or stream line.
@@ -44,6 +46,7 @@ var defaultLimits = serverLimits{
 	maxConnections:       1 << 16,
 	bodyBudgetBytes:      512 << 20,
 	maxStreamResultBytes: 64 << 20,
+	streamCollectTimeout: 5 * time.Millisecond,
 	transferTimeout:      30 * time.Second,
 	idleTimeout:          5 * time.Minute,
 }

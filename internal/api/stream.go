@@ -49,6 +49,9 @@ type stream struct {
 	// unsentBytes counts results, and what WriteTo is sending. resultMemory covers it.
 	unsentBytes  int
 	resultMemory reservation
+	// isCollecting holds the first group back while its lines arrive. A batch
+	// would otherwise take one commit for its first lines and one for the others.
+	isCollecting bool
 	// isReadDeadlineFinal stops reads from extending the read deadline.
 	isReadDeadlineFinal bool
 	isInputDone         bool
@@ -72,6 +75,7 @@ func (s *Server) handleStream(e *exchange) *apiError {
 		expiresAt:    e.credentialsExpireAt,
 		timeout:      e.query.timeout,
 		resultMemory: reservation{budget: &s.budget},
+		isCollecting: e.Request.Header.ContentLength() > 0,
 	}
 	e.hasAuthorizedKeys = true // By authorizeGroup.
 	lines.changed.L = &lines.mutex
@@ -98,6 +102,10 @@ func (s *stream) WriteTo(writer io.Writer) (sentBytes int64, err error) {
 	stopWatching := context.AfterFunc(s.server.shutdownContext, func() {
 		s.updateState(func() { s.limitInputLocked(streamShutdownTimeout) })
 	})
+	collectTimer := time.AfterFunc(s.server.limits.streamCollectTimeout, func() {
+		s.updateState(func() { s.isCollecting = false })
+	})
+	defer collectTimer.Stop()
 	finished := make(chan struct{})
 	workers.Go(func() {
 		select {

@@ -30,7 +30,7 @@ func (s *stream) takeGroup() *lineGroup {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for !s.isAborted && (s.pending != nil || !s.isInputDone) {
-		if group := s.pending; group != nil && s.hasResultCapacityLocked() {
+		if group := s.pending; group != nil && !s.isCollecting && s.hasResultCapacityLocked() {
 			s.pending = nil
 			s.changed.Broadcast()
 			return group

@@ -65,7 +65,7 @@ func (g *lineGroup) tryAddLine(line []byte, failure *apiError) bool {
 // readLines decodes the request body into pending groups. If the body ends
 // abnormally, it drops the incomplete line and adds a final error line.
 func (s *stream) readLines() {
-	defer s.updateState(func() { s.isInputDone = true })
+	defer s.updateState(func() { s.isInputDone, s.isCollecting = true, false })
 	reader := bufio.NewReaderSize(s, streamBufferBytes)
 	lineMemory := reservation{budget: &s.server.budget}
 	defer lineMemory.releaseBytes()
@@ -153,6 +153,10 @@ func (s *stream) tryEnqueueLine(line []byte, failure *apiError) (isAdded, isAbor
 	for s.pending != nil && !s.isAborted {
 		if s.pending.tryAddLine(line, failure) {
 			return true, false
+		}
+		if s.isCollecting {
+			s.isCollecting = false
+			s.changed.Broadcast()
 		}
 		s.changed.Wait()
 	}
