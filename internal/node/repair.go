@@ -118,6 +118,8 @@ func (n *Node) clearDamage() error {
 
 // runCatchUp repairs what stopped the replica, which is closed.
 func (n *Node) runCatchUp(ctx context.Context, cause error) error {
+	var latestProgress atomic.Pointer[catchup.Progress]
+	latestProgress.Store(&catchup.Progress{Step: "asking peers for their files"})
 	options := catchup.Options{
 		Store:        n.getStoreOptions(),
 		NodeID:       n.config.NodeID,
@@ -129,6 +131,7 @@ func (n *Node) runCatchUp(ctx context.Context, cause error) error {
 		},
 		OnProgress: func(progress catchup.Progress) {
 			host.ObserveLoad(time.Now())
+			latestProgress.Store(&progress)
 			n.setOutage("catching up from peers: %s; %s received", progress.Step, humanize.IBytes(uint64(progress.ReceivedBytes)))
 		},
 	}
@@ -141,12 +144,15 @@ func (n *Node) runCatchUp(ctx context.Context, cause error) error {
 
 	n.logger.Info("catching up from peers", "cause", cause)
 	startedAt := time.Now()
+	logContext, stopLogging := context.WithCancel(ctx)
+	defer stopLogging()
+	go logCatchUpProgress(logContext, n.logger, &latestProgress)
 	err := catchup.Run(ctx, options)
 	n.repairs.metrics.recordRepair(getRepairKind(options), err)
 	if err != nil {
 		return err
 	}
-	n.logger.Info("caught up from peers", "duration", time.Since(startedAt))
+	n.logger.Info("caught up from peers", "duration", time.Since(startedAt), "received", humanize.IBytes(uint64(latestProgress.Load().ReceivedBytes)))
 	return n.clearDamage()
 }
 
