@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -76,22 +78,31 @@ func (s *Store) moveChunkToSibling(name ledger.ChunkName, suffix string) error {
 }
 
 // truncateChunk moves the bytes from sizeBytes on to the quarantine directory.
-// vfs.FS cannot truncate, so the file is replaced by a copy of its prefix.
 func (s *Store) truncateChunk(name ledger.ChunkName, sizeBytes int64) error {
-	file, err := s.fs.Open(s.getChunkPath(name))
+	file, err := s.fs.OpenReadWrite(s.getChunkPath(name), writeCategory)
 	if err != nil {
 		return fmt.Errorf("open chunk %s to truncate it: %w", name, err)
 	}
-	defer closeReadOnly(file)
-	prefixPath, err := s.writeSiblingFile(stagingSuffix, name.String(), io.LimitReader(file, sizeBytes))
-	if err != nil {
-		return err
-	}
-	if _, err := s.writeSiblingFile(quarantineSuffix, fmt.Sprintf("%s.from-%d", name, sizeBytes), file); err != nil {
+	defer func() { _ = file.Close() }() // A change through file is synced, which reports its errors.
+	if _, err := s.writeSiblingFile(quarantineSuffix, fmt.Sprintf("%s.from-%d", name, sizeBytes), io.NewSectionReader(file, sizeBytes, math.MaxInt64-sizeBytes)); err != nil {
 		return err
 	}
 	if err := durable.SyncDirectory(s.fs, s.directory+quarantineSuffix); err != nil {
 		return err
 	}
-	return s.renameFile(prefixPath, s.getChunkPath(name))
+	if file.Fd() == vfs.InvalidFd {
+		// vfs.File cannot truncate, so a file without a descriptor is replaced by a copy of its prefix.
+		prefixPath, err := s.writeSiblingFile(stagingSuffix, name.String(), io.NewSectionReader(file, 0, sizeBytes))
+		if err != nil {
+			return err
+		}
+		return s.renameFile(prefixPath, s.getChunkPath(name))
+	}
+	if err = syscall.Ftruncate(int(file.Fd()), sizeBytes); err == nil {
+		err = file.Sync()
+	}
+	if err != nil {
+		return fmt.Errorf("truncate chunk %s to %d bytes: %w", name, sizeBytes, err)
+	}
+	return nil
 }

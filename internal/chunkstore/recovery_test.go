@@ -4,7 +4,10 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"maps"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -98,6 +101,26 @@ func TestOpenKeepsDamagedTailOutsideLedger(t *testing.T) {
 	require.Equal(t, ledger.Version(97), store.GetLastID().Version)
 	require.Equal(t, map[string][]byte{fmt.Sprintf("%s.from-%d", f.open, offset): damaged[offset:]},
 		readFiles(t, fs, testDirectory+quarantineSuffix))
+	f.completeAndCompare(t, store)
+}
+
+func TestOpenTruncatesAnOperatingSystemFileWithoutCopyingIt(t *testing.T) {
+	f, directory := newFixture(t, 6000, 100, 1), filepath.Join(t.TempDir(), "ledger")
+	require.NoError(t, os.Mkdir(directory, directoryMode))
+	offset := len(f.getFile(f.open)) - len(f.joinFrames(97, 100))
+	files := maps.Clone(f.files)
+	damaged := f.getDamagedFile(f.open, offset+9)
+	files[f.open.String()] = damaged
+	for fileName, content := range files {
+		require.NoError(t, os.WriteFile(filepath.Join(directory, fileName), content, 0o600))
+	}
+	store, err := Open(vfs.Default, directory, f.genesis)
+	require.NoError(t, err)
+	require.Equal(t, ledger.Version(97), store.GetLastID().Version)
+	require.Equal(t, damaged[:offset], readFiles(t, vfs.Default, directory)[f.open.String()])
+	require.Equal(t, map[string][]byte{fmt.Sprintf("%s.from-%d", f.open, offset): damaged[offset:]},
+		readFiles(t, vfs.Default, directory+quarantineSuffix))
+	require.NoDirExists(t, directory+stagingSuffix)
 	f.completeAndCompare(t, store)
 }
 
