@@ -19,8 +19,11 @@ import (
 )
 
 const (
-	// deltaGroupCount deltas are applied per call, which reloads the request table.
+	// deltaGroupCount deltas are staged at a time.
 	deltaGroupCount = 8
+	// maxReplayedFlushes is a distance that the leader's write-ahead log covers: a
+	// flush spans at most 64 MiB of log, and the default retention is twice this many.
+	maxReplayedFlushes = 16
 	// leaseRenewalBytes of transfer pass between two renewals.
 	leaseRenewalBytes = 128 << 20
 	// verificationSpeedRatio bytes of local verification count as one of transfer.
@@ -78,11 +81,13 @@ func newReceiver(options Options) *receiver {
 	return &receiver{Options: options, staging: newStagingArea(options.Store)}
 }
 
-// Run brings the ledger and the store of a closed replica to within one flush of
-// a peer, and at least to RequiredIndex. It returns ErrNoSource if no peer can
-// help, and replica.ErrDiverged if the local ledger contradicts a flush point.
-// Any other error is that of ctx, of Throttle or of the local file system.
+// Run brings the ledger and the store of a closed replica near enough to a peer
+// for log replication to do the rest, and at least to RequiredIndex. It returns
+// ErrNoSource if no peer can help, and replica.ErrDiverged if the local ledger
+// contradicts a flush point. Any other error is that of ctx, of Throttle or of
+// the local file system.
 func Run(ctx context.Context, options Options) (err error) {
+	options.Store.OmitsRequestTable = true
 	r := newReceiver(options)
 	fs := r.Store.FS
 	if r.chunks, err = chunkstore.Open(fs, fs.PathJoin(options.Store.DataDirectory, replica.LedgerDirectoryName), options.Store.Genesis); err != nil {
@@ -172,14 +177,16 @@ type session struct {
 	peer           Peer
 	holdsLease     bool
 	unrenewedBytes int
+	// previousDeltaCount is the number of deltas that the previous round applied.
+	previousDeltaCount int
 	// stagedBaseBytes counts the verified files of an incomplete base.
 	stagedBaseBytes atomic.Int64
 	// checkProgress, unless nil, can end a transfer or a verification.
 	checkProgress func() error
 }
 
-// copyState runs rounds until the store is current. Each round reduces the
-// distance to the peer, because a transfer is faster than the cluster writes.
+// copyState runs rounds until the store is current. A round copies what the peer
+// wrote during the previous one.
 func (s *session) copyState(ctx context.Context) error {
 	for {
 		inventory, err := s.getInventory(ctx)
@@ -223,8 +230,22 @@ func (s *session) runRound(ctx context.Context, inventory Inventory) (isCurrent 
 	if len(deltas) == 0 && s.committed.GetDurableIndex() < s.RequiredIndex {
 		return false, s.rebuildStore(ctx, inventory)
 	}
-	err = s.applyDeltas(ctx, deltas)
-	return err == nil && len(deltas) <= 1, err
+	if err := s.applyDeltas(ctx, deltas); err != nil {
+		return false, err
+	}
+	isCurrent, s.previousDeltaCount = s.isLastRound(deltas), len(deltas)
+	return isCurrent, nil
+}
+
+// isLastRound reports whether a round after the one that applied deltas would not
+// reduce the distance to the peer. A round has a fixed cost, so under load that
+// distance has a lower bound, which can be several flushes.
+func (s *session) isLastRound(deltas []Delta) bool {
+	if len(deltas) <= 1 {
+		return true
+	}
+	isAtLowerBound := s.previousDeltaCount > 0 && len(deltas) >= s.previousDeltaCount
+	return isAtLowerBound && len(deltas) <= maxReplayedFlushes && !s.chunks.IsRootPruned(deltas[len(deltas)-1].Version)
 }
 
 func (s *session) canApplyDeltas(inventory Inventory) bool {

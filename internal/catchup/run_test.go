@@ -184,6 +184,49 @@ func TestRunConvergesOnASourceThatKeepsWriting(t *testing.T) {
 	node.requireEqual(reference)
 }
 
+// writingPeer calls beforeInventory, which advances the source, for each inventory.
+type writingPeer struct {
+	Peer
+	beforeInventory func()
+}
+
+func (p writingPeer) GetInventory(ctx context.Context, receiverID ledger.NodeID) (Inventory, error) {
+	p.beforeInventory()
+	return p.Peer.GetInventory(ctx, receiverID)
+}
+
+func TestRunEndsWhenRoundsStopReducingTheDistance(t *testing.T) {
+	for name, scenario := range map[string]struct {
+		// flushCounts is what the source writes before each round.
+		flushCounts        []int
+		expectedRoundCount int
+	}{
+		"constant distance":           {[]int{9, 3, 3, 3, 3}, 3},
+		"falling distance":            {[]int{9, 5, 3, 2, 1, 1}, 5},
+		"distance beyond the WAL":     {[]int{2, maxReplayedFlushes + 1, maxReplayedFlushes + 1, 4, 5, 5}, 5},
+		"first round is not compared": {[]int{2, 0, 2}, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := generateSmallHistory(t, 6, 2*baseFlushCount)
+			source, node := h.newNode(t, 1), h.newNode(t, 1)
+			flushCount, roundCount, peer := 1, 0, source.openSource()
+			options := node.getOptions(writingPeer{peer, func() {
+				require.Less(t, roundCount, len(scenario.flushCounts), "Run continues while the source writes")
+				flushCount += scenario.flushCounts[roundCount]
+				roundCount++
+				source.applyThrough(flushCount)
+			}})
+			options.RequiredIndex = getFlushIndex(2)
+			require.NoError(t, Run(t.Context(), options))
+			require.Equal(t, scenario.expectedRoundCount, roundCount)
+			require.Empty(t, peer.leases)
+			reference := h.newNode(t, flushCount)
+			reference.openSource()
+			node.requireEqual(reference)
+		})
+	}
+}
+
 func TestRebuildCopiesOnlyWhatIsDamaged(t *testing.T) {
 	h := generateSmallHistory(t, 7, baseFlushCount)
 	source := h.newNode(t, len(h.batches))

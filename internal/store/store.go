@@ -60,6 +60,10 @@ type Options struct {
 	// RequestLimits must be equal on all replicas. Default: requesttable.DefaultLimits.
 	RequestLimits requesttable.Limits
 	Logger        *slog.Logger
+	// OmitsRequestTable leaves the request table on disk, since loading it takes
+	// about a second, at Open and after each ApplyDeltas. ApplyEntry, GetOutcome
+	// and GetMetrics must then not be called.
+	OmitsRequestTable bool
 	// Deterministic disables background compaction, backpressure and pacing, for
 	// the simulator. Reads then slow down with every flush.
 	Deterministic bool
@@ -212,19 +216,31 @@ func (s *Store) ingestPendingDelta() error {
 
 // loadDurableState resets everything in memory to the on-disk flush point.
 func (s *Store) loadDurableState() error {
-	var loader requesttable.Loader
-	err := s.database.scanKeyspace(s.database.DB, keyspacePages, func(key, value []byte) error {
-		return s.database.reportIfInvalid(loader.AddPage(key, value))
-	})
+	requests, err := s.loadRequestTable()
 	if err != nil {
 		return fmt.Errorf("load request table: %w", err)
 	}
-	requests := loader.BuildTable(s.options.RequestLimits)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.applied, s.active, s.requests = s.durable.progress, newMemtable(), requests
 	s.lastFlush, s.unflushedBytes = s.durable, 0
 	return nil
+}
+
+// loadRequestTable returns nil under OmitsRequestTable, so that a use of the
+// table panics where an empty one would let a request execute twice.
+func (s *Store) loadRequestTable() (*requesttable.Table, error) {
+	if s.options.OmitsRequestTable {
+		return nil, nil
+	}
+	var loader requesttable.Loader
+	err := s.database.scanKeyspace(s.database.DB, keyspacePages, func(key, value []byte) error {
+		return s.database.reportIfInvalid(loader.AddPage(key, value))
+	})
+	if err != nil {
+		return nil, err
+	}
+	return loader.BuildTable(s.options.RequestLimits), nil
 }
 
 // Close waits for calls in progress and releases the files. It writes nothing:
