@@ -11,8 +11,20 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
+// ledgerSyncBytes of frames, at least, share one Sync. Sealing each small chunk
+// alone would take four fsyncs per chunk, during which nothing is received.
+const ledgerSyncBytes = 32 << 20
+
 // extendLedger makes the ledger durable through version, and checks its root there.
 func (s *session) extendLedger(ctx context.Context, version ledger.Version, expectedRoot ledger.Hash) error {
+	if err := s.copyLedger(ctx, version); err != nil {
+		return err
+	}
+	return s.checkRoot(ctx, version, expectedRoot)
+}
+
+// copyLedger makes the ledger durable through version.
+func (s *session) copyLedger(ctx context.Context, version ledger.Version) error {
 	if s.chunks.GetLastID().Version < version {
 		if err := s.skipArchivedLedger(ctx); err != nil {
 			return err
@@ -24,9 +36,10 @@ func (s *session) extendLedger(ctx context.Context, version ledger.Version, expe
 			return fmt.Errorf("copy ledger versions %d to %d: %w", first, version, err)
 		}
 	}
-	if err := s.chunks.Sync(); err != nil {
-		return err
-	}
+	return s.chunks.Sync()
+}
+
+func (s *session) checkRoot(ctx context.Context, version ledger.Version, expectedRoot ledger.Hash) error {
 	if s.chunks.IsRootPruned(version) {
 		// The replica opens only once its store is past the pruned versions, at a root that is checked.
 		return nil
@@ -51,7 +64,7 @@ func (s *session) fetchFrames(ctx context.Context, first, last ledger.Version) e
 	}
 	defer stream.Close()
 	reader := ledger.NewFrameReader(peerStream{stream, s.newTransferThrottle(ctx)}, transferBytes)
-	var flushedOffset int64
+	var writebackOffset, syncedOffset int64
 	for version := first; version <= last; version++ {
 		frame, err := reader.ReadFrame()
 		if err == nil {
@@ -60,25 +73,21 @@ func (s *session) fetchFrames(ctx context.Context, first, last ledger.Version) e
 		if err != nil {
 			return attributeInvalidData(err, io.EOF, chunkstore.ErrVersionGap, chunkstore.ErrDiverged)
 		}
-		if reader.GetOffset()-flushedOffset >= transferBytes {
-			flushedOffset = reader.GetOffset()
-			if err := s.flushLedger(); err != nil {
-				return err
-			}
+		switch offset := reader.GetOffset(); {
+		case offset-writebackOffset < transferBytes:
+		case offset-syncedOffset >= ledgerSyncBytes && s.chunks.NeedsSync():
+			writebackOffset, syncedOffset, err = offset, offset, s.chunks.Sync()
+		default:
+			writebackOffset, err = offset, s.chunks.StartWriteback()
+		}
+		if err != nil {
+			return err
 		}
 	}
 	if end := s.chunks.GetLastID().Version; end != last {
 		return newPeerError("received frames end at version %d", end)
 	}
 	return nil
-}
-
-// flushLedger bounds the dirty pages, and what a power loss discards.
-func (s *session) flushLedger() error {
-	if s.chunks.NeedsSync() {
-		return s.chunks.Sync()
-	}
-	return s.chunks.StartWriteback()
 }
 
 // RepairChunk replaces the sealed chunks in the version range of damage that

@@ -216,7 +216,9 @@ func (s *Source) OpenFrames(_ context.Context, first, last ledger.Version) (io.R
 type frameStream struct {
 	chunks     *chunkstore.Store
 	next, last ledger.Version
-	unread     []byte
+	// unread is a part of buffer. New memory for each read would make the
+	// collector of a node that serves clients run several times a second.
+	buffer, unread []byte
 }
 
 func (s *frameStream) Read(buffer []byte) (int, error) {
@@ -234,7 +236,7 @@ func (s *frameStream) Read(buffer []byte) (int, error) {
 }
 
 func (s *frameStream) readNextFrames() error {
-	frames, err := s.chunks.ReadFrames(s.next, transferBytes)
+	frames, err := s.chunks.ReadFramesInto(s.buffer, s.next, transferBytes)
 	if err != nil {
 		return err
 	}
@@ -246,6 +248,6 @@ func (s *frameStream) readNextFrames() error {
 		}
 		end += frameBytes
 	}
-	s.unread = frames[:end]
+	s.buffer, s.unread = frames, frames[:end]
 	return nil
 }

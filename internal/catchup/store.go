@@ -71,8 +71,11 @@ func (s *session) assembleDeltas(ctx context.Context, deltas []Delta) ([]string,
 		}
 		return err
 	})
+	if err == nil && len(deltas) > 0 {
+		err = s.copyLedger(ctx, deltas[len(deltas)-1].Version)
+	}
 	for index := 0; index < len(deltas) && err == nil; index++ {
-		err = s.extendLedger(ctx, deltas[index].Version, deltas[index].Root)
+		err = s.checkRoot(ctx, deltas[index].Version, deltas[index].Root)
 	}
 	return paths, err
 }

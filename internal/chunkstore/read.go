@@ -10,10 +10,15 @@ import (
 // in maxBytes, and at least one. The result is empty if first is past the end.
 // It ends before a damaged frame, which the next call reports as a *DamageError.
 func (s *Store) ReadFrames(first ledger.Version, maxBytes int) ([]byte, error) {
+	return s.ReadFramesInto(nil, first, maxBytes)
+}
+
+// ReadFramesInto is ReadFrames, and reuses the memory of buffer for the result.
+func (s *Store) ReadFramesInto(buffer []byte, first ledger.Version, maxBytes int) ([]byte, error) {
 	if first == 0 {
 		return nil, fmt.Errorf("read frames: version 0 is %w", ErrNotFound)
 	}
-	var frames []byte
+	frames := buffer[:0]
 	next, isFull := first, false
 	collectFrame := func(version ledger.Version, frame []byte) bool {
 		if len(frames) > 0 && len(frames)+len(frame) > maxBytes {
