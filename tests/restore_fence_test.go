@@ -171,11 +171,13 @@ func checkFencing(t *testing.T, command string, useTLS bool) {
 		break
 	}
 	require.ErrorIs(t, err, client.ErrWrongLedger)
-	get := []string{"get", "holder", "--endpoints", child.Nodes[0].Endpoint, "--ledger-id", genesis.LedgerID}
+	ledgerFlag := "--ledger-id=" + genesis.LedgerID
 	if useTLS {
-		get = append(get[:4], "--credentials", child.AdminDirectory)
+		ledgerFlag = "--credentials=" + child.AdminDirectory
 	}
-	require.Contains(t, runFailingCommand(ctx, t, 1, get...), "wrong_ledger")
+	for _, arguments := range [][]string{{"get", "holder"}, {"backup", t.TempDir()}} {
+		require.Contains(t, runFailingCommand(ctx, t, 1, append(arguments, ledgerFlag, "--endpoints", child.Nodes[0].Endpoint)...), "wrong_ledger")
+	}
 
 	for ledgerID, foreignValue := range map[string]string{genesis.Parent.LedgerID: "new-ledger", genesis.LedgerID: "old-ledger"} {
 		waitUntil(ctx, t, "the archive has chunks of ledger "+ledgerID, func() bool {

@@ -29,7 +29,7 @@ const (
 
 // Options configures Run.
 type Options struct {
-	// Client supplies Endpoints, Token and TLSConfig.
+	// Client supplies Endpoints, LedgerID, Token and TLSConfig.
 	Client client.Options
 	Bucket objectstore.Bucket
 	// Genesis is the expected trust.json. If nil, that of the node is taken.
@@ -124,6 +124,7 @@ func (c *copier) requestPlan(ctx context.Context) error {
 	if c.options.Genesis == nil {
 		c.options.Genesis = c.plan.Genesis
 	}
+	c.source.ledgerID = c.options.Genesis.LedgerID
 	return checkSameGenesis(c.source.endpoints[0], c.plan.Genesis, c.options.Genesis)
 }
 

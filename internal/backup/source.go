@@ -38,6 +38,8 @@ var errRefused = errors.New("the cluster refused the request")
 type clusterSource struct {
 	httpClient *http.Client
 	token      string
+	// ledgerID keeps out the nodes of other ledgers. It is empty until an option or a plan names it.
+	ledgerID string
 	// endpoints starts with the node in use.
 	endpoints     []string
 	outageTimeout time.Duration
@@ -53,6 +55,7 @@ func newClusterSource(options Options) *clusterSource {
 			Timeout:       transferTimeout,
 		},
 		token:         options.Client.Token,
+		ledgerID:      options.Client.LedgerID,
 		endpoints:     slices.Clone(options.Client.Endpoints),
 		outageTimeout: options.OutageTimeout,
 		limiter:       rate.NewLimiter(rate.Limit(options.BytesPerSecond), throttleBytes),
@@ -97,6 +100,9 @@ func (s *clusterSource) readPage(ctx context.Context, target string) ([]byte, er
 	if s.token != "" {
 		request.Header.Set("Authorization", "Bearer "+s.token)
 	}
+	if s.ledgerID != "" {
+		request.Header.Set("Ledger-Id", s.ledgerID)
+	}
 	response, err := s.httpClient.Do(request)
 	if err != nil {
 		return nil, err
@@ -110,6 +116,8 @@ func (s *clusterSource) readPage(ctx context.Context, target string) ([]byte, er
 		err := fmt.Errorf("%s answered %d: %.300q", s.endpoints[0], status, strings.TrimSpace(string(page)))
 		if status == http.StatusBadRequest || status == http.StatusUnauthorized || status == http.StatusForbidden {
 			err = fmt.Errorf("%w: %w", errRefused, err)
+		} else if status == http.StatusMisdirectedRequest {
+			err = fmt.Errorf("%w: %w", client.ErrWrongLedger, err)
 		}
 		return nil, err
 	}
@@ -122,14 +130,14 @@ func (s *clusterSource) readPage(ctx context.Context, target string) ([]byte, er
 
 // readPageFromAnyNode tries the nodes in turn, for at most outageTimeout.
 func (s *clusterSource) readPageFromAnyNode(ctx context.Context, target string) ([]byte, error) {
-	untrustedCount := 0
+	foreignCount := 0
 	for deadline := time.Now().Add(s.outageTimeout); ; s.selectNextNode() {
 		page, err := s.readPage(ctx, target)
-		if untrustedCount++; !errors.As(err, new(*tls.CertificateVerificationError)) {
-			untrustedCount = 0
+		if foreignCount++; !errors.As(err, new(*tls.CertificateVerificationError)) && !errors.Is(err, client.ErrWrongLedger) {
+			foreignCount = 0
 		}
 		switch {
-		case err == nil || errors.Is(err, errRefused) || untrustedCount == len(s.endpoints):
+		case err == nil || errors.Is(err, errRefused) || foreignCount == len(s.endpoints):
 			return page, err
 		case time.Now().After(deadline):
 			return nil, fmt.Errorf("no node answered for %v; the last failure: %w", s.outageTimeout, err)
