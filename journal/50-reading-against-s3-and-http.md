@@ -78,8 +78,8 @@ One million rows of 90 bytes, five nodes and the client on one 8-core machine, a
 | Before | 17.2 | 16.7 | 23.3 | 7.7 to 8.0 |
 | One group per batch | 14.6 | 14.3 | 21.4 | 7.4 to 7.8 |
 | And preallocated batches in the client | 15.1 | 14.2 | 21.7 | 6.1 to 6.3 |
-| `curl -T` to the stream endpoint, same rows, after the import | 13.7 | 12.5 | | |
+| `curl -T` to the stream endpoint, same rows, after the import | 13.7 | 12.5 | 12.3 | |
 
-Preallocation saves CPU time and no elapsed time. On this machine the stream endpoint itself reaches only 73,000 to 80,000
+Preallocation saves CPU time and no elapsed time. On this machine the stream endpoint itself reaches only 73,000 to 81,000
 rows/s, so the comparison with 200,000/s from many streams overstated the gap. More batches in flight would need more than the
 1,024 outcomes that the request table keeps, and a refused row could then be counted as executed. Not built.
