@@ -268,13 +268,3 @@ func newContextError(contextErr error, lastFailure *Error) *Error {
 	}
 	return failure
 }
-
-// sleepContext waits for duration, or until ctx ends.
-func sleepContext(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}

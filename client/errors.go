@@ -27,22 +27,43 @@ func (c Code) Error() string { return string(c) }
 
 // The error codes of the HTTP API.
 const (
-	ErrConditionFailed    Code = "condition_failed"
-	ErrInvalidRequest     Code = "invalid_request"
-	ErrTooLarge           Code = "too_large"
-	ErrOverloaded         Code = "overloaded"
-	ErrUnavailable        Code = "unavailable"
-	ErrUnauthenticated    Code = "unauthenticated"
-	ErrPermissionDenied   Code = "permission_denied"
-	ErrRequestConflict    Code = "request_conflict"
-	ErrTimeout            Code = "timeout"
-	ErrQuorumLost         Code = "quorum_lost"
-	ErrRequestExpired     Code = "request_expired"
-	ErrLedgerRestored     Code = "ledger_restored"
-	ErrWrongLedger        Code = "wrong_ledger"
-	ErrRequestTimeout     Code = "request_timeout"
-	ErrInternal           Code = "internal"
-	ErrNotFound           Code = "not_found"
+	// ErrConditionFailed is a transaction with a condition that does not hold; see Error.ConditionIndex.
+	ErrConditionFailed Code = "condition_failed"
+	// ErrInvalidRequest is a malformed request.
+	ErrInvalidRequest Code = "invalid_request"
+	// ErrTooLarge is a request that exceeds a size limit.
+	ErrTooLarge Code = "too_large"
+	// ErrOverloaded is a node with too many requests in flight.
+	ErrOverloaded Code = "overloaded"
+	// ErrUnavailable is a node that cannot be reached, is not serving, or has no leader.
+	ErrUnavailable Code = "unavailable"
+	// ErrUnauthenticated is a missing or invalid credential.
+	ErrUnauthenticated Code = "unauthenticated"
+	// ErrPermissionDenied is an operation outside the principal's rights.
+	ErrPermissionDenied Code = "permission_denied"
+	// ErrPrincipalConflict is a change that contradicts the current principals.
+	ErrPrincipalConflict Code = "principal_conflict"
+	// ErrChangeRefused is a membership change that is invalid or would lose the majority.
+	ErrChangeRefused Code = "change_refused"
+	// ErrRequestConflict is a request ID that was used for a transaction with other content.
+	ErrRequestConflict Code = "request_conflict"
+	// ErrTimeout is a request that was not answered within its timeout.
+	ErrTimeout Code = "timeout"
+	// ErrQuorumLost is a write whose node lost the majority after submitting it.
+	ErrQuorumLost Code = "quorum_lost"
+	// ErrRequestExpired is a request ID whose outcome is no longer retained.
+	ErrRequestExpired Code = "request_expired"
+	// ErrLedgerRestored is a client ID from before the ledger was restored.
+	ErrLedgerRestored Code = "ledger_restored"
+	// ErrWrongLedger is a node that serves another ledger than the client's.
+	ErrWrongLedger Code = "wrong_ledger"
+	// ErrRequestTimeout is a request that arrived too slowly.
+	ErrRequestTimeout Code = "request_timeout"
+	// ErrInternal is a failure of the node, whose log has the cause.
+	ErrInternal Code = "internal"
+	// ErrNotFound is a key or other resource that does not exist.
+	ErrNotFound Code = "not_found"
+	// ErrTransactionInvalid is a transaction ID that can never commit.
 	ErrTransactionInvalid Code = "transaction_invalid"
 )
 

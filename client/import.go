@@ -6,13 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-
-	"hubbard.example/ledgerkv/internal/importfile"
 )
-
-// ImportMapping says how a file is read, and which of its columns form a write.
-// docs/import.md describes the fields.
-type ImportMapping = importfile.Options
 
 // ImportOptions configures an import. The zero value reads rows of key and value,
 // or transactions, from CSV or JSON.

@@ -44,7 +44,7 @@ func (r ImportRow) MarshalJSON() ([]byte, error) {
 func ReadImportRows(input io.Reader, options ImportOptions) iter.Seq2[ImportRow, error] {
 	return func(yield func(ImportRow, error) bool) {
 		isEmpty := true
-		for source, err := range importfile.ReadRows(input, options.Mapping) {
+		for source, err := range importfile.ReadRows(input, options.Mapping.convertToOptions()) {
 			row := ImportRow{Line: source.Line}
 			if err == nil {
 				if isPrincipalChange(source.Transaction) {

@@ -11,9 +11,6 @@ import (
 
 const membersPath = "/v1/members"
 
-// ErrChangeRefused is a membership change that is invalid or would lose the majority.
-const ErrChangeRefused Code = "change_refused"
-
 // MemberList is a cluster's committed membership.
 type MemberList struct {
 	LedgerID string `json:"ledger_id"`

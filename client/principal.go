@@ -13,9 +13,6 @@ import (
 	"github.com/go-json-experiment/json"
 )
 
-// ErrPrincipalConflict is a change that contradicts the current principals.
-const ErrPrincipalConflict Code = "principal_conflict"
-
 const principalsPath = "/v1/principals"
 
 // Right is something that a principal may do with keys. No right implies another.

@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"context"
 	"sync"
+
+	"hubbard.example/ledgerkv/internal/timing"
 )
 
 const (
@@ -161,8 +163,8 @@ func (s *Stream) executeBatch(ctx context.Context, batch []streamEntry) ([]strea
 		if reportedCount > 0 {
 			retryCount = 0
 		}
-		if err := sleepContext(ctx, computeBackoff(minRetryBackoff, maxRetryBackoff, retryCount)); err != nil {
-			return batch, callResult{failure: newContextError(err, lineFailure), maybeSubmitted: true}
+		if !timing.SleepContext(ctx, computeBackoff(minRetryBackoff, maxRetryBackoff, retryCount)) {
+			return batch, callResult{failure: newContextError(ctx.Err(), lineFailure), maybeSubmitted: true}
 		}
 	}
 }

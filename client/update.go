@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"time"
+
+	"hubbard.example/ledgerkv/internal/timing"
 )
 
 const (
@@ -43,9 +45,9 @@ func (c *Client) Update(ctx context.Context, keys []string, modify func(items ma
 		if !errors.Is(err, ErrConditionFailed) {
 			return result, err
 		}
-		if err := sleepContext(ctx, computeBackoff(minConflictBackoff, maxConflictBackoff, conflictCount)); err != nil {
+		if !timing.SleepContext(ctx, computeBackoff(minConflictBackoff, maxConflictBackoff, conflictCount)) {
 			conflict := newError(ErrConditionFailed, "%d consecutive conflicts", conflictCount+1)
-			return Result{}, newContextError(err, conflict).attributeToWrite(RequestID{}, false)
+			return Result{}, newContextError(ctx.Err(), conflict).attributeToWrite(RequestID{}, false)
 		}
 	}
 }

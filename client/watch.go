@@ -12,6 +12,8 @@ import (
 	"net/url"
 	"time"
 	"unicode/utf8"
+
+	"hubbard.example/ledgerkv/internal/timing"
 )
 
 const (
@@ -108,7 +110,7 @@ func (w *watchCall) runConnections(ctx context.Context) *Error {
 		c.balancer.penalizeEndpoint(target, time.Now())
 		usage[target.index].attemptCount++
 		if failureCount++; failureCount >= len(usage) {
-			_ = sleepContext(ctx, computeBackoff(minRetryBackoff, maxRetryBackoff, failureCount-len(usage))) // The loop checks ctx.
+			timing.SleepContext(ctx, computeBackoff(minRetryBackoff, maxRetryBackoff, failureCount-len(usage))) // The loop checks ctx.
 		}
 	}
 	if c.lifetime.Err() != nil {

@@ -34,6 +34,8 @@ var (
 	codeUnavailable        = &errorCode{"unavailable", http.StatusServiceUnavailable, outcomeNotSubmitted}
 	codeUnauthenticated    = &errorCode{"unauthenticated", http.StatusUnauthorized, outcomeNotSubmitted}
 	codePermissionDenied   = &errorCode{"permission_denied", http.StatusForbidden, outcomeNotSubmitted}
+	codePrincipalConflict  = &errorCode{"principal_conflict", http.StatusConflict, outcomeNotSubmitted}
+	codeChangeRefused      = &errorCode{"change_refused", http.StatusConflict, outcomeNotSubmitted}
 	codeRequestConflict    = &errorCode{"request_conflict", http.StatusUnprocessableEntity, outcomeNotSubmitted}
 	codeNotFound           = &errorCode{"not_found", http.StatusNotFound, outcomeNotSubmitted}
 	codeMethodNotAllowed   = &errorCode{"method_not_allowed", http.StatusMethodNotAllowed, outcomeNotSubmitted}

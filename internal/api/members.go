@@ -2,7 +2,6 @@ package api
 
 import (
 	"errors"
-	"net/http"
 	"strings"
 	"time"
 
@@ -12,8 +11,6 @@ import (
 )
 
 const maxMemberBodyBytes = 4 << 10
-
-var codeChangeRefused = &errorCode{"change_refused", http.StatusConflict, outcomeNotSubmitted}
 
 // MemberList is the response of every membership request.
 type MemberList struct {

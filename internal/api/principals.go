@@ -15,10 +15,7 @@ import (
 // maxPrincipalBodyBytes holds the largest valid record, with escape sequences.
 const maxPrincipalBodyBytes = 512 << 10
 
-var (
-	codePrincipalConflict = &errorCode{"principal_conflict", codeConditionFailed.httpStatus, outcomeNotSubmitted}
-	errNoPrincipals       = newError(codeInvalidRequest, "the cluster was created with --insecure and has no principals")
-)
+var errNoPrincipals = newError(codeInvalidRequest, "the cluster was created with --insecure and has no principals")
 
 // principalBody is a principal in a request or a response. In a request,
 // TransactionID is the version to replace, and is absent for a new principal.
