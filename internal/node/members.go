@@ -114,10 +114,11 @@ func (n *Node) refuseAfterRemoval(ctx context.Context) {
 	<-ctx.Done()
 }
 
+// listMemberStatuses includes a leaving member until its removal is settled, because a quorum may need it until then.
 func (n *Node) listMemberStatuses() (statuses []cluster.MemberStatus) {
 	view := n.members.view.Load()
 	for _, node := range view.nodes {
-		if current := view.roster.Current; !n.members.isRemoved.Load() && (current == nil || !current.IsRetired(node.ID)) {
+		if !n.members.isRemoved.Load() && !view.roster.IsRetired(node.ID) {
 			statuses = append(statuses, cluster.MemberStatus{
 				ID:            node.ID,
 				PeerAddress:   node.PeerAddress,
