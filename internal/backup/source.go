@@ -114,9 +114,10 @@ func (s *clusterSource) readPage(ctx context.Context, target string) ([]byte, er
 	}
 	if status := response.StatusCode; status != http.StatusOK {
 		err := fmt.Errorf("%s answered %d: %.300q", s.endpoints[0], status, strings.TrimSpace(string(page)))
-		if status == http.StatusBadRequest || status == http.StatusUnauthorized || status == http.StatusForbidden {
+		switch status {
+		case http.StatusBadRequest, http.StatusUnauthorized, http.StatusForbidden:
 			err = fmt.Errorf("%w: %w", errRefused, err)
-		} else if status == http.StatusMisdirectedRequest {
+		case http.StatusMisdirectedRequest:
 			err = fmt.Errorf("%w: %w", client.ErrWrongLedger, err)
 		}
 		return nil, err
