@@ -78,12 +78,13 @@ func (s *Store) moveChunkToSibling(name ledger.ChunkName, suffix string) error {
 }
 
 // truncateChunk moves the bytes from sizeBytes on to the quarantine directory.
+// The Sync that ends Open makes the new size durable.
 func (s *Store) truncateChunk(name ledger.ChunkName, sizeBytes int64) error {
 	file, err := s.fs.OpenReadWrite(s.getChunkPath(name), writeCategory)
 	if err != nil {
 		return fmt.Errorf("open chunk %s to truncate it: %w", name, err)
 	}
-	defer func() { _ = file.Close() }() // A change through file is synced, which reports its errors.
+	defer func() { _ = file.Close() }() // No data is written through file.
 	if _, err := s.writeSiblingFile(quarantineSuffix, fmt.Sprintf("%s.from-%d", name, sizeBytes), io.NewSectionReader(file, sizeBytes, math.MaxInt64-sizeBytes)); err != nil {
 		return err
 	}
@@ -98,10 +99,7 @@ func (s *Store) truncateChunk(name ledger.ChunkName, sizeBytes int64) error {
 		}
 		return s.renameFile(prefixPath, s.getChunkPath(name))
 	}
-	if err = syscall.Ftruncate(int(file.Fd()), sizeBytes); err == nil {
-		err = file.Sync()
-	}
-	if err != nil {
+	if err := syscall.Ftruncate(int(file.Fd()), sizeBytes); err != nil {
 		return fmt.Errorf("truncate chunk %s to %d bytes: %w", name, sizeBytes, err)
 	}
 	return nil
