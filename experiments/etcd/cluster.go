@@ -14,6 +14,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"hubbard.example/ledgerkv/client"
 	"hubbard.example/ledgerkv/internal/bench"
 )
 
@@ -125,7 +126,7 @@ func (c *cluster) newUsageSource() func(context.Context) (bench.Usage, error) {
 	for _, m := range c.members {
 		endpoints = append(endpoints, "http://"+m.httpAddress)
 	}
-	getUsage := bench.NewMetricsUsageSource(endpoints)
+	getUsage := bench.NewMetricsUsageSource(client.Options{Endpoints: endpoints})
 	return func(ctx context.Context) (bench.Usage, error) {
 		usage, err := getUsage(ctx)
 		return usage, errors.Join(err, c.checkExits())

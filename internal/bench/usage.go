@@ -129,14 +129,9 @@ type scrapedNode struct {
 	usage       fault.Usage
 }
 
-// NewMetricsUsageSource returns a Target.GetUsage that reads /metrics on each
-// endpoint. A node that does not answer keeps its previous figures.
-func NewMetricsUsageSource(endpoints []string) func(context.Context) (Usage, error) {
-	return NewAuthenticatedUsageSource(client.Options{Endpoints: endpoints})
-}
-
-// NewAuthenticatedUsageSource is NewMetricsUsageSource with the credentials of cluster.
-func NewAuthenticatedUsageSource(cluster client.Options) func(context.Context) (Usage, error) {
+// NewMetricsUsageSource returns a Target.GetUsage that reads /metrics on each endpoint
+// of cluster, with its credentials. A node that does not answer keeps its previous figures.
+func NewMetricsUsageSource(cluster client.Options) func(context.Context) (Usage, error) {
 	nodes := make([]scrapedNode, len(cluster.Endpoints))
 	return func(ctx context.Context) (total Usage, err error) {
 		for index, values := range scrapeNodes(ctx, cluster) {

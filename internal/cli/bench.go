@@ -247,7 +247,7 @@ func (f *benchFlags) runRemote(command *cobra.Command) (*bench.Result, error) {
 		return nil, err
 	}
 	target.Description += fmt.Sprintf(", %d endpoints", len(f.remote.Endpoints))
-	target.GetUsage, target.MetricsSource, target.Progress = bench.NewAuthenticatedUsageSource(f.remote), f.remote, command.ErrOrStderr()
+	target.GetUsage, target.MetricsSource, target.Progress = bench.NewMetricsUsageSource(f.remote), f.remote, command.ErrOrStderr()
 	if f.local.Fault == bench.FaultReconnectHalf {
 		target.Fault, target.FaultInterval = bench.ChooseReconnectHalf, f.local.FaultInterval
 	}

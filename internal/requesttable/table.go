@@ -57,11 +57,6 @@ func New(limits Limits) *Table {
 	return &Table{limits: limits, clients: map[string]*client{}}
 }
 
-// GetClientCount returns the number of active clients.
-func (t *Table) GetClientCount() int {
-	return len(t.clients)
-}
-
 // IsActive reports whether the client is in memory.
 func (t *Table) IsActive(name []byte) bool {
 	return t.clients[string(name)] != nil

@@ -136,11 +136,6 @@ func (r *Rule) ReleaseMessages() {
 	r.held = nil
 }
 
-// DiscardMessages loses the held messages. The Rule stays.
-func (r *Rule) DiscardMessages() {
-	r.held = nil
-}
-
 // StopMatching lets new messages pass. The held ones wait for ReleaseMessages or Remove.
 func (r *Rule) StopMatching() {
 	r.filters = []Filter{func(*Message) bool { return false }}

@@ -10,7 +10,6 @@ type Metrics struct {
 	FlushDuration   time.Duration
 	FlushBytes      uint64
 	CompactionBytes uint64
-	ActiveClients   int
 }
 
 // GetMetrics returns the current metrics, or zeros after Close.
@@ -21,8 +20,6 @@ func (s *Store) GetMetrics() Metrics {
 		return Metrics{}
 	}
 	database := s.database.Metrics()
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
 	return Metrics{
 		DiskBytes:       database.DiskSpaceUsage(),
 		L0Sublevels:     int(database.Levels[0].Sublevels),
@@ -30,6 +27,5 @@ func (s *Store) GetMetrics() Metrics {
 		FlushDuration:   time.Duration(s.flushDuration.Load()),
 		FlushBytes:      s.deltaBytes.Load(),
 		CompactionBytes: database.Total().TableBytesCompacted,
-		ActiveClients:   s.requests.GetClientCount(),
 	}
 }
