@@ -16,7 +16,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
 	"path"
+	"path/filepath"
 	"regexp"
 
 	"hubbard.example/ledgerkv/internal/objectstore"
@@ -66,6 +68,12 @@ func ListLedgerIDs(ctx context.Context, bucket objectstore.Bucket, limit int) (l
 		startAfter = max(top+"/~", objects[0].Name)
 	}
 	return ledgerIDs, nil
+}
+
+// IsLedgerDirectory reports whether a local directory is the part of an archive or a backup that holds one ledger.
+func IsLedgerDirectory(directory string) bool {
+	_, err := os.Stat(filepath.Join(directory, descriptionName))
+	return err == nil && ledgerIDPattern.MatchString(filepath.Base(directory))
 }
 
 func (a *Archive) getName(elements ...string) string {

@@ -68,7 +68,7 @@ func (s *Survivor) readIdentity(genesis *ledger.Genesis) error {
 		LedgerID string        `json:"ledger_id"`
 		NodeID   ledger.NodeID `json:"node_id"`
 	}
-	content, err := os.ReadFile(filepath.Join(s.Directory, "identity.json"))
+	content, err := os.ReadFile(filepath.Join(s.Directory, replica.IdentityFileName))
 	if err == nil {
 		err = json.Unmarshal(content, &identity)
 	}
@@ -83,7 +83,7 @@ func (s *Survivor) readIdentity(genesis *ledger.Genesis) error {
 
 // checkStopped queries the lock of a node, since taking it would write to the file.
 func checkStopped(directory string) error {
-	file, err := os.Open(filepath.Join(directory, "lock"))
+	file, err := os.Open(filepath.Join(directory, replica.LockFileName))
 	if err != nil {
 		return ignoreNotExist(err)
 	}

@@ -154,11 +154,7 @@ func (t Target) writeCluster(ctx context.Context, directory string, parent *pare
 	if err := config.WriteCluster(directory, t.Cluster); err != nil {
 		return err
 	}
-	trust, err := os.ReadFile(config.GetTrustPath(directory))
-	if err != nil {
-		return err
-	}
-	genesis, err := ledger.ParseGenesis(trust)
+	genesis, err := config.LoadGenesis(directory)
 	if err != nil {
 		return err
 	}

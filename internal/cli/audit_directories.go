@@ -4,16 +4,14 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 
 	"github.com/spf13/cobra"
 
+	"hubbard.example/ledgerkv/internal/archive"
 	"hubbard.example/ledgerkv/internal/replica"
 	"hubbard.example/ledgerkv/ledger"
 )
-
-var ledgerIDPattern = regexp.MustCompile(`^[0-9a-f]{32}$`)
 
 // requireDirectories extends checkCount with a check that the arguments are distinct directories.
 func requireDirectories(checkCount cobra.PositionalArgs) cobra.PositionalArgs {
@@ -42,7 +40,7 @@ func requireDirectories(checkCount cobra.PositionalArgs) cobra.PositionalArgs {
 // explainEnclosingDirectory returns an error if directory holds no chunk and is a
 // data directory, an archive or a backup. The audit reports every other mistake.
 func explainEnclosingDirectory(directory string) error {
-	if isArchivedLedger(directory) {
+	if archive.IsLedgerDirectory(directory) {
 		return fmt.Errorf("LEDGER_DIR %q is part of an archive or a backup; name its parent with --archive", directory)
 	}
 	entries, _ := os.ReadDir(directory)
@@ -54,15 +52,9 @@ func explainEnclosingDirectory(directory string) error {
 		path := filepath.Join(directory, entry.Name())
 		if entry.Name() == replica.LedgerDirectoryName {
 			explanation = fmt.Errorf("LEDGER_DIR %q holds no chunk; its ledger directory is %q", directory, path)
-		} else if isArchivedLedger(path) {
+		} else if archive.IsLedgerDirectory(path) {
 			explanation = fmt.Errorf("LEDGER_DIR %q is an archive or a backup; name it with --archive", directory)
 		}
 	}
 	return explanation
-}
-
-// isArchivedLedger reports whether directory is the part of an archive or a backup that holds one ledger.
-func isArchivedLedger(directory string) bool {
-	_, err := os.Stat(filepath.Join(directory, "archive.json"))
-	return err == nil && ledgerIDPattern.MatchString(filepath.Base(directory))
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"hubbard.example/ledgerkv/internal/archive"
 	"hubbard.example/ledgerkv/internal/backup"
 	"hubbard.example/ledgerkv/internal/config"
 	"hubbard.example/ledgerkv/internal/objectstore"
@@ -26,7 +27,7 @@ func addStorageCredentialsFlag(command *cobra.Command) *string {
 
 // checkLocationLevel refuses the directory of one ledger in place of the location that holds it.
 func checkLocationLevel(location string) error {
-	if isArchivedLedger(location) {
+	if archive.IsLedgerDirectory(location) {
 		return newUsageError("LOCATION %q is the directory of one ledger, expected its parent %q", location, filepath.Dir(filepath.Clean(location)))
 	}
 	return nil

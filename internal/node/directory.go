@@ -15,14 +15,13 @@ import (
 
 	"hubbard.example/ledgerkv/internal/durable"
 	"hubbard.example/ledgerkv/internal/rejoin"
+	"hubbard.example/ledgerkv/internal/replica"
 	"hubbard.example/ledgerkv/ledger"
 )
 
 const (
 	dataFormatVersion = 1
 
-	identityFileName = "identity.json"
-	lockFileName     = "lock"
 	// The joined marker lies beside config.toml, on another volume than the data.
 	joinedFileName = "joined"
 	joinedFileText = "This node has joined its cluster. While this file exists, an empty data directory never starts a new ledger.\n"
@@ -55,7 +54,7 @@ func openDataDirectory(options Options) (_ *dataDirectory, err error) {
 	if err := os.MkdirAll(options.DataDirectory, 0o700); err != nil {
 		return nil, fmt.Errorf("create the data directory: %w", err)
 	}
-	if err := d.lockFile(filepath.Join(options.DataDirectory, lockFileName), "data directory "+options.DataDirectory); err != nil {
+	if err := d.lockFile(filepath.Join(options.DataDirectory, replica.LockFileName), "data directory "+options.DataDirectory); err != nil {
 		return nil, err
 	}
 	if err := checkIdentity(options); err != nil && !isDiskFull(err) {
@@ -84,7 +83,7 @@ func (d *dataDirectory) lockFile(path, description string) error {
 func checkIdentity(options Options) error {
 	genesis := options.Config.Genesis
 	expected := identity{FormatVersion: dataFormatVersion, ClusterName: genesis.Name, LedgerID: genesis.LedgerID, NodeID: options.Config.NodeID}
-	path := filepath.Join(options.DataDirectory, identityFileName)
+	path := filepath.Join(options.DataDirectory, replica.IdentityFileName)
 	content, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		content, _ = json.Marshal(expected)

@@ -11,8 +11,10 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// The subdirectories of a data directory, besides those of package store.
+// The entries of a data directory, besides those of package store. Package node writes the two files.
 const (
+	IdentityFileName    = "identity.json"
+	LockFileName        = "lock"
 	LedgerDirectoryName = "ledger"
 	WALDirectoryName    = "wal"
 )
