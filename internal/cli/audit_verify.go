@@ -6,19 +6,16 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/time/rate"
 
 	"hubbard.example/ledgerkv/audit"
-	"hubbard.example/ledgerkv/internal/textfile"
 	"hubbard.example/ledgerkv/ledger"
 )
 
 const (
-	maxAuditInputBytes    = 16 << 20
 	auditProgressInterval = 200 * time.Millisecond
 	clearTerminalLine     = "\r\x1b[K"
 )
@@ -117,38 +114,6 @@ func selectKeptPath(checkpointPath, savePath string) string {
 	return checkpointPath
 }
 
-// readTrustFile reads the file of --trust. Its errors are usage errors.
-func readTrustFile(path string) (*ledger.Genesis, error) {
-	if path == "" {
-		return nil, newUsageError("--trust is required: the trust.json that ledgerkv init wrote")
-	}
-	return readGenesisFile("--trust", path)
-}
-
-func readGenesisFile(flagName, path string) (genesis *ledger.Genesis, err error) {
-	trust, err := readAuditInput(path)
-	if err == nil {
-		genesis, err = ledger.ParseGenesis(trust)
-	}
-	if err != nil {
-		return nil, newUsageError("%s: %w", flagName, err)
-	}
-	return genesis, nil
-}
-
-// readAuditInput returns the normalized text, which is non-nil also for an empty file.
-func readAuditInput(path string) ([]byte, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	content, err := io.ReadAll(io.LimitReader(file, maxAuditInputBytes+1))
-	if err == nil && len(content) > maxAuditInputBytes {
-		err = fmt.Errorf("%q is larger than %d bytes", path, maxAuditInputBytes)
-	}
-	return textfile.NormalizeText(content), errors.Join(err, file.Close())
-}
-
 func runAuditVerify(command *cobra.Command, source audit.Source, options audit.VerifyOptions, flags auditVerifyFlags) (*audit.VerifyResult, error) {
 	if stderr := command.ErrOrStderr(); isCharacterDevice(stderr) {
 		throttle := rate.Sometimes{Interval: auditProgressInterval}
@@ -189,34 +154,6 @@ func (f auditVerifyFlags) checkSigned(result *audit.VerifyResult) error {
 	default:
 		return fmt.Errorf("no signature covers any of versions 1 to %d, so anyone could have written their %d transactions; --allow-unsigned checks only their consistency", result.LastVersion, count)
 	}
-}
-
-func isCharacterDevice(writer io.Writer) bool {
-	file, isFile := writer.(*os.File)
-	if !isFile {
-		return false
-	}
-	info, err := file.Stat()
-	return err == nil && info.Mode()&os.ModeCharDevice != 0
-}
-
-// saveCheckpoint replaces path atomically, because it may hold the auditor's only earlier checkpoint.
-func saveCheckpoint(path string, note []byte) error {
-	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
-		return fmt.Errorf("%q has mode %s, expected a regular file", path, info.Mode())
-	}
-	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*.tmp")
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(note)
-	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
-		err = os.Rename(file.Name(), path)
-	}
-	if err != nil {
-		return errors.Join(err, os.Remove(file.Name()))
-	}
-	return nil
 }
 
 func printVerifyResult(stdout io.Writer, result *audit.VerifyResult) {

@@ -44,25 +44,6 @@ func (n *Node) SubmitRequests(requests []transaction.Request, results []transact
 	completion.Wait()
 }
 
-// waitUntilReadable blocks until the store satisfies consistency.
-func (i *instance) waitUntilReadable(consistency api.Consistency, deadline time.Time) error {
-	var completion sync.WaitGroup
-	var readErr error
-	completion.Add(1)
-	read := &replica.Read{Session: consistency.Session, MinID: consistency.MinID, Deadline: deadline, OnComplete: func(err error) {
-		readErr = err
-		completion.Done()
-	}}
-	if err := i.postRequest(func() error {
-		i.replica.Read(read)
-		return nil
-	}); err != nil {
-		return err
-	}
-	completion.Wait()
-	return readErr
-}
-
 // readStore calls read with the store. Damage that it finds stops the replica for repair.
 func (i *instance) readStore(read func(*store.Store) error) error {
 	err := i.useReplica(func() error { return read(i.replica.GetStore()) })

@@ -4,10 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"sync"
 	"time"
 
 	"hubbard.example/ledgerkv/internal/api"
 	"hubbard.example/ledgerkv/internal/cluster"
+	"hubbard.example/ledgerkv/internal/replica"
 	"hubbard.example/ledgerkv/internal/store"
 	"hubbard.example/ledgerkv/internal/transaction"
 	"hubbard.example/ledgerkv/ledger"
@@ -73,4 +75,23 @@ func (i *instance) waitForCheckpoint(version ledger.Version, deadline time.Time)
 // publishes the status after the round that completes a read, and before the next.
 func (i *instance) waitForStatus(deadline time.Time) error {
 	return i.waitUntilReadable(api.Consistency{Session: true, MinID: ledger.GenesisID}, deadline)
+}
+
+// waitUntilReadable blocks until the store satisfies consistency.
+func (i *instance) waitUntilReadable(consistency api.Consistency, deadline time.Time) error {
+	var completion sync.WaitGroup
+	var readErr error
+	completion.Add(1)
+	read := &replica.Read{Session: consistency.Session, MinID: consistency.MinID, Deadline: deadline, OnComplete: func(err error) {
+		readErr = err
+		completion.Done()
+	}}
+	if err := i.postRequest(func() error {
+		i.replica.Read(read)
+		return nil
+	}); err != nil {
+		return err
+	}
+	completion.Wait()
+	return readErr
 }

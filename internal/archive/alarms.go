@@ -1,0 +1,90 @@
+package archive
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// alarmKind says which check raised an alarm, and repeats until it passes.
+type alarmKind int
+
+const (
+	// alarmConflict is a local chunk that differs from its object. Pruning stops before it.
+	alarmConflict alarmKind = iota
+	// alarmPruned is a pruned chunk that the archive cannot supply.
+	alarmPruned
+	// alarmDetached is a detached chunk that differs from its object.
+	alarmDetached
+	// alarmSnapshot is an archived snapshot whose manifest differs from this node's.
+	alarmSnapshot
+	// alarmSnapshotFile is an object that differs from the file of the snapshot being uploaded.
+	alarmSnapshotFile
+)
+
+type alarmKey struct {
+	kind    alarmKind
+	version ledger.Version
+}
+
+// updateAlarm takes the result of a check: ErrDamaged raises the alarm, and nil
+// clears it. Any other error decides nothing, and is returned.
+func (a *Archiver) updateAlarm(key alarmKey, result error) error {
+	if result != nil && !errors.Is(result, ErrDamaged) {
+		return result
+	}
+	a.mutex.Lock()
+	_, wasRaised := a.alarms[key]
+	isFull := !wasRaised && len(a.listAlarmsLocked(key.kind)) >= maxAlarmCount
+	if result == nil {
+		delete(a.alarms, key)
+	} else if !isFull {
+		a.alarms[key] = result.Error()
+	}
+	a.mutex.Unlock()
+	switch {
+	case result != nil && isFull:
+		return fmt.Errorf("%d alarms are unresolved: %w", maxAlarmCount, result)
+	case result != nil && !wasRaised:
+		a.options.Logger.Error("archive alarm", "version", key.version, "error", result)
+	case result == nil && wasRaised:
+		a.options.Logger.Info("archive alarm cleared", "version", key.version)
+	}
+	return nil
+}
+
+func (a *Archiver) listAlarmsLocked(kind alarmKind) (versions []ledger.Version) {
+	for key := range a.alarms {
+		if key.kind == kind {
+			versions = append(versions, key.version)
+		}
+	}
+	return versions
+}
+
+// limitToAlarmsLocked lowers a position to before the first alarm, so that a restart raises that alarm again.
+func (a *Archiver) limitToAlarmsLocked(kind alarmKind, position ledger.Version) ledger.Version {
+	for _, version := range a.listAlarmsLocked(kind) {
+		position = min(position, version-1)
+	}
+	return position
+}
+
+// recheckAlarms repeats check for each alarm of kind, if *dueAt has passed.
+func (a *Archiver) recheckAlarms(kind alarmKind, dueAt *time.Time, check func(ledger.Version) error) error {
+	if time.Now().Before(*dueAt) {
+		return nil
+	}
+	a.mutex.Lock()
+	versions := a.listAlarmsLocked(kind)
+	a.mutex.Unlock()
+	for _, version := range versions {
+		if err := a.updateAlarm(alarmKey{kind, version}, check(version)); err != nil {
+			return err
+		}
+	}
+	*dueAt = time.Now().Add(a.getDelay(alarmRetryPolls))
+	return nil
+}

@@ -1,0 +1,31 @@
+package archive
+
+import (
+	"slices"
+	"sync"
+)
+
+// recentItems is a cache of a few items that evicts the least recently used.
+type recentItems[Item any] struct {
+	maxCount int
+	mutex    sync.Mutex
+	items    []Item
+}
+
+func (c *recentItems[Item]) findItem(matches func(Item) bool) (item Item, found bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	index := slices.IndexFunc(c.items, matches)
+	if index < 0 {
+		return item, false
+	}
+	item = c.items[index]
+	c.items = append(slices.Delete(c.items, index, index+1), item)
+	return item, true
+}
+
+func (c *recentItems[Item]) addItem(item Item) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.items = append(slices.Delete(c.items, 0, max(len(c.items)+1-c.maxCount, 0)), item)
+}
