@@ -125,7 +125,7 @@ harmless for the same reason (0 of 500).
 
 ## Review of the snapshot check
 
-A second reviewer compared commit 36ff81a with what it replaced. It only adds conditions, so it is at least as strict.
+A second model review compared commit 36ff81a with what it replaced. It only adds conditions, so it is at least as strict.
 It still had three gaps:
 
 | Gap | Change |
@@ -144,8 +144,8 @@ has caught up, as in docs/guarantees.md. None found a violation.
 
 | Bounds | States | Runs |
 |---|---|---|
-| 3 nodes, 2 faults, one reviewer; some executions lower a floor | 555,724 | By default |
-| 3 nodes, 2 faults, three reviewers, delayed responses | 33,284,078 | With `-large-search` |
+| 3 nodes, 2 faults, one reviewing node; some executions lower a floor | 555,724 | By default |
+| 3 nodes, 2 faults, three reviewing nodes, delayed responses | 33,284,078 | With `-large-search` |
 | 5 nodes; three replicas lose a committed entry in turn; peers answer in one order | 16,101,066 | With `-large-search`, 5 minutes |
 | The same in every order | 49,542,642 | Once: 14 minutes and 3 GB |
 

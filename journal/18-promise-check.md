@@ -1,6 +1,6 @@
 # Independent promise check
 
-Three reviewers, who wrote none of the system, each made one round; [round 3](#round-3) is of the final build. No safety promise was
+Each of three rounds was a review by a model that wrote none of the system; [round 3](#round-3) is of the final build. No safety promise was
 violated. Round 1 had eight runs with 712,622 acknowledged writes, and refuted one stability claim: see
 [Findings](#findings). [Round 2](#round-2) confirms its fix, and shows that power loss now exposes a missing WAL sync.
 
@@ -172,7 +172,7 @@ Two results are not explained:
 
 Commit 413629f, with TLS, bearer tokens, and an archive on SeaweedFS with `--local-retention 0`. Two clusters of five servers
 and two clients, all separate 8-core machines, ran at once. Cluster A had the default chunk size and snapshot interval. Cluster B
-had 4 MiB and 5,000, so that it pruned sooner. The reviewer wrote one change in this build, [the Backlog stage](21-separate-machines.md#a-lagging-follower-did-not-catch-up).
+had 4 MiB and 5,000, so that it pruned sooner. The reviewing model wrote one change in this build, [the Backlog stage](21-separate-machines.md#a-lagging-follower-did-not-catch-up).
 
 The recorder and checker of round 2 keep their rules and gain these. They still share no code with ledgerkv.
 

@@ -1,6 +1,6 @@
 # Review of the core after membership, archive and backup
 
-One reading, by someone who wrote none of it, of the changes since b4c92e9 to consensus, rejoin, the replica, the WAL,
+One reading, by a model that wrote none of it, of the changes since b4c92e9 to consensus, rejoin, the replica, the WAL,
 the store, catch-up, pruning and package `backup`.
 
 ## Fixed

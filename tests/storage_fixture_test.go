@@ -100,7 +100,7 @@ func (c *storageCluster) waitUntilFlushed(nodes ...*fault.Node) {
 }
 
 // trimWALs makes nodes drop their full WAL segments. A trim follows a flush
-// asynchronously and spares the active segment, so it takes further flushes.
+// asynchronously and keeps the active segment, so it takes further flushes.
 func (c *storageCluster) trimWALs(nodes ...*fault.Node) {
 	c.t.Helper()
 	for range 3 {

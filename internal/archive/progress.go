@@ -15,7 +15,7 @@ const (
 	maxProgressBytes = 64 << 10
 )
 
-// progress spares a restarted node repeated transfers. It permits no deletion
+// progress lets a restarted node skip completed transfers. It permits no deletion
 // by itself, so a lost or outdated file costs only time.
 type progress struct {
 	FormatVersion   int            `json:"format_version"`

@@ -81,7 +81,7 @@ func printNewLedger(stdout io.Writer, target backup.Target, created *backup.NewL
 		return
 	}
 	fmt.Fprintf(stdout, "\nCreated ledger %s. Auditors need %s, and the old trust.json.\n", created.LedgerID, quoteShellWord(config.GetTrustPath(target.OutputDirectory)))
-	fmt.Fprintln(stdout, "Stop every old node for good: none can join this cluster, but a majority of them would still serve clients.")
+	fmt.Fprintln(stdout, "Stop every old node permanently: none can join this cluster, but a majority of them would still serve clients.")
 	if !target.Cluster.Insecure {
 		fmt.Fprintf(stdout, "The old principals keep their credentials; give their clients the new ca.crt and ledger_id. The new admin is %s.\n", created.AdminName)
 	}

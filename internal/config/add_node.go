@@ -19,6 +19,7 @@ import (
 
 // ValidateMember returns an error unless the member's addresses are well-formed and distinct.
 func ValidateMember(member Member) error {
+	// Returning a nil *memberError directly would yield a non-nil error.
 	if err := validateMembers([]Member{member}); err != nil {
 		return err
 	}

@@ -74,7 +74,7 @@ func (n *Node) addPrincipalsRoute(routes http.Handler) http.Handler {
 			routes.ServeHTTP(writer, request)
 			return
 		}
-		// The entity tag of the caller's table spares the transfer if this one is no newer.
+		// The entity tag of the caller's table avoids the transfer if this one is no newer.
 		var known ledger.Version
 		_, _ = fmt.Sscan(request.Header.Get("If-None-Match"), &known)
 		if n.security.principals.GetRevision() <= known {

@@ -128,7 +128,7 @@ func (s *inboundStream) Read(buffer []byte) (int, error) {
 	byteCount, err := s.connection.Read(buffer)
 	s.reading.Store(false)
 	s.receivedBytes.Add(uint64(byteCount))
-	notify(s.readReturned)
+	sendSignal(s.readReturned)
 	return byteCount, err
 }
 

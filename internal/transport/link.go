@@ -99,7 +99,7 @@ func (l *link) handlePeerConnected(peerInstanceID string) {
 	if cancel := l.cancelDial.Load(); cancel != nil {
 		(*cancel)()
 	}
-	notify(l.peerConnected)
+	sendSignal(l.peerConnected)
 }
 
 // maintainStream dials, supervises and redials until the peer leaves or the Transport closes.

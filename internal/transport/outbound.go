@@ -75,7 +75,7 @@ func (s *outboundStream) enqueueMessage(message []byte) bool {
 	}
 	s.mutex.Unlock()
 	if accepted {
-		notify(s.queueChanged)
+		sendSignal(s.queueChanged)
 	}
 	return accepted
 }
@@ -103,7 +103,7 @@ func (s *outboundStream) writeMessages() {
 			frameBytes += frameHeaderBytes + len(message)
 		}
 		s.sentBytes.Add(uint64(frameBytes))
-		notify(s.writeStarted)
+		sendSignal(s.writeStarted)
 		if err := writeVectors(vectors); err != nil {
 			s.cancel(fmt.Errorf("write messages: %w", err))
 			return
@@ -156,7 +156,7 @@ func (s *outboundStream) closeWrite() {
 func (s *outboundStream) readAcknowledgements() {
 	context.AfterFunc(s.ctx, func() {
 		s.connection.Close()
-		notify(s.queueChanged)
+		sendSignal(s.queueChanged)
 	})
 	for {
 		receivedBytes, err := readAcknowledgement(s.connection)
@@ -165,7 +165,7 @@ func (s *outboundStream) readAcknowledgements() {
 			return
 		}
 		s.acknowledgedBytes.Store(receivedBytes)
-		notify(s.acknowledged)
+		sendSignal(s.acknowledged)
 	}
 }
 
@@ -204,7 +204,7 @@ func (s *outboundStream) flushQueue(ctx context.Context) {
 	s.mutex.Lock()
 	s.flushing = true
 	s.mutex.Unlock()
-	notify(s.queueChanged)
+	sendSignal(s.queueChanged)
 	select {
 	case <-s.ctx.Done():
 	case <-ctx.Done():

@@ -250,8 +250,8 @@ func (t *Transport) serveRequest(writer http.ResponseWriter, request *http.Reque
 	t.options.Routes.ServeHTTP(deadlineWriter{writer}, request)
 }
 
-// notify leaves one pending notification in a channel of capacity 1.
-func notify(channel chan<- struct{}) {
+// sendSignal leaves one pending notification in a channel of capacity 1.
+func sendSignal(channel chan<- struct{}) {
 	select {
 	case channel <- struct{}{}:
 	default:
