@@ -3,7 +3,6 @@ package cli
 import (
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 
@@ -34,15 +33,11 @@ func readGenesisFile(flagName, path string) (genesis *ledger.Genesis, err error)
 
 // readAuditInput returns the normalized text, which is non-nil also for an empty file.
 func readAuditInput(path string) ([]byte, error) {
-	file, err := os.Open(path)
+	content, err := textfile.ReadLimited(path, maxAuditInputBytes)
 	if err != nil {
 		return nil, err
 	}
-	content, err := io.ReadAll(io.LimitReader(file, maxAuditInputBytes+1))
-	if err == nil && len(content) > maxAuditInputBytes {
-		err = fmt.Errorf("%q is larger than %d bytes", path, maxAuditInputBytes)
-	}
-	return textfile.NormalizeText(content), errors.Join(err, file.Close())
+	return textfile.NormalizeText(content), nil
 }
 
 // saveCheckpoint replaces path atomically, because it may hold the auditor's only earlier checkpoint.

@@ -7,15 +7,13 @@ package config
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
-	"io"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 
 	"hubbard.example/ledgerkv/internal/rejoin"
+	"hubbard.example/ledgerkv/internal/textfile"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -138,17 +136,11 @@ func GetConfigPath(clusterDirectory string, id ledger.NodeID) string {
 
 // readTextFile returns the content of a small file without its byte order mark.
 func readTextFile(path string) ([]byte, error) {
-	file, err := os.Open(path)
+	content, err := textfile.ReadLimited(path, maxFileBytes)
 	if err != nil {
 		return nil, err
 	}
-	content, err := io.ReadAll(io.LimitReader(file, maxFileBytes+1))
-	switch err := errors.Join(err, file.Close()); {
-	case err != nil:
-		return nil, err
-	case len(content) > maxFileBytes:
-		return nil, fmt.Errorf("%s exceeds the limit of %d bytes", path, maxFileBytes)
-	case bytes.HasPrefix(content, []byte{0xff, 0xfe}), bytes.HasPrefix(content, []byte{0xfe, 0xff}):
+	if bytes.HasPrefix(content, []byte{0xff, 0xfe}) || bytes.HasPrefix(content, []byte{0xfe, 0xff}) {
 		return nil, fmt.Errorf("%s is encoded as UTF-16, expected UTF-8", path)
 	}
 	return bytes.TrimPrefix(content, []byte("\ufeff")), nil

@@ -5,8 +5,9 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
-	"io"
 	"os"
+
+	"hubbard.example/ledgerkv/internal/textfile"
 )
 
 // The file names in a cluster directory and in a node directory.
@@ -35,15 +36,7 @@ func CheckPrivateFile(path string) error {
 }
 
 func readFile(path string) ([]byte, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	content, err := io.ReadAll(io.LimitReader(file, maxFileBytes+1))
-	if len(content) > maxFileBytes {
-		err = fmt.Errorf("%s exceeds the limit of %d bytes", path, maxFileBytes)
-	}
-	return content, errors.Join(err, file.Close())
+	return textfile.ReadLimited(path, maxFileBytes)
 }
 
 func readKeyPair(certificatePath, keyPath string) (pair KeyPair, err error) {

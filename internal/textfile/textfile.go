@@ -1,4 +1,5 @@
-// Package textfile undoes what Windows editors, shells and mail programs do to a small text file.
+// Package textfile reads small text files, and undoes what Windows editors, shells
+// and mail programs do to them.
 package textfile
 
 import (
