@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-
-	"hubbard.example/ledgerkv/ledger"
 )
 
 // Activity runs beside the load, and returns the faults that it injected and
@@ -16,7 +14,7 @@ type Activity func(ctx context.Context) []FaultRecord
 
 // LedgerCheck checks that the transactions that readRecords visits are exactly
 // those that a run's terminals saw acknowledged.
-type LedgerCheck func(readRecords func(visit func(*ledger.Record) error) error) error
+type LedgerCheck func(readRecords RecordSource) error
 
 // RunDuring is Run with a measured window that ends when activity returns, or
 // after options.Duration. It ignores target.Fault and target.GetUsage.
@@ -26,7 +24,7 @@ func RunDuring(ctx context.Context, options Options, target Target, activity Act
 	if err != nil {
 		return nil, nil, err
 	}
-	return result, func(readRecords func(visit func(*ledger.Record) error) error) error {
+	return result, func(readRecords RecordSource) error {
 		return checkLedgerRecords(past, readRecords)
 	}, nil
 }

@@ -3,7 +3,9 @@ package bench
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -11,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"hubbard.example/ledgerkv/audit"
+	"hubbard.example/ledgerkv/internal/config"
 	"hubbard.example/ledgerkv/internal/fault"
 	"hubbard.example/ledgerkv/internal/transaction"
 	"hubbard.example/ledgerkv/ledger"
@@ -20,7 +23,7 @@ import (
 // audit.Verify and reaches minVersion, the ledgers are equal byte for byte as
 // far as each extends, and so are the snapshot manifests that replicas share.
 func CheckReplicaFiles(ctx context.Context, cluster *fault.Cluster, minVersion ledger.Version) error {
-	genesis, err := readGenesis(cluster)
+	genesis, err := config.LoadGenesis(cluster.GetConfigDirectory())
 	if err != nil {
 		return err
 	}
@@ -45,18 +48,6 @@ func CheckReplicaFiles(ctx context.Context, cluster *fault.Cluster, minVersion l
 	return compareManifests(snapshotDirectories)
 }
 
-func readGenesis(cluster *fault.Cluster) (*ledger.Genesis, error) {
-	trust, err := os.ReadFile(cluster.TrustPath)
-	if err != nil {
-		return nil, err
-	}
-	genesis, err := ledger.ParseGenesis(trust)
-	if err != nil {
-		return nil, fmt.Errorf("parse %s: %w", cluster.TrustPath, err)
-	}
-	return genesis, nil
-}
-
 // compareManifests ignores a manifest that a running node deletes meanwhile.
 func compareManifests(directories []string) error {
 	type manifest struct {
@@ -66,7 +57,7 @@ func compareManifests(directories []string) error {
 	firstByName := map[string]manifest{}
 	for _, directory := range directories {
 		entries, err := os.ReadDir(directory)
-		if err != nil && !os.IsNotExist(err) {
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 		for _, entry := range entries {
@@ -74,7 +65,7 @@ func compareManifests(directories []string) error {
 				continue
 			}
 			current := manifest{path: filepath.Join(directory, entry.Name())}
-			if current.content, err = os.ReadFile(current.path); os.IsNotExist(err) {
+			if current.content, err = os.ReadFile(current.path); errors.Is(err, fs.ErrNotExist) {
 				continue
 			} else if err != nil {
 				return err
@@ -93,12 +84,18 @@ func compareManifests(directories []string) error {
 func checkFiles(ctx context.Context, cluster *fault.Cluster, committed ledger.Version, past *history) error {
 	var group errgroup.Group
 	group.Go(func() error { return CheckReplicaFiles(ctx, cluster, committed) })
-	group.Go(func() error {
-		return checkLedgerRecords(past, func(visit func(*ledger.Record) error) error {
-			return cluster.GetLedger(cluster.Nodes[0]).ReadRecords(ctx, audit.Range{}, visit)
-		})
-	})
+	group.Go(func() error { return checkLedgerRecords(past, newRecordSource(ctx, cluster)) })
 	return group.Wait()
+}
+
+// RecordSource visits every record of a ledger, in order.
+type RecordSource func(visit func(*ledger.Record) error) error
+
+// newRecordSource reads the ledger of the first node of cluster.
+func newRecordSource(ctx context.Context, cluster *fault.Cluster) RecordSource {
+	return func(visit func(*ledger.Record) error) error {
+		return cluster.GetLedger(cluster.Nodes[0]).ReadRecords(ctx, audit.Range{}, visit)
+	}
 }
 
 // recordMatcher relates ledger records to the transactions of a history.
@@ -145,7 +142,7 @@ func (m *recordMatcher) checkRecord(record *ledger.Record, answered pastTransact
 
 // checkLedgerRecords checks that the ledger's transactions are exactly the
 // acknowledged ones, each once, under its ID and with its writes.
-func checkLedgerRecords(past *history, readRecords func(visit func(*ledger.Record) error) error) error {
+func checkLedgerRecords(past *history, readRecords RecordSource) error {
 	isInLedger := make([][]bool, len(past.sessions))
 	for _, source := range past.sessions {
 		isInLedger[source.index] = make([]bool, len(source.transactions))

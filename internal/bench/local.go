@@ -10,11 +10,9 @@ import (
 	"path/filepath"
 	"time"
 
-	"hubbard.example/ledgerkv/audit"
 	"hubbard.example/ledgerkv/client"
 	"hubbard.example/ledgerkv/internal/config"
 	"hubbard.example/ledgerkv/internal/fault"
-	"hubbard.example/ledgerkv/ledger"
 )
 
 // LocalOptions describes a fresh local cluster and its faults.
@@ -129,8 +127,7 @@ func runOnFreshCluster(ctx context.Context, options Options, local LocalOptions)
 	}
 	if observed := target.observers; observed != nil {
 		result.Observers, result.Checks = &observed.result, append(result.Checks, "watch events", "history pages")
-		source := cluster.GetLedger(cluster.Nodes[0])
-		if err := observed.checkAnswers(func(visit func(*ledger.Record) error) error { return source.ReadRecords(ctx, audit.Range{}, visit) }); err != nil {
+		if err := observed.checkAnswers(newRecordSource(ctx, cluster)); err != nil {
 			return nil, err
 		}
 	}

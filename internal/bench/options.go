@@ -6,6 +6,8 @@ import (
 	"regexp"
 	"slices"
 	"time"
+
+	"hubbard.example/ledgerkv/internal/transaction"
 )
 
 // Workload names a traffic pattern.
@@ -39,11 +41,11 @@ const (
 
 const (
 	// MaxPipelineDepth is the number of outcomes that the server retains per client.
-	MaxPipelineDepth = 1024
+	MaxPipelineDepth = transaction.RetainedOutcomeCount
 
 	maxTerminalCount = 100_000
 	maxKeyCount      = 2_000_000_000
-	maxValueBytes    = 1 << 20
+	maxValueBytes    = transaction.MaxValueBytes
 	maxRate          = 10_000_000
 	maxDuration      = 7 * 24 * time.Hour
 )

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 
 	"hubbard.example/ledgerkv/audit"
+	"hubbard.example/ledgerkv/internal/config"
 	"hubbard.example/ledgerkv/internal/fault"
 	"hubbard.example/ledgerkv/internal/objectstore"
 	"hubbard.example/ledgerkv/ledger"
@@ -46,7 +47,7 @@ type ChunkCounts struct {
 }
 
 func newLedgerFollower(cluster *fault.Cluster) (*ledgerFollower, error) {
-	genesis, err := readGenesis(cluster)
+	genesis, err := config.LoadGenesis(cluster.GetConfigDirectory())
 	return &ledgerFollower{
 		cluster: cluster, genesis: genesis,
 		archivedVersions: make([]ledger.Version, len(cluster.Nodes)), prunedVersions: make([]ledger.Version, len(cluster.Nodes)),

@@ -17,9 +17,6 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// RecordSource visits every record of a ledger, in order.
-type RecordSource func(visit func(*ledger.Record) error) error
-
 var digestSeed = maphash.MakeSeed()
 
 // eventDigest summarizes a sequence of events. It depends on their order.
