@@ -1,0 +1,89 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"time"
+)
+
+// route is the order in which one terminal tries the nodes.
+type route struct {
+	addresses    []string
+	position     int
+	failureCount int // since the last answer
+	// tlsConfigs is parallel to addresses, or nil. Each caches the terminal's session with one node.
+	tlsConfigs []*tls.Config
+	// authorization is the Authorization header, or empty.
+	authorization string
+}
+
+// newRoute varies the order after the first node, so that the terminals of a
+// failed node spread over all the others.
+func (d *PlainDriver) newRoute(terminalIndex int) route {
+	nodeCount := len(d.addresses)
+	first := terminalIndex % nodeCount
+	others := slices.Concat(d.addresses[first+1:], d.addresses[:first])
+	rotation := terminalIndex / nodeCount % max(len(others), 1)
+	result := route{addresses: slices.Concat(d.addresses[first:first+1], others[rotation:], others[:rotation])}
+	if d.cluster.Token != "" {
+		result.authorization = "Bearer " + d.cluster.Token
+	}
+	for index := 0; d.usesTLS && index < nodeCount; index++ {
+		config := cmp.Or(d.cluster.TLSConfig.Clone(), &tls.Config{})
+		config.ClientSessionCache, config.DynamicRecordSizingDisabled = tls.NewLRUClientSessionCache(1), true
+		result.tlsConfigs = append(result.tlsConfigs, config)
+	}
+	return result
+}
+
+func (r *route) getAddress() string {
+	return r.addresses[r.position]
+}
+
+func (r *route) dialNode(ctx context.Context, deadline time.Time) (net.Conn, error) {
+	dialer := net.Dialer{Deadline: deadline}
+	if r.tlsConfigs == nil {
+		return dialer.DialContext(ctx, "tcp", r.getAddress())
+	}
+	socket, err := (&tls.Dialer{NetDialer: &dialer, Config: r.tlsConfigs[r.position]}).DialContext(ctx, "tcp", r.getAddress())
+	if err != nil {
+		return nil, err
+	}
+	return tlsSocket{socket.(*tls.Conn)}, nil
+}
+
+// tlsSocket closes without the TLS alert, which can block on a paused node.
+type tlsSocket struct{ *tls.Conn }
+
+func (s tlsSocket) Close() error {
+	return s.NetConn().Close()
+}
+
+// prepareRetry returns nil if the request should be sent again. After an
+// overload it backs off and keeps the node. After any other retryable failure
+// it selects the next node, and backs off once every node has failed.
+func (r *route) prepareRetry(ctx context.Context, err error, isConnected bool) (changedNode bool, finalErr error) {
+	failure, isRetryable := errors.AsType[retryableError](err)
+	if !isRetryable {
+		return false, err
+	}
+	r.failureCount++
+	if failure.isOverload || r.failureCount >= len(r.addresses) {
+		backoff := meanBackoff << min(max(r.failureCount-len(r.addresses), 0), maxBackoffDoublingCount)
+		sleepUntil(ctx, time.Now().Add(backoff/2+rand.N(backoff)))
+	}
+	if ctx.Err() != nil {
+		return false, fmt.Errorf("%w; last attempt, at %s: %w", ctx.Err(), r.getAddress(), err)
+	}
+	if failure.isOverload || (isConnected && r.failureCount > len(r.addresses) && r.failureCount%outageAttemptsPerNode != 0) {
+		return false, nil
+	}
+	r.position = (r.position + 1) % len(r.addresses)
+	return true, nil
+}

@@ -1,0 +1,81 @@
+package importfile
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+)
+
+// separators is in order of preference, for a header that has a single column.
+const separators = ",;\t|"
+
+// csvLayout says where a file's table starts and how it is written.
+type csvLayout struct {
+	separator rune
+	// skippedBytes hold the skippedLines above the table: titles, comments, a sep= line.
+	skippedBytes, skippedLines int
+}
+
+// findLayout takes the first line that names the key column for the header, and
+// the separator from it. With Options.Columns, the first row decides the separator.
+func findLayout(sample []byte, options Options) (csvLayout, error) {
+	var layout csvLayout
+	var firstLine []byte
+	for line := range bytes.Lines(sample) {
+		if content := bytes.TrimSpace(line); len(content) > 0 && !bytes.HasPrefix(content, []byte("sep=")) {
+			if firstLine == nil {
+				firstLine = content
+			}
+			matches := findSeparators(line, options)
+			if options.Columns != nil && len(matches) != 1 && len(options.Columns) > 1 {
+				return layout, newLineError(layout.skippedLines+1, fmt.Errorf("%d of the separators %q give the %d cells that --columns names, expected 1", len(matches), separators, len(options.Columns)))
+			}
+			if len(matches) > 0 {
+				layout.separator = matches[0]
+				return layout, checkTitles(sample[:layout.skippedBytes], splitLine(line, layout.separator), layout.separator)
+			}
+		}
+		layout.skippedBytes += len(line)
+		layout.skippedLines++
+	}
+	return layout, fmt.Errorf("no line is a header with a column named %q; the file starts with %.80q. Select the key with --key-column, or name the columns of a file without a header with --columns",
+		options.getKeyColumn(), firstLine)
+}
+
+// findSeparators returns the separators with which line is the start of the table.
+func findSeparators(line []byte, options Options) (matches []rune) {
+	for _, separator := range separators {
+		cells := splitLine(line, separator)
+		isHeader := slices.ContainsFunc(cells, func(cell string) bool { return isNamed(cell, options.getKeyColumn()) })
+		if (options.Columns == nil && isHeader) || (options.Columns != nil && len(cells) == len(options.Columns)) {
+			matches = append(matches, separator)
+		}
+	}
+	return matches
+}
+
+// splitLine returns no cells for a line that does not parse.
+func splitLine(line []byte, separator rune) []string {
+	reader := newCSVReader(bytes.NewReader(line), separator)
+	reader.LazyQuotes = true
+	cells, _ := reader.Read()
+	return cells
+}
+
+// checkTitles refuses a line above the header that could be a row. Sorting a
+// file moves its header between the rows, and those above it would be lost.
+func checkTitles(titles []byte, header []string, separator rune) error {
+	countFilledCells := func(cells []string) int {
+		return len(slices.DeleteFunc(slices.Clone(cells), func(cell string) bool { return trimCell(cell) == "" }))
+	}
+	columnCount, lineNumber := countFilledCells(header), 0
+	for line := range bytes.Lines(titles) {
+		lineNumber++
+		cells := splitLine(line, separator)
+		isComment := bytes.HasPrefix(line, []byte("# ")) || bytes.HasPrefix(line, []byte("sep="))
+		if !isComment && len(cells) >= columnCount && countFilledCells(cells) >= min(2, columnCount) {
+			return newLineError(lineNumber, fmt.Errorf("%s is above the header but has the form of a row; move the header to the top or, if this is a title, remove it or start it with \"# \"", formatColumns(cells)))
+		}
+	}
+	return nil
+}
