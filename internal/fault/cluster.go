@@ -43,7 +43,7 @@ type Options struct {
 	UseTLS bool
 	// Archive, if it has a Location, turns on archiving. A directory is created.
 	Archive config.ArchiveOptions
-	// CreateCommand, if set, takes the place of init: restore or recover, with its source.
+	// CreateCommand, if set, replaces init: restore or recover, with its source.
 	CreateCommand []string
 	// IsInitialized means that Directory holds the files of an earlier cluster with
 	// these options. Its nodes start at new addresses. It needs UseProxies.

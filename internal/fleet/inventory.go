@@ -129,7 +129,7 @@ func (p *inventoryParser) parseRows() ([]Cluster, error) {
 			return nil, fmt.Errorf("columns %d and %d of the header have the same meaning", first+1, index+1)
 		}
 	}
-	// Sorting a file moves its header between the rows, and nobody would watch the clusters above it.
+	// Sorting a file moves its header between the rows, and the clusters above it would not be queried.
 	for _, title := range p.titles {
 		trial := inventoryParser{columns: p.columns, indexesByName: map[string]int{}}
 		if trial.addRow(title) == nil && len(trial.clusters) > 0 {

@@ -168,7 +168,7 @@ func QueryFleet(ctx context.Context, clusters []Cluster, options QueryOptions) [
 	return reports
 }
 
-// reportDuplicateLedgers finds copied inventory rows, which leave a cluster unwatched.
+// reportDuplicateLedgers finds copied inventory rows, which hide a cluster from the query.
 func reportDuplicateLedgers(reports []ClusterReport) {
 	namesByLedgerID := map[string]string{}
 	for index := range reports {

@@ -48,7 +48,7 @@ type Options struct {
 	Progress  io.Writer `json:"-"`
 }
 
-// GetDefaultOptions returns a run that a laptop carries.
+// GetDefaultOptions returns a run that fits a laptop.
 func GetDefaultOptions() Options {
 	return Options{
 		ClusterCount: 10, Rate: 1000, TerminalCount: 130, Skew: 1, FaultShare: 0.2, FaultInterval: 5 * time.Second,

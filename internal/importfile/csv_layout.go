@@ -9,7 +9,7 @@ import (
 // separators is in order of preference, for a header that has a single column.
 const separators = ",;\t|"
 
-// csvLayout says where a file's table starts and how it is written.
+// csvLayout holds the start and the separator of a file's table.
 type csvLayout struct {
 	separator rune
 	// skippedBytes hold the skippedLines above the table: titles, comments, a sep= line.

@@ -44,6 +44,14 @@ type guardedStream struct {
 }
 
 func (s guardedStream) Read(buffer []byte) (int, error) {
+	return s.transferBytes(buffer)
+}
+
+func (s guardedStream) Write(data []byte) (int, error) {
+	return s.transferBytes(data)
+}
+
+func (s guardedStream) transferBytes(buffer []byte) (int, error) {
 	s.call.mutex.Lock()
 	defer s.call.mutex.Unlock()
 	if s.call.hasReturned {
@@ -56,10 +64,6 @@ func (s guardedStream) Read(buffer []byte) (int, error) {
 		s.call.streamErr = err
 	}
 	return count, err
-}
-
-func (s guardedStream) Write(data []byte) (int, error) {
-	return s.Read(data)
 }
 
 func runGuarded[Result any](ctx context.Context, b *guardedBucket, action, name string, run func(context.Context, *guardedCall) (Result, error)) (Result, error) {

@@ -49,6 +49,10 @@ func (c *LimitedConnection) FinishHandshake() {
 
 // MarkAuthenticated exempts the connection from its AdmissionLimit.
 func (c *LimitedConnection) MarkAuthenticated() {
+	c.releaseSlot()
+}
+
+func (c *LimitedConnection) releaseSlot() {
 	if element := c.element.Swap(nil); element != nil {
 		c.limit.mutex.Lock()
 		defer c.limit.mutex.Unlock()
@@ -78,6 +82,6 @@ func (c *LimitedConnection) CloseWrite() error {
 
 // Close also frees the connection's slot in its AdmissionLimit.
 func (c *LimitedConnection) Close() error {
-	c.MarkAuthenticated()
+	c.releaseSlot()
 	return c.Conn.Close()
 }
