@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"hubbard.example/ledgerkv/internal/crashfs"
 	"hubbard.example/ledgerkv/internal/transaction"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -58,10 +59,11 @@ type crashRecorder struct {
 	clones    []*vfs.MemFS
 }
 
-func newCrashRecorder(memory *vfs.MemFS) (*crashRecorder, vfs.FS) {
-	recorder := &crashRecorder{memory: memory, random: rand.New(rand.NewPCG(1, 1))}
+func newCrashRecorder(unguarded *vfs.MemFS) (*crashRecorder, vfs.FS) {
+	memory := &crashfs.FS{MemFS: unguarded}
+	recorder := &crashRecorder{memory: unguarded, random: rand.New(rand.NewPCG(1, 1))}
 	return recorder, errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		// Pebble removes files in the background, where a clone can deadlock with MemFS.Link.
+		// Pebble removes files in the background, at no fixed step of a flush.
 		if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && operation.Kind != errorfs.OpRemove && recorder.isEnabled.Load() {
 			recorder.mutex.Lock()
 			defer recorder.mutex.Unlock()
