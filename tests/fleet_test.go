@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"runtime"
 	"testing"
@@ -45,7 +46,14 @@ func TestFleetStatusUsesEachClustersCredentials(t *testing.T) {
 		inventory := fmt.Sprintf("name,credentials,endpoints,ca_file,token_file\nfirst,%s\nsecond,,%s,%s/ca.crt,%s/token\n",
 			first.AdminDirectory, second.Nodes[0].Endpoint, second.AdminDirectory, secondToken)
 		require.NoError(t, os.WriteFile(path, []byte(inventory), 0o600))
-		return runWithInput(ctx, t, expectedStatus, nil, "fleet", "status", path, "--timeout", "1m")
+		var command *exec.Cmd
+		var output []byte
+		repeatAfterElection(ctx, t, first, func() {
+			command = exec.CommandContext(ctx, binaryPath, "fleet", "status", path, "--timeout", "1m")
+			output, _ = command.Output()
+		})
+		require.Equal(t, expectedStatus, command.ProcessState.ExitCode(), "%s", output)
+		return string(output)
 	}
 	require.Regexp(t, `first +ok .* 3/3 .* 3 agree .*\nsecond +ok .* 1/1 `, runStatus(0, second.AdminDirectory))
 	require.Regexp(t, `first +ok .*\nsecond +unavailable .*unauthenticated`, runStatus(1, first.AdminDirectory))
