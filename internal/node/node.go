@@ -19,6 +19,7 @@ import (
 	"hubbard.example/ledgerkv/internal/config"
 	"hubbard.example/ledgerkv/internal/host"
 	"hubbard.example/ledgerkv/internal/transport"
+	"hubbard.example/ledgerkv/internal/trash"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -78,6 +79,9 @@ func Run(ctx context.Context, options Options) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, n.directory.close()) }()
+	trashFileSystem := trash.Start(n.fileSystem, options.DataDirectory)
+	defer trashFileSystem.Stop()
+	n.fileSystem = trashFileSystem
 	if n.archive, err = newArchiveService(ctx, n); err != nil {
 		return err
 	}
