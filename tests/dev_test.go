@@ -88,6 +88,8 @@ func TestDevServesCommandsAndResumes(t *testing.T) {
 	lines := "\uFEFF" + fmt.Sprintf(handoff, "held by B") + "\r\n" + fmt.Sprintf(handoff, "refused") + `{"writes":[{"key":"hold/1","value":""}]}`
 	require.Regexp(t, `^committed \S+\ncondition_failed: .*\ncommitted \S+\n$`, runWithInput(ctx, t, 1, strings.NewReader(lines), "txn"))
 	runCommand(ctx, t, "delete", "hold/1", "--if-exists")
+	// audit verify requires a checkpoint, and a receipt proves that the audited node has one.
+	runCommand(ctx, t, "receipt", "get", strings.Fields(putOutput)[1], "--endpoints", endpoints[0])
 	runCommand(ctx, t, verifyArguments...)
 	stopDev()
 	runWithInput(ctx, t, 1, nil, "status")
