@@ -17,8 +17,20 @@ import (
 // defaultCallTimeout lets a call expire before a wait for it does.
 const defaultCallTimeout = WaitTimeout / 2
 
-// resultNames is indexed by transaction.ResultCode.
-var resultNames = [...]string{"none", "committed", "accepted", "condition_failed", "request_conflict", "request_expired", "overloaded", "unavailable", "timeout", "quorum_lost"}
+var resultNames = map[transaction.ResultCode]string{
+	0:                            "none",
+	transaction.Committed:        "committed",
+	transaction.Accepted:         "accepted",
+	transaction.ConditionFailed:  "condition_failed",
+	transaction.RequestConflict:  "request_conflict",
+	transaction.RequestExpired:   "request_expired",
+	transaction.Overloaded:       "overloaded",
+	transaction.Unavailable:      "unavailable",
+	transaction.Timeout:          "timeout",
+	transaction.QuorumLost:       "quorum_lost",
+	transaction.PrincipalChanged: "principal_changed",
+	transaction.LedgerRestored:   "ledger_restored",
+}
 
 // call is one client connection that waits for an answer.
 type call struct {

@@ -6,8 +6,14 @@ import (
 	"hubbard.example/ledgerkv/internal/stage"
 )
 
-// stageNames is indexed by stage.Stage.
-var stageNames = [stage.Count]string{"Log", "Apply", "Flush", "Maintenance", "Backlog", "Prefetch"}
+var stageNames = [stage.Count]string{
+	stage.Log:         "Log",
+	stage.Apply:       "Apply",
+	stage.Flush:       "Flush",
+	stage.Maintenance: "Maintenance",
+	stage.Backlog:     "Backlog",
+	stage.Prefetch:    "Prefetch",
+}
 
 // actionQueue runs each action of one process as its own step, after a latency,
 // and never while the queue is held or the process is paused.
