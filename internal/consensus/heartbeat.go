@@ -63,12 +63,17 @@ func (l *leadership) adaptHeartbeatInterval(now time.Time) {
 	l.heartbeatInterval, l.slowdownAt = min(target, 2*l.heartbeatInterval), now.Add(slowdownDelay)
 }
 
+// isResponsive reports whether id is this leader or a follower that is not silent.
+func (n *Node) isResponsive(id ledger.NodeID) bool {
+	timeout := getSilenceTimeout(n.leadership.heartbeatInterval) + 2*n.election.commitLatency
+	return id == n.options.NodeID || n.now.Sub(n.leadership.followers[id].at) < timeout
+}
+
 // sendHeartbeat ticks Raft, which counts its quorum check in ticks. While the
 // majority is silent the ticks are frequent, so a cut-off leader steps down soon.
 func (n *Node) sendHeartbeat() {
 	state := &n.leadership
 	state.adaptHeartbeatInterval(n.now)
-	timeout := getSilenceTimeout(state.heartbeatInterval) + 2*n.election.commitLatency
 	voterCount, responsiveCount := 0, 0
 	n.replicatedIndex = n.lastPosition.Index
 	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
@@ -77,7 +82,7 @@ func (n *Node) sendHeartbeat() {
 			return
 		}
 		voterCount++
-		if ledger.NodeID(id) == n.options.NodeID || n.now.Sub(state.followers[ledger.NodeID(id)].at) < timeout {
+		if n.isResponsive(ledger.NodeID(id)) {
 			responsiveCount++
 		}
 	})

@@ -25,6 +25,7 @@ type leadership struct {
 	slowdownAt        time.Time
 	sample            loadSample
 	followers         map[ledger.NodeID]followerContact
+	backlogPacer      backlogPacer
 
 	// One proposal at a time is timed, for the commit latency hint.
 	timedIndex cluster.LogIndex
@@ -67,6 +68,7 @@ func (n *Node) recordProposal(payloadBytes int) {
 		state.timedIndex, state.timedAt = n.lastPosition.Index, n.now
 	}
 	state.recordLoad(payloadBytes, n.now)
+	state.backlogPacer.recordProposal(payloadBytes)
 }
 
 // advanceLeadership runs on the leader.
@@ -79,8 +81,10 @@ func (n *Node) advanceLeadership() time.Time {
 	if n.appliedIndex >= n.state.CommitIndex {
 		state.applyProgressAt = n.now
 	}
+	state.backlogPacer.refillCredit(n.now, n.election.commitLatency)
 	n.advanceTransfer()
 	if !n.now.Before(state.heartbeatAt) {
+		n.updateBacklogPacer()
 		n.sendHeartbeat()
 	}
 	return state.heartbeatAt

@@ -172,6 +172,7 @@ func (n *Node) startRaft() (err error) {
 		hardState:    n.hardState,
 		getConfState: n.getConfState,
 		appliedIndex: &n.appliedIndex,
+		pacer:        &n.leadership.backlogPacer,
 		backlog:      backlogReader{log: n.options.Log, scheduler: n.options.Scheduler},
 	}
 	n.raft, err = raft.NewRawNode(&raft.Config{
@@ -241,6 +242,7 @@ func (n *Node) refreshState() {
 	if isLeader, wasLeader := n.state.Role == cluster.RoleLeader, previous.Role == cluster.RoleLeader; isLeader && !wasLeader {
 		n.startLeadership()
 	} else if wasLeader && !isLeader {
+		n.leadership.backlogPacer = backlogPacer{}
 		n.deferCampaign()
 	}
 }

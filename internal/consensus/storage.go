@@ -16,8 +16,9 @@ type raftStorage struct {
 	*wal.Log
 	hardState    *raftpb.HardState
 	getConfState func() *raftpb.ConfState
-	// appliedIndex points into the Node.
+	// appliedIndex and pacer point into the Node.
 	appliedIndex *cluster.LogIndex
+	pacer        *backlogPacer
 	backlog      backlogReader
 }
 
@@ -40,11 +41,24 @@ func (s *raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, erro
 	return s.hardState, s.getConfState(), nil
 }
 
-func (s *raftStorage) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
-	// Raft reads applied entries only to send them, and accepts an empty result then.
-	if appliedIndex := uint64(*s.appliedIndex); low <= appliedIndex && s.IsEvicted(cluster.LogIndex(low)) {
-		return s.backlog.takeEntries(low, min(high, appliedIndex+1), maxSize), nil
+func (s *raftStorage) Entries(low, high, maxSize uint64) (entries []*raftpb.Entry, err error) {
+	appliedIndex := uint64(*s.appliedIndex)
+	if low > appliedIndex {
+		return s.readEntries(low, high, maxSize)
 	}
+	// Raft reads applied entries only to send them, and accepts an empty result then.
+	switch maxSize = s.pacer.limitRead(maxSize); {
+	case maxSize == 0:
+	case s.IsEvicted(cluster.LogIndex(low)):
+		entries = s.backlog.takeEntries(low, min(high, appliedIndex+1), maxSize)
+	default:
+		entries, err = s.readEntries(low, high, maxSize)
+	}
+	s.pacer.recordRead(entries)
+	return entries, err
+}
+
+func (s *raftStorage) readEntries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
 	entries, err := s.Log.Entries(low, high, maxSize)
 	if err != nil && !errors.Is(err, raft.ErrCompacted) {
 		panic(storageFailure{fmt.Errorf("read log entries [%d, %d): %w", low, high, err)})
