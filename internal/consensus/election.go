@@ -13,7 +13,7 @@ import (
 // Raft's own election timer is never ticked on a follower. A follower keeps its
 // leader, and ignores candidates, until this file suspects that leader: when its
 // connection closes, or when it is silent for longer than its recent behaviour
-// explains. Successors then campaign in a fixed order, so votes do not split.
+// explains. Voters then campaign in an agreed order, so votes do not split.
 // Timing here affects availability only.
 const (
 	// The timeout is twice the commit latency plus getSilenceTimeout, extended to cover three
@@ -34,7 +34,9 @@ const (
 
 type electionTimer struct {
 	// leaderID is the last leader heard from, or 0 once it is suspected.
-	leaderID          ledger.NodeID
+	leaderID ledger.NodeID
+	// successorID is the voter that leaderID named to campaign first, or 0.
+	successorID       ledger.NodeID
 	contactAt         time.Time
 	heartbeatInterval time.Duration
 	commitLatency     time.Duration
@@ -77,7 +79,7 @@ func (e *electionTimer) recordLeaderContact(leaderID ledger.NodeID, hints hints,
 		e.observeSilence(now.Sub(e.contactAt), now)
 	}
 	e.leaderID, e.contactAt, e.failedRoundCount = leaderID, now, 0
-	e.heartbeatInterval, e.commitLatency = hints.heartbeatInterval, hints.commitLatency
+	e.heartbeatInterval, e.commitLatency, e.successorID = hints.heartbeatInterval, hints.commitLatency, hints.successorID
 	// If a later term removes the leader, its candidate gets a full timeout.
 	e.campaignAt = now.Add(e.getTimeout())
 }
@@ -141,7 +143,7 @@ func (n *Node) HandleConnect() {
 func (n *Node) suspectLeader() {
 	timer := &n.election
 	timer.campaignAt = n.now.Add(n.getRankDelay())
-	timer.leaderID = 0
+	timer.leaderID, timer.successorID = 0, 0
 	_ = n.raft.ForgetLeader()
 	n.refreshState()
 
@@ -156,10 +158,15 @@ func (n *Node) suspectLeader() {
 	n.Flush()
 }
 
-// getRankDelay orders the successors of the last leader by node ID, cyclically.
+// getRankDelay orders the voters by node ID, cyclically, from the named successor
+// or else from the node after the last leader.
 func (n *Node) getRankDelay() time.Duration {
 	members := n.membership.GetVoterIDs()
-	rank := (slices.Index(members, n.options.NodeID) - slices.Index(members, n.election.leaderID) - 1 + len(members)) % len(members)
+	firstIndex := slices.Index(members, n.election.successorID)
+	if firstIndex < 0 {
+		firstIndex = slices.Index(members, n.election.leaderID) + 1
+	}
+	rank := (slices.Index(members, n.options.NodeID) - firstIndex + len(members)) % len(members)
 	if n.state.CommitIndex > n.appliedIndex+maxSuccessorApplyLag {
 		rank += len(members)
 	}

@@ -10,6 +10,7 @@ import (
 	"hubbard.example/ledgerkv/internal/cluster"
 	"hubbard.example/ledgerkv/internal/codec"
 	"hubbard.example/ledgerkv/internal/rejoin"
+	"hubbard.example/ledgerkv/ledger"
 )
 
 // Envelope is a Raft message and what travels with it.
@@ -25,19 +26,22 @@ type Envelope struct {
 // hints affect timing and retention, never safety.
 type hints struct {
 	appliedIndex cluster.LogIndex
+	applyLatency time.Duration
 	// The remaining hints are meaningful from a leader.
 	replicatedIndex   cluster.LogIndex
 	heartbeatInterval time.Duration
 	commitLatency     time.Duration
+	successorID       ledger.NodeID
 }
 
 func (e *Envelope) encode() []byte {
-	const maxHeaderBytes = 48
+	const maxHeaderBytes = 64
 	options := proto.MarshalOptions{UseCachedSize: true}
 	buffer := make([]byte, 0, maxHeaderBytes+len(e.incarnations)+proto.Size(e.message))
 	buffer = codec.AppendBytes(append(buffer, byte(cluster.RaftMessage)), e.incarnations)
 	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, e.hints.appliedIndex), e.hints.replicatedIndex)
 	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, e.hints.heartbeatInterval), e.hints.commitLatency)
+	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, e.hints.applyLatency), e.hints.successorID)
 	buffer, err := options.MarshalAppend(buffer, e.message)
 	if err != nil {
 		panic(fmt.Errorf("encode Raft message of type %v: %w", e.message.GetType(), err))
@@ -55,6 +59,8 @@ func DecodeEnvelope(body []byte) (*Envelope, error) {
 			replicatedIndex:   cluster.LogIndex(decoder.ReadUvarint()),
 			heartbeatInterval: time.Duration(decoder.ReadUvarint()),
 			commitLatency:     time.Duration(decoder.ReadUvarint()),
+			applyLatency:      time.Duration(decoder.ReadUvarint()),
+			successorID:       ledger.NodeID(decoder.ReadUvarint()),
 		},
 		message: &raftpb.Message{},
 	}

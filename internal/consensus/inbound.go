@@ -47,7 +47,7 @@ func (n *Node) HandleEnvelope(peerID ledger.NodeID, envelope *Envelope) error {
 		return nil
 	}
 	if n.state.Role == cluster.RoleLeader {
-		n.leadership.followers[peerID] = followerContact{at: n.now, appliedIndex: envelope.hints.appliedIndex}
+		n.leadership.followers[peerID] = followerContact{at: n.now, hints: envelope.hints}
 	} else if n.state.LeaderID == peerID {
 		n.election.recordLeaderContact(peerID, envelope.hints, n.now)
 		n.replicatedIndex = envelope.hints.replicatedIndex

@@ -26,6 +26,7 @@ type leadership struct {
 	sample            loadSample
 	followers         map[ledger.NodeID]followerContact
 	backlogPacer      backlogPacer
+	succession        succession
 
 	// One proposal at a time is timed, for the commit latency hint.
 	timedIndex cluster.LogIndex
@@ -38,8 +39,8 @@ type leadership struct {
 }
 
 type followerContact struct {
-	at           time.Time
-	appliedIndex cluster.LogIndex
+	at time.Time
+	hints
 }
 
 func (n *Node) startLeadership() {
@@ -50,10 +51,11 @@ func (n *Node) startLeadership() {
 		slowdownAt:        n.now.Add(slowdownDelay),
 		sample:            loadSample{startAt: n.now},
 		followers:         map[ledger.NodeID]followerContact{},
+		succession:        succession{sampleEndAt: n.now.Add(successionSampleInterval), delays: map[ledger.NodeID]time.Duration{}},
 		applyProgressAt:   n.now,
 		resigning:         n.leadership.resigning,
 	}
-	n.election.leaderID, n.election.failedRoundCount = 0, 0
+	n.election.leaderID, n.election.successorID, n.election.failedRoundCount = 0, 0, 0
 	// A new leader's own progress ends before the entry that it has just appended.
 	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if ledger.NodeID(id) == n.options.NodeID {
@@ -85,6 +87,7 @@ func (n *Node) advanceLeadership() time.Time {
 	n.advanceTransfer()
 	if !n.now.Before(state.heartbeatAt) {
 		n.updateBacklogPacer()
+		n.advanceSuccession()
 		n.sendHeartbeat()
 	}
 	return state.heartbeatAt

@@ -115,9 +115,10 @@ type Node struct {
 
 	state State
 	// lastPosition is the end of the log, written or not, as of the last Flush.
-	lastPosition cluster.LogPosition
-	appliedIndex cluster.LogIndex
-	applyReplies []*raftpb.Message
+	lastPosition   cluster.LogPosition
+	appliedIndex   cluster.LogIndex
+	pendingApplies []pendingApply
+	applyLatency   time.Duration
 
 	writer     logWriter
 	election   electionTimer
@@ -126,6 +127,12 @@ type Node struct {
 	lastAcknowledgement acknowledgement
 	// replicatedIndex is the highest index that every member is known to hold.
 	replicatedIndex cluster.LogIndex
+}
+
+// pendingApply is a call of Options.Apply that awaits ConfirmApplied.
+type pendingApply struct {
+	reply     *raftpb.Message
+	startedAt time.Time
 }
 
 // NewNode starts as a follower if the witness proves the disk current, and
@@ -281,8 +288,9 @@ func (n *Node) RequestReadIndex(context []byte) {
 
 // ConfirmApplied reports that the oldest outstanding call of Apply has completed.
 func (n *Node) ConfirmApplied() {
-	reply := n.applyReplies[0]
-	n.applyReplies[0], n.applyReplies = nil, n.applyReplies[1:]
+	reply := n.pendingApplies[0].reply
+	n.applyLatency = smoothLatency(n.applyLatency, n.now.Sub(n.pendingApplies[0].startedAt))
+	n.pendingApplies[0], n.pendingApplies = pendingApply{}, n.pendingApplies[1:]
 	n.appliedIndex = cluster.LogIndex(reply.Entries[len(reply.Entries)-1].GetIndex())
 	n.leadership.applyProgressAt = n.now
 	_ = n.raft.Step(reply)

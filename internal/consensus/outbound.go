@@ -38,7 +38,7 @@ func (n *Node) processReady(ready raft.Ready) {
 		case raftpb.MsgStorageAppend:
 			n.addStorageAppend(write, message)
 		case raftpb.MsgStorageApply:
-			n.applyReplies = append(n.applyReplies, message.Responses[0])
+			n.pendingApplies = append(n.pendingApplies, pendingApply{reply: message.Responses[0], startedAt: n.now})
 			n.options.Apply(message.Entries)
 		case raftpb.MsgVote:
 			// Raft releases this before the candidate's term is durable. Sent now,
@@ -157,6 +157,8 @@ func (n *Node) appendOutbound(messages []outboundMessage, message *raftpb.Messag
 			replicatedIndex:   n.replicatedIndex,
 			heartbeatInterval: n.leadership.heartbeatInterval,
 			commitLatency:     n.election.commitLatency,
+			applyLatency:      n.applyLatency,
+			successorID:       n.leadership.succession.successorID,
 		},
 		message: message,
 	}
