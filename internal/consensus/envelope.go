@@ -25,8 +25,9 @@ type Envelope struct {
 
 // hints affect timing and retention, never safety.
 type hints struct {
-	appliedIndex cluster.LogIndex
-	applyLatency time.Duration
+	appliedIndex      cluster.LogIndex
+	applyLatency      time.Duration
+	grantedCPUPercent int
 	// The remaining hints are meaningful from a leader.
 	replicatedIndex   cluster.LogIndex
 	heartbeatInterval time.Duration
@@ -42,6 +43,7 @@ func (e *Envelope) encode() []byte {
 	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, e.hints.appliedIndex), e.hints.replicatedIndex)
 	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, e.hints.heartbeatInterval), e.hints.commitLatency)
 	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, e.hints.applyLatency), e.hints.successorID)
+	buffer = codec.AppendUvarint(buffer, e.hints.grantedCPUPercent)
 	buffer, err := options.MarshalAppend(buffer, e.message)
 	if err != nil {
 		panic(fmt.Errorf("encode Raft message of type %v: %w", e.message.GetType(), err))
@@ -61,6 +63,7 @@ func DecodeEnvelope(body []byte) (*Envelope, error) {
 			commitLatency:     time.Duration(decoder.ReadUvarint()),
 			applyLatency:      time.Duration(decoder.ReadUvarint()),
 			successorID:       ledger.NodeID(decoder.ReadUvarint()),
+			grantedCPUPercent: int(decoder.ReadUvarint()),
 		},
 		message: &raftpb.Message{},
 	}

@@ -21,7 +21,7 @@ func requireEnvelopeRoundTrip(t testing.TB, expected *Envelope) {
 func FuzzDecodeEnvelope(f *testing.F) {
 	sample := &Envelope{
 		incarnations: rejoin.Incarnations{1: 2, 3: 4}.AppendEncoding(nil),
-		hints:        hints{appliedIndex: 1, replicatedIndex: 2, heartbeatInterval: 3, commitLatency: 4, applyLatency: 5, successorID: 6},
+		hints:        hints{appliedIndex: 1, replicatedIndex: 2, heartbeatInterval: 3, commitLatency: 4, applyLatency: 5, successorID: 6, grantedCPUPercent: 7},
 		message:      &raftpb.Message{Type: raftpb.MsgApp.Enum(), Term: new(uint64(5)), Entries: []*raftpb.Entry{{Data: []byte("batch")}}},
 	}
 	requireEnvelopeRoundTrip(f, sample)

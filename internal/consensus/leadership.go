@@ -36,6 +36,7 @@ type leadership struct {
 	resigning       bool
 	transferAbortAt time.Time
 	lastSuccessorID ledger.NodeID
+	stealHandoverAt time.Time
 }
 
 type followerContact struct {
@@ -53,6 +54,7 @@ func (n *Node) startLeadership() {
 		followers:         map[ledger.NodeID]followerContact{},
 		succession:        succession{sampleEndAt: n.now.Add(successionSampleInterval), delays: map[ledger.NodeID]time.Duration{}},
 		applyProgressAt:   n.now,
+		stealHandoverAt:   n.now.Add(stealHandoverDelay),
 		resigning:         n.leadership.resigning,
 	}
 	n.election.leaderID, n.election.successorID, n.election.failedRoundCount = 0, 0, 0
@@ -88,6 +90,7 @@ func (n *Node) advanceLeadership() time.Time {
 	if !n.now.Before(state.heartbeatAt) {
 		n.updateBacklogPacer()
 		n.advanceSuccession()
+		n.checkStealTime()
 		n.sendHeartbeat()
 	}
 	return state.heartbeatAt

@@ -123,6 +123,10 @@ type Node struct {
 	writer     logWriter
 	election   electionTimer
 	leadership leadership
+	// grantedCPUPercent is 0 if unknown.
+	grantedCPUPercent int
+	// nextStealHandoverAt outlasts a leadership.
+	nextStealHandoverAt time.Time
 	// lastAcknowledgement lets a follower omit repeats.
 	lastAcknowledgement acknowledgement
 	// replicatedIndex is the highest index that every member is known to hold.

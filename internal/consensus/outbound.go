@@ -158,6 +158,7 @@ func (n *Node) appendOutbound(messages []outboundMessage, message *raftpb.Messag
 			heartbeatInterval: n.leadership.heartbeatInterval,
 			commitLatency:     n.election.commitLatency,
 			applyLatency:      n.applyLatency,
+			grantedCPUPercent: n.grantedCPUPercent,
 			successorID:       n.leadership.succession.successorID,
 		},
 		message: message,

@@ -95,6 +95,7 @@ func (g *governor) applyMode() {
 // watchProcess never returns. It also covers work that does not call ObserveLoad.
 func watchProcess() {
 	var releaser memoryReleaser
+	var steal stealMeter
 	// This adds threads permanently, so a short burst must not cause it.
 	reduceTimerSlackOnce := sync.OnceFunc(reduceTimerSlack)
 	lastSample := takeCPUSample()
@@ -102,7 +103,9 @@ func watchProcess() {
 		ObserveLoad(now)
 		releaser.releaseIfIdle()
 		sample := takeCPUSample()
-		if sample.getShareSince(lastSample) > busyCPUShare {
+		cpuShare := sample.getShareSince(lastSample)
+		steal.publishSample(cpuShare)
+		if cpuShare > busyCPUShare {
 			reduceTimerSlackOnce()
 		}
 		lastSample = sample

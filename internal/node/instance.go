@@ -122,6 +122,7 @@ func (i *instance) runLoop(ctx context.Context) error {
 		round = append(append(round, requests...), events...)
 		now := time.Now()
 		host.ObserveLoad(now)
+		i.replica.SetGrantedCPUPercent(host.GetGrantedCPUPercent())
 		wakeAt, err := i.replica.RunRound(now, ledger.Timestamp(now.UnixMicro()), round)
 		if err != nil {
 			return err

@@ -183,6 +183,11 @@ func (r *Replica) Resign() {
 	r.consensus.Resign()
 }
 
+// SetGrantedCPUPercent is that of consensus.Node. The loop may call it between rounds.
+func (r *Replica) SetGrantedCPUPercent(percent int) {
+	r.consensus.SetGrantedCPUPercent(percent)
+}
+
 // ForceRejoin is the operator's override of the rejoin rules.
 func (r *Replica) ForceRejoin() {
 	r.consensus.ForceRejoin()
