@@ -51,6 +51,9 @@ type testMember struct {
 	disk, tmpfs *vfs.MemFS
 	hasJoined   bool
 	tasks       []stage.Task
+	// Each call of Apply is confirmed after applyDelay, at its element of confirmTimes.
+	applyDelay   time.Duration
+	confirmTimes []time.Time
 }
 
 func (m *testMember) Schedule(_ stage.Stage, task stage.Task) { m.tasks = append(m.tasks, task) }
@@ -62,11 +65,20 @@ func (m *testMember) Send(peerID ledger.NodeID, _ transport.Lane, payload []byte
 
 // startCluster returns a cluster that node 1 leads.
 func startCluster(t *testing.T, memberCount int) *testCluster {
+	return startClusterWithDisks(t, memberCount, vfs.NewCrashableMem)
+}
+
+// startLoadCluster is startCluster with disks that sync quickly and do not support copyDisk.
+func startLoadCluster(t *testing.T, memberCount int) *testCluster {
+	return startClusterWithDisks(t, memberCount, vfs.NewMem)
+}
+
+func startClusterWithDisks(t *testing.T, memberCount int, newDisk func() *vfs.MemFS) *testCluster {
 	c := &testCluster{t: t, now: time.Unix(1000, 0), random: rand.New(rand.NewPCG(1, 1)), members: map[ledger.NodeID]*testMember{}}
 	for index := range memberCount {
 		id := ledger.NodeID(index + 1)
 		c.memberIDs = append(c.memberIDs, id)
-		c.members[id] = &testMember{cluster: c, id: id, disk: vfs.NewCrashableMem(), tmpfs: vfs.NewMem()}
+		c.members[id] = &testMember{cluster: c, id: id, disk: newDisk(), tmpfs: vfs.NewMem()}
 	}
 	c.connectOnly(c.memberIDs...)
 	for _, id := range c.memberIDs {
@@ -87,12 +99,16 @@ func (m *testMember) startProcess() {
 	for _, id := range c.memberIDs {
 		genesis.Members = append(genesis.Members, ledger.Member{ID: id})
 	}
-	m.tasks = nil
+	m.tasks, m.confirmTimes = nil, nil
 	m.node, err = NewNode(Options{
 		NodeID: m.id, Membership: genesis.GetMembership(), Log: log, Recovery: recovery, Witness: witness,
 		HasJoined: m.hasJoined, OnJoined: func() error { m.hasJoined = true; return nil },
 		Applied: cluster.GenesisPosition,
 		Apply: func([]*raftpb.Entry) {
+			if m.applyDelay > 0 {
+				m.confirmTimes = append(m.confirmTimes, c.now.Add(m.applyDelay))
+				return
+			}
 			m.Schedule(stage.Apply, func() stage.Event { return stage.NewEvent(m.node.ConfirmApplied) })
 		},
 		Network: m, Scheduler: m, Random: c.random, Logger: slog.New(slog.DiscardHandler),
@@ -162,6 +178,9 @@ func (c *testCluster) runTick() {
 	for _, id := range c.memberIDs {
 		if member := c.members[id]; member.node != nil {
 			member.node.SetTime(c.now, 0)
+			for ; len(member.confirmTimes) > 0 && !c.now.Before(member.confirmTimes[0]); member.confirmTimes = member.confirmTimes[1:] {
+				member.node.ConfirmApplied()
+			}
 			member.node.CheckTimers()
 			member.runTasks()
 		}
@@ -175,6 +194,31 @@ func (c *testCluster) deliverMessages() {
 		c.messages = c.messages[1:]
 		if recipient := c.members[message.recipientID]; recipient.node != nil && c.isDelivered(message) {
 			recipient.receiveMessage(message)
+		}
+	}
+}
+
+// busyPayloadBytes per tick select busyHeartbeatInterval.
+const busyPayloadBytes = 4 << 10
+
+// getLeaderID returns the leader with the highest term, or 0.
+func (c *testCluster) getLeaderID() (leaderID ledger.NodeID) {
+	var term ledger.Term
+	for id, member := range c.members {
+		if member.node != nil && member.node.state.Role == cluster.RoleLeader && member.node.state.Term > term {
+			leaderID, term = id, member.node.state.Term
+		}
+	}
+	return leaderID
+}
+
+// runLoad proposes payloadBytes at each tick of duration.
+func (c *testCluster) runLoad(duration time.Duration, payloadBytes int) {
+	payload := make([]byte, payloadBytes)
+	for deadline := c.now.Add(duration); c.now.Before(deadline); c.runTick() {
+		if leader := c.members[c.getLeaderID()]; leader != nil && !leader.node.state.Transferring {
+			_, err := leader.node.Propose(leader.node.state.Term, payload)
+			require.NoError(c.t, err)
 		}
 	}
 }

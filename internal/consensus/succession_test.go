@@ -1,0 +1,91 @@
+package consensus
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// startTimedCluster returns a cluster that node 1 leads, with one apply delay in ticks per node.
+func startTimedCluster(t *testing.T, applyTickCounts ...int) *testCluster {
+	c := startLoadCluster(t, len(applyTickCounts))
+	for index, tickCount := range applyTickCounts {
+		c.members[c.memberIDs[index]].applyDelay = time.Duration(tickCount) * tickInterval
+	}
+	return c
+}
+
+// failLeader stops node 1 and returns the next leader, which must win the first election.
+func (c *testCluster) failLeader() ledger.NodeID {
+	term := c.members[1].node.GetState().Term
+	c.members[1].node = nil
+	for _, id := range c.memberIDs {
+		if node := c.members[id].node; node != nil {
+			node.HandleDisconnect(1)
+		}
+	}
+	// Ranks are less than a tick apart, so each campaign must finish before the next is due.
+	for deadline := c.now.Add(minRoundTimeout); c.getLeaderID() == 0 && c.now.Before(deadline); c.now = c.now.Add(minRankDelay) {
+		c.now = c.now.Add(-tickInterval)
+		c.runTick()
+	}
+	leaderID := c.getLeaderID()
+	require.NotZero(c.t, leaderID)
+	require.Equal(c.t, term+1, c.members[leaderID].node.GetState().Term)
+	return leaderID
+}
+
+func TestFastestFollowerSucceeds(t *testing.T) {
+	for _, test := range []struct {
+		name            string
+		applyTickCounts []int
+		expectedID      ledger.NodeID
+	}{
+		{"equal followers", []int{1, 2, 2, 2, 2}, 2},
+		{"one fast follower", []int{1, 3, 3, 1, 3}, 4},
+		{"last node", []int{4, 4, 3, 3, 1}, 5},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			c := startTimedCluster(t, test.applyTickCounts...)
+			c.runLoad(time.Second, busyPayloadBytes)
+			require.Equal(t, test.expectedID, c.failLeader())
+		})
+	}
+}
+
+func TestSuccessorIsReplacedOnlyByMuchFasterFollower(t *testing.T) {
+	c := startTimedCluster(t, 1, 9, 5)
+	state := &c.members[1].node.leadership.succession
+	for _, step := range []struct {
+		applyTickCount int
+		expectedID     ledger.NodeID
+	}{{9, 3}, {4, 3}, {3, 2}} {
+		c.members[2].applyDelay = time.Duration(step.applyTickCount) * tickInterval
+		c.runLoad(time.Second, busyPayloadBytes)
+		require.Equal(t, step.expectedID, state.successorID, "applyTickCount=%d", step.applyTickCount)
+	}
+}
+
+func TestFollowerWithoutNewEntriesIsNotNamed(t *testing.T) {
+	c := startTimedCluster(t, 1, 2, 2, 1, 2)
+	c.runLoad(time.Second, busyPayloadBytes)
+	state := &c.members[1].node.leadership.succession
+	require.EqualValues(t, 4, state.successorID)
+
+	// Heartbeats still arrive.
+	c.isDelivered = func(message testMessage) bool {
+		return message.recipientID != 4 || len(message.payload) < busyPayloadBytes
+	}
+	c.runLoad(time.Second, busyPayloadBytes)
+	require.EqualValues(t, 2, state.successorID)
+}
+
+func TestElectionSurvivesLossOfNamedSuccessor(t *testing.T) {
+	c := startTimedCluster(t, 1, 3, 3, 1, 3)
+	c.runLoad(time.Second, busyPayloadBytes)
+	c.members[4].node = nil
+	require.EqualValues(t, 5, c.failLeader())
+}
