@@ -12,9 +12,9 @@ func init() {
 	)
 	var (
 		removePrefetchFence = replaceText("sequencer/prefetch.go", "attempt.fence != s.fence", "s.speculation == nil")
-		// The first call remains, since it gives the fence its term.
+		// The first call remains, since it gives the fence its term. The blank assignment keeps an import in use.
 		removeElectionRollback = replaceText("replica/loop.go", "if state.Term != previous.Term || (state.Role == cluster.RoleLeader) != (previous.Role == cluster.RoleLeader) {",
-			"if !r.sequencer.IsActive() {")
+			"if _ = cluster.RoleLeader; !r.sequencer.IsActive() {")
 		removeProposeTermCheck     = replaceText("consensus/node.go", " || n.state.Term != term {", " {")
 		removeProposeErrorRollback = replaceText("replica/sequencing.go", "r.rollBack()\n\t\tr.requestResubmission()", "r.requestResubmission()")
 		removeApplyTermCheck       = replaceText("store/apply.go", "case batch.Term != position.Term:", "case false:")

@@ -20,7 +20,7 @@ func init() {
 		newSimulationMutation("membership/commit-index-not-announced", "TestVoterLearnsTheCommitIndexFromTheRemovedNode", "the voter leads",
 			replaceText("consensus/roster.go", "committed.Index <= n.state.CommitIndex", "committed.Index > 0")),
 		newSimulationMutation("membership/rejoined-learner-becomes-voter", "TestLearnerWithANewIncarnationStaysALearner", "two of three voters did not commit",
-			replaceText("consensus/incarnations.go", "getAddChangeType(peer)", "getAddition(ledger.Node{Member: peer.Member})")),
+			replaceText("consensus/incarnations.go", "getAddChangeType(peer)", "getAddChangeType(ledger.Node{Member: peer.Member})")),
 		newSimulationMutation("membership/sole-voter-read-index", "TestLearnerReadsNothingStaleFromARestartedSoleVoter", "P4",
 			replaceText("consensus/inbound.go", "n.state.CommitIndex < n.leadership.firstIndex", "false")),
 		newSimulationMutation("membership/majority-unchecked", "TestRemovalThatLosesTheMajorityIsRefused", "the removal was not refused",
