@@ -1,6 +1,6 @@
 # A trial from the README
 
-Someone who had not seen the code followed the README and its pages as a user, an operator and an auditor, on
+A model that had not seen the code followed the README and its pages as a user, an operator and an auditor, on
 loopback: `dev`, both examples, import, history and watch; five TLS nodes with a directory archive and pruning,
 principals, add, replace and remove, a rolling restart, a wiped disk, renewal, backup, restore, and recovery from two of five;
 then every audit command, receipts, kept checkpoints and the Python verifier on copies. S3, `force-rejoin`, client certificates
