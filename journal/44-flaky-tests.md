@@ -1,0 +1,43 @@
+# Flaky tests
+
+Figures are from five separate 8 vCPU machines.
+
+## Problem
+
+CI refused a submission because `TestChangeThatLosesTheMajorityIsRefused` failed once. The service shows only the end of
+the output, and that was a node's log, so the assertion was unknown.
+
+## Method
+
+The whole suite ran in loops, in these shapes: plain; `-race -short`; `GOMAXPROCS=32 -p 32 -parallel 32`; on two cores;
+beside eight busy loops and a `dd conv=fsync` loop; and with stalls. For stalls, a script sent SIGSTOP to a random
+quarter of the test's processes about once a second, for up to 600 ms. Packages with real timers (`client`, `transport`,
+`api` and others) were also stopped every 3 to 100 ms. The tests in `tests/` were read for checks that follow an
+asynchronous step.
+
+## Causes
+
+| Test | Failures before | Cause | Change |
+|---|---|---|---|
+| `TestChangeThatLosesTheMajorityIsRefused` | 123 of 1,200, six processes per machine | Product: the status said `removed` before the marker file was written, and the test then killed the node | The role is reported after the write |
+| `TestRestoreAndRecoverFollowTheMembers` | Once, on two cores; 42 of 100 when polling without a delay | Product: the status dropped a leaving member when its handover was appended. Killing it then left one of two voters, for good | The member is listed until the change is settled; 0 of 300 with the same polling |
+| `TestH26CrashAtEveryWriteIsCompletedFromAnotherPeer` | Once, a hang of 10 minutes on two cores | Pebble's `MemFS.Link` takes its clone lock for reading twice, and a `CrashClone` came between | `internal/crashfs` serializes the two |
+| `TestFleetStatusUsesEachClustersCredentials` | Once, with stalls | Test: an election during the query makes `unavailable` the right answer | `repeatAfterElection`; the same assertions on a run within one term |
+| `TestStreamExecutesInOrder` | None; found by reading | Test: an election ends a stream | The same |
+| `TestDevServesCommandsAndResumes` | None; found by reading | Test: `audit verify` needs a checkpoint on the audited node | It first gets a receipt there |
+| `TestChaosWithArchive` | None in these runs | The check required pruning only if some node had begun | See below |
+| `internal/simulation` under `-race` | Once, on two cores of a loaded machine | It takes 298 s on eight cores, and the default timeout is 600 s | `.ci/run` passes `-timeout 30m` |
+
+Six mutations also stopped compiling after a rename. `go test ./internal/mutation` checks only their anchors, so only
+`go run ./internal/mutation` showed it.
+
+## Pruning in `chaos --archive`
+
+| Option | Verdict |
+|---|---|
+| A longer run or a smaller snapshot interval in the test | Rejected: it changes the workload, and a slower host fails again |
+| Accept "nothing to check" if the ledger is short | Rejected: the test would check nothing on a slow host |
+| Read each node's last prunable version from its newest delta, and require every sealed chunk through it to be pruned | Chosen. It is stricter than "at least one chunk" |
+| After the faults, write up to 2,000 more records if that makes a chunk prunable | Chosen too, so that the test's run always reaches pruning |
+
+The run also waits for the first archived snapshot, which the test required and nothing guaranteed.
