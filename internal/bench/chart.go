@@ -1,7 +1,6 @@
 package bench
 
 import (
-	_ "embed"
 	"fmt"
 	"math"
 	"strings"
