@@ -200,7 +200,7 @@ func TestS3ArchiveThatHangs(t *testing.T) {
 		return c.getArchiveStatus(c.target).PrunedVersion > committed.Version
 	})
 	c.requirePrunedRecord(firstID)
-	require.NotZero(t, c.getArchiveStatus(c.Nodes[0]).SnapshotVersion)
+	waitUntil(c.ctx, t, "a snapshot is archived", func() bool { return c.getArchiveStatus(c.Nodes[0]).SnapshotVersion > 0 })
 	c.auditWithArchive(location)
 }
 
