@@ -3,6 +3,7 @@ package bench
 import (
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 )
 
@@ -71,6 +72,22 @@ func newResult(options Options, target Target, measured *phase, usage windowUsag
 	return result
 }
 
+// CheckOfferedRate reports scheduled requests that were never sent. Their waits
+// end at the drain timeout, so the percentiles are only lower bounds.
+func (r *Result) CheckOfferedRate() error {
+	var unsentCount, scheduledCount uint64
+	for _, statistics := range []*Statistics{r.Writes, r.Reads} {
+		if statistics != nil {
+			unsentCount, scheduledCount = unsentCount+statistics.UnsentCount, scheduledCount+statistics.Latency.Count
+		}
+	}
+	if unsentCount == 0 {
+		return nil
+	}
+	return fmt.Errorf("the rate was not offered: %d of %d scheduled requests were never sent, so the waits are lower bounds; "+
+		"lower --rate or --read-rate, add terminals, or measure capacity with --rate 0", unsentCount, scheduledCount)
+}
+
 // SummaryRow is one labelled line of a summary.
 type SummaryRow struct {
 	Label, Text string
@@ -96,6 +113,9 @@ func (r *Result) GetSummary() []SummaryRow {
 		if isPresent {
 			rows = append(rows, SummaryRow{label, fmt.Sprintf(format, arguments...)})
 		}
+	}
+	if err := r.CheckOfferedRate(); err != nil {
+		rows = slices.Insert(rows, 0, SummaryRow{"INVALID", err.Error()})
 	}
 	unit := "read"
 	if writes := r.Writes; writes != nil {

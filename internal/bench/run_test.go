@@ -57,6 +57,7 @@ func TestCorrectStorePassesWithDroppedConnections(t *testing.T) {
 				}
 				result, err := runAndCheckLedger(t, options, target, store)
 				require.NoError(t, err)
+				require.NoError(t, result.CheckOfferedRate())
 
 				require.Equal(t, load == WorkloadGet || load == WorkloadMixed, result.Reads != nil)
 				if load == WorkloadGet {
@@ -183,6 +184,8 @@ func TestUnknownAndUnsentRequestsCountAndAreResolved(t *testing.T) {
 	require.EqualValues(t, options.TerminalCount, result.Writes.UnknownCount)
 	require.InEpsilon(t, 800, result.Writes.UnsentCount, 0.15)
 	require.GreaterOrEqual(t, result.Writes.Latency.P50, toMilliseconds(options.DrainTimeout))
+	require.ErrorContains(t, result.CheckOfferedRate(), fmt.Sprintf("%d of %d scheduled requests were never sent", result.Writes.UnsentCount, result.Writes.Latency.Count))
+	require.Equal(t, "INVALID", result.GetSummary()[0].Label)
 }
 
 func TestTimeoutMovesToTheNextNode(t *testing.T) {

@@ -65,7 +65,9 @@ The generator's memory then follows the writes of a run, and not --keys. Each
 run ends by restoring the containers that it wrote, so runs must not overlap.
 
 Each wait runs from the scheduled time of a request to its answer, retries
-included. If a check fails, bench prints no figures and exits with status 1.`,
+included. If a check fails, bench prints no figures and exits with status 1.
+If scheduled requests were never sent, because the cluster could not keep up,
+bench marks its figures INVALID and also exits with status 1.`,
 		Example: `  ledgerkv bench --local
   ledgerkv bench --local --fault leader-kill --report report.html
   ledgerkv bench --local --rate 0 --duration 20s
@@ -233,7 +235,7 @@ func (f *benchFlags) runAndReport(command *cobra.Command, run func(*cobra.Comman
 	} else {
 		err = bench.WriteSummary(command.OutOrStdout(), result.GetSummary())
 	}
-	return errors.Join(err, writeReport(f.reportPath, result.GetReport()), result.CheckGrowth())
+	return errors.Join(err, writeReport(f.reportPath, result.GetReport()), result.CheckGrowth(), result.CheckOfferedRate())
 }
 
 func (f *benchFlags) runLocal(command *cobra.Command) (*bench.Result, error) {
