@@ -10,7 +10,7 @@
 //     directory that Run completes, from any peer.
 //
 // Source and Run read no clock, and with a deterministic store they start no
-// goroutine. Otherwise the files of a base are copied and verified in parallel.
+// goroutine. Otherwise several files are copied and verified in parallel.
 package catchup
 
 import (

@@ -157,7 +157,10 @@ func TestInterruptedDownloadResumesAtItsOffset(t *testing.T) {
 	h := generateHistory(t, 5, 2, 1<<20, 40, 100<<10)
 	source, node := h.newNode(t, 2), h.newNode(t, 1)
 	peer := source.openSource()
-	require.ErrorIs(t, Run(t.Context(), node.getOptions(newInterceptingPeer(peer, func(_ string, stream io.Reader) io.Reader {
+	require.ErrorIs(t, Run(t.Context(), node.getOptions(newInterceptingPeer(peer, func(name string, stream io.Reader) io.Reader {
+		if name == "frames" {
+			return stream
+		}
 		return io.LimitReader(stream, 2*transferBytes+1)
 	}))), ErrNoSource)
 	counter := newInterceptingPeer(peer, nil)

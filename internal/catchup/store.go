@@ -63,17 +63,22 @@ func (s *session) rebuildStore(ctx context.Context, inventory Inventory) (err er
 
 // assembleDeltas returns the paths of verified deltas, which the ledger then covers.
 func (s *session) assembleDeltas(ctx context.Context, deltas []Delta) ([]string, error) {
+	if len(deltas) == 0 {
+		return nil, nil
+	}
 	paths := make([]string, len(deltas))
-	err := s.Store.RunTasks(len(deltas), func(index int) error {
-		source, err := s.obtainDelta(ctx, deltas[index])
+	// The ledger is one stream, so its task starts first.
+	err := s.Store.RunTasks(1+len(deltas), func(taskIndex int) error {
+		if taskIndex == 0 {
+			return s.copyLedger(ctx, deltas[len(deltas)-1].Version)
+		}
+		delta := deltas[taskIndex-1]
+		source, err := s.obtainDelta(ctx, delta)
 		if err == nil {
-			paths[index], err = s.staging.linkIntoAssembly(source, deltas[index].Name)
+			paths[taskIndex-1], err = s.staging.linkIntoAssembly(source, delta.Name)
 		}
 		return err
 	})
-	if err == nil && len(deltas) > 0 {
-		err = s.copyLedger(ctx, deltas[len(deltas)-1].Version)
-	}
 	for index := 0; index < len(deltas) && err == nil; index++ {
 		err = s.checkRoot(ctx, deltas[index].Version, deltas[index].Root)
 	}
