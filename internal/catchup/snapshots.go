@@ -10,6 +10,9 @@ import (
 	"hubbard.example/ledgerkv/internal/store"
 )
 
+// onlineCacheBytes is for reading a base while the open store uses the memory budget.
+const onlineCacheBytes = 16 << 20
+
 // errBaseExpired ends the work on a base that retention has removed meanwhile.
 var errBaseExpired = errors.New("base has expired")
 
@@ -17,6 +20,7 @@ var errBaseExpired = errors.New("base has expired")
 // which may be in use. It returns ErrNoSource if no peer retains the same flush
 // points now, and store.ErrDamaged if the damage extends to the store itself.
 func RepairSnapshots(ctx context.Context, committed *store.Store, options Options, verifyThrottle store.Throttle) error {
+	options.Store.CacheBytes = onlineCacheBytes
 	r := newReceiver(options)
 	r.committed = committed
 	err := tryPeers(ctx, options.Peers, func(peer Peer) error { return (&session{receiver: r, peer: peer}).repairSnapshots(ctx) })

@@ -26,8 +26,11 @@ const (
 	// iteratorLifetimeBytes is how much a long scan reads before it replaces its
 	// iterator, which would otherwise retain every table compacted meanwhile.
 	iteratorLifetimeBytes = 16 << 20
-	// smallCacheBytes is the block cache of a base and of the simulator.
+	// smallCacheBytes is the block cache of the simulator.
 	smallCacheBytes = 8 << 20
+	// maxBaseCacheBytes is the least for which Pebble gives eight processors 32
+	// cache shards. With its minimum of four, parallel scans wait for their locks.
+	maxBaseCacheBytes = 128 << 20
 )
 
 // database is Pebble with its failures recorded, where its defaults would exit the process.
@@ -60,8 +63,10 @@ func openDatabase(options Options, path string, isReadOnly bool) (*database, err
 	pebbleOptions.Logger, pebbleOptions.ReadOnly = opened, isReadOnly
 	pebbleOptions.Experimental.CompactionScheduler = newCompactionScheduler()
 	cacheBytes := getBlockCacheBytes(options.CacheBytes)
-	if isReadOnly || options.Deterministic {
+	if options.Deterministic {
 		cacheBytes = smallCacheBytes
+	} else if isReadOnly {
+		cacheBytes = min(cacheBytes, maxBaseCacheBytes)
 	}
 	pebbleOptions.Cache = pebble.NewCache(cacheBytes)
 	defer pebbleOptions.Cache.Unref()
