@@ -230,6 +230,23 @@ func TestRunEndsWhenRoundsStopReducingTheDistance(t *testing.T) {
 	}
 }
 
+func TestPeerThatFailsWhileItsBaseIsVerifiedCostsNoSecondBase(t *testing.T) {
+	h := generateSmallHistory(t, 6, baseFlushCount)
+	source, node := h.newNode(t, len(h.batches)), h.newNode(t, 0)
+	failing := source.openSource()
+	first, second := newInterceptingPeer(failing, nil), newInterceptingPeer(h.newNode(t, len(h.batches)).openSource(), nil)
+	options := node.getOptions(first, second)
+	options.OnProgress = func(progress Progress) {
+		if strings.HasPrefix(progress.Step, "verifying the base") && first.sumReadBytes("base-") > 0 {
+			failing.Close()
+		}
+	}
+	require.NoError(t, Run(t.Context(), options))
+	require.Nil(t, failing.leases, "the first peer has not failed")
+	require.Empty(t, second.readBytes)
+	node.requireEqual(source)
+}
+
 func TestRebuildCopiesOnlyWhatIsDamaged(t *testing.T) {
 	h := generateSmallHistory(t, 7, baseFlushCount)
 	source := h.newNode(t, len(h.batches))

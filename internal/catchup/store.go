@@ -44,13 +44,14 @@ func (s *session) rebuildStore(ctx context.Context, inventory Inventory) (err er
 	if err := errors.Join(s.closeStore(), s.staging.resetAssembly(), s.staging.retainDownloads(files)); err != nil {
 		return err
 	}
+	// The base comes last, so that its long verification is not lost if the peer fails meanwhile.
+	if _, err := s.assembleDeltas(ctx, deltas); err != nil {
+		return err
+	}
 	if len(inventory.BaseFiles) > 0 {
 		if err := s.assembleBase(ctx, inventory); err != nil {
 			return err
 		}
-	}
-	if _, err := s.assembleDeltas(ctx, deltas); err != nil {
-		return err
 	}
 	s.startStep("rebuilding the store at log index %d", inventory.GetDurableIndex())
 	if s.committed, err = store.Rebuild(s.Store, s.staging.getAssemblyPath("")); err != nil {
