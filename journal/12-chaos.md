@@ -108,7 +108,7 @@ This journal has no passing run of seed 101 after the change.
 | 104 | `--members --chunk-size 1MiB --snapshot-interval 20000` | 120 | 29,701; 0 | **Failed** "membership changes complete"; the other 16 checks passed |
 | 105 | 64 MiB chunks | 115 | 29,745; 0 | Passed |
 
-Seed 104 is **open**, and was not rerun. Its ninth added node was not promoted within the two minutes allowed. The three before it had caught up in 20, 26 and
+[Journal 47](47-catch-up-that-ends.md) has the cause of seed 104's failure, and the fix; the guess below was wrong. Its ninth added node was not promoted within the two minutes allowed. The three before it had caught up in 20, 26 and
 36 s, as the ledger grew. The ninth copied at the same time as a rebuilding voter, which needed 113 s, while six nodes with 55 GB of data shared one nearly full
 disk. That suggests a slow copy rather than a hang, but the learner logs no progress, so it is not proved. To repeat it:
 
