@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/internal/chunkstore"
+	"hubbard.example/ledgerkv/internal/crashfs"
 	"hubbard.example/ledgerkv/internal/replica"
 	"hubbard.example/ledgerkv/internal/snapshot"
 	"hubbard.example/ledgerkv/internal/store"
@@ -66,7 +67,7 @@ func TestH26CrashAtEveryWriteIsCompletedFromAnotherPeer(t *testing.T) {
 			h, flushCount := generateHistory(t, 2, scenario.peerFlushCount, 4096, 2, 400), scenario.localFlushCount
 			source, node := h.newNode(t, len(h.batches)), h.newNode(t, flushCount)
 			peers := []Peer{source.openSource(), h.newNode(t, len(h.batches)).openSource()}
-			memory, random := node.options.FS.(*vfs.MemFS), rand.New(rand.NewPCG(1, 2))
+			memory, random := &crashfs.FS{MemFS: node.options.FS.(*vfs.MemFS)}, rand.New(rand.NewPCG(1, 2))
 			var crashes []*vfs.MemFS
 			var mutex sync.Mutex
 			stepCounts, numberPattern := map[string]int{}, regexp.MustCompile(`\d+`)
