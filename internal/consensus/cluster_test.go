@@ -212,6 +212,18 @@ func (c *testCluster) getLeaderID() (leaderID ledger.NodeID) {
 	return leaderID
 }
 
+// stopLeader ends node 1, closes its connections and returns its term.
+func (c *testCluster) stopLeader() ledger.Term {
+	term := c.members[1].node.GetState().Term
+	c.members[1].node = nil
+	for _, id := range c.memberIDs {
+		if node := c.members[id].node; node != nil {
+			node.HandleDisconnect(1)
+		}
+	}
+	return term
+}
+
 // runLoad proposes payloadBytes at each tick of duration.
 func (c *testCluster) runLoad(duration time.Duration, payloadBytes int) {
 	payload := make([]byte, payloadBytes)

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -46,6 +47,8 @@ type electionTimer struct {
 
 	campaignAt       time.Time
 	failedRoundCount int
+	// hasWithdrawn is set if the current campaign must not start a term.
+	hasWithdrawn bool
 	// heldVoteRequests came from peers that suspected the leader before this node did.
 	heldVoteRequests []heldVoteRequest
 }
@@ -111,6 +114,7 @@ func (n *Node) advanceElection() time.Time {
 }
 
 func (n *Node) startCampaign() {
+	n.election.hasWithdrawn = false
 	if n.isBelowFloor() {
 		n.reviewFloor()
 	} else if n.mayCampaign() {
@@ -154,8 +158,6 @@ func (n *Node) suspectLeader() {
 			n.handleVoteRequest(request.message)
 		}
 	}
-	// A vote for a held request defers this node's own campaign.
-	n.Flush()
 }
 
 // getRankDelay orders the voters by node ID, cyclically, from the named successor
@@ -188,6 +190,14 @@ func (n *Node) handleVoteRequest(message *raftpb.Message) {
 		return
 	}
 	n.stepRaft(message)
+	// A granted vote defers this node's own campaign, which may be due in this round.
+	n.Flush()
+	// Two pre-votes that overlap would both succeed, and then split the vote.
+	// Only the candidate with the longer log, or else the lower node ID, continues.
+	if message.GetType() == raftpb.MsgPreVote && ledger.Term(message.GetTerm()) == n.state.Term+1 &&
+		cmp.Or(candidateLog.Compare(n.lastPosition), cmp.Compare(n.options.NodeID, ledger.NodeID(message.GetFrom()))) > 0 {
+		n.election.hasWithdrawn = true
+	}
 	if n.state.LeaderID == 0 || n.state.Role == cluster.RoleLeader {
 		return
 	}
@@ -195,4 +205,14 @@ func (n *Node) handleVoteRequest(message *raftpb.Message) {
 	// saves a round if that leader is suspected a moment later.
 	isEarlierRequest := func(request heldVoteRequest) bool { return request.message.GetFrom() == message.GetFrom() }
 	n.election.heldVoteRequests = append(slices.DeleteFunc(n.election.heldVoteRequests, isEarlierRequest), heldVoteRequest{message: message, receivedAt: n.now})
+}
+
+// ignoresPreVoteResponse is also true of a rejection that announces no later term.
+// Raft counts only each voter's first response, and would take a rejection of the
+// previous campaign, which a dying leader's last entries ended, for one of this campaign.
+func (n *Node) ignoresPreVoteResponse(response *raftpb.Message) bool {
+	if response.GetReject() {
+		return ledger.Term(response.GetTerm()) <= n.state.Term
+	}
+	return n.election.hasWithdrawn
 }

@@ -25,6 +25,10 @@ func (n *Node) HandleEnvelope(peerID ledger.NodeID, envelope *Envelope) error {
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		n.handleVoteRequest(message)
 		return nil
+	case raftpb.MsgPreVoteResp:
+		if n.ignoresPreVoteResponse(message) {
+			return nil
+		}
 	case raftpb.MsgTimeoutNow:
 		if !n.mayCampaign() {
 			return nil

@@ -20,13 +20,7 @@ func startTimedCluster(t *testing.T, applyTickCounts ...int) *testCluster {
 
 // failLeader stops node 1 and returns the next leader, which must win the first election.
 func (c *testCluster) failLeader() ledger.NodeID {
-	term := c.members[1].node.GetState().Term
-	c.members[1].node = nil
-	for _, id := range c.memberIDs {
-		if node := c.members[id].node; node != nil {
-			node.HandleDisconnect(1)
-		}
-	}
+	term := c.stopLeader()
 	// Ranks are less than a tick apart, so each campaign must finish before the next is due.
 	for deadline := c.now.Add(minRoundTimeout); c.getLeaderID() == 0 && c.now.Before(deadline); c.now = c.now.Add(minRankDelay) {
 		c.now = c.now.Add(-tickInterval)
