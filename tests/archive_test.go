@@ -50,9 +50,7 @@ func startArchivingCluster(t *testing.T, location string) (c *storageCluster, fi
 }
 
 func (c *storageCluster) getArchiveStatus(node *fault.Node) cluster.ArchiveStatus {
-	status, err := node.GetStatus(c.ctx)
-	require.NoError(c.t, err)
-	return *status.Archive
+	return *getStatus(c.ctx, c.t, node).Archive
 }
 
 // rebuildTarget replaces the target's disk with an empty one, after the peers have trimmed their WALs.

@@ -15,16 +15,11 @@ import (
 // of that last call if the expected result holds only without an election.
 func repeatAfterElection(ctx context.Context, t *testing.T, cluster *fault.Cluster, run func()) {
 	t.Helper()
-	getTerm := func() (term ledger.Term) {
-		waitUntil(ctx, t, "the leader reports its term", func() bool {
-			require.NoError(t, cluster.WaitUntilReady(ctx))
-			leader, err := cluster.WaitForLeader(ctx)
-			require.NoError(t, err)
-			status, err := leader.GetStatus(ctx)
-			term = status.Term
-			return err == nil
-		})
-		return term
+	getTerm := func() ledger.Term {
+		require.NoError(t, cluster.WaitUntilReady(ctx))
+		leader, err := cluster.WaitForLeader(ctx)
+		require.NoError(t, err)
+		return getStatus(ctx, t, leader).Term
 	}
 	waitUntil(ctx, t, "no election interrupts the step", func() bool {
 		term := getTerm()

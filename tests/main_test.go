@@ -5,6 +5,7 @@ package tests
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -17,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/client"
+	"hubbard.example/ledgerkv/internal/cluster"
 	"hubbard.example/ledgerkv/internal/fault"
 )
 
@@ -85,6 +87,18 @@ func waitUntil(ctx context.Context, t *testing.T, description string, isSatisfie
 		require.NoError(t, ctx.Err(), "waiting until %s", description)
 		time.Sleep(10 * time.Millisecond)
 	}
+}
+
+// getStatus repeats a request that exceeds the short timeout of Node.GetStatus. Any other error fails the test.
+func getStatus(ctx context.Context, t *testing.T, node *fault.Node) (status cluster.Status) {
+	t.Helper()
+	var err error
+	waitUntil(ctx, t, "the node answers with its status", func() bool {
+		status, err = node.GetStatus(ctx)
+		return !errors.Is(err, context.DeadlineExceeded)
+	})
+	require.NoError(t, err)
+	return status
 }
 
 // runCommand runs ledgerkv, requires exit status 0 and returns its standard output.

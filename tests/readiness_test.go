@@ -21,8 +21,7 @@ func TestIdleLeaderIsNotReadyOnceItsMajorityHasExited(t *testing.T) {
 	}
 	// The first status that shows both links closed must not be ready.
 	waitUntil(ctx, t, "the leader has no link", func() bool {
-		status, err := leader.GetStatus(ctx)
-		require.NoError(t, err)
+		status := getStatus(ctx, t, leader)
 		for _, member := range status.Members {
 			if member.Connected && member.ID != leader.ID {
 				return false

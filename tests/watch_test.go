@@ -174,6 +174,6 @@ func TestWatchOverHTTPAndTheCommandLine(t *testing.T) {
 func TestBenchChecksWatchersAndHistoryReads(t *testing.T) {
 	t.Parallel()
 	output := runCommand(newContext(t), t, "bench", "--local", "--nodes=3", "--data-dir", t.TempDir(), "--terminals=10", "--rate=200", "--keys=100",
-		"--warmup=0s", "--duration=2s", "--chunk-size=16KiB", "--watchers=50", "--history-rate=50")
+		"--warmup=0s", "--duration=2s", "--drain-timeout=2m", "--chunk-size=16KiB", "--watchers=50", "--history-rate=50")
 	require.Regexp(t, `(?s)\nwatch +[1-9]\d* events/s.*\nhistory +[1-9]\d* pages/s.*passed: .*watch events, history pages`, output)
 }
