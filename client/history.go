@@ -113,6 +113,7 @@ func (c *Client) GetHistory(ctx context.Context, key string, options HistoryOpti
 }
 
 // IterateHistory iterates over the writes of key, newest first, page by page, and ends after an error.
+// Without options.Limit, pages grow as in ScanAll.
 func (c *Client) IterateHistory(ctx context.Context, key string, options HistoryOptions, consistency ...Consistency) iter.Seq2[HistoryEntry, error] {
 	return func(yield func(HistoryEntry, error) bool) {
 		for remaining := options; ; {
@@ -121,7 +122,9 @@ func (c *Client) IterateHistory(ctx context.Context, key string, options History
 				yield(HistoryEntry{}, err)
 				return
 			}
+			contentBytes := 0
 			for _, entry := range page.Entries {
+				contentBytes += len(entry.Value)
 				if !yield(entry, nil) {
 					return
 				}
@@ -129,6 +132,9 @@ func (c *Client) IterateHistory(ctx context.Context, key string, options History
 			}
 			if !page.HasMore {
 				return
+			}
+			if options.Limit == 0 {
+				remaining.Limit = computeNextPageLimit(len(page.Entries), contentBytes)
 			}
 		}
 	}

@@ -157,6 +157,7 @@ func (c *Client) Scan(ctx context.Context, options ScanOptions, consistency ...C
 
 // ScanAll iterates over the whole range, page by page, and ends after an error.
 // Each page is read at its own version, never below that of the previous page.
+// Without options.Limit, pages grow from 100 items to about 1 MiB.
 func (c *Client) ScanAll(ctx context.Context, options ScanOptions, consistency ...Consistency) iter.Seq2[Item, error] {
 	return func(yield func(Item, error) bool) {
 		for remaining := options; ; {
@@ -165,7 +166,9 @@ func (c *Client) ScanAll(ctx context.Context, options ScanOptions, consistency .
 				yield(Item{}, err)
 				return
 			}
+			contentBytes := 0
 			for _, item := range page.Items {
+				contentBytes += len(item.Key) + len(item.Value)
 				if !yield(item, nil) {
 					return
 				}
@@ -173,6 +176,9 @@ func (c *Client) ScanAll(ctx context.Context, options ScanOptions, consistency .
 			}
 			if !page.HasMore {
 				return
+			}
+			if options.Limit == 0 {
+				remaining.Limit = computeNextPageLimit(len(page.Items), contentBytes)
 			}
 		}
 	}
