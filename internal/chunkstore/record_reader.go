@@ -25,6 +25,9 @@ type RecordReader struct {
 	// window holds the bytes of the chunk from windowOffset.
 	window       []byte
 	windowOffset int64
+	// blocks holds the index entry at blockIndex of view, and the next if there is one.
+	blocks     []ledger.BlockEntry
+	blockIndex int
 }
 
 // NewRecordReader returns a reader, which the caller closes.
@@ -43,7 +46,7 @@ func (r *RecordReader) closeView() {
 	if r.view != nil {
 		closeReadOnly(r.view.file)
 	}
-	r.view, r.window = nil, nil
+	r.view, r.window, r.blocks = nil, nil, nil
 }
 
 // selectChunk makes r.view the chunk that holds version.
@@ -78,14 +81,16 @@ func (r *RecordReader) VisitBodies(first, last ledger.Version, visit func(body [
 // visitBlock is VisitBodies within one block of r.view.
 func (r *RecordReader) visitBlock(first, last ledger.Version, visit func(body []byte) error) error {
 	view := r.view
-	index := ledger.GetBlockIndex(view.name.FirstVersion, first)
-	blocks, err := view.readBlocks(index, min(index+2, view.getBlockCount()))
-	if err != nil {
-		return err
+	if index := ledger.GetBlockIndex(view.name.FirstVersion, first); r.blocks == nil || index != r.blockIndex {
+		blocks, err := view.readBlocks(index, min(index+2, view.getBlockCount()))
+		if err != nil {
+			return err
+		}
+		r.blocks, r.blockIndex = blocks, index
 	}
-	offset, endOffset := int64(blocks[0].Offset), view.framesEnd
-	if len(blocks) == 2 {
-		endOffset = int64(blocks[1].Offset)
+	offset, endOffset := int64(r.blocks[0].Offset), view.framesEnd
+	if len(r.blocks) == 2 {
+		endOffset = int64(r.blocks[1].Offset)
 	}
 	for version := max(view.name.FirstVersion, getBlockFirstVersion(first)); version <= last; version++ {
 		frameBytes, err := r.readFrameSize(offset, endOffset)

@@ -67,6 +67,12 @@ func acquireSlot(slots chan<- struct{}, timeout time.Duration) bool {
 	if timeout <= 0 {
 		return false
 	}
+	// History takes a slot for each item, so the common case starts no timer.
+	select {
+	case slots <- struct{}{}:
+		return true
+	default:
+	}
 	select {
 	case slots <- struct{}{}:
 		return true
