@@ -23,6 +23,11 @@ var errWindowExhausted = errors.New("scan window is exhausted")
 // HasMore is set exactly if another key is in the range. The empty prefix
 // excludes the system keys.
 func (s *Store) ScanItems(scan transaction.ScanRange) (transaction.Page, error) {
+	return s.scanItems(scan, minEmptyRangeRows)
+}
+
+// scanItems records an emptyRange if it skips at least minSkippedRows.
+func (s *Store) scanItems(scan transaction.ScanRange, minSkippedRows int) (transaction.Page, error) {
 	s.databaseMutex.RLock()
 	defer s.databaseMutex.RUnlock()
 	if err := s.checkUsable(); err != nil {
@@ -35,10 +40,10 @@ func (s *Store) ScanItems(scan transaction.ScanRange) (transaction.Page, error) 
 
 	// One key beyond the limit decides HasMore.
 	window := scanWindow{prefix: string(scan.Prefix), start: start, keyCount: min(max(scan.Limit, 0), math.MaxInt-1) + 1}
-	page, err := s.readPage(scan, window)
+	page, err := s.readPage(scan, window, minSkippedRows)
 	if errors.Is(err, errWindowExhausted) {
 		window.keyCount = math.MaxInt
-		page, err = s.readPage(scan, window)
+		page, err = s.readPage(scan, window, minSkippedRows)
 	}
 	if err != nil {
 		return transaction.Page{}, fmt.Errorf("scan prefix %.64q: %w", scan.Prefix, s.database.checkError(err))
@@ -46,15 +51,19 @@ func (s *Store) ScanItems(scan transaction.ScanRange) (transaction.Page, error) 
 	return page, nil
 }
 
-func (s *Store) readPage(scan transaction.ScanRange, window scanWindow) (transaction.Page, error) {
+func (s *Store) readPage(scan transaction.ScanRange, window scanWindow, minSkippedRows int) (transaction.Page, error) {
 	merged, readAt, err := s.openMergeIterator(window)
 	if err != nil {
 		return transaction.Page{}, err
 	}
 	page := transaction.Page{ReadAt: readAt}
-	merged.seekKey(window.start)
-	err = cmp.Or(merged.fillPage(&page, scan), merged.disk.Close())
-	return page, err
+	merged.seekKey(merged.start)
+	err = merged.fillPage(&page, scan)
+	// Renewing a range that was used moves it to the active memtable.
+	if err == nil && (merged.start != window.start || merged.countSkippedRows() >= minSkippedRows) {
+		s.recordEmptyRange(&merged, window.start, page)
+	}
+	return page, cmp.Or(err, merged.disk.Close())
 }
 
 // openMergeIterator returns an unpositioned iterator over the state at readAt.
@@ -65,13 +74,15 @@ func (s *Store) openMergeIterator(window scanWindow) (merged mergeIterator, read
 	s.mutex.RLock()
 	memtables := append(slices.Clone(s.frozen), s.active)
 	slices.Reverse(memtables)
-	merged, readAt = mergeIterator{prefix: window.prefix}, s.applied.LastID
+	merged, readAt = mergeIterator{prefix: window.prefix, active: s.active}, s.applied.LastID
 	for _, table := range memtables {
 		merged.memory = append(merged.memory, memtableCursor{writes: table.writes})
 	}
 	merged.disk, err = s.database.NewIter(&pebble.IterOptions{UpperBound: computePrefixEnd(appendRowKey(nil, keyspaceLive, window.prefix))})
 	s.mutex.RUnlock()
 
+	window.start = skipEmptyRange(memtables, merged.memory, window.start)
+	merged.start = window.start
 	// Indexing can take milliseconds, and must not delay ApplyEntry.
 	for index, table := range memtables {
 		ordered, lastKey := table.buildScanIndex(&merged.memory[index].writes, window)
@@ -102,10 +113,16 @@ type memtableCursor struct {
 // mergeIterator yields the newest entry of each key that has the prefix.
 type mergeIterator struct {
 	prefix string
+	// start is that of the scanWindow, or the end of an emptyRange from there.
+	start string
 	// lastKey, unless empty, is the highest key that every cursor covers.
 	lastKey string
 	memory  []memtableCursor // newest first
 	disk    *pebble.Iterator
+	// active is the memtable of memory[0].
+	active *memtable
+	// deleteCount is the number of the memtables' deletes that fillPage has skipped.
+	deleteCount int
 }
 
 func (m *mergeIterator) seekKey(key string) {
@@ -157,6 +174,7 @@ func (m *mergeIterator) fillPage(page *transaction.Page, scan transaction.ScanRa
 			return err
 		}
 		if entry.Deleted {
+			m.deleteCount++
 			continue
 		}
 		if len(page.Items) >= scan.Limit || len(page.Items) > 0 && pageBytes >= scan.MaxBytes {
