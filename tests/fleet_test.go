@@ -21,9 +21,17 @@ func TestFleetBenchChecksEveryCluster(t *testing.T) {
 		t.Skip("fleet bench needs Linux")
 	}
 	t.Parallel()
+	checkFleetBench(t)
+	checkFleetBench(t, "--batch-interval", "20ms")
+}
+
+func checkFleetBench(t *testing.T, flags ...string) {
 	directory := t.TempDir()
-	output := runCommand(newContext(t), t, "fleet", "bench", "--clusters", "3", "--rate", "150", "--terminals", "12", "--fault-share", "0.6",
-		"--fault-interval", "1500ms", "--warmup", "0s", "--duration", "3s", "--idle", "1s", "--batch-interval", "20ms", "--data-dir", directory, "--json")
+	arguments := []string{
+		"fleet", "bench", "--clusters", "3", "--rate", "150", "--terminals", "12", "--fault-share", "0.6",
+		"--fault-interval", "1500ms", "--warmup", "0s", "--duration", "3s", "--idle", "1s", "--data-dir", directory, "--json",
+	}
+	output := runCommand(newContext(t), t, append(arguments, flags...)...)
 	var result fleetbench.Result
 	require.NoError(t, json.Unmarshal([]byte(output), &result))
 	require.Positive(t, result.Load.Calm.SuccessCount)

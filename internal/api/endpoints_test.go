@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/url"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -190,6 +191,7 @@ func TestReadErrors(t *testing.T) {
 		{cluster.ErrTimeout, 504, "timeout", "detail"},
 		{cluster.ErrOverloaded, 429, "overloaded", "detail"},
 		{cluster.ErrTransactionInvalid, 409, "transaction_invalid", "detail"},
+		{syscall.ENOSPC, 503, "unavailable", "disk is full"},
 		{errors.New("disk failure"), 500, "internal", errInternal.message},
 	} {
 		f := startFixture(t, func(backend *memoryBackend, _ *serverLimits) {

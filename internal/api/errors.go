@@ -6,6 +6,7 @@ import (
 	"net/http"
 
 	"hubbard.example/ledgerkv/internal/cluster"
+	"hubbard.example/ledgerkv/internal/durable"
 	"hubbard.example/ledgerkv/internal/transaction"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -116,6 +117,9 @@ func (s *Server) convertError(err error) *apiError {
 		code = codeOverloaded
 	case errors.Is(err, cluster.ErrTransactionInvalid):
 		code = codeTransactionInvalid
+	case durable.IsDiskFull(err):
+		// A read of the ledger first writes the open chunk's buffer.
+		return newError(codeUnavailable, "this node's disk is full; send the same request again to another node")
 	default:
 		s.logger.Error("request failed", "error", err)
 		return errInternal

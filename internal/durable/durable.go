@@ -5,9 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
+
+// IsDiskFull reports whether err is a lack of space or of quota.
+func IsDiskFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
 
 // SyncDirectory makes the entries of the directory at path durable.
 func SyncDirectory(fs vfs.FS, path string) error {

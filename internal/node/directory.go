@@ -57,7 +57,7 @@ func openDataDirectory(options Options) (_ *dataDirectory, err error) {
 	if err := d.lockFile(filepath.Join(options.DataDirectory, replica.LockFileName), "data directory "+options.DataDirectory); err != nil {
 		return nil, err
 	}
-	if err := checkIdentity(options); err != nil && !isDiskFull(err) {
+	if err := checkIdentity(options); err != nil && !durable.IsDiskFull(err) {
 		return nil, err
 	}
 	// The first members of a restored ledger start with data, so an empty disk is a lost one.

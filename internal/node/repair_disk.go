@@ -2,9 +2,7 @@ package node
 
 import (
 	"context"
-	"errors"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -22,10 +20,6 @@ const (
 	// reports free space, as under a quota or without free inodes.
 	maxDiskDelay = 30 * time.Second
 )
-
-func isDiskFull(err error) bool {
-	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
-}
 
 func (n *Node) getDiskSpace() (freeBytes, resumeBytes uint64, err error) {
 	usage, err := n.fileSystem.GetDiskUsage(n.options.DataDirectory)

@@ -73,7 +73,7 @@ func (n *Node) handleFailure(ctx context.Context, cause error) error {
 			return errors.Join(cause, err)
 		}
 		n.refuseService(ctx, cause.Error())
-	case isDiskFull(cause):
+	case durable.IsDiskFull(cause):
 		n.waitForDiskSpace(ctx, cause)
 	case errors.Is(cause, syscall.EIO) && !isChunkDamaged:
 		// After a failed write or fsync, the page cache may differ from the disk.
@@ -100,7 +100,7 @@ func (n *Node) repairFiles(ctx context.Context, cause error) error {
 		n.logger.Warn("repair must wait for a peer", "cause", cause, "error", err)
 		n.setOutage("waiting for a peer to repair from: %v; %v", cause, err)
 		return nil
-	case errors.Is(err, replica.ErrDiverged), isDiskFull(err):
+	case errors.Is(err, replica.ErrDiverged), durable.IsDiskFull(err):
 		return n.handleFailure(ctx, err)
 	default:
 		return fmt.Errorf("repair %s: %w", n.options.DataDirectory, err)
