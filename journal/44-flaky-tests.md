@@ -22,11 +22,21 @@ asynchronous step.
 | `TestChangeThatLosesTheMajorityIsRefused` | 123 of 1,200, six processes per machine | Product: the status said `removed` before the marker file was written, and the test then killed the node | The role is reported after the write |
 | `TestRestoreAndRecoverFollowTheMembers` | Once, on two cores; 42 of 100 when polling without a delay | Product: the status dropped a leaving member when its handover was appended. Killing it then left one of two voters, for good | The member is listed until the change is settled; 0 of 300 with the same polling |
 | `TestH26CrashAtEveryWriteIsCompletedFromAnotherPeer` | Once, a hang of 10 minutes on two cores | Pebble's `MemFS.Link` takes its clone lock for reading twice, and a `CrashClone` came between | `internal/crashfs` serializes the two |
-| `TestFleetStatusUsesEachClustersCredentials` | Once, with stalls | Test: an election during the query makes `unavailable` the right answer | `repeatAfterElection`; the same assertions on a run within one term |
-| `TestStreamExecutesInOrder` | None; found by reading | Test: an election ends a stream | The same |
+| `TestFleetStatusUsesEachClustersCredentials` | Twice, with stalls | Test: an election during the query makes `unavailable` the right answer | `repeatAfterElection`; the same assertions on a run within one term |
+| `TestS3ArchiveThatHangs` | 2 of 3 runs with `-race` | Test: it expected an archived snapshot as soon as pruning had resumed, but the two retry independently | It waits for the snapshot |
+| `TestRollingRestartGivesClientNoError` | 4 runs, with 64 or more parallel tests on eight cores | Test: the host committed 114 of 300 offered tx/s, and the backlog outlasted the drain timeout of 10 s. The longest commit gap was 1 s | Drain timeout of 2 minutes; a commit gap of 10 s still fails |
+| `TestIdleLeaderIsNotReadyOnceItsMajorityHasExited` | Once, with 128 parallel tests | Test: one status request exceeded 1 s | `getStatus` repeats a request that timed out; the archive tests use it too |
 | `TestDevServesCommandsAndResumes` | None; found by reading | Test: `audit verify` needs a checkpoint on the audited node | It first gets a receipt there |
 | `TestChaosWithArchive` | None in these runs | The check required pruning only if some node had begun | See below |
 | `internal/simulation` under `-race` | Once, on two cores of a loaded machine | It takes 298 s on eight cores, and the default timeout is 600 s | `.ci/run` passes `-timeout 30m` |
+
+A wrong guess: `TestStreamExecutesInOrder` got `repeatAfterElection` too, on the belief that an election ends a stream.
+The forwarder resubmits instead, and the repetition would have hidden lines that an election reordered. A review found
+this, and the test is as it was.
+
+With 128 parallel tests on eight cores (load average 300), two more tests fail, and were left.
+`TestBenchChecksWatchersAndHistoryReads` commits nothing in its window of 2 s. `TestWatchOverHTTPAndTheCommandLine` never
+sees unsent events, probably because its stalled watchers reach the server's write timeout of 30 s first.
 
 Six mutations also stopped compiling after a rename. `go test ./internal/mutation` checks only their anchors, so only
 `go run ./internal/mutation` showed it.

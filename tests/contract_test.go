@@ -151,11 +151,7 @@ func TestStreamExecutesInOrder(t *testing.T) {
 	for number := 1; number < lineCount; number++ {
 		fmt.Fprintf(&lines, `{"conditions": [{"key": "counter", "value": "%d"}], "writes": [{"key": "counter", "value": "%d"}, {"key": "row/%04[2]d", "value": "x"}]}`+"\n", number-1, number)
 	}
-	// An election ends a stream. Its first line resets the counter, so it can be sent again.
-	var results response
-	repeatAfterElection(ctx, t, cluster, func() {
-		results = sendRequest(ctx, t, cluster.Nodes[1], http.MethodPost, "/v1/transactions/stream?timeout=60s", lines.String())
-	})
+	results := sendRequest(ctx, t, cluster.Nodes[1], http.MethodPost, "/v1/transactions/stream?timeout=60s", lines.String())
 	require.Equal(t, lineCount, strings.Count(results.body, `"committed"`))
 
 	page := sendUntilAnswered(ctx, t, cluster.Nodes[0], http.MethodGet, "/v1/kv?prefix=row/&start_after=row/0099&limit=2", "")
