@@ -45,18 +45,19 @@ paused majority at once, but makes an unauthenticated request cost peer traffic,
 ## A ledger without signatures
 
 It now fails, unless it has no transaction, or a `trust.json` vouches for it. That is a small gain by itself: a forger can keep the first
-checkpoint. No bound on the tail's length or duration is sound, since the forger chooses both, so `--require-signed` is what a script needs.
+checkpoint, which covers only the genesis record. Requiring a signed transaction would fail an honest ledger that stops within half a
+second of its start, and the forger would keep one transaction more. No bound on the tail's length or duration is sound, since the forger chooses both, so `--require-signed` is what a script needs.
 The rule is in the command; `audit.Source.Verify` still returns the counts.
 
 ## Deployment files
 
 | File | Run | Finding |
 |---|---|---|
-| systemd unit | Debian 12 in an emulated machine: start, restart, SIGKILL, stop, reboot | `ProtectSystem=strict` made a directory archive read-only; now `full`. The witness survived restarts, and the node polled after the reboot |
+| systemd unit | Debian 12 in an emulated machine: start, restart, SIGKILL, stop, reboot | `ProtectSystem=strict` made a directory archive read-only; with `full`, chunks are archived. The witness survived restarts, and the node polled after the reboot |
 | Dockerfile | Buildah with chroot isolation. No image registry is available, so the base was a local image of Debian and Go | It builds, and serves as user 65532 across a restart. `COPY . .` would take cluster keys from the checkout into the build cache; now there is a `.dockerignore` |
 | Alert rules | Prometheus on five TLS nodes at 200 tx/s; two stopped, then three, then a deleted chunk and a wiped disk | No false alarm. Fired: no leader, majority at risk, node down, damage found, certificate expiring; not ready was pending. The other 11 evaluated without an error |
 | Dashboard | All 20 queries through Prometheus in three of those states | Each returned series with its legend's labels. Neither Debian nor conda-forge has Grafana, so it is still not rendered |
-| arm64 archive | qemu-user: two arm64 nodes and one amd64 node, 1,020 transactions | Equal chunks and manifests; each binary verified the other's ledger |
+| arm64 archive | qemu-user: two arm64 nodes and one amd64 node, 1,020 transactions | Equal chunks and manifests; each binary verified the other's ledger. `dev` with one node, a write and an audit ran inside the emulated machine, where three nodes were too slow to elect a leader in 55 s |
 
 One container restart reported an outdated disk. That was right: given `-v` for a path that is also a `VOLUME`, Buildah had mounted one directory
 in the first run and the other in the second.
