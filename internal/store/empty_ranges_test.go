@@ -13,8 +13,12 @@ import (
 )
 
 func TestEmptyRangesChangeNoScan(t *testing.T) {
-	for seed := range uint64(2) {
-		random, states := rand.New(rand.NewPCG(seed, 1)), generateHistory(seed, 250)
+	seedCount, entryCount := uint64(2), 250
+	if testing.Short() {
+		seedCount, entryCount = 1, 40
+	}
+	for seed := range seedCount {
+		random, states := rand.New(rand.NewPCG(seed, 1)), generateHistory(seed, entryCount)
 		store := openTestStore(t, newTestOptions(vfs.NewMem()))
 		var flushes []*Flush
 		for _, state := range states[store.GetPosition().Log.Index+1:] {
