@@ -78,6 +78,9 @@ type historyBody struct {
 // GetHistory returns one page of the writes of key, deletes included. The page
 // of a key that was never written is empty.
 func (c *Client) GetHistory(ctx context.Context, key string, options HistoryOptions, consistency ...Consistency) (HistoryPage, error) {
+	if failure := checkContentSize(len(key)); failure != nil {
+		return HistoryPage{}, failure
+	}
 	if err := validateKey(key); err != nil {
 		return HistoryPage{}, newError(ErrInvalidRequest, "%v", err)
 	}

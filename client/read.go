@@ -91,6 +91,9 @@ func escapeKey(key string) string {
 }
 
 func (c *Client) readKey(ctx context.Context, key, query string, class latencyClass, consistency []Consistency) (Item, error) {
+	if failure := checkContentSize(len(key)); failure != nil {
+		return Item{}, failure
+	}
 	if err := validateKey(key); err != nil {
 		return Item{}, newError(ErrInvalidRequest, "%v", err)
 	}
@@ -120,6 +123,9 @@ func (c *Client) readKeys(ctx context.Context, keys []string, consistency ...Con
 		r.class = classBulk
 	}
 	for index, key := range keys {
+		if failure := checkContentSize(len(r.body) + len(key)); failure != nil {
+			return Page{}, failure
+		}
 		if err := validateKey(key); err != nil {
 			return Page{}, newError(ErrInvalidRequest, "keys[%d]: %v", index, err)
 		}
@@ -135,6 +141,9 @@ func (c *Client) readKeys(ctx context.Context, keys []string, consistency ...Con
 
 // Scan returns one page of items in key order.
 func (c *Client) Scan(ctx context.Context, options ScanOptions, consistency ...Consistency) (Page, error) {
+	if failure := checkContentSize(len(options.Prefix) + len(options.StartAfter)); failure != nil {
+		return Page{}, failure
+	}
 	if !utf8.ValidString(options.Prefix) || !utf8.ValidString(options.StartAfter) {
 		return Page{}, newError(ErrInvalidRequest, "prefix %.64q and start_after %.64q must be valid UTF-8", options.Prefix, options.StartAfter)
 	}

@@ -63,8 +63,7 @@ func RequireAbsent(key string) Condition {
 	return Condition{kind: keyAbsent, key: key}
 }
 
-// validateKey refuses a key that JSON or a URL path cannot represent. The size
-// limits are the cluster's to enforce.
+// validateKey refuses a key that JSON or a URL path cannot represent.
 func validateKey(key string) error {
 	if key == "" || !utf8.ValidString(key) {
 		return fmt.Errorf("key %.64q must be non-empty, valid UTF-8", key)
@@ -75,6 +74,10 @@ func validateKey(key string) error {
 func (t *Transaction) validate() *Error {
 	refuse := func(format string, arguments ...any) *Error {
 		failure := newError(ErrInvalidRequest, format, arguments...)
+		failure.Outcome = OutcomeRefused
+		return failure
+	}
+	if failure := checkContentSize(t.countContentBytes()); failure != nil {
 		failure.Outcome = OutcomeRefused
 		return failure
 	}
