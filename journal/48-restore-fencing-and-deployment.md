@@ -23,6 +23,10 @@ inheritance test showed that the last real outcome was lost; the row now has a s
 
 What remains is a client that the source has never seen. `Ledger-Id` covers it for as long as it runs.
 
+A restored ledger has its parent's request table only in its store, and so in no backup until its first snapshot. A second restore forgot it and
+printed a warning, which is a wrong answer under defaults. A snapshot at the ledger's start would fix the cause, but snapshot versions are fixed
+by the format. The restore now refuses, and `--forget-parent` accepts the loss.
+
 ## Old nodes
 
 With a live majority of old nodes, a shared address, one CA and one archive, the peer handshake and the archive prefix needed no change.

@@ -34,6 +34,9 @@ type RestoreOptions struct {
 	Version ledger.Version
 	// IncludeUnsigned allows the records that no checkpoint in Bucket covers.
 	IncludeUnsigned bool
+	// ForgetParent allows a restored ledger without a snapshot as the source. Only
+	// its snapshots hold the request IDs and transaction IDs of its parent.
+	ForgetParent bool
 }
 
 // RestoreResult describes a restore.
@@ -152,6 +155,10 @@ func (r *replay) loadState(ctx context.Context) (err error) {
 		r.parent.addWarning("versions %d to %d were restored with their checksums, but without a signature", signed+1, r.keptVersion)
 	}
 	if r.Genesis.Parent != nil && r.result.SnapshotVersion == 0 {
+		if !r.ForgetParent {
+			return fmt.Errorf("the source has no usable snapshot through version %d, so it lacks the request IDs and transaction IDs of its parent ledger %s, "+
+				"whose requests could execute again; restore that ledger, or accept this with --forget-parent", r.keptVersion, r.Genesis.Parent.LedgerID)
+		}
 		r.parent.addWarning("without a snapshot, the request IDs and transaction IDs of ledger %s are forgotten", r.Genesis.Parent.LedgerID)
 	}
 	r.parent.root = r.keptTree.GetRootHash()

@@ -107,6 +107,7 @@ LOCATION is authenticated against the old trust.json, and is only read.`,
 	flags, credentialsPath := addNewLedgerFlags(command), addStorageCredentialsFlag(command)
 	addVersionFlag(command, &options.Version, "to", "last `version` to keep (default: the newest signed one)")
 	command.Flags().BoolVar(&options.IncludeUnsigned, "include-unsigned", false, "also keep the last records, which no checkpoint in LOCATION covers")
+	command.Flags().BoolVar(&options.ForgetParent, "forget-parent", false, "accept a restored ledger without a snapshot, whose parent's requests can then execute again")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		if command.Flags().Changed("to") && options.Version == 0 {
 			return newUsageError("--to is 0, expected at least 1")
