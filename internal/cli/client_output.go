@@ -143,10 +143,15 @@ func escapeControlCharacters(text, allowed string) string {
 // quoteField returns text as one unambiguous column: verbatim if possible,
 // otherwise as a Go string literal.
 func quoteField(text string) string {
-	if strings.HasPrefix(text, `"`) || escapeControlCharacters(text, "") != text {
+	if strings.HasPrefix(text, `"`) || !isGraphicText(text) {
 		return strconv.QuoteToGraphic(text)
 	}
 	return text
+}
+
+// isGraphicText reports whether text is valid UTF-8 of graphic characters only.
+func isGraphicText(text string) bool {
+	return isPrintableASCII(text) || utf8.ValidString(text) && !strings.ContainsFunc(text, func(character rune) bool { return !strconv.IsGraphic(character) })
 }
 
 func isCharacterDevice(writer io.Writer) bool {
