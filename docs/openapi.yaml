@@ -5,7 +5,7 @@ info:
   description: |
     A replicated key-value store with an append-only, auditable ledger. Every node accepts every request over HTTP/1.1.
 
-    After 408, 429, 503, 504 or a broken connection, send the same request again to any node. A write with a request ID
+    After 408, 421, 429, 500, 503, 504 or a broken connection, send the same request again to any node. A write with a request ID
     (`client_id` and `request_number`) then gets its first outcome and is never executed twice.
 
     Any request may have the header `Ledger-Id`, with the `ledger_id` of `trust.json`. A node of another ledger then answers
@@ -857,8 +857,8 @@ components:
           schema: {$ref: "#/components/schemas/Error"}
     Retryable:
       description: |
-        Any other error. After `request_timeout` (408), `overloaded` (429), `internal` (500), `unavailable` or
-        `quorum_lost` (503) and `timeout` (504), send the same request again to any node.
+        Any other error. After `request_timeout` (408), `wrong_ledger` (421), `overloaded` (429), `internal` (500),
+        `unavailable` or `quorum_lost` (503) and `timeout` (504), send the same request again to any node.
       headers:
         Retry-After:
           description: Seconds, with 429 and 503. Another node may be tried at once.
