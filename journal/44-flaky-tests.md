@@ -26,6 +26,8 @@ asynchronous step.
 | `TestS3ArchiveThatHangs` | 2 of 3 runs with `-race` | Test: it expected an archived snapshot as soon as pruning had resumed, but the two retry independently | It waits for the snapshot |
 | `TestRollingRestartGivesClientNoError` | 4 runs, with 64 or more parallel tests on eight cores | Test: the host committed 114 of 300 offered tx/s, and the backlog outlasted the drain timeout of 10 s. The longest commit gap was 1 s | Drain timeout of 2 minutes; a commit gap of 10 s still fails |
 | `TestIdleLeaderIsNotReadyOnceItsMajorityHasExited` | Once, with 128 parallel tests | Test: one status request exceeded 1 s | `getStatus` repeats a request that timed out; the archive tests use it too |
+| `TestWatchOverHTTPAndTheCommandLine` | 3 runs, with 32 or more parallel tests on eight cores | Test: its 48 writes took 93 s, and the server disconnected the stalled watchers after 30 s, as it should | It no longer runs in parallel with other clusters |
+| `TestBenchChecksWatchersAndHistoryReads` | Once, with 128 parallel tests | Test: nothing committed in its window of 2 s | The same, and a drain timeout of 2 minutes, because unsent requests make `bench` fail |
 | `TestDevServesCommandsAndResumes` | None; found by reading | Test: `audit verify` needs a checkpoint on the audited node | It first gets a receipt there |
 | `TestChaosWithArchive` | None in these runs | The check required pruning only if some node had begun | See below |
 | `internal/simulation` under `-race` | Once, on two cores of a loaded machine | It takes 298 s on eight cores, and the default timeout is 600 s | `.ci/run` passes `-timeout 30m` |
@@ -33,10 +35,6 @@ asynchronous step.
 A wrong guess: `TestStreamExecutesInOrder` got `repeatAfterElection` too, on the belief that an election ends a stream.
 The forwarder resubmits instead, and the repetition would have hidden lines that an election reordered. A review found
 this, and the test is as it was.
-
-With 128 parallel tests on eight cores (load average 300), two more tests fail, and were left.
-`TestBenchChecksWatchersAndHistoryReads` commits nothing in its window of 2 s. `TestWatchOverHTTPAndTheCommandLine` never
-sees unsent events, probably because its stalled watchers reach the server's write timeout of 30 s first.
 
 Six mutations also stopped compiling after a rename. `go test ./internal/mutation` checks only their anchors, so only
 `go run ./internal/mutation` showed it.

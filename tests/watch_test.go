@@ -124,8 +124,8 @@ func requireEvents(t *testing.T, readEvent func() (client.Event, error), events 
 	}
 }
 
+// It is not parallel: its writes must end before the server disconnects a watcher that does not read.
 func TestWatchOverHTTPAndTheCommandLine(t *testing.T) {
-	t.Parallel()
 	ctx := newContext(t)
 	local := startCluster(ctx, t, fault.Options{NodeCount: 1, ChunkSizeBytes: 4 << 20})
 	node := local.Nodes[0]
@@ -171,8 +171,8 @@ func TestWatchOverHTTPAndTheCommandLine(t *testing.T) {
 	require.ErrorIs(t, err, io.EOF)
 }
 
+// It is not parallel: its short window must contain commits.
 func TestBenchChecksWatchersAndHistoryReads(t *testing.T) {
-	t.Parallel()
 	output := runCommand(newContext(t), t, "bench", "--local", "--nodes=3", "--data-dir", t.TempDir(), "--terminals=10", "--rate=200", "--keys=100",
 		"--warmup=0s", "--duration=2s", "--drain-timeout=2m", "--chunk-size=16KiB", "--watchers=50", "--history-rate=50")
 	require.Regexp(t, `(?s)\nwatch +[1-9]\d* events/s.*\nhistory +[1-9]\d* pages/s.*passed: .*watch events, history pages`, output)
