@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -51,7 +50,7 @@ func (s *Store) endAtClose(throttle Throttle) Throttle {
 	}
 }
 
-// verifyDigest hashes the ranges between boundaries, which are live rows in key order, as separate tasks.
+// verifyDigest hashes the ranges between boundaries, which are keys of the live keyspace in order, as separate tasks.
 func (d *database) verifyDigest(reader pebble.Reader, boundaries [][]byte, options Options, throttle Throttle) error {
 	expected, err := d.readMetadata(reader)
 	if err != nil {
@@ -98,18 +97,6 @@ func (d *database) hashRows(reader pebble.Reader, start, end []byte, throttle Th
 	return part, err
 }
 
-// listTableBoundaries returns the live rows that start a table, in key order.
-func (d *database) listTableBoundaries() (boundaries [][]byte, err error) {
-	levels, err := d.SSTables()
-	for _, table := range slices.Concat(levels...) {
-		if key := table.Smallest.UserKey; len(key) > 1 && keyspace(key[0]) == keyspaceLive {
-			boundaries = append(boundaries, key)
-		}
-	}
-	slices.SortFunc(boundaries, bytes.Compare)
-	return slices.CompactFunc(boundaries, bytes.Equal), d.checkError(err)
-}
-
 // VerifyDelta checks every block of the delta at path and describes it.
 func VerifyDelta(options Options, path string) (Delta, error) {
 	delta, err := verifyDeltaFile(options.applyDefaults(), path, nil)
@@ -136,7 +123,7 @@ func VerifyBase(options Options, path string, throttle Throttle) (Position, erro
 func VerifyBaseDigest(options Options, path string, throttle Throttle) (Position, error) {
 	options = options.applyDefaults()
 	base, err := readBase(options, path, func(base *database) error {
-		boundaries, err := base.listTableBoundaries()
+		boundaries, err := base.partitionLiveRows(minPartitionBytes)
 		if err != nil {
 			return err
 		}
