@@ -11,7 +11,7 @@ import (
 )
 
 // onlineCacheBytes is for reading a base while the open store uses the memory budget.
-const onlineCacheBytes = 16 << 20
+const onlineCacheBytes = 8 << 20
 
 // errBaseExpired ends the work on a base that retention has removed meanwhile.
 var errBaseExpired = errors.New("base has expired")

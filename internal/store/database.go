@@ -66,7 +66,8 @@ func openDatabase(options Options, path string, isReadOnly bool) (*database, err
 	if options.Deterministic {
 		cacheBytes = smallCacheBytes
 	} else if isReadOnly {
-		cacheBytes = min(cacheBytes, maxBaseCacheBytes)
+		// A base keeps no filters in memory, so blocks get their share too.
+		cacheBytes = min(options.CacheBytes, maxBaseCacheBytes)
 	}
 	pebbleOptions.Cache = pebble.NewCache(cacheBytes)
 	defer pebbleOptions.Cache.Unref()
