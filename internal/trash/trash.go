@@ -13,13 +13,16 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"hubbard.example/ledgerkv/internal/durable"
 	"hubbard.example/ledgerkv/internal/timing"
 )
 
@@ -27,6 +30,8 @@ import (
 const DirectoryName = "trash"
 
 const (
+	// fileSuffix marks this package's files, since an operator's directory may have the same name.
+	fileSuffix = ".ledgerkv-removed"
 	// stepBytes is the most that one truncation frees.
 	stepBytes = 1 << 20
 	// maxStepInterval sets the lowest rate of truncation.
@@ -103,7 +108,7 @@ func (f *FileSystem) moveToTrash(path string) bool {
 	}
 	_ = os.Mkdir(f.directory, 0o700) // If it is missing, Rename fails.
 	// No other file in the trash has this inode number.
-	if os.Rename(path, filepath.Join(f.directory, strconv.FormatUint(info.Sys().(*syscall.Stat_t).Ino, 10))) != nil {
+	if os.Rename(path, filepath.Join(f.directory, strconv.FormatUint(info.Sys().(*syscall.Stat_t).Ino, 10)+fileSuffix)) != nil {
 		return false
 	}
 	select {
@@ -126,9 +131,12 @@ func (f *FileSystem) isDiskLow() bool {
 // The next batch retries a file that cannot be removed.
 func (f *FileSystem) freeBatch(ctx context.Context, delay time.Duration) {
 	entries, _ := os.ReadDir(f.directory)
+	entries = slices.DeleteFunc(entries, func(entry fs.DirEntry) bool { return !strings.HasSuffix(entry.Name(), fileSuffix) })
 	if len(entries) == 0 || !timing.SleepContext(ctx, delay) {
 		return
 	}
+	// A power loss must not keep a truncation and undo the rename before it.
+	isDurable := durable.SyncDirectory(f.FS, f.directory) == nil
 	stepCount := int64(1)
 	for _, entry := range entries {
 		if info, err := entry.Info(); err == nil {
@@ -139,7 +147,7 @@ func (f *FileSystem) freeBatch(ctx context.Context, delay time.Duration) {
 	for _, entry := range entries {
 		path := filepath.Join(f.directory, entry.Name())
 		// Where truncation is too slow for the schedule, the backlog would grow without bound.
-		if time.Since(stepTime) < drainDuration && !f.isDiskLow() {
+		if isDurable && time.Since(stepTime) < drainDuration && !f.isDiskLow() {
 			truncateInSteps(path, func() bool {
 				stepTime = stepTime.Add(stepInterval)
 				return timing.SleepContext(ctx, time.Until(stepTime))

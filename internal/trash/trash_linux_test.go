@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 )
@@ -152,12 +153,40 @@ func TestRemoveAllMovesLargeFilesAndFollowsNoSymbolicLink(t *testing.T) {
 	require.NoDirExists(t, base)
 	require.Len(t, listTrashSizes(t, f), 2)
 
-	require.NoError(t, os.Symlink(outsidePath, filepath.Join(f.directory, "link")))
+	require.NoError(t, os.Symlink(outsidePath, filepath.Join(f.directory, "link"+fileSuffix)))
 	f.freeBatch(t.Context(), 0)
 	require.Empty(t, listTrashSizes(t, f))
 	content, err := os.ReadFile(outsidePath)
 	require.NoError(t, err)
 	require.True(t, bytes.Equal(largeContent, content))
+}
+
+// A data directory need not be empty at the first start.
+func TestForeignFileInTrashDirectoryIsKept(t *testing.T) {
+	directory := t.TempDir()
+	f := newFileSystem(newBaseFS(), directory)
+	foreignPath := writeLargeFile(t, f.directory, "2024")
+	require.NoError(t, f.Remove(writeLargeFile(t, directory, "table")))
+	f.freeBatch(t.Context(), 0)
+	require.FileExists(t, foreignPath)
+	require.Equal(t, []int64{int64(len(largeContent))}, listTrashSizes(t, f))
+}
+
+func TestFileIsTruncatedOnlyAfterItsRenameIsDurable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		directory := t.TempDir()
+		f := newFileSystem(errorfs.Wrap(newBaseFS(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileSync {
+				return errorfs.ErrInjected
+			}
+			return nil
+		})), directory)
+		require.NoError(t, f.Remove(writeLargeFile(t, directory, "table")))
+		startTime := time.Now()
+		f.freeBatch(t.Context(), 0)
+		require.Zero(t, time.Since(startTime), "expected no truncation step")
+		require.Empty(t, listTrashSizes(t, f))
+	})
 }
 
 func TestLowDiskFreesAtOnce(t *testing.T) {
