@@ -28,6 +28,8 @@ func (r *Replica) Submit(submission *forward.Submission) {
 func (r *Replica) advanceForwarder() {
 	if r.hasLostQuorum() {
 		r.forwarder.AbandonAll()
+	} else if r.observed.LeaderID == 0 {
+		r.wakeBy(r.leaderlessSince.Add(LeaderlessTimeout))
 	}
 	r.wakeBy(r.forwarder.CheckDeadlines(r.now))
 	leaderID := r.observed.LeaderID
