@@ -22,6 +22,9 @@ const (
 	// These bound the gain on a follower's lag to between 26 and 262 MB/s.
 	minBacklogStepInterval = time.Millisecond
 	maxBacklogStepInterval = 10 * time.Millisecond
+	// A proposal that is this late shows that the current followers cannot commit.
+	// One with a stalled disk still answers heartbeats and holds every applied entry.
+	maxPacedCommitDelay = 200 * time.Millisecond
 )
 
 // backlogPacer is a token bucket for the applied entries that Raft sends. Its zero value limits nothing.
@@ -86,5 +89,6 @@ func (n *Node) updateBacklogPacer() {
 			currentCount++
 		}
 	})
-	pacer.isLimiting = n.leadership.heartbeatInterval == busyHeartbeatInterval && currentCount >= cluster.GetMajority(voterCount)
+	isStalled := n.leadership.timedIndex != 0 && n.now.Sub(n.leadership.timedAt) > maxPacedCommitDelay+2*n.election.commitLatency
+	pacer.isLimiting = n.leadership.heartbeatInterval == busyHeartbeatInterval && currentCount >= cluster.GetMajority(voterCount) && !isStalled
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 const outageDuration = 200 * time.Millisecond
@@ -50,6 +51,20 @@ func TestFollowerThatCommitsWaitForIsNotPaced(t *testing.T) {
 	c.connectOnly(1)
 	c.runLoad(100*time.Millisecond, 100<<10)
 	c.connectOnly(1, 3)
+	c.runLoad(2*busyHeartbeatInterval, 100<<10)
+	require.True(t, c.isCurrent(c.members[3]))
+}
+
+// Node 2 answers heartbeats and holds every committed entry, as with a stalled disk.
+func TestFollowerIsNotPacedWhileCommitsStall(t *testing.T) {
+	c := startLaggingCluster(t, 100<<10)
+	isAcknowledgementOfNode2 := func(message testMessage) bool {
+		envelope, err := DecodeEnvelope(message.payload[1:])
+		return err == nil && message.senderID == 2 && envelope.message.GetType() == raftpb.MsgAppResp
+	}
+	c.isDelivered = func(message testMessage) bool { return message.isBetween(1, 2) && !isAcknowledgementOfNode2(message) }
+	c.runLoad(maxPacedCommitDelay+5*busyHeartbeatInterval, 100<<10)
+	c.isDelivered = func(message testMessage) bool { return !isAcknowledgementOfNode2(message) }
 	c.runLoad(2*busyHeartbeatInterval, 100<<10)
 	require.True(t, c.isCurrent(c.members[3]))
 }
