@@ -16,21 +16,28 @@ import (
 
 const (
 	compactionPollInterval = 10 * time.Millisecond
-	ingestLinkName         = "ingest" + snapshot.TemporarySuffix
+	// delayPerSublevel slows writes to the rate that compactions sustain. A fixed limit
+	// would stop them until L0 is compacted, which waits for every deeper level.
+	delayPerSublevel = 250 * time.Millisecond
+	ingestLinkName   = "ingest" + snapshot.TemporarySuffix
 )
 
 // l0Limits are numbers of sublevels. Compaction starts at 24.
 type l0Limits struct {
-	// From urgent on, compactions are behind. At stall, a flush waits for them.
-	urgent, stall int32
+	// From urgent on, compactions are behind. From throttle on, each sublevel delays a flush.
+	urgent, throttle int32
+}
+
+func (l l0Limits) getFlushDelay(sublevels int32) time.Duration {
+	return time.Duration(max(sublevels-l.throttle+1, 0)) * delayPerSublevel
 }
 
 var (
 	// snapshotL0Limits bound the tables that a lookup visits in L0.
-	snapshotL0Limits = l0Limits{urgent: 44, stall: 64}
+	snapshotL0Limits = l0Limits{urgent: 44, throttle: 60}
 	// bulkL0Limits apply to the larger deltas between snapshot points. Pebble takes
 	// 500 MB of L0 at a time, so a deeper backlog would later stall ordinary traffic.
-	bulkL0Limits = l0Limits{urgent: 28, stall: 34}
+	bulkL0Limits = l0Limits{urgent: 28, throttle: 28}
 )
 
 // Flush is the frozen state of one flush point.
@@ -47,7 +54,7 @@ func (f *Flush) GetPosition() Position {
 
 // WriteFlush makes a flush point durable. Flushes are written in order, by one
 // goroutine, after the ledger is synced through the flush point; root is the
-// tree root there. It blocks while compactions are far behind. After an error
+// tree root there. It is delayed while compactions are behind. After an error
 // the caller closes the store.
 func (s *Store) WriteFlush(flush *Flush, root ledger.Hash) error {
 	s.databaseMutex.RLock()
@@ -85,14 +92,14 @@ func (s *Store) addDelta(delta metadata, create func(path string) error) error {
 	return s.commitDelta(delta)
 }
 
-// AbortStalledFlushes makes WriteFlush fail instead of waiting for compactions,
-// which can take a minute. It precedes Close.
+// AbortStalledFlushes makes WriteFlush fail instead of waiting for compactions.
+// It precedes Close.
 func (s *Store) AbortStalledFlushes() {
 	s.isStopping.Store(true)
 }
 
 func (s *Store) waitForCompactions(limits l0Limits) error {
-	for {
+	for startTime := time.Now(); ; {
 		if err := cmp.Or(s.checkUsable(), s.database.writeFailure.getError()); err != nil {
 			return err
 		}
@@ -101,7 +108,7 @@ func (s *Store) waitForCompactions(limits l0Limits) error {
 		}
 		sublevels := s.database.Metrics().Levels[0].Sublevels
 		s.database.isBehind.Store(sublevels >= limits.urgent)
-		if sublevels < limits.stall {
+		if time.Since(startTime) >= limits.getFlushDelay(sublevels) {
 			return nil
 		}
 		if s.isStopping.Load() {
