@@ -23,7 +23,7 @@ const (
 func newImportCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "import FILE",
-		Short: "Execute the rows of a CSV or JSON Lines file, exactly once",
+		Short: "Execute the rows of a CSV or JSON file, exactly once",
 		Long: `Execute each row of FILE ("-" is standard input) as one transaction, in order.
 Every row is checked before the first is sent. After an interruption of any length,
 run the same command again: the rows that were executed are skipped.

@@ -32,7 +32,7 @@ state from its peers, and becomes a voter once it has caught up.`,
 func newMemberReplaceCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "replace ID " + additionFlagsUsage,
-		Short: "Add a node that takes the place of another",
+		Short: "Add a node, and remove another once the new one is a voter",
 		Long: `Do what "member add" does. Once the new node is a voter, the cluster removes node
 ID, running or not. The new node may use the addresses of that node, if that has stopped.`,
 		Example: "  ledgerkv member replace 3 --cluster-dir cluster --peer-address 10.0.0.6:7500 --client-address 10.0.0.6:7400",

@@ -59,7 +59,7 @@ leadership, answers the requests in flight and exits with status 0.`,
 	flags.StringVar(&options.PeerListenAddress, "peer-listen", "", "listen for peers on this address (default: the member's)")
 	flags.StringVar(&options.ClientListenAddress, "client-listen", "", "listen for clients on this address (default: the member's)")
 	flags.StringArrayVar(&routes, "peer-route", nil, "dial a peer at another address, as ID=HOST:PORT; repeatable")
-	flags.DurationVar(&options.BatchInterval, "batch-interval", 0, "minimum time between small batches; for a host that many clusters share")
+	flags.DurationVar(&options.BatchInterval, "batch-interval", 0, "minimum time between small batches, at most "+maxBatchInterval.String()+"; for a host that many clusters share")
 	logging = addLogFlags(command)
 	_ = command.MarkFlagRequired("config")
 	_ = command.MarkFlagRequired("data-dir")
