@@ -26,8 +26,9 @@ asynchronous step.
 | `TestS3ArchiveThatHangs` | 2 of 3 runs with `-race` | Test: it expected an archived snapshot as soon as pruning had resumed, but the two retry independently | It waits for the snapshot |
 | `TestRollingRestartGivesClientNoError` | 4 runs, with 64 or more parallel tests on eight cores | Test: the host committed 114 of 300 offered tx/s, and the backlog outlasted the drain timeout of 10 s. The longest commit gap was 1 s | Drain timeout of 2 minutes; a commit gap of 10 s still fails |
 | `TestIdleLeaderIsNotReadyOnceItsMajorityHasExited` | Once, with 128 parallel tests | Test: one status request exceeded 1 s | `getStatus` repeats a request that timed out; the archive tests use it too |
-| `TestWatchOverHTTPAndTheCommandLine` | 3 runs, with 32 or more parallel tests on eight cores | Test: its 48 writes took 93 s, and the server disconnected the stalled watchers after 30 s, as it should | It no longer runs in parallel with other clusters |
-| `TestBenchChecksWatchersAndHistoryReads` | Once, with 128 parallel tests | Test: nothing committed in its window of 2 s | The same, and a drain timeout of 2 minutes, because unsent requests make `bench` fail |
+| `TestWatchOverHTTPAndTheCommandLine` | 5 runs, with 32 or more parallel tests on eight cores | Test: its 48 writes took 93 s, and the server disconnected the stalled watchers after 30 s, as it should | It no longer runs in parallel with other clusters |
+| `TestBenchChecksWatchersAndHistoryReads` | Twice, with 128 parallel tests | Test: almost nothing committed in its window of 2 s | The same, and a drain timeout of 2 minutes, because unsent requests make `bench` fail |
+| `TestFollowerBehindTheWALCatchesUp` | Once, with 128 parallel tests | Test, by inference: a node that flushes while its scrub pins the snapshots keeps expired manifests until its next flush, and none came. With the pin prolonged to 2.5 s, 3 of 8 write counts gave that difference. A late release of the catch-up's lease, the first guess, gave none | Up to three more flushes if the oldest manifests are the only difference |
 | `TestDevServesCommandsAndResumes` | None; found by reading | Test: `audit verify` needs a checkpoint on the audited node | It first gets a receipt there |
 | `TestChaosWithArchive` | None in these runs | The check required pruning only if some node had begun | See below |
 | `internal/simulation` under `-race` | Once, on two cores of a loaded machine | It takes 298 s on eight cores, and the default timeout is 600 s | `.ci/run` passes `-timeout 30m` |
