@@ -6,7 +6,7 @@ With a leader kill every 3 s the p99 was 266 to 602 ms on separate machines, aga
 
 All runs: five 8-core servers and one client, a software tunnel, plain HTTP, 4,000 terminals, 30,000 tx/s; times in ms. Exploratory runs last 21 s with
 `--keys 200000 --event-keys 200000` and seven kills. The machines differ by a factor of two, and their steal time varied from 0 to 35% of the requested CPU time
-within minutes, so single runs show only large effects. One server was lost and replaced by a slower one before the last three sections.
+within minutes, so single runs show only large effects. The fastest server was lost and replaced during the exploratory runs.
 
 ## The floor
 
@@ -24,7 +24,7 @@ Nine tenths of a follower's incoming packets are its clients' requests and ackno
 segments, and no accept queue ever overflowed. The leader's profile is flat.
 
 A terminal has one request outstanding, and its wait includes its own queue. A model with only that queue and fixed round trips gives a p99 of 19 at a latency of 10. For 8,000
-terminals and a round trip of 50 it gives p50 115 and p99 395, which is most of the measured 120 and 470 to 530. That row was not run again.
+terminals and a round trip of 50 it gives p50 115 and p99 395, which is most of the measured 120 and 470 to 530.
 
 ## Where the time went after a kill
 
@@ -32,7 +32,7 @@ An ordinary failover took 12 to 20 from the closed connection to the first reply
 
 | Finding | Evidence | Change |
 |---|---|---|
-| The worst intervals came 1.3 s after a kill, and not at it | The restarted node received 16 MiB at once, which occupies the leader's link for about 140 | Pacing |
+| The worst intervals came 1.3 s after a kill, and not at it | The restarted node received 16 MiB at once, which is 140 of a link that carries 117 MB/s | Pacing |
 | The latency follows the leader's machine | Calm p50 10.6, 16, 22 and 31 with 1, 12, 21 and 26% of steal time on the leader | Named successor; handover |
 | The cyclic order elects the node that has run longest, which has collected the most plain terminals | 6,600 to 13,300 retries per run. The bursts overflowed the client's tunnel queue, and each lost segment cost 200 | Named successor |
 | A few elections needed a second round, with a gap of 60 to 137 | Traces of the vote messages | Pre-vote rules |
@@ -46,6 +46,7 @@ An ordinary failover took 12 to 20 from the closed connection to the first reply
 | Pacing | 66 | Yes |
 | A 512 KiB window, and the fastest machines first by a fixed list | 55 | As the next row |
 | Pacing and the named successor | 52, 69 | Yes |
+| The same, with batches every 1 ms | 125 | No |
 
 | Calm, 10 s, the same leader | p50 | p99 |
 |---|---|---|
@@ -86,8 +87,37 @@ pre-candidates one withdraws. All three rules only drop or delay messages. `elec
 | Rule | Result |
 |---|---|
 | Hand over after a long backlog | Rejected: it is an election under every overload |
-| Hand over if the leader applies much more slowly than a follower | Rejected: leading alone made the same machine two to three times slower |
+| Hand over if the leader applies much more slowly than a follower | Rejected: leading alone made the same machine about twice as slow |
 | Hand over on steal time, if the successor has much less | Chosen. Nodes on one host, and machines without steal time, never qualify at any load |
 
 In one run at the threshold of 15%, p50 and p99 per interval fell from about 16 and 40 to 13 and 30, for one gap of 28. The rule does not see a slower processor or a container's CPU limit. Where a
 hypervisor throttles whichever machine leads, each node hands over at most once in 10 minutes.
+
+## Before and after
+
+Alternating runs of 30 s; each pair started with the same leader, and the calm ones after 20 s of warm-up. A cell is p50 / p99 / longest gap. Every run passed the checks of `bench`.
+The later build also has unrelated changes to scans and the client.
+
+| Scenario | Before | After |
+|---|---|---|
+| Ten kills, plain driver | 16 / 145 / 90; 15 / 213 / 74; 14 / 130 / 90 | 17 / 81 / 74; 15 / 77 / 19; 12 / 50 / 25 |
+| Ten kills, Go client | 28 / 317 / 97; 16 / 168 / 72; 16 / 211 / 70 | 21 / 213 / 52; 15 / 145 / 107; 14 / 94 / 29 |
+| Calm; no leader reached the threshold for a handover | 16 / 59 / 32; 11 / 35 / 17; 12 / 33 / 16 | 16 / 51 / 19; 14 / 44 / 31; 11 / 31 / 21 |
+| 24 ms added to what each server sends, 8,000 terminals, four kills in 24 s | 196 / 1,245 / 201; 465 / 5,538 / 170 | 195 / 1,114 / 163; 303 / 2,310 / 291 |
+
+So the kill rows of journal 21 overstate the gain: these machines gave the old build 130 to 213. In two traced runs with 15 kills each, every election succeeded in its first round.
+
+Overload could not be produced here. At 160,000 offered, the client's tunnel saturated first, at 26,000 committed a second; there was no election. An attempt with 16,000 terminals used
+up the client's 16,384 ephemeral ports. That probably also explains the next run, which fell 6 s behind during its warm-up while the servers were nearly idle.
+
+## 40 million keys again
+
+The method of journal 30, with a cap of 1.6 GiB. The load took 158 s. docs/performance.md has the second series.
+
+| Series | Zipf: p50 / p99 | Uniform | Uniform with one kill: p99; gap |
+|---|---|---|---|
+| From one minute after the load; the client's machine had 30 to 40% of steal time | 1,286 / 7,176 | 158 / 1,466 | 127; 31 |
+| Twenty minutes later, with the nodes stopped in between | 16 / 60 | 25 / 100 | 371; 28 |
+
+In the first run the client's tunnel dropped 60,000 packets and the stores had 32 L0 sublevels; the two causes were not separated. The 371 is a backlog from the cold start, which was
+shrinking before the kill. In the second Zipf run, a leader with 24% of steal time handed over during the warm-up, and its machine then had 46%.
