@@ -107,6 +107,9 @@ The later build also has unrelated changes to scans and the client.
 
 So the kill rows of journal 21 overstate the gain: these machines gave the old build 130 to 213. In two traced runs with 15 kills each, every election succeeded in its first round.
 
+On one 8-core host (`bench --local --rate 5000 --terminals 1000 --keys 20000 --duration 12s --fault leader-kill`, three alternating pairs on each of the five servers), the median
+p99 was 22.9 before and 19.3 after, and the median p50 5.1 and 5.3. The p50 was higher afterwards in ten of the 15 pairs; runs of one build differed by more.
+
 Overload could not be produced here. At 160,000 offered, the client's tunnel saturated first, at 26,000 committed a second; there was no election. An attempt with 16,000 terminals used
 up the client's 16,384 ephemeral ports. That probably also explains the next run, which fell 6 s behind during its warm-up while the servers were nearly idle.
 
