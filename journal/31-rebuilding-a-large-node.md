@@ -1,6 +1,6 @@
 # Rebuilding a large node
 
-This supersedes the pipelining, the lease's extent and the first limit of journal/09.
+This supersedes the pipelining, the lease's extent and the first limit of journal/09. Journal/47 explains the slow digest, and has newer timings.
 
 ## Problem
 
