@@ -11,6 +11,7 @@ growth. It skipped the file splits and renames. Each defect below has a test tha
 | A file was truncated although its rename into the trash was not synced. A file system that reorders the two could show a truncated file under its old name after a power loss. Not observed on a real one | One directory sync per batch; if it fails, the files are removed whole | `TestFileIsTruncatedOnlyAfterItsRenameIsDurable` |
 | `quorum_lost` came late: after 877 ms instead of 750 in the first simulated seed. Its check had no timer, and had relied on the forwarder's scan every 10 ms | The loop wakes at the leaderless timeout | `TestHeldWriteIsAnsweredAtLeaderlessTimeout` |
 | A follower with a stalled disk answers heartbeats and holds every applied entry, so it counted as current. A lagging follower that the majority then needed stayed paced until the heartbeat interval grew, for seconds | No pacing while a proposal is 200 ms late. A lower threshold could let one slow commit release a burst that causes the next | `TestFollowerIsNotPacedWhileCommitsStall` |
+| A failed leadership transfer had no timer either. An idle leader aborted it at its next heartbeat, so writes waited up to 500 ms instead of about 50 | The loop wakes at the abort time | `TestIdleLeaderWakesToAbortFailedTransfer` |
 
 ## Read without a finding
 
@@ -30,8 +31,6 @@ growth. It skipped the file splits and renames. Each defect below has a test tha
 
 ## Left
 
-- A failed leadership transfer is aborted at the next round of the loop. On an idle leader that is the next heartbeat, so
-  a write can wait 500 ms instead of about 50. The forwarder's scans used to hide this for writes sent to the leader itself.
 - A client without `Options.LedgerID` sends `Ledger-Id: *` in every attempt of a call that began before its first
   response. If its endpoints span two ledgers, such a write can execute in the other one. The call then rejects that
   response, and a write that fails so has the outcome `unknown`. Credentials directories set the ID.

@@ -93,6 +93,9 @@ func (n *Node) advanceLeadership() time.Time {
 		n.checkStealTime()
 		n.sendHeartbeat()
 	}
+	if n.state.Transferring && state.transferAbortAt.Before(state.heartbeatAt) {
+		return state.transferAbortAt
+	}
 	return state.heartbeatAt
 }
 
@@ -105,7 +108,7 @@ func (n *Node) Resign() {
 func (n *Node) advanceTransfer() {
 	state := &n.leadership
 	if n.state.Transferring {
-		if n.now.After(state.transferAbortAt) {
+		if !n.now.Before(state.transferAbortAt) {
 			n.raft.TransferLeader(uint64(n.options.NodeID))
 			n.refreshState()
 		}

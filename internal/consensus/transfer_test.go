@@ -1,0 +1,25 @@
+package consensus
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// Proposals wait during a transfer, and an idle leader's next heartbeat is distant.
+func TestIdleLeaderWakesToAbortFailedTransfer(t *testing.T) {
+	c := startCluster(t, 3)
+	leader := c.members[1].node
+	for tickCount := 0; leader.CheckTimers().Sub(c.now) < idleHeartbeatInterval/2; tickCount++ {
+		require.Less(t, tickCount, int(time.Minute/tickInterval), "the heartbeat interval did not grow")
+		c.runTick()
+	}
+	c.connectOnly(1, 3)
+	require.True(t, leader.TransferLeadership(2))
+	wakeAt := leader.CheckTimers()
+	require.Equal(t, leader.leadership.transferAbortAt, wakeAt)
+	leader.SetTime(wakeAt, 0)
+	leader.CheckTimers()
+	require.False(t, leader.GetState().Transferring)
+}
