@@ -27,7 +27,14 @@ growth. It skipped the file splits and renames. Each defect below has a test tha
 | Steal time handover | At most one attempt per process in 10 minutes, with the abort timer of any transfer |
 | Forwarder | Each deadline lowers the scan time when it is added. A resend is at least 1 s after its send, and so is the next scan at most |
 | Stream's 5 ms wait | The timer, a full group and the end of the input each end it |
+| Flush delay by the depth of L0 | The depth has no fixed limit now, but each sublevel lengthens the delay, and a failed compaction fails the flush |
 | Retired clients | The marker has the highest number, so it is never evicted. A repeated retirement changes nothing, and it survives deactivation |
+
+## Simulator
+
+At 8078825, before these fixes, seeds 1 to 17,500 of `TestRandomSchedules` and 1 to 3,500 of
+`TestRandomMembershipChanges` passed, in ten minutes on one separate 8-core machine. The random runs found none of the
+defects above.
 
 ## Left
 
