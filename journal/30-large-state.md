@@ -98,3 +98,39 @@ which compactions end in it: the Zipf runs at 13 and 40 million were still compa
 15 GB live, on the shared machine, before the changes to Lbase, L0 and reads. Store and snapshots took 1.1 to 1.4 times the live
 state. Peak resident memory was 2,323 MiB with a budget of 2,304. Restarts took 1.1 to 1.4 s. The run stalled as described
 above and committed 23,189 tx/s; it was not repeated. Larger states did not fit on the disk beside their ledger.
+
+## One node, up to 260 million keys
+
+An isolated 32 vCPU machine with the generator beside the node. One dataset grew in steps, through a patched generator; the load ran at
+about 320,000 keys/s. To make room, old ledger chunks were hollowed out, so the scrub of chunks was off. `memory_budget` followed the sizing rule.
+docs/performance.md has the runs after a cold start. Uniform traffic that began the moment a load ended, without warm-up:
+
+| Keys | p50 / p99, ms | Longest wait, ms | Write amplification |
+|---|---|---|---|
+| 26 million, fixed limit, 60 s | 9.2 / 33 | 145 | 10.8 |
+| 90 million, fixed limit, 40 s, busy neighbours | 35 / 1,663 | 2,990 | 9.9 |
+| 100 million, delay, 40 s | 14 / 48 | 182 | 13.1 |
+| 260 million, delay, 40 s | 26 / 169 | 667 | 12.5 |
+
+The last two followed a restart and a load of only 10 million keys, so they had a smaller backlog.
+
+**The stall was still there.** A flush between snapshot points waited until L0 had fewer than 34 sublevels, once for 18 s. Probably Pebble
+was compacting the overfull deeper levels first: one such compaction took up to 26 s. Now each sublevel from 28 on (60 at snapshot points) delays a
+flush by 250 ms, so writes slow down to what compactions sustain. Alternating on one growing store, each run being a load of 14 million keys and then 15 s of uniform traffic:
+
+| Keys, millions | Variant | Load, s | Longest flush wait, s | Longest commit gap, ms | p99, ms | Committed/s |
+|---|---|---|---|---|---|---|
+| 54 | Fixed limit | 34 | 14.7 | 12,706 | 18,481 | 19,526 |
+| 68 | Delay | 36 | 2.0 | 56 | 178 | 29,651 |
+| 82 | Fixed limit | 46 | 7.6 | 3,771 | 12,648 | 16,167 |
+| 96 | Delay | 40 | 2.3 | 603 | 893 | 29,641 |
+| 110 | Fixed limit | 37 | 3.6 | 26 | 79 | 29,681 |
+| 124 | Delay | 31 | 2.0 | 27 | 61 | 29,680 |
+
+In the 40 s after a load, L0 still grew, to 39 and 43 sublevels. No run lasted long enough to show where it settles.
+
+**A failed run.** With the memory limit at the budget plus 256 MiB, the node got SIGKILL just after loading 100 million keys, presumably from the
+limit. With 640 MiB it survived; its peak resident memory exceeded the budget by up to 436 MiB.
+
+**Restarts** with a cold cache took 2.3 to 4.5 s from 40 million keys on, and did not grow with the state. Each followed bulk writes, which it replays. Three
+successive restarts at 124 million keys took 2.9, 1.9 and 0.8 s, with 145, 1 and 1 MB in the WAL directory after each.
