@@ -36,14 +36,16 @@ The promotion rule was not at fault: a learner has 500 ms to hold what was commi
 
 A node that copies now logs its step, bytes and rate every 5 s, from a timer, so a step that hangs is logged too.
 
-`chaos --members` then passed in every run:
+`chaos --members` then passed in every completed run:
 
 | Machine | Flags | Seeds | Leader changes each | Nodes promoted |
 |---|---|---|---|---|
 | 8 cores | `--rate 8000 --terminals 2000 --chunk-size 1MiB --snapshot-interval 4000` | 104-107 | 120 | 13-16 |
+| 8 cores, saturated: 6,439 tx/s committed | The same with `--rate 10000 --terminals 4000` | 107 | 120 | 14 |
 | 4 cores | `--rate 3000 --terminals 500 --chunk-size 256KiB --snapshot-interval 1500`; three with `--archive` | 101, 104, 105, 212-215, 314, 315 | 80-150 | 14-34 |
 
-Only seeds 314 and 315 had the changes to the digest. The old build was not run with these flags.
+Only the saturated run and seeds 314 and 315 had the final digest code. Seed 108, also saturated, was stopped after about 90 s for lack of time.
+The old build was not run with these flags.
 
 ## Rebuild speed
 
