@@ -50,3 +50,14 @@ Six mutations also stopped compiling after a rename. `go test ./internal/mutatio
 | After the faults, write up to 2,000 more records if that makes a chunk prunable | Chosen too, so that the test's run always reaches pruning |
 
 The run also waits for the first archived snapshot, which the test required and nothing guaranteed.
+
+## Results
+
+| Runs | While the causes were being removed | At cbb2500 |
+|---|---|---|
+| Whole suite, all shapes | 6 of 54 failed | 0 of 12: 2 plain, 6 with 32-way parallelism, 2 on two cores, 1 under load, 1 with `-race` |
+| `tests/` alone, with stalls or 64 to 128 parallel tests | 8 of 28 failed | Not repeated |
+| `go run ./internal/mutation` | 1 of 6 failed | 0 of 2 |
+| `TestChangeThatLosesTheMajorityIsRefused` | 123 of 1,200 failed before its fix | 0 of 110 |
+
+Twelve clean runs do not exclude a failure rate of several percent. Most failures needed a load far above that of CI.
