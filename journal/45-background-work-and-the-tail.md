@@ -60,6 +60,17 @@ Truncation would corrupt what a reader of a removed file sees. A file is therefo
 a write lease, which proves that no other descriptor exists. The cost is disk space for about 20 s; below 4 GiB free, nothing is deferred.
 A file system without online discard was not measured, and probably gains less.
 
+## Without instrumentation
+
+Alternating, with every check. The later commit also has all other changes of that hour.
+
+| Commit | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| 0416114, without the trash | 2.59 / 13.2 / 29.4 | 2.53 / 11.5 / 52.2 | 2.40 / 13.1 / 55.8 |
+| 93114f5 | 3.02 / 8.96 / 13.4 | 2.21 / 4.74 / 7.5 | 2.32 / 5.09 / 9.3 |
+
+The run with a p99 of 8.96 waited 80 s for the hypervisor, and all others at most 9 s.
+
 ## What remains
 
 Flushes and collections cause most of the remaining waits above 5 ms. Nearly every interval with a p99 of 20 to 45 ms has both. In one
