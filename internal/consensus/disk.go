@@ -74,6 +74,7 @@ func (n *Node) alignLogWithStore() error {
 		return fmt.Errorf("read the term of log index %d: %w", lastIndex, err)
 	}
 	n.lastPosition = cluster.LogPosition{Term: ledger.Term(lastTerm), Index: cluster.LogIndex(lastIndex)}
+	n.writer.syncedPosition = n.lastPosition
 	n.hardState = &raftpb.HardState{Term: stored.Term, Vote: stored.Vote, Commit: new(max(min(commitIndex, lastIndex), uint64(applied.Index)))}
 	if stored.GetTerm() < lastTerm {
 		n.hardState.Term, n.hardState.Vote = &lastTerm, new(uint64(n.options.NodeID))

@@ -9,6 +9,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"hubbard.example/ledgerkv/internal/cluster"
 	"hubbard.example/ledgerkv/internal/rejoin"
 	"hubbard.example/ledgerkv/internal/stage"
 	"hubbard.example/ledgerkv/internal/transport"
@@ -56,6 +57,8 @@ type logWriter struct {
 	pendingCount   int
 	syncLatency    time.Duration
 	preparingSpare bool
+	// syncedPosition is the end of the durable log.
+	syncedPosition cluster.LogPosition
 }
 
 // submitWrite queues write behind the earlier ones.
@@ -128,6 +131,12 @@ func (n *Node) completeWrites(writes []*logWrite) error {
 		n.writer.syncLatency = smoothLatency(n.writer.syncLatency, n.now.Sub(writes[0].queuedAt))
 	}
 	for _, write := range writes {
+		if len(write.update.Entries) > 0 {
+			n.writer.syncedPosition = getEndPosition(write.update.Entries)
+			if n.state.Role == cluster.RoleRecovering {
+				n.refreshState()
+			}
+		}
 		for _, response := range write.responses {
 			n.stepRaft(response)
 		}
@@ -139,6 +148,11 @@ func (n *Node) completeWrites(writes []*logWrite) error {
 	}
 	n.prepareSpareSegment()
 	return nil
+}
+
+func getEndPosition(entries []*raftpb.Entry) cluster.LogPosition {
+	last := entries[len(entries)-1]
+	return cluster.LogPosition{Term: ledger.Term(last.GetTerm()), Index: cluster.LogIndex(last.GetIndex())}
 }
 
 func (n *Node) prepareSpareSegment() {

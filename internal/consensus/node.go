@@ -245,7 +245,8 @@ func (n *Node) refreshState() {
 		n.state.Role = cluster.RoleLeader
 	case status.RaftState != raft.StateFollower:
 		n.state.Role = cluster.RoleCandidate
-	case n.isBelowFloor():
+	case n.isBelowFloor(), n.writer.syncedPosition.Compare(n.metadata.Floor) < 0:
+		// An operator may take the next disk once this one has caught up, so that must be durable.
 		n.state.Role = cluster.RoleRecovering
 	case !n.membership.IsVoter(n.options.NodeID):
 		n.state.Role = cluster.RoleLearner
@@ -331,6 +332,6 @@ func (n *Node) DescribeRecovery() string {
 	case n.raft == nil:
 		return "recording the result of its rejoin"
 	default:
-		return fmt.Sprintf("catching up: its log ends at %v and must reach %v", n.lastPosition, n.metadata.Floor)
+		return fmt.Sprintf("catching up: its log ends at %v and must reach %v", n.writer.syncedPosition, n.metadata.Floor)
 	}
 }

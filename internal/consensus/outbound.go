@@ -102,11 +102,7 @@ func (n *Node) addStorageAppend(write *logWrite, message *raftpb.Message) {
 	}
 	n.addRosterToWrite(write)
 	if len(message.Entries) > 0 {
-		last := message.Entries[len(message.Entries)-1]
-		n.lastPosition = cluster.LogPosition{Term: ledger.Term(last.GetTerm()), Index: cluster.LogIndex(last.GetIndex())}
-		if n.state.Role == cluster.RoleRecovering {
-			n.refreshState()
-		}
+		n.lastPosition = getEndPosition(message.Entries)
 	}
 	for _, response := range message.Responses {
 		if response.GetTo() == uint64(n.options.NodeID) {

@@ -5,9 +5,11 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"hubbard.example/ledgerkv/internal/cluster"
 	"hubbard.example/ledgerkv/internal/simulation/memdisk"
+	"hubbard.example/ledgerkv/internal/stage"
 	"hubbard.example/ledgerkv/internal/transaction"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -68,6 +70,25 @@ func TestNodeBelowFloorNeitherVotesNorCampaigns(t *testing.T) {
 			requireWriteSurvives(t, c, id)
 		})
 	}
+}
+
+func TestNodeBelowFloorRecoversOnlyOnceTheFloorIsSynced(t *testing.T) {
+	c := startLedCluster(t, Config{})
+	nodeA, _, nodeC, _, _ := getFiveNodes(c)
+	oldDisk := nodeC.SaveDisk()
+	id := commitWrites(nodeA, 1)
+	c.RunFor(deliveryWindow)
+	appends := c.DropMessages(To(nodeC), OfType(raftpb.MsgApp))
+	rejoinWithDisk(c, nodeC, oldDisk)
+	appends.Remove()
+	c.RunUntil("node C has the floor in memory", func() bool { return nodeC.GetStatus().CommitIndex == nodeA.GetStatus().CommitIndex })
+	nodeC.HoldStage(stage.Log)
+	c.RunFor(deliveryWindow)
+
+	requireRecovering(t, nodeC, "must reach")
+	nodeC.ReleaseStage(stage.Log)
+	c.WaitUntilReady(c.Nodes...)
+	requireWriteSurvives(t, c, id)
 }
 
 func TestWritesResumeWhenOneOfThreeKilledNodesRestarts(t *testing.T) {
