@@ -1,6 +1,6 @@
 # The soak
 
-Figures are from a shared 32 vCPU machine. No run at 30,000 tx/s had been made when this was written.
+Figures are from a shared 32 vCPU machine.
 
 ## Problem
 
@@ -48,3 +48,21 @@ for the growth limits to apply, and both would have met them.
 
 Node 1's memory had not levelled off in the first run; with the smaller state it did after about 100 s. The threshold of
 16 million transactions for the growth limits is an estimate: a quarter of it nearly fills the default WAL retention.
+
+## Two hours at 30,000 tx/s
+
+`ledgerkv soak` with its defaults, seed 3833898687, on 48d14bc. It passed. It had to start before that day's fixes, to end in time. It ran on 20 of the 32
+vCPUs. Builds and tests used the others with memory-backed files, and only five of them during the two judged quarters.
+
+| | |
+|---|---|
+| Committed; refused by design; unknown; unsent | 213,845,684; 2,160,221; 0; 0 |
+| Faults; elections | 2,400; 2,479 |
+| Commit gap, median and worst | 58 ms, 489 ms |
+| Write wait p50 / p90 / p99 / p99.9 / max | 4.5 / 21 / 340 / 1,630 / 5,256 ms |
+| Chunks compared; replica files; discarded | 1,369; 6,691; 1,361 |
+| Disk of the whole run | About 8 to 16 GB, a sawtooth |
+
+docs/performance.md has the quarters. The p99 passed narrowly, 492 ms against a limit of 508. Its worst minutes, 4.1 and 1.3 s, came just after the
+last quarter began, while the hypervisor took 6 to 13% of the CPU time. The ten last minutes that were printed had 180 to 369 ms. A limit on a quarter's p99 therefore
+measures the neighbours as much as the product.
