@@ -65,7 +65,15 @@ source reuses its read buffer. None of these was timed alone. Old and new ran al
 | New | 239, 232, 108 | 10.0, 11.6, 55.3 |
 
 The machine slowed during the last pair: before the wipe, the p99 was already about 20 ms in the old run and 40 in the new, against 5 to 10 in the run before.
-No change of the p99 is shown, and the pacing is as it was. Five nodes at 30,000 tx/s on one disk were not measured again.
+No change of the p99 is shown, and the pacing is as it was.
+**Five nodes at 30,000 tx/s on one disk**, at 5a22bc2 with the release's build flags, on an isolated 32 vCPU machine:
+`bench --local --dataset d --keys 8000000 --warmup 45s --duration 60s --fault follower-wipe --fault-interval 60s`. Both runs passed their checks
+and met the targets of 200 MB/s and 20 ms. The old build, which had given 164 MB/s and 36 ms, was not run alternately with them.
+
+| Rebuilt | MB/s | p99 during the rebuild | p99 of the whole run | Committed tx/s | Wait for the hypervisor, all CPUs |
+|---|---|---|---|---|---|
+| 4,037 MB in 15.5 s | 260 | 7.2 ms | 8.2 ms | 29,727 | 70 s |
+| 4,039 MB in 16.0 s | 253 | 9.0 ms | 15.2 ms | 29,705 | 175 s |
 
 **Three separate 4-core machines** at 20,000 tx/s from 4,000 terminals, with 1 MiB chunks and a snapshot interval of 10,000, without the changes to the digest.
 The wiped follower answered a linearizable read after 19.7, 33.7 and 43.3 s (old) and 13.6, 22.7 and 16.9 s (new). The last two old runs
