@@ -32,3 +32,25 @@ Node 2 had an old disk. It received the entries up to its floor and reported `fo
 had seen it caught up, so it wiped node 1. That made two lost disks of three, and the nodes rightly refused to continue. An operator who replaces disks
 in turn reads the same status, so the fault is the product's. A node now stays `recovering` until its floor is synced. Voting is unchanged.
 `TestNodeBelowFloorRecoversOnlyOnceTheFloorIsSynced` fails without the change. Teaching the simulator to look at the disk was rejected, since operators cannot.
+
+## Ten clusters, repeated
+
+As in journal 21, on 46aa09e: 50 servers and 10 clients of 8 cores, TLS, `ledgerkv bench --credentials DIR` twice in a row on every client. All twenty runs
+committed 29,643 to 29,734 tx/s and passed the checks of their answers and final state. Each cluster's 29 sealed chunks were equal on its five nodes.
+
+| Cluster | 0 | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Run 1, p99 in ms | 57 | 40 | 87 | 202 | 59 | 118 | 49 | 44 | 30 | 62 |
+| Run 2, p99 in ms | 49 | 45 | 63 | 154 | 65 | 77 | 61 | 48 | 33 | 56 |
+
+Clusters 2, 3 and 6 each had one election, and each logged one handover for steal time. These are other machines than in journal 21, so the runs
+do not show that the handover is why no cluster fell behind.
+
+## Two test failures without a known cause
+
+Of about 35 whole-suite runs of 3a2749c on 8-core machines, two failed, both with `GOMAXPROCS=32 -p 32 -parallel 32` on the same machine.
+
+| Test | Failure | Follow-up |
+|---|---|---|
+| `TestSoakEndsAtAnAlteredChunk` | One node neither listened nor exited for 60 s after its start. Its log was not kept | About 75,000 starts of `serve` on three machines, that one included, did not reproduce it |
+| `TestUnknownAndUnsentRequestsCountAndAreResolved`, with `-race` | No request was outstanding at the end, where eight were expected | Probably the process got no CPU during its 2.4 s; not shown |
