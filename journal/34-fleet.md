@@ -142,7 +142,7 @@ memory after 10,000 tx/s and 85 MB after 30,000; I did not attribute it.
 
 The product at 5a22bc2 on an isolated 32 vCPU machine whose memory was touched beforehand, with 4 ms of slack:
 `fleet bench --clusters 300 --rate 30000 --terminals 9000 --duration 15s --idle 15s --batch-interval D`. Each row is one run, in the order of
-execution. Every run passed its checks, with no election in a calm cluster, and with 290 to 306 refusals a second beside the commits.
+execution. Every run passed its checks, with no election in a calm cluster, and with about 300 refusals a second beside the commits.
 
 | Interval | Storage | Committed tx/s | p50, p99 of the calm clusters | p99 of the others | Node cores | `fleet status` | Host wait |
 |---|---|---|---|---|---|---|---|
@@ -150,10 +150,14 @@ execution. Every run passed its checks, with no election in a calm cluster, and 
 | 180 ms | disk | 24,446 | 1.2 s, 7.5 s | 12.6 s | 22.9 | 1.3 s | 14 s |
 | 250 ms | disk | 28,999 | 203 ms, 2.6 s | 4.1 s | 20.2 | 1.2 s | 10 s |
 | 40 ms | tmpfs | 29,477 | 143 ms, 528 ms | 5.8 s | 25.6 | 3.2 s | 15 s |
+| 250 ms | disk, another machine | 22,599 | 2.5 s, 9.0 s | 12.1 s | 21.0 | 1.0 s | 101 s |
 
 The prediction of more than 200 ms held: 180 ms falls behind, and 250 ms nearly keeps up. Its p99 is ten intervals; I did not
 find out why, and did not record the device's counters. The run on tmpfs was slower than the prototype's two (p99 160 and 358 ms), which ran on other machines.
-Idle resident memory was 38.1 to 38.6 MB at the median, 42.9 to 43.2 at the 95th percentile and 106 to 114 at most.
+Idle resident memory was 38.1 to 38.6 MB at the median, 42.9 to 43.3 at the 95th percentile and 104 to 114 at most.
+
+The last run fell behind at 250 ms. Its host wait is the suspect, but one run cannot separate that from a slower disk. Three more runs, at 320 and
+400 ms, failed at start: `serve` accepts at most 250 ms. `fleet bench` does not check that limit itself, and reports the node's error.
 
 ## Comparing ledgers
 
