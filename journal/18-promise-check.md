@@ -347,3 +347,21 @@ every 2 s, 214 times in all. Access, resize, damage, full disk and archive also 
 - Certificate expiry, common names, limits on connections and memory, browser requests, and clusters of one node.
 - The Go client's methods other than through the commands and `bench`. Speed and sizing figures, which are [measured elsewhere](43-measurements-with-all-features.md).
 - Power loss of an idle cluster passed in the rehearsal (771b25b), and was not repeated.
+
+### Repetition on 46aa09e
+
+One product commit followed round 4: 46aa09e reports a rejoined node as caught up only once its floor is synced. By reading, it cannot leave a
+node `recovering` indefinitely. Every append advances `syncedPosition` when its sync completes, a catch-up from peers creates a new consensus node
+that reads the position from the WAL, and a lowered or forced floor is compared again at once and after each pending append.
+
+These runs were repeated once on that commit, with the same scripts. Each passed the checker, the file comparisons and the checks of `bench`.
+
+| Run | Acknowledged; refused; reads | Longest gap |
+|---|---|---|
+| Power | 90,448; 10,841; 80,833 | 2.4 s; 4.7 s for the double loss |
+| Network, with wiped and old disks | 128,071; 15,136; 110,395 | 0.6 s with a majority; 1.5 s when two leaders were killed while a wiped node caught up |
+| Members, 18 replacements | 111,710; 12,025; 98,947 | 2.4 s |
+| Rolling, with no error in the Go client | 90,159; 10,161; 79,489 | 25 ms |
+
+All 11 single-machine scenarios passed, with their 73 controls, and the checker detected 45 of 45 alterations. The 100 ms fsync run and the
+build without the WAL's sync, which uses `force-rejoin`, were not repeated. None of the four runs lowered a floor.
