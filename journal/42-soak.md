@@ -66,3 +66,6 @@ vCPUs. Builds and tests used the others with memory-backed files, and only five 
 docs/performance.md has the quarters. The p99 passed narrowly, 492 ms against a limit of 508. Its worst minutes, 4.1 and 1.3 s, came just after the
 last quarter began, while the hypervisor took 6 to 13% of the CPU time. The ten last minutes that were printed had 180 to 369 ms. A limit on a quarter's p99 therefore
 measures the neighbours as much as the product.
+
+On 46aa09e, with the machine otherwise idle and 1 to 10% of its CPU time stolen, `--duration 16m` passed: 28,514,271 commits, 320 faults, and waits of
+4.4 / 11 / 169 / 432 / 794 ms. Node 1 used 920 and then 993 MiB. Two hours have not been run on that build.

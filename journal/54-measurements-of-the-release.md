@@ -19,6 +19,15 @@ for the hypervisor. Cells are p50 / p99 / p99.9 in ms. The only later product ch
 Journal 43 is another series, so it does not alternate with this one. Its p99 was 8.1 ms, both calm and with kills. Saturation is 1% lower,
 while the baseline's was 6% higher, so a loss of a few percent cannot be excluded. My filter dropped the line with the CPU time.
 
+On 757bc83, on another such machine and without the baseline:
+
+| Command | Runs |
+|---|---|
+| `--duration 4s --warmup 2s --rate 0` | 141,727, 140,131 and 146,951/s, at 122.0, 123.6 and 119.1 µs |
+| `--duration 20s --warmup 3s --keys 200000 --tls --fault leader-kill --driver client` | 2.88 / 26.0 / 76; 2.58 / 21.1 / 104; 2.56 / 13.2 / 59; gaps 6.9, 5.9, 6.2 |
+| `--duration 4s --warmup 2s --rate 290000 --terminals 16000 --fault reconnect-half` | 138,552/s, no election, 827 MiB |
+| `scripts/measure-backup` at 30,000 tx/s, p99 without and during backups | 7.8 and 7.5; 7.8 and 9.2; 12.6, and then my timeout ended the script |
+
 ## The failed chaos run, repeated
 
 `chaos --seed 104 --leader-changes 120 --members --chunk-size 1MiB --snapshot-interval 20000` passes with the fix of journal 47: 29,696 committed/s
@@ -32,6 +41,7 @@ Node 2 had an old disk. It received the entries up to its floor and reported `fo
 had seen it caught up, so it wiped node 1. That made two lost disks of three, and the nodes rightly refused to continue. An operator who replaces disks
 in turn reads the same status, so the fault is the product's. A node now stays `recovering` until its floor is synced. Voting is unchanged.
 `TestNodeBelowFloorRecoversOnlyOnceTheFloorIsSynced` fails without the change. Teaching the simulator to look at the disk was rejected, since operators cannot.
+With the change, 100,032 seeds and 20,032 membership seeds pass.
 
 ## Ten clusters, repeated
 
