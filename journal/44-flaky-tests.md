@@ -61,3 +61,9 @@ The run also waits for the first archived snapshot, which the test required and 
 | `TestChangeThatLosesTheMajorityIsRefused` | 123 of 1,200 failed before its fix | 0 of 110 |
 
 Twelve clean runs do not exclude a failure rate of several percent. Most failures needed a load far above that of CI.
+
+## Two changes that were undone
+
+The independent review (journal 18) found two replacements slightly less strict than the tests that they replaced: the drain timeout of two
+minutes (28926da) and the further flushes before the comparison of files (cfc40ea). Both are reverted. Their causes remain. A stalled machine can
+exceed the drain's 10 s. A node that flushes during a scrub keeps its expired manifests until its next flush; it should remove them when the scrub ends.

@@ -14,15 +14,13 @@ func TestRollingRestartGivesClientNoError(t *testing.T) {
 	t.Parallel()
 	const nodeCount = 5
 	ctx := newContext(t)
-	// A loaded machine needs a longer window to restart every node, and longer to answer its backlog.
+	// A loaded machine needs a longer window to restart every node.
 	var result bench.Result
 	for seconds := 5; len(result.Faults) < nodeCount; seconds *= 2 {
 		output := runCommand(ctx, t, "bench", "--local", "--json", "--driver=client", "--fault=rolling-restart", "--fault-interval=300ms",
-			"--rate=300", "--terminals=50", "--keys=2000", "--warmup=0s", "--drain-timeout=2m", fmt.Sprintf("--duration=%ds", seconds), "--data-dir", t.TempDir())
+			"--rate=300", "--terminals=50", "--keys=2000", "--warmup=0s", fmt.Sprintf("--duration=%ds", seconds), "--data-dir", t.TempDir())
 		require.NoError(t, json.Unmarshal([]byte(output), &result))
-		t.Log(result.GetSummary())
 		require.Positive(t, result.Writes.SuccessCount)
-		require.Less(t, float64(result.LongestCommitGap), float64(bench.GetDefaultOptions().DrainTimeout.Milliseconds()))
 		// With this driver, a retry follows an error that the client returned.
 		require.Zero(t, result.Writes.RetryCount)
 		require.Zero(t, result.Writes.UnknownCount)

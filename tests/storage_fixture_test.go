@@ -10,11 +10,8 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strconv"
-	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -166,51 +163,12 @@ func (c *storageCluster) requireRecovery() {
 	}
 	require.Equal(c.t, c.writeCount, index)
 
-	c.waitForEqualFiles()
+	waitUntil(c.ctx, c.t, "all nodes have the same sealed chunks and manifests", func() bool {
+		expected := readReplicatedFiles(c.target)
+		return len(expected) > 0 && maps.Equal(expected, readReplicatedFiles(c.Nodes[0])) && maps.Equal(expected, readReplicatedFiles(c.Nodes[1]))
+	})
 	stopAndAudit(c.ctx, c.t, c.Cluster)
 	require.NoDirExists(c.t, filepath.Join(c.target.DataDirectory, "catchup"))
-}
-
-// waitForEqualFiles waits until all nodes have the same sealed chunks and manifests.
-// A node that flushes during a scrub or a lease keeps its expired manifests until
-// its next flush, so that difference, and no other, gets a few more flushes.
-func (c *storageCluster) waitForEqualFiles() {
-	c.t.Helper()
-	const maxFlushCount, flushInterval = 3, 5 * time.Second
-	for startTime, flushCount := time.Now(), 0; ; time.Sleep(10 * time.Millisecond) {
-		var differingNames []string
-		isOnlyRetention := true
-		expected := readReplicatedFiles(c.target)
-		for _, node := range c.Nodes[:2] {
-			actual := readReplicatedFiles(node)
-			firstCommonName := max(getFirstManifestName(expected), getFirstManifestName(actual))
-			for _, name := range slices.AppendSeq(slices.Collect(maps.Keys(expected)), maps.Keys(actual)) {
-				expectedContent, isExpected := expected[name]
-				if content, found := actual[name]; found != isExpected || content != expectedContent {
-					differingNames = append(differingNames, name)
-					isOnlyRetention = isOnlyRetention && strings.HasSuffix(name, ".manifest") && name < firstCommonName
-				}
-			}
-		}
-		if len(expected) > 0 && len(differingNames) == 0 {
-			return
-		}
-		require.NoError(c.t, c.ctx.Err(), "the nodes differ in %v", differingNames)
-		if isOnlyRetention && flushCount < maxFlushCount && time.Since(startTime) > flushInterval {
-			c.t.Logf("causing a flush, because the nodes differ in %v", differingNames)
-			c.writeKeys(storageSnapshotInterval)
-			startTime, flushCount = time.Now(), flushCount+1
-		}
-	}
-}
-
-func getFirstManifestName(files map[string]string) string {
-	for _, name := range slices.Sorted(maps.Keys(files)) {
-		if strings.HasSuffix(name, ".manifest") {
-			return name
-		}
-	}
-	return ""
 }
 
 // readReplicatedFiles skips a file that a running node removes meanwhile.
