@@ -10,6 +10,7 @@ linters:
   enable:
     - bidichk
     - copyloopvar
+    - depguard
     - durationcheck
     - errname
     - errorlint
@@ -28,6 +29,112 @@ linters:
     - usestdlibvars
     - wastedassign
   settings:
+    # A package imports only its own layer and lower ones; docs/architecture.md lists them.
+    depguard:
+      rules:
+        base:
+          files: ["**/internal/base/**", "!$test"]
+          deny:
+            - pkg: hubbard.example/ledgerkv/ledger
+            - pkg: hubbard.example/ledgerkv/internal/model
+            - pkg: hubbard.example/ledgerkv/audit
+            - pkg: hubbard.example/ledgerkv/client$
+            - pkg: hubbard.example/ledgerkv/internal/storage
+            - pkg: hubbard.example/ledgerkv/internal/network
+            - pkg: hubbard.example/ledgerkv/internal/replication
+            - pkg: hubbard.example/ledgerkv/internal/server
+            - pkg: hubbard.example/ledgerkv/internal/admin
+            - pkg: hubbard.example/ledgerkv/internal/testkit
+            - pkg: hubbard.example/ledgerkv/internal/cli
+        ledger:
+          files: ["**/ledger/*.go", "!$test"]
+          deny:
+            - pkg: hubbard.example/ledgerkv/internal/model
+            - pkg: hubbard.example/ledgerkv/audit
+            - pkg: hubbard.example/ledgerkv/client$
+            - pkg: hubbard.example/ledgerkv/internal/storage
+            - pkg: hubbard.example/ledgerkv/internal/network
+            - pkg: hubbard.example/ledgerkv/internal/replication
+            - pkg: hubbard.example/ledgerkv/internal/server
+            - pkg: hubbard.example/ledgerkv/internal/admin
+            - pkg: hubbard.example/ledgerkv/internal/testkit
+            - pkg: hubbard.example/ledgerkv/internal/cli
+        model:
+          files: ["**/internal/model/**", "!$test"]
+          deny:
+            - pkg: hubbard.example/ledgerkv/audit
+            - pkg: hubbard.example/ledgerkv/client$
+            - pkg: hubbard.example/ledgerkv/internal/storage
+            - pkg: hubbard.example/ledgerkv/internal/network
+            - pkg: hubbard.example/ledgerkv/internal/replication
+            - pkg: hubbard.example/ledgerkv/internal/server
+            - pkg: hubbard.example/ledgerkv/internal/admin
+            - pkg: hubbard.example/ledgerkv/internal/testkit
+            - pkg: hubbard.example/ledgerkv/internal/cli
+        public:
+          files: ["**/audit/*.go", "**/client/*.go", "!$test"]
+          deny:
+            - pkg: hubbard.example/ledgerkv/internal/storage
+            - pkg: hubbard.example/ledgerkv/internal/network
+            - pkg: hubbard.example/ledgerkv/internal/replication
+            - pkg: hubbard.example/ledgerkv/internal/server
+            - pkg: hubbard.example/ledgerkv/internal/admin
+            - pkg: hubbard.example/ledgerkv/internal/testkit
+            - pkg: hubbard.example/ledgerkv/internal/cli
+        storage:
+          files: ["**/internal/storage/**", "!$test"]
+          deny:
+            - pkg: hubbard.example/ledgerkv/client$
+            - pkg: hubbard.example/ledgerkv/internal/network
+            - pkg: hubbard.example/ledgerkv/internal/replication
+            - pkg: hubbard.example/ledgerkv/internal/server
+            - pkg: hubbard.example/ledgerkv/internal/admin
+            - pkg: hubbard.example/ledgerkv/internal/testkit
+            - pkg: hubbard.example/ledgerkv/internal/cli
+        network:
+          files: ["**/internal/network/**", "!$test"]
+          deny:
+            - pkg: hubbard.example/ledgerkv/client$
+            - pkg: hubbard.example/ledgerkv/internal/replication
+            - pkg: hubbard.example/ledgerkv/internal/server
+            - pkg: hubbard.example/ledgerkv/internal/admin
+            - pkg: hubbard.example/ledgerkv/internal/testkit
+            - pkg: hubbard.example/ledgerkv/internal/cli
+        replication:
+          files: ["**/internal/replication/**", "!$test"]
+          deny:
+            - pkg: hubbard.example/ledgerkv/client$
+            - pkg: hubbard.example/ledgerkv/internal/network
+            - pkg: hubbard.example/ledgerkv/internal/server
+            - pkg: hubbard.example/ledgerkv/internal/admin
+            - pkg: hubbard.example/ledgerkv/internal/testkit
+            - pkg: hubbard.example/ledgerkv/internal/cli
+        server:
+          files: ["**/internal/server/**", "!$test"]
+          deny:
+            - pkg: hubbard.example/ledgerkv/internal/admin
+            - pkg: hubbard.example/ledgerkv/internal/testkit
+            - pkg: hubbard.example/ledgerkv/internal/cli
+        admin:
+          files: ["**/internal/admin/**", "!$test"]
+          deny:
+            - pkg: hubbard.example/ledgerkv/internal/testkit
+            - pkg: hubbard.example/ledgerkv/internal/cli
+        testkit:
+          files: ["**/internal/testkit/**", "!$test"]
+          deny:
+            - pkg: hubbard.example/ledgerkv/internal/cli
+        server-without-client:
+          files: ["**/internal/server/**", "!**/internal/server/config/*.go", "!$test"]
+          deny:
+            - pkg: hubbard.example/ledgerkv/client$
+        engine:
+          list-mode: lax
+          files: ["$all", "!**/internal/storage/store/**", "!**/internal/testkit/**", "!**/experiments/**", "!$test"]
+          allow:
+            - github.com/cockroachdb/pebble/v2/vfs
+          deny:
+            - pkg: github.com/cockroachdb/pebble
     errcheck:
       exclude-functions:
         # Terminal output has no better place to report its own failure.

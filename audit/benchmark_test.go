@@ -11,7 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"hubbard.example/ledgerkv/internal/chunkstore"
+	"hubbard.example/ledgerkv/internal/storage/chunkstore"
 	"hubbard.example/ledgerkv/ledger"
 )
 

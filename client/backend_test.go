@@ -17,16 +17,16 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"hubbard.example/ledgerkv/internal/api"
-	"hubbard.example/ledgerkv/internal/cluster"
-	"hubbard.example/ledgerkv/internal/transaction"
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/server/httpapi"
 	"hubbard.example/ledgerkv/ledger"
 )
 
 // memoryBackend is a single-copy store with a request table.
 type memoryBackend struct {
 	// Backend is nil: it stands for the methods that no test calls.
-	api.Backend
+	httpapi.Backend
 
 	mutex    sync.Mutex
 	entries  map[string]transaction.Entry
@@ -47,7 +47,7 @@ func startAPINodes(t *testing.T, faults *rand.Rand) (*Client, *memoryBackend) {
 	for range 3 {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
-		server := api.NewServer(api.Options{Backend: backend, Registry: prometheus.NewRegistry(), Logger: slog.New(slog.DiscardHandler), LoopbackOnly: true})
+		server := httpapi.NewServer(httpapi.Options{Backend: backend, Registry: prometheus.NewRegistry(), Logger: slog.New(slog.DiscardHandler), LoopbackOnly: true})
 		var serving sync.WaitGroup
 		serving.Go(func() { assert.NoError(t, server.Serve(listener)) })
 		t.Cleanup(func() {
@@ -110,7 +110,7 @@ func (b *memoryBackend) executeRequestLocked(request *transaction.Request) (resu
 	return transaction.Result{Code: transaction.Committed, ID: b.lastID}
 }
 
-func (b *memoryBackend) GetItems(keys [][]byte, _ int, _ api.Consistency, _ time.Time) (transaction.Page, error) {
+func (b *memoryBackend) GetItems(keys [][]byte, _ int, _ httpapi.Consistency, _ time.Time) (transaction.Page, error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	page := transaction.Page{ReadAt: b.lastID}
@@ -122,7 +122,7 @@ func (b *memoryBackend) GetItems(keys [][]byte, _ int, _ api.Consistency, _ time
 	return page, nil
 }
 
-func (b *memoryBackend) ScanItems(scan transaction.ScanRange, _ api.Consistency, _ time.Time) (transaction.Page, error) {
+func (b *memoryBackend) ScanItems(scan transaction.ScanRange, _ httpapi.Consistency, _ time.Time) (transaction.Page, error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	page := transaction.Page{ReadAt: b.lastID}

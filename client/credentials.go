@@ -10,7 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 
-	"hubbard.example/ledgerkv/internal/textfile"
+	"hubbard.example/ledgerkv/internal/base/textfile"
 )
 
 // The files of a credentials directory, such as the one that "ledgerkv init"

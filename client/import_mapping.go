@@ -3,7 +3,7 @@ package client
 import (
 	"golang.org/x/text/encoding"
 
-	"hubbard.example/ledgerkv/internal/importfile"
+	"hubbard.example/ledgerkv/internal/base/importfile"
 )
 
 // ImportFormat is the syntax of an imported file.

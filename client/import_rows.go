@@ -14,8 +14,8 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
-	"hubbard.example/ledgerkv/internal/importfile"
-	"hubbard.example/ledgerkv/internal/transaction"
+	"hubbard.example/ledgerkv/internal/base/importfile"
+	"hubbard.example/ledgerkv/internal/model/transaction"
 )
 
 // ImportRow is the transaction of one row of a file.

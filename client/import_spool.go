@@ -10,8 +10,8 @@ import (
 	"io"
 	"os"
 
-	"hubbard.example/ledgerkv/internal/codec"
-	"hubbard.example/ledgerkv/internal/transaction"
+	"hubbard.example/ledgerkv/internal/base/codec"
+	"hubbard.example/ledgerkv/internal/model/transaction"
 )
 
 const (

@@ -1,6 +1,6 @@
 package client
 
-import "hubbard.example/ledgerkv/internal/transaction"
+import "hubbard.example/ledgerkv/internal/model/transaction"
 
 // checkContentSize refuses keys and values of sizeBytes that are far beyond the
 // cluster's limits, before encoding multiplies their memory. Nodes judge all

@@ -6,7 +6,7 @@ import (
 	"context"
 	"sync"
 
-	"hubbard.example/ledgerkv/internal/timing"
+	"hubbard.example/ledgerkv/internal/base/timing"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"hubbard.example/ledgerkv/internal/timing"
+	"hubbard.example/ledgerkv/internal/base/timing"
 )
 
 const (

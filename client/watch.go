@@ -13,7 +13,7 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"hubbard.example/ledgerkv/internal/timing"
+	"hubbard.example/ledgerkv/internal/base/timing"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"hubbard.example/ledgerkv/internal/transaction"
+	"hubbard.example/ledgerkv/internal/model/transaction"
 )
 
 // maxRequestSpan is the number of outcomes that the cluster retains per client.

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"hubbard.example/ledgerkv/internal/codec"
+	"hubbard.example/ledgerkv/internal/base/codec"
 )
 
 // maxAddressBytes bounds an address in a membership record.

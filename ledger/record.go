@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"math"
 
-	"hubbard.example/ledgerkv/internal/codec"
+	"hubbard.example/ledgerkv/internal/base/codec"
 )
 
 const (

@@ -19,14 +19,14 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"hubbard.example/ledgerkv/client"
-	"hubbard.example/ledgerkv/internal/fault"
-	"hubbard.example/ledgerkv/internal/pki"
+	"hubbard.example/ledgerkv/internal/network/pki"
+	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 	"hubbard.example/ledgerkv/ledger"
 )
 
 // securedCluster is a three-node cluster from plain init, with a client of its first admin.
 type securedCluster struct {
-	*fault.Cluster
+	*localcluster.Cluster
 	t     *testing.T
 	ctx   context.Context
 	admin *client.Client
@@ -34,7 +34,7 @@ type securedCluster struct {
 
 func startSecuredCluster(t *testing.T) *securedCluster {
 	ctx := newContext(t)
-	c := &securedCluster{t: t, ctx: ctx, Cluster: startCluster(ctx, t, fault.Options{NodeCount: 3, UseTLS: true, UseProxies: true})}
+	c := &securedCluster{t: t, ctx: ctx, Cluster: startCluster(ctx, t, localcluster.Options{NodeCount: 3, UseTLS: true, UseProxies: true})}
 	c.admin = c.newClient(c.GetClientOptions())
 	return c
 }
@@ -59,7 +59,7 @@ func (c *securedCluster) addPrincipal(name string, flags ...string) string {
 }
 
 // loadOptions selects nodes, or all of them if there is none.
-func (c *securedCluster) loadOptions(directory string, nodes ...*fault.Node) client.Options {
+func (c *securedCluster) loadOptions(directory string, nodes ...*localcluster.Node) client.Options {
 	options, err := client.LoadCredentials(directory)
 	require.NoError(c.t, err)
 	if len(nodes) > 0 {
@@ -72,7 +72,7 @@ func (c *securedCluster) sendAs(options client.Options, method, path, body strin
 	request, err := http.NewRequestWithContext(c.ctx, method, options.Endpoints[0]+path, strings.NewReader(body))
 	require.NoError(c.t, err)
 	request.Header.Set("Content-Type", "application/json")
-	response, err := fault.NewHTTPClient(options, false).Do(request)
+	response, err := localcluster.NewHTTPClient(options, false).Do(request)
 	if err != nil {
 		return 0, err.Error()
 	}

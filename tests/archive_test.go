@@ -13,11 +13,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/client"
-	"hubbard.example/ledgerkv/internal/chaos"
-	"hubbard.example/ledgerkv/internal/cluster"
-	"hubbard.example/ledgerkv/internal/config"
-	"hubbard.example/ledgerkv/internal/fault"
-	"hubbard.example/ledgerkv/internal/objectstore/s3test"
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/server/config"
+	"hubbard.example/ledgerkv/internal/testkit/chaos"
+	"hubbard.example/ledgerkv/internal/testkit/localcluster"
+	"hubbard.example/ledgerkv/internal/testkit/s3test"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -25,7 +25,7 @@ import (
 func startArchivingCluster(t *testing.T, location string) (c *storageCluster, firstID ledger.TransactionID) {
 	t.Helper()
 	ctx := newContext(t)
-	local := startCluster(ctx, t, fault.Options{
+	local := startCluster(ctx, t, localcluster.Options{
 		NodeCount: 3, ChunkSizeBytes: 300 << 10, SnapshotInterval: storageSnapshotInterval,
 		Archive: config.ArchiveOptions{Location: location, LocalRetention: "0"},
 	})
@@ -49,7 +49,7 @@ func startArchivingCluster(t *testing.T, location string) (c *storageCluster, fi
 	return c, first.TransactionID
 }
 
-func (c *storageCluster) getArchiveStatus(node *fault.Node) cluster.ArchiveStatus {
+func (c *storageCluster) getArchiveStatus(node *localcluster.Node) cluster.ArchiveStatus {
 	return *getStatus(c.ctx, c.t, node).Archive
 }
 

@@ -19,10 +19,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/client"
-	"hubbard.example/ledgerkv/internal/backup"
-	"hubbard.example/ledgerkv/internal/config"
-	"hubbard.example/ledgerkv/internal/fault"
-	"hubbard.example/ledgerkv/internal/objectstore/s3test"
+	"hubbard.example/ledgerkv/internal/admin/backup"
+	"hubbard.example/ledgerkv/internal/server/config"
+	"hubbard.example/ledgerkv/internal/testkit/localcluster"
+	"hubbard.example/ledgerkv/internal/testkit/s3test"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -49,7 +49,7 @@ func connectToCluster(t *testing.T, options client.Options) *client.Client {
 	return connection
 }
 
-func startTerminalLoad(ctx context.Context, t *testing.T, cluster *fault.Cluster, name string) *terminalLoad {
+func startTerminalLoad(ctx context.Context, t *testing.T, cluster *localcluster.Cluster, name string) *terminalLoad {
 	ctx, cancel := context.WithCancel(ctx)
 	var terminals sync.WaitGroup
 	load := &terminalLoad{stop: func() { cancel(); terminals.Wait() }}
@@ -105,7 +105,7 @@ func runFailingCommand(ctx context.Context, t *testing.T, expectedStatus int, ar
 	return string(output)
 }
 
-func listBackupArguments(cluster *fault.Cluster, location string, extra ...string) []string {
+func listBackupArguments(cluster *localcluster.Cluster, location string, extra ...string) []string {
 	arguments := []string{"backup", location, "--endpoints", strings.Join(cluster.GetEndpoints(), ",")}
 	if cluster.AdminDirectory != "" {
 		arguments = append(arguments, "--credentials", cluster.AdminDirectory)
@@ -113,13 +113,13 @@ func listBackupArguments(cluster *fault.Cluster, location string, extra ...strin
 	return append(arguments, extra...)
 }
 
-func listDryRunArguments(t *testing.T, cluster *fault.Cluster, arguments ...string) []string {
+func listDryRunArguments(t *testing.T, cluster *localcluster.Cluster, arguments ...string) []string {
 	return append(arguments, "--trust", cluster.TrustPath, "--output-dir", filepath.Join(t.TempDir(), "cluster"), "--dry-run")
 }
 
-func startChildCluster(ctx context.Context, t *testing.T, parent *fault.Cluster, nodeCount int, command ...string) (*fault.Cluster, *ledger.Parent) {
+func startChildCluster(ctx context.Context, t *testing.T, parent *localcluster.Cluster, nodeCount int, command ...string) (*localcluster.Cluster, *ledger.Parent) {
 	t.Helper()
-	child := startCluster(ctx, t, fault.Options{NodeCount: nodeCount, UseTLS: parent.AdminDirectory != "", CreateCommand: append(command, "--trust", parent.TrustPath)})
+	child := startCluster(ctx, t, localcluster.Options{NodeCount: nodeCount, UseTLS: parent.AdminDirectory != "", CreateCommand: append(command, "--trust", parent.TrustPath)})
 	genesis, err := config.LoadGenesis(child.GetConfigDirectory())
 	require.NoError(t, err)
 	return child, genesis.Parent
@@ -191,7 +191,7 @@ func readTree(t *testing.T, directory string) map[string]string {
 func TestBackupSurvivesCrashesAndRestoresEveryAcknowledgedWrite(t *testing.T) {
 	t.Parallel()
 	ctx, location := newContext(t), t.TempDir()
-	cluster := startCluster(ctx, t, fault.Options{NodeCount: 3, UseTLS: true})
+	cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 3, UseTLS: true})
 	load := startTerminalLoad(ctx, t, cluster, "gate")
 	before := load.waitForWrites(ctx, t, 1500)
 
@@ -255,7 +255,7 @@ func readDirectoryNames(directory string) (names []string) {
 func TestRestoreToAVersionStartsALinkedLedger(t *testing.T) {
 	t.Parallel()
 	ctx, location := newContext(t), t.TempDir()
-	cluster := startCluster(ctx, t, fault.Options{NodeCount: 1, UseTLS: true})
+	cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 1, UseTLS: true})
 	admin := []string{"--credentials", cluster.AdminDirectory}
 	gate := filepath.Join(t.TempDir(), "gate")
 	runCommand(ctx, t, append(admin, "principal", "add", "gate-17", "--grant", "read,write", "--output-dir", gate)...)
@@ -334,7 +334,7 @@ func TestRestoreToAVersionStartsALinkedLedger(t *testing.T) {
 func TestRestoreAuthenticatesItsSource(t *testing.T) {
 	t.Parallel()
 	ctx, location := newContext(t), t.TempDir()
-	cluster := startCluster(ctx, t, fault.Options{NodeCount: 1})
+	cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 1})
 	load := startTerminalLoad(ctx, t, cluster, "gate")
 	load.waitForWrites(ctx, t, 500)
 	load.stop()
@@ -390,7 +390,7 @@ func TestBackupToS3WithoutHistory(t *testing.T) {
 	location := s3test.StartServer(t).GetLocation("backups")
 	credentials := []string{"--s3-credentials", s3test.WriteCredentialsFile(t, s3test.SecretAccessKey)}
 	ctx := newContext(t)
-	cluster := startCluster(ctx, t, fault.Options{NodeCount: 1})
+	cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 1})
 	load := startTerminalLoad(ctx, t, cluster, "gate")
 	for range 3 {
 		load.waitForWrites(ctx, t, 500)
@@ -405,7 +405,7 @@ func TestBackupToS3WithoutHistory(t *testing.T) {
 func TestRestoreFromTheArchive(t *testing.T) {
 	t.Parallel()
 	ctx, location := newContext(t), filepath.Join(t.TempDir(), "archive")
-	cluster := startCluster(ctx, t, fault.Options{NodeCount: 3, Archive: config.ArchiveOptions{Location: location, LocalRetention: "0"}})
+	cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 3, Archive: config.ArchiveOptions{Location: location, LocalRetention: "0"}})
 	load := startTerminalLoad(ctx, t, cluster, "gate")
 	load.waitForWrites(ctx, t, 600)
 	var dryRun backup.RestoreResult
@@ -424,7 +424,7 @@ func TestRestoreFromTheArchive(t *testing.T) {
 func TestRestoreAndRecoverFollowTheMembers(t *testing.T) {
 	t.Parallel()
 	ctx, location := newContext(t), t.TempDir()
-	cluster := startCluster(ctx, t, fault.Options{NodeCount: 1})
+	cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 1})
 	first := cluster.Nodes[0]
 	// An empty ledger has neither a key nor a snapshot.
 	runCommand(ctx, t, listBackupArguments(cluster, location)...)

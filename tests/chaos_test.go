@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"hubbard.example/ledgerkv/internal/chaos"
+	"hubbard.example/ledgerkv/internal/testkit/chaos"
 )
 
 func getChaosArguments(directory string, more ...string) []string {

@@ -8,14 +8,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"hubbard.example/ledgerkv/internal/config"
-	"hubbard.example/ledgerkv/internal/fault"
+	"hubbard.example/ledgerkv/internal/server/config"
+	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 )
 
 // Without its ledger, as after an interrupted catch-up, the replica opens only once a peer has supplied it.
 func TestClosedReplicaLearnsOfNewMembers(t *testing.T) {
 	t.Parallel()
-	c := startChangingCluster(t, fault.Options{NodeCount: 3, SnapshotInterval: 10})
+	c := startChangingCluster(t, localcluster.Options{NodeCount: 3, SnapshotInterval: 10})
 	target, writer := c.Nodes[2], c.connectClient()
 	waitUntil(c.ctx, t, "the target has a flush point", func() bool {
 		_, err := writer.Put(c.ctx, "key", []byte("value"))
@@ -25,7 +25,7 @@ func TestClosedReplicaLearnsOfNewMembers(t *testing.T) {
 	})
 	require.NoError(t, target.Terminate(c.ctx))
 	require.NoError(t, os.RemoveAll(target.GetLedgerDirectory()))
-	for _, replaced := range []*fault.Node{c.Nodes[0], c.Nodes[1]} {
+	for _, replaced := range []*localcluster.Node{c.Nodes[0], c.Nodes[1]} {
 		c.addNode(replaced.ID)
 		c.requireRemoved(replaced)
 	}
@@ -43,7 +43,7 @@ func TestFullDiskIsFreedByPruning(t *testing.T) {
 	}
 	ctx, location := newContext(t), filepath.Join(t.TempDir(), "archive")
 	require.NoError(t, os.Mkdir(location, 0o700))
-	local := startCluster(ctx, t, fault.Options{NodeCount: 3, ChunkSizeBytes: 300 << 10, SnapshotInterval: 10, Archive: config.ArchiveOptions{Location: location}})
+	local := startCluster(ctx, t, localcluster.Options{NodeCount: 3, ChunkSizeBytes: 300 << 10, SnapshotInterval: 10, Archive: config.ArchiveOptions{Location: location}})
 	c := &storageCluster{Cluster: local, ctx: ctx, t: t, target: local.Nodes[2], writer: newClient(t, local.GetEndpoints()[:2]...)}
 	require.NoError(t, c.target.Terminate(ctx))
 	if err := syscall.Mount("tmpfs", c.target.DataDirectory, "tmpfs", 0, "size=128m"); err != nil {

@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"hubbard.example/ledgerkv/internal/fault"
+	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -33,7 +33,7 @@ type response struct {
 }
 
 // sendRequest makes one attempt over plain HTTP, as a client in any language would.
-func sendRequest(ctx context.Context, t *testing.T, node *fault.Node, method, path, body string) response {
+func sendRequest(ctx context.Context, t *testing.T, node *localcluster.Node, method, path, body string) response {
 	t.Helper()
 	request, err := http.NewRequestWithContext(ctx, method, node.Endpoint+path, strings.NewReader(body))
 	require.NoError(t, err)
@@ -50,7 +50,7 @@ func sendRequest(ctx context.Context, t *testing.T, node *fault.Node, method, pa
 }
 
 // sendUntilAnswered repeats a request that the contract says to repeat.
-func sendUntilAnswered(ctx context.Context, t *testing.T, node *fault.Node, method, path, body string) (result response) {
+func sendUntilAnswered(ctx context.Context, t *testing.T, node *localcluster.Node, method, path, body string) (result response) {
 	t.Helper()
 	waitUntil(ctx, t, method+" "+path+" is answered", func() bool {
 		result = sendRequest(ctx, t, node, method, path, body)
@@ -68,8 +68,8 @@ func formatHandoff(number int, from, to string) string {
 func TestOutcomesSurviveElectionsAndRestarts(t *testing.T) {
 	t.Parallel()
 	ctx := newContext(t)
-	cluster := startCluster(ctx, t, fault.Options{})
-	post := func(node *fault.Node, body string) response {
+	cluster := startCluster(ctx, t, localcluster.Options{})
+	post := func(node *localcluster.Node, body string) response {
 		return sendUntilAnswered(ctx, t, node, http.MethodPost, "/v1/transactions", body)
 	}
 	require.Equal(t, http.StatusOK, sendUntilAnswered(ctx, t, cluster.Nodes[0], http.MethodPut, "/v1/kv/container/A", "ship").statusCode)
@@ -120,7 +120,7 @@ func TestOutcomesSurviveElectionsAndRestarts(t *testing.T) {
 func TestAcceptedWriteAndSessionRead(t *testing.T) {
 	t.Parallel()
 	ctx := newContext(t)
-	cluster := startCluster(ctx, t, fault.Options{NodeCount: 3})
+	cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 3})
 	get := func(path string) response {
 		return sendUntilAnswered(ctx, t, cluster.Nodes[2], http.MethodGet, path, "")
 	}
@@ -145,7 +145,7 @@ func TestStreamExecutesInOrder(t *testing.T) {
 	t.Parallel()
 	const lineCount = 2500
 	ctx := newContext(t)
-	cluster := startCluster(ctx, t, fault.Options{NodeCount: 3})
+	cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 3})
 	var lines strings.Builder
 	lines.WriteString(`{"writes": [{"key": "counter", "value": "0"}]}` + "\n")
 	for number := 1; number < lineCount; number++ {
@@ -163,7 +163,7 @@ func TestStreamExecutesInOrder(t *testing.T) {
 func TestIsolatedLeaderRefusesAndLeavesNoTrace(t *testing.T) {
 	t.Parallel()
 	ctx := newContext(t)
-	cluster := startCluster(ctx, t, fault.Options{UseProxies: true})
+	cluster := startCluster(ctx, t, localcluster.Options{UseProxies: true})
 	leader, err := cluster.WaitForLeader(ctx)
 	require.NoError(t, err)
 	links := cluster.Network.GetBoundaryLinks(leader.ID)

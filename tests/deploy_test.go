@@ -14,8 +14,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"hubbard.example/ledgerkv/internal/config"
-	"hubbard.example/ledgerkv/internal/fault"
+	"hubbard.example/ledgerkv/internal/server/config"
+	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 )
 
 const deployDirectory = "../deploy"
@@ -43,11 +43,11 @@ func TestNodeHasEveryDeployedMetricAndPassesPromtool(t *testing.T) {
 	t.Parallel()
 	ctx := newContext(t)
 	// Some metrics exist only with TLS or with an archive.
-	cluster := startCluster(ctx, t, fault.Options{NodeCount: 1, UseTLS: true, Archive: config.ArchiveOptions{Location: t.TempDir()}})
+	cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 1, UseTLS: true, Archive: config.ArchiveOptions{Location: t.TempDir()}})
 	runCommand(ctx, t, "put", "key", "value", "--credentials", cluster.AdminDirectory)
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, cluster.Nodes[0].Endpoint+"/metrics", nil)
 	require.NoError(t, err)
-	response, err := fault.NewHTTPClient(cluster.GetClientOptions(), false).Do(request)
+	response, err := localcluster.NewHTTPClient(cluster.GetClientOptions(), false).Do(request)
 	require.NoError(t, err)
 	defer response.Body.Close()
 	metrics, err := io.ReadAll(response.Body)

@@ -45,7 +45,7 @@ func TestDocumentationLinksResolve(t *testing.T) {
 // A citation is a prefix of a test's name, after an optional package; the default is the simulator.
 func TestGuaranteesCiteExistingTests(t *testing.T) {
 	namesByPackage := map[string][]string{}
-	for _, path := range findRepositoryFiles(t, "*/*_test.go", "internal/*/*_test.go") {
+	for _, path := range findRepositoryFiles(t, "*/*_test.go", "internal/*/*_test.go", "internal/*/*/*_test.go") {
 		source, err := os.ReadFile(path)
 		require.NoError(t, err)
 		packageName := filepath.Base(filepath.Dir(path))

@@ -6,14 +6,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"hubbard.example/ledgerkv/internal/fault"
+	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 	"hubbard.example/ledgerkv/ledger"
 )
 
 // repeatAfterElection calls run until one call begins and ends in the same term.
 // A loaded host can stall a leader at any time, so a test asserts on the result
 // of that last call if the expected result holds only without an election.
-func repeatAfterElection(ctx context.Context, t *testing.T, cluster *fault.Cluster, run func()) {
+func repeatAfterElection(ctx context.Context, t *testing.T, cluster *localcluster.Cluster, run func()) {
 	t.Helper()
 	getTerm := func() ledger.Term {
 		require.NoError(t, cluster.WaitUntilReady(ctx))

@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"hubbard.example/ledgerkv/internal/fault"
+	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 )
 
 var exampleOutputPattern = regexp.MustCompile(`^ship to yard: committed as (\S+)\nthe same request again: committed as (\S+)\n` +
@@ -29,7 +29,7 @@ func TestExamplesHandOverExactlyOnce(t *testing.T) {
 	startDev(t, "--data-dir", filepath.Join(directory, "ledgerkv-dev"), "--nodes", "1", "--base-port", strconv.Itoa(basePort))
 	devArguments := []string{fmt.Sprint("--endpoints=http://127.0.0.1:", basePort+1)}
 	// With the first endpoint down, each example must retry on another.
-	cluster := startCluster(ctx, t, fault.Options{NodeCount: 3, UseTLS: true})
+	cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 3, UseTLS: true})
 	require.NoError(t, cluster.Nodes[0].Terminate(ctx))
 
 	runExample := func(t *testing.T, program string, arguments ...string) (verifiesReceipt bool) {

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"hubbard.example/ledgerkv/internal/fault"
+	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 )
 
 func TestExitConnectionReportsOnlyAKilledPeer(t *testing.T) {
@@ -20,9 +20,9 @@ func TestExitConnectionReportsOnlyAKilledPeer(t *testing.T) {
 		t.Skipf("close_range is unavailable: %v", err)
 	}
 	ctx := newContext(t)
-	cluster := startCluster(ctx, t, fault.Options{NodeCount: 3, UseTLS: true})
+	cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 3, UseTLS: true})
 	observer, killed, survivor := cluster.Nodes[0], cluster.Nodes[1], cluster.Nodes[2]
-	hasReported := func(peer *fault.Node) bool {
+	hasReported := func(peer *localcluster.Node) bool {
 		log, err := os.ReadFile(observer.LogPath)
 		require.NoError(t, err)
 		return regexp.MustCompile(fmt.Sprintf(`closed its exit connection.* peer_id=%d\b`, peer.ID)).Match(log)

@@ -11,9 +11,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"hubbard.example/ledgerkv/internal/fault"
-	"hubbard.example/ledgerkv/internal/fleet"
-	"hubbard.example/ledgerkv/internal/fleetbench"
+	"hubbard.example/ledgerkv/internal/admin/fleet"
+	"hubbard.example/ledgerkv/internal/testkit/fleetbench"
+	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 )
 
 func TestFleetBenchChecksEveryCluster(t *testing.T) {
@@ -47,8 +47,8 @@ func checkFleetBench(t *testing.T, flags ...string) {
 func TestFleetStatusUsesEachClustersCredentials(t *testing.T) {
 	t.Parallel()
 	ctx := newContext(t)
-	first := startCluster(ctx, t, fault.Options{NodeCount: 3, UseTLS: true})
-	second := startCluster(ctx, t, fault.Options{NodeCount: 1, UseTLS: true})
+	first := startCluster(ctx, t, localcluster.Options{NodeCount: 3, UseTLS: true})
+	second := startCluster(ctx, t, localcluster.Options{NodeCount: 1, UseTLS: true})
 	path := filepath.Join(t.TempDir(), "ports.csv")
 	runStatus := func(expectedStatus int, secondToken string) string {
 		inventory := fmt.Sprintf("name,credentials,endpoints,ca_file,token_file\nfirst,%s\nsecond,,%s,%s/ca.crt,%s/token\n",

@@ -13,15 +13,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/client"
-	"hubbard.example/ledgerkv/internal/config"
-	"hubbard.example/ledgerkv/internal/fault"
+	"hubbard.example/ledgerkv/internal/server/config"
+	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 	"hubbard.example/ledgerkv/ledger"
 )
 
 const custodyKey = "container/../MSCU 123?é"
 
 // killLeader crashes the leader and starts it again.
-func killLeader(ctx context.Context, t *testing.T, cluster *fault.Cluster) {
+func killLeader(ctx context.Context, t *testing.T, cluster *localcluster.Cluster) {
 	t.Helper()
 	require.NoError(t, cluster.WaitUntilReady(ctx))
 	leader, err := cluster.WaitForLeader(ctx)
@@ -33,7 +33,7 @@ func killLeader(ctx context.Context, t *testing.T, cluster *fault.Cluster) {
 // writeCustody commits count writes of custodyKey between other transactions,
 // across two elections. It returns the entries, newest first and without times,
 // and for each the ID of a later transaction that precedes the next entry.
-func writeCustody(ctx context.Context, t *testing.T, cluster *fault.Cluster, count int) (entries []client.HistoryEntry, laterIDs []ledger.TransactionID) {
+func writeCustody(ctx context.Context, t *testing.T, cluster *localcluster.Cluster, count int) (entries []client.HistoryEntry, laterIDs []ledger.TransactionID) {
 	t.Helper()
 	writer := newClient(t, cluster.GetEndpoints()...)
 	for index := range count {
@@ -71,7 +71,7 @@ func readHistory(ctx context.Context, t *testing.T, reader *client.Client, optio
 func TestHistoryAndAsOfAcrossElections(t *testing.T) {
 	t.Parallel()
 	ctx := newContext(t)
-	cluster := startCluster(ctx, t, fault.Options{NodeCount: 3, ChunkSizeBytes: 4 << 10})
+	cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 3, ChunkSizeBytes: 4 << 10})
 	expected, laterIDs := writeCustody(ctx, t, cluster, 120)
 	require.True(t, expected[0].Delete)
 	for _, node := range cluster.Nodes {
@@ -130,7 +130,7 @@ func TestHistoryAndAsOfAcrossElections(t *testing.T) {
 func TestHistoryReadRepairsADamagedChunk(t *testing.T) {
 	t.Parallel()
 	ctx := newContext(t)
-	local := startCluster(ctx, t, fault.Options{NodeCount: 3, ChunkSizeBytes: 4 << 10})
+	local := startCluster(ctx, t, localcluster.Options{NodeCount: 3, ChunkSizeBytes: 4 << 10})
 	c := &storageCluster{Cluster: local, ctx: ctx, t: t, target: local.Nodes[2]}
 	expected, _ := writeCustody(ctx, t, local, 90)
 	waitUntil(ctx, t, "three chunks are sealed", func() bool { return len(c.listFiles("ledger/*.chunk")) >= 3 })
@@ -146,7 +146,7 @@ func TestHistoryReadRepairsADamagedChunk(t *testing.T) {
 func TestLedgerReadsFollowRights(t *testing.T) {
 	t.Parallel()
 	ctx := newContext(t)
-	cluster := startCluster(ctx, t, fault.Options{NodeCount: 3, UseTLS: true})
+	cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 3, UseTLS: true})
 	connect := func(token string) *client.Client {
 		options := cluster.GetClientOptions()
 		options.Token = token
@@ -216,7 +216,7 @@ func TestLedgerReadsFollowRights(t *testing.T) {
 func TestLedgerReadsIncludePrunedChunks(t *testing.T) {
 	t.Parallel()
 	ctx := newContext(t)
-	cluster := startCluster(ctx, t, fault.Options{
+	cluster := startCluster(ctx, t, localcluster.Options{
 		NodeCount: 3, ChunkSizeBytes: 4 << 10, SnapshotInterval: 5,
 		Archive: config.ArchiveOptions{Location: filepath.Join(t.TempDir(), "archive"), LocalRetention: "0"},
 	})

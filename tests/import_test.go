@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/client"
-	"hubbard.example/ledgerkv/internal/fault"
+	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -19,7 +19,7 @@ func TestInterruptedImportExecutesEachRowOnce(t *testing.T) {
 	t.Parallel()
 	const rowCount, keyCount = 9000, 50
 	ctx := newContext(t)
-	cluster := startCluster(ctx, t, fault.Options{NodeCount: 3, ChunkSizeBytes: 256 << 10, SnapshotInterval: 2000})
+	cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 3, ChunkSizeBytes: 256 << 10, SnapshotInterval: 2000})
 	var file strings.Builder
 	file.WriteString("key,value\n")
 	for index := range rowCount {
@@ -74,7 +74,7 @@ func TestInterruptedImportExecutesEachRowOnce(t *testing.T) {
 func TestImportReportsInvalidAndRefusedRows(t *testing.T) {
 	t.Parallel()
 	ctx := newContext(t)
-	cluster := startCluster(ctx, t, fault.Options{NodeCount: 1})
+	cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 1})
 	run := func(expectedStatus int, input string, arguments ...string) string {
 		return runWithInput(ctx, t, expectedStatus, strings.NewReader(input), append(arguments, "--endpoints", cluster.Nodes[0].Endpoint)...)
 	}
@@ -108,7 +108,7 @@ func TestImportExecutesEachRowOnceWhileItsPrincipalChanges(t *testing.T) {
 	for index := range rowCount {
 		fmt.Fprintf(&file, "yard/%d/,row %d\n", index%3, index)
 	}
-	importRows := func(text string, options client.ImportOptions, nodes ...*fault.Node) (client.ImportResult, error) {
+	importRows := func(text string, options client.ImportOptions, nodes ...*localcluster.Node) (client.ImportResult, error) {
 		return c.newClient(c.loadOptions(directory, nodes...)).Import(c.ctx, strings.NewReader(text), options)
 	}
 	result, err := importRows(file.String()+"quay/1,outside\n", client.ImportOptions{})

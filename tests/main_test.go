@@ -18,8 +18,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/client"
-	"hubbard.example/ledgerkv/internal/cluster"
-	"hubbard.example/ledgerkv/internal/fault"
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 )
 
 const testTimeout = 3 * time.Minute
@@ -54,13 +54,13 @@ func newContext(t *testing.T) context.Context {
 
 // startCluster starts a cluster that ends with the test. Unset options select
 // five nodes, and chunks and snapshots small enough for a test to cross many.
-func startCluster(ctx context.Context, t *testing.T, options fault.Options) *fault.Cluster {
+func startCluster(ctx context.Context, t *testing.T, options localcluster.Options) *localcluster.Cluster {
 	t.Helper()
 	options.Binary, options.Directory = binaryPath, t.TempDir()
 	options.NodeCount = cmp.Or(options.NodeCount, 5)
 	options.ChunkSizeBytes = cmp.Or(options.ChunkSizeBytes, 16<<10)
 	options.SnapshotInterval = cmp.Or(options.SnapshotInterval, 200)
-	cluster, err := fault.StartCluster(ctx, options)
+	cluster, err := localcluster.StartCluster(ctx, options)
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		if t.Failed() {
@@ -90,7 +90,7 @@ func waitUntil(ctx context.Context, t *testing.T, description string, isSatisfie
 }
 
 // getStatus repeats a request that exceeds the short timeout of Node.GetStatus. Any other error fails the test.
-func getStatus(ctx context.Context, t *testing.T, node *fault.Node) (status cluster.Status) {
+func getStatus(ctx context.Context, t *testing.T, node *localcluster.Node) (status cluster.Status) {
 	t.Helper()
 	var err error
 	waitUntil(ctx, t, "the node answers with its status", func() bool {
@@ -120,7 +120,7 @@ func runWithInput(ctx context.Context, t *testing.T, expectedStatus int, input i
 
 // stopAndAudit stops the cluster once its nodes agree, and requires that their
 // ledgers verify and match.
-func stopAndAudit(ctx context.Context, t *testing.T, cluster *fault.Cluster) {
+func stopAndAudit(ctx context.Context, t *testing.T, cluster *localcluster.Cluster) {
 	t.Helper()
 	_, err := cluster.WaitUntilConverged(ctx)
 	require.NoError(t, err)

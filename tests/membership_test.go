@@ -18,21 +18,21 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/client"
-	"hubbard.example/ledgerkv/internal/config"
-	"hubbard.example/ledgerkv/internal/fault"
+	"hubbard.example/ledgerkv/internal/server/config"
+	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 	"hubbard.example/ledgerkv/ledger"
 )
 
 // changingCluster runs the member commands as an operator does.
 type changingCluster struct {
-	*fault.Cluster
+	*localcluster.Cluster
 	t   *testing.T
 	ctx context.Context
 	// endpoints follows Nodes, for the writers.
 	endpoints atomic.Pointer[[]string]
 }
 
-func startChangingCluster(t *testing.T, options fault.Options) *changingCluster {
+func startChangingCluster(t *testing.T, options localcluster.Options) *changingCluster {
 	ctx := newContext(t)
 	c := &changingCluster{Cluster: startCluster(ctx, t, options), t: t, ctx: ctx}
 	c.endpoints.Store(new(c.GetEndpoints()))
@@ -44,7 +44,7 @@ func (c *changingCluster) runMember(expectedStatus int, arguments ...string) str
 	return runWithInput(c.ctx, c.t, expectedStatus, nil, append([]string{"member", "--cluster-dir", c.GetConfigDirectory()}, arguments...)...)
 }
 
-func (c *changingCluster) addNode(replacedID ledger.NodeID) *fault.Node {
+func (c *changingCluster) addNode(replacedID ledger.NodeID) *localcluster.Node {
 	c.t.Helper()
 	node, err := c.AddMember(c.ctx, replacedID)
 	require.NoError(c.t, err)
@@ -54,7 +54,7 @@ func (c *changingCluster) addNode(replacedID ledger.NodeID) *fault.Node {
 }
 
 // requireRemoved requires that a running node says why it does not serve, and then discards it.
-func (c *changingCluster) requireRemoved(node *fault.Node) {
+func (c *changingCluster) requireRemoved(node *localcluster.Node) {
 	c.t.Helper()
 	waitUntil(c.ctx, c.t, "the node reports its removal", func() bool {
 		status, err := node.GetStatus(c.ctx)
@@ -130,7 +130,7 @@ func (c *changingCluster) restartLeader() {
 
 func TestClusterGrowsToSevenAndShrinksToOne(t *testing.T) {
 	t.Parallel()
-	c := startChangingCluster(t, fault.Options{NodeCount: 1, UseTLS: true})
+	c := startChangingCluster(t, localcluster.Options{NodeCount: 1, UseTLS: true})
 	first, err := c.connectClient().Put(c.ctx, "first", []byte("value"))
 	require.NoError(t, err)
 	keptPath := filepath.Join(t.TempDir(), "kept.note")
@@ -179,7 +179,7 @@ func TestClusterGrowsToSevenAndShrinksToOne(t *testing.T) {
 
 func TestChangeThatLosesTheMajorityIsRefused(t *testing.T) {
 	t.Parallel()
-	c := startChangingCluster(t, fault.Options{NodeCount: 3})
+	c := startChangingCluster(t, localcluster.Options{NodeCount: 3})
 	dead, admin := c.Nodes[2], c.connectClient()
 	require.NoError(t, dead.Kill())
 	for _, id := range []ledger.NodeID{1, 2} {
@@ -210,7 +210,7 @@ func TestChangeThatLosesTheMajorityIsRefused(t *testing.T) {
 
 func TestInvalidAdditionLeavesNoDirectory(t *testing.T) {
 	t.Parallel()
-	c := startChangingCluster(t, fault.Options{NodeCount: 1})
+	c := startChangingCluster(t, localcluster.Options{NodeCount: 1})
 	existing := c.requireVoters().Members[0]
 	// The test owns the addresses, in case an addition is wrongly accepted and the node dials them.
 	var addresses [2]string
@@ -238,7 +238,7 @@ func TestInvalidAdditionLeavesNoDirectory(t *testing.T) {
 
 func TestLearnerWithAnotherKeyDoesNotJoin(t *testing.T) {
 	t.Parallel()
-	c := startChangingCluster(t, fault.Options{NodeCount: 1})
+	c := startChangingCluster(t, localcluster.Options{NodeCount: 1})
 	node, err := c.CreateNode()
 	require.NoError(t, err)
 	for range 2 {
@@ -252,7 +252,7 @@ func TestLearnerWithAnotherKeyDoesNotJoin(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(filepath.Join(config.GetNodeDirectory(c.GetConfigDirectory(), node.ID), "signing.key"), []byte(otherKey), 0o600))
 	require.NoError(t, node.Start())
-	waitUntil(c.ctx, t, "the node exits", func() bool { return node.GetState() == fault.StateStopped })
+	waitUntil(c.ctx, t, "the node exits", func() bool { return node.GetState() == localcluster.StateStopped })
 	require.ErrorContains(t, node.Discard(), "another signing key")
 
 	// A learner that never starts stops no write, and can be removed.
@@ -270,9 +270,9 @@ func TestChaosWithMembershipChanges(t *testing.T) {
 
 func TestNodeWithOutdatedMemberListRejoins(t *testing.T) {
 	t.Parallel()
-	c := startChangingCluster(t, fault.Options{NodeCount: 3})
+	c := startChangingCluster(t, localcluster.Options{NodeCount: 3})
 	survivor := c.Nodes[0]
-	for _, replaced := range []*fault.Node{c.Nodes[1], c.Nodes[2]} {
+	for _, replaced := range []*localcluster.Node{c.Nodes[1], c.Nodes[2]} {
 		c.addNode(replaced.ID)
 		c.requireRemoved(replaced)
 		c.requireVoters()
@@ -288,7 +288,7 @@ func TestNodeWithOutdatedMemberListRejoins(t *testing.T) {
 	requireValue(c.ctx, t, c.Nodes, "key")
 
 	require.NoError(t, c.Stop(c.ctx))
-	forEachNode(t, c.Nodes, (*fault.Node).ClearRuntimeDirectory, (*fault.Node).Start)
+	forEachNode(t, c.Nodes, (*localcluster.Node).ClearRuntimeDirectory, (*localcluster.Node).Start)
 	require.NoError(t, c.WaitUntilReady(c.ctx))
 	requireValue(c.ctx, t, c.Nodes, "key")
 	stopAndAudit(c.ctx, t, c.Cluster)

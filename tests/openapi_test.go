@@ -15,9 +15,9 @@ import (
 	"golang.org/x/mod/sumdb/note"
 
 	"hubbard.example/ledgerkv/client"
-	"hubbard.example/ledgerkv/internal/archive"
-	"hubbard.example/ledgerkv/internal/config"
-	"hubbard.example/ledgerkv/internal/fault"
+	"hubbard.example/ledgerkv/internal/server/config"
+	"hubbard.example/ledgerkv/internal/storage/archive"
+	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -27,7 +27,7 @@ func TestServerConformsToOpenAPI(t *testing.T) {
 	t.Parallel()
 	ctx := newContext(t)
 	document, router := loadOpenAPI(t)
-	cluster := startCluster(ctx, t, fault.Options{NodeCount: 3, UseTLS: true, Archive: config.ArchiveOptions{Location: filepath.Join(t.TempDir(), "archive")}})
+	cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 3, UseTLS: true, Archive: config.ArchiveOptions{Location: filepath.Join(t.TempDir(), "archive")}})
 	c := apiChecker{t: t, ctx: ctx, router: router, options: cluster.Nodes[0].GetClientOptions(), successes: map[string]apiCall{}, usedNames: map[string]bool{}}
 
 	id := checkWriteOperations(c)
@@ -187,7 +187,7 @@ func checkMemberOperations(c apiChecker) {
 	keyName, _, _ := strings.Cut(list.Members[0].PublicKey, "+")
 	_, publicKey, err := note.GenerateKey(rand.Reader, strings.TrimSuffix(keyName, "1")+"4")
 	require.NoError(c.t, err)
-	addresses, releaseAddresses, err := fault.ReserveAddresses(2)
+	addresses, releaseAddresses, err := localcluster.ReserveAddresses(2)
 	require.NoError(c.t, err)
 	c.t.Cleanup(releaseAddresses)
 	member := fmt.Sprintf(`{"public_key": %q, "peer_address": %q, "client_address": %q, "replaces": 3}`, publicKey, addresses[0], addresses[1])

@@ -19,7 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/client"
-	"hubbard.example/ledgerkv/internal/fault"
+	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 )
 
 const eventStreamType = "text/event-stream"
@@ -172,7 +172,7 @@ func (c apiChecker) sendCall(call apiCall) (*openapi3filter.RequestValidationInp
 	err = openapi3filter.ValidateRequest(c.ctx, input)
 	require.Equal(c.t, call.violatesSchema, err != nil, "%s %.200s: %v", call.request, call.body, err)
 
-	reply, err := fault.NewHTTPClient(c.options, false).Do(request)
+	reply, err := localcluster.NewHTTPClient(c.options, false).Do(request)
 	require.NoError(c.t, err, call.request)
 	defer reply.Body.Close()
 	result := response{statusCode: reply.StatusCode}

@@ -5,13 +5,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"hubbard.example/ledgerkv/internal/fault"
+	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 )
 
 func TestIdleLeaderIsNotReadyOnceItsMajorityHasExited(t *testing.T) {
 	t.Parallel()
 	ctx := newContext(t)
-	cluster := startCluster(ctx, t, fault.Options{NodeCount: 3})
+	cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 3})
 	leader, err := cluster.WaitForLeader(ctx)
 	require.NoError(t, err)
 	for _, node := range cluster.Nodes {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"hubbard.example/ledgerkv/internal/fault"
+	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 )
 
 func TestRebuildSurvivesCrashesOfEitherSideAndElections(t *testing.T) {
@@ -19,10 +19,10 @@ func TestRebuildSurvivesCrashesOfEitherSideAndElections(t *testing.T) {
 	// The delay makes each step of the copy last long enough to be interrupted.
 	links := c.Network.GetBoundaryLinks(c.target.ID)
 	links.SetDelay(20*time.Millisecond, 0)
-	forEachNode(t, c.Nodes[2:], (*fault.Node).Kill, (*fault.Node).WipeDisk, (*fault.Node).Start)
+	forEachNode(t, c.Nodes[2:], (*localcluster.Node).Kill, (*localcluster.Node).WipeDisk, (*localcluster.Node).Start)
 	for _, interruption := range []struct {
 		step  string
-		nodes []*fault.Node
+		nodes []*localcluster.Node
 	}{
 		// One of the two peers is the source, and one is the leader.
 		{"copying ledger|copying file", c.Nodes[:2]},
@@ -33,7 +33,7 @@ func TestRebuildSurvivesCrashesOfEitherSideAndElections(t *testing.T) {
 			status, _ := c.target.GetStatus(c.ctx)
 			return regexp.MustCompile(interruption.step).MatchString(status.Detail)
 		})
-		forEachNode(t, interruption.nodes, (*fault.Node).Kill, (*fault.Node).Start)
+		forEachNode(t, interruption.nodes, (*localcluster.Node).Kill, (*localcluster.Node).Start)
 	}
 	links.SetDelay(0, 0)
 	c.writeKeys(10 * storageSnapshotInterval)

@@ -16,7 +16,7 @@ import (
 	"golang.org/x/mod/sumdb/note"
 	"golang.org/x/mod/sumdb/tlog"
 
-	"hubbard.example/ledgerkv/internal/fault"
+	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -60,7 +60,7 @@ func openForeignProof(t *testing.T, trustPath, body string) (proof foreignProof,
 func TestProofsVerifyWithSumDBAcrossElections(t *testing.T) {
 	t.Parallel()
 	ctx := newContext(t)
-	cluster := startCluster(ctx, t, fault.Options{NodeCount: 3, ChunkSizeBytes: 4 << 10})
+	cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 3, ChunkSizeBytes: 4 << 10})
 	getProof := func(index int, path string) (foreignProof, tlog.Tree) {
 		return openForeignProof(t, cluster.TrustPath, sendUntilAnswered(ctx, t, cluster.Nodes[index%len(cluster.Nodes)], http.MethodGet, path, "").body)
 	}
@@ -85,7 +85,7 @@ func TestProofsVerifyWithSumDBAcrossElections(t *testing.T) {
 func TestReceiptAndCheckpointCommands(t *testing.T) {
 	t.Parallel()
 	ctx := newContext(t)
-	cluster := startCluster(ctx, t, fault.Options{NodeCount: 1})
+	cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 1})
 	node, keptPath := cluster.Nodes[0], filepath.Join(t.TempDir(), "kept.note")
 	endpoints, trust, writer := "--endpoints="+node.Endpoint, "--trust="+cluster.TrustPath, newClient(t, node.Endpoint)
 	// commitSigned returns the receipt of the last of count transactions.

@@ -12,9 +12,9 @@ import (
 
 	"hubbard.example/ledgerkv/audit"
 	"hubbard.example/ledgerkv/client"
-	"hubbard.example/ledgerkv/internal/backup"
-	"hubbard.example/ledgerkv/internal/config"
-	"hubbard.example/ledgerkv/internal/fault"
+	"hubbard.example/ledgerkv/internal/admin/backup"
+	"hubbard.example/ledgerkv/internal/server/config"
+	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -22,7 +22,7 @@ import (
 func TestRecoverKeepsEveryWriteThatASurvivorHolds(t *testing.T) {
 	t.Parallel()
 	ctx := newContext(t)
-	cluster := startCluster(ctx, t, fault.Options{UseTLS: true})
+	cluster := startCluster(ctx, t, localcluster.Options{UseTLS: true})
 	load := startTerminalLoad(ctx, t, cluster, "gate")
 	load.waitForWrites(ctx, t, 300)
 	outdated := cluster.Nodes[0]
@@ -32,7 +32,7 @@ func TestRecoverKeepsEveryWriteThatASurvivorHolds(t *testing.T) {
 	load.waitForWrites(ctx, t, 300)
 	leader, err := cluster.WaitForLeader(ctx)
 	require.NoError(t, err)
-	survivor := cluster.Nodes[2+slices.IndexFunc(cluster.Nodes[2:], func(node *fault.Node) bool { return node != leader })]
+	survivor := cluster.Nodes[2+slices.IndexFunc(cluster.Nodes[2:], func(node *localcluster.Node) bool { return node != leader })]
 	require.NoError(t, survivor.Kill())
 	for _, node := range cluster.Nodes {
 		require.NoError(t, node.Kill())
@@ -79,7 +79,7 @@ func TestRecoverKeepsEveryWriteThatASurvivorHolds(t *testing.T) {
 }
 
 // acceptWriteOnIsolatedLeader has a leader append a write that no other node receives.
-func acceptWriteOnIsolatedLeader(ctx context.Context, t *testing.T, cluster *fault.Cluster) (isolated, other *fault.Node, accepted ledger.TransactionID) {
+func acceptWriteOnIsolatedLeader(ctx context.Context, t *testing.T, cluster *localcluster.Cluster) (isolated, other *localcluster.Node, accepted ledger.TransactionID) {
 	waitUntil(ctx, t, "an isolated leader accepts a write", func() bool {
 		cluster.Network.GetAllLinks().Heal()
 		_, err := cluster.WaitUntilConverged(ctx)
@@ -91,7 +91,7 @@ func acceptWriteOnIsolatedLeader(ctx context.Context, t *testing.T, cluster *fau
 		accepted = submission.TransactionID
 		return err == nil
 	})
-	other = cluster.Nodes[slices.IndexFunc(cluster.Nodes, func(node *fault.Node) bool { return node != isolated })]
+	other = cluster.Nodes[slices.IndexFunc(cluster.Nodes, func(node *localcluster.Node) bool { return node != isolated })]
 	return isolated, other, accepted
 }
 
@@ -99,7 +99,7 @@ func acceptWriteOnIsolatedLeader(ctx context.Context, t *testing.T, cluster *fau
 func TestRecoverDiscardsAWriteThatASurvivorReportedInvalid(t *testing.T) {
 	t.Parallel()
 	ctx := newContext(t)
-	cluster := startCluster(ctx, t, fault.Options{NodeCount: 3, UseProxies: true})
+	cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 3, UseProxies: true})
 	isolated, other, accepted := acceptWriteOnIsolatedLeader(ctx, t, cluster)
 	waitUntil(ctx, t, "the write is invalid", func() bool {
 		status, _ := newClient(t, other.Endpoint).GetTransactionStatus(ctx, accepted)
@@ -115,7 +115,7 @@ func TestRecoverDiscardsAWriteThatASurvivorReportedInvalid(t *testing.T) {
 func TestRecoverKeepsUncommittedEntriesAndReportsConflicts(t *testing.T) {
 	t.Parallel()
 	ctx := newContext(t)
-	cluster := startCluster(ctx, t, fault.Options{NodeCount: 3, UseProxies: true})
+	cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 3, UseProxies: true})
 	load := startTerminalLoad(ctx, t, cluster, "gate")
 	load.waitForWrites(ctx, t, 100)
 	load.stop()

@@ -16,9 +16,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/client"
-	"hubbard.example/ledgerkv/internal/config"
-	"hubbard.example/ledgerkv/internal/fault"
-	"hubbard.example/ledgerkv/internal/pki"
+	"hubbard.example/ledgerkv/internal/network/pki"
+	"hubbard.example/ledgerkv/internal/server/config"
+	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -68,7 +68,7 @@ func checkRelease(t *testing.T, content []byte) {
 	auditLedger(getPath("node-3/ledger"))
 	runCommand(ctx, t, "audit", "verify", "--archive", getPath("backup"), "--trust", trust, "--child", getPath("restored/config/trust.json"))
 
-	c, err := fault.StartCluster(ctx, fault.Options{
+	c, err := localcluster.StartCluster(ctx, localcluster.Options{
 		Binary: binaryPath, Directory: directory, NodeCount: releaseNodeCount, IsInitialized: true, UseProxies: true, UseTLS: true,
 	})
 	require.NoError(t, err)
@@ -95,7 +95,7 @@ func checkRelease(t *testing.T, content []byte) {
 		require.NotRegexp(t, `msg="[^"]*(damage|repair|rebuilt)`, string(log), "a node must open its own files, not replace them")
 	}
 
-	restored, err := fault.StartCluster(ctx, fault.Options{Binary: binaryPath, Directory: getPath("restored"), NodeCount: 1, IsInitialized: true, UseProxies: true})
+	restored, err := localcluster.StartCluster(ctx, localcluster.Options{Binary: binaryPath, Directory: getPath("restored"), NodeCount: 1, IsInitialized: true, UseProxies: true})
 	require.NoError(t, err)
 	defer func() { require.NoError(t, restored.Close()) }()
 	requireReleaseState(ctx, t, newClient(t, restored.GetEndpoints()...), answers.Requests[:answers.BackedUpCount])

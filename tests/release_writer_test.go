@@ -15,8 +15,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/client"
-	"hubbard.example/ledgerkv/internal/config"
-	"hubbard.example/ledgerkv/internal/fault"
+	"hubbard.example/ledgerkv/internal/server/config"
+	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 )
 
 // releaseDirectoryMarker replaces the fixture's own path in its configuration files.
@@ -58,7 +58,7 @@ func writeRelease(t *testing.T) []byte {
 	ctx, directory := newContext(t), t.TempDir()
 	getPath := func(name string) string { return filepath.Join(directory, name) }
 	archive := t.TempDir()
-	c, err := fault.StartCluster(ctx, fault.Options{
+	c, err := localcluster.StartCluster(ctx, localcluster.Options{
 		Binary: binaryPath, Directory: directory, NodeCount: 2, UseTLS: true, ChunkSizeBytes: 16 << 10, SnapshotInterval: 10,
 		Archive: config.ArchiveOptions{Location: archive, LocalRetention: "0"},
 	})
@@ -101,7 +101,7 @@ func writeRelease(t *testing.T) []byte {
 	runAsAdmin("backup", getPath("backup"))
 	runAsAdmin("checkpoint", "--trust", c.TrustPath, "--save-checkpoint", getPath("checkpoint.note"))
 	require.NoError(t, os.WriteFile(getPath("receipt.json"), []byte(runAsAdmin("receipt", "get", answers.Requests[0].ID.String())), 0o600))
-	restored, err := fault.StartCluster(ctx, fault.Options{
+	restored, err := localcluster.StartCluster(ctx, localcluster.Options{
 		Binary: binaryPath, Directory: getPath("restored"), NodeCount: 1, CreateCommand: []string{"restore", getPath("backup"), "--trust", c.TrustPath},
 	})
 	require.NoError(t, err)
@@ -116,7 +116,7 @@ func writeRelease(t *testing.T) []byte {
 	sendRequests(30)
 	_, err = c.WaitUntilConverged(ctx)
 	require.NoError(t, err)
-	forEachNode(t, c.Nodes, (*fault.Node).Kill)
+	forEachNode(t, c.Nodes, (*localcluster.Node).Kill)
 
 	require.NoError(t, os.CopyFS(getPath("archive"), os.DirFS(archive)))
 	require.NoError(t, os.Remove(getPath("config/ca.key")))
@@ -139,7 +139,7 @@ func writeRelease(t *testing.T) []byte {
 }
 
 // connectAsPrincipal uses the token in directory, and the cluster's current addresses and CA.
-func connectAsPrincipal(t *testing.T, c *fault.Cluster, directory string) *client.Client {
+func connectAsPrincipal(t *testing.T, c *localcluster.Cluster, directory string) *client.Client {
 	credentials, err := client.LoadCredentials(directory)
 	require.NoError(t, err)
 	options := c.GetClientOptions()

@@ -10,15 +10,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/client"
-	"hubbard.example/ledgerkv/internal/config"
-	"hubbard.example/ledgerkv/internal/fault"
-	"hubbard.example/ledgerkv/internal/pki"
+	"hubbard.example/ledgerkv/internal/network/pki"
+	"hubbard.example/ledgerkv/internal/server/config"
+	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 )
 
 func TestRestoredLedgerExecutesNoRequestOfAnOldClient(t *testing.T) {
 	t.Parallel()
 	ctx, location := newContext(t), t.TempDir()
-	cluster := startCluster(ctx, t, fault.Options{NodeCount: 1})
+	cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 1})
 	old := newClient(t, cluster.GetEndpoints()...)
 	newHandoff := func(clientID string, number uint64, holder string) client.Transaction {
 		return client.Transaction{
@@ -95,7 +95,7 @@ func TestLiveOldNodesAreFencedOut(t *testing.T) {
 
 func checkFencing(t *testing.T, command string, useTLS bool) {
 	ctx, archive := newContext(t), config.ArchiveOptions{Location: filepath.Join(t.TempDir(), "archive")}
-	old := startCluster(ctx, t, fault.Options{NodeCount: 3, UseTLS: useTLS, Archive: archive})
+	old := startCluster(ctx, t, localcluster.Options{NodeCount: 3, UseTLS: useTLS, Archive: archive})
 	oldClient, source := connectToCluster(t, old.GetClientOptions()), old.Nodes[0].DataDirectory
 	_, err := oldClient.Put(ctx, "holder", []byte("kept"))
 	require.NoError(t, err)
@@ -112,7 +112,7 @@ func checkFencing(t *testing.T, command string, useTLS bool) {
 		arguments = append(arguments, "--ca-cert", filepath.Join(old.GetConfigDirectory(), pki.AuthorityFileName),
 			"--ca-key", filepath.Join(old.GetConfigDirectory(), pki.AuthorityKeyFileName))
 	}
-	child, err := fault.StartSuccessor(ctx, fault.Options{
+	child, err := localcluster.StartSuccessor(ctx, localcluster.Options{
 		Binary: binaryPath, Directory: t.TempDir(), NodeCount: 3, UseTLS: useTLS, Archive: archive, CreateCommand: arguments,
 	}, old.Nodes[0])
 	require.NoError(t, err)
@@ -121,7 +121,7 @@ func checkFencing(t *testing.T, command string, useTLS bool) {
 	require.NoError(t, err)
 
 	// The old admin's token is valid in both ledgers. Every client tries the shared address first.
-	connectToFirstNode := func(cluster *fault.Cluster, ledgerID string) *client.Client {
+	connectToFirstNode := func(cluster *localcluster.Cluster, ledgerID string) *client.Client {
 		options := cluster.GetClientOptions()
 		options.Token, options.PreferredEndpoint = old.GetClientOptions().Token, options.Endpoints[0]
 		if !useTLS { // There is no credentials directory.
@@ -140,9 +140,9 @@ func checkFencing(t *testing.T, command string, useTLS bool) {
 		require.NoError(t, err)
 		require.Contains(t, string(item.Value), "new-ledger")
 	}
-	waitForRefusal := func(cluster *fault.Cluster, foreignLedgerID string) {
+	waitForRefusal := func(cluster *localcluster.Cluster, foreignLedgerID string) {
 		waitUntil(ctx, t, "a node refuses a peer of ledger "+foreignLedgerID, func() bool {
-			return slices.ContainsFunc(cluster.Nodes, func(node *fault.Node) bool {
+			return slices.ContainsFunc(cluster.Nodes, func(node *localcluster.Node) bool {
 				return slices.ContainsFunc(strings.Split(node.ReadLogTail(), "\n"), func(line string) bool {
 					return strings.Contains(line, "peer") && strings.Contains(line, foreignLedgerID)
 				})
@@ -193,7 +193,7 @@ func checkFencing(t *testing.T, command string, useTLS bool) {
 	stopAndAudit(ctx, t, old)
 	require.NoError(t, child.Nodes[0].Start())
 	stopAndAudit(ctx, t, child)
-	for cluster, expected := range map[*fault.Cluster][2]int{old: {6, 0}, child: {0, 6}} {
+	for cluster, expected := range map[*localcluster.Cluster][2]int{old: {6, 0}, child: {0, 6}} {
 		records := runCommand(ctx, t, "audit", "export", cluster.Nodes[0].GetLedgerDirectory())
 		require.Equal(t, expected, [2]int{strings.Count(records, "old-ledger"), strings.Count(records, "new-ledger")})
 		runCommand(ctx, t, "audit", "compare", "--archive", archive.Location, "--trust", cluster.TrustPath, cluster.Nodes[0].GetLedgerDirectory())

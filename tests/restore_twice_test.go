@@ -5,13 +5,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"hubbard.example/ledgerkv/internal/fault"
+	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 )
 
 func TestSecondRestoreWithoutASnapshotNeedsConsent(t *testing.T) {
 	t.Parallel()
 	ctx, location := newContext(t), t.TempDir()
-	cluster := startCluster(ctx, t, fault.Options{NodeCount: 1})
+	cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 1})
 	putValue(ctx, t, cluster.Nodes[0], "key")
 	runCommand(ctx, t, listBackupArguments(cluster, location)...)
 	child, parent := startChildCluster(ctx, t, cluster, 1, "restore", location)

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"hubbard.example/ledgerkv/internal/bench"
+	"hubbard.example/ledgerkv/internal/testkit/bench"
 )
 
 func TestRollingRestartGivesClientNoError(t *testing.T) {

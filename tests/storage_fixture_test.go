@@ -17,8 +17,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"hubbard.example/ledgerkv/client"
-	"hubbard.example/ledgerkv/internal/fault"
-	"hubbard.example/ledgerkv/internal/snapshot"
+	"hubbard.example/ledgerkv/internal/storage/snapshot"
+	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 )
 
 const (
@@ -31,10 +31,10 @@ const (
 // storageCluster is three nodes that keep as little WAL as they can. Tests
 // damage target and write through the other two.
 type storageCluster struct {
-	*fault.Cluster
+	*localcluster.Cluster
 	ctx        context.Context
 	t          *testing.T
-	target     *fault.Node
+	target     *localcluster.Node
 	writer     *client.Client
 	writeCount int
 }
@@ -47,7 +47,7 @@ func startStorageCluster(t *testing.T) *storageCluster {
 func startStorageClusterWithProxies(t *testing.T, useProxies bool) *storageCluster {
 	t.Helper()
 	ctx := newContext(t)
-	local := startCluster(ctx, t, fault.Options{NodeCount: 3, ChunkSizeBytes: 128 << 10, SnapshotInterval: storageSnapshotInterval, UseProxies: useProxies})
+	local := startCluster(ctx, t, localcluster.Options{NodeCount: 3, ChunkSizeBytes: 128 << 10, SnapshotInterval: storageSnapshotInterval, UseProxies: useProxies})
 	c := &storageCluster{Cluster: local, ctx: ctx, t: t, target: local.Nodes[2], writer: newClient(t, local.GetEndpoints()[:2]...)}
 	require.NoError(t, c.Stop(ctx))
 	for _, node := range c.Nodes {
@@ -60,7 +60,7 @@ func startStorageClusterWithProxies(t *testing.T, useProxies bool) *storageClust
 	return c
 }
 
-func (c *storageCluster) getConfigPath(node *fault.Node) string {
+func (c *storageCluster) getConfigPath(node *localcluster.Node) string {
 	return filepath.Join(filepath.Dir(c.TrustPath), fmt.Sprintf("node-%d", node.ID), "config.toml")
 }
 
@@ -86,7 +86,7 @@ func (c *storageCluster) writeKeys(count int) {
 }
 
 // waitUntilFlushed waits until nodes have flushed every snapshot point.
-func (c *storageCluster) waitUntilFlushed(nodes ...*fault.Node) {
+func (c *storageCluster) waitUntilFlushed(nodes ...*localcluster.Node) {
 	c.t.Helper()
 	committed, err := c.WaitUntilConverged(c.ctx)
 	require.NoError(c.t, err)
@@ -101,7 +101,7 @@ func (c *storageCluster) waitUntilFlushed(nodes ...*fault.Node) {
 
 // trimWALs makes nodes drop their full WAL segments. A trim follows a flush
 // asynchronously and keeps the active segment, so it takes further flushes.
-func (c *storageCluster) trimWALs(nodes ...*fault.Node) {
+func (c *storageCluster) trimWALs(nodes ...*localcluster.Node) {
 	c.t.Helper()
 	for range 3 {
 		c.writeKeys(storageSnapshotInterval)
@@ -172,7 +172,7 @@ func (c *storageCluster) requireRecovery() {
 }
 
 // readReplicatedFiles skips a file that a running node removes meanwhile.
-func readReplicatedFiles(node *fault.Node) map[string]string {
+func readReplicatedFiles(node *localcluster.Node) map[string]string {
 	contents := map[string]string{}
 	for _, pattern := range []string{"ledger/*.chunk", "snapshots/*.manifest"} {
 		paths, _ := filepath.Glob(filepath.Join(node.DataDirectory, pattern))

@@ -12,7 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"hubbard.example/ledgerkv/internal/fault"
+	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 )
 
 const mountNamespaceVariable = "LEDGERKV_TEST_IN_MOUNT_NAMESPACE"
@@ -83,7 +83,7 @@ func TestFullDiskRefusesWritesAndRecovers(t *testing.T) {
 	fillerBytes := fillDisk(t, fillerPath)
 	c.writeKeys(4 * storageSnapshotInterval)
 	requireRefusal()
-	forEachNode(t, c.Nodes[2:], (*fault.Node).Kill)
+	forEachNode(t, c.Nodes[2:], (*localcluster.Node).Kill)
 	fillerBytes += fillDisk(t, fillerPath)
 	require.NoError(t, c.target.Start())
 	requireRefusal()

@@ -14,9 +14,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"hubbard.example/ledgerkv/internal/chunkstore"
-	"hubbard.example/ledgerkv/internal/config"
-	"hubbard.example/ledgerkv/internal/fault"
+	"hubbard.example/ledgerkv/internal/server/config"
+	"hubbard.example/ledgerkv/internal/storage/chunkstore"
+	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -42,9 +42,9 @@ func TestWipedNodeCatchesUpDuringWritesAndKills(t *testing.T) {
 	c := startStorageCluster(t)
 	c.writeKeys(baseWriteCount)
 	c.trimWALs(c.Nodes...)
-	forEachNode(t, c.Nodes[2:], (*fault.Node).Kill, (*fault.Node).WipeDisk, (*fault.Node).Start)
+	forEachNode(t, c.Nodes[2:], (*localcluster.Node).Kill, (*localcluster.Node).WipeDisk, (*localcluster.Node).Start)
 	c.waitForMetric("catch_up_received_bytes_total")
-	forEachNode(t, c.Nodes[2:], (*fault.Node).Kill, (*fault.Node).Start)
+	forEachNode(t, c.Nodes[2:], (*localcluster.Node).Kill, (*localcluster.Node).Start)
 	c.writeKeys(10 * storageSnapshotInterval)
 	c.requireRecovery()
 }
@@ -129,16 +129,16 @@ func TestSourceRepairsDamageThatItFindsWhileServing(t *testing.T) {
 	c.writeKeys(baseWriteCount)
 	c.trimWALs(c.Nodes...)
 	// After this pass, the next is an hour away.
-	forEachNode(t, c.Nodes[2:], (*fault.Node).Kill, (*fault.Node).Start)
+	forEachNode(t, c.Nodes[2:], (*localcluster.Node).Kill, (*localcluster.Node).Start)
 	c.waitForMetric(`scrub_passes_total{kind="chunk"}`)
 	paths := c.listFiles("ledger/*.chunk")
 	flipMiddleByte(t, paths[3])
 	// If node 2 starts with node 1 as its source, earlier damage there sends it to the target.
 	flipMiddleByte(t, filepath.Join(c.Nodes[0].GetLedgerDirectory(), filepath.Base(paths[1])))
-	forEachNode(t, c.Nodes[1:2], (*fault.Node).Kill, (*fault.Node).WipeDisk, (*fault.Node).Start)
+	forEachNode(t, c.Nodes[1:2], (*localcluster.Node).Kill, (*localcluster.Node).WipeDisk, (*localcluster.Node).Start)
 	c.waitForMetric(formatRepairSeries("chunk"))
 	// A restart starts a scrub.
-	forEachNode(t, c.Nodes[:1], (*fault.Node).Kill, (*fault.Node).Start)
+	forEachNode(t, c.Nodes[:1], (*localcluster.Node).Kill, (*localcluster.Node).Start)
 	c.requireRecovery()
 }
 
@@ -147,14 +147,14 @@ func TestDamagedStoreWaitsForAPeer(t *testing.T) {
 	c := startStorageCluster(t)
 	c.writeKeys(60)
 	c.stopTarget()
-	forEachNode(t, c.Nodes[:2], (*fault.Node).Kill)
+	forEachNode(t, c.Nodes[:2], (*localcluster.Node).Kill)
 	flipMiddleByte(t, c.listFiles("store/*.sst")[0])
 	for range 2 {
-		forEachNode(t, c.Nodes[2:], (*fault.Node).Kill, (*fault.Node).Start)
+		forEachNode(t, c.Nodes[2:], (*localcluster.Node).Kill, (*localcluster.Node).Start)
 		waitUntilRecovering(c.ctx, t, c.target, "waiting for a peer to repair from")
 		require.Equal(t, http.StatusServiceUnavailable, sendRequest(c.ctx, t, c.target, http.MethodGet, "/v1/kv/key/000059?consistency=session&min_transaction_id=1.1", "").statusCode)
 	}
-	forEachNode(t, c.Nodes[:2], (*fault.Node).Start)
+	forEachNode(t, c.Nodes[:2], (*localcluster.Node).Start)
 	c.requireRecovery()
 }
 
@@ -165,11 +165,11 @@ func TestForgedLedgerStopsServing(t *testing.T) {
 	c.stopTarget()
 	forgeLedger(t, c.getConfigPath(c.target), c.target.GetLedgerDirectory())
 	for range 2 {
-		forEachNode(t, c.Nodes[2:], (*fault.Node).Kill, (*fault.Node).Start)
+		forEachNode(t, c.Nodes[2:], (*localcluster.Node).Kill, (*localcluster.Node).Start)
 		waitUntilRecovering(c.ctx, t, c.target, "replica differs from the cluster: the first difference is in versions 1 to 50")
 		require.Equal(t, http.StatusServiceUnavailable, sendRequest(c.ctx, t, c.target, http.MethodGet, "/v1/kv/key/000000", "").statusCode)
 	}
-	forEachNode(t, c.Nodes[2:], (*fault.Node).Kill, (*fault.Node).WipeDisk, (*fault.Node).Start)
+	forEachNode(t, c.Nodes[2:], (*localcluster.Node).Kill, (*localcluster.Node).WipeDisk, (*localcluster.Node).Start)
 	c.requireRecovery()
 }
 
@@ -235,7 +235,7 @@ func TestPeerOfAnotherClusterIsRefused(t *testing.T) {
 		return bytes.Replace(content, addressPattern.Find(content), addressPattern.Find(otherConfig), 1)
 	})
 	require.NoError(t, c.target.Start())
-	for _, node := range []*fault.Node{c.target, other.Nodes[0]} {
+	for _, node := range []*localcluster.Node{c.target, other.Nodes[0]} {
 		waitUntil(c.ctx, t, "both ends log the refusal", func() bool { return strings.Contains(node.ReadLogTail(), "but node 1 belongs to ledger") })
 	}
 	other.writeKeys(30)

@@ -17,7 +17,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 
 	"hubbard.example/ledgerkv/audit"
-	"hubbard.example/ledgerkv/internal/fault"
+	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -112,7 +112,7 @@ func readAllRecords(t *testing.T, directory string) (records []ledger.Record) {
 func TestPythonVerifierAgreesWithAuditVerify(t *testing.T) {
 	t.Parallel()
 	interpreter := findPython(t)
-	c := startChangingCluster(t, fault.Options{NodeCount: 3, ChunkSizeBytes: 4 << 10, SnapshotInterval: 40, UseTLS: true})
+	c := startChangingCluster(t, localcluster.Options{NodeCount: 3, ChunkSizeBytes: 4 << 10, SnapshotInterval: 40, UseTLS: true})
 	pair := verifierPair{t, interpreter, c.TrustPath}
 	runClient := func(arguments ...string) string {
 		return runCommand(c.ctx, t, append(arguments, "--credentials", c.AdminDirectory, "--timeout", "1m")...)
@@ -145,7 +145,7 @@ func TestPythonVerifierAgreesWithAuditVerify(t *testing.T) {
 		fmt.Sprint(c.Nodes[0].Endpoint, "/v1/checkpoint/consistency?from=", pair.runPython("receipt", oldReceipt).SignedVersion), nil)
 	require.NoError(t, err)
 	request.Header.Set("Authorization", "Bearer "+options.Token)
-	response, err := fault.NewHTTPClient(options, false).Do(request)
+	response, err := localcluster.NewHTTPClient(options, false).Do(request)
 	require.NoError(t, err)
 	var proof ledger.ConsistencyProof
 	require.NoError(t, json.NewDecoder(response.Body).Decode(&proof))
@@ -174,7 +174,7 @@ func TestPythonVerifierAgreesWithAuditVerify(t *testing.T) {
 func TestPythonVerifierFollowsARestore(t *testing.T) {
 	t.Parallel()
 	interpreter, ctx, location := findPython(t), newContext(t), t.TempDir()
-	parent := startCluster(ctx, t, fault.Options{NodeCount: 1, SnapshotInterval: 10})
+	parent := startCluster(ctx, t, localcluster.Options{NodeCount: 1, SnapshotInterval: 10})
 	writer := newClient(t, parent.GetEndpoints()...)
 	var id ledger.TransactionID
 	for index := range 40 {

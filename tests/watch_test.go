@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/client"
-	"hubbard.example/ledgerkv/internal/fault"
+	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -31,7 +31,7 @@ func startWatch(ctx context.Context, t *testing.T, watcher *client.Client, optio
 }
 
 // openEventStream starts a watch as an EventSource would.
-func openEventStream(ctx context.Context, t *testing.T, node *fault.Node, query, lastEventID string) *bufio.Reader {
+func openEventStream(ctx context.Context, t *testing.T, node *localcluster.Node, query, lastEventID string) *bufio.Reader {
 	t.Helper()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, node.Endpoint+"/v1/watch?"+query, nil)
 	require.NoError(t, err)
@@ -69,12 +69,14 @@ func readEventText(t *testing.T, stream *bufio.Reader) (event string) {
 
 func TestWatchFollowsTheLedgerWhenItsNodeFails(t *testing.T) {
 	t.Parallel()
-	type clusterFault func(ctx context.Context, cluster *fault.Cluster, node *fault.Node) error
+	type clusterFault func(ctx context.Context, cluster *localcluster.Cluster, node *localcluster.Node) error
 	for name, inject := range map[string]clusterFault{
-		"kill":      func(_ context.Context, _ *fault.Cluster, node *fault.Node) error { return node.Kill() },
-		"terminate": func(ctx context.Context, _ *fault.Cluster, node *fault.Node) error { return node.Terminate(ctx) },
-		"pause":     func(_ context.Context, _ *fault.Cluster, node *fault.Node) error { return node.Pause() },
-		"cut": func(_ context.Context, cluster *fault.Cluster, node *fault.Node) error {
+		"kill": func(_ context.Context, _ *localcluster.Cluster, node *localcluster.Node) error { return node.Kill() },
+		"terminate": func(ctx context.Context, _ *localcluster.Cluster, node *localcluster.Node) error {
+			return node.Terminate(ctx)
+		},
+		"pause": func(_ context.Context, _ *localcluster.Cluster, node *localcluster.Node) error { return node.Pause() },
+		"cut": func(_ context.Context, cluster *localcluster.Cluster, node *localcluster.Node) error {
 			cluster.Network.GetBoundaryLinks(node.ID).Cut()
 			return nil
 		},
@@ -82,7 +84,7 @@ func TestWatchFollowsTheLedgerWhenItsNodeFails(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			ctx := newContext(t)
-			cluster := startCluster(ctx, t, fault.Options{NodeCount: 3, UseProxies: true})
+			cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 3, UseProxies: true})
 			leader, err := cluster.WaitForLeader(ctx)
 			require.NoError(t, err)
 			watcher, err := client.New(client.Options{Endpoints: cluster.GetEndpoints(), PreferredEndpoint: leader.Endpoint})
@@ -127,7 +129,7 @@ func requireEvents(t *testing.T, readEvent func() (client.Event, error), events 
 // It is not parallel: its writes must end before the server disconnects a watcher that does not read.
 func TestWatchOverHTTPAndTheCommandLine(t *testing.T) {
 	ctx := newContext(t)
-	local := startCluster(ctx, t, fault.Options{NodeCount: 1, ChunkSizeBytes: 4 << 20})
+	local := startCluster(ctx, t, localcluster.Options{NodeCount: 1, ChunkSizeBytes: 4 << 20})
 	node := local.Nodes[0]
 	c, writer := &storageCluster{Cluster: local, ctx: ctx, t: t, target: node}, newClient(t, node.Endpoint)
 	putValue := func(key string, value []byte) string {

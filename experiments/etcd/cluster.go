@@ -15,7 +15,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"hubbard.example/ledgerkv/client"
-	"hubbard.example/ledgerkv/internal/bench"
+	"hubbard.example/ledgerkv/internal/testkit/bench"
 )
 
 const (

@@ -20,7 +20,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
 
-	"hubbard.example/ledgerkv/internal/bench"
+	"hubbard.example/ledgerkv/internal/testkit/bench"
 	"hubbard.example/ledgerkv/ledger"
 )
 

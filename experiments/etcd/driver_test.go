@@ -12,7 +12,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 
-	"hubbard.example/ledgerkv/internal/bench"
+	"hubbard.example/ledgerkv/internal/testkit/bench"
 	"hubbard.example/ledgerkv/ledger"
 )
 

@@ -17,7 +17,7 @@ import (
 	"syscall"
 	"time"
 
-	"hubbard.example/ledgerkv/internal/bench"
+	"hubbard.example/ledgerkv/internal/testkit/bench"
 )
 
 // gcPercent is that of ledgerkv bench. The etcd processes also use it.

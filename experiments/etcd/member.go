@@ -12,7 +12,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 
-	"hubbard.example/ledgerkv/internal/devcluster/child"
+	"hubbard.example/ledgerkv/internal/base/child"
 )
 
 // member is one etcd member, across the restarts of its process. One goroutine

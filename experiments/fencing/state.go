@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 
-	"hubbard.example/ledgerkv/internal/sequencer"
+	"hubbard.example/ledgerkv/internal/replication/sequencer"
 	"hubbard.example/ledgerkv/ledger"
 )
 

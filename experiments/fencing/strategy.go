@@ -4,8 +4,8 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"hubbard.example/ledgerkv/internal/sequencer"
-	"hubbard.example/ledgerkv/internal/stage"
+	"hubbard.example/ledgerkv/internal/base/stage"
+	"hubbard.example/ledgerkv/internal/replication/sequencer"
 )
 
 // strategy serializes access to a state. Its methods are safe for concurrent

@@ -9,7 +9,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"hubbard.example/ledgerkv/internal/overlay"
+	"hubbard.example/ledgerkv/internal/testkit/overlay"
 )
 
 func main() {

@@ -6,7 +6,7 @@ import (
 	"path"
 	"slices"
 
-	"hubbard.example/ledgerkv/internal/overlay"
+	"hubbard.example/ledgerkv/internal/testkit/overlay"
 )
 
 // addedFiles compile only inside the product's packages.
@@ -23,16 +23,16 @@ type variant struct {
 }
 
 const (
-	sequencerPath = "internal/sequencer/sequencer.go"
-	serverPath    = "internal/api/server.go"
-	applyPath     = "internal/replica/apply.go"
-	filesPath     = "internal/host/files_linux.go"
-	processPath   = "internal/host/process.go"
+	sequencerPath = "internal/replication/sequencer/sequencer.go"
+	serverPath    = "internal/server/httpapi/server.go"
+	applyPath     = "internal/replication/replica/apply.go"
+	filesPath     = "internal/base/host/files_linux.go"
+	processPath   = "internal/base/host/process.go"
 )
 
 var variants = []variant{
 	newLockVariant("lock-per-entry", "a fence mutex, held for each request",
-		insertAfter("internal/sequencer/evaluate.go", "evaluateNextRequest(builder *batchBuilder) {", lockFence)),
+		insertAfter("internal/replication/sequencer/evaluate.go", "evaluateNextRequest(builder *batchBuilder) {", lockFence)),
 	newLockVariant("lock-per-batch", "a fence mutex, held for each batch",
 		insertAfter(sequencerPath, "proposeBatch(now time.Time, wallTime ledger.Timestamp) error {", lockFence)),
 	newBatchVariant(1),
@@ -42,7 +42,7 @@ var variants = []variant{
 	newBatchVariant(5000, overlay.Replacement{Path: sequencerPath, Old: "maxBatchBytes = ", New: "maxBatchBytes = 3<<20 + "}),
 	{
 		name: "net-http", description: "net/http accepts all connections and serves POST /v1/transactions",
-		addedPath: "internal/api/net_http.go",
+		addedPath: "internal/server/httpapi/net_http.go",
 		replacements: []overlay.Replacement{
 			insertAfter(serverPath, "type Server struct {", "standardServer http.Server"),
 			{Path: serverPath, Old: "s.httpServer.Serve(", New: "s.serveBothServers("},
@@ -51,26 +51,26 @@ var variants = []variant{
 	},
 	{
 		name: "encoding-json", description: "encoding/json decodes POST /v1/transactions",
-		addedPath: "internal/api/encoding_json.go",
+		addedPath: "internal/server/httpapi/encoding_json.go",
 		replacements: []overlay.Replacement{
-			{Path: "internal/api/writes.go", Old: ".decodeTransaction(", New: ".unmarshalTransaction("},
+			{Path: "internal/server/httpapi/writes.go", Old: ".decodeTransaction(", New: ".unmarshalTransaction("},
 		},
 	},
 	{
 		name: "staggered-flush", description: "replicas take turns to write a snapshot delta",
-		addedPath: "internal/replica/flush_timing.go",
+		addedPath: "internal/replication/replica/flush_timing.go",
 		replacements: []overlay.Replacement{
 			{Path: applyPath, Old: "r.scheduleFlush(flush)", New: "r.addFlushPoint(flush)"},
 			insertAfter(applyPath, "completeApply(result *applyResult) {", "r.flushTimer.idleAt = r.now.Add(flushIdleDelay)"),
-			insertAfter("internal/replica/loop.go", "r.advanceLedgerWrites()", "r.advanceFlushTimer()"),
-			insertAfter("internal/replica/replica.go", "type Replica struct {", "flushTimer flushTimer"),
+			insertAfter("internal/replication/replica/loop.go", "r.advanceLedgerWrites()", "r.advanceFlushTimer()"),
+			insertAfter("internal/replication/replica/replica.go", "type Replica struct {", "flushTimer flushTimer"),
 		},
 	},
 	newEditVariant("pipeline-1", "one partial batch in flight", sequencerPath, "pipelineDepth = ", "pipelineDepth = 1 // "),
 	newEditVariant("pipeline-64", "propose at once, without waiting for a commit", sequencerPath, "pipelineDepth = ", "pipelineDepth = 64 // "),
 	{
 		name: "direct-wal", description: "WAL writes bypass the page cache (Linux)",
-		addedPath: "internal/host/direct_linux.go",
+		addedPath: "internal/base/host/direct_linux.go",
 		replacements: []overlay.Replacement{
 			insertAfter(filesPath, "f.FS.Create(name, category)", "if err == nil && category == walCategory { return openDirect(name, file), nil }"),
 		},
@@ -92,10 +92,10 @@ func insertAfter(filePath, anchor, line string) overlay.Replacement {
 
 // newLockVariant shares one mutex between evaluation, rollback and every prefetch read.
 func newLockVariant(name, description string, lockEvaluation overlay.Replacement) variant {
-	return variant{name: name, description: description, addedPath: "internal/sequencer/fence_lock.go", replacements: []overlay.Replacement{
+	return variant{name: name, description: description, addedPath: "internal/replication/sequencer/fence_lock.go", replacements: []overlay.Replacement{
 		insertAfter(sequencerPath, "type Sequencer struct {", "fenceLock"),
 		insertAfter(sequencerPath, "RollBack(term ledger.Term) {", lockFence),
-		{Path: "internal/sequencer/prefetch.go", Old: "s.options.Committed", New: "fencedReader{s, attempt.fence}"},
+		{Path: "internal/replication/sequencer/prefetch.go", Old: "s.options.Committed", New: "fencedReader{s, attempt.fence}"},
 		lockEvaluation,
 	}}
 }

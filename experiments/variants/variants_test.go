@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"hubbard.example/ledgerkv/internal/overlay"
+	"hubbard.example/ledgerkv/internal/testkit/overlay"
 )
 
 // Each variant changes one package and none of its exported signatures, so

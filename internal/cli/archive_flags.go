@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"hubbard.example/ledgerkv/internal/config"
-	"hubbard.example/ledgerkv/internal/objectstore"
+	"hubbard.example/ledgerkv/internal/server/config"
+	"hubbard.example/ledgerkv/internal/storage/objectstore"
 )
 
 // addArchiveSettingFlags adds the flags that fill the [archive] section of a new cluster.

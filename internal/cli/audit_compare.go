@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"hubbard.example/ledgerkv/audit"
-	"hubbard.example/ledgerkv/internal/archive"
+	"hubbard.example/ledgerkv/internal/storage/archive"
 	"hubbard.example/ledgerkv/ledger"
 )
 

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"hubbard.example/ledgerkv/internal/archive"
-	"hubbard.example/ledgerkv/internal/replica"
+	"hubbard.example/ledgerkv/internal/replication/replica"
+	"hubbard.example/ledgerkv/internal/storage/archive"
 	"hubbard.example/ledgerkv/ledger"
 )
 

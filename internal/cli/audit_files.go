@@ -6,7 +6,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"hubbard.example/ledgerkv/internal/textfile"
+	"hubbard.example/ledgerkv/internal/base/textfile"
 	"hubbard.example/ledgerkv/ledger"
 )
 

@@ -12,8 +12,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"hubbard.example/ledgerkv/audit"
-	"hubbard.example/ledgerkv/internal/archive"
-	"hubbard.example/ledgerkv/internal/objectstore"
+	"hubbard.example/ledgerkv/internal/storage/archive"
+	"hubbard.example/ledgerkv/internal/storage/objectstore"
 	"hubbard.example/ledgerkv/ledger"
 )
 

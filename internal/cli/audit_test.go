@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
 
-	"hubbard.example/ledgerkv/internal/chunkstore"
+	"hubbard.example/ledgerkv/internal/storage/chunkstore"
 	"hubbard.example/ledgerkv/ledger"
 )
 

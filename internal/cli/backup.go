@@ -13,10 +13,10 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"hubbard.example/ledgerkv/internal/archive"
-	"hubbard.example/ledgerkv/internal/backup"
-	"hubbard.example/ledgerkv/internal/config"
-	"hubbard.example/ledgerkv/internal/objectstore"
+	"hubbard.example/ledgerkv/internal/admin/backup"
+	"hubbard.example/ledgerkv/internal/server/config"
+	"hubbard.example/ledgerkv/internal/storage/archive"
+	"hubbard.example/ledgerkv/internal/storage/objectstore"
 )
 
 const minBackupBytesPerSecond = 64 << 10

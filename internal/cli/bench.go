@@ -15,8 +15,8 @@ import (
 	"github.com/spf13/pflag"
 
 	"hubbard.example/ledgerkv/client"
-	"hubbard.example/ledgerkv/internal/bench"
-	"hubbard.example/ledgerkv/internal/host"
+	"hubbard.example/ledgerkv/internal/base/host"
+	"hubbard.example/ledgerkv/internal/testkit/bench"
 )
 
 const (

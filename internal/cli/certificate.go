@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"hubbard.example/ledgerkv/internal/config"
-	"hubbard.example/ledgerkv/internal/pki"
+	"hubbard.example/ledgerkv/internal/network/pki"
+	"hubbard.example/ledgerkv/internal/server/config"
 	"hubbard.example/ledgerkv/ledger"
 )
 

@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"hubbard.example/ledgerkv/internal/bench"
-	"hubbard.example/ledgerkv/internal/chaos"
+	"hubbard.example/ledgerkv/internal/testkit/bench"
+	"hubbard.example/ledgerkv/internal/testkit/chaos"
 )
 
 // chaosLeaderChangeTimeout replaces the default of --duration if --leader-changes is set.

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/client"
-	"hubbard.example/ledgerkv/internal/config"
+	"hubbard.example/ledgerkv/internal/server/config"
 )
 
 func TestCredentialFlagReplacesEveryCredentialOfTheEnvironment(t *testing.T) {

@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"hubbard.example/ledgerkv/internal/devcluster"
+	"hubbard.example/ledgerkv/internal/admin/devcluster"
 )
 
 func newDevCommand() *cobra.Command {

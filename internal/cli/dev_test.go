@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"hubbard.example/ledgerkv/internal/config"
-	"hubbard.example/ledgerkv/internal/devcluster"
+	"hubbard.example/ledgerkv/internal/admin/devcluster"
+	"hubbard.example/ledgerkv/internal/server/config"
 )
 
 func TestDevRefusesInvalidFlags(t *testing.T) {

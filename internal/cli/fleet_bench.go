@@ -6,9 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"hubbard.example/ledgerkv/internal/bench"
-	"hubbard.example/ledgerkv/internal/fleetbench"
-	"hubbard.example/ledgerkv/internal/host"
+	"hubbard.example/ledgerkv/internal/base/host"
+	"hubbard.example/ledgerkv/internal/testkit/bench"
+	"hubbard.example/ledgerkv/internal/testkit/fleetbench"
 )
 
 func newFleetBenchCommand() *cobra.Command {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"hubbard.example/ledgerkv/internal/fleet"
+	"hubbard.example/ledgerkv/internal/admin/fleet"
 )
 
 func newFleetStatusCommand() *cobra.Command {

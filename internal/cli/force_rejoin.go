@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"hubbard.example/ledgerkv/internal/node"
+	"hubbard.example/ledgerkv/internal/server/node"
 )
 
 func newForceRejoinCommand() *cobra.Command {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"hubbard.example/ledgerkv/internal/config"
+	"hubbard.example/ledgerkv/internal/server/config"
 )
 
 // runSetupCommand runs the words of commandLine, followed by extraArguments.

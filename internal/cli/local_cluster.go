@@ -7,13 +7,13 @@ import (
 	"os"
 	"path/filepath"
 
-	"hubbard.example/ledgerkv/internal/bench"
-	"hubbard.example/ledgerkv/internal/config"
-	"hubbard.example/ledgerkv/internal/fault"
+	"hubbard.example/ledgerkv/internal/server/config"
+	"hubbard.example/ledgerkv/internal/testkit/bench"
+	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 )
 
 // completeClusterOptions applies --chunk-size and the default of --binary.
-func completeClusterOptions(options *fault.Options, chunkSize string) error {
+func completeClusterOptions(options *localcluster.Options, chunkSize string) error {
 	if chunkSize != "" {
 		sizeBytes, err := config.ParseSize(chunkSize)
 		if err != nil {

@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"hubbard.example/ledgerkv/client"
-	"hubbard.example/ledgerkv/internal/config"
-	"hubbard.example/ledgerkv/internal/timing"
+	"hubbard.example/ledgerkv/internal/base/timing"
+	"hubbard.example/ledgerkv/internal/server/config"
 	"hubbard.example/ledgerkv/ledger"
 )
 

@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"hubbard.example/ledgerkv/client"
-	"hubbard.example/ledgerkv/internal/config"
+	"hubbard.example/ledgerkv/internal/server/config"
 	"hubbard.example/ledgerkv/ledger"
 )
 

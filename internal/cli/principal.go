@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"hubbard.example/ledgerkv/client"
-	"hubbard.example/ledgerkv/internal/access"
+	"hubbard.example/ledgerkv/internal/model/access"
 )
 
 func newPrincipalCommand() *cobra.Command {

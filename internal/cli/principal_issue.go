@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"hubbard.example/ledgerkv/client"
-	"hubbard.example/ledgerkv/internal/config"
-	"hubbard.example/ledgerkv/internal/pki"
+	"hubbard.example/ledgerkv/internal/network/pki"
+	"hubbard.example/ledgerkv/internal/server/config"
 )
 
 // issueFlags select a new credential and where it goes.

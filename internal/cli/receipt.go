@@ -11,7 +11,7 @@ import (
 
 	"hubbard.example/ledgerkv/audit"
 	"hubbard.example/ledgerkv/client"
-	"hubbard.example/ledgerkv/internal/textfile"
+	"hubbard.example/ledgerkv/internal/base/textfile"
 	"hubbard.example/ledgerkv/ledger"
 )
 

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"hubbard.example/ledgerkv/internal/backup"
-	"hubbard.example/ledgerkv/internal/replica"
+	"hubbard.example/ledgerkv/internal/admin/backup"
+	"hubbard.example/ledgerkv/internal/replication/replica"
 )
 
 func newRecoverCommand() *cobra.Command {

@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"hubbard.example/ledgerkv/internal/backup"
-	"hubbard.example/ledgerkv/internal/config"
+	"hubbard.example/ledgerkv/internal/admin/backup"
+	"hubbard.example/ledgerkv/internal/server/config"
 	"hubbard.example/ledgerkv/ledger"
 )
 

@@ -14,7 +14,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"hubbard.example/ledgerkv/internal/buildinfo"
+	"hubbard.example/ledgerkv/internal/base/buildinfo"
 )
 
 // The exit statuses.

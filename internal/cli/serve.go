@@ -8,10 +8,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"hubbard.example/ledgerkv/internal/config"
-	"hubbard.example/ledgerkv/internal/host"
-	"hubbard.example/ledgerkv/internal/node"
-	"hubbard.example/ledgerkv/internal/store"
+	"hubbard.example/ledgerkv/internal/base/host"
+	"hubbard.example/ledgerkv/internal/server/config"
+	"hubbard.example/ledgerkv/internal/server/node"
+	"hubbard.example/ledgerkv/internal/storage/store"
 	"hubbard.example/ledgerkv/ledger"
 )
 

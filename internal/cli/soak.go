@@ -7,13 +7,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"hubbard.example/ledgerkv/internal/bench"
-	"hubbard.example/ledgerkv/internal/fault"
+	"hubbard.example/ledgerkv/internal/testkit/bench"
+	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 )
 
 func newSoakCommand() *cobra.Command {
 	f := &benchFlags{
-		options: bench.GetDefaultOptions(), local: bench.LocalOptions{Cluster: fault.Options{NodeCount: 5, UseTLS: true}},
+		options: bench.GetDefaultOptions(), local: bench.LocalOptions{Cluster: localcluster.Options{NodeCount: 5, UseTLS: true}},
 		driver: "plain", attemptTimeout: bench.DefaultAttemptTimeout, isSoak: true,
 	}
 	command := &cobra.Command{

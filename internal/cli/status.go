@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"hubbard.example/ledgerkv/client"
-	"hubbard.example/ledgerkv/internal/fleet"
+	"hubbard.example/ledgerkv/internal/admin/fleet"
 	"hubbard.example/ledgerkv/ledger"
 )
 

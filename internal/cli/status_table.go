@@ -7,7 +7,7 @@ import (
 	"strings"
 	"text/tabwriter"
 
-	"hubbard.example/ledgerkv/internal/fleet"
+	"hubbard.example/ledgerkv/internal/admin/fleet"
 	"hubbard.example/ledgerkv/ledger"
 )
 

@@ -1,11 +1,11 @@
-package api
+package httpapi
 
 import (
 	"bytes"
 	"cmp"
 	"encoding/json"
 
-	"hubbard.example/ledgerkv/internal/transaction"
+	"hubbard.example/ledgerkv/internal/model/transaction"
 )
 
 // jsonOperation has the fields that a handoff uses.

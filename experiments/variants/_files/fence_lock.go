@@ -3,7 +3,7 @@ package sequencer
 import (
 	"sync"
 
-	"hubbard.example/ledgerkv/internal/transaction"
+	"hubbard.example/ledgerkv/internal/model/transaction"
 )
 
 // fenceLock is embedded in Sequencer. Its mutex guards Sequencer.fence.

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"hubbard.example/ledgerkv/internal/store"
+	"hubbard.example/ledgerkv/internal/storage/store"
 )
 
 // Every replica reaches a flush point at the same moment. Under load they take

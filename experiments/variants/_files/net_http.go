@@ -1,4 +1,4 @@
-package api
+package httpapi
 
 import (
 	"context"
@@ -12,7 +12,7 @@ import (
 	"strconv"
 	"time"
 
-	"hubbard.example/ledgerkv/internal/transaction"
+	"hubbard.example/ledgerkv/internal/model/transaction"
 )
 
 // serveBothServers serves listener with net/http, which executes plain

@@ -17,7 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
-	"hubbard.example/ledgerkv/internal/transaction"
+	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/ledger"
 )
 

@@ -1,0 +1,299 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"hubbard.example/ledgerkv/internal/model/access"
+	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/storage/archive"
+	"hubbard.example/ledgerkv/internal/storage/objectstore"
+	"hubbard.example/ledgerkv/internal/storage/store"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// maxRetirementsPerBatch bounds the memory for the clients of discarded transactions.
+const maxRetirementsPerBatch = 50_000
+
+// RestoreOptions configures Restore.
+type RestoreOptions struct {
+	Target
+	// Bucket holds a backup or an archive. It is not trusted.
+	Bucket objectstore.Bucket
+	// Genesis is the trust.json of the ledger to restore.
+	Genesis *ledger.Genesis
+	// Version is the last record to keep. Zero selects the newest that is allowed.
+	Version ledger.Version
+	// IncludeUnsigned allows the records that no checkpoint in Bucket covers.
+	IncludeUnsigned bool
+	// ForgetParent allows a restored ledger without a snapshot as the source. Only
+	// its snapshots hold the request IDs and transaction IDs of its parent.
+	ForgetParent bool
+}
+
+// RestoreResult describes a restore.
+type RestoreResult struct {
+	*NewLedger
+	// SnapshotVersion is where the replay began; 0 for the genesis record.
+	SnapshotVersion ledger.Version `json:"snapshot_version"`
+	// SignedVersion and LastVersion describe the source.
+	SignedVersion ledger.Version `json:"signed_version"`
+	LastVersion   ledger.Version `json:"last_version"`
+	// DiscardedCount is the number of transactions in the source after the restored version.
+	DiscardedCount uint64 `json:"discarded_transaction_count"`
+	// LaterPrincipals lists the restored principals that the discarded transactions change.
+	LaterPrincipals []PrincipalChange `json:"later_principal_changes"`
+}
+
+// PrincipalChange is the last discarded change of a principal.
+type PrincipalChange struct {
+	Name          string               `json:"name"`
+	TransactionID ledger.TransactionID `json:"transaction_id"`
+	IsRevoked     bool                 `json:"revoked"`
+}
+
+var (
+	// errUnusableSnapshot marks a failure that an older snapshot may not have.
+	errUnusableSnapshot = errors.New("unusable snapshot")
+	// errSnapshotUnsigned reports a snapshot whose record the source lacks, or holds without a signature.
+	errSnapshotUnsigned = errors.New("no signed record")
+)
+
+// Restore creates a cluster with the state of a backup or an archive at one
+// version: the newest usable snapshot, and the records after it.
+func Restore(ctx context.Context, options RestoreOptions) (result *RestoreResult, err error) {
+	source := archive.New(options.Bucket, options.Genesis.LedgerID)
+	if _, err := source.ReadGenesis(ctx); errors.Is(err, objectstore.ErrNotFound) {
+		return nil, fmt.Errorf("the location holds nothing of ledger %s", options.Genesis.LedgerID)
+	} else if err != nil {
+		return nil, err
+	}
+	versions, err := source.ListSnapshots(ctx)
+	if err != nil {
+		return nil, err
+	}
+	versions = slices.DeleteFunc(versions, func(version ledger.Version) bool { return options.Version != 0 && version > options.Version })
+	created, err := options.createLedger(ctx, options.Genesis, func(parent *parentState, directory string) error {
+		for _, version := range slices.Backward(slices.Concat([]ledger.Version{0}, versions)) {
+			attempt := &replay{RestoreOptions: options, source: source, parent: parent, directory: filepath.Join(directory, scratchName, "parent")}
+			attempt.result.SnapshotVersion, result = version, &attempt.result
+			switch err := attempt.loadState(ctx); {
+			case errors.Is(err, errUnusableSnapshot) && ctx.Err() == nil:
+				parent.addWarning("an older snapshot was used, or none: %v", err)
+			case errors.Is(err, errSnapshotUnsigned):
+			case err != nil && len(parent.warnings) > 0:
+				return fmt.Errorf("%w; before that: %s", err, strings.Join(parent.warnings, "; "))
+			default:
+				return err
+			}
+			if err := errors.Join(parent.close(), os.RemoveAll(attempt.directory)); err != nil {
+				return err
+			}
+			parent.stateWriter = stateWriter{}
+		}
+		return errors.New("no checkpoint in the source covers the genesis record")
+	})
+	if err != nil {
+		return nil, err
+	}
+	result.NewLedger = created
+	return result, nil
+}
+
+// replay is one attempt, from the snapshot of result.SnapshotVersion. It reads
+// each record once, so the records that it applies are those that it authenticated.
+type replay struct {
+	RestoreOptions
+	source    *archive.Archive
+	parent    *parentState
+	directory string
+
+	records     authenticator
+	keptVersion ledger.Version
+	keptTree    ledger.Tree
+	// discardsTail is set while the frames that no checkpoint covers are only examined.
+	discardsTail bool
+	record       ledger.Record
+	changes      map[string]PrincipalChange
+	// discardedClients holds the client keys of discarded transactions that are not yet retired.
+	discardedClients map[string]struct{}
+	result           RestoreResult
+}
+
+func (r *replay) loadState(ctx context.Context) (err error) {
+	if r.records.verifier, err = r.source.LoadVerifier(ctx, r.Genesis); err != nil {
+		return err
+	}
+	r.changes, r.records.maxUnsignedBytes = map[string]PrincipalChange{}, unsignedBufferBytes
+	r.discardedClients = map[string]struct{}{}
+	r.records.visit = func(frame []byte) error { return r.visitFrame(ctx, frame) }
+	if err := r.readChunks(ctx); err != nil {
+		return err
+	}
+	r.result.SignedVersion, r.result.LastVersion = r.records.signedVersion, r.records.getLastVersion()
+	r.discardsTail = !r.IncludeUnsigned
+	if err := r.records.releaseTail(); err != nil {
+		return err
+	}
+	switch signed, last := r.result.SignedVersion, r.result.LastVersion; {
+	case r.Version > last:
+		return fmt.Errorf("cannot restore version %d: the source ends at version %d", r.Version, last)
+	case max(r.Version, r.keptVersion) > signed && !r.IncludeUnsigned:
+		return fmt.Errorf("cannot restore version %d: the checkpoints in the source cover version %d; --include-unsigned accepts the later records",
+			max(r.Version, r.keptVersion), signed)
+	case r.parent.store == nil:
+		return errSnapshotUnsigned
+	case r.keptVersion > signed:
+		r.parent.addWarning("versions %d to %d were restored with their checksums, but without a signature", signed+1, r.keptVersion)
+	}
+	if r.Genesis.Parent != nil && r.result.SnapshotVersion == 0 {
+		if !r.ForgetParent {
+			return fmt.Errorf("the source has no usable snapshot through version %d, so it lacks the request IDs and transaction IDs of its parent ledger %s, "+
+				"whose requests could execute again; restore that ledger, or accept this with --forget-parent", r.keptVersion, r.Genesis.Parent.LedgerID)
+		}
+		r.parent.addWarning("without a snapshot, the request IDs and transaction IDs of ledger %s are forgotten", r.Genesis.Parent.LedgerID)
+	}
+	r.parent.root = r.keptTree.GetRootHash()
+	if err := r.retireDiscardedClients(); err != nil {
+		return err
+	}
+	return r.listPrincipalChanges()
+}
+
+// readChunks reads from the snapshot record to the end of the source.
+func (r *replay) readChunks(ctx context.Context) error {
+	first := max(r.result.SnapshotVersion, ledger.GenesisID.Version)
+	chunks := r.source.NewAuditSource(ctx, "")
+	names, err := chunks.ListChunks(first)
+	if err != nil {
+		return err
+	}
+	names = slices.DeleteFunc(names, func(name ledger.ChunkName) bool { return name.IsSealed() && name.LastVersion < first })
+	if r.result.SnapshotVersion != 0 && len(names) == 0 {
+		return errSnapshotUnsigned
+	}
+	if len(names) == 0 || names[0].FirstVersion > first {
+		return fmt.Errorf("the source has no chunk with version %d, and no usable snapshot between that and the version to restore", first)
+	}
+	for index, name := range names {
+		var start func(*ledger.ChunkHeader)
+		if expected := r.records.getLastVersion() + 1; index == 0 || name.FirstVersion != expected {
+			// Past the restored version, a gap only hides changes of principals.
+			if index > 0 && (r.Version == 0 || r.records.signedVersion < r.Version || name.FirstVersion < expected) {
+				return fmt.Errorf("chunk %s follows version %d, expected no gap: the checkpoints before it cover version %d", name, expected-1, r.records.signedVersion)
+			} else if index > 0 {
+				r.parent.addWarning("the source lacks versions %d to %d, so changes of principals among them are not listed", expected, name.FirstVersion-1)
+			}
+			if err := r.records.releaseTail(); err != nil {
+				return err
+			}
+			start = func(header *ledger.ChunkHeader) { r.records.tree = header.Tree }
+		}
+		if _, err := readChunk(chunks, r.Genesis, name, start, r.records.addFrame); err != nil {
+			return err
+		}
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *replay) visitFrame(ctx context.Context, frame []byte) (err error) {
+	id, recordTime, err := ledger.DecodeRecordPrefix(frame[ledger.FrameHeaderBytes:])
+	if err != nil {
+		return err
+	}
+	r.parent.observeRecord(id, recordTime)
+	switch first := max(r.result.SnapshotVersion, ledger.GenesisID.Version); {
+	case id.Version < first:
+		return nil
+	case r.discardsTail || r.Version != 0 && id.Version > r.Version:
+		return r.examineDiscarded(frame)
+	case id.Version > first:
+		err = r.parent.addFrame(frame)
+	case r.result.SnapshotVersion == 0:
+		r.parent.store, err = store.Open(getStoreOptions(r.directory, r.Genesis))
+	default:
+		if err = r.restoreSnapshot(ctx, frame); err != nil {
+			err = fmt.Errorf("%w of version %d: %w", errUnusableSnapshot, id.Version, err)
+		}
+	}
+	r.keptVersion, r.keptTree = id.Version, r.records.tree
+	return err
+}
+
+// restoreSnapshot recomputes the digest of every key, which the record in frame must hold.
+func (r *replay) restoreSnapshot(ctx context.Context, frame []byte) error {
+	stored, err := r.source.ReadSnapshot(ctx, r.result.SnapshotVersion)
+	if err == nil {
+		err = checkManifest(stored.Manifest, frame, &r.records.tree)
+	}
+	files := filepath.Join(r.directory, "download")
+	if err == nil {
+		err = r.source.DownloadSnapshot(ctx, stored, vfs.Default, files, nil)
+	}
+	if err == nil {
+		r.parent.store, err = store.RestoreSnapshot(getStoreOptions(r.directory, r.Genesis), files, stored.GetVersion())
+	}
+	if err != nil {
+		return err
+	}
+	// The store compared its keys with the downloaded manifest, which need not be the checked one.
+	if position := r.parent.store.GetPosition(); position.LastID != stored.Manifest.TransactionID || position.Digest.String() != stored.Manifest.StateDigest {
+		return fmt.Errorf("%w: its files hold digest %s at %s, expected %s at %s",
+			errWrongSnapshot, position.Digest, position.LastID, stored.Manifest.StateDigest, stored.Manifest.TransactionID)
+	}
+	return os.RemoveAll(files)
+}
+
+func (r *replay) examineDiscarded(frame []byte) error {
+	if err := r.record.DecodeBody(frame[ledger.FrameHeaderBytes:]); err != nil || r.record.Kind != ledger.KindTransaction {
+		return err
+	}
+	r.result.DiscardedCount++
+	for _, write := range r.record.Writes {
+		if name, isPrincipal := strings.CutPrefix(string(write.Key), transaction.PrincipalKeyPrefix); isPrincipal {
+			principal, err := access.DecodeRecord(write.Value)
+			r.changes[name] = PrincipalChange{Name: name, TransactionID: r.record.ID, IsRevoked: err != nil || principal.Revoked}
+		}
+	}
+	// The request table lacks a client that began after the restored version.
+	if r.record.RequestNumber != 0 && !r.KeepClientIDs && r.parent.store != nil {
+		r.discardedClients[string(getClientKey(&r.record))] = struct{}{}
+	}
+	if len(r.discardedClients) < maxRetirementsPerBatch {
+		return nil
+	}
+	return r.retireDiscardedClients()
+}
+
+func (r *replay) retireDiscardedClients() error {
+	defer clear(r.discardedClients)
+	return r.parent.retireClients(maps.Keys(r.discardedClients))
+}
+
+func (r *replay) listPrincipalChanges() error {
+	if err := r.parent.applyPending(); err != nil {
+		return err
+	}
+	r.result.LaterPrincipals = []PrincipalChange{}
+	for _, name := range slices.Sorted(maps.Keys(r.changes)) {
+		entry, err := r.parent.store.GetEntry(transaction.GetPrincipalKey(name))
+		if err != nil {
+			return err
+		}
+		if entry.HasValue() {
+			r.result.LaterPrincipals = append(r.result.LaterPrincipals, r.changes[name])
+		}
+	}
+	return nil
+}

@@ -1,0 +1,149 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"hubbard.example/ledgerkv/client"
+	"hubbard.example/ledgerkv/internal/base/timing"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+const (
+	maxResponseBytes = 64 << 20
+	// A request gets requestTimeout on the node, and transferTimeout in total.
+	requestTimeout  = 4 * time.Second
+	transferTimeout = 10 * time.Second
+	statusTimeout   = time.Second
+	retryDelay      = 100 * time.Millisecond
+	// throttleBytes is the burst of the rate limit.
+	throttleBytes = 64 << 10
+)
+
+// errRefused marks a response that no other node or attempt would change.
+var errRefused = errors.New("the cluster refused the request")
+
+// clusterSource reads pages from one node at a time, at a limited rate.
+type clusterSource struct {
+	httpClient *http.Client
+	token      string
+	// ledgerID keeps out the nodes of other ledgers. It is empty until an option or a plan names it.
+	ledgerID string
+	// endpoints starts with the node in use.
+	endpoints     []string
+	outageTimeout time.Duration
+	limiter       *rate.Limiter
+	receivedBytes int64
+}
+
+func newClusterSource(options Options) *clusterSource {
+	return &clusterSource{
+		httpClient: &http.Client{
+			Transport:     &http.Transport{TLSClientConfig: options.Client.TLSConfig.Clone()},
+			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+			Timeout:       transferTimeout,
+		},
+		token:         options.Client.Token,
+		ledgerID:      options.Client.LedgerID,
+		endpoints:     slices.Clone(options.Client.Endpoints),
+		outageTimeout: options.OutageTimeout,
+		limiter:       rate.NewLimiter(rate.Limit(options.BytesPerSecond), throttleBytes),
+	}
+}
+
+// sortEndpoints prefers node preferredID, whose tables the backup has, and then any follower.
+func (s *clusterSource) sortEndpoints(ctx context.Context, connection *client.Client, preferredID ledger.NodeID) {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	ranks := make([]int, len(s.endpoints))
+	var requests sync.WaitGroup
+	for index, endpoint := range s.endpoints {
+		requests.Go(func() {
+			switch status, err := connection.GetNodeStatus(ctx, endpoint); {
+			case err != nil:
+				ranks[index] = 3
+			case status.NodeID == preferredID:
+			case status.Role == "follower":
+				ranks[index] = 1
+			default:
+				ranks[index] = 2
+			}
+		})
+	}
+	requests.Wait()
+	unsorted := slices.Clone(s.endpoints)
+	getRank := func(endpoint string) int { return ranks[slices.Index(unsorted, endpoint)] }
+	slices.SortStableFunc(s.endpoints, func(left, right string) int { return cmp.Compare(getRank(left), getRank(right)) })
+}
+
+func (s *clusterSource) selectNextNode() {
+	s.endpoints = append(s.endpoints[1:], s.endpoints[0])
+}
+
+// readPage makes one request to the node in use.
+func (s *clusterSource) readPage(ctx context.Context, target string) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimSuffix(s.endpoints[0], "/")+target, nil)
+	if err != nil {
+		return nil, err
+	}
+	if s.token != "" {
+		request.Header.Set("Authorization", "Bearer "+s.token)
+	}
+	if s.ledgerID != "" {
+		request.Header.Set("Ledger-Id", s.ledgerID)
+	}
+	response, err := s.httpClient.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	page, err := io.ReadAll(http.MaxBytesReader(nil, response.Body, maxResponseBytes))
+	if err != nil {
+		return nil, fmt.Errorf("read from %s: %w", s.endpoints[0], err)
+	}
+	if status := response.StatusCode; status != http.StatusOK {
+		err := fmt.Errorf("%s answered %d: %.300q", s.endpoints[0], status, strings.TrimSpace(string(page)))
+		switch status {
+		case http.StatusBadRequest, http.StatusUnauthorized, http.StatusForbidden:
+			err = fmt.Errorf("%w: %w", errRefused, err)
+		case http.StatusMisdirectedRequest:
+			err = fmt.Errorf("%w: %w", client.ErrWrongLedger, err)
+		}
+		return nil, err
+	}
+	s.receivedBytes += int64(len(page))
+	for remainingBytes := len(page); remainingBytes > 0 && err == nil; remainingBytes -= throttleBytes {
+		err = s.limiter.WaitN(ctx, min(remainingBytes, throttleBytes))
+	}
+	return page, err
+}
+
+// readPageFromAnyNode tries the nodes in turn, for at most outageTimeout.
+func (s *clusterSource) readPageFromAnyNode(ctx context.Context, target string) ([]byte, error) {
+	foreignCount := 0
+	for deadline := time.Now().Add(s.outageTimeout); ; s.selectNextNode() {
+		page, err := s.readPage(ctx, target)
+		if foreignCount++; !errors.As(err, new(*tls.CertificateVerificationError)) && !errors.Is(err, client.ErrWrongLedger) {
+			foreignCount = 0
+		}
+		switch {
+		case err == nil || errors.Is(err, errRefused) || foreignCount == len(s.endpoints):
+			return page, err
+		case time.Now().After(deadline):
+			return nil, fmt.Errorf("no node answered for %v; the last failure: %w", s.outageTimeout, err)
+		case !timing.SleepContext(ctx, retryDelay):
+			return nil, ctx.Err()
+		}
+	}
+}

@@ -1,0 +1,75 @@
+package backup
+
+import (
+	"fmt"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/audit"
+	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/server/config"
+	"hubbard.example/ledgerkv/internal/storage/requesttable"
+	"hubbard.example/ledgerkv/internal/storage/store"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+func TestFirstTermExceedsEveryTermDespiteTheClock(t *testing.T) {
+	now := time.Date(2027, 1, 8, 0, 0, 0, 0, time.UTC)
+	milliseconds := ledger.Term(now.UnixMilli())
+	require.Equal(t, milliseconds, (&parentState{highestTerm: 7}).selectFirstTerm(now))
+	require.Equal(t, milliseconds, (&parentState{newestTime: ledger.Timestamp(now.UnixMicro())}).selectFirstTerm(time.Unix(0, 0)))
+	require.Equal(t, milliseconds+termMargin, (&parentState{highestTerm: milliseconds}).selectFirstTerm(now))
+}
+
+// The parent has refusals, and more clients than it keeps in memory. Each size ends at another offset from a snapshot record.
+func TestNewLedgerInheritsEveryOutcomeAndVerifies(t *testing.T) {
+	const clientCount = 20
+	genesis, _ := newTestGenesis(t, 1, 1000)
+	getClient := func(index int) []byte { return fmt.Appendf(nil, "\x00gate-%d", index) }
+	for keyCount := range 5 {
+		target := Target{OutputDirectory: filepath.Join(t.TempDir(), "cluster"), Cluster: config.ClusterOptions{
+			Insecure: true, SnapshotInterval: ledger.Version(2 + keyCount%2),
+			Members: []config.Member{{ID: 1, PeerAddress: "db1:7500", ClientAddress: "db1:7400"}, {ID: 2, PeerAddress: "db2:7500", ClientAddress: "db2:7400"}},
+		}}
+		created, err := target.createLedger(t.Context(), genesis, func(parent *parentState, directory string) (err error) {
+			options := getStoreOptions(filepath.Join(directory, scratchName, "parent"), genesis)
+			options.RequestLimits = requesttable.Limits{IdleTimeout: time.Hour, MaxActiveClients: 5, MaxOutcomes: 100}
+			parent.store, err = store.Open(options)
+			require.NoError(t, err)
+			for index := range keyCount {
+				record := ledger.Record{Kind: ledger.KindTransaction, ID: ledger.TransactionID{Term: 2, Version: ledger.Version(2 + index)}, Time: 1, Writes: []ledger.Write{{Key: []byte{'a' + byte(index)}}}}
+				require.NoError(t, parent.addFrame(record.AppendFrame(nil)))
+			}
+			require.NoError(t, parent.applyPending())
+			batch := &transaction.Batch{BatchHeader: transaction.BatchHeader{Term: 3, FirstVersion: ledger.Version(2 + keyCount), Time: 1}}
+			for index := range clientCount {
+				batch.Decisions = append(batch.Decisions, transaction.Decision{Client: getClient(index), Number: 7, Outcome: transaction.Outcome{ConditionIndex: uint32(index)}})
+			}
+			return parent.applyEntry(3, batch)
+		})
+		require.NoError(t, err)
+		child, err := config.LoadGenesis(target.OutputDirectory)
+		require.NoError(t, err)
+		data := filepath.Join(config.GetNodeDirectory(target.OutputDirectory, 2), DataDirectoryName)
+		verified, err := audit.Source{Directory: filepath.Join(data, "ledger")}.Verify(t.Context(), audit.VerifyOptions{Genesis: child})
+		require.NoError(t, err)
+		require.Equal(t, created.Parent, *verified.Parent)
+		require.EqualValues(t, keyCount, verified.TransactionCount)
+
+		restored, err := store.Open(getStoreOptions(data, child))
+		require.NoError(t, err)
+		for index := range clientCount {
+			state, outcome, err := restored.GetOutcome(getClient(index), 7)
+			require.NoError(t, err)
+			require.Equal(t, transaction.RequestDecided, state)
+			require.EqualValues(t, index, outcome.ConditionIndex)
+			state, _, err = restored.GetOutcome(getClient(index), 8)
+			require.NoError(t, err)
+			require.Equal(t, transaction.RequestRetired, state)
+		}
+		require.NoError(t, restored.Close())
+	}
+}

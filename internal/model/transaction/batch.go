@@ -1,0 +1,98 @@
+package transaction
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"hubbard.example/ledgerkv/internal/base/codec"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+const batchFormatVersion = 1
+
+// Decision is one row for the request table. A refusal exists only in this
+// form: it has no record, key, value or version.
+type Decision struct {
+	// Client is the client ID, scoped to its principal.
+	Client  []byte
+	Number  uint64
+	Outcome Outcome
+}
+
+// BatchHeader is the fence that every replica checks before it applies a batch.
+type BatchHeader struct {
+	// Term is the term in which the leader evaluated the batch.
+	Term         ledger.Term
+	FirstVersion ledger.Version
+	RecordCount  int
+	Time         ledger.Timestamp
+	// RequestsSignature asks each replica to sign its tree root after this batch.
+	RequestsSignature bool
+	// RequestsFlush makes the end of this batch a flush point.
+	RequestsFlush bool
+}
+
+// Batch is the payload of one Raft entry. A snapshot record ends its batch.
+type Batch struct {
+	BatchHeader
+	// Frames holds RecordCount ledger frames, exactly as chunks store them.
+	Frames    []byte
+	Decisions []Decision
+}
+
+// Encode returns the Raft entry payload.
+func (b *Batch) Encode() []byte {
+	const estimatedDecisionBytes = 48
+	buffer := make([]byte, 0, len(b.Frames)+(len(b.Decisions)+1)*estimatedDecisionBytes)
+	buffer = append(buffer, batchFormatVersion)
+	buffer = AppendID(buffer, ledger.TransactionID{Term: b.Term, Version: b.FirstVersion})
+	buffer = codec.AppendUvarint(buffer, b.RecordCount)
+	buffer = codec.AppendUvarint(buffer, b.Time)
+	buffer = codec.AppendBool(codec.AppendBool(buffer, b.RequestsSignature), b.RequestsFlush)
+	buffer = codec.AppendBytes(buffer, b.Frames)
+	buffer = codec.AppendUvarint(buffer, len(b.Decisions))
+	for _, decision := range b.Decisions {
+		buffer = codec.AppendUvarint(codec.AppendBytes(buffer, decision.Client), decision.Number)
+		buffer = AppendOutcome(buffer, decision.Outcome)
+	}
+	return buffer
+}
+
+// Decode replaces b with the batch in payload. The byte slices of b then alias
+// payload, and the array behind b.Decisions is reused.
+func (b *Batch) Decode(payload []byte) error {
+	const minDecisionBytes = 13
+	decoder := codec.NewDecoder(payload)
+	if formatVersion := decoder.ReadUint8(); formatVersion != batchFormatVersion {
+		decoder.Fail("batch format version is %d, expected %d", formatVersion, batchFormatVersion)
+	}
+	firstID := ReadID(&decoder)
+	b.BatchHeader = BatchHeader{
+		Term:              firstID.Term,
+		FirstVersion:      firstID.Version,
+		RecordCount:       decoder.ReadCount(ledger.FrameHeaderBytes),
+		Time:              ledger.Timestamp(decoder.ReadUvarint()),
+		RequestsSignature: decoder.ReadBool(),
+		RequestsFlush:     decoder.ReadBool(),
+	}
+	b.Frames = decoder.ReadBytes()
+	b.Decisions = b.Decisions[:0]
+	for count := decoder.ReadCount(minDecisionBytes); count > 0; count-- {
+		b.Decisions = append(b.Decisions, Decision{Client: decoder.ReadBytes(), Number: decoder.ReadUvarint(), Outcome: ReadOutcome(&decoder)})
+	}
+	if err := decoder.Finish(); err != nil {
+		return fmt.Errorf("decode batch: %w", err)
+	}
+	return nil
+}
+
+// AppendOutcome appends an outcome.
+func AppendOutcome(buffer []byte, outcome Outcome) []byte {
+	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(outcome.Fingerprint))
+	return codec.AppendUvarint(AppendID(buffer, outcome.ID), outcome.ConditionIndex)
+}
+
+// ReadOutcome reads what AppendOutcome wrote.
+func ReadOutcome(decoder *codec.Decoder) Outcome {
+	return Outcome{Fingerprint: Fingerprint(decoder.ReadUint64()), ID: ReadID(decoder), ConditionIndex: uint32(decoder.ReadUvarint())}
+}

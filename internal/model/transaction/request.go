@@ -1,0 +1,144 @@
+// Package transaction defines what flows along the write path: a client's
+// Request, the Batch that the leader replicates, and the Result.
+package transaction
+
+import (
+	"bytes"
+	"fmt"
+
+	"hubbard.example/ledgerkv/internal/base/codec"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// ConditionKind selects what a Condition compares.
+type ConditionKind uint8
+
+// The condition kinds. All but KeyAbsent fail on a key that has no value.
+const (
+	ValueEquals ConditionKind = iota + 1
+	IDEquals
+	KeyExists
+	KeyAbsent
+)
+
+// Condition is a predicate on the current entry of one key.
+type Condition struct {
+	Kind  ConditionKind
+	Key   []byte
+	Value []byte               // for ValueEquals
+	ID    ledger.TransactionID // for IDEquals
+}
+
+// IsSatisfiedBy evaluates the condition on the key's entry.
+func (c *Condition) IsSatisfiedBy(entry Entry) bool {
+	switch c.Kind {
+	case ValueEquals:
+		return entry.HasValue() && bytes.Equal(entry.Value, c.Value)
+	case IDEquals:
+		return entry.HasValue() && entry.ID == c.ID
+	case KeyExists:
+		return entry.HasValue()
+	default:
+		return !entry.HasValue()
+	}
+}
+
+// Write puts or deletes one key.
+type Write struct {
+	Key    []byte
+	Value  []byte
+	Delete bool
+}
+
+// Request is a transaction as a client states it. If every condition holds,
+// every write applies; otherwise none does.
+type Request struct {
+	Principal []byte
+	// AuthorizedAt is a version at which Principal had the rights for this request.
+	// If its record has changed since, the result is PrincipalChanged. Zero skips the check.
+	AuthorizedAt ledger.Version
+	// ClientID and Number form the request ID. Both are zero if the client gave none.
+	ClientID   []byte
+	Number     uint64
+	Conditions []Condition
+	Writes     []Write
+}
+
+// EstimateSizeBytes returns a capacity that holds the principal, the client ID and the content.
+func (r *Request) EstimateSizeBytes() int {
+	const overheadBytes = 8
+	sizeBytes := overheadBytes + len(r.Principal) + len(r.ClientID)
+	for _, condition := range r.Conditions {
+		sizeBytes += 3*overheadBytes + len(condition.Key) + len(condition.Value)
+	}
+	for _, write := range r.Writes {
+		sizeBytes += overheadBytes + len(write.Key) + len(write.Value)
+	}
+	return sizeBytes
+}
+
+// AppendContent appends the conditions and writes. Two copies of a request
+// have the same content exactly if these bytes are equal.
+func (r *Request) AppendContent(buffer []byte) []byte {
+	buffer = codec.AppendUvarint(buffer, len(r.Conditions))
+	for _, condition := range r.Conditions {
+		buffer = codec.AppendBytes(append(buffer, byte(condition.Kind)), condition.Key)
+		switch condition.Kind {
+		case ValueEquals:
+			buffer = codec.AppendBytes(buffer, condition.Value)
+		case IDEquals:
+			buffer = AppendID(buffer, condition.ID)
+		case KeyExists, KeyAbsent:
+		}
+	}
+	buffer = codec.AppendUvarint(buffer, len(r.Writes))
+	for _, write := range r.Writes {
+		buffer = codec.AppendBytes(codec.AppendBool(buffer, write.Delete), write.Key)
+		if !write.Delete {
+			buffer = codec.AppendBytes(buffer, write.Value)
+		}
+	}
+	return buffer
+}
+
+// DecodeContent sets the conditions and writes, which then alias content.
+func (r *Request) DecodeContent(content []byte) error {
+	const minElementBytes = 2
+	decoder := codec.NewDecoder(content)
+	r.Conditions = make([]Condition, decoder.ReadCount(minElementBytes))
+	for index := range r.Conditions {
+		condition := &r.Conditions[index]
+		condition.Kind, condition.Key = ConditionKind(decoder.ReadUint8()), decoder.ReadBytes()
+		switch condition.Kind {
+		case ValueEquals:
+			condition.Value = decoder.ReadBytes()
+		case IDEquals:
+			condition.ID = ReadID(&decoder)
+		case KeyExists, KeyAbsent:
+		default:
+			decoder.Fail("unknown condition kind %d", condition.Kind)
+		}
+	}
+	r.Writes = make([]Write, decoder.ReadCount(minElementBytes))
+	for index := range r.Writes {
+		write := &r.Writes[index]
+		write.Delete, write.Key = decoder.ReadBool(), decoder.ReadBytes()
+		if !write.Delete {
+			write.Value = decoder.ReadBytes()
+		}
+	}
+	if err := decoder.Finish(); err != nil {
+		return fmt.Errorf("decode request content: %w", err)
+	}
+	return nil
+}
+
+// AppendID appends a transaction ID.
+func AppendID(buffer []byte, id ledger.TransactionID) []byte {
+	return codec.AppendUvarint(codec.AppendUvarint(buffer, id.Term), id.Version)
+}
+
+// ReadID reads what AppendID wrote.
+func ReadID(decoder *codec.Decoder) ledger.TransactionID {
+	return ledger.TransactionID{Term: ledger.Term(decoder.ReadUvarint()), Version: ledger.Version(decoder.ReadUvarint())}
+}

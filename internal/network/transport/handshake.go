@@ -1,0 +1,148 @@
+package transport
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"time"
+
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/network/pki"
+)
+
+// A stream is opened in two round trips:
+//
+//	dialer -> GET /stream/{stream type} with the identity headers and Upgrade
+//	dialer <- 101 Switching Protocols
+//	dialer -> activationByte
+//	dialer <- the first acknowledgement
+//
+// Only the second round trip replaces the previous stream. The dialer can thus
+// use the first to test a path, and the abandoned requests that a paused peer
+// finds in its accept queue have no effect.
+const (
+	upgradeProtocol      = "ledgerkv-stream"
+	activationByte  byte = 'A'
+
+	// handshakeTimeout bounds each of the dialer's two steps.
+	handshakeTimeout = time.Second
+)
+
+// errNoResponse means that the TCP connection was accepted but the request was
+// not answered in time, which is how a paused process behaves.
+var errNoResponse = errors.New("connected but received no response")
+
+func getStreamPath(streamType cluster.StreamType) string {
+	return "/stream/" + streamType.String()
+}
+
+// dialPeer opens every outbound connection. The net package sets TCP_NODELAY.
+// The first write performs the TLS handshake, so a paused peer stalls there.
+func (t *Transport) dialPeer(ctx context.Context, peer *peerState) (net.Conn, error) {
+	dialer := net.Dialer{
+		Timeout:         handshakeTimeout,
+		KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: 5 * time.Second, Interval: time.Second, Count: 5},
+	}
+	socket, err := dialer.DialContext(ctx, "tcp", peer.address)
+	if err != nil || t.options.Identity == nil {
+		return socket, err
+	}
+	return securedConnection{tls.Client(socket, t.options.Identity.NewPeerDialConfig(peer.id))}, nil
+}
+
+// securedConnection is a dialled TLS connection whose Close never blocks.
+type securedConnection struct{ *tls.Conn }
+
+func (c securedConnection) Close() error {
+	return c.NetConn().Close()
+}
+
+// upgradedConnection has completed the first round trip.
+type upgradedConnection struct {
+	net.Conn
+	peerInstanceID string
+}
+
+// dialUpgraded connects to peer and performs the first round trip.
+func (t *Transport) dialUpgraded(ctx context.Context, peer *peerState, path string) (upgradedConnection, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	request, err := t.newRequest(ctx, peer, path, http.Header{"Connection": {"Upgrade"}, "Upgrade": {upgradeProtocol}})
+	if err != nil {
+		return upgradedConnection{}, err
+	}
+	connection, err := t.dialPeer(ctx, peer)
+	if err != nil {
+		return upgradedConnection{}, err
+	}
+	stop := context.AfterFunc(ctx, func() { connection.Close() })
+	peerInstanceID, err := requestUpgrade(connection, request)
+	if !stop() {
+		err = fmt.Errorf("%w: %w", errNoResponse, ctx.Err())
+	}
+	if err != nil {
+		connection.Close()
+		return upgradedConnection{}, err
+	}
+	return upgradedConnection{connection, peerInstanceID}, nil
+}
+
+func requestUpgrade(connection net.Conn, request *http.Request) (peerInstanceID string, err error) {
+	if err := request.Write(connection); errors.Is(err, pki.ErrUntrustedPeer) {
+		return "", fmt.Errorf("%w: %w", ErrIdentityMismatch, err)
+	} else if err != nil {
+		return "", fmt.Errorf("write upgrade request: %w", err)
+	}
+	// The peer sends nothing more before activation, so the buffer can be dropped.
+	response, err := http.ReadResponse(bufio.NewReader(io.LimitReader(connection, maxHeaderBytes)), request)
+	if err != nil {
+		return "", fmt.Errorf("read upgrade response: %w", err)
+	}
+	if err := checkResponseIdentity(response); err != nil {
+		return "", err
+	}
+	if response.StatusCode != http.StatusSwitchingProtocols {
+		return "", fmt.Errorf("upgrade response has HTTP status %d, expected %d", response.StatusCode, http.StatusSwitchingProtocols)
+	}
+	return response.Header.Get(instanceHeader), nil
+}
+
+// requestActivation performs the second round trip.
+func requestActivation(connection net.Conn) error {
+	if err := connection.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
+		return err
+	}
+	if _, err := connection.Write([]byte{activationByte}); err != nil {
+		return err
+	}
+	if _, err := readAcknowledgement(connection); err != nil {
+		return err
+	}
+	return connection.SetDeadline(time.Time{})
+}
+
+// acceptUpgrade answers the upgrade request on a hijacked connection and waits
+// for activationByte.
+func acceptUpgrade(connection net.Conn, instanceID string) error {
+	if err := connection.SetDeadline(time.Now().Add(serverTimeout)); err != nil {
+		return err
+	}
+	_, err := fmt.Fprintf(connection, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: %s\r\n\r\n",
+		upgradeProtocol, instanceHeader, instanceID)
+	if err != nil {
+		return err
+	}
+	var received [1]byte
+	if _, err := io.ReadFull(connection, received[:]); err != nil {
+		return err
+	}
+	if received[0] != activationByte {
+		return fmt.Errorf("activation byte is %#x, expected %#x", received[0], activationByte)
+	}
+	return connection.SetDeadline(time.Time{})
+}

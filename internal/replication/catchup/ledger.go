@@ -1,0 +1,140 @@
+package catchup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"hubbard.example/ledgerkv/internal/replication/replica"
+	"hubbard.example/ledgerkv/internal/storage/chunkstore"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// ledgerSyncBytes of frames, at least, share one Sync. Sealing each small chunk
+// alone would take four fsyncs per chunk, during which nothing is received.
+const ledgerSyncBytes = 32 << 20
+
+// extendLedger makes the ledger durable through version, and checks its root there.
+func (s *session) extendLedger(ctx context.Context, version ledger.Version, expectedRoot ledger.Hash) error {
+	if err := s.copyLedger(ctx, version); err != nil {
+		return err
+	}
+	return s.checkRoot(ctx, version, expectedRoot)
+}
+
+// copyLedger makes the ledger durable through version.
+func (s *session) copyLedger(ctx context.Context, version ledger.Version) error {
+	if s.chunks.GetLastID().Version < version {
+		if err := s.skipArchivedLedger(ctx); err != nil {
+			return err
+		}
+	}
+	if first := s.chunks.GetLastID().Version + 1; first <= version {
+		s.startStep("copying ledger versions %d to %d", first, version)
+		if err := s.fetchFrames(ctx, first, version); err != nil {
+			return fmt.Errorf("copy ledger versions %d to %d: %w", first, version, err)
+		}
+	}
+	return s.chunks.Sync()
+}
+
+func (s *session) checkRoot(ctx context.Context, version ledger.Version, expectedRoot ledger.Hash) error {
+	if s.chunks.IsRootPruned(version) {
+		// The replica opens only once its store is past the pruned versions, at a root that is checked.
+		return nil
+	}
+	root, err := s.chunks.GetRootHash(version)
+	if damage, isDamaged := errors.AsType[*chunkstore.DamageError](err); isDamaged {
+		if err = s.repairChunk(ctx, damage); err == nil {
+			root, err = s.chunks.GetRootHash(version)
+		}
+	}
+	if err == nil && root != expectedRoot {
+		err = fmt.Errorf("%w: the first difference is in versions 1 to %d: tree root is %v, expected %v", replica.ErrDiverged, version, root, expectedRoot)
+	}
+	return err
+}
+
+// fetchFrames appends through the chunk store, which makes the files equal to the peer's.
+func (s *session) fetchFrames(ctx context.Context, first, last ledger.Version) error {
+	stream, err := s.peer.OpenFrames(ctx, first, last)
+	if err != nil {
+		return newPeerError("%v", err)
+	}
+	defer stream.Close()
+	reader := ledger.NewFrameReader(peerStream{stream, s.newTransferThrottle(ctx)}, transferBytes)
+	var writebackOffset, syncedOffset int64
+	for version := first; version <= last; version++ {
+		frame, err := reader.ReadFrame()
+		if err == nil {
+			err = s.chunks.AppendFrames(frame)
+		}
+		if err != nil {
+			return attributeInvalidData(err, io.EOF, chunkstore.ErrVersionGap, chunkstore.ErrDiverged)
+		}
+		switch offset := reader.GetOffset(); {
+		case offset-writebackOffset < transferBytes:
+		case offset-syncedOffset >= ledgerSyncBytes && s.chunks.NeedsSync():
+			writebackOffset, syncedOffset, err = offset, offset, s.chunks.Sync()
+		default:
+			writebackOffset, err = offset, s.chunks.StartWriteback()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if end := s.chunks.GetLastID().Version; end != last {
+		return newPeerError("received frames end at version %d", end)
+	}
+	return nil
+}
+
+// RepairChunk replaces the sealed chunks in the version range of damage that
+// fail verification. chunks may be in use. It returns ErrNoSource if no peer has
+// a copy that continues the neighbouring chunks.
+func RepairChunk(ctx context.Context, chunks *chunkstore.Store, damage *chunkstore.DamageError, peers []Peer, throttle Throttle) error {
+	damaged, _ := ledger.ParseChunkName(damage.FileName)
+	for first := damaged.FirstVersion; first <= damaged.LastVersion; {
+		first = max(first, chunks.GetFirstLocalVersion())
+		if name, isSealed := chunks.FindSealedChunk(first); !isSealed || name.FirstVersion != first || first > damaged.LastVersion {
+			// The chunk was pruned, or reopening the ledger removed it from the end.
+			return nil
+		}
+		err := chunks.VerifyChunk(first, nil)
+		if errors.Is(err, ledger.ErrCorrupt) {
+			err = replaceChunk(ctx, chunks, first, peers, throttle)
+		}
+		if first < chunks.GetFirstLocalVersion() {
+			continue
+		}
+		if err != nil {
+			return fmt.Errorf("replace the chunk that starts at version %d: %w", first, err)
+		}
+		// In a run of missing files, each copy shortens the listed range.
+		name, _ := chunks.FindSealedChunk(first)
+		first = max(first, name.LastVersion+1)
+	}
+	return nil
+}
+
+func replaceChunk(ctx context.Context, chunks *chunkstore.Store, first ledger.Version, peers []Peer, throttle Throttle) error {
+	// The predecessor's root authenticates the copy, so it must be readable.
+	if first > ledger.GenesisID.Version {
+		_, err := chunks.GetRootHash(first - 1)
+		if damage, isDamaged := errors.AsType[*chunkstore.DamageError](err); isDamaged {
+			err = RepairChunk(ctx, chunks, damage, peers, throttle)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return tryPeers(ctx, peers, func(peer Peer) error {
+		stream, err := peer.OpenChunk(ctx, first)
+		if err != nil {
+			return newPeerError("%v", err)
+		}
+		defer stream.Close()
+		return attributeInvalidData(chunks.ReplaceChunk(first, peerStream{stream, throttle}))
+	})
+}

@@ -1,0 +1,296 @@
+package catchup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/replication/replica"
+	"hubbard.example/ledgerkv/internal/storage/chunkstore"
+	"hubbard.example/ledgerkv/internal/storage/store"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+const (
+	// deltaGroupCount deltas are staged at a time.
+	deltaGroupCount = 8
+	// maxReplayedFlushes is a distance that the leader's write-ahead log covers: a
+	// flush spans at most 64 MiB of log, and the default retention is twice this many.
+	maxReplayedFlushes = 16
+	// leaseRenewalBytes of transfer pass between two renewals.
+	leaseRenewalBytes = 128 << 20
+	// verificationSpeedRatio bytes of local verification count as one of transfer.
+	verificationSpeedRatio = 8
+)
+
+// Options configures Run.
+type Options struct {
+	// Store also names the file system, the data directory and the genesis record.
+	Store store.Options
+	// NodeID names the receiver's leases.
+	NodeID ledger.NodeID
+	// Peers is in order of preference.
+	Peers []Peer
+	// RequiredIndex is the log index that the store must reach.
+	RequiredIndex cluster.LogIndex
+	// HasArchive lets the ledger skip the chunks that a peer has found in the archive.
+	HasArchive bool
+	// StoreDamaged rebuilds the store and the snapshot files, even if they open.
+	StoreDamaged bool
+	// DamagedChunk, unless nil, is replaced if it is sealed and still damaged.
+	DamagedChunk *chunkstore.DamageError
+	Throttle     Throttle
+	// WaitForPeer, unless nil, is called after each failure of a peer, with the
+	// bytes of its base that another peer would have to send again. It returns
+	// true to try that peer again.
+	WaitForPeer func(stagedBytes int64, failureCount int) bool
+	// OnProgress, unless nil, is called for each amount received or verified.
+	OnProgress func(Progress)
+}
+
+// Progress describes a Run.
+type Progress struct {
+	// Step says what is being copied or verified.
+	Step string
+	// ReceivedBytes counts all steps so far.
+	ReceivedBytes int64
+}
+
+// receiver is the state of one Run.
+type receiver struct {
+	Options
+	chunks *chunkstore.Store
+	// committed is nil until a damaged store is rebuilt.
+	committed *store.Store
+	staging   stagingArea
+
+	// mutex guards progress and the lease fields of a session, and serializes the callbacks of Options.
+	mutex    sync.Mutex
+	progress Progress
+}
+
+func newReceiver(options Options) *receiver {
+	options.Store.FS = cmp.Or(options.Store.FS, vfs.Default)
+	return &receiver{Options: options, staging: newStagingArea(options.Store)}
+}
+
+// Run brings the ledger and the store of a closed replica near enough to a peer
+// for log replication to do the rest, and at least to RequiredIndex. It returns
+// ErrNoSource if no peer can help, and replica.ErrDiverged if the local ledger
+// contradicts a flush point. Any other error is that of ctx, of Throttle or of
+// the local file system.
+func Run(ctx context.Context, options Options) (err error) {
+	options.Store.OmitsRequestTable = true
+	r := newReceiver(options)
+	fs := r.Store.FS
+	if r.chunks, err = chunkstore.Open(fs, fs.PathJoin(options.Store.DataDirectory, replica.LedgerDirectoryName), options.Store.Genesis); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, r.closeStore(), r.chunks.Close()) }()
+	if err := r.openStore(); err != nil {
+		return err
+	}
+	if options.DamagedChunk != nil {
+		if err := r.repairChunk(ctx, options.DamagedChunk); err != nil {
+			return err
+		}
+	}
+	if err := tryPeers(ctx, r.orderPeers(ctx), func(peer Peer) error { return (&session{receiver: r, peer: peer}).copyStateWithRetries(ctx) }); err != nil {
+		return err
+	}
+	return r.staging.removeAll()
+}
+
+// HasSource reports whether a peer's store is at requiredIndex or later, so that
+// a replica is not closed for a Run that cannot succeed.
+func HasSource(ctx context.Context, peers []Peer, nodeID ledger.NodeID, requiredIndex cluster.LogIndex) bool {
+	return slices.ContainsFunc(peers, func(peer Peer) bool {
+		probe := session{receiver: &receiver{Options: Options{NodeID: nodeID}}, peer: peer}
+		inventory, err := probe.getInventory(ctx)
+		if err != nil {
+			return false
+		}
+		probe.releaseLease(ctx)
+		return inventory.GetDurableIndex() >= requiredIndex
+	})
+}
+
+func (r *receiver) openStore() (err error) {
+	if r.committed, err = store.Open(r.Store); errors.Is(err, store.ErrDamaged) {
+		return nil
+	} else if err == nil && r.StoreDamaged {
+		return r.closeStore()
+	}
+	return err
+}
+
+// closeStore raises RequiredIndex to the store's index: the write-ahead log may
+// start there, so a replacement must not be older.
+func (r *receiver) closeStore() error {
+	closing := r.committed
+	if closing == nil {
+		return nil
+	}
+	r.committed, r.RequiredIndex = nil, max(r.RequiredIndex, closing.GetDurableIndex())
+	return closing.Close()
+}
+
+func (r *receiver) repairChunk(ctx context.Context, damage *chunkstore.DamageError) error {
+	r.startStep("replacing chunk %s", damage.FileName)
+	return RepairChunk(ctx, r.chunks, damage, r.Peers, r.recordReceivedBytes)
+}
+
+func (r *receiver) startStep(format string, arguments ...any) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.progress.Step = fmt.Sprintf(format, arguments...)
+	r.reportProgress()
+}
+
+func (r *receiver) reportProgress() {
+	if r.OnProgress != nil {
+		r.OnProgress(r.progress)
+	}
+}
+
+func (r *receiver) recordReceivedBytes(bytes int) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.progress.ReceivedBytes += int64(bytes)
+	r.reportProgress()
+	if r.Throttle == nil {
+		return nil
+	}
+	return r.Throttle(bytes)
+}
+
+// session is the part of a Run that uses one peer.
+type session struct {
+	*receiver
+	peer           Peer
+	holdsLease     bool
+	unrenewedBytes int
+	// previousDeltaCount is the number of deltas that the previous round applied.
+	previousDeltaCount int
+	// stagedBaseBytes counts the verified files of an incomplete base.
+	stagedBaseBytes atomic.Int64
+	// checkProgress, unless nil, can end a transfer or a verification.
+	checkProgress func() error
+}
+
+// copyState runs rounds until the store is current. A round copies what the peer
+// wrote during the previous one.
+func (s *session) copyState(ctx context.Context) error {
+	for {
+		inventory, err := s.getInventory(ctx)
+		if err != nil {
+			return err
+		}
+		isCurrent, err := s.runRound(ctx, inventory)
+		if errors.Is(err, store.ErrDamaged) && s.committed != nil {
+			err = s.closeStore()
+		}
+		if err != nil {
+			// The lease stays until it expires, for a retry to resume under.
+			return err
+		}
+		if isCurrent {
+			s.releaseLease(ctx)
+			return nil
+		}
+	}
+}
+
+func (s *session) runRound(ctx context.Context, inventory Inventory) (isCurrent bool, err error) {
+	if peerIndex := inventory.GetDurableIndex(); peerIndex < s.RequiredIndex {
+		s.releaseLease(ctx)
+		return false, newPeerError("its store is at log index %d, expected at least %d", peerIndex, s.RequiredIndex)
+	}
+	if deltas := inventory.Deltas; len(deltas) > 0 && s.chunks.GetLastID().Version < deltas[0].Version && !s.canApplyDeltas(inventory) {
+		// Copying a long ledger can take hours, and needs no retained snapshot files.
+		s.releaseLease(ctx)
+		return false, s.extendLedger(ctx, deltas[len(deltas)-1].Version, deltas[len(deltas)-1].Root)
+	}
+	if s.committed == nil {
+		return false, s.rebuildStore(ctx, inventory)
+	}
+	if version, root, found := s.committed.GetDurableRoot(); found {
+		if err := s.extendLedger(ctx, version, root); err != nil {
+			return false, err
+		}
+	}
+	deltas := inventory.selectDeltasAfter(s.committed.GetDurableIndex())
+	if len(deltas) == 0 && s.committed.GetDurableIndex() < s.RequiredIndex {
+		return false, s.rebuildStore(ctx, inventory)
+	}
+	if err := s.applyDeltas(ctx, deltas); err != nil {
+		return false, err
+	}
+	isCurrent, s.previousDeltaCount = s.isLastRound(deltas), len(deltas)
+	return isCurrent, nil
+}
+
+// isLastRound reports whether a round after the one that applied deltas would not
+// reduce the distance to the peer. A round has a fixed cost, so under load that
+// distance has a lower bound, which can be several flushes.
+func (s *session) isLastRound(deltas []Delta) bool {
+	if len(deltas) <= 1 {
+		return true
+	}
+	isAtLowerBound := s.previousDeltaCount > 0 && len(deltas) >= s.previousDeltaCount
+	return isAtLowerBound && len(deltas) <= maxReplayedFlushes && !s.chunks.IsRootPruned(deltas[len(deltas)-1].Version)
+}
+
+func (s *session) canApplyDeltas(inventory Inventory) bool {
+	return s.committed != nil && len(inventory.selectDeltasAfter(s.committed.GetDurableIndex())) > 0
+}
+
+func (s *session) getInventory(ctx context.Context) (Inventory, error) {
+	inventory, err := s.peer.GetInventory(ctx, s.NodeID)
+	s.holdsLease, s.unrenewedBytes = err == nil, 0
+	if err != nil {
+		return Inventory{}, newPeerError("%v", err)
+	}
+	return inventory, nil
+}
+
+// renewLease accounts for work, and renews the lease after enough of it. A
+// failed renewal does not stop local work; the next request to the peer reports it.
+func (s *session) renewLease(ctx context.Context, workBytes int) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.reportProgress()
+	if s.unrenewedBytes += workBytes; s.holdsLease && s.unrenewedBytes >= leaseRenewalBytes {
+		_, _ = s.getInventory(ctx)
+	}
+	if s.checkProgress != nil {
+		return cmp.Or(ctx.Err(), s.checkProgress())
+	}
+	return ctx.Err()
+}
+
+// noteLeaseRenewal saves the inventory of a renewal, which lists every table of the base.
+func (s *session) noteLeaseRenewal() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.unrenewedBytes = 0
+}
+
+// releaseLease ignores a failure, because the lease also expires.
+func (s *session) releaseLease(ctx context.Context) {
+	s.holdsLease = false
+	_ = s.peer.ReleaseLease(ctx, s.NodeID)
+}
+
+func (s *session) newTransferThrottle(ctx context.Context) Throttle {
+	return func(bytes int) error {
+		return cmp.Or(s.recordReceivedBytes(bytes), s.renewLease(ctx, bytes))
+	}
+}

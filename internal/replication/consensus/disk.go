@@ -1,0 +1,83 @@
+package consensus
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/replication/rejoin"
+	"hubbard.example/ledgerkv/internal/storage/wal"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// inspectDisk loads the metadata and decides whether the disk is current.
+func (n *Node) inspectDisk() (verdict rejoin.Verdict, err error) {
+	recovery := n.options.Recovery
+	if n.metadata, err = rejoin.DecodeMetadata(recovery.Metadata); err != nil {
+		return rejoin.NoProof, err
+	}
+	verdict, err = n.options.Witness.CheckDisk(n.metadata.WriterID, recovery.Sequence)
+	if err != nil {
+		return rejoin.NoProof, err
+	}
+	if verdict == rejoin.DiskIsCurrent && recovery.Damage == nil && n.metadata.Disk == rejoin.DiskIntact {
+		return verdict, nil
+	}
+	if recovery.Damage != nil || verdict == rejoin.DiskIsOutdated || (n.metadata.Disk == rejoin.DiskNew && n.options.HasJoined) {
+		n.options.Logger.Warn("disk is empty, outdated or damaged; rejoining through peers", "wal_damage", recovery.Damage)
+		n.metadata.Disk = rejoin.DiskLost
+	}
+	// Revoke first: later writes raise the WAL sequence, which would make an
+	// outdated disk look current.
+	if err := n.options.Witness.Revoke(); err != nil {
+		return rejoin.NoProof, err
+	}
+	if n.metadata.Disk == rejoin.DiskLost {
+		if _, err := n.options.Log.Append([]wal.Update{{Metadata: n.metadata.Encode()}}); err != nil {
+			return rejoin.NoProof, fmt.Errorf("record the loss of disk contents: %w", err)
+		}
+	}
+	return rejoin.NoProof, nil
+}
+
+// claimDisk stores this start's WriterID on a current disk, which makes every
+// other copy of it outdated. The witness then also covers a write that preceded
+// a crash, whose promises Raft repeats without a new sync.
+func (n *Node) claimDisk() error {
+	writerID := rejoin.WriterID(n.startID)
+	if err := n.options.Witness.RecordClaim(n.metadata.WriterID, writerID, n.options.Recovery.Sequence); err != nil {
+		return err
+	}
+	n.metadata.WriterID = writerID
+	return n.writer.syncUpdates([]*logWrite{{update: wal.Update{Metadata: n.metadata.Encode()}, certifies: writerID}})
+}
+
+// alignLogWithStore makes the WAL continue from the committed store.
+func (n *Node) alignLogWithStore() error {
+	log, applied, stored := n.options.Log, n.options.Applied, n.options.Recovery.HardState
+	firstIndex, _ := log.FirstIndex()
+	if start := cluster.LogIndex(firstIndex - 1); applied.Index < start {
+		return &BehindError{RequiredIndex: start}
+	}
+	commitIndex := stored.GetCommit()
+	if term, err := log.Term(uint64(applied.Index)); err != nil || ledger.Term(term) != applied.Term {
+		// The store came from a peer, or outlived the WAL. Entries that
+		// conflict with its committed position can never commit.
+		if n.options.Recovery.Sequence, err = log.Reset(applied); err != nil {
+			return fmt.Errorf("restart the write-ahead log at %v: %w", applied, err)
+		}
+	}
+	lastIndex, _ := log.LastIndex()
+	lastTerm, err := log.Term(lastIndex)
+	if err != nil {
+		return fmt.Errorf("read the term of log index %d: %w", lastIndex, err)
+	}
+	n.lastPosition = cluster.LogPosition{Term: ledger.Term(lastTerm), Index: cluster.LogIndex(lastIndex)}
+	n.writer.syncedPosition = n.lastPosition
+	n.hardState = &raftpb.HardState{Term: stored.Term, Vote: stored.Vote, Commit: new(max(min(commitIndex, lastIndex), uint64(applied.Index)))}
+	if stored.GetTerm() < lastTerm {
+		n.hardState.Term, n.hardState.Vote = &lastTerm, new(uint64(n.options.NodeID))
+	}
+	return nil
+}

@@ -1,0 +1,43 @@
+package consensus
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"hubbard.example/ledgerkv/internal/replication/rejoin"
+)
+
+func requireEnvelopeRoundTrip(t testing.TB, expected *Envelope) {
+	actual, err := DecodeEnvelope(expected.encode()[1:])
+	require.NoError(t, err)
+	require.Equal(t, expected.incarnations, actual.incarnations)
+	require.Equal(t, expected.hints, actual.hints)
+	require.True(t, proto.Equal(expected.message, actual.GetMessage()))
+}
+
+func FuzzDecodeEnvelope(f *testing.F) {
+	sample := &Envelope{
+		incarnations: rejoin.Incarnations{1: 2, 3: 4}.AppendEncoding(nil),
+		hints:        hints{appliedIndex: 1, replicatedIndex: 2, heartbeatInterval: 3, commitLatency: 4, applyLatency: 5, successorID: 6, grantedCPUPercent: 7},
+		message:      &raftpb.Message{Type: raftpb.MsgApp.Enum(), Term: new(uint64(5)), Entries: []*raftpb.Entry{{Data: []byte("batch")}}},
+	}
+	requireEnvelopeRoundTrip(f, sample)
+	f.Add(sample.encode()[1:])
+	f.Add([]byte{})
+	f.Fuzz(func(t *testing.T, body []byte) {
+		envelope, err := DecodeEnvelope(body)
+		if err != nil {
+			return
+		}
+		requireEnvelopeRoundTrip(t, envelope)
+		if incarnations, err := envelope.decodeIncarnations(); err == nil {
+			envelope.incarnations = incarnations.AppendEncoding(nil)
+			actual, err := envelope.decodeIncarnations()
+			require.NoError(t, err)
+			require.Equal(t, incarnations, actual)
+		}
+	})
+}

@@ -1,0 +1,90 @@
+package consensus
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// HandleEnvelope steps Raft with a peer's message, unless a rejoin rule forbids it.
+func (n *Node) HandleEnvelope(peerID ledger.NodeID, envelope *Envelope) error {
+	message := envelope.message
+	// A forwarded proposal would carry a batch evaluated in another term.
+	if n.raft == nil || message.GetFrom() != uint64(peerID) || message.GetType() == raftpb.MsgProp || raft.IsLocalMsg(message.GetType()) {
+		return nil
+	}
+	if isCurrent, err := n.checkIncarnations(peerID, envelope); err != nil || !isCurrent {
+		return err
+	}
+
+	switch message.GetType() {
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		n.handleVoteRequest(message)
+		return nil
+	case raftpb.MsgPreVoteResp:
+		if n.ignoresPreVoteResponse(message) {
+			return nil
+		}
+	case raftpb.MsgTimeoutNow:
+		if !n.mayCampaign() {
+			return nil
+		}
+		n.deferCampaign()
+	case raftpb.MsgReadIndex:
+		// Raft lets a sole voter answer a learner before it has committed in its term.
+		if n.state.Role == cluster.RoleLeader && n.state.CommitIndex < n.leadership.firstIndex {
+			return nil
+		}
+	case raftpb.MsgSnap:
+		if mayStep, err := n.checkSnapshotNotice(message); !mayStep {
+			return err
+		}
+	default:
+	}
+	n.stepRaft(message)
+
+	if ledger.Term(message.GetTerm()) != n.state.Term {
+		return nil
+	}
+	if n.state.Role == cluster.RoleLeader {
+		n.leadership.followers[peerID] = followerContact{at: n.now, hints: envelope.hints}
+	} else if n.state.LeaderID == peerID {
+		n.election.recordLeaderContact(peerID, envelope.hints, n.now)
+		n.replicatedIndex = envelope.hints.replicatedIndex
+	}
+	return nil
+}
+
+// checkSnapshotNotice handles a leader's statement of where its WAL starts.
+// Raft sees the notice only if the local log reaches that point, so it never
+// installs a snapshot.
+func (n *Node) checkSnapshotNotice(message *raftpb.Message) (mayStep bool, err error) {
+	start := message.GetSnapshot().GetMetadata()
+	if ledger.Term(message.GetTerm()) < n.state.Term || cluster.LogIndex(start.GetIndex()) <= n.state.CommitIndex {
+		return true, nil
+	}
+	if n.Flush(); n.writer.pendingCount > 0 {
+		// The WAL may not show the log's end yet. The leader repeats the notice.
+		return false, nil
+	}
+	if term, err := n.options.Log.Term(start.GetIndex()); err == nil && term == start.GetTerm() {
+		return true, nil
+	}
+	return false, &BehindError{LeaderID: ledger.NodeID(message.GetFrom()), RequiredIndex: cluster.LogIndex(start.GetIndex())}
+}
+
+// BehindError reports that the node lacks entries that no WAL still supplies.
+// It must stop, and copy committed state through RequiredIndex from a peer.
+type BehindError struct {
+	// LeaderID is 0 if the gap is between the node's own store and WAL.
+	LeaderID      ledger.NodeID
+	RequiredIndex cluster.LogIndex
+}
+
+func (e *BehindError) Error() string {
+	return fmt.Sprintf("committed state ends before log index %d, where the available write-ahead log starts", e.RequiredIndex)
+}

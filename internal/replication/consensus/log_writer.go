@@ -1,0 +1,180 @@
+package consensus
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"syscall"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"hubbard.example/ledgerkv/internal/base/stage"
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/replication/rejoin"
+	"hubbard.example/ledgerkv/internal/storage/wal"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// outboundMessage is an encoded message and its destination.
+type outboundMessage struct {
+	peerID     ledger.NodeID
+	streamType cluster.StreamType
+	payload    []byte
+}
+
+// logWrite is an update, and what may happen only once that update and all
+// earlier ones are durable. The update may be empty.
+type logWrite struct {
+	update wal.Update
+	// certifies is nonzero on the write that stores a WriterID: from then on the
+	// witness vouches for that writer.
+	certifies rejoin.WriterID
+	messages  []outboundMessage
+	responses []*raftpb.Message
+	onDurable func() error
+	queuedAt  time.Time
+}
+
+func (w *logWrite) hasUpdate() bool {
+	return w.update.HardState != nil || len(w.update.Entries) > 0 || w.update.Metadata != nil
+}
+
+// logWriter group-commits: one sync covers everything queued during the previous one.
+type logWriter struct {
+	log     *wal.Log
+	witness *rejoin.Witness
+	network Network
+	queue   stage.Queue[*logWrite]
+
+	// Owned by the Log stage while a write is pending.
+	writerID rejoin.WriterID
+	updates  []wal.Update
+	failure  error
+
+	// Owned by the loop.
+	pendingCount   int
+	syncLatency    time.Duration
+	preparingSpare bool
+	// syncedPosition is the end of the durable log.
+	syncedPosition cluster.LogPosition
+}
+
+// submitWrite queues write behind the earlier ones.
+func (n *Node) submitWrite(write *logWrite) {
+	write.queuedAt = n.now
+	n.writer.pendingCount++
+	if !n.writer.queue.Push(write) {
+		return
+	}
+	n.options.Scheduler.Schedule(stage.Log, func() stage.Event {
+		writes := n.writer.queue.Drain(nil)
+		if err := n.writer.writeGroup(writes); err != nil {
+			return stage.ReportError(err)
+		}
+		return func() error { return n.completeWrites(writes) }
+	})
+}
+
+// writeGroup runs on the Log stage. The order is the protocol: sync, then the
+// witness, then the votes and acknowledgements.
+func (w *logWriter) writeGroup(writes []*logWrite) error {
+	if w.failure == nil {
+		w.failure = w.syncUpdates(writes)
+	}
+	if w.failure != nil {
+		return w.failure
+	}
+	for _, write := range writes {
+		sendMessages(w.network, write.messages)
+	}
+	return nil
+}
+
+func (w *logWriter) syncUpdates(writes []*logWrite) error {
+	clear(w.updates)
+	w.updates = w.updates[:0]
+	for _, write := range writes {
+		if write.hasUpdate() {
+			w.updates = append(w.updates, write.update)
+		}
+		w.writerID = cmp.Or(write.certifies, w.writerID)
+	}
+	if len(w.updates) == 0 {
+		return nil
+	}
+	sequence, err := w.log.Append(w.updates)
+	if err != nil {
+		err = fmt.Errorf("append to the write-ahead log: %w", err)
+		if errors.Is(err, syscall.ENOSPC) {
+			return err
+		}
+		// After a failed sync the page cache may show data that the disk lacks.
+		return errors.Join(err, w.witness.Revoke())
+	}
+	if w.writerID == 0 {
+		return nil
+	}
+	return w.witness.RecordSync(w.writerID, sequence)
+}
+
+func sendMessages(network Network, messages []outboundMessage) {
+	for _, message := range messages {
+		network.Send(message.peerID, message.streamType, message.payload)
+	}
+}
+
+func (n *Node) completeWrites(writes []*logWrite) error {
+	n.writer.pendingCount -= len(writes)
+	if writes[0].hasUpdate() {
+		n.writer.syncLatency = smoothLatency(n.writer.syncLatency, n.now.Sub(writes[0].queuedAt))
+	}
+	for _, write := range writes {
+		if len(write.update.Entries) > 0 {
+			n.writer.syncedPosition = getEndPosition(write.update.Entries)
+			if n.state.Role == cluster.RoleRecovering {
+				n.refreshState()
+			}
+		}
+		for _, response := range write.responses {
+			n.stepRaft(response)
+		}
+		if write.onDurable != nil {
+			if err := write.onDurable(); err != nil {
+				return err
+			}
+		}
+	}
+	n.prepareSpareSegment()
+	return nil
+}
+
+func getEndPosition(entries []*raftpb.Entry) cluster.LogPosition {
+	last := entries[len(entries)-1]
+	return cluster.LogPosition{Term: ledger.Term(last.GetTerm()), Index: cluster.LogIndex(last.GetIndex())}
+}
+
+func (n *Node) prepareSpareSegment() {
+	if n.writer.preparingSpare || !n.options.Log.NeedsSpare() {
+		return
+	}
+	n.writer.preparingSpare = true
+	n.options.Scheduler.Schedule(stage.Maintenance, func() stage.Event {
+		err := n.options.Log.PrepareSpare()
+		return func() error {
+			n.writer.preparingSpare = false
+			return err
+		}
+	})
+}
+
+// smoothLatency is an exponentially weighted mean. A sample counts for at most
+// maxLatencySample, so that one stall does not slow the elections after it.
+func smoothLatency(mean, sample time.Duration) time.Duration {
+	const maxLatencySample = 500 * time.Millisecond
+	sample = min(sample, maxLatencySample)
+	if mean == 0 {
+		return sample
+	}
+	return mean + (sample-mean)/8
+}

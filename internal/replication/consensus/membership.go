@@ -1,0 +1,95 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"hubbard.example/ledgerkv/internal/base/codec"
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/replication/rejoin"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// A node has two views of the members. Raft uses the membership of the applied
+// log. A rejoin uses the roster, which changes as soon as a handover is
+// appended, so that whoever acknowledged a handover reports it to every poll.
+
+// ErrRemoved reports that this node is no longer a member. It must not serve again.
+var ErrRemoved = errors.New("this node was removed from the cluster")
+
+// ProposeHandover is Propose for the batch that holds the handover of next. The
+// caller has applied the previous handover, and proposes this one once per term.
+//
+// The entry is a configuration change, so that no node campaigns while it knows
+// the entry to be committed and has not applied it.
+func (n *Node) ProposeHandover(term ledger.Term, next *ledger.Membership, payload []byte) (cluster.LogIndex, error) {
+	context := append(rejoin.Roster{Current: next, Previous: n.membership}.AppendEncoding(nil), payload...)
+	return n.appendProposal(term, len(payload), func() error {
+		return n.raft.ProposeConfChange(&raftpb.ConfChange{Type: raftpb.ConfChangeUpdateNode.Enum(), Context: context})
+	})
+}
+
+// GetPayload returns what was proposed as entry; it is empty for a new leader's entry.
+func GetPayload(entry *raftpb.Entry) ([]byte, error) {
+	_, payload, err := decodeEntry(entry)
+	return payload, err
+}
+
+func decodeEntry(entry *raftpb.Entry) (roster rejoin.Roster, payload []byte, err error) {
+	if entry.GetType() == raftpb.EntryNormal {
+		return roster, entry.Data, nil
+	}
+	var change raftpb.ConfChange
+	if err = proto.Unmarshal(entry.Data, &change); err == nil {
+		decoder := codec.NewDecoder(change.Context)
+		roster, payload = rejoin.ReadRoster(&decoder), decoder.ReadRemainder()
+		err = decoder.Finish()
+	}
+	if err != nil {
+		return rejoin.Roster{}, nil, fmt.Errorf("decode the configuration change at log index %d: %w", entry.GetIndex(), err)
+	}
+	return roster, payload, nil
+}
+
+// ApplyMembership switches Raft to the membership that follows the applied one.
+// It must precede the ConfirmApplied of its handover.
+func (n *Node) ApplyMembership(next *ledger.Membership) {
+	for _, node := range n.membership.Nodes {
+		if next.IsRetired(node.ID) {
+			n.changeMember(raftpb.ConfChangeRemoveNode, uint64(node.ID))
+		}
+	}
+	for _, node := range next.Nodes {
+		if previous, found := n.membership.GetNode(node.ID); !found || previous.IsLearner != node.IsLearner {
+			n.changeMember(getAddChangeType(node), uint64(node.ID))
+		}
+	}
+	n.membership = next
+	n.refreshState()
+}
+
+func getAddChangeType(node ledger.Node) raftpb.ConfChangeType {
+	if node.IsLearner {
+		return raftpb.ConfChangeAddLearnerNode
+	}
+	return raftpb.ConfChangeAddNode
+}
+
+func (n *Node) changeMember(change raftpb.ConfChangeType, id uint64) {
+	n.raft.ApplyConfChange(&raftpb.ConfChange{Type: &change, NodeId: &id})
+}
+
+func (n *Node) getConfState() *raftpb.ConfState {
+	state := &raftpb.ConfState{}
+	for _, node := range n.membership.Nodes {
+		if node.IsLearner {
+			state.Learners = append(state.Learners, uint64(node.ID))
+		} else {
+			state.Voters = append(state.Voters, uint64(node.ID))
+		}
+	}
+	return state
+}

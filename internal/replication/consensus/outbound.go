@@ -1,0 +1,162 @@
+package consensus
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// acknowledgementRepeatInterval is how long a follower omits an acknowledgement
+// equal to its last. Raft answers every commit notice with one.
+const acknowledgementRepeatInterval = 5 * time.Millisecond
+
+type acknowledgement struct {
+	position cluster.LogPosition
+	sentAt   time.Time
+}
+
+// Flush hands Raft's output to the network, the Log stage and the caller's
+// Apply. It reports whether there was any.
+func (n *Node) Flush() (hadOutput bool) {
+	for n.raft != nil && n.raft.HasReady() {
+		hadOutput = true
+		n.processReady(n.raft.Ready())
+	}
+	return hadOutput
+}
+
+func (n *Node) processReady(ready raft.Ready) {
+	write := &logWrite{}
+	var snapshotRecipients []uint64
+	for index, message := range ready.Messages {
+		switch message.GetType() {
+		case raftpb.MsgStorageAppend:
+			n.addStorageAppend(write, message)
+		case raftpb.MsgStorageApply:
+			n.pendingApplies = append(n.pendingApplies, pendingApply{reply: message.Responses[0], startedAt: n.now})
+			n.options.Apply(message.Entries)
+		case raftpb.MsgVote:
+			// Raft releases this before the candidate's term is durable. Sent now,
+			// it could elect this node twice in one term, across a crash.
+			write.messages = n.appendOutbound(write.messages, message)
+		case raftpb.MsgSnap:
+			snapshotRecipients = append(snapshotRecipients, message.GetTo())
+			n.sendRaftMessage(message)
+		default:
+			if !isSuperseded(message, ready.Messages[index+1:]) {
+				n.sendRaftMessage(message)
+			}
+		}
+	}
+	for _, readState := range ready.ReadStates {
+		n.options.OnReadIndex(readState.RequestCtx, cluster.LogIndex(readState.Index))
+	}
+
+	if write.hasUpdate() || (n.writer.pendingCount > 0 && len(write.messages)+len(write.responses) > 0) {
+		n.submitWrite(write)
+	} else {
+		sendMessages(n.options.Network, write.messages)
+		for _, response := range write.responses {
+			n.stepRaft(response)
+		}
+	}
+	// No snapshot is in transit. Raft goes back to probing the follower, which
+	// answers when it has caught up.
+	for _, recipient := range snapshotRecipients {
+		n.raft.ReportSnapshot(recipient, raft.SnapshotFailure)
+	}
+}
+
+// isSuperseded reports whether a later message makes this one redundant:
+// heartbeats and their responses are cumulative, and so are commit notices.
+func isSuperseded(message *raftpb.Message, later []*raftpb.Message) bool {
+	isCumulative := message.GetType() == raftpb.MsgHeartbeat || message.GetType() == raftpb.MsgHeartbeatResp ||
+		(message.GetType() == raftpb.MsgApp && len(message.Entries) == 0)
+	if !isCumulative {
+		return false
+	}
+	for _, other := range later {
+		if other.GetType() == message.GetType() && other.GetTo() == message.GetTo() && other.GetTerm() == message.GetTerm() &&
+			other.GetIndex() == message.GetIndex() && len(other.Context) >= len(message.Context) {
+			return true
+		}
+	}
+	return false
+}
+
+func (n *Node) addStorageAppend(write *logWrite, message *raftpb.Message) {
+	write.update.Entries = message.Entries
+	voteChanged := false
+	if message.Term != nil {
+		voteChanged = message.GetTerm() != n.hardState.GetTerm() || message.GetVote() != n.hardState.GetVote()
+		n.hardState = &raftpb.HardState{Term: message.Term, Vote: message.Vote, Commit: message.Commit}
+	}
+	// The commit index needs no sync of its own; it is written along with other changes.
+	if voteChanged || len(message.Entries) > 0 {
+		write.update.HardState = n.hardState
+	}
+	n.addRosterToWrite(write)
+	if len(message.Entries) > 0 {
+		n.lastPosition = getEndPosition(message.Entries)
+	}
+	for _, response := range message.Responses {
+		if response.GetTo() == uint64(n.options.NodeID) {
+			write.responses = append(write.responses, response)
+		} else if n.observeResponse(response) {
+			write.messages = n.appendOutbound(write.messages, response)
+		}
+	}
+}
+
+// observeResponse notes a vote or an acknowledgement for a peer, and reports
+// whether it is worth sending.
+func (n *Node) observeResponse(response *raftpb.Message) bool {
+	if response.GetReject() {
+		return true
+	}
+	if response.GetType() != raftpb.MsgAppResp {
+		// Let the candidate that this node supports finish.
+		n.deferCampaign()
+		return true
+	}
+	position := cluster.LogPosition{Term: ledger.Term(response.GetTerm()), Index: cluster.LogIndex(response.GetIndex())}
+	if position == n.lastAcknowledgement.position && n.now.Sub(n.lastAcknowledgement.sentAt) < acknowledgementRepeatInterval {
+		return false
+	}
+	n.lastAcknowledgement = acknowledgement{position: position, sentAt: n.now}
+	return true
+}
+
+func (n *Node) sendRaftMessage(message *raftpb.Message) {
+	var buffer [1]outboundMessage
+	sendMessages(n.options.Network, n.appendOutbound(buffer[:0], message))
+}
+
+func (n *Node) appendOutbound(messages []outboundMessage, message *raftpb.Message) []outboundMessage {
+	if message.GetTo() == placeholderVoterID {
+		return messages
+	}
+	streamType := cluster.ControlStream
+	// MsgTimeoutNow follows the entries that the successor needs.
+	if message.GetType() == raftpb.MsgApp || message.GetType() == raftpb.MsgTimeoutNow {
+		streamType = cluster.DataStream
+	}
+	envelope := Envelope{
+		incarnations: n.getIncarnationEncoding(),
+		hints: hints{
+			appliedIndex:      n.appliedIndex,
+			replicatedIndex:   n.replicatedIndex,
+			heartbeatInterval: n.leadership.heartbeatInterval,
+			commitLatency:     n.election.commitLatency,
+			applyLatency:      n.applyLatency,
+			grantedCPUPercent: n.grantedCPUPercent,
+			successorID:       n.leadership.succession.successorID,
+		},
+		message: message,
+	}
+	return append(messages, outboundMessage{peerID: ledger.NodeID(message.GetTo()), streamType: streamType, payload: envelope.encode()})
+}

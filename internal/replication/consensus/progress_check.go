@@ -1,0 +1,38 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// ProgressCheck is the leader's state at the start of a check of its followers.
+type ProgressCheck struct {
+	startAt     time.Time
+	commitIndex cluster.LogIndex
+}
+
+// StartProgressCheck makes the leader ask every follower for an answer.
+func (n *Node) StartProgressCheck() ProgressCheck {
+	n.leadership.heartbeatAt = n.now
+	return ProgressCheck{startAt: n.now, commitIndex: n.state.CommitIndex}
+}
+
+// GetCaughtUpIDs returns the leader, and the members that have answered since
+// check started, hold what was committed then, and have applied nearly all of it.
+func (n *Node) GetCaughtUpIDs(check ProgressCheck) []ledger.NodeID {
+	ids := []ledger.NodeID{n.options.NodeID}
+	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		contact := n.leadership.followers[ledger.NodeID(id)]
+		if contact.at.After(check.startAt) && cluster.LogIndex(progress.Match) >= check.commitIndex && contact.appliedIndex+maxSuccessorApplyLag >= check.commitIndex {
+			ids = append(ids, ledger.NodeID(id))
+		}
+	})
+	slices.Sort(ids)
+	return ids
+}

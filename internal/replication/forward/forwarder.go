@@ -1,0 +1,223 @@
+// Package forward carries requests from the node that received them to the
+// leader, and holds them until they are answered. An election therefore costs a
+// client a short delay and no error: the Forwarder resubmits under the same
+// request ID, and the request table makes that exactly-once.
+package forward
+
+import (
+	"container/list"
+	"math/rand/v2"
+	"time"
+
+	"hubbard.example/ledgerkv/internal/model/transaction"
+)
+
+const (
+	// MaxHeldRequests and MaxHeldBytes bound what one node holds. A submission
+	// beyond them is answered Overloaded.
+	MaxHeldRequests = 16384
+	MaxHeldBytes    = 64 << 20
+
+	// maxMessageBytes ends a message at the next submission boundary.
+	maxMessageBytes = 256 << 10
+	// Resending by timer is a fallback: a new leader, a new connection and a
+	// rollback each cause a resend at once.
+	initialResendInterval = time.Second
+	// minScanInterval bounds the cost of the scans for deadlines and resends.
+	minScanInterval = 10 * time.Millisecond
+
+	// Under a backlog, new requests wait until they are one in backlogPerMessage of
+	// the held ones, but at most maxSendInterval after the last send. Messages then
+	// grow with the queue, and the wait stays a small share of the time in it.
+	backlogPerMessage = 24
+	maxSendInterval   = time.Millisecond
+)
+
+// Forwarder holds a node's unanswered submissions. It belongs to the loop.
+type Forwarder struct {
+	reservedClients reservedClientPool
+	nextSubmission  uint64
+	submissions     map[uint64]*Submission
+	arrivalOrder    list.List
+	// firstUnsent starts the suffix of arrivalOrder that the leader lacks.
+	firstUnsent  *list.Element
+	heldRequests int
+	heldBytes    int
+	// No submission expires or is overdue before scanDueAt, so a node that waits
+	// for a slow commit sleeps. See journal/34-fleet.md.
+	scannedAt, scanDueAt time.Time
+
+	// addedRequests have arrived since the last send, and are due at sendAt.
+	addedRequests int
+	sendAt        time.Time
+}
+
+// NewForwarder returns an empty Forwarder. random must be unique to this process start.
+func NewForwarder(random *rand.Rand) *Forwarder {
+	return &Forwarder{
+		reservedClients: reservedClientPool{random: random},
+		nextSubmission:  random.Uint64(),
+		submissions:     map[uint64]*Submission{},
+	}
+}
+
+// AddSubmission takes ownership of submission.
+func (f *Forwarder) AddSubmission(submission *Submission) {
+	if f.heldRequests+len(submission.requests) > MaxHeldRequests || f.heldBytes+submission.sizeBytes > MaxHeldBytes {
+		submission.Reject(transaction.Overloaded)
+		return
+	}
+	f.heldRequests += len(submission.requests)
+	f.heldBytes += submission.sizeBytes
+	f.addedRequests += len(submission.requests)
+	f.reservedClients.assignRequestIDs(submission)
+	f.nextSubmission++
+	for index := range submission.requests {
+		submission.requests[index].Ticket = Ticket{Submission: f.nextSubmission, Index: index}
+	}
+	f.submissions[f.nextSubmission] = submission
+	f.scheduleScanBy(submission.deadline)
+	submission.resendInterval = initialResendInterval
+	submission.element = f.arrivalOrder.PushBack(submission)
+	if f.firstUnsent == nil {
+		f.firstUnsent = submission.element
+	}
+}
+
+// ResubmitAll makes the next SendRequests include every unanswered request.
+func (f *Forwarder) ResubmitAll() {
+	f.firstUnsent, f.sendAt = f.arrivalOrder.Front(), time.Time{}
+}
+
+// SendRequests passes the unsent requests to send, one message per call.
+func (f *Forwarder) SendRequests(now time.Time, send func([]Request)) {
+	if f.firstUnsent == nil || f.isSendDeferred(now) {
+		return
+	}
+	requests := make([]Request, 0, min(f.addedRequests, f.heldRequests))
+	f.addedRequests, f.sendAt = 0, now.Add(maxSendInterval)
+	messageBytes := 0
+	for f.firstUnsent != nil {
+		submission := f.firstUnsent.Value.(*Submission)
+		f.firstUnsent = f.firstUnsent.Next()
+		submission.resendAt = now.Add(submission.resendInterval)
+		requests = submission.appendUnanswered(requests)
+		messageBytes += submission.sizeBytes
+		if f.firstUnsent == nil || messageBytes >= maxMessageBytes {
+			send(requests)
+			requests, messageBytes = nil, 0
+		}
+	}
+}
+
+func (f *Forwarder) isSendDeferred(now time.Time) bool {
+	return f.firstUnsent != nil && now.Before(f.sendAt) && f.addedRequests*backlogPerMessage < f.heldRequests
+}
+
+// HandleReplies records answers. Duplicates and late answers are ignored.
+func (f *Forwarder) HandleReplies(replies []Reply) {
+	for _, reply := range replies {
+		submission, index := f.submissions[reply.Ticket.Submission], reply.Ticket.Index
+		if submission == nil || index < 0 || index >= len(submission.results) || submission.results[index].Code != 0 {
+			continue
+		}
+		submission.results[index] = reply.Result
+		if submission.unansweredCount--; submission.unansweredCount == 0 {
+			f.removeSubmission(submission)
+			submission.onComplete()
+		}
+	}
+}
+
+// CheckDeadlines answers the submissions whose deadline has passed, and
+// schedules a resend if an answer is overdue. It returns when to call it and
+// SendRequests again, or the zero time.
+func (f *Forwarder) CheckDeadlines(now time.Time) time.Time {
+	if f.arrivalOrder.Len() == 0 {
+		return time.Time{}
+	}
+	if !now.Before(f.getNextScanTime()) {
+		f.scanSubmissions(now)
+	}
+	nextScanAt := f.getNextScanTime()
+	if f.isSendDeferred(now) && f.sendAt.Before(nextScanAt) {
+		return f.sendAt
+	}
+	return nextScanAt
+}
+
+func (f *Forwarder) getNextScanTime() time.Time {
+	if earliest := f.scannedAt.Add(minScanInterval); f.scanDueAt.Before(earliest) {
+		return earliest
+	}
+	return f.scanDueAt
+}
+
+func (f *Forwarder) scheduleScanBy(dueAt time.Time) {
+	if dueAt.Before(f.scanDueAt) {
+		f.scanDueAt = dueAt
+	}
+}
+
+func (f *Forwarder) scanSubmissions(now time.Time) {
+	// A request that is sent after this scan cannot be overdue before scanDueAt.
+	f.scannedAt, f.scanDueAt = now, now.Add(initialResendInterval)
+	overdue := false
+	for element := f.arrivalOrder.Front(); element != nil; {
+		submission := element.Value.(*Submission)
+		element = element.Next()
+		if !now.Before(submission.deadline) {
+			f.abandonSubmission(submission, transaction.Timeout)
+			continue
+		}
+		f.scheduleScanBy(submission.deadline)
+		if submission.resendAt.IsZero() {
+			continue
+		}
+		if now.After(submission.resendAt) {
+			submission.resendInterval *= 2
+			submission.resendAt = now.Add(submission.resendInterval)
+			overdue = true
+		}
+		f.scheduleScanBy(submission.resendAt)
+	}
+	if overdue {
+		f.ResubmitAll()
+	}
+}
+
+// AbandonAll answers every submission, because no leader can be reached.
+func (f *Forwarder) AbandonAll() {
+	for f.arrivalOrder.Len() > 0 {
+		f.abandonSubmission(f.arrivalOrder.Front().Value.(*Submission), transaction.QuorumLost)
+	}
+}
+
+// abandonSubmission answers codeIfSent, whose outcome is unknown, unless no
+// copy of the submission has left the forwarder.
+func (f *Forwarder) abandonSubmission(submission *Submission, codeIfSent transaction.ResultCode) {
+	f.removeSubmission(submission)
+	if submission.resendAt.IsZero() {
+		submission.Reject(transaction.Unavailable)
+	} else {
+		submission.Reject(codeIfSent)
+	}
+}
+
+func (f *Forwarder) removeSubmission(submission *Submission) {
+	if f.firstUnsent == submission.element {
+		f.firstUnsent = submission.element.Next()
+	}
+	f.arrivalOrder.Remove(submission.element)
+	delete(f.submissions, submission.requests[0].Ticket.Submission)
+	f.heldRequests -= len(submission.requests)
+	f.heldBytes -= submission.sizeBytes
+	if submission.reservation != nil {
+		submission.reservation.submissionCount--
+	}
+}
+
+// GetHeldCount returns the number of requests in unanswered submissions.
+func (f *Forwarder) GetHeldCount() int {
+	return f.heldRequests
+}

@@ -1,0 +1,140 @@
+package forward
+
+import (
+	"fmt"
+
+	"hubbard.example/ledgerkv/internal/base/codec"
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// Ticket identifies one request to the node that forwarded it.
+type Ticket struct {
+	// Submission starts at a random number in each process, so a reply to an
+	// earlier process matches nothing.
+	Submission uint64
+	Index      int
+}
+
+func appendTicket(buffer []byte, ticket Ticket) []byte {
+	return codec.AppendUvarint(codec.AppendUvarint(buffer, ticket.Submission), ticket.Index)
+}
+
+func readTicket(decoder *codec.Decoder) Ticket {
+	return Ticket{Submission: decoder.ReadUvarint(), Index: int(decoder.ReadUvarint())}
+}
+
+// Request is a client's request on its way to the leader. It always has a
+// request ID: the client's, or a reserved one.
+type Request struct {
+	Ticket       Ticket
+	WaitAccepted bool
+	// Reserved is set if the entry node chose ClientID and Number. They then
+	// stay out of the ledger.
+	Reserved  bool
+	Principal []byte
+	// AuthorizedAt is that of transaction.Request.
+	AuthorizedAt ledger.Version
+	ClientID     []byte
+	Number       uint64
+	// Content is the output of transaction.Request.AppendContent.
+	Content []byte
+}
+
+// GetClientKey returns the request table's key for the client. A principal is
+// UTF-8 without NUL, so no two principals and no reserved ID share a key.
+func (r *Request) GetClientKey() []byte {
+	if r.Reserved {
+		return append([]byte{0xff}, r.ClientID...)
+	}
+	key := make([]byte, 0, len(r.Principal)+1+len(r.ClientID))
+	return append(append(append(key, r.Principal...), 0), r.ClientID...)
+}
+
+func (r *Request) appendEncoding(buffer []byte) []byte {
+	buffer = appendTicket(buffer, r.Ticket)
+	buffer = codec.AppendBool(codec.AppendBool(buffer, r.WaitAccepted), r.Reserved)
+	buffer = codec.AppendBytes(codec.AppendBytes(buffer, r.Principal), r.ClientID)
+	buffer = codec.AppendUvarint(buffer, r.AuthorizedAt)
+	return codec.AppendBytes(codec.AppendUvarint(buffer, r.Number), r.Content)
+}
+
+// DecodeRequests decodes the body of a message. The leader executes the
+// requests of one message in order. They alias body.
+func DecodeRequests(body []byte) ([]Request, error) {
+	const minRequestBytes = 8
+	decoder := codec.NewDecoder(body)
+	requests := make([]Request, decoder.ReadCount(minRequestBytes))
+	for index := range requests {
+		requests[index] = Request{
+			Ticket:       readTicket(&decoder),
+			WaitAccepted: decoder.ReadBool(),
+			Reserved:     decoder.ReadBool(),
+			Principal:    decoder.ReadBytes(),
+			ClientID:     decoder.ReadBytes(),
+			AuthorizedAt: ledger.Version(decoder.ReadUvarint()),
+			Number:       decoder.ReadUvarint(),
+			Content:      decoder.ReadBytes(),
+		}
+	}
+	if err := decoder.Finish(); err != nil {
+		return nil, fmt.Errorf("decode forwarded requests: %w", err)
+	}
+	return requests, nil
+}
+
+// EncodeRequests returns the message.
+func EncodeRequests(requests []Request) []byte {
+	const estimatedHeaderBytes = 32
+	sizeBytes := estimatedHeaderBytes
+	for index := range requests {
+		sizeBytes += requests[index].GetSizeBytes() + estimatedHeaderBytes
+	}
+	buffer := codec.AppendUvarint(append(make([]byte, 0, sizeBytes), byte(cluster.RequestsMessage)), len(requests))
+	for index := range requests {
+		buffer = requests[index].appendEncoding(buffer)
+	}
+	return buffer
+}
+
+// GetSizeBytes returns the size of the request's variable-length fields.
+func (r *Request) GetSizeBytes() int {
+	return len(r.Principal) + len(r.ClientID) + len(r.Content)
+}
+
+// Reply is the leader's answer to one Request.
+type Reply struct {
+	Ticket Ticket
+	Result transaction.Result
+}
+
+// EncodeReplies returns the message.
+func EncodeReplies(replies []Reply) []byte {
+	const estimatedReplyBytes = 24
+	buffer := append(make([]byte, 0, (len(replies)+1)*estimatedReplyBytes), byte(cluster.RepliesMessage))
+	buffer = codec.AppendUvarint(buffer, len(replies))
+	for _, reply := range replies {
+		buffer = append(appendTicket(buffer, reply.Ticket), byte(reply.Result.Code))
+		buffer = codec.AppendUvarint(transaction.AppendID(buffer, reply.Result.ID), reply.Result.ConditionIndex)
+	}
+	return buffer
+}
+
+// DecodeReplies decodes the body of a message.
+func DecodeReplies(body []byte) ([]Reply, error) {
+	const minReplyBytes = 6
+	decoder := codec.NewDecoder(body)
+	replies := make([]Reply, decoder.ReadCount(minReplyBytes))
+	for index := range replies {
+		replies[index] = Reply{Ticket: readTicket(&decoder), Result: transaction.Result{
+			Code:           transaction.ResultCode(decoder.ReadUint8()),
+			ID:             transaction.ReadID(&decoder),
+			ConditionIndex: uint32(decoder.ReadUvarint()),
+		}}
+	}
+	if err := decoder.Finish(); err != nil {
+		return nil, fmt.Errorf("decode replies: %w", err)
+	}
+	return replies, nil
+}

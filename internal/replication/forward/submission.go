@@ -1,0 +1,80 @@
+package forward
+
+import (
+	"container/list"
+	"time"
+
+	"hubbard.example/ledgerkv/internal/model/transaction"
+)
+
+// Submission is a group of requests that execute in order.
+//
+// The order holds across elections because the unanswered requests always
+// travel in one message: a leader commits a prefix of it, and the next leader
+// finds that prefix in the request table.
+type Submission struct {
+	requests []Request
+	// results[i].Code is zero while request i is unanswered.
+	results         []transaction.Result
+	unansweredCount int
+	sizeBytes       int
+	deadline        time.Time
+	onComplete      func()
+
+	element     *list.Element
+	reservation *reservedClient
+	// resendAt is zero until the first send.
+	resendAt       time.Time
+	resendInterval time.Duration
+}
+
+// NewSubmission copies requests; any goroutine may call it. The loop fills
+// results and then calls onComplete, at the deadline at the latest.
+func NewSubmission(requests []transaction.Request, results []transaction.Result, waitAccepted bool, deadline time.Time, onComplete func()) *Submission {
+	clear(results)
+	s := &Submission{
+		requests:        make([]Request, len(requests)),
+		results:         results,
+		unansweredCount: len(requests),
+		deadline:        deadline,
+		onComplete:      onComplete,
+	}
+	for index := range requests {
+		request := &requests[index]
+		buffer := make([]byte, 0, request.EstimateSizeBytes())
+		buffer = request.AppendContent(append(append(buffer, request.Principal...), request.ClientID...))
+		clientOffset := len(request.Principal)
+		contentOffset := clientOffset + len(request.ClientID)
+		s.requests[index] = Request{
+			WaitAccepted: waitAccepted,
+			Reserved:     len(request.ClientID) == 0,
+			Principal:    buffer[:clientOffset],
+			ClientID:     buffer[clientOffset:contentOffset],
+			AuthorizedAt: request.AuthorizedAt,
+			Number:       request.Number,
+			Content:      buffer[contentOffset:],
+		}
+		s.sizeBytes += len(buffer)
+	}
+	return s
+}
+
+// Reject completes the submission, with code for every unanswered request.
+// Only the owner of the submission may call it.
+func (s *Submission) Reject(code transaction.ResultCode) {
+	for index := range s.results {
+		if s.results[index].Code == 0 {
+			s.results[index].Code = code
+		}
+	}
+	s.onComplete()
+}
+
+func (s *Submission) appendUnanswered(requests []Request) []Request {
+	for index := range s.requests {
+		if s.results[index].Code == 0 {
+			requests = append(requests, s.requests[index])
+		}
+	}
+	return requests
+}

@@ -1,0 +1,163 @@
+package replica
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"hubbard.example/ledgerkv/internal/base/stage"
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/replication/consensus"
+	"hubbard.example/ledgerkv/internal/storage/chunkstore"
+	"hubbard.example/ledgerkv/internal/storage/store"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+const (
+	// maxPendingFlushes bounds the frozen memtables. Beyond it, Raft is not told
+	// of applied entries, and soon releases no more.
+	maxPendingFlushes = 2
+	// ledgerWriteDelay is how long a record may stay in the chunk store's buffer.
+	ledgerWriteDelay = 5 * time.Millisecond
+	// writebackBytes of ledger go to the disk at a time. Small steps keep the
+	// disk's queue short for the WAL.
+	writebackBytes = 512 << 10
+)
+
+type applier struct {
+	// verifier is written by the Apply stage only.
+	verifier atomic.Pointer[ledger.Verifier]
+	// Owned by the Apply stage.
+	batch          transaction.Batch
+	checkpoint     ledger.Checkpoint
+	checkpointNote []byte
+	failure        error
+	// Owned by the Flush stage.
+	flushFailure error
+
+	// Owned by the loop.
+	unconfirmedCount int
+	pendingFlushes   int
+	ledgerWriteAt    time.Time
+	unwrittenBytes   int
+	sealing          bool
+}
+
+// applyResult is what one task of the Apply stage reports to the loop.
+type applyResult struct {
+	position   store.Position
+	checkpoint ledger.Checkpoint
+	verifier   *ledger.Verifier
+	// memberships holds one element per handover.
+	memberships []*ledger.Membership
+	flushes     []*store.Flush
+	signature   *signedCheckpoint
+	frameBytes  int
+}
+
+func (r *Replica) scheduleApply(entries []*raftpb.Entry) {
+	r.options.Scheduler.Schedule(stage.Apply, func() stage.Event {
+		result := &applyResult{}
+		// After a failure, the tasks that were already queued change nothing.
+		for _, entry := range entries {
+			if r.applier.failure == nil {
+				r.applier.failure = r.applyEntry(entry, result)
+			}
+		}
+		if err := r.applier.failure; errors.Is(err, store.ErrDiverged) || errors.Is(err, chunkstore.ErrDiverged) {
+			return stage.ReportError(fmt.Errorf("%w: %w", ErrDiverged, err))
+		} else if err != nil {
+			return stage.ReportError(err)
+		}
+		result.checkpoint, result.verifier = r.applier.checkpoint, r.applier.verifier.Load()
+		return stage.NewEvent(func() { r.completeApply(result) })
+	})
+}
+
+// applyEntry runs on the Apply stage. The store checks the batch's fence before
+// anything changes, so a batch from the wrong term or version reaches no file.
+func (r *Replica) applyEntry(entry *raftpb.Entry, result *applyResult) error {
+	position := cluster.LogPosition{Term: ledger.Term(entry.GetTerm()), Index: cluster.LogIndex(entry.GetIndex())}
+	payload, err := consensus.GetPayload(entry)
+	if err != nil {
+		return err
+	}
+	var batch *transaction.Batch
+	if len(payload) > 0 {
+		batch = &r.applier.batch
+		if err := batch.Decode(payload); err != nil {
+			return fmt.Errorf("apply entry %s: %w", position, err)
+		}
+	}
+	flush, err := r.store.ApplyEntry(position, batch)
+	if err != nil {
+		return err
+	}
+	result.position = r.store.GetPosition()
+	if flush != nil {
+		result.flushes = append(result.flushes, flush)
+	}
+	if batch == nil {
+		return nil
+	}
+
+	if err := r.chunks.AppendFrames(batch.Frames); err != nil {
+		return fmt.Errorf("append versions from %d to the ledger: %w", batch.FirstVersion, err)
+	}
+	result.frameBytes += len(batch.Frames)
+	if err := r.applyMembershipRecords(entry, result); err != nil {
+		return err
+	}
+	if err := r.verifyCheckpoint(result.position.CheckpointNote); err != nil {
+		return err
+	}
+	if batch.RequestsSignature {
+		result.signature, err = r.signLedger(result.position.LastID.Version)
+	}
+	return err
+}
+
+// verifyCheckpoint compares the ledger with the newest checkpoint record, once.
+func (r *Replica) verifyCheckpoint(note []byte) error {
+	if bytes.Equal(note, r.applier.checkpointNote) {
+		return nil
+	}
+	checkpoint, err := r.applier.verifier.Load().OpenNote(note)
+	if err != nil {
+		return fmt.Errorf("%w: checkpoint record after version %d: %w", ErrDiverged, r.applier.checkpoint.Version, err)
+	}
+	if err := r.checkRoot(checkpoint, r.applier.checkpoint.Version); err != nil {
+		return err
+	}
+	r.applier.checkpoint, r.applier.checkpointNote = checkpoint, note
+	return nil
+}
+
+func (r *Replica) completeApply(result *applyResult) {
+	r.applied, r.checkpoint = result.position, result.checkpoint
+	r.followMembership(result)
+	r.compaction.appliedAt = r.now
+	for _, flush := range result.flushes {
+		r.scheduleFlush(flush)
+	}
+	r.applier.unconfirmedCount++
+	r.confirmApplied()
+	if result.signature != nil {
+		r.sendSignature(result.signature)
+	}
+	if result.frameBytes > 0 && r.applier.ledgerWriteAt.IsZero() {
+		r.applier.ledgerWriteAt = r.now.Add(ledgerWriteDelay)
+	}
+	r.applier.unwrittenBytes += result.frameBytes
+}
+
+func (r *Replica) confirmApplied() {
+	for ; r.applier.unconfirmedCount > 0 && r.applier.pendingFlushes <= maxPendingFlushes; r.applier.unconfirmedCount-- {
+		r.consensus.ConfirmApplied()
+	}
+}

@@ -1,0 +1,82 @@
+package replica
+
+import (
+	"fmt"
+	"time"
+
+	"hubbard.example/ledgerkv/internal/base/stage"
+	"hubbard.example/ledgerkv/internal/storage/store"
+)
+
+// advanceLedgerWrites moves buffered records to their file, and seals complete chunks.
+func (r *Replica) advanceLedgerWrites() {
+	state := &r.applier
+	if state.ledgerWriteAt.IsZero() {
+		return
+	}
+	if r.now.Before(state.ledgerWriteAt) {
+		r.wakeBy(state.ledgerWriteAt)
+		return
+	}
+	state.ledgerWriteAt = time.Time{}
+	r.options.Scheduler.Schedule(stage.Apply, func() stage.Event { return stage.ReportError(r.chunks.WriteBuffered()) })
+	if state.unwrittenBytes >= writebackBytes {
+		state.unwrittenBytes = 0
+		r.options.Scheduler.Schedule(stage.Maintenance, func() stage.Event { return stage.ReportError(r.chunks.StartWriteback()) })
+	}
+	r.sealChunks()
+}
+
+func (r *Replica) sealChunks() {
+	if r.applier.sealing || !r.chunks.NeedsSync() {
+		return
+	}
+	r.applier.sealing = true
+	r.scheduleDurableWrite(r.chunks.Sync, func() {
+		r.applier.sealing = false
+		r.sealChunks()
+	})
+}
+
+// scheduleFlush makes a flush point durable. The ledger goes first, then the
+// store, and only then may the WAL drop the entries that both now hold.
+func (r *Replica) scheduleFlush(flush *store.Flush) {
+	position := flush.GetPosition()
+	r.applier.pendingFlushes++
+	r.compaction.flushIndex, r.compaction.flushAt = position.Log.Index, r.now
+	r.scheduleDurableWrite(func() error {
+		if err := r.chunks.Sync(); err != nil {
+			return err
+		}
+		root, err := r.chunks.GetRootHash(position.LastID.Version)
+		if err != nil {
+			return err
+		}
+		return r.store.WriteFlush(flush, root)
+	}, func() {
+		r.applier.pendingFlushes--
+		r.confirmApplied()
+		if r.applier.unconfirmedCount > 0 {
+			// Raft reads the entries that it takes for unapplied. A pending flush trims instead.
+			return
+		}
+		replicatedIndex := r.consensus.GetReplicatedIndex()
+		r.options.Scheduler.Schedule(stage.Maintenance, func() stage.Event {
+			return stage.ReportError(r.log.Trim(position.Log.Index, replicatedIndex, r.options.WALRetentionBytes))
+		})
+	})
+}
+
+// scheduleDurableWrite runs write on the Flush stage, unless an earlier one
+// failed, and then onDurable on the loop.
+func (r *Replica) scheduleDurableWrite(write func() error, onDurable func()) {
+	r.options.Scheduler.Schedule(stage.Flush, func() stage.Event {
+		if r.applier.flushFailure == nil {
+			r.applier.flushFailure = write()
+		}
+		if err := r.applier.flushFailure; err != nil {
+			return stage.ReportError(fmt.Errorf("make committed data durable: %w", err))
+		}
+		return stage.NewEvent(onDurable)
+	})
+}

@@ -1,0 +1,83 @@
+package replica
+
+import (
+	"errors"
+	"time"
+
+	"hubbard.example/ledgerkv/internal/base/stage"
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/replication/consensus"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+const (
+	// LeaderlessTimeout is how long a node holds requests while it knows no
+	// leader. It outlasts an election, and is short enough for a client of a
+	// cut-off node to move on.
+	LeaderlessTimeout = 750 * time.Millisecond
+	// A round that starts this late means that the process was paused or starved.
+	pauseThreshold = 5 * time.Millisecond
+)
+
+// RunRound runs events and then everything that they or the time make possible.
+// now is monotonic; wallTime stamps records and may jump. It returns when the
+// next round is due if no event comes first. After an error, call Stop and Close.
+func (r *Replica) RunRound(now time.Time, wallTime ledger.Timestamp, events []stage.Event) (wakeAt time.Time, err error) {
+	defer consensus.RecoverStorageFailure(&err)
+	var pause time.Duration
+	if now.Sub(r.wakeAt) > pauseThreshold {
+		pause = now.Sub(r.now)
+	}
+	r.now, r.wallTime = now, wallTime
+	r.consensus.SetTime(now, pause)
+
+	for _, event := range events {
+		if err := event(); err != nil {
+			if errors.Is(err, consensus.ErrRemoved) {
+				r.completeChanges(nil, r.removesThisNode)
+			}
+			return time.Time{}, err
+		}
+		r.followConsensus()
+	}
+	for {
+		r.wakeAt = r.consensus.CheckTimers()
+		r.followConsensus()
+		r.advanceForwarder()
+		r.advanceHeldChanges()
+		r.advanceSequencer()
+		r.advanceReads()
+		r.advanceLedgerWrites()
+		r.shrinkLogIfIdle()
+		// Flush can step Raft and confirm reads, which the steps above must see.
+		before := r.consensus.GetState()
+		r.consensus.Flush()
+		if r.consensus.GetState() == before && !r.reads.hasAnswerableRound(r.applied.Log.Index) {
+			return r.wakeAt, nil
+		}
+	}
+}
+
+func (r *Replica) wakeBy(deadline time.Time) {
+	if !deadline.IsZero() && deadline.Before(r.wakeAt) {
+		r.wakeAt = deadline
+	}
+}
+
+// followConsensus rolls the sequencer back whenever the term changes or
+// leadership begins or ends, in every role.
+func (r *Replica) followConsensus() {
+	state, previous := r.consensus.GetState(), r.observed
+	r.observed = state
+	if state.Term != previous.Term || (state.Role == cluster.RoleLeader) != (previous.Role == cluster.RoleLeader) {
+		r.rollBack()
+	}
+	if previous.LeaderID != 0 {
+		r.leaderlessSince = r.now
+	}
+	if current := (leaderTerm{state.Term, state.LeaderID}); state.LeaderID != 0 && current != r.forwardedTo {
+		r.options.Logger.Info("leader changed", "leader_id", state.LeaderID, "term", state.Term)
+		r.forwardedTo = current
+		r.resubmitHeldRequests()
+	}
+}

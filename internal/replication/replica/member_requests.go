@@ -1,0 +1,116 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/replication/membership"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+const (
+	changeResendInterval = 20 * time.Millisecond
+	maxHeldChanges       = 16
+)
+
+// MemberChange is an operator's request at the node that received it.
+type MemberChange struct {
+	membership.Change
+	Deadline time.Time
+	// OnComplete is called once, on the loop. After an error other than
+	// membership.ErrRefused the change may still be made.
+	OnComplete func(error)
+
+	ticket   uint64
+	resendAt time.Time
+	// firstLeaderID is the leader that the request was first sent to.
+	firstLeaderID       ledger.NodeID
+	isConfirmingRefusal bool
+}
+
+// ChangeMembers takes ownership of change, and completes it by its deadline.
+func (r *Replica) ChangeMembers(change *MemberChange) {
+	switch {
+	case r.stopped:
+		change.OnComplete(errStopped)
+	case r.consensus.GetState().Role == cluster.RoleRecovering:
+		change.OnComplete(errRecovering)
+	case len(r.heldChanges) >= maxHeldChanges:
+		change.OnComplete(fmt.Errorf("%w: %d membership changes are waiting", cluster.ErrOverloaded, maxHeldChanges))
+	default:
+		change.ticket = r.options.Random.Uint64()
+		r.heldChanges = append(r.heldChanges, change)
+	}
+}
+
+func (r *Replica) advanceHeldChanges() {
+	if len(r.heldChanges) == 0 {
+		return
+	}
+	r.completeChanges(nil, r.isChangeComplete)
+	r.completeChanges(cluster.ErrTimeout, func(change *MemberChange) bool { return !r.now.Before(change.Deadline) })
+	r.completeChanges(errNoLeader, func(*MemberChange) bool { return r.hasLostQuorum() })
+	r.wakeBy(r.now.Add(changeResendInterval))
+	for _, change := range r.heldChanges {
+		if r.observed.LeaderID != 0 && !r.now.Before(change.resendAt) {
+			r.sendChange(change)
+		}
+	}
+}
+
+func (r *Replica) sendChange(change *MemberChange) {
+	leaderID := r.observed.LeaderID
+	if change.resendAt = r.now.Add(changeResendInterval); change.firstLeaderID == 0 {
+		change.firstLeaderID = leaderID
+	}
+	request := &membership.Request{Ticket: change.ticket, Term: r.observed.Term, Change: change.Change}
+	if leaderID == r.nodeID {
+		r.handleChangeRequest(r.nodeID, request)
+	} else {
+		r.options.Network.Send(leaderID, cluster.ControlStream, request.Encode())
+	}
+}
+
+func (r *Replica) isChangeComplete(change *MemberChange) bool {
+	leaderID := r.observed.LeaderID
+	switch {
+	case change.Kind != membership.TransferLeadership:
+		// A removed node applies nothing after its handover.
+		return change.IsMadeIn(r.verifier.GetMembership()) && (r.isMembershipSettled() || r.removesThisNode(change))
+	case change.Node.ID != 0:
+		return leaderID == change.Node.ID
+	}
+	return leaderID != 0 && change.firstLeaderID != 0 && leaderID != change.firstLeaderID
+}
+
+func (r *Replica) removesThisNode(change *MemberChange) bool {
+	return change.Kind == membership.RemoveMember && change.Node.ID == r.nodeID
+}
+
+// handleRefusal passes a refusal on once a read has confirmed its leader. A
+// deposed leader may refuse from outdated members, and its successor may have the request too.
+func (r *Replica) handleRefusal(refusal membership.Refusal) {
+	index := slices.IndexFunc(r.heldChanges, func(change *MemberChange) bool { return change.ticket == refusal.Ticket })
+	if index < 0 || r.heldChanges[index].isConfirmingRefusal {
+		return
+	}
+	refused := r.heldChanges[index]
+	refused.isConfirmingRefusal = true
+	r.Read(&Read{Deadline: refused.Deadline, OnComplete: func(err error) {
+		if refused.isConfirmingRefusal = false; err == nil && refusal.Term == r.observed.Term {
+			r.completeChanges(fmt.Errorf("%w: %s", membership.ErrRefused, refusal.Reason), func(change *MemberChange) bool { return change == refused })
+		}
+	}})
+}
+
+func (r *Replica) completeChanges(err error, isSelected func(*MemberChange) bool) {
+	r.heldChanges = slices.DeleteFunc(r.heldChanges, func(change *MemberChange) bool {
+		if !isSelected(change) {
+			return false
+		}
+		change.OnComplete(err)
+		return true
+	})
+}

@@ -1,0 +1,77 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+
+	"hubbard.example/ledgerkv/internal/base/stage"
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/replication/consensus"
+	"hubbard.example/ledgerkv/internal/replication/forward"
+	"hubbard.example/ledgerkv/internal/replication/membership"
+	"hubbard.example/ledgerkv/internal/replication/rejoin"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// DecodeMessage turns a peer's message into an event. Any goroutine may call
+// it, so decoding stays off the loop. The event may keep message.
+func (r *Replica) DecodeMessage(peerID ledger.NodeID, message []byte) (stage.Event, error) {
+	if len(message) == 0 {
+		return nil, errors.New("message is empty")
+	}
+	body := message[1:]
+	switch cluster.MessageKind(message[0]) {
+	case cluster.RaftMessage:
+		envelope, err := consensus.DecodeEnvelope(body)
+		return func() error { return r.consensus.HandleEnvelope(peerID, envelope) }, err
+	case cluster.ProbeMessage:
+		probe, err := rejoin.DecodeProbe(body)
+		return func() error { return r.consensus.HandleProbe(peerID, probe) }, err
+	case cluster.ReportMessage:
+		report, err := rejoin.DecodeReport(body)
+		return stage.NewEvent(func() { r.consensus.HandleReport(peerID, report) }), err
+	case cluster.RequestsMessage:
+		requests, err := forward.DecodeRequests(body)
+		return stage.NewEvent(func() { r.handleRequests(peerID, requests) }), err
+	case cluster.RepliesMessage:
+		replies, err := forward.DecodeReplies(body)
+		return stage.NewEvent(func() { r.forwarder.HandleReplies(replies) }), err
+	case cluster.ResubmitMessage:
+		return stage.NewEvent(r.forwarder.ResubmitAll), nil
+	case cluster.SignatureMessage:
+		signature, err := r.decodeSignature(peerID, body)
+		return stage.NewEvent(func() { r.addSignature(peerID, signature) }), err
+	case cluster.RosterMessage:
+		announcement, err := rejoin.DecodeAnnouncement(body)
+		return stage.NewEvent(func() { r.consensus.HandleAnnouncement(announcement) }), err
+	case cluster.ChangeRequestMessage:
+		request, err := membership.DecodeRequest(body)
+		return stage.NewEvent(func() { r.handleChangeRequest(peerID, request) }), err
+	case cluster.ChangeRefusalMessage:
+		refusal, err := membership.DecodeRefusal(body)
+		return stage.NewEvent(func() { r.handleRefusal(refusal) }), err
+	default:
+		return nil, fmt.Errorf("unknown message kind %d", message[0])
+	}
+}
+
+// handleRequests drops requests that reach a former leader. Their sender
+// resubmits them when it learns of the next one.
+func (r *Replica) handleRequests(peerID ledger.NodeID, requests []forward.Request) {
+	if r.observed.Role == cluster.RoleLeader {
+		r.sequencer.Enqueue(peerID, requests)
+	}
+}
+
+// HandleConnect reports a new connection to a peer; earlier messages may be lost.
+func (r *Replica) HandleConnect(peerID ledger.NodeID) {
+	r.consensus.HandleConnect()
+	if peerID == r.forwardedTo.leaderID {
+		r.resubmitHeldRequests()
+	}
+}
+
+// HandleDisconnect reports that a peer has closed its connection.
+func (r *Replica) HandleDisconnect(peerID ledger.NodeID) {
+	r.consensus.HandleDisconnect(peerID)
+}

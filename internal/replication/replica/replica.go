@@ -1,0 +1,208 @@
+// Package replica is one node without its sockets, goroutines and clock. It
+// connects forwarding, the sequencer, consensus and storage:
+//
+//	Submit -> forwarder -> (leader) sequencer -> consensus -> WAL
+//	                                                 |commit
+//	                          Apply stage: store, ledger -> Flush stage: snapshots
+//
+// One loop calls RunRound, and owns everything but the storage. Package node
+// drives it in production, and package simulation under a seeded scheduler.
+package replica
+
+import (
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"hubbard.example/ledgerkv/internal/base/stage"
+	"hubbard.example/ledgerkv/internal/replication/consensus"
+	"hubbard.example/ledgerkv/internal/replication/forward"
+	"hubbard.example/ledgerkv/internal/replication/membership"
+	"hubbard.example/ledgerkv/internal/replication/rejoin"
+	"hubbard.example/ledgerkv/internal/replication/sequencer"
+	"hubbard.example/ledgerkv/internal/storage/chunkstore"
+	"hubbard.example/ledgerkv/internal/storage/store"
+	"hubbard.example/ledgerkv/internal/storage/wal"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// Options configures a Replica.
+type Options struct {
+	// Signer holds the member's key, and thereby its node ID.
+	Signer *ledger.Signer
+	// Store also names the file system, the data directory and the genesis record.
+	Store store.Options
+	// WAL is completed with the file system and the directory.
+	WAL               wal.Options
+	WALRetentionBytes int64
+	// BatchInterval is that of sequencer.Options.
+	BatchInterval time.Duration
+
+	// Witness, HasJoined and OnJoined are those of consensus.Options.
+	Witness   *rejoin.Witness
+	HasJoined bool
+	OnJoined  func() error
+	// Roster is the last one that OnRoster received, on any disk.
+	Roster   rejoin.Roster
+	OnRoster func(rejoin.Roster) error
+	// GetAddresses returns the configured addresses of a member of the genesis record.
+	GetAddresses func(ledger.NodeID) (peerAddress, clientAddress string)
+
+	Network   consensus.Network
+	Scheduler stage.Scheduler
+	// Random must be unpredictable, and seeded differently at each start.
+	Random *rand.Rand
+	Logger *slog.Logger
+}
+
+// Replica is one member of a cluster. Unless a method says otherwise, only an
+// event of RunRound may call it.
+type Replica struct {
+	options Options
+	nodeID  ledger.NodeID
+	genesis *ledger.Genesis
+
+	log    *wal.Log
+	chunks *chunkstore.Store
+	store  *store.Store
+
+	consensus *consensus.Node
+	sequencer *sequencer.Sequencer
+	forwarder *forward.Forwarder
+
+	now      time.Time
+	wallTime ledger.Timestamp
+	wakeAt   time.Time
+	stopped  bool
+
+	// observed is the consensus state that the sequencer's fence reflects.
+	observed consensus.State
+	// forwardedTo is the leadership that the held requests were last sent to.
+	forwardedTo     leaderTerm
+	leaderlessSince time.Time
+	replies         map[ledger.NodeID][]forward.Reply
+	// originIDs holds the keys of replies, in a reproducible order.
+	originIDs []ledger.NodeID
+
+	// applied, checkpoint and verifier trail the Apply stage by its completion events.
+	verifier   *ledger.Verifier
+	applied    store.Position
+	checkpoint ledger.Checkpoint
+
+	applier    applier
+	compaction compaction
+	reads      readQueue
+	signatures signatureCollector
+
+	heldChanges []*MemberChange
+	coordinator changeCoordinator
+	// refusals keeps a delayed copy of a refused request from being executed.
+	refusals []membership.Refusal
+}
+
+// leaderTerm is one node's leadership in one term.
+type leaderTerm struct {
+	term     ledger.Term
+	leaderID ledger.NodeID
+}
+
+// Open recovers a replica from its data directory. Errors that the caller can
+// repair are *consensus.BehindError, store.ErrDamaged and ledger.ErrCorrupt; RunRound returns them too.
+func Open(options Options, now time.Time) (_ *Replica, err error) {
+	r := &Replica{
+		options:         options,
+		nodeID:          options.Signer.GetNodeID(),
+		genesis:         options.Store.Genesis,
+		forwarder:       forward.NewForwarder(options.Random),
+		now:             now,
+		wakeAt:          now,
+		leaderlessSince: now,
+		replies:         map[ledger.NodeID][]forward.Reply{},
+	}
+	defer func() {
+		if err != nil {
+			err = errors.Join(err, r.Close(err))
+		}
+	}()
+	recovery, err := r.openStorage()
+	if err != nil {
+		return nil, err
+	}
+	r.compaction = compaction{appliedAt: now, flushIndex: r.applied.Log.Index, flushAt: now}
+	r.consensus, err = consensus.NewNode(consensus.Options{
+		NodeID:      r.nodeID,
+		Membership:  r.verifier.GetMembership(),
+		Rosters:     []rejoin.Roster{options.Roster, r.getAppliedRoster()},
+		OnRoster:    r.handleRoster,
+		Log:         r.log,
+		Recovery:    recovery,
+		Witness:     options.Witness,
+		HasJoined:   options.HasJoined,
+		OnJoined:    options.OnJoined,
+		Applied:     r.applied.Log,
+		Apply:       r.scheduleApply,
+		OnReadIndex: r.reads.confirmRound,
+		Network:     options.Network,
+		Scheduler:   options.Scheduler,
+		Random:      options.Random,
+		Logger:      options.Logger,
+	}, now)
+	if err != nil {
+		return nil, err
+	}
+	var saltSeed [32]byte
+	for index := range saltSeed {
+		saltSeed[index] = byte(options.Random.Uint32())
+	}
+	r.sequencer = sequencer.New(sequencer.Options{
+		BatchInterval:   options.BatchInterval,
+		SaltSeed:        saltSeed,
+		Genesis:         r.genesis,
+		Committed:       r.store,
+		Scheduler:       options.Scheduler,
+		Propose:         r.consensus.Propose,
+		ProposeHandover: r.proposeHandover,
+		Reply:           r.queueReply,
+	})
+	return r, nil
+}
+
+// GetStore returns the committed store, which any goroutine may read until Close.
+func (r *Replica) GetStore() *store.Store {
+	return r.store
+}
+
+// GetChunks returns the ledger, which any goroutine may read until Close.
+func (r *Replica) GetChunks() *chunkstore.Store {
+	return r.chunks
+}
+
+// Resign hands over leadership and keeps this node from campaigning.
+func (r *Replica) Resign() {
+	r.consensus.Resign()
+}
+
+// SetGrantedCPUPercent is that of consensus.Node. The loop may call it between rounds.
+func (r *Replica) SetGrantedCPUPercent(percent int) {
+	r.consensus.SetGrantedCPUPercent(percent)
+}
+
+// ForceRejoin is the operator's override of the rejoin rules.
+func (r *Replica) ForceRejoin() {
+	r.consensus.ForceRejoin()
+}
+
+// Stop answers every held request. Submit and Read then refuse at once, and no
+// other event may run.
+func (r *Replica) Stop() {
+	r.stopped = true
+	r.forwarder.AbandonAll()
+	r.reads.failAll(errStopped)
+	r.completeChanges(errStopped, func(*MemberChange) bool { return true })
+}
+
+// GetGenesis returns the parameters of the ledger. Any goroutine may call it.
+func (r *Replica) GetGenesis() *ledger.Genesis {
+	return r.genesis
+}

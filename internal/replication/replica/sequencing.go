@@ -1,0 +1,80 @@
+package replica
+
+import (
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/replication/forward"
+	"hubbard.example/ledgerkv/internal/replication/sequencer"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+func (r *Replica) activateSequencer() {
+	r.sequencer.Activate(sequencer.Base{Index: r.applied.Log.Index, LastVersion: r.applied.LastID.Version, Time: r.applied.Time, Digest: r.applied.Digest})
+	r.signatures = signatureCollector{proposedVersion: r.checkpoint.Version, signatures: map[ledger.Checkpoint]map[ledger.NodeID][]byte{}}
+}
+
+func (r *Replica) rollBack() {
+	r.sequencer.RollBack(r.observed.Term)
+	r.signatures, r.coordinator = signatureCollector{}, changeCoordinator{}
+}
+
+func (r *Replica) advanceSequencer() {
+	if r.observed.Role != cluster.RoleLeader {
+		return
+	}
+	if !r.sequencer.IsActive() {
+		// The store must reflect the whole log: the entries inherited from
+		// earlier leaders, and this leader's own from before a rollback.
+		r.consensus.Flush()
+		if r.applied.Log != r.consensus.GetLastPosition() {
+			return
+		}
+		r.activateSequencer()
+	}
+	// Clients get their answers before the next batch is evaluated.
+	r.sequencer.ReleaseCommittedBatches(r.observed.CommitIndex)
+	r.sendReplies()
+	r.advanceCheckpoints()
+	r.advanceMemberChanges()
+	r.requestFlushIfDue()
+	dueAt, err := r.sequencer.Advance(r.now, r.wallTime, r.applied.Log.Index, !r.observed.Transferring)
+	r.wakeBy(dueAt)
+	r.sendReplies()
+	if err != nil {
+		r.options.Logger.Warn("rolling back after a dropped proposal", "error", err)
+		r.rollBack()
+		r.requestResubmission()
+	}
+}
+
+func (r *Replica) requestResubmission() {
+	r.forwarder.ResubmitAll()
+	r.wakeBy(r.now)
+	for _, member := range r.verifier.GetMembership().Nodes {
+		if member.ID != r.nodeID {
+			r.options.Network.Send(member.ID, cluster.DataStream, []byte{byte(cluster.ResubmitMessage)})
+		}
+	}
+}
+
+func (r *Replica) queueReply(origin ledger.NodeID, reply forward.Reply) {
+	replies, found := r.replies[origin]
+	if !found {
+		r.originIDs = append(r.originIDs, origin)
+	}
+	r.replies[origin] = append(replies, reply)
+}
+
+func (r *Replica) sendReplies() {
+	for _, originID := range r.originIDs {
+		replies := r.replies[originID]
+		if len(replies) == 0 {
+			continue
+		}
+		if originID == r.nodeID {
+			r.forwarder.HandleReplies(replies)
+		} else {
+			r.options.Network.Send(originID, cluster.DataStream, forward.EncodeReplies(replies))
+		}
+		r.replies[originID] = replies[:0]
+	}
+}

@@ -1,0 +1,54 @@
+package replica
+
+import (
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/replication/consensus"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// Status is a replica's state at the end of a round.
+type Status struct {
+	consensus.State
+	RollbackEpoch  uint64
+	Applied        cluster.LogIndex
+	Committed      ledger.TransactionID
+	KeyCount       uint64
+	Checkpoint     ledger.Checkpoint
+	CheckpointNote []byte
+	// Membership is the applied one. IsChanging is set until the last change is settled.
+	Membership *ledger.Membership
+	IsChanging bool
+	// Chain holds the handovers, which lead from trust.json to the signers of Checkpoint.
+	Chain        []ledger.Handover
+	HeldRequests int
+	WALBytes     int64
+	// Detail is empty if the replica can serve, and otherwise says why not.
+	Detail string
+}
+
+// GetStatus may also be called by the loop between rounds.
+func (r *Replica) GetStatus() Status {
+	status := Status{
+		State:          r.consensus.GetState(),
+		RollbackEpoch:  r.sequencer.GetFence().RollbackEpoch,
+		Applied:        r.applied.Log.Index,
+		Committed:      r.applied.LastID,
+		KeyCount:       r.applied.KeyCount,
+		Checkpoint:     r.checkpoint,
+		CheckpointNote: r.applied.CheckpointNote,
+		Membership:     r.verifier.GetMembership(),
+		Chain:          r.applied.Chain,
+		IsChanging:     r.applied.PendingMembership != nil || !r.isMembershipSettled(),
+		HeldRequests:   r.forwarder.GetHeldCount(),
+		WALBytes:       r.log.GetSizeBytes(),
+	}
+	switch {
+	case status.Role == cluster.RoleRecovering:
+		status.Detail = r.consensus.DescribeRecovery()
+	case status.LeaderID == 0:
+		status.Detail = "no leader is known"
+	case r.applied.Log.Term != status.Term:
+		status.Detail = "applying the log up to the current term"
+	}
+	return status
+}

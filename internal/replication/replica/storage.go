@@ -1,0 +1,103 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+
+	"hubbard.example/ledgerkv/internal/replication/consensus"
+	"hubbard.example/ledgerkv/internal/storage/chunkstore"
+	"hubbard.example/ledgerkv/internal/storage/store"
+	"hubbard.example/ledgerkv/internal/storage/wal"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// The entries of a data directory, besides those of package store. Package node writes the two files.
+const (
+	IdentityFileName    = "identity.json"
+	LockFileName        = "lock"
+	LedgerDirectoryName = "ledger"
+	WALDirectoryName    = "wal"
+)
+
+// ErrDiverged reports that this replica's ledger or state differs from what the
+// cluster committed. It must not serve.
+var ErrDiverged = errors.New("replica differs from the cluster")
+
+// openStorage opens the three durable structures. After a crash they may end at
+// three different points:
+//
+//   - The store is at a flush point. The WAL holds everything after it.
+//   - The ledger was synced before that flush, so it ends there or later.
+//     Replay skips the records that it already has.
+func (r *Replica) openStorage() (recovery wal.Recovery, err error) {
+	fs, directory := r.options.Store.FS, r.options.Store.DataDirectory
+	if r.chunks, err = chunkstore.Open(fs, fs.PathJoin(directory, LedgerDirectoryName), r.genesis); err != nil {
+		return recovery, fmt.Errorf("open the ledger: %w", err)
+	}
+	if r.store, err = store.Open(r.options.Store); err != nil {
+		return recovery, fmt.Errorf("open the store: %w", err)
+	}
+	r.applied = r.store.GetPosition()
+	if r.chunks.GetLastID().Version < r.applied.LastID.Version {
+		return recovery, &consensus.BehindError{RequiredIndex: r.applied.Log.Index}
+	}
+	if r.chunks.IsRootPruned(r.applied.LastID.Version) {
+		// A catch-up skipped archived chunks and was interrupted. Applying entries must not need the archive.
+		return recovery, &consensus.BehindError{RequiredIndex: r.applied.Log.Index + 1}
+	}
+	if version, root, found := r.store.GetDurableRoot(); found {
+		if err := r.checkRoot(ledger.Checkpoint{Version: version, Root: root}, 0); err != nil {
+			return recovery, err
+		}
+	}
+	if err := r.loadVerifier(&r.applied); err != nil {
+		return recovery, err
+	}
+	if err := r.verifyCheckpoint(r.applied.CheckpointNote); err != nil {
+		return recovery, err
+	}
+	r.checkpoint, r.verifier = r.applier.checkpoint, r.applier.verifier.Load()
+
+	walOptions := r.options.WAL
+	walOptions.FS, walOptions.Directory = fs, fs.PathJoin(directory, WALDirectoryName)
+	if r.log, recovery, err = wal.Open(walOptions); err != nil {
+		return recovery, fmt.Errorf("open the write-ahead log: %w", err)
+	}
+	return recovery, nil
+}
+
+// checkRoot compares the local ledger with a root that it must have. The two
+// are known to agree through agreedVersion.
+func (r *Replica) checkRoot(expected ledger.Checkpoint, agreedVersion ledger.Version) error {
+	if r.chunks.IsRootPruned(expected.Version) {
+		return nil // The root at the store's flush point covers it.
+	}
+	root, err := r.chunks.GetRootHash(expected.Version)
+	if err != nil {
+		return fmt.Errorf("compute the tree root at version %d: %w", expected.Version, err)
+	}
+	if root != expected.Root {
+		return fmt.Errorf("%w: the first difference is in versions %d to %d: tree root is %v, expected %v",
+			ErrDiverged, agreedVersion+1, expected.Version, root, expected.Root)
+	}
+	return nil
+}
+
+// Close releases the files. The loop and the stages must have stopped. cause is
+// the error that stopped the loop, if any.
+func (r *Replica) Close(cause error) error {
+	var errs []error
+	if errors.Is(cause, consensus.ErrSuperseded) {
+		errs = append(errs, r.options.Witness.Revoke())
+	}
+	if r.log != nil {
+		errs = append(errs, r.log.Close())
+	}
+	if r.store != nil {
+		errs = append(errs, r.store.Close())
+	}
+	if r.chunks != nil {
+		errs = append(errs, r.chunks.Close())
+	}
+	return errors.Join(errs...)
+}

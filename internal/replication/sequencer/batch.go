@@ -1,0 +1,105 @@
+package sequencer
+
+import (
+	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// layerEntryOverheadBytes is the memory of a speculative write or decision
+// besides its payload.
+const layerEntryOverheadBytes = 128
+
+// batchBuilder allocates versions and assembles one Raft entry. It lives for
+// one call of proposeBatch.
+type batchBuilder struct {
+	state   *speculation
+	genesis *ledger.Genesis
+	batch   transaction.Batch
+	pending *pendingBatch
+	// acceptWaiters are answered as soon as the batch is in the log.
+	acceptWaiters    []waiter
+	endsWithSnapshot bool
+	holdsHandover    bool
+}
+
+func (s *speculation) startBatch(genesis *ledger.Genesis, term ledger.Term, wallTime ledger.Timestamp) *batchBuilder {
+	s.time = max(s.time, wallTime)
+	requestCount := min(s.readyRequestCount, MaxBatchRecords)
+	b := &s.builder
+	*b = batchBuilder{
+		state:   s,
+		genesis: genesis,
+		batch: transaction.Batch{
+			BatchHeader: transaction.BatchHeader{Term: term, FirstVersion: s.lastVersion + 1, Time: s.time, RequestsSignature: s.signaturesRequested, RequestsFlush: s.flushRequested},
+			Frames:      b.batch.Frames[:0],
+			Decisions:   b.batch.Decisions[:0],
+		},
+		pending: &pendingBatch{
+			keys:     make([]string, 0, 2*requestCount),
+			requests: make([]requestKey, 0, requestCount),
+			waiters:  make([]waiter, 0, requestCount),
+		},
+	}
+	if s.checkpointNote != nil {
+		b.appendRecord(&ledger.Record{Kind: ledger.KindCheckpoint, Payload: s.checkpointNote})
+		b.holdsHandover = s.isHandover
+	} else if s.membership != nil {
+		// One system record per batch, since a snapshot record may follow it.
+		b.appendRecord(&ledger.Record{Kind: ledger.KindMembership, Payload: s.membership})
+		s.membership = nil
+	}
+	s.signaturesRequested, s.flushRequested, s.checkpointNote = false, false, nil
+	return b
+}
+
+func (b *batchBuilder) isEmpty() bool {
+	return b.batch.RecordCount == 0 && len(b.batch.Decisions) == 0 && !b.batch.RequestsSignature && !b.batch.RequestsFlush
+}
+
+func (b *batchBuilder) isFull() bool {
+	return b.endsWithSnapshot || max(b.batch.RecordCount, len(b.batch.Decisions)) >= MaxBatchRecords || len(b.batch.Frames) >= maxBatchBytes
+}
+
+// decideRequest applies the request speculatively, or refuses it. Either way
+// the decision travels in the batch.
+func (b *batchBuilder) decideRequest(request *preparedRequest) speculativeDecision {
+	outcome := transaction.Outcome{Fingerprint: request.fingerprint}
+	if index := b.state.findFailedCondition(request); index >= 0 {
+		outcome.ConditionIndex = uint32(index)
+	} else {
+		outcome.ID = b.appendRecord(&ledger.Record{
+			Kind:          ledger.KindTransaction,
+			Principal:     request.Principal,
+			ClientID:      request.ClientID,
+			RequestNumber: request.Number,
+			Writes:        request.recordWrites,
+			Salt:          b.state.salts.Uint64(),
+		})
+	}
+	b.batch.Decisions = append(b.batch.Decisions, transaction.Decision{Client: request.clientKey, Number: request.key.number, Outcome: outcome})
+	b.pending.requests = append(b.pending.requests, request.key)
+	b.pending.sizeBytes += layerEntryOverheadBytes * (1 + len(request.Writes))
+	decision := speculativeDecision{outcome: outcome, batch: b.pending}
+	b.state.decisions[request.key] = decision
+	return decision
+}
+
+// appendRecord gives record the next version and applies its writes. The
+// snapshot record follows in the same batch as its predecessor, so no election
+// can come between them.
+func (b *batchBuilder) appendRecord(record *ledger.Record) ledger.TransactionID {
+	state := b.state
+	state.lastVersion++
+	record.ID = ledger.TransactionID{Term: b.batch.Term, Version: state.lastVersion}
+	record.Time = b.batch.Time
+	for index := range record.Writes {
+		b.pending.keys = append(b.pending.keys, state.applyWrite(&record.Writes[index], record.ID))
+	}
+	b.batch.Frames = record.AppendFrame(b.batch.Frames)
+	b.batch.RecordCount++
+	if b.genesis.IsSnapshotVersion(state.lastVersion + 1) {
+		b.endsWithSnapshot = true
+		b.appendRecord(&ledger.Record{Kind: ledger.KindSnapshot, Payload: state.digest[:]})
+	}
+	return record.ID
+}

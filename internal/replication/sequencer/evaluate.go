@@ -1,0 +1,126 @@
+package sequencer
+
+import (
+	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/replication/forward"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// evaluateNextRequest decides the first ready request and arranges its answer.
+func (s *Sequencer) evaluateNextRequest(builder *batchBuilder) {
+	state := s.speculation
+	attempt := state.ready[0]
+	job := attempt.job
+	if attempt.readIndex < state.evictedIndex {
+		// The prefetch was so slow that writes which it missed have been evicted.
+		state.finishPrefetch()
+		s.waiting = append(s.waiting, job)
+		return
+	}
+
+	s.answerRequest(builder, job.origin, &job.requests[0], &attempt.requests[0])
+	job.requests, attempt.requests = job.requests[1:], attempt.requests[1:]
+	state.readyRequestCount--
+	if len(job.requests) == 0 {
+		state.finishPrefetch()
+		s.queuedBytes -= job.sizeBytes
+	}
+}
+
+func (s *speculation) finishPrefetch() {
+	attempt := popFront(&s.ready)
+	s.readyRequestCount -= len(attempt.requests)
+	attempt.finished, attempt.requests, attempt.job = true, nil, nil
+}
+
+func (s *Sequencer) answerRequest(builder *batchBuilder, origin ledger.NodeID, request *forward.Request, prepared *preparedRequest) {
+	reply := forward.Reply{Ticket: request.Ticket}
+	// What the committed request table says is final, whoever leads now.
+	switch prepared.state {
+	case transaction.RequestDecided:
+		reply.Result = getResult(prepared.outcome, prepared.fingerprint)
+		s.options.Reply(origin, reply)
+		return
+	case transaction.RequestEvicted:
+		reply.Result.Code = transaction.RequestExpired
+		s.options.Reply(origin, reply)
+		return
+	case transaction.RequestRetired:
+		reply.Result.Code = transaction.LedgerRestored
+		s.options.Reply(origin, reply)
+		return
+	case transaction.RequestNew:
+	}
+
+	decision, isDuplicate := s.speculation.decisions[prepared.key]
+	if !isDuplicate {
+		if s.speculation.hasPrincipalChanged(request, prepared) {
+			s.refuseOutdatedRequest(origin, reply)
+			return
+		}
+		decision = builder.decideRequest(prepared)
+	}
+	reply.Result = getResult(decision.outcome, prepared.fingerprint)
+	switch {
+	case decision.batch.committed:
+		s.options.Reply(origin, reply)
+	case !request.WaitAccepted || reply.Result.Code != transaction.Committed:
+		decision.batch.waiters = append(decision.batch.waiters, waiter{origin, reply})
+	case decision.batch == builder.pending:
+		reply.Result.Code = transaction.Accepted
+		builder.acceptWaiters = append(builder.acceptWaiters, waiter{origin, reply})
+	default:
+		reply.Result.Code = transaction.Accepted
+		s.options.Reply(origin, reply)
+	}
+}
+
+// getResult returns the answer to a request with the given fingerprint, once outcome has committed.
+func getResult(outcome transaction.Outcome, fingerprint transaction.Fingerprint) transaction.Result {
+	switch {
+	case outcome.Fingerprint != fingerprint:
+		return transaction.Result{Code: transaction.RequestConflict}
+	case outcome.ID.IsZero():
+		return transaction.Result{Code: transaction.ConditionFailed, ConditionIndex: outcome.ConditionIndex}
+	default:
+		return transaction.Result{Code: transaction.Committed, ID: outcome.ID}
+	}
+}
+
+// findFailedCondition returns the index of the first condition that does not
+// hold in the speculative state, or -1. It changes nothing, so a refusal needs no undo.
+func (s *speculation) findFailedCondition(request *preparedRequest) int {
+	for index := range request.Conditions {
+		condition := &request.Conditions[index]
+		holds := request.conditionHolds[index]
+		if write, found := s.writes[string(condition.Key)]; found {
+			holds = condition.IsSatisfiedBy(write.entry)
+		}
+		if !holds {
+			return index
+		}
+	}
+	return -1
+}
+
+// applyWrite links write to the key's latest entry and makes it the new one.
+// It returns the key as the layer stores it.
+func (s *speculation) applyWrite(write *ledger.Write, id ledger.TransactionID) string {
+	key := string(write.Key)
+	if previous, found := s.writes[key]; found {
+		write.PreviousVersion, write.Replaces, write.ReplacedHash = previous.entry.ID.Version, previous.entry.HasValue(), previous.hash
+	}
+	if write.Replaces {
+		s.digest.SubtractHash(write.ReplacedHash)
+	}
+	next := speculativeWrite{entry: transaction.Entry{ID: id, Value: write.Value, Deleted: write.Delete}}
+	if !write.Delete {
+		next.hash = ledger.HashEntry(write.Key, id.Version, write.Value)
+		s.digest.AddHash(next.hash)
+	}
+	s.writes[key] = next
+	if transaction.IsSystemKey(key) {
+		s.lastSystemWrite = systemWrite{version: id.Version, batch: s.builder.pending}
+	}
+	return key
+}

@@ -1,0 +1,130 @@
+package sequencer
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/replication/forward"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// referenceStore executes requests one at a time, without speculation. It is
+// both the committed store and the check of every batch that reaches it.
+type referenceStore struct {
+	salts    []uint64
+	genesis  *ledger.Genesis
+	base     Base
+	entries  map[string]transaction.Entry
+	outcomes map[requestKey]transaction.Outcome
+	// requests holds every submitted request, by the fingerprint of its content.
+	requests map[transaction.Fingerprint]transaction.Request
+}
+
+func newReferenceStore(genesis *ledger.Genesis) *referenceStore {
+	return &referenceStore{
+		genesis:  genesis,
+		base:     Base{Index: 1, LastVersion: 1},
+		entries:  map[string]transaction.Entry{},
+		outcomes: map[requestKey]transaction.Outcome{},
+		requests: map[transaction.Fingerprint]transaction.Request{},
+	}
+}
+
+func getFingerprint(request *forward.Request) transaction.Fingerprint {
+	return transaction.Fingerprint(xxhash.Sum64(request.Content))
+}
+
+func getRequestKey(request *forward.Request) requestKey {
+	return requestKey{client: string(request.GetClientKey()), number: request.Number}
+}
+
+func (r *referenceStore) GetEntry(key []byte) (transaction.Entry, error) {
+	return r.entries[string(key)], nil
+}
+
+func (r *referenceStore) GetOutcome(client []byte, number uint64) (transaction.RequestState, transaction.Outcome, error) {
+	if outcome, found := r.outcomes[requestKey{string(client), number}]; found {
+		return transaction.RequestDecided, outcome, nil
+	}
+	return transaction.RequestNew, transaction.Outcome{}, nil
+}
+
+// applyBatch takes only the order of the requests from batch, and expects the
+// same outcomes and the same ledger bytes as from serial execution.
+func (r *referenceStore) applyBatch(t *testing.T, batch *transaction.Batch) {
+	require.Equal(t, r.base.LastVersion+1, batch.FirstVersion)
+	require.GreaterOrEqual(t, batch.Time, r.base.Time)
+	require.LessOrEqual(t, len(batch.Decisions), MaxBatchRecords)
+	r.base.Index, r.base.Time = r.base.Index+1, batch.Time
+	frames := []byte{}
+	appendRecord := func(record ledger.Record) {
+		r.base.LastVersion++
+		record.ID, record.Time = ledger.TransactionID{Term: batch.Term, Version: r.base.LastVersion}, batch.Time
+		if record.Kind == ledger.KindTransaction {
+			frame, _, err := ledger.CutFrame(batch.Frames[len(frames):])
+			require.NoError(t, err)
+			var actual ledger.Record
+			require.NoError(t, actual.DecodeBody(frame[ledger.FrameHeaderBytes:]))
+			require.False(t, slices.Contains(r.salts, actual.Salt), "a salt is used twice")
+			record.Salt, r.salts = actual.Salt, append(r.salts, actual.Salt)
+		}
+		frames = record.AppendFrame(frames)
+	}
+	for index, decision := range batch.Decisions {
+		key := requestKey{string(decision.Client), decision.Number}
+		_, isDecided := r.outcomes[key]
+		require.False(t, isDecided, "request %v is decided twice", key)
+		request := r.requests[decision.Outcome.Fingerprint]
+		expected := transaction.Outcome{Fingerprint: decision.Outcome.Fingerprint}
+		if failedIndex := r.findFailedCondition(&request); failedIndex >= 0 {
+			expected.ConditionIndex = uint32(failedIndex)
+		} else {
+			expected.ID = ledger.TransactionID{Term: batch.Term, Version: r.base.LastVersion + 1}
+			appendRecord(ledger.Record{Kind: ledger.KindTransaction, ClientID: request.ClientID, RequestNumber: request.Number, Writes: r.applyWrites(request.Writes, expected.ID)})
+		}
+		require.Equal(t, expected, decision.Outcome)
+		r.outcomes[key] = expected
+		if r.genesis.IsSnapshotVersion(r.base.LastVersion + 1) {
+			digest := r.computeDigest()
+			appendRecord(ledger.Record{Kind: ledger.KindSnapshot, Payload: digest[:]})
+			require.Len(t, batch.Decisions, index+1, "a snapshot record ends its batch")
+		}
+	}
+	require.Equal(t, frames, batch.Frames)
+	require.EqualValues(t, r.base.LastVersion+1-batch.FirstVersion, batch.RecordCount)
+}
+
+func (r *referenceStore) findFailedCondition(request *transaction.Request) int {
+	for index, condition := range request.Conditions {
+		if !condition.IsSatisfiedBy(r.entries[string(condition.Key)]) {
+			return index
+		}
+	}
+	return -1
+}
+
+func (r *referenceStore) applyWrites(writes []transaction.Write, id ledger.TransactionID) (recorded []ledger.Write) {
+	for _, write := range writes {
+		previous := r.entries[string(write.Key)]
+		record := ledger.Write{Key: write.Key, Value: write.Value, Delete: write.Delete, PreviousVersion: previous.ID.Version, Replaces: previous.HasValue()}
+		if record.Replaces {
+			record.ReplacedHash = ledger.HashEntry(write.Key, previous.ID.Version, previous.Value)
+		}
+		recorded = append(recorded, record)
+		r.entries[string(write.Key)] = transaction.Entry{ID: id, Value: write.Value, Deleted: write.Delete}
+	}
+	return recorded
+}
+
+func (r *referenceStore) computeDigest() (digest ledger.StateDigest) {
+	for key, entry := range r.entries {
+		if entry.HasValue() {
+			digest.AddHash(ledger.HashEntry([]byte(key), entry.ID.Version, entry.Value))
+		}
+	}
+	return digest
+}

@@ -1,0 +1,253 @@
+// Package sequencer is the leader's speculative execution. It evaluates each
+// request against the committed store plus the writes that are still in flight,
+// gives it a version, and proposes it, without waiting for earlier commits.
+//
+//	Enqueue -> prefetch (parallel) -> evaluate, allocate, Propose -> release at commit -> evict after apply
+//
+// Invariants:
+//
+//  1. Everything that depends on an uncommitted write lives in one speculation
+//     value. RollBack drops that value and changes the Fence.
+//  2. A prefetch is used only under the Fence that it was started with.
+//  3. Evaluation, version allocation and Propose happen in one call on the
+//     loop that also steps Raft, so no term change can come between them.
+//  4. An answer that depends on speculative state, a refusal too, is released
+//     only when its batch has committed.
+//  5. The sequencer records no sizes, boundaries or tree leaves. Replicas derive
+//     them from committed records, so a rollback has none to undo.
+package sequencer
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"hubbard.example/ledgerkv/internal/base/stage"
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/replication/forward"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+const (
+	// MaxBatchRecords bounds the records, and the decisions, of one Raft entry.
+	// A snapshot record may follow them.
+	MaxBatchRecords = 500
+	// maxBatchBytes ends a batch after the record that reaches it.
+	maxBatchBytes = 1 << 20
+
+	// Batches form from load: a partial batch waits while pipelineDepth batches
+	// are uncommitted, but no longer than maxBatchDelay, so that a long round
+	// trip is not paid twice.
+	pipelineDepth = 3
+	maxBatchDelay = 2 * time.Millisecond
+	// Options.BatchInterval does not delay maxDelayedRequests ready requests.
+	maxDelayedRequests = 64
+
+	// maxUnappliedBytes stops an isolated or stalled leader from proposing more.
+	maxUnappliedBytes = 32 << 20
+	// maxQueuedBytes bounds the requests that wait for evaluation. Beyond it a
+	// message is dropped, and its sender resends it.
+	maxQueuedBytes = 256 << 20
+	// queuedRequestOverheadBytes is the memory of a queued request besides its content.
+	queuedRequestOverheadBytes = 512
+)
+
+// Fence identifies one uninterrupted run of speculation.
+type Fence struct {
+	Term          ledger.Term
+	RollbackEpoch uint64
+}
+
+// CommittedState is the committed store. Both methods are called in parallel
+// and see at least every entry whose apply was reported to the sequencer.
+type CommittedState interface {
+	GetEntry(key []byte) (transaction.Entry, error)
+	GetOutcome(client []byte, number uint64) (transaction.RequestState, transaction.Outcome, error)
+}
+
+// Options holds the sequencer's collaborators.
+type Options struct {
+	Genesis   *ledger.Genesis
+	Committed CommittedState
+	Scheduler stage.Scheduler
+	// BatchInterval is the minimum time between small batches. It adds latency, so
+	// it is 0 by default. On a host whose nodes together saturate the CPU or the
+	// disk, it raises the total rate; see journal/34-fleet.md.
+	BatchInterval time.Duration
+	// SaltSeed must be secret, and differ at each start.
+	SaltSeed [32]byte
+	// Propose appends payload to the log if this node leads in term.
+	Propose func(term ledger.Term, payload []byte) (cluster.LogIndex, error)
+	// ProposeHandover is Propose for the batch that holds a handover.
+	ProposeHandover func(term ledger.Term, payload []byte) (cluster.LogIndex, error)
+	// Reply sends an answer to the node that forwarded the request.
+	Reply func(origin ledger.NodeID, reply forward.Reply)
+}
+
+// Base is the committed state that speculation starts from.
+type Base struct {
+	Index       cluster.LogIndex
+	LastVersion ledger.Version
+	Time        ledger.Timestamp
+	Digest      ledger.StateDigest
+}
+
+// Sequencer belongs to the loop.
+type Sequencer struct {
+	options Options
+	fence   Fence
+	salts   *rand.ChaCha8
+	// speculation is nil from RollBack until Activate.
+	speculation *speculation
+	// waiting holds the jobs whose prefetch has not started.
+	waiting     []*job
+	queuedBytes int
+	// prefetchTaskCount includes tasks of earlier fences, which still occupy the stage.
+	prefetchTaskCount int
+}
+
+// New returns an inactive Sequencer.
+func New(options Options) *Sequencer {
+	return &Sequencer{options: options, salts: rand.NewChaCha8(options.SaltSeed)}
+}
+
+// GetFence returns the current fence.
+func (s *Sequencer) GetFence() Fence {
+	return s.fence
+}
+
+// IsActive reports whether the sequencer evaluates requests.
+func (s *Sequencer) IsActive() bool {
+	return s.speculation != nil
+}
+
+// RollBack discards all speculative state and all queued requests, and starts
+// a new epoch, even if the term is unchanged and nothing is discarded. Nobody
+// is told of a failure: a proposed batch may still commit, so the entry nodes
+// resubmit and learn the outcome from the request table.
+func (s *Sequencer) RollBack(term ledger.Term) {
+	s.fence = Fence{Term: term, RollbackEpoch: s.fence.RollbackEpoch + 1}
+	s.speculation, s.waiting, s.queuedBytes = nil, nil, 0
+}
+
+// Activate starts speculation. The caller leads in the fence's term and has
+// applied its whole log, which ends at base.Index.
+func (s *Sequencer) Activate(base Base) {
+	s.speculation = newSpeculation(base)
+	s.speculation.salts = s.salts
+}
+
+// Enqueue accepts the requests of one message, to be executed in order.
+func (s *Sequencer) Enqueue(origin ledger.NodeID, requests []forward.Request) {
+	sizeBytes := 0
+	for index := range requests {
+		sizeBytes += requests[index].GetSizeBytes() + queuedRequestOverheadBytes
+	}
+	if len(requests) == 0 || s.queuedBytes+sizeBytes > maxQueuedBytes {
+		return
+	}
+	s.queuedBytes += sizeBytes
+	s.waiting = append(s.waiting, &job{origin: origin, requests: requests, sizeBytes: sizeBytes})
+}
+
+// RequestSignatures makes the next batch ask every replica to sign its tree
+// root. The sequencer must be active.
+func (s *Sequencer) RequestSignatures() {
+	s.speculation.signaturesRequested = true
+}
+
+// RequestFlush makes the next batch a flush point. The sequencer must be active.
+func (s *Sequencer) RequestFlush() {
+	s.speculation.flushRequested = true
+}
+
+// AddCheckpoint makes the next batch record a majority-signed note. The
+// sequencer must be active.
+func (s *Sequencer) AddCheckpoint(note []byte, isHandover bool) {
+	s.speculation.checkpointNote, s.speculation.isHandover = note, isHandover
+}
+
+// AddMembership makes a coming batch hold a membership record with payload. The
+// sequencer must be active.
+func (s *Sequencer) AddMembership(payload []byte) {
+	s.speculation.membership = payload
+}
+
+// Advance evicts applied batches, starts prefetches and, if mayPropose, proposes.
+//
+// It returns when to call it again at the latest, or the zero time. After an
+// error the speculative state is ahead of the log, and the caller must roll back.
+func (s *Sequencer) Advance(now time.Time, wallTime ledger.Timestamp, appliedIndex cluster.LogIndex, mayPropose bool) (time.Time, error) {
+	state := s.speculation
+	if state == nil {
+		return time.Time{}, nil
+	}
+	state.evictAppliedBatches(appliedIndex)
+	defer s.startPrefetches()
+
+	for mayPropose && state.hasWork() && state.unappliedBytes < maxUnappliedBytes {
+		dueAt := state.lastProposedAt.Add(maxBatchDelay)
+		if len(state.uncommitted) >= pipelineDepth && state.readyRequestCount < MaxBatchRecords && now.Before(dueAt) {
+			return dueAt, nil
+		}
+		dueAt = state.lastProposedAt.Add(s.options.BatchInterval)
+		if state.readyRequestCount < maxDelayedRequests && now.Before(dueAt) {
+			return dueAt, nil
+		}
+		if err := s.proposeBatch(now, wallTime); err != nil {
+			return time.Time{}, err
+		}
+	}
+	return time.Time{}, nil
+}
+
+// proposeBatch evaluates ready requests until the batch is full, and proposes it.
+func (s *Sequencer) proposeBatch(now time.Time, wallTime ledger.Timestamp) error {
+	state := s.speculation
+	builder := state.startBatch(s.options.Genesis, s.fence.Term, wallTime)
+	for len(state.ready) > 0 && !builder.isFull() {
+		s.evaluateNextRequest(builder)
+	}
+	if builder.isEmpty() {
+		return nil
+	}
+	payload := builder.batch.Encode()
+	propose := s.options.Propose
+	if builder.holdsHandover {
+		propose = s.options.ProposeHandover
+	}
+	index, err := propose(s.fence.Term, payload)
+	if err != nil {
+		return fmt.Errorf("propose batch with term=%d first_version=%d: %w", s.fence.Term, builder.batch.FirstVersion, err)
+	}
+	state.addProposedBatch(builder.pending, index, len(payload), now)
+	// An ID is disclosed only now. A dropped proposal's versions are reused.
+	for _, waiter := range builder.acceptWaiters {
+		s.options.Reply(waiter.origin, waiter.reply)
+	}
+	return nil
+}
+
+// ReleaseCommittedBatches answers the requests of the batches through
+// commitIndex. The sequencer must be active. The caller has checked, since it
+// last stepped Raft, that it still leads in the fence's term: only then does
+// commitIndex speak of this sequencer's batches.
+func (s *Sequencer) ReleaseCommittedBatches(commitIndex cluster.LogIndex) {
+	state := s.speculation
+	for len(state.uncommitted) > 0 && state.uncommitted[0].index <= commitIndex {
+		batch := popFront(&state.uncommitted)
+		for _, waiter := range batch.waiters {
+			s.options.Reply(waiter.origin, waiter.reply)
+		}
+		batch.waiters, batch.committed = nil, true
+		state.unapplied = append(state.unapplied, batch)
+	}
+}
+
+func popFront[Item any](queue *[]*Item) *Item {
+	item := (*queue)[0]
+	(*queue)[0] = nil
+	*queue = (*queue)[1:]
+	return item
+}

@@ -1,0 +1,152 @@
+package sequencer
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/replication/forward"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// maxRetainedBytes bounds the applied batches that are kept for slow prefetches.
+const maxRetainedBytes = 32 << 20
+
+// speculation is the layer over the committed store, with everything derived from it.
+//
+// Invariant: writes and decisions hold the effect of every batch after
+// evictedIndex. A value that was read from the store at evictedIndex or later
+// is therefore current unless the layer has its key.
+type speculation struct {
+	// salts outlives a rollback, so that no salt is used twice.
+	salts *rand.ChaCha8
+
+	writes    map[string]speculativeWrite
+	decisions map[requestKey]speculativeDecision
+
+	lastVersion ledger.Version
+	time        ledger.Timestamp
+	digest      ledger.StateDigest
+
+	lastSystemWrite systemWrite
+
+	// A batch moves through these queues in log order.
+	uncommitted, unapplied, retained []*pendingBatch
+	unappliedBytes, retainedBytes    int
+	appliedIndex, evictedIndex       cluster.LogIndex
+	lastProposedAt                   time.Time
+
+	// started holds the prefetches in start order, until they are used up.
+	started []*prefetch
+	// ready holds the completed prefetches in completion order.
+	ready             []*prefetch
+	readyRequestCount int
+
+	signaturesRequested bool
+	flushRequested      bool
+	checkpointNote      []byte
+	isHandover          bool
+	membership          []byte
+
+	// builder is kept for its buffers.
+	builder batchBuilder
+}
+
+type speculativeWrite struct {
+	entry transaction.Entry
+	hash  ledger.Hash
+}
+
+type requestKey struct {
+	client string
+	number uint64
+}
+
+type speculativeDecision struct {
+	outcome transaction.Outcome
+	batch   *pendingBatch
+}
+
+// pendingBatch is what the leader remembers of a batch until it evicts it.
+type pendingBatch struct {
+	// index is 0 until the batch is proposed.
+	index       cluster.LogIndex
+	committed   bool
+	lastVersion ledger.Version
+	sizeBytes   int
+	keys        []string
+	requests    []requestKey
+	waiters     []waiter
+}
+
+type waiter struct {
+	origin ledger.NodeID
+	reply  forward.Reply
+}
+
+func newSpeculation(base Base) *speculation {
+	return &speculation{
+		writes:       map[string]speculativeWrite{},
+		decisions:    map[requestKey]speculativeDecision{},
+		lastVersion:  base.LastVersion,
+		time:         base.Time,
+		digest:       base.Digest,
+		appliedIndex: base.Index,
+		evictedIndex: base.Index,
+
+		lastSystemWrite: systemWrite{version: base.LastVersion},
+	}
+}
+
+func (s *speculation) hasWork() bool {
+	return len(s.ready) > 0 || s.signaturesRequested || s.flushRequested || s.checkpointNote != nil || s.membership != nil
+}
+
+func (s *speculation) addProposedBatch(batch *pendingBatch, index cluster.LogIndex, payloadBytes int, now time.Time) {
+	batch.index, batch.lastVersion = index, s.lastVersion
+	batch.sizeBytes += payloadBytes
+	s.uncommitted = append(s.uncommitted, batch)
+	s.unappliedBytes += batch.sizeBytes
+	s.lastProposedAt = now
+}
+
+// evictAppliedBatches drops the batches that the store holds, except those
+// that a prefetch in progress may have missed.
+func (s *speculation) evictAppliedBatches(appliedIndex cluster.LogIndex) {
+	s.appliedIndex = appliedIndex
+	for len(s.unapplied) > 0 && s.unapplied[0].index <= appliedIndex {
+		batch := popFront(&s.unapplied)
+		s.unappliedBytes -= batch.sizeBytes
+		s.retainedBytes += batch.sizeBytes
+		s.retained = append(s.retained, batch)
+	}
+	for len(s.started) > 0 && s.started[0].finished {
+		popFront(&s.started)
+	}
+	for len(s.retained) > 0 {
+		needed := len(s.started) > 0 && s.started[0].readIndex < s.retained[0].index
+		if needed && s.retainedBytes <= maxRetainedBytes {
+			return
+		}
+		if needed {
+			// This prefetch will be repeated, so it no longer holds back eviction.
+			popFront(&s.started)
+		}
+		s.evictBatch(popFront(&s.retained))
+	}
+}
+
+func (s *speculation) evictBatch(batch *pendingBatch) {
+	for _, key := range batch.keys {
+		// A later batch may have written the key again.
+		if s.writes[key].entry.ID.Version <= batch.lastVersion {
+			delete(s.writes, key)
+		}
+	}
+	for _, key := range batch.requests {
+		delete(s.decisions, key)
+	}
+	s.retainedBytes -= batch.sizeBytes
+	s.evictedIndex = batch.index
+}

@@ -1,0 +1,142 @@
+package config
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"hubbard.example/ledgerkv/client"
+	"hubbard.example/ledgerkv/internal/base/durable"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// ValidateMember returns an error unless the member's addresses are well-formed and distinct.
+func ValidateMember(member Member) error {
+	// Returning a nil *memberError directly would yield a non-nil error.
+	if err := validateMembers([]Member{member}); err != nil {
+		return err
+	}
+	return nil
+}
+
+// WriteNode creates the directory of a node that joins the cluster in
+// clusterDirectory, whose other members are peers, and returns its configuration.
+//
+// If the directory exists for the same addresses, it is kept: the cluster may
+// yet accept the key that an earlier request named.
+func WriteNode(clusterDirectory string, member Member, peers []Member, certificates CertificateOptions) (_ *Config, isNew bool, err error) {
+	genesis, err := LoadGenesis(clusterDirectory)
+	if err != nil {
+		return nil, false, err
+	}
+	options := ClusterOptions{Name: genesis.Name, Members: append(slices.Clone(peers), member), Insecure: isInsecureCluster(clusterDirectory)}
+	if err := validateMembers(options.Members); err != nil {
+		return nil, false, fmt.Errorf("%w: %w", ErrInvalidOptions, err)
+	}
+	if options.archiveSection, err = copyArchiveSection(clusterDirectory, peers); err != nil {
+		return nil, false, err
+	}
+	nodeDirectory := GetNodeDirectory(clusterDirectory, member.ID)
+	if err := os.Mkdir(nodeDirectory, 0o755); errors.Is(err, fs.ErrExist) {
+		existing, err := loadUnusedNode(clusterDirectory, member)
+		return existing, false, err
+	} else if err != nil {
+		return nil, false, err
+	}
+	defer func() {
+		if err != nil {
+			err = errors.Join(err, os.RemoveAll(nodeDirectory))
+		}
+	}()
+
+	_, signingKey, err := genesis.GenerateMember(member.ID, rand.Reader)
+	if err != nil {
+		return nil, false, err
+	}
+	trust, err := readTextFile(GetTrustPath(clusterDirectory))
+	if err == nil {
+		err = writeNodeFiles(clusterDirectory, member.ID, options, signingKey, trust)
+	}
+	if err == nil && !options.Insecure {
+		err = WriteNodeCertificate(clusterDirectory, nodeDirectory, genesis.LedgerID, member, certificates)
+	}
+	if err == nil {
+		err = durable.SyncDirectory(vfs.Default, clusterDirectory)
+	}
+	if err != nil {
+		return nil, false, err
+	}
+	created, err := Load(GetConfigPath(clusterDirectory, member.ID))
+	return created, true, err
+}
+
+func isInsecureCluster(clusterDirectory string) bool {
+	_, err := os.Stat(filepath.Join(clusterDirectory, firstAdminFileName))
+	return errors.Is(err, fs.ErrNotExist)
+}
+
+func loadUnusedNode(clusterDirectory string, member Member) (*Config, error) {
+	existing, err := Load(GetConfigPath(clusterDirectory, member.ID))
+	if err == nil {
+		if own, _ := existing.GetMember(existing.NodeID); own != member {
+			err = fmt.Errorf("it has the addresses %s and %s", own.PeerAddress, own.ClientAddress)
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s exists, but node %d is no member, so it may be deleted: %w", GetNodeDirectory(clusterDirectory, member.ID), member.ID, err)
+	}
+	return existing, nil
+}
+
+// LoadNodes returns the configuration of each node directory in clusterDirectory, in ascending order of ID.
+func LoadNodes(clusterDirectory string) (nodes []*Config, err error) {
+	entries, err := os.ReadDir(clusterDirectory)
+	if err != nil {
+		return nil, err
+	}
+	var ids []ledger.NodeID
+	for _, entry := range entries {
+		if idText, isNode := strings.CutPrefix(entry.Name(), "node-"); isNode && entry.IsDir() {
+			if id, err := ledger.ParseNodeID(idText); err == nil {
+				ids = append(ids, id)
+			}
+		}
+	}
+	slices.Sort(ids)
+	for _, id := range ids {
+		node, err := Load(GetConfigPath(clusterDirectory, id))
+		if err != nil {
+			return nil, err
+		}
+		nodes = append(nodes, node)
+	}
+	return nodes, nil
+}
+
+// UpdateAdminEndpoints edits the endpoints of the first credential, if the
+// cluster directory has one. Lines that the operator added stay.
+func UpdateAdminEndpoints(clusterDirectory string, addedAddresses, removedAddresses []string) error {
+	path := filepath.Join(GetAdminDirectory(clusterDirectory), client.EndpointsFileName)
+	content, err := readTextFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	endpoints := slices.DeleteFunc(strings.Fields(string(content)), func(endpoint string) bool {
+		return slices.Contains(removedAddresses, strings.TrimPrefix(endpoint, "https://"))
+	})
+	for _, address := range addedAddresses {
+		if !slices.Contains(endpoints, "https://"+address) {
+			endpoints = append(endpoints, "https://"+address)
+		}
+	}
+	return durable.ReplaceFile(vfs.Default, path, []byte(strings.Join(endpoints, "\n")+"\n"))
+}

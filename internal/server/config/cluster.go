@@ -1,0 +1,191 @@
+package config
+
+import (
+	"cmp"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/dustin/go-humanize"
+
+	"hubbard.example/ledgerkv/internal/base/durable"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+const configTemplate = `# Node %[1]d of the ledgerkv cluster %[2]q. Keep this file in one directory with
+# trust.json and the keys. Changes take effect when the node restarts.
+format_version = %[3]d
+node_id = %[1]d
+
+# If true, both ports use plain HTTP without authentication. The ledger is still signed.
+insecure = %[4]t
+
+# A size is a byte count or a string with a unit. The defaults are shown.
+
+# Memory of the node. Whatever exceeds the default becomes cache for the store.
+# memory_budget = %[5]q
+
+# Write-ahead log kept so that a lagging node can catch up from it.
+# wal_retention = %[6]q
+
+# Stored data that the background integrity check reads each second.
+# scrub_per_second = %[7]q
+
+# The addresses at which nodes and clients reach the members that this node was
+# created with. Keep the IDs: "ledgerkv member" changes the members, and the node
+# follows. trust.json fixes the chunk size and the snapshot interval.
+`
+
+const memberTemplate = `
+[members.%d]
+peer_address = %q
+client_address = %q
+`
+
+// ErrInvalidOptions marks a WriteCluster error that is caused by its ClusterOptions.
+var ErrInvalidOptions = errors.New("invalid cluster")
+
+// ClusterOptions describes a new cluster.
+type ClusterOptions struct {
+	Name    string
+	Members []Member
+	// ChunkSizeBytes and SnapshotInterval take the ledger's defaults if zero.
+	ChunkSizeBytes   int64
+	SnapshotInterval ledger.Version
+	Insecure         bool
+	// Certificates and AdminName apply unless Insecure is set. AdminName defaults to
+	// "admin". It must be new if the ledger starts from the state of another.
+	Certificates CertificateOptions
+	AdminName    string
+	Archive      ArchiveOptions
+	// Parent is set by a restore, which must also fill the data directories.
+	Parent *ledger.Parent
+	// archiveSection, unless empty, takes the place of Archive.
+	archiveSection string
+}
+
+// WriteCluster creates the keys and configuration of a new ledger:
+//
+//	outputDirectory/trust.json
+//	outputDirectory/node-ID/{config.toml,trust.json,signing.key}
+//
+// and, unless options.Insecure:
+//
+//	outputDirectory/{ca.crt,ca.key,first-admin.json}
+//	outputDirectory/admin/{ca.crt,endpoints,token}
+//	outputDirectory/node-ID/{ca.crt,node.crt,node.key,first-admin.json}
+//
+// It overwrites nothing: an existing cluster gives fs.ErrExist. The outer
+// trust.json is written last, so its presence means that every file is durable.
+func WriteCluster(outputDirectory string, options ClusterOptions) error {
+	if err := errors.Join(options.Certificates.validate(), options.Archive.Validate()); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidOptions, err)
+	}
+	options.Members = slices.Clone(options.Members)
+	sortMembers(options.Members)
+	if err := validateMembers(options.Members); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidOptions, err)
+	}
+	genesis, signingKeys, err := ledger.NewGenesis(options.Name,
+		cmp.Or(options.ChunkSizeBytes, ledger.DefaultChunkSizeBytes),
+		cmp.Or(options.SnapshotInterval, ledger.DefaultSnapshotInterval),
+		getMemberIDs(options.Members), ledger.Timestamp(time.Now().UnixMicro()), rand.Reader)
+	if err == nil {
+		genesis.Parent = options.Parent
+		err = genesis.Validate()
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidOptions, err)
+	}
+	if err := writeClusterFiles(filepath.Clean(outputDirectory), options, genesis, signingKeys); err != nil {
+		return fmt.Errorf("write cluster to %s: %w", outputDirectory, err)
+	}
+	return nil
+}
+
+func writeClusterFiles(directory string, options ClusterOptions, genesis *ledger.Genesis, signingKeys map[ledger.NodeID]string) (err error) {
+	trust, err := json.MarshalIndent(genesis, "", "  ")
+	if err != nil {
+		return err
+	}
+	trust = append(trust, '\n')
+	if err := checkNoCluster(directory); err != nil {
+		return err
+	}
+	if err := durable.CreateDirectoryIfMissing(vfs.Default, directory, 0o755); err != nil {
+		return err
+	}
+
+	var createdPaths []string
+	defer func() {
+		if err != nil {
+			for _, created := range createdPaths {
+				err = errors.Join(err, os.RemoveAll(created))
+			}
+		}
+	}()
+	for _, member := range options.Members {
+		nodeDirectory := GetNodeDirectory(directory, member.ID)
+		if err := os.Mkdir(nodeDirectory, 0o755); err != nil {
+			return err
+		}
+		createdPaths = append(createdPaths, nodeDirectory)
+		if err := writeNodeFiles(directory, member.ID, options, signingKeys[member.ID], trust); err != nil {
+			return err
+		}
+	}
+	if !options.Insecure {
+		if err := writeClusterSecrets(directory, options, genesis, func(path string) { createdPaths = append(createdPaths, path) }); err != nil {
+			return err
+		}
+	}
+	if err := durable.SyncDirectory(vfs.Default, directory); err != nil {
+		return err
+	}
+	if err := createFile(GetTrustPath(directory), trust, 0o644); err != nil {
+		return err
+	}
+	return durable.SyncDirectory(vfs.Default, directory)
+}
+
+// writeNodeFiles fills the existing, empty directory of node id.
+func writeNodeFiles(clusterDirectory string, id ledger.NodeID, options ClusterOptions, signingKey string, trust []byte) error {
+	nodeDirectory := GetNodeDirectory(clusterDirectory, id)
+	return errors.Join(
+		createFile(filepath.Join(nodeDirectory, keyFileName), []byte(signingKey+"\n"), 0o600),
+		createFile(GetConfigPath(clusterDirectory, id), formatConfig(id, options), 0o644),
+		createFile(GetTrustPath(nodeDirectory), trust, 0o644),
+		durable.SyncDirectory(vfs.Default, nodeDirectory),
+	)
+}
+
+// checkNoCluster also refuses the node directories of other IDs, which would
+// otherwise sit beside a trust.json that is not theirs.
+func checkNoCluster(directory string) error {
+	entries, err := os.ReadDir(directory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	for _, entry := range entries {
+		if isNode, _ := filepath.Match("node-[0-9]*", entry.Name()); isNode || entry.Name() == trustFileName {
+			return fmt.Errorf("%s: %w; a cluster's keys are never overwritten, so choose another directory", entry.Name(), fs.ErrExist)
+		}
+	}
+	return nil
+}
+
+func formatConfig(id ledger.NodeID, options ClusterOptions) []byte {
+	content := fmt.Appendf(nil, configTemplate, id, options.Name, formatVersion, options.Insecure,
+		humanize.IBytes(defaultMemoryBudgetBytes), humanize.IBytes(defaultWALRetentionBytes), humanize.IBytes(defaultScrubBytesPerSecond))
+	for _, member := range options.Members {
+		content = fmt.Appendf(content, memberTemplate, member.ID, member.PeerAddress, member.ClientAddress)
+	}
+	return append(content, cmp.Or(options.archiveSection, options.Archive.formatSection())...)
+}

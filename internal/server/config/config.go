@@ -1,0 +1,147 @@
+// Package config writes and loads the directory that configures one node:
+// config.toml, a copy of the cluster's trust.json, and the node's keys and certificates.
+//
+// The files refer to no path outside their directory, so it can be moved to
+// another host. Parameters that determine ledger bytes are in trust.json only.
+package config
+
+import (
+	"bytes"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"hubbard.example/ledgerkv/internal/base/textfile"
+	"hubbard.example/ledgerkv/internal/replication/rejoin"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+const (
+	configFileName = "config.toml"
+	trustFileName  = "trust.json"
+	keyFileName    = "signing.key"
+
+	maxFileBytes = 1 << 20
+)
+
+// Config is the validated configuration of one node.
+type Config struct {
+	// Directory is the absolute path of the directory that holds config.toml.
+	Directory string
+	NodeID    ledger.NodeID
+	// Members includes this node and is in ascending order of ID. It lists the
+	// members when the node was created; ListNodes gives the current ones.
+	Members []Member
+	// Roster and IsRemoved are what the node had learned when it last ran.
+	Roster    rejoin.Roster
+	IsRemoved bool
+	// Insecure selects plain HTTP without authentication on both ports.
+	Insecure            bool
+	MemoryBudgetBytes   int64
+	WALRetentionBytes   int64
+	ScrubBytesPerSecond int64
+	// Archive is nil without an [archive] section.
+	Archive *Archive
+	Genesis *ledger.Genesis
+	Signer  *ledger.Signer
+}
+
+// GetCacheBytes returns the part of the memory budget that caches the store's
+// blocks and filters. The rest of the default budget covers the node's bounded queues.
+func (c *Config) GetCacheBytes() int64 {
+	const cacheShareDivisor = 16
+	return min(c.MemoryBudgetBytes, defaultMemoryBudgetBytes)/cacheShareDivisor + max(c.MemoryBudgetBytes-defaultMemoryBudgetBytes, 0)
+}
+
+// GetMember returns the member with id.
+func (c *Config) GetMember(id ledger.NodeID) (Member, bool) {
+	index := slices.IndexFunc(c.Members, func(member Member) bool { return member.ID == id })
+	if index < 0 {
+		return Member{}, false
+	}
+	return c.Members[index], true
+}
+
+// Load reads the config.toml at path, and the trust.json and signing key beside
+// it, and checks that all three describe the same node and cluster.
+func Load(path string) (*Config, error) {
+	content, err := readTextFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read configuration: %w", err)
+	}
+	source := document{path: path, content: content}
+	config, err := source.parseConfig()
+	if err != nil {
+		return nil, err
+	}
+	if config.Directory, err = filepath.Abs(filepath.Dir(path)); err != nil {
+		return nil, fmt.Errorf("resolve the directory of %s: %w", path, err)
+	}
+
+	if config.Genesis, err = LoadGenesis(config.Directory); err != nil {
+		return nil, err
+	}
+	trustPath := GetTrustPath(config.Directory)
+	actual, expected := getMemberIDs(config.Members), config.Genesis.GetMemberIDs()
+	if isFirstMember := config.NodeID <= slices.Max(expected); isFirstMember && !slices.Equal(actual, expected) {
+		return nil, source.newKeyError("members", fmt.Errorf("IDs are %v, but %s lists %v", actual, trustPath, expected))
+	}
+
+	keyPath := filepath.Join(config.Directory, keyFileName)
+	key, err := readTextFile(keyPath)
+	if err != nil {
+		return nil, fmt.Errorf("read signing key: %w", err)
+	}
+	if config.Signer, err = ledger.NewSigner(config.Genesis, strings.TrimSpace(string(key))); err != nil {
+		return nil, fmt.Errorf("check %s against %s: %w", keyPath, trustPath, err)
+	}
+	if owner := config.Signer.GetNodeID(); owner != config.NodeID {
+		return nil, source.newKeyError("node_id", fmt.Errorf("is %d, but %s belongs to node %d", config.NodeID, keyPath, owner))
+	}
+	if err := config.loadMembershipFiles(); err != nil {
+		return nil, err
+	}
+	return config, nil
+}
+
+// LoadGenesis reads the trust.json of a cluster directory or a node directory.
+func LoadGenesis(directory string) (*ledger.Genesis, error) {
+	path := GetTrustPath(directory)
+	content, err := readTextFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read trust file: %w", err)
+	}
+	genesis, err := ledger.ParseGenesis(content)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return genesis, nil
+}
+
+// GetTrustPath returns the path of trust.json in a cluster or node directory.
+func GetTrustPath(directory string) string {
+	return filepath.Join(directory, trustFileName)
+}
+
+// GetNodeDirectory returns the directory that WriteCluster creates for node id.
+func GetNodeDirectory(clusterDirectory string, id ledger.NodeID) string {
+	return filepath.Join(clusterDirectory, fmt.Sprintf("node-%d", id))
+}
+
+// GetConfigPath returns the path at which WriteCluster creates the config.toml of node id.
+func GetConfigPath(clusterDirectory string, id ledger.NodeID) string {
+	return filepath.Join(GetNodeDirectory(clusterDirectory, id), configFileName)
+}
+
+// readTextFile returns the content of a small file without its byte order mark.
+func readTextFile(path string) ([]byte, error) {
+	content, err := textfile.ReadLimited(path, maxFileBytes)
+	if err != nil {
+		return nil, err
+	}
+	if bytes.HasPrefix(content, []byte{0xff, 0xfe}) || bytes.HasPrefix(content, []byte{0xfe, 0xff}) {
+		return nil, fmt.Errorf("%s is encoded as UTF-16, expected UTF-8", path)
+	}
+	return bytes.TrimPrefix(content, []byte("\ufeff")), nil
+}

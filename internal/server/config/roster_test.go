@@ -1,0 +1,63 @@
+package config
+
+import (
+	"crypto/rand"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/internal/replication/rejoin"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// saveTestRoster returns node 1 of a new cluster of one, after it has recorded the addition of node 2.
+func saveTestRoster(t testing.TB) (*Config, rejoin.Roster) {
+	directory := t.TempDir()
+	members := []Member{{ID: 1, PeerAddress: "db1:1", ClientAddress: "db1:2"}}
+	require.NoError(t, WriteCluster(directory, ClusterOptions{Name: "test", Members: members, Insecure: true}))
+	config, err := Load(GetConfigPath(directory, 1))
+	require.NoError(t, err)
+	added, _, err := config.Genesis.GenerateMember(2, rand.Reader)
+	require.NoError(t, err)
+	previous := config.Genesis.GetMembership()
+	nodes := append(slices.Clone(previous.Nodes), ledger.Node{Member: added, IsLearner: true, PeerAddress: "db2:1", ClientAddress: "db2:2"})
+	nodes[0].PeerAddress = "former:1"
+	roster := rejoin.Roster{Current: &ledger.Membership{Version: 9, PreviousVersion: 1, HighestID: 2, Nodes: nodes}, Previous: previous}
+	require.NoError(t, config.SaveRoster(roster))
+	return config, roster
+}
+
+func TestRosterFileIsLoadedAndConfiguredAddressesTakePrecedence(t *testing.T) {
+	config, expected := saveTestRoster(t)
+	loaded, err := Load(filepath.Join(config.Directory, configFileName))
+	require.NoError(t, err)
+	require.Equal(t, expected, loaded.Roster)
+	nodes := loaded.ListNodes(loaded.Roster)
+	require.Equal(t, []string{"db1:1", "db2:1"}, []string{nodes[0].PeerAddress, nodes[1].PeerAddress})
+}
+
+func TestRosterFileOfAnotherLedgerIsRefused(t *testing.T) {
+	config, _ := saveTestRoster(t)
+	_, foreign := saveTestRoster(t)
+	require.NoError(t, config.SaveRoster(foreign))
+	_, err := Load(filepath.Join(config.Directory, configFileName))
+	require.ErrorContains(t, err, "members.json: public key of member 1 has name")
+}
+
+func FuzzParseRoster(f *testing.F) {
+	config, _ := saveTestRoster(f)
+	content, err := os.ReadFile(filepath.Join(config.Directory, rosterFileName))
+	require.NoError(f, err)
+	f.Add(content)
+	f.Add([]byte(`{"format_version": 1, "current": {}}`))
+	f.Fuzz(func(t *testing.T, content []byte) {
+		if roster, err := parseRoster(content, config.Genesis); err == nil {
+			decoded, err := rejoin.DecodeAnnouncement(rejoin.Announcement{Roster: roster}.Encode()[1:])
+			require.NoError(t, err)
+			require.Equal(t, roster.GetVoterSets(), decoded.Roster.GetVoterSets())
+		}
+	})
+}

@@ -1,0 +1,114 @@
+package httpapi
+
+import (
+	"cmp"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/internal/model/access"
+	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+func getToken(name string) string {
+	return name + strings.Repeat("-", access.MinTokenBytes)
+}
+
+func newTokenRecord(name string, grants ...access.Grant) access.Record {
+	return access.Record{Name: name, Grants: grants, Credentials: []access.Credential{{TokenSHA256: access.ComputeHash([]byte(getToken(name)))}}}
+}
+
+// applyRecord gives record to the server's table as the newest committed change.
+func (f *fixture) applyRecord(record access.Record) {
+	id := ledger.TransactionID{Term: 2, Version: f.server.principals.GetVersion() + 1}
+	item := transaction.Item{Key: transaction.GetPrincipalKey(record.Name), Value: record.Encode(), ID: id}
+	require.NoError(f.t, f.server.principals.ApplyItems([]transaction.Item{item}, id.Version))
+}
+
+// startAuthenticatedFixture returns a server that knows records. No request is in flight yet.
+func startAuthenticatedFixture(t *testing.T, records ...access.Record) *fixture {
+	f := startFixture(t)
+	f.server.principals = access.NewTable(newTokenRecord("admin", access.Grant{Rights: access.AllRights}))
+	for _, record := range records {
+		f.applyRecord(record)
+	}
+	return f
+}
+
+func (f *fixture) sendAs(name, method, target, body string, headers ...string) response {
+	f.t.Helper()
+	return f.sendRequest(method, target, body, append(headers, "Content-Type", "application/json", "Authorization", "Bearer "+getToken(name))...)
+}
+
+// keyBodies holds, for each route whose keys are in its body, a body that names the key "k".
+var keyBodies = map[string]string{
+	"/v1/transactions":        formatPut("k", "v"),
+	"/v1/transactions/stream": formatPut("k", "v"),
+	"/v1/reads":               `{"keys":["k"]}`,
+}
+
+func TestEveryRouteRefusesMissingAndInsufficientCredentials(t *testing.T) {
+	f := startAuthenticatedFixture(t, newTokenRecord("no-rights"), newTokenRecord("revoked", access.Grant{Rights: access.AllRights}),
+		newTokenRecord("other-prefix", access.Grant{Prefix: "other/", Rights: access.AllRights}))
+	f.applyRecord(access.Record{Name: "revoked", Revoked: true})
+	var publicPatterns []string
+	for _, route := range f.server.routes {
+		target, body := route.prefix, keyBodies[route.pattern]
+		if route.prefix != route.pattern {
+			target += cmp.Or(map[string]string{"{id}": "2.1"}[route.pattern[len(route.prefix):min(len(route.prefix)+4, len(route.pattern))]], "k")
+			_, suffix, _ := strings.Cut(route.pattern, "}")
+			target += suffix
+		}
+		// The checks below follow the declaration, so a wrong one must fail here.
+		if route.method != http.MethodGet && route.pattern != "/v1/reads" {
+			require.Contains(t, []access.Rights{access.Write, access.Admin}, route.needs.rights, route.pattern)
+		}
+		if strings.HasPrefix(route.pattern, "/v1/principals") {
+			require.Equal(t, access.Admin, route.needs.rights, route.pattern)
+		}
+		if strings.Contains(route.pattern, "{key}") || slices.Contains(route.parameters, parameterPrefix) || body != "" {
+			require.Equal(t, scopeKeys, route.needs.scope, route.pattern)
+		}
+		if route.needs.scope == scopePublic {
+			publicPatterns = append(publicPatterns, route.pattern)
+			continue
+		}
+		t.Run(route.method+" "+route.pattern, func(t *testing.T) {
+			f := &fixture{t: t, server: f.server, address: f.address, client: f.client}
+			outcome := map[bool]string{true: "not_submitted"}[route.isWrite]
+			missing := f.sendRequest(route.method, target, body, "Content-Type", "application/json")
+			missing.requireError(http.StatusUnauthorized, "unauthenticated", outcome, "no credential")
+			require.Contains(t, missing.header.Get("WWW-Authenticate"), "Bearer")
+			f.sendRequest(route.method, target, body, "Authorization", "Bearer short").requireError(http.StatusUnauthorized, "unauthenticated", outcome, "malformed")
+			for _, name := range []string{"unknown", "revoked"} {
+				f.sendAs(name, route.method, target, body).requireError(http.StatusUnauthorized, "unauthenticated", outcome, "no principal")
+			}
+			if route.needs.scope == scopeLocal {
+				require.Equal(t, http.StatusOK, f.sendAs("no-rights", route.method, target, body).statusCode)
+				return
+			}
+			insufficientNames := []string{"no-rights"}
+			if otherRights := access.AllRights &^ route.needs.rights; otherRights != 0 {
+				f.applyRecord(newTokenRecord("other-rights", access.Grant{Rights: otherRights}))
+				insufficientNames = append(insufficientNames, "other-rights")
+			}
+			namesKey := body != "" || strings.Contains(route.pattern, "{key}") || slices.Contains(route.parameters, parameterPrefix)
+			if route.needs.scope == scopeAllKeys || route.needs.scope == scopeKeys && namesKey {
+				insufficientNames = append(insufficientNames, "other-prefix")
+			}
+			for _, name := range insufficientNames {
+				actual := f.sendAs(name, route.method, target, body)
+				require.Equal(t, "permission_denied", parseResult(t, actual.body).Error.Code, "%s: %s", name, actual.body)
+				if actual.header.Get("Content-Type") != "application/x-ndjson" {
+					actual.requireError(http.StatusForbidden, "permission_denied", outcome, name)
+				}
+			}
+		})
+	}
+	require.Empty(t, f.backend.getWrittenKeys())
+	require.ElementsMatch(t, []string{"/healthz", "/readyz"}, publicPatterns)
+}

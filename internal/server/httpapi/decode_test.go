@@ -1,0 +1,103 @@
+package httpapi
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func formatCondition(fields string) string {
+	return `{"conditions":[{` + fields + `}],"writes":[{"key":"k","value":""}]}`
+}
+
+func formatWrite(fields string) string {
+	return `{"writes":[{` + fields + `}]}`
+}
+
+func formatRequestID(fields string) string {
+	return `{` + fields + `,"writes":[{"key":"k","value":""}]}`
+}
+
+// invalidTransactions maps a body to the start of its error message.
+var invalidTransactions = map[string]string{
+	``:                          "body: is empty or not JSON, expected a JSON object",
+	`// comment`:                "body: is empty or not JSON",
+	"\xff\xfe{\x00}\x00":        "body: is UTF-16, expected UTF-8",
+	`[]`:                        "body: JSON type is array",
+	`{"writes":[`:               "writes: malformed JSON",
+	`{}`:                        "writes: a transaction needs at least one write",
+	`{"Writes":[]}`:             `body: unknown field "Writes"`,
+	`{"writes":[],"writes":[]}`: `body: duplicate field "writes"`,
+	`{"writes":[null]}`:         "writes[0]: JSON type is null",
+	formatPut("k", "v") + "x":   "body: unexpected data",
+	formatPut("k", "v") + "[":   "body: unexpected data",
+	formatPut("k", "v") + "{}":  "body: unexpected data",
+
+	formatPut("", "v"):             "writes[0].key: is empty",
+	formatPut("\xff", "v"):         "writes[0].key: is not valid UTF-8",
+	formatPut("k", "\\n\xff"):      "writes[0].value: is not valid UTF-8",
+	formatPut("k", `\ud800`):       "writes[0].value: has a UTF-16 surrogate",
+	formatPut("k", `\udc00\ud800`): "writes[0].value: has a UTF-16 surrogate",
+
+	formatWrite(`"value":""`):                                          "writes[0].key: is required",
+	formatWrite(`"key":"k"`):                                           "writes[0]: has 0 of",
+	formatWrite(`"key":"k","delete":false`):                            "writes[0]: has 0 of",
+	formatWrite(`"key":"k","delete":true,"value":""`):                  "writes[0]: has 2 of",
+	formatWrite(`"key":"k","value":"","value_base64":""`):              "writes[0]: has 2 of",
+	formatWrite(`"key":"k","\u006bey":"l","value":""`):                 `writes[0]: duplicate field "key"`,
+	formatWrite(`"key":"k","value_base64":"QQ"`):                       "writes[0].value_base64: is not standard base64",
+	formatWrite(`"key":"k","value_base64":"QQ\n=="`):                   "writes[0].value_base64: is not standard base64",
+	formatWrite(`"key":"k","value":""},{"key":"\u006b","delete":true`): `writes: key "k" is written more than once`,
+
+	formatCondition(`"key":"k"`):                            "conditions[0]: has 0 of",
+	formatCondition(`"key":"k","value":"","exists":true`):   "conditions[0]: has 2 of",
+	formatCondition(`"key":"k","value":null,"exists":true`): "conditions[0].value: JSON type is null",
+	formatCondition(`"key":"k","exists":"true"`):            "conditions[0].exists: JSON type is string",
+	formatCondition(`"key":"k","transaction_id":2.17`):      "conditions[0].transaction_id: JSON type is number",
+	formatCondition(`"key":"k","transaction_id":"2"`):       "conditions[0].transaction_id: transaction ID",
+
+	formatRequestID(`"conditions":null`):                                     "conditions: JSON type is null",
+	formatRequestID(`"client_id":"c"`):                                       "client_id and request_number",
+	formatRequestID(`"request_number":1`):                                    "client_id and request_number",
+	formatRequestID(`"client_id":""`):                                        "client_id: has 0 bytes",
+	formatRequestID(`"client_id":"` + strings.Repeat("c", 129) + `"`):        "client_id: has 129 bytes",
+	formatRequestID(`"client_id":"c","request_number":0`):                    "request_number: is",
+	formatRequestID(`"client_id":"c","request_number":1.0`):                  "request_number: is",
+	formatRequestID(`"client_id":"c","request_number":18446744073709551616`): "request_number: is",
+}
+
+func TestDecodeRejectsInvalidTransactions(t *testing.T) {
+	for body, expectedPrefix := range invalidTransactions {
+		_, failure := new(decoder).decodeTransaction([]byte(body))
+		require.NotNil(t, failure, body)
+		require.Equal(t, codeInvalidRequest, failure.code, body)
+		require.True(t, strings.HasPrefix(failure.message, expectedPrefix), "body %s: message %q, expected prefix %q", body, failure.message, expectedPrefix)
+	}
+}
+
+func TestDecodeLimitsAreExact(t *testing.T) {
+	t.Parallel()
+	formatWrites := func(valueSizes ...int) string {
+		var writes []string
+		for index, sizeBytes := range valueSizes {
+			writes = append(writes, fmt.Sprintf(`"key":"%04d","value":"%s"`, index, strings.Repeat("v", sizeBytes)))
+		}
+		return formatWrite(strings.Join(writes, "},{"))
+	}
+	for name, formatBody := range map[string]func(excess int) string{
+		"key":   func(excess int) string { return formatPut(strings.Repeat("k", 1024+excess), "") },
+		"value": func(excess int) string { return formatWrites(1<<20 + excess) },
+		"total": func(excess int) string { return formatWrites(1<<20, 1<<20, 1<<20, 1<<20-16+excess) },
+		"count": func(excess int) string {
+			return `{"conditions":[{"key":"k","exists":true}],` + formatWrites(make([]int, 999+excess)...)[1:]
+		},
+	} {
+		_, failure := new(decoder).decodeTransaction([]byte(formatBody(0)))
+		require.Nil(t, failure, name)
+		_, failure = new(decoder).decodeTransaction([]byte(formatBody(1)))
+		require.NotNil(t, failure, name)
+		require.Equal(t, codeTooLarge, failure.code, name)
+	}
+}

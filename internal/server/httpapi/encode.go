@@ -1,0 +1,72 @@
+package httpapi
+
+import (
+	"unicode/utf8"
+
+	"github.com/go-faster/jx"
+
+	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// encoder appends response bodies to Buf. Each body ends with a newline, so
+// that it is also a line of a stream.
+type encoder struct {
+	jx.Writer
+}
+
+func (e *encoder) writeID(id ledger.TransactionID) {
+	e.Buf, _ = id.AppendText(append(e.Buf, '"')) // AppendText never fails.
+	e.RawStr(`"`)
+}
+
+func (e *encoder) writeStatus(id ledger.TransactionID, status transaction.Status) {
+	e.RawStr(`{"transaction_id":`)
+	e.writeID(id)
+	e.RawStr(`,"status":`)
+	e.Str(string(status))
+	e.RawStr("}\n")
+}
+
+// writeItemFields writes the fields of item, without the enclosing braces.
+func (e *encoder) writeItemFields(item transaction.Item) {
+	e.RawStr(`"key":`)
+	e.ByteStr(item.Key)
+	if utf8.Valid(item.Value) {
+		e.RawStr(`,"value":`)
+		e.ByteStr(item.Value)
+	} else {
+		e.RawStr(`,"value_base64":`)
+		e.Base64(item.Value)
+	}
+	e.RawStr(`,"transaction_id":`)
+	e.writeID(item.ID)
+}
+
+// writeReadAt writes the last field of a read's body, and ends the body.
+func (e *encoder) writeReadAt(readAt ledger.TransactionID) {
+	e.RawStr(`,"read_at":`)
+	e.writeID(readAt)
+	e.RawStr("}\n")
+}
+
+func (e *encoder) writeError(failure *apiError, hasOutcome bool) {
+	e.RawStr(`{"error":{"code":`)
+	e.Str(failure.code.name)
+	e.RawStr(`,"message":`)
+	e.StrEscape(failure.message) // Unlike Str, it replaces invalid UTF-8.
+	if failure.code == codeConditionFailed {
+		e.RawStr(`,"condition_index":`)
+		e.UInt32(failure.conditionIndex)
+	}
+	e.RawStr("}")
+	if hasOutcome {
+		e.RawStr(`,"outcome":`)
+		e.Str(string(failure.code.outcome))
+	}
+	if failure.readAt != nil {
+		e.writeReadAt(*failure.readAt)
+		return
+	}
+	e.RawStr("}\n")
+}

@@ -1,0 +1,255 @@
+package httpapi
+
+import (
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/valyala/fasthttp"
+
+	"hubbard.example/ledgerkv/internal/model/access"
+	"hubbard.example/ledgerkv/internal/model/transaction"
+)
+
+const (
+	// maxPooledBufferBytes bounds each buffer that a pooled exchange keeps.
+	maxPooledBufferBytes = 16 << 10
+	// maxDrainedBodyBytes is the largest unread body that leaves its connection reusable.
+	maxDrainedBodyBytes = 64 << 10
+	// chunkedLength is the content length that fasthttp reports for a chunked body.
+	chunkedLength = -1
+	// lingerTimeout bounds how long unread input is discarded before a close.
+	lingerTimeout = 2 * time.Second
+)
+
+// exchange is the state of one request and its response. It lives until
+// fasthttp has written the response and calls Close.
+type exchange struct {
+	*fasthttp.RequestCtx
+	route *route
+	// argument is the percent-encoded {key} or {id} of the path.
+	argument []byte
+	query    query
+	// credentials holds what the request presented; unused elements are zero.
+	credentials [2]access.Credential
+	// credentialsExpireAt is zero for a token.
+	credentialsExpireAt time.Time
+	// principal is nil only on a route that needs nothing.
+	principal         *access.Principal
+	hasAuthorizedKeys bool
+	// memory covers body and output.
+	memory reservation
+	// isBodyRead is set once the request body has been read to its end.
+	isBodyRead bool
+	// lingerConnection is set if the connection closes with input unread.
+	lingerConnection net.Conn
+
+	body     []byte
+	decoder  decoder
+	output   encoder
+	requests [1]transaction.Request
+	results  [1]transaction.Result
+}
+
+type exchangeKey struct{}
+
+var exchangePool = sync.Pool{New: func() any { return new(exchange) }}
+
+func (s *Server) acquireExchange(ctx *fasthttp.RequestCtx) *exchange {
+	e := exchangePool.Get().(*exchange)
+	e.RequestCtx, e.memory.budget = ctx, &s.budget
+	ctx.SetUserValue(exchangeKey{}, e)
+	ctx.Response.Header.SetContentType("application/json")
+	ctx.Response.Header.SetCanonical([]byte("X-Content-Type-Options"), []byte("nosniff"))
+	// Without this, a proxy may answer a later read from its cache (RFC 9111, section 4.2.2).
+	if ctx.IsGet() || ctx.IsHead() {
+		ctx.Response.Header.SetCanonical([]byte(fasthttp.HeaderCacheControl), []byte("no-store"))
+	}
+	return e
+}
+
+// Close releases the exchange. fasthttp calls it on every user value after the
+// response is written or has failed, and before it closes the connection.
+func (e *exchange) Close() error {
+	connection := e.lingerConnection
+	e.memory.releaseBytes()
+	e.decoder.resetBuffers(maxPooledBufferBytes)
+	body, output := resetBuffer(e.body), resetBuffer(e.output.Buf)
+	*e = exchange{body: body, decoder: e.decoder}
+	e.output.Buf = output
+	exchangePool.Put(e)
+	if connection != nil {
+		discardInput(connection)
+	}
+	return nil
+}
+
+func resetBuffer(buffer []byte) []byte {
+	if cap(buffer) > maxPooledBufferBytes {
+		return nil
+	}
+	return buffer[:0]
+}
+
+// discardInput reads until the client closes. Closing a socket with unread
+// input resets it, and the client can then lose the response. Errors are
+// ignored because the connection is closed next in any case.
+func discardInput(connection net.Conn) {
+	_ = connection.SetDeadline(time.Now().Add(lingerTimeout))
+	if halfCloser, ok := connection.(interface{ CloseWrite() error }); ok {
+		_ = halfCloser.CloseWrite()
+	}
+	_, _ = io.Copy(io.Discard, connection)
+}
+
+// closeAfterResponse ends a connection whose input is not fully read.
+func (e *exchange) closeAfterResponse() {
+	e.SetConnectionClose()
+	e.lingerConnection = e.Conn()
+}
+
+func (e *exchange) getDeadline() time.Time {
+	return time.Now().Add(e.query.timeout)
+}
+
+// reserveMemory accounts for the body, the output and extraBytes.
+func (e *exchange) reserveMemory(extraBytes int) *apiError {
+	if !e.memory.tryResize(len(e.body) + len(e.output.Buf) + extraBytes) {
+		return e.memory.budget.newExhaustedError()
+	}
+	return nil
+}
+
+// readBody reads the request body into e.body. It reserves memory as bytes
+// arrive, so a declared length alone takes nothing from other clients.
+func (e *exchange) readBody() *apiError {
+	reader := getBodyReader(e.RequestCtx)
+	// The extra byte detects a chunked body above the limit.
+	endOffset := e.route.maxBodyBytes + 1
+	if declaredBytes := e.Request.Header.ContentLength(); declaredBytes >= 0 {
+		endOffset = declaredBytes
+	}
+	for len(e.body) < endOffset {
+		stepBytes := min(max(len(e.body), exemptBytes), endOffset-len(e.body))
+		if failure := e.reserveMemory(stepBytes); failure != nil {
+			return failure
+		}
+		if cap(e.body)-len(e.body) < stepBytes {
+			e.body = append(make([]byte, 0, len(e.body)+stepBytes), e.body...)
+		}
+		for stepEndOffset := len(e.body) + stepBytes; len(e.body) < stepEndOffset; {
+			byteCount, err := reader.Read(e.body[len(e.body):stepEndOffset])
+			e.body = e.body[:len(e.body)+byteCount]
+			if errors.Is(err, io.EOF) {
+				endOffset = len(e.body)
+				break
+			}
+			if err != nil {
+				e.closeAfterResponse()
+				return convertTransferError(err)
+			}
+		}
+	}
+	if len(e.body) > e.route.maxBodyBytes {
+		return newError(codeTooLarge, "body: exceeds the limit of %d bytes", e.route.maxBodyBytes)
+	}
+	e.isBodyRead = true
+	return nil
+}
+
+// readEmptyBody refuses the body of a DELETE, whose sender may intend a condition.
+func (e *exchange) readEmptyBody() *apiError {
+	failure := e.readBody()
+	if failure == nil && len(e.body) > 0 {
+		return newError(codeInvalidRequest, "body: has %d bytes, but DELETE takes none; a condition on a key goes in If-Match", len(e.body))
+	}
+	return failure
+}
+
+// decodeJSONBody reads and decodes by reflection, for the endpoints where speed does not matter.
+func (e *exchange) decodeJSONBody(body any) *apiError {
+	if failure := checkContentType(&e.Request.Header); failure != nil {
+		return failure
+	}
+	if failure := e.readBody(); failure != nil {
+		return failure
+	}
+	if err := json.Unmarshal(e.body, body, json.RejectUnknownMembers(true)); err != nil {
+		return newError(codeInvalidRequest, "body: %.300s", strings.ToValidUTF8(err.Error(), "?"))
+	}
+	return nil
+}
+
+// bodyReader reports a body that ends before its Content-Length as
+// io.ErrUnexpectedEOF. fasthttp reports io.EOF, which would store a truncated value.
+type bodyReader struct {
+	stream io.Reader
+	// remainingBytes is negative for a chunked body.
+	remainingBytes int
+}
+
+func getBodyReader(ctx *fasthttp.RequestCtx) bodyReader {
+	return bodyReader{stream: ctx.RequestBodyStream(), remainingBytes: ctx.Request.Header.ContentLength()}
+}
+
+func (r *bodyReader) Read(buffer []byte) (int, error) {
+	if r.stream == nil {
+		return 0, io.EOF
+	}
+	byteCount, err := r.stream.Read(buffer)
+	r.remainingBytes -= byteCount
+	if r.remainingBytes > 0 && errors.Is(err, io.EOF) {
+		err = io.ErrUnexpectedEOF
+	}
+	return byteCount, err
+}
+
+// convertTransferError maps a failure to receive or parse an HTTP request.
+func convertTransferError(err error) *apiError {
+	if _, ok := errors.AsType[*fasthttp.ErrSmallBuffer](err); ok {
+		return newError(codeTooLarge, "the request line and headers exceed the limit of %d bytes", maxHeaderBytes)
+	}
+	var timeoutError interface{ Timeout() bool }
+	if errors.As(err, &timeoutError) && timeoutError.Timeout() {
+		return newError(codeRequestTimeout, "the request was not received within the transfer timeout")
+	}
+	return newError(codeInvalidRequest, "malformed HTTP request: %.200q", err.Error())
+}
+
+// setError replaces the response with failure.
+func (e *exchange) setError(failure *apiError, hasOutcome bool) {
+	e.output.Buf = resetBuffer(e.output.Buf)
+	e.output.writeError(failure, hasOutcome)
+	e.SetStatusCode(failure.code.httpStatus)
+	if status := failure.code.httpStatus; status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable {
+		e.Response.Header.Set(fasthttp.HeaderRetryAfter, "1")
+	}
+	if failure.code == codeUnauthenticated {
+		e.Response.Header.Set(fasthttp.HeaderWWWAuthenticate, `Bearer realm="ledgerkv"`)
+	}
+}
+
+// finishResponse passes the output to fasthttp, without copying it.
+func (e *exchange) finishResponse() {
+	if e.Response.IsBodyStream() {
+		return
+	}
+	declaredBytes := e.Request.Header.ContentLength()
+	if !e.isBodyRead && (declaredBytes > 0 || declaredBytes == chunkedLength) {
+		// fasthttp drains an unread body only from a connection that stays open.
+		isLastRequest := e.Request.Header.ConnectionClose() || e.Response.ConnectionClose()
+		if isLastRequest || declaredBytes == chunkedLength || declaredBytes > maxDrainedBodyBytes {
+			e.closeAfterResponse()
+		}
+	}
+	e.body = resetBuffer(e.body)
+	e.decoder.resetBuffers(maxPooledBufferBytes)
+	e.requests[0] = transaction.Request{}
+	e.memory.forceResize(len(e.output.Buf))
+	e.Response.SetBodyRaw(e.output.Buf)
+}

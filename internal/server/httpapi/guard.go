@@ -1,0 +1,91 @@
+package httpapi
+
+import (
+	"bytes"
+	"net/netip"
+
+	"github.com/valyala/fasthttp"
+)
+
+// checkOrigin refuses requests that a web page caused. The API serves no
+// pages, so no Origin is legitimate, not even its own: browsers send that one
+// after DNS rebinding, which the Host check covers on loopback only.
+func (s *Server) checkOrigin(header *fasthttp.RequestHeader) *apiError {
+	if origin := header.PeekCanonical([]byte("Origin")); len(origin) > 0 {
+		return newError(codePermissionDenied, "header Origin is %.40q: web pages may not call this API", origin)
+	}
+	if site := header.PeekCanonical([]byte("Sec-Fetch-Site")); len(site) > 0 && string(site) != "none" && string(site) != "same-origin" {
+		return newError(codePermissionDenied, "header Sec-Fetch-Site is %.40q: web pages may not call this API", site)
+	}
+	if s.loopbackOnly && !isLoopbackHost(header.Host()) {
+		return newError(codePermissionDenied, "header Host is %.40q, expected localhost or a loopback address because the node listens on loopback", header.Host())
+	}
+	return nil
+}
+
+// isLoopbackHost reports whether a Host header, with or without port, names the local machine.
+func isLoopbackHost(host []byte) bool {
+	if offset := bytes.LastIndexByte(host, ':'); offset > bytes.LastIndexByte(host, ']') {
+		host = host[:offset]
+	}
+	// The first comparison saves the allocation of ParseAddr in the common case.
+	if string(host) == "127.0.0.1" || bytes.EqualFold(host, []byte("localhost")) {
+		return true
+	}
+	address, err := netip.ParseAddr(string(bytes.Trim(host, "[]")))
+	return err == nil && address.IsLoopback()
+}
+
+// checkContentType requires a media type that an HTML form cannot send.
+func checkContentType(header *fasthttp.RequestHeader) *apiError {
+	mediaType, _, _ := bytes.Cut(header.ContentType(), []byte(";"))
+	if !bytes.EqualFold(bytes.TrimSpace(mediaType), []byte("application/json")) {
+		return newError(codeInvalidRequest, "header Content-Type is %.40q, expected application/json; with curl, add -H 'Content-Type: application/json'", header.ContentType())
+	}
+	return nil
+}
+
+// hasUnframedBody detects "Transfer-Encoding: identity" without a length. fasthttp drops that
+// header, and takes the body for empty and its bytes for the next request.
+func hasUnframedBody(header *fasthttp.RequestHeader) bool {
+	const name = "Transfer-Encoding:"
+	if declaredBytes := header.ContentLength(); declaredBytes > 0 || declaredBytes == chunkedLength {
+		return false
+	}
+	for line := range bytes.Lines(header.RawHeaders()) {
+		if len(line) > len(name) && bytes.EqualFold(line[:len(name)], []byte(name)) {
+			return true
+		}
+	}
+	return false
+}
+
+// checkBodyHeaders refuses a body before any of it is read.
+func checkBodyHeaders(header *fasthttp.RequestHeader, route *route) *apiError {
+	if route.isBodyTooLarge(header) {
+		return newError(codeTooLarge, "body: has %d bytes, the limit is %d", header.ContentLength(), route.maxBodyBytes)
+	}
+	for _, encoding := range header.PeekAll(fasthttp.HeaderContentEncoding) {
+		if len(encoding) > 0 && !bytes.EqualFold(encoding, []byte("identity")) {
+			return newError(codeInvalidRequest, "header Content-Encoding is %.40q, but compressed bodies are not supported", encoding)
+		}
+	}
+	if !route.isWrite {
+		return nil
+	}
+	// Ignoring the first would store a part as the whole value, and the second would drop a condition.
+	if part := header.PeekCanonical([]byte(fasthttp.HeaderContentRange)); len(part) > 0 {
+		return newError(codeInvalidRequest, "header Content-Range is %.40q, but a write takes its whole body", part)
+	}
+	if date := header.PeekCanonical([]byte(fasthttp.HeaderIfUnmodifiedSince)); len(date) > 0 {
+		return newError(codeInvalidRequest, "header If-Unmodified-Since is %.40q, but a condition takes a transaction ID, not a time", date)
+	}
+	if route.pattern != keyPattern {
+		return checkNoWriteHeaders(header)
+	}
+	return nil
+}
+
+func (r *route) isBodyTooLarge(header *fasthttp.RequestHeader) bool {
+	return r.maxBodyBytes > 0 && header.ContentLength() > r.maxBodyBytes
+}

@@ -1,0 +1,35 @@
+package httpapi
+
+import (
+	"time"
+
+	"hubbard.example/ledgerkv/internal/server/history"
+	"hubbard.example/ledgerkv/internal/server/watch"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// HistoryQuery selects writes of one key.
+type HistoryQuery struct {
+	Key         []byte
+	Consistency Consistency
+	// Bound, if not nil, must be committed. It excludes later writes and, unless IncludesBound, its own.
+	Bound         *ledger.TransactionID
+	IncludesBound bool
+}
+
+// LedgerBackend answers from the node's ledger, under the rules of Backend. An
+// ID that never commits gives cluster.ErrTransactionInvalid.
+type LedgerBackend interface {
+	// VisitHistory passes the selected writes to visit, newest first, and
+	// returns the version that it read, also after a timeout in between.
+	VisitHistory(query HistoryQuery, deadline time.Time, visit history.Visitor) (readAt ledger.TransactionID, err error)
+	// ReadRecord returns the body of a record, once it is committed.
+	ReadRecord(id ledger.TransactionID, deadline time.Time) ([]byte, error)
+	// ProveRecord returns the receipt of a result of ReadRecord, once a checkpoint covers it.
+	ProveRecord(id ledger.TransactionID, body []byte, deadline time.Time) (*ledger.Receipt, error)
+	// ProveConsistency proves that the newest checkpoint extends the tree of
+	// size from. If from is 0 or above the checkpoint, the proof has no hashes.
+	ProveConsistency(from ledger.Version, deadline time.Time) (*ledger.ConsistencyProof, error)
+	// StartWatcher starts after the given ID or, if that is nil, after all that is committed.
+	StartWatcher(prefix []byte, after *ledger.TransactionID, deadline time.Time) (*watch.Watcher, error)
+}

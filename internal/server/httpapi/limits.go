@@ -1,0 +1,52 @@
+package httpapi
+
+import (
+	"time"
+
+	"hubbard.example/ledgerkv/internal/model/transaction"
+)
+
+// Limits on a request. docs/api.md lists them.
+const (
+	maxKeyBytes             = transaction.MaxKeyBytes
+	maxValueBytes           = transaction.MaxValueBytes
+	maxClientIDBytes        = transaction.MaxClientIDBytes
+	maxOperationCount       = transaction.MaxOperationCount
+	maxTransactionBytes     = transaction.MaxContentBytes
+	maxTransactionBodyBytes = transaction.MaxJSONBytes
+	// maxReadBodyBytes holds maxItemCount keys of maxKeyBytes.
+	maxReadBodyBytes = 12 << 20
+	// maxHeaderBytes holds two keys of maxKeyBytes, fully percent-encoded.
+	maxHeaderBytes = 8 << 10
+
+	defaultScanLimit = 100
+	// maxItemCount bounds the keys of a multi-get and the items of a page.
+	maxItemCount = 10_000
+	maxPageBytes = 16 << 20
+
+	defaultTimeout = 10 * time.Second
+	maxTimeout     = time.Minute
+)
+
+// serverLimits bounds the resources that clients can hold on one node.
+type serverLimits struct {
+	maxConnections  int
+	bodyBudgetBytes int64
+	// maxStreamResultBytes bounds the results that one stream's client has not read.
+	maxStreamResultBytes int
+	// streamCollectTimeout bounds the wait for the first group of a stream with Content-Length to fill.
+	streamCollectTimeout time.Duration
+	// transferTimeout bounds receiving one request, and sending one response.
+	transferTimeout time.Duration
+	// idleTimeout bounds the wait for a connection's next request or stream line.
+	idleTimeout time.Duration
+}
+
+var defaultLimits = serverLimits{
+	maxConnections:       1 << 16,
+	bodyBudgetBytes:      512 << 20,
+	maxStreamResultBytes: 64 << 20,
+	streamCollectTimeout: 5 * time.Millisecond,
+	transferTimeout:      30 * time.Second,
+	idleTimeout:          5 * time.Minute,
+}

@@ -1,0 +1,160 @@
+package httpapi
+
+import (
+	"bytes"
+	"net/url"
+	"slices"
+	"strconv"
+	"time"
+
+	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// The names of the query parameters.
+const (
+	parameterTimeout     = "timeout"
+	parameterWait        = "wait"
+	parameterConsistency = "consistency"
+	parameterMinID       = "min_transaction_id"
+	parameterPrefix      = "prefix"
+	parameterStartAfter  = "start_after"
+	parameterLimit       = "limit"
+	parameterAsOf        = "as_of"
+	parameterBefore      = "before"
+	parameterAfter       = "after"
+	parameterFrom        = "from"
+)
+
+// query holds the validated query parameters of a request, or their defaults.
+type query struct {
+	timeout      time.Duration
+	waitAccepted bool
+	consistency  Consistency
+	hasMinID     bool
+	prefix       []byte
+	startAfter   []byte
+	limit        int
+	// boundID is as_of, before or after; no route accepts two of them.
+	boundID     *ledger.TransactionID
+	fromVersion ledger.Version
+	offsetBytes int64
+	// rootVersion is 0 for the committed version.
+	hasRootAt   bool
+	rootVersion ledger.Version
+}
+
+// parseQuery accepts each of allowedNames at most once. The result may alias text.
+func parseQuery(text []byte, allowedNames []string) (query, *apiError) {
+	parsed := query{timeout: defaultTimeout, limit: defaultScanLimit}
+	var seenNames fieldSet
+	for pair := range bytes.SplitSeq(text, []byte("&")) {
+		if len(pair) == 0 {
+			continue
+		}
+		name, value, _ := bytes.Cut(pair, []byte("="))
+		nameIndex := findName(allowedNames, name)
+		if nameIndex < 0 {
+			return parsed, newError(codeInvalidRequest, "unknown query parameter %.40q, this endpoint accepts %v", name, allowedNames)
+		}
+		if seenNames.hasField(nameIndex) {
+			return parsed, newError(codeInvalidRequest, "duplicate query parameter %.40q", name)
+		}
+		seenNames |= 1 << nameIndex
+		if failure := parsed.setParameter(allowedNames[nameIndex], value); failure != nil {
+			return parsed, failure.addPrefix("query parameter " + allowedNames[nameIndex])
+		}
+	}
+	if parsed.consistency.Session != parsed.hasMinID {
+		return parsed, newError(codeInvalidRequest, "query parameters consistency=session and min_transaction_id must be given together")
+	}
+	return parsed, nil
+}
+
+func (q *query) setParameter(name string, encodedValue []byte) *apiError {
+	value, failure := decodePercent(encodedValue, url.QueryUnescape)
+	if failure != nil {
+		return failure
+	}
+	switch name {
+	case parameterTimeout:
+		q.timeout, failure = parseTimeout(value)
+	case parameterWait:
+		q.waitAccepted, failure = parseChoice(value, "committed", "accepted")
+	case parameterConsistency:
+		q.consistency.Session, failure = parseChoice(value, "linearizable", "session")
+	case parameterMinID:
+		q.hasMinID = true
+		q.consistency.MinID, failure = parseTransactionID(value)
+	case parameterPrefix:
+		q.prefix, failure = value, checkPrefix(value)
+	case parameterStartAfter:
+		q.startAfter, failure = value, checkSize(value, maxKeyBytes)
+	case parameterRootAt:
+		q.hasRootAt = true
+		q.rootVersion, failure = parseRootAt(value)
+	case parameterAsOf, parameterBefore, parameterAfter:
+		q.boundID = new(ledger.TransactionID)
+		*q.boundID, failure = parseTransactionID(value)
+	case parameterFrom:
+		q.fromVersion, failure = parseTreeSize(value)
+	case parameterOffset:
+		q.offsetBytes, failure = parseOffset(value)
+	case parameterLimit:
+		q.limit, failure = parseLimit(value)
+	}
+	return failure
+}
+
+// checkPrefix accepts a prefix that ends inside a character, but none of a system key.
+func checkPrefix(prefix []byte) *apiError {
+	if transaction.IsSystemKey(prefix) {
+		return newError(codeInvalidRequest, ": begins with the byte 0xFF, expected the start of a UTF-8 key")
+	}
+	return checkSize(prefix, maxKeyBytes)
+}
+
+func parseTimeout(text []byte) (time.Duration, *apiError) {
+	timeout, err := time.ParseDuration(string(text))
+	if err != nil || timeout <= 0 {
+		return 0, newError(codeInvalidRequest, ": is %.40q, expected a positive duration such as 2s or 300ms", text)
+	}
+	return min(timeout, maxTimeout), nil
+}
+
+func parseLimit(text []byte) (int, *apiError) {
+	if len(text) == 0 {
+		return defaultScanLimit, nil
+	}
+	limit, err := strconv.Atoi(string(text))
+	if err != nil || limit < 1 || limit > maxItemCount {
+		return 0, newError(codeInvalidRequest, ": is %.40q, expected an integer from 1 to %d", text, maxItemCount)
+	}
+	return limit, nil
+}
+
+// parseChoice reports whether text is trueName.
+func parseChoice(text []byte, falseName, trueName string) (bool, *apiError) {
+	if string(text) != falseName && string(text) != trueName {
+		return false, newError(codeInvalidRequest, ": is %.40q, expected %s or %s", text, falseName, trueName)
+	}
+	return string(text) == trueName, nil
+}
+
+// decodePercent applies unescape, unless text has nothing to decode. The
+// decoder of fasthttp is unsuitable because it accepts malformed escapes.
+func decodePercent(text []byte, unescape func(string) (string, error)) ([]byte, *apiError) {
+	if bytes.IndexByte(text, '%') < 0 && bytes.IndexByte(text, '+') < 0 {
+		return text, nil
+	}
+	decoded, err := unescape(string(text))
+	if err != nil {
+		return nil, newError(codeInvalidRequest, ": %v; a literal %% is written %%25", err)
+	}
+	return []byte(decoded), nil
+}
+
+// findName returns the index of name in names, or -1.
+func findName(names []string, name []byte) int {
+	return slices.IndexFunc(names, func(candidate string) bool { return candidate == string(name) })
+}

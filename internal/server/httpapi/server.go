@@ -1,0 +1,199 @@
+package httpapi
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"runtime/debug"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/valyala/fasthttp"
+
+	"hubbard.example/ledgerkv/internal/model/access"
+)
+
+// Server serves the client API.
+type Server struct {
+	backend      Backend
+	ledger       LedgerBackend
+	members      MemberBackend
+	backups      BackupBackend
+	registry     *prometheus.Registry
+	logger       *slog.Logger
+	loopbackOnly bool
+	principals   *access.Table
+	limits       serverLimits
+	budget       memoryBudget
+	metrics      *serverMetrics
+	routes       []*route
+	httpServer   *fasthttp.Server
+	getLedgerID  func() string
+	// principalChangeSlot is a semaphore of one.
+	principalChangeSlot chan struct{}
+	// shutdownContext is canceled when Shutdown starts.
+	shutdownContext context.Context
+	startShutdown   context.CancelFunc
+}
+
+// NewServer returns a server and registers its metrics. Backend, Registry and Logger are required.
+func NewServer(options Options) *Server {
+	limits := defaultLimits
+	var descriptors syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptors); err == nil {
+		limits.maxConnections = computeConnectionLimit(descriptors.Cur)
+	}
+	return newServerWithLimits(options, limits)
+}
+
+func newServerWithLimits(options Options, limits serverLimits) *Server {
+	s := &Server{
+		backend:      options.Backend,
+		ledger:       options.Ledger,
+		members:      options.Members,
+		backups:      options.Backups,
+		registry:     options.Registry,
+		logger:       options.Logger,
+		loopbackOnly: options.LoopbackOnly,
+		principals:   options.Principals,
+		limits:       limits,
+		budget:       memoryBudget{limitBytes: limits.bodyBudgetBytes},
+	}
+	s.getLedgerID = sync.OnceValue(func() string { return s.backend.GetStatus().LedgerID })
+	s.principalChangeSlot = make(chan struct{}, 1)
+	s.shutdownContext, s.startShutdown = context.WithCancel(context.Background())
+	s.httpServer = &fasthttp.Server{
+		Handler:       s.handleRequest,
+		ExpectHandler: s.handleExpect,
+		ErrorHandler:  s.handleProtocolError,
+		// fasthttp logs only errors of single connections, which clients cause.
+		Logger: slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug),
+		// With streaming, MaxRequestBodySize is what fasthttp buffers before it
+		// calls the handler. The minimum leaves all buffering to the memory budget.
+		StreamRequestBody:            true,
+		MaxRequestBodySize:           1,
+		DisablePreParseMultipartForm: true,
+		ReadBufferSize:               maxHeaderBytes,
+		WriteBufferSize:              2 << 10,
+		ReadTimeout:                  limits.transferTimeout,
+		WriteTimeout:                 limits.transferTimeout,
+		IdleTimeout:                  limits.idleTimeout,
+		CloseOnShutdown:              true,
+		NoDefaultServerHeader:        true,
+		SecureErrorLogMessage:        true,
+	}
+	s.metrics = newServerMetrics(s)
+	s.routes = newRoutes(s.metrics)
+	return s
+}
+
+// Serve accepts connections until Shutdown, and then returns nil. It closes listener.
+func (s *Server) Serve(listener net.Listener) error {
+	limited := newLimitedListener(listener, s)
+	// fasthttp ignores a Shutdown that precedes its Serve.
+	stop := context.AfterFunc(s.shutdownContext, func() { _ = limited.Close() })
+	defer stop()
+	if err := s.httpServer.Serve(limited); err != nil {
+		_ = limited.Close()
+		return fmt.Errorf("serve clients on %s: %w", listener.Addr(), err)
+	}
+	return nil
+}
+
+// Shutdown closes the listeners and idle connections, and waits until every
+// request in flight has its response or ctx is done. The Backend must keep
+// working until then.
+func (s *Server) Shutdown(ctx context.Context) error {
+	s.startShutdown()
+	if err := s.httpServer.ShutdownWithContext(ctx); err != nil {
+		return fmt.Errorf("drain client connections: %w", err)
+	}
+	return nil
+}
+
+func (s *Server) handleRequest(ctx *fasthttp.RequestCtx) {
+	startTime := time.Now()
+	e := s.acquireExchange(ctx)
+	failure := s.dispatchRequest(e)
+	metrics, isWrite := s.metrics.unmatched, !ctx.IsGet() && !ctx.IsHead() && !ctx.IsOptions()
+	if e.route != nil {
+		metrics, isWrite = e.route.metrics, e.route.isWrite
+	}
+	if failure != nil {
+		e.setError(failure, isWrite)
+	}
+	e.finishResponse()
+	metrics.recordRequest(ctx.Response.StatusCode(), time.Since(startTime))
+}
+
+func (s *Server) dispatchRequest(e *exchange) (failure *apiError) {
+	defer s.recoverPanic(func() { failure = errInternal })
+
+	// Path would be normalized and decoded, which changes keys such as a//b and a%2Fb.
+	header, path := &e.Request.Header, e.URI().PathOriginal()
+	var allowedMethods []string
+	e.route, e.argument, allowedMethods = s.findRoute(header.Method(), path)
+	if hasUnframedBody(header) {
+		e.closeAfterResponse()
+		return newError(codeInvalidRequest, "header Transfer-Encoding is identity, expected chunked or Content-Length")
+	}
+	if failure := s.checkOrigin(header); failure != nil {
+		return failure
+	}
+	if failure := s.checkLedgerID(e); failure != nil {
+		return failure
+	}
+	switch {
+	case len(allowedMethods) > 0:
+		e.Response.Header.Set(fasthttp.HeaderAllow, strings.Join(allowedMethods, ", "))
+		return newError(codeMethodNotAllowed, "method is %.40q, expected one of %v", header.Method(), allowedMethods)
+	case e.route == nil:
+		return newError(codeNotFound, "no endpoint has the path %.40q", path)
+	case bytes.IndexByte(header.RequestURI(), '#') >= 0:
+		return newError(codeInvalidRequest, "the request target contains #, which must be written %%23")
+	}
+	if failure := checkBodyHeaders(header, e.route); failure != nil {
+		return failure
+	}
+	if e.query, failure = parseQuery(e.URI().QueryString(), e.route.parameters); failure != nil {
+		return failure
+	}
+	if failure := s.authorizeRoute(e); failure != nil {
+		return failure
+	}
+	return s.runHandler(e)
+}
+
+// handleExpect answers "Expect: 100-continue", so that a client need not send an oversized body.
+func (s *Server) handleExpect(ctx *fasthttp.RequestCtx) int {
+	route, _, _ := s.findRoute(ctx.Method(), ctx.URI().PathOriginal())
+	if route == nil || !route.isBodyTooLarge(&ctx.Request.Header) {
+		return http.StatusContinue
+	}
+	s.handleRequest(ctx) // It fails in checkBodyHeaders at the latest.
+	return ctx.Response.StatusCode()
+}
+
+// handleProtocolError answers a request that fasthttp could not receive or
+// parse. It may have been a write, so the body has an outcome.
+func (s *Server) handleProtocolError(ctx *fasthttp.RequestCtx, err error) {
+	e := s.acquireExchange(ctx)
+	e.setError(convertTransferError(err), true)
+	e.closeAfterResponse()
+	e.finishResponse()
+	s.metrics.unmatched.countRequest(ctx.Response.StatusCode())
+}
+
+// recoverPanic must be deferred. It logs a panic and then calls onPanic.
+func (s *Server) recoverPanic(onPanic func()) {
+	if value := recover(); value != nil {
+		s.logger.Error("request handler panicked", "panic", fmt.Sprint(value), "stack", string(debug.Stack()))
+		onPanic()
+	}
+}

@@ -1,0 +1,212 @@
+package httpapi
+
+import (
+	"context"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"hubbard.example/ledgerkv/internal/model/access"
+)
+
+const (
+	streamBufferBytes = 64 << 10
+	// streamShutdownTimeout is how long a stream keeps answering lines after Shutdown starts.
+	streamShutdownTimeout = time.Second
+)
+
+var (
+	errEarlierLine = newError(codeUnavailable, "not executed, because an earlier line of this stream was not decided; continue from that line in a new stream")
+	errShutdown    = newError(codeUnavailable, "not executed, because the node is shutting down; continue in a new stream on another node")
+)
+
+// stream serves one POST /v1/transactions/stream with three goroutines:
+//
+//	readLines -> pending -> executeGroups -> results -> WriteTo
+//
+// Invariant: at most one group is submitted at a time, and none after a line
+// whose execution may still follow. Lines therefore execute in input order.
+type stream struct {
+	server     *Server
+	connection net.Conn
+	body       bodyReader
+	// principal is fixed: any change of it ends the stream.
+	principal *access.Principal
+	// expiresAt, unless zero, is when the client's certificate expires, which ends the stream too.
+	expiresAt time.Time
+	// timeout bounds the execution of each group.
+	timeout time.Duration
+
+	mutex sync.Mutex
+	// changed is broadcast when any field below changes.
+	changed sync.Cond
+	// pending collects the lines that arrive while a group executes. It is nil if there are none.
+	pending *lineGroup
+	// results holds the result lines that WriteTo has not taken yet.
+	results []byte
+	// unsentBytes counts results, and what WriteTo is sending. resultMemory covers it.
+	unsentBytes  int
+	resultMemory reservation
+	// isCollecting holds the first group back while its lines arrive. A batch
+	// would otherwise take one commit for its first lines and one for the others.
+	isCollecting bool
+	// isReadDeadlineFinal stops reads from extending the read deadline.
+	isReadDeadlineFinal bool
+	isInputDone         bool
+	isExecutionDone     bool
+	// isAborted is set when results can no longer be delivered.
+	isAborted bool
+}
+
+func (s *Server) handleStream(e *exchange) *apiError {
+	if !e.Request.Header.IsHTTP11() {
+		return newError(codeInvalidRequest, "the stream endpoint requires HTTP/1.1")
+	}
+	if failure := e.reserveMemory(streamBufferBytes); failure != nil {
+		return failure
+	}
+	lines := &stream{
+		server:       s,
+		connection:   e.Conn(),
+		body:         getBodyReader(e.RequestCtx),
+		principal:    e.principal,
+		expiresAt:    e.credentialsExpireAt,
+		timeout:      e.query.timeout,
+		resultMemory: reservation{budget: &s.budget},
+		isCollecting: e.Request.Header.ContentLength() > 0,
+	}
+	e.hasAuthorizedKeys = true // By authorizeGroup.
+	lines.changed.L = &lines.mutex
+	e.closeAfterResponse()
+	e.SetContentType("application/x-ndjson")
+	e.Response.ImmediateHeaderFlush = true
+	e.SetBodyStream(responseBody{lines}, -1)
+	return nil
+}
+
+// responseBody makes fasthttp call stream.WriteTo, and send each write as a chunk.
+type responseBody struct {
+	*stream
+}
+
+func (responseBody) SupportsBodyWriteTo() bool { return true }
+
+// Read is required by SetBodyStream, and unused because of SupportsBodyWriteTo.
+func (responseBody) Read([]byte) (int, error) { return 0, io.ErrNoProgress }
+
+// WriteTo runs the stream and sends its results. Its goroutines have ended when it returns.
+func (s *stream) WriteTo(writer io.Writer) (sentBytes int64, err error) {
+	var workers sync.WaitGroup
+	stopWatching := context.AfterFunc(s.server.shutdownContext, func() {
+		s.updateState(func() { s.limitInputLocked(streamShutdownTimeout) })
+	})
+	collectTimer := time.AfterFunc(s.server.limits.streamCollectTimeout, func() {
+		s.updateState(func() { s.isCollecting = false })
+	})
+	defer collectTimer.Stop()
+	finished := make(chan struct{})
+	workers.Go(func() {
+		select {
+		case <-s.principal.GetSupersededSignal():
+			s.updateState(func() { s.limitInputLocked(streamShutdownTimeout) })
+		case <-newExpirySignal(s.expiresAt):
+			s.updateState(func() { s.limitInputLocked(0) })
+		case <-finished:
+		}
+	})
+	defer func() {
+		stopWatching()
+		close(finished)
+		s.abortStream()
+		workers.Wait()
+		if s.pending != nil {
+			s.pending.releaseGroup()
+		}
+		s.resultMemory.releaseBytes()
+	}()
+	for _, run := range []func(){s.readLines, s.executeGroups} {
+		workers.Go(func() {
+			defer s.server.recoverPanic(s.abortStream)
+			run()
+		})
+	}
+
+	for {
+		results, err := s.takeResults()
+		s.extendWriteDeadline() // Also for the final chunk, which fasthttp writes.
+		if len(results) == 0 {
+			return sentBytes, err
+		}
+		for chunk := range slices.Chunk(results, streamBufferBytes) {
+			if _, err := writer.Write(chunk); err != nil {
+				return sentBytes, err
+			}
+			sentBytes += int64(len(chunk))
+			s.extendWriteDeadline()
+		}
+		s.updateState(func() { s.addUnsentBytesLocked(-len(results)) })
+	}
+}
+
+// takeResults waits for results. It returns none at the end of the stream.
+func (s *stream) takeResults() ([]byte, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for len(s.results) == 0 && !s.isExecutionDone && !s.isAborted {
+		s.changed.Wait()
+	}
+	results := s.results
+	s.results = nil
+	if s.isAborted {
+		return results, io.ErrClosedPipe
+	}
+	return results, nil
+}
+
+func (s *stream) addUnsentBytesLocked(deltaBytes int) {
+	s.unsentBytes += deltaBytes
+	s.resultMemory.forceResize(s.unsentBytes)
+}
+
+func (s *stream) updateState(update func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	update()
+	s.changed.Broadcast()
+}
+
+func (s *stream) abortStream() {
+	s.updateState(func() {
+		s.isAborted = true
+		s.limitInputLocked(0)
+	})
+}
+
+// The deadline calls below fail only on a closed connection, which the next read or write reports.
+
+// limitInputLocked makes reads fail after timeout.
+func (s *stream) limitInputLocked(timeout time.Duration) {
+	if !s.isInputDone && (timeout == 0 || !s.isReadDeadlineFinal) {
+		s.isReadDeadlineFinal = true
+		_ = s.connection.SetReadDeadline(time.Now().Add(timeout))
+	}
+}
+
+// extendWriteDeadline is called on progress in either direction, because a
+// client may send all of its lines before it reads.
+func (s *stream) extendWriteDeadline() {
+	_ = s.connection.SetWriteDeadline(time.Now().Add(s.server.limits.transferTimeout + s.timeout))
+}
+
+// Read reads the request body, and waits for the idle timeout at most.
+func (s *stream) Read(buffer []byte) (int, error) {
+	s.mutex.Lock()
+	if !s.isReadDeadlineFinal {
+		_ = s.connection.SetReadDeadline(time.Now().Add(s.server.limits.idleTimeout))
+	}
+	s.mutex.Unlock()
+	s.extendWriteDeadline()
+	return s.body.Read(buffer)
+}

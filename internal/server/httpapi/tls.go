@@ -1,0 +1,182 @@
+package httpapi
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"hubbard.example/ledgerkv/internal/model/access"
+	"hubbard.example/ledgerkv/internal/network/pki"
+)
+
+const (
+	handshakeTimeout = 10 * time.Second
+	// closeTimeout bounds sending the alert that ends a TLS connection.
+	closeTimeout = 100 * time.Millisecond
+	// maxConcurrentHandshakes leaves half of a node's eight processors to commits while
+	// a failed node's clients reconnect. See journal/22-tls.md.
+	maxConcurrentHandshakes = 4
+	// maxUnauthenticatedConnections lets all 4,000 terminals, with a standby each, connect to one node at once.
+	maxUnauthenticatedConnections = 8192
+)
+
+var errCertificateExpired = newError(codeUnavailable, "the client certificate of this connection has expired; reconnect")
+
+// tlsListener adds TLS. Each handshake runs on its connection's goroutine.
+type tlsListener struct {
+	net.Listener
+	identity *pki.Identity
+	config   *tls.Config
+	timeout  time.Duration
+	// slots is a semaphore for the key exchange and the signature. It is held
+	// from a complete ClientHello to the response, never while waiting for a client.
+	slots chan struct{}
+
+	admission               pki.AdmissionLimit
+	maxUnauthenticatedCount int
+}
+
+// NewTLSListener returns a listener for Server.Serve whose clients can present certificates.
+func NewTLSListener(listener net.Listener, identity *pki.Identity) net.Listener {
+	l := &tlsListener{
+		Listener: listener, identity: identity, config: identity.NewClientPortConfig(), timeout: handshakeTimeout,
+		slots: make(chan struct{}, maxConcurrentHandshakes), maxUnauthenticatedCount: maxUnauthenticatedConnections,
+	}
+	l.config.NextProtos = []string{"http/1.1", "http/1.0"}
+	l.config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		return nil, hello.Conn.(*handshakeSocket).acquireSlot(hello.Context())
+	}
+	return l
+}
+
+func (l *tlsListener) Accept() (net.Conn, error) {
+	accepted, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	socket := &handshakeSocket{LimitedConnection: l.admission.AdmitConnection(accepted, l.maxUnauthenticatedCount), listener: l}
+	return &tlsConnection{Conn: tls.Server(socket, l.config), socket: socket}, nil
+}
+
+// handshakeSocket is the connection below TLS.
+type handshakeSocket struct {
+	*pki.LimitedConnection
+	listener  *tlsListener
+	holdsSlot bool
+}
+
+func (s *handshakeSocket) acquireSlot(ctx context.Context) error {
+	select {
+	case s.listener.slots <- struct{}{}:
+		s.holdsSlot = true
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (s *handshakeSocket) releaseSlot() {
+	if s.holdsSlot {
+		s.holdsSlot = false
+		<-s.listener.slots
+	}
+}
+
+func (s *handshakeSocket) Write(buffer []byte) (int, error) {
+	s.releaseSlot()
+	return s.Conn.Write(buffer)
+}
+
+// tlsConnection is a client's connection, with what its certificate proves.
+type tlsConnection struct {
+	*tls.Conn
+	socket *handshakeSocket
+
+	inspectOnce sync.Once
+	credentials [2]access.Credential
+	expiresAt   time.Time
+	// failure is why the certificate is no credential.
+	failure *apiError
+}
+
+// Handshake is called by fasthttp before the first request.
+func (c *tlsConnection) Handshake() error {
+	ctx, cancel := context.WithTimeout(context.Background(), c.socket.listener.timeout)
+	defer cancel()
+	err := c.HandshakeContext(ctx)
+	c.socket.releaseSlot()
+	if err == nil {
+		c.socket.FinishHandshake()
+		return nil
+	}
+	if header, ok := errors.AsType[tls.RecordHeaderError](err); ok && header.Conn != nil {
+		var body encoder
+		body.writeError(newError(codeInvalidRequest, "this port requires TLS; use an https:// URL"), false)
+		_, _ = fmt.Fprintf(header.Conn, "HTTP/1.1 400 Bad Request\r\nContent-Type: application/json\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%s", len(body.Buf), body.Buf)
+		discardInput(c.socket.Conn)
+	}
+	return errors.Join(err, c.socket.Close())
+}
+
+// Close does not wait for a client that has stopped reading.
+func (c *tlsConnection) Close() error {
+	timer := time.AfterFunc(closeTimeout, func() { _ = c.socket.Close() })
+	defer timer.Stop()
+	_ = c.Conn.Close() // The alert is optional, since HTTP delimits each message.
+	return nil
+}
+
+// inspectCertificate sets credentials and expiresAt, or failure.
+func (c *tlsConnection) inspectCertificate() {
+	presented, now := c.ConnectionState().PeerCertificates, time.Now()
+	if len(presented) == 0 {
+		c.failure = errNoCredential
+		return
+	}
+	switch leaf := presented[0]; {
+	case pki.IsNodeCertificate(leaf):
+		c.failure = newError(codeUnauthenticated, "the client certificate is a node's, which is no credential")
+	case now.Before(leaf.NotBefore) || now.After(leaf.NotAfter):
+		c.failure = newError(codeUnauthenticated, "the client certificate is valid only from %s to %s", leaf.NotBefore.Format(time.RFC3339), leaf.NotAfter.Format(time.RFC3339))
+	default:
+		c.credentials[0].CertificateSHA256, c.expiresAt = access.ComputeHash(leaf.Raw), leaf.NotAfter
+		if c.socket.listener.identity.IsTrustedClient(presented) {
+			c.credentials[1].CommonName = leaf.Subject.CommonName
+		}
+	}
+}
+
+// markAuthenticated keeps the connection from being closed in favour of a newer one.
+func (e *exchange) markAuthenticated() {
+	if connection, isTLS := e.Conn().(*tlsConnection); isTLS {
+		connection.socket.MarkAuthenticated()
+	}
+}
+
+// readCertificate sets e.credentials from the connection. Only its first request verifies the chain.
+func (e *exchange) readCertificate() *apiError {
+	connection, isTLS := e.Conn().(*tlsConnection)
+	if !isTLS {
+		return errNoCredential
+	}
+	connection.inspectOnce.Do(connection.inspectCertificate)
+	if connection.failure == nil && time.Now().After(connection.expiresAt) {
+		// The client may have a renewed certificate for its next connection.
+		e.SetConnectionClose()
+		return errCertificateExpired
+	}
+	e.credentials, e.credentialsExpireAt = connection.credentials, connection.expiresAt
+	return connection.failure
+}
+
+// newExpirySignal returns a channel that receives at expiresAt, or never if that is zero.
+func newExpirySignal(expiresAt time.Time) <-chan time.Time {
+	if expiresAt.IsZero() {
+		return nil
+	}
+	return time.After(time.Until(expiresAt))
+}

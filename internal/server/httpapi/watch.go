@@ -1,0 +1,169 @@
+package httpapi
+
+import (
+	"bufio"
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"time"
+
+	"hubbard.example/ledgerkv/internal/model/access"
+	"hubbard.example/ledgerkv/internal/server/watch"
+)
+
+const (
+	headerLastEventID = "Last-Event-ID"
+	// watchWriteBytes is the most that a watcher sends under one write deadline.
+	watchWriteBytes = 32 << 10
+	// watchEndTimeout is how long an ended watcher may take to receive the cause.
+	watchEndTimeout = 100 * time.Millisecond
+)
+
+// watchEndError is the cause of a watcher that the API ends.
+type watchEndError struct{ failure *apiError }
+
+func (e watchEndError) Error() string { return e.failure.message }
+
+var (
+	errWatchShutdown  = watchEndError{newError(codeUnavailable, "the node is shutting down; resume on another node")}
+	errWatchPrincipal = watchEndError{errPrincipalChanged}
+
+	watchBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, watchWriteBytes) }}
+)
+
+// eventStream is the body of one GET /v1/watch.
+type eventStream struct {
+	server     *Server
+	watcher    *watch.Watcher
+	principal  *access.Principal
+	expiresAt  time.Time
+	connection net.Conn
+	chunks     io.Writer
+	// endDeadline bounds all writes after the watcher has ended.
+	endDeadline time.Time
+}
+
+func (s *Server) handleWatch(e *exchange) *apiError {
+	if failure := s.authorizeKey(e, ledgerReadRights, e.query.prefix); failure != nil {
+		return failure
+	}
+	if !e.Request.Header.IsHTTP11() {
+		return newError(codeInvalidRequest, "the watch endpoint requires HTTP/1.1")
+	}
+	// A reconnecting client repeats its first URL, so the header takes precedence.
+	after := e.query.boundID
+	if header := e.Request.Header.Peek(headerLastEventID); len(header) > 0 {
+		id, failure := parseTransactionID(header)
+		if failure != nil {
+			return failure.addPrefix("header " + headerLastEventID)
+		}
+		after = &id
+	}
+	watcher, err := s.ledger.StartWatcher(e.query.prefix, after, e.getDeadline())
+	if err != nil {
+		return s.convertError(err)
+	}
+	e.SetConnectionClose()
+	e.SetContentType("text/event-stream")
+	e.Response.Header.Set("X-Accel-Buffering", "no") // nginx would hold events back.
+	e.SetBodyStream(&eventStream{server: s, watcher: watcher, principal: e.principal, expiresAt: e.credentialsExpireAt, connection: e.Conn()}, -1)
+	return nil
+}
+
+// SupportsBodyWriteTo makes fasthttp call WriteTo, and send each write as a chunk.
+func (*eventStream) SupportsBodyWriteTo() bool { return true }
+
+// Read is required by SetBodyStream, and unused because of SupportsBodyWriteTo.
+func (*eventStream) Read([]byte) (int, error) { return 0, io.ErrNoProgress }
+
+// Close is called by fasthttp, also if it never calls WriteTo.
+func (s *eventStream) Close() error {
+	s.watcher.Close(watch.ErrClosed)
+	return nil
+}
+
+// WriteTo sends events until the watcher ends, and then the cause. It counts no bytes.
+func (s *eventStream) WriteTo(chunks io.Writer) (int64, error) {
+	s.chunks = chunks
+	var monitor sync.WaitGroup
+	defer monitor.Wait()
+	monitor.Go(s.monitorWatcher)
+	defer s.watcher.Close(watch.ErrClosed)
+	for {
+		events, cause := s.watcher.TakeEvents()
+		if cause == nil && s.principal.IsSuperseded() {
+			cause = errWatchPrincipal // The events may follow the revocation.
+		}
+		if cause != nil {
+			events = [][]byte{s.encodeErrorEvent(cause)}
+		}
+		err := s.sendEvents(events)
+		if secure, isTLS := s.connection.(interface{ NetConn() net.Conn }); isTLS && err != nil {
+			secure.NetConn().Close() // Closing the TLS layer would wait for this client to read.
+		}
+		if err != nil || cause != nil {
+			return 0, err
+		}
+	}
+}
+
+// monitorWatcher ends the watcher for the API's own reasons, and interrupts a blocked write once it has ended.
+func (s *eventStream) monitorWatcher() {
+	select {
+	case <-s.watcher.GetContext().Done():
+	case <-s.server.shutdownContext.Done():
+		s.watcher.Close(errWatchShutdown)
+	case <-s.principal.GetSupersededSignal():
+		s.watcher.Close(errWatchPrincipal)
+	case <-newExpirySignal(s.expiresAt):
+		s.watcher.Close(watchEndError{errCertificateExpired})
+	}
+	s.setWriteTimeout(watchEndTimeout)
+}
+
+// setWriteTimeout fails only on a closed connection, which the next write reports.
+func (s *eventStream) setWriteTimeout(timeout time.Duration) {
+	_ = s.connection.SetWriteDeadline(time.Now().Add(timeout))
+}
+
+// sendEvents joins small slices into one write.
+func (s *eventStream) sendEvents(events [][]byte) error {
+	buffer := watchBuffers.Get().(*bufio.Writer)
+	defer watchBuffers.Put(buffer)
+	defer buffer.Reset(nil)
+	buffer.Reset(s)
+	for _, segment := range events {
+		_, _ = buffer.Write(segment) // Flush returns the first error.
+	}
+	return buffer.Flush()
+}
+
+// Write sends data, for as long as the client keeps reading.
+func (s *eventStream) Write(data []byte) (sentBytes int, err error) {
+	for sentBytes < len(data) && err == nil {
+		s.setWriteTimeout(s.server.limits.transferTimeout)
+		// In this order, the deadline above never replaces that of monitorWatcher.
+		if s.watcher.GetContext().Err() != nil {
+			if s.endDeadline.IsZero() {
+				s.endDeadline = time.Now().Add(watchEndTimeout)
+			}
+			s.setWriteTimeout(time.Until(s.endDeadline))
+		}
+		var count int
+		count, err = s.chunks.Write(data[sentBytes:min(sentBytes+watchWriteBytes, len(data))])
+		sentBytes += count
+	}
+	return sentBytes, err
+}
+
+func (s *eventStream) encodeErrorEvent(cause error) []byte {
+	ended, isEnded := errors.AsType[watchEndError](cause)
+	if !isEnded {
+		ended.failure = s.server.convertError(cause)
+	}
+	var event encoder
+	event.RawStr("event: error\ndata: ")
+	event.writeError(ended.failure, false)
+	return append(event.Buf, '\n')
+}

@@ -1,0 +1,141 @@
+package node
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
+
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/storage/archive"
+	"hubbard.example/ledgerkv/internal/storage/chunkstore"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// maxStatusAlarmCount alarms are spelled out in the status.
+const maxStatusAlarmCount = 10
+
+// archiveService connects the archiver to the node. It is nil without an [archive] section.
+type archiveService struct {
+	node     *Node
+	archiver *archive.Archiver
+	// stopping ends the reads of pruned chunks when the node begins to stop, so that draining does not wait for them.
+	stopping         context.Context
+	transferredBytes *prometheus.CounterVec
+}
+
+func newArchiveService(stopping context.Context, n *Node) (*archiveService, error) {
+	settings := n.config.Archive
+	if settings == nil {
+		return nil, nil
+	}
+	bucket, err := n.config.OpenArchive()
+	if err != nil {
+		return nil, fmt.Errorf("configure the archive: %w", err)
+	}
+	s := &archiveService{node: n, stopping: stopping, transferredBytes: prometheus.NewCounterVec(prometheus.CounterOpts{
+		Namespace: "ledgerkv", Name: "archive_processed_bytes_total", Help: "Bytes read, uploaded or downloaded for the archive, by kind.",
+	}, []string{"kind"})}
+	limiters := map[archive.Transfer]*rate.Limiter{
+		archive.TransferChunk:    newLimiter(settings.TransferBytesPerSecond),
+		archive.TransferSnapshot: newLimiter(settings.TransferBytesPerSecond / 2),
+		archive.TransferScrub:    newLimiter(n.config.ScrubBytesPerSecond),
+	}
+	s.archiver = archive.NewArchiver(archive.Options{
+		Bucket:           bucket,
+		Location:         settings.Location.String(),
+		FS:               n.fileSystem,
+		DataDirectory:    n.options.DataDirectory,
+		Genesis:          n.config.Genesis,
+		Signer:           n.config.Signer,
+		RetentionBytes:   settings.LocalRetentionBytes,
+		IsDiskLow:        n.isDiskLow,
+		SnapshotInterval: settings.SnapshotPeriod,
+		SnapshotCount:    settings.KeptSnapshotCount,
+		NewThrottle: func(ctx context.Context, transfer archive.Transfer) archive.Throttle {
+			return newThrottle(ctx, limiters[transfer], s.transferredBytes.WithLabelValues(string(transfer)))
+		},
+		Logger: n.logger,
+	})
+	return s, nil
+}
+
+func (s *archiveService) describeReplica(current *instance) archive.Replica {
+	return archive.Replica{
+		Chunks:               current.replica.GetChunks(),
+		Store:                current.replica.GetStore(),
+		GetCheckpointVersion: func() ledger.Version { return current.getStatus().Checkpoint.Version },
+		GetChain:             func() []ledger.Handover { return current.getStatus().Chain },
+		ListLiveMembers:      s.listLiveVoters,
+		ReportDamage: func(err error) {
+			_ = s.node.ledger.readChunks(current, func(*chunkstore.Store) error { return err })
+		},
+	}
+}
+
+func (s *archiveService) listLiveVoters() (ids []ledger.NodeID) {
+	for _, member := range s.node.listMemberStatuses() {
+		if member.Connected && !member.IsLearner {
+			ids = append(ids, member.ID)
+		}
+	}
+	return ids
+}
+
+// attachReader makes the pruned chunks of current readable until ctx ends or the node begins to stop.
+func (s *archiveService) attachReader(ctx context.Context, current *instance) {
+	if s == nil {
+		return
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	stopWatching := context.AfterFunc(s.stopping, cancel)
+	context.AfterFunc(ctx, func() { stopWatching() })
+	current.replica.GetChunks().SetArchive(s.archiver.NewReader(ctx, s.describeReplica(current)))
+}
+
+// archiveLedger archives and prunes, unless the store is damaged.
+func (s *archiveService) archiveLedger(ctx context.Context, current *instance) {
+	if s != nil && s.node.repairs.checkStore() == nil {
+		s.archiver.Run(ctx, s.describeReplica(current))
+	}
+}
+
+func (s *archiveService) getStatus() *cluster.ArchiveStatus {
+	if s == nil {
+		return nil
+	}
+	local := s.archiver.GetStatus()
+	status := &cluster.ArchiveStatus{
+		ArchivedVersion: local.ArchivedVersion,
+		SnapshotVersion: local.SnapshotVersion,
+		Failure:         local.Failure,
+		AlarmCount:      len(local.Alarms),
+		Alarms:          local.Alarms[:min(len(local.Alarms), maxStatusAlarmCount)],
+	}
+	if current := s.node.instance.Load(); current != nil {
+		status.PrunedVersion = current.replica.GetChunks().GetFirstLocalVersion() - 1
+		status.ArchivedVersion = max(status.ArchivedVersion, status.PrunedVersion)
+	}
+	return status
+}
+
+func (s *archiveService) listCollectors() []prometheus.Collector {
+	if s == nil {
+		return nil
+	}
+	collectors := []prometheus.Collector{s.transferredBytes}
+	addGauge := func(name, help string, getValue func(*cluster.ArchiveStatus) float64) {
+		collectors = append(collectors, prometheus.NewGaugeFunc(prometheus.GaugeOpts{Namespace: "ledgerkv", Subsystem: "archive", Name: name, Help: help},
+			func() float64 { return getValue(s.getStatus()) }))
+	}
+	addGauge("alarms", "Archived objects that differ or are missing.", func(s *cluster.ArchiveStatus) float64 { return float64(s.AlarmCount) })
+	addGauge("reachable", "0 while an archive task fails and is retried.", func(s *cluster.ArchiveStatus) float64 { return convertBool(s.Failure == "") })
+	addGauge("archived_version", "Last version that this node has found in the archive.", func(s *cluster.ArchiveStatus) float64 { return float64(s.ArchivedVersion) })
+	addGauge("pruned_version", "Last version that has no local copy.", func(s *cluster.ArchiveStatus) float64 { return float64(s.PrunedVersion) })
+	addGauge("snapshot_version", "Version of the newest archived snapshot.", func(s *cluster.ArchiveStatus) float64 { return float64(s.SnapshotVersion) })
+	addGauge("snapshot_timestamp_seconds", "Creation time of the newest archived snapshot, or 0.", func(*cluster.ArchiveStatus) float64 {
+		return float64(max(s.archiver.GetStatus().SnapshotTime.Unix(), 0))
+	})
+	return collectors
+}

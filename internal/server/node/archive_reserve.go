@@ -1,0 +1,69 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"hubbard.example/ledgerkv/internal/replication/replica"
+	"hubbard.example/ledgerkv/internal/storage/archive"
+	"hubbard.example/ledgerkv/internal/storage/chunkstore"
+	"hubbard.example/ledgerkv/internal/storage/store"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// An archive outage fills every node's disk. Pruning must then free it without a
+// replica, and itself needs space: to copy a torn open chunk, and for its marker.
+const (
+	reserveFileName    = "reserve"
+	reserveMarginBytes = 4 << 20
+)
+
+// allocateReserve sets that space aside. It runs before the replica opens.
+func (s *archiveService) allocateReserve() {
+	if s == nil {
+		return
+	}
+	_, resumeBytes, err := s.node.getDiskSpace()
+	var file vfs.File
+	if err == nil {
+		file, err = vfs.Default.OpenReadWrite(s.node.getDataPath(reserveFileName), vfs.WriteCategoryUnspecified)
+	}
+	if err == nil {
+		// At most half of resumeBytes, so that a node which resumes can write.
+		err = errors.Join(file.Preallocate(0, min(s.node.config.Genesis.ChunkSizeBytes+reserveMarginBytes, int64(resumeBytes/2))), file.Close())
+	}
+	if err != nil {
+		s.node.logger.Warn("cannot reserve disk space for pruning", "error", err)
+	}
+}
+
+// reclaimSpace releases the reserve, and archives and prunes until ctx ends. The replica is closed.
+func (s *archiveService) reclaimSpace(ctx context.Context) error {
+	if s == nil || s.node.repairs.checkStore() != nil {
+		return nil
+	}
+	n := s.node
+	if err := os.Remove(n.getDataPath(reserveFileName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	state, err := store.ReadPruningState(n.getStoreOptions())
+	if err != nil {
+		return err
+	}
+	chunks, err := chunkstore.Open(n.fileSystem, n.getDataPath(replica.LedgerDirectoryName), n.config.Genesis)
+	if err != nil {
+		return err
+	}
+	s.archiver.ReclaimSpace(ctx, archive.Replica{
+		Chunks:               chunks,
+		GetCheckpointVersion: func() ledger.Version { return state.CheckpointVersion },
+		GetChain:             func() []ledger.Handover { return state.Chain },
+		ListLiveMembers:      s.listLiveVoters,
+		ReportDamage:         func(error) {}, // The next replica finds it again.
+	}, state.LastPrunableVersion)
+	return chunks.Close()
+}

@@ -1,0 +1,176 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/replication/forward"
+	"hubbard.example/ledgerkv/internal/replication/replica"
+	"hubbard.example/ledgerkv/internal/server/httpapi"
+	"hubbard.example/ledgerkv/internal/storage/store"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// statusSyncTimeout bounds how long a status query waits for this node to
+// learn of the latest commits before it answers from what it has.
+const statusSyncTimeout = 250 * time.Millisecond
+
+func (n *Node) getInstance() (*instance, error) {
+	if current := n.instance.Load(); current != nil {
+		return current, n.repairs.checkStore()
+	}
+	return nil, fmt.Errorf("%w: %s", cluster.ErrUnavailable, *n.outage.Load())
+}
+
+// SubmitRequests implements httpapi.Backend.
+func (n *Node) SubmitRequests(requests []transaction.Request, results []transaction.Result, deadline time.Time, waitAccepted bool) {
+	var completion sync.WaitGroup
+	completion.Add(1)
+	submission := forward.NewSubmission(requests, results, waitAccepted, deadline, completion.Done)
+	current, err := n.getInstance()
+	if err == nil {
+		err = current.postRequest(func() error {
+			current.replica.Submit(submission)
+			return nil
+		})
+	}
+	if err != nil {
+		submission.Reject(transaction.Unavailable)
+	}
+	completion.Wait()
+}
+
+// readStore calls read with the store. Damage that it finds stops the replica for repair.
+func (i *instance) readStore(read func(*store.Store) error) error {
+	err := i.useReplica(func() error { return read(i.replica.GetStore()) })
+	if errors.Is(err, store.ErrDamaged) {
+		i.stopWithError(err)
+		return fmt.Errorf("%w: its store is damaged and will be repaired", cluster.ErrUnavailable)
+	}
+	return err
+}
+
+func (n *Node) readPage(consistency httpapi.Consistency, deadline time.Time, read func(*store.Store) (transaction.Page, error)) (page transaction.Page, err error) {
+	current, err := n.getInstance()
+	if err != nil {
+		return page, err
+	}
+	if err := current.waitUntilReadable(consistency, deadline); err != nil {
+		return page, err
+	}
+	err = current.readStore(func(committed *store.Store) error {
+		if consistency.Session {
+			if status, err := committed.GetTransactionStatus(consistency.MinID); err != nil {
+				return err
+			} else if status != transaction.StatusCommitted {
+				return fmt.Errorf("%w: min_transaction_id=%v", cluster.ErrTransactionInvalid, consistency.MinID)
+			}
+		}
+		page, err = read(committed)
+		return err
+	})
+	return page, err
+}
+
+// GetItems implements httpapi.Backend.
+func (n *Node) GetItems(keys [][]byte, maxBytes int, consistency httpapi.Consistency, deadline time.Time) (transaction.Page, error) {
+	return n.readPage(consistency, deadline, func(committed *store.Store) (transaction.Page, error) {
+		return committed.GetItems(keys, maxBytes)
+	})
+}
+
+// ScanItems implements httpapi.Backend.
+func (n *Node) ScanItems(scan transaction.ScanRange, consistency httpapi.Consistency, deadline time.Time) (transaction.Page, error) {
+	return n.readPage(consistency, deadline, func(committed *store.Store) (transaction.Page, error) {
+		return committed.ScanItems(scan)
+	})
+}
+
+// GetTransactionStatus implements httpapi.Backend. The leader answers a write
+// before any node has applied it, so a status that is not final is looked up
+// again after a linearizable wait.
+func (n *Node) GetTransactionStatus(id ledger.TransactionID, deadline time.Time) (status transaction.Status, err error) {
+	current, err := n.getInstance()
+	if err != nil {
+		return "", err
+	}
+	err = current.readStore(func(committed *store.Store) (err error) {
+		status, err = committed.GetTransactionStatus(id)
+		return err
+	})
+	if err != nil || status != transaction.StatusUnknown {
+		return status, err
+	}
+	if syncDeadline := time.Now().Add(statusSyncTimeout); syncDeadline.Before(deadline) {
+		deadline = syncDeadline
+	}
+	// Without a leader the node still answers from what it knows.
+	_ = current.waitUntilReadable(httpapi.Consistency{}, deadline)
+	err = current.readStore(func(*store.Store) (err error) {
+		status, err = current.replica.GetTransactionStatus(id)
+		return err
+	})
+	return status, err
+}
+
+// GetCheckpoint implements httpapi.Backend.
+func (n *Node) GetCheckpoint() (ledger.Checkpoint, []byte, error) {
+	current, err := n.getInstance()
+	if err != nil {
+		return ledger.Checkpoint{}, nil, err
+	}
+	status := current.getStatus()
+	return status.Checkpoint, status.CheckpointNote, nil
+}
+
+// getReplicaStatus describes the replica, or its absence.
+func (n *Node) getReplicaStatus() replica.Status {
+	if current := n.instance.Load(); current != nil {
+		status := current.getStatus()
+		if err := n.repairs.checkStore(); err != nil {
+			status.Role, status.Detail = cluster.RoleRecovering, err.Error()
+		}
+		return status
+	}
+	var status replica.Status
+	if status.Role = cluster.RoleRecovering; n.members.reportsRemoval.Load() {
+		status.Role = cluster.RoleRemoved
+	}
+	status.Detail = *n.outage.Load()
+	return status
+}
+
+// GetStatus implements httpapi.Backend.
+func (n *Node) GetStatus() cluster.Status {
+	local := n.getReplicaStatus()
+	if n.stopping.Load() {
+		local.Detail = "stopping"
+	}
+	members := n.listMemberStatuses()
+	if local.Detail == "" && local.Role == cluster.RoleLeader {
+		local.Detail = describeMissingMajority(members)
+	}
+	status := cluster.Status{
+		NodeID:            n.config.NodeID,
+		Role:              local.Role,
+		LeaderID:          local.LeaderID,
+		Term:              local.Term,
+		RollbackEpoch:     local.RollbackEpoch,
+		Committed:         local.Committed,
+		Members:           members,
+		ClusterName:       n.config.Genesis.Name,
+		LedgerID:          n.config.Genesis.LedgerID,
+		Ready:             local.Detail == "",
+		Detail:            local.Detail,
+		Archive:           n.archive.getStatus(),
+		CheckpointVersion: local.Checkpoint.Version,
+	}
+	if local.Checkpoint.Version != 0 {
+		status.CheckpointRoot = local.Checkpoint.Root.String()
+	}
+	return status
+}

@@ -1,0 +1,168 @@
+package node
+
+import (
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/storage/archive"
+	"hubbard.example/ledgerkv/internal/storage/chunkstore"
+	"hubbard.example/ledgerkv/internal/storage/store"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+const (
+	// backupDirectoryName holds one directory of hard links per lease.
+	backupDirectoryName = "backup.tmp"
+	// A lease ends when it is idle for backupLeaseTimeout, or is the least recently used beyond maxBackupLeases.
+	backupLeaseTimeout = 5 * time.Minute
+	maxBackupLeases    = 4
+)
+
+// backupService implements api.BackupBackend. Its leases outlive a replica, but not the process.
+type backupService struct {
+	node *Node
+	// planSlot is a semaphore of one, held while a snapshot is staged.
+	planSlot chan struct{}
+
+	mutex  sync.Mutex
+	leases []*backupLease // Least recently used first.
+}
+
+type backupLease struct {
+	directory string
+	// paths maps each file ID to its link.
+	paths  map[string]string
+	expiry *time.Timer
+}
+
+// newBackupService removes the leases of an earlier process. The data directory is locked.
+func newBackupService(n *Node) *backupService {
+	s := &backupService{node: n, planSlot: make(chan struct{}, 1)}
+	s.removeLinks(filepath.Join(n.options.DataDirectory, backupDirectoryName))
+	return s
+}
+
+func (s *backupService) removeLinks(directory string) {
+	if err := os.RemoveAll(directory); err != nil {
+		s.node.logger.Warn("the files of a backup were not removed", "error", err)
+	}
+}
+
+// PlanBackup implements api.BackupBackend.
+func (s *backupService) PlanBackup(deadline time.Time) (*archive.BackupPlan, error) {
+	current, err := s.node.waitUntilCurrent(deadline)
+	if err != nil {
+		return nil, err
+	}
+	committed := current.replica.GetStore()
+	plan := archive.NewBackupPlan(s.node.config.Genesis, rand.Text())
+	plan.RequiredVersion = committed.GetPosition().LastTransaction
+	if err := current.waitForCheckpoint(plan.RequiredVersion, deadline); err != nil {
+		return nil, err
+	}
+	signedVersion := current.getStatus().Checkpoint.Version
+	position := committed.GetPosition()
+	plan.LastVersion, plan.Chain = position.LastID.Version, position.Chain
+	if !acquireSlot(s.planSlot, time.Until(deadline)) {
+		return nil, fmt.Errorf("%w while another backup starts", cluster.ErrTimeout)
+	}
+	defer func() { <-s.planSlot }()
+	staging := archive.Staging{
+		FS: s.node.fileSystem, DataDirectory: s.node.options.DataDirectory, Genesis: plan.Genesis, NodeID: s.node.config.NodeID,
+		Directory: filepath.Join(s.node.options.DataDirectory, backupDirectoryName, plan.LeaseID),
+	}
+	err = current.readStore(func(committed *store.Store) (err error) {
+		plan.Snapshot, err = staging.StageSnapshot(committed, signedVersion)
+		return err
+	})
+	if err == nil {
+		err = s.node.ledger.readChunks(current, func(chunks *chunkstore.Store) error {
+			header, err := chunks.ReadChunkHeader(plan.Snapshot.GetVersion())
+			plan.ChunkHeader = chunks.EncodeChunkHeader(&header)
+			return err
+		})
+	}
+	if err != nil {
+		s.removeLinks(staging.Directory)
+		return nil, err
+	}
+	s.startLease(plan, staging.Directory)
+	return plan, nil
+}
+
+func (s *backupService) startLease(plan *archive.BackupPlan, directory string) {
+	lease := &backupLease{directory: directory, paths: map[string]string{}}
+	for index, file := range plan.Snapshot.Files {
+		lease.paths[plan.GetFileID(index)] = filepath.Join(directory, file.Name)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	lease.expiry = time.AfterFunc(backupLeaseTimeout, func() {
+		s.mutex.Lock()
+		s.leases = slices.DeleteFunc(s.leases, func(other *backupLease) bool { return other == lease })
+		s.mutex.Unlock()
+		s.removeLinks(directory)
+	})
+	if s.leases = append(s.leases, lease); len(s.leases) > maxBackupLeases {
+		s.leases[0].expiry.Reset(0)
+		s.leases = slices.Delete(s.leases, 0, 1)
+	}
+}
+
+// renewLease returns the path of a file, if a lease has it.
+func (s *backupService) renewLease(id string) (path string, isFound bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for index, lease := range s.leases {
+		if path, isFound = lease.paths[id]; isFound {
+			lease.expiry.Reset(backupLeaseTimeout)
+			s.leases = append(slices.Delete(s.leases, index, index+1), lease)
+			break
+		}
+	}
+	return path, isFound
+}
+
+// ReadBackupFile implements api.BackupBackend.
+func (s *backupService) ReadBackupFile(id string, offset int64, maxBytes int) ([]byte, error) {
+	path, isFound := s.renewLease(id)
+	if !isFound {
+		return nil, fs.ErrNotExist
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	page := make([]byte, maxBytes)
+	count, err := file.ReadAt(page, offset)
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return page[:count], cmp.Or(err, file.Close())
+}
+
+// ReadBackupFrames implements api.BackupBackend.
+func (s *backupService) ReadBackupFrames(first ledger.Version, maxBytes int, deadline time.Time) (frames []byte, err error) {
+	current, err := s.node.getInstance()
+	if err == nil {
+		err = current.waitForVersion(first, deadline)
+	}
+	if err != nil {
+		return nil, err
+	}
+	err = s.node.ledger.readChunksFrom(current, first, deadline, func(chunks *chunkstore.Store) (err error) {
+		frames, err = chunks.ReadFrames(first, maxBytes)
+		return err
+	})
+	return frames, err
+}

@@ -1,0 +1,220 @@
+package node
+
+import (
+	"context"
+	cryptorand "crypto/rand"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"hubbard.example/ledgerkv/internal/base/host"
+	"hubbard.example/ledgerkv/internal/base/stage"
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/replication/replica"
+	"hubbard.example/ledgerkv/internal/storage/store"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// maxInboxBytes bounds the peer messages that wait for the loop.
+const maxInboxBytes = 256 << 20
+
+// instance is one replica from Open to Close, with its loop and stages.
+type instance struct {
+	replica *replica.Replica
+	runner  *stage.Runner
+	events  *stage.Mailbox[stage.Event]
+	// requests holds clients' events, which still run after the replica stops, to be refused.
+	requests   *stage.Mailbox[stage.Event]
+	inboxBytes atomic.Int64
+
+	// lifetime is held for reading by every use of the replica outside the loop.
+	lifetime sync.RWMutex
+	closed   bool
+
+	statusMutex sync.Mutex
+	status      replica.Status
+}
+
+func (n *Node) getStoreOptions() store.Options {
+	return store.Options{
+		FS:            n.fileSystem,
+		UnpacedFS:     n.fileSystem.Unwrap(),
+		DataDirectory: n.options.DataDirectory,
+		Genesis:       n.config.Genesis,
+		CacheBytes:    n.config.GetCacheBytes(),
+		Logger:        n.logger,
+	}
+}
+
+// runReplica opens a replica and runs it until it fails or ctx ends.
+func (n *Node) runReplica(ctx context.Context) error {
+	current := &instance{events: stage.NewMailbox[stage.Event](), requests: stage.NewMailbox[stage.Event]()}
+	current.runner = stage.StartRunner(current.events.Post)
+	var seed [32]byte
+	_, _ = cryptorand.Read(seed[:])
+	storeOptions := n.getStoreOptions()
+	storeOptions.SystemObserver = n.getSystemObserver()
+	var err error
+	current.replica, err = replica.Open(replica.Options{
+		Signer:            n.config.Signer,
+		Store:             storeOptions,
+		WALRetentionBytes: n.config.WALRetentionBytes,
+		BatchInterval:     n.options.BatchInterval,
+		Witness:           n.directory.witness,
+		HasJoined:         n.directory.hasJoined,
+		OnJoined:          n.directory.markJoined,
+		Roster:            n.members.view.Load().roster,
+		OnRoster:          n.followRoster,
+		GetAddresses:      n.getConfiguredAddresses,
+		Network:           n.transport,
+		Scheduler:         current.runner,
+		Random:            rand.New(rand.NewChaCha8(seed)),
+		Logger:            n.logger,
+	}, time.Now())
+	if err != nil {
+		current.runner.Stop()
+		return err
+	}
+	if n.repairs.checkStore() != nil {
+		current.replica.Resign()
+	}
+	current.publishStatus()
+	workerContext, stopWorkers := context.WithCancel(ctx)
+	n.archive.attachReader(workerContext, current)
+	n.instance.Store(current)
+	if n.members.isRemoved.Load() {
+		n.handleRemoval()
+	}
+
+	var workers sync.WaitGroup
+	workers.Go(func() { n.maintainReplica(workerContext, current) })
+	workers.Go(func() { n.archive.archiveLedger(workerContext, current) })
+	err = current.runLoop(ctx)
+	n.setOutage("reopening its data directory")
+	n.instance.Store(nil)
+	stopWorkers()
+	workers.Wait()
+	return errors.Join(err, current.close(err))
+}
+
+func (i *instance) runLoop(ctx context.Context) error {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	var armedAt time.Time
+	var events, requests, round []stage.Event
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-i.events.Signal:
+		case <-i.requests.Signal:
+		case <-timer.C:
+			armedAt = time.Time{}
+		}
+		events, requests = i.events.Drain(events), i.requests.Drain(requests)
+		if len(events)+len(requests) == 0 && !armedAt.IsZero() {
+			continue
+		}
+		// Requests come first and cannot fail, so an error loses none of them.
+		round = append(append(round, requests...), events...)
+		now := time.Now()
+		host.ObserveLoad(now)
+		i.replica.SetGrantedCPUPercent(host.GetGrantedCPUPercent())
+		wakeAt, err := i.replica.RunRound(now, ledger.Timestamp(now.UnixMicro()), round)
+		if err != nil {
+			return err
+		}
+		clear(round)
+		round = round[:0]
+		i.publishStatus()
+		if armedAt.IsZero() || wakeAt.Before(armedAt) {
+			armedAt = wakeAt
+			timer.Reset(time.Until(wakeAt))
+		}
+	}
+}
+
+// close answers every client, waits for the stages and closes the files.
+func (i *instance) close(cause error) error {
+	i.replica.Stop()
+	i.lifetime.Lock()
+	i.closed = true
+	i.lifetime.Unlock()
+	for _, request := range i.requests.Drain(nil) {
+		_ = request()
+	}
+	i.replica.GetStore().AbortStalledFlushes()
+	i.runner.Stop()
+	return i.replica.Close(cause)
+}
+
+// useReplica calls use unless the replica is closed, and keeps it open meanwhile.
+func (i *instance) useReplica(use func() error) error {
+	i.lifetime.RLock()
+	defer i.lifetime.RUnlock()
+	if i.closed {
+		return fmt.Errorf("%w: it is reopening its data directory", cluster.ErrUnavailable)
+	}
+	return use()
+}
+
+// postRequest queues a client's event. If it returns nil, the event will run.
+func (i *instance) postRequest(request stage.Event) error {
+	return i.useReplica(func() error {
+		i.requests.Post(request)
+		return nil
+	})
+}
+
+func (i *instance) postAction(action func()) {
+	i.events.Post(stage.NewEvent(action))
+}
+
+// stopWithError makes the loop return err.
+func (i *instance) stopWithError(err error) {
+	i.events.Post(stage.ReportError(err))
+}
+
+func (i *instance) postMessage(peerID ledger.NodeID, message []byte) error {
+	if waitingBytes := i.inboxBytes.Load(); waitingBytes > maxInboxBytes {
+		return fmt.Errorf("%d bytes of messages wait for the loop", waitingBytes)
+	}
+	event, err := i.replica.DecodeMessage(peerID, message)
+	if err != nil {
+		return err
+	}
+	sizeBytes := int64(len(message))
+	i.inboxBytes.Add(sizeBytes)
+	i.events.Post(func() error {
+		i.inboxBytes.Add(-sizeBytes)
+		return event()
+	})
+	return nil
+}
+
+func (i *instance) publishStatus() {
+	status := i.replica.GetStatus()
+	i.statusMutex.Lock()
+	defer i.statusMutex.Unlock()
+	i.status = status
+}
+
+func (i *instance) getStatus() replica.Status {
+	i.statusMutex.Lock()
+	defer i.statusMutex.Unlock()
+	return i.status
+}
+
+// resign returns when another node leads, or after timeout.
+func (i *instance) resign(timeout time.Duration) {
+	i.postAction(i.replica.Resign)
+	for deadline := time.Now().Add(timeout); time.Now().Before(deadline); {
+		time.Sleep(time.Millisecond)
+		if i.getStatus().Role != cluster.RoleLeader {
+			return
+		}
+	}
+}

@@ -1,0 +1,70 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"sync"
+
+	"golang.org/x/time/rate"
+
+	"hubbard.example/ledgerkv/internal/base/timing"
+	"hubbard.example/ledgerkv/internal/model/cluster"
+)
+
+// maintainer holds the workers that serve, verify and repair the files of one open replica.
+type maintainer struct {
+	*Node
+	current      *instance
+	scrubLimiter *rate.Limiter
+
+	snapshotSignal chan struct{}
+	chunkSignal    chan struct{}
+}
+
+func newMaintainer(n *Node, current *instance) *maintainer {
+	return &maintainer{
+		Node:           n,
+		current:        current,
+		scrubLimiter:   newLimiter(n.config.ScrubBytesPerSecond),
+		snapshotSignal: make(chan struct{}, 1),
+		chunkSignal:    make(chan struct{}, 1),
+	}
+}
+
+func sendSignal(signal chan<- struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
+	}
+}
+
+// waitForSignal reports whether signal came before ctx ended.
+func waitForSignal(ctx context.Context, signal <-chan struct{}) bool {
+	select {
+	case <-ctx.Done():
+	case <-signal:
+	}
+	return ctx.Err() == nil
+}
+
+// maintainReplica runs the work outside the loop of an open replica, until ctx ends.
+func (n *Node) maintainReplica(ctx context.Context, current *instance) {
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	maintenance := newMaintainer(n, current)
+	for _, work := range []func(context.Context){
+		maintenance.servePeers, maintenance.releaseLeases, maintenance.adjustScrubRate, maintenance.requestRebuild,
+		maintenance.reportReadDamage, maintenance.repairChunks, maintenance.repairSnapshots, maintenance.scrubStore, maintenance.scrubChunks,
+	} {
+		workers.Go(func() { work(ctx) })
+	}
+	for timing.SleepContext(ctx, pollInterval) {
+		committed := current.replica.GetStore()
+		if err := cmp.Or(committed.GetDamage(), committed.GetWriteFailure()); err != nil {
+			current.stopWithError(err)
+		}
+		if takeForceRejoinRequest(n.options.DataDirectory) && current.getStatus().Role == cluster.RoleRecovering {
+			current.postAction(current.replica.ForceRejoin)
+		}
+	}
+}

@@ -1,0 +1,34 @@
+package node
+
+import (
+	"log/slog"
+	"net"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/internal/network/transport"
+	"hubbard.example/ledgerkv/internal/replication/rejoin"
+	"hubbard.example/ledgerkv/internal/server/config"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+func TestStatusListsALeavingMemberUntilItsRemovalIsSettled(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	n := &Node{config: &config.Config{NodeID: 2}}
+	n.transport = transport.Start(transport.Options{NodeID: 2, Listener: listener, Logger: slog.New(slog.DiscardHandler)})
+	defer func() { require.NoError(t, n.transport.Close()) }()
+	listIDs := func(roster rejoin.Roster) (ids []ledger.NodeID) {
+		n.storeRoster(roster)
+		for _, status := range n.listMemberStatuses() {
+			ids = append(ids, status.ID)
+		}
+		return ids
+	}
+
+	previous := &ledger.Membership{HighestID: 2, Nodes: []ledger.Node{{Member: ledger.Member{ID: 1}}, {Member: ledger.Member{ID: 2}}}}
+	current := &ledger.Membership{HighestID: 2, Nodes: previous.Nodes[1:]}
+	require.Equal(t, []ledger.NodeID{1, 2}, listIDs(rejoin.Roster{Current: current, Previous: previous}))
+	require.Equal(t, []ledger.NodeID{2}, listIDs(rejoin.Roster{Current: current}))
+}

@@ -1,0 +1,41 @@
+package node
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/replication/replica"
+)
+
+func (n *Node) newMetricsRegistry() *prometheus.Registry {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	addGauge := func(name, help string, getValue func(replica.Status) float64) {
+		registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Namespace: "ledgerkv", Name: name, Help: help},
+			func() float64 { return getValue(n.getReplicaStatus()) }))
+	}
+	addGauge("ready", "1 if the node can serve reads and writes.", func(s replica.Status) float64 { return convertBool(s.Detail == "") })
+	addGauge("leader", "1 if the node is the leader.", func(s replica.Status) float64 { return convertBool(s.Role == cluster.RoleLeader) })
+	addGauge("term", "Current Raft term.", func(s replica.Status) float64 { return float64(s.Term) })
+	addGauge("rollback_epoch", "Rollbacks of speculative state since the replica was opened.", func(s replica.Status) float64 { return float64(s.RollbackEpoch) })
+	addGauge("committed_version", "Last committed version in the store.", func(s replica.Status) float64 { return float64(s.Committed.Version) })
+	addGauge("checkpoint_version", "Last version that a majority-signed checkpoint covers.", func(s replica.Status) float64 { return float64(s.Checkpoint.Version) })
+	addGauge("unapplied_entries", "Committed log entries that the store lacks.", func(s replica.Status) float64 { return float64(max(s.CommitIndex, s.Applied) - s.Applied) })
+	addGauge("held_requests", "Client writes that wait for their answer.", func(s replica.Status) float64 { return float64(s.HeldRequests) })
+	addGauge("keys", "Keys that have a value.", func(s replica.Status) float64 { return float64(n.countUserKeys(s.KeyCount)) })
+	addGauge("wal_size_bytes", "Size of the write-ahead log.", func(s replica.Status) float64 { return float64(s.WALBytes) })
+	registry.MustRegister(n.repairs.metrics.listCollectors()...)
+	registry.MustRegister(storeCollector{n})
+	registry.MustRegister(n.security.listCollectors()...)
+	registry.MustRegister(n.ledger.listCollectors()...)
+	registry.MustRegister(n.archive.listCollectors()...)
+	return registry
+}
+
+func convertBool(value bool) float64 {
+	if value {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,183 @@
+// Package node is the server process. It gives a replica its sockets, goroutines
+// and clock, and outlives it: when the replica stops on a fault that can be
+// corrected, the node repairs the data directory and opens a new replica, so every
+// recovery takes the same path as a restart.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"hubbard.example/ledgerkv/internal/base/host"
+	"hubbard.example/ledgerkv/internal/base/trash"
+	"hubbard.example/ledgerkv/internal/network/transport"
+	"hubbard.example/ledgerkv/internal/server/config"
+	"hubbard.example/ledgerkv/internal/server/httpapi"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+const (
+	handoverTimeout = time.Second
+	drainTimeout    = 5 * time.Second
+)
+
+// Options configures a node.
+type Options struct {
+	Config        *config.Config
+	DataDirectory string
+	// RuntimeDirectory holds the witness file. Empty selects a directory on tmpfs.
+	RuntimeDirectory string
+	// The listen addresses default to the member's.
+	PeerListenAddress   string
+	ClientListenAddress string
+	// PeerRoutes overrides the address at which a peer is dialled.
+	PeerRoutes map[ledger.NodeID]string
+	// BatchInterval is that of sequencer.Options.
+	BatchInterval time.Duration
+	Logger        *slog.Logger
+}
+
+// Node is a running server.
+type Node struct {
+	options    Options
+	config     *config.Config
+	logger     *slog.Logger
+	fileSystem vfs.FS
+	directory  *dataDirectory
+	transport  *transport.Transport
+	repairs    *repairState
+	ledger     *ledgerService
+	security   security
+	members    memberState
+	archive    *archiveService
+
+	// instance is nil while no replica is open; outage then says why.
+	instance atomic.Pointer[instance]
+	outage   atomic.Pointer[string]
+	stopping atomic.Bool
+}
+
+// Run serves until ctx ends, then hands over leadership, drains and returns nil.
+func Run(ctx context.Context, options Options) (err error) {
+	n := &Node{options: options, config: options.Config, logger: options.Logger, fileSystem: host.NewFileSystem(), repairs: newRepairState()}
+	n.ledger = newLedgerService(n)
+	n.setOutage("starting")
+	n.storeRoster(n.config.Roster)
+	n.members.isRemoved.Store(n.config.IsRemoved)
+	defer n.members.saves.Wait()
+	if err := n.loadSecurity(); err != nil {
+		return err
+	}
+	if n.directory, err = openDataDirectory(options); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, n.directory.close()) }()
+	trashFileSystem := trash.Start(n.fileSystem, options.DataDirectory)
+	defer trashFileSystem.Stop()
+	n.fileSystem = trashFileSystem
+	if n.archive, err = newArchiveService(ctx, n); err != nil {
+		return err
+	}
+
+	peerListener, clientListener, err := n.listen(ctx)
+	if err != nil {
+		return err
+	}
+	n.startTransport(peerListener)
+	defer func() { err = errors.Join(err, n.transport.Close()) }()
+	return n.serveUntilStopped(ctx, clientListener, peerListener.Addr())
+}
+
+func (n *Node) startTransport(listener net.Listener) {
+	// An announcement can arrive before Start returns, and followRoster uses the transport.
+	n.members.followMutex.Lock()
+	defer n.members.followMutex.Unlock()
+	n.transport = transport.Start(transport.Options{
+		NodeID:    n.config.NodeID,
+		LedgerID:  n.config.Genesis.LedgerID,
+		Listener:  listener,
+		Identity:  n.security.identity,
+		Peers:     n.getPeers(),
+		OnRemoved: n.handleRemoval,
+		Handler:   peerHandler{n},
+		Routes:    n.addPrincipalsRoute(n.repairs),
+		Logger:    n.logger,
+	})
+}
+
+// serveUntilStopped runs the client port and the replica until either fails or ctx ends.
+func (n *Node) serveUntilStopped(ctx context.Context, clientListener net.Listener, peerAddress net.Addr) (err error) {
+	server := httpapi.NewServer(httpapi.Options{
+		Backend:      n,
+		Ledger:       n.ledger,
+		Members:      n,
+		Backups:      newBackupService(n),
+		Registry:     n.newMetricsRegistry(),
+		Logger:       n.logger,
+		Principals:   n.security.principals,
+		LoopbackOnly: n.config.Insecure && clientListener.Addr().(*net.TCPAddr).IP.IsLoopback(),
+	})
+	serverErrors, supervisorErrors := make(chan error, 1), make(chan error, 1)
+	// The replica must outlive ctx: it carries the handover and the last requests.
+	replicaContext, stopReplica := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopReplica()
+	go func() { serverErrors <- server.Serve(n.secureClientListener(clientListener)) }()
+	go n.followPeerPrincipals(replicaContext)
+	go func() { supervisorErrors <- n.superviseReplica(replicaContext) }()
+	n.logger.Info("listening", "client_address", clientListener.Addr().String(), "peer_address", peerAddress.String())
+
+	select {
+	case err = <-supervisorErrors:
+		return errors.Join(err, n.drainClients(server))
+	case err = <-serverErrors:
+		err = fmt.Errorf("serve clients: %w", err)
+	case <-ctx.Done():
+	}
+	n.logger.Info("stopping")
+	n.stopping.Store(true)
+	if current := n.instance.Load(); current != nil && n.members.hasOtherVoter(n.config.NodeID) {
+		current.resign(handoverTimeout)
+	}
+	err = errors.Join(err, n.drainClients(server))
+	stopReplica()
+	return errors.Join(err, <-supervisorErrors)
+}
+
+func (n *Node) drainClients(server *httpapi.Server) error {
+	ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
+	defer cancel()
+	if err := server.Shutdown(ctx); !errors.Is(err, context.DeadlineExceeded) {
+		return err
+	}
+	n.logger.Warn("closing client connections that did not finish", "timeout", drainTimeout)
+	return nil
+}
+
+func (n *Node) listen(ctx context.Context) (peerListener, clientListener net.Listener, err error) {
+	member, _ := n.config.GetMember(n.config.NodeID)
+	if n.options.PeerListenAddress != "" {
+		member.PeerAddress = n.options.PeerListenAddress
+	}
+	if n.options.ClientListenAddress != "" {
+		member.ClientAddress = n.options.ClientListenAddress
+	}
+	var listenConfig net.ListenConfig
+	if peerListener, err = listenConfig.Listen(ctx, "tcp", member.PeerAddress); err != nil {
+		return nil, nil, fmt.Errorf("listen for peers: %w", err)
+	}
+	if clientListener, err = listenConfig.Listen(ctx, "tcp", member.ClientAddress); err != nil {
+		return nil, nil, errors.Join(fmt.Errorf("listen for clients: %w", err), peerListener.Close())
+	}
+	return peerListener, clientListener, nil
+}
+
+func (n *Node) setOutage(format string, arguments ...any) {
+	n.outage.Store(new(fmt.Sprintf(format, arguments...)))
+}

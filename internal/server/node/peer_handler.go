@@ -1,0 +1,40 @@
+package node
+
+import (
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/replication/rejoin"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// peerHandler passes the transport's events to the open replica. Without one
+// all but the roster are dropped, like any lost message. A peer that is no member may only announce the roster.
+type peerHandler struct{ node *Node }
+
+func (h peerHandler) HandleMessage(peerID ledger.NodeID, message []byte) {
+	isRoster := len(message) > 0 && cluster.MessageKind(message[0]) == cluster.RosterMessage
+	if !isRoster && !h.node.members.containsID(peerID) {
+		return
+	}
+	if current := h.node.instance.Load(); current != nil {
+		if err := current.postMessage(peerID, message); err != nil {
+			h.node.logger.Warn("dropped a message", "peer_id", peerID, "error", err)
+		}
+	} else if isRoster {
+		// The replica may open only after a catch-up, and every peer that this node knows may have left.
+		if announcement, err := rejoin.DecodeAnnouncement(message[1:]); err == nil {
+			_ = h.node.followRoster(announcement.Roster)
+		}
+	}
+}
+
+func (h peerHandler) HandleConnect(peerID ledger.NodeID) {
+	if current := h.node.instance.Load(); current != nil {
+		current.postAction(func() { current.replica.HandleConnect(peerID) })
+	}
+}
+
+func (h peerHandler) HandleDisconnect(peerID ledger.NodeID) {
+	if current := h.node.instance.Load(); current != nil {
+		current.postAction(func() { current.replica.HandleDisconnect(peerID) })
+	}
+}

@@ -1,0 +1,200 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/dustin/go-humanize"
+
+	"hubbard.example/ledgerkv/internal/base/durable"
+	"hubbard.example/ledgerkv/internal/base/host"
+	"hubbard.example/ledgerkv/internal/base/timing"
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/replication/catchup"
+	"hubbard.example/ledgerkv/internal/replication/consensus"
+	"hubbard.example/ledgerkv/internal/storage/chunkstore"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+const (
+	// damageFileName keeps a damaged store from serving after a restart: some
+	// damage shows only in a recomputed digest, hours into a scrub.
+	damageFileName = "store-damaged"
+	// catchUpBytesPerSecond is about 18 times what a cluster at full load
+	// produces, and less than half of a disk's bandwidth.
+	catchUpBytesPerSecond = 384 << 20
+	peerStallTimeout      = 5 * time.Second
+	maxRepairDelay        = 2 * time.Second
+	// A source that fails is retried every sourceRetryDelay, for at most maxSourceWait.
+	sourceRetryDelay = 500 * time.Millisecond
+	maxSourceWait    = 2 * time.Minute
+)
+
+// errRebuildDue stops a replica whose store a peer can replace.
+var errRebuildDue = errors.New("store is damaged")
+
+// repairState is what repair remembers from one replica to the next.
+type repairState struct {
+	// sourceHandler is nil unless a replica is open and its store is trusted.
+	sourceHandler atomic.Pointer[http.Handler]
+	// storeDamage, until a rebuild, keeps the replica from leading or answering. It still votes.
+	storeDamage atomic.Pointer[string]
+	// hasSnapshotDamage does not affect service.
+	hasSnapshotDamage atomic.Bool
+	metrics           repairMetrics
+
+	chunkMutex sync.Mutex
+	// damagedChunks holds the sealed chunks that wait for a copy, by first version.
+	damagedChunks map[ledger.Version]*chunkstore.DamageError
+
+	// Owned by the supervisor.
+	reopenBackoff, diskBackoff backoff
+	// Each is owned by one worker of the open replica.
+	storeScrubDueAt, chunkScrubDueAt time.Time
+}
+
+func newRepairState() *repairState {
+	state := &repairState{damagedChunks: map[ledger.Version]*chunkstore.DamageError{}}
+	state.metrics = newRepairMetrics(state)
+	return state
+}
+
+// ServeHTTP answers the peers' catch-up requests.
+func (s *repairState) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	if handler := s.sourceHandler.Load(); handler != nil {
+		(*handler).ServeHTTP(writer, request)
+	} else {
+		http.Error(writer, "replica is closed or damaged", http.StatusServiceUnavailable)
+	}
+}
+
+func (s *repairState) checkStore() error {
+	if damage := s.storeDamage.Load(); damage != nil {
+		return fmt.Errorf("%w: waiting for a peer to repair from: %s", cluster.ErrUnavailable, *damage)
+	}
+	return nil
+}
+
+func (s *repairState) needsRebuild() bool {
+	return s.storeDamage.Load() != nil
+}
+
+func (n *Node) loadDamageMarker() error {
+	reason, err := n.readMarker(damageFileName)
+	n.repairs.storeDamage.Store(reason)
+	return err
+}
+
+func (n *Node) recordStoreDamage(cause error) {
+	if !n.repairs.storeDamage.CompareAndSwap(nil, new(cause.Error())) {
+		return
+	}
+	n.repairs.metrics.damageFound.WithLabelValues(kindStore).Inc()
+	n.logger.Error("store must be rebuilt", "cause", cause)
+	if err := durable.ReplaceFile(vfs.Default, n.getDataPath(damageFileName), []byte(cause.Error())); err != nil {
+		n.logger.Error("a restart will not know of the damage", "error", err)
+	}
+}
+
+func (n *Node) clearDamage() error {
+	if err := os.Remove(n.getDataPath(damageFileName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if n.repairs.storeDamage.Swap(nil) != nil {
+		// The rebuild has replaced the snapshot files too.
+		n.repairs.hasSnapshotDamage.Store(false)
+	}
+	return durable.SyncDirectory(vfs.Default, n.options.DataDirectory)
+}
+
+// runCatchUp repairs what stopped the replica, which is closed.
+func (n *Node) runCatchUp(ctx context.Context, cause error) error {
+	var latestProgress atomic.Pointer[catchup.Progress]
+	latestProgress.Store(&catchup.Progress{Step: "asking peers for their files"})
+	options := catchup.Options{
+		Store:        n.getStoreOptions(),
+		NodeID:       n.config.NodeID,
+		HasArchive:   n.archive != nil,
+		StoreDamaged: n.repairs.needsRebuild(),
+		Throttle:     newThrottle(ctx, newLimiter(catchUpBytesPerSecond), n.repairs.metrics.receivedBytes),
+		WaitForPeer: func(stagedBytes int64, failureCount int) bool {
+			return isWorthRetrying(stagedBytes, failureCount) && timing.SleepContext(ctx, sourceRetryDelay)
+		},
+		OnProgress: func(progress catchup.Progress) {
+			host.ObserveLoad(time.Now())
+			latestProgress.Store(&progress)
+			n.setOutage("catching up from peers: %s; %s received", progress.Step, humanize.IBytes(uint64(progress.ReceivedBytes)))
+		},
+	}
+	var leaderID ledger.NodeID
+	if behind, isBehind := errors.AsType[*consensus.BehindError](cause); isBehind {
+		options.RequiredIndex, leaderID = behind.RequiredIndex, behind.LeaderID
+	}
+	options.Peers = n.listPeers(leaderID)
+	options.DamagedChunk, _ = errors.AsType[*chunkstore.DamageError](cause)
+
+	n.logger.Info("catching up from peers", "cause", cause)
+	startedAt := time.Now()
+	logContext, stopLogging := context.WithCancel(ctx)
+	defer stopLogging()
+	go logCatchUpProgress(logContext, n.logger, &latestProgress)
+	err := catchup.Run(ctx, options)
+	n.repairs.metrics.recordRepair(getRepairKind(options), err)
+	if err != nil {
+		return err
+	}
+	n.logger.Info("caught up from peers", "duration", time.Since(startedAt), "received", humanize.IBytes(uint64(latestProgress.Load().ReceivedBytes)))
+	return n.clearDamage()
+}
+
+// isWorthRetrying waits no longer for a source than another would need to send stagedBytes again.
+func isWorthRetrying(stagedBytes int64, failureCount int) bool {
+	copyDuration := time.Duration(float64(stagedBytes) / catchUpBytesPerSecond * float64(time.Second))
+	return time.Duration(failureCount)*sourceRetryDelay <= min(copyDuration, maxSourceWait)
+}
+
+func getRepairKind(options catchup.Options) string {
+	switch {
+	case options.StoreDamaged:
+		return kindStore
+	case options.DamagedChunk != nil:
+		return kindChunk
+	default:
+		return kindCatchUp
+	}
+}
+
+// listPeers puts connected peers first, and the leader last among them. Each
+// node starts at its successor, so concurrent repairs use different sources.
+func (n *Node) listPeers(leaderID ledger.NodeID) []catchup.Peer {
+	var lowerIDs, higherIDs []ledger.NodeID
+	for _, member := range n.members.list() {
+		if member.ID < n.config.NodeID {
+			lowerIDs = append(lowerIDs, member.ID)
+		} else if member.ID > n.config.NodeID {
+			higherIDs = append(higherIDs, member.ID)
+		}
+	}
+	var followers, leaders, disconnected []catchup.Peer
+	for _, peerID := range slices.Concat(higherIDs, lowerIDs) {
+		peer := catchup.Client{PeerID: peerID, Get: n.transport.Get, StallTimeout: peerStallTimeout}
+		switch {
+		case !n.transport.IsConnected(peerID):
+			disconnected = append(disconnected, peer)
+		case peerID == leaderID:
+			leaders = append(leaders, peer)
+		default:
+			followers = append(followers, peer)
+		}
+	}
+	return slices.Concat(followers, leaders, disconnected)
+}

@@ -1,0 +1,65 @@
+package node
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"hubbard.example/ledgerkv/internal/base/timing"
+	"hubbard.example/ledgerkv/internal/storage/store"
+)
+
+const (
+	// A node resumes when a tenth of its disk is free, or maxResumeBytes. It
+	// stops at none, so a few freed blocks do not make it restart repeatedly.
+	resumeFractionDivisor = 10
+	maxResumeBytes        = 1 << 30
+	// maxDiskDelay spaces the retries if writes fail although the file system
+	// reports free space, as under a quota or without free inodes.
+	maxDiskDelay = 30 * time.Second
+)
+
+func (n *Node) getDiskSpace() (freeBytes, resumeBytes uint64, err error) {
+	usage, err := n.fileSystem.GetDiskUsage(n.options.DataDirectory)
+	return usage.AvailBytes, min(usage.TotalBytes/resumeFractionDivisor, maxResumeBytes), err
+}
+
+// isDiskLow turns true before the disk is full, and stays true until a node has resumed.
+func (n *Node) isDiskLow() bool {
+	freeBytes, resumeBytes, err := n.getDiskSpace()
+	return err == nil && freeBytes < 2*resumeBytes
+}
+
+// waitForDiskSpace returns when the disk has enough free space, or ctx ends.
+func (n *Node) waitForDiskSpace(ctx context.Context, cause error) {
+	n.logger.Error("disk is full; not serving until space is free", "cause", cause)
+	n.setOutage("disk is full: %v", cause)
+	n.repairs.metrics.diskFull.Set(1)
+	defer n.repairs.metrics.diskFull.Set(0)
+	options := n.getStoreOptions()
+	// Opening the store removes the partial files of the failed write, which may
+	// be what fills the disk. Any failure recurs when the replica opens.
+	if committed, err := store.Open(options); err == nil {
+		_ = committed.Close()
+	}
+	reclaimContext, stopReclaiming := context.WithCancel(ctx)
+	var reclaimer sync.WaitGroup
+	defer reclaimer.Wait()
+	defer stopReclaiming()
+	reclaimer.Go(func() {
+		if err := n.archive.reclaimSpace(reclaimContext); err != nil {
+			n.logger.Warn("cannot prune while the disk is full", "error", err)
+		}
+	})
+	for delay := max(n.repairs.diskBackoff.getNextDelay(maxDiskDelay), pollInterval); timing.SleepContext(ctx, delay); delay = pollInterval {
+		freeBytes, resumeBytes, err := n.getDiskSpace()
+		if err != nil || freeBytes >= resumeBytes {
+			n.logger.Info("retrying after a full disk", "free_bytes", freeBytes)
+			return
+		}
+		n.setOutage("disk is full: %s has %s free, and the node resumes at %s",
+			options.DataDirectory, humanize.IBytes(freeBytes), humanize.IBytes(resumeBytes))
+	}
+}

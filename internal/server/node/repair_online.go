@@ -1,0 +1,200 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"hubbard.example/ledgerkv/internal/base/timing"
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/replication/catchup"
+	"hubbard.example/ledgerkv/internal/storage/chunkstore"
+	"hubbard.example/ledgerkv/internal/storage/store"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+const (
+	// A lease ends after one to two leaseIntervals without a renewal.
+	leaseInterval = time.Minute
+	// maxOnlineRepairDelay spaces the attempts of a node that is serving.
+	maxOnlineRepairDelay = 30 * time.Second
+)
+
+// servePeers makes the replica a source for catch-up, unless its store is damaged.
+func (m *maintainer) servePeers(ctx context.Context) {
+	if m.repairs.checkStore() != nil {
+		return
+	}
+	source := catchup.NewSource(m.current.replica.GetStore(), m.current.replica.GetChunks())
+	defer source.Close()
+	m.repairs.sourceHandler.Store(new(catchup.NewHandler(source, func(err error) {
+		// A request that outlives the replica may fail because of the repair itself.
+		if ctx.Err() == nil {
+			m.reportDamage(err)
+		}
+	})))
+	defer m.repairs.sourceHandler.Store(nil)
+	for timing.SleepContext(ctx, leaseInterval) {
+		source.ExpireLeases()
+	}
+}
+
+// releaseLeases lets peers remove the files that they retain for an interrupted
+// catch-up of this node. A lease that it cannot release expires.
+func (m *maintainer) releaseLeases(ctx context.Context) {
+	for _, peer := range m.listPeers(0) {
+		_ = peer.ReleaseLease(ctx, m.config.NodeID)
+	}
+}
+
+// reportDamage starts the repair that err calls for, and reports whether there is one.
+func (m *maintainer) reportDamage(err error) bool {
+	if damage, isChunkDamaged := errors.AsType[*chunkstore.DamageError](err); isChunkDamaged {
+		m.reportChunkDamage(damage)
+		return true
+	}
+	if !errors.Is(err, store.ErrDamaged) {
+		return false
+	}
+	if storeErr := m.current.replica.GetStore().GetDamage(); storeErr != nil {
+		m.current.stopWithError(storeErr)
+	} else if !m.repairs.hasSnapshotDamage.Swap(true) {
+		m.logger.Error("snapshot files are damaged", "error", err)
+		m.repairs.metrics.damageFound.WithLabelValues(kindSnapshot).Inc()
+		sendSignal(m.snapshotSignal)
+	}
+	return true
+}
+
+func (m *maintainer) reportChunkDamage(damage *chunkstore.DamageError) {
+	if name, _ := ledger.ParseChunkName(damage.FileName); !name.IsSealed() {
+		// Reopening truncates an unsealed chunk at the damage; the rest is replayed or fetched.
+		m.current.stopWithError(damage)
+		return
+	}
+	m.repairs.chunkMutex.Lock()
+	defer m.repairs.chunkMutex.Unlock()
+	if m.repairs.damagedChunks[damage.FirstVersion] != nil {
+		return
+	}
+	m.logger.Error("chunk is damaged", "error", damage)
+	m.repairs.metrics.damageFound.WithLabelValues(kindChunk).Inc()
+	m.repairs.damagedChunks[damage.FirstVersion] = damage
+	m.repairs.metrics.damagedChunks.Set(float64(len(m.repairs.damagedChunks)))
+	sendSignal(m.chunkSignal)
+}
+
+// repairChunks replaces damaged sealed chunks while the replica serves.
+func (m *maintainer) repairChunks(ctx context.Context) {
+	sendSignal(m.chunkSignal) // An earlier replica may have left some.
+	throttle := newThrottle(ctx, newLimiter(catchUpBytesPerSecond), m.repairs.metrics.receivedBytes)
+	var retries backoff
+	for waitForSignal(ctx, m.chunkSignal) {
+		isComplete := true
+		for _, damage := range m.listDamagedChunks() {
+			isComplete = m.repairChunk(ctx, damage, throttle) && isComplete
+		}
+		if !isComplete && timing.SleepContext(ctx, retries.getNextDelay(maxOnlineRepairDelay)) {
+			sendSignal(m.chunkSignal)
+		}
+	}
+}
+
+func (m *maintainer) listDamagedChunks() (damaged []*chunkstore.DamageError) {
+	m.repairs.chunkMutex.Lock()
+	defer m.repairs.chunkMutex.Unlock()
+	for _, first := range slices.Sorted(maps.Keys(m.repairs.damagedChunks)) {
+		damaged = append(damaged, m.repairs.damagedChunks[first])
+	}
+	return damaged
+}
+
+func (m *maintainer) repairChunk(ctx context.Context, damage *chunkstore.DamageError, throttle catchup.Throttle) (isRepaired bool) {
+	err := catchup.RepairChunk(ctx, m.current.replica.GetChunks(), damage, m.listPeers(m.current.getStatus().LeaderID), throttle)
+	if ctx.Err() != nil {
+		return false
+	}
+	m.repairs.metrics.recordRepair(kindChunk, err)
+	switch {
+	case errors.Is(err, catchup.ErrNoSource):
+		m.logger.Warn("chunk repair must wait for a peer", "error", err)
+	case err != nil:
+		m.current.stopWithError(err)
+	default:
+		m.logger.Info("replaced a chunk from a peer", "file", damage.FileName)
+		m.repairs.chunkMutex.Lock()
+		defer m.repairs.chunkMutex.Unlock()
+		delete(m.repairs.damagedChunks, damage.FirstVersion)
+		m.repairs.metrics.damagedChunks.Set(float64(len(m.repairs.damagedChunks)))
+	}
+	return err == nil
+}
+
+// repairSnapshots replaces damaged snapshot files while the replica serves.
+func (m *maintainer) repairSnapshots(ctx context.Context) {
+	sendSignal(m.snapshotSignal) // An earlier replica may have left some.
+	committed := m.current.replica.GetStore()
+	var retries backoff
+	for m.repairs.checkStore() == nil && waitForSignal(ctx, m.snapshotSignal) {
+		if !m.repairs.hasSnapshotDamage.Load() {
+			continue
+		}
+		if !timing.SleepContext(ctx, retries.getNextDelay(maxOnlineRepairDelay)) {
+			return
+		}
+		err := catchup.RepairSnapshots(ctx, committed, catchup.Options{
+			Store: m.getStoreOptions(), NodeID: m.config.NodeID, Peers: m.listPeers(m.current.getStatus().LeaderID),
+			Throttle: newThrottle(ctx, newLimiter(catchUpBytesPerSecond), m.repairs.metrics.receivedBytes),
+		}, newThrottle(ctx, newLimiter(catchUpBytesPerSecond), m.repairs.metrics.scrubbedBytes.WithLabelValues(kindStore)))
+		if ctx.Err() != nil {
+			return
+		}
+		m.repairs.metrics.recordRepair(kindSnapshot, err)
+		switch {
+		case err == nil:
+			m.logger.Info("repaired the snapshot files")
+			m.repairs.hasSnapshotDamage.Store(false)
+		case errors.Is(err, catchup.ErrNoSource), errors.Is(err, store.ErrDamaged) && committed.GetDamage() == nil:
+			m.logger.Warn("snapshot repair must be repeated", "error", err)
+			sendSignal(m.snapshotSignal)
+		default:
+			m.current.stopWithError(err)
+			return
+		}
+	}
+}
+
+// requestRebuild stops the replica for a rebuild that is due, once a peer can supply it.
+func (m *maintainer) requestRebuild(ctx context.Context) {
+	if !m.repairs.needsRebuild() {
+		return
+	}
+	var retries backoff
+	for timing.SleepContext(ctx, max(retries.getNextDelay(maxRepairDelay), pollInterval)) {
+		status := m.current.getStatus()
+		if !catchup.HasSource(ctx, m.listPeers(status.LeaderID), m.config.NodeID, m.current.replica.GetStore().GetDurableIndex()) {
+			continue
+		}
+		if status.Role == cluster.RoleLeader {
+			m.current.resign(handoverTimeout)
+		}
+		m.current.stopWithError(errRebuildDue)
+		return
+	}
+}
+
+// reportReadDamage starts the repair of the chunks that clients' reads find damaged.
+func (m *maintainer) reportReadDamage(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case damage := <-m.ledger.damageReports:
+			if damage.source == m.current {
+				m.reportChunkDamage(damage.err)
+			}
+		}
+	}
+}

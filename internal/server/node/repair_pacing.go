@@ -1,0 +1,74 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
+
+	"hubbard.example/ledgerkv/internal/base/timing"
+)
+
+const (
+	minBackoffDelay = 50 * time.Millisecond
+	// backoffResetInterval without a failure makes the next retry immediate again.
+	backoffResetInterval = time.Minute
+	// throttleUnitBytes accumulate before a throttle consults its limiter.
+	throttleUnitBytes = 64 << 10
+	// throttleBurstBytes lets a transfer recover the time that a timer overslept.
+	throttleBurstBytes = 1 << 20
+)
+
+// maxStoreScrubDuration bounds a pass over the store that has the scrub's rate to
+// itself. Until the pass ends, the store keeps every value that is overwritten.
+const maxStoreScrubDuration = time.Hour
+
+func getScrubRate(configuredBytesPerSecond int64, storeBytes uint64) rate.Limit {
+	return rate.Limit(max(float64(configuredBytesPerSecond), float64(storeBytes)/maxStoreScrubDuration.Seconds()))
+}
+
+// adjustScrubRate follows the size of the store.
+func (m *maintainer) adjustScrubRate(ctx context.Context) {
+	for isRunning := true; isRunning; isRunning = timing.SleepContext(ctx, time.Minute) {
+		m.scrubLimiter.SetLimit(getScrubRate(m.config.ScrubBytesPerSecond, m.current.replica.GetStore().GetMetrics().DiskBytes))
+	}
+}
+
+// backoff spaces the retries of an operation that keeps failing.
+type backoff struct {
+	delay   time.Duration
+	resetAt time.Time
+}
+
+// getNextDelay returns zero at first, then delays that double up to maxDelay.
+func (b *backoff) getNextDelay(maxDelay time.Duration) time.Duration {
+	if time.Now().After(b.resetAt) {
+		b.delay = 0
+	} else {
+		b.delay = min(max(2*b.delay, minBackoffDelay), maxDelay)
+	}
+	b.resetAt = time.Now().Add(b.delay + backoffResetInterval)
+	return b.delay
+}
+
+func newLimiter(bytesPerSecond int64) *rate.Limiter {
+	return rate.NewLimiter(rate.Limit(bytesPerSecond), throttleBurstBytes)
+}
+
+// newThrottle returns a function, for one goroutine, that counts bytes and
+// blocks to keep them within limiter. It fails when ctx ends.
+func newThrottle(ctx context.Context, limiter *rate.Limiter, counter prometheus.Counter) func(bytes int) error {
+	pendingBytes := 0
+	return func(bytes int) error {
+		counter.Add(float64(bytes))
+		for pendingBytes += bytes; pendingBytes >= throttleUnitBytes; {
+			stepBytes := min(pendingBytes, throttleBurstBytes)
+			if err := limiter.WaitN(ctx, stepBytes); err != nil {
+				return err
+			}
+			pendingBytes -= stepBytes
+		}
+		return ctx.Err()
+	}
+}

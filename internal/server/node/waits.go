@@ -1,0 +1,97 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"sync"
+	"time"
+
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/replication/replica"
+	"hubbard.example/ledgerkv/internal/server/httpapi"
+	"hubbard.example/ledgerkv/internal/storage/store"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// waitUntilCurrent returns the open replica once its store holds every write that committed before the call.
+func (n *Node) waitUntilCurrent(deadline time.Time) (*instance, error) {
+	current, err := n.getInstance()
+	if err != nil {
+		return nil, err
+	}
+	return current, current.waitUntilReadable(httpapi.Consistency{}, deadline)
+}
+
+// waitForVersion blocks until the chunks hold version. The store receives each batch before them.
+func (i *instance) waitForVersion(version ledger.Version, deadline time.Time) error {
+	if i.replica.GetChunks().GetLastID().Version >= version {
+		return nil
+	}
+	// No term exceeds this one, so only the version decides the read.
+	return i.waitUntilReadable(httpapi.Consistency{Session: true, MinID: ledger.TransactionID{Term: math.MaxUint64, Version: version}}, deadline)
+}
+
+// waitUntilCommitted blocks until the store holds id, or it is invalid or names no record of this ledger.
+func (i *instance) waitUntilCommitted(id ledger.TransactionID, deadline time.Time) error {
+	if genesis := i.replica.GetGenesis(); genesis.IsAncestorID(id) {
+		return fmt.Errorf("%w in this ledger: %s precedes the restore from ledger %s at %s, which holds the earlier records",
+			cluster.ErrTransactionInvalid, id, genesis.Parent.LedgerID, genesis.Parent.TransactionID)
+	}
+	if err := i.waitUntilReadable(httpapi.Consistency{Session: true, MinID: id}, deadline); errors.Is(err, cluster.ErrTimeout) {
+		return fmt.Errorf("%w: %s is not committed on this node", err, id)
+	} else if err != nil {
+		return err
+	}
+	return i.readStore(func(committed *store.Store) error {
+		status, err := committed.GetTransactionStatus(id)
+		if err == nil && status != transaction.StatusCommitted {
+			err = fmt.Errorf("%w: %s", cluster.ErrTransactionInvalid, id)
+		}
+		return err
+	})
+}
+
+const (
+	// checkpointTimeout covers the signing interval and an election. A node that waits longer is probably cut off.
+	checkpointTimeout      = 3 * time.Second
+	checkpointPollInterval = 20 * time.Millisecond
+)
+
+// waitForCheckpoint blocks until a checkpoint covers version.
+func (i *instance) waitForCheckpoint(version ledger.Version, deadline time.Time) error {
+	deadline = time.Now().Add(min(time.Until(deadline), checkpointTimeout))
+	for i.getStatus().Checkpoint.Version < version {
+		if !time.Now().Before(deadline) {
+			return fmt.Errorf("%w: version %d is committed, but no signed checkpoint covers it yet", cluster.ErrTimeout, version)
+		}
+		time.Sleep(checkpointPollInterval)
+	}
+	return nil
+}
+
+// waitForStatus blocks until getStatus reflects every completed read. The loop
+// publishes the status after the round that completes a read, and before the next.
+func (i *instance) waitForStatus(deadline time.Time) error {
+	return i.waitUntilReadable(httpapi.Consistency{Session: true, MinID: ledger.GenesisID}, deadline)
+}
+
+// waitUntilReadable blocks until the store satisfies consistency.
+func (i *instance) waitUntilReadable(consistency httpapi.Consistency, deadline time.Time) error {
+	var completion sync.WaitGroup
+	var readErr error
+	completion.Add(1)
+	read := &replica.Read{Session: consistency.Session, MinID: consistency.MinID, Deadline: deadline, OnComplete: func(err error) {
+		readErr = err
+		completion.Done()
+	}}
+	if err := i.postRequest(func() error {
+		i.replica.Read(read)
+		return nil
+	}); err != nil {
+		return err
+	}
+	completion.Wait()
+	return readErr
+}

@@ -1,0 +1,71 @@
+package node
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"hubbard.example/ledgerkv/internal/server/watch"
+	"hubbard.example/ledgerkv/internal/storage/chunkstore"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// StartWatcher implements api.LedgerBackend. A node that is cut off accepts no watcher.
+func (s *ledgerService) StartWatcher(prefix []byte, after *ledger.TransactionID, deadline time.Time) (*watch.Watcher, error) {
+	current, err := s.node.waitUntilCurrent(deadline)
+	if err == nil && after != nil {
+		err = current.waitUntilCommitted(*after, deadline)
+	}
+	if err != nil {
+		return nil, err
+	}
+	lastID := current.replica.GetChunks().GetLastID()
+	if after == nil {
+		after = &lastID
+	}
+	return s.hub.AddWatcher(prefix, *after, lastID.Version)
+}
+
+// ReadFrames implements watch.Source.
+func (s *ledgerService) ReadFrames(first ledger.Version, maxBytes int) (frames []byte, err error) {
+	current, err := s.node.getInstance()
+	if err != nil {
+		return nil, err
+	}
+	err = s.readChunks(current, func(chunks *chunkstore.Store) (err error) {
+		frames, err = chunks.ReadFrames(first, maxBytes)
+		return err
+	})
+	return frames, err
+}
+
+// WaitForVersion implements watch.Source.
+func (s *ledgerService) WaitForVersion(version ledger.Version, deadline time.Time) error {
+	current, err := s.node.getInstance()
+	if err != nil {
+		return err
+	}
+	return current.waitForVersion(version, deadline)
+}
+
+// ConfirmCurrent implements watch.Source.
+func (s *ledgerService) ConfirmCurrent(deadline time.Time) error {
+	_, err := s.node.waitUntilCurrent(deadline)
+	return err
+}
+
+func (s *ledgerService) listCollectors() []prometheus.Collector {
+	newGauge := func(name, help string, getValue func() int) prometheus.Collector {
+		return prometheus.NewGaugeFunc(prometheus.GaugeOpts{Namespace: "ledgerkv", Name: name, Help: help}, func() float64 { return float64(getValue()) })
+	}
+	return []prometheus.Collector{
+		newGauge("watchers", "Open watches.", func() int {
+			watcherCount, _ := s.hub.GetUsage()
+			return watcherCount
+		}),
+		newGauge("watch_unsent_bytes", "Bytes of events that watchers have not yet received.", func() int {
+			_, unsentBytes := s.hub.GetUsage()
+			return unsentBytes
+		}),
+	}
+}

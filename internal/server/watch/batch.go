@@ -1,0 +1,183 @@
+package watch
+
+import (
+	"fmt"
+	"slices"
+	"sort"
+
+	"hubbard.example/ledgerkv/audit"
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// typicalEventBytes saves the reallocations of a group's first event.
+const typicalEventBytes = 512
+
+// batch is consecutive records, and their events for each watched prefix. Each
+// reader reuses one, so that a watcher without events costs no allocation.
+type batch struct {
+	frames       []byte
+	firstVersion ledger.Version
+	lastID       ledger.TransactionID
+	recipients   []recipient
+	groups       []prefixGroup
+	// groupIndexes and prefixLengths, which ascends, index groups by prefix: a key takes one lookup per distinct length.
+	groupIndexes  map[string]int
+	prefixLengths []int
+}
+
+type recipient struct {
+	watcher    *Watcher
+	groupIndex int
+}
+
+// prefixGroup is the events of one prefix, which its watchers share.
+type prefixGroup struct {
+	events []byte
+	starts []eventStart
+	// events is complete from minVersion through lastID.
+	minVersion ledger.Version
+	lastID     ledger.TransactionID
+	// writes holds the matches of the record that is being encoded.
+	writes []ledger.Write
+}
+
+type eventStart struct {
+	version ledger.Version
+	offset  int
+}
+
+func newBatch() *batch {
+	return &batch{groupIndexes: map[string]int{}}
+}
+
+// setFrames starts a batch with verified frames from firstVersion.
+func (b *batch) setFrames(firstVersion ledger.Version, frames []byte) error {
+	if len(frames) == 0 {
+		return fmt.Errorf("%w: it has reopened its ledger, which does not yet hold version %d", cluster.ErrUnavailable, firstVersion)
+	}
+	b.frames, b.firstVersion = frames, firstVersion
+	var lastBody []byte
+	err := visitBodies(frames, func(body []byte) error {
+		lastBody = body
+		return nil
+	})
+	if err == nil {
+		b.lastID, _, err = ledger.DecodeRecordPrefix(lastBody)
+	}
+	return err
+}
+
+// releaseEvents drops every reference to frames, events and watchers.
+func (b *batch) releaseEvents() {
+	clear(b.recipients)
+	clear(b.groups)
+	clear(b.groupIndexes)
+	b.frames, b.recipients, b.groups, b.prefixLengths = nil, b.recipients[:0], b.groups[:0], b.prefixLengths[:0]
+}
+
+func visitBodies(frames []byte, visit func(body []byte) error) error {
+	for len(frames) > 0 {
+		frameBytes, err := ledger.GetFrameSize(frames)
+		if err == nil {
+			err = visit(frames[ledger.FrameHeaderBytes:frameBytes])
+		}
+		if err != nil {
+			return err
+		}
+		frames = frames[frameBytes:]
+	}
+	return nil
+}
+
+// continuesPosition reports whether the batch holds the record after version.
+func (b *batch) continuesPosition(version ledger.Version) bool {
+	return b.firstVersion <= version+1 && version < b.lastID.Version
+}
+
+func (b *batch) addWatcher(w *Watcher) {
+	groupIndex, isIndexed := b.groupIndexes[w.prefix]
+	if !isIndexed {
+		groupIndex = len(b.groups)
+		b.groupIndexes[w.prefix] = groupIndex
+		b.groups = append(b.groups, prefixGroup{minVersion: b.lastID.Version, lastID: b.lastID})
+		if index, isPresent := slices.BinarySearch(b.prefixLengths, len(w.prefix)); !isPresent {
+			b.prefixLengths = slices.Insert(b.prefixLengths, index, len(w.prefix))
+		}
+	}
+	b.recipients = append(b.recipients, recipient{watcher: w, groupIndex: groupIndex})
+	b.groups[groupIndex].minVersion = min(b.groups[groupIndex].minVersion, w.position.Version+1)
+}
+
+// encodeEvents decodes each record once. After maxBytes of events, a group ends
+// before its next event, which bounds the memory of many overlapping prefixes.
+func (b *batch) encodeEvents(maxBytes int) error {
+	if len(b.groups) == 0 {
+		return nil
+	}
+	var record ledger.Record
+	var previousID ledger.TransactionID
+	var matches []*prefixGroup
+	return visitBodies(b.frames, func(body []byte) error {
+		if err := record.DecodeBody(body); err != nil {
+			return err
+		}
+		matches = b.matchWrites(&record, matches[:0])
+		for _, group := range matches {
+			if maxBytes > 0 {
+				maxBytes -= group.appendEvent(record)
+			} else {
+				group.lastID = previousID
+			}
+			group.writes = group.writes[:0]
+		}
+		previousID = record.ID
+		return nil
+	})
+}
+
+// matchWrites adds each write to the groups of its key's prefixes, and appends those groups to matches.
+func (b *batch) matchWrites(record *ledger.Record, matches []*prefixGroup) []*prefixGroup {
+	version := record.ID.Version
+	for _, write := range record.Writes {
+		if transaction.IsSystemKey(write.Key) {
+			continue
+		}
+		for _, length := range b.prefixLengths {
+			if length > len(write.Key) {
+				break
+			}
+			groupIndex, isWatched := b.groupIndexes[string(write.Key[:length])]
+			if !isWatched {
+				continue
+			}
+			if group := &b.groups[groupIndex]; group.minVersion <= version && version <= group.lastID.Version {
+				if len(group.writes) == 0 {
+					matches = append(matches, group)
+				}
+				group.writes = append(group.writes, write)
+			}
+		}
+	}
+	return matches
+}
+
+// appendEvent encodes record with the group's writes only, and returns the size of the event.
+func (g *prefixGroup) appendEvent(record ledger.Record) int {
+	offset := len(g.events)
+	g.starts = append(g.starts, eventStart{version: record.ID.Version, offset: offset})
+	record.Writes = g.writes
+	g.events = slices.Grow(g.events, typicalEventBytes)
+	g.events, _ = record.ID.AppendText(append(g.events, "id: "...)) // AppendText never fails.
+	g.events = append(audit.AppendTransactionJSON(append(g.events, "\ndata: "...), &record), '\n')
+	return len(g.events) - offset
+}
+
+func (g *prefixGroup) getEventsAfter(version ledger.Version) []byte {
+	index := sort.Search(len(g.starts), func(index int) bool { return g.starts[index].version > version })
+	if index == len(g.starts) {
+		return nil
+	}
+	return g.events[g.starts[index].offset:]
+}

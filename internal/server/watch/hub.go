@@ -1,0 +1,169 @@
+// Package watch delivers committed transactions to watchers of key prefixes, as
+// server-sent events.
+//
+// Each watcher has a position in the ledger. Three readers read batches of
+// records from the chunks, decode each batch once, and deliver it to every
+// watcher whose position is inside it. The live reader follows the end of the
+// ledger; the other two serve the watchers that are behind it.
+//
+// Invariants:
+//   - A watcher's position advances only together with queueing every event up
+//     to it, so its events have no gap or duplicate, whichever reader serves it.
+//   - No reader waits for a watcher, and the replica never waits for a reader.
+//     A watcher with a full queue keeps its position, and is served later.
+//   - Without watchers there is no goroutine and no buffer.
+package watch
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// Source is the committed ledger of a node.
+type Source interface {
+	// ReadFrames returns the frames from version first that fit in maxBytes:
+	// at least one, unless first is past the end.
+	ReadFrames(first ledger.Version, maxBytes int) ([]byte, error)
+	// WaitForVersion returns nil once the ledger holds version, and cluster.ErrTimeout at the deadline.
+	WaitForVersion(version ledger.Version, deadline time.Time) error
+	// ConfirmCurrent returns nil once the ledger holds all that the cluster had committed at the call.
+	ConfirmCurrent(deadline time.Time) error
+}
+
+// Limits bounds the resources of a Hub.
+type Limits struct {
+	MaxWatchers int
+	// A watcher receives no batch while its unsent events exceed QueueBytes, or those of all watchers TotalBytes.
+	QueueBytes, TotalBytes int
+	// ReadBytes bounds the frames of a batch, and EncodedBytes its events; one record may exceed either.
+	ReadBytes, EncodedBytes int
+	// RecentVersions is the distance within which a watcher waits for one behind it, so that they share batches.
+	RecentVersions ledger.Version
+	// BatchInterval is the minimum time between live batches that are not full.
+	BatchInterval    time.Duration
+	ProgressInterval time.Duration
+	// ConfirmTimeout outlasts an election. After it, the node counts as cut off.
+	ConfirmTimeout time.Duration
+}
+
+// DefaultLimits are the limits of a node. docs/history.md lists them.
+var DefaultLimits = Limits{
+	MaxWatchers: 10_000,
+	QueueBytes:  256 << 10, TotalBytes: 128 << 20,
+	ReadBytes: 256 << 10, EncodedBytes: 16 << 20,
+	RecentVersions:   500_000,
+	BatchInterval:    5 * time.Millisecond,
+	ProgressInterval: 500 * time.Millisecond,
+	ConfirmTimeout:   2 * time.Second,
+}
+
+// Hub holds the watchers of one node. It is safe for concurrent use.
+type Hub struct {
+	source Source
+	limits Limits
+
+	mutex sync.Mutex
+	// readers is nil if watchers is empty.
+	readers     *readerGroup
+	watchers    []*Watcher
+	unsentBytes int
+}
+
+// NewHub returns a hub without watchers.
+func NewHub(source Source, limits Limits) *Hub {
+	return &Hub{source: source, limits: limits}
+}
+
+// AddWatcher starts a watcher of the transactions after the committed ID after.
+// lastVersion is a recent end of the ledger. The caller closes the watcher.
+func (h *Hub) AddWatcher(prefix []byte, after ledger.TransactionID, lastVersion ledger.Version) (*Watcher, error) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if len(h.watchers) >= h.limits.MaxWatchers {
+		return nil, fmt.Errorf("%w: it has %d watchers", cluster.ErrOverloaded, len(h.watchers))
+	}
+	w := &Watcher{hub: h, prefix: string(prefix), position: after, index: len(h.watchers), isProgressDue: true, signal: make(chan struct{}, 1)}
+	w.ctx, w.cancel = context.WithCancelCause(context.Background())
+	h.watchers = append(h.watchers, w)
+	if h.readers == nil {
+		h.readers = startReaders(h, lastVersion)
+	}
+	h.readers.wakeForWatcherLocked(w)
+	return w, nil
+}
+
+// GetUsage returns the number of watchers and the bytes of their unsent events.
+func (h *Hub) GetUsage() (watcherCount, unsentBytes int) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return len(h.watchers), h.unsentBytes
+}
+
+// queueEventsLocked advances w through group, unless it has ended, is full or was advanced by another reader meanwhile.
+func (h *Hub) queueEventsLocked(w *Watcher, group *prefixGroup) {
+	if w.ctx.Err() != nil || w.position.Version >= group.lastID.Version || !h.hasCapacityLocked(w) {
+		return
+	}
+	if events := group.getEventsAfter(w.position.Version); len(events) > 0 {
+		w.queue = append(w.queue, events)
+		w.unsentBytes += len(events)
+		h.unsentBytes += len(events)
+		sendSignal(w.signal)
+	}
+	w.position = group.lastID
+}
+
+// removeWatcherLocked ends w with cause, unless it has ended.
+func (h *Hub) removeWatcherLocked(w *Watcher, cause error) {
+	if w.ctx.Err() != nil {
+		return
+	}
+	w.cancel(cause)
+	h.releaseBytesLocked(w, w.unsentBytes)
+	w.queue, w.takenBytes = nil, 0
+
+	lastIndex := len(h.watchers) - 1
+	moved := h.watchers[lastIndex]
+	h.watchers[w.index], moved.index = moved, w.index
+	h.watchers[lastIndex] = nil
+	if h.watchers = h.watchers[:lastIndex]; lastIndex == 0 {
+		h.readers.stop()
+		h.readers, h.watchers = nil, nil
+	}
+}
+
+// removeWatchersLocked ends the selected watchers with cause.
+func (h *Hub) removeWatchersLocked(cause error, isSelected func(*Watcher) bool) {
+	// A removal moves the last watcher, which this order has already visited.
+	for _, w := range slices.Backward(h.watchers) {
+		if isSelected(w) {
+			h.removeWatcherLocked(w, cause)
+		}
+	}
+}
+
+// releaseBytesLocked accounts for sent or discarded events, and wakes the readers that this unblocks.
+func (h *Hub) releaseBytesLocked(w *Watcher, sizeBytes int) {
+	wasExhausted := h.isExhaustedLocked()
+	w.unsentBytes -= sizeBytes
+	h.unsentBytes -= sizeBytes
+	if wasExhausted && !h.isExhaustedLocked() {
+		h.readers.recent.wake()
+		h.readers.old.wake()
+	}
+	h.readers.wakeForWatcherLocked(w)
+}
+
+func (h *Hub) isExhaustedLocked() bool {
+	return h.unsentBytes >= h.limits.TotalBytes
+}
+
+func (h *Hub) hasCapacityLocked(w *Watcher) bool {
+	return w.unsentBytes < h.limits.QueueBytes && !h.isExhaustedLocked()
+}

@@ -1,0 +1,212 @@
+package watch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"time"
+
+	"hubbard.example/ledgerkv/internal/base/timing"
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+var errStalled = fmt.Errorf("%w: unsent events have reached their limit, and this watcher is not reading", cluster.ErrOverloaded)
+
+// readerGroup is the goroutines of a hub, from its first watcher until it has none.
+type readerGroup struct {
+	hub  *Hub
+	ctx  context.Context
+	stop context.CancelFunc
+	// Old chunks may be in an archive. Separate readers keep those reads from
+	// delaying a watcher that has just reconnected.
+	recent, old catchUpReader
+
+	// Guarded by hub.mutex.
+	liveVersion ledger.Version
+	turnCount   uint64
+}
+
+type catchUpReader struct {
+	signal chan struct{}
+}
+
+func (r *catchUpReader) wake() {
+	sendSignal(r.signal)
+}
+
+func startReaders(hub *Hub, liveVersion ledger.Version) *readerGroup {
+	g := &readerGroup{hub: hub, liveVersion: liveVersion}
+	g.recent.signal, g.old.signal = make(chan struct{}, 1), make(chan struct{}, 1)
+	g.ctx, g.stop = context.WithCancel(context.Background())
+	go g.followLedger(liveVersion)
+	go g.serveLaggingWatchers(&g.recent)
+	go g.serveLaggingWatchers(&g.old)
+	go g.reportProgress()
+	return g
+}
+
+// updateHub calls update under the hub's mutex, unless the group has stopped.
+// A stopped group thus never affects the watchers of its successor.
+func (g *readerGroup) updateHub(update func()) {
+	g.hub.mutex.Lock()
+	defer g.hub.mutex.Unlock()
+	if g.ctx.Err() == nil {
+		update()
+	}
+}
+
+func (g *readerGroup) failWatchers(cause error, isSelected func(*Watcher) bool) {
+	g.updateHub(func() { g.hub.removeWatchersLocked(cause, isSelected) })
+}
+
+func selectAll(*Watcher) bool {
+	return true
+}
+
+// followLedger is the live reader.
+func (g *readerGroup) followLedger(version ledger.Version) {
+	hub, b := g.hub, newBatch()
+	for g.ctx.Err() == nil {
+		err := hub.source.WaitForVersion(version+1, time.Now().Add(hub.limits.ProgressInterval))
+		if errors.Is(err, cluster.ErrTimeout) {
+			continue
+		}
+		var frameBytes int
+		if err == nil {
+			frameBytes, err = g.deliverBatch(b, version+1)
+		}
+		if err != nil {
+			g.failWatchers(err, selectAll)
+			return
+		}
+		version = b.lastID.Version
+		g.updateHub(func() {
+			g.liveVersion = version
+			for _, w := range hub.watchers {
+				g.wakeForWatcherLocked(w)
+			}
+		})
+		if frameBytes < hub.limits.ReadBytes/2 {
+			time.Sleep(hub.limits.BatchInterval)
+		}
+	}
+}
+
+// getReaderLocked returns the catch-up reader that can serve w now, or nil.
+func (g *readerGroup) getReaderLocked(w *Watcher) *catchUpReader {
+	switch {
+	case w.position.Version >= g.liveVersion || !g.hub.hasCapacityLocked(w):
+		return nil
+	case g.liveVersion-w.position.Version <= g.hub.limits.RecentVersions:
+		return &g.recent
+	default:
+		return &g.old
+	}
+}
+
+func (g *readerGroup) wakeForWatcherLocked(w *Watcher) {
+	if reader := g.getReaderLocked(w); reader != nil {
+		reader.wake()
+	}
+}
+
+func (g *readerGroup) serveLaggingWatchers(reader *catchUpReader) {
+	for b := newBatch(); g.ctx.Err() == nil; {
+		var first ledger.Version
+		g.updateHub(func() { first = g.selectFirstVersionLocked(reader) })
+		if first == 0 {
+			select {
+			case <-reader.signal:
+			case <-g.ctx.Done():
+			}
+			continue
+		}
+		if _, err := g.deliverBatch(b, first); err != nil {
+			g.failWatchers(err, func(w *Watcher) bool { return w.position.Version+1 == first })
+		}
+		// Requests that became runnable during the batch need not wait for preemption.
+		runtime.Gosched()
+	}
+}
+
+// selectFirstVersionLocked returns the start of the reader's next batch, or 0.
+// Watchers take turns, and each spends its turn on the lowest position shortly
+// behind its own. Watchers that reconnect together thus converge on one scan;
+// a scan for each would be slower than the ledger grows.
+func (g *readerGroup) selectFirstVersionLocked(reader *catchUpReader) ledger.Version {
+	var next *Watcher
+	for _, w := range g.hub.watchers {
+		switch owner := g.getReaderLocked(w); {
+		case owner == reader && (next == nil || w.lastTurn < next.lastTurn):
+			next = w
+		case owner != reader && owner != nil:
+			owner.wake() // The last batch may have moved w into its range.
+		}
+	}
+	if next == nil {
+		return 0
+	}
+	g.turnCount++
+	next.lastTurn = g.turnCount
+	lowest := next.position.Version
+	for _, w := range g.hub.watchers {
+		if version := w.position.Version; version < lowest && next.position.Version-version <= g.hub.limits.RecentVersions && g.getReaderLocked(w) == reader {
+			lowest = version
+		}
+	}
+	return lowest + 1
+}
+
+// deliverBatch reads from version first, which the ledger holds, and serves
+// every watcher that it can. It returns the size of the frames, and sets b.lastID.
+func (g *readerGroup) deliverBatch(b *batch, first ledger.Version) (frameBytes int, err error) {
+	hub := g.hub
+	defer b.releaseEvents()
+	frames, err := hub.source.ReadFrames(first, hub.limits.ReadBytes)
+	if err == nil {
+		err = b.setFrames(first, frames)
+	}
+	if err != nil {
+		return 0, err
+	}
+	g.updateHub(func() {
+		for _, w := range hub.watchers {
+			if b.continuesPosition(w.position.Version) && hub.hasCapacityLocked(w) {
+				b.addWatcher(w)
+			}
+		}
+	})
+	if err := b.encodeEvents(hub.limits.EncodedBytes); err != nil {
+		return 0, err
+	}
+	g.updateHub(func() {
+		for _, next := range b.recipients {
+			hub.queueEventsLocked(next.watcher, &b.groups[next.groupIndex])
+		}
+	})
+	return len(frames), nil
+}
+
+// reportProgress sends progress events for as long as the node is in contact
+// with a majority, and ends the watchers once it is not.
+func (g *readerGroup) reportProgress() {
+	hub := g.hub
+	for timing.SleepContext(g.ctx, hub.limits.ProgressInterval) {
+		if err := hub.source.ConfirmCurrent(time.Now().Add(hub.limits.ConfirmTimeout)); err != nil {
+			g.failWatchers(fmt.Errorf("confirm that this node is current: %w", err), selectAll)
+			return
+		}
+		g.updateHub(func() {
+			for _, w := range hub.watchers {
+				w.isStalled, w.isProgressDue = w.isProgressDue, true
+				sendSignal(w.signal)
+			}
+			// Watchers that do not read must not keep the memory from those that do.
+			if hub.isExhaustedLocked() {
+				hub.removeWatchersLocked(errStalled, func(w *Watcher) bool { return w.isStalled })
+			}
+		})
+	}
+}

@@ -1,0 +1,194 @@
+// Package archive keeps a ledger's sealed chunks and periodic snapshots in an
+// objectstore.Bucket. Archive reads and writes the objects; Archiver is the
+// background work of one node. docs/archive.md has the layout.
+//
+// Invariants:
+//  1. Only chunks that a majority-signed checkpoint covers are archived, so a
+//     diverged replica cannot claim a name.
+//  2. A local chunk is deleted only right after its archived copy was read and
+//     matched this node's own attestation.
+//  3. A byte read for the node is used only after it matched a member's attestation.
+//  4. No commit, start or shutdown waits for the archive.
+package archive
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path"
+	"path/filepath"
+	"regexp"
+
+	"hubbard.example/ledgerkv/internal/storage/objectstore"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+const (
+	// formatVersion covers the object names and every JSON object.
+	formatVersion = 1
+
+	descriptionName    = "archive.json"
+	chunkDirectory     = "ledger"
+	handoverDirectory  = "handovers"
+	maxJSONObjectBytes = 64 << 20
+)
+
+// ErrDamaged reports a reachable archive that lacks an object, or holds other bytes than it should.
+var ErrDamaged = errors.New("archive is damaged")
+
+var ledgerIDPattern = regexp.MustCompile(`^[0-9a-f]{32}$`)
+
+// Archive is the part of a bucket that belongs to one ledger. It is safe for concurrent use.
+type Archive struct {
+	bucket   objectstore.Bucket
+	ledgerID string
+}
+
+// New returns the archive of ledgerID. It performs no I/O.
+func New(bucket objectstore.Bucket, ledgerID string) *Archive {
+	return &Archive{bucket: bucket, ledgerID: ledgerID}
+}
+
+// ListLedgerIDs returns the first limit ledgers that bucket holds.
+func ListLedgerIDs(ctx context.Context, bucket objectstore.Bucket, limit int) (ledgerIDs []string, err error) {
+	for startAfter := ""; len(ledgerIDs) < limit; {
+		objects, err := bucket.ListObjects(ctx, "", startAfter, 1)
+		if err != nil || len(objects) == 0 {
+			return ledgerIDs, err
+		}
+		top := objects[0].Name
+		for path.Dir(top) != "." && path.Dir(top) != "/" {
+			top = path.Dir(top)
+		}
+		if ledgerIDPattern.MatchString(top) {
+			ledgerIDs = append(ledgerIDs, top)
+		}
+		startAfter = max(top+"/~", objects[0].Name)
+	}
+	return ledgerIDs, nil
+}
+
+// IsLedgerDirectory reports whether a local directory is the part of an archive or a backup that holds one ledger.
+func IsLedgerDirectory(directory string) bool {
+	_, err := os.Stat(filepath.Join(directory, descriptionName))
+	return err == nil && ledgerIDPattern.MatchString(filepath.Base(directory))
+}
+
+func (a *Archive) getName(elements ...string) string {
+	return a.ledgerID + "/" + path.Join(elements...)
+}
+
+func (a *Archive) getChunkObjectName(name ledger.ChunkName) string {
+	return a.getName(chunkDirectory, name.String())
+}
+
+// description is the first object of an archive.
+type description struct {
+	FormatVersion int             `json:"format_version"`
+	Genesis       *ledger.Genesis `json:"genesis"`
+}
+
+// ReadGenesis returns the archive's unauthenticated copy of trust.json. It fails
+// with objectstore.ErrNotFound if nothing of the ledger is archived.
+func (a *Archive) ReadGenesis(ctx context.Context) (*ledger.Genesis, error) {
+	var stored description
+	if err := a.readJSON(ctx, a.getName(descriptionName), &stored); err != nil {
+		return nil, err
+	}
+	if stored.Genesis == nil || stored.Genesis.LedgerID != a.ledgerID {
+		return nil, fmt.Errorf("%w: %s does not describe that ledger", ErrDamaged, a.getName(descriptionName))
+	}
+	return stored.Genesis, stored.Genesis.Validate()
+}
+
+// Initialize creates the description of the archive, unless it exists.
+func (a *Archive) Initialize(ctx context.Context, genesis *ledger.Genesis) error {
+	return ignoreExists(a.createJSON(ctx, a.getName(descriptionName), description{FormatVersion: formatVersion, Genesis: genesis}))
+}
+
+func ignoreExists(err error) error {
+	if errors.Is(err, objectstore.ErrExists) {
+		return nil
+	}
+	return err
+}
+
+// markMissingAsDamage is for an object that must exist.
+func markMissingAsDamage(err error) error {
+	if errors.Is(err, objectstore.ErrNotFound) {
+		return fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return err
+}
+
+func (a *Archive) createJSON(ctx context.Context, name string, value any) error {
+	content, err := json.MarshalIndent(value, "", "  ")
+	if err != nil {
+		return err
+	}
+	return objectstore.CreateSmallObject(ctx, a.bucket, name, append(content, '\n'))
+}
+
+func (a *Archive) readJSON(ctx context.Context, name string, value any) error {
+	content, err := objectstore.ReadSmallObject(ctx, a.bucket, name, maxJSONObjectBytes)
+	if err != nil {
+		return err
+	}
+	if err := decodeVersionedJSON(content, value); err != nil {
+		return fmt.Errorf("parse object %q: %w", name, err)
+	}
+	return nil
+}
+
+// decodeVersionedJSON reads the version first, because a newer format may have other fields.
+func decodeVersionedJSON(content []byte, value any) error {
+	var envelope struct {
+		FormatVersion int `json:"format_version"`
+	}
+	if err := json.Unmarshal(content, &envelope); err != nil {
+		return err
+	}
+	if envelope.FormatVersion != formatVersion {
+		return fmt.Errorf("format version is %d, this release supports %d", envelope.FormatVersion, formatVersion)
+	}
+	return json.Unmarshal(content, value)
+}
+
+type handoverObject struct {
+	FormatVersion int `json:"format_version"`
+	ledger.Handover
+}
+
+func (a *Archive) getHandoverName(index int) string {
+	return a.getName(handoverDirectory, fmt.Sprintf("%06d.json", index+1))
+}
+
+// WriteHandovers archives chain from index first on, so that the attestations of later members can be verified.
+func (a *Archive) WriteHandovers(ctx context.Context, chain []ledger.Handover, first int) error {
+	for index := first; index < len(chain); index++ {
+		if err := ignoreExists(a.createJSON(ctx, a.getHandoverName(index), handoverObject{formatVersion, chain[index]})); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// LoadVerifier returns the keys of genesis, and those that the archived handovers prove.
+func (a *Archive) LoadVerifier(ctx context.Context, genesis *ledger.Genesis) (*ledger.Verifier, error) {
+	verifier, err := ledger.NewVerifier(genesis)
+	for index := 0; err == nil; index++ {
+		var stored handoverObject
+		if err = a.readJSON(ctx, a.getHandoverName(index), &stored); errors.Is(err, objectstore.ErrNotFound) {
+			return verifier, nil
+		}
+		if err == nil {
+			verifier, err = verifier.AddMembershipRecord(stored.Record)
+		}
+		if err == nil {
+			verifier, _, err = verifier.AddCheckpointRecord([]byte(stored.Checkpoint))
+		}
+	}
+	return nil, fmt.Errorf("read the archived handovers: %w", err)
+}

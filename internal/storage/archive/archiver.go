@@ -1,0 +1,256 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"hubbard.example/ledgerkv/internal/base/timing"
+	"hubbard.example/ledgerkv/internal/storage/chunkstore"
+	"hubbard.example/ledgerkv/internal/storage/objectstore"
+	"hubbard.example/ledgerkv/internal/storage/store"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+const (
+	defaultPollInterval = time.Second
+	// The other delays are multiples of the poll interval.
+	maxRetryPolls   = 16
+	alarmRetryPolls = 30
+	takeoverPolls   = 15
+
+	// maxAlarmCount stops the work that would raise more.
+	maxAlarmCount = 100
+)
+
+// Options configures an Archiver.
+type Options struct {
+	Bucket objectstore.Bucket
+	// Location names Bucket in the status and in the progress file.
+	Location      string
+	FS            vfs.FS
+	DataDirectory string
+	Genesis       *ledger.Genesis
+	Signer        *ledger.Signer
+	// RetentionBytes of sealed chunks stay local, rounded up to whole chunks.
+	RetentionBytes int64
+	// IsDiskLow, unless nil, suspends the retention while it returns true.
+	IsDiskLow        func() bool
+	SnapshotInterval time.Duration
+	// SnapshotCount is the number of archived snapshots to keep, at least 2.
+	SnapshotCount int
+	// NewThrottle returns a Throttle, for one goroutine, that fails when ctx ends.
+	NewThrottle func(ctx context.Context, transfer Transfer) Throttle
+	// PollInterval is the time between checks for work. The default is 1 s.
+	PollInterval time.Duration
+	Logger       *slog.Logger
+}
+
+// Transfer is a kind of traffic.
+type Transfer string
+
+// The kinds of traffic.
+const (
+	TransferChunk    Transfer = "chunk"
+	TransferSnapshot Transfer = "snapshot"
+	TransferScrub    Transfer = "scrub"
+)
+
+// Store is the part of *store.Store that an Archiver uses.
+type Store interface {
+	GetLastPrunableVersion() ledger.Version
+	PinSnapshots() *store.Pin
+}
+
+// Replica is what an Archiver needs of an open replica.
+type Replica struct {
+	Chunks *chunkstore.Store
+	Store  Store
+	// GetCheckpointVersion returns the size of the newest majority-signed checkpoint that matched Chunks.
+	GetCheckpointVersion func() ledger.Version
+	// GetChain returns the ledger's handovers.
+	GetChain func() []ledger.Handover
+	// ListLiveMembers returns this node and the members that it is connected to, in ascending order.
+	ListLiveMembers func() []ledger.NodeID
+	// ReportDamage starts the repair of a local chunk, if err calls for one.
+	ReportDamage func(err error)
+}
+
+// Status describes an Archiver.
+type Status struct {
+	// ArchivedVersion ends the chunks that this node has found in the archive and attested.
+	ArchivedVersion ledger.Version
+	// SnapshotVersion and SnapshotTime are those of the newest archived snapshot that this node knows of.
+	SnapshotVersion ledger.Version
+	SnapshotTime    time.Time
+	// Failure is why work is being retried, or empty.
+	Failure string
+	// Alarms describes the objects that differ or are missing.
+	Alarms []string
+}
+
+// Archiver archives, prunes and scrubs for one node. It outlives that node's replicas.
+type Archiver struct {
+	options Options
+	archive *Archive
+
+	// saved is the content of the progress file. Only runTasks uses it.
+	saved progress
+
+	mutex    sync.Mutex
+	progress progress
+	alarms   map[alarmKey]string
+	// failures holds the last error of each task that is failing.
+	failures       map[string]error
+	newestSnapshot Snapshot
+}
+
+// NewArchiver reads the node's progress file, and does not contact the archive.
+func NewArchiver(options Options) *Archiver {
+	if options.PollInterval == 0 {
+		options.PollInterval = defaultPollInterval
+	}
+	a := &Archiver{options: options, archive: New(options.Bucket, options.Genesis.LedgerID), alarms: map[alarmKey]string{}, failures: map[string]error{}}
+	a.loadProgress()
+	return a
+}
+
+// GetStatus does not block on I/O.
+func (a *Archiver) GetStatus() Status {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	status := Status{
+		ArchivedVersion: a.limitToAlarmsLocked(alarmConflict, a.progress.ArchivedVersion),
+		SnapshotVersion: a.newestSnapshot.GetVersion(),
+		SnapshotTime:    a.newestSnapshot.CreatedAt,
+		Alarms:          slices.Sorted(maps.Values(a.alarms)),
+	}
+	if tasks := slices.Sorted(maps.Keys(a.failures)); len(tasks) > 0 {
+		status.Failure = fmt.Sprintf("%s: %v", tasks[0], a.failures[tasks[0]])
+	}
+	return status
+}
+
+// NewReader returns the source of the pruned chunks of replica. Damage that it meets raises an alarm.
+func (a *Archiver) NewReader(ctx context.Context, replica Replica) *Reader {
+	reader := a.archive.NewReader(ctx, (&session{Archiver: a, Replica: replica}).getVerifier)
+	reader.onDamage = func(version ledger.Version, err error) { _ = a.updateAlarm(alarmKey{alarmPruned, version}, err) }
+	return reader
+}
+
+// session is the work for one open replica.
+type session struct {
+	*Archiver
+	Replica
+}
+
+// task is a step that repeats. It reports whether more work is ready.
+type task func(context.Context) (hasMore bool, err error)
+
+// Run works until ctx ends.
+func (a *Archiver) Run(ctx context.Context, replica Replica) {
+	s := &session{Archiver: a, Replica: replica}
+	a.runTasks(ctx, s, map[string]task{
+		"archive chunks":   newUploader(ctx, s).archiveNextChunk,
+		"prune chunks":     newPruner(ctx, s, replica.Store.GetLastPrunableVersion).pruneChunks,
+		"scrub archive":    newScrubber(ctx, s).scrubNextChunk,
+		"archive snapshot": newSnapshotter(ctx, s).archiveSnapshotIfDue,
+	})
+}
+
+// ReclaimSpace is Run for a replica whose store is closed. It only archives and prunes chunks.
+func (a *Archiver) ReclaimSpace(ctx context.Context, replica Replica, lastPrunable ledger.Version) {
+	s := &session{Archiver: a, Replica: replica}
+	_ = a.options.FS.RemoveAll(s.getStagedPath("")) // A crash may have left links to compacted tables.
+	a.runTasks(ctx, s, map[string]task{
+		"archive chunks": newUploader(ctx, s).archiveNextChunk,
+		"prune chunks":   newPruner(ctx, s, func() ledger.Version { return lastPrunable }).pruneChunks,
+	})
+}
+
+func (a *Archiver) runTasks(ctx context.Context, s *session, tasks map[string]task) {
+	a.mutex.Lock()
+	clear(a.failures)
+	a.mutex.Unlock()
+	var workers sync.WaitGroup
+	for name, step := range tasks {
+		workers.Go(func() { s.repeatTask(ctx, name, step) })
+	}
+	for timing.SleepContext(ctx, a.options.PollInterval) {
+		s.Chunks.SetArchivedVersion(a.GetStatus().ArchivedVersion)
+		a.recordResult("save progress", a.saveProgress())
+	}
+	workers.Wait()
+	a.recordResult("save progress", a.saveProgress())
+}
+
+func (s *session) repeatTask(ctx context.Context, name string, step task) {
+	retryPolls := 1
+	for delay := s.options.PollInterval; delay == 0 || timing.SleepContext(ctx, delay); {
+		hasMore, err := step(ctx)
+		if ctx.Err() != nil {
+			return
+		}
+		s.recordResult(name, err)
+		switch {
+		case err != nil:
+			s.ReportDamage(err)
+			delay, retryPolls = s.getDelay(retryPolls), min(2*retryPolls, maxRetryPolls)
+		case hasMore:
+			delay, retryPolls = 0, 1
+		default:
+			delay, retryPolls = s.options.PollInterval, 1
+		}
+	}
+}
+
+func (a *Archiver) getDelay(pollCount int) time.Duration {
+	return time.Duration(pollCount) * a.options.PollInterval
+}
+
+// recordResult logs the start and the end of a run of failures.
+func (a *Archiver) recordResult(taskName string, err error) {
+	a.mutex.Lock()
+	wasFailing := a.failures[taskName] != nil
+	if a.failures[taskName] = err; err == nil {
+		delete(a.failures, taskName)
+	}
+	a.mutex.Unlock()
+	if err != nil && !wasFailing {
+		a.options.Logger.Warn("archive task failed and will be retried", "task", taskName, "error", err)
+	} else if err == nil && wasFailing {
+		a.options.Logger.Info("archive task resumed", "task", taskName)
+	}
+}
+
+func (s *session) getVerifier() (*ledger.Verifier, error) {
+	return ledger.NewVerifier(s.options.Genesis, s.GetChain()...)
+}
+
+// getRank returns the number of live members with a lower ID.
+func (s *session) getRank() int {
+	rank, _ := slices.BinarySearch(s.ListLiveMembers(), s.options.Signer.GetNodeID())
+	return rank
+}
+
+// prepareArchive precedes each upload. It does not start an archive a second
+// time, because an unmounted directory looks like a new one.
+func (s *session) prepareArchive(ctx context.Context) error {
+	_, err := s.archive.ReadGenesis(ctx)
+	switch {
+	case !errors.Is(err, objectstore.ErrNotFound):
+		return err
+	case s.Chunks.GetFirstLocalVersion() > ledger.GenesisID.Version:
+		return fmt.Errorf("the archive lacks the pruned part of this ledger; mount it, or copy the earlier archive to this location: %w", err)
+	case s.getProgress().ArchivedVersion > 0:
+		return fmt.Errorf("the archive lacks what this node archived; mount it, or stop the node and delete %s to start again: %w", s.getProgressPath(), err)
+	}
+	return s.archive.Initialize(ctx, s.options.Genesis)
+}

@@ -1,0 +1,143 @@
+package archive
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"hash"
+	"io"
+	"path"
+	"strconv"
+	"strings"
+
+	"hubbard.example/ledgerkv/internal/storage/objectstore"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+const (
+	attestationDirectory = "attestations"
+	// lookupObjectCount attestations are considered for one lookup.
+	lookupObjectCount = 16
+)
+
+// attestationKey names one node's attestation of the chunk that ends at lastVersion.
+type attestationKey struct {
+	lastVersion ledger.Version
+	nodeID      ledger.NodeID
+}
+
+// getAttestationStem sorts by last version, so the first attestation after the
+// stem of any version is that of its chunk. The three directory levels keep
+// that lookup short in a file system.
+func (a *Archive) getAttestationStem(version ledger.Version) string {
+	digits := fmt.Sprintf("%020d", version)
+	return a.getName(attestationDirectory, digits[:10], digits[10:13], digits[13:16], digits)
+}
+
+func (a *Archive) getAttestationName(key attestationKey) string {
+	return fmt.Sprintf("%s.node-%d", a.getAttestationStem(key.lastVersion), key.nodeID)
+}
+
+func (a *Archive) parseAttestationName(name string) (attestationKey, bool) {
+	versionText, nodeText, _ := strings.Cut(path.Base(name), ".node-")
+	// A number that does not parse fails the comparison.
+	version, _ := strconv.ParseUint(versionText, 10, 64)
+	nodeID, _ := strconv.ParseUint(nodeText, 10, 64)
+	key := attestationKey{ledger.Version(version), ledger.NodeID(nodeID)}
+	return key, a.getAttestationName(key) == name
+}
+
+func (a *Archive) readAttestation(ctx context.Context, verifier *ledger.Verifier, key attestationKey) (*ledger.ChunkAttestation, error) {
+	name := a.getAttestationName(key)
+	var encoded strings.Builder
+	if err := a.bucket.ReadObject(ctx, name, 0, ledger.MaxAttestationBytes+1, &encoded); err != nil {
+		return nil, markMissingAsDamage(err)
+	}
+	attestation, err := verifier.OpenAttestation(key.nodeID, []byte(encoded.String()))
+	if err == nil && attestation.Name.LastVersion != key.lastVersion {
+		err = fmt.Errorf("it describes chunk %s", attestation.Name)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: object %q: %w", ErrDamaged, name, err)
+	}
+	return attestation, nil
+}
+
+// findAttestation returns the first valid attestation of a chunk that ends at or after version, or nil.
+func (a *Archive) findAttestation(ctx context.Context, verifier *ledger.Verifier, version ledger.Version) (*ledger.ChunkAttestation, error) {
+	objects, err := a.bucket.ListObjects(ctx, a.getName(attestationDirectory), a.getAttestationStem(version), lookupObjectCount)
+	for _, object := range objects {
+		if key, isValid := a.parseAttestationName(object.Name); isValid {
+			if attestation, err := a.readAttestation(ctx, verifier, key); !errors.Is(err, ErrDamaged) {
+				return attestation, err
+			}
+		}
+	}
+	return nil, err
+}
+
+// attestationWriter computes the attestation of the bytes written to it.
+type attestationWriter struct {
+	whole         *objectstore.DigestWriter
+	segment       hash.Hash
+	segmentBytes  int
+	segmentHashes []ledger.Hash
+}
+
+func newAttestationWriter() *attestationWriter {
+	return &attestationWriter{whole: objectstore.NewDigestWriter(), segment: sha256.New()}
+}
+
+func (w *attestationWriter) Write(data []byte) (int, error) {
+	for remainder := data; len(remainder) > 0; {
+		if w.segmentBytes == ledger.AttestedSegmentBytes {
+			w.segmentHashes, w.segmentBytes = append(w.segmentHashes, ledger.Hash(w.segment.Sum(nil))), 0
+			w.segment.Reset()
+		}
+		count := min(len(remainder), ledger.AttestedSegmentBytes-w.segmentBytes)
+		w.segment.Write(remainder[:count])
+		w.segmentBytes, remainder = w.segmentBytes+count, remainder[count:]
+	}
+	return w.whole.Write(data)
+}
+
+func (w *attestationWriter) buildAttestation(name ledger.ChunkName) *ledger.ChunkAttestation {
+	digest := w.whole.GetDigest()
+	return &ledger.ChunkAttestation{
+		Name: name, SizeBytes: digest.SizeBytes, SHA256: digest.SHA256,
+		SegmentHashes: append(w.segmentHashes, ledger.Hash(w.segment.Sum(nil))),
+	}
+}
+
+func getAttestedDigest(attestation *ledger.ChunkAttestation) objectstore.Digest {
+	return objectstore.Digest{SizeBytes: attestation.SizeBytes, SHA256: attestation.SHA256}
+}
+
+// Throttle paces a transfer. It is called with each amount, and its error ends
+// the transfer. A nil Throttle does not pace.
+type Throttle func(bytes int) error
+
+// Write implements io.Writer, so that a Throttle can be one end of a tee.
+func (t Throttle) Write(data []byte) (int, error) {
+	if t == nil {
+		return len(data), nil
+	}
+	return len(data), t(len(data))
+}
+
+// copyVerifiedObject copies an object to output, and fails with ErrDamaged unless it has the expected digest.
+func (a *Archive) copyVerifiedObject(ctx context.Context, name string, expected objectstore.Digest, output io.Writer) error {
+	content := objectstore.NewDigestWriter()
+	if err := a.bucket.ReadObject(ctx, name, 0, expected.SizeBytes+1, io.MultiWriter(content, output)); err != nil {
+		return markMissingAsDamage(err)
+	}
+	if actual := content.GetDigest(); actual != expected {
+		return fmt.Errorf("%w: object %q differs: read %s, expected %s", ErrDamaged, name, actual, expected)
+	}
+	return nil
+}
+
+func (a *Archive) verifyChunk(ctx context.Context, attestation *ledger.ChunkAttestation, throttle Throttle) error {
+	return a.copyVerifiedObject(ctx, a.getChunkObjectName(attestation.Name), getAttestedDigest(attestation), throttle)
+}

@@ -1,0 +1,110 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"path"
+	"sync"
+
+	"hubbard.example/ledgerkv/audit"
+	"hubbard.example/ledgerkv/internal/storage/objectstore"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+const (
+	// maxChunkVersions exceeds the record count of the largest chunk.
+	maxChunkVersions = 1 << 27
+	// auditConcurrency chunks are compared with their attestations at a time.
+	auditConcurrency = 8
+)
+
+// AuditSource gives an auditor the archived chunks as they are. It implements audit.Archive.
+type AuditSource struct {
+	// RejectsForeignFiles makes an object among the chunks that is no chunk a failed check. A restore ignores it.
+	RejectsForeignFiles bool
+
+	ctx      context.Context
+	archive  *Archive
+	location string
+	// tailNames maps each open chunk that ListChunks returned to its object.
+	tailNames sync.Map
+}
+
+// NewAuditSource returns the chunks of a for package audit. location names the bucket in messages.
+func (a *Archive) NewAuditSource(ctx context.Context, location string) *AuditSource {
+	return &AuditSource{ctx: ctx, archive: a, location: location}
+}
+
+// GetLocation implements audit.Archive.
+func (s *AuditSource) GetLocation() string {
+	return s.location + "/" + s.archive.getName(chunkDirectory)
+}
+
+// ListChunks implements audit.Archive. The last chunk of a backup is open.
+func (s *AuditSource) ListChunks(from ledger.Version) (names []ledger.ChunkName, err error) {
+	startAfter := s.archive.getName(chunkDirectory, fmt.Sprintf("%020d", max(from, maxChunkVersions)-maxChunkVersions))
+	// Listed first, a tail never follows a chunk that the second listing lacks.
+	var tails []tail
+	if err := retryRequest(s.ctx, func() (err error) {
+		tails, err = s.archive.listTails(s.ctx)
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	var foreignName string
+	err = retryRequest(s.ctx, func() error {
+		for object, err := range objectstore.IterateObjects(s.ctx, s.archive.bucket, s.archive.getName(chunkDirectory), startAfter) {
+			if err != nil {
+				return err
+			}
+			startAfter = object.Name
+			if name, _ := ledger.ParseChunkName(path.Base(object.Name)); name.IsSealed() && object.Name == s.archive.getChunkObjectName(name) {
+				names = append(names, name)
+			} else if s.RejectsForeignFiles && !ledger.IsFileManagerMetadata(path.Base(object.Name)) {
+				foreignName = object.Name
+				break
+			}
+		}
+		return nil
+	})
+	if foreignName != "" {
+		return nil, &audit.CheckError{
+			Location: audit.Location{File: s.location + "/" + foreignName},
+			Err:      errors.New("foreign file: the ledger directory of an archive holds only <first>-<last>.chunk files"),
+		}
+	}
+	if len(tails) > 0 {
+		if newest := tails[len(tails)-1]; len(names) == 0 || newest.name.FirstVersion > names[len(names)-1].LastVersion {
+			s.tailNames.Store(newest.name, newest.objectName)
+			names = append(names, newest.name)
+		}
+	}
+	return names, err
+}
+
+// OpenChunk implements audit.Archive.
+func (s *AuditSource) OpenChunk(name ledger.ChunkName) (*io.SectionReader, error) {
+	object := &chunkObject{ctx: s.ctx, archive: s.archive, name: name, segments: &recentItems[segment]{maxCount: readAheadSegments + 2}}
+	tailName, _ := s.tailNames.Load(name)
+	object.tailName, _ = tailName.(string)
+	err := retryRequest(s.ctx, func() (err error) {
+		object.sizeBytes, err = s.archive.bucket.GetObjectSize(s.ctx, object.getObjectName())
+		return err
+	})
+	return io.NewSectionReader(retryingObject{object}, 0, object.sizeBytes), err
+}
+
+type retryingObject struct {
+	object *chunkObject
+}
+
+func (r retryingObject) ReadAt(buffer []byte, offset int64) (count int, err error) {
+	// The section reader never reads past the end, so every error is a failure.
+	err = retryRequest(r.object.ctx, func() (err error) {
+		count, err = r.object.ReadAt(buffer, offset)
+		return err
+	})
+	return count, err
+}

@@ -1,0 +1,151 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"hubbard.example/ledgerkv/audit"
+	"hubbard.example/ledgerkv/internal/storage/objectstore"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// AttestedRange summarizes the attestations of one replica, all of which match the archived chunks.
+type AttestedRange struct {
+	NodeID       ledger.NodeID  `json:"node_id"`
+	ChunkCount   int            `json:"chunk_count"`
+	FirstVersion ledger.Version `json:"first_version"`
+	LastVersion  ledger.Version `json:"last_version"`
+}
+
+// AttestationReport is the result of CompareAttestations.
+type AttestationReport struct {
+	// ChunkCount counts the archived chunks, of which UnattestedCount have no attestation.
+	ChunkCount      int             `json:"chunk_count"`
+	UnattestedCount int             `json:"unattested_chunk_count"`
+	Replicas        []AttestedRange `json:"replicas"`
+}
+
+// CompareAttestations checks the signature of every attestation from version
+// from on, and that the archived chunk has the attested bytes. The failure with
+// the lowest version is returned as an *audit.CheckError.
+func (s *AuditSource) CompareAttestations(genesis *ledger.Genesis, from ledger.Version) (*AttestationReport, error) {
+	verifier, err := s.archive.LoadVerifier(s.ctx, genesis)
+	if err != nil {
+		return nil, err
+	}
+	comparison := attestationComparison{AuditSource: s, verifier: verifier, ranges: map[ledger.NodeID]*AttestedRange{}}
+	if err := comparison.compareChunks(from); err != nil {
+		return nil, fmt.Errorf("%w: %w", audit.ErrArchiveUnreadable, err)
+	}
+	if comparison.failure != nil {
+		return nil, comparison.failure
+	}
+	// Listed last, this holds every chunk that was compared, also while nodes add more.
+	names, err := s.ListChunks(from)
+	if failure, isCheckError := errors.AsType[*audit.CheckError](err); isCheckError {
+		return nil, failure
+	} else if err != nil {
+		return nil, fmt.Errorf("%w: %w", audit.ErrArchiveUnreadable, err)
+	}
+	names = slices.DeleteFunc(names, func(name ledger.ChunkName) bool { return !name.IsSealed() || name.LastVersion < from })
+	report := &AttestationReport{ChunkCount: len(names), UnattestedCount: len(names) - comparison.attestedCount, Replicas: []AttestedRange{}}
+	for _, id := range slices.Sorted(maps.Keys(comparison.ranges)) {
+		report.Replicas = append(report.Replicas, *comparison.ranges[id])
+	}
+	return report, nil
+}
+
+type attestationComparison struct {
+	*AuditSource
+	verifier *ledger.Verifier
+
+	mutex         sync.Mutex
+	attestedCount int
+	ranges        map[ledger.NodeID]*AttestedRange
+	failure       *audit.CheckError
+}
+
+func (c *attestationComparison) compareChunks(from ledger.Version) error {
+	group, ctx := errgroup.WithContext(c.ctx)
+	group.SetLimit(auditConcurrency)
+	var keys []attestationKey
+	submitKeys := func() {
+		submitted := keys
+		keys = nil
+		group.Go(func() error { return c.compareChunk(ctx, submitted) })
+	}
+	for object, err := range objectstore.IterateObjects(ctx, c.archive.bucket, c.archive.getName(attestationDirectory), c.archive.getAttestationStem(from)) {
+		if err != nil {
+			return cmp.Or(group.Wait(), err)
+		}
+		if key, isValid := c.archive.parseAttestationName(object.Name); isValid {
+			if len(keys) > 0 && keys[0].lastVersion != key.lastVersion {
+				submitKeys()
+			}
+			keys = append(keys, key)
+		}
+	}
+	if len(keys) > 0 {
+		submitKeys()
+	}
+	return group.Wait()
+}
+
+// compareChunk takes the attestations of one chunk, and reads the chunk once if they are equal.
+func (c *attestationComparison) compareChunk(ctx context.Context, keys []attestationKey) error {
+	var matched *ledger.ChunkAttestation
+	for _, key := range keys {
+		var attestation *ledger.ChunkAttestation
+		err := retryRequest(ctx, func() (err error) {
+			attestation, err = c.archive.readAttestation(ctx, c.verifier, key)
+			if err != nil || (matched != nil && attestation.Name == matched.Name && attestation.SHA256 == matched.SHA256) {
+				return err
+			}
+			return c.archive.verifyChunk(ctx, attestation, nil)
+		})
+		if errors.Is(err, ErrDamaged) {
+			c.recordFailure(key, attestation, err)
+			return nil
+		} else if err != nil {
+			return err
+		}
+		c.recordMatch(key.nodeID, attestation.Name, matched == nil)
+		matched = attestation
+	}
+	return nil
+}
+
+func (c *attestationComparison) recordMatch(id ledger.NodeID, name ledger.ChunkName, isFirst bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if isFirst {
+		c.attestedCount++
+	}
+	if c.ranges[id] == nil {
+		c.ranges[id] = &AttestedRange{NodeID: id, FirstVersion: name.FirstVersion}
+	}
+	attested := c.ranges[id]
+	attested.ChunkCount++
+	attested.FirstVersion, attested.LastVersion = min(attested.FirstVersion, name.FirstVersion), max(attested.LastVersion, name.LastVersion)
+}
+
+// recordFailure takes a nil attestation if that is itself invalid.
+func (c *attestationComparison) recordFailure(key attestationKey, attestation *ledger.ChunkAttestation, cause error) {
+	failure := &audit.CheckError{Location: audit.Location{File: c.location + "/" + c.archive.getAttestationName(key), Version: key.lastVersion}, Err: cause}
+	if attestation != nil {
+		failure.Location = audit.Location{File: c.GetLocation() + "/" + attestation.Name.String(), Version: attestation.Name.FirstVersion}
+		failure.Err = fmt.Errorf("not the chunk that node %d attested: %w", key.nodeID, cause)
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.failure == nil || failure.Version < c.failure.Version {
+		c.failure = failure
+	}
+}

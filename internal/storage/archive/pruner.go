@@ -1,0 +1,130 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"hubbard.example/ledgerkv/internal/storage/objectstore"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+const (
+	// One step prunes at most this much, so that its verification is recent and its deletions are few.
+	maxPruneBytes      = 32 << 20
+	maxPruneChunkCount = 256
+)
+
+// pruner deletes the local chunks that are archived and past the retention.
+type pruner struct {
+	*session
+	throttle               Throttle
+	getLastPrunableVersion func() ledger.Version
+	// detachedDueAt is when the detached chunks are examined next.
+	detachedDueAt time.Time
+}
+
+func newPruner(ctx context.Context, s *session, getLastPrunableVersion func() ledger.Version) *pruner {
+	return &pruner{session: s, throttle: s.options.NewThrottle(ctx, TransferChunk), getLastPrunableVersion: getLastPrunableVersion}
+}
+
+func (p *pruner) pruneChunks(ctx context.Context) (hasMore bool, err error) {
+	if time.Now().After(p.detachedDueAt) {
+		if err := p.removeDetachedChunks(ctx); err != nil {
+			return false, err
+		}
+		p.detachedDueAt = time.Now().Add(p.getDelay(alarmRetryPolls))
+	}
+	lastPrunable := min(p.GetStatus().ArchivedVersion, p.getLastPrunableVersion())
+	retainedCount := int((p.options.RetentionBytes-1)/p.options.Genesis.ChunkSizeBytes + 1)
+	if p.options.RetentionBytes == 0 || p.options.IsDiskLow != nil && p.options.IsDiskLow() {
+		retainedCount = 0
+	}
+	first := p.Chunks.GetFirstLocalVersion()
+	next, prunedBytes := first, int64(0)
+	for range min(p.Chunks.CountSealedChunks()-retainedCount, maxPruneChunkCount) {
+		name, _ := p.Chunks.FindSealedChunk(next)
+		if name.LastVersion > lastPrunable || prunedBytes >= maxPruneBytes {
+			break
+		}
+		var own *ledger.ChunkAttestation
+		if own, err = p.verifyArchivedCopy(ctx, name); err != nil {
+			// The uploader's recheck restores a lost object, and clears the alarm.
+			err = p.updateAlarm(alarmKey{alarmConflict, name.FirstVersion}, err)
+			break
+		}
+		next, prunedBytes = name.LastVersion+1, prunedBytes+own.SizeBytes
+	}
+	if next == first {
+		return false, err
+	}
+	return true, errors.Join(err, p.Chunks.Prune(next))
+}
+
+// verifyArchivedCopy reads the object, and compares it with what this node signed for its own copy.
+func (p *pruner) verifyArchivedCopy(ctx context.Context, name ledger.ChunkName) (*ledger.ChunkAttestation, error) {
+	verifier, err := p.getVerifier()
+	if err != nil {
+		return nil, err
+	}
+	own, err := p.archive.readAttestation(ctx, verifier, attestationKey{name.LastVersion, p.options.Signer.GetNodeID()})
+	if err != nil {
+		return nil, err
+	}
+	if own.Name != name {
+		// name is a run of missing files.
+		return nil, errors.Join(fmt.Errorf("this node attested chunk %s, and lists %s", own.Name, name), p.Chunks.VerifyChunk(name.FirstVersion, nil))
+	}
+	return own, p.archive.verifyChunk(ctx, own, p.throttle)
+}
+
+// removeDetachedChunks deletes each detached file that is a prefix of its archived chunk.
+func (p *pruner) removeDetachedChunks(ctx context.Context) error {
+	names, err := p.Chunks.ListDetachedChunks()
+	if err != nil {
+		return err
+	}
+	reader := p.archive.NewReader(ctx, p.getVerifier)
+	remaining := map[ledger.Version]bool{}
+	for _, name := range names {
+		err := p.compareDetachedChunk(reader, name)
+		if err == nil {
+			err = p.Chunks.RemoveDetachedChunk(name)
+		}
+		remaining[name.FirstVersion] = err != nil
+		if err := p.updateAlarm(alarmKey{alarmDetached, name.FirstVersion}, err); err != nil {
+			return err
+		}
+	}
+	// An operator resolves an alarm by moving the file away.
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, version := range p.listAlarmsLocked(alarmDetached) {
+		if !remaining[version] {
+			delete(p.alarms, alarmKey{alarmDetached, version})
+		}
+	}
+	return nil
+}
+
+func (p *pruner) compareDetachedChunk(reader *Reader, name ledger.ChunkName) error {
+	file, err := p.Chunks.OpenDetachedChunk(name)
+	if err != nil {
+		return err
+	}
+	local, archived := objectstore.NewDigestWriter(), objectstore.NewDigestWriter()
+	sizeBytes, err := io.Copy(io.MultiWriter(local, p.throttle), file)
+	if err := errors.Join(err, file.Close()); err != nil {
+		return err
+	}
+	archivedName, content, err := reader.OpenChunk(name.FirstVersion)
+	if err == nil {
+		_, err = io.Copy(io.MultiWriter(archived, p.throttle), io.LimitReader(content, sizeBytes))
+	}
+	if err == nil && local.GetDigest() != archived.GetDigest() {
+		err = fmt.Errorf("%w, or the file %s is: it is no prefix of the archived chunk %s", ErrDamaged, p.Chunks.GetDetachedPath(name), archivedName)
+	}
+	return err
+}

@@ -1,0 +1,27 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"hubbard.example/ledgerkv/internal/base/timing"
+	"hubbard.example/ledgerkv/internal/storage/objectstore"
+)
+
+const (
+	maxAttemptCount = 5
+	firstRetryDelay = 250 * time.Millisecond
+)
+
+// retryRequest repeats request, with growing delays, while its failure may be
+// temporary. It is for the steps of long work, such as an audit.
+func retryRequest(ctx context.Context, request func() error) error {
+	for attempt := 1; ; attempt++ {
+		err := request()
+		isFinal := err == nil || errors.Is(err, ErrDamaged) || errors.Is(err, objectstore.ErrNotFound)
+		if isFinal || attempt == maxAttemptCount || !timing.SleepContext(ctx, firstRetryDelay<<(attempt-1)) {
+			return err
+		}
+	}
+}

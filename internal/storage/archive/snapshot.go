@@ -1,0 +1,174 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"hubbard.example/ledgerkv/internal/base/durable"
+	"hubbard.example/ledgerkv/internal/storage/objectstore"
+	"hubbard.example/ledgerkv/internal/storage/snapshot"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+const (
+	snapshotDirectory     = "snapshots"
+	snapshotFileDirectory = "snapshot-files"
+	snapshotSuffix        = ".json"
+	directoryMode         = 0o750
+)
+
+// Snapshot describes the files that store.RestoreSnapshot needs for one
+// snapshot point: a base, unless it is the empty store, the deltas after it, and
+// the manifest. It is archived after them.
+type Snapshot struct {
+	FormatVersion int               `json:"format_version"`
+	Manifest      snapshot.Manifest `json:"manifest"`
+	NodeID        ledger.NodeID     `json:"node_id"`
+	CreatedAt     time.Time         `json:"created_at"`
+	Files         []SnapshotFile    `json:"files"`
+}
+
+// SnapshotFile is one file of a Snapshot.
+type SnapshotFile struct {
+	// Name is relative to a snapshots directory.
+	Name      string      `json:"name"`
+	SizeBytes int64       `json:"size_bytes"`
+	SHA256    ledger.Hash `json:"sha256"`
+	// ModifiedAt, in Unix nanoseconds, lets the same node recognize the file without reading it.
+	ModifiedAt int64 `json:"modified_at"`
+	// Generation is the version of the snapshot that was newest when the file was uploaded, or 0.
+	Generation ledger.Version `json:"generation"`
+}
+
+// GetVersion returns the snapshot point, or 0 for the zero Snapshot.
+func (s Snapshot) GetVersion() ledger.Version {
+	return s.Manifest.TransactionID.Version
+}
+
+func (f SnapshotFile) getDigest() objectstore.Digest {
+	return objectstore.Digest{SizeBytes: f.SizeBytes, SHA256: f.SHA256}
+}
+
+func (a *Archive) getSnapshotName(version ledger.Version) string {
+	return a.getName(snapshotDirectory, fmt.Sprintf("%020d%s", version, snapshotSuffix))
+}
+
+func (a *Archive) getSnapshotFileName(file SnapshotFile) string {
+	return a.getName(snapshotFileDirectory, fmt.Sprintf("%020d-%x", file.Generation, file.SHA256[:]))
+}
+
+// ListSnapshots returns the versions of the archived snapshots in ascending order.
+func (a *Archive) ListSnapshots(ctx context.Context) (versions []ledger.Version, err error) {
+	for object, err := range objectstore.IterateObjects(ctx, a.bucket, a.getName(snapshotDirectory), "") {
+		if err != nil {
+			return nil, err
+		}
+		version, _ := strconv.ParseUint(strings.TrimSuffix(path.Base(object.Name), snapshotSuffix), 10, 64)
+		if object.Name == a.getSnapshotName(ledger.Version(version)) {
+			versions = append(versions, ledger.Version(version))
+		}
+	}
+	return versions, nil
+}
+
+// ReadSnapshot returns the snapshot of version. It is not signed: the caller
+// compares the manifest with the ledger's snapshot record.
+func (a *Archive) ReadSnapshot(ctx context.Context, version ledger.Version) (stored Snapshot, err error) {
+	if err := a.readJSON(ctx, a.getSnapshotName(version), &stored); err != nil {
+		return Snapshot{}, err
+	}
+	if stored.GetVersion() != version || stored.Manifest.LedgerID != a.ledgerID {
+		return Snapshot{}, fmt.Errorf("%w: object %q describes another snapshot", ErrDamaged, a.getSnapshotName(version))
+	}
+	if err := stored.validateFiles(); err != nil {
+		return Snapshot{}, fmt.Errorf("%w: object %q %w", ErrDamaged, a.getSnapshotName(version), err)
+	}
+	return stored, nil
+}
+
+// ReadNewestSnapshot returns the zero Snapshot if there is none.
+func (a *Archive) ReadNewestSnapshot(ctx context.Context) (Snapshot, error) {
+	versions, err := a.ListSnapshots(ctx)
+	if err != nil || len(versions) == 0 {
+		return Snapshot{}, err
+	}
+	return a.ReadSnapshot(ctx, versions[len(versions)-1])
+}
+
+func (s Snapshot) validateFiles() error {
+	for _, file := range s.Files {
+		if !fs.ValidPath(file.Name) || file.SizeBytes < 0 {
+			return fmt.Errorf("lists the invalid file %.128q of %d bytes", file.Name, file.SizeBytes)
+		}
+	}
+	return nil
+}
+
+// DownloadSnapshot writes the verified files of stored to directory, from which
+// store.RestoreSnapshot restores. After an error the caller removes directory.
+func (a *Archive) DownloadSnapshot(ctx context.Context, stored Snapshot, fileSystem vfs.FS, directory string, throttle Throttle) error {
+	for _, listed := range stored.Files {
+		filePath := fileSystem.PathJoin(directory, listed.Name)
+		if err := durable.CreateDirectoryIfMissing(fileSystem, fileSystem.PathDir(filePath), directoryMode); err != nil {
+			return err
+		}
+		file, err := fileSystem.Create(filePath, vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		// A vfs.File may modify the slice that it is given, so it comes last.
+		err = a.copyVerifiedObject(ctx, a.getSnapshotFileName(listed), listed.getDigest(), io.MultiWriter(throttle, file))
+		if err := errors.Join(err, file.Sync(), file.Close(), durable.SyncDirectory(fileSystem, fileSystem.PathDir(filePath))); err != nil {
+			return fmt.Errorf("download %s: %w", listed.Name, err)
+		}
+	}
+	return nil
+}
+
+// expireSnapshots keeps the newest keptCount snapshots, at least 2, and deletes the other files.
+//
+// An upload in progress uses only the newest snapshot's files and new ones of
+// that generation, and is abandoned if another snapshot appears. Its files are
+// therefore spared here even if one appears just before it completes.
+func (a *Archive) expireSnapshots(ctx context.Context, keptCount int) error {
+	versions, err := a.ListSnapshots(ctx)
+	if err != nil || len(versions) < 2 {
+		return err
+	}
+	expiredCount := max(len(versions)-keptCount, 0)
+	for _, version := range versions[:expiredCount] {
+		if err := a.bucket.DeleteObject(ctx, a.getSnapshotName(version)); err != nil {
+			return err
+		}
+	}
+	isReferenced := map[string]bool{}
+	for _, version := range slices.Backward(versions[expiredCount:]) {
+		stored, err := a.ReadSnapshot(ctx, version)
+		if err != nil {
+			return err
+		}
+		for _, file := range stored.Files {
+			isReferenced[a.getSnapshotFileName(file)] = true
+		}
+	}
+	firstSparedName := a.getSnapshotFileName(SnapshotFile{Generation: versions[len(versions)-2]})
+	for object, err := range objectstore.IterateObjects(ctx, a.bucket, a.getName(snapshotFileDirectory), "") {
+		if err == nil && object.Name < firstSparedName && !isReferenced[object.Name] {
+			err = a.bucket.DeleteObject(ctx, object.Name)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,66 @@
+package chunkstore
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// ErrArchiveUnavailable reports a pruned chunk that cannot be read now. It
+// matches cluster.ErrUnavailable, and never counts as local damage.
+var ErrArchiveUnavailable = fmt.Errorf("%w: the records are pruned, and the archive did not supply them", cluster.ErrUnavailable)
+
+// Archive supplies the pruned chunks. It is called without locks.
+type Archive interface {
+	// OpenChunk returns the sealed chunk that holds version. Its content yields only authenticated bytes.
+	OpenChunk(version ledger.Version) (ledger.ChunkName, *io.SectionReader, error)
+}
+
+// SetArchive makes the pruned versions readable.
+func (s *Store) SetArchive(archive Archive) {
+	s.archive.Store(&archive)
+}
+
+// chunkFile is an open chunk, local or archived.
+type chunkFile interface {
+	io.ReaderAt
+	io.Closer
+}
+
+// archivedFile hides the archive's errors, which could be taken for those of the local disk.
+type archivedFile struct {
+	content *io.SectionReader
+}
+
+func (f archivedFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	count, err := f.content.ReadAt(buffer, offset)
+	if err != nil && err != io.EOF { //nolint:errorlint // A wrapped io.EOF is a broken connection.
+		err = newArchiveError(err)
+	}
+	return count, err
+}
+
+func (archivedFile) Close() error {
+	return nil
+}
+
+func newArchiveError(cause error) error {
+	return fmt.Errorf("%w: %s", ErrArchiveUnavailable, cause.Error())
+}
+
+func (s *Store) openArchivedView(version ledger.Version) (*chunkView, error) {
+	archive := s.archive.Load()
+	if archive == nil {
+		return nil, newArchiveError(errors.New("this node has no [archive] section"))
+	}
+	name, content, err := (*archive).OpenChunk(version)
+	if err != nil {
+		return nil, newArchiveError(err)
+	}
+	view := s.newView(name)
+	view.file, view.sizeBytes = archivedFile{content}, content.Size()
+	return view, view.readTrailer()
+}

@@ -1,0 +1,140 @@
+package chunkstore
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+
+	"hubbard.example/ledgerkv/internal/base/durable"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// errPruned tells the caller to use the archive, after releasing its locks.
+var errPruned = errors.New("version is pruned")
+
+// GetFirstLocalVersion returns the version at which the local files start: 1, unless earlier ones are pruned.
+func (s *Store) GetFirstLocalVersion() ledger.Version {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.start.GetFirstVersion()
+}
+
+// IsRootPruned reports whether GetRootHash needs the Archive for version.
+func (s *Store) IsRootPruned(version ledger.Version) bool {
+	return version+1 < s.GetFirstLocalVersion()
+}
+
+// EncodeChunkHeader returns the bytes of header in this ledger.
+func (s *Store) EncodeChunkHeader(header *ledger.ChunkHeader) []byte {
+	return header.AppendEncoding(nil, s.genesis)
+}
+
+// GetArchivedVersion returns the value of the last SetArchivedVersion, or the last pruned version if that is higher.
+func (s *Store) GetArchivedVersion() ledger.Version {
+	return max(ledger.Version(s.archivedVersion.Load()), s.GetFirstLocalVersion()-1)
+}
+
+// SetArchivedVersion records that the archive holds every chunk that ends at or before version.
+func (s *Store) SetArchivedVersion(version ledger.Version) {
+	s.archivedVersion.Store(uint64(version))
+}
+
+// Prune deletes the sealed chunks before the one that starts at first. The
+// caller has verified their archived copies.
+func (s *Store) Prune(first ledger.Version) error {
+	s.repairMutex.Lock()
+	defer s.repairMutex.Unlock()
+	if first <= s.GetFirstLocalVersion() {
+		return nil
+	}
+	start, err := s.ReadChunkHeader(first)
+	if err != nil {
+		return err
+	}
+	if start.GetFirstVersion() != first {
+		return fmt.Errorf("prune the ledger: a chunk with first version %d is %w", first, ErrNotFound)
+	}
+	if err := s.writeStart(&start); err != nil {
+		return err
+	}
+	// The removals are not synced: Open detaches the files that a crash brings back.
+	for _, name := range s.advanceStart(&start) {
+		if err := s.fs.Remove(s.getChunkPath(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("prune chunk %s: %w", name, err)
+		}
+	}
+	return nil
+}
+
+// advanceStart returns the chunks before start, which no later lookup finds.
+func (s *Store) advanceStart(start *ledger.ChunkHeader) (pruned []ledger.ChunkName) {
+	s.renameMutex.Lock()
+	defer s.renameMutex.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	count, _ := slices.BinarySearch(s.sealedFirsts, start.GetFirstVersion())
+	for index := range count {
+		pruned = append(pruned, s.getSealedNameLocked(index))
+	}
+	s.start, s.sealedFirsts = *start, s.sealedFirsts[count:]
+	return pruned
+}
+
+// SkipTo continues the ledger at the chunk with header start, which is past its
+// end. The archive must hold every earlier version. The present files are
+// detached. No other call may be in progress, and after an error the caller closes the Store.
+func (s *Store) SkipTo(start *ledger.ChunkHeader) error {
+	if last := s.GetLastID().Version; start.Tree.GetSize() <= last {
+		return fmt.Errorf("skip to version %d: the ledger already ends at version %d", start.GetFirstVersion(), last)
+	}
+	if err := s.Close(); err != nil {
+		return err
+	}
+	if err := s.writeStart(start); err != nil {
+		return err
+	}
+	s.unsealed, s.terminalErr = nil, nil
+	return s.recoverLedger()
+}
+
+func (s *Store) writeStart(start *ledger.ChunkHeader) error {
+	if err := durable.ReplaceFile(s.fs, s.directory+ledger.PrunedMarkerSuffix, s.EncodeChunkHeader(start)); err != nil {
+		return fmt.Errorf("record that the ledger starts at version %d: %w", start.GetFirstVersion(), err)
+	}
+	return nil
+}
+
+// recoverStart reads the marker of a pruned ledger. If the marker is damaged,
+// the oldest chunk supplies the same header.
+func (s *Store) recoverStart(names []ledger.ChunkName) error {
+	path := s.directory + ledger.PrunedMarkerSuffix
+	file, err := s.fs.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer closeReadOnly(file)
+	encoding, err := io.ReadAll(io.LimitReader(file, int64(ledger.MaxChunkHeaderBytes)))
+	if err != nil {
+		return fmt.Errorf("read %s: %w", path, err)
+	}
+	start, ledgerID, err := ledger.ParseChunkHeader(encoding)
+	switch {
+	case errors.Is(err, ledger.ErrUnsupportedFormat):
+		return fmt.Errorf("%s: %w", path, err)
+	case err == nil && ledgerID != s.genesis.LedgerID:
+		return fmt.Errorf("%s: %w: ledger ID is %s, expected %s", path, ledger.ErrForeignLedger, ledgerID, s.genesis.LedgerID)
+	case err == nil:
+		s.start = start
+	case len(names) > 0:
+		if start, err = s.readChunkHeader(names[0]); err != nil {
+			return ignoreDamage(err)
+		}
+		s.start = start
+		return s.writeStart(&start)
+	}
+	return nil
+}

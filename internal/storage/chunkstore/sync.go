@@ -1,0 +1,196 @@
+package chunkstore
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"hubbard.example/ledgerkv/internal/base/durable"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// writebackAlignmentBytes keeps writeback off the pages that the next append rewrites.
+const writebackAlignmentBytes = 64 << 10
+
+// writtenRange is the part of an unsealed chunk that was written at one instant.
+type writtenRange struct {
+	chunk     *unsealedChunk
+	sizeBytes int64
+}
+
+// NeedsSync reports whether a completed chunk waits to be sealed.
+func (s *Store) NeedsSync() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.unsealed) > 1
+}
+
+// Sync makes every record appended before the call durable, and seals the
+// pending chunks. It does not block AppendFrames during an fsync. After a failed
+// fsync or rename, every later append and sync returns that error.
+func (s *Store) Sync() error {
+	s.syncMutex.Lock()
+	defer s.syncMutex.Unlock()
+	return s.syncExclusively()
+}
+
+// syncExclusively requires syncMutex.
+func (s *Store) syncExclusively() error {
+	ranges, err := s.writeAndListRanges()
+	if err != nil {
+		return err
+	}
+	if err := s.syncRanges(ranges); err != nil {
+		return s.recordTerminalError(err)
+	}
+	if err := s.sealChunks(ranges[:len(ranges)-1]); err != nil {
+		return s.recordTerminalError(err)
+	}
+	return nil
+}
+
+func (s *Store) writeAndListRanges() ([]writtenRange, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err := s.writeBufferedLocked(); err != nil {
+		return nil, err
+	}
+	ranges := make([]writtenRange, len(s.unsealed))
+	for index, chunk := range s.unsealed {
+		ranges[index] = writtenRange{chunk: chunk, sizeBytes: chunk.writtenBytes}
+	}
+	return ranges, nil
+}
+
+// syncRanges makes the ranges and their ".open" directory entries durable. The
+// entries precede any rename, so a crash leaves no gap before a sealed chunk.
+func (s *Store) syncRanges(ranges []writtenRange) error {
+	hasNewFile := false
+	for _, written := range ranges {
+		if written.sizeBytes == written.chunk.syncedBytes {
+			continue
+		}
+		if err := s.flushChunk(written.chunk, vfs.File.SyncData); err != nil {
+			return err
+		}
+		hasNewFile = hasNewFile || written.chunk.syncedBytes == 0
+		written.chunk.syncedBytes = written.sizeBytes
+	}
+	if hasNewFile {
+		return durable.SyncDirectory(s.fs, s.directory)
+	}
+	return nil
+}
+
+// flushChunk calls flush on a separate handle, because vfs.File forbids a sync
+// concurrent with a write on one handle.
+func (s *Store) flushChunk(chunk *unsealedChunk, flush func(vfs.File) error) error {
+	file, err := s.fs.Open(s.getChunkPath(chunk.getOpenName()))
+	if err == nil {
+		defer closeReadOnly(file)
+		if err = flush(file); err != nil {
+			err = errors.Join(err, s.rewriteUnsyncedBytes(chunk, file))
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("sync chunk %s: %w", chunk.getOpenName(), err)
+	}
+	return nil
+}
+
+// rewriteUnsyncedBytes follows a failed writeback, after which Linux keeps the
+// unwritten pages as clean. Open would read them, and its fsync would skip them.
+func (s *Store) rewriteUnsyncedBytes(chunk *unsealedChunk, source io.ReaderAt) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	unsynced := io.NewSectionReader(source, chunk.syncedBytes, chunk.writtenBytes-chunk.syncedBytes)
+	_, err := io.Copy(io.NewOffsetWriter(chunk.file, chunk.syncedBytes), unsynced)
+	return err
+}
+
+func (s *Store) sealChunks(pending []writtenRange) error {
+	if len(pending) == 0 {
+		return nil
+	}
+	for _, written := range pending {
+		if err := s.sealOldestChunk(written.chunk); err != nil {
+			return err
+		}
+	}
+	return durable.SyncDirectory(s.fs, s.directory)
+}
+
+func (s *Store) sealOldestChunk(chunk *unsealedChunk) error {
+	s.renameMutex.Lock()
+	defer s.renameMutex.Unlock()
+	sealedName := getSealedName(chunk.builder)
+	if err := s.renameFile(s.getChunkPath(chunk.getOpenName()), s.getChunkPath(sealedName)); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	s.sealedFirsts = append(s.sealedFirsts, sealedName.FirstVersion)
+	s.unsealed = slices.Delete(s.unsealed, 0, 1)
+	s.mutex.Unlock()
+	return chunk.closeFile()
+}
+
+func getSealedName(builder *ledger.ChunkBuilder) ledger.ChunkName {
+	return ledger.ChunkName{FirstVersion: builder.GetHeader().GetFirstVersion(), LastVersion: builder.GetLastID().Version}
+}
+
+// StartWriteback starts asynchronous writeback of the written bytes, so that the
+// next Sync has little to write. It gives no durability.
+func (s *Store) StartWriteback() error {
+	s.syncMutex.Lock()
+	defer s.syncMutex.Unlock()
+	ranges, err := s.writeAndListRanges()
+	if err != nil {
+		return err
+	}
+	for _, written := range ranges {
+		alignedBytes := written.sizeBytes - written.sizeBytes%writebackAlignmentBytes
+		if alignedBytes <= max(written.chunk.syncedBytes, written.chunk.writebackBytes) {
+			continue
+		}
+		// A writeback error is reported once; a later fsync would succeed without the data.
+		if err := s.flushChunk(written.chunk, func(file vfs.File) error {
+			_, err := file.SyncTo(alignedBytes)
+			return err
+		}); err != nil {
+			return s.recordTerminalError(err)
+		}
+		written.chunk.writebackBytes = alignedBytes
+	}
+	return nil
+}
+
+// Close syncs and releases the files. A second call does nothing.
+func (s *Store) Close() error {
+	s.syncMutex.Lock()
+	defer s.syncMutex.Unlock()
+	err := s.syncExclusively()
+	if errors.Is(err, ErrClosed) {
+		return nil
+	}
+	return errors.Join(err, s.closeFiles())
+}
+
+func (s *Store) closeFiles() (err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.terminalErr = ErrClosed
+	for _, chunk := range s.unsealed {
+		err = errors.Join(err, chunk.closeFile())
+	}
+	return err
+}
+
+func (s *Store) recordTerminalError(err error) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.terminalErr = err
+	return err
+}

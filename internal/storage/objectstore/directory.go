@@ -1,0 +1,206 @@
+package objectstore
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"hubbard.example/ledgerkv/internal/base/host"
+)
+
+const (
+	// temporaryDirectory holds incomplete objects. Listings omit it.
+	temporaryDirectory = ".incomplete"
+	// temporaryFileLifetime without a write marks the file of a writer that crashed.
+	temporaryFileLifetime = 24 * time.Hour
+	directoryMode         = 0o750
+	copyBufferBytes       = 128 << 10
+)
+
+// directoryBucket keeps each object in a file. Several machines may share it, so
+// an object is published by a hard link, which unlike a rename never replaces.
+type directoryBucket struct {
+	path string
+	// fileSystem paces writeback, in case the directory shares a disk with a WAL.
+	fileSystem  vfs.FS
+	cleanupOnce sync.Once
+}
+
+func newDirectoryBucket(path string) *directoryBucket {
+	return &directoryBucket{path: path, fileSystem: host.NewFileSystem()}
+}
+
+// useRoot opens the directory for each call, so that a missing directory is
+// neither created nor taken for a missing object.
+func (b *directoryBucket) useRoot(use func(*os.Root) error) error {
+	root, err := os.OpenRoot(b.path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(use(root), root.Close())
+}
+
+func translateNotExist(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return ErrNotFound
+	}
+	return err
+}
+
+func (b *directoryBucket) CreateObject(_ context.Context, name string, content io.Reader, _ Digest) error {
+	return b.useRoot(func(root *os.Root) error {
+		if err := errors.Join(root.MkdirAll(temporaryDirectory, directoryMode), root.MkdirAll(path.Dir(name), directoryMode)); err != nil {
+			return err
+		}
+		b.cleanupOnce.Do(func() { removeAbandonedFiles(root) })
+		temporaryName := path.Join(temporaryDirectory, rand.Text())
+		defer func() { _ = root.Remove(temporaryName) }() // A later process removes what remains.
+		if err := b.writeFile(temporaryName, content); err != nil {
+			return err
+		}
+		if err := root.Link(temporaryName, name); errors.Is(err, fs.ErrExist) {
+			return cmp.Or(syncAncestors(root, name), ErrExists)
+		} else if err != nil {
+			return err
+		}
+		return syncAncestors(root, name)
+	})
+}
+
+func (b *directoryBucket) writeFile(name string, content io.Reader) error {
+	file, err := b.fileSystem.Create(filepath.Join(b.path, name), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if _, err = io.CopyBuffer(struct{ io.Writer }{file}, content, make([]byte, copyBufferBytes)); err == nil {
+		err = file.Sync()
+	}
+	return errors.Join(err, file.Close())
+}
+
+// syncAncestors syncs every level, because the writer that created one may have crashed before its sync.
+func syncAncestors(root *os.Root, name string) error {
+	for name != "." {
+		name = path.Dir(name)
+		directory, err := root.Open(name)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(directory.Sync(), directory.Close()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// removeAbandonedFiles ignores failures, which cost only space.
+func removeAbandonedFiles(root *os.Root) {
+	entries, _ := fs.ReadDir(root.FS(), temporaryDirectory)
+	for _, entry := range entries {
+		if info, err := entry.Info(); err == nil && time.Since(info.ModTime()) > temporaryFileLifetime {
+			_ = root.Remove(path.Join(temporaryDirectory, entry.Name()))
+		}
+	}
+}
+
+func (b *directoryBucket) ReadObject(_ context.Context, name string, offset, lengthBytes int64, output io.Writer) error {
+	return b.useRoot(func(root *os.Root) error {
+		file, err := root.Open(name)
+		if err != nil {
+			return translateNotExist(err)
+		}
+		// A section of negative length extends to the end.
+		_, err = io.CopyBuffer(output, io.NewSectionReader(file, offset, lengthBytes), make([]byte, copyBufferBytes))
+		return errors.Join(err, file.Close())
+	})
+}
+
+func (b *directoryBucket) GetObjectSize(_ context.Context, name string) (sizeBytes int64, err error) {
+	err = b.useRoot(func(root *os.Root) error {
+		info, err := root.Stat(name)
+		if err == nil {
+			sizeBytes = info.Size()
+		}
+		return translateNotExist(err)
+	})
+	return sizeBytes, err
+}
+
+// ListObjects reads only the directories that hold the result.
+func (b *directoryBucket) ListObjects(_ context.Context, directory, startAfter string, limit int) (objects []Object, err error) {
+	var visitDirectory func(directory string) error
+	visitDirectory = func(directory string) error {
+		names, err := b.listNamesAfter(directory, startAfter)
+		for _, name := range names {
+			if err != nil || len(objects) >= limit {
+				break
+			}
+			var info fs.FileInfo
+			if subdirectory, isDirectory := strings.CutSuffix(name, "/"); isDirectory {
+				err = visitDirectory(subdirectory)
+			} else if info, err = os.Stat(filepath.Join(b.path, name)); err == nil {
+				objects = append(objects, Object{Name: name, SizeBytes: info.Size()})
+			} else {
+				err = b.confirmRemoval(name, err)
+			}
+		}
+		return err
+	}
+	err = visitDirectory(directory)
+	return objects, err
+}
+
+// confirmRemoval returns cause, unless it only means that name does not exist in a reachable bucket.
+func (b *directoryBucket) confirmRemoval(name string, cause error) error {
+	return b.useRoot(func(root *os.Root) error {
+		if _, err := root.Lstat(cmp.Or(name, ".")); errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+		return cause
+	})
+}
+
+// listNamesAfter returns the sorted names in directory, those of subdirectories with a final slash.
+func (b *directoryBucket) listNamesAfter(directory, startAfter string) (names []string, err error) {
+	// Entries read through an os.Root would each cost a stat.
+	file, err := os.Open(filepath.Join(b.path, directory))
+	if err != nil {
+		return nil, b.confirmRemoval(directory, err)
+	}
+	entries, err := file.ReadDir(0)
+	if err = errors.Join(err, file.Close()); err != nil {
+		return nil, b.confirmRemoval(directory, err)
+	}
+	for _, entry := range entries {
+		name := strings.TrimPrefix(directory+"/"+entry.Name(), "/")
+		if entry.IsDir() {
+			name += "/"
+		}
+		if entry.Name() != temporaryDirectory && (name > startAfter || (entry.IsDir() && strings.HasPrefix(startAfter, name))) {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names, nil
+}
+
+func (b *directoryBucket) DeleteObject(_ context.Context, name string) error {
+	return b.useRoot(func(root *os.Root) error {
+		if err := root.Remove(name); !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		return nil
+	})
+}

@@ -1,0 +1,148 @@
+// Package requesttable holds the committed outcome of each request ID, which
+// makes retries exactly-once.
+//
+// Invariant: the table depends only on the sequence of committed batches. It
+// reads no clock, and a table loaded from its pages equals the table that wrote
+// them. Active clients are in memory; an inactive client is one row that the
+// caller stores.
+package requesttable
+
+import (
+	"container/list"
+	"time"
+
+	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// maxIdleShrinksPerBatch bounds the work of the first batch after a long outage.
+const maxIdleShrinksPerBatch = 256
+
+// Limits decide when the least recently active client becomes inactive. They
+// must be equal on all replicas.
+type Limits struct {
+	IdleTimeout      time.Duration
+	MaxActiveClients int
+	MaxOutcomes      int
+}
+
+// DefaultLimits are the limits of a ledgerkv node.
+var DefaultLimits = Limits{IdleTimeout: 24 * time.Hour, MaxActiveClients: 200_000, MaxOutcomes: 8_000_000}
+
+// Table is the set of active clients. One goroutine modifies it. The caller
+// excludes readers during ApplyBatch; TakeChanges may run beside them.
+type Table struct {
+	limits       Limits
+	clients      map[string]*client
+	byActivity   list.List // of *client, least recently active first
+	outcomeCount int
+	changed      []*client // since the last TakeChanges
+}
+
+type client struct {
+	window
+	name    string
+	element *list.Element // nil once the client is inactive
+	// activity increases along byActivity, so that Loader can restore the order.
+	activity   uint64
+	activeTime ledger.Timestamp
+
+	isChanged bool
+	unflushed []entry
+	pages     []pageReference
+}
+
+// New returns an empty table.
+func New(limits Limits) *Table {
+	return &Table{limits: limits, clients: map[string]*client{}}
+}
+
+// IsActive reports whether the client is in memory.
+func (t *Table) IsActive(name []byte) bool {
+	return t.clients[string(name)] != nil
+}
+
+// GetOutcome looks up a request of an active client. If isActive is false, the
+// answer is in the client's InactiveClient row, if it has one.
+func (t *Table) GetOutcome(name []byte, number uint64) (state transaction.RequestState, outcome transaction.Outcome, isActive bool) {
+	active := t.clients[string(name)]
+	if active == nil {
+		return transaction.RequestNew, transaction.Outcome{}, false
+	}
+	state, outcome = active.getOutcome(number)
+	return state, outcome, true
+}
+
+// ApplyBatch records the decisions of batch and then enforces the limits.
+// stored holds the row of each client in batch that is inactive and has one.
+// storeInactive receives the row of each client that becomes inactive.
+func (t *Table) ApplyBatch(batch *transaction.Batch, stored map[string]InactiveClient, storeInactive func(name string, row InactiveClient)) {
+	for index := range batch.Decisions {
+		decision := &batch.Decisions[index]
+		active := t.clients[string(decision.Client)]
+		if active == nil {
+			active = t.activateClient(string(decision.Client), stored)
+		}
+		t.recordActivity(active, batch.Time)
+		t.insertEntry(active, newEntry(decision.Number, decision.Outcome))
+	}
+	for shrinkCount := 0; len(t.clients) > 0; shrinkCount++ {
+		oldest := getClient(t.byActivity.Front())
+		isIdle := int64(batch.Time-oldest.activeTime) >= t.limits.IdleTimeout.Microseconds()
+		isOverLimit := len(t.clients) > t.limits.MaxActiveClients || t.outcomeCount > t.limits.MaxOutcomes
+		if !isOverLimit && (!isIdle || shrinkCount >= maxIdleShrinksPerBatch) {
+			return
+		}
+		storeInactive(oldest.name, t.deactivateClient(oldest))
+	}
+}
+
+func getClient(element *list.Element) *client {
+	active, _ := element.Value.(*client)
+	return active
+}
+
+func (t *Table) activateClient(name string, stored map[string]InactiveClient) *client {
+	active := &client{name: name}
+	active.element = t.byActivity.PushFront(active)
+	t.clients[name] = active
+	if row, ok := stored[name]; ok {
+		active.expiredThrough = row.expiredThrough
+		if row.isRetired {
+			t.insertEntry(active, retirement)
+		}
+		t.insertEntry(active, row.highest)
+	}
+	return active
+}
+
+func (t *Table) deactivateClient(active *client) InactiveClient {
+	row := active.shrinkToRow()
+	t.outcomeCount -= len(active.getEntries())
+	t.byActivity.Remove(active.element)
+	delete(t.clients, active.name)
+	active.window, active.element, active.unflushed = window{}, nil, nil
+	t.markChanged(active)
+	return row
+}
+
+func (t *Table) recordActivity(active *client, batchTime ledger.Timestamp) {
+	active.activity, active.activeTime = getClient(t.byActivity.Back()).activity+1, batchTime
+	t.byActivity.MoveToBack(active.element)
+	t.markChanged(active)
+}
+
+func (t *Table) insertEntry(active *client, added entry) {
+	previousCount := len(active.getEntries())
+	if active.insertEntry(added) {
+		active.unflushed = append(active.unflushed, added)
+		t.outcomeCount += len(active.getEntries()) - previousCount
+	}
+}
+
+func (t *Table) markChanged(active *client) {
+	if !active.isChanged {
+		active.isChanged = true
+		t.changed = append(t.changed, active)
+	}
+}

@@ -1,0 +1,111 @@
+package requesttable
+
+import (
+	"cmp"
+	"slices"
+
+	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// maxWindowCapacity leaves room for 128 appends between two moves of a full window.
+const maxWindowCapacity = transaction.RetainedOutcomeCount + 128
+
+// entry is a request number and its outcome in 32 pointer-free bytes.
+type entry struct {
+	number      uint64
+	fingerprint transaction.Fingerprint
+	term        ledger.Term // 0 for a refusal
+	detail      uint64      // the version, or the condition index of a refusal
+}
+
+func newEntry(number uint64, outcome transaction.Outcome) entry {
+	if outcome.ID.IsZero() {
+		return entry{number: number, fingerprint: outcome.Fingerprint, detail: uint64(outcome.ConditionIndex)}
+	}
+	return entry{number: number, fingerprint: outcome.Fingerprint, term: outcome.ID.Term, detail: uint64(outcome.ID.Version)}
+}
+
+func (e entry) getOutcome() transaction.Outcome {
+	if e.term == 0 {
+		return transaction.Outcome{Fingerprint: e.fingerprint, ConditionIndex: uint32(e.detail)}
+	}
+	return transaction.Outcome{Fingerprint: e.fingerprint, ID: ledger.TransactionID{Term: e.term, Version: ledger.Version(e.detail)}}
+}
+
+func compareEntries(left, right entry) int {
+	return cmp.Compare(left.number, right.number)
+}
+
+// window holds a client's highest outcomes: buffer[start:], sorted by number,
+// all above expiredThrough.
+type window struct {
+	buffer         []entry
+	start          int
+	expiredThrough uint64
+}
+
+func (w *window) getEntries() []entry {
+	return w.buffer[w.start:]
+}
+
+func (w *window) findEntry(number uint64) (index int, found bool) {
+	entries := w.getEntries()
+	if len(entries) == 0 || number > entries[len(entries)-1].number {
+		return len(entries), false
+	}
+	return slices.BinarySearchFunc(entries, entry{number: number}, compareEntries)
+}
+
+func (w *window) getOutcome(number uint64) (transaction.RequestState, transaction.Outcome) {
+	if index, found := w.findEntry(number); found {
+		if decided := w.getEntries()[index]; decided != retirement {
+			return transaction.RequestDecided, decided.getOutcome()
+		}
+	}
+	if number <= w.expiredThrough {
+		return transaction.RequestEvicted, transaction.Outcome{}
+	}
+	if w.isRetired() {
+		return transaction.RequestRetired, transaction.Outcome{}
+	}
+	return transaction.RequestNew, transaction.Outcome{}
+}
+
+// insertEntry reports false if the number has expired or already has an outcome.
+func (w *window) insertEntry(added entry) bool {
+	index, found := w.findEntry(added.number)
+	if found || added.number <= w.expiredThrough {
+		return false
+	}
+	if len(w.buffer) == cap(w.buffer) {
+		target := w.buffer[:0]
+		if cap(target) < maxWindowCapacity {
+			target = make([]entry, 0, min(2*cap(target)+1, maxWindowCapacity))
+		}
+		target = append(target, w.getEntries()...)
+		w.buffer, w.start = target, 0
+	}
+	w.buffer = slices.Insert(w.buffer, w.start+index, added)
+	if len(w.getEntries()) > transaction.RetainedOutcomeCount {
+		w.expiredThrough = w.buffer[w.start].number
+		w.start++
+	}
+	return true
+}
+
+// shrinkToRow returns the window with all but its highest outcome expired.
+func (w *window) shrinkToRow() InactiveClient {
+	row := InactiveClient{expiredThrough: w.expiredThrough, isRetired: w.isRetired()}
+	entries := w.getEntries()
+	if row.isRetired {
+		entries = entries[:len(entries)-1]
+	}
+	if len(entries) > 0 {
+		row.highest = entries[len(entries)-1]
+	}
+	if len(entries) > 1 {
+		row.expiredThrough = entries[len(entries)-2].number
+	}
+	return row
+}

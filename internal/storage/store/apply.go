@@ -1,0 +1,213 @@
+package store
+
+import (
+	"bytes"
+	"fmt"
+
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/storage/requesttable"
+	"hubbard.example/ledgerkv/internal/storage/snapshot"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// The fixed costs that count toward Options.FlushBytes. They decide the flush
+// points, so they are part of the format.
+const (
+	entryCostBytes    = 256
+	decisionCostBytes = 24
+)
+
+// stagedBatch is a checked batch that has not yet changed the store.
+type stagedBatch struct {
+	progress
+	writes     []keyWrite
+	isSnapshot bool
+	record     ledger.Record // decode buffer
+}
+
+// ApplyEntry applies the next committed log entry; batch is nil for an empty
+// one. The store retains batch.Frames, whose checksums the caller has verified.
+// At a flush point it returns a Flush, which the caller passes to WriteFlush.
+// After an error the store is unchanged; ErrDiverged reports an entry that does
+// not follow from the applied state.
+func (s *Store) ApplyEntry(position cluster.LogPosition, batch *transaction.Batch) (*Flush, error) {
+	staged := &s.staged
+	if err := staged.stageEntry(s.applied, position, batch, s.options.Genesis); err != nil {
+		return nil, fmt.Errorf("apply entry %s: %w: %w", position, ErrDiverged, err)
+	}
+	inactiveClients, err := s.readInactiveClients(batch)
+	if err != nil {
+		return nil, fmt.Errorf("apply entry %s: %w", position, err)
+	}
+
+	s.reportStagedSystemKeys(staged)
+	s.mutex.Lock()
+	for _, write := range staged.writes {
+		s.active.addWrite(write)
+	}
+	if last := s.applied.LastID; staged.LastID.Term != last.Term {
+		s.active.rows[string(encodeTermKey(last.Term))] = versionRange{first: s.applied.termFirstVersion, last: last.Version}.encodeRow()
+	}
+	if batch != nil {
+		s.requests.ApplyBatch(batch, inactiveClients, func(name string, row requesttable.InactiveClient) {
+			s.active.rows[string(appendRowKey(nil, keyspaceInactive, name))] = row.Encode()
+		})
+	}
+	s.applied = staged.progress
+	s.mutex.Unlock()
+
+	clear(staged.writes)
+	s.unflushedBytes += computeCostBytes(batch)
+	isRequested := batch != nil && batch.RequestsFlush
+	if !staged.isSnapshot && !isRequested && s.unflushedBytes < s.options.FlushBytes {
+		return nil, nil
+	}
+	return s.freezeMemtable(staged.isSnapshot), nil
+}
+
+func computeCostBytes(batch *transaction.Batch) int {
+	if batch == nil {
+		return entryCostBytes
+	}
+	costBytes := entryCostBytes + len(batch.Frames)
+	for index := range batch.Decisions {
+		costBytes += decisionCostBytes + len(batch.Decisions[index].Client)
+	}
+	return costBytes
+}
+
+// readInactiveClients returns the stored rows of the inactive clients in batch.
+// It is the only disk read of the apply path.
+func (s *Store) readInactiveClients(batch *transaction.Batch) (map[string]requesttable.InactiveClient, error) {
+	if batch == nil {
+		return nil, nil
+	}
+	var rows map[string]requesttable.InactiveClient
+	for index := range batch.Decisions {
+		name := batch.Decisions[index].Client
+		// A stream's decisions are adjacent, and need one lookup.
+		if s.requests.IsActive(name) || index > 0 && bytes.Equal(name, batch.Decisions[index-1].Client) {
+			continue
+		}
+		value, err := s.readRow(keyspaceInactive.encodeKey(name), func() bool { return false })
+		if err != nil {
+			return nil, err
+		}
+		if value == nil {
+			continue
+		}
+		if rows == nil {
+			rows = map[string]requesttable.InactiveClient{}
+		}
+		if rows[string(name)], err = requesttable.DecodeInactiveClient(value); err != nil {
+			return nil, s.database.reportIfInvalid(err)
+		}
+	}
+	return rows, nil
+}
+
+func (s *Store) freezeMemtable(isSnapshot bool) *Flush {
+	s.lastFlush = metadata{
+		progress:      s.applied,
+		previousIndex: s.lastFlush.Log.Index,
+		retention:     s.lastFlush.retention.AddFlush(snapshot.Point{Index: s.applied.Log.Index, Version: s.applied.LastID.Version}),
+		isSnapshot:    isSnapshot,
+	}
+	s.unflushedBytes = 0
+	flush := &Flush{metadata: s.lastFlush, memtable: s.active, pages: s.requests.TakeChanges(s.lastFlush.retention.FlushOrdinal)}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.frozen, s.active = append(s.frozen, s.active), newMemtable()
+	return flush
+}
+
+// stageEntry checks an entry against applied and replaces b with its effects.
+func (b *stagedBatch) stageEntry(applied progress, position cluster.LogPosition, batch *transaction.Batch, genesis *ledger.Genesis) error {
+	b.progress, b.writes, b.isSnapshot = applied, b.writes[:0], false
+	b.Log = position
+	switch {
+	case position.Index != applied.Log.Index+1 || position.Term < applied.Log.Term:
+		return fmt.Errorf("it does not follow the applied entry %s", applied.Log)
+	case batch == nil:
+		return nil
+	case batch.Term != position.Term:
+		return fmt.Errorf("batch term is %d, expected %d", batch.Term, position.Term)
+	case batch.FirstVersion != applied.LastID.Version+1:
+		return fmt.Errorf("batch first version is %d, expected %d", batch.FirstVersion, applied.LastID.Version+1)
+	}
+	for frames := batch.Frames; len(frames) > 0; {
+		if b.isSnapshot {
+			return fmt.Errorf("snapshot record %s does not end its batch", b.LastID)
+		}
+		frameBytes, err := ledger.GetFrameSize(frames)
+		if err == nil && frameBytes > len(frames) {
+			err = ledger.ErrTruncated
+		}
+		if err == nil {
+			err = b.record.DecodeBody(frames[ledger.FrameHeaderBytes:frameBytes])
+		}
+		if err == nil {
+			err = b.stageRecord(&b.record, genesis)
+		}
+		if err != nil {
+			return fmt.Errorf("record after %s: %w", b.LastID, err)
+		}
+		frames = frames[frameBytes:]
+	}
+	if recordCount := int(b.LastID.Version - applied.LastID.Version); recordCount != batch.RecordCount {
+		return fmt.Errorf("batch holds %d records, its header says %d", recordCount, batch.RecordCount)
+	}
+	if batch.Time < b.Time {
+		return fmt.Errorf("batch time is %d, expected at least %d", batch.Time, b.Time)
+	}
+	b.Time = batch.Time
+	return nil
+}
+
+func (b *stagedBatch) stageRecord(record *ledger.Record, genesis *ledger.Genesis) error {
+	expectedID := ledger.TransactionID{Term: b.Log.Term, Version: b.LastID.Version + 1}
+	b.isSnapshot = record.Kind == ledger.KindSnapshot
+	switch {
+	case record.ID != expectedID:
+		return fmt.Errorf("ID is %s, expected %s", record.ID, expectedID)
+	case genesis.IsAncestorID(record.ID):
+		return fmt.Errorf("term %d belongs to an ancestor: a restored ledger starts from the data directories that the restore wrote", record.ID.Term)
+	case record.Time < b.Time:
+		return fmt.Errorf("time is %d, expected at least %d", record.Time, b.Time)
+	case b.isSnapshot != genesis.IsSnapshotVersion(record.ID.Version) || record.Kind == ledger.KindGenesis:
+		return fmt.Errorf("kind %d is not valid at version %d with snapshot interval %d", record.Kind, record.ID.Version, genesis.SnapshotInterval)
+	case b.isSnapshot && !bytes.Equal(record.Payload, b.Digest[:]):
+		return fmt.Errorf("snapshot digest is %.64x, computed %s", record.Payload, b.Digest)
+	case record.Kind == ledger.KindCheckpoint:
+		b.CheckpointNote = bytes.Clone(record.Payload)
+	case record.Kind == ledger.KindTransaction:
+		b.LastTransaction = record.ID.Version
+		b.stageWrites(record)
+	}
+	if err := b.followMembership(record, genesis); err != nil {
+		return err
+	}
+	if record.ID.Term != b.LastID.Term {
+		b.termFirstVersion = record.ID.Version
+	}
+	b.LastID, b.Time = record.ID, record.Time
+	return nil
+}
+
+func (b *stagedBatch) stageWrites(record *ledger.Record) {
+	b.Digest.ApplyRecord(record)
+	for index := range record.Writes {
+		write := &record.Writes[index]
+		if write.Replaces {
+			b.KeyCount--
+		}
+		if !write.Delete {
+			b.KeyCount++
+		}
+		b.writes = append(b.writes, keyWrite{
+			key:   aliasString(write.Key),
+			entry: transaction.Entry{ID: record.ID, Value: write.Value, Deleted: write.Delete},
+		})
+	}
+}

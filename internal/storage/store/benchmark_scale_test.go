@@ -1,0 +1,113 @@
+package store
+
+import (
+	"flag"
+	"io/fs"
+	"math/rand/v2"
+	"path/filepath"
+	"strconv"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/internal/storage/snapshot"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+var modelKeyCount = flag.Uint64("model-keys", 1_200_000_000, "keys of the store that BenchmarkScaleModel imitates")
+
+const (
+	modelSizeDivisor = 128
+	// modelHandoffCount stands for 71 minutes at 30,000 per second.
+	modelHandoffCount = 1_000_000
+)
+
+// measureDiskBytes counts each file under directory once, however many links it has.
+func measureDiskBytes(directory string) (totalBytes int64) {
+	isCounted := map[uint64]bool{}
+	_ = filepath.WalkDir(directory, func(_ string, entry fs.DirEntry, err error) error {
+		// Compactions remove files meanwhile.
+		if err == nil && !entry.IsDir() {
+			if info, err := entry.Info(); err == nil && !isCounted[info.Sys().(*syscall.Stat_t).Ino] {
+				isCounted[info.Sys().(*syscall.Stat_t).Ino] = true
+				totalBytes += info.Size()
+			}
+		}
+		return nil
+	})
+	return totalBytes
+}
+
+// BenchmarkScaleModel divides the keys, the snapshot interval and the sizes of
+// tables and levels by modelSizeDivisor. That keeps the number of levels and
+// tables, and the amplification, of the full size. Both keys of a handoff are
+// uniform over the whole store, which is the worst case for compaction.
+//
+// Use -benchtime 1x. As many handoffs as it measures first fill the upper levels.
+func BenchmarkScaleModel(b *testing.B) {
+	const valueBytes = 128
+	options := Options{
+		DataDirectory: b.TempDir(), Genesis: &ledger.Genesis{SnapshotInterval: ledger.DefaultSnapshotInterval / modelSizeDivisor},
+		sizeDivisor: modelSizeDivisor,
+	}
+	keyCount, loadedCount, liveBytes := *modelKeyCount/modelSizeDivisor, uint64(0), 0
+	load := &handoffLoad{store: openTestStore(b, options), source: rand.NewChaCha8([32]byte{}), clientCount: terminalCount / modelSizeDivisor}
+	newWrite := func(index uint64, suffix string, replaces bool) ledger.Write {
+		key := strconv.AppendUint([]byte("container/"), 1<<56+index*(1<<56/keyCount), 36)
+		write := ledger.Write{Key: append(key, suffix...), Value: make([]byte, valueBytes), Replaces: replaces}
+		_, _ = load.source.Read(write.Value)
+		if !replaces {
+			liveBytes += len(write.Key) + valueBytes
+		}
+		return write
+	}
+	load.nextWrites = func() (writes []ledger.Write) {
+		for ; loadedCount < keyCount && len(writes) < 64; loadedCount++ {
+			writes = append(writes, newWrite(loadedCount, "", false))
+		}
+		if len(writes) > 0 {
+			return writes
+		}
+		eventSuffix := "/" + strconv.FormatUint(load.source.Uint64()>>24, 36)
+		return []ledger.Write{newWrite(load.source.Uint64()%keyCount, "", true), newWrite(load.source.Uint64()%keyCount, eventSuffix, false)}
+	}
+	for loadedCount < keyCount {
+		load.applyBatch(b, false)
+	}
+	for endCount := load.count + modelHandoffCount; load.count < endCount; {
+		load.applyBatch(b, false)
+	}
+
+	before := load.store.GetMetrics()
+	var maxSpaceRatio float64
+	var baseDurations, otherDurations []time.Duration
+	for endCount := load.count + modelHandoffCount; load.count < endCount; {
+		load.flushDuration = 0
+		if load.applyBatch(b, false); load.flushDuration == 0 {
+			continue
+		}
+		switch load.store.getDurableMetadata().retention.FlushOrdinal % snapshot.BaseIntervalFlushes {
+		case 0:
+			baseDurations = append(baseDurations, load.flushDuration)
+		case snapshot.BaseOverlapFlushes - 1:
+			maxSpaceRatio = max(maxSpaceRatio, float64(measureDiskBytes(options.DataDirectory))/float64(liveBytes))
+		default:
+			otherDurations = append(otherDurations, load.flushDuration)
+		}
+	}
+	after := load.store.GetMetrics()
+	b.Log(load.store.database.Metrics())
+	b.ReportMetric(float64(load.store.database.Metrics().Total().TablesCount), "tables")
+	b.ReportMetric(float64(after.FlushBytes-before.FlushBytes)/modelHandoffCount, "delta-B/handoff")
+	b.ReportMetric(float64(after.CompactionBytes-before.CompactionBytes)/modelHandoffCount, "compaction-B/handoff")
+	b.ReportMetric(maxSpaceRatio, "max-disk/live")
+	reportMedian(b, baseDurations, "median-base-flush-us")
+	reportMedian(b, otherDurations, "median-flush-us")
+
+	require.NoError(b, load.store.Close())
+	startTime := time.Now()
+	openTestStore(b, options)
+	b.ReportMetric(float64(time.Since(startTime).Milliseconds()), "open-ms")
+}

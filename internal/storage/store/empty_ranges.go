@@ -1,0 +1,72 @@
+package store
+
+import (
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"hubbard.example/ledgerkv/internal/model/transaction"
+)
+
+const (
+	// minEmptyRangeRows is the number of skipped rows from which a scan records an emptyRange.
+	minEmptyRangeRows = 256
+	// maxEmptyRangeCount bounds the emptyRanges of a memtable.
+	maxEmptyRangeCount = 1024
+)
+
+// emptyRange states that no key existed from a scan's start up to end, exclusive,
+// after the first writeCount writes of the memtable that holds it.
+//
+// Deleted keys stay in the memtables and in Pebble until a compaction. Without
+// these ranges, a queue that scans for its head and deletes it would skip all of
+// them in every scan. A scan checks the later writes, so ApplyEntry does nothing.
+type emptyRange struct {
+	end        string
+	writeCount uint32
+}
+
+// skipEmptyRange returns a key, not below start, such that none exists from start
+// up to it. cursors hold the writes of memtables; both are newest first. The
+// caller holds scanMutex.
+func skipEmptyRange(memtables []*memtable, cursors []memtableCursor, start string) string {
+	holderIndex := slices.IndexFunc(memtables, func(table *memtable) bool { return table.emptyRanges[start].end != "" })
+	if holderIndex < 0 {
+		return start
+	}
+	known := memtables[holderIndex].emptyRanges[start]
+	end, firstWrite := known.end, known.writeCount
+	for index := holderIndex; index >= 0; index-- {
+		writes := &cursors[index].writes
+		for writeIndex := firstWrite; writeIndex < writes.count; writeIndex++ {
+			if write := writes.getWrite(writeIndex); !write.entry.Deleted && start <= write.key && write.key < end {
+				end = write.key
+			}
+		}
+		firstWrite = 0
+	}
+	return end
+}
+
+// countSkippedRows returns the number of deleted and superseded rows that m has passed.
+func (m *mergeIterator) countSkippedRows() int {
+	steps := m.disk.Stats().ForwardStepCount
+	return m.deleteCount + steps[pebble.InternalIterCall] - steps[pebble.InterfaceCall]
+}
+
+// recordEmptyRange records the range from start to the first key of the page that merged filled.
+func (s *Store) recordEmptyRange(merged *mergeIterator, start string, page transaction.Page) {
+	// If no key is left, none is below this one; with the empty prefix, the system keys begin here.
+	end := merged.prefix + transaction.SystemKeyPrefix
+	if len(page.Items) > 0 {
+		end = string(page.Items[0].Key)
+	} else if page.HasMore {
+		return
+	}
+	s.scanMutex.Lock()
+	defer s.scanMutex.Unlock()
+	if merged.active.emptyRanges == nil || len(merged.active.emptyRanges) >= maxEmptyRangeCount {
+		merged.active.emptyRanges = map[string]emptyRange{}
+	}
+	merged.active.emptyRanges[start] = emptyRange{end: max(start, end), writeCount: merged.memory[0].writes.count}
+}

@@ -1,0 +1,190 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"hubbard.example/ledgerkv/internal/storage/requesttable"
+	"hubbard.example/ledgerkv/internal/storage/snapshot"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+const (
+	compactionPollInterval = 10 * time.Millisecond
+	// delayPerSublevel slows writes to the rate that compactions sustain. A fixed limit
+	// would stop them until L0 is compacted, which waits for every deeper level.
+	delayPerSublevel = 250 * time.Millisecond
+	ingestLinkName   = "ingest" + snapshot.TemporarySuffix
+)
+
+// l0Limits are numbers of sublevels. Compaction starts at 24.
+type l0Limits struct {
+	// From urgent on, compactions are behind. From throttle on, each sublevel delays a flush.
+	urgent, throttle int32
+}
+
+func (l l0Limits) getFlushDelay(sublevels int32) time.Duration {
+	return time.Duration(max(sublevels-l.throttle+1, 0)) * delayPerSublevel
+}
+
+var (
+	// snapshotL0Limits bound the tables that a lookup visits in L0.
+	snapshotL0Limits = l0Limits{urgent: 44, throttle: 60}
+	// bulkL0Limits apply to the larger deltas between snapshot points. Pebble takes
+	// 500 MB of L0 at a time, so a deeper backlog would later stall ordinary traffic.
+	bulkL0Limits = l0Limits{urgent: 28, throttle: 28}
+)
+
+// Flush is the frozen state of one flush point.
+type Flush struct {
+	metadata metadata
+	memtable *memtable
+	pages    requesttable.Changes
+}
+
+// GetPosition returns the position at the flush point.
+func (f *Flush) GetPosition() Position {
+	return f.metadata.Position
+}
+
+// WriteFlush makes a flush point durable. Flushes are written in order, by one
+// goroutine, after the ledger is synced through the flush point; root is the
+// tree root there. It is delayed while compactions are behind. After an error
+// the caller closes the store.
+func (s *Store) WriteFlush(flush *Flush, root ledger.Hash) error {
+	s.databaseMutex.RLock()
+	defer s.databaseMutex.RUnlock()
+	flush.metadata.root = root
+	startTime := time.Now()
+	err := s.addDelta(flush.metadata, func(path string) error { return writeDeltaFile(s.options, path, flush) })
+	if err != nil {
+		return fmt.Errorf("write flush at %s: %w", flush.metadata.Log, err)
+	}
+	s.flushCount.Add(1)
+	s.flushDuration.Add(uint64(time.Since(startTime)))
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.frozen = slices.Delete(s.frozen, 0, 1)
+	return nil
+}
+
+// addDelta advances the on-disk store by the delta that create writes. The
+// caller holds databaseMutex.
+func (s *Store) addDelta(delta metadata, create func(path string) error) error {
+	if durableIndex := s.GetDurableIndex(); delta.previousIndex != durableIndex {
+		return fmt.Errorf("delta follows log index %d, but the durable index is %d", delta.previousIndex, durableIndex)
+	}
+	limits := bulkL0Limits
+	if delta.isSnapshot {
+		limits = snapshotL0Limits
+	}
+	if err := s.waitForCompactions(limits); err != nil {
+		return err
+	}
+	if err := s.snapshots.CreateAtomically(snapshot.FormatDeltaName(delta.Log.Index), create); err != nil {
+		return err
+	}
+	return s.commitDelta(delta)
+}
+
+// AbortStalledFlushes makes WriteFlush fail instead of waiting for compactions.
+// It precedes Close.
+func (s *Store) AbortStalledFlushes() {
+	s.isStopping.Store(true)
+}
+
+func (s *Store) waitForCompactions(limits l0Limits) error {
+	for startTime := time.Now(); ; {
+		if err := cmp.Or(s.checkUsable(), s.database.writeFailure.getError()); err != nil {
+			return err
+		}
+		if s.options.Deterministic {
+			return nil
+		}
+		sublevels := s.database.Metrics().Levels[0].Sublevels
+		s.database.isBehind.Store(sublevels >= limits.urgent)
+		if time.Since(startTime) >= limits.getFlushDelay(sublevels) {
+			return nil
+		}
+		if s.isStopping.Load() {
+			return ErrClosed
+		}
+		time.Sleep(compactionPollInterval)
+	}
+}
+
+// commitDelta ingests a complete delta in the snapshots directory. Each step is
+// idempotent: Open repeats the call if a crash precedes the end of the ingest,
+// and repeats maintainSnapshots otherwise.
+func (s *Store) commitDelta(delta metadata) error {
+	if err := writeManifest(s.snapshots, s.options.Genesis, delta); err != nil {
+		return err
+	}
+	if err := s.snapshots.Sync(); err != nil {
+		return err
+	}
+	// Ingest removes its input, so it gets a second link to the delta.
+	deltaPath, linkPath := s.snapshots.GetPath(snapshot.FormatDeltaName(delta.Log.Index)), s.snapshots.GetPath(ingestLinkName)
+	if err := vfs.LinkOrCopy(s.options.FS, deltaPath, linkPath); err != nil {
+		return fmt.Errorf("link %s for ingest: %w", deltaPath, err)
+	}
+	ingested, err := s.database.IngestWithStats(context.Background(), []string{linkPath})
+	if err != nil {
+		return fmt.Errorf("ingest %s: %w", deltaPath, s.database.checkError(err))
+	}
+	s.deltaBytes.Add(ingested.Bytes)
+	s.mutex.Lock()
+	s.durable = delta
+	s.mutex.Unlock()
+	if err := s.database.tables.refreshView(); err != nil {
+		return s.database.checkError(err)
+	}
+	return s.maintainSnapshots()
+}
+
+// writeManifest writes the manifest of a flush point that is a snapshot point.
+func writeManifest(directory *snapshot.Directory, genesis *ledger.Genesis, point metadata) error {
+	if !point.isSnapshot {
+		return nil
+	}
+	return directory.WriteManifest(point.buildManifest(genesis.LedgerID))
+}
+
+// maintainSnapshots creates the base that is due at the durable flush point, if
+// any, and removes the files that are no longer retained.
+func (s *Store) maintainSnapshots() error {
+	durable := s.getDurableMetadata()
+	if durable.retention.NewestBase.Index == durable.Log.Index {
+		name := snapshot.FormatBaseName(durable.Log.Index)
+		exists, err := checkExists(s.options.FS, s.snapshots.GetPath(name))
+		if err == nil && !exists {
+			err = s.snapshots.CreateAtomically(name, func(path string) error { return s.database.checkError(s.database.Checkpoint(path)) })
+		}
+		if err == nil {
+			err = s.snapshots.Sync()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	hasExpiredBases, err := s.snapshots.ApplyRetention(durable.retention, s.getSpareDeltaBytes())
+	if err != nil || !hasExpiredBases {
+		return err
+	}
+	if s.options.Deterministic {
+		return s.snapshots.RemoveExpiredBases()
+	}
+	// A base holds the last link to every table that was compacted during its
+	// life. In a large store, freeing them takes longer than a flush may.
+	s.removals.Go(func() {
+		if err := s.snapshots.RemoveExpiredBases(); err != nil {
+			s.database.recordFailure(err)
+		}
+	})
+	return nil
+}

@@ -1,0 +1,42 @@
+package store
+
+import (
+	"hubbard.example/ledgerkv/internal/storage/snapshot"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// GetLastPrunableVersion returns the version through which neither a restart nor
+// a catch-up from this store reads the ledger: that of the oldest retained base,
+// or of the durable checkpoint if that is older.
+func (s *Store) GetLastPrunableVersion() ledger.Version {
+	durable := s.getDurableMetadata()
+	return durable.describePruning(s.options.Genesis).LastPrunableVersion
+}
+
+// PruningState is what archiving and pruning need of a flush point.
+type PruningState struct {
+	CheckpointVersion, LastPrunableVersion ledger.Version
+	Chain                                  []ledger.Handover
+}
+
+func (m *metadata) describePruning(genesis *ledger.Genesis) PruningState {
+	// Without a checkpoint the version is 0.
+	checkpoint, _ := genesis.ParseNote(m.CheckpointNote)
+	return PruningState{CheckpointVersion: checkpoint.Version, LastPrunableVersion: min(m.retention.OldestBase.Version, checkpoint.Version), Chain: m.Chain}
+}
+
+// ReadPruningState describes the flush point at which a closed store will open.
+// Unlike Open, it writes nothing, and so works on a full disk.
+func ReadPruningState(options Options) (PruningState, error) {
+	options = options.applyDefaults()
+	snapshots := snapshot.NewDirectory(options.FS, options.getPath(SnapshotsDirectoryName))
+	contents, err := snapshots.ListContents()
+	if err != nil || len(contents.Deltas) == 0 {
+		return PruningState{}, err
+	}
+	newest, err := verifyDeltaFile(options, snapshots.GetPath(snapshot.FormatDeltaName(contents.Deltas[len(contents.Deltas)-1])), nil)
+	if err != nil {
+		return PruningState{}, err
+	}
+	return newest.describePruning(options.Genesis), nil
+}

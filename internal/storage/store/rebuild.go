@@ -1,0 +1,153 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"math"
+
+	"hubbard.example/ledgerkv/internal/base/durable"
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/storage/snapshot"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// A rebuild assembles a whole data directory under stagingName and commits by
+// renaming it to committedName. finishRebuild then moves its contents up.
+const (
+	committedName = "store.rebuilt"
+	stagingName   = committedName + snapshot.TemporarySuffix
+)
+
+// Rebuild replaces the store and the snapshot files in options.DataDirectory,
+// which may be damaged or absent but not open, and opens the result. It uses
+// the newest base in snapshotsDirectory, or else the empty store, and every
+// later delta there. It verifies the deltas; the caller verifies a received base
+// with VerifyBase. After a crash, Open finds the old store or the new one.
+func Rebuild(options Options, snapshotsDirectory string) (*Store, error) {
+	return openLocked(options, func(options Options) error {
+		source := snapshot.NewDirectory(options.FS, snapshotsDirectory)
+		return rebuildFiles(options, source, math.MaxUint64, func(*Store) error { return nil })
+	})
+}
+
+// RestoreSnapshot creates, in options.DataDirectory, the store at the snapshot
+// point version, and checks its recomputed digest against the manifest. It
+// refuses to replace an existing store.
+func RestoreSnapshot(options Options, snapshotsDirectory string, version ledger.Version) (*Store, error) {
+	return openLocked(options, func(options Options) error {
+		for _, name := range []string{DatabaseDirectoryName, SnapshotsDirectoryName} {
+			if exists, err := checkExists(options.FS, options.getPath(name)); err != nil || exists {
+				return errors.Join(err, fmt.Errorf("restore version %d: %s must not exist", version, options.getPath(name)))
+			}
+		}
+		source := snapshot.NewDirectory(options.FS, snapshotsDirectory)
+		manifest, err := source.ReadManifest(version)
+		if err != nil {
+			return err
+		}
+		return rebuildFiles(options, source, manifest.LogIndex, func(restored *Store) error {
+			if err := compareManifest(manifest, restored.getDurableMetadata(), options.Genesis); err != nil {
+				return err
+			}
+			return restored.VerifyDigest(nil)
+		})
+	})
+}
+
+// rebuildFiles installs the newest flush point of source that is at most lastIndex, if verify accepts it.
+func rebuildFiles(options Options, source *snapshot.Directory, lastIndex cluster.LogIndex, verify func(*Store) error) error {
+	contents, err := source.ListContents()
+	if err != nil {
+		return err
+	}
+	stagingOptions := options
+	stagingOptions.DataDirectory = options.getPath(stagingName)
+	if bases := selectThrough(contents.Bases, lastIndex); len(bases) > 0 {
+		err = stageBase(stagingOptions, source.GetPath(snapshot.FormatBaseName(bases[len(bases)-1])))
+	}
+	if err == nil {
+		err = stageDeltas(stagingOptions, source, selectThrough(contents.Deltas, lastIndex), verify)
+	}
+	if err != nil {
+		return errors.Join(fmt.Errorf("rebuild store: %w", err), options.FS.RemoveAll(stagingOptions.DataDirectory))
+	}
+	if err := options.FS.Rename(stagingOptions.DataDirectory, options.getPath(committedName)); err != nil {
+		return fmt.Errorf("commit rebuilt store: %w", err)
+	}
+	return finishRebuild(options)
+}
+
+func stageBase(options Options, basePath string) error {
+	base, err := readBase(options, basePath, nil)
+	if err != nil {
+		return err
+	}
+	snapshots := snapshot.NewDirectory(options.FS, options.getPath(SnapshotsDirectoryName))
+	retainedPath := snapshots.GetPath(snapshot.FormatBaseName(base.Log.Index))
+	if err := linkBase(options.FS, basePath, retainedPath); err != nil {
+		return err
+	}
+	if err := linkBase(options.FS, retainedPath, options.getPath(DatabaseDirectoryName)); err != nil {
+		return err
+	}
+	if err := writeManifest(snapshots, options.Genesis, base); err != nil {
+		return err
+	}
+	return snapshots.Sync()
+}
+
+func stageDeltas(options Options, source *snapshot.Directory, indexes []cluster.LogIndex, verify func(*Store) error) error {
+	staged, err := Open(options)
+	if err != nil {
+		return err
+	}
+	var paths []string
+	for _, index := range selectAfter(indexes, staged.GetDurableIndex()) {
+		paths = append(paths, source.GetPath(snapshot.FormatDeltaName(index)))
+	}
+	if err = staged.ApplyDeltas(paths...); err == nil {
+		err = verify(staged)
+	}
+	return errors.Join(err, staged.Close())
+}
+
+// finishRebuild discards an uncommitted rebuild and completes a committed one.
+// It is idempotent.
+func finishRebuild(options Options) error {
+	fs, committedPath := options.FS, options.getPath(committedName)
+	if err := fs.RemoveAll(options.getPath(stagingName)); err != nil {
+		return fmt.Errorf("remove incomplete rebuild: %w", err)
+	}
+	if exists, err := checkExists(fs, committedPath); !exists {
+		return err
+	}
+	// The commit is durable before the first step, and each step before the next.
+	if err := durable.SyncDirectory(fs, options.DataDirectory); err != nil {
+		return err
+	}
+	for _, step := range []func() error{
+		func() error { return replaceDirectory(options, DatabaseDirectoryName) },
+		func() error { return replaceDirectory(options, SnapshotsDirectoryName) },
+		func() error { return fs.RemoveAll(committedPath) },
+	} {
+		if err := step(); err != nil {
+			return fmt.Errorf("install rebuilt store %s: %w", committedPath, err)
+		}
+		if err := durable.SyncDirectory(fs, options.DataDirectory); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// replaceDirectory moves one directory of a committed rebuild up, unless that is done.
+func replaceDirectory(options Options, name string) error {
+	source := options.FS.PathJoin(options.getPath(committedName), name)
+	if exists, err := checkExists(options.FS, source); !exists {
+		return err
+	}
+	if err := options.FS.RemoveAll(options.getPath(name)); err != nil {
+		return err
+	}
+	return options.FS.Rename(source, options.getPath(name))
+}

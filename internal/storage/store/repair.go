@@ -1,0 +1,82 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/storage/snapshot"
+)
+
+// The calls in this file replace damaged snapshot files while the store is in
+// use. Each is atomic or leaves the file missing, which VerifySnapshotFiles reports.
+
+// GetRetention returns the retention at the durable index.
+func (s *Store) GetRetention() snapshot.Retention {
+	return s.getDurableMetadata().retention
+}
+
+// ReplaceDelta links the verified delta at path into the snapshot files.
+func (s *Store) ReplaceDelta(index cluster.LogIndex, path string) error {
+	err := s.snapshots.CreateAtomically(snapshot.FormatDeltaName(index), func(target string) error { return linkDurably(s.options.FS, path, target) })
+	if err != nil {
+		return err
+	}
+	return s.snapshots.Sync()
+}
+
+// ReplaceBase links the verified base at path into the snapshot files.
+func (s *Store) ReplaceBase(index cluster.LogIndex, path string) error {
+	return s.snapshots.ReplaceBase(index, func(target string) error { return linkBase(s.options.FS, path, target) })
+}
+
+// RemoveBase removes a damaged base.
+func (s *Store) RemoveBase(index cluster.LogIndex) error {
+	return s.snapshots.ReplaceBase(index, nil)
+}
+
+// RepairManifests derives each damaged or missing manifest from its delta or base.
+func (s *Store) RepairManifests() error {
+	pin := s.PinSnapshots()
+	defer pin.Release()
+	listing, err := pin.ListFiles()
+	if err != nil {
+		return err
+	}
+	points, err := s.listSnapshotPoints(listing)
+	if err != nil {
+		return err
+	}
+	for _, point := range points {
+		if s.verifyManifest(point) != nil {
+			if err := writeManifest(s.snapshots, s.options.Genesis, point); err != nil {
+				return err
+			}
+		}
+	}
+	return s.snapshots.Sync()
+}
+
+// VerifyTables checks every block of the database, whose tables may be links to
+// a damaged snapshot file. GetDamage then reports a failure.
+func (s *Store) VerifyTables(throttle Throttle) error {
+	s.scrubMutex.Lock()
+	defer s.scrubMutex.Unlock()
+	if err := s.checkUsable(); err != nil {
+		return err
+	}
+	levels, err := s.database.SSTables()
+	if err != nil {
+		return fmt.Errorf("list tables: %w", err)
+	}
+	for _, table := range slices.Concat(levels...) {
+		path := s.options.FS.PathJoin(s.options.getPath(DatabaseDirectoryName), table.BackingSSTNum.String()+tableSuffix)
+		// A compaction that has removed the table has also checked it.
+		if err := VerifyTable(s.options, path, s.endAtClose(throttle)); err != nil && !errors.Is(err, os.ErrNotExist) {
+			return s.database.checkError(err)
+		}
+	}
+	return nil
+}

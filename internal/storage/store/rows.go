@@ -1,0 +1,79 @@
+package store
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"hubbard.example/ledgerkv/internal/base/codec"
+	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// keyspace is the first byte of a database key.
+type keyspace byte
+
+const (
+	// keyspacePages holds the request table pages of active clients.
+	keyspacePages keyspace = iota + 1
+	// keyspaceInactive maps a client to its requesttable.InactiveClient.
+	keyspaceInactive
+	// keyspaceTerms maps each term with records, but the last, to its versionRange.
+	keyspaceTerms
+	// keyspaceLive maps a key to its transaction ID and value.
+	keyspaceLive
+	// keyspaceMetadata has one row, with an empty key.
+	keyspaceMetadata
+	// keyspaceTombstones maps a key to the ID of a delete. A live row takes
+	// precedence, so a put need not remove the tombstone. It sorts last: a table
+	// without deletes is excluded from a lookup by its bounds.
+	keyspaceTombstones
+)
+
+func appendRowKey[Key ~string | ~[]byte](buffer []byte, space keyspace, key Key) []byte {
+	return append(append(buffer, byte(space)), key...)
+}
+
+func (k keyspace) encodeKey(key []byte) []byte {
+	return appendRowKey(make([]byte, 0, 1+len(key)), k, key)
+}
+
+// appendEntry appends the value of a live row or, without entry.Value, a tombstone.
+func appendEntry(buffer []byte, entry transaction.Entry) []byte {
+	return append(transaction.AppendID(buffer, entry.ID), entry.Value...)
+}
+
+// decodeEntry reads what appendEntry wrote. The result aliases value.
+func decodeEntry(value []byte) (transaction.Entry, error) {
+	decoder := codec.NewDecoder(value)
+	entry := transaction.Entry{ID: transaction.ReadID(&decoder), Value: decoder.ReadRemainder()}
+	if err := decoder.Finish(); err != nil {
+		return transaction.Entry{}, fmt.Errorf("decode key row: %w", err)
+	}
+	return entry, nil
+}
+
+// versionRange holds the committed versions of one term, both ends included.
+type versionRange struct {
+	first, last ledger.Version
+}
+
+func (r versionRange) containsVersion(version ledger.Version) bool {
+	return r.first <= version && version <= r.last
+}
+
+func encodeTermKey(term ledger.Term) []byte {
+	return binary.BigEndian.AppendUint64([]byte{byte(keyspaceTerms)}, uint64(term))
+}
+
+func (r versionRange) encodeRow() []byte {
+	return codec.AppendUvarint(codec.AppendUvarint(nil, r.first), r.last)
+}
+
+func decodeVersionRange(value []byte) (versionRange, error) {
+	decoder := codec.NewDecoder(value)
+	versions := versionRange{first: ledger.Version(decoder.ReadUvarint()), last: ledger.Version(decoder.ReadUvarint())}
+	if err := decoder.Finish(); err != nil {
+		return versionRange{}, fmt.Errorf("decode term row: %w", err)
+	}
+	return versions, nil
+}

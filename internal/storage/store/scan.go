@@ -1,0 +1,187 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/tidwall/btree"
+
+	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// errWindowExhausted reports that deletes left too few keys in a scanWindow to fill the page.
+var errWindowExhausted = errors.New("scan window is exhausted")
+
+// ScanItems returns one page of existing keys, in key order and at one version.
+// HasMore is set exactly if another key is in the range. The empty prefix
+// excludes the system keys.
+func (s *Store) ScanItems(scan transaction.ScanRange) (transaction.Page, error) {
+	return s.scanItems(scan, minEmptyRangeRows)
+}
+
+// scanItems records an emptyRange if it skips at least minSkippedRows.
+func (s *Store) scanItems(scan transaction.ScanRange, minSkippedRows int) (transaction.Page, error) {
+	s.databaseMutex.RLock()
+	defer s.databaseMutex.RUnlock()
+	if err := s.checkUsable(); err != nil {
+		return transaction.Page{}, err
+	}
+	start := string(scan.Prefix)
+	if len(scan.StartAfter) > 0 {
+		start = max(start, string(scan.StartAfter)+"\x00")
+	}
+
+	// One key beyond the limit decides HasMore.
+	window := scanWindow{prefix: string(scan.Prefix), start: start, keyCount: min(max(scan.Limit, 0), math.MaxInt-1) + 1}
+	page, err := s.readPage(scan, window, minSkippedRows)
+	if errors.Is(err, errWindowExhausted) {
+		window.keyCount = math.MaxInt
+		page, err = s.readPage(scan, window, minSkippedRows)
+	}
+	if err != nil {
+		return transaction.Page{}, fmt.Errorf("scan prefix %.64q: %w", scan.Prefix, s.database.checkError(err))
+	}
+	return page, nil
+}
+
+func (s *Store) readPage(scan transaction.ScanRange, window scanWindow, minSkippedRows int) (transaction.Page, error) {
+	merged, readAt, err := s.openMergeIterator(window)
+	if err != nil {
+		return transaction.Page{}, err
+	}
+	page := transaction.Page{ReadAt: readAt}
+	merged.seekKey(merged.start)
+	err = merged.fillPage(&page, scan)
+	// Renewing a range that was used moves it to the active memtable.
+	if err == nil && (merged.start != window.start || merged.countSkippedRows() >= minSkippedRows) {
+		s.recordEmptyRange(&merged, window.start, page)
+	}
+	return page, cmp.Or(err, merged.disk.Close())
+}
+
+// openMergeIterator returns an unpositioned iterator over the state at readAt.
+func (s *Store) openMergeIterator(window scanWindow) (merged mergeIterator, readAt ledger.TransactionID, err error) {
+	s.scanMutex.Lock()
+	defer s.scanMutex.Unlock()
+
+	s.mutex.RLock()
+	memtables := append(slices.Clone(s.frozen), s.active)
+	slices.Reverse(memtables)
+	merged, readAt = mergeIterator{prefix: window.prefix, active: s.active}, s.applied.LastID
+	for _, table := range memtables {
+		merged.memory = append(merged.memory, memtableCursor{writes: table.writes})
+	}
+	merged.disk, err = s.database.NewIter(&pebble.IterOptions{UpperBound: computePrefixEnd(appendRowKey(nil, keyspaceLive, window.prefix))})
+	s.mutex.RUnlock()
+
+	window.start = skipEmptyRange(memtables, merged.memory, window.start)
+	merged.start = window.start
+	// Indexing can take milliseconds, and must not delay ApplyEntry.
+	for index, table := range memtables {
+		ordered, lastKey := table.buildScanIndex(&merged.memory[index].writes, window)
+		merged.memory[index].MapIter = ordered.Iter()
+		if lastKey != "" && (merged.lastKey == "" || lastKey < merged.lastKey) {
+			merged.lastKey = lastKey
+		}
+	}
+	return merged, readAt, err
+}
+
+// computePrefixEnd returns the lowest key above all keys with the prefix, which
+// it modifies. The keyspace byte is never 0xff.
+func computePrefixEnd(prefix []byte) []byte {
+	for prefix[len(prefix)-1] == 0xff {
+		prefix = prefix[:len(prefix)-1]
+	}
+	prefix[len(prefix)-1]++
+	return prefix
+}
+
+type memtableCursor struct {
+	btree.MapIter[string, uint32]
+	writes  writeList
+	isValid bool
+}
+
+// mergeIterator yields the newest entry of each key that has the prefix.
+type mergeIterator struct {
+	prefix string
+	// start is that of the scanWindow, or the end of an emptyRange from there.
+	start string
+	// lastKey, unless empty, is the highest key that every cursor covers.
+	lastKey string
+	memory  []memtableCursor // newest first
+	disk    *pebble.Iterator
+	// active is the memtable of memory[0].
+	active *memtable
+	// deleteCount is the number of the memtables' deletes that fillPage has skipped.
+	deleteCount int
+}
+
+func (m *mergeIterator) seekKey(key string) {
+	for index := range m.memory {
+		m.memory[index].isValid = m.memory[index].Seek(key)
+	}
+	m.disk.SeekGE(appendRowKey(nil, keyspaceLive, key))
+}
+
+// readNext returns the zero entry at the end. The results do not alias the disk iterator.
+func (m *mergeIterator) readNext() (key []byte, entry transaction.Entry, err error) {
+	if err := m.disk.Error(); err != nil {
+		return nil, entry, err
+	}
+	var memoryKey string
+	for index := range m.memory {
+		cursor := &m.memory[index]
+		if cursor.isValid && strings.HasPrefix(cursor.Key(), m.prefix) && (entry.ID.IsZero() || cursor.Key() < memoryKey) {
+			memoryKey, entry = cursor.Key(), cursor.writes.getWrite(cursor.Value()).entry
+		}
+	}
+	if m.disk.Valid() {
+		diskKey := m.disk.Key()[1:]
+		if entry.ID.IsZero() || string(diskKey) < memoryKey {
+			key = bytes.Clone(diskKey)
+			entry, err = decodeEntry(bytes.Clone(m.disk.Value()))
+			m.disk.Next()
+			return key, entry, markDamage(err)
+		}
+		if string(diskKey) == memoryKey {
+			m.disk.Next()
+		}
+	}
+	for index := range m.memory {
+		if cursor := &m.memory[index]; cursor.isValid && cursor.Key() == memoryKey {
+			cursor.isValid = cursor.Next()
+		}
+	}
+	return []byte(memoryKey), entry, nil
+}
+
+func (m *mergeIterator) fillPage(page *transaction.Page, scan transaction.ScanRange) error {
+	for pageBytes := 0; ; {
+		key, entry, err := m.readNext()
+		if err == nil && m.lastKey != "" && (entry.ID.IsZero() || string(key) > m.lastKey) {
+			return errWindowExhausted
+		}
+		if err != nil || entry.ID.IsZero() || len(scan.Prefix) == 0 && transaction.IsSystemKey(key) {
+			return err
+		}
+		if entry.Deleted {
+			m.deleteCount++
+			continue
+		}
+		if len(page.Items) >= scan.Limit || len(page.Items) > 0 && pageBytes >= scan.MaxBytes {
+			page.HasMore = true
+			return nil
+		}
+		page.Items = append(page.Items, transaction.Item{Key: key, Value: entry.Value, ID: entry.ID})
+		pageBytes += len(key) + len(entry.Value)
+	}
+}

@@ -1,0 +1,309 @@
+// Package store holds the committed state of one replica: keys, the request
+// table and the terms of committed versions.
+//
+// Committed batches go into a memtable. At a flush point the memtable is frozen,
+// sorted, written as one sstable (the delta), and ingested into Pebble, which
+// receives no other write.
+//
+// Invariants:
+//  1. Flush points depend only on the log and Options.FlushBytes.
+//  2. The on-disk store is always exactly at a flush point. After a restart the
+//     caller replays the log from GetPosition.
+//  3. A frozen memtable stays readable until its delta has been ingested.
+//  4. Readers see a batch's keys, decisions and position atomically.
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"hubbard.example/ledgerkv/internal/base/durable"
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/storage/requesttable"
+	"hubbard.example/ledgerkv/internal/storage/snapshot"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// The names in the data directory.
+const (
+	DatabaseDirectoryName  = "store"
+	SnapshotsDirectoryName = "snapshots"
+	lockFileName           = "store.lock"
+)
+
+const (
+	defaultFlushBytes = 64 << 20
+	defaultCacheBytes = 512 << 20
+)
+
+// Options configure a store. DataDirectory and Genesis are required.
+type Options struct {
+	FS            vfs.FS
+	DataDirectory string
+	Genesis       *ledger.Genesis
+	// CacheBytes bounds the block cache and the Bloom filters in memory together.
+	// Zero selects 512 MiB.
+	CacheBytes int64
+	// FlushBytes is the log volume after which a flush point occurs even without
+	// a snapshot record. It must be equal on all replicas. Default: 64 MiB.
+	FlushBytes int
+	// SpareDeltaBytes bounds the deltas that are kept from before the oldest base.
+	// Zero selects a share of a large store.
+	SpareDeltaBytes int64
+	// RequestLimits must be equal on all replicas. Default: requesttable.DefaultLimits.
+	RequestLimits requesttable.Limits
+	Logger        *slog.Logger
+	// OmitsRequestTable leaves the request table on disk, since loading it takes
+	// about a second, at Open and after each ApplyDeltas. ApplyEntry, GetOutcome
+	// and GetMetrics must then not be called.
+	OmitsRequestTable bool
+	// Deterministic disables background compaction, backpressure and pacing, for
+	// the simulator. Reads then slow down with every flush.
+	Deterministic bool
+	// DatabaseFS, if set, is the view of FS that Pebble itself uses.
+	DatabaseFS vfs.FS
+	// UnpacedFS, if set, is DatabaseFS without a limit on writeback. Compactions
+	// use it while they are behind: slower WAL syncs cost less than a write stall.
+	UnpacedFS vfs.FS
+	// SystemObserver, if set, is called by Open and by ApplyEntry.
+	SystemObserver SystemObserver
+
+	// sizeDivisor shrinks tables and levels, so that a benchmark gets the shape of a larger store.
+	sizeDivisor int64
+}
+
+func (o Options) applyDefaults() Options {
+	o.FS = cmp.Or(o.FS, vfs.Default)
+	o.DatabaseFS = cmp.Or(o.DatabaseFS, o.FS)
+	o.UnpacedFS = cmp.Or(o.UnpacedFS, o.DatabaseFS)
+	o.CacheBytes = cmp.Or(o.CacheBytes, defaultCacheBytes)
+	o.FlushBytes = cmp.Or(o.FlushBytes, defaultFlushBytes)
+	o.RequestLimits = cmp.Or(o.RequestLimits, requesttable.DefaultLimits)
+	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
+	return o
+}
+
+func (o Options) getPath(name string) string {
+	return o.FS.PathJoin(o.DataDirectory, name)
+}
+
+// Store is the committed state. One goroutine applies entries, one writes
+// flushes, and any number read. Byte slices that it returns must not be modified.
+type Store struct {
+	options       Options
+	directoryLock io.Closer
+	snapshots     *snapshot.Directory
+	database      *database
+	spareDeltas   spareDeltaCache
+
+	// Lock order: scrubMutex, databaseMutex, scanMutex, mutex.
+	scrubMutex sync.Mutex
+	// databaseMutex is held shared while database is used, and exclusively to
+	// close it or to move it past the applied position.
+	databaseMutex sync.RWMutex
+	isClosed      atomic.Bool
+	isStopping    atomic.Bool
+	// flushCount and flushDuration, in nanoseconds, are those of WriteFlush.
+	deltaBytes, flushCount, flushDuration atomic.Uint64
+	// removals counts the goroutines that remove expired bases.
+	removals sync.WaitGroup
+
+	// scanMutex guards the scan index of every memtable.
+	scanMutex sync.Mutex
+
+	// mutex is never held during I/O. Only the apply goroutine modifies applied,
+	// active and requests, so it reads them without the lock.
+	mutex    sync.RWMutex
+	applied  progress
+	active   *memtable
+	frozen   []*memtable // oldest first
+	requests *requesttable.Table
+	durable  metadata
+
+	// Owned by the apply goroutine.
+	lastFlush      metadata
+	unflushedBytes int
+	staged         stagedBatch
+}
+
+// Open opens the store in options.DataDirectory, or creates an empty one.
+// Corrupt or missing files give an error that wraps ErrDamaged.
+func Open(options Options) (*Store, error) {
+	return openLocked(options, func(Options) error { return nil })
+}
+
+// openLocked locks the data directory, calls prepare, and opens the store.
+func openLocked(options Options, prepare func(Options) error) (*Store, error) {
+	options = options.applyDefaults()
+	if err := durable.CreateDirectoryIfMissing(options.FS, options.DataDirectory, directoryMode); err != nil {
+		return nil, err
+	}
+	directoryLock, err := options.FS.Lock(options.getPath(lockFileName))
+	if err != nil {
+		return nil, fmt.Errorf("lock store in %s (is another process using it?): %w", options.DataDirectory, err)
+	}
+	store := &Store{
+		options:       options,
+		directoryLock: directoryLock,
+		snapshots:     snapshot.NewDirectory(options.FS, options.getPath(SnapshotsDirectoryName)),
+	}
+	if err = finishRebuild(options); err == nil {
+		err = prepare(options)
+	}
+	if err == nil {
+		err = store.recoverFiles()
+	}
+	if err == nil {
+		err = store.reportStoredSystemKeys()
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("open store in %s: %w", options.DataDirectory, err), store.Close())
+	}
+	return store, nil
+}
+
+// recoverFiles opens the database and completes a flush that a crash interrupted.
+func (s *Store) recoverFiles() (err error) {
+	if err := durable.CreateDirectoryIfMissing(s.options.FS, s.options.getPath(SnapshotsDirectoryName), directoryMode); err != nil {
+		return err
+	}
+	if err := s.snapshots.RemoveTemporaryFiles(); err != nil {
+		return err
+	}
+	if s.database, err = openDatabase(s.options, s.options.getPath(DatabaseDirectoryName), false); err != nil {
+		return err
+	}
+	if s.durable, err = s.database.readMetadata(s.database.DB); err != nil {
+		return err
+	}
+	if err := s.maintainSnapshots(); err != nil {
+		return err
+	}
+	if err := s.ingestPendingDelta(); err != nil {
+		return err
+	}
+	return s.loadDurableState()
+}
+
+// ingestPendingDelta ingests a delta that was complete at the crash. Flushes
+// are sequential, so a second such delta means that the database lost data.
+func (s *Store) ingestPendingDelta() error {
+	contents, err := s.snapshots.ListContents()
+	if err != nil {
+		return err
+	}
+	pending := selectAfter(contents.Deltas, s.durable.Log.Index)
+	if len(pending) == 0 {
+		return nil
+	}
+	path := s.snapshots.GetPath(snapshot.FormatDeltaName(pending[0]))
+	delta, err := verifyDeltaFile(s.options, path, nil)
+	if err != nil {
+		return err
+	}
+	if len(pending) > 1 || delta.previousIndex != s.durable.Log.Index {
+		return fmt.Errorf("%w: database is at log index %d, but deltas reach log index %d", ErrDamaged, s.durable.Log.Index, pending[len(pending)-1])
+	}
+	return s.commitDelta(delta)
+}
+
+// loadDurableState resets everything in memory to the on-disk flush point.
+func (s *Store) loadDurableState() error {
+	requests, err := s.loadRequestTable()
+	if err != nil {
+		return fmt.Errorf("load request table: %w", err)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.applied, s.active, s.requests = s.durable.progress, newMemtable(), requests
+	s.lastFlush, s.unflushedBytes = s.durable, 0
+	return nil
+}
+
+// loadRequestTable returns nil under OmitsRequestTable, so that a use of the
+// table panics where an empty one would let a request execute twice.
+func (s *Store) loadRequestTable() (*requesttable.Table, error) {
+	if s.options.OmitsRequestTable {
+		return nil, nil
+	}
+	var loader requesttable.Loader
+	err := s.database.scanKeyspace(s.database.DB, keyspacePages, func(key, value []byte) error {
+		return s.database.reportIfInvalid(loader.AddPage(key, value))
+	})
+	if err != nil {
+		return nil, err
+	}
+	return loader.BuildTable(s.options.RequestLimits), nil
+}
+
+// Close waits for calls in progress and releases the files. It writes nothing:
+// entries after the durable index are replayed from the log.
+func (s *Store) Close() (err error) {
+	if s.isClosed.Swap(true) {
+		return nil
+	}
+	s.scrubMutex.Lock()
+	defer s.scrubMutex.Unlock()
+	s.databaseMutex.Lock()
+	defer s.databaseMutex.Unlock()
+	s.removals.Wait()
+	if s.database != nil {
+		err = s.database.Close()
+	}
+	if err = errors.Join(err, s.directoryLock.Close()); err != nil {
+		return fmt.Errorf("close store in %s: %w", s.options.DataDirectory, err)
+	}
+	return nil
+}
+
+// checkUsable returns the reason, if any, why the store must not answer.
+func (s *Store) checkUsable() error {
+	if s.isClosed.Load() {
+		return ErrClosed
+	}
+	return s.GetDamage()
+}
+
+// GetDamage returns the first damage found in the database, or nil. After
+// damage, every read and flush fails with it.
+func (s *Store) GetDamage() error {
+	return s.database.damage.getError()
+}
+
+// GetWriteFailure returns the first failed write of the database, or nil. It may
+// be a background compaction's; the next flush fails with it.
+func (s *Store) GetWriteFailure() error {
+	return s.database.writeFailure.getError()
+}
+
+// GetPosition returns the position after the last applied entry.
+func (s *Store) GetPosition() Position {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.applied.Position
+}
+
+func (s *Store) getDurableMetadata() metadata {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.durable
+}
+
+// GetDurableIndex returns the log index through which no replay is needed.
+func (s *Store) GetDurableIndex() cluster.LogIndex {
+	return s.getDurableMetadata().Log.Index
+}
+
+// GetDurableRoot returns the last version and the tree root at the durable
+// index. It reports false before the first flush.
+func (s *Store) GetDurableRoot() (ledger.Version, ledger.Hash, bool) {
+	durable := s.getDurableMetadata()
+	return durable.LastID.Version, durable.root, durable.retention.FlushOrdinal > 0
+}

@@ -1,0 +1,86 @@
+package wal
+
+import (
+	"fmt"
+
+	"hubbard.example/ledgerkv/internal/model/cluster"
+)
+
+// maxRetainedBufferBytes keeps one large group from pinning its buffer.
+const maxRetainedBufferBytes = 4 << 20
+
+// Append persists updates atomically, with one write and one fdatasync. Invalid
+// updates are refused without effect. After an I/O error every write fails.
+func (l *Log) Append(updates []Update) (Sequence, error) {
+	group, payload, err := encodeGroup(l.groupBuffer, updates)
+	if err != nil {
+		return 0, fmt.Errorf("append to write-ahead log: %w", err)
+	}
+	header := groupHeader{
+		payloadBytes:    uint64(len(group) - groupHeaderBytes),
+		payloadChecksum: computeChecksum(group[groupHeaderBytes:]),
+	}
+	group = padToBlock(group)
+	if cap(group) <= maxRetainedBufferBytes {
+		l.groupBuffer = group
+	}
+
+	state, target, err := l.planAppend(updates, int64(len(group)))
+	if err != nil {
+		return 0, fmt.Errorf("append to write-ahead log: %w", err)
+	}
+	if payload.metadata != nil {
+		state.metadata, state.damage = payload.metadata, ""
+	}
+	header.salt, header.sequence, header.hardState = target.salt, state.sequence, state.hardState
+	header.encodeInto(group)
+	offset := target.usedBytes
+	if err := writeAndSync(target.file, group, offset); err != nil {
+		return 0, l.refuseWrites(fmt.Errorf("append %d bytes to %s at offset %d: %w",
+			len(group), l.getSegmentPath(target.number), offset, err))
+	}
+
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if target != l.segments[l.activeIndex] {
+		l.activeIndex++
+	}
+	target.recordGroup(state.sequence, offset+int64(len(group)))
+	l.state = state
+	l.index.addGroup(payload.records, target, offset)
+	l.index.evictEntries(l.options.CacheBytes)
+	return state.sequence, nil
+}
+
+// planAppend validates updates. It returns the state with the next sequence
+// number and hard state, and the segment for a group of groupBytes.
+func (l *Log) planAppend(updates []Update, groupBytes int64) (logState, *segment, error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.writeErr != nil {
+		return logState{}, nil, l.writeErr
+	}
+	state := l.state
+	state.sequence++
+	lastIndex := l.index.getLastIndex()
+	for _, update := range updates {
+		if next := update.HardState; next != nil {
+			state.hardState = hardState{term: next.GetTerm(), vote: next.GetVote(), commit: next.GetCommit()}
+		}
+		minIndex := l.index.start.Index + 1
+		for _, entry := range update.Entries {
+			index := cluster.LogIndex(entry.GetIndex())
+			if index < minIndex || index > lastIndex+1 {
+				return logState{}, nil, fmt.Errorf("entry has index=%d, expected %d to %d", index, minIndex, lastIndex+1)
+			}
+			lastIndex, minIndex = index, index+1
+		}
+	}
+
+	// Without a spare, the write extends the active segment.
+	target := l.segments[l.activeIndex]
+	if target.usedBytes > 0 && target.usedBytes+groupBytes > target.sizeBytes && l.getSpareCountLocked() > 0 {
+		target = l.segments[l.activeIndex+1]
+	}
+	return state, target, nil
+}

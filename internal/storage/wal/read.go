@@ -1,0 +1,122 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"hubbard.example/ledgerkv/internal/model/cluster"
+)
+
+// FirstIndex implements raft.Storage.
+func (l *Log) FirstIndex() (uint64, error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return uint64(l.index.start.Index) + 1, nil
+}
+
+// LastIndex implements raft.Storage.
+func (l *Log) LastIndex() (uint64, error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return uint64(l.index.getLastIndex()), nil
+}
+
+// Term implements raft.Storage. It never reads a file.
+func (l *Log) Term(index uint64) (uint64, error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	switch index := cluster.LogIndex(index); {
+	case index < l.index.start.Index:
+		return 0, raft.ErrCompacted
+	case index == l.index.start.Index:
+		return uint64(l.index.start.Term), nil
+	case index > l.index.getLastIndex():
+		return 0, raft.ErrUnavailable
+	default:
+		return uint64(l.index.getRecords(index, index+1)[0].position.Term), nil
+	}
+}
+
+// Entries implements raft.Storage. The caller owns the slice but must not modify
+// the entries. An entry that fails its checksum gives an error wrapping ErrCorrupt.
+func (l *Log) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
+	l.fileMutex.RLock()
+	defer l.fileMutex.RUnlock()
+	records, err := l.selectRecords(cluster.LogIndex(low), cluster.LogIndex(high), maxSize)
+	if err != nil {
+		return nil, err
+	}
+	entries := make([]*raftpb.Entry, len(records))
+	var buffer []byte
+	for i, record := range records {
+		if entries[i] = record.cached; entries[i] != nil {
+			continue
+		}
+		buffer = slices.Grow(buffer[:0], record.sizeBytes)[:record.sizeBytes]
+		if entries[i], err = record.readEntry(buffer); err != nil {
+			return nil, fmt.Errorf("read entry %s from %s at offset %d: %w",
+				record.position, l.getSegmentPath(record.segment.number), record.offset, err)
+		}
+	}
+	return entries, nil
+}
+
+// ReadBacklog is Entries for a long read. It delays no call of Entries, even during Trim.
+func (l *Log) ReadBacklog(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
+	l.backlogMutex.Lock()
+	defer l.backlogMutex.Unlock()
+	return l.Entries(low, high, maxSize)
+}
+
+// IsEvicted reports whether the log holds the entry at index only in a file.
+func (l *Log) IsEvicted(index cluster.LogIndex) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return index > l.index.start.Index && index <= l.index.getLastIndex() && l.index.getRecords(index, index+1)[0].cached == nil
+}
+
+// selectRecords copies the records for Entries. Raft compares its sentinel
+// errors with ==, so they are not wrapped.
+func (l *Log) selectRecords(low, high cluster.LogIndex, maxSize uint64) ([]entryRecord, error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	switch {
+	case l.closed:
+		return nil, ErrClosed
+	case low <= l.index.start.Index:
+		return nil, raft.ErrCompacted
+	case low > high || high > l.index.getLastIndex()+1 || len(l.index.records) == 0:
+		return nil, raft.ErrUnavailable
+	}
+	records := l.index.getRecords(low, high)
+	var totalBytes uint64
+	for i := range records {
+		if totalBytes += uint64(records[i].sizeBytes); totalBytes > maxSize && i > 0 {
+			return slices.Clone(records[:i]), nil
+		}
+	}
+	return slices.Clone(records), nil
+}
+
+// readEntry reads and verifies the entry, using buffer of r.sizeBytes as scratch space.
+func (r *entryRecord) readEntry(buffer []byte) (*raftpb.Entry, error) {
+	if _, err := r.segment.file.ReadAt(buffer, r.offset); errors.Is(err, io.EOF) {
+		return nil, fmt.Errorf("%w: the file is truncated", ErrCorrupt)
+	} else if err != nil {
+		return nil, err
+	}
+	if checksum := computeChecksum(buffer); checksum != r.checksum {
+		return nil, fmt.Errorf("%w: checksum=%08x, expected %08x", ErrCorrupt, checksum, r.checksum)
+	}
+	entry := &raftpb.Entry{}
+	if err := proto.Unmarshal(buffer, entry); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return entry, nil
+}

@@ -1,0 +1,101 @@
+package bench
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"hubbard.example/ledgerkv/audit"
+	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/testkit/localcluster"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// RecordSource visits every record of a ledger, in order.
+type RecordSource func(visit func(*ledger.Record) error) error
+
+// newRecordSource reads the ledger of the first node of cluster.
+func newRecordSource(ctx context.Context, cluster *localcluster.Cluster) RecordSource {
+	return func(visit func(*ledger.Record) error) error {
+		return cluster.GetLedger(cluster.Nodes[0]).ReadRecords(ctx, audit.Range{}, visit)
+	}
+}
+
+// recordMatcher relates ledger records to the transactions of a history.
+type recordMatcher struct {
+	sessionsByClientID  map[string]int
+	datasetClientPrefix []byte
+	rebuilt             request
+}
+
+func newRecordMatcher(past *history) *recordMatcher {
+	matcher := &recordMatcher{
+		sessionsByClientID: make(map[string]int, len(past.sessions)), datasetClientPrefix: []byte(past.getDatasetClientPrefix()),
+		rebuilt: request{keys: past.keys},
+	}
+	for _, source := range past.sessions {
+		matcher.sessionsByClientID[source.clientID] = source.index
+	}
+	return matcher
+}
+
+// findWriter returns false for a record that no terminal is expected to have sent.
+func (m *recordMatcher) findWriter(record *ledger.Record) (writer stamp, found bool, err error) {
+	if record.Kind != ledger.KindTransaction || bytes.HasPrefix(record.ClientID, m.datasetClientPrefix) ||
+		len(record.Writes) > 0 && transaction.IsSystemKey(record.Writes[0].Key) {
+		return 0, false, nil
+	}
+	sessionIndex, found := m.sessionsByClientID[string(record.ClientID)]
+	if !found {
+		return 0, false, newCheckError("ledger record %s is from client %.100q, which is not part of this run", record.ID, record.ClientID)
+	}
+	return newStamp(sessionIndex, record.RequestNumber), true, nil
+}
+
+// checkRecord checks that record has the ID and the writes of answered.
+func (m *recordMatcher) checkRecord(record *ledger.Record, answered pastTransaction) error {
+	if answered.id != record.ID {
+		return newCheckError("ledger record %s holds %s", record.ID, answered)
+	}
+	if !hasSameWrites(record.Writes, m.rebuilt.rebuildWrites(answered)) {
+		return newCheckError("ledger record %s does not hold the writes of %s", record.ID, answered.writer)
+	}
+	return nil
+}
+
+// checkLedgerRecords checks that the ledger's transactions are exactly the
+// acknowledged ones, each once, under its ID and with its writes.
+func checkLedgerRecords(past *history, readRecords RecordSource) error {
+	isInLedger := make([][]bool, len(past.sessions))
+	for _, source := range past.sessions {
+		isInLedger[source.index] = make([]bool, len(source.transactions))
+	}
+	matcher := newRecordMatcher(past)
+	err := readRecords(func(record *ledger.Record) error {
+		writer, found, err := matcher.findWriter(record)
+		if !found {
+			return err
+		}
+		answered, found := past.findTransaction(writer)
+		if !found {
+			return newCheckError("ledger record %s holds %s", record.ID, past.describeWriter(writer))
+		}
+		isInLedger[writer.getSessionIndex()][writer.getRequestNumber()-1] = true
+		return matcher.checkRecord(record, answered)
+	})
+	if err != nil {
+		return err
+	}
+	for committed := range iterateCommitted(past.sessions) {
+		if !isInLedger[committed.writer.getSessionIndex()][committed.writer.getRequestNumber()-1] {
+			return newCheckError("%s is not in the ledger", past.describeWriter(committed.writer))
+		}
+	}
+	return nil
+}
+
+func hasSameWrites(actual []ledger.Write, expected []Write) bool {
+	return slices.EqualFunc(actual, expected, func(a ledger.Write, e Write) bool {
+		return bytes.Equal(a.Key, e.Key) && bytes.Equal(a.Value, e.Value) && a.Delete == (e.Value == nil)
+	})
+}

@@ -1,0 +1,176 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"hubbard.example/ledgerkv/client"
+	"hubbard.example/ledgerkv/internal/server/config"
+	"hubbard.example/ledgerkv/internal/testkit/localcluster"
+)
+
+// LocalOptions describes a fresh local cluster and its faults.
+type LocalOptions struct {
+	// Cluster.Directory is the parent of a new directory for the run; empty selects os.TempDir.
+	Cluster localcluster.Options
+	// KeepFiles keeps the run's directory. Otherwise only a failed run keeps it.
+	KeepFiles     bool
+	Fault         FaultKind
+	FaultInterval time.Duration
+	// LinkDelay and LinkJitter apply to each direction of every peer link.
+	LinkDelay, LinkJitter time.Duration
+	// WatcherCount and HistoryRate, in pages per second, add readers of the ledger beside the load.
+	WatcherCount, HistoryRate int
+
+	// NewTarget returns the Driver and the Description for the cluster's endpoints and credentials.
+	NewTarget func(cluster client.Options) (Target, error)
+	Progress  io.Writer
+
+	// isSoak is set by RunSoak.
+	isSoak bool
+}
+
+// Validate reports every option that is out of range, under its flag name.
+func (o LocalOptions) Validate() error {
+	minNodeCount := 1
+	if o.Fault != FaultNone && o.Fault != FaultReconnectHalf {
+		minNodeCount = 3 // A majority must survive the fault.
+	}
+	return errors.Join(
+		checkChoice("fault", o.Fault, FaultKinds),
+		CheckRange("nodes", o.Cluster.NodeCount, minNodeCount, localcluster.MaxNodeCount),
+		CheckRange("fault-interval", o.FaultInterval, minFaultInterval, maxDuration),
+		CheckRange("watchers", o.WatcherCount, 0, maxWatcherCount),
+		CheckRange("history-rate", o.HistoryRate, 0, maxRate),
+		CheckRange("link-delay", o.LinkDelay, 0, time.Minute),
+		CheckRange("link-jitter", o.LinkJitter, 0, time.Minute),
+	)
+}
+
+// NeedsProxies reports whether peer traffic passes through this process.
+func (o LocalOptions) NeedsProxies() bool {
+	return o.Fault.needsProxies() || o.LinkDelay > 0 || o.LinkJitter > 0
+}
+
+// RunLocal is Run on a fresh cluster, followed by a check of the cluster's files.
+func RunLocal(ctx context.Context, options Options, local LocalOptions) (*Result, error) {
+	if err := errors.Join(options.Validate(), local.Validate()); err != nil {
+		return nil, err
+	}
+	directory, err := os.MkdirTemp(local.Cluster.Directory, "ledgerkv-bench-")
+	if err != nil {
+		return nil, fmt.Errorf("create the cluster directory: %w", err)
+	}
+	local.Cluster.Directory = directory
+	if local.isSoak {
+		local.Cluster.Archive = config.ArchiveOptions{Location: filepath.Join(directory, "archive"), LocalRetention: "0"}
+	}
+	local.Cluster.UseProxies = local.NeedsProxies()
+	result, err := runOnFreshCluster(ctx, options, local)
+
+	entries, _ := os.ReadDir(directory)
+	if hasEvidence := err != nil && ctx.Err() == nil && len(entries) > 0; hasEvidence || local.KeepFiles {
+		printProgress(local.Progress, "the cluster's logs and data remain in %s", directory)
+		return result, err
+	}
+	return result, errors.Join(err, os.RemoveAll(directory))
+}
+
+func runOnFreshCluster(ctx context.Context, options Options, local LocalOptions) (result *Result, err error) {
+	printProgress(local.Progress, "starting %d nodes in %s", local.Cluster.NodeCount, local.Cluster.Directory)
+	startContext, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	defer cancel()
+	cluster, err := localcluster.StartCluster(startContext, local.Cluster)
+	if err != nil {
+		return nil, err
+	}
+	defer func() {
+		// A node's exit explains whatever else failed, but never hides a wrong answer.
+		if !errors.Is(err, ErrCheckFailed) {
+			err = cmp.Or(cluster.CheckExits(), err)
+		}
+		if err = errors.Join(err, cluster.Close()); err != nil {
+			result = nil
+		}
+	}()
+	if cluster.Network != nil {
+		cluster.Network.GetAllLinks().SetDelay(local.LinkDelay, local.LinkJitter)
+	}
+	target, err := local.NewTarget(cluster.GetClientOptions())
+	if err != nil {
+		return nil, err
+	}
+	target.Description += ", " + local.describeCluster()
+	target.GetUsage, target.MetricsSource, target.Progress = newClusterUsageSource(cluster), cluster.GetClientOptions(), local.Progress
+	target.Fault, target.FaultInterval = newClusterFault(cluster, local, options.Seed), local.FaultInterval
+	if local.isSoak {
+		return runSoakOnCluster(ctx, options, target, cluster, local)
+	}
+	if local.WatcherCount > 0 || local.HistoryRate > 0 {
+		target.observers = &observers{cluster: cluster.GetClientOptions(), watcherCount: local.WatcherCount, historyRate: local.HistoryRate}
+	}
+	result, past, err := runWithHistory(ctx, options, target)
+	if err != nil {
+		return nil, err
+	}
+
+	printProgress(local.Progress, "stopping the nodes and checking their files")
+	committed, err := stopConvergedCluster(ctx, cluster)
+	if err != nil {
+		return nil, err
+	}
+	if observed := target.observers; observed != nil {
+		result.Observers, result.Checks = &observed.result, append(result.Checks, "watch events", "history pages")
+		if err := observed.checkAnswers(newRecordSource(ctx, cluster)); err != nil {
+			return nil, err
+		}
+	}
+	if cluster.Archive != nil {
+		printArchiveProgress(local.Progress, cluster)
+	}
+	result.Checks = append(result.Checks, "ledger records", "equal replicas", "audit")
+	return result, checkFiles(ctx, cluster, committed, past)
+}
+
+func (o LocalOptions) describeCluster() string {
+	description := fmt.Sprintf("%d local nodes", o.Cluster.NodeCount)
+	if o.Cluster.UseTLS {
+		description += ", TLS with a bearer token"
+	}
+	if o.Cluster.ChunkSizeBytes != 0 {
+		description += fmt.Sprintf(", chunk size %d", o.Cluster.ChunkSizeBytes)
+	}
+	if o.Cluster.SnapshotInterval != 0 {
+		description += fmt.Sprintf(", snapshot interval %d", o.Cluster.SnapshotInterval)
+	}
+	if o.Cluster.Archive.Location != "" {
+		description += ", archive"
+	}
+	if o.Cluster.UseProxies {
+		description += fmt.Sprintf(", proxied links with delay %s and jitter %s", o.LinkDelay, o.LinkJitter)
+	}
+	if o.WatcherCount > 0 {
+		description += fmt.Sprintf(", %d watchers", o.WatcherCount)
+	}
+	if o.Fault != FaultNone {
+		description += fmt.Sprintf(", %s every %s", o.Fault, o.FaultInterval)
+	}
+	return description
+}
+
+// printArchiveProgress shows whether archiving kept up with the load.
+func printArchiveProgress(output io.Writer, cluster *localcluster.Cluster) {
+	archived, err := cluster.Archive.Chunks.ListChunks(0)
+	local, localErr := os.ReadDir(cluster.Nodes[0].GetLedgerDirectory())
+	if err := errors.Join(err, localErr); err != nil {
+		printProgress(output, "count the archived chunks: %v", err)
+		return
+	}
+	printProgress(output, "the archive holds %d chunks, and node 1 keeps %d", len(archived), len(local))
+}

@@ -1,0 +1,155 @@
+package bench
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"time"
+
+	"hubbard.example/ledgerkv/internal/model/transaction"
+)
+
+// Workload names a traffic pattern.
+type Workload string
+
+// The workloads.
+const (
+	// WorkloadHandoff updates a container on condition of its value and adds an event key.
+	WorkloadHandoff Workload = "handoff"
+	// WorkloadHandoffStream pipelines handoffs through the stream endpoint.
+	WorkloadHandoffStream Workload = "handoff-stream"
+	// WorkloadMixed has conflicts, deletes, large values, reads, scans and bursts.
+	WorkloadMixed Workload = "mixed"
+	// WorkloadHotKey puts one key from every terminal.
+	WorkloadHotKey Workload = "hot-key"
+	// WorkloadGet sends linearizable gets only.
+	WorkloadGet Workload = "get"
+)
+
+// Workloads lists every workload.
+var Workloads = []Workload{WorkloadHandoff, WorkloadHandoffStream, WorkloadMixed, WorkloadHotKey, WorkloadGet}
+
+// Distribution names the popularity of containers.
+type Distribution string
+
+// The distributions.
+const (
+	DistributionZipf    Distribution = "zipf"
+	DistributionUniform Distribution = "uniform"
+)
+
+const (
+	// MaxPipelineDepth is the number of outcomes that the server retains per client.
+	MaxPipelineDepth = transaction.RetainedOutcomeCount
+
+	maxTerminalCount = 100_000
+	maxKeyCount      = 2_000_000_000
+	maxValueBytes    = transaction.MaxValueBytes
+	maxRate          = 10_000_000
+	maxDuration      = 7 * 24 * time.Hour
+)
+
+var keyPrefixPattern = regexp.MustCompile(`^[A-Za-z0-9/_-]{0,64}$`)
+
+// Options describes the load. Start from GetDefaultOptions.
+type Options struct {
+	Workload      Workload `json:"workload"`
+	TerminalCount int      `json:"terminals"`
+	// Rate is the operations per second of all terminals together. With 0,
+	// each terminal sends as soon as it has an answer (closed loop).
+	Rate int `json:"rate"`
+	// ReadRate adds linearizable gets from ReadTerminalCount more terminals.
+	ReadRate          int `json:"read_rate"`
+	ReadTerminalCount int `json:"read_terminals"`
+	// PipelineDepth is the unanswered transactions per terminal in WorkloadHandoffStream.
+	PipelineDepth int `json:"pipeline"`
+
+	// Warmup precedes Duration. Its answers are checked but not measured.
+	Warmup   time.Duration `json:"warmup_ns"`
+	Duration time.Duration `json:"duration_ns"`
+	// DrainTimeout bounds the wait for outstanding requests after Duration.
+	DrainTimeout time.Duration `json:"drain_timeout_ns"`
+
+	KeyCount     int          `json:"keys"`
+	Distribution Distribution `json:"distribution"`
+	ValueBytes   int          `json:"value_size"`
+	// EventKeyCount makes handoffs overwrite that many event keys, so that the
+	// state stays bounded. With 0, each handoff adds a key.
+	EventKeyCount int `json:"event_keys"`
+	// KeyPrefix starts every key. The store must hold no other key with this prefix.
+	KeyPrefix string `json:"key_prefix"`
+	// UsesDataset keeps the containers under KeyPrefix for later runs, and reuses
+	// those of an earlier one. Only the keys that the run writes are checked.
+	UsesDataset bool `json:"dataset"`
+	// Seed determines the arrivals, the key choices and the values.
+	Seed uint64 `json:"seed"`
+}
+
+// GetDefaultOptions returns the main job: 30,000 handoffs per second from 4,000 terminals.
+func GetDefaultOptions() Options {
+	return Options{
+		Workload: WorkloadHandoff, TerminalCount: 4000, Rate: 30_000, ReadTerminalCount: 1000, PipelineDepth: 256,
+		Warmup: 5 * time.Second, Duration: time.Minute, DrainTimeout: 10 * time.Second,
+		KeyCount: 1_000_000, Distribution: DistributionZipf, ValueBytes: 128,
+	}
+}
+
+// Validate reports every option that is out of range, under its flag name.
+func (o Options) Validate() error {
+	err := errors.Join(
+		checkChoice("workload", o.Workload, Workloads),
+		checkChoice("distribution", o.Distribution, []Distribution{DistributionZipf, DistributionUniform}),
+		CheckRange("terminals", o.TerminalCount, 1, maxTerminalCount),
+		CheckRange("rate", o.Rate, 0, maxRate),
+		CheckRange("read-rate", o.ReadRate, 0, maxRate),
+		CheckRange("read-terminals", o.ReadTerminalCount, 1, maxTerminalCount),
+		CheckRange("pipeline", o.PipelineDepth, 1, MaxPipelineDepth),
+		CheckRange("warmup", o.Warmup, 0, maxDuration),
+		CheckRange("duration", o.Duration, time.Millisecond, maxDuration),
+		CheckRange("drain-timeout", o.DrainTimeout, time.Millisecond, maxDuration),
+		CheckRange("keys", o.KeyCount, 1, maxKeyCount),
+		CheckRange("value-size", o.ValueBytes, minValueBytes, maxValueBytes),
+		CheckRange("event-keys", o.EventKeyCount, 0, maxKeyCount),
+	)
+	if err != nil {
+		return err
+	}
+	if !keyPrefixPattern.MatchString(o.KeyPrefix) {
+		return fmt.Errorf("key prefix %.80q does not match %s", o.KeyPrefix, keyPrefixPattern)
+	}
+	if o.UsesDataset && (!o.isHandoff() && o.Workload != WorkloadGet || o.EventKeyCount > 0) {
+		return fmt.Errorf("dataset needs a handoff workload or get, and event-keys 0; workload is %s and event-keys is %d", o.Workload, o.EventKeyCount)
+	}
+	if inFlightCount := o.TerminalCount * o.getPipelineDepth(); o.isHandoff() && o.KeyCount < 2*inFlightCount {
+		return fmt.Errorf("keys is %d, expected at least %d: each of %d handoffs in flight needs its own container",
+			o.KeyCount, 2*inFlightCount, inFlightCount)
+	}
+	return nil
+}
+
+func (o Options) isHandoff() bool {
+	return o.Workload == WorkloadHandoff || o.Workload == WorkloadHandoffStream
+}
+
+func (o Options) getPipelineDepth() int {
+	if o.Workload == WorkloadHandoffStream {
+		return o.PipelineDepth
+	}
+	return 1
+}
+
+// CheckRange reports a value outside its bounds, or NaN, under a flag's name.
+func CheckRange[T int | float64 | time.Duration](name string, value, minimum, maximum T) error {
+	if isInRange := value >= minimum && value <= maximum; !isInRange {
+		return fmt.Errorf("%s is %v, expected %v to %v", name, value, minimum, maximum)
+	}
+	return nil
+}
+
+func checkChoice[T ~string](name string, value T, choices []T) error {
+	if !slices.Contains(choices, value) {
+		return fmt.Errorf("%s is %.64q, expected one of %q", name, value, choices)
+	}
+	return nil
+}

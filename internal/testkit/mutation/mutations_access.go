@@ -1,0 +1,25 @@
+package main
+
+import "hubbard.example/ledgerkv/internal/testkit/overlay"
+
+// These mutations let a request, or a peer, pass without the authority for it.
+func init() {
+	newMutation := func(name, packageName, test, expectedFailure string, edit overlay.Replacement) mutation {
+		return mutation{name: name, edits: []overlay.Replacement{edit}, packagePath: "./internal/" + packageName, test: test, expectedFailure: expectedFailure}
+	}
+	const testChange = "TestRequestNeverFollowsAChangeOfItsPrincipal"
+	registerMutations(
+		newMutation("revocation/speculative-change-ignored", "replication/sequencer", testChange+"/change_is_speculative", "Not equal",
+			replaceText("replication/sequencer/principal.go", "speculative.entry.ID.Version)", "0*speculative.entry.ID.Version)")),
+		newMutation("revocation/stored-change-ignored", "replication/sequencer", testChange+"/change_is_stored", "Not equal",
+			replaceText("replication/sequencer/principal.go", "p.principalVersion = entry.ID.Version", "_ = entry")),
+		newMutation("revocation/forgotten-by-new-leader", "replication/sequencer", testChange+"/leader_is_new", "Not equal",
+			replaceText("replication/sequencer/speculation.go", "systemWrite{version: base.LastVersion}", "systemWrite{}")),
+		newMutation("revocation/refusal-before-its-commit", "replication/sequencer", testChange+"/change_is_speculative", "must wait for the commit",
+			replaceText("replication/sequencer/principal.go", "batch != nil && !batch.committed", "false")),
+		newMutation("revocation/read-not-rechecked", "server/httpapi", "TestChangeDuringARequestIsChecked", "Not equal",
+			replaceText("server/httpapi/authorize.go", "e.principal == nil || !e.principal.IsSuperseded()", "true")),
+		newMutation("peer/sender-not-bound-to-certificate", "network/transport", "TestPeerPortAcceptsOnlyTheNamedMember", "other ",
+			replaceText("network/transport/identity.go", "t.options.Identity == nil", "true")),
+	)
+}

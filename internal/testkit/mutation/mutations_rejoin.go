@@ -1,0 +1,172 @@
+package main
+
+import "hubbard.example/ledgerkv/internal/testkit/overlay"
+
+func init() {
+	const (
+		simulation = "./internal/testkit/simulation"
+		elected    = "expected no leader"
+		twoLeaders = "has two leaders"
+		committed  = "a forgotten acknowledgement completed a majority"
+	)
+	registerMutations(
+		mutation{
+			name:            "rejoin/witness-ignores-sequence",
+			edits:           []overlay.Replacement{{Path: "internal/replication/rejoin/witness.go", Old: "sequence < witnessedSequence", New: "witnessedSequence == 0"}},
+			packagePath:     simulation,
+			test:            "TestH30NodeWithLostDiskElectsNoLeader/old_disk",
+			expectedFailure: elected,
+		},
+		mutation{
+			name:            "rejoin/witness-ignores-writer",
+			edits:           []overlay.Replacement{{Path: "internal/replication/rejoin/witness.go", Old: "writerID != witnessedID && writerID != claimantID", New: "witnessedID+claimantID == 0"}},
+			packagePath:     simulation,
+			test:            "TestWitnessExposesReplacedDisk",
+			expectedFailure: "role on the replaced disk",
+		},
+		mutation{
+			name: "rejoin/start-does-not-claim-disk",
+			edits: []overlay.Replacement{{
+				Path: "internal/replication/consensus/disk.go",
+				Old:  "claimDisk() error {",
+				New:  "claimDisk() error { if n.writer.writerID = n.metadata.WriterID; true { return nil }",
+			}},
+			packagePath:     simulation,
+			test:            "TestWitnessExposesDiskOfAbandonedHistory",
+			expectedFailure: elected,
+		},
+		mutation{
+			name:            "rejoin/witness-refuses-claimant",
+			edits:           []overlay.Replacement{{Path: "internal/replication/rejoin/witness.go", Old: "&& writerID != claimantID", New: "&& claimantID != 0"}},
+			packagePath:     simulation,
+			test:            "TestCrashDuringStartKeepsDiskCurrent",
+			expectedFailure: "role after the interrupted starts",
+		},
+		mutation{
+			name:            "rejoin/disk-trusted-without-witness",
+			edits:           []overlay.Replacement{{Path: "internal/replication/consensus/disk.go", Old: "if verdict == rejoin.DiskIsCurrent &&", New: "if verdict = rejoin.DiskIsCurrent;"}},
+			packagePath:     simulation,
+			test:            "TestH30NodeWithLostDiskElectsNoLeader/old_disk_after_reboot",
+			expectedFailure: elected,
+		},
+		mutation{
+			name:            "rejoin/quorum-one-report-smaller",
+			edits:           []overlay.Replacement{{Path: "internal/replication/rejoin/voter_set.go", Old: "return s.getToleratedCount() + 1", New: "return s.getToleratedCount()"}},
+			packagePath:     simulation,
+			test:            "TestH30NodeWithLostDiskElectsNoLeader/empty_disk",
+			expectedFailure: elected,
+		},
+		mutation{
+			name:            "rejoin/quorum-counts-polling-peers",
+			edits:           []overlay.Replacement{{Path: "internal/replication/rejoin/poll.go", Old: "return p.countCurrentVoters(voters) >=", New: "return len(p.reports) >="}},
+			packagePath:     simulation,
+			test:            "TestTwoOldDisksAtOnceElectNoLeader",
+			expectedFailure: elected,
+		},
+		mutation{
+			name:            "rejoin/reports-need-not-be-simultaneous",
+			edits:           []overlay.Replacement{{Path: "internal/replication/rejoin/poll.go", Old: "!p.areReportsSimultaneous()", New: "false"}},
+			packagePath:     "./internal/replication/rejoin",
+			test:            "TestPollRepeatsRoundIfPollingPeerRestarted",
+			expectedFailure: "round=1",
+		},
+		mutation{
+			name:            "rejoin/majority-of-empty-disks-accepted",
+			edits:           []overlay.Replacement{{Path: "internal/replication/rejoin/poll.go", Old: "newCount+lostCount <= voters.getToleratedCount()", New: "newCount >= 0"}},
+			packagePath:     simulation,
+			test:            "TestMajorityOfEmptyDisksElectsNoLeader/empty_count=3",
+			expectedFailure: elected,
+		},
+		mutation{
+			name:            "rejoin/vote-in-adopted-term",
+			edits:           []overlay.Replacement{{Path: "internal/replication/consensus/rejoin.go", Old: "Vote: new(uint64(n.options.NodeID)), Commit", New: "Commit"}},
+			packagePath:     simulation,
+			test:            "TestNodeCastsNoVoteInAdoptedTerm",
+			expectedFailure: twoLeaders,
+		},
+		mutation{
+			name:            "rejoin/vote-below-floor",
+			edits:           []overlay.Replacement{{Path: "internal/replication/consensus/election.go", Old: "candidateLog.Compare(n.metadata.Floor) < 0", New: "candidateLog.Term == 0"}},
+			packagePath:     simulation,
+			test:            "TestNodeBelowFloorNeitherVotesNorCampaigns/vote",
+			expectedFailure: elected,
+		},
+		mutation{
+			name:            "rejoin/campaign-below-floor",
+			edits:           []overlay.Replacement{{Path: "internal/replication/consensus/election.go", Old: "n.reviewFloor()", New: "_ = n.raft.Campaign()"}},
+			packagePath:     simulation,
+			test:            "TestNodeBelowFloorNeitherVotesNorCampaigns/campaign",
+			expectedFailure: elected,
+		},
+		mutation{
+			name:            "rejoin/floor-not-reported",
+			edits:           []overlay.Replacement{{Path: "internal/replication/consensus/rejoin.go", Old: "if !n.isBelowFloor() {", New: "if true {"}},
+			packagePath:     simulation,
+			test:            "TestTwoOldDisksInTurnElectNoLeader",
+			expectedFailure: elected,
+		},
+		mutation{
+			name:            "rejoin/review-lowers-reachable-floor",
+			edits:           []overlay.Replacement{{Path: "internal/replication/rejoin/review.go", Old: "floor = report.LogEnd", New: "floor = own.LogEnd"}},
+			packagePath:     simulation,
+			test:            "TestNodeBelowFloorNeitherVotesNorCampaigns/campaign",
+			expectedFailure: elected,
+		},
+		mutation{
+			name:            "rejoin/message-from-earlier-incarnation",
+			edits:           []overlay.Replacement{{Path: "internal/replication/consensus/incarnations.go", Old: "incarnations[peerID] == known[peerID] && ", New: ""}},
+			packagePath:     simulation,
+			test:            "TestForgottenAcknowledgementCommitsNothing/in_flight",
+			expectedFailure: committed,
+		},
+		mutation{
+			name:            "rejoin/message-to-earlier-incarnation",
+			edits:           []overlay.Replacement{{Path: "internal/replication/consensus/incarnations.go", Old: " && incarnations[n.options.NodeID] == known[n.options.NodeID]", New: ""}},
+			packagePath:     simulation,
+			test:            "TestVoteForEarlierIncarnationElectsNobody",
+			expectedFailure: "a vote for an earlier incarnation completed a majority",
+		},
+		mutation{
+			name:            "rejoin/no-relay-to-leader",
+			edits:           []overlay.Replacement{{Path: "internal/replication/consensus/incarnations.go", Old: "n.learnIncarnations(incarnations)", New: "n.learnIncarnations(nil)"}},
+			packagePath:     simulation,
+			test:            "TestForgottenAcknowledgementCommitsNothing/counted",
+			expectedFailure: committed,
+		},
+		mutation{
+			name:            "rejoin/no-relay-to-candidate",
+			edits:           []overlay.Replacement{{Path: "internal/replication/consensus/incarnations.go", Old: "n.learnIncarnations(incarnations)", New: "n.learnIncarnations(nil)"}},
+			packagePath:     simulation,
+			test:            "TestForgottenVoteElectsNoSecondLeader/in_flight",
+			expectedFailure: twoLeaders,
+		},
+		mutation{
+			name:            "rejoin/leader-does-not-discount",
+			edits:           []overlay.Replacement{{Path: "internal/replication/consensus/incarnations.go", Old: "case cluster.RoleLeader:", New: "case cluster.RoleLeader: return"}},
+			packagePath:     simulation,
+			test:            "TestForgottenAcknowledgementCommitsNothing/counted",
+			expectedFailure: committed,
+		},
+		mutation{
+			name:            "rejoin/candidate-does-not-discount",
+			edits:           []overlay.Replacement{{Path: "internal/replication/consensus/incarnations.go", Old: "_ = n.raft.Campaign()", New: ""}},
+			packagePath:     simulation,
+			test:            "TestForgottenVoteElectsNoSecondLeader/counted",
+			expectedFailure: twoLeaders,
+		},
+		mutation{
+			name:            "rejoin/joined-marker-ignored",
+			edits:           []overlay.Replacement{{Path: "internal/replication/consensus/disk.go", Old: "n.options.HasJoined", New: "false"}},
+			packagePath:     simulation,
+			test:            "TestMajorityOfEmptyDisksElectsNoLeader/empty_count=5",
+			expectedFailure: twoLeaders,
+		},
+		mutation{
+			name:            "rejoin/first-start-with-a-majority",
+			edits:           []overlay.Replacement{{Path: "internal/replication/rejoin/poll.go", Old: "len(p.getSilentPeerIDs(voters)) > 0", New: "len(p.reports) < voters.getToleratedCount()"}},
+			packagePath:     simulation,
+			test:            "TestFirstStartNeedsEveryMember",
+			expectedFailure: elected,
+		},
+	)
+}

@@ -1,0 +1,158 @@
+package simulation
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"runtime/debug"
+	"slices"
+	"time"
+
+	"hubbard.example/ledgerkv/internal/storage/requesttable"
+	"hubbard.example/ledgerkv/internal/testkit/simulation/memdisk"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+const (
+	// faultPhaseDuration is the simulated time for which clients and faults are active.
+	faultPhaseDuration = 1500 * time.Millisecond
+	// maxSeedMessageCount is about thirty times the mean of a run.
+	maxSeedMessageCount = 100_000
+)
+
+// smallRequestLimits deactivate clients by count, by outcomes and after a jump of the wall clock.
+var smallRequestLimits = requesttable.Limits{IdleTimeout: 10 * time.Minute, MaxActiveClients: 4, MaxOutcomes: 60}
+
+// SeedResult describes one random run.
+type SeedResult struct {
+	TraceHash uint64
+	Coverage  Coverage
+}
+
+// RunSeed runs the configuration, workload and faults that seed selects, and
+// then CheckInvariants. A panic in product code is returned as an error. trace may be nil.
+func RunSeed(seed uint64, trace io.Writer) (SeedResult, error) {
+	return runSeed(seed, trace, false)
+}
+
+// RunMembershipSeed is RunSeed with an operator who adds, replaces and removes members.
+func RunMembershipSeed(seed uint64, trace io.Writer) (SeedResult, error) {
+	return runSeed(seed, trace, true)
+}
+
+func runSeed(seed uint64, trace io.Writer, changesMembers bool) (result SeedResult, err error) {
+	var reporter seedReporter
+	defer func() {
+		switch value := recover().(type) {
+		case nil:
+		case seedFailure:
+			err = value.err
+		default:
+			// The panic may have left locks held, so the replicas stay open.
+			err = fmt.Errorf("seed=%d: panic: %v\n%s", seed, value, debug.Stack())
+			return
+		}
+		reporter.cleanup()
+	}()
+
+	random := rand.New(rand.NewPCG(seed, 1))
+	config, clients := drawConfig(random), drawWorkloadConfig(random)
+	config.Seed, config.Trace, config.MaxMessageCount = seed, trace, maxSeedMessageCount
+	if clients.BulkCount > 0 {
+		config.SnapshotInterval = max(config.SnapshotInterval, 200) * 3
+	}
+	if changesMembers {
+		config.NodeCount, config.MaxMessageCount = drawElement(random, 1, 2, 3, 3, 3, 4, 5, 5, 5, 7), 3*maxSeedMessageCount
+	}
+	c := NewCluster(&reporter, config)
+	c.trace("* %+v %+v", config, clients)
+	if random.IntN(8) != 0 {
+		// Most runs spend no faults on the first start.
+		c.WaitUntilReady()
+	}
+
+	faults := &faultSchedule{
+		cluster:      c,
+		workload:     startWorkload(c, clients),
+		faults:       drawFaults(random),
+		meanInterval: drawMultiple(random, time.Millisecond, 25, 50, 50, 100),
+		savedDisks:   map[*Node][]*memdisk.Disk{},
+	}
+	faults.scheduleNextFault()
+	if changesMembers {
+		// A change needs several commits in a row, which dense faults rarely allow.
+		faults.meanInterval *= time.Duration(drawElement(random, 1, 2, 4))
+		faults.operator.removals = map[ledger.NodeID]bool{}
+		faults.scheduleNextChange(drawMultiple(random, time.Millisecond, 20, 50, 100))
+		c.RunFor(faultPhaseDuration)
+	}
+	c.RunFor(faultPhaseDuration)
+	faults.stopped, faults.workload.stopped = true, true
+	if changesMembers {
+		faults.finishChanges()
+	}
+	c.CheckInvariants()
+	return SeedResult{TraceHash: c.GetTraceHash(), Coverage: c.Coverage}, nil
+}
+
+func drawConfig(random *rand.Rand) Config {
+	return Config{
+		NodeCount:                   drawElement(random, 1, 3, 3, 3, 5, 5, 5, 5, 5, 5, 5, 5, 5, 5, 5, 7),
+		ChunkSizeBytes:              drawElement[int64](random, 1, 4, 16) << 10,
+		SnapshotInterval:            drawElement[ledger.Version](random, 20, 50, 100, 100, 1000) + ledger.Version(random.IntN(10)),
+		FlushBytes:                  drawElement(random, 16, 64, 1024) << 10,
+		WALSegmentBytes:             drawElement[int64](random, 8, 16, 32, 32) << 10,
+		WALCacheBytes:               drawElement(random, 1, 4<<10, 1<<20),
+		WALRetentionBytes:           drawElement[int64](random, 1, 128, 64<<10) << 10,
+		RequestLimits:               drawElement(random, requesttable.Limits{}, requesttable.Limits{}, requesttable.Limits{}, smallRequestLimits),
+		NetworkLatency:              drawMultiple(random, time.Microsecond, 50, 200, 200, 2000),
+		DiskLatency:                 drawMultiple(random, time.Microsecond, 100, 500, 500, 3000),
+		TaskLatency:                 drawMultiple(random, time.Microsecond, 20, 100, 300),
+		SpikeProbability:            drawElement(random, 0, 0.001, 0.01),
+		UnsyncedSurvivalProbability: drawElement(random, 0, 0.5, 0.9),
+	}
+}
+
+func drawWorkloadConfig(random *rand.Rand) workloadConfig {
+	config := workloadConfig{
+		ClientCount:     1 + random.IntN(6),
+		KeyCount:        drawElement(random, 2, 6, 20),
+		MeanInterval:    drawMultiple(random, time.Millisecond, 10, 20, 40),
+		MaxPaddingBytes: drawElement(random, 0, 40, 40, 1200),
+	}
+	if random.IntN(40) == 0 {
+		config.BulkCount, config.MaxPaddingBytes = 3, 0
+	}
+	return config
+}
+
+// drawFaults enables a random subset, since one kind of fault can mask another.
+func drawFaults(random *rand.Rand) []fault {
+	share := drawElement(random, 0.25, 0.5, 1)
+	enabled := slices.DeleteFunc(slices.Clone(allFaults), func(fault) bool { return random.Float64() >= share })
+	return append(enabled, drawElement(random, allFaults...), (*faultSchedule).forceElection)
+}
+
+func drawElement[Element any](random *rand.Rand, elements ...Element) Element {
+	return elements[random.IntN(len(elements))]
+}
+
+func drawMultiple(random *rand.Rand, unit time.Duration, factors ...int) time.Duration {
+	return time.Duration(drawElement(random, factors...)) * unit
+}
+
+func shuffleElements[Element any](random *rand.Rand, elements []Element) {
+	random.Shuffle(len(elements), func(i, j int) { elements[i], elements[j] = elements[j], elements[i] })
+}
+
+// seedReporter implements Reporter outside a test's goroutine.
+type seedReporter struct{ cleanup func() }
+
+type seedFailure struct{ err error }
+
+func (*seedReporter) Helper()                  {}
+func (r *seedReporter) Cleanup(cleanup func()) { r.cleanup = cleanup }
+
+func (*seedReporter) Fatalf(format string, arguments ...any) {
+	panic(seedFailure{fmt.Errorf(format, arguments...)})
+}
