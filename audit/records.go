@@ -27,6 +27,12 @@ func (r Range) containsVersion(version ledger.Version) bool {
 // An error of visit ends the iteration and is returned unchanged. An incomplete
 // frame at the end of the last open chunk is ignored.
 func (s Source) ReadRecords(ctx context.Context, versions Range, visit func(*ledger.Record) error) error {
+	return s.ReadUnverifiedRecords(ctx, versions, visit)
+}
+
+// ReadUnverifiedRecords is ReadRecords without any check of signatures, so it also
+// visits the unsigned tail. It detects damage, but not forgery.
+func (s Source) ReadUnverifiedRecords(ctx context.Context, versions Range, visit func(*ledger.Record) error) error {
 	return readRange(ctx, s, versions, func(record *ledger.Record, _ Location) error {
 		return visit(record)
 	})

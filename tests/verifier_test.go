@@ -102,7 +102,7 @@ func writeLedger(t *testing.T, genesis *ledger.Genesis, records []ledger.Record)
 }
 
 func readAllRecords(t *testing.T, directory string) (records []ledger.Record) {
-	require.NoError(t, audit.Source{Directory: directory}.ReadRecords(t.Context(), audit.Range{}, func(record *ledger.Record) error {
+	require.NoError(t, audit.Source{Directory: directory}.ReadUnverifiedRecords(t.Context(), audit.Range{}, func(record *ledger.Record) error {
 		records = append(records, ledger.Record{})
 		return records[len(records)-1].DecodeBody(record.AppendFrame(nil)[ledger.FrameHeaderBytes:])
 	}))

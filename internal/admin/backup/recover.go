@@ -181,7 +181,7 @@ func (r *recovery) replayRecords(ctx context.Context, source *Survivor) error {
 		return nil
 	}
 	var frame []byte
-	if err := source.getLedger().ReadRecords(ctx, audit.Range{From: position.LastID.Version + 1, To: source.ledgerID.Version}, func(record *ledger.Record) error {
+	if err := source.getLedger().ReadUnverifiedRecords(ctx, audit.Range{From: position.LastID.Version + 1, To: source.ledgerID.Version}, func(record *ledger.Record) error {
 		frame = record.AppendFrame(frame[:0])
 		return errors.Join(ctx.Err(), parent.addFrame(frame))
 	}); err != nil {

@@ -122,7 +122,7 @@ func (s *Survivor) readLedgerEnd() error {
 			from = name.FirstVersion
 		}
 	}
-	err = s.getLedger().ReadRecords(context.Background(), audit.Range{From: from}, func(record *ledger.Record) error {
+	err = s.getLedger().ReadUnverifiedRecords(context.Background(), audit.Range{From: from}, func(record *ledger.Record) error {
 		s.ledgerID = record.ID
 		return nil
 	})

@@ -17,7 +17,7 @@ type RecordSource func(visit func(*ledger.Record) error) error
 // newRecordSource reads the ledger of the first node of cluster.
 func newRecordSource(ctx context.Context, cluster *localcluster.Cluster) RecordSource {
 	return func(visit func(*ledger.Record) error) error {
-		return cluster.GetLedger(cluster.Nodes[0]).ReadRecords(ctx, audit.Range{}, visit)
+		return cluster.GetLedger(cluster.Nodes[0]).ReadUnverifiedRecords(ctx, audit.Range{}, visit)
 	}
 }
 

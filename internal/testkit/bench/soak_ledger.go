@@ -163,7 +163,7 @@ func (f *ledgerFollower) verifyNewRecords(ctx context.Context) error {
 		return nil
 	}
 	newVersions := audit.Range{From: f.records.version + 1, To: verified.LastVersion}
-	return source.ReadRecords(ctx, newVersions, func(record *ledger.Record) error { return f.records.addRecord(ctx, record) })
+	return source.ReadUnverifiedRecords(ctx, newVersions, func(record *ledger.Record) error { return f.records.addRecord(ctx, record) })
 }
 
 func (f *ledgerFollower) discardChunks(ctx context.Context) error {

@@ -94,7 +94,7 @@ func (a *archiveCycle) requireRecovery(ctx context.Context) {
 func (a *archiveCycle) checkPrunedReceipt(ctx context.Context, node *localcluster.Node, prunedVersion ledger.Version) error {
 	var id ledger.TransactionID
 	version := 1 + rand.N(prunedVersion)
-	if err := (audit.Source{Archive: a.cluster.Archive.Chunks}).ReadRecords(ctx, audit.Range{From: version, To: version}, func(record *ledger.Record) error {
+	if err := (audit.Source{Archive: a.cluster.Archive.Chunks}).ReadUnverifiedRecords(ctx, audit.Range{From: version, To: version}, func(record *ledger.Record) error {
 		id = record.ID
 		return nil
 	}); err != nil {

@@ -68,7 +68,7 @@ func readLedger(source audit.Source, checkLoadRecords bench.LedgerCheck) (index 
 	readRecords := func(visitLoadRecord func(*ledger.Record) error) error {
 		index = &ledgerIndex{}
 		var visitErr error
-		err = source.ReadRecords(context.Background(), audit.Range{}, func(record *ledger.Record) error {
+		err = source.ReadUnverifiedRecords(context.Background(), audit.Range{}, func(record *ledger.Record) error {
 			if !index.addRecord(record) && !bytes.HasPrefix(record.Principal, []byte(guestPrefix)) && visitErr == nil {
 				visitErr = visitLoadRecord(record)
 			}

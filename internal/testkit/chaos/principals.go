@@ -139,7 +139,7 @@ func (g *guestCycle) sendGuestRequests(ctx context.Context, node *localcluster.N
 // transactions: the author's record precedes it, and allows every write.
 func checkAuthors(source audit.Source) error {
 	records := map[string]access.Record{}
-	return source.ReadRecords(context.Background(), audit.Range{}, func(record *ledger.Record) error {
+	return source.ReadUnverifiedRecords(context.Background(), audit.Range{}, func(record *ledger.Record) error {
 		author, isKnown := records[string(record.Principal)]
 		isFirst := len(records) == 0
 		for _, write := range record.Writes {

@@ -38,7 +38,7 @@ func (r *run) stopWatchers(ctx context.Context, watchers *bench.Watchers, hasRec
 func (r *run) addWatcherCheck(watchers *bench.Watchers, stopErr error) {
 	source := r.cluster.GetLedger(r.cluster.GetNode(max(r.injector.leaderID, 1)))
 	err := watchers.CheckEvents(func(visit func(*ledger.Record) error) error {
-		return source.ReadRecords(context.Background(), audit.Range{}, visit)
+		return source.ReadUnverifiedRecords(context.Background(), audit.Range{}, visit)
 	})
 	eventCount, reconnectCount := watchers.GetCounts()
 	r.result.addCheck("watches have no gap or duplicate", errors.Join(err, stopErr), fmt.Sprintf("%d events; %d reconnects", eventCount, reconnectCount))
