@@ -1152,6 +1152,7 @@ components:
         leader_id: {type: integer, format: int64, description: 0 if there is none.}
         term: {type: integer, format: int64}
         rollback_epoch: {type: integer, format: int64}
+        cluster_version: {type: integer, description: The highest cluster version that this node knows to be active.}
         committed: {$ref: "#/components/schemas/TransactionID"}
         members:
           type: array

@@ -12,6 +12,8 @@ import (
 
 const (
 	headerMagic = "LKVCHUNK"
+	// chunkFormatVersion covers the header, the frames and the footer, which are equal in all cluster versions.
+	chunkFormatVersion = 1
 	// headerPreambleBytes covers the magic, the format version and their
 	// checksum. Every format version keeps this preamble, so that a newer
 	// format is distinguished from a damaged version field.
@@ -53,7 +55,7 @@ func GetChunkHeaderSize(first Version) int {
 // AppendEncoding appends the header's bytes. genesis must be valid.
 func (h *ChunkHeader) AppendEncoding(buffer []byte, genesis *Genesis) []byte {
 	start := len(buffer)
-	buffer = binary.LittleEndian.AppendUint32(append(buffer, headerMagic...), FormatVersion)
+	buffer = binary.LittleEndian.AppendUint32(append(buffer, headerMagic...), chunkFormatVersion)
 	buffer, err := hex.AppendDecode(appendChecksum(buffer, start), []byte(genesis.LedgerID))
 	if err != nil {
 		panic(fmt.Sprintf("encode chunk header: ledger ID %q was not validated: %v", genesis.LedgerID, err))
@@ -120,5 +122,5 @@ func checkHeaderPreamble(buffer []byte) error {
 	if err := verifyChecksum("chunk preamble", buffer[:headerPreambleBytes]); err != nil {
 		return err
 	}
-	return checkFormatVersion(int(binary.LittleEndian.Uint32(buffer[len(headerMagic):])))
+	return checkFormatVersion(int(binary.LittleEndian.Uint32(buffer[len(headerMagic):])), chunkFormatVersion)
 }

@@ -16,8 +16,9 @@ import (
 )
 
 const (
-	// FormatVersion is the version of the ledger format that this package reads and writes.
-	FormatVersion = 1
+	// FormatVersion is the format version of a new genesis record, which is the
+	// ClusterVersion that its ledger starts at. This package also reads every lower one.
+	FormatVersion = int(MaxClusterVersion)
 	// DefaultChunkSizeBytes is the default limit on the size of a sealed chunk.
 	DefaultChunkSizeBytes = 64 << 20
 	// DefaultSnapshotInterval is the default number of versions between snapshots.
@@ -120,7 +121,7 @@ func ParseGenesis(data []byte) (*Genesis, error) {
 	if err := json.Unmarshal(data, &envelope); err != nil {
 		return nil, fmt.Errorf("parse genesis: %w", err)
 	}
-	if err := checkFormatVersion(envelope.FormatVersion); err != nil {
+	if err := checkFormatVersion(envelope.FormatVersion, FormatVersion); err != nil {
 		return nil, fmt.Errorf("parse genesis: %w", err)
 	}
 	decoder := json.NewDecoder(bytes.NewReader(data))
@@ -135,16 +136,16 @@ func ParseGenesis(data []byte) (*Genesis, error) {
 	return genesis, nil
 }
 
-func checkFormatVersion(formatVersion int) error {
-	if formatVersion != FormatVersion {
-		return fmt.Errorf("%w: format version is %d, this release supports %d", ErrUnsupportedFormat, formatVersion, FormatVersion)
+func checkFormatVersion(formatVersion, maxFormatVersion int) error {
+	if formatVersion < 1 || formatVersion > maxFormatVersion {
+		return fmt.Errorf("%w: format version is %d, this release supports 1 to %d", ErrUnsupportedFormat, formatVersion, maxFormatVersion)
 	}
 	return nil
 }
 
 // Validate returns an error that names the first invalid parameter.
 func (g *Genesis) Validate() error {
-	if err := checkFormatVersion(g.FormatVersion); err != nil {
+	if err := checkFormatVersion(g.FormatVersion, FormatVersion); err != nil {
 		return err
 	}
 	switch {

@@ -44,7 +44,7 @@ func TestValidateNamesInvalidParameter(t *testing.T) {
 		expected string
 		modify   func(*ledger.Genesis)
 	}{
-		{"format version is 2", func(g *ledger.Genesis) { g.FormatVersion = 2 }},
+		{"format version is 99", func(g *ledger.Genesis) { g.FormatVersion = 99 }},
 		{`name is ""`, func(g *ledger.Genesis) { g.Name = "" }},
 		{"expected 1 to 64 letters", func(g *ledger.Genesis) { g.Name = strings.Repeat("é", 65) }},
 		{`name is "a b"`, func(g *ledger.Genesis) { g.Name = "a b" }},
@@ -77,11 +77,11 @@ func TestParseGenesisRejectsInvalidInput(t *testing.T) {
 	genesis, _ := newGenesis(t, 1, 1024)
 	valid := string(genesis.GetRecord().Payload)
 	for input, expected := range map[string]string{
-		"":                               "unexpected end",
-		valid + "{}":                     "after top-level value",
-		`{"extra":1,` + valid[1:]:        `unknown field "extra"`,
-		`{"format_version":2,"extra":1}`: "format version is 2, this release supports 1",
-		strings.Repeat(" ", 2<<20):       "expected at most",
+		"":                                "unexpected end",
+		valid + "{}":                      "after top-level value",
+		`{"extra":1,` + valid[1:]:         `unknown field "extra"`,
+		`{"format_version":99,"extra":1}`: "format version is 99, this release supports 1",
+		strings.Repeat(" ", 2<<20):        "expected at most",
 	} {
 		_, err := ledger.ParseGenesis([]byte(input))
 		require.ErrorContains(t, err, expected)

@@ -41,6 +41,8 @@ const (
 	KindCheckpoint RecordKind = 4
 	// KindMembership holds a Membership, which takes effect at its Handover.
 	KindMembership RecordKind = 5
+	// KindUpgrade holds an Upgrade, which raises the ClusterVersion of all later records.
+	KindUpgrade RecordKind = 6
 )
 
 // Timestamp is a leader's clock in microseconds since the Unix epoch. It never
@@ -138,7 +140,7 @@ func (r *Record) DecodeBody(body []byte) error {
 		for count := decoder.ReadCount(minWriteBytes); count > 0; count-- {
 			r.Writes = append(r.Writes, readWrite(&decoder))
 		}
-	case KindGenesis, KindSnapshot, KindCheckpoint, KindMembership:
+	case KindGenesis, KindSnapshot, KindCheckpoint, KindMembership, KindUpgrade:
 		r.Payload = decoder.ReadRemainder()
 	default:
 		decoder.Fail("unknown record kind %d", r.Kind)

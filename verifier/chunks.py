@@ -17,11 +17,11 @@ from codec import (
     require_range,
     require_that,
 )
-from genesis import FORMAT_VERSION
 from replay import BLOCK_SIZE, Replay
 
 _METADATA_PATTERN = re.compile(r"\.DS_Store|Thumbs\.db|desktop\.ini|\._.*", re.DOTALL)
 _NAME_PATTERN = re.compile(r"(?P<first>[0-9]{20})(?:-(?P<last>[0-9]{20})\.chunk|\.open)")
+_FORMAT_VERSION = 1
 _FOOTER_MAGIC = b"LKVINDEX"
 _FRAME_HEADER_SIZE = 8
 _MAXIMUM_BODY_SIZE = 5_242_880
@@ -43,7 +43,7 @@ class _ChunkLayout:
         self._replay = replay
         self._index: list[tuple[int, bytes]] = []
         self.first_version = replay.tree.size + 1
-        self.header = append_crc(b"LKVCHUNK" + encode_u32(FORMAT_VERSION)) + append_crc(
+        self.header = append_crc(b"LKVCHUNK" + encode_u32(_FORMAT_VERSION)) + append_crc(
             replay.genesis.ledger_id
             + b"".join(map(encode_u64, (self.first_version, replay.term, replay.time)))
             + b"".join(replay.tree.hashes)

@@ -19,7 +19,7 @@ from codec import (
 )
 from records import MAXIMUM_MEMBER_COUNT, MAXIMUM_TIME, Member, Membership, parse_transaction_id
 
-FORMAT_VERSION = 1
+MAXIMUM_CLUSTER_VERSION = 2
 _GENESIS_FIELDS: dict[str, type] = {
     "format_version": int,
     "name": str,
@@ -108,7 +108,7 @@ def _parse_parent(fields: JSONObject, child_ledger_id: bytes) -> Parent:
 
 def parse_genesis(data: bytes) -> Genesis:
     fields = check_fields(parse_json(data), _GENESIS_FIELDS, optional=["parent"])
-    require_equal("format_version", fields["format_version"], FORMAT_VERSION)
+    require_range("format_version", fields["format_version"], 1, MAXIMUM_CLUSTER_VERSION)
     name = fields["name"]
     require_range("the length of name", len(name), 1, 64)
     has_valid_name = all(category(character)[0] in "LN" or character in "._-" for character in name)

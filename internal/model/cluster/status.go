@@ -39,6 +39,8 @@ type Status struct {
 
 	ClusterName string `json:"cluster_name"`
 	LedgerID    string `json:"ledger_id"`
+	// ClusterVersion is the highest that this node knows to be active.
+	ClusterVersion ledger.ClusterVersion `json:"cluster_version"`
 	// Ready is set if the node can serve reads and writes.
 	Ready bool `json:"ready"`
 	// Detail says why the node is not ready, and what it waits for.

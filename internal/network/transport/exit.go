@@ -52,7 +52,7 @@ func (t *Transport) serveExitConnection(writer http.ResponseWriter, request *htt
 	}
 	// Closing a TLS connection would tell the peer.
 	defer getSocket(connection).Close()
-	if acceptUpgrade(connection, t.instanceID) == nil && host.HoldUntilExit(socket) == nil {
+	if acceptUpgrade(connection, writer.Header()) == nil && host.HoldUntilExit(socket) == nil {
 		_ = writeAcknowledgement(connection, 0) // Without it, the peer closes the connection.
 	}
 }

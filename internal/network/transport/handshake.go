@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -66,6 +67,7 @@ func (c securedConnection) Close() error {
 type upgradedConnection struct {
 	net.Conn
 	peerInstanceID string
+	peerBuild      cluster.Build
 }
 
 // dialUpgraded connects to peer and performs the first round trip.
@@ -81,7 +83,7 @@ func (t *Transport) dialUpgraded(ctx context.Context, peer *peerState, path stri
 		return upgradedConnection{}, err
 	}
 	stop := context.AfterFunc(ctx, func() { connection.Close() })
-	peerInstanceID, err := requestUpgrade(connection, request)
+	header, err := requestUpgrade(connection, request)
 	if !stop() {
 		err = fmt.Errorf("%w: %w", errNoResponse, ctx.Err())
 	}
@@ -89,27 +91,27 @@ func (t *Transport) dialUpgraded(ctx context.Context, peer *peerState, path stri
 		connection.Close()
 		return upgradedConnection{}, err
 	}
-	return upgradedConnection{connection, peerInstanceID}, nil
+	return upgradedConnection{connection, header.Get(instanceHeader), parseBuildHeaders(header)}, nil
 }
 
-func requestUpgrade(connection net.Conn, request *http.Request) (peerInstanceID string, err error) {
+func requestUpgrade(connection net.Conn, request *http.Request) (http.Header, error) {
 	if err := request.Write(connection); errors.Is(err, pki.ErrUntrustedPeer) {
-		return "", fmt.Errorf("%w: %w", ErrIdentityMismatch, err)
+		return nil, fmt.Errorf("%w: %w", ErrIdentityMismatch, err)
 	} else if err != nil {
-		return "", fmt.Errorf("write upgrade request: %w", err)
+		return nil, fmt.Errorf("write upgrade request: %w", err)
 	}
 	// The peer sends nothing more before activation, so the buffer can be dropped.
 	response, err := http.ReadResponse(bufio.NewReader(io.LimitReader(connection, maxHeaderBytes)), request)
 	if err != nil {
-		return "", fmt.Errorf("read upgrade response: %w", err)
+		return nil, fmt.Errorf("read upgrade response: %w", err)
 	}
 	if err := checkResponseIdentity(response); err != nil {
-		return "", err
+		return nil, err
 	}
 	if response.StatusCode != http.StatusSwitchingProtocols {
-		return "", fmt.Errorf("upgrade response has HTTP status %d, expected %d", response.StatusCode, http.StatusSwitchingProtocols)
+		return nil, fmt.Errorf("upgrade response has HTTP status %d, expected %d", response.StatusCode, http.StatusSwitchingProtocols)
 	}
-	return response.Header.Get(instanceHeader), nil
+	return response.Header, nil
 }
 
 // requestActivation performs the second round trip.
@@ -128,13 +130,13 @@ func requestActivation(connection net.Conn) error {
 
 // acceptUpgrade answers the upgrade request on a hijacked connection and waits
 // for activationByte.
-func acceptUpgrade(connection net.Conn, instanceID string) error {
+func acceptUpgrade(connection net.Conn, header http.Header) error {
 	if err := connection.SetDeadline(time.Now().Add(serverTimeout)); err != nil {
 		return err
 	}
-	_, err := fmt.Fprintf(connection, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: %s\r\n\r\n",
-		upgradeProtocol, instanceHeader, instanceID)
-	if err != nil {
+	response := bytes.NewBufferString("HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + upgradeProtocol + "\r\n")
+	_ = header.Write(response) // A write to a buffer cannot fail.
+	if _, err := connection.Write(append(response.Bytes(), "\r\n"...)); err != nil {
 		return err
 	}
 	var received [1]byte

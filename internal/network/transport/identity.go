@@ -51,6 +51,7 @@ func (t *Transport) setIdentityHeaders(header http.Header, receiverID ledger.Nod
 	header.Set(senderHeader, formatNodeID(t.options.NodeID))
 	header.Set(receiverHeader, formatNodeID(receiverID))
 	header.Set(instanceHeader, t.instanceID)
+	setBuildHeaders(header)
 }
 
 // identifySender checks a request's identity headers. It returns the node that

@@ -67,7 +67,7 @@ func (r *receiver) serveStream(writer http.ResponseWriter, request *http.Request
 	defer cancel()
 	context.AfterFunc(ctx, func() { getSocket(connection).Close() })
 
-	if err := acceptUpgrade(connection, r.transport.instanceID); err != nil {
+	if err := acceptUpgrade(connection, writer.Header()); err != nil {
 		r.logger.Debug("a peer did not activate its stream", "error", err)
 		return
 	}

@@ -22,6 +22,7 @@ const queueEntryOverheadBytes = 64
 type outboundStream struct {
 	connection     net.Conn
 	peerInstanceID string
+	peerBuild      cluster.Build
 	maxQueuedBytes int
 
 	// ctx ends with the stream; its cause is the reason.
@@ -47,6 +48,7 @@ func (t *Transport) startOutboundStream(ctx context.Context, connection upgraded
 	s := &outboundStream{
 		connection:     connection.Conn,
 		peerInstanceID: connection.peerInstanceID,
+		peerBuild:      connection.peerBuild,
 		maxQueuedBytes: streamProperties[streamType].maxQueuedBytes,
 		queueChanged:   make(chan struct{}, 1),
 		writeStarted:   make(chan struct{}, 1),

@@ -209,6 +209,7 @@ func (t *Transport) serveRequest(writer http.ResponseWriter, request *http.Reque
 	defer t.goroutines.Done()
 
 	writer.Header().Set(instanceHeader, t.instanceID)
+	setBuildHeaders(writer.Header())
 	senderID, err := t.identifySender(request.Header)
 	if err == nil {
 		err = t.checkSenderCertificate(request, senderID)

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"hubbard.example/ledgerkv/internal/base/stage"
+	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/replication/consensus"
 	"hubbard.example/ledgerkv/internal/replication/forward"
 	"hubbard.example/ledgerkv/internal/replication/membership"
@@ -49,8 +50,10 @@ type Options struct {
 	// GetAddresses returns the configured addresses of a member of the genesis record.
 	GetAddresses func(ledger.NodeID) (peerAddress, clientAddress string)
 
-	Network   consensus.Network
-	Scheduler stage.Scheduler
+	Network consensus.Network
+	// GetPeerBuild returns the zero Build for a peer that is not connected.
+	GetPeerBuild func(ledger.NodeID) cluster.Build
+	Scheduler    stage.Scheduler
 	// Random must be unpredictable, and seeded differently at each start.
 	Random *rand.Rand
 	Logger *slog.Logger

@@ -8,7 +8,10 @@ import (
 )
 
 func (r *Replica) activateSequencer() {
-	r.sequencer.Activate(sequencer.Base{Index: r.applied.Log.Index, LastVersion: r.applied.LastID.Version, Time: r.applied.Time, Digest: r.applied.Digest})
+	r.sequencer.Activate(sequencer.Base{
+		Index: r.applied.Log.Index, LastVersion: r.applied.LastID.Version, Time: r.applied.Time, Digest: r.applied.Digest,
+		ClusterVersion: r.applied.ClusterVersion,
+	})
 	r.signatures = signatureCollector{proposedVersion: r.checkpoint.Version, signatures: map[ledger.Checkpoint]map[ledger.NodeID][]byte{}}
 }
 

@@ -12,6 +12,7 @@ type Status struct {
 	RollbackEpoch  uint64
 	Applied        cluster.LogIndex
 	Committed      ledger.TransactionID
+	ClusterVersion ledger.ClusterVersion
 	KeyCount       uint64
 	Checkpoint     ledger.Checkpoint
 	CheckpointNote []byte
@@ -33,6 +34,7 @@ func (r *Replica) GetStatus() Status {
 		RollbackEpoch:  r.sequencer.GetFence().RollbackEpoch,
 		Applied:        r.applied.Log.Index,
 		Committed:      r.applied.LastID,
+		ClusterVersion: r.applied.ClusterVersion,
 		KeyCount:       r.applied.KeyCount,
 		Checkpoint:     r.checkpoint,
 		CheckpointNote: r.applied.CheckpointNote,

@@ -87,10 +87,11 @@ type Options struct {
 
 // Base is the committed state that speculation starts from.
 type Base struct {
-	Index       cluster.LogIndex
-	LastVersion ledger.Version
-	Time        ledger.Timestamp
-	Digest      ledger.StateDigest
+	Index          cluster.LogIndex
+	LastVersion    ledger.Version
+	Time           ledger.Timestamp
+	Digest         ledger.StateDigest
+	ClusterVersion ledger.ClusterVersion
 }
 
 // Sequencer belongs to the loop.

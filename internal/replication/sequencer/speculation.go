@@ -28,6 +28,8 @@ type speculation struct {
 	lastVersion ledger.Version
 	time        ledger.Timestamp
 	digest      ledger.StateDigest
+	// clusterVersion applies to the record after lastVersion.
+	clusterVersion ledger.ClusterVersion
 
 	lastSystemWrite systemWrite
 
@@ -95,6 +97,7 @@ func newSpeculation(base Base) *speculation {
 		appliedIndex: base.Index,
 		evictedIndex: base.Index,
 
+		clusterVersion:  base.ClusterVersion,
 		lastSystemWrite: systemWrite{version: base.LastVersion},
 	}
 }

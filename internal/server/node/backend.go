@@ -164,6 +164,7 @@ func (n *Node) GetStatus() cluster.Status {
 		Members:           members,
 		ClusterName:       n.config.Genesis.Name,
 		LedgerID:          n.config.Genesis.LedgerID,
+		ClusterVersion:    n.GetClusterVersion(),
 		Ready:             local.Detail == "",
 		Detail:            local.Detail,
 		Archive:           n.archive.getStatus(),

@@ -70,6 +70,7 @@ func (n *Node) runReplica(ctx context.Context) error {
 		OnRoster:          n.followRoster,
 		GetAddresses:      n.getConfiguredAddresses,
 		Network:           n.transport,
+		GetPeerBuild:      n.transport.GetPeerBuild,
 		Scheduler:         current.runner,
 		Random:            rand.New(rand.NewChaCha8(seed)),
 		Logger:            n.logger,

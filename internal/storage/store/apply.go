@@ -185,6 +185,9 @@ func (b *stagedBatch) stageRecord(record *ledger.Record, genesis *ledger.Genesis
 		b.LastTransaction = record.ID.Version
 		b.stageWrites(record)
 	}
+	if err := b.ClusterVersion.ApplyRecord(record); err != nil {
+		return err
+	}
 	if err := b.followMembership(record, genesis); err != nil {
 		return err
 	}

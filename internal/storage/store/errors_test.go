@@ -189,8 +189,8 @@ func TestOpenRefusesALockedOrForeignStore(t *testing.T) {
 	_, err = Open(options)
 	require.ErrorIs(t, err, ErrIncompatible)
 	require.NotErrorIs(t, err, ErrDamaged)
-	_, err = decodeMetadata([]byte{formatVersion + 1}, "")
-	require.ErrorContains(t, err, "format version is 2, expected 1")
+	_, err = decodeMetadata([]byte{99}, "")
+	require.ErrorContains(t, err, "format version is 99, expected 1 to")
 }
 
 func FuzzDecodeRows(f *testing.F) {

@@ -13,13 +13,13 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// formatVersion covers every row of the database and of a delta.
-const formatVersion = 1
-
 // Position summarizes the state after one log entry.
 type Position struct {
 	Log    cluster.LogPosition
 	LastID ledger.TransactionID
+	// ClusterVersion applies to the records after LastID. It is also the format
+	// version of every row of a database or delta at this position.
+	ClusterVersion ledger.ClusterVersion
 	// Time is the time of the last batch.
 	Time     ledger.Timestamp
 	Digest   ledger.StateDigest
@@ -70,7 +70,10 @@ type metadata struct {
 
 func newGenesisMetadata(genesis *ledger.Genesis) metadata {
 	return metadata{progress: progress{
-		Position:         Position{Log: cluster.GenesisPosition, LastID: ledger.GenesisID, Time: genesis.CreatedAt, LastTransaction: ledger.GenesisID.Version},
+		Position: Position{
+			Log: cluster.GenesisPosition, LastID: ledger.GenesisID, ClusterVersion: genesis.GetClusterVersion(),
+			Time: genesis.CreatedAt, LastTransaction: ledger.GenesisID.Version,
+		},
 		termFirstVersion: ledger.GenesisID.Version,
 	}}
 }
@@ -88,7 +91,7 @@ func (m *metadata) buildManifest(ledgerID string) snapshot.Manifest {
 }
 
 func (m *metadata) encodeRow(ledgerID string) []byte {
-	value := codec.AppendBytes([]byte{formatVersion}, ledgerID)
+	value := codec.AppendBytes([]byte{byte(m.ClusterVersion)}, ledgerID)
 	value = codec.AppendUvarint(codec.AppendUvarint(value, m.Log.Term), m.Log.Index)
 	value = codec.AppendUvarint(transaction.AppendID(value, m.LastID), m.Time)
 	value = codec.AppendUvarint(codec.AppendUvarint(value, m.KeyCount), m.LastTransaction)
@@ -106,13 +109,13 @@ func (m *metadata) encodeRow(ledgerID string) []byte {
 
 // decodeMetadata reads what encodeRow wrote. The result does not alias value.
 func decodeMetadata(value []byte, ledgerID string) (metadata, error) {
-	if len(value) > 0 && value[0] != formatVersion {
-		return metadata{}, fmt.Errorf("%w: format version is %d, expected %d", ErrIncompatible, value[0], formatVersion)
+	if len(value) > 0 && (value[0] == 0 || value[0] > byte(ledger.MaxClusterVersion)) {
+		return metadata{}, fmt.Errorf("%w: format version is %d, expected 1 to %d", ErrIncompatible, value[0], ledger.MaxClusterVersion)
 	}
 	decoder := codec.NewDecoder(value)
-	decoder.ReadUint8()
-	storedLedgerID := decoder.ReadBytes()
 	var m metadata
+	m.ClusterVersion = ledger.ClusterVersion(decoder.ReadUint8())
+	storedLedgerID := decoder.ReadBytes()
 	m.Log = cluster.LogPosition{Term: ledger.Term(decoder.ReadUvarint()), Index: cluster.LogIndex(decoder.ReadUvarint())}
 	m.LastID, m.Time = transaction.ReadID(&decoder), ledger.Timestamp(decoder.ReadUvarint())
 	m.KeyCount, m.LastTransaction = decoder.ReadUvarint(), ledger.Version(decoder.ReadUvarint())

@@ -118,6 +118,7 @@ func (p *process) openReplica() {
 		},
 		GetAddresses: getAddresses,
 		Network:      p,
+		GetPeerBuild: func(ledger.NodeID) cluster.Build { return cluster.Build{MaxClusterVersion: ledger.MaxClusterVersion} },
 		Scheduler:    p,
 		Random:       rand.New(rand.NewPCG(c.random.Uint64(), c.random.Uint64())),
 		Logger:       slog.New(logHandler{p}),
