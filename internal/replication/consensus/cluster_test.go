@@ -176,7 +176,7 @@ func (c *testCluster) runTick() {
 	c.now = c.now.Add(tickInterval)
 	for _, id := range c.memberIDs {
 		if member := c.members[id]; member.node != nil {
-			member.node.SetTime(c.now, 0)
+			member.node.SetTime(c.now, ledger.NewTimestamp(c.now), 0)
 			for ; len(member.confirmTimes) > 0 && !c.now.Before(member.confirmTimes[0]); member.confirmTimes = member.confirmTimes[1:] {
 				member.node.ConfirmApplied()
 			}

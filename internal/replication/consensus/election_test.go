@@ -26,7 +26,7 @@ func (c *testCluster) deliverExceptTo(recipientID ledger.NodeID) (delayed []test
 
 // checkTimersAfter advances the clock of this member only, and delivers nothing.
 func (m *testMember) checkTimersAfter(delay time.Duration) {
-	m.node.SetTime(m.cluster.now.Add(delay), 0)
+	m.node.SetTime(m.cluster.now.Add(delay), 0, 0)
 	m.node.CheckTimers()
 	m.runTasks()
 }

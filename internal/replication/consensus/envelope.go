@@ -21,6 +21,8 @@ type Envelope struct {
 	incarnations []byte
 	hints        hints
 	message      *raftpb.Message
+	// clockReading is 0 if absent.
+	clockReading ledger.Timestamp
 }
 
 // hints affect timing and retention, never safety.
@@ -48,7 +50,7 @@ func (e *Envelope) encode() []byte {
 	if err != nil {
 		panic(fmt.Errorf("encode Raft message of type %v: %w", e.message.GetType(), err))
 	}
-	return buffer
+	return appendClockReading(buffer, e.clockReading)
 }
 
 // DecodeEnvelope decodes the body of a message. Any goroutine may call it.
@@ -75,6 +77,7 @@ func DecodeEnvelope(body []byte) (*Envelope, error) {
 	if err != nil {
 		return nil, fmt.Errorf("decode Raft envelope: %w", err)
 	}
+	envelope.clockReading = findClockReading(envelope.message)
 	return envelope, nil
 }
 

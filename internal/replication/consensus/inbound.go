@@ -50,6 +50,7 @@ func (n *Node) HandleEnvelope(peerID ledger.NodeID, envelope *Envelope) error {
 	if ledger.Term(message.GetTerm()) != n.state.Term {
 		return nil
 	}
+	n.recordClockReading(peerID, envelope)
 	if n.state.Role == cluster.RoleLeader {
 		n.leadership.followers[peerID] = followerContact{at: n.now, hints: envelope.hints}
 	} else if n.state.LeaderID == peerID {

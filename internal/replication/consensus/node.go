@@ -20,6 +20,7 @@ import (
 
 	"hubbard.example/ledgerkv/internal/base/stage"
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/replication/ledgerclock"
 	"hubbard.example/ledgerkv/internal/replication/rejoin"
 	"hubbard.example/ledgerkv/internal/storage/wal"
 	"hubbard.example/ledgerkv/ledger"
@@ -97,6 +98,7 @@ type Node struct {
 	membership *ledger.Membership
 	startID    uint64
 	now        time.Time
+	clock      *ledgerclock.Clock
 
 	// Exactly one of raft and poll is set, except while the poll's result is being synced.
 	raft *raft.RawNode
@@ -146,6 +148,7 @@ func NewNode(options Options, now time.Time) (*Node, error) {
 		membership:   options.Membership,
 		startID:      options.Random.Uint64(),
 		now:          now,
+		clock:        ledgerclock.New(options.NodeID),
 		appliedIndex: options.Applied.Index,
 		writer:       logWriter{log: options.Log, witness: options.Witness, network: options.Network},
 	}
@@ -239,6 +242,9 @@ func (n *Node) refreshState() {
 		CommitIndex:  cluster.LogIndex(status.GetCommit()),
 		Transferring: status.LeadTransferee != raft.None,
 	}
+	if n.state.Term != previous.Term {
+		n.clock.DiscardReadings()
+	}
 	switch {
 	case status.RaftState == raft.StateLeader:
 		n.state.Role = cluster.RoleLeader
@@ -302,8 +308,9 @@ func (n *Node) ConfirmApplied() {
 
 // SetTime starts a round of the loop. pause is how long this process did not
 // run when it should have; that time does not count as silence of the leader.
-func (n *Node) SetTime(now time.Time, pause time.Duration) {
+func (n *Node) SetTime(now time.Time, wallTime ledger.Timestamp, pause time.Duration) {
 	n.now = now
+	n.clock.SetLocalTime(now, wallTime)
 	n.election.excludePause(pause)
 	n.leadership.applyProgressAt = n.leadership.applyProgressAt.Add(pause)
 }

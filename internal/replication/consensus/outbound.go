@@ -156,7 +156,8 @@ func (n *Node) appendOutbound(messages []outboundMessage, message *raftpb.Messag
 			grantedCPUPercent: n.grantedCPUPercent,
 			successorID:       n.leadership.succession.successorID,
 		},
-		message: message,
+		message:      message,
+		clockReading: n.getClockReading(message),
 	}
 	return append(messages, outboundMessage{peerID: ledger.NodeID(message.GetTo()), streamType: streamType, payload: envelope.encode()})
 }

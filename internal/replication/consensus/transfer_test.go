@@ -19,7 +19,7 @@ func TestIdleLeaderWakesToAbortFailedTransfer(t *testing.T) {
 	require.True(t, leader.TransferLeadership(2))
 	wakeAt := leader.CheckTimers()
 	require.Equal(t, leader.leadership.transferAbortAt, wakeAt)
-	leader.SetTime(wakeAt, 0)
+	leader.SetTime(wakeAt, 0, 0)
 	leader.CheckTimers()
 	require.False(t, leader.GetState().Transferring)
 }

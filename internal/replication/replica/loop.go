@@ -20,7 +20,7 @@ const (
 )
 
 // RunRound runs events and then everything that they or the time make possible.
-// now is monotonic; wallTime stamps records and may jump. It returns when the
+// now is monotonic; wallTime may jump. It returns when the
 // next round is due if no event comes first. After an error, call Stop and Close.
 func (r *Replica) RunRound(now time.Time, wallTime ledger.Timestamp, events []stage.Event) (wakeAt time.Time, err error) {
 	defer consensus.RecoverStorageFailure(&err)
@@ -28,8 +28,8 @@ func (r *Replica) RunRound(now time.Time, wallTime ledger.Timestamp, events []st
 	if now.Sub(r.wakeAt) > pauseThreshold {
 		pause = now.Sub(r.now)
 	}
-	r.now, r.wallTime = now, wallTime
-	r.consensus.SetTime(now, pause)
+	r.now = now
+	r.consensus.SetTime(now, wallTime, pause)
 
 	for _, event := range events {
 		if err := event(); err != nil {

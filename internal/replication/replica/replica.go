@@ -74,10 +74,9 @@ type Replica struct {
 	sequencer *sequencer.Sequencer
 	forwarder *forward.Forwarder
 
-	now      time.Time
-	wallTime ledger.Timestamp
-	wakeAt   time.Time
-	stopped  bool
+	now     time.Time
+	wakeAt  time.Time
+	stopped bool
 
 	// observed is the consensus state that the sequencer's fence reflects.
 	observed consensus.State

@@ -39,7 +39,9 @@ func (r *Replica) advanceSequencer() {
 	r.advanceCheckpoints()
 	r.advanceMemberChanges()
 	r.requestFlushIfDue()
-	dueAt, err := r.sequencer.Advance(r.now, r.wallTime, r.applied.Log.Index, !r.observed.Transferring)
+	// The time is unknown only after a long silence of the majority, and the next heartbeat ends that.
+	majorityTime, isTimeKnown := r.consensus.GetMajorityTime()
+	dueAt, err := r.sequencer.Advance(r.now, majorityTime, r.applied.Log.Index, isTimeKnown && !r.observed.Transferring)
 	r.wakeBy(dueAt)
 	r.sendReplies()
 	if err != nil {

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/replication/consensus"
 	"hubbard.example/ledgerkv/ledger"
@@ -23,6 +25,8 @@ type Status struct {
 	Chain        []ledger.Handover
 	HeldRequests int
 	WALBytes     int64
+	// ClockOffset and LedgerTimeLead are those of consensus.Node.CompareClocks.
+	ClockOffset, LedgerTimeLead time.Duration
 	// Detail is empty if the replica can serve, and otherwise says why not.
 	Detail string
 }
@@ -44,6 +48,7 @@ func (r *Replica) GetStatus() Status {
 		HeldRequests:   r.forwarder.GetHeldCount(),
 		WALBytes:       r.log.GetSizeBytes(),
 	}
+	status.ClockOffset, status.LedgerTimeLead = r.consensus.CompareClocks(r.applied.Time)
 	switch {
 	case status.Role == cluster.RoleRecovering:
 		status.Detail = r.consensus.DescribeRecovery()

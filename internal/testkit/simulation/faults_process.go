@@ -114,5 +114,17 @@ func (f *faultSchedule) terminateProcess(target *Node) {
 }
 
 func (f *faultSchedule) shiftWallClock(target *Node) {
-	target.ShiftWallClock(f.cluster.drawDuration(2*time.Hour) - time.Hour)
+	// One clock moves no record time, so some jumps affect all nodes.
+	if offset := f.cluster.drawDuration(2*time.Hour) - time.Hour; offset > 20*time.Minute {
+		f.cluster.ShiftAllWallClocks(offset)
+	} else {
+		target.ShiftWallClock(offset)
+	}
+}
+
+// ShiftAllWallClocks moves every wall clock, as a wrong time server does.
+func (c *Cluster) ShiftAllWallClocks(offset time.Duration) {
+	for _, node := range c.Nodes {
+		node.ShiftWallClock(offset)
+	}
 }

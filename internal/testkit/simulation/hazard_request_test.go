@@ -153,9 +153,10 @@ func TestH15RequestTableAfterCatchUpAndExpiry(t *testing.T) {
 	s.requireResult(transaction.ConditionFailed, s.successor.SubmitRequests(refused))
 	s.requireResult(transaction.RequestExpired, s.successor.SubmitRequests(createBusyRequest(1)))
 
-	// The leader's clock enters the log, so every node shrinks the idle client to its last outcome.
+	// The majority's time enters the log, so every node shrinks the idle client to its last outcome.
 	s.Checker.DeactivatesClients = true
-	s.successor.ShiftWallClock(beyondIdleTimeout)
+	s.ShiftAllWallClocks(beyondIdleTimeout)
+	s.RunFor(time.Second)
 	s.successor.CommitRequests(NewRequest("other", 2, Put("other", "2")))
 	s.WaitUntilReady()
 	s.moveLeadership(s.leader)

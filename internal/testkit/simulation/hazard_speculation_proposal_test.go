@@ -191,7 +191,7 @@ func TestProposeRefusesBatchOfAnotherTerm(t *testing.T) {
 	require.NoError(t, err)
 	for elapsed := time.Duration(0); node.GetState().Role != cluster.RoleLeader; elapsed += time.Millisecond {
 		require.Less(t, elapsed, WaitTimeout, "timeout while waiting until the only member leads")
-		node.SetTime(startTime.Add(elapsed), 0)
+		node.SetTime(startTime.Add(elapsed), 0, 0)
 		node.CheckTimers()
 		scheduler.runTasks(t)
 		node.Flush()

@@ -37,6 +37,11 @@ func (c *Checker) GetCheckpoint(version ledger.Version) ledger.Checkpoint {
 	return ledger.Checkpoint{Version: version, Root: c.records[version-1].tree.GetRootHash()}
 }
 
+// GetRecordTime returns the time of a version of the agreed ledger.
+func (c *Checker) GetRecordTime(version ledger.Version) ledger.Timestamp {
+	return c.records[version-1].time
+}
+
 // GetStateDigest returns the ID and the state digest at a version of the agreed ledger.
 func (c *Checker) GetStateDigest(version ledger.Version) (ledger.TransactionID, ledger.StateDigest) {
 	record := &c.records[version-1]
