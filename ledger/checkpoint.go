@@ -42,14 +42,37 @@ func (c Checkpoint) formatText(origin string) []byte {
 	return text
 }
 
-// ParseNote returns the checkpoint that a note states, without verifying any signature.
+// ErrDiscarded reports a checkpoint of an ancestor that covers records which a restore did not keep.
+var ErrDiscarded = errors.New("the checkpoint covers discarded records")
+
+// ParseNote returns the checkpoint that a note of this ledger or of an ancestor
+// states, without verifying any signature.
 func (g *Genesis) ParseNote(encoded []byte) (Checkpoint, error) {
 	text, _, _ := bytes.Cut(encoded, []byte("\n\n"))
-	checkpoint, err := parseCheckpointText(string(text), g.getOrigin())
+	signer := g.findNoteOrigin(encoded)
+	checkpoint, err := parseCheckpointText(string(text), signer.getOrigin())
 	if err != nil {
 		return Checkpoint{}, fmt.Errorf("%w: %w", ErrInvalidCheckpoint, err)
 	}
+	if first := signer.GetID().Version; first > GenesisID.Version && checkpoint.Version < first {
+		return Checkpoint{}, fmt.Errorf("%w: tree size is %d, expected at least the genesis record's version %d", ErrInvalidCheckpoint, checkpoint.Version, first)
+	}
+	if link := g.FindLink(signer.LedgerID); signer != g && checkpoint.Version > link.TransactionID.Version {
+		return Checkpoint{}, fmt.Errorf("%w: %w: it signs version %d of ledger %s, which a restore kept through %s; it verifies with the trust.json of that ledger",
+			ErrInvalidCheckpoint, ErrDiscarded, checkpoint.Version, link.LedgerID, link.TransactionID)
+	}
 	return checkpoint, nil
+}
+
+// findNoteOrigin returns the ancestor that the first line of a note names, or else g.
+func (g *Genesis) findNoteOrigin(encoded []byte) *Genesis {
+	origin, _, _ := bytes.Cut(encoded, []byte("\n"))
+	for ancestor := g.GetContinuedGenesis(); ancestor != nil; ancestor = ancestor.GetContinuedGenesis() {
+		if string(origin) == ancestor.getOrigin() {
+			return ancestor
+		}
+	}
+	return g
 }
 
 func parseCheckpointText(text, origin string) (checkpoint Checkpoint, err error) {

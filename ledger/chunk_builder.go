@@ -9,28 +9,32 @@ import "fmt"
 // A chunk ends exactly where HasCapacity is false for the next frame.
 type ChunkBuilder struct {
 	chunkSizeBytes int64
-	header         ChunkHeader
-	nextHeader     ChunkHeader
-	sizeBytes      int64
-	blocks         []BlockEntry
+	// nextGenesisVersion starts another chunk. It is 0 if no genesis record follows.
+	nextGenesisVersion Version
+	header             ChunkHeader
+	nextHeader         ChunkHeader
+	sizeBytes          int64
+	blocks             []BlockEntry
 }
 
 // NewChunkBuilder returns the builder of an empty chunk that starts with header.
 func NewChunkBuilder(genesis *Genesis, header *ChunkHeader) *ChunkBuilder {
 	return &ChunkBuilder{
-		chunkSizeBytes: genesis.ChunkSizeBytes,
-		header:         *header,
-		nextHeader:     *header,
-		sizeBytes:      int64(GetChunkHeaderSize(header.GetFirstVersion())),
+		chunkSizeBytes:     genesis.GetGenesisAt(header.GetFirstVersion()).ChunkSizeBytes,
+		nextGenesisVersion: genesis.findNextGenesisVersion(header.GetFirstVersion()),
+		header:             *header,
+		nextHeader:         *header,
+		sizeBytes:          int64(GetChunkHeaderSize(header.GetFirstVersion())),
 	}
 }
 
 // HasCapacity reports whether the next record, with a frame of frameBytes,
 // belongs to this chunk: the chunk is empty, or its sealed size with that frame
-// is within the chunk size.
+// is within the chunk size and the record is no genesis record.
 func (b *ChunkBuilder) HasCapacity(frameBytes int) bool {
-	footerBytes := GetChunkFooterSize(b.header.GetFirstVersion(), b.nextHeader.GetFirstVersion())
-	return b.IsEmpty() || b.sizeBytes+int64(frameBytes)+footerBytes <= b.chunkSizeBytes
+	version := b.nextHeader.GetFirstVersion()
+	footerBytes := GetChunkFooterSize(b.header.GetFirstVersion(), version)
+	return b.IsEmpty() || version != b.nextGenesisVersion && b.sizeBytes+int64(frameBytes)+footerBytes <= b.chunkSizeBytes
 }
 
 // AddFrame adds a frame that CutFrame returned. It returns ErrCorrupt, and

@@ -54,7 +54,7 @@ func GetChunkHeaderSize(first Version) int {
 
 // AppendEncoding appends the header's bytes. genesis must be valid.
 func (h *ChunkHeader) AppendEncoding(buffer []byte, genesis *Genesis) []byte {
-	start := len(buffer)
+	start, genesis := len(buffer), genesis.GetGenesisAt(h.GetFirstVersion())
 	buffer = binary.LittleEndian.AppendUint32(append(buffer, headerMagic...), chunkFormatVersion)
 	buffer, err := hex.AppendDecode(appendChecksum(buffer, start), []byte(genesis.LedgerID))
 	if err != nil {
@@ -95,14 +95,14 @@ func ParseChunkHeader(buffer []byte) (header ChunkHeader, ledgerID string, err e
 }
 
 // ParseChunkHeader parses the header that starts buffer and requires that it
-// belongs to this ledger (else ErrForeignLedger) and starts at first.
+// starts at first and names the ledger that wrote that version (else ErrForeignLedger).
 func (g *Genesis) ParseChunkHeader(buffer []byte, first Version) (ChunkHeader, error) {
 	header, ledgerID, err := ParseChunkHeader(buffer)
-	switch {
+	switch expectedID := g.GetGenesisAt(first).LedgerID; {
 	case err != nil:
 		return ChunkHeader{}, err
-	case ledgerID != g.LedgerID:
-		return ChunkHeader{}, fmt.Errorf("%w: ledger ID is %s, expected %s", ErrForeignLedger, ledgerID, g.LedgerID)
+	case ledgerID != expectedID:
+		return ChunkHeader{}, fmt.Errorf("%w: ledger ID is %s, expected %s", ErrForeignLedger, ledgerID, expectedID)
 	case header.GetFirstVersion() != first:
 		return ChunkHeader{}, fmt.Errorf("%w: first version in the header is %d, expected %d", ErrCorrupt, header.GetFirstVersion(), first)
 	case first == GenesisID.Version && header != ChunkHeader{}:

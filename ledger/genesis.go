@@ -163,7 +163,7 @@ func (g *Genesis) Validate() error {
 		return fmt.Errorf("member count is %d, expected 1 to %d", len(g.Members), maxMemberCount)
 	}
 	if g.Parent != nil {
-		if err := g.Parent.validate(g.LedgerID); err != nil {
+		if err := g.Parent.validate(g); err != nil {
 			return err
 		}
 	}
@@ -199,13 +199,13 @@ func (g *Genesis) validateMembers(members []Member) error {
 	return nil
 }
 
-// GetRecord returns the first record of the ledger.
+// GetRecord returns the genesis record.
 func (g *Genesis) GetRecord() Record {
 	payload, err := json.Marshal(g)
 	if err != nil {
 		panic(fmt.Sprintf("encode genesis, which holds only strings and integers: %v", err))
 	}
-	return Record{Kind: KindGenesis, ID: GenesisID, Time: g.CreatedAt, Payload: payload}
+	return Record{Kind: KindGenesis, ID: g.GetID(), Time: g.CreatedAt, Payload: payload}
 }
 
 // GetMemberIDs returns the members' IDs in ascending order.
@@ -215,11 +215,6 @@ func (g *Genesis) GetMemberIDs() []NodeID {
 		ids[index] = member.ID
 	}
 	return ids
-}
-
-// IsSnapshotVersion reports whether a KindSnapshot record takes version.
-func (g *Genesis) IsSnapshotVersion(version Version) bool {
-	return version > 0 && version%g.SnapshotInterval == 0
 }
 
 // getOrigin returns the first line of the ledger's checkpoints.

@@ -23,7 +23,7 @@ type TransactionID struct {
 	Version Version
 }
 
-// GenesisID is the ID of the first record of every ledger.
+// GenesisID is the ID of the record of version 1.
 var GenesisID = TransactionID{Term: 1, Version: 1}
 
 // ParseTransactionID parses "term.sequence".
@@ -42,7 +42,7 @@ func (id TransactionID) IsZero() bool {
 	return id == TransactionID{}
 }
 
-// IsAfter reports whether id follows other in a ledger and its ancestors, where versions restart and terms do not.
+// IsAfter reports whether id follows other in a ledger and its ancestors. A restore issues versions again, but never a term.
 func (id TransactionID) IsAfter(other TransactionID) bool {
 	return id.Term > other.Term || id.Term == other.Term && id.Version > other.Version
 }

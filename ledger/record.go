@@ -30,7 +30,7 @@ type RecordKind uint8
 
 // The record kinds.
 const (
-	// KindGenesis is version 1. Its payload holds the ledger's parameters.
+	// KindGenesis is version 1, and the first record after each restore. Its payload holds the ledger's parameters.
 	KindGenesis RecordKind = 1
 	// KindTransaction holds a client's writes.
 	KindTransaction RecordKind = 2

@@ -29,6 +29,8 @@ type Verifier struct {
 	epochs []*epoch
 	// pending is a membership record that no handover has followed yet, or nil.
 	pending *epoch
+	// parent verifies the checkpoints before the genesis record of a restored ledger, or is nil.
+	parent *Verifier
 }
 
 // epoch is one membership and its voters' keys.
@@ -68,11 +70,20 @@ func NewVerifier(genesis *Genesis, chain ...Handover) (*Verifier, error) {
 	if err := genesis.Validate(); err != nil {
 		return nil, fmt.Errorf("validate genesis: %w", err)
 	}
+	return buildVerifier(genesis, chain)
+}
+
+func buildVerifier(genesis *Genesis, chain []Handover) (*Verifier, error) {
 	first, err := newEpoch(genesis.GetMembership(), nil)
 	if err != nil {
 		return nil, err
 	}
 	verifier := &Verifier{genesis: genesis, origin: genesis.getOrigin(), epochs: []*epoch{first}}
+	if continued := genesis.GetContinuedGenesis(); continued != nil {
+		if verifier.parent, err = buildVerifier(continued, genesis.Parent.Chain); err != nil {
+			return nil, fmt.Errorf("parent %s: %w", continued.LedgerID, err)
+		}
+	}
 	for index, handover := range chain {
 		if verifier, err = verifier.addHandover(handover); err != nil {
 			return nil, fmt.Errorf("handover %d of %d: %w", index+1, len(chain), err)
@@ -96,6 +107,7 @@ func (v *Verifier) addHandover(handover Handover) (*Verifier, error) {
 
 // AddMembershipRecord returns the Verifier after the KindMembership record with
 // that body. The record's keys do not count before its handover.
+// An ancestor's record changes nothing, since the genesis holds that ancestor's chain.
 func (v *Verifier) AddMembershipRecord(body []byte) (*Verifier, error) {
 	var record Record
 	if err := record.DecodeBody(body); err != nil {
@@ -103,6 +115,8 @@ func (v *Verifier) AddMembershipRecord(body []byte) (*Verifier, error) {
 	}
 	current := v.GetMembership()
 	switch {
+	case record.Kind == KindMembership && v.selectVerifier(record.ID.Version) != v:
+		return v, nil
 	case record.Kind != KindMembership || record.ID.Version <= current.Version:
 		return nil, fmt.Errorf("%w: record %s has kind %d, expected kind %d after version %d",
 			ErrInvalidMembership, record.ID, record.Kind, KindMembership, current.Version)
@@ -131,14 +145,36 @@ func (v *Verifier) AddCheckpointRecord(encoded []byte) (*Verifier, Checkpoint, e
 		return nil, Checkpoint{}, err
 	}
 	switch {
+	case v.selectVerifier(checkpoint.Version) != v:
 	case v.pending != nil && checkpoint.Version == v.pending.membership.Version:
 		completed := *v.pending
 		completed.handover.Checkpoint = string(encoded)
-		return &Verifier{genesis: v.genesis, origin: v.origin, epochs: append(slices.Clip(v.epochs), &completed)}, checkpoint, nil
+		return &Verifier{genesis: v.genesis, origin: v.origin, epochs: append(slices.Clip(v.epochs), &completed), parent: v.parent}, checkpoint, nil
 	case checkpoint.IsHandover() && v.findEpochAt(checkpoint.Version) == nil:
 		return nil, Checkpoint{}, fmt.Errorf("%w: it names a membership record at version %d, and there is none", ErrInvalidCheckpoint, checkpoint.Version)
 	}
 	return v, checkpoint, nil
+}
+
+// selectVerifier returns v or that of the ancestor that wrote version.
+func (v *Verifier) selectVerifier(version Version) *Verifier {
+	for v.parent != nil && version < v.genesis.GetID().Version {
+		v = v.parent
+	}
+	return v
+}
+
+// listKeyChanges returns the leaf hashes of the records that lead to the signers of
+// treeSize: the membership records below it, and the genesis record of each restore.
+func (v *Verifier) listKeyChanges(treeSize Version) (leafHashes []Hash) {
+	if v = v.selectVerifier(treeSize); v.parent != nil {
+		record := v.genesis.GetRecord()
+		leafHashes = append(v.parent.listKeyChanges(record.ID.Version-1), HashLeaf(record.appendBody(nil)))
+	}
+	for _, handover := range v.GetChain(treeSize) {
+		leafHashes = append(leafHashes, HashLeaf(handover.Record))
+	}
+	return leafHashes
 }
 
 // GetMembership returns the newest membership that has a handover, or that of the genesis record.
@@ -226,7 +262,7 @@ func (v *Verifier) OpenNote(encoded []byte) (Checkpoint, error) {
 	if err != nil {
 		return Checkpoint{}, err
 	}
-	if err := v.checkNote(checkpoint, encoded); err != nil {
+	if err := v.selectVerifier(checkpoint.Version).checkNote(checkpoint, encoded); err != nil {
 		return Checkpoint{}, fmt.Errorf("%w: %w", ErrInvalidCheckpoint, err)
 	}
 	return checkpoint, nil

@@ -12,4 +12,6 @@ var (
 	ErrOverloaded = errors.New("node is overloaded")
 	// ErrTransactionInvalid means that a transaction ID given by the client will never be committed.
 	ErrTransactionInvalid = errors.New("transaction ID is invalid")
+	// ErrHistoryUnavailable reports records that no node and no archive of this ledger ever had.
+	ErrHistoryUnavailable = errors.New("the earlier history is unavailable")
 )

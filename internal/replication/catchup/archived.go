@@ -50,7 +50,7 @@ func (s *session) skipArchivedLedger(ctx context.Context) error {
 		return err
 	}
 	start, ledgerID, err := ledger.ParseChunkHeader(encoding)
-	if err == nil && ledgerID != s.Store.Genesis.LedgerID {
+	if err == nil && ledgerID != s.Store.Genesis.GetGenesisAt(start.GetFirstVersion()).LedgerID {
 		err = fmt.Errorf("%w: ledger ID is %s", ledger.ErrForeignLedger, ledgerID)
 	}
 	if err != nil {

@@ -125,7 +125,7 @@ func (s *Store) recoverStart(names []ledger.ChunkName) error {
 	switch {
 	case errors.Is(err, ledger.ErrUnsupportedFormat):
 		return fmt.Errorf("%s: %w", path, err)
-	case err == nil && ledgerID != s.genesis.LedgerID:
+	case err == nil && ledgerID != s.genesis.GetGenesisAt(start.GetFirstVersion()).LedgerID:
 		return fmt.Errorf("%s: %w: ledger ID is %s, expected %s", path, ledger.ErrForeignLedger, ledgerID, s.genesis.LedgerID)
 	case err == nil:
 		s.start = start

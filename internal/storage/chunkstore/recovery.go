@@ -43,6 +43,7 @@ func (s *Store) recoverLedger() error {
 	if err := s.checkOwnership(sealed, unsealed); err != nil {
 		return err
 	}
+	s.start = s.genesis.GetFirstChunkHeader()
 	if err := s.recoverStart(slices.Concat(sealed[:min(len(sealed), 1)], unsealed)); err != nil {
 		return err
 	}
@@ -75,7 +76,7 @@ func (s *Store) recoverLedger() error {
 }
 
 func (s *Store) encodeGenesisFrame() []byte {
-	record := s.genesis.GetRecord()
+	record := s.genesis.GetGenesisAt(ledger.GenesisID.Version).GetRecord()
 	return record.AppendFrame(nil)
 }
 
