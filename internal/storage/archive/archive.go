@@ -20,6 +20,7 @@ import (
 	"path"
 	"path/filepath"
 	"regexp"
+	"sync/atomic"
 
 	"hubbard.example/ledgerkv/internal/storage/objectstore"
 	"hubbard.example/ledgerkv/ledger"
@@ -30,7 +31,6 @@ const (
 	formatVersion = 1
 
 	descriptionName    = "archive.json"
-	chunkDirectory     = "ledger"
 	handoverDirectory  = "handovers"
 	maxJSONObjectBytes = 64 << 20
 )
@@ -38,12 +38,17 @@ const (
 // ErrDamaged reports a reachable archive that lacks an object, or holds other bytes than it should.
 var ErrDamaged = errors.New("archive is damaged")
 
+// errUnsupportedFormat is not damage: a later release may have written the object.
+var errUnsupportedFormat = errors.New("unsupported format")
+
 var ledgerIDPattern = regexp.MustCompile(`^[0-9a-f]{32}$`)
 
 // Archive is the part of a bucket that belongs to one ledger. It is safe for concurrent use.
 type Archive struct {
 	bucket   objectstore.Bucket
 	ledgerID string
+	// writesRanges is set by EnableChunkRanges.
+	writesRanges atomic.Bool
 }
 
 // New returns the archive of ledgerID. It performs no I/O.
@@ -78,10 +83,6 @@ func IsLedgerDirectory(directory string) bool {
 
 func (a *Archive) getName(elements ...string) string {
 	return a.ledgerID + "/" + path.Join(elements...)
-}
-
-func (a *Archive) getChunkObjectName(name ledger.ChunkName) string {
-	return a.getName(chunkDirectory, name.String())
 }
 
 // description is the first object of an archive.
@@ -136,8 +137,10 @@ func (a *Archive) readJSON(ctx context.Context, name string, value any) error {
 	if err != nil {
 		return err
 	}
-	if err := decodeVersionedJSON(content, value); err != nil {
+	if err := decodeVersionedJSON(content, value); errors.Is(err, errUnsupportedFormat) {
 		return fmt.Errorf("parse object %q: %w", name, err)
+	} else if err != nil {
+		return fmt.Errorf("%w: parse object %q: %w", ErrDamaged, name, err)
 	}
 	return nil
 }
@@ -151,7 +154,7 @@ func decodeVersionedJSON(content []byte, value any) error {
 		return err
 	}
 	if envelope.FormatVersion != formatVersion {
-		return fmt.Errorf("format version is %d, this release supports %d", envelope.FormatVersion, formatVersion)
+		return fmt.Errorf("%w: format version is %d, this release supports %d", errUnsupportedFormat, envelope.FormatVersion, formatVersion)
 	}
 	return json.Unmarshal(content, value)
 }

@@ -28,11 +28,9 @@ type attestationKey struct {
 }
 
 // getAttestationStem sorts by last version, so the first attestation after the
-// stem of any version is that of its chunk. The three directory levels keep
-// that lookup short in a file system.
+// stem of any version is that of its chunk.
 func (a *Archive) getAttestationStem(version ledger.Version) string {
-	digits := fmt.Sprintf("%020d", version)
-	return a.getName(attestationDirectory, digits[:10], digits[10:13], digits[13:16], digits)
+	return a.getRangeStem(attestationDirectory, version)
 }
 
 func (a *Archive) getAttestationName(key attestationKey) string {
@@ -139,5 +137,5 @@ func (a *Archive) copyVerifiedObject(ctx context.Context, name string, expected 
 }
 
 func (a *Archive) verifyChunk(ctx context.Context, attestation *ledger.ChunkAttestation, throttle Throttle) error {
-	return a.copyVerifiedObject(ctx, a.getChunkObjectName(attestation.Name), getAttestedDigest(attestation), throttle)
+	return a.compareChunk(ctx, attestation.Name, getAttestedDigest(attestation), throttle)
 }

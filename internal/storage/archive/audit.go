@@ -3,13 +3,11 @@ package archive
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"path"
 	"sync"
 
 	"hubbard.example/ledgerkv/audit"
-	"hubbard.example/ledgerkv/internal/storage/objectstore"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -44,7 +42,7 @@ func (s *AuditSource) GetLocation() string {
 
 // ListChunks implements audit.Archive. The last chunk of a backup is open.
 func (s *AuditSource) ListChunks(from ledger.Version) (names []ledger.ChunkName, err error) {
-	startAfter := s.archive.getName(chunkDirectory, fmt.Sprintf("%020d", max(from, maxChunkVersions)-maxChunkVersions))
+	from = max(from, maxChunkVersions) - maxChunkVersions
 	// Listed first, a tail never follows a chunk that the second listing lacks.
 	var tails []tail
 	if err := retryRequest(s.ctx, func() (err error) {
@@ -55,15 +53,14 @@ func (s *AuditSource) ListChunks(from ledger.Version) (names []ledger.ChunkName,
 	}
 	var foreignName string
 	err = retryRequest(s.ctx, func() error {
-		for object, err := range objectstore.IterateObjects(s.ctx, s.archive.bucket, s.archive.getName(chunkDirectory), startAfter) {
+		for stored, err := range s.archive.iterateChunkDirectory(s.ctx, from) {
 			if err != nil {
 				return err
 			}
-			startAfter = object.Name
-			if name, _ := ledger.ParseChunkName(path.Base(object.Name)); name.IsSealed() && object.Name == s.archive.getChunkObjectName(name) {
-				names = append(names, name)
-			} else if s.RejectsForeignFiles && !ledger.IsFileManagerMetadata(path.Base(object.Name)) {
-				foreignName = object.Name
+			if stored.Name.IsSealed() {
+				names, from = append(names, stored.Name), stored.Name.FirstVersion+1
+			} else if s.RejectsForeignFiles && !ledger.IsFileManagerMetadata(path.Base(stored.ObjectName)) {
+				foreignName = stored.ObjectName
 				break
 			}
 		}
@@ -90,7 +87,12 @@ func (s *AuditSource) OpenChunk(name ledger.ChunkName) (*io.SectionReader, error
 	tailName, _ := s.tailNames.Load(name)
 	object.tailName, _ = tailName.(string)
 	err := retryRequest(s.ctx, func() (err error) {
-		object.sizeBytes, err = s.archive.bucket.GetObjectSize(s.ctx, object.getObjectName())
+		if object.tailName != "" {
+			object.sizeBytes, err = s.archive.bucket.GetObjectSize(s.ctx, object.tailName)
+			return err
+		}
+		stored, err := s.archive.FindChunk(s.ctx, name)
+		object.sizeBytes = stored.SizeBytes
 		return err
 	})
 	return io.NewSectionReader(retryingObject{object}, 0, object.sizeBytes), err

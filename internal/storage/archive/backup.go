@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -83,7 +84,8 @@ func (a *Archive) createVerifiedObject(ctx context.Context, name string, content
 
 // WriteChunk stores a sealed chunk. It fails with ErrDamaged if other bytes have its name.
 func (a *Archive) WriteChunk(ctx context.Context, name ledger.ChunkName, content []byte) error {
-	return a.createVerifiedObject(ctx, a.getChunkObjectName(name), content)
+	digest := objectstore.Digest{SizeBytes: int64(len(content)), SHA256: sha256.Sum256(content)}
+	return retryRequest(ctx, func() error { return a.storeChunk(ctx, name, bytes.NewReader(content), digest, nil) })
 }
 
 // WriteTail stores the open chunk that holds versions first through last.

@@ -2,7 +2,6 @@ package archive
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -67,13 +66,12 @@ func (c *chunkObject) getSegment(index int) ([]byte, error) {
 		lengthBytes *= readAheadSegments
 	}
 	lengthBytes = min(lengthBytes, c.sizeBytes-offset)
-	objectName := c.getObjectName()
 	received := bytes.NewBuffer(make([]byte, 0, lengthBytes))
-	if err := c.archive.bucket.ReadObject(c.ctx, objectName, offset, lengthBytes, received); err != nil {
+	if err := c.readRange(offset, lengthBytes, received); err != nil {
 		return nil, markMissingAsDamage(err)
 	}
 	if int64(received.Len()) < lengthBytes {
-		return nil, fmt.Errorf("%w: object %q ends before offset %d, expected %d bytes", ErrDamaged, objectName, offset+lengthBytes, c.sizeBytes)
+		return nil, fmt.Errorf("%w: chunk %s ends before offset %d, expected %d bytes", ErrDamaged, c.name, offset+lengthBytes, c.sizeBytes)
 	}
 	first := received.Bytes()[:min(segmentBytes, lengthBytes)]
 	for next := index; received.Len() > 0; next++ {
@@ -91,6 +89,9 @@ func (c *chunkObject) getSegment(index int) ([]byte, error) {
 	return first, nil
 }
 
-func (c *chunkObject) getObjectName() string {
-	return cmp.Or(c.tailName, c.archive.getChunkObjectName(c.name))
+func (c *chunkObject) readRange(offset, lengthBytes int64, output io.Writer) error {
+	if c.tailName != "" {
+		return c.archive.bucket.ReadObject(c.ctx, c.tailName, offset, lengthBytes, output)
+	}
+	return c.archive.readChunk(c.ctx, c.name, offset, lengthBytes, output)
 }

@@ -17,6 +17,9 @@ import (
 
 // SnapshotUpload stores the files of one staged snapshot.
 type SnapshotUpload struct {
+	// ReuseThrottle paces the reads of ReuseFile.
+	ReuseThrottle Throttle
+
 	archive    *Archive
 	generation ledger.Version
 	// reusable holds the files of the previous snapshot by base name, if the same node staged it.
@@ -34,7 +37,8 @@ func (a *Archive) NewSnapshotUpload(previous Snapshot, nodeID ledger.NodeID) *Sn
 	return upload
 }
 
-// ReuseFile completes file and reports true if the previous snapshot has its content.
+// ReuseFile completes file and reports true if the previous snapshot has its
+// content. It reads the object, which may have been damaged since its upload.
 func (u *SnapshotUpload) ReuseFile(ctx context.Context, file *SnapshotFile) bool {
 	// Only tables and deltas are never rewritten under one name.
 	isImmutable := strings.HasSuffix(file.Name, ".sst") || strings.HasSuffix(file.Name, snapshot.DeltaSuffix)
@@ -42,7 +46,7 @@ func (u *SnapshotUpload) ReuseFile(ctx context.Context, file *SnapshotFile) bool
 	if !isImmutable || !isKnown || previous.SizeBytes != file.SizeBytes || previous.ModifiedAt != file.ModifiedAt {
 		return false
 	}
-	if sizeBytes, err := u.archive.bucket.GetObjectSize(ctx, u.archive.getSnapshotFileName(previous)); err != nil || sizeBytes != file.SizeBytes {
+	if u.archive.VerifySnapshotFile(ctx, previous, u.ReuseThrottle) != nil {
 		return false
 	}
 	file.SHA256, file.Generation = previous.SHA256, previous.Generation
@@ -73,11 +77,23 @@ func (u *SnapshotUpload) uploadFileOnce(ctx context.Context, file *SnapshotFile,
 	}
 	file.SHA256 = digest.GetDigest().SHA256
 	name := u.archive.getSnapshotFileName(*file)
-	if _, err = u.archive.bucket.GetObjectSize(ctx, name); errors.Is(err, objectstore.ErrNotFound) {
-		err = u.archive.bucket.CreateObject(ctx, name, io.TeeReader(io.NewSectionReader(content, 0, file.SizeBytes), throttle), file.getDigest())
+	if err = u.archive.VerifySnapshotFile(ctx, *file, throttle); !errors.Is(err, ErrDamaged) {
+		return err
 	}
+	// The name holds the SHA-256, so no snapshot can use an object with other content.
+	if !errors.Is(err, objectstore.ErrNotFound) {
+		if deleteErr := u.archive.bucket.DeleteObject(ctx, name); deleteErr != nil {
+			return errors.Join(err, deleteErr)
+		}
+	}
+	err = u.archive.bucket.CreateObject(ctx, name, io.TeeReader(io.NewSectionReader(content, 0, file.SizeBytes), throttle), file.getDigest())
 	if ignoreExists(err) != nil {
 		return err
 	}
-	return u.archive.copyVerifiedObject(ctx, name, file.getDigest(), throttle)
+	return u.archive.VerifySnapshotFile(ctx, *file, throttle)
+}
+
+// VerifySnapshotFile reads the object of file, and fails with ErrDamaged if it is missing or differs.
+func (a *Archive) VerifySnapshotFile(ctx context.Context, file SnapshotFile, throttle Throttle) error {
+	return a.copyVerifiedObject(ctx, a.getSnapshotFileName(file), file.getDigest(), throttle)
 }

@@ -99,13 +99,7 @@ func (u *uploader) archiveChunk(ctx context.Context, name ledger.ChunkName) erro
 		return err
 	}
 	own := content.buildAttestation(name)
-	_, err := u.archive.bucket.GetObjectSize(ctx, u.archive.getChunkObjectName(name))
-	if errors.Is(err, objectstore.ErrNotFound) {
-		err = ignoreExists(u.uploadChunk(ctx, own))
-	}
-	if err == nil {
-		err = u.archive.verifyChunk(ctx, own, u.throttle)
-	}
+	err := u.storeChunk(ctx, own)
 	if err != nil && !errors.Is(err, ErrDamaged) {
 		return err
 	}
@@ -115,13 +109,13 @@ func (u *uploader) archiveChunk(ctx context.Context, name ledger.ChunkName) erro
 	return err
 }
 
-func (u *uploader) uploadChunk(ctx context.Context, own *ledger.ChunkAttestation) error {
+func (u *uploader) storeChunk(ctx context.Context, own *ledger.ChunkAttestation) error {
 	file, err := u.Chunks.OpenChunkFile(own.Name.FirstVersion)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	return u.archive.bucket.CreateObject(ctx, u.archive.getChunkObjectName(own.Name), io.TeeReader(file, u.throttle), getAttestedDigest(own))
+	return u.archive.storeChunk(ctx, own.Name, file, getAttestedDigest(own), u.throttle)
 }
 
 func (u *uploader) writeAttestation(ctx context.Context, own *ledger.ChunkAttestation) error {

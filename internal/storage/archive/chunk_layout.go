@@ -1,0 +1,209 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"path"
+	"slices"
+	"strings"
+
+	"hubbard.example/ledgerkv/internal/storage/objectstore"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// This file alone names, reads, writes and lists the objects of sealed chunks.
+//
+// Layout 1 has every chunk directly in chunkDirectory. Layout 2 has those from
+// firstRangeVersion on in a tree of version ranges. An archive changes its layout
+// in place, so readers accept each chunk under either name.
+const (
+	chunkDirectory = "ledger"
+	// rangeDirectory sorts after every chunk name.
+	rangeDirectory    = chunkDirectory + "/ranges"
+	firstRangeVersion = 100_000
+)
+
+// StoredChunk is the object of a sealed chunk.
+type StoredChunk struct {
+	Name       ledger.ChunkName
+	ObjectName string
+	SizeBytes  int64
+}
+
+// EnableChunkRanges selects layout 2 for new chunks. Release 0.1.0 cannot read
+// them, so the caller has seen cluster version 2.
+func (a *Archive) EnableChunkRanges() {
+	a.writesRanges.Store(true)
+}
+
+// getRangeStem returns a name under directory that sorts by version. A leaf
+// directory covers 10,000 versions, and the two levels above it 1,000 directories each.
+func (a *Archive) getRangeStem(directory string, version ledger.Version) string {
+	digits := fmt.Sprintf("%020d", version)
+	return a.getName(directory, digits[:10], digits[10:13], digits[13:16], digits)
+}
+
+// listChunkObjectNames returns the possible names of a chunk, that of the newest layout first.
+func (a *Archive) listChunkObjectNames(name ledger.ChunkName) []string {
+	flatName := a.getName(chunkDirectory, name.String())
+	if name.FirstVersion < firstRangeVersion {
+		return []string{flatName}
+	}
+	return []string{path.Join(path.Dir(a.getRangeStem(rangeDirectory, name.FirstVersion)), name.String()), flatName}
+}
+
+// useChunkObject calls use with each possible name of a chunk, until one exists.
+func (a *Archive) useChunkObject(name ledger.ChunkName, use func(objectName string) error) (err error) {
+	for _, objectName := range a.listChunkObjectNames(name) {
+		if err = use(objectName); !errors.Is(err, objectstore.ErrNotFound) {
+			break
+		}
+	}
+	return err
+}
+
+// FindChunk fails with objectstore.ErrNotFound if the archive lacks the chunk.
+func (a *Archive) FindChunk(ctx context.Context, name ledger.ChunkName) (stored StoredChunk, err error) {
+	err = a.useChunkObject(name, func(objectName string) error {
+		sizeBytes, err := a.bucket.GetObjectSize(ctx, objectName)
+		stored = StoredChunk{Name: name, ObjectName: objectName, SizeBytes: sizeBytes}
+		return err
+	})
+	return stored, err
+}
+
+// readChunk is Bucket.ReadObject for the bytes of a chunk.
+func (a *Archive) readChunk(ctx context.Context, name ledger.ChunkName, offset, lengthBytes int64, output io.Writer) error {
+	return a.useChunkObject(name, func(objectName string) error {
+		return a.bucket.ReadObject(ctx, objectName, offset, lengthBytes, output)
+	})
+}
+
+// compareChunk fails with ErrDamaged unless the archived chunk has the expected digest.
+func (a *Archive) compareChunk(ctx context.Context, name ledger.ChunkName, expected objectstore.Digest, throttle Throttle) error {
+	return a.useChunkObject(name, func(objectName string) error {
+		return a.copyVerifiedObject(ctx, objectName, expected, throttle)
+	})
+}
+
+// getChunkObjectName returns the name under which a new chunk is written.
+func (a *Archive) getChunkObjectName(name ledger.ChunkName) string {
+	names := a.listChunkObjectNames(name)
+	if a.writesRanges.Load() {
+		return names[0]
+	}
+	return names[len(names)-1]
+}
+
+// storeChunk uploads content unless the chunk exists, and then calls compareChunk.
+func (a *Archive) storeChunk(ctx context.Context, name ledger.ChunkName, content io.Reader, digest objectstore.Digest, throttle Throttle) error {
+	_, err := a.FindChunk(ctx, name)
+	if errors.Is(err, objectstore.ErrNotFound) {
+		err = ignoreExists(a.bucket.CreateObject(ctx, a.getChunkObjectName(name), io.TeeReader(content, throttle), digest))
+	}
+	if err != nil {
+		return err
+	}
+	return a.compareChunk(ctx, name, digest, throttle)
+}
+
+// IterateChunks yields the sealed chunks that start at or after version from,
+// each once, in the order of their names. An error is the last element.
+func (a *Archive) IterateChunks(ctx context.Context, from ledger.Version) iter.Seq2[StoredChunk, error] {
+	return func(yield func(StoredChunk, error) bool) {
+		for stored, err := range a.iterateChunkDirectory(ctx, from) {
+			if (err != nil || stored.Name.IsSealed()) && !yield(stored, err) {
+				return
+			}
+		}
+	}
+}
+
+// iterateChunkDirectory is IterateChunks, and also yields the objects that are no chunks, with a zero Name.
+func (a *Archive) iterateChunkDirectory(ctx context.Context, from ledger.Version) iter.Seq2[StoredChunk, error] {
+	return func(yield func(StoredChunk, error) bool) {
+		// The layouts interleave where a lost chunk was uploaded again.
+		getNextRanged, stop := iter.Pull2(a.iterateRangedChunks(ctx, from))
+		defer stop()
+		ranged, rangedErr, hasRanged := getNextRanged()
+		for flat, err := range a.iterateFlatChunks(ctx, from) {
+			for ; hasRanged && ranged.Name.String() <= flat.Name.String(); ranged, rangedErr, hasRanged = getNextRanged() {
+				if isDuplicate := flat.Name.IsSealed() && ranged.Name == flat.Name; !isDuplicate && (!yield(ranged, rangedErr) || rangedErr != nil) {
+					return
+				}
+			}
+			if !yield(flat, err) || err != nil {
+				return
+			}
+		}
+		for hasRanged && yield(ranged, rangedErr) {
+			ranged, rangedErr, hasRanged = getNextRanged()
+		}
+	}
+}
+
+func (a *Archive) iterateFlatChunks(ctx context.Context, from ledger.Version) iter.Seq2[StoredChunk, error] {
+	return func(yield func(StoredChunk, error) bool) {
+		rangePrefix, hasRanges := a.getName(rangeDirectory)+"/", false
+		for stored, err := range a.iterateChunkObjects(ctx, chunkDirectory, a.getName(chunkDirectory, fmt.Sprintf("%020d", from))) {
+			if hasRanges = strings.HasPrefix(stored.ObjectName, rangePrefix); hasRanges || !yield(stored, err) {
+				break
+			}
+		}
+		if hasRanges {
+			a.iterateChunkObjects(ctx, chunkDirectory, rangePrefix+"~")(yield)
+		}
+	}
+}
+
+func (a *Archive) iterateRangedChunks(ctx context.Context, from ledger.Version) iter.Seq2[StoredChunk, error] {
+	return a.iterateChunkObjects(ctx, rangeDirectory, a.getRangeStem(rangeDirectory, from))
+}
+
+func (a *Archive) iterateChunkObjects(ctx context.Context, directory, startAfter string) iter.Seq2[StoredChunk, error] {
+	return func(yield func(StoredChunk, error) bool) {
+		for object, err := range objectstore.IterateObjects(ctx, a.bucket, a.getName(directory), startAfter) {
+			if !yield(StoredChunk{Name: a.parseChunkObjectName(object.Name), ObjectName: object.Name, SizeBytes: object.SizeBytes}, err) {
+				return
+			}
+		}
+	}
+}
+
+// parseChunkObjectName returns the zero name for an object that is no chunk.
+func (a *Archive) parseChunkObjectName(objectName string) ledger.ChunkName {
+	if name, _ := ledger.ParseChunkName(path.Base(objectName)); name.IsSealed() && slices.Contains(a.listChunkObjectNames(name), objectName) {
+		return name
+	}
+	return ledger.ChunkName{}
+}
+
+// findLastChunk returns the last chunk that starts before version limit, or the zero
+// StoredChunk. The number of listings is logarithmic in its distance from version hint.
+func (a *Archive) findLastChunk(ctx context.Context, hint, limit ledger.Version) (last StoredChunk, err error) {
+	const probeChunkCount = 500
+	for low, high, from := ledger.Version(0), limit, min(hint, limit-1); low < high; from = low + min((high-low)/2, low) {
+		count := 0
+		for stored, err := range a.IterateChunks(ctx, from) {
+			if err != nil {
+				return StoredChunk{}, err
+			}
+			if stored.Name.FirstVersion >= high || count == probeChunkCount {
+				break
+			}
+			last, count = stored, count+1
+		}
+		switch count {
+		case 0:
+			high = from
+		case probeChunkCount:
+			low = last.Name.FirstVersion + 1
+		default:
+			return last, nil
+		}
+	}
+	return last, nil
+}

@@ -1,0 +1,60 @@
+package archive
+
+import (
+	"bytes"
+	"math"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"sort"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/internal/storage/objectstore"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+func TestChunksOfBothLayoutsFormOneSequence(t *testing.T) {
+	directory, random := t.TempDir(), rand.New(rand.NewPCG(1, 0))
+	bucket, err := objectstore.Open(objectstore.Location{Directory: directory}, objectstore.Options{})
+	require.NoError(t, err)
+	flat, ranged := New(bucket, "id"), New(bucket, "id")
+	ranged.EnableChunkRanges()
+	var names []ledger.ChunkName
+	for first := ledger.Version(1); len(names) < 1300; first = names[len(names)-1].LastVersion + 1 {
+		name := ledger.ChunkName{FirstVersion: first, LastVersion: first + ledger.Version(random.IntN(1000))}
+		for _, writer := range [][]*Archive{{flat}, {ranged}, {flat, ranged}}[random.IntN(3)] {
+			path := filepath.Join(directory, writer.getChunkObjectName(name))
+			require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
+			require.NoError(t, os.WriteFile(path, []byte(name.String()), 0o600))
+		}
+		names = append(names, name)
+	}
+	for _, index := range []int{0, 1, 150, 700, len(names) - 1} {
+		var listed []ledger.ChunkName
+		for stored, err := range flat.IterateChunks(t.Context(), names[index].FirstVersion) {
+			require.NoError(t, err)
+			listed = append(listed, stored.Name)
+		}
+		require.Equal(t, names[index:], listed)
+		var content bytes.Buffer
+		require.NoError(t, flat.readChunk(t.Context(), names[index], 0, objectstore.ToEnd, &content))
+		require.Equal(t, names[index].String(), content.String())
+
+		for _, limit := range []ledger.Version{2, names[500].FirstVersion, names[1100].LastVersion, math.MaxUint64} {
+			last, err := flat.findLastChunk(t.Context(), names[index].LastVersion+1, limit)
+			require.NoError(t, err)
+			require.Equal(t, names[sort.Search(len(names), func(i int) bool { return names[i].FirstVersion >= limit })-1], last.Name)
+		}
+	}
+}
+
+func TestChunkObjectNames(t *testing.T) {
+	archived := New(nil, "id")
+	early, late := ledger.ChunkName{FirstVersion: 99_999, LastVersion: 200_000}, ledger.ChunkName{FirstVersion: 123_456_789, LastVersion: 123_456_790}
+	require.Equal(t, "id/ledger/"+late.String(), archived.getChunkObjectName(late))
+	archived.EnableChunkRanges()
+	require.Equal(t, "id/ledger/"+early.String(), archived.getChunkObjectName(early))
+	require.Equal(t, "id/ledger/ranges/0000000000/012/345/"+late.String(), archived.getChunkObjectName(late))
+}

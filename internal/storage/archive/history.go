@@ -1,0 +1,162 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"math"
+
+	"hubbard.example/ledgerkv/internal/storage/objectstore"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// ErrOtherHistory reports a location whose records are no prefix of this
+// ledger, although it has the same ID: after a forced rejoin that lost
+// records, or a second deployment of one init.
+var ErrOtherHistory = errors.New("the location holds another history of this ledger")
+
+// maxSkippedChunkCount chunks with a damaged trailer are passed over in search of a root.
+const maxSkippedChunkCount = 16
+
+// CheckHistory fails with ErrOtherHistory unless a holds only a prefix of the
+// ledger of genesis. It passes compare the root of the last chunk, and those of a
+// later handover and snapshot; a root commits to every earlier record. compare
+// fails with ErrOtherHistory if the ledger has another root at that version, or ends before it.
+func (a *Archive) CheckHistory(ctx context.Context, genesis *ledger.Genesis, compare func(ledger.Checkpoint) error) error {
+	_, err := a.checkHistoryFrom(ctx, genesis, 0, compare)
+	return err
+}
+
+// checkHistoryFrom is CheckHistory, and returns the last chunk, which it expects at or after version hint.
+func (a *Archive) checkHistoryFrom(ctx context.Context, genesis *ledger.Genesis, hint ledger.Version, compare func(ledger.Checkpoint) error) (ledger.ChunkName, error) {
+	stored, err := a.ReadGenesis(ctx)
+	if err == nil && !bytes.Equal(stored.GetRecord().Payload, genesis.GetRecord().Payload) {
+		err = fmt.Errorf("%w: object %q has another trust.json", ErrOtherHistory, a.getName(descriptionName))
+	}
+	if err != nil && !errors.Is(err, objectstore.ErrNotFound) {
+		return ledger.ChunkName{}, err
+	}
+	last, err := a.findLastChunk(ctx, hint, math.MaxUint64)
+	if err != nil {
+		return ledger.ChunkName{}, err
+	}
+	check := historyCheck{Archive: a, genesis: genesis, compare: compare}
+	if err = check.compareLastChunk(ctx, last); err == nil {
+		err = check.compareLastHandover(ctx)
+	}
+	if err == nil {
+		err = check.compareLastSnapshot(ctx)
+	}
+	return last.Name, err
+}
+
+// historyCheck passes over a damaged object, which says nothing about the history.
+type historyCheck struct {
+	*Archive
+	genesis *ledger.Genesis
+	compare func(ledger.Checkpoint) error
+	// matchedVersion is the highest version whose root was equal.
+	matchedVersion ledger.Version
+}
+
+func (c *historyCheck) compareRoot(objectName string, stored ledger.Checkpoint) error {
+	if stored.Version <= c.matchedVersion {
+		return nil
+	}
+	if err := c.compare(ledger.Checkpoint{Version: stored.Version, Root: stored.Root}); err != nil {
+		return fmt.Errorf("object %q: %w", objectName, err)
+	}
+	c.matchedVersion = stored.Version
+	return nil
+}
+
+func (c *historyCheck) compareLastChunk(ctx context.Context, last StoredChunk) error {
+	for skippedCount := 0; last.Name.IsSealed(); skippedCount++ {
+		end, err := c.readChunkTrailer(ctx, last)
+		if err == nil {
+			return c.compareRoot(last.ObjectName, end)
+		} else if !errors.Is(err, ErrDamaged) || skippedCount == maxSkippedChunkCount {
+			return err
+		}
+		first := last.Name.FirstVersion
+		if last, err = c.findLastChunk(ctx, first-min(first, 2*(last.Name.LastVersion-first+1)), first); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (a *Archive) readChunkTrailer(ctx context.Context, stored StoredChunk) (ledger.Checkpoint, error) {
+	const trailerBytes = int64(ledger.ChunkTrailerBytes)
+	var trailer bytes.Buffer
+	if err := a.readChunk(ctx, stored.Name, max(stored.SizeBytes-trailerBytes, 0), trailerBytes, &trailer); err != nil {
+		return ledger.Checkpoint{}, err
+	}
+	end, err := ledger.ParseChunkTrailer(trailer.Bytes())
+	if err != nil {
+		return end, fmt.Errorf("%w: object %q: %s", ErrDamaged, stored.ObjectName, err.Error())
+	}
+	return end, nil
+}
+
+func (c *historyCheck) compareLastHandover(ctx context.Context) error {
+	var lastName string
+	for object, err := range objectstore.IterateObjects(ctx, c.bucket, c.getName(handoverDirectory), "") {
+		if err != nil {
+			return err
+		}
+		lastName = object.Name
+	}
+	if lastName == "" {
+		return nil
+	}
+	var stored handoverObject
+	if err := c.readJSON(ctx, lastName, &stored); err != nil {
+		return ignoreDamage(err)
+	}
+	// A note that does not parse has version 0, and CheckHandovers reports it.
+	checkpoint, _ := c.genesis.ParseNote([]byte(stored.Checkpoint))
+	return c.compareRoot(lastName, checkpoint)
+}
+
+func (c *historyCheck) compareLastSnapshot(ctx context.Context) error {
+	versions, err := c.ListSnapshots(ctx)
+	if err != nil || len(versions) == 0 || versions[len(versions)-1] <= c.matchedVersion {
+		return err
+	}
+	stored, err := c.ReadSnapshot(ctx, versions[len(versions)-1])
+	if err != nil {
+		return ignoreDamage(markMissingAsDamage(err))
+	}
+	checkpoint := ledger.Checkpoint{Version: stored.GetVersion()}
+	// A root that does not parse fails the comparison.
+	root, _ := hex.DecodeString(stored.Manifest.TreeRoot)
+	copy(checkpoint.Root[:], root)
+	return c.compareRoot(c.getSnapshotName(checkpoint.Version), checkpoint)
+}
+
+func ignoreDamage(err error) error {
+	if errors.Is(err, ErrDamaged) {
+		return nil
+	}
+	return err
+}
+
+// CheckHandovers fails with ErrDamaged unless a holds each handover of chain. It stores those that are missing.
+func (a *Archive) CheckHandovers(ctx context.Context, chain []ledger.Handover) error {
+	for index, expected := range chain {
+		var stored handoverObject
+		err := a.readJSON(ctx, a.getHandoverName(index), &stored)
+		if errors.Is(err, objectstore.ErrNotFound) {
+			err = a.WriteHandovers(ctx, chain[:index+1], index)
+		} else if err == nil && (!bytes.Equal(stored.Record, expected.Record) || stored.Checkpoint != expected.Checkpoint) {
+			err = fmt.Errorf("%w: object %q is not handover %d of this ledger", ErrDamaged, a.getHandoverName(index), index+1)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
