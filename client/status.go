@@ -44,6 +44,8 @@ type NodeStatus struct {
 	// Ready is set if the node can serve reads and writes; otherwise Detail says why not.
 	Ready  bool   `json:"ready"`
 	Detail string `json:"detail,omitempty"`
+	// Alarms describes faults that need an operator, though the node may be ready.
+	Alarms []string `json:"alarms,omitempty"`
 	// Archive is nil on a node without one.
 	Archive *ArchiveStatus `json:"archive,omitempty"`
 	// CheckpointVersion and CheckpointRoot describe the newest signed checkpoint.

@@ -29,6 +29,11 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "More than 20 elections took place in 10 minutes."}
+      - alert: LedgerkvClockSkew
+        expr: abs(ledgerkv_clock_offset_seconds) > 2 or ledgerkv_record_time_lead_seconds > 2
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "The node's clock or the newest record time differs from the clocks of the majority."}
       - alert: LedgerkvNodeLagging
         expr: ledgerkv_committed_version < on (cluster) group_left max by (cluster) (ledgerkv_committed_version offset 2m)
         for: 5m

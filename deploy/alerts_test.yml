@@ -3,6 +3,19 @@ rule_files: [alerts.yml]
 tests:
   - interval: 1m
     input_series:
+      - {series: 'ledgerkv_clock_offset_seconds{cluster="bad",instance="bad1"}', values: -30x30}
+      - {series: 'ledgerkv_record_time_lead_seconds{cluster="bad",instance="bad2"}', values: 86400x30}
+      - {series: 'ledgerkv_clock_offset_seconds{cluster="good",instance="good1"}', values: 0.1x30}
+    alert_rule_test:
+      - alertname: LedgerkvClockSkew
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {cluster: bad, instance: bad1, severity: warning}
+            exp_annotations: {summary: "The node's clock or the newest record time differs from the clocks of the majority."}
+          - exp_labels: {cluster: bad, instance: bad2, severity: warning}
+            exp_annotations: {summary: "The node's clock or the newest record time differs from the clocks of the majority."}
+  - interval: 1m
+    input_series:
       - {series: 'up{job="ledgerkv",cluster="bad",instance="bad1"}', values: 1x30}
       - {series: 'up{job="ledgerkv",cluster="good",instance="good1"}', values: 1x30}
       - {series: 'ledgerkv_leader{job="ledgerkv",cluster="bad",instance="bad1"}', values: 0x30}

@@ -100,7 +100,7 @@ paths:
       operationId: getTransactionStatus
       tags: [writes]
       summary: Get the status of a transaction ID
-      description: Needs any right.
+      description: Needs any right. A node answers `pending` or `unknown` only after a majority has confirmed that it is current.
       parameters:
         - $ref: "#/components/parameters/TransactionID"
         - $ref: "#/components/parameters/Timeout"
@@ -1169,6 +1169,7 @@ components:
         ledger_id: {type: string}
         ready: {type: boolean}
         detail: {type: string, description: Why the node is not ready.}
+        alarms: {type: array, items: {type: string}, description: "Faults that need an operator, such as a wrong clock."}
         checkpoint_version: {$ref: "#/components/schemas/Version"}
         checkpoint_root: {type: string, description: "The Merkle root of the newest signed checkpoint, in hexadecimal."}
         root_version: {$ref: "#/components/schemas/Version"}

@@ -179,6 +179,9 @@ func (r *ClusterReport) checkNode(node *NodeReport, maxLag ledger.Version) {
 	} else if archive != nil && archive.Failure != "" {
 		r.addProblem(HealthDegraded, "%s cannot use its archive: %s", name, archive.Failure)
 	}
+	for _, alarm := range node.Status.Alarms {
+		r.addProblem(HealthDegraded, "%s has an alarm: %s", name, alarm)
+	}
 	node.Lag = r.Committed.Version - node.Status.Committed.Version
 	r.MaxLag = max(r.MaxLag, node.Lag)
 	switch {

@@ -45,6 +45,8 @@ type Status struct {
 	Ready bool `json:"ready"`
 	// Detail says why the node is not ready, and what it waits for.
 	Detail string `json:"detail,omitempty"`
+	// Alarms describes faults that need an operator, though the node may be ready.
+	Alarms []string `json:"alarms,omitempty"`
 	// Archive is nil on a node without one.
 	Archive *ArchiveStatus `json:"archive,omitempty"`
 	// CheckpointVersion and CheckpointRoot (hexadecimal) are those of the

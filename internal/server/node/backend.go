@@ -15,10 +15,6 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// statusSyncTimeout bounds how long a status query waits for this node to
-// learn of the latest commits before it answers from what it has.
-const statusSyncTimeout = 250 * time.Millisecond
-
 func (n *Node) getInstance() (*instance, error) {
 	if current := n.instance.Load(); current != nil {
 		return current, n.repairs.checkStore()
@@ -105,11 +101,9 @@ func (n *Node) GetTransactionStatus(id ledger.TransactionID, deadline time.Time)
 	if err != nil || status != transaction.StatusUnknown {
 		return status, err
 	}
-	if syncDeadline := time.Now().Add(statusSyncTimeout); syncDeadline.Before(deadline) {
-		deadline = syncDeadline
+	if err := current.waitUntilReadable(httpapi.Consistency{}, deadline); err != nil {
+		return "", fmt.Errorf("confirm that %s is not committed: %w", id, err)
 	}
-	// Without a leader the node still answers from what it knows.
-	_ = current.waitUntilReadable(httpapi.Consistency{}, deadline)
 	err = current.readStore(func(*store.Store) (err error) {
 		status, err = current.replica.GetTransactionStatus(id)
 		return err
@@ -167,6 +161,7 @@ func (n *Node) GetStatus() cluster.Status {
 		ClusterVersion:    n.GetClusterVersion(),
 		Ready:             local.Detail == "",
 		Detail:            local.Detail,
+		Alarms:            listClockAlarms(local),
 		Archive:           n.archive.getStatus(),
 		CheckpointVersion: local.Checkpoint.Version,
 	}

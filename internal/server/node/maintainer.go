@@ -53,7 +53,7 @@ func (n *Node) maintainReplica(ctx context.Context, current *instance) {
 	defer workers.Wait()
 	maintenance := newMaintainer(n, current)
 	for _, work := range []func(context.Context){
-		maintenance.servePeers, maintenance.releaseLeases, maintenance.adjustScrubRate, maintenance.requestRebuild,
+		maintenance.servePeers, maintenance.releaseLeases, maintenance.adjustScrubRate, maintenance.requestRebuild, maintenance.logClockAlarms,
 		maintenance.reportReadDamage, maintenance.repairChunks, maintenance.repairSnapshots, maintenance.scrubStore, maintenance.scrubChunks,
 	} {
 		workers.Go(func() { work(ctx) })

@@ -22,6 +22,8 @@ func (n *Node) newMetricsRegistry() *prometheus.Registry {
 	addGauge("committed_version", "Last committed version in the store.", func(s replica.Status) float64 { return float64(s.Committed.Version) })
 	addGauge("checkpoint_version", "Last version that a majority-signed checkpoint covers.", func(s replica.Status) float64 { return float64(s.Checkpoint.Version) })
 	addGauge("unapplied_entries", "Committed log entries that the store lacks.", func(s replica.Status) float64 { return float64(max(s.CommitIndex, s.Applied) - s.Applied) })
+	addGauge("clock_offset_seconds", "The node's clock minus the clock of the majority.", func(s replica.Status) float64 { return s.ClockOffset.Seconds() })
+	addGauge("record_time_lead_seconds", "How far the newest record time is ahead of the clock of the majority.", func(s replica.Status) float64 { return s.LedgerTimeLead.Seconds() })
 	addGauge("held_requests", "Client writes that wait for their answer.", func(s replica.Status) float64 { return float64(s.HeldRequests) })
 	addGauge("keys", "Keys that have a value.", func(s replica.Status) float64 { return float64(n.countUserKeys(s.KeyCount)) })
 	addGauge("wal_size_bytes", "Size of the write-ahead log.", func(s replica.Status) float64 { return float64(s.WALBytes) })

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -79,6 +80,11 @@ func Run(ctx context.Context, options Options) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, n.directory.close()) }()
+	if !n.directory.hasJoined && slices.Contains(n.config.Genesis.GetMemberIDs(), n.config.NodeID) {
+		if err := checkCreationTime(n.config.Genesis, time.Now()); err != nil {
+			return err
+		}
+	}
 	trashFileSystem := trash.Start(n.fileSystem, options.DataDirectory)
 	defer trashFileSystem.Stop()
 	n.fileSystem = trashFileSystem
