@@ -133,3 +133,24 @@ func (t *Tree) foldSubtrees(startLevel, endLevel int, hash Hash) Hash {
 	}
 	return hash
 }
+
+// GetPrefix returns the tree of size, which must equal the size of t with some
+// number of its lowest bits cleared.
+func (t *Tree) GetPrefix(size Version) Tree {
+	prefix := Tree{size: size}
+	level := bits.TrailingZeros64(uint64(size))
+	copy(prefix.subtrees[level:], t.subtrees[level:])
+	return prefix
+}
+
+// GetPartialBlock returns the tree of only the leaves after the last complete block.
+func (t *Tree) GetPartialBlock() Tree {
+	partial := Tree{size: t.size % BlockVersions}
+	copy(partial.subtrees[:], t.subtrees[:blockLevel])
+	return partial
+}
+
+// AppendLeafHash is AppendLeaf, given the result of HashLeaf.
+func (t *Tree) AppendLeafHash(hash Hash) {
+	t.appendSubtree(0, hash)
+}

@@ -15,6 +15,9 @@ import (
 // alone would take four fsyncs per chunk, during which nothing is received.
 const ledgerSyncBytes = 32 << 20
 
+// maxCopyCount allows one copy of a chunk before the later chunks are repaired, and one after.
+const maxCopyCount = 2
+
 // extendLedger makes the ledger durable through version, and checks its root there.
 func (s *session) extendLedger(ctx context.Context, version ledger.Version, expectedRoot ledger.Hash) error {
 	if err := s.copyLedger(ctx, version); err != nil {
@@ -91,8 +94,8 @@ func (s *session) fetchFrames(ctx context.Context, first, last ledger.Version) e
 }
 
 // RepairChunk replaces the sealed chunks in the version range of damage that
-// fail verification. chunks may be in use. It returns ErrNoSource if no peer has
-// a copy that continues the neighbouring chunks.
+// fail verification, and the damaged ones that authenticate them. chunks
+// may be in use. It returns ErrNoSource if no peer has an authentic copy.
 func RepairChunk(ctx context.Context, chunks *chunkstore.Store, damage *chunkstore.DamageError, peers []Peer, throttle Throttle) error {
 	damaged, _ := ledger.ParseChunkName(damage.FileName)
 	for first := damaged.FirstVersion; first <= damaged.LastVersion; {
@@ -101,10 +104,7 @@ func RepairChunk(ctx context.Context, chunks *chunkstore.Store, damage *chunksto
 			// The chunk was pruned, or reopening the ledger removed it from the end.
 			return nil
 		}
-		err := chunks.VerifyChunk(first, nil)
-		if errors.Is(err, ledger.ErrCorrupt) {
-			err = replaceChunk(ctx, chunks, first, peers, throttle)
-		}
+		err := verifyOrReplaceChunk(ctx, chunks, first, peers, throttle)
 		if first < chunks.GetFirstLocalVersion() {
 			continue
 		}
@@ -118,17 +118,30 @@ func RepairChunk(ctx context.Context, chunks *chunkstore.Store, damage *chunksto
 	return nil
 }
 
-func replaceChunk(ctx context.Context, chunks *chunkstore.Store, first ledger.Version, peers []Peer, throttle Throttle) error {
-	// The predecessor's root authenticates the copy, so it must be readable.
-	if first > ledger.GenesisID.Version {
-		_, err := chunks.GetRootHash(first - 1)
-		if damage, isDamaged := errors.AsType[*chunkstore.DamageError](err); isDamaged {
+func verifyOrReplaceChunk(ctx context.Context, chunks *chunkstore.Store, first ledger.Version, peers []Peer, throttle Throttle) error {
+	for copyCount := 0; ; {
+		err := chunks.VerifyChunk(first, func(int) error { return ctx.Err() })
+		if err == nil && copyCount > 0 && first > chunks.GetFirstLocalVersion() {
+			// The previous record authenticates the term and the time in the copy's header.
+			_, err = chunks.ReadFrames(first-1, 1)
+		}
+		damage, isDamaged := errors.AsType[*chunkstore.DamageError](err)
+		switch {
+		case !isDamaged:
+			return err
+		case damage.FirstVersion != first:
 			err = RepairChunk(ctx, chunks, damage, peers, throttle)
+		case copyCount < maxCopyCount:
+			copyCount++
+			err = replaceChunk(ctx, chunks, first, peers, throttle)
 		}
 		if err != nil {
 			return err
 		}
 	}
+}
+
+func replaceChunk(ctx context.Context, chunks *chunkstore.Store, first ledger.Version, peers []Peer, throttle Throttle) error {
 	return tryPeers(ctx, peers, func(peer Peer) error {
 		stream, err := peer.OpenChunk(ctx, first)
 		if err != nil {

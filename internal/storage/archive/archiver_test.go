@@ -212,9 +212,8 @@ func TestPrunedReadsAreAuthenticated(t *testing.T) {
 	require.Empty(t, node.GetStatus().Alarms)
 	c.bucket.shouldFail = nil
 
-	// The byte is in a later record of the same segment, so no checksum that the read needs covers it.
-	c.flipByte(c.getChunkPath(sealed[0]), ledger.AttestedSegmentBytes-1)
-	requireUnavailable("expected the attested")
+	c.flipByte(c.getChunkPath(sealed[0]), 100)
+	requireUnavailable("Merkle tree")
 	require.Len(t, node.GetStatus().Alarms, 1)
 	c.flipByte(c.getObjectPath(node.archive.getAttestationName(attestationKey{sealed[0].LastVersion, 1})), 150)
 	requireUnavailable("no valid attestation covers version 1")

@@ -30,9 +30,7 @@ type chunkObject struct {
 	tailName  string
 	sizeBytes int64
 	segments  *recentItems[segment]
-	// verifySegment is nil if the caller verifies the content.
-	verifySegment func(index int, content []byte) error
-	onError       func(error)
+	onError   func(error)
 }
 
 func (c *chunkObject) ReadAt(buffer []byte, offset int64) (count int, err error) {
@@ -76,13 +74,6 @@ func (c *chunkObject) getSegment(index int) ([]byte, error) {
 	first := received.Bytes()[:min(segmentBytes, lengthBytes)]
 	for next := index; received.Len() > 0; next++ {
 		content := received.Next(segmentBytes)
-		if c.verifySegment != nil {
-			if err := c.verifySegment(next, content); err != nil && next == index {
-				return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
-			} else if err != nil {
-				break // The read that needs this segment reports it.
-			}
-		}
 		// The copy keeps one cached segment from holding the whole response.
 		c.segments.addItem(segment{chunk: c.name, index: next, content: bytes.Clone(content)})
 	}

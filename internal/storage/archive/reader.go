@@ -14,7 +14,7 @@ const (
 	cachedAttestationCount = 32
 )
 
-// Reader supplies authenticated chunks. It implements chunkstore.Archive.
+// Reader finds chunks by their attestations. It implements chunkstore.Archive, whose caller authenticates them.
 type Reader struct {
 	ctx         context.Context
 	archive     *Archive
@@ -37,18 +37,24 @@ func (a *Archive) NewReader(ctx context.Context, getVerifier func() (*ledger.Ver
 func (r *Reader) OpenChunk(version ledger.Version) (ledger.ChunkName, *io.SectionReader, error) {
 	attestation, err := r.getAttestation(version)
 	if err != nil {
-		r.reportDamage(version, err)
+		r.reportIfDamaged(version, err)
 		return ledger.ChunkName{}, nil, err
 	}
 	object := &chunkObject{
 		ctx: r.ctx, archive: r.archive, name: attestation.Name, sizeBytes: attestation.SizeBytes, segments: &r.segments,
-		verifySegment: attestation.VerifySegment,
-		onError:       func(err error) { r.reportDamage(attestation.Name.FirstVersion, err) },
+		onError: func(err error) { r.reportIfDamaged(attestation.Name.FirstVersion, err) },
 	}
 	return attestation.Name, io.NewSectionReader(object, 0, object.sizeBytes), nil
 }
 
-func (r *Reader) reportDamage(version ledger.Version, err error) {
+// ReportDamage implements chunkstore.Archive.
+func (r *Reader) ReportDamage(name ledger.ChunkName, err error) {
+	r.attestations.removeItems(func(cached *ledger.ChunkAttestation) bool { return cached.Name == name })
+	r.segments.removeItems(func(cached segment) bool { return cached.chunk == name })
+	r.reportIfDamaged(name.FirstVersion, fmt.Errorf("%w: %s", ErrDamaged, err.Error()))
+}
+
+func (r *Reader) reportIfDamaged(version ledger.Version, err error) {
 	if r.onDamage != nil && errors.Is(err, ErrDamaged) {
 		r.onDamage(version, err)
 	}

@@ -29,3 +29,9 @@ func (c *recentItems[Item]) addItem(item Item) {
 	defer c.mutex.Unlock()
 	c.items = append(slices.Delete(c.items, 0, max(len(c.items)+1-c.maxCount, 0)), item)
 }
+
+func (c *recentItems[Item]) removeItems(matches func(Item) bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.items = slices.DeleteFunc(c.items, matches)
+}

@@ -15,8 +15,10 @@ var ErrArchiveUnavailable = fmt.Errorf("%w: the records are pruned, and the arch
 
 // Archive supplies the pruned chunks. It is called without locks.
 type Archive interface {
-	// OpenChunk returns the sealed chunk that holds version. Its content yields only authenticated bytes.
+	// OpenChunk returns the sealed chunk that holds version. Neither its name nor its content is trusted.
 	OpenChunk(version ledger.Version) (ledger.ChunkName, *io.SectionReader, error)
+	// ReportDamage receives a chunk that failed authentication. The Archive must not serve it from a cache again.
+	ReportDamage(name ledger.ChunkName, err error)
 }
 
 // SetArchive makes the pruned versions readable.
@@ -32,6 +34,7 @@ type chunkFile interface {
 
 // archivedFile hides the archive's errors, which could be taken for those of the local disk.
 type archivedFile struct {
+	archive Archive
 	content *io.SectionReader
 }
 
@@ -52,6 +55,10 @@ func newArchiveError(cause error) error {
 }
 
 func (s *Store) openArchivedView(version ledger.Version) (*chunkView, error) {
+	if first := s.genesis.GetFirstAvailableVersion(); version < first {
+		return nil, fmt.Errorf("%w: version %d is needed, and the restore that created this ledger had no records before version %d",
+			cluster.ErrHistoryUnavailable, version, first)
+	}
 	archive := s.archive.Load()
 	if archive == nil {
 		return nil, newArchiveError(errors.New("this node has no [archive] section"))
@@ -61,6 +68,9 @@ func (s *Store) openArchivedView(version ledger.Version) (*chunkView, error) {
 		return nil, newArchiveError(err)
 	}
 	view := s.newView(name)
-	view.file, view.sizeBytes = archivedFile{content}, content.Size()
+	view.file, view.sizeBytes = archivedFile{*archive, content}, content.Size()
+	if name.LastVersion >= s.GetFirstLocalVersion() || view.sizeBytes > s.getMaxChunkBytes() {
+		return nil, view.reportError(0, fmt.Errorf("%w: no pruned chunk has that last version and %d bytes", ledger.ErrCorrupt, view.sizeBytes))
+	}
 	return view, view.readTrailer()
 }

@@ -14,8 +14,10 @@ var (
 	ErrClosed = errors.New("chunk store is closed")
 	// ErrVersionGap reports an appended record that does not follow the last version.
 	ErrVersionGap = errors.New("gap in ledger versions")
-	// ErrDiverged reports a replayed record whose term differs from that of the ledger's last record.
+	// ErrDiverged reports a replayed record that differs from the ledger's record of that version.
 	ErrDiverged = errors.New("record differs from the ledger")
+	// ErrInvalidCopy reports a copy of a chunk that is not this ledger's. It never counts as local damage.
+	ErrInvalidCopy = errors.New("invalid copy")
 	// ErrNotFound reports a version past the end, or one at which no sealed chunk starts.
 	ErrNotFound = errors.New("not in the ledger")
 )

@@ -2,6 +2,7 @@ package chunkstore
 
 import (
 	"bytes"
+	"cmp"
 	"io"
 	"math/rand/v2"
 	"testing"
@@ -45,15 +46,23 @@ func appendFrame(buffer []byte, id ledger.TransactionID, value []byte) []byte {
 // newFixture fills values with valueByte, so two fixtures can differ in content and not in sizes.
 func newFixture(t *testing.T, chunkSizeBytes int64, recordCount int, valueByte byte) *fixture {
 	t.Helper()
+	return newFixtureWithLargeValues(t, chunkSizeBytes, recordCount, valueByte, func(version int) int {
+		if version%499 == 0 {
+			return int(chunkSizeBytes)
+		}
+		return 0
+	})
+}
+
+// newFixtureWithLargeValues gives a version a small value if getLargeValueBytes returns 0.
+func newFixtureWithLargeValues(t *testing.T, chunkSizeBytes int64, recordCount int, valueByte byte, getLargeValueBytes func(version int) int) *fixture {
+	t.Helper()
 	f := &fixture{genesis: newGenesis(t, 1, chunkSizeBytes), tree: testonly.New(rfc6962.DefaultHasher)}
 	record := f.genesis.GetRecord()
 	f.frames = [][]byte{record.AppendFrame(nil)}
 	random := rand.New(rand.NewPCG(1, 1))
 	for version := 2; version <= recordCount; version++ {
-		valueBytes := random.IntN(100)
-		if version%499 == 0 {
-			valueBytes = int(chunkSizeBytes)
-		}
+		valueBytes := cmp.Or(getLargeValueBytes(version), random.IntN(100))
 		id := ledger.TransactionID{Term: ledger.Term(2 + version/50), Version: ledger.Version(version)}
 		f.frames = append(f.frames, appendFrame(nil, id, bytes.Repeat([]byte{valueByte}, valueBytes)))
 	}

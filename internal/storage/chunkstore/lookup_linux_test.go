@@ -1,6 +1,7 @@
 package chunkstore
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -56,6 +57,35 @@ func BenchmarkLookups(b *testing.B) {
 			readPage()
 		}
 	})
+}
+
+// BenchmarkLookupBesideLargeRecords reads the last record of a block in which some others have 1 MiB.
+func BenchmarkLookupBesideLargeRecords(b *testing.B) {
+	for _, largeCount := range []ledger.Version{0, 1, 62} {
+		directory, genesis := filepath.Join(b.TempDir(), "ledger"), newGenesis(b, 1, ledger.DefaultChunkSizeBytes)
+		store, err := Open(vfs.Default, directory, genesis)
+		require.NoError(b, err)
+		for version := ledger.Version(2); version <= ledger.BlockVersions; version++ {
+			value := make([]byte, 380)
+			if version < 2+largeCount {
+				value = make([]byte, 1<<20)
+			}
+			require.NoError(b, store.AppendFrames(appendFrame(nil, ledger.TransactionID{Term: 2, Version: version}, value)))
+		}
+		for _, isRepeated := range []bool{false, true} {
+			b.Run(fmt.Sprintf("large=%d/repeated=%t", largeCount, isRepeated), func(b *testing.B) {
+				for b.Loop() {
+					if !isRepeated {
+						store.largeLeaves.Clear()
+					}
+					reader := store.NewRecordReader()
+					require.NoError(b, reader.VisitBodies(ledger.BlockVersions, ledger.BlockVersions, func([]byte) error { return nil }))
+					reader.Close()
+				}
+			})
+		}
+		require.NoError(b, store.Close())
+	}
 }
 
 func evictPageCache(b *testing.B, directory string) {

@@ -30,7 +30,7 @@ func (s *Store) ProveConsistency(oldSize, treeSize ledger.Version) ([][]byte, er
 
 // buildProof makes one forward pass from startSize to treeSize. Each node is in
 // the compact range of one of these sizes, or is a right sibling, and those
-// ascend. It reads no chunk before startSize, and at most one chunk per node.
+// ascend. It reads no chunk before startSize.
 func (s *Store) buildProof(nodes proof.Nodes, startSize, treeSize ledger.Version) ([][]byte, error) {
 	cursor := treeCursor{reader: s.NewRecordReader()}
 	defer cursor.reader.Close()
@@ -67,34 +67,32 @@ func isInCompactRange(node compact.NodeID, size ledger.Version) bool {
 	return node.Index%2 == 0 && uint64(size)>>node.Level == node.Index+1
 }
 
-// treeCursor computes the tree at ascending sizes from chunk headers, block
+// treeCursor computes the authentic tree at ascending sizes from chunk headers, block
 // hashes and at most one block of records per size.
 type treeCursor struct {
 	reader *RecordReader
 	tree   ledger.Tree
-	// blocks is the index of the chunk of versions firstVersion through lastVersion.
-	blocks                    []ledger.BlockEntry
-	firstVersion, lastVersion ledger.Version
 }
 
 // advanceToBlock completes every block before that of version.
 func (c *treeCursor) advanceToBlock(version ledger.Version) error {
-	if version > c.lastVersion {
-		if err := c.reader.selectChunk(version); err != nil {
-			return err
-		}
-		view := c.reader.view
-		header, err := view.readHeader()
+	if err := c.reader.selectChunk(version); err != nil {
+		return err
+	}
+	view := c.reader.view
+	if c.tree.GetSize()+1 < view.name.FirstVersion {
+		start, err := view.getStartTree()
 		if err != nil {
 			return err
 		}
-		if c.blocks, err = view.readBlocks(0, view.getBlockCount()); err != nil {
+		c.tree = *start
+	}
+	for c.tree.GetSize()+1 < getBlockFirstVersion(version) {
+		block, err := view.readBlock(c.tree.GetSize() + 1)
+		if err != nil {
 			return err
 		}
-		c.tree, c.firstVersion, c.lastVersion = header.Tree, view.name.FirstVersion, view.lastVersion
-	}
-	for index := ledger.GetBlockIndex(c.firstVersion, c.tree.GetSize()+1); index < ledger.GetBlockIndex(c.firstVersion, version); index++ {
-		c.tree.CompleteBlock(c.blocks[index].Hash)
+		c.tree.CompleteBlock(block.Hash)
 	}
 	return nil
 }
@@ -121,7 +119,8 @@ func (c *treeCursor) computeSubtreeHash(node compact.NodeID) (hash ledger.Hash, 
 		if err := c.advanceToBlock(last); err != nil {
 			return hash, err
 		}
-		return c.tree.HashWithBlock(int(node.Level), c.blocks[ledger.GetBlockIndex(c.firstVersion, last)].Hash), nil
+		block, err := c.reader.view.readBlock(last)
+		return c.tree.HashWithBlock(int(node.Level), block.Hash), err
 	}
 	if err := c.advanceTo(last - 1); err != nil {
 		return hash, err

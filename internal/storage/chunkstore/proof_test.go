@@ -64,9 +64,12 @@ func TestProofOpensLogarithmicallyManyChunks(t *testing.T) {
 	defer func() { require.NoError(t, store.Close()) }()
 	require.Greater(t, len(f.sealed), 20*treeHeight)
 	for version := ledger.Version(1); version <= recordCount; version += 97 {
-		fs.openCount = 0
-		_, err := store.ProveInclusion(version, recordCount)
-		require.NoError(t, err)
-		require.LessOrEqual(t, fs.openCount, treeHeight, "version %d", version)
+		// The first proof also opens the chunks that authenticate its own.
+		for _, maxOpenCount := range []int{2 * treeHeight, treeHeight} {
+			fs.openCount = 0
+			_, err := store.ProveInclusion(version, recordCount)
+			require.NoError(t, err)
+			require.LessOrEqual(t, fs.openCount, maxOpenCount, "version %d", version)
+		}
 	}
 }

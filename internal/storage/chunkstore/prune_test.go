@@ -24,6 +24,8 @@ func (f *fixture) OpenChunk(version ledger.Version) (ledger.ChunkName, *io.Secti
 	return name, io.NewSectionReader(bytes.NewReader(f.getFile(name)), 0, int64(len(f.getFile(name)))), nil
 }
 
+func (*fixture) ReportDamage(ledger.ChunkName, error) {}
+
 func TestReadsDuringPruning(t *testing.T) {
 	f := newFixture(t, 2048, 600, 1)
 	store := f.openStore(t, f.copyFiles(t))
@@ -67,6 +69,8 @@ func (a blockedArchive) OpenChunk(ledger.Version) (ledger.ChunkName, *io.Section
 	<-a.released
 	return ledger.ChunkName{}, nil, io.EOF
 }
+
+func (blockedArchive) ReportDamage(ledger.ChunkName, error) {}
 
 func TestHangingArchiveBlocksNoOtherCall(t *testing.T) {
 	f := newFixture(t, 2048, 600, 1)

@@ -9,14 +9,28 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// windowBytes holds a whole block of records of up to 2 KiB, so that a lookup reads one range of frames.
-const windowBytes = 128 << 10
+const (
+	// MaxReaderDescriptors and MaxReaderBytes bound one RecordReader, or one call that reads the Store.
+	MaxReaderDescriptors = 2
+	MaxReaderBytes       = 2 * ledger.MaxRecordBytes
+
+	// windowBytes holds a whole block of records of up to 2 KiB, so that a lookup reads one range of frames.
+	windowBytes = 128 << 10
+	// The leaves of frames above largeFrameBytes are cached, if their block exceeds windowBytes.
+	largeFrameBytes    = windowBytes / ledger.BlockVersions
+	maxCachedLeafCount = 64 << 10
+)
+
+// leaf describes one frame of a chunk.
+type leaf struct {
+	hash       ledger.Hash
+	frameBytes int
+}
 
 var windowPool = sync.Pool{New: func() any { return new([windowBytes]byte) }}
 
-// RecordReader reads records by version. It keeps the last chunk open, and
-// skips the frames that it does not return by their lengths alone. It is not
-// safe for concurrent use.
+// RecordReader reads authenticated records by version. It keeps the last chunk
+// open, and the leaves of the last block. It is not safe for concurrent use.
 type RecordReader struct {
 	store *Store
 	view  *chunkView
@@ -25,28 +39,38 @@ type RecordReader struct {
 	// window holds the bytes of the chunk from windowOffset.
 	window       []byte
 	windowOffset int64
-	// blocks holds the index entry at blockIndex of view, and the next if there is one.
-	blocks     []ledger.BlockEntry
-	blockIndex int
+	block        authenticBlock
+}
+
+// authenticBlock is the part of a block that lies in one chunk.
+type authenticBlock struct {
+	// first is 0 if there is none.
+	first             ledger.Version
+	offset, endOffset int64
+	leaves            [ledger.BlockVersions]leaf
+	// isInWindow is set if the window holds the very bytes that gave the leaves.
+	isInWindow bool
 }
 
 // NewRecordReader returns a reader, which the caller closes.
 func (s *Store) NewRecordReader() *RecordReader {
-	return &RecordReader{store: s, buffer: windowPool.Get().(*[windowBytes]byte)}
+	return &RecordReader{store: s}
 }
 
-// Close releases the reader. It may follow the Close of the Store.
+// Close releases the file and the buffer, which a later read acquires again. It may follow the Close of the Store.
 func (r *RecordReader) Close() {
 	r.closeView()
-	windowPool.Put(r.buffer)
-	r.buffer = nil
+	if r.buffer != nil {
+		windowPool.Put(r.buffer)
+		r.buffer = nil
+	}
 }
 
 func (r *RecordReader) closeView() {
 	if r.view != nil {
 		closeReadOnly(r.view.file)
 	}
-	r.view, r.window, r.blocks = nil, nil, nil
+	r.view, r.window, r.block.first = nil, nil, 0
 }
 
 // selectChunk makes r.view the chunk that holds version.
@@ -65,12 +89,16 @@ func (r *RecordReader) selectChunk(version ledger.Version) error {
 	return err
 }
 
-// VisitBodies passes the verified bodies of versions first through last to
-// visit. A body is valid until the next one is read.
-func (r *RecordReader) VisitBodies(first, last ledger.Version, visit func(body []byte) error) (err error) {
+// VisitBodies passes the bodies of versions first through last to visit. A body
+// is valid until the next one is read.
+func (r *RecordReader) VisitBodies(first, last ledger.Version, visit func(body []byte) error) error {
+	return r.visitFrames(first, last, func(frame []byte) error { return visit(frame[ledger.FrameHeaderBytes:]) })
+}
+
+func (r *RecordReader) visitFrames(first, last ledger.Version, visit func(frame []byte) error) (err error) {
 	for first <= last && err == nil {
 		if err = r.selectChunk(first); err == nil {
-			end := min(last, r.view.lastVersion, getBlockFirstVersion(first)+ledger.BlockVersions-1)
+			end := min(last, r.view.lastVersion, getBlockLastVersion(first))
 			err = r.visitBlock(first, end, visit)
 			first = end + 1
 		}
@@ -78,67 +106,118 @@ func (r *RecordReader) VisitBodies(first, last ledger.Version, visit func(body [
 	return err
 }
 
-// visitBlock is VisitBodies within one block of r.view.
-func (r *RecordReader) visitBlock(first, last ledger.Version, visit func(body []byte) error) error {
-	view := r.view
-	if index := ledger.GetBlockIndex(view.name.FirstVersion, first); r.blocks == nil || index != r.blockIndex {
-		blocks, err := view.readBlocks(index, min(index+2, view.getBlockCount()))
-		if err != nil {
+// visitBlock is visitFrames within one block of r.view.
+func (r *RecordReader) visitBlock(first, last ledger.Version, visit func(frame []byte) error) error {
+	block := &r.block
+	if blockFirst := max(r.view.name.FirstVersion, getBlockFirstVersion(first)); blockFirst != block.first {
+		if err := r.authenticateBlock(blockFirst); err != nil {
 			return err
 		}
-		r.blocks, r.blockIndex = blocks, index
 	}
-	offset, endOffset := int64(r.blocks[0].Offset), view.framesEnd
-	if len(r.blocks) == 2 {
-		endOffset = int64(r.blocks[1].Offset)
-	}
-	for version := max(view.name.FirstVersion, getBlockFirstVersion(first)); version <= last; version++ {
-		frameBytes, err := r.readFrameSize(offset, endOffset)
-		var body []byte
-		if err == nil && version >= first {
-			body, err = r.readBody(version, offset, frameBytes, endOffset)
-		}
-		if err != nil {
-			return wrapChunkError(view.name, offset, err)
-		}
+	for version, offset := block.first, block.offset; version <= last; version++ {
+		expected := &block.leaves[version-block.first]
 		if version >= first {
-			if err := visit(body); err != nil {
+			frame, err := r.readAuthenticFrame(version, offset, expected)
+			if err != nil {
+				return r.view.reportError(offset, err)
+			}
+			if err := visit(frame); err != nil {
 				return err
 			}
 		}
-		offset += int64(frameBytes)
+		offset += int64(expected.frameBytes)
 	}
 	return nil
 }
 
-func (r *RecordReader) readFrameSize(offset, endOffset int64) (int, error) {
-	header, err := r.readWindow(offset, ledger.FrameHeaderBytes, endOffset)
+// authenticateBlock sets r.block to the block of r.view that starts at first.
+func (r *RecordReader) authenticateBlock(first ledger.Version) error {
+	view, block := r.view, &r.block
+	last := min(getBlockLastVersion(first), view.lastVersion)
+	entry, err := view.readBlock(first)
 	if err != nil {
-		return 0, err
+		return err
 	}
-	return ledger.GetFrameSize(header)
+	block.first, block.offset, block.endOffset = 0, int64(entry.Offset), view.framesEnd
+	if last < view.lastVersion {
+		next, err := view.readEntry(ledger.GetBlockIndex(view.name.FirstVersion, last+1))
+		if err != nil {
+			return err
+		}
+		block.endOffset = int64(next.Offset)
+	}
+	// The first read then fills the window with the whole block, and no later one replaces it.
+	r.window, block.isInWindow = nil, block.endOffset-block.offset <= windowBytes
+
+	var tree ledger.Tree
+	if first == view.name.FirstVersion {
+		tree = view.summary.header.Tree.GetPartialBlock()
+	}
+	leaves, offset := block.leaves[:last-first+1], block.offset
+	for index := range leaves {
+		if leaves[index], err = r.readLeaf(first+ledger.Version(index), offset); err != nil {
+			return view.reportError(offset, err)
+		}
+		tree.AppendLeafHash(leaves[index].hash)
+		offset += int64(leaves[index].frameBytes)
+	}
+	if actual := tree.GetRootHash(); actual != entry.Hash {
+		return view.reportError(block.offset, newHashError(getBlockFirstVersion(first), last, actual, entry.Hash))
+	}
+	for index, authentic := range leaves {
+		if !block.isInWindow && authentic.frameBytes > largeFrameBytes {
+			r.store.largeLeaves.Put(first+ledger.Version(index), authentic, 1)
+		}
+	}
+	block.first = first
+	return nil
 }
 
-// readBody checks the version too, because the lengths that led to offset were not verified.
-func (r *RecordReader) readBody(version ledger.Version, offset int64, frameBytes int, endOffset int64) ([]byte, error) {
-	frame, err := r.readWindow(offset, frameBytes, endOffset)
+func (r *RecordReader) readLeaf(version ledger.Version, offset int64) (leaf, error) {
+	if !r.block.isInWindow {
+		if cached, found := r.store.largeLeaves.Get(version); found {
+			return cached, nil
+		}
+	}
+	header, err := r.readWindow(offset, ledger.FrameHeaderBytes)
+	if err != nil {
+		return leaf{}, err
+	}
+	frameBytes, err := ledger.GetFrameSize(header)
+	if err != nil {
+		return leaf{}, err
+	}
+	frame, err := r.readWindow(offset, frameBytes)
+	if err != nil {
+		return leaf{}, err
+	}
+	return leaf{hash: ledger.HashLeaf(frame[ledger.FrameHeaderBytes:]), frameBytes: frameBytes}, nil
+}
+
+func (r *RecordReader) readAuthenticFrame(version ledger.Version, offset int64, expected *leaf) ([]byte, error) {
+	frame, err := r.readWindow(offset, expected.frameBytes)
 	if err == nil {
 		frame, _, err = ledger.CutFrame(frame)
 	}
-	if err != nil {
-		return nil, err
+	if err == nil && !r.block.isInWindow {
+		if actual := ledger.HashLeaf(frame[ledger.FrameHeaderBytes:]); actual != expected.hash {
+			err = newHashError(version, version, actual, expected.hash)
+		}
 	}
-	body := frame[ledger.FrameHeaderBytes:]
-	return body, checkRecordVersion(body, version)
+	return frame, err
 }
 
-// readWindow returns sizeBytes from offset. It reads ahead, but not past endOffset.
-func (r *RecordReader) readWindow(offset int64, sizeBytes int, endOffset int64) ([]byte, error) {
+// readWindow returns sizeBytes from offset. It reads ahead, but not past the end of r.block.
+func (r *RecordReader) readWindow(offset int64, sizeBytes int) ([]byte, error) {
+	endOffset := r.block.endOffset
 	if offset+int64(sizeBytes) > endOffset {
 		return nil, fmt.Errorf("%w: %d bytes exceed the block, which ends at offset %d", ledger.ErrCorrupt, sizeBytes, endOffset)
 	}
 	if start := offset - r.windowOffset; start >= 0 && start+int64(sizeBytes) <= int64(len(r.window)) {
 		return r.window[start:][:sizeBytes], nil
+	}
+	if r.buffer == nil {
+		r.buffer = windowPool.Get().(*[windowBytes]byte)
 	}
 	window := r.buffer[:min(windowBytes, endOffset-offset)]
 	if sizeBytes > len(window) {

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"hubbard.example/ledgerkv/internal/base/durable"
+	"hubbard.example/ledgerkv/internal/base/lru"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -22,9 +23,13 @@ import (
 // of another ledger or format version does, and is left unchanged.
 func Open(fs vfs.FS, directory string, genesis *ledger.Genesis) (*Store, error) {
 	store := &Store{fs: fs, directory: fs.PathJoin(directory), genesis: genesis}
+	store.summaries = lru.New[ledger.ChunkName, *chunkSummary](maxSummaryCacheBytes)
+	store.boundaryTrees = lru.New[ledger.Version, ledger.Tree](maxCachedBoundaryCount)
+	store.largeLeaves = lru.New[ledger.Version, leaf](maxCachedLeafCount)
 	if err := store.recoverLedger(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open ledger directory %s: %w", directory, err), store.closeFiles())
 	}
+	store.recoveredVersion = store.GetLastID().Version
 	return store, nil
 }
 

@@ -60,11 +60,11 @@ func TestDamagedChunkIsRepairedFromPeer(t *testing.T) {
 		fs, offset := f.copyFiles(t), ledger.GetChunkHeaderSize(name.FirstVersion)+len(f.frames[name.FirstVersion-1])
 		writeFile(t, fs, name.String(), f.getDamagedFile(name, offset+9))
 		store := f.openStore(t, fs)
-		frames, err := store.ReadFrames(1, 1<<20)
-		require.NoError(t, err)
-		require.Equal(t, f.joinFrames(0, int(name.FirstVersion)), frames)
-		_, err = store.ReadFrames(name.FirstVersion+1, 1<<20)
-		require.Equal(t, int64(offset), requireDamage(t, err, name).Offset)
+		frames, _ := store.ReadFrames(1, 1<<20)
+		require.True(t, bytes.HasPrefix(f.joinFrames(0, int(name.FirstVersion)), frames))
+		_, err := store.ReadFrames(name.FirstVersion+1, 1<<20)
+		require.LessOrEqual(t, requireDamage(t, err, name).Offset, int64(offset))
+		require.Equal(t, int64(offset), requireDamage(t, store.VerifyChunk(name.FirstVersion, nil), name).Offset)
 
 		file, err := peer.OpenChunkFile(name.FirstVersion)
 		require.NoError(t, err)
@@ -103,28 +103,37 @@ func TestReplaceChunkRejectsInvalidCopies(t *testing.T) {
 		"record checksum":         bytes.NewReader(f.getDamagedFile(name, ledger.GetChunkHeaderSize(name.FirstVersion)+9)),
 		"without a footer":        bytes.NewReader(content[:len(content)-footerBytes]),
 		"first version":           bytes.NewReader(f.getFile(f.sealed[1])),
-		"its predecessor ends":    bytes.NewReader(diverged.getFile(name)),
+		"Merkle tree":             bytes.NewReader(diverged.getFile(name)),
 		"data follows the footer": io.MultiReader(bytes.NewReader(content), rand.NewChaCha8([32]byte{})),
 	} {
 		err := store.ReplaceChunk(name.FirstVersion, source)
 		require.ErrorContains(t, err, expected)
 		require.False(t, isDamage(err))
 	}
-	require.ErrorContains(t, store.ReplaceChunk(1, bytes.NewReader(diverged.getFile(f.sealed[0]))), "its successor starts")
+	require.ErrorContains(t, store.ReplaceChunk(1, bytes.NewReader(diverged.getFile(f.sealed[0]))), "Merkle tree")
 	require.ErrorIs(t, store.ReplaceChunk(f.open.FirstVersion, bytes.NewReader(content)), ErrNotFound)
 	require.Equal(t, f.files, readFiles(t, fs, testDirectory))
 	require.Empty(t, readFiles(t, fs, testDirectory+stagingSuffix))
 
-	removeChunk(t, fs, f.sealed[1])
-	removeChunk(t, fs, f.sealed[3])
-	require.ErrorContains(t, store.ReplaceChunk(name.FirstVersion, bytes.NewReader(content)), "neither neighbour is readable")
+	// A copy that cannot be authenticated yet is installed, and is never read.
+	for _, later := range f.sealed[3:] {
+		removeChunk(t, fs, later)
+	}
+	store.boundaryTrees.Clear()
+	require.NoError(t, store.ReplaceChunk(name.FirstVersion, bytes.NewReader(diverged.getFile(name))))
+	_, err := store.ReadFrames(name.FirstVersion, 1)
+	require.True(t, isDamage(err))
+	for _, later := range f.sealed[3:] {
+		require.NoError(t, store.ReplaceChunk(later.FirstVersion, bytes.NewReader(f.getFile(later))))
+	}
+	require.ErrorContains(t, requireDamage(t, store.VerifyChunk(name.FirstVersion, nil), name), "Merkle tree")
 }
 
 func TestVerifyChunkDetectsDivergedChunk(t *testing.T) {
 	f, diverged := newFixture(t, 2048, 200, 1), newFixture(t, 2048, 200, 2)
 	fs, name := f.copyFiles(t), f.sealed[0]
 	writeFile(t, fs, name.String(), diverged.getFile(name))
-	require.ErrorContains(t, requireDamage(t, f.openStore(t, fs).VerifyChunk(1, nil), name), "its successor starts")
+	require.ErrorContains(t, requireDamage(t, f.openStore(t, fs).VerifyChunk(1, nil), name), "Merkle tree")
 }
 
 func TestVerifyChunkIsThrottled(t *testing.T) {

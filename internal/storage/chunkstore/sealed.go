@@ -2,7 +2,6 @@ package chunkstore
 
 import (
 	"fmt"
-	"io"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -28,23 +27,6 @@ func (s *Store) findSealedChunk(first ledger.Version) (ledger.ChunkName, error) 
 		return ledger.ChunkName{}, fmt.Errorf("sealed chunk with first version %d is %w", first, ErrNotFound)
 	}
 	return name, nil
-}
-
-// OpenChunkFile opens the sealed chunk that starts at first, local or archived,
-// without verifying a local one. The caller closes the file.
-func (s *Store) OpenChunkFile(first ledger.Version) (io.ReadCloser, error) {
-	_, file, err := s.openLocalSealedChunk(first)
-	if first == 0 || first >= s.GetFirstLocalVersion() || err == nil {
-		return file, err
-	}
-	view, err := s.openArchivedView(first)
-	if err != nil {
-		return nil, err
-	}
-	if view.name.FirstVersion != first {
-		return nil, fmt.Errorf("sealed chunk with first version %d is %w", first, ErrNotFound)
-	}
-	return io.NopCloser(io.NewSectionReader(view.file, 0, view.sizeBytes)), nil
 }
 
 func (s *Store) openLocalSealedChunk(first ledger.Version) (ledger.ChunkName, vfs.File, error) {

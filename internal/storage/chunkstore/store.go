@@ -6,6 +6,8 @@
 //
 // Invariants:
 //   - File contents come from ledger.ChunkBuilder and the frames alone.
+//   - Every record, hash and header that a read returns is authenticated against
+//     the Merkle tree in memory, which the replica compares with signed roots.
 //   - A file gets its ".chunk" name only after its content, and the content and
 //     directory entries of all earlier chunks, are durable.
 //   - The ledger directory holds chunks only. Temporary files are in the sibling
@@ -23,6 +25,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"hubbard.example/ledgerkv/internal/base/lru"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -44,6 +47,16 @@ type Store struct {
 
 	archive         atomic.Pointer[Archive]
 	archivedVersion atomic.Uint64
+
+	summaries *lru.Cache[ledger.ChunkName, *chunkSummary]
+	// boundaryTrees holds results of getBoundaryTree.
+	boundaryTrees *lru.Cache[ledger.Version, ledger.Tree]
+	// largeLeaves holds authentic leaves, so that a read need not hash the large records of its block again.
+	largeLeaves *lru.Cache[ledger.Version, leaf]
+
+	// recoveredVersion is the last version that Open found in the files. AppendFrames owns replayed.
+	recoveredVersion ledger.Version
+	replayed         storedFrames
 
 	// Lock order: syncMutex or repairMutex, then renameMutex, then mutex.
 	// AppendFrames takes only mutex, which is never held during an fsync.
@@ -108,6 +121,9 @@ func (c *unsealedChunk) closeFile() error {
 //
 // It does not fsync, unless maxPendingChunks chunks wait for Sync.
 func (s *Store) AppendFrames(frames []byte) error {
+	if err := s.compareReplayedFrames(frames); err != nil {
+		return err
+	}
 	for {
 		remainder, err := s.appendWithinPendingLimit(frames)
 		if err != nil || len(remainder) == 0 {

@@ -9,7 +9,7 @@ import (
 )
 
 // VerifyChunk reads the whole sealed chunk that starts at first, and returns a
-// *DamageError if it is missing, invalid or contradicts its successor's header.
+// *DamageError if it, or a later chunk that authenticates it, is missing or altered.
 // throttle, unless nil, is called after each read; its error ends the verification.
 // A pruned chunk has no local bytes, and passes.
 func (s *Store) VerifyChunk(first ledger.Version, throttle func(bytes int) error) error {
@@ -31,14 +31,77 @@ func (s *Store) CopyVerifiedChunk(first ledger.Version, output io.Writer, thrott
 	if err != nil {
 		return err
 	}
-	successor, err := s.ReadChunkHeader(name.LastVersion + 1)
-	if err != nil || first < s.GetFirstLocalVersion() {
-		return ignoreDamage(err)
+	return s.authenticateChunk(builder, func(offset int64, cause error) error { return wrapChunkError(name, offset, cause) })
+}
+
+// AuthenticateCopy reads source, and returns ErrInvalidCopy unless it is this
+// ledger's sealed chunk name. Any other error says nothing about source.
+func (s *Store) AuthenticateCopy(name ledger.ChunkName, source io.Reader) error {
+	s.summaries.Remove(name) // It may describe an object that source has replaced.
+	builder, _, err := s.replayCopy(name, source)
+	if err != nil {
+		return err
 	}
-	if err := checkContinuity(builder.GetNextHeader(), &successor); err != nil {
-		return wrapChunkError(name, builder.GetSize(), err)
+	return s.authenticateChunk(builder, newCopyError)
+}
+
+// replayCopy is replayStream for bytes that are not in the ledger directory.
+func (s *Store) replayCopy(name ledger.ChunkName, source io.Reader) (*ledger.ChunkBuilder, bool, error) {
+	builder, hasFooter, err := s.replayStream(name, source)
+	if damage, isDamaged := errors.AsType[*DamageError](err); isDamaged {
+		err = newCopyError(damage.Offset, damage.Err)
 	}
-	return nil
+	return builder, hasFooter, err
+}
+
+func newCopyError(offset int64, cause error) error {
+	return fmt.Errorf("%w: offset %d: %w", ErrInvalidCopy, offset, cause)
+}
+
+// mismatchWrapper attributes a failed comparison to the chunk under test. The
+// errors of the chunks that supply the expected values do not pass through it.
+type mismatchWrapper func(offset int64, cause error) error
+
+// authenticateChunk takes the state after a replay of a whole sealed chunk.
+func (s *Store) authenticateChunk(builder *ledger.ChunkBuilder, wrapMismatch mismatchWrapper) error {
+	name, actual := getSealedName(builder), &builder.GetNextHeader().Tree
+	if local, isSealed := s.FindSealedChunk(name.LastVersion); name.LastVersion >= s.GetFirstLocalVersion() {
+		if !isSealed {
+			return fmt.Errorf("sealed chunk %s is %w", name, ErrNotFound)
+		} else if local != name {
+			return wrapMismatch(0, fmt.Errorf("%w: the ledger has chunk %s", ledger.ErrCorrupt, local))
+		}
+	}
+	expected, err := s.getBoundaryTree(name.LastVersion)
+	if err != nil {
+		return err
+	}
+	if *actual != expected {
+		return wrapMismatch(builder.GetSize(), newHashError(1, name.LastVersion, actual.GetRootHash(), expected.GetRootHash()))
+	}
+	return s.checkPreviousRecord(builder.GetHeader(), wrapMismatch)
+}
+
+// checkPreviousRecord compares the term and the time in header, which its tree does
+// not cover, with the record that they repeat. No read depends on them, so it skips
+// a record that is unreadable, or that a local chunk would need the Archive for.
+func (s *Store) checkPreviousRecord(header *ledger.ChunkHeader, wrapMismatch mismatchWrapper) error {
+	previous := header.Tree.GetSize()
+	if previous == 0 || previous+1 == s.GetFirstLocalVersion() {
+		return nil
+	}
+	frame, err := s.ReadFrames(previous, 1)
+	if isDamage(err) || errors.Is(err, ErrArchiveUnavailable) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	id, time, err := ledger.DecodeRecordPrefix(frame[ledger.FrameHeaderBytes:])
+	if err == nil && (id != header.GetPreviousID() || time != header.PreviousTime) {
+		return wrapMismatch(0, fmt.Errorf("%w: the header follows record %s of time %d, expected record %s of time %d",
+			ledger.ErrCorrupt, header.GetPreviousID(), header.PreviousTime, id, time))
+	}
+	return err
 }
 
 // replayChunk reads a whole chunk of the ledger directory; see replayStream.
@@ -86,12 +149,4 @@ func (r throttledReader) Read(buffer []byte) (int, error) {
 		err = r.throttle(count)
 	}
 	return count, err
-}
-
-func checkContinuity(end, successor *ledger.ChunkHeader) error {
-	if *end != *successor {
-		return fmt.Errorf("%w: chunk ends with record %s and root %s, its successor starts after record %s and root %s",
-			ledger.ErrCorrupt, end.GetPreviousID(), end.Tree.GetRootHash(), successor.GetPreviousID(), successor.Tree.GetRootHash())
-	}
-	return nil
 }

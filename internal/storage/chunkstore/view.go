@@ -10,23 +10,27 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-const scanBufferBytes = 64 << 10
-
 // chunkView gives random access to the records that one chunk held at an
 // instant. It is used without locks, and the caller closes file.
 type chunkView struct {
-	genesis *ledger.Genesis
-	name    ledger.ChunkName
-	file    chunkFile
+	store *Store
+	name  ledger.ChunkName
+	file  chunkFile
 	// sizeBytes is the size of a sealed chunk.
 	sizeBytes   int64
 	lastVersion ledger.Version
 	// framesEnd is the offset after the last frame.
 	framesEnd int64
-	// blocks is the index of an unsealed chunk. The writer may still set the
-	// hash of the last entry, which is read only if that block was complete.
+	// blocks is the index of an unsealed chunk.
 	blocks []ledger.BlockEntry
-	// endRoot is the root in the trailer of a sealed chunk.
+	// summary is nil until it is loaded. That of an unsealed chunk is authentic, and ends at lastVersion.
+	summary *chunkSummary
+	// authenticatedSize is the size of the longest prefix of summary.end that is known to be authentic.
+	authenticatedSize ledger.Version
+	// page holds the index entries from pageStart.
+	page      []byte
+	pageStart int
+	// endRoot is the unauthenticated root in the trailer of a sealed chunk.
 	endRoot ledger.Hash
 }
 
@@ -69,11 +73,12 @@ func (s *Store) locateChunk(version ledger.Version) (*chunkView, error) {
 	view := s.newView(chunk.getOpenName())
 	view.lastVersion, view.framesEnd = chunk.builder.GetLastID().Version, chunk.builder.GetSize()
 	view.blocks = chunk.builder.GetBlocks()
+	view.summary = &chunkSummary{header: *chunk.builder.GetHeader(), end: chunk.builder.GetNextHeader().Tree}
 	return view, nil
 }
 
 func (s *Store) newView(name ledger.ChunkName) *chunkView {
-	return &chunkView{genesis: s.genesis, name: name, lastVersion: name.LastVersion}
+	return &chunkView{store: s, name: name, lastVersion: name.LastVersion}
 }
 
 func (s *Store) openChunk(name ledger.ChunkName) (vfs.File, error) {
@@ -107,7 +112,7 @@ func (s *Store) openViewFile(view *chunkView) error {
 func (v *chunkView) readTrailer() error {
 	v.framesEnd = v.sizeBytes - ledger.GetChunkFooterSize(v.name.FirstVersion, v.name.LastVersion)
 	if v.framesEnd <= 0 || v.framesEnd >= v.sizeBytes {
-		return wrapChunkError(v.name, v.sizeBytes, fmt.Errorf("%w: file is smaller than its footer", ledger.ErrTruncated))
+		return v.reportError(v.sizeBytes, fmt.Errorf("%w: file is smaller than its footer", ledger.ErrTruncated))
 	}
 	offset := v.sizeBytes - int64(ledger.ChunkTrailerBytes)
 	encoding, err := v.readSection(offset, ledger.ChunkTrailerBytes)
@@ -119,7 +124,7 @@ func (v *chunkView) readTrailer() error {
 		err = fmt.Errorf("%w: last version in the trailer is %d, expected %d", ledger.ErrCorrupt, end.Version, v.name.LastVersion)
 	}
 	if err != nil {
-		return wrapChunkError(v.name, offset, err)
+		return v.reportError(offset, err)
 	}
 	v.endRoot = end.Root
 	return nil
@@ -134,80 +139,34 @@ func (v *chunkView) readSection(offset int64, sizeBytes int) ([]byte, error) {
 	if errors.Is(err, io.EOF) {
 		err = fmt.Errorf("%w: section has %d of %d bytes", ledger.ErrTruncated, count, sizeBytes)
 	}
-	return nil, wrapChunkError(v.name, offset, err)
+	return nil, v.reportError(offset, err)
 }
 
+// readHeader does not authenticate the header.
 func (v *chunkView) readHeader() (ledger.ChunkHeader, error) {
 	// Reading up to the largest header lets a newer or foreign header be named as such.
 	encoding, err := io.ReadAll(io.NewSectionReader(v.file, 0, int64(ledger.MaxChunkHeaderBytes)))
 	if err != nil {
-		return ledger.ChunkHeader{}, wrapChunkError(v.name, 0, err)
+		return ledger.ChunkHeader{}, v.reportError(0, err)
 	}
-	header, err := v.genesis.ParseChunkHeader(encoding, v.name.FirstVersion)
+	header, err := v.store.genesis.ParseChunkHeader(encoding, v.name.FirstVersion)
 	if err != nil {
-		return ledger.ChunkHeader{}, wrapChunkError(v.name, 0, err)
+		return ledger.ChunkHeader{}, v.reportError(0, err)
 	}
 	return header, nil
 }
 
-// readBlocks returns the index entries from start up to, and excluding, end.
-func (v *chunkView) readBlocks(start, end int) ([]ledger.BlockEntry, error) {
-	if !v.name.IsSealed() {
-		return v.blocks[start:end], nil
-	}
-	offset := v.framesEnd + int64(len(ledger.FooterMagic)+start*ledger.BlockEntryBytes)
-	encoding, err := v.readSection(offset, (end-start)*ledger.BlockEntryBytes)
-	if err != nil {
-		return nil, err
-	}
-	blocks := make([]ledger.BlockEntry, end-start)
-	for index := range blocks {
-		entryOffset := index * ledger.BlockEntryBytes
-		if blocks[index], err = ledger.ParseBlockEntry(encoding[entryOffset:]); err != nil {
-			return nil, wrapChunkError(v.name, offset+int64(entryOffset), err)
-		}
-	}
-	return blocks, nil
-}
-
-// scanFrames passes the verified frames from version first to visit, until the
-// view ends or visit returns false. A frame is valid only during the call.
-func (v *chunkView) scanFrames(first ledger.Version, visit func(ledger.Version, []byte) bool) error {
-	blockIndex := ledger.GetBlockIndex(v.name.FirstVersion, first)
-	blocks, err := v.readBlocks(blockIndex, blockIndex+1)
-	if err != nil {
+// reportError returns the error of a failed read at offset. Damage to a local
+// chunk is a *DamageError. Damage to a pruned one goes to the Archive instead.
+func (v *chunkView) reportError(offset int64, cause error) error {
+	err := wrapChunkError(v.name, offset, cause)
+	if !isDamage(err) {
 		return err
 	}
-	start := int64(blocks[0].Offset)
-	sizeBytes := max(v.framesEnd-start, 0)
-	reader := ledger.NewFrameReader(io.NewSectionReader(v.file, start, sizeBytes), int(min(scanBufferBytes, sizeBytes)))
-	for version := max(v.name.FirstVersion, getBlockFirstVersion(first)); version <= v.lastVersion; version++ {
-		offset := start + reader.GetOffset()
-		frame, err := readFrameOfVersion(reader, version)
-		if err != nil {
-			return wrapChunkError(v.name, offset, err)
-		}
-		if version >= first && !visit(version, frame) {
-			break
-		}
-	}
-	return nil
-}
-
-func readFrameOfVersion(reader *ledger.FrameReader, version ledger.Version) ([]byte, error) {
-	frame, err := reader.ReadFrame()
-	if errors.Is(err, io.EOF) {
-		return nil, fmt.Errorf("%w: frames end before version %d", ledger.ErrTruncated, version)
-	} else if err != nil {
-		return nil, err
-	}
-	return frame, checkRecordVersion(frame[ledger.FrameHeaderBytes:], version)
-}
-
-func checkRecordVersion(body []byte, expected ledger.Version) error {
-	id, _, err := ledger.DecodeRecordPrefix(body)
-	if err == nil && id.Version != expected {
-		err = fmt.Errorf("%w: record has version %d, expected %d", ledger.ErrCorrupt, id.Version, expected)
+	v.store.summaries.Remove(v.name)
+	if file, isArchived := v.file.(archivedFile); isArchived {
+		file.archive.ReportDamage(v.name, err)
+		return newArchiveError(err)
 	}
 	return err
 }
@@ -217,16 +176,29 @@ func getBlockFirstVersion(version ledger.Version) ledger.Version {
 	return version - (version-1)%ledger.BlockVersions
 }
 
-// ReadChunkHeader returns the header of the local chunk that holds version or, if
-// that is pruned, of the first local chunk.
+func getBlockLastVersion(version ledger.Version) ledger.Version {
+	return getBlockFirstVersion(version) + ledger.BlockVersions - 1
+}
+
+// ReadChunkHeader returns the authenticated header of the local chunk that holds
+// version or, if that is pruned, of the first local chunk.
 func (s *Store) ReadChunkHeader(version ledger.Version) (ledger.ChunkHeader, error) {
-	s.renameMutex.RLock()
-	defer s.renameMutex.RUnlock()
-	view, err := s.locateChunk(max(version, s.GetFirstLocalVersion()))
+	view, err := s.openLocalView(max(version, s.GetFirstLocalVersion()))
 	if err != nil {
 		return ledger.ChunkHeader{}, err
 	}
-	return s.readChunkHeader(view.name)
+	defer closeReadOnly(view.file)
+	return view.authenticateHeader()
+}
+
+func (v *chunkView) authenticateHeader() (ledger.ChunkHeader, error) {
+	if err := v.authenticateIndex(v.name.FirstVersion); err != nil {
+		return ledger.ChunkHeader{}, err
+	}
+	if !v.name.IsSealed() {
+		return v.summary.header, nil
+	}
+	return v.summary.header, v.store.checkPreviousRecord(&v.summary.header, v.reportError)
 }
 
 func (s *Store) readChunkHeader(name ledger.ChunkName) (header ledger.ChunkHeader, err error) {
