@@ -19,6 +19,8 @@ type MemberList struct {
 	// HighestID is the highest ID that a member ever had. A new member takes the next one.
 	HighestID ledger.NodeID `json:"highest_id"`
 	LeaderID  ledger.NodeID `json:"leader_id"`
+	// ClusterVersion is the active one. Release 0.1.0 leaves it 0.
+	ClusterVersion ledger.ClusterVersion `json:"cluster_version"`
 	// IsChanging is set until every learner is promoted and every replaced member removed.
 	IsChanging bool          `json:"changing"`
 	Members    []ledger.Node `json:"members"`

@@ -26,6 +26,9 @@ type Member struct {
 	ClientAddress string        `json:"client_address"`
 	IsLearner     bool          `json:"learner"`
 	Connected     bool          `json:"connected"`
+	// BuildVersion and MaxClusterVersion describe the binary of a connected member.
+	BuildVersion      string                `json:"build_version,omitempty"`
+	MaxClusterVersion ledger.ClusterVersion `json:"max_cluster_version,omitempty"`
 }
 
 // NodeStatus is one node's local view of the cluster.
@@ -41,6 +44,15 @@ type NodeStatus struct {
 	Members       []Member      `json:"members"`
 	ClusterName   string        `json:"cluster_name"`
 	LedgerID      string        `json:"ledger_id"`
+	// BuildVersion is the node's release, which supports up to MaxClusterVersion.
+	// Release 0.1.0 leaves these five fields empty; its cluster version is 1.
+	BuildVersion      string                `json:"build_version,omitempty"`
+	MaxClusterVersion ledger.ClusterVersion `json:"max_cluster_version,omitempty"`
+	ClusterVersion    ledger.ClusterVersion `json:"cluster_version"`
+	// MinClusterVersion is the lowest that a binary must support to run this node.
+	MinClusterVersion ledger.ClusterVersion `json:"min_cluster_version"`
+	// Upgrade is none, in_progress, finalize_pending or finalizing.
+	Upgrade string `json:"upgrade"`
 	// Ready is set if the node can serve reads and writes; otherwise Detail says why not.
 	Ready  bool   `json:"ready"`
 	Detail string `json:"detail,omitempty"`

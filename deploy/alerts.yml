@@ -94,3 +94,8 @@ groups:
         expr: ledgerkv_tls_ca_expiry_timestamp_seconds - time() < 60 * 86400
         labels: {severity: warning}
         annotations: {summary: "A CA certificate expires within 60 days."}
+      - alert: LedgerkvUpgradeNotFinalized
+        expr: max by (cluster) (max_over_time(ledgerkv_upgrade_finalize_pending[1h])) == 1
+        for: 24h
+        labels: {severity: warning}
+        annotations: {summary: "Every node has run a newer release for a day; run ledgerkv upgrade finalize."}

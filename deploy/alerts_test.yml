@@ -215,3 +215,13 @@ tests:
         exp_alerts:
           - exp_labels: {job: ledgerkv, cluster: bad, instance: bad1, severity: warning}
             exp_annotations: {summary: "A CA certificate expires within 60 days."}
+  - interval: 5m
+    input_series:
+      - {series: 'ledgerkv_upgrade_finalize_pending{job="ledgerkv",cluster="bad",instance="bad1"}', values: 1x150 0 1x150}
+      - {series: 'ledgerkv_upgrade_finalize_pending{job="ledgerkv",cluster="good",instance="good1"}', values: 1x200 0x100}
+    alert_rule_test:
+      - alertname: LedgerkvUpgradeNotFinalized
+        eval_time: 25h
+        exp_alerts:
+          - exp_labels: {cluster: bad, severity: warning}
+            exp_annotations: {summary: "Every node has run a newer release for a day; run ledgerkv upgrade finalize."}

@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: ledgerkv
-  version: 0.1.0
+  version: 0.2.0-dev
   description: |
     A replicated key-value store with an append-only, auditable ledger. Every node accepts every request over HTTP/1.1.
 
@@ -1153,6 +1153,10 @@ components:
         term: {type: integer, format: int64}
         rollback_epoch: {type: integer, format: int64}
         cluster_version: {type: integer, description: The highest cluster version that this node knows to be active.}
+        min_cluster_version: {type: integer, description: The lowest cluster version that a binary must support to run this node.}
+        build_version: {type: string, description: The release of the node's binary.}
+        max_cluster_version: {type: integer, description: The highest cluster version that the binary supports.}
+        upgrade: {type: string, enum: [none, in_progress, finalize_pending, finalizing], description: The state of a rolling upgrade. See upgrading.md.}
         committed: {$ref: "#/components/schemas/TransactionID"}
         members:
           type: array
@@ -1165,6 +1169,8 @@ components:
               client_address: {type: string}
               learner: {type: boolean}
               connected: {type: boolean}
+              build_version: {type: string, description: The release of a connected member's binary.}
+              max_cluster_version: {type: integer, description: The highest cluster version that a connected member supports.}
         cluster_name: {type: string}
         ledger_id: {type: string}
         ready: {type: boolean}

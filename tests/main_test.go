@@ -56,7 +56,7 @@ func newContext(t *testing.T) context.Context {
 // five nodes, and chunks and snapshots small enough for a test to cross many.
 func startCluster(ctx context.Context, t *testing.T, options localcluster.Options) *localcluster.Cluster {
 	t.Helper()
-	options.Binary, options.Directory = binaryPath, t.TempDir()
+	options.Binary, options.Directory = cmp.Or(options.Binary, binaryPath), t.TempDir()
 	options.NodeCount = cmp.Or(options.NodeCount, 5)
 	options.ChunkSizeBytes = cmp.Or(options.ChunkSizeBytes, 16<<10)
 	options.SnapshotInterval = cmp.Or(options.SnapshotInterval, 200)

@@ -13,7 +13,7 @@ import (
 
 func TestRebuildSurvivesCrashesOfEitherSideAndElections(t *testing.T) {
 	t.Parallel()
-	c := startStorageClusterWithProxies(t, true)
+	c := startStorageClusterWithOptions(t, localcluster.Options{UseProxies: true})
 	c.writeKeys(baseWriteCount)
 	c.trimWALs(c.Nodes...)
 	// The delay makes each step of the copy last long enough to be interrupted.

@@ -20,14 +20,19 @@ func TestRollingRestartGivesClientNoError(t *testing.T) {
 		output := runCommand(ctx, t, "bench", "--local", "--json", "--driver=client", "--fault=rolling-restart", "--fault-interval=300ms",
 			"--rate=300", "--terminals=50", "--keys=2000", "--warmup=0s", fmt.Sprintf("--duration=%ds", seconds), "--data-dir", t.TempDir())
 		require.NoError(t, json.Unmarshal([]byte(output), &result))
-		require.Positive(t, result.Writes.SuccessCount)
-		// With this driver, a retry follows an error that the client returned.
-		require.Zero(t, result.Writes.RetryCount)
-		require.Zero(t, result.Writes.UnknownCount)
-		require.Zero(t, result.Writes.UnsentCount)
+		requireNoClientError(t, result)
 	}
 	for index, record := range result.Faults {
 		require.Equal(t, fmt.Sprint("rolling-restart node ", index%nodeCount+1), record.Description)
 	}
 	require.Greater(t, result.TermCount, 1)
+}
+
+func requireNoClientError(t *testing.T, result bench.Result) {
+	t.Helper()
+	require.Positive(t, result.Writes.SuccessCount)
+	// With the driver "client", a retry follows an error that the client returned.
+	require.Zero(t, result.Writes.RetryCount)
+	require.Zero(t, result.Writes.UnknownCount)
+	require.Zero(t, result.Writes.UnsentCount)
 }

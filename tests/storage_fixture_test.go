@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"testing"
 
@@ -41,13 +42,14 @@ type storageCluster struct {
 
 func startStorageCluster(t *testing.T) *storageCluster {
 	t.Helper()
-	return startStorageClusterWithProxies(t, false)
+	return startStorageClusterWithOptions(t, localcluster.Options{})
 }
 
-func startStorageClusterWithProxies(t *testing.T, useProxies bool) *storageCluster {
+func startStorageClusterWithOptions(t *testing.T, options localcluster.Options) *storageCluster {
 	t.Helper()
 	ctx := newContext(t)
-	local := startCluster(ctx, t, localcluster.Options{NodeCount: 3, ChunkSizeBytes: 128 << 10, SnapshotInterval: storageSnapshotInterval, UseProxies: useProxies})
+	options.NodeCount, options.ChunkSizeBytes, options.SnapshotInterval = 3, 128<<10, storageSnapshotInterval
+	local := startCluster(ctx, t, options)
 	c := &storageCluster{Cluster: local, ctx: ctx, t: t, target: local.Nodes[2], writer: newClient(t, local.GetEndpoints()[:2]...)}
 	require.NoError(t, c.Stop(ctx))
 	for _, node := range c.Nodes {
@@ -163,12 +165,17 @@ func (c *storageCluster) requireRecovery() {
 	}
 	require.Equal(c.t, c.writeCount, index)
 
-	waitUntil(c.ctx, c.t, "all nodes have the same sealed chunks and manifests", func() bool {
-		expected := readReplicatedFiles(c.target)
-		return len(expected) > 0 && maps.Equal(expected, readReplicatedFiles(c.Nodes[0])) && maps.Equal(expected, readReplicatedFiles(c.Nodes[1]))
-	})
+	waitUntilFilesAreEqual(c.ctx, c.t, c.Cluster)
 	stopAndAudit(c.ctx, c.t, c.Cluster)
 	require.NoDirExists(c.t, filepath.Join(c.target.DataDirectory, "catchup"))
+}
+
+func waitUntilFilesAreEqual(ctx context.Context, t *testing.T, c *localcluster.Cluster) {
+	t.Helper()
+	waitUntil(ctx, t, "all nodes have the same sealed chunks and manifests", func() bool {
+		expected := readReplicatedFiles(c.Nodes[0])
+		return len(expected) > 0 && !slices.ContainsFunc(c.Nodes[1:], func(node *localcluster.Node) bool { return !maps.Equal(expected, readReplicatedFiles(node)) })
+	})
 }
 
 // readReplicatedFiles skips a file that a running node removes meanwhile.

@@ -218,9 +218,9 @@ func TestForeignOrNewerDataIsRefused(t *testing.T) {
 
 	require.NoError(t, c.target.RestoreDisk())
 	editFile(t, filepath.Join(c.target.DataDirectory, "identity.json"), func(content []byte) []byte {
-		return bytes.Replace(content, []byte(`"format_version":1`), []byte(`"format_version":2`), 1)
+		return bytes.Replace(content, []byte(`"format_version":2`), []byte(`"format_version":99`), 1)
 	})
-	requireRefusal(c.target.DataDirectory, "has format version 2, and this release reads 1")
+	requireRefusal(c.target.DataDirectory, "has format version 99, and this release reads 1")
 }
 
 func TestPeerOfAnotherClusterIsRefused(t *testing.T) {

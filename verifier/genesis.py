@@ -17,9 +17,8 @@ from codec import (
     require_range,
     require_that,
 )
-from records import MAXIMUM_MEMBER_COUNT, MAXIMUM_TIME, Member, Membership, parse_transaction_id
+from records import MAXIMUM_CLUSTER_VERSION, MAXIMUM_MEMBER_COUNT, MAXIMUM_TIME, Member, Membership, parse_transaction_id
 
-MAXIMUM_CLUSTER_VERSION = 2
 _GENESIS_FIELDS: dict[str, type] = {
     "format_version": int,
     "name": str,
@@ -55,6 +54,7 @@ class Parent:
 class Genesis:
     payload: bytes  # The rest of the body of record 1.
     origin: str
+    cluster_version: int
     ledger_id: bytes
     created_at: int
     chunk_size_bytes: int
@@ -108,7 +108,7 @@ def _parse_parent(fields: JSONObject, child_ledger_id: bytes) -> Parent:
 
 def parse_genesis(data: bytes) -> Genesis:
     fields = check_fields(parse_json(data), _GENESIS_FIELDS, optional=["parent"])
-    require_range("format_version", fields["format_version"], 1, MAXIMUM_CLUSTER_VERSION)
+    cluster_version = require_range("format_version", fields["format_version"], 1, MAXIMUM_CLUSTER_VERSION)
     name = fields["name"]
     require_range("the length of name", len(name), 1, 64)
     has_valid_name = all(category(character)[0] in "LN" or character in "._-" for character in name)
@@ -131,6 +131,7 @@ def parse_genesis(data: bytes) -> Genesis:
     return Genesis(
         json.dumps(fields, separators=(",", ":"), ensure_ascii=False).encode(),
         origin,
+        cluster_version,
         ledger_id,
         require_range("created_at", fields["created_at"], 0, MAXIMUM_TIME),
         require_range("chunk_size_bytes", fields["chunk_size_bytes"], 1024, 2**30),

@@ -18,6 +18,7 @@ from codec import (
 )
 
 MAXIMUM_TIME = 2**63 - 1
+MAXIMUM_CLUSTER_VERSION = 2
 MAXIMUM_MEMBER_COUNT = 100
 MAXIMUM_ADDRESS_SIZE = 300
 DIGEST_MODULUS = 2**256
@@ -30,6 +31,7 @@ class Kind(IntEnum):
     SNAPSHOT = 3
     CHECKPOINT = 4
     MEMBERSHIP = 5
+    UPGRADE = 6
 
 
 @dataclass(frozen=True)
@@ -62,12 +64,17 @@ class Membership:
 
 
 @dataclass(frozen=True)
+class Upgrade:
+    cluster_version: int
+
+
+@dataclass(frozen=True)
 class Record:
     kind: Kind
     term: int
     version: int
     time: int
-    content: Transaction | Membership | bytes
+    content: Transaction | Membership | Upgrade | bytes
 
 
 def compute_entry_hash(version: int, key: bytes, value: bytes) -> int:
@@ -114,17 +121,25 @@ def _read_membership(reader: BodyReader) -> Membership:
     return Membership(previous_version, highest_id, members)
 
 
+def _read_upgrade(reader: BodyReader) -> Upgrade:
+    cluster_version = require_range("the cluster version", reader.read_u8(), 1, MAXIMUM_CLUSTER_VERSION)
+    reader.read_bytes()  # The principal.
+    return Upgrade(cluster_version)
+
+
 def decode_record(body: bytes) -> Record:
     reader = BodyReader(body)
     kind = Kind(require_range("the kind", reader.read_u8(), min(Kind).value, max(Kind).value))
     term = require_range("the term", reader.read_varint(), 1)
     version = require_range("the version", reader.read_varint(), 1)
     time = require_range("the time", reader.read_varint(), 0, MAXIMUM_TIME)
-    content: Transaction | Membership | bytes
+    content: Transaction | Membership | Upgrade | bytes
     if kind == Kind.TRANSACTION:
         content = _read_transaction(reader, version)
     elif kind == Kind.MEMBERSHIP:
         content = _read_membership(reader)
+    elif kind == Kind.UPGRADE:
+        content = _read_upgrade(reader)
     else:
         content = reader.read_fixed(HASH_SIZE) if kind == Kind.SNAPSHOT else reader.read_rest()
     require_that(not reader.read_rest(), "bytes follow the last field of the body")

@@ -12,6 +12,7 @@ from records import (
     Membership,
     Record,
     Transaction,
+    Upgrade,
     compute_entry_hash,
     decode_record,
     parse_transaction_id,
@@ -67,6 +68,7 @@ class Replay:
         self.block_tree = CompactRange()
         self.term = 0
         self.time = 0
+        self.cluster_version = genesis.cluster_version
         self.transaction_count = 0
         self._kept = kept
         self._link = link
@@ -86,6 +88,8 @@ class Replay:
         elif isinstance(record.content, Membership):
             self._trust_chain.add_membership(record.version, leaf_hash, record.content)
             self._membership_versions.add(record.version)
+        elif isinstance(record.content, Upgrade):
+            self.cluster_version = require_range("the cluster version", record.content.cluster_version, self.cluster_version + 1)
         elif record.kind == Kind.CHECKPOINT:
             self._apply_checkpoint(self._trust_chain.verify_note(decode_text("the checkpoint", record.content)))
         elif record.kind == Kind.SNAPSHOT:

@@ -130,6 +130,7 @@ func (f *benchFlags) addClusterFlags(flags *pflag.FlagSet) {
 	f.localOnly.StringVar(&local.Cluster.Directory, "data-dir", "", "existing `DIR` in which to create the local cluster (default: the temporary directory)")
 	f.localOnly.BoolVar(&local.Cluster.UseTLS, "tls", false, "give the local cluster TLS and authentication on both ports")
 	f.localOnly.BoolVar(&local.KeepFiles, "keep", false, "keep the local cluster's logs and data")
+	f.localOnly.StringVar(&local.OldBinary, "old-binary", "", "ledgerkv `FILE` of the earlier release that --fault rolling-upgrade starts from")
 	f.localOnly.StringVar(&local.Cluster.Binary, "binary", "", "ledgerkv `FILE` to run the local nodes with (default: this program)")
 	addArchiveSettingFlags(f.localOnly, &f.local.Cluster.Archive)
 	f.localOnly.StringVar(&f.chunkSize, "chunk-size", "", "chunk `size` of the local cluster (default: that of init)")

@@ -5,10 +5,10 @@ import "github.com/spf13/cobra"
 func newFleetCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "fleet",
-		Short: "Watch many clusters, or measure many on one host",
+		Short: "Watch many clusters, finalize their upgrades, or measure many on one host",
 		Args:  cobra.NoArgs,
 		RunE:  refuseMissingSubcommand,
 	}
-	command.AddCommand(newFleetStatusCommand(), newFleetBenchCommand())
+	command.AddCommand(newFleetStatusCommand(), newFleetFinalizeCommand(), newFleetBenchCommand())
 	return command
 }

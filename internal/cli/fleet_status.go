@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"hubbard.example/ledgerkv/internal/admin/fleet"
+	"hubbard.example/ledgerkv/internal/model/cluster"
 )
 
 func newFleetStatusCommand() *cobra.Command {
@@ -67,8 +68,11 @@ one is unavailable or diverged, and 3 if the worst is degraded.`,
 // summarizeFleet returns an error that selects the exit status, unless all clusters are ok.
 func summarizeFleet(reports []fleet.ClusterReport) (summary string, err error) {
 	counts := map[fleet.Health]int{}
+	pendingCount := 0
 	for _, report := range reports {
-		counts[report.Health]++
+		if counts[report.Health]++; report.Upgrade == cluster.UpgradeFinalizePending {
+			pendingCount++
+		}
 	}
 	var parts []string
 	for _, health := range fleet.HealthLevels {
@@ -83,12 +87,16 @@ func summarizeFleet(reports []fleet.ClusterReport) (summary string, err error) {
 			err = degradedError{err}
 		}
 	}
-	return fmt.Sprintf("%d clusters: %s.", len(reports), strings.Join(parts, ", ")), err
+	summary = fmt.Sprintf("%d clusters: %s.", len(reports), strings.Join(parts, ", "))
+	if pendingCount > 0 {
+		summary += fmt.Sprintf(" A finalize step is pending in %d; run `ledgerkv fleet finalize`.", pendingCount)
+	}
+	return summary, err
 }
 
 func (p *resultPrinter) printFleetTable(reports []fleet.ClusterReport) {
 	slices.SortStableFunc(reports, func(a, b fleet.ClusterReport) int { return a.Health.GetSeverity() - b.Health.GetSeverity() })
-	rows := [][]string{{"CLUSTER", "HEALTH", "LEADER", "NODES", "COMMITTED", "LAG", "LEDGER", "PROBLEM"}}
+	rows := [][]string{{"CLUSTER", "HEALTH", "LEADER", "NODES", "COMMITTED", "LAG", "LEDGER", "BUILD", "CLUSTER VERSION", "PROBLEM"}}
 	for _, report := range reports {
 		var committed, lag, problem string
 		if report.RespondingCount > 0 {
@@ -106,7 +114,8 @@ func (p *resultPrinter) printFleetTable(reports []fleet.ClusterReport) {
 		}
 		rows = append(rows, []string{
 			report.Name, string(report.Health), formatNodeID(report.LeaderID),
-			fmt.Sprintf("%d/%d", report.RespondingCount, len(report.Nodes)), committed, lag, agreement, problem,
+			fmt.Sprintf("%d/%d", report.RespondingCount, len(report.Nodes)), committed, lag, agreement,
+			strings.Join(report.Releases, ","), formatClusterVersion(report.Versions), problem,
 		})
 	}
 	p.printAlignedRows(rows)

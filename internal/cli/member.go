@@ -31,7 +31,7 @@ majority, counting the members that are down, is refused.`,
 	return command
 }
 
-// memberFlags are the flags of every member command.
+// memberFlags are the flags of every member and upgrade command.
 type memberFlags struct {
 	*clientFlags
 	clusterDirectory string
@@ -45,6 +45,18 @@ func addMemberFlags(command *cobra.Command) *memberFlags {
 
 // runMemberCommand prints the list that run returns.
 func (f *memberFlags) runMemberCommand(command *cobra.Command, run func(*client.Client) (client.MemberList, error)) error {
+	return f.runOnCluster(command, func(connection *client.Client, printer *resultPrinter) error {
+		list, err := run(connection)
+		if err != nil {
+			return err
+		}
+		printer.printMembers(list)
+		return f.updateAdminEndpoints(list)
+	})
+}
+
+// runOnCluster first checks that the endpoints serve the ledger of --cluster-dir, if that is set.
+func (f *memberFlags) runOnCluster(command *cobra.Command, run func(*client.Client, *resultPrinter) error) error {
 	ledgerID, err := f.applyClusterDirectory(command)
 	if err != nil {
 		return err
@@ -58,12 +70,7 @@ func (f *memberFlags) runMemberCommand(command *cobra.Command, run func(*client.
 					list.LedgerID, f.clusterDirectory, ledgerID)
 			}
 		}
-		list, err := run(connection)
-		if err != nil {
-			return err
-		}
-		printer.printMembers(list)
-		return f.updateAdminEndpoints(list)
+		return run(connection, printer)
 	})
 }
 

@@ -55,7 +55,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newDevCommand(), newInitCommand(), newServeCommand(), newForceRejoinCommand())
 	root.AddCommand(newGetCommand(), newPutCommand(), newDeleteCommand(), newScanCommand(), newTxnCommand(), newImportCommand(), newStatusCommand())
 	root.AddCommand(newHistoryCommand(), newWatchCommand(), newReceiptCommand(), newCheckpointCommand())
-	root.AddCommand(newMemberCommand(), newPrincipalCommand(), newRenewCertificateCommand())
+	root.AddCommand(newMemberCommand(), newUpgradeCommand(), newPrincipalCommand(), newRenewCertificateCommand())
 	root.AddCommand(newBackupCommand(), newRestoreCommand(), newRecoverCommand())
 	root.AddCommand(newAuditCommand(), newFleetCommand())
 	root.AddCommand(newBenchCommand(), newSoakCommand(), newChaosCommand())

@@ -42,13 +42,17 @@ then 1 unless it is committed.`,
 			if report.RespondingCount == 0 && strings.Join(*flags.endpoints, ",") == devEndpoints {
 				report.Problems = append(report.Problems, `check --endpoints, or start a local cluster with "ledgerkv dev"`)
 			}
-			if report.Health.IsFailure() {
-				return errors.New(escapeControlCharacters(strings.Join(report.Problems, "; "), ""))
-			}
-			return nil
+			return checkClusterHealth(report)
 		})
 	}
 	return command
+}
+
+func checkClusterHealth(report fleet.ClusterReport) error {
+	if report.Health.IsFailure() {
+		return errors.New(escapeControlCharacters(strings.Join(report.Problems, "; "), ""))
+	}
+	return nil
 }
 
 func showTransactionStatus(ctx context.Context, connection *client.Client, text string, printer *resultPrinter) error {

@@ -31,7 +31,7 @@ func formatNodeID(id ledger.NodeID) string {
 }
 
 func (p *resultPrinter) printClusterReport(report fleet.ClusterReport) {
-	rows := [][]string{{"NODE", "ENDPOINT", "ROLE", "TERM", "COMMITTED", "LAG", "LEDGER", "STATE"}}
+	rows := [][]string{{"NODE", "ENDPOINT", "ROLE", "TERM", "COMMITTED", "LAG", "LEDGER", "BUILD", "STATE"}}
 	for _, node := range report.Nodes {
 		rows = append(rows, formatNodeRow(node, report.GetReferenceID()))
 	}
@@ -50,12 +50,13 @@ func (p *resultPrinter) printClusterReport(report fleet.ClusterReport) {
 		ledgers = "No two ledgers could be compared"
 	}
 	fmt.Fprintf(p, "\n%s. %d of %d nodes respond. %s.\n", leader, report.RespondingCount, len(report.Nodes), ledgers)
+	p.printUpgradeState(report.Versions)
 }
 
 func formatNodeRow(node fleet.NodeReport, referenceID ledger.NodeID) []string {
 	status := node.Status
 	if status == nil {
-		return []string{formatNodeID(node.NodeID), node.Endpoint, "unreachable", "", "", "", "", node.Error}
+		return []string{formatNodeID(node.NodeID), node.Endpoint, "unreachable", "", "", "", "", "", node.Error}
 	}
 	var agreement string
 	switch {
@@ -86,6 +87,6 @@ func formatNodeRow(node fleet.NodeReport, referenceID ledger.NodeID) []string {
 	}
 	return []string{
 		formatNodeID(node.NodeID), node.Endpoint, status.Role, fmt.Sprint(status.Term), status.Committed.String(),
-		fmt.Sprint(node.Lag), agreement, state,
+		fmt.Sprint(node.Lag), agreement, node.GetBuild().Release, state,
 	}
 }

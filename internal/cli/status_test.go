@@ -66,9 +66,9 @@ func TestStatusShowsEveryMember(t *testing.T) {
 	useMockMembers(t, mockMember{role: "follower", version: 205}, mockMember{role: "leader", version: 210}, mockMember{role: "recovering", version: 110}, mockMember{role: "down"})
 	stdout, _ := runClientCommand(t, exitSuccess, "", "status")
 	for _, expected := range []string{
-		`1 +\S+ +follower +3 +3.205 +5 +agrees +ready; no link to 4\n`,
+		`1 +\S+ +follower +3 +3.205 +5 +agrees +0.1.0 +ready; no link to 4\n`,
 		`2 +\S+ +leader +3 +3.210 +0 +reference `,
-		`3 +\S+ +recovering +3 +3.110 +100 +agrees +not ready: waiting for\\tnode 4`,
+		`3 +\S+ +recovering +3 +3.110 +100 +agrees +0.1.0 +not ready: waiting for\\tnode 4`,
 		`4 +\S+ +unreachable .*EOF`,
 		`Node 2 leads. 3 of 4 nodes respond. The ledgers of 3 nodes agree`,
 	} {
@@ -104,11 +104,11 @@ func TestFleetStatusReportsWorstCluster(t *testing.T) {
 	}
 	first := startMockMembers(t, "a", leader, follower)
 	t.Setenv(endpointsVariable, first)
-	addCluster("a", first, exitSuccess, `a +ok +1 +2/2 +3.50000 +10 +2 agree +-\n\n1 clusters: 1 ok`)
+	addCluster("a", first, exitSuccess, `a +ok +1 +2/2 +3.50000 +10 +2 agree +0.1.0 +1 +-\n\n1 clusters: 1 ok`)
 	addCluster("copy", first, exitDegraded, `copy +degraded .* belong to cluster "a"`)
 	addCluster("b", startMockMembers(t, "b", leader, mockMember{role: "follower", version: 5}), exitDegraded, `b +degraded .* node 2 lags by 49995`)
 	addCluster("c", startMockMembers(t, "c", leader, mockMember{role: "follower", version: 9, forkVersion: 9}), exitFailure, `c +diverged .* differ at version 9`)
-	addCluster("d", startMockMembers(t, "d", leader, follower, mockMember{role: "hung"}), exitFailure, `d +degraded +1 +2/3 .* 2 agree +node 3 is unreachable: no response`)
+	addCluster("d", startMockMembers(t, "d", leader, follower, mockMember{role: "hung"}), exitFailure, `d +degraded +1 +2/3 .* 2 agree +0.1.0 +1 +node 3 is unreachable: no response`)
 
 	runClientCommand(t, exitUsage, "", "fleet", "status", path+".missing")
 }

@@ -147,25 +147,34 @@ func compareRoots(ctx context.Context, connection *client.Client, nodes []NodeRe
 // QueryFleet queries the clusters in parallel and returns their reports in the
 // same order. Unreadable credentials make only that cluster unavailable.
 func QueryFleet(ctx context.Context, clusters []Cluster, options QueryOptions) []ClusterReport {
-	reports := make([]ClusterReport, len(clusters))
+	reports := visitClusters(clusters, func(cluster Cluster) ClusterReport {
+		report := ClusterReport{Ledger: LedgerUnchecked, Nodes: []NodeReport{}}
+		if connection, endpoints, err := cluster.newClient(); err != nil {
+			report.addProblem(HealthUnavailable, "%v", err)
+		} else {
+			defer connection.Close()
+			report = QueryCluster(ctx, connection, endpoints, options)
+		}
+		report.Name = cluster.Name
+		return report
+	})
+	reportDuplicateLedgers(reports)
+	return reports
+}
+
+// visitClusters calls visit in parallel, and returns the results in the order of clusters.
+func visitClusters[Result any](clusters []Cluster, visit func(Cluster) Result) []Result {
+	results := make([]Result, len(clusters))
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentClusters)
 	for index, cluster := range clusters {
 		group.Go(func() error {
-			if connection, endpoints, err := cluster.newClient(); err != nil {
-				reports[index] = ClusterReport{Ledger: LedgerUnchecked, Nodes: []NodeReport{}}
-				reports[index].addProblem(HealthUnavailable, "%v", err)
-			} else {
-				defer connection.Close()
-				reports[index] = QueryCluster(ctx, connection, endpoints, options)
-			}
-			reports[index].Name = cluster.Name
+			results[index] = visit(cluster)
 			return nil
 		})
 	}
 	_ = group.Wait()
-	reportDuplicateLedgers(reports)
-	return reports
+	return results
 }
 
 // reportDuplicateLedgers finds copied inventory rows, which hide a cluster from the query.

@@ -84,6 +84,7 @@ type ClusterReport struct {
 	Ledger          Agreement            `json:"ledger"`
 	// ComparedCount counts the nodes whose roots were compared.
 	ComparedCount int `json:"compared_count"`
+	Versions
 	// Problems has the most severe first.
 	Problems []string     `json:"problems"`
 	Nodes    []NodeReport `json:"nodes"`
@@ -118,6 +119,7 @@ func newClusterReport(nodes []NodeReport, maxLag ledger.Version) ClusterReport {
 		report.addProblem(HealthUnavailable, "no node responds: %s", nodes[0].Error)
 		return report
 	}
+	report.summarizeVersions()
 	if report.LeaderID == 0 {
 		report.addProblem(HealthUnavailable, "no responding node is a ready leader with links to a majority")
 	}

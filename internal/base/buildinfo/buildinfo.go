@@ -7,8 +7,8 @@ import (
 	"runtime/debug"
 )
 
-// Version is the release. CHANGELOG.md has a section for it.
-const Version = "0.1.0"
+// Version is the release. CHANGELOG.md has a section for it, which is "Unreleased" while it ends in -dev.
+const Version = "0.2.0-dev"
 
 // Describe returns the release, the commit if the build recorded one, the compiler and the platform.
 func Describe() string {

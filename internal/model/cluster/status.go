@@ -25,6 +25,7 @@ type MemberStatus struct {
 	ClientAddress string        `json:"client_address"`
 	IsLearner     bool          `json:"learner"`
 	Connected     bool          `json:"connected"`
+	Build
 }
 
 // Status is the body of GET /v1/status.
@@ -41,6 +42,10 @@ type Status struct {
 	LedgerID    string `json:"ledger_id"`
 	// ClusterVersion is the highest that this node knows to be active.
 	ClusterVersion ledger.ClusterVersion `json:"cluster_version"`
+	// MinClusterVersion is the lowest that a binary must support to run this node.
+	MinClusterVersion ledger.ClusterVersion `json:"min_cluster_version"`
+	Upgrade           UpgradeState          `json:"upgrade"`
+	Build
 	// Ready is set if the node can serve reads and writes.
 	Ready bool `json:"ready"`
 	// Detail says why the node is not ready, and what it waits for.

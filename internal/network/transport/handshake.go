@@ -14,6 +14,7 @@ import (
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/network/pki"
+	"hubbard.example/ledgerkv/ledger"
 )
 
 // A stream is opened in two round trips:
@@ -68,6 +69,7 @@ type upgradedConnection struct {
 	net.Conn
 	peerInstanceID string
 	peerBuild      cluster.Build
+	peerMinVersion ledger.ClusterVersion
 }
 
 // dialUpgraded connects to peer and performs the first round trip.
@@ -83,7 +85,7 @@ func (t *Transport) dialUpgraded(ctx context.Context, peer *peerState, path stri
 		return upgradedConnection{}, err
 	}
 	stop := context.AfterFunc(ctx, func() { connection.Close() })
-	header, err := requestUpgrade(connection, request)
+	header, err := t.requestUpgrade(peer.id, connection, request)
 	if !stop() {
 		err = fmt.Errorf("%w: %w", errNoResponse, ctx.Err())
 	}
@@ -91,10 +93,10 @@ func (t *Transport) dialUpgraded(ctx context.Context, peer *peerState, path stri
 		connection.Close()
 		return upgradedConnection{}, err
 	}
-	return upgradedConnection{connection, header.Get(instanceHeader), parseBuildHeaders(header)}, nil
+	return upgradedConnection{connection, header.Get(instanceHeader), parseBuildHeaders(header), parseVersionHeader(header, minClusterVersionHeader)}, nil
 }
 
-func requestUpgrade(connection net.Conn, request *http.Request) (http.Header, error) {
+func (t *Transport) requestUpgrade(peerID ledger.NodeID, connection net.Conn, request *http.Request) (http.Header, error) {
 	if err := request.Write(connection); errors.Is(err, pki.ErrUntrustedPeer) {
 		return nil, fmt.Errorf("%w: %w", ErrIdentityMismatch, err)
 	} else if err != nil {
@@ -105,7 +107,7 @@ func requestUpgrade(connection net.Conn, request *http.Request) (http.Header, er
 	if err != nil {
 		return nil, fmt.Errorf("read upgrade response: %w", err)
 	}
-	if err := checkResponseIdentity(response); err != nil {
+	if err := t.checkResponse(peerID, response); err != nil {
 		return nil, err
 	}
 	if response.StatusCode != http.StatusSwitchingProtocols {

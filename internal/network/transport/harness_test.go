@@ -94,8 +94,8 @@ func listenOnLoopback(t testing.TB) net.Listener {
 
 // newPairOptions returns the options of nodes 1 and 2, which dial each other.
 func newPairOptions(t testing.TB) (first, second Options) {
-	first = Options{NodeID: 1, LedgerID: testLedgerID, Listener: listenOnLoopback(t)}
-	second = Options{NodeID: 2, LedgerID: testLedgerID, Listener: listenOnLoopback(t)}
+	first = Options{NodeID: 1, LedgerID: testLedgerID, MinVersion: &memoryMinVersion{}, Listener: listenOnLoopback(t)}
+	second = Options{NodeID: 2, LedgerID: testLedgerID, MinVersion: &memoryMinVersion{}, Listener: listenOnLoopback(t)}
 	first.Peers.Addresses = map[ledger.NodeID]string{1: first.Listener.Addr().String(), 2: second.Listener.Addr().String()}
 	second.Peers.Addresses = map[ledger.NodeID]string{1: first.Listener.Addr().String()}
 	return first, second

@@ -14,8 +14,8 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// protocolVersion covers the headers, the handshake, the frame layout and the
-// messages that frames carry.
+// protocolVersion covers the identity headers, the handshake and the frame layout.
+// Messages and routes follow the cluster versions that the handshake negotiates.
 const protocolVersion = "1"
 
 // Every request carries all of these headers. Every response carries instanceHeader.
@@ -38,7 +38,7 @@ const (
 )
 
 // ErrIdentityMismatch means that the server at a peer's address is not that
-// member of this ledger, does not know this node, or uses another protocol version.
+// member of this ledger, does not know this node, or has no version in common with it.
 var ErrIdentityMismatch = errors.New("peer identity mismatch")
 
 func formatNodeID(id ledger.NodeID) string {
@@ -51,7 +51,7 @@ func (t *Transport) setIdentityHeaders(header http.Header, receiverID ledger.Nod
 	header.Set(senderHeader, formatNodeID(t.options.NodeID))
 	header.Set(receiverHeader, formatNodeID(receiverID))
 	header.Set(instanceHeader, t.instanceID)
-	setBuildHeaders(header)
+	t.setVersionHeaders(header)
 }
 
 // identifySender checks a request's identity headers. It returns the node that

@@ -80,6 +80,9 @@ func (l *link) sendMessage(message []byte) bool {
 		return false
 	}
 	stream := l.stream.Load()
+	if stream != nil && l.isHandshakeOutdated(stream) {
+		stream.cancel(errMinVersionRaised)
+	}
 	return stream != nil && stream.enqueueMessage(message)
 }
 
@@ -211,7 +214,7 @@ func (l *link) logDialFailure(err error) {
 }
 
 func (l *link) logStreamEnd(stream *outboundStream) {
-	if !l.stopped.Load() {
+	if !l.stopped.Load() && !errors.Is(context.Cause(stream.ctx), errMinVersionRaised) {
 		l.endLog.Do(func() { l.logger.Warn("lost the stream to a peer", "error", context.Cause(stream.ctx)) })
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"hubbard.example/ledgerkv/internal/base/host"
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/ledger"
 )
 
 // queueEntryOverheadBytes is charged per queued message, so that the byte bound
@@ -23,6 +24,7 @@ type outboundStream struct {
 	connection     net.Conn
 	peerInstanceID string
 	peerBuild      cluster.Build
+	peerMinVersion ledger.ClusterVersion
 	maxQueuedBytes int
 
 	// ctx ends with the stream; its cause is the reason.
@@ -49,6 +51,7 @@ func (t *Transport) startOutboundStream(ctx context.Context, connection upgraded
 		connection:     connection.Conn,
 		peerInstanceID: connection.peerInstanceID,
 		peerBuild:      connection.peerBuild,
+		peerMinVersion: connection.peerMinVersion,
 		maxQueuedBytes: streamProperties[streamType].maxQueuedBytes,
 		queueChanged:   make(chan struct{}, 1),
 		writeStarted:   make(chan struct{}, 1),

@@ -42,7 +42,7 @@ func (t *Transport) sendRequest(ctx context.Context, peer *peerState, path strin
 	if err != nil {
 		return nil, err
 	}
-	if err := checkResponseIdentity(response); err != nil {
+	if err := t.checkResponse(peer.id, response); err != nil {
 		response.Body.Close()
 		return nil, err
 	}

@@ -73,8 +73,9 @@ type Handler interface {
 
 // Options configures a Transport.
 type Options struct {
-	NodeID   ledger.NodeID
-	LedgerID string
+	NodeID     ledger.NodeID
+	LedgerID   string
+	MinVersion cluster.MinClusterVersion
 	// Listener is the peer port. The Transport closes it.
 	Listener net.Listener
 	// Identity gives both directions mutual TLS. It is nil in an insecure cluster.
@@ -209,7 +210,6 @@ func (t *Transport) serveRequest(writer http.ResponseWriter, request *http.Reque
 	defer t.goroutines.Done()
 
 	writer.Header().Set(instanceHeader, t.instanceID)
-	setBuildHeaders(writer.Header())
 	senderID, err := t.identifySender(request.Header)
 	if err == nil {
 		err = t.checkSenderCertificate(request, senderID)
@@ -218,10 +218,14 @@ func (t *Transport) serveRequest(writer http.ResponseWriter, request *http.Reque
 	if err == nil {
 		peer, err = t.admitSender(senderID, request.URL.Path)
 	}
+	if err == nil {
+		err = t.negotiateVersion(senderID, request.Header)
+	}
 	if err != nil {
 		t.refuseRequest(writer, request, t.getPeer(senderID), err)
 		return
 	}
+	t.setVersionHeaders(writer.Header())
 	markIdentified(request.Context())
 	for streamType, receiver := range peer.receivers {
 		if request.URL.Path == getStreamPath(cluster.StreamType(streamType)) {

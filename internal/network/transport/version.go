@@ -1,6 +1,8 @@
 package transport
 
 import (
+	"errors"
+	"fmt"
 	"net/http"
 	"regexp"
 	"strconv"
@@ -10,29 +12,75 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// Requests and responses describe their sender's build in these headers, which
-// release 0.1.0 neither sends nor reads.
+// Requests and responses state the range of cluster versions that their sender
+// accepts in these headers, which release 0.1.0 neither sends nor reads.
+//
+// Invariant: before a node receives a message or a response body, its own minimum
+// is durably at least the one that the sender had when it sent them. So data of a
+// new cluster version never reaches an old binary, or a disk that one would open.
 const (
 	releaseHeader           = "Ledger-Release"
 	maxClusterVersionHeader = "Ledger-Max-Cluster-Version"
+	minClusterVersionHeader = "Ledger-Min-Cluster-Version"
 
 	maxReleaseBytes = 64
 )
 
 var releasePattern = regexp.MustCompile(`^[0-9A-Za-z.+-]+$`)
 
-func setBuildHeaders(header http.Header) {
+var errMinVersionRaised = errors.New("the minimum cluster version was raised after its handshake")
+
+func (t *Transport) setVersionHeaders(header http.Header) {
+	header.Set(minClusterVersionHeader, strconv.Itoa(int(t.options.MinVersion.GetMinClusterVersion())))
 	header.Set(releaseHeader, buildinfo.Version)
 	header.Set(maxClusterVersionHeader, strconv.Itoa(int(ledger.MaxClusterVersion)))
 }
 
-// parseBuildHeaders assumes the lowest cluster version unless header states a valid one.
-func parseBuildHeaders(header http.Header) cluster.Build {
-	version, err := strconv.ParseUint(header.Get(maxClusterVersionHeader), 10, 8)
+// parseVersionHeader returns the lowest cluster version unless the header name states a valid one.
+func parseVersionHeader(header http.Header, name string) ledger.ClusterVersion {
+	version, err := strconv.ParseUint(header.Get(name), 10, 8)
 	if err != nil || version == 0 {
+		return ledger.ClusterVersion1
+	}
+	return ledger.ClusterVersion(version)
+}
+
+// negotiateVersion checks that the range in a peer's header overlaps that of this node, and adopts the peer's minimum.
+func (t *Transport) negotiateVersion(peerID ledger.NodeID, header http.Header) error {
+	const format = "node %d supports cluster version %d at most, and the cluster requires version %d: run that node with a newer ledgerkv"
+	peerMin, peerMax := parseVersionHeader(header, minClusterVersionHeader), parseVersionHeader(header, maxClusterVersionHeader)
+	if ownMin := t.options.MinVersion.GetMinClusterVersion(); peerMax < ownMin {
+		return fmt.Errorf(format, peerID, peerMax, ownMin)
+	}
+	if ledger.MaxClusterVersion < peerMin {
+		return fmt.Errorf(format, t.options.NodeID, ledger.MaxClusterVersion, peerMin)
+	}
+	return t.options.MinVersion.RaiseMinClusterVersion(peerMin)
+}
+
+// checkResponse returns ErrIdentityMismatch unless both nodes accept each other's identity and cluster versions.
+func (t *Transport) checkResponse(peerID ledger.NodeID, response *http.Response) error {
+	if err := checkResponseIdentity(response); err != nil {
+		return err
+	}
+	if err := t.negotiateVersion(peerID, response.Header); err != nil {
+		return fmt.Errorf("%w: %w", ErrIdentityMismatch, err)
+	}
+	return nil
+}
+
+// isHandshakeOutdated reports whether stream must be replaced before it carries another message.
+// A control stream carries no record and its end starts an election, so it stays if the peer's build is sufficient.
+func (l *link) isHandshakeOutdated(stream *outboundStream) bool {
+	ownMin := l.transport.options.MinVersion.GetMinClusterVersion()
+	return stream.peerBuild.MaxClusterVersion < ownMin || l.streamType == cluster.DataStream && stream.peerMinVersion < ownMin
+}
+
+func parseBuildHeaders(header http.Header) cluster.Build {
+	build := cluster.Build{MaxClusterVersion: parseVersionHeader(header, maxClusterVersionHeader)}
+	if build.MaxClusterVersion == ledger.ClusterVersion1 {
 		return cluster.FirstBuild
 	}
-	build := cluster.Build{MaxClusterVersion: ledger.ClusterVersion(version)}
 	if release := header.Get(releaseHeader); len(release) <= maxReleaseBytes && releasePattern.MatchString(release) {
 		build.Release = release
 	}

@@ -29,13 +29,16 @@ const (
 	RemoveMember
 	// TransferLeadership makes Node.ID the leader, or another voter if that is 0.
 	TransferLeadership
+	// FinalizeUpgrade raises the cluster version to ClusterVersion. It needs every member, so it is ordered with their changes.
+	FinalizeUpgrade
 )
 
 // Change is an operator's request. Repeating one that has taken effect changes nothing.
 type Change struct {
-	Kind      ChangeKind
-	Node      ledger.Node
-	Principal string
+	Kind           ChangeKind
+	Node           ledger.Node
+	ClusterVersion ledger.ClusterVersion
+	Principal      string
 }
 
 // IsMadeIn reports whether current already has the member added or removed.

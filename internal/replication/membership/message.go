@@ -24,6 +24,9 @@ func (r *Request) Encode() []byte {
 	for _, text := range []string{r.Node.PublicKey, r.Node.PeerAddress, r.Node.ClientAddress, r.Principal} {
 		buffer = codec.AppendBytes(buffer, text)
 	}
+	if r.Kind == FinalizeUpgrade {
+		buffer = append(buffer, byte(r.ClusterVersion))
+	}
 	return buffer
 }
 
@@ -31,12 +34,15 @@ func (r *Request) Encode() []byte {
 func DecodeRequest(body []byte) (*Request, error) {
 	decoder := codec.NewDecoder(body)
 	r := &Request{Ticket: decoder.ReadUvarint(), Term: ledger.Term(decoder.ReadUvarint())}
-	if r.Kind = ChangeKind(decoder.ReadUint8()); r.Kind < AddMember || r.Kind > TransferLeadership {
+	if r.Kind = ChangeKind(decoder.ReadUint8()); r.Kind < AddMember || r.Kind > FinalizeUpgrade {
 		decoder.Fail("unknown change kind %d", r.Kind)
 	}
 	r.Node.ID, r.Node.ReplacedID = ledger.NodeID(decoder.ReadUvarint()), ledger.NodeID(decoder.ReadUvarint())
 	for _, text := range []*string{&r.Node.PublicKey, &r.Node.PeerAddress, &r.Node.ClientAddress, &r.Principal} {
 		*text = string(decoder.ReadBytes())
+	}
+	if r.Kind == FinalizeUpgrade {
+		r.ClusterVersion = ledger.ClusterVersion(decoder.ReadUint8())
 	}
 	if err := decoder.Finish(); err != nil {
 		return nil, fmt.Errorf("decode membership request: %w", err)

@@ -36,6 +36,7 @@ type applier struct {
 	batch          transaction.Batch
 	checkpoint     ledger.Checkpoint
 	checkpointNote []byte
+	clusterVersion ledger.ClusterVersion
 	failure        error
 	// Owned by the Flush stage.
 	flushFailure error
@@ -106,6 +107,9 @@ func (r *Replica) applyEntry(entry *raftpb.Entry, result *applyResult) error {
 		return nil
 	}
 
+	if err := r.applyClusterVersion(result.position.ClusterVersion); err != nil {
+		return err
+	}
 	if err := r.chunks.AppendFrames(batch.Frames); err != nil {
 		return fmt.Errorf("append versions from %d to the ledger: %w", batch.FirstVersion, err)
 	}

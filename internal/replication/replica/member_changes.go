@@ -38,6 +38,8 @@ type changeCoordinator struct {
 	// proposedAfter is the version of the membership whose successor was last proposed.
 	proposedAfter  ledger.Version
 	nextTransferAt time.Time
+	// acceptedUpgrade is the last upgrade whose request this leader accepted.
+	acceptedUpgrade ledger.Upgrade
 }
 
 // isMembershipSettled reports whether the applied membership's voters have committed a checkpoint.
@@ -60,9 +62,16 @@ func (r *Replica) handleChangeRequest(originID ledger.NodeID, request *membershi
 		return refusal.Ticket == request.Ticket && refusal.Term == request.Term
 	}); index >= 0 {
 		r.sendRefusal(originID, r.refusals[index])
-	} else if state := &r.coordinator; state.request == nil && r.mayChangeMembers() && !request.IsMadeIn(r.verifier.GetMembership()) {
+	} else if state := &r.coordinator; state.request == nil && r.mayChangeMembers() && !r.hasChangeBegun(&request.Change) {
 		state.request, state.originID, state.checkEndsAt = request, originID, time.Time{}
 	}
+}
+
+func (r *Replica) hasChangeBegun(change *membership.Change) bool {
+	if change.Kind == membership.FinalizeUpgrade {
+		return r.hasUpgradeBegun(change.ClusterVersion)
+	}
+	return change.IsMadeIn(r.verifier.GetMembership())
 }
 
 // advanceMemberChanges runs on a leader with an active sequencer.
@@ -71,6 +80,7 @@ func (r *Replica) advanceMemberChanges() {
 	if r.isBeingRemoved() {
 		r.transferLeadership(0)
 	}
+	r.advanceUpgrade()
 	if state.request == nil && !membership.HasRemainingSteps(current) || !r.mayChangeMembers() {
 		return
 	}
@@ -83,7 +93,9 @@ func (r *Replica) advanceMemberChanges() {
 	if hasCheckEnded {
 		state.checkEndsAt = time.Time{}
 	}
-	if state.request != nil {
+	if state.request != nil && state.request.Kind == membership.FinalizeUpgrade {
+		r.decideUpgradeRequest(caughtUpIDs, hasCheckEnded)
+	} else if state.request != nil {
 		r.decideChangeRequest(r.addConfiguredAddresses(current), caughtUpIDs, hasCheckEnded)
 	} else if next := membership.PlanRemainingStep(current, caughtUpIDs); next != nil {
 		r.proposeMembership(next)
@@ -101,14 +113,18 @@ func (r *Replica) decideChangeRequest(current *ledger.Membership, caughtUpIDs []
 	state.request, state.checkEndsAt = nil, time.Time{}
 	switch {
 	case err != nil:
-		refusal := membership.Refusal{Ticket: request.Ticket, Term: request.Term, Reason: err.Error()}
-		r.refusals = append(r.refusals[max(len(r.refusals)+1-maxRememberedRefusals, 0):], refusal)
-		r.sendRefusal(state.originID, refusal)
+		r.refuseChange(request, err)
 	case next == nil:
 		r.transferLeadership(request.Node.ID)
 	default:
 		r.proposeMembership(next)
 	}
+}
+
+func (r *Replica) refuseChange(request *membership.Request, cause error) {
+	refusal := membership.Refusal{Ticket: request.Ticket, Term: request.Term, Reason: cause.Error()}
+	r.refusals = append(r.refusals[max(len(r.refusals)+1-maxRememberedRefusals, 0):], refusal)
+	r.sendRefusal(r.coordinator.originID, refusal)
 }
 
 // proposeMembership leaves this node's own removal to its successor. A leader

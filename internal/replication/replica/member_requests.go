@@ -25,7 +25,8 @@ type MemberChange struct {
 
 	ticket   uint64
 	resendAt time.Time
-	// firstLeaderID is the leader that the request was first sent to.
+	// firstTerm and firstLeaderID are the leadership that the request was first sent to.
+	firstTerm           ledger.Term
 	firstLeaderID       ledger.NodeID
 	isConfirmingRefusal bool
 }
@@ -63,12 +64,12 @@ func (r *Replica) advanceHeldChanges() {
 func (r *Replica) sendChange(change *MemberChange) {
 	leaderID := r.observed.LeaderID
 	if change.resendAt = r.now.Add(changeResendInterval); change.firstLeaderID == 0 {
-		change.firstLeaderID = leaderID
+		change.firstTerm, change.firstLeaderID = r.observed.Term, leaderID
 	}
 	request := &membership.Request{Ticket: change.ticket, Term: r.observed.Term, Change: change.Change}
 	if leaderID == r.nodeID {
 		r.handleChangeRequest(r.nodeID, request)
-	} else {
+	} else if change.Kind != membership.FinalizeUpgrade || r.mayForwardUpgrade(change, leaderID) {
 		r.options.Network.Send(leaderID, cluster.ControlStream, request.Encode())
 	}
 }
@@ -76,6 +77,8 @@ func (r *Replica) sendChange(change *MemberChange) {
 func (r *Replica) isChangeComplete(change *MemberChange) bool {
 	leaderID := r.observed.LeaderID
 	switch {
+	case change.Kind == membership.FinalizeUpgrade:
+		return r.applied.ClusterVersion >= change.ClusterVersion
 	case change.Kind != membership.TransferLeadership:
 		// A removed node applies nothing after its handover.
 		return change.IsMadeIn(r.verifier.GetMembership()) && (r.isMembershipSettled() || r.removesThisNode(change))
@@ -97,6 +100,11 @@ func (r *Replica) handleRefusal(refusal membership.Refusal) {
 		return
 	}
 	refused := r.heldChanges[index]
+	if refused.Kind == membership.FinalizeUpgrade && refusal.Term != refused.firstTerm {
+		// An earlier leader may have raised its minimum, which no log entry shows, so the refusal is not final.
+		refused.ticket = r.options.Random.Uint64()
+		return
+	}
 	refused.isConfirmingRefusal = true
 	r.Read(&Read{Deadline: refused.Deadline, OnComplete: func(err error) {
 		if refused.isConfirmingRefusal = false; err == nil && refusal.Term == r.observed.Term {

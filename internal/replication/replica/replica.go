@@ -53,7 +53,10 @@ type Options struct {
 	Network consensus.Network
 	// GetPeerBuild returns the zero Build for a peer that is not connected.
 	GetPeerBuild func(ledger.NodeID) cluster.Build
-	Scheduler    stage.Scheduler
+	Build        cluster.Build
+	// MinVersion must be the one that Network passes to the peers.
+	MinVersion cluster.MinClusterVersion
+	Scheduler  stage.Scheduler
 	// Random must be unpredictable, and seeded differently at each start.
 	Random *rand.Rand
 	Logger *slog.Logger

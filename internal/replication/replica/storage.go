@@ -38,6 +38,9 @@ func (r *Replica) openStorage() (recovery wal.Recovery, err error) {
 		return recovery, fmt.Errorf("open the store: %w", err)
 	}
 	r.applied = r.store.GetPosition()
+	if err := r.applyClusterVersion(r.applied.ClusterVersion); err != nil {
+		return recovery, err
+	}
 	if r.chunks.GetLastID().Version < r.applied.LastID.Version {
 		return recovery, &consensus.BehindError{RequiredIndex: r.applied.Log.Index}
 	}

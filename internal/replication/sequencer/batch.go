@@ -19,6 +19,7 @@ type batchBuilder struct {
 	// acceptWaiters are answered as soon as the batch is in the log.
 	acceptWaiters    []waiter
 	endsWithSnapshot bool
+	holdsUpgrade     bool
 	holdsHandover    bool
 }
 
@@ -47,6 +48,10 @@ func (s *speculation) startBatch(genesis *ledger.Genesis, term ledger.Term, wall
 		// One system record per batch, since a snapshot record may follow it.
 		b.appendRecord(&ledger.Record{Kind: ledger.KindMembership, Payload: s.membership})
 		s.membership = nil
+	} else if s.isUpgradeDue() {
+		// No request shares the batch, and no later entry shares its flush, so each has one cluster version.
+		s.clusterVersion, b.holdsUpgrade, b.batch.RequestsFlush = s.upgrade.ClusterVersion, true, true
+		b.appendRecord(&ledger.Record{Kind: ledger.KindUpgrade, Payload: s.upgrade.AppendPayload(nil)})
 	}
 	s.signaturesRequested, s.flushRequested, s.checkpointNote = false, false, nil
 	return b
@@ -57,7 +62,7 @@ func (b *batchBuilder) isEmpty() bool {
 }
 
 func (b *batchBuilder) isFull() bool {
-	return b.endsWithSnapshot || max(b.batch.RecordCount, len(b.batch.Decisions)) >= MaxBatchRecords || len(b.batch.Frames) >= maxBatchBytes
+	return b.endsWithSnapshot || b.holdsUpgrade || max(b.batch.RecordCount, len(b.batch.Decisions)) >= MaxBatchRecords || len(b.batch.Frames) >= maxBatchBytes
 }
 
 // decideRequest applies the request speculatively, or refuses it. Either way

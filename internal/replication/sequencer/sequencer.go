@@ -175,6 +175,12 @@ func (s *Sequencer) AddMembership(payload []byte) {
 	s.speculation.membership = payload
 }
 
+// AddUpgrade makes a coming batch hold an upgrade record, unless the log already
+// reaches its cluster version. The sequencer must be active.
+func (s *Sequencer) AddUpgrade(upgrade ledger.Upgrade) {
+	s.speculation.upgrade = upgrade
+}
+
 // Advance evicts applied batches, starts prefetches and, if mayPropose, proposes.
 //
 // It returns when to call it again at the latest, or the zero time. After an

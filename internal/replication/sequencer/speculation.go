@@ -50,6 +50,8 @@ type speculation struct {
 	checkpointNote      []byte
 	isHandover          bool
 	membership          []byte
+	// upgrade is due while its version is above clusterVersion.
+	upgrade ledger.Upgrade
 
 	// builder is kept for its buffers.
 	builder batchBuilder
@@ -103,7 +105,11 @@ func newSpeculation(base Base) *speculation {
 }
 
 func (s *speculation) hasWork() bool {
-	return len(s.ready) > 0 || s.signaturesRequested || s.flushRequested || s.checkpointNote != nil || s.membership != nil
+	return len(s.ready) > 0 || s.signaturesRequested || s.flushRequested || s.checkpointNote != nil || s.membership != nil || s.isUpgradeDue()
+}
+
+func (s *speculation) isUpgradeDue() bool {
+	return s.upgrade.ClusterVersion > s.clusterVersion
 }
 
 func (s *speculation) addProposedBatch(batch *pendingBatch, index cluster.LogIndex, payloadBytes int, now time.Time) {

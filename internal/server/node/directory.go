@@ -1,7 +1,6 @@
 package node
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -16,28 +15,18 @@ import (
 	"hubbard.example/ledgerkv/internal/base/durable"
 	"hubbard.example/ledgerkv/internal/replication/rejoin"
 	"hubbard.example/ledgerkv/internal/replication/replica"
-	"hubbard.example/ledgerkv/ledger"
 )
 
 const (
-	dataFormatVersion = 1
-
 	// The joined marker lies beside config.toml, on another volume than the data.
 	joinedFileName = "joined"
 	joinedFileText = "This node has joined its cluster. While this file exists, an empty data directory never starts a new ledger.\n"
 )
 
-// identity ties a data directory to one member of one cluster.
-type identity struct {
-	FormatVersion int           `json:"format_version"`
-	ClusterName   string        `json:"cluster_name"`
-	LedgerID      string        `json:"ledger_id"`
-	NodeID        ledger.NodeID `json:"node_id"`
-}
-
 // dataDirectory holds the locks on a node's files, and the two files that lie
 // outside the data directory in order to detect its loss.
 type dataDirectory struct {
+	identity   *identityFile
 	witness    *rejoin.Witness
 	hasJoined  bool
 	joinedPath string
@@ -45,7 +34,7 @@ type dataDirectory struct {
 }
 
 func openDataDirectory(options Options) (_ *dataDirectory, err error) {
-	d := &dataDirectory{joinedPath: filepath.Join(options.Config.Directory, joinedFileName)}
+	d := &dataDirectory{identity: newIdentityFile(options), joinedPath: filepath.Join(options.Config.Directory, joinedFileName)}
 	defer func() {
 		if err != nil {
 			err = errors.Join(err, d.close())
@@ -57,7 +46,7 @@ func openDataDirectory(options Options) (_ *dataDirectory, err error) {
 	if err := d.lockFile(filepath.Join(options.DataDirectory, replica.LockFileName), "data directory "+options.DataDirectory); err != nil {
 		return nil, err
 	}
-	if err := checkIdentity(options); err != nil && !durable.IsDiskFull(err) {
+	if err := d.identity.checkOrCreate(); err != nil && !durable.IsDiskFull(err) {
 		return nil, err
 	}
 	// The first members of a restored ledger start with data, so an empty disk is a lost one.
@@ -77,31 +66,6 @@ func (d *dataDirectory) lockFile(path, description string) error {
 		return fmt.Errorf("lock %s: is another ledgerkv process using it? %w", description, err)
 	}
 	d.closers = append(d.closers, lock)
-	return nil
-}
-
-func checkIdentity(options Options) error {
-	genesis := options.Config.Genesis
-	expected := identity{FormatVersion: dataFormatVersion, ClusterName: genesis.Name, LedgerID: genesis.LedgerID, NodeID: options.Config.NodeID}
-	path := filepath.Join(options.DataDirectory, replica.IdentityFileName)
-	content, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		content, _ = json.Marshal(expected)
-		return errors.Join(durable.ReplaceFile(vfs.Default, path, append(content, '\n')), durable.SyncDirectory(vfs.Default, filepath.Join(options.DataDirectory, "..")))
-	}
-	var actual identity
-	if err == nil {
-		err = json.Unmarshal(content, &actual)
-	}
-	switch {
-	case err != nil:
-		return fmt.Errorf("read %s: %w; if this is node %d's data directory, delete that file and start again", path, err, expected.NodeID)
-	case actual.FormatVersion != dataFormatVersion:
-		return fmt.Errorf("data directory %s has format version %d, and this release reads %d: use a newer ledgerkv", options.DataDirectory, actual.FormatVersion, dataFormatVersion)
-	case actual != expected:
-		return fmt.Errorf("data directory %s belongs to node %d of cluster %q (ledger %.32q), but the configuration is for node %d of cluster %q (ledger %q)",
-			options.DataDirectory, actual.NodeID, actual.ClusterName, actual.LedgerID, expected.NodeID, expected.ClusterName, expected.LedgerID)
-	}
 	return nil
 }
 

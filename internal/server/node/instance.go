@@ -71,6 +71,8 @@ func (n *Node) runReplica(ctx context.Context) error {
 		GetAddresses:      n.getConfiguredAddresses,
 		Network:           n.transport,
 		GetPeerBuild:      n.transport.GetPeerBuild,
+		Build:             cluster.OwnBuild,
+		MinVersion:        n.directory.identity,
 		Scheduler:         current.runner,
 		Random:            rand.New(rand.NewChaCha8(seed)),
 		Logger:            n.logger,

@@ -125,6 +125,7 @@ func (n *Node) listMemberStatuses() (statuses []cluster.MemberStatus) {
 				ClientAddress: node.ClientAddress,
 				IsLearner:     node.IsLearner,
 				Connected:     node.ID == n.config.NodeID || n.transport.IsConnected(node.ID),
+				Build:         n.getMemberBuild(node.ID),
 			})
 		}
 	}

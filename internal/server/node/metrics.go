@@ -32,6 +32,7 @@ func (n *Node) newMetricsRegistry() *prometheus.Registry {
 	registry.MustRegister(n.security.listCollectors()...)
 	registry.MustRegister(n.ledger.listCollectors()...)
 	registry.MustRegister(n.archive.listCollectors()...)
+	registry.MustRegister(n.listVersionCollectors()...)
 	return registry
 }
 

@@ -44,7 +44,7 @@ func (n *Node) superviseReplica(ctx context.Context) error {
 			break
 		}
 		// If the disk was full at start-up, the identity is not yet written.
-		err := checkIdentity(n.options)
+		err := n.directory.identity.checkOrCreate()
 		if err == nil {
 			n.archive.allocateReserve()
 			err = n.runReplica(ctx)

@@ -181,6 +181,8 @@ func (b *stagedBatch) stageRecord(record *ledger.Record, genesis *ledger.Genesis
 		return fmt.Errorf("snapshot digest is %.64x, computed %s", record.Payload, b.Digest)
 	case record.Kind == ledger.KindCheckpoint:
 		b.CheckpointNote = bytes.Clone(record.Payload)
+	case record.Kind == ledger.KindUpgrade:
+		b.LastTransaction = record.ID.Version
 	case record.Kind == ledger.KindTransaction:
 		b.LastTransaction = record.ID.Version
 		b.stageWrites(record)

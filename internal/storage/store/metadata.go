@@ -24,7 +24,8 @@ type Position struct {
 	Time     ledger.Timestamp
 	Digest   ledger.StateDigest
 	KeyCount uint64
-	// LastTransaction is the version of the newest transaction record; 1 at genesis.
+	// LastTransaction is the version of the newest transaction or upgrade record,
+	// which a checkpoint must come to cover; 1 at genesis.
 	LastTransaction ledger.Version
 	// CheckpointNote is the payload of the newest checkpoint record.
 	CheckpointNote []byte

@@ -26,13 +26,14 @@ const (
 	FaultFollowerPause  FaultKind = "follower-pause"
 	FaultFollowerSlow   FaultKind = "follower-slow"
 	FaultRollingRestart FaultKind = "rolling-restart"
+	FaultRollingUpgrade FaultKind = "rolling-upgrade"
 	FaultReconnectHalf  FaultKind = "reconnect-half"
 )
 
 // FaultKinds lists every fault kind.
 var FaultKinds = []FaultKind{
 	FaultNone, FaultLeaderKill, FaultLeaderTerm, FaultLeaderPause, FaultLeaderCut, FaultLeaderCycle,
-	FaultFollowerKill, FaultFollowerWipe, FaultFollowerPause, FaultFollowerSlow, FaultRollingRestart, FaultReconnectHalf,
+	FaultFollowerKill, FaultFollowerWipe, FaultFollowerPause, FaultFollowerSlow, FaultRollingRestart, FaultRollingUpgrade, FaultReconnectHalf,
 }
 
 func (k FaultKind) needsProxies() bool {
@@ -58,6 +59,8 @@ func newClusterFault(cluster *localcluster.Cluster, local LocalOptions, seed uin
 		return newLeaderCycle(cluster, local)
 	case FaultRollingRestart:
 		return newRollingRestart(cluster)
+	case FaultRollingUpgrade:
+		return newRollingUpgrade(cluster, local.Cluster.Binary)
 	}
 	random := rand.New(rand.NewPCG(seed, 0))
 	return func(ctx context.Context, controls Controls) (Injection, error) {

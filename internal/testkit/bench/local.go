@@ -23,6 +23,8 @@ type LocalOptions struct {
 	KeepFiles     bool
 	Fault         FaultKind
 	FaultInterval time.Duration
+	// OldBinary creates and starts the cluster of FaultRollingUpgrade, which then moves to Cluster.Binary.
+	OldBinary string
 	// LinkDelay and LinkJitter apply to each direction of every peer link.
 	LinkDelay, LinkJitter time.Duration
 	// WatcherCount and HistoryRate, in pages per second, add readers of the ledger beside the load.
@@ -41,6 +43,9 @@ func (o LocalOptions) Validate() error {
 	minNodeCount := 1
 	if o.Fault != FaultNone && o.Fault != FaultReconnectHalf {
 		minNodeCount = 3 // A majority must survive the fault.
+	}
+	if (o.Fault == FaultRollingUpgrade) != (o.OldBinary != "") {
+		return fmt.Errorf("--fault is %s and --old-binary is %q, expected --old-binary with exactly --fault %s", o.Fault, o.OldBinary, FaultRollingUpgrade)
 	}
 	return errors.Join(
 		checkChoice("fault", o.Fault, FaultKinds),
@@ -86,7 +91,9 @@ func runOnFreshCluster(ctx context.Context, options Options, local LocalOptions)
 	printProgress(local.Progress, "starting %d nodes in %s", local.Cluster.NodeCount, local.Cluster.Directory)
 	startContext, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
-	cluster, err := localcluster.StartCluster(startContext, local.Cluster)
+	initial := local.Cluster
+	initial.Binary = cmp.Or(local.OldBinary, initial.Binary)
+	cluster, err := localcluster.StartCluster(startContext, initial)
 	if err != nil {
 		return nil, err
 	}
@@ -116,6 +123,9 @@ func runOnFreshCluster(ctx context.Context, options Options, local LocalOptions)
 		target.observers = &observers{cluster: cluster.GetClientOptions(), watcherCount: local.WatcherCount, historyRate: local.HistoryRate}
 	}
 	result, past, err := runWithHistory(ctx, options, target)
+	if err == nil {
+		err = local.checkUpgradeComplete(result.Faults)
+	}
 	if err != nil {
 		return nil, err
 	}

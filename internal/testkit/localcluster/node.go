@@ -88,6 +88,24 @@ func (n *Node) Start() error {
 	})
 }
 
+// SetBinary selects the executable of the node's later processes.
+func (n *Node) SetBinary(path string) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.binary = path
+}
+
+// RunUntilExit runs a stopped node with binary, which is expected to refuse to start, and returns its output.
+func (n *Node) RunUntilExit(ctx context.Context, binary string) (output []byte, err error) {
+	err = n.runWhileStopped("run", func() (err error) {
+		command := exec.CommandContext(ctx, binary, n.arguments...)
+		command.Env = n.environment
+		output, err = command.CombinedOutput()
+		return err
+	})
+	return output, err
+}
+
 func (n *Node) runWhileStopped(operation string, run func() error) error {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()

@@ -67,7 +67,8 @@ type peerConnection struct {
 func (c *peerConnection) waitForPeer() (*process, error) {
 	network, receiver := &c.receiver.cluster.network, c.receiver.node
 	if c.receiver.ended || !c.yield(struct{}{}) || c.peer.GetReplica() == nil || c.peer.process.paused ||
-		!network.isReachable(receiver, c.peer) || !network.isReachable(c.peer, receiver) {
+		!network.isReachable(receiver, c.peer) || !network.isReachable(c.peer, receiver) ||
+		!c.receiver.negotiateVersion(c.peer, c.peer.process.GetMinClusterVersion()) {
 		return nil, errPeerUnreachable
 	}
 	return c.peer.process, nil

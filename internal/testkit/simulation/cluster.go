@@ -45,6 +45,8 @@ type Config struct {
 	NodeCount        int
 	ChunkSizeBytes   int64
 	SnapshotInterval ledger.Version
+	// ClusterVersion is that of the genesis record.
+	ClusterVersion ledger.ClusterVersion
 
 	FlushBytes        int
 	WALSegmentBytes   int64
@@ -68,6 +70,7 @@ type Config struct {
 }
 
 func (c *Config) applyDefaults() {
+	c.ClusterVersion = cmp.Or(c.ClusterVersion, ledger.MaxClusterVersion)
 	c.NodeCount = cmp.Or(c.NodeCount, 5)
 	c.ChunkSizeBytes = cmp.Or(c.ChunkSizeBytes, 4<<10)
 	c.SnapshotInterval = cmp.Or(c.SnapshotInterval, 1000)
@@ -141,7 +144,7 @@ func (c *Cluster) createNodes() error {
 	if err != nil {
 		return err
 	}
-	c.Genesis = genesis
+	genesis.FormatVersion, c.Genesis = int(c.config.ClusterVersion), genesis
 	for _, id := range memberIDs {
 		node := &Node{ID: id, cluster: c, disk: memdisk.New(), volatileDisk: memdisk.New(), configured: genesis.GetMembership(), lacksPromises: true}
 		if node.signer, err = ledger.NewSigner(genesis, signerKeys[id]); err != nil {

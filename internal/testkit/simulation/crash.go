@@ -89,13 +89,13 @@ func (n *Node) SaveDisk() *memdisk.Disk {
 // witness exposes the old disk, unless CutPower removes it.
 func (n *Node) RestoreDisk(saved *memdisk.Disk) {
 	n.beginDiskLoss("old disk")
-	n.disk = saved.Clone()
+	n.disk, n.minVersion = saved.Clone(), 0
 }
 
 // WipeDisk kills the process, if any, and installs an empty disk. The joined marker stays.
 func (n *Node) WipeDisk() {
 	n.beginDiskLoss("empty disk")
-	n.disk = memdisk.New()
+	n.disk, n.minVersion = memdisk.New(), 0
 }
 
 // CorruptWAL kills the process, if any, and inverts a byte near the start of a

@@ -23,6 +23,8 @@ type Message struct {
 	Raft *raftpb.Message
 
 	payload []byte
+	// minVersion is the sender's minimum cluster version, which a handshake carries.
+	minVersion ledger.ClusterVersion
 }
 
 func (m *Message) String() string {
@@ -122,6 +124,10 @@ func (n *network) deliverMessage(message *Message) {
 	if message.Kind != cluster.RosterMessage && !recipient.knowsAddress(message.From) {
 		return
 	}
+	if !recipient.process.negotiateVersion(n.cluster.GetNode(message.From), message.minVersion) {
+		return
+	}
+	recipient.checkMessageSupported(message)
 	n.cluster.trace("deliver %v", message)
 	event, err := recipient.GetReplica().DecodeMessage(message.From, message.payload)
 	if err != nil {

@@ -33,6 +33,10 @@ type Node struct {
 	bootCount       int
 	hasJoined       bool
 	wallClockOffset time.Duration
+	// runsFirstBuild makes the node state the build of release 0.1.0. It still runs this build's code.
+	runsFirstBuild bool
+	// minVersion stands for the format version in identity.json, or is 0 for that of the genesis record.
+	minVersion ledger.ClusterVersion
 
 	// process is nil while the node is down.
 	process      *process

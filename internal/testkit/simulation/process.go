@@ -118,7 +118,9 @@ func (p *process) openReplica() {
 		},
 		GetAddresses: getAddresses,
 		Network:      p,
-		GetPeerBuild: func(ledger.NodeID) cluster.Build { return cluster.Build{MaxClusterVersion: ledger.MaxClusterVersion} },
+		GetPeerBuild: p.getPeerBuild,
+		Build:        n.getBuild(),
+		MinVersion:   p,
 		Scheduler:    p,
 		Random:       rand.New(rand.NewPCG(c.random.Uint64(), c.random.Uint64())),
 		Logger:       slog.New(logHandler{p}),
@@ -139,7 +141,7 @@ func (p *process) openReplica() {
 // Send implements consensus.Network.
 func (p *process) Send(peerID ledger.NodeID, streamType cluster.StreamType, payload []byte) bool {
 	if !p.ended && p.node.knowsAddress(peerID) {
-		p.cluster.network.sendMessage(&Message{From: p.node.ID, To: peerID, StreamType: streamType, payload: payload})
+		p.cluster.network.sendMessage(&Message{From: p.node.ID, To: peerID, StreamType: streamType, payload: payload, minVersion: p.GetMinClusterVersion()})
 	}
 	return true
 }
@@ -191,6 +193,7 @@ func (p *process) observeStatus() {
 	}
 	c.maxCommitIndex = max(c.maxCommitIndex, status.CommitIndex)
 	p.node.trackRecovery(status)
+	p.node.checkBuildSupports(status.ClusterVersion)
 }
 
 // closeReplica stops the replica in order, and reports whether the process survived that.

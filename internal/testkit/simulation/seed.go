@@ -32,15 +32,23 @@ type SeedResult struct {
 // RunSeed runs the configuration, workload and faults that seed selects, and
 // then CheckInvariants. A panic in product code is returned as an error. trace may be nil.
 func RunSeed(seed uint64, trace io.Writer) (SeedResult, error) {
-	return runSeed(seed, trace, false)
+	return runSeed(seed, trace, operatorTasks{})
 }
 
 // RunMembershipSeed is RunSeed with an operator who adds, replaces and removes members.
 func RunMembershipSeed(seed uint64, trace io.Writer) (SeedResult, error) {
-	return runSeed(seed, trace, true)
+	return runSeed(seed, trace, operatorTasks{changesMembers: true})
 }
 
-func runSeed(seed uint64, trace io.Writer, changesMembers bool) (result SeedResult, err error) {
+// RunUpgradeSeed is RunSeed on a ledger of cluster version 1, with an operator who
+// replaces binaries in both directions and finalizes. Every third seed also changes members.
+func RunUpgradeSeed(seed uint64, trace io.Writer) (SeedResult, error) {
+	return runSeed(seed, trace, operatorTasks{upgrades: true, changesMembers: seed%3 == 0})
+}
+
+type operatorTasks struct{ changesMembers, upgrades bool }
+
+func runSeed(seed uint64, trace io.Writer, tasks operatorTasks) (result SeedResult, err error) {
 	var reporter seedReporter
 	defer func() {
 		switch value := recover().(type) {
@@ -61,8 +69,11 @@ func runSeed(seed uint64, trace io.Writer, changesMembers bool) (result SeedResu
 	if clients.BulkCount > 0 {
 		config.SnapshotInterval = max(config.SnapshotInterval, 200) * 3
 	}
-	if changesMembers {
+	if tasks.changesMembers {
 		config.NodeCount, config.MaxMessageCount = drawElement(random, 1, 2, 3, 3, 3, 4, 5, 5, 5, 7), 3*maxSeedMessageCount
+	}
+	if tasks.upgrades {
+		config.ClusterVersion = ledger.ClusterVersion1
 	}
 	c := NewCluster(&reporter, config)
 	c.trace("* %+v %+v", config, clients)
@@ -79,7 +90,10 @@ func runSeed(seed uint64, trace io.Writer, changesMembers bool) (result SeedResu
 		savedDisks:   map[*Node][]*memdisk.Disk{},
 	}
 	faults.scheduleNextFault()
-	if changesMembers {
+	if tasks.upgrades {
+		faults.scheduleUpgradeStep(c.drawDuration(faultPhaseDuration / 2))
+	}
+	if tasks.changesMembers {
 		// A change needs several commits in a row, which dense faults rarely allow.
 		faults.meanInterval *= time.Duration(drawElement(random, 1, 2, 4))
 		faults.operator.removals = map[ledger.NodeID]bool{}
@@ -88,8 +102,16 @@ func runSeed(seed uint64, trace io.Writer, changesMembers bool) (result SeedResu
 	}
 	c.RunFor(faultPhaseDuration)
 	faults.stopped, faults.workload.stopped = true, true
-	if changesMembers {
+	if tasks.upgrades {
+		for _, node := range c.Nodes {
+			node.ReplaceBinary(false)
+		}
+	}
+	if tasks.changesMembers {
 		faults.finishChanges()
+	}
+	if tasks.upgrades {
+		c.finishUpgrade()
 	}
 	c.CheckInvariants()
 	return SeedResult{TraceHash: c.GetTraceHash(), Coverage: c.Coverage}, nil

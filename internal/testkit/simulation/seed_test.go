@@ -34,6 +34,10 @@ func TestRandomMembershipChanges(t *testing.T) {
 	checkSeeds(t, max(*seedCount/4, 1), RunMembershipSeed)
 }
 
+func TestRandomUpgrades(t *testing.T) {
+	checkSeeds(t, max(*seedCount/4, 1), RunUpgradeSeed)
+}
+
 func checkSeeds(t *testing.T, count uint64, run func(uint64, io.Writer) (SeedResult, error)) {
 	var trace io.Writer
 	if *printsTrace {

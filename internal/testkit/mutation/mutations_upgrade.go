@@ -1,0 +1,19 @@
+package main
+
+import "hubbard.example/ledgerkv/internal/testkit/overlay"
+
+func init() {
+	registerMutations(
+		newSimulationMutation("upgrade/cut-off-member-counts-as-up", "TestRefusedFinalizationLetsEveryNodeGoBack", "membership change refused",
+			replaceText("replication/replica/upgrade.go", "if !slices.Contains(caughtUpIDs, id) {", "if false && !slices.Contains(caughtUpIDs, id) {")),
+		newSimulationMutation("upgrade/record-precedes-minimum", "TestRepeatedFinalizationCommitsOneSignedRecord", "the minimum cluster version is 1",
+			replaceText("replication/replica/upgrade.go", "target := r.options.MinVersion.GetMinClusterVersion()", "target := r.options.Build.MaxClusterVersion")),
+		newSimulationMutation("upgrade/later-leader-refuses", "TestFinalizationThatOnlyAStoppedLeaderKnowsIsNotReportedAsRefused", "membership change refused",
+			replaceText("replication/replica/member_requests.go", "refusal.Term != refused.firstTerm", "false")),
+		mutation{
+			name: "upgrade/stream-outlives-minimum", packagePath: "./internal/network/transport",
+			test: "TestMinimumVersionReachesAPeerBeforeTheNextDataMessage", expectedFailure: "a stream from before the raise",
+			edits: []overlay.Replacement{replaceText("network/transport/version.go", "stream.peerMinVersion < ownMin", "false")},
+		},
+	)
+}

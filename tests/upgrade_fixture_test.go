@@ -1,0 +1,145 @@
+package tests
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"hubbard.example/ledgerkv/client"
+	"hubbard.example/ledgerkv/internal/testkit/localcluster"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// oldBinaryVariable may name an executable of release 0.1.0.
+const oldBinaryVariable = "LEDGERKV_TEST_OLD_BINARY"
+
+var buildOldBinary = sync.OnceValues(func() (string, error) {
+	path := filepath.Join(filepath.Dir(binaryPath), "ledgerkv-0.1.0")
+	if output, err := exec.Command("../scripts/build-previous-release", path).CombinedOutput(); err != nil {
+		return "", fmt.Errorf("%w: %s", err, output)
+	}
+	return path, nil
+})
+
+// getOldBinary returns the executable of release 0.1.0.
+func getOldBinary(t *testing.T) string {
+	t.Helper()
+	if path := os.Getenv(oldBinaryVariable); path != "" {
+		return path
+	}
+	path, err := buildOldBinary()
+	if err != nil {
+		t.Skipf("needs release 0.1.0, from %s or built from the git history: %v", oldBinaryVariable, err)
+	}
+	return path
+}
+
+// replaceBinaries restarts nodes with binary, one at a time.
+func replaceBinaries(ctx context.Context, t *testing.T, c *localcluster.Cluster, binary string, nodes ...*localcluster.Node) {
+	t.Helper()
+	for _, node := range nodes {
+		node.SetBinary(binary)
+		require.NoError(t, errors.Join(node.Terminate(ctx), node.Start(), c.WaitUntilReady(ctx)))
+	}
+}
+
+func runUpgradeCommand(ctx context.Context, t *testing.T, c *localcluster.Cluster, expectedStatus int, arguments ...string) string {
+	t.Helper()
+	return runWithInput(ctx, t, expectedStatus, nil, append(append([]string{"upgrade"}, arguments...), "--cluster-dir", c.GetConfigDirectory(), "--timeout", "1m")...)
+}
+
+// finalizeUpgrade repeats the command, since a member on a loaded machine may miss the leader's check.
+func finalizeUpgrade(ctx context.Context, t *testing.T, c *localcluster.Cluster) {
+	t.Helper()
+	waitUntil(ctx, t, "the upgrade is finalized", func() bool {
+		output, err := exec.CommandContext(ctx, binaryPath, "upgrade", "finalize", "--cluster-dir", c.GetConfigDirectory(), "--timeout", "1m").CombinedOutput()
+		if err != nil {
+			require.Contains(t, string(output), "is down or has not caught up")
+		}
+		return err == nil
+	})
+	for _, node := range c.Nodes {
+		waitUntil(ctx, t, "the node has applied the upgrade", func() bool { return getStatus(ctx, t, node).ClusterVersion == ledger.MaxClusterVersion })
+	}
+}
+
+// startCounters increments counters, each under a condition on its value. stop
+// requires that no request failed, and that each increment was applied once.
+func startCounters(ctx context.Context, t *testing.T, c *localcluster.Cluster) (stop func()) {
+	const counterCount = 4
+	options := c.GetClientOptions()
+	options.Timeout = testTimeout
+	connection := connectToCluster(t, options)
+	var isStopped atomic.Bool
+	var writers errgroup.Group
+	for index := range counterCount {
+		writers.Go(func() error {
+			key := fmt.Sprint("counter/", index)
+			condition := client.RequireAbsent(key)
+			for count, isLast := 0, false; !isLast; count++ {
+				isLast = isStopped.Load()
+				value := fmt.Append(nil, count)
+				if _, err := connection.Commit(ctx, client.Transaction{Conditions: []client.Condition{condition}, Writes: []client.Write{{Key: key, Value: value}}}); err != nil {
+					return fmt.Errorf("set %s to %d: %w", key, count, err)
+				}
+				condition = client.RequireValue(key, value)
+				time.Sleep(10 * time.Millisecond)
+			}
+			return nil
+		})
+	}
+	return func() {
+		isStopped.Store(true)
+		require.NoError(t, writers.Wait())
+	}
+}
+
+func readDirectoryFiles(t *testing.T, directory string) map[string]string {
+	contents, files := map[string]string{}, os.DirFS(directory)
+	require.NoError(t, fs.WalkDir(files, ".", func(name string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		content, err := fs.ReadFile(files, name)
+		contents[name] = string(content)
+		return err
+	}))
+	return contents
+}
+
+// requireOldBinaryRefusesDirectory also requires that no file of the stopped node changes.
+func requireOldBinaryRefusesDirectory(ctx context.Context, t *testing.T, node *localcluster.Node) {
+	t.Helper()
+	expected := readDirectoryFiles(t, node.DataDirectory)
+	output, err := node.RunUntilExit(ctx, getOldBinary(t))
+	require.ErrorContains(t, err, "exit status 1")
+	require.Contains(t, string(output), "use a newer ledgerkv")
+	require.True(t, maps.Equal(expected, readDirectoryFiles(t, node.DataDirectory)), "release 0.1.0 changed the data directory")
+}
+
+func readNodeLog(t *testing.T, node *localcluster.Node) string {
+	log, err := os.ReadFile(node.LogPath)
+	require.NoError(t, err)
+	return string(log)
+}
+
+// requireNoLogMessage requires that no node has logged a message that matches pattern.
+func requireNoLogMessage(t *testing.T, c *localcluster.Cluster, pattern string) {
+	t.Helper()
+	for _, node := range c.Nodes {
+		require.Empty(t, regexp.MustCompile(`msg="[^"]*(`+pattern+`).*`).FindString(readNodeLog(t, node)), "log of node %d", node.ID)
+	}
+}
