@@ -8,7 +8,6 @@ package client
 
 import (
 	"context"
-	"crypto/rand"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -71,7 +70,7 @@ type Options struct {
 // has no goroutine and retains at most three connections.
 type Client struct {
 	options  Options
-	clientID string
+	identity *clientIdentity
 	window   requestWindow
 	balancer *balancer
 	hedging  hedgePolicy
@@ -108,9 +107,9 @@ func New(options Options) (*Client, error) {
 	setDefault(&options.AttemptTimeout, DefaultAttemptTimeout)
 	setDefault(&options.MinHedgeDelay, DefaultMinHedgeDelay)
 
-	c := &Client{options: options, clientID: options.ClientID, balancer: balancer}
+	c := &Client{options: options, identity: &clientIdentity{untagged: options.ClientID}, balancer: balancer}
 	if options.FirstRequestNumber == 0 {
-		c.clientID = generateClientID(options.ClientID)
+		c.identity = generateIdentity(options.ClientID)
 	}
 	if options.LedgerID != "" {
 		c.ledgerID.Store(&options.LedgerID)
@@ -145,18 +144,10 @@ func setDefault(duration *time.Duration, defaultValue time.Duration) {
 	}
 }
 
-// generateClientID appends 80 random bits to name.
-func generateClientID(name string) string {
-	suffix := strings.ToLower(rand.Text()[:16])
-	if name == "" {
-		return suffix
-	}
-	return name + "." + suffix
-}
-
 // GetClientID returns the client ID of this client's requests, with its suffix.
+// In a restored ledger, the first write appends that ledger's tag.
 func (c *Client) GetClientID() string {
-	return c.clientID
+	return c.identity.getClientID()
 }
 
 // Close closes the connections that no call uses. Calls in progress complete,

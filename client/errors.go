@@ -53,7 +53,7 @@ const (
 	ErrQuorumLost Code = "quorum_lost"
 	// ErrRequestExpired is a request ID whose outcome is no longer retained.
 	ErrRequestExpired Code = "request_expired"
-	// ErrLedgerRestored is a client ID from before the ledger was restored.
+	// ErrLedgerRestored is a client ID without the tag of a restored ledger, which the message names.
 	ErrLedgerRestored Code = "ledger_restored"
 	// ErrWrongLedger is a node that serves another ledger than the client's.
 	ErrWrongLedger Code = "wrong_ledger"

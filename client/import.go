@@ -18,6 +18,9 @@ type ImportOptions struct {
 	IfAbsent bool
 	// Name makes a new import of rows that were imported under another name.
 	Name string
+	// AfterRestore executes, in a restored ledger, the rows that have no outcome there.
+	// They may have had one in the old ledger, so without it the first such row ends the import.
+	AfterRestore bool
 	// OnProgress, unless nil, is called often: first while the rows are counted, then while they execute.
 	OnProgress func(ImportResult)
 	// OnRefusal, unless nil, receives each row that counts as refused.
@@ -99,7 +102,8 @@ func (r *importRun) reportProgress() {
 func (r *importRun) executeRows(ctx context.Context, c *Client, spool *importSpool) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	stream := &Stream{client: c, handleResult: func(result Result, err error) {
+	identity := &clientIdentity{untagged: r.result.ClientID, mayTakeTag: r.options.AfterRestore}
+	stream := &Stream{client: c, identity: identity, handleResult: func(result Result, err error) {
 		if r.failure == nil {
 			r.failure = r.countResult(result, err)
 		}

@@ -25,9 +25,11 @@ const (
 type Stream struct {
 	client       *Client
 	handleResult func(Result, error)
-	// clientID is the stream's own, so that other calls cannot evict its outcomes.
-	clientID string
-	done     chan struct{}
+	// identity is the stream's own, so that other calls cannot evict its outcomes.
+	identity *clientIdentity
+	// acceptsUntagged is set once the ledger has committed a request of identity without a tag.
+	acceptsUntagged bool
+	done            chan struct{}
 
 	mutex      sync.Mutex
 	changed    sync.Cond
@@ -49,7 +51,7 @@ type streamEntry struct {
 // The stream fails when ctx ends or, if ctx has no deadline, when a batch is
 // incomplete after Options.Timeout.
 func (c *Client) NewStream(ctx context.Context, handleResult func(Result, error)) *Stream {
-	s := &Stream{client: c, handleResult: handleResult, clientID: generateClientID(c.options.ClientID), done: make(chan struct{})}
+	s := &Stream{client: c, handleResult: handleResult, identity: generateIdentity(c.options.ClientID), done: make(chan struct{})}
 	s.changed.L = &s.mutex
 	go s.sendBatches(ctx)
 	return s
@@ -74,7 +76,7 @@ func (s *Stream) Send(transaction Transaction) error {
 	}
 	if transaction.RequestID.Number == 0 {
 		s.lastNumber++
-		transaction.RequestID = RequestID{ClientID: s.clientID, Number: s.lastNumber}
+		transaction.RequestID = RequestID{ClientID: s.identity.getClientID(), Number: s.lastNumber}
 	}
 	line := append(transaction.appendJSON(nil), '\n')
 	s.queue = append(s.queue, streamEntry{requestID: transaction.RequestID, line: line})
@@ -145,15 +147,19 @@ func (s *Stream) executeBatch(ctx context.Context, batch []streamEntry) ([]strea
 	defer cancel()
 	maybeSubmitted := false
 	for retryCount := 0; ; retryCount++ {
-		r := request{target: "/v1/transactions/stream", contentType: "application/x-ndjson", body: joinLines(batch), class: classBulk, deadline: deadline}
+		sent := s.selectOrderedPrefix(batch)
+		r := request{target: "/v1/transactions/stream", contentType: "application/x-ndjson", body: joinLines(sent), class: classBulk, deadline: deadline}
 		result := s.client.executeRequest(ctx, r)
 		if result.failure != nil {
 			result.maybeSubmitted = result.maybeSubmitted || maybeSubmitted
 			return batch, result
 		}
-		reportedCount, lineFailure := s.reportResults(batch, result.body, maybeSubmitted || result.attemptCount > 1)
+		reportedCount, lineFailure := s.reportResults(sent, result.body, maybeSubmitted || result.attemptCount > 1)
 		if batch = batch[reportedCount:]; len(batch) == 0 {
 			return nil, callResult{}
+		}
+		if lineFailure == nil {
+			continue
 		}
 		maybeSubmitted = true
 		if !lineFailure.Code.isRetryable() {
@@ -169,6 +175,31 @@ func (s *Stream) executeBatch(ctx context.Context, batch []streamEntry) ([]strea
 	}
 }
 
+// selectOrderedPrefix ends a request before an entry that could execute while an earlier one still needs the ledger's tag.
+func (s *Stream) selectOrderedPrefix(batch []streamEntry) []streamEntry {
+	for index := 1; index < len(batch) && !s.acceptsUntagged; index++ {
+		if s.identity.isTaggable(batch[index-1].requestID) && !s.identity.isTaggable(batch[index].requestID) {
+			return batch[:index]
+		}
+	}
+	return batch
+}
+
+// tagEntries adds the ledger's tag to each of the stream's own entries whose result line in body is ErrLedgerRestored.
+func (s *Stream) tagEntries(batch []streamEntry, body []byte) {
+	s.acceptsUntagged = false
+	for index := range batch {
+		var line []byte
+		var decoded failureBody
+		line, body, _ = bytes.Cut(body, []byte{'\n'})
+		if entry := &batch[index]; s.identity.isTaggable(entry.requestID) && decodeBody(line, &decoded) == nil && decoded.Error.Code == ErrLedgerRestored {
+			content := entry.line[len(entry.requestID.appendJSONPrefix(nil)):]
+			entry.requestID.ClientID = s.identity.addTag(s.client.getLedgerID())
+			entry.line = append(entry.requestID.appendJSONPrefix(nil), content...)
+		}
+	}
+}
+
 func joinLines(batch []streamEntry) []byte {
 	lines := make([][]byte, len(batch))
 	for index := range batch {
@@ -178,11 +209,12 @@ func joinLines(batch []streamEntry) []byte {
 }
 
 // reportResults reports the leading final results in body. Unless they cover
-// the batch, it also returns why the next entry has none. resent states that
-// another copy of the batch may be in a log.
+// the batch, it also returns why the next entry has none, or nil if that entry now has the
+// ledger's tag. resent states that another copy of the batch may be in a log.
 func (s *Stream) reportResults(batch []streamEntry, body []byte, resent bool) (reportedCount int, failure *Error) {
 	for index, entry := range batch {
 		var line []byte
+		unread := body
 		if line, body, _ = bytes.Cut(body, []byte{'\n'}); len(line) == 0 {
 			return index, newError(ErrUnavailable, "response has %d result lines, expected %d", index, len(batch))
 		}
@@ -196,12 +228,16 @@ func (s *Stream) reportResults(batch []streamEntry, body []byte, resent bool) (r
 		switch code := decoded.Error.Code; {
 		case code.isRetryable():
 			return index, decoded.convertToError()
+		case code == ErrLedgerRestored && s.identity.isTaggable(entry.requestID):
+			s.tagEntries(batch[index:], unread)
+			return index, nil
 		case code != "":
 			s.handleResult(Result{RequestID: entry.requestID}, decoded.convertToError().attributeToWrite(entry.requestID, resent))
 		default:
 			if failure := s.client.acceptResult(decoded.resultBody, StatusCommitted); failure != nil {
 				return index, failure
 			}
+			s.acceptsUntagged = s.acceptsUntagged || s.identity.isTaggable(entry.requestID)
 			s.handleResult(Result{TransactionID: decoded.TransactionID, RequestID: entry.requestID}, nil)
 		}
 	}

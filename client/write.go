@@ -59,13 +59,23 @@ func (c *Client) sendTransaction(ctx context.Context, transaction *Transaction, 
 			return resultBody{}, newContextError(err, nil).attributeToWrite(RequestID{}, false)
 		}
 		defer c.window.releaseNumber(number)
-		transaction.RequestID = RequestID{ClientID: c.clientID, Number: number}
+		transaction.RequestID = RequestID{ClientID: c.identity.getClientID(), Number: number}
 	} else if failure := c.checkCallerRequestID(transaction.RequestID); failure != nil {
 		return resultBody{}, failure
 	}
 	if minStatus == StatusPending {
 		r.target += "?wait=accepted"
 	}
+	body, failure := c.executeWrite(ctx, r, transaction, minStatus)
+	if failure != nil && failure.Code == ErrLedgerRestored && c.identity.isTaggable(transaction.RequestID) {
+		transaction.RequestID.ClientID = c.identity.addTag(c.getLedgerID())
+		return c.executeWrite(ctx, r, transaction, minStatus)
+	}
+	return body, failure
+}
+
+// executeWrite sends r with transaction as its body.
+func (c *Client) executeWrite(ctx context.Context, r request, transaction *Transaction, minStatus TransactionStatus) (resultBody, *Error) {
 	buffer := bodyBuffers.Get().(*[connectionBufferBytes]byte)
 	if r.body = transaction.appendJSON(buffer[:0]); len(r.body) >= bulkBodyBytes {
 		r.class = classBulk
@@ -95,7 +105,7 @@ func (c *Client) decodeWriteResult(result callResult, requestID RequestID, minSt
 
 // checkCallerRequestID refuses an ID that this client would later assign to another request.
 func (c *Client) checkCallerRequestID(id RequestID) *Error {
-	if id.ClientID != c.clientID || id.Number < c.window.getNextNumber() {
+	if id.ClientID != c.identity.getClientID() && id.ClientID != c.identity.untagged || id.Number < c.window.getNextNumber() {
 		return nil
 	}
 	return newError(ErrInvalidRequest, "request_number=%d of client_id=%q is reserved for this client's own requests; use another client_id",

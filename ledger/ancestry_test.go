@@ -82,12 +82,13 @@ func TestEachLedgerSignsOnlyItsOwnVersions(t *testing.T) {
 func TestRestoredLedgerAcceptsOnlyItsOwnClientTag(t *testing.T) {
 	root := newSignedGenesis(t, nil, 0, 4)
 	child := newSignedGenesis(t, root.Genesis, 10, 4)
-	require.True(t, root.AcceptsClientID([]byte("gate")))
-	require.False(t, child.AcceptsClientID([]byte("gate")))
-	require.False(t, child.AcceptsClientID([]byte("gate"+ledger.GetClientTag(root.LedgerID))))
-	require.True(t, child.AcceptsClientID([]byte("gate"+ledger.GetClientTag(child.LedgerID)+".suffix")))
+	require.True(t, root.AcceptsClient(nil, []byte("gate")))
+	require.False(t, child.AcceptsClient(nil, []byte("gate")))
+	require.False(t, child.AcceptsClient(nil, []byte("gate"+ledger.GetClientTag(root.LedgerID))))
+	require.True(t, child.AcceptsClient(nil, []byte("gate"+ledger.GetClientTag(child.LedgerID)+".suffix")))
+	require.True(t, child.AcceptsClient([]byte("gate"+ledger.GetClientTag(child.LedgerID)), []byte("gate")))
 	child.Parent.KeepsClientIDs = true
-	require.True(t, child.AcceptsClientID([]byte("gate")))
+	require.True(t, child.AcceptsClient(nil, []byte("gate")))
 }
 
 func TestParseGenesisRefusesAnInvalidContinuation(t *testing.T) {

@@ -48,6 +48,7 @@ Refused rows are printed with their line, and make the exit status 1.`,
 	set.StringVar(&options.KeyPrefix, "key-prefix", "", "`text` to prepend to every key")
 	set.BoolVar(&options.IfAbsent, "if-absent", false, "refuse a row whose key exists")
 	set.StringVar(&options.Name, "name", "", "execute rows again that were imported under another name or none")
+	set.BoolVar(&options.AfterRestore, "after-restore", false, "in a restored cluster, execute the rows that it has not executed, even if the old cluster did")
 	encodingName := set.String("encoding", "utf-8", "encoding of a file without a byte order mark, such as windows-1252")
 	dryRun := set.Bool("dry-run", false, "print each row's transaction as JSON, and send nothing")
 
@@ -115,6 +116,9 @@ func runImport(command *cobra.Command, connection *client.Client, input io.Reade
 			result.RowCount, result.CommittedCount, result.SkippedCount, result.RefusedCount, result.ClientID)
 	}
 	switch {
+	case errors.Is(err, client.ErrLedgerRestored):
+		return fmt.Errorf("%w: the cluster was restored, and the old cluster may have executed or refused the last %d of the %d rows; add --after-restore to execute those that this one has not",
+			client.ErrLedgerRestored, result.RowCount-result.GetFinishedCount(), result.RowCount)
 	case err != nil:
 		return fmt.Errorf("%w; %d of %d rows are finished, and the same command continues the import", err, result.GetFinishedCount(), result.RowCount)
 	case result.RefusedCount > 0:

@@ -35,6 +35,9 @@ func (s *speculation) finishPrefetch() {
 
 func (s *Sequencer) answerRequest(builder *batchBuilder, origin ledger.NodeID, request *forward.Request, prepared *preparedRequest) {
 	reply := forward.Reply{Ticket: request.Ticket}
+	if prepared.state == transaction.RequestNew && !request.Reserved && !s.options.Genesis.AcceptsClient(request.Principal, request.ClientID) {
+		prepared.state = transaction.RequestRetired
+	}
 	// What the committed request table says is final, whoever leads now.
 	switch prepared.state {
 	case transaction.RequestDecided:

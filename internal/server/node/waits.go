@@ -37,7 +37,7 @@ func (i *instance) waitForVersion(version ledger.Version, deadline time.Time) er
 func (i *instance) waitUntilCommitted(id ledger.TransactionID, deadline time.Time) error {
 	if genesis := i.replica.GetGenesis(); genesis.IsAncestorID(id) {
 		return fmt.Errorf("%w in this ledger: %s precedes the restore from ledger %s at %s, which holds the earlier records",
-			cluster.ErrTransactionInvalid, id, genesis.Parent.LedgerID, genesis.Parent.TransactionID)
+			cluster.ErrTransactionInvalid, id, genesis.GetCopiedParent().LedgerID, genesis.GetCopiedParent().TransactionID)
 	}
 	if err := i.waitUntilReadable(httpapi.Consistency{Session: true, MinID: id}, deadline); errors.Is(err, cluster.ErrTimeout) {
 		return fmt.Errorf("%w: %s is not committed on this node", err, id)

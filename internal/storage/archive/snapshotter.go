@@ -62,7 +62,7 @@ func (s *snapshotter) archiveSnapshotIfDue(ctx context.Context) (hasMore bool, e
 		s.recordResult("expire snapshots", err)
 	}
 	signedVersion := s.GetCheckpointVersion()
-	newestPoint := signedVersion - signedVersion%s.options.Genesis.SnapshotInterval
+	newestPoint := s.options.Genesis.GetLastSnapshotVersion(signedVersion)
 	if time.Now().Before(s.checkDueAt) || newestPoint <= s.GetStatus().SnapshotVersion {
 		return false, nil
 	}

@@ -36,7 +36,7 @@ func (s Staging) StageSnapshot(committed Store, lastVersion ledger.Version) (Sna
 	var files []store.File
 	for _, delta := range slices.Backward(listing.Deltas) {
 		version := delta.Position.LastID.Version
-		if version -= version % s.Genesis.SnapshotInterval; version == 0 || version > lastVersion {
+		if version = s.Genesis.GetLastSnapshotVersion(version); version == 0 || version > lastVersion {
 			continue
 		}
 		index := slices.IndexFunc(listing.Manifests, func(file store.File) bool { return file.Name == snapshot.FormatManifestName(version) })

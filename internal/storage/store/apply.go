@@ -171,8 +171,8 @@ func (b *stagedBatch) stageRecord(record *ledger.Record, genesis *ledger.Genesis
 	switch {
 	case record.ID != expectedID:
 		return fmt.Errorf("ID is %s, expected %s", record.ID, expectedID)
-	case genesis.IsAncestorID(record.ID):
-		return fmt.Errorf("term %d belongs to an ancestor: a restored ledger starts from the data directories that the restore wrote", record.ID.Term)
+	case genesis.IsAncestorID(record.ID) || record.ID.Version <= genesis.GetID().Version:
+		return fmt.Errorf("ID %s belongs to an ancestor: a restored ledger starts from the data directories that the restore wrote", record.ID)
 	case record.Time < b.Time:
 		return fmt.Errorf("time is %d, expected at least %d", record.Time, b.Time)
 	case b.isSnapshot != genesis.IsSnapshotVersion(record.ID.Version) || record.Kind == ledger.KindGenesis:
