@@ -26,6 +26,8 @@ type Page struct {
 	Items   []Item
 	HasMore bool
 	ReadAt  ledger.TransactionID
+	// NextStartAfter continues a scan at an earlier version, whose page may end early or be empty.
+	NextStartAfter []byte
 }
 
 // ScanRange selects the keys that begin with Prefix and sort after StartAfter.

@@ -33,18 +33,25 @@ func (s *Store) scanItems(scan transaction.ScanRange, minSkippedRows int) (trans
 	if err := s.checkUsable(); err != nil {
 		return transaction.Page{}, err
 	}
-	start := string(scan.Prefix)
-	if len(scan.StartAfter) > 0 {
-		start = max(start, string(scan.StartAfter)+"\x00")
-	}
-
 	// One key beyond the limit decides HasMore.
-	window := scanWindow{prefix: string(scan.Prefix), start: start, keyCount: min(max(scan.Limit, 0), math.MaxInt-1) + 1}
+	window := scanWindow{prefix: string(scan.Prefix), start: getScanStart(scan), keyCount: min(max(scan.Limit, 0), math.MaxInt-1) + 1}
 	page, err := s.readPage(scan, window, minSkippedRows)
 	if errors.Is(err, errWindowExhausted) {
 		window.keyCount = math.MaxInt
 		page, err = s.readPage(scan, window, minSkippedRows)
 	}
+	return s.checkScanResult(scan, page, err)
+}
+
+// getScanStart returns the lowest key that can be in the range.
+func getScanStart(scan transaction.ScanRange) string {
+	if len(scan.StartAfter) == 0 {
+		return string(scan.Prefix)
+	}
+	return max(string(scan.Prefix), string(scan.StartAfter)+"\x00")
+}
+
+func (s *Store) checkScanResult(scan transaction.ScanRange, page transaction.Page, err error) (transaction.Page, error) {
 	if err != nil {
 		return transaction.Page{}, fmt.Errorf("scan prefix %.64q: %w", scan.Prefix, s.database.checkError(err))
 	}
@@ -72,13 +79,12 @@ func (s *Store) openMergeIterator(window scanWindow) (merged mergeIterator, read
 	defer s.scanMutex.Unlock()
 
 	s.mutex.RLock()
-	memtables := append(slices.Clone(s.frozen), s.active)
-	slices.Reverse(memtables)
+	memtables := s.listMemtablesLocked()
 	merged, readAt = mergeIterator{prefix: window.prefix, active: s.active}, s.applied.LastID
 	for _, table := range memtables {
 		merged.memory = append(merged.memory, memtableCursor{writes: table.writes})
 	}
-	merged.disk, err = s.database.NewIter(&pebble.IterOptions{UpperBound: computePrefixEnd(appendRowKey(nil, keyspaceLive, window.prefix))})
+	merged.disk, err = openLiveIterator(s.database.DB, window.prefix)
 	s.mutex.RUnlock()
 
 	window.start = skipEmptyRange(memtables, merged.memory, window.start)
@@ -92,6 +98,17 @@ func (s *Store) openMergeIterator(window scanWindow) (merged mergeIterator, read
 		}
 	}
 	return merged, readAt, err
+}
+
+// listMemtablesLocked returns the memtables, newest first.
+func (s *Store) listMemtablesLocked() []*memtable {
+	memtables := append(slices.Clone(s.frozen), s.active)
+	slices.Reverse(memtables)
+	return memtables
+}
+
+func openLiveIterator(reader pebble.Reader, prefix string) (*pebble.Iterator, error) {
+	return reader.NewIter(&pebble.IterOptions{UpperBound: computePrefixEnd(appendRowKey(nil, keyspaceLive, prefix))})
 }
 
 // computePrefixEnd returns the lowest key above all keys with the prefix, which

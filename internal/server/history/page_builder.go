@@ -1,0 +1,103 @@
+package history
+
+import (
+	"bytes"
+	"errors"
+
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// skipKeyCount keys are read at a time once keys that were written after as_of have left a page incomplete.
+const skipKeyCount = 1024
+
+// pageBuilder merges the unchanged keys of a later state with those of an undo index.
+type pageBuilder struct {
+	replica    Replica
+	index      *undoIndex
+	scan       transaction.ScanRange
+	shouldStop func() bool
+	page       transaction.Page
+	pageBytes  int
+}
+
+func (b *pageBuilder) fillPage() error {
+	// One key beyond the limit decides HasMore.
+	for keyCount := b.scan.Limit + 1; ; keyCount = max(b.scan.Limit+1-len(b.page.Items), skipKeyCount) {
+		later, err := b.replica.State.ScanItems(transaction.ScanRange{Prefix: b.scan.Prefix, StartAfter: b.page.NextStartAfter, Limit: keyCount, MaxBytes: b.scan.MaxBytes})
+		if err != nil {
+			return err
+		}
+		if err := b.extendIndex(later.ReadAt.Version); err != nil || b.index.indexedVersion < later.ReadAt.Version {
+			return err
+		}
+		replaced, err := b.index.listItems(b.page.NextStartAfter, b.scan.Limit+1-len(b.page.Items))
+		if err != nil {
+			b.index.resetIndex(b.scan.StartAfter) // A retry builds it again.
+			return err
+		}
+		var lastKey []byte
+		if later.HasMore {
+			lastKey = later.Items[len(later.Items)-1].Key
+		}
+		if isComplete, err := b.addItems(mergeItems(later, replaced, b.index.asOf)); err != nil || !isComplete {
+			return err
+		}
+		if b.page.HasMore, b.page.NextStartAfter = later.HasMore, lastKey; !later.HasMore || b.shouldStop() {
+			return nil
+		}
+	}
+}
+
+// extendIndex advances the index towards lastVersion, by at least one block.
+func (b *pageBuilder) extendIndex(lastVersion ledger.Version) error {
+	source, release := b.replica.OpenSource()
+	defer release()
+	for b.index.indexedVersion < lastVersion {
+		err := b.index.indexNextBlock(source, lastVersion)
+		if errors.Is(err, cluster.ErrHistoryUnavailable) {
+			b.index.resetIndex(b.scan.StartAfter) // It can never be completed.
+		}
+		if err != nil || b.shouldStop() {
+			return err
+		}
+	}
+	return nil
+}
+
+// mergeItems returns the items of later that are not after asOf, and those of replaced
+// in the range of later, in key order. A key is in both if the index is ahead of later.
+func mergeItems(later transaction.Page, replaced []transaction.Item, asOf ledger.Version) []transaction.Item {
+	merged := make([]transaction.Item, 0, len(later.Items)+len(replaced))
+	for _, item := range later.Items {
+		for ; len(replaced) > 0 && bytes.Compare(replaced[0].Key, item.Key) <= 0; replaced = replaced[1:] {
+			if item.ID.Version > asOf || !bytes.Equal(replaced[0].Key, item.Key) {
+				merged = append(merged, replaced[0])
+			}
+		}
+		if item.ID.Version <= asOf {
+			merged = append(merged, item)
+		}
+	}
+	if !later.HasMore {
+		merged = append(merged, replaced...)
+	}
+	return merged
+}
+
+// addItems appends as many of items as the limits allow, and reports whether that was all of them.
+func (b *pageBuilder) addItems(items []transaction.Item) (isComplete bool, err error) {
+	count := min(len(items), b.scan.Limit-len(b.page.Items))
+	if count, err = loadValues(b.replica.OpenSource, items[:count], b.scan.MaxBytes-b.pageBytes, b.shouldStop); err != nil {
+		return false, err
+	}
+	for _, item := range items[:count] {
+		if len(b.page.Items) > 0 && b.pageBytes >= b.scan.MaxBytes {
+			return false, nil
+		}
+		b.page.Items, b.page.NextStartAfter = append(b.page.Items, item), item.Key
+		b.pageBytes += len(item.Key) + len(item.Value)
+	}
+	return count == len(items), nil
+}

@@ -1,0 +1,139 @@
+package history
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"sort"
+
+	"hubbard.example/ledgerkv/internal/base/codec"
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+const (
+	// A block of a run is blockSizeFactor times larger than its runBlock, which bounds the memory of a file.
+	blockSizeFactor       = 256
+	runBlockOverheadBytes = 64
+)
+
+// TemporaryFile is a file whose space Close releases.
+type TemporaryFile interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+}
+
+// runFile holds sorted runs of undoIndex entries. It does not outlive the process.
+type runFile struct {
+	budget    *indexBudget
+	file      TemporaryFile
+	sizeBytes int64
+	runs      [][]runBlock
+}
+
+// runBlock locates and authenticates a part of a run.
+type runBlock struct {
+	lastKey   string
+	offset    int64
+	sizeBytes int
+	digest    ledger.Hash
+}
+
+func createRunFile(budget *indexBudget) (*runFile, error) {
+	file, err := budget.options.CreateFile()
+	if err != nil {
+		return nil, newRunFileError(err)
+	}
+	return &runFile{budget: budget, file: file}, nil
+}
+
+// newRunFileError hides cause, which is no failure of the replica's files.
+func newRunFileError(cause error) error {
+	return fmt.Errorf("%w: the temporary file of a scan with as_of failed: %s", cluster.ErrUnavailable, cause.Error())
+}
+
+func (f *runFile) closeFile() {
+	_ = f.file.Close() // The content is discarded.
+	f.budget.fileBytes.Add(-f.sizeBytes)
+}
+
+func (f *runFile) appendRun(entries iter.Seq2[string, ledger.Version]) (err error) {
+	if f.budget.options.IsDiskLow() {
+		return newRunFileError(errors.New("the disk is almost full"))
+	}
+	// The next attempt overwrites an incomplete run.
+	defer func(startBytes int64) {
+		if err != nil {
+			f.budget.fileBytes.Add(startBytes - f.sizeBytes)
+			f.sizeBytes = startBytes
+		}
+	}(f.sizeBytes)
+	var run []runBlock
+	var content []byte
+	var lastKey string
+	writeBlock := func() error {
+		if err := f.budget.reserveFileBytes(f.sizeBytes, int64(len(content))); err != nil {
+			return err
+		}
+		run = append(run, runBlock{lastKey: lastKey, offset: f.sizeBytes, sizeBytes: len(content), digest: sha256.Sum256(content)})
+		_, err := f.file.WriteAt(content, f.sizeBytes)
+		if f.sizeBytes, content = f.sizeBytes+int64(len(content)), content[:0]; err != nil {
+			return newRunFileError(err)
+		}
+		return nil
+	}
+	for key, version := range entries {
+		if len(content) >= blockSizeFactor*(len(lastKey)+runBlockOverheadBytes) {
+			if err := writeBlock(); err != nil {
+				return err
+			}
+		}
+		content, lastKey = codec.AppendUvarint(codec.AppendBytes(content, key), version), key
+	}
+	if err := writeBlock(); err != nil {
+		return err
+	}
+	f.runs = append(f.runs, run)
+	return nil
+}
+
+// openRuns returns a reader of each run's entries after startAfter.
+func (f *runFile) openRuns(startAfter []byte) (readers []itemReader) {
+	for _, blocks := range f.runs {
+		blocks = blocks[sort.Search(len(blocks), func(index int) bool { return blocks[index].lastKey > string(startAfter) }):]
+		var unread []byte
+		readers = append(readers, func() (item transaction.Item, err error) {
+			for len(unread) > 0 || len(blocks) > 0 {
+				if len(unread) == 0 {
+					if unread, err = f.readBlock(&blocks[0]); err != nil {
+						return item, err
+					}
+					blocks = blocks[1:]
+				}
+				decoder := codec.NewDecoder(unread)
+				key, version := decoder.ReadBytes(), ledger.Version(decoder.ReadUvarint())
+				if unread = decoder.ReadRemainder(); bytes.Compare(key, startAfter) > 0 {
+					return newUnloadedItem(bytes.Clone(key), version), nil
+				}
+			}
+			return item, nil
+		})
+	}
+	return readers
+}
+
+func (f *runFile) readBlock(block *runBlock) ([]byte, error) {
+	content := make([]byte, block.sizeBytes)
+	if count, err := f.file.ReadAt(content, block.offset); count < len(content) {
+		return nil, newRunFileError(err)
+	}
+	if sha256.Sum256(content) != block.digest {
+		return nil, newRunFileError(fmt.Errorf("the block at offset %d has changed", block.offset))
+	}
+	return content, nil
+}

@@ -1,0 +1,230 @@
+package history
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+const (
+	// A session ends after sessionIdleTimeout without a page, or briefIdleTimeout
+	// if it returned its last page or another session waits for a Snapshot.
+	sessionIdleTimeout = time.Minute
+	briefIdleTimeout   = 2 * time.Second
+)
+
+// State lists the existing keys at one version per page. It is all that a scan needs of the store.
+type State interface {
+	ScanItems(scan transaction.ScanRange) (transaction.Page, error)
+}
+
+// Snapshot is a State whose version is fixed.
+type Snapshot interface {
+	State
+	Close()
+}
+
+// Replica is the store and the ledger for one request. The store is not behind the scan's version.
+type Replica struct {
+	State        State
+	OpenSnapshot func() (Snapshot, error)
+	OpenSource   SourceFactory
+}
+
+// ScanLimits bounds all the scans of a node together.
+type ScanLimits struct {
+	SessionCount  int
+	SnapshotCount int
+	// The undo indexes buffer at most twice IndexMemoryBytes, and keep the rest in files.
+	IndexMemoryBytes int64
+	IndexFileBytes   int64
+}
+
+// DefaultScanLimits are the limits in docs/history.md.
+var DefaultScanLimits = ScanLimits{SessionCount: 128, SnapshotCount: 4, IndexMemoryBytes: 96 << 20, IndexFileBytes: 16 << 30}
+
+// ScannerOptions configures a Scanner.
+type ScannerOptions struct {
+	Limits     ScanLimits
+	CreateFile func() (TemporaryFile, error)
+	IsDiskLow  func() bool
+}
+
+// Scanner lists the keys that existed at an earlier version. It scans a later
+// state, and undoes the writes in between, which it reads from the ledger.
+//
+// A session keeps the undo index of one version and prefix between pages, and if
+// possible a Snapshot, with which that index stops growing. A session is only a
+// cache: a page is the same without it. No work is done between requests.
+type Scanner struct {
+	budget indexBudget
+
+	mutex         sync.Mutex
+	sessions      map[sessionKey]*session // nil after Close
+	snapshotCount int
+	// lacksSnapshot is set if a session was refused a Snapshot since the last ExpireSessions.
+	lacksSnapshot bool
+	// pages counts the calls that hold a session.
+	pages sync.WaitGroup
+}
+
+type sessionKey struct {
+	asOf   ledger.Version
+	prefix string
+}
+
+type session struct {
+	// lock is held for a page, and guards index and snapshot.
+	lock     chan struct{}
+	index    undoIndex
+	snapshot Snapshot
+
+	// Guarded by Scanner.mutex.
+	userCount  int
+	usedAt     time.Time
+	isFinished bool
+}
+
+// NewScanner returns a Scanner. The caller calls ExpireSessions every second or so, and Close before it closes the store.
+func NewScanner(options ScannerOptions) *Scanner {
+	return &Scanner{budget: indexBudget{options: options}, sessions: map[sessionKey]*session{}}
+}
+
+// ScanItems returns one page at asOf. Once pageEnd has passed and it has made some
+// progress, it ends the page, which may then be empty. The scan continues at NextStartAfter.
+func (s *Scanner) ScanItems(ctx context.Context, replica Replica, scan transaction.ScanRange, asOf ledger.TransactionID, pageEnd time.Time) (page transaction.Page, err error) {
+	current, err := s.acquireSession(sessionKey{asOf.Version, string(scan.Prefix)}, scan.StartAfter)
+	if err != nil {
+		return page, err
+	}
+	defer func() { s.releaseSession(current, err == nil && !page.HasMore) }()
+	select {
+	case current.lock <- struct{}{}:
+		defer func() { <-current.lock }()
+	case <-ctx.Done():
+		return page, fmt.Errorf("%w while another page with as_of=%s was read", cluster.ErrTimeout, asOf)
+	}
+	if bytes.Compare(scan.StartAfter, current.index.startAfter) < 0 {
+		current.index.resetIndex(scan.StartAfter)
+	}
+	if current.snapshot != nil {
+		replica.State = current.snapshot
+	}
+	builder := pageBuilder{
+		replica: replica, index: &current.index, scan: scan,
+		shouldStop: func() bool { return ctx.Err() != nil || !time.Now().Before(pageEnd) },
+		page:       transaction.Page{ReadAt: asOf, HasMore: true, NextStartAfter: scan.StartAfter},
+	}
+	if err := builder.fillPage(); err != nil {
+		return page, err
+	}
+	if builder.page.HasMore && current.snapshot == nil && s.adjustSnapshotCount(1) {
+		if current.snapshot, err = replica.OpenSnapshot(); err != nil {
+			current.snapshot = nil
+			s.adjustSnapshotCount(-1)
+		}
+	}
+	return builder.page, err
+}
+
+// adjustSnapshotCount reports false, and changes nothing, if the count would exceed its limit.
+func (s *Scanner) adjustSnapshotCount(change int) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.snapshotCount+change > s.budget.options.Limits.SnapshotCount {
+		s.lacksSnapshot = true
+		return false
+	}
+	s.snapshotCount += change
+	return true
+}
+
+func (s *Scanner) acquireSession(key sessionKey, startAfter []byte) (*session, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.sessions == nil {
+		return nil, fmt.Errorf("%w: its replica is closed", cluster.ErrUnavailable)
+	}
+	current := s.sessions[key]
+	if current == nil {
+		if len(s.sessions) == s.budget.options.Limits.SessionCount && !s.evictSessionLocked() {
+			return nil, fmt.Errorf("%w: %d scans with as_of are in progress", cluster.ErrUnavailable, len(s.sessions))
+		}
+		current = &session{lock: make(chan struct{}, 1), index: undoIndex{budget: &s.budget, prefix: []byte(key.prefix), asOf: key.asOf}}
+		current.index.resetIndex(startAfter)
+		s.sessions[key] = current
+	}
+	current.userCount++
+	s.pages.Add(1)
+	return current, nil
+}
+
+func (s *Scanner) releaseSession(current *session, isFinished bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	current.userCount--
+	current.usedAt, current.isFinished = time.Now(), isFinished
+	s.pages.Done()
+}
+
+// evictSessionLocked ends the unused session that would expire first, if there is one.
+func (s *Scanner) evictSessionLocked() bool {
+	var first *session
+	var firstKey sessionKey
+	for key, candidate := range s.sessions {
+		if candidate.userCount == 0 && (first == nil || s.getExpiryLocked(candidate).Before(s.getExpiryLocked(first))) {
+			first, firstKey = candidate, key
+		}
+	}
+	if first != nil {
+		s.endSessionLocked(firstKey, first)
+	}
+	return first != nil
+}
+
+func (s *Scanner) getExpiryLocked(idle *session) time.Time {
+	if idle.isFinished || s.lacksSnapshot && idle.snapshot != nil {
+		return idle.usedAt.Add(briefIdleTimeout)
+	}
+	return idle.usedAt.Add(sessionIdleTimeout)
+}
+
+func (s *Scanner) endSessionLocked(key sessionKey, idle *session) {
+	delete(s.sessions, key)
+	if idle.index.resetIndex(nil); idle.snapshot != nil {
+		idle.snapshot.Close()
+		s.snapshotCount--
+	}
+}
+
+// ExpireSessions ends the sessions that are idle at now.
+func (s *Scanner) ExpireSessions(now time.Time) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for key, candidate := range s.sessions {
+		if candidate.userCount == 0 && now.After(s.getExpiryLocked(candidate)) {
+			s.endSessionLocked(key, candidate)
+		}
+	}
+	s.lacksSnapshot = false
+}
+
+// Close refuses new pages, waits for those in progress and ends every session.
+func (s *Scanner) Close() {
+	s.mutex.Lock()
+	sessions := s.sessions
+	s.sessions = nil
+	s.mutex.Unlock()
+	s.pages.Wait()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for key, idle := range sessions {
+		s.endSessionLocked(key, idle)
+	}
+}

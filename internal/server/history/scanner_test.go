@@ -1,0 +1,273 @@
+package history
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// modelState is the last write of each key at one version.
+type modelState struct {
+	id      ledger.TransactionID
+	entries map[string]transaction.Entry
+	onClose func()
+}
+
+func (s *modelState) ScanItems(scan transaction.ScanRange) (transaction.Page, error) {
+	page, pageBytes := transaction.Page{ReadAt: s.id}, 0
+	for _, key := range slices.Sorted(maps.Keys(s.entries)) {
+		entry := s.entries[key]
+		if !entry.HasValue() || key <= string(scan.StartAfter) || !strings.HasPrefix(key, string(scan.Prefix)) || len(scan.Prefix) == 0 && transaction.IsSystemKey(key) {
+			continue
+		}
+		if page.HasMore = len(page.Items) == scan.Limit || pageBytes >= scan.MaxBytes; page.HasMore {
+			break
+		}
+		page.Items = append(page.Items, transaction.Item{Key: []byte(key), Value: entry.Value, ID: entry.ID})
+		pageBytes += len(key) + len(entry.Value)
+	}
+	return page, nil
+}
+
+func (s *modelState) Close() {
+	s.onClose()
+}
+
+func (s *modelState) listItems(prefix string) []transaction.Item {
+	page, _ := s.ScanItems(transaction.ScanRange{Prefix: []byte(prefix), Limit: 1 << 30, MaxBytes: 1 << 30})
+	return page.Items
+}
+
+type modelReplica struct {
+	modelState
+	bodies        [][]byte
+	recordCount   atomic.Int64 // read from the ledger
+	snapshotCount int
+	files         []*os.File
+	isDiskLow     bool
+}
+
+func newModelReplica() *modelReplica {
+	return &modelReplica{modelState: modelState{entries: map[string]transaction.Entry{}}}
+}
+
+// commitWrites deletes the keys whose value is nil.
+func (r *modelReplica) commitWrites(values map[string][]byte) {
+	r.id = ledger.TransactionID{Term: ledger.Term(2 + len(r.bodies)/100), Version: r.id.Version + 1}
+	record := ledger.Record{Kind: ledger.KindTransaction, ID: r.id}
+	for key, value := range values {
+		previous := r.entries[key]
+		record.Writes = append(record.Writes, ledger.Write{Key: []byte(key), Value: value, Delete: value == nil, PreviousVersion: previous.ID.Version, Replaces: previous.HasValue()})
+		r.entries[key] = transaction.Entry{ID: r.id, Value: value, Deleted: value == nil}
+	}
+	r.bodies = append(r.bodies, record.AppendFrame(nil)[ledger.FrameHeaderBytes:])
+}
+
+func (r *modelReplica) commitKeys(format string, keyCount int, value []byte) {
+	for index := range keyCount {
+		r.commitWrites(map[string][]byte{fmt.Sprintf(format, index): value})
+	}
+}
+
+func chooseKey(random *rand.Rand) string {
+	return fmt.Sprint([]string{"a/", "b/", transaction.SystemKeyPrefix}[random.IntN(3)], random.IntN(1+random.IntN(40)))
+}
+
+func (r *modelReplica) commitRandomWrites(random *rand.Rand, recordCount int) {
+	for range recordCount {
+		values := map[string][]byte{}
+		for range 1 + random.IntN(4) {
+			values[chooseKey(random)] = [][]byte{nil, {}, fmt.Append(nil, r.id), bytes.Repeat([]byte{byte(r.id.Version)}, 90)}[random.IntN(4)]
+		}
+		r.commitWrites(values)
+	}
+}
+
+func (r *modelReplica) copyState() *modelState {
+	return &modelState{id: r.id, entries: maps.Clone(r.entries), onClose: func() { r.snapshotCount-- }}
+}
+
+func (r *modelReplica) openSource() (Source, func()) {
+	return func(first, last ledger.Version, visit func([]byte) error) error {
+		r.recordCount.Add(int64(last - first + 1))
+		return (&memoryLedger{bodies: r.bodies}).visitBodies(first, last, visit)
+	}, func() {}
+}
+
+func (r *modelReplica) getItems(keys [][]byte, asOf ledger.TransactionID, maxBytes int) (transaction.Page, error) {
+	return GetItems(r.openSource, func(key []byte) (transaction.Entry, error) { return r.entries[string(key)], nil }, keys, asOf, maxBytes)
+}
+
+func (r *modelReplica) newScanner(t *testing.T, limits ScanLimits) *Scanner {
+	t.Helper()
+	directory := t.TempDir()
+	scanner := NewScanner(ScannerOptions{Limits: limits, IsDiskLow: func() bool { return r.isDiskLow }, CreateFile: func() (TemporaryFile, error) {
+		file, err := os.CreateTemp(directory, "")
+		r.files = append(r.files, file)
+		return file, err
+	}})
+	t.Cleanup(func() {
+		scanner.Close()
+		require.Zero(t, scanner.snapshotCount)
+		require.Zero(t, scanner.budget.memoryBytes.Load())
+		require.Zero(t, scanner.budget.fileBytes.Load())
+	})
+	return scanner
+}
+
+func (r *modelReplica) readPage(ctx context.Context, scanner *Scanner, scan transaction.ScanRange, asOf ledger.TransactionID, pageTime time.Duration) (transaction.Page, error) {
+	return scanner.ScanItems(ctx, Replica{State: r, OpenSource: r.openSource, OpenSnapshot: func() (Snapshot, error) {
+		r.snapshotCount++
+		return r.copyState(), nil
+	}}, scan, asOf, time.Now().Add(pageTime))
+}
+
+func TestScansAndMultiGetsMatchTheEarlierState(t *testing.T) {
+	spillCount := 0
+	for seed := range uint64(80) {
+		random, r := rand.New(rand.NewPCG(seed, 1)), newModelReplica()
+		r.commitRandomWrites(random, 1+random.IntN(200))
+		past := r.copyState()
+		r.commitRandomWrites(random, random.IntN(300))
+
+		// Each page goes to any of three nodes, and the ledger grows in between.
+		var scanners []*Scanner
+		for range 3 {
+			scanners = append(scanners, r.newScanner(t, ScanLimits{SessionCount: 2, SnapshotCount: random.IntN(2), IndexMemoryBytes: 500 << random.IntN(8), IndexFileBytes: 1 << 20}))
+		}
+		for _, prefix := range []string{"", "a/", "b/1", transaction.SystemKeyPrefix, "c/", ""} {
+			var actual []transaction.Item
+			expected := past.listItems(prefix)
+			for scan, hasMore := (transaction.ScanRange{Prefix: []byte(prefix)}), true; hasMore; {
+				scan.Limit, scan.MaxBytes = 1+random.IntN(20), 1<<random.IntN(13)
+				scanner, pageTime := scanners[random.IntN(3)], time.Duration(random.IntN(2))*time.Hour
+				page, err := r.readPage(t.Context(), scanner, scan, past.id, pageTime)
+				require.NoError(t, err)
+				require.Equal(t, past.id, page.ReadAt)
+				require.LessOrEqual(t, len(page.Items), scan.Limit)
+				actual, scan.StartAfter, hasMore = append(actual, page.Items...), page.NextStartAfter, page.HasMore
+				if pageTime > 0 {
+					require.Equal(t, len(actual) < len(expected), hasMore, "seed %d", seed)
+					require.False(t, hasMore && len(page.Items) == 0, "seed %d", seed)
+				}
+				r.commitRandomWrites(random, random.IntN(5))
+				if random.IntN(10) == 0 {
+					scanner.ExpireSessions(time.Now().Add(time.Hour))
+				}
+			}
+			require.Equal(t, expected, actual, "seed %d, prefix %q", seed, prefix)
+		}
+		spillCount += len(r.files)
+
+		var keys [][]byte
+		expected, expectedBytes := []transaction.Item{}, 0
+		for range 80 {
+			key := []byte(chooseKey(random))
+			if keys = append(keys, key); past.entries[string(key)].HasValue() {
+				entry := past.entries[string(key)]
+				expected, expectedBytes = append(expected, transaction.Item{Key: key, Value: entry.Value, ID: entry.ID}), expectedBytes+len(key)+len(entry.Value)
+			}
+		}
+		page, err := r.getItems(keys, past.id, expectedBytes)
+		require.NoError(t, err)
+		require.Equal(t, transaction.Page{Items: expected, ReadAt: past.id}, page, "seed %d", seed)
+		page, err = r.getItems(keys, past.id, expectedBytes-1-random.IntN(1+expectedBytes))
+		require.NoError(t, err)
+		require.True(t, page.HasMore)
+	}
+	require.Positive(t, spillCount)
+}
+
+func TestScanReadsTheLedgerOnceHoweverOftenKeysAreWritten(t *testing.T) {
+	const keyCount, writeCount = 100, 20_000
+	r := newModelReplica()
+	r.commitKeys("key-%03d", keyCount, []byte("old"))
+	past, scanner := r.copyState(), r.newScanner(t, DefaultScanLimits)
+	for range writeCount / 10 {
+		r.commitKeys("key-%02d0", 10, []byte("new"))
+	}
+	scan := transaction.ScanRange{Limit: 30, MaxBytes: 1 << 20}
+	page, err := r.readPage(t.Context(), scanner, scan, past.id, 0)
+	require.NoError(t, err)
+	require.Equal(t, transaction.Page{HasMore: true, ReadAt: past.id}, page)
+	require.LessOrEqual(t, r.recordCount.Load(), int64(ledger.BlockVersions), "a page without time reads one block")
+
+	// The snapshot hides the later writes.
+	r.commitKeys("key-%03d", keyCount, nil)
+	var actual []transaction.Item
+	for ; page.HasMore; scan.StartAfter = page.NextStartAfter {
+		page, err = r.readPage(t.Context(), scanner, scan, past.id, time.Hour)
+		require.NoError(t, err)
+		actual = append(actual, page.Items...)
+	}
+	require.Equal(t, past.listItems(""), actual)
+	require.EqualValues(t, writeCount+10, r.recordCount.Load())
+	scanner.ExpireSessions(time.Now().Add(2 * briefIdleTimeout))
+	require.Zero(t, r.snapshotCount)
+}
+
+func TestMultiGetOfHotKeysReadsFewRecords(t *testing.T) {
+	r := newModelReplica()
+	r.commitKeys("key-%d", 10, []byte("old"))
+	r.commitKeys("other-%d", 10_000, []byte{})
+	past := r.copyState()
+	for range 2000 {
+		r.commitKeys("key-%d", 10, []byte("new"))
+	}
+	var keys [][]byte
+	for _, item := range past.listItems("key-") {
+		keys = append(keys, item.Key)
+	}
+	page, err := r.getItems(keys, past.id, 1<<20)
+	require.NoError(t, err)
+	require.Equal(t, past.listItems("key-"), page.Items)
+	require.Less(t, r.recordCount.Load(), int64(3*ledger.BlockVersions))
+}
+
+func TestScanFailsWithoutItsTemporaryFile(t *testing.T) {
+	r := newModelReplica()
+	r.commitKeys("key-%03d", 500, []byte("old"))
+	past := r.copyState()
+	r.commitKeys("key-%03d", 500, nil)
+	limits := ScanLimits{SessionCount: 4, IndexMemoryBytes: 4096, IndexFileBytes: 6000}
+	scanner := r.newScanner(t, limits)
+	scanPrefix := func(prefix string) error {
+		page, err := r.readPage(t.Context(), scanner, transaction.ScanRange{Prefix: []byte(prefix), Limit: 1000, MaxBytes: 1 << 20}, past.id, time.Hour)
+		if err == nil {
+			require.Equal(t, past.listItems(prefix), page.Items)
+		}
+		return err
+	}
+	r.isDiskLow = true
+	require.ErrorContains(t, scanPrefix("key"), "the disk is almost full")
+	r.isDiskLow = false
+	require.NoError(t, scanPrefix("key"))
+
+	_, err := r.files[0].WriteAt([]byte("x"), 3)
+	require.NoError(t, err)
+	require.ErrorContains(t, scanPrefix("key"), "the block at offset 0 has changed")
+	require.NoError(t, scanPrefix("key"))
+
+	require.ErrorContains(t, scanPrefix("key-"), "use all 6000 bytes")
+	scanner.ExpireSessions(time.Now().Add(2 * briefIdleTimeout))
+	require.NoError(t, scanPrefix("key-"))
+
+	limits.IndexFileBytes = 2000
+	scanner = r.newScanner(t, limits)
+	require.ErrorIs(t, scanPrefix("key"), cluster.ErrHistoryUnavailable)
+	require.NoError(t, scanPrefix("key-1"))
+}

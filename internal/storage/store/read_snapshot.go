@@ -1,0 +1,69 @@
+package store
+
+import (
+	"cmp"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/tidwall/btree"
+
+	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// ReadSnapshot is the state at one version. Until Close it retains the memtables
+// of that version, and keeps compactions from dropping its rows. One goroutine at a time uses it.
+type ReadSnapshot struct {
+	store  *Store
+	readAt ledger.TransactionID
+	disk   *pebble.Snapshot
+	// writes and indexes have an element for each memtable, newest first.
+	writes  []writeList
+	indexes []*btree.Map[string, uint32]
+}
+
+// OpenReadSnapshot returns the applied state. The caller closes it before the store.
+func (s *Store) OpenReadSnapshot() (*ReadSnapshot, error) {
+	s.databaseMutex.RLock()
+	defer s.databaseMutex.RUnlock()
+	if err := s.checkUsable(); err != nil {
+		return nil, err
+	}
+	s.scanMutex.Lock()
+	defer s.scanMutex.Unlock()
+
+	s.mutex.RLock()
+	memtables := s.listMemtablesLocked()
+	opened := &ReadSnapshot{store: s, readAt: s.applied.LastID, disk: s.database.NewSnapshot()}
+	for _, table := range memtables {
+		opened.writes = append(opened.writes, table.writes)
+	}
+	s.mutex.RUnlock()
+
+	for index, table := range memtables {
+		table.extendScanIndex(&opened.writes[index], opened.writes[index].count)
+		opened.indexes = append(opened.indexes, table.scanIndex.Copy())
+	}
+	return opened, nil
+}
+
+// ScanItems is Store.ScanItems at the snapshot's version.
+func (r *ReadSnapshot) ScanItems(scan transaction.ScanRange) (page transaction.Page, err error) {
+	if err := r.store.checkUsable(); err != nil {
+		return page, err
+	}
+	merged := mergeIterator{prefix: string(scan.Prefix)}
+	for index, ordered := range r.indexes {
+		merged.memory = append(merged.memory, memtableCursor{MapIter: ordered.Iter(), writes: r.writes[index]})
+	}
+	if merged.disk, err = openLiveIterator(r.disk, merged.prefix); err == nil {
+		page.ReadAt = r.readAt
+		merged.seekKey(getScanStart(scan))
+		err = cmp.Or(merged.fillPage(&page, scan), merged.disk.Close())
+	}
+	return r.store.checkScanResult(scan, page, err)
+}
+
+// Close releases the snapshot.
+func (r *ReadSnapshot) Close() {
+	_ = r.disk.Close() // It performs no I/O and returns nil.
+}
