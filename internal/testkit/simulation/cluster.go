@@ -110,6 +110,8 @@ type Cluster struct {
 	anonymousCount int
 	// manifests holds the first copy of each snapshot manifest.
 	manifests map[ledger.Version][]byte
+	// savedMinVersions holds Node.minVersion, which belongs to the disk, for each result of SaveDisk.
+	savedMinVersions map[*memdisk.Disk]ledger.ClusterVersion
 }
 
 // NewCluster returns a cluster whose nodes have just started on empty disks.
@@ -122,6 +124,8 @@ func NewCluster(reporter Reporter, config Config) *Cluster {
 		random:    rand.New(rand.NewPCG(config.Seed, 0)),
 		traceHash: xxhash.New(),
 		manifests: map[ledger.Version][]byte{},
+
+		savedMinVersions: map[*memdisk.Disk]ledger.ClusterVersion{},
 	}
 	c.network = network{cluster: c, deliveryAt: map[streamKey]time.Duration{}}
 	reporter.Cleanup(c.closeProcesses)

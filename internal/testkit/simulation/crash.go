@@ -82,14 +82,16 @@ func (n *Node) GetDisk() *memdisk.Disk {
 
 // SaveDisk returns what a snapshot of the node's block device would hold now.
 func (n *Node) SaveDisk() *memdisk.Disk {
-	return n.disk.GetCrashImage(n.cluster.random.Uint64(), n.cluster.config.UnsyncedSurvivalProbability)
+	saved := n.disk.GetCrashImage(n.cluster.random.Uint64(), n.cluster.config.UnsyncedSurvivalProbability)
+	n.cluster.savedMinVersions[saved] = n.minVersion
+	return saved
 }
 
 // RestoreDisk kills the process, if any, and installs a copy of saved. The
 // witness exposes the old disk, unless CutPower removes it.
 func (n *Node) RestoreDisk(saved *memdisk.Disk) {
 	n.beginDiskLoss("old disk")
-	n.disk, n.minVersion = saved.Clone(), 0
+	n.disk, n.minVersion = saved.Clone(), n.cluster.savedMinVersions[saved]
 }
 
 // WipeDisk kills the process, if any, and installs an empty disk. The joined marker stays.
