@@ -128,6 +128,10 @@ linters:
           files: ["**/internal/server/**", "!**/internal/server/config/*.go", "!$test"]
           deny:
             - pkg: hubbard.example/ledgerkv/client$
+        httpapi-without-storage:
+          files: ["**/internal/server/httpapi/*.go", "!$test"]
+          deny:
+            - pkg: hubbard.example/ledgerkv/internal/storage
         engine:
           list-mode: lax
           files: ["$all", "!**/internal/storage/store/**", "!**/internal/testkit/**", "!**/experiments/**", "!$test"]

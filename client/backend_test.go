@@ -20,13 +20,14 @@ import (
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/server/httpapi"
+	"hubbard.example/ledgerkv/internal/server/service"
 	"hubbard.example/ledgerkv/ledger"
 )
 
 // memoryBackend is a single-copy store with a request table.
 type memoryBackend struct {
 	// Backend is nil: it stands for the methods that no test calls.
-	httpapi.Backend
+	service.Backend
 
 	mutex    sync.Mutex
 	entries  map[string]transaction.Entry
@@ -47,7 +48,8 @@ func startAPINodes(t *testing.T, faults *rand.Rand) (*Client, *memoryBackend) {
 	for range 3 {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
-		server := httpapi.NewServer(httpapi.Options{Backend: backend, Registry: prometheus.NewRegistry(), Logger: slog.New(slog.DiscardHandler), LoopbackOnly: true})
+		logger := slog.New(slog.DiscardHandler)
+		server := httpapi.NewServer(httpapi.Options{Service: service.New(service.Options{Backend: backend, Logger: logger}), Registry: prometheus.NewRegistry(), Logger: logger, LoopbackOnly: true})
 		var serving sync.WaitGroup
 		serving.Go(func() { assert.NoError(t, server.Serve(listener)) })
 		t.Cleanup(func() {
@@ -59,7 +61,7 @@ func startAPINodes(t *testing.T, faults *rand.Rand) (*Client, *memoryBackend) {
 	return newMockClient(t, Options{Endpoints: endpoints}), backend
 }
 
-func (b *memoryBackend) SubmitRequests(requests []transaction.Request, results []transaction.Result, _ time.Time, waitAccepted bool) {
+func (b *memoryBackend) SubmitRequests(_ context.Context, requests []transaction.Request, results []transaction.Result, waitAccepted bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	// Requests from answeredCount on report quorum_lost; some of them execute.
@@ -110,7 +112,7 @@ func (b *memoryBackend) executeRequestLocked(request *transaction.Request) (resu
 	return transaction.Result{Code: transaction.Committed, ID: b.lastID}
 }
 
-func (b *memoryBackend) GetItems(keys [][]byte, _ int, _ httpapi.Consistency, _ time.Time) (transaction.Page, error) {
+func (b *memoryBackend) GetItems(_ context.Context, keys [][]byte, _ int, _ service.Consistency) (transaction.Page, error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	page := transaction.Page{ReadAt: b.lastID}
@@ -122,7 +124,7 @@ func (b *memoryBackend) GetItems(keys [][]byte, _ int, _ httpapi.Consistency, _ 
 	return page, nil
 }
 
-func (b *memoryBackend) ScanItems(scan transaction.ScanRange, _ httpapi.Consistency, _ time.Time) (transaction.Page, error) {
+func (b *memoryBackend) ScanItems(_ context.Context, scan transaction.ScanRange, _ service.Consistency) (transaction.Page, error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	page := transaction.Page{ReadAt: b.lastID}
@@ -137,7 +139,7 @@ func (b *memoryBackend) ScanItems(scan transaction.ScanRange, _ httpapi.Consiste
 	return page, nil
 }
 
-func (b *memoryBackend) GetTransactionStatus(id TransactionID, _ time.Time) (transaction.Status, error) {
+func (b *memoryBackend) GetTransactionStatus(_ context.Context, id TransactionID) (transaction.Status, error) {
 	if id.Version > b.GetStatus().Committed.Version {
 		return transaction.StatusUnknown, nil
 	}

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 
 	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/server/service"
 )
 
 // jsonOperation has the fields that a handoff uses.
@@ -24,7 +25,7 @@ type jsonTransaction struct {
 // unmarshalTransaction decodes a transaction of value conditions and puts with
 // encoding/json. It leaves any other body, and so every error message, to
 // decodeTransaction. Unlike that, it accepts duplicate and mixed-case fields.
-func (d *decoder) unmarshalTransaction(body []byte) (transaction.Request, *apiError) {
+func (d *decoder) unmarshalTransaction(body []byte) (transaction.Request, *service.Error) {
 	var decoded jsonTransaction
 	standardDecoder := json.NewDecoder(bytes.NewReader(body))
 	standardDecoder.DisallowUnknownFields()
@@ -32,10 +33,10 @@ func (d *decoder) unmarshalTransaction(body []byte) (transaction.Request, *apiEr
 		return d.decodeTransaction(body)
 	}
 	request := transaction.Request{ClientID: []byte(decoded.ClientID), Number: decoded.RequestNumber}
-	isValid := checkClientID(request.ClientID) == nil && len(decoded.Conditions)+len(decoded.Writes) <= maxOperationCount
+	isValid := service.CheckClientID(request.ClientID) == nil && len(decoded.Conditions)+len(decoded.Writes) <= maxOperationCount
 	convertKey := func(operation jsonOperation) []byte {
 		key := []byte(operation.Key)
-		isValid = isValid && operation.Value != nil && cmp.Or(checkKey(key), checkSize(operation.Value, maxValueBytes)) == nil
+		isValid = isValid && operation.Value != nil && cmp.Or(service.CheckKey(key), service.CheckSize(operation.Value, maxValueBytes)) == nil
 		return key
 	}
 	for _, condition := range decoded.Conditions {
@@ -47,5 +48,5 @@ func (d *decoder) unmarshalTransaction(body []byte) (transaction.Request, *apiEr
 	if !isValid {
 		return d.decodeTransaction(body)
 	}
-	return request, d.checkTransaction(&request)
+	return request, nil
 }

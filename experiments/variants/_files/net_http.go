@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/server/service"
 )
 
 // serveBothServers serves listener with net/http, which executes plain
@@ -73,9 +74,10 @@ func (s *Server) serveTransaction(writer http.ResponseWriter, request *http.Requ
 	e := exchangePool.Get().(*exchange)
 	e.memory.budget = &s.budget
 	defer func() { _ = e.Close() }()
+	e.call.Start(context.Background(), defaultTimeout)
 	statusCode := http.StatusOK
 	if failure := s.executeTransaction(e, request); failure != nil {
-		statusCode = failure.code.httpStatus
+		statusCode = httpStatuses[failure.Code]
 		e.output.writeError(failure, true)
 	}
 	writer.Header().Set("Content-Type", "application/json")
@@ -86,7 +88,7 @@ func (s *Server) serveTransaction(writer http.ResponseWriter, request *http.Requ
 	return statusCode
 }
 
-func (s *Server) executeTransaction(e *exchange, request *http.Request) (failure *apiError) {
+func (s *Server) executeTransaction(e *exchange, request *http.Request) (failure *service.Error) {
 	bodyBytes := int(request.ContentLength)
 	if failure := e.reserveMemory(bodyBytes); failure != nil {
 		return failure
@@ -95,12 +97,16 @@ func (s *Server) executeTransaction(e *exchange, request *http.Request) (failure
 	if _, err := io.ReadFull(request.Body, e.body); err != nil {
 		return convertTransferError(err)
 	}
-	if e.requests[0], failure = e.decoder.decodeTransaction(e.body); failure != nil {
+	decoded, failure := e.decoder.decodeTransaction(e.body)
+	if failure == nil {
+		failure = s.service.Authorize(e.call, service.OperationWrite)
+	}
+	if failure != nil {
 		return failure
 	}
-	s.backend.SubmitRequests(e.requests[:], e.results[:], time.Now().Add(defaultTimeout), false)
-	if failure = getResultError(e.results[0]); failure == nil {
-		e.output.writeStatus(e.results[0].ID, transaction.StatusCommitted)
+	result, failure := s.service.SubmitTransaction(e.call, decoded, false)
+	if failure == nil {
+		e.output.writeStatus(result.ID, transaction.StatusCommitted)
 	}
 	return failure
 }

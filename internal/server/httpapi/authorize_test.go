@@ -11,6 +11,7 @@ import (
 
 	"hubbard.example/ledgerkv/internal/model/access"
 	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/server/service"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -24,15 +25,16 @@ func newTokenRecord(name string, grants ...access.Grant) access.Record {
 
 // applyRecord gives record to the server's table as the newest committed change.
 func (f *fixture) applyRecord(record access.Record) {
-	id := ledger.TransactionID{Term: 2, Version: f.server.principals.GetVersion() + 1}
+	id := ledger.TransactionID{Term: 2, Version: f.principals.GetVersion() + 1}
 	item := transaction.Item{Key: transaction.GetPrincipalKey(record.Name), Value: record.Encode(), ID: id}
-	require.NoError(f.t, f.server.principals.ApplyItems([]transaction.Item{item}, id.Version))
+	require.NoError(f.t, f.principals.ApplyItems([]transaction.Item{item}, id.Version))
 }
 
 // startAuthenticatedFixture returns a server that knows records. No request is in flight yet.
 func startAuthenticatedFixture(t *testing.T, records ...access.Record) *fixture {
-	f := startFixture(t)
-	f.server.principals = access.NewTable(newTokenRecord("admin", access.Grant{Rights: access.AllRights}))
+	backend, principals := newMemoryBackend(), access.NewTable(newTokenRecord("admin", access.Grant{Rights: access.AllRights}))
+	f := startServer(t, service.Options{Backend: backend, Principals: principals}, defaultLimits)
+	f.backend = backend
 	for _, record := range records {
 		f.applyRecord(record)
 	}
@@ -65,20 +67,20 @@ func TestEveryRouteRefusesMissingAndInsufficientCredentials(t *testing.T) {
 		}
 		// The checks below follow the declaration, so a wrong one must fail here.
 		if route.method != http.MethodGet && route.pattern != "/v1/reads" {
-			require.Contains(t, []access.Rights{access.Write, access.Admin}, route.needs.rights, route.pattern)
+			require.Contains(t, []access.Rights{access.Write, access.Admin}, route.operation.Rights, route.pattern)
 		}
 		if strings.HasPrefix(route.pattern, "/v1/principals") {
-			require.Equal(t, access.Admin, route.needs.rights, route.pattern)
+			require.Equal(t, access.Admin, route.operation.Rights, route.pattern)
 		}
 		if strings.Contains(route.pattern, "{key}") || slices.Contains(route.parameters, parameterPrefix) || body != "" {
-			require.Equal(t, scopeKeys, route.needs.scope, route.pattern)
+			require.Equal(t, service.ScopeKeys, route.operation.Scope, route.pattern)
 		}
-		if route.needs.scope == scopePublic {
+		if route.operation.Scope == service.ScopePublic {
 			publicPatterns = append(publicPatterns, route.pattern)
 			continue
 		}
 		t.Run(route.method+" "+route.pattern, func(t *testing.T) {
-			f := &fixture{t: t, server: f.server, address: f.address, client: f.client}
+			f := &fixture{t: t, principals: f.principals, server: f.server, address: f.address, client: f.client}
 			outcome := map[bool]string{true: "not_submitted"}[route.isWrite]
 			missing := f.sendRequest(route.method, target, body, "Content-Type", "application/json")
 			missing.requireError(http.StatusUnauthorized, "unauthenticated", outcome, "no credential")
@@ -87,17 +89,17 @@ func TestEveryRouteRefusesMissingAndInsufficientCredentials(t *testing.T) {
 			for _, name := range []string{"unknown", "revoked"} {
 				f.sendAs(name, route.method, target, body).requireError(http.StatusUnauthorized, "unauthenticated", outcome, "no principal")
 			}
-			if route.needs.scope == scopeLocal {
+			if route.operation.Scope == service.ScopeLocal {
 				require.Equal(t, http.StatusOK, f.sendAs("no-rights", route.method, target, body).statusCode)
 				return
 			}
 			insufficientNames := []string{"no-rights"}
-			if otherRights := access.AllRights &^ route.needs.rights; otherRights != 0 {
+			if otherRights := access.AllRights &^ route.operation.Rights; otherRights != 0 {
 				f.applyRecord(newTokenRecord("other-rights", access.Grant{Rights: otherRights}))
 				insufficientNames = append(insufficientNames, "other-rights")
 			}
 			namesKey := body != "" || strings.Contains(route.pattern, "{key}") || slices.Contains(route.parameters, parameterPrefix)
-			if route.needs.scope == scopeAllKeys || route.needs.scope == scopeKeys && namesKey {
+			if route.operation.Scope == service.ScopeAllKeys || route.operation.Scope == service.ScopeKeys && namesKey {
 				insufficientNames = append(insufficientNames, "other-prefix")
 			}
 			for _, name := range insufficientNames {

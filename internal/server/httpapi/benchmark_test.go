@@ -3,17 +3,18 @@ package httpapi
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"encoding/base64"
 	"fmt"
 	"io"
 	"runtime"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/server/service"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -27,15 +28,15 @@ var (
 )
 
 // constantBackend costs nothing, so that a benchmark measures the API alone.
-type constantBackend struct{ Backend }
+type constantBackend struct{ service.Backend }
 
-func (constantBackend) SubmitRequests(_ []transaction.Request, results []transaction.Result, _ time.Time, _ bool) {
+func (constantBackend) SubmitRequests(_ context.Context, _ []transaction.Request, results []transaction.Result, _ bool) {
 	for index := range results {
 		results[index] = transaction.Result{Code: transaction.Committed, ID: handoffID}
 	}
 }
 
-func (constantBackend) GetItems([][]byte, int, Consistency, time.Time) (transaction.Page, error) {
+func (constantBackend) GetItems(context.Context, [][]byte, int, service.Consistency) (transaction.Page, error) {
 	return handoffPage, nil
 }
 
@@ -45,8 +46,8 @@ func BenchmarkDecodeHandoff(b *testing.B) {
 	b.ReportAllocs()
 	b.SetBytes(int64(len(body)))
 	for b.Loop() {
-		if _, failure := d.decodeTransaction(body); failure != nil {
-			b.Fatal(failure.message)
+		if _, failure := d.decodeValidTransaction(body); failure != nil {
+			b.Fatal(failure.Message)
 		}
 		d.resetBuffers(maxPooledBufferBytes)
 	}
@@ -59,7 +60,7 @@ func BenchmarkPipelined(b *testing.B) {
 		"handoff": fmt.Sprintf("POST /v1/transactions?timeout=300ms HTTP/1.1\r\nHost: 127.0.0.1:7401\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%s", len(handoffBody), handoffBody),
 	} {
 		b.Run(name, func(b *testing.B) {
-			client := startServer(b, constantBackend{}, defaultLimits).dialServer()
+			client := startServer(b, service.Options{Backend: constantBackend{}}, defaultLimits).dialServer()
 			b.ReportAllocs()
 			b.ResetTimer()
 			go sendRepeatedly(client, request, b.N)
@@ -70,7 +71,7 @@ func BenchmarkPipelined(b *testing.B) {
 
 func BenchmarkStream(b *testing.B) {
 	line := handoffBody + "\n"
-	client := startServer(b, constantBackend{}, defaultLimits).dialServer()
+	client := startServer(b, service.Options{Backend: constantBackend{}}, defaultLimits).dialServer()
 	client.sendHeader("POST "+streamPath, fmt.Sprint("Content-Length: ", b.N*len(line)))
 	b.ReportAllocs()
 	b.ResetTimer()
@@ -88,7 +89,7 @@ func BenchmarkConnectionMemory(b *testing.B) {
 		runtime.ReadMemStats(&stats)
 		return float64(stats.HeapAlloc + stats.StackInuse)
 	}
-	f := startServer(b, constantBackend{}, defaultLimits)
+	f := startServer(b, service.Options{Backend: constantBackend{}}, defaultLimits)
 	initialBytes := getUsedBytes()
 	for range b.N * connectionCount {
 		client := f.dialServer().sendHeader("POST /v1/transactions", "Content-Type: application/json", fmt.Sprint("Content-Length: ", len(handoffBody)))

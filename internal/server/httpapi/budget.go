@@ -1,6 +1,10 @@
 package httpapi
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+
+	"hubbard.example/ledgerkv/internal/server/service"
+)
 
 // exemptBytes is the part of each reservation that the budget does not count.
 // The connection limit bounds its total. Small requests therefore touch no
@@ -52,6 +56,6 @@ func getChargedBytes(sizeBytes int) int64 {
 	return int64(max(0, sizeBytes-exemptBytes))
 }
 
-func (b *memoryBudget) newExhaustedError() *apiError {
-	return newError(codeOverloaded, "the bodies in flight on this node have reached the limit of %d bytes", b.limitBytes)
+func (b *memoryBudget) newExhaustedError() *service.Error {
+	return service.NewError(service.CodeOverloaded, "the bodies in flight on this node have reached the limit of %d bytes", b.limitBytes)
 }

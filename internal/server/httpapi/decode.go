@@ -1,12 +1,12 @@
 package httpapi
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/go-faster/jx"
 
 	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/server/service"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -35,7 +35,7 @@ var (
 	multiGetFields    = []string{"keys"}
 )
 
-// decoder decodes and validates request bodies. What it returns stays valid
+// decoder decodes request bodies and checks each field. What it returns stays valid
 // until resetBuffers, also across further calls.
 type decoder struct {
 	scanner
@@ -58,14 +58,14 @@ func (d *decoder) resetBuffers(maxRetainedBytes int) {
 	d.arena, d.conditions, d.writes, d.keys = d.arena[:0], d.conditions[:0], d.writes[:0], d.keys[:0]
 }
 
-func (d *decoder) decodeTransaction(body []byte) (transaction.Request, *apiError) {
+func (d *decoder) decodeTransaction(body []byte) (transaction.Request, *service.Error) {
 	var request transaction.Request
 	firstConditionIndex, firstWriteIndex := len(d.conditions), len(d.writes)
 	d.operationCount = 0
-	failure := d.readDocument(body, transactionFields, func(fieldIndex int) (failure *apiError) {
+	failure := d.readDocument(body, transactionFields, func(fieldIndex int) (failure *service.Error) {
 		switch fieldIndex {
 		case fieldClientID:
-			request.ClientID, failure = d.readCheckedString(checkClientID)
+			request.ClientID, failure = d.readCheckedString(service.CheckClientID)
 		case fieldRequestNumber:
 			request.Number, failure = d.readRequestNumber()
 		case fieldConditions:
@@ -78,43 +78,14 @@ func (d *decoder) decodeTransaction(body []byte) (transaction.Request, *apiError
 	if failure == nil {
 		request.Conditions = slices.Clip(d.conditions[firstConditionIndex:])
 		request.Writes = slices.Clip(d.writes[firstWriteIndex:])
-		failure = d.checkTransaction(&request)
 	}
 	return request, failure
 }
 
-func (d *decoder) checkTransaction(request *transaction.Request) *apiError {
-	if (len(request.ClientID) == 0) != (request.Number == 0) {
-		return newError(codeInvalidRequest, "client_id and request_number must be given together")
-	}
-	if len(request.Writes) == 0 {
-		return newError(codeInvalidRequest, "writes: a transaction needs at least one write")
-	}
-	sizeBytes := 0
-	for _, condition := range request.Conditions {
-		sizeBytes += len(condition.Key) + len(condition.Value)
-	}
-	d.keys = d.keys[:0]
-	for _, write := range request.Writes {
-		sizeBytes += len(write.Key) + len(write.Value)
-		d.keys = append(d.keys, write.Key)
-	}
-	if sizeBytes > maxTransactionBytes {
-		return newError(codeTooLarge, "the keys and values of the transaction have %d bytes, the limit is %d", sizeBytes, maxTransactionBytes)
-	}
-	slices.SortFunc(d.keys, bytes.Compare)
-	for index := 1; index < len(d.keys); index++ {
-		if bytes.Equal(d.keys[index-1], d.keys[index]) {
-			return newError(codeInvalidRequest, "writes: key %.40q is written more than once", d.keys[index])
-		}
-	}
-	return nil
-}
-
-func (d *decoder) readCondition() *apiError {
+func (d *decoder) readCondition() *service.Error {
 	var condition transaction.Condition
 	predicateCount := 0
-	failure := d.readOperation(conditionFields, &condition.Key, func(fieldIndex int) (failure *apiError) {
+	failure := d.readOperation(conditionFields, &condition.Key, func(fieldIndex int) (failure *service.Error) {
 		predicateCount++
 		switch fieldIndex {
 		case fieldValue, fieldValueBase64:
@@ -136,16 +107,16 @@ func (d *decoder) readCondition() *apiError {
 		return failure
 	}
 	if predicateCount != 1 {
-		return newError(codeInvalidRequest, ": has %d of value, value_base64, transaction_id and exists, expected exactly one", predicateCount)
+		return service.NewError(service.CodeInvalidRequest, ": has %d of value, value_base64, transaction_id and exists, expected exactly one", predicateCount)
 	}
 	d.conditions = append(d.conditions, condition)
 	return nil
 }
 
-func (d *decoder) readWrite() *apiError {
+func (d *decoder) readWrite() *service.Error {
 	var write transaction.Write
 	actionCount := 0
-	failure := d.readOperation(writeFields, &write.Key, func(fieldIndex int) (failure *apiError) {
+	failure := d.readOperation(writeFields, &write.Key, func(fieldIndex int) (failure *service.Error) {
 		if fieldIndex != fieldDelete {
 			write.Value, failure = d.readValue(fieldIndex)
 			actionCount++
@@ -158,51 +129,51 @@ func (d *decoder) readWrite() *apiError {
 		return failure
 	}
 	if actionCount != 1 {
-		return newError(codeInvalidRequest, ": has %d of value, value_base64 and delete:true, expected exactly one", actionCount)
+		return service.NewError(service.CodeInvalidRequest, ": has %d of value, value_base64 and delete:true, expected exactly one", actionCount)
 	}
 	d.writes = append(d.writes, write)
 	return nil
 }
 
 // readOperation reads a condition or a write, and calls readField for each field but the key.
-func (d *decoder) readOperation(fieldNames []string, key *[]byte, readField func(fieldIndex int) *apiError) *apiError {
+func (d *decoder) readOperation(fieldNames []string, key *[]byte, readField func(fieldIndex int) *service.Error) *service.Error {
 	if d.operationCount++; d.operationCount > maxOperationCount {
-		return newError(codeTooLarge, ": the limit is %d conditions plus writes", maxOperationCount)
+		return service.NewError(service.CodeTooLarge, ": the limit is %d conditions plus writes", maxOperationCount)
 	}
-	fields, failure := d.readObject(fieldNames, func(fieldIndex int) (failure *apiError) {
+	fields, failure := d.readObject(fieldNames, func(fieldIndex int) (failure *service.Error) {
 		if fieldIndex != fieldKey {
 			return readField(fieldIndex)
 		}
-		*key, failure = d.readCheckedString(checkKey)
+		*key, failure = d.readCheckedString(service.CheckKey)
 		return failure
 	})
 	if failure == nil && !fields.hasField(fieldKey) {
-		return newError(codeInvalidRequest, ".key: is required")
+		return service.NewError(service.CodeInvalidRequest, ".key: is required")
 	}
 	return failure
 }
 
 // decodeKeys returns the keys of a multi-get.
-func (d *decoder) decodeKeys(body []byte) ([][]byte, *apiError) {
+func (d *decoder) decodeKeys(body []byte) ([][]byte, *service.Error) {
 	hasKeys := false
-	failure := d.readDocument(body, multiGetFields, func(int) *apiError {
+	failure := d.readDocument(body, multiGetFields, func(int) *service.Error {
 		hasKeys = true
-		return d.readArray(func() *apiError {
-			if len(d.keys) == maxItemCount {
-				return newError(codeTooLarge, ": the limit is %d keys", maxItemCount)
+		return d.readArray(func() *service.Error {
+			if len(d.keys) == service.MaxItemCount {
+				return service.NewError(service.CodeTooLarge, ": the limit is %d keys", service.MaxItemCount)
 			}
-			key, failure := d.readCheckedString(checkKey)
+			key, failure := d.readCheckedString(service.CheckKey)
 			d.keys = append(d.keys, key)
 			return failure
 		})
 	})
 	if failure == nil && !hasKeys {
-		failure = newError(codeInvalidRequest, "keys: is required")
+		failure = service.NewError(service.CodeInvalidRequest, "keys: is required")
 	}
 	return d.keys, failure
 }
 
-func (d *decoder) readCheckedString(checkText func([]byte) *apiError) ([]byte, *apiError) {
+func (d *decoder) readCheckedString(checkText func([]byte) *service.Error) ([]byte, *service.Error) {
 	text, failure := d.readString()
 	if failure != nil {
 		return nil, failure
@@ -210,7 +181,7 @@ func (d *decoder) readCheckedString(checkText func([]byte) *apiError) ([]byte, *
 	return text, checkText(text)
 }
 
-func (d *decoder) readValue(fieldIndex int) (value []byte, failure *apiError) {
+func (d *decoder) readValue(fieldIndex int) (value []byte, failure *service.Error) {
 	if fieldIndex == fieldValueBase64 {
 		value, failure = d.readBase64()
 	} else {
@@ -219,10 +190,10 @@ func (d *decoder) readValue(fieldIndex int) (value []byte, failure *apiError) {
 	if failure != nil {
 		return nil, failure
 	}
-	return value, checkSize(value, maxValueBytes)
+	return value, service.CheckSize(value, maxValueBytes)
 }
 
-func (d *decoder) readTransactionID() (ledger.TransactionID, *apiError) {
+func (d *decoder) readTransactionID() (ledger.TransactionID, *service.Error) {
 	text, failure := d.readString()
 	if failure != nil {
 		return ledger.TransactionID{}, failure
@@ -230,7 +201,7 @@ func (d *decoder) readTransactionID() (ledger.TransactionID, *apiError) {
 	return parseTransactionID(text)
 }
 
-func (d *decoder) readRequestNumber() (uint64, *apiError) {
+func (d *decoder) readRequestNumber() (uint64, *service.Error) {
 	literal, failure := d.readLiteral(jx.Number)
 	if failure != nil {
 		return 0, failure

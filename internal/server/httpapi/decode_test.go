@@ -6,6 +6,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/server/service"
 )
 
 func formatCondition(fields string) string {
@@ -70,10 +73,10 @@ var invalidTransactions = map[string]string{
 
 func TestDecodeRejectsInvalidTransactions(t *testing.T) {
 	for body, expectedPrefix := range invalidTransactions {
-		_, failure := new(decoder).decodeTransaction([]byte(body))
+		_, failure := new(decoder).decodeValidTransaction([]byte(body))
 		require.NotNil(t, failure, body)
-		require.Equal(t, codeInvalidRequest, failure.code, body)
-		require.True(t, strings.HasPrefix(failure.message, expectedPrefix), "body %s: message %q, expected prefix %q", body, failure.message, expectedPrefix)
+		require.Equal(t, service.CodeInvalidRequest, failure.Code, body)
+		require.True(t, strings.HasPrefix(failure.Message, expectedPrefix), "body %s: message %q, expected prefix %q", body, failure.Message, expectedPrefix)
 	}
 }
 
@@ -94,10 +97,19 @@ func TestDecodeLimitsAreExact(t *testing.T) {
 			return `{"conditions":[{"key":"k","exists":true}],` + formatWrites(make([]int, 999+excess)...)[1:]
 		},
 	} {
-		_, failure := new(decoder).decodeTransaction([]byte(formatBody(0)))
+		_, failure := new(decoder).decodeValidTransaction([]byte(formatBody(0)))
 		require.Nil(t, failure, name)
-		_, failure = new(decoder).decodeTransaction([]byte(formatBody(1)))
+		_, failure = new(decoder).decodeValidTransaction([]byte(formatBody(1)))
 		require.NotNil(t, failure, name)
-		require.Equal(t, codeTooLarge, failure.code, name)
+		require.Equal(t, service.CodeTooLarge, failure.Code, name)
 	}
+}
+
+// decodeValidTransaction applies every check that a body passes before it is submitted.
+func (d *decoder) decodeValidTransaction(body []byte) (transaction.Request, *service.Error) {
+	request, failure := d.decodeTransaction(body)
+	if failure == nil {
+		failure = service.ValidateTransaction(&request)
+	}
+	return request, failure
 }

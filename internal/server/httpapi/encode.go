@@ -6,6 +6,7 @@ import (
 	"github.com/go-faster/jx"
 
 	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/server/service"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -50,22 +51,22 @@ func (e *encoder) writeReadAt(readAt ledger.TransactionID) {
 	e.RawStr("}\n")
 }
 
-func (e *encoder) writeError(failure *apiError, hasOutcome bool) {
+func (e *encoder) writeError(failure *service.Error, hasOutcome bool) {
 	e.RawStr(`{"error":{"code":`)
-	e.Str(failure.code.name)
+	e.Str(failure.Code.Name)
 	e.RawStr(`,"message":`)
-	e.StrEscape(failure.message) // Unlike Str, it replaces invalid UTF-8.
-	if failure.code == codeConditionFailed {
+	e.StrEscape(failure.Message) // Unlike Str, it replaces invalid UTF-8.
+	if failure.Code == service.CodeConditionFailed {
 		e.RawStr(`,"condition_index":`)
-		e.UInt32(failure.conditionIndex)
+		e.UInt32(failure.ConditionIndex)
 	}
 	e.RawStr("}")
 	if hasOutcome {
 		e.RawStr(`,"outcome":`)
-		e.Str(string(failure.code.outcome))
+		e.Str(string(failure.Code.Outcome))
 	}
-	if failure.readAt != nil {
-		e.writeReadAt(*failure.readAt)
+	if failure.ReadAt != nil {
+		e.writeReadAt(*failure.ReadAt)
 		return
 	}
 	e.RawStr("}\n")

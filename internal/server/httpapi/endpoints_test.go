@@ -14,6 +14,7 @@ import (
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/server/service"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -42,7 +43,7 @@ func TestTransactionAndGet(t *testing.T) {
 func TestPathKeysAreNotNormalized(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t)
-	longKey := strings.Repeat("é", maxKeyBytes/2)
+	longKey := strings.Repeat("é", transaction.MaxKeyBytes/2)
 	for path, expectedKey := range map[string]string{
 		"a//b": "a//b", "../x": "../x", "./": "./", "/a": "/a", "a%2Fb": "a/b", "a%252Fb": "a%2Fb", "a+b": "a+b",
 		"a%20b%3F%23%00": "a b?#\x00", "http://x/y": "http://x/y", url.PathEscape(longKey): longKey,
@@ -99,7 +100,7 @@ func TestScan(t *testing.T) {
 	f.sendRequest("GET", "/v1/kv?prefix=b+&start_after=b%201&limit=1&consistency=session&min_transaction_id=2.5", "").
 		requireBody(200, `{"items":[{"key":"b 2","value":"v","transaction_id":"2.4"}],"has_more":true,"read_at":"2.6"}`)
 	f.backend.inspectState(func() {
-		require.Equal(t, Consistency{Session: true, MinID: ledger.TransactionID{Term: 2, Version: 5}}, f.backend.lastConsistency)
+		require.Equal(t, service.Consistency{Session: true, MinID: ledger.TransactionID{Term: 2, Version: 5}}, f.backend.lastConsistency)
 	})
 	f.sendRequest("GET", "/v1/kv?prefix=z&start_after=&limit=", "").requireBody(200, `{"items":[],"has_more":false,"read_at":"2.6"}`)
 	f.backend.inspectState(func() { require.Zero(t, f.backend.lastConsistency) })
@@ -109,7 +110,7 @@ func TestPageSizeLimit(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t)
 	var keys []string
-	for index := range maxPageBytes/maxValueBytes + 1 {
+	for index := range service.MaxPageBytes/maxValueBytes + 1 {
 		keys = append(keys, fmt.Sprintf(`"k%02d"`, index))
 		require.Equal(t, 200, f.sendRequest("PUT", fmt.Sprintf("/v1/kv/k%02d", index), strings.Repeat("v", maxValueBytes)).statusCode)
 	}
@@ -148,8 +149,8 @@ func TestInvalidRequests(t *testing.T) {
 		actual.requireError(400, "invalid_request", "refused", expectedMessage)
 	}
 	f.sendRequest("POST", "/v1/reads", `{}`).requireError(400, "invalid_request", "", "keys: is required")
-	f.sendRequest("POST", "/v1/reads", `{"keys":[`+strings.Repeat(`"k",`, maxItemCount)+`"k"]}`).requireError(413, "too_large", "", "10000 keys")
-	f.sendRequest("GET", "/v1/kv/"+strings.Repeat("k", maxKeyBytes+1), "").requireError(413, "too_large", "", "key: has 1025 bytes")
+	f.sendRequest("POST", "/v1/reads", `{"keys":[`+strings.Repeat(`"k",`, service.MaxItemCount)+`"k"]}`).requireError(413, "too_large", "", "10000 keys")
+	f.sendRequest("GET", "/v1/kv/"+strings.Repeat("k", transaction.MaxKeyBytes+1), "").requireError(413, "too_large", "", "key: has 1025 bytes")
 	f.sendRequest("GET", "/v2", "").requireError(404, "not_found", "", "/v2")
 	f.sendRequest("POST", "/v1/transactions/2.2/x", "").requireError(404, "not_found", "not_submitted", "no endpoint")
 	actual := f.sendRequest("POST", "/v1/kv/k", "")
@@ -192,7 +193,7 @@ func TestReadErrors(t *testing.T) {
 		{cluster.ErrOverloaded, 429, "overloaded", "detail"},
 		{cluster.ErrTransactionInvalid, 409, "transaction_invalid", "detail"},
 		{syscall.ENOSPC, 503, "unavailable", "disk is full"},
-		{errors.New("disk failure"), 500, "internal", errInternal.message},
+		{errors.New("disk failure"), 500, "internal", service.ErrInternal.Message},
 	} {
 		f := startFixture(t, func(backend *memoryBackend, _ *serverLimits) {
 			backend.readError = fmt.Errorf("detail: %w", testCase.err)

@@ -12,8 +12,7 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/valyala/fasthttp"
 
-	"hubbard.example/ledgerkv/internal/model/access"
-	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/server/service"
 )
 
 const (
@@ -35,13 +34,9 @@ type exchange struct {
 	// argument is the percent-encoded {key} or {id} of the path.
 	argument []byte
 	query    query
-	// credentials holds what the request presented; unused elements are zero.
-	credentials [2]access.Credential
+	call     *service.Call
 	// credentialsExpireAt is zero for a token.
 	credentialsExpireAt time.Time
-	// principal is nil only on a route that needs nothing.
-	principal         *access.Principal
-	hasAuthorizedKeys bool
 	// memory covers body and output.
 	memory reservation
 	// isBodyRead is set once the request body has been read to its end.
@@ -49,16 +44,18 @@ type exchange struct {
 	// lingerConnection is set if the connection closes with input unread.
 	lingerConnection net.Conn
 
-	body     []byte
-	decoder  decoder
-	output   encoder
-	requests [1]transaction.Request
-	results  [1]transaction.Result
+	body    []byte
+	decoder decoder
+	output  encoder
 }
 
 type exchangeKey struct{}
 
-var exchangePool = sync.Pool{New: func() any { return new(exchange) }}
+var exchangePool = sync.Pool{New: func() any {
+	e := &exchange{call: new(service.Call)}
+	e.call.ReserveMemory = e.reserveMemory
+	return e
+}}
 
 func (s *Server) acquireExchange(ctx *fasthttp.RequestCtx) *exchange {
 	e := exchangePool.Get().(*exchange)
@@ -80,7 +77,8 @@ func (e *exchange) Close() error {
 	e.memory.releaseBytes()
 	e.decoder.resetBuffers(maxPooledBufferBytes)
 	body, output := resetBuffer(e.body), resetBuffer(e.output.Buf)
-	*e = exchange{body: body, decoder: e.decoder}
+	e.call.Finish()
+	*e = exchange{call: e.call, body: body, decoder: e.decoder}
 	e.output.Buf = output
 	exchangePool.Put(e)
 	if connection != nil {
@@ -113,12 +111,8 @@ func (e *exchange) closeAfterResponse() {
 	e.lingerConnection = e.Conn()
 }
 
-func (e *exchange) getDeadline() time.Time {
-	return time.Now().Add(e.query.timeout)
-}
-
 // reserveMemory accounts for the body, the output and extraBytes.
-func (e *exchange) reserveMemory(extraBytes int) *apiError {
+func (e *exchange) reserveMemory(extraBytes int) *service.Error {
 	if !e.memory.tryResize(len(e.body) + len(e.output.Buf) + extraBytes) {
 		return e.memory.budget.newExhaustedError()
 	}
@@ -127,7 +121,7 @@ func (e *exchange) reserveMemory(extraBytes int) *apiError {
 
 // readBody reads the request body into e.body. It reserves memory as bytes
 // arrive, so a declared length alone takes nothing from other clients.
-func (e *exchange) readBody() *apiError {
+func (e *exchange) readBody() *service.Error {
 	reader := getBodyReader(e.RequestCtx)
 	// The extra byte detects a chunked body above the limit.
 	endOffset := e.route.maxBodyBytes + 1
@@ -156,23 +150,25 @@ func (e *exchange) readBody() *apiError {
 		}
 	}
 	if len(e.body) > e.route.maxBodyBytes {
-		return newError(codeTooLarge, "body: exceeds the limit of %d bytes", e.route.maxBodyBytes)
+		return service.NewError(service.CodeTooLarge, "body: exceeds the limit of %d bytes", e.route.maxBodyBytes)
 	}
 	e.isBodyRead = true
+	// The transfer timeout has bounded the time so far.
+	e.call.RestartTimeout(e.query.timeout)
 	return nil
 }
 
 // readEmptyBody refuses the body of a DELETE, whose sender may intend a condition.
-func (e *exchange) readEmptyBody() *apiError {
+func (e *exchange) readEmptyBody() *service.Error {
 	failure := e.readBody()
 	if failure == nil && len(e.body) > 0 {
-		return newError(codeInvalidRequest, "body: has %d bytes, but DELETE takes none; a condition on a key goes in If-Match", len(e.body))
+		return service.NewError(service.CodeInvalidRequest, "body: has %d bytes, but DELETE takes none; a condition on a key goes in If-Match", len(e.body))
 	}
 	return failure
 }
 
 // decodeJSONBody reads and decodes by reflection, for the endpoints where speed does not matter.
-func (e *exchange) decodeJSONBody(body any) *apiError {
+func (e *exchange) decodeJSONBody(body any) *service.Error {
 	if failure := checkContentType(&e.Request.Header); failure != nil {
 		return failure
 	}
@@ -180,7 +176,7 @@ func (e *exchange) decodeJSONBody(body any) *apiError {
 		return failure
 	}
 	if err := json.Unmarshal(e.body, body, json.RejectUnknownMembers(true)); err != nil {
-		return newError(codeInvalidRequest, "body: %.300s", strings.ToValidUTF8(err.Error(), "?"))
+		return service.NewError(service.CodeInvalidRequest, "body: %.300s", strings.ToValidUTF8(err.Error(), "?"))
 	}
 	return nil
 }
@@ -210,26 +206,27 @@ func (r *bodyReader) Read(buffer []byte) (int, error) {
 }
 
 // convertTransferError maps a failure to receive or parse an HTTP request.
-func convertTransferError(err error) *apiError {
+func convertTransferError(err error) *service.Error {
 	if _, ok := errors.AsType[*fasthttp.ErrSmallBuffer](err); ok {
-		return newError(codeTooLarge, "the request line and headers exceed the limit of %d bytes", maxHeaderBytes)
+		return service.NewError(service.CodeTooLarge, "the request line and headers exceed the limit of %d bytes", maxHeaderBytes)
 	}
 	var timeoutError interface{ Timeout() bool }
 	if errors.As(err, &timeoutError) && timeoutError.Timeout() {
-		return newError(codeRequestTimeout, "the request was not received within the transfer timeout")
+		return service.NewError(service.CodeRequestTimeout, "the request was not received within the transfer timeout")
 	}
-	return newError(codeInvalidRequest, "malformed HTTP request: %.200q", err.Error())
+	return service.NewError(service.CodeInvalidRequest, "malformed HTTP request: %.200q", err.Error())
 }
 
 // setError replaces the response with failure.
-func (e *exchange) setError(failure *apiError, hasOutcome bool) {
+func (e *exchange) setError(failure *service.Error, hasOutcome bool) {
 	e.output.Buf = resetBuffer(e.output.Buf)
 	e.output.writeError(failure, hasOutcome)
-	e.SetStatusCode(failure.code.httpStatus)
-	if status := failure.code.httpStatus; status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable {
+	status := httpStatuses[failure.Code]
+	e.SetStatusCode(status)
+	if status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable {
 		e.Response.Header.Set(fasthttp.HeaderRetryAfter, "1")
 	}
-	if failure.code == codeUnauthenticated {
+	if failure.Code == service.CodeUnauthenticated {
 		e.Response.Header.Set(fasthttp.HeaderWWWAuthenticate, `Bearer realm="ledgerkv"`)
 	}
 }
@@ -249,7 +246,6 @@ func (e *exchange) finishResponse() {
 	}
 	e.body = resetBuffer(e.body)
 	e.decoder.resetBuffers(maxPooledBufferBytes)
-	e.requests[0] = transaction.Request{}
 	e.memory.forceResize(len(e.output.Buf))
 	e.Response.SetBodyRaw(e.output.Buf)
 }

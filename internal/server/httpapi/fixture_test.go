@@ -19,8 +19,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
+	"hubbard.example/ledgerkv/internal/model/access"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/server/service"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -30,9 +32,11 @@ const testTimeout = 30 * time.Second
 type memoryBackend struct {
 	// getOverride, if set, returns the result code of a request; 0 executes it.
 	getOverride func(request transaction.Request) transaction.ResultCode
-	readError   error
-	status      cluster.Status
-	note        []byte
+	// beforeRead, if set, is called in each GetItems.
+	beforeRead func()
+	readError  error
+	status     cluster.Status
+	note       []byte
 
 	mutex           sync.Mutex
 	items           map[string]transaction.Item
@@ -41,12 +45,12 @@ type memoryBackend struct {
 	lastClientID    string
 	lastNumber      uint64
 	lastDeadline    time.Time
-	lastConsistency Consistency
+	lastConsistency service.Consistency
 	maxGroupCount   int
 	maxGroupBytes   int
 }
 
-func (b *memoryBackend) SubmitRequests(requests []transaction.Request, results []transaction.Result, deadline time.Time, waitAccepted bool) {
+func (b *memoryBackend) SubmitRequests(ctx context.Context, requests []transaction.Request, results []transaction.Result, waitAccepted bool) {
 	groupBytes := 0
 	var overrideCode transaction.ResultCode
 	for index, request := range requests {
@@ -63,7 +67,7 @@ func (b *memoryBackend) SubmitRequests(requests []transaction.Request, results [
 	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.lastDeadline = deadline
+	b.lastDeadline, _ = ctx.Deadline()
 	b.maxGroupCount, b.maxGroupBytes = max(b.maxGroupCount, len(requests)), max(b.maxGroupBytes, groupBytes)
 }
 
@@ -102,13 +106,16 @@ func (b *memoryBackend) getLastID() ledger.TransactionID {
 	return ledger.TransactionID{Term: 2, Version: b.version}
 }
 
-func (b *memoryBackend) GetItems(keys [][]byte, maxBytes int, consistency Consistency, _ time.Time) (transaction.Page, error) {
+func (b *memoryBackend) GetItems(_ context.Context, keys [][]byte, maxBytes int, consistency service.Consistency) (transaction.Page, error) {
+	if b.beforeRead != nil {
+		b.beforeRead()
+	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	return b.buildPage(keys, len(keys), maxBytes, consistency)
 }
 
-func (b *memoryBackend) ScanItems(scan transaction.ScanRange, consistency Consistency, _ time.Time) (transaction.Page, error) {
+func (b *memoryBackend) ScanItems(_ context.Context, scan transaction.ScanRange, consistency service.Consistency) (transaction.Page, error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	var keys [][]byte
@@ -120,7 +127,7 @@ func (b *memoryBackend) ScanItems(scan transaction.ScanRange, consistency Consis
 	return b.buildPage(keys, scan.Limit, scan.MaxBytes, consistency)
 }
 
-func (b *memoryBackend) buildPage(keys [][]byte, limit, maxBytes int, consistency Consistency) (transaction.Page, error) {
+func (b *memoryBackend) buildPage(keys [][]byte, limit, maxBytes int, consistency service.Consistency) (transaction.Page, error) {
 	b.lastConsistency = consistency
 	page := transaction.Page{ReadAt: b.getLastID()}
 	for _, key := range keys {
@@ -135,7 +142,7 @@ func (b *memoryBackend) buildPage(keys [][]byte, limit, maxBytes int, consistenc
 	return page, b.readError
 }
 
-func (b *memoryBackend) GetTransactionStatus(id ledger.TransactionID, _ time.Time) (transaction.Status, error) {
+func (b *memoryBackend) GetTransactionStatus(_ context.Context, id ledger.TransactionID) (transaction.Status, error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if id.Version <= b.version {
@@ -164,30 +171,41 @@ func (b *memoryBackend) getWrittenKeys() (keys []string) {
 
 // fixture is a server on a free loopback port.
 type fixture struct {
-	t       testing.TB
-	backend *memoryBackend
-	server  *Server
-	address string
-	client  *http.Client
+	t          testing.TB
+	backend    *memoryBackend
+	principals *access.Table
+	server     *Server
+	address    string
+	client     *http.Client
 }
 
 // startFixture calls each configure function before the server starts.
 func startFixture(t testing.TB, configure ...func(*memoryBackend, *serverLimits)) *fixture {
-	backend, limits := &memoryBackend{items: map[string]transaction.Item{}, version: 1}, defaultLimits
+	backend, limits := newMemoryBackend(), defaultLimits
 	for _, apply := range configure {
 		apply(backend, &limits)
 	}
-	f := startServer(t, backend, limits)
+	f := startServer(t, service.Options{Backend: backend}, limits)
 	f.backend = backend
 	return f
 }
 
+func newMemoryBackend() *memoryBackend {
+	return &memoryBackend{items: map[string]transaction.Item{}, version: 1}
+}
+
+func newFixture(t testing.TB, options service.Options, limits serverLimits, listener net.Listener) *fixture {
+	options.Logger = slog.New(slog.DiscardHandler)
+	server := newServerWithLimits(Options{Service: service.New(options), Registry: prometheus.NewRegistry(), Logger: options.Logger}, limits)
+	return &fixture{t: t, server: server, principals: options.Principals, address: listener.Addr().String()}
+}
+
 // startServer also checks, at the end of the test, that no memory stays reserved.
-func startServer(t testing.TB, backend Backend, limits serverLimits) *fixture {
+func startServer(t testing.TB, options service.Options, limits serverLimits) *fixture {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	options := Options{Backend: backend, Registry: prometheus.NewRegistry(), Logger: slog.New(slog.DiscardHandler), LoopbackOnly: true}
-	f := &fixture{t: t, server: newServerWithLimits(options, limits), address: listener.Addr().String()}
+	f := newFixture(t, options, limits, listener)
+	f.server.loopbackOnly = true
 	f.client = &http.Client{Transport: &http.Transport{}, Timeout: testTimeout}
 	serveResult := make(chan error, 1)
 	go func() { serveResult <- f.server.Serve(listener) }()

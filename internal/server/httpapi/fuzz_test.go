@@ -14,11 +14,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/server/service"
 	"hubbard.example/ledgerkv/ledger"
 )
 
 // maxFuzzBytes keeps inputs below every size limit but that of client_id, which the reference checks.
-const maxFuzzBytes = maxKeyBytes
+const maxFuzzBytes = transaction.MaxKeyBytes
 
 // invalidDocument is the panic value with which the reference decoder rejects its input.
 type invalidDocument struct{}
@@ -151,7 +152,7 @@ func buildReferenceRequest(document any) (request transaction.Request) {
 	return request
 }
 
-func requireValidErrorBody(t *testing.T, failure *apiError) {
+func requireValidErrorBody(t *testing.T, failure *service.Error) {
 	var output encoder
 	output.writeError(failure, true)
 	require.True(t, json.Valid(output.Buf) && utf8.Valid(output.Buf), "%q", output.Buf)
@@ -169,7 +170,7 @@ func FuzzDecodeTransaction(f *testing.F) {
 		body = slices.Clone(body[:min(len(body), maxFuzzBytes)])
 		expected, isValid := decodeReference(body, buildReferenceRequest)
 		var d decoder
-		actual, failure := d.decodeTransaction(body)
+		actual, failure := d.decodeValidTransaction(body)
 		require.Equal(t, isValid, failure == nil, "failure: %+v", failure)
 		if failure != nil {
 			requireValidErrorBody(t, failure)
@@ -177,7 +178,7 @@ func FuzzDecodeTransaction(f *testing.F) {
 		}
 		// The result must survive reuse of the input and of the decoder.
 		clear(body)
-		_, failure = d.decodeTransaction([]byte(handoffBody))
+		_, failure = d.decodeValidTransaction([]byte(handoffBody))
 		require.Nil(t, failure)
 		require.Equal(t, expected.AppendContent(nil), actual.AppendContent(nil))
 		require.Equal(t, string(expected.ClientID), string(actual.ClientID))
@@ -214,7 +215,7 @@ func FuzzParseQuery(f *testing.F) {
 			requireValidErrorBody(t, failure)
 			return
 		}
-		require.True(t, actual.timeout > 0 && actual.timeout <= maxTimeout && actual.limit > 0 && actual.limit <= maxItemCount)
+		require.True(t, actual.timeout > 0 && actual.timeout <= maxTimeout && actual.limit > 0 && actual.limit <= service.MaxItemCount)
 		// net/url rejects a literal semicolon, which parseQuery treats as data.
 		if expected, err := url.ParseQuery(text); err == nil {
 			require.Equal(t, expected.Get(parameterPrefix), string(actual.prefix))

@@ -5,20 +5,22 @@ import (
 	"net/netip"
 
 	"github.com/valyala/fasthttp"
+
+	"hubbard.example/ledgerkv/internal/server/service"
 )
 
 // checkOrigin refuses requests that a web page caused. The API serves no
 // pages, so no Origin is legitimate, not even its own: browsers send that one
 // after DNS rebinding, which the Host check covers on loopback only.
-func (s *Server) checkOrigin(header *fasthttp.RequestHeader) *apiError {
+func (s *Server) checkOrigin(header *fasthttp.RequestHeader) *service.Error {
 	if origin := header.PeekCanonical([]byte("Origin")); len(origin) > 0 {
-		return newError(codePermissionDenied, "header Origin is %.40q: web pages may not call this API", origin)
+		return service.NewError(service.CodePermissionDenied, "header Origin is %.40q: web pages may not call this API", origin)
 	}
 	if site := header.PeekCanonical([]byte("Sec-Fetch-Site")); len(site) > 0 && string(site) != "none" && string(site) != "same-origin" {
-		return newError(codePermissionDenied, "header Sec-Fetch-Site is %.40q: web pages may not call this API", site)
+		return service.NewError(service.CodePermissionDenied, "header Sec-Fetch-Site is %.40q: web pages may not call this API", site)
 	}
 	if s.loopbackOnly && !isLoopbackHost(header.Host()) {
-		return newError(codePermissionDenied, "header Host is %.40q, expected localhost or a loopback address because the node listens on loopback", header.Host())
+		return service.NewError(service.CodePermissionDenied, "header Host is %.40q, expected localhost or a loopback address because the node listens on loopback", header.Host())
 	}
 	return nil
 }
@@ -37,10 +39,10 @@ func isLoopbackHost(host []byte) bool {
 }
 
 // checkContentType requires a media type that an HTML form cannot send.
-func checkContentType(header *fasthttp.RequestHeader) *apiError {
+func checkContentType(header *fasthttp.RequestHeader) *service.Error {
 	mediaType, _, _ := bytes.Cut(header.ContentType(), []byte(";"))
 	if !bytes.EqualFold(bytes.TrimSpace(mediaType), []byte("application/json")) {
-		return newError(codeInvalidRequest, "header Content-Type is %.40q, expected application/json; with curl, add -H 'Content-Type: application/json'", header.ContentType())
+		return service.NewError(service.CodeInvalidRequest, "header Content-Type is %.40q, expected application/json; with curl, add -H 'Content-Type: application/json'", header.ContentType())
 	}
 	return nil
 }
@@ -61,13 +63,13 @@ func hasUnframedBody(header *fasthttp.RequestHeader) bool {
 }
 
 // checkBodyHeaders refuses a body before any of it is read.
-func checkBodyHeaders(header *fasthttp.RequestHeader, route *route) *apiError {
+func checkBodyHeaders(header *fasthttp.RequestHeader, route *route) *service.Error {
 	if route.isBodyTooLarge(header) {
-		return newError(codeTooLarge, "body: has %d bytes, the limit is %d", header.ContentLength(), route.maxBodyBytes)
+		return service.NewError(service.CodeTooLarge, "body: has %d bytes, the limit is %d", header.ContentLength(), route.maxBodyBytes)
 	}
 	for _, encoding := range header.PeekAll(fasthttp.HeaderContentEncoding) {
 		if len(encoding) > 0 && !bytes.EqualFold(encoding, []byte("identity")) {
-			return newError(codeInvalidRequest, "header Content-Encoding is %.40q, but compressed bodies are not supported", encoding)
+			return service.NewError(service.CodeInvalidRequest, "header Content-Encoding is %.40q, but compressed bodies are not supported", encoding)
 		}
 	}
 	if !route.isWrite {
@@ -75,10 +77,10 @@ func checkBodyHeaders(header *fasthttp.RequestHeader, route *route) *apiError {
 	}
 	// Ignoring the first would store a part as the whole value, and the second would drop a condition.
 	if part := header.PeekCanonical([]byte(fasthttp.HeaderContentRange)); len(part) > 0 {
-		return newError(codeInvalidRequest, "header Content-Range is %.40q, but a write takes its whole body", part)
+		return service.NewError(service.CodeInvalidRequest, "header Content-Range is %.40q, but a write takes its whole body", part)
 	}
 	if date := header.PeekCanonical([]byte(fasthttp.HeaderIfUnmodifiedSince)); len(date) > 0 {
-		return newError(codeInvalidRequest, "header If-Unmodified-Since is %.40q, but a condition takes a transaction ID, not a time", date)
+		return service.NewError(service.CodeInvalidRequest, "header If-Unmodified-Since is %.40q, but a condition takes a transaction ID, not a time", date)
 	}
 	if route.pattern != keyPattern {
 		return checkNoWriteHeaders(header)

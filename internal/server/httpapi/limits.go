@@ -8,21 +8,15 @@ import (
 
 // Limits on a request. docs/api.md lists them.
 const (
-	maxKeyBytes             = transaction.MaxKeyBytes
 	maxValueBytes           = transaction.MaxValueBytes
-	maxClientIDBytes        = transaction.MaxClientIDBytes
 	maxOperationCount       = transaction.MaxOperationCount
-	maxTransactionBytes     = transaction.MaxContentBytes
 	maxTransactionBodyBytes = transaction.MaxJSONBytes
-	// maxReadBodyBytes holds maxItemCount keys of maxKeyBytes.
+	// maxReadBodyBytes holds service.MaxItemCount keys of transaction.MaxKeyBytes.
 	maxReadBodyBytes = 12 << 20
-	// maxHeaderBytes holds two keys of maxKeyBytes, fully percent-encoded.
+	// maxHeaderBytes holds two keys of transaction.MaxKeyBytes, fully percent-encoded.
 	maxHeaderBytes = 8 << 10
 
 	defaultScanLimit = 100
-	// maxItemCount bounds the keys of a multi-get and the items of a page.
-	maxItemCount = 10_000
-	maxPageBytes = 16 << 20
 
 	defaultTimeout = 10 * time.Second
 	maxTimeout     = time.Minute

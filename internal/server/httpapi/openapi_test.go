@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/internal/base/buildinfo"
+	"hubbard.example/ledgerkv/internal/server/service"
 )
 
 // routeSummary is what the route table and docs/openapi.yaml both state.
@@ -38,7 +39,7 @@ func TestOpenAPIHasExactlyTheServedRoutes(t *testing.T) {
 	}
 	served := map[string]routeSummary{}
 	for _, route := range newRoutes(newServerMetrics(&Server{registry: prometheus.NewRegistry()})) {
-		served[route.method+" "+route.pattern] = routeSummary{slices.Sorted(slices.Values(route.parameters)), route.needs == needsNothing}
+		served[route.method+" "+route.pattern] = routeSummary{slices.Sorted(slices.Values(route.parameters)), route.operation.Scope == service.ScopePublic}
 	}
 	require.Equal(t, served, documented)
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/server/service"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -30,7 +31,7 @@ const (
 type query struct {
 	timeout      time.Duration
 	waitAccepted bool
-	consistency  Consistency
+	consistency  service.Consistency
 	hasMinID     bool
 	prefix       []byte
 	startAfter   []byte
@@ -45,7 +46,7 @@ type query struct {
 }
 
 // parseQuery accepts each of allowedNames at most once. The result may alias text.
-func parseQuery(text []byte, allowedNames []string) (query, *apiError) {
+func parseQuery(text []byte, allowedNames []string) (query, *service.Error) {
 	parsed := query{timeout: defaultTimeout, limit: defaultScanLimit}
 	var seenNames fieldSet
 	for pair := range bytes.SplitSeq(text, []byte("&")) {
@@ -55,23 +56,23 @@ func parseQuery(text []byte, allowedNames []string) (query, *apiError) {
 		name, value, _ := bytes.Cut(pair, []byte("="))
 		nameIndex := findName(allowedNames, name)
 		if nameIndex < 0 {
-			return parsed, newError(codeInvalidRequest, "unknown query parameter %.40q, this endpoint accepts %v", name, allowedNames)
+			return parsed, service.NewError(service.CodeInvalidRequest, "unknown query parameter %.40q, this endpoint accepts %v", name, allowedNames)
 		}
 		if seenNames.hasField(nameIndex) {
-			return parsed, newError(codeInvalidRequest, "duplicate query parameter %.40q", name)
+			return parsed, service.NewError(service.CodeInvalidRequest, "duplicate query parameter %.40q", name)
 		}
 		seenNames |= 1 << nameIndex
 		if failure := parsed.setParameter(allowedNames[nameIndex], value); failure != nil {
-			return parsed, failure.addPrefix("query parameter " + allowedNames[nameIndex])
+			return parsed, failure.AddPrefix("query parameter " + allowedNames[nameIndex])
 		}
 	}
 	if parsed.consistency.Session != parsed.hasMinID {
-		return parsed, newError(codeInvalidRequest, "query parameters consistency=session and min_transaction_id must be given together")
+		return parsed, service.NewError(service.CodeInvalidRequest, "query parameters consistency=session and min_transaction_id must be given together")
 	}
 	return parsed, nil
 }
 
-func (q *query) setParameter(name string, encodedValue []byte) *apiError {
+func (q *query) setParameter(name string, encodedValue []byte) *service.Error {
 	value, failure := decodePercent(encodedValue, url.QueryUnescape)
 	if failure != nil {
 		return failure
@@ -87,9 +88,9 @@ func (q *query) setParameter(name string, encodedValue []byte) *apiError {
 		q.hasMinID = true
 		q.consistency.MinID, failure = parseTransactionID(value)
 	case parameterPrefix:
-		q.prefix, failure = value, checkPrefix(value)
+		q.prefix, failure = value, service.CheckPrefix(value)
 	case parameterStartAfter:
-		q.startAfter, failure = value, checkSize(value, maxKeyBytes)
+		q.startAfter, failure = value, service.CheckSize(value, transaction.MaxKeyBytes)
 	case parameterRootAt:
 		q.hasRootAt = true
 		q.rootVersion, failure = parseRootAt(value)
@@ -106,50 +107,42 @@ func (q *query) setParameter(name string, encodedValue []byte) *apiError {
 	return failure
 }
 
-// checkPrefix accepts a prefix that ends inside a character, but none of a system key.
-func checkPrefix(prefix []byte) *apiError {
-	if transaction.IsSystemKey(prefix) {
-		return newError(codeInvalidRequest, ": begins with the byte 0xFF, expected the start of a UTF-8 key")
-	}
-	return checkSize(prefix, maxKeyBytes)
-}
-
-func parseTimeout(text []byte) (time.Duration, *apiError) {
+func parseTimeout(text []byte) (time.Duration, *service.Error) {
 	timeout, err := time.ParseDuration(string(text))
 	if err != nil || timeout <= 0 {
-		return 0, newError(codeInvalidRequest, ": is %.40q, expected a positive duration such as 2s or 300ms", text)
+		return 0, service.NewError(service.CodeInvalidRequest, ": is %.40q, expected a positive duration such as 2s or 300ms", text)
 	}
 	return min(timeout, maxTimeout), nil
 }
 
-func parseLimit(text []byte) (int, *apiError) {
+func parseLimit(text []byte) (int, *service.Error) {
 	if len(text) == 0 {
 		return defaultScanLimit, nil
 	}
 	limit, err := strconv.Atoi(string(text))
-	if err != nil || limit < 1 || limit > maxItemCount {
-		return 0, newError(codeInvalidRequest, ": is %.40q, expected an integer from 1 to %d", text, maxItemCount)
+	if err != nil || limit < 1 || limit > service.MaxItemCount {
+		return 0, service.NewError(service.CodeInvalidRequest, ": is %.40q, expected an integer from 1 to %d", text, service.MaxItemCount)
 	}
 	return limit, nil
 }
 
 // parseChoice reports whether text is trueName.
-func parseChoice(text []byte, falseName, trueName string) (bool, *apiError) {
+func parseChoice(text []byte, falseName, trueName string) (bool, *service.Error) {
 	if string(text) != falseName && string(text) != trueName {
-		return false, newError(codeInvalidRequest, ": is %.40q, expected %s or %s", text, falseName, trueName)
+		return false, service.NewError(service.CodeInvalidRequest, ": is %.40q, expected %s or %s", text, falseName, trueName)
 	}
 	return string(text) == trueName, nil
 }
 
 // decodePercent applies unescape, unless text has nothing to decode. The
 // decoder of fasthttp is unsuitable because it accepts malformed escapes.
-func decodePercent(text []byte, unescape func(string) (string, error)) ([]byte, *apiError) {
+func decodePercent(text []byte, unescape func(string) (string, error)) ([]byte, *service.Error) {
 	if bytes.IndexByte(text, '%') < 0 && bytes.IndexByte(text, '+') < 0 {
 		return text, nil
 	}
 	decoded, err := unescape(string(text))
 	if err != nil {
-		return nil, newError(codeInvalidRequest, ": %v; a literal %% is written %%25", err)
+		return nil, service.NewError(service.CodeInvalidRequest, ": %v; a literal %% is written %%25", err)
 	}
 	return []byte(decoded), nil
 }

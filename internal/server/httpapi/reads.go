@@ -3,40 +3,27 @@ package httpapi
 import (
 	"github.com/valyala/fasthttp"
 
-	"hubbard.example/ledgerkv/internal/model/access"
 	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/server/service"
 )
 
-const (
-	// initialPageBytes is the size limit of the first attempt to read a page.
-	initialPageBytes = 32 << 10
-	pageGrowthFactor = 8
-)
-
-func (s *Server) handleGet(e *exchange) *apiError {
+func (s *Server) handleGet(e *exchange) *service.Error {
 	key, failure := e.decodePathKey()
 	if failure != nil {
 		return failure
 	}
 	if e.query.boundID != nil && e.query.hasMinID {
-		return newError(codeInvalidRequest, "query parameter as_of selects the version, and excludes consistency=session")
+		return service.NewError(service.CodeInvalidRequest, "query parameter as_of selects the version, and excludes consistency=session")
 	}
-	if failure := s.authorizeKey(e, access.Read, key); failure != nil {
+	item, readAt, failure := s.service.GetItem(e.call, key, e.query.consistency, e.query.boundID)
+	if failure != nil {
 		return failure
 	}
-	page, err := s.getItem(e, key)
-	if err != nil {
-		return s.convertError(err)
-	}
-	if len(page.Items) == 0 {
-		return &apiError{code: codeNotFound, message: "the key does not exist", readAt: new(page.ReadAt)}
-	}
-	item := page.Items[0]
 	e.output.RawStr("{")
 	if failure := e.writeItem(item); failure != nil {
 		return failure
 	}
-	e.output.writeReadAt(page.ReadAt)
+	e.output.writeReadAt(readAt)
 
 	// The header copies the ETag, so the end of the output serves as scratch space.
 	bodyBytes := len(e.output.Buf)
@@ -46,15 +33,7 @@ func (s *Server) handleGet(e *exchange) *apiError {
 	return nil
 }
 
-func (s *Server) getItem(e *exchange, key []byte) (transaction.Page, error) {
-	if e.query.boundID != nil {
-		return s.getItemAsOf(key, *e.query.boundID, e.getDeadline())
-	}
-	e.decoder.keys = append(e.decoder.keys, key)
-	return s.backend.GetItems(e.decoder.keys, maxPageBytes, e.query.consistency, e.getDeadline())
-}
-
-func (s *Server) handleMultiGet(e *exchange) *apiError {
+func (s *Server) handleMultiGet(e *exchange) *service.Error {
 	if failure := e.readBody(); failure != nil {
 		return failure
 	}
@@ -62,18 +41,9 @@ func (s *Server) handleMultiGet(e *exchange) *apiError {
 	if failure != nil {
 		return failure
 	}
-	if failure := s.authorizeKey(e, access.Read, keys...); failure != nil {
-		return failure
-	}
-	deadline := e.getDeadline()
-	page, failure := s.readPage(e, len(keys)+1, func(maxBytes int, consistency Consistency) (transaction.Page, error) {
-		return s.backend.GetItems(keys, maxBytes, consistency, deadline)
-	})
+	page, failure := s.service.GetItems(e.call, keys, e.query.consistency)
 	if failure != nil {
 		return failure
-	}
-	if page.HasMore {
-		return newError(codeTooLarge, "keys: the items exceed the limit of %d bytes; request fewer keys", maxPageBytes)
 	}
 	if failure := e.writeItems(page.Items); failure != nil {
 		return failure
@@ -82,15 +52,9 @@ func (s *Server) handleMultiGet(e *exchange) *apiError {
 	return nil
 }
 
-func (s *Server) handleScan(e *exchange) *apiError {
-	if failure := s.authorizeKey(e, access.Read, e.query.prefix); failure != nil {
-		return failure
-	}
-	deadline := e.getDeadline()
-	page, failure := s.readPage(e, e.query.limit, func(maxBytes int, consistency Consistency) (transaction.Page, error) {
-		scan := transaction.ScanRange{Prefix: e.query.prefix, StartAfter: e.query.startAfter, Limit: e.query.limit, MaxBytes: maxBytes}
-		return s.backend.ScanItems(scan, consistency, deadline)
-	})
+func (s *Server) handleScan(e *exchange) *service.Error {
+	scan := transaction.ScanRange{Prefix: e.query.prefix, StartAfter: e.query.startAfter, Limit: e.query.limit}
+	page, failure := s.service.ScanItems(e.call, scan, e.query.consistency)
 	if failure != nil {
 		return failure
 	}
@@ -103,31 +67,8 @@ func (s *Server) handleScan(e *exchange) *apiError {
 	return nil
 }
 
-// readPage repeats read with a growing size limit until the page is complete,
-// has itemLimit items or has reached maxPageBytes. Memory is thus reserved
-// before the backend allocates it, without reserving the maximum for every read.
-func (s *Server) readPage(e *exchange, itemLimit int, read func(maxBytes int, consistency Consistency) (transaction.Page, error)) (transaction.Page, *apiError) {
-	maxBytes, consistency := initialPageBytes, e.query.consistency
-	for {
-		page, err := read(maxBytes, consistency)
-		if err != nil {
-			return page, s.convertError(err)
-		}
-		if !page.HasMore || len(page.Items) >= itemLimit || maxBytes == maxPageBytes {
-			return page, nil
-		}
-		maxBytes = min(maxBytes*pageGrowthFactor, maxPageBytes)
-		if failure := e.reserveMemory(maxBytes); failure != nil {
-			return page, failure
-		}
-		// Every later committed version satisfies the requested consistency too,
-		// so the next attempt needs no round trip to the leader.
-		consistency = Consistency{Session: true, MinID: page.ReadAt}
-	}
-}
-
 // writeItems starts a body with the field items.
-func (e *exchange) writeItems(items []transaction.Item) *apiError {
+func (e *exchange) writeItems(items []transaction.Item) *service.Error {
 	e.output.RawStr(`{"items":[`)
 	for index, item := range items {
 		if index > 0 {
@@ -144,7 +85,7 @@ func (e *exchange) writeItems(items []transaction.Item) *apiError {
 }
 
 // writeItem writes the fields of item and reserves their memory.
-func (e *exchange) writeItem(item transaction.Item) *apiError {
+func (e *exchange) writeItem(item transaction.Item) *service.Error {
 	e.output.writeItemFields(item)
 	if getChargedBytes(len(e.body)+len(e.output.Buf)) <= e.memory.chargedBytes {
 		return nil
@@ -152,14 +93,14 @@ func (e *exchange) writeItem(item transaction.Item) *apiError {
 	return e.reserveMemory(0)
 }
 
-func (s *Server) handleTransactionStatus(e *exchange) *apiError {
+func (s *Server) handleTransactionStatus(e *exchange) *service.Error {
 	id, failure := parseTransactionID(e.argument)
 	if failure != nil {
-		return failure.addPrefix("path")
+		return failure.AddPrefix("path")
 	}
-	status, err := s.backend.GetTransactionStatus(id, e.getDeadline())
-	if err != nil {
-		return s.convertError(err)
+	status, failure := s.service.GetTransactionStatus(e.call, id)
+	if failure != nil {
+		return failure
 	}
 	e.output.writeStatus(id, status)
 	return nil

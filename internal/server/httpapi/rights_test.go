@@ -5,7 +5,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -62,17 +61,6 @@ func TestRevocationEndsAnIdleStream(t *testing.T) {
 	require.Contains(t, readResponse(t, header).body, "changed or revoked")
 }
 
-// hookedBackend calls beforeRead in each GetItems.
-type hookedBackend struct {
-	*memoryBackend
-	beforeRead func()
-}
-
-func (b hookedBackend) GetItems(keys [][]byte, maxBytes int, consistency Consistency, deadline time.Time) (transaction.Page, error) {
-	b.beforeRead()
-	return b.memoryBackend.GetItems(keys, maxBytes, consistency, deadline)
-}
-
 func TestChangeDuringARequestIsChecked(t *testing.T) {
 	widened := newTokenRecord("clerk", access.Grant{Rights: access.AllRights})
 	narrowed := newTokenRecord("clerk", access.Grant{Prefix: "drop/", Rights: access.Read | access.Write})
@@ -81,7 +69,7 @@ func TestChangeDuringARequestIsChecked(t *testing.T) {
 		expectedReadStatus, expectedWriteStatus int
 	}{{widened, 404, 200}, {narrowed, 503, 403}, {access.Record{Name: "clerk", Revoked: true}, 401, 401}} {
 		f := startAuthenticatedFixture(t, clerkRecord)
-		f.server.backend = hookedBackend{f.backend, sync.OnceFunc(func() { f.applyRecord(testCase.record) })}
+		f.backend.beforeRead = sync.OnceFunc(func() { f.applyRecord(testCase.record) })
 		f.backend.getOverride = func(request transaction.Request) transaction.ResultCode {
 			if request.AuthorizedAt > 3 {
 				return 0
@@ -98,7 +86,7 @@ func TestChangeDuringARequestIsChecked(t *testing.T) {
 func TestLaggingNodeRefusesARevokedAdmin(t *testing.T) {
 	for _, request := range [][2]string{{"DELETE", "/v1/members/2"}, {"PUT", "/v1/leader"}, {"DELETE", "/v1/principals/clerk"}, {"GET", "/v1/principals"}} {
 		f := startAuthenticatedFixture(t, clerkRecord, newTokenRecord("root", access.Grant{Rights: access.Admin}))
-		f.server.backend = hookedBackend{f.backend, func() { f.applyRecord(access.Record{Name: "root", Revoked: true}) }}
+		f.backend.beforeRead = func() { f.applyRecord(access.Record{Name: "root", Revoked: true}) }
 		require.Equal(t, http.StatusUnauthorized, f.sendAs("root", request[0], request[1], "").statusCode, request)
 	}
 }
@@ -137,10 +125,10 @@ func TestPrefixAdminSeesOnlyThePrincipalsThatItManages(t *testing.T) {
 // The watcher has an event before monitorWatcher can end it, as after a revocation in the middle of a batch.
 func TestWatchSendsNoEventOnceItsPrincipalIsSuperseded(t *testing.T) {
 	f := startAuthenticatedFixture(t, clerkRecord)
-	principal := f.server.principals.GetPrincipal("clerk")
+	principal := f.principals.GetPrincipal("clerk")
 	f.applyRecord(access.Record{Name: "clerk", Revoked: true})
 	for range 20 {
-		watcher, err := idleLedger{}.StartWatcher(nil, nil, time.Time{})
+		watcher, err := idleLedger{}.StartWatcher(t.Context(), nil, nil)
 		require.NoError(t, err)
 		var sent strings.Builder
 		_, err = (&eventStream{server: f.server, watcher: watcher, principal: principal, connection: f.dialServer()}).WriteTo(&sent)

@@ -5,7 +5,7 @@ import (
 	"net/http"
 	"strings"
 
-	"hubbard.example/ledgerkv/internal/model/access"
+	"hubbard.example/ledgerkv/internal/server/service"
 )
 
 const keyPattern = "/v1/kv/{key}"
@@ -19,8 +19,8 @@ type route struct {
 	// maxBodyBytes is 0 if the handler does not call readBody.
 	maxBodyBytes int
 	isWrite      bool
-	needs        requirement
-	handle       func(*Server, *exchange) *apiError
+	operation    *service.Operation
+	handle       func(*Server, *exchange) *service.Error
 
 	// prefix and suffix are the parts of pattern around its {name}.
 	prefix, suffix string
@@ -36,39 +36,39 @@ func newRoutes(metrics *serverMetrics) []*route {
 	historyParameters := append([]string{parameterBefore, parameterLimit}, readParameters...)
 	timeoutParameters := []string{parameterTimeout}
 	routes := []*route{
-		{method: http.MethodPost, pattern: "/v1/transactions", parameters: writeParameters, maxBodyBytes: maxTransactionBodyBytes, isWrite: true, needs: needsRightOnKeys(access.Write), handle: (*Server).handleTransaction},
-		{method: http.MethodGet, pattern: keyPattern, parameters: getParameters, needs: needsRightOnKeys(access.Read), handle: (*Server).handleGet},
-		{method: http.MethodPut, pattern: keyPattern, parameters: writeParameters, maxBodyBytes: maxValueBytes, isWrite: true, needs: needsRightOnKeys(access.Write), handle: (*Server).handleKeyWrite},
-		{method: http.MethodDelete, pattern: keyPattern, parameters: writeParameters, maxBodyBytes: maxValueBytes, isWrite: true, needs: needsRightOnKeys(access.Write), handle: (*Server).handleKeyWrite},
-		{method: http.MethodGet, pattern: "/v1/kv", parameters: scanParameters, needs: needsRightOnKeys(access.Read), handle: (*Server).handleScan},
-		{method: http.MethodPost, pattern: "/v1/reads", parameters: readParameters, maxBodyBytes: maxReadBodyBytes, needs: needsRightOnKeys(access.Read), handle: (*Server).handleMultiGet},
-		{method: http.MethodPost, pattern: "/v1/transactions/stream", parameters: timeoutParameters, isWrite: true, needs: needsRightOnKeys(access.Write), handle: (*Server).handleStream},
-		{method: http.MethodGet, pattern: "/v1/transactions/{id}", parameters: timeoutParameters, needs: needsRight(access.AllRights), handle: (*Server).handleTransactionStatus},
-		{method: http.MethodGet, pattern: "/v1/transactions/{id}/receipt", parameters: timeoutParameters, needs: needsRightOnKeys(ledgerReadRights), handle: (*Server).handleReceipt},
-		{method: http.MethodGet, pattern: "/v1/history/{key}", parameters: historyParameters, needs: needsRightOnKeys(ledgerReadRights), handle: (*Server).handleHistory},
-		{method: http.MethodGet, pattern: "/v1/watch", parameters: []string{parameterPrefix, parameterAfter, parameterTimeout}, needs: needsRightOnKeys(ledgerReadRights), handle: (*Server).handleWatch},
-		{method: http.MethodGet, pattern: "/v1/checkpoint/consistency", parameters: []string{parameterFrom, parameterTimeout}, needs: needsRight(access.AllRights), handle: (*Server).handleConsistencyProof},
-		{method: http.MethodGet, pattern: "/v1/checkpoint", needs: needsRight(access.AllRights), handle: (*Server).handleCheckpoint},
-		{method: http.MethodGet, pattern: "/v1/principals", parameters: []string{parameterStartAfter, parameterLimit, parameterTimeout}, needs: needsRight(access.Admin), handle: (*Server).handleListPrincipals},
-		{method: http.MethodGet, pattern: "/v1/principals/{name}", parameters: timeoutParameters, needs: needsRight(access.Admin), handle: (*Server).handleGetPrincipal},
-		{method: http.MethodPut, pattern: "/v1/principals/{name}", parameters: timeoutParameters, maxBodyBytes: maxPrincipalBodyBytes, isWrite: true, needs: needsRight(access.Admin), handle: (*Server).handlePutPrincipal},
-		{method: http.MethodDelete, pattern: "/v1/principals/{name}", parameters: timeoutParameters, maxBodyBytes: maxPrincipalBodyBytes, isWrite: true, needs: needsRight(access.Admin), handle: (*Server).handleRevokePrincipal},
-		{method: http.MethodGet, pattern: "/v1/members", parameters: timeoutParameters, needs: needsRight(access.AllRights), handle: (*Server).handleListMembers},
-		{method: http.MethodPut, pattern: "/v1/members/{id}", parameters: timeoutParameters, maxBodyBytes: maxMemberBodyBytes, isWrite: true, needs: needsRightOnAllKeys(access.Admin), handle: (*Server).handleAddMember},
-		{method: http.MethodDelete, pattern: "/v1/members/{id}", parameters: timeoutParameters, maxBodyBytes: maxMemberBodyBytes, isWrite: true, needs: needsRightOnAllKeys(access.Admin), handle: (*Server).handleRemoveMember},
-		{method: http.MethodPut, pattern: "/v1/leader", parameters: timeoutParameters, maxBodyBytes: maxMemberBodyBytes, isWrite: true, needs: needsRightOnAllKeys(access.Admin), handle: (*Server).handleTransferLeadership},
-		{method: http.MethodGet, pattern: "/v1/backup", parameters: timeoutParameters, needs: needsRightOnAllKeys(backupRights), handle: (*Server).handleBackupPlan},
-		{method: http.MethodGet, pattern: "/v1/backup/records", parameters: []string{parameterFrom, parameterTimeout}, needs: needsRightOnAllKeys(backupRights), handle: (*Server).handleBackupRecords},
-		{method: http.MethodGet, pattern: "/v1/backup/files/{id}", parameters: []string{parameterOffset}, needs: needsRightOnAllKeys(backupRights), handle: (*Server).handleBackupFile},
-		{method: http.MethodGet, pattern: "/v1/whoami", needs: needsPrincipal, handle: (*Server).handleOwnPrincipal},
-		{method: http.MethodGet, pattern: "/v1/status", parameters: []string{parameterRootAt}, needs: needsPrincipal, handle: (*Server).handleStatus},
-		{method: http.MethodGet, pattern: "/healthz", needs: needsNothing, handle: (*Server).handleHealth},
-		{method: http.MethodGet, pattern: "/readyz", needs: needsNothing, handle: (*Server).handleReadiness},
-		{method: http.MethodGet, pattern: "/metrics", needs: needsPrincipal, handle: (*Server).handleMetrics},
+		{method: http.MethodPost, pattern: "/v1/transactions", parameters: writeParameters, maxBodyBytes: maxTransactionBodyBytes, isWrite: true, operation: service.OperationWrite, handle: (*Server).handleTransaction},
+		{method: http.MethodGet, pattern: keyPattern, parameters: getParameters, operation: service.OperationRead, handle: (*Server).handleGet},
+		{method: http.MethodPut, pattern: keyPattern, parameters: writeParameters, maxBodyBytes: maxValueBytes, isWrite: true, operation: service.OperationWrite, handle: (*Server).handleKeyWrite},
+		{method: http.MethodDelete, pattern: keyPattern, parameters: writeParameters, maxBodyBytes: maxValueBytes, isWrite: true, operation: service.OperationWrite, handle: (*Server).handleKeyWrite},
+		{method: http.MethodGet, pattern: "/v1/kv", parameters: scanParameters, operation: service.OperationRead, handle: (*Server).handleScan},
+		{method: http.MethodPost, pattern: "/v1/reads", parameters: readParameters, maxBodyBytes: maxReadBodyBytes, operation: service.OperationRead, handle: (*Server).handleMultiGet},
+		{method: http.MethodPost, pattern: "/v1/transactions/stream", parameters: timeoutParameters, isWrite: true, operation: service.OperationWrite, handle: (*Server).handleStream},
+		{method: http.MethodGet, pattern: "/v1/transactions/{id}", parameters: timeoutParameters, operation: service.OperationInspectCluster, handle: (*Server).handleTransactionStatus},
+		{method: http.MethodGet, pattern: "/v1/transactions/{id}/receipt", parameters: timeoutParameters, operation: service.OperationReadLedger, handle: (*Server).handleReceipt},
+		{method: http.MethodGet, pattern: "/v1/history/{key}", parameters: historyParameters, operation: service.OperationReadLedger, handle: (*Server).handleHistory},
+		{method: http.MethodGet, pattern: "/v1/watch", parameters: []string{parameterPrefix, parameterAfter, parameterTimeout}, operation: service.OperationReadLedger, handle: (*Server).handleWatch},
+		{method: http.MethodGet, pattern: "/v1/checkpoint/consistency", parameters: []string{parameterFrom, parameterTimeout}, operation: service.OperationInspectCluster, handle: (*Server).handleConsistencyProof},
+		{method: http.MethodGet, pattern: "/v1/checkpoint", operation: service.OperationInspectCluster, handle: (*Server).handleCheckpoint},
+		{method: http.MethodGet, pattern: "/v1/principals", parameters: []string{parameterStartAfter, parameterLimit, parameterTimeout}, operation: service.OperationManagePrincipals, handle: (*Server).handleListPrincipals},
+		{method: http.MethodGet, pattern: "/v1/principals/{name}", parameters: timeoutParameters, operation: service.OperationManagePrincipals, handle: (*Server).handleGetPrincipal},
+		{method: http.MethodPut, pattern: "/v1/principals/{name}", parameters: timeoutParameters, maxBodyBytes: maxPrincipalBodyBytes, isWrite: true, operation: service.OperationManagePrincipals, handle: (*Server).handlePutPrincipal},
+		{method: http.MethodDelete, pattern: "/v1/principals/{name}", parameters: timeoutParameters, maxBodyBytes: maxPrincipalBodyBytes, isWrite: true, operation: service.OperationManagePrincipals, handle: (*Server).handleRevokePrincipal},
+		{method: http.MethodGet, pattern: "/v1/members", parameters: timeoutParameters, operation: service.OperationInspectCluster, handle: (*Server).handleListMembers},
+		{method: http.MethodPut, pattern: "/v1/members/{id}", parameters: timeoutParameters, maxBodyBytes: maxMemberBodyBytes, isWrite: true, operation: service.OperationChangeCluster, handle: (*Server).handleAddMember},
+		{method: http.MethodDelete, pattern: "/v1/members/{id}", parameters: timeoutParameters, maxBodyBytes: maxMemberBodyBytes, isWrite: true, operation: service.OperationChangeCluster, handle: (*Server).handleRemoveMember},
+		{method: http.MethodPut, pattern: "/v1/leader", parameters: timeoutParameters, maxBodyBytes: maxMemberBodyBytes, isWrite: true, operation: service.OperationChangeCluster, handle: (*Server).handleTransferLeadership},
+		{method: http.MethodGet, pattern: "/v1/backup", parameters: timeoutParameters, operation: service.OperationBackUp, handle: (*Server).handleBackupPlan},
+		{method: http.MethodGet, pattern: "/v1/backup/records", parameters: []string{parameterFrom, parameterTimeout}, operation: service.OperationBackUp, handle: (*Server).handleBackupRecords},
+		{method: http.MethodGet, pattern: "/v1/backup/files/{id}", parameters: []string{parameterOffset}, operation: service.OperationBackUp, handle: (*Server).handleBackupFile},
+		{method: http.MethodGet, pattern: "/v1/whoami", operation: service.OperationInspectNode, handle: (*Server).handleOwnPrincipal},
+		{method: http.MethodGet, pattern: "/v1/status", parameters: []string{parameterRootAt}, operation: service.OperationInspectNode, handle: (*Server).handleStatus},
+		{method: http.MethodGet, pattern: "/healthz", operation: service.OperationCheckHealth, handle: (*Server).handleHealth},
+		{method: http.MethodGet, pattern: "/readyz", operation: service.OperationCheckHealth, handle: (*Server).handleReadiness},
+		{method: http.MethodGet, pattern: "/metrics", operation: service.OperationInspectNode, handle: (*Server).handleMetrics},
 	}
 	for _, route := range routes {
-		if route.needs.scope == 0 {
-			panic("route " + route.method + " " + route.pattern + " declares no requirement")
+		if route.operation == nil {
+			panic("route " + route.method + " " + route.pattern + " declares no operation")
 		}
 		route.prefix, _, _ = strings.Cut(route.pattern, "{")
 		_, route.suffix, _ = strings.Cut(route.pattern, "}")

@@ -12,6 +12,8 @@ import (
 	"unicode/utf16"
 
 	"github.com/go-faster/jx"
+
+	"hubbard.example/ledgerkv/internal/server/service"
 )
 
 var (
@@ -38,9 +40,9 @@ func (s fieldSet) hasField(fieldIndex int) bool {
 }
 
 // readDocument reads a body that consists of one object.
-func (s *scanner) readDocument(body []byte, fieldNames []string, readField func(fieldIndex int) *apiError) *apiError {
+func (s *scanner) readDocument(body []byte, fieldNames []string, readField func(fieldIndex int) *service.Error) *service.Error {
 	if bytes.HasPrefix(body, []byte("\xff\xfe")) || bytes.HasPrefix(body, []byte("\xfe\xff")) {
-		return newError(codeInvalidRequest, "body: is UTF-16, expected UTF-8")
+		return service.NewError(service.CodeInvalidRequest, "body: is UTF-16, expected UTF-8")
 	}
 	// No string is longer decoded than encoded, so the arena does not grow below.
 	if cap(s.arena)-len(s.arena) < len(body) {
@@ -51,16 +53,16 @@ func (s *scanner) readDocument(body []byte, fieldNames []string, readField func(
 
 	_, failure := s.readObject(fieldNames, readField)
 	if failure == nil && !s.isAtEnd() {
-		failure = newError(codeInvalidRequest, ": unexpected data after the JSON object")
+		failure = service.NewError(service.CodeInvalidRequest, ": unexpected data after the JSON object")
 	}
 	if failure == nil {
 		return nil
 	}
-	if failure.message[0] == '.' {
-		failure.message = failure.message[1:]
+	if failure.Message[0] == '.' {
+		failure.Message = failure.Message[1:]
 		return failure
 	}
-	return failure.addPrefix("body")
+	return failure.AddPrefix("body")
 }
 
 // isAtEnd reports whether only whitespace remains. Next cannot distinguish that
@@ -69,7 +71,7 @@ func (s *scanner) isAtEnd() bool {
 	return s.tokens.Next() == jx.Invalid && errors.Is(s.tokens.Skip(), io.EOF)
 }
 
-func (s *scanner) readObject(fieldNames []string, readField func(fieldIndex int) *apiError) (fieldSet, *apiError) {
+func (s *scanner) readObject(fieldNames []string, readField func(fieldIndex int) *service.Error) (fieldSet, *service.Error) {
 	if failure := s.checkType(jx.Object); failure != nil {
 		return 0, failure
 	}
@@ -82,20 +84,20 @@ func (s *scanner) readObject(fieldNames []string, readField func(fieldIndex int)
 		name := iterator.Key()
 		fieldIndex := findName(fieldNames, name)
 		if fieldIndex < 0 {
-			return 0, newError(codeInvalidRequest, ": unknown field %.40q, expected one of %v", name, fieldNames)
+			return 0, service.NewError(service.CodeInvalidRequest, ": unknown field %.40q, expected one of %v", name, fieldNames)
 		}
 		if fields.hasField(fieldIndex) {
-			return 0, newError(codeInvalidRequest, ": duplicate field %.40q", name)
+			return 0, service.NewError(service.CodeInvalidRequest, ": duplicate field %.40q", name)
 		}
 		fields |= 1 << fieldIndex
 		if failure := readField(fieldIndex); failure != nil {
-			return 0, failure.addPrefix("." + fieldNames[fieldIndex])
+			return 0, failure.AddPrefix("." + fieldNames[fieldIndex])
 		}
 	}
 	return fields, newSyntaxError(iterator.Err())
 }
 
-func (s *scanner) readArray(readElement func() *apiError) *apiError {
+func (s *scanner) readArray(readElement func() *service.Error) *service.Error {
 	if failure := s.checkType(jx.Array); failure != nil {
 		return failure
 	}
@@ -105,14 +107,14 @@ func (s *scanner) readArray(readElement func() *apiError) *apiError {
 	}
 	for index := 0; iterator.Next(); index++ {
 		if failure := readElement(); failure != nil {
-			return failure.addPrefix(fmt.Sprintf("[%d]", index))
+			return failure.AddPrefix(fmt.Sprintf("[%d]", index))
 		}
 	}
 	return newSyntaxError(iterator.Err())
 }
 
 // readString returns a slice of the arena.
-func (s *scanner) readString() ([]byte, *apiError) {
+func (s *scanner) readString() ([]byte, *service.Error) {
 	startOffset := len(s.arena)
 	text, isInArena, failure := s.readText()
 	if failure != nil {
@@ -121,11 +123,11 @@ func (s *scanner) readString() ([]byte, *apiError) {
 	if !isInArena {
 		s.arena = append(s.arena, text...)
 	}
-	return slices.Clip(s.arena[startOffset:]), checkUTF8(text)
+	return slices.Clip(s.arena[startOffset:]), service.CheckUTF8(text)
 }
 
 // readBase64 returns a slice of the arena.
-func (s *scanner) readBase64() ([]byte, *apiError) {
+func (s *scanner) readBase64() ([]byte, *service.Error) {
 	startOffset := len(s.arena)
 	text, isInArena, failure := s.readText()
 	if failure != nil {
@@ -137,7 +139,7 @@ func (s *scanner) readBase64() ([]byte, *apiError) {
 	arena, err := strictBase64.AppendDecode(s.arena[:startOffset], text)
 	// The length differs if text has line breaks, which the decoder skips.
 	if err != nil || strictBase64.EncodedLen(len(arena)-startOffset) != len(text) {
-		return nil, newError(codeInvalidRequest, ": is not standard base64 with padding")
+		return nil, service.NewError(service.CodeInvalidRequest, ": is not standard base64 with padding")
 	}
 	s.arena = arena
 	return slices.Clip(arena[startOffset:]), nil
@@ -145,7 +147,7 @@ func (s *scanner) readBase64() ([]byte, *apiError) {
 
 // readText returns the content of a string: a slice of the input or, if it had
 // escape sequences, the new end of the arena.
-func (s *scanner) readText() (text []byte, isInArena bool, failure *apiError) {
+func (s *scanner) readText() (text []byte, isInArena bool, failure *service.Error) {
 	literal, failure := s.readLiteral(jx.String)
 	if failure != nil {
 		return nil, false, failure
@@ -154,7 +156,7 @@ func (s *scanner) readText() (text []byte, isInArena bool, failure *apiError) {
 		return literal[1 : len(literal)-1], false, nil
 	}
 	if hasLoneSurrogate(literal) {
-		return nil, false, newError(codeInvalidRequest, ": has a UTF-16 surrogate escape that is not part of a pair")
+		return nil, false, service.NewError(service.CodeInvalidRequest, ": has a UTF-16 surrogate escape that is not part of a pair")
 	}
 	var unescaper jx.Decoder
 	unescaper.ResetBytes(literal)
@@ -164,12 +166,12 @@ func (s *scanner) readText() (text []byte, isInArena bool, failure *apiError) {
 	return arena[startOffset:], true, newSyntaxError(err)
 }
 
-func (s *scanner) readBool() (bool, *apiError) {
+func (s *scanner) readBool() (bool, *service.Error) {
 	literal, failure := s.readLiteral(jx.Bool)
 	return string(literal) == "true", failure
 }
 
-func (s *scanner) readLiteral(expectedType jx.Type) ([]byte, *apiError) {
+func (s *scanner) readLiteral(expectedType jx.Type) ([]byte, *service.Error) {
 	if failure := s.checkType(expectedType); failure != nil {
 		return nil, failure
 	}
@@ -177,23 +179,23 @@ func (s *scanner) readLiteral(expectedType jx.Type) ([]byte, *apiError) {
 	return literal, newSyntaxError(err)
 }
 
-func (s *scanner) checkType(expectedType jx.Type) *apiError {
+func (s *scanner) checkType(expectedType jx.Type) *service.Error {
 	switch actualType := s.tokens.Next(); actualType {
 	case expectedType:
 		return nil
 	case jx.Invalid:
-		return newError(codeInvalidRequest, ": is empty or not JSON, expected a JSON %s", expectedType)
+		return service.NewError(service.CodeInvalidRequest, ": is empty or not JSON, expected a JSON %s", expectedType)
 	default:
-		return newError(codeInvalidRequest, ": JSON type is %s, expected %s", actualType, expectedType)
+		return service.NewError(service.CodeInvalidRequest, ": JSON type is %s, expected %s", actualType, expectedType)
 	}
 }
 
 // newSyntaxError returns nil if err is nil.
-func newSyntaxError(err error) *apiError {
+func newSyntaxError(err error) *service.Error {
 	if err == nil {
 		return nil
 	}
-	return newError(codeInvalidRequest, ": malformed JSON: %v", err)
+	return service.NewError(service.CodeInvalidRequest, ": malformed JSON: %v", err)
 }
 
 // hasLoneSurrogate inspects a string literal of valid syntax. jx would replace

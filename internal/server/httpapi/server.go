@@ -1,3 +1,5 @@
+// Package httpapi serves the client HTTP API that docs/api.md describes. It
+// decodes requests, passes them to a service.Service and encodes the results.
 package httpapi
 
 import (
@@ -16,33 +18,38 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/valyala/fasthttp"
 
-	"hubbard.example/ledgerkv/internal/model/access"
+	"hubbard.example/ledgerkv/internal/server/service"
 )
+
+// Options configures a Server. All but LoopbackOnly are required.
+type Options struct {
+	Service *service.Service
+	// Registry receives the request metrics and is served at /metrics.
+	Registry *prometheus.Registry
+	Logger   *slog.Logger
+	// LoopbackOnly states that the listener is on loopback. The server then
+	// refuses any other Host header, which prevents DNS rebinding.
+	LoopbackOnly bool
+}
 
 // Server serves the client API.
 type Server struct {
-	backend      Backend
-	ledger       LedgerBackend
-	members      MemberBackend
-	backups      BackupBackend
+	service      *service.Service
 	registry     *prometheus.Registry
 	logger       *slog.Logger
 	loopbackOnly bool
-	principals   *access.Table
 	limits       serverLimits
 	budget       memoryBudget
 	metrics      *serverMetrics
 	routes       []*route
 	httpServer   *fasthttp.Server
 	getLedgerID  func() string
-	// principalChangeSlot is a semaphore of one.
-	principalChangeSlot chan struct{}
 	// shutdownContext is canceled when Shutdown starts.
 	shutdownContext context.Context
 	startShutdown   context.CancelFunc
 }
 
-// NewServer returns a server and registers its metrics. Backend, Registry and Logger are required.
+// NewServer returns a server and registers its metrics.
 func NewServer(options Options) *Server {
 	limits := defaultLimits
 	var descriptors syscall.Rlimit
@@ -54,19 +61,14 @@ func NewServer(options Options) *Server {
 
 func newServerWithLimits(options Options, limits serverLimits) *Server {
 	s := &Server{
-		backend:      options.Backend,
-		ledger:       options.Ledger,
-		members:      options.Members,
-		backups:      options.Backups,
+		service:      options.Service,
 		registry:     options.Registry,
 		logger:       options.Logger,
 		loopbackOnly: options.LoopbackOnly,
-		principals:   options.Principals,
 		limits:       limits,
 		budget:       memoryBudget{limitBytes: limits.bodyBudgetBytes},
 	}
-	s.getLedgerID = sync.OnceValue(func() string { return s.backend.GetStatus().LedgerID })
-	s.principalChangeSlot = make(chan struct{}, 1)
+	s.getLedgerID = sync.OnceValue(func() string { return s.service.GetStatus().LedgerID })
 	s.shutdownContext, s.startShutdown = context.WithCancel(context.Background())
 	s.httpServer = &fasthttp.Server{
 		Handler:       s.handleRequest,
@@ -132,8 +134,8 @@ func (s *Server) handleRequest(ctx *fasthttp.RequestCtx) {
 	metrics.recordRequest(ctx.Response.StatusCode(), time.Since(startTime))
 }
 
-func (s *Server) dispatchRequest(e *exchange) (failure *apiError) {
-	defer s.recoverPanic(func() { failure = errInternal })
+func (s *Server) dispatchRequest(e *exchange) (failure *service.Error) {
+	defer s.recoverPanic(func() { failure = service.ErrInternal })
 
 	// Path would be normalized and decoded, which changes keys such as a//b and a%2Fb.
 	header, path := &e.Request.Header, e.URI().PathOriginal()
@@ -141,7 +143,7 @@ func (s *Server) dispatchRequest(e *exchange) (failure *apiError) {
 	e.route, e.argument, allowedMethods = s.findRoute(header.Method(), path)
 	if hasUnframedBody(header) {
 		e.closeAfterResponse()
-		return newError(codeInvalidRequest, "header Transfer-Encoding is identity, expected chunked or Content-Length")
+		return service.NewError(service.CodeInvalidRequest, "header Transfer-Encoding is identity, expected chunked or Content-Length")
 	}
 	if failure := s.checkOrigin(header); failure != nil {
 		return failure
@@ -152,11 +154,11 @@ func (s *Server) dispatchRequest(e *exchange) (failure *apiError) {
 	switch {
 	case len(allowedMethods) > 0:
 		e.Response.Header.Set(fasthttp.HeaderAllow, strings.Join(allowedMethods, ", "))
-		return newError(codeMethodNotAllowed, "method is %.40q, expected one of %v", header.Method(), allowedMethods)
+		return service.NewError(service.CodeMethodNotAllowed, "method is %.40q, expected one of %v", header.Method(), allowedMethods)
 	case e.route == nil:
-		return newError(codeNotFound, "no endpoint has the path %.40q", path)
+		return service.NewError(service.CodeNotFound, "no endpoint has the path %.40q", path)
 	case bytes.IndexByte(header.RequestURI(), '#') >= 0:
-		return newError(codeInvalidRequest, "the request target contains #, which must be written %%23")
+		return service.NewError(service.CodeInvalidRequest, "the request target contains #, which must be written %%23")
 	}
 	if failure := checkBodyHeaders(header, e.route); failure != nil {
 		return failure
@@ -164,10 +166,31 @@ func (s *Server) dispatchRequest(e *exchange) (failure *apiError) {
 	if e.query, failure = parseQuery(e.URI().QueryString(), e.route.parameters); failure != nil {
 		return failure
 	}
-	if failure := s.authorizeRoute(e); failure != nil {
+	return s.runHandler(e)
+}
+
+// runHandler calls the route's handler, and withholds a response that the service did not authorize.
+func (s *Server) runHandler(e *exchange) *service.Error {
+	e.call.Start(context.Background(), e.query.timeout)
+	e.call.CredentialFailure = e.readCredentials()
+	failure := s.service.Authorize(e.call, e.route.operation)
+	if e.call.GetPrincipal() != nil {
+		e.markAuthenticated()
+	}
+	if failure != nil {
 		return failure
 	}
-	return s.runHandler(e)
+	if failure = e.route.handle(s, e); failure == nil {
+		e.call.AssertKeysAuthorized()
+	}
+	if e.route.isWrite || e.Response.IsBodyStream() {
+		return failure
+	}
+	if refusal := s.service.ConfirmAuthorization(e.call); refusal != nil {
+		e.Response.Header.Del("ETag")
+		return refusal
+	}
+	return failure
 }
 
 // handleExpect answers "Expect: 100-continue", so that a client need not send an oversized body.

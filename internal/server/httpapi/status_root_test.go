@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -9,7 +10,7 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-func (b *memoryBackend) GetLedgerRoot(version ledger.Version) (ledger.Hash, error) {
+func (b *memoryBackend) GetLedgerRoot(_ context.Context, version ledger.Version) (ledger.Hash, error) {
 	if version > b.status.Committed.Version {
 		return ledger.Hash{}, cluster.ErrUnavailable
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"hubbard.example/ledgerkv/internal/model/access"
+	"hubbard.example/ledgerkv/internal/server/service"
 )
 
 const (
@@ -17,10 +18,7 @@ const (
 	streamShutdownTimeout = time.Second
 )
 
-var (
-	errEarlierLine = newError(codeUnavailable, "not executed, because an earlier line of this stream was not decided; continue from that line in a new stream")
-	errShutdown    = newError(codeUnavailable, "not executed, because the node is shutting down; continue in a new stream on another node")
-)
+var errShutdown = service.NewError(service.CodeUnavailable, "not executed, because the node is shutting down; continue in a new stream on another node")
 
 // stream serves one POST /v1/transactions/stream with three goroutines:
 //
@@ -30,6 +28,7 @@ var (
 // whose execution may still follow. Lines therefore execute in input order.
 type stream struct {
 	server     *Server
+	call       *service.Call
 	connection net.Conn
 	body       bodyReader
 	// principal is fixed: any change of it ends the stream.
@@ -60,24 +59,25 @@ type stream struct {
 	isAborted bool
 }
 
-func (s *Server) handleStream(e *exchange) *apiError {
+func (s *Server) handleStream(e *exchange) *service.Error {
 	if !e.Request.Header.IsHTTP11() {
-		return newError(codeInvalidRequest, "the stream endpoint requires HTTP/1.1")
+		return service.NewError(service.CodeInvalidRequest, "the stream endpoint requires HTTP/1.1")
 	}
 	if failure := e.reserveMemory(streamBufferBytes); failure != nil {
 		return failure
 	}
 	lines := &stream{
 		server:       s,
+		call:         e.call,
 		connection:   e.Conn(),
 		body:         getBodyReader(e.RequestCtx),
-		principal:    e.principal,
+		principal:    e.call.GetPrincipal(),
 		expiresAt:    e.credentialsExpireAt,
 		timeout:      e.query.timeout,
 		resultMemory: reservation{budget: &s.budget},
 		isCollecting: e.Request.Header.ContentLength() > 0,
 	}
-	e.hasAuthorizedKeys = true // By authorizeGroup.
+	s.service.StartStream(e.call)
 	lines.changed.L = &lines.mutex
 	e.closeAfterResponse()
 	e.SetContentType("application/x-ndjson")

@@ -1,10 +1,11 @@
 package httpapi
 
 import (
-	"slices"
 	"time"
 
 	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/server/service"
+	"hubbard.example/ledgerkv/ledger"
 )
 
 const (
@@ -15,7 +16,7 @@ const (
 // executeGroups submits one pending group at a time and queues its results.
 func (s *stream) executeGroups() {
 	// stopReason, once set, is the answer to every later line.
-	var stopReason *apiError
+	var stopReason *service.Error
 	for group := s.takeGroup(); group != nil; group = s.takeGroup() {
 		if stopReason == nil && s.server.shutdownContext.Err() != nil {
 			stopReason = errShutdown
@@ -46,124 +47,28 @@ func (s *stream) hasResultCapacityLocked() bool {
 }
 
 // executeGroup answers and releases group, and returns the new stopReason.
-func (s *stream) executeGroup(group *lineGroup, stopReason *apiError) *apiError {
+func (s *stream) executeGroup(group *lineGroup, stopReason *service.Error) *service.Error {
 	defer group.releaseGroup()
-	var submittedResults []transaction.Result
-	if stopReason == nil {
-		s.authorizeGroup(group)
-		submittedResults = s.submitGroup(group)
-	}
-
 	const typicalResultBytes = 64
 	var output encoder
-	output.Buf = make([]byte, 0, len(group.failures)*typicalResultBytes)
+	output.Buf = make([]byte, 0, group.GetLineCount()*typicalResultBytes)
 	committedCount := 0
-	for _, failure := range group.failures {
-		switch {
-		case failure == nil && len(submittedResults) > 0:
-			// A submitted line gets its own result even after stopReason is set: it may have committed.
-			result := submittedResults[0]
-			submittedResults = submittedResults[1:]
-			if failure = getResultError(result); failure == nil {
-				output.writeStatus(result.ID, transaction.StatusCommitted)
-				committedCount++
-				continue
-			}
-		case stopReason != nil:
-			failure = stopReason
+	s.call.RestartTimeout(s.timeout)
+	stopReason = s.server.service.ExecuteGroup(s.call, &group.Group, stopReason, func(id ledger.TransactionID, failure *service.Error) {
+		if failure == nil {
+			output.writeStatus(id, transaction.StatusCommitted)
+			committedCount++
+			return
 		}
 		output.writeError(failure, true)
-		s.server.metrics.streamLines.WithLabelValues(failure.code.name).Inc()
-		if stopReason == nil && stopsStream(failure) {
-			stopReason = errEarlierLine
-		}
-	}
+		s.server.metrics.streamLines.WithLabelValues(failure.Code.Name).Inc()
+	})
 	s.server.metrics.streamLines.WithLabelValues(string(transaction.StatusCommitted)).Add(float64(committedCount))
 	s.updateState(func() {
 		s.results = append(s.results, output.Buf...)
 		s.addUnsentBytesLocked(len(output.Buf))
 	})
 	return stopReason
-}
-
-// authorizeGroup gives a failure to the first valid line that the principal may
-// not submit. That stops the stream, so the requests from there on are never used.
-func (s *stream) authorizeGroup(group *lineGroup) {
-	isCurrent := s.server.attributeRequests(s.principal, group.requests)
-	requests := group.requests
-	for index, failure := range group.failures {
-		if failure != nil {
-			continue
-		}
-		if failure = checkTransactionRights(s.principal, &requests[0]); failure == nil && isCurrent {
-			requests = requests[1:]
-			continue
-		}
-		// This node may not yet have applied a new grant.
-		if syncFailure := s.server.syncPrincipals(time.Now().Add(s.timeout)); syncFailure != nil {
-			failure = syncFailure
-		} else if s.principal.IsSuperseded() {
-			failure = errPrincipalChanged
-		}
-		group.failures[index] = failure
-		return
-	}
-}
-
-// stopsStream reports whether a line with this failure may execute later, by
-// itself or when the client sends it again. No later line may then precede it.
-func stopsStream(failure *apiError) bool {
-	switch failure.code {
-	case codeOverloaded, codeUnavailable, codeTimeout, codeQuorumLost, codeInternal, codeUnauthenticated, codePermissionDenied:
-		return true
-	default:
-		return false
-	}
-}
-
-// submitGroup submits the valid lines before the first failure that stops the
-// stream, and returns their results. It retries while the backend is overloaded.
-func (s *stream) submitGroup(group *lineGroup) []transaction.Result {
-	requestCount := 0
-	for _, failure := range group.failures {
-		if failure == nil {
-			requestCount++
-		} else if stopsStream(failure) {
-			break
-		}
-	}
-	if requestCount == 0 {
-		return nil
-	}
-	group.results = slices.Grow(group.results[:0], requestCount)[:requestCount]
-	requests, results := group.requests[:requestCount], group.results
-	deadline := time.Now().Add(s.timeout)
-	s.retryUntil(deadline, func() bool {
-		clear(results)
-		s.server.backend.SubmitRequests(requests, results, deadline, false)
-		retryIndex := findRetryIndex(results)
-		requests, results = requests[retryIndex:], results[retryIndex:]
-		return len(requests) == 0
-	})
-	return group.results
-}
-
-// findRetryIndex returns the start of the Overloaded results at the end of
-// results. It returns len(results) if a retry could overtake an undecided request.
-func findRetryIndex(results []transaction.Result) int {
-	retryIndex := len(results)
-	for retryIndex > 0 && results[retryIndex-1].Code == transaction.Overloaded {
-		retryIndex--
-	}
-	if retryIndex == len(results) {
-		return retryIndex
-	}
-	for _, result := range results[:retryIndex] {
-		if failure := getResultError(result); failure != nil && stopsStream(failure) {
-			return len(results)
-		}
-	}
-	return retryIndex
 }
 
 // retryUntil calls attempt with exponential backoff until it succeeds, and

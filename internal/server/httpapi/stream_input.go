@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/server/service"
 )
 
 const (
@@ -20,12 +21,8 @@ const (
 
 // lineGroup holds consecutive lines of a stream.
 type lineGroup struct {
+	service.Group
 	decoder decoder
-	// failures has an element per line. It is nil for a valid line, which has
-	// an element in requests and in results.
-	failures []*apiError
-	requests []transaction.Request
-	results  []transaction.Result
 	// sizeBytes is the encoded size plus overhead, and so exceeds the size of
 	// the keys and values. memory covers it.
 	sizeBytes int
@@ -37,28 +34,25 @@ var groupPool = sync.Pool{New: func() any { return new(lineGroup) }}
 func (g *lineGroup) releaseGroup() {
 	g.memory.releaseBytes()
 	g.decoder.resetBuffers(maxPooledGroupBytes)
-	clear(g.failures)
-	clear(g.requests)
-	g.failures, g.requests, g.sizeBytes = g.failures[:0], g.requests[:0], 0
+	g.RemoveLines()
+	g.sizeBytes = 0
 	groupPool.Put(g)
 }
 
 // tryAddLine adds a line, or failure in its place. It reports false if the
 // group or the memory budget is full. An empty group always accepts a failure.
-func (g *lineGroup) tryAddLine(line []byte, failure *apiError) bool {
+func (g *lineGroup) tryAddLine(line []byte, failure *service.Error) bool {
 	sizeBytes := g.sizeBytes + len(line) + lineOverheadBytes
-	isFull := len(g.failures) == transaction.MaxGroupRequests || (len(g.failures) > 0 && sizeBytes > transaction.MaxGroupBytes)
+	isFull := g.GetLineCount() == transaction.MaxGroupRequests || (g.GetLineCount() > 0 && sizeBytes > transaction.MaxGroupBytes)
 	if isFull || !g.memory.tryResize(sizeBytes) {
 		return false
 	}
 	g.sizeBytes = sizeBytes
+	var request transaction.Request
 	if failure == nil {
-		var request transaction.Request
-		if request, failure = g.decoder.decodeTransaction(line); failure == nil {
-			g.requests = append(g.requests, request)
-		}
+		request, failure = g.decoder.decodeTransaction(line)
 	}
-	g.failures = append(g.failures, failure)
+	g.AddLine(request, failure)
 	return true
 }
 
@@ -88,7 +82,7 @@ func (s *stream) readLines() {
 
 // readLine returns the next line, valid until the next call. If the line
 // exceeds its limit or the memory budget, it skips the line and returns a failure.
-func (s *stream) readLine(reader *bufio.Reader, memory *reservation) (line []byte, failure *apiError, err error) {
+func (s *stream) readLine(reader *bufio.Reader, memory *reservation) (line []byte, failure *service.Error, err error) {
 	for {
 		fragment, err := reader.ReadSlice('\n')
 		isLastFragment := !errors.Is(err, bufio.ErrBufferFull)
@@ -98,7 +92,7 @@ func (s *stream) readLine(reader *bufio.Reader, memory *reservation) (line []byt
 		case isLastFragment && line == nil:
 			line = fragment
 		case sizeBytes > maxTransactionBodyBytes:
-			line, failure = nil, newError(codeTooLarge, "line: exceeds the limit of %d bytes", maxTransactionBodyBytes)
+			line, failure = nil, service.NewError(service.CodeTooLarge, "line: exceeds the limit of %d bytes", maxTransactionBodyBytes)
 		case !s.retryUntil(time.Now().Add(s.timeout), func() bool { return memory.tryResize(sizeBytes) }):
 			line, failure = nil, memory.budget.newExhaustedError()
 		default:
@@ -113,24 +107,24 @@ func (s *stream) readLine(reader *bufio.Reader, memory *reservation) (line []byt
 	}
 }
 
-func (s *stream) convertInputError(err error) *apiError {
+func (s *stream) convertInputError(err error) *service.Error {
 	if s.server.shutdownContext.Err() != nil {
 		return errShutdown
 	}
 	if s.principal.IsSuperseded() {
-		return errPrincipalChanged
+		return service.ErrPrincipalChanged
 	}
 	if !s.expiresAt.IsZero() && !time.Now().Before(s.expiresAt) {
 		return errCertificateExpired
 	}
-	if convertTransferError(err).code == codeRequestTimeout {
-		return newError(codeUnavailable, "the stream was closed after %v without input", s.server.limits.idleTimeout)
+	if convertTransferError(err).Code == service.CodeRequestTimeout {
+		return service.NewError(service.CodeUnavailable, "the stream was closed after %v without input", s.server.limits.idleTimeout)
 	}
-	return newError(codeUnavailable, "the stream was closed because its body is truncated or malformed: %.200q", err.Error())
+	return service.NewError(service.CodeUnavailable, "the stream was closed because its body is truncated or malformed: %.200q", err.Error())
 }
 
 // enqueueLine waits until the pending group accepts the line. It reports false if the stream is aborted.
-func (s *stream) enqueueLine(line []byte, failure *apiError) bool {
+func (s *stream) enqueueLine(line []byte, failure *service.Error) bool {
 	isAdded, isAborted := s.tryEnqueueLine(line, failure)
 	if isAdded || isAborted {
 		return isAdded
@@ -147,7 +141,7 @@ func (s *stream) enqueueLine(line []byte, failure *apiError) bool {
 
 // tryEnqueueLine waits while the pending group is full. It adds nothing if the
 // memory budget cannot hold the line even in an empty group.
-func (s *stream) tryEnqueueLine(line []byte, failure *apiError) (isAdded, isAborted bool) {
+func (s *stream) tryEnqueueLine(line []byte, failure *service.Error) (isAdded, isAborted bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for s.pending != nil && !s.isAborted {

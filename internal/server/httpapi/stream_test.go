@@ -186,13 +186,6 @@ func TestStreamStopsAfterLineAboveMemoryBudget(t *testing.T) {
 	}
 }
 
-func TestFindRetryIndex(t *testing.T) {
-	committed, overloaded := transaction.Result{Code: transaction.Committed}, transaction.Result{Code: transaction.Overloaded}
-	require.Equal(t, 1, findRetryIndex([]transaction.Result{committed, overloaded, overloaded}))
-	require.Equal(t, 3, findRetryIndex([]transaction.Result{overloaded, committed, overloaded}))
-	require.Equal(t, 2, findRetryIndex([]transaction.Result{{Code: transaction.Timeout}, overloaded}))
-}
-
 func TestStreamEndsWhenIdleOrAtShutdown(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, func(_ *memoryBackend, limits *serverLimits) { limits.idleTimeout = 50 * time.Millisecond })

@@ -11,6 +11,7 @@ import (
 
 	"hubbard.example/ledgerkv/internal/model/access"
 	"hubbard.example/ledgerkv/internal/network/pki"
+	"hubbard.example/ledgerkv/internal/server/service"
 )
 
 const (
@@ -24,7 +25,7 @@ const (
 	maxUnauthenticatedConnections = 8192
 )
 
-var errCertificateExpired = newError(codeUnavailable, "the client certificate of this connection has expired; reconnect")
+var errCertificateExpired = service.NewError(service.CodeUnavailable, "the client certificate of this connection has expired; reconnect")
 
 // tlsListener adds TLS. Each handshake runs on its connection's goroutine.
 type tlsListener struct {
@@ -100,7 +101,7 @@ type tlsConnection struct {
 	credentials [2]access.Credential
 	expiresAt   time.Time
 	// failure is why the certificate is no credential.
-	failure *apiError
+	failure *service.Error
 }
 
 // Handshake is called by fasthttp before the first request.
@@ -115,7 +116,7 @@ func (c *tlsConnection) Handshake() error {
 	}
 	if header, ok := errors.AsType[tls.RecordHeaderError](err); ok && header.Conn != nil {
 		var body encoder
-		body.writeError(newError(codeInvalidRequest, "this port requires TLS; use an https:// URL"), false)
+		body.writeError(service.NewError(service.CodeInvalidRequest, "this port requires TLS; use an https:// URL"), false)
 		_, _ = fmt.Fprintf(header.Conn, "HTTP/1.1 400 Bad Request\r\nContent-Type: application/json\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%s", len(body.Buf), body.Buf)
 		discardInput(c.socket.Conn)
 	}
@@ -139,9 +140,9 @@ func (c *tlsConnection) inspectCertificate() {
 	}
 	switch leaf := presented[0]; {
 	case pki.IsNodeCertificate(leaf):
-		c.failure = newError(codeUnauthenticated, "the client certificate is a node's, which is no credential")
+		c.failure = service.NewError(service.CodeUnauthenticated, "the client certificate is a node's, which is no credential")
 	case now.Before(leaf.NotBefore) || now.After(leaf.NotAfter):
-		c.failure = newError(codeUnauthenticated, "the client certificate is valid only from %s to %s", leaf.NotBefore.Format(time.RFC3339), leaf.NotAfter.Format(time.RFC3339))
+		c.failure = service.NewError(service.CodeUnauthenticated, "the client certificate is valid only from %s to %s", leaf.NotBefore.Format(time.RFC3339), leaf.NotAfter.Format(time.RFC3339))
 	default:
 		c.credentials[0].CertificateSHA256, c.expiresAt = access.ComputeHash(leaf.Raw), leaf.NotAfter
 		if c.socket.listener.identity.IsTrustedClient(presented) {
@@ -157,8 +158,8 @@ func (e *exchange) markAuthenticated() {
 	}
 }
 
-// readCertificate sets e.credentials from the connection. Only its first request verifies the chain.
-func (e *exchange) readCertificate() *apiError {
+// readCertificate sets e.call.Credentials from the connection. Only its first request verifies the chain.
+func (e *exchange) readCertificate() *service.Error {
 	connection, isTLS := e.Conn().(*tlsConnection)
 	if !isTLS {
 		return errNoCredential
@@ -169,7 +170,7 @@ func (e *exchange) readCertificate() *apiError {
 		e.SetConnectionClose()
 		return errCertificateExpired
 	}
-	e.credentials, e.credentialsExpireAt = connection.credentials, connection.expiresAt
+	e.call.Credentials, e.credentialsExpireAt = connection.credentials, connection.expiresAt
 	return connection.failure
 }
 

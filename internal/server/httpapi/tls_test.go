@@ -3,6 +3,7 @@ package httpapi
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"crypto/tls"
 	"io"
 	"log/slog"
@@ -13,15 +14,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/client"
 	"hubbard.example/ledgerkv/internal/model/access"
 	"hubbard.example/ledgerkv/internal/model/cluster"
-	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/network/pki"
 	"hubbard.example/ledgerkv/internal/server/config"
+	"hubbard.example/ledgerkv/internal/server/service"
 	"hubbard.example/ledgerkv/internal/server/watch"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -35,7 +35,7 @@ type tlsFixture struct {
 	options  client.Options
 }
 
-func startTLSFixture(t testing.TB, timeout time.Duration, configure ...func(*Options, *serverLimits)) *tlsFixture {
+func startTLSFixture(t testing.TB, timeout time.Duration, configure ...func(*service.Options, *serverLimits)) *tlsFixture {
 	directory, logger := t.TempDir(), slog.New(slog.DiscardHandler)
 	require.NoError(t, config.WriteCluster(directory, config.ClusterOptions{Name: "test", Members: []config.Member{{ID: 1, PeerAddress: "localhost:1", ClientAddress: "localhost:2"}}}))
 	nodeConfig, err := config.Load(config.GetConfigPath(directory, 1))
@@ -47,11 +47,11 @@ func startTLSFixture(t testing.TB, timeout time.Duration, configure ...func(*Opt
 
 	limits := defaultLimits
 	limits.transferTimeout = timeout
-	options := Options{Backend: &memoryBackend{items: map[string]transaction.Item{}, version: 1}, Registry: prometheus.NewRegistry(), Logger: logger, Principals: access.NewTable(firstAdmin)}
+	options := service.Options{Backend: newMemoryBackend(), Principals: access.NewTable(firstAdmin)}
 	for _, apply := range configure {
 		apply(&options, &limits)
 	}
-	f := &tlsFixture{fixture: &fixture{t: t, server: newServerWithLimits(options, limits), address: socket.Addr().String()}}
+	f := &tlsFixture{fixture: newFixture(t, options, limits, socket)}
 	f.listener = NewTLSListener(socket, identity).(*tlsListener)
 	f.listener.timeout, f.listener.slots = timeout, make(chan struct{}, 1)
 	f.listener.maxUnauthenticatedCount = testUnauthenticatedCount
@@ -108,7 +108,7 @@ func TestUnauthenticatedConnectionsEvictOnlyOneAnother(t *testing.T) {
 }
 
 func TestUnauthenticatedConnectionsCannotFillALowConnectionLimit(t *testing.T) {
-	f := startTLSFixture(t, time.Hour, func(_ *Options, limits *serverLimits) { limits.maxConnections = testUnauthenticatedCount / 2 })
+	f := startTLSFixture(t, time.Hour, func(_ *service.Options, limits *serverLimits) { limits.maxConnections = testUnauthenticatedCount / 2 })
 	for range testUnauthenticatedCount / 2 {
 		f.dialServer()
 	}
@@ -175,13 +175,13 @@ func TestCertificateAuthenticatesResumedSessionsUntilItExpires(t *testing.T) {
 	}
 }
 
-// idleLedger is a LedgerBackend for watches, in which nothing commits.
+// idleLedger is a service.LedgerBackend for watches, in which nothing commits.
 type idleLedger struct {
-	LedgerBackend
+	service.LedgerBackend
 	watch.Source
 }
 
-func (l idleLedger) StartWatcher(prefix []byte, _ *ledger.TransactionID, _ time.Time) (*watch.Watcher, error) {
+func (l idleLedger) StartWatcher(_ context.Context, prefix []byte, _ *ledger.TransactionID) (*watch.Watcher, error) {
 	return watch.NewHub(l, watch.DefaultLimits).AddWatcher(prefix, ledger.GenesisID, ledger.GenesisID.Version)
 }
 
@@ -193,7 +193,7 @@ func (idleLedger) WaitForVersion(_ ledger.Version, deadline time.Time) error {
 func (idleLedger) ConfirmCurrent(time.Time) error { return nil }
 
 func TestCertificateExpiryEndsWatchesAndStreams(t *testing.T) {
-	f := startTLSFixture(t, time.Hour, func(options *Options, _ *serverLimits) { options.Ledger = idleLedger{} })
+	f := startTLSFixture(t, time.Hour, func(options *service.Options, _ *serverLimits) { options.Ledger = idleLedger{} })
 	pair, err := pki.CreateSelfSignedClientCertificate("clerk", 2*time.Second)
 	require.NoError(t, err)
 	certificate, err := tls.X509KeyPair(pair.Certificate, pair.Key)

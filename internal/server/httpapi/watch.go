@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"hubbard.example/ledgerkv/internal/model/access"
+	"hubbard.example/ledgerkv/internal/server/service"
 	"hubbard.example/ledgerkv/internal/server/watch"
 )
 
@@ -21,13 +22,13 @@ const (
 )
 
 // watchEndError is the cause of a watcher that the API ends.
-type watchEndError struct{ failure *apiError }
+type watchEndError struct{ failure *service.Error }
 
-func (e watchEndError) Error() string { return e.failure.message }
+func (e watchEndError) Error() string { return e.failure.Message }
 
 var (
-	errWatchShutdown  = watchEndError{newError(codeUnavailable, "the node is shutting down; resume on another node")}
-	errWatchPrincipal = watchEndError{errPrincipalChanged}
+	errWatchShutdown  = watchEndError{service.NewError(service.CodeUnavailable, "the node is shutting down; resume on another node")}
+	errWatchPrincipal = watchEndError{service.ErrPrincipalChanged}
 
 	watchBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, watchWriteBytes) }}
 )
@@ -44,30 +45,27 @@ type eventStream struct {
 	endDeadline time.Time
 }
 
-func (s *Server) handleWatch(e *exchange) *apiError {
-	if failure := s.authorizeKey(e, ledgerReadRights, e.query.prefix); failure != nil {
-		return failure
-	}
+func (s *Server) handleWatch(e *exchange) *service.Error {
 	if !e.Request.Header.IsHTTP11() {
-		return newError(codeInvalidRequest, "the watch endpoint requires HTTP/1.1")
+		return service.NewError(service.CodeInvalidRequest, "the watch endpoint requires HTTP/1.1")
 	}
 	// A reconnecting client repeats its first URL, so the header takes precedence.
 	after := e.query.boundID
 	if header := e.Request.Header.Peek(headerLastEventID); len(header) > 0 {
 		id, failure := parseTransactionID(header)
 		if failure != nil {
-			return failure.addPrefix("header " + headerLastEventID)
+			return failure.AddPrefix("header " + headerLastEventID)
 		}
 		after = &id
 	}
-	watcher, err := s.ledger.StartWatcher(e.query.prefix, after, e.getDeadline())
-	if err != nil {
-		return s.convertError(err)
+	watcher, failure := s.service.StartWatcher(e.call, e.query.prefix, after)
+	if failure != nil {
+		return failure
 	}
 	e.SetConnectionClose()
 	e.SetContentType("text/event-stream")
 	e.Response.Header.Set("X-Accel-Buffering", "no") // nginx would hold events back.
-	e.SetBodyStream(&eventStream{server: s, watcher: watcher, principal: e.principal, expiresAt: e.credentialsExpireAt, connection: e.Conn()}, -1)
+	e.SetBodyStream(&eventStream{server: s, watcher: watcher, principal: e.call.GetPrincipal(), expiresAt: e.credentialsExpireAt, connection: e.Conn()}, -1)
 	return nil
 }
 
@@ -160,7 +158,7 @@ func (s *eventStream) Write(data []byte) (sentBytes int, err error) {
 func (s *eventStream) encodeErrorEvent(cause error) []byte {
 	ended, isEnded := errors.AsType[watchEndError](cause)
 	if !isEnded {
-		ended.failure = s.server.convertError(cause)
+		ended.failure = s.server.service.ConvertError(cause)
 	}
 	var event encoder
 	event.RawStr("event: error\ndata: ")

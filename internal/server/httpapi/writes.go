@@ -4,12 +4,11 @@ import (
 	"bytes"
 	"net/http"
 	"net/url"
-	"time"
 
 	"github.com/valyala/fasthttp"
 
-	"hubbard.example/ledgerkv/internal/model/access"
 	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/server/service"
 )
 
 const (
@@ -22,16 +21,16 @@ var writeHeaders = []string{headerClientID, headerRequestNumber, fasthttp.Header
 
 // checkNoWriteHeaders applies to every other write, which would otherwise execute
 // without the condition or the request ID that its sender intended.
-func checkNoWriteHeaders(header *fasthttp.RequestHeader) *apiError {
+func checkNoWriteHeaders(header *fasthttp.RequestHeader) *service.Error {
 	for _, name := range writeHeaders {
 		if len(header.PeekAll(name)) > 0 {
-			return newError(codeInvalidRequest, "header %s: applies to PUT and DELETE of a key only; a transaction has the fields conditions, client_id and request_number, and a principal has transaction_id", name)
+			return service.NewError(service.CodeInvalidRequest, "header %s: applies to PUT and DELETE of a key only; a transaction has the fields conditions, client_id and request_number, and a principal has transaction_id", name)
 		}
 	}
 	return nil
 }
 
-func (s *Server) handleTransaction(e *exchange) *apiError {
+func (s *Server) handleTransaction(e *exchange) *service.Error {
 	if failure := checkContentType(&e.Request.Header); failure != nil {
 		return failure
 	}
@@ -46,7 +45,7 @@ func (s *Server) handleTransaction(e *exchange) *apiError {
 }
 
 // handleKeyWrite serves PUT and DELETE.
-func (s *Server) handleKeyWrite(e *exchange) *apiError {
+func (s *Server) handleKeyWrite(e *exchange) *service.Error {
 	key, failure := e.decodePathKey()
 	if failure != nil {
 		return failure
@@ -69,18 +68,9 @@ func (s *Server) handleKeyWrite(e *exchange) *apiError {
 	return s.submitRequest(e, request)
 }
 
-func (s *Server) submitRequest(e *exchange, request transaction.Request) *apiError {
-	if e.query.waitAccepted && request.Number == 0 {
-		return newError(codeInvalidRequest, "query parameter wait=accepted needs a request ID: client_id and request_number")
-	}
-	e.requests[0], e.hasAuthorizedKeys = request, true
-	result, failure := s.submitAuthorized(e, func(principal *access.Principal) *apiError {
-		return checkTransactionRights(principal, &e.requests[0])
-	})
+func (s *Server) submitRequest(e *exchange, request transaction.Request) *service.Error {
+	result, failure := s.service.SubmitTransaction(e.call, request, e.query.waitAccepted)
 	if failure != nil {
-		return failure
-	}
-	if failure := getResultError(result); failure != nil {
 		return failure
 	}
 	status := transaction.StatusCommitted
@@ -92,62 +82,40 @@ func (s *Server) submitRequest(e *exchange, request transaction.Request) *apiErr
 	return nil
 }
 
-// submitAuthorized submits e.requests[0] if check accepts the principal. If the
-// principal changes before the request is ordered, it checks the new version.
-func (s *Server) submitAuthorized(e *exchange, check func(*access.Principal) *apiError) (transaction.Result, *apiError) {
-	for deadline := e.getDeadline(); ; {
-		if failure := s.authorizeWith(e, check); failure != nil {
-			return transaction.Result{}, failure
-		}
-		if s.attributeRequests(e.principal, e.requests[:]) {
-			s.backend.SubmitRequests(e.requests[:], e.results[:], deadline, e.query.waitAccepted)
-			if e.results[0].Code != transaction.PrincipalChanged {
-				return e.results[0], nil
-			}
-		}
-		if !time.Now().Before(deadline) {
-			return transaction.Result{}, errPrincipalChanged
-		}
-		if failure := s.refreshPrincipal(e); failure != nil {
-			return transaction.Result{}, failure
-		}
-	}
-}
-
-func (e *exchange) decodePathKey() ([]byte, *apiError) {
+func (e *exchange) decodePathKey() ([]byte, *service.Error) {
 	key, failure := decodePercent(e.argument, url.PathUnescape)
 	if failure == nil {
-		failure = checkKey(key)
+		failure = service.CheckKey(key)
 	}
-	return key, failure.addPrefix("key")
+	return key, failure.AddPrefix("key")
 }
 
 // parseWriteHeaders returns the request ID and the conditions of a PUT or DELETE.
-func parseWriteHeaders(header *fasthttp.RequestHeader, key []byte) (transaction.Request, *apiError) {
+func parseWriteHeaders(header *fasthttp.RequestHeader, key []byte) (transaction.Request, *service.Error) {
 	var request transaction.Request
 	for _, name := range writeHeaders {
-		var failure *apiError
+		var failure *service.Error
 		switch values := header.PeekAll(name); len(values) {
 		case 0:
 		case 1:
 			failure = applyWriteHeader(&request, name, values[0], key)
 		default:
-			failure = newError(codeInvalidRequest, ": occurs %d times, expected at most once", len(values))
+			failure = service.NewError(service.CodeInvalidRequest, ": occurs %d times, expected at most once", len(values))
 		}
 		if failure != nil {
-			return request, failure.addPrefix("header " + name)
+			return request, failure.AddPrefix("header " + name)
 		}
 	}
 	if (len(request.ClientID) == 0) != (request.Number == 0) {
-		return request, newError(codeInvalidRequest, "headers %s and %s must be given together", headerClientID, headerRequestNumber)
+		return request, service.NewError(service.CodeInvalidRequest, "headers %s and %s must be given together", headerClientID, headerRequestNumber)
 	}
 	return request, nil
 }
 
-func applyWriteHeader(request *transaction.Request, name string, value, key []byte) (failure *apiError) {
+func applyWriteHeader(request *transaction.Request, name string, value, key []byte) (failure *service.Error) {
 	switch name {
 	case headerClientID:
-		request.ClientID, failure = value, checkClientID(value)
+		request.ClientID, failure = value, service.CheckClientID(value)
 	case headerRequestNumber:
 		request.Number, failure = parseRequestNumber(value)
 	case fasthttp.HeaderIfMatch:
@@ -159,7 +127,7 @@ func applyWriteHeader(request *transaction.Request, name string, value, key []by
 		request.Conditions = append(request.Conditions, condition)
 	case fasthttp.HeaderIfNoneMatch:
 		if string(value) != "*" {
-			return newError(codeInvalidRequest, ": is %.40q, expected *", value)
+			return service.NewError(service.CodeInvalidRequest, ": is %.40q, expected *", value)
 		}
 		request.Conditions = append(request.Conditions, transaction.Condition{Kind: transaction.KeyAbsent, Key: key})
 	}

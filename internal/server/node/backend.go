@@ -1,16 +1,16 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"sync"
-	"time"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/replication/forward"
 	"hubbard.example/ledgerkv/internal/replication/replica"
-	"hubbard.example/ledgerkv/internal/server/httpapi"
+	"hubbard.example/ledgerkv/internal/server/service"
 	"hubbard.example/ledgerkv/internal/storage/store"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -22,11 +22,11 @@ func (n *Node) getInstance() (*instance, error) {
 	return nil, fmt.Errorf("%w: %s", cluster.ErrUnavailable, *n.outage.Load())
 }
 
-// SubmitRequests implements httpapi.Backend.
-func (n *Node) SubmitRequests(requests []transaction.Request, results []transaction.Result, deadline time.Time, waitAccepted bool) {
+// SubmitRequests implements service.Backend.
+func (n *Node) SubmitRequests(ctx context.Context, requests []transaction.Request, results []transaction.Result, waitAccepted bool) {
 	var completion sync.WaitGroup
 	completion.Add(1)
-	submission := forward.NewSubmission(requests, results, waitAccepted, deadline, completion.Done)
+	submission := forward.NewSubmission(requests, results, waitAccepted, getDeadline(ctx), completion.Done)
 	current, err := n.getInstance()
 	if err == nil {
 		err = current.postRequest(func() error {
@@ -50,12 +50,12 @@ func (i *instance) readStore(read func(*store.Store) error) error {
 	return err
 }
 
-func (n *Node) readPage(consistency httpapi.Consistency, deadline time.Time, read func(*store.Store) (transaction.Page, error)) (page transaction.Page, err error) {
+func (n *Node) readPage(ctx context.Context, consistency service.Consistency, read func(*store.Store) (transaction.Page, error)) (page transaction.Page, err error) {
 	current, err := n.getInstance()
 	if err != nil {
 		return page, err
 	}
-	if err := current.waitUntilReadable(consistency, deadline); err != nil {
+	if err := current.waitUntilReadable(ctx, consistency); err != nil {
 		return page, err
 	}
 	err = current.readStore(func(committed *store.Store) error {
@@ -72,24 +72,24 @@ func (n *Node) readPage(consistency httpapi.Consistency, deadline time.Time, rea
 	return page, err
 }
 
-// GetItems implements httpapi.Backend.
-func (n *Node) GetItems(keys [][]byte, maxBytes int, consistency httpapi.Consistency, deadline time.Time) (transaction.Page, error) {
-	return n.readPage(consistency, deadline, func(committed *store.Store) (transaction.Page, error) {
+// GetItems implements service.Backend.
+func (n *Node) GetItems(ctx context.Context, keys [][]byte, maxBytes int, consistency service.Consistency) (transaction.Page, error) {
+	return n.readPage(ctx, consistency, func(committed *store.Store) (transaction.Page, error) {
 		return committed.GetItems(keys, maxBytes)
 	})
 }
 
-// ScanItems implements httpapi.Backend.
-func (n *Node) ScanItems(scan transaction.ScanRange, consistency httpapi.Consistency, deadline time.Time) (transaction.Page, error) {
-	return n.readPage(consistency, deadline, func(committed *store.Store) (transaction.Page, error) {
+// ScanItems implements service.Backend.
+func (n *Node) ScanItems(ctx context.Context, scan transaction.ScanRange, consistency service.Consistency) (transaction.Page, error) {
+	return n.readPage(ctx, consistency, func(committed *store.Store) (transaction.Page, error) {
 		return committed.ScanItems(scan)
 	})
 }
 
-// GetTransactionStatus implements httpapi.Backend. The leader answers a write
+// GetTransactionStatus implements service.Backend. The leader answers a write
 // before any node has applied it, so a status that is not final is looked up
 // again after a linearizable wait.
-func (n *Node) GetTransactionStatus(id ledger.TransactionID, deadline time.Time) (status transaction.Status, err error) {
+func (n *Node) GetTransactionStatus(ctx context.Context, id ledger.TransactionID) (status transaction.Status, err error) {
 	current, err := n.getInstance()
 	if err != nil {
 		return "", err
@@ -101,7 +101,7 @@ func (n *Node) GetTransactionStatus(id ledger.TransactionID, deadline time.Time)
 	if err != nil || status != transaction.StatusUnknown {
 		return status, err
 	}
-	if err := current.waitUntilReadable(httpapi.Consistency{}, deadline); err != nil {
+	if err := current.waitUntilReadable(ctx, service.Consistency{}); err != nil {
 		return "", fmt.Errorf("confirm that %s is not committed: %w", id, err)
 	}
 	err = current.readStore(func(*store.Store) (err error) {
@@ -111,7 +111,7 @@ func (n *Node) GetTransactionStatus(id ledger.TransactionID, deadline time.Time)
 	return status, err
 }
 
-// GetCheckpoint implements httpapi.Backend.
+// GetCheckpoint implements service.Backend.
 func (n *Node) GetCheckpoint() (ledger.Checkpoint, []byte, error) {
 	current, err := n.getInstance()
 	if err != nil {
@@ -138,7 +138,7 @@ func (n *Node) getReplicaStatus() replica.Status {
 	return status
 }
 
-// GetStatus implements httpapi.Backend.
+// GetStatus implements service.Backend.
 func (n *Node) GetStatus() cluster.Status {
 	local := n.getReplicaStatus()
 	if n.stopping.Load() {

@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -28,7 +29,7 @@ const (
 	maxBackupLeases    = 4
 )
 
-// backupService implements api.BackupBackend. Its leases outlive a replica, but not the process.
+// backupService implements service.BackupBackend. Its leases outlive a replica, but not the process.
 type backupService struct {
 	node *Node
 	// planSlot is a semaphore of one, held while a snapshot is staged.
@@ -58,22 +59,22 @@ func (s *backupService) removeLinks(directory string) {
 	}
 }
 
-// PlanBackup implements api.BackupBackend.
-func (s *backupService) PlanBackup(deadline time.Time) (*archive.BackupPlan, error) {
-	current, err := s.node.waitUntilCurrent(deadline)
+// PlanBackup implements service.BackupBackend.
+func (s *backupService) PlanBackup(ctx context.Context) (*archive.BackupPlan, error) {
+	current, err := s.node.waitUntilCurrent(ctx)
 	if err != nil {
 		return nil, err
 	}
 	committed := current.replica.GetStore()
 	plan := archive.NewBackupPlan(s.node.config.Genesis, rand.Text())
 	plan.RequiredVersion = committed.GetPosition().LastTransaction
-	if err := current.waitForCheckpoint(plan.RequiredVersion, deadline); err != nil {
+	if err := current.waitForCheckpoint(ctx, plan.RequiredVersion); err != nil {
 		return nil, err
 	}
 	signedVersion := current.getStatus().Checkpoint.Version
 	position := committed.GetPosition()
 	plan.LastVersion, plan.Chain = position.LastID.Version, position.Chain
-	if !acquireSlot(s.planSlot, time.Until(deadline)) {
+	if !acquireSlot(ctx, s.planSlot) {
 		return nil, fmt.Errorf("%w while another backup starts", cluster.ErrTimeout)
 	}
 	defer func() { <-s.planSlot }()
@@ -133,8 +134,8 @@ func (s *backupService) renewLease(id string) (path string, isFound bool) {
 	return path, isFound
 }
 
-// ReadBackupFile implements api.BackupBackend.
-func (s *backupService) ReadBackupFile(id string, offset int64, maxBytes int) ([]byte, error) {
+// ReadBackupFile implements service.BackupBackend.
+func (s *backupService) ReadBackupFile(_ context.Context, id string, offset int64, maxBytes int) ([]byte, error) {
 	path, isFound := s.renewLease(id)
 	if !isFound {
 		return nil, fs.ErrNotExist
@@ -151,16 +152,16 @@ func (s *backupService) ReadBackupFile(id string, offset int64, maxBytes int) ([
 	return page[:count], cmp.Or(err, file.Close())
 }
 
-// ReadBackupFrames implements api.BackupBackend.
-func (s *backupService) ReadBackupFrames(first ledger.Version, maxBytes int, deadline time.Time) (frames []byte, err error) {
+// ReadBackupFrames implements service.BackupBackend.
+func (s *backupService) ReadBackupFrames(ctx context.Context, first ledger.Version, maxBytes int) (frames []byte, err error) {
 	current, err := s.node.getInstance()
 	if err == nil {
-		err = current.waitForVersion(first, deadline)
+		err = current.waitForVersion(ctx, first)
 	}
 	if err != nil {
 		return nil, err
 	}
-	err = s.node.ledger.readChunksFrom(current, first, deadline, func(chunks *chunkstore.Store) (err error) {
+	err = s.node.ledger.readChunksFrom(ctx, current, first, func(chunks *chunkstore.Store) (err error) {
 		frames, err = chunks.ReadFrames(first, maxBytes)
 		return err
 	})

@@ -2,30 +2,30 @@ package node
 
 import (
 	"bytes"
+	"context"
 	"fmt"
-	"time"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/server/history"
-	"hubbard.example/ledgerkv/internal/server/httpapi"
+	"hubbard.example/ledgerkv/internal/server/service"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
 	"hubbard.example/ledgerkv/internal/storage/store"
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// VisitHistory implements httpapi.LedgerBackend.
-func (s *ledgerService) VisitHistory(query httpapi.HistoryQuery, deadline time.Time, visit history.Visitor) (ledger.TransactionID, error) {
+// VisitHistory implements service.LedgerBackend.
+func (s *ledgerService) VisitHistory(ctx context.Context, query service.HistoryQuery, visit history.Visitor) (ledger.TransactionID, error) {
 	current, err := s.node.getInstance()
 	if err == nil && query.Bound != nil {
-		err = current.waitUntilCommitted(*query.Bound, deadline)
+		err = current.waitUntilCommitted(ctx, *query.Bound)
 	}
 	if err != nil {
 		return ledger.TransactionID{}, err
 	}
 	// The entry is read last, so no write up to ReadAt follows it.
 	var latest transaction.Entry
-	page, err := s.node.readPage(query.Consistency, deadline, func(committed *store.Store) (page transaction.Page, err error) {
+	page, err := s.node.readPage(ctx, query.Consistency, func(committed *store.Store) (page transaction.Page, err error) {
 		if committed != current.replica.GetStore() {
 			return page, fmt.Errorf("%w: it has reopened its data directory", cluster.ErrUnavailable)
 		}
@@ -34,7 +34,7 @@ func (s *ledgerService) VisitHistory(query httpapi.HistoryQuery, deadline time.T
 		return page, err
 	})
 	if err == nil {
-		err = current.waitForVersion(latest.ID.Version, deadline)
+		err = current.waitForVersion(ctx, latest.ID.Version)
 	}
 	if err != nil {
 		return ledger.TransactionID{}, err
@@ -48,23 +48,23 @@ func (s *ledgerService) VisitHistory(query httpapi.HistoryQuery, deadline time.T
 	reader := current.replica.GetChunks().NewRecordReader()
 	defer reader.Close()
 	return page.ReadAt, history.VisitWrites(func(first, last ledger.Version, visitBody func([]byte) error) error {
-		return s.readChunksFrom(current, first, deadline, func(*chunkstore.Store) error { return reader.VisitBodies(first, last, visitBody) })
+		return s.readChunksFrom(ctx, current, first, func(*chunkstore.Store) error { return reader.VisitBodies(first, last, visitBody) })
 	}, selection, visit)
 }
 
-// ReadRecord implements httpapi.LedgerBackend.
-func (s *ledgerService) ReadRecord(id ledger.TransactionID, deadline time.Time) (body []byte, err error) {
+// ReadRecord implements service.LedgerBackend.
+func (s *ledgerService) ReadRecord(ctx context.Context, id ledger.TransactionID) (body []byte, err error) {
 	current, err := s.node.getInstance()
 	if err == nil {
-		err = current.waitUntilCommitted(id, deadline)
+		err = current.waitUntilCommitted(ctx, id)
 	}
 	if err == nil {
-		err = current.waitForVersion(id.Version, deadline)
+		err = current.waitForVersion(ctx, id.Version)
 	}
 	if err != nil {
 		return nil, err
 	}
-	err = s.readChunksFrom(current, id.Version, deadline, func(chunks *chunkstore.Store) error {
+	err = s.readChunksFrom(ctx, current, id.Version, func(chunks *chunkstore.Store) error {
 		reader := chunks.NewRecordReader()
 		defer reader.Close()
 		return reader.VisitBodies(id.Version, id.Version, func(read []byte) error {

@@ -1,9 +1,9 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/server/watch"
@@ -14,7 +14,7 @@ import (
 // maxChunkReads bounds the threads and buffers that history reads and proofs occupy.
 const maxChunkReads = 32
 
-// ledgerService implements api.LedgerBackend and watch.Source.
+// ledgerService implements service.LedgerBackend and watch.Source.
 type ledgerService struct {
 	node *Node
 	hub  *watch.Hub
@@ -51,20 +51,20 @@ func (s *ledgerService) readChunks(current *instance, read func(*chunkstore.Stor
 }
 
 // readChunksFrom is readChunks for a read of versions from first. It starts by deadline, or not at all.
-func (s *ledgerService) readChunksFrom(current *instance, first ledger.Version, deadline time.Time, read func(*chunkstore.Store) error) error {
+func (s *ledgerService) readChunksFrom(ctx context.Context, current *instance, first ledger.Version, read func(*chunkstore.Store) error) error {
 	slots := s.localSlots
 	if first < current.replica.GetChunks().GetFirstLocalVersion() {
 		slots = s.archiveSlots
 	}
-	if !acquireSlot(slots, time.Until(deadline)) {
+	if !acquireSlot(ctx, slots) {
 		return fmt.Errorf("%w while reading the ledger at version %d", cluster.ErrTimeout, first)
 	}
 	defer func() { <-slots }()
 	return s.readChunks(current, read)
 }
 
-func acquireSlot(slots chan<- struct{}, timeout time.Duration) bool {
-	if timeout <= 0 {
+func acquireSlot(ctx context.Context, slots chan<- struct{}) bool {
+	if ctx.Err() != nil {
 		return false
 	}
 	// History takes a slot for each item, so the common case starts no timer.
@@ -76,7 +76,7 @@ func acquireSlot(slots chan<- struct{}, timeout time.Duration) bool {
 	select {
 	case slots <- struct{}{}:
 		return true
-	case <-time.After(timeout):
+	case <-ctx.Done():
 		return false
 	}
 }

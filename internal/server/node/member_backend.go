@@ -1,30 +1,30 @@
 package node
 
 import (
+	"context"
 	"slices"
-	"time"
 
 	"hubbard.example/ledgerkv/internal/replication/membership"
 	"hubbard.example/ledgerkv/internal/replication/replica"
 	"hubbard.example/ledgerkv/internal/server/config"
-	"hubbard.example/ledgerkv/internal/server/httpapi"
+	"hubbard.example/ledgerkv/internal/server/service"
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// ListMembers implements httpapi.MemberBackend.
-func (n *Node) ListMembers(deadline time.Time) (httpapi.MemberList, error) {
-	current, err := n.waitUntilCurrent(deadline)
+// ListMembers implements service.MemberBackend.
+func (n *Node) ListMembers(ctx context.Context) (service.MemberList, error) {
+	current, err := n.waitUntilCurrent(ctx)
 	if err == nil {
-		err = current.waitForStatus(deadline)
+		err = current.waitForStatus(ctx)
 	}
 	if err != nil {
-		return httpapi.MemberList{}, err
+		return service.MemberList{}, err
 	}
 	return n.describeMembers(current.getStatus()), nil
 }
 
-func (n *Node) describeMembers(status replica.Status) httpapi.MemberList {
-	list := httpapi.MemberList{
+func (n *Node) describeMembers(status replica.Status) service.MemberList {
+	list := service.MemberList{
 		LedgerID: n.config.Genesis.LedgerID, Version: status.Membership.Version, HighestID: status.Membership.HighestID,
 		LeaderID: status.LeaderID, IsChanging: status.IsChanging || membership.HasRemainingSteps(status.Membership),
 	}
@@ -34,20 +34,20 @@ func (n *Node) describeMembers(status replica.Status) httpapi.MemberList {
 	return list
 }
 
-// ValidateAddresses implements httpapi.MemberBackend.
+// ValidateAddresses implements service.MemberBackend.
 func (n *Node) ValidateAddresses(node ledger.Node) error {
 	return config.ValidateMember(config.Member{ID: node.ID, PeerAddress: node.PeerAddress, ClientAddress: node.ClientAddress})
 }
 
-// ChangeMembers implements httpapi.MemberBackend.
-func (n *Node) ChangeMembers(change membership.Change, deadline time.Time) (httpapi.MemberList, error) {
+// ChangeMembers implements service.MemberBackend.
+func (n *Node) ChangeMembers(ctx context.Context, change membership.Change) (service.MemberList, error) {
 	current, err := n.getInstance()
 	if err != nil {
-		return httpapi.MemberList{}, err
+		return service.MemberList{}, err
 	}
 	var status replica.Status
 	completion := make(chan error, 1)
-	held := &replica.MemberChange{Change: change, Deadline: deadline, OnComplete: func(err error) {
+	held := &replica.MemberChange{Change: change, Deadline: getDeadline(ctx), OnComplete: func(err error) {
 		if err == nil {
 			status = current.replica.GetStatus()
 		}
@@ -57,10 +57,10 @@ func (n *Node) ChangeMembers(change membership.Change, deadline time.Time) (http
 		current.replica.ChangeMembers(held)
 		return nil
 	}); err != nil {
-		return httpapi.MemberList{}, err
+		return service.MemberList{}, err
 	}
 	if err := <-completion; err != nil {
-		return httpapi.MemberList{}, err
+		return service.MemberList{}, err
 	}
 	list := n.describeMembers(status)
 	// A node may learn of its own removal from a peer, without having applied it.

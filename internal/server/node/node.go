@@ -21,6 +21,7 @@ import (
 	"hubbard.example/ledgerkv/internal/network/transport"
 	"hubbard.example/ledgerkv/internal/server/config"
 	"hubbard.example/ledgerkv/internal/server/httpapi"
+	"hubbard.example/ledgerkv/internal/server/service"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -121,14 +122,18 @@ func (n *Node) startTransport(listener net.Listener) {
 
 // serveUntilStopped runs the client port and the replica until either fails or ctx ends.
 func (n *Node) serveUntilStopped(ctx context.Context, clientListener net.Listener, peerAddress net.Addr) (err error) {
+	clientService := service.New(service.Options{
+		Backend:    n,
+		Ledger:     n.ledger,
+		Members:    n,
+		Backups:    newBackupService(n),
+		Logger:     n.logger,
+		Principals: n.security.principals,
+	})
 	server := httpapi.NewServer(httpapi.Options{
-		Backend:      n,
-		Ledger:       n.ledger,
-		Members:      n,
-		Backups:      newBackupService(n),
+		Service:      clientService,
 		Registry:     n.newMetricsRegistry(),
 		Logger:       n.logger,
-		Principals:   n.security.principals,
 		LoopbackOnly: n.config.Insecure && clientListener.Addr().(*net.TCPAddr).IP.IsLoopback(),
 	})
 	serverErrors, supervisorErrors := make(chan error, 1), make(chan error, 1)

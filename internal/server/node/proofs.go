@@ -1,8 +1,8 @@
 package node
 
 import (
+	"context"
 	"fmt"
-	"time"
 
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
 	"hubbard.example/ledgerkv/ledger"
@@ -14,18 +14,18 @@ func (i *instance) getSignedCheckpoint() (ledger.Checkpoint, ledger.SignedCheckp
 	return status.Checkpoint, ledger.SignedCheckpoint{Note: string(status.CheckpointNote), Chain: status.Chain}
 }
 
-// ProveRecord implements api.LedgerBackend.
-func (s *ledgerService) ProveRecord(id ledger.TransactionID, body []byte, deadline time.Time) (*ledger.Receipt, error) {
+// ProveRecord implements service.LedgerBackend.
+func (s *ledgerService) ProveRecord(ctx context.Context, id ledger.TransactionID, body []byte) (*ledger.Receipt, error) {
 	current, err := s.node.getInstance()
 	if err == nil {
-		err = current.waitForCheckpoint(id.Version, deadline)
+		err = current.waitForCheckpoint(ctx, id.Version)
 	}
 	if err != nil {
 		return nil, err
 	}
 	checkpoint, signed := current.getSignedCheckpoint()
 	receipt := &ledger.Receipt{FormatVersion: ledger.ProofFormatVersion, TransactionID: id, Record: body, SignedCheckpoint: signed}
-	if err := s.readChunksFrom(current, id.Version, deadline, func(chunks *chunkstore.Store) (err error) {
+	if err := s.readChunksFrom(ctx, current, id.Version, func(chunks *chunkstore.Store) (err error) {
 		receipt.InclusionProof, err = chunks.ProveInclusion(id.Version, checkpoint.Version)
 		return err
 	}); err != nil {
@@ -38,12 +38,12 @@ func (s *ledgerService) ProveRecord(id ledger.TransactionID, body []byte, deadli
 	return receipt, nil
 }
 
-// ProveConsistency implements api.LedgerBackend.
-func (s *ledgerService) ProveConsistency(from ledger.Version, deadline time.Time) (*ledger.ConsistencyProof, error) {
+// ProveConsistency implements service.LedgerBackend.
+func (s *ledgerService) ProveConsistency(ctx context.Context, from ledger.Version) (*ledger.ConsistencyProof, error) {
 	// Without the linearizable wait, the ledger of a node that is behind would appear truncated.
-	current, err := s.node.waitUntilCurrent(deadline)
+	current, err := s.node.waitUntilCurrent(ctx)
 	if err == nil {
-		err = current.waitForStatus(deadline)
+		err = current.waitForStatus(ctx)
 	}
 	if err != nil {
 		return nil, err
@@ -53,14 +53,14 @@ func (s *ledgerService) ProveConsistency(from ledger.Version, deadline time.Time
 	if from == 0 || from >= checkpoint.Version {
 		return proof, nil
 	}
-	return proof, s.readChunksFrom(current, from, deadline, func(chunks *chunkstore.Store) (err error) {
+	return proof, s.readChunksFrom(ctx, current, from, func(chunks *chunkstore.Store) (err error) {
 		proof.Hashes, err = chunks.ProveConsistency(from, checkpoint.Version)
 		return err
 	})
 }
 
-// GetLedgerRoot implements api.Backend.
-func (n *Node) GetLedgerRoot(version ledger.Version) (root ledger.Hash, err error) {
+// GetLedgerRoot implements service.Backend.
+func (n *Node) GetLedgerRoot(_ context.Context, version ledger.Version) (root ledger.Hash, err error) {
 	current, err := n.getInstance()
 	if err != nil {
 		return root, err

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -10,36 +11,42 @@ import (
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/replication/replica"
-	"hubbard.example/ledgerkv/internal/server/httpapi"
+	"hubbard.example/ledgerkv/internal/server/service"
 	"hubbard.example/ledgerkv/internal/storage/store"
 	"hubbard.example/ledgerkv/ledger"
 )
 
+// getDeadline returns the deadline that the loop enforces. The context of every request has one.
+func getDeadline(ctx context.Context) time.Time {
+	deadline, _ := ctx.Deadline()
+	return deadline
+}
+
 // waitUntilCurrent returns the open replica once its store holds every write that committed before the call.
-func (n *Node) waitUntilCurrent(deadline time.Time) (*instance, error) {
+func (n *Node) waitUntilCurrent(ctx context.Context) (*instance, error) {
 	current, err := n.getInstance()
 	if err != nil {
 		return nil, err
 	}
-	return current, current.waitUntilReadable(httpapi.Consistency{}, deadline)
+	return current, current.waitUntilReadable(ctx, service.Consistency{})
 }
 
 // waitForVersion blocks until the chunks hold version. The store receives each batch before them.
-func (i *instance) waitForVersion(version ledger.Version, deadline time.Time) error {
+func (i *instance) waitForVersion(ctx context.Context, version ledger.Version) error {
 	if i.replica.GetChunks().GetLastID().Version >= version {
 		return nil
 	}
 	// No term exceeds this one, so only the version decides the read.
-	return i.waitUntilReadable(httpapi.Consistency{Session: true, MinID: ledger.TransactionID{Term: math.MaxUint64, Version: version}}, deadline)
+	return i.waitUntilReadable(ctx, service.Consistency{Session: true, MinID: ledger.TransactionID{Term: math.MaxUint64, Version: version}})
 }
 
 // waitUntilCommitted blocks until the store holds id, or it is invalid or names no record of this ledger.
-func (i *instance) waitUntilCommitted(id ledger.TransactionID, deadline time.Time) error {
+func (i *instance) waitUntilCommitted(ctx context.Context, id ledger.TransactionID) error {
 	if genesis := i.replica.GetGenesis(); genesis.IsAncestorID(id) {
 		return fmt.Errorf("%w in this ledger: %s precedes the restore from ledger %s at %s, which holds the earlier records",
 			cluster.ErrTransactionInvalid, id, genesis.GetCopiedParent().LedgerID, genesis.GetCopiedParent().TransactionID)
 	}
-	if err := i.waitUntilReadable(httpapi.Consistency{Session: true, MinID: id}, deadline); errors.Is(err, cluster.ErrTimeout) {
+	if err := i.waitUntilReadable(ctx, service.Consistency{Session: true, MinID: id}); errors.Is(err, cluster.ErrTimeout) {
 		return fmt.Errorf("%w: %s is not committed on this node", err, id)
 	} else if err != nil {
 		return err
@@ -60,10 +67,11 @@ const (
 )
 
 // waitForCheckpoint blocks until a checkpoint covers version.
-func (i *instance) waitForCheckpoint(version ledger.Version, deadline time.Time) error {
-	deadline = time.Now().Add(min(time.Until(deadline), checkpointTimeout))
+func (i *instance) waitForCheckpoint(ctx context.Context, version ledger.Version) error {
+	ctx, cancel := context.WithTimeout(ctx, checkpointTimeout)
+	defer cancel()
 	for i.getStatus().Checkpoint.Version < version {
-		if !time.Now().Before(deadline) {
+		if ctx.Err() != nil {
 			return fmt.Errorf("%w: version %d is committed, but no signed checkpoint covers it yet", cluster.ErrTimeout, version)
 		}
 		time.Sleep(checkpointPollInterval)
@@ -73,16 +81,16 @@ func (i *instance) waitForCheckpoint(version ledger.Version, deadline time.Time)
 
 // waitForStatus blocks until getStatus reflects every completed read. The loop
 // publishes the status after the round that completes a read, and before the next.
-func (i *instance) waitForStatus(deadline time.Time) error {
-	return i.waitUntilReadable(httpapi.Consistency{Session: true, MinID: ledger.GenesisID}, deadline)
+func (i *instance) waitForStatus(ctx context.Context) error {
+	return i.waitUntilReadable(ctx, service.Consistency{Session: true, MinID: ledger.GenesisID})
 }
 
 // waitUntilReadable blocks until the store satisfies consistency.
-func (i *instance) waitUntilReadable(consistency httpapi.Consistency, deadline time.Time) error {
+func (i *instance) waitUntilReadable(ctx context.Context, consistency service.Consistency) error {
 	var completion sync.WaitGroup
 	var readErr error
 	completion.Add(1)
-	read := &replica.Read{Session: consistency.Session, MinID: consistency.MinID, Deadline: deadline, OnComplete: func(err error) {
+	read := &replica.Read{Session: consistency.Session, MinID: consistency.MinID, Deadline: getDeadline(ctx), OnComplete: func(err error) {
 		readErr = err
 		completion.Done()
 	}}

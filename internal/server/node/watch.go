@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -10,11 +11,11 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// StartWatcher implements api.LedgerBackend. A node that is cut off accepts no watcher.
-func (s *ledgerService) StartWatcher(prefix []byte, after *ledger.TransactionID, deadline time.Time) (*watch.Watcher, error) {
-	current, err := s.node.waitUntilCurrent(deadline)
+// StartWatcher implements service.LedgerBackend. A node that is cut off accepts no watcher.
+func (s *ledgerService) StartWatcher(ctx context.Context, prefix []byte, after *ledger.TransactionID) (*watch.Watcher, error) {
+	current, err := s.node.waitUntilCurrent(ctx)
 	if err == nil && after != nil {
-		err = current.waitUntilCommitted(*after, deadline)
+		err = current.waitUntilCommitted(ctx, *after)
 	}
 	if err != nil {
 		return nil, err
@@ -41,16 +42,20 @@ func (s *ledgerService) ReadFrames(first ledger.Version, maxBytes int) (frames [
 
 // WaitForVersion implements watch.Source.
 func (s *ledgerService) WaitForVersion(version ledger.Version, deadline time.Time) error {
+	ctx, cancel := context.WithDeadline(context.Background(), deadline)
+	defer cancel()
 	current, err := s.node.getInstance()
 	if err != nil {
 		return err
 	}
-	return current.waitForVersion(version, deadline)
+	return current.waitForVersion(ctx, version)
 }
 
 // ConfirmCurrent implements watch.Source.
 func (s *ledgerService) ConfirmCurrent(deadline time.Time) error {
-	_, err := s.node.waitUntilCurrent(deadline)
+	ctx, cancel := context.WithDeadline(context.Background(), deadline)
+	defer cancel()
+	_, err := s.node.waitUntilCurrent(ctx)
 	return err
 }
 

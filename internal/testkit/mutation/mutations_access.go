@@ -18,7 +18,7 @@ func init() {
 		newMutation("revocation/refusal-before-its-commit", "replication/sequencer", testChange+"/change_is_speculative", "must wait for the commit",
 			replaceText("replication/sequencer/principal.go", "batch != nil && !batch.committed", "false")),
 		newMutation("revocation/read-not-rechecked", "server/httpapi", "TestChangeDuringARequestIsChecked", "Not equal",
-			replaceText("server/httpapi/authorize.go", "e.principal == nil || !e.principal.IsSuperseded()", "true")),
+			replaceText("server/service/authorize.go", "call.principal == nil || !call.principal.IsSuperseded()", "true")),
 		newMutation("peer/sender-not-bound-to-certificate", "network/transport", "TestPeerPortAcceptsOnlyTheNamedMember", "other ",
 			replaceText("network/transport/identity.go", "t.options.Identity == nil", "true")),
 	)

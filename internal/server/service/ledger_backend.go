@@ -1,7 +1,7 @@
-package httpapi
+package service
 
 import (
-	"time"
+	"context"
 
 	"hubbard.example/ledgerkv/internal/server/history"
 	"hubbard.example/ledgerkv/internal/server/watch"
@@ -22,14 +22,14 @@ type HistoryQuery struct {
 type LedgerBackend interface {
 	// VisitHistory passes the selected writes to visit, newest first, and
 	// returns the version that it read, also after a timeout in between.
-	VisitHistory(query HistoryQuery, deadline time.Time, visit history.Visitor) (readAt ledger.TransactionID, err error)
+	VisitHistory(ctx context.Context, query HistoryQuery, visit history.Visitor) (readAt ledger.TransactionID, err error)
 	// ReadRecord returns the body of a record, once it is committed.
-	ReadRecord(id ledger.TransactionID, deadline time.Time) ([]byte, error)
+	ReadRecord(ctx context.Context, id ledger.TransactionID) ([]byte, error)
 	// ProveRecord returns the receipt of a result of ReadRecord, once a checkpoint covers it.
-	ProveRecord(id ledger.TransactionID, body []byte, deadline time.Time) (*ledger.Receipt, error)
+	ProveRecord(ctx context.Context, id ledger.TransactionID, body []byte) (*ledger.Receipt, error)
 	// ProveConsistency proves that the newest checkpoint extends the tree of
 	// size from. If from is 0 or above the checkpoint, the proof has no hashes.
-	ProveConsistency(from ledger.Version, deadline time.Time) (*ledger.ConsistencyProof, error)
+	ProveConsistency(ctx context.Context, from ledger.Version) (*ledger.ConsistencyProof, error)
 	// StartWatcher starts after the given ID or, if that is nil, after all that is committed.
-	StartWatcher(prefix []byte, after *ledger.TransactionID, deadline time.Time) (*watch.Watcher, error)
+	StartWatcher(ctx context.Context, prefix []byte, after *ledger.TransactionID) (*watch.Watcher, error)
 }

@@ -1,0 +1,66 @@
+package service
+
+import (
+	"context"
+
+	"hubbard.example/ledgerkv/internal/model/access"
+	"hubbard.example/ledgerkv/internal/model/transaction"
+)
+
+var errUnknownCredential = NewError(CodeUnauthenticated, "the credential belongs to no principal: it was never issued, or has been revoked or replaced")
+
+// findPrincipal returns the holder of the request's credentials in this node's table, or nil.
+func (s *Service) findPrincipal(call *Call) *access.Principal {
+	for _, credential := range call.Credentials {
+		if principal := s.principals.FindPrincipal(credential); principal != nil {
+			return principal
+		}
+	}
+	return nil
+}
+
+// authenticateRequest sets call.principal. A known credential costs one table lookup.
+func (s *Service) authenticateRequest(call *Call) *Error {
+	if call.CredentialFailure != nil {
+		return call.CredentialFailure
+	}
+	switch call.principal = s.findPrincipal(call); {
+	case call.principal == nil:
+		return s.refreshPrincipal(call)
+	case call.principal.ID.IsZero() && call.operation.Scope != ScopeLocal:
+		if failure := s.recordFirstAdmin(call); failure != nil {
+			return failure
+		}
+		return s.refreshPrincipal(call)
+	}
+	return nil
+}
+
+// recordFirstAdmin makes the first admin's record precede everything that it does.
+func (s *Service) recordFirstAdmin(call *Call) *Error {
+	if code := s.submitRequest(call, access.PlanFirstRecord(call.principal), false).Code; code != transaction.Committed && code != transaction.ConditionFailed {
+		return NewError(CodeUnavailable, "this node reached no leader to record the first admin; send the same request again to any node")
+	}
+	return nil
+}
+
+// refreshPrincipal sets call.principal from a table that holds every change committed before the call.
+func (s *Service) refreshPrincipal(call *Call) *Error {
+	if failure := s.syncPrincipals(call); failure != nil {
+		return failure
+	}
+	principal := s.findPrincipal(call)
+	if principal == nil {
+		return errUnknownCredential
+	}
+	call.principal = principal
+	return nil
+}
+
+// syncPrincipals waits until the table holds every change committed before the call.
+func (s *Service) syncPrincipals(ctx context.Context) *Error {
+	if _, err := s.backend.GetItems(ctx, nil, 0, Consistency{}); err != nil {
+		return NewError(CodeUnavailable, "this node cannot check the credential now (%s); send the same request again to any node", s.ConvertError(err).Message)
+	}
+	return nil
+}

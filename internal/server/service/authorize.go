@@ -1,0 +1,122 @@
+package service
+
+import (
+	"hubbard.example/ledgerkv/internal/model/access"
+	"hubbard.example/ledgerkv/internal/model/transaction"
+)
+
+var ErrPrincipalChanged = NewError(CodeUnavailable, "the principal was changed or revoked while the request was in progress; send the request again")
+
+// Authorize authenticates call and checks what operation demands. It needs no request body.
+func (s *Service) Authorize(call *Call, operation *Operation) *Error {
+	call.operation = operation
+	if s.principals == nil {
+		call.principal = access.Anonymous
+		return nil
+	}
+	if operation.Scope == ScopePublic {
+		return nil
+	}
+	if failure := s.authenticateRequest(call); failure != nil || operation.Scope == ScopeLocal {
+		return failure
+	}
+	if operation.needsCurrentPrincipal {
+		if failure := s.refreshPrincipal(call); failure != nil {
+			return failure
+		}
+	}
+	return s.authorizeWith(call, operation.checkPrincipal)
+}
+
+func (o *Operation) checkPrincipal(principal *access.Principal) *Error {
+	switch {
+	case o.Scope == ScopeAllKeys && !principal.Allows(o.Rights, nil):
+		return NewError(CodePermissionDenied, "principal %q lacks the right %v on every key", principal.Name, o.Rights)
+	case !principal.HasRight(o.Rights):
+		return NewError(CodePermissionDenied, "principal %q lacks the right %v", principal.Name, o.Rights)
+	}
+	return nil
+}
+
+// authorizeWith returns the result of check. Before it returns a refusal, it
+// catches up with the leader: this node may not yet have applied a new grant.
+func (s *Service) authorizeWith(call *Call, check func(*access.Principal) *Error) *Error {
+	failure := check(call.principal)
+	if failure == nil || s.principals == nil {
+		return failure
+	}
+	if failure := s.refreshPrincipal(call); failure != nil {
+		return failure
+	}
+	return check(call.principal)
+}
+
+// authorizeKey requires one of rights on each of keys. A prefix is authorized as
+// the key with the same bytes, which covers every key that begins with it except
+// the system keys.
+func (s *Service) authorizeKey(call *Call, rights access.Rights, keys ...[]byte) *Error {
+	call.hasAuthorizedKeys = true
+	return s.authorizeWith(call, func(principal *access.Principal) *Error {
+		for _, key := range keys {
+			if !principal.Allows(rights, key) {
+				return newKeyRefusal(principal, rights, key)
+			}
+		}
+		return nil
+	})
+}
+
+func newKeyRefusal(principal *access.Principal, rights access.Rights, key []byte) *Error {
+	return NewError(CodePermissionDenied, "principal %q lacks the right %v on %.80q", principal.Name, rights, string(key))
+}
+
+// checkTransactionRights requires Write on each written key, and Read on the key
+// of each condition, whose outcome discloses something of the value.
+func checkTransactionRights(principal *access.Principal, request *transaction.Request) *Error {
+	for index := range request.Conditions {
+		if key := request.Conditions[index].Key; !principal.Allows(access.Read, key) {
+			return newKeyRefusal(principal, access.Read, key).AddPrefix("condition: ")
+		}
+	}
+	for index := range request.Writes {
+		if key := request.Writes[index].Key; !principal.Allows(access.Write, key) {
+			return newKeyRefusal(principal, access.Write, key)
+		}
+	}
+	return nil
+}
+
+// attributeRequests names principal as the author of requests. It reports false
+// if principal is superseded. The leader checks that no later change precedes them.
+func (s *Service) attributeRequests(principal *access.Principal, requests []transaction.Request) bool {
+	if s.principals == nil {
+		return true
+	}
+	version := s.principals.GetVersion()
+	for index := range requests {
+		requests[index].Principal, requests[index].AuthorizedAt = principal.GetNameBytes(), max(version, principal.ID.Version)
+	}
+	return !principal.IsSuperseded()
+}
+
+// ConfirmAuthorization runs after a read. The read has waited for
+// its version, so a revocation up to that version is in the table by now.
+func (s *Service) ConfirmAuthorization(call *Call) *Error {
+	if call.principal == nil || !call.principal.IsSuperseded() {
+		return nil
+	}
+	switch current := s.findPrincipal(call); {
+	case current == nil:
+		return errUnknownCredential
+	case current.Name != call.principal.Name || !current.IncludesGrants(&call.principal.Record):
+		return ErrPrincipalChanged
+	}
+	return nil
+}
+
+// AssertKeysAuthorized panics if a call of ScopeKeys has succeeded without a check of its keys.
+func (c *Call) AssertKeysAuthorized() {
+	if c.operation.Scope == ScopeKeys && !c.hasAuthorizedKeys {
+		panic("a request of ScopeKeys authorized no key")
+	}
+}

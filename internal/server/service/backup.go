@@ -1,0 +1,56 @@
+package service
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+
+	"hubbard.example/ledgerkv/internal/storage/archive"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// backupPageBytes bounds a response of a backup, unless it is one larger record.
+const backupPageBytes = 1 << 20
+
+// BackupBackend supplies a backup in pages, under the rules of Backend. The client sets the pace.
+type BackupBackend interface {
+	// PlanBackup waits until a checkpoint covers every acknowledged write, and retains a snapshot.
+	PlanBackup(ctx context.Context) (*archive.BackupPlan, error)
+	// ReadBackupFile reads the file with an ID of BackupPlan.GetFileID. It fails
+	// with fs.ErrNotExist if the snapshot is no longer retained.
+	ReadBackupFile(ctx context.Context, id string, offset int64, maxBytes int) ([]byte, error)
+	// ReadBackupFrames returns at least one frame, from version first.
+	ReadBackupFrames(ctx context.Context, first ledger.Version, maxBytes int) ([]byte, error)
+}
+
+// PlanBackup retains a snapshot, and returns the files and versions that a backup must copy.
+func (s *Service) PlanBackup(call *Call) (*archive.BackupPlan, *Error) {
+	plan, err := s.backups.PlanBackup(call)
+	return plan, s.ConvertError(err)
+}
+
+// ReadBackupFile returns the page at offset of a file that a plan lists.
+func (s *Service) ReadBackupFile(call *Call, id string, offset int64) ([]byte, *Error) {
+	return s.readBackupPage(call, func() ([]byte, error) { return s.backups.ReadBackupFile(call, id, offset, backupPageBytes) })
+}
+
+// ReadBackupFrames returns one page of frames, from version first.
+func (s *Service) ReadBackupFrames(call *Call, first ledger.Version) ([]byte, *Error) {
+	if first == 0 {
+		return nil, NewError(CodeInvalidRequest, "query parameter from is missing or 0, expected a version")
+	}
+	return s.readBackupPage(call, func() ([]byte, error) { return s.backups.ReadBackupFrames(call, first, backupPageBytes) })
+}
+
+func (s *Service) readBackupPage(call *Call, read func() ([]byte, error)) ([]byte, *Error) {
+	if failure := call.ReserveMemory(2 * backupPageBytes); failure != nil {
+		return nil, failure
+	}
+	page, err := read()
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, NewError(CodeNotFound, "this node does not retain that file; start again with GET /v1/backup")
+	} else if err != nil {
+		return nil, s.ConvertError(err)
+	}
+	return page, call.ReserveMemory(2 * len(page))
+}

@@ -1,0 +1,128 @@
+package service
+
+import (
+	"errors"
+	"fmt"
+
+	"hubbard.example/ledgerkv/internal/base/durable"
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// Outcome tells a client whether a failed write can have committed.
+type Outcome string
+
+const (
+	outcomeRefused      Outcome = "refused"
+	outcomeNotSubmitted Outcome = "not_submitted"
+	outcomeUnknown      Outcome = "unknown"
+)
+
+// Code is one row of the error table in docs/api.md.
+type Code struct {
+	Name    string
+	Outcome Outcome
+}
+
+var (
+	CodeConditionFailed    = &Code{"condition_failed", outcomeRefused}
+	CodeInvalidRequest     = &Code{"invalid_request", outcomeRefused}
+	CodeTooLarge           = &Code{"too_large", outcomeRefused}
+	CodeOverloaded         = &Code{"overloaded", outcomeNotSubmitted}
+	CodeUnavailable        = &Code{"unavailable", outcomeNotSubmitted}
+	CodeUnauthenticated    = &Code{"unauthenticated", outcomeNotSubmitted}
+	CodePermissionDenied   = &Code{"permission_denied", outcomeNotSubmitted}
+	CodePrincipalConflict  = &Code{"principal_conflict", outcomeNotSubmitted}
+	CodeChangeRefused      = &Code{"change_refused", outcomeNotSubmitted}
+	CodeRequestConflict    = &Code{"request_conflict", outcomeNotSubmitted}
+	CodeNotFound           = &Code{"not_found", outcomeNotSubmitted}
+	CodeMethodNotAllowed   = &Code{"method_not_allowed", outcomeNotSubmitted}
+	CodeRequestTimeout     = &Code{"request_timeout", outcomeNotSubmitted}
+	CodeTransactionInvalid = &Code{"transaction_invalid", outcomeNotSubmitted}
+	CodeWrongLedger        = &Code{"wrong_ledger", outcomeNotSubmitted}
+	CodeTimeout            = &Code{"timeout", outcomeUnknown}
+	CodeQuorumLost         = &Code{"quorum_lost", outcomeUnknown}
+	CodeRequestExpired     = &Code{"request_expired", outcomeUnknown}
+	CodeLedgerRestored     = &Code{"ledger_restored", outcomeUnknown}
+	CodeInternal           = &Code{"internal", outcomeUnknown}
+)
+
+// Error is the content of an error response.
+type Error struct {
+	Code    *Code
+	Message string
+	// ConditionIndex is set for CodeConditionFailed.
+	ConditionIndex uint32
+	// ReadAt is set if a read found no key.
+	ReadAt *ledger.TransactionID
+}
+
+// NewError formats a message. Client text must use %.40q, which bounds its
+// length and escapes control characters and invalid UTF-8.
+func NewError(code *Code, format string, arguments ...any) *Error {
+	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
+}
+
+// AddPrefix prepends the location of the error to its message. It accepts nil.
+func (e *Error) AddPrefix(prefix string) *Error {
+	if e != nil {
+		e.Message = prefix + e.Message
+	}
+	return e
+}
+
+var ErrInternal = NewError(CodeInternal, "internal error; the node's log has the cause")
+
+// resultErrors holds the results whose error does not depend on the request.
+var resultErrors = map[transaction.ResultCode]*Error{
+	transaction.RequestConflict:  NewError(CodeRequestConflict, "this client_id and request_number were used for a transaction with other content"),
+	transaction.RequestExpired:   NewError(CodeRequestExpired, "the outcome of this client_id and request_number is no longer retained; the request was not executed again"),
+	transaction.LedgerRestored:   NewError(CodeLedgerRestored, "the ledger was restored, and this client_id is older: the request has no effect here, and any earlier outcome is lost; send new requests under a new client_id"),
+	transaction.Overloaded:       NewError(CodeOverloaded, "too many requests are in flight; send the same request again"),
+	transaction.Unavailable:      NewError(CodeUnavailable, "this node is not serving, or reached no leader in time; send the same request again to any node"),
+	transaction.PrincipalChanged: ErrPrincipalChanged,
+	transaction.Timeout:          NewError(CodeTimeout, "the transaction was not decided within the timeout; send the same request again to learn its outcome"),
+	transaction.QuorumLost:       NewError(CodeQuorumLost, "the majority was lost after submission; send the same request again to learn its outcome"),
+}
+
+// getResultError returns nil if result is Committed or Accepted.
+func getResultError(result transaction.Result) *Error {
+	switch result.Code {
+	case transaction.Committed, transaction.Accepted:
+		return nil
+	case transaction.ConditionFailed:
+		failure := NewError(CodeConditionFailed, "condition %d does not hold", result.ConditionIndex)
+		failure.ConditionIndex = result.ConditionIndex
+		return failure
+	}
+	if failure, found := resultErrors[result.Code]; found {
+		return failure
+	}
+	return NewError(CodeInternal, "the backend returned the undefined result code %d", result.Code)
+}
+
+// ConvertError maps the read errors of a Backend, and nil to nil. The text of an unexpected
+// error can name files, so it goes to the log only.
+func (s *Service) ConvertError(err error) *Error {
+	var code *Code
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, cluster.ErrUnavailable):
+		code = CodeUnavailable
+	case errors.Is(err, cluster.ErrTimeout):
+		code = CodeTimeout
+	case errors.Is(err, cluster.ErrOverloaded):
+		code = CodeOverloaded
+	case errors.Is(err, cluster.ErrTransactionInvalid):
+		code = CodeTransactionInvalid
+	case durable.IsDiskFull(err):
+		// A read of the ledger first writes the open chunk's buffer.
+		return NewError(CodeUnavailable, "this node's disk is full; send the same request again to another node")
+	default:
+		s.logger.Error("request failed", "error", err)
+		return ErrInternal
+	}
+	return NewError(code, "%v", err)
+}

@@ -1,0 +1,64 @@
+package service
+
+import (
+	"context"
+	"errors"
+	"strings"
+
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/replication/membership"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// MemberList is the response of every membership request.
+type MemberList struct {
+	LedgerID string `json:"ledger_id"`
+	// Version is that of the membership record.
+	Version   ledger.Version `json:"version"`
+	HighestID ledger.NodeID  `json:"highest_id"`
+	LeaderID  ledger.NodeID  `json:"leader_id"`
+	// IsChanging is set until every step of every change is complete.
+	IsChanging bool          `json:"changing"`
+	Members    []ledger.Node `json:"members"`
+}
+
+// MemberBackend lists and changes the members, under the rules of Backend.
+type MemberBackend interface {
+	// ListMembers is linearizable.
+	ListMembers(ctx context.Context) (MemberList, error)
+	ValidateAddresses(node ledger.Node) error
+	// ChangeMembers may also fail with membership.ErrRefused.
+	ChangeMembers(ctx context.Context, change membership.Change) (MemberList, error)
+}
+
+// ListMembers is linearizable.
+func (s *Service) ListMembers(call *Call) (MemberList, *Error) {
+	list, err := s.members.ListMembers(call)
+	return list, s.ConvertError(err)
+}
+
+// ChangeMembers returns the members once the change is complete.
+func (s *Service) ChangeMembers(call *Call, kind membership.ChangeKind, node ledger.Node) (MemberList, *Error) {
+	if kind == membership.AddMember {
+		if err := s.members.ValidateAddresses(node); err != nil {
+			return MemberList{}, NewError(CodeInvalidRequest, "%v", err)
+		}
+	}
+	if s.principals != nil {
+		if failure := s.syncAdmin(call); failure != nil {
+			return MemberList{}, failure
+		}
+	}
+	list, err := s.members.ChangeMembers(call, membership.Change{Kind: kind, Node: node, Principal: call.principal.Name})
+	switch {
+	case err == nil:
+		return list, nil
+	case errors.Is(err, membership.ErrRefused):
+		return MemberList{}, NewError(CodeChangeRefused, "%s", strings.TrimPrefix(err.Error(), membership.ErrRefused.Error()+": "))
+	case errors.Is(err, cluster.ErrUnavailable):
+		return MemberList{}, NewError(CodeQuorumLost, "%v; send the same request again to any node", err)
+	case errors.Is(err, cluster.ErrTimeout):
+		return MemberList{}, NewError(CodeTimeout, "the change was not complete within the timeout, and may still be made; send the same request again")
+	}
+	return MemberList{}, s.ConvertError(err)
+}

@@ -1,0 +1,164 @@
+package service
+
+import (
+	"errors"
+
+	"hubbard.example/ledgerkv/internal/model/access"
+	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+var errNoPrincipals = NewError(CodeInvalidRequest, "the cluster was created with --insecure and has no principals")
+
+// VersionedPrincipal is a principal in a request or a response. In a request,
+// TransactionID is the version to replace, and is absent for a new principal.
+type VersionedPrincipal struct {
+	access.Record
+	TransactionID ledger.TransactionID `json:"transaction_id,omitzero"`
+}
+
+// PrincipalPage is one page of principals, in name order.
+type PrincipalPage struct {
+	Items   []VersionedPrincipal `json:"items"`
+	HasMore bool                 `json:"has_more"`
+}
+
+// GetOwnPrincipal is the one linearizable read that needs no right.
+func (s *Service) GetOwnPrincipal(call *Call) (own VersionedPrincipal, readAt ledger.TransactionID, failure *Error) {
+	page, err := s.backend.GetItems(call, nil, 0, Consistency{})
+	if err != nil {
+		return own, readAt, s.ConvertError(err)
+	}
+	if s.principals != nil {
+		if call.principal = s.findPrincipal(call); call.principal == nil {
+			return own, readAt, errUnknownCredential
+		}
+	}
+	return VersionedPrincipal{call.principal.Record, call.principal.ID}, page.ReadAt, nil
+}
+
+// syncAdmin brings the table and the caller up to date, which makes a read linearizable.
+func (s *Service) syncAdmin(call *Call) *Error {
+	if s.principals == nil {
+		return errNoPrincipals
+	}
+	if failure := s.refreshPrincipal(call); failure != nil {
+		return failure
+	}
+	return call.operation.checkPrincipal(call.principal)
+}
+
+// ListPrincipals returns the principals after the name startAfter that the caller manages.
+func (s *Service) ListPrincipals(call *Call, startAfter string, itemLimit int) (page PrincipalPage, failure *Error) {
+	if failure := s.syncAdmin(call); failure != nil {
+		return page, failure
+	}
+	pageBytes := 0
+	for _, principal := range s.principals.ListPrincipals() {
+		if principal.Name <= startAfter || !call.principal.CanManage(&principal.Record) {
+			continue
+		}
+		if page.HasMore = len(page.Items) == itemLimit || pageBytes >= MaxPageBytes; page.HasMore {
+			break
+		}
+		page.Items = append(page.Items, VersionedPrincipal{principal.Record, principal.ID})
+		pageBytes += len(principal.Encode())
+	}
+	return page, nil
+}
+
+// GetPrincipal returns a principal that the caller manages.
+func (s *Service) GetPrincipal(call *Call, name string) (VersionedPrincipal, *Error) {
+	if failure := s.syncAdmin(call); failure != nil {
+		return VersionedPrincipal{}, failure
+	}
+	principal := s.principals.GetPrincipal(name)
+	if principal == nil || !call.principal.CanManage(&principal.Record) {
+		return VersionedPrincipal{}, newUnknownPrincipalError(name)
+	}
+	return VersionedPrincipal{principal.Record, principal.ID}, nil
+}
+
+func newUnknownPrincipalError(name string) *Error {
+	return NewError(CodeNotFound, "no principal that the caller manages has the name %q", name)
+}
+
+// PutPrincipal creates or replaces the principal name, and returns the ID of its record.
+func (s *Service) PutPrincipal(call *Call, name string, body *VersionedPrincipal) (ledger.TransactionID, *Error) {
+	var err error
+	switch {
+	case body.Name != name:
+		err = errors.New("name differs from the name in the path")
+	case body.Revoked:
+		err = errors.New("revoked is true; use DELETE to revoke a principal")
+	default:
+		err = body.Validate()
+	}
+	if err != nil {
+		return ledger.TransactionID{}, NewError(CodeInvalidRequest, "body: %v", err)
+	}
+	return s.changePrincipal(call, body)
+}
+
+// RevokePrincipal returns the ID of the revocation.
+func (s *Service) RevokePrincipal(call *Call, name string) (ledger.TransactionID, *Error) {
+	return s.changePrincipal(call, &VersionedPrincipal{Record: access.Record{Name: name, Revoked: true}})
+}
+
+// changePrincipal needs no request ID. A repeated request finds its record and
+// succeeds, and a delayed copy fails because it names the version that it replaces.
+func (s *Service) changePrincipal(call *Call, change *VersionedPrincipal) (id ledger.TransactionID, failure *Error) {
+	// Changes conflict with one another, so this node sends one at a time.
+	select {
+	case s.principalChangeSlot <- struct{}{}:
+		defer func() { <-s.principalChangeSlot }()
+	case <-call.Done():
+	}
+	for call.Err() == nil {
+		if failure := s.syncAdmin(call); failure != nil {
+			return id, failure
+		}
+		result, failure := s.attemptChange(call, change)
+		if failure != nil {
+			return id, failure
+		}
+		if result.Code == transaction.ConditionFailed || result.Code == transaction.PrincipalChanged {
+			continue
+		}
+		if failure := getResultError(result); failure != nil {
+			return id, failure
+		}
+		return result.ID, nil
+	}
+	return id, NewError(CodeOverloaded, "other changes of principals took the whole timeout; send the same request again")
+}
+
+func (s *Service) attemptChange(call *Call, change *VersionedPrincipal) (result transaction.Result, failure *Error) {
+	previous := s.principals.GetPrincipal(change.Name)
+	var previousID ledger.TransactionID
+	switch {
+	case previous == nil && change.Revoked:
+		return result, newUnknownPrincipalError(change.Name)
+	case previous != nil && previous.IsEqual(&change.Record) && (change.Revoked || call.principal.CanManage(&change.Record)):
+		return transaction.Result{Code: transaction.Committed, ID: previous.ID}, nil
+	case previous != nil:
+		previousID = previous.ID
+	}
+	request, err := s.principals.PlanChange(call.principal, previous, &change.Record)
+	switch {
+	case errors.Is(err, access.ErrNotManaged):
+		return result, NewError(CodePermissionDenied, "%v", err)
+	case err != nil:
+		return result, NewError(CodePrincipalConflict, "%v", err)
+	case change.Revoked || change.TransactionID == previousID:
+	case change.TransactionID.IsZero():
+		return result, NewError(CodePrincipalConflict, "principal %q exists; to replace it, give its transaction_id, which is %s", change.Name, previousID)
+	default:
+		return result, NewError(CodePrincipalConflict, "transaction_id is %s, but that is not the current version of principal %q", change.TransactionID, change.Name)
+	}
+	requests := []transaction.Request{request}
+	if !s.attributeRequests(call.principal, requests) {
+		return transaction.Result{Code: transaction.PrincipalChanged}, nil
+	}
+	return s.submitRequest(call, requests[0], false), nil
+}

@@ -1,0 +1,51 @@
+// Package service holds the policy of the client API, apart from any protocol:
+// it validates, authorizes and admits each request, and passes it to a Backend.
+//
+// A protocol handler serves a request in four steps: Call.Start, Authorize, the
+// method of the Operation, and ConfirmAuthorization if the response discloses state.
+package service
+
+import (
+	"log/slog"
+
+	"hubbard.example/ledgerkv/internal/model/access"
+)
+
+// Options configures a Service. Backend and Logger are required.
+type Options struct {
+	Backend Backend
+	// Ledger serves history, receipts and watches.
+	Ledger LedgerBackend
+	// Members lists and changes the members.
+	Members MemberBackend
+	Backups BackupBackend
+	// Principals authenticates requests. If it is nil, every request is access.Anonymous.
+	// The Backend updates it before a read can observe the version of a change.
+	Principals *access.Table
+	Logger     *slog.Logger
+}
+
+// Service executes clients' requests. It is safe for concurrent use.
+type Service struct {
+	backend    Backend
+	ledger     LedgerBackend
+	members    MemberBackend
+	backups    BackupBackend
+	principals *access.Table
+	logger     *slog.Logger
+	// principalChangeSlot is a semaphore of one.
+	principalChangeSlot chan struct{}
+}
+
+// New returns a Service.
+func New(options Options) *Service {
+	return &Service{
+		backend:             options.Backend,
+		ledger:              options.Ledger,
+		members:             options.Members,
+		backups:             options.Backups,
+		principals:          options.Principals,
+		logger:              options.Logger,
+		principalChangeSlot: make(chan struct{}, 1),
+	}
+}
