@@ -38,18 +38,21 @@ type replicaChunk struct {
 // Compare checks that the bytes of each source are a prefix of the longest
 // one's. The first difference or damage is returned as a *CheckError. It starts
 // at the chunk that holds version from, whose header covers all earlier records.
+// It checks no signature.
 func Compare(ctx context.Context, sources []Source, from ledger.Version) (*CompareResult, error) {
 	if len(sources) < 2 {
 		return nil, fmt.Errorf("compare ledgers: directory count is %d, expected at least 2", len(sources))
 	}
 	result := &CompareResult{Replicas: make([]Replica, len(sources))}
 	geneses := make([]*ledger.Genesis, len(sources))
+	firstFiles := make([]chunkFile, len(sources))
 	copiesByFirstVersion := make(map[ledger.Version][]replicaChunk)
 	for index, source := range sources {
 		files, genesis, err := listChunksWithoutTrust(source, Range{From: from})
 		if err != nil {
 			return nil, err
 		}
+		firstFiles[index] = files[0]
 		result.Replicas[index].Directory, geneses[index] = source.String(), genesis
 		for _, file := range files {
 			first := file.name.FirstVersion
@@ -89,6 +92,12 @@ func Compare(ctx context.Context, sources []Source, from ledger.Version) (*Compa
 	// Without a common chunk, nothing was compared.
 	if result.CommonVersion < from {
 		return nil, fmt.Errorf("cannot compare from version %d: %q ends at version %d", from, shortest.Directory, shortest.LastVersion)
+	}
+	// Boundaries are a function of the records, so different boundaries prove different records.
+	for _, file := range firstFiles {
+		if expected := firstFiles[0]; file.name.FirstVersion != expected.name.FirstVersion {
+			return nil, newCheckError(file.getStartLocation(), "differs from %q in or before version %d: the chunks that hold it start at different versions", expected.getStartLocation().File, from)
+		}
 	}
 	return result, nil
 }

@@ -22,6 +22,7 @@ func TestExportFormats(t *testing.T) {
 	l := generateLedger(t, 1, 1)
 	l.appendTransaction(ledger.Write{Key: []byte("container/1"), Value: []byte(`=held "by" A`)}, ledger.Write{Key: []byte("hold/1"), Delete: true})
 	l.appendTransaction(ledger.Write{Key: []byte("event/1"), Value: []byte{0xfb, 0xff}})
+	l.appendCheckpoint(3)
 	directory := l.writeDirectory()
 	const (
 		firstLine = `{"transaction_id":"2.2","time":"2027-01-15T08:00:00.000001Z","principal":"clerk","client_id":"gate-17","request_number":1,` +
@@ -53,6 +54,7 @@ func TestExportKeepsOrderAcrossBatchesAndStopsAtDamage(t *testing.T) {
 		l.appendTransaction(ledger.Write{Key: fmt.Append(nil, index), Value: bytes.Repeat([]byte("v"), 10_000)})
 		expected = AppendTransactionJSON(expected, &l.records[index+1])
 	}
+	l.appendCheckpoint(l.getLastVersion())
 	l.appendTransaction(ledger.Write{Key: []byte("damaged"), Delete: true})
 	chunks := l.encodeChunks()
 	last := &chunks[len(chunks)-1]
@@ -79,9 +81,11 @@ func TestExportSelectsRecordsInsideSpans(t *testing.T) {
 			expected = AppendTransactionJSON(expected, &l.records[version-1])
 		}
 	}
+	l.appendCheckpoint(260)
+	l.appendTransaction(ledger.Write{Key: []byte("damaged"), Delete: true})
 	chunks := l.encodeChunks()
 	last := &chunks[len(chunks)-1]
-	last.content = flipByte(last.content, len(last.content)-1, 1) // Beyond options.To.
+	last.content = flipByte(last.content, len(last.content)-1, 1) // Beyond the checkpoint that covers options.To.
 
 	var output bytes.Buffer
 	require.NoError(t, Source{Directory: writeChunks(t, chunks)}.Export(t.Context(), options, &output))

@@ -13,8 +13,7 @@ type MembershipRecord struct {
 	*ledger.Membership
 }
 
-// ReadMemberships calls visit with each membership record in versions, in order.
-// It checks no signature; Verify does.
+// ReadMemberships calls visit with each signed membership record in versions, in order.
 func (s Source) ReadMemberships(ctx context.Context, versions Range, visit func(MembershipRecord) error) error {
 	return readRecordsOfKind(ctx, s, ledger.KindMembership, versions, func(record *ledger.Record) (MembershipRecord, error) {
 		membership, err := ledger.DecodeMembership(record.ID.Version, record.Payload)

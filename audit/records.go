@@ -20,14 +20,15 @@ func (r Range) containsVersion(version ledger.Version) bool {
 	return version >= r.From && (r.To == 0 || version <= r.To)
 }
 
-// ReadRecords calls visit with each record in versions, of every kind, in order.
+// ReadRecords calls visit with each signed record in versions, of every kind, in order.
 // versions.To may exceed the last version. The record and its byte slices are
 // valid only during the call.
 //
 // An error of visit ends the iteration and is returned unchanged. An incomplete
 // frame at the end of the last open chunk is ignored.
 func (s Source) ReadRecords(ctx context.Context, versions Range, visit func(*ledger.Record) error) error {
-	return s.ReadUnverifiedRecords(ctx, versions, visit)
+	_, err := s.readSignedRecords(ctx, recordSelector{versions: versions}, func(record *ledger.Record, _ Location) error { return visit(record) })
+	return err
 }
 
 // ReadUnverifiedRecords is ReadRecords without any check of signatures, so it also

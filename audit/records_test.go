@@ -10,7 +10,7 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-func TestReadRecordsVisitsEveryRange(t *testing.T) {
+func TestReadUnverifiedRecordsVisitsEveryRange(t *testing.T) {
 	l, chunks := generateSmallChunks(t)
 	directory := writeChunks(t, chunks)
 	for from := range l.getLastVersion() + 3 {
@@ -21,7 +21,7 @@ func TestReadRecordsVisitsEveryRange(t *testing.T) {
 					expected = record.AppendFrame(expected)
 				}
 			}
-			require.NoError(t, Source{Directory: directory}.ReadRecords(t.Context(), Range{From: from, To: to}, func(record *ledger.Record) error {
+			require.NoError(t, Source{Directory: directory}.ReadUnverifiedRecords(t.Context(), Range{From: from, To: to}, func(record *ledger.Record) error {
 				actual = record.AppendFrame(actual)
 				return nil
 			}))
@@ -29,16 +29,16 @@ func TestReadRecordsVisitsEveryRange(t *testing.T) {
 		}
 	}
 	visitErr := errors.New("visitor failed")
-	require.Same(t, visitErr, Source{Directory: directory}.ReadRecords(t.Context(), Range{}, func(*ledger.Record) error { return visitErr }))
+	require.Same(t, visitErr, Source{Directory: directory}.ReadUnverifiedRecords(t.Context(), Range{}, func(*ledger.Record) error { return visitErr }))
 }
 
-func TestReadRecordsRequiresOnlyChunksInRange(t *testing.T) {
+func TestReadUnverifiedRecordsRequiresOnlyChunksInRange(t *testing.T) {
 	_, chunks := generateSmallChunks(t)
 	missing := chunks[1].name
 	directory := writeChunks(t, slices.Delete(slices.Clone(chunks), 1, 2))
 	for from := ledger.Version(1); from <= missing.LastVersion+2; from++ {
 		for to := from; to <= missing.LastVersion+2; to++ {
-			err := Source{Directory: directory}.ReadRecords(t.Context(), Range{From: from, To: to}, func(record *ledger.Record) error {
+			err := Source{Directory: directory}.ReadUnverifiedRecords(t.Context(), Range{From: from, To: to}, func(record *ledger.Record) error {
 				require.True(t, record.ID.Version < missing.FirstVersion || from > missing.LastVersion)
 				return nil
 			})

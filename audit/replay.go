@@ -23,7 +23,7 @@ type Entry struct {
 
 // ReplayOptions configures Replay.
 type ReplayOptions struct {
-	// To is the version of the state; zero selects the last version.
+	// To is the version of the state; zero selects the last signed version.
 	To ledger.Version
 	// TemporaryDirectory needs space for all replayed writes. It defaults to os.TempDir.
 	TemporaryDirectory string
@@ -85,7 +85,7 @@ func (s Source) Replay(ctx context.Context, options ReplayOptions, visit func(*E
 
 // sortWrites adds the writes through version to to sorter, and checks the snapshots.
 func sortWrites(ctx context.Context, source Source, to ledger.Version, sorter *writeSorter) (result ReplayResult, err error) {
-	err = readRange(ctx, source, Range{To: to}, func(record *ledger.Record, location Location) error {
+	coverage, err := source.readSignedRecords(ctx, recordSelector{versions: Range{To: to}}, func(record *ledger.Record, location Location) error {
 		result.LastID = record.ID
 		result.StateDigest.ApplyRecord(record)
 		if record.Kind != ledger.KindSnapshot {
@@ -100,8 +100,10 @@ func sortWrites(ctx context.Context, source Source, to ledger.Version, sorter *w
 		}
 		return nil
 	})
-	if err == nil && result.LastID.Version < to {
-		err = fmt.Errorf("cannot replay to version %d: ledger ends at version %d", to, result.LastID.Version)
+	if err == nil && coverage.lastVersion < to {
+		err = fmt.Errorf("cannot replay to version %d: ledger ends at version %d", to, coverage.lastVersion)
+	} else if err == nil && result.LastID.Version < to && coverage.UnsignedCount > 0 {
+		err = fmt.Errorf("%w: cannot replay to version %d: the checkpoints cover version %d", ErrUnsigned, to, coverage.SignedVersion)
 	}
 	return result, err
 }

@@ -11,7 +11,9 @@ import (
 )
 
 func TestReplayMatchesModel(t *testing.T) {
-	directory := generateLedger(t, 1, 300).writeDirectory()
+	l := generateLedger(t, 1, 300)
+	l.appendCheckpoint(l.getLastVersion())
+	directory := l.writeDirectory()
 	for _, recordCount := range []int{1, 2, 50, 300} {
 		model := generateLedger(t, 1, recordCount)
 		// One byte puts each write in its own run, which needs several merge passes.
@@ -46,6 +48,7 @@ func TestReplayDetectsWrongLinks(t *testing.T) {
 		l.appendTransaction(ledger.Write{Key: []byte("key"), Value: []byte("first")})
 		l.appendTransaction(ledger.Write{Key: []byte("key"), Value: []byte("second")})
 		forge(&l.records[2])
+		l.appendCheckpoint(3)
 		chunks := l.encodeChunks()
 		directory := writeChunks(t, chunks)
 		_, err := Source{Directory: directory}.Replay(t.Context(), ReplayOptions{MemoryBytes: 1 << 20}, func(*Entry) error { return nil })

@@ -37,23 +37,37 @@ func (f *rootFinder) findRoot(ctx context.Context, version ledger.Version) (root
 	return root, err
 }
 
-// computeRoot returns the root at a version that builder has added. It combines
-// the block hashes with the frames of one block, which it reads again.
-func computeRoot(handle *chunkHandle, builder *ledger.ChunkBuilder, version ledger.Version) (ledger.Hash, error) {
+// computeRoot returns the root at a version that builder has added, or that its header
+// ends at. It combines the block hashes with the frames of one block, which it reads again.
+func computeRoot(handle *chunkHandle, builder *ledger.ChunkBuilder, version ledger.Version) (root ledger.Hash, err error) {
 	tree, blocks := builder.GetHeader().Tree, builder.GetBlocks()
+	if version == tree.GetSize() {
+		return tree.GetRootHash(), nil
+	}
 	blockIndex := ledger.GetBlockIndex(handle.name.FirstVersion, version)
 	for _, block := range blocks[:blockIndex] {
 		tree.CompleteBlock(block.Hash)
 	}
+	// The whole block is read, to confirm that its frames are those that builder has added.
+	expected := tree
+	if expected.CompleteBlock(blocks[blockIndex].Hash); expected.GetSize() > builder.GetLastID().Version {
+		expected = builder.GetNextHeader().Tree
+	}
 	offset := int64(blocks[blockIndex].Offset)
+	start := handle.getLocation(offset, tree.GetSize()+1)
 	frames := ledger.NewFrameReader(handle.newReader(offset), blockBufferBytes)
-	for tree.GetSize() < version {
+	for tree.GetSize() < expected.GetSize() {
 		frame, err := frames.ReadFrame()
 		if err != nil {
 			return ledger.Hash{}, &CheckError{Location: handle.getLocation(offset, tree.GetSize()+1), Err: fmt.Errorf("read record again: %w", err)}
 		}
-		tree.AppendLeaf(frame[ledger.FrameHeaderBytes:])
+		if tree.AppendLeaf(frame[ledger.FrameHeaderBytes:]); tree.GetSize() == version {
+			root = tree.GetRootHash()
+		}
 		offset += int64(len(frame))
 	}
-	return tree.GetRootHash(), nil
+	if tree != expected {
+		return ledger.Hash{}, &CheckError{Location: start, Err: errChunkChanged}
+	}
+	return root, nil
 }

@@ -13,7 +13,7 @@ type Snapshot struct {
 	StateDigest ledger.StateDigest
 }
 
-// ReadSnapshots calls visit with each snapshot record in versions, in order. The
+// ReadSnapshots calls visit with each signed snapshot record in versions, in order. The
 // digests are the recorded ones; Verify and Replay recompute them.
 func (s Source) ReadSnapshots(ctx context.Context, versions Range, visit func(Snapshot) error) error {
 	return readRecordsOfKind(ctx, s, ledger.KindSnapshot, versions, func(record *ledger.Record) (Snapshot, error) {
@@ -22,37 +22,19 @@ func (s Source) ReadSnapshots(ctx context.Context, versions Range, visit func(Sn
 	}, visit)
 }
 
-// readRecordsOfKind runs parse on all cores, and visit in ledger order. The result of parse must not alias its record.
+// readRecordsOfKind visits the signed records of kind in ledger order.
 func readRecordsOfKind[Value any](ctx context.Context, source Source, kind ledger.RecordKind, versions Range,
 	parse func(*ledger.Record) (Value, error), visit func(Value) error,
 ) error {
-	files, genesis, err := listChunksWithoutTrust(source, versions)
-	if err != nil {
-		return err
-	}
-	return scanChunksInParallel(ctx, files, genesis,
-		func(ctx context.Context, scan *chunkScan) (values []Value, err error) {
-			err = scan.visitRecords(ctx, func(record *ledger.Record, _ []byte) error {
-				if record.Kind != kind || !versions.containsVersion(record.ID.Version) {
-					return nil
-				}
-				value, err := parse(record)
-				if err != nil {
-					return &CheckError{Location: scan.frameLocation, Err: err}
-				}
-				values = append(values, value)
-				return nil
-			})
-			return values, err
-		},
-		func(_ *chunkScan, values []Value) error {
-			for _, value := range values {
-				if err := visit(value); err != nil {
-					return err
-				}
-			}
-			return nil
-		})
+	selector := recordSelector{versions: versions, matches: func(record *ledger.Record) bool { return record.Kind == kind }}
+	_, err := source.readSignedRecords(ctx, selector, func(record *ledger.Record, location Location) error {
+		value, err := parse(record)
+		if err != nil {
+			return &CheckError{Location: location, Err: err}
+		}
+		return visit(value)
+	})
+	return err
 }
 
 func parseStateDigest(record *ledger.Record) (ledger.StateDigest, error) {

@@ -23,6 +23,8 @@ var (
 type Source struct {
 	Directory string
 	Archive   Archive
+	// Signatures may be nil.
+	Signatures *SignatureOptions
 }
 
 // Archive is an untrusted store of one ledger's sealed chunks. It is called concurrently.

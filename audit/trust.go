@@ -62,23 +62,28 @@ type keptCheckpoint struct {
 	trust *ledger.Verifier
 }
 
-// readKeptCheckpoint verifies the note now if the audit resumes from it. Otherwise
+// readKeptCheckpoint verifies the note now if mustVerify is set. Otherwise
 // it may lack its handovers, and is verified with those of the ledger.
-func readKeptCheckpoint(options VerifyOptions) (kept keptCheckpoint, err error) {
+func readKeptCheckpoint(genesis *ledger.Genesis, content []byte, mustVerify bool) (kept keptCheckpoint, err error) {
 	var chain []ledger.Handover
-	if options.Checkpoint != nil {
-		kept.note, chain, err = ledger.DecodeKeptCheckpoint(options.Checkpoint)
+	if content != nil {
+		kept.note, chain, err = ledger.DecodeKeptCheckpoint(content)
 	}
 	if err == nil {
-		kept.trust, err = ledger.NewVerifier(options.Genesis, chain...)
+		kept.trust, err = ledger.NewVerifier(genesis, chain...)
 	}
-	if err == nil && options.Resume {
+	if err == nil && mustVerify {
 		kept.Checkpoint, err = kept.trust.OpenNote(kept.note)
-	} else if err == nil && options.Checkpoint != nil {
-		kept.Checkpoint, err = options.Genesis.ParseNote(kept.note)
+	} else if err == nil && content != nil {
+		kept.Checkpoint, err = genesis.ParseNote(kept.note)
 	}
 	if err != nil {
 		return keptCheckpoint{}, fmt.Errorf("open kept checkpoint: %w", err)
 	}
 	return kept, nil
+}
+
+func newTruncationError(lastScan *chunkScan, kept keptCheckpoint) error {
+	return newCheckError(lastScan.frameLocation, "ledger is truncated: it ends at version %d, and the kept checkpoint covers version %d",
+		lastScan.getLastVersion(), kept.Version)
 }

@@ -15,6 +15,8 @@ type VerifyOptions struct {
 	// Checkpoint is a signed note that the auditor kept, or nil. The ledger must
 	// reach its version and have its root there.
 	Checkpoint []byte
+	// OtherCheckpoints are further kept checkpoints or receipts that the ledger must extend.
+	OtherCheckpoints [][]byte
 	// Resume states that the ledger was verified through Checkpoint. Verification
 	// starts at the chunk of the last snapshot that Checkpoint covers, and earlier
 	// chunks are not read.
@@ -79,20 +81,30 @@ type VerifyResult struct {
 	Checkpoint []byte `json:"-"`
 	// StateDigest is the digest of the state at LastID.
 	StateDigest ledger.StateDigest `json:"-"`
+	// SignedStateDigest is the digest of the state at SignedVersion.
+	SignedStateDigest ledger.StateDigest `json:"-"`
 }
 
 // Verify checks every byte of the ledger, on all cores. A failed check
-// is returned as a *CheckError.
+// is returned as a *CheckError. Success authenticates the records through SignedVersion only.
 func (s Source) Verify(ctx context.Context, options VerifyOptions) (*VerifyResult, error) {
 	if err := options.validate(); err != nil {
 		return nil, err
 	}
 	genesis := options.Genesis
-	kept, err := readKeptCheckpoint(options)
+	kept, err := readKeptCheckpoint(genesis, options.Checkpoint, options.Resume)
 	if err != nil {
 		return nil, err
 	}
-	files, err := listChunks(s, options.getResumeVersion(kept.Version), 0)
+	allKept, oldestVersion := []keptCheckpoint{kept}, kept.Version
+	for _, content := range options.OtherCheckpoints {
+		other, err := readKeptCheckpoint(genesis, content, false)
+		if err != nil {
+			return nil, err
+		}
+		allKept, oldestVersion = append(allKept, other), min(oldestVersion, other.Version)
+	}
+	files, err := listChunks(s, options.getResumeVersion(oldestVersion), 0)
 	if err != nil {
 		return nil, err
 	}
@@ -119,5 +131,5 @@ func (s Source) Verify(ctx context.Context, options VerifyOptions) (*VerifyResul
 	if err != nil {
 		return nil, err
 	}
-	return verifier.completeResult(ctx, options, files, kept)
+	return verifier.completeResult(ctx, options, files, allKept)
 }

@@ -166,12 +166,9 @@ func (v *chunkVerifier) checkSnapshot(record *ledger.Record) error {
 }
 
 func (v *chunkVerifier) checkCheckpoint(ctx context.Context, record *ledger.Record) error {
-	signed, err := v.scan.genesis.ParseNote(record.Payload)
+	signed, err := parseCheckpointRecord(v.scan.genesis, record)
 	if err != nil {
 		return err
-	}
-	if signed.Version == 0 || signed.Version >= record.ID.Version {
-		return fmt.Errorf("checkpoint covers version %d, expected 1 to %d", signed.Version, record.ID.Version-1)
 	}
 	checkpoint := checkpointPoint{Checkpoint: signed, location: v.scan.frameLocation, note: bytes.Clone(record.Payload)}
 	if err := checkpoint.checkOrder(v.lastCheckpoint); err != nil {

@@ -67,7 +67,7 @@ func (v *ledgerVerifier) addChunk(ctx context.Context, chunk *chunkVerifier) err
 }
 
 // completeResult runs the checks that need the whole ledger, after the last addChunk.
-func (v *ledgerVerifier) completeResult(ctx context.Context, options VerifyOptions, files []chunkFile, kept keptCheckpoint) (*VerifyResult, error) {
+func (v *ledgerVerifier) completeResult(ctx context.Context, options VerifyOptions, files []chunkFile, allKept []keptCheckpoint) (*VerifyResult, error) {
 	result, genesis := &v.result, options.Genesis
 	roots := &rootFinder{files: files, genesis: genesis}
 	if result.LastVersion == 0 {
@@ -87,7 +87,10 @@ func (v *ledgerVerifier) completeResult(ctx context.Context, options VerifyOptio
 	}
 	newestNote := v.lastCheckpoint.note
 	result.SignedVersion = v.lastCheckpoint.Version
-	if options.Checkpoint != nil {
+	for _, kept := range allKept {
+		if kept.note == nil {
+			continue
+		}
 		if err := v.checkKeptCheckpoint(ctx, roots, kept); err != nil {
 			return nil, err
 		}
@@ -100,7 +103,28 @@ func (v *ledgerVerifier) completeResult(ctx context.Context, options VerifyOptio
 	result.Membership, result.PendingMembership = trust.GetMembership(), trust.GetPendingMembership()
 	result.UnsignedRecordCount = uint64(result.LastVersion - result.SignedVersion)
 	result.UnsignedTransactionCount = v.countTransactionsAfter(max(result.SignedVersion, ledger.GenesisID.Version), genesis.SnapshotInterval)
+	if err := v.computeSignedDigest(ctx); err != nil {
+		return nil, err
+	}
 	return result, nil
+}
+
+// computeSignedDigest subtracts the changes of the unsigned tail from the last digest.
+func (v *ledgerVerifier) computeSignedDigest(ctx context.Context) (err error) {
+	result := &v.result
+	if result.SignedVersion == 0 {
+		return nil
+	}
+	var tailChange ledger.StateDigest
+	if result.UnsignedTransactionCount > 0 {
+		err = v.lastScan.handle.source.ReadUnverifiedRecords(ctx, Range{From: result.SignedVersion + 1, To: result.LastVersion}, func(record *ledger.Record) error {
+			tailChange.ApplyRecord(record)
+			return nil
+		})
+	}
+	result.SignedStateDigest = result.StateDigest
+	result.SignedStateDigest.SubtractHash(ledger.Hash(tailChange))
+	return err
 }
 
 func dropVersionsThrough(sorted []ledger.Version, last ledger.Version) []ledger.Version {
@@ -117,8 +141,7 @@ func (v *ledgerVerifier) countTransactionsAfter(version, snapshotInterval ledger
 
 func (v *ledgerVerifier) checkKeptCheckpoint(ctx context.Context, roots *rootFinder, kept keptCheckpoint) error {
 	if kept.Version > v.result.LastVersion {
-		return newCheckError(v.lastScan.frameLocation, "ledger is truncated: it ends at version %d, and the kept checkpoint covers version %d",
-			v.result.LastVersion, kept.Version)
+		return newTruncationError(v.lastScan, kept)
 	}
 	if _, err := v.trust.Load().OpenNote(kept.note); err != nil {
 		return fmt.Errorf("open kept checkpoint: %w", err)

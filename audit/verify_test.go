@@ -24,6 +24,11 @@ func TestVerifyAcceptsValidLedgers(t *testing.T) {
 			counts[record.Kind]++
 		}
 
+		var signedDigest ledger.StateDigest
+		for _, record := range l.records[:signedVersion] {
+			signedDigest.ApplyRecord(&record)
+		}
+
 		var progress [2]int
 		result, err := Source{Directory: writeChunks(t, chunks)}.Verify(t.Context(), VerifyOptions{
 			Genesis: l.genesis, ReportProgress: func(verified, total int) { progress = [2]int{verified, total} },
@@ -34,7 +39,7 @@ func TestVerifyAcceptsValidLedgers(t *testing.T) {
 			TransactionCount: counts[ledger.KindTransaction], SnapshotCount: counts[ledger.KindSnapshot], CheckpointCount: counts[ledger.KindCheckpoint],
 			SignedVersion: signedVersion, UnsignedRecordCount: uint64(l.getLastVersion() - signedVersion),
 			IncompleteTails: []Location{}, HasOpenChunk: true, UnsignedTransactionCount: countTransactions(l.records[signedVersion:]),
-			Membership: l.genesis.GetMembership(), Checkpoint: l.signVersion(signedVersion, 1, 3), StateDigest: l.digest,
+			Membership: l.genesis.GetMembership(), Checkpoint: l.signVersion(signedVersion, 1, 3), StateDigest: l.digest, SignedStateDigest: signedDigest,
 		}, result)
 		require.Equal(t, [2]int{len(chunks), len(chunks)}, progress)
 	}

@@ -19,8 +19,16 @@ func EncodeKeptCheckpoint(signedNote []byte, chain []Handover) []byte {
 	return fmt.Appendf(nil, "%s\n%s\n", signedNote, encodedChain)
 }
 
-// DecodeKeptCheckpoint splits what EncodeKeptCheckpoint returned. It verifies nothing.
+// DecodeKeptCheckpoint splits what EncodeKeptCheckpoint returned, or returns the
+// checkpoint of a receipt. It verifies nothing.
 func DecodeKeptCheckpoint(content []byte) (signedNote []byte, chain []Handover, err error) {
+	if isReceipt(content) {
+		receipt, err := ParseReceipt(content)
+		if err != nil {
+			return nil, nil, err
+		}
+		return []byte(receipt.Note), receipt.Chain, nil
+	}
 	index := bytes.Index(content, []byte("\n\n["))
 	if index < 0 {
 		return content, nil, nil
@@ -31,9 +39,17 @@ func DecodeKeptCheckpoint(content []byte) (signedNote []byte, chain []Handover, 
 	return content[:index+1], chain, nil
 }
 
+// isReceipt tells JSON from a note, which starts with its origin.
+func isReceipt(content []byte) bool {
+	return bytes.HasPrefix(bytes.TrimSpace(content), []byte("{"))
+}
+
 // OpenKeptCheckpoint is SignedCheckpoint.Open for the result of EncodeKeptCheckpoint.
 func OpenKeptCheckpoint(genesis *Genesis, content []byte) (Checkpoint, error) {
 	signedNote, chain, err := DecodeKeptCheckpoint(content)
+	if err == nil {
+		err = signedRoots{}.addKeptReceipt(genesis, content)
+	}
 	if err != nil {
 		return Checkpoint{}, err
 	}

@@ -75,6 +75,9 @@ func (r *Receipt) Verify(genesis *Genesis) (*Record, Checkpoint, error) {
 		return nil, Checkpoint{}, fmt.Errorf("%w: %w", ErrInvalidReceipt, err)
 	}
 	record, err := r.CheckInclusion(checkpoint)
+	if err == nil {
+		_, err = r.listSignedRoots(genesis, checkpoint, record)
+	}
 	if err != nil {
 		return nil, Checkpoint{}, err
 	}

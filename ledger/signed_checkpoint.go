@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 )
@@ -20,29 +21,36 @@ func (s *SignedCheckpoint) Open(genesis *Genesis) (Checkpoint, error) {
 }
 
 // CheckSigners returns ErrInconsistent if the note's signers precede a membership
-// change that the kept checkpoint proves. Open accepts any past majority, since
-// whoever presents a chain can shorten it.
+// change that the kept checkpoint proves, or if the two have different roots at one tree
+// size. Open accepts any past majority, since whoever presents a chain can shorten it.
 func (s *SignedCheckpoint) CheckSigners(genesis *Genesis, keptContent []byte) error {
+	_, err := s.checkAgainstKept(genesis, keptContent, signedRoots{})
+	return err
+}
+
+// checkAgainstKept is CheckSigners with further roots that s commits to. It returns the kept checkpoint.
+func (s *SignedCheckpoint) checkAgainstKept(genesis *Genesis, keptContent []byte, roots signedRoots) (Checkpoint, error) {
 	keptNote, keptChain, err := DecodeKeptCheckpoint(keptContent)
 	if err != nil {
-		return fmt.Errorf("kept checkpoint: %w", err)
+		return Checkpoint{}, fmt.Errorf("kept checkpoint: %w", err)
 	}
-	kept, expected, err := (&SignedCheckpoint{Note: string(keptNote), Chain: keptChain}).listPrecedingChanges(genesis)
+	signedKept := &SignedCheckpoint{Note: string(keptNote), Chain: keptChain}
+	kept, expected, err := signedKept.listPrecedingChanges(genesis)
 	if err != nil {
-		return fmt.Errorf("kept checkpoint: %w", err)
+		return Checkpoint{}, fmt.Errorf("kept checkpoint: %w", err)
 	}
 	current, actual, err := s.listPrecedingChanges(genesis)
 	if err != nil {
-		return err
+		return Checkpoint{}, err
 	}
 	if kept.IsHandover() && current != kept {
 		expected = append(expected, kept.MembershipHash)
 	}
 	if len(actual) < len(expected) || !slices.Equal(actual[:len(expected)], expected) {
-		return fmt.Errorf("%w: version %d is signed by former voters: its chain lacks a membership change that the kept checkpoint of version %d proves",
+		return Checkpoint{}, fmt.Errorf("%w: version %d is signed by former voters: its chain lacks a membership change that the kept checkpoint of version %d proves",
 			ErrInconsistent, current.Version, kept.Version)
 	}
-	return nil
+	return kept, cmp.Or(roots.addNotes(genesis, s), roots.addNotes(genesis, signedKept), roots.addKeptReceipt(genesis, keptContent))
 }
 
 // listPrecedingChanges is Open that also returns the leaf hashes of the membership records below the tree size.

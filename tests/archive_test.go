@@ -2,7 +2,6 @@ package tests
 
 import (
 	"encoding/json"
-	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -12,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"hubbard.example/ledgerkv/audit"
 	"hubbard.example/ledgerkv/client"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/server/config"
@@ -99,12 +99,14 @@ func (c *storageCluster) auditWithArchive(location string) {
 	runAudit := func(arguments ...string) string {
 		return runCommand(c.ctx, t, append([]string{"audit", "--archive", location}, arguments...)...)
 	}
-	require.Contains(t, runAudit("verify", directory, "--trust", c.TrustPath, "--json"), fmt.Sprintf(`"first_version":1,"last_version":%d,`, committed.Version))
+	verified := runJSONCommand[audit.VerifyResult](c.ctx, t, "audit", "verify", directory, "--archive", location, "--trust", c.TrustPath, "--require-signed")
+	require.EqualValues(t, 1, verified.FirstVersion)
+	require.GreaterOrEqual(t, verified.LastVersion, committed.Version, "a stopping cluster adds only its last checkpoint")
 	require.Contains(t, runAudit("verify", "--trust", c.TrustPath, "--json"), `"has_open_chunk":false`)
 	require.Equal(t, c.writeCount+1, strings.Count(runAudit("export", directory), "\n"))
 	require.Contains(t, runAudit("export", "--prefix", "first"), `"value":"value"`)
 	require.Equal(t, c.writeCount+1, strings.Count(runAudit("replay", directory), "\n"))
-	require.Equal(t, int(committed.Version/storageSnapshotInterval), strings.Count(runAudit("snapshots", directory), "\n"))
+	require.Equal(t, int(verified.SignedVersion/storageSnapshotInterval), strings.Count(runAudit("snapshots", directory), "\n"))
 	compared := runAudit("compare", "--trust", c.TrustPath, c.Nodes[0].GetLedgerDirectory(), directory)
 	require.Contains(t, compared, "3 replicas agree")
 	require.Contains(t, compared, "attestations of 3 nodes match")

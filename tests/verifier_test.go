@@ -28,6 +28,9 @@ type verdict struct {
 	SignedVersion    ledger.Version `json:"signed_version"`
 	TransactionCount int            `json:"transaction_count"`
 	UnsignedCount    int            `json:"unsigned_transaction_count"`
+	AcceptedVersion  ledger.Version `json:"accepted_version"`
+	AcceptedCount    int            `json:"accepted_transaction_count"`
+	ExtendsKept      bool           `json:"extends_kept"`
 	Error            audit.Location `json:"error"`
 }
 

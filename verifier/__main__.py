@@ -32,7 +32,7 @@ def parse_arguments() -> argparse.Namespace:
         command.add_argument("path", type=Path, metavar=metavar)
         command.add_argument("--trust", type=Path, metavar="FILE", required=True, help="the ledger's trust.json")
         command.add_argument(
-            "--checkpoint", type=Path, metavar="FILE", required=command is consistency, help="a kept checkpoint"
+            "--checkpoint", type=Path, metavar="FILE", required=command is consistency, help="a kept checkpoint or receipt"
         )
     ledger.add_argument(
         "--child", type=Path, metavar="FILE", help="the trust.json of a ledger that was restored from this one"
@@ -72,16 +72,19 @@ def run_command(arguments: argparse.Namespace, position: Position) -> JSONObject
     genesis = parse_genesis(read_input(arguments.trust, position))
     kept = link = None
     if arguments.checkpoint:
-        kept = verify_kept_checkpoint(genesis, read_input(arguments.checkpoint, position))
+        data = read_input(arguments.checkpoint, position)
+        kept = verify_receipt(genesis, data)[1] if data.lstrip().startswith(b"{") else verify_kept_checkpoint(genesis, data)
     if arguments.child:
         link = parse_genesis(read_input(arguments.child, position)).parent
         require_that(link is not None, "the file has no field parent")
 
     if arguments.command == "receipt":
         record, checkpoint = verify_receipt(genesis, read_input(arguments.path, position))
+        result: JSONObject = {"signed_version": checkpoint.tree_size}
         if kept:
             check_signers(checkpoint, kept)
-        return {"signed_version": checkpoint.tree_size} | describe_record(record)
+            result |= {"kept_version": kept.tree_size, "extends_kept": kept.tree_size in checkpoint.prefix_roots}
+        return result | describe_record(record)
     if arguments.command == "consistency" and kept:
         return {"signed_version": verify_consistency(genesis, read_input(arguments.path, position), kept).tree_size}
     position.file = str(arguments.path)
@@ -99,13 +102,19 @@ def run_command(arguments: argparse.Namespace, position: Position) -> JSONObject
             signed_version > 0 or link is not None or arguments.allow_unsigned,
             f"no signature covers any of the {unsigned_count} transactions; --allow-unsigned checks only their consistency",
         )
+    accepted_version, accepted_count, root = replay.tree.size, replay.transaction_count, replay.tree.compute_root()
+    if signed_version and not arguments.allow_unsigned:
+        accepted_version, accepted_count = signed_version, accepted_count - unsigned_count
+        root = kept.root if kept and kept.tree_size == signed_version else replay.signed_tree.compute_root()
     return {
+        "accepted_version": accepted_version,
+        "accepted_transaction_count": accepted_count,
         "last_version": replay.tree.size,
         "signed_version": signed_version,
         "unsigned_record_count": len(unsigned_kinds),
         "unsigned_transaction_count": unsigned_count,
         "transaction_count": replay.transaction_count,
-        "tree_root": replay.tree.compute_root().hex(),
+        "tree_root": root.hex(),
     }
 
 

@@ -53,6 +53,18 @@ def compute_inclusion_root(leaf_hash: bytes, index: int, size: int, proof: Seque
     return hash_node(proof[-1], compute_inclusion_root(leaf_hash, index - left_size, size - left_size, proof[:-1]))
 
 
+def compute_prefix_roots(leaf_hash: bytes, index: int, size: int, proof: Sequence[bytes]) -> dict[int, bytes]:
+    """Returns the root of each prefix that a valid inclusion proof determines, by its size."""
+    if size == 1:
+        return {1: leaf_hash}
+    left_size = _compute_left_size(size)
+    if index < left_size:
+        left_roots = compute_prefix_roots(leaf_hash, index, left_size, proof[:-1])
+        return left_roots | {size: hash_node(left_roots[left_size], proof[-1])}
+    right_roots = compute_prefix_roots(leaf_hash, index - left_size, size - left_size, proof[:-1])
+    return {left_size: proof[-1]} | {left_size + count: hash_node(proof[-1], root) for count, root in right_roots.items()}
+
+
 def compute_consistency_roots(
     old_root: bytes | None, old_size: int, new_size: int, proof: Sequence[bytes]
 ) -> tuple[bytes, bytes]:

@@ -1,10 +1,12 @@
 """Receipts and consistency proofs."""
 
+from dataclasses import replace
+
 from codec import JSONObject, check_fields, decode_base64, decode_hash, parse_json, require_equal, require_range, require_that
 from genesis import Genesis
-from merkle import compute_consistency_roots, compute_inclusion_root, hash_leaf
-from records import Record, decode_record
-from trust import Checkpoint, check_signers, verify_checkpoint
+from merkle import compute_consistency_roots, compute_inclusion_root, compute_prefix_roots, hash_leaf
+from records import Kind, Record, decode_record
+from trust import Checkpoint, check_no_fork, check_signers, parse_stated_root, verify_checkpoint
 
 PROOF_FORMAT_VERSION = 1
 
@@ -25,6 +27,12 @@ def verify_receipt(genesis: Genesis, data: bytes) -> tuple[Record, Checkpoint]:
     proof = [decode_hash("a hash of inclusion_proof", text) for text in fields["inclusion_proof"]]
     root = compute_inclusion_root(hash_leaf(body), record.version - 1, checkpoint.tree_size, proof)
     require_equal("the root of inclusion_proof", root, checkpoint.root)
+    checkpoint = replace(
+        checkpoint, prefix_roots=compute_prefix_roots(hash_leaf(body), record.version - 1, checkpoint.tree_size, proof)
+    )
+    if record.kind == Kind.CHECKPOINT and isinstance(record.content, bytes):
+        checkpoint.signed_roots.append(parse_stated_root(record.content))
+    check_no_fork(checkpoint)
     return record, checkpoint
 
 

@@ -1,7 +1,7 @@
 """Signed checkpoints, membership changes and the chain of trust."""
 
 import re
-from dataclasses import dataclass
+from dataclasses import dataclass, field, replace
 
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
@@ -33,6 +33,10 @@ class Checkpoint:
     root: bytes
     membership_hash: bytes | None
     preceding_changes: list[bytes | None]  # The leaf hashes of the membership records below tree_size.
+    # The tree sizes and roots of the other signatures that came with the checkpoint.
+    signed_roots: list[tuple[int, bytes]] = field(default_factory=list, compare=False)
+    # The roots of the trees that this one is proven to extend, by their size.
+    prefix_roots: dict[int, bytes] = field(default_factory=dict, compare=False)
 
 
 @dataclass(frozen=True)
@@ -128,6 +132,7 @@ def verify_checkpoint(genesis: Genesis, note: str, chain: object) -> Checkpoint:
     if not isinstance(chain, list):
         raise CheckError("the chain is not a JSON array")
     trust_chain = TrustChain(genesis)
+    signed_roots = []
     for element in chain:
         fields = check_fields(element, {"record": str, "checkpoint": str})
         body = decode_base64("a record of the chain", fields["record"])
@@ -137,13 +142,31 @@ def verify_checkpoint(genesis: Genesis, note: str, chain: object) -> Checkpoint:
         trust_chain.add_membership(record.version, hash_leaf(body), record.content)
         handover = trust_chain.verify_note(fields["checkpoint"])
         require_equal("a handover's tree size", handover.tree_size, record.version)
-    return trust_chain.verify_note(note)
+        signed_roots.append((handover.tree_size, handover.root))
+    return replace(trust_chain.verify_note(note), signed_roots=signed_roots)
+
+
+def parse_stated_root(note: bytes) -> tuple[int, bytes]:
+    """Returns the tree size and the root of a note, and verifies no signature."""
+    match = _NOTE_PATTERN.fullmatch(decode_text("the checkpoint", note))
+    if not match:
+        raise CheckError("the checkpoint record does not hold a signed note")
+    return int(match["size"]), decode_hash("the root", match["root"])
+
+
+def check_no_fork(*checkpoints: Checkpoint) -> None:
+    """Refuses two signed roots at one tree size."""
+    roots: dict[int, bytes] = {}
+    for checkpoint in checkpoints:
+        for size, root in [(checkpoint.tree_size, checkpoint.root), *checkpoint.signed_roots, *checkpoint.prefix_roots.items()]:
+            require_that(roots.setdefault(size, root) == root, f"the ledger has forked: tree size {size} has two signed roots")
 
 
 def check_signers(checkpoint: Checkpoint, kept: Checkpoint) -> None:
-    """Refuses signers that precede a membership change that kept proves."""
+    """Refuses signers that precede a membership change that kept proves, and a fork."""
     expected = kept.preceding_changes + ([kept.membership_hash] if kept.membership_hash and checkpoint != kept else [])
     require_that(checkpoint.preceding_changes[: len(expected)] == expected, "the checkpoint is signed by former voters")
+    check_no_fork(checkpoint, kept)
 
 
 def verify_kept_checkpoint(genesis: Genesis, data: bytes) -> Checkpoint:

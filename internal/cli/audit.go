@@ -24,7 +24,7 @@ func newAuditCommand() *cobra.Command {
 
 func addRangeFlags(command *cobra.Command, versions *audit.Range) {
 	addVersionFlag(command, &versions.From, "from", "first `version` (default: 1)")
-	addVersionFlag(command, &versions.To, "to", "last `version` (default: the ledger's last)")
+	addVersionFlag(command, &versions.To, "to", "last `version` (default: the last signed one)")
 	command.PreRunE = func(command *cobra.Command, _ []string) error {
 		if first := max(versions.From, 1); command.Flags().Changed("to") && versions.To < first {
 			return newUsageError("--to is %d, expected at least the first version, %d", versions.To, first)

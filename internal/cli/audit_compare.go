@@ -1,10 +1,12 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -24,7 +26,9 @@ type auditCompareFlags struct {
 type compareReport struct {
 	OK bool `json:"ok"`
 	*audit.CompareResult
-	Attestations *archive.AttestationReport `json:"attestations,omitempty"`
+	// SignedVersion is the last common version that a majority signed. It is nil if no signature was checked.
+	SignedVersion *ledger.Version            `json:"signed_version,omitempty"`
+	Attestations  *archive.AttestationReport `json:"attestations,omitempty"`
 }
 
 func newAuditCompareCommand() *cobra.Command {
@@ -60,7 +64,7 @@ and each archived chunk with the signed attestation of every replica that held i
 		},
 	}
 	flags.archive = addArchiveFlags(command)
-	command.Flags().StringVar(&flags.trustPath, "trust", "", "the cluster's trust.json `file`; needed with --archive")
+	command.Flags().StringVar(&flags.trustPath, "trust", "", "the cluster's trust.json `file`; also checks the signatures, and is needed with --archive")
 	addVersionFlag(command, &flags.from, "from", "start at the chunk that holds this `version` (default: 1)")
 	command.Flags().BoolVar(&flags.outputJSON, "json", false, "print the result as JSON")
 	return command
@@ -68,13 +72,14 @@ and each archived chunk with the signed attestation of every replica that held i
 
 func (f auditCompareFlags) compareReplicas(ctx context.Context, directories []string) (report compareReport, err error) {
 	report.OK = true
-	if f.archive.location == "" {
-		report.CompareResult, err = audit.Compare(ctx, newAuditSources(directories, nil), f.from)
-		return report, err
+	var genesis *ledger.Genesis
+	if f.trustPath != "" || f.archive.location != "" {
+		if genesis, err = readTrustFile(f.trustPath); err != nil {
+			return report, err
+		}
 	}
-	genesis, err := readTrustFile(f.trustPath)
-	if err != nil {
-		return report, err
+	if f.archive.location == "" {
+		return f.compareSources(ctx, newAuditSources(directories, nil), genesis)
 	}
 	archived, err := f.archive.openArchive(ctx, "", genesis)
 	if err != nil {
@@ -82,7 +87,7 @@ func (f auditCompareFlags) compareReplicas(ctx context.Context, directories []st
 	}
 	if len(directories) > 0 {
 		sources := append(newAuditSources(directories, archived), audit.Source{Archive: archived})
-		if report.CompareResult, err = audit.Compare(ctx, sources, f.from); err != nil {
+		if report, err = f.compareSources(ctx, sources, genesis); err != nil {
 			return report, err
 		}
 	}
@@ -90,6 +95,21 @@ func (f auditCompareFlags) compareReplicas(ctx context.Context, directories []st
 	if report.Attestations, err = archived.CompareAttestations(genesis, f.from); err == nil && len(report.Attestations.Replicas) == 0 && len(directories) == 0 {
 		err = fmt.Errorf("nothing was compared: %s has no attestation from version %d on", archived.GetLocation(), max(f.from, 1))
 	}
+	return report, err
+}
+
+// compareSources checks the signatures of the longest source, unless genesis is nil.
+func (f auditCompareFlags) compareSources(ctx context.Context, sources []audit.Source, genesis *ledger.Genesis) (compareReport, error) {
+	result, err := audit.Compare(ctx, sources, f.from)
+	report := compareReport{OK: true, CompareResult: result}
+	if err != nil || genesis == nil {
+		return report, err
+	}
+	longest := slices.MaxFunc(result.Replicas, func(left, right audit.Replica) int { return cmp.Compare(left.LastVersion, right.LastVersion) })
+	source := sources[slices.Index(result.Replicas, longest)]
+	source.Signatures = &audit.SignatureOptions{Genesis: genesis}
+	signedVersion, err := source.FindSignedVersion(ctx, audit.Range{From: f.from, To: result.CommonVersion})
+	report.SignedVersion = &signedVersion
 	return report, err
 }
 
@@ -106,6 +126,11 @@ func (r compareReport) printText(stdout io.Writer) {
 		fmt.Fprintf(stdout, "ok: %d replicas agree; all hold version %d\n", len(r.Replicas), r.CommonVersion)
 		for _, replica := range r.Replicas {
 			fmt.Fprintf(stdout, "%q ends at version %d\n", replica.Directory, replica.LastVersion)
+		}
+		if r.SignedVersion == nil {
+			fmt.Fprintln(stdout, "no signature was checked; --trust checks them")
+		} else {
+			fmt.Fprintf(stdout, "signed by a majority through version %d; later records are equal but not authenticated\n", *r.SignedVersion)
 		}
 	}
 	if r.Attestations != nil {

@@ -8,25 +8,22 @@ import (
 
 func newAuditExportCommand() *cobra.Command {
 	var options audit.ExportOptions
-	var archived *archiveFlags
+	var flags *signedSourceFlags
 	command := &cobra.Command{
 		Use:   "export [LEDGER_DIR]",
-		Short: "Print transactions as JSON Lines or CSV",
-		Example: `  ledgerkv audit export data/ledger --from 1000 --to 2000
+		Short: "Print signed transactions as JSON Lines or CSV",
+		Example: `  ledgerkv audit export data/ledger --trust trust.json --from 1000 --to 2000
   ledgerkv audit export data/ledger --prefix container/MSCU1234566 --format csv > custody.csv`,
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if options.Format != audit.FormatJSONLines && options.Format != audit.FormatCSV {
 				return newUsageError("--format is %q, expected %s or %s", options.Format, audit.FormatJSONLines, audit.FormatCSV)
 			}
-			source, err := archived.openSource(command.Context(), arguments, nil)
-			if err == nil {
-				err = source.Export(command.Context(), options, command.OutOrStdout())
-			}
-			return explainAuditError(err)
+			return flags.readSource(command, arguments, "transactions", func(source audit.Source) error {
+				return source.Export(command.Context(), options, command.OutOrStdout())
+			})
 		},
 	}
-	archived = addArchiveFlags(command)
-	command.Args = archived.checkSingleSource
+	flags = addSignedSourceFlags(command)
 	addRangeFlags(command, &options.Range)
 	command.Flags().StringVar(&options.Prefix, "prefix", "", "only transactions that write a key with this `prefix`")
 	command.Flags().StringVar((*string)(&options.Format), "format", string(audit.FormatJSONLines), "output `format`: jsonl or csv")

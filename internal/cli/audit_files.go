@@ -5,12 +5,16 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"hubbard.example/ledgerkv/internal/base/textfile"
 	"hubbard.example/ledgerkv/ledger"
 )
 
-const maxAuditInputBytes = 16 << 20
+const (
+	maxAuditInputBytes  = 16 << 20
+	keptCheckpointUsage = "`file` with a kept checkpoint or a receipt that the ledger must extend, as it must an existing --save-checkpoint; repeatable"
+)
 
 // readTrustFile reads the file of --trust. Its errors are usage errors.
 func readTrustFile(path string) (*ledger.Genesis, error) {
@@ -38,6 +42,15 @@ func readAuditInput(path string) ([]byte, error) {
 		return nil, err
 	}
 	return textfile.NormalizeText(content), nil
+}
+
+// listKeptPaths returns the files with the checkpoints that the ledger must extend. They
+// include the file that would be replaced: it may be the only evidence of a rewritten ledger.
+func listKeptPaths(checkpointPaths []string, savePath string) []string {
+	if info, err := os.Stat(savePath); err == nil && info.Mode().IsRegular() && info.Size() > 0 && !slices.Contains(checkpointPaths, savePath) {
+		return append(slices.Clip(checkpointPaths), savePath)
+	}
+	return checkpointPaths
 }
 
 // saveCheckpoint replaces path atomically, because it may hold the auditor's only earlier checkpoint.

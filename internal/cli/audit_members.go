@@ -13,25 +13,22 @@ import (
 func newAuditMembersCommand() *cobra.Command {
 	var versions audit.Range
 	var outputJSON bool
-	var archived *archiveFlags
+	var flags *signedSourceFlags
 	command := &cobra.Command{
 		Use:     "members [LEDGER_DIR]",
 		Short:   "Print who changed the members, when, and to what",
 		Example: "  ledgerkv audit members data/ledger",
 		RunE: func(command *cobra.Command, arguments []string) error {
-			source, err := archived.openSource(command.Context(), arguments, nil)
-			if err != nil {
-				return explainAuditError(err)
-			}
-			printer := newResultPrinter(command.OutOrStdout(), outputJSON)
-			return printer.finishOutput(explainAuditError(source.ReadMemberships(command.Context(), versions, func(record audit.MembershipRecord) error {
-				printer.printMembershipRecord(record)
-				return nil
-			})))
+			return flags.readSource(command, arguments, "membership changes", func(source audit.Source) error {
+				printer := newResultPrinter(command.OutOrStdout(), outputJSON)
+				return printer.finishOutput(source.ReadMemberships(command.Context(), versions, func(record audit.MembershipRecord) error {
+					printer.printMembershipRecord(record)
+					return nil
+				}))
+			})
 		},
 	}
-	archived = addArchiveFlags(command)
-	command.Args = archived.checkSingleSource
+	flags = addSignedSourceFlags(command)
 	addRangeFlags(command, &versions)
 	command.Flags().BoolVar(&outputJSON, "json", false, "print JSON Lines, with the keys and addresses")
 	return command

@@ -14,7 +14,7 @@ const replayOutputBufferBytes = 256 << 10
 
 func newAuditReplayCommand() *cobra.Command {
 	var options audit.ReplayOptions
-	var archived *archiveFlags
+	var flags *signedSourceFlags
 	command := &cobra.Command{
 		Use:     "replay [LEDGER_DIR]",
 		Short:   "Rebuild the state at a version and print it in key order as JSON Lines",
@@ -23,25 +23,22 @@ func newAuditReplayCommand() *cobra.Command {
 			if command.Flags().Changed("to") && options.To == 0 {
 				return newUsageError("--to is 0, expected at least 1")
 			}
-			source, err := archived.openSource(command.Context(), arguments, nil)
-			if err != nil {
-				return explainAuditError(err)
-			}
-			output := bufio.NewWriterSize(command.OutOrStdout(), replayOutputBufferBytes)
-			result, err := source.Replay(command.Context(), options, func(entry *audit.Entry) error {
-				_, err := output.Write(append(entry.AppendJSON(output.AvailableBuffer()), '\n'))
-				return err
+			return flags.readSource(command, arguments, "records", func(source audit.Source) error {
+				output := bufio.NewWriterSize(command.OutOrStdout(), replayOutputBufferBytes)
+				result, err := source.Replay(command.Context(), options, func(entry *audit.Entry) error {
+					_, err := output.Write(append(entry.AppendJSON(output.AvailableBuffer()), '\n'))
+					return err
+				})
+				if err := cmp.Or(err, output.Flush()); err != nil {
+					return err
+				}
+				fmt.Fprintf(command.ErrOrStderr(), "state at %s: %d keys, digest %s\n", result.LastID, result.KeyCount, result.StateDigest)
+				return nil
 			})
-			if err := cmp.Or(explainAuditError(err), output.Flush()); err != nil {
-				return err
-			}
-			fmt.Fprintf(command.ErrOrStderr(), "state at %s: %d keys, digest %s\n", result.LastID, result.KeyCount, result.StateDigest)
-			return nil
 		},
 	}
-	archived = addArchiveFlags(command)
-	command.Args = archived.checkSingleSource
-	addVersionFlag(command, &options.To, "to", "`version` of the state (default: the ledger's last)")
+	flags = addSignedSourceFlags(command)
+	addVersionFlag(command, &options.To, "to", "`version` of the state (default: the last signed one)")
 	command.Flags().StringVar(&options.TemporaryDirectory, "temp-dir", "", "`directory` for the sorted writes (default: $TMPDIR)")
 	return command
 }

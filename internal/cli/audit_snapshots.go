@@ -13,30 +13,27 @@ import (
 func newAuditSnapshotsCommand() *cobra.Command {
 	var versions audit.Range
 	var outputJSON bool
-	var archived *archiveFlags
+	var flags *signedSourceFlags
 	command := &cobra.Command{
 		Use:     "snapshots [LEDGER_DIR]",
 		Short:   "Print the version and state digest of each snapshot point",
 		Example: "  ledgerkv audit snapshots data/ledger",
 		RunE: func(command *cobra.Command, arguments []string) error {
-			source, err := archived.openSource(command.Context(), arguments, nil)
-			if err != nil {
-				return explainAuditError(err)
-			}
-			output := bufio.NewWriter(command.OutOrStdout())
-			err = source.ReadSnapshots(command.Context(), versions, func(snapshot audit.Snapshot) (err error) {
-				if outputJSON {
-					_, err = fmt.Fprintf(output, `{"version":%d,"transaction_id":"%s","state_digest":"%s"}`+"\n", snapshot.ID.Version, snapshot.ID, snapshot.StateDigest)
-				} else {
-					_, err = fmt.Fprintf(output, "%d %s\n", snapshot.ID.Version, snapshot.StateDigest)
-				}
-				return err
+			return flags.readSource(command, arguments, "snapshot points", func(source audit.Source) error {
+				output := bufio.NewWriter(command.OutOrStdout())
+				err := source.ReadSnapshots(command.Context(), versions, func(snapshot audit.Snapshot) (err error) {
+					if outputJSON {
+						_, err = fmt.Fprintf(output, `{"version":%d,"transaction_id":"%s","state_digest":"%s"}`+"\n", snapshot.ID.Version, snapshot.ID, snapshot.StateDigest)
+					} else {
+						_, err = fmt.Fprintf(output, "%d %s\n", snapshot.ID.Version, snapshot.StateDigest)
+					}
+					return err
+				})
+				return cmp.Or(err, output.Flush())
 			})
-			return cmp.Or(explainAuditError(err), output.Flush())
 		},
 	}
-	archived = addArchiveFlags(command)
-	command.Args = archived.checkSingleSource
+	flags = addSignedSourceFlags(command)
 	addRangeFlags(command, &versions)
 	command.Flags().BoolVar(&outputJSON, "json", false, "print JSON Lines")
 	return command

@@ -110,6 +110,12 @@ func readLedgerID(directory string) string {
 
 // explainAuditError separates the errors that are no verdict on the ledger from failed checks.
 func explainAuditError(err error) error {
+	if errors.Is(err, audit.ErrUnsigned) {
+		return fmt.Errorf("%w; --include-unsigned accepts them", err)
+	}
+	if errors.Is(err, audit.ErrSignersUnknown) {
+		return fmt.Errorf("%w; add --archive, or --trust and, if the members have changed, --checkpoint", err)
+	}
 	if errors.Is(err, audit.ErrPruned) {
 		return newUsageError("%w: add --archive LOCATION", err)
 	}

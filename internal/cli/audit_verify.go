@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -23,7 +22,7 @@ const (
 type auditVerifyFlags struct {
 	trustPath          string
 	childPath          string
-	checkpointPath     string
+	checkpointPaths    []string
 	saveCheckpointPath string
 	resume             bool
 	allowUnsigned      bool
@@ -60,21 +59,21 @@ func newAuditVerifyCommand() *cobra.Command {
 				return json.NewEncoder(stdout).Encode(struct {
 					OK bool `json:"ok"`
 					*audit.VerifyResult
-					StateDigest string `json:"state_digest"`
-				}{true, result, result.StateDigest.String()})
+					acceptedRecords
+				}{true, result, flags.getAcceptedRecords(result)})
 			}
-			printVerifyResult(stdout, result)
+			printVerifyResult(stdout, result, flags.getAcceptedRecords(result))
 			return nil
 		},
 	}
 	archived = addArchiveFlags(command)
 	command.Args = archived.checkSingleSource
 	command.Flags().StringVar(&flags.trustPath, "trust", "", "the cluster's trust.json `file`")
-	command.Flags().StringVar(&flags.checkpointPath, "checkpoint", "", "`file` with a kept signed checkpoint that the ledger must match (default: an existing --save-checkpoint)")
+	command.Flags().StringArrayVar(&flags.checkpointPaths, "checkpoint", nil, keptCheckpointUsage)
 	command.Flags().StringVar(&flags.saveCheckpointPath, "save-checkpoint", "", "write the newest signed checkpoint to this `file` after success")
 	command.Flags().StringVar(&flags.childPath, "child", "", "trust.json `file` of a ledger that was restored from this one; checks the link")
 	command.Flags().BoolVar(&flags.resume, "resume", false, "skip the chunks that were verified when --checkpoint was saved")
-	command.Flags().BoolVar(&flags.allowUnsigned, "allow-unsigned", false, "accept a ledger that has transactions, but no signature at all")
+	command.Flags().BoolVar(&flags.allowUnsigned, "allow-unsigned", false, "extend the result to the unsigned tail, and accept a ledger without any signature")
 	command.Flags().BoolVar(&flags.requireSigned, "require-signed", false, "also fail if the unsigned tail has a transaction")
 	command.Flags().BoolVar(&flags.outputJSON, "json", false, "print the result as JSON")
 	return command
@@ -94,24 +93,20 @@ func (f auditVerifyFlags) readOptions() (audit.VerifyOptions, error) {
 	if f.allowUnsigned && f.requireSigned {
 		return options, newUsageError("--allow-unsigned and --require-signed exclude each other")
 	}
-	if f.resume && f.checkpointPath == "" {
+	if f.resume && len(f.checkpointPaths) == 0 {
 		return options, newUsageError("--resume requires --checkpoint")
 	}
-	if keptPath := selectKeptPath(f.checkpointPath, f.saveCheckpointPath); keptPath != "" {
-		if options.Checkpoint, err = readAuditInput(keptPath); err != nil {
+	for index, path := range listKeptPaths(f.checkpointPaths, f.saveCheckpointPath) {
+		switch content, err := readAuditInput(path); {
+		case err != nil:
 			return options, newUsageError("--checkpoint: %w", err)
+		case index == 0:
+			options.Checkpoint = content
+		default:
+			options.OtherCheckpoints = append(options.OtherCheckpoints, content)
 		}
 	}
 	return options, nil
-}
-
-// selectKeptPath returns the file with the checkpoint that the ledger must extend, or "".
-// The default is the file that would be replaced: it may be the only evidence of a rewritten ledger.
-func selectKeptPath(checkpointPath, savePath string) string {
-	if info, err := os.Stat(savePath); checkpointPath == "" && err == nil && info.Mode().IsRegular() && info.Size() > 0 {
-		return savePath
-	}
-	return checkpointPath
 }
 
 func runAuditVerify(command *cobra.Command, source audit.Source, options audit.VerifyOptions, flags auditVerifyFlags) (*audit.VerifyResult, error) {
@@ -156,10 +151,24 @@ func (f auditVerifyFlags) checkSigned(result *audit.VerifyResult) error {
 	}
 }
 
-func printVerifyResult(stdout io.Writer, result *audit.VerifyResult) {
-	fmt.Fprintf(stdout, "ok: versions %d to %d in %d chunks: %d transactions, %d snapshots, %d checkpoints\n",
-		result.FirstVersion, result.LastVersion, result.ChunkCount, result.TransactionCount, result.SnapshotCount, result.CheckpointCount)
-	fmt.Fprintf(stdout, "state digest at %s: %s\n", result.LastID, result.StateDigest)
+// acceptedRecords describes the records that the verdict "ok" applies to.
+type acceptedRecords struct {
+	Version          ledger.Version `json:"accepted_version"`
+	TransactionCount uint64         `json:"accepted_transaction_count"`
+	StateDigest      string         `json:"state_digest"`
+}
+
+func (f auditVerifyFlags) getAcceptedRecords(result *audit.VerifyResult) acceptedRecords {
+	if f.allowUnsigned || result.SignedVersion == 0 {
+		return acceptedRecords{Version: result.LastVersion, TransactionCount: result.TransactionCount, StateDigest: result.StateDigest.String()}
+	}
+	return acceptedRecords{Version: result.SignedVersion, TransactionCount: result.TransactionCount - result.UnsignedTransactionCount, StateDigest: result.SignedStateDigest.String()}
+}
+
+func printVerifyResult(stdout io.Writer, result *audit.VerifyResult, accepted acceptedRecords) {
+	fmt.Fprintf(stdout, "ok: versions %d to %d: %d transactions\n", result.FirstVersion, accepted.Version, accepted.TransactionCount)
+	fmt.Fprintf(stdout, "state digest at version %d: %s\n", accepted.Version, accepted.StateDigest)
+	fmt.Fprintf(stdout, "checked %d chunks, %d snapshots and %d checkpoints\n", result.ChunkCount, result.SnapshotCount, result.CheckpointCount)
 	if parent := result.Parent; parent != nil {
 		fmt.Fprintf(stdout, "starts with the %d keys of ledger %s at %s; verify that ledger with --child to check the link\n", parent.KeyCount, parent.LedgerID, parent.TransactionID)
 	}
@@ -179,7 +188,7 @@ func printVerifyResult(stdout io.Writer, result *audit.VerifyResult) {
 		fmt.Fprintf(stdout, "unsigned tail: versions %d to %d are consistent but not authenticated\n", result.SignedVersion+1, result.LastVersion)
 	}
 	if result.UnsignedTransactionCount > 0 {
-		fmt.Fprintf(stdout, "no signature covers the last %d of the %d transactions: anyone could have written them\n", result.UnsignedTransactionCount, result.TransactionCount)
+		fmt.Fprintf(stdout, "not verified: no signature covers the %d transactions of that tail, so anyone could have written them\n", result.UnsignedTransactionCount)
 	}
 	for _, location := range result.IncompleteTails {
 		fmt.Fprintf(stdout, "incomplete write at the end of an open chunk: %s\n", location)

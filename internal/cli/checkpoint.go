@@ -1,13 +1,19 @@
 package cli
 
 import (
+	"context"
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"hubbard.example/ledgerkv/client"
 	"hubbard.example/ledgerkv/ledger"
 )
+
+// maxProofRounds bounds the attempts to get all proofs between two checkpoints of the cluster.
+const maxProofRounds = 20
 
 // verifiedCheckpoint starts the JSON result of a successful check of a proof.
 type verifiedCheckpoint struct {
@@ -25,10 +31,10 @@ func newVerifiedCheckpoint(genesis *ledger.Genesis, checkpoint ledger.Checkpoint
 // checkpointCheck is one run of "ledgerkv checkpoint".
 type checkpointCheck struct {
 	genesis *ledger.Genesis
-	// kept is the content of --checkpoint, and keptVersion its verified tree size, or 0.
-	kept        []byte
-	keptVersion ledger.Version
-	savePath    string
+	// kept holds the contents of the kept checkpoints, and keptVersions their verified tree sizes.
+	kept         [][]byte
+	keptVersions []ledger.Version
+	savePath     string
 }
 
 func newCheckpointCommand() *cobra.Command {
@@ -40,47 +46,76 @@ also verify that the ledger still starts with every record that the kept
 checkpoint covers. A truncated or rewritten ledger exits with status 1.
 The files are those of "audit verify".`,
 		Example: `  ledgerkv checkpoint --trust trust.json --save-checkpoint kept.note
-  ledgerkv checkpoint --trust trust.json --checkpoint january.note --save-checkpoint february.note`,
+  ledgerkv checkpoint --trust trust.json --checkpoint january.note --save-checkpoint february.note
+  ledgerkv checkpoint --trust trust.json --checkpoint kept.note --checkpoint receipt.json`,
 		Args: cobra.NoArgs,
 	}
 	flags := addClientFlags(command, defaultRequestTimeout)
 	var check checkpointCheck
 	trustPath := command.Flags().String("trust", "", "the cluster's trust.json `file`")
-	keptPath := command.Flags().String("checkpoint", "", "`file` with a kept signed checkpoint that the ledger must extend (default: an existing --save-checkpoint)")
+	keptPaths := command.Flags().StringArray("checkpoint", nil, keptCheckpointUsage)
 	command.Flags().StringVar(&check.savePath, "save-checkpoint", "", "write the newest signed checkpoint to this `file` after success")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		if check.genesis, err = readTrustFile(*trustPath); err != nil {
 			return err
 		}
-		if path := selectKeptPath(*keptPath, check.savePath); path != "" || command.Flags().Changed("checkpoint") {
+		for _, path := range listKeptPaths(*keptPaths, check.savePath) {
 			if err := check.readKeptCheckpoint(path); err != nil {
 				return newUsageError("kept checkpoint %q: %s", path, escapeControlCharacters(err.Error(), ""))
 			}
 		}
 		return flags.runWithClient(command, func(connection *client.Client, printer *resultPrinter) error {
-			proof, err := connection.GetConsistencyProof(command.Context(), check.keptVersion)
+			proofs, err := check.requestProofs(command.Context(), connection)
 			if err != nil {
 				return err
 			}
-			return printer.reportProofFailure(check.verifyProof(proof, printer))
+			return printer.reportProofFailure(check.verifyProofs(proofs, printer))
 		})
 	}
 	return command
 }
 
-func (c *checkpointCheck) readKeptCheckpoint(path string) (err error) {
-	if c.kept, err = readAuditInput(path); err != nil {
+func (c *checkpointCheck) readKeptCheckpoint(path string) error {
+	content, err := readAuditInput(path)
+	if err != nil {
 		return err
 	}
-	checkpoint, err := ledger.OpenKeptCheckpoint(c.genesis, c.kept)
-	c.keptVersion = checkpoint.Version
+	checkpoint, err := ledger.OpenKeptCheckpoint(c.genesis, content)
+	c.kept, c.keptVersions = append(c.kept, content), append(c.keptVersions, checkpoint.Version)
 	return err
 }
 
-func (c *checkpointCheck) verifyProof(proof *ledger.ConsistencyProof, printer *resultPrinter) error {
+// requestProofs returns one proof for each kept checkpoint, or one without hashes. All
+// have the same note, because proofs to different trees do not relate the kept checkpoints.
+func (c *checkpointCheck) requestProofs(ctx context.Context, connection *client.Client) ([]*ledger.ConsistencyProof, error) {
+	versions := c.keptVersions
+	if len(versions) == 0 {
+		versions = []ledger.Version{0}
+	}
+	proofs := make([]*ledger.ConsistencyProof, len(versions))
+	for range maxProofRounds {
+		var group errgroup.Group
+		for index, version := range versions {
+			group.Go(func() (err error) {
+				proofs[index], err = connection.GetConsistencyProof(ctx, version)
+				return err
+			})
+		}
+		if err := group.Wait(); err != nil {
+			return nil, err
+		}
+		if !slices.ContainsFunc(proofs, func(proof *ledger.ConsistencyProof) bool { return proof.Note != proofs[0].Note }) {
+			return proofs, nil
+		}
+	}
+	return nil, fmt.Errorf("the kept checkpoints were not compared: in %d attempts, the cluster's proofs did not end at one checkpoint", maxProofRounds)
+}
+
+func (c *checkpointCheck) verifyProofs(proofs []*ledger.ConsistencyProof, printer *resultPrinter) error {
+	proof := proofs[0]
 	checkpoint, err := proof.Open(c.genesis)
-	if err == nil && c.kept != nil {
-		_, err = proof.Verify(c.genesis, c.kept)
+	for index := 0; err == nil && index < len(c.kept); index++ {
+		_, err = proofs[index].Verify(c.genesis, c.kept[index])
 	}
 	if err != nil {
 		return err
@@ -94,12 +129,15 @@ func (c *checkpointCheck) verifyProof(proof *ledger.ConsistencyProof, printer *r
 		printer.printJSON(struct {
 			verifiedCheckpoint
 			KeptVersion ledger.Version `json:"kept_version,omitempty"`
-		}{newVerifiedCheckpoint(c.genesis, checkpoint), c.keptVersion})
+		}{newVerifiedCheckpoint(c.genesis, checkpoint), slices.Max(append(c.keptVersions, 0))})
 		return nil
 	}
 	fmt.Fprintf(printer, "ok: signed by a majority through version %d, root %s\n", checkpoint.Version, checkpoint.Root)
-	if c.kept != nil {
-		fmt.Fprintf(printer, "it extends the kept checkpoint of version %d\n", c.keptVersion)
+	for _, version := range c.keptVersions {
+		fmt.Fprintf(printer, "it extends the kept checkpoint of version %d\n", version)
+	}
+	if len(c.kept) == 0 {
+		fmt.Fprintln(printer, "it was compared with no kept checkpoint")
 	}
 	return nil
 }

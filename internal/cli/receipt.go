@@ -64,13 +64,14 @@ func newReceiptVerifyCommand() *cobra.Command {
 		Long: `Verify a receipt with only trust.json, and print its record. "-" reads standard input.
 
 trust.json cannot show which members were removed later. With --checkpoint, a
-receipt is refused if its signers precede a membership change in that file.`,
+receipt is refused if its signers precede a membership change in that file, or if
+the two prove a fork. The output says whether their histories could be compared.`,
 		Example: `  ledgerkv receipt verify receipt.json --trust trust.json
   ledgerkv receipt get 3.1052 | ledgerkv receipt verify - --trust trust.json --json`,
 		Args: cobra.ExactArgs(1),
 	}
 	trustPath := command.Flags().String("trust", "", "the cluster's trust.json `file`")
-	keptPath := command.Flags().String("checkpoint", "", "`file` with a kept signed checkpoint; refuses the signatures of earlier memberships")
+	keptPath := command.Flags().String("checkpoint", "", "`file` with a kept signed checkpoint; refuses a fork, and the signatures of earlier memberships")
 	outputJSON := command.Flags().Bool("json", false, "print the result as JSON")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		genesis, err := readTrustFile(*trustPath)
@@ -129,8 +130,10 @@ func (p *resultPrinter) verifyReceipt(genesis *ledger.Genesis, content, kept []b
 		return err
 	}
 	record, checkpoint, err := receipt.Verify(genesis)
+	var comparison *ledger.KeptComparison
 	if err == nil && kept != nil {
-		err = receipt.CheckSigners(genesis, kept)
+		comparison = &ledger.KeptComparison{}
+		*comparison, err = receipt.CompareWithKept(genesis, kept)
 	}
 	if err != nil {
 		return err
@@ -139,18 +142,25 @@ func (p *resultPrinter) verifyReceipt(genesis *ledger.Genesis, content, kept []b
 	if p.json {
 		result := struct {
 			verifiedCheckpoint
+			*ledger.KeptComparison
 			TransactionID ledger.TransactionID `json:"transaction_id"`
 			Kind          string               `json:"kind"`
 			Transaction   json.RawMessage      `json:"transaction,omitempty"`
-		}{verifiedCheckpoint: newVerifiedCheckpoint(genesis, checkpoint), TransactionID: record.ID, Kind: kind}
+		}{verifiedCheckpoint: newVerifiedCheckpoint(genesis, checkpoint), KeptComparison: comparison, TransactionID: record.ID, Kind: kind}
 		if isTransaction {
 			result.Transaction = audit.AppendTransactionJSON(nil, record)
 		}
 		p.printJSON(result)
 		return nil
 	}
-	fmt.Fprintf(p, "ok: %s %s is committed in ledger %s (%s)\nsigned by a majority through version %d\ntime: %s\n",
-		kind, record.ID, genesis.Name, genesis.LedgerID, checkpoint.Version, audit.AppendTime(nil, record.Time))
+	fmt.Fprintf(p, "ok: %s %s is committed in ledger %s (%s)\nsigned by a majority through version %d\n", kind, record.ID, genesis.Name, genesis.LedgerID, checkpoint.Version)
+	if comparison != nil && comparison.ExtendsKept {
+		fmt.Fprintf(p, "its tree extends the kept checkpoint of version %d\n", comparison.KeptVersion)
+	} else if comparison != nil {
+		fmt.Fprintf(p, "not compared with the history of the kept checkpoint of version %d: the two files cannot show or exclude a fork; "+
+			"pass both as --checkpoint to \"ledgerkv checkpoint\" or \"ledgerkv audit verify\"\n", comparison.KeptVersion)
+	}
+	fmt.Fprintf(p, "time: %s\n", audit.AppendTime(nil, record.Time))
 	if isTransaction {
 		fmt.Fprintf(p, "principal: %s\nclient ID: %s\nrequest number: %d\n", quoteOptionalField(record.Principal), quoteOptionalField(record.ClientID), record.RequestNumber)
 	}

@@ -154,8 +154,11 @@ func (n *Node) serveUntilStopped(ctx context.Context, clientListener net.Listene
 	}
 	n.logger.Info("stopping")
 	n.stopping.Store(true)
-	if current := n.instance.Load(); current != nil && n.members.hasOtherVoter(n.config.NodeID) {
-		current.resign(handoverTimeout)
+	if current := n.instance.Load(); current != nil {
+		current.waitUntilTailIsSigned()
+		if n.members.hasOtherVoter(n.config.NodeID) {
+			current.resign(handoverTimeout)
+		}
 	}
 	err = errors.Join(err, n.drainClients(server))
 	stopReplica()

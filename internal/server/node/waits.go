@@ -79,6 +79,22 @@ func (i *instance) waitForCheckpoint(ctx context.Context, version ledger.Version
 	return nil
 }
 
+// finalCheckpointTimeout covers the signing interval. It delays a shutdown only if a majority is missing.
+const finalCheckpointTimeout = time.Second
+
+// waitUntilTailIsSigned lets a cluster that stops sign its last transactions, which an audit would otherwise omit.
+func (i *instance) waitUntilTailIsSigned() {
+	var lastTransaction ledger.Version
+	if i.getStatus().Detail == "" && i.readStore(func(committed *store.Store) error {
+		lastTransaction = committed.GetPosition().LastTransaction
+		return nil
+	}) == nil {
+		ctx, cancel := context.WithTimeout(context.Background(), finalCheckpointTimeout)
+		defer cancel()
+		_ = i.waitForCheckpoint(ctx, lastTransaction) // The next start signs them.
+	}
+}
+
 // waitForStatus blocks until getStatus reflects every completed read. The loop
 // publishes the status after the round that completes a read, and before the next.
 func (i *instance) waitForStatus(ctx context.Context) error {

@@ -1,0 +1,75 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"hubbard.example/ledgerkv/audit"
+)
+
+// auditTailTimeout is several times the interval at which a running cluster signs.
+const auditTailTimeout = 2 * time.Second
+
+// signedSourceFlags are the flags of a command that prints the records of one ledger.
+type signedSourceFlags struct {
+	archive         *archiveFlags
+	trustPath       string
+	checkpointPath  string
+	includeUnsigned bool
+}
+
+func addSignedSourceFlags(command *cobra.Command) *signedSourceFlags {
+	f := &signedSourceFlags{archive: addArchiveFlags(command)}
+	command.Args = f.archive.checkSingleSource
+	command.Flags().StringVar(&f.trustPath, "trust", "", "the cluster's trust.json `file` (default: the keys in the ledger's first record)")
+	command.Flags().StringVar(&f.checkpointPath, "checkpoint", "", "`file` with a kept checkpoint, for its root and its membership changes")
+	command.Flags().BoolVar(&f.includeUnsigned, "include-unsigned", false, "also use the records that no signature covers; without --trust and --checkpoint, check no signature")
+	return f
+}
+
+// readSource runs read, and then states on standard error what the signatures covered. recordNoun is plural.
+func (f *signedSourceFlags) readSource(command *cobra.Command, arguments []string, recordNoun string, read func(audit.Source) error) (err error) {
+	var coverage audit.Coverage
+	options := &audit.SignatureOptions{IncludeUnsigned: f.includeUnsigned, TailTimeout: auditTailTimeout, ReportCoverage: func(reported audit.Coverage) { coverage = reported }}
+	if f.trustPath != "" {
+		if options.Genesis, err = readTrustFile(f.trustPath); err != nil {
+			return err
+		}
+	}
+	if f.checkpointPath != "" {
+		if options.Checkpoint, err = readAuditInput(f.checkpointPath); err != nil {
+			return newUsageError("--checkpoint: %w", err)
+		}
+	}
+	source, err := f.archive.openSource(command.Context(), arguments, options.Genesis)
+	if err == nil {
+		source.Signatures = options
+		err = read(source)
+	}
+	if err == nil {
+		f.printCoverage(command.ErrOrStderr(), coverage, recordNoun)
+	}
+	return explainAuditError(err)
+}
+
+func (f *signedSourceFlags) printCoverage(stderr io.Writer, coverage audit.Coverage, recordNoun string) {
+	switch {
+	case coverage.SignedVersion == 0:
+		fmt.Fprintln(stderr, "no signature was checked")
+	case f.trustPath == "":
+		fmt.Fprintf(stderr, "signed through version %d by the members that the ledger itself names; --trust checks that they are the cluster's\n", coverage.SignedVersion)
+	default:
+		fmt.Fprintf(stderr, "signed by a majority through version %d\n", coverage.SignedVersion)
+	}
+	if count, versions := coverage.UnsignedCount, coverage.UnsignedVersions; count > 0 && f.includeUnsigned {
+		fmt.Fprintf(stderr, "included %d %s in versions %d to %d that no signature covers\n", count, recordNoun, versions.From, versions.To)
+	} else if count > 0 {
+		fmt.Fprintf(stderr, "omitted %d %s in versions %d to %d that no signature covers; --include-unsigned includes them\n", count, recordNoun, versions.From, versions.To)
+	}
+	if f.checkpointPath != "" && !coverage.MatchesCheckpoint {
+		fmt.Fprintln(stderr, "the root of the kept checkpoint was not compared: its version is outside the chunks that were read")
+	}
+}
