@@ -63,6 +63,20 @@ func (s *Server) handleTransferLeadership(e *exchange) *service.Error {
 	return s.changeMembers(e, membership.TransferLeadership, ledger.Node{Member: ledger.Member{ID: body.ID}})
 }
 
+func (s *Server) handleFinalizeUpgrade(e *exchange) *service.Error {
+	var body struct {
+		ClusterVersion ledger.ClusterVersion `json:"cluster_version"`
+	}
+	if failure := e.decodeJSONBody(&body); failure != nil {
+		return failure
+	}
+	list, failure := s.service.FinalizeUpgrade(e.call, body.ClusterVersion)
+	if failure != nil {
+		return failure
+	}
+	return s.writeJSON(e, list)
+}
+
 func (s *Server) changeMembers(e *exchange, kind membership.ChangeKind, node ledger.Node) *service.Error {
 	list, failure := s.service.ChangeMembers(e.call, kind, node)
 	if failure != nil {

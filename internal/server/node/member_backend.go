@@ -26,7 +26,7 @@ func (n *Node) ListMembers(ctx context.Context) (service.MemberList, error) {
 func (n *Node) describeMembers(status replica.Status) service.MemberList {
 	list := service.MemberList{
 		LedgerID: n.config.Genesis.LedgerID, Version: status.Membership.Version, HighestID: status.Membership.HighestID,
-		LeaderID: status.LeaderID, IsChanging: status.IsChanging || membership.HasRemainingSteps(status.Membership),
+		ClusterVersion: status.ClusterVersion, LeaderID: status.LeaderID, IsChanging: status.IsChanging || membership.HasRemainingSteps(status.Membership),
 	}
 	for _, node := range status.Membership.Nodes {
 		list.Members = append(list.Members, n.config.ResolveAddresses(node))

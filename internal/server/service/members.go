@@ -17,6 +17,8 @@ type MemberList struct {
 	Version   ledger.Version `json:"version"`
 	HighestID ledger.NodeID  `json:"highest_id"`
 	LeaderID  ledger.NodeID  `json:"leader_id"`
+	// ClusterVersion is the active one.
+	ClusterVersion ledger.ClusterVersion `json:"cluster_version"`
 	// IsChanging is set until every step of every change is complete.
 	IsChanging bool          `json:"changing"`
 	Members    []ledger.Node `json:"members"`
@@ -44,12 +46,31 @@ func (s *Service) ChangeMembers(call *Call, kind membership.ChangeKind, node led
 			return MemberList{}, NewError(CodeInvalidRequest, "%v", err)
 		}
 	}
+	return s.submitChange(call, membership.Change{Kind: kind, Node: node})
+}
+
+// FinalizeUpgrade returns the members once the cluster version is target.
+func (s *Service) FinalizeUpgrade(call *Call, target ledger.ClusterVersion) (MemberList, *Error) {
+	if target == 0 {
+		return MemberList{}, NewError(CodeInvalidRequest, "cluster_version is missing or 0, expected at least 1")
+	}
+	// A node that lags must not confirm a version that the cluster has left.
+	if list, failure := s.ListMembers(call); failure != nil {
+		return MemberList{}, failure
+	} else if list.ClusterVersion > target {
+		return MemberList{}, NewError(CodeChangeRefused, "the cluster version is %d, and cannot go back to %d", list.ClusterVersion, target)
+	}
+	return s.submitChange(call, membership.Change{Kind: membership.FinalizeUpgrade, ClusterVersion: target})
+}
+
+func (s *Service) submitChange(call *Call, change membership.Change) (MemberList, *Error) {
 	if s.principals != nil {
 		if failure := s.syncAdmin(call); failure != nil {
 			return MemberList{}, failure
 		}
 	}
-	list, err := s.members.ChangeMembers(call, membership.Change{Kind: kind, Node: node, Principal: call.principal.Name})
+	change.Principal = call.principal.Name
+	list, err := s.members.ChangeMembers(call, change)
 	switch {
 	case err == nil:
 		return list, nil
