@@ -123,6 +123,11 @@ type ArchiveStatus struct {
 	// PrunedVersion is the last version without a local copy, or 0.
 	PrunedVersion   ledger.Version `json:"pruned_version"`
 	SnapshotVersion ledger.Version `json:"snapshot_version"`
+	// RestorableVersion ends the archived records, those of the open chunk included. It is 0 while earlier ones are missing.
+	RestorableVersion ledger.Version `json:"restorable_version"`
+	// LagSeconds is how long the oldest record that the archive lacks has been committed. Behind is set if that exceeds max_lag.
+	LagSeconds float64 `json:"lag_seconds"`
+	Behind     bool    `json:"behind"`
 	// Failure is why archiving is being retried.
 	Failure string `json:"failure,omitempty"`
 	// Alarms describes the first of AlarmCount objects that differ or are missing.

@@ -1183,11 +1183,14 @@ components:
         archive:
           type: object
           description: Present on a node with an archive.
-          required: [archived_version, pruned_version, snapshot_version, alarm_count]
+          required: [archived_version, pruned_version, snapshot_version, restorable_version, lag_seconds, behind, alarm_count]
           properties:
             archived_version: {$ref: "#/components/schemas/Version"}
             pruned_version: {$ref: "#/components/schemas/Version"}
             snapshot_version: {$ref: "#/components/schemas/Version"}
+            restorable_version: {$ref: "#/components/schemas/Version"}
+            lag_seconds: {type: number, description: How long the oldest record that the archive lacks has been committed.}
+            behind: {type: boolean, description: The lag exceeds the setting max_lag.}
             failure: {type: string, description: Why archiving is being retried.}
             alarm_count: {type: integer}
             alarms: {type: array, description: The first objects that differ or are missing., items: {type: string}}

@@ -85,6 +85,9 @@ func formatNodeRow(node fleet.NodeReport, referenceID ledger.NodeID) []string {
 	} else if archive != nil && archive.Failure != "" {
 		state += "; archive failure: " + archive.Failure
 	}
+	if archive := status.Archive; archive != nil && archive.Behind {
+		state += fmt.Sprintf("; archive is %.0f s behind", archive.LagSeconds)
+	}
 	return []string{
 		formatNodeID(node.NodeID), node.Endpoint, status.Role, fmt.Sprint(status.Term), status.Committed.String(),
 		fmt.Sprint(node.Lag), agreement, node.GetBuild().Release, state,

@@ -17,6 +17,8 @@ const (
 	HealthOK Health = "ok"
 	// HealthDegraded serves, but a node is unreachable, not ready, behind or not compared.
 	HealthDegraded Health = "degraded"
+	// HealthAlarm serves, but its archive may not restore.
+	HealthAlarm Health = "alarm"
 	// HealthUnavailable has no responding, ready leader.
 	HealthUnavailable Health = "unavailable"
 	// HealthDiverged has nodes with different ledgers.
@@ -24,7 +26,7 @@ const (
 )
 
 // HealthLevels lists the levels from best to worst.
-var HealthLevels = []Health{HealthOK, HealthDegraded, HealthUnavailable, HealthDiverged}
+var HealthLevels = []Health{HealthOK, HealthDegraded, HealthAlarm, HealthUnavailable, HealthDiverged}
 
 // GetSeverity returns the index of h in HealthLevels.
 func (h Health) GetSeverity() int {
@@ -177,9 +179,12 @@ func (r *ClusterReport) checkNode(node *NodeReport, maxLag ledger.Version) {
 		return
 	}
 	if archive := node.Status.Archive; archive != nil && len(archive.Alarms) > 0 {
-		r.addProblem(HealthDegraded, "%s has %d archive alarms: %s", name, archive.AlarmCount, archive.Alarms[0])
+		r.addProblem(HealthAlarm, "%s has %d archive alarms: %s", name, archive.AlarmCount, archive.Alarms[0])
 	} else if archive != nil && archive.Failure != "" {
 		r.addProblem(HealthDegraded, "%s cannot use its archive: %s", name, archive.Failure)
+	}
+	if archive := node.Status.Archive; archive != nil && archive.Behind {
+		r.addProblem(HealthDegraded, "%s finds its archive %.0f s behind", name, archive.LagSeconds)
 	}
 	for _, alarm := range node.Status.Alarms {
 		r.addProblem(HealthDegraded, "%s has an alarm: %s", name, alarm)

@@ -95,7 +95,7 @@ func (r *FinalizeResult) setError(err error) {
 // lacks the endpoint. Only a dry run needs every client port, since the leader checks all members.
 func (r *ClusterReport) checkFinalization(options FinalizeOptions) error {
 	var reasons []string
-	if r.Health.IsFailure() {
+	if r.Health.GetSeverity() >= HealthUnavailable.GetSeverity() {
 		reasons = append(reasons, r.Problems[0])
 	}
 	if r.ClusterVersion > options.Target {

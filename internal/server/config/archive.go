@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -14,6 +15,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"hubbard.example/ledgerkv/internal/storage/objectstore"
+	"hubbard.example/ledgerkv/ledger"
 )
 
 const (
@@ -21,6 +23,8 @@ const (
 	defaultArchiveBytesPerSecond = 128 << 20
 	defaultArchiveSnapshotPeriod = "24h"
 	defaultArchivedSnapshotCount = 7
+	defaultArchiveMaxLag         = "10s"
+	minArchiveMaxLag             = 5 * time.Second
 	minArchivedSnapshotCount     = 2
 	minArchiveSnapshotPeriod     = time.Second
 )
@@ -45,6 +49,9 @@ const archiveTemplate = `
 
 # Chunk bytes read and transferred each second; snapshots get half as much again.
 # transfer_per_second = %q
+
+# Time within which a committed transaction and its signature are archived.
+# max_lag = %q
 `
 
 // Archive is the [archive] section.
@@ -57,6 +64,9 @@ type Archive struct {
 	TransferBytesPerSecond int64
 	SnapshotPeriod         time.Duration
 	KeptSnapshotCount      int
+	MaxLag                 time.Duration
+	// AcceptedLossVersion ends the records that the archive need not hold.
+	AcceptedLossVersion ledger.Version
 }
 
 type archiveSchema struct {
@@ -66,6 +76,8 @@ type archiveSchema struct {
 	TransferRate    any    `toml:"transfer_per_second"`
 	SnapshotEvery   string `toml:"snapshot_every,omitempty"`
 	KeepSnapshots   *int   `toml:"keep_snapshots"`
+	MaxLag          string `toml:"max_lag,omitempty"`
+	AcceptedLoss    uint64 `toml:"accept_loss_through,omitempty"`
 }
 
 // ArchiveOptions holds the text of a new [archive] section. Empty fields take their defaults.
@@ -86,6 +98,10 @@ func (d document) parseArchive(values *archiveSchema) (archive *Archive, err err
 	if archive.SnapshotPeriod, err = parseSnapshotPeriod(values.SnapshotEvery); err != nil {
 		return nil, d.newKeyError("archive.snapshot_every", err)
 	}
+	if archive.MaxLag, err = parseMinDuration(cmp.Or(values.MaxLag, defaultArchiveMaxLag), minArchiveMaxLag, "30s"); err != nil {
+		return nil, d.newKeyError("archive.max_lag", err)
+	}
+	archive.AcceptedLossVersion = ledger.Version(values.AcceptedLoss)
 	if values.KeepSnapshots != nil {
 		archive.KeptSnapshotCount = *values.KeepSnapshots
 	}
@@ -113,14 +129,15 @@ func parseArchiveLocation(text string) (objectstore.Location, error) {
 }
 
 func parseSnapshotPeriod(text string) (time.Duration, error) {
-	if text == "" {
-		text = defaultArchiveSnapshotPeriod
+	return parseMinDuration(cmp.Or(text, defaultArchiveSnapshotPeriod), minArchiveSnapshotPeriod, "6h")
+}
+
+func parseMinDuration(text string, minimum time.Duration, example string) (time.Duration, error) {
+	duration, err := time.ParseDuration(text)
+	if err != nil || duration < minimum {
+		return 0, fmt.Errorf("%.64q is not a duration of at least %v, such as %q", text, minimum, example)
 	}
-	period, err := time.ParseDuration(text)
-	if err != nil || period < minArchiveSnapshotPeriod {
-		return 0, fmt.Errorf("%.64q is not a duration of at least %v, such as \"6h\"", text, minArchiveSnapshotPeriod)
-	}
-	return period, nil
+	return duration, nil
 }
 
 // checkLocalRetention catches an omitted unit, as in local_retention = 100.
@@ -176,7 +193,7 @@ func (o ArchiveOptions) formatSection() string {
 	return fmt.Sprintf(archiveTemplate, header, formatSetting("location", o.Location, "/mnt/archive/ledgers"),
 		formatSetting("local_retention", o.LocalRetention, humanize.IBytes(defaultLocalRetentionBytes)),
 		formatSetting("snapshot_every", o.SnapshotEvery, defaultArchiveSnapshotPeriod),
-		defaultArchivedSnapshotCount, humanize.IBytes(defaultArchiveBytesPerSecond))
+		defaultArchivedSnapshotCount, humanize.IBytes(defaultArchiveBytesPerSecond), defaultArchiveMaxLag)
 }
 
 // copyArchiveSection returns the [archive] section of the first of peers whose

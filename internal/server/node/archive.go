@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
@@ -15,6 +16,9 @@ import (
 
 // maxStatusAlarmCount alarms are spelled out in the status.
 const maxStatusAlarmCount = 10
+
+// archiveReadTimeout bounds the archiver's wait for the leader's commit index.
+const archiveReadTimeout = time.Second
 
 // archiveService connects the archiver to the node. It is nil without an [archive] section.
 type archiveService struct {
@@ -38,21 +42,28 @@ func newArchiveService(stopping context.Context, n *Node) (*archiveService, erro
 		Namespace: "ledgerkv", Name: "archive_processed_bytes_total", Help: "Bytes read, uploaded or downloaded for the archive, by kind.",
 	}, []string{"kind"})}
 	limiters := map[archive.Transfer]*rate.Limiter{
-		archive.TransferChunk:    newLimiter(settings.TransferBytesPerSecond),
-		archive.TransferSnapshot: newLimiter(settings.TransferBytesPerSecond / 2),
-		archive.TransferScrub:    newLimiter(n.config.ScrubBytesPerSecond),
+		archive.TransferChunk:     newLimiter(settings.TransferBytesPerSecond),
+		archive.TransferIncrement: newLimiter(settings.TransferBytesPerSecond),
+		archive.TransferSnapshot:  newLimiter(settings.TransferBytesPerSecond / 2),
+		archive.TransferScrub:     newLimiter(n.config.ScrubBytesPerSecond),
 	}
 	s.archiver = archive.NewArchiver(archive.Options{
-		Bucket:           bucket,
-		Location:         settings.Location.String(),
-		FS:               n.fileSystem,
-		DataDirectory:    n.options.DataDirectory,
-		Genesis:          n.config.Genesis,
-		Signer:           n.config.Signer,
-		RetentionBytes:   settings.LocalRetentionBytes,
-		IsDiskLow:        n.isDiskLow,
-		SnapshotInterval: settings.SnapshotPeriod,
-		SnapshotCount:    settings.KeptSnapshotCount,
+		Bucket:              bucket,
+		Location:            settings.Location.String(),
+		FS:                  n.fileSystem,
+		DataDirectory:       n.options.DataDirectory,
+		Genesis:             n.config.Genesis,
+		Signer:              n.config.Signer,
+		RetentionBytes:      settings.LocalRetentionBytes,
+		IsDiskLow:           n.isDiskLow,
+		SnapshotInterval:    settings.SnapshotPeriod,
+		SnapshotCount:       settings.KeptSnapshotCount,
+		MaxLag:              settings.MaxLag,
+		AcceptedLossVersion: settings.AcceptedLossVersion,
+		SetScrubRate: func(bytesPerSecond float64) {
+			bytesPerSecond = min(bytesPerSecond, float64(settings.TransferBytesPerSecond))
+			limiters[archive.TransferScrub].SetLimit(rate.Limit(max(bytesPerSecond, float64(n.config.ScrubBytesPerSecond))))
+		},
 		NewThrottle: func(ctx context.Context, transfer archive.Transfer) archive.Throttle {
 			return newThrottle(ctx, limiters[transfer], s.transferredBytes.WithLabelValues(string(transfer)))
 		},
@@ -66,8 +77,18 @@ func (s *archiveService) describeReplica(current *instance) archive.Replica {
 		Chunks:               current.replica.GetChunks(),
 		Store:                current.replica.GetStore(),
 		GetCheckpointVersion: func() ledger.Version { return current.getStatus().Checkpoint.Version },
-		GetChain:             func() []ledger.Handover { return current.getStatus().Chain },
-		ListLiveMembers:      s.listLiveVoters,
+		GetLastTransaction:   func() ledger.Version { return current.replica.GetStore().GetPosition().LastTransaction },
+		GetClusterVersion:    s.node.GetClusterVersion,
+		WaitUntilCurrent: func(ctx context.Context) error {
+			ctx, cancel := context.WithTimeout(ctx, archiveReadTimeout)
+			defer cancel()
+			if _, err := s.node.waitUntilCurrent(ctx); err != nil {
+				return err
+			}
+			return current.waitForVersion(ctx, current.replica.GetStore().GetPosition().LastID.Version)
+		},
+		GetChain:        func() []ledger.Handover { return current.getStatus().Chain },
+		ListLiveMembers: s.listLiveVoters,
 		ReportDamage: func(err error) {
 			_ = s.node.ledger.readChunks(current, func(*chunkstore.Store) error { return err })
 		},
@@ -107,11 +128,14 @@ func (s *archiveService) getStatus() *cluster.ArchiveStatus {
 	}
 	local := s.archiver.GetStatus()
 	status := &cluster.ArchiveStatus{
-		ArchivedVersion: local.ArchivedVersion,
-		SnapshotVersion: local.SnapshotVersion,
-		Failure:         local.Failure,
-		AlarmCount:      len(local.Alarms),
-		Alarms:          local.Alarms[:min(len(local.Alarms), maxStatusAlarmCount)],
+		ArchivedVersion:   local.ArchivedVersion,
+		SnapshotVersion:   local.SnapshotVersion,
+		RestorableVersion: local.RestorableVersion,
+		LagSeconds:        local.Lag.Round(time.Millisecond).Seconds(),
+		Behind:            local.Lag > s.node.config.Archive.MaxLag,
+		Failure:           local.Failure,
+		AlarmCount:        len(local.Alarms),
+		Alarms:            local.Alarms[:min(len(local.Alarms), maxStatusAlarmCount)],
 	}
 	if current := s.node.instance.Load(); current != nil {
 		status.PrunedVersion = current.replica.GetChunks().GetFirstLocalVersion() - 1
@@ -136,6 +160,18 @@ func (s *archiveService) listCollectors() []prometheus.Collector {
 	addGauge("snapshot_version", "Version of the newest archived snapshot.", func(s *cluster.ArchiveStatus) float64 { return float64(s.SnapshotVersion) })
 	addGauge("snapshot_timestamp_seconds", "Creation time of the newest archived snapshot, or 0.", func(*cluster.ArchiveStatus) float64 {
 		return float64(max(s.archiver.GetStatus().SnapshotTime.Unix(), 0))
+	})
+	addGauge("restorable_version", "Last version that a restore finds in the archive.", func(s *cluster.ArchiveStatus) float64 { return float64(s.RestorableVersion) })
+	addGauge("lag_seconds", "Time since the commit of the oldest record that the archive lacks.", func(s *cluster.ArchiveStatus) float64 { return s.LagSeconds })
+	addGauge("max_lag_seconds", "The setting max_lag.", func(*cluster.ArchiveStatus) float64 { return s.node.config.Archive.MaxLag.Seconds() })
+	addGauge("scrub_version", "Last version that this node's current pass over the archive has verified.", func(*cluster.ArchiveStatus) float64 {
+		return float64(s.archiver.GetStatus().ScrubbedVersion)
+	})
+	addGauge("scrub_end_version", "Version at which this node's current pass over the archive ends, or 0 between passes.", func(*cluster.ArchiveStatus) float64 {
+		return float64(s.archiver.GetStatus().ScrubEndVersion)
+	})
+	addGauge("scrub_age_seconds", "Time since this node's last complete pass over the archive, or its first use of the location.", func(*cluster.ArchiveStatus) float64 {
+		return s.archiver.GetStatus().ScrubAge.Seconds()
 	})
 	return collectors
 }

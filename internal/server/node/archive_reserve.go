@@ -61,6 +61,7 @@ func (s *archiveService) reclaimSpace(ctx context.Context) error {
 	s.archiver.ReclaimSpace(ctx, archive.Replica{
 		Chunks:               chunks,
 		GetCheckpointVersion: func() ledger.Version { return state.CheckpointVersion },
+		GetClusterVersion:    n.GetClusterVersion,
 		GetChain:             func() []ledger.Handover { return state.Chain },
 		ListLiveMembers:      s.listLiveVoters,
 		ReportDamage:         func(error) {}, // The next replica finds it again.

@@ -14,7 +14,7 @@ type alarmKind int
 const (
 	// alarmConflict is a local chunk that differs from its object. Pruning stops before it.
 	alarmConflict alarmKind = iota
-	// alarmPruned is a pruned chunk that the archive cannot supply.
+	// alarmPruned is a pruned chunk or gap that the archive cannot supply. Its key is the last version.
 	alarmPruned
 	// alarmDetached is a detached chunk that differs from its object.
 	alarmDetached
@@ -22,17 +22,45 @@ const (
 	alarmSnapshot
 	// alarmSnapshotFile is an object that differs from the file of the snapshot being uploaded.
 	alarmSnapshotFile
+	// alarmLocation is a location with another history, or without this node's. Nothing is added to it.
+	alarmLocation
+	// alarmGap is the first defect in the sequence of the chunk names.
+	alarmGap
+	// alarmHandover is a handover that differs.
+	alarmHandover
+	// alarmIncrement is a damaged increment that cannot be deleted.
+	alarmIncrement
+	// alarmSnapshotMissing is a snapshot that lacks its description or a file.
+	alarmSnapshotMissing
+	// alarmSnapshotContent is a snapshot with a file that differs.
+	alarmSnapshotContent
 )
+
+// isAlarmCause distinguishes what is wrong with the content of the archive from a failure to reach it.
+func isAlarmCause(err error) bool {
+	return errors.Is(err, ErrDamaged) || errors.Is(err, ErrOtherHistory)
+}
+
+// lacksRecordsLocked reports whether an alarm shows that the archive cannot supply every record.
+// Snapshots do not count: they derive from the records, and a node with a full disk cannot replace one.
+func (a *Archiver) lacksRecordsLocked() bool {
+	for key := range a.alarms {
+		if key.kind == alarmLocation || key.kind == alarmGap || key.kind == alarmPruned || key.kind == alarmHandover {
+			return true
+		}
+	}
+	return false
+}
 
 type alarmKey struct {
 	kind    alarmKind
 	version ledger.Version
 }
 
-// updateAlarm takes the result of a check: ErrDamaged raises the alarm, and nil
+// updateAlarm takes the result of a check: an alarm cause raises the alarm, and nil
 // clears it. Any other error decides nothing, and is returned.
 func (a *Archiver) updateAlarm(key alarmKey, result error) error {
-	if result != nil && !errors.Is(result, ErrDamaged) {
+	if result != nil && !isAlarmCause(result) {
 		return result
 	}
 	a.mutex.Lock()
@@ -53,6 +81,12 @@ func (a *Archiver) updateAlarm(key alarmKey, result error) error {
 		a.options.Logger.Info("archive alarm cleared", "version", key.version)
 	}
 	return nil
+}
+
+func (a *Archiver) listAlarms(kind alarmKind) []ledger.Version {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.listAlarmsLocked(kind)
 }
 
 func (a *Archiver) listAlarmsLocked(kind alarmKind) (versions []ledger.Version) {
@@ -77,10 +111,7 @@ func (a *Archiver) recheckAlarms(kind alarmKind, dueAt *time.Time, check func(le
 	if time.Now().Before(*dueAt) {
 		return nil
 	}
-	a.mutex.Lock()
-	versions := a.listAlarmsLocked(kind)
-	a.mutex.Unlock()
-	for _, version := range versions {
+	for _, version := range a.listAlarms(kind) {
 		if err := a.updateAlarm(alarmKey{kind, version}, check(version)); err != nil {
 			return err
 		}

@@ -9,6 +9,10 @@
 //     matched this node's own attestation.
 //  3. A byte read for the node is used only after it matched a member's attestation.
 //  4. No commit, start or shutdown waits for the archive.
+//  5. A node adds only to an archive that ends with its own history, and prunes
+//     only while its listings show every earlier record.
+//  6. Work is scheduled by the monotonic clock. A stored wall time can make it
+//     early, and never late by more than one interval.
 package archive
 
 import (

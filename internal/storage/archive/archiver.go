@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -46,6 +47,12 @@ type Options struct {
 	SnapshotInterval time.Duration
 	// SnapshotCount is the number of archived snapshots to keep, at least 2.
 	SnapshotCount int
+	// MaxLag is the time within which a committed record and its checkpoint are archived.
+	MaxLag time.Duration
+	// AcceptedLossVersion ends the records that the archive need not hold.
+	AcceptedLossVersion ledger.Version
+	// SetScrubRate receives the rate of TransferScrub at which the pass ends within scrubInterval.
+	SetScrubRate func(bytesPerSecond float64)
 	// NewThrottle returns a Throttle, for one goroutine, that fails when ctx ends.
 	NewThrottle func(ctx context.Context, transfer Transfer) Throttle
 	// PollInterval is the time between checks for work. The default is 1 s.
@@ -58,9 +65,10 @@ type Transfer string
 
 // The kinds of traffic.
 const (
-	TransferChunk    Transfer = "chunk"
-	TransferSnapshot Transfer = "snapshot"
-	TransferScrub    Transfer = "scrub"
+	TransferChunk     Transfer = "chunk"
+	TransferIncrement Transfer = "increment"
+	TransferSnapshot  Transfer = "snapshot"
+	TransferScrub     Transfer = "scrub"
 )
 
 // Store is the part of *store.Store that an Archiver uses.
@@ -75,6 +83,12 @@ type Replica struct {
 	Store  Store
 	// GetCheckpointVersion returns the size of the newest majority-signed checkpoint that matched Chunks.
 	GetCheckpointVersion func() ledger.Version
+	// GetLastTransaction returns the version of the last committed transaction.
+	GetLastTransaction func() ledger.Version
+	GetClusterVersion  func() ledger.ClusterVersion
+	// WaitUntilCurrent returns once Chunks holds every record that the cluster
+	// committed before the call. It is nil for a closed replica.
+	WaitUntilCurrent func(context.Context) error
 	// GetChain returns the ledger's handovers.
 	GetChain func() []ledger.Handover
 	// ListLiveMembers returns this node and the members that it is connected to, in ascending order.
@@ -87,6 +101,14 @@ type Replica struct {
 type Status struct {
 	// ArchivedVersion ends the chunks that this node has found in the archive and attested.
 	ArchivedVersion ledger.Version
+	// RestorableVersion ends the archived chunks and increments. It is 0 while the archive lacks earlier records.
+	RestorableVersion ledger.Version
+	// Lag is how long the oldest record after those has been committed.
+	Lag time.Duration
+	// ScrubbedVersion of ScrubEndVersion is verified in the current pass; both are 0 between passes.
+	ScrubbedVersion, ScrubEndVersion ledger.Version
+	// ScrubAge is the time since this node's last complete pass or, before that, its first use of the location.
+	ScrubAge time.Duration
 	// SnapshotVersion and SnapshotTime are those of the newest archived snapshot that this node knows of.
 	SnapshotVersion ledger.Version
 	SnapshotTime    time.Time
@@ -104,12 +126,21 @@ type Archiver struct {
 	// saved is the content of the progress file. Only runTasks uses it.
 	saved progress
 
+	lag lagMeter
+	// hasInspected is set by this process's first inspection, hasListedFirst by one that
+	// starts a pass, and hasListedAll by the end of such a pass.
+	hasInspected, hasListedFirst, hasListedAll atomic.Bool
+	// damagedFiles holds the cause of each alarmSnapshotContent. Only the scrubber uses it.
+	damagedFiles map[ledger.Version]SnapshotFile
+
 	mutex    sync.Mutex
 	progress progress
 	alarms   map[alarmKey]string
 	// failures holds the last error of each task that is failing.
-	failures       map[string]error
-	newestSnapshot Snapshot
+	failures map[string]error
+	// snapshotVersion is the newest archived snapshot. snapshotAt and scrubbedAt have monotonic readings.
+	snapshotVersion        ledger.Version
+	snapshotAt, scrubbedAt time.Time
 }
 
 // NewArchiver reads the node's progress file, and does not contact the archive.
@@ -118,6 +149,7 @@ func NewArchiver(options Options) *Archiver {
 		options.PollInterval = defaultPollInterval
 	}
 	a := &Archiver{options: options, archive: New(options.Bucket, options.Genesis.LedgerID), alarms: map[alarmKey]string{}, failures: map[string]error{}}
+	a.damagedFiles = map[ledger.Version]SnapshotFile{}
 	a.loadProgress()
 	return a
 }
@@ -128,9 +160,16 @@ func (a *Archiver) GetStatus() Status {
 	defer a.mutex.Unlock()
 	status := Status{
 		ArchivedVersion: a.limitToAlarmsLocked(alarmConflict, a.progress.ArchivedVersion),
-		SnapshotVersion: a.newestSnapshot.GetVersion(),
-		SnapshotTime:    a.newestSnapshot.CreatedAt,
+		Lag:             a.lag.getLag(time.Now()),
+		ScrubbedVersion: a.progress.Scrub.ChunkVersion,
+		ScrubEndVersion: a.progress.Scrub.EndVersion,
+		ScrubAge:        time.Since(a.scrubbedAt),
+		SnapshotVersion: a.snapshotVersion,
+		SnapshotTime:    timing.ConvertToWall(a.snapshotAt, time.Now()),
 		Alarms:          slices.Sorted(maps.Values(a.alarms)),
+	}
+	if !a.lacksRecordsLocked() {
+		status.RestorableVersion = a.limitToAlarmsLocked(alarmConflict, a.lag.getArchivedVersion())
 	}
 	if tasks := slices.Sorted(maps.Keys(a.failures)); len(tasks) > 0 {
 		status.Failure = fmt.Sprintf("%s: %v", tasks[0], a.failures[tasks[0]])
@@ -138,10 +177,29 @@ func (a *Archiver) GetStatus() Status {
 	return status
 }
 
+// isKnownWhole reports whether the inspections have found every required record, and no check has missed one since.
+func (a *Archiver) isKnownWhole() bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.hasInspected.Load() && a.progress.IsWhole && !a.lacksRecordsLocked()
+}
+
+// getPrunableArchivedVersion ends the chunks for which this node, and a peer that catches up from it, may rely on the archive.
+func (a *Archiver) getPrunableArchivedVersion() ledger.Version {
+	if !a.isKnownWhole() {
+		return 0
+	}
+	return a.GetStatus().ArchivedVersion
+}
+
 // NewReader returns the source of the pruned chunks of replica. Damage that it meets raises an alarm.
 func (a *Archiver) NewReader(ctx context.Context, replica Replica) *Reader {
 	reader := a.archive.NewReader(ctx, (&session{Archiver: a, Replica: replica}).getVerifier)
-	reader.onDamage = func(version ledger.Version, err error) { _ = a.updateAlarm(alarmKey{alarmPruned, version}, err) }
+	reader.onDamage = func(version ledger.Version, err error) {
+		if version >= a.getFirstRequiredVersion() {
+			_ = a.updateAlarm(alarmKey{alarmPruned, version}, err)
+		}
+	}
 	return reader
 }
 
@@ -149,6 +207,14 @@ func (a *Archiver) NewReader(ctx context.Context, replica Replica) *Reader {
 type session struct {
 	*Archiver
 	Replica
+
+	// handoverCount handovers are known to be archived.
+	handoverCount    atomic.Int64
+	checkpointRecord atomic.Pointer[checkpointRecord]
+
+	// locationMutex serializes checkLocation, which found lastChunk.
+	locationMutex sync.Mutex
+	lastChunk     ledger.ChunkName
 }
 
 // task is a step that repeats. It reports whether more work is ready.
@@ -158,10 +224,14 @@ type task func(context.Context) (hasMore bool, err error)
 func (a *Archiver) Run(ctx context.Context, replica Replica) {
 	s := &session{Archiver: a, Replica: replica}
 	a.runTasks(ctx, s, map[string]task{
-		"archive chunks":   newUploader(ctx, s).archiveNextChunk,
-		"prune chunks":     newPruner(ctx, s, replica.Store.GetLastPrunableVersion).pruneChunks,
-		"scrub archive":    newScrubber(ctx, s).scrubNextChunk,
-		"archive snapshot": newSnapshotter(ctx, s).archiveSnapshotIfDue,
+		"archive chunks":     newUploader(ctx, s).archiveNextChunk,
+		"prune chunks":       newPruner(ctx, s, replica.Store.GetLastPrunableVersion).pruneChunks,
+		"scrub archive":      newScrubber(ctx, s).scrubNextObject,
+		"inspect archive":    newInspector(ctx, s).inspectIfDue,
+		"measure lag":        s.sampleLag,
+		"archive increments": newIncrementWriter(ctx, s).archiveNewRecords,
+		"delete increments":  newIncrementWriter(ctx, s).deleteSupersededIncrements,
+		"archive snapshot":   newSnapshotter(ctx, s).archiveSnapshotIfDue,
 	})
 }
 
@@ -170,8 +240,9 @@ func (a *Archiver) ReclaimSpace(ctx context.Context, replica Replica, lastPrunab
 	s := &session{Archiver: a, Replica: replica}
 	_ = a.options.FS.RemoveAll(s.getStagedPath("")) // A crash may have left links to compacted tables.
 	a.runTasks(ctx, s, map[string]task{
-		"archive chunks": newUploader(ctx, s).archiveNextChunk,
-		"prune chunks":   newPruner(ctx, s, func() ledger.Version { return lastPrunable }).pruneChunks,
+		"inspect archive": newInspector(ctx, s).inspectIfDue,
+		"archive chunks":  newUploader(ctx, s).archiveNextChunk,
+		"prune chunks":    newPruner(ctx, s, func() ledger.Version { return lastPrunable }).pruneChunks,
 	})
 }
 
@@ -184,7 +255,7 @@ func (a *Archiver) runTasks(ctx context.Context, s *session, tasks map[string]ta
 		workers.Go(func() { s.repeatTask(ctx, name, step) })
 	}
 	for timing.SleepContext(ctx, a.options.PollInterval) {
-		s.Chunks.SetArchivedVersion(a.GetStatus().ArchivedVersion)
+		s.Chunks.SetArchivedVersion(a.getPrunableArchivedVersion())
 		a.recordResult("save progress", a.saveProgress())
 	}
 	workers.Wait()
@@ -197,6 +268,9 @@ func (s *session) repeatTask(ctx context.Context, name string, step task) {
 		hasMore, err := step(ctx)
 		if ctx.Err() != nil {
 			return
+		}
+		if errors.Is(err, errNotCurrent) {
+			hasMore, err = false, nil
 		}
 		s.recordResult(name, err)
 		switch {
@@ -238,19 +312,4 @@ func (s *session) getVerifier() (*ledger.Verifier, error) {
 func (s *session) getRank() int {
 	rank, _ := slices.BinarySearch(s.ListLiveMembers(), s.options.Signer.GetNodeID())
 	return rank
-}
-
-// prepareArchive precedes each upload. It does not start an archive a second
-// time, because an unmounted directory looks like a new one.
-func (s *session) prepareArchive(ctx context.Context) error {
-	_, err := s.archive.ReadGenesis(ctx)
-	switch {
-	case !errors.Is(err, objectstore.ErrNotFound):
-		return err
-	case s.Chunks.GetFirstLocalVersion() > ledger.GenesisID.Version:
-		return fmt.Errorf("the archive lacks the pruned part of this ledger; mount it, or copy the earlier archive to this location: %w", err)
-	case s.getProgress().ArchivedVersion > 0:
-		return fmt.Errorf("the archive lacks what this node archived; mount it, or stop the node and delete %s to start again: %w", s.getProgressPath(), err)
-	}
-	return s.archive.Initialize(ctx, s.options.Genesis)
 }

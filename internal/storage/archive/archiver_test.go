@@ -166,7 +166,9 @@ func TestRandomFailuresLoseNothingAndRaiseNoAlarm(t *testing.T) {
 				c.liveIDs = []ledger.NodeID{1, 2, 3}[random.IntN(3):]
 				_, err = node.uploader.archiveNextChunk(t.Context())
 			default:
-				_, err = node.pruner.pruneChunks(t.Context())
+				if _, err = newInspector(t.Context(), node.session).inspectIfDue(t.Context()); err == nil {
+					_, err = node.pruner.pruneChunks(t.Context())
+				}
 			}
 			if err != nil {
 				require.ErrorIs(t, err, errInjected)
@@ -231,7 +233,7 @@ func TestScrubFindsLostChunksAndResumes(t *testing.T) {
 		require.NoError(t, os.Remove(c.getObjectPath(c.nodes[0].archive.getAttestationName(attestationKey{sealed[4].LastVersion, id + 1}))))
 	}
 	scrubAll := func(node *testNode) []string {
-		require.NoError(t, node.runUntilIdle(newScrubber(t.Context(), node.session).scrubNextChunk))
+		require.NoError(t, node.runUntilIdle(newScrubber(t.Context(), node.session).scrubNextObject))
 		return node.GetStatus().Alarms
 	}
 	require.Empty(t, scrubAll(c.nodes[0]), "only the last member scrubs")

@@ -1,11 +1,13 @@
 package archive
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
 	"path"
 	"sync"
+	"sync/atomic"
 
 	"hubbard.example/ledgerkv/audit"
 	"hubbard.example/ledgerkv/ledger"
@@ -22,12 +24,15 @@ const (
 type AuditSource struct {
 	// RejectsForeignFiles makes an object among the chunks that is no chunk a failed check. A restore ignores it.
 	RejectsForeignFiles bool
+	// Genesis, unless nil, replaces the archive's copy of trust.json.
+	Genesis *ledger.Genesis
 
 	ctx      context.Context
 	archive  *Archive
 	location string
 	// tailNames maps each open chunk that ListChunks returned to its object.
 	tailNames sync.Map
+	assembled atomic.Pointer[assembledTail]
 }
 
 // NewAuditSource returns the chunks of a for package audit. location names the bucket in messages.
@@ -40,7 +45,7 @@ func (s *AuditSource) GetLocation() string {
 	return s.location + "/" + s.archive.getName(chunkDirectory)
 }
 
-// ListChunks implements audit.Archive. The last chunk of a backup is open.
+// ListChunks implements audit.Archive. The last chunk may be open.
 func (s *AuditSource) ListChunks(from ledger.Version) (names []ledger.ChunkName, err error) {
 	from = max(from, maxChunkVersions) - maxChunkVersions
 	// Listed first, a tail never follows a chunk that the second listing lacks.
@@ -72,7 +77,13 @@ func (s *AuditSource) ListChunks(from ledger.Version) (names []ledger.ChunkName,
 			Err:      errors.New("foreign file: the ledger directory of an archive holds only <first>-<last>.chunk files"),
 		}
 	}
-	if len(tails) > 0 {
+	if err == nil {
+		names, err = s.appendAssembledChunks(names)
+	}
+	if damage := s.GetTailDamage(); damage != nil && s.RejectsForeignFiles {
+		return nil, &audit.CheckError{Location: audit.Location{File: s.location + "/" + s.archive.getName(incrementDirectory)}, Err: damage}
+	}
+	if len(tails) > 0 && (len(names) == 0 || names[len(names)-1].IsSealed()) {
 		if newest := tails[len(tails)-1]; len(names) == 0 || newest.name.FirstVersion > names[len(names)-1].LastVersion {
 			s.tailNames.Store(newest.name, newest.objectName)
 			names = append(names, newest.name)
@@ -83,6 +94,9 @@ func (s *AuditSource) ListChunks(from ledger.Version) (names []ledger.ChunkName,
 
 // OpenChunk implements audit.Archive.
 func (s *AuditSource) OpenChunk(name ledger.ChunkName) (*io.SectionReader, error) {
+	if content := s.findAssembledChunk(name); content != nil {
+		return io.NewSectionReader(bytes.NewReader(content), 0, int64(len(content))), nil
+	}
 	object := &chunkObject{ctx: s.ctx, archive: s.archive, name: name, segments: &recentItems[segment]{maxCount: readAheadSegments + 2}}
 	tailName, _ := s.tailNames.Load(name)
 	object.tailName, _ = tailName.(string)

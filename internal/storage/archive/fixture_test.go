@@ -26,7 +26,10 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-const testSnapshotInterval = 10
+const (
+	testSnapshotInterval = 10
+	testMaxLag           = 10 * time.Hour
+)
 
 // recordingBucket counts the objects that are sent, and can fail requests.
 type recordingBucket struct {
@@ -126,10 +129,14 @@ func newTestCluster(t *testing.T, chunkSizeBytes int64, maxValueBytes int) *test
 		node.startArchiver(Options{
 			Bucket: c.bucket, Location: c.directory, FS: fs, DataDirectory: "/data", Genesis: genesis, Signer: signer,
 			SnapshotInterval: time.Nanosecond, SnapshotCount: 2, PollInterval: time.Hour, Logger: slog.New(slog.DiscardHandler),
+			MaxLag: testMaxLag, SetScrubRate: func(float64) {},
 			NewThrottle: func(context.Context, Transfer) Throttle { return nil },
 		}, Replica{
 			Chunks: chunks, Store: unrestrictedStore{node.committed},
 			GetCheckpointVersion: func() ledger.Version { return chunks.GetLastID().Version },
+			GetLastTransaction:   func() ledger.Version { return 0 },
+			GetClusterVersion:    genesis.GetClusterVersion,
+			WaitUntilCurrent:     func(context.Context) error { return nil },
 			GetChain:             func() []ledger.Handover { return nil },
 			ListLiveMembers:      func() []ledger.NodeID { return c.liveIDs },
 			ReportDamage:         func(error) {},
@@ -187,6 +194,7 @@ func (n *testNode) archiveAndPrune() {
 	n.t.Helper()
 	n.uploader.recheckDueAt, n.pruner.detachedDueAt = time.Time{}, time.Time{}
 	require.NoError(n.t, n.runUntilIdle(n.uploader.archiveNextChunk))
+	n.inspectArchive()
 	require.NoError(n.t, n.runUntilIdle(n.pruner.pruneChunks))
 }
 

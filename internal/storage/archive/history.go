@@ -25,31 +25,9 @@ const maxSkippedChunkCount = 16
 // later handover and snapshot; a root commits to every earlier record. compare
 // fails with ErrOtherHistory if the ledger has another root at that version, or ends before it.
 func (a *Archive) CheckHistory(ctx context.Context, genesis *ledger.Genesis, compare func(ledger.Checkpoint) error) error {
-	_, err := a.checkHistoryFrom(ctx, genesis, 0, compare)
-	return err
-}
-
-// checkHistoryFrom is CheckHistory, and returns the last chunk, which it expects at or after version hint.
-func (a *Archive) checkHistoryFrom(ctx context.Context, genesis *ledger.Genesis, hint ledger.Version, compare func(ledger.Checkpoint) error) (ledger.ChunkName, error) {
-	stored, err := a.ReadGenesis(ctx)
-	if err == nil && !bytes.Equal(stored.GetRecord().Payload, genesis.GetRecord().Payload) {
-		err = fmt.Errorf("%w: object %q has another trust.json", ErrOtherHistory, a.getName(descriptionName))
-	}
-	if err != nil && !errors.Is(err, objectstore.ErrNotFound) {
-		return ledger.ChunkName{}, err
-	}
-	last, err := a.findLastChunk(ctx, hint, math.MaxUint64)
-	if err != nil {
-		return ledger.ChunkName{}, err
-	}
 	check := historyCheck{Archive: a, genesis: genesis, compare: compare}
-	if err = check.compareLastChunk(ctx, last); err == nil {
-		err = check.compareLastHandover(ctx)
-	}
-	if err == nil {
-		err = check.compareLastSnapshot(ctx)
-	}
-	return last.Name, err
+	_, err := check.compareEnd(ctx, 0, math.MaxUint64)
+	return err
 }
 
 // historyCheck passes over a damaged object, which says nothing about the history.
@@ -59,6 +37,29 @@ type historyCheck struct {
 	compare func(ledger.Checkpoint) error
 	// matchedVersion is the highest version whose root was equal.
 	matchedVersion ledger.Version
+	hasDescription bool
+}
+
+// compareEnd returns the last chunk that starts before version limit, which it expects at or after version hint.
+func (c *historyCheck) compareEnd(ctx context.Context, hint, limit ledger.Version) (ledger.ChunkName, error) {
+	stored, err := c.ReadGenesis(ctx)
+	if c.hasDescription = err == nil; err == nil && !bytes.Equal(stored.GetRecord().Payload, c.genesis.GetRecord().Payload) {
+		err = fmt.Errorf("%w: object %q has another trust.json", ErrOtherHistory, c.getName(descriptionName))
+	}
+	if err != nil && !errors.Is(err, objectstore.ErrNotFound) {
+		return ledger.ChunkName{}, err
+	}
+	last, err := c.findLastChunk(ctx, hint, limit)
+	if err == nil {
+		err = c.compareLastChunk(ctx, last)
+	}
+	if err == nil {
+		err = c.compareLastHandover(ctx)
+	}
+	if err == nil {
+		err = c.compareLastSnapshot(ctx)
+	}
+	return last.Name, err
 }
 
 func (c *historyCheck) compareRoot(objectName string, stored ledger.Checkpoint) error {

@@ -5,8 +5,11 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"slices"
+	"time"
 
 	"hubbard.example/ledgerkv/internal/base/durable"
+	"hubbard.example/ledgerkv/internal/base/timing"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -21,10 +24,27 @@ type progress struct {
 	FormatVersion   int            `json:"format_version"`
 	Location        string         `json:"location"`
 	ArchivedVersion ledger.Version `json:"archived_version"`
-	// ScrubbedVersion is the position of the current pass over the pruned chunks.
-	ScrubbedVersion ledger.Version `json:"scrubbed_version"`
-	// ScrubDueAt is the start of the next pass, in Unix seconds.
-	ScrubDueAt int64 `json:"scrub_due_at"`
+	// SnapshotVersion is the newest snapshot that this node has found in the archive.
+	SnapshotVersion ledger.Version `json:"snapshot_version"`
+	// IsInitialized is set once this node has found the archive's description.
+	IsInitialized bool `json:"is_initialized"`
+	// ListedVersion is the position of the inspector's pass. IsWhole is set by a
+	// complete pass, and cleared by a defect.
+	ListedVersion ledger.Version `json:"listed_version"`
+	IsWhole       bool           `json:"is_whole"`
+	Scrub         scrubProgress  `json:"scrub"`
+}
+
+// scrubProgress is the position of the scrubber's pass.
+type scrubProgress struct {
+	// EndVersion is fixed when a pass starts, and 0 between passes.
+	EndVersion ledger.Version `json:"end_version"`
+	// SnapshotFile is the last verified object of the snapshots, and ChunkVersion the last verified version.
+	SnapshotFile string         `json:"snapshot_file"`
+	ChunkVersion ledger.Version `json:"chunk_version"`
+	// CompletedAt, in Unix seconds, ends the last pass or, unless HasCompleted, is the node's first use of the location.
+	CompletedAt  int64 `json:"completed_at"`
+	HasCompleted bool  `json:"has_completed"`
 }
 
 func (a *Archiver) getProgressPath() string {
@@ -40,6 +60,10 @@ func (a *Archiver) loadProgress() {
 		a.options.Logger.Warn("comparing all local chunks with the archive again", "file", a.getProgressPath(), "error", err)
 	}
 	a.saved = a.progress
+	now, scrub := time.Now(), &a.progress.Scrub
+	if a.scrubbedAt = timing.ConvertToMonotonic(time.Unix(scrub.CompletedAt, 0), now); scrub.CompletedAt == 0 || a.scrubbedAt.IsZero() {
+		a.scrubbedAt, scrub.CompletedAt, scrub.HasCompleted = now, now.Unix(), false
+	}
 }
 
 func (a *Archiver) readProgress() (stored progress, err error) {
@@ -70,8 +94,15 @@ func (a *Archiver) saveProgress() error {
 	a.mutex.Lock()
 	current := a.progress
 	current.ArchivedVersion = a.limitToAlarmsLocked(alarmConflict, current.ArchivedVersion)
-	if len(a.listAlarmsLocked(alarmPruned)) > 0 {
-		current.ScrubbedVersion, current.ScrubDueAt = a.limitToAlarmsLocked(alarmPruned, current.ScrubbedVersion), 0
+	if versions := a.listAlarmsLocked(alarmPruned); len(versions) > 0 {
+		// A restarted node resumes at the damage, and so raises the alarm again.
+		if first := slices.Min(versions); current.Scrub.EndVersion == 0 || first <= current.Scrub.ChunkVersion {
+			current.Scrub.ChunkVersion = first - 1
+		}
+		current.Scrub.HasCompleted = false
+	}
+	if len(a.listAlarmsLocked(alarmSnapshotContent)) > 0 {
+		current.Scrub.SnapshotFile, current.Scrub.HasCompleted = "", false
 	}
 	a.mutex.Unlock()
 	if current == a.saved {

@@ -31,13 +31,16 @@ func newPruner(ctx context.Context, s *session, getLastPrunableVersion func() le
 }
 
 func (p *pruner) pruneChunks(ctx context.Context) (hasMore bool, err error) {
+	if !p.isKnownWhole() {
+		return false, nil
+	}
 	if time.Now().After(p.detachedDueAt) {
 		if err := p.removeDetachedChunks(ctx); err != nil {
 			return false, err
 		}
 		p.detachedDueAt = time.Now().Add(p.getDelay(alarmRetryPolls))
 	}
-	lastPrunable := min(p.GetStatus().ArchivedVersion, p.getLastPrunableVersion())
+	lastPrunable := min(p.getPrunableArchivedVersion(), p.getLastPrunableVersion())
 	retainedCount := int((p.options.RetentionBytes-1)/p.options.Genesis.ChunkSizeBytes + 1)
 	if p.options.RetentionBytes == 0 || p.options.IsDiskLow != nil && p.options.IsDiskLow() {
 		retainedCount = 0
@@ -59,6 +62,9 @@ func (p *pruner) pruneChunks(ctx context.Context) (hasMore bool, err error) {
 	}
 	if next == first {
 		return false, err
+	}
+	if _, checkErr := p.checkLocation(ctx); checkErr != nil || !p.isKnownWhole() {
+		return false, checkErr
 	}
 	return true, errors.Join(err, p.Chunks.Prune(next))
 }

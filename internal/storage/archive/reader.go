@@ -19,7 +19,7 @@ type Reader struct {
 	ctx         context.Context
 	archive     *Archive
 	getVerifier func() (*ledger.Verifier, error)
-	// onDamage, unless nil, receives each ErrDamaged with a version that it affects.
+	// onDamage, unless nil, receives each ErrDamaged with the last version of the chunk or gap.
 	onDamage func(ledger.Version, error)
 
 	attestations recentItems[*ledger.ChunkAttestation]
@@ -37,12 +37,11 @@ func (a *Archive) NewReader(ctx context.Context, getVerifier func() (*ledger.Ver
 func (r *Reader) OpenChunk(version ledger.Version) (ledger.ChunkName, *io.SectionReader, error) {
 	attestation, err := r.getAttestation(version)
 	if err != nil {
-		r.reportIfDamaged(version, err)
 		return ledger.ChunkName{}, nil, err
 	}
 	object := &chunkObject{
 		ctx: r.ctx, archive: r.archive, name: attestation.Name, sizeBytes: attestation.SizeBytes, segments: &r.segments,
-		onError: func(err error) { r.reportIfDamaged(attestation.Name.FirstVersion, err) },
+		onError: func(err error) { r.reportIfDamaged(attestation.Name.LastVersion, err) },
 	}
 	return attestation.Name, io.NewSectionReader(object, 0, object.sizeBytes), nil
 }
@@ -51,7 +50,7 @@ func (r *Reader) OpenChunk(version ledger.Version) (ledger.ChunkName, *io.Sectio
 func (r *Reader) ReportDamage(name ledger.ChunkName, err error) {
 	r.attestations.removeItems(func(cached *ledger.ChunkAttestation) bool { return cached.Name == name })
 	r.segments.removeItems(func(cached segment) bool { return cached.chunk == name })
-	r.reportIfDamaged(name.FirstVersion, fmt.Errorf("%w: %s", ErrDamaged, err.Error()))
+	r.reportIfDamaged(name.LastVersion, fmt.Errorf("%w: %s", ErrDamaged, err.Error()))
 }
 
 func (r *Reader) reportIfDamaged(version ledger.Version, err error) {
@@ -75,6 +74,10 @@ func (r *Reader) getAttestation(version ledger.Version) (*ledger.ChunkAttestatio
 		return nil, err
 	}
 	if err := checkAttestationCovers(attestation, version); err != nil {
+		if attestation != nil {
+			version = max(version, attestation.Name.FirstVersion-1)
+		}
+		r.reportIfDamaged(version, err)
 		return nil, err
 	}
 	r.attestations.addItem(attestation)

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,6 +39,8 @@ type snapshotter struct {
 	checkDueAt time.Time
 	// waitingSince is when a snapshot was first seen to be due and unclaimed, or zero.
 	waitingSince time.Time
+	// claimSeenAt holds when each present claim was first listed.
+	claimSeenAt map[string]time.Time
 	// expiryDueAt is zero unless old snapshots wait for their deletion.
 	expiryDueAt time.Time
 }
@@ -62,8 +65,8 @@ func (s *snapshotter) archiveSnapshotIfDue(ctx context.Context) (hasMore bool, e
 		s.recordResult("expire snapshots", err)
 	}
 	signedVersion := s.GetCheckpointVersion()
-	newestPoint := s.options.Genesis.GetLastSnapshotVersion(signedVersion)
-	if time.Now().Before(s.checkDueAt) || newestPoint <= s.GetStatus().SnapshotVersion {
+	damaged := s.listDamagedSnapshots()
+	if time.Now().Before(s.checkDueAt) || len(damaged) == 0 && !s.isSnapshotDue(signedVersion) {
 		return false, nil
 	}
 	previous, err := s.readNewestSnapshot(ctx)
@@ -71,28 +74,65 @@ func (s *snapshotter) archiveSnapshotIfDue(ctx context.Context) (hasMore bool, e
 		s.waitingSince = time.Time{}
 		return false, err
 	}
-	// The minimum discounts the clock of a node that runs ahead.
-	if remaining := min(time.Until(previous.CreatedAt.Add(s.options.SnapshotInterval)), s.options.SnapshotInterval); remaining > 0 {
-		s.waitingSince, s.checkDueAt = time.Time{}, time.Now().Add(remaining)
-		return false, nil
+	if !s.needsReplacement(previous) {
+		if s.deleteDamagedSnapshots(ctx, damaged); !s.isSnapshotDue(signedVersion) {
+			s.waitingSince, s.checkDueAt = time.Time{}, time.Now().Add(min(s.getDelay(takeoverPolls), s.options.SnapshotInterval))
+			return false, nil
+		}
 	}
 	isUploader, err := s.isUploader(ctx, previous)
 	if isUploader {
 		err = errors.Join(s.uploadSnapshot(ctx, previous, signedVersion), s.options.FS.RemoveAll(s.getStagedPath("")))
 	}
 	if err == nil {
-		s.checkDueAt = time.Now().Add(min(s.getDelay(claimRenewalPolls), s.options.SnapshotInterval))
+		s.checkDueAt = time.Now().Add(min(s.getDelay(takeoverPolls), s.options.SnapshotInterval))
 	}
 	return isUploader && s.GetStatus().SnapshotVersion > previous.GetVersion(), err
 }
 
-// readNewestSnapshot returns the zero Snapshot if there is none.
+func (s *snapshotter) isSnapshotDue(signedVersion ledger.Version) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.options.Genesis.GetLastSnapshotVersion(signedVersion) > s.snapshotVersion && time.Since(s.snapshotAt) >= s.options.SnapshotInterval
+}
+
+func (s *snapshotter) listDamagedSnapshots() []ledger.Version {
+	return append(s.listAlarms(alarmSnapshotMissing), s.listAlarms(alarmSnapshotContent)...)
+}
+
+// needsReplacement reports whether the newest archived snapshot is damaged, or a newer one has disappeared.
+func (s *snapshotter) needsReplacement(newest Snapshot) bool {
+	return slices.ContainsFunc(s.listDamagedSnapshots(), func(version ledger.Version) bool { return version >= newest.GetVersion() })
+}
+
+// deleteDamagedSnapshots deletes descriptions whose state a restore can compute
+// from the archived records. After a failure their alarms remain.
+func (s *snapshotter) deleteDamagedSnapshots(ctx context.Context, versions []ledger.Version) {
+	for _, version := range versions {
+		if s.isKnownWhole() && s.archive.bucket.DeleteObject(ctx, s.archive.getSnapshotName(version)) == nil {
+			s.clearSnapshotAlarms(version)
+		}
+	}
+}
+
+func (s *snapshotter) clearSnapshotAlarms(version ledger.Version) {
+	_, _ = s.updateAlarm(alarmKey{alarmSnapshotMissing, version}, nil), s.updateAlarm(alarmKey{alarmSnapshotContent, version}, nil)
+}
+
+// readNewestSnapshot returns the zero Snapshot if there is none, and only the version of a damaged description.
 func (s *snapshotter) readNewestSnapshot(ctx context.Context) (newest Snapshot, err error) {
-	newest, err = s.archive.ReadNewestSnapshot(ctx)
+	versions, err := s.archive.ListSnapshots(ctx)
+	if len(versions) > 0 {
+		version := versions[len(versions)-1]
+		if newest, err = s.archive.ReadSnapshot(ctx, version); err != nil {
+			newest.Manifest.TransactionID.Version = version
+			return newest, s.updateAlarm(alarmKey{alarmSnapshotMissing, version}, err)
+		}
+	}
 	if err != nil {
 		return Snapshot{}, err
 	}
-	s.setNewestSnapshot(newest)
+	s.observeSnapshot(newest)
 	// Every replica has the same manifest, for as long as it retains it.
 	if own, err := s.getLocalSnapshots().ReadManifest(newest.GetVersion()); err == nil && own != newest.Manifest {
 		return newest, s.updateAlarm(alarmKey{kind: alarmSnapshot}, fmt.Errorf("%w: the manifest in object %q differs from this node's",
@@ -101,11 +141,16 @@ func (s *snapshotter) readNewestSnapshot(ctx context.Context) (newest Snapshot, 
 	return newest, s.updateAlarm(alarmKey{kind: alarmSnapshot}, nil)
 }
 
-func (s *snapshotter) setNewestSnapshot(newest Snapshot) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	newest.Files = nil
-	s.newestSnapshot = newest
+// observeSnapshot records the newest archived snapshot. Only the first one that a
+// process sees is dated by its uploader's clock; a later one has just appeared.
+func (a *Archiver) observeSnapshot(newest Snapshot) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if version := newest.GetVersion(); a.snapshotVersion != 0 && version > a.snapshotVersion {
+		a.snapshotVersion, a.snapshotAt = version, time.Now()
+	} else if version != a.snapshotVersion {
+		a.snapshotVersion, a.snapshotAt = version, timing.ConvertToMonotonic(newest.CreatedAt, time.Now())
+	}
 }
 
 func (s *snapshotter) getLocalSnapshots() *snapshot.Directory {
@@ -119,11 +164,18 @@ func (s *snapshotter) getClaimName(at time.Time) string {
 func (s *snapshotter) isUploader(ctx context.Context, previous Snapshot) (bool, error) {
 	ownID, lifetime := s.options.Signer.GetNodeID(), s.getDelay(claimLifetimePolls)
 	oldestLiveName := s.getClaimName(time.Now().Add(-lifetime))
+	seenAt, isClaimed := map[string]time.Time{}, false
 	for claim, err := range objectstore.IterateObjects(ctx, s.archive.bucket, s.archive.getName(claimDirectory), oldestLiveName) {
-		if err != nil || path.Ext(claim.Name) != path.Ext(oldestLiveName) {
-			s.waitingSince = time.Time{}
+		if err != nil {
 			return false, err
 		}
+		// A claim with a future time also expires, one lifetime after it was first seen.
+		seenAt[claim.Name] = cmp.Or(s.claimSeenAt[claim.Name], time.Now())
+		isClaimed = isClaimed || path.Ext(claim.Name) != path.Ext(oldestLiveName) && time.Since(seenAt[claim.Name]) < lifetime
+	}
+	if s.claimSeenAt = seenAt; isClaimed {
+		s.waitingSince = time.Time{}
+		return false, nil
 	}
 	if s.waitingSince.IsZero() {
 		s.waitingSince = time.Now()
@@ -134,7 +186,11 @@ func (s *snapshotter) isUploader(ctx context.Context, previous Snapshot) (bool, 
 	} else if slices.Contains(s.ListLiveMembers(), previous.NodeID) {
 		rank++
 	}
-	return time.Since(s.waitingSince) >= time.Duration(rank)*min(lifetime, s.options.SnapshotInterval+s.getDelay(takeoverPolls)), nil
+	delayPerRank := min(lifetime, s.options.SnapshotInterval+s.getDelay(takeoverPolls))
+	if s.needsReplacement(previous) {
+		delayPerRank = s.getDelay(takeoverPolls) // The other nodes may not know of the damage.
+	}
+	return time.Since(s.waitingSince) >= time.Duration(rank)*delayPerRank, nil
 }
 
 // renewClaim runs until ctx ends. A failure at worst lets a second node upload too.
@@ -142,14 +198,14 @@ func (s *snapshotter) renewClaim(ctx context.Context) {
 	for isRunning := true; isRunning; isRunning = timing.SleepContext(ctx, s.getDelay(claimRenewalPolls)) {
 		name := s.getClaimName(time.Now())
 		if objectstore.CreateSmallObject(ctx, s.archive.bucket, name, nil) == nil {
-			s.deleteClaimsBefore(ctx, name)
+			s.deleteClaimsExcept(ctx, name)
 		}
 	}
 }
 
-func (s *snapshotter) deleteClaimsBefore(ctx context.Context, name string) {
+func (s *snapshotter) deleteClaimsExcept(ctx context.Context, name string) {
 	for claim, err := range objectstore.IterateObjects(ctx, s.archive.bucket, s.archive.getName(claimDirectory), "") {
-		if err != nil || claim.Name >= name || s.archive.bucket.DeleteObject(ctx, claim.Name) != nil {
+		if err != nil || claim.Name != name && s.archive.bucket.DeleteObject(ctx, claim.Name) != nil {
 			return
 		}
 	}
@@ -159,10 +215,11 @@ func (s *snapshotter) uploadSnapshot(ctx context.Context, previous Snapshot, sig
 	staged, err := Staging{
 		FS: s.options.FS, DataDirectory: s.options.DataDirectory, Directory: s.getStagedPath(""), Genesis: s.options.Genesis, NodeID: s.options.Signer.GetNodeID(),
 	}.StageSnapshot(s.Store, signedVersion)
-	if err != nil || staged.GetVersion() <= previous.GetVersion() {
+	replacesPrevious := staged.GetVersion() != 0 && staged.GetVersion() == previous.GetVersion() && s.needsReplacement(previous)
+	if err != nil || staged.GetVersion() <= previous.GetVersion() && !replacesPrevious {
 		return err
 	}
-	if err := s.prepareArchive(ctx); err != nil {
+	if err := s.prepareUpload(ctx); err != nil {
 		return err
 	}
 	claimContext, stopClaim := context.WithCancel(ctx)
@@ -171,10 +228,11 @@ func (s *snapshotter) uploadSnapshot(ctx context.Context, previous Snapshot, sig
 	defer func() {
 		stopClaim()
 		claimer.Wait()
-		s.deleteClaimsBefore(ctx, s.getClaimName(time.Now()))
+		s.deleteClaimsExcept(ctx, "")
 	}()
 
 	upload := s.archive.NewSnapshotUpload(previous, staged.NodeID)
+	upload.ReuseThrottle = s.throttle
 	for index := range staged.Files {
 		file := &staged.Files[index]
 		if !upload.ReuseFile(ctx, file) {
@@ -190,11 +248,22 @@ func (s *snapshotter) uploadSnapshot(ctx context.Context, previous Snapshot, sig
 	if newest, err := s.readNewestSnapshot(ctx); err != nil || newest.GetVersion() != previous.GetVersion() {
 		return err
 	}
+	// The files may have taken hours.
+	if err := s.prepareUpload(ctx); err != nil && !errors.Is(err, errNotCurrent) {
+		return err
+	}
+	if replacesPrevious {
+		if err := s.archive.bucket.DeleteObject(ctx, s.archive.getSnapshotName(staged.GetVersion())); err != nil {
+			return err
+		}
+	}
 	if err := s.archive.createJSON(ctx, s.archive.getSnapshotName(staged.GetVersion()), staged); err != nil {
 		return ignoreExists(err)
 	}
 	s.options.Logger.Info("archived a snapshot", "version", staged.GetVersion(), "file_count", len(staged.Files))
-	s.setNewestSnapshot(staged)
+	s.observeSnapshot(staged)
+	s.updateProgress(func(p *progress) { p.SnapshotVersion = staged.GetVersion() })
+	s.clearSnapshotAlarms(staged.GetVersion())
 	s.waitingSince, s.expiryDueAt = time.Time{}, time.Now()
 	return s.updateAlarm(alarmKey{kind: alarmSnapshotFile}, nil)
 }

@@ -24,10 +24,10 @@ type uploader struct {
 	throttle Throttle
 
 	// waitingSince is when the archive was first seen to lack the next chunk, or zero.
-	waitingSince  time.Time
-	hasTakenOver  bool
-	handoverCount int
-	recheckDueAt  time.Time
+	waitingSince time.Time
+	hasTakenOver bool
+	recheckDueAt time.Time
+	preparedAt   time.Time
 }
 
 func newUploader(ctx context.Context, s *session) *uploader {
@@ -36,12 +36,18 @@ func newUploader(ctx context.Context, s *session) *uploader {
 
 func (u *uploader) archiveNextChunk(ctx context.Context) (hasMore bool, err error) {
 	defer func() {
-		if hasMore || err != nil {
+		if hasMore || err != nil && !errors.Is(err, errNotCurrent) {
 			u.waitingSince = time.Time{}
+		}
+		if !hasMore {
+			u.preparedAt = time.Time{}
 		}
 	}()
 	if err := u.recheckAlarms(alarmConflict, &u.recheckDueAt, func(first ledger.Version) error {
 		if name, isLocal := u.Chunks.FindSealedChunk(first); isLocal {
+			if err := u.prepareUpload(ctx); err != nil {
+				return errNotCurrent // The inspector reports the cause.
+			}
 			return u.archiveChunk(ctx, name)
 		}
 		return nil
@@ -65,6 +71,13 @@ func (u *uploader) archiveNextChunk(ctx context.Context) (hasMore bool, err erro
 		return false, nil
 	}
 	u.hasTakenOver = attested == nil
+	// Small chunks in a row share one check.
+	if time.Since(u.preparedAt) > u.options.PollInterval/4 {
+		if err := u.prepareUpload(ctx); err != nil {
+			return false, err
+		}
+		u.preparedAt = time.Now()
+	}
 	if err := u.updateAlarm(alarmKey{alarmConflict, name.FirstVersion}, u.archiveChunk(ctx, name)); err != nil {
 		return false, err
 	}
@@ -78,22 +91,15 @@ func (u *uploader) claimUpload() bool {
 		u.waitingSince = time.Now()
 	}
 	pollsPerRank := takeoverPolls + int(u.options.Genesis.ChunkSizeBytes/takeoverBytesPerPoll)
-	return u.hasTakenOver || time.Since(u.waitingSince) >= u.getDelay(u.getRank()*pollsPerRank)
+	rank := u.getRank()
+	// The first successor keeps the lag bounded. The others wait longer, so that they do not all share a slow link.
+	return rank == 0 || u.hasTakenOver || time.Since(u.waitingSince) >= u.options.MaxLag/2+u.getDelay((rank-1)*pollsPerRank)
 }
 
-// archiveChunk makes sure that the archive holds the chunk and this node's
+// archiveChunk follows prepareUpload. It makes sure that the archive holds the chunk and this node's
 // attestation. It reads the object whoever uploaded it, because a rebuilt peer does
 // not copy what this node counts as archived. The attestation is written even if the object differs.
 func (u *uploader) archiveChunk(ctx context.Context, name ledger.ChunkName) error {
-	if err := u.prepareArchive(ctx); err != nil {
-		return err
-	}
-	chain := u.GetChain()
-	if err := u.archive.WriteHandovers(ctx, chain, u.handoverCount); err != nil {
-		return err
-	}
-	u.handoverCount = len(chain)
-
 	content := newAttestationWriter()
 	if err := u.Chunks.CopyVerifiedChunk(name.FirstVersion, content, u.throttle); err != nil {
 		return err

@@ -1,18 +1,20 @@
 package bench
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"hubbard.example/ledgerkv/internal/storage/archive"
+	"hubbard.example/ledgerkv/internal/server/config"
 	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -105,8 +107,8 @@ func runSoakOnCluster(ctx context.Context, options Options, target Target, clust
 	if err != nil {
 		return nil, err
 	}
-	if err := postponeArchiveScrubs(ctx, cluster); err != nil {
-		return nil, fmt.Errorf("postpone the scrub of the archive: %w", err)
+	if err := acceptArchiveLoss(ctx, cluster); err != nil {
+		return nil, fmt.Errorf("configure the nodes to accept discarded chunks: %w", err)
 	}
 	s := &soak{cluster: cluster, follower: follower, progress: local.Progress}
 	target.soak = s
@@ -137,15 +139,21 @@ func runSoakOnCluster(ctx context.Context, options Options, target Target, clust
 	return result, nil
 }
 
-// postponeArchiveScrubs restarts the cluster, whose scrub would report the discarded chunks as lost.
-func postponeArchiveScrubs(ctx context.Context, cluster *localcluster.Cluster) error {
+// acceptArchiveLoss restarts the cluster, which would otherwise report the discarded chunks as lost.
+func acceptArchiveLoss(ctx context.Context, cluster *localcluster.Cluster) error {
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
 	if err := cluster.Stop(ctx); err != nil {
 		return err
 	}
 	for _, node := range cluster.Nodes {
-		if err := archive.PostponeScrub(node.DataDirectory, cluster.Archive.Location.String(), time.Now().Add(2*maxDuration)); err != nil {
+		path := config.GetConfigPath(cluster.GetConfigDirectory(), node.ID)
+		content, err := os.ReadFile(path)
+		if err != nil {
+			return err
+		}
+		setting := fmt.Appendf(nil, "\n[archive]\naccept_loss_through = %d\n", int64(math.MaxInt64))
+		if err := os.WriteFile(path, bytes.Replace(content, []byte("\n[archive]\n"), setting, 1), 0o600); err != nil {
 			return err
 		}
 		if err := node.Start(); err != nil {

@@ -1,0 +1,206 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"hubbard.example/ledgerkv/internal/storage/chunkstore"
+	"hubbard.example/ledgerkv/internal/storage/objectstore"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+const (
+	// An increment is due at this share of Options.MaxLag, and later by the second for each rank.
+	// The rest is for two polls, the transfer, and two members that fail to upload.
+	incrementDuePercent      = 30
+	incrementTakeoverPercent = 15
+
+	frameBatchBytes = 256 << 10
+)
+
+// incrementWriter bounds the archive's lag: it uploads the records that no
+// archived chunk holds, through the newest checkpoint record.
+type incrementWriter struct {
+	*session
+	throttle Throttle
+	// cleanedVersion is the archived version at the last deleteSupersededIncrements.
+	cleanedVersion ledger.Version
+}
+
+func newIncrementWriter(ctx context.Context, s *session) *incrementWriter {
+	return &incrementWriter{session: s, throttle: s.options.NewThrottle(ctx, TransferIncrement)}
+}
+
+func (w *incrementWriter) isDueForRank(rank int) bool {
+	return w.lag.getLag(time.Now()) > w.options.MaxLag/100*time.Duration(incrementDuePercent+rank*incrementTakeoverPercent)
+}
+
+func (w *incrementWriter) archiveNewRecords(ctx context.Context) (hasMore bool, err error) {
+	if !w.isDueForRank(0) {
+		return false, nil
+	}
+	// The check also lowers the lag by what other nodes have archived.
+	end, err := w.checkLocation(ctx)
+	if err != nil || !w.isDueForRank(w.getRank()) {
+		return false, err
+	}
+	last, err := w.findCheckpointRecord()
+	for err == nil && end.getLastVersion() < last && end.getChainBytes() <= getMaxChainBytes(w.options.Genesis) {
+		next := end.getLastVersion() + 1
+		if name, _ := w.Chunks.FindSealedChunk(next); name.FirstVersion == next && name.LastVersion <= w.GetCheckpointVersion() {
+			break // The uploader transfers the same bytes.
+		}
+		err = w.appendIncrement(ctx, &end, last)
+	}
+	return false, err
+}
+
+// appendIncrement extends end through version last, or through the end of the chunk if that is earlier.
+func (w *incrementWriter) appendIncrement(ctx context.Context, end *archiveEnd, last ledger.Version) error {
+	added := increment{firstVersion: end.getLastVersion() + 1, lastVersion: last}
+	if name, isSealed := w.Chunks.FindSealedChunk(added.firstVersion); isSealed {
+		added.lastVersion = min(last, name.LastVersion)
+	}
+	header, err := w.Chunks.ReadChunkHeader(added.lastVersion)
+	// A full chunk is sealed only at its next sync.
+	for err == nil && header.GetFirstVersion() > added.firstVersion {
+		if header.GetFirstVersion() > added.lastVersion {
+			return errNotCurrent // The chunk was archived and pruned meanwhile.
+		}
+		added.lastVersion = header.GetFirstVersion() - 1
+		header, err = w.Chunks.ReadChunkHeader(added.lastVersion)
+	}
+	if err != nil {
+		return err
+	}
+	keptCount := len(end.chain)
+	if index := slices.IndexFunc(end.chain, func(stored increment) bool { return stored.firstVersion >= header.GetFirstVersion() }); index >= 0 {
+		if keptCount = index + findMergeStart(end.chain[index:]); keptCount < len(end.chain) {
+			added.firstVersion = end.chain[keptCount].firstVersion
+		}
+	}
+	if err := w.writeTrust(ctx, end); err != nil {
+		return err
+	}
+	if added.sizeBytes, err = w.uploadIncrement(ctx, added); err != nil {
+		return err
+	}
+	end.chain = append(end.chain[:keptCount], added)
+	w.recordEnd(end)
+	for _, stored := range end.increments {
+		if stored.firstVersion >= added.firstVersion && stored.lastVersion <= added.lastVersion && stored != added {
+			// deleteSupersededIncrements repeats a failed deletion, and reports it.
+			_ = w.archive.bucket.DeleteObject(ctx, w.archive.getIncrementName(stored))
+		}
+	}
+	return nil
+}
+
+func (w *incrementWriter) uploadIncrement(ctx context.Context, added increment) (sizeBytes int64, err error) {
+	digest, err := w.computeDigest(added)
+	if err != nil {
+		return 0, err
+	}
+	content := io.TeeReader(&incrementReader{chunks: w.Chunks, next: added.firstVersion, last: added.lastVersion}, w.throttle)
+	if err := ignoreExists(w.archive.bucket.CreateObject(ctx, w.archive.getIncrementName(added), content, digest)); err != nil {
+		return 0, err
+	}
+	return digest.SizeBytes, w.verifyIncrement(ctx, added, digest)
+}
+
+func (w *incrementWriter) computeDigest(stored increment) (objectstore.Digest, error) {
+	digest := objectstore.NewDigestWriter()
+	_, err := io.Copy(digest, &incrementReader{chunks: w.Chunks, next: stored.firstVersion, last: stored.lastVersion})
+	return digest.GetDigest(), err
+}
+
+// verifyIncrement deletes an object that differs, whose records are then uploaded
+// again. It fails with errNotCurrent if the object is gone for that or any other reason.
+func (w *incrementWriter) verifyIncrement(ctx context.Context, stored increment, expected objectstore.Digest) error {
+	name := w.archive.getIncrementName(stored)
+	err := w.archive.copyVerifiedObject(ctx, name, expected, w.throttle)
+	if !errors.Is(err, ErrDamaged) {
+		return err
+	}
+	if !errors.Is(err, objectstore.ErrNotFound) {
+		// An object of another history is evidence.
+		if _, checkErr := w.checkLocation(ctx); checkErr != nil {
+			return checkErr
+		}
+		if deleteErr := w.archive.bucket.DeleteObject(ctx, name); deleteErr != nil {
+			return errors.Join(err, deleteErr)
+		}
+		w.options.Logger.Warn("replacing a damaged increment of the archive", "error", err)
+	}
+	return errNotCurrent
+}
+
+// deleteSupersededIncrements deletes the increments of the chunks that this node has verified in the archive.
+func (w *incrementWriter) deleteSupersededIncrements(ctx context.Context) (hasMore bool, err error) {
+	archived := w.getPrunableArchivedVersion()
+	if archived <= w.cleanedVersion {
+		return false, nil
+	}
+	increments, err := w.archive.listIncrements(ctx, 0)
+	if err == nil && len(increments) > 0 && increments[0].lastVersion <= archived {
+		var end archiveEnd
+		end, err = w.checkLocation(ctx)
+		archived = min(archived, end.sealedVersion)
+	}
+	for _, stored := range increments {
+		if err == nil && stored.lastVersion <= archived {
+			err = w.archive.bucket.DeleteObject(ctx, w.archive.getIncrementName(stored))
+		}
+	}
+	if err == nil {
+		w.cleanedVersion = archived
+	}
+	return false, err
+}
+
+// incrementReader produces an increment from the local ledger.
+type incrementReader struct {
+	chunks         *chunkstore.Store
+	next, last     ledger.Version
+	buffer, unread []byte
+}
+
+func (r *incrementReader) Read(output []byte) (int, error) {
+	if len(r.unread) == 0 {
+		if err := r.fillBuffer(); err != nil {
+			return 0, err
+		}
+	}
+	count := copy(output, r.unread)
+	r.unread = r.unread[count:]
+	return count, nil
+}
+
+func (r *incrementReader) fillBuffer() (err error) {
+	switch {
+	case r.next > r.last:
+		return io.EOF
+	case r.next < r.chunks.GetFirstLocalVersion() || r.last > r.chunks.GetLastID().Version:
+		return fmt.Errorf("%w: versions %d to %d are not local", errNotCurrent, r.next, r.last)
+	case r.buffer == nil:
+		header, err := r.chunks.ReadChunkHeader(r.next)
+		r.buffer = r.chunks.EncodeChunkHeader(&header)
+		r.unread = r.buffer
+		return err
+	}
+	if r.buffer, err = r.chunks.ReadFramesInto(r.buffer, r.next, frameBatchBytes); err != nil {
+		return err
+	}
+	for r.unread = r.buffer[:0]; len(r.unread) < len(r.buffer) && r.next <= r.last; r.next++ {
+		frameBytes, err := ledger.GetFrameSize(r.buffer[len(r.unread):])
+		if err != nil {
+			return err
+		}
+		r.unread = r.buffer[:len(r.unread)+frameBytes]
+	}
+	return nil
+}

@@ -1,0 +1,193 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// errNotCurrent ends a step whose view of the ledger or of the archive is outdated. The next poll repeats the step.
+var errNotCurrent = errors.New("the ledger or the archive has advanced")
+
+// archiveEnd is the end of the archived records, as checkLocation found it.
+type archiveEnd struct {
+	hasDescription bool
+	// sealedVersion precedes the first record that the increments must supply.
+	sealedVersion ledger.Version
+	// increments are those after sealedVersion, and chain those of them that follow it without a gap.
+	increments, chain []increment
+}
+
+func (e *archiveEnd) getLastVersion() ledger.Version {
+	if len(e.chain) == 0 {
+		return e.sealedVersion
+	}
+	return e.chain[len(e.chain)-1].lastVersion
+}
+
+func (e *archiveEnd) getChainBytes() (sizeBytes int64) {
+	for _, stored := range e.chain {
+		sizeBytes += stored.sizeBytes
+	}
+	return sizeBytes
+}
+
+// checkLocation precedes each upload and each deletion. It fails, and raises an
+// alarm, unless the archive ends with a part of this node's history.
+func (s *session) checkLocation(ctx context.Context) (end archiveEnd, err error) {
+	s.locationMutex.Lock()
+	defer s.locationMutex.Unlock()
+	// A listing can miss both a merged increment and its replacement.
+	for range maxListingAttempts {
+		if end, err = s.findEnd(ctx); err != nil || end.getLastVersion() >= s.lag.getArchivedVersion() {
+			break
+		}
+	}
+	_ = s.updateAlarm(alarmKey{kind: alarmLocation}, err)
+	if err == nil {
+		s.recordEnd(&end)
+	} else if isAlarmCause(err) {
+		s.lag.setArchivedVersion(0)
+		s.updateProgress(func(p *progress) { p.IsWhole, p.ListedVersion = false, 0 })
+	}
+	return end, err
+}
+
+func (s *session) recordEnd(end *archiveEnd) {
+	s.lag.setArchivedVersion(end.getLastVersion())
+	s.updateProgress(func(p *progress) { p.IsInitialized = p.IsInitialized || end.hasDescription })
+}
+
+// prepareUpload is checkLocation and writeTrust.
+func (s *session) prepareUpload(ctx context.Context) error {
+	end, err := s.checkLocation(ctx)
+	if err != nil {
+		return err
+	}
+	return s.writeTrust(ctx, &end)
+}
+
+// writeTrust stores the description and the handovers, which a reader needs before any record.
+func (s *session) writeTrust(ctx context.Context, end *archiveEnd) error {
+	if s.GetClusterVersion() >= ledger.ClusterVersion2 {
+		s.archive.EnableChunkRanges()
+	}
+	if !end.hasDescription {
+		if err := s.archive.Initialize(ctx, s.options.Genesis); err != nil {
+			return err
+		}
+		end.hasDescription = true
+	}
+	chain := s.GetChain()
+	if err := s.archive.WriteHandovers(ctx, chain, int(s.handoverCount.Load())); err != nil {
+		return err
+	}
+	s.handoverCount.Store(int64(len(chain)))
+	return nil
+}
+
+func (s *session) findEnd(ctx context.Context) (end archiveEnd, err error) {
+	lastPruned, known := s.Chunks.GetFirstLocalVersion()-1, s.getProgress()
+	// An increment is deleted after its chunk appears, so the increments are listed first.
+	if end.increments, err = s.archive.listIncrements(ctx, s.lastChunk.LastVersion); err != nil {
+		return end, err
+	}
+	check := historyCheck{Archive: s.archive, genesis: s.options.Genesis, compare: func(stored ledger.Checkpoint) error { return s.compareRoot(ctx, stored) }}
+	limit := ledger.Version(math.MaxUint64)
+	if s.WaitUntilCurrent == nil {
+		open, err := s.Chunks.ReadChunkHeader(s.Chunks.GetLastID().Version)
+		if err != nil {
+			return end, err
+		}
+		limit = open.GetFirstVersion()
+	}
+	last, err := check.compareEnd(ctx, max(s.lastChunk.FirstVersion, s.findChunkHint(known)), limit)
+	if err != nil {
+		return end, err
+	}
+	hasShrunk := last.LastVersion < s.lastChunk.LastVersion
+	if s.lastChunk = last; hasShrunk {
+		return s.findEnd(ctx)
+	}
+	end.hasDescription, end.sealedVersion = check.hasDescription, max(last.LastVersion, lastPruned)
+	switch isEmpty := !check.hasDescription && !last.IsSealed() && len(end.increments) == 0; {
+	case last.LastVersion < lastPruned && lastPruned >= s.getFirstRequiredVersion():
+		// Nothing local can show that those chunks are this ledger's.
+		return end, fmt.Errorf("%w: the location lacks the pruned part of this ledger, versions %d to %d; mount the archive, or copy it to this location",
+			ErrDamaged, last.LastVersion+1, lastPruned)
+	case isEmpty && (known.IsInitialized || known.ArchivedVersion > 0):
+		// An unmounted directory looks like a new one.
+		return end, fmt.Errorf("%w: the location lacks what this node archived; mount the archive, or stop the node and delete %s to start again",
+			ErrDamaged, s.getProgressPath())
+	}
+	end.increments = slices.DeleteFunc(end.increments, func(stored increment) bool { return stored.lastVersion <= end.sealedVersion })
+	for ; len(end.increments) > 0; end.increments = end.increments[:len(end.increments)-1] {
+		if err := markMissingAsDamage(s.compareIncrementEnd(ctx, end.increments[len(end.increments)-1])); !errors.Is(err, ErrDamaged) {
+			end.chain = selectChain(end.increments, end.sealedVersion+1)
+			return end, err
+		}
+	}
+	return end, nil
+}
+
+// findChunkHint returns a version near the start of the last chunk that this node knows to be archived.
+func (s *session) findChunkHint(known progress) ledger.Version {
+	name, _ := s.Chunks.FindSealedChunk(known.ArchivedVersion)
+	return name.FirstVersion
+}
+
+// confirmVersion reports whether the local ledger holds a version that the
+// archive holds. It fails with ErrOtherHistory if the cluster has not committed that version.
+func (s *session) confirmVersion(ctx context.Context, version ledger.Version) (isLocal bool, err error) {
+	if version > s.Chunks.GetLastID().Version {
+		if s.WaitUntilCurrent == nil {
+			return false, nil
+		}
+		if err := s.WaitUntilCurrent(ctx); err != nil {
+			return false, fmt.Errorf("%w: %s", errNotCurrent, err.Error())
+		}
+	}
+	if last := s.Chunks.GetLastID().Version; version > last {
+		return false, fmt.Errorf("%w: the archive reaches version %d, and the cluster only %d", ErrOtherHistory, version, last)
+	}
+	return true, nil
+}
+
+func (s *session) compareRoot(ctx context.Context, stored ledger.Checkpoint) error {
+	if isLocal, err := s.confirmVersion(ctx, stored.Version); !isLocal || s.Chunks.IsRootPruned(stored.Version) {
+		return err
+	}
+	root, err := s.Chunks.GetRootHash(stored.Version)
+	if err == nil && root != stored.Root {
+		err = fmt.Errorf("%w: the archive has root %s at version %d, and this node has %s", ErrOtherHistory, stored.Root, stored.Version, root)
+	}
+	return err
+}
+
+// compareIncrementEnd compares the last frame, which is a checkpoint record unless it ends a chunk.
+func (s *session) compareIncrementEnd(ctx context.Context, stored increment) error {
+	name := s.archive.getIncrementName(stored)
+	if isLocal, err := s.confirmVersion(ctx, stored.lastVersion); err != nil {
+		return fmt.Errorf("object %q: %w", name, err)
+	} else if !isLocal {
+		return nil
+	}
+	expected, err := s.Chunks.ReadFrames(stored.lastVersion, 1)
+	if err != nil {
+		return err
+	}
+	var actual bytes.Buffer
+	frameBytes := int64(len(expected))
+	if err := s.archive.bucket.ReadObject(ctx, name, max(stored.sizeBytes-frameBytes, 0), frameBytes, &actual); err != nil || bytes.Equal(actual.Bytes(), expected) {
+		return err
+	}
+	if _, err := s.archive.readIncrement(ctx, s.options.Genesis, stored, stored.lastVersion); err != nil {
+		return err
+	}
+	return fmt.Errorf("object %q: %w: the archive and this node have different records at version %d", name, ErrOtherHistory, stored.lastVersion)
+}
