@@ -5,10 +5,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"math"
 	"os"
-
-	"hubbard.example/ledgerkv/ledger"
 )
 
 // chunkHandle is an opened chunk, limited to the size that it had when opened.
@@ -73,23 +70,6 @@ func (h *chunkHandle) closeFile() {
 // newReader returns an independent reader of the bytes from offset.
 func (h *chunkHandle) newReader(offset int64) io.Reader {
 	return io.NewSectionReader(h.content, offset, h.content.Size()-offset)
-}
-
-// inferGenesis returns the parameters for reading without trust.json: the ledger
-// ID in the header of file, and a chunk size that excludes no chunk.
-func inferGenesis(file chunkFile) (*ledger.Genesis, error) {
-	handle, err := openChunk(file)
-	if err != nil {
-		return nil, err
-	}
-	defer handle.closeFile()
-	start, err := io.ReadAll(io.LimitReader(handle.newReader(0), int64(ledger.MaxChunkHeaderBytes)))
-	if err != nil {
-		return nil, &CheckError{Location: file.getStartLocation(), Err: err}
-	}
-	// An invalid header leaves the ID empty; scanChunk reports it.
-	_, ledgerID, _ := ledger.ParseChunkHeader(start)
-	return &ledger.Genesis{LedgerID: ledgerID, ChunkSizeBytes: math.MaxUint32}, nil
 }
 
 type archivedContent struct {

@@ -24,8 +24,10 @@ func generateChild(t *testing.T, parent *testLedger, edit func(index int, record
 	}
 	child.records[0] = child.genesis.GetRecord()
 	for index, entry := range entries {
-		var record ledger.Record
-		record.SetRestoredKey(entry.Key, entry.Value, entry.TransactionID)
+		record := ledger.Record{
+			Kind: ledger.KindTransaction, Principal: []byte(ledger.RestoredPrincipal), ClientID: []byte(entry.TransactionID.String()),
+			Writes: []ledger.Write{{Key: entry.Key, Value: entry.Value}},
+		}
 		edit(index, &record)
 		child.appendRecord(record)
 	}

@@ -69,7 +69,10 @@ func parseCheckpointRecord(genesis *ledger.Genesis, record *ledger.Record) (ledg
 
 // readGenesis returns the parameters that the ledger states about itself.
 func (s Source) readGenesis(ctx context.Context) (genesis *ledger.Genesis, err error) {
-	if _, err := s.listSignerChunks(ledger.GenesisID.Version); err != nil {
+	if genesis, err := s.findRestoredGenesis(ledger.GenesisID.Version); genesis != nil || err != nil {
+		return genesis, err
+	}
+	if _, err := s.listSignerChunks(ledger.GenesisID.Version, ledger.GenesisID.Version); err != nil {
 		return nil, err
 	}
 	err = readRange(ctx, s, Range{To: ledger.GenesisID.Version}, func(record *ledger.Record, location Location) (err error) {
@@ -84,9 +87,9 @@ func (s Source) readGenesis(ctx context.Context) (genesis *ledger.Genesis, err e
 	return genesis, err
 }
 
-// listSignerChunks lists the chunks from the first through version last.
-func (s Source) listSignerChunks(last ledger.Version) ([]chunkFile, error) {
-	files, err := listChunks(s, 0, last)
+// listSignerChunks lists the chunks of versions first through last.
+func (s Source) listSignerChunks(first, last ledger.Version) ([]chunkFile, error) {
+	files, err := listChunks(s, first, last)
 	if err != nil && !errors.Is(err, ErrArchiveUnreadable) {
 		err = fmt.Errorf("%w: %q lacks the first chunks of the ledger", ErrSignersUnknown, s)
 	}
@@ -95,7 +98,7 @@ func (s Source) listSignerChunks(last ledger.Version) ([]chunkFile, error) {
 
 // readSigners returns the Verifier after the records through version last.
 func (s Source) readSigners(ctx context.Context, genesis *ledger.Genesis, last ledger.Version) (*ledger.Verifier, error) {
-	files, err := s.listSignerChunks(last)
+	files, err := s.listSignerChunks(genesis.GetID().Version, last)
 	if err != nil {
 		return nil, err
 	}

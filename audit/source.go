@@ -8,12 +8,15 @@ import (
 	"path/filepath"
 	"slices"
 
+	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/ledger"
 )
 
 var (
 	// ErrPruned reports a directory whose node has pruned the requested versions. Nothing was checked.
 	ErrPruned = errors.New("ledger directory is pruned")
+	// ErrHistoryUnavailable reports versions that a restored ledger never had, because the source of the restore lacked them.
+	ErrHistoryUnavailable = cluster.ErrHistoryUnavailable
 	// ErrArchiveUnreadable reports a failed request to an Archive. It says nothing about the ledger.
 	ErrArchiveUnreadable = errors.New("archive could not be read")
 )
@@ -82,6 +85,11 @@ func newArchiveError(cause error) error {
 // explainMissingStart reports that the first file of a listing starts after from.
 // Only the marker that a node writes beside its directory tells pruning from loss.
 func explainMissingStart(first chunkFile, from ledger.Version) error {
+	if genesis, _ := first.source.findRestoredGenesis(from); genesis != nil {
+		if err := checkVersionAvailable(genesis, from); err != nil {
+			return err
+		}
+	}
 	gap := newGapError(first, from)
 	if first.source.Archive != nil {
 		return gap

@@ -32,22 +32,22 @@ func (o *VerifyOptions) validate() error {
 	switch {
 	case o.Genesis == nil || (o.Resume && o.Checkpoint == nil):
 		return errors.New("verify ledger: option Genesis is required, and option Resume requires option Checkpoint")
-	case o.Child != nil && (o.Child.Parent == nil || o.Child.Parent.LedgerID != o.Genesis.LedgerID):
+	case o.Child != nil && o.Child.FindLink(o.Genesis.LedgerID) == nil:
 		return fmt.Errorf("verify ledger: ledger %s was not restored from ledger %s", o.Child.LedgerID, o.Genesis.LedgerID)
 	}
 	return nil
 }
 
-// getResumeVersion returns the snapshot version at which verification starts, or 0 for the whole ledger.
+// getResumeVersion returns the version at which verification starts: that of a snapshot, or the first.
 func (o *VerifyOptions) getResumeVersion(keptVersion ledger.Version) ledger.Version {
 	if !o.Resume {
-		return 0
+		return o.Genesis.GetFirstAvailableVersion()
 	}
 	version := keptVersion
 	if o.Child != nil {
-		version = min(version, o.Child.Parent.TransactionID.Version)
+		version = min(version, o.Child.FindLink(o.Genesis.LedgerID).TransactionID.Version)
 	}
-	return version - version%o.Genesis.SnapshotInterval
+	return max(o.Genesis.GetLastSnapshotVersion(version), o.Genesis.GetFirstAvailableVersion())
 }
 
 // VerifyResult describes the verified records, FirstVersion through LastID.
@@ -73,10 +73,12 @@ type VerifyResult struct {
 	// PendingMembership is a later record without their signatures, or nil.
 	Membership        *ledger.Membership `json:"membership"`
 	PendingMembership *ledger.Membership `json:"pending_membership,omitempty"`
-	// Parent is that of trust.json, if the restored records were read and are the state that it names.
+	// Parent is that of trust.json, if the records that it describes were read and match it.
 	Parent *ledger.Parent `json:"parent,omitempty"`
 	// ChildID is the ledger ID of VerifyOptions.Child.
 	ChildID string `json:"child_ledger_id,omitempty"`
+	// Discarded describes the transactions that the restore of that ledger did not keep. It is nil without a child.
+	Discarded *DiscardedTransactions `json:"discarded,omitempty"`
 	// Checkpoint is the signed note of SignedVersion with its handovers, or nil.
 	Checkpoint []byte `json:"-"`
 	// StateDigest is the digest of the state at LastID.

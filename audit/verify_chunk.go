@@ -28,7 +28,7 @@ type chunkVerifier struct {
 	firstSnapshot   snapshotPoint
 	firstCheckpoint checkpointPoint
 	lastCheckpoint  checkpointPoint
-	// trustVersions holds the versions of the checkpoint and membership records.
+	// trustVersions holds the versions of the genesis, checkpoint and membership records.
 	trustVersions []ledger.Version
 	// sortedKeys is the buffer of findRepeatedKey.
 	sortedKeys [][]byte
@@ -90,13 +90,11 @@ func (v *chunkVerifier) checkRecord(ctx context.Context, record *ledger.Record, 
 	}
 	v.previousTerm, v.previousTime = record.ID.Term, record.Time
 
-	if version == ledger.GenesisID.Version {
-		if expected := genesis.GetRecord(); !bytes.Equal(frame, expected.AppendFrame(nil)) {
-			return errors.New("first record is not the genesis record of the trust file")
-		}
-		return nil
+	if genesis.IsGenesisVersion(version) {
+		v.trustVersions = append(v.trustVersions, version)
+		return checkGenesisRecord(genesis.GetGenesisAt(version), v.scan.builder.GetHeader(), frame)
 	}
-	if err := v.restored.addRecord(genesis.Parent, record); err != nil {
+	if err := v.restored.addRecord(genesis.GetCopiedParent(), record); err != nil {
 		return err
 	}
 	if record.Kind == ledger.KindCheckpoint || record.Kind == ledger.KindMembership {
@@ -105,7 +103,7 @@ func (v *chunkVerifier) checkRecord(ctx context.Context, record *ledger.Record, 
 	switch {
 	case genesis.IsSnapshotVersion(version) != (record.Kind == ledger.KindSnapshot):
 		return fmt.Errorf("record kind is %d, expected a snapshot record (kind %d) at exactly the multiples of %d",
-			record.Kind, ledger.KindSnapshot, genesis.SnapshotInterval)
+			record.Kind, ledger.KindSnapshot, genesis.GetGenesisAt(version).SnapshotInterval)
 	case record.Kind == ledger.KindTransaction:
 		return v.checkTransaction(record)
 	case record.Kind == ledger.KindSnapshot:
@@ -156,6 +154,10 @@ func (v *chunkVerifier) checkSnapshot(record *ledger.Record) error {
 	recorded, err := parseStateDigest(record)
 	if err != nil {
 		return err
+	}
+	if genesis := v.scan.genesis.GetGenesisAt(record.ID.Version); genesis.GetContinuedGenesis() != nil &&
+		record.ID.Version == genesis.GetID().Version+1 && recorded.String() != genesis.Parent.StateDigest {
+		return fmt.Errorf("state digest after the restore is %s, expected the parent's %s", recorded, genesis.Parent.StateDigest)
 	}
 	snapshot := snapshotPoint{location: v.scan.frameLocation, recorded: recorded, digestChange: v.digestChange}
 	if v.snapshotCount++; v.snapshotCount == 1 {

@@ -15,7 +15,7 @@ type ledgerVerifier struct {
 	lastScan       *chunkScan
 	lastCheckpoint checkpointPoint
 	restored       restoredState
-	// trustVersions holds the versions of the checkpoint and membership records in the unsigned tail.
+	// trustVersions holds the versions of the genesis, checkpoint and membership records in the unsigned tail.
 	trustVersions []ledger.Version
 	// trust is the state after the joined chunks. The readers of later chunks load it.
 	trust atomic.Pointer[ledger.Verifier]
@@ -73,17 +73,8 @@ func (v *ledgerVerifier) completeResult(ctx context.Context, options VerifyOptio
 	if result.LastVersion == 0 {
 		return nil, newCheckError(v.lastScan.frameLocation, "%w: ledger has no genesis record", ledger.ErrTruncated)
 	}
-	if genesis.Parent != nil && result.FirstVersion == ledger.GenesisID.Version {
-		if err := v.restored.checkComplete(genesis.Parent); err != nil {
-			return nil, &CheckError{Location: files[0].getStartLocation(), Err: err}
-		}
-		result.Parent = genesis.Parent
-	}
-	if options.Child != nil {
-		if err := v.checkChild(ctx, roots, options.Child.Parent); err != nil {
-			return nil, err
-		}
-		result.ChildID = options.Child.LedgerID
+	if err := v.checkParent(genesis, files[0]); err != nil {
+		return nil, err
 	}
 	newestNote := v.lastCheckpoint.note
 	result.SignedVersion = v.lastCheckpoint.Version
@@ -102,7 +93,13 @@ func (v *ledgerVerifier) completeResult(ctx context.Context, options VerifyOptio
 	result.Checkpoint = ledger.EncodeKeptCheckpoint(newestNote, trust.GetChain(result.SignedVersion))
 	result.Membership, result.PendingMembership = trust.GetMembership(), trust.GetPendingMembership()
 	result.UnsignedRecordCount = uint64(result.LastVersion - result.SignedVersion)
-	result.UnsignedTransactionCount = v.countTransactionsAfter(max(result.SignedVersion, ledger.GenesisID.Version), genesis.SnapshotInterval)
+	result.UnsignedTransactionCount = v.countTransactionsAfter(max(result.SignedVersion, ledger.GenesisID.Version), genesis)
+	if options.Child != nil {
+		if err := v.checkChild(ctx, roots, options.Child.FindLink(genesis.LedgerID)); err != nil {
+			return nil, err
+		}
+		result.ChildID = options.Child.LedgerID
+	}
 	if err := v.computeSignedDigest(ctx); err != nil {
 		return nil, err
 	}
@@ -133,10 +130,10 @@ func dropVersionsThrough(sorted []ledger.Version, last ledger.Version) []ledger.
 }
 
 // countTransactionsAfter requires a version that is not below the newest checkpoint's.
-func (v *ledgerVerifier) countTransactionsAfter(version, snapshotInterval ledger.Version) uint64 {
+func (v *ledgerVerifier) countTransactionsAfter(version ledger.Version, genesis *ledger.Genesis) uint64 {
 	last := v.result.LastVersion
-	snapshotCount := last/snapshotInterval - version/snapshotInterval
-	return uint64(last-version-snapshotCount) - uint64(len(dropVersionsThrough(v.trustVersions, version)))
+	snapshotCount := genesis.CountSnapshots(last) - genesis.CountSnapshots(version)
+	return uint64(last-version) - snapshotCount - uint64(len(dropVersionsThrough(v.trustVersions, version)))
 }
 
 func (v *ledgerVerifier) checkKeptCheckpoint(ctx context.Context, roots *rootFinder, kept keptCheckpoint) error {
@@ -145,6 +142,9 @@ func (v *ledgerVerifier) checkKeptCheckpoint(ctx context.Context, roots *rootFin
 	}
 	if _, err := v.trust.Load().OpenNote(kept.note); err != nil {
 		return fmt.Errorf("open kept checkpoint: %w", err)
+	}
+	if err := checkVersionAvailable(roots.genesis, kept.Version); err != nil {
+		return fmt.Errorf("kept checkpoint: %w", err)
 	}
 	root, err := roots.findRoot(ctx, kept.Version)
 	if err != nil {

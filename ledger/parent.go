@@ -10,6 +10,10 @@ import (
 // RestoredPrincipal is the principal of a restored record, which only release 0.1.0 wrote. It is not a valid name, so no client has it.
 const RestoredPrincipal = "(parent)"
 
+// RestorePrincipal is the principal of the transactions with which a restore keeps
+// discarded revocations in force. It is not a valid name either.
+const RestorePrincipal = "(restore)"
+
 // maxFirstTerm keeps terms exact in every JSON parser.
 const maxFirstTerm = 1 << 52
 
@@ -37,7 +41,7 @@ type Parent struct {
 	// FirstVersion and FirstChunkHeader start the oldest chunk that the restore had. Both are absent if it had all.
 	FirstVersion     Version `json:"first_version,omitempty"`
 	FirstChunkHeader []byte  `json:"first_chunk_header,omitempty"`
-	// KeepsClientIDs disables the rule of Genesis.AcceptsClientID.
+	// KeepsClientIDs disables the rule of Genesis.AcceptsClient.
 	KeepsClientIDs bool `json:"keeps_client_ids,omitempty"`
 }
 
@@ -98,12 +102,4 @@ func (p *Parent) HashRestoredKey(record *Record) (Hash, error) {
 		return Hash{}, fmt.Errorf("restored record has %d writes, expected one put without a previous version", len(record.Writes))
 	}
 	return HashEntry(record.Writes[0].Key, origin.Version, record.Writes[0].Value), nil
-}
-
-// SetRestoredKey makes r the restored record of a key that the parent's
-// transaction origin last wrote. It leaves the ID and the time unchanged.
-func (r *Record) SetRestoredKey(key, value []byte, origin TransactionID) {
-	r.Kind, r.Principal, r.RequestNumber = KindTransaction, append(r.Principal[:0], RestoredPrincipal...), 0
-	r.ClientID, _ = origin.AppendText(r.ClientID[:0])
-	r.Writes = append(r.Writes[:0], Write{Key: key, Value: value})
 }

@@ -60,8 +60,5 @@ func (s *SignedCheckpoint) listPrecedingChanges(genesis *Genesis) (checkpoint Ch
 		return Checkpoint{}, nil, err
 	}
 	checkpoint, err = verifier.OpenNote([]byte(s.Note))
-	for _, handover := range verifier.GetChain(checkpoint.Version) {
-		leafHashes = append(leafHashes, HashLeaf(handover.Record))
-	}
-	return checkpoint, leafHashes, err
+	return checkpoint, verifier.listKeyChanges(checkpoint.Version), err
 }

@@ -133,13 +133,6 @@ func requireWritesThrough(ctx context.Context, t *testing.T, connection *client.
 		require.NoError(t, err)
 		values[item.Key] = item.Value
 	}
-	// A terminal without a kept write may have begun after the end of the source.
-	knownClientIDs := map[string]bool{}
-	for _, write := range writes {
-		if !write.id.IsAfter(lastID) {
-			knownClientIDs[write.transaction.RequestID.ClientID] = true
-		}
-	}
 	for index, write := range writes {
 		put, isKept := write.transaction.Writes[0], !write.id.IsAfter(lastID)
 		require.Equal(t, isKept, bytes.Equal(put.Value, values[put.Key]), "key %s of %s", put.Key, write.id)
@@ -155,12 +148,10 @@ func requireWritesThrough(ctx context.Context, t *testing.T, connection *client.
 			require.Equal(t, write.id, retry.TransactionID)
 			continue
 		}
-		if knownClientIDs[write.transaction.RequestID.ClientID] || err != nil {
-			require.ErrorIs(t, err, client.ErrLedgerRestored, "retry of %s", write.id)
-			write.transaction.RequestID = client.RequestID{}
-			retry, err = connection.Commit(ctx, write.transaction)
-			require.NoError(t, err)
-		}
+		require.ErrorIs(t, err, client.ErrLedgerRestored, "retry of %s", write.id)
+		write.transaction.RequestID = client.RequestID{}
+		retry, err = connection.Commit(ctx, write.transaction)
+		require.NoError(t, err)
 		require.True(t, retry.TransactionID.IsAfter(writes[len(writes)-1].id), "ID %s is not new", retry.TransactionID)
 	}
 }
@@ -240,7 +231,7 @@ func TestBackupSurvivesCrashesAndRestoresEveryAcknowledgedWrite(t *testing.T) {
 	startTerminalLoad(ctx, t, child, "scanner").waitForWrites(ctx, t, 1)
 	third := runJSONCommand[backup.Result](ctx, t, listBackupArguments(child, location)...)
 	require.NotEqual(t, second.LedgerID, third.LedgerID)
-	require.Contains(t, runCommand(ctx, t, "audit", "verify", "--archive", location, "--trust", child.TrustPath), "starts with the")
+	require.Contains(t, runCommand(ctx, t, "audit", "verify", "--archive", location, "--trust", child.TrustPath), "continues ledger "+parent.LedgerID)
 	require.Contains(t, runCommand(ctx, t, "audit", "verify", "--archive", location, "--trust", cluster.TrustPath, "--child", child.TrustPath), "was restored from this ledger")
 }
 
@@ -270,7 +261,7 @@ func TestRestoreToAVersionStartsALinkedLedger(t *testing.T) {
 	require.Positive(t, runJSONCommand[backup.Result](ctx, t, listBackupArguments(cluster, location)...).ReusedFileCount)
 
 	restore := []string{"restore", location, "--to", fmt.Sprint(chosen.Version)}
-	require.Contains(t, runCommand(ctx, t, listDryRunArguments(t, cluster, restore...)...), `principal "gate-17" was revoked later`)
+	require.Contains(t, runCommand(ctx, t, listDryRunArguments(t, cluster, restore...)...), "it stays revoked")
 	child, parent := startChildCluster(ctx, t, cluster, 3, restore...)
 	require.Equal(t, chosen, parent.TransactionID)
 	options := child.GetClientOptions()
@@ -289,11 +280,8 @@ func TestRestoreToAVersionStartsALinkedLedger(t *testing.T) {
 	require.ErrorIs(t, err, client.ErrTransactionInvalid)
 
 	history := runCommand(ctx, t, "history", key, "--json", "--credentials", child.AdminDirectory)
-	require.Contains(t, history, fmt.Sprintf(`"principal":"(parent)","client_id":"%s"`, first.id))
-	_, err = connection.GetReceipt(ctx, first.id)
-	require.ErrorContains(t, err, parent.LedgerID)
-	_, err = connection.Put(ctx, key, nil, client.RequireTransactionID(key, first.id))
-	require.ErrorIs(t, err, client.ErrConditionFailed)
+	require.Contains(t, history, fmt.Sprintf(`"transaction_id":"%s"`, first.id))
+	require.Equal(t, first.id, item.TransactionID)
 	requireWritesThrough(ctx, t, connection, writes, chosen)
 	changed := writes[slices.IndexFunc(writes, func(write acknowledgedWrite) bool { return write.id == chosen })].transaction
 	changed.Writes = []client.Write{{Key: "other"}}

@@ -13,6 +13,7 @@ import (
 	"hubbard.example/ledgerkv/internal/network/pki"
 	"hubbard.example/ledgerkv/internal/server/config"
 	"hubbard.example/ledgerkv/internal/testkit/localcluster"
+	"hubbard.example/ledgerkv/ledger"
 )
 
 func TestRestoredLedgerExecutesNoRequestOfAnOldClient(t *testing.T) {
@@ -58,7 +59,7 @@ func TestRestoredLedgerExecutesNoRequestOfAnOldClient(t *testing.T) {
 			_, err := connection.TransferLeadership(ctx, node.ID)
 			return err == nil
 		})
-		for _, request := range []client.Transaction{refusedInGap, refusedLast, discarded, newHandoff("gate", 1<<40, "yard")} {
+		for _, request := range []client.Transaction{refusedInGap, refusedLast, discarded, newHandoff("gate", 1<<40, "yard"), newHandoff("unknown", 1, "yard")} {
 			_, err = connection.Commit(ctx, request)
 			require.ErrorIs(t, err, client.ErrLedgerRestored, "%+v", request.RequestID)
 			require.Equal(t, client.OutcomeUnknown, client.GetOutcome(err))
@@ -66,7 +67,7 @@ func TestRestoredLedgerExecutesNoRequestOfAnOldClient(t *testing.T) {
 		retry, err := connection.Commit(ctx, kept)
 		require.NoError(t, err)
 		require.Equal(t, keptResult, retry)
-		_, err = connection.Commit(ctx, newHandoff("gate.2", 1, "yard"))
+		_, err = connection.Commit(ctx, newHandoff("gate"+ledger.GetClientTag(getStatus(ctx, t, node).LedgerID), 1, "yard"))
 		require.NoError(t, err)
 	}
 	stopAndAudit(ctx, t, child)

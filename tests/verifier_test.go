@@ -24,6 +24,7 @@ import (
 // verdict is the part of the JSON result that both verifiers print.
 type verdict struct {
 	OK               bool           `json:"ok"`
+	FirstVersion     ledger.Version `json:"first_version"`
 	LastVersion      ledger.Version `json:"last_version"`
 	SignedVersion    ledger.Version `json:"signed_version"`
 	TransactionCount int            `json:"transaction_count"`
@@ -32,6 +33,10 @@ type verdict struct {
 	AcceptedCount    int            `json:"accepted_transaction_count"`
 	ExtendsKept      bool           `json:"extends_kept"`
 	Error            audit.Location `json:"error"`
+	Discarded        struct {
+		SignedCount   int `json:"signed_count"`
+		UnsignedCount int `json:"unsigned_count"`
+	} `json:"discarded"`
 }
 
 // verifierPair runs ledgerkv and the Python verifier on the same input.
@@ -172,44 +177,6 @@ func TestPythonVerifierAgreesWithAuditVerify(t *testing.T) {
 	pair.checkProofs(proof, oldReceipt, oldKept, receipt, kept)
 	pair.checkDamagedFiles(directory)
 	pair.checkRewrittenRecords(directory, kept)
-}
-
-func TestPythonVerifierFollowsARestore(t *testing.T) {
-	t.Parallel()
-	interpreter, ctx, location := findPython(t), newContext(t), t.TempDir()
-	parent := startCluster(ctx, t, localcluster.Options{NodeCount: 1, SnapshotInterval: 10})
-	writer := newClient(t, parent.GetEndpoints()...)
-	var id ledger.TransactionID
-	for index := range 40 {
-		result, err := writer.Put(ctx, fmt.Sprint("container/", index%25), []byte{byte(index)})
-		require.NoError(t, err)
-		id = result.TransactionID
-	}
-	runCommand(ctx, t, "receipt", "get", id.String(), "--endpoints", parent.Nodes[0].Endpoint)
-	runCommand(ctx, t, listBackupArguments(parent, location)...)
-	child, _ := startChildCluster(ctx, t, parent, 1, "restore", location)
-	added, err := newClient(t, child.GetEndpoints()...).Put(ctx, "container/1", nil)
-	require.NoError(t, err)
-	runCommand(ctx, t, "receipt", "get", added.TransactionID.String(), "--endpoints", child.Nodes[0].Endpoint)
-	stopAndAudit(ctx, t, parent)
-	stopAndAudit(ctx, t, child)
-
-	pair, directory := verifierPair{t, interpreter, child.TrustPath}, child.Nodes[0].GetLedgerDirectory()
-	require.Equal(t, 26, pair.verifyLedger("restored", directory).TransactionCount)
-	records := readAllRecords(t, directory)
-	genesis, err := ledger.ParseGenesis(records[0].Payload)
-	require.NoError(t, err)
-	restored := records[:slices.IndexFunc(records, func(r ledger.Record) bool { return r.ID.Term > genesis.Parent.FirstTerm })]
-	require.Equal(t, 25, pair.verifyLedger("before the first start", writeLedger(t, genesis, restored)).UnsignedCount)
-	records = records[:5]
-	require.False(t, pair.runPython("ledger", writeLedger(t, genesis, records)).OK, "restored records are missing")
-	records[2].Principal = []byte("clerk")
-	require.False(t, pair.verifyLedger("principal of a restored record", writeLedger(t, genesis, records)).OK)
-
-	pair.trustPath, directory = parent.TrustPath, parent.Nodes[0].GetLedgerDirectory()
-	require.True(t, pair.verifyLedger("link", directory, "--child", child.TrustPath).OK)
-	genesis.Parent.StateDigest = genesis.Parent.TreeRoot
-	require.False(t, pair.verifyLedger("wrong link", directory, "--child", pair.writeFile(genesis.GetRecord().Payload)).OK)
 }
 
 func (p verifierPair) checkProofs(proof ledger.ConsistencyProof, oldReceipt, oldKept, receipt, kept string) {

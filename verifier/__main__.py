@@ -75,8 +75,8 @@ def run_command(arguments: argparse.Namespace, position: Position) -> JSONObject
         data = read_input(arguments.checkpoint, position)
         kept = verify_receipt(genesis, data)[1] if data.lstrip().startswith(b"{") else verify_kept_checkpoint(genesis, data)
     if arguments.child:
-        link = parse_genesis(read_input(arguments.child, position)).parent
-        require_that(link is not None, "the file has no field parent")
+        link = parse_genesis(read_input(arguments.child, position)).find_link(genesis.ledger_id)
+        require_that(link is not None, "that ledger was not restored from this one")
 
     if arguments.command == "receipt":
         record, checkpoint = verify_receipt(genesis, read_input(arguments.path, position))
@@ -95,7 +95,7 @@ def run_command(arguments: argparse.Namespace, position: Position) -> JSONObject
     unsigned_count = unsigned_kinds.count(Kind.TRANSACTION)
     position.file, position.offset, position.version = "", 0, 0
     # A trust.json authenticates restored keys, and that of --child the records that were restored.
-    restored_count = genesis.parent.key_count if genesis.parent and not signed_version else 0
+    restored_count = genesis.parent.key_count if genesis.parent and not genesis.parent.genesis and not signed_version else 0
     if unsigned_count > restored_count:
         require_that(not arguments.require_signed, f"no signature covers the last {unsigned_count} transactions")
         require_that(
@@ -106,7 +106,12 @@ def run_command(arguments: argparse.Namespace, position: Position) -> JSONObject
     if signed_version and not arguments.allow_unsigned:
         accepted_version, accepted_count = signed_version, accepted_count - unsigned_count
         root = kept.root if kept and kept.tree_size == signed_version else replay.signed_tree.compute_root()
-    return {
+    discarded: JSONObject = {}
+    if link:
+        count = unsigned_kinds[max(link.version - signed_version, 0) :].count(Kind.TRANSACTION)
+        discarded["discarded"] = {"signed_count": replay.discarded_count - count, "unsigned_count": count}
+    return discarded | {
+        "first_version": replay.first_version,
         "accepted_version": accepted_version,
         "accepted_transaction_count": accepted_count,
         "last_version": replay.tree.size,

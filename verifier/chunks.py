@@ -43,8 +43,9 @@ class _ChunkLayout:
         self._replay = replay
         self._index: list[tuple[int, bytes]] = []
         self.first_version = replay.tree.size + 1
+        self._genesis = replay.genesis.get_genesis_at(self.first_version)
         self.header = append_crc(b"LKVCHUNK" + encode_u32(_FORMAT_VERSION)) + append_crc(
-            replay.genesis.ledger_id
+            self._genesis.ledger_id
             + b"".join(map(encode_u64, (self.first_version, replay.term, replay.time)))
             + b"".join(replay.tree.hashes)
         )
@@ -57,7 +58,8 @@ class _ChunkLayout:
         """Reports whether the next record belongs in this chunk."""
         block_count = self._replay.tree.size // BLOCK_SIZE - (self.first_version - 1) // BLOCK_SIZE + 1
         chunk_size = self.end_offset + frame_size + 52 + 40 * block_count
-        return not self.has_records() or chunk_size <= self._replay.genesis.chunk_size_bytes
+        is_same_ledger = self._replay.genesis.get_genesis_at(self._replay.tree.size + 1) is self._genesis
+        return not self.has_records() or (is_same_ledger and chunk_size <= self._genesis.chunk_size_bytes)
 
     def add_frame(self, frame_size: int) -> None:
         """Accounts for the record that the replay has just appended."""

@@ -37,6 +37,13 @@ _PARENT_FIELDS: dict[str, type] = {
     "key_count": int,
     "first_term": int,
 }
+_CONTINUATION_FIELDS: dict[str, type] = {
+    "genesis": dict,
+    "chain": list,
+    "first_version": int,
+    "first_chunk_header": str,
+    "keeps_client_ids": bool,
+}
 
 
 @dataclass(frozen=True)
@@ -48,11 +55,15 @@ class Parent:
     state_digest: int
     key_count: int
     first_term: int
+    genesis: "Genesis | None"  # None if release 0.1.0 made the restore.
+    chain: list[JSONObject]
+    first_version: int
+    first_chunk_header: bytes
 
 
 @dataclass(frozen=True)
 class Genesis:
-    payload: bytes  # The rest of the body of record 1.
+    payload: bytes  # The rest of the body of the genesis record.
     origin: str
     cluster_version: int
     ledger_id: bytes
@@ -61,6 +72,22 @@ class Genesis:
     snapshot_interval: int
     membership: Membership
     parent: Parent | None
+
+    def get_record_id(self) -> tuple[int, int]:
+        """Returns the term and the version of the genesis record."""
+        return (self.parent.first_term, self.parent.version + 1) if self.parent and self.parent.genesis else (1, 1)
+
+    def get_genesis_at(self, version: int) -> "Genesis":
+        """Returns this genesis or that of the ancestor that wrote version."""
+        if self.parent and self.parent.genesis and version <= self.parent.version:
+            return self.parent.genesis.get_genesis_at(version)
+        return self
+
+    def find_link(self, ledger_id: bytes) -> Parent | None:
+        """Returns the parent field, of this ledger or of an ancestor, that names ledger_id."""
+        if not self.parent or self.parent.ledger_id == ledger_id:
+            return self.parent
+        return self.parent.genesis.find_link(ledger_id) if self.parent.genesis else None
 
 
 @dataclass(frozen=True)
@@ -91,10 +118,24 @@ def _decode_hexadecimal(fields: JSONObject, name: str, digit_count: int) -> byte
     return bytes.fromhex(fields[name])
 
 
-def _parse_parent(fields: JSONObject, child_ledger_id: bytes) -> Parent:
+def _parse_parent(fields: JSONObject, child_ledger_id: bytes, cluster_version: int) -> Parent:
+    """Also brings the nested objects of fields into their canonical form."""
     ledger_id = _decode_hexadecimal(fields, "ledger_id", 32)
     require_that(ledger_id != child_ledger_id, "the parent has this ledger's ID")
     term, version = parse_transaction_id(fields["transaction_id"])
+    genesis = None
+    if "genesis" in fields:
+        genesis = parse_genesis(json.dumps(fields["genesis"]).encode())
+        fields["genesis"] = json.loads(genesis.payload)
+        require_range("format_version", cluster_version, max(2, genesis.cluster_version))
+        require_equal("the ledger ID of parent.genesis", genesis.ledger_id, ledger_id)
+        require_that(genesis.find_link(child_ledger_id) is None, "an ancestor has this ledger's ID")
+        require_range("the term of parent.transaction_id", term, genesis.get_record_id()[0])
+        require_range("the version of parent.transaction_id", version, genesis.get_record_id()[1])
+    require_that(genesis is not None or list(fields) == list(_PARENT_FIELDS), "parent has fields that require the field genesis")
+    require_equal("the presence of first_chunk_header", "first_chunk_header" in fields, "first_version" in fields)
+    if "chain" in fields:
+        fields["chain"] = [check_fields(element, {"record": str, "checkpoint": str}) for element in fields["chain"]]
     return Parent(
         ledger_id,
         term,
@@ -103,6 +144,10 @@ def _parse_parent(fields: JSONObject, child_ledger_id: bytes) -> Parent:
         decode_integer(_decode_hexadecimal(fields, "state_digest", 64)),
         require_range("key_count", fields["key_count"], 0),
         require_range("first_term", fields["first_term"], term + 1, 2**52),
+        genesis,
+        fields.get("chain", []),
+        require_range("first_version", fields["first_version"], 2, version) if "first_version" in fields else 1,
+        decode_base64("first_chunk_header", fields.get("first_chunk_header", "")),
     )
 
 
@@ -126,8 +171,8 @@ def parse_genesis(data: bytes) -> Genesis:
 
     parent = None
     if "parent" in fields:
-        fields["parent"] = check_fields(fields["parent"], _PARENT_FIELDS)
-        parent = _parse_parent(fields["parent"], ledger_id)
+        fields["parent"] = check_fields(fields["parent"], _PARENT_FIELDS | _CONTINUATION_FIELDS, optional=_CONTINUATION_FIELDS)
+        parent = _parse_parent(fields["parent"], ledger_id, cluster_version)
     return Genesis(
         json.dumps(fields, separators=(",", ":"), ensure_ascii=False).encode(),
         origin,

@@ -17,9 +17,9 @@ def hash_node(left: bytes, right: bytes) -> bytes:
 class CompactRange:
     """The roots of a tree's complete subtrees, largest first."""
 
-    def __init__(self) -> None:
-        self.size = 0
-        self.hashes: list[bytes] = []
+    def __init__(self, size: int = 0, hashes: Sequence[bytes] = ()) -> None:
+        self.size = size
+        self.hashes = list(hashes)
 
     def append_leaf(self, leaf_hash: bytes) -> None:
         remaining_bits = self.size

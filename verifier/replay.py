@@ -2,7 +2,7 @@
 
 from collections import deque
 
-from codec import CheckError, decode_integer, decode_text, require_equal, require_range, require_that
+from codec import HASH_SIZE, CheckError, decode_integer, decode_text, require_equal, require_range, require_that
 from genesis import Genesis, Parent
 from merkle import CompactRange, hash_leaf
 from records import (
@@ -63,20 +63,29 @@ class Replay:
     def __init__(self, genesis: Genesis, kept: Checkpoint | None, link: Parent | None) -> None:
         """link is the parent field of a ledger that was restored from this one."""
         self.genesis = genesis
-        self.tree = CompactRange()
-        self.signed_tree = CompactRange()
-        self.block_tree = CompactRange()
-        self.term = 0
-        self.time = 0
-        self.cluster_version = genesis.cluster_version
+        self.first_version = genesis.parent.first_version if genesis.parent else 1
+        # Without a stored header, every field of the first one is zero or empty.
+        header, size = genesis.parent.first_chunk_header if genesis.parent else b"", self.first_version - 1
+        require_equal("the size of first_chunk_header", len(header), 60 + HASH_SIZE * size.bit_count() if size else 0)
+        hashes = [header[offset : offset + HASH_SIZE] for offset in range(56, len(header) - 4, HASH_SIZE)]
+        self.tree = CompactRange(size, hashes)
+        self.signed_tree = CompactRange(size, hashes)
+        self.block_tree = CompactRange(size % BLOCK_SIZE, hashes[(size // BLOCK_SIZE).bit_count() :])
+        self.term = decode_integer(header[40:48])
+        self.time = decode_integer(header[48:56])
+        self.cluster_version = genesis.get_genesis_at(self.first_version).cluster_version
         self.transaction_count = 0
         self._kept = kept
         self._link = link
         self._state_digest = 0
+        self._knows_state_digest = size == 0
         self._trust_chain = TrustChain(genesis)
         self.unsigned_leaves: deque[tuple[bytes, Kind]] = deque()
         self._membership_versions: set[int] = set()
-        self._restored_records = RestoredRecords(genesis.parent) if genesis.parent else None
+        copied_parent = genesis.get_genesis_at(1).parent
+        self._restored_records = RestoredRecords(copied_parent) if copied_parent and size == 0 else None
+        # The number of transactions after the version of link.
+        self.discarded_count = 0
 
     def append_record(self, body: bytes) -> None:
         record, leaf_hash = decode_record(body), hash_leaf(body)
@@ -93,10 +102,9 @@ class Replay:
         elif record.kind == Kind.CHECKPOINT:
             self._apply_checkpoint(self._trust_chain.verify_note(decode_text("the checkpoint", record.content)))
         elif record.kind == Kind.SNAPSHOT:
-            require_equal("the state digest", hex(decode_integer(record.content)), hex(self._state_digest))
+            self._check_state_digest("the state digest", decode_integer(record.content))
         else:
-            require_that(record.content == self.genesis.payload, "the genesis record differs from trust.json")
-            require_equal("the genesis record's term and time", (record.term, record.time), (1, self.genesis.created_at))
+            self._apply_genesis(record)
 
         self.term, self.time = record.term, record.time
         self.tree.append_leaf(leaf_hash)
@@ -107,10 +115,12 @@ class Replay:
         self._check_external_roots()
 
     def check_end(self) -> None:
-        require_that(self.tree.size > 0, "the ledger has no record")
+        require_that(self.tree.size >= self.genesis.get_record_id()[1], "the ledger has no genesis record")
         if self._kept:
+            require_range("the tree size of the kept checkpoint", self._kept.tree_size, self.first_version)
             require_range("the last version, given the kept checkpoint,", self.tree.size, self._kept.tree_size)
         if self._link:
+            require_range("the version of parent.transaction_id", self._link.version, self.first_version)
             require_range("the last version, given the restored ledger,", self.tree.size, self._link.version)
         if self._restored_records:
             self._restored_records.require_complete()
@@ -119,17 +129,43 @@ class Replay:
         require_equal("the version", record.version, self.tree.size + 1)
         require_range("the term", record.term, self.term)
         require_range("the time", record.time, self.time, MAXIMUM_TIME)
-        is_snapshot_point = record.version % self.genesis.snapshot_interval == 0
-        if (record.kind == Kind.GENESIS) != (record.version == 1) or (record.kind == Kind.SNAPSHOT) != is_snapshot_point:
+        genesis = self.genesis.get_genesis_at(record.version)
+        genesis_version = genesis.get_record_id()[1]
+        is_genesis, follows_restore = record.version == genesis_version, record.version - 1 == genesis_version > 1
+        is_snapshot_point = follows_restore or (not is_genesis and record.version % genesis.snapshot_interval == 0)
+        if (record.kind == Kind.GENESIS) != is_genesis or (record.kind == Kind.SNAPSHOT) != is_snapshot_point:
             raise CheckError(f"a {record.kind.name.lower()} record cannot have this version")
 
+    def _apply_genesis(self, record: Record) -> None:
+        genesis = self.genesis.get_genesis_at(record.version)
+        require_that(record.content == genesis.payload, "the genesis record differs from trust.json")
+        expected = (genesis.get_record_id()[0], genesis.created_at)
+        require_equal("the genesis record's term and time", (record.term, record.time), expected)
+        self.cluster_version = genesis.cluster_version
+        if genesis.parent and genesis.parent.genesis:
+            self._check_link(genesis.parent)
+
+    def _check_link(self, link: Parent) -> None:
+        require_equal("the term of parent.transaction_id", link.term, self.term)
+        require_equal("parent.tree_root", link.tree_root, self.tree.compute_root())
+        self._check_state_digest("parent.state_digest", link.state_digest)
+
+    def _check_state_digest(self, name: str, recorded: int) -> None:
+        """Without the first records of the ledger, the first recorded digest starts the replay."""
+        if not self._knows_state_digest:
+            self._state_digest, self._knows_state_digest = recorded, True
+        require_equal(name, hex(recorded), hex(self._state_digest))
+
     def _apply_transaction(self, version: int, transaction: Transaction) -> None:
+        self.discarded_count += self._link is not None and version > self._link.version
         self.transaction_count += 1
         for write in transaction.writes:
             added_hash = 0 if write.value is None else compute_entry_hash(version, write.key, write.value)
             self._state_digest = (self._state_digest - (write.replaced_hash or 0) + added_hash) % DIGEST_MODULUS
 
     def _apply_checkpoint(self, checkpoint: Checkpoint) -> None:
+        if checkpoint.tree_size < self.first_version and self.signed_tree.size < self.first_version:
+            return  # The first chunk header covers that root.
         tree_size = require_range("the tree size", checkpoint.tree_size, self.signed_tree.size, self.tree.size)
         is_handover = checkpoint.membership_hash is not None
         require_equal("the presence of the membership line", is_handover, tree_size in self._membership_versions)
@@ -141,7 +177,5 @@ class Replay:
         if self._kept and self._kept.tree_size == self.tree.size:
             require_equal("the kept checkpoint's root", self._kept.root, self.tree.compute_root())
         if self._link and self._link.version == self.tree.size:
-            require_equal("parent.ledger_id", self._link.ledger_id, self.genesis.ledger_id)
-            require_equal("the term of parent.transaction_id", self._link.term, self.term)
-            require_equal("parent.tree_root", self._link.tree_root, self.tree.compute_root())
-            require_equal("parent.state_digest", hex(self._link.state_digest), hex(self._state_digest))
+            require_that(self._link.genesis in (None, self.genesis), "parent.genesis differs from trust.json")
+            self._check_link(self._link)

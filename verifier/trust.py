@@ -1,6 +1,7 @@
 """Signed checkpoints, membership changes and the chain of trust."""
 
 import re
+from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
 
 from cryptography.exceptions import InvalidSignature
@@ -32,7 +33,7 @@ class Checkpoint:
     tree_size: int
     root: bytes
     membership_hash: bytes | None
-    preceding_changes: list[bytes | None]  # The leaf hashes of the membership records below tree_size.
+    preceding_changes: list[bytes | None]  # The result of TrustChain.list_changes.
     # The tree sizes and roots of the other signatures that came with the checkpoint.
     signed_roots: list[tuple[int, bytes]] = field(default_factory=list, compare=False)
     # The roots of the trees that this one is proven to extend, by their size.
@@ -86,6 +87,30 @@ class TrustChain:
         self._entries: list[_MembershipEntry] = []
         self._pending_version: int | None = None
         self._append_entry(1, None, genesis.membership)
+        self._genesis_version = genesis.get_record_id()[1]
+        self._parent_chain: TrustChain | None = None
+        self._inherited_changes: list[bytes | None] = []
+        if genesis.parent and genesis.parent.genesis:
+            self._parent_chain = TrustChain(genesis.parent.genesis)
+            self._parent_chain.add_handovers(genesis.parent.chain)
+            self._inherited_changes = [*self._parent_chain.list_changes(genesis.parent.version), hash_leaf(genesis.payload)]
+
+    def list_changes(self, tree_size: int) -> list[bytes | None]:
+        """Identifies each restore and each membership record that leads to the signers of tree_size."""
+        return self._inherited_changes + [entry.leaf_hash for entry in self._entries[1:] if entry.version < tree_size]
+
+    def add_handovers(self, chain: Sequence[object]) -> list[Checkpoint]:
+        handovers = []
+        for element in chain:
+            fields = check_fields(element, {"record": str, "checkpoint": str})
+            body = decode_base64("a record of the chain", fields["record"])
+            record = decode_record(body)
+            if not isinstance(record.content, Membership):
+                raise CheckError(f"record {record.version} of the chain is not a membership record")
+            self.add_membership(record.version, hash_leaf(body), record.content)
+            handovers.append(self.verify_note(fields["checkpoint"]))
+            require_equal("a handover's tree size", handovers[-1].tree_size, record.version)
+        return handovers
 
     def _append_entry(self, version: int, leaf_hash: bytes | None, membership: Membership) -> None:
         keys = parse_public_keys(self._origin, membership.members)
@@ -97,6 +122,8 @@ class TrustChain:
         require_that(self._pending_version is None, f"membership record {self._pending_version} has no handover")
 
     def add_membership(self, version: int, leaf_hash: bytes, membership: Membership) -> None:
+        if version < self._genesis_version:
+            return  # parent.chain has the ancestor's changes.
         self._require_handover()
         previous = self._entries[-1]
         require_range("the membership record's version", version, previous.version + 1)
@@ -110,8 +137,10 @@ class TrustChain:
         match = _NOTE_PATTERN.fullmatch(note)
         if not match:
             raise CheckError("the checkpoint is not a signed note with the specified lines")
-        require_equal("the checkpoint's origin", match["origin"], self._origin)
         tree_size = require_range("the tree size", int(match["size"]), 1)
+        if self._parent_chain and tree_size < self._genesis_version:
+            return self._parent_chain.verify_note(note)
+        require_equal("the checkpoint's origin", match["origin"], self._origin)
         if tree_size > self._entries[-1].version:
             self._require_handover()
         signers = next((entry for entry in reversed(self._entries) if entry.version < tree_size), self._entries[0])
@@ -123,8 +152,7 @@ class TrustChain:
                 require_equal("the checkpoint's membership hash", membership_hash, entry.leaf_hash)
         if tree_size == self._pending_version:
             self._pending_version = None
-        preceding_changes = [entry.leaf_hash for entry in self._entries[1:] if entry.version < tree_size]
-        return Checkpoint(tree_size, decode_hash("the root", match["root"]), membership_hash, preceding_changes)
+        return Checkpoint(tree_size, decode_hash("the root", match["root"]), membership_hash, self.list_changes(tree_size))
 
 
 def verify_checkpoint(genesis: Genesis, note: str, chain: object) -> Checkpoint:
@@ -132,17 +160,7 @@ def verify_checkpoint(genesis: Genesis, note: str, chain: object) -> Checkpoint:
     if not isinstance(chain, list):
         raise CheckError("the chain is not a JSON array")
     trust_chain = TrustChain(genesis)
-    signed_roots = []
-    for element in chain:
-        fields = check_fields(element, {"record": str, "checkpoint": str})
-        body = decode_base64("a record of the chain", fields["record"])
-        record = decode_record(body)
-        if not isinstance(record.content, Membership):
-            raise CheckError(f"record {record.version} of the chain is not a membership record")
-        trust_chain.add_membership(record.version, hash_leaf(body), record.content)
-        handover = trust_chain.verify_note(fields["checkpoint"])
-        require_equal("a handover's tree size", handover.tree_size, record.version)
-        signed_roots.append((handover.tree_size, handover.root))
+    signed_roots = [(handover.tree_size, handover.root) for handover in trust_chain.add_handovers(chain)]
     return replace(trust_chain.verify_note(note), signed_roots=signed_roots)
 
 

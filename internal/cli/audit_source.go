@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -90,10 +91,10 @@ func (f *archiveFlags) openArchive(ctx context.Context, directory string, genesi
 	return source, nil
 }
 
-// readLedgerID returns the ID in the first readable chunk header of directory, or "".
+// readLedgerID returns the ID in the last readable chunk header of directory, or "". Earlier chunks may be an ancestor's.
 func readLedgerID(directory string) string {
 	entries, _ := os.ReadDir(directory)
-	for _, entry := range entries {
+	for _, entry := range slices.Backward(entries) {
 		if !entry.Type().IsRegular() {
 			continue
 		}
@@ -115,6 +116,9 @@ func explainAuditError(err error) error {
 	}
 	if errors.Is(err, audit.ErrSignersUnknown) {
 		return fmt.Errorf("%w; add --archive, or --trust and, if the members have changed, --checkpoint", err)
+	}
+	if errors.Is(err, audit.ErrHistoryUnavailable) {
+		return fmt.Errorf("%w; start there with --from, or audit the parent's files", err)
 	}
 	if errors.Is(err, audit.ErrPruned) {
 		return newUsageError("%w: add --archive LOCATION", err)

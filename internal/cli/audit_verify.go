@@ -140,7 +140,7 @@ func runAuditVerify(command *cobra.Command, source audit.Source, options audit.V
 func (f auditVerifyFlags) checkSigned(result *audit.VerifyResult) error {
 	hasSignature := result.SignedVersion > 0
 	switch count := result.UnsignedTransactionCount; {
-	case count == 0, !hasSignature && result.Parent != nil && count == result.Parent.KeyCount:
+	case count == 0, !hasSignature && result.Parent != nil && result.Parent.Genesis == nil && count == result.Parent.KeyCount:
 		return nil
 	case f.requireSigned:
 		return fmt.Errorf("no signature covers %d transactions in versions %d to %d, and --require-signed is given", count, result.SignedVersion+1, result.LastVersion)
@@ -169,12 +169,7 @@ func printVerifyResult(stdout io.Writer, result *audit.VerifyResult, accepted ac
 	fmt.Fprintf(stdout, "ok: versions %d to %d: %d transactions\n", result.FirstVersion, accepted.Version, accepted.TransactionCount)
 	fmt.Fprintf(stdout, "state digest at version %d: %s\n", accepted.Version, accepted.StateDigest)
 	fmt.Fprintf(stdout, "checked %d chunks, %d snapshots and %d checkpoints\n", result.ChunkCount, result.SnapshotCount, result.CheckpointCount)
-	if parent := result.Parent; parent != nil {
-		fmt.Fprintf(stdout, "starts with the %d keys of ledger %s at %s; verify that ledger with --child to check the link\n", parent.KeyCount, parent.LedgerID, parent.TransactionID)
-	}
-	if result.ChildID != "" {
-		fmt.Fprintf(stdout, "ledger %s was restored from this ledger\n", result.ChildID)
-	}
+	printRestores(stdout, result)
 	if result.SignedVersion > 0 {
 		fmt.Fprintf(stdout, "signed by a majority through version %d\n", result.SignedVersion)
 	}
@@ -195,5 +190,29 @@ func printVerifyResult(stdout io.Writer, result *audit.VerifyResult, accepted ac
 	}
 	if !result.HasOpenChunk {
 		fmt.Fprintln(stdout, "no open chunk: the node's later records are not in this directory")
+	}
+}
+
+// printRestores describes the restore that created the ledger, and that of its child.
+func printRestores(stdout io.Writer, result *audit.VerifyResult) {
+	if parent := result.Parent; parent != nil && parent.Genesis == nil {
+		fmt.Fprintf(stdout, "starts with the %d keys of ledger %s at %s, without their history; verify that ledger with --child to check the link\n", parent.KeyCount, parent.LedgerID, parent.TransactionID)
+	} else if parent != nil {
+		fmt.Fprintf(stdout, "continues ledger %s after %s; verify that ledger with --child to see what followed there\n", parent.LedgerID, parent.TransactionID)
+		if parent.FirstVersion != 0 {
+			fmt.Fprintf(stdout, "incomplete history: the restore had no records before version %d\n", parent.FirstVersion)
+		}
+	}
+	discarded := result.Discarded
+	if discarded == nil {
+		return
+	}
+	fmt.Fprintf(stdout, "ledger %s was restored from this ledger at %s\n", result.ChildID, discarded.LastKeptID)
+	if first, last := discarded.FirstSignedID, discarded.LastSignedID; discarded.SignedCount > 0 {
+		fmt.Fprintf(stdout, "the restore discarded %d signed transactions, from %s through %s; audit export --from %d --to %d prints them\n",
+			discarded.SignedCount, first, last, first.Version, last.Version)
+	}
+	if discarded.UnsignedCount > 0 {
+		fmt.Fprintf(stdout, "the restore discarded %d transactions of the unsigned tail\n", discarded.UnsignedCount)
 	}
 }

@@ -17,10 +17,13 @@ import (
 // newLedgerFlags are the flags that restore and recover share.
 type newLedgerFlags struct {
 	initFlags
-	trustPath     string
-	dryRun        bool
-	keepClientIDs bool
-	outputJSON    bool
+	trustPath        string
+	dryRun           bool
+	keepClientIDs    bool
+	outputJSON       bool
+	skipHistory      bool
+	historyLocations []string
+	credentialsPath  *string
 }
 
 func addNewLedgerFlags(command *cobra.Command) *newLedgerFlags {
@@ -34,13 +37,17 @@ func addNewLedgerFlags(command *cobra.Command) *newLedgerFlags {
 	command.Flags().BoolVar(&f.dryRun, "dry-run", false, "build and check the state, say what would be kept, and leave no file")
 	command.Flags().BoolVar(&f.keepClientIDs, "keep-client-ids", false,
 		"let clients continue under their old client IDs; a resent request whose outcome is lost then executes, even if it was refused")
+	command.Flags().StringArrayVar(&f.historyLocations, "history", nil, "backup or archive `location` with earlier records that the source lacks; may be repeated")
+	command.Flags().BoolVar(&f.skipHistory, "skip-history", false, "keep only the last chunk of the old records; the new cluster can never serve the earlier ones")
+	command.MarkFlagsMutuallyExclusive("history", "skip-history")
+	f.credentialsPath = addStorageCredentialsFlag(command)
 	command.Flags().BoolVar(&f.outputJSON, "json", false, "print the result as JSON")
 	cobra.CheckErr(command.MarkFlagRequired("output-dir"))
 	return f
 }
 
 func (f *newLedgerFlags) parseTarget(command *cobra.Command) (target backup.Target, genesis *ledger.Genesis, err error) {
-	target = backup.Target{OutputDirectory: f.outputDirectory, DryRun: f.dryRun, KeepClientIDs: f.keepClientIDs}
+	target = backup.Target{OutputDirectory: f.outputDirectory, DryRun: f.dryRun, KeepClientIDs: f.keepClientIDs, SkipHistory: f.skipHistory, CredentialsFile: *f.credentialsPath}
 	if target.Cluster, err = f.parseClusterOptions(); err != nil {
 		return target, nil, err
 	}
@@ -52,6 +59,13 @@ func (f *newLedgerFlags) parseTarget(command *cobra.Command) (target backup.Targ
 	}
 	if !command.Flags().Changed("snapshot-interval") {
 		target.Cluster.SnapshotInterval = 0
+	}
+	for _, location := range f.historyLocations {
+		bucket, err := openLocation(location, *f.credentialsPath)
+		if err != nil {
+			return target, nil, err
+		}
+		target.HistoryBuckets = append(target.HistoryBuckets, bucket)
 	}
 	genesis, err = readTrustFile(f.trustPath)
 	return target, genesis, err
@@ -69,18 +83,36 @@ func printKeptState(stdout io.Writer, created *backup.NewLedger) {
 	fmt.Fprintf(stdout, "Keeps ledger %s through %s of %s: %d keys.\n", parent.LedgerID, parent.TransactionID, created.ParentTime.Format(time.RFC3339Nano), parent.KeyCount)
 }
 
+func describePrincipalChange(change backup.PrincipalChange) string {
+	switch {
+	case change.IsRevoked:
+		return "it stays revoked"
+	case change.NeedsCredential:
+		return "its removed credentials stay invalid, and it has no other, so issue a new one with ledgerkv principal rotate"
+	case change.IsReduced:
+		return "what it lost stays removed, and what it gained is not kept"
+	}
+	return "what it gained is not kept"
+}
+
 func printNewLedger(stdout io.Writer, target backup.Target, created *backup.NewLedger) {
 	for _, warning := range created.Warnings {
 		fmt.Fprintf(stdout, "Warning: %s\n", warning)
 	}
-	if !target.KeepClientIDs {
-		fmt.Fprintln(stdout, "Every client needs a new client_id, as the Go client has after a restart: new requests under an old one get ledger_restored.")
+	for _, change := range created.LaterPrincipals {
+		fmt.Fprintf(stdout, "Principal %q was changed later, by %s: %s.\n", change.Name, change.TransactionID, describePrincipalChange(change))
+	}
+	if first := created.Parent.FirstVersion; first != 0 {
+		fmt.Fprintf(stdout, "History, earlier values and receipts start at version %d; requests for older ones get history_unavailable.\n", first)
+	}
+	if created.ClientTag != "" {
+		fmt.Fprintf(stdout, "Every client_id must now contain %s, or its new requests get ledger_restored. The Go client and the commands add it to the IDs that they generate.\n", created.ClientTag)
 	}
 	if target.DryRun {
 		fmt.Fprintln(stdout, "\nThis was a dry run; no cluster was created.")
 		return
 	}
-	fmt.Fprintf(stdout, "\nCreated ledger %s. Auditors need %s, and the old trust.json.\n", created.LedgerID, quoteShellWord(config.GetTrustPath(target.OutputDirectory)))
+	fmt.Fprintf(stdout, "\nCreated ledger %s. Auditors need %s.\n", created.LedgerID, quoteShellWord(config.GetTrustPath(target.OutputDirectory)))
 	fmt.Fprintln(stdout, "Stop every old node permanently: none can join this cluster, but a majority of them would still serve clients.")
 	if !target.Cluster.Insecure {
 		fmt.Fprintf(stdout, "The old principals keep their credentials; give their clients the new ca.crt and ledger_id. The new admin is %s.\n", created.AdminName)
@@ -97,17 +129,17 @@ func newRestoreCommand() *cobra.Command {
 		Long: `Create a cluster with the state of a backup or an archive at one version.
 
 It is init with data: DIR receives new keys, a new ledger ID and a filled data
-directory for each node. The new ledger names the old one as its parent.
+directory for each node. The new ledger continues the old one's records.
 LOCATION is authenticated against the old trust.json, and is only read.`,
 		Example: `  ledgerkv restore /mnt/backups --trust old/trust.json --output-dir cluster --dry-run
   ledgerkv restore /mnt/backups --trust old/trust.json --output-dir cluster --to 1052 \
     --member 1,10.0.1.1:7500,10.0.1.1:7400 --member 2,10.0.1.2:7500,10.0.1.2:7400 --member 3,10.0.1.3:7500,10.0.1.3:7400`,
 		Args: cobra.ExactArgs(1),
 	}
-	flags, credentialsPath := addNewLedgerFlags(command), addStorageCredentialsFlag(command)
+	flags := addNewLedgerFlags(command)
 	addVersionFlag(command, &options.Version, "to", "last `version` to keep (default: the newest signed one)")
 	command.Flags().BoolVar(&options.IncludeUnsigned, "include-unsigned", false, "also keep the last records, which no checkpoint in LOCATION covers")
-	command.Flags().BoolVar(&options.ForgetParent, "forget-parent", false, "accept a restored ledger without a snapshot, whose parent's requests can then execute again")
+	command.Flags().BoolVar(&options.ForgetParent, "forget-parent", false, "accept a ledger that release 0.1.0 restored and that has no snapshot; its parent's transaction IDs become invalid")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		if command.Flags().Changed("to") && options.Version == 0 {
 			return newUsageError("--to is 0, expected at least 1")
@@ -115,7 +147,7 @@ LOCATION is authenticated against the old trust.json, and is only read.`,
 		if options.Target, options.Genesis, err = flags.parseTarget(command); err != nil {
 			return err
 		}
-		if options.Bucket, err = openLocation(arguments[0], *credentialsPath); err != nil {
+		if options.Bucket, err = openLocation(arguments[0], *flags.credentialsPath); err != nil {
 			return err
 		}
 		result, err := backup.Restore(command.Context(), options)
@@ -139,12 +171,5 @@ func printRestoreResult(stdout io.Writer, options backup.RestoreOptions, result 
 		fmt.Fprintln(stdout, "They are unsigned; --include-unsigned keeps them.")
 	}
 	fmt.Fprintln(stdout, "Writes and revocations after the end of the source are lost.")
-	for _, change := range result.LaterPrincipals {
-		if change.IsRevoked {
-			fmt.Fprintf(stdout, "Warning: principal %q was revoked later, by %s, and is valid again; run: ledgerkv principal revoke %s\n", change.Name, change.TransactionID, quoteShellWord(change.Name))
-		} else {
-			fmt.Fprintf(stdout, "Warning: principal %q was changed later, by %s, and has its earlier grants and credentials again\n", change.Name, change.TransactionID)
-		}
-	}
 	printNewLedger(stdout, options.Target, result.NewLedger)
 }

@@ -4,8 +4,8 @@
 //
 // Invariants:
 //  1. No source is modified: not a backup, an archive, or a survivor's directory.
-//  2. A new ledger receives the parent's state as ordinary transactions of one
-//     term, above every term that the parent can have used.
+//  2. A new ledger continues the versions and the Merkle tree of its parent, from a
+//     term above every term that the parent can have used.
 //  3. The output directory appears whole, or not at all.
 package backup
 
@@ -17,7 +17,7 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// unsignedBufferBytes of frames wait for a checkpoint. Only the restored records of a ledger exceed it.
+// unsignedBufferBytes of frames wait for a checkpoint. Only the restored records of release 0.1.0 exceed it.
 const unsignedBufferBytes = 128 << 20
 
 // errNotAuthentic reports records that the keys of trust.json do not vouch for.

@@ -1,19 +1,18 @@
 package backup
 
 import (
-	"context"
-	cryptorand "crypto/rand"
+	"crypto/rand"
+	"encoding/binary"
 	"errors"
-	"fmt"
-	"math/rand/v2"
+	"os"
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
-	"golang.org/x/sync/errgroup"
 
+	"hubbard.example/ledgerkv/internal/base/durable"
+	"hubbard.example/ledgerkv/internal/model/access"
 	"hubbard.example/ledgerkv/internal/model/cluster"
-	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/replication/rejoin"
 	"hubbard.example/ledgerkv/internal/replication/replica"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
@@ -23,142 +22,106 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-const (
-	scanPageKeys    = 10_000
-	scanPageBytes   = 4 << 20
-	queuedPageCount = 8
-	chunkSuffix     = ".chunk"
-)
+const chunkSuffix = ".chunk"
 
 // immutableExtensions are those of the files that no node rewrites.
 var immutableExtensions = []string{chunkSuffix, ".sst", snapshot.DeltaSuffix}
 
-// writeDataDirectory creates the files of a replica that has applied the restored records of genesis.
-func writeDataDirectory(ctx context.Context, directory string, genesis *ledger.Genesis, parent *store.Store, retiresClients bool) (err error) {
-	child := &stateWriter{}
-	defer func() { err = errors.Join(err, child.close()) }()
-	if child.store, err = store.Open(getStoreOptions(directory, genesis)); err != nil {
-		return err
-	}
-	if child.chunks, err = chunkstore.Open(vfs.Default, filepath.Join(directory, replica.LedgerDirectoryName), genesis); err != nil {
-		return err
-	}
-	flush := func() error { return child.flushState(genesis.Parent.FirstTerm) }
-	if err := child.store.InheritFrom(parent, retiresClients, flush); err != nil {
-		return err
-	}
-	if err := writeRestoredRecords(ctx, child, genesis, parent); err != nil {
-		return err
-	}
-	if err := flush(); err != nil {
-		return err
-	}
-	return writeLog(filepath.Join(directory, replica.WALDirectoryName), child.store.GetPosition().Log)
+// ledgerStarter writes the records of a new ledger's first term on top of its parent's state.
+type ledgerStarter struct {
+	*stateWriter
+	genesis *ledger.Genesis
+	signers []*ledger.Signer
 }
 
-// writeRestoredRecords encodes in one goroutine and applies in another, since each takes half of the time.
-func writeRestoredRecords(ctx context.Context, child *stateWriter, genesis *ledger.Genesis, parent *store.Store) error {
-	group, ctx := errgroup.WithContext(ctx)
-	pages := make(chan []byte, queuedPageCount)
-	group.Go(func() error {
-		defer close(pages)
-		return encodeRestoredRecords(ctx, genesis, parent, func(frames []byte) error {
-			select {
-			case pages <- frames:
-				return nil
-			case <-ctx.Done():
-				return ctx.Err()
-			}
-		})
-	})
-	group.Go(func() (err error) {
-		for frames := range pages {
-			for len(frames) > 0 {
-				var frame []byte
-				if frame, frames, err = ledger.CutFrame(frames); err == nil {
-					err = child.addFrame(frame)
-				}
-				if err != nil {
-					return err
-				}
-			}
-		}
-		return nil
-	})
-	return group.Wait()
-}
-
-// encodeRestoredRecords gives send the frames in pages. It recomputes the
-// parent's digest, as an auditor of the new ledger does.
-func encodeRestoredRecords(ctx context.Context, genesis *ledger.Genesis, parent *store.Store, send func(frames []byte) error) error {
-	var frames []byte
-	id := ledger.TransactionID{Term: genesis.Parent.FirstTerm, Version: ledger.GenesisID.Version}
-	addRecord := func(record *ledger.Record) error {
-		id.Version++
-		record.ID, record.Time = id, genesis.CreatedAt
-		if frames = record.AppendFrame(frames); len(frames) < maxBatchBytes {
-			return nil
-		}
-		page := frames
-		frames = make([]byte, 0, cap(page))
-		return send(page)
-	}
-	var saltSeed [32]byte
-	_, _ = cryptorand.Read(saltSeed[:]) // It never returns an error.
-	salts := rand.NewChaCha8(saltSeed)
-	var record ledger.Record
-	var digest, parentDigest ledger.StateDigest
-	addSnapshotIfDue := func() error {
-		if !genesis.IsSnapshotVersion(id.Version + 1) {
-			return nil
-		}
-		return addRecord(&ledger.Record{Kind: ledger.KindSnapshot, Payload: digest[:]})
-	}
-	if err := visitItems(ctx, parent, func(item transaction.Item) error {
-		// Only the smallest interval has a snapshot right after the genesis record.
-		if err := addSnapshotIfDue(); err != nil {
+// writeDataDirectory completes a data directory that holds the parent's chunks. It closes the parent's store, and moves it there.
+func (s ledgerStarter) writeDataDirectory(directory string, changes []PrincipalChange) (err error) {
+	if s.chunks != nil {
+		if err := s.chunks.Close(); err != nil {
 			return err
 		}
-		record.SetRestoredKey(item.Key, item.Value, item.ID)
-		record.Salt = salts.Uint64()
-		parentHash, err := genesis.Parent.HashRestoredKey(&record)
-		if err == nil {
-			err = addRecord(&record)
+	}
+	if s.chunks, err = chunkstore.Open(vfs.Default, filepath.Join(directory, replica.LedgerDirectoryName), s.genesis); err != nil {
+		return err
+	}
+	if err := s.writeFirstTerm(changes); err != nil {
+		return err
+	}
+	if err := errors.Join(writeLog(filepath.Join(directory, replica.WALDirectoryName), s.store.GetPosition().Log), s.close()); err != nil {
+		return err
+	}
+	for _, name := range []string{store.DatabaseDirectoryName, store.SnapshotsDirectoryName} {
+		if err := os.Rename(filepath.Join(s.store.GetDataDirectory(), name), filepath.Join(directory, name)); err != nil {
+			return err
 		}
+	}
+	return durable.SyncDirectory(vfs.Default, directory)
+}
+
+// writeFirstTerm ends with a checkpoint, so the output can be audited before any node starts.
+func (s ledgerStarter) writeFirstTerm(changes []PrincipalChange) error {
+	if err := s.appendRecord(s.genesis.GetRecord()); err != nil {
+		return err
+	}
+	for _, change := range changes {
+		if change.IsReduced {
+			if err := s.appendPrincipal(&change.record); err != nil {
+				return err
+			}
+		}
+	}
+	if err := s.appendCheckpoint(); err != nil {
+		return err
+	}
+	return s.flushState()
+}
+
+// appendRecord applies record at the next version, and then a snapshot record if one is due.
+func (s ledgerStarter) appendRecord(record ledger.Record) error {
+	record.ID = ledger.TransactionID{Term: s.genesis.Parent.FirstTerm, Version: s.store.GetPosition().LastID.Version + 1}
+	record.Time = s.genesis.CreatedAt
+	if err := s.addFrame(record.AppendFrame(nil)); err != nil {
+		return err
+	}
+	if err := s.applyPending(); err != nil || !s.genesis.IsSnapshotVersion(record.ID.Version+1) {
+		return err
+	}
+	digest := s.store.GetPosition().Digest
+	return s.appendRecord(ledger.Record{Kind: ledger.KindSnapshot, Payload: digest[:]})
+}
+
+func (s ledgerStarter) appendPrincipal(principal *access.Record) error {
+	var salt [8]byte
+	_, _ = rand.Read(salt[:]) // It never returns an error.
+	record := ledger.Record{Kind: ledger.KindTransaction, Principal: []byte(ledger.RestorePrincipal), Salt: binary.LittleEndian.Uint64(salt[:])}
+	for _, requested := range access.ListRecordWrites(principal) {
+		previous, err := s.store.GetEntry(requested.Key)
 		if err != nil {
 			return err
 		}
-		parentDigest.AddHash(parentHash)
-		digest.ApplyRecord(&record)
-		return addSnapshotIfDue()
-	}); err != nil {
-		return err
+		write := ledger.Write{Key: requested.Key, Value: requested.Value, PreviousVersion: previous.ID.Version, Replaces: previous.HasValue()}
+		if write.Replaces {
+			write.ReplacedHash = ledger.HashEntry(write.Key, previous.ID.Version, previous.Value)
+		}
+		record.Writes = append(record.Writes, write)
 	}
-	if parentDigest.String() != genesis.Parent.StateDigest {
-		return fmt.Errorf("%w: the restored keys have digest %s, expected %s", store.ErrDamaged, parentDigest, genesis.Parent.StateDigest)
-	}
-	return send(frames)
+	return s.appendRecord(record)
 }
 
-// visitItems passes every key to visit in order, the system keys last.
-func visitItems(ctx context.Context, state *store.Store, visit func(transaction.Item) error) error {
-	for _, prefix := range []string{"", transaction.SystemKeyPrefix} {
-		scan := transaction.ScanRange{Prefix: []byte(prefix), Limit: scanPageKeys, MaxBytes: scanPageBytes}
-		for hasMore := true; hasMore; {
-			page, err := state.ScanItems(scan)
-			if err := errors.Join(err, ctx.Err()); err != nil {
-				return err
-			}
-			for _, item := range page.Items {
-				if err := visit(item); err != nil {
-					return err
-				}
-				scan.StartAfter = item.Key
-			}
-			hasMore = page.HasMore
-		}
+func (s ledgerStarter) appendCheckpoint() error {
+	verifier, err := ledger.NewVerifier(s.genesis)
+	if err != nil {
+		return err
 	}
-	return nil
+	checkpoint := ledger.Checkpoint{Version: s.chunks.GetLastID().Version}
+	if checkpoint.Root, err = s.chunks.GetRootHash(checkpoint.Version); err != nil {
+		return err
+	}
+	signatures := map[ledger.NodeID][]byte{}
+	for _, signer := range s.signers {
+		signatures[signer.GetNodeID()] = signer.SignCheckpoint(checkpoint)
+	}
+	return s.appendRecord(ledger.Record{Kind: ledger.KindCheckpoint, Payload: verifier.EncodeNote(checkpoint, signatures)})
 }
 
 // writeLog creates an intact log that starts after position. The first start is

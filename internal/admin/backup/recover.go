@@ -73,6 +73,10 @@ func Recover(ctx context.Context, options RecoverOptions) (_ *RecoverResult, err
 		if err := r.loadNewestState(ctx, directory); err != nil {
 			return err
 		}
+		parent.ledgerDirectories = []string{filepath.Join(directory, ParentDirectoryName, replica.LedgerDirectoryName)}
+		for _, survivor := range r.Directories {
+			parent.ledgerDirectories = append(parent.ledgerDirectories, filepath.Join(survivor, replica.LedgerDirectoryName))
+		}
 		return r.assessLoss()
 	})
 	if err != nil {
@@ -242,13 +246,13 @@ func (r *recovery) findConflict(survivor *Survivor) error {
 	}
 	firstIndex, _ := survivor.log.FirstIndex()
 	return survivor.visitEntries(cluster.LogIndex(firstIndex), func(_ cluster.LogPosition, batch *transaction.Batch) error {
-		if survivor.Conflict != nil || batch == nil || batch.RecordCount == 0 {
+		if batch == nil || batch.RecordCount == 0 {
 			return nil
 		}
-		kept, err := isKept(getLastID(batch))
-		if !kept {
-			survivor.Conflict = &ledger.TransactionID{Term: batch.Term, Version: batch.FirstVersion}
+		if kept, err := isKept(getLastID(batch)); kept || err != nil {
+			return err
 		}
-		return err
+		survivor.Conflict = cmp.Or(survivor.Conflict, &ledger.TransactionID{Term: batch.Term, Version: batch.FirstVersion})
+		return r.parent.observeDiscarded(batch.Frames)
 	})
 }

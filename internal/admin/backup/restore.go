@@ -1,10 +1,11 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"maps"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -20,9 +21,6 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// maxRetirementsPerBatch bounds the memory for the clients of discarded transactions.
-const maxRetirementsPerBatch = 50_000
-
 // RestoreOptions configures Restore.
 type RestoreOptions struct {
 	Target
@@ -34,8 +32,8 @@ type RestoreOptions struct {
 	Version ledger.Version
 	// IncludeUnsigned allows the records that no checkpoint in Bucket covers.
 	IncludeUnsigned bool
-	// ForgetParent allows a restored ledger without a snapshot as the source. Only
-	// its snapshots hold the request IDs and transaction IDs of its parent.
+	// ForgetParent allows, as the source, a ledger that release 0.1.0 restored and that has no
+	// snapshot. Only its snapshots hold the request IDs and transaction IDs of its parent.
 	ForgetParent bool
 }
 
@@ -49,15 +47,6 @@ type RestoreResult struct {
 	LastVersion   ledger.Version `json:"last_version"`
 	// DiscardedCount is the number of transactions in the source after the restored version.
 	DiscardedCount uint64 `json:"discarded_transaction_count"`
-	// LaterPrincipals lists the restored principals that the discarded transactions change.
-	LaterPrincipals []PrincipalChange `json:"later_principal_changes"`
-}
-
-// PrincipalChange is the last discarded change of a principal.
-type PrincipalChange struct {
-	Name          string               `json:"name"`
-	TransactionID ledger.TransactionID `json:"transaction_id"`
-	IsRevoked     bool                 `json:"revoked"`
 }
 
 var (
@@ -80,8 +69,10 @@ func Restore(ctx context.Context, options RestoreOptions) (result *RestoreResult
 	if err != nil {
 		return nil, err
 	}
+	allVersions := slices.Clone(versions)
 	versions = slices.DeleteFunc(versions, func(version ledger.Version) bool { return options.Version != 0 && version > options.Version })
 	created, err := options.createLedger(ctx, options.Genesis, func(parent *parentState, directory string) error {
+		parent.buckets = []objectstore.Bucket{options.Bucket}
 		for _, version := range slices.Backward(slices.Concat([]ledger.Version{0}, versions)) {
 			attempt := &replay{RestoreOptions: options, source: source, parent: parent, directory: filepath.Join(directory, scratchName, "parent")}
 			attempt.result.SnapshotVersion, result = version, &attempt.result
@@ -91,8 +82,10 @@ func Restore(ctx context.Context, options RestoreOptions) (result *RestoreResult
 			case errors.Is(err, errSnapshotUnsigned):
 			case err != nil && len(parent.warnings) > 0:
 				return fmt.Errorf("%w; before that: %s", err, strings.Join(parent.warnings, "; "))
-			default:
+			case err != nil:
 				return err
+			default:
+				return attempt.examineLaterSnapshot(ctx, allVersions)
 			}
 			if err := errors.Join(parent.close(), os.RemoveAll(attempt.directory)); err != nil {
 				return err
@@ -121,19 +114,16 @@ type replay struct {
 	keptTree    ledger.Tree
 	// discardsTail is set while the frames that no checkpoint covers are only examined.
 	discardsTail bool
-	record       ledger.Record
-	changes      map[string]PrincipalChange
-	// discardedClients holds the client keys of discarded transactions that are not yet retired.
-	discardedClients map[string]struct{}
-	result           RestoreResult
+	// firstUnreadVersion and lastUnreadVersion span the gaps after the restored version, or are 0.
+	firstUnreadVersion, lastUnreadVersion ledger.Version
+	result                                RestoreResult
 }
 
 func (r *replay) loadState(ctx context.Context) (err error) {
 	if r.records.verifier, err = r.source.LoadVerifier(ctx, r.Genesis); err != nil {
 		return err
 	}
-	r.changes, r.records.maxUnsignedBytes = map[string]PrincipalChange{}, unsignedBufferBytes
-	r.discardedClients = map[string]struct{}{}
+	r.records.maxUnsignedBytes = unsignedBufferBytes
 	r.records.visit = func(frame []byte) error { return r.visitFrame(ctx, frame) }
 	if err := r.readChunks(ctx); err != nil {
 		return err
@@ -154,18 +144,15 @@ func (r *replay) loadState(ctx context.Context) (err error) {
 	case r.keptVersion > signed:
 		r.parent.addWarning("versions %d to %d were restored with their checksums, but without a signature", signed+1, r.keptVersion)
 	}
-	if r.Genesis.Parent != nil && r.result.SnapshotVersion == 0 {
+	if copied := r.Genesis.GetCopiedParent(); copied != nil && r.result.SnapshotVersion == 0 {
 		if !r.ForgetParent {
 			return fmt.Errorf("the source has no usable snapshot through version %d, so it lacks the request IDs and transaction IDs of its parent ledger %s, "+
-				"whose requests could execute again; restore that ledger, or accept this with --forget-parent", r.keptVersion, r.Genesis.Parent.LedgerID)
+				"whose transactions would be reported as invalid; restore that ledger, or accept this with --forget-parent", r.keptVersion, copied.LedgerID)
 		}
-		r.parent.addWarning("without a snapshot, the request IDs and transaction IDs of ledger %s are forgotten", r.Genesis.Parent.LedgerID)
+		r.parent.addWarning("without a snapshot, the request IDs and transaction IDs of ledger %s are forgotten", copied.LedgerID)
 	}
 	r.parent.root = r.keptTree.GetRootHash()
-	if err := r.retireDiscardedClients(); err != nil {
-		return err
-	}
-	return r.listPrincipalChanges()
+	return nil
 }
 
 // readChunks reads from the snapshot record to the end of the source.
@@ -190,14 +177,17 @@ func (r *replay) readChunks(ctx context.Context) error {
 			if index > 0 && (r.Version == 0 || r.records.signedVersion < r.Version || name.FirstVersion < expected) {
 				return fmt.Errorf("chunk %s follows version %d, expected no gap: the checkpoints before it cover version %d", name, expected-1, r.records.signedVersion)
 			} else if index > 0 {
-				r.parent.addWarning("the source lacks versions %d to %d, so changes of principals among them are not listed", expected, name.FirstVersion-1)
+				r.markUnread(name.FirstVersion - 1)
 			}
 			if err := r.records.releaseTail(); err != nil {
 				return err
 			}
 			start = func(header *ledger.ChunkHeader) { r.records.tree = header.Tree }
 		}
-		if _, err := readChunk(chunks, r.Genesis, name, start, r.records.addFrame); err != nil {
+		if _, err := readChunk(chunks, r.Genesis, name, start, r.records.addFrame); isChunkLost(err) && r.Version != 0 && r.records.signedVersion >= r.Version {
+			r.parent.addWarning("the source is damaged after the restored version: %v", err)
+			r.markUnread(name.LastVersion)
+		} else if err != nil {
 			return err
 		}
 		if err := ctx.Err(); err != nil {
@@ -221,7 +211,7 @@ func (r *replay) visitFrame(ctx context.Context, frame []byte) (err error) {
 	case id.Version > first:
 		err = r.parent.addFrame(frame)
 	case r.result.SnapshotVersion == 0:
-		r.parent.store, err = store.Open(getStoreOptions(r.directory, r.Genesis))
+		r.parent.store, err = openEmptyStore(r.directory, r.Genesis)
 	default:
 		if err = r.restoreSnapshot(ctx, frame); err != nil {
 			err = fmt.Errorf("%w of version %d: %w", errUnusableSnapshot, id.Version, err)
@@ -256,44 +246,59 @@ func (r *replay) restoreSnapshot(ctx context.Context, frame []byte) error {
 }
 
 func (r *replay) examineDiscarded(frame []byte) error {
-	if err := r.record.DecodeBody(frame[ledger.FrameHeaderBytes:]); err != nil || r.record.Kind != ledger.KindTransaction {
-		return err
+	if getRecordKind(frame) == ledger.KindTransaction {
+		r.result.DiscardedCount++
 	}
-	r.result.DiscardedCount++
-	for _, write := range r.record.Writes {
-		if name, isPrincipal := strings.CutPrefix(string(write.Key), transaction.PrincipalKeyPrefix); isPrincipal {
-			principal, err := access.DecodeRecord(write.Value)
-			r.changes[name] = PrincipalChange{Name: name, TransactionID: r.record.ID, IsRevoked: err != nil || principal.Revoked}
+	return r.parent.observeDiscarded(frame)
+}
+
+// examineLaterSnapshot takes the changes of principals in unread records from the newest readable snapshot after them.
+func (r *replay) examineLaterSnapshot(ctx context.Context, versions []ledger.Version) error {
+	var examinedVersion ledger.Version
+	for _, version := range slices.Backward(versions) {
+		if examinedVersion != 0 || version < cmp.Or(r.firstUnreadVersion, r.result.LastVersion+1) {
+			break
 		}
-	}
-	// The request table lacks a client that began after the restored version.
-	if r.record.RequestNumber != 0 && !r.KeepClientIDs && r.parent.store != nil {
-		r.discardedClients[string(getClientKey(&r.record))] = struct{}{}
-	}
-	if len(r.discardedClients) < maxRetirementsPerBatch {
-		return nil
-	}
-	return r.retireDiscardedClients()
-}
-
-func (r *replay) retireDiscardedClients() error {
-	defer clear(r.discardedClients)
-	return r.parent.retireClients(maps.Keys(r.discardedClients))
-}
-
-func (r *replay) listPrincipalChanges() error {
-	if err := r.parent.applyPending(); err != nil {
-		return err
-	}
-	r.result.LaterPrincipals = []PrincipalChange{}
-	for _, name := range slices.Sorted(maps.Keys(r.changes)) {
-		entry, err := r.parent.store.GetEntry(transaction.GetPrincipalKey(name))
-		if err != nil {
+		directory := r.directory + "-later"
+		if err := r.examineSnapshot(ctx, version, directory); err != nil {
+			r.parent.addWarning("the revocations in the snapshot of version %d were not read: %v", version, err)
+		} else {
+			examinedVersion = version
+		}
+		if err := errors.Join(ctx.Err(), os.RemoveAll(directory)); err != nil {
 			return err
 		}
-		if entry.HasValue() {
-			r.result.LaterPrincipals = append(r.result.LaterPrincipals, r.changes[name])
-		}
+	}
+	if r.lastUnreadVersion > examinedVersion {
+		r.parent.addWarning("the source lacks records from version %d on; repeat any revocations among them", max(r.firstUnreadVersion, examinedVersion+1))
 	}
 	return nil
+}
+
+func (r *replay) examineSnapshot(ctx context.Context, version ledger.Version, directory string) error {
+	files := filepath.Join(directory, "download")
+	stored, err := r.source.ReadSnapshot(ctx, version)
+	if err == nil {
+		err = r.source.DownloadSnapshot(ctx, stored, vfs.Default, files, nil)
+	}
+	if err != nil {
+		return err
+	}
+	later, err := store.Rebuild(getStoreOptions(directory, r.Genesis), files)
+	if err != nil {
+		return err
+	}
+	page, err := later.ScanItems(transaction.ScanRange{Prefix: []byte(transaction.PrincipalKeyPrefix), Limit: access.MaxPrincipalCount, MaxBytes: math.MaxInt})
+	for _, item := range page.Items {
+		if item.ID.Version > r.keptVersion {
+			r.parent.principals.addWrite(item.ID, item.Key, item.Value)
+		}
+	}
+	return errors.Join(err, later.Close())
+}
+
+// markUnread records a gap from the next version through at least version last.
+func (r *replay) markUnread(last ledger.Version) {
+	first := r.records.getLastVersion() + 1
+	r.firstUnreadVersion, r.lastUnreadVersion = cmp.Or(r.firstUnreadVersion, first), max(first, last)
 }

@@ -3,7 +3,6 @@ package backup
 import (
 	"errors"
 	"fmt"
-	"iter"
 
 	"golang.org/x/sync/errgroup"
 
@@ -11,7 +10,6 @@ import (
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/replication/forward"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
-	"hubbard.example/ledgerkv/internal/storage/requesttable"
 	"hubbard.example/ledgerkv/internal/storage/store"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -39,6 +37,9 @@ func (w *stateWriter) addFrame(frame []byte) error {
 	if err := record.DecodeBody(frame[ledger.FrameHeaderBytes:]); err != nil {
 		return err
 	}
+	if record.Kind == ledger.KindGenesis {
+		return w.startLedger(record, frame)
+	}
 	if record.ID.Term != w.batch.Term || len(w.batch.Frames) >= maxBatchBytes {
 		if err := w.applyPending(); err != nil {
 			return err
@@ -58,18 +59,30 @@ func (w *stateWriter) addFrame(frame []byte) error {
 	return nil
 }
 
+// startLedger applies the genesis record of a restore.
+func (w *stateWriter) startLedger(record *ledger.Record, frame []byte) error {
+	genesis, err := ledger.ParseGenesis(record.Payload)
+	if err != nil {
+		return fmt.Errorf("record %s: %w", record.ID, err)
+	}
+	if err := errors.Join(w.applyPending(), w.flushes.Wait()); err != nil {
+		return err
+	}
+	if w.chunks != nil {
+		if err := w.chunks.AppendFrames(frame); err != nil {
+			return err
+		}
+	}
+	root, err := w.syncRoot(record.ID)
+	if err != nil {
+		return err
+	}
+	return w.store.StartLedger(genesis, root)
+}
+
 func getClientKey(record *ledger.Record) []byte {
 	request := forward.Request{Principal: record.Principal, ClientID: record.ClientID}
 	return request.GetClientKey()
-}
-
-// retireClients applies an entry without records that retires the clients.
-func (w *stateWriter) retireClients(clientKeys iter.Seq[string]) error {
-	batch := &transaction.Batch{}
-	for key := range clientKeys {
-		batch.Decisions = append(batch.Decisions, requesttable.NewRetirement([]byte(key)))
-	}
-	return w.applyWithoutRecords(0, batch)
 }
 
 func rebuildDecision(record *ledger.Record) transaction.Decision {
@@ -93,22 +106,14 @@ func (w *stateWriter) applyPending() error {
 	return w.applyEntry(batch.Term, &batch)
 }
 
-// flushState makes everything that was added durable, with an entry of at least term.
-func (w *stateWriter) flushState(term ledger.Term) error {
-	if err := w.applyWithoutRecords(term, &transaction.Batch{BatchHeader: transaction.BatchHeader{RequestsFlush: true}}); err != nil {
-		return err
-	}
-	return w.flushes.Wait()
-}
-
-// applyWithoutRecords applies batch after everything that was added, with a term of at least term.
-func (w *stateWriter) applyWithoutRecords(term ledger.Term, batch *transaction.Batch) error {
+// flushState makes everything that was added durable.
+func (w *stateWriter) flushState() error {
 	if err := w.applyPending(); err != nil {
 		return err
 	}
 	position := w.store.GetPosition()
-	batch.Term, batch.FirstVersion, batch.Time = max(term, position.Log.Term), position.LastID.Version+1, position.Time
-	return w.applyEntry(batch.Term, batch)
+	header := transaction.BatchHeader{Term: position.Log.Term, FirstVersion: position.LastID.Version + 1, Time: position.Time, RequestsFlush: true}
+	return errors.Join(w.applyEntry(header.Term, &transaction.Batch{BatchHeader: header}), w.flushes.Wait())
 }
 
 // applyEntry applies the next log entry. batch is nil for an empty one.
@@ -127,17 +132,26 @@ func (w *stateWriter) applyEntry(term ledger.Term, batch *transaction.Batch) err
 	return nil
 }
 
-func (w *stateWriter) writeFlush(flush *store.Flush) (err error) {
-	var root ledger.Hash
-	if w.chunks != nil {
-		if err := w.chunks.Sync(); err != nil {
-			return err
-		}
-		if root, err = w.chunks.GetRootHash(flush.GetPosition().LastID.Version); err != nil {
-			return fmt.Errorf("compute the tree root at %s: %w", flush.GetPosition().LastID, err)
-		}
+func (w *stateWriter) writeFlush(flush *store.Flush) error {
+	root, err := w.syncRoot(flush.GetPosition().LastID)
+	if err != nil {
+		return err
 	}
 	return w.store.WriteFlush(flush, root)
+}
+
+// syncRoot makes the ledger durable, and returns its root at id.
+func (w *stateWriter) syncRoot(id ledger.TransactionID) (root ledger.Hash, err error) {
+	if w.chunks == nil {
+		return root, nil
+	}
+	if err := w.chunks.Sync(); err != nil {
+		return root, err
+	}
+	if root, err = w.chunks.GetRootHash(id.Version); err != nil {
+		return root, fmt.Errorf("compute the tree root at %s: %w", id, err)
+	}
+	return root, nil
 }
 
 func (w *stateWriter) close() error {
@@ -155,4 +169,9 @@ func (w *stateWriter) close() error {
 
 func getStoreOptions(directory string, genesis *ledger.Genesis) store.Options {
 	return store.Options{DataDirectory: directory, Genesis: genesis, CacheBytes: storeCacheBytes}
+}
+
+// openEmptyStore opens the store at version 1, which belongs to the oldest ancestor of genesis.
+func openEmptyStore(directory string, genesis *ledger.Genesis) (*store.Store, error) {
+	return store.Open(getStoreOptions(directory, genesis.GetGenesisAt(ledger.GenesisID.Version)))
 }

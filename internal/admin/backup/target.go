@@ -14,7 +14,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"hubbard.example/ledgerkv/internal/base/durable"
+	"hubbard.example/ledgerkv/internal/replication/replica"
 	"hubbard.example/ledgerkv/internal/server/config"
+	"hubbard.example/ledgerkv/internal/storage/objectstore"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -37,6 +39,12 @@ type Target struct {
 	// KeepClientIDs lets the parent's clients continue under their client IDs. A request
 	// whose outcome is lost then executes if it is sent again, even if it was refused.
 	KeepClientIDs bool
+	// HistoryBuckets are searched for the chunks that the source lacks, and so is the new cluster's archive.
+	HistoryBuckets []objectstore.Bucket
+	// CredentialsFile opens the new cluster's archive.
+	CredentialsFile string
+	// SkipHistory keeps only the parent's last chunk.
+	SkipHistory bool
 	// DryRun builds and checks the state beside OutputDirectory, and then removes it.
 	DryRun bool
 }
@@ -48,6 +56,10 @@ type NewLedger struct {
 	ParentTime time.Time `json:"parent_time"`
 	LedgerID   string    `json:"ledger_id,omitempty"`
 	AdminName  string    `json:"admin_name,omitempty"`
+	// ClientTag must be in the client ID of each new request. It is empty under KeepClientIDs.
+	ClientTag string `json:"client_tag,omitempty"`
+	// LaterPrincipals lists the principals that the discarded transactions change.
+	LaterPrincipals []PrincipalChange `json:"later_principal_changes"`
 	// Warnings need the operator's attention.
 	Warnings []string `json:"warnings"`
 }
@@ -59,11 +71,32 @@ type parentState struct {
 	// highestTerm and newestTime also cover the records that are discarded.
 	highestTerm ledger.Term
 	newestTime  ledger.Timestamp
-	warnings    []string
+	principals  discardedPrincipals
+	// ledgerDirectories and then buckets are searched for the ledger's chunks.
+	ledgerDirectories []string
+	buckets           []objectstore.Bucket
+	warnings          []string
 }
 
 func (p *parentState) observeRecord(id ledger.TransactionID, recordTime ledger.Timestamp) {
 	p.highestTerm, p.newestTime = max(p.highestTerm, id.Term), max(p.newestTime, recordTime)
+}
+
+// observeDiscarded takes frames that the new ledger does not keep.
+func (p *parentState) observeDiscarded(frames []byte) (err error) {
+	for record := (ledger.Record{}); len(frames) > 0; {
+		var frame []byte
+		if frame, frames, err = ledger.CutFrame(frames); err == nil {
+			err = record.DecodeBody(frame[ledger.FrameHeaderBytes:])
+		}
+		if err != nil {
+			return err
+		}
+		for _, write := range record.Writes {
+			p.principals.addWrite(record.ID, write.Key, write.Value)
+		}
+	}
+	return nil
 }
 
 func (p *parentState) addWarning(format string, arguments ...any) {
@@ -90,26 +123,38 @@ func (t Target) createLedger(ctx context.Context, genesis *ledger.Genesis, load 
 	} else if err != nil {
 		return nil, err
 	}
-	parent := &parentState{warnings: []string{}}
+	parent := &parentState{principals: discardedPrincipals{}, warnings: []string{}}
 	defer func() { err = errors.Join(err, parent.close(), os.RemoveAll(directory)) }()
 
 	t.Cluster.Name = cmp.Or(t.Cluster.Name, genesis.Name)
 	t.Cluster.ChunkSizeBytes = cmp.Or(t.Cluster.ChunkSizeBytes, genesis.ChunkSizeBytes)
 	t.Cluster.SnapshotInterval = cmp.Or(t.Cluster.SnapshotInterval, genesis.SnapshotInterval)
-	// A trial finds an invalid option before hours of work.
-	if !t.DryRun || len(t.Cluster.Members) > 0 {
-		if err := config.WriteCluster(filepath.Join(directory, scratchName, "trial"), t.Cluster); err != nil {
-			return nil, err
-		}
+	archiveConfig, err := t.checkOptions(filepath.Join(directory, scratchName, "trial"))
+	if err != nil {
+		return nil, err
 	}
 	if err := load(parent, directory); err != nil {
 		return nil, err
 	}
 	result, err := parent.describeState(genesis)
-	if err != nil || t.DryRun {
-		return result, err
+	if err != nil {
+		return nil, err
 	}
-	if err := t.writeCluster(ctx, directory, parent, result); err != nil {
+	history, err := t.newHistoryCopier(ctx, genesis, parent, archiveConfig)
+	if err != nil {
+		return nil, err
+	}
+	end := ledger.Checkpoint{Version: result.Parent.TransactionID.Version, Root: parent.root}
+	if loss, err := history.copyLocalChunks(ctx, filepath.Join(getStagedDataPath(directory), replica.LedgerDirectoryName), end, &result.Parent); err != nil {
+		return nil, fmt.Errorf("copy the earlier records: %w", err)
+	} else if loss != nil {
+		parent.addWarning("the new ledger lacks the records before version %d for good (%v); if another backup or archive has them, repeat the command with --history LOCATION",
+			result.Parent.FirstVersion, loss)
+	}
+	if result.Parent.KeepsClientIDs, result.Warnings = t.KeepClientIDs, parent.warnings; t.DryRun {
+		return result, nil
+	}
+	if err := t.writeCluster(ctx, directory, parent, history, result); err != nil {
 		return nil, err
 	}
 	if err := errors.Join(parent.close(), os.RemoveAll(filepath.Join(directory, scratchName))); err != nil {
@@ -121,53 +166,82 @@ func (t Target) createLedger(ctx context.Context, genesis *ledger.Genesis, load 
 	return result, durable.SyncDirectory(vfs.Default, filepath.Dir(output))
 }
 
+// checkOptions writes a trial cluster, which finds an invalid option before hours of work. It returns the cluster's archive, or nil.
+func (t Target) checkOptions(directory string) (*config.Archive, error) {
+	if t.DryRun && len(t.Cluster.Members) == 0 {
+		t.Cluster.Members = []config.Member{{ID: 1, PeerAddress: "localhost:7500", ClientAddress: "localhost:7400"}}
+	}
+	if err := config.WriteCluster(directory, t.Cluster); err != nil {
+		return nil, err
+	}
+	nodeConfig, err := config.Load(config.GetConfigPath(directory, t.Cluster.Members[0].ID))
+	if err != nil {
+		return nil, err
+	}
+	return nodeConfig.Archive, nil
+}
+
+// getStagedDataPath returns the data directory that is cloned for each node.
+func getStagedDataPath(directory string) string {
+	return filepath.Join(directory, scratchName, DataDirectoryName)
+}
+
 func (p *parentState) describeState(genesis *ledger.Genesis) (*NewLedger, error) {
-	if err := p.flushState(0); err != nil {
+	if err := p.applyPending(); err != nil {
 		return nil, err
 	}
 	position := p.store.GetPosition()
 	p.observeRecord(ledger.TransactionID{Term: position.Log.Term}, position.Time)
-	if ancestor := genesis.Parent; ancestor != nil {
-		p.highestTerm = max(p.highestTerm, ancestor.FirstTerm)
-		if position.LastID.Term <= ancestor.FirstTerm && position.KeyCount < ancestor.KeyCount {
-			return nil, fmt.Errorf("version %d has only %d of the %d keys that this ledger took from ledger %s; restore from that ledger",
-				position.LastID.Version, position.KeyCount, ancestor.KeyCount, ancestor.LedgerID)
-		}
+	if genesis.Parent != nil {
+		p.highestTerm = max(p.highestTerm, genesis.Parent.FirstTerm)
 	}
+	if copied := genesis.GetCopiedParent(); copied != nil && position.LastID.Term <= copied.FirstTerm && position.KeyCount < copied.KeyCount {
+		return nil, fmt.Errorf("version %d has only %d of the %d keys that this ledger took from ledger %s; restore from that ledger",
+			position.LastID.Version, position.KeyCount, copied.KeyCount, copied.LedgerID)
+	}
+	changes, err := p.principals.planChanges(p.store)
+	// The parent is the ledger that wrote the last kept record.
+	genesis = genesis.GetGenesisAt(position.LastID.Version)
 	return &NewLedger{
 		Parent: ledger.Parent{
 			LedgerID: genesis.LedgerID, TransactionID: position.LastID, TreeRoot: p.root.String(),
 			StateDigest: position.Digest.String(), KeyCount: position.KeyCount, FirstTerm: p.selectFirstTerm(time.Now()),
+			Genesis: genesis, Chain: position.Chain,
 		},
-		ParentTime: time.UnixMicro(int64(position.Time)).UTC(),
-		Warnings:   p.warnings,
-	}, nil
+		ParentTime:      time.UnixMicro(int64(position.Time)).UTC(),
+		LaterPrincipals: changes,
+	}, err
 }
 
-// writeCluster builds the first node's data directory, and clones it for the others.
-func (t Target) writeCluster(ctx context.Context, directory string, parent *parentState, result *NewLedger) error {
-	t.Cluster.Parent = &result.Parent
-	if !t.Cluster.Insecure {
-		// The parent's record of a name would supersede the new credential.
-		t.Cluster.AdminName = fmt.Sprintf("admin-%d", result.Parent.FirstTerm)
-	}
+// writeCluster completes one data directory, and clones it for each node.
+func (t Target) writeCluster(ctx context.Context, directory string, parent *parentState, history *historyCopier, result *NewLedger) error {
+	t.Cluster.Parent, t.Cluster.MinCreatedAt = &result.Parent, parent.store.GetPosition().Time
 	if err := config.WriteCluster(directory, t.Cluster); err != nil {
 		return err
 	}
-	genesis, err := config.LoadGenesis(directory)
-	if err != nil {
+	starter, data := ledgerStarter{stateWriter: &parent.stateWriter}, getStagedDataPath(directory)
+	for _, member := range t.Cluster.Members {
+		nodeConfig, err := config.Load(config.GetConfigPath(directory, member.ID))
+		if err != nil {
+			return err
+		}
+		starter.genesis, starter.signers = nodeConfig.Genesis, append(starter.signers, nodeConfig.Signer)
+	}
+	if result.LedgerID = starter.genesis.LedgerID; !t.Cluster.Insecure {
+		result.AdminName = config.GetFirstAdminName(starter.genesis)
+	}
+	if !t.KeepClientIDs {
+		result.ClientTag = ledger.GetClientTag(result.LedgerID)
+	}
+	if err := history.copyArchivedChunks(ctx, filepath.Join(data, replica.LedgerDirectoryName), starter.genesis, starter.signers); err != nil {
 		return err
 	}
-	result.LedgerID, result.AdminName = genesis.LedgerID, t.Cluster.AdminName
-	var firstData string
-	for _, id := range genesis.GetMemberIDs() {
-		data := filepath.Join(config.GetNodeDirectory(directory, id), DataDirectoryName)
-		if firstData == "" {
-			firstData, err = data, writeDataDirectory(ctx, data, genesis, parent.store, !t.KeepClientIDs)
-		} else {
-			err = cloneDirectory(firstData, data, func(name string) bool { return slices.Contains(immutableExtensions, filepath.Ext(name)) })
-		}
-		if err != nil {
+	if err := starter.writeDataDirectory(data, result.LaterPrincipals); err != nil {
+		return fmt.Errorf("start ledger %s: %w", result.LedgerID, err)
+	}
+	for _, id := range starter.genesis.GetMemberIDs() {
+		nodeData := filepath.Join(config.GetNodeDirectory(directory, id), DataDirectoryName)
+		if err := cloneDirectory(data, nodeData, func(name string) bool { return slices.Contains(immutableExtensions, filepath.Ext(name)) }); err != nil {
 			return fmt.Errorf("write the data directory of node %d: %w", id, err)
 		}
 	}

@@ -6,11 +6,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/audit"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/server/config"
+	"hubbard.example/ledgerkv/internal/storage/chunkstore"
 	"hubbard.example/ledgerkv/internal/storage/requesttable"
 	"hubbard.example/ledgerkv/internal/storage/store"
 	"hubbard.example/ledgerkv/ledger"
@@ -39,11 +41,16 @@ func TestNewLedgerInheritsEveryOutcomeAndVerifies(t *testing.T) {
 			options.RequestLimits = requesttable.Limits{IdleTimeout: time.Hour, MaxActiveClients: 5, MaxOutcomes: 100}
 			parent.store, err = store.Open(options)
 			require.NoError(t, err)
+			parent.ledgerDirectories = []string{filepath.Join(t.TempDir(), "ledger")}
+			parent.chunks, err = chunkstore.Open(vfs.Default, parent.ledgerDirectories[0], genesis)
+			require.NoError(t, err)
 			for index := range keyCount {
 				record := ledger.Record{Kind: ledger.KindTransaction, ID: ledger.TransactionID{Term: 2, Version: ledger.Version(2 + index)}, Time: 1, Writes: []ledger.Write{{Key: []byte{'a' + byte(index)}}}}
 				require.NoError(t, parent.addFrame(record.AppendFrame(nil)))
 			}
 			require.NoError(t, parent.applyPending())
+			parent.root, err = parent.syncRoot(parent.chunks.GetLastID())
+			require.NoError(t, err)
 			batch := &transaction.Batch{BatchHeader: transaction.BatchHeader{Term: 3, FirstVersion: ledger.Version(2 + keyCount), Time: 1}}
 			for index := range clientCount {
 				batch.Decisions = append(batch.Decisions, transaction.Decision{Client: getClient(index), Number: 7, Outcome: transaction.Outcome{ConditionIndex: uint32(index)}})
@@ -66,9 +73,6 @@ func TestNewLedgerInheritsEveryOutcomeAndVerifies(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, transaction.RequestDecided, state)
 			require.EqualValues(t, index, outcome.ConditionIndex)
-			state, _, err = restored.GetOutcome(getClient(index), 8)
-			require.NoError(t, err)
-			require.Equal(t, transaction.RequestRetired, state)
 		}
 		require.NoError(t, restored.Close())
 	}

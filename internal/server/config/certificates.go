@@ -66,7 +66,7 @@ func writeClusterSecrets(directory string, options ClusterOptions, genesis *ledg
 		return err
 	}
 	token, credential := client.GenerateToken()
-	admin := access.Record{Name: cmp.Or(options.AdminName, defaultAdminName), Grants: []access.Grant{{Rights: access.AllRights}}, Credentials: []access.Credential{access.Credential(credential)}}
+	admin := access.Record{Name: GetFirstAdminName(genesis), Grants: []access.Grant{{Rights: access.AllRights}}, Credentials: []access.Credential{access.Credential(credential)}}
 	if err := admin.Validate(); err != nil {
 		return fmt.Errorf("first admin: %w", err)
 	}
@@ -211,4 +211,13 @@ func (c *Config) LoadSecurity(logger *slog.Logger) (*pki.Identity, access.Record
 		return nil, access.Record{}, fmt.Errorf("%s: %w", path, err)
 	}
 	return identity, firstAdmin, nil
+}
+
+// GetFirstAdminName returns the principal of the credential that WriteCluster creates. In a
+// restored ledger the name is new, because the parent's record of a name would supersede the credential.
+func GetFirstAdminName(genesis *ledger.Genesis) string {
+	if genesis.Parent == nil {
+		return defaultAdminName
+	}
+	return defaultAdminName + ledger.GetClientTag(genesis.LedgerID)
 }

@@ -60,13 +60,13 @@ type ClusterOptions struct {
 	ChunkSizeBytes   int64
 	SnapshotInterval ledger.Version
 	Insecure         bool
-	// Certificates and AdminName apply unless Insecure is set. AdminName defaults to
-	// "admin". It must be new if the ledger starts from the state of another.
+	// Certificates apply unless Insecure is set.
 	Certificates CertificateOptions
-	AdminName    string
 	Archive      ArchiveOptions
 	// Parent is set by a restore, which must also fill the data directories.
 	Parent *ledger.Parent
+	// MinCreatedAt is the time of the parent's last record, which the genesis record must not precede.
+	MinCreatedAt ledger.Timestamp
 	// archiveSection, unless empty, takes the place of Archive.
 	archiveSection string
 }
@@ -96,7 +96,7 @@ func WriteCluster(outputDirectory string, options ClusterOptions) error {
 	genesis, signingKeys, err := ledger.NewGenesis(options.Name,
 		cmp.Or(options.ChunkSizeBytes, ledger.DefaultChunkSizeBytes),
 		cmp.Or(options.SnapshotInterval, ledger.DefaultSnapshotInterval),
-		getMemberIDs(options.Members), ledger.Timestamp(time.Now().UnixMicro()), rand.Reader)
+		getMemberIDs(options.Members), max(ledger.Timestamp(time.Now().UnixMicro()), options.MinCreatedAt), rand.Reader)
 	if err == nil {
 		genesis.Parent = options.Parent
 		err = genesis.Validate()

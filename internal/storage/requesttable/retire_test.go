@@ -11,12 +11,13 @@ import (
 
 func TestRetiredClientHasNoNewRequest(t *testing.T) {
 	table := newStoredTable(DefaultLimits)
-	table.applyDecisions(t, 0, newDecision("gate", 2), newDecision("gate", 6), newDecision("last", math.MaxUint64), NewRetirement([]byte("later")))
-	table.RetireClients()
-	table.ResetPages()
+	newRetirement := func(name string) transaction.Decision {
+		return transaction.Decision{Client: []byte(name), Number: retirement.number, Outcome: retirement.getOutcome()}
+	}
+	table.applyDecisions(t, 0, newDecision("gate", 2), newDecision("gate", 6), newRetirement("gate"), newRetirement("later"))
 	table.flushPages()
 	table.reloadPages(t)
-	for _, name := range []string{"gate", "last", "later"} {
+	for _, name := range []string{"gate", "later"} {
 		for _, number := range []uint64{1, 3, 7, math.MaxUint64} {
 			state, _, _ := table.GetOutcome([]byte(name), number)
 			require.Equal(t, transaction.RequestRetired, state, "request %d of %s", number, name)
@@ -32,7 +33,9 @@ func TestRetiredClientHasNoNewRequest(t *testing.T) {
 	table.applyDecisions(t, DefaultLimits.IdleTimeout)
 	state, _ := table.inactive["idle"].GetOutcome(7)
 	require.Equal(t, transaction.RequestNew, state)
-	for _, row := range []InactiveClient{table.inactive["gate"], table.inactive["gate"].RetireClient(), table.inactive["idle"].RetireClient()} {
+	retired, err := DecodeInactiveClient(append(table.inactive["idle"].Encode(), retiredSuffix...))
+	require.NoError(t, err)
+	for _, row := range []InactiveClient{table.inactive["gate"], retired} {
 		for number, expected := range map[uint64]transaction.RequestState{6: transaction.RequestDecided, 7: transaction.RequestRetired, math.MaxUint64: transaction.RequestRetired} {
 			state, _ := row.GetOutcome(number)
 			require.Equal(t, expected, state, "request %d of %+v", number, row)

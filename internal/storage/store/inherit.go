@@ -1,58 +1,47 @@
 package store
 
 import (
-	"bytes"
 	"fmt"
 
+	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
-	"hubbard.example/ledgerkv/internal/storage/requesttable"
+	"hubbard.example/ledgerkv/internal/storage/snapshot"
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// inheritedRowCostBytes is the memory of a memtable row besides its key and value.
-const inheritedRowCostBytes = 96
+// StartLedger applies the genesis record of a ledger that continues this store's,
+// and makes the result its only base. root is the tree root at that record. Keys,
+// tombstones, terms and request outcomes stay; the members and the checkpoint do not.
+// No other call may be in progress, and every flush must be written.
+func (s *Store) StartLedger(genesis *ledger.Genesis, root ledger.Hash) error {
+	next, id := s.applied, genesis.GetID()
+	if link := genesis.Parent; genesis.GetContinuedGenesis() == nil || link.LedgerID != s.options.Genesis.LedgerID ||
+		link.TransactionID != next.LastID || link.StateDigest != next.Digest.String() {
+		return fmt.Errorf("%w: ledger %s does not continue ledger %s at %s with state digest %s",
+			ErrDiverged, genesis.LedgerID, s.options.Genesis.LedgerID, next.LastID, next.Digest)
+	}
+	s.active.rows[string(encodeTermKey(next.LastID.Term))] = versionRange{first: next.termFirstVersion, last: next.LastID.Version}.encodeRow()
+	next.Log = cluster.LogPosition{Term: id.Term, Index: next.Log.Index + 1}
+	next.LastID, next.termFirstVersion, next.LastTransaction = id, id.Version, id.Version
+	next.Time, next.ClusterVersion = genesis.CreatedAt, genesis.GetClusterVersion()
+	next.CheckpointNote, next.Chain, next.PendingMembership = nil, nil, nil
+	s.applied, s.options.Genesis, s.database.ledgerID = next, genesis, genesis.LedgerID
 
-// InheritFrom gives a store at its genesis the request table and the term rows
-// of parent, which is at a flush point and accepts no entry afterwards. It calls
-// flush, which makes the next entry a flush point, whenever the memtable is full.
-// With retiresClients, no inherited client executes another request.
-func (s *Store) InheritFrom(parent *Store, retiresClients bool, flush func() error) error {
-	if position := parent.GetPosition(); position.Log.Index != parent.GetDurableIndex() {
-		return fmt.Errorf("inherit from the store at log index %d: its durable index is %d", position.Log.Index, parent.GetDurableIndex())
-	}
-	lastTerm := versionRange{first: parent.applied.termFirstVersion, last: parent.applied.LastID.Version}
-	s.active.rows[string(encodeTermKey(parent.applied.LastID.Term))] = lastTerm.encodeRow()
-	var pendingBytes int
-	for _, space := range []keyspace{keyspaceTerms, keyspaceInactive} {
-		if err := parent.database.scanKeyspace(parent.database.DB, space, func(key, value []byte) error {
-			if space == keyspaceInactive && retiresClients {
-				inactive, err := requesttable.DecodeInactiveClient(value)
-				if err != nil {
-					return err
-				}
-				value = inactive.RetireClient().Encode()
-			}
-			s.active.rows[string(space.encodeKey(key))] = bytes.Clone(value)
-			if pendingBytes += inheritedRowCostBytes + len(key) + len(value); pendingBytes < s.options.FlushBytes {
-				return nil
-			}
-			pendingBytes = 0
-			return flush()
-		}); err != nil {
-			return fmt.Errorf("inherit keyspace %d: %w", space, err)
-		}
-	}
-	// The table comes last, since a client that it deactivates replaces an inherited row.
-	s.requests = parent.requests
-	if retiresClients {
-		s.requests.RetireClients()
-	}
-	s.requests.ResetPages()
-	return nil
+	flush := s.freezeMemtable(false)
+	// No file of the parent is retained, not even a spare delta: each names the parent's ledger ID.
+	base := snapshot.Point{Index: next.Log.Index, Version: id.Version}
+	s.lastFlush.retention.NewestBase, s.lastFlush.retention.OldestBase, s.options.SpareDeltaBytes = base, base, 1
+	flush.metadata = s.lastFlush
+	return s.WriteFlush(flush, root)
 }
 
-// getAncestorStatus is GetTransactionStatus for an ID of an ancestor ledger.
-// It is committed if the restored state reflects it.
+// GetDataDirectory returns Options.DataDirectory.
+func (s *Store) GetDataDirectory() string {
+	return s.options.DataDirectory
+}
+
+// getAncestorStatus is GetTransactionStatus for an ID of the parent that release
+// 0.1.0 copied. It is committed if the copied state reflects it.
 func (s *Store) getAncestorStatus(id ledger.TransactionID) (transaction.Status, error) {
 	if !s.GetPosition().IsRestoreComplete(s.options.Genesis) {
 		return transaction.StatusUnknown, nil

@@ -1,0 +1,48 @@
+package access
+
+import (
+	"crypto/rand"
+	"slices"
+	"strings"
+
+	"hubbard.example/ledgerkv/internal/model/transaction"
+)
+
+// IntersectRecords returns the record that has only the rights and the credentials of
+// both left and right. If they share no credential, it has one that no client can present.
+func IntersectRecords(left, right Record) Record {
+	if left.Revoked || right.Revoked {
+		return Record{Name: left.Name, Revoked: true}
+	}
+	if !right.IncludesGrants(&left) {
+		left.Grants = intersectGrants(left.Grants, right.Grants)
+	}
+	left.Credentials = slices.DeleteFunc(slices.Clone(left.Credentials), func(credential Credential) bool { return !slices.Contains(right.Credentials, credential) })
+	if len(left.Credentials) == 0 {
+		left.Credentials = []Credential{{TokenSHA256: ComputeHash([]byte(rand.Text() + rand.Text()))}}
+	}
+	return left
+}
+
+// intersectGrants omits the grants beyond maxGrantCount, which only reduces the rights further.
+func intersectGrants(left, right []Grant) (common []Grant) {
+	for _, leftGrant := range left {
+		for _, rightGrant := range right {
+			grant := Grant{Prefix: max(leftGrant.Prefix, rightGrant.Prefix), Rights: leftGrant.Rights & rightGrant.Rights}
+			if grant.Rights == 0 || !strings.HasPrefix(grant.Prefix, min(leftGrant.Prefix, rightGrant.Prefix)) {
+				continue
+			}
+			if index := slices.IndexFunc(common, func(other Grant) bool { return other.Prefix == grant.Prefix }); index >= 0 {
+				common[index].Rights |= grant.Rights
+			} else {
+				common = append(common, grant)
+			}
+		}
+	}
+	return common[:min(len(common), maxGrantCount)]
+}
+
+// ListRecordWrites returns the writes of the transaction that stores record.
+func ListRecordWrites(record *Record) []transaction.Write {
+	return newRecordRequest(record).Writes
+}

@@ -1,0 +1,93 @@
+package tests
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/internal/server/config"
+	"hubbard.example/ledgerkv/internal/testkit/localcluster"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+func TestPythonVerifierFollowsARestore(t *testing.T) {
+	t.Parallel()
+	interpreter, location := findPython(t), t.TempDir()
+	parent := startChangingCluster(t, localcluster.Options{NodeCount: 1, ChunkSizeBytes: 2 << 10, SnapshotInterval: 10})
+	ctx, pair := parent.ctx, verifierPair{t, interpreter, parent.TrustPath}
+	replaced := parent.Nodes[0]
+	parent.addNode(replaced.ID)
+	parent.requireRemoved(replaced)
+	commitSigned := func(cluster *localcluster.Cluster, count int) (id ledger.TransactionID, receiptPath string) {
+		writer := newClient(t, cluster.GetEndpoints()...)
+		for index := range count {
+			result, err := writer.Put(ctx, fmt.Sprint("container/", index%25), []byte{byte(index)})
+			require.NoError(t, err)
+			id = result.TransactionID
+		}
+		return id, pair.writeFile([]byte(runCommand(ctx, t, "receipt", "get", id.String(), "--endpoints", cluster.Nodes[0].Endpoint)))
+	}
+	_, keptReceipt := commitSigned(parent.Cluster, 80)
+	chosen, _ := commitSigned(parent.Cluster, 1)
+	_, discardedReceipt := commitSigned(parent.Cluster, 7)
+	runCommand(ctx, t, listBackupArguments(parent.Cluster, location)...)
+	restore := []string{"restore", location, "--to", fmt.Sprint(chosen.Version)}
+	child, link := startChildCluster(ctx, t, parent.Cluster, 1, restore...)
+	_, childReceipt := commitSigned(child, 1)
+	partial, partialLink := startChildCluster(ctx, t, parent.Cluster, 1, append(restore, "--skip-history")...)
+	for _, cluster := range []*localcluster.Cluster{parent.Cluster, child, partial} {
+		stopAndAudit(ctx, t, cluster)
+	}
+	genesis, err := config.LoadGenesis(child.GetConfigDirectory())
+	require.NoError(t, err)
+
+	directory := parent.Nodes[0].GetLedgerDirectory()
+	require.Equal(t, 7, pair.verifyLedger("link", directory, "--child", child.TrustPath).Discarded.SignedCount)
+	pair.trustPath = partial.TrustPath
+	require.Equal(t, partialLink.FirstVersion, pair.verifyLedger("without history", partial.Nodes[0].GetLedgerDirectory()).FirstVersion)
+
+	pair.trustPath, directory = child.TrustPath, child.Nodes[0].GetLedgerDirectory()
+	require.Equal(t, 82, pair.verifyLedger("restored", directory, "--checkpoint", keptReceipt).TransactionCount)
+	for _, testCase := range []struct {
+		isValid   bool
+		arguments []string
+	}{
+		{true, []string{keptReceipt}},
+		{false, []string{discardedReceipt}},
+		{true, []string{childReceipt, "--checkpoint", keptReceipt}},
+		{false, []string{keptReceipt, "--checkpoint", childReceipt}},
+	} {
+		require.Equal(t, testCase.isValid, pair.runPython(append([]string{"receipt"}, testCase.arguments...)...).OK, testCase)
+		require.Equal(t, testCase.isValid, pair.runVerifier(binaryPath, append([]string{"receipt", "verify", "--json"}, testCase.arguments...)...).OK, testCase)
+	}
+	records := readAllRecords(t, directory)
+	require.False(t, pair.verifyLedger("only the parent's records", writeLedger(t, genesis, records[:chosen.Version])).OK)
+	// No checkpoint of the parent covers its last kept record.
+	records[chosen.Version-1].Salt++
+	require.Equal(t, chosen.Version+1, pair.verifyLedger("rewritten before the genesis record", writeLedger(t, genesis, records[:chosen.Version+1])).Error.Version)
+
+	genesis.Parent.StateDigest, pair.trustPath = link.TreeRoot, parent.TrustPath
+	require.False(t, pair.verifyLedger("wrong link", parent.Nodes[0].GetLedgerDirectory(), "--child", pair.writeFile(genesis.GetRecord().Payload)).OK)
+}
+
+func TestBothVerifiersCheckALedgerThatTheFirstReleaseRestored(t *testing.T) {
+	t.Parallel()
+	content, err := os.ReadFile("testdata/releases/0.1.0.zip")
+	require.NoError(t, err)
+	restored := filepath.Join(extractRelease(t, content), "restored")
+	pair, directory := verifierPair{t, findPython(t), filepath.Join(restored, "config/trust.json")}, filepath.Join(restored, "node-1/ledger")
+	require.True(t, pair.verifyLedger("restored", directory).OK)
+	records := readAllRecords(t, directory)
+	genesis, err := ledger.ParseGenesis(records[0].Payload)
+	require.NoError(t, err)
+	records = slices.DeleteFunc(records, func(record ledger.Record) bool { return record.ID.Term > genesis.Parent.FirstTerm })
+	require.EqualValues(t, genesis.Parent.KeyCount, pair.verifyLedger("before the first start", writeLedger(t, genesis, records)).UnsignedCount)
+	records = records[:5]
+	require.False(t, pair.runPython("ledger", writeLedger(t, genesis, records)).OK, "restored records are missing")
+	records[2].Principal = []byte("clerk")
+	require.False(t, pair.verifyLedger("principal of a restored record", writeLedger(t, genesis, records)).OK)
+}
