@@ -38,6 +38,8 @@ type Options struct {
 	NodeID ledger.NodeID
 	// Peers is in order of preference.
 	Peers []Peer
+	// Confirmer, unless nil, compares each base and delta with those of the other voters.
+	Confirmer Confirmer
 	// RequiredIndex is the log index that the store must reach.
 	RequiredIndex cluster.LogIndex
 	// HasArchive lets the ledger skip the chunks that a peer has found in the archive.

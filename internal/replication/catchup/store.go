@@ -36,6 +36,7 @@ func (s *session) applyDeltas(ctx context.Context, deltas []Delta) error {
 // rebuildStore replaces the store and the snapshot files. It starts from the
 // oldest retained base, so that every manifest of the peer is restorable here.
 func (s *session) rebuildStore(ctx context.Context, inventory Inventory) (err error) {
+	defer s.prepareBase(ctx, inventory)()
 	deltas := inventory.selectDeltasAfter(inventory.BaseIndex)
 	files := slices.Clone(inventory.BaseFiles)
 	for _, delta := range deltas {
@@ -89,7 +90,7 @@ func (s *session) assembleDeltas(ctx context.Context, deltas []Delta) ([]string,
 // obtainDelta returns the path of a verified copy: the retained file if that is intact.
 func (s *session) obtainDelta(ctx context.Context, delta Delta) (string, error) {
 	s.startStep("copying delta %s", delta.Name)
-	verify := func(path string) error { return s.verifyDelta(path, delta) }
+	verify := func(path string) error { return s.verifyDelta(ctx, path, delta) }
 	retainedPath := s.staging.getRetainedPath(delta.Name)
 	if err := verify(retainedPath); !isInvalidFile(err) {
 		return retainedPath, err
@@ -97,7 +98,7 @@ func (s *session) obtainDelta(ctx context.Context, delta Delta) (string, error) 
 	return s.downloadFile(ctx, delta.File, verify)
 }
 
-func (s *session) verifyDelta(path string, expected Delta) error {
+func (s *session) verifyDelta(ctx context.Context, path string, expected Delta) error {
 	actual, err := store.VerifyDelta(s.Store, path)
 	if err != nil {
 		return err
@@ -106,7 +107,7 @@ func (s *session) verifyDelta(path string, expected Delta) error {
 		return fmt.Errorf("%w: delta %s leads from log index %d to %d, version %d and root %v, which differs from the inventory",
 			store.ErrDamaged, expected.Name, actual.PreviousIndex, actual.Position.Log.Index, actual.Position.LastID.Version, actual.Root)
 	}
-	return nil
+	return s.confirmDelta(ctx, path)
 }
 
 // assembleBase prefers the local base at the same flush point. Bases of
@@ -156,13 +157,16 @@ func (s *session) verifyRetainedBase(ctx context.Context, index cluster.LogIndex
 	return s.verifyBase(ctx, s.staging.getRetainedPath(snapshot.FormatBaseName(index)), index, store.VerifyBase)
 }
 
-func (s *session) verifyBase(ctx context.Context, path string, index cluster.LogIndex, verify func(store.Options, string, store.Throttle) (store.Position, error)) error {
+func (s *session) verifyBase(ctx context.Context, path string, index cluster.LogIndex, verify func(store.Options, string, store.Throttle) (store.HashedState, error)) error {
 	s.startStep("verifying the base at log index %d", index)
-	position, err := verify(s.Store, path, func(bytes int) error { return s.renewLease(ctx, bytes/verificationSpeedRatio) })
-	if err == nil && position.Log.Index != index {
-		return fmt.Errorf("%w: base %s is at log index %d, expected %d", store.ErrDamaged, path, position.Log.Index, index)
+	base, err := verify(s.Store, path, func(bytes int) error { return s.renewLease(ctx, bytes/verificationSpeedRatio) })
+	if err != nil {
+		return err
 	}
-	return err
+	if base.Index != index {
+		return fmt.Errorf("%w: base %s is at log index %d, expected %d", store.ErrDamaged, path, base.Index, index)
+	}
+	return s.confirmBase(ctx, base)
 }
 
 // isInvalidFile reports whether another copy of a file would cure err.

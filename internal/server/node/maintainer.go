@@ -9,6 +9,7 @@ import (
 
 	"hubbard.example/ledgerkv/internal/base/timing"
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/replication/cosign"
 )
 
 // maintainer holds the workers that serve, verify and repair the files of one open replica.
@@ -16,6 +17,7 @@ type maintainer struct {
 	*Node
 	current      *instance
 	scrubLimiter *rate.Limiter
+	hashService  *cosign.Service
 
 	snapshotSignal chan struct{}
 	chunkSignal    chan struct{}
@@ -49,12 +51,14 @@ func waitForSignal(ctx context.Context, signal <-chan struct{}) bool {
 
 // maintainReplica runs the work outside the loop of an open replica, until ctx ends.
 func (n *Node) maintainReplica(ctx context.Context, current *instance) {
+	maintenance := newMaintainer(n, current)
+	defer maintenance.startStateHashes()()
 	var workers sync.WaitGroup
 	defer workers.Wait()
-	maintenance := newMaintainer(n, current)
 	for _, work := range []func(context.Context){
 		maintenance.servePeers, maintenance.releaseLeases, maintenance.adjustScrubRate, maintenance.requestRebuild, maintenance.logClockAlarms,
 		maintenance.reportReadDamage, maintenance.repairChunks, maintenance.repairSnapshots, maintenance.scrubStore, maintenance.scrubChunks,
+		maintenance.compareStates,
 	} {
 		workers.Go(func() { work(ctx) })
 	}

@@ -21,6 +21,7 @@ import (
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/replication/catchup"
 	"hubbard.example/ledgerkv/internal/replication/consensus"
+	"hubbard.example/ledgerkv/internal/replication/cosign"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -51,6 +52,7 @@ type repairState struct {
 	// hasSnapshotDamage does not affect service.
 	hasSnapshotDamage atomic.Bool
 	metrics           repairMetrics
+	hashes            stateHashes
 
 	chunkMutex sync.Mutex
 	// damagedChunks holds the sealed chunks that wait for a copy, by first version.
@@ -65,12 +67,15 @@ type repairState struct {
 func newRepairState() *repairState {
 	state := &repairState{damagedChunks: map[ledger.Version]*chunkstore.DamageError{}}
 	state.metrics = newRepairMetrics(state)
+	state.hashes.recordAgreement()
 	return state
 }
 
-// ServeHTTP answers the peers' catch-up requests.
+// ServeHTTP answers the peers' requests for files and state hashes.
 func (s *repairState) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	if handler := s.sourceHandler.Load(); handler != nil {
+	if service := s.hashes.service.Load(); service != nil && request.URL.Path == cosign.Path {
+		service.ServeHTTP(writer, request)
+	} else if handler := s.sourceHandler.Load(); handler != nil {
 		(*handler).ServeHTTP(writer, request)
 	} else {
 		http.Error(writer, "replica is closed or damaged", http.StatusServiceUnavailable)
@@ -123,6 +128,7 @@ func (n *Node) runCatchUp(ctx context.Context, cause error) error {
 	options := catchup.Options{
 		Store:        n.getStoreOptions(),
 		NodeID:       n.config.NodeID,
+		Confirmer:    n.newConfirmer(),
 		HasArchive:   n.archive != nil,
 		StoreDamaged: n.repairs.needsRebuild(),
 		Throttle:     newThrottle(ctx, newLimiter(catchUpBytesPerSecond), n.repairs.metrics.receivedBytes),

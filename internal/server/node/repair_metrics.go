@@ -8,6 +8,8 @@ const (
 	kindChunk    = "chunk"
 	kindSnapshot = "snapshot"
 	kindStore    = "store"
+	// kindStateHash counts the rows that are read for the voters' hashes, and the agreements with a majority.
+	kindStateHash = "state_hash"
 )
 
 type repairMetrics struct {
@@ -50,6 +52,7 @@ func newRepairMetrics(state *repairState) repairMetrics {
 		m.damageFound.WithLabelValues(kind)
 		m.scrubPasses.WithLabelValues(kind)
 	}
+	m.scrubPasses.WithLabelValues(kindStateHash)
 	return m
 }
 

@@ -145,7 +145,7 @@ func (m *maintainer) repairSnapshots(ctx context.Context) {
 			return
 		}
 		err := catchup.RepairSnapshots(ctx, committed, catchup.Options{
-			Store: m.getStoreOptions(), NodeID: m.config.NodeID, Peers: m.listPeers(m.current.getStatus().LeaderID),
+			Store: m.getStoreOptions(), NodeID: m.config.NodeID, Peers: m.listPeers(m.current.getStatus().LeaderID), Confirmer: m.newConfirmer(),
 			Throttle: newThrottle(ctx, newLimiter(catchUpBytesPerSecond), m.repairs.metrics.receivedBytes),
 		}, newThrottle(ctx, newLimiter(catchUpBytesPerSecond), m.repairs.metrics.scrubbedBytes.WithLabelValues(kindStore)))
 		if ctx.Err() != nil {

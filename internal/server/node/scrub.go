@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"hubbard.example/ledgerkv/internal/base/timing"
+	"hubbard.example/ledgerkv/internal/replication/cosign"
 	"hubbard.example/ledgerkv/internal/storage/store"
 )
 
@@ -37,7 +38,8 @@ func (m *maintainer) checkScrubResult(ctx context.Context, err error) bool {
 	return true
 }
 
-// scrubStore verifies the retained snapshot files and recomputes the state digest.
+// scrubStore verifies the retained snapshot files, recomputes the state digest,
+// and compares the state hash with the voters'.
 func (m *maintainer) scrubStore(ctx context.Context) {
 	committed, state := m.current.replica.GetStore(), m.repairs
 	verifyFiles := func(kind string, verify func(store.Throttle) error) bool {
@@ -52,6 +54,10 @@ func (m *maintainer) scrubStore(ctx context.Context) {
 			return
 		}
 		state.storeScrubDueAt = time.Now().Add(scrubInterval)
+		// The service reports a result itself. Without one, compareStates follows.
+		if scrubbed := committed.GetScrubbedState(); scrubbed != nil && committed.GetDamage() == nil {
+			_ = m.hashService.CompareState(ctx, cosign.Request{Index: scrubbed.Index, Priority: cosign.PriorityScrub}, scrubbed.Statement)
+		}
 	}
 }
 

@@ -56,16 +56,19 @@ type Retained struct {
 
 // Pin keeps the files that are retained now, and all later deltas and
 // manifests, until release is called. Later bases expire as usual: together
-// they would hold everything that compactions write. release is idempotent.
-func (d *Directory) Pin() (pinned Retained, release func()) {
+// they would hold everything that compactions write. release is idempotent, and
+// reports whether retention has advanced, so that RemoveUnpinnedFiles has work.
+func (d *Directory) Pin() (pinned Retained, release func() (isOutdated bool)) {
 	d.retentionMutex.Lock()
 	defer d.retentionMutex.Unlock()
 	pin := new(d.retained)
 	d.pins[pin] = true
-	return *pin, func() {
+	return *pin, func() bool {
 		d.retentionMutex.Lock()
 		defer d.retentionMutex.Unlock()
+		wasPinned := d.pins[pin]
 		delete(d.pins, pin)
+		return wasPinned && (pin.OldestBase != d.retained.OldestBase || pin.firstDelta != d.retained.firstDelta)
 	}
 }
 
@@ -148,7 +151,22 @@ func (d *Directory) ApplyRetention(retention Retention, spareBytes int64) (hasEx
 		return false, err
 	}
 	d.retained = Retained{Retention: retention, firstDelta: d.findFirstDelta(contents.Deltas, retention.OldestBase.Index, spareBytes)}
-	firstDelta := d.retained.firstDelta
+	return d.removeExpiredLocked(contents)
+}
+
+// RemoveUnpinnedFiles repeats the last ApplyRetention, after a pin has ended.
+func (d *Directory) RemoveUnpinnedFiles() (hasExpiredBases bool, err error) {
+	d.retentionMutex.Lock()
+	defer d.retentionMutex.Unlock()
+	contents, err := d.ListContents()
+	if err != nil {
+		return false, err
+	}
+	return d.removeExpiredLocked(contents)
+}
+
+func (d *Directory) removeExpiredLocked(contents Contents) (hasExpiredBases bool, err error) {
+	retention, firstDelta := d.retained.Retention, d.retained.firstDelta
 	expiredBases := contents.Bases[:countBelow(contents.Bases, retention.OldestBase.Index)]
 	for pin := range d.pins {
 		expiredBases, firstDelta = slices.DeleteFunc(expiredBases, pin.retainsBase), min(firstDelta, pin.firstDelta)

@@ -26,11 +26,10 @@ const (
 	// iteratorLifetimeBytes is how much a long scan reads before it replaces its
 	// iterator, which would otherwise retain every table compacted meanwhile.
 	iteratorLifetimeBytes = 16 << 20
-	// smallCacheBytes is the block cache of the simulator.
+	// smallCacheBytes is the block cache of the simulator, and of a base, whose scan reads each block once.
 	smallCacheBytes = 8 << 20
-	// maxBaseCacheBytes is the least for which Pebble gives eight processors 32
-	// cache shards. With its minimum of four, parallel scans wait for their locks.
-	maxBaseCacheBytes = 128 << 20
+	// maxBaseOpenFiles suffices for a scan, and leaves the descriptors to the store.
+	maxBaseOpenFiles = 256
 )
 
 // database is Pebble with its failures recorded, where its defaults would exit the process.
@@ -63,11 +62,11 @@ func openDatabase(options Options, path string, isReadOnly bool) (*database, err
 	pebbleOptions.Logger, pebbleOptions.ReadOnly = opened, isReadOnly
 	pebbleOptions.Experimental.CompactionScheduler = newCompactionScheduler()
 	cacheBytes := getBlockCacheBytes(options.CacheBytes)
-	if options.Deterministic {
+	if options.Deterministic || isReadOnly {
 		cacheBytes = smallCacheBytes
-	} else if isReadOnly {
-		// A base keeps no filters in memory, so blocks get their share too.
-		cacheBytes = min(options.CacheBytes, maxBaseCacheBytes)
+	}
+	if isReadOnly {
+		pebbleOptions.MaxOpenFiles = maxBaseOpenFiles
 	}
 	pebbleOptions.Cache = pebble.NewCache(cacheBytes)
 	defer pebbleOptions.Cache.Unref()

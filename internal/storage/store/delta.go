@@ -125,7 +125,7 @@ func readDeltaMetadata(reader *sstable.Reader, ledgerID string) (metadata, error
 // verifyDeltaFile checks every block checksum of a delta and returns its metadata.
 func verifyDeltaFile(options Options, path string, throttle Throttle) (delta metadata, err error) {
 	err = readTable(options.FS, path, throttle, func(reader *sstable.Reader) (err error) {
-		if err = reader.ValidateBlockChecksums(); err == nil {
+		if err = validateTable(reader); err == nil {
 			delta, err = readDeltaMetadata(reader, options.Genesis.LedgerID)
 		}
 		return err

@@ -172,7 +172,11 @@ func (s *Store) maintainSnapshots() error {
 			return err
 		}
 	}
-	hasExpiredBases, err := s.snapshots.ApplyRetention(durable.retention, s.getSpareDeltaBytes())
+	return s.freeExpiredBases(s.snapshots.ApplyRetention(durable.retention, s.getSpareDeltaBytes()))
+}
+
+// freeExpiredBases takes the results of a call that applies retention.
+func (s *Store) freeExpiredBases(hasExpiredBases bool, err error) error {
 	if err != nil || !hasExpiredBases {
 		return err
 	}

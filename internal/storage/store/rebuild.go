@@ -3,12 +3,10 @@ package store
 import (
 	"errors"
 	"fmt"
-	"math"
 
 	"hubbard.example/ledgerkv/internal/base/durable"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/storage/snapshot"
-	"hubbard.example/ledgerkv/ledger"
 )
 
 // A rebuild assembles a whole data directory under stagingName and commits by
@@ -26,49 +24,26 @@ const (
 func Rebuild(options Options, snapshotsDirectory string) (*Store, error) {
 	return openLocked(options, func(options Options) error {
 		source := snapshot.NewDirectory(options.FS, snapshotsDirectory)
-		return rebuildFiles(options, source, math.MaxUint64, func(*Store) error { return nil })
-	})
-}
-
-// RestoreSnapshot creates, in options.DataDirectory, the store at the snapshot
-// point version, and checks its recomputed digest against the manifest. It
-// refuses to replace an existing store.
-func RestoreSnapshot(options Options, snapshotsDirectory string, version ledger.Version) (*Store, error) {
-	return openLocked(options, func(options Options) error {
-		for _, name := range []string{DatabaseDirectoryName, SnapshotsDirectoryName} {
-			if exists, err := checkExists(options.FS, options.getPath(name)); err != nil || exists {
-				return errors.Join(err, fmt.Errorf("restore version %d: %s must not exist", version, options.getPath(name)))
-			}
-		}
-		source := snapshot.NewDirectory(options.FS, snapshotsDirectory)
-		manifest, err := source.ReadManifest(version)
+		contents, err := source.ListContents()
 		if err != nil {
 			return err
 		}
-		return rebuildFiles(options, source, manifest.LogIndex, func(restored *Store) error {
-			if err := compareManifest(manifest, restored.getDurableMetadata(), options.Genesis); err != nil {
-				return err
+		return replaceFiles(options, func(stagingOptions Options) error {
+			if count := len(contents.Bases); count > 0 {
+				if err := stageBase(stagingOptions, source.GetPath(snapshot.FormatBaseName(contents.Bases[count-1]))); err != nil {
+					return err
+				}
 			}
-			return restored.VerifyDigest(nil)
+			return stageDeltas(stagingOptions, source, contents.Deltas)
 		})
 	})
 }
 
-// rebuildFiles installs the newest flush point of source that is at most lastIndex, if verify accepts it.
-func rebuildFiles(options Options, source *snapshot.Directory, lastIndex cluster.LogIndex, verify func(*Store) error) error {
-	contents, err := source.ListContents()
-	if err != nil {
-		return err
-	}
+// replaceFiles installs the data directory that stage fills.
+func replaceFiles(options Options, stage func(stagingOptions Options) error) error {
 	stagingOptions := options
 	stagingOptions.DataDirectory = options.getPath(stagingName)
-	if bases := selectThrough(contents.Bases, lastIndex); len(bases) > 0 {
-		err = stageBase(stagingOptions, source.GetPath(snapshot.FormatBaseName(bases[len(bases)-1])))
-	}
-	if err == nil {
-		err = stageDeltas(stagingOptions, source, selectThrough(contents.Deltas, lastIndex), verify)
-	}
-	if err != nil {
+	if err := stage(stagingOptions); err != nil {
 		return errors.Join(fmt.Errorf("rebuild store: %w", err), options.FS.RemoveAll(stagingOptions.DataDirectory))
 	}
 	if err := options.FS.Rename(stagingOptions.DataDirectory, options.getPath(committedName)); err != nil {
@@ -96,7 +71,7 @@ func stageBase(options Options, basePath string) error {
 	return snapshots.Sync()
 }
 
-func stageDeltas(options Options, source *snapshot.Directory, indexes []cluster.LogIndex, verify func(*Store) error) error {
+func stageDeltas(options Options, source *snapshot.Directory, indexes []cluster.LogIndex) error {
 	staged, err := Open(options)
 	if err != nil {
 		return err
@@ -105,10 +80,7 @@ func stageDeltas(options Options, source *snapshot.Directory, indexes []cluster.
 	for _, index := range selectAfter(indexes, staged.GetDurableIndex()) {
 		paths = append(paths, source.GetPath(snapshot.FormatDeltaName(index)))
 	}
-	if err = staged.ApplyDeltas(paths...); err == nil {
-		err = verify(staged)
-	}
-	return errors.Join(err, staged.Close())
+	return errors.Join(staged.ApplyDeltas(paths...), staged.Close())
 }
 
 // finishRebuild discards an uncommitted rebuild and completes a committed one.

@@ -64,6 +64,14 @@ func TestRetentionIsBoundedUnlessPinned(t *testing.T) {
 	_, err = pin.OpenFile("../store.lock")
 	require.ErrorContains(t, err, "outside the snapshots directory")
 	pin.Release()
+	// Without another flush, the files are those of a store that had no pin.
+	unpinned := openTestStore(t, newTestOptions(vfs.NewMem()))
+	states.applyThrough(t, unpinned, 640)
+	expected, err := unpinned.snapshots.ListContents()
+	require.NoError(t, err)
+	contents, err = store.snapshots.ListContents()
+	require.NoError(t, err)
+	require.Equal(t, expected, contents)
 
 	for _, state := range states[650:] {
 		states.applyThrough(t, store, state.position.Log.Index)
@@ -115,9 +123,10 @@ func TestCrashDuringRebuildLeavesTheOldStoreOrTheNew(t *testing.T) {
 		states.applyThrough(t, source, source.GetPosition().Log.Index+1)
 	}
 	baseIndex := listFiles(t, source).Bases[0].Index
-	position, err := VerifyBase(options, source.snapshots.GetPath(snapshot.FormatBaseName(baseIndex)), nil)
+	hashed, err := VerifyBase(options, source.snapshots.GetPath(snapshot.FormatBaseName(baseIndex)), nil)
 	require.NoError(t, err)
-	require.Equal(t, states[baseIndex].position, position)
+	require.Equal(t, states[baseIndex].position.LastID, hashed.Statement.ID)
+	require.Equal(t, HashedState{Index: baseIndex, Statement: computeRetainedStatement(t, source, baseIndex)}, hashed)
 	states.applyThrough(t, old, 20)
 	require.NoError(t, old.Close())
 

@@ -114,6 +114,10 @@ type Store struct {
 	deltaBytes, flushCount, flushDuration atomic.Uint64
 	// removals counts the goroutines that remove expired bases.
 	removals sync.WaitGroup
+	// readerCount numbers the readers of retained states.
+	readerCount atomic.Uint64
+	// scrubbed is the result of the last VerifyDigest that succeeded, or nil.
+	scrubbed atomic.Pointer[HashedState]
 
 	// scanMutex guards the scan index of every memtable.
 	scanMutex sync.Mutex
@@ -174,7 +178,7 @@ func (s *Store) recoverFiles() (err error) {
 	if err := durable.CreateDirectoryIfMissing(s.options.FS, s.options.getPath(SnapshotsDirectoryName), directoryMode); err != nil {
 		return err
 	}
-	if err := s.snapshots.RemoveTemporaryFiles(); err != nil {
+	if err := errors.Join(s.snapshots.RemoveTemporaryFiles(), s.options.FS.RemoveAll(s.options.getPath(readersDirectoryName))); err != nil {
 		return err
 	}
 	if s.database, err = openDatabase(s.options, s.options.getPath(DatabaseDirectoryName), false); err != nil {

@@ -57,15 +57,19 @@ func readFilter(reader *sstable.Reader) (bloomFilter, error) {
 	return bytes.Clone(filter.BlockData()), nil
 }
 
-// seekRow returns a copy of the newest value of rowKey in one sstable. If that
-// write is a delete, found is true and value is nil. Unless fillsCache, blocks
-// that the cache lacks are read into temporary buffers.
-func seekRow(reader *sstable.Reader, rowKey []byte, fillsCache bool) (value []byte, found bool, err error) {
-	options := sstable.IterOptions{
+func newIteratorOptions(reader *sstable.Reader) sstable.IterOptions {
+	return sstable.IterOptions{
 		FilterBlockSizeLimit: sstable.NeverUseFilterBlock,
 		ReaderProvider:       sstable.MakeTrivialReaderProvider(reader),
 		BlobContext:          sstable.AssertNoBlobHandles,
 	}
+}
+
+// seekRow returns a copy of the newest value of rowKey in one sstable. If that
+// write is a delete, found is true and value is nil. Unless fillsCache, blocks
+// that the cache lacks are read into temporary buffers.
+func seekRow(reader *sstable.Reader, rowKey []byte, fillsCache bool) (value []byte, found bool, err error) {
+	options := newIteratorOptions(reader)
 	if !fillsCache {
 		const blocksPerSeek = 3 // two index levels and the data
 		var buffers block.BufferPool

@@ -66,7 +66,7 @@ type Listing struct {
 type Pin struct {
 	store   *Store
 	pinned  snapshot.Retained
-	release func()
+	release func() (isOutdated bool)
 
 	// mutex guards deltas, which saves a repeated listing from reading each file again.
 	mutex  sync.Mutex
@@ -81,9 +81,20 @@ func (s *Store) PinSnapshots() *Pin {
 	return pin
 }
 
-// Release ends the pin; the next flush applies retention. It is idempotent.
+// Release ends the pin, and removes the files that expired meanwhile. It is idempotent.
 func (p *Pin) Release() {
-	p.release()
+	if !p.release() {
+		return
+	}
+	s := p.store
+	s.databaseMutex.RLock()
+	defer s.databaseMutex.RUnlock()
+	// Open applies retention to a store that is closed or damaged now.
+	if s.checkUsable() == nil {
+		if err := s.freeExpiredBases(s.snapshots.RemoveUnpinnedFiles()); err != nil {
+			s.database.recordFailure(err)
+		}
+	}
 }
 
 // OpenFile opens a file of a Listing for reading.

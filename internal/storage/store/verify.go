@@ -3,12 +3,11 @@ package store
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 
+	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/storage/snapshot"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -27,8 +26,20 @@ func (t Throttle) waitForBytes(bytes int) error {
 	return t(bytes)
 }
 
+// HashedState describes the rows at the flush point Index.
+type HashedState struct {
+	Index     cluster.LogIndex
+	Statement ledger.StateStatement
+}
+
+// GetScrubbedState returns the result of the last VerifyDigest that succeeded, or nil.
+func (s *Store) GetScrubbedState() *HashedState {
+	return s.scrubbed.Load()
+}
+
 // VerifyDigest recomputes the state digest and the key count of the on-disk
-// store at its flush point. A mismatch wraps ErrDamaged.
+// store at its flush point. A mismatch wraps ErrDamaged. The same pass computes
+// the state hash, which the caller can compare with that of other replicas.
 func (s *Store) VerifyDigest(throttle Throttle) error {
 	s.scrubMutex.Lock()
 	defer s.scrubMutex.Unlock()
@@ -37,7 +48,16 @@ func (s *Store) VerifyDigest(throttle Throttle) error {
 	}
 	disk := s.database.NewSnapshot()
 	defer func() { _ = disk.Close() }() // It performs no I/O and returns nil.
-	return s.database.verifyDigest(disk, nil, s.options, s.endAtClose(throttle))
+	point, err := s.database.readMetadata(disk)
+	if err != nil {
+		return err
+	}
+	reader := &StateReader{ledgerID: s.options.Genesis.LedgerID, point: point, base: s.database, view: disk}
+	statement, err := reader.ComputeStatement(s.endAtClose(throttle))
+	if err == nil {
+		s.scrubbed.Store(&HashedState{Index: point.Log.Index, Statement: statement})
+	}
+	return s.database.checkError(err)
 }
 
 // endAtClose returns a Throttle that also fails once the store is closed or damaged.
@@ -50,51 +70,19 @@ func (s *Store) endAtClose(throttle Throttle) Throttle {
 	}
 }
 
-// verifyDigest hashes the ranges between boundaries, which are keys of the live keyspace in order, as separate tasks.
-func (d *database) verifyDigest(reader pebble.Reader, boundaries [][]byte, options Options, throttle Throttle) error {
-	expected, err := d.readMetadata(reader)
-	if err != nil {
-		return err
-	}
-	boundaries = slices.Concat([][]byte{keyspaceLive.encodeKey(nil)}, boundaries, [][]byte{(keyspaceLive + 1).encodeKey(nil)})
-	parts := make([]Position, len(boundaries)-1)
-	err = options.RunTasks(len(parts), func(index int) (err error) {
-		parts[index], err = d.hashRows(reader, boundaries[index], boundaries[index+1], throttle)
-		return err
-	})
-	var actual Position
-	for _, part := range parts {
-		actual.Digest.AddHash(ledger.Hash(part.Digest))
-		actual.KeyCount += part.KeyCount
-	}
-	if err == nil && (actual.Digest != expected.Digest || actual.KeyCount != expected.KeyCount) {
-		err = d.reportIfInvalid(fmt.Errorf("computed digest=%s key_count=%d, expected digest=%s key_count=%d", actual.Digest, actual.KeyCount, expected.Digest, expected.KeyCount))
-	}
-	if err != nil {
-		return fmt.Errorf("verify state at %s: %w", expected.LastID, err)
-	}
-	return nil
+// addLiveRow adds a stored row to Digest and KeyCount.
+func (p *Position) addLiveRow(key, value []byte) error {
+	entry, err := decodeEntry(value)
+	p.Digest.AddHash(ledger.HashEntry(key, entry.ID.Version, entry.Value))
+	p.KeyCount++
+	return markDamage(err)
 }
 
-// hashRows returns the Digest and the KeyCount of the live rows from start up to end.
-func (d *database) hashRows(reader pebble.Reader, start, end []byte, throttle Throttle) (part Position, err error) {
-	var pendingBytes int
-	err = d.scanRows(reader, start, end, func(key, value []byte) error {
-		entry, err := decodeEntry(value)
-		if err != nil {
-			return d.reportIfInvalid(err)
-		}
-		part.Digest.AddHash(ledger.HashEntry(key, entry.ID.Version, entry.Value))
-		part.KeyCount++
-		if pendingBytes += len(key) + len(value); pendingBytes >= throttleUnitBytes {
-			err, pendingBytes = throttle.waitForBytes(pendingBytes), 0
-		}
-		return err
-	})
-	if err == nil {
-		err = throttle.waitForBytes(pendingBytes)
+func (p *Position) compareDigest(expected Position) error {
+	if p.Digest != expected.Digest || p.KeyCount != expected.KeyCount {
+		return markDamage(fmt.Errorf("computed digest=%s key_count=%d, expected digest=%s key_count=%d", p.Digest, p.KeyCount, expected.Digest, expected.KeyCount))
 	}
-	return part, err
+	return nil
 }
 
 // VerifyDelta checks every block of the delta at path and describes it.
@@ -104,32 +92,29 @@ func VerifyDelta(options Options, path string) (Delta, error) {
 }
 
 // VerifyBase checks every block and the state digest of the base directory at
-// path, which it does not modify, and returns its position.
-func VerifyBase(options Options, path string, throttle Throttle) (Position, error) {
+// path, which it does not modify, and returns its state hash.
+func VerifyBase(options Options, path string, throttle Throttle) (HashedState, error) {
 	options = options.applyDefaults()
 	names, err := options.FS.List(path)
 	if err != nil {
-		return Position{}, fmt.Errorf("list base %s: %w", path, classifyError(err))
+		return HashedState{}, fmt.Errorf("list base %s: %w", path, classifyError(err))
 	}
 	throttle = throttle.serializeCalls()
 	err = options.RunTasks(len(names), func(index int) error { return VerifyTable(options, options.FS.PathJoin(path, names[index]), throttle) })
 	if err != nil {
-		return Position{}, err
+		return HashedState{}, err
 	}
 	return VerifyBaseDigest(options, path, throttle)
 }
 
 // VerifyBaseDigest is VerifyBase for a base whose tables have passed VerifyTable.
-func VerifyBaseDigest(options Options, path string, throttle Throttle) (Position, error) {
-	options = options.applyDefaults()
-	base, err := readBase(options, path, func(base *database) error {
-		boundaries, err := base.partitionLiveRows(minPartitionBytes)
-		if err != nil {
-			return err
-		}
-		return base.verifyDigest(base.DB, boundaries, options, throttle.serializeCalls())
+func VerifyBaseDigest(options Options, path string, throttle Throttle) (hashed HashedState, err error) {
+	_, err = readBase(options.applyDefaults(), path, func(reader *StateReader) (err error) {
+		hashed.Index = reader.point.Log.Index
+		hashed.Statement, err = reader.ComputeStatement(throttle)
+		return err
 	})
-	return base.Position, err
+	return hashed, err
 }
 
 // VerifyTable checks the block checksums of path if it names a table or a delta.
@@ -137,24 +122,29 @@ func VerifyTable(options Options, path string, throttle Throttle) error {
 	if !strings.HasSuffix(path, tableSuffix) && !strings.HasSuffix(path, snapshot.DeltaSuffix) {
 		return nil
 	}
-	return readTable(options.applyDefaults().FS, path, throttle, (*sstable.Reader).ValidateBlockChecksums)
+	return readTable(options.applyDefaults().FS, path, throttle, validateTable)
+}
+
+// validateTable also refuses what no store writes, and what a scan and a lookup would read differently.
+func validateTable(reader *sstable.Reader) error {
+	if unexpected := reader.Attributes &^ (sstable.AttributePointKeys | sstable.AttributeTwoLevelIndex | sstable.AttributeValueBlocks); unexpected != 0 {
+		return fmt.Errorf("table has the attributes %s, expected only puts and deletes of single rows", unexpected)
+	}
+	return reader.ValidateBlockChecksums()
 }
 
 // readBase opens a base read-only, calls verify if it is not nil, and returns the metadata.
-func readBase(options Options, path string, verify func(*database) error) (metadata, error) {
-	base, err := openDatabase(options, path, true)
-	if err != nil {
-		return metadata{}, err
-	}
-	stored, err := base.readMetadata(base.DB)
-	if err == nil && stored.retention.FlushOrdinal == 0 {
+func readBase(options Options, path string, verify func(*StateReader) error) (metadata, error) {
+	reader := &StateReader{ledgerID: options.Genesis.LedgerID}
+	err := reader.openBase(options, path)
+	if err == nil && reader.point.retention.FlushOrdinal == 0 {
 		err = fmt.Errorf("%w: no metadata row", ErrDamaged)
 	}
 	if err == nil && verify != nil {
-		err = verify(base)
+		err = verify(reader)
 	}
-	if err = errors.Join(err, base.Close()); err != nil {
+	if err = errors.Join(err, reader.Close()); err != nil {
 		return metadata{}, fmt.Errorf("read base %s: %w", path, err)
 	}
-	return stored, nil
+	return reader.point, nil
 }

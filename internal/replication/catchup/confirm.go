@@ -1,0 +1,54 @@
+package catchup
+
+import (
+	"context"
+	"sync"
+
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/storage/store"
+)
+
+// pollsPerLeaseRenewal polls of the voters, of about a second each, pass between two renewals.
+const pollsPerLeaseRenewal = 16
+
+// Confirmer authenticates files whose checksums and state digest are valid, which
+// whoever can write to one peer's disk could achieve. A contradiction wraps store.ErrDamaged.
+type Confirmer interface {
+	// PrepareBase has the voters hash their state at index, until ctx ends.
+	PrepareBase(ctx context.Context, index cluster.LogIndex)
+	// ConfirmBase calls onPending periodically while it waits.
+	ConfirmBase(ctx context.Context, base store.HashedState, onPending func() error) error
+	ConfirmDelta(ctx context.Context, delta store.HashedState) error
+}
+
+// prepareBase starts the voters' hashes before the copy, during which their own base may expire.
+func (s *session) prepareBase(ctx context.Context, inventory Inventory) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var worker sync.WaitGroup
+	if s.Confirmer != nil && len(inventory.BaseFiles) > 0 {
+		worker.Go(func() { s.Confirmer.PrepareBase(ctx, inventory.BaseIndex) })
+	}
+	return func() {
+		cancel()
+		worker.Wait()
+	}
+}
+
+func (s *session) confirmBase(ctx context.Context, base store.HashedState) error {
+	if s.Confirmer == nil {
+		return nil
+	}
+	s.startStep("waiting for the voters' hashes of the base at log index %d", base.Index)
+	return s.Confirmer.ConfirmBase(ctx, base, func() error { return s.renewLease(ctx, leaseRenewalBytes/pollsPerLeaseRenewal) })
+}
+
+func (s *session) confirmDelta(ctx context.Context, path string) error {
+	if s.Confirmer == nil {
+		return nil
+	}
+	delta, err := store.HashDelta(s.Store, path)
+	if err != nil {
+		return err
+	}
+	return s.Confirmer.ConfirmDelta(ctx, delta)
+}

@@ -1,0 +1,134 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"hubbard.example/ledgerkv/internal/base/timing"
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/replication/cosign"
+	"hubbard.example/ledgerkv/internal/storage/store"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+const (
+	// exportHashBytesPerSecond is the default rate of a backup, whose copy the hash overlaps.
+	exportHashBytesPerSecond = 64 << 20
+	// rebuildHashBytesPerSecond is about the rate at which a node copies and then verifies a base.
+	rebuildHashBytesPerSecond = 200 << 20
+	// comparisonInterval is the longest time without a comparison of the state with the voters'.
+	comparisonInterval      = 24 * time.Hour
+	maxComparisonRetryDelay = 10 * time.Minute
+)
+
+// stateHashes is the node's part in package cosign. It outlives a replica.
+type stateHashes struct {
+	// service is nil unless a replica is open and its store is trusted.
+	service atomic.Pointer[cosign.Service]
+	// agreedAt is when a majority last had this node's state hash, or else the start
+	// of the process. It is nil after a copy of files that no majority confirmed.
+	agreedAt atomic.Pointer[time.Time]
+}
+
+func (h *stateHashes) recordAgreement() {
+	h.agreedAt.Store(new(time.Now()))
+}
+
+func (h *stateHashes) isComparisonDue() bool {
+	agreedAt := h.agreedAt.Load()
+	return agreedAt == nil || time.Since(*agreedAt) >= comparisonInterval
+}
+
+// collectStatement is cosign.Service.CollectStatement.
+func (h *stateHashes) collectStatement(ctx context.Context, index cluster.LogIndex, holderID ledger.NodeID) ([]byte, error) {
+	service := h.service.Load()
+	if service == nil {
+		return nil, fmt.Errorf("%w: its replica is closed or damaged", cluster.ErrUnavailable)
+	}
+	return service.CollectStatement(ctx, index, holderID)
+}
+
+// getFromConnectedPeer spares each poll of the voters the timeout of one that is down.
+func (n *Node) getFromConnectedPeer(ctx context.Context, peerID ledger.NodeID, path string, header http.Header) (*http.Response, error) {
+	if !n.transport.IsConnected(peerID) {
+		return nil, errors.New("not connected")
+	}
+	return n.transport.Get(ctx, peerID, path, header)
+}
+
+func (n *Node) newConfirmer() cosign.Confirmer {
+	return cosign.Confirmer{
+		NodeID:  n.config.NodeID,
+		AskPeer: cosign.NewAskFunc(n.getFromConnectedPeer),
+		GetVoterIDs: func() []ledger.NodeID {
+			return (&ledger.Membership{Nodes: n.members.list()}).GetVoterIDs()
+		},
+		OnUnconfirmed: func() {
+			if n.repairs.hashes.agreedAt.Swap(nil) != nil {
+				n.logger.Warn("no majority of the voters can confirm the copied state now; it is compared once one can")
+			}
+		},
+	}
+}
+
+// startStateHashes leaves m.hashService nil if the store is damaged.
+func (m *maintainer) startStateHashes() (stop func()) {
+	if m.repairs.checkStore() != nil {
+		return func() {}
+	}
+	limiters := map[cosign.Priority]*rate.Limiter{
+		cosign.PriorityScrub: m.scrubLimiter, cosign.PriorityExport: newLimiter(exportHashBytesPerSecond), cosign.PriorityRebuild: newLimiter(rebuildHashBytesPerSecond),
+	}
+	m.hashService = cosign.NewService(cosign.Options{
+		Store:  m.current.replica.GetStore(),
+		Signer: m.config.Signer,
+		GetVerifier: func() (*ledger.Verifier, error) {
+			return ledger.NewVerifier(m.config.Genesis, m.current.getStatus().Chain...)
+		},
+		AskPeer: cosign.NewAskFunc(m.getFromConnectedPeer),
+		NewThrottle: func(ctx context.Context, priority cosign.Priority) store.Throttle {
+			return newThrottle(ctx, limiters[priority], m.repairs.metrics.scrubbedBytes.WithLabelValues(kindStateHash))
+		},
+		OnFailure: func(err error) {
+			if errors.Is(err, cosign.ErrOutvoted) {
+				m.current.stopWithError(err)
+			} else {
+				// Any failure but damage concerns only the node that asked.
+				m.reportDamage(err)
+			}
+		},
+		OnAgreement: func() {
+			m.repairs.hashes.recordAgreement()
+			m.repairs.metrics.scrubPasses.WithLabelValues(kindStateHash).Inc()
+		},
+	})
+	m.repairs.hashes.service.Store(m.hashService)
+	return func() {
+		m.repairs.hashes.service.Store(nil)
+		m.hashService.Close()
+	}
+}
+
+// compareStates has the voters hash one state, unless a scrub or an export has done
+// so recently. A long scrub under load ends after the others have dropped its flush point.
+func (m *maintainer) compareStates(ctx context.Context) {
+	var retries backoff
+	for m.hashService != nil && timing.SleepContext(ctx, scrubStartDelay) {
+		if !m.repairs.hashes.isComparisonDue() {
+			timing.SleepContext(ctx, time.Minute)
+			continue
+		}
+		// Each voter's job compares its own result.
+		_, err := m.hashService.CollectStatement(ctx, m.current.replica.GetStore().GetDurableIndex(), m.config.NodeID)
+		if err != nil {
+			m.logger.Debug("the comparison of the state must be repeated", "error", err)
+		}
+		timing.SleepContext(ctx, scrubStartDelay+retries.getNextDelay(maxComparisonRetryDelay))
+	}
+}

@@ -1,0 +1,133 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"hubbard.example/ledgerkv/internal/storage/requesttable"
+	"hubbard.example/ledgerkv/internal/storage/snapshot"
+	"hubbard.example/ledgerkv/internal/storage/statehash"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// restoredTableBytes is the size at which a restore starts another table.
+const restoredTableBytes = 64 << 20
+
+// RestoreSignedSnapshot creates, in options.DataDirectory, the store that expected
+// describes, from the files in snapshotsDirectory. It refuses to replace a store.
+//
+// It copies the rows that it hashes into new tables. The given tables could hold a
+// filter, an index or a range deletion that shows a lookup other rows than a scan.
+func RestoreSignedSnapshot(options Options, snapshotsDirectory string, expected ledger.StateStatement) (*Store, error) {
+	return restoreRows(options, snapshotsDirectory, expected.ID.Version, func(actual ledger.StateStatement) error {
+		if actual != expected {
+			return fmt.Errorf("%w: the files hold %s, and the voters signed %s", ErrDamaged, actual, expected)
+		}
+		return nil
+	})
+}
+
+// RestoreSnapshot is RestoreSignedSnapshot for files that the caller trusts. It
+// compares their keys with their own state digest, which detects corruption only.
+func RestoreSnapshot(options Options, snapshotsDirectory string, version ledger.Version) (*Store, error) {
+	return restoreRows(options, snapshotsDirectory, version, func(ledger.StateStatement) error { return nil })
+}
+
+func restoreRows(options Options, snapshotsDirectory string, version ledger.Version, verify func(ledger.StateStatement) error) (*Store, error) {
+	return openLocked(options, func(options Options) error {
+		for _, name := range []string{DatabaseDirectoryName, SnapshotsDirectoryName} {
+			if exists, err := checkExists(options.FS, options.getPath(name)); err != nil || exists {
+				return errors.Join(err, fmt.Errorf("restore version %d: %s must not exist", version, options.getPath(name)))
+			}
+		}
+		reader, err := OpenSnapshot(options, snapshotsDirectory, version)
+		if err != nil {
+			return err
+		}
+		err = replaceFiles(options, func(stagingOptions Options) error {
+			staged, err := Open(stagingOptions)
+			if err != nil {
+				return err
+			}
+			return errors.Join(staged.copyRows(reader, verify), staged.Close())
+		})
+		return errors.Join(err, reader.Close())
+	})
+}
+
+// copyRows fills the database of an empty store. The next Open makes it the only base.
+func (s *Store) copyRows(reader *StateReader, verify func(ledger.StateStatement) error) error {
+	point := reader.point
+	base := snapshot.Point{Index: point.Log.Index, Version: point.LastID.Version}
+	point.previousIndex, point.retention = 0, snapshot.Retention{FlushOrdinal: snapshot.BaseIntervalFlushes, NewestBase: base, OldestBase: base}
+	// Tombstones arrive among the live rows, but sort after them.
+	rows, tombstones := &tableSeries{store: s, name: "rows"}, &tableSeries{store: s, name: "tombstones"}
+	statement, err := reader.hashState(nil, func(row statehash.Row) error {
+		switch {
+		case row.Kind == statehash.KindActiveClient:
+			return rows.addRow(keyspacePages, requesttable.AppendPageKey(nil, row.Key, point.retention.FlushOrdinal), row.Value)
+		case row.Kind == statehash.KindInactiveClient:
+			return rows.addRow(keyspaceInactive, row.Key, row.Value)
+		case row.Kind == statehash.KindTerm:
+			return rows.addRow(keyspaceTerms, row.Key, row.Value)
+		case row.Kind == statehash.KindPosition:
+			return rows.addRow(keyspaceMetadata, nil, point.encodeRow(reader.ledgerID))
+		case row.Value[0] == 0:
+			return rows.addRow(keyspaceLive, row.Key, row.Value[1:])
+		default:
+			return tombstones.addRow(keyspaceTombstones, row.Key, row.Value[1:])
+		}
+	})
+	if err = errors.Join(err, rows.finishTable(), tombstones.finishTable()); err == nil {
+		err = verify(statement)
+	}
+	if err == nil {
+		err = s.database.Ingest(context.Background(), append(rows.paths, tombstones.paths...))
+	}
+	if err != nil {
+		return err
+	}
+	return cmp.Or(writeManifest(s.snapshots, s.options.Genesis, point), s.snapshots.Sync())
+}
+
+// tableSeries writes ascending rows to temporary tables of bounded size.
+type tableSeries struct {
+	store *Store
+	name  string
+	paths []string
+	// table is nil between two tables.
+	table *sstable.Writer
+	key   []byte
+}
+
+func (t *tableSeries) addRow(space keyspace, key, value []byte) error {
+	options := &t.store.options
+	if t.table == nil {
+		path := t.store.snapshots.GetPath(fmt.Sprintf("%s-%d%s", t.name, len(t.paths), snapshot.TemporarySuffix))
+		file, err := createBufferedFile(options.FS, path, vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		writerOptions := tableOptions.MakeWriterOptions(len(tableOptions.Levels)-1, databaseFormat.MaxTableFormat())
+		t.paths, t.table = append(t.paths, path), sstable.NewWriter(objstorageprovider.NewFileWritable(file), writerOptions)
+	}
+	t.key = appendRowKey(t.key[:0], space, key)
+	if err := t.table.Set(t.key, value); err != nil || t.table.Raw().EstimatedSize() < uint64(restoredTableBytes/max(options.sizeDivisor, 1)) {
+		return err
+	}
+	return t.finishTable()
+}
+
+func (t *tableSeries) finishTable() error {
+	table := t.table
+	if t.table = nil; table == nil {
+		return nil
+	}
+	return table.Close()
+}
