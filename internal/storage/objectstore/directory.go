@@ -10,7 +10,6 @@ import (
 	"os"
 	"path"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -36,10 +35,11 @@ type directoryBucket struct {
 	// fileSystem paces writeback, in case the directory shares a disk with a WAL.
 	fileSystem  vfs.FS
 	cleanupOnce sync.Once
+	lister      directoryLister
 }
 
 func newDirectoryBucket(path string) *directoryBucket {
-	return &directoryBucket{path: path, fileSystem: host.NewFileSystem()}
+	return &directoryBucket{path: path, fileSystem: host.NewFileSystem(), lister: directoryLister{windowNameCount: defaultWindowNameCount}}
 }
 
 // useRoot opens the directory for each call, so that a missing directory is
@@ -142,10 +142,9 @@ func (b *directoryBucket) GetObjectSize(_ context.Context, name string) (sizeByt
 func (b *directoryBucket) ListObjects(_ context.Context, directory, startAfter string, limit int) (objects []Object, err error) {
 	var visitDirectory func(directory string) error
 	visitDirectory = func(directory string) error {
-		names, err := b.listNamesAfter(directory, startAfter)
-		for _, name := range names {
-			if err != nil || len(objects) >= limit {
-				break
+		for name, err := range b.lister.iterateNames(b.path, directory, startAfter) {
+			if err != nil {
+				return b.confirmRemoval(directory, err)
 			}
 			var info fs.FileInfo
 			if subdirectory, isDirectory := strings.CutSuffix(name, "/"); isDirectory {
@@ -155,8 +154,11 @@ func (b *directoryBucket) ListObjects(_ context.Context, directory, startAfter s
 			} else {
 				err = b.confirmRemoval(name, err)
 			}
+			if err != nil || len(objects) >= limit {
+				return err
+			}
 		}
-		return err
+		return nil
 	}
 	err = visitDirectory(directory)
 	return objects, err
@@ -170,30 +172,6 @@ func (b *directoryBucket) confirmRemoval(name string, cause error) error {
 		}
 		return cause
 	})
-}
-
-// listNamesAfter returns the sorted names in directory, those of subdirectories with a final slash.
-func (b *directoryBucket) listNamesAfter(directory, startAfter string) (names []string, err error) {
-	// Entries read through an os.Root would each cost a stat.
-	file, err := os.Open(filepath.Join(b.path, directory))
-	if err != nil {
-		return nil, b.confirmRemoval(directory, err)
-	}
-	entries, err := file.ReadDir(0)
-	if err = errors.Join(err, file.Close()); err != nil {
-		return nil, b.confirmRemoval(directory, err)
-	}
-	for _, entry := range entries {
-		name := strings.TrimPrefix(directory+"/"+entry.Name(), "/")
-		if entry.IsDir() {
-			name += "/"
-		}
-		if entry.Name() != temporaryDirectory && (name > startAfter || (entry.IsDir() && strings.HasPrefix(startAfter, name))) {
-			names = append(names, name)
-		}
-	}
-	slices.Sort(names)
-	return names, nil
 }
 
 func (b *directoryBucket) DeleteObject(_ context.Context, name string) error {
