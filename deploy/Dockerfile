@@ -5,7 +5,8 @@ COPY go.mod go.sum ./
 RUN go mod download
 COPY . .
 RUN CGO_ENABLED=0 go build -trimpath -o /image/ledgerkv ./cmd/ledgerkv \
- && install -d -m 0700 -o 65532 -g 65532 /image/var/lib/ledgerkv /image/run/ledgerkv
+ && install -d -m 0700 -o 65532 -g 65532 /image/var/lib/ledgerkv /image/run/ledgerkv \
+ && install -d -m 1777 /image/tmp
 
 FROM scratch
 # The roots are for an archive behind HTTPS.

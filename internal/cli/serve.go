@@ -2,13 +2,17 @@ package cli
 
 import (
 	"net"
+	"os"
+	"os/signal"
 	"strconv"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"hubbard.example/ledgerkv/internal/base/host"
+	"hubbard.example/ledgerkv/internal/base/logqueue"
 	"hubbard.example/ledgerkv/internal/server/config"
 	"hubbard.example/ledgerkv/internal/server/node"
 	"hubbard.example/ledgerkv/internal/storage/store"
@@ -17,6 +21,8 @@ import (
 
 // maxBatchInterval keeps a checkpoint, which takes two batches, within about a second.
 const maxBatchInterval = 250 * time.Millisecond
+
+const logDrainTimeout = 2 * time.Second
 
 func newServeCommand() *cobra.Command {
 	var options node.Options
@@ -37,10 +43,22 @@ leadership, answers the requests in flight and exits with status 0.`,
 			if options.BatchInterval < 0 || options.BatchInterval > maxBatchInterval {
 				return newUsageError("--batch-interval %s is not between 0 and %s", options.BatchInterval, maxBatchInterval)
 			}
-			logger, err := logging.newLogger(command.ErrOrStderr())
+			// Neither a closed terminal nor the exit of the log's reader ends a node.
+			signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE)
+			logWriter := logqueue.NewWriter(command.ErrOrStderr())
+			logger, err := logging.newLogger(logWriter)
 			if err != nil {
 				return err
 			}
+			logWriter.OnDropped = func(lineCount int) {
+				logger.Warn("dropped log lines while standard error was blocked", "line_count", lineCount)
+			}
+			defer func() {
+				if !logWriter.WaitUntilDrained(logDrainTimeout) && err != nil {
+					// Printing err would block, and keep a failed node from being restarted.
+					os.Exit(exitFailure)
+				}
+			}()
 			if options.Config, err = config.Load(configPath); err != nil {
 				return err
 			}

@@ -45,6 +45,7 @@ type electionTimer struct {
 	lateness        time.Duration
 	latenessDecayAt time.Time
 
+	extension        timeoutExtension
 	campaignAt       time.Time
 	failedRoundCount int
 	// hasWithdrawn is set if the current campaign must not start a term.
@@ -62,8 +63,21 @@ func (e *electionTimer) getTimeout() time.Duration {
 	return 2*e.commitLatency + max(getSilenceTimeout(e.heartbeatInterval), e.heartbeatInterval+3*e.lateness)
 }
 
+// timeoutExtension lets one pause of this process extend a timeout. If every pause
+// did, a machine whose timers always fire late would never reach it.
+type timeoutExtension struct{ isUsed bool }
+
+func (e *timeoutExtension) limitPause(pause time.Duration) time.Duration {
+	if e.isUsed {
+		return 0
+	}
+	e.isUsed = pause > 0
+	return pause
+}
+
 // excludePause keeps a pause of this process from counting as the leader's silence.
 func (e *electionTimer) excludePause(pause time.Duration) {
+	pause = e.extension.limitPause(pause)
 	e.contactAt = e.contactAt.Add(pause)
 	e.campaignAt = e.campaignAt.Add(pause)
 }
@@ -81,7 +95,7 @@ func (e *electionTimer) recordLeaderContact(leaderID ledger.NodeID, hints hints,
 	if leaderID == e.leaderID {
 		e.observeSilence(now.Sub(e.contactAt), now)
 	}
-	e.leaderID, e.contactAt, e.failedRoundCount = leaderID, now, 0
+	e.leaderID, e.contactAt, e.failedRoundCount, e.extension = leaderID, now, 0, timeoutExtension{}
 	e.heartbeatInterval, e.commitLatency, e.successorID = hints.heartbeatInterval, hints.commitLatency, hints.successorID
 	// If a later term removes the leader, its candidate gets a full timeout.
 	e.campaignAt = now.Add(e.getTimeout())
@@ -179,6 +193,7 @@ func (n *Node) getRankDelay() time.Duration {
 func (n *Node) deferCampaign() {
 	const maxDoublingCount = 8
 	timer := &n.election
+	timer.extension = timeoutExtension{}
 	backoff := min(minRoundTimeout<<min(timer.failedRoundCount, maxDoublingCount), maxBackoff)
 	timeout := backoff + 3*max(timer.commitLatency, n.writer.syncLatency)
 	timer.campaignAt = n.now.Add(timeout + time.Duration(n.options.Random.Int64N(int64(timeout))))

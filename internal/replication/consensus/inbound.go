@@ -55,7 +55,7 @@ func (n *Node) HandleEnvelope(peerID ledger.NodeID, envelope *Envelope) error {
 		n.leadership.followers[peerID] = followerContact{at: n.now, hints: envelope.hints}
 	} else if n.state.LeaderID == peerID {
 		n.election.recordLeaderContact(peerID, envelope.hints, n.now)
-		n.replicatedIndex = envelope.hints.replicatedIndex
+		n.replicatedIndex, n.applyLag.leaderAppliedIndex = envelope.hints.replicatedIndex, envelope.hints.appliedIndex
 	}
 	return nil
 }

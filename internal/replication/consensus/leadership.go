@@ -33,6 +33,7 @@ type leadership struct {
 	timedAt    time.Time
 
 	applyProgressAt time.Time
+	applyExtension  timeoutExtension
 	resigning       bool
 	transferAbortAt time.Time
 	lastSuccessorID ledger.NodeID
@@ -66,6 +67,10 @@ func (n *Node) startLeadership() {
 	})
 }
 
+func (l *leadership) recordApplyProgress(now time.Time) {
+	l.applyProgressAt, l.applyExtension = now, timeoutExtension{}
+}
+
 func (n *Node) recordProposal(payloadBytes int) {
 	state := &n.leadership
 	if state.timedIndex == 0 {
@@ -83,7 +88,7 @@ func (n *Node) advanceLeadership() time.Time {
 		state.timedIndex = 0
 	}
 	if n.appliedIndex >= n.state.CommitIndex {
-		state.applyProgressAt = n.now
+		state.recordApplyProgress(n.now)
 	}
 	state.backlogPacer.refillCredit(n.now, n.election.commitLatency)
 	n.advanceTransfer()

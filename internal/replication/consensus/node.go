@@ -124,6 +124,7 @@ type Node struct {
 	writer     logWriter
 	election   electionTimer
 	leadership leadership
+	applyLag   applyLagMonitor
 	// grantedCPUPercent is 0 if unknown.
 	grantedCPUPercent int
 	// nextStealHandoverAt outlasts a leadership.
@@ -302,7 +303,7 @@ func (n *Node) ConfirmApplied() {
 	n.applyLatency = smoothLatency(n.applyLatency, n.now.Sub(n.pendingApplies[0].startedAt))
 	n.pendingApplies[0], n.pendingApplies = pendingApply{}, n.pendingApplies[1:]
 	n.appliedIndex = cluster.LogIndex(reply.Entries[len(reply.Entries)-1].GetIndex())
-	n.leadership.applyProgressAt = n.now
+	n.leadership.recordApplyProgress(n.now)
 	_ = n.raft.Step(reply)
 }
 
@@ -312,12 +313,13 @@ func (n *Node) SetTime(now time.Time, wallTime ledger.Timestamp, pause time.Dura
 	n.now = now
 	n.clock.SetLocalTime(now, wallTime)
 	n.election.excludePause(pause)
-	n.leadership.applyProgressAt = n.leadership.applyProgressAt.Add(pause)
+	n.leadership.applyProgressAt = n.leadership.applyProgressAt.Add(n.leadership.applyExtension.limitPause(pause))
 }
 
 // CheckTimers acts on the timers that are due and returns when the next one is.
 func (n *Node) CheckTimers() time.Time {
 	n.announceRoster()
+	n.advanceApplyLag()
 	switch {
 	case n.raft == nil:
 		return n.advancePoll()

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"time"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
@@ -56,6 +57,8 @@ func (r *Replica) GetStatus() Status {
 		status.Detail = "no leader is known"
 	case r.applied.Log.Term != status.Term:
 		status.Detail = "applying the log up to the current term"
+	case r.consensus.CountLaggingEntries() > 0:
+		status.Detail = fmt.Sprintf("its state is %d log entries behind", r.consensus.CountLaggingEntries())
 	}
 	return status
 }

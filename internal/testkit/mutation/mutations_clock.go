@@ -4,5 +4,7 @@ func init() {
 	registerMutations(
 		newSimulationMutation("clock/leader-clock-trusted", "TestMinorityOfClocksDoesNotMoveRecordTime", "record time",
 			replaceText("replication/ledgerclock/clock.go", "c.wallTime.Subtract(times[index]).Abs() <= Tolerance", "true")),
+		newSimulationMutation("clock/every-late-timer-extends", "TestLateTimersElectALeader", "while waiting until the nodes are ready",
+			replaceText("replication/consensus/election.go", "e.isUsed = pause > 0", "")),
 	)
 }

@@ -58,6 +58,8 @@ type Config struct {
 	NetworkLatency time.Duration
 	DiskLatency    time.Duration
 	TaskLatency    time.Duration
+	// TimerDelay is how late the timer of the loop fires.
+	TimerDelay time.Duration
 	// SpikeProbability is the share of samples that are up to 100 times longer.
 	SpikeProbability float64
 	// UnsyncedSurvivalProbability is the share of unsynced sectors that a power loss keeps.

@@ -14,7 +14,7 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// settleDuration exceeds the delay after which a replica writes buffered records.
+// settleDuration exceeds the delay after which a replica with punctual timers writes buffered records.
 const settleDuration = 20 * time.Millisecond
 
 // HealFaults removes every Rule, hold, pause, pending crash and network fault, and starts every node.
@@ -54,7 +54,7 @@ func (c *Cluster) CheckInvariants() {
 			return false
 		}
 		if version := c.Checker.GetLastID().Version; version != settledVersion {
-			settledVersion, settledAt = version, c.GetTime().Add(settleDuration)
+			settledVersion, settledAt = version, c.GetTime().Add(settleDuration+2*c.config.TimerDelay)
 		}
 		return c.GetTime().After(settledAt)
 	})

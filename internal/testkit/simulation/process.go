@@ -171,7 +171,11 @@ func (p *process) runRound() {
 	p.observeStatus()
 	if p.wakeAt.IsZero() || wakeAt.Before(p.wakeAt) {
 		p.wakeAt = wakeAt
-		c.timeline.scheduleStep(wakeAt.Sub(c.GetTime()), func() {
+		delay := wakeAt.Sub(c.GetTime())
+		if c.config.TimerDelay > 0 {
+			delay += c.drawLatency(c.config.TimerDelay)
+		}
+		c.timeline.scheduleStep(delay, func() {
 			if p.wakeAt.Equal(wakeAt) {
 				p.wakeAt = time.Time{}
 				p.requestRound()

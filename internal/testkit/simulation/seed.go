@@ -75,6 +75,8 @@ func runSeed(seed uint64, trace io.Writer, tasks operatorTasks) (result SeedResu
 	if tasks.upgrades {
 		config.ClusterVersion = ledger.ClusterVersion1
 	}
+	// A generator of its own leaves the other draws of each seed as they are.
+	config.TimerDelay = drawMultiple(rand.New(rand.NewPCG(seed, 2)), time.Millisecond, 0, 0, 0, 0, 1, 6, 15)
 	c := NewCluster(&reporter, config)
 	c.trace("* %+v %+v", config, clients)
 	if random.IntN(8) != 0 {
