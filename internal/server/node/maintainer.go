@@ -57,7 +57,7 @@ func (n *Node) maintainReplica(ctx context.Context, current *instance) {
 	defer workers.Wait()
 	for _, work := range []func(context.Context){
 		maintenance.servePeers, maintenance.releaseLeases, maintenance.adjustScrubRate, maintenance.requestRebuild, maintenance.logClockAlarms,
-		maintenance.reportReadDamage, maintenance.repairChunks, maintenance.repairSnapshots, maintenance.scrubStore, maintenance.scrubChunks,
+		maintenance.reportReadDamage, maintenance.repairChunks, maintenance.repairSnapshots, maintenance.runScrubs,
 		maintenance.compareStates,
 	} {
 		workers.Go(func() { work(ctx) })

@@ -60,6 +60,7 @@ type repairState struct {
 
 	// Owned by the supervisor.
 	reopenBackoff, diskBackoff backoff
+	scrubs                     scrubProgress
 	// Each is owned by one worker of the open replica.
 	storeScrubDueAt, chunkScrubDueAt time.Time
 }

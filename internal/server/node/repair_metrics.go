@@ -23,6 +23,7 @@ type repairMetrics struct {
 	scrubbedBytes   *prometheus.CounterVec
 	scrubPasses     *prometheus.CounterVec
 	scrubbedVersion prometheus.Gauge
+	scrubGauges     []prometheus.Collector
 }
 
 func newRepairMetrics(state *repairState) repairMetrics {
@@ -47,8 +48,16 @@ func newRepairMetrics(state *repairState) repairMetrics {
 		scrubPasses:     newCounters("scrub_passes_total", "Completed scrub passes, by kind.", "kind"),
 		scrubbedVersion: newGauge("scrub_chunk_version", "Last version that the current or latest pass over the chunks has verified."),
 	}
+	m.scrubGauges = append(m.scrubGauges, prometheus.NewGaugeFunc(
+		prometheus.GaugeOpts(describeMetric("scrub_chunk_end_version", "Version at which the current pass over the chunks ends, or 0 between passes.")),
+		func() float64 { return float64(state.scrubs.getPosition().ChunkEndVersion) }))
+	for _, kind := range scrubKinds {
+		options := describeMetric("scrub_age_seconds", "Time since the last complete scrub pass or the node's first start, by kind.")
+		options.ConstLabels = prometheus.Labels{"kind": kind}
+		m.scrubGauges = append(m.scrubGauges, prometheus.NewGaugeFunc(prometheus.GaugeOpts(options), func() float64 { return state.scrubs.getAge(kind).Seconds() }))
+	}
 	// A series that starts at zero lets an alert see its first increase.
-	for _, kind := range []string{kindChunk, kindSnapshot, kindStore} {
+	for _, kind := range scrubKinds {
 		m.damageFound.WithLabelValues(kind)
 		m.scrubPasses.WithLabelValues(kind)
 	}
@@ -57,9 +66,9 @@ func newRepairMetrics(state *repairState) repairMetrics {
 }
 
 func (m repairMetrics) listCollectors() []prometheus.Collector {
-	return []prometheus.Collector{
+	return append([]prometheus.Collector{
 		m.damageFound, m.repairs, m.receivedBytes, m.rebuildDue, m.damagedChunks, m.diskFull, m.scrubbedBytes, m.scrubPasses, m.scrubbedVersion,
-	}
+	}, m.scrubGauges...)
 }
 
 func (m repairMetrics) recordRepair(kind string, err error) {

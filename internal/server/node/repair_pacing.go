@@ -24,14 +24,18 @@ const (
 // itself. Until the pass ends, the store keeps every value that is overwritten.
 const maxStoreScrubDuration = time.Hour
 
-func getScrubRate(configuredBytesPerSecond int64, storeBytes uint64) rate.Limit {
-	return rate.Limit(max(float64(configuredBytesPerSecond), float64(storeBytes)/maxStoreScrubDuration.Seconds()))
+// maxChunkScrubDuration bounds a pass over the local chunks that has half of the scrub's rate.
+const maxChunkScrubDuration = 14 * 24 * time.Hour
+
+func getScrubRate(configuredBytesPerSecond int64, storeBytes uint64, ledgerBytes int64) rate.Limit {
+	return rate.Limit(max(float64(configuredBytesPerSecond), float64(storeBytes)/maxStoreScrubDuration.Seconds(), 2*float64(ledgerBytes)/maxChunkScrubDuration.Seconds()))
 }
 
-// adjustScrubRate follows the size of the store.
+// adjustScrubRate follows the sizes of the store and of the local ledger.
 func (m *maintainer) adjustScrubRate(ctx context.Context) {
 	for isRunning := true; isRunning; isRunning = timing.SleepContext(ctx, time.Minute) {
-		m.scrubLimiter.SetLimit(getScrubRate(m.config.ScrubBytesPerSecond, m.current.replica.GetStore().GetMetrics().DiskBytes))
+		ledgerBytes := int64(m.current.replica.GetChunks().CountSealedChunks()) * m.config.Genesis.ChunkSizeBytes
+		m.scrubLimiter.SetLimit(getScrubRate(m.config.ScrubBytesPerSecond, m.current.replica.GetStore().GetMetrics().DiskBytes, ledgerBytes))
 	}
 }
 

@@ -1,8 +1,10 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	"hubbard.example/ledgerkv/internal/base/timing"
@@ -17,8 +19,27 @@ const (
 	scrubInterval = time.Hour
 )
 
-// The store and the ledger are scrubbed concurrently, within one rate limit: a
+// runScrubs scrubs the store and the ledger concurrently, within one rate limit: a
 // pass over a long ledger takes days, and must not delay the store's.
+func (m *maintainer) runScrubs(ctx context.Context) {
+	m.repairs.scrubs.loadFile(m.getDataPath(scrubFileName))
+	var workers sync.WaitGroup
+	workers.Go(func() { m.scrubStore(ctx) })
+	workers.Go(func() { m.scrubChunks(ctx) })
+	for timing.SleepContext(ctx, scrubSaveInterval) {
+		m.saveScrubPosition()
+	}
+	workers.Wait()
+	m.saveScrubPosition()
+}
+
+func (m *maintainer) recordScrubPass(kind string, reset func(*scrubPosition)) {
+	m.repairs.scrubs.updatePosition(func(position *scrubPosition) {
+		position.CompletedAt[kind] = time.Now()
+		reset(position)
+	})
+	m.repairs.metrics.scrubPasses.WithLabelValues(kind).Inc()
+}
 
 // waitForScrub reports whether dueAt came before ctx ended.
 func waitForScrub(ctx context.Context, dueAt time.Time) bool {
@@ -46,14 +67,25 @@ func (m *maintainer) scrubStore(ctx context.Context) {
 		if !m.checkScrubResult(ctx, verify(newThrottle(ctx, m.scrubLimiter, state.metrics.scrubbedBytes.WithLabelValues(kind)))) {
 			return false
 		}
-		state.metrics.scrubPasses.WithLabelValues(kind).Inc()
+		m.recordScrubPass(kind, func(p *scrubPosition) { p.SnapshotFiles, p.IsDigestNext = store.FileCursor{}, kind == kindSnapshot })
 		return true
 	}
+	verifySnapshotFiles := func(throttle store.Throttle) error {
+		return committed.ResumeSnapshotVerification(state.scrubs.getPosition().SnapshotFiles, throttle, func(cursor store.FileCursor) {
+			state.scrubs.updatePosition(func(p *scrubPosition) { p.SnapshotFiles = cursor })
+		})
+	}
 	for state.checkStore() == nil && waitForScrub(ctx, state.storeScrubDueAt) {
-		if !verifyFiles(kindSnapshot, committed.VerifySnapshotFiles) || !verifyFiles(kindStore, committed.VerifyDigest) {
+		// The digest needs one view of the store, so it cannot resume. If it was interrupted it
+		// goes first, and only once, so that restarts keep neither part from its turn.
+		start := state.scrubs.getPosition()
+		state.scrubs.updatePosition(func(p *scrubPosition) { p.IsDigestNext = false })
+		if !start.IsDigestNext && !verifyFiles(kindSnapshot, verifySnapshotFiles) || !verifyFiles(kindStore, committed.VerifyDigest) {
 			return
 		}
-		state.storeScrubDueAt = time.Now().Add(scrubInterval)
+		if isResumed := start.IsDigestNext || start.SnapshotFiles.EndIndex != 0; !isResumed {
+			state.storeScrubDueAt = time.Now().Add(scrubInterval)
+		}
 		// The service reports a result itself. Without one, compareStates follows.
 		if scrubbed := committed.GetScrubbedState(); scrubbed != nil && committed.GetDamage() == nil {
 			_ = m.hashService.CompareState(ctx, cosign.Request{Index: scrubbed.Index, Priority: cosign.PriorityScrub}, scrubbed.Statement)
@@ -61,43 +93,29 @@ func (m *maintainer) scrubStore(ctx context.Context) {
 	}
 }
 
-// scrubChunks verifies the local sealed chunks in order. A pass continues across restarts.
+// scrubChunks verifies the local sealed chunks in order. A pass keeps its position and its end across restarts.
 func (m *maintainer) scrubChunks(ctx context.Context) {
 	chunks, state := m.current.replica.GetChunks(), m.repairs
 	throttle := newThrottle(ctx, m.scrubLimiter, state.metrics.scrubbedBytes.WithLabelValues(kindChunk))
-	position := m.loadScrubPosition()
-	// Damage is known only in memory, so the position that is saved stays before it.
-	savePosition := func() {
-		saved := position
-		if damaged := m.listDamagedChunks(); len(damaged) > 0 {
-			saved = min(saved, damaged[0].FirstVersion-1)
-		}
-		m.saveScrubPosition(saved)
-	}
-	defer savePosition()
 	for waitForScrub(ctx, state.chunkScrubDueAt) {
-		// The rest of an interrupted pass is followed by the next without a pause.
-		idleTime := scrubInterval
-		if position > 0 {
-			idleTime = 0
-		}
-		for passEnd, savedAt := chunks.GetLastID().Version, time.Now(); position < passEnd; {
-			name, isSealed := chunks.FindSealedChunk(max(position+1, chunks.GetFirstLocalVersion()))
+		state.scrubs.updatePosition(func(p *scrubPosition) { p.ChunkEndVersion = cmp.Or(p.ChunkEndVersion, chunks.GetLastID().Version) })
+		start := state.scrubs.getPosition()
+		for version := start.ChunkVersion; version < start.ChunkEndVersion; {
+			name, isSealed := chunks.FindSealedChunk(max(version+1, chunks.GetFirstLocalVersion()))
 			if !isSealed {
 				break
 			}
 			if !m.checkScrubResult(ctx, chunks.VerifyChunk(name.FirstVersion, throttle)) {
 				return
 			}
-			position = name.LastVersion
-			state.metrics.scrubbedVersion.Set(float64(position))
-			if time.Since(savedAt) >= scrubSaveInterval {
-				savePosition()
-				savedAt = time.Now()
-			}
+			version = name.LastVersion
+			state.scrubs.updatePosition(func(p *scrubPosition) { p.ChunkVersion = version })
+			state.metrics.scrubbedVersion.Set(float64(version))
 		}
-		position, state.chunkScrubDueAt = 0, time.Now().Add(idleTime)
-		savePosition()
-		state.metrics.scrubPasses.WithLabelValues(kindChunk).Inc()
+		// The rest of an interrupted pass is followed by the next without a pause.
+		if start.ChunkVersion == 0 {
+			state.chunkScrubDueAt = time.Now().Add(scrubInterval)
+		}
+		m.recordScrubPass(kindChunk, func(p *scrubPosition) { p.ChunkVersion, p.ChunkEndVersion = 0, 0 })
 	}
 }

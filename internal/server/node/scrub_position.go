@@ -1,13 +1,19 @@
 package node
 
 import (
+	"cmp"
 	"encoding/json"
+	"maps"
+	"math"
 	"os"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"hubbard.example/ledgerkv/internal/base/durable"
+	"hubbard.example/ledgerkv/internal/base/timing"
+	"hubbard.example/ledgerkv/internal/storage/store"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -18,28 +24,99 @@ const (
 	scrubSaveInterval = 5 * time.Second
 )
 
-// scrubPosition lets a pass over the chunks continue after a restart. Losing it only starts the pass over.
+// scrubKinds are the passes that a node makes over its own files.
+var scrubKinds = []string{kindChunk, kindSnapshot, kindStore}
+
+// scrubPosition lets the passes continue after a restart. Losing it only starts them over.
 type scrubPosition struct {
 	FormatVersion int `json:"format_version"`
-	// ChunkVersion is the last version that the current pass has verified, or 0 between passes.
-	ChunkVersion ledger.Version `json:"chunk_version"`
+	// ChunkVersion is the last version that the current pass has verified, and
+	// ChunkEndVersion was the end of the ledger at its start. Both are 0 between passes.
+	ChunkVersion    ledger.Version   `json:"chunk_version"`
+	ChunkEndVersion ledger.Version   `json:"chunk_end_version"`
+	SnapshotFiles   store.FileCursor `json:"snapshot_files"`
+	// IsDigestNext is set from the end of the snapshot files until the end of the digest.
+	IsDigestNext bool `json:"is_digest_next"`
+	// CompletedAt ends the last pass of each kind or, before that, is the node's first start.
+	CompletedAt map[string]time.Time `json:"completed_at"`
 }
 
-func (n *Node) loadScrubPosition() ledger.Version {
-	var stored scrubPosition
-	content, err := os.ReadFile(n.getDataPath(scrubFileName))
-	if err != nil || json.Unmarshal(content, &stored) != nil || stored.FormatVersion != scrubFormatVersion {
-		return 0
-	}
-	return stored.ChunkVersion
+// scrubProgress holds the scrubPosition of a process, with monotonic times. It is safe for concurrent use.
+type scrubProgress struct {
+	loadOnce sync.Once
+
+	mutex     sync.Mutex
+	position  scrubPosition
+	isChanged bool
 }
 
-func (n *Node) saveScrubPosition(version ledger.Version) {
-	if version == n.loadScrubPosition() {
-		return
+// loadFile does nothing after its first call.
+func (p *scrubProgress) loadFile(path string) {
+	p.loadOnce.Do(func() {
+		var stored scrubPosition
+		if content, err := os.ReadFile(path); err != nil || json.Unmarshal(content, &stored) != nil || stored.FormatVersion != scrubFormatVersion {
+			stored = scrubPosition{FormatVersion: scrubFormatVersion}
+		}
+		now, completedAt := time.Now(), map[string]time.Time{}
+		for _, kind := range scrubKinds {
+			completedAt[kind] = cmp.Or(timing.ConvertToMonotonic(stored.CompletedAt[kind], now), now)
+		}
+		stored.CompletedAt = completedAt
+		p.updatePosition(func(position *scrubPosition) { *position = stored })
+	})
+}
+
+func (p *scrubProgress) getPosition() scrubPosition {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	position := p.position
+	position.CompletedAt = maps.Clone(position.CompletedAt)
+	return position
+}
+
+func (p *scrubProgress) updatePosition(update func(*scrubPosition)) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	update(&p.position)
+	p.isChanged = true
+}
+
+// getAge returns the time since the last complete pass of kind, or 0 before loadFile.
+func (p *scrubProgress) getAge(kind string) time.Duration {
+	if completedAt, isLoaded := p.getPosition().CompletedAt[kind]; isLoaded {
+		return time.Since(completedAt)
 	}
-	content, _ := json.Marshal(scrubPosition{FormatVersion: scrubFormatVersion, ChunkVersion: version})
-	if err := durable.ReplaceFile(vfs.Default, n.getDataPath(scrubFileName), append(content, '\n')); err != nil {
-		n.logger.Warn("a restart will repeat part of the scrub", "error", err)
+	return 0
+}
+
+// saveFile stores a ChunkVersion of at most maxChunkVersion.
+func (p *scrubProgress) saveFile(path string, maxChunkVersion ledger.Version) error {
+	p.mutex.Lock()
+	isChanged := p.isChanged
+	p.isChanged = false
+	p.mutex.Unlock()
+	if !isChanged {
+		return nil
+	}
+	position := p.getPosition()
+	position.ChunkVersion = min(position.ChunkVersion, maxChunkVersion)
+	for kind, completedAt := range position.CompletedAt {
+		position.CompletedAt[kind] = timing.ConvertToWall(completedAt, time.Now())
+	}
+	content, err := json.Marshal(position)
+	if err != nil {
+		return err
+	}
+	return durable.ReplaceFile(vfs.Default, path, append(content, '\n'))
+}
+
+func (m *maintainer) saveScrubPosition() {
+	// Damage is known only in memory, so the position that is saved stays before it.
+	maxChunkVersion := ledger.Version(math.MaxUint64)
+	if damaged := m.listDamagedChunks(); len(damaged) > 0 {
+		maxChunkVersion = damaged[0].FirstVersion - 1
+	}
+	if err := m.repairs.scrubs.saveFile(m.getDataPath(scrubFileName), maxChunkVersion); err != nil {
+		m.logger.Warn("a restart will repeat part of the scrub", "error", err)
 	}
 }

@@ -1,10 +1,12 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/storage/snapshot"
@@ -15,6 +17,20 @@ import (
 // durable index, that the manifests match them, and every block checksum. A
 // failure wraps ErrDamaged, but leaves the store itself usable.
 func (s *Store) VerifySnapshotFiles(throttle Throttle) error {
+	return s.ResumeSnapshotVerification(FileCursor{}, throttle, func(FileCursor) {})
+}
+
+// FileCursor is the position of a pass over the snapshot files. The zero value starts a pass.
+type FileCursor struct {
+	// EndIndex was the last flush point at the start of the pass, which omits later files.
+	EndIndex cluster.LogIndex `json:"end_index"`
+	// Name is the last verified file, in the order of the names.
+	Name string `json:"name"`
+}
+
+// ResumeSnapshotVerification is VerifySnapshotFiles after cursor. It calls recordCursor after each file.
+func (s *Store) ResumeSnapshotVerification(cursor FileCursor, throttle Throttle, recordCursor func(FileCursor)) error {
+	cursor.EndIndex = cmp.Or(cursor.EndIndex, s.GetDurableIndex())
 	// The pin covers the structure only: reading every block can take hours.
 	pin := s.PinSnapshots()
 	listing, err := pin.ListFiles()
@@ -25,17 +41,31 @@ func (s *Store) VerifySnapshotFiles(throttle Throttle) error {
 	if err != nil {
 		return err
 	}
+	var names []string
 	for _, delta := range listing.Deltas {
-		if _, err := verifyDeltaFile(s.options, s.snapshots.GetPath(delta.Name), throttle); err != nil && !errors.Is(err, os.ErrNotExist) {
-			return err
+		if delta.Position.Log.Index <= cursor.EndIndex {
+			names = append(names, delta.Name)
 		}
 	}
 	for _, base := range listing.Bases {
 		for _, file := range base.Files {
-			if err := VerifyTable(s.options, s.snapshots.GetPath(file.Name), throttle); err != nil && !errors.Is(err, os.ErrNotExist) {
-				return err
+			if base.Index <= cursor.EndIndex {
+				names = append(names, file.Name)
 			}
 		}
+	}
+	slices.Sort(names)
+	for _, name := range slices.DeleteFunc(names, func(name string) bool { return name <= cursor.Name }) {
+		if path := s.snapshots.GetPath(name); strings.HasSuffix(name, snapshot.DeltaSuffix) {
+			_, err = verifyDeltaFile(s.options, path, throttle)
+		} else {
+			err = VerifyTable(s.options, path, throttle)
+		}
+		if err != nil && !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
+		cursor.Name = name
+		recordCursor(cursor)
 	}
 	return nil
 }

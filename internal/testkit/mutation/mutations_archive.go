@@ -1,0 +1,30 @@
+package main
+
+import "hubbard.example/ledgerkv/internal/testkit/overlay"
+
+func init() {
+	const archive = "./internal/storage/archive"
+	registerMutations(
+		mutation{
+			name:            "archive/no-root-comparison",
+			edits:           []overlay.Replacement{replaceText("storage/archive/location_check.go", "err == nil && root != stored.Root", "false")},
+			packagePath:     archive,
+			test:            "TestNothingIsAddedToAnotherHistory",
+			expectedFailure: `does not contain "another history"`,
+		},
+		mutation{
+			name:            "archive/prune-while-not-whole",
+			edits:           []overlay.Replacement{replaceText("storage/archive/archiver.go", "a.hasInspected.Load() && a.progress.IsWhole && !a.lacksRecordsLocked()", "true")},
+			packagePath:     archive,
+			test:            "TestPartialCopyStopsPruningUntilItIsWhole",
+			expectedFailure: "Not equal",
+		},
+		mutation{
+			name:            "archive/scrub-follows-the-ledger",
+			edits:           []overlay.Replacement{replaceText("storage/archive/scrubber.go", "min(position.EndVersion, archived)", "archived")},
+			packagePath:     archive,
+			test:            "TestScrubEndsAcrossRestartsWhileTheLedgerOutgrowsIt",
+			expectedFailure: "is not less than or equal to",
+		},
+	)
+}
