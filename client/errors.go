@@ -55,6 +55,8 @@ const (
 	ErrRequestExpired Code = "request_expired"
 	// ErrLedgerRestored is a client ID without the tag of a restored ledger, which the message names.
 	ErrLedgerRestored Code = "ledger_restored"
+	// ErrHistoryUnavailable is a read of records that the restore which created the ledger did not have.
+	ErrHistoryUnavailable Code = "history_unavailable"
 	// ErrWrongLedger is a node that serves another ledger than the client's.
 	ErrWrongLedger Code = "wrong_ledger"
 	// ErrRequestTimeout is a request that arrived too slowly.

@@ -147,6 +147,7 @@ paths:
         "403": {$ref: "#/components/responses/PermissionDenied"}
         "404": {$ref: "#/components/responses/NotFound"}
         "409": {$ref: "#/components/responses/TransactionInvalid"}
+        "410": {$ref: "#/components/responses/HistoryUnavailable"}
         "413": {$ref: "#/components/responses/TooLarge"}
         default: {$ref: "#/components/responses/Retryable"}
     put:
@@ -223,6 +224,7 @@ paths:
         "401": {$ref: "#/components/responses/Unauthenticated"}
         "403": {$ref: "#/components/responses/PermissionDenied"}
         "409": {$ref: "#/components/responses/TransactionInvalid"}
+        "410": {$ref: "#/components/responses/HistoryUnavailable"}
         "413": {$ref: "#/components/responses/TooLarge"}
         default: {$ref: "#/components/responses/Retryable"}
 
@@ -262,6 +264,7 @@ paths:
         "401": {$ref: "#/components/responses/Unauthenticated"}
         "403": {$ref: "#/components/responses/PermissionDenied"}
         "409": {$ref: "#/components/responses/TransactionInvalid"}
+        "410": {$ref: "#/components/responses/HistoryUnavailable"}
         "413": {$ref: "#/components/responses/TooLarge"}
         default: {$ref: "#/components/responses/Retryable"}
 
@@ -291,6 +294,7 @@ paths:
         "401": {$ref: "#/components/responses/Unauthenticated"}
         "403": {$ref: "#/components/responses/PermissionDenied"}
         "409": {$ref: "#/components/responses/TransactionInvalid"}
+        "410": {$ref: "#/components/responses/HistoryUnavailable"}
         "413": {$ref: "#/components/responses/TooLarge"}
         default: {$ref: "#/components/responses/Retryable"}
 
@@ -332,6 +336,7 @@ paths:
         "401": {$ref: "#/components/responses/Unauthenticated"}
         "403": {$ref: "#/components/responses/PermissionDenied"}
         "409": {$ref: "#/components/responses/TransactionInvalid"}
+        "410": {$ref: "#/components/responses/HistoryUnavailable"}
         "413": {$ref: "#/components/responses/TooLarge"}
         default: {$ref: "#/components/responses/Retryable"}
 
@@ -354,6 +359,7 @@ paths:
         "401": {$ref: "#/components/responses/Unauthenticated"}
         "403": {$ref: "#/components/responses/PermissionDenied"}
         "409": {$ref: "#/components/responses/TransactionInvalid"}
+        "410": {$ref: "#/components/responses/HistoryUnavailable"}
         default: {$ref: "#/components/responses/Retryable"}
 
   /v1/checkpoint:
@@ -838,10 +844,15 @@ components:
       content:
         application/json:
           schema: {$ref: "#/components/schemas/Error"}
+    HistoryUnavailable:
+      description: "`history_unavailable`. The answer needs records that the restore which created this ledger did not have. No node has them."
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Error"}
     RequestExpired:
       description: |
         `request_expired`: the first outcome of this request ID is no longer retained. It was not executed again.
-        `ledger_restored`: this `client_id` predates a restore, and the request has no effect here. Use a new `client_id`.
+        `ledger_restored`: the ledger was restored, and the request has no effect here. Use a `client_id` with the tag that the message names.
       content:
         application/json:
           schema: {$ref: "#/components/schemas/Error"}
@@ -944,7 +955,7 @@ components:
               type: string
               enum: [condition_failed, invalid_request, too_large, overloaded, unavailable, unauthenticated, permission_denied,
                 principal_conflict, change_refused, request_conflict, transaction_invalid, not_found, method_not_allowed,
-                request_timeout, timeout, quorum_lost, request_expired, ledger_restored, wrong_ledger, internal]
+                request_timeout, timeout, quorum_lost, request_expired, ledger_restored, history_unavailable, wrong_ledger, internal]
             message: {type: string}
             condition_index: {type: integer, minimum: 0, description: "With `condition_failed`, the first condition that does not hold."}
         outcome:
@@ -993,6 +1004,11 @@ components:
         key: {$ref: "#/components/schemas/Key"}
         items: {type: array, items: {$ref: "#/components/schemas/HistoryItem"}}
         has_more: {type: boolean}
+        incomplete:
+          type: string
+          description: |
+            Present if the key's writes before the last item may be missing from a restored ledger, and says why.
+            With `has_more`, such writes exist, and the next page is `history_unavailable`.
         read_at: {$ref: "#/components/schemas/TransactionID"}
     HistoryItem:
       type: object

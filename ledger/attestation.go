@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/base64"
 	"errors"
@@ -85,6 +86,10 @@ func (s *Signer) SignAttestation(attestation *ChunkAttestation) []byte {
 
 // OpenAttestation returns the attestation in a note that the present or former member id signed.
 func (v *Verifier) OpenAttestation(id NodeID, encoded []byte) (*ChunkAttestation, error) {
+	// A restored ledger can share the archived chunks of an ancestor, whose members attested them.
+	for v.parent != nil && !bytes.Contains(encoded, []byte(v.origin)) {
+		v = v.parent
+	}
 	attestation, err := v.openAttestationNote(id, encoded)
 	if err != nil {
 		return nil, fmt.Errorf("%w of node %d: %w", ErrInvalidAttestation, id, err)

@@ -41,6 +41,8 @@ type Parent struct {
 	// FirstVersion and FirstChunkHeader start the oldest chunk that the restore had. Both are absent if it had all.
 	FirstVersion     Version `json:"first_version,omitempty"`
 	FirstChunkHeader []byte  `json:"first_chunk_header,omitempty"`
+	// SharedVersion ends the chunks that this ledger's archive holds under the parent's ID, or is 0.
+	SharedVersion Version `json:"shared_version,omitempty"`
 	// KeepsClientIDs disables the rule of Genesis.AcceptsClient.
 	KeepsClientIDs bool `json:"keeps_client_ids,omitempty"`
 }
@@ -57,7 +59,7 @@ func (p *Parent) validate(child *Genesis) error {
 		return fmt.Errorf("first term is %d, expected more than the parent's term %d and at most %d", p.FirstTerm, p.TransactionID.Term, maxFirstTerm)
 	case p.Genesis != nil:
 		return p.validateContinuation(child)
-	case len(p.Chain) > 0 || p.FirstVersion != 0 || len(p.FirstChunkHeader) > 0 || p.KeepsClientIDs:
+	case len(p.Chain) > 0 || p.FirstVersion != 0 || len(p.FirstChunkHeader) > 0 || p.SharedVersion != 0 || p.KeepsClientIDs:
 		return errors.New("parent has fields after first_term, expected them only with the field genesis")
 	}
 	return nil
@@ -74,6 +76,8 @@ func (p *Parent) validateContinuation(child *Genesis) error {
 		return fmt.Errorf("parent genesis has ledger ID %s, expected %s and no ancestor %s", p.Genesis.LedgerID, p.LedgerID, child.LedgerID)
 	case p.TransactionID.Term < firstID.Term || lastVersion < firstID.Version || lastVersion >= math.MaxInt64:
 		return fmt.Errorf("parent transaction ID is %s, expected one from its genesis record %s", p.TransactionID, firstID)
+	case p.SharedVersion >= lastVersion:
+		return fmt.Errorf("parent shared version is %d, expected less than %d", p.SharedVersion, lastVersion)
 	case p.FirstVersion == 0 && len(p.FirstChunkHeader) == 0:
 		return nil
 	case p.FirstVersion <= GenesisID.Version || p.FirstVersion > lastVersion:

@@ -42,6 +42,7 @@ _CONTINUATION_FIELDS: dict[str, type] = {
     "chain": list,
     "first_version": int,
     "first_chunk_header": str,
+    "shared_version": int,
     "keeps_client_ids": bool,
 }
 
@@ -134,6 +135,7 @@ def _parse_parent(fields: JSONObject, child_ledger_id: bytes, cluster_version: i
         require_range("the version of parent.transaction_id", version, genesis.get_record_id()[1])
     require_that(genesis is not None or list(fields) == list(_PARENT_FIELDS), "parent has fields that require the field genesis")
     require_equal("the presence of first_chunk_header", "first_chunk_header" in fields, "first_version" in fields)
+    require_range("shared_version", fields.get("shared_version", 0), 0, version - 1)
     if "chain" in fields:
         fields["chain"] = [check_fields(element, {"record": str, "checkpoint": str}) for element in fields["chain"]]
     return Parent(

@@ -80,13 +80,13 @@ func (f *archiveFlags) openArchive(ctx context.Context, directory string, genesi
 		}
 		ledgerID = ledgerIDs[0]
 	}
-	selected := archive.New(bucket, ledgerID)
-	if _, err := selected.ReadGenesis(ctx); errors.Is(err, objectstore.ErrNotFound) {
+	stored, err := archive.New(bucket, ledgerID).ReadGenesis(ctx)
+	if errors.Is(err, objectstore.ErrNotFound) {
 		return nil, newUsageError("--archive: %s holds nothing of ledger %.64q", location, ledgerID)
 	} else if err != nil {
 		return nil, fmt.Errorf("%w: %w", audit.ErrArchiveUnreadable, err)
 	}
-	source := selected.NewAuditSource(ctx, location.String())
+	source := archive.NewWithAncestors(bucket, cmp.Or(genesis, stored)).NewAuditSource(ctx, location.String())
 	source.RejectsForeignFiles = true
 	return source, nil
 }

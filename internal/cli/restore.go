@@ -105,6 +105,9 @@ func printNewLedger(stdout io.Writer, target backup.Target, created *backup.NewL
 	if first := created.Parent.FirstVersion; first != 0 {
 		fmt.Fprintf(stdout, "History, earlier values and receipts start at version %d; requests for older ones get history_unavailable.\n", first)
 	}
+	if shared := created.Parent.SharedVersion; shared != 0 {
+		fmt.Fprintf(stdout, "The new cluster reads the records through version %d from the part %s of its archive; never delete that part.\n", shared, created.Parent.LedgerID)
+	}
 	if created.ClientTag != "" {
 		fmt.Fprintf(stdout, "Every client_id must now contain %s, or its new requests get ledger_restored. The Go client and the commands add it to the IDs that they generate.\n", created.ClientTag)
 	}

@@ -8,6 +8,7 @@ import (
 	"math"
 	"path/filepath"
 	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -19,7 +20,8 @@ import (
 )
 
 // historyCopier carries a parent's chunks into a new ledger. The nodes receive all of
-// them or, if the new cluster has an archive, its local retention; the archive receives the rest.
+// them or, if the new cluster has an archive, its local retention; the archive receives the rest,
+// unless it holds them under the parent's ID. The time of a restore then does not grow with the history.
 type historyCopier struct {
 	genesis *ledger.Genesis
 	sources []chunkSource
@@ -31,6 +33,8 @@ type historyCopier struct {
 
 	// localStart is the header of the oldest chunk that the nodes receive.
 	localStart []byte
+	// sharedSource is the parent's part of archiveBucket.
+	sharedSource chunkSource
 }
 
 // newHistoryCopier also looks for each ancestor's chunks under that ancestor's ID. archiveConfig may be nil.
@@ -48,7 +52,7 @@ func (t Target) newHistoryCopier(ctx context.Context, genesis *ledger.Genesis, p
 	}
 	for _, bucket := range buckets {
 		for ancestor := genesis; ancestor != nil; ancestor = ancestor.GetContinuedGenesis() {
-			c.sources = append(c.sources, newArchivedChunkSource(ctx, archive.New(bucket, ancestor.LedgerID)))
+			c.sources = append(c.sources, newArchivedChunkSource(ctx, archive.NewWithAncestors(bucket, ancestor)))
 		}
 	}
 	if t.SkipHistory {
@@ -64,6 +68,7 @@ func (c *historyCopier) copyLocalChunks(ctx context.Context, directory string, e
 		return nil, err
 	}
 	var writtenBytes int64
+	findSharedEnd := sync.OnceValues(func() (ledger.Version, error) { return c.findSharedEnd(ctx, link.Genesis) })
 	reader := &historyReader{genesis: c.genesis, sources: c.sources, end: end}
 	return reader.visitChunks(ctx, func(chunk *sealedChunk) (hasMore bool, err error) {
 		name, header := chunk.getName(), bytes.Clone(chunk.getEncodedHeader())
@@ -75,8 +80,38 @@ func (c *historyCopier) copyLocalChunks(ctx context.Context, directory string, e
 				err = durable.ReplaceFile(vfs.Default, filepath.Join(directory, name.String()), chunk.content)
 			}
 		}
-		return !c.skipsRest, err
+		if err != nil || c.skipsRest || writtenBytes < c.localBytes || name.FirstVersion <= link.Genesis.GetFirstAvailableVersion() {
+			return !c.skipsRest, err
+		}
+		if sharedEnd, err := findSharedEnd(); err != nil || sharedEnd < name.FirstVersion-1 {
+			return true, err
+		}
+		return !c.shareEarlierChunks(chunk.GetHeader(), link), nil
 	})
+}
+
+// findSharedEnd returns the version through which the new archive is also the whole archive of parent, or 0.
+func (c *historyCopier) findSharedEnd(ctx context.Context, parent *ledger.Genesis) (ledger.Version, error) {
+	stored := archive.NewWithAncestors(c.archiveBucket, parent)
+	// A node finds an archived chunk by its attestation, and a backup has none.
+	if isArchive, err := stored.IsWrittenByNodes(ctx); !isArchive {
+		return 0, err
+	}
+	c.sharedSource = newArchivedChunkSource(ctx, stored)
+	return stored.FindContiguousEnd(ctx, parent.GetFirstAvailableVersion())
+}
+
+// shareEarlierChunks records in link that the chunks before next stay in sharedSource, if the last
+// of them is authentic. The nodes authenticate the others at each read, and in their scrub.
+func (c *historyCopier) shareEarlierChunks(next *ledger.ChunkHeader, link *ledger.Parent) bool {
+	if last, err := c.sharedSource.readSealedChunk(c.genesis, next.Tree.GetSize()); err != nil || *last.GetNextHeader() != *next {
+		return false
+	}
+	link.SharedVersion, link.FirstVersion, link.FirstChunkHeader = next.Tree.GetSize(), 0, nil
+	if earlier := link.Genesis.Parent; earlier != nil {
+		link.FirstVersion, link.FirstChunkHeader = earlier.FirstVersion, earlier.FirstChunkHeader
+	}
+	return true
 }
 
 // copyArchivedChunks writes the chunks before those in directory to the archive of child, and marks them as pruned.
@@ -88,11 +123,12 @@ func (c *historyCopier) copyArchivedChunks(ctx context.Context, directory string
 	destination := archive.New(c.archiveBucket, child.LedgerID)
 	destination.EnableChunkRanges()
 	var loss error
-	if err = destination.Initialize(ctx, child); err == nil {
+	first := max(child.GetFirstAvailableVersion(), child.Parent.SharedVersion+1)
+	if err = destination.Initialize(ctx, child); err == nil && first < start.GetFirstVersion() {
 		reader := &historyReader{genesis: c.genesis, sources: c.sources, end: ledger.Checkpoint{Version: start.Tree.GetSize(), Root: start.Tree.GetRootHash()}}
 		loss, err = reader.visitChunks(ctx, func(chunk *sealedChunk) (bool, error) {
 			name := chunk.getName()
-			return name.FirstVersion > child.GetFirstAvailableVersion(), destination.WriteInheritedChunk(ctx, name, chunk.content, signers)
+			return name.FirstVersion > first, destination.WriteInheritedChunk(ctx, name, chunk.content, signers)
 		})
 	}
 	if err = cmp.Or(err, loss); err != nil {

@@ -59,7 +59,7 @@ var (
 // Restore creates a cluster with the state of a backup or an archive at one
 // version: the newest usable snapshot, and the records after it.
 func Restore(ctx context.Context, options RestoreOptions) (result *RestoreResult, err error) {
-	source := archive.New(options.Bucket, options.Genesis.LedgerID)
+	source := archive.NewWithAncestors(options.Bucket, options.Genesis)
 	if _, err := source.ReadGenesis(ctx); errors.Is(err, objectstore.ErrNotFound) {
 		return nil, fmt.Errorf("the location holds nothing of ledger %s", options.Genesis.LedgerID)
 	} else if err != nil {

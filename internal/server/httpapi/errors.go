@@ -26,6 +26,7 @@ var httpStatuses = map[*service.Code]int{
 	service.CodeTimeout:            http.StatusGatewayTimeout,
 	service.CodeQuorumLost:         http.StatusServiceUnavailable,
 	service.CodeRequestExpired:     http.StatusGone,
+	service.CodeHistoryUnavailable: http.StatusGone,
 	service.CodeLedgerRestored:     http.StatusGone,
 	service.CodeInternal:           http.StatusInternalServerError,
 }

@@ -127,6 +127,7 @@ func (n *Node) serveUntilStopped(ctx context.Context, clientListener net.Listene
 		Ledger:     n.ledger,
 		Members:    n,
 		Backups:    newBackupService(n),
+		Genesis:    n.config.Genesis,
 		Logger:     n.logger,
 		Principals: n.security.principals,
 	})

@@ -54,10 +54,20 @@ func (i *instance) waitUntilCommitted(ctx context.Context, id ledger.Transaction
 	return i.readStore(func(committed *store.Store) error {
 		status, err := committed.GetTransactionStatus(id)
 		if err == nil && status != transaction.StatusCommitted {
-			err = fmt.Errorf("%w: %s", cluster.ErrTransactionInvalid, id)
+			err = fmt.Errorf("%w: %s%s", cluster.ErrTransactionInvalid, id, describeDiscard(i.replica.GetGenesis(), id))
 		}
 		return err
 	})
+}
+
+// describeDiscard names the last kept record, after which a watch can resume, if a restore can have discarded id.
+func describeDiscard(genesis *ledger.Genesis, id ledger.TransactionID) string {
+	for ; genesis.GetContinuedGenesis() != nil; genesis = genesis.GetContinuedGenesis() {
+		if link := genesis.Parent; id.IsAfter(link.TransactionID) && id.Term < link.FirstTerm {
+			return fmt.Sprintf("; a restore kept ledger %s only through %s", link.LedgerID, link.TransactionID)
+		}
+	}
+	return ""
 }
 
 const (

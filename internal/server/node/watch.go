@@ -2,10 +2,12 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/server/watch"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
 	"hubbard.example/ledgerkv/ledger"
@@ -19,6 +21,9 @@ func (s *ledgerService) StartWatcher(ctx context.Context, prefix []byte, after *
 	}
 	if err != nil {
 		return nil, err
+	}
+	if first := current.replica.GetGenesis().GetFirstAvailableVersion(); after != nil && after.Version+1 < first {
+		return nil, fmt.Errorf("%w: the watch starts after %s, and the restore that created this ledger had no records before version %d", cluster.ErrHistoryUnavailable, after, first)
 	}
 	lastID := current.replica.GetChunks().GetLastID()
 	if after == nil {

@@ -40,6 +40,7 @@ var (
 	CodeMethodNotAllowed   = &Code{"method_not_allowed", outcomeNotSubmitted}
 	CodeRequestTimeout     = &Code{"request_timeout", outcomeNotSubmitted}
 	CodeTransactionInvalid = &Code{"transaction_invalid", outcomeNotSubmitted}
+	CodeHistoryUnavailable = &Code{"history_unavailable", outcomeNotSubmitted}
 	CodeWrongLedger        = &Code{"wrong_ledger", outcomeNotSubmitted}
 	CodeTimeout            = &Code{"timeout", outcomeUnknown}
 	CodeQuorumLost         = &Code{"quorum_lost", outcomeUnknown}
@@ -117,6 +118,8 @@ func (s *Service) ConvertError(err error) *Error {
 		code = CodeOverloaded
 	case errors.Is(err, cluster.ErrTransactionInvalid):
 		code = CodeTransactionInvalid
+	case errors.Is(err, cluster.ErrHistoryUnavailable):
+		code = CodeHistoryUnavailable
 	case durable.IsDiskFull(err):
 		// A read of the ledger first writes the open chunk's buffer.
 		return NewError(CodeUnavailable, "this node's disk is full; send the same request again to another node")

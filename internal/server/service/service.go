@@ -9,6 +9,7 @@ import (
 	"log/slog"
 
 	"hubbard.example/ledgerkv/internal/model/access"
+	"hubbard.example/ledgerkv/ledger"
 )
 
 // Options configures a Service. Backend and Logger are required.
@@ -19,6 +20,8 @@ type Options struct {
 	// Members lists and changes the members.
 	Members MemberBackend
 	Backups BackupBackend
+	// Genesis lets errors explain a restore. It may be nil.
+	Genesis *ledger.Genesis
 	// Principals authenticates requests. If it is nil, every request is access.Anonymous.
 	// The Backend updates it before a read can observe the version of a change.
 	Principals *access.Table
@@ -31,6 +34,7 @@ type Service struct {
 	ledger     LedgerBackend
 	members    MemberBackend
 	backups    BackupBackend
+	genesis    *ledger.Genesis
 	principals *access.Table
 	logger     *slog.Logger
 	// principalChangeSlot is a semaphore of one.
@@ -44,6 +48,7 @@ func New(options Options) *Service {
 		ledger:              options.Ledger,
 		members:             options.Members,
 		backups:             options.Backups,
+		genesis:             options.Genesis,
 		principals:          options.Principals,
 		logger:              options.Logger,
 		principalChangeSlot: make(chan struct{}, 1),

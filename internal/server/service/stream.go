@@ -61,7 +61,7 @@ func (s *Service) ExecuteGroup(call *Call, group *Group, stopReason *Error, answ
 		switch {
 		case failure == nil && len(results) > 0:
 			// A submitted line gets its own result even after stopReason is set: it may have committed.
-			id, failure, results = results[0].ID, getResultError(results[0]), results[1:]
+			id, failure, results = results[0].ID, s.convertResult(results[0]), results[1:]
 		case stopReason != nil:
 			failure = stopReason
 		}

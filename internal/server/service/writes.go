@@ -22,7 +22,7 @@ func (s *Service) SubmitTransaction(call *Call, request transaction.Request, wai
 		}
 		if s.attributeRequests(call.principal, requests[:]) {
 			if result := s.submitRequest(call, requests[0], waitAccepted); result.Code != transaction.PrincipalChanged {
-				return result, getResultError(result)
+				return result, s.convertResult(result)
 			}
 		}
 		if call.Err() != nil {

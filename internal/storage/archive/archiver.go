@@ -148,7 +148,7 @@ func NewArchiver(options Options) *Archiver {
 	if options.PollInterval == 0 {
 		options.PollInterval = defaultPollInterval
 	}
-	a := &Archiver{options: options, archive: New(options.Bucket, options.Genesis.LedgerID), alarms: map[alarmKey]string{}, failures: map[string]error{}}
+	a := &Archiver{options: options, archive: NewWithAncestors(options.Bucket, options.Genesis), alarms: map[alarmKey]string{}, failures: map[string]error{}}
 	a.damagedFiles = map[ledger.Version]SnapshotFile{}
 	a.loadProgress()
 	return a

@@ -1,0 +1,151 @@
+package tests
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/client"
+	"hubbard.example/ledgerkv/internal/server/config"
+	"hubbard.example/ledgerkv/internal/testkit/localcluster"
+)
+
+// extendCustody puts custodyKey several times, deletes it, and returns its whole history, newest first.
+func extendCustody(ctx context.Context, t *testing.T, cluster *localcluster.Cluster) []client.HistoryEntry {
+	connection := connectToCluster(t, cluster.GetClientOptions())
+	for holder := range 24 {
+		_, err := connection.Put(ctx, custodyKey, fmt.Appendf(nil, "%1500d", holder))
+		require.NoError(t, err)
+	}
+	_, err := connection.Delete(ctx, custodyKey)
+	require.NoError(t, err)
+	entries, err := readCustody(ctx, connection)
+	require.NoError(t, err)
+	return entries
+}
+
+func readCustody(ctx context.Context, connection *client.Client) (entries []client.HistoryEntry, _ error) {
+	for entry, err := range connection.IterateHistory(ctx, custodyKey, client.HistoryOptions{Limit: 10}) {
+		if err != nil {
+			return entries, err
+		}
+		entries = append(entries, entry)
+	}
+	return entries, nil
+}
+
+// requireCustody requires expected from every node: as history, as earlier values, as receipts and as a watch.
+func requireCustody(ctx context.Context, t *testing.T, cluster *localcluster.Cluster, expected []client.HistoryEntry) {
+	t.Helper()
+	genesis, err := config.LoadGenesis(cluster.GetConfigDirectory())
+	require.NoError(t, err)
+	for _, node := range cluster.Nodes {
+		connection := newClient(t, node.Endpoint)
+		actual, err := readCustody(ctx, connection)
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+		for _, entry := range expected {
+			item, err := connection.GetAsOf(ctx, custodyKey, entry.TransactionID)
+			require.Equal(t, entry.Delete, errors.Is(err, client.ErrNotFound), err)
+			require.Equal(t, entry.Value, item.Value)
+			receipt, err := connection.GetReceipt(ctx, entry.TransactionID)
+			require.NoError(t, err)
+			_, _, err = receipt.Verify(genesis)
+			require.NoError(t, err)
+		}
+		index := len(expected) - 1
+		for event, err := range connection.Watch(ctx, client.WatchOptions{Prefix: custodyKey, After: expected[index].TransactionID}) {
+			require.NoError(t, err)
+			index--
+			if require.Equal(t, expected[index].TransactionID, event.TransactionID); index == 0 {
+				break
+			}
+		}
+	}
+}
+
+func rebuildNode(ctx context.Context, t *testing.T, cluster *localcluster.Cluster) {
+	require.NoError(t, cluster.Nodes[0].Kill())
+	require.NoError(t, cluster.Nodes[0].WipeDisk())
+	require.NoError(t, cluster.Nodes[0].Start())
+	require.NoError(t, cluster.WaitUntilReady(ctx))
+}
+
+func TestHistorySurvivesRestoresAndRecoveries(t *testing.T) {
+	t.Parallel()
+	ctx, location, keptPath := newContext(t), t.TempDir(), filepath.Join(t.TempDir(), "kept.note")
+	first := startCluster(ctx, t, localcluster.Options{NodeCount: 1})
+	oldest := extendCustody(ctx, t, first)
+	runCommand(ctx, t, listBackupArguments(first, location)...)
+	runCommand(ctx, t, "checkpoint", "--trust", first.TrustPath, "--save-checkpoint", keptPath, "--endpoints", first.Nodes[0].Endpoint)
+
+	second := startCluster(ctx, t, localcluster.Options{
+		NodeCount: 3, ChunkSizeBytes: 4 << 10, SnapshotInterval: 7, CreateCommand: []string{"restore", location, "--trust", first.TrustPath},
+	})
+	rebuildNode(ctx, t, second)
+	requireCustody(ctx, t, second, oldest)
+	expected := extendCustody(ctx, t, second)
+	require.Equal(t, oldest, expected[len(oldest):])
+	stopAndAudit(ctx, t, second)
+
+	third, _ := startChildCluster(ctx, t, second, 1, "recover", second.Nodes[0].DataDirectory)
+	location = t.TempDir()
+	runCommand(ctx, t, listBackupArguments(third, location)...)
+	fourth, _ := startChildCluster(ctx, t, third, 1, "restore", location)
+	requireCustody(ctx, t, fourth, expected)
+	runCommand(ctx, t, "checkpoint", "--trust", fourth.TrustPath, "--checkpoint", keptPath, "--endpoints", fourth.Nodes[0].Endpoint)
+	retry, err := newClient(t, fourth.GetEndpoints()...).Commit(ctx, client.Transaction{RequestID: oldest[1].RequestID, Writes: []client.Write{oldest[1].Write}})
+	require.NoError(t, err)
+	require.Equal(t, oldest[1].TransactionID, retry.TransactionID)
+	stopAndAudit(ctx, t, fourth)
+
+	// The third ledger's backup restores a version of the second by a replay through the first restore.
+	earlier, link := startChildCluster(ctx, t, third, 1, "restore", location, "--to", fmt.Sprint(expected[5].TransactionID.Version))
+	require.NotNil(t, link.Genesis.GetContinuedGenesis())
+	require.Nil(t, link.Genesis.GetContinuedGenesis().Parent)
+	requireCustody(ctx, t, earlier, expected[5:])
+	_, err = newClient(t, earlier.GetEndpoints()...).Delete(ctx, custodyKey, client.RequireTransactionID(custodyKey, expected[5].TransactionID))
+	require.NoError(t, err)
+	_, err = newClient(t, earlier.GetEndpoints()...).GetReceipt(ctx, expected[0].TransactionID)
+	require.ErrorContains(t, err, "only through "+link.TransactionID.String())
+	stopAndAudit(ctx, t, earlier)
+}
+
+func TestHistoryBeyondTheLocalRetentionIsInTheNewArchive(t *testing.T) {
+	t.Parallel()
+	ctx := newContext(t)
+	newArchive := func() config.ArchiveOptions {
+		return config.ArchiveOptions{Location: filepath.Join(t.TempDir(), "archive"), LocalRetention: "0"}
+	}
+	start := func(archive config.ArchiveOptions, command ...string) *localcluster.Cluster {
+		return startCluster(ctx, t, localcluster.Options{NodeCount: 1, ChunkSizeBytes: 4 << 10, SnapshotInterval: 10, Archive: archive, CreateCommand: command})
+	}
+	archive := newArchive()
+	cluster := start(archive)
+	// The first two restores share the archive of their parent, and the third copies it.
+	for _, next := range []config.ArchiveOptions{archive, archive, newArchive(), {}} {
+		expected := extendCustody(ctx, t, cluster)
+		waitUntil(ctx, t, "the chunks are archived", func() bool {
+			return getStatus(ctx, t, cluster.Nodes[0]).Archive.ArchivedVersion >= expected[5].TransactionID.Version
+		})
+		require.Empty(t, getStatus(ctx, t, cluster.Nodes[0]).Archive.Alarms)
+		require.NoError(t, cluster.Stop(ctx))
+		for _, command := range []string{"verify", "compare"} {
+			runCommand(ctx, t, "audit", command, cluster.Nodes[0].GetLedgerDirectory(), "--archive", archive.Location, "--trust", cluster.TrustPath)
+		}
+		command := []string{"recover", cluster.Nodes[0].DataDirectory, "--trust", cluster.TrustPath}
+		if next != archive {
+			command = append(command, "--history", archive.Location)
+		}
+		cluster = start(next, command...)
+		genesis, err := config.LoadGenesis(cluster.GetConfigDirectory())
+		require.NoError(t, err)
+		require.Equal(t, next == archive, genesis.Parent.SharedVersion != 0)
+		requireCustody(ctx, t, cluster, expected)
+		archive = next
+	}
+}
