@@ -13,9 +13,10 @@ import (
 // chunkVerifier checks the records of one chunk, independently of the verifiers
 // of other chunks. It retains what ledgerVerifier needs to join the results.
 type chunkVerifier struct {
-	scan  *chunkScan
-	trust trustChecker
-	roots rootFinder
+	scan     *chunkScan
+	trust    trustChecker
+	roots    rootFinder
+	upgrades upgradeChecker
 
 	previousTerm     ledger.Term
 	previousTime     ledger.Timestamp
@@ -28,7 +29,7 @@ type chunkVerifier struct {
 	firstSnapshot   snapshotPoint
 	firstCheckpoint checkpointPoint
 	lastCheckpoint  checkpointPoint
-	// trustVersions holds the versions of the genesis, checkpoint and membership records.
+	// trustVersions holds the versions of the genesis, checkpoint, membership and upgrade records.
 	trustVersions []ledger.Version
 	// sortedKeys is the buffer of findRepeatedKey.
 	sortedKeys [][]byte
@@ -97,7 +98,7 @@ func (v *chunkVerifier) checkRecord(ctx context.Context, record *ledger.Record, 
 	if err := v.restored.addRecord(genesis.GetCopiedParent(), record); err != nil {
 		return err
 	}
-	if record.Kind == ledger.KindCheckpoint || record.Kind == ledger.KindMembership {
+	if record.Kind == ledger.KindCheckpoint || record.Kind == ledger.KindMembership || record.Kind == ledger.KindUpgrade {
 		v.trustVersions = append(v.trustVersions, version)
 	}
 	switch {
@@ -112,6 +113,8 @@ func (v *chunkVerifier) checkRecord(ctx context.Context, record *ledger.Record, 
 		return v.checkCheckpoint(ctx, record)
 	case record.Kind == ledger.KindMembership:
 		return nil // The trustChecker checks it.
+	case record.Kind == ledger.KindUpgrade:
+		return v.upgrades.addRecord(genesis, record, v.scan.frameLocation)
 	default:
 		return fmt.Errorf("record kind %d is not valid after version 1", record.Kind)
 	}

@@ -15,7 +15,8 @@ type ledgerVerifier struct {
 	lastScan       *chunkScan
 	lastCheckpoint checkpointPoint
 	restored       restoredState
-	// trustVersions holds the versions of the genesis, checkpoint and membership records in the unsigned tail.
+	upgrades       upgradeChecker
+	// trustVersions holds the versions of the genesis, checkpoint, membership and upgrade records in the unsigned tail.
 	trustVersions []ledger.Version
 	// trust is the state after the joined chunks. The readers of later chunks load it.
 	trust atomic.Pointer[ledger.Verifier]
@@ -32,6 +33,9 @@ func (v *ledgerVerifier) addChunk(ctx context.Context, chunk *chunkVerifier) err
 		return err
 	}
 	v.trust.Store(trust)
+	if err := v.upgrades.addChecker(chunk.upgrades); err != nil {
+		return err
+	}
 	if chunk.snapshotCount > 0 {
 		if result.FirstVersion > ledger.GenesisID.Version && result.SnapshotCount == 0 {
 			// The kept checkpoint authenticates the first snapshot after a resume point.

@@ -17,7 +17,7 @@ import (
 
 var recordKindNames = map[ledger.RecordKind]string{
 	ledger.KindGenesis: "genesis", ledger.KindTransaction: "transaction", ledger.KindSnapshot: "snapshot",
-	ledger.KindCheckpoint: "checkpoint", ledger.KindMembership: "membership",
+	ledger.KindCheckpoint: "checkpoint", ledger.KindMembership: "membership", ledger.KindUpgrade: "upgrade",
 }
 
 func newReceiptCommand() *cobra.Command {

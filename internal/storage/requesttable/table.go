@@ -16,6 +16,7 @@ import (
 )
 
 // maxIdleShrinksPerBatch bounds the work of the first batch after a long outage.
+// Like the Limits, it can change only with the cluster version.
 const maxIdleShrinksPerBatch = 256
 
 // Limits decide when the least recently active client becomes inactive. They
@@ -26,7 +27,7 @@ type Limits struct {
 	MaxOutcomes      int
 }
 
-// DefaultLimits are the limits of a ledgerkv node.
+// DefaultLimits are the limits of cluster versions 1 and 2.
 var DefaultLimits = Limits{IdleTimeout: 24 * time.Hour, MaxActiveClients: 200_000, MaxOutcomes: 8_000_000}
 
 // Table is the set of active clients. One goroutine modifies it. The caller
@@ -55,6 +56,11 @@ type client struct {
 // New returns an empty table.
 func New(limits Limits) *Table {
 	return &Table{limits: limits, clients: map[string]*client{}}
+}
+
+// SetLimits selects the limits of the following batches.
+func (t *Table) SetLimits(limits Limits) {
+	t.limits = limits
 }
 
 // IsActive reports whether the client is in memory.

@@ -10,13 +10,20 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
+// The Cadence of cluster versions 1 and 2.
 const (
-	// BaseIntervalFlushes is the number of flushes from one base to the next.
 	BaseIntervalFlushes = 32
-	// BaseOverlapFlushes is the number of flushes for which the previous base
-	// is retained after a new one. At least that many deltas always exist.
-	BaseOverlapFlushes = 8
+	BaseOverlapFlushes  = 8
 )
+
+// Cadence decides which flush points are bases. It must be equal on all replicas.
+type Cadence struct {
+	// IntervalFlushes is the number of flushes from one base to the next.
+	IntervalFlushes uint64
+	// OverlapFlushes is the number of flushes for which the previous base
+	// is retained after a new one. At least that many deltas always exist.
+	OverlapFlushes uint64
+}
 
 // Point is a flush point. The zero value stands for the empty store.
 type Point struct {
@@ -32,12 +39,12 @@ type Retention struct {
 }
 
 // AddFlush returns the retention after the next flush point.
-func (r Retention) AddFlush(point Point) Retention {
+func (r Retention) AddFlush(point Point, cadence Cadence) Retention {
 	r.FlushOrdinal++
-	switch r.FlushOrdinal % BaseIntervalFlushes {
+	switch r.FlushOrdinal % cadence.IntervalFlushes {
 	case 0:
 		r.NewestBase = point
-	case BaseOverlapFlushes:
+	case cadence.OverlapFlushes:
 		r.OldestBase = r.NewestBase
 	}
 	return r

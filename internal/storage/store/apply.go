@@ -11,13 +11,6 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// The fixed costs that count toward Options.FlushBytes. They decide the flush
-// points, so they are part of the format.
-const (
-	entryCostBytes    = 256
-	decisionCostBytes = 24
-)
-
 // stagedBatch is a checked batch that has not yet changed the store.
 type stagedBatch struct {
 	progress
@@ -41,6 +34,7 @@ func (s *Store) ApplyEntry(position cluster.LogPosition, batch *transaction.Batc
 		return nil, fmt.Errorf("apply entry %s: %w", position, err)
 	}
 
+	parameters := s.options.getParameters(staged.ClusterVersion)
 	s.reportStagedSystemKeys(staged)
 	s.mutex.Lock()
 	for _, write := range staged.writes {
@@ -50,6 +44,7 @@ func (s *Store) ApplyEntry(position cluster.LogPosition, batch *transaction.Batc
 		s.active.rows[string(encodeTermKey(last.Term))] = versionRange{first: s.applied.termFirstVersion, last: last.Version}.encodeRow()
 	}
 	if batch != nil {
+		s.requests.SetLimits(parameters.requestLimits)
 		s.requests.ApplyBatch(batch, inactiveClients, func(name string, row requesttable.InactiveClient) {
 			s.active.rows[string(appendRowKey(nil, keyspaceInactive, name))] = row.Encode()
 		})
@@ -58,23 +53,12 @@ func (s *Store) ApplyEntry(position cluster.LogPosition, batch *transaction.Batc
 	s.mutex.Unlock()
 
 	clear(staged.writes)
-	s.unflushedBytes += computeCostBytes(batch)
+	s.unflushedBytes += parameters.computeCostBytes(batch)
 	isRequested := batch != nil && batch.RequestsFlush
-	if !staged.isSnapshot && !isRequested && s.unflushedBytes < s.options.FlushBytes {
+	if !staged.isSnapshot && !isRequested && s.unflushedBytes < parameters.flushBytes {
 		return nil, nil
 	}
 	return s.freezeMemtable(staged.isSnapshot), nil
-}
-
-func computeCostBytes(batch *transaction.Batch) int {
-	if batch == nil {
-		return entryCostBytes
-	}
-	costBytes := entryCostBytes + len(batch.Frames)
-	for index := range batch.Decisions {
-		costBytes += decisionCostBytes + len(batch.Decisions[index].Client)
-	}
-	return costBytes
 }
 
 // readInactiveClients returns the stored rows of the inactive clients in batch.
@@ -108,10 +92,11 @@ func (s *Store) readInactiveClients(batch *transaction.Batch) (map[string]reques
 }
 
 func (s *Store) freezeMemtable(isSnapshot bool) *Flush {
+	cadence := s.options.getParameters(s.applied.ClusterVersion).baseCadence
 	s.lastFlush = metadata{
 		progress:      s.applied,
 		previousIndex: s.lastFlush.Log.Index,
-		retention:     s.lastFlush.retention.AddFlush(snapshot.Point{Index: s.applied.Log.Index, Version: s.applied.LastID.Version}),
+		retention:     s.lastFlush.retention.AddFlush(snapshot.Point{Index: s.applied.Log.Index, Version: s.applied.LastID.Version}, cadence),
 		isSnapshot:    isSnapshot,
 	}
 	s.unflushedBytes = 0

@@ -65,7 +65,8 @@ func restoreRows(options Options, snapshotsDirectory string, version ledger.Vers
 func (s *Store) copyRows(reader *StateReader, verify func(ledger.StateStatement) error) error {
 	point := reader.point
 	base := snapshot.Point{Index: point.Log.Index, Version: point.LastID.Version}
-	point.previousIndex, point.retention = 0, snapshot.Retention{FlushOrdinal: snapshot.BaseIntervalFlushes, NewestBase: base, OldestBase: base}
+	cadence := s.options.getParameters(point.ClusterVersion).baseCadence
+	point.previousIndex, point.retention = 0, snapshot.Retention{FlushOrdinal: cadence.IntervalFlushes, NewestBase: base, OldestBase: base}
 	// Tombstones arrive among the live rows, but sort after them.
 	rows, tombstones := &tableSeries{store: s, name: "rows"}, &tableSeries{store: s, name: "tombstones"}
 	statement, err := reader.hashState(nil, func(row statehash.Row) error {

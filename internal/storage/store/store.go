@@ -6,7 +6,7 @@
 // receives no other write.
 //
 // Invariants:
-//  1. Flush points depend only on the log and Options.FlushBytes.
+//  1. Flush points depend only on the log, which also selects the cluster version and its parameters.
 //  2. The on-disk store is always exactly at a flush point. After a restart the
 //     caller replays the log from GetPosition.
 //  3. A frozen memtable stays readable until its delta has been ingested.
@@ -38,10 +38,7 @@ const (
 	lockFileName           = "store.lock"
 )
 
-const (
-	defaultFlushBytes = 64 << 20
-	defaultCacheBytes = 512 << 20
-)
+const defaultCacheBytes = 512 << 20
 
 // Options configure a store. DataDirectory and Genesis are required.
 type Options struct {
@@ -51,13 +48,12 @@ type Options struct {
 	// CacheBytes bounds the block cache and the Bloom filters in memory together.
 	// Zero selects 512 MiB.
 	CacheBytes int64
-	// FlushBytes is the log volume after which a flush point occurs even without
-	// a snapshot record. It must be equal on all replicas. Default: 64 MiB.
+	// FlushBytes overrides the cluster version's parameter in a test. It must be equal on all replicas.
 	FlushBytes int
 	// SpareDeltaBytes bounds the deltas that are kept from before the oldest base.
 	// Zero selects a share of a large store.
 	SpareDeltaBytes int64
-	// RequestLimits must be equal on all replicas. Default: requesttable.DefaultLimits.
+	// RequestLimits is an override like FlushBytes.
 	RequestLimits requesttable.Limits
 	Logger        *slog.Logger
 	// OmitsRequestTable leaves the request table on disk, since loading it takes
@@ -84,8 +80,6 @@ func (o Options) applyDefaults() Options {
 	o.DatabaseFS = cmp.Or(o.DatabaseFS, o.FS)
 	o.UnpacedFS = cmp.Or(o.UnpacedFS, o.DatabaseFS)
 	o.CacheBytes = cmp.Or(o.CacheBytes, defaultCacheBytes)
-	o.FlushBytes = cmp.Or(o.FlushBytes, defaultFlushBytes)
-	o.RequestLimits = cmp.Or(o.RequestLimits, requesttable.DefaultLimits)
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	return o
 }
@@ -244,7 +238,7 @@ func (s *Store) loadRequestTable() (*requesttable.Table, error) {
 	if err != nil {
 		return nil, err
 	}
-	return loader.BuildTable(s.options.RequestLimits), nil
+	return loader.BuildTable(s.options.getParameters(s.durable.ClusterVersion).requestLimits), nil
 }
 
 // Close waits for calls in progress and releases the files. It writes nothing:

@@ -1,0 +1,52 @@
+package store
+
+import (
+	"cmp"
+
+	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/storage/requesttable"
+	"hubbard.example/ledgerkv/internal/storage/snapshot"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// parameters decide the flush points, the retained snapshot files and the request
+// table. All replicas need equal ones, so those of a released cluster version never change.
+type parameters struct {
+	// flushBytes is the cost of the entries after which a flush point occurs even without a snapshot record.
+	flushBytes int
+	// An entry costs its frames and client IDs, and these fixed amounts.
+	entryCostBytes, decisionCostBytes int
+	requestLimits                     requesttable.Limits
+	baseCadence                       snapshot.Cadence
+}
+
+var version1Parameters = parameters{
+	flushBytes:        64 << 20,
+	entryCostBytes:    256,
+	decisionCostBytes: 24,
+	requestLimits:     requesttable.DefaultLimits,
+	baseCadence:       snapshot.Cadence{IntervalFlushes: snapshot.BaseIntervalFlushes, OverlapFlushes: snapshot.BaseOverlapFlushes},
+}
+
+var parametersByVersion = [ledger.MaxClusterVersion + 1]parameters{
+	ledger.ClusterVersion1: version1Parameters,
+	ledger.ClusterVersion2: version1Parameters,
+}
+
+// getParameters returns the parameters of version, with a test's overrides.
+func (o Options) getParameters(version ledger.ClusterVersion) parameters {
+	p := parametersByVersion[version]
+	p.flushBytes, p.requestLimits = cmp.Or(o.FlushBytes, p.flushBytes), cmp.Or(o.RequestLimits, p.requestLimits)
+	return p
+}
+
+func (p parameters) computeCostBytes(batch *transaction.Batch) int {
+	if batch == nil {
+		return p.entryCostBytes
+	}
+	costBytes := p.entryCostBytes + len(batch.Frames)
+	for index := range batch.Decisions {
+		costBytes += p.decisionCostBytes + len(batch.Decisions[index].Client)
+	}
+	return costBytes
+}

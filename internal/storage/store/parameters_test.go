@@ -1,0 +1,23 @@
+package store
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/storage/requesttable"
+	"hubbard.example/ledgerkv/internal/storage/snapshot"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+func TestParametersOfReleasedClusterVersionsNeverChange(t *testing.T) {
+	expected := parameters{
+		flushBytes: 67_108_864, entryCostBytes: 256, decisionCostBytes: 24,
+		requestLimits: requesttable.Limits{IdleTimeout: 24 * time.Hour, MaxActiveClients: 200_000, MaxOutcomes: 8_000_000},
+		baseCadence:   snapshot.Cadence{IntervalFlushes: 32, OverlapFlushes: 8},
+	}
+	require.Equal(t, []parameters{expected, expected}, parametersByVersion[ledger.ClusterVersion1:], "a change needs a new cluster version")
+	require.Equal(t, 1024, transaction.RetainedOutcomeCount)
+}
