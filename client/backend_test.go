@@ -146,7 +146,7 @@ func (b *memoryBackend) GetTransactionStatus(_ context.Context, id TransactionID
 	return transaction.StatusCommitted, nil
 }
 
-func (b *memoryBackend) GetCheckpoint() (ledger.Checkpoint, []byte, error) {
+func (b *memoryBackend) GetCheckpoint(context.Context) (ledger.Checkpoint, []byte, error) {
 	return ledger.Checkpoint{Version: 1, Root: ledger.Hash{0xab}}, []byte("note\n"), nil
 }
 

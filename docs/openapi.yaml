@@ -366,8 +366,10 @@ paths:
     get:
       operationId: getCheckpoint
       tags: [ledger]
-      summary: Get this node's newest signed checkpoint
-      description: Needs any right. 404 before the first checkpoint.
+      summary: Get the newest signed checkpoint
+      description: Linearizable. Needs any right. 404 before the first checkpoint.
+      parameters:
+        - $ref: "#/components/parameters/Timeout"
       responses:
         "200":
           description: The checkpoint.

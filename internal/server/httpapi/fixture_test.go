@@ -151,7 +151,7 @@ func (b *memoryBackend) GetTransactionStatus(_ context.Context, id ledger.Transa
 	return transaction.StatusUnknown, b.readError
 }
 
-func (b *memoryBackend) GetCheckpoint() (ledger.Checkpoint, []byte, error) {
+func (b *memoryBackend) GetCheckpoint(context.Context) (ledger.Checkpoint, []byte, error) {
 	return ledger.Checkpoint{Version: 7, Root: ledger.Hash{0xab}}, b.note, b.readError
 }
 

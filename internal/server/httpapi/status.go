@@ -19,7 +19,7 @@ type checkpointBody struct {
 }
 
 func (s *Server) handleCheckpoint(e *exchange) *service.Error {
-	checkpoint, note, failure := s.service.GetCheckpoint()
+	checkpoint, note, failure := s.service.GetCheckpoint(e.call)
 	if failure != nil {
 		return failure
 	}

@@ -112,8 +112,11 @@ func (n *Node) GetTransactionStatus(ctx context.Context, id ledger.TransactionID
 }
 
 // GetCheckpoint implements service.Backend.
-func (n *Node) GetCheckpoint() (ledger.Checkpoint, []byte, error) {
-	current, err := n.getInstance()
+func (n *Node) GetCheckpoint(ctx context.Context) (ledger.Checkpoint, []byte, error) {
+	current, err := n.waitUntilCurrent(ctx)
+	if err == nil {
+		err = current.waitForStatus(ctx)
+	}
 	if err != nil {
 		return ledger.Checkpoint{}, nil, err
 	}
@@ -145,8 +148,8 @@ func (n *Node) GetStatus() cluster.Status {
 		local.Detail = "stopping"
 	}
 	members := n.listMemberStatuses()
-	if local.Detail == "" && local.Role == cluster.RoleLeader {
-		local.Detail = describeMissingMajority(members)
+	if local.Detail == "" {
+		local.Detail = describeMissingLinks(local, members)
 	}
 	status := cluster.Status{
 		NodeID:            n.config.NodeID,

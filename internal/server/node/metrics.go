@@ -15,7 +15,7 @@ func (n *Node) newMetricsRegistry() *prometheus.Registry {
 		registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Namespace: "ledgerkv", Name: name, Help: help},
 			func() float64 { return getValue(n.getReplicaStatus()) }))
 	}
-	addGauge("ready", "1 if the node can serve reads and writes.", func(s replica.Status) float64 { return convertBool(s.Detail == "") })
+	addGauge("ready", "1 if the node can serve reads and writes.", func(replica.Status) float64 { return convertBool(n.GetStatus().Ready) })
 	addGauge("leader", "1 if the node is the leader.", func(s replica.Status) float64 { return convertBool(s.Role == cluster.RoleLeader) })
 	addGauge("term", "Current Raft term.", func(s replica.Status) float64 { return float64(s.Term) })
 	addGauge("rollback_epoch", "Rollbacks of speculative state since the replica was opened.", func(s replica.Status) float64 { return float64(s.RollbackEpoch) })

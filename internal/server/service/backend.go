@@ -29,7 +29,7 @@ type Backend interface {
 	ScanItems(ctx context.Context, scan transaction.ScanRange, consistency Consistency) (transaction.Page, error)
 	GetTransactionStatus(ctx context.Context, id ledger.TransactionID) (transaction.Status, error)
 	// GetCheckpoint returns the newest checkpoint and its signed note, which is nil if there is none yet.
-	GetCheckpoint() (ledger.Checkpoint, []byte, error)
+	GetCheckpoint(ctx context.Context) (ledger.Checkpoint, []byte, error)
 	GetStatus() cluster.Status
 	// GetLedgerRoot computes the Merkle root of the local ledger through version.
 	GetLedgerRoot(ctx context.Context, version ledger.Version) (ledger.Hash, error)

@@ -49,8 +49,8 @@ func (s *Service) ProveConsistency(call *Call, from ledger.Version) (*ledger.Con
 }
 
 // GetCheckpoint returns this node's newest checkpoint and its signed note.
-func (s *Service) GetCheckpoint() (ledger.Checkpoint, []byte, *Error) {
-	checkpoint, note, err := s.backend.GetCheckpoint()
+func (s *Service) GetCheckpoint(call *Call) (ledger.Checkpoint, []byte, *Error) {
+	checkpoint, note, err := s.backend.GetCheckpoint(call)
 	if err == nil && note == nil {
 		return checkpoint, nil, NewError(CodeNotFound, "this node has no signed checkpoint yet")
 	}
