@@ -582,6 +582,34 @@ paths:
         "413": {$ref: "#/components/responses/TooLarge"}
         default: {$ref: "#/components/responses/Retryable"}
 
+  /v1/cluster-version:
+    put:
+      operationId: finalizeUpgrade
+      tags: [members]
+      summary: Finalize an upgrade
+      description: Needs `admin` on the empty prefix. It is refused unless every member is up and supports the version. It may be repeated, and cannot be undone.
+      parameters:
+        - $ref: "#/components/parameters/Timeout"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [cluster_version]
+              properties:
+                cluster_version: {type: integer, minimum: 1, maximum: 255}
+            example: {cluster_version: 2}
+      responses:
+        "200": {$ref: "#/components/responses/MemberList"}
+        "400": {$ref: "#/components/responses/InvalidRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/PermissionDenied"}
+        "409": {$ref: "#/components/responses/ChangeRefused"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        default: {$ref: "#/components/responses/Retryable"}
+
   /v1/backup:
     get:
       operationId: planBackup
@@ -1136,6 +1164,7 @@ components:
         version: {$ref: "#/components/schemas/Version"}
         highest_id: {type: integer, format: int64, description: The highest ID that a member ever had.}
         leader_id: {type: integer, format: int64}
+        cluster_version: {type: integer, description: The active cluster version.}
         changing: {type: boolean, description: True until every step of every change is complete.}
         members:
           type: array

@@ -198,6 +198,11 @@ func checkMemberOperations(c apiChecker) {
 	c.checkCall(apiCall{request: "DELETE /v1/members/9", status: 409, code: "change_refused"})
 	c.checkCall(apiCall{request: "PUT /v1/leader", body: `{"id": 9}`, status: 409, code: "change_refused"})
 	c.checkCall(apiCall{request: "PUT /v1/leader", body: `{"id": 2}`})
+	c.checkCall(apiCall{request: "PUT /v1/cluster-version", body: `{"cluster_version": 2}`})
+	c.checkCall(apiCall{request: "PUT /v1/cluster-version", body: `{"cluster_version": 1}`, status: 409, code: "change_refused"})
+	c.checkCall(apiCall{request: "PUT /v1/cluster-version", body: `{"cluster_version": 99}`, status: 409, code: "change_refused"})
+	c.checkCall(apiCall{request: "PUT /v1/cluster-version", body: `{"cluster_version": 258}`, status: 400, code: "invalid_request", violatesSchema: true})
+	c.checkCall(apiCall{request: "PUT /v1/cluster-version", body: `{}`, status: 400, code: "invalid_request", violatesSchema: true})
 }
 
 func checkLedgerOperations(c apiChecker, id ledger.TransactionID) {

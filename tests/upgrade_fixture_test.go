@@ -10,6 +10,8 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -140,6 +142,8 @@ func readNodeLog(t *testing.T, node *localcluster.Node) string {
 func requireNoLogMessage(t *testing.T, c *localcluster.Cluster, pattern string) {
 	t.Helper()
 	for _, node := range c.Nodes {
-		require.Empty(t, regexp.MustCompile(`msg="[^"]*(`+pattern+`).*`).FindString(readNodeLog(t, node)), "log of node %d", node.ID)
+		lines := regexp.MustCompile(`msg="[^"]*(`+pattern+`).*`).FindAllString(readNodeLog(t, node), -1)
+		// The message of a rejoin names damage as one possible cause, and its attribute says that there is none.
+		require.Empty(t, slices.DeleteFunc(lines, func(line string) bool { return strings.HasSuffix(line, "wal_damage=<nil>") }), "log of node %d", node.ID)
 	}
 }

@@ -208,6 +208,8 @@ func (l *link) logDialFailure(err error) {
 		l.transport.options.OnRemoved()
 	case errors.Is(err, ErrIdentityMismatch):
 		l.mismatchLog.Do(func() { l.logger.Error("a peer refused this node", "error", err) })
+	case errors.Is(err, errNegotiationFailed):
+		l.mismatchLog.Do(func() { l.logger.Error("refused a peer", "error", err) })
 	default:
 		l.dialLog.Do(func() { l.logger.Warn("cannot reach a peer", "error", err) })
 	}

@@ -28,7 +28,10 @@ const (
 
 var releasePattern = regexp.MustCompile(`^[0-9A-Za-z.+-]+$`)
 
-var errMinVersionRaised = errors.New("the minimum cluster version was raised after its handshake")
+var (
+	errMinVersionRaised  = errors.New("the minimum cluster version was raised after its handshake")
+	errNegotiationFailed = errors.New("cluster version negotiation failed")
+)
 
 func (t *Transport) setVersionHeaders(header http.Header) {
 	header.Set(minClusterVersionHeader, strconv.Itoa(int(t.options.MinVersion.GetMinClusterVersion())))
@@ -58,13 +61,13 @@ func (t *Transport) negotiateVersion(peerID ledger.NodeID, header http.Header) e
 	return t.options.MinVersion.RaiseMinClusterVersion(peerMin)
 }
 
-// checkResponse returns ErrIdentityMismatch unless both nodes accept each other's identity and cluster versions.
+// checkResponse returns an error unless both nodes accept each other's identity and cluster versions.
 func (t *Transport) checkResponse(peerID ledger.NodeID, response *http.Response) error {
 	if err := checkResponseIdentity(response); err != nil {
 		return err
 	}
 	if err := t.negotiateVersion(peerID, response.Header); err != nil {
-		return fmt.Errorf("%w: %w", ErrIdentityMismatch, err)
+		return fmt.Errorf("%w: %w", errNegotiationFailed, err)
 	}
 	return nil
 }

@@ -57,6 +57,7 @@ func newRoutes(metrics *serverMetrics) []*route {
 		{method: http.MethodPut, pattern: "/v1/members/{id}", parameters: timeoutParameters, maxBodyBytes: maxMemberBodyBytes, isWrite: true, operation: service.OperationChangeCluster, handle: (*Server).handleAddMember},
 		{method: http.MethodDelete, pattern: "/v1/members/{id}", parameters: timeoutParameters, maxBodyBytes: maxMemberBodyBytes, isWrite: true, operation: service.OperationChangeCluster, handle: (*Server).handleRemoveMember},
 		{method: http.MethodPut, pattern: "/v1/leader", parameters: timeoutParameters, maxBodyBytes: maxMemberBodyBytes, isWrite: true, operation: service.OperationChangeCluster, handle: (*Server).handleTransferLeadership},
+		{method: http.MethodPut, pattern: "/v1/cluster-version", parameters: timeoutParameters, maxBodyBytes: maxMemberBodyBytes, isWrite: true, operation: service.OperationChangeCluster, handle: (*Server).handleFinalizeUpgrade},
 		{method: http.MethodGet, pattern: "/v1/backup", parameters: timeoutParameters, operation: service.OperationBackUp, handle: (*Server).handleBackupPlan},
 		{method: http.MethodGet, pattern: "/v1/backup/records", parameters: []string{parameterFrom, parameterTimeout}, operation: service.OperationBackUp, handle: (*Server).handleBackupRecords},
 		{method: http.MethodGet, pattern: "/v1/backup/files/{id}", parameters: []string{parameterOffset}, operation: service.OperationBackUp, handle: (*Server).handleBackupFile},
