@@ -54,9 +54,13 @@ func (s *Signer) GetPublicKey() string {
 // SignCheckpoint returns the Ed25519 signature of checkpoint. The caller must
 // have computed the root from its own committed ledger.
 func (s *Signer) SignCheckpoint(checkpoint Checkpoint) []byte {
-	signature, err := s.key.Sign(checkpoint.formatText(s.origin))
+	return s.signText(checkpoint.formatText(s.origin))
+}
+
+func (s *Signer) signText(text []byte) []byte {
+	signature, err := s.key.Sign(text)
 	if err != nil {
-		panic(fmt.Sprintf("sign checkpoint of version %d with an in-memory Ed25519 key: %v", checkpoint.Version, err))
+		panic(fmt.Sprintf("sign %q with an in-memory Ed25519 key: %v", text, err))
 	}
 	return signature
 }

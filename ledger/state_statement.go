@@ -3,7 +3,6 @@ package ledger
 import (
 	"bytes"
 	"encoding/base64"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -111,29 +110,4 @@ func (e *epoch) countSigners(encoded []byte) int {
 		return 0
 	}
 	return len(opened.Sigs)
-}
-
-func (s *Signer) signText(text []byte) []byte {
-	signature, err := s.key.Sign(text)
-	if err != nil {
-		panic(fmt.Sprintf("sign %q with an in-memory Ed25519 key: %v", text, err))
-	}
-	return signature
-}
-
-func (e *epoch) verifySignature(id NodeID, text, signature []byte) bool {
-	index := slices.IndexFunc(e.voters, func(voter voterKey) bool { return voter.id == id })
-	return index >= 0 && e.voters[index].key.Verify(text, signature)
-}
-
-// encodeNote appends the voters' signatures to text in order of ID.
-func (e *epoch) encodeNote(text []byte, signatures map[NodeID][]byte) []byte {
-	text = append(text, '\n')
-	for _, voter := range e.voters {
-		if signature, exists := signatures[voter.id]; exists {
-			field := append(binary.BigEndian.AppendUint32(nil, voter.key.KeyHash()), signature...)
-			text = fmt.Appendf(text, "— %s %s\n", voter.key.Name(), base64.StdEncoding.EncodeToString(field))
-		}
-	}
-	return text
 }

@@ -237,22 +237,30 @@ func (v *Verifier) getSigningEpoch(treeSize Version) *epoch {
 
 // VerifySignature reports whether id must sign checkpoint, and signature is its signature.
 func (v *Verifier) VerifySignature(id NodeID, checkpoint Checkpoint, signature []byte) bool {
-	voters := v.getSigningEpoch(checkpoint.Version).voters
-	index := slices.IndexFunc(voters, func(voter voterKey) bool { return voter.id == id })
-	return index >= 0 && voters[index].key.Verify(checkpoint.formatText(v.origin), signature)
+	return v.getSigningEpoch(checkpoint.Version).verifySignature(id, checkpoint.formatText(v.origin), signature)
 }
 
 // EncodeNote returns the signed note that is the payload of a KindCheckpoint
 // record. It holds the voters' signatures in order of ID, without verifying them.
 func (v *Verifier) EncodeNote(checkpoint Checkpoint, signatures map[NodeID][]byte) []byte {
-	encoded := append(checkpoint.formatText(v.origin), '\n')
-	for _, voter := range v.getSigningEpoch(checkpoint.Version).voters {
+	return v.getSigningEpoch(checkpoint.Version).encodeNote(checkpoint.formatText(v.origin), signatures)
+}
+
+func (e *epoch) verifySignature(id NodeID, text, signature []byte) bool {
+	index := slices.IndexFunc(e.voters, func(voter voterKey) bool { return voter.id == id })
+	return index >= 0 && e.voters[index].key.Verify(text, signature)
+}
+
+// encodeNote appends the voters' signatures to text in order of ID.
+func (e *epoch) encodeNote(text []byte, signatures map[NodeID][]byte) []byte {
+	text = append(text, '\n')
+	for _, voter := range e.voters {
 		if signature, exists := signatures[voter.id]; exists {
 			field := append(binary.BigEndian.AppendUint32(nil, voter.key.KeyHash()), signature...)
-			encoded = fmt.Appendf(encoded, "— %s %s\n", voter.key.Name(), base64.StdEncoding.EncodeToString(field))
+			text = fmt.Appendf(text, "— %s %s\n", voter.key.Name(), base64.StdEncoding.EncodeToString(field))
 		}
 	}
-	return encoded
+	return text
 }
 
 // OpenNote returns the checkpoint in a note that a majority of its voters

@@ -87,8 +87,9 @@ func (s *archiveService) describeReplica(current *instance) archive.Replica {
 			}
 			return current.waitForVersion(ctx, current.replica.GetStore().GetPosition().LastID.Version)
 		},
-		GetChain:        func() []ledger.Handover { return current.getStatus().Chain },
-		ListLiveMembers: s.listLiveVoters,
+		GetChain:         func() []ledger.Handover { return current.getStatus().Chain },
+		ListLiveMembers:  s.listLiveVoters,
+		CollectStatement: s.node.repairs.hashes.collectStatement,
 		ReportDamage: func(err error) {
 			_ = s.node.ledger.readChunks(current, func(*chunkstore.Store) error { return err })
 		},

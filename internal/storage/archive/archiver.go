@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"hubbard.example/ledgerkv/internal/base/timing"
+	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
 	"hubbard.example/ledgerkv/internal/storage/objectstore"
 	"hubbard.example/ledgerkv/internal/storage/store"
@@ -91,6 +92,8 @@ type Replica struct {
 	WaitUntilCurrent func(context.Context) error
 	// GetChain returns the ledger's handovers.
 	GetChain func() []ledger.Handover
+	// CollectStatement returns the voters' signed statement of the state that node holderID has at a log index.
+	CollectStatement func(ctx context.Context, index cluster.LogIndex, holderID ledger.NodeID) ([]byte, error)
 	// ListLiveMembers returns this node and the members that it is connected to, in ascending order.
 	ListLiveMembers func() []ledger.NodeID
 	// ReportDamage starts the repair of a local chunk, if err calls for one.
@@ -141,6 +144,8 @@ type Archiver struct {
 	// snapshotVersion is the newest archived snapshot. snapshotAt and scrubbedAt have monotonic readings.
 	snapshotVersion        ledger.Version
 	snapshotAt, scrubbedAt time.Time
+	// newestSnapshot has no files.
+	newestSnapshot Snapshot
 }
 
 // NewArchiver reads the node's progress file, and does not contact the archive.

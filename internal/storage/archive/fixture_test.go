@@ -139,6 +139,7 @@ func newTestCluster(t *testing.T, chunkSizeBytes int64, maxValueBytes int) *test
 			WaitUntilCurrent:     func(context.Context) error { return nil },
 			GetChain:             func() []ledger.Handover { return nil },
 			ListLiveMembers:      func() []ledger.NodeID { return c.liveIDs },
+			CollectStatement:     c.collectStatement,
 			ReportDamage:         func(error) {},
 		})
 		c.nodes = append(c.nodes, node)

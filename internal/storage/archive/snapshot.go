@@ -27,7 +27,7 @@ const (
 	directoryMode         = 0o750
 )
 
-// Snapshot describes the files that store.RestoreSnapshot needs for one
+// Snapshot describes the files that store.RestoreSignedSnapshot needs for one
 // snapshot point: a base, unless it is the empty store, the deltas after it, and
 // the manifest. It is archived after them.
 type Snapshot struct {
@@ -36,6 +36,8 @@ type Snapshot struct {
 	NodeID        ledger.NodeID     `json:"node_id"`
 	CreatedAt     time.Time         `json:"created_at"`
 	Files         []SnapshotFile    `json:"files"`
+	// Statement is the signed note of a ledger.StateStatement. Release 0.1.0 writes none, and ignores it.
+	Statement string `json:"statement,omitempty"`
 }
 
 // SnapshotFile is one file of a Snapshot.
@@ -81,8 +83,7 @@ func (a *Archive) ListSnapshots(ctx context.Context) (versions []ledger.Version,
 	return versions, nil
 }
 
-// ReadSnapshot returns the snapshot of version. It is not signed: the caller
-// compares the manifest with the ledger's snapshot record.
+// ReadSnapshot returns the snapshot of version. It authenticates nothing.
 func (a *Archive) ReadSnapshot(ctx context.Context, version ledger.Version) (stored Snapshot, err error) {
 	if err := a.readJSON(ctx, a.getSnapshotName(version), &stored); err != nil {
 		return Snapshot{}, err
@@ -115,7 +116,7 @@ func (s Snapshot) validateFiles() error {
 }
 
 // DownloadSnapshot writes the verified files of stored to directory, from which
-// store.RestoreSnapshot restores. After an error the caller removes directory.
+// store.RestoreSignedSnapshot restores. After an error the caller removes directory.
 func (a *Archive) DownloadSnapshot(ctx context.Context, stored Snapshot, fileSystem vfs.FS, directory string, throttle Throttle) error {
 	for _, listed := range stored.Files {
 		filePath := fileSystem.PathJoin(directory, listed.Name)

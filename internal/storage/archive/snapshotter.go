@@ -43,6 +43,7 @@ type snapshotter struct {
 	claimSeenAt map[string]time.Time
 	// expiryDueAt is zero unless old snapshots wait for their deletion.
 	expiryDueAt time.Time
+	lastCheck   statementCheck
 }
 
 func newSnapshotter(ctx context.Context, s *session) *snapshotter {
@@ -66,7 +67,7 @@ func (s *snapshotter) archiveSnapshotIfDue(ctx context.Context) (hasMore bool, e
 	}
 	signedVersion := s.GetCheckpointVersion()
 	damaged := s.listDamagedSnapshots()
-	if time.Now().Before(s.checkDueAt) || len(damaged) == 0 && !s.isSnapshotDue(signedVersion) {
+	if time.Now().Before(s.checkDueAt) || len(damaged) == 0 && !s.needsSignatureNow() && !s.isSnapshotDue(signedVersion) {
 		return false, nil
 	}
 	previous, err := s.readNewestSnapshot(ctx)
@@ -91,9 +92,15 @@ func (s *snapshotter) archiveSnapshotIfDue(ctx context.Context) (hasMore bool, e
 }
 
 func (s *snapshotter) isSnapshotDue(signedVersion ledger.Version) bool {
+	lacksSignature := s.lacksSignature()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.options.Genesis.GetLastSnapshotVersion(signedVersion) > s.snapshotVersion && time.Since(s.snapshotAt) >= s.options.SnapshotInterval
+	return s.options.Genesis.GetLastSnapshotVersion(signedVersion) > s.snapshotVersion && (lacksSignature || time.Since(s.snapshotAt) >= s.options.SnapshotInterval)
+}
+
+// needsSignatureNow reports whether a restore depends on a newest snapshot that it would not accept.
+func (s *snapshotter) needsSignatureNow() bool {
+	return !CanReplayState(s.options.Genesis) && s.lacksSignature()
 }
 
 func (s *snapshotter) listDamagedSnapshots() []ledger.Version {
@@ -102,7 +109,7 @@ func (s *snapshotter) listDamagedSnapshots() []ledger.Version {
 
 // needsReplacement reports whether the newest archived snapshot is damaged, or a newer one has disappeared.
 func (s *snapshotter) needsReplacement(newest Snapshot) bool {
-	return slices.ContainsFunc(s.listDamagedSnapshots(), func(version ledger.Version) bool { return version >= newest.GetVersion() })
+	return s.needsSignatureNow() || slices.ContainsFunc(s.listDamagedSnapshots(), func(version ledger.Version) bool { return version >= newest.GetVersion() })
 }
 
 // deleteDamagedSnapshots deletes descriptions whose state a restore can compute
@@ -146,6 +153,7 @@ func (s *snapshotter) readNewestSnapshot(ctx context.Context) (newest Snapshot, 
 func (a *Archiver) observeSnapshot(newest Snapshot) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	a.newestSnapshot = Snapshot{Manifest: newest.Manifest, Statement: newest.Statement}
 	if version := newest.GetVersion(); a.snapshotVersion != 0 && version > a.snapshotVersion {
 		a.snapshotVersion, a.snapshotAt = version, time.Now()
 	} else if version != a.snapshotVersion {
@@ -231,19 +239,11 @@ func (s *snapshotter) uploadSnapshot(ctx context.Context, previous Snapshot, sig
 		s.deleteClaimsExcept(ctx, "")
 	}()
 
-	upload := s.archive.NewSnapshotUpload(previous, staged.NodeID)
-	upload.ReuseThrottle = s.throttle
-	for index := range staged.Files {
-		file := &staged.Files[index]
-		if !upload.ReuseFile(ctx, file) {
-			if err := upload.UploadFile(ctx, file, s.options.FS, s.getStagedPath(file.Name), s.throttle); err != nil {
-				_ = s.updateAlarm(alarmKey{kind: alarmSnapshotFile}, err)
-				return fmt.Errorf("snapshot of version %d: file %s: %w", staged.GetVersion(), file.Name, err)
-			}
-		}
-		if err := s.options.FS.Remove(s.getStagedPath(file.Name)); err != nil {
-			return err
-		}
+	if err := staged.CopyWhileSigning(ctx,
+		func(ctx context.Context) error { return s.uploadFiles(ctx, previous, &staged) },
+		func(ctx context.Context) (string, error) { return s.signSnapshot(ctx, &staged) },
+	); err != nil {
+		return err
 	}
 	if newest, err := s.readNewestSnapshot(ctx); err != nil || newest.GetVersion() != previous.GetVersion() {
 		return err
@@ -266,4 +266,22 @@ func (s *snapshotter) uploadSnapshot(ctx context.Context, previous Snapshot, sig
 	s.clearSnapshotAlarms(staged.GetVersion())
 	s.waitingSince, s.expiryDueAt = time.Time{}, time.Now()
 	return s.updateAlarm(alarmKey{kind: alarmSnapshotFile}, nil)
+}
+
+func (s *snapshotter) uploadFiles(ctx context.Context, previous Snapshot, staged *Snapshot) error {
+	upload := s.archive.NewSnapshotUpload(previous, staged.NodeID)
+	upload.ReuseThrottle = s.throttle
+	for index := range staged.Files {
+		file := &staged.Files[index]
+		if !upload.ReuseFile(ctx, file) {
+			if err := upload.UploadFile(ctx, file, s.options.FS, s.getStagedPath(file.Name), s.throttle); err != nil {
+				_ = s.updateAlarm(alarmKey{kind: alarmSnapshotFile}, err)
+				return fmt.Errorf("snapshot of version %d: file %s: %w", staged.GetVersion(), file.Name, err)
+			}
+		}
+		if err := s.options.FS.Remove(s.getStagedPath(file.Name)); err != nil {
+			return err
+		}
+	}
+	return nil
 }

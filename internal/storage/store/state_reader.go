@@ -150,18 +150,3 @@ func (r *StateReader) scanKeyspace(space keyspace, visit func(key, value []byte)
 	}
 	return err
 }
-
-// VisitClients passes the key of each client in the request table to visit, which must not retain it.
-func (r *StateReader) VisitClients(visit func(client []byte) error) error {
-	pages := requesttable.PageMerger{Visit: func(key, _ []byte) error {
-		decoder := codec.NewDecoder(key)
-		return visit(decoder.ReadBytes())
-	}}
-	if err := r.scanKeyspace(keyspacePages, pages.AddPage); err != nil {
-		return err
-	}
-	if err := pages.FinishPages(); err != nil {
-		return err
-	}
-	return r.scanKeyspace(keyspaceInactive, func(key, _ []byte) error { return visit(key) })
-}

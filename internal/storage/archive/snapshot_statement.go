@@ -1,0 +1,83 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// OpenStatement returns what a majority signed for the snapshot point of s.
+// It does not read the files, whose rows must have the returned hash.
+func (s Snapshot) OpenStatement(verifier *ledger.Verifier) (ledger.StateStatement, error) {
+	if s.Statement == "" {
+		return ledger.StateStatement{}, fmt.Errorf("%w: the snapshot has no signature", ledger.ErrInvalidStateStatement)
+	}
+	statement, err := verifier.OpenStateStatement([]byte(s.Statement))
+	if err == nil && (statement.ID != s.Manifest.TransactionID || statement.Root.String() != s.Manifest.TreeRoot) {
+		return ledger.StateStatement{}, fmt.Errorf("%w: the voters signed %s, expected %s with tree root %.64q",
+			ledger.ErrInvalidStateStatement, statement, s.Manifest.TransactionID, s.Manifest.TreeRoot)
+	}
+	return statement, err
+}
+
+// CopyWhileSigning runs copyFiles while sign obtains the voters' statement, and sets
+// s.Statement. Both take long for a large state, so the failure of one ends the other.
+func (s *Snapshot) CopyWhileSigning(ctx context.Context, copyFiles func(context.Context) error, sign func(context.Context) (string, error)) error {
+	var statement string
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return copyFiles(ctx) })
+	group.Go(func() (err error) {
+		if statement, err = sign(ctx); err != nil {
+			return fmt.Errorf("have the voters sign the snapshot: %w", err)
+		}
+		return nil
+	})
+	err := group.Wait()
+	s.Statement = statement
+	return err
+}
+
+// CanReplayState reports whether the records of a ledger give its whole state without a snapshot.
+func CanReplayState(genesis *ledger.Genesis) bool {
+	return genesis.GetFirstAvailableVersion() == ledger.GenesisID.Version && genesis.GetCopiedParent() == nil
+}
+
+// statementCheck caches the verification of the newest snapshot's statement.
+type statementCheck struct {
+	statement     string
+	version       ledger.Version
+	handoverCount int
+	isValid       bool
+}
+
+// lacksSignature reports whether a restore would not accept the newest archived snapshot:
+// release 0.1.0 wrote it, its statement was altered, or too many of its signers have left.
+func (s *snapshotter) lacksSignature() bool {
+	s.mutex.Lock()
+	newest := s.newestSnapshot
+	s.mutex.Unlock()
+	if newest.GetVersion() == 0 || s.GetClusterVersion() < ledger.ClusterVersion2 {
+		return false
+	}
+	if check := (statementCheck{newest.Statement, newest.GetVersion(), len(s.GetChain()), s.lastCheck.isValid}); check != s.lastCheck {
+		verifier, err := s.getVerifier()
+		if err == nil {
+			_, err = newest.OpenStatement(verifier)
+		}
+		s.lastCheck, s.lastCheck.isValid = check, err == nil
+	}
+	return !s.lastCheck.isValid
+}
+
+// signSnapshot returns no statement while too few members run a build that signs.
+func (s *snapshotter) signSnapshot(ctx context.Context, staged *Snapshot) (string, error) {
+	statement, err := s.CollectStatement(ctx, staged.Manifest.LogIndex, staged.NodeID)
+	if err != nil && ctx.Err() == nil && s.GetClusterVersion() < ledger.ClusterVersion2 {
+		s.options.Logger.Info("archiving a snapshot without a signature until the upgrade is finalized", "version", staged.GetVersion(), "cause", err)
+		return "", nil
+	}
+	return string(statement), err
+}
