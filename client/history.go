@@ -39,6 +39,9 @@ type HistoryPage struct {
 	ReadAt  TransactionID
 	// HasMore is set if the key has writes before the last entry.
 	HasMore bool
+	// Incomplete, unless empty, says why the writes before the last entry may be missing from a restored
+	// ledger. With HasMore such writes exist, and the next page fails with ErrHistoryUnavailable.
+	Incomplete string
 }
 
 // provenanceBody is the JSON form of a Provenance.
@@ -71,8 +74,9 @@ type historyBody struct {
 		provenanceBody
 		writeBody
 	} `json:"items"`
-	HasMore bool          `json:"has_more"`
-	ReadAt  TransactionID `json:"read_at"`
+	HasMore    bool          `json:"has_more"`
+	Incomplete string        `json:"incomplete"`
+	ReadAt     TransactionID `json:"read_at"`
 }
 
 // GetHistory returns one page of the writes of key, deletes included. The page
@@ -102,7 +106,7 @@ func (c *Client) GetHistory(ctx context.Context, key string, options HistoryOpti
 		return HistoryPage{}, newError(ErrInvalidResponse, "response has key %.64q, read_at=%s, has_more=%t and %d items, expected the history of %.64q",
 			body.Key, body.ReadAt, body.HasMore, len(body.Items), key)
 	}
-	page := HistoryPage{Entries: make([]HistoryEntry, len(body.Items)), ReadAt: body.ReadAt, HasMore: body.HasMore}
+	page := HistoryPage{Entries: make([]HistoryEntry, len(body.Items)), ReadAt: body.ReadAt, HasMore: body.HasMore, Incomplete: body.Incomplete}
 	for index := range body.Items {
 		item := &body.Items[index]
 		if !options.Before.IsZero() && item.TransactionID.Version >= options.Before.Version {
@@ -116,7 +120,7 @@ func (c *Client) GetHistory(ctx context.Context, key string, options HistoryOpti
 }
 
 // IterateHistory iterates over the writes of key, newest first, page by page, and ends after an error.
-// Without options.Limit, pages grow as in ScanAll.
+// A history that may be incomplete ends with ErrHistoryUnavailable. Without options.Limit, pages grow as in ScanAll.
 func (c *Client) IterateHistory(ctx context.Context, key string, options HistoryOptions, consistency ...Consistency) iter.Seq2[HistoryEntry, error] {
 	return func(yield func(HistoryEntry, error) bool) {
 		for remaining := options; ; {
@@ -132,6 +136,10 @@ func (c *Client) IterateHistory(ctx context.Context, key string, options History
 					return
 				}
 				remaining.Before = entry.TransactionID
+			}
+			if page.Incomplete != "" {
+				yield(HistoryEntry{}, newError(ErrHistoryUnavailable, "%s", page.Incomplete))
+				return
 			}
 			if !page.HasMore {
 				return

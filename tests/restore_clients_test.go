@@ -25,8 +25,10 @@ func TestRestoreKeepsLaterRevocationsInForce(t *testing.T) {
 		changePrincipal(parent, "add", name, "--grant", "read,write:yard/", "--output-dir", getPath(name))
 	}
 	chosen := extendCustody(ctx, t, parent)[0].TransactionID
-	runCommand(ctx, t, listBackupArguments(parent, sparse)...)
+	_, err := connectToCluster(t, parent.GetClientOptions()).GetReceipt(ctx, chosen)
+	require.NoError(t, err)
 	extendCustody(ctx, t, parent)
+	runCommand(ctx, t, listBackupArguments(parent, sparse)...)
 	changePrincipal(parent, "revoke", "revoked")
 	changePrincipal(parent, "update", "reduced", "--grant", "write:yard/a", "--grant", "write:ship/")
 	changePrincipal(parent, "rotate", "rotated", "--output-dir", getPath("rotated-later"))

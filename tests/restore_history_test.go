@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,6 +14,7 @@ import (
 	"hubbard.example/ledgerkv/client"
 	"hubbard.example/ledgerkv/internal/server/config"
 	"hubbard.example/ledgerkv/internal/testkit/localcluster"
+	"hubbard.example/ledgerkv/ledger"
 )
 
 // extendCustody puts custodyKey several times, deletes it, and returns its whole history, newest first.
@@ -115,6 +118,43 @@ func TestHistorySurvivesRestoresAndRecoveries(t *testing.T) {
 	stopAndAudit(ctx, t, earlier)
 }
 
+func TestRestoredLedgerReportsTheHistoryThatItLacks(t *testing.T) {
+	t.Parallel()
+	ctx, damaged, intact := newContext(t), t.TempDir(), t.TempDir()
+	parent := startCluster(ctx, t, localcluster.Options{NodeCount: 1, ChunkSizeBytes: 4 << 10, SnapshotInterval: 10})
+	expected := extendCustody(ctx, t, parent)
+	oldestID := expected[len(expected)-1].TransactionID
+	runCommand(ctx, t, listBackupArguments(parent, damaged)...)
+	runCommand(ctx, t, listBackupArguments(parent, intact)...)
+	chunks, err := filepath.Glob(filepath.Join(damaged, "*", "ledger", "*.chunk"))
+	require.NoError(t, err)
+	require.NoError(t, os.Remove(chunks[3]))
+	require.Contains(t, runCommand(ctx, t, listDryRunArguments(t, parent, "restore", damaged)...), "--history LOCATION")
+
+	requirePartialHistory := func(cluster *localcluster.Cluster, first ledger.Version) {
+		connection := newClient(t, cluster.Nodes[0].Endpoint)
+		actual, err := readCustody(ctx, connection)
+		require.ErrorIs(t, err, client.ErrHistoryUnavailable)
+		require.Equal(t, slices.DeleteFunc(slices.Clone(expected), func(entry client.HistoryEntry) bool { return entry.TransactionID.Version < first }), actual)
+		page, err := connection.GetHistory(ctx, custodyKey, client.HistoryOptions{})
+		require.NoError(t, err)
+		require.True(t, page.HasMore)
+		require.Contains(t, page.Incomplete, fmt.Sprint("before version ", first))
+		_, err = connection.GetAsOf(ctx, custodyKey, oldestID)
+		require.ErrorIs(t, err, client.ErrHistoryUnavailable)
+		_, err = connection.GetReceipt(ctx, oldestID)
+		require.ErrorIs(t, err, client.ErrHistoryUnavailable)
+		for _, err = range connection.Watch(ctx, client.WatchOptions{After: oldestID}) {
+			break
+		}
+		require.ErrorIs(t, err, client.ErrHistoryUnavailable)
+		require.Contains(t, runFailingCommand(ctx, t, 1, "history", custodyKey, "--endpoints", cluster.Nodes[0].Endpoint), "history_unavailable")
+	}
+	child, link := startChildCluster(ctx, t, parent, 3, "restore", damaged)
+	rebuildNode(ctx, t, child)
+	requirePartialHistory(child, link.FirstVersion)
+}
+
 func TestHistoryBeyondTheLocalRetentionIsInTheNewArchive(t *testing.T) {
 	t.Parallel()
 	ctx := newContext(t)
@@ -148,4 +188,29 @@ func TestHistoryBeyondTheLocalRetentionIsInTheNewArchive(t *testing.T) {
 		requireCustody(ctx, t, cluster, expected)
 		archive = next
 	}
+}
+
+func TestHistoryOfALedgerThatTheFirstReleaseRestoredIsIncomplete(t *testing.T) {
+	t.Parallel()
+	content, err := os.ReadFile("testdata/releases/0.1.0.zip")
+	require.NoError(t, err)
+	ctx, location := newContext(t), t.TempDir()
+	restored, err := localcluster.StartCluster(ctx, localcluster.Options{
+		Binary: binaryPath, Directory: filepath.Join(extractRelease(t, content), "restored"), NodeCount: 1, IsInitialized: true, UseProxies: true,
+	})
+	require.NoError(t, err)
+	defer func() { require.NoError(t, restored.Close()) }()
+	runCommand(ctx, t, listBackupArguments(restored, location)...)
+	child, _ := startChildCluster(ctx, t, restored, 1, "restore", location, "--forget-parent")
+	for _, cluster := range []*localcluster.Cluster{restored, child} {
+		connection := newClient(t, cluster.GetEndpoints()...)
+		items, err := connection.Scan(ctx, client.ScanOptions{Limit: 1})
+		require.NoError(t, err)
+		output := runFailingCommand(ctx, t, 1, "history", items.Items[0].Key, "--endpoints", cluster.Nodes[0].Endpoint)
+		require.Contains(t, output, ledger.RestoredPrincipal)
+		require.Contains(t, output, "history_unavailable")
+		// The parent may have written and deleted any other key.
+		require.Contains(t, runFailingCommand(ctx, t, 1, "history", "absent", "--endpoints", cluster.Nodes[0].Endpoint), "without its history")
+	}
+	stopAndAudit(ctx, t, child)
 }

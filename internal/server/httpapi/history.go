@@ -16,7 +16,7 @@ func (s *Server) handleHistory(e *exchange) *service.Error {
 	e.output.RawStr(`,"items":[`)
 	itemsOffset := len(e.output.Buf)
 	query := service.HistoryQuery{Key: key, Consistency: e.query.consistency, Bound: e.query.boundID}
-	readAt, hasMore, failure := s.service.ReadHistory(e.call, query, e.query.limit, func(record *ledger.Record, write *ledger.Write) int {
+	page, failure := s.service.ReadHistory(e.call, query, e.query.limit, func(record *ledger.Record, write *ledger.Write) int {
 		if len(e.output.Buf) > itemsOffset {
 			e.output.RawStr(",")
 		}
@@ -24,7 +24,11 @@ func (s *Server) handleHistory(e *exchange) *service.Error {
 		return len(e.output.Buf)
 	})
 	e.output.RawStr(`],"has_more":`)
-	e.output.Bool(hasMore)
-	e.output.writeReadAt(readAt)
+	e.output.Bool(page.HasMore)
+	if page.Incomplete != "" {
+		e.output.RawStr(`,"incomplete":`)
+		e.output.Str(page.Incomplete)
+	}
+	e.output.writeReadAt(page.ReadAt)
 	return failure
 }

@@ -14,23 +14,43 @@ import (
 // HistoryEncoder adds a write to a page and returns the page's size. Its arguments are valid only during the call.
 type HistoryEncoder func(record *ledger.Record, write *ledger.Write) (pageBytes int)
 
+// HistoryPage describes a page of ReadHistory.
+type HistoryPage struct {
+	ReadAt  ledger.TransactionID
+	HasMore bool
+	// Incomplete says why the writes before the page may be missing from a restored ledger, or is empty.
+	Incomplete string
+}
+
 // ReadHistory passes one page of at most itemLimit writes to encode, newest first.
-func (s *Service) ReadHistory(call *Call, query HistoryQuery, itemLimit int, encode HistoryEncoder) (readAt ledger.TransactionID, hasMore bool, failure *Error) {
+func (s *Service) ReadHistory(call *Call, query HistoryQuery, itemLimit int, encode HistoryEncoder) (page HistoryPage, failure *Error) {
 	if failure := s.authorizeKey(call, ledgerReadRights, query.Key); failure != nil {
-		return readAt, false, failure
+		return page, failure
 	}
-	itemCount := 0
+	itemCount, isExhausted := 0, true
 	readAt, err := s.ledger.VisitHistory(call, query, func(record *ledger.Record, write *ledger.Write) bool {
 		itemCount++
 		pageBytes := encode(record, write)
-		hasMore, failure = write.PreviousVersion != 0, call.ReserveMemory(0)
+		isExhausted, failure = write.PreviousVersion == 0, call.ReserveMemory(0)
+		page.HasMore = !isExhausted || s.isRestoredRecord(record.ID)
 		return failure == nil && itemCount < itemLimit && pageBytes < MaxPageBytes
 	})
-	// A timeout ends the page early, so that paging advances however slow the storage is.
-	if err != nil && (itemCount == 0 || !errors.Is(err, cluster.ErrTimeout)) {
+	if page.ReadAt = readAt; err == nil && isExhausted {
+		page.Incomplete = s.describeCopiedParent()
+		if itemCount == 0 && query.Bound != nil && s.isRestoredRecord(*query.Bound) {
+			return page, NewError(CodeHistoryUnavailable, "%s", page.Incomplete)
+		}
+	}
+	switch {
+	case itemCount > 0 && errors.Is(err, cluster.ErrHistoryUnavailable):
+		// A client that ignores this field gets the error for its next page.
+		page.Incomplete = err.Error()
+	case itemCount > 0 && errors.Is(err, cluster.ErrTimeout):
+		// The page ends early, so that paging advances however slow the storage is.
+	case err != nil:
 		failure = s.ConvertError(err)
 	}
-	return readAt, hasMore, failure
+	return page, failure
 }
 
 // getItemAsOf is Backend.GetItems for one key at the version of id. The answer

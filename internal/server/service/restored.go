@@ -24,3 +24,8 @@ func (s *Service) describeCopiedParent() string {
 	copied := s.genesis.GetCopiedParent()
 	return fmt.Sprintf("release 0.1.0 restored this ledger without its history; any writes through %s are in the files of ledger %s", copied.TransactionID, copied.LedgerID)
 }
+
+// isRestoredRecord reports whether release 0.1.0 wrote id in place of a key's earlier writes.
+func (s *Service) isRestoredRecord(id ledger.TransactionID) bool {
+	return s.genesis != nil && s.genesis.GetCopiedParent() != nil && id.Term == s.genesis.GetCopiedParent().FirstTerm
+}

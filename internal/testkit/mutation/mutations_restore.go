@@ -1,0 +1,16 @@
+package main
+
+import "hubbard.example/ledgerkv/internal/testkit/overlay"
+
+// These mutations let a restored ledger forget what its parent decided.
+func init() {
+	newMutation := func(name, packagePath, test, expectedFailure string, edit overlay.Replacement) mutation {
+		return mutation{name: "restore/" + name, edits: []overlay.Replacement{edit}, packagePath: packagePath, test: test, expectedFailure: expectedFailure}
+	}
+	registerMutations(
+		newMutation("client-tag-not-required", "./internal/replication/sequencer", "TestRestoredLedgerExecutesOnlyTaggedRequests", "Not equal",
+			replaceText("replication/sequencer/evaluate.go", "prepared.state = transaction.RequestRetired", "_ = prepared")),
+		newMutation("history-not-authenticated", "./internal/admin/backup", "TestHistoryReaderAcceptsOnlyAuthenticChunks", "Not equal",
+			replaceText("admin/backup/history.go", "root != r.end.Root {", "root != r.end.Root && false {")),
+	)
+}
