@@ -18,7 +18,7 @@ import (
 const maxStatusAlarmCount = 10
 
 // archiveReadTimeout bounds the archiver's wait for the leader's commit index.
-const archiveReadTimeout = time.Second
+const archiveReadTimeout = 5 * time.Second
 
 // archiveService connects the archiver to the node. It is nil without an [archive] section.
 type archiveService struct {

@@ -153,7 +153,7 @@ func TestNextMemberUploadsAnOverdueIncrement(t *testing.T) {
 	require.NoError(t, c.nodes[1].archiveRecordsAtLag(testMaxLag/3))
 	require.Empty(t, c.listIncrements())
 	require.GreaterOrEqual(t, c.nodes[1].GetStatus().Lag, testMaxLag/3)
-	require.NoError(t, c.nodes[1].archiveRecordsAtLag(testMaxLag/2))
+	require.NoError(t, c.nodes[1].archiveRecordsAtLag(testMaxLag*2/3))
 	require.NoError(t, c.nodes[0].archiveRecordsAtLag(testMaxLag))
 	require.Equal(t, 1, c.bucket.countCreated(incrementDirectory))
 	require.Zero(t, c.nodes[0].GetStatus().Lag)

@@ -14,10 +14,12 @@ import (
 )
 
 const (
-	// An increment is due at this share of Options.MaxLag, and later by the second for each rank.
-	// The rest is for two polls, the transfer, and two members that fail to upload.
-	incrementDuePercent      = 30
-	incrementTakeoverPercent = 15
+	// An increment is due at these shares of Options.MaxLag: for the first live member, for
+	// the second, and later for each further one. Two polls and the transfer must fit before
+	// the second's turn and after it.
+	incrementDuePercent      = 15
+	incrementTakeoverPercent = 55
+	incrementPercentPerRank  = 10
 
 	frameBatchBytes = 256 << 10
 )
@@ -36,7 +38,11 @@ func newIncrementWriter(ctx context.Context, s *session) *incrementWriter {
 }
 
 func (w *incrementWriter) isDueForRank(rank int) bool {
-	return w.lag.getLag(time.Now()) > w.options.MaxLag/100*time.Duration(incrementDuePercent+rank*incrementTakeoverPercent)
+	percent := incrementDuePercent
+	if rank > 0 {
+		percent = incrementTakeoverPercent + (rank-1)*incrementPercentPerRank
+	}
+	return w.lag.getLag(time.Now()) > w.options.MaxLag/100*time.Duration(percent)
 }
 
 func (w *incrementWriter) archiveNewRecords(ctx context.Context) (hasMore bool, err error) {

@@ -44,8 +44,11 @@ func (a *Archiver) getFirstRequiredVersion() ledger.Version {
 // isDue does not pause until this process has listed every chunk, because the location may have changed while it was stopped.
 func (i *inspector) isDue() bool {
 	pollCount := idleInspectionPolls
-	switch hasAlarm := len(i.GetStatus().Alarms) > 0; {
-	case !hasAlarm && !i.hasListedAll.Load():
+	i.mutex.Lock()
+	hasAlarm, lacksRecords := len(i.alarms) > 0, i.lacksRecordsLocked()
+	i.mutex.Unlock()
+	switch {
+	case !lacksRecords && !i.hasListedAll.Load():
 		return true
 	case hasAlarm || i.getRank() == 0 || i.Chunks.GetLastID().Version != i.inspectedVersion:
 		pollCount = alarmRetryPolls

@@ -66,8 +66,7 @@ func (s *snapshotter) archiveSnapshotIfDue(ctx context.Context) (hasMore bool, e
 		s.recordResult("expire snapshots", err)
 	}
 	signedVersion := s.GetCheckpointVersion()
-	damaged := s.listDamagedSnapshots()
-	if time.Now().Before(s.checkDueAt) || len(damaged) == 0 && !s.needsSignatureNow() && !s.isSnapshotDue(signedVersion) {
+	if time.Now().Before(s.checkDueAt) || len(s.listDamagedSnapshots()) == 0 && !s.needsSignatureNow() && !s.isSnapshotDue(signedVersion) {
 		return false, nil
 	}
 	previous, err := s.readNewestSnapshot(ctx)
@@ -76,7 +75,7 @@ func (s *snapshotter) archiveSnapshotIfDue(ctx context.Context) (hasMore bool, e
 		return false, err
 	}
 	if !s.needsReplacement(previous) {
-		if s.deleteDamagedSnapshots(ctx, damaged); !s.isSnapshotDue(signedVersion) {
+		if s.deleteDamagedSnapshots(ctx, previous); !s.isSnapshotDue(signedVersion) {
 			s.waitingSince, s.checkDueAt = time.Time{}, time.Now().Add(min(s.getDelay(takeoverPolls), s.options.SnapshotInterval))
 			return false, nil
 		}
@@ -112,11 +111,14 @@ func (s *snapshotter) needsReplacement(newest Snapshot) bool {
 	return s.needsSignatureNow() || slices.ContainsFunc(s.listDamagedSnapshots(), func(version ledger.Version) bool { return version >= newest.GetVersion() })
 }
 
-// deleteDamagedSnapshots deletes descriptions whose state a restore can compute
-// from the archived records. After a failure their alarms remain.
-func (s *snapshotter) deleteDamagedSnapshots(ctx context.Context, versions []ledger.Version) {
-	for _, version := range versions {
-		if s.isKnownWhole() && s.archive.bucket.DeleteObject(ctx, s.archive.getSnapshotName(version)) == nil {
+// deleteDamagedSnapshots deletes the damaged descriptions before newest, whose state a
+// restore can compute from the archived records. After a failure their alarms remain.
+func (s *snapshotter) deleteDamagedSnapshots(ctx context.Context, newest Snapshot) {
+	for _, version := range s.listDamagedSnapshots() {
+		if _, err := s.checkLocation(ctx); err != nil || !s.isKnownWhole() {
+			return
+		}
+		if version < newest.GetVersion() && s.archive.bucket.DeleteObject(ctx, s.archive.getSnapshotName(version)) == nil {
 			s.clearSnapshotAlarms(version)
 		}
 	}
