@@ -25,9 +25,12 @@ type Limits struct {
 	IdleTimeout      time.Duration
 	MaxActiveClients int
 	MaxOutcomes      int
+	// MaxTimeStep bounds the idle time that one batch adds, so that a jump of all clocks
+	// expires no recent outcome. With 0, idle time follows the batch time.
+	MaxTimeStep time.Duration
 }
 
-// DefaultLimits are the limits of cluster versions 1 and 2.
+// DefaultLimits are the limits of cluster version 1.
 var DefaultLimits = Limits{IdleTimeout: 24 * time.Hour, MaxActiveClients: 200_000, MaxOutcomes: 8_000_000}
 
 // Table is the set of active clients. One goroutine modifies it. The caller
@@ -80,27 +83,38 @@ func (t *Table) GetOutcome(name []byte, number uint64) (state transaction.Reques
 }
 
 // ApplyBatch records the decisions of batch and then enforces the limits.
+// previousTime is the time of the batch before it.
 // stored holds the row of each client in batch that is inactive and has one.
 // storeInactive receives the row of each client that becomes inactive.
-func (t *Table) ApplyBatch(batch *transaction.Batch, stored map[string]InactiveClient, storeInactive func(name string, row InactiveClient)) {
+func (t *Table) ApplyBatch(batch *transaction.Batch, previousTime ledger.Timestamp, stored map[string]InactiveClient, storeInactive func(name string, row InactiveClient)) {
+	now := t.computeTime(previousTime, batch.Time)
 	for index := range batch.Decisions {
 		decision := &batch.Decisions[index]
 		active := t.clients[string(decision.Client)]
 		if active == nil {
 			active = t.activateClient(string(decision.Client), stored)
 		}
-		t.recordActivity(active, batch.Time)
+		t.recordActivity(active, now)
 		t.insertEntry(active, newEntry(decision.Number, decision.Outcome))
 	}
 	for shrinkCount := 0; len(t.clients) > 0; shrinkCount++ {
 		oldest := getClient(t.byActivity.Front())
-		isIdle := int64(batch.Time-oldest.activeTime) >= t.limits.IdleTimeout.Microseconds()
+		isIdle := int64(now-oldest.activeTime) >= t.limits.IdleTimeout.Microseconds()
 		isOverLimit := len(t.clients) > t.limits.MaxActiveClients || t.outcomeCount > t.limits.MaxOutcomes
 		if !isOverLimit && (!isIdle || shrinkCount >= maxIdleShrinksPerBatch) {
 			return
 		}
 		storeInactive(oldest.name, t.deactivateClient(oldest))
 	}
+}
+
+// computeTime returns the table's own time, which never runs faster than the batch time.
+// It continues from the most recently active client, so it needs no stored state.
+func (t *Table) computeTime(previousTime, batchTime ledger.Timestamp) ledger.Timestamp {
+	if t.limits.MaxTimeStep == 0 || len(t.clients) == 0 {
+		return batchTime
+	}
+	return getClient(t.byActivity.Back()).activeTime + min(batchTime-previousTime, ledger.Timestamp(t.limits.MaxTimeStep.Microseconds()))
 }
 
 func getClient(element *list.Element) *client {
@@ -132,8 +146,8 @@ func (t *Table) deactivateClient(active *client) InactiveClient {
 	return row
 }
 
-func (t *Table) recordActivity(active *client, batchTime ledger.Timestamp) {
-	active.activity, active.activeTime = getClient(t.byActivity.Back()).activity+1, batchTime
+func (t *Table) recordActivity(active *client, now ledger.Timestamp) {
+	active.activity, active.activeTime = getClient(t.byActivity.Back()).activity+1, now
 	t.byActivity.MoveToBack(active.element)
 	t.markChanged(active)
 }

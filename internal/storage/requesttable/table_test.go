@@ -36,7 +36,7 @@ func newDecision(name string, number uint64) transaction.Decision {
 
 func (s *storedTable) applyDecisions(t *testing.T, batchTime time.Duration, decisions ...transaction.Decision) {
 	batch := transaction.Batch{BatchHeader: transaction.BatchHeader{Time: ledger.Timestamp(batchTime.Microseconds())}, Decisions: decisions}
-	s.ApplyBatch(&batch, s.inactive, func(name string, row InactiveClient) {
+	s.ApplyBatch(&batch, 0, s.inactive, func(name string, row InactiveClient) {
 		var err error
 		s.inactive[name], err = DecodeInactiveClient(row.Encode())
 		require.NoError(t, err)

@@ -45,7 +45,7 @@ func (s *Store) ApplyEntry(position cluster.LogPosition, batch *transaction.Batc
 	}
 	if batch != nil {
 		s.requests.SetLimits(parameters.requestLimits)
-		s.requests.ApplyBatch(batch, inactiveClients, func(name string, row requesttable.InactiveClient) {
+		s.requests.ApplyBatch(batch, s.applied.Time, inactiveClients, func(name string, row requesttable.InactiveClient) {
 			s.active.rows[string(appendRowKey(nil, keyspaceInactive, name))] = row.Encode()
 		})
 	}

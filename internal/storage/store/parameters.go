@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"time"
 
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/storage/requesttable"
@@ -30,7 +31,13 @@ var version1Parameters = parameters{
 
 var parametersByVersion = [ledger.MaxClusterVersion + 1]parameters{
 	ledger.ClusterVersion1: version1Parameters,
-	ledger.ClusterVersion2: version1Parameters,
+	ledger.ClusterVersion2: getVersion2Parameters(),
+}
+
+func getVersion2Parameters() parameters {
+	p := version1Parameters
+	p.requestLimits.MaxTimeStep = time.Hour
+	return p
 }
 
 // getParameters returns the parameters of version, with a test's overrides.

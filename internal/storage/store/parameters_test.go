@@ -13,11 +13,13 @@ import (
 )
 
 func TestParametersOfReleasedClusterVersionsNeverChange(t *testing.T) {
-	expected := parameters{
+	version1 := parameters{
 		flushBytes: 67_108_864, entryCostBytes: 256, decisionCostBytes: 24,
 		requestLimits: requesttable.Limits{IdleTimeout: 24 * time.Hour, MaxActiveClients: 200_000, MaxOutcomes: 8_000_000},
 		baseCadence:   snapshot.Cadence{IntervalFlushes: 32, OverlapFlushes: 8},
 	}
-	require.Equal(t, []parameters{expected, expected}, parametersByVersion[ledger.ClusterVersion1:], "a change needs a new cluster version")
+	version2 := version1
+	version2.requestLimits.MaxTimeStep = time.Hour
+	require.Equal(t, []parameters{version1, version2}, parametersByVersion[ledger.ClusterVersion1:], "a change needs a new cluster version")
 	require.Equal(t, 1024, transaction.RetainedOutcomeCount)
 }

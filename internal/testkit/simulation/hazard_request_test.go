@@ -153,11 +153,22 @@ func TestH15RequestTableAfterCatchUpAndExpiry(t *testing.T) {
 	s.requireResult(transaction.ConditionFailed, s.successor.SubmitRequests(refused))
 	s.requireResult(transaction.RequestExpired, s.successor.SubmitRequests(createBusyRequest(1)))
 
-	// The majority's time enters the log, so every node shrinks the idle client to its last outcome.
-	s.Checker.DeactivatesClients = true
+	// One jump of all clocks expires nothing either.
 	s.ShiftAllWallClocks(beyondIdleTimeout)
 	s.RunFor(time.Second)
 	s.successor.CommitRequests(NewRequest("other", 2, Put("other", "2")))
+	s.WaitUntilReady()
+	s.RunFor(time.Second)
+	require.Equal(t, committedID, s.successor.CommitRequests(committed))
+
+	// Time that passes in steps enters the log, so every node shrinks the idle client to its last outcome.
+	s.Checker.DeactivatesClients = true
+	for hour := range uint64(beyondIdleTimeout / time.Hour) {
+		s.ShiftAllWallClocks(time.Hour)
+		s.RunFor(time.Second)
+		s.successor.CommitRequests(NewRequest("other", 3+hour, Put("other", "3")))
+		s.RunFor(time.Second)
+	}
 	s.WaitUntilReady()
 	s.moveLeadership(s.leader)
 	s.requireResult(transaction.RequestExpired, s.leader.SubmitRequests(committed))
