@@ -39,7 +39,7 @@ var variants = []variant{
 	newBatchVariant(50),
 	newBatchVariant(500),
 	// 5,000 handoffs exceed the default byte limit.
-	newBatchVariant(5000, overlay.Replacement{Path: sequencerPath, Old: "maxBatchBytes = ", New: "maxBatchBytes = 3<<20 + "}),
+	newBatchVariant(5000, overlay.Replacement{Path: sequencerPath, Old: "maxBatchBytes = ", New: "maxBatchBytes = 5<<20 + "}),
 	{
 		name: "net-http", description: "net/http accepts all connections and serves POST /v1/transactions",
 		addedPath: "internal/server/httpapi/net_http.go",

@@ -38,3 +38,10 @@ func (r fencedReader) GetOutcome(client []byte, number uint64) (transaction.Requ
 	}
 	return r.sequencer.options.Committed.GetOutcome(client, number)
 }
+
+func (r fencedReader) GetSmallEntry(key []byte) (transaction.Entry, int, error) {
+	if r.isStale() {
+		return transaction.Entry{}, 0, nil
+	}
+	return r.sequencer.options.Committed.GetSmallEntry(key)
+}

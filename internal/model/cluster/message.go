@@ -16,4 +16,5 @@ const (
 	RosterMessage                               // rejoin
 	ChangeRequestMessage                        // membership
 	ChangeRefusalMessage                        // membership
+	CancelMessage                               // forward; only for a peer that supports cluster version 2
 )

@@ -9,6 +9,9 @@ type Entry struct {
 	Deleted bool
 }
 
+// MaxSmallValueBytes is the largest value that a lookup returns without being asked for it.
+const MaxSmallValueBytes = 32 << 10
+
 // HasValue reports whether the key exists.
 func (e Entry) HasValue() bool {
 	return !e.ID.IsZero() && !e.Deleted

@@ -101,25 +101,30 @@ func (r *Request) AppendContent(buffer []byte) []byte {
 	return buffer
 }
 
+const minOperationBytes = 2
+
+func readCondition(decoder *codec.Decoder) (condition Condition) {
+	condition.Kind, condition.Key = ConditionKind(decoder.ReadUint8()), decoder.ReadBytes()
+	switch condition.Kind {
+	case ValueEquals:
+		condition.Value = decoder.ReadBytes()
+	case IDEquals:
+		condition.ID = ReadID(decoder)
+	case KeyExists, KeyAbsent:
+	default:
+		decoder.Fail("unknown condition kind %d", condition.Kind)
+	}
+	return condition
+}
+
 // DecodeContent sets the conditions and writes, which then alias content.
 func (r *Request) DecodeContent(content []byte) error {
-	const minElementBytes = 2
 	decoder := codec.NewDecoder(content)
-	r.Conditions = make([]Condition, decoder.ReadCount(minElementBytes))
+	r.Conditions = make([]Condition, decoder.ReadCount(minOperationBytes))
 	for index := range r.Conditions {
-		condition := &r.Conditions[index]
-		condition.Kind, condition.Key = ConditionKind(decoder.ReadUint8()), decoder.ReadBytes()
-		switch condition.Kind {
-		case ValueEquals:
-			condition.Value = decoder.ReadBytes()
-		case IDEquals:
-			condition.ID = ReadID(&decoder)
-		case KeyExists, KeyAbsent:
-		default:
-			decoder.Fail("unknown condition kind %d", condition.Kind)
-		}
+		r.Conditions[index] = readCondition(&decoder)
 	}
-	r.Writes = make([]Write, decoder.ReadCount(minElementBytes))
+	r.Writes = make([]Write, decoder.ReadCount(minOperationBytes))
 	for index := range r.Writes {
 		write := &r.Writes[index]
 		write.Delete, write.Key = decoder.ReadBool(), decoder.ReadBytes()

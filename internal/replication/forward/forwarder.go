@@ -13,11 +13,6 @@ import (
 )
 
 const (
-	// MaxHeldRequests and MaxHeldBytes bound what one node holds. A submission
-	// beyond them is answered Overloaded.
-	MaxHeldRequests = 16384
-	MaxHeldBytes    = 64 << 20
-
 	// maxMessageBytes ends a message at the next submission boundary.
 	maxMessageBytes = 256 << 10
 	// Resending by timer is a fallback: a new leader, a new connection and a
@@ -34,6 +29,7 @@ const (
 )
 
 // Forwarder holds a node's unanswered submissions. It belongs to the loop.
+// The caller bounds their total cost.
 type Forwarder struct {
 	reservedClients reservedClientPool
 	nextSubmission  uint64
@@ -42,7 +38,6 @@ type Forwarder struct {
 	// firstUnsent starts the suffix of arrivalOrder that the leader lacks.
 	firstUnsent  *list.Element
 	heldRequests int
-	heldBytes    int
 	// No submission expires or is overdue before scanDueAt, so a node that waits
 	// for a slow commit sleeps. See journal/34-fleet.md.
 	scannedAt, scanDueAt time.Time
@@ -50,6 +45,9 @@ type Forwarder struct {
 	// addedRequests have arrived since the last send, and are due at sendAt.
 	addedRequests int
 	sendAt        time.Time
+
+	// abandoned holds the numbers of the submissions that ended unanswered after they were sent.
+	abandoned []uint64
 }
 
 // NewForwarder returns an empty Forwarder. random must be unique to this process start.
@@ -63,12 +61,7 @@ func NewForwarder(random *rand.Rand) *Forwarder {
 
 // AddSubmission takes ownership of submission.
 func (f *Forwarder) AddSubmission(submission *Submission) {
-	if f.heldRequests+len(submission.requests) > MaxHeldRequests || f.heldBytes+submission.sizeBytes > MaxHeldBytes {
-		submission.Reject(transaction.Overloaded)
-		return
-	}
 	f.heldRequests += len(submission.requests)
-	f.heldBytes += submission.sizeBytes
 	f.addedRequests += len(submission.requests)
 	f.reservedClients.assignRequestIDs(submission)
 	f.nextSubmission++
@@ -103,7 +96,8 @@ func (f *Forwarder) SendRequests(now time.Time, send func([]Request)) {
 		submission.resendAt = now.Add(submission.resendInterval)
 		requests = submission.appendUnanswered(requests)
 		messageBytes += submission.sizeBytes
-		if f.firstUnsent == nil || messageBytes >= maxMessageBytes {
+		// The leader evaluates a message when it has read all of its keys, so a bulk submission shares none.
+		if f.firstUnsent == nil || messageBytes >= maxMessageBytes || submission.cost.IsBulk() || f.firstUnsent.Value.(*Submission).cost.IsBulk() {
 			send(requests)
 			requests, messageBytes = nil, 0
 		}
@@ -186,6 +180,19 @@ func (f *Forwarder) scanSubmissions(now time.Time) {
 	}
 }
 
+// CancelSubmission ends submission as if its deadline were now. It may already be complete.
+func (f *Forwarder) CancelSubmission(submission *Submission, now time.Time) {
+	submission.deadline = now
+	f.scheduleScanBy(now)
+}
+
+// TakeAbandoned returns the submissions since the last call whose work the leader can drop.
+func (f *Forwarder) TakeAbandoned() []uint64 {
+	abandoned := f.abandoned
+	f.abandoned = nil
+	return abandoned
+}
+
 // AbandonAll answers every submission, because no leader can be reached.
 func (f *Forwarder) AbandonAll() {
 	for f.arrivalOrder.Len() > 0 {
@@ -200,6 +207,7 @@ func (f *Forwarder) abandonSubmission(submission *Submission, codeIfSent transac
 	if submission.resendAt.IsZero() {
 		submission.Reject(transaction.Unavailable)
 	} else {
+		f.abandoned = append(f.abandoned, submission.requests[0].Ticket.Submission)
 		submission.Reject(codeIfSent)
 	}
 }
@@ -211,7 +219,6 @@ func (f *Forwarder) removeSubmission(submission *Submission) {
 	f.arrivalOrder.Remove(submission.element)
 	delete(f.submissions, submission.requests[0].Ticket.Submission)
 	f.heldRequests -= len(submission.requests)
-	f.heldBytes -= submission.sizeBytes
 	if submission.reservation != nil {
 		submission.reservation.submissionCount--
 	}

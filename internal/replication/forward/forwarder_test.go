@@ -92,26 +92,34 @@ func TestUnknownTicketsAreIgnored(t *testing.T) {
 	require.Empty(t, submission.completions)
 }
 
-func TestLimitsRefuseSubmissionsUntilAnswersArrive(t *testing.T) {
-	for name, testCase := range map[string]struct {
-		requests        []transaction.Request
-		submissionCount int
-	}{
-		"requests": {newRequests(1, 1), MaxHeldRequests},
-		"bytes":    {newRequests(1, MaxHeldBytes/64-100), 64},
-	} {
-		t.Run(name, func(t *testing.T) {
-			forwarder := newTestForwarder(1)
-			for range testCase.submissionCount {
-				require.Empty(t, submitRequests(forwarder, testCase.requests).completions)
-			}
-			submitRequests(forwarder, testCase.requests).requireCompleted(t, transaction.Overloaded)
-			sent := collectRequests(forwarder, startTime)
-			require.Len(t, sent, testCase.submissionCount)
-			answerRequests(forwarder, transaction.Committed, sent[0])
-			require.Empty(t, submitRequests(forwarder, testCase.requests).completions)
-		})
+func TestBulkSubmissionSharesNoMessage(t *testing.T) {
+	forwarder := newTestForwarder(1)
+	for _, requestCount := range []int{1, 2, 100, 1, 1} {
+		submitRequests(forwarder, newRequests(requestCount, 1))
 	}
+	require.Equal(t, []int{3, 100, 2}, countMessageRequests(forwarder))
+}
+
+func countMessageRequests(forwarder *Forwarder) (requestCounts []int) {
+	for _, message := range collectMessages(forwarder, startTime) {
+		requestCounts = append(requestCounts, len(message))
+	}
+	return requestCounts
+}
+
+func TestCanceledSubmissionIsWithdrawnOnlyIfSent(t *testing.T) {
+	forwarder := newTestForwarder(1)
+	sent := submitRequests(forwarder, newRequests(1, 1))
+	ticket := collectRequests(forwarder, startTime)[0].Ticket
+	unsent := submitRequests(forwarder, newRequests(1, 1))
+	for _, submission := range forwarder.submissions {
+		forwarder.CancelSubmission(submission, startTime)
+	}
+	forwarder.CheckDeadlines(startTime)
+	sent.requireCompleted(t, transaction.Timeout)
+	unsent.requireCompleted(t, transaction.Unavailable)
+	require.Equal(t, []uint64{ticket.Submission}, forwarder.TakeAbandoned())
+	require.Empty(t, forwarder.TakeAbandoned())
 }
 
 func TestOutcomeIsUnknownOnlyIfSent(t *testing.T) {
@@ -149,14 +157,10 @@ func TestResendIntervalDoubles(t *testing.T) {
 
 func TestMessagesEndAtSubmissionBoundaries(t *testing.T) {
 	forwarder := newTestForwarder(1)
-	for _, requestCount := range []int{1, 9, 4, 1} {
-		submitRequests(forwarder, newRequests(requestCount, maxMessageBytes/4))
+	for range 23 {
+		submitRequests(forwarder, newRequests(3, maxMessageBytes/64))
 	}
-	var requestCounts []int
-	for _, message := range collectMessages(forwarder, startTime) {
-		requestCounts = append(requestCounts, len(message))
-	}
-	require.Equal(t, []int{10, 4, 1}, requestCounts)
+	require.Equal(t, []int{66, 3}, countMessageRequests(forwarder))
 }
 
 func TestReservedIDsAreUniqueAndOutcomesStayRetained(t *testing.T) {

@@ -138,3 +138,25 @@ func DecodeReplies(body []byte) ([]Reply, error) {
 	}
 	return replies, nil
 }
+
+// EncodeCancellation returns the message that withdraws the unevaluated requests of submissions.
+func EncodeCancellation(submissions []uint64) []byte {
+	buffer := codec.AppendUvarint([]byte{byte(cluster.CancelMessage)}, len(submissions))
+	for _, submission := range submissions {
+		buffer = codec.AppendUvarint(buffer, submission)
+	}
+	return buffer
+}
+
+// DecodeCancellation decodes the body of a message.
+func DecodeCancellation(body []byte) ([]uint64, error) {
+	decoder := codec.NewDecoder(body)
+	submissions := make([]uint64, decoder.ReadCount(1))
+	for index := range submissions {
+		submissions[index] = decoder.ReadUvarint()
+	}
+	if err := decoder.Finish(); err != nil {
+		return nil, fmt.Errorf("decode cancellation: %w", err)
+	}
+	return submissions, nil
+}

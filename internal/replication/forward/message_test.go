@@ -23,3 +23,7 @@ func FuzzDecodeReplies(f *testing.F) {
 	}
 	codectest.FuzzDecoder(f, sample, func(replies []Reply) []byte { return EncodeReplies(replies)[1:] }, DecodeReplies)
 }
+
+func FuzzDecodeCancellation(f *testing.F) {
+	codectest.FuzzDecoder(f, []uint64{1 << 63, 0}, func(submissions []uint64) []byte { return EncodeCancellation(submissions)[1:] }, DecodeCancellation)
+}

@@ -18,6 +18,7 @@ type Submission struct {
 	results         []transaction.Result
 	unansweredCount int
 	sizeBytes       int
+	cost            transaction.Cost
 	deadline        time.Time
 	onComplete      func()
 
@@ -55,6 +56,7 @@ func NewSubmission(requests []transaction.Request, results []transaction.Result,
 			Content:      buffer[contentOffset:],
 		}
 		s.sizeBytes += len(buffer)
+		s.cost += request.EstimateCost()
 	}
 	return s
 }

@@ -4,6 +4,7 @@ import (
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/replication/forward"
+	"hubbard.example/ledgerkv/ledger"
 )
 
 func (r *Replica) resubmitHeldRequests() {
@@ -24,6 +25,11 @@ func (r *Replica) Submit(submission *forward.Submission) {
 	r.forwarder.AddSubmission(submission)
 }
 
+// CancelSubmission ends submission as at its deadline. It may already be complete.
+func (r *Replica) CancelSubmission(submission *forward.Submission) {
+	r.forwarder.CancelSubmission(submission, r.now)
+}
+
 func (r *Replica) advanceForwarder() {
 	if r.hasLostQuorum() {
 		r.forwarder.AbandonAll()
@@ -31,9 +37,16 @@ func (r *Replica) advanceForwarder() {
 		r.wakeBy(r.leaderlessSince.Add(LeaderlessTimeout))
 	}
 	r.wakeBy(r.forwarder.CheckDeadlines(r.now))
-	leaderID := r.observed.LeaderID
+	leaderID, abandoned := r.observed.LeaderID, r.forwarder.TakeAbandoned()
 	if leaderID == 0 {
 		return
+	}
+	switch {
+	case len(abandoned) == 0:
+	case leaderID == r.nodeID:
+		r.sequencer.CancelSubmissions(r.nodeID, abandoned)
+	case r.options.GetPeerBuild(leaderID).MaxClusterVersion >= ledger.ClusterVersion2:
+		r.options.Network.Send(leaderID, cluster.DataStream, forward.EncodeCancellation(abandoned))
 	}
 	r.forwarder.SendRequests(r.now, func(requests []forward.Request) {
 		if leaderID == r.nodeID {

@@ -36,6 +36,9 @@ func (r *Replica) DecodeMessage(peerID ledger.NodeID, message []byte) (stage.Eve
 	case cluster.RepliesMessage:
 		replies, err := forward.DecodeReplies(body)
 		return stage.NewEvent(func() { r.forwarder.HandleReplies(replies) }), err
+	case cluster.CancelMessage:
+		submissions, err := forward.DecodeCancellation(body)
+		return stage.NewEvent(func() { r.sequencer.CancelSubmissions(peerID, submissions) }), err
 	case cluster.ResubmitMessage:
 		return stage.NewEvent(r.forwarder.ResubmitAll), nil
 	case cluster.SignatureMessage:

@@ -12,7 +12,6 @@ import (
 )
 
 const (
-	maxHeldReads = 65536
 	// One round confirms every read that arrived before it started. The next
 	// starts when it is answered, but on a slow link after maxReadDelay if reads
 	// are waiting, and after readRoundTimeout in any case, as it may be lost.
@@ -22,10 +21,9 @@ const (
 )
 
 var (
-	errStopped      = fmt.Errorf("%w: it is stopping or repairing its data", cluster.ErrUnavailable)
-	errRecovering   = fmt.Errorf("%w: it is recovering", cluster.ErrUnavailable)
-	errNoLeader     = fmt.Errorf("%w: it reaches no leader", cluster.ErrUnavailable)
-	errTooManyReads = fmt.Errorf("%w: %d reads are waiting", cluster.ErrOverloaded, maxHeldReads)
+	errStopped    = fmt.Errorf("%w: it is stopping or repairing its data", cluster.ErrUnavailable)
+	errRecovering = fmt.Errorf("%w: it is recovering", cluster.ErrUnavailable)
+	errNoLeader   = fmt.Errorf("%w: it reaches no leader", cluster.ErrUnavailable)
 )
 
 // Read waits until the store is recent enough to be read.
@@ -57,7 +55,7 @@ type readQueue struct {
 	heldCount   int
 }
 
-// Read takes ownership of read, and completes it by its deadline.
+// Read takes ownership of read, and completes it by its deadline. The caller bounds their number.
 func (r *Replica) Read(read *Read) {
 	queue := &r.reads
 	switch {
@@ -65,8 +63,6 @@ func (r *Replica) Read(read *Read) {
 		read.OnComplete(errStopped)
 	case r.consensus.GetState().Role == cluster.RoleRecovering:
 		read.OnComplete(errRecovering)
-	case queue.heldCount >= maxHeldReads:
-		read.OnComplete(errTooManyReads)
 	case read.Session:
 		queue.heldCount++
 		queue.sessions = append(queue.sessions, read)
@@ -74,6 +70,11 @@ func (r *Replica) Read(read *Read) {
 		queue.heldCount++
 		queue.arrived = append(queue.arrived, read)
 	}
+}
+
+// CancelRead ends read as at its deadline. It may already be complete.
+func (r *Replica) CancelRead(read *Read) {
+	read.Deadline = r.now
 }
 
 func (r *Replica) advanceReads() {

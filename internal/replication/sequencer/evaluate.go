@@ -6,31 +6,47 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// evaluateNextRequest decides the first ready request and arranges its answer.
+// selectReadyQueue returns the queue whose first request is evaluated next, or nil.
+func (s *speculation) selectReadyQueue() *[]*prefetch {
+	small, bulk := &s.ready[prioritySmall], &s.ready[priorityBulk]
+	switch {
+	case len(*bulk) > 0 && s.overtakingCost >= maxOvertakingCost:
+		return bulk
+	case len(*small) > 0:
+		return small
+	case len(*bulk) > 0 && s.unappliedBytes < maxBulkUnappliedBytes:
+		return bulk
+	}
+	return nil
+}
+
+// evaluateNextRequest decides the next ready request and arranges its answer.
 func (s *Sequencer) evaluateNextRequest(builder *batchBuilder) {
 	state := s.speculation
-	attempt := state.ready[0]
+	ready := state.selectReadyQueue()
+	attempt := (*ready)[0]
 	job := attempt.job
-	if attempt.readIndex < state.evictedIndex {
-		// The prefetch was so slow that writes which it missed have been evicted.
-		state.finishPrefetch()
-		s.waiting = append(s.waiting, job)
-		return
+	if request := &job.requests[0]; !job.canceled[request.Ticket.Submission] {
+		s.answerRequest(builder, job.origin, request, &attempt.requests[0])
+		state.addEvaluatedCost(job.priority, transaction.ComputeContentCost(request.Content))
 	}
-
-	s.answerRequest(builder, job.origin, &job.requests[0], &attempt.requests[0])
-	job.requests, attempt.requests = job.requests[1:], attempt.requests[1:]
+	s.queue.removeFirstRequest(job)
+	attempt.requests = attempt.requests[1:]
 	state.readyRequestCount--
 	if len(job.requests) == 0 {
-		state.finishPrefetch()
-		s.queuedBytes -= job.sizeBytes
+		popFront(ready)
+		state.unpinKeys(attempt)
+		attempt.finished, attempt.requests, attempt.job = true, nil, nil
 	}
 }
 
-func (s *speculation) finishPrefetch() {
-	attempt := popFront(&s.ready)
-	s.readyRequestCount -= len(attempt.requests)
-	attempt.finished, attempt.requests, attempt.job = true, nil, nil
+func (s *speculation) addEvaluatedCost(priority priority, cost transaction.Cost) {
+	s.advanceCost += cost
+	if priority == priorityBulk {
+		s.overtakingCost = max(0, s.overtakingCost-smallCostPerBulkCost*cost)
+	} else if len(s.ready[priorityBulk]) > 0 {
+		s.overtakingCost += cost
+	}
 }
 
 func (s *Sequencer) answerRequest(builder *batchBuilder, origin ledger.NodeID, request *forward.Request, prepared *preparedRequest) {
@@ -97,7 +113,7 @@ func (s *speculation) findFailedCondition(request *preparedRequest) int {
 		condition := &request.Conditions[index]
 		holds := request.conditionHolds[index]
 		if write, found := s.writes[string(condition.Key)]; found {
-			holds = condition.IsSatisfiedBy(write.entry)
+			holds = write.satisfiesCondition(condition)
 		}
 		if !holds {
 			return index

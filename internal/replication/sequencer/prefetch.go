@@ -1,7 +1,7 @@
 package sequencer
 
 import (
-	"bytes"
+	"errors"
 	"fmt"
 
 	"github.com/cespare/xxhash/v2"
@@ -17,16 +17,11 @@ const (
 	// A job is split into tasks of at least minTaskRequests requests.
 	minTaskRequests = 8
 	maxJobTasks     = 16
+	// No bulk job starts while maxBulkTasks run, which leaves most of the stage to small ones.
+	maxBulkTasks = 16
 )
 
-// job is the unevaluated suffix of one forwarded message.
-type job struct {
-	origin    ledger.NodeID
-	requests  []forward.Request
-	sizeBytes int
-}
-
-// prefetch is one attempt to read the committed state that a job depends on.
+// prefetch reads the committed state that a job depends on.
 type prefetch struct {
 	job   *job
 	fence Fence
@@ -36,6 +31,8 @@ type prefetch struct {
 	requests           []preparedRequest
 	remainingTaskCount int
 	finished           bool
+	// pinned is nil unless batches that the reads may have missed were evicted.
+	pinned *pinnedKeys
 }
 
 // preparedRequest is a request with everything that evaluation needs from the
@@ -57,30 +54,47 @@ type preparedRequest struct {
 }
 
 func (s *Sequencer) startPrefetches() {
-	state := s.speculation
-	for len(s.waiting) > 0 && s.prefetchTaskCount+maxJobTasks <= stage.MaxPrefetchTasks {
-		job := popFront(&s.waiting)
-		attempt := &prefetch{job: job, fence: s.fence, readIndex: state.appliedIndex, requests: make([]preparedRequest, len(job.requests))}
-		systemVersion := state.lastSystemWrite.version
-		state.started = append(state.started, attempt)
-		taskRequests := max(minTaskRequests, (len(job.requests)+maxJobTasks-1)/maxJobTasks)
-		for start := 0; start < len(job.requests); start += taskRequests {
-			end := min(start+taskRequests, len(job.requests))
-			requests, prepared := job.requests[start:end], attempt.requests[start:end]
-			attempt.remainingTaskCount++
-			s.prefetchTaskCount++
-			s.options.Scheduler.Schedule(stage.Prefetch, func() stage.Event {
-				if err := prepareRequests(s.options.Committed, requests, prepared, systemVersion); err != nil {
-					return stage.ReportError(err)
-				}
-				return stage.NewEvent(func() { s.completePrefetchTask(attempt) })
-			})
+	for waiting := &s.queue.waiting; s.prefetchTaskCount+maxJobTasks <= stage.MaxPrefetchTasks; {
+		switch {
+		case len(waiting[priorityBulk]) > 0 && s.bulkTaskCount < maxBulkTasks:
+			s.startPrefetch(popFront(&waiting[priorityBulk]))
+		case len(waiting[prioritySmall]) > 0:
+			s.startPrefetch(popFront(&waiting[prioritySmall]))
+		default:
+			return
 		}
 	}
 }
 
+func (s *Sequencer) countTasks(job *job, delta int) {
+	if s.prefetchTaskCount += delta; job.priority == priorityBulk {
+		s.bulkTaskCount += delta
+	}
+}
+
+func (s *Sequencer) startPrefetch(job *job) {
+	state := s.speculation
+	attempt := &prefetch{job: job, fence: s.fence, readIndex: state.appliedIndex, requests: make([]preparedRequest, len(job.requests))}
+	systemVersion := state.lastSystemWrite.version
+	state.started = append(state.started, attempt)
+	taskRequests := max(minTaskRequests, (len(job.requests)+maxJobTasks-1)/maxJobTasks)
+	for start := 0; start < len(job.requests); start += taskRequests {
+		end := min(start+taskRequests, len(job.requests))
+		requests, prepared := job.requests[start:end], attempt.requests[start:end]
+		attempt.remainingTaskCount++
+		s.countTasks(job, 1)
+		s.options.Scheduler.Schedule(stage.Prefetch, func() stage.Event {
+			reader := entryReader{committed: s.options.Committed, job: job, largeValueSlots: s.largeValueSlots}
+			if err := prepareRequests(&reader, requests, prepared, systemVersion); err != nil && !errors.Is(err, errJobDiscarded) {
+				return stage.ReportError(err)
+			}
+			return stage.NewEvent(func() { s.completePrefetchTask(attempt) })
+		})
+	}
+}
+
 func (s *Sequencer) completePrefetchTask(attempt *prefetch) {
-	s.prefetchTaskCount--
+	s.countTasks(attempt.job, -1)
 	if attempt.remainingTaskCount--; attempt.remainingTaskCount > 0 {
 		return
 	}
@@ -89,17 +103,17 @@ func (s *Sequencer) completePrefetchTask(attempt *prefetch) {
 	if attempt.fence != s.fence {
 		return
 	}
-	s.speculation.ready = append(s.speculation.ready, attempt)
+	ready := &s.speculation.ready[attempt.job.priority]
+	*ready = append(*ready, attempt)
 	s.speculation.readyRequestCount += len(attempt.requests)
 }
 
 // prepareRequests runs on the Prefetch stage.
-func prepareRequests(committed CommittedState, requests []forward.Request, prepared []preparedRequest, systemVersion ledger.Version) error {
-	reader := entryReader{committed: committed}
+func prepareRequests(reader *entryReader, requests []forward.Request, prepared []preparedRequest, systemVersion ledger.Version) error {
 	for index := range requests {
-		err := prepared[index].load(&requests[index], &reader)
+		err := prepared[index].load(&requests[index], reader)
 		if err == nil {
-			err = prepared[index].loadPrincipal(&requests[index], systemVersion, &reader)
+			err = prepared[index].loadPrincipal(&requests[index], systemVersion, reader)
 		}
 		if err != nil {
 			return fmt.Errorf("prefetch for client_id=%q request_number=%d: %w", requests[index].ClientID, requests[index].Number, err)
@@ -123,7 +137,7 @@ func (p *preparedRequest) load(request *forward.Request, reader *entryReader) (e
 	p.clientKey = request.GetClientKey()
 	p.key = requestKey{client: string(p.clientKey), number: request.Number}
 	p.fingerprint = transaction.Fingerprint(xxhash.Sum64(request.Content))
-	if p.state, p.outcome, err = reader.committed.GetOutcome(p.clientKey, request.Number); err != nil {
+	if p.state, p.outcome, err = reader.getOutcome(p.clientKey, request.Number); err != nil {
 		return err
 	}
 	if p.state != transaction.RequestNew {
@@ -140,45 +154,15 @@ func (p *preparedRequest) load(request *forward.Request, reader *entryReader) (e
 
 	p.conditionHolds = make([]bool, len(p.Conditions))
 	for index := range p.Conditions {
-		entry, err := reader.getEntry(p.Conditions[index].Key)
-		if err != nil {
+		if p.conditionHolds[index], err = reader.testCondition(&p.Conditions[index]); err != nil {
 			return err
 		}
-		p.conditionHolds[index] = p.Conditions[index].IsSatisfiedBy(entry)
 	}
 	p.recordWrites = make([]ledger.Write, len(p.Writes))
 	for index, write := range p.Writes {
-		entry, err := reader.getEntry(write.Key)
-		if err != nil {
+		if p.recordWrites[index], err = reader.linkWrite(write); err != nil {
 			return err
-		}
-		p.recordWrites[index] = ledger.Write{Key: write.Key, Value: write.Value, Delete: write.Delete, PreviousVersion: entry.ID.Version}
-		if entry.HasValue() {
-			p.recordWrites[index].Replaces = true
-			p.recordWrites[index].ReplacedHash = ledger.HashEntry(write.Key, entry.ID.Version, entry.Value)
 		}
 	}
 	return nil
-}
-
-// entryReader remembers its last few reads, since a transaction usually writes
-// the keys that it tests.
-type entryReader struct {
-	committed CommittedState
-	keys      [4][]byte
-	entries   [4]transaction.Entry
-	readCount int
-}
-
-func (r *entryReader) getEntry(key []byte) (transaction.Entry, error) {
-	for index := range min(r.readCount, len(r.keys)) {
-		if bytes.Equal(r.keys[index], key) {
-			return r.entries[index], nil
-		}
-	}
-	entry, err := r.committed.GetEntry(key)
-	index := r.readCount % len(r.keys)
-	r.keys[index], r.entries[index] = key, entry
-	r.readCount++
-	return entry, err
 }

@@ -27,7 +27,7 @@ func (p *preparedRequest) loadPrincipal(request *forward.Request, systemVersion 
 	if !mayBeOutdated(request, systemVersion) {
 		return nil
 	}
-	entry, err := reader.getEntry(transaction.GetPrincipalKey(request.Principal))
+	entry, _, err := reader.getSmallEntry(transaction.GetPrincipalKey(request.Principal))
 	p.principalVersion = entry.ID.Version
 	return err
 }

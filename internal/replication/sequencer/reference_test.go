@@ -15,6 +15,8 @@ import (
 // referenceStore executes requests one at a time, without speculation. It is
 // both the committed store and the check of every batch that reaches it.
 type referenceStore struct {
+	smallReadCount, largeReadCount int
+
 	salts    []uint64
 	genesis  *ledger.Genesis
 	base     Base
@@ -43,7 +45,17 @@ func getRequestKey(request *forward.Request) requestKey {
 }
 
 func (r *referenceStore) GetEntry(key []byte) (transaction.Entry, error) {
+	r.largeReadCount++
 	return r.entries[string(key)], nil
+}
+
+// GetSmallEntry takes the values that begin with 0 for large ones, so that random tests have both kinds.
+func (r *referenceStore) GetSmallEntry(key []byte) (entry transaction.Entry, omittedBytes int, err error) {
+	r.smallReadCount++
+	if entry = r.entries[string(key)]; len(entry.Value) > 0 && entry.Value[0] == 0 {
+		entry.Value, omittedBytes = nil, len(entry.Value)
+	}
+	return entry, omittedBytes, nil
 }
 
 func (r *referenceStore) GetOutcome(client []byte, number uint64) (transaction.RequestState, transaction.Outcome, error) {

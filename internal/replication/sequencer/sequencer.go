@@ -15,6 +15,7 @@
 //     only when its batch has committed.
 //  5. The sequencer records no sizes, boundaries or tree leaves. Replicas derive
 //     them from committed records, so a rollback has none to undo.
+//  6. A prefetch is never repeated under one Fence, so each request takes bounded work.
 package sequencer
 
 import (
@@ -35,6 +36,9 @@ const (
 	MaxBatchRecords = 500
 	// maxBatchBytes ends a batch after the record that reaches it.
 	maxBatchBytes = 1 << 20
+	// maxAdvanceCost ends a batch, and a call of Advance, after the request that reaches it.
+	// It bounds the time for which evaluation keeps the loop from heartbeats.
+	maxAdvanceCost transaction.Cost = 2 * maxBatchBytes
 
 	// Batches form from load: a partial batch waits while pipelineDepth batches
 	// are uncommitted, but no longer than maxBatchDelay, so that a long round
@@ -46,11 +50,12 @@ const (
 
 	// maxUnappliedBytes stops an isolated or stalled leader from proposing more.
 	maxUnappliedBytes = 32 << 20
-	// maxQueuedBytes bounds the requests that wait for evaluation. Beyond it a
-	// message is dropped, and its sender resends it.
-	maxQueuedBytes = 256 << 20
-	// queuedRequestOverheadBytes is the memory of a queued request besides its content.
-	queuedRequestOverheadBytes = 512
+	// maxBulkUnappliedBytes leaves the rest of maxUnappliedBytes to small requests, and keeps the disks' queues short for them.
+	maxBulkUnappliedBytes = 2 << 20
+	// maxOvertakingCost of small requests precede a ready bulk request at most.
+	maxOvertakingCost transaction.Cost = 16 << 20
+	// smallCostPerBulkCost divides the leader between the priorities when small requests alone could saturate it.
+	smallCostPerBulkCost = 8
 )
 
 // Fence identifies one uninterrupted run of speculation.
@@ -59,10 +64,12 @@ type Fence struct {
 	RollbackEpoch uint64
 }
 
-// CommittedState is the committed store. Both methods are called in parallel
+// CommittedState is the committed store. Its methods are called in parallel
 // and see at least every entry whose apply was reported to the sequencer.
 type CommittedState interface {
 	GetEntry(key []byte) (transaction.Entry, error)
+	// GetSmallEntry omits a value above transaction.MaxSmallValueBytes, and returns its size.
+	GetSmallEntry(key []byte) (entry transaction.Entry, omittedBytes int, err error)
 	GetOutcome(client []byte, number uint64) (transaction.RequestState, transaction.Outcome, error)
 }
 
@@ -101,16 +108,16 @@ type Sequencer struct {
 	salts   *rand.ChaCha8
 	// speculation is nil from RollBack until Activate.
 	speculation *speculation
-	// waiting holds the jobs whose prefetch has not started.
-	waiting     []*job
-	queuedBytes int
-	// prefetchTaskCount includes tasks of earlier fences, which still occupy the stage.
-	prefetchTaskCount int
+	queue       jobQueue
+	// The counts include tasks of earlier fences, which still occupy the stage.
+	prefetchTaskCount, bulkTaskCount int
+	// largeValueSlots is a semaphore for the Prefetch stage.
+	largeValueSlots chan struct{}
 }
 
 // New returns an inactive Sequencer.
 func New(options Options) *Sequencer {
-	return &Sequencer{options: options, salts: rand.NewChaCha8(options.SaltSeed)}
+	return &Sequencer{options: options, salts: rand.NewChaCha8(options.SaltSeed), largeValueSlots: make(chan struct{}, maxLargeValueReads)}
 }
 
 // GetFence returns the current fence.
@@ -129,7 +136,8 @@ func (s *Sequencer) IsActive() bool {
 // resubmit and learn the outcome from the request table.
 func (s *Sequencer) RollBack(term ledger.Term) {
 	s.fence = Fence{Term: term, RollbackEpoch: s.fence.RollbackEpoch + 1}
-	s.speculation, s.waiting, s.queuedBytes = nil, nil, 0
+	s.speculation = nil
+	s.queue.discardJobs()
 }
 
 // Activate starts speculation. The caller leads in the fence's term and has
@@ -139,17 +147,16 @@ func (s *Sequencer) Activate(base Base) {
 	s.speculation.salts = s.salts
 }
 
-// Enqueue accepts the requests of one message, to be executed in order.
+// Enqueue accepts the requests of one message, to be executed in order. It ignores those that are still queued.
 func (s *Sequencer) Enqueue(origin ledger.NodeID, requests []forward.Request) {
-	sizeBytes := 0
-	for index := range requests {
-		sizeBytes += requests[index].GetSizeBytes() + queuedRequestOverheadBytes
+	s.queue.addJob(origin, requests)
+}
+
+// CancelSubmissions drops the unevaluated requests of submissions, without an answer.
+func (s *Sequencer) CancelSubmissions(origin ledger.NodeID, submissions []uint64) {
+	for _, submission := range submissions {
+		s.queue.cancelSubmission(submissionKey{origin, submission})
 	}
-	if len(requests) == 0 || s.queuedBytes+sizeBytes > maxQueuedBytes {
-		return
-	}
-	s.queuedBytes += sizeBytes
-	s.waiting = append(s.waiting, &job{origin: origin, requests: requests, sizeBytes: sizeBytes})
 }
 
 // RequestSignatures makes the next batch ask every replica to sign its tree
@@ -193,7 +200,11 @@ func (s *Sequencer) Advance(now time.Time, wallTime ledger.Timestamp, appliedInd
 	state.evictAppliedBatches(appliedIndex)
 	defer s.startPrefetches()
 
+	state.advanceCost = 0
 	for mayPropose && state.hasWork() && state.unappliedBytes < maxUnappliedBytes {
+		if state.advanceCost >= maxAdvanceCost {
+			return now, nil
+		}
 		dueAt := state.lastProposedAt.Add(maxBatchDelay)
 		if len(state.uncommitted) >= pipelineDepth && state.readyRequestCount < MaxBatchRecords && now.Before(dueAt) {
 			return dueAt, nil
@@ -213,7 +224,7 @@ func (s *Sequencer) Advance(now time.Time, wallTime ledger.Timestamp, appliedInd
 func (s *Sequencer) proposeBatch(now time.Time, wallTime ledger.Timestamp) error {
 	state := s.speculation
 	builder := state.startBatch(s.options.Genesis, s.fence.Term, wallTime)
-	for len(state.ready) > 0 && !builder.isFull() {
+	for state.selectReadyQueue() != nil && !builder.isFull() && state.advanceCost < maxAdvanceCost {
 		s.evaluateNextRequest(builder)
 	}
 	if builder.isEmpty() {

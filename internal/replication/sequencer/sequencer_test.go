@@ -246,7 +246,8 @@ func (l *testLeader) requireDrained() {
 	state := l.sequencer.speculation
 	require.Empty(l.t, state.writes)
 	require.Empty(l.t, state.decisions)
-	require.Equal(l.t, make([]int, 5), []int{state.unappliedBytes, state.retainedBytes, state.readyRequestCount, l.sequencer.queuedBytes, l.sequencer.prefetchTaskCount})
+	require.Equal(l.t, make([]int, 9), []int{state.unappliedBytes, state.retainedBytes, state.readyRequestCount, len(state.keyPinCounts), len(state.requestPinCounts),
+		int(l.sequencer.queue.cost), len(l.sequencer.queue.jobs), l.sequencer.bulkTaskCount, l.sequencer.prefetchTaskCount})
 }
 
 func TestSequencerMatchesSerialExecution(t *testing.T) {
@@ -265,7 +266,7 @@ func TestSequencerMatchesSerialExecution(t *testing.T) {
 			duplicateGroup := func() { l.sequencer.Enqueue(1, l.groups[l.random.IntN(len(l.groups))]) }
 			steps := slices.Concat(
 				[]func(){l.changeTerm, l.rollBack, func() { l.dropNextProposal = true }},
-				slices.Repeat([]func(){submitRandomGroup, duplicateGroup}, 8),
+				slices.Repeat([]func(){submitRandomGroup, duplicateGroup, l.evictRetainedBatches}, 8),
 			)
 			// Each seed has its own stage speeds.
 			for _, step := range []func(){l.runPrefetchTask, l.completePrefetchTask, l.commitBatch, l.applyBatch, l.reportApplied, l.advanceSequencer} {
@@ -300,29 +301,6 @@ func requireGroupOrder(t *testing.T, l *testLeader, group []forward.Request) {
 
 func newPutRequest(key string, value []byte, conditions ...transaction.Condition) transaction.Request {
 	return transaction.Request{Conditions: conditions, Writes: []transaction.Write{{Key: []byte(key), Value: value}}}
-}
-
-func TestPrefetchIsRepeatedAfterEviction(t *testing.T) {
-	l := newTestLeader(t, 1, ledger.DefaultSnapshotInterval)
-	l.submitGroup(newPutRequest("other", nil, transaction.Condition{Kind: transaction.KeyAbsent, Key: []byte("key0")}))
-	l.advanceSequencer()
-	l.runPrefetchTask()
-	delayed := l.events
-	l.events = nil
-
-	const valueBytes = 1 << 20
-	for index := range maxRetainedBytes/valueBytes + 8 {
-		l.submitGroup(newPutRequest(fmt.Sprint("key", index), make([]byte, valueBytes)))
-		l.advanceSequencer()
-		l.runPrefetchTask()
-		l.completePrefetchTask()
-		l.applyLog()
-		require.LessOrEqual(t, l.sequencer.speculation.retainedBytes, maxRetainedBytes)
-	}
-	require.NotContains(t, l.sequencer.speculation.writes, "key0")
-	l.events = delayed
-	l.requireDrained()
-	require.Equal(t, transaction.ConditionFailed, l.results[forward.Ticket{}].Code)
 }
 
 func TestLargeGroupIsSplitIntoFullBatches(t *testing.T) {

@@ -10,20 +10,24 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// maxRetainedBytes bounds the applied batches that are kept for slow prefetches.
+// maxRetainedBytes bounds the applied batches that are kept for prefetches in
+// progress. A slower prefetch pins its own keys instead.
 const maxRetainedBytes = 32 << 20
 
 // speculation is the layer over the committed store, with everything derived from it.
 //
-// Invariant: writes and decisions hold the effect of every batch after
-// evictedIndex. A value that was read from the store at evictedIndex or later
-// is therefore current unless the layer has its key.
+// Invariant: for each key and request of an unevaluated prefetch, writes and
+// decisions hold the effect of every batch after its readIndex. What it read is
+// therefore current unless the layer has the key.
 type speculation struct {
 	// salts outlives a rollback, so that no salt is used twice.
 	salts *rand.ChaCha8
 
 	writes    map[string]speculativeWrite
 	decisions map[requestKey]speculativeDecision
+	// Eviction keeps the writes and decisions that are pinned.
+	keyPinCounts     map[string]int
+	requestPinCounts map[requestKey]int
 
 	lastVersion ledger.Version
 	time        ledger.Timestamp
@@ -36,14 +40,16 @@ type speculation struct {
 	// A batch moves through these queues in log order.
 	uncommitted, unapplied, retained []*pendingBatch
 	unappliedBytes, retainedBytes    int
-	appliedIndex, evictedIndex       cluster.LogIndex
+	appliedIndex                     cluster.LogIndex
 	lastProposedAt                   time.Time
 
-	// started holds the prefetches in start order, until they are used up.
+	// started holds the prefetches in start order, until they are used up or pinned.
 	started []*prefetch
 	// ready holds the completed prefetches in completion order.
-	ready             []*prefetch
+	ready             [priorityCount][]*prefetch
 	readyRequestCount int
+	// advanceCost was evaluated in this call of Advance, and overtakingCost ahead of ready bulk requests.
+	advanceCost, overtakingCost transaction.Cost
 
 	signaturesRequested bool
 	flushRequested      bool
@@ -60,6 +66,8 @@ type speculation struct {
 type speculativeWrite struct {
 	entry transaction.Entry
 	hash  ledger.Hash
+	// isEvicted marks a pinned write whose batch is evicted. Its entry then has no Value.
+	isEvicted bool
 }
 
 type requestKey struct {
@@ -77,6 +85,7 @@ type pendingBatch struct {
 	// index is 0 until the batch is proposed.
 	index       cluster.LogIndex
 	committed   bool
+	isEvicted   bool
 	lastVersion ledger.Version
 	sizeBytes   int
 	keys        []string
@@ -91,13 +100,14 @@ type waiter struct {
 
 func newSpeculation(base Base) *speculation {
 	return &speculation{
-		writes:       map[string]speculativeWrite{},
-		decisions:    map[requestKey]speculativeDecision{},
-		lastVersion:  base.LastVersion,
-		time:         base.Time,
-		digest:       base.Digest,
-		appliedIndex: base.Index,
-		evictedIndex: base.Index,
+		writes:           map[string]speculativeWrite{},
+		decisions:        map[requestKey]speculativeDecision{},
+		lastVersion:      base.LastVersion,
+		time:             base.Time,
+		digest:           base.Digest,
+		appliedIndex:     base.Index,
+		keyPinCounts:     map[string]int{},
+		requestPinCounts: map[requestKey]int{},
 
 		clusterVersion:  base.ClusterVersion,
 		lastSystemWrite: systemWrite{version: base.LastVersion},
@@ -105,7 +115,7 @@ func newSpeculation(base Base) *speculation {
 }
 
 func (s *speculation) hasWork() bool {
-	return len(s.ready) > 0 || s.signaturesRequested || s.flushRequested || s.checkpointNote != nil || s.membership != nil || s.isUpgradeDue()
+	return s.selectReadyQueue() != nil || s.signaturesRequested || s.flushRequested || s.checkpointNote != nil || s.membership != nil || s.isUpgradeDue()
 }
 
 func (s *speculation) isUpgradeDue() bool {
@@ -139,10 +149,10 @@ func (s *speculation) evictAppliedBatches(appliedIndex cluster.LogIndex) {
 			return
 		}
 		if needed {
-			// This prefetch will be repeated, so it no longer holds back eviction.
-			popFront(&s.started)
+			s.pinKeys(popFront(&s.started))
+		} else {
+			s.evictBatch(popFront(&s.retained))
 		}
-		s.evictBatch(popFront(&s.retained))
 	}
 }
 
@@ -150,12 +160,14 @@ func (s *speculation) evictBatch(batch *pendingBatch) {
 	for _, key := range batch.keys {
 		// A later batch may have written the key again.
 		if s.writes[key].entry.ID.Version <= batch.lastVersion {
-			delete(s.writes, key)
+			s.evictWrite(key)
 		}
 	}
 	for _, key := range batch.requests {
-		delete(s.decisions, key)
+		if s.requestPinCounts[key] == 0 {
+			delete(s.decisions, key)
+		}
 	}
 	s.retainedBytes -= batch.sizeBytes
-	s.evictedIndex = batch.index
+	batch.isEvicted, batch.keys, batch.requests = true, nil, nil
 }

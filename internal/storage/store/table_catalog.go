@@ -29,6 +29,7 @@ type tableCatalog struct {
 	// filterLimitBytes bounds the filters in memory, which the newest tables get first.
 	filterLimitBytes int64
 	current          atomic.Pointer[tableView]
+	largeRows        largeRowIndex
 
 	// mutex serializes refreshes and guards the fields below.
 	mutex sync.Mutex

@@ -33,23 +33,38 @@ type tableView struct {
 	seekCount atomic.Uint64
 }
 
-// getRow returns a copy of a row's value, or nil. No row has an empty value.
-func (v *tableView) getRow(rowKey []byte) ([]byte, error) {
+// searchTables passes the tables that may hold rowKey to search, newest first, until it finds the row.
+func (v *tableView) searchTables(rowKey []byte, search func(*table) (found bool, err error)) error {
 	probe := newFilterProbe(xxhash.Sum64(rowKey))
 	for _, run := range v.runs {
 		index := sort.Search(len(run), func(index int) bool { return bytes.Compare(run[index].lastKey, rowKey) >= 0 })
 		if index == len(run) || !run[index].filter.mayContain(&probe) || bytes.Compare(run[index].firstKey, rowKey) > 0 {
 			continue
 		}
-		value, found, err := seekRow(run[index].reader, rowKey, v.seekCount.Add(1)%seeksPerCacheFill == 0)
+		found, err := search(&run[index])
 		if err != nil {
-			return nil, fmt.Errorf("read table %s: %w", run[index].path, err)
+			return fmt.Errorf("read table %s: %w", run[index].path, err)
 		}
 		if found {
-			return value, nil
+			return nil
 		}
 	}
-	return nil, v.err
+	return v.err
+}
+
+func (v *tableView) seekTable(candidate *table, rowKey []byte) (value []byte, found bool, err error) {
+	return seekRow(candidate.reader, rowKey, v.seekCount.Add(1)%seeksPerCacheFill == 0)
+}
+
+// getRow returns a copy of a row's value, or nil. No row has an empty value.
+func (v *tableView) getRow(rowKey []byte) (value []byte, err error) {
+	if err := v.searchTables(rowKey, func(candidate *table) (found bool, err error) {
+		value, found, err = v.seekTable(candidate, rowKey)
+		return found, err
+	}); err != nil {
+		return nil, err
+	}
+	return value, nil
 }
 
 func (v *tableView) releaseView() {

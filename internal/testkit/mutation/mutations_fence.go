@@ -26,8 +26,8 @@ func init() {
 	registerMutations(
 		newSimulationMutation("fence/prefetch", "TestH01ReadAndAllocationInDifferentTerms/leader", `reads stale="1"`,
 			removePrefetchFence),
-		newSimulationMutation("fence/prefetch+read-index-check", "TestH02LeadershipABA", "P1: condition 0 of",
-			removePrefetchFence, removeEvictedReadCheck),
+		newSimulationMutation("fence/prefetch-after-reelection", "TestH02LeadershipABA", "P1: condition 0 of",
+			removePrefetchFence),
 		newSimulationMutation("fence/rollback-epoch", "TestH04RollbackWithinOneTerm", "a prefetch of the previous rollback epoch was evaluated",
 			replaceText("replication/sequencer/prefetch.go", "attempt.fence != s.fence", "attempt.fence.Term != s.fence.Term")),
 
@@ -49,8 +49,8 @@ func init() {
 		newSimulationMutation("rollback/waiter-survives", "TestH12WaiterOfOverwrittenIndex", "result is committed, expected condition_failed",
 			removeElectionRollback),
 		newSimulationMutation("rollback/nothing-discarded", "TestH03TermChangeThatDiscardsNothing", "batch first version is",
-			replaceText("replication/sequencer/sequencer.go", "\ts.speculation, s.waiting,",
-				"\tif s.speculation != nil && len(s.speculation.uncommitted) == 0 {\nreturn\n}\ns.speculation, s.waiting,")),
+			replaceText("replication/sequencer/sequencer.go", "\ts.speculation = nil",
+				"\tif s.speculation != nil && len(s.speculation.uncommitted) == 0 {\nreturn\n}\ns.speculation = nil")),
 		newSimulationMutation("rollback/propose-during-transfer", "TestH04AbortedTransferUnderLoad", "the invariants hold, but Raft dropped a proposal",
 			proposeDuringTransfer),
 		newSimulationMutation("rollback/propose-during-transfer+no-rollback", "TestH04AbortedTransferUnderLoad", "batch first version is",

@@ -2,9 +2,6 @@ package main
 
 import "hubbard.example/ledgerkv/internal/testkit/overlay"
 
-// removeEvictedReadCheck lets a prefetch be used although writes that it missed have been evicted.
-var removeEvictedReadCheck = replaceText("replication/sequencer/evaluate.go", "attempt.readIndex < state.evictedIndex", "false")
-
 // These mutations change how a request is evaluated, remembered and answered.
 func init() {
 	const (
@@ -37,13 +34,11 @@ func init() {
 			replaceText("replication/sequencer/sequencer.go", "evictAppliedBatches(appliedIndex)", "evictAppliedBatches(state.appliedIndex + cluster.LogIndex(len(state.unapplied)))")),
 		newSimulationMutation("eviction/rewritten-key", "TestEvictionKeepsUnappliedWrite", "result is condition_failed, expected committed",
 			replaceText("replication/sequencer/speculation.go", "s.writes[key].entry.ID.Version <= batch.lastVersion", "true")),
-		newSimulationMutation("eviction/during-prefetch", "TestEvictionKeepsWriteThatPrefetchMissed", "the prefetch was repeated",
+		newSimulationMutation("eviction/during-prefetch", "TestEvictionKeepsWriteThatPrefetchMissed", "P1: condition 0 of",
 			evictDuringPrefetch),
-		newSimulationMutation("eviction/during-prefetch+read-index-check", "TestEvictionKeepsWriteThatPrefetchMissed", "P1: condition 0 of",
-			evictDuringPrefetch, removeEvictedReadCheck),
 		mutation{
-			name: "eviction/read-index-check", edits: []overlay.Replacement{removeEvictedReadCheck},
-			packagePath: "./internal/replication/sequencer", test: "TestPrefetchIsRepeatedAfterEviction", expectedFailure: "expected: transaction.Outcome{",
+			name: "eviction/pinned-key", edits: []overlay.Replacement{replaceText("replication/sequencer/pinning.go", "s.keyPinCounts[key] == 0", "true")},
+			packagePath: "./internal/replication/sequencer", test: "TestSlowPrefetchSeesEvictedWritesWithoutReadingAgain", expectedFailure: "expected: transaction.Outcome{",
 		},
 
 		newSimulationMutation("request-table/survives-rollback", "TestH13RequestOutcomeAfterRollback", "the retry received the ID of the rolled-back write",

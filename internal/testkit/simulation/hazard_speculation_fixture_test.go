@@ -56,8 +56,13 @@ func (s *leaderScript) replaceIsolatedLeader() {
 // and suspends it before version allocation until ReleaseCompletions.
 func (s *leaderScript) suspendAfterPrefetch(options SubmitOptions, request transaction.Request) *Submission {
 	s.t.Helper()
+	return s.suspendRequestOfNode(s.leader, options, request)
+}
+
+func (s *leaderScript) suspendRequestOfNode(entry *Node, options SubmitOptions, request transaction.Request) *Submission {
+	s.t.Helper()
 	s.leader.HoldCompletions(stage.Prefetch)
-	submission := s.leader.SubmitWithOptions(options, request)
+	submission := entry.SubmitWithOptions(options, request)
 	s.RunUntil("the prefetch has read the store", func() bool { return s.leader.CountPendingCompletions(stage.Prefetch) == 1 })
 	return submission
 }

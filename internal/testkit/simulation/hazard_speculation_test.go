@@ -15,14 +15,15 @@ import (
 )
 
 // A request that read the store in one term gets no version in a later one.
-// Its client has timed out, so only the stale prefetch could still execute it.
+// Its client has timed out and the cancellation is lost, so only the stale prefetch could still execute it.
 func TestH01ReadAndAllocationInDifferentTerms(t *testing.T) {
 	t.Parallel()
 	for name, isReelected := range map[string]bool{"follower": false, "leader": true} {
 		t.Run(name, func(t *testing.T) {
 			s := startLeaderScript(t, Config{})
 			readTerm := s.leader.GetStatus().Term
-			suspended := s.suspendAfterPrefetch(SubmitOptions{Timeout: answerWindow}, NewRequest("a", 1, Put("stale", "1")))
+			s.DropMessages(OfKind(cluster.CancelMessage))
+			suspended := s.suspendRequestOfNode(s.successor, SubmitOptions{Timeout: answerWindow}, NewRequest("a", 1, Put("stale", "1")))
 			s.requireResult(transaction.Timeout, suspended)
 			s.moveLeadership(s.successor)
 			if isReelected {

@@ -141,6 +141,7 @@ func (p *process) openReplica() {
 // Send implements consensus.Network.
 func (p *process) Send(peerID ledger.NodeID, streamType cluster.StreamType, payload []byte) bool {
 	if !p.ended && p.node.knowsAddress(peerID) {
+		p.cluster.GetNode(peerID).checkKindSupported(cluster.MessageKind(payload[0]))
 		p.cluster.network.sendMessage(&Message{From: p.node.ID, To: peerID, StreamType: streamType, payload: payload, minVersion: p.GetMinClusterVersion()})
 	}
 	return true

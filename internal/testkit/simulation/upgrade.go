@@ -76,12 +76,16 @@ func (n *Node) checkBuildSupports(version ledger.ClusterVersion) {
 	n.check(n.getBuild().CheckSupport(n.ID, version))
 }
 
-// checkMessageSupported requires that the first build receives only what release 0.1.0 decodes,
-// and that no node receives an upgrade record while that release would open its directory.
-func (n *Node) checkMessageSupported(message *Message) {
-	if message.Kind > cluster.ChangeRefusalMessage {
+// checkKindSupported requires that the first build is sent only what release 0.1.0 decodes. It
+// applies at the send: a binary that is replaced meanwhile drops an unknown kind.
+func (n *Node) checkKindSupported(kind cluster.MessageKind) {
+	if kind > cluster.ChangeRefusalMessage {
 		n.checkBuildSupports(ledger.ClusterVersion2)
 	}
+}
+
+// checkMessageSupported requires that no node receives an upgrade record while release 0.1.0 would open its directory.
+func (n *Node) checkMessageSupported(message *Message) {
 	if n.process.GetMinClusterVersion() == ledger.ClusterVersion1 && WithUpgradeRecord()(message) {
 		n.check(fmt.Errorf("message %v holds an upgrade record, and the minimum cluster version is 1", message))
 	}

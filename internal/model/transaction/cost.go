@@ -1,0 +1,34 @@
+package transaction
+
+import "hubbard.example/ledgerkv/internal/base/codec"
+
+// Cost estimates the memory and the processor time that requests take on their way
+// into the log. Its unit is one byte of a key or a value.
+type Cost int
+
+const (
+	// OperationCost is that of one condition or write, besides its key and value.
+	OperationCost Cost = 512
+	// maxSmallCost covers a transaction of about 25 operations, or of one 15 KiB value.
+	maxSmallCost Cost = 16 << 10
+)
+
+// IsBulk reports whether a submission of this cost yields to small ones.
+func (c Cost) IsBulk() bool {
+	return c > maxSmallCost
+}
+
+// EstimateCost is at least ComputeContentCost of the request's content.
+func (r *Request) EstimateCost() Cost {
+	return Cost(r.EstimateSizeBytes()) + OperationCost*Cost(len(r.Conditions)+len(r.Writes))
+}
+
+// ComputeContentCost returns the cost of the output of AppendContent, without allocating.
+func ComputeContentCost(content []byte) Cost {
+	decoder := codec.NewDecoder(content)
+	conditionCount := decoder.ReadCount(minOperationBytes)
+	for range conditionCount {
+		readCondition(&decoder)
+	}
+	return Cost(len(content)) + OperationCost*Cost(conditionCount+decoder.ReadCount(minOperationBytes))
+}

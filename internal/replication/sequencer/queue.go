@@ -1,0 +1,137 @@
+package sequencer
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/replication/forward"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// maxQueuedCost bounds the requests that wait for evaluation. Beyond it a message is
+// dropped, and its sender resends it. Entry nodes admit less, but one may be of an older release.
+const maxQueuedCost transaction.Cost = 256 << 20
+
+// priority orders jobs at the start of a prefetch and at evaluation.
+type priority uint8
+
+const (
+	prioritySmall priority = iota
+	priorityBulk
+	priorityCount
+)
+
+// job is the unevaluated suffix of one forwarded message.
+type job struct {
+	origin   ledger.NodeID
+	requests []forward.Request
+	cost     transaction.Cost
+	priority priority
+	// submissionCount counts the submissions in requests that are not canceled.
+	submissionCount int
+	// canceled holds the numbers of the other submissions.
+	canceled map[uint64]bool
+	// isDiscarded tells the prefetch tasks that nothing will use their result.
+	isDiscarded atomic.Bool
+}
+
+type submissionKey struct {
+	origin ledger.NodeID
+	number uint64
+}
+
+// jobQueue accounts for the jobs from their arrival until their evaluation.
+type jobQueue struct {
+	// waiting holds the jobs whose prefetch has not started.
+	waiting [priorityCount][]*job
+	// jobs has each submission with a request that will be evaluated.
+	jobs map[submissionKey]*job
+	cost transaction.Cost
+}
+
+func (q *jobQueue) addJob(origin ledger.NodeID, requests []forward.Request) {
+	// An evaluated request is accepted again, since its answer may be lost.
+	isQueued := func(request forward.Request) bool {
+		queued := q.jobs[submissionKey{origin, request.Ticket.Submission}]
+		if queued == nil {
+			return false
+		}
+		next := queued.requests[0].Ticket
+		return next.Submission != request.Ticket.Submission || next.Index <= request.Ticket.Index
+	}
+	if slices.ContainsFunc(requests, isQueued) {
+		requests = slices.DeleteFunc(slices.Clone(requests), isQueued)
+	}
+	added := newJob(origin, requests)
+	if len(requests) == 0 || q.cost > 0 && q.cost+added.cost > maxQueuedCost {
+		return
+	}
+	if q.jobs == nil {
+		q.jobs = map[submissionKey]*job{}
+	}
+	for index := range requests {
+		if isLastOfSubmission(requests, index) {
+			if key := (submissionKey{origin, requests[index].Ticket.Submission}); q.jobs[key] == nil {
+				q.jobs[key] = added
+			}
+			added.submissionCount++
+		}
+	}
+	q.cost += added.cost
+	q.waiting[added.priority] = append(q.waiting[added.priority], added)
+}
+
+func newJob(origin ledger.NodeID, requests []forward.Request) *job {
+	created := &job{origin: origin, requests: requests}
+	var submissionCost transaction.Cost
+	for index := range requests {
+		if submissionCost += transaction.ComputeContentCost(requests[index].Content); submissionCost.IsBulk() {
+			created.priority = priorityBulk
+		}
+		if isLastOfSubmission(requests, index) {
+			created.cost, submissionCost = created.cost+submissionCost, 0
+		}
+	}
+	return created
+}
+
+// isLastOfSubmission relies on the requests of a submission being adjacent in their message.
+func isLastOfSubmission(requests []forward.Request, index int) bool {
+	return index+1 == len(requests) || requests[index+1].Ticket.Submission != requests[index].Ticket.Submission
+}
+
+// removeFirstRequest follows the evaluation of the request, or its cancellation.
+func (q *jobQueue) removeFirstRequest(job *job) {
+	if number := job.requests[0].Ticket.Submission; isLastOfSubmission(job.requests, 0) && !job.canceled[number] {
+		if key := (submissionKey{job.origin, number}); q.jobs[key] == job {
+			delete(q.jobs, key)
+		}
+		job.submissionCount--
+	}
+	if job.requests = job.requests[1:]; len(job.requests) == 0 {
+		q.cost -= job.cost
+	}
+}
+
+func (q *jobQueue) cancelSubmission(key submissionKey) {
+	job := q.jobs[key]
+	if job == nil {
+		return
+	}
+	delete(q.jobs, key)
+	if job.canceled == nil {
+		job.canceled = map[uint64]bool{}
+	}
+	job.canceled[key.number] = true
+	if job.submissionCount--; job.submissionCount == 0 {
+		job.isDiscarded.Store(true)
+	}
+}
+
+func (q *jobQueue) discardJobs() {
+	for _, job := range q.jobs {
+		job.isDiscarded.Store(true)
+	}
+	*q = jobQueue{}
+}
