@@ -31,6 +31,13 @@ type Member struct {
 	MaxClusterVersion ledger.ClusterVersion `json:"max_cluster_version,omitempty"`
 }
 
+// BackupStatus describes the last backup that `ledgerkv backup` verified.
+type BackupStatus struct {
+	// Version is the last one that the backup restores.
+	Version     ledger.Version `json:"version"`
+	CompletedAt time.Time      `json:"completed_at"`
+}
+
 // NodeStatus is one node's local view of the cluster.
 type NodeStatus struct {
 	NodeID ledger.NodeID `json:"node_id"`
@@ -58,6 +65,8 @@ type NodeStatus struct {
 	Detail string `json:"detail,omitempty"`
 	// Alarms describes faults that need an operator, though the node may be ready.
 	Alarms []string `json:"alarms,omitempty"`
+	// Backup is nil before the first backup.
+	Backup *BackupStatus `json:"backup,omitempty"`
 	// Archive is nil on a node without one.
 	Archive *ArchiveStatus `json:"archive,omitempty"`
 	// CheckpointVersion and CheckpointRoot describe the newest signed checkpoint.

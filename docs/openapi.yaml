@@ -648,7 +648,7 @@ paths:
       operationId: getBackupFile
       tags: [backup]
       summary: Read a part of a file of the retained snapshot
-      description: 404 once the snapshot is no longer retained.
+      description: Any node answers. 404 once the snapshot is no longer retained.
       parameters:
         - {name: id, in: path, required: true, description: "The plan's `lease_id`, a dot, and the index in `snapshot.files`.", schema: {type: string}}
         - {name: offset, in: query, description: In bytes., schema: {type: integer, format: int64, minimum: 0, default: 0}}
@@ -658,6 +658,25 @@ paths:
         "401": {$ref: "#/components/responses/Unauthenticated"}
         "403": {$ref: "#/components/responses/PermissionDenied"}
         "404": {$ref: "#/components/responses/NotFound"}
+        default: {$ref: "#/components/responses/Retryable"}
+
+  /v1/backup/completions/{version}:
+    put:
+      operationId: completeBackup
+      tags: [backup]
+      summary: Record the time of a verified backup on every node
+      parameters:
+        - {name: version, in: path, required: true, description: The last version that the backup restores., schema: {type: integer, format: int64, minimum: 1}}
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200":
+          description: The recorded backup.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/BackupStatus"}
+        "400": {$ref: "#/components/responses/InvalidRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/PermissionDenied"}
         default: {$ref: "#/components/responses/Retryable"}
 
   /v1/status:
@@ -1190,6 +1209,14 @@ components:
         snapshot: {type: object, description: "Its `manifest` and `files`, in the archive's format. Its version is 0 if the node retains none."}
         chunk_header: {type: [string, "null"], contentEncoding: base64}
         lease_id: {type: string}
+        cluster_version: {type: integer}
+    BackupStatus:
+      type: object
+      description: The last backup that the command verified.
+      required: [version, completed_at]
+      properties:
+        version: {$ref: "#/components/schemas/Version"}
+        completed_at: {type: string, format: date-time}
     NodeStatus:
       type: object
       required: [node_id, role, leader_id, term, rollback_epoch, committed, members, cluster_name, ledger_id, ready, checkpoint_version, checkpoint_root]
@@ -1227,6 +1254,7 @@ components:
         checkpoint_root: {type: string, description: "The Merkle root of the newest signed checkpoint, in hexadecimal."}
         root_version: {$ref: "#/components/schemas/Version"}
         root: {$ref: "#/components/schemas/Hash"}
+        backup: {$ref: "#/components/schemas/BackupStatus"}
         archive:
           type: object
           description: Present on a node with an archive.

@@ -64,11 +64,12 @@ func TestRecoverKeepsEveryWriteThatASurvivorHolds(t *testing.T) {
 	require.Contains(t, runFailingCommand(ctx, t, 1, "serve", "--config", config.GetConfigPath(child.GetConfigDirectory(), 1),
 		"--data-dir", outdated.DataDirectory, "--runtime-dir", t.TempDir()), "belongs to node 1")
 
-	// A store that does not open is an error, unless the operator omits that survivor.
+	// A store that does not open is rebuilt from the ledger.
 	deltas, err := filepath.Glob(filepath.Join(survivor.GetSnapshotDirectory(), "*.delta"))
 	require.NoError(t, err)
 	require.NoError(t, os.Truncate(deltas[0], 10))
-	require.Contains(t, runFailingCommand(ctx, t, 1, dryRunArguments...), "without that directory")
+	rebuilt := runJSONCommand[backup.RecoverResult](ctx, t, dryRunArguments...).Parent
+	require.Equal(t, []string{parent.StateDigest, parent.TreeRoot}, []string{rebuilt.StateDigest, rebuilt.TreeRoot})
 
 	// Without its log, a survivor still supplies its ledger.
 	require.NoError(t, os.RemoveAll(filepath.Join(outdated.DataDirectory, "wal")))

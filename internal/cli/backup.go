@@ -59,7 +59,8 @@ func newBackupCommand() *cobra.Command {
 		Long: `Copy a running cluster to a directory or an S3 bucket, which must exist.
 
 The backup holds every write that was acknowledged before the command began. It
-copies only what LOCATION lacks, and continues on another node after a failure.
+copies only what LOCATION lacks or holds damaged, and continues on another node
+after a failure. It refuses a LOCATION that holds another history of this ledger.
 It needs the right audit or admin on every key.`,
 		Example: `  ledgerkv backup /mnt/backups --credentials cluster/admin
   ledgerkv backup 's3://backups/ports?region=eu-1' --rate 200MiB --keep-snapshots 14`,
@@ -68,11 +69,15 @@ It needs the right audit or admin on every key.`,
 	connection, credentialsPath, flags := addConnectionFlags(command), addStorageCredentialsFlag(command), command.Flags()
 	trustPath := flags.String("trust", "", "trust.json `file` that the cluster must have (default: the one that it reports)")
 	rateText := flags.String("rate", "64MiB", "`SIZE` to read from the cluster per second")
+	scrubText := flags.String("scrub", "64GiB", "least `SIZE` of the older history in LOCATION to read again; the next run continues there")
 	outputJSON := flags.Bool("json", false, "print the result as JSON")
 	flags.DurationVar(&options.OutageTimeout, "timeout", time.Minute, "fail when no node answers for this long")
 	flags.BoolVar(&options.SkipHistory, "skip-history", false, "omit the records before the snapshot, for a cluster whose archive has them")
 	flags.IntVar(&options.KeptSnapshotCount, "keep-snapshots", 0, "delete all but the newest `COUNT` snapshots; records are never deleted (default: keep all)")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		if options.ScrubBytes, err = config.ParseSize(*scrubText); err != nil {
+			return newUsageError("--scrub: %w", err)
+		}
 		switch options.BytesPerSecond, err = config.ParseSize(*rateText); {
 		case err != nil:
 			return newUsageError("--rate: %w", err)
@@ -93,7 +98,7 @@ It needs the right audit or admin on every key.`,
 		if options.Client, err = connection.loadClientOptions(); err != nil {
 			return err
 		}
-		options.ReportRetry = func(err error) { fmt.Fprintf(command.ErrOrStderr(), "continuing on another node: %v\n", err) }
+		options.Report = func(message string) { fmt.Fprintln(command.ErrOrStderr(), message) }
 		result, err := backup.Run(command.Context(), options)
 		if err != nil {
 			return err
@@ -110,6 +115,11 @@ It needs the right audit or admin on every key.`,
 func printBackupResult(stdout io.Writer, result *backup.Result) {
 	fmt.Fprintf(stdout, "Backed up ledger %s through %s, signed through version %d.\n", result.LedgerID, result.LastID, result.SignedVersion)
 	fmt.Fprintf(stdout, "Received %s, with the records from version %d.\n", humanize.IBytes(uint64(result.ReceivedBytes)), result.FirstVersion)
+	fmt.Fprintf(stdout, "Verified %s of earlier backups, and made %d repairs.\n", humanize.IBytes(uint64(result.VerifiedBytes)), result.RepairCount)
+	if result.UnreadBytes > 0 || result.UnreadSnapshotCount > 0 {
+		fmt.Fprintf(stdout, "%s of older chunks and %d older snapshots, which the newest state does not need, are left to other runs; see --scrub.\n",
+			humanize.IBytes(uint64(result.UnreadBytes)), result.UnreadSnapshotCount)
+	}
 	if result.SnapshotVersion != 0 {
 		fmt.Fprintf(stdout, "The newest snapshot is at version %d; %d files were reused.\n", result.SnapshotVersion, result.ReusedFileCount)
 	}

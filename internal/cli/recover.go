@@ -21,13 +21,16 @@ func newRecoverCommand() *cobra.Command {
 Stop the survivors, and name each one's data directory or a copy of it; they are
 only read. The most up-to-date log is kept through its last entry. A write that
 reached only the lost nodes is lost, so use --dry-run first. DIR receives what
-restore writes, and the old ledger through the last kept record.`,
+restore writes, and the old ledger through the last kept record.
+
+Each record need be intact in only one directory, or in --history.`,
 		Example: `  ledgerkv recover node-2/data node-5/data --trust old/trust.json --output-dir cluster --dry-run`,
 		Args:    cobra.MinimumNArgs(1),
 	}
 	flags := addNewLedgerFlags(command)
+	acceptLoss := command.Flags().Bool("accept-loss", false, "keep the records before damage that hides later ones")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
-		options := backup.RecoverOptions{Directories: arguments}
+		options := backup.RecoverOptions{Directories: arguments, AcceptLoss: *acceptLoss}
 		if options.Target, options.Genesis, err = flags.parseTarget(command); err != nil {
 			return err
 		}
@@ -55,6 +58,7 @@ func printRecoverResult(stdout io.Writer, target backup.Target, result *backup.R
 		}
 	}
 	printKeptState(stdout, result.NewLedger)
+	fmt.Fprintf(stdout, "The records were replayed from %s.\n", result.Base)
 	if lastID := result.Parent.TransactionID; lastID.IsAfter(result.CommittedID) {
 		fmt.Fprintf(stdout, "Versions %d to %d are only in the write-ahead log of node %d. They may have been acknowledged, so they are kept.\n",
 			result.CommittedID.Version+1, lastID.Version, result.SourceID)

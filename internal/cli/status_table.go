@@ -6,7 +6,11 @@ import (
 	"fmt"
 	"strings"
 	"text/tabwriter"
+	"time"
 
+	"github.com/dustin/go-humanize"
+
+	"hubbard.example/ledgerkv/client"
 	"hubbard.example/ledgerkv/internal/admin/fleet"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -50,7 +54,20 @@ func (p *resultPrinter) printClusterReport(report fleet.ClusterReport) {
 		ledgers = "No two ledgers could be compared"
 	}
 	fmt.Fprintf(p, "\n%s. %d of %d nodes respond. %s.\n", leader, report.RespondingCount, len(report.Nodes), ledgers)
+	p.printLastBackup(report.Nodes)
 	p.printUpgradeState(report.Versions)
+}
+
+func (p *resultPrinter) printLastBackup(nodes []fleet.NodeReport) {
+	var last client.BackupStatus
+	for _, node := range nodes {
+		if node.Status != nil && node.Status.Backup != nil && node.Status.Backup.CompletedAt.After(last.CompletedAt) {
+			last = *node.Status.Backup
+		}
+	}
+	if last.Version != 0 {
+		fmt.Fprintf(p, "The last backup completed at %s (%s), through version %d.\n", last.CompletedAt.Format(time.RFC3339), humanize.Time(last.CompletedAt), last.Version)
+	}
 }
 
 func formatNodeRow(node fleet.NodeReport, referenceID ledger.NodeID) []string {

@@ -106,3 +106,8 @@ func (a *authenticator) releaseFrames(count int) error {
 func (a *authenticator) releaseTail() error {
 	return a.releaseFrames(len(a.unsigned))
 }
+
+// discardTail drops the frames that no checkpoint covers.
+func (a *authenticator) discardTail() {
+	a.unsigned, a.unsignedBytes = nil, 0
+}

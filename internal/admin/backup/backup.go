@@ -5,13 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/url"
-	"os"
-	"path"
-	"path/filepath"
+	"net/http"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"hubbard.example/ledgerkv/client"
 	"hubbard.example/ledgerkv/internal/base/timing"
@@ -20,12 +15,8 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-const (
-	// maxSnapshotAttempts bounds how often a snapshot starts again, on the next node.
-	maxSnapshotAttempts = 10
-	// maxFileAttempts requests for one page go to the node that holds the snapshot.
-	maxFileAttempts = 3
-)
+// minCompletionAttempts reaches several nodes through one load balancer.
+const minCompletionAttempts = 5
 
 // Options configures Run.
 type Options struct {
@@ -41,8 +32,10 @@ type Options struct {
 	SkipHistory bool
 	// KeptSnapshotCount is 0 to keep all snapshots, or at least 2.
 	KeptSnapshotCount int
-	// ReportRetry receives each failure after which the snapshot starts again.
-	ReportRetry func(error)
+	// ScrubBytes is how much of the older history is read again, at least.
+	ScrubBytes int64
+	// Report receives each repair, and each failure that the run survives.
+	Report func(message string)
 }
 
 // Result describes a complete backup.
@@ -57,20 +50,31 @@ type Result struct {
 	FirstVersion    ledger.Version `json:"first_copied_version"`
 	ReusedFileCount int            `json:"reused_file_count"`
 	ReceivedBytes   int64          `json:"received_bytes"`
+	// VerifiedBytes of earlier runs were read again. UnreadBytes of old chunks and UnreadSnapshotCount old snapshots wait for later runs.
+	VerifiedBytes       int64 `json:"verified_bytes"`
+	UnreadBytes         int64 `json:"unread_bytes"`
+	UnreadSnapshotCount int   `json:"unread_snapshot_count"`
+	// RepairCount counts the damaged objects and the missing ranges of records.
+	RepairCount int `json:"repair_count"`
 }
 
 type copier struct {
 	options     Options
 	source      *clusterSource
 	plan        *archive.BackupPlan
-	destination *archive.Archive
+	verifier    *ledger.Verifier
+	destination archive.Destination
+	listing     destinationListing
 	// previous is the newest snapshot of an earlier backup, or zero.
 	previous archive.Snapshot
-	result   Result
+	// isSnapshotNew is set if this run has stored the files of the plan's snapshot.
+	isSnapshotNew bool
+	verifiedFiles map[snapshotFileKey]bool
+	result        Result
 }
 
 // Run copies a snapshot and the ledger to options.Bucket, except what that holds
-// already. After an error the earlier backups there remain valid.
+// intact. After an error the earlier backups there remain valid.
 func Run(ctx context.Context, options Options) (*Result, error) {
 	// The client also checks the endpoints, and that the token may be sent to them.
 	connection, err := client.New(options.Client)
@@ -78,45 +82,120 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 		return nil, err
 	}
 	defer connection.Close()
-	c := &copier{options: options, source: newClusterSource(options)}
+	c := &copier{options: options, source: newClusterSource(options), verifiedFiles: map[snapshotFileKey]bool{}}
 	defer c.source.httpClient.CloseIdleConnections()
 	c.source.sortEndpoints(ctx, connection, 0)
 	if err := c.requestPlan(ctx); err != nil {
 		return nil, err
 	}
-	if err := c.openDestination(ctx); err != nil {
+	if err = c.openDestination(ctx, options.Genesis != nil); err == nil {
+		c.previous, err = c.findPreviousSnapshot(ctx)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("open the destination: %w", err)
 	}
-	if c.isSnapshotNew() && c.previous.NodeID != 0 && c.previous.NodeID != c.plan.Snapshot.NodeID {
-		c.source.sortEndpoints(ctx, connection, c.previous.NodeID)
-		if err := c.requestPlan(ctx); err != nil {
-			return nil, err
-		}
+	if err := c.selectPreviousNode(ctx, connection); err != nil {
+		return nil, err
 	}
 	if err := c.copySnapshotFromAnyNode(ctx); err != nil {
 		return nil, err
 	}
-	if err := c.copyLedger(ctx); err != nil {
+	if c.plan.ClusterVersion >= ledger.ClusterVersion2 {
+		c.destination.EnableChunkRanges()
+	}
+	check, err := c.copyLedger(ctx)
+	if err == nil {
+		err = check.checkRestorePath(ctx)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("copy the ledger: %w", err)
 	}
-	if c.isSnapshotNew() {
-		if err := c.destination.WriteSnapshot(ctx, c.plan.Snapshot, options.KeptSnapshotCount); err != nil {
+	if c.isSnapshotNew {
+		if err := c.destination.WriteSnapshot(ctx, c.plan.Snapshot); err != nil {
 			return nil, fmt.Errorf("complete the snapshot: %w", err)
 		}
 	}
-	c.result.LedgerID, c.result.ReceivedBytes = c.plan.Genesis.LedgerID, c.source.receivedBytes
-	c.result.SnapshotVersion = max(c.previous.GetVersion(), c.plan.Snapshot.GetVersion())
+	if err := c.completeRun(ctx, check); err != nil {
+		return nil, fmt.Errorf("version %d is restorable, but the older part of the location was not confirmed: %w", c.result.SignedVersion, err)
+	}
+	c.reportCompletion(ctx)
+	c.result.LedgerID, c.result.ReceivedBytes, c.result.SnapshotVersion = c.plan.Genesis.LedgerID, c.source.receivedBytes, c.plan.Snapshot.GetVersion()
 	return &c.result, nil
 }
 
-func (c *copier) isSnapshotNew() bool {
-	return c.plan.Snapshot.GetVersion() > c.previous.GetVersion()
+// selectPreviousNode seeks a plan of the node whose tables the destination has. A load balancer needs several requests.
+func (c *copier) selectPreviousNode(ctx context.Context, connection *client.Client) error {
+	isOffered := map[ledger.NodeID]bool{}
+	for c.previous.NodeID != 0 && c.plan.Snapshot.GetVersion() > c.previous.GetVersion() {
+		id := c.plan.Snapshot.NodeID
+		if id == c.previous.NodeID || isOffered[id] {
+			break
+		}
+		if isOffered[id] = true; len(c.source.endpoints) > 1 {
+			c.source.sortEndpoints(ctx, connection, c.previous.NodeID)
+		}
+		c.source.httpClient.CloseIdleConnections()
+		if err := c.requestPlan(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// completeRun deletes nothing before the older objects are checked.
+func (c *copier) completeRun(ctx context.Context, check *chunkCheck) (err error) {
+	run := archive.BackupRun{LastVersion: c.plan.LastVersion, Number: c.listing.lastRun.Number + 1}
+	if err := check.checkTails(ctx); err != nil {
+		return err
+	}
+	if run.ScrubVersion, err = check.scrubHistory(ctx); err != nil {
+		return err
+	}
+	run.CompletedAt = time.Now().UTC()
+	if err := c.destination.WriteRun(ctx, run); err != nil {
+		return err
+	}
+	if c.options.KeptSnapshotCount != 0 {
+		// A concurrent run may have deleted a snapshot of the listing. The next run deletes the files.
+		if err := c.destination.ExpireSnapshots(ctx, c.options.KeptSnapshotCount); err != nil && !isDamage(err) {
+			return err
+		}
+	}
+	return c.destination.ExpireTails(ctx)
+}
+
+// reportCompletion sets the cluster's backup age. The backup is valid without that.
+func (c *copier) reportCompletion(ctx context.Context) {
+	var err error
+	for range max(len(c.source.endpoints), minCompletionAttempts) {
+		if _, err = c.source.sendRequest(ctx, http.MethodPut, fmt.Sprintf("/v1/backup/completions/%d", c.result.SignedVersion)); err == nil {
+			return
+		}
+		c.source.selectNextNode()
+		timing.SleepContext(ctx, retryDelay)
+	}
+	c.options.Report(fmt.Sprintf("the backup is complete, but the cluster did not record its time: %v", err))
+}
+
+func (c *copier) reportRepair(description string) {
+	c.result.RepairCount++
+	c.options.Report("repair: " + description)
 }
 
 func (c *copier) requestPlan(ctx context.Context) error {
-	content, err := c.source.readPageFromAnyNode(ctx, fmt.Sprintf("/v1/backup?timeout=%v", requestTimeout))
+	err := c.source.tryNodes(ctx, func() error {
+		content, err := c.source.readPage(ctx, fmt.Sprintf("/v1/backup?timeout=%v", requestTimeout))
+		if err == nil {
+			c.plan, err = archive.ParseBackupPlan(content)
+		}
+		// The records of a restored ledger alone need not give its state.
+		if err == nil && c.plan.Genesis.Parent != nil && c.plan.Snapshot.GetVersion() == 0 {
+			err = errors.New("the node has no signed snapshot of this restored ledger")
+		}
+		return err
+	})
 	if err == nil {
-		c.plan, err = archive.ParseBackupPlan(content)
+		c.verifier, err = ledger.NewVerifier(c.plan.Genesis, c.plan.Chain...)
 	}
 	if err != nil {
 		return fmt.Errorf("start the backup: %w", err)
@@ -132,97 +211,6 @@ func checkSameGenesis(holder string, actual, expected *ledger.Genesis) error {
 	if !bytes.Equal(actual.GetRecord().Payload, expected.GetRecord().Payload) {
 		return fmt.Errorf("%s has another trust.json: ledger %s of cluster %q, expected ledger %s of cluster %q with the same keys",
 			holder, actual.LedgerID, actual.Name, expected.LedgerID, expected.Name)
-	}
-	return nil
-}
-
-func (c *copier) openDestination(ctx context.Context) error {
-	c.destination = archive.New(c.options.Bucket, c.plan.Genesis.LedgerID)
-	if isArchive, err := c.destination.IsWrittenByNodes(ctx); err != nil {
-		return err
-	} else if isArchive {
-		return errors.New("it is this cluster's archive; a backup needs a location of its own")
-	}
-	if err := c.destination.Initialize(ctx, c.plan.Genesis); err != nil {
-		return err
-	}
-	stored, err := c.destination.ReadGenesis(ctx)
-	if err == nil {
-		err = checkSameGenesis("it", stored, c.plan.Genesis)
-	}
-	if err == nil {
-		c.previous, err = c.destination.ReadNewestSnapshot(ctx)
-	}
-	return err
-}
-
-// copySnapshotFromAnyNode starts again after a failure, because replicas' tables differ.
-func (c *copier) copySnapshotFromAnyNode(ctx context.Context) error {
-	for attempt := 1; c.isSnapshotNew(); attempt++ {
-		err := c.copySnapshot(ctx)
-		if err == nil {
-			return nil
-		}
-		err = fmt.Errorf("copy the snapshot of version %d from node %d: %w", c.plan.Snapshot.GetVersion(), c.plan.Snapshot.NodeID, err)
-		if attempt == maxSnapshotAttempts || errors.Is(err, errRefused) || ctx.Err() != nil {
-			return err
-		}
-		c.options.ReportRetry(err)
-		c.source.selectNextNode()
-		if err := c.requestPlan(ctx); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// copySnapshot holds one file at a time in a temporary directory.
-func (c *copier) copySnapshot(ctx context.Context) (err error) {
-	directory, err := os.MkdirTemp("", "ledgerkv-backup-")
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
-	upload := c.destination.NewSnapshotUpload(c.previous, c.plan.Snapshot.NodeID)
-	c.result.ReusedFileCount = 0
-	for index := range c.plan.Snapshot.Files {
-		file := &c.plan.Snapshot.Files[index]
-		if upload.ReuseFile(ctx, file) {
-			c.result.ReusedFileCount++
-			continue
-		}
-		filePath := filepath.Join(directory, path.Base(file.Name))
-		err := c.downloadFile(ctx, c.plan.GetFileID(index), file.SizeBytes, filePath)
-		if err == nil {
-			err = errors.Join(upload.UploadFile(ctx, file, vfs.Default, filePath, nil), os.Remove(filePath))
-		}
-		if err != nil {
-			return fmt.Errorf("file %.128q: %w", file.Name, err)
-		}
-	}
-	return nil
-}
-
-func (c *copier) downloadFile(ctx context.Context, id string, sizeBytes int64, filePath string) (err error) {
-	file, err := os.Create(filePath)
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, file.Close()) }()
-	for offset, failureCount := int64(0), 0; offset < sizeBytes; {
-		page, err := c.source.readPage(ctx, fmt.Sprintf("/v1/backup/files/%s?offset=%d", url.PathEscape(id), offset))
-		if err != nil {
-			if failureCount++; failureCount == maxFileAttempts || !timing.SleepContext(ctx, retryDelay) {
-				return err
-			}
-			continue
-		}
-		if offset, failureCount = offset+int64(len(page)), 0; len(page) == 0 || offset > sizeBytes {
-			return fmt.Errorf("received %d bytes, expected %d", offset, sizeBytes)
-		}
-		if _, err := file.Write(page); err != nil {
-			return err
-		}
 	}
 	return nil
 }

@@ -5,56 +5,58 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 
 	"hubbard.example/ledgerkv/internal/storage/archive"
 	"hubbard.example/ledgerkv/internal/storage/snapshot"
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// copyLedger builds the chunks from frames, which any node can supply from any version.
-func (c *copier) copyLedger(ctx context.Context) error {
+// getSignedVersion returns the version that a checkpoint record of the plan must cover.
+func (c *copier) getSignedVersion() ledger.Version {
+	return max(c.plan.RequiredVersion, c.plan.Snapshot.GetVersion())
+}
+
+// getLastStart returns the last version at which a copy can start. A checkpoint
+// must confirm its header, and the record of a new snapshot must confirm the manifest.
+func (c *copier) getLastStart() ledger.Version {
+	if c.isSnapshotNew {
+		return c.plan.Snapshot.GetVersion()
+	}
+	return c.getSignedVersion()
+}
+
+// copyRecords stores the chunks from start through the one with version last, and returns their
+// names. It builds them from frames, which any node can supply from any version.
+func (c *copier) copyRecords(ctx context.Context, start *ledger.ChunkHeader, last ledger.Version) (map[ledger.ChunkName]bool, error) {
 	plan := c.plan
-	verifier, err := ledger.NewVerifier(plan.Genesis, plan.Chain...)
-	if err != nil {
-		return err
-	}
-	start, err := c.findLedgerStart(ctx)
-	if err != nil {
-		return err
-	}
-	if start.GetFirstVersion() > plan.LastVersion {
-		return fmt.Errorf("the destination reaches version %d, and the cluster only %d", start.GetFirstVersion()-1, plan.LastVersion)
-	}
-	if err := c.destination.WriteHandovers(ctx, plan.Chain, 0); err != nil {
-		return err
-	}
-	writer := &chunkWriter{destination: c.destination, genesis: plan.Genesis}
-	writer.startChunk(&start)
-	records := &authenticator{verifier: verifier, maxUnsignedBytes: unsignedBufferBytes, tree: start.Tree}
+	writer := &chunkWriter{destination: c.destination, genesis: plan.Genesis, isWritten: map[ledger.ChunkName]bool{}}
+	writer.startChunk(start)
+	isStored := func() bool { return writer.builder.GetHeader().GetFirstVersion() > last }
+	records := &authenticator{verifier: c.verifier, maxUnsignedBytes: unsignedBufferBytes, tree: start.Tree}
 	records.visit = func(frame []byte) error {
 		if records.tree.GetSize() == plan.Snapshot.GetVersion() {
 			if err := checkManifest(plan.Snapshot.Manifest, frame, &records.tree); err != nil {
 				return err
 			}
 		}
+		if isStored() {
+			return nil
+		}
 		return writer.addFrame(ctx, frame)
 	}
 	for records.getLastVersion() < plan.LastVersion {
-		if err := c.copyPage(ctx, records); err != nil {
-			return err
+		if err := c.copyPage(ctx, records); err != nil || isStored() && records.signedVersion >= writer.builder.GetLastID().Version {
+			return writer.isWritten, err
 		}
 	}
-	// If the sealed chunks of an earlier backup hold the last transaction, its checkpoint may precede the start.
-	if required := max(plan.RequiredVersion, plan.Snapshot.GetVersion()); required >= start.GetFirstVersion() && records.signedVersion < required {
-		return fmt.Errorf("%w: a checkpoint covers version %d, expected %d", errNotAuthentic, records.signedVersion, required)
+	if records.signedVersion < c.getSignedVersion() {
+		return nil, fmt.Errorf("%w: a checkpoint covers version %d, expected %d", errNotAuthentic, records.signedVersion, c.getSignedVersion())
 	}
-	if err := records.releaseTail(); err != nil {
-		return err
+	if err := records.releaseTail(); err != nil || isStored() {
+		return writer.isWritten, err
 	}
-	c.result.FirstVersion, c.result.LastID = start.GetFirstVersion(), writer.builder.GetLastID()
-	c.result.SignedVersion = max(records.signedVersion, plan.RequiredVersion)
-	return c.destination.WriteTail(ctx, writer.builder.GetHeader().GetFirstVersion(), plan.LastVersion, writer.content)
+	c.result.FirstVersion, c.result.LastID, c.result.SignedVersion = start.GetFirstVersion(), writer.builder.GetLastID(), records.signedVersion
+	return writer.isWritten, c.destination.WriteTail(ctx, writer.builder.GetHeader().GetFirstVersion(), plan.LastVersion, writer.content)
 }
 
 func (c *copier) copyPage(ctx context.Context, records *authenticator) error {
@@ -72,67 +74,38 @@ func (c *copier) copyPage(ctx context.Context, records *authenticator) error {
 	return nil
 }
 
-// findLedgerStart returns the header of the first chunk to copy: the one after
-// the destination's sealed chunks, or that of a new snapshot's record.
-func (c *copier) findLedgerStart(ctx context.Context) (start ledger.ChunkHeader, err error) {
-	chunks := c.destination.NewAuditSource(ctx, "")
-	names, err := chunks.ListChunks(c.previous.GetVersion())
-	if err != nil {
-		return start, err
-	}
-	if names = slices.DeleteFunc(names, func(name ledger.ChunkName) bool { return !name.IsSealed() }); len(names) > 0 {
-		builder, err := readChunk(chunks, c.plan.Genesis, names[len(names)-1], nil, func([]byte) error { return nil })
-		if err != nil {
-			return start, err
-		}
-		start = *builder.GetNextHeader()
-	}
-	offered, _, err := ledger.ParseChunkHeader(c.plan.ChunkHeader)
-	if err != nil {
-		return start, err
-	}
-	holdsSnapshot := c.isSnapshotNew() && offered.GetFirstVersion() <= c.plan.Snapshot.GetVersion()
-	if holdsSnapshot && (c.options.SkipHistory || offered.GetFirstVersion() < start.GetFirstVersion()) {
-		start = offered
-	}
-	return start, nil
-}
-
-// readChunk passes the header to start, unless that is nil, and each frame to
-// visit. It returns the state after the last frame.
-func readChunk(chunks *archive.AuditSource, genesis *ledger.Genesis, name ledger.ChunkName,
-	start func(*ledger.ChunkHeader), visit func(frame []byte) error,
-) (builder *ledger.ChunkBuilder, err error) {
+// verifyContent checks every byte of a copy, and the checkpoints in it. It returns the state after the last frame.
+func (c chunkCopy) verifyContent(genesis *ledger.Genesis, verifier *ledger.Verifier) (_ *ledger.ChunkBuilder, err error) {
 	defer func() {
 		if err != nil {
-			err = fmt.Errorf("chunk %s: %w", name, err)
+			err = fmt.Errorf("%s: %w", c.location, err)
 		}
 	}()
-	content, err := chunks.OpenChunk(name)
+	content, release, err := c.open()
 	if err != nil {
 		return nil, err
 	}
-	reader, err := ledger.NewChunkReader(genesis, name.FirstVersion, content)
+	defer release()
+	reader, err := ledger.NewChunkReader(genesis, c.name.FirstVersion, content)
 	if err != nil {
 		return nil, err
 	}
-	if builder = reader.GetBuilder(); start != nil {
-		start(builder.GetHeader())
-	}
+	builder := reader.GetBuilder()
+	records := authenticator{verifier: verifier, maxUnsignedBytes: unsignedBufferBytes, tree: builder.GetHeader().Tree, visit: func([]byte) error { return nil }}
 	for {
 		frame, err := reader.ReadFrame()
 		if err == io.EOF { //nolint:errorlint // A wrapped io.EOF is a broken connection.
 			break
 		}
 		if err == nil {
-			err = visit(frame)
+			err = records.addFrame(frame)
 		}
 		if err != nil {
 			return nil, err
 		}
 	}
-	if last := builder.GetLastID().Version; name.IsSealed() && (last != name.LastVersion || !reader.HasFooter()) {
-		return nil, fmt.Errorf("%w: it ends after version %d", ledger.ErrTruncated, last)
+	if last := builder.GetLastID().Version; last != c.lastVersion || reader.HasFooter() != c.name.IsSealed() {
+		return nil, fmt.Errorf("%w: the content ends after version %d", ledger.ErrTruncated, last)
 	}
 	return builder, nil
 }
@@ -155,7 +128,8 @@ func checkManifest(manifest snapshot.Manifest, frame []byte, tree *ledger.Tree) 
 
 // chunkWriter holds one chunk in memory, and stores it when the next frame does not fit.
 type chunkWriter struct {
-	destination *archive.Archive
+	destination archive.Destination
+	isWritten   map[ledger.ChunkName]bool
 	genesis     *ledger.Genesis
 	builder     *ledger.ChunkBuilder
 	content     []byte
@@ -168,9 +142,10 @@ func (w *chunkWriter) startChunk(header *ledger.ChunkHeader) {
 func (w *chunkWriter) addFrame(ctx context.Context, frame []byte) error {
 	if !w.builder.HasCapacity(len(frame)) {
 		name := ledger.ChunkName{FirstVersion: w.builder.GetHeader().GetFirstVersion(), LastVersion: w.builder.GetLastID().Version}
-		if err := w.destination.WriteChunk(ctx, name, w.builder.AppendFooter(w.content)); err != nil {
+		if err := w.destination.RepairChunk(ctx, name, w.builder.AppendFooter(w.content)); err != nil {
 			return err
 		}
+		w.isWritten[name] = true
 		w.startChunk(w.builder.GetNextHeader())
 	}
 	w.content = append(w.content, frame...)

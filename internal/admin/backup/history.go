@@ -32,11 +32,11 @@ type historyReader struct {
 // visitChunks passes chunks to visit until that returns false. After the first
 // chunk, one that no source has intact ends the history, and is returned as loss.
 func (r *historyReader) visitChunks(ctx context.Context, visit func(*sealedChunk) (bool, error)) (loss, err error) {
-	chunk, err := r.readPreviousChunk()
+	chunk, err := r.readPreviousChunk(ctx)
 	for hasMore := true; err == nil && hasMore && chunk != nil; {
 		var previous *sealedChunk
 		if r.end.Version > 0 {
-			if previous, loss = r.readPreviousChunk(); loss != nil && !isChunkLost(loss) {
+			if previous, loss = r.readPreviousChunk(ctx); loss != nil && !isChunkLost(loss) {
 				return nil, loss
 			}
 		}
@@ -53,9 +53,9 @@ func (r *historyReader) visitChunks(ctx context.Context, visit func(*sealedChunk
 }
 
 // readPreviousChunk takes the first authentic copy among the sources.
-func (r *historyReader) readPreviousChunk() (*sealedChunk, error) {
+func (r *historyReader) readPreviousChunk(ctx context.Context) (*sealedChunk, error) {
 	if _, exists := r.prefetched[r.end.Version]; !exists {
-		r.prefetchChunks()
+		r.prefetchChunks(ctx)
 	}
 	chunk, failure := r.prefetched[r.end.Version], errChunkMissing
 	delete(r.prefetched, r.end.Version)
@@ -63,7 +63,7 @@ func (r *historyReader) readPreviousChunk() (*sealedChunk, error) {
 		return chunk, nil
 	}
 	for _, source := range r.sources {
-		chunk, err := source.readSealedChunk(r.genesis, r.end.Version)
+		chunk, err := source.readSealedChunk(ctx, r.genesis, r.end.Version)
 		if err == nil {
 			err = r.acceptChunk(chunk)
 		}
@@ -91,7 +91,7 @@ func (r *historyReader) acceptChunk(chunk *sealedChunk) error {
 }
 
 // prefetchChunks reads the next chunks in parallel, each from the first source that lists it. A failed read leaves nil.
-func (r *historyReader) prefetchChunks() {
+func (r *historyReader) prefetchChunks(ctx context.Context) {
 	r.prefetched = map[ledger.Version]*sealedChunk{}
 	var reads sync.WaitGroup
 	var mutex sync.Mutex
@@ -101,7 +101,7 @@ func (r *historyReader) prefetchChunks() {
 			if name, err := source.findChunk(last); err == nil {
 				version := last
 				reads.Go(func() {
-					chunk, _ := source.readSealedChunk(r.genesis, version) // readPreviousChunk repeats a failed read.
+					chunk, _ := source.readSealedChunk(ctx, r.genesis, version) // readPreviousChunk repeats a failed read.
 					mutex.Lock()
 					defer mutex.Unlock()
 					r.prefetched[version] = chunk

@@ -41,7 +41,7 @@ type historyCopier struct {
 func (t Target) newHistoryCopier(ctx context.Context, genesis *ledger.Genesis, parent *parentState, archiveConfig *config.Archive) (c *historyCopier, err error) {
 	c = &historyCopier{genesis: genesis, localBytes: math.MaxInt64, skipsRest: t.SkipHistory, isDryRun: t.DryRun}
 	for _, directory := range parent.ledgerDirectories {
-		c.sources = append(c.sources, newDirectoryChunkSource(directory))
+		c.sources = append(c.sources, newDirectoryChunkSource(directory, genesis))
 	}
 	buckets := slices.Concat(parent.buckets, t.HistoryBuckets)
 	if archiveConfig != nil {
@@ -52,7 +52,7 @@ func (t Target) newHistoryCopier(ctx context.Context, genesis *ledger.Genesis, p
 	}
 	for _, bucket := range buckets {
 		for ancestor := genesis; ancestor != nil; ancestor = ancestor.GetContinuedGenesis() {
-			c.sources = append(c.sources, newArchivedChunkSource(ctx, archive.NewWithAncestors(bucket, ancestor)))
+			c.sources = append(c.sources, newArchivedChunkSource(ctx, archive.NewWithAncestors(bucket, ancestor), ancestor))
 		}
 	}
 	if t.SkipHistory {
@@ -86,7 +86,7 @@ func (c *historyCopier) copyLocalChunks(ctx context.Context, directory string, e
 		if sharedEnd, err := findSharedEnd(); err != nil || sharedEnd < name.FirstVersion-1 {
 			return true, err
 		}
-		return !c.shareEarlierChunks(chunk.GetHeader(), link), nil
+		return !c.shareEarlierChunks(ctx, chunk.GetHeader(), link), nil
 	})
 }
 
@@ -97,14 +97,14 @@ func (c *historyCopier) findSharedEnd(ctx context.Context, parent *ledger.Genesi
 	if isArchive, err := stored.IsWrittenByNodes(ctx); !isArchive {
 		return 0, err
 	}
-	c.sharedSource = newArchivedChunkSource(ctx, stored)
+	c.sharedSource = newArchivedChunkSource(ctx, stored, c.genesis)
 	return stored.FindContiguousEnd(ctx, parent.GetFirstAvailableVersion())
 }
 
 // shareEarlierChunks records in link that the chunks before next stay in sharedSource, if the last
 // of them is authentic. The nodes authenticate the others at each read, and in their scrub.
-func (c *historyCopier) shareEarlierChunks(next *ledger.ChunkHeader, link *ledger.Parent) bool {
-	if last, err := c.sharedSource.readSealedChunk(c.genesis, next.Tree.GetSize()); err != nil || *last.GetNextHeader() != *next {
+func (c *historyCopier) shareEarlierChunks(ctx context.Context, next *ledger.ChunkHeader, link *ledger.Parent) bool {
+	if last, err := c.sharedSource.readSealedChunk(ctx, c.genesis, next.Tree.GetSize()); err != nil || *last.GetNextHeader() != *next {
 		return false
 	}
 	link.SharedVersion, link.FirstVersion, link.FirstChunkHeader = next.Tree.GetSize(), 0, nil

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -33,7 +34,7 @@ func TestHistoryReaderAcceptsOnlyAuthenticChunks(t *testing.T) {
 	}
 	directory, end := writeChunks(1)
 	forgedDirectory, _ := writeChunks(2)
-	intact := newDirectoryChunkSource(directory)
+	intact := newDirectoryChunkSource(directory, genesis)
 	name, err := intact.findChunk(10)
 	require.NoError(t, err)
 	original, err := os.ReadFile(filepath.Join(directory, name.String()))
@@ -41,12 +42,12 @@ func TestHistoryReaderAcceptsOnlyAuthenticChunks(t *testing.T) {
 	forged, err := os.ReadFile(filepath.Join(forgedDirectory, name.String()))
 	require.NoError(t, err)
 	replaceChunk := func(content []byte, err error) chunkSource {
-		return chunkSource{list: intact.list, open: func(opened ledger.ChunkName) (io.ReadCloser, error) {
-			if opened == name {
-				return io.NopCloser(bytes.NewReader(content)), err
-			}
-			return intact.open(opened)
-		}}
+		copies, listErr := listFileCopies(directory)
+		index := slices.IndexFunc(copies, func(listed chunkCopy) bool { return listed.name == name })
+		copies[index] = newStoredCopy(name, name.LastVersion, "replaced", func() (*io.SectionReader, error) {
+			return io.NewSectionReader(bytes.NewReader(content), 0, int64(len(content))), err
+		})
+		return chunkSource{func() (*ledgerCopies, error) { return &ledgerCopies{genesis: genesis, copies: copies}, listErr }}
 	}
 	readHistory := func(sources ...chunkSource) (first ledger.Version, err error) {
 		reader := &historyReader{genesis: genesis, sources: sources, end: end}

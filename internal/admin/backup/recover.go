@@ -5,19 +5,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"hubbard.example/ledgerkv/audit"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/replication/replica"
-	"hubbard.example/ledgerkv/internal/storage/chunkstore"
-	"hubbard.example/ledgerkv/internal/storage/store"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -31,6 +27,8 @@ type RecoverOptions struct {
 	Genesis *ledger.Genesis
 	// Directories are the data directories of stopped nodes, or copies of them.
 	Directories []string
+	// AcceptLoss keeps the records before damage that hides later ones.
+	AcceptLoss bool
 }
 
 // RecoverResult describes a recovery.
@@ -39,6 +37,8 @@ type RecoverResult struct {
 	Survivors []*Survivor `json:"survivors"`
 	// SourceID is the survivor whose log was kept.
 	SourceID ledger.NodeID `json:"source_node_id"`
+	// Base describes the state from which the records were replayed.
+	Base string `json:"replayed_from"`
 	// CommittedID is the last record that any survivor knew to be committed. The later ones are kept too.
 	CommittedID ledger.TransactionID `json:"committed_transaction_id"`
 	// MissingIDs are the voters without an intact directory.
@@ -50,7 +50,14 @@ type RecoverResult struct {
 type recovery struct {
 	RecoverOptions
 	parent *parentState
-	result RecoverResult
+	// candidates holds the survivors, the most up-to-date first.
+	candidates []*Survivor
+	// stored lists HistoryBuckets, which also supply the records and snapshots that the survivors lack.
+	stored []*storedLedger
+	copies *ledgerCopies
+	// isTruncated is set if AcceptLoss took effect.
+	isTruncated bool
+	result      RecoverResult
 }
 
 // Recover creates a cluster from the most up-to-date log among the survivors,
@@ -67,7 +74,10 @@ func Recover(ctx context.Context, options RecoverOptions) (_ *RecoverResult, err
 				}
 			}
 		}()
-		if err := r.openSurvivors(directory); err != nil {
+		if err := r.openSurvivors(ctx, directory); err != nil {
+			return err
+		}
+		if err := r.listSources(ctx); err != nil {
 			return err
 		}
 		if err := r.loadNewestState(ctx, directory); err != nil {
@@ -85,9 +95,9 @@ func Recover(ctx context.Context, options RecoverOptions) (_ *RecoverResult, err
 	return &r.result, nil
 }
 
-func (r *recovery) openSurvivors(directory string) error {
+func (r *recovery) openSurvivors(ctx context.Context, directory string) error {
 	for index, source := range r.Directories {
-		survivor, err := openSurvivor(source, filepath.Join(directory, scratchName, "wal-"+strconv.Itoa(index)), r.Genesis)
+		survivor, err := openSurvivor(ctx, source, filepath.Join(directory, scratchName, "wal-"+strconv.Itoa(index)), r.Genesis)
 		if r.result.Survivors = append(r.result.Survivors, survivor); err != nil {
 			return fmt.Errorf("survivor %s: %w", source, err)
 		}
@@ -97,120 +107,113 @@ func (r *recovery) openSurvivors(directory string) error {
 	return nil
 }
 
-// loadNewestState tries each survivor that ends like the most up-to-date one, since one's store may be damaged.
-func (r *recovery) loadNewestState(ctx context.Context, directory string) error {
-	candidates := slices.Clone(r.result.Survivors)
-	slices.SortStableFunc(candidates, func(left, right *Survivor) int {
+// listSources orders the survivors, and lists the bucket.
+func (r *recovery) listSources(ctx context.Context) (err error) {
+	r.candidates = slices.Clone(r.result.Survivors)
+	slices.SortStableFunc(r.candidates, func(left, right *Survivor) int {
 		// The term comes first, as in an election: a leader's empty entry replaces the later records of earlier terms.
 		return cmp.Or(cmp.Compare(max(right.logEnd.Term, right.LastID.Term), max(left.logEnd.Term, left.LastID.Term)),
 			cmp.Compare(right.LastID.Version, left.LastID.Version), right.logEnd.Compare(left.logEnd))
 	})
-	var failures error
-	for _, source := range candidates {
-		if source.LastID != candidates[0].LastID {
-			return fmt.Errorf("%w\nwithout that directory, a recovery keeps the records through %s, and not through %s", failures, source.LastID, candidates[0].LastID)
-		}
-		stateDirectory, parentDirectory := filepath.Join(directory, scratchName, "parent"), filepath.Join(directory, ParentDirectoryName)
-		err := r.loadState(ctx, source, stateDirectory, parentDirectory)
-		if err == nil {
-			r.result.SourceID = source.NodeID
-			return nil
-		}
-		r.parent.addWarning("survivor %s was not usable: %v", source.Directory, err)
-		failures = errors.Join(failures, fmt.Errorf("survivor %s: %w", source.Directory, err))
-		if err := errors.Join(ctx.Err(), r.parent.close(), os.RemoveAll(stateDirectory), os.RemoveAll(parentDirectory)); err != nil {
-			return errors.Join(failures, err)
-		}
-		r.parent.stateWriter = stateWriter{}
+	r.result.SourceID = r.candidates[0].NodeID
+	r.stored = make([]*storedLedger, len(r.HistoryBuckets))
+	for index := 0; index < len(r.stored) && err == nil; index++ {
+		r.stored[index], err = listStoredLedger(ctx, r.HistoryBuckets[index], r.Genesis)
 	}
-	return failures
+	return err
 }
 
-func (r *recovery) loadState(ctx context.Context, source *Survivor, stateDirectory, parentDirectory string) (err error) {
-	parent, ledgerDirectory := r.parent, filepath.Join(parentDirectory, replica.LedgerDirectoryName)
-	if err := cloneLedger(source, ledgerDirectory); err != nil {
-		return err
+// preferCopiesOf sets r.copies, with the chunks of candidates[preferredIndex] first.
+func (r *recovery) preferCopiesOf(preferredIndex int) {
+	r.copies = &ledgerCopies{genesis: r.Genesis}
+	for index, survivor := range r.candidates {
+		r.copies.addCopies(r.candidates[(preferredIndex+index)%len(r.candidates)].chunks...)
+		// A later leader may have replaced the uncommitted entries of any log but the first.
+		last := survivor.logCommittedVersion
+		if index == 0 {
+			last = survivor.logID.Version
+		}
+		r.copies.logs = append(r.copies.logs, survivor.newFrameFinder(last))
 	}
-	if parent.chunks, err = chunkstore.Open(vfs.Default, ledgerDirectory, r.Genesis); err != nil {
-		return err
+	for _, stored := range r.stored {
+		r.copies.addCopies(stored.copies...)
 	}
-	if parent.store, err = store.Rebuild(getStoreOptions(stateDirectory, r.Genesis), filepath.Join(source.Directory, store.SnapshotsDirectoryName)); err != nil {
-		return err
-	}
-	if err := r.replayRecords(ctx, source); err != nil {
-		return err
-	}
-	position := parent.store.GetPosition()
-	if source.LastID.IsAfter(position.LastID) {
-		return fmt.Errorf("its store and its write-ahead log lead to %s, expected %s", position.LastID, source.LastID)
-	}
-	if err := parent.chunks.Sync(); err != nil {
-		return err
-	}
-	if parent.root, err = parent.chunks.GetRootHash(position.LastID.Version); err != nil {
-		return err
-	}
-	return r.verifyState(ctx, ledgerDirectory, position)
 }
 
-// cloneLedger links the sealed chunks but the last, since opening a ledger may repair its end.
-func cloneLedger(source *Survivor, target string) error {
-	names, err := source.listChunks()
+// loadNewestState keeps fewer records than the survivors show only with AcceptLoss.
+func (r *recovery) loadNewestState(ctx context.Context, directory string) error {
+	merged, err := r.loadThrough(ctx, directory, math.MaxUint64)
+	if merged == nil {
+		return err
+	}
+	var loss error
+	for _, gap := range slices.Backward(merged.gaps) {
+		switch {
+		case err != nil && !r.AcceptLoss:
+			return fmt.Errorf("%w\n%s", err, describeRemedies(gap.lastVersion))
+		case err != nil:
+			if merged, err = r.loadThrough(ctx, directory, gap.lastVersion); merged == nil {
+				return err
+			}
+			loss = gap.cause
+		case gap.lastVersion == merged.lastID.Version:
+			loss = gap.cause
+		default:
+			r.parent.addWarning("the state is complete, but the old ledger has a gap: %v", gap.cause)
+		}
+	}
 	if err != nil {
-		return err
+		return fmt.Errorf("%w\nname another survivor, or the archive or a backup with --history", err)
 	}
-	var lastSealed string
-	for _, name := range names {
-		if name.IsSealed() {
-			lastSealed = name.String()
-		}
+	if expectedID := selectLaterID(r.candidates[0].LastID, r.result.CommittedID); expectedID.IsAfter(merged.lastID) {
+		loss = fmt.Errorf("%w; the survivors reached %s", cmp.Or(loss, newGapError(merged.lastID.Version+1)), expectedID)
 	}
-	directory := source.getLedger().Directory
-	if err := cloneDirectory(directory, target, func(name string) bool { return filepath.Ext(name) == chunkSuffix && name != lastSealed }); err != nil {
-		return err
-	}
-	return ignoreNotExist(vfs.Copy(vfs.Default, directory+ledger.PrunedMarkerSuffix, target+ledger.PrunedMarkerSuffix))
-}
-
-// replayRecords prefers the log, which also has the refusals. Only an interrupted catch-up leaves a longer ledger.
-func (r *recovery) replayRecords(ctx context.Context, source *Survivor) error {
-	parent := r.parent
-	position := parent.store.GetPosition()
-	if term, err := source.log.Term(uint64(position.Log.Index)); err == nil && ledger.Term(term) == position.Log.Term && !source.ledgerID.IsAfter(selectLaterID(source.logID, position.LastID)) {
-		return source.visitEntries(position.Log.Index+1, func(position cluster.LogPosition, batch *transaction.Batch) error {
-			return errors.Join(ctx.Err(), parent.applyEntry(position.Term, batch))
-		})
-	}
-	if source.ledgerID.Version <= position.LastID.Version {
-		return nil
-	}
-	var frame []byte
-	if err := source.getLedger().ReadUnverifiedRecords(ctx, audit.Range{From: position.LastID.Version + 1, To: source.ledgerID.Version}, func(record *ledger.Record) error {
-		frame = record.AppendFrame(frame[:0])
-		return errors.Join(ctx.Err(), parent.addFrame(frame))
-	}); err != nil {
-		return err
-	}
-	return parent.applyPending()
-}
-
-// verifyState audits the ledger from the last signed snapshot record, and compares the store's digest with the result.
-func (r *recovery) verifyState(ctx context.Context, ledgerDirectory string, position store.Position) error {
-	options := audit.VerifyOptions{Genesis: r.Genesis, Resume: position.CheckpointNote != nil}
-	if options.Resume {
-		options.Checkpoint = ledger.EncodeKeptCheckpoint(position.CheckpointNote, position.Chain)
-	}
-	verified, err := audit.Source{Directory: ledgerDirectory}.Verify(ctx, options)
-	switch {
-	case errors.Is(err, audit.ErrPruned):
-		r.parent.addWarning("the last snapshot record is pruned, so the state was not authenticated; run audit verify with --archive and --child")
-		return nil
-	case err != nil:
-		return err
-	case verified.LastID != position.LastID || verified.StateDigest != position.Digest:
-		return fmt.Errorf("%w: the store has digest %s at %s, and the ledger %s at %s", store.ErrDamaged, position.Digest, position.LastID, verified.StateDigest, verified.LastID)
+	if loss != nil && !r.AcceptLoss {
+		return fmt.Errorf("%w\n%s", loss, describeRemedies(merged.lastID.Version))
+	} else if loss != nil {
+		r.result.MayLoseWrites, r.isTruncated = true, true
+		r.parent.addWarning("the writes after %s are lost: %v", merged.lastID, loss)
 	}
 	return nil
+}
+
+func describeRemedies(last ledger.Version) string {
+	return fmt.Sprintf("name another survivor, or the archive or a backup with --history; --accept-loss keeps at most the records through version %d", last)
+}
+
+// loadThrough returns the merged ledger also if no state leads to its end. A record that
+// was altered together with its checksum fails only the signature, so each survivor's copy is tried.
+func (r *recovery) loadThrough(ctx context.Context, directory string, last ledger.Version) (merged *mergedLedger, err error) {
+	parentDirectory := filepath.Join(directory, ParentDirectoryName)
+	for index := range r.candidates {
+		r.preferCopiesOf(index)
+		if err := os.RemoveAll(parentDirectory); err != nil {
+			return nil, err
+		}
+		previous, previousErr := merged, err
+		if merged, err = mergeLedger(ctx, r.copies, filepath.Join(parentDirectory, replica.LedgerDirectoryName), r.findFirstVersion(), last); err != nil {
+			return nil, err
+		} else if merged.lastID.IsZero() {
+			return nil, fmt.Errorf("no survivor has a readable record of ledger %s", r.Genesis.LedgerID)
+		}
+		if err = previousErr; previous == nil || merged.root != previous.root || len(merged.gaps) != len(previous.gaps) {
+			err = r.loadState(ctx, merged, filepath.Join(directory, scratchName, "parent"))
+		}
+		if err == nil {
+			break
+		}
+	}
+	return merged, err
+}
+
+// findFirstVersion returns where the merged ledger starts: no later than that of the best survivor with a chunk.
+func (r *recovery) findFirstVersion() ledger.Version {
+	for _, survivor := range r.candidates {
+		if len(survivor.chunks) > 0 {
+			return r.copies.findLocalStart(survivor.chunks[0].name.FirstVersion)
+		}
+	}
+	return cmp.Or(r.copies.findStart(math.MaxUint64), r.Genesis.GetFirstAvailableVersion())
 }
 
 // assessLoss compares every survivor with the recovered state.
@@ -237,7 +240,8 @@ func (r *recovery) assessLoss() error {
 func (r *recovery) findConflict(survivor *Survivor) error {
 	isKept := func(id ledger.TransactionID) (bool, error) {
 		status, err := r.parent.store.GetTransactionStatus(id)
-		return id.IsZero() || status == transaction.StatusCommitted, err
+		isLossReported := r.isTruncated && id.Version > r.parent.store.GetPosition().LastID.Version
+		return id.IsZero() || status == transaction.StatusCommitted || isLossReported, err
 	}
 	if kept, err := isKept(survivor.CommittedID); err != nil {
 		return err

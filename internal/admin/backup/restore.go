@@ -59,33 +59,48 @@ var (
 // Restore creates a cluster with the state of a backup or an archive at one
 // version: the newest usable snapshot, and the records after it.
 func Restore(ctx context.Context, options RestoreOptions) (result *RestoreResult, err error) {
-	source := archive.NewWithAncestors(options.Bucket, options.Genesis)
-	if _, err := source.ReadGenesis(ctx); errors.Is(err, objectstore.ErrNotFound) {
-		return nil, fmt.Errorf("the location holds nothing of ledger %s", options.Genesis.LedgerID)
-	} else if err != nil {
-		return nil, err
+	stored, err := listStoredLedger(ctx, options.Bucket, options.Genesis)
+	if err == nil && len(stored.copies) == 0 {
+		err = errors.Join(fmt.Errorf("the location holds no record of ledger %s", options.Genesis.LedgerID), stored.tailDamage)
 	}
-	versions, err := source.ListSnapshots(ctx)
+	if err == nil {
+		err = stored.checkOneHistory(cmp.Or(options.Version, math.MaxUint64))
+	}
 	if err != nil {
 		return nil, err
 	}
-	allVersions := slices.Clone(versions)
+	verifier, err := stored.archive.LoadVerifier(ctx, options.Genesis)
+	if err == nil {
+		if result, err = restoreNewestState(ctx, options, stored, verifier); !errors.Is(err, ledger.ErrInvalidCheckpoint) {
+			return result, err
+		}
+	}
+	rebuilt, rebuildErr := stored.rebuildVerifier(ctx)
+	if rebuildErr != nil || verifier != nil && rebuilt.GetMembership().Version <= verifier.GetMembership().Version {
+		return nil, errors.Join(err, rebuildErr)
+	}
+	return restoreNewestState(ctx, options, stored, rebuilt)
+}
+
+func restoreNewestState(ctx context.Context, options RestoreOptions, stored *storedLedger, verifier *ledger.Verifier) (result *RestoreResult, err error) {
+	versions := slices.Clone(stored.snapshotVersions)
 	versions = slices.DeleteFunc(versions, func(version ledger.Version) bool { return options.Version != 0 && version > options.Version })
 	created, err := options.createLedger(ctx, options.Genesis, func(parent *parentState, directory string) error {
 		parent.buckets = []objectstore.Bucket{options.Bucket}
 		for _, version := range slices.Backward(slices.Concat([]ledger.Version{0}, versions)) {
-			attempt := &replay{RestoreOptions: options, source: source, parent: parent, directory: filepath.Join(directory, scratchName, "parent")}
-			attempt.result.SnapshotVersion, result = version, &attempt.result
+			attempt := &replay{RestoreOptions: options, source: stored.archive, stored: stored, parent: parent, directory: filepath.Join(directory, scratchName, "parent")}
+			attempt.result.SnapshotVersion, attempt.records.verifier, result = version, verifier, &attempt.result
 			switch err := attempt.loadState(ctx); {
 			case errors.Is(err, errUnusableSnapshot) && ctx.Err() == nil:
 				parent.addWarning("an older snapshot was used, or none: %v", err)
 			case errors.Is(err, errSnapshotUnsigned):
+				parent.addWarning("the source has a snapshot of version %d, but its signed records end earlier: the later writes are lost", version)
 			case err != nil && len(parent.warnings) > 0:
 				return fmt.Errorf("%w; before that: %s", err, strings.Join(parent.warnings, "; "))
 			case err != nil:
 				return err
 			default:
-				return attempt.examineLaterSnapshot(ctx, allVersions)
+				return attempt.examineLaterSnapshot(ctx, stored.snapshotVersions)
 			}
 			if err := errors.Join(parent.close(), os.RemoveAll(attempt.directory)); err != nil {
 				return err
@@ -106,6 +121,7 @@ func Restore(ctx context.Context, options RestoreOptions) (result *RestoreResult
 type replay struct {
 	RestoreOptions
 	source    *archive.Archive
+	stored    *storedLedger
 	parent    *parentState
 	directory string
 
@@ -120,9 +136,6 @@ type replay struct {
 }
 
 func (r *replay) loadState(ctx context.Context) (err error) {
-	if r.records.verifier, err = r.source.LoadVerifier(ctx, r.Genesis); err != nil {
-		return err
-	}
 	r.records.maxUnsignedBytes = unsignedBufferBytes
 	r.records.visit = func(frame []byte) error { return r.visitFrame(ctx, frame) }
 	if err := r.readChunks(ctx); err != nil {
@@ -152,48 +165,6 @@ func (r *replay) loadState(ctx context.Context) (err error) {
 		r.parent.addWarning("without a snapshot, the request IDs and transaction IDs of ledger %s are forgotten", copied.LedgerID)
 	}
 	r.parent.root = r.keptTree.GetRootHash()
-	return nil
-}
-
-// readChunks reads from the snapshot record to the end of the source.
-func (r *replay) readChunks(ctx context.Context) error {
-	first := max(r.result.SnapshotVersion, ledger.GenesisID.Version)
-	chunks := r.source.NewAuditSource(ctx, "")
-	names, err := chunks.ListChunks(first)
-	if err != nil {
-		return err
-	}
-	names = slices.DeleteFunc(names, func(name ledger.ChunkName) bool { return name.IsSealed() && name.LastVersion < first })
-	if r.result.SnapshotVersion != 0 && len(names) == 0 {
-		return errSnapshotUnsigned
-	}
-	if len(names) == 0 || names[0].FirstVersion > first {
-		return fmt.Errorf("the source has no chunk with version %d, and no usable snapshot between that and the version to restore", first)
-	}
-	for index, name := range names {
-		var start func(*ledger.ChunkHeader)
-		if expected := r.records.getLastVersion() + 1; index == 0 || name.FirstVersion != expected {
-			// Past the restored version, a gap only hides changes of principals.
-			if index > 0 && (r.Version == 0 || r.records.signedVersion < r.Version || name.FirstVersion < expected) {
-				return fmt.Errorf("chunk %s follows version %d, expected no gap: the checkpoints before it cover version %d", name, expected-1, r.records.signedVersion)
-			} else if index > 0 {
-				r.markUnread(name.FirstVersion - 1)
-			}
-			if err := r.records.releaseTail(); err != nil {
-				return err
-			}
-			start = func(header *ledger.ChunkHeader) { r.records.tree = header.Tree }
-		}
-		if _, err := readChunk(chunks, r.Genesis, name, start, r.records.addFrame); isChunkLost(err) && r.Version != 0 && r.records.signedVersion >= r.Version {
-			r.parent.addWarning("the source is damaged after the restored version: %v", err)
-			r.markUnread(name.LastVersion)
-		} else if err != nil {
-			return err
-		}
-		if err := ctx.Err(); err != nil {
-			return err
-		}
-	}
 	return nil
 }
 

@@ -87,13 +87,19 @@ func (s *clusterSource) sortEndpoints(ctx context.Context, connection *client.Cl
 	slices.SortStableFunc(s.endpoints, func(left, right string) int { return cmp.Compare(getRank(left), getRank(right)) })
 }
 
+// selectNextNode also reconnects, which lets a load balancer of connections select another node.
 func (s *clusterSource) selectNextNode() {
+	s.httpClient.CloseIdleConnections()
 	s.endpoints = append(s.endpoints[1:], s.endpoints[0])
 }
 
 // readPage makes one request to the node in use.
 func (s *clusterSource) readPage(ctx context.Context, target string) ([]byte, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimSuffix(s.endpoints[0], "/")+target, nil)
+	return s.sendRequest(ctx, http.MethodGet, target)
+}
+
+func (s *clusterSource) sendRequest(ctx context.Context, method, target string) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(s.endpoints[0], "/")+target, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -129,21 +135,29 @@ func (s *clusterSource) readPage(ctx context.Context, target string) ([]byte, er
 	return page, err
 }
 
-// readPageFromAnyNode tries the nodes in turn, for at most outageTimeout.
-func (s *clusterSource) readPageFromAnyNode(ctx context.Context, target string) ([]byte, error) {
+func (s *clusterSource) readPageFromAnyNode(ctx context.Context, target string) (page []byte, err error) {
+	err = s.tryNodes(ctx, func() (err error) {
+		page, err = s.readPage(ctx, target)
+		return err
+	})
+	return page, err
+}
+
+// tryNodes repeats request on the nodes in turn, for at most outageTimeout.
+func (s *clusterSource) tryNodes(ctx context.Context, request func() error) error {
 	foreignCount := 0
 	for deadline := time.Now().Add(s.outageTimeout); ; s.selectNextNode() {
-		page, err := s.readPage(ctx, target)
+		err := request()
 		if foreignCount++; !errors.As(err, new(*tls.CertificateVerificationError)) && !errors.Is(err, client.ErrWrongLedger) {
 			foreignCount = 0
 		}
 		switch {
 		case err == nil || errors.Is(err, errRefused) || foreignCount == len(s.endpoints):
-			return page, err
+			return err
 		case time.Now().After(deadline):
-			return nil, fmt.Errorf("no node answered for %v; the last failure: %w", s.outageTimeout, err)
+			return fmt.Errorf("no node answered for %v; the last failure: %w", s.outageTimeout, err)
 		case !timing.SleepContext(ctx, retryDelay):
-			return nil, ctx.Err()
+			return ctx.Err()
 		}
 	}
 }

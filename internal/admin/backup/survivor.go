@@ -1,27 +1,22 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
+	"math"
 	"os"
 	"path/filepath"
 	"syscall"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"hubbard.example/ledgerkv/audit"
 	"hubbard.example/ledgerkv/internal/model/cluster"
-	"hubbard.example/ledgerkv/internal/model/transaction"
-	"hubbard.example/ledgerkv/internal/replication/consensus"
-	"hubbard.example/ledgerkv/internal/replication/rejoin"
 	"hubbard.example/ledgerkv/internal/replication/replica"
 	"hubbard.example/ledgerkv/internal/storage/wal"
 	"hubbard.example/ledgerkv/ledger"
 )
-
-const logPageBytes = 4 << 20
 
 // Survivor describes one data directory.
 type Survivor struct {
@@ -36,6 +31,10 @@ type Survivor struct {
 	// Damage is empty unless its log is known to lack something that it acknowledged.
 	Damage string `json:"damage,omitempty"`
 
+	chunks  []chunkCopy
+	batches []loggedBatch
+	// logCommittedVersion is the last version that the log marks as committed.
+	logCommittedVersion ledger.Version
 	// log is a copy, because opening a log writes to it.
 	log *wal.Log
 	// ledgerID and logID are the last records of the two; logID may be zero.
@@ -45,20 +44,22 @@ type Survivor struct {
 }
 
 // openSurvivor reads directory, and copies its log to logDirectory. The caller closes the log, also after an error.
-func openSurvivor(directory, logDirectory string, genesis *ledger.Genesis) (*Survivor, error) {
+func openSurvivor(ctx context.Context, directory, logDirectory string, genesis *ledger.Genesis) (*Survivor, error) {
 	s := &Survivor{Directory: directory}
-	if err := s.readIdentity(genesis); err != nil {
+	identityErr := s.readIdentity(genesis)
+	if err := cmp.Or(checkStopped(directory), s.readLedger(ctx, genesis)); err != nil {
 		return s, err
 	}
-	if err := checkStopped(directory); err != nil {
-		return s, err
-	}
-	if err := s.readLedgerEnd(); err != nil {
-		return s, err
+	// A readable chunk also shows that the directory belongs to this ledger.
+	if identityErr != nil && s.ledgerID.IsZero() {
+		return s, identityErr
 	}
 	// A missing log opens as an empty one, which counts as a lost disk.
 	if err := ignoreNotExist(cloneDirectory(filepath.Join(directory, replica.WALDirectoryName), logDirectory, func(string) bool { return false })); err != nil {
 		return s, err
+	}
+	if identityErr != nil {
+		s.Damage = "its " + replica.IdentityFileName + " is damaged, so its node ID is unknown"
 	}
 	return s, s.readLog(logDirectory)
 }
@@ -94,110 +95,45 @@ func checkStopped(directory string) error {
 	return errors.Join(err, file.Close())
 }
 
-func (s *Survivor) getLedger() audit.Source {
-	return audit.Source{Directory: filepath.Join(s.Directory, replica.LedgerDirectoryName)}
+// readLedger lists the chunks, and finds the last readable record.
+func (s *Survivor) readLedger(ctx context.Context, genesis *ledger.Genesis) (err error) {
+	if s.chunks, err = listFileCopies(filepath.Join(s.Directory, replica.LedgerDirectoryName)); err != nil {
+		return err
+	}
+	own := ledgerCopies{genesis: genesis, copies: s.chunks}
+	for first := own.findStart(math.MaxUint64); first != 0 && s.ledgerID.IsZero(); first = own.findStart(first - 1) {
+		if header, err := own.findHeader(ctx, first); err == nil {
+			end, err := own.readChunk(ctx, &header, math.MaxUint64, nil)
+			if err != nil {
+				return err
+			}
+			s.ledgerID = end.builder.GetLastID()
+		}
+	}
+	s.CommittedID, s.LastID = s.ledgerID, s.ledgerID
+	return ctx.Err()
 }
 
-// listChunks returns the files of the ledger in order.
-func (s *Survivor) listChunks() (names []ledger.ChunkName, err error) {
-	entries, err := os.ReadDir(s.getLedger().Directory)
+func listFileCopies(directory string) (copies []chunkCopy, _ error) {
+	entries, err := os.ReadDir(directory)
 	for _, entry := range entries {
 		if name, isChunk := ledger.ParseChunkName(entry.Name()); isChunk {
-			names = append(names, name)
+			copies = append(copies, newFileCopy(name, filepath.Join(directory, entry.Name())))
 		}
 	}
-	return names, err
+	return copies, ignoreNotExist(err)
 }
 
-// readLedgerEnd reads from the last sealed chunk. As in a node, the ledger ends
-// before a torn write, and the log supplies the rest.
-func (s *Survivor) readLedgerEnd() error {
-	names, err := s.listChunks()
-	if err != nil {
-		return err
-	}
-	var from ledger.Version
-	for _, name := range names {
-		if from == 0 || name.IsSealed() {
-			from = name.FirstVersion
-		}
-	}
-	err = s.getLedger().ReadUnverifiedRecords(context.Background(), audit.Range{From: from}, func(record *ledger.Record) error {
-		s.ledgerID = record.ID
-		return nil
-	})
-	if _, isInvalid := errors.AsType[*audit.CheckError](err); isInvalid {
-		return nil
-	}
-	return err
-}
-
-func (s *Survivor) readLog(logDirectory string) (err error) {
-	var recovery wal.Recovery
-	if s.log, recovery, err = wal.Open(wal.Options{FS: vfs.Default, Directory: logDirectory}); err != nil {
-		return err
-	}
-	metadata, err := rejoin.DecodeMetadata(recovery.Metadata)
-	if err != nil {
-		return err
-	}
-	s.term, s.CommittedID = ledger.Term(recovery.HardState.GetTerm()), s.ledgerID
-	firstIndex, _ := s.log.FirstIndex()
-	s.logEnd = cluster.LogPosition{Index: cluster.LogIndex(firstIndex - 1)}
-	startTerm, _ := s.log.Term(firstIndex - 1)
-	s.logEnd.Term = ledger.Term(startTerm)
-	err = s.visitEntries(s.logEnd.Index+1, func(position cluster.LogPosition, batch *transaction.Batch) error {
-		if s.logEnd = position; batch != nil && batch.RecordCount > 0 {
-			s.logID = getLastID(batch)
-		}
-		if uint64(position.Index) <= recovery.HardState.GetCommit() {
-			s.CommittedID = selectLaterID(s.CommittedID, s.logID)
-		}
-		return nil
-	})
-	s.LastID = selectLaterID(s.ledgerID, s.logID)
-	if recovery.Damage != nil {
-		s.Damage = "its write-ahead log is damaged, and was read up to the damage"
-	} else if metadata.Disk != rejoin.DiskIntact || s.logEnd.Compare(metadata.Floor) < 0 {
-		s.Damage = "its write-ahead log is empty, or had not yet caught up after a loss"
-	}
-	return err
-}
-
-// visitEntries reads the log from index first. batch is nil for an empty entry.
-func (s *Survivor) visitEntries(first cluster.LogIndex, visit func(cluster.LogPosition, *transaction.Batch) error) error {
-	lastIndex, _ := s.log.LastIndex()
-	for index := uint64(first); index <= lastIndex; {
-		entries, err := s.log.Entries(index, lastIndex+1, logPageBytes)
+func newFileCopy(name ledger.ChunkName, path string) chunkCopy {
+	return chunkCopy{name: name, lastVersion: name.LastVersion, location: path, isFile: true, open: func() (*io.SectionReader, func(), error) {
+		// The type is checked first because opening a named pipe blocks.
+		info, err := os.Stat(path)
 		if err != nil {
-			return fmt.Errorf("read the write-ahead log at index %d: %w", index, err)
+			return nil, nil, err
+		} else if !info.Mode().IsRegular() {
+			return nil, nil, fmt.Errorf("file mode is %s, expected a regular file", info.Mode())
 		}
-		for _, entry := range entries {
-			var batch *transaction.Batch
-			payload, err := consensus.GetPayload(entry)
-			if err == nil && len(payload) > 0 {
-				batch = &transaction.Batch{}
-				err = batch.Decode(payload)
-			}
-			if err == nil {
-				err = visit(cluster.LogPosition{Term: ledger.Term(entry.GetTerm()), Index: cluster.LogIndex(index)}, batch)
-			}
-			if err != nil {
-				return fmt.Errorf("log entry %d: %w", index, err)
-			}
-			index++
-		}
-	}
-	return nil
-}
-
-func getLastID(batch *transaction.Batch) ledger.TransactionID {
-	return ledger.TransactionID{Term: batch.Term, Version: batch.FirstVersion + ledger.Version(batch.RecordCount) - 1}
-}
-
-func selectLaterID(left, right ledger.TransactionID) ledger.TransactionID {
-	if right.IsAfter(left) {
-		return right
-	}
-	return left
+		file, err := os.Open(path)
+		return io.NewSectionReader(file, 0, info.Size()), func() { _ = file.Close() }, err
+	}}
 }

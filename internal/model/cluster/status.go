@@ -1,6 +1,10 @@
 package cluster
 
-import "hubbard.example/ledgerkv/ledger"
+import (
+	"time"
+
+	"hubbard.example/ledgerkv/ledger"
+)
 
 // Role is a node's part in consensus.
 type Role string
@@ -28,6 +32,13 @@ type MemberStatus struct {
 	Build
 }
 
+// BackupStatus describes the last backup that the command verified.
+type BackupStatus struct {
+	// Version is the last one that the backup restores.
+	Version     ledger.Version `json:"version"`
+	CompletedAt time.Time      `json:"completed_at"`
+}
+
 // Status is the body of GET /v1/status.
 type Status struct {
 	NodeID        ledger.NodeID        `json:"node_id"`
@@ -52,6 +63,8 @@ type Status struct {
 	Detail string `json:"detail,omitempty"`
 	// Alarms describes faults that need an operator, though the node may be ready.
 	Alarms []string `json:"alarms,omitempty"`
+	// Backup is nil before the first backup.
+	Backup *BackupStatus `json:"backup,omitempty"`
 	// Archive is nil on a node without one.
 	Archive *ArchiveStatus `json:"archive,omitempty"`
 	// CheckpointVersion and CheckpointRoot (hexadecimal) are those of the

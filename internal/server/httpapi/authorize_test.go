@@ -66,7 +66,9 @@ func TestEveryRouteRefusesMissingAndInsufficientCredentials(t *testing.T) {
 			target += suffix
 		}
 		// The checks below follow the declaration, so a wrong one must fail here.
-		if route.method != http.MethodGet && route.pattern != "/v1/reads" {
+		if strings.HasPrefix(route.pattern, "/v1/backup") {
+			require.Equal(t, service.OperationBackUp, route.operation, route.pattern)
+		} else if route.method != http.MethodGet && route.pattern != "/v1/reads" {
 			require.Contains(t, []access.Rights{access.Write, access.Admin}, route.operation.Rights, route.pattern)
 		}
 		if strings.HasPrefix(route.pattern, "/v1/principals") {

@@ -4,6 +4,7 @@ import (
 	"strconv"
 
 	"hubbard.example/ledgerkv/internal/server/service"
+	"hubbard.example/ledgerkv/ledger"
 )
 
 const parameterOffset = "offset"
@@ -22,6 +23,18 @@ func (s *Server) handleBackupFile(e *exchange) *service.Error {
 
 func (s *Server) handleBackupRecords(e *exchange) *service.Error {
 	return e.writeBackupPage(s.service.ReadBackupFrames(e.call, e.query.fromVersion))
+}
+
+func (s *Server) handleBackupCompletion(e *exchange) *service.Error {
+	version, err := strconv.ParseUint(string(e.argument), 10, 63)
+	if err != nil || version == 0 {
+		return service.NewError(service.CodeInvalidRequest, "version is %.40q, expected an integer from 1", e.argument)
+	}
+	status, failure := s.service.CompleteBackup(e.call, ledger.Version(version))
+	if failure != nil {
+		return failure
+	}
+	return s.writeJSON(e, status)
 }
 
 func (e *exchange) writeBackupPage(page []byte, failure *service.Error) *service.Error {

@@ -169,6 +169,7 @@ func (n *Node) GetStatus() cluster.Status {
 		Detail:            local.Detail,
 		Alarms:            listClockAlarms(local),
 		Archive:           n.archive.getStatus(),
+		Backup:            n.backups.getStatus(),
 		CheckpointVersion: local.Checkpoint.Version,
 	}
 	if local.Checkpoint.Version != 0 {

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
@@ -37,6 +38,10 @@ type backupService struct {
 
 	mutex  sync.Mutex
 	leases []*backupLease // Least recently used first.
+
+	// completionMutex is held while completion and its file are replaced.
+	completionMutex sync.Mutex
+	completion      atomic.Pointer[backupCompletion]
 }
 
 type backupLease struct {
@@ -50,11 +55,12 @@ type backupLease struct {
 func newBackupService(n *Node) *backupService {
 	s := &backupService{node: n, planSlot: make(chan struct{}, 1)}
 	s.removeLinks(filepath.Join(n.options.DataDirectory, backupDirectoryName))
+	s.loadCompletion()
 	return s
 }
 
 func (s *backupService) removeLinks(directory string) {
-	if err := os.RemoveAll(directory); err != nil {
+	if err := s.node.fileSystem.RemoveAll(directory); err != nil {
 		s.node.logger.Warn("the files of a backup were not removed", "error", err)
 	}
 }
@@ -66,14 +72,14 @@ func (s *backupService) PlanBackup(ctx context.Context) (*archive.BackupPlan, er
 		return nil, err
 	}
 	committed := current.replica.GetStore()
-	plan := archive.NewBackupPlan(s.node.config.Genesis, rand.Text())
+	plan := archive.NewBackupPlan(s.node.config.Genesis, fmt.Sprintf("%d-%s", s.node.config.NodeID, rand.Text()))
 	plan.RequiredVersion = committed.GetPosition().LastTransaction
 	if err := current.waitForCheckpoint(ctx, plan.RequiredVersion); err != nil {
 		return nil, err
 	}
 	signedVersion := current.getStatus().Checkpoint.Version
 	position := committed.GetPosition()
-	plan.LastVersion, plan.Chain = position.LastID.Version, position.Chain
+	plan.LastVersion, plan.Chain, plan.ClusterVersion = position.LastID.Version, position.Chain, position.ClusterVersion
 	if !acquireSlot(ctx, s.planSlot) {
 		return nil, fmt.Errorf("%w while another backup starts", cluster.ErrTimeout)
 	}
@@ -135,7 +141,15 @@ func (s *backupService) renewLease(id string) (path string, isFound bool) {
 }
 
 // ReadBackupFile implements service.BackupBackend.
-func (s *backupService) ReadBackupFile(_ context.Context, id string, offset int64, maxBytes int) ([]byte, error) {
+func (s *backupService) ReadBackupFile(ctx context.Context, id string, offset int64, maxBytes int) ([]byte, error) {
+	if holderID := getLeaseHolder(id); holderID != s.node.config.NodeID {
+		page, err := s.relayFile(ctx, holderID, id, offset)
+		return page[:min(len(page), maxBytes)], err
+	}
+	return s.readLeasedFile(id, offset, maxBytes)
+}
+
+func (s *backupService) readLeasedFile(id string, offset int64, maxBytes int) ([]byte, error) {
 	path, isFound := s.renewLease(id)
 	if !isFound {
 		return nil, fs.ErrNotExist

@@ -33,6 +33,7 @@ func (n *Node) newMetricsRegistry() *prometheus.Registry {
 	registry.MustRegister(n.ledger.listCollectors()...)
 	registry.MustRegister(n.archive.listCollectors()...)
 	registry.MustRegister(n.listVersionCollectors()...)
+	registry.MustRegister(n.backups.newTimestampGauge())
 	return registry
 }
 

@@ -59,6 +59,7 @@ type Node struct {
 	security   security
 	members    memberState
 	archive    *archiveService
+	backups    *backupService
 
 	// instance is nil while no replica is open; outage then says why.
 	instance atomic.Pointer[instance]
@@ -89,6 +90,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	trashFileSystem := trash.Start(n.fileSystem, options.DataDirectory)
 	defer trashFileSystem.Stop()
 	n.fileSystem = trashFileSystem
+	n.backups = newBackupService(n)
 	if n.archive, err = newArchiveService(ctx, n); err != nil {
 		return err
 	}
@@ -115,7 +117,7 @@ func (n *Node) startTransport(listener net.Listener) {
 		Peers:      n.getPeers(),
 		OnRemoved:  n.handleRemoval,
 		Handler:    peerHandler{n},
-		Routes:     n.addPrincipalsRoute(n.repairs),
+		Routes:     n.backups.addPeerRoutes(n.addPrincipalsRoute(n.repairs)),
 		Logger:     n.logger,
 	})
 }
@@ -126,7 +128,7 @@ func (n *Node) serveUntilStopped(ctx context.Context, clientListener net.Listene
 		Backend:    n,
 		Ledger:     n.ledger,
 		Members:    n,
-		Backups:    newBackupService(n),
+		Backups:    n.backups,
 		Genesis:    n.config.Genesis,
 		Logger:     n.logger,
 		Principals: n.security.principals,
@@ -143,6 +145,7 @@ func (n *Node) serveUntilStopped(ctx context.Context, clientListener net.Listene
 	defer stopReplica()
 	go func() { serverErrors <- server.Serve(n.secureClientListener(clientListener)) }()
 	go n.followPeerPrincipals(replicaContext)
+	go n.backups.pollCompletions(replicaContext)
 	go func() { supervisorErrors <- n.superviseReplica(replicaContext) }()
 	n.logger.Info("listening", "client_address", clientListener.Addr().String(), "peer_address", peerAddress.String())
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 
+	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/storage/archive"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -21,6 +22,8 @@ type BackupBackend interface {
 	ReadBackupFile(ctx context.Context, id string, offset int64, maxBytes int) ([]byte, error)
 	// ReadBackupFrames returns at least one frame, from version first.
 	ReadBackupFrames(ctx context.Context, first ledger.Version, maxBytes int) ([]byte, error)
+	// CompleteBackup stores the current time, and passes it to the other members.
+	CompleteBackup(ctx context.Context, version ledger.Version) (*cluster.BackupStatus, error)
 }
 
 // PlanBackup retains a snapshot, and returns the files and versions that a backup must copy.
@@ -40,6 +43,12 @@ func (s *Service) ReadBackupFrames(call *Call, first ledger.Version) ([]byte, *E
 		return nil, NewError(CodeInvalidRequest, "query parameter from is missing or 0, expected a version")
 	}
 	return s.readBackupPage(call, func() ([]byte, error) { return s.backups.ReadBackupFrames(call, first, backupPageBytes) })
+}
+
+// CompleteBackup records that a verified backup restores version.
+func (s *Service) CompleteBackup(call *Call, version ledger.Version) (*cluster.BackupStatus, *Error) {
+	status, err := s.backups.CompleteBackup(call, version)
+	return status, s.ConvertError(err)
 }
 
 func (s *Service) readBackupPage(call *Call, read func() ([]byte, error)) ([]byte, *Error) {

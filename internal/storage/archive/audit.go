@@ -49,9 +49,9 @@ func (s *AuditSource) GetLocation() string {
 func (s *AuditSource) ListChunks(from ledger.Version) (names []ledger.ChunkName, err error) {
 	from = max(from, maxChunkVersions) - maxChunkVersions
 	// Listed first, a tail never follows a chunk that the second listing lacks.
-	var tails []tail
+	var tails []Tail
 	if err := retryRequest(s.ctx, func() (err error) {
-		tails, err = s.archive.listTails(s.ctx)
+		tails, err = s.archive.ListTails(s.ctx)
 		return err
 	}); err != nil {
 		return nil, err
@@ -84,9 +84,9 @@ func (s *AuditSource) ListChunks(from ledger.Version) (names []ledger.ChunkName,
 		return nil, &audit.CheckError{Location: audit.Location{File: s.location + "/" + s.archive.getName(incrementDirectory)}, Err: damage}
 	}
 	if len(tails) > 0 && (len(names) == 0 || names[len(names)-1].IsSealed()) {
-		if newest := tails[len(tails)-1]; len(names) == 0 || newest.name.FirstVersion > names[len(names)-1].LastVersion {
-			s.tailNames.Store(newest.name, newest.objectName)
-			names = append(names, newest.name)
+		if newest := tails[len(tails)-1]; len(names) == 0 || newest.Name.FirstVersion > names[len(names)-1].LastVersion {
+			s.tailNames.Store(newest.Name, newest.ObjectName)
+			names = append(names, newest.Name)
 		}
 	}
 	return names, err

@@ -4,10 +4,10 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"path"
 	"strconv"
 
 	"hubbard.example/ledgerkv/internal/storage/objectstore"
@@ -15,11 +15,6 @@ import (
 )
 
 // A backup is an archive without attestations, and with a tail: a copy of the open chunk.
-const (
-	tailDirectory = "tails"
-	// keptTailCount lets a reader finish while the next backup completes.
-	keptTailCount = 2
-)
 
 // BackupPlan is one node's offer of a backup, the response of GET /v1/backup.
 type BackupPlan struct {
@@ -35,6 +30,8 @@ type BackupPlan struct {
 	// ChunkHeader is that of the chunk with the snapshot record, or of the node's first local chunk if that is later.
 	ChunkHeader []byte `json:"chunk_header"`
 	LeaseID     string `json:"lease_id"`
+	// ClusterVersion is 0 from release 0.1.0.
+	ClusterVersion ledger.ClusterVersion `json:"cluster_version"`
 }
 
 // NewBackupPlan returns a plan without versions or snapshot.
@@ -68,8 +65,12 @@ func (p *BackupPlan) GetFileID(index int) string {
 
 // IsWrittenByNodes reports whether a is a cluster's own archive, and not a backup.
 func (a *Archive) IsWrittenByNodes(ctx context.Context) (bool, error) {
-	objects, err := a.bucket.ListObjects(ctx, a.getName(attestationDirectory), "", 1)
-	return len(objects) > 0, err
+	for _, directory := range []string{incrementDirectory, attestationDirectory} {
+		if objects, err := a.bucket.ListObjects(ctx, a.getName(directory), "", 1); err != nil || len(objects) > 0 {
+			return len(objects) > 0, err
+		}
+	}
+	return false, nil
 }
 
 // createVerifiedObject stores content, unless it exists, and reads it back.
@@ -88,47 +89,24 @@ func (a *Archive) WriteChunk(ctx context.Context, name ledger.ChunkName, content
 	return retryRequest(ctx, func() error { return a.storeChunk(ctx, name, bytes.NewReader(content), digest, nil) })
 }
 
-// WriteTail stores the open chunk that holds versions first through last.
-func (a *Archive) WriteTail(ctx context.Context, first, last ledger.Version, content []byte) error {
-	name := a.getName(tailDirectory, fmt.Sprintf("%020d-%s", last, ledger.ChunkName{FirstVersion: first}))
-	if err := a.createVerifiedObject(ctx, name, content); err != nil {
-		return err
-	}
-	tails, err := a.listTails(ctx)
-	for _, superseded := range tails[:max(len(tails)-keptTailCount, 0)] {
-		// A bucket may forbid deletions, which costs only space.
-		_ = a.bucket.DeleteObject(ctx, superseded.objectName)
+// WriteSnapshot completes a snapshot whose files are stored, unless a concurrent backup has completed that version.
+func (a *Archive) WriteSnapshot(ctx context.Context, stored Snapshot) error {
+	err := a.createVerifiedJSON(ctx, a.getSnapshotName(stored.GetVersion()), stored)
+	if errors.Is(err, ErrDamaged) {
+		_, err = a.ReadSnapshot(ctx, stored.GetVersion())
 	}
 	return err
 }
 
-type tail struct {
-	name       ledger.ChunkName
-	objectName string
+// ExpireSnapshots deletes all but the newest keptCount snapshots, at least 2.
+func (d Destination) ExpireSnapshots(ctx context.Context, keptCount int) error {
+	return retryRequest(ctx, func() error { return d.expireSnapshots(ctx, keptCount) })
 }
 
-// listTails returns the tails in ascending order of their last version.
-func (a *Archive) listTails(ctx context.Context) (tails []tail, err error) {
-	const prefixLength = len("00000000000000000000-")
-	for object, err := range objectstore.IterateObjects(ctx, a.bucket, a.getName(tailDirectory), "") {
-		if err != nil {
-			return nil, err
-		}
-		baseName := path.Base(object.Name)
-		if name, isChunk := ledger.ParseChunkName(baseName[min(prefixLength, len(baseName)):]); isChunk && !name.IsSealed() {
-			tails = append(tails, tail{name: name, objectName: object.Name})
-		}
+func (a *Archive) createVerifiedJSON(ctx context.Context, name string, value any) error {
+	content, err := json.MarshalIndent(value, "", "  ")
+	if err != nil {
+		return err
 	}
-	return tails, nil
-}
-
-// WriteSnapshot completes a snapshot whose files are stored. With a keptCount
-// of at least 2, it then deletes all but that many snapshots.
-func (a *Archive) WriteSnapshot(ctx context.Context, stored Snapshot, keptCount int) error {
-	return retryRequest(ctx, func() error {
-		if err := ignoreExists(a.createJSON(ctx, a.getSnapshotName(stored.GetVersion()), stored)); err != nil || keptCount == 0 {
-			return err
-		}
-		return a.expireSnapshots(ctx, keptCount)
-	})
+	return a.createVerifiedObject(ctx, name, append(content, '\n'))
 }

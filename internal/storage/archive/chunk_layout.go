@@ -9,6 +9,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"time"
 
 	"hubbard.example/ledgerkv/internal/storage/objectstore"
 	"hubbard.example/ledgerkv/ledger"
@@ -31,6 +32,8 @@ type StoredChunk struct {
 	Name       ledger.ChunkName
 	ObjectName string
 	SizeBytes  int64
+	// ModifiedAt is set only in a listing.
+	ModifiedAt time.Time
 }
 
 // EnableChunkRanges selects layout 2 for new chunks. Release 0.1.0 cannot read
@@ -166,7 +169,7 @@ func (a *Archive) iterateRangedChunks(ctx context.Context, from ledger.Version) 
 func (a *Archive) iterateChunkObjects(ctx context.Context, directory, startAfter string) iter.Seq2[StoredChunk, error] {
 	return func(yield func(StoredChunk, error) bool) {
 		for object, err := range objectstore.IterateObjects(ctx, a.bucket, a.getName(directory), startAfter) {
-			if !yield(StoredChunk{Name: a.parseChunkObjectName(object.Name), ObjectName: object.Name, SizeBytes: object.SizeBytes}, err) {
+			if !yield(StoredChunk{Name: a.parseChunkObjectName(object.Name), ObjectName: object.Name, SizeBytes: object.SizeBytes, ModifiedAt: object.ModifiedAt}, err) {
 				return
 			}
 		}

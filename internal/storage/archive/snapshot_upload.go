@@ -37,16 +37,19 @@ func (a *Archive) NewSnapshotUpload(previous Snapshot, nodeID ledger.NodeID) *Sn
 	return upload
 }
 
-// ReuseFile completes file and reports true if the previous snapshot has its
-// content. It reads the object, which may have been damaged since its upload.
-func (u *SnapshotUpload) ReuseFile(ctx context.Context, file *SnapshotFile) bool {
+// FindReusableFile returns the file of the previous snapshot with the same content. Its object may be damaged.
+func (u *SnapshotUpload) FindReusableFile(file SnapshotFile) (SnapshotFile, bool) {
 	// Only tables and deltas are never rewritten under one name.
 	isImmutable := strings.HasSuffix(file.Name, ".sst") || strings.HasSuffix(file.Name, snapshot.DeltaSuffix)
 	previous, isKnown := u.reusable[path.Base(file.Name)]
-	if !isImmutable || !isKnown || previous.SizeBytes != file.SizeBytes || previous.ModifiedAt != file.ModifiedAt {
-		return false
-	}
-	if u.archive.VerifySnapshotFile(ctx, previous, u.ReuseThrottle) != nil {
+	return previous, isImmutable && isKnown && previous.SizeBytes == file.SizeBytes && previous.ModifiedAt == file.ModifiedAt
+}
+
+// ReuseFile completes file and reports true if the previous snapshot has its
+// content. It reads the object, which may have been damaged since its upload.
+func (u *SnapshotUpload) ReuseFile(ctx context.Context, file *SnapshotFile) bool {
+	previous, isKnown := u.FindReusableFile(*file)
+	if !isKnown || u.archive.VerifySnapshotFile(ctx, previous, u.ReuseThrottle) != nil {
 		return false
 	}
 	file.SHA256, file.Generation = previous.SHA256, previous.Generation

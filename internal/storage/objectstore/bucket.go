@@ -16,6 +16,7 @@ import (
 	"hash"
 	"io"
 	"iter"
+	"time"
 )
 
 // ToEnd is the length with which ReadObject reads a whole object.
@@ -51,6 +52,8 @@ type Bucket interface {
 type Object struct {
 	Name      string
 	SizeBytes int64
+	// ModifiedAt is on the clock of the storage.
+	ModifiedAt time.Time
 }
 
 // Digest identifies the content of an object.

@@ -187,6 +187,10 @@ func checkBucketContract(t *testing.T, bucket objectstore.Bucket) {
 			}
 			actual, err := bucket.ListObjects(ctx, "l", startAfter, limit)
 			require.NoError(t, err)
+			for index := range actual {
+				require.NotZero(t, actual[index].ModifiedAt)
+				actual[index].ModifiedAt = time.Time{}
+			}
 			require.Equal(t, expected, actual, "start_after=%q limit=%d", startAfter, limit)
 		}
 		actual, err := bucket.ListObjects(ctx, "absent", "", 5)

@@ -150,7 +150,7 @@ func (b *directoryBucket) ListObjects(_ context.Context, directory, startAfter s
 			if subdirectory, isDirectory := strings.CutSuffix(name, "/"); isDirectory {
 				err = visitDirectory(subdirectory)
 			} else if info, err = os.Stat(filepath.Join(b.path, name)); err == nil {
-				objects = append(objects, Object{Name: name, SizeBytes: info.Size()})
+				objects = append(objects, Object{Name: name, SizeBytes: info.Size(), ModifiedAt: info.ModTime()})
 			} else {
 				err = b.confirmRemoval(name, err)
 			}

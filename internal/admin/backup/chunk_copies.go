@@ -1,0 +1,322 @@
+package backup
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sort"
+
+	"hubbard.example/ledgerkv/ledger"
+)
+
+const copyBufferBytes = 256 << 10
+
+// errRecordsUnreadable reports records that no copy supplies.
+var errRecordsUnreadable = errors.New("records are damaged or missing")
+
+// chunkCopy is one file or object with a chunk, or with a prefix of one.
+type chunkCopy struct {
+	name ledger.ChunkName
+	// lastVersion is the version that the copy reaches if it is intact, or 0 if its name does not say.
+	lastVersion ledger.Version
+	// location names the copy in messages. If isFile is set, it is a path.
+	location string
+	isFile   bool
+	open     func() (content *io.SectionReader, release func(), err error)
+}
+
+// ledgerCopies reads a ledger from copies that may each be damaged. A record has
+// the same offset in every copy of its chunk, so it need be intact in only one.
+// Headers and footers are derived from the records, and are not needed.
+// The caller authenticates the records.
+type ledgerCopies struct {
+	genesis *ledger.Genesis
+	// copies is in order of first version, and then of preference.
+	copies []chunkCopy
+	// logs each return the frame of a version from a write-ahead log, or nil.
+	logs []func(ledger.Version) []byte
+}
+
+// frameVisitor receives a frame that is valid during the call, and the state after it.
+type frameVisitor func(frame []byte, state *ledger.ChunkHeader) error
+
+// chunkEnd describes where the reading of a chunk stopped.
+type chunkEnd struct {
+	builder *ledger.ChunkBuilder
+	// isSealed is set if the next record belongs to another chunk.
+	isSealed bool
+	// damage is non-nil if the chunk has later records that no copy supplies.
+	damage error
+}
+
+func (l *ledgerCopies) addCopies(copies ...chunkCopy) {
+	l.copies = append(l.copies, copies...)
+	slices.SortStableFunc(l.copies, func(left, right chunkCopy) int { return cmp.Compare(left.name.FirstVersion, right.name.FirstVersion) })
+}
+
+// countThrough returns the number of copies that start at or before version.
+func (l *ledgerCopies) countThrough(version ledger.Version) int {
+	return sort.Search(len(l.copies), func(index int) bool { return l.copies[index].name.FirstVersion > version })
+}
+
+func (l *ledgerCopies) listCopies(first ledger.Version) []chunkCopy {
+	return l.copies[l.countThrough(first-1):l.countThrough(first)]
+}
+
+// findStart returns the first version of the last chunk that starts at or before version, or 0.
+func (l *ledgerCopies) findStart(version ledger.Version) ledger.Version {
+	if count := l.countThrough(version); count > 0 {
+		return l.copies[count-1].name.FirstVersion
+	}
+	return 0
+}
+
+// findNextStart returns the first version of the first chunk that starts after version, or 0.
+func (l *ledgerCopies) findNextStart(version ledger.Version) ledger.Version {
+	if count := l.countThrough(version); count < len(l.copies) {
+		return l.copies[count].name.FirstVersion
+	}
+	return 0
+}
+
+func readHeader(genesis *ledger.Genesis, first ledger.Version, content io.ReaderAt) (ledger.ChunkHeader, error) {
+	encoding, err := io.ReadAll(io.NewSectionReader(content, 0, int64(ledger.GetChunkHeaderSize(first))))
+	if err != nil {
+		return ledger.ChunkHeader{}, err
+	}
+	return genesis.ParseChunkHeader(encoding, first)
+}
+
+func (c chunkCopy) readHeader(genesis *ledger.Genesis) (ledger.ChunkHeader, error) {
+	content, release, err := c.open()
+	if err != nil {
+		return ledger.ChunkHeader{}, err
+	}
+	defer release()
+	return readHeader(genesis, c.name.FirstVersion, content)
+}
+
+// findHeader returns the header of the chunk that starts at first. If no copy has it, it is computed from the previous chunk.
+func (l *ledgerCopies) findHeader(ctx context.Context, first ledger.Version) (header ledger.ChunkHeader, err error) {
+	if header = l.genesis.GetFirstChunkHeader(); header.GetFirstVersion() == first {
+		return header, nil
+	}
+	failure := fmt.Errorf("%w: no valid header starts the chunk of version %d", errRecordsUnreadable, first)
+	for _, candidate := range l.listCopies(first) {
+		if header, err = candidate.readHeader(l.genesis); !isChunkLost(err) {
+			return header, err
+		}
+		failure = fmt.Errorf("%w; %s: %w", failure, candidate.location, err)
+	}
+	if previous := l.findStart(first - 1); previous != 0 {
+		if header, err = l.findHeader(ctx, previous); err == nil {
+			if end, err := l.readChunk(ctx, &header, first-1, nil); err == nil && end.builder.GetLastID().Version == first-1 {
+				return *end.builder.GetNextHeader(), nil
+			}
+		}
+	}
+	return ledger.ChunkHeader{}, cmp.Or(ctx.Err(), failure)
+}
+
+// readRange visits versions first through last. Only the first header is taken from
+// a copy, so the root of a later state authenticates every visited frame.
+func (l *ledgerCopies) readRange(ctx context.Context, first, last ledger.Version, visit frameVisitor) error {
+	header, err := l.findHeader(ctx, cmp.Or(l.findStart(first), l.genesis.GetFirstAvailableVersion()))
+	for err == nil && header.GetFirstVersion() <= last {
+		var end chunkEnd
+		if end, err = l.readChunk(ctx, &header, last, func(frame []byte, state *ledger.ChunkHeader) error {
+			if state.Tree.GetSize() < first {
+				return nil
+			}
+			return visit(frame, state)
+		}); err != nil {
+			return err
+		}
+		if header = *end.builder.GetNextHeader(); !end.isSealed && header.GetFirstVersion() <= last {
+			return cmp.Or(end.damage, newGapError(header.GetFirstVersion()))
+		}
+	}
+	return err
+}
+
+func newGapError(version ledger.Version) error {
+	return fmt.Errorf("%w: no chunk has version %d", errRecordsUnreadable, version)
+}
+
+// readChunk visits the frames of the chunk that starts with header, at most through
+// version last. visit may be nil. Damage is no error, but a failed request is.
+func (l *ledgerCopies) readChunk(ctx context.Context, header *ledger.ChunkHeader, last ledger.Version, visit frameVisitor) (chunkEnd, error) {
+	merger := chunkMerger{builder: ledger.NewChunkBuilder(l.genesis, header), logs: l.logs}
+	for _, candidate := range l.listCopies(header.GetFirstVersion()) {
+		merger.cursors = append(merger.cursors, &copyCursor{chunkCopy: candidate, genesis: l.genesis, release: func() {}})
+	}
+	defer func() {
+		for _, cursor := range merger.cursors {
+			cursor.release()
+		}
+	}()
+	for !merger.isSealed && merger.builder.GetLastID().Version < last && merger.addNextFrame() {
+		err := ctx.Err()
+		if err == nil && visit != nil {
+			err = visit(merger.frame, merger.builder.GetNextHeader())
+		}
+		if err != nil {
+			return chunkEnd{}, err
+		}
+	}
+	version := merger.builder.GetLastID().Version
+	end := chunkEnd{builder: merger.builder, isSealed: merger.isSealed || !merger.builder.IsEmpty() && len(l.listCopies(version+1)) > 0}
+	if !end.isSealed && version < last {
+		for _, cursor := range merger.cursors {
+			if cursor.failure != io.EOF && !isChunkLost(cursor.failure) { //nolint:errorlint // A wrapped io.EOF is a broken connection.
+				return chunkEnd{}, fmt.Errorf("read %s: %w", cursor.location, cursor.failure)
+			}
+		}
+		end.damage = merger.describeDamage()
+	}
+	return end, ctx.Err()
+}
+
+// chunkMerger takes each frame of one chunk from the first copy that has it.
+type chunkMerger struct {
+	cursors []*copyCursor
+	logs    []func(ledger.Version) []byte
+	builder *ledger.ChunkBuilder
+	// frame is the last one that builder has added, or empty.
+	frame    []byte
+	isSealed bool
+}
+
+// addNextFrame reports whether a copy or a log supplied the next frame.
+func (m *chunkMerger) addNextFrame() bool {
+	previousID := m.builder.GetLastID()
+	for _, cursor := range m.cursors {
+		frame, err := cursor.readFrame(m.builder, m.frame)
+		if err == nil {
+			err = m.builder.AddFrame(frame)
+		}
+		if cursor.failure = err; err == nil {
+			m.frame, m.isSealed = append(m.frame[:0], frame...), cursor.name.LastVersion == previousID.Version+1
+			return true
+		}
+		cursor.frames = nil
+	}
+	for _, findFrame := range m.logs {
+		if logged := findFrame(previousID.Version); logged != nil && getFrameID(logged) != previousID {
+			continue
+		}
+		if frame := findFrame(previousID.Version + 1); frame != nil && getFrameID(frame).Term >= previousID.Term {
+			m.frame, m.isSealed = append(m.frame[:0], frame...), !m.builder.HasCapacity(len(frame))
+			return !m.isSealed && m.builder.AddFrame(frame) == nil
+		}
+	}
+	return false
+}
+
+// getFrameID returns the zero ID for a malformed record.
+func getFrameID(frame []byte) ledger.TransactionID {
+	id, _, _ := ledger.DecodeRecordPrefix(frame[ledger.FrameHeaderBytes:])
+	return id
+}
+
+// describeDamage returns nil unless a copy shows that the chunk has a later record.
+func (m *chunkMerger) describeDamage() error {
+	version := m.builder.GetLastID().Version
+	hiddenVersion, details := version, ""
+	for _, cursor := range m.cursors {
+		lastVersion := cursor.lastVersion
+		if lastVersion == 0 && cursor.content != nil {
+			lastVersion = findLastVersion(cursor.content, m.builder.GetSize(), version)
+		}
+		if lastVersion > version || cursor.content == nil {
+			hiddenVersion = max(hiddenVersion, lastVersion, version+1)
+			details += fmt.Sprintf("; %s, offset %d: %v", cursor.location, m.builder.GetSize(), cursor.failure)
+		}
+	}
+	if hiddenVersion == version {
+		return nil
+	}
+	return fmt.Errorf("%w: version %d is unreadable in a chunk that reaches version %d%s", errRecordsUnreadable, version+1, hiddenVersion, details)
+}
+
+// findLastVersion searches content from offset for valid frames that follow version, and returns the highest version.
+func findLastVersion(content *io.SectionReader, offset int64, version ledger.Version) ledger.Version {
+	// After a read error, the bytes before it are still searched.
+	remainder, _ := io.ReadAll(io.NewSectionReader(content, offset, max(content.Size()-offset, 0)))
+	for skippedBytes := 0; len(remainder) > ledger.FrameHeaderBytes; {
+		// Each skipped record occupies more than a frame header, which spares nearly all checksums.
+		if id := getFrameID(remainder); id.Version > version && id.Version-version <= ledger.Version(1+skippedBytes/ledger.FrameHeaderBytes) {
+			if _, later, err := ledger.CutFrame(remainder); err == nil {
+				remainder, version, skippedBytes = later, id.Version, 0
+				continue
+			}
+		}
+		remainder, skippedBytes = remainder[1:], skippedBytes+1
+	}
+	return version
+}
+
+// copyCursor opens its copy when the first frame is requested.
+type copyCursor struct {
+	chunkCopy
+	genesis *ledger.Genesis
+	content *io.SectionReader
+	release func()
+	// frames is nil, or reads from offset.
+	frames *ledger.FrameReader
+	offset int64
+	// exclusion is why the copy supplies no frame at all, and failure why it lacked the last one.
+	exclusion, failure error
+}
+
+var errOtherHistory = errors.New("the copy continues other records than the earlier ones")
+
+// readFrame returns the frame after those of builder, the last of which is previous.
+func (c *copyCursor) readFrame(builder *ledger.ChunkBuilder, previous []byte) ([]byte, error) {
+	if c.content == nil && c.exclusion == nil {
+		c.exclusion = c.openCopy(builder.GetHeader())
+	}
+	if c.exclusion == nil && (c.frames == nil || c.offset != builder.GetSize()) {
+		c.exclusion = c.seekFrame(builder.GetSize(), previous)
+	}
+	if c.exclusion != nil {
+		return nil, c.exclusion
+	}
+	frame, err := c.frames.ReadFrame()
+	c.offset += int64(len(frame))
+	return frame, err
+}
+
+func (c *copyCursor) openCopy(expected *ledger.ChunkHeader) error {
+	content, release, err := c.open()
+	if err != nil {
+		return err
+	}
+	c.content, c.release = content, release
+	switch header, err := readHeader(c.genesis, c.name.FirstVersion, content); {
+	case err == nil && header.Tree != expected.Tree:
+		return errOtherHistory
+	case errors.Is(err, ledger.ErrForeignLedger) || errors.Is(err, ledger.ErrUnsupportedFormat):
+		return err
+	}
+	return nil
+}
+
+func (c *copyCursor) seekFrame(offset int64, previous []byte) error {
+	if offset >= c.content.Size() {
+		return fmt.Errorf("%w: the copy has %d bytes", ledger.ErrTruncated, c.content.Size())
+	}
+	stored := make([]byte, len(previous))
+	if _, err := c.content.ReadAt(stored, offset-int64(len(previous))); err == nil && !bytes.Equal(stored, previous) {
+		if _, _, err := ledger.CutFrame(stored); err == nil {
+			return errOtherHistory
+		}
+	}
+	bufferBytes := min(copyBufferBytes, c.content.Size()-offset)
+	c.frames, c.offset = ledger.NewFrameReader(io.NewSectionReader(c.content, offset, c.content.Size()-offset), int(bufferBytes)), offset
+	return nil
+}

@@ -1,0 +1,72 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// readChunks reads from the snapshot record to the end of the source.
+func (r *replay) readChunks(ctx context.Context) error {
+	first := max(r.result.SnapshotVersion, ledger.GenesisID.Version)
+	start := r.stored.findStart(first)
+	if start == 0 {
+		return fmt.Errorf("the source has no chunk with version %d, and no usable snapshot between that and the version to restore", first)
+	}
+	for start != 0 {
+		damage := r.readConsecutiveChunks(ctx, start)
+		if !errors.Is(damage, errRecordsUnreadable) && !errors.Is(damage, errNotAuthentic) || errors.Is(damage, errUnusableSnapshot) {
+			return damage
+		}
+		signed, last := r.records.signedVersion, r.records.getLastVersion()
+		if errors.Is(damage, errNotAuthentic) {
+			r.records.discardTail()
+		}
+		switch {
+		case r.Version != 0 && signed >= r.Version:
+			start = r.stored.findNextStart(max(start, last+1))
+		case r.Version != 0 && r.IncludeUnsigned && last >= r.Version && !errors.Is(damage, errNotAuthentic):
+			// A checkpoint after the damage would pass for a signature of the restored records.
+			start = 0
+		case signed != 0:
+			return fmt.Errorf("%w; --to %d restores the signed records before the damage, and loses the later ones", damage, signed)
+		default:
+			return damage
+		}
+		r.parent.addWarning("the source is damaged after the restored version: %v", damage)
+		r.markUnread(cmp.Or(start, math.MaxUint64) - 1)
+		if err := r.records.releaseTail(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readConsecutiveChunks reads from the chunk that begins at version start. It fails unless it reaches the end of the source.
+func (r *replay) readConsecutiveChunks(ctx context.Context, start ledger.Version) error {
+	header, err := r.stored.findHeader(ctx, start)
+	if err != nil {
+		return err
+	}
+	r.records.tree = header.Tree
+	for isSealed := true; isSealed; {
+		end, err := r.stored.readChunk(ctx, &header, math.MaxUint64, func(frame []byte, _ *ledger.ChunkHeader) error { return r.records.addFrame(frame) })
+		if err = cmp.Or(err, end.damage); err != nil {
+			return err
+		}
+		header, isSealed = *end.builder.GetNextHeader(), end.isSealed
+	}
+	last := header.Tree.GetSize()
+	if next := r.stored.findNextStart(last); next != 0 {
+		return fmt.Errorf("%w; the next one starts at version %d", newGapError(last+1), next)
+	} else if r.stored.completedVersion > last {
+		return fmt.Errorf("%w; the last backup reached version %d", newGapError(last+1), r.stored.completedVersion)
+	} else if r.stored.tailDamage != nil {
+		return fmt.Errorf("%w: %w", errRecordsUnreadable, r.stored.tailDamage)
+	}
+	return nil
+}

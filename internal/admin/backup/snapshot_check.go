@@ -1,0 +1,87 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"hubbard.example/ledgerkv/internal/storage/archive"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// snapshotFileKey identifies the object of a snapshot file.
+type snapshotFileKey struct {
+	generation ledger.Version
+	hash       ledger.Hash
+	sizeBytes  int64
+}
+
+func getFileKey(file archive.SnapshotFile) snapshotFileKey {
+	return snapshotFileKey{file.Generation, file.SHA256, file.SizeBytes}
+}
+
+// findPreviousSnapshot returns the newest readable description, whose intact files a new snapshot may use.
+func (c *copier) findPreviousSnapshot(ctx context.Context) (archive.Snapshot, error) {
+	for _, version := range slices.Backward(c.listing.snapshotVersions) {
+		if stored, err := c.destination.ReadSnapshot(ctx, version); !isDamage(err) {
+			return stored, err
+		}
+	}
+	return archive.Snapshot{}, nil
+}
+
+// isSnapshotStored reports whether the destination has the plan's snapshot intact, from any node.
+func (c *copier) isSnapshotStored(ctx context.Context) (bool, error) {
+	version := c.plan.Snapshot.GetVersion()
+	c.listing.snapshotVersions = slices.DeleteFunc(c.listing.snapshotVersions, func(listed ledger.Version) bool { return listed == version })
+	if version == 0 {
+		return true, nil
+	}
+	return c.checkSnapshot(ctx, version)
+}
+
+// checkSnapshotsFrom handles the listed snapshots from version first on, each once.
+func (c *copier) checkSnapshotsFrom(ctx context.Context, first ledger.Version, readsContent bool) error {
+	count, _ := slices.BinarySearch(c.listing.snapshotVersions, first)
+	versions := c.listing.snapshotVersions[count:]
+	if c.listing.snapshotVersions = c.listing.snapshotVersions[:count]; !readsContent {
+		c.result.UnreadSnapshotCount += len(versions)
+		return nil
+	}
+	for _, version := range versions {
+		if _, err := c.checkSnapshot(ctx, version); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkSnapshot withdraws a damaged snapshot, so that it does not count among the kept ones.
+func (c *copier) checkSnapshot(ctx context.Context, version ledger.Version) (isIntact bool, err error) {
+	stored, err := c.destination.ReadSnapshot(ctx, version)
+	if err == nil && version == c.plan.Snapshot.GetVersion() && stored.Manifest != c.plan.Snapshot.Manifest {
+		err = fmt.Errorf("%w: the manifest differs from that of node %d", archive.ErrDamaged, c.plan.Snapshot.NodeID)
+	}
+	for index := 0; err == nil && index < len(stored.Files); index++ {
+		err = c.checkSnapshotFile(ctx, stored.Files[index])
+	}
+	if isDamage(err) {
+		return false, c.destination.QuarantineSnapshot(ctx, version, err)
+	}
+	return err == nil, err
+}
+
+// checkSnapshotFile reads each object once per run, and moves a damaged one away.
+func (c *copier) checkSnapshotFile(ctx context.Context, file archive.SnapshotFile) error {
+	if c.verifiedFiles[getFileKey(file)] {
+		return nil
+	}
+	err := c.destination.VerifySnapshotFile(ctx, file, nil)
+	if isDamage(err) {
+		return cmp.Or(c.destination.QuarantineSnapshotFile(ctx, file, err), err)
+	}
+	c.verifiedFiles[getFileKey(file)] = err == nil
+	c.result.VerifiedBytes += file.SizeBytes
+	return err
+}

@@ -1,0 +1,60 @@
+package backup
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/storage/snapshot"
+	"hubbard.example/ledgerkv/internal/storage/store"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// rebuildStore opens the newest flush point through version last to which the survivor's intact snapshot files lead.
+func (s *Survivor) rebuildStore(options store.Options, last ledger.Version) (_ *store.Store, err error) {
+	source := snapshot.NewDirectory(vfs.Default, filepath.Join(s.Directory, store.SnapshotsDirectoryName))
+	contents, err := source.ListContents()
+	if err != nil {
+		return nil, err
+	}
+	intact := snapshot.NewDirectory(vfs.Default, options.DataDirectory+".intact")
+	defer func() { err = errors.Join(err, os.RemoveAll(intact.GetPath(""))) }()
+	if err := os.MkdirAll(intact.GetPath(""), directoryMode); err != nil {
+		return nil, err
+	}
+	index, damage := cluster.GenesisPosition.Index, errors.New("no base or first delta is usable")
+	for _, baseIndex := range slices.Backward(contents.Bases) {
+		name := snapshot.FormatBaseName(baseIndex)
+		base, err := store.VerifyBase(options, source.GetPath(name), nil)
+		if damage = errors.Join(damage, err); err != nil || base.Index != baseIndex || base.Statement.ID.Version > last {
+			continue
+		}
+		if err := cloneDirectory(source.GetPath(name), intact.GetPath(name), func(string) bool { return true }); err != nil {
+			return nil, err
+		}
+		index = baseIndex
+		break
+	}
+	for _, deltaIndex := range contents.Deltas {
+		if deltaIndex <= index {
+			continue
+		}
+		name := snapshot.FormatDeltaName(deltaIndex)
+		delta, err := store.VerifyDelta(options, source.GetPath(name))
+		if damage = errors.Join(damage, err); err != nil || delta.PreviousIndex != index || delta.Position.LastID.Version > last {
+			break
+		}
+		if err := vfs.LinkOrCopy(vfs.Default, source.GetPath(name), intact.GetPath(name)); err != nil {
+			return nil, err
+		}
+		index = deltaIndex
+	}
+	if index == cluster.GenesisPosition.Index {
+		return nil, damage
+	}
+	return store.Rebuild(options, intact.GetPath(""))
+}

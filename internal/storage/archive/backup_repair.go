@@ -1,0 +1,108 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"hubbard.example/ledgerkv/internal/storage/objectstore"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// damagedDirectory keeps the objects that a backup has replaced. Nothing reads it.
+const damagedDirectory = "damaged"
+
+// Destination is an Archive to which the backup command writes. Unlike a node,
+// it replaces a damaged object, after copying that to damagedDirectory.
+type Destination struct {
+	*Archive
+	// ReportRepair receives a description of each damaged object.
+	ReportRepair func(string)
+}
+
+// Quarantine moves an object, if it exists, to damagedDirectory.
+func (d Destination) Quarantine(ctx context.Context, name string, cause error) error {
+	var evidenceName string
+	err := retryRequest(ctx, func() error {
+		content := objectstore.NewDigestWriter()
+		if err := d.bucket.ReadObject(ctx, name, 0, objectstore.ToEnd, content); err != nil {
+			return err
+		}
+		digest := content.GetDigest()
+		evidenceName = d.getName(damagedDirectory, fmt.Sprintf("%s.%.8x", strings.TrimPrefix(name, d.getName()), digest.SHA256[:]))
+		if err := ignoreExists(d.bucket.CreateObject(ctx, evidenceName, d.openObject(ctx, name, digest.SizeBytes), digest)); err != nil {
+			return err
+		}
+		return d.bucket.DeleteObject(ctx, name)
+	})
+	if errors.Is(err, objectstore.ErrNotFound) {
+		return nil
+	} else if err != nil {
+		return fmt.Errorf("move object %q away (%s): %w", name, cause.Error(), err)
+	}
+	d.ReportRepair(fmt.Sprintf("moved %s to %s: %v", name, evidenceName, cause))
+	return nil
+}
+
+// replaceDamaged calls write, and again after a Quarantine if the object holds other bytes.
+func (d Destination) replaceDamaged(ctx context.Context, name string, write func() error) error {
+	damage := write()
+	if !errors.Is(damage, ErrDamaged) {
+		return damage
+	}
+	if err := d.Quarantine(ctx, name, damage); err != nil {
+		return err
+	}
+	return write()
+}
+
+// RepairChunk is WriteChunk that replaces other bytes.
+func (d Destination) RepairChunk(ctx context.Context, name ledger.ChunkName, content []byte) error {
+	// If the chunk is missing, the name is not used.
+	stored, _ := d.FindChunk(ctx, name)
+	return d.replaceDamaged(ctx, stored.ObjectName, func() error { return d.WriteChunk(ctx, name, content) })
+}
+
+// RepairDescription stores genesis. A valid description with other content is replaced
+// only if isTrusted, since it is otherwise what a node's trust.json is compared with.
+func (d Destination) RepairDescription(ctx context.Context, genesis *ledger.Genesis, isTrusted bool) error {
+	name := d.getName(descriptionName)
+	return d.replaceDamaged(ctx, name, func() error {
+		var stored description
+		if err := retryRequest(ctx, func() error { return errors.Join(d.Initialize(ctx, genesis), d.readJSON(ctx, name, &stored)) }); err != nil {
+			return err
+		}
+		switch {
+		case stored.Genesis == nil || stored.Genesis.LedgerID != genesis.LedgerID || stored.Genesis.Validate() != nil:
+		case bytes.Equal(stored.Genesis.GetRecord().Payload, genesis.GetRecord().Payload):
+			return nil
+		case !isTrusted:
+			return fmt.Errorf("object %q has another trust.json than the cluster; if the object is damaged, --trust replaces it", name)
+		}
+		return fmt.Errorf("%w: the description differs from trust.json", ErrDamaged)
+	})
+}
+
+// RepairHandovers stores chain.
+func (d Destination) RepairHandovers(ctx context.Context, chain []ledger.Handover) error {
+	for index := range chain {
+		if err := d.replaceDamaged(ctx, d.getHandoverName(index), func() error {
+			return d.createVerifiedJSON(ctx, d.getHandoverName(index), handoverObject{formatVersion, chain[index]})
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// QuarantineSnapshot withdraws the snapshot of version. Its files may serve other snapshots, and stay.
+func (d Destination) QuarantineSnapshot(ctx context.Context, version ledger.Version, cause error) error {
+	return d.Quarantine(ctx, d.getSnapshotName(version), cause)
+}
+
+// QuarantineSnapshotFile is Quarantine for the object of file.
+func (d Destination) QuarantineSnapshotFile(ctx context.Context, file SnapshotFile, cause error) error {
+	return d.Quarantine(ctx, d.getSnapshotFileName(file), cause)
+}

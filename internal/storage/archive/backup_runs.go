@@ -1,0 +1,88 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path"
+	"time"
+
+	"hubbard.example/ledgerkv/internal/storage/objectstore"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+const (
+	runDirectory  = "runs"
+	runNameFormat = "%020d-%020d.json"
+	keptRunCount  = 2
+)
+
+// BackupRun records a completed backup. It is not signed, and proves nothing:
+// it shows that records are missing, and tells the next run where to continue.
+type BackupRun struct {
+	FormatVersion int `json:"format_version"`
+	// LastVersion and Number are in the object's name, so they survive damage to its content.
+	LastVersion ledger.Version `json:"-"`
+	Number      uint64         `json:"-"`
+	CompletedAt time.Time      `json:"completed_at"`
+	// ScrubVersion is the version below which the pass over the history continues, or 0 after a whole pass.
+	ScrubVersion ledger.Version `json:"scrub_version"`
+	// ModifiedAt is that of the object.
+	ModifiedAt time.Time `json:"-"`
+}
+
+func (a *Archive) getRunName(run BackupRun) string {
+	return a.getName(runDirectory, fmt.Sprintf(runNameFormat, run.LastVersion, run.Number))
+}
+
+// listObjects returns a directory of bounded size.
+func (a *Archive) listObjects(ctx context.Context, directory string) (objects []objectstore.Object, err error) {
+	err = retryRequest(ctx, func() error {
+		objects = nil
+		for object, err := range objectstore.IterateObjects(ctx, a.bucket, a.getName(directory), "") {
+			if err != nil {
+				return err
+			}
+			objects = append(objects, object)
+		}
+		return nil
+	})
+	return objects, err
+}
+
+func (a *Archive) listRuns(ctx context.Context) (runs []BackupRun, err error) {
+	objects, err := a.listObjects(ctx, runDirectory)
+	for _, object := range objects {
+		run := BackupRun{ModifiedAt: object.ModifiedAt}
+		if _, err := fmt.Sscanf(path.Base(object.Name), runNameFormat, &run.LastVersion, &run.Number); err == nil && a.getRunName(run) == object.Name {
+			runs = append(runs, run)
+		}
+	}
+	return runs, err
+}
+
+// ReadLastRun returns the run that reached furthest, or the zero BackupRun.
+func (a *Archive) ReadLastRun(ctx context.Context) (BackupRun, error) {
+	runs, err := a.listRuns(ctx)
+	if err != nil || len(runs) == 0 {
+		return BackupRun{}, err
+	}
+	run := runs[len(runs)-1]
+	if err := a.readJSON(ctx, a.getRunName(run), &run); err != nil {
+		// Without the content, a pass over the history only starts again.
+		return runs[len(runs)-1], ctx.Err()
+	}
+	return run, nil
+}
+
+// WriteRun records run, unless a concurrent run has taken its name, and deletes older records.
+func (a *Archive) WriteRun(ctx context.Context, run BackupRun) error {
+	run.FormatVersion = formatVersion
+	writeErr := retryRequest(ctx, func() error { return ignoreExists(a.createJSON(ctx, a.getRunName(run), run)) })
+	runs, err := a.listRuns(ctx)
+	for _, superseded := range runs[:max(len(runs)-keptRunCount, 0)] {
+		// A bucket may forbid deletions, which costs only space.
+		_ = a.bucket.DeleteObject(ctx, a.getRunName(superseded))
+	}
+	return errors.Join(writeErr, err)
+}
