@@ -1,0 +1,219 @@
+package cosign
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/internal/base/codec/codectest"
+	"hubbard.example/ledgerkv/internal/base/timing"
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/storage/store"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// Each log index from 2 through lastIndex is a flush point.
+const lastIndex = 2 + maxRunningJobs
+
+type testNode struct {
+	*Service
+	isDown, isPaused, isOutvoted, hasAgreed atomic.Bool
+	// readDuration is that of each job, in nanoseconds.
+	readDuration, jobCount atomic.Int64
+}
+
+type testCluster struct {
+	verifier *ledger.Verifier
+	nodes    map[ledger.NodeID]*testNode
+}
+
+// runWithCluster runs test with five voters and a simulated clock. Node alteredID has another refusal than the rest.
+func runWithCluster(t *testing.T, alteredID ledger.NodeID, test func(*testing.T, *testCluster)) {
+	genesis, keys, err := ledger.NewGenesis("test", 1<<20, 100, []ledger.NodeID{1, 2, 3, 4, 5}, 1, rand.NewChaCha8([32]byte{}))
+	require.NoError(t, err)
+	c := &testCluster{nodes: map[ledger.NodeID]*testNode{}}
+	c.verifier, err = ledger.NewVerifier(genesis)
+	require.NoError(t, err)
+	synctest.Test(t, func(t *testing.T) {
+		for id, key := range keys {
+			signer, err := ledger.NewSigner(genesis, key)
+			require.NoError(t, err)
+			c.addNode(t, signer, openStore(t, genesis, id == alteredID))
+		}
+		test(t, c)
+	})
+}
+
+func openStore(t *testing.T, genesis *ledger.Genesis, isAltered bool) *store.Store {
+	committed, err := store.Open(store.Options{FS: vfs.NewMem(), DataDirectory: "/data", Genesis: genesis, Deterministic: true})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, committed.Close()) })
+	refusal := transaction.Decision{Client: []byte("gate"), Number: 1}
+	if isAltered {
+		refusal.Outcome.ConditionIndex = 1
+	}
+	for index := cluster.LogIndex(2); index <= lastIndex; index++ {
+		flush, err := committed.ApplyEntry(cluster.LogPosition{Term: 2, Index: index}, &transaction.Batch{
+			BatchHeader: transaction.BatchHeader{Term: 2, FirstVersion: 2, Time: 1, RequestsFlush: true}, Decisions: []transaction.Decision{refusal},
+		})
+		require.NoError(t, err)
+		require.NoError(t, committed.WriteFlush(flush, ledger.Hash{1}))
+	}
+	return committed
+}
+
+func (c *testCluster) addNode(t *testing.T, signer *ledger.Signer, committed *store.Store) {
+	node := &testNode{}
+	node.Service = NewService(Options{
+		Store: committed, Signer: signer, AskPeer: NewAskFunc(c.sendRequest),
+		GetVerifier: func() (*ledger.Verifier, error) { return c.verifier, nil },
+		NewThrottle: func(ctx context.Context, _ Priority) store.Throttle {
+			node.jobCount.Add(1)
+			return func(int) error {
+				timing.SleepContext(ctx, time.Duration(node.readDuration.Load()))
+				return ctx.Err()
+			}
+		},
+		OnFailure:   func(err error) { node.isOutvoted.CompareAndSwap(false, errors.Is(err, ErrOutvoted)) },
+		OnAgreement: func() { node.hasAgreed.Store(true) },
+	})
+	t.Cleanup(node.Close)
+	c.nodes[signer.GetNodeID()] = node
+}
+
+func (c *testCluster) sendRequest(ctx context.Context, id ledger.NodeID, path string, _ http.Header) (*http.Response, error) {
+	if c.nodes[id].isPaused.Load() {
+		<-ctx.Done()
+	}
+	if c.nodes[id].isDown.Load() || ctx.Err() != nil {
+		return nil, errors.New("no response")
+	}
+	recorder := httptest.NewRecorder()
+	c.nodes[id].ServeHTTP(recorder, httptest.NewRequestWithContext(ctx, http.MethodGet, path, nil))
+	return recorder.Result(), nil
+}
+
+func (c *testCluster) getStatement(t *testing.T, id ledger.NodeID, request Request) store.HashedState {
+	answer, err := c.nodes[id].AnswerRequest(t.Context(), request)
+	require.NoError(t, err)
+	require.False(t, answer.IsPending)
+	return store.HashedState{Index: request.Index, Statement: answer.Statement}
+}
+
+func TestMajoritySignsWhileAMinorityIsUnavailable(t *testing.T) {
+	runWithCluster(t, 0, func(t *testing.T, c *testCluster) {
+		c.nodes[4].isDown.Store(true)
+		c.nodes[5].isPaused.Store(true)
+		c.nodes[2].readDuration.Store(int64(10 * jobIdleTimeout))
+		ctx, cancel := context.WithTimeout(t.Context(), jobIdleTimeout*2)
+		defer cancel()
+		_, err := c.nodes[1].CollectStatement(ctx, lastIndex, 1)
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+
+		note, err := c.nodes[3].CollectStatement(t.Context(), lastIndex, 1)
+		require.NoError(t, err)
+		statement, err := c.verifier.OpenStateStatement(note)
+		require.NoError(t, err)
+		require.Equal(t, c.getStatement(t, 1, Request{Index: lastIndex}).Statement, statement)
+		for _, id := range []ledger.NodeID{1, 2, 3} {
+			require.EqualValues(t, 1, c.nodes[id].jobCount.Load(), "the second call resumes the first")
+		}
+
+		c.nodes[2].isDown.Store(true)
+		_, err = c.nodes[3].CollectStatement(t.Context(), lastIndex, 1)
+		require.ErrorIs(t, err, ErrNoMajority)
+	})
+}
+
+func TestAlteredStateIsNotSignedAndItsNodeLearnsOfIt(t *testing.T) {
+	runWithCluster(t, 2, func(t *testing.T, c *testCluster) {
+		_, err := c.nodes[1].CollectStatement(t.Context(), lastIndex, 2)
+		require.ErrorIs(t, err, ErrNoMajority)
+		time.Sleep(2 * answerTimeout)
+		for id, node := range c.nodes {
+			require.Equal(t, []bool{id == 2, id != 2}, []bool{node.isOutvoted.Load(), node.hasAgreed.Load()}, "node %d", id)
+		}
+	})
+}
+
+func TestMinorityOutvotesNobody(t *testing.T) {
+	runWithCluster(t, 2, func(t *testing.T, c *testCluster) {
+		c.nodes[4].isDown.Store(true)
+		// A signature under another member's key does not count.
+		c.nodes[5].options.Signer = c.nodes[1].options.Signer
+		request := Request{Index: lastIndex, Priority: PriorityScrub}
+		require.ErrorIs(t, c.nodes[2].CompareState(t.Context(), request, c.getStatement(t, 2, request).Statement), ErrNoMajority)
+		require.False(t, c.nodes[2].isOutvoted.Load())
+	})
+}
+
+func TestJobsAreBoundedAndEndWithoutRequests(t *testing.T) {
+	runWithCluster(t, 0, func(t *testing.T, c *testCluster) {
+		node := c.nodes[1]
+		node.readDuration.Store(int64(time.Hour))
+		_, err := node.AnswerRequest(t.Context(), Request{Index: lastIndex})
+		require.ErrorContains(t, err, "no state hash was requested")
+		_, err = node.AnswerRequest(t.Context(), Request{Index: lastIndex + 1, Priority: PriorityExport})
+		require.ErrorIs(t, err, store.ErrNotRetained)
+		for index := cluster.LogIndex(2); index < lastIndex; index++ {
+			answer, err := node.AnswerRequest(t.Context(), Request{Index: index, Priority: PriorityExport})
+			require.NoError(t, err)
+			require.True(t, answer.IsPending)
+			_, err = node.AnswerRequest(t.Context(), Request{Index: lastIndex, Priority: PriorityScrub})
+			require.ErrorContains(t, err, "other states")
+		}
+		_, err = node.AnswerRequest(t.Context(), Request{Index: lastIndex, Priority: PriorityRebuild})
+		require.ErrorContains(t, err, "reading 4 other states")
+		time.Sleep(jobIdleTimeout + answerTimeout)
+		node.readDuration.Store(0)
+		c.getStatement(t, 1, Request{Index: lastIndex, Priority: PriorityScrub})
+	})
+}
+
+func TestCopiedFilesNeedAMajorityOrNoContradiction(t *testing.T) {
+	for _, isDelta := range []bool{false, true} {
+		runWithCluster(t, 2, func(t *testing.T, c *testCluster) {
+			unconfirmedCount := 0
+			confirmer := Confirmer{NodeID: 5, GetVoterIDs: c.verifier.GetMembership().GetVoterIDs, AskPeer: NewAskFunc(c.sendRequest), OnUnconfirmed: func() { unconfirmedCount++ }}
+			confirmCopy := func(sourceID ledger.NodeID) error {
+				copied := c.getStatement(t, sourceID, Request{Index: 2, Priority: PriorityExport, IsDelta: isDelta})
+				if isDelta {
+					return confirmer.ConfirmDelta(t.Context(), copied)
+				}
+				return confirmer.ConfirmBase(t.Context(), copied, t.Context().Err)
+			}
+			c.nodes[3].readDuration.Store(int64(time.Minute))
+			require.NoError(t, confirmCopy(1))
+			require.ErrorIs(t, confirmCopy(2), store.ErrDamaged)
+			c.nodes[4].isDown.Store(true)
+			require.ErrorIs(t, confirmCopy(1), store.ErrDamaged)
+			require.Zero(t, unconfirmedCount)
+			c.nodes[2].isDown.Store(true)
+			require.NoError(t, confirmCopy(1))
+			require.Equal(t, 1, unconfirmedCount)
+		})
+	}
+}
+
+func TestInvalidQueryIsRefused(t *testing.T) {
+	for _, query := range []string{"", "index=-1&priority=1&delta=false", "index=2&priority=4&delta=false", "index=2&priority=-1&delta=false"} {
+		recorder := httptest.NewRecorder()
+		new(Service).ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, Path+"?"+query, nil))
+		require.Equal(t, http.StatusBadRequest, recorder.Code, query)
+	}
+}
+
+func FuzzDecodeAnswer(f *testing.F) {
+	sample := Answer{Statement: ledger.StateStatement{ID: ledger.GenesisID, Root: ledger.Hash{1}, StateHash: ledger.Hash{2}}, Signature: []byte("signature")}
+	codectest.FuzzDecoder(f, sample, Answer.encodeAnswer, decodeAnswer)
+}
