@@ -153,7 +153,7 @@ func formatRepairSeries(kind string) string {
 func (c *storageCluster) requireRecovery() {
 	c.t.Helper()
 	require.NoError(c.t, c.WaitUntilReady(c.ctx))
-	// A source removes the files that it retained for the target at its next flush.
+	// The target must also write the same files as the others from now on.
 	c.writeKeys(storageSnapshotInterval)
 	index := 0
 	for item, err := range newClient(c.t, c.target.Endpoint).ScanAll(c.ctx, client.ScanOptions{Prefix: "key/"}) {

@@ -128,7 +128,16 @@ func applyBatches(state *store.Store, batches []*transaction.Batch) error {
 			return err
 		}
 	}
+	waitUntilIdle()
 	return nil
+}
+
+// waitUntilIdle charges the remaining compactions to the replay, and not to the next measurement.
+func waitUntilIdle() {
+	const interval = 500 * time.Millisecond
+	for previous := time.Duration(0); getCPUTime()-previous > interval/50; time.Sleep(interval) {
+		previous = getCPUTime()
+	}
 }
 
 // generateBatches returns handoffs of uniformly chosen containers, through lastVersion.

@@ -80,6 +80,7 @@ func (c *Cluster) checkSnapshotPoints() {
 	for _, node := range c.Nodes {
 		node.check(node.checkRetainedFiles(c.Nodes[0], oldestBaseIndex))
 	}
+	c.checkStateHashes()
 	if oldestBaseIndex > cluster.GenesisPosition.Index {
 		c.Coverage["removal of old snapshots"]++
 	}
@@ -99,6 +100,27 @@ func (c *Cluster) checkSnapshotPoints() {
 	chosen := drawElement(c.random, c.Nodes...)
 	if versions := chosen.listSnapshotFiles().Manifests; len(versions) > 0 {
 		chosen.check(chosen.checkRestoredSnapshot(drawElement(c.random, versions...)))
+	}
+}
+
+// checkStateHashes requires equal hashes of the last flush point, whatever restarts and
+// copies led each node there. A difference would make the voters condemn an intact store.
+func (c *Cluster) checkStateHashes() {
+	hashes := map[cluster.LogIndex][2]ledger.StateStatement{}
+	for _, node := range c.Nodes {
+		committed := node.GetReplica().GetStore()
+		index := committed.GetDurableIndex()
+		if index == cluster.GenesisPosition.Index {
+			continue
+		}
+		delta, err := committed.HashRetainedDelta(index)
+		if err = cmp.Or(err, committed.VerifyDigest(nil)); err == nil {
+			actual := [2]ledger.StateStatement{committed.GetScrubbedState().Statement, delta}
+			if hashes[index] = cmp.Or(hashes[index], actual); hashes[index] != actual {
+				err = fmt.Errorf("P3: its state and delta at log index %d have %v, and another node's have %v", index, actual, hashes[index])
+			}
+		}
+		node.check(err)
 	}
 }
 

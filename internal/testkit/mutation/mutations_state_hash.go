@@ -1,0 +1,18 @@
+package main
+
+import "hubbard.example/ledgerkv/internal/testkit/overlay"
+
+func init() {
+	const store, cosign = "./internal/storage/store", "./internal/replication/cosign"
+	register := func(name string, edit overlay.Replacement, packagePath, test, expectedFailure string) {
+		registerMutations(mutation{name: "state-hash/" + name, edits: []overlay.Replacement{edit}, packagePath: packagePath, test: test, expectedFailure: expectedFailure})
+	}
+	register("restore-ignores-statement", replaceText("storage/store/restore.go", "if actual != expected {", "if actual.ID != expected.ID {"),
+		store, "TestRestoreRefusesEveryAlteredRow", "in chain but got nil")
+	register("omits-values", replaceText("storage/statehash/statehash.go", "row.Key), row.Value)", "row.Key), row.Value[:0])"),
+		store, "TestRestoreRefusesEveryAlteredRow", "in chain but got nil")
+	register("copy-ignores-contradiction", replaceText("replication/cosign/confirm.go", "len(counted.listOtherStatements(statement)) > 0", "false"),
+		cosign, "TestCopiedFilesNeedAMajorityOrNoContradiction", "in chain but got nil")
+	register("minority-outvotes", replaceText("replication/cosign/collect.go", " && counted.hasMajority(other)", ""),
+		cosign, "TestMinorityOutvotesNobody", "has another state hash")
+}
