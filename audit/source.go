@@ -59,11 +59,9 @@ func (s Source) listFiles(from ledger.Version) (files []chunkFile, err error) {
 	if s.Archive == nil || (len(files) > 0 && files[0].name.FirstVersion <= from) {
 		return files, nil
 	}
-	names, err := s.Archive.ListChunks(from)
-	if failure, isCheckError := errors.AsType[*CheckError](err); isCheckError {
-		return nil, failure
-	} else if err != nil {
-		return nil, newArchiveError(err)
+	names, err := s.listArchivedNames(from)
+	if err != nil {
+		return nil, err
 	}
 	var archived []chunkFile
 	for _, name := range names {
@@ -75,6 +73,16 @@ func (s Source) listFiles(from ledger.Version) (files []chunkFile, err error) {
 		files[len(files)-1].isLast = true
 	}
 	return files, nil
+}
+
+func (s Source) listArchivedNames(from ledger.Version) ([]ledger.ChunkName, error) {
+	names, err := s.Archive.ListChunks(from)
+	if failure, isCheckError := errors.AsType[*CheckError](err); isCheckError {
+		return nil, failure
+	} else if err != nil {
+		return nil, newArchiveError(err)
+	}
+	return names, s.checkArchivedOverlap(names, from)
 }
 
 // newArchiveError hides cause, which may wrap io.EOF without the chunk being truncated.

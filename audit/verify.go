@@ -130,6 +130,9 @@ func (s Source) Verify(ctx context.Context, options VerifyOptions) (*VerifyResul
 			}
 			return err
 		})
+	if err == nil {
+		err = s.compareArchivedCopies(ctx, files)
+	}
 	if err != nil {
 		return nil, err
 	}
