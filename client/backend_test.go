@@ -26,8 +26,9 @@ import (
 
 // memoryBackend is a single-copy store with a request table.
 type memoryBackend struct {
-	// Backend is nil: it stands for the methods that no test calls.
+	// The interfaces are nil: they stand for the methods that no test calls.
 	service.Backend
+	service.LedgerBackend
 
 	mutex    sync.Mutex
 	entries  map[string]transaction.Entry
@@ -49,7 +50,7 @@ func startAPINodes(t *testing.T, faults *rand.Rand) (*Client, *memoryBackend) {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
 		logger := slog.New(slog.DiscardHandler)
-		server := httpapi.NewServer(httpapi.Options{Service: service.New(service.Options{Backend: backend, Logger: logger}), Registry: prometheus.NewRegistry(), Logger: logger, LoopbackOnly: true})
+		server := httpapi.NewServer(httpapi.Options{Service: service.New(service.Options{Backend: backend, Ledger: backend, Logger: logger}), Registry: prometheus.NewRegistry(), Logger: logger, LoopbackOnly: true})
 		var serving sync.WaitGroup
 		serving.Go(func() { assert.NoError(t, server.Serve(listener)) })
 		t.Cleanup(func() {
@@ -137,6 +138,15 @@ func (b *memoryBackend) ScanItems(_ context.Context, scan transaction.ScanRange,
 		}
 	}
 	return page, nil
+}
+
+// ScanItemsAsOf reads the newest version, which the client accepts only if it asked for that one.
+func (b *memoryBackend) ScanItemsAsOf(ctx context.Context, scan transaction.ScanRange, _ TransactionID) (transaction.Page, error) {
+	page, err := b.ScanItems(ctx, scan, service.Consistency{})
+	if page.HasMore {
+		page.NextStartAfter = page.Items[len(page.Items)-1].Key
+	}
+	return page, err
 }
 
 func (b *memoryBackend) GetTransactionStatus(_ context.Context, id TransactionID) (transaction.Status, error) {

@@ -94,21 +94,30 @@ func (c *Client) GetPrincipal(ctx context.Context, name string) (Principal, erro
 	return principal, nil
 }
 
-// ListPrincipals returns the principals that the caller manages, in order of name.
+// ListPrincipals returns the principals that the caller manages, in order of name and at one version.
 func (c *Client) ListPrincipals(ctx context.Context) ([]Principal, error) {
+	ctx, cancel := context.WithDeadline(ctx, c.getDeadline(ctx))
+	defer cancel()
 	var principals []Principal
-	for startAfter := ""; ; startAfter = principals[len(principals)-1].Name {
+	var changedAt TransactionID
+	for startAfter := ""; ; {
 		var page struct {
-			Items   []Principal `json:"items"`
-			HasMore bool        `json:"has_more"`
+			Items     []Principal   `json:"items"`
+			HasMore   bool          `json:"has_more"`
+			ChangedAt TransactionID `json:"changed_at"`
 		}
-		target := principalsPath + "?limit=1000&start_after=" + url.QueryEscape(startAfter)
+		target := principalsPath + "?limit=10000&start_after=" + url.QueryEscape(startAfter)
 		if failure := c.fetchJSON(ctx, request{target: target, class: classBulk}, &page); failure != nil {
 			return nil, failure
+		}
+		if startAfter != "" && page.ChangedAt != changedAt {
+			principals, startAfter = nil, ""
+			continue
 		}
 		if principals = append(principals, page.Items...); !page.HasMore || len(page.Items) == 0 {
 			return principals, nil
 		}
+		changedAt, startAfter = page.ChangedAt, principals[len(principals)-1].Name
 	}
 }
 

@@ -2,11 +2,8 @@ package client
 
 import (
 	"context"
-	"iter"
 	"net/url"
-	"strconv"
 	"strings"
-	"unicode/utf8"
 
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -36,16 +33,10 @@ type Item struct {
 type Page struct {
 	Items  []Item
 	ReadAt TransactionID
-	// HasMore is set if a scan has keys after the last item.
+	// HasMore is set if a scan continues. With ScanOptions.AsOf, such a page may be empty.
 	HasMore bool
-}
-
-// ScanOptions selects a range of keys.
-type ScanOptions struct {
-	Prefix     string
-	StartAfter string
-	// Limit is the maximum number of items of one page; 0 selects the node's default.
-	Limit int
+	// NextStartAfter is the ScanOptions.StartAfter of the next page, if HasMore is set.
+	NextStartAfter string
 }
 
 // itemBody is the JSON form of an Item.
@@ -67,9 +58,10 @@ func (b *itemBody) convertToItem(readAt TransactionID) Item {
 // readBody is the JSON form of one item or of a page.
 type readBody struct {
 	itemBody
-	Items   []itemBody    `json:"items"`
-	HasMore bool          `json:"has_more"`
-	ReadAt  TransactionID `json:"read_at"`
+	Items          []itemBody    `json:"items"`
+	HasMore        bool          `json:"has_more"`
+	ReadAt         TransactionID `json:"read_at"`
+	NextStartAfter *string       `json:"next_start_after"`
 }
 
 func (b *readBody) convertToPage() Page {
@@ -109,16 +101,16 @@ func (c *Client) readKey(ctx context.Context, key, query string, class latencyCl
 
 // GetMany returns those of keys that exist, all at one version.
 func (c *Client) GetMany(ctx context.Context, keys []string, consistency ...Consistency) (Page, error) {
-	page, failure := c.readKeys(ctx, keys, consistency...)
+	page, failure := c.readKeys(ctx, keys, "", classLinearizableRead, consistency)
 	if failure != nil {
 		return Page{}, failure
 	}
 	return page, nil
 }
 
-func (c *Client) readKeys(ctx context.Context, keys []string, consistency ...Consistency) (Page, *Error) {
+func (c *Client) readKeys(ctx context.Context, keys []string, query string, class latencyClass, consistency []Consistency) (Page, *Error) {
 	const bulkKeyCount = 32
-	r := request{target: "/v1/reads", contentType: contentTypeJSON, body: []byte(`{"keys":[`), class: classLinearizableRead}
+	r := request{target: "/v1/reads" + query, contentType: contentTypeJSON, body: []byte(`{"keys":[`), class: class}
 	if len(keys) >= bulkKeyCount {
 		r.class = classBulk
 	}
@@ -137,60 +129,6 @@ func (c *Client) readKeys(ctx context.Context, keys []string, consistency ...Con
 	r.body = append(r.body, "]}"...)
 	body, failure := c.executeRead(ctx, r, consistency)
 	return body.convertToPage(), failure
-}
-
-// Scan returns one page of items in key order.
-func (c *Client) Scan(ctx context.Context, options ScanOptions, consistency ...Consistency) (Page, error) {
-	if failure := checkContentSize(len(options.Prefix) + len(options.StartAfter)); failure != nil {
-		return Page{}, failure
-	}
-	if !utf8.ValidString(options.Prefix) || !utf8.ValidString(options.StartAfter) {
-		return Page{}, newError(ErrInvalidRequest, "prefix %.64q and start_after %.64q must be valid UTF-8", options.Prefix, options.StartAfter)
-	}
-	query := url.Values{"prefix": {options.Prefix}}
-	if options.StartAfter != "" {
-		query.Set("start_after", options.StartAfter)
-	}
-	if options.Limit != 0 {
-		query.Set("limit", strconv.Itoa(options.Limit))
-	}
-	body, failure := c.executeRead(ctx, request{target: "/v1/kv?" + query.Encode(), class: classBulk}, consistency)
-	if failure != nil {
-		return Page{}, failure
-	}
-	if body.HasMore && (len(body.Items) == 0 || body.Items[len(body.Items)-1].Key <= options.StartAfter) {
-		return Page{}, newError(ErrInvalidResponse, "response has has_more=true but no key after %.64q", options.StartAfter)
-	}
-	return body.convertToPage(), nil
-}
-
-// ScanAll iterates over the whole range, page by page, and ends after an error.
-// Each page is read at its own version, never below that of the previous page.
-// Without options.Limit, pages grow from 100 items to about 1 MiB.
-func (c *Client) ScanAll(ctx context.Context, options ScanOptions, consistency ...Consistency) iter.Seq2[Item, error] {
-	return func(yield func(Item, error) bool) {
-		for remaining := options; ; {
-			page, err := c.Scan(ctx, remaining, consistency...)
-			if err != nil {
-				yield(Item{}, err)
-				return
-			}
-			contentBytes := 0
-			for _, item := range page.Items {
-				contentBytes += len(item.Key) + len(item.Value)
-				if !yield(item, nil) {
-					return
-				}
-				remaining.StartAfter = item.Key
-			}
-			if !page.HasMore {
-				return
-			}
-			if options.Limit == 0 {
-				remaining.Limit = computeNextPageLimit(len(page.Items), contentBytes)
-			}
-		}
-	}
 }
 
 func (c *Client) applyConsistency(r *request, consistency []Consistency) {

@@ -22,7 +22,7 @@ func (c *Client) Update(ctx context.Context, keys []string, modify func(items ma
 	ctx, cancel := context.WithDeadline(ctx, c.getDeadline(ctx))
 	defer cancel()
 	for conflictCount := 0; ; conflictCount++ {
-		page, failure := c.readKeys(ctx, keys, Linearizable)
+		page, failure := c.readKeys(ctx, keys, "", classLinearizableRead, nil)
 		if failure != nil {
 			return Result{}, failure.attributeToWrite(RequestID{}, false)
 		}

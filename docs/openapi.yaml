@@ -127,10 +127,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/Consistency"
         - $ref: "#/components/parameters/MinTransactionID"
-        - name: as_of
-          in: query
-          description: Read the value that the key had after this committed transaction.
-          schema: {$ref: "#/components/schemas/TransactionID"}
+        - $ref: "#/components/parameters/AsOf"
       responses:
         "200":
           description: The key exists.
@@ -213,6 +210,7 @@ paths:
         - $ref: "#/components/parameters/Limit"
         - $ref: "#/components/parameters/Consistency"
         - $ref: "#/components/parameters/MinTransactionID"
+        - $ref: "#/components/parameters/AsOf"
         - $ref: "#/components/parameters/Timeout"
       responses:
         "200":
@@ -237,6 +235,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/Consistency"
         - $ref: "#/components/parameters/MinTransactionID"
+        - $ref: "#/components/parameters/AsOf"
         - $ref: "#/components/parameters/Timeout"
       requestBody:
         required: true
@@ -426,6 +425,9 @@ paths:
                 properties:
                   items: {type: array, items: {$ref: "#/components/schemas/Principal"}}
                   has_more: {type: boolean}
+                  changed_at:
+                    description: The last change of any principal. Pages that agree on it show one version.
+                    allOf: [{$ref: "#/components/schemas/TransactionID"}]
         "400": {$ref: "#/components/responses/InvalidRequest"}
         "401": {$ref: "#/components/responses/Unauthenticated"}
         "403": {$ref: "#/components/responses/PermissionDenied"}
@@ -782,10 +784,15 @@ components:
       description: Only keys that begin with this. The default is every key.
       schema: {type: string, maxLength: 1024}
       example: container/
+    AsOf:
+      name: as_of
+      in: query
+      description: Read the state after this committed transaction, such as the `read_at` of an earlier response.
+      schema: {$ref: "#/components/schemas/TransactionID"}
     StartAfter:
       name: start_after
       in: query
-      description: While `has_more` is true, pass the last key or name of the previous page.
+      description: While `has_more` is true, pass the previous page's `next_start_after` if it has one, and otherwise its last key or name.
       schema: {type: string, maxLength: 1024}
     Limit:
       name: limit
@@ -1044,6 +1051,9 @@ components:
       properties:
         items: {type: array, items: {$ref: "#/components/schemas/Item"}}
         has_more: {type: boolean}
+        next_start_after:
+          type: string
+          description: The `start_after` of the next page. Present with `as_of` while `has_more` is true; such a page may be short or empty.
         read_at: {$ref: "#/components/schemas/TransactionID"}
 
     HistoryPage:

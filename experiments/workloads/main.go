@@ -23,6 +23,7 @@ var scenarios = map[string]func(*cluster){
 	"long-keys":     runLongKeys,
 	"scan":          runScans,
 	"queue":         runQueue,
+	"as-of":         runAsOf,
 	"history":       runHistory,
 	"clients":       runNewClients,
 	"update":        runUpdates,

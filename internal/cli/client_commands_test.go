@@ -138,7 +138,8 @@ func TestScanReadsEveryPage(t *testing.T) {
 	useMockEndpoint(t, func(request *http.Request, _ string) (int, string) {
 		assert.Equal(t, "a", request.URL.Query().Get("prefix"))
 		if request.URL.Query().Get("start_after") == "a\t1" {
-			return http.StatusOK, `{"items":[{"key":"a2","value_base64":"/w==","transaction_id":"2.6"}],"read_at":"3.8"}`
+			assert.Equal(t, "3.7", request.URL.Query().Get("as_of"))
+			return http.StatusOK, `{"items":[{"key":"a2","value_base64":"/w==","transaction_id":"2.6"}],"read_at":"3.7"}`
 		}
 		return http.StatusOK, `{"items":[{"key":"a\t1","value":"v w","transaction_id":"2.5"}],"has_more":true,"read_at":"3.7"}`
 	})

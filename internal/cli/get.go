@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -11,14 +12,16 @@ import (
 
 func newGetCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "get KEY",
-		Short: "Print the value of a key",
+		Use:   "get KEY...",
+		Short: "Print the value of a key, or of several at one version",
 		Long: `Print the value of a key. A pipe or a file receives the exact bytes; on a
-terminal, control characters are escaped. A missing key exits with status 1.`,
+terminal, control characters are escaped. A missing key exits with status 1.
+Several keys are read at one version, and those that exist are listed as by scan.`,
 		Example: `  ledgerkv get container/MSCU1234566
   ledgerkv get manifest/9 > manifest.pdf
-  ledgerkv get container/MSCU1234566 --as-of 3.1052 --json`,
-		Args: cobra.ExactArgs(1),
+  ledgerkv get container/MSCU1234566 --as-of 3.1052 --json
+  ledgerkv get container/MSCU1234566 hold/MSCU1234566`,
+		Args: cobra.MinimumNArgs(1),
 	}
 	flags, session := addClientFlags(command, defaultRequestTimeout), addSessionFlag(command)
 	var asOf transactionIDFlag
@@ -26,6 +29,18 @@ terminal, control characters are escaped. A missing key exits with status 1.`,
 	command.MarkFlagsMutuallyExclusive("as-of", "min-transaction-id")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		return flags.runWithClient(command, func(connection *client.Client, printer *resultPrinter) (err error) {
+			if len(arguments) > 1 {
+				var page client.Page
+				if command.Flags().Changed("as-of") {
+					page, err = connection.GetManyAsOf(command.Context(), arguments, asOf.TransactionID)
+				} else {
+					page, err = connection.GetMany(command.Context(), arguments, session.selectConsistency(connection))
+				}
+				if err != nil {
+					return err
+				}
+				return printer.printRequestedItems(arguments, page)
+			}
 			var item client.Item
 			if command.Flags().Changed("as-of") {
 				item, err = connection.GetAsOf(command.Context(), arguments[0], asOf.TransactionID)
@@ -50,4 +65,17 @@ func (p *resultPrinter) printValue(item client.Item) {
 	default:
 		fmt.Fprintf(p, "%s", item.Value)
 	}
+}
+
+// printRequestedItems fails after printing page if that lacks one of keys.
+func (p *resultPrinter) printRequestedItems(keys []string, page client.Page) error {
+	isFound := map[string]bool{}
+	for _, item := range page.Items {
+		p.printItemLine(item)
+		isFound[item.Key] = true
+	}
+	if missing := slices.DeleteFunc(slices.Clone(keys), func(key string) bool { return isFound[key] }); len(missing) > 0 {
+		return &client.Error{Code: client.ErrNotFound, ReadAt: page.ReadAt, Message: fmt.Sprintf("%d of %d keys do not exist; the first is %q", len(missing), len(keys), missing[0])}
+	}
+	return nil
 }

@@ -16,16 +16,23 @@ func newScanCommand() *cobra.Command {
 		Short: "List keys and values in key order",
 		Long: `List the keys that start with PREFIX, one per line: key, transaction ID and value,
 separated by tabs. A field with control characters or binary data is quoted.
-Each page of up to 1,000 keys is read at one version.`,
+All keys are read at one version: that of --as-of, or the newest when the scan starts.`,
 		Example: `  ledgerkv scan container/
-  ledgerkv scan event/ --start-after event/MSCU1234566/42 --limit 10 --json`,
+  ledgerkv scan event/ --start-after event/MSCU1234566/42 --limit 10 --json
+  ledgerkv scan container/ --as-of 3.1052`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	flags, session := addClientFlags(command, defaultRequestTimeout), addSessionFlag(command)
 	options := client.ScanOptions{Limit: scanPageItemCount}
 	command.Flags().StringVar(&options.StartAfter, "start-after", "", "list only the keys after this `KEY`")
 	limit := command.Flags().Int("limit", 0, "maximum number of keys (default: all)")
+	var asOf transactionIDFlag
+	command.Flags().Var(&asOf, "as-of", "list the keys and values as they were after this transaction")
+	command.MarkFlagsMutuallyExclusive("as-of", "min-transaction-id")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if options.AsOf = asOf.TransactionID; asOf.IsZero() && command.Flags().Changed("as-of") {
+			return newUsageError("--as-of is 0.0, expected a committed transaction ID")
+		}
 		if len(arguments) == 1 {
 			options.Prefix = arguments[0]
 		}
@@ -41,11 +48,7 @@ Each page of up to 1,000 keys is read at one version.`,
 				if err != nil {
 					return err
 				}
-				if printer.json {
-					printer.printJSON(convertItemToJSON(item))
-				} else {
-					fmt.Fprintf(printer, "%s\t%s\t%s\n", quoteField(item.Key), item.TransactionID, quoteField(string(item.Value)))
-				}
+				printer.printItemLine(item)
 				if itemCount++; itemCount == *limit {
 					break
 				}
@@ -54,4 +57,12 @@ Each page of up to 1,000 keys is read at one version.`,
 		})
 	}
 	return command
+}
+
+func (p *resultPrinter) printItemLine(item client.Item) {
+	if p.json {
+		p.printJSON(convertItemToJSON(item))
+	} else {
+		fmt.Fprintf(p, "%s\t%s\t%s\n", quoteField(item.Key), item.TransactionID, quoteField(string(item.Value)))
+	}
 }

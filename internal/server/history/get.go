@@ -3,6 +3,7 @@ package history
 import (
 	"slices"
 
+	"hubbard.example/ledgerkv/internal/base/lru"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -10,9 +11,30 @@ import (
 // EntryReader returns the last write of key, which may be a delete.
 type EntryReader func(key []byte) (transaction.Entry, error)
 
+const (
+	maxProgressBytes      = 8 << 20
+	progressOverheadBytes = 160
+)
+
+// Getter reads keys as of an earlier version. It is safe for concurrent use.
+type Getter struct {
+	// progress holds the version that a recent search reached, so that a retry after a timeout continues it.
+	progress *lru.Cache[keyAsOf, ledger.Version]
+}
+
+type keyAsOf struct {
+	key  string
+	asOf ledger.Version
+}
+
+// NewGetter returns the Getter of one open ledger.
+func NewGetter() *Getter {
+	return &Getter{progress: lru.New[keyAsOf, ledger.Version](maxProgressBytes)}
+}
+
 // GetItems returns those of keys that existed at asOf, in request order. If they exceed
 // maxBytes, the page is incomplete and has HasMore set. readEntry must not be behind asOf.
-func GetItems(openSource SourceFactory, readEntry EntryReader, keys [][]byte, asOf ledger.TransactionID, maxBytes int) (transaction.Page, error) {
+func (g *Getter) GetItems(openSource SourceFactory, readEntry EntryReader, keys [][]byte, asOf ledger.TransactionID, maxBytes int) (transaction.Page, error) {
 	page := transaction.Page{ReadAt: asOf, Items: make([]transaction.Item, len(keys))}
 	oversized := transaction.Page{ReadAt: asOf, HasMore: true}
 	changed := map[string]ledger.Version{}
@@ -30,10 +52,7 @@ func GetItems(openSource SourceFactory, readEntry EntryReader, keys [][]byte, as
 			}
 		}
 	}
-	source, release := openSource()
-	err := findVersions(source, changed, asOf.Version)
-	release()
-	if err != nil {
+	if err := g.continueSearch(openSource, changed, asOf.Version); err != nil {
 		return transaction.Page{}, err
 	}
 	for index, key := range keys {
@@ -53,4 +72,19 @@ func GetItems(openSource SourceFactory, readEntry EntryReader, keys [][]byte, as
 		return oversized, nil
 	}
 	return page, nil
+}
+
+func (g *Getter) continueSearch(openSource SourceFactory, versions map[string]ledger.Version, asOf ledger.Version) error {
+	for key := range versions {
+		if reached, found := g.progress.Get(keyAsOf{key, asOf}); found {
+			versions[key] = reached
+		}
+	}
+	source, release := openSource()
+	defer release()
+	err := findVersions(source, versions, asOf)
+	for key, reached := range versions {
+		g.progress.Put(keyAsOf{key, asOf}, reached, len(key)+progressOverheadBytes)
+	}
+	return err
 }

@@ -109,7 +109,11 @@ func (r *modelReplica) openSource() (Source, func()) {
 }
 
 func (r *modelReplica) getItems(keys [][]byte, asOf ledger.TransactionID, maxBytes int) (transaction.Page, error) {
-	return GetItems(r.openSource, func(key []byte) (transaction.Entry, error) { return r.entries[string(key)], nil }, keys, asOf, maxBytes)
+	return NewGetter().GetItems(r.openSource, r.readEntry, keys, asOf, maxBytes)
+}
+
+func (r *modelReplica) readEntry(key []byte) (transaction.Entry, error) {
+	return r.entries[string(key)], nil
 }
 
 func (r *modelReplica) newScanner(t *testing.T, limits ScanLimits) *Scanner {
@@ -236,6 +240,34 @@ func TestMultiGetOfHotKeysReadsFewRecords(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, past.listItems("key-"), page.Items)
 	require.Less(t, r.recordCount.Load(), int64(3*ledger.BlockVersions))
+}
+
+func TestRetriedGetContinuesItsSearch(t *testing.T) {
+	r, getter := newModelReplica(), NewGetter()
+	r.commitKeys("key-%d", 1, []byte("old"))
+	r.commitKeys("other-%d", 5000, []byte{})
+	past := r.copyState()
+	r.commitKeys("other-%d", 5000, nil)
+	for range 100 {
+		r.commitKeys("key-%d", 1, []byte("new"))
+	}
+	attemptGet := func() (transaction.Page, error) {
+		readCount := 0
+		return getter.GetItems(func() (Source, func()) {
+			source, release := r.openSource()
+			return func(first, last ledger.Version, visit func([]byte) error) error {
+				if readCount++; readCount > 150 {
+					return cluster.ErrTimeout
+				}
+				return source(first, last, visit)
+			}, release
+		}, r.readEntry, [][]byte{[]byte("key-0")}, past.id, 1<<20)
+	}
+	_, err := attemptGet()
+	require.ErrorIs(t, err, cluster.ErrTimeout)
+	page, err := attemptGet()
+	require.NoError(t, err)
+	require.Equal(t, past.listItems("key-"), page.Items)
 }
 
 func TestScanFailsWithoutItsTemporaryFile(t *testing.T) {

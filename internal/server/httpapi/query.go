@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"time"
+	"unicode/utf8"
 
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/server/service"
@@ -69,7 +70,21 @@ func parseQuery(text []byte, allowedNames []string) (query, *service.Error) {
 	if parsed.consistency.Session != parsed.hasMinID {
 		return parsed, service.NewError(service.CodeInvalidRequest, "query parameters consistency=session and min_transaction_id must be given together")
 	}
+	if parsed.boundID != nil && slices.Contains(allowedNames, parameterAsOf) {
+		return parsed, parsed.checkAsOf()
+	}
 	return parsed, nil
+}
+
+func (q *query) checkAsOf() *service.Error {
+	switch {
+	case q.hasMinID:
+		return service.NewError(service.CodeInvalidRequest, "query parameter as_of selects the version, and excludes consistency=session")
+	case !utf8.Valid(q.startAfter):
+		// The response may repeat it as next_start_after.
+		return service.NewError(service.CodeInvalidRequest, "query parameter start_after is %.40q, and must be valid UTF-8 with as_of", q.startAfter)
+	}
+	return nil
 }
 
 func (q *query) setParameter(name string, encodedValue []byte) *service.Error {

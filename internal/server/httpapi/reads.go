@@ -12,9 +12,6 @@ func (s *Server) handleGet(e *exchange) *service.Error {
 	if failure != nil {
 		return failure
 	}
-	if e.query.boundID != nil && e.query.hasMinID {
-		return service.NewError(service.CodeInvalidRequest, "query parameter as_of selects the version, and excludes consistency=session")
-	}
 	item, readAt, failure := s.service.GetItem(e.call, key, e.query.consistency, e.query.boundID)
 	if failure != nil {
 		return failure
@@ -41,7 +38,7 @@ func (s *Server) handleMultiGet(e *exchange) *service.Error {
 	if failure != nil {
 		return failure
 	}
-	page, failure := s.service.GetItems(e.call, keys, e.query.consistency)
+	page, failure := s.service.GetItems(e.call, keys, e.query.consistency, e.query.boundID)
 	if failure != nil {
 		return failure
 	}
@@ -54,7 +51,7 @@ func (s *Server) handleMultiGet(e *exchange) *service.Error {
 
 func (s *Server) handleScan(e *exchange) *service.Error {
 	scan := transaction.ScanRange{Prefix: e.query.prefix, StartAfter: e.query.startAfter, Limit: e.query.limit}
-	page, failure := s.service.ScanItems(e.call, scan, e.query.consistency)
+	page, failure := s.service.ScanItems(e.call, scan, e.query.consistency, e.query.boundID)
 	if failure != nil {
 		return failure
 	}
@@ -63,6 +60,10 @@ func (s *Server) handleScan(e *exchange) *service.Error {
 	}
 	e.output.RawStr(`,"has_more":`)
 	e.output.Bool(page.HasMore)
+	if page.HasMore && e.query.boundID != nil {
+		e.output.RawStr(`,"next_start_after":`)
+		e.output.ByteStr(page.NextStartAfter)
+	}
 	e.output.writeReadAt(page.ReadAt)
 	return nil
 }

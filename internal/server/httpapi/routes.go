@@ -31,8 +31,8 @@ type route struct {
 func newRoutes(metrics *serverMetrics) []*route {
 	writeParameters := []string{parameterTimeout, parameterWait}
 	readParameters := []string{parameterTimeout, parameterConsistency, parameterMinID}
-	scanParameters := append([]string{parameterPrefix, parameterStartAfter, parameterLimit}, readParameters...)
 	getParameters := append([]string{parameterAsOf}, readParameters...)
+	scanParameters := append([]string{parameterPrefix, parameterStartAfter, parameterLimit}, getParameters...)
 	historyParameters := append([]string{parameterBefore, parameterLimit}, readParameters...)
 	timeoutParameters := []string{parameterTimeout}
 	routes := []*route{
@@ -41,7 +41,7 @@ func newRoutes(metrics *serverMetrics) []*route {
 		{method: http.MethodPut, pattern: keyPattern, parameters: writeParameters, maxBodyBytes: maxValueBytes, isWrite: true, operation: service.OperationWrite, handle: (*Server).handleKeyWrite},
 		{method: http.MethodDelete, pattern: keyPattern, parameters: writeParameters, maxBodyBytes: maxValueBytes, isWrite: true, operation: service.OperationWrite, handle: (*Server).handleKeyWrite},
 		{method: http.MethodGet, pattern: "/v1/kv", parameters: scanParameters, operation: service.OperationRead, handle: (*Server).handleScan},
-		{method: http.MethodPost, pattern: "/v1/reads", parameters: readParameters, maxBodyBytes: maxReadBodyBytes, operation: service.OperationRead, handle: (*Server).handleMultiGet},
+		{method: http.MethodPost, pattern: "/v1/reads", parameters: getParameters, maxBodyBytes: maxReadBodyBytes, operation: service.OperationRead, handle: (*Server).handleMultiGet},
 		{method: http.MethodPost, pattern: "/v1/transactions/stream", parameters: timeoutParameters, isWrite: true, operation: service.OperationWrite, handle: (*Server).handleStream},
 		{method: http.MethodGet, pattern: "/v1/transactions/{id}", parameters: timeoutParameters, operation: service.OperationInspectCluster, handle: (*Server).handleTransactionStatus},
 		{method: http.MethodGet, pattern: "/v1/transactions/{id}/receipt", parameters: timeoutParameters, operation: service.OperationReadLedger, handle: (*Server).handleReceipt},

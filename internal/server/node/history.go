@@ -33,9 +33,6 @@ func (s *ledgerService) VisitHistory(ctx context.Context, query service.HistoryQ
 		latest, err = committed.GetEntry(query.Key)
 		return page, err
 	})
-	if err == nil {
-		err = current.waitForVersion(ctx, latest.ID.Version)
-	}
 	if err != nil {
 		return ledger.TransactionID{}, err
 	}
@@ -45,19 +42,27 @@ func (s *ledgerService) VisitHistory(ctx context.Context, query service.HistoryQ
 			selection.MaxVersion--
 		}
 	}
-	reader := current.replica.GetChunks().NewRecordReader()
-	defer reader.Close()
-	return page.ReadAt, history.VisitWrites(func(first, last ledger.Version, visitBody func([]byte) error) error {
-		return s.readChunksFrom(ctx, current, first, func(*chunkstore.Store) error { return reader.VisitBodies(first, last, visitBody) })
-	}, selection, visit)
+	source, release := s.newSourceFactory(ctx, current)()
+	defer release()
+	return page.ReadAt, history.VisitWrites(source, selection, visit)
+}
+
+// newSourceFactory reads the versions that the store of current has applied, until ctx ends.
+func (s *ledgerService) newSourceFactory(ctx context.Context, current *instance) history.SourceFactory {
+	return func() (history.Source, func()) {
+		reader := current.replica.GetChunks().NewRecordReader()
+		return func(first, last ledger.Version, visitBody func([]byte) error) error {
+			if err := current.waitForVersion(ctx, last); err != nil {
+				return err
+			}
+			return s.readChunksFrom(ctx, current, first, func(*chunkstore.Store) error { return reader.VisitBodies(first, last, visitBody) })
+		}, reader.Close
+	}
 }
 
 // ReadRecord implements service.LedgerBackend.
 func (s *ledgerService) ReadRecord(ctx context.Context, id ledger.TransactionID) (body []byte, err error) {
-	current, err := s.node.getInstance()
-	if err == nil {
-		err = current.waitUntilCommitted(ctx, id)
-	}
+	current, err := s.node.getInstanceAt(ctx, id)
 	if err == nil {
 		err = current.waitForVersion(ctx, id.Version)
 	}

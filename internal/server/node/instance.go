@@ -14,6 +14,7 @@ import (
 	"hubbard.example/ledgerkv/internal/base/stage"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/replication/replica"
+	"hubbard.example/ledgerkv/internal/server/history"
 	"hubbard.example/ledgerkv/internal/storage/store"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -25,6 +26,8 @@ const maxInboxBytes = 256 << 20
 type instance struct {
 	replica *replica.Replica
 	runner  *stage.Runner
+	getter  *history.Getter
+	scanner *history.Scanner
 	events  *stage.Mailbox[stage.Event]
 	// requests holds clients' events, which still run after the replica stops, to be refused.
 	requests   *stage.Mailbox[stage.Event]
@@ -85,6 +88,7 @@ func (n *Node) runReplica(ctx context.Context) error {
 		current.replica.Resign()
 	}
 	current.publishStatus()
+	current.getter, current.scanner = history.NewGetter(), n.newScanner()
 	workerContext, stopWorkers := context.WithCancel(ctx)
 	n.archive.attachReader(workerContext, current)
 	n.instance.Store(current)
@@ -95,6 +99,7 @@ func (n *Node) runReplica(ctx context.Context) error {
 	var workers sync.WaitGroup
 	workers.Go(func() { n.maintainReplica(workerContext, current) })
 	workers.Go(func() { n.archive.archiveLedger(workerContext, current) })
+	workers.Go(func() { current.expireScans(workerContext) })
 	err = current.runLoop(ctx)
 	n.setOutage("reopening its data directory")
 	n.instance.Store(nil)
@@ -151,6 +156,7 @@ func (i *instance) close(cause error) error {
 	}
 	i.replica.GetStore().AbortStalledFlushes()
 	i.runner.Stop()
+	i.scanner.Close()
 	return i.replica.Close(cause)
 }
 

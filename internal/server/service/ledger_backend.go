@@ -3,6 +3,7 @@ package service
 import (
 	"context"
 
+	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/server/history"
 	"hubbard.example/ledgerkv/internal/server/watch"
 	"hubbard.example/ledgerkv/ledger"
@@ -23,6 +24,10 @@ type LedgerBackend interface {
 	// VisitHistory passes the selected writes to visit, newest first, and
 	// returns the version that it read, also after a timeout in between.
 	VisitHistory(ctx context.Context, query HistoryQuery, visit history.Visitor) (readAt ledger.TransactionID, err error)
+	// GetItemsAsOf and ScanItemsAsOf are the methods of Backend at the version of asOf. The
+	// answer never changes, so any node that has committed asOf gives it alone.
+	GetItemsAsOf(ctx context.Context, keys [][]byte, maxBytes int, asOf ledger.TransactionID) (transaction.Page, error)
+	ScanItemsAsOf(ctx context.Context, scan transaction.ScanRange, asOf ledger.TransactionID) (transaction.Page, error)
 	// ReadRecord returns the body of a record, once it is committed.
 	ReadRecord(ctx context.Context, id ledger.TransactionID) ([]byte, error)
 	// ProveRecord returns the receipt of a result of ReadRecord, once a checkpoint covers it.

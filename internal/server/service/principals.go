@@ -21,6 +21,8 @@ type VersionedPrincipal struct {
 type PrincipalPage struct {
 	Items   []VersionedPrincipal `json:"items"`
 	HasMore bool                 `json:"has_more"`
+	// ChangedAt is the last change of any principal. Pages that agree on it are of one version.
+	ChangedAt ledger.TransactionID `json:"changed_at,omitzero"`
 }
 
 // GetOwnPrincipal is the one linearizable read that needs no right.
@@ -55,11 +57,14 @@ func (s *Service) ListPrincipals(call *Call, startAfter string, itemLimit int) (
 	}
 	pageBytes := 0
 	for _, principal := range s.principals.ListPrincipals() {
+		if principal.ID.Version > page.ChangedAt.Version {
+			page.ChangedAt = principal.ID
+		}
 		if principal.Name <= startAfter || !call.principal.CanManage(&principal.Record) {
 			continue
 		}
 		if page.HasMore = len(page.Items) == itemLimit || pageBytes >= MaxPageBytes; page.HasMore {
-			break
+			continue
 		}
 		page.Items = append(page.Items, VersionedPrincipal{principal.Record, principal.ID})
 		pageBytes += len(principal.Encode())

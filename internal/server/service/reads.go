@@ -14,6 +14,9 @@ const (
 	// initialPageBytes is the size limit of the first attempt to read a page.
 	initialPageBytes = 32 << 10
 	pageGrowthFactor = 8
+	// A scan with as_of has a size limit of asOfItemBytes for each requested item, and at least minAsOfPageBytes.
+	asOfItemBytes    = 1 << 10
+	minAsOfPageBytes = 1 << 20
 )
 
 // GetItem returns the item of key and the version that was read, which is asOf unless that is nil.
@@ -21,14 +24,8 @@ func (s *Service) GetItem(call *Call, key []byte, consistency Consistency, asOf 
 	if failure := s.authorizeKey(call, access.Read, key); failure != nil {
 		return item, readAt, failure
 	}
-	var page transaction.Page
-	var err error
-	if asOf != nil {
-		page, err = s.getItemAsOf(call, key, *asOf)
-	} else {
-		call.keys[0] = key
-		page, err = s.backend.GetItems(call, call.keys[:], MaxPageBytes, consistency)
-	}
+	call.keys[0] = key
+	page, err := s.readItems(call, call.keys[:], MaxPageBytes, consistency, asOf)
 	if err != nil {
 		return item, readAt, s.ConvertError(err)
 	}
@@ -38,13 +35,20 @@ func (s *Service) GetItem(call *Call, key []byte, consistency Consistency, asOf 
 	return page.Items[0], page.ReadAt, nil
 }
 
-// GetItems returns those of keys that exist, at one version.
-func (s *Service) GetItems(call *Call, keys [][]byte, consistency Consistency) (transaction.Page, *Error) {
+func (s *Service) readItems(call *Call, keys [][]byte, maxBytes int, consistency Consistency, asOf *ledger.TransactionID) (transaction.Page, error) {
+	if asOf != nil {
+		return s.ledger.GetItemsAsOf(call, keys, maxBytes, *asOf)
+	}
+	return s.backend.GetItems(call, keys, maxBytes, consistency)
+}
+
+// GetItems returns those of keys that exist, at one version, which is asOf unless that is nil.
+func (s *Service) GetItems(call *Call, keys [][]byte, consistency Consistency, asOf *ledger.TransactionID) (transaction.Page, *Error) {
 	if failure := s.authorizeKey(call, access.Read, keys...); failure != nil {
 		return transaction.Page{}, failure
 	}
 	page, failure := s.readPage(call, len(keys)+1, consistency, func(maxBytes int, consistency Consistency) (transaction.Page, error) {
-		return s.backend.GetItems(call, keys, maxBytes, consistency)
+		return s.readItems(call, keys, maxBytes, consistency, asOf)
 	})
 	if failure == nil && page.HasMore {
 		failure = NewError(CodeTooLarge, "keys: the items exceed the limit of %d bytes; request fewer keys", MaxPageBytes)
@@ -52,10 +56,19 @@ func (s *Service) GetItems(call *Call, keys [][]byte, consistency Consistency) (
 	return page, failure
 }
 
-// ScanItems returns one page of scan, and chooses scan.MaxBytes itself.
-func (s *Service) ScanItems(call *Call, scan transaction.ScanRange, consistency Consistency) (transaction.Page, *Error) {
+// ScanItems returns one page of scan, at asOf unless that is nil, and chooses scan.MaxBytes itself.
+func (s *Service) ScanItems(call *Call, scan transaction.ScanRange, consistency Consistency, asOf *ledger.TransactionID) (transaction.Page, *Error) {
 	if failure := s.authorizeKey(call, access.Read, scan.Prefix); failure != nil {
 		return transaction.Page{}, failure
+	}
+	if asOf != nil {
+		// Such a page is too costly to read repeatedly. Its items come from the store and from the ledger.
+		scan.MaxBytes = max(minAsOfPageBytes, scan.Limit*asOfItemBytes)
+		if failure := call.ReserveMemory(2 * scan.MaxBytes); failure != nil {
+			return transaction.Page{}, failure
+		}
+		page, err := s.ledger.ScanItemsAsOf(call, scan, *asOf)
+		return page, s.ConvertError(err)
 	}
 	return s.readPage(call, scan.Limit, consistency, func(maxBytes int, consistency Consistency) (transaction.Page, error) {
 		scan.MaxBytes = maxBytes

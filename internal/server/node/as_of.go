@@ -1,0 +1,130 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"hubbard.example/ledgerkv/internal/base/timing"
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/server/history"
+	"hubbard.example/ledgerkv/internal/storage/store"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+const (
+	// scanDirectoryName holds the temporary files of scans with as_of.
+	scanDirectoryName = "scans.tmp"
+	// maxScanPageTime, or half of a request's timeout, ends a page with as_of.
+	maxScanPageTime    = time.Second
+	scanExpiryInterval = time.Second
+)
+
+// getInstanceAt returns the open replica once it has committed id.
+func (n *Node) getInstanceAt(ctx context.Context, id ledger.TransactionID) (*instance, error) {
+	current, err := n.getInstance()
+	if err != nil {
+		return nil, err
+	}
+	return current, current.waitUntilCommitted(ctx, id)
+}
+
+// GetItemsAsOf implements service.LedgerBackend.
+func (s *ledgerService) GetItemsAsOf(ctx context.Context, keys [][]byte, maxBytes int, asOf ledger.TransactionID) (transaction.Page, error) {
+	current, err := s.node.getInstanceAt(ctx, asOf)
+	if err != nil {
+		return transaction.Page{}, err
+	}
+	return current.getter.GetItems(s.newSourceFactory(ctx, current), func(key []byte) (entry transaction.Entry, err error) {
+		if ctx.Err() != nil {
+			return entry, fmt.Errorf("%w while reading %d keys", cluster.ErrTimeout, len(keys))
+		}
+		err = current.readStore(func(committed *store.Store) (err error) {
+			entry, err = committed.GetEntry(key)
+			return err
+		})
+		return entry, err
+	}, keys, asOf, maxBytes)
+}
+
+// ScanItemsAsOf implements service.LedgerBackend.
+func (s *ledgerService) ScanItemsAsOf(ctx context.Context, scan transaction.ScanRange, asOf ledger.TransactionID) (transaction.Page, error) {
+	current, err := s.node.getInstanceAt(ctx, asOf)
+	if err != nil {
+		return transaction.Page{}, err
+	}
+	return current.scanner.ScanItems(ctx, history.Replica{
+		State:        guardedState{current, current.replica.GetStore()},
+		OpenSnapshot: current.openReadSnapshot,
+		OpenSource:   s.newSourceFactory(ctx, current),
+	}, scan, asOf, time.Now().Add(min(maxScanPageTime, time.Until(getDeadline(ctx))/2)))
+}
+
+// guardedState scans under the rules of readStore.
+type guardedState struct {
+	current *instance
+	state   history.State
+}
+
+func (g guardedState) ScanItems(scan transaction.ScanRange) (page transaction.Page, err error) {
+	err = g.current.readStore(func(*store.Store) (err error) {
+		page, err = g.state.ScanItems(scan)
+		return err
+	})
+	return page, err
+}
+
+type guardedSnapshot struct {
+	guardedState
+	opened *store.ReadSnapshot
+}
+
+func (g guardedSnapshot) Close() {
+	g.opened.Close()
+}
+
+func (i *instance) openReadSnapshot() (guarded history.Snapshot, err error) {
+	err = i.readStore(func(committed *store.Store) error {
+		opened, err := committed.OpenReadSnapshot()
+		if err == nil {
+			guarded = guardedSnapshot{guardedState{i, opened}, opened}
+		}
+		return err
+	})
+	return guarded, err
+}
+
+func (n *Node) newScanner() *history.Scanner {
+	directory := n.getDataPath(scanDirectoryName)
+	if err := n.fileSystem.RemoveAll(directory); err != nil {
+		n.logger.Warn("the temporary files of earlier scans remain", "error", err)
+	}
+	return history.NewScanner(history.ScannerOptions{Limits: history.DefaultScanLimits, IsDiskLow: n.isDiskLow, CreateFile: func() (history.TemporaryFile, error) {
+		if err := os.MkdirAll(directory, 0o700); err != nil {
+			return nil, err
+		}
+		file, err := os.CreateTemp(directory, "")
+		return temporaryFile{file, n.fileSystem}, err
+	}})
+}
+
+// temporaryFile is removed through the node's file system, which paces the deletion.
+type temporaryFile struct {
+	*os.File
+	fileSystem vfs.FS
+}
+
+func (f temporaryFile) Close() error {
+	return errors.Join(f.File.Close(), f.fileSystem.Remove(f.Name()))
+}
+
+func (i *instance) expireScans(ctx context.Context) {
+	for timing.SleepContext(ctx, scanExpiryInterval) {
+		i.scanner.ExpireSessions(time.Now())
+	}
+}
