@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"sort"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -57,4 +58,14 @@ func TestChunkObjectNames(t *testing.T) {
 	archived.EnableChunkRanges()
 	require.Equal(t, "id/ledger/"+early.String(), archived.getChunkObjectName(early))
 	require.Equal(t, "id/ledger/ranges/0000000000/012/345/"+late.String(), archived.getChunkObjectName(late))
+}
+
+func TestNodeWritesRangesFromClusterVersion2(t *testing.T) {
+	node := newTestCluster(t, 4096, 600).nodes[0]
+	name := ledger.ChunkName{FirstVersion: firstRangeVersion, LastVersion: firstRangeVersion}
+	for _, version := range []ledger.ClusterVersion{ledger.ClusterVersion1, ledger.ClusterVersion2} {
+		node.GetClusterVersion = func() ledger.ClusterVersion { return version }
+		require.NoError(t, node.prepareUpload(t.Context()))
+		require.Equal(t, version == ledger.ClusterVersion2, strings.Contains(node.archive.getChunkObjectName(name), rangeDirectory))
+	}
 }
