@@ -83,6 +83,8 @@ func checkRelease(t *testing.T, content []byte) {
 		require.Equal(t, request.ID, result.TransactionID, "a retry has its first answer: %v", err)
 		require.Equal(t, request.ID.IsZero(), err != nil, "%v", err)
 	}
+	finalizeUpgrade(ctx, t, c)
+	requireReleaseState(ctx, t, clerk, answers.Requests)
 	_, err = clerk.Put(ctx, "container/new", []byte("value"))
 	require.NoError(t, err)
 	_, err = c.WaitUntilConverged(ctx)
@@ -99,6 +101,8 @@ func checkRelease(t *testing.T, content []byte) {
 	require.NoError(t, err)
 	defer func() { require.NoError(t, restored.Close()) }()
 	requireReleaseState(ctx, t, newClient(t, restored.GetEndpoints()...), answers.Requests[:answers.BackedUpCount])
+	finalizeUpgrade(ctx, t, restored)
+	stopAndAudit(ctx, t, restored)
 
 	child, _ := startChildCluster(ctx, t, c, 1, "restore", getPath("backup"))
 	requireReleaseState(ctx, t, connectAsPrincipal(t, child, getPath("clerk")), answers.Requests[:answers.BackedUpCount])

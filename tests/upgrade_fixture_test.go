@@ -67,7 +67,8 @@ func runUpgradeCommand(ctx context.Context, t *testing.T, c *localcluster.Cluste
 func finalizeUpgrade(ctx context.Context, t *testing.T, c *localcluster.Cluster) {
 	t.Helper()
 	waitUntil(ctx, t, "the upgrade is finalized", func() bool {
-		output, err := exec.CommandContext(ctx, binaryPath, "upgrade", "finalize", "--cluster-dir", c.GetConfigDirectory(), "--timeout", "1m").CombinedOutput()
+		output, err := exec.CommandContext(ctx, binaryPath, "upgrade", "finalize", "--cluster-dir", c.GetConfigDirectory(),
+			"--endpoints", strings.Join(c.GetEndpoints(), ","), "--timeout", "1m").CombinedOutput()
 		if err != nil {
 			require.Contains(t, string(output), "is down or has not caught up")
 		}

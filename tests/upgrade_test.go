@@ -256,6 +256,11 @@ func TestUpgradeKeepsEvidenceValidInBothVerifiers(t *testing.T) {
 	runClient(oldBinary, "backup", backup)
 
 	replaceBinaries(ctx, t, c, binaryPath, node)
+	// Until the finalize step, the jobs of release 0.1.0 work with a new server.
+	runClient(oldBinary, "put", "cli", "value")
+	runClient(oldBinary, "backup", backup)
+	runClient(oldBinary, "checkpoint", "--trust", c.TrustPath, "--checkpoint", kept)
+	runClient(oldBinary, "status")
 	inventory := pair.writeFile([]byte("name,endpoints\nrotterdam," + node.Endpoint))
 	require.Contains(t, runCommand(ctx, t, "fleet", "status", inventory, "--timeout", "1m"), "1, upgrade finalize pending")
 	require.Regexp(t, `rotterdam +finalized`, runCommand(ctx, t, "fleet", "finalize", inventory, "--timeout", "1m"))
