@@ -59,6 +59,7 @@ func (r *Replica) openStorage() (recovery wal.Recovery, err error) {
 	if err := r.verifyCheckpoint(r.applied.CheckpointNote); err != nil {
 		return recovery, err
 	}
+	r.chunks.ConfirmThrough(r.applied.LastID)
 	r.checkpoint, r.verifier = r.applier.checkpoint, r.applier.verifier.Load()
 
 	walOptions := r.options.WAL

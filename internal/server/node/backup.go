@@ -176,7 +176,7 @@ func (s *backupService) ReadBackupFrames(ctx context.Context, first ledger.Versi
 		return nil, err
 	}
 	err = s.node.ledger.readChunksFrom(ctx, current, first, func(chunks *chunkstore.Store) (err error) {
-		frames, err = chunks.ReadFrames(first, maxBytes)
+		frames, err = chunks.ReadConfirmedFrames(first, maxBytes)
 		return err
 	})
 	return frames, err

@@ -38,9 +38,7 @@ func (s *ledgerService) VisitHistory(ctx context.Context, query service.HistoryQ
 	}
 	selection := history.Query{Key: query.Key, LatestVersion: latest.ID.Version, MaxVersion: page.ReadAt.Version}
 	if query.Bound != nil {
-		if selection.MaxVersion = query.Bound.Version; !query.IncludesBound {
-			selection.MaxVersion--
-		}
+		selection.MaxVersion = query.Bound.Version - 1
 	}
 	source, release := s.newSourceFactory(ctx, current)()
 	defer release()

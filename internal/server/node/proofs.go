@@ -65,8 +65,8 @@ func (n *Node) GetLedgerRoot(_ context.Context, version ledger.Version) (root le
 	if err != nil {
 		return root, err
 	}
-	err = current.useReplica(func() (err error) {
-		root, err = current.replica.GetChunks().GetRootHash(version)
+	err = n.ledger.readChunks(current, func(chunks *chunkstore.Store) (err error) {
+		root, err = chunks.GetRootHash(version)
 		return err
 	})
 	return root, err

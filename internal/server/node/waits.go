@@ -33,7 +33,7 @@ func (n *Node) waitUntilCurrent(ctx context.Context) (*instance, error) {
 
 // waitForVersion blocks until the chunks hold version. The store receives each batch before them.
 func (i *instance) waitForVersion(ctx context.Context, version ledger.Version) error {
-	if i.replica.GetChunks().GetLastID().Version >= version {
+	if i.replica.GetChunks().GetConfirmedID().Version >= version {
 		return nil
 	}
 	// No term exceeds this one, so only the version decides the read.

@@ -25,7 +25,7 @@ func (s *ledgerService) StartWatcher(ctx context.Context, prefix []byte, after *
 	if first := current.replica.GetGenesis().GetFirstAvailableVersion(); after != nil && after.Version+1 < first {
 		return nil, fmt.Errorf("%w: the watch starts after %s, and the restore that created this ledger had no records before version %d", cluster.ErrHistoryUnavailable, after, first)
 	}
-	lastID := current.replica.GetChunks().GetLastID()
+	lastID := current.replica.GetChunks().GetConfirmedID()
 	if after == nil {
 		after = &lastID
 	}
@@ -39,7 +39,7 @@ func (s *ledgerService) ReadFrames(first ledger.Version, maxBytes int) (frames [
 		return nil, err
 	}
 	err = s.readChunks(current, func(chunks *chunkstore.Store) (err error) {
-		frames, err = chunks.ReadFrames(first, maxBytes)
+		frames, err = chunks.ReadConfirmedFrames(first, maxBytes)
 		return err
 	})
 	return frames, err

@@ -1,12 +1,9 @@
 package service
 
 import (
-	"bytes"
-	"context"
 	"errors"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
-	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/server/watch"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -51,20 +48,6 @@ func (s *Service) ReadHistory(call *Call, query HistoryQuery, itemLimit int, enc
 		failure = s.ConvertError(err)
 	}
 	return page, failure
-}
-
-// getItemAsOf is Backend.GetItems for one key at the version of id. The answer
-// never changes, so any node that has committed id gives it alone.
-func (s *Service) getItemAsOf(ctx context.Context, key []byte, id ledger.TransactionID) (transaction.Page, error) {
-	page := transaction.Page{ReadAt: id}
-	query := HistoryQuery{Key: key, Consistency: Consistency{Session: true, MinID: ledger.GenesisID}, Bound: &id, IncludesBound: true}
-	_, err := s.ledger.VisitHistory(ctx, query, func(record *ledger.Record, write *ledger.Write) bool {
-		if !write.Delete {
-			page.Items = []transaction.Item{{Key: key, Value: bytes.Clone(write.Value), ID: record.ID}}
-		}
-		return false
-	})
-	return page, err
 }
 
 // StartWatcher starts after the given ID or, if that is nil, after all that is committed.

@@ -13,9 +13,8 @@ import (
 type HistoryQuery struct {
 	Key         []byte
 	Consistency Consistency
-	// Bound, if not nil, must be committed. It excludes later writes and, unless IncludesBound, its own.
-	Bound         *ledger.TransactionID
-	IncludesBound bool
+	// Bound, if not nil, must be committed. It excludes its own write and later ones.
+	Bound *ledger.TransactionID
 }
 
 // LedgerBackend answers from the node's ledger, under the rules of Backend. An

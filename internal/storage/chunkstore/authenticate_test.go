@@ -208,6 +208,17 @@ func TestForgedOpenChunkIsDetected(t *testing.T) {
 	}
 }
 
+func TestRecoveredRecordsAreConfirmedByTheirReplay(t *testing.T) {
+	f := newFixture(t, 4<<10, 100, 1)
+	store := f.openStore(t, f.copyFiles(t))
+	for _, replayedCount := range []int{1, 60, 100} {
+		require.NoError(t, store.AppendFrames(f.joinFrames(0, replayedCount)))
+		frames, err := store.ReadConfirmedFrames(1, 1<<20)
+		require.NoError(t, err)
+		require.Equal(t, f.joinFrames(0, replayedCount), frames)
+	}
+}
+
 func TestOverlappingArchivedChunkIsReported(t *testing.T) {
 	f := newFixture(t, 16<<10, 1300, 1)
 	for version := f.sealed[1].FirstVersion; version < f.sealed[1].LastVersion; version++ {

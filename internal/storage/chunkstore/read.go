@@ -19,13 +19,22 @@ func (s *Store) ReadFrames(first ledger.Version, maxBytes int) ([]byte, error) {
 
 // ReadFramesInto is ReadFrames, and reuses the memory of buffer for the result.
 func (s *Store) ReadFramesInto(buffer []byte, first ledger.Version, maxBytes int) ([]byte, error) {
+	return s.readFramesThrough(buffer, first, s.GetLastID().Version, maxBytes)
+}
+
+// ReadConfirmedFrames is ReadFrames, and ends at GetConfirmedID.
+func (s *Store) ReadConfirmedFrames(first ledger.Version, maxBytes int) ([]byte, error) {
+	return s.readFramesThrough(nil, first, s.GetConfirmedID().Version, maxBytes)
+}
+
+func (s *Store) readFramesThrough(buffer []byte, first, last ledger.Version, maxBytes int) ([]byte, error) {
 	if first == 0 {
 		return nil, fmt.Errorf("read frames: version 0 is %w", ErrNotFound)
 	}
 	frames := buffer[:0]
 	reader := s.NewRecordReader()
 	defer reader.Close()
-	err := reader.visitFrames(first, s.GetLastID().Version, func(frame []byte) error {
+	err := reader.visitFrames(first, last, func(frame []byte) error {
 		if len(frames) > 0 && len(frames)+len(frame) > maxBytes {
 			return errBufferFull
 		}

@@ -1,6 +1,7 @@
 package chunkstore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -83,4 +84,30 @@ func (s *Store) installCopy(path string, name, listedName ledger.ChunkName) erro
 		s.sealedFirsts = slices.Insert(s.sealedFirsts, index, name.LastVersion+1)
 	}
 	return nil
+}
+
+func (s *Store) recordUnsealedDamage(name ledger.ChunkName, offset int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, chunk := range s.unsealed {
+		if chunk.getOpenName() == name {
+			chunk.damagedOffset = min(cmp.Or(chunk.damagedOffset, offset), offset)
+		}
+	}
+}
+
+// truncateAlteredRecords follows the last Sync. It cuts records that were altered with
+// valid checksums from the open chunk, because the next Open would build its tree from them.
+func (s *Store) truncateAlteredRecords() error {
+	s.mutex.Lock()
+	chunk := *s.getOpenChunkLocked()
+	s.mutex.Unlock()
+	if chunk.damagedOffset == 0 {
+		return nil
+	}
+	stored, _, err := s.replayChunk(chunk.getOpenName())
+	if err != nil || *stored.GetNextHeader() == *chunk.builder.GetNextHeader() || stored.GetSize() <= chunk.damagedOffset {
+		return ignoreDamage(err)
+	}
+	return s.truncateChunk(chunk.getOpenName(), chunk.damagedOffset)
 }

@@ -76,6 +76,8 @@ type Store struct {
 	sealedFirsts []ledger.Version
 	// unsealed holds the pending chunks, then the open chunk.
 	unsealed []*unsealedChunk
+	// confirmedID is the highest record that AppendFrames or ConfirmThrough has received.
+	confirmedID ledger.TransactionID
 	// buffer holds the open chunk's frames that are not yet written.
 	buffer []byte
 	// terminalErr is ErrClosed or the first failure of a sync. After a failed
@@ -89,6 +91,8 @@ type unsealedChunk struct {
 	// inode and with it any writeback error that fsync must report.
 	file         vfs.File
 	writtenBytes int64
+	// damagedOffset is the lowest offset at which a read failed, or 0.
+	damagedOffset int64
 	// Guarded by syncMutex.
 	syncedBytes    int64
 	writebackBytes int64
@@ -164,6 +168,7 @@ func (s *Store) appendFrameLocked(frame []byte) error {
 	case id.Version == lastID.Version && id != lastID:
 		return fmt.Errorf("%w: replayed record is %s", ErrDiverged, id)
 	case id.Version <= lastID.Version:
+		s.confirmThroughLocked(id)
 		return nil
 	case id.Version > lastID.Version+1:
 		return fmt.Errorf("%w: record has version %d, expected %d", ErrVersionGap, id.Version, lastID.Version+1)
@@ -179,6 +184,7 @@ func (s *Store) appendFrameLocked(frame []byte) error {
 		return err
 	}
 	s.buffer = append(s.buffer, frame...)
+	s.confirmedID = id
 	return nil
 }
 

@@ -175,7 +175,7 @@ func (s *Store) Close() error {
 	if errors.Is(err, ErrClosed) {
 		return nil
 	}
-	return errors.Join(err, s.closeFiles())
+	return errors.Join(err, s.closeFiles(), s.truncateAlteredRecords())
 }
 
 func (s *Store) closeFiles() (err error) {

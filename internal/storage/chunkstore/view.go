@@ -163,7 +163,9 @@ func (v *chunkView) reportError(offset int64, cause error) error {
 	if !isDamage(err) {
 		return err
 	}
-	v.store.summaries.Remove(v.name)
+	if v.store.summaries.Remove(v.name); !v.name.IsSealed() {
+		v.store.recordUnsealedDamage(v.name, offset)
+	}
 	if file, isArchived := v.file.(archivedFile); isArchived {
 		file.archive.ReportDamage(v.name, err)
 		return newArchiveError(err)
