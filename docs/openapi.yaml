@@ -662,6 +662,33 @@ paths:
         "404": {$ref: "#/components/responses/NotFound"}
         default: {$ref: "#/components/responses/Retryable"}
 
+  /v1/backup/statements/{id}:
+    get:
+      operationId: getBackupStatement
+      tags: [backup]
+      summary: Have the voters sign the state of a plan's snapshot
+      description: >-
+        Each voter reads its whole state, which can take long. Send the first request directly after the plan, and repeat it,
+        on any node, until `statement` is not empty. The voters stop 30 s after the last request.
+      parameters:
+        - {name: id, in: path, required: true, description: "The plan's `snapshot.node_id`, a dot, and `snapshot.manifest.log_index`.", schema: {type: string, pattern: "^[0-9]+\\.[0-9]+$"}}
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200":
+          description: The signed state statement, or an empty string while the voters compute it.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [statement]
+                additionalProperties: false
+                properties:
+                  statement: {type: string}
+        "400": {$ref: "#/components/responses/InvalidRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/PermissionDenied"}
+        default: {$ref: "#/components/responses/Retryable"}
+
   /v1/backup/completions/{version}:
     put:
       operationId: completeBackup

@@ -450,7 +450,14 @@ func TestBackupAndRecoverFromPrunedNodes(t *testing.T) {
 	runCommand(c.ctx, t, listBackupArguments(c.Cluster, location)...)
 	require.Contains(t, runCommand(c.ctx, t, "audit", "verify", "--archive", location, "--trust", c.TrustPath), "versions 1 to")
 	require.NoError(t, c.Stop(c.ctx))
-	child, parent := startChildCluster(c.ctx, t, c.Cluster, 1, "recover", c.Nodes[0].DataDirectory, c.Nodes[1].DataDirectory)
+	// Pruned survivors alone have only their stores, which no signature covers.
+	command := []string{"recover", c.Nodes[0].DataDirectory, c.Nodes[1].DataDirectory}
+	require.Contains(t, runFailingCommand(c.ctx, t, 1, listDryRunArguments(t, c.Cluster, command...)...), "--accept-unsigned-state")
+	signed := runJSONCommand[backup.RecoverResult](c.ctx, t, listDryRunArguments(t, c.Cluster, append(command, "--history", archiveLocation)...)...)
+	require.Contains(t, signed.Base, "the snapshot of version")
+	require.Empty(t, signed.Warnings)
+	child, parent := startChildCluster(c.ctx, t, c.Cluster, 1, append(command, "--accept-unsigned-state")...)
+	require.Equal(t, signed.Parent.StateDigest, parent.StateDigest)
 	require.EqualValues(t, c.writeCount+1, parent.KeyCount)
 	parentLedger := filepath.Join(child.GetConfigDirectory(), backup.ParentDirectoryName, "ledger")
 	runCommand(c.ctx, t, "audit", "verify", parentLedger, "--archive", archiveLocation, "--trust", c.TrustPath, "--child", child.TrustPath)

@@ -17,13 +17,14 @@ import (
 // newLedgerFlags are the flags that restore and recover share.
 type newLedgerFlags struct {
 	initFlags
-	trustPath        string
-	dryRun           bool
-	keepClientIDs    bool
-	outputJSON       bool
-	skipHistory      bool
-	historyLocations []string
-	credentialsPath  *string
+	trustPath           string
+	dryRun              bool
+	keepClientIDs       bool
+	outputJSON          bool
+	skipHistory         bool
+	acceptUnsignedState bool
+	historyLocations    []string
+	credentialsPath     *string
 }
 
 func addNewLedgerFlags(command *cobra.Command) *newLedgerFlags {
@@ -40,6 +41,8 @@ func addNewLedgerFlags(command *cobra.Command) *newLedgerFlags {
 	command.Flags().StringArrayVar(&f.historyLocations, "history", nil, "backup or archive `location` with earlier records that the source lacks; may be repeated")
 	command.Flags().BoolVar(&f.skipHistory, "skip-history", false, "keep only the last chunk of the old records; the new cluster can never serve the earlier ones")
 	command.MarkFlagsMutuallyExclusive("history", "skip-history")
+	command.Flags().BoolVar(&f.acceptUnsignedState, "accept-unsigned-state", false,
+		"use a snapshot or a store that no majority signed, instead of replaying the records; whoever could write to it may have changed it")
 	f.credentialsPath = addStorageCredentialsFlag(command)
 	command.Flags().BoolVar(&f.outputJSON, "json", false, "print the result as JSON")
 	cobra.CheckErr(command.MarkFlagRequired("output-dir"))
@@ -48,6 +51,7 @@ func addNewLedgerFlags(command *cobra.Command) *newLedgerFlags {
 
 func (f *newLedgerFlags) parseTarget(command *cobra.Command) (target backup.Target, genesis *ledger.Genesis, err error) {
 	target = backup.Target{OutputDirectory: f.outputDirectory, DryRun: f.dryRun, KeepClientIDs: f.keepClientIDs, SkipHistory: f.skipHistory, CredentialsFile: *f.credentialsPath}
+	target.AcceptUnsignedState = f.acceptUnsignedState
 	if target.Cluster, err = f.parseClusterOptions(); err != nil {
 		return target, nil, err
 	}

@@ -28,7 +28,7 @@ func (c *copier) copySnapshotFromAnyNode(ctx context.Context) error {
 		if c.isSnapshotNew = !isStored; isStored || err != nil {
 			return err
 		}
-		if err = c.copySnapshot(ctx); err == nil {
+		if err = c.copySignedSnapshot(ctx); err == nil {
 			return nil
 		}
 		err = fmt.Errorf("copy the snapshot of version %d from node %d: %w", c.plan.Snapshot.GetVersion(), c.plan.Snapshot.NodeID, err)

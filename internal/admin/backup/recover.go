@@ -14,6 +14,7 @@ import (
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/replication/replica"
+	"hubbard.example/ledgerkv/internal/storage/archive"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -55,6 +56,8 @@ type recovery struct {
 	// stored lists HistoryBuckets, which also supply the records and snapshots that the survivors lack.
 	stored []*storedLedger
 	copies *ledgerCopies
+	// baseSnapshot is the stored snapshot from which the state is being built, or zero.
+	baseSnapshot archive.Snapshot
 	// isTruncated is set if AcceptLoss took effect.
 	isTruncated bool
 	result      RecoverResult

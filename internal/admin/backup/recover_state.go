@@ -10,6 +10,7 @@ import (
 	"hubbard.example/ledgerkv/audit"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/storage/archive"
 	"hubbard.example/ledgerkv/internal/storage/store"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -43,11 +44,18 @@ func (r *recovery) listBaseStates(ctx context.Context, merged *mergedLedger, dir
 }
 
 func (r *recovery) openStoredSnapshot(ctx context.Context, stored *storedLedger, version ledger.Version, directory string) (*store.Store, error) {
-	attempt := &replay{RestoreOptions: RestoreOptions{Genesis: r.Genesis}, source: stored.archive, parent: r.parent, directory: directory}
+	attempt := &replay{RestoreOptions: RestoreOptions{Target: r.Target, Genesis: r.Genesis}, source: stored.archive, parent: r.parent, directory: directory}
 	attempt.result.SnapshotVersion = version
-	err := r.copies.readRange(ctx, version, version, func(frame []byte, state *ledger.ChunkHeader) error {
+	var err error
+	if attempt.records.verifier, err = stored.archive.LoadVerifier(ctx, r.Genesis); err != nil {
+		if attempt.records.verifier, err = stored.rebuildVerifier(ctx); err != nil {
+			return nil, err
+		}
+	}
+	err = r.copies.readRange(ctx, version, version, func(frame []byte, state *ledger.ChunkHeader) (err error) {
 		attempt.records.tree = state.Tree
-		return attempt.restoreSnapshot(ctx, frame)
+		r.baseSnapshot, err = attempt.restoreSnapshot(ctx, frame)
+		return err
 	})
 	return r.parent.store, err
 }
@@ -76,6 +84,9 @@ func (r *recovery) discardState(directory string) error {
 }
 
 func (r *recovery) loadStateFrom(ctx context.Context, merged *mergedLedger, base baseState) (err error) {
+	if r.baseSnapshot = (archive.Snapshot{}); !base.isSigned && !r.AcceptUnsignedState {
+		return fmt.Errorf("no signature covers a survivor's store: %w", errUnsignedState)
+	}
 	if r.parent.store, err = base.open(); err != nil {
 		return err
 	}
@@ -86,10 +97,28 @@ func (r *recovery) loadStateFrom(ctx context.Context, merged *mergedLedger, base
 	if position.LastID != merged.lastID || r.parent.root != merged.root {
 		return fmt.Errorf("the replayed records lead to root %s at %s, expected %s at %s", r.parent.root, position.LastID, merged.root, merged.lastID)
 	}
-	if err := merged.verifyCheckpoint(ctx, position); err != nil || base.isSigned {
+	if err := merged.verifyCheckpoint(ctx, position); err != nil {
 		return err
 	}
-	return r.verifyState(ctx, merged.directory, position)
+	if base.isSigned {
+		return r.checkBaseSigners(position.Chain)
+	}
+	if err = r.verifyState(ctx, merged.directory, position); err == nil {
+		r.parent.warnOfUnsignedState(base.description)
+	}
+	return err
+}
+
+// checkBaseSigners repeats the check of the statement with the recovered membership, of which a location may hide the end.
+func (r *recovery) checkBaseSigners(chain []ledger.Handover) error {
+	if r.baseSnapshot.GetVersion() == 0 || r.AcceptUnsignedState {
+		return nil
+	}
+	verifier, err := ledger.NewVerifier(r.Genesis, chain...)
+	if err == nil {
+		_, err = r.baseSnapshot.OpenStatement(verifier)
+	}
+	return err
 }
 
 // replayRecords applies the records after the store's position, and returns their root.
@@ -155,7 +184,7 @@ func (r *recovery) verifyState(ctx context.Context, ledgerDirectory string, posi
 	verified, err := audit.Source{Directory: ledgerDirectory}.Verify(ctx, options)
 	switch {
 	case errors.Is(err, audit.ErrPruned):
-		r.parent.addWarning("the last snapshot record is pruned, so the state was not authenticated; run audit verify with --archive and --child")
+		r.parent.addWarning("the last snapshot record is pruned, so not even the state digest was compared with the ledger")
 		return nil
 	case err != nil:
 		return err

@@ -184,36 +184,12 @@ func (r *replay) visitFrame(ctx context.Context, frame []byte) (err error) {
 	case r.result.SnapshotVersion == 0:
 		r.parent.store, err = openEmptyStore(r.directory, r.Genesis)
 	default:
-		if err = r.restoreSnapshot(ctx, frame); err != nil {
+		if _, err = r.restoreSnapshot(ctx, frame); err != nil {
 			err = fmt.Errorf("%w of version %d: %w", errUnusableSnapshot, id.Version, err)
 		}
 	}
 	r.keptVersion, r.keptTree = id.Version, r.records.tree
 	return err
-}
-
-// restoreSnapshot recomputes the digest of every key, which the record in frame must hold.
-func (r *replay) restoreSnapshot(ctx context.Context, frame []byte) error {
-	stored, err := r.source.ReadSnapshot(ctx, r.result.SnapshotVersion)
-	if err == nil {
-		err = checkManifest(stored.Manifest, frame, &r.records.tree)
-	}
-	files := filepath.Join(r.directory, "download")
-	if err == nil {
-		err = r.source.DownloadSnapshot(ctx, stored, vfs.Default, files, nil)
-	}
-	if err == nil {
-		r.parent.store, err = store.RestoreSnapshot(getStoreOptions(r.directory, r.Genesis), files, stored.GetVersion())
-	}
-	if err != nil {
-		return err
-	}
-	// The store compared its keys with the downloaded manifest, which need not be the checked one.
-	if position := r.parent.store.GetPosition(); position.LastID != stored.Manifest.TransactionID || position.Digest.String() != stored.Manifest.StateDigest {
-		return fmt.Errorf("%w: its files hold digest %s at %s, expected %s at %s",
-			errWrongSnapshot, position.Digest, position.LastID, stored.Manifest.StateDigest, stored.Manifest.TransactionID)
-	}
-	return os.RemoveAll(files)
 }
 
 func (r *replay) examineDiscarded(frame []byte) error {

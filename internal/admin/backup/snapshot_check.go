@@ -63,6 +63,11 @@ func (c *copier) checkSnapshot(ctx context.Context, version ledger.Version) (isI
 	if err == nil && version == c.plan.Snapshot.GetVersion() && stored.Manifest != c.plan.Snapshot.Manifest {
 		err = fmt.Errorf("%w: the manifest differs from that of node %d", archive.ErrDamaged, c.plan.Snapshot.NodeID)
 	}
+	if err == nil && version == c.plan.Snapshot.GetVersion() && c.needsStatement() {
+		if _, statementErr := stored.OpenStatement(c.verifier); statementErr != nil {
+			err = fmt.Errorf("%w: %w", archive.ErrDamaged, statementErr)
+		}
+	}
 	for index := 0; err == nil && index < len(stored.Files); index++ {
 		err = c.checkSnapshotFile(ctx, stored.Files[index])
 	}

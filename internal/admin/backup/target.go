@@ -45,6 +45,8 @@ type Target struct {
 	CredentialsFile string
 	// SkipHistory keeps only the parent's last chunk.
 	SkipHistory bool
+	// AcceptUnsignedState allows a snapshot without a valid statement, and a survivor's store.
+	AcceptUnsignedState bool
 	// DryRun builds and checks the state beside OutputDirectory, and then removes it.
 	DryRun bool
 }

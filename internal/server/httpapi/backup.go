@@ -21,6 +21,14 @@ func (s *Server) handleBackupFile(e *exchange) *service.Error {
 	return e.writeBackupPage(s.service.ReadBackupFile(e.call, string(e.argument), e.query.offsetBytes))
 }
 
+func (s *Server) handleBackupStatement(e *exchange) *service.Error {
+	response, failure := s.service.ReadBackupStatement(e.call, string(e.argument))
+	if failure != nil {
+		return failure
+	}
+	return s.writeJSON(e, response)
+}
+
 func (s *Server) handleBackupRecords(e *exchange) *service.Error {
 	return e.writeBackupPage(s.service.ReadBackupFrames(e.call, e.query.fromVersion))
 }

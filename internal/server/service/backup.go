@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"strconv"
+	"strings"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/storage/archive"
@@ -20,6 +22,9 @@ type BackupBackend interface {
 	// ReadBackupFile reads the file with an ID of BackupPlan.GetFileID. It fails
 	// with fs.ErrNotExist if the snapshot is no longer retained.
 	ReadBackupFile(ctx context.Context, id string, offset int64, maxBytes int) ([]byte, error)
+	// ReadBackupStatement returns the voters' signed statement of the state that node
+	// holderID has at index, or nil while they hash it.
+	ReadBackupStatement(ctx context.Context, holderID ledger.NodeID, index cluster.LogIndex) ([]byte, error)
 	// ReadBackupFrames returns at least one frame, from version first.
 	ReadBackupFrames(ctx context.Context, first ledger.Version, maxBytes int) ([]byte, error)
 	// CompleteBackup stores the current time, and passes it to the other members.
@@ -35,6 +40,18 @@ func (s *Service) PlanBackup(call *Call) (*archive.BackupPlan, *Error) {
 // ReadBackupFile returns the page at offset of a file that a plan lists.
 func (s *Service) ReadBackupFile(call *Call, id string, offset int64) ([]byte, *Error) {
 	return s.readBackupPage(call, func() ([]byte, error) { return s.backups.ReadBackupFile(call, id, offset, backupPageBytes) })
+}
+
+// ReadBackupStatement has the voters sign the snapshot of a plan. id is its node ID, a dot and its log index.
+func (s *Service) ReadBackupStatement(call *Call, id string) (*archive.StatementResponse, *Error) {
+	nodeText, indexText, _ := strings.Cut(id, ".")
+	holderID, nodeErr := strconv.ParseUint(nodeText, 10, 63)
+	index, indexErr := strconv.ParseUint(indexText, 10, 63)
+	if nodeErr != nil || indexErr != nil {
+		return nil, NewError(CodeInvalidRequest, "id is %.60q, expected a snapshot's node_id, a dot and its log_index", id)
+	}
+	statement, err := s.backups.ReadBackupStatement(call, ledger.NodeID(holderID), cluster.LogIndex(index))
+	return &archive.StatementResponse{Statement: string(statement)}, s.ConvertError(err)
 }
 
 // ReadBackupFrames returns one page of frames, from version first.

@@ -40,9 +40,10 @@ func (s *Snapshot) CopyWhileSigning(ctx context.Context, copyFiles func(context.
 	return err
 }
 
-// CanReplayState reports whether the records of a ledger give its whole state without a snapshot.
-func CanReplayState(genesis *ledger.Genesis) bool {
-	return genesis.GetFirstAvailableVersion() == ledger.GenesisID.Version && genesis.GetCopiedParent() == nil
+// StatementResponse is the response of GET /v1/backup/statements/{id}.
+type StatementResponse struct {
+	// Statement is empty while the voters hash the state.
+	Statement string `json:"statement"`
 }
 
 // statementCheck caches the verification of the newest snapshot's statement.

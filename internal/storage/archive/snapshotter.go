@@ -97,9 +97,9 @@ func (s *snapshotter) isSnapshotDue(signedVersion ledger.Version) bool {
 	return s.options.Genesis.GetLastSnapshotVersion(signedVersion) > s.snapshotVersion && (lacksSignature || time.Since(s.snapshotAt) >= s.options.SnapshotInterval)
 }
 
-// needsSignatureNow reports whether a restore depends on a newest snapshot that it would not accept.
+// needsSignatureNow reports whether the newest snapshot is unsigned, and a replay might not replace it.
 func (s *snapshotter) needsSignatureNow() bool {
-	return !CanReplayState(s.options.Genesis) && s.lacksSignature()
+	return s.options.Genesis.Parent != nil && s.lacksSignature()
 }
 
 func (s *snapshotter) listDamagedSnapshots() []ledger.Version {

@@ -1,0 +1,59 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"hubbard.example/ledgerkv/internal/storage/archive"
+	"hubbard.example/ledgerkv/internal/storage/store"
+)
+
+// errUnsignedState ends the refusal of a state that only its checksums and its additive digest cover.
+var errUnsignedState = errors.New("only a replay of the signed records can replace that state; --accept-unsigned-state uses it without authentication")
+
+func (p *parentState) warnOfUnsignedState(description string) {
+	p.addWarning("%s has no valid signature: whoever could write to its files may have changed values or added an admin", description)
+}
+
+// restoreSnapshot opens the state at the snapshot record in frame, and returns its description.
+// A snapshot without a valid statement is unusable, so removing the statement gains nothing.
+func (r *replay) restoreSnapshot(ctx context.Context, frame []byte) (stored archive.Snapshot, err error) {
+	if stored, err = r.source.ReadSnapshot(ctx, r.result.SnapshotVersion); err == nil {
+		err = checkManifest(stored.Manifest, frame, &r.records.tree)
+	}
+	if err != nil {
+		return stored, err
+	}
+	statement, statementErr := stored.OpenStatement(r.records.verifier)
+	if statementErr != nil && !r.AcceptUnsignedState {
+		return stored, fmt.Errorf("%w: %w", statementErr, errUnsignedState)
+	}
+	files, options := filepath.Join(r.directory, "download"), getStoreOptions(r.directory, r.Genesis)
+	if err := r.source.DownloadSnapshot(ctx, stored, vfs.Default, files, nil); err != nil {
+		return stored, err
+	}
+	if statementErr == nil {
+		r.parent.store, err = store.RestoreSignedSnapshot(options, files, statement)
+	} else {
+		err = r.restoreUnsignedSnapshot(stored, options, files)
+	}
+	return stored, errors.Join(err, os.RemoveAll(files))
+}
+
+func (r *replay) restoreUnsignedSnapshot(stored archive.Snapshot, options store.Options, files string) (err error) {
+	if r.parent.store, err = store.RestoreSnapshot(options, files, stored.GetVersion()); err != nil {
+		return err
+	}
+	// The store compared its keys with the downloaded manifest, which need not be the checked one.
+	if position := r.parent.store.GetPosition(); position.LastID != stored.Manifest.TransactionID || position.Digest.String() != stored.Manifest.StateDigest {
+		return fmt.Errorf("%w: its files hold digest %s at %s, expected %s at %s",
+			errWrongSnapshot, position.Digest, position.LastID, stored.Manifest.StateDigest, stored.Manifest.TransactionID)
+	}
+	r.parent.warnOfUnsignedState(fmt.Sprintf("the snapshot of version %d", stored.GetVersion()))
+	return nil
+}
