@@ -86,6 +86,31 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations: {summary: "The node cannot archive, so its ledger is not pruned."}
+      - alert: LedgerkvArchiveBehind
+        expr: ledgerkv_archive_lag_seconds > ledgerkv_archive_max_lag_seconds and ledgerkv_ready == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "The archive lacks transactions that are older than max_lag."}
+      - alert: LedgerkvArchiveScrubOverdue
+        expr: min by (cluster) (ledgerkv_archive_scrub_age_seconds) > 21 * 86400
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "No node has completed a pass over the archive for 21 days."}
+      - alert: LedgerkvScrubOverdue
+        expr: ledgerkv_scrub_age_seconds > 21 * 86400
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "The node has completed no pass over these files for 21 days."}
+      - alert: LedgerkvBackupOld
+        expr: time() - (max by (cluster) (ledgerkv_backup_timestamp_seconds) > 0) > 26 * 3600
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "The last backup is older than 26 hours."}
+      - alert: LedgerkvNoBackup
+        expr: max by (cluster) (ledgerkv_backup_timestamp_seconds) == 0 unless on (cluster) ledgerkv_archive_alarms
+        for: 26h
+        labels: {severity: warning}
+        annotations: {summary: "The cluster has no backup and no archive."}
       - alert: LedgerkvCertificateExpiring
         expr: ledgerkv_tls_certificate_expiry_timestamp_seconds - time() < 14 * 86400
         labels: {severity: warning}

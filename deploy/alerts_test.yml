@@ -225,3 +225,65 @@ tests:
         exp_alerts:
           - exp_labels: {cluster: bad, severity: warning}
             exp_annotations: {summary: "Every node has run a newer release for a day; run ledgerkv upgrade finalize."}
+  - interval: 1m
+    input_series:
+      - {series: 'ledgerkv_archive_lag_seconds{job="ledgerkv",cluster="bad",instance="bad1"}', values: 11x30}
+      - {series: 'ledgerkv_archive_max_lag_seconds{job="ledgerkv",cluster="bad",instance="bad1"}', values: 10x30}
+      - {series: 'ledgerkv_ready{job="ledgerkv",cluster="bad",instance="bad1"}', values: 1x30}
+      - {series: 'ledgerkv_archive_lag_seconds{job="ledgerkv",cluster="good",instance="good1"}', values: 11x30}
+      - {series: 'ledgerkv_archive_max_lag_seconds{job="ledgerkv",cluster="good",instance="good1"}', values: 60x30}
+      - {series: 'ledgerkv_ready{job="ledgerkv",cluster="good",instance="good1"}', values: 1x30}
+      - {series: 'ledgerkv_archive_lag_seconds{job="ledgerkv",cluster="good",instance="good2"}', values: 90x30}
+      - {series: 'ledgerkv_archive_max_lag_seconds{job="ledgerkv",cluster="good",instance="good2"}', values: 60x30}
+      - {series: 'ledgerkv_ready{job="ledgerkv",cluster="good",instance="good2"}', values: 0x30}
+    alert_rule_test:
+      - alertname: LedgerkvArchiveBehind
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {job: ledgerkv, cluster: bad, instance: bad1, severity: warning}
+            exp_annotations: {summary: "The archive lacks transactions that are older than max_lag."}
+  - interval: 1m
+    input_series:
+      - {series: 'ledgerkv_archive_scrub_age_seconds{job="ledgerkv",cluster="bad",instance="bad1"}', values: 2000000x30}
+      - {series: 'ledgerkv_archive_scrub_age_seconds{job="ledgerkv",cluster="good",instance="good1"}', values: 2000000x30}
+      - {series: 'ledgerkv_archive_scrub_age_seconds{job="ledgerkv",cluster="good",instance="good2"}', values: 1000000x30}
+    alert_rule_test:
+      - alertname: LedgerkvArchiveScrubOverdue
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {cluster: bad, severity: warning}
+            exp_annotations: {summary: "No node has completed a pass over the archive for 21 days."}
+  - interval: 1m
+    input_series:
+      - {series: 'ledgerkv_scrub_age_seconds{job="ledgerkv",cluster="bad",instance="bad1",kind="chunk"}', values: 2000000x30}
+      - {series: 'ledgerkv_scrub_age_seconds{job="ledgerkv",cluster="bad",instance="bad1",kind="store"}', values: 4000x30}
+    alert_rule_test:
+      - alertname: LedgerkvScrubOverdue
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {job: ledgerkv, cluster: bad, instance: bad1, kind: chunk, severity: warning}
+            exp_annotations: {summary: "The node has completed no pass over these files for 21 days."}
+  - interval: 5m
+    input_series:
+      - {series: 'ledgerkv_backup_timestamp_seconds{job="ledgerkv",cluster="bad",instance="bad1"}', values: 1x330}
+      - {series: 'ledgerkv_backup_timestamp_seconds{job="ledgerkv",cluster="good",instance="good1"}', values: 1x330}
+      - {series: 'ledgerkv_backup_timestamp_seconds{job="ledgerkv",cluster="good",instance="good2"}', values: 7200x330}
+      - {series: 'ledgerkv_backup_timestamp_seconds{job="ledgerkv",cluster="new",instance="new1"}', values: 0x330}
+    alert_rule_test:
+      - alertname: LedgerkvBackupOld
+        eval_time: 27h
+        exp_alerts:
+          - exp_labels: {cluster: bad, severity: warning}
+            exp_annotations: {summary: "The last backup is older than 26 hours."}
+  - interval: 5m
+    input_series:
+      - {series: 'ledgerkv_backup_timestamp_seconds{job="ledgerkv",cluster="bad",instance="bad1"}', values: 0x330}
+      - {series: 'ledgerkv_backup_timestamp_seconds{job="ledgerkv",cluster="good",instance="good1"}', values: 7200x330}
+      - {series: 'ledgerkv_backup_timestamp_seconds{job="ledgerkv",cluster="archived",instance="archived1"}', values: 0x330}
+      - {series: 'ledgerkv_archive_alarms{job="ledgerkv",cluster="archived",instance="archived1"}', values: 0x330}
+    alert_rule_test:
+      - alertname: LedgerkvNoBackup
+        eval_time: 27h
+        exp_alerts:
+          - exp_labels: {cluster: bad, severity: warning}
+            exp_annotations: {summary: "The cluster has no backup and no archive."}
