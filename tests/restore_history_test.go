@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/client"
+	"hubbard.example/ledgerkv/internal/admin/backup"
 	"hubbard.example/ledgerkv/internal/server/config"
 	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 	"hubbard.example/ledgerkv/ledger"
@@ -91,6 +92,13 @@ func TestHistorySurvivesRestoresAndRecoveries(t *testing.T) {
 	})
 	rebuildNode(ctx, t, second)
 	requireCustody(ctx, t, second, oldest)
+	added, err := second.AddMember(ctx, 0)
+	require.NoError(t, err)
+	require.NoError(t, added.Start())
+	waitUntil(ctx, t, "the added member votes", func() bool {
+		status, _ := added.GetStatus(ctx)
+		return status.Role == "follower"
+	})
 	expected := extendCustody(ctx, t, second)
 	require.Equal(t, oldest, expected[len(oldest):])
 	stopAndAudit(ctx, t, second)
@@ -153,6 +161,18 @@ func TestRestoredLedgerReportsTheHistoryThatItLacks(t *testing.T) {
 	child, link := startChildCluster(ctx, t, parent, 3, "restore", damaged)
 	rebuildNode(ctx, t, child)
 	requirePartialHistory(child, link.FirstVersion)
+	location := t.TempDir()
+	runCommand(ctx, t, listBackupArguments(child, location)...)
+	require.Contains(t, runCommand(ctx, t, "audit", "verify", "--archive", location, "--trust", child.TrustPath), "incomplete history")
+	stopAndAudit(ctx, t, child)
+	export := []string{"audit", "export", child.Nodes[0].GetLedgerDirectory()}
+	require.Contains(t, runFailingCommand(ctx, t, 1, export...), "no records before version")
+	require.Contains(t, runCommand(ctx, t, append(export, "--from", fmt.Sprint(link.FirstVersion))...), expected[0].TransactionID.String())
+
+	grandchild, _ := startChildCluster(ctx, t, child, 1, "restore", location)
+	requirePartialHistory(grandchild, link.FirstVersion)
+	whole, _ := startChildCluster(ctx, t, child, 1, "restore", location, "--history", intact)
+	requireCustody(ctx, t, whole, expected)
 }
 
 func TestHistoryBeyondTheLocalRetentionIsInTheNewArchive(t *testing.T) {
@@ -181,6 +201,8 @@ func TestHistoryBeyondTheLocalRetentionIsInTheNewArchive(t *testing.T) {
 		if next != archive {
 			command = append(command, "--history", archive.Location)
 		}
+		restored := runJSONCommand[backup.RestoreResult](ctx, t, listDryRunArguments(t, cluster, "restore", archive.Location)...)
+		require.Zero(t, restored.Parent.FirstVersion, "the archive alone has the whole history")
 		cluster = start(next, command...)
 		genesis, err := config.LoadGenesis(cluster.GetConfigDirectory())
 		require.NoError(t, err)
