@@ -66,6 +66,18 @@ func (s Source) findRestoredGenesis(from ledger.Version) (genesis *ledger.Genesi
 	return genesis, nil
 }
 
+// resolveFirstVersion returns from or, for 0, the first version that the ledger states to have.
+func (s Source) resolveFirstVersion(from ledger.Version) ledger.Version {
+	if from != 0 {
+		return from
+	}
+	// The caller's own listing reports an error.
+	if genesis, _ := s.findRestoredGenesis(ledger.GenesisID.Version); genesis != nil {
+		return genesis.GetFirstAvailableVersion()
+	}
+	return 0
+}
+
 // checkVersionAvailable returns ErrHistoryUnavailable if the ledger of genesis never had version.
 func checkVersionAvailable(genesis *ledger.Genesis, version ledger.Version) error {
 	if first := genesis.GetFirstAvailableVersion(); version < first {

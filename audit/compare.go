@@ -43,6 +43,7 @@ func Compare(ctx context.Context, sources []Source, from ledger.Version) (*Compa
 	if len(sources) < 2 {
 		return nil, fmt.Errorf("compare ledgers: directory count is %d, expected at least 2", len(sources))
 	}
+	from = sources[0].resolveFirstVersion(from)
 	result := &CompareResult{Replicas: make([]Replica, len(sources))}
 	geneses := make([]*ledger.Genesis, len(sources))
 	firstFiles := make([]chunkFile, len(sources))

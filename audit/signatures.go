@@ -59,6 +59,7 @@ func (s Source) getSignatureOptions() SignatureOptions {
 // FindSignedVersion returns the highest version, up to versions.To, that a verified
 // checkpoint covers, or 0. It reads the chunks from versions.From on.
 func (s Source) FindSignedVersion(ctx context.Context, versions Range) (ledger.Version, error) {
+	versions.From = s.resolveFirstVersion(versions.From)
 	coverage, err := s.readSignedBatches(ctx, recordSelector{versions: versions, matches: func(*ledger.Record) bool { return false }}, nil)
 	return min(coverage.SignedVersion, cmp.Or(versions.To, coverage.SignedVersion)), err
 }
