@@ -52,9 +52,9 @@ func getCPUTime() time.Duration {
 }
 
 func printCPUTime(name, unit string, count int, run func() error) error {
-	start := getCPUTime()
+	start, startTime := getCPUTime(), time.Now()
 	err := run()
-	fmt.Printf("%-34s %7.3f µs per %s\n", name, (getCPUTime()-start).Seconds()*1e6/float64(count), unit)
+	fmt.Printf("%-34s %7.3f µs per %-7s in %4.1f s\n", name, (getCPUTime()-start).Seconds()*1e6/float64(count), unit, time.Since(startTime).Seconds())
 	return err
 }
 
@@ -71,6 +71,13 @@ func runMeasurements(snapshotCount int) (err error) {
 			return nil
 		})
 	}
+	_ = printCPUTime("LtHash, AES-CTR expansion alone", "handoff", multisetHandoffCount, func() error {
+		vector := make([]byte, latticeBytes)
+		for index := range 3 * multisetHandoffCount {
+			expandWithAES(ledger.Hash{byte(index)}, vector)
+		}
+		return nil
+	})
 	directory, err := os.MkdirTemp("", "statehash-")
 	if err != nil {
 		return err

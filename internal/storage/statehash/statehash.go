@@ -1,4 +1,4 @@
-// Package statehash defines the state hash: SHA-256 over the logical rows of a
+// Package statehash defines the state hash: two levels of SHA-256 over the logical rows of a
 // replica's state, in order. docs/ledger-format.md specifies the encoding.
 //
 // Invariant: the hash depends on the rows alone, and not on the files, flushes,
@@ -10,8 +10,10 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"hash"
+	"hash/crc32"
 
 	"hubbard.example/ledgerkv/internal/base/codec"
 	"hubbard.example/ledgerkv/ledger"
@@ -21,7 +23,13 @@ const (
 	domainPrefix = "ledgerkv state v1\n"
 	// bufferBytes of rows are hashed in one call, since a call per field costs as much as the hash.
 	bufferBytes = 32 << 10
+	// meanSegmentRowCount rows are in a segment, on average.
+	meanSegmentRowCount = 4096
+	// maxWaitingBytes of segment hashes wait for the earlier parts, whatever keys clients choose.
+	maxWaitingBytes = 4 << 20
 )
+
+var crcTable = crc32.MakeTable(crc32.Castagnoli)
 
 // Kind selects the content of a row. Rows are ordered by kind, and then by key.
 type Kind byte
@@ -48,38 +56,83 @@ type Row struct {
 	Key, Value []byte
 }
 
-// Hasher computes the hash of rows that arrive in order.
-type Hasher struct {
-	hash    hash.Hash
-	buffer  []byte
-	lastRow Row // without its value
+// StartsSegment reports whether a row with key begins a segment. Segments are hashed
+// independently, and depend on the keys alone, so each replica may divide the work as it likes.
+func StartsSegment(key []byte) bool {
+	return crc32.Checksum(key, crcTable)%meanSegmentRowCount == 0
 }
 
-// NewHasher returns the Hasher of the empty state.
-func NewHasher() *Hasher {
-	return &Hasher{hash: sha256.New(), buffer: []byte(domainPrefix)}
+// Part passes consecutive rows to addRow, which does not retain them.
+type Part func(addRow func(Row) error) error
+
+// ErrRowOrder reports rows that are not ascending, or a part that starts within a segment.
+var ErrRowOrder = errors.New("invalid order of rows")
+
+// HashRows returns the hash of the rows of parts, each of which but the first starts
+// a segment. runTasks starts its tasks in order, and may run them concurrently.
+func HashRows(runTasks func(count int, run func(index int) error) error, parts ...Part) (ledger.Hash, error) {
+	outer := sha256.New()
+	outer.Write([]byte(domainPrefix))
+	// turns[index] is closed once the parts before index have written to outer.
+	turns := make([]chan struct{}, len(parts)+1)
+	for index := range turns {
+		turns[index] = make(chan struct{})
+	}
+	close(turns[0])
+	err := runTasks(len(parts), func(index int) error {
+		defer close(turns[index+1])
+		hasher := partHasher{outer: outer, turn: turns[index], segment: sha256.New(), isFirstPart: index == 0}
+		err := parts[index](hasher.addRow)
+		hasher.finishSegment()
+		hasher.writeSegmentHashes()
+		return err
+	})
+	return ledger.Hash(outer.Sum(nil)), err
 }
 
-// AddRow fails unless row follows the previous one. It does not retain row.
-func (h *Hasher) AddRow(row Row) error {
-	if cmp.Or(cmp.Compare(row.Kind, h.lastRow.Kind), bytes.Compare(row.Key, h.lastRow.Key)) <= 0 {
-		return fmt.Errorf("row of kind %d and key %.64q follows kind %d and key %.64q, expected ascending order", row.Kind, row.Key, h.lastRow.Kind, h.lastRow.Key)
+type partHasher struct {
+	outer, segment hash.Hash
+	turn           <-chan struct{}
+	isFirstPart    bool
+	rows           []byte
+	segmentHashes  []byte
+	// lastRow has no value, and kind 0 before the first row.
+	lastRow Row
+}
+
+func (h *partHasher) addRow(row Row) error {
+	switch {
+	case cmp.Or(cmp.Compare(row.Kind, h.lastRow.Kind), bytes.Compare(row.Key, h.lastRow.Key)) <= 0:
+		return fmt.Errorf("%w: kind %d and key %.64q follow kind %d and key %.64q", ErrRowOrder, row.Kind, row.Key, h.lastRow.Kind, h.lastRow.Key)
+	case StartsSegment(row.Key):
+		if h.finishSegment(); len(h.segmentHashes) >= maxWaitingBytes {
+			h.writeSegmentHashes()
+		}
+	case h.lastRow.Kind == 0 && !h.isFirstPart:
+		return fmt.Errorf("%w: a part starts with key %.64q, which starts no segment", ErrRowOrder, row.Key)
 	}
 	h.lastRow.Kind, h.lastRow.Key = row.Kind, append(h.lastRow.Key[:0], row.Key...)
-	h.buffer = codec.AppendBytes(codec.AppendBytes(append(h.buffer, byte(row.Kind)), row.Key), row.Value)
-	if len(h.buffer) >= bufferBytes {
-		h.flushBuffer()
+	if h.rows = codec.AppendBytes(codec.AppendBytes(append(h.rows, byte(row.Kind)), row.Key), row.Value); len(h.rows) >= bufferBytes {
+		h.hashBufferedRows()
 	}
 	return nil
 }
 
-func (h *Hasher) flushBuffer() {
-	h.hash.Write(h.buffer)
-	h.buffer = h.buffer[:0]
+func (h *partHasher) hashBufferedRows() {
+	h.segment.Write(h.rows)
+	h.rows = h.rows[:0]
 }
 
-// GetHash returns the hash of the rows so far.
-func (h *Hasher) GetHash() ledger.Hash {
-	h.flushBuffer()
-	return ledger.Hash(h.hash.Sum(nil))
+func (h *partHasher) finishSegment() {
+	if h.lastRow.Kind != 0 {
+		h.hashBufferedRows()
+		h.segmentHashes = h.segment.Sum(h.segmentHashes)
+		h.segment.Reset()
+	}
+}
+
+func (h *partHasher) writeSegmentHashes() {
+	<-h.turn
+	h.outer.Write(h.segmentHashes)
+	h.segmentHashes = h.segmentHashes[:0]
 }

@@ -22,20 +22,24 @@ func HashDelta(options Options, path string) (hashed HashedState, err error) {
 		if err != nil {
 			return err
 		}
-		hasher := statehash.NewHasher()
-		changes, err := newDeltaMerger([]*sstable.Reader{reader}, nil)
-		var value []byte
-		for found := len(changes.cursors) > 0; found && err == nil; {
-			cursor := changes.cursors[0]
-			value = append(codec.AppendBool(value[:0], cursor.isDelete), cursor.value...)
-			if err = hasher.AddRow(statehash.Row{Kind: statehash.KindStoredChange, Key: cursor.key, Value: value}); err == nil {
-				found, err = cursor.readRow()
-			}
-		}
-		hashed = HashedState{Index: delta.Log.Index, Statement: ledger.StateStatement{ID: delta.LastID, Root: delta.root, StateHash: hasher.GetHash()}}
-		return errors.Join(err, changes.closeIterators())
+		hashed = HashedState{Index: delta.Log.Index, Statement: ledger.StateStatement{ID: delta.LastID, Root: delta.root}}
+		hashed.Statement.StateHash, err = statehash.HashRows(options.RunTasks, func(addRow func(statehash.Row) error) error { return visitChanges(reader, addRow) })
+		return err
 	})
 	return hashed, err
+}
+
+func visitChanges(delta *sstable.Reader, visit func(statehash.Row) error) error {
+	changes, err := newDeltaMerger([]*sstable.Reader{delta}, nil, keyRange{})
+	var value []byte
+	for found := len(changes.cursors) > 0; found && err == nil; {
+		cursor := changes.cursors[0]
+		value = append(codec.AppendBool(value[:0], cursor.isDelete), cursor.value...)
+		if err = visit(statehash.Row{Kind: statehash.KindStoredChange, Key: cursor.key, Value: value}); err == nil {
+			found, err = cursor.readRow()
+		}
+	}
+	return errors.Join(err, changes.closeIterators())
 }
 
 // HashRetainedDelta is HashDelta for the store's own delta that ends at index.

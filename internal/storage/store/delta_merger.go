@@ -21,14 +21,14 @@ type deltaCursor struct {
 	isDelete   bool
 }
 
-func newDeltaCursor(iterator sstable.Iterator, ordinal int, prefix []byte) *deltaCursor {
+func newDeltaCursor(iterator sstable.Iterator, ordinal int, prefix []byte, keys keyRange) *deltaCursor {
 	cursor := &deltaCursor{ordinal: ordinal}
-	row, isFirst := iterator.SeekGE(prefix, 0), true
+	row, isFirst := iterator.SeekGE(slices.Concat(prefix, keys.start), 0), true
 	cursor.readRow = func() (found bool, err error) {
 		if !isFirst {
 			row = iterator.Next()
 		}
-		if isFirst = false; row == nil || !bytes.HasPrefix(row.K.UserKey, prefix) {
+		if isFirst = false; row == nil || !bytes.HasPrefix(row.K.UserKey, prefix) || keys.end != nil && bytes.Compare(row.K.UserKey[len(prefix):], keys.end) >= 0 {
 			return false, iterator.Error()
 		}
 		cursor.key, cursor.isDelete = row.K.UserKey[len(prefix):], row.Kind() == sstable.InternalKeyKindDelete
@@ -45,7 +45,7 @@ func compareCursors(left, right *deltaCursor) int {
 	return cmp.Or(bytes.Compare(left.key, right.key), cmp.Compare(right.ordinal, left.ordinal))
 }
 
-// deltaMerger reads, from consecutive deltas, the last write of each row with a prefix.
+// deltaMerger reads, from consecutive deltas, the last write of each row in a range.
 type deltaMerger struct {
 	iterators []sstable.Iterator
 	// cursors holds those with a row, by key and then the latest delta first.
@@ -54,7 +54,7 @@ type deltaMerger struct {
 }
 
 // newDeltaMerger returns a merger that the caller closes, also after an error.
-func newDeltaMerger(deltas []*sstable.Reader, prefix []byte) (*deltaMerger, error) {
+func newDeltaMerger(deltas []*sstable.Reader, prefix []byte, keys keyRange) (*deltaMerger, error) {
 	merger := &deltaMerger{}
 	for ordinal, delta := range deltas {
 		iterator, err := delta.NewPointIter(context.Background(), newIteratorOptions(delta))
@@ -62,7 +62,7 @@ func newDeltaMerger(deltas []*sstable.Reader, prefix []byte) (*deltaMerger, erro
 			return merger, classifyParseError(err)
 		}
 		merger.iterators = append(merger.iterators, iterator)
-		if err := merger.advanceCursor(newDeltaCursor(iterator, ordinal, prefix)); err != nil {
+		if err := merger.advanceCursor(newDeltaCursor(iterator, ordinal, prefix, keys)); err != nil {
 			return merger, err
 		}
 	}

@@ -69,7 +69,7 @@ func (s *Store) copyRows(reader *StateReader, verify func(ledger.StateStatement)
 	point.previousIndex, point.retention = 0, snapshot.Retention{FlushOrdinal: cadence.IntervalFlushes, NewestBase: base, OldestBase: base}
 	// Tombstones arrive among the live rows, but sort after them.
 	rows, tombstones := &tableSeries{store: s, name: "rows"}, &tableSeries{store: s, name: "tombstones"}
-	statement, err := reader.hashState(nil, func(row statehash.Row) error {
+	statement, err := reader.hashState(nil, nil, func(row statehash.Row) error {
 		switch {
 		case row.Kind == statehash.KindActiveClient:
 			return rows.addRow(keyspacePages, requesttable.AppendPageKey(nil, row.Key, point.retention.FlushOrdinal), row.Value)
@@ -78,7 +78,7 @@ func (s *Store) copyRows(reader *StateReader, verify func(ledger.StateStatement)
 		case row.Kind == statehash.KindTerm:
 			return rows.addRow(keyspaceTerms, row.Key, row.Value)
 		case row.Kind == statehash.KindPosition:
-			return rows.addRow(keyspaceMetadata, nil, point.encodeRow(reader.ledgerID))
+			return rows.addRow(keyspaceMetadata, nil, point.encodeRow(s.options.Genesis.LedgerID))
 		case row.Value[0] == 0:
 			return rows.addRow(keyspaceLive, row.Key, row.Value[1:])
 		default:

@@ -86,7 +86,7 @@ func openState(options Options, source *snapshot.Directory, contents snapshot.Co
 	if !slices.Contains(contents.Deltas, index) && !slices.Contains(contents.Bases, index) {
 		return nil, fmt.Errorf("%w: no base or delta has log index %d", ErrNotRetained, index)
 	}
-	reader := &StateReader{ledgerID: options.Genesis.LedgerID, point: newGenesisMetadata(options.Genesis)}
+	reader := &StateReader{options: options, point: newGenesisMetadata(options.Genesis)}
 	if bases := selectThrough(contents.Bases, index); len(bases) > 0 {
 		var path string
 		if path, err = retainBase(source.GetPath(snapshot.FormatBaseName(bases[len(bases)-1]))); err == nil {
@@ -125,7 +125,7 @@ func (r *StateReader) openDelta(options Options, path string) error {
 	var delta metadata
 	if err == nil {
 		r.deltas, r.closers = append(r.deltas, table), append(r.closers, table.Close)
-		delta, err = readDeltaMetadata(table, r.ledgerID)
+		delta, err = readDeltaMetadata(table, r.options.Genesis.LedgerID)
 	}
 	if err != nil {
 		return fmt.Errorf("read table %s: %w", path, classifyParseError(err))

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -22,8 +23,8 @@ var errScanStopped = errors.New("scan stopped")
 
 // StateReader reads the logical rows of one flush point. One goroutine uses it.
 type StateReader struct {
-	ledgerID string
-	point    metadata
+	options Options
+	point   metadata
 	// base is nil for the empty store; view is the reader of its rows.
 	base *database
 	view pebble.Reader
@@ -45,64 +46,121 @@ func (r *StateReader) Close() (err error) {
 // ComputeStatement reads every row once. It fails with ErrDamaged if the keys
 // do not have the recorded state digest, so that no replica signs a corrupt state.
 func (r *StateReader) ComputeStatement(throttle Throttle) (ledger.StateStatement, error) {
-	return r.hashState(throttle, func(statehash.Row) error { return nil })
+	boundaries, err := r.findPartBoundaries(minPartitionBytes)
+	if err != nil {
+		return ledger.StateStatement{}, err
+	}
+	return r.hashState(boundaries, throttle.serializeCalls(), nil)
 }
 
-// hashState is ComputeStatement that passes each hashed row to visit, which must not retain it.
-func (r *StateReader) hashState(throttle Throttle, visit func(statehash.Row) error) (ledger.StateStatement, error) {
-	hasher, pendingBytes := statehash.NewHasher(), 0
-	var actual Position
-	err := r.visitRows(&actual, func(row statehash.Row) error {
-		if err := hasher.AddRow(row); err != nil {
-			return markDamage(err)
+// keyRange holds the keys from start up to end, without a prefix byte. A nil end is unbounded.
+type keyRange struct {
+	start, end []byte
+}
+
+func (k keyRange) encodeBounds(space keyspace) (start, end []byte) {
+	if k.end == nil {
+		return space.encodeKey(k.start), (space + 1).encodeKey(nil)
+	}
+	return space.encodeKey(k.start), space.encodeKey(k.end)
+}
+
+// findPartBoundaries returns live keys that start a segment, and divide the base into ranges of about minBytes or more.
+func (r *StateReader) findPartBoundaries(minBytes uint64) (boundaries [][]byte, err error) {
+	if r.base == nil {
+		return nil, nil
+	}
+	estimates, err := r.base.partitionLiveRows(minBytes)
+	for index := 0; index < len(estimates) && err == nil; index++ {
+		keys := keyRange{start: estimates[index][1:]}
+		if index+1 < len(estimates) {
+			keys.end = estimates[index+1][1:]
 		}
-		if pendingBytes += len(row.Key) + len(row.Value); pendingBytes >= throttleUnitBytes {
-			if err := throttle.waitForBytes(pendingBytes); err != nil {
+		if err = r.scanRows(keyspaceLive, keys, func(key, _ []byte) error {
+			if !statehash.StartsSegment(key) {
+				return nil
+			}
+			boundaries = append(boundaries, bytes.Clone(key))
+			return errScanStopped
+		}); errors.Is(err, errScanStopped) {
+			err = nil
+		}
+	}
+	return boundaries, err
+}
+
+// hashState is ComputeStatement with one task per range between boundaries. It passes
+// each hashed row to observe, unless that is nil.
+func (r *StateReader) hashState(boundaries [][]byte, throttle Throttle, observe func(statehash.Row) error) (ledger.StateStatement, error) {
+	boundaries = slices.Concat([][]byte{nil}, boundaries, [][]byte{nil})
+	sums := make([]Position, len(boundaries)-1)
+	var parts []statehash.Part
+	for index := range sums {
+		parts = append(parts, func(addRow func(statehash.Row) error) error {
+			pendingBytes := 0
+			if err := r.visitRows(keyRange{boundaries[index], boundaries[index+1]}, &sums[index], func(row statehash.Row) error {
+				err := markDamage(addRow(row))
+				if pendingBytes += len(row.Key) + len(row.Value); err == nil && pendingBytes >= throttleUnitBytes {
+					err, pendingBytes = throttle.waitForBytes(pendingBytes), 0
+				}
+				if err != nil || observe == nil {
+					return err
+				}
+				return observe(row)
+			}); err != nil {
 				return err
 			}
-			pendingBytes = 0
-		}
-		return visit(row)
-	})
-	if err == nil {
-		err = cmp.Or(throttle.waitForBytes(pendingBytes), actual.compareDigest(r.point.Position))
+			return throttle.waitForBytes(pendingBytes)
+		})
 	}
-	if err != nil {
+	stateHash, err := statehash.HashRows(r.options.RunTasks, parts...)
+	var actual Position
+	for _, sum := range sums {
+		actual.Digest.AddHash(ledger.Hash(sum.Digest))
+		actual.KeyCount += sum.KeyCount
+	}
+	if err = cmp.Or(err, actual.compareDigest(r.point.Position)); err != nil {
 		return ledger.StateStatement{}, fmt.Errorf("verify state at %s: %w", r.point.LastID, err)
 	}
-	return ledger.StateStatement{ID: r.point.LastID, Root: r.point.root, StateHash: hasher.GetHash()}, nil
+	return ledger.StateStatement{ID: r.point.LastID, Root: r.point.root, StateHash: stateHash}, nil
 }
 
-// visitRows visits the logical rows in order, and adds the live keys to actual.
-func (r *StateReader) visitRows(actual *Position, visit func(statehash.Row) error) error {
+// visitRows visits the logical rows of keys in order, and adds the live ones to actual.
+// The first range also has the rows before all keys, and the last range those after them.
+func (r *StateReader) visitRows(keys keyRange, actual *Position, visit func(statehash.Row) error) (err error) {
 	newVisitor := func(kind statehash.Kind) func(key, value []byte) error {
 		return func(key, value []byte) error { return visit(statehash.Row{Kind: kind, Key: key, Value: value}) }
 	}
-	pages := requesttable.PageMerger{Visit: newVisitor(statehash.KindActiveClient)}
+	if keys.start == nil {
+		pages := requesttable.PageMerger{Visit: newVisitor(statehash.KindActiveClient)}
+		if err = r.scanRows(keyspacePages, keyRange{}, pages.AddPage); err == nil {
+			err = pages.FinishPages()
+		}
+		if err == nil {
+			err = r.scanRows(keyspaceInactive, keyRange{}, newVisitor(statehash.KindInactiveClient))
+		}
+		if err == nil {
+			err = r.scanRows(keyspaceTerms, keyRange{}, newVisitor(statehash.KindTerm))
+		}
+	}
+	if err == nil {
+		err = r.visitKeys(keys, actual, newVisitor(statehash.KindKey))
+	}
+	if err != nil || keys.end != nil {
+		return err
+	}
 	// The previous flush point and the retention describe files, and not the state.
 	position := r.point
 	position.previousIndex, position.retention = 0, snapshot.Retention{}
-	for _, step := range []func() error{
-		func() error { return r.scanKeyspace(keyspacePages, pages.AddPage) },
-		pages.FinishPages,
-		func() error { return r.scanKeyspace(keyspaceInactive, newVisitor(statehash.KindInactiveClient)) },
-		func() error { return r.scanKeyspace(keyspaceTerms, newVisitor(statehash.KindTerm)) },
-		func() error { return r.visitKeys(actual, newVisitor(statehash.KindKey)) },
-		func() error { return newVisitor(statehash.KindPosition)(nil, position.encodeRow(r.ledgerID)) },
-	} {
-		if err := step(); err != nil {
-			return err
-		}
-	}
-	return nil
+	return newVisitor(statehash.KindPosition)(nil, position.encodeRow(r.options.Genesis.LedgerID))
 }
 
 // visitKeys merges the live rows and the tombstones. It omits a tombstone that a
 // live row supersedes, since the flush points decide whether one exists.
-func (r *StateReader) visitKeys(actual *Position, visit func(key, value []byte) error) error {
+func (r *StateReader) visitKeys(keys keyRange, actual *Position, visit func(key, value []byte) error) error {
 	var tombstoneErr error
 	readTombstone, stop := iter.Pull2(func(yield func(key, value []byte) bool) {
-		tombstoneErr = r.scanKeyspace(keyspaceTombstones, func(key, value []byte) error {
+		tombstoneErr = r.scanRows(keyspaceTombstones, keys, func(key, value []byte) error {
 			if !yield(key, value) {
 				return errScanStopped
 			}
@@ -116,7 +174,7 @@ func (r *StateReader) visitKeys(actual *Position, visit func(key, value []byte) 
 		return visit(key, buffer)
 	}
 	deletedKey, deletedID, hasTombstone := readTombstone()
-	err := r.scanKeyspace(keyspaceLive, func(key, value []byte) (err error) {
+	err := r.scanRows(keyspaceLive, keys, func(key, value []byte) (err error) {
 		for ; err == nil && hasTombstone && bytes.Compare(deletedKey, key) <= 0; deletedKey, deletedID, hasTombstone = readTombstone() {
 			if !bytes.Equal(deletedKey, key) {
 				err = visitEntry(deletedKey, deletedID, true)
@@ -133,12 +191,13 @@ func (r *StateReader) visitKeys(actual *Position, visit func(key, value []byte) 
 	return cmp.Or(err, tombstoneErr)
 }
 
-// scanKeyspace visits the stored rows of a keyspace in order, without the prefix byte.
-func (r *StateReader) scanKeyspace(space keyspace, visit func(key, value []byte) error) (err error) {
-	changes, err := newDeltaMerger(r.deltas, space.encodeKey(nil))
+// scanRows visits the stored rows of keys in order, without the prefix byte.
+func (r *StateReader) scanRows(space keyspace, keys keyRange, visit func(key, value []byte) error) (err error) {
+	changes, err := newDeltaMerger(r.deltas, space.encodeKey(nil), keys)
 	defer func() { err = cmp.Or(err, changes.closeIterators()) }()
 	if err == nil && r.base != nil {
-		err = r.base.scanKeyspace(r.view, space, func(key, value []byte) error {
+		start, end := keys.encodeBounds(space)
+		err = r.base.scanRows(r.view, start, end, func(key, value []byte) error {
 			if isChanged, err := changes.visitThrough(key, visit); err != nil || isChanged {
 				return err
 			}

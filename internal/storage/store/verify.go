@@ -52,8 +52,8 @@ func (s *Store) VerifyDigest(throttle Throttle) error {
 	if err != nil {
 		return err
 	}
-	reader := &StateReader{ledgerID: s.options.Genesis.LedgerID, point: point, base: s.database, view: disk}
-	statement, err := reader.ComputeStatement(s.endAtClose(throttle))
+	reader := &StateReader{options: s.options, point: point, base: s.database, view: disk}
+	statement, err := reader.hashState(nil, s.endAtClose(throttle), nil)
 	if err == nil {
 		s.scrubbed.Store(&HashedState{Index: point.Log.Index, Statement: statement})
 	}
@@ -135,7 +135,7 @@ func validateTable(reader *sstable.Reader) error {
 
 // readBase opens a base read-only, calls verify if it is not nil, and returns the metadata.
 func readBase(options Options, path string, verify func(*StateReader) error) (metadata, error) {
-	reader := &StateReader{ledgerID: options.Genesis.LedgerID}
+	reader := &StateReader{options: options}
 	err := reader.openBase(options, path)
 	if err == nil && reader.point.retention.FlushOrdinal == 0 {
 		err = fmt.Errorf("%w: no metadata row", ErrDamaged)

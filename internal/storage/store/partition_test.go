@@ -1,0 +1,90 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/storage/snapshot"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+func TestRowsOfOverlappingDeltasArePartitionedEvenly(t *testing.T) {
+	const deltaCount, rowsPerDelta = 4, 8000
+	options := newTestOptions(vfs.NewMem())
+	store := openTestStore(t, options)
+	for deltaIndex := range deltaCount {
+		position := store.GetPosition()
+		record := ledger.Record{Kind: ledger.KindTransaction, ID: ledger.TransactionID{Term: 2, Version: position.LastID.Version + 1}, Time: position.Time}
+		for rowIndex := range rowsPerDelta {
+			key := fmt.Appendf(nil, "shared/prefix/%06d", rowIndex*deltaCount+deltaIndex)
+			record.Writes = append(record.Writes, ledger.Write{Key: key, Value: make([]byte, 100)})
+		}
+		applyAndFlushRecord(t, store, &record)
+	}
+
+	base := store.database
+	boundaries, err := base.partitionLiveRows(1)
+	require.NoError(t, err)
+	require.True(t, slices.IsSortedFunc(boundaries, bytes.Compare))
+	require.LessOrEqual(t, len(boundaries), partitionCount)
+	start := keyspaceLive.encodeKey(nil)
+	for _, end := range append(boundaries, (keyspaceLive + 1).encodeKey(nil)) {
+		var part Position
+		require.NoError(t, base.scanRows(base.DB, start, end, part.addLiveRow))
+		require.LessOrEqual(t, part.KeyCount, uint64(2*deltaCount*rowsPerDelta/partitionCount), "range from %q", start)
+		start = end
+	}
+
+	boundaries, err = base.partitionLiveRows(minPartitionBytes)
+	require.NoError(t, err)
+	require.Empty(t, boundaries)
+}
+
+func TestStateHashIsIndependentOfThePartition(t *testing.T) {
+	const keyCount, writesPerDelta = 40_000, 2500
+	options := newTestOptions(vfs.NewMem())
+	options.Genesis.SnapshotInterval = 1000
+	store, random := openTestStore(t, options), rand.New(rand.NewPCG(1, 2))
+	entryHashes := map[int]ledger.Hash{}
+	// The deltas after the base put and delete keys on both sides of each boundary.
+	for range snapshot.BaseIntervalFlushes + 6 {
+		position := store.GetPosition()
+		record := ledger.Record{Kind: ledger.KindTransaction, ID: ledger.TransactionID{Term: 2, Version: position.LastID.Version + 1}, Time: position.Time}
+		for _, index := range random.Perm(keyCount)[:writesPerDelta] {
+			write := ledger.Write{Key: fmt.Appendf(nil, "key/%06d", index), Delete: random.IntN(4) == 0}
+			write.ReplacedHash, write.Replaces = entryHashes[index]
+			if delete(entryHashes, index); !write.Delete {
+				entryHashes[index] = ledger.HashEntry(write.Key, record.ID.Version, nil)
+			}
+			record.Writes = append(record.Writes, write)
+		}
+		applyAndFlushRecord(t, store, &record)
+	}
+	reader, err := store.OpenRetainedState(store.GetDurableIndex())
+	require.NoError(t, err)
+	reader.options.Deterministic = false
+	boundaries, err := reader.findPartBoundaries(1)
+	require.NoError(t, err)
+	require.Greater(t, len(boundaries), 2)
+	actual, err := reader.hashState(boundaries, nil, nil)
+	require.NoError(t, errors.Join(err, reader.Close()))
+	require.Equal(t, scrubState(t, store), actual)
+}
+
+func applyAndFlushRecord(t *testing.T, store *Store, record *ledger.Record) {
+	t.Helper()
+	batch := &transaction.Batch{BatchHeader: transaction.BatchHeader{Term: 2, FirstVersion: record.ID.Version, Time: record.Time}}
+	batch.Frames, batch.RecordCount = record.AppendFrame(nil), 1
+	flush, err := store.ApplyEntry(cluster.LogPosition{Term: 2, Index: store.GetPosition().Log.Index + 1}, batch)
+	require.NoError(t, err)
+	require.NoError(t, writeTestFlush(store, flush))
+}
