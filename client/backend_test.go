@@ -19,6 +19,7 @@ import (
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/server/admission"
 	"hubbard.example/ledgerkv/internal/server/httpapi"
 	"hubbard.example/ledgerkv/internal/server/service"
 	"hubbard.example/ledgerkv/ledger"
@@ -50,7 +51,10 @@ func startAPINodes(t *testing.T, faults *rand.Rand) (*Client, *memoryBackend) {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
 		logger := slog.New(slog.DiscardHandler)
-		server := httpapi.NewServer(httpapi.Options{Service: service.New(service.Options{Backend: backend, Ledger: backend, Logger: logger}), Registry: prometheus.NewRegistry(), Logger: logger, LoopbackOnly: true})
+		limits, err := admission.ComputeLimits(1<<30, 65_536, 8)
+		require.NoError(t, err)
+		controller := admission.NewController(limits, func() int { return 0 })
+		server := httpapi.NewServer(httpapi.Options{Admission: controller, Service: service.New(service.Options{Backend: backend, Ledger: backend, Logger: logger}), Registry: prometheus.NewRegistry(), Logger: logger, LoopbackOnly: true})
 		var serving sync.WaitGroup
 		serving.Go(func() { assert.NoError(t, server.Serve(listener)) })
 		t.Cleanup(func() {

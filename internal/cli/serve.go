@@ -65,7 +65,7 @@ leadership, answers the requests in flight and exits with status 0.`,
 			if options.PeerRoutes, err = parsePeerRoutes(routes, options.Config); err != nil {
 				return err
 			}
-			host.TuneServer(options.Config.MemoryBudgetBytes - store.GetOffHeapBytes(options.Config.GetCacheBytes()))
+			host.TuneServer(options.Config.GetAllocatableBytes() - store.GetOffHeapBytes(options.Config.GetCacheBytes()))
 			options.Logger = logger.With("cluster", options.Config.Genesis.Name, "node_id", options.Config.NodeID)
 			return node.Run(command.Context(), options)
 		},

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/server/admission"
 	"hubbard.example/ledgerkv/internal/server/service"
 )
 
@@ -24,18 +25,23 @@ func (s *Server) serveBothServers(listener net.Listener) error {
 	if err != nil {
 		return err
 	}
+	monitor, err := startCloseMonitor()
+	if err != nil {
+		return err
+	}
 	// Shutdown closes private. A failure of Serve shows as status 502.
-	go func() { _ = s.httpServer.Serve(private) }()
+	go func() { _ = s.httpServer.Serve(newLimitedListener(private, s, monitor)) }()
 
 	errorLog := slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug)
 	proxy := &httputil.ReverseProxy{
 		Rewrite: func(request *httputil.ProxyRequest) {
 			request.Out.URL.Scheme, request.Out.URL.Host = "http", private.Addr().String()
 		},
-		Transport: &http.Transport{MaxIdleConnsPerHost: s.limits.maxConnections, DisableCompression: true}, ErrorLog: errorLog,
+		Transport: &http.Transport{MaxIdleConnsPerHost: s.admission.GetLimits().ConnectionCount, DisableCompression: true}, ErrorLog: errorLog,
 	}
 	transactionRoute, _, _ := s.findRoute([]byte(http.MethodPost), []byte("/v1/transactions"))
 	server := &s.standardServer
+	server.ConnContext = func(_ context.Context, connection net.Conn) context.Context { return getClient(connection) }
 	server.Handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if s.isPlainTransaction(request) {
 			startTime := time.Now()
@@ -72,9 +78,9 @@ func (s *Server) isPlainTransaction(request *http.Request) bool {
 // that only the HTTP server differs. It returns the status code.
 func (s *Server) serveTransaction(writer http.ResponseWriter, request *http.Request) int {
 	e := exchangePool.Get().(*exchange)
-	e.memory.budget = &s.budget
+	e.call.Start(admission.GetClient(request.Context()))
 	defer func() { _ = e.Close() }()
-	e.call.Start(context.Background(), defaultTimeout)
+	e.call.RestartTimeout(defaultTimeout)
 	statusCode := http.StatusOK
 	if failure := s.executeTransaction(e, request); failure != nil {
 		statusCode = httpStatuses[failure.Code]
@@ -90,7 +96,7 @@ func (s *Server) serveTransaction(writer http.ResponseWriter, request *http.Requ
 
 func (s *Server) executeTransaction(e *exchange, request *http.Request) (failure *service.Error) {
 	bodyBytes := int(request.ContentLength)
-	if failure := e.reserveMemory(bodyBytes); failure != nil {
+	if failure := e.call.ReserveMemory(bodyBytes); failure != nil {
 		return failure
 	}
 	e.body = slices.Grow(e.body, bodyBytes)[:bodyBytes]

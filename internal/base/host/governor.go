@@ -61,6 +61,14 @@ type governor struct {
 // serverGovernor is nil before TuneServer.
 var serverGovernor atomic.Pointer[governor]
 
+// GetBusyProcessorCount returns GOMAXPROCS as it is under load.
+func GetBusyProcessorCount() int {
+	if g := serverGovernor.Load(); g != nil && g.busyProcessorCount > 0 {
+		return g.busyProcessorCount
+	}
+	return runtime.GOMAXPROCS(0)
+}
+
 // ObserveLoad lets the process react to a burst within sampleInterval, without
 // a timer that would run while it is idle. Nearly all calls return at once.
 func ObserveLoad(now time.Time) {

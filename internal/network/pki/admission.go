@@ -74,7 +74,7 @@ func (c *LimitedConnection) Read(buffer []byte) (int, error) {
 
 // CloseWrite lets a server deliver a refusal before it closes with input unread.
 func (c *LimitedConnection) CloseWrite() error {
-	if socket, ok := c.Conn.(*net.TCPConn); ok {
+	if socket, ok := c.Conn.(interface{ CloseWrite() error }); ok {
 		return socket.CloseWrite()
 	}
 	return nil

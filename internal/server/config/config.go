@@ -47,13 +47,6 @@ type Config struct {
 	Signer  *ledger.Signer
 }
 
-// GetCacheBytes returns the part of the memory budget that caches the store's
-// blocks and filters. The rest of the default budget covers the node's bounded queues.
-func (c *Config) GetCacheBytes() int64 {
-	const cacheShareDivisor = 16
-	return min(c.MemoryBudgetBytes, defaultMemoryBudgetBytes)/cacheShareDivisor + max(c.MemoryBudgetBytes-defaultMemoryBudgetBytes, 0)
-}
-
 // GetMember returns the member with id.
 func (c *Config) GetMember(id ledger.NodeID) (Member, bool) {
 	index := slices.IndexFunc(c.Members, func(member Member) bool { return member.ID == id })

@@ -66,7 +66,7 @@ func (d document) parseConfig() (*Config, error) {
 
 	// The minimums catch an omitted unit, as in memory_budget = 4.
 	var sizeErrors [3]error
-	config.MemoryBudgetBytes, sizeErrors[0] = d.parseSize("memory_budget", values.MemoryBudget, defaultMemoryBudgetBytes, 16<<20)
+	config.MemoryBudgetBytes, sizeErrors[0] = d.parseSize("memory_budget", values.MemoryBudget, defaultMemoryBudgetBytes, minMemoryBudgetBytes)
 	config.WALRetentionBytes, sizeErrors[1] = d.parseSize("wal_retention", values.WALRetention, defaultWALRetentionBytes, 64<<10)
 	config.ScrubBytesPerSecond, sizeErrors[2] = d.parseSize("scrub_per_second", values.ScrubRate, defaultScrubBytesPerSecond, 1<<10)
 	if err := errors.Join(sizeErrors[:]...); err != nil {

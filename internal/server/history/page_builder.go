@@ -25,7 +25,7 @@ type pageBuilder struct {
 func (b *pageBuilder) fillPage() error {
 	// One key beyond the limit decides HasMore.
 	for keyCount := b.scan.Limit + 1; ; keyCount = max(b.scan.Limit+1-len(b.page.Items), skipKeyCount) {
-		later, err := b.replica.State.ScanItems(transaction.ScanRange{Prefix: b.scan.Prefix, StartAfter: b.page.NextStartAfter, Limit: keyCount, MaxBytes: b.scan.MaxBytes})
+		later, err := b.scanState(keyCount)
 		if err != nil {
 			return err
 		}
@@ -48,6 +48,17 @@ func (b *pageBuilder) fillPage() error {
 			return nil
 		}
 	}
+}
+
+func (b *pageBuilder) scanState(keyCount int) (transaction.Page, error) {
+	if b.replica.AdmitScan != nil {
+		release, err := b.replica.AdmitScan()
+		if err != nil {
+			return transaction.Page{}, err
+		}
+		defer release()
+	}
+	return b.replica.State.ScanItems(transaction.ScanRange{Prefix: b.scan.Prefix, StartAfter: b.page.NextStartAfter, Limit: keyCount, MaxBytes: b.scan.MaxBytes})
 }
 
 // extendIndex advances the index towards lastVersion, by at least one block.

@@ -35,6 +35,8 @@ type Replica struct {
 	State        State
 	OpenSnapshot func() (Snapshot, error)
 	OpenSource   SourceFactory
+	// AdmitScan, unless nil, precedes each scan of a State.
+	AdmitScan func() (release func(), err error)
 }
 
 // ScanLimits bounds all the scans of a node together.

@@ -33,7 +33,7 @@ func (f *fixture) applyRecord(record access.Record) {
 // startAuthenticatedFixture returns a server that knows records. No request is in flight yet.
 func startAuthenticatedFixture(t *testing.T, records ...access.Record) *fixture {
 	backend, principals := newMemoryBackend(), access.NewTable(newTokenRecord("admin", access.Grant{Rights: access.AllRights}))
-	f := startServer(t, service.Options{Backend: backend, Principals: principals}, defaultLimits)
+	f := startServer(t, service.Options{Backend: backend, Principals: principals}, newTestLimits(t))
 	f.backend = backend
 	for _, record := range records {
 		f.applyRecord(record)

@@ -60,7 +60,7 @@ func BenchmarkPipelined(b *testing.B) {
 		"handoff": fmt.Sprintf("POST /v1/transactions?timeout=300ms HTTP/1.1\r\nHost: 127.0.0.1:7401\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%s", len(handoffBody), handoffBody),
 	} {
 		b.Run(name, func(b *testing.B) {
-			client := startServer(b, service.Options{Backend: constantBackend{}}, defaultLimits).dialServer()
+			client := startServer(b, service.Options{Backend: constantBackend{}}, newTestLimits(b)).dialServer()
 			b.ReportAllocs()
 			b.ResetTimer()
 			go sendRepeatedly(client, request, b.N)
@@ -71,7 +71,7 @@ func BenchmarkPipelined(b *testing.B) {
 
 func BenchmarkStream(b *testing.B) {
 	line := handoffBody + "\n"
-	client := startServer(b, service.Options{Backend: constantBackend{}}, defaultLimits).dialServer()
+	client := startServer(b, service.Options{Backend: constantBackend{}}, newTestLimits(b)).dialServer()
 	client.sendHeader("POST "+streamPath, fmt.Sprint("Content-Length: ", b.N*len(line)))
 	b.ReportAllocs()
 	b.ResetTimer()
@@ -89,7 +89,7 @@ func BenchmarkConnectionMemory(b *testing.B) {
 		runtime.ReadMemStats(&stats)
 		return float64(stats.HeapAlloc + stats.StackInuse)
 	}
-	f := startServer(b, service.Options{Backend: constantBackend{}}, defaultLimits)
+	f := startServer(b, service.Options{Backend: constantBackend{}}, newTestLimits(b))
 	initialBytes := getUsedBytes()
 	for range b.N * connectionCount {
 		client := f.dialServer().sendHeader("POST /v1/transactions", "Content-Type: application/json", fmt.Sprint("Content-Length: ", len(handoffBody)))

@@ -161,7 +161,7 @@ func TestInvalidRequests(t *testing.T) {
 
 func TestResultCodes(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, func(backend *memoryBackend, _ *serverLimits) {
+	f := startFixture(t, func(backend *memoryBackend, _ *testLimits) {
 		backend.getOverride = func(request transaction.Request) transaction.ResultCode {
 			return transaction.ResultCode(request.Writes[0].Value[0])
 		}
@@ -195,7 +195,7 @@ func TestReadErrors(t *testing.T) {
 		{syscall.ENOSPC, 503, "unavailable", "disk is full"},
 		{errors.New("disk failure"), 500, "internal", service.ErrInternal.Message},
 	} {
-		f := startFixture(t, func(backend *memoryBackend, _ *serverLimits) {
+		f := startFixture(t, func(backend *memoryBackend, _ *testLimits) {
 			backend.readError = fmt.Errorf("detail: %w", testCase.err)
 		})
 		for _, target := range []string{"/v1/kv/k", "/v1/kv", "/v1/transactions/2.2", "/v1/checkpoint"} {
@@ -206,7 +206,7 @@ func TestReadErrors(t *testing.T) {
 
 func TestStatusEndpoints(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, func(backend *memoryBackend, _ *serverLimits) { backend.status.Detail = "waiting for node 3" })
+	f := startFixture(t, func(backend *memoryBackend, _ *testLimits) { backend.status.Detail = "waiting for node 3" })
 	f.sendRequest("GET", "/healthz", "").requireBody(200, `{"status":"ok"}`)
 	f.sendRequest("GET", "/readyz", "").requireError(503, "unavailable", "", "waiting for node 3")
 	f.sendRequest("GET", "/v1/checkpoint", "").requireError(404, "not_found", "", "checkpoint")
@@ -217,7 +217,7 @@ func TestStatusEndpoints(t *testing.T) {
 	require.Contains(t, metrics, `ledgerkv_http_request_duration_seconds_count{route="unmatched"} 1`)
 	require.NotContains(t, strings.ToLower(metrics), "secret")
 
-	f = startFixture(t, func(backend *memoryBackend, _ *serverLimits) {
+	f = startFixture(t, func(backend *memoryBackend, _ *testLimits) {
 		backend.status, backend.note = cluster.Status{Ready: true, Committed: ledger.GenesisID}, []byte("signed\n")
 	})
 	f.sendRequest("GET", "/readyz", "").requireBody(200, `{"status":"ready"}`)

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -12,12 +13,17 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/valyala/fasthttp"
 
+	"hubbard.example/ledgerkv/internal/server/admission"
 	"hubbard.example/ledgerkv/internal/server/service"
 )
 
 const (
 	// maxPooledBufferBytes bounds each buffer that a pooled exchange keeps.
 	maxPooledBufferBytes = 16 << 10
+	// bodyMemoryFactor covers a request body, its decoded form and the copies for the leader.
+	bodyMemoryFactor = 4
+	// exemptBodyBytes of a body need no reservation.
+	exemptBodyBytes = admission.ExemptBytes / bodyMemoryFactor
 	// maxDrainedBodyBytes is the largest unread body that leaves its connection reusable.
 	maxDrainedBodyBytes = 64 << 10
 	// chunkedLength is the content length that fasthttp reports for a chunked body.
@@ -37,8 +43,7 @@ type exchange struct {
 	call     *service.Call
 	// credentialsExpireAt is zero for a token.
 	credentialsExpireAt time.Time
-	// memory covers body and output.
-	memory reservation
+	client              *admission.Client
 	// isBodyRead is set once the request body has been read to its end.
 	isBodyRead bool
 	// lingerConnection is set if the connection closes with input unread.
@@ -53,13 +58,14 @@ type exchangeKey struct{}
 
 var exchangePool = sync.Pool{New: func() any {
 	e := &exchange{call: new(service.Call)}
-	e.call.ReserveMemory = e.reserveMemory
+	e.call.GetBufferedBytes = func() int { return bodyMemoryFactor*len(e.body) + len(e.output.Buf) }
 	return e
 }}
 
 func (s *Server) acquireExchange(ctx *fasthttp.RequestCtx) *exchange {
 	e := exchangePool.Get().(*exchange)
-	e.RequestCtx, e.memory.budget = ctx, &s.budget
+	e.RequestCtx, e.client = ctx, getClient(ctx.Conn())
+	e.call.Start(e.client)
 	ctx.SetUserValue(exchangeKey{}, e)
 	ctx.Response.Header.SetContentType("application/json")
 	ctx.Response.Header.SetCanonical([]byte("X-Content-Type-Options"), []byte("nosniff"))
@@ -74,7 +80,6 @@ func (s *Server) acquireExchange(ctx *fasthttp.RequestCtx) *exchange {
 // response is written or has failed, and before it closes the connection.
 func (e *exchange) Close() error {
 	connection := e.lingerConnection
-	e.memory.releaseBytes()
 	e.decoder.resetBuffers(maxPooledBufferBytes)
 	body, output := resetBuffer(e.body), resetBuffer(e.output.Buf)
 	e.call.Finish()
@@ -111,16 +116,8 @@ func (e *exchange) closeAfterResponse() {
 	e.lingerConnection = e.Conn()
 }
 
-// reserveMemory accounts for the body, the output and extraBytes.
-func (e *exchange) reserveMemory(extraBytes int) *service.Error {
-	if !e.memory.tryResize(len(e.body) + len(e.output.Buf) + extraBytes) {
-		return e.memory.budget.newExhaustedError()
-	}
-	return nil
-}
-
-// readBody reads the request body into e.body. It reserves memory as bytes
-// arrive, so a declared length alone takes nothing from other clients.
+// readBody reads the request body into e.body. It reserves memory once the first
+// bytes have arrived, so a declared length alone takes nothing from other clients.
 func (e *exchange) readBody() *service.Error {
 	reader := getBodyReader(e.RequestCtx)
 	// The extra byte detects a chunked body above the limit.
@@ -128,25 +125,17 @@ func (e *exchange) readBody() *service.Error {
 	if declaredBytes := e.Request.Header.ContentLength(); declaredBytes >= 0 {
 		endOffset = declaredBytes
 	}
-	for len(e.body) < endOffset {
-		stepBytes := min(max(len(e.body), exemptBytes), endOffset-len(e.body))
-		if failure := e.reserveMemory(stepBytes); failure != nil {
+	for capacity := min(exemptBodyBytes, endOffset); len(e.body) < endOffset; {
+		isEnd, failure := e.fillBody(&reader, capacity)
+		if failure != nil {
 			return failure
 		}
-		if cap(e.body)-len(e.body) < stepBytes {
-			e.body = append(make([]byte, 0, len(e.body)+stepBytes), e.body...)
+		if isEnd {
+			break
 		}
-		for stepEndOffset := len(e.body) + stepBytes; len(e.body) < stepEndOffset; {
-			byteCount, err := reader.Read(e.body[len(e.body):stepEndOffset])
-			e.body = e.body[:len(e.body)+byteCount]
-			if errors.Is(err, io.EOF) {
-				endOffset = len(e.body)
-				break
-			}
-			if err != nil {
-				e.closeAfterResponse()
-				return convertTransferError(err)
-			}
+		// A body of known length reserves all of it at once, and so never waits while it holds memory.
+		if capacity = min(2*capacity, endOffset); e.Request.Header.ContentLength() >= 0 {
+			capacity = endOffset
 		}
 	}
 	if len(e.body) > e.route.maxBodyBytes {
@@ -156,6 +145,47 @@ func (e *exchange) readBody() *service.Error {
 	// The transfer timeout has bounded the time so far.
 	e.call.RestartTimeout(e.query.timeout)
 	return nil
+}
+
+// fillBody reads until e.body has capacity bytes, or the body ends.
+func (e *exchange) fillBody(reader *bodyReader, capacity int) (isEnd bool, failure *service.Error) {
+	isReserved := capacity > exemptBodyBytes
+	if isReserved {
+		e.call.RestartTimeout(e.query.timeout)
+		if failure := e.call.ReserveMemory(bodyMemoryFactor * (capacity - len(e.body))); failure != nil {
+			return false, failure
+		}
+		defer e.client.FinishTransfer(admission.Receiving)
+	}
+	e.body = slices.Grow(e.body, capacity-len(e.body))
+	for transferEnd := 0; len(e.body) < capacity; {
+		if isReserved && len(e.body) >= transferEnd {
+			transferEnd = len(e.body) + admission.TransferBytes
+			e.client.StartTransfer(admission.Receiving)
+		}
+		byteCount, err := reader.Read(e.body[len(e.body):capacity])
+		e.body = e.body[:len(e.body)+byteCount]
+		if errors.Is(err, io.EOF) {
+			return true, nil
+		}
+		if err != nil {
+			e.closeAfterResponse()
+			return false, convertTransferError(err)
+		}
+	}
+	return false, nil
+}
+
+// decodeBody reads the request body and passes it to decode, as a worker if it is large.
+func (e *exchange) decodeBody(decode func() *service.Error) *service.Error {
+	if failure := e.readBody(); failure != nil {
+		return failure
+	}
+	if failure := e.call.AcquireWorker(len(e.body)); failure != nil {
+		return failure
+	}
+	defer e.call.ReleaseWorker()
+	return decode()
 }
 
 // readEmptyBody refuses the body of a DELETE, whose sender may intend a condition.
@@ -236,6 +266,9 @@ func (e *exchange) finishResponse() {
 	if e.Response.IsBodyStream() {
 		return
 	}
+	if e.client.ShouldClose() {
+		e.SetConnectionClose()
+	}
 	declaredBytes := e.Request.Header.ContentLength()
 	if !e.isBodyRead && (declaredBytes > 0 || declaredBytes == chunkedLength) {
 		// fasthttp drains an unread body only from a connection that stays open.
@@ -246,6 +279,6 @@ func (e *exchange) finishResponse() {
 	}
 	e.body = resetBuffer(e.body)
 	e.decoder.resetBuffers(maxPooledBufferBytes)
-	e.memory.forceResize(len(e.output.Buf))
+	e.call.RetainResponse(cap(e.output.Buf))
 	e.Response.SetBodyRaw(e.output.Buf)
 }

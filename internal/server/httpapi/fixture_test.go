@@ -22,6 +22,7 @@ import (
 	"hubbard.example/ledgerkv/internal/model/access"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/server/admission"
 	"hubbard.example/ledgerkv/internal/server/service"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -180,8 +181,8 @@ type fixture struct {
 }
 
 // startFixture calls each configure function before the server starts.
-func startFixture(t testing.TB, configure ...func(*memoryBackend, *serverLimits)) *fixture {
-	backend, limits := newMemoryBackend(), defaultLimits
+func startFixture(t testing.TB, configure ...func(*memoryBackend, *testLimits)) *fixture {
+	backend, limits := newMemoryBackend(), newTestLimits(t)
 	for _, apply := range configure {
 		apply(backend, &limits)
 	}
@@ -194,14 +195,17 @@ func newMemoryBackend() *memoryBackend {
 	return &memoryBackend{items: map[string]transaction.Item{}, version: 1}
 }
 
-func newFixture(t testing.TB, options service.Options, limits serverLimits, listener net.Listener) *fixture {
+func newFixture(t testing.TB, options service.Options, limits testLimits, listener net.Listener) *fixture {
 	options.Logger = slog.New(slog.DiscardHandler)
-	server := newServerWithLimits(Options{Service: service.New(options), Registry: prometheus.NewRegistry(), Logger: options.Logger}, limits)
+	server := newServerWithLimits(Options{
+		Service: service.New(options), Registry: prometheus.NewRegistry(), Logger: options.Logger,
+		Admission: admission.NewController(limits.Limits, func() int { return 0 }),
+	}, limits.serverLimits)
 	return &fixture{t: t, server: server, principals: options.Principals, address: listener.Addr().String()}
 }
 
-// startServer also checks, at the end of the test, that no memory stays reserved.
-func startServer(t testing.TB, options service.Options, limits serverLimits) *fixture {
+// startServer also checks, at the end of the test, that no resource stays held.
+func startServer(t testing.TB, options service.Options, limits testLimits) *fixture {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	f := newFixture(t, options, limits, listener)
@@ -213,7 +217,11 @@ func startServer(t testing.TB, options service.Options, limits serverLimits) *fi
 		f.client.CloseIdleConnections()
 		require.NoError(t, f.shutDownServer())
 		require.NoError(t, <-serveResult)
-		require.Zero(t, f.server.budget.usedBytes.Load())
+		require.Zero(t, f.server.admission.GetReservedBytes())
+		for resource := range admission.StoreReads + 1 {
+			used, waiterCount := f.server.admission.GetUsage(resource)
+			require.Zero(t, used+waiterCount, resource)
+		}
 	})
 	return f
 }
@@ -336,4 +344,17 @@ func (c *rawClient) receiveResponse() response {
 
 func formatPut(key, value string) string {
 	return `{"writes":[{"key":"` + key + `","value":"` + value + `"}]}`
+}
+
+type testLimits struct {
+	serverLimits
+	admission.Limits
+}
+
+// newTestLimits returns the defaults, except that no client counts as stalled.
+func newTestLimits(t testing.TB) testLimits {
+	limits, err := admission.ComputeLimits(3<<29, 65_536, 8)
+	require.NoError(t, err)
+	limits.StallTimeout = time.Hour
+	return testLimits{defaultLimits, limits}
 }

@@ -22,10 +22,8 @@ const (
 	maxTimeout     = time.Minute
 )
 
-// serverLimits bounds the resources that clients can hold on one node.
+// serverLimits bounds single connections. Package admission bounds their total.
 type serverLimits struct {
-	maxConnections  int
-	bodyBudgetBytes int64
 	// maxStreamResultBytes bounds the results that one stream's client has not read.
 	maxStreamResultBytes int
 	// streamCollectTimeout bounds the wait for the first group of a stream with Content-Length to fill.
@@ -37,8 +35,6 @@ type serverLimits struct {
 }
 
 var defaultLimits = serverLimits{
-	maxConnections:       1 << 16,
-	bodyBudgetBytes:      512 << 20,
 	maxStreamResultBytes: 64 << 20,
 	streamCollectTimeout: 5 * time.Millisecond,
 	transferTimeout:      30 * time.Second,

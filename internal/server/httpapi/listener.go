@@ -10,37 +10,30 @@ import (
 	"golang.org/x/time/rate"
 )
 
-const (
-	acceptRetryInterval = 50 * time.Millisecond
-	// reservedDescriptorCount covers the store's open tables, the ledger, the WAL and the peers.
-	reservedDescriptorCount = 10_000
-)
-
-// computeConnectionLimit keeps clients from taking the descriptors that storage
-// needs. A connection that its client has abandoned is held until its request
-// ends, so an outage multiplies the connections of retrying clients.
-func computeConnectionLimit(descriptorLimit uint64) int {
-	available := descriptorLimit - min(descriptorLimit/2, reservedDescriptorCount)
-	return int(min(available, uint64(defaultLimits.maxConnections)))
-}
+const acceptRetryInterval = 50 * time.Millisecond
 
 // limitedListener closes connections above the limit, and retries when the
 // process is out of descriptors or buffers: fasthttp would stop serving.
 type limitedListener struct {
 	net.Listener
 	server    *Server
+	monitor   *closeMonitor
 	closeOnce func() error
 	logLimit  rate.Sometimes
 }
 
-func newLimitedListener(listener net.Listener, server *Server) *limitedListener {
-	// Under a low open-file limit, unauthenticated connections would reach the node's limit before their own.
+// newLimitedListener admits the connections of listener, below its TLS layer if it has one.
+func newLimitedListener(listener net.Listener, server *Server, monitor *closeMonitor) net.Listener {
 	if secured, isTLS := listener.(*tlsListener); isTLS {
-		secured.maxUnauthenticatedCount = min(secured.maxUnauthenticatedCount, server.limits.maxConnections/2)
+		// Under a low open-file limit, unauthenticated connections would reach the node's limit before their own.
+		secured.maxUnauthenticatedCount = min(secured.maxUnauthenticatedCount, server.admission.GetLimits().ConnectionCount/2)
+		secured.Listener = newLimitedListener(secured.Listener, server, monitor)
+		return secured
 	}
 	return &limitedListener{
 		Listener:  listener,
 		server:    server,
+		monitor:   monitor,
 		closeOnce: sync.OnceValue(listener.Close),
 		logLimit:  rate.Sometimes{Interval: 10 * time.Second},
 	}
@@ -55,13 +48,16 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 			time.Sleep(acceptRetryInterval)
 		case err != nil:
 			return nil, err
-		case l.server.getConnectionCount() >= l.server.limits.maxConnections:
+		default:
+			if client := l.server.admission.AdmitConnection(connection); client != nil {
+				socket := &clientSocket{Conn: connection, client: client}
+				socket.stopMonitoring = l.monitor.addSocket(socket)
+				return socket, nil
+			}
 			l.logLimit.Do(func() {
-				l.server.logger.Warn("closing new client connections", "max_connections", l.server.limits.maxConnections)
+				l.server.logger.Warn("closing new client connections; raise memory_budget or the open-file limit", "max_connections", l.server.getConnectionCount())
 			})
 			connection.Close()
-		default:
-			return connection, nil
 		}
 	}
 }
@@ -75,5 +71,5 @@ func isResourceError(err error) bool {
 }
 
 func (s *Server) getConnectionCount() int {
-	return int(s.httpServer.GetCurrentConcurrency())
+	return s.admission.GetConnectionCount()
 }

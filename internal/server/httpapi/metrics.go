@@ -27,7 +27,7 @@ func newServerMetrics(server *Server) *serverMetrics {
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "ledgerkv_http_body_bytes",
 		Help: "Bytes of request and response bodies in flight that count against the memory budget.",
-	}, func() float64 { return float64(server.budget.usedBytes.Load()) })
+	}, func() float64 { return float64(server.admission.GetReservedBytes()) })
 	metrics := &serverMetrics{
 		requests: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "ledgerkv_http_requests_total",

@@ -19,7 +19,7 @@ func (s *Server) writePrincipalJSON(e *exchange, body any) *service.Error {
 		return s.service.ConvertError(err)
 	}
 	e.output.RawStr("\n")
-	return e.reserveMemory(0)
+	return e.call.ReserveMemory(0)
 }
 
 func (s *Server) handleOwnPrincipal(e *exchange) *service.Error {

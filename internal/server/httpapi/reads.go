@@ -1,6 +1,9 @@
 package httpapi
 
 import (
+	"encoding/base64"
+	"slices"
+
 	"github.com/valyala/fasthttp"
 
 	"hubbard.example/ledgerkv/internal/model/transaction"
@@ -31,11 +34,11 @@ func (s *Server) handleGet(e *exchange) *service.Error {
 }
 
 func (s *Server) handleMultiGet(e *exchange) *service.Error {
-	if failure := e.readBody(); failure != nil {
+	var keys [][]byte
+	if failure := e.decodeBody(func() (failure *service.Error) {
+		keys, failure = e.decoder.decodeKeys(e.body)
 		return failure
-	}
-	keys, failure := e.decoder.decodeKeys(e.body)
-	if failure != nil {
+	}); failure != nil {
 		return failure
 	}
 	page, failure := s.service.GetItems(e.call, keys, e.query.consistency, e.query.boundID)
@@ -70,6 +73,12 @@ func (s *Server) handleScan(e *exchange) *service.Error {
 
 // writeItems starts a body with the field items.
 func (e *exchange) writeItems(items []transaction.Item) *service.Error {
+	const itemSyntaxBytes = 80
+	expectedBytes := itemSyntaxBytes
+	for _, item := range items {
+		expectedBytes += len(item.Key) + base64.StdEncoding.EncodedLen(len(item.Value)) + itemSyntaxBytes
+	}
+	e.output.Buf = slices.Grow(e.output.Buf, expectedBytes)
 	e.output.RawStr(`{"items":[`)
 	for index, item := range items {
 		if index > 0 {
@@ -88,10 +97,7 @@ func (e *exchange) writeItems(items []transaction.Item) *service.Error {
 // writeItem writes the fields of item and reserves their memory.
 func (e *exchange) writeItem(item transaction.Item) *service.Error {
 	e.output.writeItemFields(item)
-	if getChargedBytes(len(e.body)+len(e.output.Buf)) <= e.memory.chargedBytes {
-		return nil
-	}
-	return e.reserveMemory(0)
+	return e.call.ReserveMemory(0)
 }
 
 func (s *Server) handleTransactionStatus(e *exchange) *service.Error {

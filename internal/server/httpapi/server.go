@@ -5,6 +5,7 @@ package httpapi
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -12,18 +13,19 @@ import (
 	"runtime/debug"
 	"strings"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/valyala/fasthttp"
 
+	"hubbard.example/ledgerkv/internal/server/admission"
 	"hubbard.example/ledgerkv/internal/server/service"
 )
 
 // Options configures a Server. All but LoopbackOnly are required.
 type Options struct {
-	Service *service.Service
+	Service   *service.Service
+	Admission *admission.Controller
 	// Registry receives the request metrics and is served at /metrics.
 	Registry *prometheus.Registry
 	Logger   *slog.Logger
@@ -39,7 +41,7 @@ type Server struct {
 	logger       *slog.Logger
 	loopbackOnly bool
 	limits       serverLimits
-	budget       memoryBudget
+	admission    *admission.Controller
 	metrics      *serverMetrics
 	routes       []*route
 	httpServer   *fasthttp.Server
@@ -51,12 +53,7 @@ type Server struct {
 
 // NewServer returns a server and registers its metrics.
 func NewServer(options Options) *Server {
-	limits := defaultLimits
-	var descriptors syscall.Rlimit
-	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptors); err == nil {
-		limits.maxConnections = computeConnectionLimit(descriptors.Cur)
-	}
-	return newServerWithLimits(options, limits)
+	return newServerWithLimits(options, defaultLimits)
 }
 
 func newServerWithLimits(options Options, limits serverLimits) *Server {
@@ -66,7 +63,7 @@ func newServerWithLimits(options Options, limits serverLimits) *Server {
 		logger:       options.Logger,
 		loopbackOnly: options.LoopbackOnly,
 		limits:       limits,
-		budget:       memoryBudget{limitBytes: limits.bodyBudgetBytes},
+		admission:    options.Admission,
 	}
 	s.getLedgerID = sync.OnceValue(func() string { return s.service.GetStatus().LedgerID })
 	s.shutdownContext, s.startShutdown = context.WithCancel(context.Background())
@@ -77,7 +74,7 @@ func newServerWithLimits(options Options, limits serverLimits) *Server {
 		// fasthttp logs only errors of single connections, which clients cause.
 		Logger: slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug),
 		// With streaming, MaxRequestBodySize is what fasthttp buffers before it
-		// calls the handler. The minimum leaves all buffering to the memory budget.
+		// calls the handler. The minimum leaves all buffering to admission.
 		StreamRequestBody:            true,
 		MaxRequestBodySize:           1,
 		DisablePreParseMultipartForm: true,
@@ -97,7 +94,12 @@ func newServerWithLimits(options Options, limits serverLimits) *Server {
 
 // Serve accepts connections until Shutdown, and then returns nil. It closes listener.
 func (s *Server) Serve(listener net.Listener) error {
-	limited := newLimitedListener(listener, s)
+	monitor, err := startCloseMonitor()
+	if err != nil {
+		return errors.Join(err, listener.Close())
+	}
+	defer func() { _ = monitor.Close() }()
+	limited := newLimitedListener(listener, s, monitor)
 	// fasthttp ignores a Shutdown that precedes its Serve.
 	stop := context.AfterFunc(s.shutdownContext, func() { _ = limited.Close() })
 	defer stop()
@@ -171,7 +173,7 @@ func (s *Server) dispatchRequest(e *exchange) (failure *service.Error) {
 
 // runHandler calls the route's handler, and withholds a response that the service did not authorize.
 func (s *Server) runHandler(e *exchange) *service.Error {
-	e.call.Start(context.Background(), e.query.timeout)
+	e.call.RestartTimeout(e.query.timeout)
 	e.call.CredentialFailure = e.readCredentials()
 	failure := s.service.Authorize(e.call, e.route.operation)
 	if e.call.GetPrincipal() != nil {

@@ -64,31 +64,11 @@ func TestProtocolErrors(t *testing.T) {
 
 func TestTransferTimeout(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, func(_ *memoryBackend, limits *serverLimits) { limits.transferTimeout = 500 * time.Millisecond })
+	f := startFixture(t, func(_ *memoryBackend, limits *testLimits) { limits.transferTimeout = 500 * time.Millisecond })
 	stalledBody := f.dialServer().sendHeader("PUT /v1/kv/a", "Content-Length: 10").sendText("12")
 	stalledHeader := f.dialServer().sendText("PUT /v1/kv/a HT")
 	stalledBody.receiveResponse().requireError(408, "request_timeout", "not_submitted", "timeout")
 	stalledHeader.receiveResponse().requireError(408, "request_timeout", "not_submitted", "timeout")
-}
-
-func TestMemoryBudget(t *testing.T) {
-	t.Parallel()
-	f := startFixture(t, func(_ *memoryBackend, limits *serverLimits) { limits.bodyBudgetBytes = 3 * maxValueBytes / 2 })
-	value := strings.Repeat("v", maxValueBytes)
-	contentLength := fmt.Sprint("Content-Length: ", len(value))
-	// A declared length alone reserves nothing.
-	f.dialServer().sendHeader("PUT /v1/kv/idle", contentLength).sendText("v")
-	require.Equal(t, 200, f.sendRequest("PUT", "/v1/kv/large", value).statusCode)
-
-	slowSender := f.dialServer().sendHeader("PUT /v1/kv/slow", contentLength).sendText(value[1:])
-	f.waitUntil(func() bool { return f.server.budget.usedBytes.Load() == getChargedBytes(len(value)) })
-	f.dialServer().sendHeader("PUT /v1/kv/other", contentLength).sendText(value).receiveResponse().requireError(429, "overloaded", "not_submitted", "in flight")
-	f.sendRequest("GET", "/v1/kv/large", "").requireError(429, "overloaded", "", "in flight")
-	f.sendRequest("GET", "/v1/kv", "").requireError(429, "overloaded", "", "in flight")
-	require.Equal(t, 200, f.sendRequest("PUT", "/v1/kv/small", "v").statusCode)
-
-	require.Equal(t, 200, slowSender.sendText("v").receiveResponse().statusCode)
-	require.Equal(t, 200, f.sendRequest("GET", "/v1/kv/large", "").statusCode)
 }
 
 func TestUnreadResponseHoldsBudget(t *testing.T) {
@@ -100,14 +80,14 @@ func TestUnreadResponseHoldsBudget(t *testing.T) {
 	}
 	client := f.dialServer().sendHeader("GET /v1/kv")
 	require.Equal(t, 200, client.receiveHeader().StatusCode)
-	require.Greater(t, f.server.budget.usedBytes.Load(), int64(23*maxValueBytes))
+	require.Greater(t, f.server.admission.GetReservedBytes(), 23*maxValueBytes)
 	require.NoError(t, client.Close())
-	f.waitUntil(func() bool { return f.server.budget.usedBytes.Load() == 0 })
+	f.waitUntil(func() bool { return f.server.admission.GetReservedBytes() == 0 })
 }
 
 func TestConnectionLimit(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, func(_ *memoryBackend, limits *serverLimits) { limits.maxConnections = 1 })
+	f := startFixture(t, func(_ *memoryBackend, limits *testLimits) { limits.ConnectionCount = 1 })
 	require.Equal(t, 200, f.dialServer().sendHeader("GET /healthz").receiveResponse().statusCode)
 	_, err := f.dialServer().reader.ReadByte()
 	require.ErrorIs(t, err, io.EOF)
@@ -128,14 +108,14 @@ func (l *failingListener) Accept() (net.Conn, error) {
 func TestAcceptRetriesWithoutDescriptors(t *testing.T) {
 	t.Parallel()
 	listener := &failingListener{errs: []error{os.NewSyscallError("accept", syscall.EMFILE), net.ErrClosed}}
-	_, err := newLimitedListener(listener, startFixture(t).server).Accept()
+	_, err := newLimitedListener(listener, startFixture(t).server, nil).Accept()
 	require.ErrorIs(t, err, net.ErrClosed)
 }
 
 func TestShutdownAnswersRequestInFlight(t *testing.T) {
 	t.Parallel()
 	entered, released := make(chan struct{}), make(chan struct{})
-	f := startFixture(t, func(backend *memoryBackend, _ *serverLimits) {
+	f := startFixture(t, func(backend *memoryBackend, _ *testLimits) {
 		backend.getOverride = func(transaction.Request) transaction.ResultCode {
 			close(entered)
 			<-released

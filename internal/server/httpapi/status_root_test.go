@@ -19,7 +19,7 @@ func (b *memoryBackend) GetLedgerRoot(_ context.Context, version ledger.Version)
 
 func TestStatusIncludesRootOnRequest(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, func(backend *memoryBackend, _ *serverLimits) {
+	f := startFixture(t, func(backend *memoryBackend, _ *testLimits) {
 		backend.status = cluster.Status{Committed: ledger.TransactionID{Term: 2, Version: 9}}
 	})
 	require.Contains(t, f.sendRequest("GET", "/v1/status?root_at=committed", "").body, `"root_version":9,"root":"0900`)

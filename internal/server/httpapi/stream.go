@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"hubbard.example/ledgerkv/internal/model/access"
+	"hubbard.example/ledgerkv/internal/server/admission"
 	"hubbard.example/ledgerkv/internal/server/service"
 )
 
@@ -29,6 +30,7 @@ var errShutdown = service.NewError(service.CodeUnavailable, "not executed, becau
 type stream struct {
 	server     *Server
 	call       *service.Call
+	client     *admission.Client
 	connection net.Conn
 	body       bodyReader
 	// principal is fixed: any change of it ends the stream.
@@ -47,7 +49,7 @@ type stream struct {
 	results []byte
 	// unsentBytes counts results, and what WriteTo is sending. resultMemory covers it.
 	unsentBytes  int
-	resultMemory reservation
+	resultMemory admission.Reservation
 	// isCollecting holds the first group back while its lines arrive. A batch
 	// would otherwise take one commit for its first lines and one for the others.
 	isCollecting bool
@@ -63,7 +65,7 @@ func (s *Server) handleStream(e *exchange) *service.Error {
 	if !e.Request.Header.IsHTTP11() {
 		return service.NewError(service.CodeInvalidRequest, "the stream endpoint requires HTTP/1.1")
 	}
-	if failure := e.reserveMemory(streamBufferBytes); failure != nil {
+	if failure := s.service.StartStream(e.call); failure != nil {
 		return failure
 	}
 	lines := &stream{
@@ -74,10 +76,10 @@ func (s *Server) handleStream(e *exchange) *service.Error {
 		principal:    e.call.GetPrincipal(),
 		expiresAt:    e.credentialsExpireAt,
 		timeout:      e.query.timeout,
-		resultMemory: reservation{budget: &s.budget},
+		resultMemory: e.client.NewReservation(),
+		client:       e.client,
 		isCollecting: e.Request.Header.ContentLength() > 0,
 	}
-	s.service.StartStream(e.call)
 	lines.changed.L = &lines.mutex
 	e.closeAfterResponse()
 	e.SetContentType("application/x-ndjson")
@@ -124,7 +126,7 @@ func (s *stream) WriteTo(writer io.Writer) (sentBytes int64, err error) {
 		if s.pending != nil {
 			s.pending.releaseGroup()
 		}
-		s.resultMemory.releaseBytes()
+		s.resultMemory.Release()
 	}()
 	for _, run := range []func(){s.readLines, s.executeGroups} {
 		workers.Go(func() {
@@ -167,7 +169,7 @@ func (s *stream) takeResults() ([]byte, error) {
 
 func (s *stream) addUnsentBytesLocked(deltaBytes int) {
 	s.unsentBytes += deltaBytes
-	s.resultMemory.forceResize(s.unsentBytes)
+	s.resultMemory.Resize(s.unsentBytes)
 }
 
 func (s *stream) updateState(update func()) {
@@ -178,6 +180,7 @@ func (s *stream) updateState(update func()) {
 }
 
 func (s *stream) abortStream() {
+	s.client.Cancel()
 	s.updateState(func() {
 		s.isAborted = true
 		s.limitInputLocked(0)

@@ -15,7 +15,7 @@ import (
 func TestBatchWithLengthStartsWithOneGroup(t *testing.T) {
 	t.Parallel()
 	for _, lineCount := range []int{transaction.MaxGroupRequests - 1, transaction.MaxGroupRequests + 1} {
-		f := startFixture(t, func(_ *memoryBackend, limits *serverLimits) { limits.streamCollectTimeout = time.Hour })
+		f := startFixture(t, func(_ *memoryBackend, limits *testLimits) { limits.streamCollectTimeout = time.Hour })
 		line := formatPut("key", "value") + "\n"
 		client := f.dialServer().sendHeader("POST /v1/transactions/stream", fmt.Sprint("Content-Length: ", lineCount*len(line))).sendText(line)
 		header := client.receiveHeader()

@@ -1,16 +1,9 @@
 package httpapi
 
 import (
-	"time"
-
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/server/service"
 	"hubbard.example/ledgerkv/ledger"
-)
-
-const (
-	minRetryInterval = time.Millisecond
-	maxRetryInterval = 50 * time.Millisecond
 )
 
 // executeGroups submits one pending group at a time and queues its results.
@@ -42,8 +35,7 @@ func (s *stream) takeGroup() *lineGroup {
 }
 
 func (s *stream) hasResultCapacityLocked() bool {
-	budget := &s.server.budget
-	return s.unsentBytes == 0 || (s.unsentBytes < s.server.limits.maxStreamResultBytes && budget.usedBytes.Load() < budget.limitBytes)
+	return s.unsentBytes == 0 || (s.unsentBytes < s.server.limits.maxStreamResultBytes && !s.resultMemory.IsContended())
 }
 
 // executeGroup answers and releases group, and returns the new stopReason.
@@ -69,21 +61,4 @@ func (s *stream) executeGroup(group *lineGroup, stopReason *service.Error) *serv
 		s.addUnsentBytesLocked(len(output.Buf))
 	})
 	return stopReason
-}
-
-// retryUntil calls attempt with exponential backoff until it succeeds, and
-// reports whether it did. It stops at the deadline, at shutdown and on abort.
-func (s *stream) retryUntil(deadline time.Time, attempt func() bool) bool {
-	for interval := minRetryInterval; !attempt(); interval = min(2*interval, maxRetryInterval) {
-		s.mutex.Lock()
-		isAborted := s.isAborted
-		s.mutex.Unlock()
-		// The last attempt needs time to finish, or it would turn a request
-		// that was never submitted into one of unknown outcome.
-		if isAborted || s.server.shutdownContext.Err() != nil || time.Until(deadline) < 2*interval {
-			return false
-		}
-		time.Sleep(interval)
-	}
-	return true
 }

@@ -3,12 +3,14 @@ package httpapi
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"sync"
 	"time"
 
 	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/server/admission"
 	"hubbard.example/ledgerkv/internal/server/service"
 )
 
@@ -26,13 +28,13 @@ type lineGroup struct {
 	// sizeBytes is the encoded size plus overhead, and so exceeds the size of
 	// the keys and values. memory covers it.
 	sizeBytes int
-	memory    reservation
+	memory    admission.Reservation
 }
 
 var groupPool = sync.Pool{New: func() any { return new(lineGroup) }}
 
 func (g *lineGroup) releaseGroup() {
-	g.memory.releaseBytes()
+	g.memory.Release()
 	g.decoder.resetBuffers(maxPooledGroupBytes)
 	g.RemoveLines()
 	g.sizeBytes = 0
@@ -40,11 +42,11 @@ func (g *lineGroup) releaseGroup() {
 }
 
 // tryAddLine adds a line, or failure in its place. It reports false if the
-// group or the memory budget is full. An empty group always accepts a failure.
+// group is full or would have to wait for memory.
 func (g *lineGroup) tryAddLine(line []byte, failure *service.Error) bool {
 	sizeBytes := g.sizeBytes + len(line) + lineOverheadBytes
-	isFull := g.GetLineCount() == transaction.MaxGroupRequests || (g.GetLineCount() > 0 && sizeBytes > transaction.MaxGroupBytes)
-	if isFull || !g.memory.tryResize(sizeBytes) {
+	isFull := g.IsFull() || (g.GetLineCount() > 0 && sizeBytes > transaction.MaxGroupBytes)
+	if isFull || !g.memory.TryGrow(bodyMemoryFactor*sizeBytes) {
 		return false
 	}
 	g.sizeBytes = sizeBytes
@@ -61,28 +63,28 @@ func (g *lineGroup) tryAddLine(line []byte, failure *service.Error) bool {
 func (s *stream) readLines() {
 	defer s.updateState(func() { s.isInputDone, s.isCollecting = true, false })
 	reader := bufio.NewReaderSize(s, streamBufferBytes)
-	lineMemory := reservation{budget: &s.server.budget}
-	defer lineMemory.releaseBytes()
+	lineMemory := s.client.NewReservation()
+	defer lineMemory.Release()
 	for {
 		line, failure, err := s.readLine(reader, &lineMemory)
 		if err != nil && !errors.Is(err, io.EOF) {
-			s.enqueueLine(nil, s.convertInputError(err))
+			s.enqueueLine(nil, s.convertInputError(err), &lineMemory)
 			return
 		}
 		isBlank := failure == nil && len(bytes.TrimLeft(bytes.TrimPrefix(line, byteOrderMark), " \t\r\n")) == 0
-		if !isBlank && !s.enqueueLine(line, failure) {
+		if !isBlank && !s.enqueueLine(line, failure, &lineMemory) {
 			return
 		}
 		if err != nil {
 			return
 		}
-		lineMemory.releaseBytes()
+		lineMemory.Release()
 	}
 }
 
 // readLine returns the next line, valid until the next call. If the line
-// exceeds its limit or the memory budget, it skips the line and returns a failure.
-func (s *stream) readLine(reader *bufio.Reader, memory *reservation) (line []byte, failure *service.Error, err error) {
+// exceeds its limit or gets no memory in time, it skips the line and returns a failure.
+func (s *stream) readLine(reader *bufio.Reader, memory *admission.Reservation) (line []byte, failure *service.Error, err error) {
 	for {
 		fragment, err := reader.ReadSlice('\n')
 		isLastFragment := !errors.Is(err, bufio.ErrBufferFull)
@@ -92,14 +94,15 @@ func (s *stream) readLine(reader *bufio.Reader, memory *reservation) (line []byt
 		case isLastFragment && line == nil:
 			line = fragment
 		case sizeBytes > maxTransactionBodyBytes:
-			line, failure = nil, service.NewError(service.CodeTooLarge, "line: exceeds the limit of %d bytes", maxTransactionBodyBytes)
-		case !s.retryUntil(time.Now().Add(s.timeout), func() bool { return memory.tryResize(sizeBytes) }):
-			line, failure = nil, memory.budget.newExhaustedError()
+			failure = service.NewError(service.CodeTooLarge, "line: exceeds the limit of %d bytes", maxTransactionBodyBytes)
 		default:
-			line = append(line, fragment...)
+			if failure = s.reserveLine(memory, sizeBytes); failure == nil {
+				line = append(line, fragment...)
+			}
 		}
 		if failure != nil {
-			memory.releaseBytes()
+			line = nil
+			memory.Release()
 		}
 		if isLastFragment {
 			return line, failure, err
@@ -123,25 +126,35 @@ func (s *stream) convertInputError(err error) *service.Error {
 	return service.NewError(service.CodeUnavailable, "the stream was closed because its body is truncated or malformed: %.200q", err.Error())
 }
 
-// enqueueLine waits until the pending group accepts the line. It reports false if the stream is aborted.
-func (s *stream) enqueueLine(line []byte, failure *service.Error) bool {
-	isAdded, isAborted := s.tryEnqueueLine(line, failure)
-	if isAdded || isAborted {
-		return isAdded
+// reserveLine grows memory to that of a group with one line of sizeBytes.
+func (s *stream) reserveLine(memory *admission.Reservation, sizeBytes int) *service.Error {
+	sizeBytes = bodyMemoryFactor * (sizeBytes + lineOverheadBytes)
+	if memory.TryGrow(sizeBytes) {
+		return nil
 	}
-	s.retryUntil(time.Now().Add(s.timeout), func() bool {
-		isAdded, isAborted = s.tryEnqueueLine(line, failure)
-		return isAdded || isAborted
-	})
-	if !isAdded {
-		isAdded, _ = s.tryEnqueueLine(nil, s.server.budget.newExhaustedError())
-	}
-	return isAdded
+	ctx, cancel := context.WithTimeout(s.client, s.timeout)
+	defer cancel()
+	return s.server.service.ConvertError(memory.Grow(ctx, sizeBytes))
 }
 
-// tryEnqueueLine waits while the pending group is full. It adds nothing if the
-// memory budget cannot hold the line even in an empty group.
-func (s *stream) tryEnqueueLine(line []byte, failure *service.Error) (isAdded, isAborted bool) {
+// enqueueLine adds the line to the pending group, or starts a group that takes over
+// lineMemory. It reports false if the stream is aborted.
+func (s *stream) enqueueLine(line []byte, failure *service.Error, lineMemory *admission.Reservation) bool {
+	if isAdded, isAborted := s.extendPendingGroup(line, failure); isAdded || isAborted {
+		return isAdded
+	}
+	if refusal := s.reserveLine(lineMemory, len(line)); refusal != nil {
+		line, failure = nil, refusal
+	}
+	group := groupPool.Get().(*lineGroup)
+	group.memory, *lineMemory = *lineMemory, s.client.NewReservation()
+	group.tryAddLine(line, failure) // It is empty, and has the memory.
+	s.updateState(func() { s.pending = group })
+	return true
+}
+
+// extendPendingGroup adds the line, or waits until there is no pending group.
+func (s *stream) extendPendingGroup(line []byte, failure *service.Error) (isAdded, isAborted bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for s.pending != nil && !s.isAborted {
@@ -154,16 +167,5 @@ func (s *stream) tryEnqueueLine(line []byte, failure *service.Error) (isAdded, i
 		}
 		s.changed.Wait()
 	}
-	if s.isAborted {
-		return false, true
-	}
-	group := groupPool.Get().(*lineGroup)
-	group.memory.budget = &s.server.budget
-	if !group.tryAddLine(line, failure) {
-		group.releaseGroup()
-		return false, false
-	}
-	s.pending = group
-	s.changed.Broadcast()
-	return true, false
+	return false, s.isAborted
 }

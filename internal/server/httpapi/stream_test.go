@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -113,15 +112,8 @@ func TestStreamInteractive(t *testing.T) {
 func TestStreamKeepsOrderAndGroupLimits(t *testing.T) {
 	t.Parallel()
 	for lineCount, value := range map[int]string{10_000: "v", 40: strings.Repeat("v", 300_000)} {
-		var attemptCount atomic.Int64
-		f := startFixture(t, func(backend *memoryBackend, limits *serverLimits) {
+		f := startFixture(t, func(_ *memoryBackend, limits *testLimits) {
 			limits.maxStreamResultBytes = 1 << 10
-			backend.getOverride = func(transaction.Request) transaction.ResultCode {
-				if attemptCount.Add(1)%int64(lineCount/4) < 4 {
-					return transaction.Overloaded
-				}
-				return 0
-			}
 		})
 		body, expectedKeys := formatLines(lineCount, value)
 		results := f.sendRequest("POST", streamPath, body).body
@@ -145,12 +137,12 @@ func TestStreamBuffersResultsForLateReader(t *testing.T) {
 
 func TestStreamReleasesMemoryOfDisconnectedClient(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, func(_ *memoryBackend, limits *serverLimits) { limits.maxStreamResultBytes = 1 << 20 })
+	f := startFixture(t, func(_ *memoryBackend, limits *testLimits) { limits.maxStreamResultBytes = 1 << 20 })
 	client := f.dialServer().sendHeader("POST "+streamPath, "Content-Length: 999999999").sendText(strings.Repeat("x\n", 100_000))
-	f.waitUntil(func() bool { return f.server.budget.usedBytes.Load() > 1<<20 })
+	f.waitUntil(func() bool { return f.server.admission.GetReservedBytes() > 1<<20 })
 	require.NoError(t, client.Close())
 	f.waitUntil(func() bool { return f.server.getConnectionCount() == 0 })
-	require.Zero(t, f.server.budget.usedBytes.Load())
+	require.Zero(t, f.server.admission.GetReservedBytes())
 }
 
 func TestStreamStopsAfterUndecidedLine(t *testing.T) {
@@ -164,7 +156,7 @@ func TestStreamStopsAfterUndecidedLine(t *testing.T) {
 		transaction.RequestConflict: {"request_conflict/not_submitted", "invalid_request/refused", "committed"},
 		transaction.RequestExpired:  {"request_expired/unknown", "invalid_request/refused", "committed"},
 	} {
-		f := startFixture(t, func(backend *memoryBackend, _ *serverLimits) {
+		f := startFixture(t, func(backend *memoryBackend, _ *testLimits) {
 			backend.getOverride = func(request transaction.Request) transaction.ResultCode {
 				return map[string]transaction.ResultCode{"fail": code}[string(request.Writes[0].Key)]
 			}
@@ -175,20 +167,9 @@ func TestStreamStopsAfterUndecidedLine(t *testing.T) {
 	}
 }
 
-func TestStreamStopsAfterLineAboveMemoryBudget(t *testing.T) {
-	t.Parallel()
-	for _, budgetBytes := range []int64{maxValueBytes / 2, 3 * maxValueBytes / 2} {
-		f := startFixture(t, func(_ *memoryBackend, limits *serverLimits) { limits.bodyBudgetBytes = budgetBytes })
-		body := formatPut("a", "") + "\n" + formatPut("b", strings.Repeat("v", maxValueBytes)) + "\n" + formatPut("c", "")
-		require.Equal(t, []string{"committed", "overloaded/not_submitted", "unavailable/not_submitted"},
-			summarizeResults(t, f.sendRequest("POST", streamPath+"?timeout=50ms", body).body))
-		require.Equal(t, []string{"a"}, f.backend.getWrittenKeys())
-	}
-}
-
 func TestStreamEndsWhenIdleOrAtShutdown(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, func(_ *memoryBackend, limits *serverLimits) { limits.idleTimeout = 50 * time.Millisecond })
+	f := startFixture(t, func(_ *memoryBackend, limits *testLimits) { limits.idleTimeout = 50 * time.Millisecond })
 	require.Equal(t, []string{"unavailable/not_submitted"}, f.openStream("").readRemainingResults())
 
 	f = startFixture(t)
@@ -202,7 +183,7 @@ func TestStreamEndsWhenIdleOrAtShutdown(t *testing.T) {
 
 func TestStreamPanicBreaksOnlyItsConnection(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, func(backend *memoryBackend, _ *serverLimits) {
+	f := startFixture(t, func(backend *memoryBackend, _ *testLimits) {
 		backend.getOverride = func(transaction.Request) transaction.ResultCode { panic("backend failure") }
 	})
 	client := f.dialServer().sendHeader("POST "+streamPath, "Transfer-Encoding: chunked").sendText(formatChunk(formatPut("k", "v") + "\n"))

@@ -35,7 +35,7 @@ type tlsFixture struct {
 	options  client.Options
 }
 
-func startTLSFixture(t testing.TB, timeout time.Duration, configure ...func(*service.Options, *serverLimits)) *tlsFixture {
+func startTLSFixture(t testing.TB, timeout time.Duration, configure ...func(*service.Options, *testLimits)) *tlsFixture {
 	directory, logger := t.TempDir(), slog.New(slog.DiscardHandler)
 	require.NoError(t, config.WriteCluster(directory, config.ClusterOptions{Name: "test", Members: []config.Member{{ID: 1, PeerAddress: "localhost:1", ClientAddress: "localhost:2"}}}))
 	nodeConfig, err := config.Load(config.GetConfigPath(directory, 1))
@@ -45,7 +45,7 @@ func startTLSFixture(t testing.TB, timeout time.Duration, configure ...func(*ser
 	socket, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 
-	limits := defaultLimits
+	limits := newTestLimits(t)
 	limits.transferTimeout = timeout
 	options := service.Options{Backend: newMemoryBackend(), Principals: access.NewTable(firstAdmin)}
 	for _, apply := range configure {
@@ -108,7 +108,7 @@ func TestUnauthenticatedConnectionsEvictOnlyOneAnother(t *testing.T) {
 }
 
 func TestUnauthenticatedConnectionsCannotFillALowConnectionLimit(t *testing.T) {
-	f := startTLSFixture(t, time.Hour, func(_ *service.Options, limits *serverLimits) { limits.maxConnections = testUnauthenticatedCount / 2 })
+	f := startTLSFixture(t, time.Hour, func(_ *service.Options, limits *testLimits) { limits.ConnectionCount = testUnauthenticatedCount / 2 })
 	for range testUnauthenticatedCount / 2 {
 		f.dialServer()
 	}
@@ -193,7 +193,7 @@ func (idleLedger) WaitForVersion(_ ledger.Version, deadline time.Time) error {
 func (idleLedger) ConfirmCurrent(time.Time) error { return nil }
 
 func TestCertificateExpiryEndsWatchesAndStreams(t *testing.T) {
-	f := startTLSFixture(t, time.Hour, func(options *service.Options, _ *serverLimits) { options.Ledger = idleLedger{} })
+	f := startTLSFixture(t, time.Hour, func(options *service.Options, _ *testLimits) { options.Ledger = idleLedger{} })
 	pair, err := pki.CreateSelfSignedClientCertificate("clerk", 2*time.Second)
 	require.NoError(t, err)
 	certificate, err := tls.X509KeyPair(pair.Certificate, pair.Key)

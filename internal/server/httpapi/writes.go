@@ -34,11 +34,11 @@ func (s *Server) handleTransaction(e *exchange) *service.Error {
 	if failure := checkContentType(&e.Request.Header); failure != nil {
 		return failure
 	}
-	if failure := e.readBody(); failure != nil {
+	var request transaction.Request
+	if failure := e.decodeBody(func() (failure *service.Error) {
+		request, failure = e.decoder.decodeTransaction(e.body)
 		return failure
-	}
-	request, failure := e.decoder.decodeTransaction(e.body)
-	if failure != nil {
+	}); failure != nil {
 		return failure
 	}
 	return s.submitRequest(e, request)

@@ -12,6 +12,7 @@ import (
 	"hubbard.example/ledgerkv/internal/base/timing"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/server/admission"
 	"hubbard.example/ledgerkv/internal/server/history"
 	"hubbard.example/ledgerkv/internal/storage/store"
 	"hubbard.example/ledgerkv/ledger"
@@ -62,6 +63,10 @@ func (s *ledgerService) ScanItemsAsOf(ctx context.Context, scan transaction.Scan
 		State:        guardedState{current, current.replica.GetStore()},
 		OpenSnapshot: current.openReadSnapshot,
 		OpenSource:   s.newSourceFactory(ctx, current),
+		AdmitScan: func() (func(), error) {
+			var slot admission.Slot
+			return slot.Release, slot.Acquire(ctx, admission.Workers, nil)
+		},
 	}, scan, asOf, time.Now().Add(min(maxScanPageTime, time.Until(getDeadline(ctx))/2)))
 }
 
@@ -104,7 +109,9 @@ func (n *Node) newScanner() *history.Scanner {
 	if err := n.fileSystem.RemoveAll(directory); err != nil {
 		n.logger.Warn("the temporary files of earlier scans remain", "error", err)
 	}
-	return history.NewScanner(history.ScannerOptions{Limits: history.DefaultScanLimits, IsDiskLow: n.isDiskLow, CreateFile: func() (history.TemporaryFile, error) {
+	limits, shares := history.DefaultScanLimits, n.admission.GetLimits()
+	limits.SessionCount, limits.IndexMemoryBytes = shares.ScanCount, int64(shares.ScanIndexBytes)
+	return history.NewScanner(history.ScannerOptions{Limits: limits, IsDiskLow: n.isDiskLow, CreateFile: func() (history.TemporaryFile, error) {
 		if err := os.MkdirAll(directory, 0o700); err != nil {
 			return nil, err
 		}

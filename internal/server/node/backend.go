@@ -4,12 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/replication/forward"
 	"hubbard.example/ledgerkv/internal/replication/replica"
+	"hubbard.example/ledgerkv/internal/server/admission"
 	"hubbard.example/ledgerkv/internal/server/service"
 	"hubbard.example/ledgerkv/internal/storage/store"
 	"hubbard.example/ledgerkv/ledger"
@@ -24,20 +24,14 @@ func (n *Node) getInstance() (*instance, error) {
 
 // SubmitRequests implements service.Backend.
 func (n *Node) SubmitRequests(ctx context.Context, requests []transaction.Request, results []transaction.Result, waitAccepted bool) {
-	var completion sync.WaitGroup
-	completion.Add(1)
-	submission := forward.NewSubmission(requests, results, waitAccepted, getDeadline(ctx), completion.Done)
 	current, err := n.getInstance()
-	if err == nil {
-		err = current.postRequest(func() error {
-			current.replica.Submit(submission)
-			return nil
-		})
+	wait := &loopWait{instance: current}
+	wait.submission = forward.NewSubmission(requests, results, waitAccepted, getDeadline(ctx), wait.completion.Done)
+	if err != nil || wait.waitForCompletion(ctx) != nil {
+		for index := range results {
+			results[index].Code = transaction.Unavailable
+		}
 	}
-	if err != nil {
-		submission.Reject(transaction.Unavailable)
-	}
-	completion.Wait()
 }
 
 // readStore calls read with the store. Damage that it finds stops the replica for repair.
@@ -58,6 +52,11 @@ func (n *Node) readPage(ctx context.Context, consistency service.Consistency, re
 	if err := current.waitUntilReadable(ctx, consistency); err != nil {
 		return page, err
 	}
+	client := admission.GetClient(ctx)
+	if err := client.Acquire(ctx, admission.StoreReads, 1); err != nil {
+		return page, err
+	}
+	defer client.Release(admission.StoreReads, 1)
 	err = current.readStore(func(committed *store.Store) error {
 		if consistency.Session {
 			if status, err := committed.GetTransactionStatus(consistency.MinID); err != nil {

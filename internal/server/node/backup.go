@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/server/admission"
 	"hubbard.example/ledgerkv/internal/storage/archive"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
 	"hubbard.example/ledgerkv/internal/storage/store"
@@ -80,7 +81,9 @@ func (s *backupService) PlanBackup(ctx context.Context) (*archive.BackupPlan, er
 	signedVersion := current.getStatus().Checkpoint.Version
 	position := committed.GetPosition()
 	plan.LastVersion, plan.Chain, plan.ClusterVersion = position.LastID.Version, position.Chain, position.ClusterVersion
-	if !acquireSlot(ctx, s.planSlot) {
+	select {
+	case s.planSlot <- struct{}{}:
+	case <-ctx.Done():
 		return nil, fmt.Errorf("%w while another backup starts", cluster.ErrTimeout)
 	}
 	defer func() { <-s.planSlot }()
@@ -142,9 +145,17 @@ func (s *backupService) renewLease(id string) (path string, isFound bool) {
 
 // ReadBackupFile implements service.BackupBackend.
 func (s *backupService) ReadBackupFile(ctx context.Context, id string, offset int64, maxBytes int) ([]byte, error) {
+	var slot admission.Slot
+	defer slot.Release()
 	if holderID := getLeaseHolder(id); holderID != s.node.config.NodeID {
+		if err := slot.Acquire(ctx, admission.RemoteReaders, nil); err != nil {
+			return nil, err
+		}
 		page, err := s.relayFile(ctx, holderID, id, offset)
 		return page[:min(len(page), maxBytes)], err
+	}
+	if err := slot.Acquire(ctx, admission.Workers, nil); err != nil {
+		return nil, err
 	}
 	return s.readLeasedFile(id, offset, maxBytes)
 }

@@ -7,6 +7,7 @@ import (
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/server/admission"
 	"hubbard.example/ledgerkv/internal/server/history"
 	"hubbard.example/ledgerkv/internal/server/service"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
@@ -30,7 +31,7 @@ func (s *ledgerService) VisitHistory(ctx context.Context, query service.HistoryQ
 			return page, fmt.Errorf("%w: it has reopened its data directory", cluster.ErrUnavailable)
 		}
 		page.ReadAt = committed.GetPosition().LastID
-		latest, err = committed.GetEntry(query.Key)
+		latest, _, err = committed.GetSmallEntry(query.Key)
 		return page, err
 	})
 	if err != nil {
@@ -49,12 +50,20 @@ func (s *ledgerService) VisitHistory(ctx context.Context, query service.HistoryQ
 func (s *ledgerService) newSourceFactory(ctx context.Context, current *instance) history.SourceFactory {
 	return func() (history.Source, func()) {
 		reader := current.replica.GetChunks().NewRecordReader()
+		// The reader keeps its files and buffers only while it has the slot.
+		var slot admission.Slot
 		return func(first, last ledger.Version, visitBody func([]byte) error) error {
-			if err := current.waitForVersion(ctx, last); err != nil {
-				return err
+				if err := current.waitForVersion(ctx, last); err != nil {
+					return err
+				}
+				if err := current.admitChunkRead(ctx, &slot, first, reader.Close); err != nil {
+					return err
+				}
+				return s.readChunks(current, func(*chunkstore.Store) error { return reader.VisitBodies(first, last, visitBody) })
+			}, func() {
+				reader.Close()
+				slot.Release()
 			}
-			return s.readChunksFrom(ctx, current, first, func(*chunkstore.Store) error { return reader.VisitBodies(first, last, visitBody) })
-		}, reader.Close
 	}
 }
 

@@ -6,21 +6,16 @@ import (
 	"fmt"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/server/admission"
 	"hubbard.example/ledgerkv/internal/server/watch"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// maxChunkReads bounds the threads and buffers that history reads and proofs occupy.
-const maxChunkReads = 32
-
 // ledgerService implements service.LedgerBackend and watch.Source.
 type ledgerService struct {
 	node *Node
 	hub  *watch.Hub
-	// A slot is held per block or proof, so that a long search delays no short
-	// one. Pruned versions have their own, so that a slow archive delays no local read.
-	localSlots, archiveSlots chan struct{}
 	// damageReports passes damaged chunks to the maintainer. Further reports are dropped while it is full.
 	damageReports chan readDamage
 }
@@ -32,8 +27,9 @@ type readDamage struct {
 
 func newLedgerService(n *Node) *ledgerService {
 	s := &ledgerService{node: n, damageReports: make(chan readDamage, 1)}
-	s.localSlots, s.archiveSlots = make(chan struct{}, maxChunkReads), make(chan struct{}, maxChunkReads)
-	s.hub = watch.NewHub(s, watch.DefaultLimits)
+	limits, shares := watch.DefaultLimits, n.admission.GetLimits()
+	limits.MaxWatchers, limits.TotalBytes = shares.WatcherCount, shares.WatchBytes
+	s.hub = watch.NewHub(s, limits)
 	return s
 }
 
@@ -50,33 +46,23 @@ func (s *ledgerService) readChunks(current *instance, read func(*chunkstore.Stor
 	return err
 }
 
-// readChunksFrom is readChunks for a read of versions from first. It starts by deadline, or not at all.
+// readChunksFrom is readChunks for a client's read of versions from first.
 func (s *ledgerService) readChunksFrom(ctx context.Context, current *instance, first ledger.Version, read func(*chunkstore.Store) error) error {
-	slots := s.localSlots
-	if first < current.replica.GetChunks().GetFirstLocalVersion() {
-		slots = s.archiveSlots
+	var slot admission.Slot
+	defer slot.Release()
+	if err := current.admitChunkRead(ctx, &slot, first, nil); err != nil {
+		return err
 	}
-	if !acquireSlot(ctx, slots) {
-		return fmt.Errorf("%w while reading the ledger at version %d", cluster.ErrTimeout, first)
-	}
-	defer func() { <-slots }()
 	return s.readChunks(current, read)
 }
 
-func acquireSlot(ctx context.Context, slots chan<- struct{}) bool {
+// admitChunkRead makes slot cover the descriptors and buffers of a read from version first, unless ctx has ended.
+func (i *instance) admitChunkRead(ctx context.Context, slot *admission.Slot, first ledger.Version, freeBuffers func()) error {
 	if ctx.Err() != nil {
-		return false
+		return fmt.Errorf("%w while reading the ledger at version %d", cluster.ErrTimeout, first)
 	}
-	// History takes a slot for each item, so the common case starts no timer.
-	select {
-	case slots <- struct{}{}:
-		return true
-	default:
+	if first < i.replica.GetChunks().GetFirstLocalVersion() {
+		return slot.Acquire(ctx, admission.RemoteReaders, freeBuffers)
 	}
-	select {
-	case slots <- struct{}{}:
-		return true
-	case <-ctx.Done():
-		return false
-	}
+	return slot.Acquire(ctx, admission.Workers, freeBuffers)
 }

@@ -28,7 +28,7 @@ func (n *Node) newMetricsRegistry() *prometheus.Registry {
 	addGauge("keys", "Keys that have a value.", func(s replica.Status) float64 { return float64(n.countUserKeys(s.KeyCount)) })
 	addGauge("wal_size_bytes", "Size of the write-ahead log.", func(s replica.Status) float64 { return float64(s.WALBytes) })
 	registry.MustRegister(n.repairs.metrics.listCollectors()...)
-	registry.MustRegister(storeCollector{n})
+	registry.MustRegister(storeCollector{n}, n.admission)
 	registry.MustRegister(n.security.listCollectors()...)
 	registry.MustRegister(n.ledger.listCollectors()...)
 	registry.MustRegister(n.archive.listCollectors()...)

@@ -19,6 +19,7 @@ import (
 	"hubbard.example/ledgerkv/internal/base/host"
 	"hubbard.example/ledgerkv/internal/base/trash"
 	"hubbard.example/ledgerkv/internal/network/transport"
+	"hubbard.example/ledgerkv/internal/server/admission"
 	"hubbard.example/ledgerkv/internal/server/config"
 	"hubbard.example/ledgerkv/internal/server/httpapi"
 	"hubbard.example/ledgerkv/internal/server/service"
@@ -56,6 +57,7 @@ type Node struct {
 	transport  *transport.Transport
 	repairs    *repairState
 	ledger     *ledgerService
+	admission  *admission.Controller
 	security   security
 	members    memberState
 	archive    *archiveService
@@ -70,6 +72,9 @@ type Node struct {
 // Run serves until ctx ends, then hands over leadership, drains and returns nil.
 func Run(ctx context.Context, options Options) (err error) {
 	n := &Node{options: options, config: options.Config, logger: options.Logger, fileSystem: host.NewFileSystem(), repairs: newRepairState()}
+	if n.admission, err = n.newAdmissionController(); err != nil {
+		return err
+	}
 	n.ledger = newLedgerService(n)
 	n.setOutage("starting")
 	n.storeRoster(n.config.Roster)
@@ -135,6 +140,7 @@ func (n *Node) serveUntilStopped(ctx context.Context, clientListener net.Listene
 	})
 	server := httpapi.NewServer(httpapi.Options{
 		Service:      clientService,
+		Admission:    n.admission,
 		Registry:     n.newMetricsRegistry(),
 		Logger:       n.logger,
 		LoopbackOnly: n.config.Insecure && clientListener.Addr().(*net.TCPAddr).IP.IsLoopback(),

@@ -60,12 +60,12 @@ func (s *ledgerService) ProveConsistency(ctx context.Context, from ledger.Versio
 }
 
 // GetLedgerRoot implements service.Backend.
-func (n *Node) GetLedgerRoot(_ context.Context, version ledger.Version) (root ledger.Hash, err error) {
+func (n *Node) GetLedgerRoot(ctx context.Context, version ledger.Version) (root ledger.Hash, err error) {
 	current, err := n.getInstance()
 	if err != nil {
 		return root, err
 	}
-	err = n.ledger.readChunks(current, func(chunks *chunkstore.Store) (err error) {
+	err = n.ledger.readChunksFrom(ctx, current, version, func(chunks *chunkstore.Store) (err error) {
 		root, err = chunks.GetRootHash(version)
 		return err
 	})

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"sync"
 	"time"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
@@ -113,19 +112,7 @@ func (i *instance) waitForStatus(ctx context.Context) error {
 
 // waitUntilReadable blocks until the store satisfies consistency.
 func (i *instance) waitUntilReadable(ctx context.Context, consistency service.Consistency) error {
-	var completion sync.WaitGroup
-	var readErr error
-	completion.Add(1)
-	read := &replica.Read{Session: consistency.Session, MinID: consistency.MinID, Deadline: getDeadline(ctx), OnComplete: func(err error) {
-		readErr = err
-		completion.Done()
-	}}
-	if err := i.postRequest(func() error {
-		i.replica.Read(read)
-		return nil
-	}); err != nil {
-		return err
-	}
-	completion.Wait()
-	return readErr
+	wait := &loopWait{instance: i}
+	wait.read = &replica.Read{Session: consistency.Session, MinID: consistency.MinID, Deadline: getDeadline(ctx), OnComplete: wait.completeRead}
+	return wait.waitForCompletion(ctx)
 }

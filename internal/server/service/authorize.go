@@ -20,6 +20,7 @@ func (s *Service) Authorize(call *Call, operation *Operation) *Error {
 	if failure := s.authenticateRequest(call); failure != nil || operation.Scope == ScopeLocal {
 		return failure
 	}
+	call.client.StartRequest(call.principal.Name)
 	if operation.needsCurrentPrincipal {
 		if failure := s.refreshPrincipal(call); failure != nil {
 			return failure

@@ -6,6 +6,7 @@ import (
 
 	"hubbard.example/ledgerkv/internal/model/access"
 	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/server/admission"
 )
 
 // Call is the context of one request: its deadline, its client and the resources
@@ -17,8 +18,13 @@ type Call struct {
 	Credentials [2]access.Credential
 	// CredentialFailure is why the request has no valid credential, or nil.
 	CredentialFailure *Error
-	// ReserveMemory accounts for extraBytes besides the request and the response so far.
-	ReserveMemory func(extraBytes int) *Error
+	// GetBufferedBytes returns the memory of the request and of the response so far.
+	GetBufferedBytes func() int
+
+	client   *admission.Client
+	memory   admission.Reservation
+	worker   admission.Slot
+	isStream bool
 
 	operation         *Operation
 	principal         *access.Principal
@@ -29,18 +35,24 @@ type Call struct {
 	results  [1]transaction.Result
 }
 
-// Start begins a request that ends with parent, or after timeout.
-func (c *Call) Start(parent context.Context, timeout time.Duration) {
-	c.resetContext(parent, time.Now().Add(timeout))
+// Start begins a request that ends with client. RestartTimeout gives it its deadline.
+func (c *Call) Start(client *admission.Client) {
+	c.client, c.memory = client, client.NewReservation()
+	client.StartRequest("")
 }
 
 // RestartTimeout moves the deadline to timeout from now. No method of a Service may be using c.
 func (c *Call) RestartTimeout(timeout time.Duration) {
-	c.resetContext(c.parent, time.Now().Add(timeout))
+	c.resetContext(c.client, time.Now().Add(timeout))
 }
 
 // Finish releases all that the request holds.
 func (c *Call) Finish() {
+	c.RetainResponse(0)
+	if c.isStream {
+		c.client.Release(admission.Streams, 1)
+	}
+	c.client, c.memory, c.isStream = nil, admission.Reservation{}, false
 	c.resetContext(context.Background(), time.Time{})
 	c.Credentials, c.CredentialFailure = [2]access.Credential{}, nil
 	c.operation, c.principal, c.hasAuthorizedKeys = nil, nil, false

@@ -24,18 +24,39 @@ func (s *Service) ReadHistory(call *Call, query HistoryQuery, itemLimit int, enc
 	if failure := s.authorizeKey(call, ledgerReadRights, query.Key); failure != nil {
 		return page, failure
 	}
+	for failure == nil {
+		var missingBytes int
+		if page, missingBytes, failure = s.visitHistory(call, query, itemLimit, encode); missingBytes == 0 {
+			break
+		}
+		failure = call.waitForMemory(missingBytes)
+	}
+	return page, failure
+}
+
+// visitHistory cannot wait for memory, since it holds a reader. It ends the page
+// early instead or, if the page is still empty, returns the size of its first item.
+func (s *Service) visitHistory(call *Call, query HistoryQuery, itemLimit int, encode HistoryEncoder) (page HistoryPage, missingBytes int, failure *Error) {
+	// JSON escapes a control character in six bytes.
+	const maxEscapeBytes, maxProvenanceBytes = 6, 2 << 10
 	itemCount, isExhausted := 0, true
 	readAt, err := s.ledger.VisitHistory(call, query, func(record *ledger.Record, write *ledger.Write) bool {
+		if itemBytes := maxEscapeBytes*len(write.Value) + maxProvenanceBytes; !call.tryReserveMemory(itemBytes) {
+			if itemCount == 0 {
+				missingBytes = itemBytes
+			}
+			return false
+		}
 		itemCount++
 		pageBytes := encode(record, write)
-		isExhausted, failure = write.PreviousVersion == 0, call.ReserveMemory(0)
+		isExhausted = write.PreviousVersion == 0
 		page.HasMore = !isExhausted || s.isRestoredRecord(record.ID)
-		return failure == nil && itemCount < itemLimit && pageBytes < MaxPageBytes
+		return itemCount < itemLimit && pageBytes < MaxPageBytes
 	})
 	if page.ReadAt = readAt; err == nil && isExhausted {
 		page.Incomplete = s.describeCopiedParent()
 		if itemCount == 0 && query.Bound != nil && s.isRestoredRecord(*query.Bound) {
-			return page, NewError(CodeHistoryUnavailable, "%s", page.Incomplete)
+			return page, missingBytes, NewError(CodeHistoryUnavailable, "%s", page.Incomplete)
 		}
 	}
 	switch {
@@ -47,7 +68,7 @@ func (s *Service) ReadHistory(call *Call, query HistoryQuery, itemLimit int, enc
 	case err != nil:
 		failure = s.ConvertError(err)
 	}
-	return page, failure
+	return page, missingBytes, failure
 }
 
 // StartWatcher starts after the given ID or, if that is nil, after all that is committed.

@@ -10,6 +10,12 @@ import (
 // GetReceipt returns the record id with its proof, once a checkpoint covers it.
 func (s *Service) GetReceipt(call *Call, id ledger.TransactionID) (*ledger.Receipt, *Error) {
 	body, err := s.ledger.ReadRecord(call, id)
+	for err == nil && !call.tryReserveMemory(pageMemoryFactor*len(body)) {
+		if failure := call.waitForMemory(pageMemoryFactor * len(body)); failure != nil {
+			return nil, failure
+		}
+		body, err = s.ledger.ReadRecord(call, id)
+	}
 	var record ledger.Record
 	if err == nil {
 		err = record.DecodeBody(body)
@@ -17,16 +23,15 @@ func (s *Service) GetReceipt(call *Call, id ledger.TransactionID) (*ledger.Recei
 	if err != nil {
 		return nil, s.ConvertError(err)
 	}
-	// This covers the body and its base64 encoding.
-	if failure := call.ReserveMemory(3 * len(body)); failure != nil {
-		return nil, failure
-	}
 	call.hasAuthorizedKeys = true
 	if failure := s.authorizeWith(call, func(principal *access.Principal) *Error { return checkRecordRights(principal, &record) }); failure != nil {
 		return nil, failure
 	}
 	receipt, err := s.ledger.ProveRecord(call, id, body)
-	return receipt, s.ConvertError(err)
+	if err != nil {
+		return nil, s.ConvertError(err)
+	}
+	return receipt, call.AcquireWorker(len(body))
 }
 
 // checkRecordRights authorizes the disclosure of a whole record. Its refusal

@@ -11,9 +11,8 @@ const (
 	MaxItemCount = 10_000
 	// MaxPageBytes ends a page after the item that reaches it.
 	MaxPageBytes = 16 << 20
-	// initialPageBytes is the size limit of the first attempt to read a page.
-	initialPageBytes = 32 << 10
-	pageGrowthFactor = 8
+	// maxInlineKeyCount is the most keys that are looked up without a worker.
+	maxInlineKeyCount = 32
 	// A scan with as_of has a size limit of asOfItemBytes for each requested item, and at least minAsOfPageBytes.
 	asOfItemBytes    = 1 << 10
 	minAsOfPageBytes = 1 << 20
@@ -25,9 +24,11 @@ func (s *Service) GetItem(call *Call, key []byte, consistency Consistency, asOf 
 		return item, readAt, failure
 	}
 	call.keys[0] = key
-	page, err := s.readItems(call, call.keys[:], MaxPageBytes, consistency, asOf)
-	if err != nil {
-		return item, readAt, s.ConvertError(err)
+	page, failure := s.readPage(call, pageRead{consistency: consistency, itemLimit: 1, readsLedger: asOf != nil}, func(_ int, consistency Consistency) (transaction.Page, error) {
+		return s.readItems(call, call.keys[:], MaxPageBytes, consistency, asOf)
+	})
+	if failure != nil {
+		return item, readAt, failure
 	}
 	if len(page.Items) == 0 {
 		return item, readAt, &Error{Code: CodeNotFound, Message: "the key does not exist", ReadAt: new(page.ReadAt)}
@@ -47,7 +48,18 @@ func (s *Service) GetItems(call *Call, keys [][]byte, consistency Consistency, a
 	if failure := s.authorizeKey(call, access.Read, keys...); failure != nil {
 		return transaction.Page{}, failure
 	}
-	page, failure := s.readPage(call, len(keys)+1, consistency, func(maxBytes int, consistency Consistency) (transaction.Page, error) {
+	if len(keys) > maxInlineKeyCount && asOf == nil {
+		// A worker must not wait for the leader, so the version is chosen first.
+		empty, err := s.backend.GetItems(call, nil, 0, consistency)
+		if err != nil {
+			return empty, s.ConvertError(err)
+		}
+		if failure := call.AcquireWorker(MaxPageBytes); failure != nil {
+			return empty, failure
+		}
+		consistency = Consistency{Session: true, MinID: empty.ReadAt}
+	}
+	page, failure := s.readPage(call, pageRead{consistency: consistency, itemLimit: len(keys) + 1, readsLedger: asOf != nil}, func(maxBytes int, consistency Consistency) (transaction.Page, error) {
 		return s.readItems(call, keys, maxBytes, consistency, asOf)
 	})
 	if failure == nil && page.HasMore {
@@ -64,39 +76,19 @@ func (s *Service) ScanItems(call *Call, scan transaction.ScanRange, consistency 
 	if asOf != nil {
 		// Such a page is too costly to read repeatedly. Its items come from the store and from the ledger.
 		scan.MaxBytes = max(minAsOfPageBytes, scan.Limit*asOfItemBytes)
-		if failure := call.ReserveMemory(2 * scan.MaxBytes); failure != nil {
+		if failure := call.ReserveMemory(pageMemoryFactor * scan.MaxBytes); failure != nil {
 			return transaction.Page{}, failure
 		}
 		page, err := s.ledger.ScanItemsAsOf(call, scan, *asOf)
-		return page, s.ConvertError(err)
-	}
-	return s.readPage(call, scan.Limit, consistency, func(maxBytes int, consistency Consistency) (transaction.Page, error) {
-		scan.MaxBytes = maxBytes
-		return s.backend.ScanItems(call, scan, consistency)
-	})
-}
-
-// readPage repeats read with a growing size limit until the page is complete,
-// has itemLimit items or has reached MaxPageBytes. Memory is thus reserved
-// before the backend allocates it, without reserving the maximum for every read.
-func (s *Service) readPage(call *Call, itemLimit int, consistency Consistency, read func(maxBytes int, consistency Consistency) (transaction.Page, error)) (transaction.Page, *Error) {
-	maxBytes := initialPageBytes
-	for {
-		page, err := read(maxBytes, consistency)
 		if err != nil {
 			return page, s.ConvertError(err)
 		}
-		if !page.HasMore || len(page.Items) >= itemLimit || maxBytes == MaxPageBytes {
-			return page, nil
-		}
-		maxBytes = min(maxBytes*pageGrowthFactor, MaxPageBytes)
-		if failure := call.ReserveMemory(maxBytes); failure != nil {
-			return page, failure
-		}
-		// Every later committed version satisfies the requested consistency too,
-		// so the next attempt needs no round trip to the leader.
-		consistency = Consistency{Session: true, MinID: page.ReadAt}
+		return page, call.AcquireWorker(measurePage(page))
 	}
+	return s.readPage(call, pageRead{consistency: consistency, itemLimit: scan.Limit, mayEndEarly: true}, func(maxBytes int, consistency Consistency) (transaction.Page, error) {
+		scan.MaxBytes = maxBytes
+		return s.backend.ScanItems(call, scan, consistency)
+	})
 }
 
 // GetTransactionStatus returns what this node knows of id.

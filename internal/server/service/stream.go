@@ -2,15 +2,10 @@ package service
 
 import (
 	"slices"
-	"time"
 
 	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/server/admission"
 	"hubbard.example/ledgerkv/ledger"
-)
-
-const (
-	minRetryInterval = time.Millisecond
-	maxRetryInterval = 50 * time.Millisecond
 )
 
 var errEarlierLine = NewError(CodeUnavailable, "not executed, because an earlier line of this stream was not decided; continue from that line in a new stream")
@@ -22,6 +17,7 @@ type Group struct {
 	failures []*Error
 	requests []transaction.Request
 	results  []transaction.Result
+	cost     transaction.Cost
 }
 
 // AddLine adds request or, if it is not nil, the failure to decode it.
@@ -31,6 +27,7 @@ func (g *Group) AddLine(request transaction.Request, failure *Error) {
 	}
 	if failure == nil {
 		g.requests = append(g.requests, request)
+		g.cost += request.EstimateCost()
 	}
 	g.failures = append(g.failures, failure)
 }
@@ -40,11 +37,16 @@ func (g *Group) GetLineCount() int {
 	return len(g.failures)
 }
 
+// IsFull reports whether g has reached the lines or the cost of one submission.
+func (g *Group) IsFull() bool {
+	return len(g.failures) == transaction.MaxGroupRequests || g.cost >= transaction.MaxGroupBytes
+}
+
 // RemoveLines prepares g for reuse.
 func (g *Group) RemoveLines() {
 	clear(g.failures)
 	clear(g.requests)
-	g.failures, g.requests = g.failures[:0], g.requests[:0]
+	g.failures, g.requests, g.cost = g.failures[:0], g.requests[:0], 0
 }
 
 // ExecuteGroup executes the lines in order, and passes each one's ID or failure to answer.
@@ -73,9 +75,11 @@ func (s *Service) ExecuteGroup(call *Call, group *Group, stopReason *Error, answ
 	return stopReason
 }
 
-// StartStream precedes the calls of ExecuteGroup, which authorize the keys.
-func (s *Service) StartStream(call *Call) {
-	call.hasAuthorizedKeys = true
+// StartStream admits a stream. It precedes the calls of ExecuteGroup, which authorize the keys.
+func (s *Service) StartStream(call *Call) *Error {
+	err := call.client.Acquire(call, admission.Streams, 1)
+	call.hasAuthorizedKeys, call.isStream = true, err == nil
+	return convertRefusal(err)
 }
 
 // authorizeGroup gives a failure to the first valid line that the principal may
@@ -114,7 +118,7 @@ func stopsStream(failure *Error) bool {
 }
 
 // submitGroup submits the valid lines before the first failure that stops the
-// stream, and returns their results. It retries while the backend is overloaded.
+// stream, and returns their results.
 func (s *Service) submitGroup(call *Call, group *Group) []transaction.Result {
 	requestCount := 0
 	for _, failure := range group.failures {
@@ -128,43 +132,6 @@ func (s *Service) submitGroup(call *Call, group *Group) []transaction.Result {
 		return nil
 	}
 	group.results = slices.Grow(group.results[:0], requestCount)[:requestCount]
-	requests, results := group.requests[:requestCount], group.results
-	retryWithBackoff(call, func() bool {
-		clear(results)
-		s.backend.SubmitRequests(call, requests, results, false)
-		retryIndex := findRetryIndex(results)
-		requests, results = requests[retryIndex:], results[retryIndex:]
-		return len(requests) == 0
-	})
+	s.submitAdmitted(call, group.requests[:requestCount], group.results, false)
 	return group.results
-}
-
-// findRetryIndex returns the start of the Overloaded results at the end of
-// results. It returns len(results) if a retry could overtake an undecided request.
-func findRetryIndex(results []transaction.Result) int {
-	retryIndex := len(results)
-	for retryIndex > 0 && results[retryIndex-1].Code == transaction.Overloaded {
-		retryIndex--
-	}
-	if retryIndex == len(results) {
-		return retryIndex
-	}
-	for _, result := range results[:retryIndex] {
-		if failure := getResultError(result); failure != nil && stopsStream(failure) {
-			return len(results)
-		}
-	}
-	return retryIndex
-}
-
-// retryWithBackoff calls attempt until it succeeds or call ends.
-func retryWithBackoff(call *Call, attempt func() bool) {
-	for interval := minRetryInterval; !attempt(); interval = min(2*interval, maxRetryInterval) {
-		// The last attempt needs time to finish, or it would turn a request
-		// that was never submitted into one of unknown outcome.
-		if call.Err() != nil || time.Until(call.deadline) < 2*interval {
-			return
-		}
-		time.Sleep(interval)
-	}
 }

@@ -36,7 +36,7 @@ func (s *Service) SubmitTransaction(call *Call, request transaction.Request, wai
 
 func (s *Service) submitRequest(call *Call, request transaction.Request, waitAccepted bool) transaction.Result {
 	call.requests[0] = request
-	s.backend.SubmitRequests(call, call.requests[:], call.results[:], waitAccepted)
+	s.submitAdmitted(call, call.requests[:], call.results[:], waitAccepted)
 	call.requests[0] = transaction.Request{}
 	return call.results[0]
 }

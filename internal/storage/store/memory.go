@@ -15,3 +15,19 @@ func GetOffHeapBytes(cacheBytes int64) int64 {
 	}
 	return getBlockCacheBytes(cacheBytes)
 }
+
+// CountDescriptors returns the most files that the tables keep open: one each for lookups
+// and for Pebble. It never blocks, and returns 0 while the database is being replaced.
+func (s *Store) CountDescriptors() (count int) {
+	if !s.databaseMutex.TryRLock() {
+		return 0
+	}
+	defer s.databaseMutex.RUnlock()
+	if s.checkUsable() != nil {
+		return 0
+	}
+	for _, run := range s.database.tables.current.Load().runs {
+		count += 2 * len(run)
+	}
+	return count
+}

@@ -1,0 +1,82 @@
+package admission
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"hubbard.example/ledgerkv/internal/model/cluster"
+)
+
+const (
+	// reclaimInterval separates a waiter's searches for stalled holders of memory.
+	reclaimInterval = 100 * time.Millisecond
+	// executionShareDivisor gives the part of its remaining time that a request keeps for its execution.
+	// A write that is admitted at its deadline would have an unknown outcome.
+	executionShareDivisor = 4
+)
+
+// errWaitEnded reports that the isUnneeded function of waitForResource ended the wait.
+var errWaitEnded = errors.New("resource is no longer needed")
+
+// Acquire takes amount of resource, and waits for it if necessary. It fails with cluster.ErrOverloaded.
+func (c *Client) Acquire(ctx context.Context, resource Resource, amount int) error {
+	if c == nil || c.controller.pools[resource].tryAcquire(amount) {
+		return nil
+	}
+	return c.waitForResource(ctx, resource, amount, amount, nil)
+}
+
+// Release returns what Acquire took.
+func (c *Client) Release(resource Resource, amount int) {
+	if c != nil {
+		c.controller.pools[resource].adjustUsage(-amount)
+	}
+}
+
+// waitForResource queues with weight. A waiter for memory calls isUnneeded, unless nil, periodically.
+func (c *Client) waitForResource(ctx context.Context, resource Resource, amount, weight int, isUnneeded func() bool) error {
+	controller := c.controller
+	if resource != SmallWrites && resource != StoreReads {
+		c.isHeavy.Store(true)
+		defer controller.heavyWaiterCount.Add(-1)
+		if int(controller.heavyWaiterCount.Add(1)) > max(controller.getConnectionLimit()/4, 1) {
+			return controller.refuseRequest(resource, "too many requests wait")
+		}
+	}
+	var timeout, reclaim <-chan time.Time
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		remaining := time.Until(deadline)
+		timeout = time.After(remaining - remaining/executionShareDivisor)
+	}
+	if resource == SmallMemory || resource == LargeMemory || resource == Overdraft {
+		controller.reclaimMemory()
+		reclaim = time.Tick(reclaimInterval)
+	}
+	pool := &controller.pools[resource]
+	waiter := pool.addWaiter(c.principal, amount, weight)
+	for {
+		select {
+		case <-waiter.granted:
+			return nil
+		case <-reclaim:
+			if isUnneeded != nil && isUnneeded() {
+				pool.abandonWaiter(waiter)
+				return errWaitEnded
+			}
+			controller.reclaimMemory()
+			continue
+		case <-timeout:
+		case <-ctx.Done():
+		}
+		pool.abandonWaiter(waiter)
+		return controller.refuseRequest(resource, "not enough was released within the timeout")
+	}
+}
+
+func (c *Controller) refuseRequest(resource Resource, reason string) error {
+	c.metrics.refusalCounts[resource].Add(1)
+	return fmt.Errorf("%w: the requests in flight have reached the limit %s=%d, and %s; send the same request again",
+		cluster.ErrOverloaded, resource, c.pools[resource].capacity, reason)
+}

@@ -1,0 +1,100 @@
+// Package admission decides which client work runs, by its cost in operations,
+// bytes, descriptors and processors.
+//
+// Invariants:
+//   - A small request uses only its connection, SmallWrites and StoreReads. No other
+//     request waits while it holds the last two, and none can take all connections.
+//   - A request that does not fit waits in a queue that is fair between principals and
+//     connections. It leaves the queue when its context ends.
+//   - A client that has stopped sending or receiving loses its memory to those that wait.
+package admission
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// Controller accounts for the resources of one node. It is safe for concurrent use.
+type Controller struct {
+	limits                Limits
+	countStoreDescriptors func() int
+	pools                 [resourceCount]pool
+	metrics               controllerMetrics
+
+	connectionCount atomic.Int64
+	// heavyWaiterCount counts the waiters for the resources that no small request uses.
+	heavyWaiterCount atomic.Int64
+
+	mutex sync.Mutex
+	// holders has the clients with a reservation of memory.
+	holders     map[*Client]struct{}
+	reclaimedAt time.Time
+}
+
+// NewController returns an idle Controller. It calls countStoreDescriptors for each new connection.
+func NewController(limits Limits, countStoreDescriptors func() int) *Controller {
+	c := &Controller{limits: limits, countStoreDescriptors: countStoreDescriptors, holders: map[*Client]struct{}{}}
+	for resource := range resourceCount {
+		c.pools[resource] = pool{capacity: limits.Capacities[resource], principals: map[string]*principalQueue{}}
+	}
+	return c
+}
+
+// GetLimits returns the argument of NewController.
+func (c *Controller) GetLimits() Limits {
+	return c.limits
+}
+
+// GetUsage returns the amount of resource that is held, and the number of waiters for it.
+func (c *Controller) GetUsage(resource Resource) (used, waiterCount int) {
+	return c.pools[resource].getUsage()
+}
+
+// GetReservedBytes returns the memory of all reservations.
+func (c *Controller) GetReservedBytes() int {
+	smallBytes, _ := c.GetUsage(SmallMemory)
+	largeBytes, _ := c.GetUsage(LargeMemory)
+	return smallBytes + largeBytes
+}
+
+// GetConnectionCount returns the number of clients that are not closed.
+func (c *Controller) GetConnectionCount() int {
+	return int(c.connectionCount.Load())
+}
+
+// getConnectionLimit leaves the store room to grow by half.
+func (c *Controller) getConnectionLimit() int {
+	return min(c.limits.ConnectionCount, c.limits.SharedDescriptorCount-c.countStoreDescriptors()*3/2)
+}
+
+func (c *Controller) countReservation(client *Client, delta int32) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if client.reservationCount.Add(delta) > 0 {
+		c.holders[client] = struct{}{}
+	} else {
+		delete(c.holders, client)
+	}
+}
+
+// reclaimMemory disconnects the holders whose transfer has stalled. Each waiter for memory calls it periodically.
+func (c *Controller) reclaimMemory() {
+	var stalled []*Client
+	c.mutex.Lock()
+	if time.Since(c.reclaimedAt) >= reclaimInterval/2 {
+		c.reclaimedAt = time.Now()
+		for client := range c.holders {
+			if client.isStalled(c.limits.StallTimeout) {
+				stalled = append(stalled, client)
+				delete(c.holders, client)
+			}
+		}
+	}
+	c.mutex.Unlock()
+	for _, client := range stalled {
+		c.metrics.stallCount.Add(1)
+		client.Cancel()
+		_ = client.connection.Close() // Its owner sees the transfer fail, and releases the memory.
+	}
+}

@@ -1,0 +1,73 @@
+package httpapi
+
+import (
+	"net"
+	"sync/atomic"
+	"time"
+
+	"hubbard.example/ledgerkv/internal/server/admission"
+)
+
+// halfCloseTimeout is how long a request continues, without sending anything, after its client has
+// closed the connection. A client that closed only its sending side looks the same, and still reads.
+const halfCloseTimeout = 250 * time.Millisecond
+
+// clientSocket is an admitted connection, below TLS.
+type clientSocket struct {
+	net.Conn
+	client *admission.Client
+	// stopMonitoring is called before the close.
+	stopMonitoring func()
+	// writeSequence is odd during a write.
+	writeSequence atomic.Uint64
+}
+
+func getClient(connection net.Conn) *admission.Client {
+	if secured, isTLS := connection.(*tlsConnection); isTLS {
+		connection = secured.socket.Conn
+	}
+	return connection.(*clientSocket).client
+}
+
+// Write reports its progress while the client holds memory.
+func (s *clientSocket) Write(data []byte) (sentBytes int, err error) {
+	s.writeSequence.Add(1)
+	defer s.writeSequence.Add(1)
+	if !s.client.HoldsMemory() {
+		return s.Conn.Write(data)
+	}
+	defer s.client.FinishTransfer(admission.Sending)
+	for sentBytes < len(data) && err == nil {
+		s.client.StartTransfer(admission.Sending)
+		var count int
+		count, err = s.Conn.Write(data[sentBytes:min(sentBytes+admission.TransferBytes, len(data))])
+		sentBytes += count
+	}
+	return sentBytes, err
+}
+
+// handlePeerClose cancels the client once the node has stopped sending to it.
+func (s *clientSocket) handlePeerClose() {
+	sequence := s.writeSequence.Load()
+	time.AfterFunc(halfCloseTimeout, func() {
+		if current := s.writeSequence.Load(); current == sequence && current%2 == 0 {
+			s.client.Cancel()
+		} else {
+			s.handlePeerClose()
+		}
+	})
+}
+
+// CloseWrite lets the server deliver a refusal before it closes with input unread.
+func (s *clientSocket) CloseWrite() error {
+	if socket, isTCP := s.Conn.(*net.TCPConn); isTCP {
+		return socket.CloseWrite()
+	}
+	return nil
+}
+
+func (s *clientSocket) Close() error {
+	s.stopMonitoring()
+	defer s.client.Close()
+	return s.Conn.Close()
+}

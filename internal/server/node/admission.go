@@ -1,0 +1,77 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"sync"
+	"syscall"
+
+	"hubbard.example/ledgerkv/internal/base/host"
+	"hubbard.example/ledgerkv/internal/base/stage"
+	"hubbard.example/ledgerkv/internal/replication/forward"
+	"hubbard.example/ledgerkv/internal/replication/replica"
+	"hubbard.example/ledgerkv/internal/server/admission"
+)
+
+func (n *Node) newAdmissionController() (*admission.Controller, error) {
+	var descriptors syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptors); err != nil {
+		return nil, fmt.Errorf("read the open-file limit: %w", err)
+	}
+	limits, err := admission.ComputeLimits(int(n.config.GetClientBytes()), int(min(descriptors.Cur, math.MaxInt32)), host.GetBusyProcessorCount())
+	if err != nil {
+		return nil, err
+	}
+	return admission.NewController(limits, func() int {
+		if current := n.instance.Load(); current != nil {
+			return current.replica.GetStore().CountDescriptors()
+		}
+		return 0
+	}), nil
+}
+
+// loopWait is a client's submission or read, which the loop completes by its deadline.
+type loopWait struct {
+	instance   *instance
+	submission *forward.Submission
+	read       *replica.Read
+	readErr    error
+	completion sync.WaitGroup
+}
+
+// waitForCompletion does not watch ctx, which would cost each request a timer.
+func (w *loopWait) waitForCompletion(ctx context.Context) error {
+	w.completion.Add(1)
+	if err := w.instance.postRequest(func() error {
+		if w.submission != nil {
+			w.instance.replica.Submit(w.submission)
+		} else {
+			w.instance.replica.Read(w.read)
+		}
+		return nil
+	}); err != nil {
+		return err
+	}
+	client := admission.GetClient(ctx)
+	client.SetCanceler(w)
+	defer client.SetCanceler(nil)
+	w.completion.Wait()
+	return w.readErr
+}
+
+func (w *loopWait) completeRead(err error) {
+	w.readErr = err
+	w.completion.Done()
+}
+
+// Cancel implements admission.Canceler. A replica that is closed has completed the wait.
+func (w *loopWait) Cancel() {
+	w.instance.requests.Post(stage.NewEvent(func() {
+		if w.submission != nil {
+			w.instance.replica.CancelSubmission(w.submission)
+		} else {
+			w.instance.replica.CancelRead(w.read)
+		}
+	}))
+}

@@ -1,0 +1,77 @@
+package service
+
+import (
+	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/server/admission"
+)
+
+// maxInlineBytes is the largest body that is decoded or encoded without a worker.
+const maxInlineBytes = 16 << 10
+
+// convertRefusal maps an error of package admission, or nil.
+func convertRefusal(err error) *Error {
+	if err == nil {
+		return nil
+	}
+	return NewError(CodeOverloaded, "%v", err)
+}
+
+// ReserveMemory accounts for extraBytes besides the buffered ones, and waits for them if necessary.
+func (c *Call) ReserveMemory(extraBytes int) *Error {
+	if c.tryReserveMemory(extraBytes) {
+		return nil
+	}
+	c.worker.Release()
+	return convertRefusal(c.memory.Grow(c, c.GetBufferedBytes()+extraBytes))
+}
+
+func (c *Call) tryReserveMemory(extraBytes int) bool {
+	return c.memory.TryGrow(c.GetBufferedBytes() + extraBytes)
+}
+
+// waitForMemory is ReserveMemory for a caller that has dropped all that it had read. The size
+// of a value is known only after its read, and holding it during the wait would evade the limit.
+func (c *Call) waitForMemory(extraBytes int) *Error {
+	c.memory.Resize(c.GetBufferedBytes())
+	return c.ReserveMemory(extraBytes)
+}
+
+// AcquireWorker precedes decoding or encoding sizeBytes. The call holds the worker until
+// ReleaseWorker or RetainResponse, and meanwhile must not wait for a leader or read the ledger.
+func (c *Call) AcquireWorker(sizeBytes int) *Error {
+	if sizeBytes <= maxInlineBytes {
+		return nil
+	}
+	return convertRefusal(c.worker.Acquire(c, admission.Workers, func() {}))
+}
+
+// ReleaseWorker does nothing unless the call holds a worker.
+func (c *Call) ReleaseWorker() {
+	c.worker.Release()
+}
+
+// RetainResponse releases all but the memory of the encoded response.
+func (c *Call) RetainResponse(sizeBytes int) {
+	c.worker.Release()
+	c.memory.Resize(sizeBytes)
+}
+
+// submitAdmitted waits until the node has room for the cost of requests, and then submits them.
+func (s *Service) submitAdmitted(call *Call, requests []transaction.Request, results []transaction.Result, waitAccepted bool) {
+	var cost transaction.Cost
+	for index := range requests {
+		cost += requests[index].EstimateCost()
+	}
+	resource := admission.SmallWrites
+	if cost.IsBulk() {
+		resource = admission.BulkWrites
+	}
+	if call.client.Acquire(call, resource, int(cost)) != nil {
+		for index := range results {
+			results[index] = transaction.Result{Code: transaction.Overloaded}
+		}
+		return
+	}
+	defer call.client.Release(resource, int(cost))
+	s.backend.SubmitRequests(call, requests, results, waitAccepted)
+}
