@@ -26,6 +26,8 @@ const (
 	benchGCPercent = 400
 	// observerProcessorCount decodes the events of --watchers and the pages of --history-rate.
 	observerProcessorCount = 3
+	// neighbourProcessorCount builds and reads the large bodies of --neighbour.
+	neighbourProcessorCount = 6
 	// soakProcessorCount verifies the chunks that sealed since the last check, in parallel.
 	soakProcessorCount = 4
 )
@@ -70,6 +72,7 @@ If scheduled requests were never sent, because the cluster could not keep up,
 bench marks its figures INVALID and also exits with status 1.`,
 		Example: `  ledgerkv bench --local
   ledgerkv bench --local --fault leader-kill --report report.html
+  ledgerkv bench --local --neighbour wide-transactions --neighbour maximal-transactions
   ledgerkv bench --local --rate 0 --duration 20s
   ledgerkv bench --local --dataset large --keys 10000000 --fault follower-wipe
   ledgerkv bench --workload mixed --terminals 100 --rate 2000 --keys 10000 --duration 10s`,
@@ -139,6 +142,9 @@ func (f *benchFlags) addClusterFlags(flags *pflag.FlagSet) {
 	f.localOnly.DurationVar(&local.LinkJitter, "link-jitter", 0, "random extra one-way delay between local nodes, at most")
 	f.localOnly.IntVar(&local.WatcherCount, "watchers", 0, "watchers beside the load: one of every key, the others of a two-letter container or event prefix each")
 	f.localOnly.IntVar(&local.HistoryRate, "history-rate", 0, "reads per second of the newest 100 entries of one of the 1,000 most popular containers")
+	f.localOnly.StringArrayVar(&local.Neighbours, "neighbour", nil, "heavy requests beside the load, as `NAME`[=CLIENTS]; repeatable; one of "+joinChoices(bench.ListNeighbours()))
+	f.localOnly.IntVar(&local.Cluster.DescriptorLimit, "open-files", 0, "open-file limit of each local node (default: that of this process)")
+	f.localOnly.StringVar(&local.Cluster.MemoryBudget, "memory-budget", "", "memory_budget of each local node, as a `size` (default: that of init)")
 	flags.AddFlagSet(f.localOnly)
 }
 
@@ -204,6 +210,9 @@ func (f *benchFlags) getProcessorCount() int {
 	}
 	if f.local.WatcherCount > 0 || f.local.HistoryRate > 0 {
 		count += observerProcessorCount
+	}
+	if len(f.local.Neighbours) > 0 {
+		count += neighbourProcessorCount
 	}
 	if f.isSoak {
 		count += soakProcessorCount

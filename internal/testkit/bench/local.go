@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
 	"time"
@@ -29,6 +30,8 @@ type LocalOptions struct {
 	LinkDelay, LinkJitter time.Duration
 	// WatcherCount and HistoryRate, in pages per second, add readers of the ledger beside the load.
 	WatcherCount, HistoryRate int
+	// Neighbours holds NAME or NAME=CLIENTS for each heavy workload beside the load.
+	Neighbours []string
 
 	// NewTarget returns the Driver and the Description for the cluster's endpoints and credentials.
 	NewTarget func(cluster client.Options) (Target, error)
@@ -47,7 +50,10 @@ func (o LocalOptions) Validate() error {
 	if (o.Fault == FaultRollingUpgrade) != (o.OldBinary != "") {
 		return fmt.Errorf("--fault is %s and --old-binary is %q, expected --old-binary with exactly --fault %s", o.Fault, o.OldBinary, FaultRollingUpgrade)
 	}
+	_, neighbourErr := parseNeighbours(o.Neighbours)
 	return errors.Join(
+		neighbourErr,
+		CheckRange("open-files", o.Cluster.DescriptorLimit, 0, math.MaxInt32),
 		checkChoice("fault", o.Fault, FaultKinds),
 		CheckRange("nodes", o.Cluster.NodeCount, minNodeCount, localcluster.MaxNodeCount),
 		CheckRange("fault-interval", o.FaultInterval, minFaultInterval, maxDuration),
@@ -121,6 +127,12 @@ func runOnFreshCluster(ctx context.Context, options Options, local LocalOptions)
 	}
 	if local.WatcherCount > 0 || local.HistoryRate > 0 {
 		target.observers = &observers{cluster: cluster.GetClientOptions(), watcherCount: local.WatcherCount, historyRate: local.HistoryRate}
+	}
+	if len(local.Neighbours) > 0 {
+		options.KeyPrefix = cmp.Or(options.KeyPrefix, "main/")
+		if target.neighbours, err = prepareNeighbours(ctx, cluster.GetClientOptions(), local.Neighbours); err != nil {
+			return nil, err
+		}
 	}
 	result, past, err := runWithHistory(ctx, options, target)
 	if err == nil {

@@ -21,6 +21,8 @@ type Result struct {
 	Reads  *Statistics `json:"reads,omitempty"`
 	// Observers is nil without watchers and history reads.
 	Observers *ObserverResult `json:"observers,omitempty"`
+	// Neighbours is nil without heavy workloads beside the load.
+	Neighbours *NeighbourResult `json:"neighbours,omitempty"`
 	// Soak is nil unless RunSoak gave the result.
 	Soak *SoakResult `json:"soak,omitempty"`
 
@@ -141,6 +143,9 @@ func (r *Result) GetSummary() []SummaryRow {
 	}
 	if r.Observers != nil {
 		rows = append(rows, r.Observers.getSummary()...)
+	}
+	if r.Neighbours != nil {
+		rows = append(rows, r.Neighbours.getSummary()...)
 	}
 	addRow(r.NodeCPUMicroseconds > 0, "node CPU", "%.1f µs per %s, all nodes together", r.NodeCPUMicroseconds, unit)
 	addRow(r.DiskWriteBytes > 0, "disk", "%.0f bytes per %s written to the device, by any process", r.DiskWriteBytes, unit)

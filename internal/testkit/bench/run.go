@@ -35,8 +35,9 @@ type Target struct {
 
 	// activity is set by RunDuring.
 	activity Activity
-	// observers is set by RunLocal.
-	observers *observers
+	// observers and neighbours are set by RunLocal.
+	observers  *observers
+	neighbours *neighbours
 	// soak is set by RunSoak.
 	soak *soak
 }
@@ -128,6 +129,9 @@ func measureLoad(ctx context.Context, load *generator, target Target) (*Result, 
 	if target.observers != nil {
 		group.Go(func() error { return target.observers.runPhase(groupContext, load, measured) })
 	}
+	if target.neighbours != nil {
+		group.Go(func() error { return target.neighbours.runPhase(groupContext, options, measured, target.GetUsage) })
+	}
 	if target.Fault != nil {
 		group.Go(func() (err error) {
 			faults, err = injectFaults(groupContext, target, load, windowStart, windowEnd)
@@ -139,5 +143,8 @@ func measureLoad(ctx context.Context, load *generator, target Target) (*Result, 
 	}
 	result := newResult(options, target, measured, usage, faults)
 	result.Store = storeUsage
+	if target.neighbours != nil {
+		result.Neighbours = &target.neighbours.result
+	}
 	return result, nil
 }

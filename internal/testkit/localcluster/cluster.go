@@ -52,6 +52,10 @@ type Options struct {
 	Environment []string
 	// ServeArguments are added to the command line of each initial node.
 	ServeArguments []string
+	// DescriptorLimit, unless 0, is the open-file limit of each node.
+	DescriptorLimit int
+	// MemoryBudget, unless empty, is the memory_budget of each initial node.
+	MemoryBudget string
 }
 
 // Cluster is a set of local nodes. Its methods are safe for concurrent use.
@@ -106,6 +110,9 @@ func (c *Cluster) start(ctx context.Context, options Options) (err error) {
 		if err := c.writeConfiguration(ctx, configDirectory, options); err != nil {
 			return err
 		}
+	}
+	if err := c.setMemoryBudget(configDirectory, options.MemoryBudget); err != nil {
+		return err
 	}
 	if err := c.openArchive(configDirectory, options.Archive); err != nil {
 		return err
@@ -162,6 +169,7 @@ func (c *Cluster) CreateNode() (*Node, error) {
 		clientAddress:    clientAddress,
 		runtimeDirectory: filepath.Join(c.runtimeDirectory, name),
 		binary:           options.Binary,
+		descriptorLimit:  options.DescriptorLimit,
 		environment:      append(os.Environ(), options.Environment...),
 	}
 	node.arguments = []string{

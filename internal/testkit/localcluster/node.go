@@ -37,6 +37,7 @@ type Node struct {
 	runtimeDirectory           string
 	binary                     string
 	arguments, environment     []string
+	descriptorLimit            int
 	credentials                client.Options
 
 	mutex        sync.Mutex
@@ -78,7 +79,7 @@ func (n *Node) Start() error {
 			return err
 		}
 		defer func() { _ = logFile.Close() }() // Only the child writes to it.
-		process := &serverProcess{command: exec.Command(n.binary, n.arguments...), exited: make(chan struct{})}
+		process := &serverProcess{command: n.newServeCommand(), exited: make(chan struct{})}
 		process.command.Env, process.command.Stdout, process.command.Stderr = n.environment, logFile, logFile
 		if err := child.Start(process.command, func() { n.recordExit(process) }); err != nil {
 			return err
