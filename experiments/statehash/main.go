@@ -9,6 +9,7 @@ import (
 	"log"
 	"math/rand/v2"
 	"os"
+	"runtime"
 	"syscall"
 	"time"
 
@@ -24,8 +25,9 @@ const (
 	terminalCount    = 4000
 	valueBytes       = 128
 	batchRecordCount = 500
+	heapBytes        = 64 << 20
 	// multisetHandoffCount handoffs are timed for each multiset hash.
-	multisetHandoffCount = 100_000
+	multisetHandoffCount = 400_000
 )
 
 var multisetHashes = []struct {
@@ -59,6 +61,8 @@ func printCPUTime(name, unit string, count int, run func() error) error {
 }
 
 func runMeasurements(snapshotCount int) (err error) {
+	// A node has a large heap. Without one, the collections that the ciphers cause would dominate.
+	defer runtime.KeepAlive(make([]byte, heapBytes))
 	for _, candidate := range multisetHashes {
 		hash := candidate.newHash()
 		_ = printCPUTime(candidate.name, "handoff", multisetHandoffCount, func() error {
