@@ -1,0 +1,29 @@
+package main
+
+import (
+	"path"
+
+	"hubbard.example/ledgerkv/internal/testkit/overlay"
+)
+
+func init() {
+	newMutation := func(name, test, expectedFailure, file, oldText, newText string) mutation {
+		return mutation{
+			name: "reads/" + name, edits: []overlay.Replacement{replaceText(file, oldText, newText)},
+			packagePath: "./internal/" + path.Dir(file), test: test, expectedFailure: expectedFailure,
+		}
+	}
+	const authenticatePath, readerPath = "storage/chunkstore/authenticate.go", "storage/chunkstore/record_reader.go"
+	registerMutations(
+		newMutation("trusted-frames", "TestForgedChunkIsNeverReturned", "Not equal", readerPath, "actual != entry.Hash {", "false {"),
+		newMutation("trusted-footer", "TestForgedChunkIsNeverReturned", "Not equal", authenticatePath, "actual != expected {", "false {"),
+		newMutation("footer-trusted-after-first-read", "TestForgedChunkIsNeverReturned", "Not equal", authenticatePath,
+			"if sha256.Sum256(page) != v.summary.pageDigests[start/indexPageEntries] {", "if false {"),
+		newMutation("large-frame-trusted-after-first-read", "TestForgedRecordInALargeBlockIsNeverReturned", "An error is expected", readerPath,
+			"actual != expected.hash {", "false {"),
+		newMutation("replay-not-compared", "TestForgedOpenChunkIsDetected", "record differs from the ledger", "storage/chunkstore/replay.go",
+			"if !bytes.HasPrefix(", "if false && !bytes.HasPrefix("),
+		newMutation("scan-undoes-later-values", "TestScansAndMultiGetsMatchTheEarlierState", "Not equal", "server/history/undo_index.go",
+			" && write.PreviousVersion <= x.asOf", ""),
+	)
+}
