@@ -14,7 +14,7 @@ import (
 
 const (
 	// A request reads values with one goroutine for each recordsPerReader records, and at most maxValueReaders.
-	maxValueReaders  = 4
+	maxValueReaders  = 8
 	recordsPerReader = 32
 )
 
