@@ -11,8 +11,6 @@ import (
 )
 
 const (
-	// csvHeader has term and version columns because a spreadsheet reads the
-	// transaction ID 3.1050 as the number 3.105.
 	csvHeader = "transaction_id,term,version,time,principal,client_id,request_number,operation,key,value,value_base64\r\n"
 	// csvBase64Marker starts a text cell whose content is written in base64.
 	csvBase64Marker = "base64:"
@@ -22,7 +20,8 @@ const (
 func appendTransactionCSV(buffer []byte, record *ledger.Record) []byte {
 	for index := range record.Writes {
 		write := &record.Writes[index]
-		buffer = appendTransactionID(buffer, record.ID)
+		// Without the apostrophe, spreadsheets and databases read the ID 3.10 as the number 3.1, even in quotes.
+		buffer = appendTransactionID(append(buffer, '\''), record.ID)
 		buffer = strconv.AppendUint(append(buffer, ','), uint64(record.ID.Term), 10)
 		buffer = strconv.AppendUint(append(buffer, ','), uint64(record.ID.Version), 10)
 		buffer = AppendTime(append(buffer, ','), record.Time)
@@ -30,16 +29,16 @@ func appendTransactionCSV(buffer []byte, record *ledger.Record) []byte {
 		buffer = appendCSVCell(append(buffer, ','), record.ClientID)
 		buffer = strconv.AppendUint(append(buffer, ','), record.RequestNumber, 10)
 		switch name, isSystem := cutSystemPrefix(write.Key); {
-		case isSystem && !write.Delete && isCSVText(write.Value):
-			buffer = appendCSVCell(append(buffer, ",put_system,"...), name)
-			buffer = append(appendCSVText(append(buffer, ','), write.Value), ',')
 		case write.Delete:
-			buffer = append(appendCSVCell(append(buffer, ",delete,"...), write.Key), ",,"...)
-		case isCSVText(write.Value):
-			buffer = appendCSVCell(append(buffer, ",put,"...), write.Key)
-			buffer = append(appendCSVText(append(buffer, ','), write.Value), ',')
+			buffer = appendCSVCell(append(buffer, ",delete,"...), write.Key)
+		case isSystem:
+			buffer = appendCSVCell(append(buffer, ",put_system,"...), name)
 		default:
 			buffer = appendCSVCell(append(buffer, ",put,"...), write.Key)
+		}
+		if isCSVText(write.Value) {
+			buffer = append(appendCSVText(append(buffer, ','), write.Value), ',')
+		} else {
 			buffer = appendCSVBase64(append(buffer, ",,"...), write.Value)
 		}
 		buffer = append(buffer, "\r\n"...)

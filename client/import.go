@@ -34,15 +34,20 @@ type ImportResult struct {
 	RowCount int    `json:"row_count"`
 	// CommittedCount rows committed during this call.
 	CommittedCount int `json:"committed_count"`
-	// SkippedCount rows were executed by an earlier call, which reported their outcomes.
+	// SkippedCount rows were committed by an earlier call.
 	SkippedCount int `json:"skipped_count"`
+	// UnknownCount rows have conditions and were executed by an earlier call. The cluster
+	// no longer retains whether they committed or were refused.
+	UnknownCount int `json:"unknown_count"`
+	// PrincipalChangeCount exported changes of principals are not imported, and are not part of RowCount.
+	PrincipalChangeCount int `json:"principal_change_count"`
 	// RefusedCount rows have a failed condition, or a request ID of their own that is expired or in use.
 	RefusedCount int `json:"refused_count"`
 }
 
 // GetFinishedCount returns the number of leading rows that need no further call.
 func (r ImportResult) GetFinishedCount() int {
-	return r.CommittedCount + r.SkippedCount + r.RefusedCount
+	return r.CommittedCount + r.SkippedCount + r.UnknownCount + r.RefusedCount
 }
 
 // Import executes each row of a CSV or JSON file as one transaction, in order.
@@ -62,7 +67,7 @@ func (c *Client) Import(ctx context.Context, input io.Reader, options ImportOpti
 		return result, err
 	}
 	defer func() { err = errors.Join(err, spool.close()) }()
-	for row, err := range ReadImportRows(input, options) {
+	for row, err := range readImportRows(input, options, &run.result.PrincipalChangeCount) {
 		if err = cmp.Or(err, ctx.Err(), row.checkRights(&own.Principal)); err == nil {
 			err = spool.appendRow(&row)
 		}
@@ -85,8 +90,8 @@ type importRun struct {
 	result  ImportResult
 	// committedBefore tells the rows of an earlier call from those of this one.
 	committedBefore TransactionID
-	// lines holds the line of each row that awaits its result.
-	lines   []int
+	// pending holds the rows that await their results.
+	pending []pendingRow
 	failure error
 }
 
@@ -114,12 +119,12 @@ func (r *importRun) executeRows(ctx context.Context, c *Client, spool *importSpo
 	for r.failure == nil && r.result.GetFinishedCount() < r.result.RowCount {
 		r.reportProgress()
 		var batch []streamEntry
-		if batch, r.lines, err = spool.readBatch(); err != nil {
+		if batch, r.pending, err = spool.readBatch(); err != nil {
 			return err
 		}
 		if _, result := stream.executeBatch(ctx, batch); result.failure != nil && r.failure == nil {
 			result.failure.Outcome = ""
-			r.failure = fmt.Errorf("line %d: %w", r.lines[0], result.failure)
+			r.failure = fmt.Errorf("line %d: %w", r.pending[0].line, result.failure)
 		}
 	}
 	r.reportProgress()
@@ -128,12 +133,14 @@ func (r *importRun) executeRows(ctx context.Context, c *Client, spool *importSpo
 
 // countResult returns an error if the row was not executed and could still be.
 func (r *importRun) countResult(result Result, err error) error {
-	line := r.lines[0]
+	line := r.pending[0].line
 	failure, _ := errors.AsType[*Error](err)
 	isExpired := errors.Is(err, ErrRequestExpired)
 	switch {
 	case err == nil && result.TransactionID.IsAfter(r.committedBefore):
 		r.result.CommittedCount++
+	case isExpired && result.RequestID.ClientID == r.result.ClientID && r.pending[0].hasConditions:
+		r.result.UnknownCount++
 	case err == nil, isExpired && result.RequestID.ClientID == r.result.ClientID:
 		r.result.SkippedCount++
 	case isExpired, errors.Is(err, ErrLedgerRestored) && result.RequestID.ClientID != r.result.ClientID,
@@ -145,6 +152,6 @@ func (r *importRun) countResult(result Result, err error) error {
 	default:
 		return fmt.Errorf("line %d: %w", line, err)
 	}
-	r.lines = r.lines[1:]
+	r.pending = r.pending[1:]
 	return nil
 }

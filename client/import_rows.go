@@ -42,12 +42,17 @@ func (r ImportRow) MarshalJSON() ([]byte, error) {
 // ReadImportRows yields the rows that Import would execute, and ends after the
 // first error. A row's values are valid until the next row.
 func ReadImportRows(input io.Reader, options ImportOptions) iter.Seq2[ImportRow, error] {
+	return readImportRows(input, options, new(int))
+}
+
+func readImportRows(input io.Reader, options ImportOptions, principalChangeCount *int) iter.Seq2[ImportRow, error] {
 	return func(yield func(ImportRow, error) bool) {
 		isEmpty := true
 		for source, err := range importfile.ReadRows(input, options.Mapping.convertToOptions()) {
 			row := ImportRow{Line: source.Line}
 			if err == nil {
 				if isPrincipalChange(source.Transaction) {
+					*principalChangeCount++
 					continue
 				}
 				if row.Transaction, err = convertImportRow(source, options); err != nil {

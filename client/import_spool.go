@@ -2,6 +2,7 @@ package client
 
 import (
 	"bufio"
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -81,10 +82,16 @@ func (s *importSpool) finishWriting() (clientID string, err error) {
 	return s.clientID, wrapSpoolError(errors.Join(err, seekErr))
 }
 
-// readBatch returns the next rows and their lines. A row without a request ID gets the next number.
-func (s *importSpool) readBatch() (batch []streamEntry, lines []int, err error) {
+// pendingRow describes a row that was read from the spool.
+type pendingRow struct {
+	line          int
+	hasConditions bool
+}
+
+// readBatch returns the next rows. A row without a request ID gets the next number.
+func (s *importSpool) readBatch() (batch []streamEntry, rows []pendingRow, err error) {
 	capacity := min(s.pendingCount, maxBatchTransactions)
-	batch, lines = make([]streamEntry, 0, capacity), make([]int, 0, capacity)
+	batch, rows = make([]streamEntry, 0, capacity), make([]pendingRow, 0, capacity)
 	for batchBytes := 0; s.pendingCount > 0 && len(batch) < maxBatchTransactions && batchBytes < maxBatchBytes; s.pendingCount-- {
 		var recordBytes uint32
 		if err := binary.Read(s.buffer, binary.LittleEndian, &recordBytes); err != nil {
@@ -95,17 +102,19 @@ func (s *importSpool) readBatch() (batch []streamEntry, lines []int, err error) 
 			return nil, nil, wrapSpoolError(err)
 		}
 		decoder := codec.NewDecoder(record)
-		lines = append(lines, int(decoder.ReadUvarint()))
+		lineNumber := int(decoder.ReadUvarint())
 		id := RequestID{ClientID: string(decoder.ReadBytes()), Number: decoder.ReadUvarint()}
 		if id.Number == 0 {
 			s.lastNumber++
 			id = RequestID{ClientID: s.clientID, Number: s.lastNumber}
 		}
-		line := append(id.appendJSONPrefix(make([]byte, 0, len(record)+2*len(s.clientID)+16)), decoder.ReadRemainder()...)
+		content := decoder.ReadRemainder()
+		rows = append(rows, pendingRow{line: lineNumber, hasConditions: !bytes.HasPrefix(content, []byte(`"conditions":[]`))})
+		line := append(id.appendJSONPrefix(make([]byte, 0, len(record)+2*len(s.clientID)+16)), content...)
 		batch = append(batch, streamEntry{requestID: id, line: line})
 		batchBytes += len(line)
 	}
-	return batch, lines, nil
+	return batch, rows, nil
 }
 
 func wrapSpoolError(err error) error {

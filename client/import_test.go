@@ -23,9 +23,9 @@ func TestImportClientIDIsStable(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "import.1afd4bf514ba914ec4dca5e3", clientID)
 
-	batch, lines, err := spool.readBatch()
+	batch, rows, err := spool.readBatch()
 	require.NoError(t, err)
-	require.Equal(t, []int{1, 1, 2}, lines)
+	require.Equal(t, []pendingRow{{1, true}, {1, true}, {2, true}}, rows)
 	require.Equal(t, RequestID{ClientID: clientID, Number: 2}, batch[1].requestID)
 	require.Equal(t, RequestID{ClientID: "gate", Number: 7}, batch[2].requestID)
 }

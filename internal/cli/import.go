@@ -29,8 +29,9 @@ Every row is checked before the first is sent. After an interruption of any leng
 run the same command again: the rows that were executed are skipped.
 
 A row has the columns key and value, or those that the flags select. A JSON row
-may also be a transaction, or a line of "scan --json" or "audit export".
-Refused rows are printed with their line, and make the exit status 1.`,
+may also be a transaction, and the output of "scan --json", "audit replay" and
+"audit export" is imported as it is. Refused rows are printed with their line, and
+make the exit status 1. It is 3 if only an earlier run knows whether rows were refused.`,
 		Example: `  ledgerkv import containers.csv
   ledgerkv import yard.csv --key-column container --key-prefix container/ --row-as-json --dry-run
   ledgerkv import handoffs.jsonl`,
@@ -112,8 +113,14 @@ func runImport(command *cobra.Command, connection *client.Client, input io.Reade
 	case printer.json:
 		printer.printJSON(result)
 	default:
-		fmt.Fprintf(printer, "%d rows: %d committed, %d executed by an earlier run, %d refused (client ID %s)\n",
-			result.RowCount, result.CommittedCount, result.SkippedCount, result.RefusedCount, result.ClientID)
+		fmt.Fprintf(printer, "%d rows: %d committed, %d executed by an earlier run, %d refused", result.RowCount, result.CommittedCount, result.SkippedCount, result.RefusedCount)
+		if result.UnknownCount > 0 {
+			fmt.Fprintf(printer, ", %d with an unknown outcome", result.UnknownCount)
+		}
+		fmt.Fprintf(printer, " (client ID %s)\n", result.ClientID)
+		if result.PrincipalChangeCount > 0 {
+			fmt.Fprintf(printer, "%d changes of principals in the file were not imported\n", result.PrincipalChangeCount)
+		}
 	}
 	switch {
 	case errors.Is(err, client.ErrLedgerRestored):
@@ -123,6 +130,8 @@ func runImport(command *cobra.Command, connection *client.Client, input io.Reade
 		return fmt.Errorf("%w; %d of %d rows are finished, and the same command continues the import", err, result.GetFinishedCount(), result.RowCount)
 	case result.RefusedCount > 0:
 		return fmt.Errorf("%d of %d rows were refused", result.RefusedCount, result.RowCount)
+	case result.UnknownCount > 0:
+		return degradedError{fmt.Errorf("every row is executed, but an earlier run may have refused some of %d rows whose outcomes are no longer retained; its output lists them", result.UnknownCount)}
 	case result.SkippedCount == result.RowCount:
 		fmt.Fprintln(command.ErrOrStderr(), "These rows were imported before. To execute them again, add --name with a new name.")
 	}

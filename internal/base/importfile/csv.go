@@ -2,33 +2,43 @@ package importfile
 
 import (
 	"bufio"
-	"bytes"
 	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
 	"strings"
-	"unicode/utf8"
 )
 
-func readCSVRows(text io.Reader, sample []byte, options Options, handleRow func(Row) error) error {
-	if !bytes.Contains(sample, []byte("\n")) && bytes.Contains(sample, []byte("\r")) {
-		text, sample = carriageReturnReader{text}, bytes.ReplaceAll(sample, []byte("\r"), []byte("\n"))
+// rowConverter converts the lines below one header. A Row with Line 0 is no row.
+type rowConverter interface {
+	// addCells returns the row that this line completes.
+	addCells(line int, cells []string) (Row, error)
+	// takeLastRow returns the row that the end of the file completes.
+	takeLastRow() (Row, error)
+}
+
+func newRowConverter(header []string, options Options) (rowConverter, error) {
+	if isExportHeader(header) {
+		return newExportTable(header, options)
 	}
-	layout, err := findLayout(sample, options)
+	return newCSVTable(header, options)
+}
+
+func readCSVRows(text io.Reader, sample []byte, options Options, handleRow func(Row) error) error {
+	layout, err := findLayout(replaceLoneCarriageReturns(sample), options)
 	if err != nil {
 		return err
 	}
 	if _, err := io.CopyN(io.Discard, text, int64(layout.skippedBytes)); err != nil {
 		return err
 	}
-	limiter := &rowLimiter{source: text}
+	limiter := &rowLimiter{source: &lineEndReader{source: text}}
 	reader := newCSVReader(bufio.NewReaderSize(limiter, sampleBytes), layout.separator)
 	reader.ReuseRecord = true
-	var table *csvTable
+	var table rowConverter
 	if options.Columns != nil {
-		if table, err = newCSVTable(options.Columns, options); err != nil {
+		if table, err = newRowConverter(options.Columns, options); err != nil {
 			return fmt.Errorf("--columns: %w", err)
 		}
 	}
@@ -38,32 +48,46 @@ func readCSVRows(text io.Reader, sample []byte, options Options, handleRow func(
 		if parseErr, isSyntax := errors.AsType[*csv.ParseError](err); isSyntax {
 			return newLineError(layout.skippedLines+parseErr.StartLine, parseErr.Err)
 		} else if errors.Is(err, io.EOF) {
-			return nil
+			return handleLastRow(table, handleRow)
 		} else if err != nil {
 			return fmt.Errorf("after line %d: %w", line, err)
 		}
 		line, _ = reader.FieldPos(0)
 		line += layout.skippedLines
 
+		for index, cell := range cells {
+			cells[index] = strings.ReplaceAll(cell, quotedCarriageReturn, "\r")
+		}
 		var row Row
 		switch {
 		case !hasContent(cells):
-		case slices.ContainsFunc(cells, func(cell string) bool { return strings.ContainsRune(cell, utf8.RuneError) }):
+		case slices.ContainsFunc(cells, options.isInvalidText):
 			err = errInvalidText
 		case table == nil:
-			table, err = newCSVTable(cells, options)
+			table, err = newRowConverter(cells, options)
 		default:
-			row, err = table.convertCells(cells)
+			row, err = table.addCells(line, cells)
 		}
 		if err != nil {
 			return newLineError(line, err)
 		}
-		if row.Line = line; row.Key != "" {
+		if row.Line != 0 {
 			if err := handleRow(row); err != nil {
 				return err
 			}
 		}
 	}
+}
+
+func handleLastRow(table rowConverter, handleRow func(Row) error) error {
+	if table == nil {
+		return nil
+	}
+	row, err := table.takeLastRow()
+	if err != nil || row.Line == 0 {
+		return err
+	}
+	return handleRow(row)
 }
 
 func newCSVReader(text io.Reader, separator rune) *csv.Reader {
@@ -74,13 +98,4 @@ func newCSVReader(text io.Reader, separator rune) *csv.Reader {
 
 func hasContent(cells []string) bool {
 	return slices.ContainsFunc(cells, func(cell string) bool { return trimCell(cell) != "" })
-}
-
-// carriageReturnReader reads a file whose lines end with CR alone.
-type carriageReturnReader struct{ source io.Reader }
-
-func (r carriageReturnReader) Read(buffer []byte) (int, error) {
-	readBytes, err := r.source.Read(buffer)
-	copy(buffer, strings.ReplaceAll(string(buffer[:readBytes]), "\r", "\n"))
-	return readBytes, err
 }

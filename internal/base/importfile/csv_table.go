@@ -22,7 +22,7 @@ type csvTable struct {
 }
 
 func newCSVTable(header []string, options Options) (*csvTable, error) {
-	table := &csvTable{}
+	table := &csvTable{columns: trimColumns(header)}
 	names := map[string]bool{}
 	for _, column := range header {
 		name := trimCell(column)
@@ -33,30 +33,48 @@ func newCSVTable(header []string, options Options) (*csvTable, error) {
 			return nil, fmt.Errorf("two columns are named %.40q", name)
 		}
 		names[name] = true
-		table.columns = append(table.columns, name)
-	}
-	for len(table.columns) > 0 && table.columns[len(table.columns)-1] == "" {
-		table.columns = table.columns[:len(table.columns)-1]
 	}
 	var err error
 	table.mapping, err = newMapping(table.columns, options)
 	return table, err
 }
 
-func (t *csvTable) convertCells(cells []string) (Row, error) {
-	if len(cells) < len(t.columns) || hasContent(cells[len(t.columns):]) {
-		return Row{}, fmt.Errorf("the row has %d cells, expected %d: %s", len(cells), len(t.columns), formatColumns(cells))
+// trimColumns returns the names in header, without the unnamed columns at its end.
+func trimColumns(header []string) (columns []string) {
+	for _, column := range header {
+		columns = append(columns, trimCell(column))
 	}
-	cells = cells[:len(t.columns)]
-	if slices.EqualFunc(cells, t.columns, isNamed) {
-		return Row{}, errors.New("the row repeats the header; remove it")
+	for len(columns) > 0 && columns[len(columns)-1] == "" {
+		columns = columns[:len(columns)-1]
+	}
+	return columns
+}
+
+// fitCells returns one cell for each column.
+func fitCells(cells, columns []string) ([]string, error) {
+	if len(cells) < len(columns) || hasContent(cells[len(columns):]) {
+		return nil, fmt.Errorf("the row has %d cells, expected %d: %s", len(cells), len(columns), formatColumns(cells))
+	}
+	if slices.EqualFunc(cells[:len(columns)], columns, isNamed) {
+		return nil, errors.New("the row repeats the header; remove it")
+	}
+	return cells[:len(columns)], nil
+}
+
+func (t *csvTable) takeLastRow() (Row, error) { return Row{}, nil }
+
+func (t *csvTable) addCells(line int, cells []string) (Row, error) {
+	cells, err := fitCells(cells, t.columns)
+	if err != nil {
+		return Row{}, err
 	}
 	for index, column := range t.columns {
 		if column == "" && t.options.ValueColumn == "" && trimCell(cells[index]) != "" {
 			return Row{}, fmt.Errorf("column %d holds %.40q but has no name; name it, or select the value with --value-column", index+1, cells[index])
 		}
 	}
-	row, err := t.mapping.convertCells(cells)
+	row, err := t.convertCells(cells)
+	row.Line = line
 	if t.options.RowAsJSON {
 		row.Value = t.encodeObject(cells)
 	}

@@ -11,6 +11,8 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"strings"
+	"unicode/utf8"
 
 	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/unicode"
@@ -26,8 +28,7 @@ const (
 
 var (
 	errRowTooLarge = fmt.Errorf("the row exceeds %d bytes", maxRowBytes)
-	// A decoder replaces what it cannot read with U+FFFD, and reports nothing.
-	errInvalidText = errors.New("the text is not valid in its encoding, or holds U+FFFD; name the encoding, for example with --encoding windows-1252")
+	errInvalidText = errors.New("the text is not valid in its encoding; name the encoding, for example with --encoding windows-1252")
 )
 
 // Format is the syntax of a file.
@@ -55,6 +56,14 @@ type Options struct {
 	RowAsJSON bool
 	// TrimSpace removes the white space around each cell.
 	TrimSpace bool
+
+	// isTranscoded is set if a decoder converts the file to UTF-8.
+	isTranscoded bool
+}
+
+// isInvalidText includes U+FFFD from a decoder, which writes it for what it cannot read and reports nothing.
+func (o Options) isInvalidText(text string) bool {
+	return !utf8.ValidString(text) || (o.isTranscoded && strings.ContainsRune(text, utf8.RuneError))
 }
 
 // Row is one write or, if Transaction is set, a transaction in the JSON form of the HTTP API.
@@ -107,7 +116,13 @@ func readRows(input io.Reader, options Options, handleRow func(Row) error) error
 	if options.Encoding != nil {
 		decoder = options.Encoding.NewDecoder()
 	}
-	text := bufio.NewReaderSize(transform.NewReader(input, unicode.BOMOverride(decoder)), sampleBytes)
+	raw := bufio.NewReader(input)
+	start, err := raw.Peek(2)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return err
+	}
+	options.isTranscoded = options.Encoding != nil || string(start) == "\xff\xfe" || string(start) == "\xfe\xff"
+	text := bufio.NewReaderSize(transform.NewReader(raw, unicode.BOMOverride(decoder)), sampleBytes)
 	sample, err := text.Peek(sampleBytes)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return err

@@ -77,6 +77,7 @@ func TestRowsHaveTheirLinesAndValues(t *testing.T) {
 		expectedLines []int
 	}{
 		{"title\n\nkey,value,delete\na,\"1\n2\",\n\nb,,TRUE\n", Options{}, []string{"a=1\n2", "delete b"}, []int{4, 7}},
+		{"key,value\ra,\"1\r\n2\"\rb,\"\r\"\r\nc,\ufffd\n", Options{}, []string{"a=1\r\n2", "b=\r", "c=\ufffd"}, []int{2, 4, 5}},
 		{"id,kg\n7,\"1,5\"\n", Options{KeyColumn: "id", RowAsJSON: true}, []string{`7={"id":"7","kg":"1,5"}`}, []int{2}},
 		{"\n{\"id\": 7, \"kg\": 1.50, \"x\": null}", Options{KeyColumn: "id", RowAsJSON: true}, []string{`7={"id":7,"kg":1.50,"x":null}`}, []int{2}},
 		{"{\"key\":\" a\",\n\"value\":[1, 2]}\n\n{\"key\":\"b\",\"delete\":true}\n{\"writes\":[]}", Options{}, []string{" a=[1,2]", "delete b", `{"writes":[]}`}, []int{1, 4, 5}},
@@ -103,22 +104,27 @@ func TestAmbiguousInputNamesItsCause(t *testing.T) {
 		"key,value\na\x00,1\n":             "control character",
 		"key,value\na,M\xfcller\n":         "line 2: the text is not valid",
 		"\xff\xfek\x00e\x00y\x00,\x00v\x00a\x00l\x00u\x00e\x00\n\x00\x00\xd8,\x00": "line 2: the text is not valid",
-		"key,value\na,1\nb\n":               "line 3: the row has 1 cells, expected 2",
-		"key,value\na,1,5\n":                "line 2: the row has 3 cells, expected 2",
-		"key,,value\na,x,1\n":               "column 2 holds \"x\" but has no name",
-		"key,value\na,1\nkey,value\n":       "line 3: the row repeats the header",
-		"key,value\na,1\nTotal,\n":          "row of totals",
-		"key,value\n,1\n":                   `line 2: column "key" is empty`,
-		"x\nkey,value\na,\"1\nb,2\n":        `line 3: extraneous or missing "`,
-		"key,value,delete\na,1,true\n":      "more than one of",
-		"key,delete\na,no\n":                `delete is "no"`,
-		`{"key":"a","delete":false}`:        "has no value",
-		`{"key":"a","value":null}`:          `field "value" is null`,
-		`{"key":"a","vaule":"1"}`:           `["key" "vaule"]`,
-		`{"key":"a","key":"b","value":"1"}`: "duplicate",
-		`[["a","1"]]`:                       "expected a JSON object",
-		`[{"key":"a","value":"1"}`:          "unexpected EOF",
-		"{\"key\":\"a\",\"value\":1}\n{\"k": "line 2: invalid JSON",
+		"key,value\na,1\nb\n":                              "line 3: the row has 1 cells, expected 2",
+		"key,value\na,1,5\n":                               "line 2: the row has 3 cells, expected 2",
+		"key,,value\na,x,1\n":                              "column 2 holds \"x\" but has no name",
+		"key,value\na,1\nkey,value\n":                      "line 3: the row repeats the header",
+		"key,value\na,1\nTotal,\n":                         "row of totals",
+		"key,value\n,1\n":                                  `line 2: column "key" is empty`,
+		"x\nkey,value\na,\"1\nb,2\n":                       `line 3: extraneous or missing "`,
+		"key,value,delete\na,1,true\n":                     "more than one of",
+		"key,value\na,\"\xff\"\n":                          "line 2: the text is not valid",
+		`{"key":"a","value":"\ud800"}`:                     "invalid JSON",
+		"\xff\xfe{\x00\"\x00\x00\xd8\"\x00:\x001\x00}\x00": "line 1: the text is not valid",
+		"transaction_id,term,version,key,value\n":          `needs exactly one column named "operation"`,
+		"operation,key,value,value_base64\nmove,a,,":       `line 2: operation is "move"`,
+		"key,delete\na,no\n":                               `delete is "no"`,
+		`{"key":"a","delete":false}`:                       "has no value",
+		`{"key":"a","value":null}`:                         `field "value" is null`,
+		`{"key":"a","vaule":"1"}`:                          `["key" "vaule"]`,
+		`{"key":"a","key":"b","value":"1"}`:                "duplicate",
+		`[["a","1"]]`:                                      "expected a JSON object",
+		`[{"key":"a","value":"1"}`:                         "unexpected EOF",
+		"{\"key\":\"a\",\"value\":1}\n{\"k":                "line 2: invalid JSON",
 	} {
 		_, _, err := formatRows(strings.NewReader(text), Options{})
 		require.ErrorContains(t, err, expectedMessage, "%q", text)
@@ -152,7 +158,11 @@ func TestRandomTablesSurviveCSV(t *testing.T) {
 				value[offset] = alphabet[random.IntN(len(alphabet))]
 			}
 			records = append(records, []string{fmt.Sprint(index), string(value)})
-			expected = append(expected, fmt.Sprint(index, "=", string(value)))
+			written := string(value)
+			if writer.UseCRLF {
+				written = strings.ReplaceAll(written, "\n", "\r\n") // The writer does this inside cells too.
+			}
+			expected = append(expected, fmt.Sprint(index, "=", written))
 		}
 		require.NoError(t, writer.WriteAll(records))
 		actual, _, err := formatRows(&text, Options{})
@@ -161,8 +171,34 @@ func TestRandomTablesSurviveCSV(t *testing.T) {
 	}
 }
 
+func TestQuotedCellsKeepEveryByte(t *testing.T) {
+	parts := []string{"\r", "\n", "\r\n", `"`, "\x00", " ", ",", "'", "=", "\ufffd", "a"}
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		text, expected := "key,value", []string{}
+		for index := range 10 {
+			var value string
+			for range random.IntN(5) {
+				value += parts[random.IntN(len(parts))]
+			}
+			text += fmt.Sprintf(`%s%d,"%s"`, parts[random.IntN(3)], index, strings.ReplaceAll(value, `"`, `""`))
+			expected = append(expected, fmt.Sprint(index, "=", value))
+		}
+		actual, _, err := formatRows(strings.NewReader(text), Options{})
+		require.NoError(t, err, "seed %d", seed)
+		require.Equal(t, expected, actual, "seed %d", seed)
+	}
+}
+
+func TestValueColumnDoesNotEmptyAValue(t *testing.T) {
+	for _, text := range []string{"key,value,value_base64,note\na,,AA==,x", "key,value,delete,note\na,,true,x"} {
+		_, _, err := formatRows(strings.NewReader(text), Options{ValueColumn: "value"})
+		require.ErrorContains(t, err, "line 2: the row uses value_base64 or delete")
+	}
+}
+
 func FuzzReadRows(f *testing.F) {
-	for _, text := range []string{"key,value\na,\"b\"\n", "\xff\xfek\x00e\x00y\x00", "sep=;\r,key;x\r1;2", `[{"key":1,"value":{}}]`, `{"writes":[]}`} {
+	for _, text := range []string{"key,value\na,\"b\"\n", "\xff\xfek\x00e\x00y\x00", "sep=;\r,key;x\r1;2", `[{"key":1,"value":{}}]`, `{"writes":[]}`, "version,operation,key,value,value_base64\n1,put,'a,,base64:AA=="} {
 		f.Add(text, false)
 		f.Add(text, true)
 	}

@@ -5,11 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
-	"unicode/utf8"
+	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
 )
+
+var transactionIDPattern = regexp.MustCompile(`^"[0-9]+\.[0-9]+"$`)
 
 // readJSONRows reads objects that are separated by white space, or are the elements of arrays.
 func readJSONRows(text io.Reader, isArray bool, options Options, handleRow func(Row) error) error {
@@ -78,18 +81,30 @@ func (c *objectConverter) convertObject(object jsontext.Value) (row Row, err err
 	if object.Kind() != '{' {
 		return row, fmt.Errorf("the row is %.40q, expected a JSON object", object)
 	}
-	if c.options.Encoding != nil && bytes.ContainsRune(object, utf8.RuneError) {
+	if c.options.isTranscoded && c.options.isInvalidText(string(object)) {
 		return row, errInvalidText
 	}
 	if err := c.splitObject(object); err != nil {
 		return row, err
 	}
 	hasMapping := c.options.KeyColumn != "" || c.options.ValueColumn != "" || c.options.RowAsJSON
-	if !hasMapping && (slices.Contains(c.columns, "writes") || slices.Contains(c.columns, "conditions")) {
+	isTransaction := !hasMapping && (slices.Contains(c.columns, "writes") || slices.Contains(c.columns, "conditions"))
+	if c.options.TrimSpace && (isTransaction || c.options.RowAsJSON) {
+		return row, errors.New("--trim-space does not apply inside a transaction, or inside a JSON row that is stored whole")
+	}
+	if slices.Equal(c.columns, []string{"system_key", "value", "transaction_id"}) {
+		// A principal in the output of audit replay takes the form that it has in an export.
+		return Row{Transaction: fmt.Appendf(nil, `{"transaction_id":%s,"writes":[{"system_key":%s}]}`, c.values[2], c.values[0])}, nil
+	}
+	if isTransaction {
 		return Row{Transaction: object}, nil
 	}
 	if c.mappedColumns == nil || !slices.Equal(c.columns, c.mappedColumns) {
-		if c.mapping, err = newMapping(c.columns, c.options); err != nil {
+		columns := c.columns
+		if len(columns) == 3 && columns[0] == "key" && strings.HasPrefix(columns[1], "value") && columns[2] == "transaction_id" && !hasMapping && transactionIDPattern.Match(c.values[2]) {
+			columns = columns[:2] // A line of audit replay.
+		}
+		if c.mapping, err = newMapping(columns, c.options); err != nil {
 			return row, err
 		}
 		c.mappedColumns = slices.Clone(c.columns)

@@ -53,6 +53,10 @@ func newMapping(columns []string, options Options) (mapping, error) {
 		return m, nil
 	case options.ValueColumn != "":
 		m.value = findColumn(options.ValueColumn, true)
+		if isNamed(options.ValueColumn, "value") {
+			// A row that uses one of these leaves value empty.
+			m.base64, m.deleted = findColumn("value_base64", false), findColumn("delete", false)
+		}
 		return m, err
 	}
 	m.value, m.base64, m.deleted = findColumn("value", false), findColumn("value_base64", false), findColumn("delete", false)
@@ -87,12 +91,19 @@ func (m *mapping) convertCells(cells []string) (row Row, err error) {
 	if row.Key = getCell(m.key); row.Key == "" {
 		return row, fmt.Errorf("column %q is empty", m.options.getKeyColumn())
 	}
+	value, encoded := getCell(m.value), getCell(m.base64)
+	if m.options.ValueColumn != "" {
+		if isDeleted, _ := strconv.ParseBool(getCell(m.deleted)); value == "" && (encoded != "" || isDeleted) {
+			return row, errors.New("the row uses value_base64 or delete, which --value-column would ignore; omit that flag and the other columns")
+		}
+		row.Value = []byte(value)
+		return row, nil
+	}
 	if flag := getCell(m.deleted); flag != "" {
 		if row.Delete, err = strconv.ParseBool(flag); err != nil {
 			return row, fmt.Errorf("delete is %.40q, expected true or false", flag)
 		}
 	}
-	value, encoded := getCell(m.value), getCell(m.base64)
 	switch {
 	case value != "" && encoded != "", row.Delete && (value != "" || encoded != ""):
 		return row, errors.New("the row has more than one of value, value_base64 and delete")

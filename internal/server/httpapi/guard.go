@@ -40,26 +40,31 @@ func isLoopbackHost(host []byte) bool {
 
 // checkContentType requires a media type that an HTML form cannot send.
 func checkContentType(header *fasthttp.RequestHeader) *service.Error {
-	mediaType, _, _ := bytes.Cut(header.ContentType(), []byte(";"))
-	if !bytes.EqualFold(bytes.TrimSpace(mediaType), []byte("application/json")) {
+	if !hasMediaType(header, "application/json") {
 		return service.NewError(service.CodeInvalidRequest, "header Content-Type is %.40q, expected application/json; with curl, add -H 'Content-Type: application/json'", header.ContentType())
 	}
 	return nil
 }
 
-// hasUnframedBody detects "Transfer-Encoding: identity" without a length. fasthttp drops that
-// header, and takes the body for empty and its bytes for the next request.
-func hasUnframedBody(header *fasthttp.RequestHeader) bool {
-	const name = "Transfer-Encoding:"
-	if declaredBytes := header.ContentLength(); declaredBytes > 0 || declaredBytes == chunkedLength {
-		return false
+func hasMediaType(header *fasthttp.RequestHeader, expected string) bool {
+	mediaType, _, _ := bytes.Cut(header.ContentType(), []byte(";"))
+	return bytes.EqualFold(bytes.TrimSpace(mediaType), []byte(expected))
+}
+
+// checkReadHeaders refuses what the sender of a read may expect to restrict the response.
+func checkReadHeaders(header *fasthttp.RequestHeader) *service.Error {
+	if !header.IsPost() && header.ContentLength() > 0 {
+		return service.NewError(service.CodeInvalidRequest, "body: has %d bytes, but %s takes none; parameters go in the query", header.ContentLength(), header.Method())
 	}
-	for line := range bytes.Lines(header.RawHeaders()) {
-		if len(line) > len(name) && bytes.EqualFold(line[:len(name)], []byte(name)) {
-			return true
+	for _, name := range []string{fasthttp.HeaderIfMatch, fasthttp.HeaderIfUnmodifiedSince} {
+		if len(header.PeekCanonical([]byte(name))) > 0 {
+			return service.NewError(service.CodeInvalidRequest, "header %s: a read takes no precondition; the query parameter as_of selects a version", name)
 		}
 	}
-	return false
+	if count := len(header.PeekAll(headerLastEventID)); count > 1 {
+		return service.NewError(service.CodeInvalidRequest, "header %s: occurs %d times, expected at most once", headerLastEventID, count)
+	}
+	return nil
 }
 
 // checkBodyHeaders refuses a body before any of it is read.
@@ -73,7 +78,7 @@ func checkBodyHeaders(header *fasthttp.RequestHeader, route *route) *service.Err
 		}
 	}
 	if !route.isWrite {
-		return nil
+		return checkReadHeaders(header)
 	}
 	// Ignoring the first would store a part as the whole value, and the second would drop a condition.
 	if part := header.PeekCanonical([]byte(fasthttp.HeaderContentRange)); len(part) > 0 {
@@ -84,6 +89,9 @@ func checkBodyHeaders(header *fasthttp.RequestHeader, route *route) *service.Err
 	}
 	if route.pattern != keyPattern {
 		return checkNoWriteHeaders(header)
+	}
+	if hasMediaType(header, "multipart/form-data") {
+		return service.NewError(service.CodeInvalidRequest, "header Content-Type is multipart/form-data, but the whole body would become the value; with curl, use --data-binary in place of -F")
 	}
 	return nil
 }

@@ -12,7 +12,9 @@ const (
 // checkLedgerID precedes authentication, since a restored ledger and its parent share only some principals.
 func (s *Server) checkLedgerID(e *exchange) *service.Error {
 	expected := e.Request.Header.PeekCanonical([]byte(headerLedgerID))
-	switch {
+	switch count := len(e.Request.Header.PeekAll(headerLedgerID)); {
+	case count > 1:
+		return service.NewError(service.CodeInvalidRequest, "header %s: occurs %d times, expected at most once", headerLedgerID, count)
 	case len(expected) == 0:
 	case string(expected) == anyLedgerID:
 		e.Response.Header.Set(headerLedgerID, s.getLedgerID())

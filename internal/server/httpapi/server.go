@@ -143,9 +143,9 @@ func (s *Server) dispatchRequest(e *exchange) (failure *service.Error) {
 	header, path := &e.Request.Header, e.URI().PathOriginal()
 	var allowedMethods []string
 	e.route, e.argument, allowedMethods = s.findRoute(header.Method(), path)
-	if hasUnframedBody(header) {
+	if failure := checkBodyFraming(header, e.route); failure != nil {
 		e.closeAfterResponse()
-		return service.NewError(service.CodeInvalidRequest, "header Transfer-Encoding is identity, expected chunked or Content-Length")
+		return failure
 	}
 	if failure := s.checkOrigin(header); failure != nil {
 		return failure

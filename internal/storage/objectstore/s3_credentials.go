@@ -34,7 +34,13 @@ type fileProvider struct {
 }
 
 func (p fileProvider) RetrieveWithCredContext(context *credentials.CredContext) (credentials.Value, error) {
-	value, err := p.FileAWSCredentials.RetrieveWithCredContext(context)
+	value, err := readStaticCredentials(p.Filename)
+	if err == nil && value.AccessKeyID == "" {
+		value, err = p.FileAWSCredentials.RetrieveWithCredContext(context)
+	}
+	if err == nil && value.AccessKeyID == "" && p.Filename != "" {
+		err = errors.New("the profile has no aws_access_key_id and no credential_process that returns one")
+	}
 	if err == nil {
 		return value, nil
 	}
