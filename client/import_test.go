@@ -23,9 +23,9 @@ func TestImportClientIDIsStable(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "import.1afd4bf514ba914ec4dca5e3", clientID)
 
-	batch, rows, err := spool.readBatch()
+	batch, pending, err := spool.readBatch()
 	require.NoError(t, err)
-	require.Equal(t, []pendingRow{{1, true}, {1, true}, {2, true}}, rows)
+	require.Equal(t, []pendingRow{{1, true}, {1, true}, {2, true}}, pending)
 	require.Equal(t, RequestID{ClientID: clientID, Number: 2}, batch[1].requestID)
 	require.Equal(t, RequestID{ClientID: "gate", Number: 7}, batch[2].requestID)
 }

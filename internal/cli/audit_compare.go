@@ -46,7 +46,7 @@ and each archived chunk with the signed attestation of every replica that held i
 			if flags.archive.location != "" {
 				return requireDirectories(cobra.ArbitraryArgs)(command, directories)
 			}
-			return requireDirectories(cobra.MinimumNArgs(2))(command, directories)
+			return cmp.Or(flags.archive.checkNoLedgerID(), requireDirectories(cobra.MinimumNArgs(2))(command, directories))
 		},
 		RunE: func(command *cobra.Command, directories []string) error {
 			stdout := command.OutOrStdout()

@@ -37,7 +37,15 @@ func (f *archiveFlags) checkSingleSource(command *cobra.Command, arguments []str
 	if f.location != "" {
 		return requireDirectories(cobra.MaximumNArgs(1))(command, arguments)
 	}
-	return requireDirectories(cobra.ExactArgs(1))(command, arguments)
+	return cmp.Or(f.checkNoLedgerID(), requireDirectories(cobra.ExactArgs(1))(command, arguments))
+}
+
+// checkNoLedgerID applies without --archive.
+func (f *archiveFlags) checkNoLedgerID() error {
+	if f.ledgerID != "" {
+		return errors.New("--ledger-id applies only with --archive; --trust names the ledger that a directory must hold")
+	}
+	return nil
 }
 
 // openSource joins the optional directory in arguments with the optional archive. genesis may be nil.

@@ -85,7 +85,7 @@ bench marks its figures INVALID and also exits with status 1.`,
 	flags.addClusterFlags(command.Flags())
 	command.Flags().BoolVar(&flags.json, "json", false, "print the result as JSON")
 	command.Flags().StringVar(&flags.reportPath, "report", "", "also write an HTML report to `FILE`")
-	for _, name := range []string{"endpoints", "credentials", "ca-file", "token-file", "cert-file"} {
+	for _, name := range []string{"endpoints", "credentials", "ca-file", "token-file", "cert-file", "key-file", "ledger-id"} {
 		command.MarkFlagsMutuallyExclusive("local", name)
 	}
 	return command

@@ -41,6 +41,9 @@ func addValidityFlag(command *cobra.Command, validity *time.Duration) {
 	command.Flags().Var((*validityFlag)(validity), "valid-days", "lifetime of a new certificate")
 }
 
+// certificateFlagNames have no effect without TLS. --ca-key requires --ca-cert.
+var certificateFlagNames = []string{"ca-cert", "tls-host", "valid-days"}
+
 // addCertificateFlags defines the flags of every command that issues node certificates.
 func addCertificateFlags(command *cobra.Command, options *config.CertificateOptions) {
 	flags := command.Flags()

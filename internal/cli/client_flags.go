@@ -54,7 +54,14 @@ func (f *clientFlags) runWithClient(command *cobra.Command, run func(*client.Cli
 // transactionIDFlag is a flag value of the form term.sequence.
 type transactionIDFlag struct{ ledger.TransactionID }
 
-func (f *transactionIDFlag) Set(text string) error { return f.UnmarshalText([]byte(text)) }
+// Set refuses 0.0, which the client would take for an absent flag.
+func (f *transactionIDFlag) Set(text string) error {
+	err := f.UnmarshalText([]byte(text))
+	if err == nil && f.IsZero() {
+		return fmt.Errorf("0.0 names no transaction; the first is %s", ledger.GenesisID)
+	}
+	return err
+}
 
 func (f *transactionIDFlag) Type() string { return "ID" }
 

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -38,7 +39,7 @@ type connectionFlags struct {
 func addConnectionFlags(command *cobra.Command) *connectionFlags {
 	flags := &connectionFlags{command: command, endpoints: addEndpointsFlag(command)}
 	addStringFlag := func(value *string, name, usage string) {
-		variable := "LEDGERKV_" + strings.ToUpper(strings.ReplaceAll(name, "-", "_"))
+		variable := getFlagVariable(name)
 		command.Flags().StringVar(value, name, os.Getenv(variable), usage+"; also read from "+variable)
 	}
 	addStringFlag(&flags.directory, "credentials", "credentials `DIR`, as written by init or principal add")
@@ -106,5 +107,11 @@ func (f *connectionFlags) loadClientOptions() (client.Options, error) {
 		return client.Options{}, newUsageError("the credentials name no endpoint: give --endpoints, or a --credentials directory with the file %s, such as CLUSTER/admin", client.EndpointsFileName)
 	}
 	options.Endpoints, options.Token = *f.endpoints, cmp.Or(options.Token, token)
+	usesTLS := slices.ContainsFunc(options.Endpoints, func(endpoint string) bool { return strings.Contains(strings.ToLower(endpoint), "https://") })
+	for _, name := range []string{"ca-file", "cert-file"} {
+		if isGiven(name) && !usesTLS && f.command.Flags().Lookup(name).Value.String() != "" {
+			return client.Options{}, newUsageError("--%s applies only with https endpoints", name)
+		}
+	}
 	return options, nil
 }

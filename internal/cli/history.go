@@ -36,9 +36,6 @@ A key that was never written exits with status 1.`,
 		if *limit < 0 {
 			return newUsageError("--limit is %d, expected a positive number", *limit)
 		}
-		if err := checkNonZeroID(command, "before", before); err != nil {
-			return err
-		}
 		options := client.HistoryOptions{Before: before.TransactionID, Limit: historyPageEntryCount}
 		if *limit > 0 {
 			options.Limit = min(options.Limit, *limit)
@@ -66,14 +63,6 @@ A key that was never written exits with status 1.`,
 		})
 	}
 	return command
-}
-
-// checkNonZeroID refuses 0.0, which the client would take for an absent flag.
-func checkNonZeroID(command *cobra.Command, name string, flag transactionIDFlag) error {
-	if command.Flags().Changed(name) && flag.IsZero() {
-		return newUsageError("--%s is 0.0, which names no transaction; the first is %s", name, ledger.GenesisID)
-	}
-	return nil
 }
 
 func convertToRecord(provenance client.Provenance, writes ...client.Write) *ledger.Record {

@@ -59,7 +59,7 @@ func (f *initFlags) addFlags(command *cobra.Command) {
 	command.Flags().BoolVar(&f.insecure, "insecure", false, "use plain HTTP without authentication; the ledger is still signed")
 	addArchiveSettingFlags(command.Flags(), &f.archive)
 	addCertificateFlags(command, &f.certificates)
-	for _, name := range []string{"ca-cert", "tls-host", "valid-days"} {
+	for _, name := range certificateFlagNames {
 		command.MarkFlagsMutuallyExclusive("insecure", name)
 	}
 }

@@ -67,6 +67,11 @@ func addAdditionFlags(command *cobra.Command) *additionFlags {
 }
 
 func (f *additionFlags) runAddition(command *cobra.Command, replacedID ledger.NodeID) error {
+	for _, name := range certificateFlagNames {
+		if command.Flags().Changed(name) && config.IsInsecureCluster(f.clusterDirectory) {
+			return newUsageError("--%s applies only with TLS, and the cluster was created with --insecure", name)
+		}
+	}
 	return f.runMemberCommand(command, func(connection *client.Client) (client.MemberList, error) {
 		list, err := connection.ListMembers(command.Context())
 		if err != nil {

@@ -59,6 +59,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newBackupCommand(), newRestoreCommand(), newRecoverCommand())
 	root.AddCommand(newAuditCommand(), newFleetCommand())
 	root.AddCommand(newBenchCommand(), newSoakCommand(), newChaosCommand())
+	makeFlagsStrict(root)
 	return root
 }
 
@@ -75,8 +76,8 @@ func Run(arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	root.SetErr(stderr)
 	// Cobra's own errors are untyped; all of them precede the start of a command.
 	started := false
-	root.PersistentPreRunE = func(command *cobra.Command, _ []string) error {
-		err := errors.Join(command.ValidateRequiredFlags(), command.ValidateFlagGroups())
+	root.PersistentPreRunE = func(command *cobra.Command, arguments []string) error {
+		err := errors.Join(command.ValidateRequiredFlags(), command.ValidateFlagGroups(), checkFlagConditions(command.Flags(), arguments))
 		started = err == nil
 		return err
 	}

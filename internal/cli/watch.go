@@ -35,9 +35,6 @@ transaction, as in "audit export".`,
 		if *limit < 0 {
 			return newUsageError("--limit is %d, expected a positive number", *limit)
 		}
-		if err := checkNonZeroID(command, "after", after); err != nil {
-			return err
-		}
 		options := client.WatchOptions{After: after.TransactionID, IncludeProgress: true}
 		if len(arguments) == 1 {
 			options.Prefix = arguments[0]

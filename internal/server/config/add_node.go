@@ -36,7 +36,7 @@ func WriteNode(clusterDirectory string, member Member, peers []Member, certifica
 	if err != nil {
 		return nil, false, err
 	}
-	options := ClusterOptions{Name: genesis.Name, Members: append(slices.Clone(peers), member), Insecure: isInsecureCluster(clusterDirectory)}
+	options := ClusterOptions{Name: genesis.Name, Members: append(slices.Clone(peers), member), Insecure: IsInsecureCluster(clusterDirectory)}
 	if err := validateMembers(options.Members); err != nil {
 		return nil, false, fmt.Errorf("%w: %w", ErrInvalidOptions, err)
 	}
@@ -77,7 +77,7 @@ func WriteNode(clusterDirectory string, member Member, peers []Member, certifica
 	return created, true, err
 }
 
-func isInsecureCluster(clusterDirectory string) bool {
+func IsInsecureCluster(clusterDirectory string) bool {
 	_, err := os.Stat(filepath.Join(clusterDirectory, firstAdminFileName))
 	return errors.Is(err, fs.ErrNotExist)
 }

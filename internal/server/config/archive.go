@@ -95,6 +95,9 @@ func (d document) parseArchive(values *archiveSchema) (archive *Archive, err err
 	if archive.Location, err = parseArchiveLocation(values.Location); err != nil {
 		return nil, d.newKeyError("archive.location", err)
 	}
+	if archive.CredentialsFile != "" && archive.Location.Directory != "" {
+		return nil, d.newKeyError("archive.credentials_file", errors.New("applies only with a location of the form s3://BUCKET/PREFIX"))
+	}
 	if archive.SnapshotPeriod, err = parseSnapshotPeriod(values.SnapshotEvery); err != nil {
 		return nil, d.newKeyError("archive.snapshot_every", err)
 	}

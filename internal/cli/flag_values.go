@@ -1,0 +1,82 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+)
+
+var (
+	// emptyValueFlagNames are the flags for which the empty string is a value like any other.
+	emptyValueFlagNames = []string{"if-value", "prefix", "key-prefix", "start-after"}
+	integerFlagTypes    = []string{"int", "int64", "uint", "uint64"}
+	// leadingZerosPattern matches the start of what pflag reads as an octal number.
+	leadingZerosPattern = regexp.MustCompile(`^([-+]?)0+([0-9])`)
+)
+
+// strictValue refuses the values that pflag, or a command, would drop or read as another value.
+type strictValue struct {
+	pflag.Value
+	flag     *pflag.Flag
+	previous string
+}
+
+// makeFlagsStrict applies strictValue to every flag of command and of its subcommands.
+func makeFlagsStrict(command *cobra.Command) {
+	command.Flags().VisitAll(func(flag *pflag.Flag) {
+		if flag.DefValue == "[]" || flag.DefValue == "0s" {
+			flag.DefValue = "" // pflag recognizes these as zero values only for its own types.
+		}
+		flag.Value = &strictValue{Value: flag.Value, flag: flag}
+	})
+	for _, subcommand := range command.Commands() {
+		makeFlagsStrict(subcommand)
+	}
+}
+
+func (v *strictValue) isRepeatable() bool {
+	switch v.Value.(type) {
+	case pflag.SliceValue, *grantsFlag:
+		return true
+	default:
+		return false
+	}
+}
+
+// String hides the zero values that the help text would otherwise show as defaults.
+func (v *strictValue) String() string {
+	if !v.flag.Changed {
+		return v.flag.DefValue
+	}
+	return v.Value.String()
+}
+
+func (v *strictValue) Set(text string) error {
+	switch {
+	case v.flag.Changed && text != v.previous && !v.isRepeatable():
+		return fmt.Errorf("the flag takes one value, and is already %.64q", v.previous)
+	case text == "" && !slices.Contains(emptyValueFlagNames, v.flag.Name) && !v.overridesEnvironment():
+		// An unset shell variable must not switch a check off.
+		return errors.New("the value is empty; give one, or omit the flag")
+	case v.Type() == "duration" && strings.HasPrefix(text, "-"):
+		return errors.New("expected a duration that is not negative")
+	}
+	if v.previous = text; slices.Contains(integerFlagTypes, v.Type()) {
+		text = leadingZerosPattern.ReplaceAllString(text, "$1$2")
+	}
+	return v.Value.Set(text)
+}
+
+func (v *strictValue) overridesEnvironment() bool {
+	return v.Type() == "string" && strings.Contains(v.flag.Usage, getFlagVariable(v.flag.Name))
+}
+
+// getFlagVariable returns the environment variable that a connection flag defaults to.
+func getFlagVariable(name string) string {
+	return "LEDGERKV_" + strings.ToUpper(strings.ReplaceAll(name, "-", "_"))
+}
