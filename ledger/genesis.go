@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"bytes"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
@@ -12,6 +11,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	jsonv2 "github.com/go-json-experiment/json"
 	"golang.org/x/mod/sumdb/note"
 )
 
@@ -124,10 +124,13 @@ func ParseGenesis(data []byte) (*Genesis, error) {
 	if err := checkFormatVersion(envelope.FormatVersion, FormatVersion); err != nil {
 		return nil, fmt.Errorf("parse genesis: %w", err)
 	}
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.DisallowUnknownFields()
+	// encoding/json would keep the last of two equal fields, where a reader of the file may see the first.
 	genesis := &Genesis{}
-	if err := decoder.Decode(genesis); err != nil {
+	err := jsonv2.Unmarshal(data, genesis, jsonv2.RejectUnknownMembers(true))
+	if semantic, found := errors.AsType[*jsonv2.SemanticError](err); found && errors.Is(err, jsonv2.ErrUnknownName) {
+		err = fmt.Errorf("unknown field %.128q", semantic.JSONPointer.LastToken())
+	}
+	if err != nil {
 		return nil, fmt.Errorf("parse genesis: %w", err)
 	}
 	if err := genesis.Validate(); err != nil {

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+
+	jsonv2 "github.com/go-json-experiment/json"
 )
 
 // EncodeKeptCheckpoint returns a file that verifies with trust.json alone: the
@@ -33,7 +35,7 @@ func DecodeKeptCheckpoint(content []byte) (signedNote []byte, chain []Handover, 
 	if index < 0 {
 		return content, nil, nil
 	}
-	if err := json.Unmarshal(content[index:], &chain); err != nil {
+	if err := jsonv2.Unmarshal(content[index:], &chain, jsonv2.RejectUnknownMembers(true)); err != nil {
 		return nil, nil, fmt.Errorf("%w: parse the handovers after the note: %w", ErrInvalidCheckpoint, err)
 	}
 	return content[:index+1], chain, nil

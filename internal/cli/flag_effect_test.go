@@ -79,18 +79,22 @@ func TestFlagWithoutEffectIsRefused(t *testing.T) {
 
 // Every command that has the connection flags is found by its flags, so a new one is covered too.
 func TestConnectionFlagsReachEveryRequest(t *testing.T) {
+	ledgerID := strings.Repeat("ab", 16)
 	var mutex sync.Mutex
 	var received []string
 	server := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		mutex.Lock()
 		defer mutex.Unlock()
+		if request.URL.Path == "/v1/status" || request.URL.Path == "/metrics" {
+			request.Header.Set("Ledger-Id", ledgerID) // These describe a node of any ledger.
+		}
 		received = append(received, request.Header.Get("Ledger-Id")+" "+request.Header.Get("Authorization"))
 		writer.Header().Set("Content-Type", "application/json")
 		writer.WriteHeader(http.StatusForbidden)
 		_, _ = io.WriteString(writer, `{"error":{"code":"permission_denied","message":"mock"},"outcome":"not_submitted"}`)
 	}))
 	defer server.Close()
-	directory, ledgerID := t.TempDir(), strings.Repeat("ab", 16)
+	directory := t.TempDir()
 	tokenPath, authorityPath, clusterDirectory := filepath.Join(directory, "token"), filepath.Join(directory, "ca.crt"), filepath.Join(directory, "cluster")
 	require.NoError(t, os.WriteFile(tokenPath, []byte("secret"), 0o600))
 	require.NoError(t, os.WriteFile(authorityPath, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600))

@@ -77,6 +77,7 @@ func WriteNode(clusterDirectory string, member Member, peers []Member, certifica
 	return created, true, err
 }
 
+// IsInsecureCluster reports whether init created the cluster without TLS.
 func IsInsecureCluster(clusterDirectory string) bool {
 	_, err := os.Stat(filepath.Join(clusterDirectory, firstAdminFileName))
 	return errors.Is(err, fs.ErrNotExist)

@@ -45,8 +45,8 @@ func TestProtocolErrors(t *testing.T) {
 		client.receiveResponse().requireError(expectedStatus, expectedCode, "refused", expectedMessage)
 	}
 	requireRefusal(f.dialServer().sendText("nonsense\r\n\r\n"), 400, "invalid_request", "malformed HTTP")
-	requireRefusal(f.dialServer().sendHeader("PUT /v1/kv/a#b"), 400, "invalid_request", "%23")
-	requireRefusal(f.dialServer().sendHeader("PUT /v1/kv/100%"), 400, "invalid_request", "%25")
+	requireRefusal(f.dialServer().sendHeader("PUT /v1/kv/a#b", "Content-Length: 0"), 400, "invalid_request", "%23")
+	requireRefusal(f.dialServer().sendHeader("PUT /v1/kv/100%", "Content-Length: 0"), 400, "invalid_request", "%25")
 	requireRefusal(f.dialServer().sendHeader("PUT /v1/kv/a", "Transfer-Encoding: chunked").sendText("zz\r\n"), 400, "invalid_request", "malformed HTTP")
 	truncated := f.dialServer().sendHeader("PUT /v1/kv/a", "Content-Length: 10").sendText("12345")
 	require.NoError(t, truncated.CloseWrite())
@@ -124,7 +124,7 @@ func TestShutdownAnswersRequestInFlight(t *testing.T) {
 	})
 	idleClient := f.dialServer().sendHeader("GET /healthz")
 	idleClient.receiveResponse()
-	client := f.dialServer().sendHeader("PUT /v1/kv/a")
+	client := f.dialServer().sendHeader("PUT /v1/kv/a", "Content-Length: 0")
 	<-entered
 	shutdownResult := make(chan error, 1)
 	go func() { shutdownResult <- f.shutDownServer() }()

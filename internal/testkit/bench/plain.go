@@ -42,7 +42,7 @@ type PlainDriver struct {
 	attemptTimeout time.Duration
 }
 
-// NewPlainDriver returns a driver for the Endpoints, TLSConfig and Token of cluster.
+// NewPlainDriver returns a driver for the Endpoints, TLSConfig, LedgerID and Token of cluster.
 func NewPlainDriver(cluster client.Options, attemptTimeout time.Duration) (*PlainDriver, error) {
 	if len(cluster.Endpoints) == 0 {
 		return nil, errors.New("endpoints is empty, expected at least one URL")
@@ -149,8 +149,8 @@ func (c *plainConnection) sendAttempt(ctx context.Context, deadline time.Time) e
 		return err
 	}
 	c.request.Header.SetHost(c.route.getAddress())
-	if c.route.authorization != "" {
-		c.request.Header.Set(fasthttp.HeaderAuthorization, c.route.authorization)
+	for _, header := range c.route.headers {
+		c.request.Header.Set(header[0], header[1])
 	}
 	if err := cmp.Or(c.socket.SetDeadline(deadline), c.request.Write(c.writer), c.writer.Flush()); err != nil {
 		return err

@@ -19,8 +19,8 @@ type route struct {
 	failureCount int // since the last answer
 	// tlsConfigs is parallel to addresses, or nil. Each caches the terminal's session with one node.
 	tlsConfigs []*tls.Config
-	// authorization is the Authorization header, or empty.
-	authorization string
+	// headers holds the names and values that every request carries.
+	headers [][2]string
 }
 
 // newRoute varies the order after the first node, so that the terminals of a
@@ -32,7 +32,10 @@ func (d *PlainDriver) newRoute(terminalIndex int) route {
 	rotation := terminalIndex / nodeCount % max(len(others), 1)
 	result := route{addresses: slices.Concat(d.addresses[first:first+1], others[rotation:], others[:rotation])}
 	if d.cluster.Token != "" {
-		result.authorization = "Bearer " + d.cluster.Token
+		result.headers = append(result.headers, [2]string{"Authorization", "Bearer " + d.cluster.Token})
+	}
+	if d.cluster.LedgerID != "" {
+		result.headers = append(result.headers, [2]string{"Ledger-Id", d.cluster.LedgerID})
 	}
 	for index := 0; d.usesTLS && index < nodeCount; index++ {
 		config := cmp.Or(d.cluster.TLSConfig.Clone(), &tls.Config{})

@@ -95,8 +95,8 @@ func (s *stream) runConnection(ctx context.Context) error {
 func (s *stream) writeLines(ctx context.Context, socket net.Conn, lines []byte, sent chan<- streamedTransaction) error {
 	output := fmt.Appendf(nil, "POST /v1/transactions/stream HTTP/1.1\r\nHost: %s\r\n"+
 		"Content-Type: application/x-ndjson\r\nTransfer-Encoding: chunked\r\n", s.route.getAddress())
-	if s.route.authorization != "" {
-		output = fmt.Appendf(output, "Authorization: %s\r\n", s.route.authorization)
+	for _, header := range s.route.headers {
+		output = fmt.Appendf(output, "%s: %s\r\n", header[0], header[1])
 	}
 	output = append(output, "\r\n"...)
 	for {
