@@ -11,6 +11,11 @@ const (
 	anyLedgerID = "*"
 )
 
+// GetConfiguredLedgerID returns Options.LedgerID. A node reports its status whichever ledger it serves.
+func (c *Client) GetConfiguredLedgerID() string {
+	return c.options.LedgerID
+}
+
 // getLedgerID returns the value of a request's Ledger-Id header.
 func (c *Client) getLedgerID() string {
 	if ledgerID := c.ledgerID.Load(); ledgerID != nil {

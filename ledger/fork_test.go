@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"encoding/json"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -50,4 +51,14 @@ func TestReceiptAndKeptCheckpointThatProveAForkFail(t *testing.T) {
 	require.NoError(t, err)
 	require.ErrorIs(t, receipt.CheckSigners(original.genesis, keptReceipt), ErrInconsistent)
 	require.NoError(t, fork.proveRecord(t, 5, 13).CheckSigners(original.genesis, keptReceipt))
+}
+
+func TestKeptCheckpointSurvivesAnEditor(t *testing.T) {
+	l := newProvingLedger(t, 1, "held by A")
+	note := l.signTree(t, 7, 1, 2).Note
+	for _, text := range []string{strings.TrimSpace(note), note + "\n \n", strings.ReplaceAll(note, "\n", " \r\n")} {
+		checkpoint, err := OpenKeptCheckpoint(l.genesis, []byte(text))
+		require.NoError(t, err)
+		require.EqualValues(t, 7, checkpoint.Version)
+	}
 }

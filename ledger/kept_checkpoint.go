@@ -31,6 +31,7 @@ func DecodeKeptCheckpoint(content []byte) (signedNote []byte, chain []Handover, 
 		}
 		return []byte(receipt.Note), receipt.Chain, nil
 	}
+	content = trimLines(content)
 	index := bytes.Index(content, []byte("\n\n["))
 	if index < 0 {
 		return content, nil, nil
@@ -39,6 +40,15 @@ func DecodeKeptCheckpoint(content []byte) (signedNote []byte, chain []Handover, 
 		return nil, nil, fmt.Errorf("%w: parse the handovers after the note: %w", ErrInvalidCheckpoint, err)
 	}
 	return content[:index+1], chain, nil
+}
+
+// trimLines undoes what editors and mail programs do to the ends of lines and of the file.
+func trimLines(content []byte) []byte {
+	trimmed := make([]byte, 0, len(content)+1)
+	for line := range bytes.Lines(bytes.TrimSpace(content)) {
+		trimmed = append(append(trimmed, bytes.TrimRight(line, " \t\r\n")...), '\n')
+	}
+	return trimmed
 }
 
 // isReceipt tells JSON from a note, which starts with its origin.

@@ -4,12 +4,14 @@ import (
 	"encoding/json"
 	"math/rand/v2"
 	"os"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"github.com/transparency-dev/merkle/rfc6962"
 	"github.com/transparency-dev/merkle/testonly"
 
+	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -46,6 +48,24 @@ func (b *ledgerBranch) signTree(size uint64) []byte {
 	require.NoError(b.t, err)
 	checkpoint := ledger.Checkpoint{Version: ledger.Version(size), Root: ledger.Hash(b.tree.HashAt(size))}
 	return verifier.EncodeNote(checkpoint, map[ledger.NodeID][]byte{1: signer.SignCheckpoint(checkpoint)})
+}
+
+func TestCheckpointRelatesAReceiptToAKeptCheckpoint(t *testing.T) {
+	t.Parallel()
+	ctx := newContext(t)
+	cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 1})
+	runClient := func(arguments ...string) string {
+		return runCommand(ctx, t, append(arguments, "--endpoints", cluster.Nodes[0].Endpoint)...)
+	}
+	writeReceipt := func() string {
+		result, err := newClient(t, cluster.Nodes[0].Endpoint).Put(ctx, "a", nil)
+		require.NoError(t, err)
+		return verifierPair{t: t}.writeFile([]byte(runClient("receipt", "get", result.TransactionID.String())))
+	}
+	keptPath := writeReceipt()
+	require.Contains(t, runClient("checkpoint", "--trust", cluster.TrustPath), "compared with no kept checkpoint")
+	output := runClient("checkpoint", "--trust", cluster.TrustPath, "--checkpoint", writeReceipt(), "--save-checkpoint", keptPath)
+	require.Equal(t, 2, strings.Count(output, "it extends the kept checkpoint"))
 }
 
 func TestBothVerifiersRefuseAReceiptOfAFork(t *testing.T) {

@@ -188,6 +188,7 @@ def check_signers(checkpoint: Checkpoint, kept: Checkpoint) -> None:
 
 
 def verify_kept_checkpoint(genesis: Genesis, data: bytes) -> Checkpoint:
+    data = b"".join(line.rstrip() + b"\n" for line in data.strip().split(b"\n"))
     note, separator, chain = data.partition(b"\n\n[")
     if not separator:
         return verify_checkpoint(genesis, decode_text("the checkpoint", note), [])

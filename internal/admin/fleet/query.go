@@ -52,7 +52,11 @@ func QueryCluster(ctx context.Context, connection *client.Client, endpoints []st
 	runStage(0.75, func(ctx context.Context) { queryNodes(ctx, connection, nodes[len(endpoints):]) })
 	nodes = removeAliases(nodes)
 	runStage(1, func(ctx context.Context) { compareRoots(ctx, connection, nodes) })
-	return newClusterReport(nodes, options.MaxLag)
+	report := newClusterReport(nodes, options.MaxLag)
+	if expected := connection.GetConfiguredLedgerID(); expected != "" && report.LedgerID != "" && report.LedgerID != expected {
+		report.addProblem(HealthUnavailable, "the nodes serve ledger %.64q, expected ledger %s", report.LedgerID, expected)
+	}
+	return report
 }
 
 func queryNodes(ctx context.Context, connection *client.Client, nodes []NodeReport) {

@@ -55,6 +55,9 @@ func newExportTable(header []string, options Options) (*exportTable, error) {
 	if !isNamed(options.getKeyColumn(), "key") || (options.ValueColumn != "" && !isNamed(options.ValueColumn, "value")) || options.RowAsJSON || options.TrimSpace {
 		return nil, errors.New("the file is an audit export, whose writes are imported as they were; omit --key-column, --value-column, --row-as-json and --trim-space")
 	}
+	if slices.ContainsFunc(header, func(column string) bool { return strings.HasPrefix(column, " ") }) {
+		return nil, errors.New("the file is an audit export in which a column starts with a space, so the values may too; export it again")
+	}
 	return &exportTable{columns: trimColumns(header)}, nil
 }
 
@@ -106,6 +109,8 @@ func (t *exportTable) decodeWrite(cells []string) (exportedWrite, error) {
 		return exportedWrite{}, err
 	}
 	switch operation := t.getCell(cells, "operation"); {
+	case len(key) == 0:
+		return exportedWrite{}, errors.New(`column "key" is empty`)
 	case encoded != "" && (text != "" || !strings.HasPrefix(encoded, exportedBase64Marker)):
 		return exportedWrite{}, fmt.Errorf("value_base64 is %.40q, expected it to start with %q and value to be empty", encoded, exportedBase64Marker)
 	case operation == "put":
