@@ -41,6 +41,7 @@ as is a request with both headers. A test sends every prefix of six requests, an
 
 ## Flags
 
-One wrapper on every flag refuses a second value, an empty one and a negative duration, and reads `010` as ten. A table names the flags that
+One wrapper on every flag refuses an empty value and a negative duration, and reads `010` as ten. Refusing every second value was a wrong guess:
+three of our own tests override a setting by repeating its flag, as scripts do. Only conditions, selections and inputs refuse one. A table names the flags that
 depend on others. A test finds every command with connection flags and checks its requests at a mock server.
 `bench` and `status` ignored `--ledger-id`. The mock could not show that for `status`, whose requests carry no ledger ID on purpose; a real cluster did.

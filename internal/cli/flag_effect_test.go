@@ -44,7 +44,13 @@ func TestNoFlagDropsOrChangesItsValue(t *testing.T) {
 			if isKnown {
 				require.NoError(t, command.Flags().Set(flag.Name, first), description)
 				require.Equal(t, strings.TrimPrefix(first, "0"), value.String(), description)
-				require.ErrorContains(t, command.Flags().Set(flag.Name, "0"), "takes one value", description)
+				// A second value is refused, or is the one that applies.
+				second := strings.NewReplacer("010", "20", "10", "20", "true", "false").Replace(first)
+				if err := command.Flags().Set(flag.Name, second); err == nil {
+					require.Equal(t, second, value.String(), description)
+				} else {
+					require.ErrorContains(t, err, "takes one value", description)
+				}
 			}
 		})
 		require.NotRegexp(t, `\(default (\[\]|0s?|false|"")\)`, command.Flags().FlagUsages())
@@ -54,22 +60,24 @@ func TestNoFlagDropsOrChangesItsValue(t *testing.T) {
 func TestFlagWithoutEffectIsRefused(t *testing.T) {
 	directory := t.TempDir()
 	for commandLine, expectedMessage := range map[string]string{
-		"bench --local --read-terminals 5":                 "--read-terminals applies only with --read-rate",
-		"bench --local --pipeline 5":                       "--pipeline applies only",
-		"bench --local --workload get --event-keys 5":      "--event-keys applies only",
-		"bench --local --fault-interval 1s":                "--fault-interval applies only",
-		"bench --local --ledger-id a":                      "ledger-id",
-		"bench --local --key-file a":                       "key-file",
-		"soak --fault none --fault-interval 1s":            "--fault-interval applies only",
-		"fleet bench --fault-share 0 --fault-interval 1s":  "--fault-interval applies only",
-		"audit export DIR --s3-credentials a":              "--s3-credentials applies only",
-		"audit verify --archive DIR --s3-credentials a":    "--s3-credentials applies only",
-		"restore DIR --output-dir DIR --s3-credentials a":  "--s3-credentials applies only",
-		"audit export DIR --ledger-id a":                   "--ledger-id applies only with --archive",
-		"audit compare DIR DIR/.. --ledger-id a":           "--ledger-id applies only with --archive",
-		"audit compare DIR DIR/.. --trust DIR/absent":      "--trust",
-		"member list --cluster-dir DIR --wait -1s":         "not negative",
-		"get a --credentials DIR --min-transaction-id 0.0": "names no transaction",
+		"bench --local --read-terminals 5":                    "--read-terminals applies only with --read-rate",
+		"bench --local --pipeline 5":                          "--pipeline applies only",
+		"bench --local --workload get --event-keys 5":         "--event-keys applies only",
+		"bench --local --fault-interval 1s":                   "--fault-interval applies only",
+		"bench --local --ledger-id a":                         "ledger-id",
+		"bench --local --key-file a":                          "key-file",
+		"soak --fault none --fault-interval 1s":               "--fault-interval applies only",
+		"fleet bench --fault-share 0 --fault-interval 1s":     "--fault-interval applies only",
+		"audit export DIR --s3-credentials a":                 "--s3-credentials applies only",
+		"audit verify --archive DIR --s3-credentials a":       "--s3-credentials applies only",
+		"restore DIR --output-dir DIR --s3-credentials a":     "--s3-credentials applies only",
+		"audit export DIR --ledger-id a":                      "--ledger-id applies only with --archive",
+		"audit compare DIR DIR/.. --ledger-id a":              "--ledger-id applies only with --archive",
+		"audit compare DIR DIR/.. --trust DIR/absent":         "--trust",
+		"audit export DIR --prefix a --prefix b":              "takes one value",
+		"put a 1 --credentials DIR --if-value a --if-value b": "takes one value",
+		"member list --cluster-dir DIR --wait -1s":            "not negative",
+		"get a --credentials DIR --min-transaction-id 0.0":    "names no transaction",
 	} {
 		status, stderr := runForDiagnostics(strings.Fields(strings.ReplaceAll(commandLine, "DIR", directory))...)
 		require.Equal(t, exitUsage, status, commandLine)

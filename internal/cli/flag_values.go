@@ -14,7 +14,14 @@ import (
 var (
 	// emptyValueFlagNames are the flags for which the empty string is a value like any other.
 	emptyValueFlagNames = []string{"if-value", "prefix", "key-prefix", "start-after"}
-	integerFlagTypes    = []string{"int", "int64", "uint", "uint64"}
+	// singleValueFlagNames state a condition, a selection or an input, so a user who gives two
+	// expects both to apply. For a setting, a later value overrides an earlier one.
+	singleValueFlagNames = []string{
+		"if-value", "if-transaction-id", "client-id", "request-number", "min-transaction-id", "as-of", "before", "after", "from", "to",
+		"prefix", "key-prefix", "start-after", "key-column", "value-column", "file", "trust", "checkpoint", "save-checkpoint", "child",
+		"archive", "ledger-id", "ca-file", "common-name", "pin-cert",
+	}
+	integerFlagTypes = []string{"int", "int64", "uint", "uint64"}
 	// leadingZerosPattern matches the start of what pflag reads as an octal number.
 	leadingZerosPattern = regexp.MustCompile(`^([-+]?)0+([0-9])`)
 )
@@ -39,15 +46,6 @@ func makeFlagsStrict(command *cobra.Command) {
 	}
 }
 
-func (v *strictValue) isRepeatable() bool {
-	switch v.Value.(type) {
-	case pflag.SliceValue, *grantsFlag:
-		return true
-	default:
-		return false
-	}
-}
-
 // String hides the zero values that the help text would otherwise show as defaults.
 func (v *strictValue) String() string {
 	if !v.flag.Changed {
@@ -58,7 +56,7 @@ func (v *strictValue) String() string {
 
 func (v *strictValue) Set(text string) error {
 	switch {
-	case v.flag.Changed && text != v.previous && !v.isRepeatable():
+	case v.flag.Changed && text != v.previous && slices.Contains(singleValueFlagNames, v.flag.Name):
 		return fmt.Errorf("the flag takes one value, and is already %.64q", v.previous)
 	case text == "" && !slices.Contains(emptyValueFlagNames, v.flag.Name) && !v.overridesEnvironment():
 		// An unset shell variable must not switch a check off.
