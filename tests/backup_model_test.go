@@ -210,8 +210,7 @@ func (m *backupModel) backUp() {
 
 // selectVersion returns a random version, and whether a backup with its history can restore it without any snapshot.
 func (m *backupModel) selectVersion() (ledger.Version, bool) {
-	genesis, err := config.LoadGenesis(m.cluster.GetConfigDirectory())
-	require.NoError(m.t, err)
+	genesis := m.loadGenesis()
 	version := m.history[m.random.IntN(len(m.history))].id.Version
 	return version, genesis.GetFirstAvailableVersion() == 1 && version > genesis.GetID().Version
 }
@@ -223,7 +222,7 @@ func (m *backupModel) damageBackup() {
 		return
 	}
 	// Once the record of the last run is lost too, nothing shows that the newest records are missing.
-	paths := slices.DeleteFunc(listFiles(m.t, filepath.Join(m.location, m.getLedgerID())), func(path string) bool {
+	paths := slices.DeleteFunc(listFiles(m.t, filepath.Join(m.location, m.loadGenesis().LedgerID)), func(path string) bool {
 		return strings.Contains(path, "/runs/") || strings.Contains(path, "/damaged/")
 	})
 	m.damageFiles(paths, 1+m.random.IntN(4))
@@ -237,10 +236,10 @@ func (m *backupModel) damageBackup() {
 	m.backUp()
 }
 
-func (m *backupModel) getLedgerID() string {
+func (m *backupModel) loadGenesis() *ledger.Genesis {
 	genesis, err := config.LoadGenesis(m.cluster.GetConfigDirectory())
 	require.NoError(m.t, err)
-	return genesis.LedgerID
+	return genesis
 }
 
 // damageFiles selects a directory first, so that the rare kinds of files are damaged too.
@@ -378,7 +377,7 @@ func (m *backupModel) damageArchive() {
 	if m.archiveLocation == "" {
 		return
 	}
-	if paths := listFiles(m.t, filepath.Join(m.archiveLocation, m.getLedgerID())); len(paths) > 0 {
+	if paths := listFiles(m.t, filepath.Join(m.archiveLocation, m.loadGenesis().LedgerID)); len(paths) > 0 {
 		path := paths[m.random.IntN(len(paths))]
 		m.t.Logf("delete %s", path)
 		m.isArchiveHarmed = true
@@ -409,8 +408,13 @@ func (m *backupModel) recoverCluster() {
 	order := m.random.Perm(len(m.cluster.Nodes))
 	first, second := m.cluster.Nodes[order[0]], m.cluster.Nodes[order[1]]
 	m.damageFiles(listFiles(m.t, first.DataDirectory), m.random.IntN(6))
-	m.damageFiles(listFiles(m.t, second.GetSnapshotDirectory()), m.random.IntN(3))
 	command := append([]string{"recover"}, slices.Sorted(slices.Values([]string{first.DataDirectory, second.DataDirectory}))...)
+	if m.loadGenesis().GetFirstAvailableVersion() == 1 {
+		m.damageFiles(listFiles(m.t, second.GetSnapshotDirectory()), m.random.IntN(3))
+	} else {
+		// Without the first records, only a store is sure to have the state.
+		command = append(command, "--accept-unsigned-state")
+	}
 	if m.archiveLocation != "" {
 		command = append(command, "--history", m.archiveLocation)
 	}

@@ -29,7 +29,11 @@ func (c *copier) copySnapshotFromAnyNode(ctx context.Context) error {
 			return err
 		}
 		if err = c.copySignedSnapshot(ctx); err == nil {
-			return nil
+			if err = c.checkSnapshotState(ctx, c.plan.Snapshot); !isDamage(err) {
+				return err
+			}
+			// The previous description may have named other files than the node's.
+			c.previous.Files = nil
 		}
 		err = fmt.Errorf("copy the snapshot of version %d from node %d: %w", c.plan.Snapshot.GetVersion(), c.plan.Snapshot.NodeID, err)
 		if attempt == maxSnapshotAttempts || errors.Is(err, errRefused) || ctx.Err() != nil {

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -35,6 +36,10 @@ func cloneDirectory(source, target string, isImmutable func(name string) bool) e
 		return err
 	}
 	return durable.SyncDirectory(vfs.Default, target)
+}
+
+func isImmutableFile(name string) bool {
+	return slices.Contains(immutableExtensions, filepath.Ext(name))
 }
 
 func ignoreNotExist(err error) error {

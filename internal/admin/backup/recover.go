@@ -128,7 +128,7 @@ func (r *recovery) listSources(ctx context.Context) (err error) {
 
 // preferCopiesOf sets r.copies, with the chunks of candidates[preferredIndex] first.
 func (r *recovery) preferCopiesOf(preferredIndex int) {
-	r.copies = &ledgerCopies{genesis: r.Genesis}
+	r.copies = &ledgerCopies{genesis: r.Genesis, logs: []func(ledger.Version) []byte{r.findGenesisFrame}}
 	for index, survivor := range r.candidates {
 		r.copies.addCopies(r.candidates[(preferredIndex+index)%len(r.candidates)].chunks...)
 		// A later leader may have replaced the uncommitted entries of any log but the first.
@@ -141,6 +141,15 @@ func (r *recovery) preferCopiesOf(preferredIndex int) {
 	for _, stored := range r.stored {
 		r.copies.addCopies(stored.copies...)
 	}
+}
+
+// findGenesisFrame supplies the one record that is in no log.
+func (r *recovery) findGenesisFrame(version ledger.Version) []byte {
+	if version != r.Genesis.GetID().Version {
+		return nil
+	}
+	record := r.Genesis.GetRecord()
+	return record.AppendFrame(nil)
 }
 
 // loadNewestState keeps fewer records than the survivors show only with AcceptLoss.
@@ -175,7 +184,22 @@ func (r *recovery) loadNewestState(ctx context.Context, directory string) error 
 		return fmt.Errorf("%w\n%s", loss, describeRemedies(merged.lastID.Version))
 	} else if loss != nil {
 		r.result.MayLoseWrites, r.isTruncated = true, true
-		r.parent.addWarning("the writes after %s are lost: %v", merged.lastID, loss)
+		r.parent.addWarning("the writes after %s are lost, and so are the revocations in the rest of a damaged chunk: %v", merged.lastID, loss)
+		return r.examineLostChunks(ctx, merged.lastID.Version+1)
+	}
+	return nil
+}
+
+// examineLostChunks keeps the revocations in the chunks that start after version.
+func (r *recovery) examineLostChunks(ctx context.Context, version ledger.Version) error {
+	for first := r.copies.findNextStart(version); first != 0; first = r.copies.findNextStart(first) {
+		header, err := r.copies.findHeader(ctx, first)
+		if err == nil {
+			_, err = r.copies.readChunk(ctx, &header, math.MaxUint64, func(frame []byte, _ *ledger.ChunkHeader) error { return r.parent.observeDiscarded(frame) })
+		}
+		if err != nil && !isChunkLost(err) {
+			return err
+		}
 	}
 	return nil
 }
@@ -196,7 +220,7 @@ func (r *recovery) loadThrough(ctx context.Context, directory string, last ledge
 		previous, previousErr := merged, err
 		if merged, err = mergeLedger(ctx, r.copies, filepath.Join(parentDirectory, replica.LedgerDirectoryName), r.findFirstVersion(), last); err != nil {
 			return nil, err
-		} else if merged.lastID.IsZero() {
+		} else if merged.lastID.IsZero() || r.candidates[0].LastID.IsZero() {
 			return nil, fmt.Errorf("no survivor has a readable record of ledger %s", r.Genesis.LedgerID)
 		}
 		if err = previousErr; previous == nil || merged.root != previous.root || len(merged.gaps) != len(previous.gaps) {
@@ -209,10 +233,12 @@ func (r *recovery) loadThrough(ctx context.Context, directory string, last ledge
 	return merged, err
 }
 
-// findFirstVersion returns where the merged ledger starts: no later than that of the best survivor with a chunk.
+// findFirstVersion returns where the merged ledger starts: no later than that of the best survivor with a record.
 func (r *recovery) findFirstVersion() ledger.Version {
 	for _, survivor := range r.candidates {
-		if len(survivor.chunks) > 0 {
+		if len(survivor.batches) > 0 && survivor.batches[0].firstVersion == ledger.GenesisID.Version+1 {
+			return ledger.GenesisID.Version
+		} else if len(survivor.chunks) > 0 {
 			return r.copies.findLocalStart(survivor.chunks[0].name.FirstVersion)
 		}
 	}
@@ -243,12 +269,14 @@ func (r *recovery) assessLoss() error {
 func (r *recovery) findConflict(survivor *Survivor) error {
 	isKept := func(id ledger.TransactionID) (bool, error) {
 		status, err := r.parent.store.GetTransactionStatus(id)
-		isLossReported := r.isTruncated && id.Version > r.parent.store.GetPosition().LastID.Version
-		return id.IsZero() || status == transaction.StatusCommitted || isLossReported, err
+		return id.IsZero() || status == transaction.StatusCommitted, err
+	}
+	isLossReported := func(id ledger.TransactionID) bool {
+		return r.isTruncated && id.Version > r.parent.store.GetPosition().LastID.Version
 	}
 	if kept, err := isKept(survivor.CommittedID); err != nil {
 		return err
-	} else if !kept {
+	} else if !kept && !isLossReported(survivor.CommittedID) {
 		return fmt.Errorf("it committed %s, which node %d lacks; the ledgers diverge, so recover from one of them alone", survivor.CommittedID, r.result.SourceID)
 	}
 	firstIndex, _ := survivor.log.FirstIndex()
@@ -259,7 +287,9 @@ func (r *recovery) findConflict(survivor *Survivor) error {
 		if kept, err := isKept(getLastID(batch)); kept || err != nil {
 			return err
 		}
-		survivor.Conflict = cmp.Or(survivor.Conflict, &ledger.TransactionID{Term: batch.Term, Version: batch.FirstVersion})
+		if !isLossReported(getLastID(batch)) {
+			survivor.Conflict = cmp.Or(survivor.Conflict, &ledger.TransactionID{Term: batch.Term, Version: batch.FirstVersion})
+		}
 		return r.parent.observeDiscarded(batch.Frames)
 	})
 }

@@ -18,7 +18,7 @@ import (
 func (s *Survivor) rebuildStore(options store.Options, last ledger.Version) (_ *store.Store, err error) {
 	source := snapshot.NewDirectory(vfs.Default, filepath.Join(s.Directory, store.SnapshotsDirectoryName))
 	contents, err := source.ListContents()
-	if err != nil {
+	if ignoreNotExist(err) != nil {
 		return nil, err
 	}
 	intact := snapshot.NewDirectory(vfs.Default, options.DataDirectory+".intact")
@@ -27,16 +27,20 @@ func (s *Survivor) rebuildStore(options store.Options, last ledger.Version) (_ *
 		return nil, err
 	}
 	index, damage := cluster.GenesisPosition.Index, errors.New("no base or first delta is usable")
+	var basePaths []string
 	for _, baseIndex := range slices.Backward(contents.Bases) {
-		name := snapshot.FormatBaseName(baseIndex)
-		base, err := store.VerifyBase(options, source.GetPath(name), nil)
-		if damage = errors.Join(damage, err); err != nil || base.Index != baseIndex || base.Statement.ID.Version > last {
+		basePaths = append(basePaths, source.GetPath(snapshot.FormatBaseName(baseIndex)))
+	}
+	// A compaction may have rewritten the damaged table of a base, so the store itself comes first.
+	for _, path := range slices.Insert(basePaths, 0, filepath.Join(s.Directory, store.DatabaseDirectoryName)) {
+		base, err := store.VerifyBase(options, path, nil)
+		if damage = errors.Join(damage, err); err != nil || base.Statement.ID.Version > last {
 			continue
 		}
-		if err := cloneDirectory(source.GetPath(name), intact.GetPath(name), func(string) bool { return true }); err != nil {
+		if err := cloneDirectory(path, intact.GetPath(snapshot.FormatBaseName(base.Index)), isImmutableFile); err != nil {
 			return nil, err
 		}
-		index = baseIndex
+		index = base.Index
 		break
 	}
 	for _, deltaIndex := range contents.Deltas {

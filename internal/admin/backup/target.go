@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -243,7 +242,7 @@ func (t Target) writeCluster(ctx context.Context, directory string, parent *pare
 	}
 	for _, id := range starter.genesis.GetMemberIDs() {
 		nodeData := filepath.Join(config.GetNodeDirectory(directory, id), DataDirectoryName)
-		if err := cloneDirectory(data, nodeData, func(name string) bool { return slices.Contains(immutableExtensions, filepath.Ext(name)) }); err != nil {
+		if err := cloneDirectory(data, nodeData, isImmutableFile); err != nil {
 			return fmt.Errorf("write the data directory of node %d: %w", id, err)
 		}
 	}

@@ -1,0 +1,123 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"path"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"hubbard.example/ledgerkv/internal/storage/store"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+const (
+	mountDirectory = "snapshot"
+	// mountedSegmentCount covers the read-ahead of the deltas and levels that a scan merges.
+	mountedSegmentCount = 64 * (readAheadSegments + 2)
+)
+
+// HashSnapshot reads the rows of stored from the bucket as a restore would, without
+// local files. It fails with ErrDamaged if the files do not form that snapshot.
+func (a *Archive) HashSnapshot(ctx context.Context, stored Snapshot, genesis *ledger.Genesis) (statement ledger.StateStatement, err error) {
+	mounted, err := a.mountSnapshot(ctx, stored)
+	var reader *store.StateReader
+	if err == nil {
+		reader, err = store.OpenSnapshot(store.Options{FS: mounted, Genesis: genesis}, mountDirectory, stored.GetVersion())
+	}
+	if err == nil {
+		statement, err = reader.ComputeStatement(func(int) error { return ctx.Err() })
+		err = errors.Join(err, reader.Close())
+	}
+	if failure := mounted.requestFailure.Load(); failure != nil {
+		return statement, *failure
+	} else if err != nil && ctx.Err() == nil {
+		return statement, fmt.Errorf("%w: read the snapshot of version %d: %w", ErrDamaged, stored.GetVersion(), err)
+	}
+	return statement, ctx.Err()
+}
+
+// snapshotFS shows the objects of a snapshot as files. The embedded FS has an empty file for each.
+type snapshotFS struct {
+	vfs.FS
+	objects map[string]*chunkObject
+	// requestFailure is kept here, because the store takes a failed read for damage.
+	requestFailure atomic.Pointer[error]
+}
+
+func (a *Archive) mountSnapshot(ctx context.Context, stored Snapshot) (*snapshotFS, error) {
+	mounted := &snapshotFS{FS: vfs.NewMem(), objects: map[string]*chunkObject{}}
+	segments := &recentItems[segment]{maxCount: mountedSegmentCount}
+	for index, listed := range stored.Files {
+		name := path.Join(mountDirectory, listed.Name)
+		if err := mounted.MkdirAll(path.Dir(name), directoryMode); err != nil {
+			return mounted, err
+		}
+		placeholder, err := mounted.Create(name, vfs.WriteCategoryUnspecified)
+		if err == nil {
+			err = placeholder.Close()
+		}
+		if err != nil {
+			return mounted, err
+		}
+		cacheKey := ledger.ChunkName{FirstVersion: ledger.Version(index)}
+		mounted.objects[name] = &chunkObject{ctx: ctx, archive: a, name: cacheKey, tailName: a.getSnapshotFileName(listed), sizeBytes: listed.SizeBytes, segments: segments}
+	}
+	return mounted, nil
+}
+
+// Open implements vfs.FS.
+func (f *snapshotFS) Open(name string, _ ...vfs.OpenOption) (vfs.File, error) {
+	file, err := f.FS.Open(name)
+	if object := f.objects[name]; err == nil && object != nil {
+		return &objectFile{File: file, mounted: f, object: object}, nil
+	}
+	return file, err
+}
+
+// Stat implements vfs.FS.
+func (f *snapshotFS) Stat(name string) (vfs.FileInfo, error) {
+	info, err := f.FS.Stat(name)
+	if object := f.objects[name]; object != nil {
+		info = objectInfo{info, object.sizeBytes}
+	}
+	return info, err
+}
+
+type objectInfo struct {
+	vfs.FileInfo
+	sizeBytes int64
+}
+
+func (i objectInfo) Size() int64 {
+	return i.sizeBytes
+}
+
+type objectFile struct {
+	vfs.File
+	mounted *snapshotFS
+	object  *chunkObject
+	offset  int64
+}
+
+func (f *objectFile) Stat() (vfs.FileInfo, error) {
+	info, err := f.File.Stat()
+	return objectInfo{info, f.object.sizeBytes}, err
+}
+
+func (f *objectFile) Read(buffer []byte) (int, error) {
+	count, err := f.ReadAt(buffer, f.offset)
+	f.offset += int64(count)
+	return count, err
+}
+
+func (f *objectFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	count, err := io.NewSectionReader(retryingObject{f.object}, 0, f.object.sizeBytes).ReadAt(buffer, offset)
+	if err != nil && err != io.EOF { //nolint:errorlint // A wrapped io.EOF is a broken connection.
+		f.mounted.requestFailure.Store(&err)
+	}
+	return count, err
+}
