@@ -111,8 +111,7 @@ func TestRecoverJoinsTheLedgerAndTheLogOfOneSurvivor(t *testing.T) {
 			return bytes.Replace(content, []byte("gate-3/2"), []byte("gate-3/x"), 1)
 		})
 	}
-	// The saved disk shares its chunks as hard links, so they are damaged last.
-	for _, damage := range []func(){damageLog, damageChunks} {
+	for _, damage := range []func(){damageChunks, damageLog} {
 		require.NoError(t, node.RestoreDisk())
 		damage()
 		for _, path := range findPaths(t, node.DataDirectory, "store", "*.sst") {

@@ -79,8 +79,8 @@ type backupModel struct {
 	location        string
 	// backedUp is the history at the last successful backup to location.
 	backedUp modelHistory
-	// isArchiveHarmed is set once pruned records may be unavailable.
-	isArchiveHarmed bool
+	// isArchiveDamaged is set once pruned records may be unavailable.
+	isArchiveDamaged bool
 }
 
 // After any backup that succeeded, or with an archive that has no alarm, a restore gives the model's state.
@@ -110,7 +110,7 @@ func (m *backupModel) runSteps() {
 		{"interrupt a backup", 1, m.interruptBackup}, {"run concurrent backups", 1, m.runConcurrentBackups},
 		{"lose a disk", 1, m.loseDisk}, {"replace a member", 1, m.replaceMember}, {"force a rejoin", 1, m.forceRejoin},
 		{"check the archive", 2, m.checkArchive}, {"damage the archive", 1, m.damageArchive},
-		{"restore", 2, m.restoreCluster}, {"recover", 2, m.recoverCluster},
+		{"restore", 2, m.restoreCluster}, {"restore the archive", 1, m.restoreArchive}, {"recover", 2, m.recoverCluster},
 	}
 	var choices []int
 	for index, step := range steps {
@@ -178,7 +178,7 @@ func (m *backupModel) selectBackupArguments() []string {
 			arguments = append(arguments, option)
 		}
 	}
-	if m.isArchiveHarmed {
+	if m.isArchiveDamaged {
 		arguments = append(arguments, "--timeout=2s")
 	}
 	return arguments
@@ -191,10 +191,20 @@ func (m *backupModel) requireRestorable(expected modelHistory, arguments ...stri
 	require.True(m.t, expected.matchesState(kept.Parent))
 }
 
+// tryLastBackup requires that a restore either fails, or gives a state of the history that includes the last backup.
+func (m *backupModel) tryLastBackup() error {
+	kept, err := m.tryDryRun("restore", m.location)
+	if err == nil {
+		require.GreaterOrEqual(m.t, kept.Parent.TransactionID.Version, m.backedUp.getLastVersion())
+		require.True(m.t, m.history.matchesState(kept.Parent))
+	}
+	return err
+}
+
 func (m *backupModel) backUp() {
 	arguments := m.selectBackupArguments()
 	if _, err := m.tryCommand(m.ctx, arguments...); err != nil {
-		require.True(m.t, m.isArchiveHarmed, "the cluster has every record, but: %v", err)
+		require.True(m.t, m.isArchiveDamaged, "the cluster has every record, but: %v", err)
 		m.location, m.backedUp = m.t.TempDir(), nil
 		return
 	}
@@ -226,10 +236,7 @@ func (m *backupModel) damageBackup() {
 		return strings.Contains(path, "/runs/") || strings.Contains(path, "/damaged/")
 	})
 	m.damageFiles(paths, 1+m.random.IntN(4))
-	if kept, err := m.tryDryRun("restore", m.location); err == nil {
-		require.GreaterOrEqual(m.t, kept.Parent.TransactionID.Version, m.backedUp.getLastVersion())
-		require.True(m.t, m.history.matchesState(kept.Parent))
-	}
+	_ = m.tryLastBackup()
 	if m.random.IntN(2) == 0 {
 		m.writeKeys()
 	}
@@ -263,10 +270,7 @@ func (m *backupModel) interruptBackup() {
 	defer cancel()
 	_, _ = m.tryCommand(ctx, append(m.selectBackupArguments(), "--rate=128KiB")...)
 	if m.backedUp != nil {
-		kept, err := m.tryDryRun("restore", m.location)
-		require.NoError(m.t, err)
-		require.GreaterOrEqual(m.t, kept.Parent.TransactionID.Version, m.backedUp.getLastVersion())
-		require.True(m.t, m.history.matchesState(kept.Parent))
+		require.NoError(m.t, m.tryLastBackup())
 	}
 }
 
@@ -280,13 +284,10 @@ func (m *backupModel) runConcurrentBackups() {
 		m.writeKeys()
 	}
 	commands.Wait()
-	if !m.isArchiveHarmed {
+	if !m.isArchiveDamaged {
 		require.Equal(m.t, make([]error, len(failures)), failures)
 		m.backedUp = before
-		kept, err := m.tryDryRun("restore", m.location)
-		require.NoError(m.t, err)
-		require.GreaterOrEqual(m.t, kept.Parent.TransactionID.Version, before.getLastVersion())
-		require.True(m.t, m.history.matchesState(kept.Parent))
+		require.NoError(m.t, m.tryLastBackup())
 	}
 }
 
@@ -333,7 +334,7 @@ func (m *backupModel) forceRejoin() {
 	}
 	m.waitUntilConverged()
 	forEachNode(m.t, nodes[2:], (*localcluster.Node).WipeDisk, (*localcluster.Node).Start)
-	m.history, m.isArchiveHarmed = kept, m.archiveLocation != ""
+	m.history, m.isArchiveDamaged = kept, m.archiveLocation != ""
 	m.writeKeys()
 	m.waitUntilConverged()
 	if len(m.backedUp) > len(kept) {
@@ -355,7 +356,7 @@ func (m *backupModel) checkArchive() {
 	waitUntil(m.ctx, m.t, "the archive has an alarm, or restores every write", func() bool {
 		for _, node := range m.cluster.Nodes {
 			if status := getStatus(m.ctx, m.t, node).Archive; status.AlarmCount > 0 {
-				require.True(m.t, m.isArchiveHarmed, "false alarm: %v", status.Alarms)
+				require.True(m.t, m.isArchiveDamaged, "false alarm: %v", status.Alarms)
 				return true
 			} else if status.PrunedVersion > 0 {
 				m.t.Logf("node %d has pruned through version %d", node.ID, status.PrunedVersion)
@@ -363,7 +364,7 @@ func (m *backupModel) checkArchive() {
 		}
 		kept, err := m.tryDryRun("restore", m.archiveLocation)
 		isRight := err == nil && m.history.matchesState(kept.Parent)
-		require.True(m.t, err != nil || isRight || m.isArchiveHarmed, "the archive restores a wrong state")
+		require.True(m.t, err != nil || isRight || m.isArchiveDamaged, "the archive restores a wrong state")
 		if isRight && kept.Parent.TransactionID.Version >= m.history.getLastVersion() {
 			return true
 		}
@@ -380,7 +381,7 @@ func (m *backupModel) damageArchive() {
 	if paths := listFiles(m.t, filepath.Join(m.archiveLocation, m.loadGenesis().LedgerID)); len(paths) > 0 {
 		path := paths[m.random.IntN(len(paths))]
 		m.t.Logf("delete %s", path)
-		m.isArchiveHarmed = true
+		m.isArchiveDamaged = true
 		require.NoError(m.t, os.RemoveAll(path))
 	}
 	m.checkArchive()
@@ -398,9 +399,15 @@ func (m *backupModel) restoreCluster() {
 	m.replaceCluster(command)
 }
 
+func (m *backupModel) restoreArchive() {
+	if m.checkArchive(); m.archiveLocation != "" && !m.isArchiveDamaged {
+		m.replaceCluster([]string{"restore", m.archiveLocation})
+	}
+}
+
 // recoverCluster damages the files of two survivors, but the ledger of only one.
 func (m *backupModel) recoverCluster() {
-	if m.isArchiveHarmed {
+	if m.isArchiveDamaged {
 		return
 	}
 	m.waitUntilConverged()
@@ -424,7 +431,7 @@ func (m *backupModel) recoverCluster() {
 func (m *backupModel) replaceCluster(command []string) {
 	forEachNode(m.t, m.cluster.Nodes, (*localcluster.Node).Kill)
 	m.startCluster(append(command, "--trust", m.cluster.TrustPath)...)
-	m.backedUp, m.isArchiveHarmed = nil, false
+	m.backedUp, m.isArchiveDamaged = nil, false
 	actual := map[string]modelWrite{}
 	for item, err := range connectToCluster(m.t, m.cluster.GetClientOptions()).ScanAll(m.ctx, client.ScanOptions{}) {
 		require.NoError(m.t, err)

@@ -35,14 +35,14 @@ func listFiles(t *testing.T, directory string) (paths []string) {
 	return paths
 }
 
-// damageFile changes path, if it exists, at a fraction of its size. It writes in place, so
-// every hard link has the damage. A swap exchanges the file with otherPath.
+// damageFile changes path, if it exists, at a fraction of its size. Other nodes may have
+// hard links to the file, which stay intact. A swap exchanges the file with otherPath.
 func damageFile(t *testing.T, kind damageKind, path, otherPath string, fraction float64) {
 	content, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return
 	}
-	require.NoError(t, errors.Join(err, os.Chmod(path, 0o600)))
+	require.NoError(t, errors.Join(err, os.Remove(path), os.WriteFile(path, content, 0o600)))
 	_, otherErr := os.Stat(otherPath)
 	switch offset := int(fraction * float64(len(content))); {
 	case kind == damageInvert && len(content) > 0:
