@@ -51,5 +51,5 @@ Control streams stay open, because the end of one starts an election and they ca
 
 ## Not covered
 
-An operator who deletes `identity.json` of an upgraded directory and starts 0.1.0 gets past the refusal. The store then refuses its
-format, unless the record is only in the WAL.
+An operator who deletes `identity.json` of an upgraded directory and starts 0.1.0 gets past the refusal. In one trial, it then exited on
+the store's format version and left the open chunk unchanged. Before the flush that follows the record, it would report damage or divergence.

@@ -156,12 +156,18 @@ func (c *storageCluster) requireRecovery() {
 	// The target must also write the same files as the others from now on.
 	c.writeKeys(storageSnapshotInterval)
 	index := 0
-	for item, err := range newClient(c.t, c.target.Endpoint).ScanAll(c.ctx, client.ScanOptions{Prefix: "key/"}) {
+	// No write is in progress, so the pages need no as_of, which a target of release 0.1.0 lacks.
+	reader := newClient(c.t, c.target.Endpoint)
+	for page := (client.Page{HasMore: true}); page.HasMore; {
+		var err error
+		page, err = reader.Scan(c.ctx, client.ScanOptions{Prefix: "key/", StartAfter: page.NextStartAfter})
 		require.NoError(c.t, err)
-		key, value := formatStorageItem(index)
-		require.Equal(c.t, key, item.Key)
-		require.Equal(c.t, value, item.Value)
-		index++
+		for _, item := range page.Items {
+			key, value := formatStorageItem(index)
+			require.Equal(c.t, key, item.Key)
+			require.Equal(c.t, value, item.Value)
+			index++
+		}
 	}
 	require.Equal(c.t, c.writeCount, index)
 

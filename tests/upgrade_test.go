@@ -61,6 +61,9 @@ func TestUpgradeUnderLoadCanGoBackUntilFinalized(t *testing.T) {
 	runEachAsLeader()
 	require.Contains(t, runUpgradeCommand(ctx, t, c, 0, "status"), "The cluster version is 1. A finalize step is pending")
 	require.Contains(t, runUpgradeCommand(ctx, t, c, 0, "finalize", "--dry-run"), "ready")
+	clerk := filepath.Join(t.TempDir(), "clerk")
+	runCommand(ctx, t, "principal", "add", "clerk", "--grant", "read,write", "--output-dir", clerk, "--credentials", c.AdminDirectory)
+	require.Contains(t, runUpgradeCommand(ctx, t, c, 1, "finalize", "--credentials", clerk), "permission_denied")
 	replaceBinaries(ctx, t, c, oldBinary, c.Nodes...)
 	requireArchiveProgress(ctx, t, c)
 	output, err := exec.CommandContext(ctx, oldBinary, "audit", "verify", "--archive", c.Archive.Location.String(), "--trust", c.TrustPath, "--allow-unsigned").CombinedOutput()
@@ -267,6 +270,9 @@ func TestUpgradeKeepsEvidenceValidInBothVerifiers(t *testing.T) {
 	newID := writeKeys("new/")
 	writeKeys("newer/")
 	runClient(binaryPath, "backup", backup)
+	// A backup job that was left at release 0.1.0 reports success, so its result must restore too.
+	lateBackup := t.TempDir()
+	runClient(oldBinary, "backup", lateBackup)
 	for _, receipt := range [][]byte{oldReceipt, runClient(binaryPath, "receipt", "get", oldID.String()), runClient(binaryPath, "receipt", "get", newID.String())} {
 		runCommand(ctx, t, "receipt", "verify", pair.writeFile(receipt), "--trust", c.TrustPath)
 		require.True(t, pair.runPython("receipt", pair.writeFile(receipt)).OK)
@@ -278,7 +284,7 @@ func TestUpgradeKeepsEvidenceValidInBothVerifiers(t *testing.T) {
 
 	pair.checkInvalidUpgradeRecords(node.GetLedgerDirectory())
 
-	for source, minKeyCount := range map[string]int{oldBackup: keyCount, archive: 2 * keyCount, backup: 3 * keyCount} {
+	for source, minKeyCount := range map[string]int{oldBackup: keyCount, archive: 2 * keyCount, backup: 3 * keyCount, lateBackup: 3 * keyCount} {
 		runCommand(ctx, t, "audit", "verify", "--archive", source, "--trust", c.TrustPath, "--allow-unsigned")
 		restored, err := localcluster.StartCluster(ctx, localcluster.Options{
 			Binary: binaryPath, Directory: t.TempDir(), NodeCount: 1, CreateCommand: []string{"restore", source, "--trust", c.TrustPath},

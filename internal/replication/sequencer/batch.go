@@ -41,14 +41,15 @@ func (s *speculation) startBatch(genesis *ledger.Genesis, term ledger.Term, wall
 			waiters:  make([]waiter, 0, requestCount),
 		},
 	}
-	if s.checkpointNote != nil {
+	switch {
+	case s.checkpointNote != nil:
 		b.appendRecord(&ledger.Record{Kind: ledger.KindCheckpoint, Payload: s.checkpointNote})
 		b.holdsHandover = s.isHandover
-	} else if s.membership != nil {
+	case s.membership != nil:
 		// One system record per batch, since a snapshot record may follow it.
 		b.appendRecord(&ledger.Record{Kind: ledger.KindMembership, Payload: s.membership})
 		s.membership = nil
-	} else if s.isUpgradeDue() {
+	case s.isUpgradeDue():
 		// No request shares the batch, and no later entry shares its flush, so each has one cluster version.
 		s.clusterVersion, b.holdsUpgrade, b.batch.RequestsFlush = s.upgrade.ClusterVersion, true, true
 		b.appendRecord(&ledger.Record{Kind: ledger.KindUpgrade, Payload: s.upgrade.AppendPayload(nil)})
