@@ -18,7 +18,7 @@ var (
 	// expects both to apply. For a setting, a later value overrides an earlier one.
 	singleValueFlagNames = []string{
 		"if-value", "if-transaction-id", "client-id", "request-number", "min-transaction-id", "as-of", "before", "after", "from", "to",
-		"prefix", "key-prefix", "start-after", "key-column", "value-column", "file", "trust", "checkpoint", "save-checkpoint", "child",
+		"prefix", "key-prefix", "start-after", "key-column", "value-column", "file", "checkpoint", "save-checkpoint", "child",
 		"archive", "ledger-id", "ca-file", "common-name", "pin-cert",
 	}
 	integerFlagTypes = []string{"int", "int64", "uint", "uint64"}
