@@ -104,6 +104,16 @@ func measureStore(state *store.Store, recordCount int) error {
 		return err
 	}
 	index, keyCount := state.GetDurableIndex(), int(state.GetPosition().KeyCount)
+	measureFiles := func(name string, compute func(*store.StateReader, store.Throttle) (ledger.StateStatement, error)) error {
+		return printCPUTime(name, "key", keyCount, func() error {
+			reader, err := state.OpenRetainedState(index)
+			if err != nil {
+				return err
+			}
+			_, err = compute(reader, nil)
+			return errors.Join(err, reader.Close())
+		})
+	}
 	hashedBytes := 0
 	err := errors.Join(
 		printCPUTime("hash of one delta", "handoff", snapshotInterval, func() error {
@@ -116,14 +126,8 @@ func measureStore(state *store.Store, recordCount int) error {
 				return nil
 			})
 		}),
-		printCPUTime("state hash of a base and deltas", "key", keyCount, func() error {
-			reader, err := state.OpenRetainedState(index)
-			if err != nil {
-				return err
-			}
-			_, err = reader.ComputeStatement(nil)
-			return errors.Join(err, reader.Close())
-		}),
+		measureFiles("state hash of a base and deltas", (*store.StateReader).ComputeStatement),
+		measureFiles("the same in parallel", (*store.StateReader).ComputeStatementInParallel),
 	)
 	fmt.Printf("%d keys, %d MB of rows\n", keyCount, hashedBytes/1e6)
 	return err

@@ -211,7 +211,11 @@ func (s *Service) startJobLocked(request Request) (*job, error) {
 func (s *Service) runJob(ctx context.Context, running *job, index cluster.LogIndex, reader *store.StateReader) {
 	var throttle store.Throttle
 	priority := PriorityNone
-	statement, err := reader.ComputeStatement(func(bytes int) error {
+	compute := reader.ComputeStatement
+	if Priority(running.priority.Load()) == PriorityRebuild {
+		compute = reader.ComputeStatementInParallel
+	}
+	statement, err := compute(func(bytes int) error {
 		if requested := Priority(running.priority.Load()); requested != priority {
 			priority, throttle = requested, s.options.NewThrottle(ctx, requested)
 		}

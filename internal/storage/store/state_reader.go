@@ -46,6 +46,11 @@ func (r *StateReader) Close() (err error) {
 // ComputeStatement reads every row once. It fails with ErrDamaged if the keys
 // do not have the recorded state digest, so that no replica signs a corrupt state.
 func (r *StateReader) ComputeStatement(throttle Throttle) (ledger.StateStatement, error) {
+	return r.hashState(nil, throttle, nil)
+}
+
+// ComputeStatementInParallel uses several processors, and more CPU time in total, for a large base.
+func (r *StateReader) ComputeStatementInParallel(throttle Throttle) (ledger.StateStatement, error) {
 	boundaries, err := r.findPartBoundaries(minPartitionBytes)
 	if err != nil {
 		return ledger.StateStatement{}, err

@@ -53,7 +53,7 @@ func (s *Store) VerifyDigest(throttle Throttle) error {
 		return err
 	}
 	reader := &StateReader{options: s.options, point: point, base: s.database, view: disk}
-	statement, err := reader.hashState(nil, s.endAtClose(throttle), nil)
+	statement, err := reader.ComputeStatement(s.endAtClose(throttle))
 	if err == nil {
 		s.scrubbed.Store(&HashedState{Index: point.Log.Index, Statement: statement})
 	}
@@ -111,7 +111,7 @@ func VerifyBase(options Options, path string, throttle Throttle) (HashedState, e
 func VerifyBaseDigest(options Options, path string, throttle Throttle) (hashed HashedState, err error) {
 	_, err = readBase(options.applyDefaults(), path, func(reader *StateReader) (err error) {
 		hashed.Index = reader.point.Log.Index
-		hashed.Statement, err = reader.ComputeStatement(throttle)
+		hashed.Statement, err = reader.ComputeStatementInParallel(throttle)
 		return err
 	})
 	return hashed, err
