@@ -38,16 +38,13 @@ type historyCopier struct {
 }
 
 // newHistoryCopier also looks for each ancestor's chunks under that ancestor's ID. archiveConfig may be nil.
-func (t Target) newHistoryCopier(ctx context.Context, genesis *ledger.Genesis, parent *parentState, archiveConfig *config.Archive) (c *historyCopier, err error) {
-	c = &historyCopier{genesis: genesis, localBytes: math.MaxInt64, skipsRest: t.SkipHistory, isDryRun: t.DryRun}
+func (t Target) newHistoryCopier(ctx context.Context, genesis *ledger.Genesis, parent *parentState, archiveConfig *config.Archive) *historyCopier {
+	c := &historyCopier{genesis: genesis, archiveBucket: parent.archiveBucket, localBytes: math.MaxInt64, skipsRest: t.SkipHistory, isDryRun: t.DryRun}
 	for _, directory := range parent.ledgerDirectories {
 		c.sources = append(c.sources, newDirectoryChunkSource(directory, genesis))
 	}
 	buckets := slices.Concat(parent.buckets, t.HistoryBuckets)
 	if archiveConfig != nil {
-		if c.archiveBucket, err = objectstore.Open(archiveConfig.Location, objectstore.Options{CredentialsFile: t.CredentialsFile}); err != nil {
-			return nil, err
-		}
 		buckets, c.localBytes = append(buckets, c.archiveBucket), archiveConfig.LocalRetentionBytes
 	}
 	for _, bucket := range buckets {
@@ -58,7 +55,7 @@ func (t Target) newHistoryCopier(ctx context.Context, genesis *ledger.Genesis, p
 	if t.SkipHistory {
 		c.localBytes = 0
 	}
-	return c, nil
+	return c
 }
 
 // copyLocalChunks authenticates the chunks through end, and writes the newest to

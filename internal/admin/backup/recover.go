@@ -123,6 +123,14 @@ func (r *recovery) listSources(ctx context.Context) (err error) {
 	for index := 0; index < len(r.stored) && err == nil; index++ {
 		r.stored[index], err = listStoredLedger(ctx, r.HistoryBuckets[index], r.Genesis)
 	}
+	if err == nil && r.parent.archiveBucket != nil {
+		// Only the new nodes must reach their archive, unless the survivors lack something.
+		if stored, err := listStoredLedger(ctx, r.parent.archiveBucket, r.Genesis); err != nil {
+			r.parent.addWarning("the new cluster's archive was not searched for records of the old one: %v", err)
+		} else {
+			r.stored = append(r.stored, stored)
+		}
+	}
 	return err
 }
 
@@ -186,20 +194,6 @@ func (r *recovery) loadNewestState(ctx context.Context, directory string) error 
 		r.result.MayLoseWrites, r.isTruncated = true, true
 		r.parent.addWarning("the writes after %s are lost, and so are the revocations in the rest of a damaged chunk: %v", merged.lastID, loss)
 		return r.examineLostChunks(ctx, merged.lastID.Version+1)
-	}
-	return nil
-}
-
-// examineLostChunks keeps the revocations in the chunks that start after version.
-func (r *recovery) examineLostChunks(ctx context.Context, version ledger.Version) error {
-	for first := r.copies.findNextStart(version); first != 0; first = r.copies.findNextStart(first) {
-		header, err := r.copies.findHeader(ctx, first)
-		if err == nil {
-			_, err = r.copies.readChunk(ctx, &header, math.MaxUint64, func(frame []byte, _ *ledger.ChunkHeader) error { return r.parent.observeDiscarded(frame) })
-		}
-		if err != nil && !isChunkLost(err) {
-			return err
-		}
 	}
 	return nil
 }

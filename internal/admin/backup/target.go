@@ -73,7 +73,9 @@ type parentState struct {
 	highestTerm ledger.Term
 	newestTime  ledger.Timestamp
 	principals  discardedPrincipals
-	// ledgerDirectories and then buckets are searched for the ledger's chunks.
+	// archiveBucket is the new cluster's archive, which is often the old one's too, or nil.
+	archiveBucket objectstore.Bucket
+	// ledgerDirectories, buckets and then archiveBucket are searched for the ledger's chunks.
 	ledgerDirectories []string
 	buckets           []objectstore.Bucket
 	warnings          []string
@@ -81,23 +83,6 @@ type parentState struct {
 
 func (p *parentState) observeRecord(id ledger.TransactionID, recordTime ledger.Timestamp) {
 	p.highestTerm, p.newestTime = max(p.highestTerm, id.Term), max(p.newestTime, recordTime)
-}
-
-// observeDiscarded takes frames that the new ledger does not keep.
-func (p *parentState) observeDiscarded(frames []byte) (err error) {
-	for record := (ledger.Record{}); len(frames) > 0; {
-		var frame []byte
-		if frame, frames, err = ledger.CutFrame(frames); err == nil {
-			err = record.DecodeBody(frame[ledger.FrameHeaderBytes:])
-		}
-		if err != nil {
-			return err
-		}
-		for _, write := range record.Writes {
-			p.principals.addWrite(record.ID, write.Key, write.Value)
-		}
-	}
-	return nil
 }
 
 func (p *parentState) addWarning(format string, arguments ...any) {
@@ -134,6 +119,11 @@ func (t Target) createLedger(ctx context.Context, genesis *ledger.Genesis, load 
 	if err != nil {
 		return nil, err
 	}
+	if archiveConfig != nil {
+		if parent.archiveBucket, err = objectstore.Open(archiveConfig.Location, objectstore.Options{CredentialsFile: t.CredentialsFile}); err != nil {
+			return nil, err
+		}
+	}
 	if err := load(parent, directory); err != nil {
 		return nil, err
 	}
@@ -141,10 +131,7 @@ func (t Target) createLedger(ctx context.Context, genesis *ledger.Genesis, load 
 	if err != nil {
 		return nil, err
 	}
-	history, err := t.newHistoryCopier(ctx, genesis, parent, archiveConfig)
-	if err != nil {
-		return nil, err
-	}
+	history := t.newHistoryCopier(ctx, genesis, parent, archiveConfig)
 	end := ledger.Checkpoint{Version: result.Parent.TransactionID.Version, Root: parent.root}
 	if loss, err := history.copyLocalChunks(ctx, filepath.Join(getStagedDataPath(directory), replica.LedgerDirectoryName), end, &result.Parent); err != nil {
 		return nil, fmt.Errorf("copy the earlier records: %w", err)

@@ -1,0 +1,107 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"hubbard.example/ledgerkv/internal/model/access"
+	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/storage/store"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// observeDiscarded takes frames that the new ledger does not keep.
+func (p *parentState) observeDiscarded(frames []byte) (err error) {
+	for record := (ledger.Record{}); len(frames) > 0; {
+		var frame []byte
+		if frame, frames, err = ledger.CutFrame(frames); err == nil {
+			err = record.DecodeBody(frame[ledger.FrameHeaderBytes:])
+		}
+		if err != nil {
+			return err
+		}
+		for _, write := range record.Writes {
+			p.principals.addWrite(record.ID, write.Key, write.Value)
+		}
+	}
+	return nil
+}
+
+func (r *replay) examineDiscarded(frame []byte) error {
+	if getRecordKind(frame) == ledger.KindTransaction {
+		r.result.DiscardedCount++
+	}
+	return r.parent.observeDiscarded(frame)
+}
+
+// markUnread records a gap from the next version through at least version last.
+func (r *replay) markUnread(last ledger.Version) {
+	first := r.records.getLastVersion() + 1
+	r.firstUnreadVersion, r.lastUnreadVersion = cmp.Or(r.firstUnreadVersion, first), max(first, last)
+}
+
+// examineLaterSnapshot takes the changes of principals in unread records from the newest readable snapshot after them.
+func (r *replay) examineLaterSnapshot(ctx context.Context, versions []ledger.Version) error {
+	var examinedVersion ledger.Version
+	for _, version := range slices.Backward(versions) {
+		if examinedVersion != 0 || version < cmp.Or(r.firstUnreadVersion, r.result.LastVersion+1) {
+			break
+		}
+		directory := r.directory + "-later"
+		if err := r.examineSnapshot(ctx, version, directory); err != nil {
+			r.parent.addWarning("the revocations in the snapshot of version %d were not read: %v", version, err)
+		} else {
+			examinedVersion = version
+		}
+		if err := errors.Join(ctx.Err(), os.RemoveAll(directory)); err != nil {
+			return err
+		}
+	}
+	if r.lastUnreadVersion > examinedVersion {
+		r.parent.addWarning("the source lacks records from version %d on; repeat any revocations among them", max(r.firstUnreadVersion, examinedVersion+1))
+	}
+	return nil
+}
+
+func (r *replay) examineSnapshot(ctx context.Context, version ledger.Version, directory string) error {
+	files := filepath.Join(directory, "download")
+	stored, err := r.source.ReadSnapshot(ctx, version)
+	if err == nil {
+		err = r.source.DownloadSnapshot(ctx, stored, vfs.Default, files, nil)
+	}
+	if err != nil {
+		return err
+	}
+	later, err := store.Rebuild(getStoreOptions(directory, r.Genesis), files)
+	if err != nil {
+		return err
+	}
+	page, err := later.ScanItems(transaction.ScanRange{Prefix: []byte(transaction.PrincipalKeyPrefix), Limit: access.MaxPrincipalCount, MaxBytes: math.MaxInt})
+	for _, item := range page.Items {
+		if item.ID.Version > r.keptVersion {
+			r.parent.principals.addWrite(item.ID, item.Key, item.Value)
+		}
+	}
+	return errors.Join(err, later.Close())
+}
+
+// examineLostChunks keeps the revocations in the chunks that start after version.
+func (r *recovery) examineLostChunks(ctx context.Context, version ledger.Version) error {
+	for first := r.copies.findNextStart(version); first != 0; first = r.copies.findNextStart(first) {
+		header, err := r.copies.findHeader(ctx, first)
+		if err == nil {
+			_, err = r.copies.readChunk(ctx, &header, math.MaxUint64, func(frame []byte, _ *ledger.ChunkHeader) error { return r.parent.observeDiscarded(frame) })
+		}
+		if err != nil && !isChunkLost(err) {
+			return err
+		}
+	}
+	return nil
+}
