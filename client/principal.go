@@ -64,6 +64,9 @@ type Principal struct {
 	Revoked     bool         `json:"revoked"`
 	// TransactionID is the last change.
 	TransactionID TransactionID `json:"transaction_id,omitzero"`
+	// Certificates holds newly pinned certificates in DER. PutPrincipal needs them from the
+	// admin of a prefix, who may pin only self-signed ones. They are not stored.
+	Certificates [][]byte `json:"certificates,omitempty"`
 }
 
 // GetOwnPrincipal returns the principal of this client's credential.

@@ -1185,6 +1185,10 @@ components:
       description: To replace a principal, give its current `transaction_id`. A modified Principal is a valid body.
       additionalProperties: false
       properties:
+        certificates:
+          type: array
+          description: Newly pinned certificates in DER. The admin of a prefix must send them, and may pin only self-signed ones. They are not stored.
+          items: {type: string, format: byte}
         name: {type: string, description: Equal to the name in the path.}
         grants: {type: array, maxItems: 64, items: {$ref: "#/components/schemas/Grant"}}
         credentials: {type: array, maxItems: 8, items: {$ref: "#/components/schemas/Credential"}}

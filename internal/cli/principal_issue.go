@@ -2,6 +2,7 @@ package cli
 
 import (
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"os"
@@ -35,8 +36,13 @@ func addIssueFlags(command *cobra.Command) *issueFlags {
 	return f
 }
 
+func pinCertificate(principal *client.Principal, certificate *x509.Certificate) client.Credential {
+	principal.Certificates = [][]byte{certificate.Raw}
+	return client.NewCertificateCredential(certificate)
+}
+
 // createCredential returns the credential to register, and its secrets if it is new.
-func (f *issueFlags) createCredential(command *cobra.Command, name string) (credential client.Credential, secrets config.Credentials, err error) {
+func (f *issueFlags) createCredential(command *cobra.Command, principal *client.Principal) (credential client.Credential, secrets config.Credentials, err error) {
 	switch changed := command.Flags().Changed; {
 	case changed("valid-days") && !f.createsCertificate:
 		return credential, secrets, newUsageError("--valid-days applies only to --certificate; a token is valid until it is rotated or revoked")
@@ -47,21 +53,21 @@ func (f *issueFlags) createCredential(command *cobra.Command, name string) (cred
 		if err != nil {
 			return credential, secrets, err
 		}
-		return client.NewCertificateCredential(certificates[0]), secrets, nil
+		return pinCertificate(principal, certificates[0]), secrets, nil
 	case !f.createsCertificate:
 		secrets.Token, credential = client.GenerateToken()
 		return credential, secrets, nil
 	case f.outputDirectory == "":
 		return credential, secrets, newUsageError("--certificate needs --output-dir")
 	}
-	if secrets.KeyPair, err = pki.CreateSelfSignedClientCertificate(name, f.validity); err != nil {
+	if secrets.KeyPair, err = pki.CreateSelfSignedClientCertificate(principal.Name, f.validity); err != nil {
 		return credential, secrets, err
 	}
 	parsed, err := tls.X509KeyPair(secrets.KeyPair.Certificate, secrets.KeyPair.Key)
 	if err != nil {
 		return credential, secrets, err
 	}
-	return client.NewCertificateCredential(parsed.Leaf), secrets, nil
+	return pinCertificate(principal, parsed.Leaf), secrets, nil
 }
 
 // writeDirectory also copies the caller's CA certificates, endpoints and ledger ID.
@@ -84,7 +90,7 @@ func (f *issueFlags) writeDirectory(flags *clientFlags, secrets config.Credentia
 // issueCredential adds a new credential to principal and commits it. The secret
 // is saved first and is kept unless the change is known to have failed.
 func (f *issueFlags) issueCredential(command *cobra.Command, flags *clientFlags, connection *client.Client, printer *resultPrinter, principal client.Principal) error {
-	credential, secrets, err := f.createCredential(command, principal.Name)
+	credential, secrets, err := f.createCredential(command, &principal)
 	if err != nil {
 		return err
 	}

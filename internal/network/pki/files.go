@@ -12,7 +12,9 @@ import (
 
 // The file names in a cluster directory and in a node directory.
 const (
-	AuthorityFileName       = "ca.crt"
+	AuthorityFileName = "ca.crt"
+	// ClientAuthorityFileName is optional. Its CAs can issue no member's certificate.
+	ClientAuthorityFileName = "client-ca.crt"
 	AuthorityKeyFileName    = "ca.key"
 	NodeCertificateFileName = "node.crt"
 	NodeKeyFileName         = "node.key"

@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"net/url"
 	"path/filepath"
@@ -53,13 +54,14 @@ type Identity struct {
 
 // material is one validated version of the files.
 type material struct {
-	files              [3][]byte
-	certificate        tls.Certificate
-	roots              *x509.CertPool
-	authorityExpiresAt time.Time
+	files       [4][]byte
+	certificate tls.Certificate
+	// clientRoots includes memberRoots.
+	memberRoots, clientRoots *x509.CertPool
+	authorityExpiresAt       time.Time
 }
 
-// LoadIdentity reads ca.crt, node.crt and node.key from directory, and checks
+// LoadIdentity reads ca.crt, client-ca.crt, node.crt and node.key from directory, and checks
 // that they would be accepted as member nodeID.
 func LoadIdentity(directory, ledgerID string, nodeID ledger.NodeID, logger *slog.Logger) (*Identity, error) {
 	identity := &Identity{
@@ -79,10 +81,16 @@ func (i *Identity) loadMaterial(previous *material) (*material, error) {
 	authorityPath, certificatePath := filepath.Join(i.directory, AuthorityFileName), filepath.Join(i.directory, NodeCertificateFileName)
 	pair, pairErr := readKeyPair(certificatePath, filepath.Join(i.directory, NodeKeyFileName))
 	authorityContent, authorityErr := readFile(authorityPath)
-	if err := errors.Join(pairErr, authorityErr); err != nil {
+	clientAuthorityPath := filepath.Join(i.directory, ClientAuthorityFileName)
+	clientAuthorityContent, clientAuthorityErr := readFile(clientAuthorityPath)
+	hasClientAuthorities := !errors.Is(clientAuthorityErr, fs.ErrNotExist)
+	if !hasClientAuthorities {
+		clientAuthorityErr = nil
+	}
+	if err := errors.Join(pairErr, authorityErr, clientAuthorityErr); err != nil {
 		return nil, err
 	}
-	loaded := &material{files: [3][]byte{authorityContent, pair.Certificate, pair.Key}}
+	loaded := &material{files: [4][]byte{authorityContent, clientAuthorityContent, pair.Certificate, pair.Key}}
 	if previous != nil && slices.EqualFunc(previous.files[:], loaded.files[:], bytes.Equal) {
 		return previous, nil
 	}
@@ -90,7 +98,15 @@ func (i *Identity) loadMaterial(previous *material) (*material, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", authorityPath, err)
 	}
-	loaded.roots = newPool(authorities)
+	loaded.memberRoots = newPool(authorities)
+	if hasClientAuthorities {
+		clientAuthorities, err := parseCertificates(clientAuthorityContent)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", clientAuthorityPath, err)
+		}
+		authorities = append(authorities, clientAuthorities...)
+	}
+	loaded.clientRoots = newPool(authorities)
 	if loaded.certificate, err = tls.X509KeyPair(pair.Certificate, pair.Key); err != nil {
 		return nil, fmt.Errorf("%s with %s: %w", certificatePath, NodeKeyFileName, err)
 	}
@@ -99,10 +115,8 @@ func (i *Identity) loadMaterial(previous *material) (*material, error) {
 		err = i.CheckNodeName(presented[0], i.nodeID)
 	}
 	var chain []*x509.Certificate
-	for _, usage := range []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth} {
-		if err == nil {
-			chain, err = loaded.verifyChain(presented, usage)
-		}
+	if err == nil {
+		chain, err = loaded.verifyMemberChain(presented)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s, which needs the usages serverAuth and clientAuth and an issuer in %s: %w", certificatePath, AuthorityFileName, err)
@@ -111,8 +125,16 @@ func (i *Identity) loadMaterial(previous *material) (*material, error) {
 	return loaded, nil
 }
 
-func (m *material) verifyChain(presented []*x509.Certificate, usage x509.ExtKeyUsage) ([]*x509.Certificate, error) {
-	chains, err := presented[0].Verify(x509.VerifyOptions{Roots: m.roots, Intermediates: newPool(presented[1:]), KeyUsages: []x509.ExtKeyUsage{usage}})
+// verifyMemberChain requires both usages in either direction, so a CA that is limited to clientAuth issues no member.
+func (m *material) verifyMemberChain(presented []*x509.Certificate) ([]*x509.Certificate, error) {
+	if _, err := verifyChain(presented, m.memberRoots, x509.ExtKeyUsageClientAuth); err != nil {
+		return nil, err
+	}
+	return verifyChain(presented, m.memberRoots, x509.ExtKeyUsageServerAuth)
+}
+
+func verifyChain(presented []*x509.Certificate, roots *x509.CertPool, usage x509.ExtKeyUsage) ([]*x509.Certificate, error) {
+	chains, err := presented[0].Verify(x509.VerifyOptions{Roots: roots, Intermediates: newPool(presented[1:]), KeyUsages: []x509.ExtKeyUsage{usage}})
 	if err != nil {
 		return nil, err
 	}
@@ -170,6 +192,6 @@ func (i *Identity) CheckNodeName(certificate *x509.Certificate, id ledger.NodeID
 
 // IsTrustedClient reports whether presented is a valid client certificate from a trusted CA.
 func (i *Identity) IsTrustedClient(presented []*x509.Certificate) bool {
-	_, err := i.getMaterial().verifyChain(presented, x509.ExtKeyUsageClientAuth)
+	_, err := verifyChain(presented, i.getMaterial().clientRoots, x509.ExtKeyUsageClientAuth)
 	return err == nil
 }

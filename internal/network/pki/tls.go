@@ -2,7 +2,6 @@ package pki
 
 import (
 	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
 
@@ -38,7 +37,7 @@ func (i *Identity) NewPeerPortConfig() *tls.Config {
 		if !IsNodeCertificate(state.PeerCertificates[0]) {
 			return fmt.Errorf("%w: it is not a node certificate", ErrUntrustedPeer)
 		}
-		_, err := i.getMaterial().verifyChain(state.PeerCertificates, x509.ExtKeyUsageClientAuth)
+		_, err := i.getMaterial().verifyMemberChain(state.PeerCertificates)
 		return err
 	}
 	return config
@@ -51,7 +50,7 @@ func (i *Identity) NewPeerDialConfig(id ledger.NodeID) *tls.Config {
 	// This disables the check of the host name. VerifyConnection checks the chain and the URI.
 	config.InsecureSkipVerify = true
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		_, err := i.getMaterial().verifyChain(state.PeerCertificates, x509.ExtKeyUsageServerAuth)
+		_, err := i.getMaterial().verifyMemberChain(state.PeerCertificates)
 		if err == nil {
 			err = i.CheckNodeName(state.PeerCertificates[0], id)
 		}

@@ -76,6 +76,8 @@ type Options struct {
 	NodeID     ledger.NodeID
 	LedgerID   string
 	MinVersion cluster.MinClusterVersion
+	// GenesisVersion is supported by every binary that can read the ledger's trust.json.
+	GenesisVersion ledger.ClusterVersion
 	// Listener is the peer port. The Transport closes it.
 	Listener net.Listener
 	// Identity gives both directions mutual TLS. It is nil in an insecure cluster.

@@ -51,7 +51,7 @@ func parseVersionHeader(header http.Header, name string) ledger.ClusterVersion {
 // negotiateVersion checks that the range in a peer's header overlaps that of this node, and adopts the peer's minimum.
 func (t *Transport) negotiateVersion(peerID ledger.NodeID, header http.Header) error {
 	const format = "node %d supports cluster version %d at most, and the cluster requires version %d: run that node with a newer ledgerkv"
-	peerMin, peerMax := parseVersionHeader(header, minClusterVersionHeader), parseVersionHeader(header, maxClusterVersionHeader)
+	peerMin, peerMax := parseVersionHeader(header, minClusterVersionHeader), max(parseVersionHeader(header, maxClusterVersionHeader), t.options.GenesisVersion)
 	if ownMin := t.options.MinVersion.GetMinClusterVersion(); peerMax < ownMin {
 		return fmt.Errorf(format, peerID, peerMax, ownMin)
 	}

@@ -66,7 +66,8 @@ func (s *Server) handleGetPrincipal(e *exchange) *service.Error {
 
 func (s *Server) handlePutPrincipal(e *exchange) *service.Error {
 	name, failure := e.decodePathName()
-	body := service.VersionedPrincipal{Record: access.Record{Name: name}}
+	var body service.PrincipalChange
+	body.Name = name
 	if failure == nil {
 		failure = e.decodeJSONBody(&body)
 	}

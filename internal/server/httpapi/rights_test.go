@@ -69,6 +69,7 @@ func TestChangeDuringARequestIsChecked(t *testing.T) {
 		expectedReadStatus, expectedWriteStatus int
 	}{{widened, 404, 200}, {narrowed, 503, 403}, {access.Record{Name: "clerk", Revoked: true}, 401, 401}} {
 		f := startAuthenticatedFixture(t, clerkRecord)
+		f.syncPrincipals()
 		f.backend.beforeRead = sync.OnceFunc(func() { f.applyRecord(testCase.record) })
 		f.backend.getOverride = func(request transaction.Request) transaction.ResultCode {
 			if request.AuthorizedAt > 3 {
@@ -86,6 +87,7 @@ func TestChangeDuringARequestIsChecked(t *testing.T) {
 func TestLaggingNodeRefusesARevokedAdmin(t *testing.T) {
 	for _, request := range [][2]string{{"DELETE", "/v1/members/2"}, {"PUT", "/v1/leader"}, {"DELETE", "/v1/principals/clerk"}, {"GET", "/v1/principals"}} {
 		f := startAuthenticatedFixture(t, clerkRecord, newTokenRecord("root", access.Grant{Rights: access.Admin}))
+		f.syncPrincipals()
 		f.backend.beforeRead = func() { f.applyRecord(access.Record{Name: "root", Revoked: true}) }
 		require.Equal(t, http.StatusUnauthorized, f.sendAs("root", request[0], request[1], "").statusCode, request)
 	}
@@ -135,4 +137,9 @@ func TestWatchSendsNoEventOnceItsPrincipalIsSuperseded(t *testing.T) {
 		require.NoError(t, err)
 		require.Regexp(t, "^event: error\n", sent.String())
 	}
+}
+
+// syncPrincipals makes a first read, after which the next request is authorized from the local table.
+func (f *fixture) syncPrincipals() {
+	f.sendAs("clerk", "GET", "/v1/kv/own/1", "")
 }

@@ -43,6 +43,7 @@ type Server struct {
 	limits       serverLimits
 	admission    *admission.Controller
 	metrics      *serverMetrics
+	refusals     *refusalLog
 	routes       []*route
 	httpServer   *fasthttp.Server
 	getLedgerID  func() string
@@ -87,7 +88,7 @@ func newServerWithLimits(options Options, limits serverLimits) *Server {
 		NoDefaultServerHeader:        true,
 		SecureErrorLogMessage:        true,
 	}
-	s.metrics = newServerMetrics(s)
+	s.metrics, s.refusals = newServerMetrics(s), newRefusalLog(s.logger, s.registry)
 	s.routes = newRoutes(s.metrics)
 	return s
 }
@@ -168,7 +169,9 @@ func (s *Server) dispatchRequest(e *exchange) (failure *service.Error) {
 	if e.query, failure = parseQuery(e.URI().QueryString(), e.route.parameters); failure != nil {
 		return failure
 	}
-	return s.runHandler(e)
+	failure = s.runHandler(e)
+	s.refusals.recordFailure(failure, e.Conn(), e.route.pattern)
+	return failure
 }
 
 // runHandler calls the route's handler, and withholds a response that the service did not authorize.

@@ -54,6 +54,7 @@ func (s *stream) executeGroup(group *lineGroup, stopReason *service.Error) *serv
 		}
 		output.writeError(failure, true)
 		s.server.metrics.streamLines.WithLabelValues(failure.Code.Name).Inc()
+		s.server.refusals.recordFailure(failure, s.connection, "/v1/transactions/stream")
 	})
 	s.server.metrics.streamLines.WithLabelValues(string(transaction.StatusCommitted)).Add(float64(committedCount))
 	s.updateState(func() {

@@ -114,16 +114,17 @@ func (n *Node) startTransport(listener net.Listener) {
 	n.members.followMutex.Lock()
 	defer n.members.followMutex.Unlock()
 	n.transport = transport.Start(transport.Options{
-		NodeID:     n.config.NodeID,
-		LedgerID:   n.config.Genesis.LedgerID,
-		MinVersion: n.directory.identity,
-		Listener:   listener,
-		Identity:   n.security.identity,
-		Peers:      n.getPeers(),
-		OnRemoved:  n.handleRemoval,
-		Handler:    peerHandler{n},
-		Routes:     n.backups.addPeerRoutes(n.addPrincipalsRoute(n.repairs)),
-		Logger:     n.logger,
+		NodeID:         n.config.NodeID,
+		LedgerID:       n.config.Genesis.LedgerID,
+		MinVersion:     n.directory.identity,
+		GenesisVersion: n.config.Genesis.GetClusterVersion(),
+		Listener:       listener,
+		Identity:       n.security.identity,
+		Peers:          n.getPeers(),
+		OnRemoved:      n.handleRemoval,
+		Handler:        peerHandler{n},
+		Routes:         n.backups.addPeerRoutes(n.addPrincipalsRoute(n.repairs)),
+		Logger:         n.logger,
 	})
 }
 

@@ -2,10 +2,14 @@ package service
 
 import (
 	"context"
+	"time"
 
 	"hubbard.example/ledgerkv/internal/model/access"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 )
+
+// maxPrincipalsAge bounds how long a node that lags or is cut off accepts a revoked credential for a read.
+const maxPrincipalsAge = 5 * time.Second
 
 var errUnknownCredential = NewError(CodeUnauthenticated, "the credential belongs to no principal: it was never issued, or has been revoked or replaced")
 
@@ -59,8 +63,16 @@ func (s *Service) refreshPrincipal(call *Call) *Error {
 
 // syncPrincipals waits until the table holds every change committed before the call.
 func (s *Service) syncPrincipals(ctx context.Context) *Error {
+	startTime := time.Now()
 	if _, err := s.backend.GetItems(ctx, nil, 0, Consistency{}); err != nil {
 		return NewError(CodeUnavailable, "this node cannot check the credential now (%s); send the same request again to any node", s.ConvertError(err).Message)
 	}
+	s.principalsSyncedAt.Store(&startTime)
 	return nil
+}
+
+// arePrincipalsRecent also consults the wall clock, because the monotonic one may stop while a machine is suspended.
+func (s *Service) arePrincipalsRecent() bool {
+	syncedAt, now := s.principalsSyncedAt.Load(), time.Now()
+	return syncedAt != nil && max(now.Sub(*syncedAt), now.Round(0).Sub(*syncedAt)) < maxPrincipalsAge
 }

@@ -21,7 +21,8 @@ func (s *Service) Authorize(call *Call, operation *Operation) *Error {
 		return failure
 	}
 	call.client.StartRequest(call.principal.Name)
-	if operation.needsCurrentPrincipal {
+	// The leader checks the principal of a write.
+	if operation.needsCurrentPrincipal || operation != OperationWrite && !s.arePrincipalsRecent() {
 		if failure := s.refreshPrincipal(call); failure != nil {
 			return failure
 		}

@@ -17,6 +17,13 @@ type VersionedPrincipal struct {
 	TransactionID ledger.TransactionID `json:"transaction_id,omitzero"`
 }
 
+// PrincipalChange is the body of a request that creates or replaces a principal.
+type PrincipalChange struct {
+	VersionedPrincipal
+	// Certificates holds pinned certificates in DER, for checkPins. They are not stored.
+	Certificates [][]byte `json:"certificates"`
+}
+
 // PrincipalPage is one page of principals, in name order.
 type PrincipalPage struct {
 	Items   []VersionedPrincipal `json:"items"`
@@ -89,7 +96,7 @@ func newUnknownPrincipalError(name string) *Error {
 }
 
 // PutPrincipal creates or replaces the principal name, and returns the ID of its record.
-func (s *Service) PutPrincipal(call *Call, name string, body *VersionedPrincipal) (ledger.TransactionID, *Error) {
+func (s *Service) PutPrincipal(call *Call, name string, body *PrincipalChange) (ledger.TransactionID, *Error) {
 	var err error
 	switch {
 	case body.Name != name:
@@ -107,12 +114,12 @@ func (s *Service) PutPrincipal(call *Call, name string, body *VersionedPrincipal
 
 // RevokePrincipal returns the ID of the revocation.
 func (s *Service) RevokePrincipal(call *Call, name string) (ledger.TransactionID, *Error) {
-	return s.changePrincipal(call, &VersionedPrincipal{Record: access.Record{Name: name, Revoked: true}})
+	return s.changePrincipal(call, &PrincipalChange{VersionedPrincipal: VersionedPrincipal{Record: access.Record{Name: name, Revoked: true}}})
 }
 
 // changePrincipal needs no request ID. A repeated request finds its record and
 // succeeds, and a delayed copy fails because it names the version that it replaces.
-func (s *Service) changePrincipal(call *Call, change *VersionedPrincipal) (id ledger.TransactionID, failure *Error) {
+func (s *Service) changePrincipal(call *Call, change *PrincipalChange) (id ledger.TransactionID, failure *Error) {
 	// Changes conflict with one another, so this node sends one at a time.
 	select {
 	case s.principalChangeSlot <- struct{}{}:
@@ -138,7 +145,7 @@ func (s *Service) changePrincipal(call *Call, change *VersionedPrincipal) (id le
 	return id, NewError(CodeOverloaded, "other changes of principals took the whole timeout; send the same request again")
 }
 
-func (s *Service) attemptChange(call *Call, change *VersionedPrincipal) (result transaction.Result, failure *Error) {
+func (s *Service) attemptChange(call *Call, change *PrincipalChange) (result transaction.Result, failure *Error) {
 	previous := s.principals.GetPrincipal(change.Name)
 	var previousID ledger.TransactionID
 	switch {
@@ -160,6 +167,9 @@ func (s *Service) attemptChange(call *Call, change *VersionedPrincipal) (result 
 		return result, NewError(CodePrincipalConflict, "principal %q exists; to replace it, give its transaction_id, which is %s", change.Name, previousID)
 	default:
 		return result, NewError(CodePrincipalConflict, "transaction_id is %s, but that is not the current version of principal %q", change.TransactionID, change.Name)
+	}
+	if failure := s.checkPins(call.principal, previous, change); failure != nil {
+		return result, failure
 	}
 	requests := []transaction.Request{request}
 	if !s.attributeRequests(call.principal, requests) {

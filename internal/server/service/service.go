@@ -7,6 +7,8 @@ package service
 
 import (
 	"log/slog"
+	"sync/atomic"
+	"time"
 
 	"hubbard.example/ledgerkv/internal/model/access"
 	"hubbard.example/ledgerkv/ledger"
@@ -37,6 +39,8 @@ type Service struct {
 	genesis    *ledger.Genesis
 	principals *access.Table
 	logger     *slog.Logger
+	// principalsSyncedAt is a time before which every committed change is in principals.
+	principalsSyncedAt atomic.Pointer[time.Time]
 	// principalChangeSlot is a semaphore of one.
 	principalChangeSlot chan struct{}
 }
