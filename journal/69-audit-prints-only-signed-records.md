@@ -23,6 +23,7 @@ roots, and to one for each handover. Both verifiers put all roots of both inputs
 
 An export directly after a write, or after stopping the cluster, would have lacked up to half a second of acknowledged transactions.
 The commands therefore wait for the signature while the open chunk is less than 2 s old, and a node that gets SIGTERM waits up to 1 s for it.
+The first version missed the last write in 1 of 15 stopped replicas, probably a follower that had not applied it yet, so a linearizable read now precedes the wait.
 After SIGKILL of all nodes, the tail stays unsigned until the next start.
 
 ## Siblings found by reading

@@ -93,14 +93,18 @@ const finalCheckpointTimeout = time.Second
 
 // waitUntilTailIsSigned lets a cluster that stops sign its last transactions, which an audit would otherwise omit.
 func (i *instance) waitUntilTailIsSigned() {
+	ctx, cancel := context.WithTimeout(context.Background(), finalCheckpointTimeout)
+	defer cancel()
+	// A follower may not have applied the last acknowledged transaction yet.
+	if i.getStatus().Detail != "" || i.waitUntilReadable(ctx, service.Consistency{}) != nil {
+		return
+	}
 	var lastTransaction ledger.Version
-	if i.getStatus().Detail == "" && i.readStore(func(committed *store.Store) error {
+	if i.readStore(func(committed *store.Store) error {
 		lastTransaction = committed.GetPosition().LastTransaction
 		return nil
 	}) == nil {
-		ctx, cancel := context.WithTimeout(context.Background(), finalCheckpointTimeout)
-		defer cancel()
-		_ = i.waitForCheckpoint(ctx, lastTransaction) // The next start signs them.
+		_ = i.waitForCheckpoint(ctx, lastTransaction) // After a timeout, the next start signs them.
 	}
 }
 
