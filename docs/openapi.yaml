@@ -824,7 +824,7 @@ components:
     Limit:
       name: limit
       in: query
-      description: The most items of a page. A page also ends at 16 MiB.
+      description: The most items of a page. A page also ends at 16 MiB, or earlier if memory is scarce.
       schema: {type: integer, minimum: 1, maximum: 10000, default: 100}
     IfMatch:
       name: If-Match

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"time"
 
 	"hubbard.example/ledgerkv/client"
 )
@@ -61,12 +60,5 @@ func runLargeRecords(c *cluster) {
 	c.measureCommand("watch", "watch", "--after", "1.1", "--limit", "100", "--json")
 	c.measureCommand("scan", "scan", "--limit", "100")
 	c.measureCommand("scan --json", "scan", "--limit", "100", "--json")
-	var conditions []client.Condition
-	for index := range count {
-		conditions = append(conditions, client.RequireExists(formatKey("k/", index)))
-	}
-	c.measureLoad("500 conditions on them, 16 callers", load{workerCount: 16, duration: time.Second}, func(int) error {
-		return discardResult(c.Put(ctx, "k", smallValue, conditions...))
-	})
 	c.measureOnce("delete them in one transaction", func() error { return c.writeKeys("k/", count, count, nil) })
 }

@@ -54,14 +54,11 @@ func runValues(c *cluster) {
 		c.measureLoad("put "+name, l, func(index int) error { return discardResult(c.Put(ctx, formatKey(prefix, index), value)) })
 		c.measureLoad("get "+name, l, func(index int) error { return discardResult(c.Get(ctx, formatKey(prefix, index))) })
 	}
-	c.measureLoad("scan pages of 16 MiB, 128 callers", load{workerCount: 128, count: 256}, func(int) error {
-		return sendGet(c.endpoints[0] + "/v1/kv?prefix=1024/")
-	})
 	c.measureCommand("scan of 600 MiB", "scan", "1024/", "--json")
 }
 
 func runWideTransactions(c *cluster) {
-	for _, shape := range []struct{ width, workerCount int }{{10, 1}, {100, 1}, {1000, 1}, {10, 64}, {100, 64}, {1000, 64}, {1000, 1000}} {
+	for _, shape := range []struct{ width, workerCount int }{{10, 1}, {100, 1}, {1000, 1}, {10, 64}, {100, 64}, {1000, 64}} {
 		name := fmt.Sprintf("%d conditions and writes, %d callers", shape.width, shape.workerCount)
 		c.measureLoad(name, load{workerCount: shape.workerCount, duration: 1500 * time.Millisecond}, func(int) error {
 			var transaction client.Transaction

@@ -37,6 +37,10 @@ func init() {
 		newSimulationMutation("eviction/during-prefetch", "TestEvictionKeepsWriteThatPrefetchMissed", "P1: condition 0 of",
 			evictDuringPrefetch),
 		mutation{
+			name: "eviction/pinned-request", edits: []overlay.Replacement{replaceText("replication/sequencer/speculation.go", "s.requestPinCounts[key] == 0", "true")},
+			packagePath: "./internal/replication/sequencer", test: "TestSequencerMatchesSerialExecution", expectedFailure: "twice",
+		},
+		mutation{
 			name: "eviction/pinned-key", edits: []overlay.Replacement{replaceText("replication/sequencer/pinning.go", "s.keyPinCounts[key] == 0", "true")},
 			packagePath: "./internal/replication/sequencer", test: "TestSlowPrefetchSeesEvictedWritesWithoutReadingAgain", expectedFailure: "expected: transaction.Outcome{",
 		},
