@@ -167,3 +167,18 @@ func TestBulkRequestsLeaveThePipelineToSmallOnesButDoNotStarve(t *testing.T) {
 	}
 	require.GreaterOrEqual(t, smallCost, maxOvertakingCost)
 }
+
+func TestSmallRequestThatNeedsALargeValueDelaysNoOther(t *testing.T) {
+	l := newTestLeader(t, 1, ledger.DefaultSnapshotInterval)
+	l.submitGroup(newPutRequest("large", make([]byte, 100)))
+	l.requireDrained()
+	l.submitGroup(newPutRequest("before", nil), newPutRequest("large", nil), newPutRequest("after", nil))
+	l.submitGroup(newPutRequest("other", nil))
+	l.sequencer.RollBack(l.term)
+	l.sequencer.Enqueue(1, slices.Concat(l.groups[1:]...))
+	l.completePrefetches()
+	decisionCount, _ := l.proposeReadyRequests()
+	require.Equal(t, []int{2, 0}, []int{decisionCount, l.store.largeReadCount})
+	l.requireDrained()
+	requireGroupOrder(t, l, l.groups[1])
+}

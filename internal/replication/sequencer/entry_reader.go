@@ -11,7 +11,10 @@ import (
 // maxLargeValueReads bounds the memory and the processors that reading and hashing large values take.
 const maxLargeValueReads = 2
 
-var errJobDiscarded = errors.New("job is canceled or rolled back")
+var (
+	errJobDiscarded = errors.New("job is canceled or rolled back")
+	errNeedsBulkJob = errors.New("request of a small job needs a large value")
+)
 
 // entryReader reads the store for one prefetch task, until its job is discarded. It
 // remembers its last few reads, since a transaction usually writes the keys that it tests.
@@ -54,6 +57,9 @@ func (r *entryReader) getSmallEntry(key []byte) (entry transaction.Entry, omitte
 
 // useLargeEntry passes the whole entry to use. It may be newer than that of getSmallEntry.
 func (r *entryReader) useLargeEntry(key []byte, use func(transaction.Entry)) error {
+	if r.job.priority == prioritySmall {
+		return errNeedsBulkJob
+	}
 	r.largeValueSlots <- struct{}{}
 	defer func() { <-r.largeValueSlots }()
 	if r.job.isDiscarded.Load() {

@@ -26,13 +26,19 @@ func (s *Sequencer) evaluateNextRequest(builder *batchBuilder) {
 	ready := state.selectReadyQueue()
 	attempt := (*ready)[0]
 	job := attempt.job
-	if request := &job.requests[0]; !job.canceled[request.Ticket.Submission] {
+	switch request := &job.requests[0]; {
+	case job.canceled[request.Ticket.Submission]:
+		s.queue.removeFirstRequest(job)
+	case attempt.requests[0].needsBulkJob:
+		s.queue.demoteFirstSubmission(job)
+	default:
 		s.answerRequest(builder, job.origin, request, &attempt.requests[0])
 		state.addEvaluatedCost(job.priority, transaction.ComputeContentCost(request.Content))
+		s.queue.removeFirstRequest(job)
 	}
-	s.queue.removeFirstRequest(job)
-	attempt.requests = attempt.requests[1:]
-	state.readyRequestCount--
+	removedCount := len(attempt.requests) - len(job.requests)
+	attempt.requests = attempt.requests[removedCount:]
+	state.readyRequestCount -= removedCount
 	if len(job.requests) == 0 {
 		popFront(ready)
 		state.unpinKeys(attempt)

@@ -51,6 +51,8 @@ type preparedRequest struct {
 	recordWrites   []ledger.Write
 	// principalVersion is 0 if loadPrincipal had no need to read it.
 	principalVersion ledger.Version
+	// needsBulkJob means that the fields above are incomplete: the request is small, but its stored values are not.
+	needsBulkJob bool
 }
 
 func (s *Sequencer) startPrefetches() {
@@ -115,7 +117,9 @@ func prepareRequests(reader *entryReader, requests []forward.Request, prepared [
 		if err == nil {
 			err = prepared[index].loadPrincipal(&requests[index], systemVersion, reader)
 		}
-		if err != nil {
+		if errors.Is(err, errNeedsBulkJob) {
+			prepared[index].needsBulkJob = true
+		} else if err != nil {
 			return fmt.Errorf("prefetch for client_id=%q request_number=%d: %w", requests[index].ClientID, requests[index].Number, err)
 		}
 	}

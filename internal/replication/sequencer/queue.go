@@ -67,6 +67,11 @@ func (q *jobQueue) addJob(origin ledger.NodeID, requests []forward.Request) {
 	if len(requests) == 0 || q.cost > 0 && q.cost+added.cost > maxQueuedCost {
 		return
 	}
+	q.insertJob(added)
+}
+
+func (q *jobQueue) insertJob(added *job) {
+	origin, requests := added.origin, added.requests
 	if q.jobs == nil {
 		q.jobs = map[submissionKey]*job{}
 	}
@@ -112,6 +117,18 @@ func (q *jobQueue) removeFirstRequest(job *job) {
 	if job.requests = job.requests[1:]; len(job.requests) == 0 {
 		q.cost -= job.cost
 	}
+}
+
+// demoteFirstSubmission moves the rest of the submission to a bulk job, which keeps its order.
+func (q *jobQueue) demoteFirstSubmission(small *job) {
+	requests, count := small.requests, 0
+	for isLast := false; !isLast; count++ {
+		isLast = isLastOfSubmission(requests, count)
+		q.removeFirstRequest(small)
+	}
+	demoted := newJob(small.origin, requests[:count])
+	demoted.priority = priorityBulk
+	q.insertJob(demoted)
 }
 
 func (q *jobQueue) cancelSubmission(key submissionKey) {

@@ -15,7 +15,7 @@
 //     only when its batch has committed.
 //  5. The sequencer records no sizes, boundaries or tree leaves. Replicas derive
 //     them from committed records, so a rollback has none to undo.
-//  6. A prefetch is never repeated under one Fence, so each request takes bounded work.
+//  6. A queued request is prefetched once, or twice if a small job finds that it needs a large value.
 package sequencer
 
 import (

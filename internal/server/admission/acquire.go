@@ -15,6 +15,8 @@ const (
 	// executionShareDivisor gives the part of its remaining time that a request keeps for its execution.
 	// A write that is admitted at its deadline would have an unknown outcome.
 	executionShareDivisor = 4
+	// guaranteedWaiterCount requests of a principal can wait for a resource while another principal has filled the queues.
+	guaranteedWaiterCount = 16
 )
 
 // errWaitEnded reports that the isUnneeded function of waitForResource ended the wait.
@@ -37,11 +39,13 @@ func (c *Client) Release(resource Resource, amount int) {
 
 // waitForResource queues with weight. A waiter for memory calls isUnneeded, unless nil, periodically.
 func (c *Client) waitForResource(ctx context.Context, resource Resource, amount, weight int, isUnneeded func() bool) error {
-	controller := c.controller
+	controller, pool := c.controller, &c.controller.pools[resource]
 	if resource != SmallWrites && resource != StoreReads {
 		c.isHeavy.Store(true)
 		defer controller.heavyWaiterCount.Add(-1)
-		if int(controller.heavyWaiterCount.Add(1)) > max(controller.getConnectionLimit()/4, 1) {
+		// The second quarter of the connections is for principals with few waiters.
+		count, limit := int(controller.heavyWaiterCount.Add(1)), max(controller.getConnectionLimit()/4, 1)
+		if count > 2*limit || count > limit && pool.countWaiters(c.principal) >= guaranteedWaiterCount {
 			return controller.refuseRequest(resource, "too many requests wait")
 		}
 	}
@@ -54,7 +58,6 @@ func (c *Client) waitForResource(ctx context.Context, resource Resource, amount,
 		controller.reclaimMemory()
 		reclaim = time.Tick(reclaimInterval)
 	}
-	pool := &controller.pools[resource]
 	waiter := pool.addWaiter(c.principal, amount, weight)
 	for {
 		select {

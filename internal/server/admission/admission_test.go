@@ -189,3 +189,31 @@ func TestClientsLeaveTheDescriptorsOfAnyStore(t *testing.T) {
 	_, err := ComputeLimits(3<<29, 256, 8)
 	require.ErrorContains(t, err, "is 256, expected at least 1024")
 }
+
+func TestOnePrincipalCannotKeepOthersFromConnectingOrWaiting(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		controller := newTestController(t)
+		controller.pools[Workers].adjustUsage(1)
+		limit := controller.limits.ConnectionCount
+		connections := make([]testConnection, limit)
+		for index := range connections {
+			client := controller.AdmitConnection(&connections[index])
+			defer client.Close()
+			client.StartRequest("reports")
+			go func() { _ = client.Acquire(client, Workers, 1) }()
+			synctest.Wait()
+		}
+		var terminal *Client
+		for range limit / 2 {
+			terminal = controller.AdmitConnection(nil)
+			require.NotNil(t, terminal)
+			terminal.StartRequest("terminals")
+		}
+		require.Nil(t, controller.AdmitConnection(nil))
+		require.Equal(t, []bool{false, true}, []bool{connections[limit/2-1].isClosed.Load(), connections[limit/2].isClosed.Load()})
+		defer terminal.Close()
+		go func() { _ = terminal.Acquire(terminal, Workers, 1) }()
+		synctest.Wait()
+		require.Equal(t, 1, controller.pools[Workers].countWaiters("terminals"))
+	})
+}

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"container/list"
 	"context"
 	"io"
 	"sync"
@@ -22,6 +23,9 @@ type Client struct {
 	connection io.Closer
 	// principal is that of the current request.
 	principal string
+	// owner is the last principal that was not empty. Controller.mutex guards ownerElement.
+	owner        string
+	ownerElement *list.Element
 
 	// isHeavy is set once the current request has waited for a resource that no small request uses.
 	isHeavy          atomic.Bool
@@ -38,19 +42,6 @@ type Client struct {
 
 type clientKey struct{}
 
-// AdmitConnection returns nil if the node has no room for another connection.
-// The controller closes connection if it stalls while it holds memory that others need.
-func (c *Controller) AdmitConnection(connection io.Closer) *Client {
-	if int(c.connectionCount.Add(1)) > c.getConnectionLimit() {
-		c.connectionCount.Add(-1)
-		c.metrics.refusedConnectionCount.Add(1)
-		return nil
-	}
-	client := &Client{controller: c, connection: connection}
-	client.Context, client.cancel = context.WithCancel(context.WithValue(context.Background(), clientKey{}, client))
-	return client
-}
-
 // GetClient returns the client that ctx derives from. It returns nil for the node's own work, on
 // which Acquire, Release, SetCanceler and a Slot have no effect.
 func GetClient(ctx context.Context) *Client {
@@ -62,6 +53,9 @@ func GetClient(ctx context.Context) *Client {
 func (c *Client) StartRequest(principal string) {
 	c.principal = principal
 	c.isHeavy.Store(false)
+	if principal != "" && principal != c.owner {
+		c.controller.setOwner(c, principal)
+	}
 }
 
 // ShouldClose reports whether the connection must end after its response, to make room for small requests.
@@ -96,6 +90,7 @@ func (c *Client) Cancel() {
 func (c *Client) Close() {
 	if !c.isClosed.Swap(true) {
 		c.Cancel()
+		c.controller.setOwner(c, "")
 		c.controller.connectionCount.Add(-1)
 	}
 }

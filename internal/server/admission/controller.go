@@ -10,6 +10,7 @@
 package admission
 
 import (
+	"container/list"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,11 +31,14 @@ type Controller struct {
 	// holders has the clients with a reservation of memory.
 	holders     map[*Client]struct{}
 	reclaimedAt time.Time
+	// owners lists the clients of each principal, oldest first. largestOwner was the longest list when it last grew.
+	owners       map[string]*list.List
+	largestOwner *list.List
 }
 
 // NewController returns an idle Controller. It calls countStoreDescriptors for each new connection.
 func NewController(limits Limits, countStoreDescriptors func() int) *Controller {
-	c := &Controller{limits: limits, countStoreDescriptors: countStoreDescriptors, holders: map[*Client]struct{}{}}
+	c := &Controller{limits: limits, countStoreDescriptors: countStoreDescriptors, holders: map[*Client]struct{}{}, owners: map[string]*list.List{}}
 	for resource := range resourceCount {
 		c.pools[resource] = pool{capacity: limits.Capacities[resource], principals: map[string]*principalQueue{}}
 	}
@@ -56,16 +60,6 @@ func (c *Controller) GetReservedBytes() int {
 	smallBytes, _ := c.GetUsage(SmallMemory)
 	largeBytes, _ := c.GetUsage(LargeMemory)
 	return smallBytes + largeBytes
-}
-
-// GetConnectionCount returns the number of clients that are not closed.
-func (c *Controller) GetConnectionCount() int {
-	return int(c.connectionCount.Load())
-}
-
-// getConnectionLimit leaves the store room to grow by half.
-func (c *Controller) getConnectionLimit() int {
-	return min(c.limits.ConnectionCount, c.limits.SharedDescriptorCount-c.countStoreDescriptors()*3/2)
 }
 
 func (c *Controller) countReservation(client *Client, delta int32) {

@@ -120,3 +120,12 @@ func (p *pool) getUsage() (used, waiterCount int) {
 	defer p.mutex.Unlock()
 	return p.used, p.waiterCount
 }
+
+func (p *pool) countWaiters(principalName string) int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if principal := p.principals[principalName]; principal != nil {
+		return len(principal.waiters.entries)
+	}
+	return 0
+}

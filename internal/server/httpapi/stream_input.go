@@ -86,7 +86,11 @@ func (s *stream) readLines() {
 // exceeds its limit or gets no memory in time, it skips the line and returns a failure.
 func (s *stream) readLine(reader *bufio.Reader, memory *admission.Reservation) (line []byte, failure *service.Error, err error) {
 	for {
+		if line != nil {
+			s.client.StartTransfer(admission.Receiving)
+		}
 		fragment, err := reader.ReadSlice('\n')
+		s.client.FinishTransfer(admission.Receiving)
 		isLastFragment := !errors.Is(err, bufio.ErrBufferFull)
 		sizeBytes := len(line) + len(fragment)
 		switch {

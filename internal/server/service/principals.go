@@ -62,6 +62,9 @@ func (s *Service) ListPrincipals(call *Call, startAfter string, itemLimit int) (
 	if failure := s.syncAdmin(call); failure != nil {
 		return page, failure
 	}
+	if failure := call.AcquireWorker(MaxPageBytes); failure != nil {
+		return page, failure
+	}
 	pageBytes := 0
 	for _, principal := range s.principals.ListPrincipals() {
 		if principal.ID.Version > page.ChangedAt.Version {
