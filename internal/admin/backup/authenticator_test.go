@@ -10,8 +10,8 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-func newTestGenesis(t testing.TB, seed byte, snapshotInterval ledger.Version) (*ledger.Genesis, *ledger.Signer) {
-	genesis, keys, err := ledger.NewGenesis("test", 4<<10, snapshotInterval, []ledger.NodeID{1}, 1, rand.NewChaCha8([32]byte{seed}))
+func newTestGenesis(t testing.TB, snapshotInterval ledger.Version) (*ledger.Genesis, *ledger.Signer) {
+	genesis, keys, err := ledger.NewGenesis("test", 4<<10, snapshotInterval, []ledger.NodeID{1}, 1, rand.NewChaCha8([32]byte{1}))
 	require.NoError(t, err)
 	signer, err := ledger.NewSigner(genesis, keys[1])
 	require.NoError(t, err)
@@ -20,7 +20,7 @@ func newTestGenesis(t testing.TB, seed byte, snapshotInterval ledger.Version) (*
 
 // Whatever the checkpoints' lag and the buffer's size, signedVersion never covers a rewritten record.
 func TestAuthenticatorSignsOnlyTheOriginalRecords(t *testing.T) {
-	genesis, signer := newTestGenesis(t, 1, 1000)
+	genesis, signer := newTestGenesis(t, 1000)
 	verifier, err := ledger.NewVerifier(genesis)
 	require.NoError(t, err)
 	for seed := range uint64(100) {

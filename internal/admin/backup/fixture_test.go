@@ -33,7 +33,7 @@ type testLedger struct {
 }
 
 func newTestLedger(t testing.TB) *testLedger {
-	genesis, signer := newTestGenesis(t, 1, 100_000)
+	genesis, signer := newTestGenesis(t, 100_000)
 	verifier, err := ledger.NewVerifier(genesis)
 	require.NoError(t, err)
 	record := genesis.GetRecord()

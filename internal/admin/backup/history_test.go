@@ -17,7 +17,7 @@ import (
 )
 
 func TestHistoryReaderAcceptsOnlyAuthenticChunks(t *testing.T) {
-	genesis, _ := newTestGenesis(t, 1, 1000)
+	genesis, _ := newTestGenesis(t, 1000)
 	writeChunks := func(salt uint64) (string, ledger.Checkpoint) {
 		directory := filepath.Join(t.TempDir(), "ledger")
 		chunks, err := chunkstore.Open(vfs.Default, directory, genesis)

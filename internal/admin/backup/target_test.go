@@ -29,7 +29,7 @@ func TestFirstTermExceedsEveryTermDespiteTheClock(t *testing.T) {
 // The parent has refusals, and more clients than it keeps in memory. Each size ends at another offset from a snapshot record.
 func TestNewLedgerInheritsEveryOutcomeAndVerifies(t *testing.T) {
 	const clientCount = 20
-	genesis, _ := newTestGenesis(t, 1, 1000)
+	genesis, _ := newTestGenesis(t, 1000)
 	getClient := func(index int) []byte { return fmt.Appendf(nil, "\x00gate-%d", index) }
 	for keyCount := range 5 {
 		target := Target{OutputDirectory: filepath.Join(t.TempDir(), "cluster"), Cluster: config.ClusterOptions{
