@@ -7,7 +7,7 @@
 //     diverged replica cannot claim a name.
 //  2. A local chunk is deleted only right after its archived copy was read and
 //     matched this node's own attestation.
-//  3. A byte read for the node is used only after it matched a member's attestation.
+//  3. A byte read for the node is used only after the chunk store has authenticated it.
 //  4. No commit, start or shutdown waits for the archive.
 //  5. A node adds only to an archive that ends with its own history, and prunes
 //     only while its listings show every earlier record.
