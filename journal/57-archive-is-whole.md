@@ -38,4 +38,6 @@ Five processes, idle, with the ledger's directory deleted from the archive: an a
 ## Wrong guesses
 
 - A gap had one alarm per version that a read needed. Reads and the scrub now both key it by its last version.
+- Release 0.1.0 was expected to fail on layout 2. On an archive that was upgraded, rolled back, upgraded and finalized, its `restore` exited with 0 at version
+  121,251 of 170,357. A marker that it takes for a tail after a gap now stops it.
 - A size from a listing was expected to show any truncation. A chunk may end one record of 5 MiB early, so it shows only gross ones.

@@ -95,6 +95,10 @@ func (c *storageCluster) auditWithArchive(location string) {
 	t, directory := c.t, c.target.GetLedgerDirectory()
 	committed, err := c.WaitUntilConverged(c.ctx)
 	require.NoError(t, err)
+	waitUntil(c.ctx, t, "the last transaction and its checkpoint are archived", func() bool {
+		status := getStatus(c.ctx, t, c.Nodes[0])
+		return status.Archive.RestorableVersion == status.Committed.Version && status.Archive.LagSeconds == 0
+	})
 	require.NoError(t, c.Stop(c.ctx))
 	runAudit := func(arguments ...string) string {
 		return runCommand(c.ctx, t, append([]string{"audit", "--archive", location}, arguments...)...)
@@ -102,7 +106,8 @@ func (c *storageCluster) auditWithArchive(location string) {
 	verified := runJSONCommand[audit.VerifyResult](c.ctx, t, "audit", "verify", directory, "--archive", location, "--trust", c.TrustPath, "--require-signed")
 	require.EqualValues(t, 1, verified.FirstVersion)
 	require.GreaterOrEqual(t, verified.LastVersion, committed.Version, "a stopping cluster adds only its last checkpoint")
-	require.Contains(t, runAudit("verify", "--trust", c.TrustPath, "--json"), `"has_open_chunk":false`)
+	archived := runJSONCommand[audit.VerifyResult](c.ctx, t, "audit", "verify", "--archive", location, "--trust", c.TrustPath)
+	require.Equal(t, verified.TransactionCount, archived.TransactionCount, "the archive alone has every transaction")
 	require.Equal(t, c.writeCount+1, strings.Count(runAudit("export", directory), "\n"))
 	require.Contains(t, runAudit("export", "--prefix", "first"), `"value":"value"`)
 	require.Equal(t, c.writeCount+1, strings.Count(runAudit("replay", directory), "\n"))

@@ -52,7 +52,8 @@ type Archive struct {
 	bucket   objectstore.Bucket
 	ledgerID string
 	// writesRanges is set by EnableChunkRanges.
-	writesRanges atomic.Bool
+	writesRanges    atomic.Bool
+	hasLayoutMarker atomic.Bool
 }
 
 // New returns the archive of ledgerID. It performs no I/O.

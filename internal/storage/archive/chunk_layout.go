@@ -25,6 +25,9 @@ const (
 	// rangeDirectory sorts after every chunk name.
 	rangeDirectory    = chunkDirectory + "/ranges"
 	firstRangeVersion = 100_000
+	// layoutMarkerName is an empty object that precedes the first chunk of layout 2. Release 0.1.0 takes it
+	// for an open chunk after a gap, and so fails instead of restoring only the chunks of layout 1.
+	layoutMarkerName = tailDirectory + "/needs-a-newer-reader-09223372036854775807.open"
 )
 
 // StoredChunk is the object of a sealed chunk.
@@ -105,12 +108,22 @@ func (a *Archive) getChunkObjectName(name ledger.ChunkName) string {
 func (a *Archive) storeChunk(ctx context.Context, name ledger.ChunkName, content io.Reader, digest objectstore.Digest, throttle Throttle) error {
 	_, err := a.FindChunk(ctx, name)
 	if errors.Is(err, objectstore.ErrNotFound) {
-		err = ignoreExists(a.bucket.CreateObject(ctx, a.getChunkObjectName(name), io.TeeReader(content, throttle), digest))
+		err = ignoreExists(a.createChunkObject(ctx, a.getChunkObjectName(name), io.TeeReader(content, throttle), digest))
 	}
 	if err != nil {
 		return err
 	}
 	return a.compareChunk(ctx, name, digest, throttle)
+}
+
+func (a *Archive) createChunkObject(ctx context.Context, objectName string, content io.Reader, digest objectstore.Digest) error {
+	if strings.HasPrefix(objectName, a.getName(rangeDirectory)) && !a.hasLayoutMarker.Load() {
+		if err := ignoreExists(objectstore.CreateSmallObject(ctx, a.bucket, a.getName(layoutMarkerName), nil)); err != nil {
+			return err
+		}
+		a.hasLayoutMarker.Store(true)
+	}
+	return a.bucket.CreateObject(ctx, objectName, content, digest)
 }
 
 // IterateChunks yields the sealed chunks that start at or after version from,

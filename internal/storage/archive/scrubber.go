@@ -194,7 +194,7 @@ func (s *scrubber) authenticateChunk(ctx context.Context, attestation *ledger.Ch
 	content, output := io.Pipe()
 	var comparison errgroup.Group
 	comparison.Go(func() error {
-		defer output.Close()
+		defer func() { _ = output.Close() }() // It returns nil.
 		return s.archive.useChunkObject(attestation.Name, func(objectName string) error {
 			return s.archive.copyVerifiedObject(ctx, objectName, getAttestedDigest(attestation), io.MultiWriter(s.throttle, output))
 		})
