@@ -65,6 +65,18 @@ func TestSmallRequestsOvertakeAMaximalOneButCannotStarveIt(t *testing.T) {
 	require.Equal(t, []int{49, 50}, []int{overtakingCount, p.used})
 }
 
+func TestMaximalRequestWaitsOnlyForEarlierHeavyOnes(t *testing.T) {
+	const wideCost, maximalCost = 512 << 10, 5 << 20
+	p := &newTestController(t).pools[BulkWrites]
+	p.adjustUsage(p.capacity)
+	waiters := []*waiter{p.addWaiter("", wideCost, wideCost), p.addWaiter("", maximalCost, maximalCost)}
+	for range 100 {
+		p.addWaiter("", wideCost, wideCost)
+	}
+	p.adjustUsage(-wideCost - maximalCost)
+	require.Equal(t, 2, countGranted(waiters))
+}
+
 func TestWaitEndsBeforeTheDeadlineOrWithTheConnection(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		controller, connection := newTestController(t), &testConnection{}

@@ -40,8 +40,9 @@ type Controller struct {
 func NewController(limits Limits, countStoreDescriptors func() int) *Controller {
 	c := &Controller{limits: limits, countStoreDescriptors: countStoreDescriptors, holders: map[*Client]struct{}{}, owners: map[string]*list.List{}}
 	for resource := range resourceCount {
-		c.pools[resource] = pool{capacity: limits.Capacities[resource], principals: map[string]*principalQueue{}}
+		c.pools[resource] = pool{capacity: limits.Capacities[resource], maxWeight: limits.Capacities[resource] / 64, principals: map[string]*principalQueue{}}
 	}
+	c.pools[Workers].maxWeight, c.pools[RemoteReaders].maxWeight = int(turnDuration), int(turnDuration)
 	return c
 }
 

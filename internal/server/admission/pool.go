@@ -1,6 +1,9 @@
 package admission
 
-import "sync"
+import (
+	"cmp"
+	"sync"
+)
 
 // pool is a weighted semaphore that is fair between principals, and then between the connections of each.
 //
@@ -8,6 +11,9 @@ import "sync"
 // capacity is granted when nothing else is in use.
 type pool struct {
 	capacity int
+	// maxWeight, unless 0, bounds the weight among the waiters of one principal. Heavier ones are served in
+	// order of arrival, since the heaviest would otherwise wait for several rounds of all the others.
+	maxWeight int
 
 	mutex       sync.Mutex
 	used        int
@@ -71,7 +77,7 @@ func (p *pool) addWaiter(principalName string, amount, weight int) *waiter {
 		p.principals[principalName] = principal
 	}
 	added := &waiter{amount: amount, weight: weight, principal: principal, granted: make(chan struct{})}
-	added.entry = principal.waiters.pushItem(added, weight)
+	added.entry = principal.waiters.pushItem(added, min(weight, cmp.Or(p.maxWeight, weight)))
 	p.waiterCount++
 	p.grantWaitersLocked()
 	return added

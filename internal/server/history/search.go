@@ -101,6 +101,8 @@ func getBlockStart(version ledger.Version) ledger.Version {
 
 // visitAllWrites decodes versions first through last into record, and passes each of their writes to visit.
 func visitAllWrites(source Source, record *ledger.Record, first, last ledger.Version, visit func(*ledger.Write)) error {
+	// The source may wait for its turn, during which record must not keep the previous body in memory.
+	*record = ledger.Record{}
 	return source(first, last, func(body []byte) error {
 		if err := record.DecodeBody(body); err != nil {
 			return err

@@ -27,11 +27,11 @@ type undoIndex struct {
 	bufferBytes int64
 	// spilled is nil until the buffer has overflowed.
 	spilled *runFile
-	record  ledger.Record
 }
 
 // indexNextBlock reads at most one block of the ledger, through lastVersion at most.
 func (x *undoIndex) indexNextBlock(source Source, lastVersion ledger.Version) error {
+	var record ledger.Record
 	first := x.indexedVersion + 1
 	return source(first, min(getBlockStart(first)+ledger.BlockVersions-1, lastVersion), func(body []byte) error {
 		if x.budget.needsSpill(x.bufferBytes) {
@@ -39,16 +39,16 @@ func (x *undoIndex) indexNextBlock(source Source, lastVersion ledger.Version) er
 				return err
 			}
 		}
-		if err := x.record.DecodeBody(body); err != nil {
+		if err := record.DecodeBody(body); err != nil {
 			return err
 		}
-		for index := range x.record.Writes {
-			if write := &x.record.Writes[index]; write.Replaces && write.PreviousVersion <= x.asOf && x.coversKey(write.Key) {
+		for index := range record.Writes {
+			if write := &record.Writes[index]; write.Replaces && write.PreviousVersion <= x.asOf && x.coversKey(write.Key) {
 				x.buffer.Set(string(write.Key), write.PreviousVersion)
 				x.resizeBuffer(x.bufferBytes + int64(len(write.Key)+entryOverheadBytes))
 			}
 		}
-		x.indexedVersion = x.record.ID.Version
+		x.indexedVersion = record.ID.Version
 		return nil
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -41,7 +42,17 @@ func (s *ledgerService) GetItemsAsOf(ctx context.Context, keys [][]byte, maxByte
 	if err != nil {
 		return transaction.Page{}, err
 	}
-	return current.getter.GetItems(s.newSourceFactory(ctx, current), func(key []byte) (entry transaction.Entry, err error) {
+	// The lookups in the store precede the first source, which acquires its own worker.
+	var slot admission.Slot
+	releaseSlot := sync.OnceFunc(slot.Release)
+	defer releaseSlot()
+	return current.getter.GetItems(func() (history.Source, func()) {
+		releaseSlot()
+		return s.newSourceFactory(ctx, current)()
+	}, func(key []byte) (entry transaction.Entry, err error) {
+		if err := slot.Acquire(ctx, admission.Workers, func() {}); err != nil {
+			return entry, err
+		}
 		if ctx.Err() != nil {
 			return entry, fmt.Errorf("%w while reading %d keys", cluster.ErrTimeout, len(keys))
 		}

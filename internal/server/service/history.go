@@ -63,8 +63,8 @@ func (s *Service) visitHistory(call *Call, query HistoryQuery, itemLimit int, en
 	case itemCount > 0 && errors.Is(err, cluster.ErrHistoryUnavailable):
 		// A client that ignores this field gets the error for its next page.
 		page.Incomplete = err.Error()
-	case itemCount > 0 && errors.Is(err, cluster.ErrTimeout):
-		// The page ends early, so that paging advances however slow the storage is.
+	case itemCount > 0 && (errors.Is(err, cluster.ErrTimeout) || errors.Is(err, cluster.ErrOverloaded)):
+		// The page ends early, so that paging advances however slow or busy the storage is.
 	case err != nil:
 		failure = s.ConvertError(err)
 	}
