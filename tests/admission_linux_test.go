@@ -18,7 +18,7 @@ import (
 
 // bench fails if the node exits, or if any answer is wrong.
 func TestNodeWithTheLowestLimitsSurvivesHeavyNeighbours(t *testing.T) {
-	output := runCommand(newContext(t), t, "bench", "--local", "--json", "--data-dir", t.TempDir(), "--nodes", "1", "--chunk-size", "64KiB", "--open-files", "1024", "--memory-budget", "512MiB",
+	output := runCommand(newContext(t), t, "bench", "--local", "--json", "--data-dir", t.TempDir(), "--nodes", "1", "--chunk-size", "64KiB", "--open-files", "1024", "--memory-budget", "768MiB",
 		"--terminals", "10", "--keys", "100", "--rate", "0", "--warmup", "0s", "--duration", "2s",
 		"--neighbour", "history=1100", "--neighbour", "maximal-transactions", "--neighbour", "wide-transactions=20")
 	var result bench.Result

@@ -39,6 +39,7 @@ func (r *Replica) advanceSequencer() {
 	r.advanceCheckpoints()
 	r.advanceMemberChanges()
 	r.requestFlushIfDue()
+	r.sequencer.SetStoreBehind(r.applier.pendingFlushes >= maxPendingFlushes)
 	// The time is unknown only after a long silence of the majority, and the next heartbeat ends that.
 	majorityTime, isTimeKnown := r.consensus.GetMajorityTime()
 	dueAt, err := r.sequencer.Advance(r.now, majorityTime, r.applied.Log.Index, isTimeKnown && !r.observed.Transferring)

@@ -182,3 +182,15 @@ func TestSmallRequestThatNeedsALargeValueDelaysNoOther(t *testing.T) {
 	l.requireDrained()
 	requireGroupOrder(t, l, l.groups[1])
 }
+
+func TestLaggingStoreHoldsBackOnlyBulkRequests(t *testing.T) {
+	l := newTestLeader(t, 1, ledger.DefaultSnapshotInterval)
+	l.submitGroup(newWideRequests(2)...)
+	l.submitGroup(newPutRequest("small", nil))
+	l.completePrefetches()
+	for index, isBehind := range []bool{true, false} {
+		l.sequencer.SetStoreBehind(isBehind)
+		decisionCount, _ := l.proposeReadyRequests()
+		require.Equal(t, index+1, decisionCount)
+	}
+}

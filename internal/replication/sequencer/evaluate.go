@@ -14,7 +14,7 @@ func (s *speculation) selectReadyQueue() *[]*prefetch {
 		return bulk
 	case len(*small) > 0:
 		return small
-	case len(*bulk) > 0 && s.unappliedBytes < maxBulkUnappliedBytes:
+	case len(*bulk) > 0 && s.unappliedBytes < maxBulkUnappliedBytes && !s.isStoreBehind:
 		return bulk
 	}
 	return nil

@@ -165,6 +165,12 @@ func (s *Sequencer) RequestSignatures() {
 	s.speculation.signaturesRequested = true
 }
 
+// SetStoreBehind holds bulk requests back while the store's flushes lag, before that
+// lag stops small ones too. The sequencer must be active.
+func (s *Sequencer) SetStoreBehind(isBehind bool) {
+	s.speculation.isStoreBehind = isBehind
+}
+
 // RequestFlush makes the next batch a flush point. The sequencer must be active.
 func (s *Sequencer) RequestFlush() {
 	s.speculation.flushRequested = true

@@ -50,6 +50,7 @@ type speculation struct {
 	readyRequestCount int
 	// advanceCost was evaluated in this call of Advance, and overtakingCost ahead of ready bulk requests.
 	advanceCost, overtakingCost transaction.Cost
+	isStoreBehind               bool
 
 	signaturesRequested bool
 	flushRequested      bool

@@ -109,7 +109,7 @@ func TestLoadErrorsNameFileLineAndKey(t *testing.T) {
 		{"# settings", "chunk_size = 1", ":4: chunk_size: unknown key"},
 		{"# settings", `"\u001b[2J" = 1`, `:4: \x1b[2J: unknown key`},
 		{"# settings", "node_id = 1", ":4: node_id: "},
-		{"# settings", "memory_budget = 4", ":4: memory_budget: is 4 bytes, expected at least 512 MiB"},
+		{"# settings", "memory_budget = 4", ":4: memory_budget: is 4 bytes, expected at least 768 MiB"},
 		{"# settings", `memory_budget = "1,5 GiB"`, `:4: memory_budget: "1,5 GiB" is not a size`},
 		{"# settings", `wal_retention = "9 EiB"`, `:4: wal_retention: "9 EiB" is not a size`},
 		{"# settings", "scrub_per_second = -1", `:4: scrub_per_second: "-1" is not a size`},

@@ -4,9 +4,9 @@ const (
 	// replicaBytes covers the memtables, the log's cache and the speculative state under the heaviest writes.
 	replicaBytes = 384 << 20
 	// minMemoryBudgetBytes also has room for the largest request and response.
-	minMemoryBudgetBytes = 512 << 20
-	// programBytes is resident outside the Go heap: the program's code and the stacks of its threads.
-	programBytes = 48 << 20
+	minMemoryBudgetBytes = 768 << 20
+	// programBytes is resident outside the Go heap: the program's code, the stacks of its threads, and the free memory of C.
+	programBytes = 128 << 20
 )
 
 // GetCacheBytes returns the part of the memory budget that caches the store's blocks and
