@@ -59,26 +59,25 @@ func TestBackupsScrubTheOlderHistoryInTurn(t *testing.T) {
 func TestBackupReplacesASnapshotWithAWrongDescription(t *testing.T) {
 	t.Parallel()
 	ctx, location := newContext(t), t.TempDir()
-	cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 1})
+	cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 1, ChunkSizeBytes: 64 << 20})
 	load := startTerminalLoad(ctx, t, cluster, "gate")
 	load.waitForWrites(ctx, t, 650)
 	load.stop()
 	arguments := listBackupArguments(cluster, location, "--skip-history")
 	runCommand(ctx, t, arguments...)
-	for _, editFiles := range []func(files []archive.SnapshotFile){
-		func(files []archive.SnapshotFile) {
-			files[0].Name = strings.Replace(files[0].Name, "delta", "delt@", 1)
+	for _, editSnapshot := range []func(*archive.Snapshot){
+		func(s *archive.Snapshot) { s.Files[0].Name = strings.Replace(s.Files[0].Name, "delta", "delt@", 1) },
+		func(s *archive.Snapshot) {
+			s.Files[0].SHA256, s.Files[0].SizeBytes = s.Files[1].SHA256, s.Files[1].SizeBytes
 		},
-		func(files []archive.SnapshotFile) {
-			files[0].SHA256, files[0].SizeBytes = files[1].SHA256, files[1].SizeBytes
-		},
+		func(s *archive.Snapshot) { s.Manifest.TreeRoot = s.Manifest.StateDigest },
 	} {
 		path := slices.Max(findPaths(t, location, "*", "snapshots", "*"))
 		require.NoError(t, os.Chmod(path, 0o600))
 		editFile(t, path, func(content []byte) []byte {
 			var stored archive.Snapshot
 			require.NoError(t, json.Unmarshal(content, &stored))
-			editFiles(stored.Files)
+			editSnapshot(&stored)
 			content, err := json.Marshal(stored)
 			require.NoError(t, err)
 			return content

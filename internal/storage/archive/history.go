@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -119,7 +120,7 @@ func (c *historyCheck) compareLastHandover(ctx context.Context) error {
 	}
 	// A note that does not parse has version 0, and CheckHandovers reports it.
 	checkpoint, _ := c.genesis.ParseNote([]byte(stored.Checkpoint))
-	return c.compareRoot(lastName, checkpoint)
+	return c.confirmConflict(ctx, c.compareRoot(lastName, checkpoint), Snapshot{})
 }
 
 func (c *historyCheck) compareLastSnapshot(ctx context.Context) error {
@@ -135,7 +136,25 @@ func (c *historyCheck) compareLastSnapshot(ctx context.Context) error {
 	// A root that does not parse fails the comparison.
 	root, _ := hex.DecodeString(stored.Manifest.TreeRoot)
 	copy(checkpoint.Root[:], root)
-	return c.compareRoot(c.getSnapshotName(checkpoint.Version), checkpoint)
+	return c.confirmConflict(ctx, c.compareRoot(c.getSnapshotName(checkpoint.Version), checkpoint), stored)
+}
+
+// confirmConflict returns conflict, unless the signatures show that the handovers or stored are damaged.
+// JSON objects have no checksum, so their damage would otherwise pass for another history.
+func (c *historyCheck) confirmConflict(ctx context.Context, conflict error, stored Snapshot) error {
+	if !errors.Is(conflict, ErrOtherHistory) {
+		return conflict
+	}
+	verifier, err := c.LoadVerifier(ctx, c.genesis)
+	if err == nil && stored.Statement != "" {
+		_, err = stored.OpenStatement(verifier)
+	}
+	for _, damage := range []error{ErrDamaged, ledger.ErrCorrupt, ledger.ErrInvalidMembership, ledger.ErrInvalidCheckpoint, ledger.ErrInvalidStateStatement} {
+		if errors.Is(err, damage) {
+			return nil
+		}
+	}
+	return cmp.Or(err, conflict)
 }
 
 func ignoreDamage(err error) error {

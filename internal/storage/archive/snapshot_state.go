@@ -116,7 +116,7 @@ func (f *objectFile) Read(buffer []byte) (int, error) {
 
 func (f *objectFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	count, err := io.NewSectionReader(retryingObject{f.object}, 0, f.object.sizeBytes).ReadAt(buffer, offset)
-	if err != nil && err != io.EOF { //nolint:errorlint // A wrapped io.EOF is a broken connection.
+	if err != nil && err != io.EOF { // A wrapped io.EOF is a broken connection.
 		f.mounted.requestFailure.Store(&err)
 	}
 	return count, err
