@@ -63,13 +63,14 @@ func TestBackupReplacesASnapshotWithAWrongDescription(t *testing.T) {
 	load := startTerminalLoad(ctx, t, cluster, "gate")
 	load.waitForWrites(ctx, t, 650)
 	load.stop()
-	arguments := listBackupArguments(cluster, location, "--skip-history")
+	arguments := listBackupArguments(cluster, location)
 	runCommand(ctx, t, arguments...)
 	for _, editSnapshot := range []func(*archive.Snapshot){
 		func(s *archive.Snapshot) { s.Files[0].Name = strings.Replace(s.Files[0].Name, "delta", "delt@", 1) },
 		func(s *archive.Snapshot) {
 			s.Files[0].SHA256, s.Files[0].SizeBytes = s.Files[1].SHA256, s.Files[1].SizeBytes
 		},
+		func(s *archive.Snapshot) { s.FormatVersion = 0 },
 		func(s *archive.Snapshot) { s.Manifest.TreeRoot = s.Manifest.StateDigest },
 	} {
 		path := slices.Max(findPaths(t, location, "*", "snapshots", "*"))
@@ -82,9 +83,10 @@ func TestBackupReplacesASnapshotWithAWrongDescription(t *testing.T) {
 			require.NoError(t, err)
 			return content
 		})
-		runFailingCommand(ctx, t, 1, listDryRunArguments(t, cluster, "restore", location)...)
+		restore := listDryRunArguments(t, cluster, "restore", location)
+		require.Zero(t, runJSONCommand[backup.RestoreResult](ctx, t, restore...).SnapshotVersion)
 		require.Equal(t, 1, runJSONCommand[backup.Result](ctx, t, arguments...).RepairCount)
-		runCommand(ctx, t, listDryRunArguments(t, cluster, "restore", location)...)
+		require.NotZero(t, runJSONCommand[backup.RestoreResult](ctx, t, restore...).SnapshotVersion)
 	}
 }
 

@@ -158,7 +158,9 @@ func decodeVersionedJSON(content []byte, value any) error {
 	if err := json.Unmarshal(content, &envelope); err != nil {
 		return err
 	}
-	if envelope.FormatVersion != formatVersion {
+	if envelope.FormatVersion == 0 {
+		return errors.New("format version is 0 or missing")
+	} else if envelope.FormatVersion != formatVersion {
 		return fmt.Errorf("%w: format version is %d, this release supports %d", errUnsupportedFormat, envelope.FormatVersion, formatVersion)
 	}
 	return json.Unmarshal(content, value)
