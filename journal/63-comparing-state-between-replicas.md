@@ -21,6 +21,9 @@ The forgery of journal 62 also passed every other check that used the state dige
 | Copy from one peer, and let the scrub compare later | Rejected: with three nodes, the copy makes the altered state a majority, which then condemns the intact node |
 | Accept what a majority confirms, or what no reachable voter contradicts | Chosen. After an unconfirmed copy, the node compares its whole state as soon as a majority answers |
 
+The first version counted a voter as unreachable at once. On a loaded machine, the test with an altered peer then failed twice: the node began its copy 67 ms after its start,
+and accepted the files unconfirmed before one of two running voters could answer. It now waits 5 s, once per catch-up, for a voter that might still answer. When that voter is really down, the catch-up takes 5 s longer.
+
 The cost is that every voter reads its base, at up to 200 MiB/s, while one node is rebuilt. Its effect on the commit wait is not measured.
 A delta is hashed by rows and not by bytes, so that another Pebble version on one node does not look like a contradiction. That leaves a copied table's index and filter
 unauthenticated. Tables with range deletions are now refused.

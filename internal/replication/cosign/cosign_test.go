@@ -197,6 +197,10 @@ func TestCopiedFilesNeedAMajorityOrNoContradiction(t *testing.T) {
 			require.ErrorIs(t, confirmCopy(2), store.ErrDamaged)
 			c.nodes[4].isDown.Store(true)
 			require.ErrorIs(t, confirmCopy(1), store.ErrDamaged)
+			// A voter that is still starting is heard.
+			c.nodes[2].isDown.Store(true)
+			time.AfterFunc(absenceTimeout/2, func() { c.nodes[2].isDown.Store(false) })
+			require.ErrorIs(t, confirmCopy(1), store.ErrDamaged)
 			require.Zero(t, unconfirmedCount)
 			c.nodes[2].isDown.Store(true)
 			require.NoError(t, confirmCopy(1))

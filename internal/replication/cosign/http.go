@@ -3,12 +3,14 @@ package cosign
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 
 	"hubbard.example/ledgerkv/internal/base/codec"
 	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/storage/store"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -28,11 +30,14 @@ func (s *Service) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Reques
 		return
 	}
 	answer, err := s.AnswerRequest(httpRequest.Context(), request)
-	if err != nil {
+	switch {
+	case errors.Is(err, store.ErrNotRetained):
+		http.Error(writer, err.Error(), http.StatusNotFound)
+	case err != nil:
 		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
-		return
+	default:
+		_, _ = writer.Write(answer.encodeAnswer()) // The peer detects a truncated body.
 	}
-	_, _ = writer.Write(answer.encodeAnswer()) // The peer detects a truncated body.
 }
 
 // NewAskFunc returns the AskFunc that uses get, which has the form of transport.Transport.Get.
@@ -46,6 +51,9 @@ func NewAskFunc(get func(ctx context.Context, id ledger.NodeID, path string, hea
 		body, err := io.ReadAll(io.LimitReader(response.Body, maxAnswerBytes))
 		if err != nil {
 			return Answer{}, err
+		}
+		if response.StatusCode == http.StatusNotFound {
+			return Answer{}, fmt.Errorf("%w: %q", errNoHash, bytes.TrimSpace(body))
 		}
 		if response.StatusCode != http.StatusOK {
 			return Answer{}, fmt.Errorf("HTTP status %d: %q", response.StatusCode, bytes.TrimSpace(body))

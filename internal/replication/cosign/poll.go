@@ -2,6 +2,7 @@ package cosign
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -14,6 +15,9 @@ import (
 
 // pollTimeout ends the wait for a voter that is paused or cut off.
 const pollTimeout = answerTimeout + 4*time.Second
+
+// errNoHash reports a voter that was reached, and lacks the flush point or runs release 0.1.0.
+var errNoHash = errors.New("no hash")
 
 // vote is the result of asking one voter.
 type vote struct {
@@ -88,6 +92,10 @@ func (t tally) listOtherStatements(statement ledger.StateStatement) (others []le
 
 func (t tally) hasPendingVote() bool {
 	return slices.ContainsFunc(slices.Collect(maps.Values(t.votes)), func(received vote) bool { return received.IsPending })
+}
+
+func (t tally) hasAbsentVoter() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(t.votes)), func(received vote) bool { return received.err != nil && !errors.Is(received.err, errNoHash) })
 }
 
 func (t tally) String() string {

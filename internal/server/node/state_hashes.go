@@ -62,8 +62,8 @@ func (n *Node) getFromConnectedPeer(ctx context.Context, peerID ledger.NodeID, p
 	return n.transport.Get(ctx, peerID, path, header)
 }
 
-func (n *Node) newConfirmer() cosign.Confirmer {
-	return cosign.Confirmer{
+func (n *Node) newConfirmer() *cosign.Confirmer {
+	return &cosign.Confirmer{
 		NodeID:  n.config.NodeID,
 		AskPeer: cosign.NewAskFunc(n.getFromConnectedPeer),
 		GetVoterIDs: func() []ledger.NodeID {
