@@ -112,6 +112,7 @@ linters:
         server:
           files: ["**/internal/server/**", "!$test"]
           deny:
+            - pkg: hubbard.example/ledgerkv/client$
             - pkg: hubbard.example/ledgerkv/internal/admin
             - pkg: hubbard.example/ledgerkv/internal/testkit
             - pkg: hubbard.example/ledgerkv/internal/cli
@@ -124,10 +125,6 @@ linters:
           files: ["**/internal/testkit/**", "!$test"]
           deny:
             - pkg: hubbard.example/ledgerkv/internal/cli
-        server-without-client:
-          files: ["**/internal/server/**", "!**/internal/server/config/*.go", "!$test"]
-          deny:
-            - pkg: hubbard.example/ledgerkv/client$
         httpapi-without-storage:
           files: ["**/internal/server/httpapi/*.go", "!$test"]
           deny:

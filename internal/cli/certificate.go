@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"hubbard.example/ledgerkv/internal/admin/provision"
 	"hubbard.example/ledgerkv/internal/network/pki"
 	"hubbard.example/ledgerkv/internal/server/config"
 	"hubbard.example/ledgerkv/ledger"
@@ -45,7 +46,7 @@ func addValidityFlag(command *cobra.Command, validity *time.Duration) {
 var certificateFlagNames = []string{"ca-cert", "tls-host", "valid-days"}
 
 // addCertificateFlags defines the flags of every command that issues node certificates.
-func addCertificateFlags(command *cobra.Command, options *config.CertificateOptions) {
+func addCertificateFlags(command *cobra.Command, options *provision.CertificateOptions) {
 	flags := command.Flags()
 	flags.StringVar(&options.AuthorityPath, "ca-cert", "", "sign with your own CA, whose certificate is first in this `FILE`")
 	flags.StringVar(&options.AuthorityKeyPath, "ca-key", "", "`FILE` with the key of --ca-cert; it is not copied")
@@ -57,7 +58,7 @@ func addCertificateFlags(command *cobra.Command, options *config.CertificateOpti
 func newRenewCertificateCommand() *cobra.Command {
 	var clusterDirectory string
 	var nodeIDs []uint
-	var options config.CertificateOptions
+	var options provision.CertificateOptions
 	command := &cobra.Command{
 		Use:   "renew-certificate --cluster-dir DIR --node ID[,ID...]",
 		Short: "Issue new TLS certificates for nodes",
@@ -76,7 +77,7 @@ stay, unless --tls-host replaces them.`,
 					return errors.New("the cluster was created with --insecure and has no certificates")
 				}
 				member, _ := nodeConfig.GetMember(nodeConfig.NodeID)
-				if err := config.WriteNodeCertificate(clusterDirectory, nodeConfig.Directory, nodeConfig.Genesis.LedgerID, member, options); err != nil {
+				if err := provision.WriteNodeCertificate(clusterDirectory, nodeConfig.Directory, nodeConfig.Genesis.LedgerID, member, options); err != nil {
 					return err
 				}
 				fmt.Fprintf(command.OutOrStdout(), "Renewed %s and %s in %s.\n", pki.NodeCertificateFileName, pki.NodeKeyFileName, quoteShellWord(nodeConfig.Directory))

@@ -7,12 +7,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/client"
-	"hubbard.example/ledgerkv/internal/server/config"
+	"hubbard.example/ledgerkv/internal/admin/provision"
 )
 
 func TestCredentialFlagReplacesEveryCredentialOfTheEnvironment(t *testing.T) {
 	directory := t.TempDir() + "/clerk"
-	require.NoError(t, config.WriteCredentials(directory, config.Credentials{Token: "clerk"}))
+	require.NoError(t, provision.WriteCredentials(directory, provision.Credentials{Token: "clerk"}))
 	for name, value := range map[string]string{"TOKEN": "admin", "TOKEN_FILE": "admin.token", "CERT_FILE": "admin.crt", "KEY_FILE": "admin.key", "CREDENTIALS": "", "CA_FILE": ""} {
 		t.Setenv("LEDGERKV_"+name, value)
 	}
@@ -36,9 +36,9 @@ func TestCredentialFlagReplacesEveryCredentialOfTheEnvironment(t *testing.T) {
 }
 
 func TestCredentialsSelectTheirOwnEndpoints(t *testing.T) {
-	loadEndpoints := func(credentials config.Credentials) ([]string, error) {
+	loadEndpoints := func(credentials provision.Credentials) ([]string, error) {
 		directory := t.TempDir() + "/clerk"
-		require.NoError(t, config.WriteCredentials(directory, credentials))
+		require.NoError(t, provision.WriteCredentials(directory, credentials))
 		command := &cobra.Command{}
 		flags := addConnectionFlags(command)
 		require.NoError(t, command.ParseFlags([]string{"--credentials", directory}))
@@ -46,14 +46,14 @@ func TestCredentialsSelectTheirOwnEndpoints(t *testing.T) {
 		return options.Endpoints, err
 	}
 	t.Setenv(endpointsVariable, "")
-	_, err := loadEndpoints(config.Credentials{Token: "clerk"})
+	_, err := loadEndpoints(provision.Credentials{Token: "clerk"})
 	require.ErrorContains(t, err, "name no endpoint")
 
 	t.Setenv(endpointsVariable, "http://variable.invalid:1")
-	actual, err := loadEndpoints(config.Credentials{Token: "clerk"})
+	actual, err := loadEndpoints(provision.Credentials{Token: "clerk"})
 	require.NoError(t, err)
 	require.Equal(t, []string{"http://variable.invalid:1"}, actual)
-	actual, err = loadEndpoints(config.Credentials{Token: "clerk", Endpoints: []string{"https://directory.invalid:1"}})
+	actual, err = loadEndpoints(provision.Credentials{Token: "clerk", Endpoints: []string{"https://directory.invalid:1"}})
 	require.NoError(t, err)
 	require.Equal(t, []string{"https://directory.invalid:1"}, actual)
 }

@@ -7,13 +7,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/internal/admin/devcluster"
+	"hubbard.example/ledgerkv/internal/admin/provision"
 	"hubbard.example/ledgerkv/internal/server/config"
 )
 
 func TestDevRefusesInvalidFlags(t *testing.T) {
 	directory := t.TempDir()
 	members := []config.Member{{ID: 1, PeerAddress: "127.0.0.1:9101", ClientAddress: "127.0.0.1:9001"}}
-	require.NoError(t, config.WriteCluster(directory, config.ClusterOptions{Name: "dev", Members: members, Insecure: true}))
+	require.NoError(t, provision.WriteCluster(directory, provision.ClusterOptions{Name: "dev", Members: members, Insecure: true}))
 	for flags, expected := range map[string]string{
 		"--nodes 0":         "--nodes is 0, expected 1 to 15",
 		"--base-port 65500": "--base-port is 65500, expected 1 to 65420",

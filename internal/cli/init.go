@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"hubbard.example/ledgerkv/internal/admin/backup"
+	"hubbard.example/ledgerkv/internal/admin/provision"
 	"hubbard.example/ledgerkv/internal/server/config"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -20,7 +21,7 @@ type initFlags struct {
 	chunkSize        string
 	snapshotInterval uint64
 	insecure         bool
-	certificates     config.CertificateOptions
+	certificates     provision.CertificateOptions
 	archive          config.ArchiveOptions
 }
 
@@ -64,8 +65,8 @@ func (f *initFlags) addFlags(command *cobra.Command) {
 	}
 }
 
-func (f *initFlags) parseClusterOptions() (config.ClusterOptions, error) {
-	options := config.ClusterOptions{Name: f.name, SnapshotInterval: ledger.Version(f.snapshotInterval), Insecure: f.insecure, Certificates: f.certificates}
+func (f *initFlags) parseClusterOptions() (provision.ClusterOptions, error) {
+	options := provision.ClusterOptions{Name: f.name, SnapshotInterval: ledger.Version(f.snapshotInterval), Insecure: f.insecure, Certificates: f.certificates}
 	options.Archive = f.archive
 	err := resolveArchiveLocation(&options.Archive.Location)
 	if err != nil {
@@ -98,7 +99,7 @@ func runInit(flags initFlags, stdout io.Writer) error {
 		return err
 	}
 	directory := flags.outputDirectory
-	if err := config.WriteCluster(directory, options); err != nil {
+	if err := provision.WriteCluster(directory, options); err != nil {
 		return markInvalidOptions(err)
 	}
 
@@ -107,7 +108,7 @@ func runInit(flags initFlags, stdout io.Writer) error {
 	return nil
 }
 
-func printStartCommands(stdout io.Writer, directory string, options config.ClusterOptions) {
+func printStartCommands(stdout io.Writer, directory string, options provision.ClusterOptions) {
 	fmt.Fprintln(stdout, "Copy each node directory to its host, then start the nodes. The first start waits for all of them.")
 	for _, member := range options.Members {
 		dataDirectory := filepath.Join(config.GetNodeDirectory(directory, member.ID), backup.DataDirectoryName)
@@ -116,6 +117,6 @@ func printStartCommands(stdout io.Writer, directory string, options config.Clust
 	}
 	fmt.Fprintln(stdout, "In production, keep --data-dir on another volume than the node directory.")
 	if !options.Insecure {
-		fmt.Fprintf(stdout, "\nThen, as the first admin:\n  ledgerkv status --credentials %s\n", quoteShellWord(config.GetAdminDirectory(directory)))
+		fmt.Fprintf(stdout, "\nThen, as the first admin:\n  ledgerkv status --credentials %s\n", quoteShellWord(provision.GetAdminDirectory(directory)))
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"hubbard.example/ledgerkv/client"
+	"hubbard.example/ledgerkv/internal/admin/provision"
 	"hubbard.example/ledgerkv/internal/base/timing"
 	"hubbard.example/ledgerkv/internal/server/config"
 	"hubbard.example/ledgerkv/ledger"
@@ -87,16 +88,16 @@ func (f *memberFlags) applyClusterDirectory(command *cobra.Command) (ledgerID st
 }
 
 func (f *memberFlags) applyConnectionDefaults(command *cobra.Command) error {
-	if _, err := os.Stat(config.GetAdminDirectory(f.clusterDirectory)); err == nil {
+	if _, err := os.Stat(provision.GetAdminDirectory(f.clusterDirectory)); err == nil {
 		if f.directory == "" {
-			f.directory = config.GetAdminDirectory(f.clusterDirectory)
+			f.directory = provision.GetAdminDirectory(f.clusterDirectory)
 		}
 		return nil
 	}
 	if command.Flags().Changed("endpoints") || os.Getenv(endpointsVariable) != "" {
 		return nil
 	}
-	nodes, err := config.LoadNodes(f.clusterDirectory)
+	nodes, err := provision.LoadNodes(f.clusterDirectory)
 	*f.endpoints = nil
 	for _, node := range nodes {
 		if own, _ := node.GetMember(node.NodeID); node.Insecure && !node.IsRemoved {
@@ -123,7 +124,7 @@ func (f *memberFlags) updateAdminEndpoints(list client.MemberList) error {
 			removed = append(removed, own.ClientAddress)
 		}
 	}
-	return config.UpdateAdminEndpoints(f.clusterDirectory, added, removed)
+	return provision.UpdateAdminEndpoints(f.clusterDirectory, added, removed)
 }
 
 func (p *resultPrinter) printMembers(list client.MemberList) {

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"hubbard.example/ledgerkv/client"
+	"hubbard.example/ledgerkv/internal/admin/provision"
 	"hubbard.example/ledgerkv/internal/server/config"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -52,7 +53,7 @@ ID, running or not. The new node may use the addresses of that node, if that has
 type additionFlags struct {
 	*memberFlags
 	member       config.Member
-	certificates config.CertificateOptions
+	certificates provision.CertificateOptions
 }
 
 func addAdditionFlags(command *cobra.Command) *additionFlags {
@@ -68,7 +69,7 @@ func addAdditionFlags(command *cobra.Command) *additionFlags {
 
 func (f *additionFlags) runAddition(command *cobra.Command, replacedID ledger.NodeID) error {
 	for _, name := range certificateFlagNames {
-		if command.Flags().Changed(name) && config.IsInsecureCluster(f.clusterDirectory) {
+		if command.Flags().Changed(name) && provision.IsInsecureCluster(f.clusterDirectory) {
 			return newUsageError("--%s applies only with TLS, and the cluster was created with --insecure", name)
 		}
 	}
@@ -120,6 +121,6 @@ func (f *additionFlags) writeNode(list client.MemberList, replacedID ledger.Node
 		}
 	}
 	f.member.ID = list.HighestID + 1
-	added, isNew, err := config.WriteNode(f.clusterDirectory, f.member, peers, f.certificates)
+	added, isNew, err := provision.WriteNode(f.clusterDirectory, f.member, peers, f.certificates)
 	return added, isNew, markInvalidOptions(err)
 }

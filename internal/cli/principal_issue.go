@@ -11,8 +11,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"hubbard.example/ledgerkv/client"
+	"hubbard.example/ledgerkv/internal/admin/provision"
 	"hubbard.example/ledgerkv/internal/network/pki"
-	"hubbard.example/ledgerkv/internal/server/config"
 )
 
 // issueFlags select a new credential and where it goes.
@@ -42,7 +42,7 @@ func pinCertificate(principal *client.Principal, certificate *x509.Certificate) 
 }
 
 // createCredential returns the credential to register, and its secrets if it is new.
-func (f *issueFlags) createCredential(command *cobra.Command, principal *client.Principal) (credential client.Credential, secrets config.Credentials, err error) {
+func (f *issueFlags) createCredential(command *cobra.Command, principal *client.Principal) (credential client.Credential, secrets provision.Credentials, err error) {
 	switch changed := command.Flags().Changed; {
 	case changed("valid-days") && !f.createsCertificate:
 		return credential, secrets, newUsageError("--valid-days applies only to --certificate; a token is valid until it is rotated or revoked")
@@ -71,7 +71,7 @@ func (f *issueFlags) createCredential(command *cobra.Command, principal *client.
 }
 
 // writeDirectory also copies the caller's CA certificates, endpoints and ledger ID.
-func (f *issueFlags) writeDirectory(flags *clientFlags, secrets config.Credentials) error {
+func (f *issueFlags) writeDirectory(flags *clientFlags, secrets provision.Credentials) error {
 	files, _, err := flags.findCredentialFiles()
 	if err == nil && files.Authority != "" {
 		secrets.Authority, err = pki.ReadAuthorityFile(files.Authority)
@@ -84,7 +84,7 @@ func (f *issueFlags) writeDirectory(flags *clientFlags, secrets config.Credentia
 		return err
 	}
 	secrets.Endpoints, secrets.LedgerID = options.Endpoints, options.LedgerID
-	return config.WriteCredentials(f.outputDirectory, secrets)
+	return provision.WriteCredentials(f.outputDirectory, secrets)
 }
 
 // issueCredential adds a new credential to principal and commits it. The secret

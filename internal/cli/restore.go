@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"hubbard.example/ledgerkv/internal/admin/backup"
+	"hubbard.example/ledgerkv/internal/admin/provision"
 	"hubbard.example/ledgerkv/internal/server/config"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -76,7 +77,7 @@ func (f *newLedgerFlags) parseTarget(command *cobra.Command) (target backup.Targ
 }
 
 func markInvalidOptions(err error) error {
-	if errors.Is(err, config.ErrInvalidOptions) {
+	if errors.Is(err, provision.ErrInvalidOptions) {
 		return usageError{err}
 	}
 	return err

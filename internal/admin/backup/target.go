@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"hubbard.example/ledgerkv/internal/admin/provision"
 	"hubbard.example/ledgerkv/internal/base/durable"
 	"hubbard.example/ledgerkv/internal/replication/replica"
 	"hubbard.example/ledgerkv/internal/server/config"
@@ -34,7 +35,7 @@ type Target struct {
 	// OutputDirectory must not exist.
 	OutputDirectory string
 	// Cluster takes the parent's name, chunk size and snapshot interval where they are zero.
-	Cluster config.ClusterOptions
+	Cluster provision.ClusterOptions
 	// KeepClientIDs lets the parent's clients continue under their client IDs. A request
 	// whose outcome is lost then executes if it is sent again, even if it was refused.
 	KeepClientIDs bool
@@ -101,7 +102,7 @@ func (p *parentState) selectFirstTerm(now time.Time) ledger.Term {
 func (t Target) createLedger(ctx context.Context, genesis *ledger.Genesis, load func(parent *parentState, directory string) error) (_ *NewLedger, err error) {
 	output := filepath.Clean(t.OutputDirectory)
 	if _, err := os.Lstat(output); !errors.Is(err, fs.ErrNotExist) {
-		return nil, cmp.Or(err, fmt.Errorf("%w: output directory %s exists, and is never overwritten", config.ErrInvalidOptions, output))
+		return nil, cmp.Or(err, fmt.Errorf("%w: output directory %s exists, and is never overwritten", provision.ErrInvalidOptions, output))
 	}
 	directory := output + incompleteSuffix
 	if err := errors.Join(os.MkdirAll(filepath.Dir(output), 0o755), os.Mkdir(directory, 0o755)); errors.Is(err, fs.ErrExist) {
@@ -159,7 +160,7 @@ func (t Target) checkOptions(directory string) (*config.Archive, error) {
 	if t.DryRun && len(t.Cluster.Members) == 0 {
 		t.Cluster.Members = []config.Member{{ID: 1, PeerAddress: "localhost:7500", ClientAddress: "localhost:7400"}}
 	}
-	if err := config.WriteCluster(directory, t.Cluster); err != nil {
+	if err := provision.WriteCluster(directory, t.Cluster); err != nil {
 		return nil, err
 	}
 	nodeConfig, err := config.Load(config.GetConfigPath(directory, t.Cluster.Members[0].ID))
@@ -204,7 +205,7 @@ func (p *parentState) describeState(genesis *ledger.Genesis) (*NewLedger, error)
 // writeCluster completes one data directory, and clones it for each node.
 func (t Target) writeCluster(ctx context.Context, directory string, parent *parentState, history *historyCopier, result *NewLedger) error {
 	t.Cluster.Parent, t.Cluster.MinCreatedAt = &result.Parent, parent.store.GetPosition().Time
-	if err := config.WriteCluster(directory, t.Cluster); err != nil {
+	if err := provision.WriteCluster(directory, t.Cluster); err != nil {
 		return err
 	}
 	starter, data := ledgerStarter{stateWriter: &parent.stateWriter}, getStagedDataPath(directory)
@@ -216,7 +217,7 @@ func (t Target) writeCluster(ctx context.Context, directory string, parent *pare
 		starter.genesis, starter.signers = nodeConfig.Genesis, append(starter.signers, nodeConfig.Signer)
 	}
 	if result.LedgerID = starter.genesis.LedgerID; !t.Cluster.Insecure {
-		result.AdminName = config.GetFirstAdminName(starter.genesis)
+		result.AdminName = provision.GetFirstAdminName(starter.genesis)
 	}
 	if !t.KeepClientIDs {
 		result.ClientTag = ledger.GetClientTag(result.LedgerID)

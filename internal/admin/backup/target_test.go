@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/audit"
+	"hubbard.example/ledgerkv/internal/admin/provision"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/server/config"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
@@ -32,7 +33,7 @@ func TestNewLedgerInheritsEveryOutcomeAndVerifies(t *testing.T) {
 	genesis, _ := newTestGenesis(t, 1000)
 	getClient := func(index int) []byte { return fmt.Appendf(nil, "\x00gate-%d", index) }
 	for keyCount := range 5 {
-		target := Target{OutputDirectory: filepath.Join(t.TempDir(), "cluster"), Cluster: config.ClusterOptions{
+		target := Target{OutputDirectory: filepath.Join(t.TempDir(), "cluster"), Cluster: provision.ClusterOptions{
 			Insecure: true, SnapshotInterval: ledger.Version(2 + keyCount%2),
 			Members: []config.Member{{ID: 1, PeerAddress: "db1:7500", ClientAddress: "db1:7400"}, {ID: 2, PeerAddress: "db2:7500", ClientAddress: "db2:7400"}},
 		}}

@@ -21,6 +21,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"hubbard.example/ledgerkv/internal/admin/provision"
 	"hubbard.example/ledgerkv/internal/server/config"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -204,7 +205,7 @@ func TestStartupFailureShowsLogAndStopsOtherNodes(t *testing.T) {
 func TestClusterOutsideLoopbackIsRefused(t *testing.T) {
 	directory := t.TempDir()
 	members := []config.Member{{ID: 1, PeerAddress: "192.0.2.1:7501", ClientAddress: "127.0.0.1:7401"}}
-	require.NoError(t, config.WriteCluster(directory, config.ClusterOptions{Name: "remote", Members: members, Insecure: true}))
+	require.NoError(t, provision.WriteCluster(directory, provision.ClusterOptions{Name: "remote", Members: members, Insecure: true}))
 	_, err := loadMembers(Options{Directory: directory})
 	require.ErrorContains(t, err, "192.0.2.1:7501 is not on loopback")
 }

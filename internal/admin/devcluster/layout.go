@@ -8,6 +8,7 @@ import (
 	"net"
 	"slices"
 
+	"hubbard.example/ledgerkv/internal/admin/provision"
 	"hubbard.example/ledgerkv/internal/server/config"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -66,13 +67,13 @@ func createCluster(options Options) ([]config.Member, error) {
 	if err := checkPortsFree(members); err != nil {
 		return nil, fmt.Errorf("%w; stop the program that uses the port, or choose another --base-port", err)
 	}
-	return members, config.WriteCluster(options.Directory, config.ClusterOptions{Name: clusterName, Members: members, Insecure: true})
+	return members, provision.WriteCluster(options.Directory, provision.ClusterOptions{Name: clusterName, Members: members, Insecure: true})
 }
 
 // loadMembers returns each node's own addresses, which are those it listens on.
 func loadMembers(options Options) ([]config.Member, error) {
 	const remedy = "omit the flag to resume it, or choose another --data-dir"
-	nodes, err := config.LoadNodes(options.Directory)
+	nodes, err := provision.LoadNodes(options.Directory)
 	if err != nil {
 		return nil, err
 	}

@@ -181,8 +181,8 @@ func (o ArchiveOptions) Validate() error {
 	return nil
 }
 
-// formatSection comments out each setting that o leaves empty.
-func (o ArchiveOptions) formatSection() string {
+// FormatSection comments out each setting that o leaves empty.
+func (o ArchiveOptions) FormatSection() string {
 	formatSetting := func(key, value, example string) string {
 		if value == "" {
 			return fmt.Sprintf("# %s = %q", key, example)
@@ -199,14 +199,14 @@ func (o ArchiveOptions) formatSection() string {
 		defaultArchivedSnapshotCount, humanize.IBytes(defaultArchiveBytesPerSecond), defaultArchiveMaxLag)
 }
 
-// copyArchiveSection returns the [archive] section of the first of peers whose
+// CopyArchiveSection returns the [archive] section of the first of peers whose
 // config.toml in clusterDirectory has one, or "". Without it, a new member would
 // copy and keep the whole ledger.
-func copyArchiveSection(clusterDirectory string, peers []Member) (string, error) {
+func CopyArchiveSection(clusterDirectory string, peers []Member) (string, error) {
 	for _, peer := range peers {
 		source := document{path: GetConfigPath(clusterDirectory, peer.ID)}
 		var err error
-		if source.content, err = readTextFile(source.path); errors.Is(err, fs.ErrNotExist) {
+		if source.content, err = ReadTextFile(source.path); errors.Is(err, fs.ErrNotExist) {
 			continue
 		} else if err != nil {
 			return "", err

@@ -10,7 +10,7 @@ import (
 )
 
 func parseWithSection(section string) (*Config, error) {
-	content := formatConfig(1, ClusterOptions{Name: "test", Members: []Member{{ID: 1, PeerAddress: "127.0.0.1:1", ClientAddress: "127.0.0.1:2"}}})
+	content := newTemplate().Format()
 	return document{path: "config.toml", content: append(content, section...)}.parseConfig()
 }
 
@@ -21,7 +21,7 @@ func TestArchiveSectionRoundTrips(t *testing.T) {
 
 	options := ArchiveOptions{Location: `/mnt/"a" \b`, LocalRetention: "0", SnapshotEvery: "6h"}
 	require.NoError(t, options.Validate())
-	config, err = parseWithSection(options.formatSection())
+	config, err = parseWithSection(options.FormatSection())
 	require.NoError(t, err)
 	require.Equal(t, &Archive{
 		Location: objectstore.Location{Directory: options.Location}, TransferBytesPerSecond: defaultArchiveBytesPerSecond,
@@ -53,16 +53,4 @@ func TestInvalidArchiveSettingsAreNamed(t *testing.T) {
 	} {
 		require.ErrorContains(t, options.Validate(), expected)
 	}
-}
-
-func TestAddedNodeInheritsTheArchive(t *testing.T) {
-	directory, peers := t.TempDir(), []Member{{ID: 1, PeerAddress: "127.0.0.1:1", ClientAddress: "127.0.0.1:2"}}
-	options := ClusterOptions{Name: "test", Members: peers, Insecure: true, Archive: ArchiveOptions{Location: "/archive", LocalRetention: "0"}}
-	require.NoError(t, WriteCluster(directory, options))
-	first, err := Load(GetConfigPath(directory, 1))
-	require.NoError(t, err)
-	added, _, err := WriteNode(directory, Member{ID: 2, PeerAddress: "127.0.0.1:3", ClientAddress: "127.0.0.1:4"}, peers, CertificateOptions{})
-	require.NoError(t, err)
-	require.NotNil(t, added.Archive)
-	require.Equal(t, first.Archive, added.Archive)
 }

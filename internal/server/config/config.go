@@ -1,4 +1,4 @@
-// Package config writes and loads the directory that configures one node:
+// Package config loads the directory that configures one node:
 // config.toml, a copy of the cluster's trust.json, and the node's keys and certificates.
 //
 // The files refer to no path outside their directory, so it can be moved to
@@ -18,9 +18,9 @@ import (
 )
 
 const (
-	configFileName = "config.toml"
-	trustFileName  = "trust.json"
-	keyFileName    = "signing.key"
+	configFileName     = "config.toml"
+	TrustFileName      = "trust.json"
+	SigningKeyFileName = "signing.key"
 
 	maxFileBytes = 1 << 20
 )
@@ -59,7 +59,7 @@ func (c *Config) GetMember(id ledger.NodeID) (Member, bool) {
 // Load reads the config.toml at path, and the trust.json and signing key beside
 // it, and checks that all three describe the same node and cluster.
 func Load(path string) (*Config, error) {
-	content, err := readTextFile(path)
+	content, err := ReadTextFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("read configuration: %w", err)
 	}
@@ -76,13 +76,13 @@ func Load(path string) (*Config, error) {
 		return nil, err
 	}
 	trustPath := GetTrustPath(config.Directory)
-	actual, expected := getMemberIDs(config.Members), config.Genesis.GetMemberIDs()
+	actual, expected := GetMemberIDs(config.Members), config.Genesis.GetMemberIDs()
 	if isFirstMember := config.NodeID <= slices.Max(expected); isFirstMember && !slices.Equal(actual, expected) {
 		return nil, source.newKeyError("members", fmt.Errorf("IDs are %v, but %s lists %v", actual, trustPath, expected))
 	}
 
-	keyPath := filepath.Join(config.Directory, keyFileName)
-	key, err := readTextFile(keyPath)
+	keyPath := filepath.Join(config.Directory, SigningKeyFileName)
+	key, err := ReadTextFile(keyPath)
 	if err != nil {
 		return nil, fmt.Errorf("read signing key: %w", err)
 	}
@@ -101,7 +101,7 @@ func Load(path string) (*Config, error) {
 // LoadGenesis reads the trust.json of a cluster directory or a node directory.
 func LoadGenesis(directory string) (*ledger.Genesis, error) {
 	path := GetTrustPath(directory)
-	content, err := readTextFile(path)
+	content, err := ReadTextFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("read trust file: %w", err)
 	}
@@ -114,21 +114,21 @@ func LoadGenesis(directory string) (*ledger.Genesis, error) {
 
 // GetTrustPath returns the path of trust.json in a cluster or node directory.
 func GetTrustPath(directory string) string {
-	return filepath.Join(directory, trustFileName)
+	return filepath.Join(directory, TrustFileName)
 }
 
-// GetNodeDirectory returns the directory that WriteCluster creates for node id.
+// GetNodeDirectory returns the directory of node id in a cluster directory.
 func GetNodeDirectory(clusterDirectory string, id ledger.NodeID) string {
 	return filepath.Join(clusterDirectory, fmt.Sprintf("node-%d", id))
 }
 
-// GetConfigPath returns the path at which WriteCluster creates the config.toml of node id.
+// GetConfigPath returns the path of the config.toml of node id in a cluster directory.
 func GetConfigPath(clusterDirectory string, id ledger.NodeID) string {
 	return filepath.Join(GetNodeDirectory(clusterDirectory, id), configFileName)
 }
 
-// readTextFile returns the content of a small file without its byte order mark.
-func readTextFile(path string) ([]byte, error) {
+// ReadTextFile returns the content of a small file without its byte order mark.
+func ReadTextFile(path string) ([]byte, error) {
 	content, err := textfile.ReadLimited(path, maxFileBytes)
 	if err != nil {
 		return nil, err

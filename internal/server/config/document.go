@@ -57,7 +57,7 @@ func (d document) parseConfig() (*Config, error) {
 		return nil, err
 	}
 	if _, exists := config.GetMember(config.NodeID); !exists {
-		return nil, d.newKeyError("node_id", fmt.Errorf("is %d, expected one of the member IDs %v", config.NodeID, getMemberIDs(config.Members)))
+		return nil, d.newKeyError("node_id", fmt.Errorf("is %d, expected one of the member IDs %v", config.NodeID, GetMemberIDs(config.Members)))
 	}
 
 	if config.Archive, err = d.parseArchive(values.Archive); err != nil {
@@ -110,7 +110,7 @@ func (d document) parseMembers(values schema) ([]Member, error) {
 		addresses := values.Members[idText]
 		members = append(members, Member{ID: id, PeerAddress: addresses.PeerAddress, ClientAddress: addresses.ClientAddress})
 	}
-	sortMembers(members)
+	SortMembers(members)
 	if err := validateMembers(members); err != nil {
 		return nil, d.newKeyError(fmt.Sprintf("members.%d.%s", err.id, err.field), err.cause)
 	}

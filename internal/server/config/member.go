@@ -25,7 +25,7 @@ type Member struct {
 	ClientAddress string
 }
 
-// ParseMember parses "ID,PEER_ADDR,CLIENT_ADDR". WriteCluster validates the addresses.
+// ParseMember parses "ID,PEER_ADDR,CLIENT_ADDR". ValidateMembers checks the addresses.
 func ParseMember(text string) (Member, error) {
 	fields := strings.Split(text, ",")
 	if len(fields) != 3 {
@@ -38,7 +38,7 @@ func ParseMember(text string) (Member, error) {
 	return Member{ID: id, PeerAddress: strings.TrimSpace(fields[1]), ClientAddress: strings.TrimSpace(fields[2])}, nil
 }
 
-func getMemberIDs(members []Member) []ledger.NodeID {
+func GetMemberIDs(members []Member) []ledger.NodeID {
 	ids := make([]ledger.NodeID, len(members))
 	for index, member := range members {
 		ids[index] = member.ID
@@ -46,7 +46,7 @@ func getMemberIDs(members []Member) []ledger.NodeID {
 	return ids
 }
 
-func sortMembers(members []Member) {
+func SortMembers(members []Member) {
 	slices.SortFunc(members, func(a, b Member) int { return cmp.Compare(a.ID, b.ID) })
 }
 
@@ -61,13 +61,26 @@ func (e *memberError) Error() string {
 	return fmt.Sprintf("%s of member %d %v", e.field, e.id, e.cause)
 }
 
-// validateMembers checks that IDs and addresses are well-formed and distinct.
+// IsHostName reports whether text has the form of a DNS name.
+func IsHostName(text string) bool {
+	return hostNamePattern.MatchString(text)
+}
+
+// ValidateMembers checks that IDs and addresses are well-formed and distinct.
+func ValidateMembers(members ...Member) error {
+	// Returning a nil *memberError directly would yield a non-nil error.
+	if err := validateMembers(members); err != nil {
+		return err
+	}
+	return nil
+}
+
 func validateMembers(members []Member) *memberError {
 	ids := make(map[ledger.NodeID]bool)
 	addressOwners := make(map[string]string)
 	for _, member := range members {
 		if ids[member.ID] {
-			return &memberError{member.ID, "ID", fmt.Errorf("appears twice in %v", getMemberIDs(members))}
+			return &memberError{member.ID, "ID", fmt.Errorf("appears twice in %v", GetMemberIDs(members))}
 		}
 		ids[member.ID] = true
 		for _, field := range []struct{ name, address string }{{"peer_address", member.PeerAddress}, {"client_address", member.ClientAddress}} {
@@ -101,7 +114,7 @@ func normalizeAddress(address string) (string, error) {
 		return "", errors.New("expected a host that others can dial; to listen on every interface, use serve --peer-listen or --client-listen")
 	case err == nil && ip.Zone() == "":
 		host = ip.Unmap().String()
-	case !hostNamePattern.MatchString(host):
+	case !IsHostName(host):
 		return "", errors.New("expected an IP address or a host name before the port")
 	}
 	return net.JoinHostPort(strings.ToLower(host), strconv.FormatUint(port, 10)), nil

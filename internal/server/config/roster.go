@@ -35,7 +35,7 @@ func (c *Config) loadMembershipFiles() error {
 		return fmt.Errorf("check whether this node was removed: %w", err)
 	}
 	path := filepath.Join(c.Directory, rosterFileName)
-	content, err := readTextFile(path)
+	content, err := ReadTextFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}

@@ -1,4 +1,4 @@
-package config
+package config_test
 
 import (
 	"crypto/rand"
@@ -9,30 +9,32 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"hubbard.example/ledgerkv/internal/admin/provision"
 	"hubbard.example/ledgerkv/internal/replication/rejoin"
+	"hubbard.example/ledgerkv/internal/server/config"
 	"hubbard.example/ledgerkv/ledger"
 )
 
 // saveTestRoster returns node 1 of a new cluster of one, after it has recorded the addition of node 2.
-func saveTestRoster(t testing.TB) (*Config, rejoin.Roster) {
+func saveTestRoster(t testing.TB) (*config.Config, rejoin.Roster) {
 	directory := t.TempDir()
-	members := []Member{{ID: 1, PeerAddress: "db1:1", ClientAddress: "db1:2"}}
-	require.NoError(t, WriteCluster(directory, ClusterOptions{Name: "test", Members: members, Insecure: true}))
-	config, err := Load(GetConfigPath(directory, 1))
+	members := []config.Member{{ID: 1, PeerAddress: "db1:1", ClientAddress: "db1:2"}}
+	require.NoError(t, provision.WriteCluster(directory, provision.ClusterOptions{Name: "test", Members: members, Insecure: true}))
+	nodeConfig, err := config.Load(config.GetConfigPath(directory, 1))
 	require.NoError(t, err)
-	added, _, err := config.Genesis.GenerateMember(2, rand.Reader)
+	added, _, err := nodeConfig.Genesis.GenerateMember(2, rand.Reader)
 	require.NoError(t, err)
-	previous := config.Genesis.GetMembership()
+	previous := nodeConfig.Genesis.GetMembership()
 	nodes := append(slices.Clone(previous.Nodes), ledger.Node{Member: added, IsLearner: true, PeerAddress: "db2:1", ClientAddress: "db2:2"})
 	nodes[0].PeerAddress = "former:1"
 	roster := rejoin.Roster{Current: &ledger.Membership{Version: 9, PreviousVersion: 1, HighestID: 2, Nodes: nodes}, Previous: previous}
-	require.NoError(t, config.SaveRoster(roster))
-	return config, roster
+	require.NoError(t, nodeConfig.SaveRoster(roster))
+	return nodeConfig, roster
 }
 
 func TestRosterFileIsLoadedAndConfiguredAddressesTakePrecedence(t *testing.T) {
-	config, expected := saveTestRoster(t)
-	loaded, err := Load(filepath.Join(config.Directory, configFileName))
+	nodeConfig, expected := saveTestRoster(t)
+	loaded, err := config.Load(filepath.Join(nodeConfig.Directory, "config.toml"))
 	require.NoError(t, err)
 	require.Equal(t, expected, loaded.Roster)
 	nodes := loaded.ListNodes(loaded.Roster)
@@ -40,21 +42,21 @@ func TestRosterFileIsLoadedAndConfiguredAddressesTakePrecedence(t *testing.T) {
 }
 
 func TestRosterFileOfAnotherLedgerIsRefused(t *testing.T) {
-	config, _ := saveTestRoster(t)
+	nodeConfig, _ := saveTestRoster(t)
 	_, foreign := saveTestRoster(t)
-	require.NoError(t, config.SaveRoster(foreign))
-	_, err := Load(filepath.Join(config.Directory, configFileName))
+	require.NoError(t, nodeConfig.SaveRoster(foreign))
+	_, err := config.Load(filepath.Join(nodeConfig.Directory, "config.toml"))
 	require.ErrorContains(t, err, "members.json: public key of member 1 has name")
 }
 
 func FuzzParseRoster(f *testing.F) {
-	config, _ := saveTestRoster(f)
-	content, err := os.ReadFile(filepath.Join(config.Directory, rosterFileName))
+	nodeConfig, _ := saveTestRoster(f)
+	content, err := os.ReadFile(filepath.Join(nodeConfig.Directory, "members.json"))
 	require.NoError(f, err)
 	f.Add(content)
 	f.Add([]byte(`{"format_version": 1, "current": {}}`))
 	f.Fuzz(func(t *testing.T, content []byte) {
-		if roster, err := parseRoster(content, config.Genesis); err == nil {
+		if roster, err := config.ParseRoster(content, nodeConfig.Genesis); err == nil {
 			decoded, err := rejoin.DecodeAnnouncement(rejoin.Announcement{Roster: roster}.Encode()[1:])
 			require.NoError(t, err)
 			require.Equal(t, roster.GetVoterSets(), decoded.Roster.GetVoterSets())

@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/client"
+	"hubbard.example/ledgerkv/internal/admin/provision"
 	"hubbard.example/ledgerkv/internal/model/access"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/network/pki"
@@ -37,7 +38,7 @@ type tlsFixture struct {
 
 func startTLSFixture(t testing.TB, timeout time.Duration, configure ...func(*service.Options, *testLimits)) *tlsFixture {
 	directory, logger := t.TempDir(), slog.New(slog.DiscardHandler)
-	require.NoError(t, config.WriteCluster(directory, config.ClusterOptions{Name: "test", Members: []config.Member{{ID: 1, PeerAddress: "localhost:1", ClientAddress: "localhost:2"}}}))
+	require.NoError(t, provision.WriteCluster(directory, provision.ClusterOptions{Name: "test", Members: []config.Member{{ID: 1, PeerAddress: "localhost:1", ClientAddress: "localhost:2"}}}))
 	nodeConfig, err := config.Load(config.GetConfigPath(directory, 1))
 	require.NoError(t, err)
 	identity, firstAdmin, err := nodeConfig.LoadSecurity(logger)
@@ -55,7 +56,7 @@ func startTLSFixture(t testing.TB, timeout time.Duration, configure ...func(*ser
 	f.listener = NewTLSListener(socket, identity).(*tlsListener)
 	f.listener.timeout, f.listener.slots = timeout, make(chan struct{}, 1)
 	f.listener.maxUnauthenticatedCount = testUnauthenticatedCount
-	f.options, err = client.LoadCredentials(config.GetAdminDirectory(directory))
+	f.options, err = client.LoadCredentials(provision.GetAdminDirectory(directory))
 	require.NoError(t, err)
 	f.options.Endpoints, f.options.TLSConfig.ServerName = []string{"https://" + f.address}, "localhost"
 	go func() { _ = f.server.Serve(f.listener) }()

@@ -36,7 +36,7 @@ func (n *Node) describeMembers(status replica.Status) service.MemberList {
 
 // ValidateAddresses implements service.MemberBackend.
 func (n *Node) ValidateAddresses(node ledger.Node) error {
-	return config.ValidateMember(config.Member{ID: node.ID, PeerAddress: node.PeerAddress, ClientAddress: node.ClientAddress})
+	return config.ValidateMembers(config.Member{ID: node.ID, PeerAddress: node.PeerAddress, ClientAddress: node.ClientAddress})
 }
 
 // ChangeMembers implements service.MemberBackend.

@@ -1,4 +1,4 @@
-package config
+package provision
 
 import (
 	"cmp"
@@ -18,13 +18,12 @@ import (
 	"hubbard.example/ledgerkv/internal/base/durable"
 	"hubbard.example/ledgerkv/internal/model/access"
 	"hubbard.example/ledgerkv/internal/network/pki"
+	"hubbard.example/ledgerkv/internal/server/config"
 	"hubbard.example/ledgerkv/ledger"
 )
 
 const (
 	adminDirectoryName = "admin"
-	// firstAdminFileName holds the first admin's record, which has no secret.
-	firstAdminFileName = "first-admin.json"
 	defaultAdminName   = "admin"
 )
 
@@ -48,7 +47,7 @@ func GetAdminDirectory(clusterDirectory string) string {
 
 func (o *CertificateOptions) validate() error {
 	for _, host := range o.ExtraHosts {
-		if net.ParseIP(host) == nil && !hostNamePattern.MatchString(strings.TrimPrefix(host, "*.")) {
+		if net.ParseIP(host) == nil && !config.IsHostName(strings.TrimPrefix(host, "*.")) {
 			return fmt.Errorf("host is %.300q, expected a DNS name or an IP address without a port", host)
 		}
 	}
@@ -74,7 +73,7 @@ func writeClusterSecrets(directory string, options ClusterOptions, genesis *ledg
 		name    string
 		content []byte
 		mode    fs.FileMode
-	}{{pki.AuthorityFileName, authority.EncodeCertificates(), 0o644}, {pki.AuthorityKeyFileName, key, 0o600}, {firstAdminFileName, admin.Encode(), 0o644}} {
+	}{{pki.AuthorityFileName, authority.EncodeCertificates(), 0o644}, {pki.AuthorityKeyFileName, key, 0o600}, {config.FirstAdminFileName, admin.Encode(), 0o644}} {
 		if path := filepath.Join(directory, file.name); file.content != nil {
 			if err := createFile(path, file.content, file.mode); err != nil {
 				return err
@@ -85,7 +84,7 @@ func writeClusterSecrets(directory string, options ClusterOptions, genesis *ledg
 	credentials := Credentials{Authority: authority.EncodeCertificates(), LedgerID: genesis.LedgerID, Token: token}
 	for _, member := range options.Members {
 		credentials.Endpoints = append(credentials.Endpoints, "https://"+member.ClientAddress)
-		if err := WriteNodeCertificate(directory, GetNodeDirectory(directory, member.ID), genesis.LedgerID, member, options.Certificates); err != nil {
+		if err := WriteNodeCertificate(directory, config.GetNodeDirectory(directory, member.ID), genesis.LedgerID, member, options.Certificates); err != nil {
 			return err
 		}
 	}
@@ -108,7 +107,7 @@ func (o *CertificateOptions) createAuthority(genesis *ledger.Genesis) (*pki.Auth
 // WriteNodeCertificate issues a certificate for member, which may be new, and
 // replaces node.crt and node.key in the existing nodeDirectory. If they are
 // missing there, it also copies ca.crt and first-admin.json from clusterDirectory.
-func WriteNodeCertificate(clusterDirectory, nodeDirectory, ledgerID string, member Member, options CertificateOptions) error {
+func WriteNodeCertificate(clusterDirectory, nodeDirectory, ledgerID string, member config.Member, options CertificateOptions) error {
 	if err := options.validate(); err != nil {
 		return err
 	}
@@ -133,7 +132,7 @@ func WriteNodeCertificate(clusterDirectory, nodeDirectory, ledgerID string, memb
 	if err != nil {
 		return err
 	}
-	for _, name := range []string{pki.AuthorityFileName, firstAdminFileName} {
+	for _, name := range []string{pki.AuthorityFileName, config.FirstAdminFileName} {
 		if err := copyFileIfMissing(filepath.Join(clusterDirectory, name), filepath.Join(nodeDirectory, name)); err != nil {
 			return err
 		}
@@ -158,7 +157,7 @@ func copyFileIfMissing(source, destination string) error {
 	if _, err := os.Stat(destination); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	content, err := readTextFile(source)
+	content, err := config.ReadTextFile(source)
 	if err != nil {
 		return err
 	}
@@ -190,27 +189,6 @@ func installNodeCertificate(nodeDirectory, ledgerID string, id ledger.NodeID, pa
 		}
 	}
 	return nil
-}
-
-// LoadSecurity reads the TLS files and the first admin of a cluster that is not insecure.
-func (c *Config) LoadSecurity(logger *slog.Logger) (*pki.Identity, access.Record, error) {
-	if err := pki.CheckPrivateFile(filepath.Join(c.Directory, keyFileName)); err != nil {
-		return nil, access.Record{}, err
-	}
-	identity, err := pki.LoadIdentity(c.Directory, c.Genesis.LedgerID, c.NodeID, logger)
-	if err != nil {
-		return nil, access.Record{}, err
-	}
-	path := filepath.Join(c.Directory, firstAdminFileName)
-	content, err := readTextFile(path)
-	if err != nil {
-		return nil, access.Record{}, fmt.Errorf("read the first admin: %w", err)
-	}
-	firstAdmin, err := access.DecodeRecord(content)
-	if err != nil {
-		return nil, access.Record{}, fmt.Errorf("%s: %w", path, err)
-	}
-	return identity, firstAdmin, nil
 }
 
 // GetFirstAdminName returns the principal of the credential that WriteCluster creates. In a

@@ -1,4 +1,6 @@
-package config
+// Package provision writes the directories of a new cluster, of an added node and of a
+// client's credentials, and issues the nodes' certificates. Package config loads a node's directory.
+package provision
 
 import (
 	"cmp"
@@ -13,41 +15,11 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/dustin/go-humanize"
 
 	"hubbard.example/ledgerkv/internal/base/durable"
+	"hubbard.example/ledgerkv/internal/server/config"
 	"hubbard.example/ledgerkv/ledger"
 )
-
-const configTemplate = `# Node %[1]d of the ledgerkv cluster %[2]q. Keep this file in one directory with
-# trust.json and the keys. Changes take effect when the node restarts.
-format_version = %[3]d
-node_id = %[1]d
-
-# If true, both ports use plain HTTP without authentication. The ledger is still signed.
-insecure = %[4]t
-
-# A size is a byte count or a string with a unit. The defaults are shown.
-
-# Memory of the node. Whatever exceeds the default becomes cache for the store.
-# memory_budget = %[5]q
-
-# Write-ahead log kept so that a lagging node can catch up from it.
-# wal_retention = %[6]q
-
-# Stored data that the background integrity check reads each second.
-# scrub_per_second = %[7]q
-
-# The addresses at which nodes and clients reach the members that this node was
-# created with. Keep the IDs: "ledgerkv member" changes the members, and the node
-# follows. trust.json fixes the chunk size and the snapshot interval.
-`
-
-const memberTemplate = `
-[members.%d]
-peer_address = %q
-client_address = %q
-`
 
 // ErrInvalidOptions marks a WriteCluster error that is caused by its ClusterOptions.
 var ErrInvalidOptions = errors.New("invalid cluster")
@@ -55,14 +27,14 @@ var ErrInvalidOptions = errors.New("invalid cluster")
 // ClusterOptions describes a new cluster.
 type ClusterOptions struct {
 	Name    string
-	Members []Member
+	Members []config.Member
 	// ChunkSizeBytes and SnapshotInterval take the ledger's defaults if zero.
 	ChunkSizeBytes   int64
 	SnapshotInterval ledger.Version
 	Insecure         bool
 	// Certificates apply unless Insecure is set.
 	Certificates CertificateOptions
-	Archive      ArchiveOptions
+	Archive      config.ArchiveOptions
 	// Parent is set by a restore, which must also fill the data directories.
 	Parent *ledger.Parent
 	// MinCreatedAt is the time of the parent's last record, which the genesis record must not precede.
@@ -89,14 +61,14 @@ func WriteCluster(outputDirectory string, options ClusterOptions) error {
 		return fmt.Errorf("%w: %w", ErrInvalidOptions, err)
 	}
 	options.Members = slices.Clone(options.Members)
-	sortMembers(options.Members)
-	if err := validateMembers(options.Members); err != nil {
+	config.SortMembers(options.Members)
+	if err := config.ValidateMembers(options.Members...); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidOptions, err)
 	}
 	genesis, signingKeys, err := ledger.NewGenesis(options.Name,
 		cmp.Or(options.ChunkSizeBytes, ledger.DefaultChunkSizeBytes),
 		cmp.Or(options.SnapshotInterval, ledger.DefaultSnapshotInterval),
-		getMemberIDs(options.Members), max(ledger.Timestamp(time.Now().UnixMicro()), options.MinCreatedAt), rand.Reader)
+		config.GetMemberIDs(options.Members), max(ledger.Timestamp(time.Now().UnixMicro()), options.MinCreatedAt), rand.Reader)
 	if err == nil {
 		genesis.Parent = options.Parent
 		err = genesis.Validate()
@@ -132,7 +104,7 @@ func writeClusterFiles(directory string, options ClusterOptions, genesis *ledger
 		}
 	}()
 	for _, member := range options.Members {
-		nodeDirectory := GetNodeDirectory(directory, member.ID)
+		nodeDirectory := config.GetNodeDirectory(directory, member.ID)
 		if err := os.Mkdir(nodeDirectory, 0o755); err != nil {
 			return err
 		}
@@ -149,7 +121,7 @@ func writeClusterFiles(directory string, options ClusterOptions, genesis *ledger
 	if err := durable.SyncDirectory(vfs.Default, directory); err != nil {
 		return err
 	}
-	if err := createFile(GetTrustPath(directory), trust, 0o644); err != nil {
+	if err := createFile(config.GetTrustPath(directory), trust, 0o644); err != nil {
 		return err
 	}
 	return durable.SyncDirectory(vfs.Default, directory)
@@ -157,11 +129,15 @@ func writeClusterFiles(directory string, options ClusterOptions, genesis *ledger
 
 // writeNodeFiles fills the existing, empty directory of node id.
 func writeNodeFiles(clusterDirectory string, id ledger.NodeID, options ClusterOptions, signingKey string, trust []byte) error {
-	nodeDirectory := GetNodeDirectory(clusterDirectory, id)
+	nodeDirectory := config.GetNodeDirectory(clusterDirectory, id)
+	template := config.Template{
+		NodeID: id, ClusterName: options.Name, Insecure: options.Insecure, Members: options.Members,
+		ArchiveSection: cmp.Or(options.archiveSection, options.Archive.FormatSection()),
+	}
 	return errors.Join(
-		createFile(filepath.Join(nodeDirectory, keyFileName), []byte(signingKey+"\n"), 0o600),
-		createFile(GetConfigPath(clusterDirectory, id), formatConfig(id, options), 0o644),
-		createFile(GetTrustPath(nodeDirectory), trust, 0o644),
+		createFile(filepath.Join(nodeDirectory, config.SigningKeyFileName), []byte(signingKey+"\n"), 0o600),
+		createFile(config.GetConfigPath(clusterDirectory, id), template.Format(), 0o644),
+		createFile(config.GetTrustPath(nodeDirectory), trust, 0o644),
 		durable.SyncDirectory(vfs.Default, nodeDirectory),
 	)
 }
@@ -174,18 +150,9 @@ func checkNoCluster(directory string) error {
 		return err
 	}
 	for _, entry := range entries {
-		if isNode, _ := filepath.Match("node-[0-9]*", entry.Name()); isNode || entry.Name() == trustFileName {
+		if isNode, _ := filepath.Match("node-[0-9]*", entry.Name()); isNode || entry.Name() == config.TrustFileName {
 			return fmt.Errorf("%s: %w; a cluster's keys are never overwritten, so choose another directory", entry.Name(), fs.ErrExist)
 		}
 	}
 	return nil
-}
-
-func formatConfig(id ledger.NodeID, options ClusterOptions) []byte {
-	content := fmt.Appendf(nil, configTemplate, id, options.Name, formatVersion, options.Insecure,
-		humanize.IBytes(defaultMemoryBudgetBytes), humanize.IBytes(defaultWALRetentionBytes), humanize.IBytes(defaultScrubBytesPerSecond))
-	for _, member := range options.Members {
-		content = fmt.Appendf(content, memberTemplate, member.ID, member.PeerAddress, member.ClientAddress)
-	}
-	return append(content, cmp.Or(options.archiveSection, options.Archive.formatSection())...)
 }

@@ -1,4 +1,4 @@
-package config
+package provision
 
 import (
 	"io/fs"
@@ -14,6 +14,7 @@ import (
 	"hubbard.example/ledgerkv/client"
 	"hubbard.example/ledgerkv/internal/model/access"
 	"hubbard.example/ledgerkv/internal/network/pki"
+	"hubbard.example/ledgerkv/internal/server/config"
 )
 
 func writeSecuredCluster(t *testing.T, certificates CertificateOptions) string {
@@ -24,9 +25,9 @@ func writeSecuredCluster(t *testing.T, certificates CertificateOptions) string {
 }
 
 func loadNodeSecurity(t *testing.T, directory string) (*pki.Identity, access.Record, error) {
-	config, err := Load(GetConfigPath(directory, 2))
+	nodeConfig, err := config.Load(config.GetConfigPath(directory, 2))
 	require.NoError(t, err)
-	return config.LoadSecurity(slog.New(slog.DiscardHandler))
+	return nodeConfig.LoadSecurity(slog.New(slog.DiscardHandler))
 }
 
 func TestSecuredClusterKeepsItsSecretsPrivate(t *testing.T) {
@@ -37,7 +38,7 @@ func TestSecuredClusterKeepsItsSecretsPrivate(t *testing.T) {
 	_, firstAdmin, err := loadNodeSecurity(t, directory)
 	require.NoError(t, err)
 	require.Equal(t, access.ComputeHash([]byte(admin.Token)), firstAdmin.Credentials[0].TokenSHA256)
-	certificates, err := pki.ReadCertificates(filepath.Join(GetNodeDirectory(directory, 2), pki.NodeCertificateFileName))
+	certificates, err := pki.ReadCertificates(filepath.Join(config.GetNodeDirectory(directory, 2), pki.NodeCertificateFileName))
 	require.NoError(t, err)
 	require.Equal(t, []string{"db2.example", "ledger.example", "localhost"}, certificates[0].DNSNames)
 
@@ -60,7 +61,7 @@ func TestOwnAuthoritySignsWithoutBeingCopied(t *testing.T) {
 	require.NoError(t, os.WriteFile(combinedPath, append(key, authority.EncodeCertificates()...), 0o600))
 	directory := writeSecuredCluster(t, CertificateOptions{AuthorityPath: combinedPath, AuthorityKeyPath: combinedPath})
 	require.NoFileExists(t, filepath.Join(directory, pki.AuthorityKeyFileName))
-	trusted, err := os.ReadFile(filepath.Join(GetNodeDirectory(directory, 2), pki.AuthorityFileName))
+	trusted, err := os.ReadFile(filepath.Join(config.GetNodeDirectory(directory, 2), pki.AuthorityFileName))
 	require.NoError(t, err)
 	require.Equal(t, authority.EncodeCertificates(), trusted)
 	_, _, err = loadNodeSecurity(t, directory)
@@ -68,8 +69,8 @@ func TestOwnAuthoritySignsWithoutBeingCopied(t *testing.T) {
 
 	options, failedDirectory := newClusterOptions(), t.TempDir()
 	options.Insecure, options.Certificates = false, CertificateOptions{
-		AuthorityPath:    filepath.Join(GetNodeDirectory(directory, 2), pki.NodeCertificateFileName),
-		AuthorityKeyPath: filepath.Join(GetNodeDirectory(directory, 2), pki.NodeKeyFileName),
+		AuthorityPath:    filepath.Join(config.GetNodeDirectory(directory, 2), pki.NodeCertificateFileName),
+		AuthorityKeyPath: filepath.Join(config.GetNodeDirectory(directory, 2), pki.NodeKeyFileName),
 	}
 	require.ErrorContains(t, WriteCluster(failedDirectory, options), "is not a CA certificate")
 	remaining, err := os.ReadDir(failedDirectory)
@@ -83,16 +84,16 @@ func TestNodeRefusesInvalidTLSFiles(t *testing.T) {
 		for _, name := range names {
 			content, err := os.ReadFile(filepath.Join(source, name))
 			require.NoError(t, err)
-			require.NoError(t, os.WriteFile(filepath.Join(GetNodeDirectory(directory, 2), name), content, 0o600))
+			require.NoError(t, os.WriteFile(filepath.Join(config.GetNodeDirectory(directory, 2), name), content, 0o600))
 		}
 	}
 	for expected, modify := range map[string]func(directory string){
 		"node.key holds a secret":    func(d string) { require.NoError(t, os.Chmod(filepath.Join(d, "node-2", "node.key"), 0o644)) },
 		"signing.key holds a secret": func(d string) { require.NoError(t, os.Chmod(filepath.Join(d, "node-2", "signing.key"), 0o604)) },
-		"does not match":             func(d string) { replaceFiles(d, GetNodeDirectory(d, 1), "node.key") },
-		"/node/1]":                   func(d string) { replaceFiles(d, GetNodeDirectory(d, 1), "node.key", "node.crt") },
+		"does not match":             func(d string) { replaceFiles(d, config.GetNodeDirectory(d, 1), "node.key") },
+		"/node/1]":                   func(d string) { replaceFiles(d, config.GetNodeDirectory(d, 1), "node.key", "node.crt") },
 		"unknown authority":          func(d string) { replaceFiles(d, foreign, "ca.crt") },
-		"expected ledgerkv://":       func(d string) { replaceFiles(d, GetNodeDirectory(foreign, 2), "ca.crt", "node.key", "node.crt") },
+		"expected ledgerkv://":       func(d string) { replaceFiles(d, config.GetNodeDirectory(foreign, 2), "ca.crt", "node.key", "node.crt") },
 	} {
 		directory := writeSecuredCluster(t, CertificateOptions{})
 		modify(directory)
@@ -105,26 +106,26 @@ func TestReloadKeepsTheLastValidFiles(t *testing.T) {
 	directory := writeSecuredCluster(t, CertificateOptions{})
 	identity, _, err := loadNodeSecurity(t, directory)
 	require.NoError(t, err)
-	config, err := Load(GetConfigPath(directory, 2))
+	nodeConfig, err := config.Load(config.GetConfigPath(directory, 2))
 	require.NoError(t, err)
 	initial := identity.GetState()
 
-	require.NoError(t, os.Truncate(filepath.Join(config.Directory, pki.NodeCertificateFileName), 100))
+	require.NoError(t, os.Truncate(filepath.Join(nodeConfig.Directory, pki.NodeCertificateFileName), 100))
 	require.Eventually(t, func() bool { return identity.GetState().IsStale }, time.Minute, 10*time.Millisecond)
 	require.Equal(t, initial.NodeExpiresAt, identity.GetState().NodeExpiresAt)
 
-	require.NoError(t, WriteNodeCertificate(directory, config.Directory, config.Genesis.LedgerID, config.Members[1], CertificateOptions{Validity: time.Hour}))
+	require.NoError(t, WriteNodeCertificate(directory, nodeConfig.Directory, nodeConfig.Genesis.LedgerID, nodeConfig.Members[1], CertificateOptions{Validity: time.Hour}))
 	require.Eventually(t, func() bool { return !identity.GetState().IsStale }, time.Minute, 10*time.Millisecond)
 	require.WithinDuration(t, time.Now(), identity.GetState().NodeExpiresAt, 2*time.Hour)
 }
 
 func TestRenewalKeepsHostNamesUnlessTheyAreReplaced(t *testing.T) {
 	directory := writeSecuredCluster(t, CertificateOptions{ExtraHosts: []string{"ledger.example", "192.0.2.1"}})
-	config, err := Load(GetConfigPath(directory, 2))
+	nodeConfig, err := config.Load(config.GetConfigPath(directory, 2))
 	require.NoError(t, err)
 	renewCertificate := func(options CertificateOptions) []string {
-		require.NoError(t, WriteNodeCertificate(directory, config.Directory, config.Genesis.LedgerID, config.Members[1], options))
-		return readCertificateHosts(filepath.Join(config.Directory, pki.NodeCertificateFileName))
+		require.NoError(t, WriteNodeCertificate(directory, nodeConfig.Directory, nodeConfig.Genesis.LedgerID, nodeConfig.Members[1], options))
+		return readCertificateHosts(filepath.Join(nodeConfig.Directory, pki.NodeCertificateFileName))
 	}
 	require.Equal(t, []string{"db2.example", "ledger.example", "localhost", "127.0.0.1", "192.0.2.1", "::1"}, renewCertificate(CertificateOptions{}))
 	require.Equal(t, []string{"db2.example", "localhost", "new.example", "127.0.0.1", "::1"}, renewCertificate(CertificateOptions{ExtraHosts: []string{"new.example"}}))

@@ -1,4 +1,4 @@
-package config
+package provision
 
 import (
 	"crypto/rand"
@@ -14,36 +14,28 @@ import (
 
 	"hubbard.example/ledgerkv/client"
 	"hubbard.example/ledgerkv/internal/base/durable"
+	"hubbard.example/ledgerkv/internal/server/config"
 	"hubbard.example/ledgerkv/ledger"
 )
-
-// ValidateMember returns an error unless the member's addresses are well-formed and distinct.
-func ValidateMember(member Member) error {
-	// Returning a nil *memberError directly would yield a non-nil error.
-	if err := validateMembers([]Member{member}); err != nil {
-		return err
-	}
-	return nil
-}
 
 // WriteNode creates the directory of a node that joins the cluster in
 // clusterDirectory, whose other members are peers, and returns its configuration.
 //
 // If the directory exists for the same addresses, it is kept: the cluster may
 // yet accept the key that an earlier request named.
-func WriteNode(clusterDirectory string, member Member, peers []Member, certificates CertificateOptions) (_ *Config, isNew bool, err error) {
-	genesis, err := LoadGenesis(clusterDirectory)
+func WriteNode(clusterDirectory string, member config.Member, peers []config.Member, certificates CertificateOptions) (_ *config.Config, isNew bool, err error) {
+	genesis, err := config.LoadGenesis(clusterDirectory)
 	if err != nil {
 		return nil, false, err
 	}
 	options := ClusterOptions{Name: genesis.Name, Members: append(slices.Clone(peers), member), Insecure: IsInsecureCluster(clusterDirectory)}
-	if err := validateMembers(options.Members); err != nil {
+	if err := config.ValidateMembers(options.Members...); err != nil {
 		return nil, false, fmt.Errorf("%w: %w", ErrInvalidOptions, err)
 	}
-	if options.archiveSection, err = copyArchiveSection(clusterDirectory, peers); err != nil {
+	if options.archiveSection, err = config.CopyArchiveSection(clusterDirectory, peers); err != nil {
 		return nil, false, err
 	}
-	nodeDirectory := GetNodeDirectory(clusterDirectory, member.ID)
+	nodeDirectory := config.GetNodeDirectory(clusterDirectory, member.ID)
 	if err := os.Mkdir(nodeDirectory, 0o755); errors.Is(err, fs.ErrExist) {
 		existing, err := loadUnusedNode(clusterDirectory, member)
 		return existing, false, err
@@ -60,7 +52,7 @@ func WriteNode(clusterDirectory string, member Member, peers []Member, certifica
 	if err != nil {
 		return nil, false, err
 	}
-	trust, err := readTextFile(GetTrustPath(clusterDirectory))
+	trust, err := config.ReadTextFile(config.GetTrustPath(clusterDirectory))
 	if err == nil {
 		err = writeNodeFiles(clusterDirectory, member.ID, options, signingKey, trust)
 	}
@@ -73,31 +65,31 @@ func WriteNode(clusterDirectory string, member Member, peers []Member, certifica
 	if err != nil {
 		return nil, false, err
 	}
-	created, err := Load(GetConfigPath(clusterDirectory, member.ID))
+	created, err := config.Load(config.GetConfigPath(clusterDirectory, member.ID))
 	return created, true, err
 }
 
 // IsInsecureCluster reports whether init created the cluster without TLS.
 func IsInsecureCluster(clusterDirectory string) bool {
-	_, err := os.Stat(filepath.Join(clusterDirectory, firstAdminFileName))
+	_, err := os.Stat(filepath.Join(clusterDirectory, config.FirstAdminFileName))
 	return errors.Is(err, fs.ErrNotExist)
 }
 
-func loadUnusedNode(clusterDirectory string, member Member) (*Config, error) {
-	existing, err := Load(GetConfigPath(clusterDirectory, member.ID))
+func loadUnusedNode(clusterDirectory string, member config.Member) (*config.Config, error) {
+	existing, err := config.Load(config.GetConfigPath(clusterDirectory, member.ID))
 	if err == nil {
 		if own, _ := existing.GetMember(existing.NodeID); own != member {
 			err = fmt.Errorf("it has the addresses %s and %s", own.PeerAddress, own.ClientAddress)
 		}
 	}
 	if err != nil {
-		return nil, fmt.Errorf("%s exists, but node %d is no member, so it may be deleted: %w", GetNodeDirectory(clusterDirectory, member.ID), member.ID, err)
+		return nil, fmt.Errorf("%s exists, but node %d is no member, so it may be deleted: %w", config.GetNodeDirectory(clusterDirectory, member.ID), member.ID, err)
 	}
 	return existing, nil
 }
 
 // LoadNodes returns the configuration of each node directory in clusterDirectory, in ascending order of ID.
-func LoadNodes(clusterDirectory string) (nodes []*Config, err error) {
+func LoadNodes(clusterDirectory string) (nodes []*config.Config, err error) {
 	entries, err := os.ReadDir(clusterDirectory)
 	if err != nil {
 		return nil, err
@@ -112,7 +104,7 @@ func LoadNodes(clusterDirectory string) (nodes []*Config, err error) {
 	}
 	slices.Sort(ids)
 	for _, id := range ids {
-		node, err := Load(GetConfigPath(clusterDirectory, id))
+		node, err := config.Load(config.GetConfigPath(clusterDirectory, id))
 		if err != nil {
 			return nil, err
 		}
@@ -125,7 +117,7 @@ func LoadNodes(clusterDirectory string) (nodes []*Config, err error) {
 // cluster directory has one. Lines that the operator added stay.
 func UpdateAdminEndpoints(clusterDirectory string, addedAddresses, removedAddresses []string) error {
 	path := filepath.Join(GetAdminDirectory(clusterDirectory), client.EndpointsFileName)
-	content, err := readTextFile(path)
+	content, err := config.ReadTextFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {

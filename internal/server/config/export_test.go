@@ -1,0 +1,9 @@
+package config
+
+// For the external tests, which import package provision.
+const (
+	ValidDocument = validDocument
+	MaxFileBytes  = maxFileBytes
+)
+
+var ParseRoster = parseRoster

@@ -1,0 +1,59 @@
+package config
+
+import (
+	"fmt"
+
+	"github.com/dustin/go-humanize"
+
+	"hubbard.example/ledgerkv/ledger"
+)
+
+const configTemplate = `# Node %[1]d of the ledgerkv cluster %[2]q. Keep this file in one directory with
+# trust.json and the keys. Changes take effect when the node restarts.
+format_version = %[3]d
+node_id = %[1]d
+
+# If true, both ports use plain HTTP without authentication. The ledger is still signed.
+insecure = %[4]t
+
+# A size is a byte count or a string with a unit. The defaults are shown.
+
+# Memory of the node. Whatever exceeds the default becomes cache for the store.
+# memory_budget = %[5]q
+
+# Write-ahead log kept so that a lagging node can catch up from it.
+# wal_retention = %[6]q
+
+# Stored data that the background integrity check reads each second.
+# scrub_per_second = %[7]q
+
+# The addresses at which nodes and clients reach the members that this node was
+# created with. Keep the IDs: "ledgerkv member" changes the members, and the node
+# follows. trust.json fixes the chunk size and the snapshot interval.
+`
+
+const memberTemplate = `
+[members.%d]
+peer_address = %q
+client_address = %q
+`
+
+// Template holds the values of a new config.toml.
+type Template struct {
+	NodeID      ledger.NodeID
+	ClusterName string
+	Insecure    bool
+	Members     []Member
+	// ArchiveSection comes from ArchiveOptions.FormatSection or CopyArchiveSection.
+	ArchiveSection string
+}
+
+// Format returns the content of the file.
+func (t Template) Format() []byte {
+	content := fmt.Appendf(nil, configTemplate, t.NodeID, t.ClusterName, formatVersion, t.Insecure,
+		humanize.IBytes(defaultMemoryBudgetBytes), humanize.IBytes(defaultWALRetentionBytes), humanize.IBytes(defaultScrubBytesPerSecond))
+	for _, member := range t.Members {
+		content = fmt.Appendf(content, memberTemplate, member.ID, member.PeerAddress, member.ClientAddress)
+	}
+	return append(content, t.ArchiveSection...)
+}
