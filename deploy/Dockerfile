@@ -14,7 +14,7 @@ COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
 COPY --from=build /image/ /
 USER 65532:65532
 # Mount the node's directory at /etc/ledgerkv, writable, and a directory under the
-# host's /run at /run/ledgerkv: the witness file must outlive the container, but not a reboot.
+# host's /run at /run/ledgerkv: the sync marker file must outlive the container, but not a reboot.
 VOLUME /var/lib/ledgerkv
 ENTRYPOINT ["/ledgerkv"]
 CMD ["serve", "--config", "/etc/ledgerkv/config.toml", "--data-dir", "/var/lib/ledgerkv", "--runtime-dir", "/run/ledgerkv"]

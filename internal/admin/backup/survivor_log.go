@@ -58,7 +58,7 @@ func (s *Survivor) readLog(logDirectory string) (err error) {
 	s.LastID = selectLaterID(s.ledgerID, s.logID)
 	if recovery.Damage != nil {
 		s.Damage = "its write-ahead log is damaged, and was read up to the damage"
-	} else if metadata.Disk != rejoin.DiskIntact || s.logEnd.Compare(metadata.Floor) < 0 {
+	} else if metadata.Disk != rejoin.DiskIntact || s.logEnd.Compare(metadata.MinVoteLogPosition) < 0 {
 		s.Damage = "its write-ahead log is empty, or had not yet caught up after a loss"
 	}
 	return err

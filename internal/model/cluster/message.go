@@ -6,15 +6,15 @@ type MessageKind byte
 
 // The message kinds, with the package that encodes each.
 const (
-	RaftMessage          MessageKind = iota + 1 // consensus
-	ProbeMessage                                // rejoin
-	ReportMessage                               // rejoin
-	RequestsMessage                             // forward
-	RepliesMessage                              // forward
-	ResubmitMessage                             // no body: the leader discarded its queue
-	SignatureMessage                            // replica
-	RosterMessage                               // rejoin
-	ChangeRequestMessage                        // membership
-	ChangeRefusalMessage                        // membership
-	CancelMessage                               // forward; only for a peer that supports cluster version 2
+	RaftMessage            MessageKind = iota + 1 // consensus
+	ProbeMessage                                  // rejoin
+	ReportMessage                                 // rejoin
+	RequestsMessage                               // forward
+	RepliesMessage                                // forward
+	ResubmitMessage                               // no body: the leader discarded its queue
+	SignatureMessage                              // replica
+	KnownMembershipMessage                        // rejoin
+	ChangeRequestMessage                          // membership
+	ChangeRefusalMessage                          // membership
+	CancelMessage                                 // forward; only for a peer that supports cluster version 2
 )

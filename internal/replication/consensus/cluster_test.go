@@ -92,7 +92,7 @@ func (m *testMember) startProcess() {
 	c := m.cluster
 	log, recovery, err := wal.Open(wal.Options{FS: m.disk, Directory: "wal"})
 	require.NoError(c.t, err)
-	witness, err := rejoin.OpenWitness(m.tmpfs, "witness", "boot")
+	syncMarker, err := rejoin.OpenSyncMarker(m.tmpfs, "witness", "boot")
 	require.NoError(c.t, err)
 	var genesis ledger.Genesis
 	for _, id := range c.memberIDs {
@@ -100,7 +100,7 @@ func (m *testMember) startProcess() {
 	}
 	m.tasks, m.confirmTimes = nil, nil
 	m.node, err = NewNode(Options{
-		NodeID: m.id, Membership: genesis.GetMembership(), Log: log, Recovery: recovery, Witness: witness,
+		NodeID: m.id, Membership: genesis.GetMembership(), Log: log, Recovery: recovery, SyncMarker: syncMarker,
 		HasJoined: m.hasJoined, OnJoined: func() error { m.hasJoined = true; return nil },
 		Applied: cluster.GenesisPosition,
 		Apply: func([]*raftpb.Entry) {
@@ -129,10 +129,10 @@ func (m *testMember) rebootWithDisk(disk *vfs.MemFS) {
 	m.restartWithDisk(disk)
 }
 
-func (m *testMember) isPolling() bool { return m.node.raft == nil }
+func (m *testMember) isRecovering() bool { return m.node.raft == nil }
 
 func (m *testMember) runTasks() {
-	for m.node.Flush(); len(m.tasks) > 0; m.node.Flush() {
+	for m.node.DrainReady(); len(m.tasks) > 0; m.node.DrainReady() {
 		task := m.tasks[0]
 		m.tasks = m.tasks[1:]
 		require.NoError(m.cluster.t, task()())
@@ -246,7 +246,7 @@ func (c *testCluster) runUntil(condition func() bool) bool {
 
 func (c *testCluster) waitUntilRejoined(id ledger.NodeID) {
 	c.t.Helper()
-	require.True(c.t, c.runUntil(func() bool { return !c.members[id].isPolling() }), "node_id=%d is still polling", id)
+	require.True(c.t, c.runUntil(func() bool { return !c.members[id].isRecovering() }), "node_id=%d is still recovering", id)
 }
 
 // waitForLeader returns a leader among ids, or nil.

@@ -12,41 +12,41 @@ import (
 )
 
 // inspectDisk loads the metadata and decides whether the disk is current.
-func (n *Node) inspectDisk() (verdict rejoin.Verdict, err error) {
+func (n *Node) inspectDisk() (result rejoin.DiskCheckResult, err error) {
 	recovery := n.options.Recovery
 	if n.metadata, err = rejoin.DecodeMetadata(recovery.Metadata); err != nil {
-		return rejoin.NoProof, err
+		return rejoin.DiskUnverified, err
 	}
-	verdict, err = n.options.Witness.CheckDisk(n.metadata.WriterID, recovery.Sequence)
+	result, err = n.options.SyncMarker.CheckDisk(n.metadata.WriterID, recovery.Sequence)
 	if err != nil {
-		return rejoin.NoProof, err
+		return rejoin.DiskUnverified, err
 	}
-	if verdict == rejoin.DiskIsCurrent && recovery.Damage == nil && n.metadata.Disk == rejoin.DiskIntact {
-		return verdict, nil
+	if result == rejoin.DiskIsCurrent && recovery.Damage == nil && n.metadata.Disk == rejoin.DiskIntact {
+		return result, nil
 	}
-	if recovery.Damage != nil || verdict == rejoin.DiskIsOutdated || (n.metadata.Disk == rejoin.DiskNew && n.options.HasJoined) {
+	if recovery.Damage != nil || result == rejoin.DiskIsOutdated || (n.metadata.Disk == rejoin.DiskNew && n.options.HasJoined) {
 		n.options.Logger.Warn("disk is empty, outdated or damaged; rejoining through peers", "wal_damage", recovery.Damage)
 		n.metadata.Disk = rejoin.DiskLost
 	}
 	// Revoke first: later writes raise the WAL sequence, which would make an
 	// outdated disk look current.
-	if err := n.options.Witness.Revoke(); err != nil {
-		return rejoin.NoProof, err
+	if err := n.options.SyncMarker.Revoke(); err != nil {
+		return rejoin.DiskUnverified, err
 	}
 	if n.metadata.Disk == rejoin.DiskLost {
 		if _, err := n.options.Log.Append([]wal.Update{{Metadata: n.metadata.Encode()}}); err != nil {
-			return rejoin.NoProof, fmt.Errorf("record the loss of disk contents: %w", err)
+			return rejoin.DiskUnverified, fmt.Errorf("record the loss of disk contents: %w", err)
 		}
 	}
-	return rejoin.NoProof, nil
+	return rejoin.DiskUnverified, nil
 }
 
-// claimDisk stores this start's WriterID on a current disk, which makes every
-// other copy of it outdated. The witness then also covers a write that preceded
+// persistWriterID stores this start's WriterID on a current disk, which makes every
+// other copy of it outdated. The sync marker then also covers a write that preceded
 // a crash, whose promises Raft repeats without a new sync.
-func (n *Node) claimDisk() error {
+func (n *Node) persistWriterID() error {
 	writerID := rejoin.WriterID(n.startID)
-	if err := n.options.Witness.RecordClaim(n.metadata.WriterID, writerID, n.options.Recovery.Sequence); err != nil {
+	if err := n.options.SyncMarker.RecordClaim(n.metadata.WriterID, writerID, n.options.Recovery.Sequence); err != nil {
 		return err
 	}
 	n.metadata.WriterID = writerID

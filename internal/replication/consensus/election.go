@@ -18,10 +18,10 @@ import (
 // Timing here affects availability only.
 const (
 	// The timeout is twice the commit latency plus getSilenceTimeout, extended to cover three
-	// times the worst recent lateness of the leader, which halves per latenessHalfLife. A silence
-	// beyond maxLateness is a fault: to learn from it would slow the next failover.
-	latenessHalfLife = 10 * time.Second
-	maxLateness      = 50 * time.Millisecond
+	// times the worst recent heartbeat jitter of the leader, which halves per heartbeatJitterHalfLife. A silence
+	// beyond maxHeartbeatJitter is a fault: to learn from it would slow the next failover.
+	heartbeatJitterHalfLife = 10 * time.Second
+	maxHeartbeatJitter      = 50 * time.Millisecond
 
 	minRankDelay    = 2 * time.Millisecond
 	minRoundTimeout = 20 * time.Millisecond
@@ -42,8 +42,8 @@ type electionTimer struct {
 	heartbeatInterval time.Duration
 	commitLatency     time.Duration
 
-	lateness        time.Duration
-	latenessDecayAt time.Time
+	heartbeatJitter        time.Duration
+	heartbeatJitterDecayAt time.Time
 
 	extension        timeoutExtension
 	campaignAt       time.Time
@@ -60,7 +60,7 @@ type heldVoteRequest struct {
 }
 
 func (e *electionTimer) getTimeout() time.Duration {
-	return 2*e.commitLatency + max(getSilenceTimeout(e.heartbeatInterval), e.heartbeatInterval+3*e.lateness)
+	return 2*e.commitLatency + max(getSilenceTimeout(e.heartbeatInterval), e.heartbeatInterval+3*e.heartbeatJitter)
 }
 
 // timeoutExtension lets one pause of this process extend a timeout. If every pause
@@ -82,18 +82,18 @@ func (e *electionTimer) excludePause(pause time.Duration) {
 	e.campaignAt = e.campaignAt.Add(pause)
 }
 
-func (e *electionTimer) observeSilence(silence time.Duration, now time.Time) {
-	if now.After(e.latenessDecayAt) {
-		e.lateness, e.latenessDecayAt = e.lateness/2, now.Add(latenessHalfLife)
+func (e *electionTimer) recordHeartbeatGap(silence time.Duration, now time.Time) {
+	if now.After(e.heartbeatJitterDecayAt) {
+		e.heartbeatJitter, e.heartbeatJitterDecayAt = e.heartbeatJitter/2, now.Add(heartbeatJitterHalfLife)
 	}
-	if lateness := silence - e.heartbeatInterval; lateness > e.lateness && lateness <= maxLateness {
-		e.lateness, e.latenessDecayAt = lateness, now.Add(latenessHalfLife)
+	if heartbeatJitter := silence - e.heartbeatInterval; heartbeatJitter > e.heartbeatJitter && heartbeatJitter <= maxHeartbeatJitter {
+		e.heartbeatJitter, e.heartbeatJitterDecayAt = heartbeatJitter, now.Add(heartbeatJitterHalfLife)
 	}
 }
 
 func (e *electionTimer) recordLeaderContact(leaderID ledger.NodeID, hints hints, now time.Time) {
 	if leaderID == e.leaderID {
-		e.observeSilence(now.Sub(e.contactAt), now)
+		e.recordHeartbeatGap(now.Sub(e.contactAt), now)
 	}
 	e.leaderID, e.contactAt, e.failedRoundCount, e.extension = leaderID, now, 0, timeoutExtension{}
 	e.heartbeatInterval, e.commitLatency, e.successorID = hints.heartbeatInterval, hints.commitLatency, hints.successorID
@@ -129,8 +129,8 @@ func (n *Node) advanceElection() time.Time {
 
 func (n *Node) startCampaign() {
 	n.election.hasWithdrawn = false
-	if n.isBelowFloor() {
-		n.reviewFloor()
+	if n.isBelowMinVotePosition() {
+		n.queryLogPositions()
 	} else if n.mayCampaign() {
 		_ = n.raft.Campaign()
 		n.refreshState()
@@ -138,7 +138,7 @@ func (n *Node) startCampaign() {
 }
 
 func (n *Node) mayCampaign() bool {
-	return !n.isBelowFloor() && !n.leadership.resigning
+	return !n.isBelowMinVotePosition() && !n.leadership.resigning
 }
 
 // HandleDisconnect reports that a peer's connection has closed.
@@ -201,12 +201,12 @@ func (n *Node) deferCampaign() {
 
 func (n *Node) handleVoteRequest(message *raftpb.Message) {
 	candidateLog := cluster.LogPosition{Term: ledger.Term(message.GetLogTerm()), Index: cluster.LogIndex(message.GetIndex())}
-	if candidateLog.Compare(n.metadata.Floor) < 0 {
+	if candidateLog.Compare(n.metadata.MinVoteLogPosition) < 0 {
 		return
 	}
 	n.stepRaft(message)
 	// A granted vote defers this node's own campaign, which may be due in this round.
-	n.Flush()
+	n.DrainReady()
 	// Two pre-votes that overlap would both succeed, and then split the vote.
 	// Only the candidate with the longer log, or else the lower node ID, continues.
 	if message.GetType() == raftpb.MsgPreVote && ledger.Term(message.GetTerm()) == n.state.Term+1 &&

@@ -68,7 +68,7 @@ func (n *Node) checkSnapshotNotice(message *raftpb.Message) (mayStep bool, err e
 	if ledger.Term(message.GetTerm()) < n.state.Term || cluster.LogIndex(start.GetIndex()) <= n.state.CommitIndex {
 		return true, nil
 	}
-	if n.Flush(); n.writer.pendingCount > 0 {
+	if n.DrainReady(); n.writer.pendingCount > 0 {
 		// The WAL may not show the log's end yet. The leader repeats the notice.
 		return false, nil
 	}

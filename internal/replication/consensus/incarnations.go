@@ -29,7 +29,7 @@ func (n *Node) checkIncarnations(peerID ledger.NodeID, envelope *Envelope) (bool
 	known := n.metadata.Incarnations
 	isPeriodic := envelope.message.GetType() == raftpb.MsgHeartbeat || envelope.message.GetType() == raftpb.MsgPreVote
 	if incarnations[n.options.NodeID] < known[n.options.NodeID] && isPeriodic {
-		// The sender missed this node's poll. A response without a term or a
+		// The sender missed this node's recovery query. A response without a term or a
 		// read context acknowledges nothing, and carries the incarnations.
 		n.sendRaftMessage(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: new(uint64(n.options.NodeID)), To: new(uint64(peerID)), Term: new(uint64(ledger.GenesisID.Term))})
 	}
@@ -43,7 +43,7 @@ func (n *Node) learnIncarnations(incarnations rejoin.Incarnations) error {
 		return nil
 	}
 	// What Raft has produced so far is addressed to the earlier incarnations.
-	n.Flush()
+	n.DrainReady()
 	raised := n.metadata.Incarnations.Merge(incarnations)
 	n.incarnationEncoding = nil
 	if slices.Contains(raised, n.options.NodeID) {
@@ -52,13 +52,13 @@ func (n *Node) learnIncarnations(incarnations rejoin.Incarnations) error {
 	n.submitWrite(&logWrite{update: wal.Update{Metadata: n.metadata.Encode()}})
 	n.election.heldVoteRequests = nil
 	for _, peerID := range raised {
-		n.discountPromises(peerID)
+		n.resetPeerVotesAndProgress(peerID)
 	}
 	return nil
 }
 
-// discountPromises forgets a peer's acknowledgements and votes.
-func (n *Node) discountPromises(peerID ledger.NodeID) {
+// resetPeerVotesAndProgress forgets a peer's acknowledgements and votes.
+func (n *Node) resetPeerVotesAndProgress(peerID ledger.NodeID) {
 	switch n.state.Role {
 	case cluster.RoleCandidate:
 		// A new campaign starts with an empty tally.

@@ -28,7 +28,7 @@ type outboundMessage struct {
 type logWrite struct {
 	update wal.Update
 	// certifies is nonzero on the write that stores a WriterID: from then on the
-	// witness vouches for that writer.
+	// sync marker records that writer ID.
 	certifies rejoin.WriterID
 	messages  []outboundMessage
 	responses []*raftpb.Message
@@ -42,10 +42,10 @@ func (w *logWrite) hasUpdate() bool {
 
 // logWriter group-commits: one sync covers everything queued during the previous one.
 type logWriter struct {
-	log     *wal.Log
-	witness *rejoin.Witness
-	network Network
-	queue   stage.Queue[*logWrite]
+	log        *wal.Log
+	syncMarker *rejoin.SyncMarker
+	network    Network
+	queue      stage.Queue[*logWrite]
 
 	// Owned by the Log stage while a write is pending.
 	writerID rejoin.WriterID
@@ -77,7 +77,7 @@ func (n *Node) submitWrite(write *logWrite) {
 }
 
 // writeGroup runs on the Log stage. The order is the protocol: sync, then the
-// witness, then the votes and acknowledgements.
+// sync marker, then the votes and acknowledgements.
 func (w *logWriter) writeGroup(writes []*logWrite) error {
 	if w.failure == nil {
 		w.failure = w.syncUpdates(writes)
@@ -110,12 +110,12 @@ func (w *logWriter) syncUpdates(writes []*logWrite) error {
 			return err
 		}
 		// After a failed sync the page cache may show data that the disk lacks.
-		return errors.Join(err, w.witness.Revoke())
+		return errors.Join(err, w.syncMarker.Revoke())
 	}
 	if w.writerID == 0 {
 		return nil
 	}
-	return w.witness.RecordSync(w.writerID, sequence)
+	return w.syncMarker.RecordSync(w.writerID, sequence)
 }
 
 func sendMessages(network Network, messages []outboundMessage) {

@@ -14,8 +14,8 @@ import (
 )
 
 // A node has two views of the members. Raft uses the membership of the applied
-// log. A rejoin uses the roster, which changes as soon as a handover is
-// appended, so that whoever acknowledged a handover reports it to every poll.
+// log. A rejoin uses the known membership, which changes as soon as a handover is
+// appended, so that whoever acknowledged a handover reports it to every recovery query.
 
 // ErrRemoved reports that this node is no longer a member. It must not serve again.
 var ErrRemoved = errors.New("this node was removed from the cluster")
@@ -26,7 +26,7 @@ var ErrRemoved = errors.New("this node was removed from the cluster")
 // The entry is a configuration change, so that no node campaigns while it knows
 // the entry to be committed and has not applied it.
 func (n *Node) ProposeHandover(term ledger.Term, next *ledger.Membership, payload []byte) (cluster.LogIndex, error) {
-	context := append(rejoin.Roster{Current: next, Previous: n.membership}.AppendEncoding(nil), payload...)
+	context := append(rejoin.KnownMembership{Current: next, Previous: n.membership}.AppendEncoding(nil), payload...)
 	return n.appendProposal(term, len(payload), func() error {
 		return n.raft.ProposeConfChange(&raftpb.ConfChange{Type: raftpb.ConfChangeUpdateNode.Enum(), Context: context})
 	})
@@ -38,20 +38,20 @@ func GetPayload(entry *raftpb.Entry) ([]byte, error) {
 	return payload, err
 }
 
-func decodeEntry(entry *raftpb.Entry) (roster rejoin.Roster, payload []byte, err error) {
+func decodeEntry(entry *raftpb.Entry) (knownMembership rejoin.KnownMembership, payload []byte, err error) {
 	if entry.GetType() == raftpb.EntryNormal {
-		return roster, entry.Data, nil
+		return knownMembership, entry.Data, nil
 	}
 	var change raftpb.ConfChange
 	if err = proto.Unmarshal(entry.Data, &change); err == nil {
 		decoder := codec.NewDecoder(change.Context)
-		roster, payload = rejoin.ReadRoster(&decoder), decoder.ReadRemainder()
+		knownMembership, payload = rejoin.ReadKnownMembership(&decoder), decoder.ReadRemainder()
 		err = decoder.Finish()
 	}
 	if err != nil {
-		return rejoin.Roster{}, nil, fmt.Errorf("decode the configuration change at log index %d: %w", entry.GetIndex(), err)
+		return rejoin.KnownMembership{}, nil, fmt.Errorf("decode the configuration change at log index %d: %w", entry.GetIndex(), err)
 	}
-	return roster, payload, nil
+	return knownMembership, payload, nil
 }
 
 // ApplyMembership switches Raft to the membership that follows the applied one.

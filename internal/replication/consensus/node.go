@@ -37,7 +37,7 @@ const (
 
 var (
 	// ErrSuperseded reports that peers know a later incarnation of this node.
-	// The node must restart and poll them.
+	// The node must restart and query them.
 	ErrSuperseded = errors.New("peers know a later incarnation of this node")
 	// ErrNotLeader reports a proposal from a term in which this node does not lead.
 	ErrNotLeader = errors.New("not the leader")
@@ -54,15 +54,15 @@ type Options struct {
 	NodeID ledger.NodeID
 	// Membership is that of the committed store. It need not include NodeID.
 	Membership *ledger.Membership
-	// Rosters are those that the node knows besides the one in its WAL.
-	Rosters []rejoin.Roster
-	// OnRoster receives the roster at the start, unless it is zero, and each
+	// KnownMemberships are those that the node knows besides the one in its WAL.
+	KnownMemberships []rejoin.KnownMembership
+	// OnKnownMembership receives the known membership at the start, unless it is zero, and each
 	// newer one once it is durable. An error stops the node.
-	OnRoster func(rejoin.Roster) error
+	OnKnownMembership func(rejoin.KnownMembership) error
 
-	Log      *wal.Log
-	Recovery wal.Recovery
-	Witness  *rejoin.Witness
+	Log        *wal.Log
+	Recovery   wal.Recovery
+	SyncMarker *rejoin.SyncMarker
 	// HasJoined is set if this node has been a member before, on any disk.
 	HasJoined bool
 	// OnJoined runs on the loop once the node may vote. An error stops it.
@@ -100,22 +100,22 @@ type Node struct {
 	now        time.Time
 	clock      *ledgerclock.Clock
 
-	// Exactly one of raft and poll is set, except while the poll's result is being synced.
-	raft *raft.RawNode
-	poll *rejoin.Poll
-	// floorReview starts when a node below its floor finds no leader.
-	floorReview *rejoin.FloorReview
+	// Exactly one of raft and recovery query is set, except while the recovery query's result is being synced.
+	raft          *raft.RawNode
+	recoveryQuery *rejoin.RecoveryQuery
+	// logPositionQuery starts when a node below its minimum vote position finds no leader.
+	logPositionQuery *rejoin.LogPositionQuery
 
 	metadata rejoin.Metadata
 	// incarnationEncoding caches metadata.Incarnations; nil after a change.
-	incarnationEncoding []byte
-	hardState           *raftpb.HardState
-	nextProbeAt         time.Time
-	nextRosterAt        time.Time
-	forceRejoin         bool
+	incarnationEncoding   []byte
+	hardState             *raftpb.HardState
+	nextProbeAt           time.Time
+	nextKnownMembershipAt time.Time
+	forceRejoin           bool
 
 	state State
-	// lastPosition is the end of the log, written or not, as of the last Flush.
+	// lastPosition is the end of the log, written or not, as of the last DrainReady.
 	lastPosition   cluster.LogPosition
 	appliedIndex   cluster.LogIndex
 	pendingApplies []pendingApply
@@ -141,8 +141,8 @@ type pendingApply struct {
 	startedAt time.Time
 }
 
-// NewNode starts as a follower if the witness proves the disk current, and
-// polls its peers otherwise.
+// NewNode starts as a follower if the sync marker proves the disk current, and
+// queries its peers otherwise.
 func NewNode(options Options, now time.Time) (*Node, error) {
 	n := &Node{
 		options:      options,
@@ -151,32 +151,32 @@ func NewNode(options Options, now time.Time) (*Node, error) {
 		now:          now,
 		clock:        ledgerclock.New(options.NodeID),
 		appliedIndex: options.Applied.Index,
-		writer:       logWriter{log: options.Log, witness: options.Witness, network: options.Network},
+		writer:       logWriter{log: options.Log, syncMarker: options.SyncMarker, network: options.Network},
 	}
-	verdict, err := n.inspectDisk()
+	result, err := n.inspectDisk()
 	if err != nil {
 		return nil, err
 	}
-	for _, roster := range options.Rosters {
-		if roster.IsNewerThan(n.metadata.Roster) {
-			n.metadata.Roster = roster
+	for _, knownMembership := range options.KnownMemberships {
+		if knownMembership.IsNewerThan(n.metadata.KnownMembership) {
+			n.metadata.KnownMembership = knownMembership
 		}
 	}
-	if err := n.publishRoster(n.metadata.Roster); err != nil {
+	if err := n.publishKnownMembership(n.metadata.KnownMembership); err != nil {
 		return nil, err
 	}
 	if err := n.alignLogWithStore(); err != nil {
 		return nil, err
 	}
 	n.state = State{Role: cluster.RoleRecovering, Term: ledger.Term(n.hardState.GetTerm())}
-	if verdict == rejoin.DiskIsCurrent {
-		if err := n.claimDisk(); err != nil {
+	if result == rejoin.DiskIsCurrent {
+		if err := n.persistWriterID(); err != nil {
 			return nil, err
 		}
 		return n, n.startRaft()
 	}
 	peerIDs := slices.DeleteFunc(n.membership.GetVoterIDs(), func(id ledger.NodeID) bool { return id == options.NodeID })
-	n.poll = rejoin.NewPoll(options.NodeID, peerIDs, &n.metadata, options.Random)
+	n.recoveryQuery = rejoin.NewRecoveryQuery(options.NodeID, peerIDs, &n.metadata, options.Random)
 	return n, nil
 }
 
@@ -222,7 +222,7 @@ func (n *Node) GetState() State {
 	return n.state
 }
 
-// GetLastPosition returns the end of the log as of the last Flush or Propose.
+// GetLastPosition returns the end of the log as of the last DrainReady or Propose.
 func (n *Node) GetLastPosition() cluster.LogPosition {
 	return n.lastPosition
 }
@@ -251,7 +251,7 @@ func (n *Node) refreshState() {
 		n.state.Role = cluster.RoleLeader
 	case status.RaftState != raft.StateFollower:
 		n.state.Role = cluster.RoleCandidate
-	case n.isBelowFloor(), n.writer.syncedPosition.Compare(n.metadata.Floor) < 0:
+	case n.isBelowMinVotePosition(), n.writer.syncedPosition.Compare(n.metadata.MinVoteLogPosition) < 0:
 		// An operator may take the next disk once this one has caught up, so that must be durable.
 		n.state.Role = cluster.RoleRecovering
 	case !n.membership.IsVoter(n.options.NodeID):
@@ -286,7 +286,7 @@ func (n *Node) appendProposal(term ledger.Term, payloadBytes int, propose func()
 		return 0, fmt.Errorf("append to the Raft log: %w", err)
 	}
 	// Sending now lets followers work on this batch while the next is evaluated.
-	n.Flush()
+	n.DrainReady()
 	n.recordProposal(payloadBytes)
 	return n.lastPosition.Index, nil
 }
@@ -318,11 +318,11 @@ func (n *Node) SetTime(now time.Time, wallTime ledger.Timestamp, pause time.Dura
 
 // CheckTimers acts on the timers that are due and returns when the next one is.
 func (n *Node) CheckTimers() time.Time {
-	n.announceRoster()
+	n.announceKnownMembership()
 	n.advanceApplyLag()
 	switch {
 	case n.raft == nil:
-		return n.advancePoll()
+		return n.advanceRecoveryQuery()
 	case n.state.Role == cluster.RoleLeader:
 		return n.advanceLeadership()
 	default:
@@ -335,11 +335,11 @@ func (n *Node) DescribeRecovery() string {
 	switch {
 	case !n.isAdded():
 		return fmt.Sprintf("waiting to hear from a member that node %d has been added to the cluster", n.options.NodeID)
-	case n.poll != nil:
-		return n.poll.DescribeWait(n.getReport(0))
+	case n.recoveryQuery != nil:
+		return n.recoveryQuery.DescribeWait(n.getReport(0))
 	case n.raft == nil:
 		return "recording the result of its rejoin"
 	default:
-		return fmt.Sprintf("catching up: its log ends at %v and must reach %v", n.writer.syncedPosition, n.metadata.Floor)
+		return fmt.Sprintf("catching up: its log ends at %v and must reach %v", n.writer.syncedPosition, n.metadata.MinVoteLogPosition)
 	}
 }

@@ -19,9 +19,9 @@ type acknowledgement struct {
 	sentAt   time.Time
 }
 
-// Flush hands Raft's output to the network, the Log stage and the caller's
+// DrainReady hands Raft's output to the network, the Log stage and the caller's
 // Apply. It reports whether there was any.
-func (n *Node) Flush() (hadOutput bool) {
+func (n *Node) DrainReady() (hadOutput bool) {
 	for n.raft != nil && n.raft.HasReady() {
 		hadOutput = true
 		n.processReady(n.raft.Ready())
@@ -99,7 +99,7 @@ func (n *Node) addStorageAppend(write *logWrite, message *raftpb.Message) {
 	if voteChanged || len(message.Entries) > 0 {
 		write.update.HardState = n.hardState
 	}
-	n.addRosterToWrite(write)
+	n.addKnownMembershipToWrite(write)
 	if len(message.Entries) > 0 {
 		n.lastPosition = getEndPosition(message.Entries)
 	}

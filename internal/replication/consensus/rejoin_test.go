@@ -39,13 +39,13 @@ func TestMajorityServesAfterProcessCrashes(t *testing.T) {
 	c.requireEntrySurvives(c.commitEntry(3, 4, 5))
 }
 
-func TestFloorPreventsLeaderWithoutCommittedEntry(t *testing.T) {
+func TestMinVotePositionPreventsLeaderWithoutCommittedEntry(t *testing.T) {
 	c := startCluster(t, 5)
 	oldDisk := c.members[3].copyDisk()
 	c.connectOnly(1, 2, 3)
 	position := c.commitEntry(1, 2, 3)
 	c.members[3].rebootWithDisk(oldDisk)
-	c.isDelivered = func(message testMessage) bool { return message.isBetween(3, 4, 5) || isPollMessage(message) }
+	c.isDelivered = func(message testMessage) bool { return message.isBetween(3, 4, 5) || isRecoveryMessage(message) }
 	c.waitUntilRejoined(3)
 	require.Nil(t, c.waitForLeader(3, 4, 5))
 	c.requireEntrySurvives(position)
@@ -83,20 +83,20 @@ func TestForgottenAcknowledgementDoesNotCommit(t *testing.T) {
 	}
 }
 
-func TestWitnessCoversWriteThatPrecededCrash(t *testing.T) {
+func TestSyncMarkerCoversWriteThatPrecededCrash(t *testing.T) {
 	member := startCluster(t, 3).members[2]
 	oldDisk := member.copyDisk()
-	// The process crashes after this sync, before it updates the witness.
+	// The process crashes after this sync, before it updates the sync marker.
 	_, err := member.node.options.Log.Append([]wal.Update{{HardState: member.node.hardState}})
 	require.NoError(t, err)
 	member.restartWithDisk(member.copyDisk())
-	require.False(t, member.isPolling())
+	require.False(t, member.isRecovering())
 
 	member.restartWithDisk(oldDisk)
-	require.True(t, member.isPolling())
+	require.True(t, member.isRecovering())
 }
 
-func TestWitnessRefusesDiskOfAbortedPoll(t *testing.T) {
+func TestSyncMarkerRefusesDiskOfAbortedRecoveryQuery(t *testing.T) {
 	c := startCluster(t, 3)
 	member := c.members[3]
 	for range 20 {
@@ -116,13 +116,13 @@ func TestWitnessRefusesDiskOfAbortedPoll(t *testing.T) {
 	c.commitEntry(c.memberIDs...)
 	require.Equal(t, abortedIncarnation, member.node.metadata.Incarnations[3])
 	member.restartWithDisk(abortedDisk)
-	require.True(t, member.isPolling())
+	require.True(t, member.isRecovering())
 }
 
 func TestProbeTellsPeerThatItIsSuperseded(t *testing.T) {
 	c := startCluster(t, 5)
 	position := c.commitEntry(c.memberIDs...)
-	// Only node 2 received the probe of an aborted poll of node 1.
+	// Only node 2 received the probe of an aborted recovery query of node 1.
 	require.NoError(t, c.members[2].node.HandleProbe(1, rejoin.Probe{Incarnation: 9}))
 	c.members[2].runTasks()
 	c.messages = nil
@@ -132,9 +132,9 @@ func TestProbeTellsPeerThatItIsSuperseded(t *testing.T) {
 	c.requireEntrySurvives(position)
 }
 
-func TestCandidateLearnsIncarnationsFromNodesBelowFloor(t *testing.T) {
+func TestCandidateLearnsIncarnationsFromNodesBelowMinVotePosition(t *testing.T) {
 	c := startCluster(t, 5)
-	c.isDelivered = func(message testMessage) bool { return isPollMessage(message) && message.isBetween(1, 2, 3, 4) }
+	c.isDelivered = func(message testMessage) bool { return isRecoveryMessage(message) && message.isBetween(1, 2, 3, 4) }
 	for _, id := range []ledger.NodeID{3, 4} {
 		c.members[id].rebootWithDisk(vfs.NewCrashableMem())
 		c.waitUntilRejoined(id)
@@ -144,10 +144,10 @@ func TestCandidateLearnsIncarnationsFromNodesBelowFloor(t *testing.T) {
 	c.commitEntry(3, 4, 5)
 }
 
-func TestFloorThatNoDiskHoldsIsLowered(t *testing.T) {
+func TestMinVotePositionThatNoDiskHoldsIsLowered(t *testing.T) {
 	c := startCluster(t, 3)
 	position := c.commitEntry(c.memberIDs...)
-	c.isDelivered = isPollMessage
+	c.isDelivered = isRecoveryMessage
 	_, err := c.members[1].node.Propose(position.Term, []byte("uncommitted"))
 	require.NoError(t, err)
 	for _, id := range []ledger.NodeID{2, 3} {
@@ -159,12 +159,12 @@ func TestFloorThatNoDiskHoldsIsLowered(t *testing.T) {
 	c.requireEntrySurvives(position)
 }
 
-func TestFloorBlocksUntilForcedAfterSuccessiveLossesOfMajority(t *testing.T) {
+func TestMinVotePositionBlocksUntilForcedAfterSuccessiveLossesOfMajority(t *testing.T) {
 	c := startCluster(t, 3)
 	position := c.commitEntry(c.memberIDs...)
 	c.connectOnly(1, 2)
 	c.commitEntry(1, 2)
-	c.isDelivered = isPollMessage
+	c.isDelivered = isRecoveryMessage
 	for _, id := range []ledger.NodeID{2, 1} {
 		c.members[id].rebootWithDisk(vfs.NewCrashableMem())
 		c.waitUntilRejoined(id)
@@ -177,6 +177,6 @@ func TestFloorBlocksUntilForcedAfterSuccessiveLossesOfMajority(t *testing.T) {
 	c.requireEntrySurvives(position)
 }
 
-func isPollMessage(message testMessage) bool {
+func isRecoveryMessage(message testMessage) bool {
 	return cluster.MessageKind(message.payload[0]) != cluster.RaftMessage
 }

@@ -9,7 +9,7 @@ import (
 	"hubbard.example/ledgerkv/internal/model/cluster"
 )
 
-var sampleMetadata = Metadata{Disk: DiskIntact, WriterID: 1 << 63, Certified: 3, Floor: cluster.LogPosition{Term: 7, Index: 300}, FloorCoversLoss: true, Incarnations: Incarnations{1: 4, 5: 200}}
+var sampleMetadata = Metadata{Disk: DiskIntact, WriterID: 1 << 63, Certified: 3, MinVoteLogPosition: cluster.LogPosition{Term: 7, Index: 300}, MinVoteCoversLoss: true, Incarnations: Incarnations{1: 4, 5: 200}}
 
 func FuzzDecodeMetadata(f *testing.F) {
 	codectest.FuzzDecoder(f, sampleMetadata, func(metadata Metadata) []byte { return metadata.Encode() }, DecodeMetadata)
@@ -20,7 +20,7 @@ func FuzzDecodeProbe(f *testing.F) {
 }
 
 func FuzzDecodeReport(f *testing.F) {
-	sample := Report{Nonce: 1 << 63, Polling: true, StartID: 77, Term: 9, LogEnd: cluster.LogPosition{Term: 6, Index: 250}, Metadata: sampleMetadata}
+	sample := Report{Nonce: 1 << 63, Recovering: true, StartID: 77, Term: 9, LogEnd: cluster.LogPosition{Term: 6, Index: 250}, Metadata: sampleMetadata}
 	codectest.FuzzDecoder(f, sample, func(report Report) []byte { return report.Encode()[1:] }, DecodeReport)
 }
 

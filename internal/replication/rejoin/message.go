@@ -10,12 +10,12 @@ import (
 
 // Probe asks a peer for a Report.
 type Probe struct {
-	// Nonce is fresh for each round of each poll, so a delayed report never counts.
+	// Nonce is fresh for each round of each recovery query, so a delayed report never counts.
 	Nonce uint64
 	// Incarnation is the number to register, or 0 in the first phase.
 	Incarnation Incarnation
 	// RecipientIncarnation is the highest that the sender knows of the
-	// recipient. The poll discards the report of an earlier one.
+	// recipient. The recovery query discards the report of an earlier one.
 	RecipientIncarnation Incarnation
 }
 
@@ -39,26 +39,26 @@ func DecodeProbe(body []byte) (Probe, error) {
 // that it reports are durable.
 type Report struct {
 	Nonce uint64
-	// Polling is set if the sender cannot vouch for its disk either.
-	Polling bool
+	// Recovering is set if the sender has not verified its disk either.
+	Recovering bool
 	// StartID is random for each start of the sender.
 	StartID uint64
 	Term    ledger.Term
 	LogEnd  cluster.LogPosition
-	// Metadata is the sender's, with Floor raised to LogEnd.
+	// Metadata is the sender's, with MinVoteLogPosition raised to LogEnd.
 	Metadata
 }
 
 // IsKnownIncomplete reports whether the sender knows that its disk lost data,
 // and has not regained it.
 func (r *Report) IsKnownIncomplete() bool {
-	return r.Disk != DiskIntact || r.FloorCoversLoss && r.LogEnd != r.Floor
+	return r.Disk != DiskIntact || r.MinVoteCoversLoss && r.LogEnd != r.MinVoteLogPosition
 }
 
 // Encode returns the message.
 func (r *Report) Encode() []byte {
 	buffer := codec.AppendUvarint([]byte{byte(cluster.ReportMessage)}, r.Nonce)
-	buffer = codec.AppendUvarint(codec.AppendBool(buffer, r.Polling), r.StartID)
+	buffer = codec.AppendUvarint(codec.AppendBool(buffer, r.Recovering), r.StartID)
 	return r.appendFields(appendPosition(codec.AppendUvarint(buffer, r.Term), r.LogEnd))
 }
 
@@ -66,12 +66,12 @@ func (r *Report) Encode() []byte {
 func DecodeReport(body []byte) (Report, error) {
 	decoder := codec.NewDecoder(body)
 	report := Report{
-		Nonce:    decoder.ReadUvarint(),
-		Polling:  decoder.ReadBool(),
-		StartID:  decoder.ReadUvarint(),
-		Term:     ledger.Term(decoder.ReadUvarint()),
-		LogEnd:   readPosition(&decoder),
-		Metadata: readMetadata(&decoder),
+		Nonce:      decoder.ReadUvarint(),
+		Recovering: decoder.ReadBool(),
+		StartID:    decoder.ReadUvarint(),
+		Term:       ledger.Term(decoder.ReadUvarint()),
+		LogEnd:     readPosition(&decoder),
+		Metadata:   readMetadata(&decoder),
 	}
 	if err := decoder.Finish(); err != nil {
 		return Report{}, fmt.Errorf("decode rejoin report: %w", err)

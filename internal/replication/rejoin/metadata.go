@@ -1,19 +1,19 @@
 // Package rejoin keeps a node with an empty, old or damaged disk from breaking
 // a vote or an acknowledgement that it has forgotten.
 //
-// A node that holds a Witness for its disk restarts as in plain Raft. Any other
-// node runs a Poll, and takes no part in Raft until that completes. The poll
+// A node that holds a SyncMarker for its disk restarts as in plain Raft. Any other
+// node runs a RecoveryQuery, and takes no part in Raft until that completes. The recovery query
 // gives it three values:
 //
 //  1. A new Incarnation, registered with its peers. Every Raft message carries
 //     the sender's Incarnations, so whoever could complete a majority with a
 //     forgotten promise first learns to discard that promise.
 //  2. A term in which it casts no vote, at least that of any vote that counted.
-//  3. A floor, at least every entry whose acknowledgement counted. It neither
-//     campaigns with nor votes for a log below the floor. A FloorReview lowers
-//     a floor that no disk holds any more.
+//  3. A minimum vote position, at least every entry whose acknowledgement counted. It neither
+//     campaigns with nor votes for a log below the minimum vote position. A LogPositionQuery lowers
+//     a minimum vote position that no disk holds any more.
 //
-// It also gives the newest Roster, and needs a quorum of each voter set in that.
+// It also gives the newest KnownMembership, and needs a quorum of each voter set in that.
 //
 // docs/guarantees.md gives the argument.
 package rejoin
@@ -87,7 +87,7 @@ const (
 	DiskNew DiskState = iota
 	// DiskLost is known to lack something that the node may have promised.
 	DiskLost
-	// DiskIntact shows no loss. Without a witness it may still be an old copy.
+	// DiskIntact shows no loss. Without a sync marker it may still be an old copy.
 	DiskIntact
 )
 
@@ -96,14 +96,14 @@ type Metadata struct {
 	Disk DiskState
 	// WriterID names the last start that could make promises from this disk.
 	WriterID WriterID
-	// Certified is the incarnation of the last poll that completed on this disk.
-	// Unlike the number of an aborted poll, it is never used again.
-	Certified Incarnation
-	Floor     cluster.LogPosition
-	// FloorCoversLoss is set if the disk was known to lack data when it adopted Floor.
-	FloorCoversLoss bool
-	Incarnations    Incarnations
-	Roster          Roster
+	// Certified is the incarnation of the last recovery query that completed on this disk.
+	// Unlike the number of an aborted recovery query, it is never used again.
+	Certified          Incarnation
+	MinVoteLogPosition cluster.LogPosition
+	// MinVoteCoversLoss is set if the disk was known to lack data when it adopted MinVoteLogPosition.
+	MinVoteCoversLoss bool
+	Incarnations      Incarnations
+	KnownMembership   KnownMembership
 }
 
 // Encode returns the stored form.
@@ -130,8 +130,8 @@ func DecodeMetadata(encoding []byte) (Metadata, error) {
 func (m *Metadata) appendFields(buffer []byte) []byte {
 	buffer = codec.AppendUvarint(append(buffer, byte(m.Disk)), m.WriterID)
 	buffer = codec.AppendUvarint(buffer, m.Certified)
-	buffer = codec.AppendBool(appendPosition(buffer, m.Floor), m.FloorCoversLoss)
-	return m.Roster.AppendEncoding(m.Incarnations.AppendEncoding(buffer))
+	buffer = codec.AppendBool(appendPosition(buffer, m.MinVoteLogPosition), m.MinVoteCoversLoss)
+	return m.KnownMembership.AppendEncoding(m.Incarnations.AppendEncoding(buffer))
 }
 
 func readMetadata(decoder *codec.Decoder) Metadata {
@@ -140,13 +140,13 @@ func readMetadata(decoder *codec.Decoder) Metadata {
 		decoder.Fail("unknown disk state %d", disk)
 	}
 	return Metadata{
-		Disk:            disk,
-		WriterID:        WriterID(decoder.ReadUvarint()),
-		Certified:       Incarnation(decoder.ReadUvarint()),
-		Floor:           readPosition(decoder),
-		FloorCoversLoss: decoder.ReadBool(),
-		Incarnations:    ReadIncarnations(decoder),
-		Roster:          ReadRoster(decoder),
+		Disk:               disk,
+		WriterID:           WriterID(decoder.ReadUvarint()),
+		Certified:          Incarnation(decoder.ReadUvarint()),
+		MinVoteLogPosition: readPosition(decoder),
+		MinVoteCoversLoss:  decoder.ReadBool(),
+		Incarnations:       ReadIncarnations(decoder),
+		KnownMembership:    ReadKnownMembership(decoder),
 	}
 }
 

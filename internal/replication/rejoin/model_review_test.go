@@ -7,7 +7,7 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// modelReviewReport is the part of a Report that a FloorReview reads.
+// modelReviewReport is the part of a Report that a LogPositionQuery reads.
 type modelReviewReport struct {
 	received, isIncomplete bool
 	startID, logEndTerm    uint8
@@ -20,17 +20,17 @@ type modelReview struct {
 	hasEndedRound    bool
 }
 
-func (n *modelNode) isBelowFloor() bool { return n.log.getLastTerm() < n.floorTerm }
+func (n *modelNode) isBelowMinVotePosition() bool { return n.log.getLastTerm() < n.minVoteTerm }
 
 // countsAsOutdated applies the fault model that a review needs: a lost disk
-// counts until its node has caught up, not only until its poll completes.
+// counts until its node has caught up, not only until its recovery query completes.
 func (n *modelNode) countsAsOutdated() bool {
-	return n.outdated || n.hasLostDisk && n.isBelowFloor()
+	return n.outdated || n.hasLostDisk && n.isBelowMinVotePosition()
 }
 
 func (n *modelNode) getReviewReport() Report {
 	return Report{StartID: uint64(n.startID), LogEnd: getTermPosition(n.log.getLastTerm()), Metadata: Metadata{
-		Disk: n.disk, Floor: getTermPosition(max(n.floorTerm, n.log.getLastTerm())), FloorCoversLoss: n.floorCoversLoss,
+		Disk: n.disk, MinVoteLogPosition: getTermPosition(max(n.minVoteTerm, n.log.getLastTerm())), MinVoteCoversLoss: n.minVoteCoversLoss,
 	}}
 }
 
@@ -38,9 +38,9 @@ func getTermPosition(term uint8) cluster.LogPosition {
 	return cluster.LogPosition{Term: ledger.Term(term)}
 }
 
-// loadReview rebuilds the production FloorReview of a node. Its nonce is 0.
-func (m *model) loadReview(stored *modelReview, index int) *FloorReview {
-	review := &FloorReview{random: m.random, reports: map[ledger.NodeID]Report{}, previousReports: map[ledger.NodeID]Report{}}
+// loadReview rebuilds the production LogPositionQuery of a node. Its nonce is 0.
+func (m *model) loadReview(stored *modelReview, index int) *LogPositionQuery {
+	review := &LogPositionQuery{random: m.random, reports: map[ledger.NodeID]Report{}, previousReports: map[ledger.NodeID]Report{}}
 	for peer := range m.nodeCount {
 		if peer == index {
 			continue
@@ -61,7 +61,7 @@ func (m *model) loadReview(stored *modelReview, index int) *FloorReview {
 	return review
 }
 
-func packReview(review *FloorReview) (packed modelReview) {
+func packReview(review *LogPositionQuery) (packed modelReview) {
 	for peerID, report := range review.reports {
 		packed.reports[peerID-1] = modelReviewReport{
 			received: true, isIncomplete: report.IsKnownIncomplete(), startID: uint8(report.StartID), logEndTerm: uint8(report.LogEnd.Term),
@@ -74,10 +74,10 @@ func packReview(review *FloorReview) (packed modelReview) {
 }
 
 // exchangeReviewProbe delivers a review's probe and its report. As in package
-// consensus, a review starts below the floor and ends only when it completes.
+// consensus, a review starts below the minimum vote position and ends only when it completes.
 func (m *model) exchangeReviewProbe(s *modelState, index, peer int) bool {
 	node := &s.nodes[index]
-	if node.role == rolePolling || node.review.reports[peer].received || node.review == (modelReview{}) && !node.isBelowFloor() {
+	if node.role == roleRecovering || node.review.reports[peer].received || node.review == (modelReview{}) && !node.isBelowMinVotePosition() {
 		return false
 	}
 	if next := slices.IndexFunc(m.reviewOrder, func(peer int) bool { return !node.review.reports[peer].received }); next >= 0 && m.reviewOrder[next] != peer {
@@ -94,8 +94,8 @@ func (m *model) exchangeReviewProbe(s *modelState, index, peer int) bool {
 		if m.removedRule == ruleReviewSimultaneous {
 			review.previousReports = review.reports
 		}
-		if floor, complete := review.EndRound(node.getReviewReport()); complete {
-			node.floorTerm, node.review = min(node.floorTerm, uint8(floor.Term)), modelReview{}
+		if minVotePosition, complete := review.EndRound(node.getReviewReport()); complete {
+			node.minVoteTerm, node.review = min(node.minVoteTerm, uint8(minVotePosition.Term)), modelReview{}
 			return true
 		}
 	}

@@ -9,13 +9,13 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// The model is a minimal Raft around the production Poll, FloorReview and Incarnations.
+// The model is a minimal Raft around the production RecoveryQuery, LogPositionQuery and Incarnations.
 //
 // A leader appends one entry, so a log is a set of terms. A request is delivered
 // while its sender campaigns or leads, any number of times or never. A vote or
 // an acknowledgement can stay in flight. A report arrives with its probe, and
-// the poll holds it for any length of time. Every step is durable, so a process
-// crash with a witness equals a node that takes no step.
+// the recovery query holds it for any length of time. Every step is durable, so a process
+// crash with a sync marker equals a node that takes no step.
 const (
 	maxModelNodes = 5
 	genesisLog    = termSet(1 << 1)
@@ -56,39 +56,39 @@ const (
 	roleFollower modelRole = iota
 	roleCandidate
 	roleLeader
-	rolePolling
+	roleRecovering
 )
 
-// modelReport is the part of a Report that a Poll reads after AddReport.
+// modelReport is the part of a Report that a RecoveryQuery reads after AddReport.
 type modelReport struct {
-	received, polling                     bool
-	disk                                  DiskState
-	startID, term, floorTerm, incarnation uint8
+	received, recovering                    bool
+	disk                                    DiskState
+	startID, term, minVoteTerm, incarnation uint8
 }
 
-type modelPoll struct {
+type modelRecoveryQuery struct {
 	incarnation uint8
 	reports     [maxModelNodes]modelReport
-	// previousStartIDs is 0 for a peer that was not polling in the previous round.
+	// previousStartIDs is 0 for a peer that was not recovering in the previous round.
 	previousStartIDs [maxModelNodes]uint8
 }
 
 type modelNode struct {
-	role            modelRole
-	term, floorTerm uint8
-	votedFor        nodeSet
-	log             termSet
+	role              modelRole
+	term, minVoteTerm uint8
+	votedFor          nodeSet
+	log               termSet
 	// supporters holds a candidate's votes or a leader's acknowledgements.
 	supporters nodeSet
 	known      modelIncarnations
 	disk       DiskState
 	startID    uint8
-	// outdated is set from a disk loss until the poll completes; see countsAsOutdated.
+	// outdated is set from a disk loss until the recovery query completes; see countsAsOutdated.
 	outdated bool
-	poll     modelPoll
+	query    modelRecoveryQuery
 	// The remaining fields stay zero in a search without reviewers.
-	floorCoversLoss, hasLostDisk bool
-	review                       modelReview
+	minVoteCoversLoss, hasLostDisk bool
+	review                         modelReview
 }
 
 // modelResponse is a vote for a candidate or an acknowledgement for a leader.
@@ -128,13 +128,13 @@ func (s *modelState) findViolation() string {
 type rule string
 
 const (
-	ruleFloor        rule = "floor"
-	ruleNoVote       rule = "no vote in the adopted term"
-	ruleRelay        rule = "relay"
-	ruleDiscount     rule = "discounting"
-	ruleDropStale    rule = "dropping stale responses"
-	ruleQuorumSize   rule = "quorum size"
-	ruleSimultaneous rule = "simultaneous reports"
+	ruleMinVotePosition rule = "floor"
+	ruleNoVote          rule = "no vote in the adopted term"
+	ruleRelay           rule = "relay"
+	ruleDiscount        rule = "discounting"
+	ruleDropStale       rule = "dropping stale responses"
+	ruleQuorumSize      rule = "quorum size"
+	ruleSimultaneous    rule = "simultaneous reports"
 
 	ruleReviewLogEnds      rule = "the peers' log ends in a review"
 	ruleReviewSimultaneous rule = "simultaneous reports in a review"
@@ -178,16 +178,16 @@ func (m *model) getInitialState() (state modelState) {
 
 func (m *model) startCampaign(s *modelState, index int, term uint8) bool {
 	node := &s.nodes[index]
-	if node.role == rolePolling || term <= node.term || node.isBelowFloor() {
+	if node.role == roleRecovering || term <= node.term || node.isBelowMinVotePosition() {
 		return false
 	}
 	node.role, node.term, node.votedFor, node.supporters = roleCandidate, term, 1<<index, 1<<index
 	return true
 }
 
-func (m *model) startPoll(s *modelState, index int) {
+func (m *model) startRecoveryQuery(s *modelState, index int) {
 	node := &s.nodes[index]
-	node.role, node.supporters, node.poll, node.review = rolePolling, 0, modelPoll{}, modelReview{}
+	node.role, node.supporters, node.query, node.review = roleRecovering, 0, modelRecoveryQuery{}, modelReview{}
 	node.startID++
 }
 
@@ -201,7 +201,7 @@ func (m *model) injectFault(s *modelState, index int, kind faultKind) bool {
 	if kind == faultEmptyDisk {
 		node.disk, node.known = DiskLost, modelIncarnations{}
 	}
-	m.startPoll(s, index)
+	m.startRecoveryQuery(s, index)
 	s.faultCount++
 	outdatedCount := 0
 	for index := range s.nodes {
@@ -222,7 +222,7 @@ func (m *model) learnIncarnations(s *modelState, index int, other modelIncarnati
 	for _, raisedID := range known.Merge(other.expandToMap()) {
 		switch {
 		case raisedID == getNodeID(index):
-			m.startPoll(s, index)
+			m.startRecoveryQuery(s, index)
 		case m.removedRule == ruleDiscount:
 		case node.role == roleCandidate:
 			node.role, node.supporters = roleFollower, 0
@@ -236,7 +236,7 @@ func (m *model) learnIncarnations(s *modelState, index int, other modelIncarnati
 // receiveEnvelope reports whether a message is between current incarnations.
 func (m *model) receiveEnvelope(s *modelState, sender, recipient int, known modelIncarnations) bool {
 	node := &s.nodes[recipient]
-	if node.role == rolePolling {
+	if node.role == roleRecovering {
 		return false
 	}
 	learned := known
@@ -246,19 +246,19 @@ func (m *model) receiveEnvelope(s *modelState, sender, recipient int, known mode
 	}
 	m.learnIncarnations(s, recipient, learned)
 	isCurrent := known[sender] == node.known[sender] && known[recipient] == node.known[recipient]
-	return node.role != rolePolling && (isCurrent || m.removedRule == ruleDropStale)
+	return node.role != roleRecovering && (isCurrent || m.removedRule == ruleDropStale)
 }
 
 // deliverRequest delivers a vote request or an append, and returns the positive response, if any.
 func (m *model) deliverRequest(s *modelState, senderIndex, recipientIndex int) modelResponse {
 	sender, node := &s.nodes[senderIndex], &s.nodes[recipientIndex]
 	if !m.receiveEnvelope(s, senderIndex, recipientIndex, sender.known) {
-		if node.role != rolePolling {
+		if node.role != roleRecovering {
 			m.receiveEnvelope(s, recipientIndex, senderIndex, node.known)
 		}
 		return modelResponse{}
 	}
-	if sender.term < node.term || (sender.role == roleCandidate && sender.log.getLastTerm() < node.floorTerm) {
+	if sender.term < node.term || (sender.role == roleCandidate && sender.log.getLastTerm() < node.minVoteTerm) {
 		return modelResponse{}
 	}
 	if sender.term > node.term {
@@ -298,56 +298,56 @@ func (m *model) deliverResponse(s *modelState, response modelResponse) {
 
 func (m *model) getReport(s *modelState, index int) modelReport {
 	node := &s.nodes[index]
-	report := modelReport{received: true, disk: node.disk, term: node.term, floorTerm: max(node.floorTerm, node.log.getLastTerm()), incarnation: node.known[index]}
-	if node.role == rolePolling {
-		report.polling, report.startID = true, node.startID
+	report := modelReport{received: true, disk: node.disk, term: node.term, minVoteTerm: max(node.minVoteTerm, node.log.getLastTerm()), incarnation: node.known[index]}
+	if node.role == roleRecovering {
+		report.recovering, report.startID = true, node.startID
 	}
 	return report
 }
 
 func (r modelReport) expandToReport(index int) Report {
-	return Report{Polling: r.polling, StartID: uint64(r.startID), Term: ledger.Term(r.term), Metadata: Metadata{
-		Disk:         r.disk,
-		Floor:        cluster.LogPosition{Term: ledger.Term(r.floorTerm)},
-		Incarnations: Incarnations{getNodeID(index): Incarnation(r.incarnation)},
+	return Report{Recovering: r.recovering, StartID: uint64(r.startID), Term: ledger.Term(r.term), Metadata: Metadata{
+		Disk:               r.disk,
+		MinVoteLogPosition: cluster.LogPosition{Term: ledger.Term(r.minVoteTerm)},
+		Incarnations:       Incarnations{getNodeID(index): Incarnation(r.incarnation)},
 	}}
 }
 
-// loadPoll rebuilds the production Poll of a node.
-func (m *model) loadPoll(node *modelNode, index int) *Poll {
-	poll := &Poll{
+// loadRecoveryQuery rebuilds the production RecoveryQuery of a node.
+func (m *model) loadRecoveryQuery(node *modelNode, index int) *RecoveryQuery {
+	query := &RecoveryQuery{
 		nodeID: getNodeID(index), random: m.random, metadata: &Metadata{Incarnations: node.known.expandToMap()},
-		probe:   Probe{Incarnation: Incarnation(node.poll.incarnation)},
+		probe:   Probe{Incarnation: Incarnation(node.query.incarnation)},
 		reports: map[ledger.NodeID]Report{}, previousReports: map[ledger.NodeID]Report{},
 	}
 	for peer := range m.nodeCount {
 		if peer != index {
-			poll.peerIDs = append(poll.peerIDs, getNodeID(peer))
+			query.peerIDs = append(query.peerIDs, getNodeID(peer))
 		}
-		if report := node.poll.reports[peer]; report.received {
-			poll.reports[getNodeID(peer)] = report.expandToReport(peer)
+		if report := node.query.reports[peer]; report.received {
+			query.reports[getNodeID(peer)] = report.expandToReport(peer)
 		}
-		if startID := node.poll.previousStartIDs[peer]; startID != 0 {
-			poll.previousReports[getNodeID(peer)] = Report{StartID: uint64(startID)}
+		if startID := node.query.previousStartIDs[peer]; startID != 0 {
+			query.previousReports[getNodeID(peer)] = Report{StartID: uint64(startID)}
 		}
 	}
-	return poll
+	return query
 }
 
-func packPoll(poll *Poll) modelPoll {
-	packed := modelPoll{incarnation: uint8(poll.probe.Incarnation)}
-	for peerID, report := range poll.reports {
+func packRecoveryQuery(query *RecoveryQuery) modelRecoveryQuery {
+	packed := modelRecoveryQuery{incarnation: uint8(query.probe.Incarnation)}
+	for peerID, report := range query.reports {
 		stored := &packed.reports[peerID-1]
 		*stored = modelReport{
-			received: true, polling: report.Polling, disk: report.Disk, startID: uint8(report.StartID),
-			term: uint8(report.Term), floorTerm: uint8(report.Floor.Term), incarnation: uint8(report.Incarnations[peerID]),
+			received: true, recovering: report.Recovering, disk: report.Disk, startID: uint8(report.StartID),
+			term: uint8(report.Term), minVoteTerm: uint8(report.MinVoteLogPosition.Term), incarnation: uint8(report.Incarnations[peerID]),
 		}
 		if packed.incarnation == 0 {
 			// The first phase reads the term only for DiskNew, which the model lacks.
-			stored.term, stored.floorTerm = 0, 0
+			stored.term, stored.minVoteTerm = 0, 0
 		}
 	}
-	for peerID, report := range poll.previousReports {
+	for peerID, report := range query.previousReports {
 		packed.previousStartIDs[peerID-1] = uint8(report.StartID)
 	}
 	return packed
@@ -355,8 +355,8 @@ func packPoll(poll *Poll) modelPoll {
 
 // deliverProbe registers incarnation with peer, and reports whether peer answers.
 func (m *model) deliverProbe(s *modelState, index, peer int, incarnation uint8) bool {
-	if s.nodes[peer].role != rolePolling && s.nodes[index].known[peer] > s.nodes[peer].known[peer] {
-		m.startPoll(s, peer)
+	if s.nodes[peer].role != roleRecovering && s.nodes[index].known[peer] > s.nodes[peer].known[peer] {
+		m.startRecoveryQuery(s, peer)
 		return false
 	}
 	registration := s.nodes[peer].known
@@ -365,38 +365,38 @@ func (m *model) deliverProbe(s *modelState, index, peer int, incarnation uint8) 
 	return true
 }
 
-// exchangeProbe delivers a probe and its report, and advances the poll.
+// exchangeProbe delivers a probe and its report, and advances the recovery query.
 func (m *model) exchangeProbe(s *modelState, index, peer int) bool {
 	node := &s.nodes[index]
-	if stored := node.poll.reports[peer]; stored.received && !stored.polling {
+	if stored := node.query.reports[peer]; stored.received && !stored.recovering {
 		return false
 	}
-	if !m.deliverProbe(s, index, peer, node.poll.incarnation) {
+	if !m.deliverProbe(s, index, peer, node.query.incarnation) {
 		return true
 	}
 
-	poll := m.loadPoll(node, index)
+	query := m.loadRecoveryQuery(node, index)
 	report := m.getReport(s, peer).expandToReport(peer)
 	report.Incarnations = s.nodes[peer].known.expandToMap()
-	poll.AddReport(getNodeID(peer), report)
+	query.AddReport(getNodeID(peer), report)
 	if m.removedRule == ruleSimultaneous {
-		poll.previousReports = poll.reports
+		query.previousReports = query.reports
 	}
 	own := m.getReport(s, index).expandToReport(index)
-	complete := poll.Advance(own, m.removedRule == ruleQuorumSize && poll.countCurrentReports() >= poll.getToleratedCount())
-	node.known, node.poll = packIncarnations(poll.metadata.Incarnations), packPoll(poll)
+	complete := query.Advance(own, m.removedRule == ruleQuorumSize && query.countCurrentReports() >= query.getToleratedCount())
+	node.known, node.query = packIncarnations(query.metadata.Incarnations), packRecoveryQuery(query)
 	if m.removedRule == ruleSimultaneous {
-		node.poll.previousStartIDs = [maxModelNodes]uint8{}
+		node.query.previousStartIDs = [maxModelNodes]uint8{}
 	}
 	if !complete {
 		return true
 	}
-	term, floor := poll.GetResult(own)
-	node.floorCoversLoss = m.reviewers != 0 && new(node.getReviewReport()).IsKnownIncomplete()
-	node.role, node.disk, node.outdated, node.poll = roleFollower, DiskIntact, false, modelPoll{}
-	node.term, node.votedFor, node.floorTerm = uint8(term), 1<<index, uint8(floor.Term)
-	if m.removedRule == ruleFloor {
-		node.floorTerm = 0
+	term, minVotePosition := query.GetResult(own)
+	node.minVoteCoversLoss = m.reviewers != 0 && new(node.getReviewReport()).IsKnownIncomplete()
+	node.role, node.disk, node.outdated, node.query = roleFollower, DiskIntact, false, modelRecoveryQuery{}
+	node.term, node.votedFor, node.minVoteTerm = uint8(term), 1<<index, uint8(minVotePosition.Term)
+	if m.removedRule == ruleMinVotePosition {
+		node.minVoteTerm = 0
 	}
 	if m.removedRule == ruleNoVote {
 		node.votedFor = 0

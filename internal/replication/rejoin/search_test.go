@@ -28,9 +28,9 @@ type bounds struct {
 	faultKinds   []faultKind
 	// One response at a time, from a node of delayedSenders, may stay in flight.
 	delayedSenders nodeSet
-	// The polls of stalledPollers make no progress.
-	stalledPollers nodeSet
-	// Only reviewers review their floor.
+	// The recovery queries of stalledQueries make no progress.
+	stalledQueries nodeSet
+	// Only reviewers review their minimum vote position.
 	reviewers nodeSet
 	// reviewOrder, unless nil, is the only order in which peers answer each round of a review.
 	reviewOrder []int
@@ -41,21 +41,21 @@ var (
 	oldDisks  = []faultKind{faultOldDisk}
 
 	threeNodes = bounds{nodeCount: 3, candidates: []nodeSet{2: 0b111, 3: 0b111}, faultTargets: []nodeSet{0b100}, faultKinds: allFaults, delayedSenders: 0b111}
-	// A second fault can interrupt the first poll, on the same node or another.
+	// A second fault can interrupt the first recovery query, on the same node or another.
 	threeNodesTwoFaults = bounds{nodeCount: 3, candidates: []nodeSet{2: 0b001, 3: 0b010}, faultTargets: []nodeSet{0b100, 0b111}, faultKinds: allFaults}
 	fiveNodesOneTerm    = bounds{nodeCount: 5, candidates: []nodeSet{2: 0b00011}, faultTargets: []nodeSet{0b00100}, faultKinds: oldDisks, delayedSenders: 0b00100}
 	fiveNodesTwoTerms   = bounds{nodeCount: 5, candidates: []nodeSet{2: 0b00001, 3: 0b00010}, faultTargets: []nodeSet{0b00100}, faultKinds: oldDisks}
 	// Each of the three replicas of a committed entry loses it in turn.
 	fiveNodesThreeLosses = bounds{
 		nodeCount: 5, initialReplicas: 0b00111, candidates: []nodeSet{3: 0b01000},
-		faultTargets: []nodeSet{0b001, 0b010, 0b100}, faultKinds: oldDisks, stalledPollers: 0b100,
+		faultTargets: []nodeSet{0b001, 0b010, 0b100}, faultKinds: oldDisks, stalledQueries: 0b100,
 	}
-	// A reboot adopts an uncommitted entry as the floor, and its holder may then lose it.
+	// A reboot adopts an uncommitted entry as the minimum vote position, and its holder may then lose it.
 	threeNodesReview = bounds{nodeCount: 3, candidates: []nodeSet{2: 0b001, 3: 0b110}, faultTargets: []nodeSet{0b100, 0b011}, faultKinds: allFaults, reviewers: 0b100}
 	// A committed entry can move to a peer that has reported, and leave those that have not.
 	fiveNodesReview = bounds{
 		nodeCount: 5, initialReplicas: 0b00111, initialLeader: 0b00100, candidates: []nodeSet{3: 0b01000},
-		faultTargets: []nodeSet{0b001, 0b010, 0b100}, faultKinds: oldDisks, stalledPollers: 0b100, reviewers: 0b001, reviewOrder: []int{3, 4, 1, 2},
+		faultTargets: []nodeSet{0b001, 0b010, 0b100}, faultKinds: oldDisks, stalledQueries: 0b100, reviewers: 0b001, reviewOrder: []int{3, 4, 1, 2},
 	}
 )
 
@@ -71,10 +71,10 @@ type search struct {
 	visited   map[uint64]struct{}
 	path      []searchStep
 	violation string
-	// hasRejoined is set once a poll completes after the last fault.
+	// hasRejoined is set once a recovery query completes after the last fault.
 	hasRejoined bool
-	// hasLoweredFloor is set once a review lowers a floor.
-	hasLoweredFloor bool
+	// hasLoweredMinVotePosition is set once a review lowers a minimum vote position.
+	hasLoweredMinVotePosition bool
 }
 
 func runSearch(t *testing.T, limits bounds, removedRule rule) *search {
@@ -96,7 +96,7 @@ func (s *search) expandState(state *modelState) {
 	next := new(modelState)
 	tryStep := func(step searchStep, apply func() (enabled bool)) {
 		if *next = *state; s.violation == "" && apply() {
-			if int(state.faultCount) == len(s.faultTargets) && state.nodes[step.node].role == rolePolling && next.nodes[step.node].role != rolePolling {
+			if int(state.faultCount) == len(s.faultTargets) && state.nodes[step.node].role == roleRecovering && next.nodes[step.node].role != roleRecovering {
 				s.hasRejoined = true
 			}
 			s.visitState(next, step)
@@ -125,16 +125,16 @@ func (s *search) expandState(state *modelState) {
 		}
 		for peer := range s.nodeCount {
 			if peer != index && s.reviewers.hasNode(index) {
-				tryStep(searchStep{"review the floor with", index, peer}, func() bool {
+				tryStep(searchStep{"review the minimum vote position with", index, peer}, func() bool {
 					enabled := s.exchangeReviewProbe(next, index, peer)
-					s.hasLoweredFloor = s.hasLoweredFloor || next.nodes[index].floorTerm < state.nodes[index].floorTerm
+					s.hasLoweredMinVotePosition = s.hasLoweredMinVotePosition || next.nodes[index].minVoteTerm < state.nodes[index].minVoteTerm
 					return enabled
 				})
 			}
 			switch role := state.nodes[index].role; {
 			case peer == index || role == roleFollower:
-			case role == rolePolling:
-				tryStep(searchStep{"probe", index, peer}, func() bool { return !s.stalledPollers.hasNode(index) && s.exchangeProbe(next, index, peer) })
+			case role == roleRecovering:
+				tryStep(searchStep{"probe", index, peer}, func() bool { return !s.stalledQueries.hasNode(index) && s.exchangeProbe(next, index, peer) })
 			default:
 				tryStep(searchStep{"send a request to", index, peer}, func() bool {
 					s.deliverResponse(next, s.deliverRequest(next, index, peer))
@@ -180,9 +180,9 @@ func requireNoViolation(t *testing.T, cases map[string]bounds) {
 		t.Run(name, func(t *testing.T) {
 			result := runSearch(t, limits, "")
 			require.Empty(t, result.violation, result.formatPath())
-			require.True(t, result.hasRejoined, "no poll completes after the last fault")
-			// A floor can be lowered only if it is uncommitted, which initialReplicas excludes.
-			require.Equal(t, limits.reviewers != 0 && limits.initialReplicas == 0, result.hasLoweredFloor, "whether a review lowers a floor")
+			require.True(t, result.hasRejoined, "no recovery query completes after the last fault")
+			// A minimum vote position can be lowered only if it is uncommitted, which initialReplicas excludes.
+			require.Equal(t, limits.reviewers != 0 && limits.initialReplicas == 0, result.hasLoweredMinVotePosition, "whether a review lowers a minimum vote position")
 		})
 	}
 }
@@ -228,7 +228,7 @@ func TestSearchFindsViolationWithoutRule(t *testing.T) {
 		limits      bounds
 		expected    string
 	}{
-		{ruleFloor, threeNodes, lostEntry},
+		{ruleMinVotePosition, threeNodes, lostEntry},
 		{ruleNoVote, threeNodes, twoLeaders},
 		{ruleQuorumSize, threeNodesTwoFaults, twoLeaders},
 		{ruleQuorumSize, fiveNodesOneTerm, twoLeaders},

@@ -144,7 +144,7 @@ func (r *Replica) verifyCheckpoint(note []byte) error {
 
 func (r *Replica) completeApply(result *applyResult) {
 	r.applied, r.checkpoint = result.position, result.checkpoint
-	r.followMembership(result)
+	r.applyMembership(result)
 	r.compaction.appliedAt = r.now
 	for _, flush := range result.flushes {
 		r.scheduleFlush(flush)

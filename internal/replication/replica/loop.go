@@ -38,20 +38,20 @@ func (r *Replica) RunRound(now time.Time, wallTime ledger.Timestamp, events []st
 			}
 			return time.Time{}, err
 		}
-		r.followConsensus()
+		r.handleStateChange()
 	}
 	for {
 		r.wakeAt = r.consensus.CheckTimers()
-		r.followConsensus()
+		r.handleStateChange()
 		r.advanceForwarder()
 		r.advanceHeldChanges()
 		r.advanceSequencer()
 		r.advanceReads()
 		r.advanceLedgerWrites()
 		r.shrinkLogIfIdle()
-		// Flush can step Raft and confirm reads, which the steps above must see.
+		// DrainReady can step Raft and confirm reads, which the steps above must see.
 		before := r.consensus.GetState()
-		r.consensus.Flush()
+		r.consensus.DrainReady()
 		if r.consensus.GetState() == before && !r.reads.hasAnswerableRound(r.applied.Log.Index) {
 			return r.wakeAt, nil
 		}
@@ -64,9 +64,9 @@ func (r *Replica) wakeBy(deadline time.Time) {
 	}
 }
 
-// followConsensus rolls the sequencer back whenever the term changes or
+// handleStateChange rolls the sequencer back whenever the term changes or
 // leadership begins or ends, in every role.
-func (r *Replica) followConsensus() {
+func (r *Replica) handleStateChange() {
 	state, previous := r.consensus.GetState(), r.observed
 	r.observed = state
 	if state.Term != previous.Term || (state.Role == cluster.RoleLeader) != (previous.Role == cluster.RoleLeader) {

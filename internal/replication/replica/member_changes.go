@@ -147,7 +147,7 @@ func (r *Replica) isBeingRemoved() bool {
 func (r *Replica) transferLeadership(successorID ledger.NodeID) {
 	if state := &r.coordinator; !r.now.Before(state.nextTransferAt) && r.consensus.TransferLeadership(successorID) {
 		state.nextTransferAt = r.now.Add(transferInterval)
-		r.followConsensus()
+		r.handleStateChange()
 	}
 }
 

@@ -44,8 +44,8 @@ func (r *Replica) applyMembershipRecords(entry *raftpb.Entry, result *applyResul
 	return nil
 }
 
-// followMembership brings consensus up to the applied membership.
-func (r *Replica) followMembership(result *applyResult) {
+// applyMembership brings consensus up to the applied membership.
+func (r *Replica) applyMembership(result *applyResult) {
 	for _, next := range result.memberships {
 		r.options.Logger.Info("membership changed", "version", next.Version, "voter_ids", next.GetVoterIDs(), "member_count", len(next.Nodes))
 		r.consensus.ApplyMembership(next)
@@ -54,25 +54,25 @@ func (r *Replica) followMembership(result *applyResult) {
 		// The next step needs signatures.
 		r.verifier, r.signatures.nextRequestAt = result.verifier, r.now
 	}
-	r.consensus.LearnRoster(r.getAppliedRoster())
+	r.consensus.LearnKnownMembership(r.getAppliedKnownMembership())
 }
 
-func (r *Replica) getAppliedRoster() rejoin.Roster {
+func (r *Replica) getAppliedKnownMembership() rejoin.KnownMembership {
 	current := r.verifier.GetMembership()
 	switch {
 	case current.Version == ledger.GenesisID.Version:
-		return rejoin.Roster{}
+		return rejoin.KnownMembership{}
 	case r.isMembershipSettled():
-		return rejoin.Roster{Current: current}
+		return rejoin.KnownMembership{Current: current}
 	}
-	return rejoin.Roster{Current: current, Previous: r.verifier.GetSigningMembership(current.Version)}
+	return rejoin.KnownMembership{Current: current, Previous: r.verifier.GetSigningMembership(current.Version)}
 }
 
-func (r *Replica) handleRoster(roster rejoin.Roster) error {
-	if node, found := roster.Current.GetNode(r.nodeID); found && node.PublicKey != r.options.Signer.GetPublicKey() {
+func (r *Replica) handleKnownMembership(knownMembership rejoin.KnownMembership) error {
+	if node, found := knownMembership.Current.GetNode(r.nodeID); found && node.PublicKey != r.options.Signer.GetPublicKey() {
 		return fmt.Errorf("node %d was added to the cluster with another signing key; start it from the directory that the successful `ledgerkv member add` wrote", r.nodeID)
 	}
-	return r.options.OnRoster(roster)
+	return r.options.OnKnownMembership(knownMembership)
 }
 
 func (r *Replica) proposeHandover(term ledger.Term, payload []byte) (cluster.LogIndex, error) {

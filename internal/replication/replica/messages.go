@@ -44,7 +44,7 @@ func (r *Replica) DecodeMessage(peerID ledger.NodeID, message []byte) (stage.Eve
 	case cluster.SignatureMessage:
 		signature, err := r.decodeSignature(peerID, body)
 		return stage.NewEvent(func() { r.addSignature(peerID, signature) }), err
-	case cluster.RosterMessage:
+	case cluster.KnownMembershipMessage:
 		announcement, err := rejoin.DecodeAnnouncement(body)
 		return stage.NewEvent(func() { r.consensus.HandleAnnouncement(announcement) }), err
 	case cluster.ChangeRequestMessage:

@@ -40,13 +40,13 @@ type Options struct {
 	// BatchInterval is that of sequencer.Options.
 	BatchInterval time.Duration
 
-	// Witness, HasJoined and OnJoined are those of consensus.Options.
-	Witness   *rejoin.Witness
-	HasJoined bool
-	OnJoined  func() error
-	// Roster is the last one that OnRoster received, on any disk.
-	Roster   rejoin.Roster
-	OnRoster func(rejoin.Roster) error
+	// SyncMarker, HasJoined and OnJoined are those of consensus.Options.
+	SyncMarker *rejoin.SyncMarker
+	HasJoined  bool
+	OnJoined   func() error
+	// KnownMembership is the last one that OnKnownMembership received, on any disk.
+	KnownMembership   rejoin.KnownMembership
+	OnKnownMembership func(rejoin.KnownMembership) error
 	// GetAddresses returns the configured addresses of a member of the genesis record.
 	GetAddresses func(ledger.NodeID) (peerAddress, clientAddress string)
 
@@ -136,22 +136,22 @@ func Open(options Options, now time.Time) (_ *Replica, err error) {
 	}
 	r.compaction = compaction{appliedAt: now, flushIndex: r.applied.Log.Index, flushAt: now}
 	r.consensus, err = consensus.NewNode(consensus.Options{
-		NodeID:      r.nodeID,
-		Membership:  r.verifier.GetMembership(),
-		Rosters:     []rejoin.Roster{options.Roster, r.getAppliedRoster()},
-		OnRoster:    r.handleRoster,
-		Log:         r.log,
-		Recovery:    recovery,
-		Witness:     options.Witness,
-		HasJoined:   options.HasJoined,
-		OnJoined:    options.OnJoined,
-		Applied:     r.applied.Log,
-		Apply:       r.scheduleApply,
-		OnReadIndex: r.reads.confirmRound,
-		Network:     options.Network,
-		Scheduler:   options.Scheduler,
-		Random:      options.Random,
-		Logger:      options.Logger,
+		NodeID:            r.nodeID,
+		Membership:        r.verifier.GetMembership(),
+		KnownMemberships:  []rejoin.KnownMembership{options.KnownMembership, r.getAppliedKnownMembership()},
+		OnKnownMembership: r.handleKnownMembership,
+		Log:               r.log,
+		Recovery:          recovery,
+		SyncMarker:        options.SyncMarker,
+		HasJoined:         options.HasJoined,
+		OnJoined:          options.OnJoined,
+		Applied:           r.applied.Log,
+		Apply:             r.scheduleApply,
+		OnReadIndex:       r.reads.confirmRound,
+		Network:           options.Network,
+		Scheduler:         options.Scheduler,
+		Random:            options.Random,
+		Logger:            options.Logger,
 	}, now)
 	if err != nil {
 		return nil, err

@@ -27,7 +27,7 @@ func (r *Replica) advanceSequencer() {
 	if !r.sequencer.IsActive() {
 		// The store must reflect the whole log: the entries inherited from
 		// earlier leaders, and this leader's own from before a rollback.
-		r.consensus.Flush()
+		r.consensus.DrainReady()
 		if r.applied.Log != r.consensus.GetLastPosition() {
 			return
 		}

@@ -92,7 +92,7 @@ func (r *Replica) checkRoot(expected ledger.Checkpoint, agreedVersion ledger.Ver
 func (r *Replica) Close(cause error) error {
 	var errs []error
 	if errors.Is(cause, consensus.ErrSuperseded) {
-		errs = append(errs, r.options.Witness.Revoke())
+		errs = append(errs, r.options.SyncMarker.Revoke())
 	}
 	if r.log != nil {
 		errs = append(errs, r.log.Close())

@@ -33,8 +33,8 @@ type Config struct {
 	// Members includes this node and is in ascending order of ID. It lists the
 	// members when the node was created; ListNodes gives the current ones.
 	Members []Member
-	// Roster and IsRemoved are what the node had learned when it last ran.
-	Roster    rejoin.Roster
+	// KnownMembership and IsRemoved are what the node had learned when it last ran.
+	Roster    rejoin.KnownMembership
 	IsRemoved bool
 	// Insecure selects plain HTTP without authentication on both ports.
 	Insecure            bool

@@ -6,4 +6,4 @@ const (
 	MaxFileBytes  = maxFileBytes
 )
 
-var ParseRoster = parseRoster
+var ParseKnownMembership = parseKnownMembership

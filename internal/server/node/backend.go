@@ -19,7 +19,7 @@ func (n *Node) getInstance() (*instance, error) {
 	if current := n.instance.Load(); current != nil {
 		return current, n.repairs.checkStore()
 	}
-	return nil, fmt.Errorf("%w: %s", cluster.ErrUnavailable, *n.outage.Load())
+	return nil, fmt.Errorf("%w: %s", cluster.ErrUnavailable, *n.unavailableReason.Load())
 }
 
 // SubmitRequests implements service.Backend.
@@ -136,7 +136,7 @@ func (n *Node) getReplicaStatus() replica.Status {
 	if status.Role = cluster.RoleRecovering; n.members.reportsRemoval.Load() {
 		status.Role = cluster.RoleRemoved
 	}
-	status.Detail = *n.outage.Load()
+	status.Detail = *n.unavailableReason.Load()
 	return status
 }
 

@@ -11,7 +11,7 @@ func readBootID() (string, error) {
 }
 
 // getVolatileDirectory is on disk, as macOS mounts no tmpfs. The boot ID still
-// invalidates the witness at a reboot.
+// invalidates the sync marker at a reboot.
 func getVolatileDirectory() string {
 	return os.TempDir()
 }

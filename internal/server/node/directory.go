@@ -27,7 +27,7 @@ const (
 // outside the data directory in order to detect its loss.
 type dataDirectory struct {
 	identity   *identityFile
-	witness    *rejoin.Witness
+	syncMarker *rejoin.SyncMarker
 	hasJoined  bool
 	joinedPath string
 	closers    []io.Closer
@@ -57,7 +57,7 @@ func openDataDirectory(options Options) (_ *dataDirectory, err error) {
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("check whether this node has joined before: %w", err)
 	}
-	return d, d.openWitness(options)
+	return d, d.openSyncMarker(options)
 }
 
 func (d *dataDirectory) lockFile(path, description string) error {
@@ -69,7 +69,7 @@ func (d *dataDirectory) lockFile(path, description string) error {
 	return nil
 }
 
-func (d *dataDirectory) openWitness(options Options) error {
+func (d *dataDirectory) openSyncMarker(options Options) error {
 	directory := options.RuntimeDirectory
 	if directory == "" {
 		directory = filepath.Join(getVolatileDirectory(), fmt.Sprintf("ledgerkv-%d", os.Geteuid()))
@@ -77,7 +77,7 @@ func (d *dataDirectory) openWitness(options Options) error {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return fmt.Errorf("create the runtime directory: %w", err)
 	}
-	// Whoever can replace the witness can make an old disk look current.
+	// Whoever can replace the sync marker can make an old disk look current.
 	if info, err := os.Stat(directory); err != nil {
 		return fmt.Errorf("inspect the runtime directory: %w", err)
 	} else if owner := int(info.Sys().(*syscall.Stat_t).Uid); owner != os.Geteuid() && owner != 0 {
@@ -91,10 +91,10 @@ func (d *dataDirectory) openWitness(options Options) error {
 	if err := d.lockFile(path+".lock", fmt.Sprintf("the identity of node %d", options.Config.NodeID)); err != nil {
 		return err
 	}
-	if d.witness, err = rejoin.OpenWitness(vfs.Default, path+".witness", bootID); err != nil {
+	if d.syncMarker, err = rejoin.OpenSyncMarker(vfs.Default, path+".witness", bootID); err != nil {
 		return err
 	}
-	d.closers = append(d.closers, d.witness)
+	d.closers = append(d.closers, d.syncMarker)
 	return nil
 }
 

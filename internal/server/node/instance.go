@@ -66,11 +66,11 @@ func (n *Node) runReplica(ctx context.Context) error {
 		Store:             storeOptions,
 		WALRetentionBytes: n.config.WALRetentionBytes,
 		BatchInterval:     n.options.BatchInterval,
-		Witness:           n.directory.witness,
+		SyncMarker:        n.directory.syncMarker,
 		HasJoined:         n.directory.hasJoined,
 		OnJoined:          n.directory.markJoined,
-		Roster:            n.members.view.Load().roster,
-		OnRoster:          n.followRoster,
+		KnownMembership:   n.members.view.Load().knownMembership,
+		OnKnownMembership: n.updatePeers,
 		GetAddresses:      n.getConfiguredAddresses,
 		Network:           n.transport,
 		GetPeerBuild:      n.transport.GetPeerBuild,
@@ -101,7 +101,7 @@ func (n *Node) runReplica(ctx context.Context) error {
 	workers.Go(func() { n.archive.archiveLedger(workerContext, current) })
 	workers.Go(func() { current.expireScans(workerContext) })
 	err = current.runLoop(ctx)
-	n.setOutage("reopening its data directory")
+	n.setUnavailableReason("reopening its data directory")
 	n.instance.Store(nil)
 	stopWorkers()
 	workers.Wait()

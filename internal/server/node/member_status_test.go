@@ -19,8 +19,8 @@ func TestStatusListsALeavingMemberUntilItsRemovalIsSettled(t *testing.T) {
 	n := &Node{config: &config.Config{NodeID: 2}}
 	n.transport = transport.Start(transport.Options{NodeID: 2, Listener: listener, Logger: slog.New(slog.DiscardHandler)})
 	defer func() { require.NoError(t, n.transport.Close()) }()
-	listIDs := func(roster rejoin.Roster) (ids []ledger.NodeID) {
-		n.storeRoster(roster)
+	listIDs := func(knownMembership rejoin.KnownMembership) (ids []ledger.NodeID) {
+		n.storeKnownMembership(knownMembership)
 		for _, status := range n.listMemberStatuses() {
 			ids = append(ids, status.ID)
 		}
@@ -29,6 +29,6 @@ func TestStatusListsALeavingMemberUntilItsRemovalIsSettled(t *testing.T) {
 
 	previous := &ledger.Membership{HighestID: 2, Nodes: []ledger.Node{{Member: ledger.Member{ID: 1}}, {Member: ledger.Member{ID: 2}}}}
 	current := &ledger.Membership{HighestID: 2, Nodes: previous.Nodes[1:]}
-	require.Equal(t, []ledger.NodeID{1, 2}, listIDs(rejoin.Roster{Current: current, Previous: previous}))
-	require.Equal(t, []ledger.NodeID{2}, listIDs(rejoin.Roster{Current: current}))
+	require.Equal(t, []ledger.NodeID{1, 2}, listIDs(rejoin.KnownMembership{Current: current, Previous: previous}))
+	require.Equal(t, []ledger.NodeID{2}, listIDs(rejoin.KnownMembership{Current: current}))
 }

@@ -20,16 +20,16 @@ type memberState struct {
 	// reportsRemoval is set after the write of the marker file, because the role
 	// "removed" tells an operator that the process may be killed.
 	reportsRemoval atomic.Bool
-	// followMutex orders the changes of view.
-	followMutex sync.Mutex
-	// saveMutex orders the writes of the roster file; saves counts them.
+	// updateMutex orders the changes of view.
+	updateMutex sync.Mutex
+	// saveMutex orders the writes of the known membership file; saves counts them.
 	saveMutex sync.Mutex
 	saves     sync.WaitGroup
 }
 
 type memberView struct {
-	roster rejoin.Roster
-	nodes  []ledger.Node
+	knownMembership rejoin.KnownMembership
+	nodes           []ledger.Node
 }
 
 func (m *memberState) list() []ledger.Node {
@@ -44,14 +44,14 @@ func (m *memberState) hasOtherVoter(ownID ledger.NodeID) bool {
 	return slices.ContainsFunc(m.list(), func(node ledger.Node) bool { return node.ID != ownID && !node.IsLearner })
 }
 
-func (n *Node) storeRoster(roster rejoin.Roster) {
-	n.members.view.Store(&memberView{roster: roster, nodes: n.config.ListNodes(roster)})
+func (n *Node) storeKnownMembership(knownMembership rejoin.KnownMembership) {
+	n.members.view.Store(&memberView{knownMembership: knownMembership, nodes: n.config.ListNodes(knownMembership)})
 }
 
 // getPeers returns no address on a removed node, which dials nobody.
 func (n *Node) getPeers() transport.Peers {
 	view := n.members.view.Load()
-	peers := transport.Peers{Addresses: map[ledger.NodeID]string{}, IsRetired: view.roster.IsRetired}
+	peers := transport.Peers{Addresses: map[ledger.NodeID]string{}, IsRetired: view.knownMembership.IsRetired}
 	if n.members.isRemoved.Load() {
 		return peers
 	}
@@ -68,20 +68,20 @@ func (n *Node) getPeers() transport.Peers {
 	return peers
 }
 
-// followRoster may run on the loop. The file only helps a later start that lacks
+// updatePeers may run on the loop. The file only helps a later start that lacks
 // the data directory, so it is written in the background and may fail.
-func (n *Node) followRoster(roster rejoin.Roster) error {
-	n.members.followMutex.Lock()
-	defer n.members.followMutex.Unlock()
-	if !roster.IsNewerThan(n.members.view.Load().roster) {
+func (n *Node) updatePeers(knownMembership rejoin.KnownMembership) error {
+	n.members.updateMutex.Lock()
+	defer n.members.updateMutex.Unlock()
+	if !knownMembership.IsNewerThan(n.members.view.Load().knownMembership) {
 		return nil
 	}
-	n.storeRoster(roster)
+	n.storeKnownMembership(knownMembership)
 	n.transport.SetPeers(n.getPeers())
 	n.members.saves.Go(func() {
 		n.members.saveMutex.Lock()
 		defer n.members.saveMutex.Unlock()
-		if err := n.config.SaveRoster(n.members.view.Load().roster); err != nil {
+		if err := n.config.SaveKnownMembership(n.members.view.Load().knownMembership); err != nil {
 			n.logger.Warn("cannot record the members beside config.toml", "error", err)
 		}
 	})
@@ -108,9 +108,9 @@ func (n *Node) refuseAfterRemoval(ctx context.Context) {
 	if err := n.config.MarkRemoved(); err != nil {
 		n.logger.Warn("cannot record the removal beside config.toml", "error", err)
 	}
-	n.setOutage("node %d was removed from the cluster; stop it, and delete its keys and its data directory", n.config.NodeID)
+	n.setUnavailableReason("node %d was removed from the cluster; stop it, and delete its keys and its data directory", n.config.NodeID)
 	n.members.reportsRemoval.Store(true)
-	n.logger.Warn("not serving", "reason", *n.outage.Load())
+	n.logger.Warn("not serving", "reason", *n.unavailableReason.Load())
 	<-ctx.Done()
 }
 
@@ -118,7 +118,7 @@ func (n *Node) refuseAfterRemoval(ctx context.Context) {
 func (n *Node) listMemberStatuses() (statuses []cluster.MemberStatus) {
 	view := n.members.view.Load()
 	for _, node := range view.nodes {
-		if !n.members.isRemoved.Load() && !view.roster.IsRetired(node.ID) {
+		if !n.members.isRemoved.Load() && !view.knownMembership.IsRetired(node.ID) {
 			statuses = append(statuses, cluster.MemberStatus{
 				ID:            node.ID,
 				PeerAddress:   node.PeerAddress,

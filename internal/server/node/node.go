@@ -35,7 +35,7 @@ const (
 type Options struct {
 	Config        *config.Config
 	DataDirectory string
-	// RuntimeDirectory holds the witness file. Empty selects a directory on tmpfs.
+	// RuntimeDirectory holds the sync marker file. Empty selects a directory on tmpfs.
 	RuntimeDirectory string
 	// The listen addresses default to the member's.
 	PeerListenAddress   string
@@ -63,10 +63,10 @@ type Node struct {
 	archive    *archiveService
 	backups    *backupService
 
-	// instance is nil while no replica is open; outage then says why.
-	instance atomic.Pointer[instance]
-	outage   atomic.Pointer[string]
-	stopping atomic.Bool
+	// instance is nil while no replica is open; unavailableReason then says why.
+	instance          atomic.Pointer[instance]
+	unavailableReason atomic.Pointer[string]
+	stopping          atomic.Bool
 }
 
 // Run serves until ctx ends, then hands over leadership, drains and returns nil.
@@ -76,8 +76,8 @@ func Run(ctx context.Context, options Options) (err error) {
 		return err
 	}
 	n.ledger = newLedgerService(n)
-	n.setOutage("starting")
-	n.storeRoster(n.config.Roster)
+	n.setUnavailableReason("starting")
+	n.storeKnownMembership(n.config.Roster)
 	n.members.isRemoved.Store(n.config.IsRemoved)
 	defer n.members.saves.Wait()
 	if err := n.loadSecurity(); err != nil {
@@ -110,9 +110,9 @@ func Run(ctx context.Context, options Options) (err error) {
 }
 
 func (n *Node) startTransport(listener net.Listener) {
-	// An announcement can arrive before Start returns, and followRoster uses the transport.
-	n.members.followMutex.Lock()
-	defer n.members.followMutex.Unlock()
+	// An announcement can arrive before Start returns, and updatePeers uses the transport.
+	n.members.updateMutex.Lock()
+	defer n.members.updateMutex.Unlock()
 	n.transport = transport.Start(transport.Options{
 		NodeID:         n.config.NodeID,
 		LedgerID:       n.config.Genesis.LedgerID,
@@ -204,6 +204,6 @@ func (n *Node) listen(ctx context.Context) (peerListener, clientListener net.Lis
 	return peerListener, clientListener, nil
 }
 
-func (n *Node) setOutage(format string, arguments ...any) {
-	n.outage.Store(new(fmt.Sprintf(format, arguments...)))
+func (n *Node) setUnavailableReason(format string, arguments ...any) {
+	n.unavailableReason.Store(new(fmt.Sprintf(format, arguments...)))
 }

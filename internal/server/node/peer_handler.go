@@ -7,22 +7,22 @@ import (
 )
 
 // peerHandler passes the transport's events to the open replica. Without one
-// all but the roster are dropped, like any lost message. A peer that is no member may only announce the roster.
+// all but the known membership are dropped, like any lost message. A peer that is no member may only announce the known membership.
 type peerHandler struct{ node *Node }
 
 func (h peerHandler) HandleMessage(peerID ledger.NodeID, message []byte) {
-	isRoster := len(message) > 0 && cluster.MessageKind(message[0]) == cluster.RosterMessage
-	if !isRoster && !h.node.members.containsID(peerID) {
+	isKnownMembership := len(message) > 0 && cluster.MessageKind(message[0]) == cluster.KnownMembershipMessage
+	if !isKnownMembership && !h.node.members.containsID(peerID) {
 		return
 	}
 	if current := h.node.instance.Load(); current != nil {
 		if err := current.postMessage(peerID, message); err != nil {
 			h.node.logger.Warn("dropped a message", "peer_id", peerID, "error", err)
 		}
-	} else if isRoster {
+	} else if isKnownMembership {
 		// The replica may open only after a catch-up, and every peer that this node knows may have left.
 		if announcement, err := rejoin.DecodeAnnouncement(message[1:]); err == nil {
-			_ = h.node.followRoster(announcement.Roster)
+			_ = h.node.updatePeers(announcement.KnownMembership)
 		}
 	}
 }

@@ -139,7 +139,7 @@ func (n *Node) runCatchUp(ctx context.Context, cause error) error {
 		OnProgress: func(progress catchup.Progress) {
 			host.ObserveLoad(time.Now())
 			latestProgress.Store(&progress)
-			n.setOutage("catching up from peers: %s; %s received", progress.Step, humanize.IBytes(uint64(progress.ReceivedBytes)))
+			n.setUnavailableReason("catching up from peers: %s; %s received", progress.Step, humanize.IBytes(uint64(progress.ReceivedBytes)))
 		},
 	}
 	var leaderID ledger.NodeID

@@ -35,7 +35,7 @@ func (n *Node) isDiskLow() bool {
 // waitForDiskSpace returns when the disk has enough free space, or ctx ends.
 func (n *Node) waitForDiskSpace(ctx context.Context, cause error) {
 	n.logger.Error("disk is full; not serving until space is free", "cause", cause)
-	n.setOutage("disk is full: %v", cause)
+	n.setUnavailableReason("disk is full: %v", cause)
 	n.repairs.metrics.diskFull.Set(1)
 	defer n.repairs.metrics.diskFull.Set(0)
 	options := n.getStoreOptions()
@@ -59,7 +59,7 @@ func (n *Node) waitForDiskSpace(ctx context.Context, cause error) {
 			n.logger.Info("retrying after a full disk", "free_bytes", freeBytes)
 			return
 		}
-		n.setOutage("disk is full: %s has %s free, and the node resumes at %s",
+		n.setUnavailableReason("disk is full: %s has %s free, and the node resumes at %s",
 			options.DataDirectory, humanize.IBytes(freeBytes), humanize.IBytes(resumeBytes))
 	}
 }

@@ -98,7 +98,7 @@ func (n *Node) repairFiles(ctx context.Context, cause error) error {
 		return nil
 	case errors.Is(err, catchup.ErrNoSource), errors.Is(err, store.ErrDamaged):
 		n.logger.Warn("repair must wait for a peer", "cause", cause, "error", err)
-		n.setOutage("waiting for a peer to repair from: %v; %v", cause, err)
+		n.setUnavailableReason("waiting for a peer to repair from: %v; %v", cause, err)
 		return nil
 	case errors.Is(err, replica.ErrDiverged), durable.IsDiskFull(err):
 		return n.handleFailure(ctx, err)
@@ -110,7 +110,7 @@ func (n *Node) repairFiles(ctx context.Context, cause error) error {
 // refuseService keeps the status endpoint up, and nothing else, until ctx ends.
 func (n *Node) refuseService(ctx context.Context, reason string) {
 	n.logger.Error("not serving", "reason", reason)
-	n.setOutage("%s. Keep the data directory as evidence, and restart this node with an empty one", reason)
+	n.setUnavailableReason("%s. Keep the data directory as evidence, and restart this node with an empty one", reason)
 	<-ctx.Done()
 }
 

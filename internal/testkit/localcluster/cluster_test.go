@@ -153,21 +153,21 @@ func TestDiskFaults(t *testing.T) {
 	require.NoError(t, node.Kill())
 	require.NoError(t, os.MkdirAll(node.GetLedgerDirectory(), 0o700))
 	oldPath, newPath := filepath.Join(node.GetLedgerDirectory(), "old"), filepath.Join(node.DataDirectory, "new")
-	witnessPath := filepath.Join(node.runtimeDirectory, "witness")
+	syncMarkerPath := filepath.Join(node.runtimeDirectory, "witness")
 	require.NoError(t, os.WriteFile(oldPath, nil, 0o600))
 	require.ErrorIs(t, node.RestoreDisk(), os.ErrNotExist)
 	require.NoError(t, node.SaveDisk())
 	require.NoError(t, os.WriteFile(newPath, nil, 0o600))
-	require.NoError(t, os.WriteFile(witnessPath, nil, 0o600))
+	require.NoError(t, os.WriteFile(syncMarkerPath, nil, 0o600))
 
 	require.NoError(t, node.RestoreDisk())
 	require.FileExists(t, oldPath)
 	require.NoFileExists(t, newPath)
 	require.NoError(t, node.WipeDisk())
 	require.NoFileExists(t, oldPath)
-	require.FileExists(t, witnessPath)
+	require.FileExists(t, syncMarkerPath)
 	require.NoError(t, node.ClearRuntimeDirectory())
-	require.NoFileExists(t, witnessPath)
+	require.NoFileExists(t, syncMarkerPath)
 }
 
 func TestNodesDieWithTheirParent(t *testing.T) {

@@ -34,7 +34,7 @@ func (n *Node) RestoreDisk() error {
 	return n.runWhileStopped("restore the disk of", func() error { return replaceDirectory(n.DataDirectory, n.getSavedDirectory()) })
 }
 
-// ClearRuntimeDirectory removes the witness file of a stopped node, as a reboot does.
+// ClearRuntimeDirectory removes the sync marker file of a stopped node, as a reboot does.
 func (n *Node) ClearRuntimeDirectory() error {
 	return n.runWhileStopped("clear the runtime directory of", func() error { return clearDirectory(n.runtimeDirectory) })
 }

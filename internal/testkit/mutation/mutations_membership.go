@@ -5,20 +5,20 @@ import "hubbard.example/ledgerkv/internal/testkit/overlay"
 func init() {
 	const elected = "expected no leader"
 	newQuorumMutation := func(name string, edit overlay.Replacement) mutation {
-		return mutation{name: name, edits: []overlay.Replacement{edit}, packagePath: "./internal/replication/rejoin", test: "TestPollQuorumFollowsRoster", expectedFailure: "completion of the poll"}
+		return mutation{name: name, edits: []overlay.Replacement{edit}, packagePath: "./internal/replication/rejoin", test: "TestRecoveryQueryQuorumFollowsKnownMembership", expectedFailure: "completion of the recovery query"}
 	}
 	registerMutations(
 		newSimulationMutation("membership/poll-ignores-roster", "TestOutdatedMemberListElectsNoLeader", elected,
-			replaceText("replication/rejoin/poll.go", "if p.metadata.Roster.Current == nil {\n\t\treturn []voterSet", "if p.metadata.Roster.Current == nil || len(p.peerIDs) == 2 {\n\t\treturn []voterSet")),
-		newSimulationMutation("membership/roster-follows-apply-only", "TestUnappliedHandoverIsReportedToAPoll", elected,
-			replaceText("replication/consensus/outbound.go", "n.addRosterToWrite(write)", "")),
+			replaceText("replication/rejoin/recovery_query.go", "if p.metadata.KnownMembership.Current == nil {\n\t\treturn []voterSet", "if p.metadata.KnownMembership.Current == nil || len(p.peerIDs) == 2 {\n\t\treturn []voterSet")),
+		newSimulationMutation("membership/known-membership-follows-apply-only", "TestUnappliedHandoverIsReportedToARecoveryQuery", elected,
+			replaceText("replication/consensus/outbound.go", "n.addKnownMembershipToWrite(write)", "")),
 		newSimulationMutation("membership/handover-is-a-normal-entry", "TestNodeWithUnappliedHandoversDoesNotCampaign", elected,
 			replaceText("replication/replica/replica.go", "r.proposeHandover,", "r.consensus.Propose,"),
 			replaceText("replication/replica/membership.go", "if isHandover != (", "if false && isHandover != (")),
 		newSimulationMutation("membership/roster-never-settles", "TestLastVoterRebootsWithoutTheRemovedNode", "the last voter leads",
 			replaceText("replication/replica/membership.go", "case r.isMembershipSettled():", "case false:")),
 		newSimulationMutation("membership/commit-index-not-announced", "TestVoterLearnsTheCommitIndexFromTheRemovedNode", "the voter leads",
-			replaceText("replication/consensus/roster.go", "committed.Index <= n.state.CommitIndex", "committed.Index > 0")),
+			replaceText("replication/consensus/known_membership.go", "committed.Index <= n.state.CommitIndex", "committed.Index > 0")),
 		newSimulationMutation("membership/rejoined-learner-becomes-voter", "TestLearnerWithANewIncarnationStaysALearner", "two of three voters did not commit",
 			replaceText("replication/consensus/incarnations.go", "getAddChangeType(peer)", "getAddChangeType(ledger.Node{Member: peer.Member})")),
 		newSimulationMutation("membership/sole-voter-read-index", "TestLearnerReadsNothingStaleFromARestartedSoleVoter", "P4",
@@ -31,9 +31,9 @@ func init() {
 			replaceText("replication/replica/member_requests.go", "r.Read(&Read{", "r.Read(&Read{Session: true, ")),
 
 		newQuorumMutation("membership/previous-voters-need-no-quorum",
-			replaceText("replication/rejoin/roster.go", "if membership != nil {\n\t\t\tsets", "if membership == r.Current && membership != nil {\n\t\t\tsets")),
+			replaceText("replication/rejoin/known_membership.go", "if membership != nil {\n\t\t\tsets", "if membership == r.Current && membership != nil {\n\t\t\tsets")),
 		newQuorumMutation("membership/learner-quorum-is-no-majority", replaceText("replication/rejoin/voter_set.go", "if !s.hasSelf {", "if false {")),
-		newQuorumMutation("membership/new-member-starts-a-ledger", replaceText("replication/rejoin/poll.go", " && p.metadata.Roster.Current == nil {", " {")),
+		newQuorumMutation("membership/new-member-starts-a-ledger", replaceText("replication/rejoin/recovery_query.go", " && p.metadata.KnownMembership.Current == nil {", " {")),
 
 		mutation{
 			name:            "membership/checkpoint-skips-handover",

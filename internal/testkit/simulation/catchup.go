@@ -27,7 +27,7 @@ func (p *process) startCatchUp(behind *consensus.BehindError) {
 	var err error
 	resume, stop := iter.Pull(func(yield func(struct{}) bool) {
 		for _, peer := range c.GetOtherNodes(p.node) {
-			if p.node.knowsAddress(peer.ID) && !peer.roster.IsRetired(p.node.ID) {
+			if p.node.knowsAddress(peer.ID) && !peer.knownMembership.IsRetired(p.node.ID) {
 				options.Peers = append(options.Peers, &peerConnection{receiver: p, peer: peer, yield: yield})
 			}
 		}

@@ -15,7 +15,7 @@ import (
 const databaseDirectory = DataDirectory + "/" + store.DatabaseDirectoryName
 
 // KillProcess ends the process, if any, as SIGKILL does: unsynced data and the
-// witness survive, and peers see its connections close.
+// sync marker survive, and peers see its connections close.
 func (n *Node) KillProcess() {
 	if n.process == nil {
 		return
@@ -25,7 +25,7 @@ func (n *Node) KillProcess() {
 	n.cluster.network.reportExit(n)
 }
 
-// CutPower ends the process, if any, drops unsynced data and the witness, and tells no peer.
+// CutPower ends the process, if any, drops unsynced data and the sync marker, and tells no peer.
 func (n *Node) CutPower() {
 	c := n.cluster
 	c.recordEvent("power loss", n)
@@ -88,7 +88,7 @@ func (n *Node) SaveDisk() *memdisk.Disk {
 }
 
 // RestoreDisk kills the process, if any, and installs a copy of saved. The
-// witness exposes the old disk, unless CutPower removes it.
+// sync marker exposes the old disk, unless CutPower removes it.
 func (n *Node) RestoreDisk(saved *memdisk.Disk) {
 	n.beginDiskLoss("old disk")
 	n.disk, n.minVersion = saved.Clone(), n.cluster.savedMinVersions[saved]

@@ -14,13 +14,13 @@ func (f *faultSchedule) loseDisk(target *Node) {
 	if !f.isWithinFaultModel(target) {
 		return
 	}
-	if roster := target.roster; roster.Current != nil && c.random.IntN(2) == 0 {
+	if knownMembership := target.knownMembership; knownMembership.Current != nil && c.random.IntN(2) == 0 {
 		// The configuration directory is restored too, so the node knows an outdated member list.
 		target.KillProcess()
-		if target.roster = (rejoin.Roster{}); f.isWithinFaultModel(target) {
+		if target.knownMembership = (rejoin.KnownMembership{}); f.isWithinFaultModel(target) {
 			c.recordEvent("outdated member list", target)
 		} else {
-			target.roster = roster
+			target.knownMembership = knownMembership
 		}
 	}
 	if c.random.IntN(2) == 0 {

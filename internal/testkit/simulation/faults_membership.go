@@ -210,11 +210,11 @@ func (f *faultSchedule) isWithinFaultModel(target *Node) bool {
 }
 
 func (n *Node) getOldestKnownVersion() ledger.Version {
-	switch roster := n.roster; {
-	case roster.Previous != nil:
-		return roster.Previous.Version
-	case roster.Current != nil:
-		return roster.Current.Version
+	switch knownMembership := n.knownMembership; {
+	case knownMembership.Previous != nil:
+		return knownMembership.Previous.Version
+	case knownMembership.Current != nil:
+		return knownMembership.Current.Version
 	}
 	return ledger.GenesisID.Version
 }

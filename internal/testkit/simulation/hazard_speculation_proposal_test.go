@@ -180,11 +180,11 @@ func TestProposeRefusesBatchOfAnotherTerm(t *testing.T) {
 	log, recovery, err := wal.Open(wal.Options{FS: memdisk.New(), Directory: "/wal"})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, log.Close()) })
-	witness, err := rejoin.OpenWitness(memdisk.New(), witnessPath, "boot")
+	syncMarker, err := rejoin.OpenSyncMarker(memdisk.New(), syncMarkerPath, "boot")
 	require.NoError(t, err)
 	var scheduler manualScheduler
 	node, err := consensus.NewNode(consensus.Options{
-		NodeID: 1, Membership: (&ledger.Genesis{Members: []ledger.Member{{ID: 1}}}).GetMembership(), Log: log, Recovery: recovery, Witness: witness, OnJoined: func() error { return nil },
+		NodeID: 1, Membership: (&ledger.Genesis{Members: []ledger.Member{{ID: 1}}}).GetMembership(), Log: log, Recovery: recovery, SyncMarker: syncMarker, OnJoined: func() error { return nil },
 		Applied: cluster.GenesisPosition, Apply: func([]*raftpb.Entry) {},
 		Scheduler: &scheduler, Random: rand.New(rand.NewPCG(1, 1)), Logger: slog.New(slog.DiscardHandler),
 	}, startTime)
@@ -194,7 +194,7 @@ func TestProposeRefusesBatchOfAnotherTerm(t *testing.T) {
 		node.SetTime(startTime.Add(elapsed), 0, 0)
 		node.CheckTimers()
 		scheduler.runTasks(t)
-		node.Flush()
+		node.DrainReady()
 	}
 
 	term, lastPosition := node.GetState().Term, node.GetLastPosition()

@@ -274,7 +274,7 @@ func TestH31CorruptAcknowledgedRecordIsNotATornTail(t *testing.T) {
 		"middle_record":              {1, (*Node).KillProcess, 1},
 		"middle_record_after_reboot": {1, (*Node).CutPower, 1},
 		"last_record":                {0, (*Node).KillProcess, 1},
-		// Only the witness tells this from a torn write. Without one, the node polls in any case.
+		// Only the sync marker tells this from a torn write. Without one, the node recovery queries in any case.
 		"last_record_after_reboot": {0, (*Node).CutPower, 0},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -100,13 +100,13 @@ func (n *Node) retireNode() {
 // knowsAddress reports whether the node's transport dials peerID.
 func (n *Node) knowsAddress(peerID ledger.NodeID) bool {
 	_, isConfigured := n.configured.GetNode(peerID)
-	isListed := slices.ContainsFunc(n.roster.GetNodes(), func(node ledger.Node) bool { return node.ID == peerID })
-	return (isConfigured || isListed) && !n.roster.IsRetired(peerID)
+	isListed := slices.ContainsFunc(n.knownMembership.GetNodes(), func(node ledger.Node) bool { return node.ID == peerID })
+	return (isConfigured || isListed) && !n.knownMembership.IsRetired(peerID)
 }
 
 // refusesPeer does what the peer port does: it tells a removed node so.
 func (n *Node) refusesPeer(peer *Node) bool {
-	isRetired := n.roster.IsRetired(peer.ID)
+	isRetired := n.knownMembership.IsRetired(peer.ID)
 	if isRetired && peer.GetReplica() != nil {
 		peer.process.postEvent(func() error { return consensus.ErrRemoved })
 	}

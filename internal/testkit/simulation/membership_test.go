@@ -163,7 +163,7 @@ func TestOutdatedMemberListElectsNoLeader(t *testing.T) {
 
 	c.IsolateNodes(nodeD, nodeE)
 	nodeC.CutPower()
-	nodeC.roster = rejoin.Roster{}
+	nodeC.knownMembership = rejoin.KnownMembership{}
 	rebootWithDisk(nodeC, oldDisk)
 	isolation.Remove()
 
@@ -173,13 +173,13 @@ func TestOutdatedMemberListElectsNoLeader(t *testing.T) {
 }
 
 // A and B are a quorum for C among four voters. Only A has seen the promotion of E, and it has not applied it.
-func TestUnappliedHandoverIsReportedToAPoll(t *testing.T) {
+func TestUnappliedHandoverIsReportedToARecoveryQuery(t *testing.T) {
 	c := startLedCluster(t, Config{NodeCount: 4})
 	nodeE := addLearner(t, c, c.Nodes[0])
 	nodeA, nodeB, nodeC, nodeD, _ := getFiveNodes(c)
 	require.NoError(t, nodeD.ChangeMembers(nodeD.GetTransfer()))
 	c.RunFor(time.Second)
-	oldDisk, oldRoster := nodeC.SaveDisk(), nodeC.roster
+	oldDisk, oldKnownMembership := nodeC.SaveDisk(), nodeC.knownMembership
 	isolationOfB := c.IsolateNodes(nodeB)
 	signature := c.WatchMessages(From(nodeA), OfKind(cluster.SignatureMessage))
 	nodeE.StartProcess()
@@ -191,7 +191,7 @@ func TestUnappliedHandoverIsReportedToAPoll(t *testing.T) {
 
 	c.IsolateNodes(nodeD, nodeE)
 	nodeC.CutPower()
-	nodeC.roster = oldRoster
+	nodeC.knownMembership = oldKnownMembership
 	rebootWithDisk(nodeC, oldDisk)
 	isolationOfA.Remove()
 	isolationOfB.Remove()

@@ -121,7 +121,7 @@ func (n *network) deliverMessage(message *Message) {
 	if recipient.GetReplica() == nil || recipient.refusesPeer(n.cluster.GetNode(message.From)) {
 		return
 	}
-	if message.Kind != cluster.RosterMessage && !recipient.knowsAddress(message.From) {
+	if message.Kind != cluster.KnownMembershipMessage && !recipient.knowsAddress(message.From) {
 		return
 	}
 	if !recipient.process.negotiateVersion(n.cluster.GetNode(message.From), message.minVersion) {

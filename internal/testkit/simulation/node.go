@@ -24,11 +24,11 @@ type Node struct {
 	signer  *ledger.Signer
 	// publicKey is set on a node that joined after genesis.
 	publicKey string
-	// configured holds the members in the node's configuration; roster is the file beside that.
-	configured *ledger.Membership
-	roster     rejoin.Roster
-	disk       *memdisk.Disk
-	// volatileDisk holds the witness. It survives a process, but not a power loss.
+	// configured holds the members in the node's configuration; known membership is the file beside that.
+	configured      *ledger.Membership
+	knownMembership rejoin.KnownMembership
+	disk            *memdisk.Disk
+	// volatileDisk holds the sync marker. It survives a process, but not a power loss.
 	volatileDisk    *memdisk.Disk
 	bootCount       int
 	hasJoined       bool
@@ -169,6 +169,6 @@ func (n *Node) describeState() string {
 		return fmt.Sprintf("%v: down", n)
 	}
 	status := &n.process.status
-	return fmt.Sprintf("%v: %s term=%d leader_id=%d commit_index=%d applied_index=%d committed=%v checkpoint=%d roster=%v %s",
-		n, status.Role, status.Term, status.LeaderID, status.CommitIndex, status.Applied, status.Committed, status.Checkpoint.Version, n.roster.GetVoterSets(), status.Detail)
+	return fmt.Sprintf("%v: %s term=%d leader_id=%d commit_index=%d applied_index=%d committed=%v checkpoint=%d known membership=%v %s",
+		n, status.Role, status.Term, status.LeaderID, status.CommitIndex, status.Applied, status.Committed, status.Checkpoint.Version, n.knownMembership.GetVoterSets(), status.Detail)
 }

@@ -21,8 +21,8 @@ import (
 
 const (
 	// DataDirectory is the data directory on every node's disk.
-	DataDirectory = "/data"
-	witnessPath   = "/witness"
+	DataDirectory  = "/data"
+	syncMarkerPath = "/witness"
 
 	storeCacheBytes = 1 << 20
 )
@@ -93,7 +93,7 @@ func (p *process) getStoreOptions() store.Options {
 
 func (p *process) openReplica() {
 	c, n := p.cluster, p.node
-	witness, err := rejoin.OpenWitness(n.volatileDisk, witnessPath, fmt.Sprint(n.bootCount))
+	syncMarker, err := rejoin.OpenSyncMarker(n.volatileDisk, syncMarkerPath, fmt.Sprint(n.bootCount))
 	if err != nil {
 		c.check(err)
 		return
@@ -103,16 +103,16 @@ func (p *process) openReplica() {
 		Store:             p.getStoreOptions(),
 		WAL:               wal.Options{CacheBytes: c.config.WALCacheBytes, MinSegmentBytes: c.config.WALSegmentBytes, MaxSegmentBytes: c.config.WALSegmentBytes},
 		WALRetentionBytes: c.config.WALRetentionBytes,
-		Witness:           witness,
+		SyncMarker:        syncMarker,
 		HasJoined:         n.hasJoined,
 		OnJoined: func() error {
 			n.hasJoined = n.hasJoined || !p.ended
 			return nil
 		},
-		Roster: n.roster,
-		OnRoster: func(roster rejoin.Roster) error {
+		KnownMembership: n.knownMembership,
+		OnKnownMembership: func(knownMembership rejoin.KnownMembership) error {
 			if !p.ended {
-				n.roster = roster
+				n.knownMembership = knownMembership
 			}
 			return nil
 		},

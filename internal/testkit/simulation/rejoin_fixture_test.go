@@ -64,19 +64,19 @@ func restartProcess(node *Node) {
 	node.StartProcess()
 }
 
-// rebootWithDisk restarts node on a copy of disk, without a witness.
+// rebootWithDisk restarts node on a copy of disk, without a sync marker.
 func rebootWithDisk(node *Node, disk *memdisk.Disk) {
 	node.CutPower()
 	node.RestoreDisk(disk)
 	node.StartProcess()
 }
 
-// rejoinWithDisk is rebootWithDisk, and waits until the node's poll has completed and is durable.
+// rejoinWithDisk is rebootWithDisk, and waits until the node's recovery query has completed and is durable.
 func rejoinWithDisk(c *Cluster, node *Node, disk *memdisk.Disk) {
 	c.reporter.Helper()
-	pollCount := c.Coverage["log: rejoined"]
+	rejoinCount := c.Coverage["log: rejoined"]
 	rebootWithDisk(node, disk)
-	c.RunUntil(node.String()+" has completed its poll", func() bool { return c.Coverage["log: rejoined"] > pollCount })
+	c.RunUntil(node.String()+" has completed its recovery query", func() bool { return c.Coverage["log: rejoined"] > rejoinCount })
 	c.RunFor(deliveryWindow)
 }
 

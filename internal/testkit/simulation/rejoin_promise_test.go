@@ -17,7 +17,7 @@ func TestNodeCastsNoVoteInAdoptedTerm(t *testing.T) {
 	c := startLedCluster(t, Config{})
 	nodeA, nodeB, nodeC, nodeD, nodeE := getFiveNodes(c)
 	oldDisk := nodeC.SaveDisk()
-	// A wins the next term with B and C. It replicates nothing, so no floor protects that term.
+	// A wins the next term with B and C. It replicates nothing, so no minimum vote position protects that term.
 	isolation := c.IsolateNodes(nodeD, nodeE)
 	c.DropMessages(From(nodeA), OfType(raftpb.MsgApp))
 	restartProcess(nodeA)
@@ -59,7 +59,7 @@ func TestForgottenVoteElectsNoSecondLeader(t *testing.T) {
 			nodeA.PauseProcess()
 			term := nodeA.GetStatus().Term
 
-			// No peer that C polls knows the term, so C votes in it again.
+			// No peer that C recovery queries knows the term, so C votes in it again.
 			c.DropMessages(From(nodeC, nodeD, nodeE), To(nodeA))
 			c.DropMessages(From(nodeE), To(nodeB))
 			rejoinWithDisk(c, nodeC, oldDisk)
@@ -103,7 +103,7 @@ func TestForgottenAcknowledgementCommitsNothing(t *testing.T) {
 				c.RunFor(deliveryWindow)
 			}
 
-			// The poll of C does not reach A, so its floor is below the write.
+			// The recovery query of C does not reach A, so its minimum vote position is below the write.
 			c.DropMessages(From(nodeA, nodeC), To(nodeA, nodeC))
 			rejoinWithDisk(c, nodeC, oldDisk)
 			require.Equal(t, cluster.RoleFollower, nodeC.GetStatus().Role)

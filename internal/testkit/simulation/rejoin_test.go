@@ -40,7 +40,7 @@ func TestTwoOldDisksInTurnElectNoLeader(t *testing.T) {
 	campaigns := blockCampaigns(c, c.Nodes...)
 	isolation.Remove()
 
-	// B learns its floor from C's log. C can learn it only from B's floor.
+	// B learns its minimum vote position from C's log. C can learn it only from B's minimum vote position.
 	rejoinWithDisk(c, nodeB, oldDiskB)
 	rejoinWithDisk(c, nodeC, oldDiskC)
 	campaigns.Remove()
@@ -52,7 +52,7 @@ func TestTwoOldDisksInTurnElectNoLeader(t *testing.T) {
 }
 
 // The holders of the write answer probes, but take no part in Raft.
-func TestNodeBelowFloorNeitherVotesNorCampaigns(t *testing.T) {
+func TestNodeBelowMinVotePositionNeitherVotesNorCampaigns(t *testing.T) {
 	for name, candidateID := range map[string]ledger.NodeID{"campaign": 3, "vote": 4} {
 		t.Run(name, func(t *testing.T) {
 			c := startLedCluster(t, Config{})
@@ -72,7 +72,7 @@ func TestNodeBelowFloorNeitherVotesNorCampaigns(t *testing.T) {
 	}
 }
 
-func TestNodeBelowFloorRecoversOnlyOnceTheFloorIsSynced(t *testing.T) {
+func TestNodeBelowMinVotePositionRecoversOnlyOnceTheMinVotePositionIsSynced(t *testing.T) {
 	c := startLedCluster(t, Config{})
 	nodeA, _, nodeC, _, _ := getFiveNodes(c)
 	oldDisk := nodeC.SaveDisk()
@@ -81,7 +81,7 @@ func TestNodeBelowFloorRecoversOnlyOnceTheFloorIsSynced(t *testing.T) {
 	appends := c.DropMessages(To(nodeC), OfType(raftpb.MsgApp))
 	rejoinWithDisk(c, nodeC, oldDisk)
 	appends.Remove()
-	c.RunUntil("node C has the floor in memory", func() bool { return nodeC.GetStatus().CommitIndex == nodeA.GetStatus().CommitIndex })
+	c.RunUntil("node C has the minimum vote position in memory", func() bool { return nodeC.GetStatus().CommitIndex == nodeA.GetStatus().CommitIndex })
 	nodeC.HoldStage(stage.Log)
 	c.RunFor(deliveryWindow)
 
@@ -150,7 +150,7 @@ func TestPowerLossOnAllFiveLosesNoAcknowledgedWrite(t *testing.T) {
 }
 
 // The replacement disk has had fewer writes, so the WAL sequence of the first disk is higher.
-func TestWitnessExposesReplacedDisk(t *testing.T) {
+func TestSyncMarkerExposesReplacedDisk(t *testing.T) {
 	c := startLedCluster(t, Config{})
 	nodeA, nodeB, nodeC, nodeD, nodeE := getFiveNodes(c)
 	commitWrites(nodeA, 50)
@@ -170,18 +170,18 @@ func TestWitnessExposesReplacedDisk(t *testing.T) {
 }
 
 // Without a write at each start, two copies of a disk would hold different writes under one WAL sequence.
-func TestWitnessExposesDiskOfAbandonedHistory(t *testing.T) {
+func TestSyncMarkerExposesDiskOfAbandonedHistory(t *testing.T) {
 	c := startLedCluster(t, Config{})
 	nodeA, nodeB, nodeC, nodeD, nodeE := getFiveNodes(c)
 	currentDisk := nodeC.SaveDisk()
-	// C syncs one entry, and crashes before it updates the witness.
-	nodeC.CrashAtOperation(1, witnessPath, nodeC.KillProcess)
+	// C syncs one entry, and crashes before it updates the sync marker.
+	nodeC.CrashAtOperation(1, syncMarkerPath, nodeC.KillProcess)
 	commitWrites(nodeA, 1)
 	c.WaitUntilReady(nodeA, nodeB, nodeD, nodeE)
 	require.False(t, nodeC.IsRunning())
 	abandonedDisk := nodeC.SaveDisk()
 
-	// C promised nothing after currentDisk, so it rightly restarts without a poll.
+	// C promised nothing after currentDisk, so it rightly restarts without a recovery query.
 	// It then receives that entry and the next in one write.
 	isolation := c.IsolateNodes(nodeD, nodeE)
 	submission := nodeA.SubmitRequests(NewRequest("", 0, Put("container", "on A, B and C")))

@@ -10,15 +10,15 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// Poll is the state of a node that asks its peers what it may have promised.
+// RecoveryQuery is the state of a node that asks its peers what it may have promised.
 // The first phase learns its highest incarnation; the second registers a higher
 // one and collects terms and log positions. It performs no I/O.
-type Poll struct {
+type RecoveryQuery struct {
 	nodeID ledger.NodeID
-	// peerIDs are the other members of the genesis record. A roster replaces them.
+	// peerIDs are the other members of the genesis record. A known membership replaces them.
 	peerIDs []ledger.NodeID
 	random  *rand.Rand
-	// metadata is the node's own. The poll merges incarnations into it.
+	// metadata is the node's own. The recovery query merges incarnations into it.
 	metadata *Metadata
 	probe    Probe
 	reports  map[ledger.NodeID]Report
@@ -26,24 +26,24 @@ type Poll struct {
 	previousReports map[ledger.NodeID]Report
 }
 
-// NewPoll starts the first phase.
-func NewPoll(nodeID ledger.NodeID, peerIDs []ledger.NodeID, metadata *Metadata, random *rand.Rand) *Poll {
-	poll := &Poll{nodeID: nodeID, peerIDs: peerIDs, random: random, metadata: metadata}
-	poll.startRound(0)
-	return poll
+// NewRecoveryQuery starts the first phase.
+func NewRecoveryQuery(nodeID ledger.NodeID, peerIDs []ledger.NodeID, metadata *Metadata, random *rand.Rand) *RecoveryQuery {
+	query := &RecoveryQuery{nodeID: nodeID, peerIDs: peerIDs, random: random, metadata: metadata}
+	query.startRound(0)
+	return query
 }
 
-func (p *Poll) startRound(incarnation Incarnation) {
+func (p *RecoveryQuery) startRound(incarnation Incarnation) {
 	p.probe = Probe{Nonce: p.random.Uint64(), Incarnation: incarnation}
 	p.previousReports, p.reports = p.reports, map[ledger.NodeID]Report{}
 }
 
 // GetProbe returns the current probe and the peers that should receive it. A
-// peer that is polling is asked again, since it may have finished.
-func (p *Poll) GetProbe() (Probe, []ledger.NodeID) {
+// peer that is recovering is asked again, since it may have finished.
+func (p *RecoveryQuery) GetProbe() (Probe, []ledger.NodeID) {
 	var recipients []ledger.NodeID
 	for _, peerID := range p.getPeerIDs() {
-		if report, found := p.reports[peerID]; !found || report.Polling {
+		if report, found := p.reports[peerID]; !found || report.Recovering {
 			recipients = append(recipients, peerID)
 		}
 	}
@@ -51,7 +51,7 @@ func (p *Poll) GetProbe() (Probe, []ledger.NodeID) {
 }
 
 // AddReport records a peer's answer to the current probe.
-func (p *Poll) AddReport(peerID ledger.NodeID, report Report) {
+func (p *RecoveryQuery) AddReport(peerID ledger.NodeID, report Report) {
 	if report.Nonce == p.probe.Nonce {
 		p.reports[peerID] = report
 		p.metadata.Incarnations.Merge(report.Incarnations)
@@ -61,11 +61,11 @@ func (p *Poll) AddReport(peerID ledger.NodeID, report Report) {
 // Advance moves to the second phase when the reports suffice, and reports
 // whether that phase is complete. force is the operator's override: it accepts
 // whatever reports have arrived.
-func (p *Poll) Advance(own Report, force bool) (complete bool) {
+func (p *RecoveryQuery) Advance(own Report, force bool) (complete bool) {
 	known := p.metadata.Incarnations
 	// A peer that lost its disk after it answered has forgotten the registration.
 	maps.DeleteFunc(p.reports, func(peerID ledger.NodeID, report Report) bool {
-		return !report.Polling && report.Incarnations[peerID] < known[peerID]
+		return !report.Recovering && report.Incarnations[peerID] < known[peerID]
 	})
 	voterSets := p.getVoterSets()
 	if !force && slices.ContainsFunc(voterSets, func(voters voterSet) bool { return !p.hasQuorum(voters, own) }) {
@@ -85,24 +85,24 @@ func (p *Poll) Advance(own Report, force bool) (complete bool) {
 }
 
 // getVoterSets returns the voter sets that each need a quorum, the largest last.
-func (p *Poll) getVoterSets() (voterSets []voterSet) {
-	if p.metadata.Roster.Current == nil {
+func (p *RecoveryQuery) getVoterSets() (voterSets []voterSet) {
+	if p.metadata.KnownMembership.Current == nil {
 		return []voterSet{{peerIDs: p.peerIDs, hasSelf: true}}
 	}
-	for _, voterIDs := range p.metadata.Roster.GetVoterSets() {
+	for _, voterIDs := range p.metadata.KnownMembership.GetVoterSets() {
 		voterSets = append(voterSets, newVoterSet(voterIDs, p.nodeID))
 	}
 	return voterSets
 }
 
-func (p *Poll) getPeerIDs() []ledger.NodeID {
+func (p *RecoveryQuery) getPeerIDs() []ledger.NodeID {
 	voterSets := p.getVoterSets()
 	return voterSets[len(voterSets)-1].peerIDs
 }
 
 // hasQuorum reports whether every majority of voters that this node belonged to
 // has a member among the reports that still holds what the majority decided.
-func (p *Poll) hasQuorum(voters voterSet, own Report) bool {
+func (p *RecoveryQuery) hasQuorum(voters voterSet, own Report) bool {
 	if p.hasCurrentQuorum(voters) {
 		return true
 	}
@@ -110,19 +110,19 @@ func (p *Poll) hasQuorum(voters voterSet, own Report) bool {
 		return false
 	}
 	newCount, lostCount := p.countEmptyDisks(voters, own)
-	if term, _ := p.GetResult(own); term == ledger.GenesisID.Term && lostCount == 0 && p.metadata.Roster.Current == nil {
+	if term, _ := p.GetResult(own); term == ledger.GenesisID.Term && lostCount == 0 && p.metadata.KnownMembership.Current == nil {
 		// First start. A node that joined before and now lacks its disk forbids it.
 		return true
 	}
 	return newCount+lostCount <= voters.getToleratedCount()
 }
 
-// hasCurrentQuorum reports whether the peers that are not polling suffice.
-func (p *Poll) hasCurrentQuorum(voters voterSet) bool {
+// hasCurrentQuorum reports whether the peers that are not recovering suffice.
+func (p *RecoveryQuery) hasCurrentQuorum(voters voterSet) bool {
 	return p.countCurrentVoters(voters) >= voters.getQuorumSize()
 }
 
-func (p *Poll) getSilentPeerIDs(voters voterSet) (silent []ledger.NodeID) {
+func (p *RecoveryQuery) getSilentPeerIDs(voters voterSet) (silent []ledger.NodeID) {
 	for _, peerID := range voters.peerIDs {
 		if _, found := p.reports[peerID]; !found {
 			silent = append(silent, peerID)
@@ -131,21 +131,21 @@ func (p *Poll) getSilentPeerIDs(voters voterSet) (silent []ledger.NodeID) {
 	return silent
 }
 
-// areReportsSimultaneous reports whether every polling peer has run since the
+// areReportsSimultaneous reports whether every recovering peer has run since the
 // previous round. Their reports then describe the disks at one instant, at which
 // only a minority is outdated. Otherwise each could follow a separate loss.
-func (p *Poll) areReportsSimultaneous() bool {
+func (p *RecoveryQuery) areReportsSimultaneous() bool {
 	for peerID, report := range p.reports {
-		if previous, found := p.previousReports[peerID]; report.Polling && (!found || previous.StartID != report.StartID) {
+		if previous, found := p.previousReports[peerID]; report.Recovering && (!found || previous.StartID != report.StartID) {
 			return false
 		}
 	}
 	return true
 }
 
-func (p *Poll) countCurrentVoters(voters voterSet) (count int) {
+func (p *RecoveryQuery) countCurrentVoters(voters voterSet) (count int) {
 	for _, peerID := range voters.peerIDs {
-		if report, found := p.reports[peerID]; found && !report.Polling {
+		if report, found := p.reports[peerID]; found && !report.Recovering {
 			count++
 		}
 	}
@@ -153,7 +153,7 @@ func (p *Poll) countCurrentVoters(voters voterSet) (count int) {
 }
 
 // countEmptyDisks requires a report from every peer.
-func (p *Poll) countEmptyDisks(voters voterSet, own Report) (newCount, lostCount int) {
+func (p *RecoveryQuery) countEmptyDisks(voters voterSet, own Report) (newCount, lostCount int) {
 	var counts [DiskIntact + 1]int
 	if voters.hasSelf {
 		counts[own.Disk]++
@@ -164,20 +164,20 @@ func (p *Poll) countEmptyDisks(voters voterSet, own Report) (newCount, lostCount
 	return counts[DiskNew], counts[DiskLost]
 }
 
-// GetResult returns the term in which the node must not vote, and its floor.
-func (p *Poll) GetResult(own Report) (ledger.Term, cluster.LogPosition) {
-	term, floor := own.Term, own.Floor
+// GetResult returns the term in which the node must not vote, and its minimum vote position.
+func (p *RecoveryQuery) GetResult(own Report) (ledger.Term, cluster.LogPosition) {
+	term, minVotePosition := own.Term, own.MinVoteLogPosition
 	for _, report := range p.reports {
 		term = max(term, report.Term)
-		if report.Floor.Compare(floor) > 0 {
-			floor = report.Floor
+		if report.MinVoteLogPosition.Compare(minVotePosition) > 0 {
+			minVotePosition = report.MinVoteLogPosition
 		}
 	}
-	return term, floor
+	return term, minVotePosition
 }
 
-// DescribeWait says whom the poll waits for.
-func (p *Poll) DescribeWait(own Report) string {
+// DescribeWait says whom the recovery query waits for.
+func (p *RecoveryQuery) DescribeWait(own Report) string {
 	voterSets := p.getVoterSets()
 	voters := voterSets[max(slices.IndexFunc(voterSets, func(voters voterSet) bool { return !p.hasQuorum(voters, own) }), 0)]
 	if silent := p.getSilentPeerIDs(voters); len(silent) > 0 {

@@ -9,24 +9,24 @@ import (
 	"hubbard.example/ledgerkv/internal/storage/wal"
 )
 
-func TestWitnessVerdict(t *testing.T) {
-	keepFile := func(*Witness) error { return nil }
-	claimDisk := func(witness *Witness) error { return witness.RecordClaim(3, 4, 10) }
+func TestSyncMarkerChecksDisk(t *testing.T) {
+	keepFile := func(*SyncMarker) error { return nil }
+	persistWriterID := func(syncMarker *SyncMarker) error { return syncMarker.RecordClaim(3, 4, 10) }
 	truncateFile := func(fs vfs.FS) error {
 		file, err := fs.Create("witness", vfs.WriteCategoryUnspecified)
 		require.NoError(t, err)
-		_, err = file.Write(make([]byte, witnessBytes-1))
+		_, err = file.Write(make([]byte, syncMarkerBytes-1))
 		require.NoError(t, err)
 		return file.Close()
 	}
 	for _, testCase := range []struct {
 		name          string
-		beforeClose   func(*Witness) error
+		beforeClose   func(*SyncMarker) error
 		beforeRestart func(vfs.FS) error
 		bootID        string
 		writerID      WriterID
 		sequence      wal.Sequence
-		expected      Verdict
+		expected      DiskCheckResult
 	}{
 		{"same write", keepFile, nil, "boot", 3, 10, DiskIsCurrent},
 		{"crash between sync and record", keepFile, nil, "boot", 3, 11, DiskIsCurrent},
@@ -34,30 +34,30 @@ func TestWitnessVerdict(t *testing.T) {
 		{"other writer with more writes", keepFile, nil, "boot", 2, 99, DiskIsOutdated},
 		{"empty disk", keepFile, nil, "boot", 0, 0, DiskIsOutdated},
 		{"other writer with the same sequence", keepFile, nil, "boot", 4, 10, DiskIsOutdated},
-		{"crash before the claimant's write", claimDisk, nil, "boot", 3, 10, DiskIsCurrent},
-		{"crash after the claimant's write", claimDisk, nil, "boot", 4, 11, DiskIsCurrent},
-		{"reboot", keepFile, nil, "other boot", 3, 10, NoProof},
-		{"revoked", (*Witness).Revoke, nil, "boot", 3, 10, NoProof},
-		{"truncated file", keepFile, truncateFile, "boot", 3, 10, NoProof},
-		{"missing file", keepFile, func(fs vfs.FS) error { return fs.Remove("witness") }, "boot", 3, 10, NoProof},
+		{"crash before the claimant's write", persistWriterID, nil, "boot", 3, 10, DiskIsCurrent},
+		{"crash after the claimant's write", persistWriterID, nil, "boot", 4, 11, DiskIsCurrent},
+		{"reboot", keepFile, nil, "other boot", 3, 10, DiskUnverified},
+		{"revoked", (*SyncMarker).Revoke, nil, "boot", 3, 10, DiskUnverified},
+		{"truncated file", keepFile, truncateFile, "boot", 3, 10, DiskUnverified},
+		{"missing file", keepFile, func(fs vfs.FS) error { return fs.Remove("witness") }, "boot", 3, 10, DiskUnverified},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
 			fs := vfs.NewMem()
-			witness, err := OpenWitness(fs, "witness", "boot")
+			syncMarker, err := OpenSyncMarker(fs, "witness", "boot")
 			require.NoError(t, err)
-			require.NoError(t, witness.RecordSync(3, 10))
-			require.NoError(t, testCase.beforeClose(witness))
-			require.NoError(t, witness.Close())
+			require.NoError(t, syncMarker.RecordSync(3, 10))
+			require.NoError(t, testCase.beforeClose(syncMarker))
+			require.NoError(t, syncMarker.Close())
 			if testCase.beforeRestart != nil {
 				require.NoError(t, testCase.beforeRestart(fs))
 			}
 
-			witness, err = OpenWitness(fs, "witness", testCase.bootID)
+			syncMarker, err = OpenSyncMarker(fs, "witness", testCase.bootID)
 			require.NoError(t, err)
-			actual, err := witness.CheckDisk(testCase.writerID, testCase.sequence)
+			actual, err := syncMarker.CheckDisk(testCase.writerID, testCase.sequence)
 			require.NoError(t, err)
 			require.Equal(t, testCase.expected, actual)
-			require.NoError(t, witness.Close())
+			require.NoError(t, syncMarker.Close())
 		})
 	}
 }

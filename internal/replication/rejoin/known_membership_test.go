@@ -13,8 +13,8 @@ import (
 )
 
 // countCurrentReports and getToleratedCount serve the search, whose members are fixed.
-func (p *Poll) countCurrentReports() int { return p.countCurrentVoters(p.getVoterSets()[0]) }
-func (p *Poll) getToleratedCount() int   { return p.getVoterSets()[0].getToleratedCount() }
+func (p *RecoveryQuery) countCurrentReports() int { return p.countCurrentVoters(p.getVoterSets()[0]) }
+func (p *RecoveryQuery) getToleratedCount() int   { return p.getVoterSets()[0].getToleratedCount() }
 
 // newTestMembership decodes one character per node ID from 1: v is a voter, l a learner, - no member.
 func newTestMembership(version ledger.Version, roles string) *ledger.Membership {
@@ -30,10 +30,10 @@ func newTestMembership(version ledger.Version, roles string) *ledger.Membership 
 	return membership
 }
 
-func TestPollQuorumFollowsRoster(t *testing.T) {
+func TestRecoveryQueryQuorumFollowsKnownMembership(t *testing.T) {
 	for _, testCase := range []struct {
 		previous, current string
-		// reports is as in TestPollQuorum.
+		// reports is as in TestRecoveryQueryQuorum.
 		reports            string
 		term               ledger.Term
 		expectedToComplete bool
@@ -52,39 +52,39 @@ func TestPollQuorumFollowsRoster(t *testing.T) {
 		{"vv", "v-", "i-", 5, false}, {"", "v-", "i-", 5, true},
 	} {
 		t.Run(fmt.Sprintf("%s,%s,%s", testCase.previous, testCase.current, testCase.reports), func(t *testing.T) {
-			poll := newTestPoll(1)
-			poll.metadata.Roster = Roster{Current: newTestMembership(9, testCase.current), Previous: newTestMembership(5, testCase.previous)}
+			query := newTestRecoveryQuery(1)
+			query.metadata.KnownMembership = KnownMembership{Current: newTestMembership(9, testCase.current), Previous: newTestMembership(5, testCase.previous)}
 			complete := false
 			for round := 0; round < 4 && !complete; round++ {
-				_, recipients := poll.GetProbe()
+				_, recipients := query.GetProbe()
 				for _, peerID := range recipients {
 					if kind := testCase.reports[peerID-1]; kind != '-' {
-						answerProbe(poll, newTestReport(kind, testCase.term), peerID)
+						answerProbe(query, newTestReport(kind, testCase.term), peerID)
 					}
 				}
-				complete = poll.Advance(newTestReport(testCase.reports[0], testCase.term), false)
+				complete = query.Advance(newTestReport(testCase.reports[0], testCase.term), false)
 			}
-			require.Equal(t, testCase.expectedToComplete, complete, "completion of the poll")
+			require.Equal(t, testCase.expectedToComplete, complete, "completion of the recovery query")
 		})
 	}
 }
 
 func TestReviewIgnoresTheLogOfANonVoter(t *testing.T) {
-	review := NewFloorReview(1, []ledger.NodeID{2}, 1, rand.New(rand.NewPCG(1, 1)))
+	review := NewLogPositionQuery(1, []ledger.NodeID{2}, 1, rand.New(rand.NewPCG(1, 1)))
 	voterEnd, ownEnd := cluster.LogPosition{Term: 2, Index: 5}, cluster.LogPosition{Term: 2, Index: 7}
-	own := Report{LogEnd: ownEnd, Metadata: Metadata{Disk: DiskIntact, Floor: cluster.LogPosition{Term: 2, Index: 9}}}
+	own := Report{LogEnd: ownEnd, Metadata: Metadata{Disk: DiskIntact, MinVoteLogPosition: cluster.LogPosition{Term: 2, Index: 9}}}
 	for complete := false; !complete; {
 		probe, _ := review.GetProbe()
-		require.True(t, review.AddReport(2, Report{Nonce: probe.Nonce, LogEnd: voterEnd, Metadata: Metadata{Disk: DiskIntact, Floor: voterEnd}}))
-		var floor cluster.LogPosition
-		if floor, complete = review.EndRound(own); complete {
-			require.Equal(t, voterEnd, floor)
+		require.True(t, review.AddReport(2, Report{Nonce: probe.Nonce, LogEnd: voterEnd, Metadata: Metadata{Disk: DiskIntact, MinVoteLogPosition: voterEnd}}))
+		var minVotePosition cluster.LogPosition
+		if minVotePosition, complete = review.EndRound(own); complete {
+			require.Equal(t, voterEnd, minVotePosition)
 		}
 	}
 }
 
 func FuzzDecodeAnnouncement(f *testing.F) {
-	roster := Roster{Current: newTestMembership(9, "v-vv"), Previous: newTestMembership(5, "v-vl")}
-	sample := Announcement{Roster: roster, Committed: cluster.LogPosition{Term: 3, Index: 300}}
+	knownMembership := KnownMembership{Current: newTestMembership(9, "v-vv"), Previous: newTestMembership(5, "v-vl")}
+	sample := Announcement{KnownMembership: knownMembership, Committed: cluster.LogPosition{Term: 3, Index: 300}}
 	codectest.FuzzDecoder(f, sample, func(announcement Announcement) []byte { return announcement.Encode()[1:] }, DecodeAnnouncement)
 }

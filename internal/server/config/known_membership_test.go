@@ -15,8 +15,8 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// saveTestRoster returns node 1 of a new cluster of one, after it has recorded the addition of node 2.
-func saveTestRoster(t testing.TB) (*config.Config, rejoin.Roster) {
+// saveTestKnownMembership returns node 1 of a new cluster of one, after it has recorded the addition of node 2.
+func saveTestKnownMembership(t testing.TB) (*config.Config, rejoin.KnownMembership) {
 	directory := t.TempDir()
 	members := []config.Member{{ID: 1, PeerAddress: "db1:1", ClientAddress: "db1:2"}}
 	require.NoError(t, provision.WriteCluster(directory, provision.ClusterOptions{Name: "test", Members: members, Insecure: true}))
@@ -27,13 +27,13 @@ func saveTestRoster(t testing.TB) (*config.Config, rejoin.Roster) {
 	previous := nodeConfig.Genesis.GetMembership()
 	nodes := append(slices.Clone(previous.Nodes), ledger.Node{Member: added, IsLearner: true, PeerAddress: "db2:1", ClientAddress: "db2:2"})
 	nodes[0].PeerAddress = "former:1"
-	roster := rejoin.Roster{Current: &ledger.Membership{Version: 9, PreviousVersion: 1, HighestID: 2, Nodes: nodes}, Previous: previous}
-	require.NoError(t, nodeConfig.SaveRoster(roster))
-	return nodeConfig, roster
+	knownMembership := rejoin.KnownMembership{Current: &ledger.Membership{Version: 9, PreviousVersion: 1, HighestID: 2, Nodes: nodes}, Previous: previous}
+	require.NoError(t, nodeConfig.SaveKnownMembership(knownMembership))
+	return nodeConfig, knownMembership
 }
 
-func TestRosterFileIsLoadedAndConfiguredAddressesTakePrecedence(t *testing.T) {
-	nodeConfig, expected := saveTestRoster(t)
+func TestKnownMembershipFileIsLoadedAndConfiguredAddressesTakePrecedence(t *testing.T) {
+	nodeConfig, expected := saveTestKnownMembership(t)
 	loaded, err := config.Load(filepath.Join(nodeConfig.Directory, "config.toml"))
 	require.NoError(t, err)
 	require.Equal(t, expected, loaded.Roster)
@@ -41,25 +41,25 @@ func TestRosterFileIsLoadedAndConfiguredAddressesTakePrecedence(t *testing.T) {
 	require.Equal(t, []string{"db1:1", "db2:1"}, []string{nodes[0].PeerAddress, nodes[1].PeerAddress})
 }
 
-func TestRosterFileOfAnotherLedgerIsRefused(t *testing.T) {
-	nodeConfig, _ := saveTestRoster(t)
-	_, foreign := saveTestRoster(t)
-	require.NoError(t, nodeConfig.SaveRoster(foreign))
+func TestKnownMembershipFileOfAnotherLedgerIsRefused(t *testing.T) {
+	nodeConfig, _ := saveTestKnownMembership(t)
+	_, foreign := saveTestKnownMembership(t)
+	require.NoError(t, nodeConfig.SaveKnownMembership(foreign))
 	_, err := config.Load(filepath.Join(nodeConfig.Directory, "config.toml"))
 	require.ErrorContains(t, err, "members.json: public key of member 1 has name")
 }
 
-func FuzzParseRoster(f *testing.F) {
-	nodeConfig, _ := saveTestRoster(f)
+func FuzzParseKnownMembership(f *testing.F) {
+	nodeConfig, _ := saveTestKnownMembership(f)
 	content, err := os.ReadFile(filepath.Join(nodeConfig.Directory, "members.json"))
 	require.NoError(f, err)
 	f.Add(content)
 	f.Add([]byte(`{"format_version": 1, "current": {}}`))
 	f.Fuzz(func(t *testing.T, content []byte) {
-		if roster, err := config.ParseRoster(content, nodeConfig.Genesis); err == nil {
-			decoded, err := rejoin.DecodeAnnouncement(rejoin.Announcement{Roster: roster}.Encode()[1:])
+		if knownMembership, err := config.ParseKnownMembership(content, nodeConfig.Genesis); err == nil {
+			decoded, err := rejoin.DecodeAnnouncement(rejoin.Announcement{KnownMembership: knownMembership}.Encode()[1:])
 			require.NoError(t, err)
-			require.Equal(t, roster.GetVoterSets(), decoded.Roster.GetVoterSets())
+			require.Equal(t, knownMembership.GetVoterSets(), decoded.KnownMembership.GetVoterSets())
 		}
 	})
 }

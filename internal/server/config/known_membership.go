@@ -17,30 +17,30 @@ import (
 
 // A node writes these files beside config.toml, where they outlast its data directory.
 const (
-	rosterFileName  = "members.json"
-	removedFileName = "removed"
-	removedFileText = "This node was removed from its cluster. While this file exists, it serves nothing.\n"
+	knownMembershipFileName = "members.json"
+	removedFileName         = "removed"
+	removedFileText         = "This node was removed from its cluster. While this file exists, it serves nothing.\n"
 )
 
-type rosterFile struct {
+type knownMembershipFile struct {
 	FormatVersion int                `json:"format_version"`
 	Current       *ledger.Membership `json:"current"`
 	Previous      *ledger.Membership `json:"previous,omitempty"`
 }
 
-// loadMembershipFiles sets Roster and IsRemoved.
+// loadMembershipFiles sets KnownMembership and IsRemoved.
 func (c *Config) loadMembershipFiles() error {
 	_, err := os.Stat(filepath.Join(c.Directory, removedFileName))
 	if c.IsRemoved = err == nil; err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("check whether this node was removed: %w", err)
 	}
-	path := filepath.Join(c.Directory, rosterFileName)
+	path := filepath.Join(c.Directory, knownMembershipFileName)
 	content, err := ReadTextFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	if err == nil {
-		c.Roster, err = parseRoster(content, c.Genesis)
+		c.Roster, err = parseKnownMembership(content, c.Genesis)
 	}
 	if err != nil {
 		return fmt.Errorf("read %s: %w; delete the file, and the node learns the members from its data directory and its peers", path, err)
@@ -48,32 +48,32 @@ func (c *Config) loadMembershipFiles() error {
 	return nil
 }
 
-func parseRoster(content []byte, genesis *ledger.Genesis) (rejoin.Roster, error) {
-	var file rosterFile
+func parseKnownMembership(content []byte, genesis *ledger.Genesis) (rejoin.KnownMembership, error) {
+	var file knownMembershipFile
 	if err := json.Unmarshal(content, &file); err != nil {
-		return rejoin.Roster{}, err
+		return rejoin.KnownMembership{}, err
 	}
 	switch {
 	case file.FormatVersion != formatVersion:
-		return rejoin.Roster{}, fmt.Errorf("format_version is %d, expected %d", file.FormatVersion, formatVersion)
+		return rejoin.KnownMembership{}, fmt.Errorf("format_version is %d, expected %d", file.FormatVersion, formatVersion)
 	case file.Current == nil || file.Current.Version == 0 || file.Previous != nil && file.Previous.Version == 0:
-		return rejoin.Roster{}, errors.New("it lacks the current members or a version")
+		return rejoin.KnownMembership{}, errors.New("it lacks the current members or a version")
 	}
 	// The key names tie the file to this ledger.
 	err := genesis.ValidateMembership(file.Current)
 	if err == nil && file.Previous != nil {
 		err = errors.Join(genesis.ValidateMembership(file.Previous), genesis.CheckMembershipChange(file.Previous, file.Current))
 	}
-	return rejoin.Roster{Current: file.Current, Previous: file.Previous}, err
+	return rejoin.KnownMembership{Current: file.Current, Previous: file.Previous}, err
 }
 
-// SaveRoster replaces the roster that the next Load returns.
-func (c *Config) SaveRoster(roster rejoin.Roster) error {
-	content, err := json.MarshalIndent(rosterFile{FormatVersion: formatVersion, Current: roster.Current, Previous: roster.Previous}, "", "  ")
+// SaveKnownMembership replaces the known membership that the next Load returns.
+func (c *Config) SaveKnownMembership(knownMembership rejoin.KnownMembership) error {
+	content, err := json.MarshalIndent(knownMembershipFile{FormatVersion: formatVersion, Current: knownMembership.Current, Previous: knownMembership.Previous}, "", "  ")
 	if err != nil {
 		return err
 	}
-	return durable.ReplaceFile(vfs.Default, filepath.Join(c.Directory, rosterFileName), append(content, '\n'))
+	return durable.ReplaceFile(vfs.Default, filepath.Join(c.Directory, knownMembershipFileName), append(content, '\n'))
 }
 
 // MarkRemoved makes the next Load set IsRemoved.
@@ -90,13 +90,13 @@ func (c *Config) ResolveAddresses(node ledger.Node) ledger.Node {
 }
 
 // ListNodes returns the nodes that this one must reach, itself included, in
-// ascending order of ID: those of roster, and those of config.toml that are newer.
-func (c *Config) ListNodes(roster rejoin.Roster) (nodes []ledger.Node) {
-	for _, node := range roster.GetNodes() {
+// ascending order of ID: those of known membership, and those of config.toml that are newer.
+func (c *Config) ListNodes(knownMembership rejoin.KnownMembership) (nodes []ledger.Node) {
+	for _, node := range knownMembership.GetNodes() {
 		nodes = append(nodes, c.ResolveAddresses(node))
 	}
 	for _, member := range c.Members {
-		if roster.Current == nil || member.ID > roster.Current.HighestID {
+		if knownMembership.Current == nil || member.ID > knownMembership.Current.HighestID {
 			nodes = append(nodes, c.ResolveAddresses(ledger.Node{Member: ledger.Member{ID: member.ID}}))
 		}
 	}

@@ -9,12 +9,12 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// Roster is the newest membership whose handover a node has seen in any log,
+// KnownMembership is the newest membership whose handover a node has seen in any log,
 // committed or not. The zero value stands for the members of the genesis record.
 //
-// A handover is proposed only for a committed membership record, so rosters form
+// A handover is proposed only for a committed membership record, so known memberships form
 // one sequence, and a node may adopt a newer one from anybody.
-type Roster struct {
+type KnownMembership struct {
 	Current *ledger.Membership
 	// Previous is set until the voters of Current have committed a checkpoint.
 	// Until then a node may still be elected by the voters of Previous.
@@ -22,7 +22,7 @@ type Roster struct {
 }
 
 // IsNewerThan reports whether r follows other.
-func (r Roster) IsNewerThan(other Roster) bool {
+func (r KnownMembership) IsNewerThan(other KnownMembership) bool {
 	switch {
 	case r.Current == nil || other.Current == nil:
 		return r.Current != nil
@@ -33,12 +33,12 @@ func (r Roster) IsNewerThan(other Roster) bool {
 }
 
 // IsRetired reports whether id was removed and no quorum needs it any more.
-func (r Roster) IsRetired(id ledger.NodeID) bool {
+func (r KnownMembership) IsRetired(id ledger.NodeID) bool {
 	return r.Current != nil && r.Current.IsRetired(id) && (r.Previous == nil || r.Previous.IsRetired(id))
 }
 
 // GetNodes returns the members of both memberships, in ascending order of ID.
-func (r Roster) GetNodes() []ledger.Node {
+func (r KnownMembership) GetNodes() []ledger.Node {
 	switch {
 	case r.Current == nil:
 		return nil
@@ -50,7 +50,7 @@ func (r Roster) GetNodes() []ledger.Node {
 
 // GetVoterSets returns each set of voters whose majority may elect a leader or
 // commit, the smaller one first. It holds every voter of the first in the last.
-func (r Roster) GetVoterSets() (sets [][]ledger.NodeID) {
+func (r KnownMembership) GetVoterSets() (sets [][]ledger.NodeID) {
 	for _, membership := range []*ledger.Membership{r.Current, r.Previous} {
 		if membership != nil {
 			sets = append(sets, membership.GetVoterIDs())
@@ -60,8 +60,8 @@ func (r Roster) GetVoterSets() (sets [][]ledger.NodeID) {
 	return sets
 }
 
-// AppendEncoding appends the roster.
-func (r Roster) AppendEncoding(buffer []byte) []byte {
+// AppendEncoding appends the known membership.
+func (r KnownMembership) AppendEncoding(buffer []byte) []byte {
 	for _, membership := range []*ledger.Membership{r.Current, r.Previous} {
 		if membership == nil {
 			return append(buffer, 0)
@@ -71,12 +71,12 @@ func (r Roster) AppendEncoding(buffer []byte) []byte {
 	return buffer
 }
 
-// ReadRoster reads what AppendEncoding wrote.
-func ReadRoster(decoder *codec.Decoder) (roster Roster) {
-	if roster.Current = readMembership(decoder); roster.Current != nil {
-		roster.Previous = readMembership(decoder)
+// ReadKnownMembership reads what AppendEncoding wrote.
+func ReadKnownMembership(decoder *codec.Decoder) (knownMembership KnownMembership) {
+	if knownMembership.Current = readMembership(decoder); knownMembership.Current != nil {
+		knownMembership.Previous = readMembership(decoder)
 	}
-	return roster
+	return knownMembership
 }
 
 func readMembership(decoder *codec.Decoder) *ledger.Membership {
@@ -93,22 +93,22 @@ func readMembership(decoder *codec.Decoder) *ledger.Membership {
 
 // Announcement tells a peer what the sender knows of the members and of the commit point.
 type Announcement struct {
-	Roster Roster
+	KnownMembership KnownMembership
 	// Committed is a log position that the sender has applied, or zero.
 	Committed cluster.LogPosition
 }
 
 // Encode returns the message.
 func (a Announcement) Encode() []byte {
-	return appendPosition(a.Roster.AppendEncoding([]byte{byte(cluster.RosterMessage)}), a.Committed)
+	return appendPosition(a.KnownMembership.AppendEncoding([]byte{byte(cluster.KnownMembershipMessage)}), a.Committed)
 }
 
 // DecodeAnnouncement decodes the body of a message.
 func DecodeAnnouncement(body []byte) (Announcement, error) {
 	decoder := codec.NewDecoder(body)
-	announcement := Announcement{Roster: ReadRoster(&decoder), Committed: readPosition(&decoder)}
+	announcement := Announcement{KnownMembership: ReadKnownMembership(&decoder), Committed: readPosition(&decoder)}
 	if err := decoder.Finish(); err != nil {
-		return Announcement{}, fmt.Errorf("decode roster announcement: %w", err)
+		return Announcement{}, fmt.Errorf("decode known membership announcement: %w", err)
 	}
 	return announcement, nil
 }

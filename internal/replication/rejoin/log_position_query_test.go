@@ -10,20 +10,20 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-var reviewedFloor = cluster.LogPosition{Term: 3, Index: 20}
+var reviewedMinVotePosition = cluster.LogPosition{Term: 3, Index: 20}
 
 func newReviewReport(endIndex cluster.LogIndex, coversLoss bool) Report {
 	return Report{
 		LogEnd:   cluster.LogPosition{Term: 3, Index: endIndex},
-		Metadata: Metadata{Disk: DiskIntact, Floor: reviewedFloor, FloorCoversLoss: coversLoss},
+		Metadata: Metadata{Disk: DiskIntact, MinVoteLogPosition: reviewedMinVotePosition, MinVoteCoversLoss: coversLoss},
 	}
 }
 
-func newTestReview() *FloorReview {
-	return NewFloorReview(1, []ledger.NodeID{1, 2, 3}, 1, rand.New(rand.NewPCG(1, 1)))
+func newTestReview() *LogPositionQuery {
+	return NewLogPositionQuery(1, []ledger.NodeID{1, 2, 3}, 1, rand.New(rand.NewPCG(1, 1)))
 }
 
-func runReviewRound(t *testing.T, review *FloorReview, own, second, third Report) (cluster.LogPosition, bool) {
+func runReviewRound(t *testing.T, review *LogPositionQuery, own, second, third Report) (cluster.LogPosition, bool) {
 	t.Helper()
 	probe, recipients := review.GetProbe()
 	require.Equal(t, []ledger.NodeID{2, 3}, recipients)
@@ -34,28 +34,28 @@ func runReviewRound(t *testing.T, review *FloorReview, own, second, third Report
 	return review.EndRound(own)
 }
 
-func TestFloorReviewResult(t *testing.T) {
+func TestLogPositionQueryResult(t *testing.T) {
 	for name, test := range map[string]struct {
 		own, second, third Report
 		expectedIndex      cluster.LogIndex
 	}{
-		"a peer's log is highest":   {newReviewReport(10, false), newReviewReport(12, false), newReviewReport(1, true), 12},
-		"the own log is highest":    {newReviewReport(15, false), newReviewReport(12, false), newReviewReport(1, true), 15},
-		"a peer is above the floor": {newReviewReport(10, false), newReviewReport(25, false), newReviewReport(1, true), 20},
-		"a majority has lost data":  {newReviewReport(1, true), newReviewReport(12, false), newReviewReport(1, true), 20},
+		"a peer's log is highest":                   {newReviewReport(10, false), newReviewReport(12, false), newReviewReport(1, true), 12},
+		"the own log is highest":                    {newReviewReport(15, false), newReviewReport(12, false), newReviewReport(1, true), 15},
+		"a peer is above the minimum vote position": {newReviewReport(10, false), newReviewReport(25, false), newReviewReport(1, true), 20},
+		"a majority has lost data":                  {newReviewReport(1, true), newReviewReport(12, false), newReviewReport(1, true), 20},
 	} {
 		t.Run(name, func(t *testing.T) {
 			review := newTestReview()
 			_, complete := runReviewRound(t, review, test.own, test.second, test.third)
 			require.False(t, complete)
-			floor, complete := runReviewRound(t, review, test.own, test.second, test.third)
+			minVotePosition, complete := runReviewRound(t, review, test.own, test.second, test.third)
 			require.True(t, complete)
-			require.Equal(t, test.expectedIndex, floor.Index)
+			require.Equal(t, test.expectedIndex, minVotePosition.Index)
 		})
 	}
 }
 
-func TestFloorReviewRepeatsRoundIfPeerRestarted(t *testing.T) {
+func TestLogPositionQueryRepeatsRoundIfPeerRestarted(t *testing.T) {
 	review, report := newTestReview(), newReviewReport(10, false)
 	restarted := report
 	restarted.StartID++
