@@ -37,6 +37,10 @@ type benchFlags struct {
 	local   bench.LocalOptions
 	// localOnly holds the flags that need --local.
 	localOnly *pflag.FlagSet
+	// profileOnly holds the flags that need --profile.
+	profileOnly *pflag.FlagSet
+	profile     string
+	production  bench.ProductionOptions
 
 	connection *connectionFlags
 	// remote holds the endpoints and the credentials, without --local.
@@ -62,6 +66,13 @@ With --local, bench starts a fresh cluster, and also checks its ledger files.
 Otherwise it writes to the cluster at --endpoints, under a new prefix
 bench-ID/. Those keys and their ledger records remain.
 
+--profile production changes these defaults: --tls, --keys 16000000,
+--distribution uniform, --duration 10m, --read-rate 2000, --read-terminals 200,
+--history-rate 200, --watchers 100, and an archive with --local-retention 512MiB.
+Each terminal has its own principal, and each handoff deletes the oldest event.
+It limits the nodes' page cache with cgroups. If that fails, or if the generator
+lags, the run is INVALID.
+
 With --dataset, the first run loads the containers and later runs reuse them.
 The generator's memory then follows the writes of a run, and not --keys. Each
 run ends by restoring the containers that it wrote, so runs must not overlap.
@@ -71,6 +82,7 @@ included. If a check fails, bench prints no figures and exits with status 1.
 If scheduled requests were never sent, because the cluster could not keep up,
 bench marks its figures INVALID and also exits with status 1.`,
 		Example: `  ledgerkv bench --local
+  ledgerkv bench --local --profile production
   ledgerkv bench --local --fault leader-kill --report report.html
   ledgerkv bench --local --neighbour wide-transactions --neighbour maximal-transactions
   ledgerkv bench --local --rate 0 --duration 20s
@@ -83,10 +95,14 @@ bench marks its figures INVALID and also exits with status 1.`,
 	flags.addLoadFlags(command.Flags())
 	flags.connection = addConnectionFlags(command)
 	flags.addClusterFlags(command.Flags())
+	flags.addProfileFlags(command.Flags())
 	command.Flags().BoolVar(&flags.json, "json", false, "print the result as JSON")
 	command.Flags().StringVar(&flags.reportPath, "report", "", "also write an HTML report to `FILE`")
 	for _, name := range []string{"endpoints", "credentials", "ca-file", "token-file", "cert-file", "key-file", "ledger-id"} {
 		command.MarkFlagsMutuallyExclusive("local", name)
+	}
+	for _, name := range []string{"dataset", "event-keys", "neighbour"} {
+		command.MarkFlagsMutuallyExclusive("profile", name)
 	}
 	return command
 }
@@ -111,10 +127,11 @@ func (f *benchFlags) addLoadFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&options.ReadRate, "read-rate", 0, "linearizable gets per second beside the workload")
 	flags.IntVar(&options.ReadTerminalCount, "read-terminals", options.ReadTerminalCount, "connections for --read-rate")
 	flags.IntVar(&options.PipelineDepth, "pipeline", options.PipelineDepth, "outstanding transactions per stream in handoff-stream")
-	flags.IntVar(&options.KeyCount, "keys", options.KeyCount, "containers to preload")
+	flags.IntVar(&options.KeyCount, "keys", options.KeyCount, "containers to preload; with --profile, live keys, of which half are events")
 	flags.StringVar(&f.dataset, "dataset", "", "keep the containers under `NAME`/ and reuse them in later runs; for large --keys")
 	flags.StringVar((*string)(&options.Distribution), "distribution", string(options.Distribution), "popularity of containers: zipf or uniform")
 	flags.IntVar(&options.ValueBytes, "value-size", options.ValueBytes, "bytes per value")
+	flags.StringVar((*string)(&options.Values), "values", string(options.Values), "random (bytes that do not compress) or json (custody events of about 420 bytes)")
 	flags.IntVar(&options.EventKeyCount, "event-keys", 0, "overwrite this many event keys, which bounds the state; 0 adds one per handoff")
 	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the arrivals, key choices and values (default random)")
 	flags.StringVar(&f.driver, "driver", "plain", "plain (one connection, next node after a failure) or client (the Go client)")
@@ -150,6 +167,12 @@ func (f *benchFlags) addClusterFlags(flags *pflag.FlagSet) {
 
 // completeOptions validates the flags and applies the defaults that depend on other flags.
 func (f *benchFlags) completeOptions(flags *pflag.FlagSet) (err error) {
+	if err := f.applyProfile(flags); err != nil {
+		return err
+	}
+	if f.options.Values == bench.ValuesJSON && flags.Changed("value-size") {
+		return errors.New("--value-size applies only to --values random")
+	}
 	if !flags.Changed("seed") {
 		f.options.Seed = uint64(rand.Uint32())
 	}
@@ -177,12 +200,7 @@ func (f *benchFlags) completeOptions(flags *pflag.FlagSet) (err error) {
 	if f.local.Fault != bench.FaultNone && f.local.Fault != bench.FaultReconnectHalf {
 		return fmt.Errorf("--fault %s requires --local", f.local.Fault)
 	}
-	f.localOnly.VisitAll(func(flag *pflag.Flag) {
-		if flag.Changed {
-			err = fmt.Errorf("--%s requires --local", flag.Name)
-		}
-	})
-	return err
+	return refuseChangedFlags(f.localOnly, "--local")
 }
 
 func (f *benchFlags) newTarget(cluster client.Options) (target bench.Target, err error) {
@@ -204,8 +222,8 @@ func (f *benchFlags) getProcessorCount() int {
 	const closedLoopRate, ratePerProcessor = 200_000, 20_000
 	count := 3 + (cmp.Or(f.options.Rate, closedLoopRate)+f.options.ReadRate)/ratePerProcessor
 	hasHandshakeBursts := f.local.Cluster.UseTLS && f.local.Fault != bench.FaultNone
-	if f.driver == "client" || hasHandshakeBursts || f.local.NeedsProxies() {
-		// Hedges and handshakes arrive in bursts, and link proxies run in this process.
+	if f.driver == "client" || hasHandshakeBursts || f.local.Production != nil || f.local.NeedsProxies() {
+		// Hedges, handshakes and scan pages arrive in bursts, and link proxies run in this process.
 		count *= 3
 	}
 	if f.local.WatcherCount > 0 || f.local.HistoryRate > 0 {
@@ -245,7 +263,7 @@ func (f *benchFlags) runAndReport(command *cobra.Command, run func(*cobra.Comman
 	} else {
 		err = bench.WriteSummary(command.OutOrStdout(), result.GetSummary())
 	}
-	return errors.Join(err, writeReport(f.reportPath, result.GetReport()), result.CheckGrowth(), result.CheckOfferedRate())
+	return errors.Join(err, writeReport(f.reportPath, result.GetReport()), result.CheckGrowth(), result.CheckOfferedRate(), result.CheckProfile())
 }
 
 func (f *benchFlags) runLocal(command *cobra.Command) (*bench.Result, error) {

@@ -148,13 +148,19 @@ func (m *model) checkRefusals() error {
 func (m *model) checkObservations() error {
 	for _, source := range m.past.sessions {
 		for _, actual := range source.observations {
-			if expected := m.getRevisionAt(actual.key, actual.readAt); actual.writer != expected.writer ||
-				actual.version != expected.version && expected.writer != datasetWriter {
-				return newCheckError("a read of %s at version %d shows %s with version %d, expected %s",
-					m.past.keys.formatKey(actual.key), actual.readAt, m.past.describeWriter(actual.writer), actual.version,
-					m.past.describeWriter(expected.writer))
+			if err := m.checkObservation(actual, m.getRevisionAt(actual.key, actual.readAt)); err != nil {
+				return err
 			}
 		}
+	}
+	return nil
+}
+
+func (m *model) checkObservation(actual observation, expected revision) error {
+	if actual.writer != expected.writer || actual.version != expected.version && expected.writer != datasetWriter {
+		return newCheckError("a read of %s at version %d shows %s with version %d, expected %s",
+			m.past.keys.formatKey(actual.key), actual.readAt, m.past.describeWriter(actual.writer), actual.version,
+			m.past.describeWriter(expected.writer))
 	}
 	return nil
 }

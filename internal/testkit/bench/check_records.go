@@ -52,10 +52,13 @@ func (m *recordMatcher) findWriter(record *ledger.Record) (writer stamp, found b
 	return newStamp(sessionIndex, record.RequestNumber), true, nil
 }
 
-// checkRecord checks that record has the ID and the writes of answered.
+// checkRecord checks that record has the ID, the principal and the writes of answered.
 func (m *recordMatcher) checkRecord(record *ledger.Record, answered pastTransaction) error {
 	if answered.id != record.ID {
 		return newCheckError("ledger record %s holds %s", record.ID, answered)
+	}
+	if answered.principal != "" && answered.principal != string(record.Principal) {
+		return newCheckError("ledger record %s has principal %.100q, expected %q", record.ID, record.Principal, answered.principal)
 	}
 	if !hasSameWrites(record.Writes, m.rebuilt.rebuildWrites(answered)) {
 		return newCheckError("ledger record %s does not hold the writes of %s", record.ID, answered.writer)

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -54,8 +55,8 @@ func (c *datasetClient) commitRequest(ctx context.Context, build func(next *requ
 }
 
 // runDatasetBatches calls write, in parallel, for consecutive ranges of the numbers below keyCount.
-func (g *generator) runDatasetBatches(ctx context.Context, keyCount int, write func(ctx context.Context, client *datasetClient, first, end int) error) error {
-	batchKeyCount := max(1, min(datasetBatchKeyCount, preloadBatchBytes/g.options.ValueBytes))
+func (g *generator) runDatasetBatches(ctx context.Context, keyCount, valueBytes int, write func(ctx context.Context, client *datasetClient, first, end int) error) error {
+	batchKeyCount := max(1, min(datasetBatchKeyCount, preloadBatchBytes/valueBytes))
 	var claimedCount atomic.Int64
 	group, ctx := errgroup.WithContext(ctx)
 	for _, client := range g.datasetClients {
@@ -89,8 +90,7 @@ func (g *generator) writeDatasetMarker(ctx context.Context, suffix string) error
 	return nil
 }
 
-// openDataset marks the dataset as in use. It loads one that is absent, or that a run left in use.
-func (g *generator) openDataset(ctx context.Context, progress io.Writer) error {
+func (g *generator) connectDatasetClients() error {
 	for index := range datasetClientCount {
 		connection, err := g.driver.NewConnection(index)
 		if err != nil {
@@ -99,6 +99,14 @@ func (g *generator) openDataset(ctx context.Context, progress io.Writer) error {
 		clientID := fmt.Sprint(g.history.getDatasetClientPrefix(), index)
 		g.datasetClients = append(g.datasetClients, &datasetClient{connection: connection, next: request{Transaction: Transaction{ClientID: clientID}, keys: g.history.keys}})
 	}
+	return nil
+}
+
+// openDataset marks the dataset as in use. It loads one that is absent, or that a run left in use.
+func (g *generator) openDataset(ctx context.Context, progress io.Writer) error {
+	if err := g.connectDatasetClients(); err != nil {
+		return err
+	}
 	isLoaded, err := g.checkDatasetMarker(ctx)
 	if err == nil {
 		err = g.writeDatasetMarker(ctx, datasetInUseSuffix)
@@ -106,18 +114,27 @@ func (g *generator) openDataset(ctx context.Context, progress io.Writer) error {
 	if err != nil || isLoaded {
 		return err
 	}
-	printProgress(progress, "loading %d keys under %s", g.options.KeyCount, g.options.KeyPrefix)
-	startTime := time.Now()
-	err = g.runDatasetBatches(ctx, g.options.KeyCount, func(ctx context.Context, client *datasetClient, first, end int) error {
-		_, err := client.commitRequest(ctx, func(next *request) {
-			for key := first; key < end; key++ {
-				next.addWrite(keyIndex(key), 0)
-			}
+	return g.loadDataset(ctx, progress)
+}
+
+// loadDataset writes the initial keys in byte order.
+func (g *generator) loadDataset(ctx context.Context, progress io.Writer) error {
+	keys, startTime := g.history.keys, time.Now()
+	printProgress(progress, "loading %d keys under %s", keys.initialCount, cmp.Or(keys.prefix, "the empty prefix"))
+	for _, class := range keys.classes {
+		keyCount := keys.countInitialKeys(class)
+		getKey := class.sortKeys(keyCount)
+		err := g.runDatasetBatches(ctx, keyCount, class.valueBytes, func(ctx context.Context, client *datasetClient, first, end int) error {
+			_, err := client.commitRequest(ctx, func(next *request) {
+				for position := first; position < end; position++ {
+					next.addWrite(getKey(position), 0)
+				}
+			})
+			return err
 		})
-		return err
-	})
-	if err != nil {
-		return fmt.Errorf("load the dataset: %w", err)
+		if err != nil {
+			return fmt.Errorf("load the dataset: %w", err)
+		}
 	}
 	printProgress(progress, "loaded in %s", time.Since(startTime).Round(time.Millisecond))
 	return nil
@@ -153,7 +170,7 @@ func (g *generator) restoreDataset(ctx context.Context, expected *model) error {
 	}
 	slices.Sort(keys)
 	keys = slices.Compact(keys)
-	err := g.runDatasetBatches(ctx, len(keys), func(ctx context.Context, client *datasetClient, first, end int) error {
+	err := g.runDatasetBatches(ctx, len(keys), g.options.ValueBytes, func(ctx context.Context, client *datasetClient, first, end int) error {
 		isCommitted, err := client.commitRequest(ctx, func(next *request) {
 			for _, key := range keys[first:end] {
 				next.addConditionalWrite(key, content{writer: expected.getRevisionAt(key, lastVersion).writer}, 0)

@@ -125,7 +125,7 @@ func (g *generator) preloadKeys(ctx context.Context, progress io.Writer) error {
 	if g.options.UsesDataset {
 		return g.openDataset(ctx, progress)
 	}
-	printProgress(progress, "preloading %d keys with seed %d", g.history.keys.keyCount-g.history.keys.events.count, g.options.Seed)
+	printProgress(progress, "preloading %d keys with seed %d", g.history.keys.initialCount, g.options.Seed)
 	loaders, err := g.addTerminals(preloadTerminalCount, newPreloadWorkload(g.history.keys), preloadPipelineDepth)
 	if err != nil {
 		return err
@@ -163,7 +163,7 @@ func (g *generator) connectLoadTerminals(ctx context.Context) error {
 		t.arrivals.meanInterval = getMeanInterval(options.TerminalCount, options.Rate)
 		t.arrivals.hasBursts = options.Workload == WorkloadMixed
 		t.isReader = options.Workload == WorkloadGet
-		t.session.addsEvents = options.isHandoff() && options.EventKeyCount == 0
+		t.session.addsEvents = options.isHandoff() && g.history.keys.events.count == 0
 		if options.Workload == WorkloadHandoffStream {
 			t.streamer, _ = g.driver.(Streamer)
 		}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"math"
+	"math/rand/v2"
 	"sync"
 
 	"hubbard.example/ledgerkv/ledger"
@@ -70,6 +71,8 @@ type observation struct {
 type session struct {
 	index    int
 	clientID string
+	// principal is empty unless the terminal has its own.
+	principal string
 	// addsEvents is set if each transaction also adds a unique event key.
 	addsEvents bool
 	// answeredCount and observations belong to the terminal.
@@ -107,12 +110,25 @@ func (s *session) takeOldestTransaction() (pastTransaction, bool) {
 	return oldest, true
 }
 
+// drawCommitted returns the zero value if it finds no committed transaction. The terminal may be running.
+func (s *session) drawCommitted(random *rand.Rand) pastTransaction {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for index := random.IntN(max(len(s.transactions), 1)); index < len(s.transactions); index++ {
+		if s.transactions[index].version != 0 {
+			return s.getTransaction(index)
+		}
+	}
+	return pastTransaction{}
+}
+
 // pastTransaction is a transactionRecord in expanded form.
 type pastTransaction struct {
 	writer    stamp
 	id        ledger.TransactionID // zero if refused
 	mutations []mutation
 	addsEvent bool
+	principal string
 }
 
 func (s *session) getTransaction(index int) pastTransaction {
@@ -125,6 +141,7 @@ func (s *session) getTransaction(index int) pastTransaction {
 		id:        ledger.TransactionID{Term: ledger.Term(record.term), Version: record.version},
 		mutations: s.mutations[mutationStart-s.mutationStart : record.mutationEnd-s.mutationStart],
 		addsEvent: s.addsEvents,
+		principal: s.principal,
 	}
 }
 
@@ -134,11 +151,16 @@ type history struct {
 	// clientIDPrefix is unique to the run, so a used cluster takes no request for a retry.
 	clientIDPrefix string
 	sessions       []*session
+	// hasPrincipals gives each new session its own principal.
+	hasPrincipals bool
 }
 
 func (h *history) addSession() *session {
 	index := len(h.sessions)
 	h.sessions = append(h.sessions, &session{index: index, clientID: fmt.Sprintf("%s-%d", h.clientIDPrefix, index)})
+	if h.hasPrincipals {
+		h.sessions[index].principal = getPrincipalName(index)
+	}
 	return h.sessions[index]
 }
 

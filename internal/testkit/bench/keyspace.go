@@ -3,12 +3,15 @@ package bench
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 )
 
 // keyIndex numbers the keys of a run in their byte order, so that a scan
-// covers a range of indexes. Unique event keys have no index.
+// covers a range of indexes. Unique event keys have no index, and the keys
+// of a scattered class are numbered in the order of their creation.
 type keyIndex uint32
 
 // A key is its class's prefix and an ID of four letters and seven digits.
@@ -16,6 +19,14 @@ const (
 	idLetterCount = 4
 	idLength      = 11
 	idCount       = 26 * 26 * 26 * 26 * 10_000_000
+	// scatterBits covers 96% of the IDs.
+	scatterBits = 42
+)
+
+// Documents are overwritten, and take under 3% of a large state.
+const (
+	keysPerDocument  = 250_000
+	maxDocumentCount = 64
 )
 
 // minValueBytes holds a value's stamp, its amount and 12 bytes that authenticate both.
@@ -23,10 +34,14 @@ const minValueBytes = 24
 
 // keyClass is a range of indexes whose keys share a prefix and a value size.
 type keyClass struct {
-	prefix     string
-	first      keyIndex
-	count      int
-	valueBytes int
+	prefix string
+	first  keyIndex
+	count  int
+	// valueBytes is an upper bound if hasJSONValues is set.
+	valueBytes    int
+	hasJSONValues bool
+	// isScattered gives consecutive indexes unrelated IDs.
+	isScattered bool
 }
 
 // keyspace derives keys and values, so that the history need not store them.
@@ -36,10 +51,12 @@ type keyspace struct {
 	classes []*keyClass // in byte order of their prefixes
 	// keyCount is the number of indexes.
 	keyCount int
-	// initialWriter wrote every key before the run. It is zero without a dataset.
+	// initialCount is the number of leading indexes that exist before the first handoff.
+	initialCount int
+	// initialWriter wrote those keys before the run. It is zero without a dataset.
 	initialWriter stamp
 
-	accounts, containers, counters, events, holds, manifests *keyClass
+	accounts, containers, counters, documents, events, holds, manifests *keyClass
 }
 
 func newKeyspace(options Options) *keyspace {
@@ -57,13 +74,74 @@ func newKeyspace(options Options) *keyspace {
 	if options.Workload == WorkloadHotKey {
 		containerCount = 1
 	}
+	if options.DeletesEvents {
+		containerCount /= 2
+	}
 	keys.accounts = addClass("account", isMixed, accountCount, minValueBytes)
 	keys.containers = addClass("container", true, containerCount, options.ValueBytes)
 	keys.counters = addClass("counter", isMixed, counterCount, minValueBytes)
-	keys.events = addClass("event", options.isHandoff(), options.EventKeyCount, options.ValueBytes)
+	keys.documents = addClass("document", options.DeletesEvents, min(options.KeyCount/keysPerDocument+1, maxDocumentCount), maxValueBytes)
+	eventCount := options.EventKeyCount
+	if options.DeletesEvents {
+		eventCount = math.MaxUint32 - keys.keyCount
+	}
+	keys.events = addClass("event", options.isHandoff(), eventCount, options.ValueBytes)
 	keys.holds = addClass("hold", isMixed, holdCount, options.ValueBytes)
 	keys.manifests = addClass("manifest", isMixed, manifestCount, manifestBytes)
+	keys.initialCount = keys.keyCount - keys.events.count
+	if options.DeletesEvents {
+		keys.initialCount += options.KeyCount - containerCount
+		keys.initialWriter, keys.events.isScattered = datasetWriter, true
+	}
+	if options.Values == ValuesJSON {
+		for _, class := range []*keyClass{keys.containers, keys.events} {
+			class.hasJSONValues, class.valueBytes = true, maxJSONValueBytes
+		}
+	}
 	return keys
+}
+
+// countInitialKeys returns the number of keys of class that exist before the first handoff.
+func (k *keyspace) countInitialKeys(class *keyClass) int {
+	return min(class.count, k.initialCount-int(class.first))
+}
+
+// estimateInitialBytes returns the size of the initial keys and values, from a sample of each class.
+func (k *keyspace) estimateInitialBytes() (totalBytes int64) {
+	const sampleBytes = 1 << 20
+	for _, class := range k.classes {
+		var sample []byte
+		key := class.first
+		for ; len(sample) < sampleBytes && key < class.getEnd(); key++ {
+			sample = k.appendValue(k.appendKey(sample, key), key, content{writer: datasetWriter})
+		}
+		totalBytes += int64(len(sample)) * int64(k.countInitialKeys(class)) / int64(key-class.first)
+	}
+	return totalBytes
+}
+
+// sortKeys returns a function that gives the first count keys of the class in byte order.
+func (c *keyClass) sortKeys(count int) func(position int) keyIndex {
+	if !c.isScattered {
+		return func(position int) keyIndex { return c.first + keyIndex(position) }
+	}
+	numbers := make([]uint64, count)
+	for index := range numbers {
+		numbers[index] = scatterNumber(uint64(index))
+	}
+	slices.Sort(numbers)
+	return func(position int) keyIndex { return c.first + keyIndex(scatterNumber(numbers[position])) }
+}
+
+// scatterNumber permutes the numbers of scatterBits bits. It is a Feistel
+// network whose round keys are a palindrome, so it is its own inverse.
+func scatterNumber(number uint64) uint64 {
+	const halfBits, halfMask = scatterBits / 2, 1<<(scatterBits/2) - 1
+	left, right := number>>halfBits, number&halfMask
+	for _, roundKey := range [...]uint64{1, 2, 3, 2, 1} {
+		left, right = right, left^mixBits(roundKey<<halfBits|right)&halfMask
+	}
+	return right<<halfBits | left
 }
 
 func (c *keyClass) drawKey(random *rand.Rand) keyIndex {
@@ -85,6 +163,9 @@ func getIDDigit(position int) (zero byte, radix uint64) {
 func (c *keyClass) appendID(buffer []byte, key keyIndex) []byte {
 	var id [idLength]byte
 	number := uint64(key-c.first) * (idCount / uint64(c.count))
+	if c.isScattered {
+		number = scatterNumber(uint64(key - c.first))
+	}
 	for position := idLength - 1; position >= 0; position-- {
 		zero, radix := getIDDigit(position)
 		id[position] = zero + byte(number%radix)
@@ -104,6 +185,10 @@ func (c *keyClass) parseID(id []byte) (keyIndex, bool) {
 			return 0, false
 		}
 		number = number*radix + uint64(character-zero)
+	}
+	if c.isScattered {
+		offset := scatterNumber(number)
+		return c.first + keyIndex(offset), number < 1<<scatterBits && offset < uint64(c.count)
 	}
 	stride := idCount / uint64(c.count)
 	return c.first + keyIndex(number/stride), number%stride == 0 && number/stride < uint64(c.count)
@@ -153,21 +238,24 @@ type content struct {
 const eventSalt = 1 << 32
 
 func (k *keyspace) appendValue(buffer []byte, key keyIndex, value content) []byte {
-	return k.appendSaltedValue(buffer, uint64(key), value, k.getClass(key).valueBytes)
+	return k.appendSaltedValue(buffer, uint64(key), value, k.getClass(key))
 }
 
 func (k *keyspace) appendEventValue(buffer []byte, container keyIndex, writer stamp) []byte {
-	return k.appendSaltedValue(buffer, eventSalt+uint64(container), content{writer: writer}, k.events.valueBytes)
+	return k.appendSaltedValue(buffer, eventSalt+uint64(container), content{writer: writer}, k.events)
 }
 
-// appendSaltedValue appends pseudorandom bytes, which no compressor can
+// appendSaltedValue appends a custody event, or pseudorandom bytes, which no compressor can
 // shrink: one random word, the content masked by that word, and random filler.
-func (k *keyspace) appendSaltedValue(buffer []byte, salt uint64, value content, valueBytes int) []byte {
-	end := len(buffer) + valueBytes
+func (k *keyspace) appendSaltedValue(buffer []byte, salt uint64, value content, class *keyClass) []byte {
+	end := len(buffer) + class.valueBytes
 	if value.writer != datasetWriter {
 		salt += k.seed
 	}
 	state := mixBits(mixBits(mixBits(salt)+uint64(value.writer)) + uint64(value.amount))
+	if class.hasJSONValues {
+		return appendJSONValue(buffer, state, value.writer)
+	}
 	buffer = binary.LittleEndian.AppendUint64(buffer, state)
 	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(value.writer)^mixBits(state))
 	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(value.amount)^uint32(mixBits(^state)))
@@ -181,6 +269,9 @@ func (k *keyspace) appendSaltedValue(buffer []byte, salt uint64, value content, 
 // decodeValue returns the content that value claims. The caller confirms the
 // claim by deriving the value again.
 func decodeValue(value []byte) content {
+	if writer, isJSON := decodeJSONWriter(value); isJSON {
+		return content{writer: writer}
+	}
 	if len(value) < minValueBytes {
 		return content{}
 	}

@@ -32,6 +32,8 @@ type LocalOptions struct {
 	WatcherCount, HistoryRate int
 	// Neighbours holds NAME or NAME=CLIENTS for each heavy workload beside the load.
 	Neighbours []string
+	// Production selects the production profile. It needs Options.DeletesEvents.
+	Production *ProductionOptions
 
 	// NewTarget returns the Driver and the Description for the cluster's endpoints and credentials.
 	NewTarget func(cluster client.Options) (Target, error)
@@ -39,6 +41,8 @@ type LocalOptions struct {
 
 	// isSoak is set by RunSoak.
 	isSoak bool
+	// cgroupErr is why the nodes of the production profile have no memory cgroups.
+	cgroupErr error
 }
 
 // Validate reports every option that is out of range, under its flag name.
@@ -83,7 +87,11 @@ func RunLocal(ctx context.Context, options Options, local LocalOptions) (*Result
 		local.Cluster.Archive = config.ArchiveOptions{Location: filepath.Join(directory, "archive"), LocalRetention: "0"}
 	}
 	local.Cluster.UseProxies = local.NeedsProxies()
-	result, err := runOnFreshCluster(ctx, options, local)
+	run := runOnFreshCluster
+	if local.Production != nil {
+		run = runProduction
+	}
+	result, err := run(ctx, options, local)
 
 	entries, _ := os.ReadDir(directory)
 	if hasEvidence := err != nil && ctx.Err() == nil && len(entries) > 0; hasEvidence || local.KeepFiles {
@@ -125,6 +133,9 @@ func runOnFreshCluster(ctx context.Context, options Options, local LocalOptions)
 	if local.isSoak {
 		return runSoakOnCluster(ctx, options, target, cluster, local)
 	}
+	if local.Production != nil {
+		return runProductionOnCluster(ctx, options, target, cluster, local)
+	}
 	if local.WatcherCount > 0 || local.HistoryRate > 0 {
 		target.observers = &observers{cluster: cluster.GetClientOptions(), watcherCount: local.WatcherCount, historyRate: local.HistoryRate}
 	}
@@ -164,6 +175,9 @@ func (o LocalOptions) describeCluster() string {
 	description := fmt.Sprintf("%d local nodes", o.Cluster.NodeCount)
 	if o.Cluster.UseTLS {
 		description += ", TLS with a bearer token"
+		if o.Production != nil {
+			description += " per terminal"
+		}
 	}
 	if o.Cluster.ChunkSizeBytes != 0 {
 		description += fmt.Sprintf(", chunk size %d", o.Cluster.ChunkSizeBytes)

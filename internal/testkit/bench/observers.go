@@ -118,23 +118,31 @@ func (k *keyspace) getWatchPrefix(watcherIndex int) string {
 	return fmt.Sprintf("%s%c%c", class.prefix, 'A'+number%26, 'A'+number/26%26)
 }
 
-// readHistories is one open-loop reader.
-func (o *observers) readHistories(ctx context.Context, index int, keys *keyspace, measured *phase, reads, fullPages *Recorder) error {
+// runReader is one open-loop client, which calls read for each arrival. rateName is the flag that sets its rate.
+func (o *observers) runReader(ctx context.Context, index int, rateName string, arrivals arrivalProcess, measured *phase, read func(*client.Client, time.Duration) error) error {
 	connection, err := client.New(o.getClientOptions(index))
 	if err != nil {
 		return err
 	}
 	defer connection.Close()
-	random := rand.New(rand.NewPCG(keys.seed, uint64(index)))
-	arrivals := arrivalProcess{random: random, meanInterval: historyReaderCount * time.Second / time.Duration(o.historyRate)}
 	for {
 		scheduledTime := arrivals.drawArrivalTime()
 		if scheduledTime >= measured.endTime || !sleepUntil(ctx, measured.startTime.Add(scheduledTime)) {
 			return ctx.Err()
 		}
 		if lag := measured.getElapsed() - scheduledTime; lag > recoveryTimeout {
-			return fmt.Errorf("history reads are %s behind history-rate %d", lag.Round(time.Second), o.historyRate)
+			return fmt.Errorf("reads are %s behind %s", lag.Round(time.Second), rateName)
 		}
+		if err := read(connection, scheduledTime); err != nil {
+			return err
+		}
+	}
+}
+
+func (o *observers) readHistories(ctx context.Context, index int, keys *keyspace, measured *phase, reads, fullPages *Recorder) error {
+	random := rand.New(rand.NewPCG(keys.seed, uint64(index)))
+	arrivals := arrivalProcess{random: random, meanInterval: getMeanInterval(historyReaderCount, o.historyRate)}
+	return o.runReader(ctx, index, "history-rate", arrivals, measured, func(connection *client.Client, scheduledTime time.Duration) error {
 		key := keys.formatKey(keys.containers.getKeyOfRank(random.Uint64N(historyKeyCount)))
 		page, err := connection.GetHistory(ctx, key, client.HistoryOptions{Limit: historyPageEntries})
 		if err != nil {
@@ -151,7 +159,8 @@ func (o *observers) readHistories(ctx context.Context, index int, keys *keyspace
 		o.mutex.Lock()
 		o.pages = append(o.pages, answer)
 		o.mutex.Unlock()
-	}
+		return nil
+	})
 }
 
 // checkAnswers checks every event and every page against the ledger.

@@ -39,6 +39,17 @@ const (
 	DistributionUniform Distribution = "uniform"
 )
 
+// ValueSet names the content of containers and events.
+type ValueSet string
+
+// The value sets.
+const (
+	// ValuesRandom is Options.ValueBytes that no compressor can shrink.
+	ValuesRandom ValueSet = "random"
+	// ValuesJSON is custody events of varying length.
+	ValuesJSON ValueSet = "json"
+)
+
 const (
 	// MaxPipelineDepth is the number of outcomes that the server retains per client.
 	MaxPipelineDepth = transaction.RetainedOutcomeCount
@@ -74,6 +85,9 @@ type Options struct {
 	KeyCount     int          `json:"keys"`
 	Distribution Distribution `json:"distribution"`
 	ValueBytes   int          `json:"value_size"`
+	Values       ValueSet     `json:"values"`
+	// DeletesEvents makes half of KeyCount events, of which each handoff deletes the oldest. Only the production profile sets it.
+	DeletesEvents bool `json:"deletes_events"`
 	// EventKeyCount makes handoffs overwrite that many event keys, so that the
 	// state stays bounded. With 0, each handoff adds a key.
 	EventKeyCount int `json:"event_keys"`
@@ -91,7 +105,7 @@ func GetDefaultOptions() Options {
 	return Options{
 		Workload: WorkloadHandoff, TerminalCount: 4000, Rate: 30_000, ReadTerminalCount: 1000, PipelineDepth: 256,
 		Warmup: 5 * time.Second, Duration: time.Minute, DrainTimeout: 10 * time.Second,
-		KeyCount: 1_000_000, Distribution: DistributionZipf, ValueBytes: 128,
+		KeyCount: 1_000_000, Distribution: DistributionZipf, ValueBytes: 128, Values: ValuesRandom,
 	}
 }
 
@@ -100,6 +114,7 @@ func (o Options) Validate() error {
 	err := errors.Join(
 		checkChoice("workload", o.Workload, Workloads),
 		checkChoice("distribution", o.Distribution, []Distribution{DistributionZipf, DistributionUniform}),
+		checkChoice("values", o.Values, []ValueSet{ValuesRandom, ValuesJSON}),
 		CheckRange("terminals", o.TerminalCount, 1, maxTerminalCount),
 		CheckRange("rate", o.Rate, 0, maxRate),
 		CheckRange("read-rate", o.ReadRate, 0, maxRate),
@@ -121,9 +136,17 @@ func (o Options) Validate() error {
 	if o.UsesDataset && (!o.isHandoff() && o.Workload != WorkloadGet || o.EventKeyCount > 0) {
 		return fmt.Errorf("dataset needs a handoff workload or get, and event-keys 0; workload is %s and event-keys is %d", o.Workload, o.EventKeyCount)
 	}
-	if inFlightCount := o.TerminalCount * o.getPipelineDepth(); o.isHandoff() && o.KeyCount < 2*inFlightCount {
+	if o.Values == ValuesJSON && (o.Workload == WorkloadMixed || o.UsesDataset) {
+		return fmt.Errorf("values is %s, which supports neither workload %s nor dataset", o.Values, WorkloadMixed)
+	}
+	inFlightCount := o.TerminalCount * o.getPipelineDepth()
+	minKeyCount := 2 * inFlightCount
+	if o.DeletesEvents {
+		minKeyCount *= 2
+	}
+	if o.isHandoff() && o.KeyCount < minKeyCount {
 		return fmt.Errorf("keys is %d, expected at least %d: each of %d handoffs in flight needs its own container",
-			o.KeyCount, 2*inFlightCount, inFlightCount)
+			o.KeyCount, minKeyCount, inFlightCount)
 	}
 	return nil
 }

@@ -25,6 +25,8 @@ type Result struct {
 	Neighbours *NeighbourResult `json:"neighbours,omitempty"`
 	// Soak is nil unless RunSoak gave the result.
 	Soak *SoakResult `json:"soak,omitempty"`
+	// Production is nil without the production profile.
+	Production *ProductionResult `json:"production,omitempty"`
 
 	// LongestCommitGap is the longest time in which no terminal received a commit.
 	LongestCommitGap Milliseconds  `json:"longest_commit_gap_ms"`
@@ -119,6 +121,9 @@ func (r *Result) GetSummary() []SummaryRow {
 	if err := r.CheckOfferedRate(); err != nil {
 		rows = slices.Insert(rows, 0, SummaryRow{"INVALID", err.Error()})
 	}
+	if err := r.CheckProfile(); err != nil {
+		rows = slices.Insert(rows, 0, SummaryRow{"INVALID", err.Error()})
+	}
 	unit := "read"
 	if writes := r.Writes; writes != nil {
 		unit = "transaction"
@@ -144,6 +149,9 @@ func (r *Result) GetSummary() []SummaryRow {
 	if r.Observers != nil {
 		rows = append(rows, r.Observers.getSummary()...)
 	}
+	if r.Production != nil {
+		rows = append(rows, r.Production.getSummary()...)
+	}
 	if r.Neighbours != nil {
 		rows = append(rows, r.Neighbours.getSummary()...)
 	}
@@ -160,6 +168,9 @@ func (r *Result) GetSummary() []SummaryRow {
 		rows = append(rows, r.Soak.getSummary()...)
 	}
 	addRow(true, "checks", "passed: %s", strings.Join(r.Checks, ", "))
+	if r.Production != nil {
+		rows = append(rows, r.getHeadline())
+	}
 	return rows
 }
 

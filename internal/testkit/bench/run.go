@@ -40,6 +40,8 @@ type Target struct {
 	neighbours *neighbours
 	// soak is set by RunSoak.
 	soak *soak
+	// production is set by RunLocal for the production profile.
+	production *production
 }
 
 func printProgress(progress io.Writer, format string, arguments ...any) {
@@ -79,19 +81,18 @@ func runWithHistory(ctx context.Context, options Options, target Target) (*Resul
 }
 
 func prepareAndMeasureLoad(ctx context.Context, load *generator, target Target) (*Result, error) {
-	options := load.options
 	if err := load.preloadKeys(ctx, target.Progress); err != nil {
 		return nil, err
 	}
 	if err := load.connectLoadTerminals(ctx); err != nil {
 		return nil, err
 	}
-	printProgress(target.Progress, "running %s: %s of warm-up, then %s measured", options.Workload, options.Warmup, options.Duration)
 	return measureLoad(ctx, load, target)
 }
 
 func measureLoad(ctx context.Context, load *generator, target Target) (*Result, error) {
 	options := load.options
+	printProgress(target.Progress, "running %s: %s of warm-up, then %s measured", options.Workload, options.Warmup, options.Duration)
 	if options.Rate > 0 || options.ReadRate > 0 {
 		restore, err := raiseTimerResolution()
 		if err != nil {
@@ -126,6 +127,9 @@ func measureLoad(ctx context.Context, load *generator, target Target) (*Result, 
 		storeUsage = measureStoreUsage(groupContext, target.MetricsSource, windowStart, windowEnd)
 		return nil
 	})
+	if target.production != nil {
+		group.Go(func() error { return target.production.runPhase(groupContext, measured) })
+	}
 	if target.observers != nil {
 		group.Go(func() error { return target.observers.runPhase(groupContext, load, measured) })
 	}

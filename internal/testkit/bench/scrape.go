@@ -20,7 +20,8 @@ const (
 	maxMetricsBytes = 8 << 20
 )
 
-// metricValues holds the sum of each counter's or gauge's series.
+// metricValues holds the sum of each counter's or gauge's series under its name,
+// and the sum of those with one value of a label under NAME{LABEL=VALUE}.
 type metricValues map[string]float64
 
 func scrapeMetrics(ctx context.Context, credentials client.Options, endpoint string) (metricValues, error) {
@@ -43,7 +44,11 @@ func scrapeMetrics(ctx context.Context, credentials client.Options, endpoint str
 	values := metricValues{}
 	for name, family := range families {
 		for _, metric := range family.GetMetric() {
-			values[name] += metric.GetCounter().GetValue() + metric.GetGauge().GetValue()
+			value := metric.GetCounter().GetValue() + metric.GetGauge().GetValue()
+			values[name] += value
+			for _, label := range metric.GetLabel() {
+				values[name+"{"+label.GetName()+"="+label.GetValue()+"}"] += value
+			}
 		}
 	}
 	return values, nil

@@ -192,16 +192,24 @@ func (f *ledgerFollower) checkStoppedCluster(ctx context.Context, committed ledg
 	if err := f.checkNewChunks(ctx); err != nil {
 		return err
 	}
+	if err := f.compareLedgers(ctx, f.discardedVersion+1, committed); err != nil {
+		return err
+	}
+	return f.records.checkComplete()
+}
+
+// compareLedgers compares the stopped nodes' ledgers from version from. Each must reach committed.
+func (f *ledgerFollower) compareLedgers(ctx context.Context, from, committed ledger.Version) error {
 	var sources []audit.Source
 	for _, node := range f.cluster.Nodes {
 		sources = append(sources, f.cluster.GetLedger(node))
 	}
-	compared, err := audit.Compare(ctx, sources, f.discardedVersion+1)
+	compared, err := audit.Compare(ctx, sources, from)
 	if err != nil {
 		return fmt.Errorf("%w: compare the ledgers: %w", ErrCheckFailed, err)
 	}
 	if compared.CommonVersion < committed {
 		return newCheckError("the shortest ledger ends at version %d, expected at least %d", compared.CommonVersion, committed)
 	}
-	return f.records.checkComplete()
+	return nil
 }

@@ -29,12 +29,23 @@ type recordStream struct {
 }
 
 func newRecordStream(past *history, preloadVersion ledger.Version) *recordStream {
+	keyCount := past.keys.keyCount
+	if past.keys.events.isScattered {
+		// Such a history is complete, and each of its transactions has used at most one new key.
+		keyCount = past.keys.initialCount
+		for _, source := range past.sessions {
+			keyCount += len(source.transactions)
+		}
+	}
 	stream := &recordStream{
-		matcher: newRecordMatcher(past), state: model{past: past, revisions: make([]revision, past.keys.keyCount)},
+		matcher: newRecordMatcher(past), state: model{past: past, revisions: make([]revision, keyCount)},
 		outcomeTimeout: recoveryTimeout, preloadVersion: preloadVersion,
 	}
 	for key := range stream.state.revisions {
 		stream.state.revisions[key].key = keyIndex(key)
+		if key < past.keys.initialCount {
+			stream.state.revisions[key].writer = past.keys.initialWriter
+		}
 	}
 	return stream
 }

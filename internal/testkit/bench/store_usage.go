@@ -31,11 +31,11 @@ func measureStoreUsage(ctx context.Context, cluster client.Options, windowStart,
 }
 
 func computeStoreUsage(first, last []metricValues) *StoreUsage {
-	const prefix, startTimeName = "ledgerkv_store_", "process_start_time_seconds"
+	const prefix = "ledgerkv_store_"
 	var usage StoreUsage
 	increases := metricValues{}
 	for index, values := range last {
-		if values == nil || first[index] == nil || values[startTimeName] != first[index][startTimeName] {
+		if values == nil || first[index] == nil || values[processStartMetric] != first[index][processStartMetric] {
 			continue
 		}
 		usage.KeyCount = max(usage.KeyCount, uint64(values["ledgerkv_keys"]))

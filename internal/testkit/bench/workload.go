@@ -63,8 +63,7 @@ const (
 // returns errWorkloadDone.
 func newPreloadWorkload(keys *keyspace) statelessWorkload {
 	batchKeyCount := uint64(max(1, min(preloadBatchKeyCount, preloadBatchBytes/keys.getMaxValueBytes())))
-	// Only handoffs have indexed events, and events are their last class.
-	keyCount := uint64(keys.keyCount - keys.events.count)
+	keyCount := uint64(keys.initialCount)
 	var claimedCount atomic.Uint64
 	return func(_ context.Context, _ *terminal, next *request) error {
 		first := claimedCount.Add(batchKeyCount) - batchKeyCount
@@ -104,6 +103,8 @@ type handoffWorkload struct {
 	keys            *keyspace
 	chooseContainer keyChooser
 	shards          [containerShardCount]containerShard
+	// replacedEventCount is the number of events that handoffs have deleted or will delete.
+	replacedEventCount atomic.Uint32
 }
 
 func newHandoffWorkload(past *history, chooseContainer keyChooser) *handoffWorkload {
@@ -155,12 +156,25 @@ func (w *handoffWorkload) planOperation(_ context.Context, t *terminal, next *re
 		expected.writer, next.expectation = state.staleWriter, expectRefusal
 	}
 	next.addConditionalWrite(key, expected, 0)
-	if t.session.addsEvents {
+	switch {
+	case w.keys.events.isScattered:
+		w.replaceOldestEvent(next)
+	case t.session.addsEvents:
 		next.addUniqueEvent()
-	} else {
+	default:
 		next.addWrite(w.keys.events.drawKey(t.random), 0)
 	}
 	return nil
+}
+
+// replaceOldestEvent adds an event under a key that was never used, and deletes the oldest.
+func (w *handoffWorkload) replaceOldestEvent(next *request) {
+	offset := w.replacedEventCount.Load()
+	if next.expectation == expectCommit {
+		offset = w.replacedEventCount.Add(1) - 1
+	}
+	next.addWrite(keyIndex(w.keys.initialCount)+keyIndex(offset), 0)
+	next.addWrite(w.keys.events.first+keyIndex(offset), deletedAmount)
 }
 
 func (w *handoffWorkload) noteOutcome(finished *request, isCommitted bool) {

@@ -56,6 +56,8 @@ type Options struct {
 	DescriptorLimit int
 	// MemoryBudget, unless empty, is the memory_budget of each initial node.
 	MemoryBudget string
+	// MemoryGroups, unless nil, holds the cgroup of each initial node.
+	MemoryGroups []*MemoryGroup
 }
 
 // Cluster is a set of local nodes. Its methods are safe for concurrent use.
@@ -179,6 +181,9 @@ func (c *Cluster) CreateNode() (*Node, error) {
 	node.arguments = append(node.arguments, options.ServeArguments...)
 	if options.IsInitialized {
 		node.arguments = append(node.arguments, "--peer-listen", peerAddress, "--client-listen", clientAddress)
+	}
+	if int(id) <= len(options.MemoryGroups) {
+		node.memoryGroup = options.MemoryGroups[id-1]
 	}
 	if len(c.Nodes) > 0 {
 		node.credentials = c.Nodes[0].credentials

@@ -9,12 +9,17 @@ import (
 	"hubbard.example/ledgerkv/internal/server/config"
 )
 
-// newServeCommand lowers the hard limit on open files, since a Go program raises its soft limit to that.
+// newServeCommand applies the node's limits in shells that then execute it, so they hold from its first instruction.
 func (n *Node) newServeCommand() *exec.Cmd {
-	if n.descriptorLimit == 0 {
-		return exec.Command(n.binary, n.arguments...)
+	arguments := append([]string{n.binary}, n.arguments...)
+	if n.descriptorLimit != 0 {
+		// This lowers the hard limit too, since a Go program raises its soft limit to that.
+		arguments = append([]string{"sh", "-c", `ulimit -n "$0" && exec "$@"`, strconv.Itoa(n.descriptorLimit)}, arguments...)
 	}
-	return exec.Command("sh", append([]string{"-c", `ulimit -n "$0" && exec "$@"`, strconv.Itoa(n.descriptorLimit), n.binary}, n.arguments...)...)
+	if n.memoryGroup != nil {
+		arguments = append([]string{"sh", "-c", `echo $$ >"$0/cgroup.procs" && exec "$@"`, n.memoryGroup.directory}, arguments...)
+	}
+	return exec.Command(arguments[0], arguments[1:]...)
 }
 
 func (c *Cluster) setMemoryBudget(configDirectory, budget string) error {

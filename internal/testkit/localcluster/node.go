@@ -38,6 +38,7 @@ type Node struct {
 	binary                     string
 	arguments, environment     []string
 	descriptorLimit            int
+	memoryGroup                *MemoryGroup
 	credentials                client.Options
 
 	mutex        sync.Mutex

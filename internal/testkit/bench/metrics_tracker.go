@@ -1,0 +1,55 @@
+package bench
+
+import (
+	"context"
+	"sync"
+
+	"hubbard.example/ledgerkv/client"
+)
+
+const processStartMetric = "process_start_time_seconds"
+
+// metricsTracker sums the increases of the nodes' counters since its first sample, across restarts.
+// What a process counts after its last sample is lost, so a sample precedes each fault.
+type metricsTracker struct {
+	cluster client.Options
+
+	mutex sync.Mutex
+	// latest holds each node's last answer.
+	latest    []metricValues
+	increases metricValues
+}
+
+func newMetricsTracker(cluster client.Options) *metricsTracker {
+	return &metricsTracker{cluster: cluster, latest: make([]metricValues, len(cluster.Endpoints)), increases: metricValues{}}
+}
+
+// sampleNodes returns the highest value of each metric among the nodes' last answers.
+func (t *metricsTracker) sampleNodes(ctx context.Context) metricValues {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.addSamples(scrapeNodes(ctx, t.cluster))
+}
+
+func (t *metricsTracker) addSamples(samples []metricValues) (highest metricValues) {
+	highest = metricValues{}
+	for index, values := range samples {
+		if previous := t.latest[index]; previous != nil {
+			isSameProcess := values[processStartMetric] == previous[processStartMetric]
+			for name, value := range values {
+				// A process that reopens its replica also resets the store's counters.
+				if isSameProcess && value >= previous[name] {
+					value -= previous[name]
+				}
+				t.increases[name] += value
+			}
+		}
+		if len(values) > 0 {
+			t.latest[index] = values
+		}
+		for name, value := range t.latest[index] {
+			highest[name] = max(highest[name], value)
+		}
+	}
+	return highest
+}

@@ -1,0 +1,51 @@
+package bench
+
+import (
+	"errors"
+	"time"
+)
+
+// StartMode names the condition of the cluster when the production profile starts to measure.
+type StartMode string
+
+// The start modes.
+const (
+	// StartSettled runs handoffs until the compaction debt is stable.
+	StartSettled StartMode = "settled"
+	// StartLoaded follows the load directly.
+	StartLoaded StartMode = "loaded"
+	// StartCold restarts every node with none of its files in the page cache.
+	StartCold StartMode = "cold"
+)
+
+// StartModes lists every start mode.
+var StartModes = []StartMode{StartSettled, StartLoaded, StartCold}
+
+// ProductionOptions holds the parts of the production profile that no other run has.
+type ProductionOptions struct {
+	// ReceiptRate, ScanRate and DocumentRate are receipts, keys and documents per second.
+	ReceiptRate  int `json:"receipt_rate"`
+	ScanRate     int `json:"scan_rate"`
+	DocumentRate int `json:"document_rate"`
+	// CacheFraction is the part of its state that a node may cache. With 0 there is no limit.
+	CacheFraction float64   `json:"cache_fraction"`
+	Start         StartMode `json:"start"`
+	// SettleTimeout bounds the wait of StartSettled.
+	SettleTimeout time.Duration `json:"settle_timeout_ns"`
+	// CPUProfileDirectory, unless empty, receives a CPU profile of each node.
+	CPUProfileDirectory string `json:"-"`
+}
+
+// ValidateProduction reports every option that the production profile cannot run with, under its flag name.
+func ValidateProduction(options Options, production ProductionOptions) error {
+	const maxDocumentRate = 1000
+	return errors.Join(
+		checkChoice("workload", options.Workload, []Workload{WorkloadHandoff}),
+		checkChoice("start", production.Start, StartModes),
+		CheckRange("receipt-rate", production.ReceiptRate, 0, maxRate),
+		CheckRange("scan-rate", production.ScanRate, 0, maxRate),
+		CheckRange("document-rate", production.DocumentRate, 0, maxDocumentRate),
+		CheckRange("cache-fraction", production.CacheFraction, 0, 1),
+		CheckRange("settle-timeout", production.SettleTimeout, 2*settleSampleCount*metricsInterval, maxDuration),
+	)
+}

@@ -1,0 +1,163 @@
+package bench
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"hubbard.example/ledgerkv/internal/testkit/localcluster"
+)
+
+const (
+	// periodDuration is the length of a row of the timeline, and of the worst period.
+	periodDuration = 10 * time.Second
+	// A run is invalid if the p99 of the generator's lag exceeds maxSchedulingLag, or the scan stays below minScanFraction of its rate.
+	maxSchedulingLag Milliseconds = 2
+	minScanFraction               = 0.9
+)
+
+// ProductionResult holds the figures that only the production profile has.
+type ProductionResult struct {
+	Options ProductionOptions `json:"options"`
+	// InvalidReasons is empty if the run met the conditions that its options state.
+	InvalidReasons []string `json:"invalid_reasons,omitempty"`
+	// Notes names what was skipped.
+	Notes []string `json:"notes,omitempty"`
+	// StartDuration is the time until the debt was stable, or until every node was ready after a cold start.
+	StartDuration Milliseconds `json:"start_ms"`
+
+	// WorstPeriod has the highest p99 of any ten consecutive seconds.
+	WorstPeriod Period   `json:"worst_period"`
+	Timeline    []Period `json:"timeline"`
+
+	Receipts  *Statistics `json:"receipts,omitempty"`
+	Documents *Statistics `json:"documents,omitempty"`
+	Scan      *ScanResult `json:"scan,omitempty"`
+
+	LiveKeyCount      int         `json:"live_keys"`
+	MemoryBudgetBytes int64       `json:"memory_budget_bytes"`
+	Cache             CacheResult `json:"cache"`
+	// DiskBytes is the space of all nodes and the archive at the end of the window.
+	DiskBytes uint64 `json:"disk_bytes"`
+	Costs     Costs  `json:"costs"`
+
+	writes      *Recorder
+	diskTraffic localcluster.DiskTraffic
+}
+
+// Period is a part of the measured window.
+type Period struct {
+	StartSeconds float64     `json:"start_seconds"`
+	Latency      Percentiles `json:"latency"`
+	// DebtBytes and L0Sublevels are the highest of any node.
+	DebtBytes   uint64 `json:"compaction_debt_bytes"`
+	L0Sublevels int    `json:"l0_sublevels"`
+}
+
+// ScanResult describes the continuous scan.
+type ScanResult struct {
+	KeysPerSecond  float64     `json:"keys_per_second"`
+	PassCount      int         `json:"complete_passes"`
+	IsAtOneVersion bool        `json:"at_one_version"`
+	Pages          Percentiles `json:"page_latency"`
+}
+
+func (p *production) getPeriod(start time.Duration) Period {
+	period := Period{StartSeconds: start.Seconds(), Latency: p.result.writes.getLatencyBetween(start, start+periodDuration-1)}
+	for index := int(start / metricsInterval); index < min(int((start+periodDuration)/metricsInterval)+1, len(p.gauges)); index++ {
+		period.DebtBytes = max(period.DebtBytes, uint64(p.gauges[index][debtMetric]))
+		period.L0Sublevels = max(period.L0Sublevels, int(p.gauges[index][sublevelsMetric]))
+	}
+	return period
+}
+
+func (p *production) completeResult(result *Result) {
+	figures, duration := &p.result, result.Options.Duration
+	result.Production, result.Observers = figures, &p.observers.result
+	for start := time.Duration(0); start < duration; start += periodDuration {
+		figures.Timeline = append(figures.Timeline, p.getPeriod(start))
+	}
+	for start := time.Duration(0); start <= max(duration-periodDuration, 0); start += time.Second {
+		if period := p.getPeriod(start); period.Latency.P99 > figures.WorstPeriod.Latency.P99 {
+			figures.WorstPeriod = period
+		}
+	}
+	if result.Writes != nil && result.Writes.SuccessPerSecond > 0 {
+		var missing []string
+		figures.Costs, missing = computeCosts(p.metrics.increases, figures.diskTraffic, result.Writes.SuccessPerSecond*duration.Seconds()*float64(len(p.cluster.Nodes)))
+		if len(missing) > 0 {
+			p.addNote("the nodes have no metrics of %s", strings.Join(missing, ", "))
+		}
+	} else {
+		p.markInvalid("no handoff committed within the window")
+	}
+	if lag := result.SchedulingLag.P99; lag > maxSchedulingLag {
+		p.markInvalid("the generator lagged: the p99 of its send lag is %.2f ms, expected at most %.0f ms", lag, maxSchedulingLag)
+	}
+	if scan := figures.Scan; scan != nil && scan.KeysPerSecond < minScanFraction*float64(p.ScanRate) {
+		p.markInvalid("the scan read %.0f keys/s, expected %d", scan.KeysPerSecond, p.ScanRate)
+	}
+}
+
+// CheckProfile reports why a run of the production profile is invalid. It returns nil for any other run.
+func (r *Result) CheckProfile() error {
+	if r.Production == nil || len(r.Production.InvalidReasons) == 0 {
+		return nil
+	}
+	return errors.New("the run is invalid: " + strings.Join(r.Production.InvalidReasons, "; "))
+}
+
+func (r *ProductionResult) getSummary() (rows []SummaryRow) {
+	addRow := func(label, format string, arguments ...any) {
+		rows = append(rows, SummaryRow{label, fmt.Sprintf(format, arguments...)})
+	}
+	if r.Receipts != nil {
+		addRow("receipts", "%.0f/s; %s", r.Receipts.SuccessPerSecond, r.Receipts.Latency)
+	}
+	if r.Documents != nil {
+		addRow("documents", "%.1f/s; %s", r.Documents.SuccessPerSecond, r.Documents.Latency)
+	}
+	if r.Scan != nil {
+		addRow("scan", "%.0f keys/s, %d complete passes; pages %s", r.Scan.KeysPerSecond, r.Scan.PassCount, r.Scan.Pages)
+	}
+	addRow("start", "%s, after %.1f s", r.Options.Start, r.StartDuration/1e3)
+	addRow("state", "%d live keys at the end; %d MB per node; %.1f GB of disk with the archive", r.LiveKeyCount, r.Cache.StateBytes/1e6, float64(r.DiskBytes)/1e9)
+	if cache := r.Cache; cache.LimitBytes > 0 {
+		addRow("cached", "limit %d MB per node: block cache %d MB, page cache mean %d MB, peak %d MB",
+			cache.LimitBytes/1e6, cache.BlockCacheBytes/1e6, cache.MeanPageCacheBytes/1e6, cache.PeakPageCacheBytes/1e6)
+	} else {
+		addRow("cached", "no limit")
+	}
+	rows = append(rows, r.Costs.getSummary()...)
+	for _, period := range r.Timeline {
+		addRow("timeline", "%s", period)
+	}
+	addRow("worst 10 s", "%s", r.WorstPeriod)
+	for _, note := range r.Notes {
+		addRow("skipped", "%s", note)
+	}
+	return rows
+}
+
+func (p Period) String() string {
+	text := fmt.Sprintf("%3.0f s: %s; %d L0 sublevels", p.StartSeconds, p.Latency, p.L0Sublevels)
+	if p.DebtBytes > 0 {
+		text += fmt.Sprintf(", debt %d MB", p.DebtBytes/1e6)
+	}
+	return text
+}
+
+// getHeadline returns the last line of the production profile's summary.
+func (r *Result) getHeadline() SummaryRow {
+	validity, writes := "valid", Statistics{}
+	if r.CheckProfile() != nil || r.CheckOfferedRate() != nil {
+		validity = "INVALID"
+	}
+	if r.Writes != nil {
+		writes = *r.Writes
+	}
+	return SummaryRow{"summary", fmt.Sprintf("%s; %.0f tx/s; p50 %.2f, p99 %.2f, p99.9 %.2f, worst 10 s %.2f ms; %d elections; %.0f µs CPU; %d of %d MiB resident",
+		validity, writes.SuccessPerSecond, writes.Latency.P50, writes.Latency.P99, writes.Latency.P999, r.Production.WorstPeriod.Latency.P99,
+		r.TermIncrease, r.NodeCPUMicroseconds, r.PeakResidentBytes>>20, r.Production.MemoryBudgetBytes>>20)}
+}
