@@ -100,6 +100,16 @@ func (c chunkCopy) readHeader(genesis *ledger.Genesis) (ledger.ChunkHeader, erro
 	return readHeader(genesis, c.name.FirstVersion, content)
 }
 
+// readContent also returns the bytes before a failure.
+func (c chunkCopy) readContent() ([]byte, error) {
+	content, release, err := c.open()
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	return io.ReadAll(content)
+}
+
 // findHeader returns the header of the chunk that starts at first. If no copy has it, it is computed from the previous chunk.
 func (l *ledgerCopies) findHeader(ctx context.Context, first ledger.Version) (header ledger.ChunkHeader, err error) {
 	if header = l.genesis.GetFirstChunkHeader(); header.GetFirstVersion() == first {
@@ -247,10 +257,16 @@ func (m *chunkMerger) describeDamage() error {
 func findLastVersion(content *io.SectionReader, offset int64, version ledger.Version) ledger.Version {
 	// After a read error, the bytes before it are still searched.
 	remainder, _ := io.ReadAll(io.NewSectionReader(content, offset, max(content.Size()-offset, 0)))
+	return searchFrames(remainder, version, func([]byte) {})
+}
+
+// searchFrames visits the valid frames that follow version in remainder, across any damage, and returns the highest version.
+func searchFrames(remainder []byte, version ledger.Version, visit func(frame []byte)) ledger.Version {
 	for skippedBytes := 0; len(remainder) > ledger.FrameHeaderBytes; {
 		// Each skipped record occupies more than a frame header, which spares nearly all checksums.
 		if id := getFrameID(remainder); id.Version > version && id.Version-version <= ledger.Version(1+skippedBytes/ledger.FrameHeaderBytes) {
-			if _, later, err := ledger.CutFrame(remainder); err == nil {
+			if frame, later, err := ledger.CutFrame(remainder); err == nil {
+				visit(frame)
 				remainder, version, skippedBytes = later, id.Version, 0
 				continue
 			}

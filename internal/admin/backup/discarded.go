@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"os"
 	"path/filepath"
@@ -92,16 +93,18 @@ func (r *replay) examineSnapshot(ctx context.Context, version ledger.Version, di
 	return errors.Join(err, later.Close())
 }
 
-// examineLostChunks keeps the revocations in the chunks that start after version.
-func (r *recovery) examineLostChunks(ctx context.Context, version ledger.Version) error {
-	for first := r.copies.findNextStart(version); first != 0; first = r.copies.findNextStart(first) {
-		header, err := r.copies.findHeader(ctx, first)
-		if err == nil {
-			_, err = r.copies.readChunk(ctx, &header, math.MaxUint64, func(frame []byte, _ *ledger.ChunkHeader) error { return r.parent.observeDiscarded(frame) })
+// examineDamagedChunks keeps the revocations in every intact frame after version kept, in the chunks that hold versions first through last.
+func (p *parentState) examineDamagedChunks(ctx context.Context, copies *ledgerCopies, kept, first, last ledger.Version) error {
+	for _, candidate := range copies.copies[copies.countThrough(max(copies.findStart(first), 1)-1):copies.countThrough(last)] {
+		content, err := candidate.readContent()
+		if err := cmp.Or(ctx.Err(), err); err != nil && !isChunkLost(err) {
+			return fmt.Errorf("read %s: %w", candidate.location, err)
 		}
-		if err != nil && !isChunkLost(err) {
-			return err
-		}
+		searchFrames(content, candidate.name.FirstVersion-1, func(frame []byte) {
+			if getFrameID(frame).Version > kept {
+				_ = p.observeDiscarded(frame) // A malformed record is part of the damage that the caller reports.
+			}
+		})
 	}
 	return nil
 }

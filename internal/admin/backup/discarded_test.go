@@ -1,13 +1,20 @@
 package backup
 
 import (
+	"errors"
+	"os"
+	"path/filepath"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"hubbard.example/ledgerkv/internal/model/access"
 	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/replication/replica"
 	"hubbard.example/ledgerkv/internal/storage/archive"
+	"hubbard.example/ledgerkv/internal/storage/wal"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -16,8 +23,8 @@ func TestRevocationInADiscardedTailStaysInForce(t *testing.T) {
 	location := t.TempDir()
 	_, err := signed.runBackup(openTestBucket(t, location))
 	require.NoError(t, err)
-	source, revoked := signed.extendLedger(0, 'a'), access.Record{Name: "gate", Revoked: true}
-	source.appendRecord(ledger.Record{Kind: ledger.KindTransaction, Writes: []ledger.Write{{Key: transaction.GetPrincipalKey(revoked.Name), Value: revoked.Encode()}}})
+	source := signed.extendLedger(0, 'a')
+	source.appendRevocation("gate")
 	chunks := source.buildChunks(damageVersions())
 	tail := chunks[len(chunks)-1]
 	destination := archive.Destination{Archive: archive.New(openTestBucket(t, location), source.genesis.LedgerID)}
@@ -29,7 +36,70 @@ func TestRevocationInADiscardedTailStaysInForce(t *testing.T) {
 	require.NoError(t, err)
 	for _, created := range []*NewLedger{restored.NewLedger, recovered.NewLedger} {
 		require.Less(t, created.Parent.TransactionID.Version, source.getLastVersion())
-		require.Len(t, created.LaterPrincipals, 1)
-		require.True(t, created.LaterPrincipals[0].IsRevoked && created.LaterPrincipals[0].IsReduced)
+		requireOneRevocation(t, created)
 	}
+}
+
+func (l *testLedger) appendRevocation(name string) {
+	revoked := access.Record{Name: name, Revoked: true}
+	l.appendRecord(ledger.Record{Kind: ledger.KindTransaction, Writes: []ledger.Write{{Key: transaction.GetPrincipalKey(name), Value: revoked.Encode()}}})
+}
+
+func requireOneRevocation(t *testing.T, created *NewLedger) {
+	t.Helper()
+	require.Len(t, created.LaterPrincipals, 1)
+	require.True(t, created.LaterPrincipals[0].IsRevoked && created.LaterPrincipals[0].IsReduced)
+}
+
+func TestRevocationAfterDamageStaysInForce(t *testing.T) {
+	const keptVersion, revocationVersion = 20, 42
+	source, other := newTestLedger(t).extendLedger(4, 'a'), newTestLedger(t).extendLedger(4, 'b')
+	source.appendRevocation("gate")
+	source = source.extendLedger(4, 'a')
+	location := t.TempDir()
+	_, err := source.runBackup(openTestBucket(t, location))
+	require.NoError(t, err)
+	requireRestoredRevocation := func(chunks []testChunk, options RestoreOptions) {
+		for _, chunk := range chunks[:len(chunks)-1] {
+			require.NoError(t, os.WriteFile(filepath.Join(location, source.genesis.LedgerID, "ledger", chunk.name.String()), chunk.content, 0o600))
+		}
+		options.Target, options.Bucket, options.Genesis = source.newDryRun(), openTestBucket(t, location), source.genesis
+		restored, err := Restore(t.Context(), options)
+		require.NoError(t, err)
+		require.NotEmpty(t, restored.Warnings)
+		requireOneRevocation(t, restored.NewLedger)
+	}
+	for _, damagedVersion := range []ledger.Version{keptVersion + 5, revocationVersion - 3, revocationVersion - 1} {
+		damaged := source.buildChunks(damageVersions(damagedVersion))
+		requireRestoredRevocation(damaged, RestoreOptions{Version: keptVersion})
+		requireRestoredRevocation(damaged, RestoreOptions{Version: damagedVersion - 1, IncludeUnsigned: true})
+		requireRestoredRevocation(source.buildChunks(func(version ledger.Version, frame []byte) []byte {
+			return map[bool][]byte{true: other.frames[damagedVersion-1], false: frame}[version == damagedVersion]
+		}), RestoreOptions{Version: keptVersion})
+		recovered, err := source.runRecover(RecoverOptions{AcceptLoss: true}, damaged)
+		require.NoError(t, err)
+		requireOneRevocation(t, recovered.NewLedger)
+	}
+}
+
+func TestRevocationInAReplacedLogEntryStaysInForce(t *testing.T) {
+	common := newTestLedger(t).extendLedger(2, 'a')
+	replaced, current := common.extendLedger(0, 'a'), common.extendLedger(0, 'a')
+	replaced.appendRevocation("gate")
+	version := replaced.getLastVersion()
+	replacement := ledger.Record{Kind: ledger.KindTransaction, ID: ledger.TransactionID{Term: 3, Version: version}, Time: 1, Writes: []ledger.Write{{Key: []byte("key")}}}
+	current.frames = append(current.frames, replacement.AppendFrame(nil))
+
+	outdated := common.writeSurvivor(common.buildChunks(damageVersions()))
+	log, _, err := wal.Open(wal.Options{FS: vfs.Default, Directory: filepath.Join(outdated, replica.WALDirectoryName)})
+	require.NoError(t, err)
+	batch := transaction.Batch{BatchHeader: transaction.BatchHeader{Term: 2, FirstVersion: version, RecordCount: 1, Time: 1}, Frames: replaced.frames[version-1]}
+	_, err = log.Append([]wal.Update{{Entries: []*raftpb.Entry{{Term: new(uint64(2)), Index: new(uint64(2)), Data: batch.Encode()}}}})
+	require.NoError(t, errors.Join(err, log.Close()))
+
+	directories := []string{outdated, current.writeSurvivor(current.buildChunks(damageVersions()))}
+	recovered, err := current.runRecover(RecoverOptions{Directories: directories})
+	require.NoError(t, err)
+	require.Equal(t, replacement.ID, recovered.Parent.TransactionID)
+	requireOneRevocation(t, recovered.NewLedger)
 }

@@ -192,8 +192,8 @@ func (r *recovery) loadNewestState(ctx context.Context, directory string) error 
 		return fmt.Errorf("%w\n%s", loss, describeRemedies(merged.lastID.Version))
 	} else if loss != nil {
 		r.result.MayLoseWrites, r.isTruncated = true, true
-		r.parent.addWarning("the writes after %s are lost, and so are the revocations in the rest of a damaged chunk: %v", merged.lastID, loss)
-		return r.examineLostChunks(ctx, merged.lastID.Version+1)
+		r.parent.addWarning("the writes after %s are lost, and so are any revocations in the damaged records: %v", merged.lastID, loss)
+		return r.parent.examineDamagedChunks(ctx, r.copies, merged.lastID.Version, merged.lastID.Version+1, math.MaxUint64)
 	}
 	return nil
 }

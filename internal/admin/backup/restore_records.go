@@ -23,6 +23,7 @@ func (r *replay) readChunks(ctx context.Context) error {
 			return damage
 		}
 		signed, last := r.records.signedVersion, r.records.getLastVersion()
+		unexamined := max(start, signed+1)
 		if errors.Is(damage, errNotAuthentic) {
 			r.records.discardTail()
 		}
@@ -40,6 +41,9 @@ func (r *replay) readChunks(ctx context.Context) error {
 		r.parent.addWarning("the source is damaged after the restored version: %v", damage)
 		r.markUnread(cmp.Or(start, math.MaxUint64) - 1)
 		if err := r.records.releaseTail(); err != nil {
+			return err
+		}
+		if err := r.parent.examineDamagedChunks(ctx, &r.stored.ledgerCopies, r.Version, unexamined, cmp.Or(start, math.MaxUint64)-1); err != nil {
 			return err
 		}
 	}
