@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -31,7 +32,12 @@ type attempt struct {
 }
 
 func (a *attempt) isFinal() bool {
-	return a.failure == nil || !a.failure.Code.isRetryable()
+	return a.failure == nil || !a.failure.Code.isRetryable() && !isUnsupportedParameter(a.failure)
+}
+
+// isUnsupportedParameter reports whether the node is older than this client. During an upgrade, another node may accept the request.
+func isUnsupportedParameter(failure *Error) bool {
+	return failure.Code == ErrInvalidRequest && strings.HasPrefix(failure.Message, "unknown query parameter")
 }
 
 // maybeSubmitted reports whether the completed attempt can have entered a log.

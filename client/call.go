@@ -94,7 +94,7 @@ type hedgedCall struct {
 	failureCount   int
 	backoffCount   int
 	lastFailure    *Error
-	foreign        []*endpoint
+	unsuitable     []*endpoint
 	maybeSubmitted bool
 }
 
@@ -161,7 +161,7 @@ func (h *hedgedCall) waitForFinalAttempt(ctx context.Context) *attempt {
 			h.startDueAttempt()
 		case a := <-h.completed:
 			h.releaseAttempt(a)
-			if a.isFinal() || h.recordForeign(a) {
+			if a.isFinal() || h.recordUnsuitable(a) {
 				return a
 			}
 			h.scheduleRetry(a)
@@ -169,16 +169,16 @@ func (h *hedgedCall) waitForFinalAttempt(ctx context.Context) *attempt {
 	}
 }
 
-// recordForeign reports whether every endpoint has now shown an untrusted
-// certificate or another ledger. No retry corrects that.
-func (h *hedgedCall) recordForeign(failed *attempt) bool {
-	if !isForeign(failed.failure) {
+// recordUnsuitable reports whether every endpoint has now shown an untrusted
+// certificate, another ledger or an older API. No retry corrects that.
+func (h *hedgedCall) recordUnsuitable(failed *attempt) bool {
+	if !isForeign(failed.failure) && !isUnsupportedParameter(failed.failure) {
 		return false
 	}
-	if !slices.Contains(h.foreign, failed.endpoint) {
-		h.foreign = append(h.foreign, failed.endpoint)
+	if !slices.Contains(h.unsuitable, failed.endpoint) {
+		h.unsuitable = append(h.unsuitable, failed.endpoint)
 	}
-	return len(h.foreign) == len(h.usage)
+	return len(h.unsuitable) == len(h.usage)
 }
 
 func (h *hedgedCall) startDueAttempt() {

@@ -55,3 +55,25 @@ func TestListPrincipalsStartsAgainAfterAChange(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []Principal{{Name: "a"}, {Name: "b"}, {Name: "c"}}, principals)
 }
+
+func TestReadAsOfSkipsNodesThatLackTheParameter(t *testing.T) {
+	refuseAsOf := func(writer http.ResponseWriter, _ *http.Request) {
+		writer.WriteHeader(http.StatusBadRequest)
+		fmt.Fprint(writer, `{"error":{"code":"invalid_request","message":"unknown query parameter \"as_of\""}}`)
+	}
+	first, second := startMockNode(t, refuseAsOf), startMockNode(t, refuseAsOf)
+	upgraded := startMockNode(t, func(writer http.ResponseWriter, _ *http.Request) {
+		fmt.Fprint(writer, `{"items":[{"key":"a"}],"read_at":"2.7"}`)
+	})
+	options := ScanOptions{AsOf: TransactionID{Term: 2, Version: 7}}
+
+	page, err := newMockClient(t, Options{}, first, second, upgraded).Scan(t.Context(), options)
+	require.NoError(t, err)
+	require.Len(t, page.Items, 1)
+	page, err = newMockClient(t, Options{}, first, second, upgraded).GetManyAsOf(t.Context(), []string{"a"}, options.AsOf)
+	require.NoError(t, err)
+	require.Len(t, page.Items, 1)
+	_, err = newMockClient(t, Options{}, first, second).Scan(t.Context(), options)
+	require.ErrorIs(t, err, ErrInvalidRequest)
+	require.NotErrorIs(t, err, ErrTimeout)
+}
