@@ -6,8 +6,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"hubbard.example/ledgerkv/audit"
 	"hubbard.example/ledgerkv/client"
 	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 )
@@ -31,7 +33,11 @@ func TestKeysAndValuesSurviveEveryExportAndImport(t *testing.T) {
 	}
 	expectedState := map[string]string{}
 	var expectedWrites []string
-	stream := connection.NewStream(ctx, func(client.Result, error) {})
+	var lastID client.TransactionID
+	stream := connection.NewStream(ctx, func(result client.Result, err error) {
+		assert.NoError(t, err)
+		lastID = result.TransactionID
+	})
 	for range 1500 {
 		key := joinParts(textParts, 1+random.IntN(3))
 		writes := []client.Write{{Key: key, Value: []byte(joinParts(byteParts, random.IntN(4)))}}
@@ -45,7 +51,11 @@ func TestKeysAndValuesSurviveEveryExportAndImport(t *testing.T) {
 	}
 	require.NoError(t, stream.Close())
 
-	// The node is running, so the export also waits for the last signature.
+	// A commit is acknowledged before its record is in the chunk file, which is all that an export reads.
+	waitUntil(ctx, t, "the chunk files hold a signature of the last transaction", func() bool {
+		signed, _ := audit.Source{Directory: node.GetLedgerDirectory()}.FindSignedVersion(ctx, audit.Range{})
+		return signed >= lastID.Version
+	})
 	exportedCSV := runCommand(ctx, t, "audit", "export", node.GetLedgerDirectory(), "--format", "csv")
 	exportedJSON := runCommand(ctx, t, "audit", "export", node.GetLedgerDirectory())
 	for _, exported := range []string{exportedCSV, exportedJSON} {
