@@ -12,7 +12,10 @@ import (
 	"github.com/valyala/fasthttp"
 )
 
-var errNoResponse = errors.New("no response")
+var (
+	errNoResponse     = errors.New("no response")
+	errProxyBodyLimit = errors.New("the request exceeds the body size limit of a proxy")
+)
 
 // attempt is one transmission of a request to one endpoint.
 type attempt struct {
@@ -151,6 +154,10 @@ func decodeFailure(source *endpoint, result response) *Error {
 	switch {
 	case json.Unmarshal(result.body, &body) == nil && body.Error.Code != "":
 		return body.convertToError()
+	case result.statusCode == http.StatusRequestEntityTooLarge:
+		failure := newError(ErrTooLarge, "%s: HTTP status 413: %v, such as client_max_body_size of nginx", source.url, errProxyBodyLimit)
+		failure.Outcome, failure.causes = OutcomeNotSubmitted, []error{errProxyBodyLimit}
+		return failure
 	case result.statusCode == http.StatusTooManyRequests:
 		code = ErrOverloaded
 	case result.statusCode >= http.StatusInternalServerError || result.statusCode == http.StatusRequestTimeout:

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"sync"
 
 	"hubbard.example/ledgerkv/internal/base/timing"
@@ -29,7 +30,9 @@ type Stream struct {
 	identity *clientIdentity
 	// acceptsUntagged is set once the ledger has committed a request of identity without a tag.
 	acceptsUntagged bool
-	done            chan struct{}
+	// requestLimitBytes, unless zero, is half of the last request that a proxy refused for its size.
+	requestLimitBytes int
+	done              chan struct{}
 
 	mutex      sync.Mutex
 	changed    sync.Cond
@@ -147,11 +150,16 @@ func (s *Stream) executeBatch(ctx context.Context, batch []streamEntry) ([]strea
 	defer cancel()
 	maybeSubmitted := false
 	for retryCount := 0; ; retryCount++ {
-		sent := s.selectOrderedPrefix(batch)
+		sent := s.selectOrderedPrefix(s.selectFittingPrefix(batch))
 		r := request{target: "/v1/transactions/stream", contentType: "application/x-ndjson", body: joinLines(sent), class: classBulk, deadline: deadline}
 		result := s.client.executeRequest(ctx, r)
 		if result.failure != nil {
-			result.maybeSubmitted = result.maybeSubmitted || maybeSubmitted
+			maybeSubmitted = maybeSubmitted || result.maybeSubmitted
+			if len(sent) > 1 && errors.Is(result.failure, errProxyBodyLimit) {
+				s.requestLimitBytes = len(r.body) / 2
+				continue
+			}
+			result.maybeSubmitted = maybeSubmitted
 			return batch, result
 		}
 		reportedCount, lineFailure := s.reportResults(sent, result.body, maybeSubmitted || result.attemptCount > 1)
@@ -173,6 +181,17 @@ func (s *Stream) executeBatch(ctx context.Context, batch []streamEntry) ([]strea
 			return batch, callResult{failure: newContextError(ctx.Err(), lineFailure), maybeSubmitted: true}
 		}
 	}
+}
+
+// selectFittingPrefix returns the entries within requestLimitBytes, and at least one.
+func (s *Stream) selectFittingPrefix(batch []streamEntry) []streamEntry {
+	sizeBytes := len(batch[0].line)
+	for index := 1; index < len(batch) && s.requestLimitBytes > 0; index++ {
+		if sizeBytes += len(batch[index].line); sizeBytes > s.requestLimitBytes {
+			return batch[:index]
+		}
+	}
+	return batch
 }
 
 // selectOrderedPrefix ends a request before an entry that could execute while an earlier one still needs the ledger's tag.
@@ -214,8 +233,9 @@ func joinLines(batch []streamEntry) []byte {
 func (s *Stream) reportResults(batch []streamEntry, body []byte, resent bool) (reportedCount int, failure *Error) {
 	for index, entry := range batch {
 		var line []byte
+		var isComplete bool
 		unread := body
-		if line, body, _ = bytes.Cut(body, []byte{'\n'}); len(line) == 0 {
+		if line, body, isComplete = bytes.Cut(body, []byte{'\n'}); len(line) == 0 {
 			return index, newError(ErrUnavailable, "response has %d result lines, expected %d", index, len(batch))
 		}
 		var decoded struct {
@@ -223,6 +243,9 @@ func (s *Stream) reportResults(batch []streamEntry, body []byte, resent bool) (r
 			failureBody
 		}
 		if failure := decodeBody(line, &decoded); failure != nil {
+			if !isComplete {
+				failure.Code = ErrUnavailable // A proxy that uses HTTP/1.0 passes a truncated response on as a complete one.
+			}
 			return index, failure
 		}
 		switch code := decoded.Error.Code; {

@@ -28,6 +28,10 @@ type serverLimits struct {
 	maxStreamResultBytes int
 	// streamCollectTimeout bounds the wait for the first group of a stream with Content-Length to fill.
 	streamCollectTimeout time.Duration
+	// maxDeferredBodyBytes is the largest Content-Length of a stream whose response waits for the body's end.
+	maxDeferredBodyBytes int
+	// streamStallTimeout without input ends that wait, since the client may be waiting for results.
+	streamStallTimeout time.Duration
 	// transferTimeout bounds receiving one request, and sending one response.
 	transferTimeout time.Duration
 	// idleTimeout bounds the wait for a connection's next request or stream line.
@@ -37,6 +41,8 @@ type serverLimits struct {
 var defaultLimits = serverLimits{
 	maxStreamResultBytes: 64 << 20,
 	streamCollectTimeout: 5 * time.Millisecond,
+	maxDeferredBodyBytes: 16 << 20,
+	streamStallTimeout:   time.Second,
 	transferTimeout:      30 * time.Second,
 	idleTimeout:          5 * time.Minute,
 }

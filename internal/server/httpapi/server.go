@@ -135,6 +135,9 @@ func (s *Server) handleRequest(ctx *fasthttp.RequestCtx) {
 	}
 	e.finishResponse()
 	metrics.recordRequest(ctx.Response.StatusCode(), time.Since(startTime))
+	if ctx.Response.IsBodyStream() && !ctx.Request.Header.IsHTTP11() {
+		s.sendCloseDelimited(ctx)
+	}
 }
 
 func (s *Server) dispatchRequest(e *exchange) (failure *service.Error) {

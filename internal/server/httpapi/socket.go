@@ -20,13 +20,19 @@ type clientSocket struct {
 	stopMonitoring func()
 	// writeSequence is odd during a write.
 	writeSequence atomic.Uint64
+	// isPeerClosed is set once the client has closed at least its sending side.
+	isPeerClosed atomic.Bool
 }
 
 func getClient(connection net.Conn) *admission.Client {
+	return getSocket(connection).client
+}
+
+func getSocket(connection net.Conn) *clientSocket {
 	if secured, isTLS := connection.(*tlsConnection); isTLS {
 		connection = secured.socket.Conn
 	}
-	return connection.(*clientSocket).client
+	return connection.(*clientSocket)
 }
 
 // Write reports its progress while the client holds memory.
@@ -48,6 +54,7 @@ func (s *clientSocket) Write(data []byte) (sentBytes int, err error) {
 
 // handlePeerClose cancels the client once the node has stopped sending to it.
 func (s *clientSocket) handlePeerClose() {
+	s.isPeerClosed.Store(true)
 	sequence := s.writeSequence.Load()
 	time.AfterFunc(halfCloseTimeout, func() {
 		if current := s.writeSequence.Load(); current == sequence && current%2 == 0 {

@@ -53,6 +53,9 @@ type stream struct {
 	// isCollecting holds the first group back while its lines arrive. A batch
 	// would otherwise take one commit for its first lines and one for the others.
 	isCollecting bool
+	// isDeferred holds the response back while the body arrives, because nginx stops
+	// sending a body at the first byte of its response. The lines execute meanwhile.
+	isDeferred bool
 	// isReadDeadlineFinal stops reads from extending the read deadline.
 	isReadDeadlineFinal bool
 	isInputDone         bool
@@ -62,12 +65,10 @@ type stream struct {
 }
 
 func (s *Server) handleStream(e *exchange) *service.Error {
-	if !e.Request.Header.IsHTTP11() {
-		return service.NewError(service.CodeInvalidRequest, "the stream endpoint requires HTTP/1.1")
-	}
 	if failure := s.service.StartStream(e.call); failure != nil {
 		return failure
 	}
+	bodyBytes := e.Request.Header.ContentLength()
 	lines := &stream{
 		server:       s,
 		call:         e.call,
@@ -78,12 +79,13 @@ func (s *Server) handleStream(e *exchange) *service.Error {
 		timeout:      e.query.timeout,
 		resultMemory: e.client.NewReservation(),
 		client:       e.client,
-		isCollecting: e.Request.Header.ContentLength() > 0,
+		isCollecting: bodyBytes > 0,
+		isDeferred:   bodyBytes > 0 && bodyBytes <= s.limits.maxDeferredBodyBytes,
 	}
 	lines.changed.L = &lines.mutex
 	e.closeAfterResponse()
 	e.SetContentType("application/x-ndjson")
-	e.Response.ImmediateHeaderFlush = true
+	e.Response.ImmediateHeaderFlush = !lines.isDeferred
 	e.SetBodyStream(responseBody{lines}, -1)
 	return nil
 }
@@ -156,7 +158,7 @@ func (s *stream) WriteTo(writer io.Writer) (sentBytes int64, err error) {
 func (s *stream) takeResults() ([]byte, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for len(s.results) == 0 && !s.isExecutionDone && !s.isAborted {
+	for (len(s.results) == 0 || s.isResponseHeldLocked()) && !s.isExecutionDone && !s.isAborted {
 		s.changed.Wait()
 	}
 	results := s.results
@@ -165,6 +167,11 @@ func (s *stream) takeResults() ([]byte, error) {
 		return results, io.ErrClosedPipe
 	}
 	return results, nil
+}
+
+// isResponseHeldLocked is false once the client has sent everything.
+func (s *stream) isResponseHeldLocked() bool {
+	return s.isDeferred && !s.isInputDone && !getSocket(s.connection).isPeerClosed.Load()
 }
 
 func (s *stream) addUnsentBytesLocked(deltaBytes int) {
@@ -208,6 +215,11 @@ func (s *stream) Read(buffer []byte) (int, error) {
 	s.mutex.Lock()
 	if !s.isReadDeadlineFinal {
 		_ = s.connection.SetReadDeadline(time.Now().Add(s.server.limits.idleTimeout))
+	}
+	if s.isDeferred {
+		defer time.AfterFunc(s.server.limits.streamStallTimeout, func() {
+			s.updateState(func() { s.isDeferred = false })
+		}).Stop()
 	}
 	s.mutex.Unlock()
 	s.extendWriteDeadline()

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"bufio"
 	"fmt"
+	"io"
 	"strings"
 	"testing"
 	"time"
@@ -15,7 +16,9 @@ import (
 func TestBatchWithLengthStartsWithOneGroup(t *testing.T) {
 	t.Parallel()
 	for _, lineCount := range []int{transaction.MaxGroupRequests - 1, transaction.MaxGroupRequests + 1} {
-		f := startFixture(t, func(_ *memoryBackend, limits *testLimits) { limits.streamCollectTimeout = time.Hour })
+		f := startFixture(t, func(_ *memoryBackend, limits *testLimits) {
+			limits.streamCollectTimeout, limits.maxDeferredBodyBytes = time.Hour, 0
+		})
 		line := formatPut("key", "value") + "\n"
 		client := f.dialServer().sendHeader("POST /v1/transactions/stream", fmt.Sprint("Content-Length: ", lineCount*len(line))).sendText(line)
 		header := client.receiveHeader()
@@ -32,4 +35,33 @@ func TestStreamWithLengthAnswersBeforeItsEnd(t *testing.T) {
 	result, err := bufio.NewReader(client.receiveHeader().Body).ReadString('\n')
 	require.NoError(t, err)
 	require.Equal(t, "committed", parseResult(t, result).Status)
+}
+
+func TestDeferredResponseStartsWhenItsResultsFillTheirLimit(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, func(_ *memoryBackend, limits *testLimits) {
+		limits.streamStallTimeout, limits.maxStreamResultBytes = time.Hour, 1
+	})
+	lines := strings.Repeat(formatPut("key", "value")+"\n", transaction.MaxGroupRequests+1)
+	client := f.dialServer().sendHeader("POST /v1/transactions/stream", fmt.Sprint("Content-Length: ", 2*len(lines))).sendText(lines)
+	require.Equal(t, 200, client.receiveHeader().StatusCode)
+}
+
+func TestStreamOverHTTP10EndsWithTheConnection(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	for _, lineCount := range []int{0, 1, 3 * transaction.MaxGroupRequests} {
+		body := strings.Repeat(formatPut("key", "value")+"\n", lineCount)
+		client := f.dialServer().sendText(fmt.Sprintf("POST /v1/transactions/stream HTTP/1.0\r\nHost: localhost\r\nConnection: keep-alive\r\nContent-Length: %d\r\n\r\n%s", len(body), body))
+		content, err := io.ReadAll(client.reader)
+		require.NoError(t, err)
+		header, results, _ := strings.Cut(string(content), "\r\n\r\n")
+		require.Contains(t, header, " 200 OK")
+		require.NotRegexp(t, "Transfer-Encoding|Content-Length", header)
+		require.Equal(t, lineCount, strings.Count(results, "\n"))
+		for line := range strings.Lines(results) {
+			require.Equal(t, "committed", parseResult(t, line).Status)
+		}
+		require.NoError(t, client.Close())
+	}
 }

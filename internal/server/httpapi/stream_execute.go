@@ -24,10 +24,16 @@ func (s *stream) takeGroup() *lineGroup {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for !s.isAborted && (s.pending != nil || !s.isInputDone) {
-		if group := s.pending; group != nil && !s.isCollecting && s.hasResultCapacityLocked() {
-			s.pending = nil
-			s.changed.Broadcast()
-			return group
+		if group := s.pending; group != nil && !s.isCollecting {
+			if s.hasResultCapacityLocked() {
+				s.pending = nil
+				s.changed.Broadcast()
+				return group
+			}
+			if s.isDeferred {
+				s.isDeferred = false // Only sending the results makes room.
+				s.changed.Broadcast()
+			}
 		}
 		s.changed.Wait()
 	}
@@ -35,7 +41,9 @@ func (s *stream) takeGroup() *lineGroup {
 }
 
 func (s *stream) hasResultCapacityLocked() bool {
-	return s.unsentBytes == 0 || (s.unsentBytes < s.server.limits.maxStreamResultBytes && !s.resultMemory.IsContended())
+	// The results of one batch of the Go client stay deferred however scarce memory is.
+	isExempt := s.isDeferred && s.unsentBytes <= 2*streamBufferBytes
+	return s.unsentBytes == 0 || (s.unsentBytes < s.server.limits.maxStreamResultBytes && (isExempt || !s.resultMemory.IsContended()))
 }
 
 // executeGroup answers and releases group, and returns the new stopReason.

@@ -46,9 +46,6 @@ type eventStream struct {
 }
 
 func (s *Server) handleWatch(e *exchange) *service.Error {
-	if !e.Request.Header.IsHTTP11() {
-		return service.NewError(service.CodeInvalidRequest, "the watch endpoint requires HTTP/1.1")
-	}
 	// A reconnecting client repeats its first URL, so the header takes precedence.
 	after := e.query.boundID
 	if header := e.Request.Header.Peek(headerLastEventID); len(header) > 0 {
