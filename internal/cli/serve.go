@@ -15,7 +15,6 @@ import (
 	"hubbard.example/ledgerkv/internal/base/logqueue"
 	"hubbard.example/ledgerkv/internal/server/config"
 	"hubbard.example/ledgerkv/internal/server/node"
-	"hubbard.example/ledgerkv/internal/storage/store"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -65,7 +64,7 @@ leadership, answers the requests in flight and exits with status 0.`,
 			if options.PeerRoutes, err = parsePeerRoutes(routes, options.Config); err != nil {
 				return err
 			}
-			host.TuneServer(options.Config.GetAllocatableBytes() - store.GetOffHeapBytes(options.Config.GetCacheBytes()))
+			host.TuneServer(options.Config.GetAllocatableBytes())
 			options.Logger = logger.With("cluster", options.Config.Genesis.Name, "node_id", options.Config.NodeID)
 			return node.Run(command.Context(), options)
 		},

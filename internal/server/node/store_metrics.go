@@ -24,7 +24,17 @@ func (c storeCollector) Collect(output chan<- prometheus.Metric) {
 		output <- prometheus.MustNewConstMetric(prometheus.NewDesc("ledgerkv_store_"+name, help, nil, nil), valueType, value)
 	}
 	addMetric("size_bytes", "Size of the store, without the files that only snapshots retain.", prometheus.GaugeValue, float64(metrics.DiskBytes))
-	addMetric("l0_sublevels", "Deltas that wait for compaction. At 64, the node applies no more writes.", prometheus.GaugeValue, float64(metrics.L0Sublevels))
+	addMetric("l0_sublevels", "Deltas that wait for compaction. Beyond 64, each one slows the node's writes.", prometheus.GaugeValue, float64(metrics.FirstTierRunCount))
+	addMetric("runs", "Sorted runs of tables.", prometheus.GaugeValue, float64(metrics.RunCount))
+	addMetric("tables", "Table files.", prometheus.GaugeValue, float64(metrics.TableCount))
+	addMetric("unmerged_bytes", "Size of the tables that compactions have yet to merge into the bottom run.", prometheus.GaugeValue, float64(metrics.UnmergedBytes))
+	addMetric("index_bytes", "Size of the tables' indexes and filters.", prometheus.GaugeValue, float64(metrics.TailBytes))
+	addMetric("resident_index_bytes", "Size of the indexes and filters in memory. Lookups are slower while this is below index_bytes.", prometheus.GaugeValue, float64(metrics.ResidentTailBytes))
+	addMetric("seeks_total", "Data blocks that lookups have read.", prometheus.CounterValue, float64(metrics.SeekCount))
+	readDescription := prometheus.NewDesc("ledgerkv_store_read_bytes_total", "Bytes read from tables, also from the page cache.", []string{"source"}, nil)
+	for source, readBytes := range map[string]uint64{"lookup": metrics.LookupReadBytes, "scan": metrics.ScanReadBytes, "compaction": metrics.CompactionReadBytes} {
+		output <- prometheus.MustNewConstMetric(readDescription, prometheus.CounterValue, float64(readBytes), source)
+	}
 	addMetric("flushes_total", "Flush points written.", prometheus.CounterValue, float64(metrics.FlushCount))
 	addMetric("flush_seconds_total", "Time spent writing flush points.", prometheus.CounterValue, metrics.FlushDuration.Seconds())
 	addMetric("flush_bytes_total", "Bytes of deltas written.", prometheus.CounterValue, float64(metrics.FlushBytes))

@@ -85,7 +85,7 @@ func (s *Store) readInactiveClients(batch *transaction.Batch) (map[string]reques
 			rows = map[string]requesttable.InactiveClient{}
 		}
 		if rows[string(name)], err = requesttable.DecodeInactiveClient(value); err != nil {
-			return nil, s.database.reportIfInvalid(err)
+			return nil, s.reportIfInvalid(err)
 		}
 	}
 	return rows, nil

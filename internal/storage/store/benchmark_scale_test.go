@@ -12,17 +12,22 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/storage/engine"
 	"hubbard.example/ledgerkv/internal/storage/snapshot"
 	"hubbard.example/ledgerkv/ledger"
 )
 
-var modelKeyCount = flag.Uint64("model-keys", 1_200_000_000, "keys of the store that BenchmarkScaleModel imitates")
-
-const (
-	modelSizeDivisor = 128
-	// modelHandoffCount stands for 71 minutes at 30,000 per second.
-	modelHandoffCount = 1_000_000
+var (
+	modelKeyCount = flag.Uint64("model-keys", 1_200_000_000, "keys of the store that BenchmarkScaleModel imitates")
+	// The default stands for 7.1 hours at 30,000 per second, which is two sweeps of the bottom run.
+	modelHandoffCount   = flag.Uint64("model-handoffs", 6_000_000, "handoffs that BenchmarkScaleModel measures")
+	modelClusterVersion = flag.Int("model-cluster-version", int(ledger.MaxClusterVersion), "1 makes Pebble compact the tables")
+	modelRunsPerTier    = flag.Int("model-runs-per-tier", engine.DefaultShape.RunsPerTier, "engine.Shape.RunsPerTier")
+	modelBottomRatio    = flag.Float64("model-bottom-ratio", engine.DefaultShape.BottomRatio, "engine.Shape.BottomRatio")
 )
+
+const modelSizeDivisor = 128
 
 // measureDiskBytes counts each file under directory once, however many links it has.
 func measureDiskBytes(directory string) (totalBytes int64) {
@@ -49,8 +54,8 @@ func measureDiskBytes(directory string) (totalBytes int64) {
 func BenchmarkScaleModel(b *testing.B) {
 	const valueBytes = 128
 	options := Options{
-		DataDirectory: b.TempDir(), Genesis: &ledger.Genesis{SnapshotInterval: ledger.DefaultSnapshotInterval / modelSizeDivisor},
-		sizeDivisor: modelSizeDivisor,
+		DataDirectory: b.TempDir(), Genesis: &ledger.Genesis{FormatVersion: *modelClusterVersion, SnapshotInterval: ledger.DefaultSnapshotInterval / modelSizeDivisor},
+		Shape: engine.Shape{RunsPerTier: *modelRunsPerTier, StepBytes: engine.DefaultShape.StepBytes / modelSizeDivisor, BottomRatio: *modelBottomRatio},
 	}
 	keyCount, loadedCount, liveBytes := *modelKeyCount/modelSizeDivisor, uint64(0), 0
 	load := &handoffLoad{store: openTestStore(b, options), source: rand.NewChaCha8([32]byte{}), clientCount: terminalCount / modelSizeDivisor}
@@ -76,14 +81,14 @@ func BenchmarkScaleModel(b *testing.B) {
 	for loadedCount < keyCount {
 		load.applyBatch(b, false)
 	}
-	for endCount := load.count + modelHandoffCount; load.count < endCount; {
+	for endCount := load.count + *modelHandoffCount; load.count < endCount; {
 		load.applyBatch(b, false)
 	}
 
 	before := load.store.GetMetrics()
 	var maxSpaceRatio float64
 	var baseDurations, otherDurations []time.Duration
-	for endCount := load.count + modelHandoffCount; load.count < endCount; {
+	for endCount := load.count + *modelHandoffCount; load.count < endCount; {
 		load.flushDuration = 0
 		if load.applyBatch(b, false); load.flushDuration == 0 {
 			continue
@@ -98,10 +103,28 @@ func BenchmarkScaleModel(b *testing.B) {
 		}
 	}
 	after := load.store.GetMetrics()
-	b.Log(load.store.database.Metrics())
-	b.ReportMetric(float64(load.store.database.Metrics().Total().TablesCount), "tables")
-	b.ReportMetric(float64(after.FlushBytes-before.FlushBytes)/modelHandoffCount, "delta-B/handoff")
-	b.ReportMetric(float64(after.CompactionBytes-before.CompactionBytes)/modelHandoffCount, "compaction-B/handoff")
+	const readCount = 5000
+	measureRead := func(name string, read func(key []byte) error) {
+		startTime := time.Now()
+		for range readCount {
+			require.NoError(b, read(newWrite(load.source.Uint64()%keyCount, "", true).Key))
+		}
+		b.ReportMetric(float64(time.Since(startTime).Microseconds())/readCount, name)
+	}
+	measureRead("get-us", func(key []byte) error {
+		_, err := load.store.GetEntry(key)
+		return err
+	})
+	b.ReportMetric(float64(load.store.GetMetrics().SeekCount-after.SeekCount)/readCount, "blocks/get")
+	measureRead("short-scan-us", func(key []byte) error {
+		_, err := load.store.ScanItems(transaction.ScanRange{Prefix: key, Limit: 10, MaxBytes: 1 << 20})
+		return err
+	})
+	b.ReportMetric(float64(after.TableCount), "tables")
+	b.ReportMetric(float64(after.RunCount), "runs")
+	b.ReportMetric(float64(after.TailBytes)*modelSizeDivisor/1e9, "index-GB")
+	b.ReportMetric(float64(after.FlushBytes-before.FlushBytes)/float64(*modelHandoffCount), "delta-B/handoff")
+	b.ReportMetric(float64(after.CompactionBytes-before.CompactionBytes)/float64(*modelHandoffCount), "compaction-B/handoff")
 	b.ReportMetric(maxSpaceRatio, "max-disk/live")
 	reportMedian(b, baseDurations, "median-base-flush-us")
 	reportMedian(b, otherDurations, "median-flush-us")

@@ -193,7 +193,7 @@ func runHandoffs(b *testing.B, shape handoffShape, isLeader bool) {
 			load.applyBatch(b, isLeader)
 		}
 		if expectedCount%1024 == 0 {
-			maxSublevels = max(maxSublevels, load.store.GetMetrics().L0Sublevels)
+			maxSublevels = max(maxSublevels, load.store.GetMetrics().FirstTierRunCount)
 		}
 	}
 	after, count := load.store.GetMetrics(), float64(b.N)

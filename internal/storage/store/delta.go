@@ -2,16 +2,12 @@ package store
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
-	"github.com/cockroachdb/pebble/v2/sstable"
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/storage/engine"
 )
 
 // encodeGroupSize is the number of values that are encoded before they are added.
@@ -19,7 +15,7 @@ const encodeGroupSize = 32
 
 // deltaWriter adds rows in key order and retains the first error.
 type deltaWriter struct {
-	table  *sstable.Writer
+	table  *engine.TableWriter
 	key    []byte
 	values [encodeGroupSize][]byte
 	err    error
@@ -31,11 +27,7 @@ func (w *deltaWriter) addRow(space keyspace, key string, value []byte) {
 		return
 	}
 	w.key = appendRowKey(w.key[:0], space, key)
-	if value == nil {
-		w.err = w.table.Delete(w.key)
-	} else {
-		w.err = w.table.Set(w.key, value)
-	}
+	w.err = w.table.AddRow(w.key, value)
 }
 
 // addLiveRows adds at most encodeGroupSize writes. Their values are scattered
@@ -55,14 +47,11 @@ func (w *deltaWriter) addLiveRows(writes []keyWrite) {
 
 // writeDeltaFile writes and syncs the sstable of flush.
 func writeDeltaFile(options Options, path string, flush *Flush) error {
-	file, err := createBufferedFile(options.FS, path, vfs.WriteCategoryUnspecified)
+	table, err := engine.CreateTable(options.FS, path, false)
 	if err != nil {
 		return err
 	}
-	if !options.Deterministic {
-		file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: writebackBytes})
-	}
-	writer := deltaWriter{table: sstable.NewWriter(objstorageprovider.NewFileWritable(file), tableOptions.MakeWriterOptions(0, databaseFormat.MaxTableFormat()))}
+	writer := deltaWriter{table: table}
 
 	for _, page := range flush.pages.EncodeRows() {
 		writer.addRow(keyspacePages, aliasString(page.Key), page.Value)
@@ -83,52 +72,27 @@ func writeDeltaFile(options Options, path string, flush *Flush) error {
 	return cmp.Or(writer.err, writer.table.Close())
 }
 
-// throttledFile calls throttle before each read.
-type throttledFile struct {
-	vfs.File
-	throttle Throttle
-	err      error // from throttle
-}
-
-func (f *throttledFile) ReadAt(buffer []byte, offset int64) (int, error) {
-	if f.err = cmp.Or(f.err, f.throttle.waitForBytes(len(buffer))); f.err != nil {
-		return 0, f.err
-	}
-	return f.File.ReadAt(buffer, offset)
-}
-
-// readTable opens the sstable at path for the duration of read.
-func readTable(fs vfs.FS, path string, throttle Throttle, read func(*sstable.Reader) error) error {
-	file, err := fs.Open(path)
-	if err != nil {
-		return fmt.Errorf("open table: %w", classifyError(err))
-	}
-	throttled := &throttledFile{File: file, throttle: throttle}
-	reader, err := openTableReader(throttled, tableOptions.MakeReaderOptions())
-	if err == nil {
-		err = errors.Join(read(reader), reader.Close())
-	}
-	if err != nil {
-		return fmt.Errorf("read table %s: %w", path, cmp.Or(throttled.err, classifyParseError(err)))
-	}
-	return nil
-}
-
-func readDeltaMetadata(reader *sstable.Reader, ledgerID string) (metadata, error) {
-	value, _, err := seekRow(reader, keyspaceMetadata.encodeKey(nil), false)
+// readDelta opens the delta at path for the duration of read, which may be nil, and returns its metadata.
+func readDelta(options Options, path string, read func(*engine.View) error) (metadata, error) {
+	view, err := engine.OpenView(engine.Options{FS: options.FS}, "", path)
 	if err != nil {
 		return metadata{}, err
 	}
-	return decodeMetadata(value, ledgerID)
+	defer view.Release()
+	delta, err := readMetadata(view, options.Genesis)
+	if err == nil && read != nil {
+		err = read(view)
+	}
+	if err != nil {
+		return metadata{}, fmt.Errorf("read delta %s: %w", path, engine.ClassifyParseError(err))
+	}
+	return delta, nil
 }
 
 // verifyDeltaFile checks every block checksum of a delta and returns its metadata.
-func verifyDeltaFile(options Options, path string, throttle Throttle) (delta metadata, err error) {
-	err = readTable(options.FS, path, throttle, func(reader *sstable.Reader) (err error) {
-		if err = validateTable(reader); err == nil {
-			delta, err = readDeltaMetadata(reader, options.Genesis.LedgerID)
-		}
-		return err
-	})
-	return delta, err
+func verifyDeltaFile(options Options, path string, throttle Throttle) (metadata, error) {
+	if err := engine.VerifyTable(options.FS, path, throttle.waitForBytes); err != nil {
+		return metadata{}, err
+	}
+	return readDelta(options, path, nil)
 }

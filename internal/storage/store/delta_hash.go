@@ -5,10 +5,9 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/cockroachdb/pebble/v2/sstable"
-
 	"hubbard.example/ledgerkv/internal/base/codec"
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/storage/engine"
 	"hubbard.example/ledgerkv/internal/storage/snapshot"
 	"hubbard.example/ledgerkv/internal/storage/statehash"
 	"hubbard.example/ledgerkv/ledger"
@@ -16,30 +15,19 @@ import (
 
 // HashDelta returns, in place of a state hash, the hash of every put and delete
 // in the delta at path. It is equal on all replicas.
-func HashDelta(options Options, path string) (hashed HashedState, err error) {
-	err = readTable(options.applyDefaults().FS, path, nil, func(reader *sstable.Reader) error {
-		delta, err := readDeltaMetadata(reader, options.Genesis.LedgerID)
-		if err != nil {
-			return err
-		}
-		hashed = HashedState{Index: delta.Log.Index, Statement: ledger.StateStatement{ID: delta.LastID, Root: delta.root}}
-		hashed.Statement.StateHash, err = statehash.HashRows(options.RunTasks, func(addRow func(statehash.Row) error) error { return visitChanges(reader, addRow) })
+func HashDelta(options Options, path string) (HashedState, error) {
+	var stateHash ledger.Hash
+	delta, err := readDelta(options.applyDefaults(), path, func(view *engine.View) (err error) {
+		stateHash, err = statehash.HashRows(options.RunTasks, func(addRow func(statehash.Row) error) error {
+			var value []byte
+			return view.VisitRows(engine.KeyRange{}, func(row *engine.Row) error {
+				value = append(codec.AppendBool(value[:0], row.Value == nil), row.Value...)
+				return addRow(statehash.Row{Kind: statehash.KindStoredChange, Key: row.Key, Value: value})
+			})
+		})
 		return err
 	})
-	return hashed, err
-}
-
-func visitChanges(delta *sstable.Reader, visit func(statehash.Row) error) error {
-	changes, err := newDeltaMerger([]*sstable.Reader{delta}, nil, keyRange{})
-	var value []byte
-	for found := len(changes.cursors) > 0; found && err == nil; {
-		cursor := changes.cursors[0]
-		value = append(codec.AppendBool(value[:0], cursor.isDelete), cursor.value...)
-		if err = visit(statehash.Row{Kind: statehash.KindStoredChange, Key: cursor.key, Value: value}); err == nil {
-			found, err = cursor.readRow()
-		}
-	}
-	return errors.Join(err, changes.closeIterators())
+	return HashedState{Index: delta.Log.Index, Statement: ledger.StateStatement{ID: delta.LastID, Root: delta.root, StateHash: stateHash}}, err
 }
 
 // HashRetainedDelta is HashDelta for the store's own delta that ends at index.

@@ -3,8 +3,6 @@ package store
 import (
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"hubbard.example/ledgerkv/internal/model/transaction"
 )
 
@@ -18,7 +16,7 @@ const (
 // emptyRange states that no key existed from a scan's start up to end, exclusive,
 // after the first writeCount writes of the memtable that holds it.
 //
-// Deleted keys stay in the memtables and in Pebble until a compaction. Without
+// Deleted keys stay in the memtables and in the tables until a compaction. Without
 // these ranges, a queue that scans for its head and deletes it would skip all of
 // them in every scan. A scan checks the later writes, so ApplyEntry does nothing.
 type emptyRange struct {
@@ -50,8 +48,7 @@ func skipEmptyRange(memtables []*memtable, cursors []memtableCursor, start strin
 
 // countSkippedRows returns the number of deleted and superseded rows that m has passed.
 func (m *mergeIterator) countSkippedRows() int {
-	steps := m.disk.Stats().ForwardStepCount
-	return m.deleteCount + steps[pebble.InternalIterCall] - steps[pebble.InterfaceCall]
+	return m.deleteCount + m.disk.CountPassedRows() - m.diskRowCount
 }
 
 // recordEmptyRange records the range from start to the first key of the page that merged filled.

@@ -65,9 +65,8 @@ func TestScanSkipsTheDeletedHeadOfAQueueOnce(t *testing.T) {
 			require.NoError(t, err)
 			require.Len(t, page.Items, 1)
 			require.Equal(t, formatQueueKey(index), string(page.Items[0].Key))
-			merged, _, err := store.openMergeIterator(scanWindow{prefix: "queue/", start: "queue/", keyCount: 2})
-			require.NoError(t, err)
-			require.NoError(t, merged.disk.Close())
+			merged, _ := store.openMergeIterator(scanWindow{prefix: "queue/", start: "queue/", keyCount: 2})
+			defer merged.view.Release()
 			require.Equal(t, formatQueueKey(index), merged.start, "start of the next scan")
 		}
 		requireHead(deletedCount)

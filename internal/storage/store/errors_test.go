@@ -110,9 +110,12 @@ func corruptFile(fs vfs.FS, path string, content []byte) error {
 func TestDamagedFilesAreReportedAndRebuilt(t *testing.T) {
 	states := generateHistory(11, 40)
 	for _, file := range []struct{ directory, part string }{
-		{"/data/store", ".sst"}, {"/data/store", "MANIFEST-"}, {"/data/store", "marker.manifest"},
+		{"/data/store", ".sst"}, {"/data/store", "MANIFEST"}, {"/data/store", "marker.manifest"},
 		{snapshotsPath, ".delta"}, {snapshotsPath, ".manifest"},
 	} {
+		if file.part == "marker.manifest" && testClusterVersion != ledger.ClusterVersion1 {
+			continue
+		}
 		for _, isRemoved := range []bool{false, true} {
 			options := newTestOptions(vfs.NewMem())
 			store := openTestStore(t, options)

@@ -16,6 +16,7 @@ import (
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/storage/engine"
 	"hubbard.example/ledgerkv/internal/storage/requesttable"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -26,10 +27,13 @@ const (
 	snapshotsPath   = "/data/snapshots"
 )
 
+// testClusterVersion changes only while no parallel test runs.
+var testClusterVersion = ledger.MaxClusterVersion
+
 func newTestOptions(fs vfs.FS) Options {
 	return Options{
-		FS: fs, DataDirectory: "/data", FlushBytes: 1500, Deterministic: true,
-		Genesis:       &ledger.Genesis{LedgerID: strings.Repeat("ab", 16), CreatedAt: 1000, SnapshotInterval: 10},
+		FS: fs, DataDirectory: "/data", FlushBytes: 1500, Deterministic: true, Shape: engine.Shape{RunsPerTier: 3, StepBytes: 2 << 10, BottomRatio: 1},
+		Genesis:       &ledger.Genesis{FormatVersion: int(testClusterVersion), LedgerID: strings.Repeat("ab", 16), CreatedAt: 1000, SnapshotInterval: 10},
 		RequestLimits: requesttable.Limits{IdleTimeout: time.Hour, MaxActiveClients: 3, MaxOutcomes: 1000},
 	}
 }

@@ -2,43 +2,16 @@ package store
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"slices"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"hubbard.example/ledgerkv/internal/storage/requesttable"
 	"hubbard.example/ledgerkv/internal/storage/snapshot"
 	"hubbard.example/ledgerkv/ledger"
 )
 
-const (
-	compactionPollInterval = 10 * time.Millisecond
-	// delayPerSublevel slows writes to the rate that compactions sustain. A fixed limit
-	// would stop them until L0 is compacted, which waits for every deeper level.
-	delayPerSublevel = 250 * time.Millisecond
-	ingestLinkName   = "ingest" + snapshot.TemporarySuffix
-)
-
-// l0Limits are numbers of sublevels. Compaction starts at 24.
-type l0Limits struct {
-	// From urgent on, compactions are behind. From throttle on, each sublevel delays a flush.
-	urgent, throttle int32
-}
-
-func (l l0Limits) getFlushDelay(sublevels int32) time.Duration {
-	return time.Duration(max(sublevels-l.throttle+1, 0)) * delayPerSublevel
-}
-
-var (
-	// snapshotL0Limits bound the tables that a lookup visits in L0.
-	snapshotL0Limits = l0Limits{urgent: 44, throttle: 60}
-	// bulkL0Limits apply to the larger deltas between snapshot points. Pebble takes
-	// 500 MB of L0 at a time, so a deeper backlog would later stall ordinary traffic.
-	bulkL0Limits = l0Limits{urgent: 28, throttle: 28}
-)
+const compactionPollInterval = 10 * time.Millisecond
 
 // Flush is the frozen state of one flush point.
 type Flush struct {
@@ -79,11 +52,7 @@ func (s *Store) addDelta(delta metadata, create func(path string) error) error {
 	if durableIndex := s.GetDurableIndex(); delta.previousIndex != durableIndex {
 		return fmt.Errorf("delta follows log index %d, but the durable index is %d", delta.previousIndex, durableIndex)
 	}
-	limits := bulkL0Limits
-	if delta.isSnapshot {
-		limits = snapshotL0Limits
-	}
-	if err := s.waitForCompactions(limits); err != nil {
+	if err := s.waitForCompactions(); err != nil {
 		return err
 	}
 	if err := s.snapshots.CreateAtomically(snapshot.FormatDeltaName(delta.Log.Index), create); err != nil {
@@ -98,17 +67,12 @@ func (s *Store) AbortStalledFlushes() {
 	s.isStopping.Store(true)
 }
 
-func (s *Store) waitForCompactions(limits l0Limits) error {
+func (s *Store) waitForCompactions() error {
 	for startTime := time.Now(); ; {
-		if err := cmp.Or(s.checkUsable(), s.database.writeFailure.getError()); err != nil {
+		if err := cmp.Or(s.checkUsable(), s.database.GetWriteFailure()); err != nil {
 			return err
 		}
-		if s.options.Deterministic {
-			return nil
-		}
-		sublevels := s.database.Metrics().Levels[0].Sublevels
-		s.database.isBehind.Store(sublevels >= limits.urgent)
-		if time.Since(startTime) >= limits.getFlushDelay(sublevels) {
+		if time.Since(startTime) >= s.database.GetIngestDelay() {
 			return nil
 		}
 		if s.isStopping.Load() {
@@ -128,22 +92,24 @@ func (s *Store) commitDelta(delta metadata) error {
 	if err := s.snapshots.Sync(); err != nil {
 		return err
 	}
-	// Ingest removes its input, so it gets a second link to the delta.
-	deltaPath, linkPath := s.snapshots.GetPath(snapshot.FormatDeltaName(delta.Log.Index)), s.snapshots.GetPath(ingestLinkName)
-	if err := vfs.LinkOrCopy(s.options.FS, deltaPath, linkPath); err != nil {
-		return fmt.Errorf("link %s for ingest: %w", deltaPath, err)
+	// Release 0.1.0 can no longer open the data directory, so it need not stay a Pebble database.
+	if delta.ClusterVersion >= ledger.ClusterVersion2 {
+		if err := s.database.ConvertFromPebble(); err != nil {
+			return fmt.Errorf("convert the database: %w", err)
+		}
 	}
-	ingested, err := s.database.IngestWithStats(context.Background(), []string{linkPath})
+	deltaPath := s.snapshots.GetPath(snapshot.FormatDeltaName(delta.Log.Index))
+	info, err := s.options.FS.Stat(deltaPath)
+	if err == nil {
+		err = s.database.Ingest(deltaPath)
+	}
 	if err != nil {
-		return fmt.Errorf("ingest %s: %w", deltaPath, s.database.checkError(err))
+		return fmt.Errorf("ingest %s: %w", deltaPath, err)
 	}
-	s.deltaBytes.Add(ingested.Bytes)
+	s.deltaBytes.Add(uint64(info.Size()))
 	s.mutex.Lock()
 	s.durable = delta
 	s.mutex.Unlock()
-	if err := s.database.tables.refreshView(); err != nil {
-		return s.database.checkError(err)
-	}
 	return s.maintainSnapshots()
 }
 
@@ -163,7 +129,7 @@ func (s *Store) maintainSnapshots() error {
 		name := snapshot.FormatBaseName(durable.Log.Index)
 		exists, err := checkExists(s.options.FS, s.snapshots.GetPath(name))
 		if err == nil && !exists {
-			err = s.snapshots.CreateAtomically(name, func(path string) error { return s.database.checkError(s.database.Checkpoint(path)) })
+			err = s.snapshots.CreateAtomically(name, s.database.WriteCheckpoint)
 		}
 		if err == nil {
 			err = s.snapshots.Sync()
@@ -187,7 +153,7 @@ func (s *Store) freeExpiredBases(hasExpiredBases bool, err error) error {
 	// life. In a large store, freeing them takes longer than a flush may.
 	s.removals.Go(func() {
 		if err := s.snapshots.RemoveExpiredBases(); err != nil {
-			s.database.recordFailure(err)
+			s.database.RecordFailure(err)
 		}
 	})
 	return nil

@@ -25,7 +25,7 @@ func (s *Store) StartLedger(genesis *ledger.Genesis, root ledger.Hash) error {
 	next.LastID, next.termFirstVersion, next.LastTransaction = id, id.Version, id.Version
 	next.Time, next.ClusterVersion = genesis.CreatedAt, genesis.GetClusterVersion()
 	next.CheckpointNote, next.Chain, next.PendingMembership = nil, nil, nil
-	s.applied, s.options.Genesis, s.database.ledgerID = next, genesis, genesis.LedgerID
+	s.applied, s.options.Genesis = next, genesis
 
 	flush := s.freezeMemtable(false)
 	// No file of the parent is retained, not even a spare delta: each names the parent's ledger ID.
@@ -52,7 +52,7 @@ func (s *Store) getAncestorStatus(id ledger.TransactionID) (transaction.Status, 
 	}
 	versions, err := decodeVersionRange(value)
 	if err != nil || !versions.containsVersion(id.Version) {
-		return transaction.StatusInvalid, s.database.reportIfInvalid(err)
+		return transaction.StatusInvalid, s.reportIfInvalid(err)
 	}
 	return transaction.StatusCommitted, nil
 }

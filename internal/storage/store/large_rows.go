@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/storage/engine"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -19,7 +20,8 @@ type largeRowIndex struct {
 }
 
 type largeRowKey struct {
-	tablePath, rowKey string
+	tableNumber uint64
+	rowKey      string
 }
 
 type largeRow struct {
@@ -27,20 +29,20 @@ type largeRow struct {
 	valueBytes int
 }
 
-func (x *largeRowIndex) findRow(tablePath string, rowKey []byte) (largeRow, bool) {
+func (x *largeRowIndex) findRow(tableNumber uint64, rowKey []byte) (largeRow, bool) {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
-	row, found := x.rows[largeRowKey{tablePath, aliasString(rowKey)}]
+	row, found := x.rows[largeRowKey{tableNumber, aliasString(rowKey)}]
 	return row, found
 }
 
-func (x *largeRowIndex) addRow(tablePath string, rowKey []byte, row largeRow) {
+func (x *largeRowIndex) addRow(tableNumber uint64, rowKey []byte, row largeRow) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	if x.rows == nil || len(x.rows) == maxLargeRowCount {
 		x.rows = map[largeRowKey]largeRow{}
 	}
-	x.rows[largeRowKey{tablePath, string(rowKey)}] = row
+	x.rows[largeRowKey{tableNumber, string(rowKey)}] = row
 }
 
 // GetSmallEntry is GetEntry, but omits a value above transaction.MaxSmallValueBytes and returns its size.
@@ -48,9 +50,9 @@ func (s *Store) GetSmallEntry(key []byte) (entry transaction.Entry, omittedBytes
 	err = s.readAtOnePosition(func() (found bool) {
 		entry, found = s.findEntryLocked(key)
 		return found
-	}, func(view *tableView) (err error) {
-		if entry, omittedBytes, err = view.getLiveEntry(key, &s.database.tables.largeRows); err == nil && entry.ID.IsZero() {
-			entry, err = view.getEntry(keyspaceTombstones, key)
+	}, func(view *engine.View) (err error) {
+		if entry, omittedBytes, err = s.largeRows.readLiveEntry(view, key); err == nil && entry.ID.IsZero() {
+			entry, err = readEntry(view, keyspaceTombstones, key)
 		}
 		return err
 	})
@@ -60,22 +62,23 @@ func (s *Store) GetSmallEntry(key []byte) (entry transaction.Entry, omittedBytes
 	return entry, omittedBytes, err
 }
 
-// getLiveEntry reads no value that largeRows lists, and adds those that it lacks.
-func (v *tableView) getLiveEntry(key []byte, largeRows *largeRowIndex) (entry transaction.Entry, omittedBytes int, err error) {
+// readLiveEntry reads no value that x lists, and adds those that it lacks.
+func (x *largeRowIndex) readLiveEntry(view *engine.View, key []byte) (entry transaction.Entry, omittedBytes int, err error) {
 	rowKey := keyspaceLive.encodeKey(key)
-	err = v.searchTables(rowKey, func(candidate *table) (bool, error) {
-		if row, found := largeRows.findRow(candidate.path, rowKey); found {
-			entry.ID, omittedBytes = row.id, row.valueBytes
-			return true, nil
+	for candidate := range view.FindCandidates(rowKey) {
+		if row, found := x.findRow(candidate.GetTableNumber(), rowKey); found {
+			return transaction.Entry{ID: row.id}, row.valueBytes, nil
 		}
-		value, found, err := v.seekTable(candidate, rowKey)
-		if err != nil || value == nil {
-			return found, err
+		value, found, err := candidate.SeekRow(rowKey)
+		if err != nil || found && value == nil {
+			return entry, 0, err
 		}
-		if entry, err = decodeEntry(value); len(entry.Value) > transaction.MaxSmallValueBytes {
-			largeRows.addRow(candidate.path, rowKey, largeRow{entry.ID, len(entry.Value)})
+		if found {
+			if entry, err = decodeEntry(value); len(entry.Value) > transaction.MaxSmallValueBytes {
+				x.addRow(candidate.GetTableNumber(), rowKey, largeRow{entry.ID, len(entry.Value)})
+			}
+			return entry, 0, engine.MarkDamage(err)
 		}
-		return true, markDamage(err)
-	})
-	return entry, omittedBytes, err
+	}
+	return entry, 0, nil
 }

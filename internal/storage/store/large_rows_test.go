@@ -3,12 +3,11 @@ package store
 import (
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
-	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/storage/engine"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -17,13 +16,12 @@ func TestSmallEntryReadsALargeValueOncePerTable(t *testing.T) {
 	store := openTestStore(t, options)
 	for index, valueBytes := range []int{1 << 20, transaction.MaxSmallValueBytes + 1, transaction.MaxSmallValueBytes} {
 		id := ledger.TransactionID{Term: 2, Version: ledger.Version(index + 2)}
-		file, err := options.FS.Create("/large.sst", vfs.WriteCategoryUnspecified)
+		writer, err := engine.CreateTable(options.FS, "/large.sst", false)
 		require.NoError(t, err)
-		writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), tableOptions.MakeWriterOptions(0, databaseFormat.MaxTableFormat()))
-		require.NoError(t, writer.Set(keyspaceLive.encodeKey([]byte("key")), append(transaction.AppendID(nil, id), make([]byte, valueBytes)...)))
+		require.NoError(t, writer.AddRow(keyspaceLive.encodeKey([]byte("key")), append(transaction.AppendID(nil, id), make([]byte, valueBytes)...)))
 		require.NoError(t, writer.Close())
-		require.NoError(t, store.database.Ingest(t.Context(), []string{"/large.sst"}))
-		require.NoError(t, store.database.tables.refreshView())
+		require.NoError(t, store.database.Ingest("/large.sst"))
+		seekCount := store.GetMetrics().SeekCount
 
 		isLarge := valueBytes > transaction.MaxSmallValueBytes
 		for range 3 {
@@ -32,7 +30,7 @@ func TestSmallEntryReadsALargeValueOncePerTable(t *testing.T) {
 			require.Equal(t, []any{id, valueBytes, isLarge}, []any{entry.ID, len(entry.Value) + omittedBytes, entry.Value == nil})
 		}
 		if isLarge {
-			require.EqualValues(t, 1, store.database.tables.current.Load().seekCount.Load())
+			require.EqualValues(t, 1, store.GetMetrics().SeekCount-seekCount)
 		}
 	}
 }

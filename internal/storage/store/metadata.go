@@ -9,6 +9,7 @@ import (
 	"hubbard.example/ledgerkv/internal/base/codec"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/storage/engine"
 	"hubbard.example/ledgerkv/internal/storage/snapshot"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -106,6 +107,18 @@ func (m *metadata) encodeRow(ledgerID string) []byte {
 		value = codec.AppendBytes(codec.AppendBytes(value, handover.Record), handover.Checkpoint)
 	}
 	return append(append(codec.AppendBool(value, m.isSnapshot), m.Digest[:]...), m.root[:]...)
+}
+
+// readMetadata returns the flush point of view, which is the genesis if view is empty.
+func readMetadata(view *engine.View, genesis *ledger.Genesis) (metadata, error) {
+	value, err := view.GetRow(keyspaceMetadata.encodeKey(nil))
+	switch {
+	case err != nil:
+		return metadata{}, fmt.Errorf("read metadata row: %w", err)
+	case len(view.ListTablePaths()) == 0:
+		return newGenesisMetadata(genesis), nil
+	}
+	return decodeMetadata(value, genesis.LedgerID)
 }
 
 // decodeMetadata reads what encodeRow wrote. The result does not alias value.

@@ -1,31 +1,26 @@
 package store
 
-import "time"
+import (
+	"time"
+
+	"hubbard.example/ledgerkv/internal/storage/engine"
+)
 
 // Metrics are a store's gauges, and its counters since Open.
 type Metrics struct {
-	DiskBytes       uint64 // of the database, without snapshot files
-	L0Sublevels     int
-	FlushCount      uint64
-	FlushDuration   time.Duration
-	FlushBytes      uint64
-	CompactionBytes uint64
+	engine.Metrics
+	FlushCount    uint64
+	FlushDuration time.Duration
+	FlushBytes    uint64
 }
 
-// GetMetrics returns the current metrics, or zeros after Close.
+// GetMetrics never blocks. After Close the gauges are zero.
 func (s *Store) GetMetrics() Metrics {
-	s.databaseMutex.RLock()
-	defer s.databaseMutex.RUnlock()
-	if s.isClosed.Load() {
-		return Metrics{}
-	}
-	database := s.database.Metrics()
-	return Metrics{
-		DiskBytes:       database.DiskSpaceUsage(),
-		L0Sublevels:     int(database.Levels[0].Sublevels),
-		FlushCount:      s.flushCount.Load(),
-		FlushDuration:   time.Duration(s.flushDuration.Load()),
-		FlushBytes:      s.deltaBytes.Load(),
-		CompactionBytes: database.Total().TableBytesCompacted,
-	}
+	return Metrics{Metrics: s.database.GetMetrics(), FlushCount: s.flushCount.Load(), FlushDuration: time.Duration(s.flushDuration.Load()), FlushBytes: s.deltaBytes.Load()}
+}
+
+// CountDescriptors returns the most files that the tables keep open: one each for
+// lookups, and one for a reader of an earlier state. It never blocks.
+func (s *Store) CountDescriptors() int {
+	return 2 * s.database.CountDescriptors()
 }

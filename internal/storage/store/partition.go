@@ -1,6 +1,10 @@
 package store
 
-import "slices"
+import (
+	"slices"
+
+	"hubbard.example/ledgerkv/internal/storage/engine"
+)
 
 const (
 	// partitionCount ranges of about equal size keep the workers of RunTasks busy.
@@ -15,9 +19,9 @@ const (
 // ranges of at least minBytes on disk. It bisects the keyspace and reads index
 // blocks only. The bounds of tables would not do: after a bulk load most rows
 // are in deltas, each of which spans every keyspace.
-func (d *database) partitionLiveRows(minBytes uint64) (boundaries [][]byte, err error) {
+func partitionLiveRows(view *engine.View, minBytes uint64) (boundaries [][]byte, err error) {
 	start := keyspaceLive.encodeKey(nil)
-	totalBytes, err := d.EstimateDiskUsage(start, (keyspaceLive + 1).encodeKey(nil))
+	totalBytes, err := view.EstimateBytes(engine.KeyRange{Start: start, End: (keyspaceLive + 1).encodeKey(nil)})
 	rangeBytes := max(totalBytes/partitionCount, minBytes)
 	nextOffset := rangeBytes
 
@@ -35,7 +39,7 @@ func (d *database) partitionLiveRows(minBytes uint64) (boundaries [][]byte, err 
 			return
 		}
 		var offset uint64
-		offset, err = d.EstimateDiskUsage(start, key)
+		offset, err = view.EstimateBytes(engine.KeyRange{Start: start, End: key})
 		bisect(prefix, low, middle, lowOffset, offset)
 		if offset >= nextOffset {
 			boundaries, nextOffset = append(boundaries, key), offset+rangeBytes
@@ -43,5 +47,5 @@ func (d *database) partitionLiveRows(minBytes uint64) (boundaries [][]byte, err 
 		bisect(prefix, middle, high, offset, highOffset)
 	}
 	bisect(start, 0, 256, 0, totalBytes)
-	return boundaries, d.checkError(err)
+	return boundaries, err
 }

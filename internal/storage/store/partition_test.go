@@ -13,6 +13,7 @@ import (
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/storage/engine"
 	"hubbard.example/ledgerkv/internal/storage/snapshot"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -20,6 +21,7 @@ import (
 func TestRowsOfOverlappingDeltasArePartitionedEvenly(t *testing.T) {
 	const deltaCount, rowsPerDelta = 4, 8000
 	options := newTestOptions(vfs.NewMem())
+	options.Shape = engine.DefaultShape
 	store := openTestStore(t, options)
 	for deltaIndex := range deltaCount {
 		position := store.GetPosition()
@@ -31,20 +33,21 @@ func TestRowsOfOverlappingDeltasArePartitionedEvenly(t *testing.T) {
 		applyAndFlushRecord(t, store, &record)
 	}
 
-	base := store.database
-	boundaries, err := base.partitionLiveRows(1)
+	view := store.database.AcquireView()
+	defer view.Release()
+	boundaries, err := partitionLiveRows(view, 1)
 	require.NoError(t, err)
 	require.True(t, slices.IsSortedFunc(boundaries, bytes.Compare))
 	require.LessOrEqual(t, len(boundaries), partitionCount)
 	start := keyspaceLive.encodeKey(nil)
 	for _, end := range append(boundaries, (keyspaceLive + 1).encodeKey(nil)) {
 		var part Position
-		require.NoError(t, base.scanRows(base.DB, start, end, part.addLiveRow))
+		require.NoError(t, view.VisitRows(engine.KeyRange{Start: start, End: end}, func(row *engine.Row) error { return part.addLiveRow(row.Key, row.Value) }))
 		require.LessOrEqual(t, part.KeyCount, uint64(2*deltaCount*rowsPerDelta/partitionCount), "range from %q", start)
 		start = end
 	}
 
-	boundaries, err = base.partitionLiveRows(minPartitionBytes)
+	boundaries, err = partitionLiveRows(view, minPartitionBytes)
 	require.NoError(t, err)
 	require.Empty(t, boundaries)
 }
@@ -52,7 +55,7 @@ func TestRowsOfOverlappingDeltasArePartitionedEvenly(t *testing.T) {
 func TestStateHashIsIndependentOfThePartition(t *testing.T) {
 	const keyCount, writesPerDelta = 40_000, 2500
 	options := newTestOptions(vfs.NewMem())
-	options.Genesis.SnapshotInterval = 1000
+	options.Genesis.SnapshotInterval, options.Shape.StepBytes = 1000, 128<<10
 	store, random := openTestStore(t, options), rand.New(rand.NewPCG(1, 2))
 	entryHashes := map[int]ledger.Hash{}
 	// The deltas after the base put and delete keys on both sides of each boundary.

@@ -2,6 +2,7 @@ package store
 
 import (
 	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/storage/engine"
 	"hubbard.example/ledgerkv/internal/storage/requesttable"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -12,7 +13,7 @@ import (
 // A row that no memtable holds is equal at every flush point from the durable
 // one through the applied position. The view that is current under the lock is
 // at one of those, so the two calls observe one position.
-func (s *Store) readAtOnePosition(readMemory func() (isAnswered bool), readDisk func(*tableView) error) error {
+func (s *Store) readAtOnePosition(readMemory func() (isAnswered bool), readDisk func(*engine.View) error) error {
 	s.databaseMutex.RLock()
 	defer s.databaseMutex.RUnlock()
 	if err := s.checkUsable(); err != nil {
@@ -23,10 +24,10 @@ func (s *Store) readAtOnePosition(readMemory func() (isAnswered bool), readDisk 
 		s.mutex.RUnlock()
 		return nil
 	}
-	view := s.database.tables.acquireView()
-	defer view.releaseView()
+	view := s.database.AcquireView()
+	defer view.Release()
 	s.mutex.RUnlock()
-	return s.database.checkError(readDisk(view))
+	return s.database.CheckError(readDisk(view))
 }
 
 // readRow returns the value of an inactive client row or a term row, or nil.
@@ -38,16 +39,16 @@ func (s *Store) readRow(rowKey []byte, answerLocked func() bool) (value []byte, 
 		}
 		value = s.findRowLocked(rowKey)
 		return value != nil
-	}, func(view *tableView) (err error) {
-		value, err = view.getRow(rowKey)
+	}, func(view *engine.View) (err error) {
+		value, err = view.GetRow(rowKey)
 		return err
 	})
 	return value, err
 }
 
-// getEntry reads a live row or a tombstone. It returns the zero entry if there is none.
-func (v *tableView) getEntry(space keyspace, key []byte) (transaction.Entry, error) {
-	value, err := v.getRow(space.encodeKey(key))
+// readEntry reads a live row or a tombstone. It returns the zero entry if there is none.
+func readEntry(view *engine.View, space keyspace, key []byte) (transaction.Entry, error) {
+	value, err := view.GetRow(space.encodeKey(key))
 	if value == nil {
 		return transaction.Entry{}, err
 	}
@@ -55,7 +56,7 @@ func (v *tableView) getEntry(space keyspace, key []byte) (transaction.Entry, err
 	if space == keyspaceTombstones {
 		entry.Value, entry.Deleted = nil, true
 	}
-	return entry, markDamage(err)
+	return entry, engine.MarkDamage(err)
 }
 
 // GetEntry returns the last applied write of key, which may be a delete.
@@ -63,9 +64,9 @@ func (s *Store) GetEntry(key []byte) (entry transaction.Entry, err error) {
 	err = s.readAtOnePosition(func() (found bool) {
 		entry, found = s.findEntryLocked(key)
 		return found
-	}, func(view *tableView) (err error) {
-		if entry, err = view.getEntry(keyspaceLive, key); err == nil && entry.ID.IsZero() {
-			entry, err = view.getEntry(keyspaceTombstones, key)
+	}, func(view *engine.View) (err error) {
+		if entry, err = readEntry(view, keyspaceLive, key); err == nil && entry.ID.IsZero() {
+			entry, err = readEntry(view, keyspaceTombstones, key)
 		}
 		return err
 	})
@@ -84,11 +85,11 @@ func (s *Store) GetItems(keys [][]byte, maxBytes int) (transaction.Page, error) 
 			entries[index], _ = s.findEntryLocked(key)
 		}
 		return false
-	}, func(view *tableView) (err error) {
+	}, func(view *engine.View) (err error) {
 		for index := 0; index < len(keys) && !page.HasMore; index++ {
 			key, entry := keys[index], entries[index]
 			if entry.ID.IsZero() {
-				if entry, err = view.getEntry(keyspaceLive, key); err != nil {
+				if entry, err = readEntry(view, keyspaceLive, key); err != nil {
 					return err
 				}
 			}
@@ -117,7 +118,7 @@ func (s *Store) GetOutcome(client []byte, number uint64) (state transaction.Requ
 	}
 	inactive, err := requesttable.DecodeInactiveClient(value)
 	state, outcome = inactive.GetOutcome(number)
-	return state, outcome, s.database.reportIfInvalid(err)
+	return state, outcome, s.reportIfInvalid(err)
 }
 
 // GetTransactionStatus returns committed, invalid or unknown. Only the holder
@@ -134,7 +135,7 @@ func (s *Store) GetTransactionStatus(id ledger.TransactionID) (transaction.Statu
 	})
 	if err == nil && value != nil {
 		versions, err = decodeVersionRange(value)
-		err = s.database.reportIfInvalid(err)
+		err = s.reportIfInvalid(err)
 	}
 	if err != nil {
 		return "", err

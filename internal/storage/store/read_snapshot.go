@@ -3,19 +3,19 @@ package store
 import (
 	"cmp"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/tidwall/btree"
 
 	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/storage/engine"
 	"hubbard.example/ledgerkv/ledger"
 )
 
 // ReadSnapshot is the state at one version. Until Close it retains the memtables
-// of that version, and keeps compactions from dropping its rows. One goroutine at a time uses it.
+// and the tables of that version. One goroutine at a time uses it.
 type ReadSnapshot struct {
 	store  *Store
 	readAt ledger.TransactionID
-	disk   *pebble.Snapshot
+	view   *engine.View
 	// writes and indexes have an element for each memtable, newest first.
 	writes  []writeList
 	indexes []*btree.Map[string, uint32]
@@ -33,7 +33,7 @@ func (s *Store) OpenReadSnapshot() (*ReadSnapshot, error) {
 
 	s.mutex.RLock()
 	memtables := s.listMemtablesLocked()
-	opened := &ReadSnapshot{store: s, readAt: s.applied.LastID, disk: s.database.NewSnapshot()}
+	opened := &ReadSnapshot{store: s, readAt: s.applied.LastID, view: s.database.AcquireView()}
 	for _, table := range memtables {
 		opened.writes = append(opened.writes, table.writes)
 	}
@@ -51,19 +51,17 @@ func (r *ReadSnapshot) ScanItems(scan transaction.ScanRange) (page transaction.P
 	if err := r.store.checkUsable(); err != nil {
 		return page, err
 	}
-	merged := mergeIterator{prefix: string(scan.Prefix)}
+	merged := mergeIterator{prefix: string(scan.Prefix), view: r.view}
 	for index, ordered := range r.indexes {
 		merged.memory = append(merged.memory, memtableCursor{MapIter: ordered.Iter(), writes: r.writes[index]})
 	}
-	if merged.disk, err = openLiveIterator(r.disk, merged.prefix); err == nil {
-		page.ReadAt = r.readAt
-		merged.seekKey(getScanStart(scan))
-		err = cmp.Or(merged.fillPage(&page, scan), merged.disk.Close())
-	}
+	page.ReadAt = r.readAt
+	merged.seekKey(getScanStart(scan))
+	err = cmp.Or(merged.fillPage(&page, scan), merged.disk.Close())
 	return r.store.checkScanResult(scan, page, err)
 }
 
 // Close releases the snapshot.
 func (r *ReadSnapshot) Close() {
-	_ = r.disk.Close() // It performs no I/O and returns nil.
+	r.view.Release()
 }

@@ -20,7 +20,7 @@ func TestReadSnapshotOutlastsFlushesAndCompactions(t *testing.T) {
 		require.NoError(t, err)
 		snapshots[index] = opened
 	}
-	require.NoError(t, store.database.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
+	require.Positive(t, store.GetMetrics().CompactionBytes)
 	states.requireState(t, store)
 	for index, opened := range snapshots {
 		for prefix, startAfter := range map[string]string{"": "", "b": string(formatKey(13))} {

@@ -2,9 +2,7 @@ package store
 
 import (
 	"errors"
-	"fmt"
 	"os"
-	"slices"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/storage/snapshot"
@@ -67,15 +65,13 @@ func (s *Store) VerifyTables(throttle Throttle) error {
 	if err := s.checkUsable(); err != nil {
 		return err
 	}
-	levels, err := s.database.SSTables()
-	if err != nil {
-		return fmt.Errorf("list tables: %w", err)
-	}
-	for _, table := range slices.Concat(levels...) {
-		path := s.options.FS.PathJoin(s.options.getPath(DatabaseDirectoryName), table.BackingSSTNum.String()+tableSuffix)
+	view := s.database.AcquireView()
+	paths := view.ListTablePaths()
+	view.Release()
+	for _, path := range paths {
 		// A compaction that has removed the table has also checked it.
 		if err := VerifyTable(s.options, path, s.endAtClose(throttle)); err != nil && !errors.Is(err, os.ErrNotExist) {
-			return s.database.checkError(err)
+			return s.database.CheckError(err)
 		}
 	}
 	return nil

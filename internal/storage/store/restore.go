@@ -2,22 +2,18 @@ package store
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 
-	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
-	"github.com/cockroachdb/pebble/v2/sstable"
-	"github.com/cockroachdb/pebble/v2/vfs"
-
+	"hubbard.example/ledgerkv/internal/storage/engine"
 	"hubbard.example/ledgerkv/internal/storage/requesttable"
 	"hubbard.example/ledgerkv/internal/storage/snapshot"
 	"hubbard.example/ledgerkv/internal/storage/statehash"
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// restoredTableBytes is the size at which a restore starts another table.
-const restoredTableBytes = 64 << 20
+// restoredTableSteps is the size, in compaction steps, at which a restore starts another table.
+const restoredTableSteps = 4
 
 // RestoreSignedSnapshot creates, in options.DataDirectory, the store that expected
 // describes, from the files in snapshotsDirectory. It refuses to replace a store.
@@ -89,7 +85,7 @@ func (s *Store) copyRows(reader *StateReader, verify func(ledger.StateStatement)
 		err = verify(statement)
 	}
 	if err == nil {
-		err = s.database.Ingest(context.Background(), append(rows.paths, tombstones.paths...))
+		err = s.database.Ingest(append(rows.paths, tombstones.paths...)...)
 	}
 	if err != nil {
 		return err
@@ -103,7 +99,7 @@ type tableSeries struct {
 	name  string
 	paths []string
 	// table is nil between two tables.
-	table *sstable.Writer
+	table *engine.TableWriter
 	key   []byte
 }
 
@@ -111,15 +107,14 @@ func (t *tableSeries) addRow(space keyspace, key, value []byte) error {
 	options := &t.store.options
 	if t.table == nil {
 		path := t.store.snapshots.GetPath(fmt.Sprintf("%s-%d%s", t.name, len(t.paths), snapshot.TemporarySuffix))
-		file, err := createBufferedFile(options.FS, path, vfs.WriteCategoryUnspecified)
+		table, err := engine.CreateTable(options.FS, path, true)
 		if err != nil {
 			return err
 		}
-		writerOptions := tableOptions.MakeWriterOptions(len(tableOptions.Levels)-1, databaseFormat.MaxTableFormat())
-		t.paths, t.table = append(t.paths, path), sstable.NewWriter(objstorageprovider.NewFileWritable(file), writerOptions)
+		t.paths, t.table = append(t.paths, path), table
 	}
 	t.key = appendRowKey(t.key[:0], space, key)
-	if err := t.table.Set(t.key, value); err != nil || t.table.Raw().EstimatedSize() < uint64(restoredTableBytes/max(options.sizeDivisor, 1)) {
+	if err := t.table.AddRow(t.key, value); err != nil || t.table.EstimateBytes() < restoredTableSteps*options.Shape.StepBytes {
 		return err
 	}
 	return t.finishTable()

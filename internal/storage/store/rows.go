@@ -6,6 +6,7 @@ import (
 
 	"hubbard.example/ledgerkv/internal/base/codec"
 	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/storage/engine"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -35,6 +36,20 @@ func appendRowKey[Key ~string | ~[]byte](buffer []byte, space keyspace, key Key)
 
 func (k keyspace) encodeKey(key []byte) []byte {
 	return appendRowKey(make([]byte, 0, 1+len(key)), k, key)
+}
+
+// scanRows visits the stored rows of keys in order. Neither keys nor the visited keys have the prefix byte.
+func scanRows(view *engine.View, space keyspace, keys engine.KeyRange, visit func(key, value []byte) error) error {
+	bounds := engine.KeyRange{Start: space.encodeKey(keys.Start), End: space.encodeKey(keys.End)}
+	if keys.End == nil {
+		bounds.End = (space + 1).encodeKey(nil)
+	}
+	return view.VisitRows(bounds, func(row *engine.Row) error {
+		if row.Value == nil {
+			return nil
+		}
+		return visit(row.Key[1:], row.Value)
+	})
 }
 
 // appendEntry appends the value of a live row or, without entry.Value, a tombstone.

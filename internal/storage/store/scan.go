@@ -9,10 +9,10 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/tidwall/btree"
 
 	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/storage/engine"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -53,19 +53,17 @@ func getScanStart(scan transaction.ScanRange) string {
 
 func (s *Store) checkScanResult(scan transaction.ScanRange, page transaction.Page, err error) (transaction.Page, error) {
 	if err != nil {
-		return transaction.Page{}, fmt.Errorf("scan prefix %.64q: %w", scan.Prefix, s.database.checkError(err))
+		return transaction.Page{}, fmt.Errorf("scan prefix %.64q: %w", scan.Prefix, s.database.CheckError(err))
 	}
 	return page, nil
 }
 
 func (s *Store) readPage(scan transaction.ScanRange, window scanWindow, minSkippedRows int) (transaction.Page, error) {
-	merged, readAt, err := s.openMergeIterator(window)
-	if err != nil {
-		return transaction.Page{}, err
-	}
+	merged, readAt := s.openMergeIterator(window)
 	page := transaction.Page{ReadAt: readAt}
+	defer merged.view.Release()
 	merged.seekKey(merged.start)
-	err = merged.fillPage(&page, scan)
+	err := merged.fillPage(&page, scan)
 	// Renewing a range that was used moves it to the active memtable.
 	if err == nil && (merged.start != window.start || merged.countSkippedRows() >= minSkippedRows) {
 		s.recordEmptyRange(&merged, window.start, page)
@@ -73,8 +71,8 @@ func (s *Store) readPage(scan transaction.ScanRange, window scanWindow, minSkipp
 	return page, cmp.Or(err, merged.disk.Close())
 }
 
-// openMergeIterator returns an unpositioned iterator over the state at readAt.
-func (s *Store) openMergeIterator(window scanWindow) (merged mergeIterator, readAt ledger.TransactionID, err error) {
+// openMergeIterator returns an unpositioned iterator over the state at readAt. The caller releases its view.
+func (s *Store) openMergeIterator(window scanWindow) (merged mergeIterator, readAt ledger.TransactionID) {
 	s.scanMutex.Lock()
 	defer s.scanMutex.Unlock()
 
@@ -84,7 +82,7 @@ func (s *Store) openMergeIterator(window scanWindow) (merged mergeIterator, read
 	for _, table := range memtables {
 		merged.memory = append(merged.memory, memtableCursor{writes: table.writes})
 	}
-	merged.disk, err = openLiveIterator(s.database.DB, window.prefix)
+	merged.view = s.database.AcquireView()
 	s.mutex.RUnlock()
 
 	window.start = skipEmptyRange(memtables, merged.memory, window.start)
@@ -97,7 +95,7 @@ func (s *Store) openMergeIterator(window scanWindow) (merged mergeIterator, read
 			merged.lastKey = lastKey
 		}
 	}
-	return merged, readAt, err
+	return merged, readAt
 }
 
 // listMemtablesLocked returns the memtables, newest first.
@@ -105,10 +103,6 @@ func (s *Store) listMemtablesLocked() []*memtable {
 	memtables := append(slices.Clone(s.frozen), s.active)
 	slices.Reverse(memtables)
 	return memtables
-}
-
-func openLiveIterator(reader pebble.Reader, prefix string) (*pebble.Iterator, error) {
-	return reader.NewIter(&pebble.IterOptions{UpperBound: computePrefixEnd(appendRowKey(nil, keyspaceLive, prefix))})
 }
 
 // computePrefixEnd returns the lowest key above all keys with the prefix, which
@@ -135,7 +129,10 @@ type mergeIterator struct {
 	// lastKey, unless empty, is the highest key that every cursor covers.
 	lastKey string
 	memory  []memtableCursor // newest first
-	disk    *pebble.Iterator
+	view    *engine.View
+	// disk is nil until seekKey. diskRowCount is the number of values that it has supplied.
+	disk         *engine.Iterator
+	diskRowCount int
 	// active is the memtable of memory[0].
 	active *memtable
 	// deleteCount is the number of the memtables' deletes that fillPage has skipped.
@@ -146,12 +143,16 @@ func (m *mergeIterator) seekKey(key string) {
 	for index := range m.memory {
 		m.memory[index].isValid = m.memory[index].Seek(key)
 	}
-	m.disk.SeekGE(appendRowKey(nil, keyspaceLive, key))
+	m.disk = m.view.NewIterator(engine.KeyRange{Start: appendRowKey(nil, keyspaceLive, key), End: computePrefixEnd(appendRowKey(nil, keyspaceLive, m.prefix))})
 }
 
 // readNext returns the zero entry at the end. The results do not alias the disk iterator.
 func (m *mergeIterator) readNext() (key []byte, entry transaction.Entry, err error) {
-	if err := m.disk.Error(); err != nil {
+	row := m.disk.GetRow()
+	for ; row != nil && row.Value == nil; row = m.disk.GetRow() {
+		m.disk.Advance()
+	}
+	if err := m.disk.GetError(); err != nil {
 		return nil, entry, err
 	}
 	var memoryKey string
@@ -161,16 +162,17 @@ func (m *mergeIterator) readNext() (key []byte, entry transaction.Entry, err err
 			memoryKey, entry = cursor.Key(), cursor.writes.getWrite(cursor.Value()).entry
 		}
 	}
-	if m.disk.Valid() {
-		diskKey := m.disk.Key()[1:]
+	if row != nil {
+		diskKey := row.Key[1:]
 		if entry.ID.IsZero() || string(diskKey) < memoryKey {
 			key = bytes.Clone(diskKey)
-			entry, err = decodeEntry(bytes.Clone(m.disk.Value()))
-			m.disk.Next()
-			return key, entry, markDamage(err)
+			entry, err = decodeEntry(bytes.Clone(row.Value))
+			m.diskRowCount++
+			m.disk.Advance()
+			return key, entry, engine.MarkDamage(err)
 		}
 		if string(diskKey) == memoryKey {
-			m.disk.Next()
+			m.disk.Advance()
 		}
 	}
 	for index := range m.memory {

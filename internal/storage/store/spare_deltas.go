@@ -21,7 +21,7 @@ func (s *Store) getSpareDeltaBytes() int64 {
 	if s.options.SpareDeltaBytes != 0 {
 		return s.options.SpareDeltaBytes
 	}
-	return max(s.database.Metrics().Total().TablesSize-spareThresholdBytes, 0) / spareShareDivisor
+	return max(int64(s.database.GetMetrics().DiskBytes)-spareThresholdBytes, 0) / spareShareDivisor
 }
 
 // spareDeltaCache saves each listing from reading a thousand files.

@@ -7,6 +7,7 @@ import (
 	"strconv"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/storage/engine"
 	"hubbard.example/ledgerkv/internal/storage/snapshot"
 	"hubbard.example/ledgerkv/ledger"
 
@@ -63,7 +64,7 @@ func (s *Store) OpenRetainedState(index cluster.LogIndex) (*StateReader, error) 
 	if err != nil {
 		return nil, errors.Join(err, fs.RemoveAll(linkPath))
 	}
-	reader.closers = append(reader.closers, func() error { return fs.RemoveAll(linkPath) })
+	reader.linkDirectory = linkPath
 	return reader, nil
 }
 
@@ -86,17 +87,27 @@ func openState(options Options, source *snapshot.Directory, contents snapshot.Co
 	if !slices.Contains(contents.Deltas, index) && !slices.Contains(contents.Bases, index) {
 		return nil, fmt.Errorf("%w: no base or delta has log index %d", ErrNotRetained, index)
 	}
-	reader := &StateReader{options: options, point: newGenesisMetadata(options.Genesis)}
+	reader := &StateReader{options: options}
+	var basePath string
+	previousIndex := newGenesisMetadata(options.Genesis).Log.Index
 	if bases := selectThrough(contents.Bases, index); len(bases) > 0 {
-		var path string
-		if path, err = retainBase(source.GetPath(snapshot.FormatBaseName(bases[len(bases)-1]))); err == nil {
-			err = reader.openBase(options, path)
-		}
+		previousIndex = bases[len(bases)-1]
+		basePath, err = retainBase(source.GetPath(snapshot.FormatBaseName(previousIndex)))
 	}
-	for _, deltaIndex := range selectAfter(selectThrough(contents.Deltas, index), reader.point.Log.Index) {
+	var deltaPaths []string
+	for _, deltaIndex := range selectAfter(selectThrough(contents.Deltas, index), previousIndex) {
+		path := source.GetPath(snapshot.FormatDeltaName(deltaIndex))
+		var delta metadata
 		if err == nil {
-			err = reader.openDelta(options, source.GetPath(snapshot.FormatDeltaName(deltaIndex)))
+			delta, err = readDelta(options, path, nil)
 		}
+		if err == nil && delta.previousIndex != previousIndex {
+			err = fmt.Errorf("%w: delta %s follows log index %d, expected %d", ErrNotRetained, path, delta.previousIndex, previousIndex)
+		}
+		deltaPaths, previousIndex = append(deltaPaths, path), delta.Log.Index
+	}
+	if err == nil {
+		err = reader.openFiles(basePath, deltaPaths)
 	}
 	if err == nil && reader.point.Log.Index != index {
 		err = fmt.Errorf("%w: the files lead to log index %d", ErrDamaged, reader.point.Log.Index)
@@ -107,32 +118,10 @@ func openState(options Options, source *snapshot.Directory, contents snapshot.Co
 	return reader, nil
 }
 
-func (r *StateReader) openBase(options Options, path string) (err error) {
-	if r.base, err = openDatabase(options, path, true); err != nil {
-		return err
+// openFiles takes an empty basePath for the empty store.
+func (r *StateReader) openFiles(basePath string, deltaPaths []string) (err error) {
+	if r.view, err = engine.OpenView(r.options.getEngineOptions(), basePath, deltaPaths...); err == nil {
+		r.point, err = readMetadata(r.view, r.options.Genesis)
 	}
-	r.view, r.closers = r.base.DB, append(r.closers, r.base.Close)
-	r.point, err = r.base.readMetadata(r.view)
 	return err
-}
-
-func (r *StateReader) openDelta(options Options, path string) error {
-	file, err := options.FS.Open(path)
-	if err != nil {
-		return classifyError(err)
-	}
-	table, err := openTableReader(file, tableOptions.MakeReaderOptions())
-	var delta metadata
-	if err == nil {
-		r.deltas, r.closers = append(r.deltas, table), append(r.closers, table.Close)
-		delta, err = readDeltaMetadata(table, r.options.Genesis.LedgerID)
-	}
-	if err != nil {
-		return fmt.Errorf("read table %s: %w", path, classifyParseError(err))
-	}
-	if delta.previousIndex != r.point.Log.Index {
-		return fmt.Errorf("%w: delta %s follows log index %d, expected %d", ErrNotRetained, path, delta.previousIndex, r.point.Log.Index)
-	}
-	r.point = delta
-	return nil
 }

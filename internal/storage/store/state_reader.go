@@ -8,10 +8,8 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/sstable"
-
 	"hubbard.example/ledgerkv/internal/base/codec"
+	"hubbard.example/ledgerkv/internal/storage/engine"
 	"hubbard.example/ledgerkv/internal/storage/requesttable"
 	"hubbard.example/ledgerkv/internal/storage/snapshot"
 	"hubbard.example/ledgerkv/internal/storage/statehash"
@@ -25,22 +23,21 @@ var errScanStopped = errors.New("scan stopped")
 type StateReader struct {
 	options Options
 	point   metadata
-	// base is nil for the empty store; view is the reader of its rows.
-	base *database
-	view pebble.Reader
-	// deltas lead from base to point.
-	deltas []*sstable.Reader
-	// closers run in order.
-	closers []func() error
+	view    *engine.View
+	// linkDirectory, unless empty, holds the reader's own links to a base.
+	linkDirectory string
 }
 
 // Close releases the files of r.
-func (r *StateReader) Close() (err error) {
-	for _, closeFile := range r.closers {
-		err = errors.Join(err, closeFile())
+func (r *StateReader) Close() error {
+	if r.view != nil {
+		r.view.Release()
+		r.view = nil
 	}
-	r.closers = nil
-	return err
+	if r.linkDirectory == "" {
+		return nil
+	}
+	return r.options.FS.RemoveAll(r.linkDirectory)
 }
 
 // ComputeStatement reads every row once. It fails with ErrDamaged if the keys
@@ -58,30 +55,15 @@ func (r *StateReader) ComputeStatementInParallel(throttle Throttle) (ledger.Stat
 	return r.hashState(boundaries, throttle.serializeCalls(), nil)
 }
 
-// keyRange holds the keys from start up to end, without a prefix byte. A nil end is unbounded.
-type keyRange struct {
-	start, end []byte
-}
-
-func (k keyRange) encodeBounds(space keyspace) (start, end []byte) {
-	if k.end == nil {
-		return space.encodeKey(k.start), (space + 1).encodeKey(nil)
-	}
-	return space.encodeKey(k.start), space.encodeKey(k.end)
-}
-
-// findPartBoundaries returns live keys that start a segment, and divide the base into ranges of about minBytes or more.
+// findPartBoundaries returns live keys that start a segment, and divide the state into ranges of about minBytes or more.
 func (r *StateReader) findPartBoundaries(minBytes uint64) (boundaries [][]byte, err error) {
-	if r.base == nil {
-		return nil, nil
-	}
-	estimates, err := r.base.partitionLiveRows(minBytes)
+	estimates, err := partitionLiveRows(r.view, minBytes)
 	for index := 0; index < len(estimates) && err == nil; index++ {
-		keys := keyRange{start: estimates[index][1:]}
+		keys := engine.KeyRange{Start: estimates[index][1:]}
 		if index+1 < len(estimates) {
-			keys.end = estimates[index+1][1:]
+			keys.End = estimates[index+1][1:]
 		}
-		if err = r.scanRows(keyspaceLive, keys, func(key, _ []byte) error {
+		if err = scanRows(r.view, keyspaceLive, keys, func(key, _ []byte) error {
 			if !statehash.StartsSegment(key) {
 				return nil
 			}
@@ -103,8 +85,8 @@ func (r *StateReader) hashState(boundaries [][]byte, throttle Throttle, observe 
 	for index := range sums {
 		parts = append(parts, func(addRow func(statehash.Row) error) error {
 			pendingBytes := 0
-			if err := r.visitRows(keyRange{boundaries[index], boundaries[index+1]}, &sums[index], func(row statehash.Row) error {
-				err := markDamage(addRow(row))
+			if err := r.visitRows(engine.KeyRange{Start: boundaries[index], End: boundaries[index+1]}, &sums[index], func(row statehash.Row) error {
+				err := engine.MarkDamage(addRow(row))
 				if pendingBytes += len(row.Key) + len(row.Value); err == nil && pendingBytes >= throttleUnitBytes {
 					err, pendingBytes = throttle.waitForBytes(pendingBytes), 0
 				}
@@ -132,26 +114,26 @@ func (r *StateReader) hashState(boundaries [][]byte, throttle Throttle, observe 
 
 // visitRows visits the logical rows of keys in order, and adds the live ones to actual.
 // The first range also has the rows before all keys, and the last range those after them.
-func (r *StateReader) visitRows(keys keyRange, actual *Position, visit func(statehash.Row) error) (err error) {
+func (r *StateReader) visitRows(keys engine.KeyRange, actual *Position, visit func(statehash.Row) error) (err error) {
 	newVisitor := func(kind statehash.Kind) func(key, value []byte) error {
 		return func(key, value []byte) error { return visit(statehash.Row{Kind: kind, Key: key, Value: value}) }
 	}
-	if keys.start == nil {
+	if keys.Start == nil {
 		pages := requesttable.PageMerger{Visit: newVisitor(statehash.KindActiveClient)}
-		if err = r.scanRows(keyspacePages, keyRange{}, pages.AddPage); err == nil {
+		if err = scanRows(r.view, keyspacePages, engine.KeyRange{}, pages.AddPage); err == nil {
 			err = pages.FinishPages()
 		}
 		if err == nil {
-			err = r.scanRows(keyspaceInactive, keyRange{}, newVisitor(statehash.KindInactiveClient))
+			err = scanRows(r.view, keyspaceInactive, engine.KeyRange{}, newVisitor(statehash.KindInactiveClient))
 		}
 		if err == nil {
-			err = r.scanRows(keyspaceTerms, keyRange{}, newVisitor(statehash.KindTerm))
+			err = scanRows(r.view, keyspaceTerms, engine.KeyRange{}, newVisitor(statehash.KindTerm))
 		}
 	}
 	if err == nil {
 		err = r.visitKeys(keys, actual, newVisitor(statehash.KindKey))
 	}
-	if err != nil || keys.end != nil {
+	if err != nil || keys.End != nil {
 		return err
 	}
 	// The previous flush point and the retention describe files, and not the state.
@@ -162,10 +144,10 @@ func (r *StateReader) visitRows(keys keyRange, actual *Position, visit func(stat
 
 // visitKeys merges the live rows and the tombstones. It omits a tombstone that a
 // live row supersedes, since the flush points decide whether one exists.
-func (r *StateReader) visitKeys(keys keyRange, actual *Position, visit func(key, value []byte) error) error {
+func (r *StateReader) visitKeys(keys engine.KeyRange, actual *Position, visit func(key, value []byte) error) error {
 	var tombstoneErr error
 	readTombstone, stop := iter.Pull2(func(yield func(key, value []byte) bool) {
-		tombstoneErr = r.scanRows(keyspaceTombstones, keys, func(key, value []byte) error {
+		tombstoneErr = scanRows(r.view, keyspaceTombstones, keys, func(key, value []byte) error {
 			if !yield(key, value) {
 				return errScanStopped
 			}
@@ -179,7 +161,7 @@ func (r *StateReader) visitKeys(keys keyRange, actual *Position, visit func(key,
 		return visit(key, buffer)
 	}
 	deletedKey, deletedID, hasTombstone := readTombstone()
-	err := r.scanRows(keyspaceLive, keys, func(key, value []byte) (err error) {
+	err := scanRows(r.view, keyspaceLive, keys, func(key, value []byte) (err error) {
 		for ; err == nil && hasTombstone && bytes.Compare(deletedKey, key) <= 0; deletedKey, deletedID, hasTombstone = readTombstone() {
 			if !bytes.Equal(deletedKey, key) {
 				err = visitEntry(deletedKey, deletedID, true)
@@ -194,23 +176,4 @@ func (r *StateReader) visitKeys(keys keyRange, actual *Position, visit func(key,
 		err = visitEntry(deletedKey, deletedID, true)
 	}
 	return cmp.Or(err, tombstoneErr)
-}
-
-// scanRows visits the stored rows of keys in order, without the prefix byte.
-func (r *StateReader) scanRows(space keyspace, keys keyRange, visit func(key, value []byte) error) (err error) {
-	changes, err := newDeltaMerger(r.deltas, space.encodeKey(nil), keys)
-	defer func() { err = cmp.Or(err, changes.closeIterators()) }()
-	if err == nil && r.base != nil {
-		start, end := keys.encodeBounds(space)
-		err = r.base.scanRows(r.view, start, end, func(key, value []byte) error {
-			if isChanged, err := changes.visitThrough(key, visit); err != nil || isChanged {
-				return err
-			}
-			return visit(key, value)
-		})
-	}
-	for err == nil && len(changes.cursors) > 0 {
-		err = changes.visitFirst(visit)
-	}
-	return err
 }

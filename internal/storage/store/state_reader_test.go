@@ -8,13 +8,13 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/storage/engine"
 	"hubbard.example/ledgerkv/internal/storage/snapshot"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -62,7 +62,7 @@ func TestStateHashIsIndependentOfFlushesAndFiles(t *testing.T) {
 			require.Equal(t, expected, computeRetainedStatement(t, rarelyFlushed, index))
 
 			// Tables of one row each.
-			options.DataDirectory, options.sizeDivisor = fmt.Sprint("/restored-", index), 1<<22
+			options.DataDirectory, options.Shape.StepBytes = fmt.Sprint("/restored-", index), 4
 			restored, err := RestoreSignedSnapshot(options, snapshotsPath, expected)
 			require.NoError(t, err)
 			require.Equal(t, expected, scrubState(t, restored))
@@ -81,7 +81,7 @@ func TestRetainedStateStaysReadableAfterItExpires(t *testing.T) {
 	expected := scrubState(t, store)
 	reader, err := store.OpenRetainedState(index)
 	require.NoError(t, err)
-	require.NotNil(t, reader.base)
+	require.NotEmpty(t, readFiles(t, options.FS, reader.linkDirectory, ""))
 	states.applyThrough(t, store, 500)
 	for _, missingIndex := range []cluster.LogIndex{0, index, 501} {
 		_, err = store.OpenRetainedState(missingIndex)
@@ -107,8 +107,10 @@ func newForgeableSnapshot(t *testing.T, states history) forgeableSnapshot {
 	store := openTestStore(t, newTestOptions(vfs.NewMem()))
 	states.applyThroughSnapshot(t, store, 60)
 	s := forgeableSnapshot{point: store.getDurableMetadata(), rows: map[string][]byte{}, signed: scrubState(t, store)}
+	view := store.database.AcquireView()
+	defer view.Release()
 	for space := keyspacePages; space <= keyspaceTombstones; space++ {
-		require.NoError(t, store.database.scanKeyspace(store.database.DB, space, func(key, value []byte) error {
+		require.NoError(t, scanRows(view, space, engine.KeyRange{}, func(key, value []byte) error {
 			s.rows[string(space.encodeKey(key))] = bytes.Clone(value)
 			return nil
 		}))
@@ -125,7 +127,7 @@ func (s forgeableSnapshot) restoreFiles(t *testing.T, extend func(*sstable.Write
 	directory := snapshot.NewDirectory(options.FS, "/forged")
 	file, err := options.FS.Create(directory.GetPath(snapshot.FormatDeltaName(s.point.Log.Index)), vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
-	table := sstable.NewWriter(objstorageprovider.NewFileWritable(file), tableOptions.MakeWriterOptions(0, databaseFormat.MaxTableFormat()))
+	table := sstable.NewWriter(objstorageprovider.NewFileWritable(file), sstable.WriterOptions{TableFormat: sstable.TableFormatPebblev4})
 	s.rows[string(keyspaceMetadata.encodeKey(nil))] = s.point.encodeRow(options.Genesis.LedgerID)
 	for _, key := range slices.Sorted(maps.Keys(s.rows)) {
 		require.NoError(t, table.Set([]byte(key), s.rows[key]))
@@ -190,15 +192,12 @@ func TestRestoreKeepsOnlyTheHashedRows(t *testing.T) {
 	restored, err := newForgeableSnapshot(t, states).restoreFiles(t, func(table *sstable.Writer) error { return table.DeleteRange([]byte{0}, []byte{0xff}) })
 	require.NoError(t, err)
 	states.requireState(t, restored)
-	levels, err := restored.database.SSTables(pebble.WithProperties())
-	require.NoError(t, err)
-	for _, table := range slices.Concat(levels...) {
-		require.Zero(t, table.Properties.NumRangeDeletions)
-	}
+	require.NoError(t, restored.VerifyTables(nil), "a range deletion fails this check")
 	require.NoError(t, restored.Close())
 }
 
 // Archived statements hold such hashes. A change of any row's encoding needs a new statement format.
 func TestStateHashIsStableAcrossReleases(t *testing.T) {
+	useClusterVersion1(t)
 	require.Equal(t, "b41c134073b4cf7aa94540a3751eff9efaa205460c6c97eea3dcdf00552bda00", newForgeableSnapshot(t, generateHistory(5, 100)).signed.StateHash.String())
 }

@@ -2,7 +2,7 @@
 // table and the terms of committed versions.
 //
 // Committed batches go into a memtable. At a flush point the memtable is frozen,
-// sorted, written as one sstable (the delta), and ingested into Pebble, which
+// sorted, written as one sstable (the delta), and ingested into the engine, which
 // receives no other write.
 //
 // Invariants:
@@ -26,6 +26,7 @@ import (
 
 	"hubbard.example/ledgerkv/internal/base/durable"
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/storage/engine"
 	"hubbard.example/ledgerkv/internal/storage/requesttable"
 	"hubbard.example/ledgerkv/internal/storage/snapshot"
 	"hubbard.example/ledgerkv/ledger"
@@ -45,7 +46,7 @@ type Options struct {
 	FS            vfs.FS
 	DataDirectory string
 	Genesis       *ledger.Genesis
-	// CacheBytes bounds the block cache and the Bloom filters in memory together.
+	// CacheBytes bounds the tables' indexes and Bloom filters in memory.
 	// Zero selects 512 MiB.
 	CacheBytes int64
 	// FlushBytes overrides the cluster version's parameter in a test. It must be equal on all replicas.
@@ -60,19 +61,17 @@ type Options struct {
 	// about a second, at Open and after each ApplyDeltas. ApplyEntry, GetOutcome
 	// and GetMetrics must then not be called.
 	OmitsRequestTable bool
-	// Deterministic disables background compaction, backpressure and pacing, for
-	// the simulator. Reads then slow down with every flush.
+	// Deterministic compacts within each flush, without goroutines or pacing, for the simulator.
 	Deterministic bool
-	// DatabaseFS, if set, is the view of FS that Pebble itself uses.
+	// DatabaseFS, if set, is the view of FS that the engine uses.
 	DatabaseFS vfs.FS
 	// UnpacedFS, if set, is DatabaseFS without a limit on writeback. Compactions
 	// use it while they are behind: slower WAL syncs cost less than a write stall.
 	UnpacedFS vfs.FS
 	// SystemObserver, if set, is called by Open and by ApplyEntry.
 	SystemObserver SystemObserver
-
-	// sizeDivisor shrinks tables and levels, so that a benchmark gets the shape of a larger store.
-	sizeDivisor int64
+	// Shape, if set, lets a test or a benchmark give a small store the tiers of a large one.
+	Shape engine.Shape
 }
 
 func (o Options) applyDefaults() Options {
@@ -80,8 +79,16 @@ func (o Options) applyDefaults() Options {
 	o.DatabaseFS = cmp.Or(o.DatabaseFS, o.FS)
 	o.UnpacedFS = cmp.Or(o.UnpacedFS, o.DatabaseFS)
 	o.CacheBytes = cmp.Or(o.CacheBytes, defaultCacheBytes)
+	o.Shape = cmp.Or(o.Shape, engine.DefaultShape)
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	return o
+}
+
+func (o Options) getEngineOptions() engine.Options {
+	return engine.Options{
+		FS: o.DatabaseFS, UnpacedFS: o.UnpacedFS, MemoryBytes: o.CacheBytes, Shape: o.Shape, Deterministic: o.Deterministic, Logger: o.Logger,
+		CreatesPebble: o.Genesis.GetClusterVersion() == ledger.ClusterVersion1,
+	}
 }
 
 func (o Options) getPath(name string) string {
@@ -94,7 +101,8 @@ type Store struct {
 	options       Options
 	directoryLock io.Closer
 	snapshots     *snapshot.Directory
-	database      *database
+	database      *engine.Engine
+	largeRows     largeRowIndex
 	spareDeltas   spareDeltaCache
 
 	// Lock order: scrubMutex, databaseMutex, scanMutex, mutex.
@@ -175,11 +183,13 @@ func (s *Store) recoverFiles() (err error) {
 	if err := errors.Join(s.snapshots.RemoveTemporaryFiles(), s.options.FS.RemoveAll(s.options.getPath(readersDirectoryName))); err != nil {
 		return err
 	}
-	if s.database, err = openDatabase(s.options, s.options.getPath(DatabaseDirectoryName), false); err != nil {
+	if s.database, err = engine.Open(s.options.getEngineOptions(), s.options.getPath(DatabaseDirectoryName)); err != nil {
 		return err
 	}
-	if s.durable, err = s.database.readMetadata(s.database.DB); err != nil {
-		return err
+	view := s.database.AcquireView()
+	s.durable, err = readMetadata(view, s.options.Genesis)
+	if view.Release(); err != nil {
+		return s.database.CheckError(err)
 	}
 	if err := s.maintainSnapshots(); err != nil {
 		return err
@@ -232,11 +242,10 @@ func (s *Store) loadRequestTable() (*requesttable.Table, error) {
 		return nil, nil
 	}
 	var loader requesttable.Loader
-	err := s.database.scanKeyspace(s.database.DB, keyspacePages, func(key, value []byte) error {
-		return s.database.reportIfInvalid(loader.AddPage(key, value))
-	})
-	if err != nil {
-		return nil, err
+	view := s.database.AcquireView()
+	defer view.Release()
+	if err := scanRows(view, keyspacePages, engine.KeyRange{}, func(key, value []byte) error { return engine.MarkDamage(loader.AddPage(key, value)) }); err != nil {
+		return nil, s.database.CheckError(err)
 	}
 	return loader.BuildTable(s.options.getParameters(s.durable.ClusterVersion).requestLimits), nil
 }
@@ -272,13 +281,13 @@ func (s *Store) checkUsable() error {
 // GetDamage returns the first damage found in the database, or nil. After
 // damage, every read and flush fails with it.
 func (s *Store) GetDamage() error {
-	return s.database.damage.getError()
+	return s.database.GetDamage()
 }
 
 // GetWriteFailure returns the first failed write of the database, or nil. It may
 // be a background compaction's; the next flush fails with it.
 func (s *Store) GetWriteFailure() error {
-	return s.database.writeFailure.getError()
+	return s.database.GetWriteFailure()
 }
 
 // GetPosition returns the position after the last applied entry.

@@ -9,10 +9,10 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/storage/engine"
 	"hubbard.example/ledgerkv/internal/storage/snapshot"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -92,7 +92,7 @@ func (p *Pin) Release() {
 	// Open applies retention to a store that is closed or damaged now.
 	if s.checkUsable() == nil {
 		if err := s.freeExpiredBases(s.snapshots.RemoveUnpinnedFiles()); err != nil {
-			s.database.recordFailure(err)
+			s.database.RecordFailure(err)
 		}
 	}
 }
@@ -150,7 +150,7 @@ func (p *Pin) ListFiles() (Listing, error) {
 func (p *Pin) describeFile(name string) (File, error) {
 	info, err := p.store.options.FS.Stat(p.store.snapshots.GetPath(name))
 	if err != nil {
-		return File{}, fmt.Errorf("stat snapshot file %s: %w", name, classifyError(err))
+		return File{}, fmt.Errorf("stat snapshot file %s: %w", name, engine.ClassifyError(err))
 	}
 	return File{Name: name, SizeBytes: info.Size()}, nil
 }
@@ -159,7 +159,7 @@ func (p *Pin) describeBase(index cluster.LogIndex) (Base, error) {
 	baseName := snapshot.FormatBaseName(index)
 	names, err := p.store.options.FS.List(p.store.snapshots.GetPath(baseName))
 	if err != nil {
-		return Base{}, fmt.Errorf("list %s: %w", baseName, classifyError(err))
+		return Base{}, fmt.Errorf("list %s: %w", baseName, engine.ClassifyError(err))
 	}
 	slices.Sort(names)
 	base := Base{Index: index, Files: make([]File, len(names))}
@@ -180,10 +180,7 @@ func (p *Pin) describeDelta(index cluster.LogIndex) (delta DeltaFile, err error)
 	if delta.File, err = p.describeFile(snapshot.FormatDeltaName(index)); err != nil {
 		return DeltaFile{}, err
 	}
-	err = readTable(p.store.options.FS, p.store.snapshots.GetPath(delta.Name), nil, func(reader *sstable.Reader) (err error) {
-		delta.metadata, err = readDeltaMetadata(reader, p.store.options.Genesis.LedgerID)
-		return err
-	})
+	delta.metadata, err = readDelta(p.store.options, p.store.snapshots.GetPath(delta.Name), nil)
 	if delta.Delta = delta.metadata.describeDelta(); err == nil {
 		p.deltas[index] = delta
 	}
@@ -235,7 +232,7 @@ func (s *Store) ApplyDeltas(paths ...string) error {
 	}
 	if s.durable.Log.Index > s.applied.Log.Index {
 		// Without the reload, memory would shadow newer rows on disk.
-		err = errors.Join(err, s.database.reportIfInvalid(s.loadDurableState()))
+		err = errors.Join(err, s.reportIfInvalid(s.loadDurableState()))
 	}
 	return err
 }

@@ -5,9 +5,8 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/cockroachdb/pebble/v2/sstable"
-
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/storage/engine"
 	"hubbard.example/ledgerkv/internal/storage/snapshot"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -46,18 +45,18 @@ func (s *Store) VerifyDigest(throttle Throttle) error {
 	if err := s.checkUsable(); err != nil {
 		return err
 	}
-	disk := s.database.NewSnapshot()
-	defer func() { _ = disk.Close() }() // It performs no I/O and returns nil.
-	point, err := s.database.readMetadata(disk)
+	view := s.database.AcquireView()
+	defer view.Release()
+	point, err := readMetadata(view, s.options.Genesis)
 	if err != nil {
-		return err
+		return s.database.CheckError(err)
 	}
-	reader := &StateReader{options: s.options, point: point, base: s.database, view: disk}
+	reader := &StateReader{options: s.options, point: point, view: view}
 	statement, err := reader.ComputeStatement(s.endAtClose(throttle))
 	if err == nil {
 		s.scrubbed.Store(&HashedState{Index: point.Log.Index, Statement: statement})
 	}
-	return s.database.checkError(err)
+	return s.database.CheckError(err)
 }
 
 // endAtClose returns a Throttle that also fails once the store is closed or damaged.
@@ -75,12 +74,12 @@ func (p *Position) addLiveRow(key, value []byte) error {
 	entry, err := decodeEntry(value)
 	p.Digest.AddHash(ledger.HashEntry(key, entry.ID.Version, entry.Value))
 	p.KeyCount++
-	return markDamage(err)
+	return engine.MarkDamage(err)
 }
 
 func (p *Position) compareDigest(expected Position) error {
 	if p.Digest != expected.Digest || p.KeyCount != expected.KeyCount {
-		return markDamage(fmt.Errorf("computed digest=%s key_count=%d, expected digest=%s key_count=%d", p.Digest, p.KeyCount, expected.Digest, expected.KeyCount))
+		return engine.MarkDamage(fmt.Errorf("computed digest=%s key_count=%d, expected digest=%s key_count=%d", p.Digest, p.KeyCount, expected.Digest, expected.KeyCount))
 	}
 	return nil
 }
@@ -97,7 +96,7 @@ func VerifyBase(options Options, path string, throttle Throttle) (HashedState, e
 	options = options.applyDefaults()
 	names, err := options.FS.List(path)
 	if err != nil {
-		return HashedState{}, fmt.Errorf("list base %s: %w", path, classifyError(err))
+		return HashedState{}, fmt.Errorf("list base %s: %w", path, engine.ClassifyError(err))
 	}
 	throttle = throttle.serializeCalls()
 	err = options.RunTasks(len(names), func(index int) error { return VerifyTable(options, options.FS.PathJoin(path, names[index]), throttle) })
@@ -119,24 +118,16 @@ func VerifyBaseDigest(options Options, path string, throttle Throttle) (hashed H
 
 // VerifyTable checks the block checksums of path if it names a table or a delta.
 func VerifyTable(options Options, path string, throttle Throttle) error {
-	if !strings.HasSuffix(path, tableSuffix) && !strings.HasSuffix(path, snapshot.DeltaSuffix) {
+	if !strings.HasSuffix(path, engine.TableSuffix) && !strings.HasSuffix(path, snapshot.DeltaSuffix) {
 		return nil
 	}
-	return readTable(options.applyDefaults().FS, path, throttle, validateTable)
-}
-
-// validateTable also refuses what no store writes, and what a scan and a lookup would read differently.
-func validateTable(reader *sstable.Reader) error {
-	if unexpected := reader.Attributes &^ (sstable.AttributePointKeys | sstable.AttributeTwoLevelIndex | sstable.AttributeValueBlocks); unexpected != 0 {
-		return fmt.Errorf("table has the attributes %s, expected only puts and deletes of single rows", unexpected)
-	}
-	return reader.ValidateBlockChecksums()
+	return engine.VerifyTable(options.applyDefaults().FS, path, throttle.waitForBytes)
 }
 
 // readBase opens a base read-only, calls verify if it is not nil, and returns the metadata.
 func readBase(options Options, path string, verify func(*StateReader) error) (metadata, error) {
 	reader := &StateReader{options: options}
-	err := reader.openBase(options, path)
+	err := reader.openFiles(path, nil)
 	if err == nil && reader.point.retention.FlushOrdinal == 0 {
 		err = fmt.Errorf("%w: no metadata row", ErrDamaged)
 	}

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/storage/engine"
 	"hubbard.example/ledgerkv/internal/storage/snapshot"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -113,7 +114,7 @@ func (s *Store) verifyManifest(point metadata) error {
 	if err == nil {
 		err = compareManifest(manifest, point, s.options.Genesis)
 	}
-	return classifyParseError(err)
+	return engine.ClassifyParseError(err)
 }
 
 func compareManifest(manifest snapshot.Manifest, point metadata, genesis *ledger.Genesis) error {

@@ -6,7 +6,6 @@ func init() {
 	const (
 		simulation   = "./internal/testkit/simulation"
 		flushPath    = "internal/replication/replica/flush.go"
-		deltaPath    = "internal/storage/store/delta.go"
 		readsPath    = "internal/replication/replica/reads.go"
 		outboundPath = "internal/replication/consensus/outbound.go"
 		trimmedWAL   = "the WAL was trimmed past the durable ledger or store"
@@ -55,10 +54,7 @@ func init() {
 		mutation{
 			name: "storage/no-delta-sync",
 			edits: []overlay.Replacement{
-				// The write buffer is flushed by Sync, so it goes too.
-				{Path: deltaPath, Old: "createBufferedFile(options.FS, ", New: "options.FS.Create("},
-				{Path: deltaPath, Old: "if !options.Deterministic {", New: "if file = (unsyncedFile{file}); !options.Deterministic {"},
-				{Path: deltaPath, Old: "func writeDeltaFile(", New: "type unsyncedFile struct{ vfs.File }\n\nfunc (unsyncedFile) Sync() error { return nil }\n\nfunc writeDeltaFile("},
+				replaceText("storage/engine/buffered_file.go", "return f.File.Sync()", "return nil"),
 			},
 			packagePath:     simulation,
 			test:            "TestH25PowerLossAfterTrimLosesNothing/flush_durable",

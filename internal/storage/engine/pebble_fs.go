@@ -1,7 +1,6 @@
-package store
+package engine
 
 import (
-	"errors"
 	"io"
 	"strings"
 
@@ -14,13 +13,13 @@ import (
 type guardedFS struct {
 	vfs.FS
 	unpaced    vfs.FS
-	database   *database
+	database   *pebbleDatabase
 	isReadOnly bool
 }
 
 // Create refuses after a failure, so that retried compactions do not consume the disk.
 func (f *guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if err := f.database.writeFailure.getError(); err != nil {
+	if err := f.database.engine.GetWriteFailure(); err != nil {
 		return nil, err
 	}
 	// Pebble syncs a new MANIFEST's directory entry together with the marker that
@@ -30,9 +29,9 @@ func (f *guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 			return nil, err
 		}
 	}
-	if strings.HasSuffix(name, tableSuffix) {
+	if strings.HasSuffix(name, TableSuffix) {
 		fs := f.FS
-		if f.database.isBehind.Load() {
+		if f.database.engine.isBehind() {
 			fs = f.unpaced
 		}
 		file, err := createBufferedFile(fs, name, category)
@@ -52,22 +51,20 @@ func (f *guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 // return: it would append edits that contradict the one whose sync failed.
 type manifestFile struct {
 	vfs.File
-	database *database
+	database *pebbleDatabase
 }
 
 func (f *manifestFile) Write(data []byte) (int, error) {
-	if err := f.database.writeFailure.getError(); err != nil {
+	if err := f.database.engine.GetWriteFailure(); err != nil {
 		return 0, err
 	}
 	return f.File.Write(data)
 }
 
-var errCompactionAborted = errors.New("compaction aborted by Close")
-
 // compactionOutput is a table that Pebble writes.
 type compactionOutput struct {
 	vfs.File
-	database *database
+	database *pebbleDatabase
 }
 
 func (f *compactionOutput) Write(data []byte) (int, error) {
@@ -80,7 +77,7 @@ func (f *compactionOutput) Write(data []byte) (int, error) {
 // Remove does nothing after a failure: a MANIFEST record whose sync failed may
 // yet be durable and refer to the file. The next Open removes obsolete files.
 func (f *guardedFS) Remove(name string) error {
-	if f.database.writeFailure.getError() != nil {
+	if f.database.engine.GetWriteFailure() != nil {
 		return nil
 	}
 	return f.FS.Remove(name)

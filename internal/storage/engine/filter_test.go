@@ -1,7 +1,8 @@
-package store
+package engine
 
 import (
 	"encoding/hex"
+	"fmt"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -11,7 +12,7 @@ import (
 func buildFilter(keyCount int) []byte {
 	writer := filterPolicy{}.NewWriter(pebble.TableFilter)
 	for index := range keyCount {
-		writer.AddKey(formatKey(index))
+		writer.AddKey(formatFilterKey(index))
 	}
 	return writer.Finish([]byte("prefix"))[len("prefix"):]
 }
@@ -22,7 +23,7 @@ func TestFilterHasNoFalseNegativesAndFewFalsePositives(t *testing.T) {
 		filter := buildFilter(keyCount)
 		falsePositiveCount := 0
 		for index := range keyCount + probeCount {
-			mayContain := filterPolicy{}.MayContain(pebble.TableFilter, filter, formatKey(index))
+			mayContain := filterPolicy{}.MayContain(pebble.TableFilter, filter, formatFilterKey(index))
 			if index < keyCount {
 				require.True(t, mayContain, "key %d of %d", index, keyCount)
 			} else if mayContain {
@@ -39,7 +40,7 @@ func TestFilterFormatIsStable(t *testing.T) {
 }
 
 func FuzzProbeFilter(f *testing.F) {
-	f.Add(buildFilter(20), formatKey(1))
+	f.Add(buildFilter(20), formatFilterKey(1))
 	f.Fuzz(func(t *testing.T, filter, key []byte) {
 		if len(filter) < filterBlockBytes {
 			require.True(t, filterPolicy{}.MayContain(pebble.TableFilter, filter, key))
@@ -47,3 +48,5 @@ func FuzzProbeFilter(f *testing.F) {
 		require.NotPanics(t, func() { filterPolicy{}.MayContain(pebble.TableFilter, filter, key) })
 	})
 }
+
+func formatFilterKey(index int) []byte { return fmt.Appendf(nil, "%c\xff%d", 'a'+index%3, index) }

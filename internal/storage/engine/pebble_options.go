@@ -1,4 +1,4 @@
-package store
+package engine
 
 import (
 	"github.com/cockroachdb/pebble/v2"
@@ -12,14 +12,15 @@ func newPebbleOptions(isDeterministic bool) *pebble.Options {
 		FormatMajorVersion: databaseFormat,
 		DisableWAL:         true,
 		MemTableSize:       16 << 10, // never written
+		CacheSize:          1 << 20,  // Only compactions read through Pebble.
 		BytesPerSync:       writebackBytes,
 		// Each delta spans all keyspaces and so adds one sublevel. Pebble compacts
 		// at half of this threshold, and rewrites all of Lbase each time.
 		L0CompactionThreshold:      48,
-		L0StopWritesThreshold:      1 << 30, // applies to the memtable only; see waitForCompactions
+		L0StopWritesThreshold:      1 << 30, // applies to the memtable only; see GetIngestDelay
 		LBaseMaxBytes:              128 << 20,
 		MaxManifestFileSize:        1 << 20, // each base holds a copy
-		MaxOpenFiles:               8192,
+		MaxOpenFiles:               256,
 		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 3 },
 		TargetFileSizes:            [...]int64{16 << 20, 16 << 20, 32 << 20, 64 << 20, 64 << 20, 64 << 20, 64 << 20},
 	}
@@ -42,7 +43,7 @@ func newPebbleOptions(isDeterministic bool) *pebble.Options {
 	return options
 }
 
-// tableOptions are for reading and writing deltas outside a database.
+// tableOptions are for reading and writing tables outside Pebble.
 var tableOptions = func() *pebble.Options {
 	options := newPebbleOptions(false)
 	options.FS = vfs.NewMem() // keeps EnsureDefaults from starting a disk monitor

@@ -1,0 +1,264 @@
+// Package engine keeps sorted rows in immutable tables. It receives whole tables,
+// and has no log or memtable: the store above it has both.
+//
+// Tables form sorted runs, and runs form tiers. Each tier has a cursor that sweeps
+// the key space in a circle. A compaction step merges the few megabytes at the cursor
+// from all runs of the tier into one table of the next tier, so a row is rewritten
+// once per tier. The last tier is merged into the bottom run. journal/80 has the figures.
+//
+// Invariants:
+//  1. For every key, an earlier run of layout.listRuns holds a newer write than a later one.
+//  2. The manifest names only durable tables, and a table is removed only after a
+//     durable manifest has ceased to name it.
+//  3. A View never changes, and stays readable after its tables have been removed.
+package engine
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"hubbard.example/ledgerkv/internal/base/durable"
+)
+
+const directoryMode = 0o750
+
+// Options configure an Engine.
+type Options struct {
+	FS vfs.FS
+	// UnpacedFS is FS without a limit on writeback. Compactions use it while they
+	// are behind: slower WAL syncs cost less than a write stall.
+	UnpacedFS vfs.FS
+	// MemoryBytes bounds the filters and indexes in memory, which the newest tables get first.
+	MemoryBytes int64
+	Shape       Shape
+	// CreatesPebble makes a new directory a Pebble database, which release 0.1.0 can open.
+	CreatesPebble bool
+	// Deterministic runs all work in the calling goroutine, without pacing.
+	Deterministic bool
+	Logger        *slog.Logger
+}
+
+// Engine is one directory of tables. One goroutine at a time changes it, and any number read.
+type Engine struct {
+	options   Options
+	directory string
+	current   atomic.Pointer[View]
+	counters  counters
+
+	damage, writeFailure firstError
+
+	// background ends at Close, which waits for workers.
+	background     context.Context
+	stopBackground context.CancelFunc
+	workers        sync.WaitGroup
+	// tailMutex serializes balanceTails.
+	tailMutex sync.Mutex
+
+	// mutex serializes changes of the layout, and guards the fields below.
+	mutex sync.Mutex
+	// pebble is nil unless Pebble maintains the directory.
+	pebble     *pebbleDatabase
+	lastNumber uint64
+	sweeps     [maxTierCount]sweep
+}
+
+func newEngine(options Options, directory string) *Engine {
+	options.UnpacedFS, options.Shape = cmp.Or(options.UnpacedFS, options.FS), cmp.Or(options.Shape, DefaultShape)
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	e := &Engine{options: options, directory: directory}
+	e.background, e.stopBackground = context.WithCancel(context.Background())
+	e.current.Store(e.newView(layout{}))
+	return e
+}
+
+// Open opens the tables in directory, or creates it. Corrupt or missing files give an error that wraps ErrDamaged.
+func Open(options Options, directory string) (*Engine, error) {
+	e := newEngine(options, directory)
+	e.mutex.Lock()
+	err := e.recoverDirectory()
+	e.mutex.Unlock()
+	if err = cmp.Or(e.GetWriteFailure(), err); err != nil {
+		return nil, fmt.Errorf("open database %s: %w", directory, errors.Join(e.CheckError(ClassifyParseError(err)), e.Close()))
+	}
+	return e, nil
+}
+
+func (e *Engine) recoverDirectory() error {
+	fs := e.options.FS
+	if err := durable.CreateDirectory(fs, e.directory, directoryMode); err != nil {
+		return err
+	}
+	names, err := fs.List(e.directory)
+	if err != nil {
+		return err
+	}
+	hasTables := slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, TableSuffix) })
+	stored, lastNumber, err := readManifest(fs, e.directory)
+	switch {
+	case errors.Is(err, os.ErrNotExist) && (hasTables || e.options.CreatesPebble):
+		return e.startPebble(names, hasTables)
+	case errors.Is(err, os.ErrNotExist):
+		err = writeManifest(fs, e.directory, layout{}, 0)
+	case err == nil:
+		// A killed process may have left the manifest's directory entry unsynced.
+		err = durable.SyncDirectory(fs, e.directory)
+	}
+	if err == nil {
+		err = e.openTables(stored)
+	}
+	if err != nil {
+		return err
+	}
+	e.lastNumber = lastNumber
+	e.publishLayout(stored)
+	return e.removeUnlistedFiles()
+}
+
+// removeUnlistedFiles removes what a crash or Pebble has left. No step may be running.
+func (e *Engine) removeUnlistedFiles() error {
+	isListed := map[string]bool{manifestName: true}
+	for _, listed := range e.current.Load().tables {
+		isListed[formatTableName(listed.number)] = true
+	}
+	names, err := e.options.FS.List(e.directory)
+	slices.Sort(names)
+	for _, name := range names {
+		if err == nil && !isListed[name] {
+			err = e.options.FS.RemoveAll(e.options.FS.PathJoin(e.directory, name))
+		}
+	}
+	return err
+}
+
+// Ingest adds the synced tables at paths as the newest run. They must be in key
+// order and disjoint. The files are linked or copied, and never modified.
+func (e *Engine) Ingest(paths ...string) error {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	err := e.GetWriteFailure()
+	if err == nil && e.pebble != nil {
+		err = e.ingestIntoPebble(paths)
+	} else if err == nil {
+		err = e.addRun(paths)
+	}
+	e.RecordFailure(err)
+	return ClassifyError(err)
+}
+
+func (e *Engine) addRun(paths []string) error {
+	added := run{}
+	for _, path := range paths {
+		number := e.allocateNumber()
+		if err := vfs.LinkOrCopy(e.options.FS, path, e.getTablePath(number)); err != nil {
+			return err
+		}
+		whole, err := e.openNewTable(number)
+		if err != nil {
+			return err
+		}
+		defer whole.table.releaseReference()
+		added = added.appendSpan(whole)
+	}
+	next := e.current.Load().layout.cloneTiers()
+	if len(next.listRuns()) == 0 {
+		next.bottom = added.spans
+		return e.commitLayout(next)
+	}
+	next.tiers[0].runs = slices.Insert(next.tiers[0].runs, 0, added)
+	if err := e.commitLayout(next); err != nil {
+		return err
+	}
+	e.grantCredit(0, added.size, &added)
+	e.startSteps()
+	return nil
+}
+
+func (e *Engine) allocateNumber() uint64 {
+	e.lastNumber++
+	return e.lastNumber
+}
+
+func (e *Engine) getTablePath(number uint64) string {
+	return e.options.FS.PathJoin(e.directory, formatTableName(number))
+}
+
+// commitLayout makes next durable and current, and removes the tables that it no longer uses.
+// After an error either manifest may be durable, so the caller records a failure and removes nothing.
+func (e *Engine) commitLayout(next layout) error {
+	if err := durable.SyncDirectory(e.options.FS, e.directory); err != nil {
+		return err
+	}
+	if err := writeManifest(e.options.FS, e.directory, next, e.lastNumber); err != nil {
+		return err
+	}
+	for _, number := range e.publishLayout(next) {
+		if err := e.options.FS.Remove(e.getTablePath(number)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// publishLayout replaces the current view, and returns the numbers of the tables that have left it.
+func (e *Engine) publishLayout(next layout) (obsoleteNumbers []uint64) {
+	view := e.newView(next)
+	previous := e.current.Swap(view)
+	defer previous.Release()
+	isCurrent := make(map[*table]bool, len(view.tables))
+	for _, listed := range view.tables {
+		isCurrent[listed] = true
+	}
+	for _, listed := range previous.tables {
+		if !isCurrent[listed] {
+			listed.tail.Store(nil)
+			obsoleteNumbers = append(obsoleteNumbers, listed.number)
+		}
+	}
+	if e.options.Deterministic {
+		e.balanceTails()
+	} else if e.background.Err() == nil {
+		e.workers.Go(e.balanceTails)
+	}
+	return obsoleteNumbers
+}
+
+// WriteCheckpoint creates the directory path with hard links to the current tables. Open and OpenView accept it.
+func (e *Engine) WriteCheckpoint(path string) error {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.pebble != nil {
+		return e.CheckError(e.pebble.Checkpoint(path))
+	}
+	fs, view := e.options.FS, e.current.Load()
+	err := fs.MkdirAll(path, directoryMode)
+	for _, listed := range view.tables {
+		if err == nil {
+			err = vfs.LinkOrCopy(fs, listed.path, fs.PathJoin(path, formatTableName(listed.number)))
+		}
+	}
+	if err != nil {
+		return e.CheckError(err)
+	}
+	return writeManifest(fs, path, view.layout, e.lastNumber)
+}
+
+// Close aborts the running compactions. A view that is still acquired stays readable.
+func (e *Engine) Close() error {
+	e.mutex.Lock()
+	e.stopBackground()
+	err := e.stopPebble()
+	e.mutex.Unlock()
+	e.workers.Wait()
+	e.current.Swap(e.newView(layout{})).Release()
+	return err
+}

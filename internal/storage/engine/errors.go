@@ -1,0 +1,93 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+var (
+	// ErrDamaged reports corrupt or missing files.
+	ErrDamaged = errors.New("store is damaged")
+	// ErrIncompatible reports intact files of another ledger or format version.
+	ErrIncompatible = errors.New("incompatible store")
+
+	errCompactionAborted = errors.New("compaction aborted by Close")
+)
+
+// firstError retains the first error that it is given.
+type firstError struct {
+	pointer atomic.Pointer[error]
+}
+
+// setError reports whether err is the first.
+func (f *firstError) setError(err error) bool {
+	return f.pointer.CompareAndSwap(nil, &err)
+}
+
+func (f *firstError) getError() error {
+	if err := f.pointer.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// MarkDamage wraps a non-nil err in ErrDamaged, once.
+func MarkDamage(err error) error {
+	if err == nil || errors.Is(err, ErrDamaged) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", ErrDamaged, err)
+}
+
+// ClassifyError marks Pebble's corruption errors and missing files as damage.
+func ClassifyError(err error) error {
+	if pebble.IsCorruptionError(err) || errors.Is(err, os.ErrNotExist) {
+		return MarkDamage(err)
+	}
+	return err
+}
+
+// ClassifyParseError is for calls that parse whole files, where Pebble does not
+// mark every corruption: any error but one from the operating system is damage.
+func ClassifyParseError(err error) error {
+	if _, isSystemError := errors.AsType[syscall.Errno](err); isSystemError || errors.Is(err, ErrIncompatible) {
+		return ClassifyError(err)
+	}
+	return MarkDamage(err)
+}
+
+// GetDamage returns the first damage that CheckError has seen, or nil.
+func (e *Engine) GetDamage() error {
+	return e.damage.getError()
+}
+
+// GetWriteFailure returns the first failed write, or nil. No change succeeds after one.
+func (e *Engine) GetWriteFailure() error {
+	return e.writeFailure.getError()
+}
+
+// CheckError classifies the error of a read, and records it if it is damage.
+func (e *Engine) CheckError(err error) error {
+	if err == nil {
+		return nil
+	}
+	if err = ClassifyError(err); errors.Is(err, ErrDamaged) && e.damage.setError(err) {
+		e.options.Logger.Error("store is damaged", "error", err.Error())
+	}
+	return err
+}
+
+// RecordFailure takes the error of a change or of background work, which may be nil.
+func (e *Engine) RecordFailure(err error) {
+	if err == nil || errors.Is(err, errCompactionAborted) {
+		return
+	}
+	if err = e.CheckError(err); !errors.Is(err, ErrDamaged) && e.writeFailure.setError(err) {
+		e.options.Logger.Error("store write failed", "error", err.Error())
+	}
+}

@@ -1,0 +1,172 @@
+package engine
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/sstable"
+)
+
+// Row is a put, or a delete if Value is nil.
+type Row struct {
+	Key, Value []byte
+}
+
+// runCursor reads the rows of one run that lie in keys.
+type runCursor struct {
+	Row
+	// age is higher for an older run.
+	age   int
+	keys  KeyRange
+	spans spanList
+	// iterator is nil, or belongs to spans[0].
+	iterator sstable.Iterator
+}
+
+// advanceRow moves to the next row, and reports whether there is one.
+func (c *runCursor) advanceRow(ctx context.Context) (found bool, err error) {
+	for ; len(c.spans) > 0; c.spans = c.spans[1:] {
+		if c.iterator == nil && !c.keys.endsAfter(c.spans[0].Start) {
+			break
+		}
+		if found, err = c.advanceInSpan(ctx); found || err != nil {
+			return err == nil, c.spans[0].table.describeError(err)
+		}
+	}
+	return false, nil
+}
+
+func (c *runCursor) advanceInSpan(ctx context.Context) (found bool, err error) {
+	readRow := sstable.Iterator.Next
+	if c.iterator == nil {
+		keys := c.spans[0].intersectRange(c.keys)
+		if c.iterator, err = c.spans[0].table.newIterator(ctx, keys.End); err != nil {
+			return false, err
+		}
+		readRow = bindSeek(sstable.Iterator.SeekGE, keys.Start)
+	}
+	row := readRow(c.iterator)
+	if row == nil {
+		return false, c.closeIterator()
+	}
+	isDelete, err := checkKind(row.K)
+	if c.Row = (Row{Key: row.K.UserKey}); err == nil && !isDelete {
+		c.Value, _, err = row.Value(nil)
+	}
+	return true, err
+}
+
+// bindSeek is generic only because Pebble does not export the types of a seek's flags and result.
+func bindSeek[Flags ~uint8, Result any](seek func(sstable.Iterator, []byte, Flags) Result, key []byte) func(sstable.Iterator) Result {
+	return func(iterator sstable.Iterator) Result { return seek(iterator, key, 0) }
+}
+
+func (c *runCursor) closeIterator() error {
+	iterator := c.iterator
+	if c.iterator = nil; iterator == nil {
+		return nil
+	}
+	return cmp.Or(iterator.Error(), iterator.Close())
+}
+
+func compareCursors(left, right *runCursor) int {
+	if order := bytes.Compare(left.Key, right.Key); order != 0 {
+		return order
+	}
+	return left.age - right.age
+}
+
+// Iterator yields the newest write of each key, deletes included, in key order.
+type Iterator struct {
+	ctx context.Context
+	// cursors holds those with a row, in the order of compareCursors.
+	cursors []*runCursor
+	lastKey []byte
+	// consumed counts every row that the iterator has passed, superseded ones too.
+	consumed size
+	err      error
+}
+
+// NewIterator returns an Iterator at the first row of keys. The caller closes it before it releases v.
+func (v *View) NewIterator(keys KeyRange) *Iterator {
+	return newIterator(&v.counters.scans, v.runs, keys)
+}
+
+func newIterator(ctx context.Context, runs []spanList, keys KeyRange) *Iterator {
+	merged := &Iterator{ctx: ctx}
+	for age, spans := range runs {
+		merged.addRun(age, spans, keys)
+	}
+	return merged
+}
+
+func (i *Iterator) addRun(age int, spans spanList, keys KeyRange) {
+	if i.err == nil && keys.endsAfter(keys.Start) {
+		i.cursors = slices.Insert(i.cursors, 0, &runCursor{age: age, keys: keys, spans: spans.skipBefore(keys.Start)})
+		i.advanceFirstCursor()
+	}
+}
+
+func (i *Iterator) advanceFirstCursor() {
+	first, others := i.cursors[0], i.cursors[1:]
+	found, err := first.advanceRow(i.ctx)
+	if !found {
+		i.cursors, i.err = others, cmp.Or(err, first.closeIterator())
+	} else if len(others) > 0 && compareCursors(first, others[0]) > 0 {
+		index, _ := slices.BinarySearchFunc(others, first, compareCursors)
+		copy(i.cursors, others[:index])
+		i.cursors[index] = first
+	}
+}
+
+// GetRow returns the current row, which is valid until Advance. It returns nil at the end and after an error.
+func (i *Iterator) GetRow() *Row {
+	if i.err != nil || len(i.cursors) == 0 {
+		return nil
+	}
+	return &i.cursors[0].Row
+}
+
+// Advance moves past the current row.
+func (i *Iterator) Advance() {
+	const keyTrailerBytes = 8 // as in a table's properties
+	i.lastKey = append(i.lastKey[:0], i.cursors[0].Key...)
+	for row := i.GetRow(); row != nil && bytes.Equal(row.Key, i.lastKey); row = i.GetRow() {
+		i.consumed.rowCount++
+		i.consumed.rowBytes += int64(len(row.Key) + keyTrailerBytes + len(row.Value))
+		i.advanceFirstCursor()
+	}
+}
+
+// CountPassedRows includes the rows that newer writes supersede.
+func (i *Iterator) CountPassedRows() int {
+	return int(i.consumed.rowCount)
+}
+
+// GetError returns the error, if any, that ended the rows.
+func (i *Iterator) GetError() error {
+	return i.err
+}
+
+// Close returns the result of GetError.
+func (i *Iterator) Close() error {
+	for _, cursor := range i.cursors {
+		i.err = cmp.Or(i.err, cursor.closeIterator())
+	}
+	i.cursors = nil
+	return i.err
+}
+
+// VisitRows passes each row of keys to visit, deletes included, until that returns an error.
+func (v *View) VisitRows(keys KeyRange, visit func(*Row) error) (err error) {
+	merged := v.NewIterator(keys)
+	for row := merged.GetRow(); row != nil; row = merged.GetRow() {
+		if err = visit(row); err != nil {
+			break
+		}
+		merged.Advance()
+	}
+	return cmp.Or(merged.Close(), err)
+}

@@ -1,0 +1,64 @@
+package engine
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// readCounter is the context of a read, which Pebble passes on to tableFile.ReadAt.
+type readCounter struct {
+	readBytes atomic.Uint64
+}
+
+func (*readCounter) Deadline() (time.Time, bool) { return time.Time{}, false }
+func (*readCounter) Done() <-chan struct{}       { return nil }
+func (*readCounter) Err() error                  { return nil }
+func (*readCounter) Value(any) any               { return nil }
+
+type counters struct {
+	lookups, scans, compactions readCounter
+	seekCount, compactionBytes  atomic.Uint64
+}
+
+// Metrics are an Engine's gauges, and its counters since Open.
+type Metrics struct {
+	TableCount, RunCount, FirstTierRunCount int
+	DiskBytes                               uint64
+	// UnmergedBytes is the size of the tables above the bottom run.
+	UnmergedBytes uint64
+	// TailBytes is the size of all indexes and filters, and ResidentTailBytes that of those in memory.
+	TailBytes, ResidentTailBytes uint64
+	// SeekCount is the number of data blocks that lookups have read.
+	SeekCount uint64
+	// The read bytes include those from the page cache.
+	LookupReadBytes, ScanReadBytes, CompactionReadBytes uint64
+	CompactionBytes                                     uint64
+}
+
+// GetMetrics never blocks.
+func (e *Engine) GetMetrics() Metrics {
+	view := e.current.Load()
+	metrics := Metrics{
+		TableCount: len(view.tables), RunCount: len(view.runs), FirstTierRunCount: view.layout.countFirstTierRuns(),
+		SeekCount: e.counters.seekCount.Load(), CompactionBytes: e.counters.compactionBytes.Load(),
+		LookupReadBytes: e.counters.lookups.readBytes.Load(), ScanReadBytes: e.counters.scans.readBytes.Load(),
+		CompactionReadBytes: e.counters.compactions.readBytes.Load(),
+	}
+	bottomCount := len((&layout{bottom: view.layout.bottom}).listTables())
+	for index, listed := range view.tables {
+		metrics.DiskBytes += uint64(listed.fileBytes)
+		metrics.TailBytes += uint64(listed.getTailBytes())
+		if listed.tail.Load() != nil {
+			metrics.ResidentTailBytes += uint64(listed.getTailBytes())
+		}
+		if index < len(view.tables)-bottomCount {
+			metrics.UnmergedBytes += uint64(listed.fileBytes)
+		}
+	}
+	return metrics
+}
+
+// CountDescriptors returns the number of files that the current tables keep open.
+func (e *Engine) CountDescriptors() int {
+	return len(e.current.Load().tables)
+}

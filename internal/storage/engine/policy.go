@@ -1,0 +1,115 @@
+package engine
+
+import "time"
+
+// Shape decides how often a row is rewritten, how many runs a read visits, and the space of
+// superseded rows. It affects no result, so replicas need not agree on it.
+type Shape struct {
+	// RunsPerTier is the number of runs that a step merges. A key is in half of them on average.
+	RunsPerTier int
+	// StepBytes is about the size of a step's input, and so of a table, in a store of up to maxStepCount steps.
+	StepBytes int64
+	// BottomRatio is the size of the bottom run over what one sweep merges into it. A sweep writes
+	// that many bytes per merged byte, and superseded rows take 1/(2*BottomRatio) of the bottom run.
+	BottomRatio float64
+}
+
+// DefaultShape is that of a node.
+var DefaultShape = Shape{RunsPerTier: 32, StepBytes: 16 << 20, BottomRatio: 1.5}
+
+const (
+	// maxStepCount bounds the tables, each of which takes a descriptor and a link per checkpoint.
+	maxStepCount = 2048
+	// A tier with this many times its planned runs is behind, and is compacted without pause.
+	behindFactor = 1.5
+	// From throttleFactor times its planned runs on, each run of the first tier delays an ingest by delayPerRun.
+	throttleFactor = 2
+	delayPerRun    = 100 * time.Millisecond
+)
+
+// sweep is the part of a tier's state that a restart may forget.
+type sweep struct {
+	// creditBytes is the input that steps may read. Arriving rows earn it, so compaction
+	// runs at the steady rate that the writes need, and an idle store does nothing.
+	creditBytes float64
+	isBusy      bool
+}
+
+// tierPlan is what one sweep of a tier would do in the steady state.
+type tierPlan struct {
+	meanRunBytes, runCount float64
+	mergesIntoBottom       bool
+	// inputPerByte is what the sweep reads for each byte of this tier.
+	inputPerByte float64
+}
+
+// weighSize counts a delete like the row that it frees, unless puts outweigh that.
+func (l *layout) weighSize(weighed size) float64 {
+	bottom := l.bottom.sumSizes()
+	return float64(max(weighed.rowBytes, weighed.deleteCount*(bottom.rowBytes/max(bottom.rowCount, 1))))
+}
+
+func (l *layout) sumRowBytesFrom(tierIndex int) (rowBytes int64) {
+	for _, spans := range l.listRunsFrom(tierIndex) {
+		rowBytes += spans.sumSizes().rowBytes
+	}
+	return rowBytes
+}
+
+func (l *layout) getStepBytes(shape Shape) int64 {
+	return max(shape.StepBytes, l.sumRowBytesFrom(0)/maxStepCount)
+}
+
+func (l *layout) planTier(shape Shape, tierIndex int) tierPlan {
+	var total size
+	runs := l.tiers[tierIndex].runs
+	for _, complete := range runs {
+		total = total.addSize(complete.size)
+	}
+	plan := tierPlan{meanRunBytes: max(l.weighSize(total)/float64(max(len(runs), 1)), 1), runCount: float64(shape.RunsPerTier), inputPerByte: 1}
+	// Another tier writes each byte once more, so it pays only if it saves more than that.
+	lowerBytes := float64(l.sumRowBytesFrom(tierIndex + 1))
+	if plan.mergesIntoBottom = lowerBytes <= (1+shape.BottomRatio)*plan.runCount*plan.meanRunBytes || tierIndex == maxTierCount-1; plan.mergesIntoBottom {
+		// The space that a small store could save is not worth more than one sweep per this volume.
+		minSweepBytes := float64(shape.StepBytes) * plan.runCount / 2
+		plan.runCount = min(plan.runCount, max(max(lowerBytes/shape.BottomRatio, minSweepBytes)/plan.meanRunBytes, 1))
+		plan.inputPerByte += lowerBytes / (plan.runCount * plan.meanRunBytes)
+	}
+	return plan
+}
+
+func (l *layout) isTierBehind(shape Shape, tierIndex int) bool {
+	return float64(len(l.tiers[tierIndex].runs)) > behindFactor*l.planTier(shape, tierIndex).runCount+1
+}
+
+// grantCredit follows the arrival of rows in a tier. completed is nil unless they complete a run.
+func (e *Engine) grantCredit(tierIndex int, arrived size, completed *run) {
+	current := &e.current.Load().layout
+	plan := current.planTier(e.options.Shape, tierIndex)
+	arrivedBytes := current.weighSize(arrived)
+	if completed != nil {
+		// A small run costs a lookup as much as a large one.
+		arrivedBytes += max(plan.meanRunBytes-current.weighSize(completed.size), 0)
+	}
+	// The square makes the planned number of runs a stable equilibrium.
+	pressure := float64(len(current.tiers[tierIndex].runs)) / plan.runCount
+	e.sweeps[tierIndex].creditBytes += arrivedBytes * plan.inputPerByte * pressure * pressure
+}
+
+// isBehind reports whether the first tier has far more runs than planned. It never blocks.
+func (e *Engine) isBehind() bool {
+	return e.current.Load().layout.countFirstTierRuns() > int(behindFactor*float64(e.options.Shape.RunsPerTier))
+}
+
+func (l *layout) countFirstTierRuns() int {
+	return len(l.tiers[0].runs)
+}
+
+// GetIngestDelay returns how long the next Ingest should wait. A delay that grows with the
+// backlog slows writes to the rate that compactions sustain, where a limit would stop them.
+func (e *Engine) GetIngestDelay() time.Duration {
+	if e.options.Deterministic {
+		return 0
+	}
+	return time.Duration(max(e.current.Load().layout.countFirstTierRuns()-throttleFactor*e.options.Shape.RunsPerTier, 0)) * delayPerRun
+}

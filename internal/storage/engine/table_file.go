@@ -1,0 +1,110 @@
+package engine
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/objstorage"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// maxReadaheadBytes bounds both the memory of an iterator, per run, and the bytes that it reads in vain.
+const maxReadaheadBytes = 64 << 10
+
+var readaheadBuffers = sync.Pool{New: func() any { return new([maxReadaheadBytes]byte) }}
+
+// tableFile implements objstorage.Readable. The engine caches no data block: the
+// kernel's page cache does, and unlike a cache in the process it survives a restart.
+type tableFile struct {
+	file      vfs.File
+	fileBytes int64
+	// tail is nil unless the end of the file is in memory.
+	tail atomic.Pointer[tableTail]
+	// throttle is nil unless reads are paced.
+	throttle func(bytes int) error
+}
+
+func (f *tableFile) ReadAt(ctx context.Context, buffer []byte, offset int64) error {
+	if tail := f.tail.Load(); tail != nil && tail.copyTo(buffer, offset) {
+		return nil
+	}
+	if f.throttle != nil {
+		if err := f.throttle(len(buffer)); err != nil {
+			return err
+		}
+	}
+	if source, isCounted := ctx.(*readCounter); isCounted {
+		source.readBytes.Add(uint64(len(buffer)))
+	}
+	if count, err := f.file.ReadAt(buffer, offset); count < len(buffer) {
+		return err
+	}
+	return nil
+}
+
+func (f *tableFile) Close() error { return f.file.Close() }
+func (f *tableFile) Size() int64  { return f.fileBytes }
+
+func (f *tableFile) NewReadHandle(objstorage.ReadBeforeSize) objstorage.ReadHandle {
+	return &readaheadHandle{file: f}
+}
+
+// fileRegion is a copy of a file's bytes from offset on.
+type fileRegion struct {
+	offset  int64
+	content []byte
+}
+
+// copyTo fills buffer if the region holds all of it.
+func (r *fileRegion) copyTo(buffer []byte, offset int64) bool {
+	start := offset - r.offset
+	if start < 0 || start > int64(len(r.content)-len(buffer)) {
+		return false
+	}
+	copy(buffer, r.content[start:])
+	return true
+}
+
+// readaheadHandle reads ahead by as much as its iterator has read consecutively.
+type readaheadHandle struct {
+	file                         *tableFile
+	nextOffset, consecutiveBytes int64
+	buffer                       *[maxReadaheadBytes]byte
+	buffered                     fileRegion
+}
+
+func (h *readaheadHandle) ReadAt(ctx context.Context, buffer []byte, offset int64) error {
+	if offset != h.nextOffset {
+		h.consecutiveBytes = 0
+	}
+	h.nextOffset, h.consecutiveBytes = offset+int64(len(buffer)), h.consecutiveBytes+int64(len(buffer))
+	if h.buffered.copyTo(buffer, offset) {
+		return nil
+	}
+	readBytes := min(h.consecutiveBytes, maxReadaheadBytes, h.file.fileBytes-offset)
+	if readBytes <= int64(len(buffer)) {
+		return h.file.ReadAt(ctx, buffer, offset)
+	}
+	if h.buffer == nil {
+		h.buffer = readaheadBuffers.Get().(*[maxReadaheadBytes]byte)
+	}
+	h.buffered = fileRegion{}
+	if err := h.file.ReadAt(ctx, h.buffer[:readBytes], offset); err != nil {
+		return err
+	}
+	h.buffered = fileRegion{offset, h.buffer[:readBytes]}
+	copy(buffer, h.buffer[:])
+	return nil
+}
+
+func (h *readaheadHandle) Close() error {
+	if h.buffer != nil {
+		readaheadBuffers.Put(h.buffer)
+		h.buffer, h.buffered = nil, fileRegion{}
+	}
+	return nil
+}
+
+func (*readaheadHandle) SetupForCompaction()                          {}
+func (*readaheadHandle) RecordCacheHit(context.Context, int64, int64) {}

@@ -1,0 +1,148 @@
+package engine
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"iter"
+	"os"
+	"slices"
+	"sync/atomic"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+)
+
+// View is the rows at one moment. It is safe for concurrent use until Release.
+// It keeps the disk space of its tables, also of those that are compacted meanwhile.
+type View struct {
+	layout         layout
+	runs           []spanList
+	tables         []*table
+	counters       *counters
+	referenceCount atomic.Int64
+}
+
+func (e *Engine) newView(listed layout) *View {
+	view := &View{layout: listed, runs: listed.listRuns(), tables: listed.listTables(), counters: &e.counters}
+	view.referenceCount.Store(1)
+	for _, held := range view.tables {
+		held.referenceCount.Add(1)
+	}
+	return view
+}
+
+// AcquireView returns the current view without blocking. It has every Ingest that has returned.
+func (e *Engine) AcquireView() *View {
+	for {
+		view := e.current.Load()
+		if count := view.referenceCount.Load(); count > 0 && view.referenceCount.CompareAndSwap(count, count+1) {
+			return view
+		}
+	}
+}
+
+// OpenView returns the rows of a checkpoint, after those of the tables at newerPaths have been
+// added in order. An empty directory stands for no rows. It modifies no file.
+func OpenView(options Options, directory string, newerPaths ...string) (_ *View, err error) {
+	e := newEngine(options, directory)
+	defer e.stopBackground()
+	var stored layout
+	if directory != "" {
+		if stored, _, err = readManifest(options.FS, directory); errors.Is(err, os.ErrNotExist) {
+			stored, err = e.readPebbleLayout()
+		}
+		if err != nil {
+			return nil, fmt.Errorf("open database %s: %w", directory, ClassifyParseError(err))
+		}
+	}
+	for _, path := range newerPaths {
+		whole, err := openSpan(options.FS, path)
+		if err != nil {
+			return nil, err
+		}
+		defer whole.table.releaseReference()
+		stored.tiers[0].runs = slices.Insert(stored.tiers[0].runs, 0, run{}.appendSpan(whole))
+	}
+	if err := e.openTables(stored); err != nil {
+		return nil, err
+	}
+	return e.newView(stored), nil
+}
+
+// Release ends one AcquireView or OpenView.
+func (v *View) Release() {
+	if v.referenceCount.Add(-1) == 0 {
+		for _, held := range v.tables {
+			held.releaseReference()
+		}
+	}
+}
+
+// Candidate is a table that may hold a write of a key.
+type Candidate struct {
+	view  *View
+	table *table
+}
+
+// GetTableNumber returns a number that no other table of the same Engine ever has.
+func (c Candidate) GetTableNumber() uint64 {
+	return c.table.number
+}
+
+// SeekRow returns a copy of the table's value of key. If the table deletes key, found is true and value is nil.
+func (c Candidate) SeekRow(key []byte) (value []byte, found bool, err error) {
+	c.view.counters.seekCount.Add(1)
+	return c.table.seekRow(&c.view.counters.lookups, key)
+}
+
+// FindCandidates yields the tables whose bounds and filter admit key, newest first.
+func (v *View) FindCandidates(key []byte) iter.Seq[Candidate] {
+	return func(yield func(Candidate) bool) {
+		probe := newFilterProbe(xxhash.Sum64(key))
+		for _, spans := range v.runs {
+			if spans = spans.skipBefore(key); len(spans) == 0 || bytes.Compare(key, spans[0].Start) < 0 {
+				continue
+			}
+			if tail := spans[0].table.tail.Load(); (tail == nil || tail.filter.mayContain(&probe)) && !yield(Candidate{v, spans[0].table}) {
+				return
+			}
+		}
+	}
+}
+
+// GetRow returns a copy of the value of key, or nil. No row may have an empty value.
+func (v *View) GetRow(key []byte) ([]byte, error) {
+	for candidate := range v.FindCandidates(key) {
+		if value, found, err := candidate.SeekRow(key); found || err != nil {
+			return value, err
+		}
+	}
+	return nil, nil
+}
+
+// EstimateBytes returns the size of the blocks that hold keys, from the indexes alone. keys must be bounded.
+func (v *View) EstimateBytes(keys KeyRange) (totalBytes uint64, err error) {
+	for _, spans := range v.runs {
+		for _, part := range spans.skipBefore(keys.Start) {
+			if !keys.endsAfter(part.Start) {
+				break
+			}
+			common := part.intersectRange(keys)
+			partBytes, err := part.table.reader.EstimateDiskUsage(common.Start, common.End, sstable.NoReadEnv)
+			if err != nil {
+				return 0, part.table.describeError(err)
+			}
+			totalBytes += partBytes
+		}
+	}
+	return totalBytes, nil
+}
+
+// ListTablePaths returns the file of each table. A compaction may have removed it.
+func (v *View) ListTablePaths() (paths []string) {
+	for _, listed := range v.tables {
+		paths = append(paths, listed.path)
+	}
+	return paths
+}
