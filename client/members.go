@@ -54,19 +54,25 @@ func (c *Client) TransferLeadership(ctx context.Context, id ledger.NodeID) (Memb
 }
 
 func (c *Client) changeMembers(ctx context.Context, r request, body map[string]any) (list MemberList, err error) {
+	err = c.changeCluster(ctx, r, body, &list)
+	return list, err
+}
+
+// changeCluster sends a change that may be repeated, and decodes its answer into response.
+func (c *Client) changeCluster(ctx context.Context, r request, body map[string]any, response any) (err error) {
 	if body != nil {
 		r.contentType = contentTypeJSON
 		if r.body, err = json.Marshal(body); err != nil {
-			return MemberList{}, newError(ErrInvalidRequest, "encode membership change: %v", err).attributeToWrite(RequestID{}, false)
+			return newError(ErrInvalidRequest, "encode cluster change: %v", err).attributeToWrite(RequestID{}, false)
 		}
 	}
 	r.class, r.deadline = classBulk, c.getDeadline(ctx)
 	result := c.executeRequest(ctx, r)
 	if result.failure == nil {
-		result.failure = decodeBody(result.body, &list)
+		result.failure = decodeBody(result.body, response)
 	}
 	if result.failure != nil {
-		return MemberList{}, result.failure.attributeToWrite(RequestID{}, result.maybeSubmitted)
+		return result.failure.attributeToWrite(RequestID{}, result.maybeSubmitted)
 	}
-	return list, nil
+	return nil
 }

@@ -7,6 +7,11 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "The cluster has no leader and accepts no write."}
+      - alert: LedgerkvRejoinNeedsOperator
+        expr: count by (cluster) (ledgerkv_rejoin_waiting == 1) unless on (cluster) (ledgerkv_leader == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "Rebooted nodes wait for missing peers. Start those, or run ledgerkv rejoin."}
       - alert: LedgerkvMajorityAtRisk
         expr: >-
           sum by (cluster) (ledgerkv_ready) < count by (cluster) (up{job="ledgerkv"})

@@ -3,6 +3,18 @@ rule_files: [alerts.yml]
 tests:
   - interval: 1m
     input_series:
+      - {series: 'ledgerkv_rejoin_waiting{cluster="bad",instance="bad1"}', values: 1x30}
+      - {series: 'ledgerkv_leader{cluster="bad",instance="bad1"}', values: 0x30}
+      - {series: 'ledgerkv_rejoin_waiting{cluster="good",instance="good1"}', values: 1x30}
+      - {series: 'ledgerkv_leader{cluster="good",instance="good2"}', values: 1x30}
+    alert_rule_test:
+      - alertname: LedgerkvRejoinNeedsOperator
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {cluster: bad, severity: critical}
+            exp_annotations: {summary: "Rebooted nodes wait for missing peers. Start those, or run ledgerkv rejoin."}
+  - interval: 1m
+    input_series:
       - {series: 'ledgerkv_clock_offset_seconds{cluster="bad",instance="bad1"}', values: -30x30}
       - {series: 'ledgerkv_record_time_lead_seconds{cluster="bad",instance="bad2"}', values: 86400x30}
       - {series: 'ledgerkv_clock_offset_seconds{cluster="good",instance="good1"}', values: 0.1x30}

@@ -612,6 +612,47 @@ paths:
         "413": {$ref: "#/components/responses/TooLarge"}
         default: {$ref: "#/components/responses/Retryable"}
 
+  /v1/rejoin:
+    parameters:
+      - $ref: "#/components/parameters/Timeout"
+    get:
+      operationId: getRejoinPlan
+      tags: [members]
+      summary: List each voter's rejoin state and log position
+      description: Needs `admin` on the empty prefix, and no leader.
+      responses:
+        "200": {$ref: "#/components/responses/RejoinPlan"}
+        "400": {$ref: "#/components/responses/InvalidRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/PermissionDenied"}
+        default: {$ref: "#/components/responses/Retryable"}
+    put:
+      operationId: confirmNoDiskRestored
+      tags: [members]
+      summary: Let a rebooted majority resume without the other members
+      description: >-
+        Needs `admin` on the empty prefix, and no leader. The caller states that no waiting node runs on an earlier copy of its
+        data directory; if that is false, committed writes may be lost. It may be repeated.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [no_disk_restored]
+              properties:
+                no_disk_restored: {type: boolean, enum: [true]}
+            example: {no_disk_restored: true}
+      responses:
+        "200": {$ref: "#/components/responses/RejoinPlan"}
+        "400": {$ref: "#/components/responses/InvalidRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/PermissionDenied"}
+        "409": {$ref: "#/components/responses/ChangeRefused"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        default: {$ref: "#/components/responses/Retryable"}
+
   /v1/backup:
     get:
       operationId: planBackup
@@ -871,6 +912,11 @@ components:
       content:
         application/json:
           schema: {$ref: "#/components/schemas/MemberList"}
+    RejoinPlan:
+      description: The voters.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/RejoinPlan"}
     BackupPage:
       description: At most 1 MiB, unless it is one larger record.
       content:
@@ -1238,6 +1284,33 @@ components:
               replaces: {type: integer, format: int64}
               peer_address: {type: string}
               client_address: {type: string}
+    LogPosition:
+      type: object
+      description: An entry of the Raft log. Its index is not a ledger version.
+      required: [term, index]
+      properties:
+        term: {type: integer, format: int64}
+        index: {type: integer, format: int64}
+    RejoinPlan:
+      type: object
+      required: [ledger_id, nodes]
+      properties:
+        ledger_id: {type: string}
+        refusal: {type: string, description: Why a confirmation would be refused.}
+        nodes:
+          type: array
+          items:
+            type: object
+            required: [id, state]
+            properties:
+              id: {type: integer, format: int64}
+              state: {type: string, enum: [unreachable, waiting, confirmed, disk_lost, joined]}
+              error: {type: string, description: Why the node is unreachable.}
+              start_id: {type: string, description: Random for each start of the node.}
+              term: {type: integer, format: int64}
+              log_end: {$ref: "#/components/schemas/LogPosition"}
+              committed: {$ref: "#/components/schemas/LogPosition"}
+              min_vote: {$ref: "#/components/schemas/LogPosition"}
     BackupPlan:
       type: object
       required: [format_version, genesis, required_version, last_version, snapshot, lease_id]

@@ -1,6 +1,7 @@
 package tests
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -45,13 +46,7 @@ func TestFullDiskIsFreedByPruning(t *testing.T) {
 	require.NoError(t, os.Mkdir(location, 0o700))
 	local := startCluster(ctx, t, localcluster.Options{NodeCount: 3, ChunkSizeBytes: 300 << 10, SnapshotInterval: 10, Archive: config.ArchiveOptions{Location: location}})
 	c := &storageCluster{Cluster: local, ctx: ctx, t: t, target: local.Nodes[2], writer: newClient(t, local.GetEndpoints()[:2]...)}
-	require.NoError(t, c.target.Terminate(ctx))
-	if err := syscall.Mount("tmpfs", c.target.DataDirectory, "tmpfs", 0, "size=128m"); err != nil {
-		t.Skipf("mount a tmpfs: %v", err)
-	}
-	t.Cleanup(func() { require.NoError(t, syscall.Unmount(c.target.DataDirectory, syscall.MNT_DETACH)) })
-	require.NoError(t, c.target.Start())
-	require.NoError(t, c.WaitUntilReady(ctx))
+	c.moveTargetToSmallDisk()
 
 	// The archive is down while the ledger grows by more than a tenth of the disk.
 	require.NoError(t, os.Rename(location, location+".unmounted"))
@@ -79,4 +74,44 @@ func TestFullDiskIsFreedByPruning(t *testing.T) {
 	_, err = c.WaitUntilConverged(ctx)
 	require.NoError(t, err)
 	require.NotZero(t, c.getArchiveStatus(c.target).PrunedVersion)
+}
+
+// With three nodes, a rebooted one needs an answer from both peers.
+func TestNodeWithFullDiskAnswersARebootedPeer(t *testing.T) {
+	t.Parallel()
+	if os.Getenv(mountNamespaceVariable) == "" {
+		runInMountNamespace(t)
+		return
+	}
+	c := startStorageCluster(t)
+	c.moveTargetToSmallDisk()
+	putValue(c.ctx, t, c.target, "earlier")
+	require.NoError(t, c.target.Kill())
+	fillDisk(t, filepath.Join(c.target.DataDirectory, "filler"))
+	require.NoError(t, c.target.Start())
+	waitUntilRecovering(c.ctx, t, c.target, "disk is full")
+	fillDisk(t, filepath.Join(c.target.DataDirectory, "filler"))
+
+	for _, node := range c.Nodes[:2] {
+		require.NoError(t, errors.Join(node.Kill(), node.ClearRuntimeDirectory(), node.Start()))
+		waitUntil(c.ctx, t, "the rebooted node is ready", func() bool {
+			status, err := node.GetStatus(c.ctx)
+			return err == nil && status.Ready
+		})
+		putValue(c.ctx, t, node, "later")
+	}
+	requireValue(c.ctx, t, c.Nodes[:2], "earlier")
+	require.Equal(t, 1.0, c.getMetric("disk_full"))
+}
+
+// moveTargetToSmallDisk restarts the target on an empty tmpfs.
+func (c *storageCluster) moveTargetToSmallDisk() {
+	t, ctx := c.t, c.ctx
+	require.NoError(t, c.target.Terminate(ctx))
+	if err := syscall.Mount("tmpfs", c.target.DataDirectory, "tmpfs", 0, "size=128m"); err != nil {
+		t.Skipf("mount a tmpfs: %v", err)
+	}
+	t.Cleanup(func() { require.NoError(t, syscall.Unmount(c.target.DataDirectory, syscall.MNT_DETACH)) })
+	require.NoError(t, c.target.Start())
+	require.NoError(t, c.WaitUntilReady(ctx))
 }

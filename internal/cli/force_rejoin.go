@@ -18,6 +18,7 @@ func newForceRejoinCommand() *cobra.Command {
 		Use:   "force-rejoin --data-dir DIR --accept-data-loss",
 		Short: "Make a recovering node stop waiting for its peers",
 		Long: `Make the recovering node that runs on DIR stop waiting for its peers.
+Try "ledgerkv rejoin" first, which loses nothing if a majority has intact disks.
 
 A node that cannot prove that its disk is current waits until enough peers have
 told it what it may have acknowledged; "ledgerkv status" shows for whom. If those

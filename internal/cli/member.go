@@ -66,13 +66,21 @@ func (f *memberFlags) runOnCluster(command *cobra.Command, run func(*client.Clie
 		if ledgerID != "" {
 			if list, err := connection.ListMembers(command.Context()); err != nil {
 				return err
-			} else if list.LedgerID != ledgerID {
-				return fmt.Errorf("the endpoints serve ledger %.64q, but %s belongs to ledger %q; check --endpoints, --credentials and their LEDGERKV_ variables",
-					list.LedgerID, f.clusterDirectory, ledgerID)
+			} else if err := f.checkLedgerID(ledgerID, list.LedgerID); err != nil {
+				return err
 			}
 		}
 		return run(connection, printer)
 	})
+}
+
+// checkLedgerID accepts any actualID if expectedID is empty.
+func (f *memberFlags) checkLedgerID(expectedID, actualID string) error {
+	if expectedID == "" || actualID == expectedID {
+		return nil
+	}
+	return fmt.Errorf("the endpoints serve ledger %.64q, but %s belongs to ledger %q; check --endpoints, --credentials and their LEDGERKV_ variables",
+		actualID, f.clusterDirectory, expectedID)
 }
 
 // applyClusterDirectory returns the ID of the ledger that --cluster-dir selects, or "".

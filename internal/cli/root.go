@@ -52,7 +52,7 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.AddCommand(newDevCommand(), newInitCommand(), newServeCommand(), newForceRejoinCommand())
+	root.AddCommand(newDevCommand(), newInitCommand(), newServeCommand(), newRejoinCommand(), newForceRejoinCommand())
 	root.AddCommand(newGetCommand(), newPutCommand(), newDeleteCommand(), newScanCommand(), newTxnCommand(), newImportCommand(), newStatusCommand())
 	root.AddCommand(newHistoryCommand(), newWatchCommand(), newReceiptCommand(), newCheckpointCommand())
 	root.AddCommand(newMemberCommand(), newUpgradeCommand(), newPrincipalCommand(), newRenewCertificateCommand())

@@ -65,6 +65,8 @@ type Options struct {
 	SyncMarker *rejoin.SyncMarker
 	// HasJoined is set if this node has been a member before, on any disk.
 	HasJoined bool
+	// IsRestored is set if the ledger began with restored data, so that an empty log cannot continue it.
+	IsRestored bool
 	// OnJoined runs on the loop once the node may vote. An error stops it.
 	OnJoined func() error
 	// Applied is the position of the committed store.
@@ -144,24 +146,11 @@ type pendingApply struct {
 // NewNode starts as a follower if the sync marker proves the disk current, and
 // queries its peers otherwise.
 func NewNode(options Options, now time.Time) (*Node, error) {
-	n := &Node{
-		options:      options,
-		membership:   options.Membership,
-		startID:      options.Random.Uint64(),
-		now:          now,
-		clock:        ledgerclock.New(options.NodeID),
-		appliedIndex: options.Applied.Index,
-		writer:       logWriter{log: options.Log, syncMarker: options.SyncMarker, network: options.Network},
-	}
-	result, err := n.inspectDisk()
+	n, result, err := loadNode(options)
 	if err != nil {
 		return nil, err
 	}
-	for _, knownMembership := range options.KnownMemberships {
-		if knownMembership.IsNewerThan(n.metadata.KnownMembership) {
-			n.metadata.KnownMembership = knownMembership
-		}
-	}
+	n.now = now
 	if err := n.publishKnownMembership(n.metadata.KnownMembership); err != nil {
 		return nil, err
 	}
@@ -181,6 +170,9 @@ func NewNode(options Options, now time.Time) (*Node, error) {
 }
 
 func (n *Node) startRaft() (err error) {
+	if err := n.recordIncarnation(); err != nil {
+		return err
+	}
 	storage := &raftStorage{
 		Log:          n.options.Log,
 		hardState:    n.hardState,
@@ -335,6 +327,8 @@ func (n *Node) DescribeRecovery() string {
 	switch {
 	case !n.isAdded():
 		return fmt.Sprintf("waiting to hear from a member that node %d has been added to the cluster", n.options.NodeID)
+	case n.recoveryQuery != nil && n.lacksRestoredData():
+		return "neither this node nor a reachable peer has the restored data with which the ledger begins; start a node that has it, or run `ledgerkv restore` again"
 	case n.recoveryQuery != nil:
 		return n.recoveryQuery.DescribeWait(n.getReport(0))
 	case n.raft == nil:

@@ -22,7 +22,7 @@ const (
 
 // getReport describes this node as of the last DrainReady.
 func (n *Node) getReport(nonce uint64) rejoin.Report {
-	report := rejoin.Report{Nonce: nonce, Recovering: n.raft == nil, StartID: n.startID, Term: ledger.Term(n.hardState.GetTerm()), LogEnd: n.lastPosition, Metadata: n.metadata}
+	report := rejoin.Report{Nonce: nonce, Recovering: n.raft == nil && n.GetRejoinState() != cluster.RejoinConfirmed, StartID: n.startID, Term: ledger.Term(n.hardState.GetTerm()), LogEnd: n.lastPosition, Metadata: n.metadata}
 	if !n.isBelowMinVotePosition() {
 		report.MinVoteLogPosition = n.lastPosition
 	}
@@ -66,12 +66,25 @@ func (n *Node) HandleReport(peerID ledger.NodeID, report rejoin.Report) {
 // reports that arrive soon, and drops a minimum vote position that the log has not reached.
 // Committed writes may be lost.
 func (n *Node) ForceRejoin() {
+	if n.lacksRestoredData() {
+		n.options.Logger.Error("refused to force a rejoin without the restored data; start a node that has it, or run `ledgerkv restore` again")
+		return
+	}
 	n.options.Logger.Warn("rejoin forced by the operator")
 	if n.raft == nil {
 		n.forceRejoin = true
 	} else if n.isBelowMinVotePosition() {
 		n.lowerMinVotePosition(n.lastPosition)
 	}
+}
+
+// lacksRestoredData reports whether a forced rejoin would let an empty log lead a restored ledger.
+func (n *Node) lacksRestoredData() bool {
+	position := n.lastPosition
+	if n.recoveryQuery != nil {
+		_, position = n.recoveryQuery.GetResult(n.getReport(0))
+	}
+	return n.options.IsRestored && position == cluster.GenesisPosition
 }
 
 func (n *Node) advanceRecoveryQuery() time.Time {

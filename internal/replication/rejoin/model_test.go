@@ -15,7 +15,8 @@ import (
 // while its sender campaigns or leads, any number of times or never. A vote or
 // an acknowledgement can stay in flight. A report arrives with its probe, and
 // the recovery query holds it for any length of time. Every step is durable, so a process
-// crash with a sync marker equals a node that takes no step.
+// crash with a sync marker equals a node that takes no step. A closed replica is a
+// node that only answers probes, and a disk that returns to an earlier host is a reboot.
 const (
 	maxModelNodes = 5
 	genesisLog    = termSet(1 << 1)
@@ -67,8 +68,9 @@ type modelReport struct {
 }
 
 type modelRecoveryQuery struct {
-	incarnation uint8
-	reports     [maxModelNodes]modelReport
+	isDiskConfirmed bool
+	incarnation     uint8
+	reports         [maxModelNodes]modelReport
 	// previousStartIDs is 0 for a peer that was not recovering in the previous round.
 	previousStartIDs [maxModelNodes]uint8
 }
@@ -128,13 +130,16 @@ func (s *modelState) findViolation() string {
 type rule string
 
 const (
-	ruleMinVotePosition rule = "floor"
-	ruleNoVote          rule = "no vote in the adopted term"
-	ruleRelay           rule = "relay"
-	ruleDiscount        rule = "discounting"
-	ruleDropStale       rule = "dropping stale responses"
-	ruleQuorumSize      rule = "quorum size"
-	ruleSimultaneous    rule = "simultaneous reports"
+	ruleMinVotePosition  rule = "floor"
+	ruleNoVote           rule = "no vote in the adopted term"
+	ruleRelay            rule = "relay"
+	ruleDiscount         rule = "discounting"
+	ruleDropStale        rule = "dropping stale responses"
+	ruleQuorumSize       rule = "quorum size"
+	ruleSimultaneous     rule = "simultaneous reports"
+	ruleRegistration     rule = "durable registration"
+	ruleTrueConfirmation rule = "confirming only a current disk"
+	ruleConfirmedQuorum  rule = "a majority for a confirmed disk"
 
 	ruleReviewLogEnds      rule = "the peers' log ends in a review"
 	ruleReviewSimultaneous rule = "simultaneous reports in a review"
@@ -189,6 +194,12 @@ func (m *model) startRecoveryQuery(s *modelState, index int) {
 	node := &s.nodes[index]
 	node.role, node.supporters, node.query, node.review = roleRecovering, 0, modelRecoveryQuery{}, modelReview{}
 	node.startID++
+}
+
+// confirmDisk is the operator's statement, at any time and whichever nodes are up.
+func (m *model) confirmDisk(node *modelNode) bool {
+	node.query.isDiskConfirmed = true
+	return node.role == roleRecovering && node.disk == DiskIntact && (!node.outdated || m.removedRule == ruleTrueConfirmation)
 }
 
 // injectFault refuses a loss that would make a majority of the disks outdated.
@@ -299,7 +310,7 @@ func (m *model) deliverResponse(s *modelState, response modelResponse) {
 func (m *model) getReport(s *modelState, index int) modelReport {
 	node := &s.nodes[index]
 	report := modelReport{received: true, disk: node.disk, term: node.term, minVoteTerm: max(node.minVoteTerm, node.log.getLastTerm()), incarnation: node.known[index]}
-	if node.role == roleRecovering {
+	if node.role == roleRecovering && !node.query.isDiskConfirmed {
 		report.recovering, report.startID = true, node.startID
 	}
 	return report
@@ -317,8 +328,9 @@ func (r modelReport) expandToReport(index int) Report {
 func (m *model) loadRecoveryQuery(node *modelNode, index int) *RecoveryQuery {
 	query := &RecoveryQuery{
 		nodeID: getNodeID(index), random: m.random, metadata: &Metadata{Incarnations: node.known.expandToMap()},
-		probe:   Probe{Incarnation: Incarnation(node.query.incarnation)},
-		reports: map[ledger.NodeID]Report{}, previousReports: map[ledger.NodeID]Report{},
+		isDiskConfirmed: node.query.isDiskConfirmed,
+		probe:           Probe{Incarnation: Incarnation(node.query.incarnation)},
+		reports:         map[ledger.NodeID]Report{}, previousReports: map[ledger.NodeID]Report{},
 	}
 	for peer := range m.nodeCount {
 		if peer != index {
@@ -335,7 +347,7 @@ func (m *model) loadRecoveryQuery(node *modelNode, index int) *RecoveryQuery {
 }
 
 func packRecoveryQuery(query *RecoveryQuery) modelRecoveryQuery {
-	packed := modelRecoveryQuery{incarnation: uint8(query.probe.Incarnation)}
+	packed := modelRecoveryQuery{incarnation: uint8(query.probe.Incarnation), isDiskConfirmed: query.isDiskConfirmed}
 	for peerID, report := range query.reports {
 		stored := &packed.reports[peerID-1]
 		*stored = modelReport{
@@ -361,7 +373,9 @@ func (m *model) deliverProbe(s *modelState, index, peer int, incarnation uint8) 
 	}
 	registration := s.nodes[peer].known
 	registration[index] = max(registration[index], incarnation)
-	m.learnIncarnations(s, peer, registration)
+	if m.removedRule != ruleRegistration {
+		m.learnIncarnations(s, peer, registration)
+	}
 	return true
 }
 
@@ -383,7 +397,8 @@ func (m *model) exchangeProbe(s *modelState, index, peer int) bool {
 		query.previousReports = query.reports
 	}
 	own := m.getReport(s, index).expandToReport(index)
-	complete := query.Advance(own, m.removedRule == ruleQuorumSize && query.countCurrentReports() >= query.getToleratedCount())
+	complete := query.Advance(own, m.removedRule == ruleQuorumSize && query.countCurrentReports() >= query.getToleratedCount() ||
+		m.removedRule == ruleConfirmedQuorum && query.isDiskConfirmed)
 	node.known, node.query = packIncarnations(query.metadata.Incarnations), packRecoveryQuery(query)
 	if m.removedRule == ruleSimultaneous {
 		node.query.previousStartIDs = [maxModelNodes]uint8{}

@@ -24,6 +24,7 @@ type RecoveryQuery struct {
 	reports  map[ledger.NodeID]Report
 	// previousReports all arrived before the current probe was created.
 	previousReports map[ledger.NodeID]Report
+	isDiskConfirmed bool
 }
 
 // NewRecoveryQuery starts the first phase.
@@ -36,6 +37,17 @@ func NewRecoveryQuery(nodeID ledger.NodeID, peerIDs []ledger.NodeID, metadata *M
 func (p *RecoveryQuery) startRound(incarnation Incarnation) {
 	p.probe = Probe{Nonce: p.random.Uint64(), Incarnation: incarnation}
 	p.previousReports, p.reports = p.reports, map[ledger.NodeID]Report{}
+}
+
+// ConfirmDisk takes an operator's statement that the disk holds every promise of
+// this node. The node then counts towards its own quorum.
+func (p *RecoveryQuery) ConfirmDisk() {
+	p.isDiskConfirmed = true
+}
+
+// IsDiskConfirmed reports whether ConfirmDisk was called.
+func (p *RecoveryQuery) IsDiskConfirmed() bool {
+	return p.isDiskConfirmed
 }
 
 // GetProbe returns the current probe and the peers that should receive it. A
@@ -119,7 +131,15 @@ func (p *RecoveryQuery) hasQuorum(voters voterSet, own Report) bool {
 
 // hasCurrentQuorum reports whether the peers that are not recovering suffice.
 func (p *RecoveryQuery) hasCurrentQuorum(voters voterSet) bool {
-	return p.countCurrentVoters(voters) >= voters.getQuorumSize()
+	return p.countCurrentVoters(voters) >= p.getQuorumSize(voters)
+}
+
+func (p *RecoveryQuery) getQuorumSize(voters voterSet) int {
+	if p.isDiskConfirmed && voters.hasSelf {
+		// Nothing was forgotten, but a majority must still store the new incarnation for a later query to find.
+		return cluster.GetMajority(voters.getVoterCount()) - 1
+	}
+	return voters.getQuorumSize()
 }
 
 func (p *RecoveryQuery) getSilentPeerIDs(voters voterSet) (silent []ledger.NodeID) {
@@ -181,8 +201,8 @@ func (p *RecoveryQuery) DescribeWait(own Report) string {
 	voterSets := p.getVoterSets()
 	voters := voterSets[max(slices.IndexFunc(voterSets, func(voters voterSet) bool { return !p.hasQuorum(voters, own) }), 0)]
 	if silent := p.getSilentPeerIDs(voters); len(silent) > 0 {
-		return fmt.Sprintf("cannot prove that its disk is current; waiting for nodes %v (needs an answer from every peer, or from %d that are not recovering; has %d)",
-			silent, voters.getQuorumSize(), p.countCurrentVoters(voters))
+		return fmt.Sprintf("cannot prove that its disk is current; waiting for nodes %v (needs an answer from every peer, or from %d that are not recovering; has %d); if they stay down, see `ledgerkv rejoin --help`",
+			silent, p.getQuorumSize(voters), p.countCurrentVoters(voters))
 	}
 	newCount, lostCount := p.countEmptyDisks(voters, own)
 	return fmt.Sprintf("%d of %d nodes have an empty, outdated or damaged disk, so committed writes may be missing; restore the data directories, or see `ledgerkv force-rejoin --help`",

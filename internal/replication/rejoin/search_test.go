@@ -30,6 +30,8 @@ type bounds struct {
 	delayedSenders nodeSet
 	// The recovery queries of stalledQueries make no progress.
 	stalledQueries nodeSet
+	// An operator may confirm the disks of confirmedNodes.
+	confirmedNodes nodeSet
 	// Only reviewers review their minimum vote position.
 	reviewers nodeSet
 	// reviewOrder, unless nil, is the only order in which peers answer each round of a review.
@@ -37,14 +39,21 @@ type bounds struct {
 }
 
 var (
-	allFaults = []faultKind{faultReboot, faultOldDisk, faultEmptyDisk}
-	oldDisks  = []faultKind{faultOldDisk}
+	allFaults          = []faultKind{faultReboot, faultOldDisk, faultEmptyDisk}
+	rebootsAndOldDisks = []faultKind{faultReboot, faultOldDisk}
+	oldDisks           = []faultKind{faultOldDisk}
 
 	threeNodes = bounds{nodeCount: 3, candidates: []nodeSet{2: 0b111, 3: 0b111}, faultTargets: []nodeSet{0b100}, faultKinds: allFaults, delayedSenders: 0b111}
 	// A second fault can interrupt the first recovery query, on the same node or another.
 	threeNodesTwoFaults = bounds{nodeCount: 3, candidates: []nodeSet{2: 0b001, 3: 0b010}, faultTargets: []nodeSet{0b100, 0b111}, faultKinds: allFaults}
 	fiveNodesOneTerm    = bounds{nodeCount: 5, candidates: []nodeSet{2: 0b00011}, faultTargets: []nodeSet{0b00100}, faultKinds: oldDisks, delayedSenders: 0b00100}
 	fiveNodesTwoTerms   = bounds{nodeCount: 5, candidates: []nodeSet{2: 0b00001, 3: 0b00010}, faultTargets: []nodeSet{0b00100}, faultKinds: oldDisks}
+	// A confirmed node may report to a node that has lost its disk, or lose its own afterwards.
+	threeNodesConfirmed = bounds{nodeCount: 3, candidates: []nodeSet{2: 0b001, 3: 0b010}, faultTargets: []nodeSet{0b100, 0b110}, faultKinds: rebootsAndOldDisks, confirmedNodes: 0b100}
+	fiveNodesConfirmed  = bounds{
+		nodeCount: 5, candidates: []nodeSet{2: 0b00011}, faultTargets: []nodeSet{0b00100, 0b00100},
+		faultKinds: rebootsAndOldDisks, confirmedNodes: 0b00100,
+	}
 	// Each of the three replicas of a committed entry loses it in turn.
 	fiveNodesThreeLosses = bounds{
 		nodeCount: 5, initialReplicas: 0b00111, candidates: []nodeSet{3: 0b01000},
@@ -71,6 +80,8 @@ type search struct {
 	visited   map[uint64]struct{}
 	path      []searchStep
 	violation string
+	// hasRejoinedConfirmed is set once the query of a confirmed node completes.
+	hasRejoinedConfirmed bool
 	// hasRejoined is set once a recovery query completes after the last fault.
 	hasRejoined bool
 	// hasLoweredMinVotePosition is set once a review lowers a minimum vote position.
@@ -98,6 +109,7 @@ func (s *search) expandState(state *modelState) {
 		if *next = *state; s.violation == "" && apply() {
 			if int(state.faultCount) == len(s.faultTargets) && state.nodes[step.node].role == roleRecovering && next.nodes[step.node].role != roleRecovering {
 				s.hasRejoined = true
+				s.hasRejoinedConfirmed = s.hasRejoinedConfirmed || state.nodes[step.node].query.isDiskConfirmed
 			}
 			s.visitState(next, step)
 		}
@@ -117,6 +129,9 @@ func (s *search) expandState(state *modelState) {
 			if candidates.hasNode(index) {
 				tryStep(searchStep{"campaign in term", index, term}, func() bool { return s.startCampaign(next, index, uint8(term)) })
 			}
+		}
+		if s.confirmedNodes.hasNode(index) {
+			tryStep(searchStep{"confirm the disk of", index, index}, func() bool { return s.confirmDisk(&next.nodes[index]) })
 		}
 		if fault := int(state.faultCount); fault < len(s.faultTargets) && s.faultTargets[fault].hasNode(index) {
 			for _, kind := range s.faultKinds {
@@ -181,6 +196,7 @@ func requireNoViolation(t *testing.T, cases map[string]bounds) {
 			result := runSearch(t, limits, "")
 			require.Empty(t, result.violation, result.formatPath())
 			require.True(t, result.hasRejoined, "no recovery query completes after the last fault")
+			require.Equal(t, limits.confirmedNodes != 0, result.hasRejoinedConfirmed, "whether a confirmed node rejoins")
 			// A minimum vote position can be lowered only if it is uncommitted, which initialReplicas excludes.
 			require.Equal(t, limits.reviewers != 0 && limits.initialReplicas == 0, result.hasLoweredMinVotePosition, "whether a review lowers a minimum vote position")
 		})
@@ -190,12 +206,13 @@ func requireNoViolation(t *testing.T, cases map[string]bounds) {
 func TestSearchFindsNoViolation(t *testing.T) {
 	t.Parallel()
 	requireNoViolation(t, map[string]bounds{
-		"3 nodes, 1 fault":  threeNodes,
-		"3 nodes, 2 faults": threeNodesTwoFaults,
-		"5 nodes, 1 term":   fiveNodesOneTerm,
-		"5 nodes, 2 terms":  fiveNodesTwoTerms,
-		"5 nodes, 3 losses": fiveNodesThreeLosses,
-		"3 nodes, review":   threeNodesReview,
+		"3 nodes, 1 fault":   threeNodes,
+		"3 nodes, 2 faults":  threeNodesTwoFaults,
+		"5 nodes, 1 term":    fiveNodesOneTerm,
+		"5 nodes, 2 terms":   fiveNodesTwoTerms,
+		"5 nodes, 3 losses":  fiveNodesThreeLosses,
+		"3 nodes, confirmed": threeNodesConfirmed,
+		"3 nodes, review":    threeNodesReview,
 	})
 	if *runLargeSearch {
 		t.Run("large", checkLargeBounds)
@@ -203,18 +220,23 @@ func TestSearchFindsNoViolation(t *testing.T) {
 }
 
 func checkLargeBounds(t *testing.T) {
+	t.Run(string(ruleConfirmedQuorum), func(t *testing.T) {
+		require.Contains(t, runSearch(t, fiveNodesConfirmed, ruleConfirmedQuorum).violation, "two leaders")
+	})
 	threeLossesWithLeader := fiveNodesThreeLosses
 	threeLossesWithLeader.initialLeader = 0b00100
 	requireNoViolation(t, map[string]bounds{
-		"5 nodes, 3 losses": threeLossesWithLeader,
-		"5 nodes, review":   fiveNodesReview,
-		"3 nodes, reviews":  {nodeCount: 3, candidates: []nodeSet{2: 0b001, 3: 0b111}, faultTargets: []nodeSet{0b110, 0b111}, faultKinds: allFaults, delayedSenders: 0b110, reviewers: 0b111},
-		"3 nodes, 3 terms":  {nodeCount: 3, candidates: []nodeSet{2: 0b111, 3: 0b111, 4: 0b111}, faultTargets: []nodeSet{0b100}, faultKinds: allFaults, delayedSenders: 0b111},
-		"3 nodes, 2 faults": {nodeCount: 3, candidates: []nodeSet{2: 0b111, 3: 0b111}, faultTargets: []nodeSet{0b100, 0b110}, faultKinds: allFaults, delayedSenders: 0b111},
-		"3 nodes, 3 faults": {nodeCount: 3, candidates: []nodeSet{2: 0b001, 3: 0b010}, faultTargets: []nodeSet{0b100, 0b111, 0b111}, faultKinds: allFaults},
-		"4 nodes, 1 fault":  {nodeCount: 4, candidates: []nodeSet{2: 0b0111, 3: 0b0111}, faultTargets: []nodeSet{0b0100}, faultKinds: allFaults, delayedSenders: 0b0100},
-		"5 nodes, 1 fault":  {nodeCount: 5, candidates: []nodeSet{2: 0b00011, 3: 0b00010}, faultTargets: []nodeSet{0b00100}, faultKinds: oldDisks, delayedSenders: 0b00100},
-		"5 nodes, 2 faults": {nodeCount: 5, candidates: []nodeSet{2: 0b00011}, faultTargets: []nodeSet{0b00100, 0b01100}, faultKinds: oldDisks},
+		"5 nodes, 3 losses":    threeLossesWithLeader,
+		"5 nodes, confirmed":   fiveNodesConfirmed,
+		"3 nodes, site reboot": {nodeCount: 3, candidates: []nodeSet{2: 0b001, 3: 0b011}, faultTargets: []nodeSet{0b001, 0b010, 0b100}, faultKinds: []faultKind{faultReboot}, confirmedNodes: 0b110},
+		"5 nodes, review":      fiveNodesReview,
+		"3 nodes, reviews":     {nodeCount: 3, candidates: []nodeSet{2: 0b001, 3: 0b111}, faultTargets: []nodeSet{0b110, 0b111}, faultKinds: allFaults, delayedSenders: 0b110, reviewers: 0b111},
+		"3 nodes, 3 terms":     {nodeCount: 3, candidates: []nodeSet{2: 0b111, 3: 0b111, 4: 0b111}, faultTargets: []nodeSet{0b100}, faultKinds: allFaults, delayedSenders: 0b111},
+		"3 nodes, 2 faults":    {nodeCount: 3, candidates: []nodeSet{2: 0b111, 3: 0b111}, faultTargets: []nodeSet{0b100, 0b110}, faultKinds: allFaults, delayedSenders: 0b111},
+		"3 nodes, 3 faults":    {nodeCount: 3, candidates: []nodeSet{2: 0b001, 3: 0b010}, faultTargets: []nodeSet{0b100, 0b111, 0b111}, faultKinds: allFaults},
+		"4 nodes, 1 fault":     {nodeCount: 4, candidates: []nodeSet{2: 0b0111, 3: 0b0111}, faultTargets: []nodeSet{0b0100}, faultKinds: allFaults, delayedSenders: 0b0100},
+		"5 nodes, 1 fault":     {nodeCount: 5, candidates: []nodeSet{2: 0b00011, 3: 0b00010}, faultTargets: []nodeSet{0b00100}, faultKinds: oldDisks, delayedSenders: 0b00100},
+		"5 nodes, 2 faults":    {nodeCount: 5, candidates: []nodeSet{2: 0b00011}, faultTargets: []nodeSet{0b00100, 0b01100}, faultKinds: oldDisks},
 	})
 }
 
@@ -222,6 +244,9 @@ func TestSearchFindsViolationWithoutRule(t *testing.T) {
 	t.Parallel()
 	fiveNodesDelayed := fiveNodesTwoTerms
 	fiveNodesDelayed.delayedSenders = 0b00100
+	// A candidate that learns an incarnation from a response needs another term.
+	fiveNodesThreeTerms := fiveNodesTwoTerms
+	fiveNodesThreeTerms.candidates = []nodeSet{2: 0b00010, 3: 0b00001, 4: 0b00010}
 	const twoLeaders, lostEntry = "two leaders", "lacks the committed entry"
 	for _, testCase := range []struct {
 		removedRule rule
@@ -238,6 +263,8 @@ func TestSearchFindsViolationWithoutRule(t *testing.T) {
 		{ruleDiscount, fiveNodesTwoTerms, lostEntry},
 		{ruleDropStale, fiveNodesDelayed, lostEntry},
 		{ruleSimultaneous, fiveNodesThreeLosses, lostEntry},
+		{ruleRegistration, fiveNodesThreeTerms, lostEntry},
+		{ruleTrueConfirmation, threeNodesConfirmed, twoLeaders},
 		{ruleReviewLogEnds, threeNodesReview, lostEntry},
 		{ruleReviewSimultaneous, fiveNodesReview, lostEntry},
 	} {

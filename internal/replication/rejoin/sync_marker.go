@@ -14,10 +14,12 @@ import (
 )
 
 // A sync marker file is one write of a fixed size: the SHA-256 of the format
-// version and the boot ID, then two writer IDs and the WAL sequence.
+// version and the boot ID, then two writer IDs and the WAL sequence. A trailer,
+// which release 0.1.0 neither reads nor updates, holds a writer ID and its incarnation.
 const (
 	syncMarkerFormat = "ledgerkv witness 1\n"
 	syncMarkerBytes  = sha256.Size + 3*8
+	trailerBytes     = 2 * 8
 )
 
 // WriterID is random for each start of a node, and is stored on the disk before
@@ -30,7 +32,7 @@ type DiskCheckResult uint8
 
 // The results.
 const (
-	// DiskUnverified follows a reboot or an unfinished recovery query.
+	// DiskUnverified follows a reboot, a move between hosts or an unfinished recovery query.
 	DiskUnverified DiskCheckResult = iota
 	// DiskIsCurrent means that the disk holds every promise of this node.
 	DiskIsCurrent
@@ -56,18 +58,21 @@ func OpenSyncMarker(fs vfs.FS, path, bootID string) (*SyncMarker, error) {
 }
 
 // CheckDisk compares the sync marker with what the WAL recovered.
-func (w *SyncMarker) CheckDisk(writerID WriterID, sequence wal.Sequence) (DiskCheckResult, error) {
-	var content [syncMarkerBytes]byte
-	if _, err := w.file.ReadAt(content[:], 0); errors.Is(err, io.EOF) {
-		return DiskUnverified, nil
-	} else if err != nil {
+func (w *SyncMarker) CheckDisk(writerID WriterID, certified Incarnation, sequence wal.Sequence) (DiskCheckResult, error) {
+	var content [syncMarkerBytes + trailerBytes]byte
+	readBytes, err := w.file.ReadAt(content[:], 0)
+	if err != nil && !errors.Is(err, io.EOF) {
 		return DiskUnverified, fmt.Errorf("read sync marker file %s: %w", w.path, err)
 	}
-	if [sha256.Size]byte(content[:]) != w.boot {
+	if readBytes < syncMarkerBytes || [sha256.Size]byte(content[:]) != w.boot {
 		return DiskUnverified, nil
 	}
 	decoder := codec.NewDecoder(content[sha256.Size:])
 	recordedID, claimantID, recordedSequence := WriterID(decoder.ReadUint64()), WriterID(decoder.ReadUint64()), wal.Sequence(decoder.ReadUint64())
+	if trailerID, incarnation := WriterID(decoder.ReadUint64()), Incarnation(decoder.ReadUint64()); trailerID == recordedID && certified > incarnation {
+		// The disk has since rejoined on another host, so the marker is the outdated one.
+		return DiskUnverified, nil
+	}
 	if writerID != recordedID && writerID != claimantID || sequence < recordedSequence {
 		return DiskIsOutdated, nil
 	}
@@ -87,16 +92,22 @@ func (w *SyncMarker) RecordClaim(writerID, claimantID WriterID, sequence wal.Seq
 	for index, field := range [...]uint64{uint64(writerID), uint64(claimantID), uint64(sequence)} {
 		binary.LittleEndian.PutUint64(content[sha256.Size+8*index:], field)
 	}
-	return w.writeContent(content)
+	return w.writeAt(content[:], 0)
+}
+
+// RecordIncarnation follows the first RecordSync of writerID.
+func (w *SyncMarker) RecordIncarnation(writerID WriterID, certified Incarnation) error {
+	trailer := binary.LittleEndian.AppendUint64(nil, uint64(writerID))
+	return w.writeAt(binary.LittleEndian.AppendUint64(trailer, uint64(certified)), syncMarkerBytes)
 }
 
 // Revoke makes the next start query its peers.
 func (w *SyncMarker) Revoke() error {
-	return w.writeContent([syncMarkerBytes]byte{})
+	return w.writeAt(make([]byte, syncMarkerBytes), 0)
 }
 
-func (w *SyncMarker) writeContent(content [syncMarkerBytes]byte) error {
-	if _, err := w.file.WriteAt(content[:], 0); err != nil {
+func (w *SyncMarker) writeAt(content []byte, offset int64) error {
+	if _, err := w.file.WriteAt(content, offset); err != nil {
 		return fmt.Errorf("write sync marker file %s: %w", w.path, err)
 	}
 	return nil

@@ -54,10 +54,33 @@ func TestSyncMarkerChecksDisk(t *testing.T) {
 
 			syncMarker, err = OpenSyncMarker(fs, "witness", testCase.bootID)
 			require.NoError(t, err)
-			actual, err := syncMarker.CheckDisk(testCase.writerID, testCase.sequence)
+			actual, err := syncMarker.CheckDisk(testCase.writerID, 1, testCase.sequence)
 			require.NoError(t, err)
 			require.Equal(t, testCase.expected, actual)
 			require.NoError(t, syncMarker.Close())
 		})
 	}
+}
+
+func TestSyncMarkerOfAnEarlierIncarnationShowsNoLoss(t *testing.T) {
+	syncMarker, err := OpenSyncMarker(vfs.NewMem(), "marker", "boot")
+	require.NoError(t, err)
+	requireResult := func(expected DiskCheckResult, certified Incarnation) {
+		t.Helper()
+		actual, err := syncMarker.CheckDisk(9, certified, 2)
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+	}
+	// Release 0.1.0 writes no trailer.
+	require.NoError(t, syncMarker.RecordSync(3, 10))
+	requireResult(DiskIsOutdated, 6)
+
+	require.NoError(t, syncMarker.RecordIncarnation(3, 5))
+	requireResult(DiskIsOutdated, 4)
+	requireResult(DiskIsOutdated, 5)
+	requireResult(DiskUnverified, 6)
+
+	// After a downgrade, the trailer is that of an earlier writer.
+	require.NoError(t, syncMarker.RecordSync(4, 20))
+	requireResult(DiskIsOutdated, 6)
 }

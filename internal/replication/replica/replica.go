@@ -135,24 +135,13 @@ func Open(options Options, now time.Time) (_ *Replica, err error) {
 		return nil, err
 	}
 	r.compaction = compaction{appliedAt: now, flushIndex: r.applied.Log.Index, flushAt: now}
-	r.consensus, err = consensus.NewNode(consensus.Options{
-		NodeID:            r.nodeID,
-		Membership:        r.verifier.GetMembership(),
-		KnownMemberships:  []rejoin.KnownMembership{options.KnownMembership, r.getAppliedKnownMembership()},
-		OnKnownMembership: r.handleKnownMembership,
-		Log:               r.log,
-		Recovery:          recovery,
-		SyncMarker:        options.SyncMarker,
-		HasJoined:         options.HasJoined,
-		OnJoined:          options.OnJoined,
-		Applied:           r.applied.Log,
-		Apply:             r.scheduleApply,
-		OnReadIndex:       r.reads.confirmRound,
-		Network:           options.Network,
-		Scheduler:         options.Scheduler,
-		Random:            options.Random,
-		Logger:            options.Logger,
-	}, now)
+	consensusOptions := options.getConsensusOptions(r.log, recovery)
+	consensusOptions.Membership = r.verifier.GetMembership()
+	consensusOptions.KnownMemberships = append(consensusOptions.KnownMemberships, r.getAppliedKnownMembership())
+	consensusOptions.OnKnownMembership = r.handleKnownMembership
+	consensusOptions.Applied, consensusOptions.Apply = r.applied.Log, r.scheduleApply
+	consensusOptions.OnReadIndex = r.reads.confirmRound
+	r.consensus, err = consensus.NewNode(consensusOptions, now)
 	if err != nil {
 		return nil, err
 	}
@@ -171,6 +160,24 @@ func Open(options Options, now time.Time) (_ *Replica, err error) {
 		Reply:           r.queueReply,
 	})
 	return r, nil
+}
+
+// getConsensusOptions returns the options that need no open store.
+func (o *Options) getConsensusOptions(log *wal.Log, recovery wal.Recovery) consensus.Options {
+	return consensus.Options{
+		NodeID:           o.Signer.GetNodeID(),
+		KnownMemberships: []rejoin.KnownMembership{o.KnownMembership},
+		Log:              log,
+		Recovery:         recovery,
+		SyncMarker:       o.SyncMarker,
+		HasJoined:        o.HasJoined,
+		IsRestored:       o.Store.Genesis.Parent != nil,
+		OnJoined:         o.OnJoined,
+		Network:          o.Network,
+		Scheduler:        o.Scheduler,
+		Random:           o.Random,
+		Logger:           o.Logger,
+	}
 }
 
 // GetStore returns the committed store, which any goroutine may read until Close.
@@ -196,6 +203,16 @@ func (r *Replica) SetGrantedCPUPercent(percent int) {
 // ForceRejoin is the operator's override of the rejoin rules.
 func (r *Replica) ForceRejoin() {
 	r.consensus.ForceRejoin()
+}
+
+// ConfirmDisk is that of consensus.Node.
+func (r *Replica) ConfirmDisk(startID uint64) {
+	r.consensus.ConfirmDisk(startID)
+}
+
+// DescribeRejoin is that of consensus.Node.
+func (r *Replica) DescribeRejoin() cluster.RejoinNode {
+	return r.consensus.DescribeRejoin()
 }
 
 // Stop answers every held request. Submit and Read then refuse at once, and no

@@ -28,6 +28,7 @@ type Status struct {
 	WALBytes     int64
 	// ClockOffset and LedgerTimeLead are those of consensus.Node.CompareClocks.
 	ClockOffset, LedgerTimeLead time.Duration
+	Rejoin                      cluster.RejoinState
 	// Detail is empty if the replica can serve, and otherwise says why not.
 	Detail string
 }
@@ -48,6 +49,7 @@ func (r *Replica) GetStatus() Status {
 		IsChanging:     r.applied.PendingMembership != nil || !r.isMembershipSettled(),
 		HeldRequests:   r.forwarder.GetHeldCount(),
 		WALBytes:       r.log.GetSizeBytes(),
+		Rejoin:         r.consensus.GetRejoinState(),
 	}
 	status.ClockOffset, status.LedgerTimeLead = r.consensus.CompareClocks(r.applied.Time)
 	switch {

@@ -62,12 +62,18 @@ func (r *Replica) openStorage() (recovery wal.Recovery, err error) {
 	r.chunks.ConfirmThrough(r.applied.LastID)
 	r.checkpoint, r.verifier = r.applier.checkpoint, r.applier.verifier.Load()
 
-	walOptions := r.options.WAL
-	walOptions.FS, walOptions.Directory = fs, fs.PathJoin(directory, WALDirectoryName)
-	if r.log, recovery, err = wal.Open(walOptions); err != nil {
-		return recovery, fmt.Errorf("open the write-ahead log: %w", err)
+	r.log, recovery, err = r.options.openLog()
+	return recovery, err
+}
+
+func (o *Options) openLog() (*wal.Log, wal.Recovery, error) {
+	walOptions := o.WAL
+	walOptions.FS, walOptions.Directory = o.Store.FS, o.Store.FS.PathJoin(o.Store.DataDirectory, WALDirectoryName)
+	log, recovery, err := wal.Open(walOptions)
+	if err != nil {
+		return nil, recovery, fmt.Errorf("open the write-ahead log: %w", err)
 	}
-	return recovery, nil
+	return log, recovery, nil
 }
 
 // checkRoot compares the local ledger with a root that it must have. The two

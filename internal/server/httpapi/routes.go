@@ -58,6 +58,8 @@ func newRoutes(metrics *serverMetrics) []*route {
 		{method: http.MethodDelete, pattern: "/v1/members/{id}", parameters: timeoutParameters, maxBodyBytes: maxMemberBodyBytes, isWrite: true, operation: service.OperationChangeCluster, handle: (*Server).handleRemoveMember},
 		{method: http.MethodPut, pattern: "/v1/leader", parameters: timeoutParameters, maxBodyBytes: maxMemberBodyBytes, isWrite: true, operation: service.OperationChangeCluster, handle: (*Server).handleTransferLeadership},
 		{method: http.MethodPut, pattern: "/v1/cluster-version", parameters: timeoutParameters, maxBodyBytes: maxMemberBodyBytes, isWrite: true, operation: service.OperationChangeCluster, handle: (*Server).handleFinalizeUpgrade},
+		{method: http.MethodGet, pattern: "/v1/rejoin", parameters: timeoutParameters, operation: service.OperationRejoin, handle: (*Server).handleRejoinPlan},
+		{method: http.MethodPut, pattern: "/v1/rejoin", parameters: timeoutParameters, maxBodyBytes: maxMemberBodyBytes, isWrite: true, operation: service.OperationRejoin, handle: (*Server).handleConfirmDisks},
 		{method: http.MethodGet, pattern: "/v1/backup", parameters: timeoutParameters, operation: service.OperationBackUp, handle: (*Server).handleBackupPlan},
 		{method: http.MethodGet, pattern: "/v1/backup/records", parameters: []string{parameterFrom, parameterTimeout}, operation: service.OperationBackUp, handle: (*Server).handleBackupRecords},
 		{method: http.MethodGet, pattern: "/v1/backup/files/{id}", parameters: []string{parameterOffset}, operation: service.OperationBackUp, handle: (*Server).handleBackupFile},

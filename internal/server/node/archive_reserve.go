@@ -6,8 +6,6 @@ import (
 	"io/fs"
 	"os"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"hubbard.example/ledgerkv/internal/replication/replica"
 	"hubbard.example/ledgerkv/internal/storage/archive"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
@@ -28,13 +26,9 @@ func (s *archiveService) allocateReserve() {
 		return
 	}
 	_, resumeBytes, err := s.node.getDiskSpace()
-	var file vfs.File
-	if err == nil {
-		file, err = vfs.Default.OpenReadWrite(s.node.getDataPath(reserveFileName), vfs.WriteCategoryUnspecified)
-	}
 	if err == nil {
 		// At most half of resumeBytes, so that a node which resumes can write.
-		err = errors.Join(file.Preallocate(0, min(s.node.config.Genesis.ChunkSizeBytes+reserveMarginBytes, int64(resumeBytes/2))), file.Close())
+		err = s.node.preallocateFile(reserveFileName, min(s.node.config.Genesis.ChunkSizeBytes+reserveMarginBytes, int64(resumeBytes/2)))
 	}
 	if err != nil {
 		s.node.logger.Warn("cannot reserve disk space for pruning", "error", err)

@@ -52,16 +52,12 @@ func (n *Node) getStoreOptions() store.Options {
 	}
 }
 
-// runReplica opens a replica and runs it until it fails or ctx ends.
-func (n *Node) runReplica(ctx context.Context) error {
-	current := &instance{events: stage.NewMailbox[stage.Event](), requests: stage.NewMailbox[stage.Event]()}
-	current.runner = stage.StartRunner(current.events.Post)
+func (n *Node) getReplicaOptions() replica.Options {
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:])
 	storeOptions := n.getStoreOptions()
 	storeOptions.SystemObserver = n.getSystemObserver()
-	var err error
-	current.replica, err = replica.Open(replica.Options{
+	return replica.Options{
 		Signer:            n.config.Signer,
 		Store:             storeOptions,
 		WALRetentionBytes: n.config.WALRetentionBytes,
@@ -76,10 +72,19 @@ func (n *Node) runReplica(ctx context.Context) error {
 		GetPeerBuild:      n.transport.GetPeerBuild,
 		Build:             cluster.OwnBuild,
 		MinVersion:        n.directory.identity,
-		Scheduler:         current.runner,
 		Random:            rand.New(rand.NewChaCha8(seed)),
 		Logger:            n.logger,
-	}, time.Now())
+	}
+}
+
+// runReplica opens a replica and runs it until it fails or ctx ends.
+func (n *Node) runReplica(ctx context.Context) error {
+	current := &instance{events: stage.NewMailbox[stage.Event](), requests: stage.NewMailbox[stage.Event]()}
+	current.runner = stage.StartRunner(current.events.Post)
+	options := n.getReplicaOptions()
+	options.Scheduler = current.runner
+	var err error
+	current.replica, err = replica.Open(options, time.Now())
 	if err != nil {
 		current.runner.Stop()
 		return err

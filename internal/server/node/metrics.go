@@ -17,6 +17,9 @@ func (n *Node) newMetricsRegistry() *prometheus.Registry {
 	}
 	addGauge("ready", "1 if the node can serve reads and writes.", func(replica.Status) float64 { return convertBool(n.GetStatus().Ready) })
 	addGauge("leader", "1 if the node is the leader.", func(s replica.Status) float64 { return convertBool(s.Role == cluster.RoleLeader) })
+	addGauge("rejoin_waiting", "1 while the node may not vote because it cannot verify its disk with enough peers.", func(s replica.Status) float64 {
+		return convertBool(s.Rejoin != "" && s.Rejoin != cluster.RejoinJoined)
+	})
 	addGauge("term", "Current Raft term.", func(s replica.Status) float64 { return float64(s.Term) })
 	addGauge("rollback_epoch", "Rollbacks of speculative state since the replica was opened.", func(s replica.Status) float64 { return float64(s.RollbackEpoch) })
 	addGauge("committed_version", "Last committed version in the store.", func(s replica.Status) float64 { return float64(s.Committed.Version) })

@@ -62,6 +62,8 @@ type Node struct {
 	members    memberState
 	archive    *archiveService
 	backups    *backupService
+	// probes holds the rejoin probes that arrive while no replica is open.
+	probes chan peerProbe
 
 	// instance is nil while no replica is open; unavailableReason then says why.
 	instance          atomic.Pointer[instance]
@@ -76,6 +78,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		return err
 	}
 	n.ledger = newLedgerService(n)
+	n.probes = make(chan peerProbe, maxQueuedProbes)
 	n.setUnavailableReason("starting")
 	n.storeKnownMembership(n.config.Roster)
 	n.members.isRemoved.Store(n.config.IsRemoved)
@@ -123,7 +126,7 @@ func (n *Node) startTransport(listener net.Listener) {
 		Peers:          n.getPeers(),
 		OnRemoved:      n.handleRemoval,
 		Handler:        peerHandler{n},
-		Routes:         n.backups.addPeerRoutes(n.addPrincipalsRoute(n.repairs)),
+		Routes:         n.backups.addPeerRoutes(n.addPrincipalsRoute(n.addRejoinRoute(n.repairs))),
 		Logger:         n.logger,
 	})
 }

@@ -2,9 +2,11 @@ package node
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/dustin/go-humanize"
 
 	"hubbard.example/ledgerkv/internal/base/timing"
@@ -24,6 +26,14 @@ const (
 func (n *Node) getDiskSpace() (freeBytes, resumeBytes uint64, err error) {
 	usage, err := n.fileSystem.GetDiskUsage(n.options.DataDirectory)
 	return usage.AvailBytes, min(usage.TotalBytes/resumeFractionDivisor, maxResumeBytes), err
+}
+
+func (n *Node) preallocateFile(name string, sizeBytes int64) error {
+	file, err := vfs.Default.OpenReadWrite(n.getDataPath(name), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Preallocate(0, sizeBytes), file.Close())
 }
 
 // isDiskLow turns true before the disk is full, and stays true until a node has resumed.

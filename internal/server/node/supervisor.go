@@ -46,6 +46,7 @@ func (n *Node) superviseReplica(ctx context.Context) error {
 		// If the disk was full at start-up, the identity is not yet written.
 		err := n.directory.identity.checkOrCreate()
 		if err == nil {
+			n.allocateRejoinReserve()
 			n.archive.allocateReserve()
 			err = n.runReplica(ctx)
 		}
@@ -74,7 +75,7 @@ func (n *Node) handleFailure(ctx context.Context, cause error) error {
 		}
 		n.refuseService(ctx, cause.Error())
 	case durable.IsDiskFull(cause):
-		n.waitForDiskSpace(ctx, cause)
+		return n.runWithResponder(ctx, func(ctx context.Context) { n.waitForDiskSpace(ctx, cause) })
 	case errors.Is(cause, syscall.EIO) && !isChunkDamaged:
 		// After a failed write or fsync, the page cache may differ from the disk.
 		return fmt.Errorf("stopping after an I/O error in %s; check the disk before restarting: %w", n.options.DataDirectory, cause)
@@ -90,10 +91,16 @@ func (n *Node) handleFailure(ctx context.Context, cause error) error {
 }
 
 // repairFiles runs one repair. The replica is reopened even if no peer could
-// help, so that it votes and answers rejoin probes until the next attempt.
+// help, so that it votes until the next attempt.
 func (n *Node) repairFiles(ctx context.Context, cause error) error {
-	timing.SleepContext(ctx, n.repairs.reopenBackoff.getNextDelay(maxRepairDelay))
-	switch err := n.runCatchUp(ctx, cause); {
+	var err error
+	if responderErr := n.runWithResponder(ctx, func(ctx context.Context) {
+		timing.SleepContext(ctx, n.repairs.reopenBackoff.getNextDelay(maxRepairDelay))
+		err = n.runCatchUp(ctx, cause)
+	}); responderErr != nil {
+		return responderErr
+	}
+	switch {
 	case err == nil || ctx.Err() != nil:
 		return nil
 	case errors.Is(err, catchup.ErrNoSource), errors.Is(err, store.ErrDamaged):

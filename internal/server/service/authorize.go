@@ -17,6 +17,11 @@ func (s *Service) Authorize(call *Call, operation *Operation) *Error {
 	if operation.Scope == ScopePublic {
 		return nil
 	}
+	if operation.worksWithoutLeader && call.CredentialFailure == nil && s.backend.GetStatus().LeaderID == 0 {
+		if call.principal = s.findPrincipal(call); call.principal != nil {
+			return operation.checkPrincipal(call.principal)
+		}
+	}
 	if failure := s.authenticateRequest(call); failure != nil || operation.Scope == ScopeLocal {
 		return failure
 	}

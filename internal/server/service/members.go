@@ -31,6 +31,10 @@ type MemberBackend interface {
 	ValidateAddresses(node ledger.Node) error
 	// ChangeMembers may also fail with membership.ErrRefused.
 	ChangeMembers(ctx context.Context, change membership.Change) (MemberList, error)
+	// GetRejoinPlan asks every voter, and needs no leader.
+	GetRejoinPlan(ctx context.Context) cluster.RejoinPlan
+	// ConfirmDisks confirms the disks of the waiting nodes in plan, and returns plan with their new states.
+	ConfirmDisks(ctx context.Context, plan cluster.RejoinPlan) (cluster.RejoinPlan, error)
 }
 
 // ListMembers is linearizable.

@@ -27,6 +27,8 @@ type Operation struct {
 	Rights access.Rights
 	// needsCurrentPrincipal is set for a change that is no transaction, since the leader does not check its principal.
 	needsCurrentPrincipal bool
+	// worksWithoutLeader lets a node that knows no leader check the principal against its own table.
+	worksWithoutLeader bool
 }
 
 // ledgerReadRights are the alternative rights to see records of a key.
@@ -42,5 +44,6 @@ var (
 	OperationReadLedger       = &Operation{Scope: ScopeKeys, Rights: ledgerReadRights}
 	OperationManagePrincipals = &Operation{Scope: ScopeAnyPrefix, Rights: access.Admin}
 	OperationChangeCluster    = &Operation{Scope: ScopeAllKeys, Rights: access.Admin, needsCurrentPrincipal: true}
+	OperationRejoin           = &Operation{Scope: ScopeAllKeys, Rights: access.Admin, needsCurrentPrincipal: true, worksWithoutLeader: true}
 	OperationBackUp           = &Operation{Scope: ScopeAllKeys, Rights: access.Audit | access.Admin}
 )

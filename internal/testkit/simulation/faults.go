@@ -27,6 +27,7 @@ var allFaults = []fault{
 	(*faultSchedule).crashNodes, (*faultSchedule).crashNodes,
 	(*faultSchedule).crashInsideTask, (*faultSchedule).crashInsideTask,
 	(*faultSchedule).crashCandidate,
+	(*faultSchedule).cutSitePower,
 	(*faultSchedule).loseDiskWithPromisesInFlight,
 	(*faultSchedule).loseDisk, (*faultSchedule).loseDisk,
 	(*faultSchedule).terminateProcess,

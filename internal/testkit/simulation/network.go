@@ -118,7 +118,7 @@ func (n *network) scheduleInOrder(link streamKey, deliver func()) {
 
 func (n *network) deliverMessage(message *Message) {
 	recipient := n.cluster.GetNode(message.To)
-	if recipient.GetReplica() == nil || recipient.refusesPeer(n.cluster.GetNode(message.From)) {
+	if !recipient.IsRunning() || recipient.GetReplica() == nil && message.Kind != cluster.ProbeMessage || recipient.refusesPeer(n.cluster.GetNode(message.From)) {
 		return
 	}
 	if message.Kind != cluster.KnownMembershipMessage && !recipient.knowsAddress(message.From) {
@@ -129,6 +129,10 @@ func (n *network) deliverMessage(message *Message) {
 	}
 	recipient.checkMessageSupported(message)
 	n.cluster.trace("deliver %v", message)
+	if recipient.GetReplica() == nil {
+		recipient.process.answerProbe(message)
+		return
+	}
 	event, err := recipient.GetReplica().DecodeMessage(message.From, message.payload)
 	if err != nil {
 		n.cluster.check(fmt.Errorf("decode message %v: %w", message, err))

@@ -37,8 +37,10 @@ type process struct {
 
 	// replica is nil while the process repairs its data directory.
 	replica *replica.Replica
-	source  *catchup.Source
-	status  replica.Status
+	// responder is set during a catch-up.
+	responder *replica.Responder
+	source    *catchup.Source
+	status    replica.Status
 	// stopCatchUp, unless nil, ends a suspended catch-up.
 	stopCatchUp func()
 
@@ -91,14 +93,11 @@ func (p *process) getStoreOptions() store.Options {
 	}
 }
 
-func (p *process) openReplica() {
+func (p *process) getReplicaOptions() replica.Options {
 	c, n := p.cluster, p.node
 	syncMarker, err := rejoin.OpenSyncMarker(n.volatileDisk, syncMarkerPath, fmt.Sprint(n.bootCount))
-	if err != nil {
-		c.check(err)
-		return
-	}
-	options := replica.Options{
+	c.check(err)
+	return replica.Options{
 		Signer:            n.signer,
 		Store:             p.getStoreOptions(),
 		WAL:               wal.Options{CacheBytes: c.config.WALCacheBytes, MinSegmentBytes: c.config.WALSegmentBytes, MaxSegmentBytes: c.config.WALSegmentBytes},
@@ -125,7 +124,16 @@ func (p *process) openReplica() {
 		Random:       rand.New(rand.NewPCG(c.random.Uint64(), c.random.Uint64())),
 		Logger:       slog.New(logHandler{p}),
 	}
-	if !p.runInterruptibly(func() { p.replica, err = replica.Open(options, c.GetTime()) }) {
+}
+
+func (p *process) openReplica() {
+	if p.responder != nil {
+		p.node.check(p.responder.Close())
+		p.responder = nil
+	}
+	options := p.getReplicaOptions()
+	var err error
+	if !p.runInterruptibly(func() { p.replica, err = replica.Open(options, p.cluster.GetTime()) }) {
 		return
 	}
 	if err != nil {
@@ -242,6 +250,7 @@ func (p *process) handleError(cause error) {
 	c := p.cluster
 	switch behind, isBehind := errors.AsType[*consensus.BehindError](cause); {
 	case isBehind:
+		p.responder = replica.NewResponder(p.getReplicaOptions())
 		c.recordEvent("replica behind the WAL", fmt.Sprintf("%v: %v", p.node, cause))
 		p.rounds.addAction(c.drawLatency(c.config.DiskLatency), func() { p.startCatchUp(behind) })
 	case errors.Is(cause, consensus.ErrRemoved):

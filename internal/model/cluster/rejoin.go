@@ -1,0 +1,58 @@
+package cluster
+
+import "hubbard.example/ledgerkv/ledger"
+
+// RejoinState says whether a node may vote with its disk.
+type RejoinState string
+
+// The rejoin states.
+const (
+	// RejoinUnreachable is the state of a node that reported none.
+	RejoinUnreachable RejoinState = "unreachable"
+	// RejoinWaiting means that the disk shows no loss, but may be an old copy.
+	RejoinWaiting RejoinState = "waiting"
+	// RejoinConfirmed means that an operator has confirmed the disk, and the node has yet to rejoin.
+	RejoinConfirmed RejoinState = "confirmed"
+	// RejoinDiskLost means that the disk is known to be empty, outdated or damaged.
+	RejoinDiskLost RejoinState = "disk_lost"
+	// RejoinJoined means that the node takes part in Raft.
+	RejoinJoined RejoinState = "joined"
+)
+
+// RejoinPosition is the JSON form of a LogPosition.
+type RejoinPosition struct {
+	Term  ledger.Term `json:"term"`
+	Index LogIndex    `json:"index"`
+}
+
+// RejoinNode is one voter in a RejoinPlan. An unreachable one has only ID, State and Error.
+type RejoinNode struct {
+	ID    ledger.NodeID `json:"id"`
+	State RejoinState   `json:"state"`
+	Error string        `json:"error,omitempty"`
+	// StartID is random for each start of the node. A confirmation is valid for one start.
+	StartID   uint64         `json:"start_id,string,omitempty"`
+	Term      ledger.Term    `json:"term,omitempty"`
+	LogEnd    RejoinPosition `json:"log_end,omitzero"`
+	Committed RejoinPosition `json:"committed,omitzero"`
+	// MinVote is the lowest log end for which the node votes.
+	MinVote RejoinPosition `json:"min_vote,omitzero"`
+}
+
+// RejoinPlan is the response of /v1/rejoin.
+type RejoinPlan struct {
+	LedgerID string       `json:"ledger_id"`
+	Nodes    []RejoinNode `json:"nodes"`
+	// Refusal, unless empty, says why the disks cannot be confirmed.
+	Refusal string `json:"refusal,omitempty"`
+}
+
+// ListNodeIDs returns the nodes that have state.
+func (p RejoinPlan) ListNodeIDs(state RejoinState) (ids []ledger.NodeID) {
+	for _, node := range p.Nodes {
+		if node.State == state {
+			ids = append(ids, node.ID)
+		}
+	}
+	return ids
+}

@@ -1,0 +1,59 @@
+package rejoin
+
+import (
+	"fmt"
+
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// CheckConfirmation returns nil if the nodes' logs are consistent with an
+// operator's statement that no disk was restored, and if that statement lets each
+// voter set elect a leader. A voter that nodes lacks counts as unreachable.
+func CheckConfirmation(voterSets [][]ledger.NodeID, nodes []cluster.RejoinNode) error {
+	nodesByID := map[ledger.NodeID]cluster.RejoinNode{}
+	var highestCommit, highestMinVote, longestLog cluster.RejoinNode
+	for _, node := range nodes {
+		nodesByID[node.ID] = node
+		if isBefore(highestCommit.Committed, node.Committed) {
+			highestCommit = node
+		}
+		if isBefore(highestMinVote.MinVote, node.MinVote) {
+			highestMinVote = node
+		}
+		if isBefore(longestLog.LogEnd, node.LogEnd) {
+			longestLog = node
+		}
+	}
+	for _, voterIDs := range voterSets {
+		var intactIDs, behindIDs []ledger.NodeID
+		for _, id := range voterIDs {
+			switch node := nodesByID[id]; node.State {
+			case cluster.RejoinWaiting, cluster.RejoinConfirmed, cluster.RejoinJoined:
+				if intactIDs = append(intactIDs, id); isBefore(node.MinVote, highestCommit.Committed) {
+					behindIDs = append(behindIDs, id)
+				}
+			default:
+			}
+		}
+		majority := cluster.GetMajority(len(voterIDs))
+		if len(intactIDs) < majority {
+			return fmt.Errorf("only nodes %v of the voters %v are reachable with an intact disk, expected at least %d; start more nodes, or use `ledgerkv recover` if they are permanently lost",
+				intactIDs, voterIDs, majority)
+		}
+		// During a membership change, the other voter set may have committed the entry.
+		if len(voterSets) == 1 && len(voterIDs)-len(behindIDs) < majority {
+			return fmt.Errorf("a disk was restored: node %d has committed log position %v, so a majority stored that entry, but nodes %v lack it; mount their current disks, start the missing nodes, or use `ledgerkv recover`",
+				highestCommit.ID, cluster.LogPosition(highestCommit.Committed), behindIDs)
+		}
+	}
+	if isBefore(longestLog.LogEnd, highestMinVote.MinVote) {
+		return fmt.Errorf("node %d knows of log position %v, which may be committed, but the longest reachable log ends at %v; start the missing nodes, or use `ledgerkv recover`",
+			highestMinVote.ID, cluster.LogPosition(highestMinVote.MinVote), cluster.LogPosition(longestLog.LogEnd))
+	}
+	return nil
+}
+
+func isBefore(left, right cluster.RejoinPosition) bool {
+	return cluster.LogPosition(left).Compare(cluster.LogPosition(right)) < 0
+}

@@ -1,0 +1,21 @@
+package httpapi
+
+import "hubbard.example/ledgerkv/internal/server/service"
+
+func (s *Server) handleRejoinPlan(e *exchange) *service.Error {
+	return s.writeJSON(e, s.service.GetRejoinPlan(e.call))
+}
+
+func (s *Server) handleConfirmDisks(e *exchange) *service.Error {
+	var body struct {
+		NoDiskRestored bool `json:"no_disk_restored"`
+	}
+	if failure := e.decodeJSONBody(&body); failure != nil {
+		return failure
+	}
+	plan, failure := s.service.ConfirmDisks(e.call, body.NoDiskRestored)
+	if failure != nil {
+		return failure
+	}
+	return s.writeJSON(e, plan)
+}

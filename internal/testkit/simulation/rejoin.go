@@ -1,0 +1,73 @@
+package simulation
+
+import (
+	"slices"
+
+	"hubbard.example/ledgerkv/internal/base/stage"
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/replication/rejoin"
+	"hubbard.example/ledgerkv/internal/replication/replica"
+)
+
+// answerProbe does what package node does with a probe for a closed replica.
+func (p *process) answerProbe(message *Message) {
+	// The queue of rounds would not do: a pending action there stands for a round.
+	p.tasks[stage.Log].addAction(p.cluster.drawLatency(p.cluster.config.DiskLatency), func() {
+		if p.responder == nil {
+			return
+		}
+		probe, err := rejoin.DecodeProbe(message.payload[1:])
+		p.node.check(err)
+		p.cluster.recordEvent("probe of a closed replica", message)
+		if p.runInterruptibly(func() { err = p.responder.HandleProbe(message.From, probe) }) {
+			p.node.check(err)
+		}
+	})
+}
+
+// ConfirmDisks is "ledgerkv rejoin --confirm-no-disk-restored", sent to this node.
+func (n *Node) ConfirmDisks() error {
+	c := n.cluster
+	voterSets := n.knownMembership.GetVoterSets()
+	if len(voterSets) == 0 {
+		voterSets = append(voterSets, c.Genesis.GetMemberIDs())
+	}
+	var voters []cluster.RejoinNode
+	for _, id := range voterSets[len(voterSets)-1] {
+		if open := c.GetNode(id).GetReplica(); open != nil {
+			voters = append(voters, open.DescribeRejoin())
+		}
+	}
+	if err := rejoin.CheckConfirmation(voterSets, voters); err != nil {
+		return err
+	}
+	for _, voter := range voters {
+		c.GetNode(voter.ID).postAction(func(open *replica.Replica) { open.ConfirmDisk(voter.StartID) })
+	}
+	return nil
+}
+
+// cutSitePower reboots every node, and starts a minority late. Meanwhile an
+// operator confirms the disks, provided that none is an undetected old copy.
+func (f *faultSchedule) cutSitePower(target *Node) {
+	c := f.cluster
+	late := f.drawGroup(target, (len(c.Nodes)-1)/2)
+	for _, node := range c.Nodes {
+		node.CutPower()
+	}
+	for _, node := range c.Nodes {
+		if containsID(late, node.ID) {
+			f.scheduleAction(10*electionDuration+f.drawFaultDuration(), node.StartProcess)
+		} else {
+			node.StartProcess()
+		}
+	}
+	f.scheduleAction(c.drawDuration(2*electionDuration), func() {
+		mayBeOldCopy := func(node *Node) bool { return node.lacksPromises && node.GetStatus().Rejoin == cluster.RejoinWaiting }
+		if !slices.ContainsFunc(c.Nodes, mayBeOldCopy) {
+			if err := drawElement(c.random, c.Nodes...).ConfirmDisks(); err != nil {
+				c.recordEvent("refused disk confirmation", err)
+			}
+		}
+	})
+}
