@@ -204,7 +204,7 @@ func (p *parentState) describeState(genesis *ledger.Genesis) (*NewLedger, error)
 
 // writeCluster completes one data directory, and clones it for each node.
 func (t Target) writeCluster(ctx context.Context, directory string, parent *parentState, history *historyCopier, result *NewLedger) error {
-	t.Cluster.Parent, t.Cluster.MinCreatedAt = &result.Parent, parent.store.GetPosition().Time
+	t.Cluster.Parent, t.Cluster.ParentTime = &result.Parent, parent.store.GetPosition().Time
 	if err := provision.WriteCluster(directory, t.Cluster); err != nil {
 		return err
 	}

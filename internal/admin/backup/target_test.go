@@ -65,6 +65,7 @@ func TestNewLedgerInheritsEveryOutcomeAndVerifies(t *testing.T) {
 		verified, err := audit.Source{Directory: filepath.Join(data, "ledger")}.Verify(t.Context(), audit.VerifyOptions{Genesis: child})
 		require.NoError(t, err)
 		require.Equal(t, created.Parent, *verified.Parent)
+		require.Equal(t, created.ParentTime, child.CreatedAt.GetTime(), "the local clock must not advance the ledger time")
 		require.EqualValues(t, keyCount, verified.TransactionCount)
 
 		restored, err := store.Open(getStoreOptions(data, child))

@@ -37,8 +37,9 @@ type ClusterOptions struct {
 	Archive      config.ArchiveOptions
 	// Parent is set by a restore, which must also fill the data directories.
 	Parent *ledger.Parent
-	// MinCreatedAt is the time of the parent's last record, which the genesis record must not precede.
-	MinCreatedAt ledger.Timestamp
+	// ParentTime is the time of the parent's last record. It is also that of a restored ledger's genesis
+	// record, because no later record could fall below the reading of this machine's wrong clock.
+	ParentTime ledger.Timestamp
 	// archiveSection, unless empty, takes the place of Archive.
 	archiveSection string
 }
@@ -65,10 +66,14 @@ func WriteCluster(outputDirectory string, options ClusterOptions) error {
 	if err := config.ValidateMembers(options.Members...); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidOptions, err)
 	}
+	createdAt := ledger.NewTimestamp(time.Now())
+	if options.Parent != nil {
+		createdAt = options.ParentTime
+	}
 	genesis, signingKeys, err := ledger.NewGenesis(options.Name,
 		cmp.Or(options.ChunkSizeBytes, ledger.DefaultChunkSizeBytes),
 		cmp.Or(options.SnapshotInterval, ledger.DefaultSnapshotInterval),
-		config.GetMemberIDs(options.Members), max(ledger.Timestamp(time.Now().UnixMicro()), options.MinCreatedAt), rand.Reader)
+		config.GetMemberIDs(options.Members), createdAt, rand.Reader)
 	if err == nil {
 		genesis.Parent = options.Parent
 		err = genesis.Validate()
