@@ -188,8 +188,8 @@ func (c *copier) requestPlan(ctx context.Context) error {
 		if err == nil {
 			c.plan, err = archive.ParseBackupPlan(content)
 		}
-		// The records of a restored ledger alone need not give its state.
-		if err == nil && c.plan.Genesis.Parent != nil && c.plan.Snapshot.GetVersion() == 0 {
+		// The records of a restored ledger alone need not give its state. One that release 0.1.0 restored may have no snapshot point yet.
+		if err == nil && c.plan.Genesis.Parent != nil && c.plan.Snapshot.GetVersion() == 0 && c.plan.Genesis.GetLastSnapshotVersion(c.plan.LastVersion) != 0 {
 			err = errors.New("the node has no signed snapshot of this restored ledger")
 		}
 		return err
