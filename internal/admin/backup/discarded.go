@@ -108,3 +108,19 @@ func (p *parentState) examineDamagedChunks(ctx context.Context, copies *ledgerCo
 	}
 	return nil
 }
+
+// examineDamagedIncrements keeps the revocations in the increments that damage has excluded from the chunks.
+func (p *parentState) examineDamagedIncrements(ctx context.Context, stored *storedLedger, kept ledger.Version) error {
+	if stored.tailDamage == nil {
+		return nil
+	}
+	tails, err := stored.archive.ListIncrementsAsTails(ctx, kept)
+	if err != nil {
+		return err
+	}
+	var increments ledgerCopies
+	for _, tail := range tails {
+		increments.addCopies(newTailCopy(ctx, stored.archive, tail))
+	}
+	return p.examineDamagedChunks(ctx, &increments, kept, 0, math.MaxUint64)
+}

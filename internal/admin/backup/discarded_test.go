@@ -1,7 +1,9 @@
 package backup
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -102,4 +104,24 @@ func TestRevocationInAReplacedLogEntryStaysInForce(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, replacement.ID, recovered.Parent.TransactionID)
 	requireOneRevocation(t, recovered.NewLedger)
+}
+
+func TestRevocationAfterADamagedIncrementStaysInForce(t *testing.T) {
+	source := newTestLedger(t).extendLedger(2, 'a')
+	source.appendRevocation("gate")
+	for _, damagedVersion := range []ledger.Version{13, 20} {
+		location := t.TempDir()
+		directory := filepath.Join(location, source.genesis.LedgerID, "increments")
+		require.NoError(t, os.MkdirAll(directory, 0o700))
+		for first, last := range map[ledger.Version]ledger.Version{1: 11, 12: 17, 18: 22} {
+			content := new(ledger.ChunkHeader).AppendEncoding(nil, source.genesis)
+			for version := first; version <= last; version++ {
+				content = append(content, damageVersions(damagedVersion)(version, bytes.Clone(source.frames[version-1]))...)
+			}
+			require.NoError(t, os.WriteFile(filepath.Join(directory, fmt.Sprintf("%020d-%020d.increment", last, first)), content, 0o600))
+		}
+		restored, err := source.runRestore(location, 10)
+		require.NoError(t, err)
+		requireOneRevocation(t, restored.NewLedger)
+	}
 }

@@ -47,7 +47,7 @@ func (r *replay) readChunks(ctx context.Context) error {
 			return err
 		}
 	}
-	return nil
+	return r.parent.examineDamagedIncrements(ctx, r.stored, r.Version)
 }
 
 // readConsecutiveChunks reads from the chunk that begins at version start. It fails unless it reaches the end of the source.

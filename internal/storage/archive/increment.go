@@ -70,6 +70,15 @@ func (a *Archive) listIncrements(ctx context.Context, version ledger.Version) (i
 	return increments, nil
 }
 
+// ListIncrementsAsTails returns the increments that end after version, for a search of their unverified frames with OpenTail.
+func (a *Archive) ListIncrementsAsTails(ctx context.Context, version ledger.Version) (tails []Tail, _ error) {
+	increments, err := a.listIncrements(ctx, version)
+	for _, stored := range increments {
+		tails = append(tails, Tail{ledger.ChunkName{FirstVersion: stored.firstVersion}, stored.lastVersion, a.getIncrementName(stored), stored.sizeBytes})
+	}
+	return tails, err
+}
+
 // selectChain returns the fewest increments that continue from version next as
 // far as possible without a gap. It takes the order of listIncrements.
 func selectChain(increments []increment, next ledger.Version) (chain []increment) {
