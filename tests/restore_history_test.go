@@ -223,6 +223,11 @@ func TestHistoryOfALedgerThatTheFirstReleaseRestoredIsIncomplete(t *testing.T) {
 	require.NoError(t, err)
 	defer func() { require.NoError(t, restored.Close()) }()
 	runCommand(ctx, t, listBackupArguments(restored, location)...)
+	genesis, err := config.LoadGenesis(restored.GetConfigDirectory())
+	require.NoError(t, err)
+	require.NoError(t, os.RemoveAll(filepath.Join(location, genesis.LedgerID, "snapshots")))
+	refusal := runFailingCommand(ctx, t, 1, listDryRunArguments(t, restored, "restore", location)...)
+	require.Contains(t, refusal, "parent ledger "+genesis.Parent.LedgerID)
 	child, _ := startChildCluster(ctx, t, restored, 1, "restore", location, "--forget-parent")
 	for _, cluster := range []*localcluster.Cluster{restored, child} {
 		connection := newClient(t, cluster.GetEndpoints()...)
@@ -231,6 +236,12 @@ func TestHistoryOfALedgerThatTheFirstReleaseRestoredIsIncomplete(t *testing.T) {
 		output := runFailingCommand(ctx, t, 1, "history", items.Items[0].Key, "--endpoints", cluster.Nodes[0].Endpoint)
 		require.Contains(t, output, ledger.RestoredPrincipal)
 		require.Contains(t, output, "history_unavailable")
+		// The first restored record has one key of the parent's state.
+		firstID := client.TransactionID{Term: genesis.Parent.FirstTerm, Version: 2}
+		_, err = connection.Scan(ctx, client.ScanOptions{AsOf: firstID})
+		require.ErrorIs(t, err, client.ErrHistoryUnavailable)
+		_, err = connection.GetAsOf(ctx, "absent", firstID)
+		require.ErrorIs(t, err, client.ErrHistoryUnavailable)
 		// The parent may have written and deleted any other key.
 		require.Contains(t, runFailingCommand(ctx, t, 1, "history", "absent", "--endpoints", cluster.Nodes[0].Endpoint), "without its history")
 	}

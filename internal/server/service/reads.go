@@ -37,10 +37,14 @@ func (s *Service) GetItem(call *Call, key []byte, consistency Consistency, asOf 
 }
 
 func (s *Service) readItems(call *Call, keys [][]byte, maxBytes int, consistency Consistency, asOf *ledger.TransactionID) (transaction.Page, error) {
-	if asOf != nil {
-		return s.ledger.GetItemsAsOf(call, keys, maxBytes, *asOf)
+	if asOf == nil {
+		return s.backend.GetItems(call, keys, maxBytes, consistency)
 	}
-	return s.backend.GetItems(call, keys, maxBytes, consistency)
+	page, err := s.ledger.GetItemsAsOf(call, keys, maxBytes, *asOf)
+	if err == nil && !page.HasMore && len(page.Items) < len(keys) {
+		err = s.checkStateComplete(*asOf)
+	}
+	return page, err
 }
 
 // GetItems returns those of keys that exist, at one version, which is asOf unless that is nil.
@@ -80,6 +84,9 @@ func (s *Service) ScanItems(call *Call, scan transaction.ScanRange, consistency 
 			return transaction.Page{}, failure
 		}
 		page, err := s.ledger.ScanItemsAsOf(call, scan, *asOf)
+		if err == nil {
+			err = s.checkStateComplete(*asOf)
+		}
 		if err != nil {
 			return page, s.ConvertError(err)
 		}

@@ -3,6 +3,7 @@ package service
 import (
 	"fmt"
 
+	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -28,4 +29,12 @@ func (s *Service) describeCopiedParent() string {
 // isRestoredRecord reports whether release 0.1.0 wrote id in place of a key's earlier writes.
 func (s *Service) isRestoredRecord(id ledger.TransactionID) bool {
 	return s.genesis != nil && s.genesis.GetCopiedParent() != nil && id.Term == s.genesis.GetCopiedParent().FirstTerm
+}
+
+// checkStateComplete refuses a version at which release 0.1.0 had copied only a part of the parent's keys.
+func (s *Service) checkStateComplete(id ledger.TransactionID) error {
+	if s.isRestoredRecord(id) && uint64(id.Version) <= s.genesis.GetCopiedParent().KeyCount+s.genesis.CountSnapshots(id.Version) {
+		return fmt.Errorf("%w: %s precedes the last restored key: %s", cluster.ErrHistoryUnavailable, id, s.describeCopiedParent())
+	}
+	return nil
 }
