@@ -60,9 +60,18 @@ func TestDamagedChunkIsRepairedFromPeer(t *testing.T) {
 		fs, offset := f.copyFiles(t), ledger.GetChunkHeaderSize(name.FirstVersion)+len(f.frames[name.FirstVersion-1])
 		writeFile(t, fs, name.String(), f.getDamagedFile(name, offset+9))
 		store := f.openStore(t, fs)
-		frames, _ := store.ReadFrames(1, 1<<20)
+		// A chunk is authenticated through the rest of its last block, so only one that ends in the damaged block may be unreadable.
+		var readableVersion ledger.Version
+		for _, earlier := range f.sealed {
+			if earlier.LastVersion < getBlockFirstVersion(name.FirstVersion+1) {
+				readableVersion = earlier.LastVersion
+			}
+		}
+		frames, err := store.ReadFrames(1, 1<<20)
+		require.Equal(t, len(frames) == 0, isDamage(err), err)
+		require.GreaterOrEqual(t, len(frames), len(f.joinFrames(0, int(readableVersion))))
 		require.True(t, bytes.HasPrefix(f.joinFrames(0, int(name.FirstVersion)), frames))
-		_, err := store.ReadFrames(name.FirstVersion+1, 1<<20)
+		_, err = store.ReadFrames(name.FirstVersion+1, 1<<20)
 		require.LessOrEqual(t, requireDamage(t, err, name).Offset, int64(offset))
 		require.Equal(t, int64(offset), requireDamage(t, store.VerifyChunk(name.FirstVersion, nil), name).Offset)
 

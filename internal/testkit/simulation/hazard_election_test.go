@@ -126,13 +126,13 @@ func TestH30NodeWithLostDiskElectsNoLeader(t *testing.T) {
 
 // An accepted write leaves the forwarder, so only the sequencer's limit bounds the speculative state.
 func TestH32IsolatedLeaderHoldsBoundedMemoryAndStepsDown(t *testing.T) {
-	const (
-		// A bulk request would meet a lower limit.
-		valueBytes   = 15 << 10
-		offeredCount = 2560
-		// The sequencer's 32 MiB and one batch. Package admission bounds the held requests.
-		maxAcceptedCount = 33 << 20 / valueBytes
-	)
+	t.Run("small", func(t *testing.T) { checkIsolatedLeaderMemory(t, 15<<10, 2560, 80*time.Microsecond) })
+	t.Run("bulk", func(t *testing.T) { checkIsolatedLeaderMemory(t, 256<<10, 512, 400*time.Microsecond) })
+}
+
+func checkIsolatedLeaderMemory(t *testing.T, valueBytes, offeredCount int, interval time.Duration) {
+	// The sequencer's 32 MiB and one batch. Package admission bounds the held requests.
+	maxAcceptedCount := 33 << 20 / valueBytes
 	c := startLedCluster(t, Config{NodeCount: 3, WALSegmentBytes: 1 << 20})
 	nodeA, nodeB := c.Nodes[0], c.Nodes[1]
 	c.IsolateNodes(nodeA)
@@ -143,7 +143,7 @@ func TestH32IsolatedLeaderHoldsBoundedMemoryAndStepsDown(t *testing.T) {
 	for range offeredCount {
 		request.Number++
 		nodeA.SubmitWithOptions(SubmitOptions{WaitAccepted: true, OnDone: countResult}, request)
-		c.RunFor(80 * time.Microsecond)
+		c.RunFor(interval)
 	}
 	c.RunFor(deliveryWindow)
 
