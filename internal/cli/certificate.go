@@ -43,7 +43,7 @@ func addValidityFlag(command *cobra.Command, validity *time.Duration) {
 }
 
 // certificateFlagNames have no effect without TLS. --ca-key requires --ca-cert.
-var certificateFlagNames = []string{"ca-cert", "tls-host", "valid-days"}
+var certificateFlagNames = []string{"ca-cert", "client-ca", "tls-host", "valid-days"}
 
 // addCertificateFlags defines the flags of every command that issues node certificates.
 func addCertificateFlags(command *cobra.Command, options *provision.CertificateOptions) {
@@ -51,6 +51,10 @@ func addCertificateFlags(command *cobra.Command, options *provision.CertificateO
 	flags.StringVar(&options.AuthorityPath, "ca-cert", "", "sign with your own CA, whose certificate is first in this `FILE`")
 	flags.StringVar(&options.AuthorityKeyPath, "ca-key", "", "`FILE` with the key of --ca-cert; it is not copied")
 	flags.StringSliceVar(&options.ExtraHosts, "tls-host", nil, "a further `HOST` by which clients reach the nodes, such as a load balancer; repeatable")
+	flags.Func("client-ca", "`FILE` with the CAs that issue only clients' certificates; it becomes each node's client-ca.crt", func(path string) (err error) {
+		options.ClientAuthorities, err = pki.ReadAuthorityFile(path)
+		return err
+	})
 	addValidityFlag(command, &options.Validity)
 	command.MarkFlagsRequiredTogether("ca-cert", "ca-key")
 }
@@ -64,7 +68,7 @@ func newRenewCertificateCommand() *cobra.Command {
 		Short: "Issue new TLS certificates for nodes",
 		Long: `Replace node.crt and node.key in DIR/node-ID. Copy both files to the node's
 host; the node uses them for new connections, without a restart. The host names
-stay, unless --tls-host replaces them.`,
+stay, unless --tls-host replaces them, and so does client-ca.crt without --client-ca.`,
 		Example: "  ledgerkv renew-certificate --cluster-dir cluster --node 1,2,3",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -81,6 +85,9 @@ stay, unless --tls-host replaces them.`,
 					return err
 				}
 				fmt.Fprintf(command.OutOrStdout(), "Renewed %s and %s in %s.\n", pki.NodeCertificateFileName, pki.NodeKeyFileName, quoteShellWord(nodeConfig.Directory))
+				if options.ClientAuthorities != nil {
+					fmt.Fprintf(command.OutOrStdout(), "Also replaced %s there.\n", pki.ClientAuthorityFileName)
+				}
 			}
 			return nil
 		},

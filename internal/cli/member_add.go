@@ -82,6 +82,11 @@ func (f *additionFlags) runAddition(command *cobra.Command, replacedID ledger.No
 		if err != nil {
 			return list, err
 		}
+		if isNew {
+			if err := provision.CheckPeersAccept(command.Context(), added); err != nil {
+				return list, errors.Join(err, os.RemoveAll(added.Directory))
+			}
+		}
 		list, err = connection.AddMember(command.Context(), added.ResolveAddresses(ledger.Node{
 			Member: ledger.Member{ID: added.NodeID, PublicKey: added.Signer.GetPublicKey()}, ReplacedID: replacedID,
 		}))
@@ -110,17 +115,14 @@ func (f *additionFlags) findEarlierAddition(member ledger.Node, replacedID ledge
 }
 
 func (f *additionFlags) writeNode(list client.MemberList, replacedID ledger.NodeID) (_ *config.Config, isNew bool, err error) {
-	var peers []config.Member
+	var members []config.Member
 	for _, member := range list.Members {
 		if existing := f.findEarlierAddition(member, replacedID); existing != nil {
 			return existing, false, nil
 		}
-		// The new node learns of the replaced one, whose addresses it may have, from the others.
-		if member.ID != replacedID {
-			peers = append(peers, config.Member{ID: member.ID, PeerAddress: member.PeerAddress, ClientAddress: member.ClientAddress})
-		}
+		members = append(members, config.Member{ID: member.ID, PeerAddress: member.PeerAddress, ClientAddress: member.ClientAddress})
 	}
 	f.member.ID = list.HighestID + 1
-	added, isNew, err := provision.WriteNode(f.clusterDirectory, f.member, peers, f.certificates)
+	added, isNew, err := provision.WriteNode(f.clusterDirectory, f.member, members, replacedID, f.certificates)
 	return added, isNew, markInvalidOptions(err)
 }

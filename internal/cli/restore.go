@@ -11,6 +11,7 @@ import (
 
 	"hubbard.example/ledgerkv/internal/admin/backup"
 	"hubbard.example/ledgerkv/internal/admin/provision"
+	"hubbard.example/ledgerkv/internal/network/pki"
 	"hubbard.example/ledgerkv/internal/server/config"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -72,6 +73,11 @@ func (f *newLedgerFlags) parseTarget(command *cobra.Command) (target backup.Targ
 		}
 		target.HistoryBuckets = append(target.HistoryBuckets, bucket)
 	}
+	if certificates := &target.Cluster.Certificates; certificates.ClientAuthorities == nil && !f.insecure {
+		if certificates.ClientAuthorities, err = provision.FindClientAuthorities(f.trustPath); err != nil {
+			return target, nil, fmt.Errorf("%w, or give --client-ca", err)
+		}
+	}
 	genesis, err = readTrustFile(f.trustPath)
 	return target, genesis, err
 }
@@ -124,6 +130,9 @@ func printNewLedger(stdout io.Writer, target backup.Target, created *backup.NewL
 	fmt.Fprintln(stdout, "Stop every old node permanently: none can join this cluster, but a majority of them would still serve clients.")
 	if !target.Cluster.Insecure {
 		fmt.Fprintf(stdout, "The old principals keep their credentials; give their clients the new ca.crt and ledger_id. The new admin is %s.\n", created.AdminName)
+	}
+	if target.Cluster.Certificates.ClientAuthorities != nil {
+		fmt.Fprintf(stdout, "The nodes also accept the client certificates of the CAs in their %s.\n", pki.ClientAuthorityFileName)
 	}
 	fmt.Fprintln(stdout)
 	printStartCommands(stdout, target.OutputDirectory, target.Cluster)

@@ -19,14 +19,21 @@ import (
 )
 
 // WriteNode creates the directory of a node that joins the cluster in
-// clusterDirectory, whose other members are peers, and returns its configuration.
+// clusterDirectory, and returns its configuration. members are the current
+// ones, and replacedID is 0 or one of them.
 //
 // If the directory exists for the same addresses, it is kept: the cluster may
 // yet accept the key that an earlier request named.
-func WriteNode(clusterDirectory string, member config.Member, peers []config.Member, certificates CertificateOptions) (_ *config.Config, isNew bool, err error) {
+func WriteNode(clusterDirectory string, member config.Member, members []config.Member, replacedID ledger.NodeID, certificates CertificateOptions) (_ *config.Config, isNew bool, err error) {
 	genesis, err := config.LoadGenesis(clusterDirectory)
 	if err != nil {
 		return nil, false, err
+	}
+	// The new node learns of the replaced one, whose addresses it may have, from the others.
+	peers := slices.DeleteFunc(slices.Clone(members), func(peer config.Member) bool { return peer.ID == replacedID && len(members) > 1 })
+	sources := listNodeDirectories(clusterDirectory, peers)
+	if sources == nil {
+		sources = []string{clusterDirectory}
 	}
 	options := ClusterOptions{Name: genesis.Name, Members: append(slices.Clone(peers), member), Insecure: IsInsecureCluster(clusterDirectory)}
 	if err := config.ValidateMembers(options.Members...); err != nil {
@@ -57,6 +64,9 @@ func WriteNode(clusterDirectory string, member config.Member, peers []config.Mem
 		err = writeNodeFiles(clusterDirectory, member.ID, options, signingKey, trust)
 	}
 	if err == nil && !options.Insecure {
+		certificates, err = inheritTLSSettings(nodeDirectory, sources, certificates)
+	}
+	if err == nil && !options.Insecure {
 		err = WriteNodeCertificate(clusterDirectory, nodeDirectory, genesis.LedgerID, member, certificates)
 	}
 	if err == nil {
@@ -66,7 +76,10 @@ func WriteNode(clusterDirectory string, member config.Member, peers []config.Mem
 		return nil, false, err
 	}
 	created, err := config.Load(config.GetConfigPath(clusterDirectory, member.ID))
-	return created, true, err
+	if err != nil {
+		return nil, false, err
+	}
+	return created, true, copyArchiveCredentials(created, sources)
 }
 
 // IsInsecureCluster reports whether init created the cluster without TLS.
@@ -88,8 +101,7 @@ func loadUnusedNode(clusterDirectory string, member config.Member) (*config.Conf
 	return existing, nil
 }
 
-// LoadNodes returns the configuration of each node directory in clusterDirectory, in ascending order of ID.
-func LoadNodes(clusterDirectory string) (nodes []*config.Config, err error) {
+func listNodeIDs(clusterDirectory string) ([]ledger.NodeID, error) {
 	entries, err := os.ReadDir(clusterDirectory)
 	if err != nil {
 		return nil, err
@@ -103,6 +115,15 @@ func LoadNodes(clusterDirectory string) (nodes []*config.Config, err error) {
 		}
 	}
 	slices.Sort(ids)
+	return ids, nil
+}
+
+// LoadNodes returns the configuration of each node directory in clusterDirectory, in ascending order of ID.
+func LoadNodes(clusterDirectory string) (nodes []*config.Config, err error) {
+	ids, err := listNodeIDs(clusterDirectory)
+	if err != nil {
+		return nil, err
+	}
 	for _, id := range ids {
 		node, err := config.Load(config.GetConfigPath(clusterDirectory, id))
 		if err != nil {

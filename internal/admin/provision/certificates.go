@@ -2,6 +2,7 @@ package provision
 
 import (
 	"cmp"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -36,6 +37,8 @@ type CertificateOptions struct {
 	// ExtraHosts are further names by which clients reach a node, such as a load balancer's.
 	// If it is nil, a renewed certificate keeps the names of the one that it replaces.
 	ExtraHosts []string
+	// ClientAuthorities, unless nil, is the content of client-ca.crt.
+	ClientAuthorities []byte
 	// Validity is pki.DefaultValidity if zero.
 	Validity time.Duration
 }
@@ -111,9 +114,8 @@ func WriteNodeCertificate(clusterDirectory, nodeDirectory, ledgerID string, memb
 	if err := options.validate(); err != nil {
 		return err
 	}
-	authority, err := pki.LoadAuthority(
-		cmp.Or(options.AuthorityPath, filepath.Join(clusterDirectory, pki.AuthorityFileName)),
-		cmp.Or(options.AuthorityKeyPath, filepath.Join(clusterDirectory, pki.AuthorityKeyFileName)))
+	authorityPath := cmp.Or(options.AuthorityPath, filepath.Join(clusterDirectory, pki.AuthorityFileName))
+	authority, err := pki.LoadAuthority(authorityPath, cmp.Or(options.AuthorityKeyPath, filepath.Join(clusterDirectory, pki.AuthorityKeyFileName)))
 	if err != nil {
 		return fmt.Errorf("load the CA (--ca-cert and --ca-key name one outside the cluster directory): %w", err)
 	}
@@ -137,7 +139,12 @@ func WriteNodeCertificate(clusterDirectory, nodeDirectory, ledgerID string, memb
 			return err
 		}
 	}
-	return installNodeCertificate(nodeDirectory, ledgerID, member.ID, pair)
+	err = installNodeCertificate(nodeDirectory, ledgerID, member.ID, pair, options.ClientAuthorities)
+	if errors.As(err, new(x509.UnknownAuthorityError)) {
+		return fmt.Errorf("node %d would refuse a certificate of the CA in %s, which the nodes' %s lacks; give a CA that they trust with --ca-cert and --ca-key, or first add this one to that file",
+			member.ID, authorityPath, pki.AuthorityFileName)
+	}
+	return err
 }
 
 // readCertificateHosts returns none for a missing or damaged file, which must remain replaceable.
@@ -165,7 +172,7 @@ func copyFileIfMissing(source, destination string) error {
 }
 
 // installNodeCertificate replaces the files only if the node would accept the new ones.
-func installNodeCertificate(nodeDirectory, ledgerID string, id ledger.NodeID, pair pki.KeyPair) (err error) {
+func installNodeCertificate(nodeDirectory, ledgerID string, id ledger.NodeID, pair pki.KeyPair, clientAuthorities []byte) (err error) {
 	staging, err := os.MkdirTemp(nodeDirectory, ".certificate-")
 	if err != nil {
 		return err
@@ -173,7 +180,13 @@ func installNodeCertificate(nodeDirectory, ledgerID string, id ledger.NodeID, pa
 	defer func() {
 		err = errors.Join(err, os.RemoveAll(staging), durable.SyncDirectory(vfs.Default, nodeDirectory))
 	}()
-	if err := errors.Join(
+	names := []string{pki.NodeKeyFileName, pki.NodeCertificateFileName}
+	if path := filepath.Join(staging, pki.ClientAuthorityFileName); clientAuthorities == nil {
+		err = os.Symlink(filepath.Join("..", pki.ClientAuthorityFileName), path)
+	} else {
+		names, err = append(names, pki.ClientAuthorityFileName), createFile(path, clientAuthorities, 0o644)
+	}
+	if err := errors.Join(err,
 		os.Symlink(filepath.Join("..", pki.AuthorityFileName), filepath.Join(staging, pki.AuthorityFileName)),
 		createFile(filepath.Join(staging, pki.NodeKeyFileName), pair.Key, 0o600),
 		createFile(filepath.Join(staging, pki.NodeCertificateFileName), pair.Certificate, 0o644),
@@ -183,7 +196,7 @@ func installNodeCertificate(nodeDirectory, ledgerID string, id ledger.NodeID, pa
 	if _, err := pki.LoadIdentity(staging, ledgerID, id, slog.Default()); err != nil {
 		return fmt.Errorf("node %d would refuse the new certificate: %w", id, err)
 	}
-	for _, name := range []string{pki.NodeKeyFileName, pki.NodeCertificateFileName} {
+	for _, name := range names {
 		if err := os.Rename(filepath.Join(staging, name), filepath.Join(nodeDirectory, name)); err != nil {
 			return err
 		}

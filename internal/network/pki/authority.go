@@ -6,6 +6,7 @@
 package pki
 
 import (
+	"bytes"
 	"cmp"
 	"crypto"
 	"crypto/ecdsa"
@@ -112,7 +113,15 @@ func (a *Authority) IssueNodeCertificate(ledgerID string, id ledger.NodeID, host
 			template.DNSNames = append(template.DNSNames, host)
 		}
 	}
-	return createKeyPair(template, validity, a)
+	pair, err := createKeyPair(template, validity, a)
+	// With the intermediates, a node or a client needs only the root.
+	for _, certificate := range a.certificates {
+		if bytes.Equal(certificate.RawIssuer, certificate.RawSubject) {
+			break
+		}
+		pair.Certificate = append(pair.Certificate, encodeCertificate(certificate.Raw)...)
+	}
+	return pair, err
 }
 
 // IssueClientCertificate signs a new key for a client.

@@ -5,7 +5,10 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
+	"path/filepath"
+	"slices"
 
 	"hubbard.example/ledgerkv/internal/base/textfile"
 )
@@ -69,6 +72,27 @@ func ReadCertificates(path string) ([]*x509.Certificate, error) {
 func ReadAuthorityFile(path string) ([]byte, error) {
 	certificates, err := ReadCertificates(path)
 	return (&Authority{certificates: certificates}).EncodeCertificates(), err
+}
+
+// ReadCommonAuthorities returns the certificates that the file name holds in every one of
+// directories. It returns nil if none has the file, and an error if they share no certificate.
+func ReadCommonAuthorities(directories []string, name string) ([]byte, error) {
+	var common []*x509.Certificate
+	hasFile := false
+	for index, directory := range directories {
+		certificates, err := ReadCertificates(filepath.Join(directory, name))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		hasFile = hasFile || err == nil
+		common = slices.DeleteFunc(certificates, func(certificate *x509.Certificate) bool {
+			return index > 0 && !slices.ContainsFunc(common, certificate.Equal)
+		})
+	}
+	if hasFile && len(common) == 0 {
+		return nil, fmt.Errorf("no CA is in the %s of all of %q; copy the current file into each of these directories", name, directories)
+	}
+	return (&Authority{certificates: common}).EncodeCertificates(), nil
 }
 
 func parseCertificates(content []byte) (certificates []*x509.Certificate, err error) {

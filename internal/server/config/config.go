@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	configFileName     = "config.toml"
+	FileName           = "config.toml"
 	TrustFileName      = "trust.json"
 	SigningKeyFileName = "signing.key"
 
@@ -76,10 +76,6 @@ func Load(path string) (*Config, error) {
 		return nil, err
 	}
 	trustPath := GetTrustPath(config.Directory)
-	actual, expected := GetMemberIDs(config.Members), config.Genesis.GetMemberIDs()
-	if isFirstMember := config.NodeID <= slices.Max(expected); isFirstMember && !slices.Equal(actual, expected) {
-		return nil, source.newKeyError("members", fmt.Errorf("IDs are %v, but %s lists %v", actual, trustPath, expected))
-	}
 
 	keyPath := filepath.Join(config.Directory, SigningKeyFileName)
 	key, err := ReadTextFile(keyPath)
@@ -94,6 +90,9 @@ func Load(path string) (*Config, error) {
 	}
 	if err := config.loadMembershipFiles(); err != nil {
 		return nil, err
+	}
+	if !config.hasValidMemberIDs() {
+		return nil, source.newKeyError("members", fmt.Errorf("IDs are %v, but %s lists %v; only added and removed members may differ", GetMemberIDs(config.Members), trustPath, config.Genesis.GetMemberIDs()))
 	}
 	return config, nil
 }
@@ -124,7 +123,7 @@ func GetNodeDirectory(clusterDirectory string, id ledger.NodeID) string {
 
 // GetConfigPath returns the path of the config.toml of node id in a cluster directory.
 func GetConfigPath(clusterDirectory string, id ledger.NodeID) string {
-	return filepath.Join(GetNodeDirectory(clusterDirectory, id), configFileName)
+	return filepath.Join(GetNodeDirectory(clusterDirectory, id), FileName)
 }
 
 // ReadTextFile returns the content of a small file without its byte order mark.

@@ -60,9 +60,9 @@ func FuzzParseConfig(f *testing.F) {
 	f.Add(validDocument)
 	f.Add("format_version=1\nnode_id=1\ninsecure=true\nmemory_budget='1 GB'\nmembers.1={peer_address='a:1',client_address='a:2'}")
 	f.Fuzz(func(t *testing.T, content string) {
-		config, err := document{path: configFileName, content: []byte(content)}.parseConfig()
+		config, err := document{path: FileName, content: []byte(content)}.parseConfig()
 		if err != nil {
-			require.True(t, strings.HasPrefix(err.Error(), configFileName+":"), err)
+			require.True(t, strings.HasPrefix(err.Error(), FileName+":"), err)
 			require.NotContains(t, err.Error(), "\x1b")
 			return
 		}

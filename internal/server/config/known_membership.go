@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -81,6 +82,14 @@ func (c *Config) MarkRemoved() error {
 	return durable.ReplaceFile(vfs.Default, filepath.Join(c.Directory, removedFileName), []byte(removedFileText))
 }
 
+// hasValidMemberIDs requires an initial member to list the initial members, until it
+// has their addresses from a membership record. Any node may also list later ones.
+func (c *Config) hasValidMemberIDs() bool {
+	expected := c.Genesis.GetMemberIDs()
+	actual := slices.DeleteFunc(GetMemberIDs(c.Members), func(id ledger.NodeID) bool { return id > slices.Max(expected) })
+	return c.NodeID > slices.Max(expected) || c.Roster.Current != nil || slices.Equal(actual, expected)
+}
+
 // ResolveAddresses returns node with the addresses of config.toml, if that lists it.
 func (c *Config) ResolveAddresses(node ledger.Node) ledger.Node {
 	if member, found := c.GetMember(node.ID); found {
@@ -95,7 +104,12 @@ func (c *Config) ListNodes(knownMembership rejoin.KnownMembership) (nodes []ledg
 	for _, node := range knownMembership.GetNodes() {
 		nodes = append(nodes, c.ResolveAddresses(node))
 	}
+	// A table with a higher ID was added by hand. It gives addresses, and makes no member.
+	highestID := max(c.NodeID, slices.Max(c.Genesis.GetMemberIDs()))
 	for _, member := range c.Members {
+		if member.ID > highestID {
+			break
+		}
 		if knownMembership.Current == nil || member.ID > knownMembership.Current.HighestID {
 			nodes = append(nodes, c.ResolveAddresses(ledger.Node{Member: ledger.Member{ID: member.ID}}))
 		}

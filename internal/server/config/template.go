@@ -29,7 +29,8 @@ insecure = %[4]t
 
 # The addresses at which nodes and clients reach the members that this node was
 # created with. Keep the IDs: "ledgerkv member" changes the members, and the node
-# follows. trust.json fixes the chunk size and the snapshot interval.
+# follows. Add a table for a later member only to change its addresses.
+# trust.json fixes the chunk size and the snapshot interval.
 `
 
 const memberTemplate = `
