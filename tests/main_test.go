@@ -64,6 +64,9 @@ func startCluster(ctx context.Context, t *testing.T, options localcluster.Option
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		if t.Failed() {
+			if err := cluster.DumpSilentNodes(localcluster.MaxListenDelay); err != nil {
+				t.Log(err)
+			}
 			for _, node := range cluster.Nodes {
 				t.Logf("log of node %d:\n%s", node.ID, node.ReadLogTail())
 			}

@@ -7,7 +7,6 @@ import (
 	"net"
 	"os"
 	"runtime"
-	"slices"
 	"sync/atomic"
 	"syscall"
 
@@ -25,6 +24,9 @@ const maxHeldSockets = 256
 // holderChannel passes descriptors to the holder. It is nil if there is none.
 var holderChannel atomic.Pointer[os.File]
 
+// holderEpoll belongs to the holder.
+var holderEpoll *os.File
+
 // startSocketHolder must precede every lock and listener, since the holder keeps
 // a copy of each open descriptor. A failure costs only failover time.
 func startSocketHolder() {
@@ -36,15 +38,7 @@ func startSocketHolder() {
 	// This also creates the descriptors of the runtime's poller, which every thread needs.
 	channel := os.NewFile(uintptr(pair[0]), "socket holder")
 	started := make(chan error)
-	go func() {
-		runtime.LockOSThread()
-		// The range is empty. Container sandboxes allow this call, but not unshare.
-		err := unix.CloseRange(math.MaxUint32, math.MaxUint32, unix.CLOSE_RANGE_UNSHARE)
-		started <- err
-		if err == nil {
-			holdSockets(pair[1])
-		}
-	}()
+	go runSocketHolder(pair[1], started)
 	if <-started != nil {
 		_ = channel.Close()
 		return
@@ -52,27 +46,79 @@ func startSocketHolder() {
 	holderChannel.Store(channel)
 }
 
-// holdSockets runs on the holder and never returns. It keeps each socket that
-// arrives on channel until the connection ends.
-func holdSockets(channel int) {
-	watched := []unix.PollFd{{Fd: int32(channel), Events: unix.POLLIN}}
+// runSocketHolder sends one result to started. The holder never returns.
+func runSocketHolder(channel int, started chan<- error) {
+	runtime.LockOSThread()
+	if unix.Gettid() == unix.Getpid() {
+		// /proc/self/fd lists the main thread's table. While this goroutine occupies that thread, the next one gets another.
+		defer runtime.UnlockOSThread()
+		result := make(chan error)
+		go runSocketHolder(channel, result)
+		started <- <-result
+		return
+	}
+	holder := socketHolder{channel: channel}
+	events, err := holder.openPrivateEpoll()
+	if started <- err; err == nil {
+		// The holder waits in the runtime's poller. In Go 1.26, a stop-the-world pause can miss a thread that
+		// enters a blocking system call, and then lasts until the next timer, or 60 s. See journal/77.
+		_ = events.Read(holder.handleEvents)
+	}
+}
+
+// socketHolder keeps each socket that arrives on channel until its connection
+// ends. Its descriptors are valid only on the holder's thread.
+type socketHolder struct {
+	channel, epoll int
+	heldCount      int
+}
+
+func (h *socketHolder) openPrivateEpoll() (_ syscall.RawConn, err error) {
+	// The range is empty. Container sandboxes allow this call, but not unshare.
+	if err := unix.CloseRange(math.MaxUint32, math.MaxUint32, unix.CLOSE_RANGE_UNSHARE); err != nil {
+		return nil, err
+	}
+	if h.epoll, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
+		return nil, err
+	}
+	if err := errors.Join(unix.SetNonblock(h.epoll, true), h.watchDescriptor(h.channel, unix.EPOLLIN)); err != nil {
+		return nil, err
+	}
+	// The global keeps the finalizer from closing the same number in the table of another thread.
+	holderEpoll = os.NewFile(uintptr(h.epoll), "socket holder events")
+	return holderEpoll.SyscallConn()
+}
+
+func (h *socketHolder) watchDescriptor(descriptor int, events uint32) error {
+	return unix.EpollCtl(h.epoll, unix.EPOLL_CTL_ADD, descriptor, &unix.EpollEvent{Events: events, Fd: int32(descriptor)})
+}
+
+// handleEvents returns false once no event is pending.
+func (h *socketHolder) handleEvents(uintptr) bool {
+	var events [1]unix.EpollEvent
 	for {
-		if _, err := unix.Poll(watched, -1); err != nil {
-			continue
+		count, err := unix.EpollWait(h.epoll, events[:], 0)
+		switch descriptor := int(events[0].Fd); {
+		case errors.Is(err, unix.EINTR):
+		case count < 1:
+			return false
+		case descriptor == h.channel:
+			h.acceptSockets()
+		default:
+			// Closing does not end the registration while the sender has its own descriptor.
+			_ = unix.EpollCtl(h.epoll, unix.EPOLL_CTL_DEL, descriptor, nil)
+			_ = unix.Close(descriptor)
+			h.heldCount--
 		}
-		watched = slices.DeleteFunc(watched, func(socket unix.PollFd) bool {
-			hasEnded := int(socket.Fd) != channel && socket.Revents != 0
-			if hasEnded {
-				_ = unix.Close(int(socket.Fd))
-			}
-			return hasEnded
-		})
-		for _, descriptor := range receiveDescriptors(channel) {
-			if len(watched) > maxHeldSockets {
-				_ = unix.Close(descriptor)
-			} else {
-				watched = append(watched, unix.PollFd{Fd: int32(descriptor), Events: unix.POLLRDHUP})
-			}
+	}
+}
+
+func (h *socketHolder) acceptSockets() {
+	for _, descriptor := range receiveDescriptors(h.channel) {
+		if h.heldCount < maxHeldSockets && h.watchDescriptor(descriptor, unix.EPOLLRDHUP) == nil {
+			h.heldCount++
+		} else {
+			_ = unix.Close(descriptor)
 		}
 	}
 }

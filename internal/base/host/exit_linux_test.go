@@ -2,11 +2,13 @@ package host
 
 import (
 	"bufio"
+	"bytes"
 	"fmt"
 	"io"
 	"net"
 	"os"
 	"os/exec"
+	"runtime"
 	"testing"
 	"time"
 
@@ -14,6 +16,36 @@ import (
 )
 
 const holderAddressVariable = "LEDGERKV_TEST_HOLDER_ADDRESS"
+
+// mainThreadHolderVariable makes the test binary start a holder from its main thread.
+const mainThreadHolderVariable = "LEDGERKV_TEST_MAIN_THREAD_HOLDER"
+
+// Only initialization is certain to run on the main thread.
+func init() {
+	if os.Getenv(mainThreadHolderVariable) == "" {
+		return
+	}
+	reader, writer, _ := os.Pipe()
+	started := make(chan error)
+	go func() {
+		err := <-started
+		opened, _ := os.Open(os.DevNull)
+		target, _ := os.Readlink(fmt.Sprintf("/proc/self/fd/%d", opened.Fd()))
+		fmt.Printf("error=%v target=%s", err, target)
+		runtime.KeepAlive(writer)
+		os.Exit(0)
+	}()
+	runSocketHolder(int(reader.Fd()), started)
+	select {}
+}
+
+func TestHolderLeavesTheMainThreadsDescriptorsShared(t *testing.T) {
+	command := exec.CommandContext(t.Context(), os.Args[0])
+	command.Env = append(os.Environ(), mainThreadHolderVariable+"=1")
+	output, err := command.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	require.Contains(t, string(output), "target="+os.DevNull)
+}
 
 // runHolderProcess holds two connections to address, and then waits to be killed.
 func runHolderProcess(t *testing.T, address string) {
@@ -27,6 +59,11 @@ func runHolderProcess(t *testing.T, address string) {
 		require.NoError(t, HoldUntilExit(socket))
 		require.NoError(t, socket.Close())
 	}
+	// A holder that waits in a system call can stall a stop-the-world pause.
+	require.Eventually(t, func() bool {
+		stacks := make([]byte, 1<<20)
+		return bytes.Contains(stacks[:runtime.Stack(stacks, true)], []byte("[IO wait, locked to thread]"))
+	}, time.Minute, time.Millisecond)
 	fmt.Println("held")
 	time.Sleep(time.Minute)
 }

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -198,4 +199,18 @@ func TestStartClusterRefusesBadOptions(t *testing.T) {
 	require.ErrorIs(t, err, os.ErrNotExist)
 	_, err = StartCluster(t.Context(), Options{Directory: filepath.Dir(directory), NodeCount: 1})
 	require.ErrorContains(t, err, "is not empty")
+}
+
+func TestNodeThatDoesNotListenLeavesAGoroutineDump(t *testing.T) {
+	started := startMockCluster(t)
+	node, path := started.Nodes[0], filepath.Join(started.GetConfigDirectory(), "node-1", "config.toml")
+	require.NoError(t, errors.Join(node.Kill(), os.Remove(path), syscall.Mkfifo(path, 0o600), node.Start()))
+	// This returns once the node has opened its configuration, and then keeps it reading.
+	writer, err := os.OpenFile(path, os.O_WRONLY, 0)
+	require.NoError(t, err)
+	defer func() { _ = writer.Close() }()
+
+	require.NoError(t, started.DumpSilentNodes(time.Hour))
+	require.Regexp(t, `(?s)node 1 runs, but does not listen.*SIGQUIT.*runMockServe`, fmt.Sprint(started.DumpSilentNodes(0)))
+	require.Equal(t, StateRunning, started.Nodes[1].GetState())
 }

@@ -9,14 +9,18 @@ import (
 	"time"
 )
 
-const dumpTimeout = 5 * time.Second
+const (
+	// MaxListenDelay is far above the time from a start to the listeners, also on a busy machine.
+	MaxListenDelay = 10 * time.Second
+	dumpTimeout    = 5 * time.Second
+)
 
-// DumpSilentNodes ends each running node that does not listen, with a goroutine
-// dump. The result holds their logs, since a test removes its directory.
-func (c *Cluster) DumpSilentNodes() error {
+// DumpSilentNodes ends each node that has run for minUptime and does not listen, with a
+// goroutine dump. The result holds their logs, since a test removes its directory.
+func (c *Cluster) DumpSilentNodes(minUptime time.Duration) error {
 	var failures []error
 	for _, node := range c.Nodes {
-		if node.GetState() != StateRunning {
+		if !node.hasRunFor(minUptime) {
 			continue
 		}
 		if connection, err := net.DialTimeout("tcp", node.clientAddress, statusTimeout); err == nil {
@@ -26,6 +30,12 @@ func (c *Cluster) DumpSilentNodes() error {
 		}
 	}
 	return errors.Join(failures...)
+}
+
+func (n *Node) hasRunFor(minUptime time.Duration) bool {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.process != nil && !n.process.paused && n.process.stopSignal == 0 && time.Since(n.process.startedAt) >= minUptime
 }
 
 func (n *Node) dumpGoroutines() error {

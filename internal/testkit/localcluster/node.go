@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"sync"
 	"syscall"
+	"time"
 
 	"hubbard.example/ledgerkv/client"
 	"hubbard.example/ledgerkv/internal/base/child"
@@ -49,8 +50,9 @@ type Node struct {
 
 // serverProcess is one run of a node. Node.mutex guards its mutable fields.
 type serverProcess struct {
-	command *exec.Cmd
-	paused  bool
+	command   *exec.Cmd
+	startedAt time.Time
+	paused    bool
 	// stopSignal is the last SIGKILL or SIGTERM that was sent, or 0.
 	stopSignal syscall.Signal
 	usage      Usage
@@ -80,7 +82,7 @@ func (n *Node) Start() error {
 			return err
 		}
 		defer func() { _ = logFile.Close() }() // Only the child writes to it.
-		process := &serverProcess{command: n.newServeCommand(), exited: make(chan struct{})}
+		process := &serverProcess{command: n.newServeCommand(), startedAt: time.Now(), exited: make(chan struct{})}
 		process.command.Env, process.command.Stdout, process.command.Stderr = n.environment, logFile, logFile
 		if err := child.Start(process.command, func() { n.recordExit(process) }); err != nil {
 			return err

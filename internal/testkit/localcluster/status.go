@@ -85,6 +85,9 @@ func (c *Cluster) waitUntil(ctx context.Context, description string, check func(
 			lastErr = err
 		}
 		if !timing.SleepContext(ctx, pollInterval) {
+			if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+				lastErr = errors.Join(lastErr, c.DumpSilentNodes(MaxListenDelay))
+			}
 			return fmt.Errorf("wait until %s: %w: %w", description, ctx.Err(), lastErr)
 		}
 	}
