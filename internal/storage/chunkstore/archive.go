@@ -69,7 +69,7 @@ func (s *Store) openArchivedView(version ledger.Version) (*chunkView, error) {
 	}
 	view := s.newView(name)
 	view.file, view.sizeBytes = archivedFile{*archive, content}, content.Size()
-	if name.LastVersion >= s.GetFirstLocalVersion() || view.sizeBytes > s.getMaxChunkBytes() {
+	if name.LastVersion >= s.GetFirstLocalVersion() || view.sizeBytes > s.getMaxChunkBytes(name.FirstVersion) {
 		return nil, view.reportError(0, fmt.Errorf("%w: no pruned chunk has that last version and %d bytes", ledger.ErrCorrupt, view.sizeBytes))
 	}
 	return view, view.readTrailer()

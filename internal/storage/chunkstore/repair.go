@@ -24,7 +24,7 @@ func (s *Store) ReplaceChunk(first ledger.Version, source io.Reader) error {
 	if err != nil {
 		return err
 	}
-	path, err := s.writeSiblingFile(stagingSuffix, listedName.String(), io.LimitReader(source, s.getMaxChunkBytes()))
+	path, err := s.writeSiblingFile(stagingSuffix, listedName.String(), io.LimitReader(source, s.getMaxChunkBytes(first)))
 	if err != nil {
 		return err
 	}
@@ -38,9 +38,9 @@ func (s *Store) ReplaceChunk(first ledger.Version, source io.Reader) error {
 	return durable.SyncDirectory(s.fs, s.directory)
 }
 
-// getMaxChunkBytes returns a size above that of any valid chunk.
-func (s *Store) getMaxChunkBytes() int64 {
-	return s.genesis.ChunkSizeBytes + 2*ledger.MaxRecordBytes
+// getMaxChunkBytes returns a size above that of any valid chunk that starts at first. A restore may have changed the chunk size.
+func (s *Store) getMaxChunkBytes(first ledger.Version) int64 {
+	return s.genesis.GetGenesisAt(first).ChunkSizeBytes + 2*ledger.MaxRecordBytes
 }
 
 // verifyCopy returns the name of the chunk at path.
