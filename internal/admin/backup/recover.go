@@ -163,7 +163,7 @@ func (r *recovery) findGenesisFrame(version ledger.Version) []byte {
 // loadNewestState keeps fewer records than the survivors show only with AcceptLoss.
 func (r *recovery) loadNewestState(ctx context.Context, directory string) error {
 	merged, err := r.loadThrough(ctx, directory, math.MaxUint64)
-	if merged == nil {
+	if merged == nil || errors.Is(err, errSourcesDiverge) {
 		return err
 	}
 	var loss error
@@ -220,7 +220,7 @@ func (r *recovery) loadThrough(ctx context.Context, directory string, last ledge
 		if err = previousErr; previous == nil || merged.root != previous.root || len(merged.gaps) != len(previous.gaps) {
 			err = r.loadState(ctx, merged, filepath.Join(directory, scratchName, "parent"))
 		}
-		if err == nil {
+		if err == nil || errors.Is(err, errSourcesDiverge) {
 			break
 		}
 	}

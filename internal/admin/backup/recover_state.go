@@ -66,6 +66,9 @@ func (r *recovery) loadState(ctx context.Context, merged *mergedLedger, director
 		err := r.loadStateFrom(ctx, merged, base)
 		if err == nil {
 			r.result.Base = base.description
+			if err := r.checkSourceCheckpoints(ctx, merged); err != nil {
+				return errors.Join(err, r.discardState(directory))
+			}
 			return nil
 		}
 		failures = errors.Join(failures, fmt.Errorf("from %s: %w", base.description, err))
