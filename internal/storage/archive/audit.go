@@ -50,8 +50,11 @@ func (s *AuditSource) ListChunks(from ledger.Version) (names []ledger.ChunkName,
 	from = max(from, maxChunkVersions) - maxChunkVersions
 	// Listed first, a tail never follows a chunk that the second listing lacks.
 	var tails []Tail
+	var run BackupRun
 	if err := retryRequest(s.ctx, func() (err error) {
-		tails, err = s.archive.ListTails(s.ctx)
+		if run, err = s.archive.ReadLastRun(s.ctx); err == nil {
+			tails, err = s.archive.ListTails(s.ctx)
+		}
 		return err
 	}); err != nil {
 		return nil, err
@@ -83,6 +86,9 @@ func (s *AuditSource) ListChunks(from ledger.Version) (names []ledger.ChunkName,
 	if damage := s.GetTailDamage(); damage != nil && s.RejectsForeignFiles {
 		return nil, &audit.CheckError{Location: audit.Location{File: s.location + "/" + s.archive.getName(incrementDirectory)}, Err: damage}
 	}
+	if err == nil && s.RejectsForeignFiles {
+		err = s.checkRunReached(run, names, tails)
+	}
 	if len(tails) > 0 && (len(names) == 0 || names[len(names)-1].IsSealed()) {
 		if newest := tails[len(tails)-1]; len(names) == 0 || newest.Name.FirstVersion > names[len(names)-1].LastVersion {
 			s.tailNames.Store(newest.Name, newest.ObjectName)
@@ -90,6 +96,17 @@ func (s *AuditSource) ListChunks(from ledger.Version) (names []ledger.ChunkName,
 		}
 	}
 	return names, err
+}
+
+// checkRunReached fails if the last completed backup reached further than the listed chunks and tails.
+func (s *AuditSource) checkRunReached(run BackupRun, names []ledger.ChunkName, tails []Tail) error {
+	if run.LastVersion == 0 || len(names) > 0 && names[len(names)-1].LastVersion >= run.LastVersion || len(tails) > 0 && tails[len(tails)-1].LastVersion >= run.LastVersion {
+		return nil
+	}
+	return &audit.CheckError{
+		Location: audit.Location{File: s.location + "/" + s.archive.getRunName(run), Version: run.LastVersion},
+		Err:      errors.New("a backup reached that version, and no chunk or tail has it"),
+	}
 }
 
 // OpenChunk implements audit.Archive.

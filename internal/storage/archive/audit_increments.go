@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"fmt"
 	"slices"
 
 	"hubbard.example/ledgerkv/ledger"
@@ -66,7 +67,7 @@ func (s *AuditSource) readTail(names []ledger.ChunkName) ([]ledger.ChunkName, []
 		names, last = append(names, stored.Name), stored.Name.LastVersion
 	}
 	if increments = slices.DeleteFunc(increments, func(stored increment) bool { return stored.lastVersion <= last }); len(increments) == 0 {
-		return names, nil, nil
+		return names, nil, s.checkAttestedEnd(last)
 	}
 	genesis := s.Genesis
 	if genesis == nil {
@@ -76,6 +77,22 @@ func (s *AuditSource) readTail(names []ledger.ChunkName) ([]ledger.ChunkName, []
 	}
 	chunks, err := s.archive.assembleChunks(s.ctx, genesis, increments, max(last+1, genesis.GetFirstAvailableVersion()))
 	return names, chunks, err
+}
+
+// checkAttestedEnd fails with ErrDamaged if an attestation shows that a chunk after version last is missing.
+func (s *AuditSource) checkAttestedEnd(last ledger.Version) error {
+	objects, err := s.archive.bucket.ListObjects(s.ctx, s.archive.getName(attestationDirectory), s.archive.getAttestationStem(last+1), 1)
+	if err != nil || len(objects) == 0 {
+		return err
+	}
+	if _, isValid := s.archive.parseAttestationName(objects[0].Name); !isValid {
+		return nil
+	}
+	// An attestation follows its chunk, which may have appeared since the listing.
+	for _, err := range s.archive.IterateChunks(s.ctx, last+1) {
+		return err
+	}
+	return fmt.Errorf("%w: object %q attests a chunk after version %d, where the chunks end", ErrDamaged, objects[0].Name, last)
 }
 
 // findAssembledChunk returns nil unless the last listing built the chunk from increments.
