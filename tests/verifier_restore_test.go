@@ -80,7 +80,9 @@ func TestBothVerifiersCheckALedgerThatTheFirstReleaseRestored(t *testing.T) {
 	require.NoError(t, err)
 	restored := filepath.Join(extractRelease(t, content), "restored")
 	pair, directory := verifierPair{t, findPython(t), filepath.Join(restored, "config/trust.json")}, filepath.Join(restored, "node-1/ledger")
-	require.True(t, pair.verifyLedger("restored", directory).OK)
+	verified := pair.verifyLedger("restored", directory)
+	require.True(t, verified.OK)
+	require.Len(t, verified.Warnings, 1)
 	records := readAllRecords(t, directory)
 	genesis, err := ledger.ParseGenesis(records[0].Payload)
 	require.NoError(t, err)
@@ -90,4 +92,18 @@ func TestBothVerifiersCheckALedgerThatTheFirstReleaseRestored(t *testing.T) {
 	require.False(t, pair.runPython("ledger", writeLedger(t, genesis, records)).OK, "restored records are missing")
 	records[2].Principal = []byte("clerk")
 	require.False(t, pair.verifyLedger("principal of a restored record", writeLedger(t, genesis, records)).OK)
+}
+
+func TestPythonVerifierReadsChunksUnderRanges(t *testing.T) {
+	t.Parallel()
+	content, err := os.ReadFile("testdata/releases/0.1.0.zip")
+	require.NoError(t, err)
+	cluster := filepath.Join(extractRelease(t, content), "restored")
+	directory := filepath.Join(cluster, "node-1/ledger")
+	pair := verifierPair{t, findPython(t), filepath.Join(cluster, "config/trust.json")}
+	expected, name, ranged := pair.runPython("ledger", directory), readDirectoryNames(directory)[0], filepath.Join(directory, "ranges/0000000000/000/000")
+	require.True(t, expected.OK)
+	require.NoError(t, os.MkdirAll(ranged, 0o700))
+	require.NoError(t, os.Rename(filepath.Join(directory, name), filepath.Join(ranged, name)))
+	require.Equal(t, expected, pair.runPython("ledger", directory))
 }

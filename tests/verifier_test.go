@@ -32,6 +32,7 @@ type verdict struct {
 	AcceptedVersion  ledger.Version `json:"accepted_version"`
 	AcceptedCount    int            `json:"accepted_transaction_count"`
 	ExtendsKept      bool           `json:"extends_kept"`
+	Warnings         []string       `json:"warnings"`
 	Error            audit.Location `json:"error"`
 	Discarded        struct {
 		SignedCount   int `json:"signed_count"`

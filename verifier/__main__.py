@@ -19,6 +19,9 @@ from replay import Replay
 from trust import check_signers, verify_kept_checkpoint
 
 MAXIMUM_INPUT_SIZE = 16 << 20
+COPIED_STATE_WARNING = (
+    "not verified: that the copied values are the parent's; compare audit replay of both ledgers at the restored version"
+)
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -106,11 +109,14 @@ def run_command(arguments: argparse.Namespace, position: Position) -> JSONObject
     if signed_version and not arguments.allow_unsigned:
         accepted_version, accepted_count = signed_version, accepted_count - unsigned_count
         root = kept.root if kept and kept.tree_size == signed_version else replay.signed_tree.compute_root()
+    warnings: JSONObject = {}
+    if any(parent and not parent.genesis for parent in (genesis.parent, link)):
+        warnings["warnings"] = [COPIED_STATE_WARNING]
     discarded: JSONObject = {}
     if link:
         count = unsigned_kinds[max(link.version - signed_version, 0) :].count(Kind.TRANSACTION)
         discarded["discarded"] = {"signed_count": replay.discarded_count - count, "unsigned_count": count}
-    return discarded | {
+    return warnings | discarded | {
         "first_version": replay.first_version,
         "accepted_version": accepted_version,
         "accepted_transaction_count": accepted_count,

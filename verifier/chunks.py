@@ -76,6 +76,16 @@ class _ChunkLayout:
         return _FOOTER_MAGIC + index + append_crc(encode_u64(tree.size) + tree.compute_root())
 
 
+def _list_chunk_paths(directory: Path) -> list[Path]:
+    """Returns the entries in order of name, with the files under an archive's directory "ranges" in its place."""
+    ranges = directory / "ranges"
+    paths = list(directory.iterdir())
+    if ranges.is_dir():
+        paths.remove(ranges)
+        paths += (path for path in ranges.rglob("*") if not path.is_dir())
+    return sorted((path for path in paths if not _METADATA_PATTERN.fullmatch(path.name)), key=lambda path: path.name)
+
+
 class DirectoryVerifier:
     """Feeds the records of a directory to a Replay. After a CheckError, position is that of the failure."""
 
@@ -85,7 +95,7 @@ class DirectoryVerifier:
         self._previous_layout: _ChunkLayout | None = None
 
     def verify_directory(self, directory: Path) -> None:
-        paths = sorted(path for path in directory.iterdir() if not _METADATA_PATTERN.fullmatch(path.name))
+        paths = _list_chunk_paths(directory)
         for path in paths:
             self._position.file, self._position.offset = str(path), 0
             self._position.version = self._replay.tree.size + 1

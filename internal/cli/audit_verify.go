@@ -60,11 +60,12 @@ func newAuditVerifyCommand() *cobra.Command {
 					OK bool `json:"ok"`
 					*audit.VerifyResult
 					acceptedRecords
-				}{true, result, flags.getAcceptedRecords(result)})
+					Warnings []string `json:"warnings,omitempty"`
+				}{true, result, flags.getAcceptedRecords(result), listVerifyWarnings(options, result)})
 			}
 			printVerifyResult(stdout, result, flags.getAcceptedRecords(result))
-			if options.Child != nil && options.Child.Parent.Genesis == nil {
-				fmt.Fprintln(stdout, copiedStateWarning)
+			for _, warning := range listVerifyWarnings(options, result) {
+				fmt.Fprintln(stdout, warning)
 			}
 			return nil
 		},
@@ -199,11 +200,19 @@ func printVerifyResult(stdout io.Writer, result *audit.VerifyResult, accepted ac
 // copiedStateWarning concerns a ledger that release 0.1.0 restored, whose link to the parent's keys is the additive state digest.
 const copiedStateWarning = "not verified: that the copied values are the parent's; compare audit replay of both ledgers at the restored version"
 
+func listVerifyWarnings(options audit.VerifyOptions, result *audit.VerifyResult) []string {
+	for _, link := range []*ledger.Parent{result.Parent, options.Child.FindLink(options.Genesis.LedgerID)} {
+		if link != nil && link.Genesis == nil {
+			return []string{copiedStateWarning}
+		}
+	}
+	return nil
+}
+
 // printRestores describes the restore that created the ledger, and that of its child.
 func printRestores(stdout io.Writer, result *audit.VerifyResult) {
 	if parent := result.Parent; parent != nil && parent.Genesis == nil {
 		fmt.Fprintf(stdout, "starts with the %d keys of ledger %s at %s, without their history; verify that ledger with --child to check the link\n", parent.KeyCount, parent.LedgerID, parent.TransactionID)
-		fmt.Fprintln(stdout, copiedStateWarning)
 	} else if parent != nil {
 		fmt.Fprintf(stdout, "continues ledger %s after %s; verify that ledger with --child to see what followed there\n", parent.LedgerID, parent.TransactionID)
 		if parent.FirstVersion != 0 {
