@@ -137,6 +137,8 @@ type ArchiveStatus struct {
 	// LagSeconds is how long the oldest record that the archive lacks has been committed. Behind is set if that exceeds max_lag.
 	LagSeconds float64 `json:"lag_seconds"`
 	Behind     bool    `json:"behind"`
+	// Unreachable is set once the node has failed to read the location for longer than max_lag.
+	Unreachable bool `json:"unreachable,omitempty"`
 	// Failure is why archiving is being retried.
 	Failure string `json:"failure,omitempty"`
 	// Alarms describes the first of AlarmCount objects that differ or are missing.

@@ -3,7 +3,6 @@ package backup
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -81,16 +80,8 @@ func (c *copier) checkSnapshot(ctx context.Context, version ledger.Version) (isI
 	return err == nil, err
 }
 
-// checkSnapshotState compares the stored rows with the statement, as a restore does. Without a statement, it checks their state digest.
 func (c *copier) checkSnapshotState(ctx context.Context, stored archive.Snapshot) error {
-	actual, err := c.destination.HashSnapshot(ctx, stored, c.plan.Genesis)
-	if err != nil || stored.Statement == "" {
-		return err
-	}
-	if expected, err := stored.OpenStatement(c.verifier); err != nil || actual != expected {
-		return errors.Join(fmt.Errorf("%w: the files hold %s, and the voters signed %s", archive.ErrDamaged, actual, expected), err)
-	}
-	return nil
+	return c.destination.VerifySnapshotState(ctx, stored, c.plan.Genesis, c.verifier, nil)
 }
 
 // checkSnapshotFile reads each object once per run, and moves a damaged one away.

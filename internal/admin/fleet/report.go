@@ -178,13 +178,8 @@ func (r *ClusterReport) checkNode(node *NodeReport, maxLag ledger.Version) {
 		r.addProblem(HealthDegraded, "%s is unreachable: %s", name, node.Error)
 		return
 	}
-	if archive := node.Status.Archive; archive != nil && len(archive.Alarms) > 0 {
-		r.addProblem(HealthAlarm, "%s has %d archive alarms: %s", name, archive.AlarmCount, archive.Alarms[0])
-	} else if archive != nil && archive.Failure != "" {
-		r.addProblem(HealthDegraded, "%s cannot use its archive: %s", name, archive.Failure)
-	}
-	if archive := node.Status.Archive; archive != nil && archive.Behind {
-		r.addProblem(HealthDegraded, "%s finds its archive %.0f s behind", name, archive.LagSeconds)
+	if node.Status.Archive != nil {
+		r.checkArchive(name, node.Status.Archive)
 	}
 	for _, alarm := range node.Status.Alarms {
 		r.addProblem(HealthDegraded, "%s has an alarm: %s", name, alarm)
@@ -198,5 +193,26 @@ func (r *ClusterReport) checkNode(node *NodeReport, maxLag ledger.Version) {
 		r.addProblem(HealthDegraded, "%s lags by %d versions", name, node.Lag)
 	case node.Comparison == nil && node.NodeID != r.GetReferenceID() && r.RespondingCount > 1:
 		r.addProblem(HealthDegraded, "the ledger of %s was not compared", name)
+	}
+}
+
+// checkArchive counts an archive that is behind or unreachable as an alarm, unless another node has archived more.
+func (r *ClusterReport) checkArchive(name string, archive *client.ArchiveStatus) {
+	health := HealthDegraded
+	if (archive.Behind || archive.Unreachable) && !slices.ContainsFunc(r.Nodes, func(node NodeReport) bool {
+		if node.Status == nil || node.Status.Archive == nil {
+			return false
+		}
+		return node.Status.Archive.RestorableVersion > archive.RestorableVersion
+	}) {
+		health = HealthAlarm
+	}
+	if len(archive.Alarms) > 0 {
+		r.addProblem(HealthAlarm, "%s has %d archive alarms: %s", name, archive.AlarmCount, archive.Alarms[0])
+	} else if archive.Failure != "" || archive.Unreachable {
+		r.addProblem(health, "%s cannot use its archive: %s", name, cmp.Or(archive.Failure, "it is unreachable"))
+	}
+	if archive.Behind {
+		r.addProblem(health, "%s finds its archive %.0f s behind", name, archive.LagSeconds)
 	}
 }

@@ -134,6 +134,7 @@ func (s *archiveService) getStatus() *cluster.ArchiveStatus {
 		RestorableVersion: local.RestorableVersion,
 		LagSeconds:        local.Lag.Round(time.Millisecond).Seconds(),
 		Behind:            local.Lag > s.node.config.Archive.MaxLag,
+		Unreachable:       local.IsUnreachable,
 		Failure:           local.Failure,
 		AlarmCount:        len(local.Alarms),
 		Alarms:            local.Alarms[:min(len(local.Alarms), maxStatusAlarmCount)],

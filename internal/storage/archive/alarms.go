@@ -34,6 +34,10 @@ const (
 	alarmSnapshotMissing
 	// alarmSnapshotContent is a snapshot with a file that differs.
 	alarmSnapshotContent
+	// alarmSnapshotState is a snapshot whose files do not hold the signed state.
+	alarmSnapshotState
+	// alarmSnapshotRequired is an archive that lacks its first records, and has no usable snapshot after them.
+	alarmSnapshotRequired
 )
 
 // isAlarmCause distinguishes what is wrong with the content of the archive from a failure to reach it.

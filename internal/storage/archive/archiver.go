@@ -108,6 +108,8 @@ type Status struct {
 	RestorableVersion ledger.Version
 	// Lag is how long the oldest record after those has been committed.
 	Lag time.Duration
+	// IsUnreachable is set once the location has been unreadable for longer than Options.MaxLag.
+	IsUnreachable bool
 	// ScrubbedVersion of ScrubEndVersion is verified in the current pass; both are 0 between passes.
 	ScrubbedVersion, ScrubEndVersion ledger.Version
 	// ScrubAge is the time since this node's last complete pass or, before that, its first use of the location.
@@ -144,6 +146,8 @@ type Archiver struct {
 	// snapshotVersion is the newest archived snapshot. snapshotAt and scrubbedAt have monotonic readings.
 	snapshotVersion        ledger.Version
 	snapshotAt, scrubbedAt time.Time
+	// unreachableSince is zero unless the last checkLocation failed to read the location.
+	unreachableSince time.Time
 	// newestSnapshot has no files.
 	newestSnapshot Snapshot
 }
@@ -166,6 +170,7 @@ func (a *Archiver) GetStatus() Status {
 	status := Status{
 		ArchivedVersion: a.limitToAlarmsLocked(alarmConflict, a.progress.ArchivedVersion),
 		Lag:             a.lag.getLag(time.Now()),
+		IsUnreachable:   !a.unreachableSince.IsZero() && time.Since(a.unreachableSince) > a.options.MaxLag,
 		ScrubbedVersion: a.progress.Scrub.ChunkVersion,
 		ScrubEndVersion: a.progress.Scrub.EndVersion,
 		ScrubAge:        time.Since(a.scrubbedAt),
@@ -173,7 +178,7 @@ func (a *Archiver) GetStatus() Status {
 		SnapshotTime:    timing.ConvertToWall(a.snapshotAt, time.Now()),
 		Alarms:          slices.Sorted(maps.Values(a.alarms)),
 	}
-	if !a.lacksRecordsLocked() {
+	if !a.lacksRecordsLocked() && len(a.listAlarmsLocked(alarmSnapshotRequired)) == 0 {
 		status.RestorableVersion = a.limitToAlarmsLocked(alarmConflict, a.lag.getArchivedVersion())
 	}
 	if tasks := slices.Sorted(maps.Keys(a.failures)); len(tasks) > 0 {
@@ -237,6 +242,8 @@ func (a *Archiver) Run(ctx context.Context, replica Replica) {
 		"archive increments": newIncrementWriter(ctx, s).archiveNewRecords,
 		"delete increments":  newIncrementWriter(ctx, s).deleteSupersededIncrements,
 		"archive snapshot":   newSnapshotter(ctx, s).archiveSnapshotIfDue,
+		"require snapshot":   newSnapshotChecker(ctx, s).checkRequiredSnapshot,
+		"verify snapshot":    newSnapshotChecker(ctx, s).checkSnapshotState,
 	})
 }
 

@@ -45,10 +45,10 @@ func (a *Archiver) getFirstRequiredVersion() ledger.Version {
 func (i *inspector) isDue() bool {
 	pollCount := idleInspectionPolls
 	i.mutex.Lock()
-	hasAlarm, lacksRecords := len(i.alarms) > 0, i.lacksRecordsLocked()
+	hasAlarm, lacksRecords, isUnreachable := len(i.alarms) > 0, i.lacksRecordsLocked(), !i.unreachableSince.IsZero()
 	i.mutex.Unlock()
 	switch {
-	case !lacksRecords && !i.hasListedAll.Load():
+	case isUnreachable, !lacksRecords && !i.hasListedAll.Load():
 		return true
 	case hasAlarm || i.getRank() == 0 || i.Chunks.GetLastID().Version != i.inspectedVersion:
 		pollCount = alarmRetryPolls

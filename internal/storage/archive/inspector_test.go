@@ -208,3 +208,18 @@ func TestDamagedSnapshotIsReplacedWithoutWrites(t *testing.T) {
 		})
 	}
 }
+
+func TestDeletedLocationIsUnreachableAfterMaxLag(t *testing.T) {
+	c := newTestCluster(t, 4096, 600)
+	c.commitSnapshots(2)
+	node := c.nodes[0]
+	node.archiveAndPrune()
+	require.NoError(t, os.Rename(c.directory, c.directory+".moved"))
+	require.Error(t, node.runUntilIdle(newInspector(t.Context(), node.session).inspectIfDue))
+	require.False(t, node.GetStatus().IsUnreachable)
+	node.unreachableSince = node.unreachableSince.Add(-2 * testMaxLag)
+	require.True(t, node.GetStatus().IsUnreachable)
+	require.NoError(t, os.Rename(c.directory+".moved", c.directory))
+	node.inspectArchive()
+	require.False(t, node.GetStatus().IsUnreachable)
+}

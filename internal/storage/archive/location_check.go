@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -49,6 +50,9 @@ func (s *session) checkLocation(ctx context.Context) (end archiveEnd, err error)
 		}
 	}
 	_ = s.updateAlarm(alarmKey{kind: alarmLocation}, err)
+	if ctx.Err() == nil {
+		s.recordReachability(err == nil || isAlarmCause(err) || errors.Is(err, errNotCurrent))
+	}
 	if err == nil {
 		s.recordEnd(&end)
 	} else if isAlarmCause(err) {
@@ -56,6 +60,16 @@ func (s *session) checkLocation(ctx context.Context) (end archiveEnd, err error)
 		s.updateProgress(func(p *progress) { p.IsWhole, p.ListedVersion = false, 0 })
 	}
 	return end, err
+}
+
+func (a *Archiver) recordReachability(isReachable bool) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if isReachable {
+		a.unreachableSince = time.Time{}
+	} else if a.unreachableSince.IsZero() {
+		a.unreachableSince = time.Now()
+	}
 }
 
 func (s *session) recordEnd(end *archiveEnd) {

@@ -45,6 +45,8 @@ type scrubProgress struct {
 	// CompletedAt, in Unix seconds, ends the last pass or, unless HasCompleted, is the node's first use of the location.
 	CompletedAt  int64 `json:"completed_at"`
 	HasCompleted bool  `json:"has_completed"`
+	// NeedsStateCheck is set from the end of a pass until the newest snapshot has matched its statement.
+	NeedsStateCheck bool `json:"needs_state_check"`
 }
 
 func (a *Archiver) getProgressPath() string {

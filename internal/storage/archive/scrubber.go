@@ -74,7 +74,7 @@ func (s *scrubber) scrubNextObject(ctx context.Context) (hasMore bool, err error
 		s.hasListedFiles = false
 		s.updateProgress(func(p *progress) {
 			s.scrubbedAt = time.Now()
-			p.Scrub = scrubProgress{CompletedAt: s.scrubbedAt.Unix(), HasCompleted: true}
+			p.Scrub = scrubProgress{CompletedAt: s.scrubbedAt.Unix(), HasCompleted: true, NeedsStateCheck: true}
 		})
 	}
 	return true, err

@@ -20,16 +20,33 @@ const (
 	mountedSegmentCount = 64 * (readAheadSegments + 2)
 )
 
-// HashSnapshot reads the rows of stored from the bucket as a restore would, without
+// VerifySnapshotState compares the stored rows with the statement, as a restore does. Without a statement, it checks their state digest.
+func (a *Archive) VerifySnapshotState(ctx context.Context, stored Snapshot, genesis *ledger.Genesis, verifier *ledger.Verifier, throttle Throttle) error {
+	actual, err := a.hashSnapshot(ctx, stored, genesis, throttle)
+	if err != nil || stored.Statement == "" {
+		return err
+	}
+	if expected, err := stored.OpenStatement(verifier); err != nil || actual != expected {
+		return errors.Join(fmt.Errorf("%w: the snapshot's files hold %s, and the voters signed %s", ErrDamaged, actual, expected), err)
+	}
+	return nil
+}
+
+// hashSnapshot reads the rows of stored from the bucket as a restore would, without
 // local files. It fails with ErrDamaged if the files do not form that snapshot.
-func (a *Archive) HashSnapshot(ctx context.Context, stored Snapshot, genesis *ledger.Genesis) (statement ledger.StateStatement, err error) {
+func (a *Archive) hashSnapshot(ctx context.Context, stored Snapshot, genesis *ledger.Genesis, throttle Throttle) (statement ledger.StateStatement, err error) {
 	mounted, err := a.mountSnapshot(ctx, stored)
 	var reader *store.StateReader
 	if err == nil {
 		reader, err = store.OpenSnapshot(store.Options{FS: mounted, Genesis: genesis}, mountDirectory, stored.GetVersion())
 	}
 	if err == nil {
-		statement, err = reader.ComputeStatement(func(int) error { return ctx.Err() })
+		statement, err = reader.ComputeStatement(func(bytes int) error {
+			if throttle == nil {
+				return ctx.Err()
+			}
+			return throttle(bytes)
+		})
 		err = errors.Join(err, reader.Close())
 	}
 	if failure := mounted.requestFailure.Load(); failure != nil {

@@ -91,19 +91,19 @@ func (s *snapshotter) archiveSnapshotIfDue(ctx context.Context) (hasMore bool, e
 }
 
 func (s *snapshotter) isSnapshotDue(signedVersion ledger.Version) bool {
-	lacksSignature := s.lacksSignature()
+	isUnusable := s.lacksSignature() || s.lacksRequiredSnapshot() || s.precedesLostRecords()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.options.Genesis.GetLastSnapshotVersion(signedVersion) > s.snapshotVersion && (lacksSignature || time.Since(s.snapshotAt) >= s.options.SnapshotInterval)
+	return s.options.Genesis.GetLastSnapshotVersion(signedVersion) > s.snapshotVersion && (isUnusable || time.Since(s.snapshotAt) >= s.options.SnapshotInterval)
 }
 
 // needsSignatureNow reports whether the newest snapshot is unsigned, and a replay might not replace it.
 func (s *snapshotter) needsSignatureNow() bool {
-	return s.options.Genesis.Parent != nil && s.lacksSignature()
+	return (s.options.Genesis.Parent != nil || s.getMinSnapshotVersion() != 0) && s.lacksSignature()
 }
 
 func (s *snapshotter) listDamagedSnapshots() []ledger.Version {
-	return append(s.listAlarms(alarmSnapshotMissing), s.listAlarms(alarmSnapshotContent)...)
+	return slices.Concat(s.listAlarms(alarmSnapshotMissing), s.listAlarms(alarmSnapshotContent), s.listAlarms(alarmSnapshotState))
 }
 
 // needsReplacement reports whether the newest archived snapshot is damaged, or a newer one has disappeared.
@@ -125,7 +125,9 @@ func (s *snapshotter) deleteDamagedSnapshots(ctx context.Context, newest Snapsho
 }
 
 func (s *snapshotter) clearSnapshotAlarms(version ledger.Version) {
-	_, _ = s.updateAlarm(alarmKey{alarmSnapshotMissing, version}, nil), s.updateAlarm(alarmKey{alarmSnapshotContent, version}, nil)
+	for _, kind := range []alarmKind{alarmSnapshotMissing, alarmSnapshotContent, alarmSnapshotState} {
+		_ = s.updateAlarm(alarmKey{kind, version}, nil)
+	}
 }
 
 // readNewestSnapshot returns the zero Snapshot if there is none, and only the version of a damaged description.
@@ -197,7 +199,7 @@ func (s *snapshotter) isUploader(ctx context.Context, previous Snapshot) (bool, 
 		rank++
 	}
 	delayPerRank := min(lifetime, s.options.SnapshotInterval+s.getDelay(takeoverPolls))
-	if s.needsReplacement(previous) {
+	if s.needsReplacement(previous) || s.precedesLostRecords() {
 		delayPerRank = s.getDelay(takeoverPolls) // The other nodes may not know of the damage.
 	}
 	return time.Since(s.waitingSince) >= time.Duration(rank)*delayPerRank, nil
@@ -271,6 +273,9 @@ func (s *snapshotter) uploadSnapshot(ctx context.Context, previous Snapshot, sig
 }
 
 func (s *snapshotter) uploadFiles(ctx context.Context, previous Snapshot, staged *Snapshot) error {
+	if slices.Contains(s.listAlarms(alarmSnapshotState), previous.GetVersion()) {
+		previous.Files = nil // Its description may name other content than this node's.
+	}
 	upload := s.archive.NewSnapshotUpload(previous, staged.NodeID)
 	upload.ReuseThrottle = s.throttle
 	for index := range staged.Files {
