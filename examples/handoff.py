@@ -21,7 +21,7 @@ from pathlib import Path
 from typing import Any
 
 DEV_ENDPOINTS = [f"http://127.0.0.1:{port}" for port in range(7401, 7406)]
-RETRY_STATUSES = {408, 429, 500, 503, 504}
+RETRY_STATUSES = {408, 429, 500, 502, 503, 504}
 ATTEMPT_TIMEOUT_SECONDS = 5
 CALL_TIMEOUT_SECONDS = 30
 
@@ -50,8 +50,11 @@ class Client:
             if not all(endpoint.startswith("https://") for endpoint in self.endpoints):
                 raise ValueError(f"endpoints are {self.endpoints}, expected https with --credentials")
         self.endpoint_index = 0
-        # Without the suffix, a restarted process would get its predecessor's outcomes.
-        self.client_id = "gate-17." + secrets.token_hex(8)
+        # After a restore, the header keeps this process's requests out of the new ledger.
+        ledger_id = self.headers["Ledger-Id"] = self.send_request("GET", "/v1/status")["ledger_id"]
+        # Without the random part, a restarted process would get its predecessor's outcomes.
+        # A restored ledger requires its tag, which is the part from the @.
+        self.client_id = f"gate-17.{secrets.token_hex(8)}@{ledger_id[:8]}"
         self.request_number = 0
 
     def create_transaction(self, condition: dict[str, Any], write: dict[str, Any]) -> dict[str, Any]:

@@ -32,6 +32,8 @@ func TestExamplesHandOverExactlyOnce(t *testing.T) {
 	cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 3, UseTLS: true})
 	require.NoError(t, cluster.Nodes[0].Terminate(ctx))
 
+	restored, gate := startRestoredCluster(ctx, t)
+
 	runExample := func(t *testing.T, program string, arguments ...string) (verifiesReceipt bool) {
 		command := exec.CommandContext(ctx, program, arguments...)
 		command.Dir = directory
@@ -45,6 +47,7 @@ func TestExamplesHandOverExactlyOnce(t *testing.T) {
 	t.Run("go", func(t *testing.T) {
 		require.True(t, runExample(t, goExample, devArguments...))
 		require.True(t, runExample(t, goExample, "-credentials", cluster.AdminDirectory, "-trust", cluster.TrustPath))
+		require.True(t, runExample(t, goExample, "-credentials", gate, "-trust", restored.TrustPath))
 	})
 	t.Run("python", func(t *testing.T) {
 		if _, err := exec.LookPath("python3"); err != nil {
@@ -52,5 +55,6 @@ func TestExamplesHandOverExactlyOnce(t *testing.T) {
 		}
 		runExample(t, pythonExample, devArguments...)
 		runExample(t, pythonExample, "--credentials", cluster.AdminDirectory)
+		runExample(t, pythonExample, "--credentials", gate)
 	})
 }

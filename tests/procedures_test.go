@@ -1,6 +1,7 @@
 package tests
 
 import (
+	"context"
 	"crypto/tls"
 	"os"
 	"os/exec"
@@ -54,6 +55,7 @@ func TestClientAuthoritySurvivesEveryProcedure(t *testing.T) {
 
 	location := t.TempDir()
 	runCommand(c.ctx, t, listBackupArguments(c.Cluster, location)...)
+	require.Regexp(t, `Warning: .*"scanner".*--client-ca`, runCommand(c.ctx, t, listDryRunArguments(t, c.Cluster, "restore", location)...))
 	c.Cluster, _ = startChildCluster(c.ctx, t, c.Cluster, 1, "restore", location)
 	c.addNode(0)
 	c.requireVoters()
@@ -97,4 +99,25 @@ func TestMemberIsReplacedAfterAChangeOfAuthority(t *testing.T) {
 	c.addNode(3)
 	require.NoError(t, c.DiscardNode(c.GetNode(3)))
 	c.requireVoters()
+}
+
+// startRestoredCluster also returns the credentials directory of a principal that predates
+// the restore. Unlike the new admin, it needs the ledger's tag in its client IDs.
+func startRestoredCluster(ctx context.Context, t *testing.T) (*localcluster.Cluster, string) {
+	parent, location, gate := startCluster(ctx, t, localcluster.Options{NodeCount: 1, UseTLS: true}), t.TempDir(), t.TempDir()
+	token := runCommand(ctx, t, "principal", "add", "gate", "--grant=read,write", "--credentials", parent.AdminDirectory)
+	runCommand(ctx, t, listBackupArguments(parent, location)...)
+	restored, _ := startChildCluster(ctx, t, parent, 1, "restore", location)
+	require.NoError(t, exec.Command("cp", "-a", restored.AdminDirectory+"/.", gate).Run())
+	require.NoError(t, os.WriteFile(filepath.Join(gate, client.TokenFileName), []byte(token), 0o600))
+	return restored, gate
+}
+
+func TestBenchRunsOnARestoredCluster(t *testing.T) {
+	t.Parallel()
+	ctx := newContext(t)
+	_, gate := startRestoredCluster(ctx, t)
+	for _, flag := range []string{"--driver=plain", "--driver=client", "--workload=handoff-stream", "--dataset=yard"} {
+		runCommand(ctx, t, "bench", "--credentials", gate, "--duration=500ms", "--warmup=0s", "--terminals=2", "--keys=2000", "--rate=0", flag)
+	}
 }

@@ -132,6 +132,9 @@ func (t Target) createLedger(ctx context.Context, genesis *ledger.Genesis, load 
 	if err != nil {
 		return nil, err
 	}
+	if err := parent.warnOfCommonNames(); err != nil {
+		return nil, err
+	}
 	history := t.newHistoryCopier(ctx, genesis, parent, archiveConfig)
 	end := ledger.Checkpoint{Version: result.Parent.TransactionID.Version, Root: parent.root}
 	if loss, err := history.copyLocalChunks(ctx, filepath.Join(getStagedDataPath(directory), replica.LedgerDirectoryName), end, &result.Parent); err != nil {

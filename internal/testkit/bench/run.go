@@ -66,6 +66,13 @@ func runWithHistory(ctx context.Context, options Options, target Target) (*Resul
 	}
 	load := newGenerator(options, target.Driver)
 	defer load.closeConnections()
+	if finder, found := target.Driver.(clientTagFinder); found {
+		tag, err := finder.findClientTag(ctx, options.KeyPrefix)
+		if err != nil {
+			return nil, nil, fmt.Errorf("send the first transaction: %w", err)
+		}
+		load.history.clientIDPrefix += tag
+	}
 
 	result, err := prepareAndMeasureLoad(ctx, load, target)
 	if err != nil {
