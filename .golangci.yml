@@ -74,6 +74,7 @@ linters:
         public:
           files: ["**/audit/*.go", "**/client/*.go", "!$test"]
           deny:
+            - pkg: hubbard.example/ledgerkv/client$
             - pkg: hubbard.example/ledgerkv/internal/storage
             - pkg: hubbard.example/ledgerkv/internal/network
             - pkg: hubbard.example/ledgerkv/internal/replication
@@ -131,7 +132,7 @@ linters:
             - pkg: hubbard.example/ledgerkv/internal/storage
         engine:
           list-mode: lax
-          files: ["$all", "!**/internal/storage/store/**", "!**/internal/testkit/**", "!**/experiments/**", "!$test"]
+          files: ["$all", "!**/internal/storage/engine/**", "!**/internal/testkit/chaos/**", "!**/experiments/**", "!$test"]
           allow:
             - github.com/cockroachdb/pebble/v2/vfs
           deny:
