@@ -121,8 +121,7 @@ func TestForceRejoinNeedsTheRestoredData(t *testing.T) {
 	forEachNode(t, emptied, (*localcluster.Node).WipeDisk, (*localcluster.Node).Start)
 	for _, node := range emptied {
 		waitUntilRecovering(ctx, t, node, "run `ledgerkv restore` again")
-		runCommand(ctx, t, "force-rejoin", "--data-dir", node.DataDirectory, "--accept-data-loss")
-		waitUntil(ctx, t, "the node refuses", func() bool { return strings.Contains(readNodeLog(t, node), "refused to force a rejoin") })
+		require.Contains(t, runFailingCommand(ctx, t, 1, "force-rejoin", "--data-dir", node.DataDirectory, "--accept-data-loss"), "run `ledgerkv restore` again")
 	}
 
 	require.NoError(t, child.Nodes[2].Start())

@@ -66,8 +66,8 @@ func (n *Node) HandleReport(peerID ledger.NodeID, report rejoin.Report) {
 // reports that arrive soon, and drops a minimum vote position that the log has not reached.
 // Committed writes may be lost.
 func (n *Node) ForceRejoin() {
-	if n.lacksRestoredData() {
-		n.options.Logger.Error("refused to force a rejoin without the restored data; start a node that has it, or run `ledgerkv restore` again")
+	if n.LacksRestoredData() {
+		n.options.Logger.Error("refused to force a rejoin without the restored data")
 		return
 	}
 	n.options.Logger.Warn("rejoin forced by the operator")
@@ -78,8 +78,8 @@ func (n *Node) ForceRejoin() {
 	}
 }
 
-// lacksRestoredData reports whether a forced rejoin would let an empty log lead a restored ledger.
-func (n *Node) lacksRestoredData() bool {
+// LacksRestoredData reports whether a forced rejoin would let an empty log lead a restored ledger.
+func (n *Node) LacksRestoredData() bool {
 	position := n.lastPosition
 	if n.recoveryQuery != nil {
 		_, position = n.recoveryQuery.GetResult(n.getReport(0))

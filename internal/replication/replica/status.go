@@ -29,6 +29,8 @@ type Status struct {
 	// ClockOffset and LedgerTimeLead are those of consensus.Node.CompareClocks.
 	ClockOffset, LedgerTimeLead time.Duration
 	Rejoin                      cluster.RejoinState
+	// RefusesForcedRejoin is set if ForceRejoin would have no effect. Detail then says why.
+	RefusesForcedRejoin bool
 	// Detail is empty if the replica can serve, and otherwise says why not.
 	Detail string
 }
@@ -54,7 +56,7 @@ func (r *Replica) GetStatus() Status {
 	status.ClockOffset, status.LedgerTimeLead = r.consensus.CompareClocks(r.applied.Time)
 	switch {
 	case status.Role == cluster.RoleRecovering:
-		status.Detail = r.consensus.DescribeRecovery()
+		status.Detail, status.RefusesForcedRejoin = r.consensus.DescribeRecovery(), r.consensus.LacksRestoredData()
 	case status.LeaderID == 0:
 		status.Detail = "no leader is known"
 	case r.applied.Log.Term != status.Term:

@@ -30,8 +30,10 @@ func ForceRejoin(ctx context.Context, dataDirectory string) (err error) {
 	}
 	for ctx.Err() == nil {
 		time.Sleep(pollInterval / 10)
-		if _, err := os.Stat(path); errors.Is(err, os.ErrNotExist) {
+		if reason, err := os.ReadFile(path); errors.Is(err, os.ErrNotExist) {
 			return nil
+		} else if len(reason) > 0 {
+			return errors.Join(fmt.Errorf("the node refused the request: %s", reason), os.Remove(path))
 		}
 	}
 	return errors.Join(fmt.Errorf("no running node took the request in %s", dataDirectory), os.Remove(path))
@@ -52,6 +54,14 @@ func takeForceRejoinRequest(dataDirectory string) bool {
 		return false
 	}
 	return os.Remove(path) == nil && lockErr != nil
+}
+
+// refuseForceRejoinRequest writes reason into the request file, if there is one. After a failure, the request times out.
+func refuseForceRejoinRequest(dataDirectory, reason string) {
+	if file, err := os.OpenFile(filepath.Join(dataDirectory, forceRejoinFileName), os.O_WRONLY, 0); err == nil {
+		_, _ = file.WriteString(reason)
+		_ = file.Close()
+	}
 }
 
 // lockDirectory calls flock with operation. Closing the result releases the lock.

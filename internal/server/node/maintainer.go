@@ -67,7 +67,9 @@ func (n *Node) maintainReplica(ctx context.Context, current *instance) {
 		if err := cmp.Or(committed.GetDamage(), committed.GetWriteFailure()); err != nil {
 			current.stopWithError(err)
 		}
-		if takeForceRejoinRequest(n.options.DataDirectory) && current.getStatus().Role == cluster.RoleRecovering {
+		if status := current.getStatus(); status.RefusesForcedRejoin {
+			refuseForceRejoinRequest(n.options.DataDirectory, status.Detail)
+		} else if takeForceRejoinRequest(n.options.DataDirectory) && status.Role == cluster.RoleRecovering {
 			current.postAction(current.replica.ForceRejoin)
 		}
 	}

@@ -85,3 +85,26 @@ func TestDisksReturnToTheirFirstHosts(t *testing.T) {
 	}
 	requireWriteSurvives(t, c, id)
 }
+
+func TestDiskOfAQueryAbortedOnAnotherHostIsUnverified(t *testing.T) {
+	t.Parallel()
+	c := startLedCluster(t, Config{})
+	_, _, _, nodeD, nodeE := getFiveNodes(c)
+	secondPhase := c.DropMessages(To(nodeE), OfKind(cluster.ReportMessage), func(message *Message) bool {
+		report, _ := rejoin.DecodeReport(message.payload[1:])
+		return report.Incarnations[nodeE.ID] == 2
+	})
+	nodeE.KillProcess()
+	firstHost := nodeE.volatileDisk
+	nodeE.volatileDisk = memdisk.New()
+	nodeE.StartProcess()
+	c.RunUntil("node E has chosen an incarnation", secondPhase.HasMatched)
+	// Node E stores that number together with the registration of node D.
+	rejoinWithDisk(c, nodeD, nodeD.SaveDisk())
+
+	nodeE.KillProcess()
+	nodeE.volatileDisk = firstHost
+	nodeE.StartProcess()
+	require.Equal(t, cluster.RejoinWaiting, nodeE.GetStatus().Rejoin, "state on the first host")
+	c.CheckInvariants()
+}
