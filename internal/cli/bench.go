@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"strings"
 	"time"
@@ -65,6 +66,9 @@ func newBenchCommand() *cobra.Command {
 With --local, bench starts a fresh cluster, and also checks its ledger files.
 Otherwise it writes to the cluster at --endpoints, under a new prefix
 bench-ID/. Those keys and their ledger records remain.
+
+With --local and without --rate, handoffs run for 20s, and a machine with fewer
+than 20 cores gets a lower rate and fewer keys. The first line says which.
 
 --profile production changes these defaults: --tls, --keys 16000000,
 --distribution uniform, --duration 10m, --read-rate 2000, --read-terminals 200,
@@ -239,8 +243,12 @@ func (f *benchFlags) getProcessorCount() int {
 }
 
 func (f *benchFlags) runBench(command *cobra.Command) error {
+	size := f.fitToMachine(command.Flags(), runtime.GOMAXPROCS(0))
 	if err := f.completeOptions(command.Flags()); err != nil {
 		return usageError{err}
+	}
+	if size != "" {
+		command.PrintErrln(size)
 	}
 	if f.isLocal {
 		return f.runAndReport(command, f.runLocal)
