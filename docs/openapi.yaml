@@ -790,6 +790,26 @@ paths:
         "200": {$ref: "#/components/responses/Probe"}
         default: {$ref: "#/components/responses/Retryable"}
 
+  /v1/profiles/{kind}:
+    get:
+      operationId: getProfile
+      tags: [node]
+      summary: Record a profile of this node's process
+      description: It needs `admin` on every key. A node records one profile at a time.
+      parameters:
+        - {name: kind, in: path, required: true, schema: {type: string, enum: [cpu, heap, goroutine, trace]}}
+        - {name: seconds, in: query, description: "The duration of `cpu`, of `trace`, and of a process's first `heap`.", schema: {type: integer, minimum: 1, maximum: 60, default: 10}}
+      responses:
+        "200":
+          description: The input of `go tool pprof`, or of `go tool trace`.
+          content:
+            application/octet-stream:
+              schema: {type: string, format: binary}
+        "400": {$ref: "#/components/responses/InvalidRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/PermissionDenied"}
+        default: {$ref: "#/components/responses/Retryable"}
+
   /metrics:
     get:
       operationId: getMetrics

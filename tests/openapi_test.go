@@ -232,6 +232,12 @@ func checkBackupOperations(c apiChecker) {
 	c.checkCall(apiCall{request: fmt.Sprintf("GET /v1/backup/statements/%d.%d", plan.Snapshot.NodeID, plan.Snapshot.Manifest.LogIndex)})
 	c.checkCall(apiCall{request: "GET /v1/backup/statements/1", status: 400, code: "invalid_request", violatesSchema: true})
 	c.checkCall(apiCall{request: "GET /v1/backup/records?from=2"})
+	for _, kind := range []string{"cpu", "heap", "goroutine", "trace"} {
+		c.checkCall(apiCall{request: "GET /v1/profiles/" + kind + "?seconds=1"})
+	}
+	for _, invalid := range []string{"threads", "cpu?seconds=0", "cpu?seconds=61"} {
+		c.checkCall(apiCall{request: "GET /v1/profiles/" + invalid, status: 400, code: "invalid_request", violatesSchema: true})
+	}
 	c.checkCall(apiCall{request: "PUT /v1/backup/completions/2"})
 	c.checkCall(apiCall{request: "PUT /v1/backup/completions/0", status: 400, code: "invalid_request", violatesSchema: true})
 	c.checkCall(apiCall{request: "GET /v1/status"})

@@ -8,6 +8,7 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"strings"
 )
 
 const (
@@ -28,8 +29,10 @@ func TuneServer(heapBudgetBytes int64) {
 		g.busyProcessorCount = runtime.GOMAXPROCS(0)
 	}
 	g.applyMode()
-	// Nothing reads a heap profile, whose table takes 1.4 MB.
-	runtime.MemProfileRate = 0
+	// The table of a heap profile takes 1.4 MB, so sampling starts with the first request for one.
+	if !strings.Contains(os.Getenv("GODEBUG"), "memprofilerate=") {
+		runtime.MemProfileRate = 0
+	}
 	go GrowDescriptorTable()
 	adviseHugePages(heapBudgetBytes)
 	g.classifier.last = takeCPUSample()

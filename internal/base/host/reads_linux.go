@@ -29,8 +29,10 @@ type yieldingFile struct {
 func (f *yieldingFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	// On a miss in the page cache, this starts the read and returns.
 	if count, err := unix.Preadv2(f.descriptor, [][]byte{buffer}, offset, unix.RWF_NOWAIT); err == nil && count == len(buffer) {
+		PageCacheHitCount.Add(1)
 		return count, nil
 	}
+	PageCacheMissCount.Add(1)
 	runtime.Gosched()
 	return f.File.ReadAt(buffer, offset)
 }

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"hubbard.example/ledgerkv/internal/base/stage"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 )
 
@@ -31,6 +32,9 @@ const (
 // Forwarder holds a node's unanswered submissions. It belongs to the loop.
 // The caller bounds their total cost.
 type Forwarder struct {
+	// Timer may be nil.
+	Timer stage.Timer
+
 	reservedClients reservedClientPool
 	nextSubmission  uint64
 	submissions     map[uint64]*Submission
@@ -45,6 +49,8 @@ type Forwarder struct {
 	// addedRequests have arrived since the last send, and are due at sendAt.
 	addedRequests int
 	sendAt        time.Time
+	// unsentSince is a time of Timer.
+	unsentSince time.Time
 
 	// abandoned holds the numbers of the submissions that ended unanswered after they were sent.
 	abandoned []uint64
@@ -84,9 +90,18 @@ func (f *Forwarder) ResubmitAll() {
 
 // SendRequests passes the unsent requests to send, one message per call.
 func (f *Forwarder) SendRequests(now time.Time, send func([]Request)) {
-	if f.firstUnsent == nil || f.isSendDeferred(now) {
+	if f.firstUnsent == nil {
+		f.unsentSince = time.Time{}
 		return
 	}
+	if f.unsentSince.IsZero() {
+		f.unsentSince = f.Timer.StartStep()
+	}
+	if f.isSendDeferred(now) {
+		return
+	}
+	f.Timer.FinishStep(stage.StepForward, f.unsentSince)
+	f.unsentSince = time.Time{}
 	requests := make([]Request, 0, min(f.addedRequests, f.heldRequests))
 	f.addedRequests, f.sendAt = 0, now.Add(maxSendInterval)
 	messageBytes := 0
@@ -98,6 +113,7 @@ func (f *Forwarder) SendRequests(now time.Time, send func([]Request)) {
 		messageBytes += submission.sizeBytes
 		// The leader evaluates a message when it has read all of its keys, so a bulk submission shares none.
 		if f.firstUnsent == nil || messageBytes >= maxMessageBytes || submission.cost.IsBulk() || f.firstUnsent.Value.(*Submission).cost.IsBulk() {
+			submission.sentAt = f.Timer.StartStep()
 			send(requests)
 			requests, messageBytes = nil, 0
 		}
@@ -118,6 +134,7 @@ func (f *Forwarder) HandleReplies(replies []Reply) {
 		submission.results[index] = reply.Result
 		if submission.unansweredCount--; submission.unansweredCount == 0 {
 			f.removeSubmission(submission)
+			f.Timer.FinishStep(stage.StepRoundTrip, submission.sentAt)
 			submission.onComplete()
 		}
 	}

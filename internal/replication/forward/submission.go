@@ -27,6 +27,8 @@ type Submission struct {
 	// resendAt is zero until the first send.
 	resendAt       time.Time
 	resendInterval time.Duration
+	// sentAt is a time of Forwarder.Timer. Only the last submission of a message has it.
+	sentAt time.Time
 }
 
 // NewSubmission copies requests; any goroutine may call it. The loop fills

@@ -62,7 +62,9 @@ type applyResult struct {
 }
 
 func (r *Replica) scheduleApply(entries []*raftpb.Entry) {
+	startedAt := r.options.Timer.StartStep()
 	r.options.Scheduler.Schedule(stage.Apply, func() stage.Event {
+		defer r.options.Timer.FinishStep(stage.StepApply, startedAt)
 		result := &applyResult{}
 		// After a failure, the tasks that were already queued change nothing.
 		for _, entry := range entries {

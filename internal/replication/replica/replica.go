@@ -34,7 +34,7 @@ type Options struct {
 	Signer *ledger.Signer
 	// Store also names the file system, the data directory and the genesis record.
 	Store store.Options
-	// WAL is completed with the file system and the directory.
+	// WAL is completed with the file system, the directory and the Timer.
 	WAL               wal.Options
 	WALRetentionBytes int64
 	// BatchInterval is that of sequencer.Options.
@@ -57,6 +57,7 @@ type Options struct {
 	// MinVersion must be the one that Network passes to the peers.
 	MinVersion cluster.MinClusterVersion
 	Scheduler  stage.Scheduler
+	Timer      stage.Timer
 	// Random must be unpredictable, and seeded differently at each start.
 	Random *rand.Rand
 	Logger *slog.Logger
@@ -115,6 +116,7 @@ type leaderTerm struct {
 // Open recovers a replica from its data directory. Errors that the caller can
 // repair are *consensus.BehindError, store.ErrDamaged and ledger.ErrCorrupt; RunRound returns them too.
 func Open(options Options, now time.Time) (_ *Replica, err error) {
+	options.WAL.Timer = options.Timer
 	r := &Replica{
 		options:         options,
 		nodeID:          options.Signer.GetNodeID(),
@@ -125,6 +127,7 @@ func Open(options Options, now time.Time) (_ *Replica, err error) {
 		leaderlessSince: now,
 		replies:         map[ledger.NodeID][]forward.Reply{},
 	}
+	r.forwarder.Timer = options.Timer
 	defer func() {
 		if err != nil {
 			err = errors.Join(err, r.Close(err))
@@ -155,6 +158,7 @@ func Open(options Options, now time.Time) (_ *Replica, err error) {
 		Genesis:         r.genesis,
 		Committed:       r.store,
 		Scheduler:       options.Scheduler,
+		Timer:           options.Timer,
 		Propose:         r.consensus.Propose,
 		ProposeHandover: r.proposeHandover,
 		Reply:           r.queueReply,

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"hubbard.example/ledgerkv/internal/base/stage"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/replication/forward"
 	"hubbard.example/ledgerkv/ledger"
@@ -40,6 +41,7 @@ func (s *Sequencer) evaluateNextRequest(builder *batchBuilder) {
 	attempt.requests = attempt.requests[removedCount:]
 	state.readyRequestCount -= removedCount
 	if len(job.requests) == 0 {
+		s.options.Timer.FinishStep(stage.StepBatching, attempt.readyAt)
 		popFront(ready)
 		state.unpinKeys(attempt)
 		attempt.finished, attempt.requests, attempt.job = true, nil, nil

@@ -3,6 +3,7 @@ package sequencer
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -33,6 +34,8 @@ type prefetch struct {
 	finished           bool
 	// pinned is nil unless batches that the reads may have missed were evicted.
 	pinned *pinnedKeys
+	// startedAt and readyAt are times of Options.Timer.
+	startedAt, readyAt time.Time
 }
 
 // preparedRequest is a request with everything that evaluation needs from the
@@ -78,6 +81,7 @@ func (s *Sequencer) startPrefetch(job *job) {
 	state := s.speculation
 	attempt := &prefetch{job: job, fence: s.fence, readIndex: state.appliedIndex, requests: make([]preparedRequest, len(job.requests))}
 	systemVersion := state.lastSystemWrite.version
+	attempt.startedAt = s.options.Timer.StartStep()
 	state.started = append(state.started, attempt)
 	taskRequests := max(minTaskRequests, (len(job.requests)+maxJobTasks-1)/maxJobTasks)
 	for start := 0; start < len(job.requests); start += taskRequests {
@@ -108,6 +112,8 @@ func (s *Sequencer) completePrefetchTask(attempt *prefetch) {
 	ready := &s.speculation.ready[attempt.job.priority]
 	*ready = append(*ready, attempt)
 	s.speculation.readyRequestCount += len(attempt.requests)
+	s.options.Timer.FinishStep(stage.StepPrefetch, attempt.startedAt)
+	attempt.readyAt = s.options.Timer.StartStep()
 }
 
 // prepareRequests runs on the Prefetch stage.

@@ -78,6 +78,7 @@ type Options struct {
 	Genesis   *ledger.Genesis
 	Committed CommittedState
 	Scheduler stage.Scheduler
+	Timer     stage.Timer
 	// BatchInterval is the minimum time between small batches. It adds latency, so
 	// it is 0 by default. On a host whose nodes together saturate the CPU or the
 	// disk, it raises the total rate; see journal/34-fleet.md.
@@ -229,6 +230,7 @@ func (s *Sequencer) Advance(now time.Time, wallTime ledger.Timestamp, appliedInd
 // proposeBatch evaluates ready requests until the batch is full, and proposes it.
 func (s *Sequencer) proposeBatch(now time.Time, wallTime ledger.Timestamp) error {
 	state := s.speculation
+	startedAt := s.options.Timer.StartStep()
 	builder := state.startBatch(s.options.Genesis, s.fence.Term, wallTime)
 	for state.selectReadyQueue() != nil && !builder.isFull() && state.advanceCost < maxAdvanceCost {
 		s.evaluateNextRequest(builder)
@@ -246,6 +248,8 @@ func (s *Sequencer) proposeBatch(now time.Time, wallTime ledger.Timestamp) error
 		return fmt.Errorf("propose batch with term=%d first_version=%d: %w", s.fence.Term, builder.batch.FirstVersion, err)
 	}
 	state.addProposedBatch(builder.pending, index, len(payload), now)
+	s.options.Timer.FinishStep(stage.StepEvaluation, startedAt)
+	builder.pending.proposedAt = s.options.Timer.StartStep()
 	// An ID is disclosed only now. A dropped proposal's versions are reused.
 	for _, waiter := range builder.acceptWaiters {
 		s.options.Reply(waiter.origin, waiter.reply)
@@ -261,6 +265,7 @@ func (s *Sequencer) ReleaseCommittedBatches(commitIndex cluster.LogIndex) {
 	state := s.speculation
 	for len(state.uncommitted) > 0 && state.uncommitted[0].index <= commitIndex {
 		batch := popFront(&state.uncommitted)
+		s.options.Timer.FinishStep(stage.StepReplication, batch.proposedAt)
 		for _, waiter := range batch.waiters {
 			s.options.Reply(waiter.origin, waiter.reply)
 		}

@@ -92,6 +92,8 @@ type pendingBatch struct {
 	keys        []string
 	requests    []requestKey
 	waiters     []waiter
+	// proposedAt is a time of Options.Timer.
+	proposedAt time.Time
 }
 
 type waiter struct {

@@ -71,7 +71,7 @@ func TestEveryRouteRefusesMissingAndInsufficientCredentials(t *testing.T) {
 		} else if route.method != http.MethodGet && route.pattern != "/v1/reads" {
 			require.Contains(t, []access.Rights{access.Write, access.Admin}, route.operation.Rights, route.pattern)
 		}
-		if strings.HasPrefix(route.pattern, "/v1/principals") {
+		if strings.HasPrefix(route.pattern, "/v1/principals") || strings.HasPrefix(route.pattern, "/v1/profiles") {
 			require.Equal(t, access.Admin, route.operation.Rights, route.pattern)
 		}
 		if strings.Contains(route.pattern, "{key}") || slices.Contains(route.parameters, parameterPrefix) || body != "" {

@@ -18,7 +18,7 @@ func (s *Server) handleBackupPlan(e *exchange) *service.Error {
 }
 
 func (s *Server) handleBackupFile(e *exchange) *service.Error {
-	return e.writeBackupPage(s.service.ReadBackupFile(e.call, string(e.argument), e.query.offsetBytes))
+	return e.writeBinary(s.service.ReadBackupFile(e.call, string(e.argument), e.query.offsetBytes))
 }
 
 func (s *Server) handleBackupStatement(e *exchange) *service.Error {
@@ -30,7 +30,7 @@ func (s *Server) handleBackupStatement(e *exchange) *service.Error {
 }
 
 func (s *Server) handleBackupRecords(e *exchange) *service.Error {
-	return e.writeBackupPage(s.service.ReadBackupFrames(e.call, e.query.fromVersion))
+	return e.writeBinary(s.service.ReadBackupFrames(e.call, e.query.fromVersion))
 }
 
 func (s *Server) handleBackupCompletion(e *exchange) *service.Error {
@@ -45,7 +45,7 @@ func (s *Server) handleBackupCompletion(e *exchange) *service.Error {
 	return s.writeJSON(e, status)
 }
 
-func (e *exchange) writeBackupPage(page []byte, failure *service.Error) *service.Error {
+func (e *exchange) writeBinary(page []byte, failure *service.Error) *service.Error {
 	if failure != nil {
 		return failure
 	}

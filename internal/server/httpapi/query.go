@@ -38,9 +38,10 @@ type query struct {
 	startAfter   []byte
 	limit        int
 	// boundID is as_of, before or after; no route accepts two of them.
-	boundID     *ledger.TransactionID
-	fromVersion ledger.Version
-	offsetBytes int64
+	boundID         *ledger.TransactionID
+	fromVersion     ledger.Version
+	offsetBytes     int64
+	profileDuration time.Duration
 	// rootVersion is 0 for the committed version.
 	hasRootAt   bool
 	rootVersion ledger.Version
@@ -116,6 +117,8 @@ func (q *query) setParameter(name string, encodedValue []byte) *service.Error {
 		q.fromVersion, failure = parseTreeSize(value)
 	case parameterOffset:
 		q.offsetBytes, failure = parseOffset(value)
+	case parameterSeconds:
+		q.profileDuration, failure = parseProfileDuration(value)
 	case parameterLimit:
 		q.limit, failure = parseLimit(value)
 	}

@@ -27,6 +27,7 @@ type archiveService struct {
 	// stopping ends the reads of pruned chunks when the node begins to stop, so that draining does not wait for them.
 	stopping         context.Context
 	transferredBytes *prometheus.CounterVec
+	traffic          fileCounters
 }
 
 func newArchiveService(stopping context.Context, n *Node) (*archiveService, error) {
@@ -41,6 +42,8 @@ func newArchiveService(stopping context.Context, n *Node) (*archiveService, erro
 	s := &archiveService{node: n, stopping: stopping, transferredBytes: prometheus.NewCounterVec(prometheus.CounterOpts{
 		Namespace: "ledgerkv", Name: "archive_processed_bytes_total", Help: "Bytes read, uploaded or downloaded for the archive, by kind.",
 	}, []string{"kind"})}
+	counting := newCountingBucket(bucket)
+	bucket, s.traffic = counting, counting.fileCounters
 	limiters := map[archive.Transfer]*rate.Limiter{
 		archive.TransferChunk:     newLimiter(settings.TransferBytesPerSecond),
 		archive.TransferIncrement: newLimiter(settings.TransferBytesPerSecond),
@@ -150,7 +153,7 @@ func (s *archiveService) listCollectors() []prometheus.Collector {
 	if s == nil {
 		return nil
 	}
-	collectors := []prometheus.Collector{s.transferredBytes}
+	collectors := []prometheus.Collector{s.transferredBytes, s.traffic.readBytes, s.traffic.writtenBytes}
 	addGauge := func(name, help string, getValue func(*cluster.ArchiveStatus) float64) {
 		collectors = append(collectors, prometheus.NewGaugeFunc(prometheus.GaugeOpts{Namespace: "ledgerkv", Subsystem: "archive", Name: name, Help: help},
 			func() float64 { return getValue(s.getStatus()) }))

@@ -82,7 +82,7 @@ func (n *Node) runReplica(ctx context.Context) error {
 	current := &instance{events: stage.NewMailbox[stage.Event](), requests: stage.NewMailbox[stage.Event]()}
 	current.runner = stage.StartRunner(current.events.Post)
 	options := n.getReplicaOptions()
-	options.Scheduler = current.runner
+	options.Scheduler, options.Timer = current.runner, n.commitMetrics.recordStep
 	var err error
 	current.replica, err = replica.Open(options, time.Now())
 	if err != nil {

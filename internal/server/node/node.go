@@ -16,6 +16,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"hubbard.example/ledgerkv/internal/base/host"
 	"hubbard.example/ledgerkv/internal/base/trash"
 	"hubbard.example/ledgerkv/internal/network/transport"
@@ -49,19 +51,21 @@ type Options struct {
 
 // Node is a running server.
 type Node struct {
-	options    Options
-	config     *config.Config
-	logger     *slog.Logger
-	fileSystem vfs.FS
-	directory  *dataDirectory
-	transport  *transport.Transport
-	repairs    *repairState
-	ledger     *ledgerService
-	admission  *admission.Controller
-	security   security
-	members    memberState
-	archive    *archiveService
-	backups    *backupService
+	options       Options
+	config        *config.Config
+	logger        *slog.Logger
+	fileSystem    vfs.FS
+	fileMetrics   []prometheus.Collector
+	commitMetrics *commitMetrics
+	directory     *dataDirectory
+	transport     *transport.Transport
+	repairs       *repairState
+	ledger        *ledgerService
+	admission     *admission.Controller
+	security      security
+	members       memberState
+	archive       *archiveService
+	backups       *backupService
 	// probes holds the rejoin probes that arrive while no replica is open.
 	probes chan peerProbe
 
@@ -73,7 +77,9 @@ type Node struct {
 
 // Run serves until ctx ends, then hands over leadership, drains and returns nil.
 func Run(ctx context.Context, options Options) (err error) {
-	n := &Node{options: options, config: options.Config, logger: options.Logger, fileSystem: host.NewFileSystem(), repairs: newRepairState()}
+	fileSystem := newCountingFileSystem(host.NewFileSystem(), options.DataDirectory)
+	n := &Node{options: options, config: options.Config, logger: options.Logger, fileSystem: fileSystem, repairs: newRepairState()}
+	n.fileMetrics, n.commitMetrics = fileSystem.collectors, newCommitMetrics()
 	if n.admission, err = n.newAdmissionController(); err != nil {
 		return err
 	}

@@ -45,5 +45,6 @@ var (
 	OperationManagePrincipals = &Operation{Scope: ScopeAnyPrefix, Rights: access.Admin}
 	OperationChangeCluster    = &Operation{Scope: ScopeAllKeys, Rights: access.Admin, needsCurrentPrincipal: true}
 	OperationRejoin           = &Operation{Scope: ScopeAllKeys, Rights: access.Admin, needsCurrentPrincipal: true, worksWithoutLeader: true}
+	OperationProfileNode      = &Operation{Scope: ScopeAllKeys, Rights: access.Admin}
 	OperationBackUp           = &Operation{Scope: ScopeAllKeys, Rights: access.Audit | access.Admin}
 )

@@ -3,6 +3,7 @@ package wal
 import (
 	"fmt"
 
+	"hubbard.example/ledgerkv/internal/base/stage"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 )
 
@@ -12,6 +13,7 @@ const maxRetainedBufferBytes = 4 << 20
 // Append persists updates atomically, with one write and one fdatasync. Invalid
 // updates are refused without effect. After an I/O error every write fails.
 func (l *Log) Append(updates []Update) (Sequence, error) {
+	defer l.options.Timer.FinishStep(stage.StepWALSync, l.options.Timer.StartStep())
 	group, payload, err := encodeGroup(l.groupBuffer, updates)
 	if err != nil {
 		return 0, fmt.Errorf("append to write-ahead log: %w", err)

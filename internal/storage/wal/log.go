@@ -25,6 +25,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"hubbard.example/ledgerkv/internal/base/stage"
 )
 
 const (
@@ -56,6 +58,8 @@ type Options struct {
 	// Segments double in size from MinSegmentBytes (960 KiB by default) to
 	// MaxSegmentBytes (16 MiB) as the log grows. Both are rounded up to 4 KiB.
 	MinSegmentBytes, MaxSegmentBytes int64
+	// Timer may be nil.
+	Timer stage.Timer
 }
 
 func (o Options) applyDefaults() (Options, error) {

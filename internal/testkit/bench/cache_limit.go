@@ -24,9 +24,10 @@ const (
 type CacheResult struct {
 	// StateBytes is the live keys and values or, if JSON values make it smaller, the store after the load.
 	StateBytes int64 `json:"state_bytes"`
-	// LimitBytes applies to the capacity of the block cache and the page cache together.
+	// LimitBytes applies to the page cache and the store's own together: its
+	// indexes and filters or, in release 0.1.0, the capacity of its block cache.
 	LimitBytes         int64 `json:"limit_bytes"`
-	BlockCacheBytes    int64 `json:"block_cache_bytes"`
+	StoreCacheBytes    int64 `json:"store_cache_bytes"`
 	MeanPageCacheBytes int64 `json:"mean_page_cache_bytes"`
 	PeakPageCacheBytes int64 `json:"peak_page_cache_bytes"`
 }
@@ -48,13 +49,22 @@ func (l *cacheLimiter) setStateSize(stateBytes int64) {
 	defer l.mutex.Unlock()
 	l.result.StateBytes = stateBytes
 	limitBytes := int64(l.fraction * float64(stateBytes))
-	switch minBytes := l.result.BlockCacheBytes + minPageCacheBytes; {
+	switch minBytes := l.result.StoreCacheBytes + minPageCacheBytes; {
 	case l.fraction == 0 || l.err != nil:
 	case limitBytes < minBytes:
-		l.err = fmt.Errorf("%.2f of a state of %d MB is %d MB, and the block cache and the least page cache take %d MB; raise --keys, or set --cache-fraction 0",
+		l.err = fmt.Errorf("%.2f of a state of %d MB is %d MB, and the store's cache and the least page cache take %d MB; raise --keys, or set --cache-fraction 0",
 			l.fraction, stateBytes/1e6, limitBytes/1e6, minBytes/1e6)
 	default:
 		l.result.LimitBytes = limitBytes
+	}
+}
+
+// followStoreCache replaces the capacity of the store's cache with its use, if the nodes report that.
+func (l *cacheLimiter) followStoreCache(gauges metricValues) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if residentBytes, found := gauges["ledgerkv_store_resident_index_bytes"]; found {
+		l.result.StoreCacheBytes = int64(residentBytes)
 	}
 }
 
@@ -62,7 +72,7 @@ func (l *cacheLimiter) setStateSize(stateBytes int64) {
 func (l *cacheLimiter) limitGroup(ctx context.Context, group *localcluster.MemoryGroup) {
 	for timing.SleepContext(ctx, cacheLimitInterval) {
 		if current, _ := l.getResult(); current.LimitBytes > 0 {
-			l.addSample(group.LimitPageCache(current.LimitBytes - current.BlockCacheBytes - cacheMarginBytes))
+			l.addSample(group.LimitPageCache(current.LimitBytes - current.StoreCacheBytes - cacheMarginBytes))
 		}
 	}
 }
@@ -76,7 +86,7 @@ func (l *cacheLimiter) addSample(cacheBytes int64, err error) {
 	}
 	l.sampleCount, l.sumBytes = l.sampleCount+1, l.sumBytes+cacheBytes
 	l.result.MeanPageCacheBytes, l.result.PeakPageCacheBytes = l.sumBytes/l.sampleCount, max(l.result.PeakPageCacheBytes, cacheBytes)
-	if cacheBytes+l.result.BlockCacheBytes > l.result.LimitBytes {
+	if cacheBytes+l.result.StoreCacheBytes > l.result.LimitBytes {
 		l.excessCount++
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"sync"
 	"time"
@@ -47,6 +48,11 @@ type production struct {
 
 // runProduction is runOnFreshCluster with each node in a memory cgroup, where that is possible.
 func runProduction(ctx context.Context, options Options, local LocalOptions) (result *Result, err error) {
+	if directory := local.Production.CPUProfileDirectory; directory != "" {
+		if err := os.MkdirAll(directory, 0o750); err != nil {
+			return nil, fmt.Errorf("--cpu-profile: %w", err)
+		}
+	}
 	archive := &local.Cluster.Archive
 	archive.LocalRetention = cmp.Or(archive.LocalRetention, productionRetention)
 	if archive.Location == "" {
@@ -71,13 +77,14 @@ func runProductionOnCluster(ctx context.Context, options Options, target Target,
 	}
 	p := &production{
 		ProductionOptions: *local.Production, local: local, cluster: cluster, genesis: settings.Genesis, load: newGenerator(options, target.Driver),
-		limiter:   &cacheLimiter{fraction: local.Production.CacheFraction, err: local.cgroupErr, result: CacheResult{BlockCacheBytes: settings.GetCacheBytes()}},
+		limiter:   &cacheLimiter{fraction: local.Production.CacheFraction, err: local.cgroupErr, result: CacheResult{StoreCacheBytes: settings.GetCacheBytes()}},
 		metrics:   newMetricsTracker(cluster.GetClientOptions()),
 		observers: &observers{cluster: cluster.GetClientOptions(), watcherCount: local.WatcherCount, historyRate: local.HistoryRate},
 		result:    ProductionResult{Options: *local.Production, MemoryBudgetBytes: settings.MemoryBudgetBytes},
 	}
 	defer p.load.closeConnections()
 
+	p.sampleNodes(ctx, newMetricsTracker(cluster.GetClientOptions()))
 	p.limiter.setStateSize(p.load.history.keys.estimateInitialBytes())
 	if _, err := p.limiter.getResult(); err != nil {
 		printProgress(local.Progress, "the run will be invalid, because the caches cannot be limited: %v", err)
@@ -111,6 +118,13 @@ func runProductionOnCluster(ctx context.Context, options Options, target Target,
 	return result, nil
 }
 
+// sampleNodes also keeps the cache limit current.
+func (p *production) sampleNodes(ctx context.Context, tracker *metricsTracker) metricValues {
+	gauges := tracker.sampleNodes(ctx)
+	p.limiter.followStoreCache(gauges)
+	return gauges
+}
+
 func (p *production) sampleBeforeFault(chooseFault Fault) Fault {
 	if chooseFault == nil {
 		return nil
@@ -137,7 +151,7 @@ func (p *production) markInvalid(format string, arguments ...any) {
 func (p *production) runPhase(ctx context.Context, measured *phase) error {
 	p.result.writes = measured.writes
 	group, ctx := errgroup.WithContext(ctx)
-	for _, run := range []func(context.Context, *phase) error{p.writeDocuments, p.readReceipts, p.scanContinuously, p.sampleWindow} {
+	for _, run := range []func(context.Context, *phase) error{p.writeDocuments, p.readReceipts, p.scanContinuously, p.sampleWindow, p.saveCPUProfiles} {
 		group.Go(func() error { return run(ctx, measured) })
 	}
 	return group.Wait()
@@ -148,7 +162,7 @@ func (p *production) sampleWindow(ctx context.Context, measured *phase) (err err
 	p.limiter.resetSamples()
 	first := p.cluster.GetDiskTraffic()
 	for due := p.load.options.Warmup; sleepUntil(ctx, measured.startTime.Add(due)); due = min(due+metricsInterval, measured.endTime) {
-		p.gauges = append(p.gauges, p.metrics.sampleNodes(ctx))
+		p.gauges = append(p.gauges, p.sampleNodes(ctx, p.metrics))
 		if due == measured.endTime {
 			break
 		}

@@ -2,8 +2,13 @@ package bench
 
 import (
 	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strconv"
 	"strings"
 
+	"hubbard.example/ledgerkv/internal/base/stage"
 	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 )
 
@@ -14,6 +19,61 @@ type Costs struct {
 	Read    []SourceBytes `json:"read"`
 	// Kernel counts the nodes' processes, and their device, which other processes may share.
 	Kernel []SourceBytes `json:"kernel"`
+	// Tasks counts what the scrub and the archiver processed. Their reads of the ledger and of tables may also be part of Read.
+	Tasks []SourceBytes `json:"tasks"`
+	// Lookups is nil if the nodes do not count them.
+	Lookups *LookupCosts `json:"lookups,omitempty"`
+	Stages  []StageTime  `json:"stages"`
+}
+
+// LookupCosts describes the stores' random reads. The counts are per handoff, for all nodes together.
+type LookupCosts struct {
+	BlockCount       float64 `json:"blocks"`
+	DiskReadCount    float64 `json:"disk_reads"`
+	PageCacheHitRate float64 `json:"page_cache_hit_rate"`
+}
+
+// StageTime is the time in one stage of a commit, per message, batch or sync.
+type StageTime struct {
+	Stage string       `json:"stage"`
+	Count uint64       `json:"count"`
+	Mean  Milliseconds `json:"mean_ms"`
+	// P99 and P999 are interpolated within a bucket of the nodes' histogram, and at most its last bound.
+	P99  Milliseconds `json:"p99_ms"`
+	P999 Milliseconds `json:"p99_9_ms"`
+}
+
+const (
+	stageMetric     = "ledgerkv_commit_stage_seconds"
+	bucketSeparator = "<="
+)
+
+// computeStageTime has a Count of 0 if the nodes measured no such step.
+func computeStageTime(increases metricValues, step stage.Step) StageTime {
+	series := fmt.Sprintf("%s{stage=%s}", stageMetric, step)
+	counts := map[float64]float64{}
+	for name, count := range increases {
+		if text, found := strings.CutPrefix(name, series+bucketSeparator); found {
+			bound, _ := strconv.ParseFloat(text, 64) // scrapeMetrics formatted it.
+			counts[bound] = count
+		}
+	}
+	totalCount := counts[math.Inf(1)]
+	if totalCount == 0 {
+		return StageTime{}
+	}
+	delete(counts, math.Inf(1))
+	getQuantile := func(quantile float64) Milliseconds {
+		rank, lower := quantile*totalCount, 0.0
+		for _, upper := range slices.Sorted(maps.Keys(counts)) {
+			if counts[upper] >= rank {
+				return Milliseconds(1e3 * (lower + (upper-lower)*(rank-counts[lower])/(counts[upper]-counts[lower])))
+			}
+			lower = upper
+		}
+		return Milliseconds(1e3 * lower)
+	}
+	return StageTime{Stage: step.String(), Count: uint64(totalCount), Mean: Milliseconds(1e3 * increases[series] / totalCount), P99: getQuantile(0.99), P999: getQuantile(0.999)}
 }
 
 // SourceBytes is the traffic of one source.
@@ -26,19 +86,26 @@ type sourceMetric struct{ source, name string }
 
 var (
 	writeSources = []sourceMetric{
+		{"WAL", "ledgerkv_wal_written_bytes_total"},
+		{"ledger", "ledgerkv_ledger_written_bytes_total"},
 		{"delta", "ledgerkv_store_flush_bytes_total"},
 		{"compaction", "ledgerkv_store_compaction_bytes_total"},
+		{"archive", "ledgerkv_archive_written_bytes_total"},
 		{"catch-up", "ledgerkv_catch_up_received_bytes_total"},
 	}
 	readSources = []sourceMetric{
 		{"lookup", "ledgerkv_store_read_bytes_total{source=lookup}"},
 		{"scan", "ledgerkv_store_read_bytes_total{source=scan}"},
 		{"compaction", "ledgerkv_store_read_bytes_total{source=compaction}"},
+		{"WAL", "ledgerkv_wal_read_bytes_total"},
+		{"ledger", "ledgerkv_ledger_read_bytes_total"},
+		{"archive", "ledgerkv_archive_read_bytes_total"},
 	}
 )
 
-// computeCosts divides by unitCount, the handoffs times the replicas. It also names what the nodes do not export.
-func computeCosts(increases metricValues, traffic localcluster.DiskTraffic, unitCount float64) (costs Costs, missing []string) {
+// computeCosts also names what the nodes do not export.
+func computeCosts(increases metricValues, traffic localcluster.DiskTraffic, handoffCount float64, nodeCount int) (costs Costs, missing []string) {
+	unitCount := handoffCount * float64(nodeCount)
 	listSources := func(metrics []sourceMetric, kind string) (sources []SourceBytes) {
 		for _, metric := range metrics {
 			if increase, found := increases[metric.name]; found {
@@ -53,6 +120,25 @@ func computeCosts(increases metricValues, traffic localcluster.DiskTraffic, unit
 	costs.Kernel = []SourceBytes{
 		{"nodes dirtied", float64(traffic.NodeWriteBytes) / unitCount}, {"nodes read", float64(traffic.NodeReadBytes) / unitCount},
 		{"device wrote", float64(traffic.DeviceWriteBytes) / unitCount}, {"device read", float64(traffic.DeviceReadBytes) / unitCount},
+	}
+	costs.Tasks = []SourceBytes{
+		{"scrub", increases["ledgerkv_scrub_bytes_total"] / unitCount}, {"archive", increases["ledgerkv_archive_processed_bytes_total"] / unitCount},
+	}
+	if hitCount, found := increases["ledgerkv_page_cache_hits_total"]; found {
+		missCount := increases["ledgerkv_page_cache_misses_total"]
+		costs.Lookups = &LookupCosts{
+			BlockCount: increases["ledgerkv_store_seeks_total"] / handoffCount, DiskReadCount: missCount / handoffCount, PageCacheHitRate: hitCount / max(hitCount+missCount, 1),
+		}
+	} else {
+		missing = append(missing, "cache hits")
+	}
+	for step := range stage.StepCount {
+		if measured := computeStageTime(increases, step); measured.Count > 0 {
+			costs.Stages = append(costs.Stages, measured)
+		}
+	}
+	if costs.Stages == nil {
+		missing = append(missing, "commit stages")
 	}
 	return costs, missing
 }
@@ -74,8 +160,16 @@ func (c Costs) getSummary() (rows []SummaryRow) {
 	}
 	addSources("written", c.Written)
 	addSources("read", c.Read)
+	addSources("processed", c.Tasks)
 	if text, _ := formatSources(c.Kernel); text != "" {
 		rows = append(rows, SummaryRow{"kernel", "bytes per handoff and replica: " + text})
+	}
+	if lookups := c.Lookups; lookups != nil {
+		rows = append(rows, SummaryRow{"lookups", fmt.Sprintf("%.2f blocks and %.2f disk reads per handoff; page cache hit rate %.0f%%",
+			lookups.BlockCount, lookups.DiskReadCount, 100*lookups.PageCacheHitRate)})
+	}
+	for _, measured := range c.Stages {
+		rows = append(rows, SummaryRow{"stage", fmt.Sprintf("%-11s mean %.2f  p99 %.2f  p99.9 %.2f ms; %d times", measured.Stage, measured.Mean, measured.P99, measured.P999, measured.Count)})
 	}
 	return rows
 }

@@ -85,7 +85,7 @@ func (p *production) completeResult(result *Result) {
 	}
 	if result.Writes != nil && result.Writes.SuccessPerSecond > 0 {
 		var missing []string
-		figures.Costs, missing = computeCosts(p.metrics.increases, figures.diskTraffic, result.Writes.SuccessPerSecond*duration.Seconds()*float64(len(p.cluster.Nodes)))
+		figures.Costs, missing = computeCosts(p.metrics.increases, figures.diskTraffic, result.Writes.SuccessPerSecond*duration.Seconds(), len(p.cluster.Nodes))
 		if len(missing) > 0 {
 			p.addNote("the nodes have no metrics of %s", strings.Join(missing, ", "))
 		}
@@ -124,8 +124,8 @@ func (r *ProductionResult) getSummary() (rows []SummaryRow) {
 	addRow("start", "%s, after %.1f s", r.Options.Start, r.StartDuration/1e3)
 	addRow("state", "%d live keys at the end; %d MB per node; %.1f GB of disk with the archive", r.LiveKeyCount, r.Cache.StateBytes/1e6, float64(r.DiskBytes)/1e9)
 	if cache := r.Cache; cache.LimitBytes > 0 {
-		addRow("cached", "limit %d MB per node: block cache %d MB, page cache mean %d MB, peak %d MB",
-			cache.LimitBytes/1e6, cache.BlockCacheBytes/1e6, cache.MeanPageCacheBytes/1e6, cache.PeakPageCacheBytes/1e6)
+		addRow("cached", "limit %d MB per node: store %d MB, page cache mean %d MB, peak %d MB",
+			cache.LimitBytes/1e6, cache.StoreCacheBytes/1e6, cache.MeanPageCacheBytes/1e6, cache.PeakPageCacheBytes/1e6)
 	} else {
 		addRow("cached", "no limit")
 	}

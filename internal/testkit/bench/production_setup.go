@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	principalConcurrency = 64
+	// A cluster commits one change of a principal at a time, so more requests would only wait.
+	principalConcurrency = 4
 	// The debt is stable once the means of two consecutive series of settleSampleCount samples differ by at most settleTolerance.
 	settleSampleCount = 10
 	settleTolerance   = 0.1
@@ -39,10 +40,10 @@ func (p *production) prepareCluster(ctx context.Context) error {
 	if err := load.loadDataset(ctx, p.local.Progress); err != nil {
 		return err
 	}
+	gauges := p.sampleNodes(ctx, newMetricsTracker(p.cluster.GetClientOptions()))
 	if load.options.Values == ValuesJSON {
 		// A store may compress these values, and then caches them compressed.
-		storeBytes := int64(newMetricsTracker(p.cluster.GetClientOptions()).sampleNodes(ctx)[storeSizeMetric])
-		p.limiter.setStateSize(min(load.history.keys.estimateInitialBytes(), storeBytes))
+		p.limiter.setStateSize(min(load.history.keys.estimateInitialBytes(), int64(gauges[storeSizeMetric])))
 	}
 	if p.Start == StartCold {
 		if err := p.restartCold(ctx); err != nil {
@@ -70,7 +71,12 @@ func (p *production) createPrincipals(ctx context.Context, count int) ([]string,
 		return nil, nil
 	}
 	startTime := time.Now()
-	admin, err := client.New(p.cluster.GetClientOptions())
+	leader, err := p.cluster.WaitForLeader(ctx)
+	if err != nil {
+		return nil, err
+	}
+	// Changes through two nodes would conflict, as a hedged request does.
+	admin, err := client.New(leader.GetClientOptions())
 	if err != nil {
 		return nil, err
 	}
@@ -145,7 +151,7 @@ func (p *production) runUntilSettled(ctx context.Context) error {
 	group.Go(func() error { return runTerminals(groupContext, p.load.loadTerminals, settling, (*terminal).runPhase) })
 	var debts []float64
 	for !isDebtStable(debts) && timing.SleepContext(groupContext, metricsInterval) {
-		gauges := metrics.sampleNodes(groupContext)
+		gauges := p.sampleNodes(groupContext, metrics)
 		debt, found := gauges[debtMetric]
 		if !found {
 			debt = gauges[sublevelsMetric] // Release 0.1.0 has no other measure.
@@ -156,6 +162,8 @@ func (p *production) runUntilSettled(ctx context.Context) error {
 		}
 	}
 	settling.earlyEndTime.Store(int64(settling.getElapsed() + settleEndDelay))
+	timing.SleepContext(groupContext, settleEndDelay)
+	settling.earlyEndTime.Store(1) // A terminal that is behind drops its backlog.
 	err := errors.Join(group.Wait(), context.Cause(ctx))
 	for _, t := range p.load.loadTerminals {
 		t.arrivals.uniformTime = 0

@@ -21,7 +21,8 @@ const (
 )
 
 // metricValues holds the sum of each counter's or gauge's series under its name,
-// and the sum of those with one value of a label under NAME{LABEL=VALUE}.
+// and the sum of those with one value of a label under NAME{LABEL=VALUE}. A series of
+// stageMetric has its sum there, and each bucket after bucketSeparator and its upper bound.
 type metricValues map[string]float64
 
 func scrapeMetrics(ctx context.Context, credentials client.Options, endpoint string) (metricValues, error) {
@@ -47,7 +48,14 @@ func scrapeMetrics(ctx context.Context, credentials client.Options, endpoint str
 			value := metric.GetCounter().GetValue() + metric.GetGauge().GetValue()
 			values[name] += value
 			for _, label := range metric.GetLabel() {
-				values[name+"{"+label.GetName()+"="+label.GetValue()+"}"] += value
+				series := name + "{" + label.GetName() + "=" + label.GetValue() + "}"
+				values[series] += value
+				if name == stageMetric {
+					values[series] += metric.GetHistogram().GetSampleSum()
+					for _, bucket := range metric.GetHistogram().GetBucket() {
+						values[fmt.Sprint(series, bucketSeparator, bucket.GetUpperBound())] = float64(bucket.GetCumulativeCount())
+					}
+				}
 			}
 		}
 	}

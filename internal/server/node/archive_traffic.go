@@ -1,0 +1,45 @@
+package node
+
+import (
+	"context"
+	"io"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"hubbard.example/ledgerkv/internal/storage/objectstore"
+)
+
+// countingBucket counts the traffic between a node and its archive.
+type countingBucket struct {
+	objectstore.Bucket
+	fileCounters
+}
+
+func newCountingBucket(bucket objectstore.Bucket) countingBucket {
+	return countingBucket{bucket, fileCounters{
+		readBytes:    prometheus.NewCounter(prometheus.CounterOpts{Name: "ledgerkv_archive_read_bytes_total", Help: "Bytes read from the archive."}),
+		writtenBytes: prometheus.NewCounter(prometheus.CounterOpts{Name: "ledgerkv_archive_written_bytes_total", Help: "Bytes of the objects that this node created."}),
+	}}
+}
+
+func (b countingBucket) CreateObject(ctx context.Context, name string, content io.Reader, digest objectstore.Digest) error {
+	err := b.Bucket.CreateObject(ctx, name, content, digest)
+	if err == nil {
+		b.writtenBytes.Add(float64(digest.SizeBytes))
+	}
+	return err
+}
+
+func (b countingBucket) ReadObject(ctx context.Context, name string, offset, lengthBytes int64, output io.Writer) error {
+	return b.Bucket.ReadObject(ctx, name, offset, lengthBytes, countingWriter{output, b.readBytes})
+}
+
+type countingWriter struct {
+	output  io.Writer
+	counter prometheus.Counter
+}
+
+func (w countingWriter) Write(data []byte) (int, error) {
+	w.counter.Add(float64(len(data)))
+	return w.output.Write(data)
+}

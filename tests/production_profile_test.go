@@ -1,0 +1,45 @@
+package tests
+
+import (
+	"bytes"
+	"encoding/json"
+	"os"
+	"os/exec"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/internal/base/stage"
+	"hubbard.example/ledgerkv/internal/testkit/bench"
+)
+
+// It is not parallel: its short window must contain commits.
+func TestProductionProfileRunsEveryCheck(t *testing.T) {
+	var stderr bytes.Buffer
+	profileDirectory := t.TempDir()
+	command := exec.CommandContext(newContext(t), binaryPath, "bench", "--local", "--profile=production", "--json", "--data-dir", t.TempDir(),
+		"--nodes=3", "--terminals=10", "--read-terminals=4", "--rate=200", "--read-rate=50", "--keys=1000", "--scan-rate=2000", "--watchers=10", "--history-rate=20",
+		"--receipt-rate=20", "--start=loaded", "--duration=3s", "--drain-timeout=2m", "--chunk-size=64KiB", "--snapshot-interval=100", "--local-retention=0",
+		"--cache-fraction=0", "--cpu-profile", profileDirectory)
+	command.Stderr = &stderr
+	output, err := command.Output()
+	var result bench.Result
+	require.NoError(t, json.Unmarshal(output, &result), "%s", &stderr)
+	// A loaded machine makes the generator lag, which invalidates the figures and not the checks.
+	require.Equal(t, err != nil, result.CheckProfile() != nil, "%s", &stderr)
+	require.Equal(t, []string{
+		"answers", "final state", "ledger records", "equal replicas", "audit", "principals", "watch events", "history pages", "receipts", "scans at one version",
+	}, result.Checks)
+	require.Equal(t, 1001, result.Production.LiveKeyCount)
+
+	costs := result.Production.Costs
+	require.Len(t, costs.Stages, int(stage.StepCount))
+	for _, name := range []string{"WAL", "ledger"} {
+		source := costs.Written[slices.IndexFunc(costs.Written, func(source bench.SourceBytes) bool { return source.Source == name })]
+		require.Greater(t, source.Bytes, 2*128.0, name)
+	}
+	profiles, err := os.ReadDir(profileDirectory)
+	require.NoError(t, err)
+	require.Len(t, profiles, 3)
+}
