@@ -186,6 +186,11 @@ func (f *benchFlags) completeOptions(flags *pflag.FlagSet) (err error) {
 	if f.dataset != "" {
 		f.options.UsesDataset, f.options.KeyPrefix = true, f.dataset+"/"
 	}
+	if archive := &f.local.Cluster.Archive; f.local.Production != nil && archive.Location == "" {
+		// The run creates its archive later. Until then, any directory lets the other settings be validated.
+		archive.Location = os.TempDir()
+		defer func() { archive.Location = "" }()
+	}
 	if err := errors.Join(completeClusterOptions(&f.local.Cluster, f.chunkSize), checkReportPath(f.reportPath)); err != nil {
 		return err
 	}
