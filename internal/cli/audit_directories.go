@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"hubbard.example/ledgerkv/internal/replication/replica"
 	"hubbard.example/ledgerkv/internal/storage/archive"
+	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -50,7 +50,7 @@ func explainEnclosingDirectory(directory string) error {
 			return nil
 		}
 		path := filepath.Join(directory, entry.Name())
-		if entry.Name() == replica.LedgerDirectoryName {
+		if entry.Name() == datadir.LedgerDirectoryName {
 			explanation = fmt.Errorf("LEDGER_DIR %q holds no chunk; its ledger directory is %q", directory, path)
 		} else if archive.IsLedgerDirectory(path) {
 			explanation = fmt.Errorf("LEDGER_DIR %q is an archive or a backup; name it with --archive", directory)

@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"hubbard.example/ledgerkv/internal/admin/backup"
 	"hubbard.example/ledgerkv/internal/admin/provision"
 	"hubbard.example/ledgerkv/internal/server/config"
+	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -111,7 +111,7 @@ func runInit(flags initFlags, stdout io.Writer) error {
 func printStartCommands(stdout io.Writer, directory string, options provision.ClusterOptions) {
 	fmt.Fprintln(stdout, "Copy each node directory to its host, then start the nodes. The first start waits for all of them.")
 	for _, member := range options.Members {
-		dataDirectory := filepath.Join(config.GetNodeDirectory(directory, member.ID), backup.DataDirectoryName)
+		dataDirectory := filepath.Join(config.GetNodeDirectory(directory, member.ID), datadir.DefaultName)
 		fmt.Fprintf(stdout, "  ledgerkv serve --config %s --data-dir %s\n",
 			quoteShellWord(config.GetConfigPath(directory, member.ID)), quoteShellWord(dataDirectory))
 	}

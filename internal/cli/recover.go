@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"hubbard.example/ledgerkv/internal/admin/backup"
-	"hubbard.example/ledgerkv/internal/replication/replica"
+	"hubbard.example/ledgerkv/internal/storage/datadir"
 )
 
 func newRecoverCommand() *cobra.Command {
@@ -70,7 +70,7 @@ func printRecoverResult(stdout io.Writer, target backup.Target, result *backup.R
 	}
 	if !target.DryRun {
 		fmt.Fprintf(stdout, "Keep %s for the auditors: it is the old ledger through that record.\n",
-			quoteShellWord(filepath.Join(target.OutputDirectory, backup.ParentDirectoryName, replica.LedgerDirectoryName)))
+			quoteShellWord(filepath.Join(target.OutputDirectory, backup.ParentDirectoryName, datadir.LedgerDirectoryName)))
 	}
 	printNewLedger(stdout, target, result.NewLedger)
 }

@@ -14,10 +14,9 @@ import (
 	"hubbard.example/ledgerkv/internal/model/access"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/replication/rejoin"
-	"hubbard.example/ledgerkv/internal/replication/replica"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
+	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/storage/snapshot"
-	"hubbard.example/ledgerkv/internal/storage/store"
 	"hubbard.example/ledgerkv/internal/storage/wal"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -41,16 +40,16 @@ func (s ledgerStarter) writeDataDirectory(directory string, changes []PrincipalC
 			return err
 		}
 	}
-	if s.chunks, err = chunkstore.Open(vfs.Default, filepath.Join(directory, replica.LedgerDirectoryName), s.genesis); err != nil {
+	if s.chunks, err = chunkstore.Open(vfs.Default, filepath.Join(directory, datadir.LedgerDirectoryName), s.genesis); err != nil {
 		return err
 	}
 	if err := s.writeFirstTerm(changes); err != nil {
 		return err
 	}
-	if err := errors.Join(writeLog(filepath.Join(directory, replica.WALDirectoryName), s.store.GetPosition().Log), s.close()); err != nil {
+	if err := errors.Join(writeLog(filepath.Join(directory, datadir.WALDirectoryName), s.store.GetPosition().Log), s.close()); err != nil {
 		return err
 	}
-	for _, name := range []string{store.DatabaseDirectoryName, store.SnapshotsDirectoryName} {
+	for _, name := range []string{datadir.StoreDirectoryName, datadir.SnapshotsDirectoryName} {
 		if err := os.Rename(filepath.Join(s.store.GetDataDirectory(), name), filepath.Join(directory, name)); err != nil {
 			return err
 		}

@@ -14,8 +14,8 @@ import (
 
 	"hubbard.example/ledgerkv/internal/model/access"
 	"hubbard.example/ledgerkv/internal/model/transaction"
-	"hubbard.example/ledgerkv/internal/replication/replica"
 	"hubbard.example/ledgerkv/internal/storage/archive"
+	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/storage/wal"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -93,7 +93,7 @@ func TestRevocationInAReplacedLogEntryStaysInForce(t *testing.T) {
 	current.frames = append(current.frames, replacement.AppendFrame(nil))
 
 	outdated := common.writeSurvivor(common.buildChunks(damageVersions()))
-	log, _, err := wal.Open(wal.Options{FS: vfs.Default, Directory: filepath.Join(outdated, replica.WALDirectoryName)})
+	log, _, err := wal.Open(wal.Options{FS: vfs.Default, Directory: filepath.Join(outdated, datadir.WALDirectoryName)})
 	require.NoError(t, err)
 	batch := transaction.Batch{BatchHeader: transaction.BatchHeader{Term: 2, FirstVersion: version, RecordCount: 1, Time: 1}, Frames: replaced.frames[version-1]}
 	_, err = log.Append([]wal.Update{{Entries: []*raftpb.Entry{{Term: new(uint64(2)), Index: new(uint64(2)), Data: batch.Encode()}}}})

@@ -13,8 +13,8 @@ import (
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
-	"hubbard.example/ledgerkv/internal/replication/replica"
 	"hubbard.example/ledgerkv/internal/storage/archive"
+	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -86,9 +86,9 @@ func Recover(ctx context.Context, options RecoverOptions) (_ *RecoverResult, err
 		if err := r.loadNewestState(ctx, directory); err != nil {
 			return err
 		}
-		parent.ledgerDirectories = []string{filepath.Join(directory, ParentDirectoryName, replica.LedgerDirectoryName)}
+		parent.ledgerDirectories = []string{filepath.Join(directory, ParentDirectoryName, datadir.LedgerDirectoryName)}
 		for _, survivor := range r.Directories {
-			parent.ledgerDirectories = append(parent.ledgerDirectories, filepath.Join(survivor, replica.LedgerDirectoryName))
+			parent.ledgerDirectories = append(parent.ledgerDirectories, filepath.Join(survivor, datadir.LedgerDirectoryName))
 		}
 		return r.assessLoss()
 	})
@@ -212,7 +212,7 @@ func (r *recovery) loadThrough(ctx context.Context, directory string, last ledge
 			return nil, err
 		}
 		previous, previousErr := merged, err
-		if merged, err = mergeLedger(ctx, r.copies, filepath.Join(parentDirectory, replica.LedgerDirectoryName), r.findFirstVersion(), last); err != nil {
+		if merged, err = mergeLedger(ctx, r.copies, filepath.Join(parentDirectory, datadir.LedgerDirectoryName), r.findFirstVersion(), last); err != nil {
 			return nil, err
 		} else if merged.lastID.IsZero() || r.candidates[0].LastID.IsZero() {
 			return nil, fmt.Errorf("no survivor has a readable record of ledger %s", r.Genesis.LedgerID)

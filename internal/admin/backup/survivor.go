@@ -3,7 +3,6 @@ package backup
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -13,7 +12,7 @@ import (
 	"syscall"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
-	"hubbard.example/ledgerkv/internal/replication/replica"
+	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/storage/wal"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -55,24 +54,17 @@ func openSurvivor(ctx context.Context, directory, logDirectory string, genesis *
 		return s, identityErr
 	}
 	// A missing log opens as an empty one, which counts as a lost disk.
-	if err := ignoreNotExist(cloneDirectory(filepath.Join(directory, replica.WALDirectoryName), logDirectory, func(string) bool { return false })); err != nil {
+	if err := ignoreNotExist(cloneDirectory(filepath.Join(directory, datadir.WALDirectoryName), logDirectory, func(string) bool { return false })); err != nil {
 		return s, err
 	}
 	if identityErr != nil {
-		s.Damage = "its " + replica.IdentityFileName + " is damaged, so its node ID is unknown"
+		s.Damage = "its " + datadir.IdentityFileName + " is damaged, so its node ID is unknown"
 	}
 	return s, s.readLog(logDirectory)
 }
 
 func (s *Survivor) readIdentity(genesis *ledger.Genesis) error {
-	var identity struct {
-		LedgerID string        `json:"ledger_id"`
-		NodeID   ledger.NodeID `json:"node_id"`
-	}
-	content, err := os.ReadFile(filepath.Join(s.Directory, replica.IdentityFileName))
-	if err == nil {
-		err = json.Unmarshal(content, &identity)
-	}
+	identity, err := datadir.ReadIdentity(s.Directory)
 	if err != nil {
 		return fmt.Errorf("expected a node's data directory: %w", err)
 	}
@@ -84,7 +76,7 @@ func (s *Survivor) readIdentity(genesis *ledger.Genesis) error {
 
 // checkStopped queries the lock of a node, since taking it would write to the file.
 func checkStopped(directory string) error {
-	file, err := os.Open(filepath.Join(directory, replica.LockFileName))
+	file, err := os.Open(filepath.Join(directory, datadir.LockFileName))
 	if err != nil {
 		return ignoreNotExist(err)
 	}
@@ -97,7 +89,7 @@ func checkStopped(directory string) error {
 
 // readLedger lists the chunks, and finds the last readable record.
 func (s *Survivor) readLedger(ctx context.Context, genesis *ledger.Genesis) (err error) {
-	if s.chunks, err = listFileCopies(filepath.Join(s.Directory, replica.LedgerDirectoryName)); err != nil {
+	if s.chunks, err = listFileCopies(filepath.Join(s.Directory, datadir.LedgerDirectoryName)); err != nil {
 		return err
 	}
 	own := ledgerCopies{genesis: genesis, copies: s.chunks}

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/storage/snapshot"
 	"hubbard.example/ledgerkv/internal/storage/store"
 	"hubbard.example/ledgerkv/ledger"
@@ -16,7 +17,7 @@ import (
 
 // rebuildStore opens the newest flush point through version last to which the survivor's intact snapshot files lead.
 func (s *Survivor) rebuildStore(options store.Options, last ledger.Version) (_ *store.Store, err error) {
-	source := snapshot.NewDirectory(vfs.Default, filepath.Join(s.Directory, store.SnapshotsDirectoryName))
+	source := snapshot.NewDirectory(vfs.Default, filepath.Join(s.Directory, datadir.SnapshotsDirectoryName))
 	contents, err := source.ListContents()
 	if ignoreNotExist(err) != nil {
 		return nil, err
@@ -32,7 +33,7 @@ func (s *Survivor) rebuildStore(options store.Options, last ledger.Version) (_ *
 		basePaths = append(basePaths, source.GetPath(snapshot.FormatBaseName(baseIndex)))
 	}
 	// A compaction may have rewritten the damaged table of a base, so the store itself comes first.
-	for _, path := range slices.Insert(basePaths, 0, filepath.Join(s.Directory, store.DatabaseDirectoryName)) {
+	for _, path := range slices.Insert(basePaths, 0, filepath.Join(s.Directory, datadir.StoreDirectoryName)) {
 		base, err := store.VerifyBase(options, path, nil)
 		if damage = errors.Join(damage, err); err != nil || base.Statement.ID.Version > last {
 			continue

@@ -14,15 +14,13 @@ import (
 
 	"hubbard.example/ledgerkv/internal/admin/provision"
 	"hubbard.example/ledgerkv/internal/base/durable"
-	"hubbard.example/ledgerkv/internal/replication/replica"
 	"hubbard.example/ledgerkv/internal/server/config"
+	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/storage/objectstore"
 	"hubbard.example/ledgerkv/ledger"
 )
 
 const (
-	// DataDirectoryName is the data directory inside each node's directory.
-	DataDirectoryName = "data"
 	// incompleteSuffix marks the output directory until it is whole.
 	incompleteSuffix = ".incomplete"
 	scratchName      = "scratch"
@@ -137,7 +135,7 @@ func (t Target) createLedger(ctx context.Context, genesis *ledger.Genesis, load 
 	}
 	history := t.newHistoryCopier(ctx, genesis, parent, archiveConfig)
 	end := ledger.Checkpoint{Version: result.Parent.TransactionID.Version, Root: parent.root}
-	if loss, err := history.copyLocalChunks(ctx, filepath.Join(getStagedDataPath(directory), replica.LedgerDirectoryName), end, &result.Parent); err != nil {
+	if loss, err := history.copyLocalChunks(ctx, filepath.Join(getStagedDataPath(directory), datadir.LedgerDirectoryName), end, &result.Parent); err != nil {
 		return nil, fmt.Errorf("copy the earlier records: %w", err)
 	} else if loss != nil {
 		parent.addWarning("the new ledger lacks the records before version %d for good (%v); if another backup or archive has them, repeat the command with --history LOCATION",
@@ -175,7 +173,7 @@ func (t Target) checkOptions(directory string) (*config.Archive, error) {
 
 // getStagedDataPath returns the data directory that is cloned for each node.
 func getStagedDataPath(directory string) string {
-	return filepath.Join(directory, scratchName, DataDirectoryName)
+	return filepath.Join(directory, scratchName, datadir.DefaultName)
 }
 
 func (p *parentState) describeState(genesis *ledger.Genesis) (*NewLedger, error) {
@@ -225,14 +223,14 @@ func (t Target) writeCluster(ctx context.Context, directory string, parent *pare
 	if !t.KeepClientIDs {
 		result.ClientTag = ledger.GetClientTag(result.LedgerID)
 	}
-	if err := history.copyArchivedChunks(ctx, filepath.Join(data, replica.LedgerDirectoryName), starter.genesis, starter.signers); err != nil {
+	if err := history.copyArchivedChunks(ctx, filepath.Join(data, datadir.LedgerDirectoryName), starter.genesis, starter.signers); err != nil {
 		return err
 	}
 	if err := starter.writeDataDirectory(data, result.LaterPrincipals); err != nil {
 		return fmt.Errorf("start ledger %s: %w", result.LedgerID, err)
 	}
 	for _, id := range starter.genesis.GetMemberIDs() {
-		nodeData := filepath.Join(config.GetNodeDirectory(directory, id), DataDirectoryName)
+		nodeData := filepath.Join(config.GetNodeDirectory(directory, id), datadir.DefaultName)
 		if err := cloneDirectory(data, nodeData, isImmutableFile); err != nil {
 			return fmt.Errorf("write the data directory of node %d: %w", id, err)
 		}

@@ -14,6 +14,7 @@ import (
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/server/config"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
+	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/storage/requesttable"
 	"hubbard.example/ledgerkv/internal/storage/store"
 	"hubbard.example/ledgerkv/ledger"
@@ -61,7 +62,7 @@ func TestNewLedgerInheritsEveryOutcomeAndVerifies(t *testing.T) {
 		require.NoError(t, err)
 		child, err := config.LoadGenesis(target.OutputDirectory)
 		require.NoError(t, err)
-		data := filepath.Join(config.GetNodeDirectory(target.OutputDirectory, 2), DataDirectoryName)
+		data := filepath.Join(config.GetNodeDirectory(target.OutputDirectory, 2), datadir.DefaultName)
 		verified, err := audit.Source{Directory: filepath.Join(data, "ledger")}.Verify(t.Context(), audit.VerifyOptions{Genesis: child})
 		require.NoError(t, err)
 		require.Equal(t, created.Parent, *verified.Parent)

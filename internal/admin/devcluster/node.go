@@ -17,6 +17,7 @@ import (
 	"hubbard.example/ledgerkv/internal/base/child"
 	"hubbard.example/ledgerkv/internal/base/timing"
 	"hubbard.example/ledgerkv/internal/server/config"
+	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -52,7 +53,7 @@ func newNode(options Options, member config.Member) *node {
 		arguments: []string{
 			options.Executable, "serve",
 			"--config", config.GetConfigPath(options.Directory, member.ID),
-			"--data-dir", filepath.Join(directory, "data"),
+			"--data-dir", filepath.Join(directory, datadir.DefaultName),
 		},
 	}
 }

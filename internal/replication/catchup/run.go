@@ -12,8 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
-	"hubbard.example/ledgerkv/internal/replication/replica"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
+	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/storage/store"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -92,7 +92,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	options.Store.OmitsRequestTable = true
 	r := newReceiver(options)
 	fs := r.Store.FS
-	if r.chunks, err = chunkstore.Open(fs, fs.PathJoin(options.Store.DataDirectory, replica.LedgerDirectoryName), options.Store.Genesis); err != nil {
+	if r.chunks, err = chunkstore.Open(fs, fs.PathJoin(options.Store.DataDirectory, datadir.LedgerDirectoryName), options.Store.Genesis); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, r.closeStore(), r.chunks.Close()) }()

@@ -20,6 +20,7 @@ import (
 
 	"hubbard.example/ledgerkv/internal/replication/replica"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
+	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/storage/snapshot"
 	"hubbard.example/ledgerkv/internal/storage/store"
 	"hubbard.example/ledgerkv/internal/testkit/crashfs"
@@ -36,7 +37,7 @@ func TestH27SnapshotPointsInsideChunksGiveIdenticalFiles(t *testing.T) {
 			require.NoError(t, Run(t.Context(), node.getOptions(counter)))
 			node.requireEqual(source)
 			require.Equal(t, flushCount < snapshot.BaseIntervalFlushes, counter.sumReadBytes("base-") > 0, "whether a base was copied after %d flushes", flushCount)
-			require.Empty(t, node.listFiles("", StagingDirectoryName))
+			require.Empty(t, node.listFiles("", datadir.CatchUpDirectoryName))
 			require.Empty(t, peer.leases)
 		}
 	}

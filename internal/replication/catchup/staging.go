@@ -12,13 +12,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"hubbard.example/ledgerkv/internal/base/durable"
+	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/storage/snapshot"
 	"hubbard.example/ledgerkv/internal/storage/store"
 )
-
-// StagingDirectoryName is the subdirectory of a data directory that exists
-// while a Run is incomplete.
-const StagingDirectoryName = "catchup"
 
 // stagingArea has two directories. "downloads" survives a crash and holds whole
 // and partial files, none of them trusted. "assembly" is rebuilt for each use,
@@ -33,15 +30,15 @@ func newStagingArea(options store.Options) stagingArea {
 }
 
 func (a stagingArea) getRetainedPath(name string) string {
-	return a.fs.PathJoin(a.dataDirectory, store.SnapshotsDirectoryName, name)
+	return a.fs.PathJoin(a.dataDirectory, datadir.SnapshotsDirectoryName, name)
 }
 
 func (a stagingArea) getAssemblyPath(name string) string {
-	return a.fs.PathJoin(a.dataDirectory, StagingDirectoryName, "assembly", name)
+	return a.fs.PathJoin(a.dataDirectory, datadir.CatchUpDirectoryName, "assembly", name)
 }
 
 func (a stagingArea) getDownloadPath(name string) string {
-	return a.fs.PathJoin(a.dataDirectory, StagingDirectoryName, "downloads", name)
+	return a.fs.PathJoin(a.dataDirectory, datadir.CatchUpDirectoryName, "downloads", name)
 }
 
 // formatDownloadName omits the base's name, so that a later base of the same
@@ -55,7 +52,7 @@ func isBaseDownload(name string) bool {
 }
 
 func (a stagingArea) removeAll() error {
-	return a.fs.RemoveAll(a.fs.PathJoin(a.dataDirectory, StagingDirectoryName))
+	return a.fs.RemoveAll(a.fs.PathJoin(a.dataDirectory, datadir.CatchUpDirectoryName))
 }
 
 // resetAssembly empties the assembly directory, and creates both directories durably.
@@ -64,7 +61,7 @@ func (a stagingArea) resetAssembly() error {
 	if err != nil {
 		return fmt.Errorf("create the staging directories: %w", err)
 	}
-	return errors.Join(durable.SyncDirectory(a.fs, a.fs.PathJoin(a.dataDirectory, StagingDirectoryName)), durable.SyncDirectory(a.fs, a.dataDirectory))
+	return errors.Join(durable.SyncDirectory(a.fs, a.fs.PathJoin(a.dataDirectory, datadir.CatchUpDirectoryName)), durable.SyncDirectory(a.fs, a.dataDirectory))
 }
 
 // retainDownloads removes every download but those of files.

@@ -6,17 +6,10 @@ import (
 
 	"hubbard.example/ledgerkv/internal/replication/consensus"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
+	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/storage/store"
 	"hubbard.example/ledgerkv/internal/storage/wal"
 	"hubbard.example/ledgerkv/ledger"
-)
-
-// The entries of a data directory, besides those of package store. Package node writes the two files.
-const (
-	IdentityFileName    = "identity.json"
-	LockFileName        = "lock"
-	LedgerDirectoryName = "ledger"
-	WALDirectoryName    = "wal"
 )
 
 // ErrDiverged reports that this replica's ledger or state differs from what the
@@ -31,7 +24,7 @@ var ErrDiverged = errors.New("replica differs from the cluster")
 //     Replay skips the records that it already has.
 func (r *Replica) openStorage() (recovery wal.Recovery, err error) {
 	fs, directory := r.options.Store.FS, r.options.Store.DataDirectory
-	if r.chunks, err = chunkstore.Open(fs, fs.PathJoin(directory, LedgerDirectoryName), r.genesis); err != nil {
+	if r.chunks, err = chunkstore.Open(fs, fs.PathJoin(directory, datadir.LedgerDirectoryName), r.genesis); err != nil {
 		return recovery, fmt.Errorf("open the ledger: %w", err)
 	}
 	if r.store, err = store.Open(r.options.Store); err != nil {
@@ -68,7 +61,7 @@ func (r *Replica) openStorage() (recovery wal.Recovery, err error) {
 
 func (o *Options) openLog() (*wal.Log, wal.Recovery, error) {
 	walOptions := o.WAL
-	walOptions.FS, walOptions.Directory = o.Store.FS, o.Store.FS.PathJoin(o.Store.DataDirectory, WALDirectoryName)
+	walOptions.FS, walOptions.Directory = o.Store.FS, o.Store.FS.PathJoin(o.Store.DataDirectory, datadir.WALDirectoryName)
 	log, recovery, err := wal.Open(walOptions)
 	if err != nil {
 		return nil, recovery, fmt.Errorf("open the write-ahead log: %w", err)

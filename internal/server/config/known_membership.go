@@ -104,10 +104,9 @@ func (c *Config) ListNodes(knownMembership rejoin.KnownMembership) (nodes []ledg
 	for _, node := range knownMembership.GetNodes() {
 		nodes = append(nodes, c.ResolveAddresses(node))
 	}
-	// A table with a higher ID was added by hand. It gives addresses, and makes no member.
-	highestID := max(c.NodeID, slices.Max(c.Genesis.GetMemberIDs()))
 	for _, member := range c.Members {
-		if member.ID > highestID {
+		// The table of a later node was added by hand. It gives addresses, and makes no member.
+		if member.ID > max(c.NodeID, slices.Max(c.Genesis.GetMemberIDs())) {
 			break
 		}
 		if knownMembership.Current == nil || member.ID > knownMembership.Current.HighestID {

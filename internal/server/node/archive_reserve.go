@@ -6,9 +6,9 @@ import (
 	"io/fs"
 	"os"
 
-	"hubbard.example/ledgerkv/internal/replication/replica"
 	"hubbard.example/ledgerkv/internal/storage/archive"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
+	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/storage/store"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -16,7 +16,6 @@ import (
 // An archive outage fills every node's disk. Pruning must then free it without a
 // replica, and itself needs space: to copy a torn open chunk, and for its marker.
 const (
-	reserveFileName    = "reserve"
 	reserveMarginBytes = 4 << 20
 )
 
@@ -28,7 +27,7 @@ func (s *archiveService) allocateReserve() {
 	_, resumeBytes, err := s.node.getDiskSpace()
 	if err == nil {
 		// At most half of resumeBytes, so that a node which resumes can write.
-		err = s.node.preallocateFile(reserveFileName, min(s.node.config.Genesis.ChunkSizeBytes+reserveMarginBytes, int64(resumeBytes/2)))
+		err = s.node.preallocateFile(datadir.ReserveFileName, min(s.node.config.Genesis.ChunkSizeBytes+reserveMarginBytes, int64(resumeBytes/2)))
 	}
 	if err != nil {
 		s.node.logger.Warn("cannot reserve disk space for pruning", "error", err)
@@ -41,14 +40,14 @@ func (s *archiveService) reclaimSpace(ctx context.Context) error {
 		return nil
 	}
 	n := s.node
-	if err := os.Remove(n.getDataPath(reserveFileName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := os.Remove(n.getDataPath(datadir.ReserveFileName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	state, err := store.ReadPruningState(n.getStoreOptions())
 	if err != nil {
 		return err
 	}
-	chunks, err := chunkstore.Open(n.fileSystem, n.getDataPath(replica.LedgerDirectoryName), n.config.Genesis)
+	chunks, err := chunkstore.Open(n.fileSystem, n.getDataPath(datadir.LedgerDirectoryName), n.config.Genesis)
 	if err != nil {
 		return err
 	}

@@ -15,13 +15,12 @@ import (
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/server/admission"
 	"hubbard.example/ledgerkv/internal/server/history"
+	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/storage/store"
 	"hubbard.example/ledgerkv/ledger"
 )
 
 const (
-	// scanDirectoryName holds the temporary files of scans with as_of.
-	scanDirectoryName = "scans.tmp"
 	// maxScanPageTime, or half of a request's timeout, ends a page with as_of.
 	maxScanPageTime    = time.Second
 	scanExpiryInterval = time.Second
@@ -116,7 +115,7 @@ func (i *instance) openReadSnapshot() (guarded history.Snapshot, err error) {
 }
 
 func (n *Node) newScanner() *history.Scanner {
-	directory := n.getDataPath(scanDirectoryName)
+	directory := n.getDataPath(datadir.ScanDirectoryName)
 	if err := n.fileSystem.RemoveAll(directory); err != nil {
 		n.logger.Warn("the temporary files of earlier scans remain", "error", err)
 	}

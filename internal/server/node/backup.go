@@ -19,13 +19,12 @@ import (
 	"hubbard.example/ledgerkv/internal/server/admission"
 	"hubbard.example/ledgerkv/internal/storage/archive"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
+	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/storage/store"
 	"hubbard.example/ledgerkv/ledger"
 )
 
 const (
-	// backupDirectoryName holds one directory of hard links per lease.
-	backupDirectoryName = "backup.tmp"
 	// A lease ends when it is idle for backupLeaseTimeout, or is the least recently used beyond maxBackupLeases.
 	backupLeaseTimeout = 5 * time.Minute
 	maxBackupLeases    = 4
@@ -55,7 +54,7 @@ type backupLease struct {
 // newBackupService removes the leases of an earlier process. The data directory is locked.
 func newBackupService(n *Node) *backupService {
 	s := &backupService{node: n, planSlot: make(chan struct{}, 1)}
-	s.removeLinks(filepath.Join(n.options.DataDirectory, backupDirectoryName))
+	s.removeLinks(filepath.Join(n.options.DataDirectory, datadir.BackupDirectoryName))
 	s.loadCompletion()
 	return s
 }
@@ -89,7 +88,7 @@ func (s *backupService) PlanBackup(ctx context.Context) (*archive.BackupPlan, er
 	defer func() { <-s.planSlot }()
 	staging := archive.Staging{
 		FS: s.node.fileSystem, DataDirectory: s.node.options.DataDirectory, Genesis: plan.Genesis, NodeID: s.node.config.NodeID,
-		Directory: filepath.Join(s.node.options.DataDirectory, backupDirectoryName, plan.LeaseID),
+		Directory: filepath.Join(s.node.options.DataDirectory, datadir.BackupDirectoryName, plan.LeaseID),
 	}
 	err = current.readStore(func(committed *store.Store) (err error) {
 		plan.Snapshot, err = staging.StageSnapshot(committed, signedVersion)

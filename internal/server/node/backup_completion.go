@@ -16,11 +16,11 @@ import (
 	"hubbard.example/ledgerkv/internal/base/durable"
 	"hubbard.example/ledgerkv/internal/base/timing"
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/ledger"
 )
 
 const (
-	backupCompletionFileName      = "backup.json"
 	backupCompletionFormatVersion = 1
 	// A node asks its peers after firstExchangeDelay, and doubles that up to maxExchangeDelay.
 	firstExchangeDelay = 250 * time.Millisecond
@@ -42,7 +42,7 @@ func (c *backupCompletion) supersedes(other *backupCompletion) bool {
 }
 
 func (s *backupService) getCompletionPath() string {
-	return filepath.Join(s.node.options.DataDirectory, backupCompletionFileName)
+	return filepath.Join(s.node.options.DataDirectory, datadir.BackupCompletionFileName)
 }
 
 // loadCompletion leaves a missing or damaged file to the next exchange.

@@ -14,7 +14,7 @@ import (
 
 	"hubbard.example/ledgerkv/internal/base/durable"
 	"hubbard.example/ledgerkv/internal/replication/rejoin"
-	"hubbard.example/ledgerkv/internal/replication/replica"
+	"hubbard.example/ledgerkv/internal/storage/datadir"
 )
 
 const (
@@ -26,7 +26,7 @@ const (
 // dataDirectory holds the locks on a node's files, and the two files that lie
 // outside the data directory in order to detect its loss.
 type dataDirectory struct {
-	identity   *identityFile
+	identity   *datadir.IdentityFile
 	syncMarker *rejoin.SyncMarker
 	hasJoined  bool
 	joinedPath string
@@ -34,7 +34,7 @@ type dataDirectory struct {
 }
 
 func openDataDirectory(options Options) (_ *dataDirectory, err error) {
-	d := &dataDirectory{identity: newIdentityFile(options), joinedPath: filepath.Join(options.Config.Directory, joinedFileName)}
+	d := &dataDirectory{identity: datadir.NewIdentityFile(options.DataDirectory, options.Config.Genesis, options.Config.NodeID), joinedPath: filepath.Join(options.Config.Directory, joinedFileName)}
 	defer func() {
 		if err != nil {
 			err = errors.Join(err, d.close())
@@ -43,10 +43,10 @@ func openDataDirectory(options Options) (_ *dataDirectory, err error) {
 	if err := os.MkdirAll(options.DataDirectory, 0o700); err != nil {
 		return nil, fmt.Errorf("create the data directory: %w", err)
 	}
-	if err := d.lockFile(filepath.Join(options.DataDirectory, replica.LockFileName), "data directory "+options.DataDirectory); err != nil {
+	if err := d.lockFile(filepath.Join(options.DataDirectory, datadir.LockFileName), "data directory "+options.DataDirectory); err != nil {
 		return nil, err
 	}
-	if err := d.identity.checkOrCreate(); err != nil && !durable.IsDiskFull(err) {
+	if err := d.identity.CheckOrCreate(); err != nil && !durable.IsDiskFull(err) {
 		return nil, err
 	}
 	// The first members of a restored ledger start with data, so an empty disk is a lost one.

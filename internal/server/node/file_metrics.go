@@ -7,7 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"hubbard.example/ledgerkv/internal/base/host"
-	"hubbard.example/ledgerkv/internal/replication/replica"
+	"hubbard.example/ledgerkv/internal/storage/datadir"
 )
 
 // countingFileSystem counts the traffic of the WAL and the ledger. The store counts its own.
@@ -32,7 +32,7 @@ func newCountingFileSystem(base vfs.FS, dataDirectory string) *countingFileSyste
 		prometheus.NewCounterFunc(describeCounter("page_cache_misses_total", "Random reads of the store that waited for the disk, on Linux."),
 			func() float64 { return float64(host.PageCacheMissCount.Load()) }),
 	}}
-	for _, name := range []string{replica.WALDirectoryName, replica.LedgerDirectoryName} {
+	for _, name := range []string{datadir.WALDirectoryName, datadir.LedgerDirectoryName} {
 		counters := fileCounters{
 			readBytes:    prometheus.NewCounter(describeCounter(name+"_read_bytes_total", "Bytes read from the directory "+name+", also from the page cache.")),
 			writtenBytes: prometheus.NewCounter(describeCounter(name+"_written_bytes_total", "Bytes written to the directory "+name+".")),

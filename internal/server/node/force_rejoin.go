@@ -8,12 +8,9 @@ import (
 	"path/filepath"
 	"syscall"
 	"time"
-)
 
-// A request to force a rejoin is this file, and is valid only while its author
-// holds a lock on the data directory. A file left by a killed command, or
-// restored from a backup, therefore never overrides the rejoin rules.
-const forceRejoinFileName = "force-rejoin"
+	"hubbard.example/ledgerkv/internal/storage/datadir"
+)
 
 // ForceRejoin makes the node that runs on dataDirectory stop waiting for its
 // peers. The request is withdrawn unless that node takes it before ctx ends, so
@@ -24,7 +21,7 @@ func ForceRejoin(ctx context.Context, dataDirectory string) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, lock.Close()) }()
-	path := filepath.Join(dataDirectory, forceRejoinFileName)
+	path := filepath.Join(dataDirectory, datadir.ForceRejoinFileName)
 	if err := os.WriteFile(path, nil, 0o600); err != nil {
 		return err
 	}
@@ -42,7 +39,7 @@ func ForceRejoin(ctx context.Context, dataDirectory string) (err error) {
 // takeForceRejoinRequest removes the request file, and reports whether a call
 // of ForceRejoin was waiting for that.
 func takeForceRejoinRequest(dataDirectory string) bool {
-	path := filepath.Join(dataDirectory, forceRejoinFileName)
+	path := filepath.Join(dataDirectory, datadir.ForceRejoinFileName)
 	if _, err := os.Stat(path); err != nil {
 		return false
 	}
@@ -58,7 +55,7 @@ func takeForceRejoinRequest(dataDirectory string) bool {
 
 // refuseForceRejoinRequest writes reason into the request file, if there is one. After a failure, the request times out.
 func refuseForceRejoinRequest(dataDirectory, reason string) {
-	if file, err := os.OpenFile(filepath.Join(dataDirectory, forceRejoinFileName), os.O_WRONLY, 0); err == nil {
+	if file, err := os.OpenFile(filepath.Join(dataDirectory, datadir.ForceRejoinFileName), os.O_WRONLY, 0); err == nil {
 		_, _ = file.WriteString(reason)
 		_ = file.Close()
 	}

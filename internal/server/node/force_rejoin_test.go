@@ -8,11 +8,13 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/internal/storage/datadir"
 )
 
 func TestForceRejoinFileWithoutAWaitingCommandIsDiscarded(t *testing.T) {
 	directory := t.TempDir()
-	path := filepath.Join(directory, forceRejoinFileName)
+	path := filepath.Join(directory, datadir.ForceRejoinFileName)
 	require.NoError(t, os.WriteFile(path, nil, 0o600))
 	require.False(t, takeForceRejoinRequest(directory))
 	require.NoFileExists(t, path)
@@ -31,5 +33,5 @@ func TestForceRejoinRequestIsWithdrawnWithoutANode(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	require.ErrorContains(t, ForceRejoin(ctx, directory), "no running node took the request")
-	require.NoFileExists(t, filepath.Join(directory, forceRejoinFileName))
+	require.NoFileExists(t, filepath.Join(directory, datadir.ForceRejoinFileName))
 }

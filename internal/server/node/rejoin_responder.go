@@ -10,15 +10,15 @@ import (
 	"hubbard.example/ledgerkv/internal/base/timing"
 	"hubbard.example/ledgerkv/internal/replication/rejoin"
 	"hubbard.example/ledgerkv/internal/replication/replica"
+	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/ledger"
 )
 
 const (
 	// maxQueuedProbes bounds the probes that wait for a closed replica. Peers repeat a dropped one.
 	maxQueuedProbes = 32
-	// To answer on a full disk, the node frees this file for the WAL's manifest and a few registrations.
-	rejoinReserveFileName = "rejoin-reserve"
-	rejoinReserveBytes    = 128 << 10
+	// To answer on a full disk, the node frees this reserve for the WAL's manifest and a few registrations.
+	rejoinReserveBytes = 128 << 10
 )
 
 type peerProbe struct {
@@ -64,14 +64,14 @@ func (n *Node) answerProbes(ctx context.Context, responder *replica.Responder) e
 		case next = <-n.probes:
 		}
 		// The identity must precede the WAL, and is missing if the disk was full at start-up.
-		err := n.directory.identity.checkOrCreate()
+		err := n.directory.identity.CheckOrCreate()
 		if err == nil {
 			err = responder.HandleProbe(next.peerID, next.probe)
 		}
 		if err != nil && !durable.IsDiskFull(err) {
 			return err
 		}
-		if err != nil && os.Remove(n.getDataPath(rejoinReserveFileName)) != nil {
+		if err != nil && os.Remove(n.getDataPath(datadir.RejoinReserveFileName)) != nil {
 			n.logger.Warn("cannot answer a rejoining peer until disk space is free", "peer_id", next.peerID, "error", err)
 			timing.SleepContext(ctx, retryBackoff.getNextDelay(maxRepairDelay))
 		}
@@ -80,7 +80,7 @@ func (n *Node) answerProbes(ctx context.Context, responder *replica.Responder) e
 
 // allocateRejoinReserve runs before the replica opens.
 func (n *Node) allocateRejoinReserve() {
-	if err := n.preallocateFile(rejoinReserveFileName, rejoinReserveBytes); err != nil {
+	if err := n.preallocateFile(datadir.RejoinReserveFileName, rejoinReserveBytes); err != nil {
 		n.logger.Warn("cannot reserve disk space for answers to rejoining peers", "error", err)
 	}
 }

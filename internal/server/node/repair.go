@@ -23,13 +23,11 @@ import (
 	"hubbard.example/ledgerkv/internal/replication/consensus"
 	"hubbard.example/ledgerkv/internal/replication/cosign"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
+	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/ledger"
 )
 
 const (
-	// damageFileName keeps a damaged store from serving after a restart: some
-	// damage shows only in a recomputed digest, hours into a scrub.
-	damageFileName = "store-damaged"
 	// catchUpBytesPerSecond is about 18 times what a cluster at full load
 	// produces, and less than half of a disk's bandwidth.
 	catchUpBytesPerSecond = 384 << 20
@@ -95,7 +93,7 @@ func (s *repairState) needsRebuild() bool {
 }
 
 func (n *Node) loadDamageMarker() error {
-	reason, err := n.readMarker(damageFileName)
+	reason, err := n.readMarker(datadir.DamageFileName)
 	n.repairs.storeDamage.Store(reason)
 	return err
 }
@@ -106,13 +104,13 @@ func (n *Node) recordStoreDamage(cause error) {
 	}
 	n.repairs.metrics.damageFound.WithLabelValues(kindStore).Inc()
 	n.logger.Error("store must be rebuilt", "cause", cause)
-	if err := durable.ReplaceFile(vfs.Default, n.getDataPath(damageFileName), []byte(cause.Error())); err != nil {
+	if err := durable.ReplaceFile(vfs.Default, n.getDataPath(datadir.DamageFileName), []byte(cause.Error())); err != nil {
 		n.logger.Error("a restart will not know of the damage", "error", err)
 	}
 }
 
 func (n *Node) clearDamage() error {
-	if err := os.Remove(n.getDataPath(damageFileName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := os.Remove(n.getDataPath(datadir.DamageFileName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	if n.repairs.storeDamage.Swap(nil) != nil {

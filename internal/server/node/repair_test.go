@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/internal/replication/consensus"
+	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/storage/store"
 	"hubbard.example/ledgerkv/internal/storage/wal"
 )
@@ -43,7 +44,7 @@ func TestStoreDamageIsKnownAfterARestart(t *testing.T) {
 }
 
 func TestUnreadableMarkerStopsTheNode(t *testing.T) {
-	for _, name := range []string{divergedFileName, damageFileName} {
+	for _, name := range []string{datadir.DivergedFileName, datadir.DamageFileName} {
 		n := newUnstartedNode(t.TempDir())
 		require.NoError(t, os.Mkdir(n.getDataPath(name), 0o700))
 		ctx, cancel := context.WithCancel(t.Context())

@@ -9,6 +9,7 @@ import (
 
 	"hubbard.example/ledgerkv/internal/base/timing"
 	"hubbard.example/ledgerkv/internal/replication/cosign"
+	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/storage/store"
 )
 
@@ -22,7 +23,7 @@ const (
 // runScrubs scrubs the store and the ledger concurrently, within one rate limit: a
 // pass over a long ledger takes days, and must not delay the store's.
 func (m *maintainer) runScrubs(ctx context.Context) {
-	m.repairs.scrubs.loadFile(m.getDataPath(scrubFileName))
+	m.repairs.scrubs.loadFile(m.getDataPath(datadir.ScrubFileName))
 	var workers sync.WaitGroup
 	workers.Go(func() { m.scrubStore(ctx) })
 	workers.Go(func() { m.scrubChunks(ctx) })

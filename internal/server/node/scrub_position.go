@@ -13,12 +13,12 @@ import (
 
 	"hubbard.example/ledgerkv/internal/base/durable"
 	"hubbard.example/ledgerkv/internal/base/timing"
+	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/storage/store"
 	"hubbard.example/ledgerkv/ledger"
 )
 
 const (
-	scrubFileName      = "scrub.json"
 	scrubFormatVersion = 1
 	// scrubSaveInterval bounds the work that a crash repeats.
 	scrubSaveInterval = 5 * time.Second
@@ -116,7 +116,7 @@ func (m *maintainer) saveScrubPosition() {
 	if damaged := m.listDamagedChunks(); len(damaged) > 0 {
 		maxChunkVersion = damaged[0].FirstVersion - 1
 	}
-	if err := m.repairs.scrubs.saveFile(m.getDataPath(scrubFileName), maxChunkVersion); err != nil {
+	if err := m.repairs.scrubs.saveFile(m.getDataPath(datadir.ScrubFileName), maxChunkVersion); err != nil {
 		m.logger.Warn("a restart will repeat part of the scrub", "error", err)
 	}
 }

@@ -17,13 +17,13 @@ import (
 	"hubbard.example/ledgerkv/internal/replication/consensus"
 	"hubbard.example/ledgerkv/internal/replication/replica"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
+	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/storage/store"
 	"hubbard.example/ledgerkv/internal/storage/wal"
 	"hubbard.example/ledgerkv/ledger"
 )
 
 const (
-	divergedFileName = "diverged"
 	// pollInterval separates the checks for store damage, free disk space and a forced rejoin.
 	pollInterval = 500 * time.Millisecond
 )
@@ -31,7 +31,7 @@ const (
 // superviseReplica keeps a replica open until ctx ends, or until an error that
 // only a new process or an operator can correct.
 func (n *Node) superviseReplica(ctx context.Context) error {
-	divergence, err := n.readMarker(divergedFileName)
+	divergence, err := n.readMarker(datadir.DivergedFileName)
 	if err := errors.Join(err, n.loadDamageMarker()); err != nil {
 		return err
 	}
@@ -44,7 +44,7 @@ func (n *Node) superviseReplica(ctx context.Context) error {
 			break
 		}
 		// If the disk was full at start-up, the identity is not yet written.
-		err := n.directory.identity.checkOrCreate()
+		err := n.directory.identity.CheckOrCreate()
 		if err == nil {
 			n.allocateRejoinReserve()
 			n.archive.allocateReserve()
@@ -70,7 +70,7 @@ func (n *Node) handleFailure(ctx context.Context, cause error) error {
 	case errors.Is(cause, consensus.ErrRemoved):
 		n.refuseAfterRemoval(ctx)
 	case errors.Is(cause, replica.ErrDiverged):
-		if err := durable.ReplaceFile(vfs.Default, n.getDataPath(divergedFileName), []byte(cause.Error())); err != nil {
+		if err := durable.ReplaceFile(vfs.Default, n.getDataPath(datadir.DivergedFileName), []byte(cause.Error())); err != nil {
 			return errors.Join(cause, err)
 		}
 		n.refuseService(ctx, cause.Error())

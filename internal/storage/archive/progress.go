@@ -10,11 +10,11 @@ import (
 
 	"hubbard.example/ledgerkv/internal/base/durable"
 	"hubbard.example/ledgerkv/internal/base/timing"
+	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/ledger"
 )
 
 const (
-	progressFileName = "archive.json"
 	maxProgressBytes = 64 << 10
 )
 
@@ -50,7 +50,7 @@ type scrubProgress struct {
 }
 
 func (a *Archiver) getProgressPath() string {
-	return a.options.FS.PathJoin(a.options.DataDirectory, progressFileName)
+	return a.options.FS.PathJoin(a.options.DataDirectory, datadir.ArchiveProgressFileName)
 }
 
 func (a *Archiver) loadProgress() {

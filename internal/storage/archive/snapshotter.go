@@ -11,16 +11,13 @@ import (
 	"time"
 
 	"hubbard.example/ledgerkv/internal/base/timing"
+	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/storage/objectstore"
 	"hubbard.example/ledgerkv/internal/storage/snapshot"
-	"hubbard.example/ledgerkv/internal/storage/store"
 	"hubbard.example/ledgerkv/ledger"
 )
 
 const (
-	// stagingDirectoryName holds hard links to the files that wait for their
-	// upload, which can take hours; a pin would retain every later delta too.
-	stagingDirectoryName = "archive.tmp"
 
 	// An uploader renews a claim object, so that no other node starts meanwhile.
 	claimDirectory     = "snapshot-claims"
@@ -53,7 +50,7 @@ func newSnapshotter(ctx context.Context, s *session) *snapshotter {
 }
 
 func (s *session) getStagedPath(name string) string {
-	return s.options.FS.PathJoin(s.options.DataDirectory, stagingDirectoryName, name)
+	return s.options.FS.PathJoin(s.options.DataDirectory, datadir.ArchiveStagingDirectoryName, name)
 }
 
 func (s *snapshotter) archiveSnapshotIfDue(ctx context.Context) (hasMore bool, err error) {
@@ -166,7 +163,7 @@ func (a *Archiver) observeSnapshot(newest Snapshot) {
 }
 
 func (s *snapshotter) getLocalSnapshots() *snapshot.Directory {
-	return snapshot.NewDirectory(s.options.FS, s.options.FS.PathJoin(s.options.DataDirectory, store.SnapshotsDirectoryName))
+	return snapshot.NewDirectory(s.options.FS, s.options.FS.PathJoin(s.options.DataDirectory, datadir.SnapshotsDirectoryName))
 }
 
 func (s *snapshotter) getClaimName(at time.Time) string {

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/storage/snapshot"
 	"hubbard.example/ledgerkv/internal/storage/store"
 	"hubbard.example/ledgerkv/ledger"
@@ -31,7 +32,7 @@ func (s Staging) StageSnapshot(committed Store, lastVersion ledger.Version) (Sna
 	if err != nil {
 		return Snapshot{}, err
 	}
-	local := snapshot.NewDirectory(s.FS, s.FS.PathJoin(s.DataDirectory, store.SnapshotsDirectoryName))
+	local := snapshot.NewDirectory(s.FS, s.FS.PathJoin(s.DataDirectory, datadir.SnapshotsDirectoryName))
 	staged := Snapshot{FormatVersion: formatVersion, NodeID: s.NodeID, CreatedAt: time.Now().UTC()}
 	var files []store.File
 	for _, delta := range slices.Backward(listing.Deltas) {

@@ -20,6 +20,7 @@ import (
 
 	"hubbard.example/ledgerkv/client"
 	"hubbard.example/ledgerkv/internal/server/config"
+	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -225,7 +226,7 @@ func (c *Cluster) writeConfiguration(ctx context.Context, configDirectory string
 		return nil
 	}
 	for _, node := range c.Nodes {
-		if err := os.Rename(filepath.Join(config.GetNodeDirectory(configDirectory, node.ID), "data"), node.DataDirectory); err != nil {
+		if err := os.Rename(filepath.Join(config.GetNodeDirectory(configDirectory, node.ID), datadir.DefaultName), node.DataDirectory); err != nil {
 			return err
 		}
 	}

@@ -6,16 +6,18 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"hubbard.example/ledgerkv/internal/storage/datadir"
 )
 
 // GetLedgerDirectory returns the directory of the node's chunk files.
 func (n *Node) GetLedgerDirectory() string {
-	return filepath.Join(n.DataDirectory, "ledger")
+	return filepath.Join(n.DataDirectory, datadir.LedgerDirectoryName)
 }
 
 // GetSnapshotDirectory returns the directory of the node's snapshot manifests.
 func (n *Node) GetSnapshotDirectory() string {
-	return filepath.Join(n.DataDirectory, "snapshots")
+	return filepath.Join(n.DataDirectory, datadir.SnapshotsDirectoryName)
 }
 
 // WipeDisk empties the data directory of a stopped node.

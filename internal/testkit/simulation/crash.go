@@ -6,13 +6,12 @@ import (
 	"slices"
 	"strings"
 
-	"hubbard.example/ledgerkv/internal/replication/replica"
-	"hubbard.example/ledgerkv/internal/storage/store"
+	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/testkit/simulation/memdisk"
 )
 
 // databaseDirectory is where Pebble deletes files from a background goroutine.
-const databaseDirectory = DataDirectory + "/" + store.DatabaseDirectoryName
+const databaseDirectory = DataDirectory + "/" + datadir.StoreDirectoryName
 
 // KillProcess ends the process, if any, as SIGKILL does: unsynced data and the
 // sync marker survive, and peers see its connections close.
@@ -110,7 +109,7 @@ func (n *Node) CorruptWAL() {
 		offset int
 	}
 	var blocks []block
-	directory := path.Join(DataDirectory, replica.WALDirectoryName)
+	directory := path.Join(DataDirectory, datadir.WALDirectoryName)
 	names, _ := n.disk.List(directory)
 	for _, name := range names {
 		content, _ := n.disk.ReadFile(path.Join(directory, name))

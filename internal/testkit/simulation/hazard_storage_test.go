@@ -12,12 +12,12 @@ import (
 	"hubbard.example/ledgerkv/internal/base/stage"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
-	"hubbard.example/ledgerkv/internal/replication/replica"
+	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/testkit/simulation/memdisk"
 	"hubbard.example/ledgerkv/ledger"
 )
 
-const walDirectory = DataDirectory + "/" + replica.WALDirectoryName
+const walDirectory = DataDirectory + "/" + datadir.WALDirectoryName
 
 // trimmingConfig flushes every ten versions, and trims the WAL even past a node that lags.
 var trimmingConfig = Config{ChunkSizeBytes: 1 << 10, SnapshotInterval: 10, WALSegmentBytes: 16 << 10, WALRetentionBytes: 1}

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"hubbard.example/ledgerkv/internal/model/transaction"
-	"hubbard.example/ledgerkv/internal/replication/replica"
+	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -140,7 +140,7 @@ func (p *process) checkLedgerEnd() {
 }
 
 func (n *Node) checkChunkFiles(expected map[string][]byte) error {
-	directory := path.Join(DataDirectory, replica.LedgerDirectoryName)
+	directory := path.Join(DataDirectory, datadir.LedgerDirectoryName)
 	names, err := n.disk.List(directory)
 	if expectedNames := slices.Sorted(maps.Keys(expected)); err == nil && !slices.Equal(names, expectedNames) {
 		err = fmt.Errorf("P3: ledger directory holds %v, expected %v", names, expectedNames)

@@ -10,12 +10,13 @@ import (
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/storage/snapshot"
 	"hubbard.example/ledgerkv/internal/storage/store"
 	"hubbard.example/ledgerkv/ledger"
 )
 
-const snapshotsDirectory = DataDirectory + "/" + store.SnapshotsDirectoryName
+const snapshotsDirectory = DataDirectory + "/" + datadir.SnapshotsDirectoryName
 
 var everyKey = transaction.ScanRange{Limit: math.MaxInt32, MaxBytes: math.MaxInt32}
 

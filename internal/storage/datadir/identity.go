@@ -1,4 +1,4 @@
-package node
+package datadir
 
 import (
 	"encoding/json"
@@ -13,12 +13,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"hubbard.example/ledgerkv/internal/base/durable"
-	"hubbard.example/ledgerkv/internal/replication/replica"
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// identity ties a data directory to one member of one cluster.
-type identity struct {
+// Identity ties a data directory to one member of one cluster.
+type Identity struct {
 	// FormatVersion is the node's minimum cluster version. Every release reads it
 	// before any other file of the directory, and exits if it is too high.
 	FormatVersion int           `json:"format_version"`
@@ -27,38 +26,43 @@ type identity struct {
 	NodeID        ledger.NodeID `json:"node_id"`
 }
 
-// identityFile is identity.json. It implements cluster.MinClusterVersion.
-type identityFile struct {
+// ReadIdentity decodes the identity file of a data directory.
+func ReadIdentity(directory string) (identity Identity, err error) {
+	content, err := os.ReadFile(filepath.Join(directory, IdentityFileName))
+	if err == nil {
+		err = json.Unmarshal(content, &identity)
+	}
+	return identity, err
+}
+
+// IdentityFile is identity.json. It implements cluster.MinClusterVersion.
+type IdentityFile struct {
 	directory string
 	// member has no FormatVersion.
-	member identity
+	member Identity
 	// mutex orders the uses of the file. minVersion rises only after the file's.
 	mutex      sync.Mutex
 	minVersion atomic.Uint32
 }
 
-func newIdentityFile(options Options) *identityFile {
-	genesis := options.Config.Genesis
-	f := &identityFile{directory: options.DataDirectory, member: identity{ClusterName: genesis.Name, LedgerID: genesis.LedgerID, NodeID: options.Config.NodeID}}
+// NewIdentityFile returns the file that member nodeID expects in directory. It does no I/O.
+func NewIdentityFile(directory string, genesis *ledger.Genesis, nodeID ledger.NodeID) *IdentityFile {
+	f := &IdentityFile{directory: directory, member: Identity{ClusterName: genesis.Name, LedgerID: genesis.LedgerID, NodeID: nodeID}}
 	f.minVersion.Store(uint32(genesis.GetClusterVersion()))
 	return f
 }
 
-func (f *identityFile) getPath() string {
-	return filepath.Join(f.directory, replica.IdentityFileName)
+func (f *IdentityFile) getPath() string {
+	return filepath.Join(f.directory, IdentityFileName)
 }
 
-// checkOrCreate returns an error unless this binary may open the directory as this member.
-func (f *identityFile) checkOrCreate() error {
+// CheckOrCreate returns an error unless this binary may open the directory as this member.
+func (f *IdentityFile) CheckOrCreate() error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	content, err := os.ReadFile(f.getPath())
+	actual, err := ReadIdentity(f.directory)
 	if errors.Is(err, fs.ErrNotExist) {
 		return errors.Join(f.writeVersion(f.GetMinClusterVersion()), durable.SyncDirectory(vfs.Default, filepath.Join(f.directory, "..")))
-	}
-	var actual identity
-	if err == nil {
-		err = json.Unmarshal(content, &actual)
 	}
 	expected := f.member
 	expected.FormatVersion = actual.FormatVersion
@@ -75,7 +79,7 @@ func (f *identityFile) checkOrCreate() error {
 	return nil
 }
 
-func (f *identityFile) writeVersion(version ledger.ClusterVersion) error {
+func (f *IdentityFile) writeVersion(version ledger.ClusterVersion) error {
 	stored := f.member
 	stored.FormatVersion = int(version)
 	content, _ := json.Marshal(stored)
@@ -86,11 +90,11 @@ func (f *identityFile) writeVersion(version ledger.ClusterVersion) error {
 	return nil
 }
 
-func (f *identityFile) GetMinClusterVersion() ledger.ClusterVersion {
+func (f *IdentityFile) GetMinClusterVersion() ledger.ClusterVersion {
 	return ledger.ClusterVersion(f.minVersion.Load())
 }
 
-func (f *identityFile) RaiseMinClusterVersion(version ledger.ClusterVersion) error {
+func (f *IdentityFile) RaiseMinClusterVersion(version ledger.ClusterVersion) error {
 	// A handshake that raises nothing must not wait for a stalled disk.
 	if version <= f.GetMinClusterVersion() {
 		return nil

@@ -1,0 +1,51 @@
+// Package datadir names the entries of a node's data directory, and reads and
+// writes its identity file. The names are part of the stored format.
+package datadir
+
+// DefaultName is the data directory inside a node's directory, where dev, restore and recover put it.
+const DefaultName = "data"
+
+// The directories of the replica's state. Package trash adds its own.
+const (
+	LedgerDirectoryName    = "ledger"
+	WALDirectoryName       = "wal"
+	StoreDirectoryName     = "store"
+	SnapshotsDirectoryName = "snapshots"
+)
+
+// The directories of work in progress.
+const (
+	// CatchUpDirectoryName exists while a catch-up is incomplete.
+	CatchUpDirectoryName = "catchup"
+	// ArchiveStagingDirectoryName holds hard links to the snapshot files that wait for
+	// their upload, which can take hours; a pin would retain every later delta too.
+	ArchiveStagingDirectoryName = "archive.tmp"
+	// BackupDirectoryName holds one directory of hard links per backup lease.
+	BackupDirectoryName = "backup.tmp"
+	// ScanDirectoryName holds the temporary files of scans with as_of.
+	ScanDirectoryName = "scans.tmp"
+)
+
+// The files.
+const (
+	IdentityFileName = "identity.json"
+	// LockFileName is locked by the node that runs on the directory.
+	LockFileName = "lock"
+	// DamageFileName keeps a damaged store from serving after a restart: some
+	// damage shows only in a recomputed digest, hours into a scrub.
+	DamageFileName = "store-damaged"
+	// DivergedFileName keeps a replica that differs from the cluster from serving.
+	DivergedFileName = "diverged"
+	// ForceRejoinFileName is a request to force a rejoin. It is valid only while its
+	// author holds a lock on the data directory. A file left by a killed command, or
+	// restored from a backup, therefore never overrides the rejoin rules.
+	ForceRejoinFileName = "force-rejoin"
+	// ReserveFileName holds the space that pruning needs on a full disk.
+	ReserveFileName = "reserve"
+	// RejoinReserveFileName holds the space that answers to rejoining peers need.
+	RejoinReserveFileName = "rejoin-reserve"
+
+	ArchiveProgressFileName  = "archive.json"
+	BackupCompletionFileName = "backup.json"
+	ScrubFileName            = "scrub.json"
+)
