@@ -55,6 +55,8 @@ type observers struct {
 	cluster      client.Options
 	watcherCount int
 	historyRate  int
+	// chooseHistoryKey, unless nil, replaces the most popular containers.
+	chooseHistoryKey keyChooser
 
 	watchers *Watchers
 	result   ObserverResult
@@ -142,8 +144,12 @@ func (o *observers) runReader(ctx context.Context, index int, rateName string, a
 func (o *observers) readHistories(ctx context.Context, index int, keys *keyspace, measured *phase, reads, fullPages *Recorder) error {
 	random := rand.New(rand.NewPCG(keys.seed, uint64(index)))
 	arrivals := arrivalProcess{random: random, meanInterval: getMeanInterval(historyReaderCount, o.historyRate)}
+	chooseKey := o.chooseHistoryKey
+	if chooseKey == nil {
+		chooseKey = func(random *rand.Rand) keyIndex { return keys.containers.getKeyOfRank(random.Uint64N(historyKeyCount)) }
+	}
 	return o.runReader(ctx, index, "history-rate", arrivals, measured, func(connection *client.Client, scheduledTime time.Duration) error {
-		key := keys.formatKey(keys.containers.getKeyOfRank(random.Uint64N(historyKeyCount)))
+		key := keys.formatKey(chooseKey(random))
 		page, err := connection.GetHistory(ctx, key, client.HistoryOptions{Limit: historyPageEntries})
 		if err != nil {
 			return fmt.Errorf("read the history of %s: %w", key, err)

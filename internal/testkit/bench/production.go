@@ -83,6 +83,7 @@ func runProductionOnCluster(ctx context.Context, options Options, target Target,
 		result:    ProductionResult{Options: *local.Production, MemoryBudgetBytes: settings.MemoryBudgetBytes},
 	}
 	defer p.load.closeConnections()
+	p.observers.chooseHistoryKey = newKeyChooser(p.load.history.keys.containers, options.Distribution)
 
 	p.sampleNodes(ctx, newMetricsTracker(cluster.GetClientOptions()))
 	p.limiter.setStateSize(p.load.history.keys.estimateInitialBytes())

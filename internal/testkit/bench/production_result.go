@@ -92,6 +92,9 @@ func (p *production) completeResult(result *Result) {
 	} else {
 		p.markInvalid("no handoff committed within the window")
 	}
+	if p.local.Fault.restartsNode() && len(result.Faults) < int(duration/p.local.FaultInterval) {
+		p.addNote("all but %d of %d faults, since each waits until the restarted node is current", len(result.Faults), duration/p.local.FaultInterval)
+	}
 	if lag := result.SchedulingLag.P99; lag > maxSchedulingLag {
 		p.markInvalid("the generator lagged: the p99 of its send lag is %.2f ms, expected at most %.0f ms", lag, maxSchedulingLag)
 	}
