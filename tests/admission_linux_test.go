@@ -21,8 +21,9 @@ func TestNodeWithTheLowestLimitsSurvivesHeavyNeighbours(t *testing.T) {
 	output := runCommand(newContext(t), t, "bench", "--local", "--json", "--data-dir", t.TempDir(), "--nodes", "1", "--chunk-size", "64KiB", "--open-files", "1024", "--memory-budget", "768MiB",
 		"--terminals", "10", "--keys", "100", "--rate", "0", "--warmup", "0s", "--duration", "2s",
 		"--neighbour", "history=1100", "--neighbour", "maximal-transactions", "--neighbour", "wide-transactions=20")
+	_, fields, _ := strings.Cut(output, "{")
 	var result bench.Result
-	require.NoError(t, json.Unmarshal([]byte(output[strings.Index(output, "{"):]), &result))
+	require.NoError(t, json.Unmarshal([]byte("{"+fields), &result))
 	require.Positive(t, result.Writes.SuccessCount)
 	require.Zero(t, result.Writes.UnknownCount)
 	history := result.Neighbours.Workloads[0]

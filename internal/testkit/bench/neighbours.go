@@ -20,7 +20,7 @@ const (
 	// neighbourKeyPrefix starts every key of a neighbour. The checks of the main load skip those.
 	neighbourKeyPrefix     = "neighbour/"
 	neighbourRetryInterval = 250 * time.Millisecond
-	// residualInterval is the wait after the window, and then the length of the sample of ResidualCores.
+	// residualInterval is the wait after the last request, and then the length of the sample of ResidualCores.
 	residualInterval = time.Second
 )
 
@@ -110,10 +110,9 @@ func prepareNeighbours(ctx context.Context, cluster client.Options, specificatio
 }
 
 // runPhase closes the connections at the end of the window, whatever they have in flight.
-func (n *neighbours) runPhase(ctx context.Context, options Options, measured *phase, getUsage func(context.Context) (Usage, error)) error {
-	windowEnd := measured.startTime.Add(measured.endTime)
+func (n *neighbours) runPhase(ctx context.Context, options Options, measured *phase) error {
 	sleepUntil(ctx, measured.startTime.Add(options.Warmup))
-	windowContext, cancel := context.WithDeadline(ctx, windowEnd)
+	windowContext, cancel := context.WithDeadline(ctx, measured.startTime.Add(measured.endTime))
 	defer cancel()
 	group, groupContext := errgroup.WithContext(windowContext)
 	for _, workload := range n.workloads {
@@ -132,9 +131,15 @@ func (n *neighbours) runPhase(ctx context.Context, options Options, measured *ph
 		}
 		n.result.Workloads = append(n.result.Workloads, figures)
 	}
-	residual, err := measureUsage(ctx, residualInterval, getUsage, windowEnd.Add(residualInterval), windowEnd.Add(2*residualInterval))
+	return nil
+}
+
+// finishResult follows runPhase and the last answer to a terminal.
+func (n *neighbours) finishResult(ctx context.Context, getUsage func(context.Context) (Usage, error)) (*NeighbourResult, error) {
+	startTime := time.Now().Add(residualInterval)
+	residual, err := measureUsage(ctx, residualInterval, getUsage, startTime, startTime.Add(residualInterval))
 	n.result.ResidualCores = residual.nodes.CPUTime.Seconds() / residualInterval.Seconds()
-	return err
+	return &n.result, err
 }
 
 func (n *neighbour) runClient(ctx context.Context, sender *neighbourClient, measured *phase) error {

@@ -141,7 +141,7 @@ func measureLoad(ctx context.Context, load *generator, target Target) (*Result, 
 		group.Go(func() error { return target.observers.runPhase(groupContext, load, measured) })
 	}
 	if target.neighbours != nil {
-		group.Go(func() error { return target.neighbours.runPhase(groupContext, options, measured, target.GetUsage) })
+		group.Go(func() error { return target.neighbours.runPhase(groupContext, options, measured) })
 	}
 	if target.Fault != nil {
 		group.Go(func() (err error) {
@@ -155,7 +155,10 @@ func measureLoad(ctx context.Context, load *generator, target Target) (*Result, 
 	result := newResult(options, target, measured, usage, faults)
 	result.Store = storeUsage
 	if target.neighbours != nil {
-		result.Neighbours = &target.neighbours.result
+		var err error
+		if result.Neighbours, err = target.neighbours.finishResult(ctx, target.GetUsage); err != nil {
+			return nil, err
+		}
 	}
 	return result, nil
 }
