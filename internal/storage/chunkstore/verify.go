@@ -87,7 +87,7 @@ func (s *Store) authenticateChunk(builder *ledger.ChunkBuilder, wrapMismatch mis
 // a record that is unreadable, or that a local chunk would need the Archive for.
 func (s *Store) checkPreviousRecord(header *ledger.ChunkHeader, wrapMismatch mismatchWrapper) error {
 	previous := header.Tree.GetSize()
-	if previous == 0 || previous+1 == s.GetFirstLocalVersion() {
+	if previous < s.genesis.GetFirstAvailableVersion() || previous+1 == s.GetFirstLocalVersion() {
 		return nil
 	}
 	frame, err := s.ReadFrames(previous, 1)
