@@ -16,6 +16,7 @@ import (
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/storage/archive"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
+	"hubbard.example/ledgerkv/internal/storage/objectstore"
 	"hubbard.example/ledgerkv/internal/storage/wal"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -123,5 +124,18 @@ func TestRevocationAfterADamagedIncrementStaysInForce(t *testing.T) {
 		restored, err := source.runRestore(location, 10)
 		require.NoError(t, err)
 		requireOneRevocation(t, restored.NewLedger)
+
+		// The survivor ends before the damage, so only the archive shows the later records.
+		survivor := newTestLedger(t).extendLedger(1, 'a').buildChunks(damageVersions())
+		options := RecoverOptions{Target: Target{HistoryBuckets: []objectstore.Bucket{openTestBucket(t, location)}}}
+		_, err = source.runRecover(options, survivor)
+		require.ErrorContains(t, err, "--accept-loss")
+		options.AcceptLoss = true
+		recovered, err := source.runRecover(options, survivor)
+		require.NoError(t, err)
+		requireOneRevocation(t, recovered.NewLedger)
+		options.AcceptLoss = false
+		_, err = source.runRecover(options, source.buildChunks(damageVersions()))
+		require.NoError(t, err, "a survivor has every record of the damaged increment")
 	}
 }

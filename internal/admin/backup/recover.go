@@ -188,14 +188,34 @@ func (r *recovery) loadNewestState(ctx context.Context, directory string) error 
 	if expectedID := selectLaterID(r.candidates[0].LastID, r.result.CommittedID); expectedID.IsAfter(merged.lastID) {
 		loss = fmt.Errorf("%w; the survivors reached %s", cmp.Or(loss, newGapError(merged.lastID.Version+1)), expectedID)
 	}
+	for _, stored := range r.stored {
+		loss = cmp.Or(loss, findTailLoss(ctx, stored, merged.lastID.Version))
+	}
 	if loss != nil && !r.AcceptLoss {
 		return fmt.Errorf("%w\n%s", loss, describeRemedies(merged.lastID.Version))
 	} else if loss != nil {
 		r.result.MayLoseWrites, r.isTruncated = true, true
 		r.parent.addWarning("the writes after %s are lost, and so are any revocations in the damaged records: %v", merged.lastID, loss)
+		for _, stored := range r.stored {
+			if err := r.parent.examineDamagedIncrements(ctx, stored, merged.lastID.Version); err != nil {
+				return err
+			}
+		}
 		return r.parent.examineDamagedChunks(ctx, r.copies, merged.lastID.Version, merged.lastID.Version+1, math.MaxUint64)
 	}
 	return nil
+}
+
+// findTailLoss returns nil unless damaged increments may hide records after version.
+func findTailLoss(ctx context.Context, stored *storedLedger, version ledger.Version) error {
+	if stored.tailDamage == nil {
+		return nil
+	}
+	later, err := stored.archive.ListIncrementsAsTails(ctx, version)
+	if err == nil && len(later) == 0 {
+		return nil
+	}
+	return errors.Join(fmt.Errorf("%w: %w", errRecordsUnreadable, stored.tailDamage), err)
 }
 
 func describeRemedies(last ledger.Version) string {
