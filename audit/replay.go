@@ -53,7 +53,8 @@ func (s Source) Replay(ctx context.Context, options ReplayOptions, visit func(*E
 	defer func() { err = errors.Join(err, os.RemoveAll(runDirectory)) }()
 
 	sorter := newWriteSorter(runDirectory, cmp.Or(max(options.MemoryBytes, 0), DefaultReplayMemoryBytes))
-	if result, err = sortWrites(ctx, s, options.To, sorter); err != nil {
+	var horizons horizonList
+	if result, err = sortWrites(ctx, s, options.To, sorter, &horizons); err != nil {
 		return ReplayResult{}, err
 	}
 	var state keyState
@@ -71,7 +72,7 @@ func (s Source) Replay(ctx context.Context, options ReplayOptions, visit func(*E
 			}
 			state = keyState{Entry: Entry{Key: append(state.Key[:0], write.Key...), Value: state.Value[:0]}}
 		}
-		if err := state.applyWrite(id, write); err != nil {
+		if err := state.applyWrite(id, write, horizons); err != nil {
 			return locateError(ctx, s, id.Version, fmt.Errorf("write of key %.200q: %w", write.Key, err))
 		}
 		return nil
@@ -83,11 +84,14 @@ func (s Source) Replay(ctx context.Context, options ReplayOptions, visit func(*E
 	return result, err
 }
 
-// sortWrites adds the writes through version to to sorter, and checks the snapshots.
-func sortWrites(ctx context.Context, source Source, to ledger.Version, sorter *writeSorter) (result ReplayResult, err error) {
+// sortWrites adds the writes through version to to sorter and horizons, and checks the snapshots.
+func sortWrites(ctx context.Context, source Source, to ledger.Version, sorter *writeSorter, horizons *horizonList) (result ReplayResult, err error) {
 	coverage, err := source.readSignedRecords(ctx, recordSelector{versions: Range{To: to}}, func(record *ledger.Record, location Location) error {
 		result.LastID = record.ID
 		result.StateDigest.ApplyRecord(record)
+		if err := horizons.addRecord(record); err != nil {
+			return &CheckError{Location: location, Err: err}
+		}
 		if record.Kind != ledger.KindSnapshot {
 			return sorter.addWrites(record)
 		}
@@ -124,12 +128,13 @@ type keyState struct {
 	exists bool
 }
 
-func (s *keyState) applyWrite(id ledger.TransactionID, write *ledger.Write) error {
+func (s *keyState) applyWrite(id ledger.TransactionID, write *ledger.Write, horizons horizonList) error {
 	previousVersion := s.TransactionID.Version
+	isLinkExpired := write.PreviousVersion == 0 && !s.exists && previousVersion <= horizons.getHorizonBefore(id.Version)
 	switch {
 	case previousVersion == id.Version:
 		return errors.New("record writes the key more than once")
-	case write.PreviousVersion != previousVersion:
+	case write.PreviousVersion != previousVersion && !isLinkExpired:
 		return fmt.Errorf("previous version is %d, replay computed %d", write.PreviousVersion, previousVersion)
 	case write.Replaces != s.exists:
 		return fmt.Errorf("replaces flag is %t, replay computed %t", write.Replaces, s.exists)

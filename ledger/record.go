@@ -73,8 +73,8 @@ type Write struct {
 	Key    []byte
 	Value  []byte
 	Delete bool
-	// PreviousVersion is the last earlier put or delete of Key, or 0. These
-	// links give a key's history without an index.
+	// PreviousVersion is the last earlier put or delete of Key, or 0. It may also
+	// be 0 for a delete at or below an earlier record's DecodeTombstoneHorizon.
 	PreviousVersion Version
 	// Replaces is set if Key had a value; ReplacedHash is then that entry's
 	// hash. It lets a replay maintain the StateDigest without holding the state.

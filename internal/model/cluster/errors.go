@@ -1,6 +1,9 @@
 package cluster
 
-import "errors"
+import (
+	"errors"
+	"fmt"
+)
 
 // The errors of a read. They arrive wrapped with detail; match them with errors.Is.
 var (
@@ -14,4 +17,6 @@ var (
 	ErrTransactionInvalid = errors.New("transaction ID is invalid")
 	// ErrHistoryUnavailable reports records that no node and no archive of this ledger ever had.
 	ErrHistoryUnavailable = errors.New("the earlier history is unavailable")
+	// ErrIndexUnavailable means that the node cannot tell now whether a key has an expired delete. It matches ErrUnavailable.
+	ErrIndexUnavailable = fmt.Errorf("%w: it cannot read the deletion index", ErrUnavailable)
 )

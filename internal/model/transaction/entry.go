@@ -2,7 +2,7 @@ package transaction
 
 import "hubbard.example/ledgerkv/ledger"
 
-// Entry is the last write of a key. The zero value means never written.
+// Entry is the last write of a key. The zero value means never written, or deleted at or below the tombstone horizon.
 type Entry struct {
 	ID      ledger.TransactionID
 	Value   []byte

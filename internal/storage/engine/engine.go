@@ -54,6 +54,7 @@ type Engine struct {
 	directory string
 	current   atomic.Pointer[View]
 	counters  counters
+	rowFilter atomic.Pointer[RowFilter]
 
 	damage, writeFailure firstError
 

@@ -23,6 +23,7 @@ type step struct {
 	mergesIntoBottom bool
 	limitBytes       int64
 	outputNumber     uint64
+	rowFilter        *RowFilter
 	// limiter is nil for a step that is not paced.
 	limiter *rate.Limiter
 
@@ -78,7 +79,7 @@ func (e *Engine) planStep() *step {
 			state.creditBytes = min(state.creditBytes, 0)
 			continue
 		}
-		next := &step{engine: e, tierIndex: tierIndex, mergesIntoBottom: plan.mergesIntoBottom}
+		next := &step{engine: e, tierIndex: tierIndex, mergesIntoBottom: plan.mergesIntoBottom, rowFilter: e.rowFilter.Load()}
 		isBehind := current.isTierBehind(shape, tierIndex)
 		if state.creditBytes <= 0 && !isBehind || slices.ContainsFunc(next.listSweeps(), func(other sweep) bool { return other.isBusy }) {
 			continue
@@ -95,7 +96,7 @@ func (e *Engine) planStep() *step {
 	return nil
 }
 
-// openInput returns the rows to merge. It skips the bottom run's tables up to the first that a newer row overlaps.
+// openInput returns the rows to merge. It skips the bottom run's tables up to the first that a newer row overlaps, or whose rows can expire.
 func (s *step) openInput() *Iterator {
 	current := &s.view.layout
 	level := &current.tiers[s.tierIndex]
@@ -108,13 +109,17 @@ func (s *step) openInput() *Iterator {
 	}
 	s.keys.Start = level.cursor
 	input := newIterator(&s.engine.counters.compactions, runs, s.keys)
-	if first := input.GetRow(); first != nil && s.mergesIntoBottom {
-		s.bottomStart = bytes.Clone(first.Key)
-		if overlapped := current.bottom.skipBefore(first.Key); len(overlapped) > 0 && bytes.Compare(overlapped[0].Start, first.Key) < 0 {
+	firstKey := s.rowFilter.findFirstKey(current.bottom, s.keys.Start)
+	if first := input.GetRow(); first != nil && (firstKey == nil || bytes.Compare(first.Key, firstKey) < 0) {
+		firstKey = bytes.Clone(first.Key)
+	}
+	if firstKey != nil && s.mergesIntoBottom {
+		s.bottomStart = firstKey
+		if overlapped := current.bottom.skipBefore(firstKey); len(overlapped) > 0 && bytes.Compare(overlapped[0].Start, firstKey) < 0 {
 			s.bottomStart = overlapped[0].Start
 		}
 		// A small predecessor is included, or appended keys would leave one table per sweep.
-		if index := len(current.bottom) - len(current.bottom.skipBefore(first.Key)) - 1; index >= 0 && current.bottom[index].table.size.rowBytes < s.limitBytes/8 {
+		if index := len(current.bottom) - len(current.bottom.skipBefore(firstKey)) - 1; index >= 0 && current.bottom[index].table.size.rowBytes < s.limitBytes/8 {
 			s.bottomStart = current.bottom[index].Start
 		}
 		input.addRun(len(runs), current.bottom, KeyRange{Start: s.bottomStart})
@@ -142,7 +147,7 @@ func (s *step) mergeRows() (err error) {
 			break
 		}
 		// Nothing lies below the bottom run, so it needs no delete.
-		if row.Value != nil || !s.mergesIntoBottom {
+		if (row.Value != nil || !s.mergesIntoBottom) && !s.rowFilter.isRowExpired(row) {
 			if writer == nil {
 				writer, err = s.createOutput()
 			}

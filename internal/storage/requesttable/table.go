@@ -28,6 +28,8 @@ type Limits struct {
 	// MaxTimeStep bounds the idle time that one batch adds, so that a jump of all clocks
 	// expires no recent outcome. With 0, idle time follows the batch time.
 	MaxTimeStep time.Duration
+	// DatedLifetime is the age from which a dated client ID is in ForgottenDates. With 0, none is.
+	DatedLifetime time.Duration
 }
 
 // DefaultLimits are the limits of cluster version 1.

@@ -35,6 +35,9 @@ func (s *Store) ApplyEntry(position cluster.LogPosition, batch *transaction.Batc
 	}
 
 	parameters := s.options.getParameters(staged.ClusterVersion)
+	if staged.ClusterVersion >= ledger.ClusterVersion2 {
+		staged.Expiry.ForgottenDates = staged.Expiry.ForgottenDates.ApplyBatchTime(parameters.requestLimits, s.applied.Time, staged.Time)
+	}
 	s.reportStagedSystemKeys(staged)
 	s.mutex.Lock()
 	for _, write := range staged.writes {
@@ -77,6 +80,10 @@ func (s *Store) readInactiveClients(batch *transaction.Batch) (map[string]reques
 		value, err := s.readRow(keyspaceInactive.encodeKey(name), func() bool { return false })
 		if err != nil {
 			return nil, err
+		}
+		// The leader may have decided before the client was forgotten. An empty window would let its old requests execute again.
+		if s.applied.Expiry.ForgottenDates.ContainsClient(name) {
+			value = requesttable.ForgottenClient.Encode()
 		}
 		if value == nil {
 			continue
@@ -170,7 +177,9 @@ func (b *stagedBatch) stageRecord(record *ledger.Record, genesis *ledger.Genesis
 		b.LastTransaction = record.ID.Version
 	case record.Kind == ledger.KindTransaction:
 		b.LastTransaction = record.ID.Version
-		b.stageWrites(record)
+		if err := b.stageWrites(record); err != nil {
+			return err
+		}
 	}
 	if err := b.ClusterVersion.ApplyRecord(record); err != nil {
 		return err
@@ -185,10 +194,15 @@ func (b *stagedBatch) stageRecord(record *ledger.Record, genesis *ledger.Genesis
 	return nil
 }
 
-func (b *stagedBatch) stageWrites(record *ledger.Record) {
+func (b *stagedBatch) stageWrites(record *ledger.Record) error {
 	b.Digest.ApplyRecord(record)
 	for index := range record.Writes {
 		write := &record.Writes[index]
+		if b.ClusterVersion >= ledger.ClusterVersion2 {
+			if err := b.Expiry.applyWrite(write, record.ID.Version); err != nil {
+				return err
+			}
+		}
 		if write.Replaces {
 			b.KeyCount--
 		}
@@ -200,4 +214,5 @@ func (b *stagedBatch) stageWrites(record *ledger.Record) {
 			entry: transaction.Entry{ID: record.ID, Value: write.Value, Deleted: write.Delete},
 		})
 	}
+	return nil
 }

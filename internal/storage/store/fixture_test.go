@@ -116,6 +116,8 @@ func (m *modelState) addWrites(random *rand.Rand, record *ledger.Record) {
 		write := ledger.Write{Key: formatKey(index), Delete: random.IntN(4) == 0}
 		if !write.Delete {
 			write.Value = []byte(strings.Repeat(record.ID.String(), random.IntN(4)))
+		} else if m.position.ClusterVersion >= ledger.ClusterVersion2 {
+			m.position.Expiry.DeleteCount++
 		}
 		if previous := m.entries[string(write.Key)]; previous.HasValue() {
 			write.Replaces, write.ReplacedHash = true, ledger.HashEntry(write.Key, previous.ID.Version, previous.Value)

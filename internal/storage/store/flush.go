@@ -106,6 +106,7 @@ func (s *Store) commitDelta(delta metadata) error {
 	if err != nil {
 		return fmt.Errorf("ingest %s: %w", deltaPath, err)
 	}
+	s.setCompactionFilter(delta.Expiry)
 	s.deltaBytes.Add(uint64(info.Size()))
 	s.mutex.Lock()
 	s.durable = delta

@@ -47,7 +47,9 @@ func (x *largeRowIndex) addRow(tableNumber uint64, rowKey []byte, row largeRow) 
 
 // GetSmallEntry is GetEntry, but omits a value above transaction.MaxSmallValueBytes and returns its size.
 func (s *Store) GetSmallEntry(key []byte) (entry transaction.Entry, omittedBytes int, err error) {
+	var expiry Expiry
 	err = s.readAtOnePosition(func() (found bool) {
+		expiry = s.applied.Expiry
 		entry, found = s.findEntryLocked(key)
 		return found
 	}, func(view *engine.View) (err error) {
@@ -59,7 +61,7 @@ func (s *Store) GetSmallEntry(key []byte) (entry transaction.Entry, omittedBytes
 	if len(entry.Value) > transaction.MaxSmallValueBytes {
 		entry.Value, omittedBytes = nil, len(entry.Value)
 	}
-	return entry, omittedBytes, err
+	return expiry.hideExpiredEntry(entry), omittedBytes, err
 }
 
 // readLiveEntry reads no value that x lists, and adds those that it lacks.

@@ -34,6 +34,7 @@ type Position struct {
 	Chain []ledger.Handover
 	// PendingMembership is the body of a later membership record, or nil.
 	PendingMembership []byte
+	Expiry            Expiry
 }
 
 // progress is the part of the metadata that changes with every entry.
@@ -106,6 +107,9 @@ func (m *metadata) encodeRow(ledgerID string) []byte {
 	for _, handover := range m.Chain {
 		value = codec.AppendBytes(codec.AppendBytes(value, handover.Record), handover.Checkpoint)
 	}
+	if m.ClusterVersion >= ledger.ClusterVersion2 {
+		value = m.Expiry.appendEncoding(value)
+	}
 	return append(append(codec.AppendBool(value, m.isSnapshot), m.Digest[:]...), m.root[:]...)
 }
 
@@ -146,6 +150,9 @@ func decodeMetadata(value []byte, ledgerID string) (metadata, error) {
 	}
 	for count := decoder.ReadCount(2); count > 0; count-- {
 		m.Chain = append(m.Chain, ledger.Handover{Record: bytes.Clone(decoder.ReadBytes()), Checkpoint: string(decoder.ReadBytes())})
+	}
+	if m.ClusterVersion >= ledger.ClusterVersion2 {
+		m.Expiry = readExpiry(&decoder)
 	}
 	m.isSnapshot = decoder.ReadBool()
 	copy(m.Digest[:], decoder.ReadFixed(len(m.Digest)))

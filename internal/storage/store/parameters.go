@@ -36,7 +36,7 @@ var parametersByVersion = [ledger.MaxClusterVersion + 1]parameters{
 
 func getVersion2Parameters() parameters {
 	p := version1Parameters
-	p.requestLimits.MaxTimeStep = time.Hour
+	p.requestLimits.MaxTimeStep, p.requestLimits.DatedLifetime = time.Hour, ledger.DatedClientLifetime
 	return p
 }
 

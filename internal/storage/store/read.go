@@ -59,9 +59,11 @@ func readEntry(view *engine.View, space keyspace, key []byte) (transaction.Entry
 	return entry, engine.MarkDamage(err)
 }
 
-// GetEntry returns the last applied write of key, which may be a delete.
+// GetEntry returns the last applied write of key, which may be a delete above the horizon.
 func (s *Store) GetEntry(key []byte) (entry transaction.Entry, err error) {
+	var expiry Expiry
 	err = s.readAtOnePosition(func() (found bool) {
+		expiry = s.applied.Expiry
 		entry, found = s.findEntryLocked(key)
 		return found
 	}, func(view *engine.View) (err error) {
@@ -70,7 +72,7 @@ func (s *Store) GetEntry(key []byte) (entry transaction.Entry, err error) {
 		}
 		return err
 	})
-	return entry, err
+	return expiry.hideExpiredEntry(entry), err
 }
 
 // GetItems returns those of keys that exist, in request order and at one
@@ -111,6 +113,10 @@ func (s *Store) GetItems(keys [][]byte, maxBytes int) (transaction.Page, error) 
 func (s *Store) GetOutcome(client []byte, number uint64) (state transaction.RequestState, outcome transaction.Outcome, err error) {
 	value, err := s.readRow(keyspaceInactive.encodeKey(client), func() (isActive bool) {
 		state, outcome, isActive = s.requests.GetOutcome(client, number)
+		if !isActive && s.applied.Expiry.ForgottenDates.ContainsClient(client) {
+			state, outcome = requesttable.ForgottenClient.GetOutcome(number)
+			return true
+		}
 		return isActive
 	})
 	if err != nil || value == nil {

@@ -124,7 +124,7 @@ func (r *StateReader) visitRows(keys engine.KeyRange, actual *Position, visit fu
 			err = pages.FinishPages()
 		}
 		if err == nil {
-			err = scanRows(r.view, keyspaceInactive, engine.KeyRange{}, newVisitor(statehash.KindInactiveClient))
+			err = r.point.Expiry.scanUnexpiredRows(r.view, keyspaceInactive, engine.KeyRange{}, newVisitor(statehash.KindInactiveClient))
 		}
 		if err == nil {
 			err = scanRows(r.view, keyspaceTerms, engine.KeyRange{}, newVisitor(statehash.KindTerm))
@@ -147,7 +147,7 @@ func (r *StateReader) visitRows(keys engine.KeyRange, actual *Position, visit fu
 func (r *StateReader) visitKeys(keys engine.KeyRange, actual *Position, visit func(key, value []byte) error) error {
 	var tombstoneErr error
 	readTombstone, stop := iter.Pull2(func(yield func(key, value []byte) bool) {
-		tombstoneErr = scanRows(r.view, keyspaceTombstones, keys, func(key, value []byte) error {
+		tombstoneErr = r.point.Expiry.scanUnexpiredRows(r.view, keyspaceTombstones, keys, func(key, value []byte) error {
 			if !yield(key, value) {
 				return errScanStopped
 			}
