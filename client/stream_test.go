@@ -37,6 +37,7 @@ func executeMockBatch(ctx context.Context, t *testing.T, c *Client) ([]error, er
 func TestStreamResumesOnAnotherNode(t *testing.T) {
 	for name, suffix := range map[string]string{
 		"missing lines":   "",
+		"truncated line":  committedBody[:10],
 		"retryable error": formatFailure(ErrQuorumLost, OutcomeUnknown) + "\n",
 	} {
 		t.Run(name, func(t *testing.T) {

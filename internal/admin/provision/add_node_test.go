@@ -38,7 +38,7 @@ func TestAddedNodeInheritsSharedHostsAndArchiveCredentials(t *testing.T) {
 
 func TestAddedNodeTrustsNoClientAuthorityThatAMemberLacks(t *testing.T) {
 	directory := writeSecuredCluster(t, CertificateOptions{})
-	require.NoError(t, os.Link(filepath.Join(directory, pki.AuthorityFileName), filepath.Join(config.GetNodeDirectory(directory, 1), pki.ClientAuthorityFileName)))
+	require.NoError(t, os.Link(filepath.Join(directory, pki.AuthorityFileName), filepath.Join(config.GetNodeDirectory(directory, 2), pki.ClientAuthorityFileName)))
 	_, _, err := WriteNode(directory, config.Member{ID: 3, PeerAddress: "db3:1", ClientAddress: "db3:2"}, newClusterOptions().Members, 0, CertificateOptions{})
 	require.ErrorContains(t, err, "no CA is in the client-ca.crt of all of")
 	require.NoDirExists(t, config.GetNodeDirectory(directory, 3))

@@ -1,6 +1,13 @@
 package provision
 
 import (
+	"cmp"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
 	"io/fs"
 	"log/slog"
 	"os"
@@ -129,4 +136,28 @@ func TestRenewalKeepsHostNamesUnlessTheyAreReplaced(t *testing.T) {
 	}
 	require.Equal(t, []string{"db2.example", "ledger.example", "localhost", "127.0.0.1", "192.0.2.1", "::1"}, renewCertificate(CertificateOptions{}))
 	require.Equal(t, []string{"db2.example", "localhost", "new.example", "127.0.0.1", "::1"}, renewCertificate(CertificateOptions{ExtraHosts: []string{"new.example"}}))
+}
+
+func TestCertificateOfAnIntermediateNeedsOnlyTheRoot(t *testing.T) {
+	var parent *x509.Certificate
+	var parentKey *ecdsa.PrivateKey
+	var options []CertificateOptions
+	for _, name := range []string{"root", "intermediate"} {
+		key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+		require.NoError(t, err)
+		template := &x509.Certificate{Subject: pkix.Name{CommonName: name}, IsCA: true, BasicConstraintsValid: true, NotAfter: time.Now().Add(time.Hour)}
+		certificate, err := x509.CreateCertificate(rand.Reader, template, cmp.Or(parent, template), key.Public(), cmp.Or(parentKey, key))
+		require.NoError(t, err)
+		encodedKey, err := x509.MarshalPKCS8PrivateKey(key)
+		require.NoError(t, err)
+		path := filepath.Join(t.TempDir(), "ca.pem")
+		content := append(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey})...)
+		require.NoError(t, os.WriteFile(path, content, 0o600))
+		parent, parentKey, options = template, key, append(options, CertificateOptions{AuthorityPath: path, AuthorityKeyPath: path})
+	}
+	directory := writeSecuredCluster(t, options[0])
+	added, _, err := WriteNode(directory, config.Member{ID: 3, PeerAddress: "db3:1", ClientAddress: "db3:2"}, newClusterOptions().Members, 0, options[1])
+	require.NoError(t, err)
+	_, _, err = added.LoadSecurity(slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
 }
