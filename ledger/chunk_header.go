@@ -112,11 +112,16 @@ func (g *Genesis) ParseChunkHeader(buffer []byte, first Version) (ChunkHeader, e
 	return header, nil
 }
 
+// CompressedChunkMagic starts the compressed form in which an archive or a backup may store a chunk.
+const CompressedChunkMagic = "LKVCHZIP"
+
 func checkHeaderPreamble(buffer []byte) error {
 	if len(buffer) < headerPreambleBytes {
 		return fmt.Errorf("%w: chunk header has %d of at least %d bytes", ErrTruncated, len(buffer), headerFixedBytes)
 	}
-	if magic := buffer[:len(headerMagic)]; string(magic) != headerMagic {
+	if magic := buffer[:len(headerMagic)]; string(magic) == CompressedChunkMagic {
+		return fmt.Errorf("%w: the file is a compressed object of an archive; \"ledgerkv audit extract\" restores the chunks", ErrCorrupt)
+	} else if string(magic) != headerMagic {
 		return fmt.Errorf("%w: chunk magic is %q, expected %q", ErrCorrupt, magic, headerMagic)
 	}
 	if err := verifyChecksum("chunk preamble", buffer[:headerPreambleBytes]); err != nil {
