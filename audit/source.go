@@ -86,7 +86,11 @@ func (s Source) listArchivedNames(from ledger.Version) ([]ledger.ChunkName, erro
 }
 
 // newArchiveError hides cause, which may wrap io.EOF without the chunk being truncated.
+// An object that does not decompress is a failed check, like any other corruption.
 func newArchiveError(cause error) error {
+	if errors.Is(cause, ledger.ErrCorrupt) {
+		return cause
+	}
 	return fmt.Errorf("%w: %s", ErrArchiveUnreadable, cause.Error())
 }
 

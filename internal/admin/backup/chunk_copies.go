@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sort"
 
+	"hubbard.example/ledgerkv/internal/storage/archive"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -100,14 +101,14 @@ func (c chunkCopy) readHeader(genesis *ledger.Genesis) (ledger.ChunkHeader, erro
 	return readHeader(genesis, c.name.FirstVersion, content)
 }
 
-// readContent also returns the bytes before a failure.
+// readContent also returns the readable bytes with a failure.
 func (c chunkCopy) readContent() ([]byte, error) {
 	content, release, err := c.open()
 	if err != nil {
 		return nil, err
 	}
 	defer release()
-	return io.ReadAll(content)
+	return archive.SalvageContent(content, 0)
 }
 
 // findHeader returns the header of the chunk that starts at first. If no copy has it, it is computed from the previous chunk.
@@ -255,8 +256,8 @@ func (m *chunkMerger) describeDamage() error {
 
 // findLastVersion searches content from offset for valid frames that follow version, and returns the highest version.
 func findLastVersion(content *io.SectionReader, offset int64, version ledger.Version) ledger.Version {
-	// After a read error, the bytes before it are still searched.
-	remainder, _ := io.ReadAll(io.NewSectionReader(content, offset, max(content.Size()-offset, 0)))
+	// After a read error, the readable bytes are still searched.
+	remainder, _ := archive.SalvageContent(content, offset)
 	return searchFrames(remainder, version, func([]byte) {})
 }
 

@@ -31,3 +31,6 @@ func CanHoldUntilExit() bool {
 func HoldUntilExit(net.Conn) error {
 	return errors.ErrUnsupported
 }
+
+// EvictPages has an effect on Linux only.
+func EvictPages(uintptr, int64, int64) {}

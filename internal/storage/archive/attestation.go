@@ -130,10 +130,7 @@ func (a *Archive) copyVerifiedObject(ctx context.Context, name string, expected 
 	if err := a.bucket.ReadObject(ctx, name, 0, expected.SizeBytes+1, io.MultiWriter(content, output)); err != nil {
 		return markMissingAsDamage(err)
 	}
-	if actual := content.GetDigest(); actual != expected {
-		return fmt.Errorf("%w: object %q differs: read %s, expected %s", ErrDamaged, name, actual, expected)
-	}
-	return nil
+	return compareDigests(name, content.GetDigest(), expected)
 }
 
 func (a *Archive) verifyChunk(ctx context.Context, attestation *ledger.ChunkAttestation, throttle Throttle) error {

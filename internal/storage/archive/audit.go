@@ -114,19 +114,19 @@ func (s *AuditSource) OpenChunk(name ledger.ChunkName) (*io.SectionReader, error
 	if content := s.findAssembledChunk(name); content != nil {
 		return io.NewSectionReader(bytes.NewReader(content), 0, int64(len(content))), nil
 	}
-	object := &chunkObject{ctx: s.ctx, archive: s.archive, name: name, segments: &recentItems[segment]{maxCount: readAheadSegments + 2}}
-	tailName, _ := s.tailNames.Load(name)
-	object.tailName, _ = tailName.(string)
-	err := retryRequest(s.ctx, func() (err error) {
-		if object.tailName != "" {
-			object.sizeBytes, err = s.archive.bucket.GetObjectSize(s.ctx, object.tailName)
-			return err
+	tailName, isTail := s.tailNames.Load(name)
+	var stored StoredChunk
+	if err := retryRequest(s.ctx, func() (err error) {
+		if stored.ObjectName, _ = tailName.(string); isTail {
+			stored.SizeBytes, err = s.archive.bucket.GetObjectSize(s.ctx, stored.ObjectName)
+		} else {
+			stored, err = s.archive.FindChunk(s.ctx, name)
 		}
-		stored, err := s.archive.FindChunk(s.ctx, name)
-		object.sizeBytes = stored.SizeBytes
 		return err
-	})
-	return io.NewSectionReader(retryingObject{object}, 0, object.sizeBytes), err
+	}); err != nil {
+		return nil, err
+	}
+	return s.archive.openRetryingContent(s.ctx, stored.ObjectName, stored.SizeBytes)
 }
 
 type retryingObject struct {

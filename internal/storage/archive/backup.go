@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -85,8 +84,13 @@ func (a *Archive) createVerifiedObject(ctx context.Context, name string, content
 
 // WriteChunk stores a sealed chunk. It fails with ErrDamaged if other bytes have its name.
 func (a *Archive) WriteChunk(ctx context.Context, name ledger.ChunkName, content []byte) error {
-	digest := objectstore.Digest{SizeBytes: int64(len(content)), SHA256: sha256.Sum256(content)}
-	return retryRequest(ctx, func() error { return a.storeChunk(ctx, name, bytes.NewReader(content), digest, nil) })
+	return retryRequest(ctx, func() error {
+		digest, err := a.createChunk(ctx, name, newMemorySource(content), nil)
+		if err != nil {
+			return err
+		}
+		return a.compareChunk(ctx, name, digest, nil)
+	})
 }
 
 // WriteSnapshot completes a snapshot whose files are stored, unless a concurrent backup has completed that version.

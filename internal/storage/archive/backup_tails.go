@@ -43,10 +43,23 @@ func (a *Archive) ListTails(ctx context.Context) (tails []Tail, err error) {
 
 // OpenTail returns the unverified content of tail.
 func (a *Archive) OpenTail(ctx context.Context, tail Tail) *io.SectionReader {
-	return a.openObject(ctx, tail.ObjectName, tail.SizeBytes)
+	content, err := a.openRetryingContent(ctx, tail.ObjectName, tail.SizeBytes)
+	if err != nil {
+		return io.NewSectionReader(failedObject{markMissingAsDamage(err)}, 0, tail.SizeBytes)
+	}
+	return content
 }
 
-// openObject returns unverified content. It reads ahead, and repeats failed requests.
+// failedObject reports at each read why an object could not be opened.
+type failedObject struct {
+	err error
+}
+
+func (f failedObject) ReadAt([]byte, int64) (int, error) {
+	return 0, f.err
+}
+
+// openObject returns the stored bytes. It reads ahead, and repeats failed requests.
 func (a *Archive) openObject(ctx context.Context, name string, sizeBytes int64) *io.SectionReader {
 	object := &chunkObject{ctx: ctx, archive: a, tailName: name, sizeBytes: sizeBytes, segments: &recentItems[segment]{maxCount: readAheadSegments + 2}}
 	return io.NewSectionReader(retryingObject{object}, 0, sizeBytes)
@@ -55,7 +68,15 @@ func (a *Archive) openObject(ctx context.Context, name string, sizeBytes int64) 
 // WriteTail stores the open chunk that holds versions first through last.
 func (d Destination) WriteTail(ctx context.Context, first, last ledger.Version, content []byte) error {
 	name := d.getTailName(first, last)
-	return d.replaceDamaged(ctx, name, func() error { return d.createVerifiedObject(ctx, name, content) })
+	return d.replaceDamaged(ctx, name, func() error {
+		return retryRequest(ctx, func() error {
+			digest, err := d.createContent(ctx, name, first, newMemorySource(content), nil)
+			if ignoreExists(err) != nil {
+				return err
+			}
+			return d.copyVerifiedContent(ctx, name, digest, io.Discard, nil)
+		})
+	})
 }
 
 // ExpireTails deletes all but the newest tails. The caller has stored their records in chunks.

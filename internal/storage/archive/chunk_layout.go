@@ -15,7 +15,7 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// This file alone names, reads, writes and lists the objects of sealed chunks.
+// This file alone names, writes and lists the objects of sealed chunks.
 //
 // Layout 1 has every chunk directly in chunkDirectory. Layout 2 has those from
 // firstRangeVersion on in a tree of version ranges. An archive changes its layout
@@ -39,7 +39,7 @@ type StoredChunk struct {
 	ModifiedAt time.Time
 }
 
-// EnableChunkRanges selects layout 2 for new chunks. Release 0.1.0 cannot read
+// EnableChunkRanges selects layout 2, with compression, for new objects. Release 0.1.0 cannot read
 // them, so the caller has seen cluster version 2.
 func (a *Archive) EnableChunkRanges() {
 	a.writesRanges.Store(true)
@@ -81,17 +81,10 @@ func (a *Archive) FindChunk(ctx context.Context, name ledger.ChunkName) (stored 
 	return stored, err
 }
 
-// readChunk is Bucket.ReadObject for the bytes of a chunk.
-func (a *Archive) readChunk(ctx context.Context, name ledger.ChunkName, offset, lengthBytes int64, output io.Writer) error {
-	return a.useChunkObject(name, func(objectName string) error {
-		return a.bucket.ReadObject(ctx, objectName, offset, lengthBytes, output)
-	})
-}
-
 // compareChunk fails with ErrDamaged unless the archived chunk has the expected digest.
 func (a *Archive) compareChunk(ctx context.Context, name ledger.ChunkName, expected objectstore.Digest, throttle Throttle) error {
 	return a.useChunkObject(name, func(objectName string) error {
-		return a.copyVerifiedObject(ctx, objectName, expected, throttle)
+		return a.copyVerifiedContent(ctx, objectName, expected, io.Discard, throttle)
 	})
 }
 
@@ -104,26 +97,26 @@ func (a *Archive) getChunkObjectName(name ledger.ChunkName) string {
 	return names[len(names)-1]
 }
 
-// storeChunk uploads content unless the chunk exists, and then calls compareChunk.
-func (a *Archive) storeChunk(ctx context.Context, name ledger.ChunkName, content io.Reader, digest objectstore.Digest, throttle Throttle) error {
-	_, err := a.FindChunk(ctx, name)
-	if errors.Is(err, objectstore.ErrNotFound) {
-		err = ignoreExists(a.createChunkObject(ctx, a.getChunkObjectName(name), io.TeeReader(content, throttle), digest))
-	}
-	if err != nil {
-		return err
-	}
-	return a.compareChunk(ctx, name, digest, throttle)
+func (a *Archive) isRangedName(objectName string) bool {
+	return strings.HasPrefix(objectName, a.getName(rangeDirectory))
 }
 
-func (a *Archive) createChunkObject(ctx context.Context, objectName string, content io.Reader, digest objectstore.Digest) error {
-	if strings.HasPrefix(objectName, a.getName(rangeDirectory)) && !a.hasLayoutMarker.Load() {
+// createChunk reads source, uploads it unless the chunk exists, and returns its digest.
+func (a *Archive) createChunk(ctx context.Context, name ledger.ChunkName, source contentSource, throttle Throttle) (objectstore.Digest, error) {
+	if _, err := a.FindChunk(ctx, name); err == nil {
+		return source(io.Discard)
+	} else if !errors.Is(err, objectstore.ErrNotFound) {
+		return objectstore.Digest{}, err
+	}
+	objectName := a.getChunkObjectName(name)
+	if a.isRangedName(objectName) && !a.hasLayoutMarker.Load() {
 		if err := ignoreExists(objectstore.CreateSmallObject(ctx, a.bucket, a.getName(layoutMarkerName), nil)); err != nil {
-			return err
+			return objectstore.Digest{}, err
 		}
 		a.hasLayoutMarker.Store(true)
 	}
-	return a.bucket.CreateObject(ctx, objectName, content, digest)
+	digest, err := a.createContent(ctx, objectName, name.FirstVersion, source, throttle)
+	return digest, ignoreExists(err)
 }
 
 // IterateChunks yields the sealed chunks that start at or after version from,

@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"bytes"
 	"math"
 	"math/rand/v2"
 	"os"
@@ -9,6 +8,7 @@ import (
 	"sort"
 	"strings"
 	"testing"
+	"testing/iotest"
 
 	"github.com/stretchr/testify/require"
 
@@ -39,9 +39,9 @@ func TestChunksOfBothLayoutsFormOneSequence(t *testing.T) {
 			listed = append(listed, stored.Name)
 		}
 		require.Equal(t, names[index:], listed)
-		var content bytes.Buffer
-		require.NoError(t, flat.readChunk(t.Context(), names[index], 0, objectstore.ToEnd, &content))
-		require.Equal(t, names[index].String(), content.String())
+		object, err := flat.NewAuditSource(t.Context(), "").OpenChunk(names[index])
+		require.NoError(t, err)
+		require.NoError(t, iotest.TestReader(object, []byte(names[index].String())))
 
 		for _, limit := range []ledger.Version{2, names[500].FirstVersion, names[1100].LastVersion, math.MaxUint64} {
 			last, err := flat.findLastChunk(t.Context(), names[index].LastVersion+1, limit)

@@ -3,43 +3,89 @@ package archive
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 
+	"hubbard.example/ledgerkv/internal/storage/chunkzip"
 	"hubbard.example/ledgerkv/ledger"
 )
 
 const (
-	segmentBytes = ledger.AttestedSegmentBytes
-	// readAheadSegments are fetched in one request once a chunk is read sequentially.
-	readAheadSegments = 8
+	segmentBytes = chunkzip.SegmentBytes
+	// readAheadSegments are fetched in one request once as many were read sequentially.
+	readAheadSegments = 32
 )
 
 type segment struct {
-	chunk   ledger.ChunkName
-	index   int
-	content []byte
+	chunk ledger.ChunkName
+	index int
+	// runLength counts the segments through this one that were fetched in sequence.
+	runLength int
+	content   []byte
 }
 
-// chunkObject is an io.ReaderAt over an archived chunk.
+// chunkObject is an io.ReaderAt over the uncompressed content of an object.
 type chunkObject struct {
 	ctx     context.Context
 	archive *Archive
 	name    ledger.ChunkName
-	// tailName is the object of an open chunk, and otherwise empty.
+	// tailName is the name of any object other than a sealed chunk, and otherwise empty.
 	tailName  string
 	sizeBytes int64
 	segments  *recentItems[segment]
+	// encodings is nil if the stored bytes are read, whatever they start with.
+	encodings *recentItems[cachedEncoding]
 	onError   func(error)
 }
 
+type cachedEncoding struct {
+	chunk ledger.ChunkName
+	objectEncoding
+}
+
+// openContent returns the unverified content of a chunk, a tail or an increment of storedBytes.
+func (a *Archive) openContent(ctx context.Context, objectName string, storedBytes int64) (*chunkObject, error) {
+	object := &chunkObject{
+		ctx: ctx, archive: a, tailName: objectName, sizeBytes: storedBytes,
+		segments: &recentItems[segment]{maxCount: readAheadSegments + 2}, encodings: &recentItems[cachedEncoding]{maxCount: 1},
+	}
+	encoding, err := object.getEncoding()
+	if encoding.index != nil {
+		object.sizeBytes = encoding.index.ContentBytes
+	}
+	return object, err
+}
+
+// openRetryingContent is openContent for long work. It repeats failed requests.
+func (a *Archive) openRetryingContent(ctx context.Context, objectName string, storedBytes int64) (content *io.SectionReader, err error) {
+	err = retryRequest(ctx, func() error {
+		object, err := a.openContent(ctx, objectName, storedBytes)
+		content = io.NewSectionReader(retryingObject{object}, 0, object.sizeBytes)
+		return err
+	})
+	return content, err
+}
+
+// readContentEnd returns the last lengthBytes of the content of an object; fewer if it is shorter.
+func (a *Archive) readContentEnd(ctx context.Context, objectName string, storedBytes int64, lengthBytes int) ([]byte, error) {
+	object, err := a.openContent(ctx, objectName, storedBytes)
+	if err != nil {
+		return nil, err
+	}
+	end := make([]byte, min(int64(lengthBytes), object.sizeBytes))
+	_, err = object.ReadAt(end, object.sizeBytes-int64(len(end)))
+	return end, err
+}
+
 func (c *chunkObject) ReadAt(buffer []byte, offset int64) (count int, err error) {
+	lastIndex := int((offset + int64(len(buffer)) - 1) / segmentBytes)
 	for count < len(buffer) {
 		position := offset + int64(count)
 		if position >= c.sizeBytes {
 			return count, io.EOF
 		}
-		content, err := c.getSegment(int(position / segmentBytes))
+		content, err := c.getSegment(int(position/segmentBytes), lastIndex)
 		if err != nil {
 			if c.onError != nil {
 				c.onError(err)
@@ -52,37 +98,81 @@ func (c *chunkObject) ReadAt(buffer []byte, offset int64) (count int, err error)
 }
 
 func (c *chunkObject) findCachedSegment(index int) (segment, bool) {
-	return c.segments.findItem(func(cached segment) bool { return cached.chunk == c.name && cached.index == index })
+	return c.segments.findItem(func(cached segment) bool { return cached.index == index && cached.chunk == c.name })
 }
 
-func (c *chunkObject) getSegment(index int) ([]byte, error) {
+func (c *chunkObject) isOwnEncoding(cached cachedEncoding) bool {
+	return cached.chunk == c.name
+}
+
+func (c *chunkObject) getEncoding() (encoding objectEncoding, err error) {
+	if c.encodings == nil {
+		return objectEncoding{objectName: c.tailName}, nil
+	} else if cached, found := c.encodings.findItem(c.isOwnEncoding); found {
+		return cached.objectEncoding, nil
+	}
+	if c.tailName != "" {
+		encoding, err = c.archive.readEncoding(c.ctx, c.tailName)
+	} else {
+		encoding, err = c.archive.readChunkEncoding(c.ctx, c.name)
+	}
+	if err == nil {
+		c.encodings.addItem(cachedEncoding{c.name, encoding})
+	}
+	return encoding, err
+}
+
+// getSegment also fetches the segments through lastIndex, and more the longer the reads have been sequential.
+func (c *chunkObject) getSegment(index, lastIndex int) ([]byte, error) {
 	if cached, found := c.findCachedSegment(index); found {
 		return cached.content, nil
 	}
-	offset, lengthBytes := int64(index)*segmentBytes, int64(segmentBytes)
-	if _, isSequential := c.findCachedSegment(index - 1); isSequential {
-		lengthBytes *= readAheadSegments
+	previous, _ := c.findCachedSegment(index - 1)
+	count := min(max(lastIndex-index+1, previous.runLength), readAheadSegments)
+	contents, err := c.fetchSegments(index, count)
+	if len(contents) == 0 && errors.Is(err, ErrDamaged) && c.encodings != nil {
+		// A repair may have stored the same content in another encoding.
+		c.encodings.removeItems(c.isOwnEncoding)
+		contents, err = c.fetchSegments(index, count)
 	}
-	lengthBytes = min(lengthBytes, c.sizeBytes-offset)
-	received := bytes.NewBuffer(make([]byte, 0, lengthBytes))
-	if err := c.readRange(offset, lengthBytes, received); err != nil {
-		return nil, markMissingAsDamage(err)
+	if len(contents) == 0 {
+		return nil, err
 	}
-	if int64(received.Len()) < lengthBytes {
-		return nil, fmt.Errorf("%w: chunk %s ends before offset %d, expected %d bytes", ErrDamaged, c.name, offset+lengthBytes, c.sizeBytes)
+	for step, content := range contents {
+		c.segments.addItem(segment{chunk: c.name, index: index + step, runLength: previous.runLength + step + 1, content: content})
 	}
-	first := received.Bytes()[:min(segmentBytes, lengthBytes)]
-	for next := index; received.Len() > 0; next++ {
-		content := received.Next(segmentBytes)
-		// The copy keeps one cached segment from holding the whole response.
-		c.segments.addItem(segment{chunk: c.name, index: next, content: bytes.Clone(content)})
-	}
-	return first, nil
+	return contents[0], nil
 }
 
-func (c *chunkObject) readRange(offset, lengthBytes int64, output io.Writer) error {
-	if c.tailName != "" {
-		return c.archive.bucket.ReadObject(c.ctx, c.tailName, offset, lengthBytes, output)
+// fetchSegments returns, with an error, the segments before the damaged one.
+func (c *chunkObject) fetchSegments(first, count int) (contents [][]byte, _ error) {
+	encoding, err := c.getEncoding()
+	if err != nil {
+		return nil, markMissingAsDamage(err)
 	}
-	return c.archive.readChunk(c.ctx, c.name, offset, lengthBytes, output)
+	start, end := int64(first)*segmentBytes, min(int64(first+count)*segmentBytes, c.sizeBytes)
+	storedStart, storedEnd := start, end
+	if index := encoding.index; index != nil && index.ContentBytes != c.sizeBytes {
+		return nil, fmt.Errorf("%w: object %q holds %d bytes, expected %d", ErrDamaged, encoding.objectName, index.ContentBytes, c.sizeBytes)
+	} else if index != nil {
+		storedStart, storedEnd = index.GetSegmentOffset(first), index.GetSegmentOffset(first+count)
+	}
+	received := bytes.NewBuffer(make([]byte, 0, storedEnd-storedStart))
+	if err := c.archive.bucket.ReadObject(c.ctx, encoding.objectName, storedStart, storedEnd-storedStart, received); err != nil {
+		return nil, markMissingAsDamage(err)
+	}
+	for stored := received.Bytes(); start < end; start += segmentBytes {
+		content := make([]byte, min(segmentBytes, end-start))
+		if encoding.index != nil {
+			if content, stored, err = encoding.index.CutSegment(content, int(start/segmentBytes), stored); err != nil {
+				return contents, markCorruptAsDamage(encoding.objectName, err)
+			}
+		} else if len(stored) < len(content) {
+			return contents, fmt.Errorf("%w: object %q ends before offset %d, expected %d bytes", ErrDamaged, encoding.objectName, end, c.sizeBytes)
+		} else {
+			stored = stored[copy(content, stored):]
+		}
+		contents = append(contents, content)
+	}
+	return contents, nil
 }

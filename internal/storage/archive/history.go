@@ -91,12 +91,11 @@ func (c *historyCheck) compareLastChunk(ctx context.Context, last StoredChunk) e
 }
 
 func (a *Archive) readChunkTrailer(ctx context.Context, stored StoredChunk) (ledger.Checkpoint, error) {
-	const trailerBytes = int64(ledger.ChunkTrailerBytes)
-	var trailer bytes.Buffer
-	if err := a.readChunk(ctx, stored.Name, max(stored.SizeBytes-trailerBytes, 0), trailerBytes, &trailer); err != nil {
+	trailer, err := a.readContentEnd(ctx, stored.ObjectName, stored.SizeBytes, ledger.ChunkTrailerBytes)
+	if err != nil {
 		return ledger.Checkpoint{}, err
 	}
-	end, err := ledger.ParseChunkTrailer(trailer.Bytes())
+	end, err := ledger.ParseChunkTrailer(trailer)
 	if err != nil {
 		return end, fmt.Errorf("%w: object %q: %s", ErrDamaged, stored.ObjectName, err.Error())
 	}

@@ -17,7 +17,7 @@ import (
 
 // The records after the last archived chunk are stored as increments. An
 // increment is the header of one chunk and a run of that chunk's frames, so its
-// bytes are a function of its name. Increments of several writers may overlap.
+// content is a function of its name. Increments of several writers may overlap.
 const (
 	incrementDirectory = "increments"
 	incrementSuffix    = ".increment"
@@ -118,7 +118,7 @@ type incrementContent struct {
 func (a *Archive) readIncrement(ctx context.Context, genesis *ledger.Genesis, stored increment, from ledger.Version) (incrementContent, error) {
 	name := a.getIncrementName(stored)
 	var encoded bytes.Buffer
-	if err := a.bucket.ReadObject(ctx, name, 0, getMaxIncrementBytes(genesis), &encoded); err != nil {
+	if err := a.copyContent(ctx, name, getMaxIncrementBytes(genesis), &encoded, nil); err != nil {
 		return incrementContent{}, err
 	}
 	content, err := parseIncrement(genesis, stored, encoded.Bytes(), from)

@@ -137,7 +137,9 @@ func TestMergesOfAFullChunkAreBounded(t *testing.T) {
 			added := increment{sizeBytes: 800 + random.Int64N(maxBytes)}
 			totalBytes += added.sizeBytes
 			start := findMergeStart(chain)
-			added.sizeBytes += (&archiveEnd{chain: chain[start:]}).getChainBytes()
+			for _, merged := range chain[start:] {
+				added.sizeBytes += merged.sizeBytes
+			}
 			chain, uploadedBytes, maxCount = append(chain[:start], added), uploadedBytes+added.sizeBytes, max(maxCount, start+1)
 		}
 		t.Logf("max_bytes=%d: %d objects, %.1f uploads per byte", maxBytes, maxCount, float64(uploadedBytes)/float64(totalBytes))

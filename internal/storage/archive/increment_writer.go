@@ -20,6 +20,12 @@ const (
 	incrementDuePercent      = 15
 	incrementTakeoverPercent = 55
 	incrementPercentPerRank  = 10
+	// incrementUploadPercent is the share over which an upload is spread.
+	incrementUploadPercent = 10
+
+	// maxReadBackBytes limits the increments that are read back although they replace none. Larger ones are soon superseded.
+	// The bucket checks their digest, and the inspector reads those that remain.
+	maxReadBackBytes = 4 << 20
 
 	frameBatchBytes = 256 << 10
 )
@@ -28,13 +34,15 @@ const (
 // archived chunk holds, through the newest checkpoint record.
 type incrementWriter struct {
 	*session
-	throttle Throttle
+	pacer *pacer
+	// contentBytes caches the uncompressed sizes of the increments of the last chain.
+	contentBytes map[increment]int64
 	// cleanedVersion is the archived version at the last deleteSupersededIncrements.
 	cleanedVersion ledger.Version
 }
 
 func newIncrementWriter(ctx context.Context, s *session) *incrementWriter {
-	return &incrementWriter{session: s, throttle: s.options.NewThrottle(ctx, TransferIncrement)}
+	return &incrementWriter{session: s, pacer: s.newPacer(ctx, TransferIncrement, s.isUploadUrgent)}
 }
 
 func (w *incrementWriter) isDueForRank(rank int) bool {
@@ -55,7 +63,10 @@ func (w *incrementWriter) archiveNewRecords(ctx context.Context) (hasMore bool, 
 		return false, err
 	}
 	last, err := w.findCheckpointRecord()
-	for err == nil && end.getLastVersion() < last && end.getChainBytes() <= getMaxChainBytes(w.options.Genesis) {
+	for err == nil && end.getLastVersion() < last {
+		if chainBytes, err := w.measureChain(ctx, end.chain); err != nil || chainBytes > getMaxChainBytes(w.options.Genesis) {
+			return false, err
+		}
 		next := end.getLastVersion() + 1
 		if name, _ := w.Chunks.FindSealedChunk(next); name.FirstVersion == next && name.LastVersion <= w.GetCheckpointVersion() {
 			break // The uploader transfers the same bytes.
@@ -63,6 +74,23 @@ func (w *incrementWriter) archiveNewRecords(ctx context.Context) (hasMore bool, 
 		err = w.appendIncrement(ctx, &end, last)
 	}
 	return false, err
+}
+
+// measureChain returns the uncompressed size of chain, which a reader holds in memory.
+func (w *incrementWriter) measureChain(ctx context.Context, chain []increment) (totalBytes int64, _ error) {
+	contentBytes := map[increment]int64{}
+	for _, stored := range chain {
+		if contentBytes[stored] = w.contentBytes[stored]; contentBytes[stored] == 0 {
+			object, err := w.archive.openContent(ctx, w.archive.getIncrementName(stored), stored.sizeBytes)
+			if ignoreDamage(markMissingAsDamage(err)) != nil {
+				return 0, err
+			}
+			contentBytes[stored] = object.sizeBytes
+		}
+		totalBytes += contentBytes[stored]
+	}
+	w.contentBytes = contentBytes
+	return totalBytes, nil
 }
 
 // appendIncrement extends end through version last, or through the end of the chunk if that is earlier.
@@ -92,13 +120,13 @@ func (w *incrementWriter) appendIncrement(ctx context.Context, end *archiveEnd, 
 	if err := w.writeTrust(ctx, end); err != nil {
 		return err
 	}
-	if added.sizeBytes, err = w.uploadIncrement(ctx, added); err != nil {
+	if added.sizeBytes, err = w.uploadIncrement(ctx, added, keptCount < len(end.chain)); err != nil {
 		return err
 	}
 	end.chain = append(end.chain[:keptCount], added)
 	w.recordEnd(end)
 	for _, stored := range end.increments {
-		if stored.firstVersion >= added.firstVersion && stored.lastVersion <= added.lastVersion && stored != added {
+		if stored.firstVersion >= added.firstVersion && stored.lastVersion <= added.lastVersion && w.archive.getIncrementName(stored) != w.archive.getIncrementName(added) {
 			// deleteSupersededIncrements repeats a failed deletion, and reports it.
 			_ = w.archive.bucket.DeleteObject(ctx, w.archive.getIncrementName(stored))
 		}
@@ -106,29 +134,40 @@ func (w *incrementWriter) appendIncrement(ctx context.Context, end *archiveEnd, 
 	return nil
 }
 
-func (w *incrementWriter) uploadIncrement(ctx context.Context, added increment) (sizeBytes int64, err error) {
-	digest, err := w.computeDigest(added)
+func (w *incrementWriter) uploadIncrement(ctx context.Context, added increment, isMerge bool) (storedBytes int64, err error) {
+	name := w.archive.getIncrementName(added)
+	digest, err := w.archive.createContent(ctx, name, added.firstVersion, func(output io.Writer) (objectstore.Digest, error) {
+		digest, err := w.copyIncrement(added, output)
+		w.pacer.setBacklog(float64(digest.SizeBytes), w.options.MaxLag/100*incrementUploadPercent)
+		return digest, err
+	}, w.pacer.throttleBytes)
+	if errors.Is(err, objectstore.ErrExists) || err == nil && (isMerge || digest.SizeBytes <= maxReadBackBytes) {
+		err = w.verifyIncrement(ctx, added, digest)
+	}
 	if err != nil {
 		return 0, err
 	}
-	content := io.TeeReader(&incrementReader{chunks: w.Chunks, next: added.firstVersion, last: added.lastVersion}, w.throttle)
-	if err := ignoreExists(w.archive.bucket.CreateObject(ctx, w.archive.getIncrementName(added), content, digest)); err != nil {
-		return 0, err
+	if storedBytes, err = w.archive.bucket.GetObjectSize(ctx, name); errors.Is(err, objectstore.ErrNotFound) {
+		return 0, errNotCurrent // Its chunk was archived meanwhile.
 	}
-	return digest.SizeBytes, w.verifyIncrement(ctx, added, digest)
+	return storedBytes, err
+}
+
+func (w *incrementWriter) copyIncrement(stored increment, output io.Writer) (objectstore.Digest, error) {
+	digest := objectstore.NewDigestWriter()
+	_, err := io.Copy(io.MultiWriter(digest, output), &incrementReader{chunks: w.Chunks, next: stored.firstVersion, last: stored.lastVersion})
+	return digest.GetDigest(), err
 }
 
 func (w *incrementWriter) computeDigest(stored increment) (objectstore.Digest, error) {
-	digest := objectstore.NewDigestWriter()
-	_, err := io.Copy(digest, &incrementReader{chunks: w.Chunks, next: stored.firstVersion, last: stored.lastVersion})
-	return digest.GetDigest(), err
+	return w.copyIncrement(stored, io.Discard)
 }
 
 // verifyIncrement deletes an object that differs, whose records are then uploaded
 // again. It fails with errNotCurrent if the object is gone for that or any other reason.
 func (w *incrementWriter) verifyIncrement(ctx context.Context, stored increment, expected objectstore.Digest) error {
 	name := w.archive.getIncrementName(stored)
-	err := w.archive.copyVerifiedObject(ctx, name, expected, w.throttle)
+	err := w.archive.copyVerifiedContent(ctx, name, expected, io.Discard, w.pacer.throttleBytes)
 	if !errors.Is(err, ErrDamaged) {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 
+	"hubbard.example/ledgerkv/internal/storage/chunkzip"
 	"hubbard.example/ledgerkv/internal/storage/objectstore"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -72,7 +73,7 @@ func (i *inspector) findDefect(ctx context.Context, next, last, attestedVersion 
 			return next, nil
 		case name.FirstVersion > next:
 			return next, newGapError(next, name.FirstVersion-1)
-		case stored.SizeBytes < i.getMinChunkBytes(name):
+		case stored.SizeBytes < i.getMinChunkBytes(stored):
 			err := fmt.Errorf("%w: object %q is truncated to %d bytes", ErrDamaged, stored.ObjectName, stored.SizeBytes)
 			if local, _ := i.Chunks.FindSealedChunk(next); local == name {
 				err = i.updateAlarm(alarmKey{alarmConflict, next}, err)
@@ -94,10 +95,14 @@ func (i *inspector) findDefect(ctx context.Context, next, last, attestedVersion 
 }
 
 // getMinChunkBytes uses that a chunk ends where a record does not fit. The last chunk of an ancestor ends at the restore.
-func (i *inspector) getMinChunkBytes(name ledger.ChunkName) int64 {
+func (i *inspector) getMinChunkBytes(stored StoredChunk) int64 {
+	name := stored.Name
 	minBytes := ledger.GetChunkFooterSize(name.FirstVersion, name.LastVersion) + int64(ledger.GetChunkHeaderSize(name.FirstVersion))
 	if genesis := i.options.Genesis; name.FirstVersion >= genesis.GetID().Version {
-		return max(minBytes, genesis.ChunkSizeBytes-2*ledger.MaxRecordBytes)
+		minBytes = max(minBytes, genesis.ChunkSizeBytes-2*ledger.MaxRecordBytes)
+	}
+	if i.archive.isRangedName(stored.ObjectName) {
+		return min(minBytes, chunkzip.GetIndexSize(minBytes)) // The object may be compressed.
 	}
 	return minBytes
 }

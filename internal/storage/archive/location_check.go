@@ -31,13 +31,6 @@ func (e *archiveEnd) getLastVersion() ledger.Version {
 	return e.chain[len(e.chain)-1].lastVersion
 }
 
-func (e *archiveEnd) getChainBytes() (sizeBytes int64) {
-	for _, stored := range e.chain {
-		sizeBytes += stored.sizeBytes
-	}
-	return sizeBytes
-}
-
 // checkLocation precedes each upload and each deletion. It fails, and raises an
 // alarm, unless the archive ends with a part of this node's history.
 func (s *session) checkLocation(ctx context.Context) (end archiveEnd, err error) {
@@ -195,9 +188,7 @@ func (s *session) compareIncrementEnd(ctx context.Context, stored increment) err
 	if err != nil {
 		return err
 	}
-	var actual bytes.Buffer
-	frameBytes := int64(len(expected))
-	if err := s.archive.bucket.ReadObject(ctx, name, max(stored.sizeBytes-frameBytes, 0), frameBytes, &actual); err != nil || bytes.Equal(actual.Bytes(), expected) {
+	if actual, err := s.archive.readContentEnd(ctx, name, stored.sizeBytes, len(expected)); err != nil || bytes.Equal(actual, expected) {
 		return err
 	}
 	if _, err := s.archive.readIncrement(ctx, s.options.Genesis, stored, stored.lastVersion); err != nil {

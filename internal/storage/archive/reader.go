@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	cachedSegmentCount     = 32
-	cachedAttestationCount = 32
+	cachedSegmentCount     = 128
+	cachedAttestationCount = 128
 )
 
 // Reader finds chunks by their attestations. It implements chunkstore.Archive, whose caller authenticates them.
@@ -23,13 +23,14 @@ type Reader struct {
 	onDamage func(ledger.Version, error)
 
 	attestations recentItems[*ledger.ChunkAttestation]
+	encodings    recentItems[cachedEncoding]
 	segments     recentItems[segment]
 }
 
 // NewReader returns a Reader whose calls fail once ctx ends.
 func (a *Archive) NewReader(ctx context.Context, getVerifier func() (*ledger.Verifier, error)) *Reader {
 	reader := &Reader{ctx: ctx, archive: a, getVerifier: getVerifier}
-	reader.attestations.maxCount, reader.segments.maxCount = cachedAttestationCount, cachedSegmentCount
+	reader.attestations.maxCount, reader.encodings.maxCount, reader.segments.maxCount = cachedAttestationCount, cachedAttestationCount, cachedSegmentCount
 	return reader
 }
 
@@ -40,7 +41,7 @@ func (r *Reader) OpenChunk(version ledger.Version) (ledger.ChunkName, *io.Sectio
 		return ledger.ChunkName{}, nil, err
 	}
 	object := &chunkObject{
-		ctx: r.ctx, archive: r.archive, name: attestation.Name, sizeBytes: attestation.SizeBytes, segments: &r.segments,
+		ctx: r.ctx, archive: r.archive, name: attestation.Name, sizeBytes: attestation.SizeBytes, segments: &r.segments, encodings: &r.encodings,
 		onError: func(err error) { r.reportIfDamaged(attestation.Name.LastVersion, err) },
 	}
 	return attestation.Name, io.NewSectionReader(object, 0, object.sizeBytes), nil
@@ -49,6 +50,7 @@ func (r *Reader) OpenChunk(version ledger.Version) (ledger.ChunkName, *io.Sectio
 // ReportDamage implements chunkstore.Archive.
 func (r *Reader) ReportDamage(name ledger.ChunkName, err error) {
 	r.attestations.removeItems(func(cached *ledger.ChunkAttestation) bool { return cached.Name == name })
+	r.encodings.removeItems(func(cached cachedEncoding) bool { return cached.chunk == name })
 	r.segments.removeItems(func(cached segment) bool { return cached.chunk == name })
 	r.reportIfDamaged(name.LastVersion, fmt.Errorf("%w: %s", ErrDamaged, err.Error()))
 }

@@ -15,7 +15,10 @@ type recentItems[Item any] struct {
 func (c *recentItems[Item]) findItem(matches func(Item) bool) (item Item, found bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	index := slices.IndexFunc(c.items, matches)
+	index := len(c.items) - 1
+	for index >= 0 && !matches(c.items[index]) {
+		index--
+	}
 	if index < 0 {
 		return item, false
 	}

@@ -196,7 +196,7 @@ func (s *scrubber) authenticateChunk(ctx context.Context, attestation *ledger.Ch
 	comparison.Go(func() error {
 		defer func() { _ = output.Close() }() // It returns nil.
 		return s.archive.useChunkObject(attestation.Name, func(objectName string) error {
-			return s.archive.copyVerifiedObject(ctx, objectName, getAttestedDigest(attestation), io.MultiWriter(s.throttle, output))
+			return s.archive.copyVerifiedContent(ctx, objectName, getAttestedDigest(attestation), output, s.throttle)
 		})
 	})
 	err := s.Chunks.AuthenticateCopy(attestation.Name, content)

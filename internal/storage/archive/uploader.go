@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +15,9 @@ import (
 // takeoverBytesPerPoll extends the takeover delay by the time that a slow upload of a chunk takes.
 const takeoverBytesPerPoll = 4 << 20
 
+// uploadPassCount counts the local read of a chunk, its upload and its read-back.
+const uploadPassCount = 3
+
 // uploader attests every chunk in order, and uploads those that no other node does.
 //
 // The live member with the lowest ID uploads. The others wait for its
@@ -21,7 +25,7 @@ const takeoverBytesPerPoll = 4 << 20
 // meets another node's work. Two uploaders waste a transfer and nothing else.
 type uploader struct {
 	*session
-	throttle Throttle
+	pacer *pacer
 
 	// waitingSince is when the archive was first seen to lack the next chunk, or zero.
 	waitingSince time.Time
@@ -31,7 +35,7 @@ type uploader struct {
 }
 
 func newUploader(ctx context.Context, s *session) *uploader {
-	return &uploader{session: s, throttle: s.options.NewThrottle(ctx, TransferChunk)}
+	return &uploader{session: s, pacer: s.newPacer(ctx, TransferChunk, s.isUploadUrgent)}
 }
 
 func (u *uploader) archiveNextChunk(ctx context.Context) (hasMore bool, err error) {
@@ -78,7 +82,12 @@ func (u *uploader) archiveNextChunk(ctx context.Context) (hasMore bool, err erro
 		}
 		u.preparedAt = time.Now()
 	}
-	if err := u.updateAlarm(alarmKey{alarmConflict, name.FirstVersion}, u.archiveChunk(ctx, name)); err != nil {
+	if backlogBytes := u.estimateBacklogBytes(name, u.Chunks.GetLastID().Version); attested == nil {
+		u.pacer.setBacklog(uploadPassCount*backlogBytes, u.options.MaxLag/100*urgentLagPercent)
+	} else {
+		u.pacer.setBacklog(backlogBytes, u.options.MaxLag)
+	}
+	if err := u.updateAlarm(alarmKey{alarmConflict, name.FirstVersion}, u.attestChunk(ctx, name, attested)); err != nil {
 		return false, err
 	}
 	u.updateProgress(func(p *progress) { p.ArchivedVersion = name.LastVersion })
@@ -96,32 +105,44 @@ func (u *uploader) claimUpload() bool {
 	return rank == 0 || u.hasTakenOver || time.Since(u.waitingSince) >= u.options.MaxLag/2+u.getDelay((rank-1)*pollsPerRank)
 }
 
-// archiveChunk follows prepareUpload. It makes sure that the archive holds the chunk and this node's
-// attestation. It reads the object whoever uploaded it, because a rebuilt peer does
-// not copy what this node counts as archived. The attestation is written even if the object differs.
+// archiveChunk follows prepareUpload. It makes sure that the archive holds the chunk and this node's attestation, and reads the whole object.
 func (u *uploader) archiveChunk(ctx context.Context, name ledger.ChunkName) error {
-	content := newAttestationWriter()
-	if err := u.Chunks.CopyVerifiedChunk(name.FirstVersion, content, u.throttle); err != nil {
-		return err
-	}
-	own := content.buildAttestation(name)
-	err := u.storeChunk(ctx, own)
-	if err != nil && !errors.Is(err, ErrDamaged) {
-		return err
-	}
-	if writeErr := u.writeAttestation(ctx, own); writeErr != nil {
-		return writeErr
-	}
-	return err
+	return u.attestChunk(ctx, name, nil)
 }
 
-func (u *uploader) storeChunk(ctx context.Context, own *ledger.ChunkAttestation) error {
-	file, err := u.Chunks.OpenChunkFile(own.Name.FirstVersion)
+// attestChunk is archiveChunk, and relies on the read of the member that signed earlier, unless that is nil.
+//
+// A conflict with other content is attested, as evidence. An object that declares this content and
+// does not hold it is not. A matching index and an attestation therefore show that a member has read the object.
+func (u *uploader) attestChunk(ctx context.Context, name ledger.ChunkName, earlier *ledger.ChunkAttestation) error {
+	var own *ledger.ChunkAttestation
+	digest, err := u.archive.createChunk(ctx, name, func(output io.Writer) (objectstore.Digest, error) {
+		content := newAttestationWriter()
+		err := u.Chunks.CopyVerifiedChunk(name.FirstVersion, io.MultiWriter(content, output), u.pacer.throttleBytes)
+		own = content.buildAttestation(name)
+		return getAttestedDigest(own), err
+	}, u.pacer.throttleBytes)
 	if err != nil {
 		return err
 	}
-	defer file.Close()
-	return u.archive.storeChunk(ctx, own.Name, file, getAttestedDigest(own), u.throttle)
+	u.Chunks.EvictChunk(name.FirstVersion)
+	isDeclared, err := u.archive.declaresContent(ctx, name, digest)
+	if err != nil {
+		return err
+	}
+	if !isDeclared || earlier == nil || getAttestedDigest(earlier) != digest || !u.isUnattested(ctx, name) {
+		err = u.archive.compareChunk(ctx, name, digest, u.pacer.throttleBytes)
+	}
+	if err != nil && (isDeclared || !errors.Is(err, ErrDamaged)) {
+		return err
+	}
+	return cmp.Or(u.writeAttestation(ctx, own), err)
+}
+
+// isUnattested is false if this node has attested the chunk before: a restart repeats the chunks with alarms.
+func (u *uploader) isUnattested(ctx context.Context, name ledger.ChunkName) bool {
+	_, err := u.archive.bucket.GetObjectSize(ctx, u.archive.getAttestationName(attestationKey{name.LastVersion, u.options.Signer.GetNodeID()}))
+	return errors.Is(err, objectstore.ErrNotFound)
 }
 
 func (u *uploader) writeAttestation(ctx context.Context, own *ledger.ChunkAttestation) error {

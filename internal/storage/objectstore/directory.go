@@ -26,7 +26,11 @@ const (
 	temporaryFileLifetime = 24 * time.Hour
 	directoryMode         = 0o750
 	copyBufferBytes       = 128 << 10
+	// evictionBytes are transferred between two evictions. Smaller reads stay in the page cache.
+	evictionBytes = 1 << 20
 )
+
+var copyBuffers = sync.Pool{New: func() any { return new([copyBufferBytes]byte) }}
 
 // directoryBucket keeps each object in a file. Several machines may share it, so
 // an object is published by a hard link, which unlike a rename never replaces.
@@ -84,10 +88,30 @@ func (b *directoryBucket) writeFile(name string, content io.Reader) error {
 	if err != nil {
 		return err
 	}
-	if _, err = io.CopyBuffer(struct{ io.Writer }{file}, content, make([]byte, copyBufferBytes)); err == nil {
+	if _, err = io.CopyBuffer(&evictingWriter{output: file, descriptor: file.Fd()}, content, make([]byte, copyBufferBytes)); err == nil {
 		err = file.Sync()
 	}
+	host.EvictPages(file.Fd(), 0, 0)
 	return errors.Join(err, file.Close())
+}
+
+// evictingWriter follows a sequential transfer to or from a file, and evicts the pages before
+// its position. They would displace those of a node's store from the page cache.
+type evictingWriter struct {
+	output     io.Writer
+	descriptor uintptr
+	// cachedBytes before offset were transferred since the last eviction.
+	offset, cachedBytes int64
+}
+
+func (w *evictingWriter) Write(data []byte) (int, error) {
+	count, err := w.output.Write(data)
+	if w.offset, w.cachedBytes = w.offset+int64(count), w.cachedBytes+int64(count); w.cachedBytes >= evictionBytes {
+		// The range starts at 0, because the kernel keeps a large folio that it covers in part.
+		host.EvictPages(w.descriptor, 0, w.offset)
+		w.cachedBytes = 0
+	}
+	return count, err
 }
 
 // syncAncestors syncs every level, because the writer that created one may have crashed before its sync.
@@ -121,8 +145,13 @@ func (b *directoryBucket) ReadObject(_ context.Context, name string, offset, len
 		if err != nil {
 			return translateNotExist(err)
 		}
+		buffer := copyBuffers.Get().(*[copyBufferBytes]byte)
+		defer copyBuffers.Put(buffer)
 		// A section of negative length extends to the end.
-		_, err = io.CopyBuffer(output, io.NewSectionReader(file, offset, lengthBytes), make([]byte, copyBufferBytes))
+		copiedBytes, err := io.CopyBuffer(&evictingWriter{output: output, descriptor: file.Fd(), offset: offset}, io.NewSectionReader(file, offset, lengthBytes), buffer[:])
+		if copiedBytes >= evictionBytes {
+			host.EvictPages(file.Fd(), 0, offset+copiedBytes)
+		}
 		return errors.Join(err, file.Close())
 	})
 }

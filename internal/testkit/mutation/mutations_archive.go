@@ -6,6 +6,13 @@ func init() {
 	const archive = "./internal/storage/archive"
 	registerMutations(
 		mutation{
+			name:            "archive/attest-a-damaged-object",
+			edits:           []overlay.Replacement{replaceText("storage/archive/uploader.go", "(isDeclared || !errors.Is(err, ErrDamaged))", "!errors.Is(err, ErrDamaged)")},
+			packagePath:     archive,
+			test:            "TestDamagedSegmentIsNeitherAttestedNorPruned",
+			expectedFailure: "a damaged object counts as archived",
+		},
+		mutation{
 			name:            "archive/no-root-comparison",
 			edits:           []overlay.Replacement{replaceText("storage/archive/location_check.go", "err == nil && root != stored.Root", "false")},
 			packagePath:     archive,

@@ -1,0 +1,156 @@
+package archive
+
+import (
+	"bytes"
+	"io"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/audit"
+	"hubbard.example/ledgerkv/internal/storage/chunkzip"
+	"hubbard.example/ledgerkv/internal/storage/objectstore"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// newCompressingCluster returns a cluster that has archived all chunks but the returned one, which is large enough to have several segments.
+func newCompressingCluster(t *testing.T) (*testCluster, ledger.ChunkName) {
+	t.Parallel()
+	c := newTestCluster(t, 1<<20, 1)
+	c.commitSigned(firstRangeVersion * (testSnapshotInterval - 1) / testSnapshotInterval)
+	c.maxValueBytes = 4000
+	sealChunk := func() (name ledger.ChunkName) {
+		for version := ledger.Version(len(c.frames)); !name.IsSealed() || name.LastVersion > c.nodes[0].GetCheckpointVersion(); {
+			c.commitSigned(20)
+			for _, node := range c.nodes {
+				require.NoError(t, node.Chunks.Sync())
+			}
+			name, _ = c.nodes[0].Chunks.FindSealedChunk(version)
+		}
+		return name
+	}
+	sealChunk()
+	for _, node := range c.nodes {
+		node.archiveAndPrune()
+	}
+	return c, sealChunk()
+}
+
+func (c *testCluster) readFile(path string) []byte {
+	content, err := os.ReadFile(path)
+	require.NoError(c.t, err)
+	return content
+}
+
+// countTransfer returns the bytes that the uploader reads and writes for the pending chunks.
+func (n *testNode) countTransfer() (totalBytes int) {
+	n.uploader.pacer.limit = func(bytes int) error {
+		totalBytes += bytes
+		return nil
+	}
+	require.NoError(n.t, n.runUntilIdle(n.uploader.archiveNextChunk))
+	return totalBytes
+}
+
+func TestEncodingsOfOneChunkAreInterchangeable(t *testing.T) {
+	c, name := newCompressingCluster(t)
+	var content bytes.Buffer
+	require.NoError(t, c.nodes[0].Chunks.CopyVerifiedChunk(name.FirstVersion, &content, nil))
+	uploaderBytes, path := c.nodes[0].countTransfer(), c.getChunkPath(name)
+	stored := c.readFile(path)
+	require.True(t, chunkzip.IsCompressed(stored))
+	require.Equal(t, content.Len()+2*len(stored), uploaderBytes)
+	require.Equal(t, content.Len(), c.nodes[1].countTransfer())
+
+	require.NoError(t, c.nodes[0].archiveRecordsAtLag(testMaxLag))
+	require.True(t, chunkzip.IsCompressed(c.readFile(c.getObjectPath(c.nodes[0].archive.getIncrementName(c.listIncrements()[0])))))
+	c.nodes[0].archiveAndPrune()
+	c.requireArchiveComplete()
+	_, err := c.nodes[0].Chunks.ReadFrames(name.FirstVersion, 1)
+	require.NoError(t, err)
+
+	require.NoError(t, os.WriteFile(path, content.Bytes(), 0o600))
+	for _, node := range c.nodes {
+		node.archiveAndPrune()
+		c.requireAllFrames(node)
+		require.Empty(t, node.GetStatus().Alarms)
+		require.Equal(t, name.LastVersion+1, node.Chunks.GetFirstLocalVersion())
+	}
+}
+
+func TestDamagedSegmentIsNeitherAttestedNorPruned(t *testing.T) {
+	c, name := newCompressingCluster(t)
+	c.nodes[0].countTransfer()
+	c.flipByte(c.getChunkPath(name), 500_000)
+
+	// The node relies on the uploader's read, until it prunes.
+	follower := c.nodes[1]
+	follower.archiveAndPrune()
+	require.Equal(t, name.FirstVersion, follower.Chunks.GetFirstLocalVersion())
+	follower.restartArchiver()
+	follower.countTransfer()
+	require.Len(t, follower.GetStatus().Alarms, 1)
+
+	_, err := c.auditArchive()
+	require.ErrorIs(t, err, chunkzip.ErrCorrupt)
+	require.NotErrorIs(t, err, audit.ErrArchiveUnreadable)
+	object, err := follower.archive.NewAuditSource(t.Context(), "").OpenChunk(name)
+	require.NoError(t, err)
+	salvaged, err := SalvageContent(object, 1)
+	require.ErrorIs(t, err, ErrDamaged)
+	require.Len(t, salvaged, int(object.Size())-1)
+	require.True(t, bytes.Contains(salvaged, c.frames[name.LastVersion-1]))
+
+	// The same damage before any member's read.
+	for _, id := range c.liveIDs {
+		require.NoError(t, c.bucket.DeleteObject(t.Context(), follower.archive.getAttestationName(attestationKey{name.LastVersion, id})))
+	}
+	require.ErrorIs(t, c.nodes[0].uploader.archiveChunk(t.Context(), name), ErrDamaged)
+	c.nodes[2].countTransfer()
+	require.Equal(t, name.FirstVersion-1, c.nodes[2].GetStatus().ArchivedVersion, "a damaged object counts as archived")
+}
+
+func TestUploadBeyondItsBufferStoresTheSameBytes(t *testing.T) {
+	c := newTestCluster(t, 4096, 1)
+	content := make([]byte, 3*uploadPageBytes)
+	_, _ = c.random.Read(content[uploadPageBytes:])
+	for _, isCompressed := range []bool{false, true} {
+		var objects [][]byte
+		for _, pageCount := range []int{1, maxUploadPageCount} {
+			readCount := 0
+			upload := objectUpload{isCompressed: isCompressed, maxPageCount: pageCount, source: func(output io.Writer) (objectstore.Digest, error) {
+				readCount++
+				return newMemorySource(content)(output)
+			}}
+			digest, err := upload.createObject(t.Context(), c.bucket, "object", nil)
+			require.NoError(t, err)
+			require.Equal(t, pageCount > 1, readCount == 1)
+			require.NoError(t, c.nodes[0].archive.copyVerifiedContent(t.Context(), "object", digest, io.Discard, nil))
+			require.ErrorIs(t, c.nodes[0].archive.copyContent(t.Context(), "object", digest.SizeBytes-1, io.Discard, nil), ErrDamaged)
+			objects = append(objects, c.readFile(c.getObjectPath("object")))
+			require.NoError(t, c.bucket.DeleteObject(t.Context(), "object"))
+		}
+		require.True(t, slices.Equal(objects[0], objects[1]))
+	}
+}
+
+func TestPacerSpreadsItsBacklogUnlessUrgent(t *testing.T) {
+	for _, test := range []struct {
+		backlogBytes    int
+		isUrgent        bool
+		expectedSeconds float64
+	}{{256 << 20, false, 4}, {1 << 30, false, 4}, {minPacedBytesPerSecond, false, 1}, {256 << 20, true, 0}} {
+		paced, startTime := pacer{isUrgent: func() bool { return test.isUrgent }}, time.Unix(1, 0)
+		paced.setBacklog(float64(test.backlogBytes), 4*time.Second)
+		now := startTime
+		for range test.backlogBytes / segmentBytes {
+			delay := paced.reserveBytes(segmentBytes, now)
+			require.Less(t, delay, 2*pacingStep)
+			now = now.Add(delay)
+		}
+		require.InDelta(t, test.expectedSeconds, now.Sub(startTime).Seconds(), 0.01)
+	}
+}
