@@ -45,3 +45,7 @@ func (r fencedReader) GetSmallEntry(key []byte) (transaction.Entry, int, error) 
 	}
 	return r.sequencer.options.Committed.GetSmallEntry(key)
 }
+
+func (r fencedReader) GetCachedEntry(key []byte) (transaction.Entry, int, error) {
+	return r.GetSmallEntry(key)
+}

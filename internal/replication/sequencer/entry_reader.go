@@ -2,8 +2,11 @@ package sequencer
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
+	"slices"
 
+	"hubbard.example/ledgerkv/internal/base/host"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -11,26 +14,31 @@ import (
 // maxLargeValueReads bounds the memory and the processors that reading and hashing large values take.
 const maxLargeValueReads = 2
 
+// maxWindowKeys bounds the memory of a task, and its share of the disk's queue.
+const maxWindowKeys = 32
+
 var (
 	errJobDiscarded = errors.New("job is canceled or rolled back")
 	errNeedsBulkJob = errors.New("request of a small job needs a large value")
 )
 
-// entryReader reads the store for one prefetch task, until its job is discarded. It
-// remembers its last few reads, since a transaction usually writes the keys that it tests.
+// entryReader reads the store for one prefetch task, until its job is discarded. It starts
+// the reads of a window of keys together, so a task waits for the disk about once per window.
 type entryReader struct {
 	committed       CommittedState
 	job             *job
 	largeValueSlots chan struct{}
 
-	recent    [4]recentRead
-	readCount int
+	// upcoming holds the keys that the task will read after those in window, in order.
+	upcoming [][]byte
+	window   []startedRead
 }
 
-type recentRead struct {
+type startedRead struct {
 	key          []byte
 	entry        transaction.Entry
 	omittedBytes int
+	err          error
 }
 
 func (r *entryReader) getOutcome(client []byte, number uint64) (transaction.RequestState, transaction.Outcome, error) {
@@ -40,19 +48,53 @@ func (r *entryReader) getOutcome(client []byte, number uint64) (transaction.Requ
 	return r.committed.GetOutcome(client, number)
 }
 
-func (r *entryReader) getSmallEntry(key []byte) (entry transaction.Entry, omittedBytes int, err error) {
-	for _, read := range r.recent[:min(r.readCount, len(r.recent))] {
-		if bytes.Equal(read.key, key) {
-			return read.entry, read.omittedBytes, nil
+func (r *entryReader) announceKeys(request *transaction.Request) {
+	for index := range request.Conditions {
+		r.upcoming = append(r.upcoming, request.Conditions[index].Key)
+	}
+	for index := range request.Writes {
+		r.upcoming = append(r.upcoming, request.Writes[index].Key)
+	}
+}
+
+func (r *entryReader) findRead(key []byte) *startedRead {
+	for index := range r.window {
+		if bytes.Equal(r.window[index].key, key) {
+			return &r.window[index]
 		}
 	}
-	if r.job.isDiscarded.Load() {
-		return entry, 0, errJobDiscarded
+	return nil
+}
+
+// startWindow starts the reads of the upcoming keys from key on. It does nothing if key was not announced.
+func (r *entryReader) startWindow(key []byte) {
+	index := slices.IndexFunc(r.upcoming, func(announced []byte) bool { return bytes.Equal(announced, key) })
+	if index < 0 {
+		return
 	}
-	entry, omittedBytes, err = r.committed.GetSmallEntry(key)
-	r.recent[r.readCount%len(r.recent)] = recentRead{key, entry, omittedBytes}
-	r.readCount++
-	return entry, omittedBytes, err
+	r.upcoming = r.upcoming[index:]
+	r.window = slices.Grow(r.window[:0], min(len(r.upcoming), maxWindowKeys))
+	for ; len(r.upcoming) > 0 && len(r.window) < maxWindowKeys && !r.job.isDiscarded.Load(); r.upcoming = r.upcoming[1:] {
+		if read := (startedRead{key: r.upcoming[0]}); r.findRead(read.key) == nil {
+			read.entry, read.omittedBytes, read.err = r.committed.GetCachedEntry(read.key)
+			r.window = append(r.window, read)
+		}
+	}
+}
+
+func (r *entryReader) getSmallEntry(key []byte) (entry transaction.Entry, omittedBytes int, err error) {
+	read := r.findRead(key)
+	if read == nil {
+		r.startWindow(key)
+		read = cmp.Or(r.findRead(key), &startedRead{err: host.ErrNotCached})
+	}
+	if errors.Is(read.err, host.ErrNotCached) {
+		if r.job.isDiscarded.Load() {
+			return entry, 0, errJobDiscarded
+		}
+		read.entry, read.omittedBytes, read.err = r.committed.GetSmallEntry(key)
+	}
+	return read.entry, read.omittedBytes, read.err
 }
 
 // useLargeEntry passes the whole entry to use. It may be newer than that of getSmallEntry.

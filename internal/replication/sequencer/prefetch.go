@@ -118,15 +118,26 @@ func (s *Sequencer) completePrefetchTask(attempt *prefetch) {
 
 // prepareRequests runs on the Prefetch stage.
 func prepareRequests(reader *entryReader, requests []forward.Request, prepared []preparedRequest, systemVersion ledger.Version) error {
+	describeError := func(index int, err error) error {
+		return fmt.Errorf("prefetch for client_id=%q request_number=%d: %w", requests[index].ClientID, requests[index].Number, err)
+	}
+	const typicalKeyCount = 4
+	reader.upcoming = make([][]byte, 0, typicalKeyCount*len(requests))
 	for index := range requests {
-		err := prepared[index].load(&requests[index], reader)
+		if err := prepared[index].loadOutcome(&requests[index], reader); err != nil {
+			return describeError(index, err)
+		}
+		reader.announceKeys(&prepared[index].Request)
+	}
+	for index := range requests {
+		err := prepared[index].loadEntries(reader)
 		if err == nil {
 			err = prepared[index].loadPrincipal(&requests[index], systemVersion, reader)
 		}
 		if errors.Is(err, errNeedsBulkJob) {
 			prepared[index].needsBulkJob = true
 		} else if err != nil {
-			return fmt.Errorf("prefetch for client_id=%q request_number=%d: %w", requests[index].ClientID, requests[index].Number, err)
+			return describeError(index, err)
 		}
 	}
 	return nil
@@ -143,7 +154,8 @@ func (p *preparedRequest) matchReplayedOutcome(content []byte) {
 	}
 }
 
-func (p *preparedRequest) load(request *forward.Request, reader *entryReader) (err error) {
+// loadOutcome also decodes a new request.
+func (p *preparedRequest) loadOutcome(request *forward.Request, reader *entryReader) (err error) {
 	p.clientKey = request.GetClientKey()
 	p.key = requestKey{client: string(p.clientKey), number: request.Number}
 	p.fingerprint = transaction.Fingerprint(xxhash.Sum64(request.Content))
@@ -161,7 +173,10 @@ func (p *preparedRequest) load(request *forward.Request, reader *entryReader) (e
 	if !request.Reserved {
 		p.ClientID, p.Number = request.ClientID, request.Number
 	}
+	return nil
+}
 
+func (p *preparedRequest) loadEntries(reader *entryReader) (err error) {
 	p.conditionHolds = make([]bool, len(p.Conditions))
 	for index := range p.Conditions {
 		if p.conditionHolds[index], err = reader.testCondition(&p.Conditions[index]); err != nil {

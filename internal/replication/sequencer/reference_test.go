@@ -7,6 +7,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/stretchr/testify/require"
 
+	"hubbard.example/ledgerkv/internal/base/host"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/replication/forward"
 	"hubbard.example/ledgerkv/ledger"
@@ -47,6 +48,14 @@ func getRequestKey(request *forward.Request) requestKey {
 func (r *referenceStore) GetEntry(key []byte) (transaction.Entry, error) {
 	r.largeReadCount++
 	return r.entries[string(key)], nil
+}
+
+// GetCachedEntry has half of the keys.
+func (r *referenceStore) GetCachedEntry(key []byte) (entry transaction.Entry, omittedBytes int, err error) {
+	if key[len(key)-1]%2 == 0 {
+		return entry, 0, host.ErrNotCached
+	}
+	return r.GetSmallEntry(key)
 }
 
 // GetSmallEntry takes the values that begin with 0 for large ones, so that random tests have both kinds.

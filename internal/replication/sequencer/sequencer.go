@@ -70,6 +70,8 @@ type CommittedState interface {
 	GetEntry(key []byte) (transaction.Entry, error)
 	// GetSmallEntry omits a value above transaction.MaxSmallValueBytes, and returns its size.
 	GetSmallEntry(key []byte) (entry transaction.Entry, omittedBytes int, err error)
+	// GetCachedEntry is GetSmallEntry, but where that would wait for the disk, it starts the read and fails with host.ErrNotCached.
+	GetCachedEntry(key []byte) (entry transaction.Entry, omittedBytes int, err error)
 	GetOutcome(client []byte, number uint64) (transaction.RequestState, transaction.Outcome, error)
 }
 

@@ -8,6 +8,8 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"hubbard.example/ledgerkv/internal/base/host"
 )
 
 var (
@@ -73,8 +75,8 @@ func (e *Engine) GetWriteFailure() error {
 
 // CheckError classifies the error of a read, and records it if it is damage.
 func (e *Engine) CheckError(err error) error {
-	if err == nil {
-		return nil
+	if err == nil || errors.Is(err, host.ErrNotCached) {
+		return err
 	}
 	if err = ClassifyError(err); errors.Is(err, ErrDamaged) && e.damage.setError(err) {
 		e.options.Logger.Error("store is damaged", "error", err.Error())

@@ -15,6 +15,9 @@ func (*readCounter) Done() <-chan struct{}       { return nil }
 func (*readCounter) Err() error                  { return nil }
 func (*readCounter) Value(any) any               { return nil }
 
+// cachedRead is the context of a read that fails with host.ErrNotCached where it would wait for the disk.
+type cachedRead struct{ *readCounter }
+
 type counters struct {
 	lookups, scans, compactions readCounter
 	seekCount, compactionBytes  atomic.Uint64

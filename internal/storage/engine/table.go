@@ -12,6 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
+
+	"hubbard.example/ledgerkv/internal/base/host"
 )
 
 // TableSuffix ends the name of each table in an Engine's directory.
@@ -54,7 +56,7 @@ func (t *table) readProperties() error {
 	if err != nil {
 		return err
 	}
-	t.fileBytes = info.Size()
+	t.fileBytes, t.descriptor = info.Size(), t.file.Fd()
 	if t.reader, err = sstable.NewReader(context.Background(), &t.tableFile, tableOptions.MakeReaderOptions()); err != nil {
 		return err
 	}
@@ -65,8 +67,8 @@ func (t *table) readProperties() error {
 }
 
 func (t *table) describeError(err error) error {
-	if err == nil {
-		return nil
+	if err == nil || errors.Is(err, host.ErrNotCached) {
+		return err
 	}
 	return fmt.Errorf("read table %s: %w", t.path, ClassifyParseError(err))
 }

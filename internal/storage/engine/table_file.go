@@ -2,11 +2,15 @@ package engine
 
 import (
 	"context"
+	"errors"
+	"runtime"
 	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/objstorage"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"hubbard.example/ledgerkv/internal/base/host"
 )
 
 // maxReadaheadBytes bounds both the memory of an iterator, per run, and the bytes that it reads in vain.
@@ -17,8 +21,9 @@ var readaheadBuffers = sync.Pool{New: func() any { return new([maxReadaheadBytes
 // tableFile implements objstorage.Readable. The engine caches no data block: the
 // kernel's page cache does, and unlike a cache in the process it survives a restart.
 type tableFile struct {
-	file      vfs.File
-	fileBytes int64
+	file       vfs.File
+	descriptor uintptr
+	fileBytes  int64
 	// tail is nil unless the end of the file is in memory.
 	tail atomic.Pointer[tableTail]
 	// throttle is nil unless reads are paced.
@@ -34,8 +39,34 @@ func (f *tableFile) ReadAt(ctx context.Context, buffer []byte, offset int64) err
 			return err
 		}
 	}
-	if source, isCounted := ctx.(*readCounter); isCounted {
+	source, _ := ctx.(*readCounter)
+	cached, isCachedOnly := ctx.(cachedRead)
+	if isCachedOnly {
+		source = cached.readCounter
+	}
+	err := f.readFile(buffer, offset, isCachedOnly)
+	if err == nil && source != nil {
 		source.readBytes.Add(uint64(len(buffer)))
+	}
+	return err
+}
+
+func (f *tableFile) readFile(buffer []byte, offset int64, isCachedOnly bool) error {
+	if f.descriptor != vfs.InvalidFd {
+		switch err := host.ReadCached(f.descriptor, buffer, offset); {
+		case err == nil && isCachedOnly:
+			host.PageCacheHitCount.Add(1)
+			return nil
+		case err == nil:
+			return nil
+		case errors.Is(err, host.ErrNotCached) && isCachedOnly:
+			host.PageCacheMissCount.Add(1)
+			return err
+		case errors.Is(err, host.ErrNotCached):
+			// The runtime takes a processor back from a blocked system call only after about
+			// as long as an SSD needs to answer, so other goroutines run first.
+			runtime.Gosched()
+		}
 	}
 	if count, err := f.file.ReadAt(buffer, offset); count < len(buffer) {
 		return err

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"iter"
@@ -21,10 +22,13 @@ type View struct {
 	tables         []*table
 	counters       *counters
 	referenceCount atomic.Int64
+	// cached is the result of GetCachedView, and nil in that view itself.
+	cached *View
 }
 
 func (e *Engine) newView(listed layout) *View {
 	view := &View{layout: listed, runs: listed.listRuns(), tables: listed.listTables(), counters: &e.counters}
+	view.cached = &View{runs: view.runs, counters: view.counters}
 	view.referenceCount.Store(1)
 	for _, held := range view.tables {
 		held.referenceCount.Add(1)
@@ -70,6 +74,12 @@ func OpenView(options Options, directory string, newerPaths ...string) (_ *View,
 	return e.newView(stored), nil
 }
 
+// GetCachedView returns a view whose lookups never wait for the disk. One that would
+// starts its read, and fails with host.ErrNotCached. The result lives as long as v.
+func (v *View) GetCachedView() *View {
+	return v.cached
+}
+
 // Release ends one AcquireView or OpenView.
 func (v *View) Release() {
 	if v.referenceCount.Add(-1) == 0 {
@@ -92,8 +102,14 @@ func (c Candidate) GetTableNumber() uint64 {
 
 // SeekRow returns a copy of the table's value of key. If the table deletes key, found is true and value is nil.
 func (c Candidate) SeekRow(key []byte) (value []byte, found bool, err error) {
-	c.view.counters.seekCount.Add(1)
-	return c.table.seekRow(&c.view.counters.lookups, key)
+	var ctx context.Context = &c.view.counters.lookups
+	if c.view.cached == nil {
+		ctx = cachedRead{&c.view.counters.lookups}
+	}
+	if value, found, err = c.table.seekRow(ctx, key); err == nil {
+		c.view.counters.seekCount.Add(1)
+	}
+	return value, found, err
 }
 
 // FindCandidates yields the tables whose bounds and filter admit key, newest first.

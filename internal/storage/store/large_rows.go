@@ -47,12 +47,24 @@ func (x *largeRowIndex) addRow(tableNumber uint64, rowKey []byte, row largeRow) 
 
 // GetSmallEntry is GetEntry, but omits a value above transaction.MaxSmallValueBytes and returns its size.
 func (s *Store) GetSmallEntry(key []byte) (entry transaction.Entry, omittedBytes int, err error) {
+	return s.readSmallEntry(key, false)
+}
+
+// GetCachedEntry is GetSmallEntry, but where that would wait for the disk, it starts the read and fails with host.ErrNotCached.
+func (s *Store) GetCachedEntry(key []byte) (entry transaction.Entry, omittedBytes int, err error) {
+	return s.readSmallEntry(key, true)
+}
+
+func (s *Store) readSmallEntry(key []byte, isCachedOnly bool) (entry transaction.Entry, omittedBytes int, err error) {
 	var expiry Expiry
 	err = s.readAtOnePosition(func() (found bool) {
 		expiry = s.applied.Expiry
 		entry, found = s.findEntryLocked(key)
 		return found
 	}, func(view *engine.View) (err error) {
+		if isCachedOnly {
+			view = view.GetCachedView()
+		}
 		if entry, omittedBytes, err = s.largeRows.readLiveEntry(view, key); err == nil && entry.ID.IsZero() {
 			entry, err = readEntry(view, keyspaceTombstones, key)
 		}

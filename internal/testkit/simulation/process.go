@@ -14,6 +14,7 @@ import (
 	"hubbard.example/ledgerkv/internal/replication/consensus"
 	"hubbard.example/ledgerkv/internal/replication/rejoin"
 	"hubbard.example/ledgerkv/internal/replication/replica"
+	"hubbard.example/ledgerkv/internal/storage/engine"
 	"hubbard.example/ledgerkv/internal/storage/store"
 	"hubbard.example/ledgerkv/internal/storage/wal"
 	"hubbard.example/ledgerkv/ledger"
@@ -89,6 +90,7 @@ func (p *process) getStoreOptions() store.Options {
 		FlushBytes:    p.cluster.config.FlushBytes,
 		RequestLimits: p.cluster.config.RequestLimits,
 		Deterministic: true,
+		Shape:         engine.Shape{RunsPerTier: 2, StepBytes: 8 << 10, BottomRatio: 0.5},
 		Logger:        slog.New(logHandler{p}),
 	}
 }

@@ -1,6 +1,7 @@
-package host
+package engine
 
 import (
+	"errors"
 	"io"
 	"math/rand/v2"
 	"os"
@@ -10,27 +11,30 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"hubbard.example/ledgerkv/internal/base/host"
 )
 
 func TestRandomReadsAreCompleteWhetherCachedOrNot(t *testing.T) {
 	content, path := make([]byte, 1<<20), filepath.Join(t.TempDir(), "table")
 	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
 	require.NoError(t, os.WriteFile(path, content, 0o600))
-	file, err := NewFileSystem().Open(path, vfs.RandomReadsOption)
+	file, err := vfs.Default.Open(path, vfs.RandomReadsOption)
 	require.NoError(t, err)
 	defer func() { require.NoError(t, file.Close()) }()
-	require.IsType(t, &yieldingFile{}, file)
+	table := &tableFile{file: file, descriptor: file.Fd()}
 	require.NoError(t, file.Sync())
 	require.NoError(t, unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED))
 
 	// Each read overlaps the previous one, so its start is cached and its end is not.
 	buffer := make([]byte, 10_000)
 	for offset := 0; offset+len(buffer) <= len(content); offset += 7000 {
-		count, err := file.ReadAt(buffer, int64(offset))
+		err := table.ReadAt(cachedRead{&readCounter{}}, buffer, int64(offset))
+		if errors.Is(err, host.ErrNotCached) {
+			err = table.ReadAt(t.Context(), buffer, int64(offset))
+		}
 		require.NoError(t, err)
-		require.Equal(t, content[offset:offset+len(buffer)], buffer[:count])
+		require.Equal(t, content[offset:offset+len(buffer)], buffer)
 	}
-	count, err := file.ReadAt(buffer, int64(len(content)-10))
-	require.ErrorIs(t, err, io.EOF)
-	require.Equal(t, 10, count)
+	require.ErrorIs(t, table.ReadAt(t.Context(), buffer, int64(len(content)-10)), io.EOF)
 }
