@@ -33,9 +33,9 @@ type tlsListener struct {
 	identity *pki.Identity
 	config   *tls.Config
 	timeout  time.Duration
-	// slots is a semaphore for the key exchange and the signature. It is held
+	// handshakes limits concurrent key exchanges and signatures. A slot is held
 	// from a complete ClientHello to the response, never while waiting for a client.
-	slots chan struct{}
+	handshakes handshakeQueue
 
 	admission               pki.AdmissionLimit
 	maxUnauthenticatedCount int
@@ -45,7 +45,8 @@ type tlsListener struct {
 func NewTLSListener(listener net.Listener, identity *pki.Identity) net.Listener {
 	l := &tlsListener{
 		Listener: listener, identity: identity, config: identity.NewClientPortConfig(), timeout: handshakeTimeout,
-		slots: make(chan struct{}, maxConcurrentHandshakes), maxUnauthenticatedCount: maxUnauthenticatedConnections,
+		handshakes:              handshakeQueue{freeSlotCount: maxConcurrentHandshakes, overloadDelay: handshakeOverloadDelay},
+		maxUnauthenticatedCount: maxUnauthenticatedConnections,
 	}
 	l.config.NextProtos = []string{"http/1.1", "http/1.0"}
 	l.config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
@@ -70,20 +71,22 @@ type handshakeSocket struct {
 	holdsSlot bool
 }
 
+// acquireSlot fails if the client has closed its sending side, since it cannot finish the handshake.
 func (s *handshakeSocket) acquireSlot(ctx context.Context) error {
-	select {
-	case s.listener.slots <- struct{}{}:
-		s.holdsSlot = true
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
+	if err := s.listener.handshakes.acquireSlot(ctx); err != nil {
+		return err
 	}
+	s.holdsSlot = true
+	if getSocket(s.Conn).isPeerClosed.Load() {
+		return net.ErrClosed
+	}
+	return nil
 }
 
 func (s *handshakeSocket) releaseSlot() {
 	if s.holdsSlot {
 		s.holdsSlot = false
-		<-s.listener.slots
+		s.listener.handshakes.releaseSlot()
 	}
 }
 
@@ -106,7 +109,7 @@ type tlsConnection struct {
 
 // Handshake is called by fasthttp before the first request.
 func (c *tlsConnection) Handshake() error {
-	ctx, cancel := context.WithTimeout(context.Background(), c.socket.listener.timeout)
+	ctx, cancel := context.WithTimeout(getClient(c).Context, c.socket.listener.timeout)
 	defer cancel()
 	err := c.HandshakeContext(ctx)
 	c.socket.releaseSlot()

@@ -54,7 +54,7 @@ func startTLSFixture(t testing.TB, timeout time.Duration, configure ...func(*ser
 	}
 	f := &tlsFixture{fixture: newFixture(t, options, limits, socket)}
 	f.listener = NewTLSListener(socket, identity).(*tlsListener)
-	f.listener.timeout, f.listener.slots = timeout, make(chan struct{}, 1)
+	f.listener.timeout, f.listener.handshakes.freeSlotCount = timeout, 1
 	f.listener.maxUnauthenticatedCount = testUnauthenticatedCount
 	f.options, err = client.LoadCredentials(provision.GetAdminDirectory(directory))
 	require.NoError(t, err)
@@ -128,7 +128,7 @@ func TestOversizedAndMalformedHandshakesAreClosed(t *testing.T) {
 		_, _ = connection.Write(content) // The node may close the connection first.
 		requireClosed(t, connection)
 	}
-	f.waitUntil(func() bool { return f.server.getConnectionCount() == 0 && len(f.listener.slots) == 0 })
+	f.waitUntil(func() bool { return f.server.getConnectionCount() == 0 && f.listener.handshakes.hasCounts(1, 0) })
 }
 
 func TestSlowTLSClientsAreClosed(t *testing.T) {
