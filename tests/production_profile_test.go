@@ -3,6 +3,7 @@ package tests
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"os"
 	"os/exec"
 	"slices"
@@ -16,10 +17,17 @@ import (
 
 // It is not parallel: its short window must contain commits.
 func TestProductionProfileRunsEveryCheck(t *testing.T) {
+	for _, nodeCount := range []int{1, 3} {
+		t.Run(fmt.Sprint(nodeCount, " nodes"), func(t *testing.T) { checkProductionProfile(t, nodeCount) })
+	}
+}
+
+func checkProductionProfile(t *testing.T, nodeCount int) {
+	t.Helper()
 	var stderr bytes.Buffer
 	profileDirectory := t.TempDir()
 	command := exec.CommandContext(newContext(t), binaryPath, "bench", "--local", "--profile=production", "--json", "--data-dir", t.TempDir(),
-		"--nodes=3", "--terminals=10", "--read-terminals=4", "--rate=200", "--read-rate=50", "--keys=1000", "--scan-rate=2000", "--watchers=10", "--history-rate=20",
+		fmt.Sprint("--nodes=", nodeCount), "--terminals=10", "--read-terminals=4", "--rate=200", "--read-rate=50", "--keys=1000", "--scan-rate=2000", "--watchers=10", "--history-rate=20",
 		"--receipt-rate=20", "--start=loaded", "--duration=3s", "--drain-timeout=2m", "--chunk-size=64KiB", "--snapshot-interval=100", "--local-retention=0",
 		"--cache-fraction=0", "--cpu-profile", profileDirectory)
 	command.Stderr = &stderr
@@ -41,5 +49,5 @@ func TestProductionProfileRunsEveryCheck(t *testing.T) {
 	}
 	profiles, err := os.ReadDir(profileDirectory)
 	require.NoError(t, err)
-	require.Len(t, profiles, 3)
+	require.Len(t, profiles, nodeCount)
 }

@@ -66,7 +66,9 @@ func (p *production) checkRun(ctx context.Context, result *Result) error {
 	group.Go(func() error { return p.observers.checkAnswers(records) })
 	// A pruned chunk is compared through each node's attestation, and the others byte by byte.
 	group.Go(func() error { return follower.compareNewChunks(ctx) })
-	group.Go(func() error { return follower.compareLedgers(ctx, slices.Min(follower.prunedVersions)+1, committed) })
+	if len(p.cluster.Nodes) > 1 {
+		group.Go(func() error { return follower.compareLedgers(ctx, slices.Min(follower.prunedVersions)+1, committed) })
+	}
 	group.Go(func() error {
 		if _, err := p.cluster.GetLedger(p.cluster.Nodes[0]).Verify(ctx, audit.VerifyOptions{Genesis: p.genesis}); err != nil {
 			return fmt.Errorf("%w: verify the ledger: %w", ErrCheckFailed, err)

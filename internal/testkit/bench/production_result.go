@@ -13,8 +13,8 @@ const (
 	// periodDuration is the length of a row of the timeline, and of the worst period.
 	periodDuration = 10 * time.Second
 	// A run is invalid if the p99 of the generator's lag exceeds maxSchedulingLag, or the scan stays below minScanFraction of its rate.
-	maxSchedulingLag Milliseconds = 2
-	minScanFraction               = 0.9
+	maxSchedulingLag = Milliseconds(2)
+	minScanFraction  = 0.9
 )
 
 // ProductionResult holds the figures that only the production profile has.
