@@ -54,9 +54,11 @@ func (c *Cluster) CheckInvariants() {
 			return false
 		}
 		if version := c.Checker.GetLastID().Version; version != settledVersion {
-			settledVersion, settledAt = version, c.GetTime().Add(settleDuration+2*c.config.TimerDelay)
+			settledVersion, settledAt = version, c.GetTime().Add(settleDuration)
 		}
-		return c.GetTime().After(settledAt)
+		// A timer that was due by then may fire arbitrarily late.
+		hasDueTimer := func(node *Node) bool { return node.process.wakeAt.Before(settledAt) }
+		return c.GetTime().After(settledAt) && !slices.ContainsFunc(c.Nodes, hasDueTimer)
 	})
 
 	c.check(c.Checker.CheckAnswers())
