@@ -163,13 +163,14 @@ func (c *chunkObject) fetchSegments(first, count int) (contents [][]byte, _ erro
 	}
 	for stored := received.Bytes(); start < end; start += segmentBytes {
 		content := make([]byte, min(segmentBytes, end-start))
-		if encoding.index != nil {
+		switch {
+		case encoding.index != nil:
 			if content, stored, err = encoding.index.CutSegment(content, int(start/segmentBytes), stored); err != nil {
 				return contents, markCorruptAsDamage(encoding.objectName, err)
 			}
-		} else if len(stored) < len(content) {
+		case len(stored) < len(content):
 			return contents, fmt.Errorf("%w: object %q ends before offset %d, expected %d bytes", ErrDamaged, encoding.objectName, end, c.sizeBytes)
-		} else {
+		default:
 			stored = stored[copy(content, stored):]
 		}
 		contents = append(contents, content)

@@ -27,6 +27,8 @@ type inspector struct {
 	inspectedVersion ledger.Version
 	// verifiedAt holds the time at which each increment of the chain was read.
 	verifiedAt map[increment]time.Time
+	// previousChain is that of the last inspection.
+	previousChain []increment
 }
 
 func newInspector(ctx context.Context, s *session) *inspector {
@@ -91,12 +93,15 @@ func (i *inspector) inspectObjects(ctx context.Context, end *archiveEnd) error {
 }
 
 // verifyIncrements reads each increment that lives until an inspection, and again after scrubInterval.
+// A large one must live until a second inspection: under load, its chunk supersedes it within seconds.
 func (i *inspector) verifyIncrements(ctx context.Context, chain []increment) error {
 	maps.DeleteFunc(i.verifiedAt, func(stored increment, at time.Time) bool {
 		return !slices.Contains(chain, stored) || time.Since(at) >= scrubInterval
 	})
+	previousChain := i.previousChain
+	i.previousChain = chain
 	for _, stored := range chain {
-		if _, isVerified := i.verifiedAt[stored]; isVerified {
+		if _, isVerified := i.verifiedAt[stored]; isVerified || stored.sizeBytes > maxReadBackBytes && !slices.Contains(previousChain, stored) {
 			continue
 		}
 		digest, err := i.increments.computeDigest(stored)

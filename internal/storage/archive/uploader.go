@@ -22,7 +22,7 @@ const uploadPassCount = 3
 //
 // The live member with the lowest ID uploads. The others wait for its
 // attestation, each for a longer time, and one whose wait ends uploads until it
-// meets another node's work. Two uploaders waste a transfer and nothing else.
+// meets another node's work, or the first member has caught up. Two uploaders waste a transfer and nothing else.
 type uploader struct {
 	*session
 	pacer *pacer
@@ -71,7 +71,7 @@ func (u *uploader) archiveNextChunk(ctx context.Context) (hasMore bool, err erro
 		return false, err
 	}
 	// An attestation of a later chunk means that the uploader has passed this one.
-	if attested == nil && !u.claimUpload() {
+	if attested == nil && !u.claimUpload(ctx, name) {
 		return false, nil
 	}
 	u.hasTakenOver = attested == nil
@@ -94,15 +94,33 @@ func (u *uploader) archiveNextChunk(ctx context.Context) (hasMore bool, err erro
 	return true, nil
 }
 
-// claimUpload reports whether this node uploads the next chunk now.
-func (u *uploader) claimUpload() bool {
+// claimUpload reports whether this node uploads chunk next now.
+func (u *uploader) claimUpload(ctx context.Context, next ledger.ChunkName) bool {
 	if u.waitingSince.IsZero() {
 		u.waitingSince = time.Now()
 	}
 	pollsPerRank := takeoverPolls + int(u.options.Genesis.ChunkSizeBytes/takeoverBytesPerPoll)
 	rank := u.getRank()
+	if rank == 0 || u.hasTakenOver && !u.hasFirstMemberCaughtUp(ctx, next) {
+		return true
+	}
+	u.hasTakenOver = false
 	// The first successor keeps the lag bounded. The others wait longer, so that they do not all share a slow link.
-	return rank == 0 || u.hasTakenOver || time.Since(u.waitingSince) >= u.options.MaxLag/2+u.getDelay((rank-1)*pollsPerRank)
+	delay := u.options.MaxLag/2 + u.getDelay((rank-1)*pollsPerRank)
+	if u.lag.getArchivedVersion() >= next.LastVersion && u.lag.getLag(time.Now()) <= u.options.MaxLag/100*incrementTakeoverPercent {
+		delay += u.options.MaxLag // The records are archived, so the first member may be pacing its transfer.
+	}
+	return time.Since(u.waitingSince) >= delay
+}
+
+// hasFirstMemberCaughtUp reports whether next is the only chunk that waits, for this node and for the first live member.
+func (u *uploader) hasFirstMemberCaughtUp(ctx context.Context, next ledger.ChunkName) bool {
+	members := u.ListLiveMembers()
+	if _, hasBacklog := u.Chunks.FindSealedChunk(next.LastVersion + 1); hasBacklog || len(members) == 0 {
+		return false
+	}
+	_, err := u.archive.bucket.GetObjectSize(ctx, u.archive.getAttestationName(attestationKey{next.FirstVersion - 1, members[0]}))
+	return err == nil
 }
 
 // archiveChunk follows prepareUpload. It makes sure that the archive holds the chunk and this node's attestation, and reads the whole object.

@@ -153,7 +153,8 @@ func (d *segmentDecoder) decodeSegment(buffer, stored []byte) ([]byte, error) {
 		}
 		d.columns[index] = codec.NewDecoder(column)
 	}
-	content := append(buffer[:0], d.columns[columnUnparsed].ReadFixed(int(min(frameOffset, SegmentBytes+1)))...)
+	content := buffer[:0]
+	content = append(content, d.columns[columnUnparsed].ReadFixed(int(min(frameOffset, SegmentBytes+1)))...)
 	for d.columns[columnShape].GetRemainingBytes() > 0 && len(content) < SegmentBytes {
 		d.readRecord()
 		content = d.record.AppendFrame(content)
