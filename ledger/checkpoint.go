@@ -57,7 +57,12 @@ func (g *Genesis) ParseNote(encoded []byte) (Checkpoint, error) {
 	if first := signer.GetID().Version; first > GenesisID.Version && checkpoint.Version < first {
 		return Checkpoint{}, fmt.Errorf("%w: tree size is %d, expected at least the genesis record's version %d", ErrInvalidCheckpoint, checkpoint.Version, first)
 	}
-	if link := g.FindLink(signer.LedgerID); signer != g && checkpoint.Version > link.TransactionID.Version {
+	link := g.FindLink(signer.LedgerID)
+	if signer != g && checkpoint.Version == link.TransactionID.Version && checkpoint.Root.String() != link.TreeRoot {
+		return Checkpoint{}, fmt.Errorf("%w: ledger %s has forked: it signs root %s at version %d, and a restore kept root %s",
+			ErrInvalidCheckpoint, link.LedgerID, checkpoint.Root, checkpoint.Version, link.TreeRoot)
+	}
+	if signer != g && checkpoint.Version > link.TransactionID.Version {
 		return Checkpoint{}, fmt.Errorf("%w: %w: it signs version %d of ledger %s, which a restore kept through %s; it verifies with the trust.json of that ledger",
 			ErrInvalidCheckpoint, ErrDiscarded, checkpoint.Version, link.LedgerID, link.TransactionID)
 	}

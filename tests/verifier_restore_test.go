@@ -70,6 +70,14 @@ func TestPythonVerifierFollowsARestore(t *testing.T) {
 	records[chosen.Version-1].Salt++
 	require.Equal(t, chosen.Version+1, pair.verifyLedger("rewritten before the genesis record", writeLedger(t, genesis, records[:chosen.Version+1])).Error.Version)
 
+	require.Contains(t, runCommand(ctx, t, "receipt", "verify", keptReceipt, "--trust", child.TrustPath), "("+link.LedgerID+")")
+	// This trust.json has another root at the size that the receipt's checkpoint signs.
+	forked, forkedLink := *genesis, *genesis.Parent
+	forked.Parent, forkedLink.TransactionID.Version = &forkedLink, pair.runPython("receipt", keptReceipt).SignedVersion
+	pair.trustPath = pair.writeFile(forked.GetRecord().Payload)
+	require.Equal(t, keptReceipt, pair.runPython("receipt", keptReceipt).Error.File)
+	require.Contains(t, runFailingCommand(ctx, t, 1, "receipt", "verify", keptReceipt, "--trust", pair.trustPath), "has forked")
+
 	genesis.Parent.StateDigest, pair.trustPath = link.TreeRoot, parent.TrustPath
 	require.False(t, pair.verifyLedger("wrong link", parent.Nodes[0].GetLedgerDirectory(), "--child", pair.writeFile(genesis.GetRecord().Payload)).OK)
 }

@@ -88,6 +88,7 @@ class TrustChain:
         self._pending_version: int | None = None
         self._append_entry(1, None, genesis.membership)
         self._genesis_version = genesis.get_record_id()[1]
+        self._link = genesis.parent
         self._parent_chain: TrustChain | None = None
         self._inherited_changes: list[bytes | None] = []
         if genesis.parent and genesis.parent.genesis:
@@ -139,7 +140,10 @@ class TrustChain:
             raise CheckError("the checkpoint is not a signed note with the specified lines")
         tree_size = require_range("the tree size", int(match["size"]), 1)
         if self._parent_chain and tree_size < self._genesis_version:
-            return self._parent_chain.verify_note(note)
+            checkpoint = self._parent_chain.verify_note(note)
+            if self._link and tree_size == self._link.version:
+                require_equal("the parent's signed root", checkpoint.root, self._link.tree_root)
+            return checkpoint
         require_equal("the checkpoint's origin", match["origin"], self._origin)
         if tree_size > self._entries[-1].version:
             self._require_handover()

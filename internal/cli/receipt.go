@@ -138,6 +138,7 @@ func (p *resultPrinter) verifyReceipt(genesis *ledger.Genesis, content, kept []b
 	if err != nil {
 		return err
 	}
+	signer := genesis.GetGenesisAt(checkpoint.Version)
 	kind, isTransaction := recordKindNames[record.Kind], record.Kind == ledger.KindTransaction
 	if p.json {
 		result := struct {
@@ -146,14 +147,17 @@ func (p *resultPrinter) verifyReceipt(genesis *ledger.Genesis, content, kept []b
 			TransactionID ledger.TransactionID `json:"transaction_id"`
 			Kind          string               `json:"kind"`
 			Transaction   json.RawMessage      `json:"transaction,omitempty"`
-		}{verifiedCheckpoint: newVerifiedCheckpoint(genesis, checkpoint), KeptComparison: comparison, TransactionID: record.ID, Kind: kind}
+		}{verifiedCheckpoint: newVerifiedCheckpoint(signer, checkpoint), KeptComparison: comparison, TransactionID: record.ID, Kind: kind}
 		if isTransaction {
 			result.Transaction = audit.AppendTransactionJSON(nil, record)
 		}
 		p.printJSON(result)
 		return nil
 	}
-	fmt.Fprintf(p, "ok: %s %s is committed in ledger %s (%s)\nsigned by a majority through version %d\n", kind, record.ID, genesis.Name, genesis.LedgerID, checkpoint.Version)
+	fmt.Fprintf(p, "ok: %s %s is committed in ledger %s (%s)\nsigned by a majority through version %d\n", kind, record.ID, signer.Name, signer.LedgerID, checkpoint.Version)
+	if signer != genesis {
+		fmt.Fprintf(p, "ledger %s was restored from that ledger; request the receipt again for the signatures of its members\n", genesis.LedgerID)
+	}
 	if comparison != nil && comparison.ExtendsKept {
 		fmt.Fprintf(p, "its tree extends the kept checkpoint of version %d\n", comparison.KeptVersion)
 	} else if comparison != nil {
