@@ -1400,6 +1400,7 @@ components:
             restorable_version: {$ref: "#/components/schemas/Version"}
             lag_seconds: {type: number, description: How long the oldest record that the archive lacks has been committed.}
             behind: {type: boolean, description: The lag exceeds the setting max_lag.}
+            unreachable: {type: boolean, description: The node has failed to read the location for longer than max_lag.}
             failure: {type: string, description: Why archiving is being retried.}
             alarm_count: {type: integer}
             alarms: {type: array, description: The first objects that differ or are missing., items: {type: string}}
