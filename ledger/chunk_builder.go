@@ -15,6 +15,7 @@ type ChunkBuilder struct {
 	nextHeader         ChunkHeader
 	sizeBytes          int64
 	blocks             []BlockEntry
+	lastLeafHash       Hash
 }
 
 // NewChunkBuilder returns the builder of an empty chunk that starts with header.
@@ -55,12 +56,18 @@ func (b *ChunkBuilder) AddFrame(frame []byte) error {
 	if b.IsEmpty() || id.Version%BlockVersions == 1 {
 		b.blocks = append(b.blocks, BlockEntry{Offset: uint32(b.sizeBytes)})
 	}
-	if blockHash := b.nextHeader.Tree.appendSubtree(0, HashLeaf(body)); id.Version%BlockVersions == 0 {
+	b.lastLeafHash = HashLeaf(body)
+	if blockHash := b.nextHeader.Tree.appendSubtree(0, b.lastLeafHash); id.Version%BlockVersions == 0 {
 		b.blocks[len(b.blocks)-1].Hash = blockHash
 	}
 	b.nextHeader.PreviousTerm, b.nextHeader.PreviousTime = id.Term, time
 	b.sizeBytes += int64(len(frame))
 	return nil
+}
+
+// GetLastLeafHash returns the leaf hash of the last added frame.
+func (b *ChunkBuilder) GetLastLeafHash() Hash {
+	return b.lastLeafHash
 }
 
 // IsEmpty reports whether the chunk holds no record.

@@ -76,7 +76,7 @@ func BenchmarkLookupBesideLargeRecords(b *testing.B) {
 			b.Run(fmt.Sprintf("large=%d/repeated=%t", largeCount, isRepeated), func(b *testing.B) {
 				for b.Loop() {
 					if !isRepeated {
-						store.largeLeaves.Clear()
+						_ = store.fs.Remove(store.directory + leafCacheSuffix)
 					}
 					reader := store.NewRecordReader()
 					require.NoError(b, reader.VisitBodies(ledger.BlockVersions, ledger.BlockVersions, func([]byte) error { return nil }))

@@ -16,16 +16,7 @@ const (
 
 	// windowBytes holds a whole block of records of up to 2 KiB, so that a lookup reads one range of frames.
 	windowBytes = 128 << 10
-	// The leaves of frames above largeFrameBytes are cached, if their block exceeds windowBytes.
-	largeFrameBytes    = windowBytes / ledger.BlockVersions
-	maxCachedLeafCount = 64 << 10
 )
-
-// leaf describes one frame of a chunk.
-type leaf struct {
-	hash       ledger.Hash
-	frameBytes int
-}
 
 var windowPool = sync.Pool{New: func() any { return new([windowBytes]byte) }}
 
@@ -50,6 +41,8 @@ type authenticBlock struct {
 	leaves            [ledger.BlockVersions]leaf
 	// isInWindow is set if the window holds the very bytes that gave the leaves.
 	isInWindow bool
+	// hasCachedLeaves is set if sizes come from the leaf cache. The block's hash does not cover those.
+	hasCachedLeaves bool
 }
 
 // NewRecordReader returns a reader, which the caller closes.
@@ -110,7 +103,7 @@ func (r *RecordReader) visitFrames(first, last ledger.Version, visit func(frame 
 func (r *RecordReader) visitBlock(first, last ledger.Version, visit func(frame []byte) error) error {
 	block := &r.block
 	if blockFirst := max(r.view.name.FirstVersion, getBlockFirstVersion(first)); blockFirst != block.first {
-		if err := r.authenticateBlock(blockFirst); err != nil {
+		if err := r.authenticateBlock(blockFirst, true); err != nil {
 			return err
 		}
 	}
@@ -118,6 +111,12 @@ func (r *RecordReader) visitBlock(first, last ledger.Version, visit func(frame [
 		expected := &block.leaves[version-block.first]
 		if version >= first {
 			frame, err := r.readAuthenticFrame(version, offset, expected)
+			if err != nil && block.hasCachedLeaves {
+				if err := r.authenticateBlock(block.first, false); err != nil {
+					return err
+				}
+				return r.visitBlock(version, last, visit)
+			}
 			if err != nil {
 				return r.view.reportError(offset, err)
 			}
@@ -131,7 +130,7 @@ func (r *RecordReader) visitBlock(first, last ledger.Version, visit func(frame [
 }
 
 // authenticateBlock sets r.block to the block of r.view that starts at first.
-func (r *RecordReader) authenticateBlock(first ledger.Version) error {
+func (r *RecordReader) authenticateBlock(first ledger.Version, mayUseCache bool) error {
 	view, block := r.view, &r.block
 	last := min(getBlockLastVersion(first), view.lastVersion)
 	entry, err := view.readBlock(first)
@@ -148,37 +147,47 @@ func (r *RecordReader) authenticateBlock(first ledger.Version) error {
 	}
 	// The first read then fills the window with the whole block, and no later one replaces it.
 	r.window, block.isInWindow = nil, block.endOffset-block.offset <= windowBytes
-
-	var tree ledger.Tree
-	if first == view.name.FirstVersion {
-		tree = view.summary.header.Tree.GetPartialBlock()
+	var known blockLeaves
+	if block.hasCachedLeaves = mayUseCache && !block.isInWindow; block.hasCachedLeaves {
+		known, block.hasCachedLeaves = r.store.readCachedLeaves(first)
 	}
-	leaves, offset := block.leaves[:last-first+1], block.offset
-	for index := range leaves {
-		if leaves[index], err = r.readLeaf(first+ledger.Version(index), offset); err != nil {
-			return view.reportError(offset, err)
-		}
-		tree.AppendLeafHash(leaves[index].hash)
-		offset += int64(leaves[index].frameBytes)
+	cached := known
+	if err := r.completeLeaves(&known, first, last, entry); err != nil && block.hasCachedLeaves {
+		return r.authenticateBlock(first, false)
+	} else if err != nil {
+		return err
 	}
-	if actual := tree.GetRootHash(); actual != entry.Hash {
-		return view.reportError(block.offset, newHashError(getBlockFirstVersion(first), last, actual, entry.Hash))
+	if !block.isInWindow && known != cached {
+		r.store.writeCachedLeaves(first, &known)
 	}
-	for index, authentic := range leaves {
-		if !block.isInWindow && authentic.frameBytes > largeFrameBytes {
-			r.store.largeLeaves.Put(first+ledger.Version(index), authentic, 1)
-		}
-	}
+	copy(block.leaves[:], known[getLeafIndex(first):])
 	block.first = first
 	return nil
 }
 
-func (r *RecordReader) readLeaf(version ledger.Version, offset int64) (leaf, error) {
-	if !r.block.isInWindow {
-		if cached, found := r.store.largeLeaves.Get(version); found {
-			return cached, nil
-		}
+// completeLeaves reads the leaves of r.block that are not known, and compares the hash of all with that of entry.
+func (r *RecordReader) completeLeaves(known *blockLeaves, first, last ledger.Version, entry ledger.BlockEntry) (err error) {
+	var tree ledger.Tree
+	if first == r.view.name.FirstVersion {
+		tree = r.view.summary.header.Tree.GetPartialBlock()
 	}
+	offset := r.block.offset
+	for index := getLeafIndex(first); index <= getLeafIndex(last); index++ {
+		if known[index].frameBytes == 0 {
+			if known[index], err = r.readLeaf(offset); err != nil {
+				return r.view.reportError(offset, err)
+			}
+		}
+		tree.AppendLeafHash(known[index].hash)
+		offset += int64(known[index].frameBytes)
+	}
+	if actual := tree.GetRootHash(); actual != entry.Hash {
+		return r.view.reportError(r.block.offset, newHashError(getBlockFirstVersion(first), last, actual, entry.Hash))
+	}
+	return nil
+}
+
+func (r *RecordReader) readLeaf(offset int64) (leaf, error) {
 	header, err := r.readWindow(offset, ledger.FrameHeaderBytes)
 	if err != nil {
 		return leaf{}, err
@@ -198,6 +207,9 @@ func (r *RecordReader) readAuthenticFrame(version ledger.Version, offset int64, 
 	frame, err := r.readWindow(offset, expected.frameBytes)
 	if err == nil {
 		frame, _, err = ledger.CutFrame(frame)
+	}
+	if err == nil && len(frame) != expected.frameBytes {
+		err = fmt.Errorf("%w: frame has %d bytes, expected %d", ledger.ErrCorrupt, len(frame), expected.frameBytes)
 	}
 	if err == nil && !r.block.isInWindow {
 		if actual := ledger.HashLeaf(frame[ledger.FrameHeaderBytes:]); actual != expected.hash {

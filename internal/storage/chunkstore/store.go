@@ -51,8 +51,8 @@ type Store struct {
 	summaries *lru.Cache[ledger.ChunkName, *chunkSummary]
 	// boundaryTrees holds results of getBoundaryTree.
 	boundaryTrees *lru.Cache[ledger.Version, ledger.Tree]
-	// largeLeaves holds authentic leaves, so that a read need not hash the large records of its block again.
-	largeLeaves *lru.Cache[ledger.Version, leaf]
+	// appendedLeaves holds those of the last block that this Store has appended. mutex guards it.
+	appendedLeaves blockLeaves
 
 	// recoveredVersion is the last version that Open found in the files. AppendFrames owns replayed.
 	recoveredVersion ledger.Version
@@ -183,6 +183,7 @@ func (s *Store) appendFrameLocked(frame []byte) error {
 	if err := s.getOpenChunkLocked().builder.AddFrame(frame); err != nil {
 		return err
 	}
+	s.addAppendedLeafLocked(id.Version, leaf{hash: s.getOpenChunkLocked().builder.GetLastLeafHash(), frameBytes: len(frame)})
 	s.buffer = append(s.buffer, frame...)
 	s.confirmedID = id
 	return nil
