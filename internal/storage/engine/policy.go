@@ -15,7 +15,7 @@ type Shape struct {
 }
 
 // DefaultShape is that of a node.
-var DefaultShape = Shape{RunsPerTier: 32, StepBytes: 16 << 20, BottomRatio: 1.5}
+var DefaultShape = Shape{RunsPerTier: 32, StepBytes: 16 << 20, BottomRatio: 1}
 
 const (
 	// maxStepCount bounds the tables, each of which takes a descriptor and a link per checkpoint.
