@@ -72,7 +72,7 @@ leadership, answers the requests in flight and exits with status 0.`,
 	flags := command.Flags()
 	flags.StringVar(&configPath, "config", "", "the node's config.toml")
 	flags.StringVar(&options.DataDirectory, "data-dir", "", "directory of the node's data; created if absent")
-	flags.StringVar(&options.RuntimeDirectory, "runtime-dir", "", "directory of the witness file; never copy or restore it (default: on tmpfs)")
+	flags.StringVar(&options.RuntimeDirectory, "runtime-dir", "", "directory of the sync marker file; never copy or restore it (default: on tmpfs)")
 	flags.StringVar(&options.PeerListenAddress, "peer-listen", "", "listen for peers on this address (default: the member's)")
 	flags.StringVar(&options.ClientListenAddress, "client-listen", "", "listen for clients on this address (default: the member's)")
 	flags.StringArrayVar(&routes, "peer-route", nil, "dial a peer at another address, as ID=HOST:PORT; repeatable")

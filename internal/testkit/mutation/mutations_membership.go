@@ -8,14 +8,14 @@ func init() {
 		return mutation{name: name, edits: []overlay.Replacement{edit}, packagePath: "./internal/replication/rejoin", test: "TestRecoveryQueryQuorumFollowsKnownMembership", expectedFailure: "completion of the recovery query"}
 	}
 	registerMutations(
-		newSimulationMutation("membership/poll-ignores-roster", "TestOutdatedMemberListElectsNoLeader", elected,
+		newSimulationMutation("membership/query-ignores-known-membership", "TestOutdatedMemberListElectsNoLeader", elected,
 			replaceText("replication/rejoin/recovery_query.go", "if p.metadata.KnownMembership.Current == nil {\n\t\treturn []voterSet", "if p.metadata.KnownMembership.Current == nil || len(p.peerIDs) == 2 {\n\t\treturn []voterSet")),
 		newSimulationMutation("membership/known-membership-follows-apply-only", "TestUnappliedHandoverIsReportedToARecoveryQuery", elected,
 			replaceText("replication/consensus/outbound.go", "n.addKnownMembershipToWrite(write)", "")),
 		newSimulationMutation("membership/handover-is-a-normal-entry", "TestNodeWithUnappliedHandoversDoesNotCampaign", elected,
 			replaceText("replication/replica/replica.go", "r.proposeHandover,", "r.consensus.Propose,"),
 			replaceText("replication/replica/membership.go", "if isHandover != (", "if false && isHandover != (")),
-		newSimulationMutation("membership/roster-never-settles", "TestLastVoterRebootsWithoutTheRemovedNode", "the last voter leads",
+		newSimulationMutation("membership/known-membership-never-settles", "TestLastVoterRebootsWithoutTheRemovedNode", "the last voter leads",
 			replaceText("replication/replica/membership.go", "case r.isMembershipSettled():", "case false:")),
 		newSimulationMutation("membership/commit-index-not-announced", "TestVoterLearnsTheCommitIndexFromTheRemovedNode", "the voter leads",
 			replaceText("replication/consensus/known_membership.go", "committed.Index <= n.state.CommitIndex", "committed.Index > 0")),

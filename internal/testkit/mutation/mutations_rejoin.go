@@ -11,14 +11,14 @@ func init() {
 	)
 	registerMutations(
 		mutation{
-			name:            "rejoin/witness-ignores-sequence",
+			name:            "rejoin/sync-marker-ignores-sequence",
 			edits:           []overlay.Replacement{{Path: "internal/replication/rejoin/sync_marker.go", Old: "sequence < recordedSequence", New: "recordedSequence == 0"}},
 			packagePath:     simulation,
 			test:            "TestH30NodeWithLostDiskElectsNoLeader/old_disk",
 			expectedFailure: elected,
 		},
 		mutation{
-			name:            "rejoin/witness-ignores-writer",
+			name:            "rejoin/sync-marker-ignores-writer",
 			edits:           []overlay.Replacement{{Path: "internal/replication/rejoin/sync_marker.go", Old: "writerID != recordedID && writerID != claimantID", New: "recordedID+claimantID == 0"}},
 			packagePath:     simulation,
 			test:            "TestSyncMarkerExposesReplacedDisk",
@@ -36,14 +36,14 @@ func init() {
 			expectedFailure: elected,
 		},
 		mutation{
-			name:            "rejoin/witness-refuses-claimant",
+			name:            "rejoin/sync-marker-refuses-claimant",
 			edits:           []overlay.Replacement{{Path: "internal/replication/rejoin/sync_marker.go", Old: "&& writerID != claimantID", New: "&& claimantID != 0"}},
 			packagePath:     simulation,
 			test:            "TestCrashDuringStartKeepsDiskCurrent",
 			expectedFailure: "role after the interrupted starts",
 		},
 		mutation{
-			name:            "rejoin/disk-trusted-without-witness",
+			name:            "rejoin/disk-trusted-without-sync-marker",
 			edits:           []overlay.Replacement{{Path: "internal/replication/consensus/disk.go", Old: "if result == rejoin.DiskIsCurrent &&", New: "if result = rejoin.DiskIsCurrent;"}},
 			packagePath:     simulation,
 			test:            "TestH30NodeWithLostDiskElectsNoLeader/old_disk_after_reboot",
@@ -57,7 +57,7 @@ func init() {
 			expectedFailure: elected,
 		},
 		mutation{
-			name:            "rejoin/quorum-counts-polling-peers",
+			name:            "rejoin/quorum-counts-recovering-peers",
 			edits:           []overlay.Replacement{{Path: "internal/replication/rejoin/recovery_query.go", Old: "return p.countCurrentVoters(voters) >=", New: "return len(p.reports) >="}},
 			packagePath:     simulation,
 			test:            "TestTwoOldDisksAtOnceElectNoLeader",
@@ -85,28 +85,28 @@ func init() {
 			expectedFailure: twoLeaders,
 		},
 		mutation{
-			name:            "rejoin/vote-below-floor",
+			name:            "rejoin/vote-below-min-vote-position",
 			edits:           []overlay.Replacement{{Path: "internal/replication/consensus/election.go", Old: "candidateLog.Compare(n.metadata.MinVoteLogPosition) < 0", New: "candidateLog.Term == 0"}},
 			packagePath:     simulation,
 			test:            "TestNodeBelowMinVotePositionNeitherVotesNorCampaigns/vote",
 			expectedFailure: elected,
 		},
 		mutation{
-			name:            "rejoin/campaign-below-floor",
+			name:            "rejoin/campaign-below-min-vote-position",
 			edits:           []overlay.Replacement{{Path: "internal/replication/consensus/election.go", Old: "n.queryLogPositions()", New: "_ = n.raft.Campaign()"}},
 			packagePath:     simulation,
 			test:            "TestNodeBelowMinVotePositionNeitherVotesNorCampaigns/campaign",
 			expectedFailure: elected,
 		},
 		mutation{
-			name:            "rejoin/floor-not-reported",
+			name:            "rejoin/min-vote-position-not-reported",
 			edits:           []overlay.Replacement{{Path: "internal/replication/consensus/rejoin.go", Old: "if !n.isBelowMinVotePosition() {", New: "if true {"}},
 			packagePath:     simulation,
 			test:            "TestTwoOldDisksInTurnElectNoLeader",
 			expectedFailure: elected,
 		},
 		mutation{
-			name:            "rejoin/review-lowers-reachable-floor",
+			name:            "rejoin/review-lowers-reachable-min-vote-position",
 			edits:           []overlay.Replacement{{Path: "internal/replication/rejoin/log_position_query.go", Old: "minVotePosition = report.LogEnd", New: "minVotePosition = own.LogEnd"}},
 			packagePath:     simulation,
 			test:            "TestNodeBelowMinVotePositionNeitherVotesNorCampaigns/campaign",
