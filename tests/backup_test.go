@@ -315,7 +315,12 @@ func TestRestoreToAVersionStartsALinkedLedger(t *testing.T) {
 	}
 	waitUntil(ctx, t, "a node reports the empty disks", func() bool {
 		status, _ := child.Nodes[0].GetStatus(ctx)
-		return strings.Contains(fmt.Sprint(status), "3 of 3 nodes have an empty")
+		for _, member := range status.Members {
+			if !member.Connected {
+				return false
+			}
+		}
+		return strings.Contains(fmt.Sprint(status), "neither this node nor a reachable peer has the restored data")
 	})
 }
 

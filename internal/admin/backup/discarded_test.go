@@ -27,7 +27,7 @@ func TestRevocationInADiscardedTailStaysInForce(t *testing.T) {
 	_, err := signed.runBackup(openTestBucket(t, location))
 	require.NoError(t, err)
 	source := signed.extendLedger(0, 'a')
-	source.appendRevocation("gate")
+	source.appendRevocation()
 	chunks := source.buildChunks(damageVersions())
 	tail := chunks[len(chunks)-1]
 	destination := archive.Destination{Archive: archive.New(openTestBucket(t, location), source.genesis.LedgerID)}
@@ -43,9 +43,9 @@ func TestRevocationInADiscardedTailStaysInForce(t *testing.T) {
 	}
 }
 
-func (l *testLedger) appendRevocation(name string) {
-	revoked := access.Record{Name: name, Revoked: true}
-	l.appendRecord(ledger.Record{Kind: ledger.KindTransaction, Writes: []ledger.Write{{Key: transaction.GetPrincipalKey(name), Value: revoked.Encode()}}})
+func (l *testLedger) appendRevocation() {
+	revoked := access.Record{Name: "gate", Revoked: true}
+	l.appendRecord(ledger.Record{Kind: ledger.KindTransaction, Writes: []ledger.Write{{Key: transaction.GetPrincipalKey(revoked.Name), Value: revoked.Encode()}}})
 }
 
 func requireOneRevocation(t *testing.T, created *NewLedger) {
@@ -57,7 +57,7 @@ func requireOneRevocation(t *testing.T, created *NewLedger) {
 func TestRevocationAfterDamageStaysInForce(t *testing.T) {
 	const keptVersion, revocationVersion = 20, 42
 	source, other := newTestLedger(t).extendLedger(4, 'a'), newTestLedger(t).extendLedger(4, 'b')
-	source.appendRevocation("gate")
+	source.appendRevocation()
 	source = source.extendLedger(4, 'a')
 	location := t.TempDir()
 	_, err := source.runBackup(openTestBucket(t, location))
@@ -88,7 +88,7 @@ func TestRevocationAfterDamageStaysInForce(t *testing.T) {
 func TestRevocationInAReplacedLogEntryStaysInForce(t *testing.T) {
 	common := newTestLedger(t).extendLedger(2, 'a')
 	replaced, current := common.extendLedger(0, 'a'), common.extendLedger(0, 'a')
-	replaced.appendRevocation("gate")
+	replaced.appendRevocation()
 	version := replaced.getLastVersion()
 	replacement := ledger.Record{Kind: ledger.KindTransaction, ID: ledger.TransactionID{Term: 3, Version: version}, Time: 1, Writes: []ledger.Write{{Key: []byte("key")}}}
 	current.frames = append(current.frames, replacement.AppendFrame(nil))
@@ -109,7 +109,7 @@ func TestRevocationInAReplacedLogEntryStaysInForce(t *testing.T) {
 
 func TestRevocationAfterADamagedIncrementStaysInForce(t *testing.T) {
 	source := newTestLedger(t).extendLedger(2, 'a')
-	source.appendRevocation("gate")
+	source.appendRevocation()
 	for _, damagedVersion := range []ledger.Version{13, 20} {
 		location := t.TempDir()
 		directory := filepath.Join(location, source.genesis.LedgerID, "increments")
