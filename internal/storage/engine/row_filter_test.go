@@ -22,7 +22,7 @@ func TestSweepsDropExpiredRowsThatNoWriteOverlaps(t *testing.T) {
 			clear(initial)
 		}
 	}
-	for ingestIndex := range 400 {
+	for ingestIndex := range 1500 {
 		if ingestIndex == 200 {
 			e.SetRowFilter(&RowFilter{
 				KeyRanges: []KeyRange{{[]byte("a"), []byte("b")}, {[]byte("z"), []byte("{")}},
