@@ -41,6 +41,7 @@ type Config struct {
 	MemoryBudgetBytes   int64
 	WALRetentionBytes   int64
 	ScrubBytesPerSecond int64
+	TombstoneLimit      uint64
 	// Archive is nil without an [archive] section.
 	Archive *Archive
 	Genesis *ledger.Genesis

@@ -2,6 +2,7 @@ package config
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -23,18 +24,21 @@ const (
 	defaultMemoryBudgetBytes   = 2 << 30
 	defaultWALRetentionBytes   = 2 << 30
 	defaultScrubBytesPerSecond = 8 << 20
+	defaultTombstoneLimit      = 1_000_000
+	maxTombstoneLimit          = 1_000_000_000_000
 )
 
 // schema is the layout of config.toml. A size is an integer or a string.
 type schema struct {
-	FormatVersion int64          `toml:"format_version"`
-	NodeID        uint64         `toml:"node_id"`
-	Insecure      bool           `toml:"insecure"`
-	MemoryBudget  any            `toml:"memory_budget"`
-	WALRetention  any            `toml:"wal_retention"`
-	ScrubRate     any            `toml:"scrub_per_second"`
-	Archive       *archiveSchema `toml:"archive"`
-	Members       map[string]struct {
+	FormatVersion  int64          `toml:"format_version"`
+	NodeID         uint64         `toml:"node_id"`
+	Insecure       bool           `toml:"insecure"`
+	MemoryBudget   any            `toml:"memory_budget"`
+	WALRetention   any            `toml:"wal_retention"`
+	ScrubRate      any            `toml:"scrub_per_second"`
+	TombstoneLimit *int64         `toml:"tombstone_limit"`
+	Archive        *archiveSchema `toml:"archive"`
+	Members        map[string]struct {
 		PeerAddress   string `toml:"peer_address"`
 		ClientAddress string `toml:"client_address"`
 	} `toml:"members"`
@@ -62,6 +66,11 @@ func (d document) parseConfig() (*Config, error) {
 
 	if config.Archive, err = d.parseArchive(values.Archive); err != nil {
 		return nil, err
+	}
+
+	tombstoneLimit := *cmp.Or(values.TombstoneLimit, new(int64(defaultTombstoneLimit)))
+	if config.TombstoneLimit = uint64(tombstoneLimit); tombstoneLimit < 1 || tombstoneLimit > maxTombstoneLimit {
+		return nil, d.newKeyError("tombstone_limit", fmt.Errorf("is %d, expected 1 to %d", tombstoneLimit, int64(maxTombstoneLimit)))
 	}
 
 	// The minimums catch an omitted unit, as in memory_budget = 4.

@@ -27,6 +27,9 @@ insecure = %[4]t
 # Stored data that the background integrity check reads each second.
 # scrub_per_second = %[7]q
 
+# Deletes after which their tombstones move from the store to the deletion index.
+# tombstone_limit = %[8]d
+
 # The addresses at which nodes and clients reach the members that this node was
 # created with. Keep the IDs: "ledgerkv member" changes the members, and the node
 # follows. Add a table for a later member only to change its addresses.
@@ -52,7 +55,7 @@ type Template struct {
 // Format returns the content of the file.
 func (t Template) Format() []byte {
 	content := fmt.Appendf(nil, configTemplate, t.NodeID, t.ClusterName, formatVersion, t.Insecure,
-		humanize.IBytes(defaultMemoryBudgetBytes), humanize.IBytes(defaultWALRetentionBytes), humanize.IBytes(defaultScrubBytesPerSecond))
+		humanize.IBytes(defaultMemoryBudgetBytes), humanize.IBytes(defaultWALRetentionBytes), humanize.IBytes(defaultScrubBytesPerSecond), defaultTombstoneLimit)
 	for _, member := range t.Members {
 		content = fmt.Appendf(content, memberTemplate, member.ID, member.PeerAddress, member.ClientAddress)
 	}

@@ -8,7 +8,7 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// EntryReader returns the last write of key, which may be a delete.
+// EntryReader returns the last write of key, which may be a delete. It omits an expired one.
 type EntryReader func(key []byte) (transaction.Entry, error)
 
 const (
@@ -34,7 +34,9 @@ func NewGetter() *Getter {
 
 // GetItems returns those of keys that existed at asOf, in request order. If they exceed
 // maxBytes, the page is incomplete and has HasMore set. readEntry must not be behind asOf.
-func (g *Getter) GetItems(openSource SourceFactory, readEntry EntryReader, keys [][]byte, asOf ledger.TransactionID, maxBytes int) (transaction.Page, error) {
+func (g *Getter) GetItems(openSource SourceFactory, readEntry EntryReader, newFinder DeleteFinderFactory,
+	keys [][]byte, asOf ledger.TransactionID, maxBytes int,
+) (transaction.Page, error) {
 	page := transaction.Page{ReadAt: asOf, Items: make([]transaction.Item, len(keys))}
 	oversized := transaction.Page{ReadAt: asOf, HasMore: true}
 	changed := map[string]ledger.Version{}
@@ -43,6 +45,8 @@ func (g *Getter) GetItems(openSource SourceFactory, readEntry EntryReader, keys 
 		switch entry, err := readEntry(key); {
 		case err != nil:
 			return transaction.Page{}, err
+		case entry.ID.IsZero():
+			changed[string(key)] = afterAllVersions
 		case entry.ID.Version > asOf.Version:
 			changed[string(key)] = entry.ID.Version
 		case entry.HasValue():
@@ -52,7 +56,7 @@ func (g *Getter) GetItems(openSource SourceFactory, readEntry EntryReader, keys 
 			}
 		}
 	}
-	if err := g.continueSearch(openSource, changed, asOf.Version); err != nil {
+	if err := g.continueSearch(openSource, newFinder, changed, asOf.Version); err != nil {
 		return transaction.Page{}, err
 	}
 	for index, key := range keys {
@@ -74,7 +78,7 @@ func (g *Getter) GetItems(openSource SourceFactory, readEntry EntryReader, keys 
 	return page, nil
 }
 
-func (g *Getter) continueSearch(openSource SourceFactory, versions map[string]ledger.Version, asOf ledger.Version) error {
+func (g *Getter) continueSearch(openSource SourceFactory, newFinder DeleteFinderFactory, versions map[string]ledger.Version, asOf ledger.Version) error {
 	for key := range versions {
 		if reached, found := g.progress.Get(keyAsOf{key, asOf}); found {
 			versions[key] = reached
@@ -82,7 +86,7 @@ func (g *Getter) continueSearch(openSource SourceFactory, versions map[string]le
 	}
 	source, release := openSource()
 	defer release()
-	err := findVersions(source, versions, asOf)
+	err := findVersions(source, newFinder(release), versions, asOf)
 	for key, reached := range versions {
 		g.progress.Put(keyAsOf{key, asOf}, reached, len(key)+progressOverheadBytes)
 	}

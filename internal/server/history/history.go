@@ -1,10 +1,12 @@
 // Package history reads the past from the ledger: the writes of one key, and keys
 // as of an earlier version. Each write names the version of the key's previous
-// one, so nothing is indexed when a transaction commits.
+// one, so nothing is indexed when a transaction commits. A DeleteFinder bridges
+// the deletes whose tombstones had expired.
 package history
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 
 	"hubbard.example/ledgerkv/ledger"
@@ -15,33 +17,51 @@ import (
 type Source func(first, last ledger.Version, visit func(body []byte) error) error
 
 // Visitor receives a write and its record, which are valid only during the
-// call. It reports whether it accepts another.
-type Visitor func(record *ledger.Record, write *ledger.Write) bool
+// call. It reports whether it accepts another. isOldest is set only if the key certainly has no earlier write.
+type Visitor func(record *ledger.Record, write *ledger.Write, isOldest bool) bool
 
 // Query selects the writes of Key at or below MaxVersion.
 type Query struct {
 	Key []byte
 	// LatestVersion is a write of Key after which there is none at or below
-	// MaxVersion, or 0 if the key was never written.
+	// MaxVersion, or 0 if the store lacks the key.
 	LatestVersion ledger.Version
 	MaxVersion    ledger.Version
 }
 
 // VisitWrites passes the selected writes to visit, newest first, reading one record for each.
-func VisitWrites(source Source, query Query, visit Visitor) error {
-	versions := map[string]ledger.Version{string(query.Key): query.LatestVersion}
-	if err := findVersions(source, versions, query.MaxVersion); err != nil {
-		return err
+func VisitWrites(source Source, findDelete DeleteFinder, query Query, visit Visitor) error {
+	key, firstVersion := query.Key, ledger.GenesisID.Version
+	versions := map[string]ledger.Version{string(key): cmp.Or(query.LatestVersion, afterAllVersions)}
+	err := findVersions(source, findDelete, versions, query.MaxVersion)
+	version := versions[string(key)]
+	if err == nil && version == 0 {
+		version, err = findExpiredDelete(source, findDelete, key, firstVersion, query.MaxVersion)
 	}
 	var record ledger.Record
-	for version := versions[string(query.Key)]; version != 0; {
-		write, err := readWrite(source, &record, query.Key, version)
-		if err != nil || !visit(&record, write) {
+	for err == nil && version != 0 {
+		var write *ledger.Write
+		if write, err = readWrite(source, &record, key, version); err != nil {
 			return err
 		}
-		version = write.PreviousVersion
+		previous, isLinked := write.PreviousVersion, write.PreviousVersion != 0
+		if !isLinked {
+			// findDelete may release the source, and with it the body.
+			record = ledger.Record{}
+			previous, err = findDelete(key, firstVersion, version-1)
+			var readErr error
+			if write, readErr = readWrite(source, &record, key, version); readErr != nil {
+				return readErr
+			}
+		}
+		if !visit(&record, write, previous == 0 && err == nil) {
+			return nil
+		}
+		if version = previous; !isLinked && err == nil {
+			version, err = confirmDelete(source, findDelete, key, firstVersion, previous)
+		}
 	}
-	return nil
+	return err
 }
 
 // readWrite reads a version that a link of key names into record.

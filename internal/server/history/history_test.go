@@ -52,7 +52,7 @@ func (l *memoryLedger) visitBodies(first, last ledger.Version, visit func([]byte
 func (l *memoryLedger) readPage(t *testing.T, key string, maxVersion ledger.Version, limit int) (versions []ledger.Version) {
 	t.Helper()
 	query := Query{Key: []byte(key), LatestVersion: l.getLatestVersion(key), MaxVersion: maxVersion}
-	require.NoError(t, VisitWrites(l.visitBodies, query, func(record *ledger.Record, write *ledger.Write) bool {
+	require.NoError(t, VisitWrites(l.visitBodies, findNoDelete, query, func(record *ledger.Record, write *ledger.Write, _ bool) bool {
 		require.Equal(t, key, string(write.Key))
 		versions = append(versions, record.ID.Version)
 		return len(versions) < limit
@@ -101,7 +101,7 @@ func TestReadCountFollowsTheResult(t *testing.T) {
 		page = l.readPage(t, "frequent-0", page[len(page)-1]-1, pageSize)
 	}
 	require.Equal(t, recordCount/2, entryCount)
-	require.Equal(t, entryCount+pageCount, l.readCount, "each page after the first costs one extra read")
+	require.Equal(t, entryCount+pageCount+1, l.readCount, "each page after the first, and the oldest write, costs one extra read")
 
 	for _, key := range []string{"frequent-0", "rare"} {
 		l.readCount = 0
@@ -112,9 +112,9 @@ func TestReadCountFollowsTheResult(t *testing.T) {
 
 func TestErrorsEndTheSearch(t *testing.T) {
 	l := newMemoryLedger(10, func(version ledger.Version) []string { return []string{fmt.Sprint(version % 2)} })
-	acceptAll := func(*ledger.Record, *ledger.Write) bool { return true }
-	require.ErrorIs(t, VisitWrites(l.visitBodies, Query{Key: []byte("0"), LatestVersion: 9, MaxVersion: 10}, acceptAll), ledger.ErrCorrupt)
+	acceptAll := func(*ledger.Record, *ledger.Write, bool) bool { return true }
+	require.ErrorIs(t, VisitWrites(l.visitBodies, findNoDelete, Query{Key: []byte("0"), LatestVersion: 9, MaxVersion: 10}, acceptAll), ledger.ErrCorrupt)
 
 	expire := func(ledger.Version, ledger.Version, func([]byte) error) error { return cluster.ErrTimeout }
-	require.ErrorIs(t, VisitWrites(expire, Query{Key: []byte("0"), LatestVersion: 10, MaxVersion: 3}, acceptAll), cluster.ErrTimeout)
+	require.ErrorIs(t, VisitWrites(expire, findNoDelete, Query{Key: []byte("0"), LatestVersion: 10, MaxVersion: 3}, acceptAll), cluster.ErrTimeout)
 }

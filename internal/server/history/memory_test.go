@@ -23,7 +23,7 @@ func TestWalkKeepsNoBodyWhileItsSourceWaits(t *testing.T) {
 		body := record.AppendFrame(nil)[ledger.FrameHeaderBytes:]
 		previous = weak.Make(&body[0])
 		return visit(body)
-	}, Query{Key: key, LatestVersion: 3, MaxVersion: 3}, func(*ledger.Record, *ledger.Write) bool {
+	}, findNoDelete, Query{Key: key, LatestVersion: 3, MaxVersion: 3}, func(*ledger.Record, *ledger.Write, bool) bool {
 		visitCount++
 		return true
 	}))

@@ -109,7 +109,7 @@ func (r *modelReplica) openSource() (Source, func()) {
 }
 
 func (r *modelReplica) getItems(keys [][]byte, asOf ledger.TransactionID, maxBytes int) (transaction.Page, error) {
-	return NewGetter().GetItems(r.openSource, r.readEntry, keys, asOf, maxBytes)
+	return NewGetter().GetItems(r.openSource, r.readEntry, bindFinder(findNoDelete), keys, asOf, maxBytes)
 }
 
 func (r *modelReplica) readEntry(key []byte) (transaction.Entry, error) {
@@ -261,7 +261,7 @@ func TestRetriedGetContinuesItsSearch(t *testing.T) {
 				}
 				return source(first, last, visit)
 			}, release
-		}, r.readEntry, [][]byte{[]byte("key-0")}, past.id, 1<<20)
+		}, r.readEntry, bindFinder(findNoDelete), [][]byte{[]byte("key-0")}, past.id, 1<<20)
 	}
 	_, err := attemptGet()
 	require.ErrorIs(t, err, cluster.ErrTimeout)

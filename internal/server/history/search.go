@@ -22,8 +22,9 @@ type search struct {
 	backwardEnd, forwardStart ledger.Version
 }
 
-// findVersions lowers each of versions to its key's last write at or below maxVersion, or to 0.
-func findVersions(source Source, versions map[string]ledger.Version, maxVersion ledger.Version) error {
+// findVersions lowers each of versions to its key's last write at or below maxVersion, or to 0
+// if there is none. It may also give 0 for an expired delete.
+func findVersions(source Source, findDelete DeleteFinder, versions map[string]ledger.Version, maxVersion ledger.Version) error {
 	s := &search{source: source, maxVersion: maxVersion, versions: versions, backwardEnd: maxVersion, forwardStart: maxVersion + 1}
 	var queue []string
 	for key := range versions {
@@ -31,6 +32,13 @@ func findVersions(source Source, versions map[string]ledger.Version, maxVersion 
 	}
 	for stepCount := 0; len(queue) > 0; queue = queue[1:] {
 		key := queue[0]
+		if versions[key] == afterAllVersions {
+			expired, err := findExpiredDelete(source, findDelete, []byte(key), maxVersion+1, afterAllVersions)
+			if err != nil {
+				return err
+			}
+			versions[key] = expired
+		}
 		if versions[key] <= maxVersion {
 			continue
 		}
@@ -48,7 +56,13 @@ func findVersions(source Source, versions map[string]ledger.Version, maxVersion 
 			if err != nil {
 				return err
 			}
-			versions[key], queue = write.PreviousVersion, append(queue, key)
+			previous := write.PreviousVersion
+			if previous == 0 {
+				if previous, err = findExpiredDelete(source, findDelete, []byte(key), maxVersion+1, versions[key]-1); err != nil {
+					return err
+				}
+			}
+			versions[key], queue = previous, append(queue, key)
 		}
 	}
 	return nil

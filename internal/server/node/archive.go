@@ -11,6 +11,7 @@ import (
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/storage/archive"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
+	"hubbard.example/ledgerkv/internal/storage/objectstore"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -24,6 +25,7 @@ const archiveReadTimeout = 5 * time.Second
 type archiveService struct {
 	node     *Node
 	archiver *archive.Archiver
+	bucket   objectstore.Bucket
 	// stopping ends the reads of pruned chunks when the node begins to stop, so that draining does not wait for them.
 	stopping         context.Context
 	transferredBytes *prometheus.CounterVec
@@ -43,7 +45,7 @@ func newArchiveService(stopping context.Context, n *Node) (*archiveService, erro
 		Namespace: "ledgerkv", Name: "archive_processed_bytes_total", Help: "Bytes read, uploaded or downloaded for the archive, by kind.",
 	}, []string{"kind"})}
 	counting := newCountingBucket(bucket)
-	bucket, s.traffic = counting, counting.fileCounters
+	bucket, s.bucket, s.traffic = counting, counting, counting.fileCounters
 	limiters := map[archive.Transfer]*rate.Limiter{
 		archive.TransferChunk:     newLimiter(settings.TransferBytesPerSecond),
 		archive.TransferIncrement: newLimiter(settings.TransferBytesPerSecond),

@@ -60,6 +60,8 @@ func (s *ledgerService) GetItemsAsOf(ctx context.Context, keys [][]byte, maxByte
 			return err
 		})
 		return entry, err
+	}, func(releaseSource func()) history.DeleteFinder {
+		return s.newDeleteFinder(ctx, current, releaseSource)
 	}, keys, asOf, maxBytes)
 }
 

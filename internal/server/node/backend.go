@@ -166,7 +166,7 @@ func (n *Node) GetStatus() cluster.Status {
 		Build:             cluster.OwnBuild,
 		Ready:             local.Detail == "",
 		Detail:            local.Detail,
-		Alarms:            listClockAlarms(local),
+		Alarms:            append(listClockAlarms(local), n.listIndexAlarms()...),
 		Archive:           n.archive.getStatus(),
 		Backup:            n.backups.getStatus(),
 		CheckpointVersion: local.Checkpoint.Version,

@@ -15,6 +15,7 @@ import (
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/replication/replica"
 	"hubbard.example/ledgerkv/internal/server/history"
+	"hubbard.example/ledgerkv/internal/storage/deletionindex"
 	"hubbard.example/ledgerkv/internal/storage/store"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -24,11 +25,12 @@ const maxInboxBytes = 256 << 20
 
 // instance is one replica from Open to Close, with its loop and stages.
 type instance struct {
-	replica *replica.Replica
-	runner  *stage.Runner
-	getter  *history.Getter
-	scanner *history.Scanner
-	events  *stage.Mailbox[stage.Event]
+	replica   *replica.Replica
+	runner    *stage.Runner
+	getter    *history.Getter
+	scanner   *history.Scanner
+	deletions *deletionindex.Index
+	events    *stage.Mailbox[stage.Event]
 	// requests holds clients' events, which still run after the replica stops, to be refused.
 	requests   *stage.Mailbox[stage.Event]
 	inboxBytes atomic.Int64
@@ -80,10 +82,13 @@ func (n *Node) getReplicaOptions() replica.Options {
 // runReplica opens a replica and runs it until it fails or ctx ends.
 func (n *Node) runReplica(ctx context.Context) error {
 	current := &instance{events: stage.NewMailbox[stage.Event](), requests: stage.NewMailbox[stage.Event]()}
+	var err error
+	if current.deletions, err = n.newDeletionIndex(current); err != nil {
+		return err
+	}
 	current.runner = stage.StartRunner(current.events.Post)
 	options := n.getReplicaOptions()
 	options.Scheduler, options.Timer = current.runner, n.commitMetrics.recordStep
-	var err error
 	current.replica, err = replica.Open(options, time.Now())
 	if err != nil {
 		current.runner.Stop()
@@ -104,6 +109,7 @@ func (n *Node) runReplica(ctx context.Context) error {
 	var workers sync.WaitGroup
 	workers.Go(func() { n.maintainReplica(workerContext, current) })
 	workers.Go(func() { n.archive.archiveLedger(workerContext, current) })
+	workers.Go(func() { current.deletions.Maintain(workerContext) })
 	workers.Go(func() { current.expireScans(workerContext) })
 	err = current.runLoop(ctx)
 	n.setUnavailableReason("reopening its data directory")

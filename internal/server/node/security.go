@@ -124,6 +124,9 @@ func (n *Node) fetchPrincipals(ctx context.Context, peerID ledger.NodeID) error 
 
 // countUserKeys excludes the system keys from the store's keyCount.
 func (n *Node) countUserKeys(keyCount uint64) uint64 {
+	if n.getExpiry().ManifestVersion != 0 {
+		keyCount -= min(keyCount, 1)
+	}
 	if n.config.Insecure {
 		return keyCount
 	}

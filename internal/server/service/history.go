@@ -40,7 +40,7 @@ func (s *Service) visitHistory(call *Call, query HistoryQuery, itemLimit int, en
 	// JSON escapes a control character in six bytes.
 	const maxEscapeBytes, maxProvenanceBytes = 6, 2 << 10
 	itemCount, isExhausted := 0, true
-	readAt, err := s.ledger.VisitHistory(call, query, func(record *ledger.Record, write *ledger.Write) bool {
+	readAt, err := s.ledger.VisitHistory(call, query, func(record *ledger.Record, write *ledger.Write, isOldest bool) bool {
 		if itemBytes := maxEscapeBytes*len(write.Value) + maxProvenanceBytes; !call.tryReserveMemory(itemBytes) {
 			if itemCount == 0 {
 				missingBytes = itemBytes
@@ -49,7 +49,7 @@ func (s *Service) visitHistory(call *Call, query HistoryQuery, itemLimit int, en
 		}
 		itemCount++
 		pageBytes := encode(record, write)
-		isExhausted = write.PreviousVersion == 0
+		isExhausted = isOldest
 		page.HasMore = !isExhausted || s.isRestoredRecord(record.ID)
 		return itemCount < itemLimit && pageBytes < MaxPageBytes
 	})
@@ -63,7 +63,7 @@ func (s *Service) visitHistory(call *Call, query HistoryQuery, itemLimit int, en
 	case itemCount > 0 && errors.Is(err, cluster.ErrHistoryUnavailable):
 		// A client that ignores this field gets the error for its next page.
 		page.Incomplete = err.Error()
-	case itemCount > 0 && (errors.Is(err, cluster.ErrTimeout) || errors.Is(err, cluster.ErrOverloaded)):
+	case itemCount > 0 && (errors.Is(err, cluster.ErrTimeout) || errors.Is(err, cluster.ErrOverloaded) || errors.Is(err, cluster.ErrIndexUnavailable)):
 		// The page ends early, so that paging advances however slow or busy the storage is.
 	case err != nil:
 		failure = s.ConvertError(err)

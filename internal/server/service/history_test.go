@@ -24,7 +24,7 @@ type mockLedger struct {
 
 func (l mockLedger) VisitHistory(_ context.Context, _ HistoryQuery, visit history.Visitor) (ledger.TransactionID, error) {
 	for range l.itemCount {
-		if !visit(&ledger.Record{}, &ledger.Write{Value: l.value, PreviousVersion: 1}) {
+		if !visit(&ledger.Record{}, &ledger.Write{Value: l.value}, false) {
 			return ledger.GenesisID, nil
 		}
 	}
@@ -37,6 +37,7 @@ func TestHistoryUnderOverloadReturnsTheItemsThatItHas(t *testing.T) {
 		expectedCount int
 	}{
 		"no worker for the third item": {mockLedger{itemCount: 2, err: cluster.ErrOverloaded}, 2},
+		"no index after two items":     {mockLedger{itemCount: 2, err: cluster.ErrIndexUnavailable}, 2},
 		"no worker for the first item": {mockLedger{err: cluster.ErrOverloaded}, 0},
 		"no memory for the third item": {mockLedger{value: make([]byte, 35<<10), itemCount: 100}, 2},
 		"no memory for the first item": {mockLedger{value: make([]byte, 1<<20), itemCount: 100}, 0},

@@ -22,6 +22,8 @@ const (
 	ArchiveStagingDirectoryName = "archive.tmp"
 	// BackupDirectoryName holds one directory of hard links per backup lease.
 	BackupDirectoryName = "backup.tmp"
+	// DeletionsDirectoryName holds the deletion index of a node without an archive.
+	DeletionsDirectoryName = "deletions"
 	// ScanDirectoryName holds the temporary files of scans with as_of.
 	ScanDirectoryName = "scans.tmp"
 )

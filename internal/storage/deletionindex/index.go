@@ -32,10 +32,10 @@ import (
 )
 
 const (
-	// DirectoryName holds the runs, in a data directory or under the ledger's prefix in an archive.
-	DirectoryName = "deletions"
+	// ArchiveDirectory holds the runs under a ledger's prefix in an archive.
+	ArchiveDirectory = "deletions"
 
-	maxConcurrentLookups  = 64
+	maxConcurrentLookups  = 32
 	cacheBytes            = 8 << 20
 	cachedChildBytes      = 64
 	cacheOverheadChildren = 4

@@ -1,0 +1,165 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"path"
+	"time"
+
+	"hubbard.example/ledgerkv/internal/base/durable"
+	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/server/admission"
+	"hubbard.example/ledgerkv/internal/server/history"
+	"hubbard.example/ledgerkv/internal/storage/chunkstore"
+	"hubbard.example/ledgerkv/internal/storage/datadir"
+	"hubbard.example/ledgerkv/internal/storage/deletionindex"
+	"hubbard.example/ledgerkv/internal/storage/objectstore"
+	"hubbard.example/ledgerkv/internal/storage/store"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+const (
+	indexPollInterval = 500 * time.Millisecond
+	// indexRequestTimeout bounds each wait of the deletion index for the cluster.
+	indexRequestTimeout = 5 * time.Second
+)
+
+func (n *Node) newDeletionIndex(current *instance) (*deletionindex.Index, error) {
+	directory, err := objectstore.Open(objectstore.Location{Directory: n.getDataPath(datadir.DeletionsDirectoryName)}, objectstore.Options{})
+	if err != nil {
+		return nil, err
+	}
+	genesis := n.config.Genesis
+	options := deletionindex.Options{
+		Replica: indexedReplica{n, current}, HistoryStart: genesis.GetFirstAvailableVersion(), TombstoneLimit: n.config.TombstoneLimit,
+		PollInterval: indexPollInterval, Logger: n.logger,
+	}
+	if n.archive != nil {
+		options.IsShared, options.AcceptedLossVersion = true, n.config.Archive.AcceptedLossVersion
+		for owner, lastVersion := genesis, ledger.Version(0); owner != nil; owner, lastVersion = owner.GetContinuedGenesis(), owner.GetID().Version-1 {
+			options.Locations = append(options.Locations, deletionindex.Location{
+				Bucket: n.archive.bucket, Prefix: path.Join(owner.LedgerID, deletionindex.ArchiveDirectory), LastVersion: lastVersion,
+			})
+		}
+	}
+	options.Locations = append(options.Locations, deletionindex.Location{Bucket: directory})
+	return deletionindex.New(options), nil
+}
+
+// newDeleteFinder calls releaseSource before it reads the index, so that no worker waits for the archive.
+func (s *ledgerService) newDeleteFinder(ctx context.Context, current *instance, releaseSource func()) history.DeleteFinder {
+	resource := admission.Workers
+	if s.node.archive != nil {
+		resource = admission.RemoteReaders
+	}
+	return func(key []byte, first, last ledger.Version) (ledger.Version, error) {
+		if first > current.replica.GetStore().GetPosition().Expiry.Horizon {
+			return 0, nil
+		}
+		releaseSource()
+		var slot admission.Slot
+		defer slot.Release()
+		if err := slot.Acquire(ctx, resource, nil); err != nil {
+			return 0, err
+		}
+		return current.deletions.FindDelete(ctx, key, first, last)
+	}
+}
+
+func (n *Node) listIndexAlarms() []string {
+	if current := n.instance.Load(); current != nil {
+		return current.deletions.ListAlarms()
+	}
+	return nil
+}
+
+// getExpiry returns the zero value while no replica is open.
+func (n *Node) getExpiry() store.Expiry {
+	if current := n.instance.Load(); current != nil {
+		return current.replica.GetStore().GetPosition().Expiry
+	}
+	return store.Expiry{}
+}
+
+// indexedReplica implements deletionindex.Replica.
+type indexedReplica struct {
+	node    *Node
+	current *instance
+}
+
+func (r indexedReplica) GetPosition() store.Position {
+	return r.current.replica.GetStore().GetPosition()
+}
+
+func (r indexedReplica) GetEntry(key []byte) (entry transaction.Entry, err error) {
+	err = r.current.readStore(func(committed *store.Store) (err error) {
+		entry, err = committed.GetEntry(key)
+		return err
+	})
+	return entry, err
+}
+
+func (r indexedReplica) CountOldTombstones(limit uint64) (count uint64, err error) {
+	if r.node.config.Genesis.GetGenesisAt(ledger.GenesisID.Version).GetClusterVersion() > ledger.ClusterVersion1 {
+		return 0, nil
+	}
+	err = r.current.readStore(func(committed *store.Store) (err error) {
+		count, err = committed.CountTombstones(limit)
+		return err
+	})
+	return count, err
+}
+
+func (r indexedReplica) VisitBodies(ctx context.Context, first, last ledger.Version, visit func(body []byte) error) error {
+	ctx, cancel := context.WithTimeout(ctx, indexRequestTimeout)
+	defer cancel()
+	if err := r.current.waitForVersion(ctx, last); err != nil {
+		return err
+	}
+	return r.node.ledger.readChunks(r.current, func(chunks *chunkstore.Store) error {
+		reader := chunks.NewRecordReader()
+		defer reader.Close()
+		return reader.VisitBodies(first, last, visit)
+	})
+}
+
+func (r indexedReplica) WaitUntilCurrent(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, indexRequestTimeout)
+	defer cancel()
+	_, err := r.node.waitUntilCurrent(ctx)
+	return err
+}
+
+func (r indexedReplica) SubmitRequest(ctx context.Context, request transaction.Request) transaction.Result {
+	ctx, cancel := context.WithTimeout(ctx, indexRequestTimeout)
+	defer cancel()
+	results := make([]transaction.Result, 1)
+	r.node.SubmitRequests(ctx, []transaction.Request{request}, results, false)
+	return results[0]
+}
+
+func (r indexedReplica) CountPrecedingVoters() (count int) {
+	for _, member := range r.node.listMemberStatuses() {
+		if member.Connected && !member.IsLearner && member.ID > r.node.config.NodeID || member.IsLearner && member.ID == r.node.config.NodeID {
+			count++
+		}
+	}
+	return count
+}
+
+func (r indexedReplica) PrepareLocation() error {
+	if r.node.archive == nil {
+		return durable.CreateDirectoryIfMissing(r.node.fileSystem, r.node.getDataPath(datadir.DeletionsDirectoryName), 0o750)
+	}
+	if r.node.archive.getStatus().RestorableVersion == 0 {
+		return errors.New("the archive is not known to hold this ledger's records")
+	}
+	return nil
+}
+
+func (r indexedReplica) RemoveFormerLocation() error {
+	if r.node.archive == nil {
+		return nil
+	}
+	return r.node.fileSystem.RemoveAll(r.node.getDataPath(datadir.DeletionsDirectoryName))
+}
