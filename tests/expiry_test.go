@@ -24,9 +24,9 @@ const (
 )
 
 // expiryModel holds the writes of each key, newest first.
-type expiryModel map[string][]modelWrite
+type expiryModel map[string][]historyItem
 
-type modelWrite struct {
+type historyItem struct {
 	id    ledger.TransactionID
 	value string // empty for a delete
 }
@@ -38,7 +38,7 @@ func (m expiryModel) writeAndDeleteKeys(ctx context.Context, t *testing.T, c *lo
 		result, err := connection.Commit(ctx, client.Transaction{Writes: writes})
 		require.NoError(t, err)
 		for _, write := range writes {
-			m[write.Key] = slices.Insert(m[write.Key], 0, modelWrite{result.TransactionID, string(write.Value)})
+			m[write.Key] = slices.Insert(m[write.Key], 0, historyItem{result.TransactionID, string(write.Value)})
 		}
 		return result.TransactionID.Version
 	}
@@ -65,10 +65,10 @@ func (m expiryModel) requireHistories(ctx context.Context, t *testing.T, c *loca
 		connection := newClient(t, node.Endpoint)
 		for index := range expiryKeyCount + 1 {
 			key := fmt.Sprint("key/", index)
-			var actual []modelWrite
+			var actual []historyItem
 			for entry, err := range connection.IterateHistory(ctx, key, client.HistoryOptions{Limit: 1 + index}) {
 				require.NoError(t, err)
-				actual = append(actual, modelWrite{entry.TransactionID, string(entry.Value)})
+				actual = append(actual, historyItem{entry.TransactionID, string(entry.Value)})
 				item, err := connection.GetAsOf(ctx, key, entry.TransactionID)
 				require.Equal(t, entry.Delete, errors.Is(err, client.ErrNotFound), err)
 				require.Equal(t, entry.Value, item.Value)
@@ -81,7 +81,7 @@ func (m expiryModel) requireHistories(ctx context.Context, t *testing.T, c *loca
 func TestHistoryOutlivesTheTombstonesOfAnUpgradedCluster(t *testing.T) {
 	t.Parallel()
 	ctx, model, random := newContext(t), expiryModel{}, rand.New(rand.NewPCG(1, 0))
-	c := startCluster(ctx, t, localcluster.Options{NodeCount: 3, Binary: getOldBinary(t), SnapshotInterval: 2})
+	c := startCluster(ctx, t, localcluster.Options{NodeCount: 3, Binary: getOldBinary(t), SnapshotInterval: 3})
 	lastVersion := model.writeAndDeleteKeys(ctx, t, c, random)
 	replaceBinaries(ctx, t, c, binaryPath, c.Nodes...)
 	require.NoError(t, c.AddSetting("tombstone_limit", expiryTombstoneLimit))
@@ -105,7 +105,7 @@ func TestPrunedNodesReadExpiredDeletesFromTheArchive(t *testing.T) {
 	t.Parallel()
 	ctx, model, random := newContext(t), expiryModel{}, rand.New(rand.NewPCG(2, 0))
 	options := localcluster.Options{
-		NodeCount: 3, SnapshotInterval: 2, TombstoneLimit: expiryTombstoneLimit, Archive: config.ArchiveOptions{Location: t.TempDir(), LocalRetention: "0"},
+		NodeCount: 3, SnapshotInterval: 3, TombstoneLimit: expiryTombstoneLimit, Archive: config.ArchiveOptions{Location: t.TempDir(), LocalRetention: "0"},
 	}
 	c := startCluster(ctx, t, options)
 	lastVersion := model.writeAndDeleteKeys(ctx, t, c, random)
@@ -139,7 +139,7 @@ func TestPrunedNodesReadExpiredDeletesFromTheArchive(t *testing.T) {
 func TestRestoredLedgerReportsTheExpiredDeletesThatItLacks(t *testing.T) {
 	t.Parallel()
 	ctx, location := newContext(t), t.TempDir()
-	parent := startCluster(ctx, t, localcluster.Options{NodeCount: 1, SnapshotInterval: 2, TombstoneLimit: expiryTombstoneLimit})
+	parent := startCluster(ctx, t, localcluster.Options{NodeCount: 1, SnapshotInterval: 3, TombstoneLimit: expiryTombstoneLimit})
 	waitForHorizon(ctx, t, parent, expiryModel{}.writeAndDeleteKeys(ctx, t, parent, rand.New(rand.NewPCG(3, 0))))
 	putValue(ctx, t, parent.Nodes[0], "young")
 	runCommand(ctx, t, listBackupArguments(parent, location)...)

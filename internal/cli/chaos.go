@@ -59,6 +59,7 @@ status 1. At the default rate, five nodes fill about 100 MB of disk per second.`
 	flags.BoolVar(&options.ChangesMembers, "members", false, "also add, promote and remove one more node, again and again")
 	flags.StringVar(&f.chunkSize, "chunk-size", "", "chunk `size` (default: that of init)")
 	flags.Uint64Var(&options.Cluster.SnapshotInterval, "snapshot-interval", 0, "versions between snapshots (default: that of init)")
+	flags.IntVar(&options.Cluster.TombstoneLimit, "tombstone-limit", 20, "tombstone_limit of the nodes; 0 keeps their default")
 	flags.StringVar(&options.Cluster.Directory, "data-dir", "", "existing `DIR` in which to create the cluster (default: the temporary directory)")
 	flags.StringVar(&options.Cluster.Binary, "binary", "", "ledgerkv `FILE` to run the nodes with (default: this program)")
 	flags.BoolVar(&f.json, "json", false, "print the result as JSON")

@@ -55,8 +55,9 @@ func TestNodeDirectoryIsSelfContained(t *testing.T) {
 	require.EqualValues(t, 2, actual.Signer.GetNodeID())
 	require.Equal(t, &config.Config{
 		Directory: movedDirectory, NodeID: 2, Members: newClusterOptions().Members, Insecure: true,
-		MemoryBudgetBytes: 2 << 30, WALRetentionBytes: 2 << 30, ScrubBytesPerSecond: 8 << 20,
-		Genesis: genesis, Signer: actual.Signer,
+		MemoryBudgetBytes: 2 << 30, WALRetentionBytes: 2 << 30, TombstoneLimit: 1_000_000,
+		ScrubBytesPerSecond: 8 << 20,
+		Genesis:             genesis, Signer: actual.Signer,
 	}, actual)
 
 	info, err := os.Stat(config.SigningKeyFileName)

@@ -96,6 +96,7 @@ type run struct {
 	archive *archiveCycle
 	// members is nil without Options.ChangesMembers.
 	members *memberCycle
+	deletes deleteCycle
 }
 
 // Run performs one run. A failed check is reported in the Result, and keeps the
@@ -196,6 +197,7 @@ func (r *run) runOnFreshCluster(ctx context.Context) (err error) {
 	r.runChecks(ctx, committed.Version, checkLoadRecords)
 	r.addWatcherCheck(watchers, watchErr)
 	r.addMemberCheck()
+	r.result.addCheck("deleted keys keep their history", r.deletes.failure, fmt.Sprintf("%d histories", r.deletes.historyCount))
 	r.result.summarizeRun(r.injector, r.history)
 	return nil
 }
@@ -231,6 +233,7 @@ func (r *run) runFaults(ctx context.Context) error {
 	for _, next := range r.workers {
 		workers.Go(func() { next.runOperations(ctx) })
 	}
+	workers.Go(func() { r.deletes.failure = r.deletes.runDeletes(ctx, r.cluster.GetClientOptions()) })
 	if r.options.Cluster.UseTLS {
 		r.guests = &guestCycle{cluster: r.cluster}
 		workers.Go(func() { r.guests.runGuests(ctx) })

@@ -69,7 +69,8 @@ func readLedger(source audit.Source, checkLoadRecords bench.LedgerCheck) (index 
 		index = &ledgerIndex{}
 		var visitErr error
 		err = source.ReadUnverifiedRecords(context.Background(), audit.Range{}, func(record *ledger.Record) error {
-			if !index.addRecord(record) && !bytes.HasPrefix(record.Principal, []byte(guestPrefix)) && visitErr == nil {
+			isOfDeleteCycle := len(record.Writes) > 0 && bytes.HasPrefix(record.Writes[0].Key, []byte(deletedKeyPrefix))
+			if !index.addRecord(record) && !isOfDeleteCycle && !bytes.HasPrefix(record.Principal, []byte(guestPrefix)) && visitErr == nil {
 				visitErr = visitLoadRecord(record)
 			}
 			return nil

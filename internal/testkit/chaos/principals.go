@@ -150,6 +150,9 @@ func checkAuthors(source audit.Source) error {
 				}
 				records[string(name)] = changed
 			}
+			if string(write.Key) == ledger.DeletionIndexKey && string(record.Principal) == ledger.ExpiryPrincipal {
+				continue
+			}
 			isSystem, right := transaction.IsSystemKey(write.Key), access.Write
 			if isSystem {
 				right = access.Admin

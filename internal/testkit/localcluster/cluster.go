@@ -57,6 +57,8 @@ type Options struct {
 	DescriptorLimit int
 	// MemoryBudget, unless empty, is the memory_budget of each initial node.
 	MemoryBudget string
+	// TombstoneLimit, unless 0, is the tombstone_limit of each initial node.
+	TombstoneLimit int
 	// MemoryGroups, unless nil, holds the cgroup of each initial node.
 	MemoryGroups []*MemoryGroup
 }
@@ -114,7 +116,7 @@ func (c *Cluster) start(ctx context.Context, options Options) (err error) {
 			return err
 		}
 	}
-	if err := c.setMemoryBudget(configDirectory, options.MemoryBudget); err != nil {
+	if err := c.setLimits(options); err != nil {
 		return err
 	}
 	if err := c.openArchive(configDirectory, options.Archive); err != nil {

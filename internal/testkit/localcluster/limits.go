@@ -22,18 +22,26 @@ func (n *Node) newServeCommand() *exec.Cmd {
 	return exec.Command(arguments[0], arguments[1:]...)
 }
 
-func (c *Cluster) setMemoryBudget(configDirectory, budget string) error {
-	if budget == "" {
-		return nil
+func (c *Cluster) setLimits(options Options) (err error) {
+	if options.MemoryBudget != "" {
+		err = c.AddSetting("memory_budget", options.MemoryBudget)
 	}
+	if err == nil && options.TombstoneLimit != 0 {
+		err = c.AddSetting("tombstone_limit", options.TombstoneLimit)
+	}
+	return err
+}
+
+// AddSetting adds a string or an int to the config.toml of each node, for its next start.
+func (c *Cluster) AddSetting(key string, value any) error {
 	for _, node := range c.Nodes {
-		path := config.GetConfigPath(configDirectory, node.ID)
+		path := config.GetConfigPath(c.GetConfigDirectory(), node.ID)
 		content, err := os.ReadFile(path)
 		if err == nil {
-			err = os.WriteFile(path, fmt.Appendf(nil, "memory_budget = %q\n%s", budget, content), 0o600)
+			err = os.WriteFile(path, fmt.Appendf(nil, "%s = %#v\n%s", key, value, content), 0o600)
 		}
 		if err != nil {
-			return fmt.Errorf("set memory_budget: %w", err)
+			return fmt.Errorf("set %s: %w", key, err)
 		}
 	}
 	return nil
