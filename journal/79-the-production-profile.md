@@ -5,7 +5,7 @@
 The headline of 0.1.0, a p99 of 5 ms, came from 0.15 GB of state without TLS. With 2.6 GB, TLS and a memory limit, runs made by hand
 gave 32 to 5,300 ms. No command reproduced those, and nothing said where a commit's time or bytes went.
 
-Every run below shared 32 cores with other work, at a load average of 75 to 160. The byte counts are usable. The times only show
+Every run below shared 32 cores with other work, at a load average of 40 to 160. The byte counts are usable. The times only show
 orders of magnitude, and the profile marked every one of these runs invalid because its generator lagged.
 
 ## Check during the run, or after it
@@ -17,7 +17,8 @@ The plan was to verify and discard archived chunks during the run, as the soak d
   and the reads would compete for the measured disk.
 
 So every check of files follows the window, and the archive keeps the whole ledger. The cost is disk: about 11 GB for ten minutes
-(extrapolated from 390 B of ledger per handoff, the documents and the load). The history takes 64 B per handoff in the generator.
+(extrapolated from 390 B of ledger per handoff, the documents and the load). At full size, the cluster held 41 GB 15 s after the load, and the
+checks took 32 s. The history takes 64 B per handoff in the generator.
 
 The soak's record stream is reused. It replays the ledger once, and each read is compared with the state as the replay passes its
 version. A scan at one version keeps only a count and an order-independent sum over key, writer and version, so 30 million scanned
@@ -39,6 +40,7 @@ one run the groups held 250 to 420 MB that was neither anonymous nor cache, agai
 |---|---|---|---|---|
 | 1.5 million keys, a follower wiped | 75 | 5 | 59 | 63 |
 | 1.5 million JSON values, cold start, leader kills | 221 | 10 | 200 | 205 |
+| 16 million keys | 805 | 82 | 715 | 725 |
 | Release 0.1.0, 4 million keys, one node | 201 | 134 | 58 | 62 |
 
 Version 2 was tested only against files that imitate it.
@@ -48,7 +50,12 @@ Version 2 was tested only against files that imitate it.
 - The wait for a stable debt first let each terminal send its whole backlog. On an overloaded cluster that never ended, and the run
   failed after 90 s without figures. Terminals now drop the backlog of that unmeasured phase.
 - 4,204 principals took 25 s with 64 concurrent requests. Changes of principals commit one at a time, so concurrency gains nothing.
+  Four requests at a time, all to the leader, took 9 s.
 - History reads first took the 1,000 most popular keys, which stay cached. They now follow the run's distribution.
+- The load first wrote 500 containers per record. A history read authenticates a block of 64 records, which was then 5 MB. At 16 million
+  keys and 5,000 handoffs a second, the nodes read 640 MB/s of ledger and the device 1.1 GB/s. Containers now load 16 to a record. On
+  one node with 3 million keys, one run each, that cut ledger reads from 102 to 59 MB/s, and the load took 17 s instead of 13.
+  Users who load in large transactions still pay that cost. The full size was not run again.
 - `runtime/trace` compares its writer with `==`. A writer that was a struct with a function field ended the node. The API test found it.
 - With one node, the comparison of replicas failed the run after its measurement.
 
