@@ -52,10 +52,10 @@ Version 2 was tested only against files that imitate it.
 - 4,204 principals took 25 s with 64 concurrent requests. Changes of principals commit one at a time, so concurrency gains nothing.
   Four requests at a time, all to the leader, took 9 s.
 - History reads first took the 1,000 most popular keys, which stay cached. They now follow the run's distribution.
-- The load first wrote 500 containers per record. A history read authenticates a block of 64 records, which was then 5 MB. At 16 million
-  keys and 5,000 handoffs a second, the nodes read 640 MB/s of ledger and the device 1.1 GB/s. Containers now load 16 to a record. On
+- The load writes 500 containers per record. A history read authenticates a block of 64 records, which was then 5 MB. At 16 million
+  keys and 5,000 handoffs a second, the nodes read 640 MB/s of ledger and the device 1.1 GB/s. I tried 16 containers to a record. On
   one node with 3 million keys, one run each, that cut ledger reads from 102 to 59 MB/s, and the load took 17 s instead of 13.
-  Users who load in large transactions still pay that cost. The full size was not run again.
+  I reverted it: users who load in large transactions pay the same cost, so the benchmark should show it and the node should remove it.
 - `runtime/trace` compares its writer with `==`. A writer that was a struct with a function field ended the node. The API test found it.
 - With one node, the comparison of replicas failed the run after its measurement.
 

@@ -26,13 +26,8 @@ const (
 	datasetClientCount = 32
 	// datasetBatchKeyCount conditions and as many writes are the largest transaction.
 	datasetBatchKeyCount = 500
-	// A history read authenticates a whole block of records. The production profile, which reads the history of loaded containers,
-	// writes them in small records, as handoffs would have. It has a client for each keysPerSmallBatchClient keys, up to a maximum.
-	smallBatchKeyCount       = 16
-	keysPerSmallBatchClient  = 10_000
-	maxSmallBatchClientCount = 1000
-	datasetMarkerName        = "dataset"
-	datasetMarkerFormat      = "format=1 keys=%d value-size=%d"
+	datasetMarkerName    = "dataset"
+	datasetMarkerFormat  = "format=1 keys=%d value-size=%d"
 	// datasetInUseSuffix ends the marker while containers may hold other values.
 	datasetInUseSuffix = " in-use"
 )
@@ -60,14 +55,11 @@ func (c *datasetClient) commitRequest(ctx context.Context, build func(next *requ
 }
 
 // runDatasetBatches calls write, in parallel, for consecutive ranges of the numbers below keyCount.
-func (g *generator) runDatasetBatches(ctx context.Context, keyCount int, class *keyClass, write func(ctx context.Context, client *datasetClient, first, end int) error) error {
-	clients, batchKeyCount := g.datasetClients[:datasetClientCount], max(1, min(datasetBatchKeyCount, preloadBatchBytes/class.valueBytes))
-	if g.options.DeletesEvents && class == g.history.keys.containers {
-		clients, batchKeyCount = g.datasetClients, min(batchKeyCount, smallBatchKeyCount)
-	}
+func (g *generator) runDatasetBatches(ctx context.Context, keyCount, valueBytes int, write func(ctx context.Context, client *datasetClient, first, end int) error) error {
+	batchKeyCount := max(1, min(datasetBatchKeyCount, preloadBatchBytes/valueBytes))
 	var claimedCount atomic.Int64
 	group, ctx := errgroup.WithContext(ctx)
-	for _, client := range clients {
+	for _, client := range g.datasetClients {
 		group.Go(func() error {
 			for {
 				first := int(claimedCount.Add(int64(batchKeyCount))) - batchKeyCount
@@ -99,11 +91,7 @@ func (g *generator) writeDatasetMarker(ctx context.Context, suffix string) error
 }
 
 func (g *generator) connectDatasetClients() error {
-	clientCount := datasetClientCount
-	if g.options.DeletesEvents {
-		clientCount = max(clientCount, min(g.options.KeyCount/keysPerSmallBatchClient, maxSmallBatchClientCount))
-	}
-	for index := range clientCount {
+	for index := range datasetClientCount {
 		connection, err := g.driver.NewConnection(index)
 		if err != nil {
 			return fmt.Errorf("create dataset connection %d: %w", index, err)
@@ -136,7 +124,7 @@ func (g *generator) loadDataset(ctx context.Context, progress io.Writer) error {
 	for _, class := range keys.classes {
 		keyCount := keys.countInitialKeys(class)
 		getKey := class.sortKeys(keyCount)
-		err := g.runDatasetBatches(ctx, keyCount, class, func(ctx context.Context, client *datasetClient, first, end int) error {
+		err := g.runDatasetBatches(ctx, keyCount, class.valueBytes, func(ctx context.Context, client *datasetClient, first, end int) error {
 			_, err := client.commitRequest(ctx, func(next *request) {
 				for position := first; position < end; position++ {
 					next.addWrite(getKey(position), 0)
@@ -182,7 +170,7 @@ func (g *generator) restoreDataset(ctx context.Context, expected *model) error {
 	}
 	slices.Sort(keys)
 	keys = slices.Compact(keys)
-	err := g.runDatasetBatches(ctx, len(keys), g.history.keys.containers, func(ctx context.Context, client *datasetClient, first, end int) error {
+	err := g.runDatasetBatches(ctx, len(keys), g.options.ValueBytes, func(ctx context.Context, client *datasetClient, first, end int) error {
 		isCommitted, err := client.commitRequest(ctx, func(next *request) {
 			for _, key := range keys[first:end] {
 				next.addConditionalWrite(key, content{writer: expected.getRevisionAt(key, lastVersion).writer}, 0)

@@ -40,9 +40,6 @@ func (p *production) prepareCluster(ctx context.Context) error {
 	if err := load.loadDataset(ctx, p.local.Progress); err != nil {
 		return err
 	}
-	for _, loader := range load.datasetClients {
-		loader.connection.Close()
-	}
 	gauges := p.sampleNodes(ctx, newMetricsTracker(p.cluster.GetClientOptions()))
 	if load.options.Values == ValuesJSON {
 		// A store may compress these values, and then caches them compressed.
