@@ -25,6 +25,8 @@ const (
 	benchStreamTerminalCount = 20
 	// benchGCPercent makes collections in the generator rare, since they delay its sends.
 	benchGCPercent = 400
+	// handshakeProcessorCount computes the TLS handshakes of the terminals that a fault disconnects.
+	handshakeProcessorCount = 8
 	// observerProcessorCount decodes the events of --watchers and the pages of --history-rate.
 	observerProcessorCount = 3
 	// neighbourProcessorCount builds and reads the large bodies of --neighbour.
@@ -234,6 +236,9 @@ func (f *benchFlags) getProcessorCount() int {
 	if f.driver == "client" || hasHandshakeBursts || f.local.Production != nil || f.local.NeedsProxies() {
 		// Hedges, handshakes and scan pages arrive in bursts, and link proxies run in this process.
 		count *= 3
+	}
+	if hasHandshakeBursts {
+		count += handshakeProcessorCount
 	}
 	if f.local.WatcherCount > 0 || f.local.HistoryRate > 0 {
 		count += observerProcessorCount

@@ -35,6 +35,7 @@ const (
 
 // PlainDriver is a client without hedging or node selection: each terminal has
 // one keep-alive connection, and moves to its next node after a timeout or an error.
+// After a success with "Connection: close", it dials its nodes from the first again.
 type PlainDriver struct {
 	cluster        client.Options
 	usesTLS        bool
@@ -128,10 +129,13 @@ func (c *plainConnection) readPage(ctx context.Context, attemptTimeout time.Dura
 
 func (c *plainConnection) sendWithRetries(ctx context.Context, attemptTimeout time.Duration, decodeResponse func() error) (retryCount int, err error) {
 	for c.route.failureCount = 0; ; {
-		if err = c.sendAttempt(ctx, time.Now().Add(attemptTimeout)); err != nil {
+		if err = c.sendAttempt(ctx, c.startAttempt(attemptTimeout)); err != nil {
 			c.Close() // A late response must not be taken for the next request's.
 			err = retryableError{error: err}
 		} else if err = decodeResponse(); err == nil {
+			if c.socket == nil {
+				c.route.position = 0
+			}
 			return c.route.failureCount, nil
 		}
 		changedNode, err := c.route.prepareRetry(ctx, err, c.socket != nil)
@@ -142,6 +146,13 @@ func (c *plainConnection) sendWithRetries(ctx context.Context, attemptTimeout ti
 			c.Close()
 		}
 	}
+}
+
+func (c *plainConnection) startAttempt(timeout time.Duration) (deadline time.Time) {
+	if c.socket == nil && c.route.tlsConfigs != nil {
+		waitForHandshakeCapacity()
+	}
+	return time.Now().Add(timeout)
 }
 
 func (c *plainConnection) sendAttempt(ctx context.Context, deadline time.Time) error {
@@ -176,7 +187,7 @@ func (c *plainConnection) ensureConnected(ctx context.Context, deadline time.Tim
 
 func (c *plainConnection) Reconnect(ctx context.Context) {
 	c.Close()
-	_ = c.ensureConnected(ctx, time.Now().Add(c.attemptTimeout)) // The next request dials again.
+	_ = c.ensureConnected(ctx, c.startAttempt(c.attemptTimeout)) // The next request dials again.
 }
 
 func (c *plainConnection) Close() {

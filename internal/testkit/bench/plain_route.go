@@ -40,6 +40,8 @@ func (d *PlainDriver) newRoute(terminalIndex int) route {
 	for index := 0; d.usesTLS && index < nodeCount; index++ {
 		config := cmp.Or(d.cluster.TLSConfig.Clone(), &tls.Config{})
 		config.ClientSessionCache, config.DynamicRecordSizingDisabled = tls.NewLRUClientSessionCache(1), true
+		host, _, _ := net.SplitHostPort(result.addresses[index]) // NewPlainDriver joined it.
+		config.ServerName = cmp.Or(config.ServerName, host)
 		result.tlsConfigs = append(result.tlsConfigs, config)
 	}
 	return result
@@ -50,15 +52,13 @@ func (r *route) getAddress() string {
 }
 
 func (r *route) dialNode(ctx context.Context, deadline time.Time) (net.Conn, error) {
-	dialer := net.Dialer{Deadline: deadline}
-	if r.tlsConfigs == nil {
-		return dialer.DialContext(ctx, "tcp", r.getAddress())
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	socket, err := new(net.Dialer).DialContext(ctx, "tcp", r.getAddress())
+	if err != nil || r.tlsConfigs == nil {
+		return socket, err
 	}
-	socket, err := (&tls.Dialer{NetDialer: &dialer, Config: r.tlsConfigs[r.position]}).DialContext(ctx, "tcp", r.getAddress())
-	if err != nil {
-		return nil, err
-	}
-	return tlsSocket{socket.(*tls.Conn)}, nil
+	return runHandshake(ctx, socket, r.tlsConfigs[r.position])
 }
 
 // tlsSocket closes without the TLS alert, which can block on a paused node.
