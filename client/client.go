@@ -107,7 +107,7 @@ func New(options Options) (*Client, error) {
 	setDefault(&options.AttemptTimeout, DefaultAttemptTimeout)
 	setDefault(&options.MinHedgeDelay, DefaultMinHedgeDelay)
 
-	c := &Client{options: options, identity: &clientIdentity{untagged: options.ClientID}, balancer: balancer}
+	c := &Client{options: options, identity: &clientIdentity{base: options.ClientID}, balancer: balancer}
 	if options.FirstRequestNumber == 0 {
 		c.identity = generateIdentity(options.ClientID)
 	}
@@ -145,6 +145,7 @@ func setDefault(duration *time.Duration, defaultValue time.Duration) {
 }
 
 // GetClientID returns the client ID of this client's requests, with its suffix.
+// The suffix ends with a date, which changes once a day.
 // In a restored ledger, the first write appends that ledger's tag.
 func (c *Client) GetClientID() string {
 	return c.identity.getClientID()

@@ -1,10 +1,13 @@
 package client
 
 import (
+	"cmp"
 	"crypto/rand"
 	"strings"
-	"sync/atomic"
+	"sync"
+	"time"
 
+	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -13,12 +16,26 @@ import (
 // A restored ledger executes a request only if the client ID has that ledger's tag. A generated
 // ID takes the tag when the ledger asks for it. This is safe because a Client accepts answers
 // from one ledger only, and the request without the tag never executes there.
+//
+// A generated ID is also dated, so that the cluster can forget it, and takes a new date long before then.
 type clientIdentity struct {
-	untagged string
+	base string
 	// mayTakeTag is false for an ID that the caller chose, and may have sent to the ledger's parent.
 	mayTakeTag bool
-	tagged     atomic.Pointer[string]
+	isDated    bool
+
+	mutex sync.Mutex
+	date  time.Time
+	tag   string
+	// current is base, the date and tag, or empty after a change of those.
+	current string
 }
+
+const (
+	maxClientIDAge = 24 * time.Hour
+	// maxDatedBaseBytes leaves room for a date and a tag.
+	maxDatedBaseBytes = transaction.MaxClientIDBytes - len("~t1234567890@12345678")
+)
 
 // generateIdentity appends 80 random bits to name.
 func generateIdentity(name string) *clientIdentity {
@@ -26,23 +43,44 @@ func generateIdentity(name string) *clientIdentity {
 	if name != "" {
 		clientID = name + "." + clientID
 	}
-	return &clientIdentity{untagged: clientID, mayTakeTag: true}
+	return &clientIdentity{base: clientID, mayTakeTag: true, isDated: len(clientID) <= maxDatedBaseBytes}
 }
 
 func (i *clientIdentity) getClientID() string {
-	if tagged := i.tagged.Load(); tagged != nil {
-		return *tagged
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	// Round removes the monotonic reading, which stops while the machine is suspended.
+	if now := time.Now().Round(0); i.isDated && now.Sub(i.date).Abs() > maxClientIDAge {
+		i.date, i.current = now, ""
 	}
-	return i.untagged
+	if i.current == "" {
+		i.current = i.formatUntaggedID(i.date) + i.tag
+	}
+	return i.current
+}
+
+func (i *clientIdentity) formatUntaggedID(date time.Time) string {
+	if !i.isDated {
+		return i.base
+	}
+	return i.base + ledger.FormatClientDate(date)
+}
+
+// isUntaggedID reports whether clientID is one of i, of any date, without a tag.
+func (i *clientIdentity) isUntaggedID(clientID string) bool {
+	date, _ := ledger.ParseClientDate([]byte(clientID))
+	return strings.HasPrefix(clientID, i.base) && clientID == i.formatUntaggedID(time.UnixMicro(int64(date)))
 }
 
 // isTaggable reports whether request id is sent again, with addTag, after ErrLedgerRestored.
 func (i *clientIdentity) isTaggable(id RequestID) bool {
-	return i.mayTakeTag && id.ClientID == i.untagged
+	return i.mayTakeTag && i.isUntaggedID(id.ClientID)
 }
 
 // addTag returns the client ID for the ledger ledgerID, which all later requests have too.
 func (i *clientIdentity) addTag(ledgerID string) string {
-	i.tagged.CompareAndSwap(nil, new(i.untagged+ledger.GetClientTag(ledgerID)))
-	return *i.tagged.Load()
+	i.mutex.Lock()
+	i.tag, i.current = cmp.Or(i.tag, ledger.GetClientTag(ledgerID)), ""
+	i.mutex.Unlock()
+	return i.getClientID()
 }

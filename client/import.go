@@ -107,7 +107,7 @@ func (r *importRun) reportProgress() {
 func (r *importRun) executeRows(ctx context.Context, c *Client, spool *importSpool) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	identity := &clientIdentity{untagged: r.result.ClientID, mayTakeTag: r.options.AfterRestore}
+	identity := &clientIdentity{base: r.result.ClientID, mayTakeTag: r.options.AfterRestore}
 	stream := &Stream{client: c, identity: identity, handleResult: func(result Result, err error) {
 		if r.failure == nil {
 			r.failure = r.countResult(result, err)

@@ -105,7 +105,7 @@ func (c *Client) decodeWriteResult(result callResult, requestID RequestID, minSt
 
 // checkCallerRequestID refuses an ID that this client would later assign to another request.
 func (c *Client) checkCallerRequestID(id RequestID) *Error {
-	if id.ClientID != c.identity.getClientID() && id.ClientID != c.identity.untagged || id.Number < c.window.getNextNumber() {
+	if id.ClientID != c.identity.getClientID() && !c.identity.isUntaggedID(id.ClientID) || id.Number < c.window.getNextNumber() {
 		return nil
 	}
 	return newError(ErrInvalidRequest, "request_number=%d of client_id=%q is reserved for this client's own requests; use another client_id",

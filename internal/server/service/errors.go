@@ -77,8 +77,9 @@ var ErrInternal = NewError(CodeInternal, "internal error; the node's log has the
 
 // resultErrors holds the results whose error does not depend on the request.
 var resultErrors = map[transaction.ResultCode]*Error{
-	transaction.RequestConflict:  NewError(CodeRequestConflict, "this client_id and request_number were used for a transaction with other content"),
-	transaction.RequestExpired:   NewError(CodeRequestExpired, "the outcome of this client_id and request_number is no longer retained; the request was not executed again"),
+	transaction.RequestConflict: NewError(CodeRequestConflict, "this client_id and request_number were used for a transaction with other content"),
+	transaction.RequestExpired: NewError(CodeRequestExpired, "the outcome of this client_id and request_number is no longer retained; the request was not executed again. "+
+		"If the request is new and client_id has a date, check the client's clock"),
 	transaction.LedgerRestored:   NewError(CodeLedgerRestored, "the ledger was restored, and this client_id is older: the request has no effect here, and any earlier outcome is lost; send new requests under a new client_id"),
 	transaction.Overloaded:       NewError(CodeOverloaded, "too many requests are in flight; send the same request again"),
 	transaction.Unavailable:      NewError(CodeUnavailable, "this node is not serving, or reached no leader in time; send the same request again to any node"),

@@ -46,7 +46,7 @@ func RunUpgradeSeed(seed uint64, trace io.Writer) (SeedResult, error) {
 	return runSeed(seed, trace, operatorTasks{upgrades: true, changesMembers: seed%3 == 0})
 }
 
-type operatorTasks struct{ changesMembers, upgrades bool }
+type operatorTasks struct{ changesMembers, upgrades, expiresRows bool }
 
 func runSeed(seed uint64, trace io.Writer, tasks operatorTasks) (result SeedResult, err error) {
 	var reporter seedReporter
@@ -75,6 +75,9 @@ func runSeed(seed uint64, trace io.Writer, tasks operatorTasks) (result SeedResu
 	if tasks.upgrades {
 		config.ClusterVersion = ledger.ClusterVersion1
 	}
+	if tasks.expiresRows {
+		config.RequestLimits, clients.DatesClientIDs, clients.ClientCount = expiryRequestLimits, true, clients.ClientCount+3
+	}
 	// A generator of its own leaves the other draws of each seed as they are.
 	config.TimerDelay = drawMultiple(rand.New(rand.NewPCG(seed, 2)), time.Millisecond, 0, 0, 0, 0, 1, 6, 15)
 	c := NewCluster(&reporter, config)
@@ -92,6 +95,9 @@ func runSeed(seed uint64, trace io.Writer, tasks operatorTasks) (result SeedResu
 		savedDisks:   map[*Node][]*memdisk.Disk{},
 	}
 	faults.scheduleNextFault()
+	if tasks.expiresRows {
+		faults.workload.scheduleHorizonChange()
+	}
 	if tasks.upgrades {
 		faults.scheduleUpgradeStep(c.drawDuration(faultPhaseDuration / 2))
 	}
@@ -116,6 +122,9 @@ func runSeed(seed uint64, trace io.Writer, tasks operatorTasks) (result SeedResu
 		c.finishUpgrade()
 	}
 	c.CheckInvariants()
+	if tasks.expiresRows {
+		c.Coverage["write after an expired delete"] = c.Checker.ExpiredLinkCount
+	}
 	return SeedResult{TraceHash: c.GetTraceHash(), Coverage: c.Coverage}, nil
 }
 

@@ -38,6 +38,10 @@ func TestRandomUpgrades(t *testing.T) {
 	checkSeeds(t, max(*seedCount/4, 1), RunUpgradeSeed)
 }
 
+func TestRandomExpiry(t *testing.T) {
+	checkSeeds(t, max(*seedCount/4, 1), RunExpirySeed)
+}
+
 func checkSeeds(t *testing.T, count uint64, run func(uint64, io.Writer) (SeedResult, error)) {
 	var trace io.Writer
 	if *printsTrace {

@@ -64,7 +64,7 @@ func (n *Node) checkManifest(version ledger.Version) error {
 		TransactionID: id,
 		LogIndex:      actual.LogIndex, // The ledger does not hold it.
 		StateDigest:   digest.String(),
-		KeyCount:      uint64(len(c.Checker.ScanItems(everyKey, version).Items)),
+		KeyCount:      c.Checker.CountKeys(version),
 		TreeRoot:      c.Checker.GetCheckpoint(version).Root.String(),
 	}
 	if actual != expected {

@@ -25,6 +25,8 @@ type workloadConfig struct {
 	MaxPaddingBytes int
 	// BulkCount groups of hundreds of requests fill batches and expire outcomes.
 	BulkCount int
+	// DatesClientIDs applies to every second client.
+	DatesClientIDs bool
 }
 
 // workload starts operations in an open loop. Every value is unique, so any leak names its request.
@@ -144,7 +146,7 @@ func (w *workload) drawGroup(client, requestCount int) []transaction.Request {
 	group := make([]transaction.Request, requestCount)
 	for index := range group {
 		w.lastNumbers[client] += drawElement[uint64](w.cluster.random, 1, 1, 1, 3)
-		group[index] = w.drawRequest(fmt.Sprintf("c%d", client), w.lastNumbers[client])
+		group[index] = w.drawRequest(w.formatClientID(client), w.lastNumbers[client])
 	}
 	w.identified = append(w.identified, group...)
 	return group

@@ -18,6 +18,8 @@ type Checker struct {
 	// DeactivatesClients is set if the request table's limits are so small that
 	// a client may lose every outcome but its highest at any time.
 	DeactivatesClients bool
+	// ExpiredLinkCount counts the writes that have no link to the preceding delete.
+	ExpiredLinkCount int
 
 	genesis  *ledger.Genesis
 	verifier *ledger.Verifier
@@ -30,6 +32,7 @@ type Checker struct {
 	state   state
 	tree    ledger.Tree
 	digest  ledger.StateDigest
+	horizon ledger.Version
 
 	// clock orders submissions and answers.
 	clock uint64

@@ -141,6 +141,16 @@ func (c *Checker) commitRequest(request *Request, record *ledger.Record) error {
 
 func (c *Checker) applyWrite(write ledger.Write, id ledger.TransactionID) error {
 	previous := c.state.getEntry(write.Key, id.Version)
+	if previous.Deleted && previous.ID.Version <= c.horizon && write.PreviousVersion == 0 {
+		previous = transaction.Entry{}
+		c.ExpiredLinkCount++
+	}
+	if string(write.Key) == ledger.DeletionIndexKey {
+		horizon, err := ledger.DecodeTombstoneHorizon(write.Value, id.Version)
+		if c.horizon = max(c.horizon, horizon); err != nil {
+			return err
+		}
+	}
 	var replacedHash ledger.Hash
 	if hasValue(previous) {
 		replacedHash = ledger.HashEntry(write.Key, previous.ID.Version, previous.Value)

@@ -190,8 +190,9 @@ func (c *Checker) mayHaveExpired(request *Request) bool {
 			higherCount++
 		}
 	}
+	_, isDated := ledger.ParseClientDate(request.ClientID)
 	// The reserved client of an anonymous request is unknown here.
-	return higherCount >= transaction.RetainedOutcomeCount || c.DeactivatesClients && (higherCount > 0 || request.client == nil)
+	return higherCount >= transaction.RetainedOutcomeCount || c.DeactivatesClients && (higherCount > 0 || request.client == nil || isDated)
 }
 
 // CheckAnswers checks every answer against the ledger, which must by now hold all that has committed.

@@ -66,7 +66,7 @@ func (c *Checker) GetItems(keys [][]byte, version ledger.Version) (items []trans
 func (c *Checker) ScanItems(scan transaction.ScanRange, version ledger.Version) transaction.Page {
 	var keys [][]byte
 	for _, key := range slices.Sorted(maps.Keys(c.state)) {
-		if strings.HasPrefix(key, string(scan.Prefix)) && key > string(scan.StartAfter) {
+		if strings.HasPrefix(key, string(scan.Prefix)) && key > string(scan.StartAfter) && key != ledger.DeletionIndexKey {
 			keys = append(keys, []byte(key))
 		}
 	}
@@ -97,4 +97,14 @@ func formatPage(page transaction.Page) string {
 		fmt.Fprintf(&text, "%q=%.24q@%v ", item.Key, item.Value, item.ID)
 	}
 	return fmt.Sprintf("[%shas_more=%t]", text.String(), page.HasMore)
+}
+
+// CountKeys returns the number of keys that exist at version, system keys included.
+func (c *Checker) CountKeys(version ledger.Version) (keyCount uint64) {
+	for key := range c.state {
+		if hasValue(c.state.getEntry([]byte(key), version)) {
+			keyCount++
+		}
+	}
+	return keyCount
 }

@@ -1,0 +1,27 @@
+package main
+
+import (
+	"path"
+
+	"hubbard.example/ledgerkv/internal/testkit/overlay"
+)
+
+func init() {
+	const index, state, damageTest = "storage/deletionindex/", "storage/store/", "TestDamageFailsLookupsUntilItIsRepaired"
+	for _, defect := range []struct{ name, test, expectedFailure, file, oldText, newText string }{
+		{"trusted-block", damageTest, "Not equal", index + "run_reader.go", " || sha256.Sum256(actual) != block.pointer.Hash", " || sha256.Size == 0"},
+		{"failed-run-skipped", damageTest, "Not equal", index + "index.go", "version != 0 || errs[index] != nil", "version != 0"},
+		{"lookup-in-partial-index", "TestLookupBeforeTheAvailableRecordsFails", "Not equal", index + "index.go", "indexed < needed.Last {", "false {"},
+		{"lost-records-ignored", "TestLookupBeforeTheAvailableRecordsFails", "history is unavailable", index + "index.go", "version == 0 && first < current.FirstVersion", "false"},
+		{"history-ends-at-index-failure", "TestNoWriteIsTheOldestWhileTheIndexIsUnavailable", "Should be false", "server/history/history.go", "previous == 0 && err == nil", "previous == 0"},
+		{"missing-key-never-existed", "TestHistoryAndReadsCrossExpiredDeletes", "Not equal", "server/history/get.go", "= afterAllVersions", "= 0"},
+		{"expired-rows-hashed", "TestStateDoesNotDependOnWhichExpiredRowsAreDropped", "Not equal", state + "expiry.go", "if e.isRowExpired(space, key, value) {", "if false {"},
+		{"forgotten-client-is-new", "TestForgottenClientNeverHasANewRequest", "Not equal", state + "read.go", "if !isActive && s.applied", "if false && s.applied"},
+		{"forgotten-client-reactivated", "TestForgottenClientNeverHasANewRequest", "Not equal", state + "apply.go", "value = requesttable.ForgottenClient.Encode()", "value = nil"},
+	} {
+		registerMutations(mutation{
+			name: "expiry/" + defect.name, edits: []overlay.Replacement{replaceText(defect.file, defect.oldText, defect.newText)},
+			packagePath: "./internal/" + path.Dir(defect.file), test: defect.test, expectedFailure: defect.expectedFailure,
+		})
+	}
+}
