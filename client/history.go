@@ -40,7 +40,7 @@ type HistoryPage struct {
 	// HasMore is set if the key has writes before the last entry.
 	HasMore bool
 	// Incomplete, unless empty, says why the writes before the last entry may be missing from a restored
-	// ledger. With HasMore such writes exist, and the next page fails with ErrHistoryUnavailable.
+	// ledger. With HasMore such writes may exist, and the next page fails with ErrHistoryUnavailable.
 	Incomplete string
 }
 

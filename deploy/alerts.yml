@@ -39,6 +39,11 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "The node's clock or the newest record time differs from the clocks of the majority."}
+      - alert: LedgerkvDeletionIndexIncomplete
+        expr: ledgerkv_deletion_index_alarms > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "The node cannot extend or read its deletion index, so tombstones accumulate or histories fail."}
       - alert: LedgerkvNodeLagging
         expr: ledgerkv_committed_version < on (cluster) group_left max by (cluster) (ledgerkv_committed_version offset 2m)
         for: 5m

@@ -15,6 +15,16 @@ tests:
             exp_annotations: {summary: "Rebooted nodes wait for missing peers. Start those, or run ledgerkv rejoin."}
   - interval: 1m
     input_series:
+      - {series: 'ledgerkv_deletion_index_alarms{cluster="bad",instance="bad1"}', values: 1x30}
+      - {series: 'ledgerkv_deletion_index_alarms{cluster="good",instance="good1"}', values: 0x30}
+    alert_rule_test:
+      - alertname: LedgerkvDeletionIndexIncomplete
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {cluster: bad, instance: bad1, severity: warning}
+            exp_annotations: {summary: "The node cannot extend or read its deletion index, so tombstones accumulate or histories fail."}
+  - interval: 1m
+    input_series:
       - {series: 'ledgerkv_clock_offset_seconds{cluster="bad",instance="bad1"}', values: -30x30}
       - {series: 'ledgerkv_record_time_lead_seconds{cluster="bad",instance="bad2"}', values: 86400x30}
       - {series: 'ledgerkv_clock_offset_seconds{cluster="good",instance="good1"}', values: 0.1x30}

@@ -901,7 +901,9 @@ components:
     ClientID:
       name: Ledger-Client-Id
       in: header
-      description: The `client_id` of the request ID.
+      description: |
+        The `client_id` of the request ID. One that contains `~t` and a Unix time of ten digits is forgotten 30 days after that
+        time, once it is inactive. All its requests then get `request_expired`.
       schema: {type: string, minLength: 1, maxLength: 128}
     RequestNumber:
       name: Ledger-Request-Number

@@ -72,7 +72,9 @@ func TestDamageFailsLookupsUntilItIsRepaired(t *testing.T) {
 		"altered leaf": func() {
 			content, err := os.ReadFile(partPath)
 			require.NoError(t, err)
-			content[entryBytes] ^= 1
+			for index := range testTombstoneLimit {
+				content[index*entryBytes] ^= 1
+			}
 			require.NoError(t, os.WriteFile(partPath, content, 0o600))
 		},
 		"replaced run": func() { writeEmptyRun(t, location, oldest) },

@@ -24,7 +24,7 @@ type inventory struct {
 	hasRemovedFormer bool
 }
 
-// maintainStoredRuns compares the first location with current and, if mayWrite, makes it match.
+// maintainStoredRuns compares the first location with current and, if mayWrite, rebuilds what it lacks.
 func (m *maintainer) maintainStoredRuns(ctx context.Context, current *committedManifest, mayWrite bool) error {
 	if err := m.refreshInventory(ctx, current); err != nil || current.HistoryStart != m.options.HistoryStart {
 		return err
@@ -32,7 +32,6 @@ func (m *maintainer) maintainStoredRuns(ctx context.Context, current *committedM
 	m.startVerifications(ctx, &current.manifest)
 	if mayWrite {
 		m.startRepairs(ctx, &current.manifest)
-		m.startRemovals(ctx, &current.manifest)
 	}
 	state := &m.inventory
 	index := slices.IndexFunc(current.Runs, func(listed run) bool { return !state.isComplete[listed.versionRange] })

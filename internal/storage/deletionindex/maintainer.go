@@ -81,8 +81,8 @@ func (m *maintainer) handleFailure(ctx context.Context, err error) {
 	}
 }
 
-func (m *maintainer) hasElapsed(since time.Time, pollCount time.Duration) bool {
-	return time.Since(since) >= pollCount*m.options.PollInterval
+func (m *maintainer) hasElapsed(since time.Time, pollCount int) bool {
+	return time.Since(since) >= time.Duration(pollCount)*m.options.PollInterval
 }
 
 // startJob does nothing while another job owns one of versions.
@@ -110,9 +110,14 @@ func (m *maintainer) startDueWork(ctx context.Context) error {
 		return err
 	}
 	isBuilder := rank == 0 || current.TargetVersion == m.ownTarget
-	mayWrite := isBuilder || !m.options.IsShared || m.hasElapsed(m.inventory.completeAt, time.Duration(rank)*takeoverPolls)
-	if err := m.maintainStoredRuns(ctx, current, mayWrite); err != nil || !isBuilder || m.needsRestart(&current.manifest) {
+	mayWrite := isBuilder || !m.options.IsShared || m.hasElapsed(m.inventory.completeAt, rank*takeoverPolls)
+	if err := m.maintainStoredRuns(ctx, current, mayWrite); err != nil || !mayWrite || m.needsRestart(&current.manifest) {
 		return err
+	}
+	// Removals start last, so that those which keep failing delay no merge.
+	defer m.startRemovals(ctx, &current.manifest)
+	if !isBuilder {
+		return nil
 	}
 	m.startBuilds(ctx, &current.manifest)
 	return m.advanceHorizon(ctx, &current.manifest)

@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 	"sort"
 
 	"hubbard.example/ledgerkv/internal/storage/objectstore"
@@ -135,8 +136,8 @@ func (c *runCursor) readPendingBlock(ctx context.Context) error {
 		return err
 	}
 	if block.height > 1 {
-		for index := len(block.children) - 1; index >= 0; index-- {
-			c.pending = append(c.pending, block.children[index].pointer)
+		for _, listed := range slices.Backward(block.children) {
+			c.pending = append(c.pending, listed.pointer)
 		}
 		return nil
 	}
