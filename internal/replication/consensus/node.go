@@ -328,7 +328,8 @@ func (n *Node) DescribeRecovery() string {
 	case !n.isAdded():
 		return fmt.Sprintf("waiting to hear from a member that node %d has been added to the cluster", n.options.NodeID)
 	case n.recoveryQuery != nil && n.LacksRestoredData():
-		return "neither this node nor a reachable peer has the restored data with which the ledger begins; start or reconnect a node that has it. If every disk is lost, run `ledgerkv restore` again"
+		return n.recoveryQuery.DescribeWait(n.getReport(0)) +
+			". A rejoin cannot be forced until a reachable node has the restored data with which the ledger begins. If every disk is lost, run `ledgerkv restore` again"
 	case n.recoveryQuery != nil:
 		return n.recoveryQuery.DescribeWait(n.getReport(0))
 	case n.raft == nil:
