@@ -92,7 +92,7 @@ func parsePeerRoutes(routes []string, nodeConfig *config.Config) (map[ledger.Nod
 			return nil, newUsageError("--peer-route %q is not of the form ID=HOST:PORT", route)
 		}
 		_, isConfigured := nodeConfig.GetMember(ledger.NodeID(id))
-		if current := nodeConfig.Roster.Current; !isConfigured && (current == nil || id == 0 || ledger.NodeID(id) > current.HighestID) {
+		if current := nodeConfig.KnownMembership.Current; !isConfigured && (current == nil || id == 0 || ledger.NodeID(id) > current.HighestID) {
 			return nil, newUsageError("--peer-route %q names node %d, which is not a member", route, id)
 		}
 		addresses[ledger.NodeID(id)] = address

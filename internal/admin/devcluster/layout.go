@@ -79,7 +79,7 @@ func loadMembers(options Options) ([]config.Member, error) {
 	}
 	known := slices.Clone(nodes)
 	nodes = slices.DeleteFunc(nodes, func(node *config.Config) bool {
-		return node.IsRemoved || slices.ContainsFunc(known, func(other *config.Config) bool { return other.Roster.IsRetired(node.NodeID) })
+		return node.IsRemoved || slices.ContainsFunc(known, func(other *config.Config) bool { return other.KnownMembership.IsRetired(node.NodeID) })
 	})
 	if options.NodeCount != 0 && options.NodeCount != len(nodes) {
 		return nil, fmt.Errorf("%w: --nodes is %d, but the cluster in %s has %d; %s",

@@ -34,8 +34,8 @@ type Config struct {
 	// members when the node was created; ListNodes gives the current ones.
 	Members []Member
 	// KnownMembership and IsRemoved are what the node had learned when it last ran.
-	Roster    rejoin.KnownMembership
-	IsRemoved bool
+	KnownMembership rejoin.KnownMembership
+	IsRemoved       bool
 	// Insecure selects plain HTTP without authentication on both ports.
 	Insecure            bool
 	MemoryBudgetBytes   int64

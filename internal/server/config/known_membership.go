@@ -41,7 +41,7 @@ func (c *Config) loadMembershipFiles() error {
 		return nil
 	}
 	if err == nil {
-		c.Roster, err = parseKnownMembership(content, c.Genesis)
+		c.KnownMembership, err = parseKnownMembership(content, c.Genesis)
 	}
 	if err != nil {
 		return fmt.Errorf("read %s: %w; delete the file, and the node learns the members from its data directory and its peers", path, err)
@@ -87,7 +87,7 @@ func (c *Config) MarkRemoved() error {
 func (c *Config) hasValidMemberIDs() bool {
 	expected := c.Genesis.GetMemberIDs()
 	actual := slices.DeleteFunc(GetMemberIDs(c.Members), func(id ledger.NodeID) bool { return id > slices.Max(expected) })
-	return c.NodeID > slices.Max(expected) || c.Roster.Current != nil || slices.Equal(actual, expected)
+	return c.NodeID > slices.Max(expected) || c.KnownMembership.Current != nil || slices.Equal(actual, expected)
 }
 
 // ResolveAddresses returns node with the addresses of config.toml, if that lists it.

@@ -36,8 +36,8 @@ func TestKnownMembershipFileIsLoadedAndConfiguredAddressesTakePrecedence(t *test
 	nodeConfig, expected := saveTestKnownMembership(t)
 	loaded, err := config.Load(filepath.Join(nodeConfig.Directory, "config.toml"))
 	require.NoError(t, err)
-	require.Equal(t, expected, loaded.Roster)
-	nodes := loaded.ListNodes(loaded.Roster)
+	require.Equal(t, expected, loaded.KnownMembership)
+	nodes := loaded.ListNodes(loaded.KnownMembership)
 	require.Equal(t, []string{"db1:1", "db2:1"}, []string{nodes[0].PeerAddress, nodes[1].PeerAddress})
 }
 

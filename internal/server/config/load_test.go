@@ -121,6 +121,6 @@ func TestLoadRefusesFilesOfAnotherCluster(t *testing.T) {
 func TestTableOfALaterMemberOnlyGivesItsAddresses(t *testing.T) {
 	nodeConfig, err := loadDocument(t, writeTestCluster(t), config.ValidDocument+"[members.3]\npeer_address = 'moved:1'\nclient_address = 'moved:2'\n")
 	require.NoError(t, err)
-	require.Len(t, nodeConfig.ListNodes(nodeConfig.Roster), 2)
+	require.Len(t, nodeConfig.ListNodes(nodeConfig.KnownMembership), 2)
 	require.Equal(t, "moved:1", nodeConfig.ResolveAddresses(ledger.Node{Member: ledger.Member{ID: 3}, PeerAddress: "db3:1"}).PeerAddress)
 }

@@ -86,7 +86,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	n.ledger = newLedgerService(n)
 	n.probes = make(chan peerProbe, maxQueuedProbes)
 	n.setUnavailableReason("starting")
-	n.storeKnownMembership(n.config.Roster)
+	n.storeKnownMembership(n.config.KnownMembership)
 	n.members.isRemoved.Store(n.config.IsRemoved)
 	defer n.members.saves.Wait()
 	if err := n.loadSecurity(); err != nil {
