@@ -329,7 +329,7 @@ func (n *Node) DescribeRecovery() string {
 		return fmt.Sprintf("waiting to hear from a member that node %d has been added to the cluster", n.options.NodeID)
 	case n.recoveryQuery != nil && n.LacksRestoredData():
 		return n.recoveryQuery.DescribeWait(n.getReport(0)) +
-			". A rejoin cannot be forced until a reachable node has the restored data with which the ledger begins. If every disk is lost, run `ledgerkv restore` again"
+			". A rejoin cannot be forced, because neither this node nor a reachable peer has the restored data with which the ledger begins. If every disk is lost, run `ledgerkv restore` again"
 	case n.recoveryQuery != nil:
 		return n.recoveryQuery.DescribeWait(n.getReport(0))
 	case n.raft == nil:
