@@ -132,7 +132,7 @@ linters:
             - pkg: hubbard.example/ledgerkv/internal/storage
         engine:
           list-mode: lax
-          files: ["$all", "!**/internal/storage/engine/**", "!**/internal/testkit/chaos/**", "!**/experiments/**", "!$test"]
+          files: ["$all", "!**/internal/storage/engine/**", "!**/experiments/**", "!$test"]
           allow:
             - github.com/cockroachdb/pebble/v2/vfs
           deny:

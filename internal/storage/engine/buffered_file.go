@@ -6,7 +6,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// bufferedFile merges the writes of a new sstable, which Pebble issues one
+// writebackBytes is the most that a table's writer passes to the file system at once.
+const writebackBytes = 256 << 10
+
+// bufferedFile merges the writes of a new table, which come one
 // block at a time. A table writer only appends, syncs and closes; it discards
 // a file that it has not synced.
 type bufferedFile struct {

@@ -67,7 +67,7 @@ func (m model) applyChanges(changes model) model {
 
 func ingestChanges(t *testing.T, e *Engine, fs vfs.FS, changes model) error {
 	t.Helper()
-	writer, err := CreateTable(fs, "/delta", false)
+	writer, err := CreateSSTable(fs, "/delta")
 	require.NoError(t, err)
 	for _, key := range slices.Sorted(maps.Keys(changes)) {
 		require.NoError(t, writer.AddRow([]byte(key), append([]byte(nil), changes[key]...)))
@@ -263,9 +263,16 @@ func TestNewestTailsStayInMemoryWithinTheLimit(t *testing.T) {
 
 // A wrong filter would hide a row without any failed read.
 func TestNoCorruptByteOfATableGivesAWrongAnswer(t *testing.T) {
+	corruptEveryByte(t, CreateSSTable)
+	corruptEveryByte(t, CreateTable)
+}
+
+func corruptEveryByte(t *testing.T, create func(vfs.FS, string) (TableWriter, error)) {
 	options := newTestOptions(vfs.NewMem())
 	e := openTestEngine(t, options)
-	require.NoError(t, ingestChanges(t, e, options.FS, model{"key": "value"}))
+	writer, err := create(options.FS, "/table")
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(writer.AddRow([]byte("key"), []byte("value")), writer.Close(), e.Ingest("/table")))
 	stored := e.current.Load().tables[0]
 	content := make([]byte, stored.fileBytes)
 	require.NoError(t, stored.ReadAt(t.Context(), content, 0))

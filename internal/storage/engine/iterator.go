@@ -5,13 +5,16 @@ import (
 	"cmp"
 	"context"
 	"slices"
-
-	"github.com/cockroachdb/pebble/v2/sstable"
 )
 
 // Row is a put, or a delete if Value is nil.
 type Row struct {
 	Key, Value []byte
+}
+
+func (r *Row) getSizeBytes() int64 {
+	const keyTrailerBytes = 8 // as in an sstable's properties
+	return int64(len(r.Key) + keyTrailerBytes + len(r.Value))
 }
 
 // runCursor reads the rows of one run that lie in keys.
@@ -22,7 +25,7 @@ type runCursor struct {
 	keys  KeyRange
 	spans spanList
 	// iterator is nil, or belongs to spans[0].
-	iterator sstable.Iterator
+	iterator tableCursor
 }
 
 // advanceRow moves to the next row, and reports whether there is one.
@@ -39,28 +42,15 @@ func (c *runCursor) advanceRow(ctx context.Context) (found bool, err error) {
 }
 
 func (c *runCursor) advanceInSpan(ctx context.Context) (found bool, err error) {
-	readRow := sstable.Iterator.Next
 	if c.iterator == nil {
-		keys := c.spans[0].intersectRange(c.keys)
-		if c.iterator, err = c.spans[0].table.newIterator(ctx, keys.End); err != nil {
+		if c.iterator, err = c.spans[0].table.reader.openCursor(ctx, c.spans[0].intersectRange(c.keys)); err != nil {
 			return false, err
 		}
-		readRow = bindSeek(sstable.Iterator.SeekGE, keys.Start)
 	}
-	row := readRow(c.iterator)
-	if row == nil {
-		return false, c.closeIterator()
+	if found, err = c.iterator.readRow(&c.Row); !found {
+		err = cmp.Or(err, c.closeIterator())
 	}
-	isDelete, err := checkKind(row.K)
-	if c.Row = (Row{Key: row.K.UserKey}); err == nil && !isDelete {
-		c.Value, _, err = row.Value(nil)
-	}
-	return true, err
-}
-
-// bindSeek is generic only because Pebble does not export the types of a seek's flags and result.
-func bindSeek[Flags ~uint8, Result any](seek func(sstable.Iterator, []byte, Flags) Result, key []byte) func(sstable.Iterator) Result {
-	return func(iterator sstable.Iterator) Result { return seek(iterator, key, 0) }
+	return found, err
 }
 
 func (c *runCursor) closeIterator() error {
@@ -68,7 +58,7 @@ func (c *runCursor) closeIterator() error {
 	if c.iterator = nil; iterator == nil {
 		return nil
 	}
-	return cmp.Or(iterator.Error(), iterator.Close())
+	return iterator.closeCursor()
 }
 
 func compareCursors(left, right *runCursor) int {
@@ -131,11 +121,10 @@ func (i *Iterator) GetRow() *Row {
 
 // Advance moves past the current row.
 func (i *Iterator) Advance() {
-	const keyTrailerBytes = 8 // as in a table's properties
 	i.lastKey = append(i.lastKey[:0], i.cursors[0].Key...)
 	for row := i.GetRow(); row != nil && bytes.Equal(row.Key, i.lastKey); row = i.GetRow() {
 		i.consumed.rowCount++
-		i.consumed.rowBytes += int64(len(row.Key) + keyTrailerBytes + len(row.Value))
+		i.consumed.rowBytes += row.getSizeBytes()
 		i.advanceFirstCursor()
 	}
 }

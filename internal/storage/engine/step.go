@@ -140,7 +140,7 @@ func (s *step) isComplete(inputBytes int64, previousKey, key []byte) bool {
 // mergeRows writes the output table. It holds no lock.
 func (s *step) mergeRows() (err error) {
 	e, input := s.engine, s.openInput()
-	var writer *TableWriter
+	var writer TableWriter
 	for row := input.GetRow(); row != nil && err == nil; row = input.GetRow() {
 		if s.isComplete(input.consumed.rowBytes, input.lastKey, row.Key) {
 			s.keys.End = bytes.Clone(row.Key)
@@ -177,12 +177,12 @@ func (s *step) mergeRows() (err error) {
 	return err
 }
 
-func (s *step) createOutput() (*TableWriter, error) {
+func (s *step) createOutput() (TableWriter, error) {
 	fs := s.engine.options.FS
 	if s.engine.isBehind() {
 		fs = s.engine.options.UnpacedFS
 	}
-	return CreateTable(fs, s.engine.getTablePath(s.outputNumber), true)
+	return CreateTable(fs, s.engine.getTablePath(s.outputNumber))
 }
 
 // finishStep commits the result of mergeRows, unless that is err. The caller holds the engine's mutex.

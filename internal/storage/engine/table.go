@@ -9,7 +9,6 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
@@ -26,12 +25,42 @@ func formatTableName(number uint64) string {
 	return fmt.Sprintf("%06d%s", number, TableSuffix)
 }
 
-// table is an sstable of Pebble's format, with puts and deletes of single rows.
+// TableWriter writes one table, whose rows it receives in key order.
+type TableWriter interface {
+	// AddRow adds a put, or a delete if value is nil.
+	AddRow(key, value []byte) error
+	// EstimateBytes returns about the size that the file would have now.
+	EstimateBytes() int64
+	// Close completes and syncs the table.
+	Close() error
+}
+
+// tableReader decodes one of the two table formats. It is safe for concurrent use.
+type tableReader interface {
+	// getProperties also returns the end of the data blocks.
+	getProperties() (_ size, tailOffset int64)
+	// findFilter returns the verified filter within tail, or nil.
+	findFilter(tail fileRegion) (bloomFilter, error)
+	openCursor(ctx context.Context, keys KeyRange) (tableCursor, error)
+	estimateBytes(keys KeyRange) (uint64, error)
+	// readLastKey needs a table with a row.
+	readLastKey() ([]byte, error)
+	verifyBlocks() error
+}
+
+// tableCursor yields a table's rows in key order, and the writes of one key newest first.
+type tableCursor interface {
+	// readRow sets row, which is valid until the next call.
+	readRow(row *Row) (found bool, err error)
+	closeCursor() error
+}
+
+// table is an immutable file of puts and deletes: an sstable or a paged table.
 type table struct {
 	number uint64
 	path   string
 	tableFile
-	reader *sstable.Reader
+	reader tableReader
 	size   size
 	// tailOffset is the end of the data blocks.
 	tailOffset int64
@@ -57,12 +86,19 @@ func (t *table) readProperties() error {
 		return err
 	}
 	t.fileBytes, t.descriptor = info.Size(), t.file.Fd()
-	if t.reader, err = sstable.NewReader(context.Background(), &t.tableFile, tableOptions.MakeReaderOptions()); err != nil {
+	magic := make([]byte, min(int64(len(pagedMagic)), t.fileBytes))
+	if err := t.ReadAt(context.Background(), magic, t.fileBytes-int64(len(magic))); err != nil {
 		return err
 	}
-	properties, err := t.reader.ReadPropertiesBlock(context.Background(), nil)
-	t.size = size{int64(properties.RawKeySize + properties.RawValueSize), int64(properties.NumEntries), int64(properties.NumDeletions)}
-	t.tailOffset = int64(min(properties.DataSize, uint64(t.fileBytes)))
+	if string(magic) == pagedMagic {
+		t.reader, err = openPagedReader(&t.tableFile)
+	} else {
+		t.reader, err = openSSTableReader(&t.tableFile)
+	}
+	if err == nil {
+		t.size, t.tailOffset = t.reader.getProperties()
+		t.tailOffset = min(max(t.tailOffset, 0), t.fileBytes)
+	}
 	return err
 }
 
@@ -75,7 +111,7 @@ func (t *table) describeError(err error) error {
 
 func (t *table) releaseReference() {
 	if t.referenceCount.Add(-1) == 0 {
-		_ = t.reader.Close() // The file is only read.
+		_ = t.Close() // The file is only read.
 	}
 }
 
@@ -86,19 +122,8 @@ func openSpan(fs vfs.FS, path string) (span, error) {
 		return span{}, err
 	}
 	whole.table.referenceCount.Store(1)
-	iterator, err := whole.table.newIterator(context.Background(), nil)
-	if err == nil {
-		if first := iterator.First(); first != nil {
-			whole.Start = bytes.Clone(first.K.UserKey)
-			if last := iterator.Last(); last != nil {
-				whole.End = slices.Concat(last.K.UserKey, []byte{0})
-			}
-		}
-		err = cmp.Or(iterator.Error(), iterator.Close())
-	}
-	if err == nil && whole.End == nil {
-		err = errors.New("table has no row")
-	}
+	var err error
+	whole.KeyRange, err = whole.table.readBounds()
 	if err != nil {
 		whole.table.releaseReference()
 		return span{}, whole.table.describeError(err)
@@ -136,49 +161,42 @@ func (e *Engine) openTables(listed layout) (err error) {
 	if err = cmp.Or(workers.Wait(), err); err != nil {
 		for _, opened := range closed {
 			if opened.reader != nil {
-				_ = opened.reader.Close() // The file is only read.
+				_ = opened.Close() // The file is only read.
 			}
 		}
 	}
 	return err
 }
 
-func (t *table) newIterator(ctx context.Context, end []byte) (sstable.Iterator, error) {
-	return t.reader.NewPointIter(ctx, sstable.IterOptions{
-		Upper:                end,
-		FilterBlockSizeLimit: sstable.NeverUseFilterBlock,
-		ReaderProvider:       sstable.MakeTrivialReaderProvider(t.reader),
-		BlobContext:          sstable.AssertNoBlobHandles,
-	})
-}
-
-// checkKind refuses a row that is neither a put nor a delete.
-func checkKind(key sstable.InternalKey) (isDelete bool, err error) {
-	switch kind := key.Kind(); kind {
-	case sstable.InternalKeyKindSet, sstable.InternalKeyKindSetWithDelete:
-		return false, nil
-	case sstable.InternalKeyKindDelete:
-		return true, nil
-	default:
-		return false, fmt.Errorf("row %.64q has kind %s, expected a put or a delete", key.UserKey, kind)
+func (t *table) readBounds() (bounds KeyRange, err error) {
+	cursor, err := t.reader.openCursor(context.Background(), bounds)
+	if err != nil {
+		return bounds, err
 	}
+	var first Row
+	found, err := cursor.readRow(&first)
+	bounds.Start = bytes.Clone(first.Key)
+	if err = cmp.Or(cursor.closeCursor(), err); err != nil || !found {
+		return bounds, cmp.Or(err, errors.New("table has no row"))
+	}
+	lastKey, err := t.reader.readLastKey()
+	bounds.End = slices.Concat(lastKey, []byte{0})
+	return bounds, err
 }
 
 // seekRow returns a copy of the newest value of key. If that write is a delete, found is true and value is nil.
 func (t *table) seekRow(ctx context.Context, key []byte) (value []byte, found bool, err error) {
-	iterator, err := t.newIterator(ctx, nil)
+	cursor, err := t.reader.openCursor(ctx, KeyRange{Start: key})
 	if err != nil {
 		return nil, false, t.describeError(err)
 	}
-	row := iterator.SeekGE(key, 0)
-	if found = row != nil && bytes.Equal(row.K.UserKey, key); found {
-		var isDelete bool
-		if isDelete, err = checkKind(row.K); err == nil && !isDelete {
-			value, _, err = row.Value(nil)
-			value = bytes.Clone(value)
-		}
+	var row Row
+	if found, err = cursor.readRow(&row); found && bytes.Equal(row.Key, key) {
+		value = bytes.Clone(row.Value)
+	} else {
+		found = false
 	}
-	return value, found, t.describeError(cmp.Or(err, iterator.Error(), iterator.Close()))
+	return value, found, t.describeError(cmp.Or(err, cursor.closeCursor()))
 }
 
 // VerifyTable checks every block of the table at path. It calls throttle before each
@@ -192,13 +210,6 @@ func VerifyTable(fs vfs.FS, path string, throttle func(bytes int) error) error {
 	if err := verified.openFile(fs, path); err != nil {
 		return cmp.Or(throttleErr, err)
 	}
-	var err error
-	if unexpected := verified.reader.Attributes &^ (sstable.AttributePointKeys | sstable.AttributeTwoLevelIndex | sstable.AttributeValueBlocks); unexpected != 0 {
-		err = fmt.Errorf("table has the attributes %s, expected only puts and deletes of single rows", unexpected)
-	} else {
-		// This call uses no read handle, and so depends on the kernel's readahead.
-		vfs.SequentialReadsOption.Apply(verified.file)
-		err = verified.reader.ValidateBlockChecksums()
-	}
-	return cmp.Or(throttleErr, verified.describeError(errors.Join(err, verified.reader.Close())))
+	err := verified.reader.verifyBlocks()
+	return cmp.Or(throttleErr, verified.describeError(errors.Join(err, verified.Close())))
 }

@@ -87,14 +87,18 @@ type fileRegion struct {
 	content []byte
 }
 
+// getSlice returns nil unless the region holds all of part.
+func (r *fileRegion) getSlice(part location) []byte {
+	start := part.Offset - r.offset
+	if start < 0 || part.SizeBytes < 0 || start > int64(len(r.content))-part.SizeBytes {
+		return nil
+	}
+	return r.content[start : start+part.SizeBytes]
+}
+
 // copyTo fills buffer if the region holds all of it.
 func (r *fileRegion) copyTo(buffer []byte, offset int64) bool {
-	start := offset - r.offset
-	if start < 0 || start > int64(len(r.content)-len(buffer)) {
-		return false
-	}
-	copy(buffer, r.content[start:])
-	return true
+	return copy(buffer, r.getSlice(location{offset, int64(len(buffer))})) == len(buffer)
 }
 
 // readaheadHandle reads ahead by as much as its iterator has read consecutively.
@@ -110,7 +114,7 @@ func (h *readaheadHandle) ReadAt(ctx context.Context, buffer []byte, offset int6
 		h.consecutiveBytes = 0
 	}
 	h.nextOffset, h.consecutiveBytes = offset+int64(len(buffer)), h.consecutiveBytes+int64(len(buffer))
-	if h.buffered.copyTo(buffer, offset) {
+	if tail := h.file.tail.Load(); h.buffered.copyTo(buffer, offset) || tail != nil && tail.copyTo(buffer, offset) {
 		return nil
 	}
 	readBytes := min(h.consecutiveBytes, maxReadaheadBytes, h.file.fileBytes-offset)

@@ -2,9 +2,6 @@ package engine
 
 import (
 	"context"
-	"errors"
-
-	"github.com/cockroachdb/pebble/v2/sstable/block"
 )
 
 // tableTail is the part of a table after its data blocks: the index and the filter.
@@ -24,26 +21,13 @@ func (t *table) loadTail() error {
 	if err := t.ReadAt(context.Background(), region.content, region.offset); err != nil {
 		return t.describeError(err)
 	}
-	// Layout reads every index block, so those are published first.
+	// Finding an sstable's filter reads every index block, so those are published first.
 	t.tail.Store(&tableTail{fileRegion: region})
-	blocks, err := t.reader.Layout()
-	if err != nil {
-		return t.describeError(err)
+	filter, err := t.reader.findFilter(region)
+	if err == nil {
+		t.tail.Store(&tableTail{fileRegion: region, filter: filter})
 	}
-	location, hasFilter := blocks.FilterByName("fullfilter." + filterName)
-	if !hasFilter {
-		return nil
-	}
-	// Index blocks are checked whenever the reader reads them, but the filter is used in place.
-	start, end := int64(location.Offset)-region.offset, int64(location.Offset+location.Length)-region.offset
-	if start < 0 || end < start || end+block.TrailerLen > int64(len(region.content)) || region.content[end] != byte(block.NoCompressionIndicator) {
-		return t.describeError(errors.New("the filter is compressed or outside the table's tail"))
-	}
-	if err := block.ValidateChecksum(t.reader.BlockReader().ChecksumType(), region.content[start:end+block.TrailerLen], location); err != nil {
-		return t.describeError(err)
-	}
-	t.tail.Store(&tableTail{fileRegion: region, filter: region.content[start:end]})
-	return nil
+	return t.describeError(err)
 }
 
 // balanceTails keeps the tails of the newest tables in memory, up to Options.MemoryBytes.

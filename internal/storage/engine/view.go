@@ -11,7 +11,6 @@ import (
 	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
-	"github.com/cockroachdb/pebble/v2/sstable"
 )
 
 // View is the rows at one moment. It is safe for concurrent use until Release.
@@ -144,8 +143,7 @@ func (v *View) EstimateBytes(keys KeyRange) (totalBytes uint64, err error) {
 			if !keys.endsAfter(part.Start) {
 				break
 			}
-			common := part.intersectRange(keys)
-			partBytes, err := part.table.reader.EstimateDiskUsage(common.Start, common.End, sstable.NoReadEnv)
+			partBytes, err := part.table.reader.estimateBytes(part.intersectRange(keys))
 			if err != nil {
 				return 0, part.table.describeError(err)
 			}

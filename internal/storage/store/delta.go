@@ -15,7 +15,7 @@ const encodeGroupSize = 32
 
 // deltaWriter adds rows in key order and retains the first error.
 type deltaWriter struct {
-	table  *engine.TableWriter
+	table  engine.TableWriter
 	key    []byte
 	values [encodeGroupSize][]byte
 	err    error
@@ -47,7 +47,7 @@ func (w *deltaWriter) addLiveRows(writes []keyWrite) {
 
 // writeDeltaFile writes and syncs the sstable of flush.
 func writeDeltaFile(options Options, path string, flush *Flush) error {
-	table, err := engine.CreateTable(options.FS, path, false)
+	table, err := engine.CreateSSTable(options.FS, path)
 	if err != nil {
 		return err
 	}

@@ -16,7 +16,7 @@ func TestSmallEntryReadsALargeValueOncePerTable(t *testing.T) {
 	store := openTestStore(t, options)
 	for index, valueBytes := range []int{1 << 20, transaction.MaxSmallValueBytes + 1, transaction.MaxSmallValueBytes} {
 		id := ledger.TransactionID{Term: 2, Version: ledger.Version(index + 2)}
-		writer, err := engine.CreateTable(options.FS, "/large.sst", false)
+		writer, err := engine.CreateSSTable(options.FS, "/large.sst")
 		require.NoError(t, err)
 		require.NoError(t, writer.AddRow(keyspaceLive.encodeKey([]byte("key")), append(transaction.AppendID(nil, id), make([]byte, valueBytes)...)))
 		require.NoError(t, writer.Close())

@@ -99,7 +99,7 @@ type tableSeries struct {
 	name  string
 	paths []string
 	// table is nil between two tables.
-	table *engine.TableWriter
+	table engine.TableWriter
 	key   []byte
 }
 
@@ -107,7 +107,11 @@ func (t *tableSeries) addRow(space keyspace, key, value []byte) error {
 	options := &t.store.options
 	if t.table == nil {
 		path := t.store.snapshots.GetPath(fmt.Sprintf("%s-%d%s", t.name, len(t.paths), snapshot.TemporarySuffix))
-		table, err := engine.CreateTable(options.FS, path, true)
+		create := engine.CreateTable
+		if options.getEngineOptions().CreatesPebble {
+			create = engine.CreateSSTable
+		}
+		table, err := create(options.FS, path)
 		if err != nil {
 			return err
 		}

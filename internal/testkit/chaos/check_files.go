@@ -11,9 +11,10 @@ import (
 	"runtime"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
+
+	"hubbard.example/ledgerkv/internal/storage/engine"
 )
 
 // maxOpenFileCount bounds memory: each chunk is read whole.
@@ -64,7 +65,7 @@ func visitFileContent(ctx context.Context, path string, visit func([]byte) error
 		return err
 	}
 	if extension := filepath.Ext(path); extension == ".sst" || extension == ".delta" {
-		return visitTableValues(ctx, path, visit)
+		return visitTableValues(path, visit)
 	}
 	content, err := os.ReadFile(path)
 	if err != nil {
@@ -73,33 +74,11 @@ func visitFileContent(ctx context.Context, path string, visit func([]byte) error
 	return visit(content)
 }
 
-func visitTableValues(ctx context.Context, path string, visit func([]byte) error) (err error) {
-	file, err := vfs.Default.Open(path)
+func visitTableValues(path string, visit func([]byte) error) error {
+	view, err := engine.OpenView(engine.Options{FS: vfs.Default}, "", path)
 	if err != nil {
 		return err
 	}
-	readable, err := sstable.NewSimpleReadable(file)
-	if err != nil {
-		return errors.Join(err, file.Close())
-	}
-	reader, err := sstable.NewReader(ctx, readable, sstable.ReaderOptions{})
-	if err != nil {
-		return errors.Join(err, readable.Close())
-	}
-	defer func() { err = errors.Join(err, reader.Close()) }()
-	iterator, err := reader.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, iterator.Close()) }()
-	for pair := iterator.First(); pair != nil; pair = iterator.Next() {
-		value, _, err := pair.Value(nil)
-		if err == nil {
-			err = visit(value)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return iterator.Error()
+	defer view.Release()
+	return view.VisitRows(engine.KeyRange{}, func(row *engine.Row) error { return visit(row.Value) })
 }

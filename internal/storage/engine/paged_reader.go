@@ -1,0 +1,241 @@
+package engine
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/cespare/xxhash/v2"
+
+	"hubbard.example/ledgerkv/internal/base/codec"
+)
+
+// A paged table is what compactions write. Unlike an sstable's, its blocks do not straddle the
+// disk's pages, which halves the bytes that a lookup reads. The file holds, in this order:
+//
+//	data blocks, with zero bytes between them
+//	index blocks, whose rows map the last key of each data block to its location
+//	the filter, as the content of one block
+//	the top index, whose rows map the last key of each index block to its location
+//	the footer, as the content of one block, and pagedMagic
+const (
+	pagedMagic = "LKVTABL2"
+	pageBytes  = 4 << 10
+	// A lookup scans one index block row by row.
+	indexBlockBytes = 512
+)
+
+// location is a block's offset and its size, trailer included.
+type location struct {
+	Offset, SizeBytes int64
+}
+
+func (l location) appendEncoding(buffer []byte) []byte {
+	return codec.AppendUvarint(codec.AppendUvarint(buffer, l.Offset), l.SizeBytes)
+}
+
+func decodeLocation(value []byte) (location, error) {
+	decoder := codec.NewDecoder(value)
+	decoded := location{int64(decoder.ReadUvarint()), int64(decoder.ReadUvarint())}
+	return decoded, decoder.Finish()
+}
+
+// pagedFooter is stored as little-endian integers.
+type pagedFooter struct {
+	Filter, TopIndex                            location
+	TailOffset, RowBytes, RowCount, DeleteCount int64
+}
+
+type indexEntry struct {
+	lastKey []byte
+	location
+}
+
+// pagedReader implements tableReader.
+type pagedReader struct {
+	file     *tableFile
+	footer   pagedFooter
+	topIndex []indexEntry
+}
+
+func openPagedReader(file *tableFile) (*pagedReader, error) {
+	r := &pagedReader{file: file}
+	footerBytes := int64(binary.Size(r.footer) + blockTrailerBytes)
+	content, err := r.readBlock(location{file.fileBytes - int64(len(pagedMagic)) - footerBytes, footerBytes})
+	if err == nil {
+		_, err = binary.Decode(content, binary.LittleEndian, &r.footer)
+	}
+	var top blockCursor
+	if err == nil {
+		top.remainder, err = r.readBlock(r.footer.TopIndex)
+	}
+	for err == nil && len(top.remainder) > 0 {
+		if err = top.advanceRow(); err == nil {
+			entry := indexEntry{lastKey: bytes.Clone(top.Key)}
+			entry.location, err = decodeLocation(top.Value)
+			r.topIndex = append(r.topIndex, entry)
+		}
+	}
+	return r, err
+}
+
+func (r *pagedReader) readBlock(block location) ([]byte, error) {
+	level := pagedLevel{handle: readaheadHandle{file: r.file}}
+	err := level.loadBlock(context.Background(), block)
+	return level.remainder, errors.Join(err, level.handle.Close())
+}
+
+func (r *pagedReader) getProperties() (size, int64) {
+	return size{r.footer.RowBytes, r.footer.RowCount, r.footer.DeleteCount}, r.footer.TailOffset
+}
+
+func (r *pagedReader) findFilter(tail fileRegion) (bloomFilter, error) {
+	return decodeBlock(tail.getSlice(r.footer.Filter), new([]byte))
+}
+
+func (r *pagedReader) readLastKey() ([]byte, error) {
+	return r.topIndex[len(r.topIndex)-1].lastKey, nil
+}
+
+func (r *pagedReader) skipIndexBefore(key []byte) []indexEntry {
+	index, _ := slices.BinarySearchFunc(r.topIndex, key, func(entry indexEntry, key []byte) int { return bytes.Compare(entry.lastKey, key) })
+	return r.topIndex[index:]
+}
+
+func (r *pagedReader) estimateBytes(keys KeyRange) (uint64, error) {
+	var offsets [2]int64
+	for index, key := range [][]byte{keys.Start, keys.End} {
+		cursor := r.newCursor(context.Background(), KeyRange{Start: key})
+		block, found, err := cursor.findNextBlock()
+		if err = errors.Join(err, cursor.closeCursor()); err != nil {
+			return 0, err
+		}
+		if offsets[index] = block.Offset; !found {
+			offsets[index] = r.footer.TailOffset
+		}
+	}
+	return uint64(max(offsets[1]-offsets[0], 0)), nil
+}
+
+// verifyBlocks also checks that a lookup would find each row.
+func (r *pagedReader) verifyBlocks() error {
+	filter, err := r.readBlock(r.footer.Filter)
+	cursor := r.newCursor(context.Background(), KeyRange{})
+	var row Row
+	var previousKey []byte
+	for rowCount, found := int64(0), true; err == nil && found; rowCount++ {
+		if found, err = cursor.readRow(&row); err == nil && !found && rowCount != r.footer.RowCount {
+			err = fmt.Errorf("table has %d rows, expected %d", rowCount, r.footer.RowCount)
+		} else if found {
+			probe := newFilterProbe(xxhash.Sum64(row.Key))
+			if rowCount > 0 && bytes.Compare(previousKey, row.Key) >= 0 || !bloomFilter(filter).mayContain(&probe) || !cursor.matchesIndexes() {
+				err = fmt.Errorf("row %.64q contradicts the table's order, filter or index", row.Key)
+			}
+			previousKey = append(previousKey[:0], row.Key...)
+		}
+	}
+	return errors.Join(err, cursor.closeCursor())
+}
+
+// pagedLevel is a cursor's position among the index blocks or the data blocks.
+type pagedLevel struct {
+	blockCursor
+	handle               readaheadHandle
+	stored, decompressed []byte
+}
+
+func (l *pagedLevel) loadBlock(ctx context.Context, block location) (err error) {
+	if block.Offset < 0 || block.SizeBytes < 0 || block.SizeBytes > min(maxBlockBytes, l.handle.file.fileBytes-block.Offset) {
+		return fmt.Errorf("block of %d bytes at offset %d is outside the file", block.SizeBytes, block.Offset)
+	}
+	l.stored = slices.Grow(l.stored[:0], int(block.SizeBytes))[:block.SizeBytes]
+	if err := l.handle.ReadAt(ctx, l.stored, block.Offset); err != nil {
+		return err
+	}
+	l.Key = l.Key[:0]
+	if l.remainder, err = decodeBlock(l.stored, &l.decompressed); err != nil {
+		return fmt.Errorf("offset %d: %w", block.Offset, err)
+	}
+	return nil
+}
+
+// pagedCursor implements tableCursor.
+type pagedCursor struct {
+	ctx context.Context
+	// keys.Start is nil once a row has reached it.
+	keys KeyRange
+	// topIndex starts after the entry of index, whose last key is indexLastKey.
+	topIndex     []indexEntry
+	indexLastKey []byte
+	index, data  pagedLevel
+}
+
+var pagedCursors = sync.Pool{New: func() any { return new(pagedCursor) }}
+
+func (r *pagedReader) openCursor(ctx context.Context, keys KeyRange) (tableCursor, error) {
+	return r.newCursor(ctx, keys), nil
+}
+
+func (r *pagedReader) newCursor(ctx context.Context, keys KeyRange) *pagedCursor {
+	c := pagedCursors.Get().(*pagedCursor)
+	c.ctx, c.keys, c.topIndex = ctx, keys, r.skipIndexBefore(keys.Start)
+	c.index.handle, c.index.remainder = readaheadHandle{file: r.file}, nil
+	c.data.handle, c.data.remainder = readaheadHandle{file: r.file}, nil
+	return c
+}
+
+func (c *pagedCursor) findNextBlock() (_ location, found bool, err error) {
+	for err == nil {
+		if len(c.index.remainder) > 0 {
+			if err = c.index.advanceRow(); err == nil && bytes.Compare(c.index.Key, c.keys.Start) >= 0 {
+				block, err := decodeLocation(c.index.Value)
+				return block, err == nil, err
+			}
+		} else if len(c.topIndex) > 0 {
+			err = c.index.loadBlock(c.ctx, c.topIndex[0].location)
+			c.indexLastKey, c.topIndex = c.topIndex[0].lastKey, c.topIndex[1:]
+		} else {
+			break
+		}
+	}
+	return location{}, false, err
+}
+
+func (c *pagedCursor) readRow(row *Row) (found bool, err error) {
+	for {
+		if len(c.data.remainder) == 0 {
+			block, found, err := c.findNextBlock()
+			if found {
+				err = c.data.loadBlock(c.ctx, block)
+			}
+			if !found || err != nil {
+				return false, err
+			}
+		}
+		if err := c.data.advanceRow(); err != nil {
+			return false, err
+		}
+		if c.keys.Start == nil || bytes.Compare(c.data.Key, c.keys.Start) >= 0 {
+			c.keys.Start, *row = nil, c.data.Row
+			return c.keys.endsAfter(row.Key), nil
+		}
+	}
+}
+
+// matchesIndexes reports false if the current row ends a block, and an index has another key for that block.
+func (c *pagedCursor) matchesIndexes() bool {
+	return len(c.data.remainder) > 0 || bytes.Equal(c.data.Key, c.index.Key) && (len(c.index.remainder) > 0 || bytes.Equal(c.data.Key, c.indexLastKey))
+}
+
+func (c *pagedCursor) closeCursor() error {
+	err := errors.Join(c.index.handle.Close(), c.data.handle.Close())
+	c.index.handle.file, c.data.handle.file, c.topIndex = nil, nil, nil
+	if max(cap(c.data.stored), cap(c.data.decompressed)) <= maxReadaheadBytes {
+		pagedCursors.Put(c)
+	}
+	return err
+}

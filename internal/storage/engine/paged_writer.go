@@ -1,0 +1,142 @@
+package engine
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// compressedBlockBytes of rows give zstd enough context, and take about one page.
+	compressedBlockBytes = 16 << 10
+	// Rows that did not compress are tried again after this many blocks.
+	compressionRetryBlocks = 64
+	// maxPaddingBytes bounds the space that aligning a block may waste.
+	maxPaddingBytes = pageBytes / 8
+)
+
+// pagedWriter implements TableWriter.
+type pagedWriter struct {
+	file   vfs.File
+	offset int64
+	err    error
+
+	data, index blockBuilder
+	indexBlocks []blockBuilder
+	filter      filterWriter
+	footer      pagedFooter
+	// isCompressing is set if the last block was worth compressing.
+	isCompressing bool
+	// skippedBlockCount counts down to the next attempt to compress.
+	skippedBlockCount int
+	// paddingCreditBytes is the padding that earlier blocks did not use.
+	paddingCreditBytes int64
+	buffer             []byte
+}
+
+// CreateTable starts a paged table at path. Release 0.1.0 cannot read it.
+func CreateTable(fs vfs.FS, path string) (TableWriter, error) {
+	file, err := createBufferedFile(fs, path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	return &pagedWriter{file: file}, nil
+}
+
+func (w *pagedWriter) AddRow(key, value []byte) error {
+	if w.footer.RowCount > 0 && bytes.Compare(key, w.data.lastKey) <= 0 {
+		return fmt.Errorf("key %.64q does not follow %.64q", key, w.data.lastKey)
+	}
+	limitBytes := pageBytes
+	if w.isCompressing {
+		limitBytes = compressedBlockBytes
+	}
+	if w.data.estimateBytes(key, value) > limitBytes {
+		w.finishDataBlock()
+	}
+	w.data.addRow(key, value)
+	w.filter.AddKey(key)
+	w.footer.RowCount++
+	if w.footer.RowBytes += (&Row{key, value}).getSizeBytes(); value == nil {
+		w.footer.DeleteCount++
+	}
+	return w.err
+}
+
+// encodeDataBlock compresses only if that saves a third, since each lookup then decompresses the block.
+func (w *pagedWriter) encodeDataBlock() []byte {
+	content := w.data.content
+	if w.skippedBlockCount--; w.skippedBlockCount < 0 && len(content) <= maxCompressedRowBytes {
+		w.buffer = appendCompressed(w.buffer[:0], content)
+		if w.isCompressing = 3*len(w.buffer) < 2*len(content); w.isCompressing {
+			w.buffer = appendBlockTrailer(w.buffer, encodingZstd)
+			return w.buffer
+		}
+		w.skippedBlockCount = compressionRetryBlocks
+	}
+	w.data.content = appendBlockTrailer(content, encodingPlain)
+	return w.data.content
+}
+
+func (w *pagedWriter) finishDataBlock() {
+	if len(w.data.content) == 0 {
+		return
+	}
+	block := w.encodeDataBlock()
+	w.paddingCreditBytes = min(w.paddingCreditBytes+maxPaddingBytes, pageBytes)
+	if paddingBytes := -w.offset & (pageBytes - 1); !w.isCompressing && paddingBytes < int64(len(block)) && paddingBytes <= w.paddingCreditBytes {
+		w.paddingCreditBytes -= paddingBytes
+		w.writeBytes(make([]byte, paddingBytes))
+	}
+	var encoded [2 * binary.MaxVarintLen64]byte
+	// The minimum of a few rows keeps the top index small when keys are long.
+	if w.index.addRow(w.data.lastKey, w.writeBytes(block).appendEncoding(encoded[:0])); len(w.index.content) >= max(indexBlockBytes, 16*len(w.data.lastKey)) {
+		w.finishIndexBlock()
+	}
+	w.data.content = w.data.content[:0]
+}
+
+func (w *pagedWriter) finishIndexBlock() {
+	if len(w.index.content) > 0 {
+		w.indexBlocks, w.index = append(w.indexBlocks, w.index), blockBuilder{}
+	}
+}
+
+func (w *pagedWriter) writeBytes(content []byte) location {
+	written := location{w.offset, int64(len(content))}
+	if w.offset += written.SizeBytes; w.err == nil {
+		_, w.err = w.file.Write(content)
+	}
+	return written
+}
+
+func (w *pagedWriter) writePlainBlock(content []byte) location {
+	return w.writeBytes(appendBlockTrailer(content, encodingPlain))
+}
+
+func (w *pagedWriter) EstimateBytes() int64 {
+	return w.offset + int64(len(w.data.content))
+}
+
+func (w *pagedWriter) Close() error {
+	w.finishDataBlock()
+	w.finishIndexBlock()
+	w.footer.TailOffset = w.offset
+	var top blockBuilder
+	for _, block := range w.indexBlocks {
+		top.addRow(block.lastKey, w.writePlainBlock(block.content).appendEncoding(nil))
+	}
+	w.footer.Filter = w.writePlainBlock(w.filter.Finish(nil))
+	w.footer.TopIndex = w.writePlainBlock(top.content)
+	footer, err := binary.Append(nil, binary.LittleEndian, w.footer)
+	w.writePlainBlock(footer)
+	w.writeBytes([]byte(pagedMagic))
+	if err = cmp.Or(err, w.err); err == nil {
+		err = w.file.Sync()
+	}
+	return errors.Join(err, w.file.Close())
+}

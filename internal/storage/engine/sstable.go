@@ -1,0 +1,147 @@
+package engine
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// sstableWriter implements TableWriter.
+type sstableWriter struct{ *sstable.Writer }
+
+// CreateSSTable starts a table of Pebble's format at path, which every release reads.
+func CreateSSTable(fs vfs.FS, path string) (TableWriter, error) {
+	file, err := createBufferedFile(fs, path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	return sstableWriter{sstable.NewWriter(objstorageprovider.NewFileWritable(file), tableOptions.MakeWriterOptions(0, databaseFormat.MaxTableFormat()))}, nil
+}
+
+func (w sstableWriter) AddRow(key, value []byte) error {
+	if value == nil {
+		return w.Delete(key)
+	}
+	return w.Set(key, value)
+}
+
+func (w sstableWriter) EstimateBytes() int64 {
+	return int64(w.Raw().EstimatedSize())
+}
+
+// sstableReader implements tableReader.
+type sstableReader struct {
+	*sstable.Reader
+	size       size
+	tailOffset int64
+}
+
+func openSSTableReader(file *tableFile) (*sstableReader, error) {
+	reader, err := sstable.NewReader(context.Background(), file, tableOptions.MakeReaderOptions())
+	if err != nil {
+		return nil, err
+	}
+	properties, err := reader.ReadPropertiesBlock(context.Background(), nil)
+	rows := size{int64(properties.RawKeySize + properties.RawValueSize), int64(properties.NumEntries), int64(properties.NumDeletions)}
+	return &sstableReader{reader, rows, int64(properties.DataSize)}, err
+}
+
+func (r *sstableReader) getProperties() (size, int64) {
+	return r.size, r.tailOffset
+}
+
+func (r *sstableReader) findFilter(tail fileRegion) (bloomFilter, error) {
+	blocks, err := r.Layout()
+	if err != nil {
+		return nil, err
+	}
+	handle, hasFilter := blocks.FilterByName("fullfilter." + filterName)
+	if !hasFilter {
+		return nil, nil
+	}
+	stored := tail.getSlice(location{int64(handle.Offset), int64(handle.Length + block.TrailerLen)})
+	if len(stored) < block.TrailerLen || stored[handle.Length] != byte(block.NoCompressionIndicator) {
+		return nil, errors.New("the filter is compressed or outside the table's tail")
+	}
+	return stored[:handle.Length], block.ValidateChecksum(r.BlockReader().ChecksumType(), stored, handle)
+}
+
+func (r *sstableReader) readLastKey() (key []byte, err error) {
+	cursor, err := r.openCursor(context.Background(), KeyRange{})
+	if err != nil {
+		return nil, err
+	}
+	if last := cursor.(*sstableCursor).iterator.Last(); last != nil {
+		key = bytes.Clone(last.K.UserKey)
+	}
+	return key, cursor.closeCursor()
+}
+
+func (r *sstableReader) estimateBytes(keys KeyRange) (uint64, error) {
+	return r.EstimateDiskUsage(keys.Start, keys.End, sstable.NoReadEnv)
+}
+
+func (r *sstableReader) verifyBlocks() error {
+	if unexpected := r.Attributes &^ (sstable.AttributePointKeys | sstable.AttributeTwoLevelIndex | sstable.AttributeValueBlocks); unexpected != 0 {
+		return fmt.Errorf("table has the attributes %s, expected only puts and deletes of single rows", unexpected)
+	}
+	// This call uses no read handle, and so depends on the kernel's readahead.
+	vfs.SequentialReadsOption.Apply(r.BlockReader().Readable().(*tableFile).file)
+	return r.ValidateBlockChecksums()
+}
+
+// sstableCursor implements tableCursor.
+type sstableCursor struct {
+	iterator  sstable.Iterator
+	start     []byte
+	isStarted bool
+}
+
+func (r *sstableReader) openCursor(ctx context.Context, keys KeyRange) (tableCursor, error) {
+	iterator, err := r.NewPointIter(ctx, sstable.IterOptions{
+		Upper:                keys.End,
+		FilterBlockSizeLimit: sstable.NeverUseFilterBlock,
+		ReaderProvider:       sstable.MakeTrivialReaderProvider(r.Reader),
+		BlobContext:          sstable.AssertNoBlobHandles,
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &sstableCursor{iterator: iterator, start: keys.Start}, nil
+}
+
+// bindSeek is generic only because Pebble does not export the types of a seek's flags and result.
+func bindSeek[Flags ~uint8, Result any](seek func(sstable.Iterator, []byte, Flags) Result, key []byte) func(sstable.Iterator) Result {
+	return func(iterator sstable.Iterator) Result { return seek(iterator, key, 0) }
+}
+
+func (c *sstableCursor) readRow(row *Row) (found bool, err error) {
+	move := sstable.Iterator.Next
+	if !c.isStarted {
+		c.isStarted, move = true, bindSeek(sstable.Iterator.SeekGE, c.start)
+	}
+	stored := move(c.iterator)
+	if stored == nil {
+		return false, c.iterator.Error()
+	}
+	*row = Row{Key: stored.K.UserKey}
+	switch kind := stored.Kind(); kind {
+	case sstable.InternalKeyKindSet, sstable.InternalKeyKindSetWithDelete:
+		row.Value, _, err = stored.Value(nil)
+	case sstable.InternalKeyKindDelete:
+	default:
+		err = fmt.Errorf("row %.64q has kind %s, expected a put or a delete", row.Key, kind)
+	}
+	return err == nil, err
+}
+
+func (c *sstableCursor) closeCursor() error {
+	return cmp.Or(c.iterator.Error(), c.iterator.Close())
+}
