@@ -20,9 +20,10 @@ import (
 
 	"hubbard.example/ledgerkv/internal/server/admission"
 	"hubbard.example/ledgerkv/internal/server/service"
+	"hubbard.example/ledgerkv/ledger"
 )
 
-// Options configures a Server. All but LoopbackOnly are required.
+// Options configures a Server. All but LoopbackOnly and IsMemberReady are required.
 type Options struct {
 	Service   *service.Service
 	Admission *admission.Controller
@@ -32,6 +33,8 @@ type Options struct {
 	// LoopbackOnly states that the listener is on loopback. The server then
 	// refuses any other Host header, which prevents DNS rebinding.
 	LoopbackOnly bool
+	// IsMemberReady asks another member, and may block. If it is nil, connections are not rebalanced.
+	IsMemberReady func(ledger.NodeID) bool
 }
 
 // Server serves the client API.
@@ -44,6 +47,7 @@ type Server struct {
 	admission    *admission.Controller
 	metrics      *serverMetrics
 	refusals     *refusalLog
+	rebalancer   *rebalancer
 	routes       []*route
 	httpServer   *fasthttp.Server
 	getLedgerID  func() string
@@ -67,6 +71,7 @@ func newServerWithLimits(options Options, limits serverLimits) *Server {
 		admission:    options.Admission,
 	}
 	s.getLedgerID = sync.OnceValue(func() string { return s.service.GetStatus().LedgerID })
+	s.rebalancer = newRebalancer(s.service.GetStatus, options.IsMemberReady)
 	s.shutdownContext, s.startShutdown = context.WithCancel(context.Background())
 	s.httpServer = &fasthttp.Server{
 		Handler:       s.handleRequest,
@@ -132,6 +137,8 @@ func (s *Server) handleRequest(ctx *fasthttp.RequestCtx) {
 	}
 	if failure != nil {
 		e.setError(failure, isWrite)
+	} else if s.rebalancer.shouldCloseConnection(ctx.ConnID(), ctx.ConnTime(), startTime) {
+		e.closeAfterResponse()
 	}
 	e.finishResponse()
 	metrics.recordRequest(ctx.Response.StatusCode(), time.Since(startTime))

@@ -132,7 +132,7 @@ func (n *Node) startTransport(listener net.Listener) {
 		Peers:          n.getPeers(),
 		OnRemoved:      n.handleRemoval,
 		Handler:        peerHandler{n},
-		Routes:         n.backups.addPeerRoutes(n.addPrincipalsRoute(n.addRejoinRoute(n.repairs))),
+		Routes:         n.backups.addPeerRoutes(n.addPrincipalsRoute(n.addRejoinRoute(n.addReadinessRoute(n.repairs)))),
 		Logger:         n.logger,
 	})
 }
@@ -149,11 +149,12 @@ func (n *Node) serveUntilStopped(ctx context.Context, clientListener net.Listene
 		Principals: n.security.principals,
 	})
 	server := httpapi.NewServer(httpapi.Options{
-		Service:      clientService,
-		Admission:    n.admission,
-		Registry:     n.newMetricsRegistry(),
-		Logger:       n.logger,
-		LoopbackOnly: n.config.Insecure && clientListener.Addr().(*net.TCPAddr).IP.IsLoopback(),
+		Service:       clientService,
+		Admission:     n.admission,
+		Registry:      n.newMetricsRegistry(),
+		Logger:        n.logger,
+		IsMemberReady: n.isMemberReady,
+		LoopbackOnly:  n.config.Insecure && clientListener.Addr().(*net.TCPAddr).IP.IsLoopback(),
 	})
 	serverErrors, supervisorErrors := make(chan error, 1), make(chan error, 1)
 	// The replica must outlive ctx: it carries the handover and the last requests.

@@ -1,0 +1,40 @@
+package node
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"hubbard.example/ledgerkv/ledger"
+)
+
+const (
+	peerReadinessPath    = "/ready"
+	peerReadinessTimeout = time.Second
+)
+
+// addReadinessRoute serves this node's readiness to the other members, and passes the rest to routes.
+func (n *Node) addReadinessRoute(routes http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		switch {
+		case request.URL.Path != peerReadinessPath:
+			routes.ServeHTTP(writer, request)
+		case n.GetStatus().Ready:
+			writer.WriteHeader(http.StatusNoContent)
+		default:
+			writer.WriteHeader(http.StatusServiceUnavailable)
+		}
+	})
+}
+
+// isMemberReady is false for release 0.1.0, which lacks the route.
+func (n *Node) isMemberReady(id ledger.NodeID) bool {
+	ctx, cancel := context.WithTimeout(context.Background(), peerReadinessTimeout)
+	defer cancel()
+	response, err := n.transport.Get(ctx, id, peerReadinessPath, nil)
+	if err != nil {
+		return false
+	}
+	defer response.Body.Close()
+	return response.StatusCode == http.StatusNoContent
+}
