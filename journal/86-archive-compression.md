@@ -50,6 +50,21 @@ and none for pacing. Composing the chunk from its increments in the bucket would
 A member now counts a chunk as archived on another member's read. Damage after that read is found before pruning, or by the scrub, as damage a few seconds later always was.
 A listing no longer shows that a compressed chunk is truncated, unless it is smaller than its index.
 
+## Five processes
+
+30,000 handoffs/s for 30 s with a directory archive, on a shared, busy machine; one run each, so no commit wait is reported. No node pruned in that time.
+Transfers are `archive_processed_bytes_total`, which omits the local reads of increments. The lag was sampled from outside.
+
+| Random values | Before | After |
+|---|---|---|
+| Transfers of the uploader | 1,758 MB | 1,228 MB |
+| Transfers of each other node | 683 MB | 348 MB, with its last chunk in progress |
+| Archived and local chunks in the page cache at the end | 1,915 MiB | 263 MiB |
+| Largest lag | 4.1 s | 4.7 s |
+
+With JSON values, the compressed chunks of the production profile took 31.1% including its documents, at a largest lag of 5.6 s. The other nodes were two chunks
+behind the uploader, and two thirds of the local chunks were in the page cache at the end; the cause was not examined. Plain JSON handoffs with the leader killed every 3 s took 23.7%, at 7.0 s.
+
 ## Wrong guesses
 
 - Pacing was expected to be independent of the takeover. The second member took a paced upload for a failed one, and from then on both uploaded every chunk.
