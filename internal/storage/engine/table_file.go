@@ -110,7 +110,8 @@ type readaheadHandle struct {
 }
 
 func (h *readaheadHandle) ReadAt(ctx context.Context, buffer []byte, offset int64) error {
-	if offset != h.nextOffset {
+	// A paged table has less than a page of padding between consecutive blocks.
+	if offset < h.nextOffset || offset >= h.nextOffset+pageBytes {
 		h.consecutiveBytes = 0
 	}
 	h.nextOffset, h.consecutiveBytes = offset+int64(len(buffer)), h.consecutiveBytes+int64(len(buffer))
