@@ -81,6 +81,23 @@ func requireRoundTrip(t testing.TB, content []byte, writeBytes int) []byte {
 	return object
 }
 
+// Text makes a column select methodDigits for the following segments. With a few percent of zeros those
+// resemble an image: isCompressible accepts them, Zstandard saves nothing, and each digit costs four more bits.
+func TestBinaryContentAfterTextStaysWithinTheSegmentLimit(t *testing.T) {
+	for zeroPercent := range 16 {
+		random := rand.New(rand.NewPCG(uint64(zeroPercent), 0))
+		var text []byte
+		for len(text) < SegmentBytes {
+			text = append(text, drawJSON(random)...)
+		}
+		image := drawBytes(random, 3*SegmentBytes)
+		for range len(image) * zeroPercent / 100 {
+			image[random.IntN(len(image))] = 0
+		}
+		requireRoundTrip(t, append(text, image...), SegmentBytes)
+	}
+}
+
 func TestAnyContentIsRestoredWholeAndBySegment(t *testing.T) {
 	for seed := range uint64(40) {
 		random := rand.New(rand.NewPCG(seed, 0))

@@ -89,6 +89,10 @@ func (e *columnEncoder) appendColumn(output, content []byte) []byte {
 	plainEnd := len(output)
 	e.template, e.digits = splitDigits(e.template[:0], e.digits[:0], content)
 	output = appendBlock(appendBlock(append(output, byte(methodDigits)), e.template, &e.scratch), e.digits, &e.scratch)
+	// Splitting expands content that does not compress, which maxStoredSegmentBytes does not allow.
+	if !isTrial && len(output)-start > len(content) {
+		return appendBlock(output[:start], content, &e.scratch)
+	}
 	if e.splitsDigits = !isTrial || len(output)-plainEnd < plainEnd-start; e.splitsDigits {
 		return slices.Delete(output, start, plainEnd)
 	}
