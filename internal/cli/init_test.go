@@ -51,6 +51,8 @@ func TestInitRefusesInvalidFlags(t *testing.T) {
 		"--insecure --member 1,a:1,a:2 --chunk-size 0":        "--chunk-size is 0",
 		"--insecure --member 1,a:1,a:2 --chunk-size 64":       "chunk size is 64 bytes",
 		"--insecure --member 1,a:1,a:2 --snapshot-interval 0": "--snapshot-interval is 0",
+		"--insecure --member 1,a:1,a:2 --snapshot-interval 1": "snapshot interval is 1, expected at least 3",
+		"--insecure --member 1,a:1,a:2 --snapshot-interval 2": "snapshot interval is 2, expected at least 3",
 	} {
 		exitStatus, _, stderr := runSetupCommand("init --name test "+flags, "--output-dir", directory)
 		require.Equal(t, exitUsage, exitStatus, flags)

@@ -44,6 +44,10 @@ type ClusterOptions struct {
 	archiveSection string
 }
 
+// minInitialSnapshotInterval applies to a ledger without a parent. A snapshot record is in the batch of
+// its predecessor, and the genesis record is in no batch, so version 2 cannot be a snapshot record.
+const minInitialSnapshotInterval = 3
+
 // WriteCluster creates the keys and configuration of a new ledger:
 //
 //	outputDirectory/trust.json
@@ -65,6 +69,9 @@ func WriteCluster(outputDirectory string, options ClusterOptions) error {
 	config.SortMembers(options.Members)
 	if err := config.ValidateMembers(options.Members...); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidOptions, err)
+	}
+	if interval := options.SnapshotInterval; options.Parent == nil && interval != 0 && interval < minInitialSnapshotInterval {
+		return fmt.Errorf("%w: snapshot interval is %d, expected at least %d", ErrInvalidOptions, interval, minInitialSnapshotInterval)
 	}
 	createdAt := ledger.NewTimestamp(time.Now())
 	if options.Parent != nil {
