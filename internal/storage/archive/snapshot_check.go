@@ -9,6 +9,9 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
+// ErrFutureLossAccepted starts the alarm for an accepted loss that also exempts each new record from every check.
+var ErrFutureLossAccepted = errors.New("accept_loss_through exceeds the last version of the ledger")
+
 // snapshotChecker establishes that a restore can start from the newest snapshot.
 type snapshotChecker struct {
 	*snapshotter
@@ -45,6 +48,10 @@ func (s *snapshotter) precedesLostRecords() bool {
 
 // checkRequiredSnapshot is a task of its own, so that its alarm also covers the hours of an upload.
 func (c *snapshotChecker) checkRequiredSnapshot(ctx context.Context) (hasMore bool, err error) {
+	if accepted, last := c.options.AcceptedLossVersion, c.Chunks.GetLastID().Version; accepted > last {
+		err = fmt.Errorf("%w (%d > %d), so no node detects whether the %w; set it to the last lost version", ErrFutureLossAccepted, accepted, last, ErrDamaged)
+		return false, c.updateAlarm(alarmKey{kind: alarmSnapshotRequired}, err)
+	}
 	if c.lacksRequiredSnapshot() {
 		_, err = c.readNewestSnapshot(ctx)
 	}

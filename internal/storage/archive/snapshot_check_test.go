@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"math"
 	"os"
 	"slices"
 	"testing"
@@ -38,6 +39,21 @@ func TestLostChunkAfterTheNewestSnapshotMakesAnotherDue(t *testing.T) {
 		require.Equal(t, isAccepted, len(node.GetStatus().Alarms) == 0)
 		require.Equal(t, isAccepted, node.GetStatus().RestorableVersion > 0)
 	}
+}
+
+func TestAcceptedLossBeyondTheLedgerHasAnAlarmAndMakesNoSnapshotDue(t *testing.T) {
+	c := newTestCluster(t, 4096, 600)
+	node := c.nodes[0]
+	node.options.SnapshotInterval, node.options.AcceptedLossVersion = time.Hour, math.MaxInt64
+	c.commitSnapshots(1)
+	require.NoError(t, node.archiveSnapshot())
+	require.Positive(t, node.GetStatus().SnapshotVersion)
+	c.commitSnapshots(2)
+	checker := newSnapshotChecker(t.Context(), node.session)
+	require.False(t, checker.isSnapshotDue(node.GetCheckpointVersion()))
+	require.NoError(t, node.runUntilIdle(checker.checkRequiredSnapshot))
+	node.requireAlarm("accept_loss_through exceeds the last version of the ledger (9223372036854775807 > ")
+	require.Zero(t, node.GetStatus().RestorableVersion)
 }
 
 func TestSnapshotWithAnAlteredFileListIsReplaced(t *testing.T) {

@@ -88,10 +88,12 @@ func (s *snapshotter) archiveSnapshotIfDue(ctx context.Context) (hasMore bool, e
 }
 
 func (s *snapshotter) isSnapshotDue(signedVersion ledger.Version) bool {
-	isUnusable := s.lacksSignature() || s.lacksRequiredSnapshot() || s.precedesLostRecords()
+	available := s.options.Genesis.GetLastSnapshotVersion(signedVersion)
+	// A snapshot before the required version would be as unusable as the archived one.
+	isUnusable := s.lacksSignature() || s.lacksRequiredSnapshot() && available >= s.getMinSnapshotVersion() || s.precedesLostRecords()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.options.Genesis.GetLastSnapshotVersion(signedVersion) > s.snapshotVersion && (isUnusable || time.Since(s.snapshotAt) >= s.options.SnapshotInterval)
+	return available > s.snapshotVersion && (isUnusable || time.Since(s.snapshotAt) >= s.options.SnapshotInterval)
 }
 
 // needsSignatureNow reports whether the newest snapshot is unsigned, and a replay might not replace it.

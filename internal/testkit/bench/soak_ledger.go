@@ -9,10 +9,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"hubbard.example/ledgerkv/audit"
 	"hubbard.example/ledgerkv/internal/server/config"
+	"hubbard.example/ledgerkv/internal/storage/archive"
 	"hubbard.example/ledgerkv/internal/storage/objectstore"
 	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 	"hubbard.example/ledgerkv/ledger"
@@ -72,7 +74,7 @@ func (f *ledgerFollower) readArchiveStatuses(ctx context.Context) error {
 		if err != nil || status.Archive == nil {
 			continue
 		}
-		if status.Archive.AlarmCount > 0 {
+		if hasUnexpectedAlarm(status.Archive.AlarmCount, status.Archive.Alarms) {
 			return newCheckError("node %d has %d archive alarms: %q", node.ID, status.Archive.AlarmCount, status.Archive.Alarms)
 		}
 		f.archivedVersions[index] = max(f.archivedVersions[index], status.Archive.ArchivedVersion)
@@ -82,6 +84,14 @@ func (f *ledgerFollower) readArchiveStatuses(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// hasUnexpectedAlarm permits only the alarm about the setting of acceptArchiveLoss.
+func hasUnexpectedAlarm(alarmCount int, alarms []string) bool {
+	if len(alarms) > 0 && strings.HasPrefix(alarms[0], archive.ErrFutureLossAccepted.Error()) {
+		alarmCount--
+	}
+	return alarmCount > 0
 }
 
 // listArchivedChunks returns the chunks that end after version after, through version through.
