@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
+	"hubbard.example/ledgerkv/internal/storage/chunkzip"
 	"hubbard.example/ledgerkv/internal/storage/engine"
 )
 
@@ -59,7 +60,7 @@ func (e *evidence) checkFileValues(ctx context.Context, directories []string) (v
 }
 
 // visitFileContent passes each value of a table to visit, since tables may be
-// compressed, and the raw bytes of any other file.
+// compressed, and the uncompressed bytes of any other file.
 func visitFileContent(ctx context.Context, path string, visit func([]byte) error) error {
 	if err := ctx.Err(); err != nil {
 		return err
@@ -70,6 +71,16 @@ func visitFileContent(ctx context.Context, path string, visit func([]byte) error
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return err
+	}
+	if chunkzip.IsCompressed(content) {
+		var uncompressed bytes.Buffer
+		decompressor := chunkzip.NewDecompressor(&uncompressed)
+		if _, err := decompressor.Write(content); err != nil {
+			return err
+		} else if err := decompressor.Close(); err != nil {
+			return err
+		}
+		content = uncompressed.Bytes()
 	}
 	return visit(content)
 }
