@@ -40,7 +40,9 @@ type loopWait struct {
 	completion sync.WaitGroup
 }
 
-// waitForCompletion does not watch ctx, which would cost each request a timer.
+// waitForCompletion does not watch the ctx of a client, which would cost each request a timer.
+// A worker must return when its ctx ends: after the loop has stopped, the replica
+// completes its reads only once all workers have returned.
 func (w *loopWait) waitForCompletion(ctx context.Context) error {
 	w.completion.Add(1)
 	if err := w.instance.postRequest(func() error {
@@ -54,6 +56,18 @@ func (w *loopWait) waitForCompletion(ctx context.Context) error {
 		return err
 	}
 	client := admission.GetClient(ctx)
+	if client == nil && w.read != nil {
+		completed := make(chan struct{})
+		go func() {
+			w.completion.Wait()
+			close(completed)
+		}()
+		select {
+		case <-completed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
 	client.SetCanceler(w)
 	defer client.SetCanceler(nil)
 	w.completion.Wait()
