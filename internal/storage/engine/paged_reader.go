@@ -190,16 +190,17 @@ func (r *pagedReader) newCursor(ctx context.Context, keys KeyRange) *pagedCursor
 
 func (c *pagedCursor) findNextBlock() (_ location, found bool, err error) {
 	for err == nil {
-		if len(c.index.remainder) > 0 {
+		switch {
+		case len(c.index.remainder) > 0:
 			if err = c.index.advanceRow(); err == nil && bytes.Compare(c.index.Key, c.keys.Start) >= 0 {
 				block, err := decodeLocation(c.index.Value)
 				return block, err == nil, err
 			}
-		} else if len(c.topIndex) > 0 {
+		case len(c.topIndex) > 0:
 			err = c.index.loadBlock(c.ctx, c.topIndex[0].location)
 			c.indexLastKey, c.topIndex = c.topIndex[0].lastKey, c.topIndex[1:]
-		} else {
-			break
+		default:
+			return location{}, false, nil
 		}
 	}
 	return location{}, false, err
