@@ -37,6 +37,8 @@ type pebbleDatabase struct {
 func (e *Engine) openPebble(isReadOnly, mustExist bool) (_ *pebbleDatabase, err error) {
 	opened := &pebbleDatabase{engine: e}
 	options := newPebbleOptions(e.options.Deterministic || isReadOnly)
+	// The threshold must stay below the run count at which GetIngestDelay delays writes.
+	options.L0CompactionThreshold = options.L0CompactionThreshold * e.options.Shape.RunsPerTier / DefaultShape.RunsPerTier
 	options.LBaseMaxBytes = e.scaleToShape(options.LBaseMaxBytes)
 	for level, targetBytes := range options.TargetFileSizes {
 		options.TargetFileSizes[level] = e.scaleToShape(targetBytes)
