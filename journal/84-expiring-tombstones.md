@@ -43,8 +43,25 @@ With an archive one node writes those bytes, which is 31 per handoff and replica
 A merge that a restart interrupts starts again. The largest of a year has about 4 TB or more, and would take most of a day (extrapolated). Until it ends, lookups read a few more runs.
 The policy merges the shortest due range, so that such a merge does not absorb the small ones after it.
 
+## Measurement
+
+`go run ./experiments/expiry -seconds 480`, and beside it the same with `-keep-rows`: one archiving node, 500,000 live keys, 50,000 deletes and 2,000 new client IDs a second.
+The IDs are dated so that they expire after a minute. It is one run each, on an overloaded machine. Sizes are in MiB.
+
+| Deletes, millions | 3 | 6 | 9 | 12 | 15 | 18 | 21 | 24 |
+|---|---|---|---|---|---|---|---|---|
+| Store, nothing expires | 192 | 279 | 345 | 477 | 622 | 697 | 808 | 947 |
+| **Store, with expiry** | 194 | 174 | 200 | 202 | 231 | 158 | 190 | 202 |
+| Index in the archive | 31 | 78 | 125 | 172 | 282 | 266 | 313 | 360 |
+| Resident memory, with expiry | 1,113 | 1,143 | 1,015 | 1,224 | 1,349 | 907 | 1,387 | 1,174 |
+
+Memory was about the same without expiry. All 2,000 sampled histories were complete. The whole data directory rose to 2,951 MiB, fell to 1,492 after its first base, and rose again:
+the run covers only one such cycle. The effect on the commit wait is not measured.
+
 ## What failed
 
+- `chaos --archive --tls --members` left a node that never closed its replica. The node waited for its workers after the loop had ended, and the builder waited for the loop. The archiver could do the same.
+  The stopped replica now refuses requests during that wait.
 - I expected the hook in the engine to drop old rows within a few hundred flushes. With writes to only 300 keys, each tier is slower than the one above, and the bottom run took 750
   flushes of the test. Expired rows leave with the next sweep, so an idle store keeps them, but does not grow either.
 - The first lookup held its reader's worker slot while it waited for the archive. It now releases the reader, and reads the oldest record a second time.

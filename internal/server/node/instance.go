@@ -115,8 +115,32 @@ func (n *Node) runReplica(ctx context.Context) error {
 	n.setUnavailableReason("reopening its data directory")
 	n.instance.Store(nil)
 	stopWorkers()
-	workers.Wait()
+	current.replica.Stop()
+	current.waitForWorkers(&workers)
 	return errors.Join(err, current.close(err))
+}
+
+// waitForWorkers lets the stopped replica refuse requests meanwhile, since a worker's loopWait ignores its context.
+func (i *instance) waitForWorkers(workers *sync.WaitGroup) {
+	finished := make(chan struct{})
+	go func() {
+		workers.Wait()
+		close(finished)
+	}()
+	for {
+		select {
+		case <-finished:
+			return
+		case <-i.requests.Signal:
+			i.refuseRequests()
+		}
+	}
+}
+
+func (i *instance) refuseRequests() {
+	for _, request := range i.requests.Drain(nil) {
+		_ = request()
+	}
 }
 
 func (i *instance) runLoop(ctx context.Context) error {
@@ -156,15 +180,12 @@ func (i *instance) runLoop(ctx context.Context) error {
 	}
 }
 
-// close answers every client, waits for the stages and closes the files.
+// close answers every client of the stopped replica, waits for the stages and closes the files.
 func (i *instance) close(cause error) error {
-	i.replica.Stop()
 	i.lifetime.Lock()
 	i.closed = true
 	i.lifetime.Unlock()
-	for _, request := range i.requests.Drain(nil) {
-		_ = request()
-	}
+	i.refuseRequests()
 	i.replica.GetStore().AbortStalledFlushes()
 	i.runner.Stop()
 	i.scanner.Close()

@@ -15,16 +15,18 @@ type failureTracker struct {
 	firstAt, lastAt time.Time
 }
 
-// recordFailure reports whether err starts a series.
-func (x *Index) recordFailure(err error) (isFirst bool) {
+// recordFailure reports whether err is the second of its series. A single failure is usual at a start or an election.
+func (x *Index) recordFailure(err error) (isSecond bool) {
 	f, now := &x.failures, time.Now()
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if isFirst = now.Sub(f.lastAt) > alarmPolls*x.options.PollInterval; isFirst {
+	if now.Sub(f.lastAt) > alarmPolls*x.options.PollInterval {
 		f.firstAt = now
+	} else {
+		isSecond = f.lastAt.Equal(f.firstAt)
 	}
 	f.err, f.lastAt = err, now
-	return isFirst
+	return isSecond
 }
 
 // ListAlarms describes a lasting failure to extend or to rebuild the index.
