@@ -139,6 +139,26 @@ func TestLookupBeforeTheAvailableRecordsFails(t *testing.T) {
 	require.ErrorIs(t, err, cluster.ErrHistoryUnavailable)
 }
 
+// No replica can apply a horizon that does not precede its own record.
+func TestAcceptedLossBeyondTheLedgerIsIgnored(t *testing.T) {
+	random := rand.New(rand.NewPCG(7, 0))
+	c, x, _ := buildIndex(t, random)
+	x.options.AcceptedLossVersion = 1_000_000
+	startMaintainer(t, x)
+	c.waitForHorizon(t, c.commitDeletes(random, testTombstoneLimit))
+	waitUntilIdle(t, x)
+	require.NoError(t, c.checkLookups(t, x, random))
+}
+
+func TestManifestWithAnInvalidHorizonIsNeverSubmitted(t *testing.T) {
+	c := newModelCluster()
+	lastVersion := c.commitDeletes(rand.New(rand.NewPCG(8, 0)), 1)
+	require.ErrorContains(t, newTestIndex(modelReplica{modelCluster: c}).updateManifest(t.Context(), func(next *manifest) bool {
+		next.Horizon = lastVersion + 1
+		return true
+	}), "tombstone horizon is 3, expected less than 3")
+}
+
 func TestNextVoterTakesOverFromAFailingBuilder(t *testing.T) {
 	c, random, location := newModelCluster(), rand.New(rand.NewPCG(6, 0)), openLocation(t, t.TempDir())
 	failing := newTestIndex(modelReplica{modelCluster: c, locationErr: errors.New("outage")}, location)

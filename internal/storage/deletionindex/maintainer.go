@@ -123,9 +123,17 @@ func (m *maintainer) startDueWork(ctx context.Context) error {
 	return m.advanceHorizon(ctx, &current.manifest)
 }
 
+// getLostVersion ignores an AcceptedLossVersion beyond the ledger, for which the archive raises an alarm.
+func (m *maintainer) getLostVersion() ledger.Version {
+	if lost := m.options.AcceptedLossVersion; lost <= m.options.Replica.GetPosition().LastID.Version {
+		return lost
+	}
+	return 0
+}
+
 // needsRestart reports whether the available records are not those from which current was built.
 func (m *maintainer) needsRestart(current *manifest) bool {
-	return current.HistoryStart != m.options.HistoryStart || current.FirstVersion <= m.options.AcceptedLossVersion
+	return current.HistoryStart != m.options.HistoryStart || current.FirstVersion <= m.getLostVersion()
 }
 
 // advanceTarget sets a new target after TombstoneLimit deletes. Each further voter
@@ -163,7 +171,7 @@ func (m *maintainer) advanceTarget(ctx context.Context, rank int) error {
 			return false
 		}
 		if m.needsRestart(next) {
-			next.HistoryStart, next.FirstVersion, next.Runs = m.options.HistoryStart, max(m.options.HistoryStart, m.options.AcceptedLossVersion+1), nil
+			next.HistoryStart, next.FirstVersion, next.Runs = m.options.HistoryStart, max(m.options.HistoryStart, m.getLostVersion()+1), nil
 		}
 		position := m.options.Replica.GetPosition()
 		next.TargetVersion, next.TargetDeleteCount, m.ownTarget = position.LastID.Version, position.Expiry.DeleteCount, position.LastID.Version
@@ -222,6 +230,10 @@ func (x *Index) updateManifest(ctx context.Context, update func(next *manifest) 
 			return nil
 		}
 		value, err := json.Marshal(next)
+		if err == nil {
+			// A committed record that fails this check would stop every replica, also after a restart.
+			_, err = ledger.DecodeTombstoneHorizon(value, x.options.Replica.GetPosition().LastID.Version+1)
+		}
 		if err != nil {
 			return err
 		}
