@@ -4,14 +4,12 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"hash/crc32"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/sstable"
-	"github.com/cockroachdb/pebble/v2/sstable/block"
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/client"
@@ -20,7 +18,14 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-const forgedKey, forgedKeyValue = "container", "held by A"
+const forgedKey = "container"
+
+// forgedKeyValue is larger than a page, and does not compress.
+var forgedKeyValue = func() string {
+	value := make([]byte, 20<<10)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(value)
+	return string(value)
+}()
 
 func putForgeableKey(ctx context.Context, t *testing.T, writer *client.Client) ledger.TransactionID {
 	t.Helper()
@@ -37,19 +42,17 @@ func forgeTerm(t *testing.T, table []byte, id ledger.TransactionID) bool {
 	if offset < 0 {
 		return false
 	}
-	options := &pebble.Options{FS: vfs.NewMem()}
-	options.EnsureDefaults()
-	reader, err := sstable.NewMemReader(table, options.MakeReaderOptions())
-	require.NoError(t, err)
-	layout, err := reader.Layout()
-	require.NoError(t, err)
-	require.NoError(t, reader.Close())
-	table[offset]++
-	checksummer := block.Checksummer{Type: block.ChecksumTypeCRC32c}
-	for _, data := range layout.Data {
-		end := data.Offset + data.Length
-		binary.LittleEndian.PutUint32(table[end+1:], checksummer.Checksum(table[data.Offset:end], table[end]))
+	// The row exceeds a page, so it ends its block, which an encoding byte and a CRC-32C follow.
+	checksumOffset := offset + len(transaction.AppendID(nil, id)) + len(forgedKeyValue) + 1
+	computeChecksum := func(start int) uint32 {
+		return crc32.Checksum(table[start:checksumOffset], crc32.MakeTable(crc32.Castagnoli))
 	}
+	start := offset
+	for ; computeChecksum(start) != binary.LittleEndian.Uint32(table[checksumOffset:]); start-- {
+		require.Positive(t, start, "no block ends with the row")
+	}
+	table[offset]++
+	binary.LittleEndian.PutUint32(table[checksumOffset:], computeChecksum(start))
 	return true
 }
 

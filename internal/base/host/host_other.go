@@ -34,3 +34,6 @@ func HoldUntilExit(net.Conn) error {
 
 // EvictPages has an effect on Linux only.
 func EvictPages(uintptr, int64, int64) {}
+
+// DisableReadahead has an effect on Linux only.
+func DisableReadahead(uintptr) {}

@@ -6,3 +6,8 @@ import "golang.org/x/sys/unix"
 func EvictPages(descriptor uintptr, offset, lengthBytes int64) {
 	_ = unix.Fadvise(int(descriptor), offset, lengthBytes, unix.FADV_DONTNEED) // It is only advice.
 }
+
+// DisableReadahead makes each read of a file as large on the disk as it is in the call, so that a paced reader causes no burst.
+func DisableReadahead(descriptor uintptr) {
+	_ = unix.Fadvise(int(descriptor), 0, 0, unix.FADV_RANDOM) // It is only advice.
+}

@@ -3,11 +3,13 @@ package node
 import (
 	"context"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
+	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/storage/archive"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
@@ -46,11 +48,13 @@ func newArchiveService(stopping context.Context, n *Node) (*archiveService, erro
 	}, []string{"kind"})}
 	counting := newCountingBucket(bucket)
 	bucket, s.bucket, s.traffic = counting, counting, counting.fileCounters
-	limiters := map[archive.Transfer]*rate.Limiter{
+	scrubLimiter := newLimiter(n.config.ScrubBytesPerSecond)
+	limiters := map[archive.Transfer]byteLimiter{
 		archive.TransferChunk:     newLimiter(settings.TransferBytesPerSecond),
 		archive.TransferIncrement: newLimiter(settings.TransferBytesPerSecond),
-		archive.TransferSnapshot:  newLimiter(settings.TransferBytesPerSecond / 2),
-		archive.TransferScrub:     newLimiter(n.config.ScrubBytesPerSecond),
+		archive.TransferSnapshot:  n.governor.NewLimiter(settings.TransferBytesPerSecond/2, n.getStorePassRate),
+		archive.TransferPrune:     n.governor.NewLimiter(settings.TransferBytesPerSecond, n.getPruneRate),
+		archive.TransferScrub:     scrubLimiter,
 	}
 	s.archiver = archive.NewArchiver(archive.Options{
 		Bucket:              bucket,
@@ -67,7 +71,7 @@ func newArchiveService(stopping context.Context, n *Node) (*archiveService, erro
 		AcceptedLossVersion: settings.AcceptedLossVersion,
 		SetScrubRate: func(bytesPerSecond float64) {
 			bytesPerSecond = min(bytesPerSecond, float64(settings.TransferBytesPerSecond))
-			limiters[archive.TransferScrub].SetLimit(rate.Limit(max(bytesPerSecond, float64(n.config.ScrubBytesPerSecond))))
+			scrubLimiter.SetLimit(rate.Limit(max(bytesPerSecond, float64(n.config.ScrubBytesPerSecond))))
 		},
 		NewThrottle: func(ctx context.Context, transfer archive.Transfer) archive.Throttle {
 			return newThrottle(ctx, limiters[transfer], s.transferredBytes.WithLabelValues(string(transfer)))
@@ -75,6 +79,14 @@ func newArchiveService(stopping context.Context, n *Node) (*archiveService, erro
 		Logger: n.logger,
 	})
 	return s, nil
+}
+
+// getPruneRate is a pacing.NeedFunc. Free space matters more than commit waits.
+func (n *Node) getPruneRate(growthBytesPerSecond float64) float64 {
+	if n.isDiskLow() {
+		return math.Inf(1)
+	}
+	return pacing.FollowLedger(growthBytesPerSecond)
 }
 
 func (s *archiveService) describeReplica(current *instance) archive.Replica {

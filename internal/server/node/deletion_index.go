@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"hubbard.example/ledgerkv/internal/base/durable"
+	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/server/admission"
 	"hubbard.example/ledgerkv/internal/server/history"
@@ -19,7 +20,8 @@ import (
 )
 
 const (
-	indexPollInterval = 500 * time.Millisecond
+	maxIndexBytesPerSecond = 64 << 20
+	indexPollInterval      = 500 * time.Millisecond
 	// indexRequestTimeout bounds each wait of the deletion index for the cluster.
 	indexRequestTimeout = 5 * time.Second
 )
@@ -32,7 +34,7 @@ func (n *Node) newDeletionIndex(current *instance) (*deletionindex.Index, error)
 	genesis := n.config.Genesis
 	options := deletionindex.Options{
 		Replica: indexedReplica{n, current}, HistoryStart: genesis.GetFirstAvailableVersion(), TombstoneLimit: n.config.TombstoneLimit,
-		PollInterval: indexPollInterval, Logger: n.logger,
+		PollInterval: indexPollInterval, Logger: n.logger, WaitForBytes: n.governor.NewLimiter(maxIndexBytesPerSecond, pacing.FollowLedger).WaitN,
 	}
 	if n.archive != nil {
 		options.IsShared, options.AcceptedLossVersion = true, n.config.Archive.AcceptedLossVersion

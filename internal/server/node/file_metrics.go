@@ -5,6 +5,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
+	dto "github.com/prometheus/client_model/go"
 
 	"hubbard.example/ledgerkv/internal/base/host"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
@@ -20,6 +21,12 @@ type countingFileSystem struct {
 
 type fileCounters struct {
 	readBytes, writtenBytes prometheus.Counter
+}
+
+func (c fileCounters) getWrittenBytes() float64 {
+	var sample dto.Metric
+	_ = c.writtenBytes.Write(&sample) // It cannot fail for a counter.
+	return sample.GetCounter().GetValue()
 }
 
 func newCountingFileSystem(base vfs.FS, dataDirectory string) *countingFileSystem {

@@ -88,7 +88,7 @@ func (n *Node) runReplica(ctx context.Context) error {
 	}
 	current.runner = stage.StartRunner(current.events.Post)
 	options := n.getReplicaOptions()
-	options.Scheduler, options.Timer = current.runner, n.commitMetrics.recordStep
+	options.Scheduler, options.Timer = current.runner, n.recordStep
 	current.replica, err = replica.Open(options, time.Now())
 	if err != nil {
 		current.runner.Stop()

@@ -19,12 +19,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"hubbard.example/ledgerkv/internal/base/host"
+	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/internal/base/trash"
 	"hubbard.example/ledgerkv/internal/network/transport"
 	"hubbard.example/ledgerkv/internal/server/admission"
 	"hubbard.example/ledgerkv/internal/server/config"
 	"hubbard.example/ledgerkv/internal/server/httpapi"
 	"hubbard.example/ledgerkv/internal/server/service"
+	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -57,6 +59,8 @@ type Node struct {
 	fileSystem    vfs.FS
 	fileMetrics   []prometheus.Collector
 	commitMetrics *commitMetrics
+	governor      *pacing.Governor
+	storeBytes    atomic.Uint64
 	directory     *dataDirectory
 	transport     *transport.Transport
 	repairs       *repairState
@@ -80,6 +84,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	fileSystem := newCountingFileSystem(host.NewFileSystem(), options.DataDirectory)
 	n := &Node{options: options, config: options.Config, logger: options.Logger, fileSystem: fileSystem, repairs: newRepairState()}
 	n.fileMetrics, n.commitMetrics = fileSystem.collectors, newCommitMetrics()
+	n.governor = pacing.NewGovernor(fileSystem.counters[n.getDataPath(datadir.LedgerDirectoryName)].getWrittenBytes)
 	if n.admission, err = n.newAdmissionController(); err != nil {
 		return err
 	}

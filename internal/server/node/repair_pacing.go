@@ -7,6 +7,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
+	"hubbard.example/ledgerkv/internal/base/pacing"
+	"hubbard.example/ledgerkv/internal/base/stage"
 	"hubbard.example/ledgerkv/internal/base/timing"
 )
 
@@ -16,8 +18,6 @@ const (
 	backoffResetInterval = time.Minute
 	// throttleUnitBytes accumulate before a throttle consults its limiter.
 	throttleUnitBytes = 64 << 10
-	// throttleBurstBytes lets a transfer recover the time that a timer overslept.
-	throttleBurstBytes = 1 << 20
 )
 
 // maxStoreScrubDuration bounds a pass over the store that has the scrub's rate to
@@ -35,7 +35,8 @@ func getScrubRate(configuredBytesPerSecond int64, storeBytes uint64, ledgerBytes
 func (m *maintainer) adjustScrubRate(ctx context.Context) {
 	for isRunning := true; isRunning; isRunning = timing.SleepContext(ctx, time.Minute) {
 		ledgerBytes := int64(m.current.replica.GetChunks().CountSealedChunks()) * m.config.Genesis.ChunkSizeBytes
-		m.scrubLimiter.SetLimit(getScrubRate(m.config.ScrubBytesPerSecond, m.current.replica.GetStore().GetMetrics().DiskBytes, ledgerBytes))
+		m.storeBytes.Store(m.current.replica.GetStore().GetMetrics().DiskBytes)
+		m.scrubLimiter.SetLimit(getScrubRate(m.config.ScrubBytesPerSecond, m.storeBytes.Load(), ledgerBytes))
 	}
 }
 
@@ -56,18 +57,34 @@ func (b *backoff) getNextDelay(maxDelay time.Duration) time.Duration {
 	return b.delay
 }
 
+// byteLimiter is a rate.Limiter or a pacing.Limiter.
+type byteLimiter interface {
+	WaitN(ctx context.Context, bytes int) error
+}
+
+// getStorePassRate is the pacing.NeedFunc of a task that reads one view of the store, and retains its files meanwhile.
+func (n *Node) getStorePassRate(float64) float64 {
+	return float64(n.storeBytes.Load()) / maxStoreScrubDuration.Seconds()
+}
+
+func (n *Node) recordStep(step stage.Step, duration time.Duration) {
+	if n.commitMetrics.recordStep(step, duration); step == stage.StepWALSync {
+		n.governor.RecordSync(duration)
+	}
+}
+
 func newLimiter(bytesPerSecond int64) *rate.Limiter {
-	return rate.NewLimiter(rate.Limit(bytesPerSecond), throttleBurstBytes)
+	return rate.NewLimiter(rate.Limit(bytesPerSecond), pacing.BurstBytes)
 }
 
 // newThrottle returns a function, for one goroutine, that counts bytes and
 // blocks to keep them within limiter. It fails when ctx ends.
-func newThrottle(ctx context.Context, limiter *rate.Limiter, counter prometheus.Counter) func(bytes int) error {
+func newThrottle(ctx context.Context, limiter byteLimiter, counter prometheus.Counter) func(bytes int) error {
 	pendingBytes := 0
 	return func(bytes int) error {
 		counter.Add(float64(bytes))
 		for pendingBytes += bytes; pendingBytes >= throttleUnitBytes; {
-			stepBytes := min(pendingBytes, throttleBurstBytes)
+			stepBytes := min(pendingBytes, pacing.BurstBytes)
 			if err := limiter.WaitN(ctx, stepBytes); err != nil {
 				return err
 			}

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
+	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/internal/replication/consensus"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/storage/store"
@@ -69,7 +70,7 @@ func TestThrottleKeepsItsRateInVirtualTime(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		throttle := newThrottle(ctx, newLimiter(1<<20), prometheus.NewCounter(prometheus.CounterOpts{Name: "bytes"}))
 		startedAt := time.Now()
-		require.NoError(t, throttle(throttleBurstBytes+4<<20))
+		require.NoError(t, throttle(pacing.BurstBytes+4<<20))
 		for range 512 {
 			require.NoError(t, throttle(4<<10))
 		}

@@ -8,8 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"hubbard.example/ledgerkv/internal/base/timing"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/replication/cosign"
@@ -82,8 +80,10 @@ func (m *maintainer) startStateHashes() (stop func()) {
 	if m.repairs.checkStore() != nil {
 		return func() {}
 	}
-	limiters := map[cosign.Priority]*rate.Limiter{
-		cosign.PriorityScrub: m.scrubLimiter, cosign.PriorityExport: newLimiter(exportHashBytesPerSecond), cosign.PriorityRebuild: newLimiter(rebuildHashBytesPerSecond),
+	limiters := map[cosign.Priority]byteLimiter{
+		cosign.PriorityScrub:   m.scrubLimiter,
+		cosign.PriorityExport:  m.governor.NewLimiter(exportHashBytesPerSecond, m.getStorePassRate),
+		cosign.PriorityRebuild: newLimiter(rebuildHashBytesPerSecond),
 	}
 	m.hashService = cosign.NewService(cosign.Options{
 		Store:  m.current.replica.GetStore(),

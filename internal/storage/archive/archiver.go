@@ -69,6 +69,7 @@ const (
 	TransferChunk     Transfer = "chunk"
 	TransferIncrement Transfer = "increment"
 	TransferSnapshot  Transfer = "snapshot"
+	TransferPrune     Transfer = "prune"
 	TransferScrub     Transfer = "scrub"
 )
 

@@ -15,21 +15,19 @@ const (
 	// One step prunes at most this much, so that its verification is recent and its deletions are few.
 	maxPruneBytes      = 32 << 20
 	maxPruneChunkCount = 256
-	// pruneBacklogPolls is the time over which the reads are spread. A new snapshot base makes many chunks prunable at once.
-	pruneBacklogPolls = 30
 )
 
 // pruner deletes the local chunks that are archived and past the retention.
 type pruner struct {
 	*session
-	pacer                  *pacer
+	throttle               Throttle
 	getLastPrunableVersion func() ledger.Version
 	// detachedDueAt is when the detached chunks are examined next.
 	detachedDueAt time.Time
 }
 
 func newPruner(ctx context.Context, s *session, getLastPrunableVersion func() ledger.Version) *pruner {
-	return &pruner{session: s, pacer: s.newPacer(ctx, TransferChunk, s.needsSpace), getLastPrunableVersion: getLastPrunableVersion}
+	return &pruner{session: s, throttle: s.options.NewThrottle(ctx, TransferPrune), getLastPrunableVersion: getLastPrunableVersion}
 }
 
 func (p *pruner) pruneChunks(ctx context.Context) (hasMore bool, err error) {
@@ -54,8 +52,6 @@ func (p *pruner) pruneChunks(ctx context.Context) (hasMore bool, err error) {
 		if name.LastVersion > lastPrunable || prunedBytes >= maxPruneBytes {
 			break
 		}
-		excessBytes := float64(p.Chunks.CountSealedChunks()-retainedCount) * float64(p.options.Genesis.ChunkSizeBytes)
-		p.pacer.setBacklog(min(excessBytes, p.estimateBacklogBytes(name, lastPrunable)), p.getDelay(pruneBacklogPolls))
 		var own *ledger.ChunkAttestation
 		if own, err = p.verifyArchivedCopy(ctx, name); err != nil {
 			// The uploader's recheck restores a lost object, and clears the alarm.
@@ -87,7 +83,7 @@ func (p *pruner) verifyArchivedCopy(ctx context.Context, name ledger.ChunkName) 
 		// name is a run of missing files.
 		return nil, errors.Join(fmt.Errorf("this node attested chunk %s, and lists %s", own.Name, name), p.Chunks.VerifyChunk(name.FirstVersion, nil))
 	}
-	return own, p.archive.verifyChunk(ctx, own, p.pacer.throttleBytes)
+	return own, p.archive.verifyChunk(ctx, own, p.throttle)
 }
 
 // removeDetachedChunks deletes each detached file that is a prefix of its archived chunk.
@@ -125,13 +121,13 @@ func (p *pruner) compareDetachedChunk(reader *Reader, name ledger.ChunkName) err
 		return err
 	}
 	local, archived := objectstore.NewDigestWriter(), objectstore.NewDigestWriter()
-	sizeBytes, err := io.Copy(io.MultiWriter(local, p.pacer.limit), file)
+	sizeBytes, err := io.Copy(io.MultiWriter(local, p.throttle), file)
 	if err := errors.Join(err, file.Close()); err != nil {
 		return err
 	}
 	archivedName, content, err := reader.OpenChunk(name.FirstVersion)
 	if err == nil {
-		_, err = io.Copy(io.MultiWriter(archived, p.pacer.limit), io.LimitReader(content, sizeBytes))
+		_, err = io.Copy(io.MultiWriter(archived, p.throttle), io.LimitReader(content, sizeBytes))
 	}
 	if err == nil && local.GetDigest() != archived.GetDigest() {
 		err = fmt.Errorf("%w, or the file %s is: it is no prefix of the archived chunk %s", ErrDamaged, p.Chunks.GetDetachedPath(name), archivedName)

@@ -82,7 +82,8 @@ func (s *Store) newView(name ledger.ChunkName) *chunkView {
 }
 
 func (s *Store) openChunk(name ledger.ChunkName) (vfs.File, error) {
-	file, err := s.fs.Open(s.getChunkPath(name))
+	// Readers have their own buffers. The kernel's readahead, of up to several MiB, would delay WAL syncs.
+	file, err := s.fs.Open(s.getChunkPath(name), vfs.RandomReadsOption)
 	if err != nil {
 		return nil, wrapChunkError(name, 0, err)
 	}

@@ -40,7 +40,7 @@ func (x *Index) scanLedger(ctx context.Context, versions versionRange) (run, err
 			return errScanFull
 		}
 		if readBytes-pacedBytes >= scanUnitBytes {
-			err, pacedBytes = x.scanLimiter.WaitN(ctx, readBytes-pacedBytes), readBytes
+			err, pacedBytes = x.options.WaitForBytes(ctx, readBytes-pacedBytes), readBytes
 		}
 		return err
 	})

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/time/rate"
 
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/storage/objectstore"
@@ -114,11 +113,10 @@ func openLocation(t testing.TB, directory string) Location {
 }
 
 func newTestIndex(replica Replica, locations ...Location) *Index {
-	x := New(Options{
-		Replica: replica, Locations: locations, HistoryStart: 1, TombstoneLimit: testTombstoneLimit, PollInterval: time.Millisecond, Logger: slog.New(slog.DiscardHandler),
+	return New(Options{
+		WaitForBytes: func(ctx context.Context, _ int) error { return ctx.Err() },
+		Replica:      replica, Locations: locations, HistoryStart: 1, TombstoneLimit: testTombstoneLimit, PollInterval: time.Millisecond, Logger: slog.New(slog.DiscardHandler),
 	})
-	x.mergeLimiter.SetLimit(rate.Inf)
-	return x
 }
 
 func startMaintainer(t *testing.T, x *Index) (stop func()) {

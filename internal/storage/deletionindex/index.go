@@ -22,7 +22,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
 
 	"hubbard.example/ledgerkv/internal/base/lru"
 	"hubbard.example/ledgerkv/internal/model/cluster"
@@ -39,9 +38,6 @@ const (
 	cacheBytes            = 8 << 20
 	cachedChildBytes      = 64
 	cacheOverheadChildren = 4
-	// readBytesPerSecond paces the scans of the ledger and, separately, the merges.
-	readBytesPerSecond = 64 << 20
-	readBurstBytes     = 8 << 20
 )
 
 // Replica is what an Index needs of an open replica.
@@ -76,16 +72,17 @@ type Options struct {
 	AcceptedLossVersion ledger.Version
 	// TombstoneLimit is the number of deletes after which the index is extended.
 	TombstoneLimit uint64
-	PollInterval   time.Duration
-	Logger         *slog.Logger
+	// WaitForBytes paces the scans of the ledger and the merges.
+	WaitForBytes func(ctx context.Context, bytes int) error
+	PollInterval time.Duration
+	Logger       *slog.Logger
 }
 
 // Index is the deletion index of one open replica. It is safe for concurrent use.
 type Index struct {
-	options                   Options
-	innerBlocks               *lru.Cache[blockHash, innerBlock]
-	lookupSlots, scanSlot     *semaphore.Weighted
-	scanLimiter, mergeLimiter *rate.Limiter
+	options               Options
+	innerBlocks           *lru.Cache[blockHash, innerBlock]
+	lookupSlots, scanSlot *semaphore.Weighted
 
 	committed atomic.Pointer[committedManifest]
 	// storedRuns holds the runs of current and earlier manifests that the first location had at its last listing.
@@ -106,7 +103,6 @@ func New(options Options) *Index {
 	x := &Index{
 		options: options, innerBlocks: lru.New[blockHash, innerBlock](cacheBytes),
 		lookupSlots: semaphore.NewWeighted(maxConcurrentLookups), scanSlot: semaphore.NewWeighted(1),
-		scanLimiter: rate.NewLimiter(readBytesPerSecond, readBurstBytes), mergeLimiter: rate.NewLimiter(readBytesPerSecond, readBurstBytes),
 	}
 	x.committed.Store(&committedManifest{})
 	x.storedRuns.Store(&[]run{})

@@ -145,6 +145,7 @@ func (b *directoryBucket) ReadObject(_ context.Context, name string, offset, len
 		if err != nil {
 			return translateNotExist(err)
 		}
+		host.DisableReadahead(file.Fd())
 		buffer := copyBuffers.Get().(*[copyBufferBytes]byte)
 		defer copyBuffers.Put(buffer)
 		// A section of negative length extends to the end.

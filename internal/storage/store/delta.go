@@ -6,8 +6,11 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/storage/engine"
+	"hubbard.example/ledgerkv/ledger"
 )
 
 // encodeGroupSize is the number of values that are encoded before they are added.
@@ -45,9 +48,17 @@ func (w *deltaWriter) addLiveRows(writes []keyWrite) {
 	}
 }
 
-// writeDeltaFile writes and syncs the sstable of flush.
+// createTable selects the format by whether Pebble, and so release 0.1.0, must read the table.
+func createTable(fs vfs.FS, path string, isForPebble bool) (engine.TableWriter, error) {
+	if isForPebble {
+		return engine.CreateSSTable(fs, path)
+	}
+	return engine.CreateTable(fs, path)
+}
+
+// writeDeltaFile writes and syncs the table of flush.
 func writeDeltaFile(options Options, path string, flush *Flush) error {
-	table, err := engine.CreateSSTable(options.FS, path)
+	table, err := createTable(options.FS, path, flush.metadata.ClusterVersion < ledger.ClusterVersion2)
 	if err != nil {
 		return err
 	}

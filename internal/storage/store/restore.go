@@ -107,11 +107,7 @@ func (t *tableSeries) addRow(space keyspace, key, value []byte) error {
 	options := &t.store.options
 	if t.table == nil {
 		path := t.store.snapshots.GetPath(fmt.Sprintf("%s-%d%s", t.name, len(t.paths), snapshot.TemporarySuffix))
-		create := engine.CreateTable
-		if options.getEngineOptions().CreatesPebble {
-			create = engine.CreateSSTable
-		}
-		table, err := create(options.FS, path)
+		table, err := createTable(options.FS, path, options.getEngineOptions().CreatesPebble)
 		if err != nil {
 			return err
 		}
