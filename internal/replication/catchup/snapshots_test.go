@@ -128,7 +128,7 @@ func TestParallelRunCopiesAndVerifiesABase(t *testing.T) {
 func TestSpareDeltasReplaceTheCopyOfABase(t *testing.T) {
 	h := generateSmallHistory(t, 11, baseFlushCount+snapshot.BaseIntervalFlushes)
 	source := h.newNode(t, 0)
-	source.options.SpareDeltaBytes = 64 << 10
+	source.options.SpareDeltaBytes = 24 << 10
 	peer := source.openSource()
 	source.applyThrough(len(h.batches))
 	spareDeltas := source.listFiles("snapshots", ".delta")

@@ -30,6 +30,8 @@ type RecordReader struct {
 	// window holds the bytes of the chunk from windowOffset.
 	window       []byte
 	windowOffset int64
+	// readaheadEnd is the offset after the last byte that the current call needs.
+	readaheadEnd int64
 	block        authenticBlock
 }
 
@@ -107,6 +109,10 @@ func (r *RecordReader) visitBlock(first, last ledger.Version, visit func(frame [
 			return err
 		}
 	}
+	r.readaheadEnd = block.offset
+	for _, known := range block.leaves[:last-block.first+1] {
+		r.readaheadEnd += int64(known.frameBytes)
+	}
 	for version, offset := block.first, block.offset; version <= last; version++ {
 		expected := &block.leaves[version-block.first]
 		if version >= first {
@@ -146,7 +152,7 @@ func (r *RecordReader) authenticateBlock(first ledger.Version, mayUseCache bool)
 		block.endOffset = int64(next.Offset)
 	}
 	// The first read then fills the window with the whole block, and no later one replaces it.
-	r.window, block.isInWindow = nil, block.endOffset-block.offset <= windowBytes
+	r.window, r.readaheadEnd, block.isInWindow = nil, block.endOffset, block.endOffset-block.offset <= windowBytes
 	var known blockLeaves
 	if block.hasCachedLeaves = mayUseCache && !block.isInWindow; block.hasCachedLeaves {
 		known, block.hasCachedLeaves = r.store.readCachedLeaves(first)
@@ -219,7 +225,7 @@ func (r *RecordReader) readAuthenticFrame(version ledger.Version, offset int64, 
 	return frame, err
 }
 
-// readWindow returns sizeBytes from offset. It reads ahead, but not past the end of r.block.
+// readWindow returns sizeBytes from offset. It reads ahead, but not past r.readaheadEnd or the end of r.block.
 func (r *RecordReader) readWindow(offset int64, sizeBytes int) ([]byte, error) {
 	endOffset := r.block.endOffset
 	if offset+int64(sizeBytes) > endOffset {
@@ -231,7 +237,7 @@ func (r *RecordReader) readWindow(offset int64, sizeBytes int) ([]byte, error) {
 	if r.buffer == nil {
 		r.buffer = windowPool.Get().(*[windowBytes]byte)
 	}
-	window := r.buffer[:min(windowBytes, endOffset-offset)]
+	window := r.buffer[:min(windowBytes, min(endOffset, r.readaheadEnd)-offset)]
 	if sizeBytes > len(window) {
 		window = make([]byte, sizeBytes)
 	}
