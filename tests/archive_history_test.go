@@ -9,17 +9,30 @@ import (
 
 	"hubbard.example/ledgerkv/internal/server/config"
 	"hubbard.example/ledgerkv/internal/testkit/localcluster"
+	"hubbard.example/ledgerkv/ledger"
 )
 
+// getLastArchivableVersion excludes a final snapshot record, because an increment ends with a checkpoint record.
+func getLastArchivableVersion(t *testing.T, c *localcluster.Cluster, committed ledger.Version) ledger.Version {
+	t.Helper()
+	genesis, err := config.LoadGenesis(c.GetConfigDirectory())
+	require.NoError(t, err)
+	if genesis.IsSnapshotVersion(committed) {
+		return committed - 1
+	}
+	return committed
+}
+
 // putArchivedValue returns once the archive has the write and its checkpoint.
-func putArchivedValue(ctx context.Context, t *testing.T, node *localcluster.Node, key string) {
+func putArchivedValue(ctx context.Context, t *testing.T, c *localcluster.Cluster, node *localcluster.Node, key string) {
 	t.Helper()
 	signedVersion := getStatus(ctx, t, node).CheckpointVersion
 	putValue(ctx, t, node, key)
 	waitUntil(ctx, t, "the write is archived", func() bool {
 		status := getStatus(ctx, t, node)
 		require.Empty(t, status.Archive.Alarms)
-		return status.CheckpointVersion > signedVersion && status.Archive.RestorableVersion == status.Committed.Version && status.Archive.LagSeconds == 0
+		return status.CheckpointVersion > signedVersion && status.Archive.LagSeconds == 0 && status.Archive.RestorableVersion <= status.Committed.Version &&
+			status.Archive.RestorableVersion >= getLastArchivableVersion(t, c, status.Committed.Version)
 	})
 }
 
@@ -30,7 +43,7 @@ func TestForkAfterAForcedRejoinLeavesTheArchiveUnchanged(t *testing.T) {
 	outdated := local.Nodes[2]
 	putValue(ctx, t, outdated, "shared")
 	require.NoError(t, outdated.Terminate(ctx))
-	putArchivedValue(ctx, t, local.Nodes[0], "archived")
+	putArchivedValue(ctx, t, local, local.Nodes[0], "archived")
 	forEachNode(t, local.Nodes[:2], (*localcluster.Node).Kill)
 	objects := readTree(t, archive.Location)
 
@@ -51,7 +64,7 @@ func TestForkAfterAForcedRejoinLeavesTheArchiveUnchanged(t *testing.T) {
 	child := startCluster(ctx, t, localcluster.Options{
 		NodeCount: 1, Archive: childArchive, CreateCommand: []string{"restore", archive.Location, "--trust", local.TrustPath},
 	})
-	putArchivedValue(ctx, t, child.Nodes[0], "restored")
+	putArchivedValue(ctx, t, child, child.Nodes[0], "restored")
 	grandchild, _ := startChildCluster(ctx, t, child, 1, "restore", childArchive.Location)
 	for _, key := range []string{"shared", "archived", "restored"} {
 		requireValue(ctx, t, grandchild.Nodes, key)

@@ -97,10 +97,7 @@ func (c *storageCluster) auditWithArchive(location string) {
 	require.NoError(t, err)
 	waitUntil(c.ctx, t, "the last transaction and its checkpoint are archived", func() bool {
 		status := getStatus(c.ctx, t, c.Nodes[0])
-		last := status.Committed.Version
-		if last%storageSnapshotInterval == 0 {
-			last-- // An increment ends with a checkpoint record, so a snapshot record after that is not archived.
-		}
+		last := getLastArchivableVersion(t, c.Cluster, status.Committed.Version)
 		return status.Archive.RestorableVersion >= last && status.Archive.LagSeconds == 0
 	})
 	require.NoError(t, c.Stop(c.ctx))

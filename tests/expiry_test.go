@@ -127,7 +127,7 @@ func TestPrunedNodesReadExpiredDeletesFromTheArchive(t *testing.T) {
 	require.NoError(t, os.Remove(parts[1]))
 	model.requireHistories(ctx, t, c)
 
-	putArchivedValue(ctx, t, c.Nodes[1], "last")
+	putArchivedValue(ctx, t, c, c.Nodes[1], "last")
 	require.NoError(t, c.Stop(ctx))
 	options.NodeCount, options.CreateCommand = 1, []string{"restore", options.Archive.Location, "--trust", c.TrustPath}
 	child := startCluster(ctx, t, options)
