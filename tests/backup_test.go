@@ -344,7 +344,7 @@ func TestRestoreAuthenticatesItsSource(t *testing.T) {
 	require.Contains(t, runFailingCommand(ctx, t, 1, restore("--to", "99999999")...), "the source ends at version "+last)
 	require.Contains(t, runFailingCommand(ctx, t, 2, append(restore(), "--output-dir", location)...), "is never overwritten")
 
-	// A snapshot that the ledger does not vouch for is replaced by a replay.
+	// A snapshot that the ledger does not authenticate is replaced by a replay.
 	files := readTree(t, location)
 	paths := slices.Sorted(maps.Keys(files))
 	findPath := func(part string) string {

@@ -34,7 +34,7 @@ func checkFleetBench(t *testing.T, flags ...string) {
 	output := runCommand(newContext(t), t, append(arguments, flags...)...)
 	var result fleetbench.Result
 	require.NoError(t, json.Unmarshal([]byte(output), &result))
-	require.Positive(t, result.Load.Calm.SuccessCount)
+	require.Positive(t, result.Load.FaultFree.SuccessCount)
 	require.Positive(t, result.Load.Faulted.SuccessCount)
 	require.Positive(t, result.Load.FaultCount)
 	require.Equal(t, map[fleet.Health]int{fleet.HealthOK: 1, fleet.HealthDegraded: 2}, result.StatusWithHungNodes.HealthCounts)

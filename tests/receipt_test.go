@@ -113,7 +113,7 @@ func TestReceiptAndCheckpointCommands(t *testing.T) {
 	require.Contains(t, checkKept(0), `"ok":true`)
 	runCommand(ctx, t, "audit", "verify", node.GetLedgerDirectory(), trust, "--checkpoint", keptPath)
 
-	// The operator returns the ledger to an earlier state, removes the witness file that would reveal it, and then continues it differently.
+	// The operator returns the ledger to an earlier state, removes the sync marker that would reveal it, and then continues it differently.
 	restartNode(func() error { return errors.Join(node.RestoreDisk(), node.ClearRuntimeDirectory()) })
 	require.Contains(t, checkKept(1), "truncated")
 	commitSigned(20, "held by C")

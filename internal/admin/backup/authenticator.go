@@ -20,7 +20,7 @@ import (
 // unsignedBufferBytes of frames wait for a checkpoint. Only the restored records of release 0.1.0 exceed it.
 const unsignedBufferBytes = 128 << 20
 
-// errNotAuthentic reports records that the keys of trust.json do not vouch for.
+// errNotAuthentic reports records that the keys of trust.json do not authenticate.
 var errNotAuthentic = errors.New("records are not authentic")
 
 // authenticator passes consecutive frames to visit once a checkpoint covers

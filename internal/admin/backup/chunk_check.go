@@ -22,19 +22,19 @@ type chunkCheck struct {
 	next      ledger.Version
 	// getNextHeader returns the header at version next. It is nil before a gap.
 	getNextHeader func() (ledger.ChunkHeader, error)
-	// floor is the header from which the destination must have every record.
-	floor ledger.ChunkHeader
+	// firstRequired is the header from which the destination must have every record.
+	firstRequired ledger.ChunkHeader
 }
 
 // copyLedger extends the destination to the end of the plan.
 func (c *copier) copyLedger(ctx context.Context) (*chunkCheck, error) {
-	check := &chunkCheck{copier: c, unchecked: c.listing.chunks, next: c.plan.LastVersion + 1, floor: c.plan.Genesis.GetFirstChunkHeader()}
+	check := &chunkCheck{copier: c, unchecked: c.listing.chunks, next: c.plan.LastVersion + 1, firstRequired: c.plan.Genesis.GetFirstChunkHeader()}
 	offered, _, err := ledger.ParseChunkHeader(c.plan.ChunkHeader)
 	if err != nil {
 		return nil, err
 	}
 	if c.options.SkipHistory && offered.GetFirstVersion() <= c.plan.Snapshot.GetVersion() {
-		check.floor = offered
+		check.firstRequired = offered
 	}
 	if err := c.destination.RepairHandovers(ctx, c.plan.Chain); err != nil {
 		return nil, err
@@ -45,11 +45,11 @@ func (c *copier) copyLedger(ctx context.Context) (*chunkCheck, error) {
 	return check, check.copyPrecedingChunks(ctx)
 }
 
-// completeTails seals the open chunks of earlier runs that precede the floor, whose tails will be deleted.
+// completeTails seals the open chunks of earlier runs that precede firstRequired, whose tails will be deleted.
 func (c *chunkCheck) completeTails(ctx context.Context) error {
 	for _, tail := range c.listing.tails {
 		first := tail.Name.FirstVersion
-		if first >= c.floor.GetFirstVersion() || slices.ContainsFunc(c.unchecked, func(chunk archive.StoredChunk) bool { return chunk.Name.FirstVersion == first }) {
+		if first >= c.firstRequired.GetFirstVersion() || slices.ContainsFunc(c.unchecked, func(chunk archive.StoredChunk) bool { return chunk.Name.FirstVersion == first }) {
 			continue
 		}
 		header, err := newTailCopy(ctx, c.destination.Archive, tail).readHeader(c.plan.Genesis)
@@ -82,7 +82,7 @@ func (c *chunkCheck) checkTails(ctx context.Context) error {
 }
 
 func (c *chunkCheck) isComplete() bool {
-	return len(c.unchecked) == 0 && c.next <= c.floor.GetFirstVersion()
+	return len(c.unchecked) == 0 && c.next <= c.firstRequired.GetFirstVersion()
 }
 
 func (c *chunkCheck) getCopy(ctx context.Context, chunk archive.StoredChunk) chunkCopy {
@@ -94,7 +94,7 @@ func (c *chunkCheck) getCopy(ctx context.Context, chunk archive.StoredChunk) chu
 func (c *chunkCheck) checkPrecedingChunk(ctx context.Context, readsContent bool) error {
 	count := len(c.unchecked)
 	if count == 0 || c.unchecked[count-1].Name.LastVersion+1 < c.next {
-		if c.next <= c.floor.GetFirstVersion() {
+		if c.next <= c.firstRequired.GetFirstVersion() {
 			c.next, c.getNextHeader = c.unchecked[count-1].Name.LastVersion+1, nil
 			return nil
 		}
@@ -156,15 +156,15 @@ func (c *chunkCheck) repairChunk(ctx context.Context, chunk archive.StoredChunk,
 	return nil
 }
 
-// errNoHeader reports a damaged chunk that follows a gap below the floor.
+// errNoHeader reports a damaged chunk that follows a gap below firstRequired.
 var errNoHeader = errors.New("no valid header precedes the records")
 
 // copyPrecedingChunks copies the records before c.next, from the last header that a checkpoint confirms.
 func (c *chunkCheck) copyPrecedingChunks(ctx context.Context) error {
-	isRequired, rejectedCount := c.next > c.floor.GetFirstVersion(), 0
+	isRequired, rejectedCount := c.next > c.firstRequired.GetFirstVersion(), 0
 	adjacent, limit := c.next, min(c.next-1, c.getLastStart())
 	for _, chunk := range slices.Backward(c.unchecked) {
-		if isRequired && chunk.Name.FirstVersion < c.floor.GetFirstVersion() || !isRequired && chunk.Name.LastVersion+1 < adjacent {
+		if isRequired && chunk.Name.FirstVersion < c.firstRequired.GetFirstVersion() || !isRequired && chunk.Name.LastVersion+1 < adjacent {
 			break
 		}
 		adjacent = chunk.Name.FirstVersion
@@ -182,7 +182,7 @@ func (c *chunkCheck) copyPrecedingChunks(ctx context.Context) error {
 	if !isRequired {
 		return errNoHeader
 	}
-	return c.copyFrom(ctx, &c.floor)
+	return c.copyFrom(ctx, &c.firstRequired)
 }
 
 // listHeaders returns those of the headers after and before a chunk that are valid, and start at most at version limit.

@@ -55,13 +55,13 @@ func TestSendEnforcesLimits(t *testing.T) {
 	require.False(t, first.IsConnected(3))
 }
 
-// laneFilter blocks on data messages, which are large, and passes on the others.
-type laneFilter struct {
+// streamTypeFilter blocks on data messages, which are large, and passes on the others.
+type streamTypeFilter struct {
 	*testNode
 	controlMessages chan []byte
 }
 
-func (f laneFilter) HandleMessage(from ledger.NodeID, message []byte) {
+func (f streamTypeFilter) HandleMessage(from ledger.NodeID, message []byte) {
 	if len(message) > 1<<10 {
 		f.testNode.HandleMessage(from, message)
 	} else {
@@ -69,9 +69,9 @@ func (f laneFilter) HandleMessage(from ledger.NodeID, message []byte) {
 	}
 }
 
-func TestBackpressureBoundsOneLaneAndKeepsItsStream(t *testing.T) {
+func TestBackpressureBoundsOneStreamTypeAndKeepsItsStream(t *testing.T) {
 	t.Parallel()
-	handler := laneFilter{&testNode{messages: make(chan []byte), stopped: make(chan struct{})}, make(chan []byte, 1)}
+	handler := streamTypeFilter{&testNode{messages: make(chan []byte), stopped: make(chan struct{})}, make(chan []byte, 1)}
 	defer close(handler.stopped)
 	firstOptions, secondOptions := newPairOptions(t)
 	secondOptions.Handler = handler

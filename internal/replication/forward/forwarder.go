@@ -72,7 +72,7 @@ func (f *Forwarder) AddSubmission(submission *Submission) {
 	f.reservedClients.assignRequestIDs(submission)
 	f.nextSubmission++
 	for index := range submission.requests {
-		submission.requests[index].Ticket = Ticket{Submission: f.nextSubmission, Index: index}
+		submission.requests[index].CorrelationID = CorrelationID{Submission: f.nextSubmission, Index: index}
 	}
 	f.submissions[f.nextSubmission] = submission
 	f.scheduleScanBy(submission.deadline)
@@ -127,7 +127,7 @@ func (f *Forwarder) isSendDeferred(now time.Time) bool {
 // HandleReplies records answers. Duplicates and late answers are ignored.
 func (f *Forwarder) HandleReplies(replies []Reply) {
 	for _, reply := range replies {
-		submission, index := f.submissions[reply.Ticket.Submission], reply.Ticket.Index
+		submission, index := f.submissions[reply.CorrelationID.Submission], reply.CorrelationID.Index
 		if submission == nil || index < 0 || index >= len(submission.results) || submission.results[index].Code != 0 {
 			continue
 		}
@@ -224,7 +224,7 @@ func (f *Forwarder) abandonSubmission(submission *Submission, codeIfSent transac
 	if submission.resendAt.IsZero() {
 		submission.Reject(transaction.Unavailable)
 	} else {
-		f.abandoned = append(f.abandoned, submission.requests[0].Ticket.Submission)
+		f.abandoned = append(f.abandoned, submission.requests[0].CorrelationID.Submission)
 		submission.Reject(codeIfSent)
 	}
 }
@@ -234,7 +234,7 @@ func (f *Forwarder) removeSubmission(submission *Submission) {
 		f.firstUnsent = submission.element.Next()
 	}
 	f.arrivalOrder.Remove(submission.element)
-	delete(f.submissions, submission.requests[0].Ticket.Submission)
+	delete(f.submissions, submission.requests[0].CorrelationID.Submission)
 	f.heldRequests -= len(submission.requests)
 	if submission.reservation != nil {
 		submission.reservation.submissionCount--

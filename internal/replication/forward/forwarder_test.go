@@ -56,7 +56,7 @@ func collectRequests(forwarder *Forwarder, now time.Time) []Request {
 
 func answerRequests(forwarder *Forwarder, code transaction.ResultCode, requests ...Request) {
 	for _, request := range requests {
-		forwarder.HandleReplies([]Reply{{Ticket: request.Ticket, Result: transaction.Result{Code: code}}})
+		forwarder.HandleReplies([]Reply{{CorrelationID: request.CorrelationID, Result: transaction.Result{Code: code}}})
 	}
 }
 
@@ -79,14 +79,14 @@ func TestResubmissionKeepsIDsAndOmitsAnsweredRequests(t *testing.T) {
 	require.Zero(t, forwarder.CheckDeadlines(startTime))
 }
 
-func TestUnknownTicketsAreIgnored(t *testing.T) {
+func TestUnknownCorrelationIDsAreIgnored(t *testing.T) {
 	forwarder, earlierProcess := newTestForwarder(1), newTestForwarder(2)
 	submission := submitRequests(forwarder, newRequests(1, 1))
 	submitRequests(earlierProcess, newRequests(1, 1))
 	request, earlierRequest := collectRequests(forwarder, startTime)[0], collectRequests(earlierProcess, startTime)[0]
 	require.NotEqual(t, request.ClientID, earlierRequest.ClientID)
 	answerRequests(forwarder, transaction.Committed, earlierRequest)
-	for _, request.Ticket.Index = range []int{-1, 1} {
+	for _, request.CorrelationID.Index = range []int{-1, 1} {
 		answerRequests(forwarder, transaction.Committed, request)
 	}
 	require.Empty(t, submission.completions)
@@ -110,7 +110,7 @@ func countMessageRequests(forwarder *Forwarder) (requestCounts []int) {
 func TestCanceledSubmissionIsWithdrawnOnlyIfSent(t *testing.T) {
 	forwarder := newTestForwarder(1)
 	sent := submitRequests(forwarder, newRequests(1, 1))
-	ticket := collectRequests(forwarder, startTime)[0].Ticket
+	correlationID := collectRequests(forwarder, startTime)[0].CorrelationID
 	unsent := submitRequests(forwarder, newRequests(1, 1))
 	for _, submission := range forwarder.submissions {
 		forwarder.CancelSubmission(submission, startTime)
@@ -118,7 +118,7 @@ func TestCanceledSubmissionIsWithdrawnOnlyIfSent(t *testing.T) {
 	forwarder.CheckDeadlines(startTime)
 	sent.requireCompleted(t, transaction.Timeout)
 	unsent.requireCompleted(t, transaction.Unavailable)
-	require.Equal(t, []uint64{ticket.Submission}, forwarder.TakeAbandoned())
+	require.Equal(t, []uint64{correlationID.Submission}, forwarder.TakeAbandoned())
 	require.Empty(t, forwarder.TakeAbandoned())
 }
 
@@ -215,7 +215,7 @@ func TestClientRequestIDIsKeptAndScoped(t *testing.T) {
 		{Principal: []byte("ab"), ClientID: []byte("c"), Number: 7},
 	})
 	sent := collectRequests(forwarder, startTime)
-	require.Equal(t, Request{Ticket: sent[0].Ticket, Principal: []byte("a"), ClientID: []byte("bc"), Number: 7, Content: []byte{0, 0}}, sent[0])
+	require.Equal(t, Request{CorrelationID: sent[0].CorrelationID, Principal: []byte("a"), ClientID: []byte("bc"), Number: 7, Content: []byte{0, 0}}, sent[0])
 	require.NotEqual(t, sent[0].GetClientKey(), sent[1].GetClientKey())
 	reserved := Request{Reserved: true, ClientID: sent[0].GetClientKey()}
 	require.NotEqual(t, sent[0].GetClientKey(), reserved.GetClientKey())

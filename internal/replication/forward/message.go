@@ -9,27 +9,27 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// Ticket identifies one request to the node that forwarded it.
-type Ticket struct {
+// CorrelationID identifies one request to the node that forwarded it.
+type CorrelationID struct {
 	// Submission starts at a random number in each process, so a reply to an
 	// earlier process matches nothing.
 	Submission uint64
 	Index      int
 }
 
-func appendTicket(buffer []byte, ticket Ticket) []byte {
-	return codec.AppendUvarint(codec.AppendUvarint(buffer, ticket.Submission), ticket.Index)
+func appendCorrelationID(buffer []byte, correlationID CorrelationID) []byte {
+	return codec.AppendUvarint(codec.AppendUvarint(buffer, correlationID.Submission), correlationID.Index)
 }
 
-func readTicket(decoder *codec.Decoder) Ticket {
-	return Ticket{Submission: decoder.ReadUvarint(), Index: int(decoder.ReadUvarint())}
+func readCorrelationID(decoder *codec.Decoder) CorrelationID {
+	return CorrelationID{Submission: decoder.ReadUvarint(), Index: int(decoder.ReadUvarint())}
 }
 
 // Request is a client's request on its way to the leader. It always has a
 // request ID: the client's, or a reserved one.
 type Request struct {
-	Ticket       Ticket
-	WaitAccepted bool
+	CorrelationID CorrelationID
+	WaitAccepted  bool
 	// Reserved is set if the entry node chose ClientID and Number. They then
 	// stay out of the ledger.
 	Reserved  bool
@@ -53,7 +53,7 @@ func (r *Request) GetClientKey() []byte {
 }
 
 func (r *Request) appendEncoding(buffer []byte) []byte {
-	buffer = appendTicket(buffer, r.Ticket)
+	buffer = appendCorrelationID(buffer, r.CorrelationID)
 	buffer = codec.AppendBool(codec.AppendBool(buffer, r.WaitAccepted), r.Reserved)
 	buffer = codec.AppendBytes(codec.AppendBytes(buffer, r.Principal), r.ClientID)
 	buffer = codec.AppendUvarint(buffer, r.AuthorizedAt)
@@ -68,14 +68,14 @@ func DecodeRequests(body []byte) ([]Request, error) {
 	requests := make([]Request, decoder.ReadCount(minRequestBytes))
 	for index := range requests {
 		requests[index] = Request{
-			Ticket:       readTicket(&decoder),
-			WaitAccepted: decoder.ReadBool(),
-			Reserved:     decoder.ReadBool(),
-			Principal:    decoder.ReadBytes(),
-			ClientID:     decoder.ReadBytes(),
-			AuthorizedAt: ledger.Version(decoder.ReadUvarint()),
-			Number:       decoder.ReadUvarint(),
-			Content:      decoder.ReadBytes(),
+			CorrelationID: readCorrelationID(&decoder),
+			WaitAccepted:  decoder.ReadBool(),
+			Reserved:      decoder.ReadBool(),
+			Principal:     decoder.ReadBytes(),
+			ClientID:      decoder.ReadBytes(),
+			AuthorizedAt:  ledger.Version(decoder.ReadUvarint()),
+			Number:        decoder.ReadUvarint(),
+			Content:       decoder.ReadBytes(),
 		}
 	}
 	if err := decoder.Finish(); err != nil {
@@ -105,8 +105,8 @@ func (r *Request) GetSizeBytes() int {
 
 // Reply is the leader's answer to one Request.
 type Reply struct {
-	Ticket Ticket
-	Result transaction.Result
+	CorrelationID CorrelationID
+	Result        transaction.Result
 }
 
 // EncodeReplies returns the message.
@@ -115,7 +115,7 @@ func EncodeReplies(replies []Reply) []byte {
 	buffer := append(make([]byte, 0, (len(replies)+1)*estimatedReplyBytes), byte(cluster.RepliesMessage))
 	buffer = codec.AppendUvarint(buffer, len(replies))
 	for _, reply := range replies {
-		buffer = append(appendTicket(buffer, reply.Ticket), byte(reply.Result.Code))
+		buffer = append(appendCorrelationID(buffer, reply.CorrelationID), byte(reply.Result.Code))
 		buffer = codec.AppendUvarint(transaction.AppendID(buffer, reply.Result.ID), reply.Result.ConditionIndex)
 	}
 	return buffer
@@ -127,7 +127,7 @@ func DecodeReplies(body []byte) ([]Reply, error) {
 	decoder := codec.NewDecoder(body)
 	replies := make([]Reply, decoder.ReadCount(minReplyBytes))
 	for index := range replies {
-		replies[index] = Reply{Ticket: readTicket(&decoder), Result: transaction.Result{
+		replies[index] = Reply{CorrelationID: readCorrelationID(&decoder), Result: transaction.Result{
 			Code:           transaction.ResultCode(decoder.ReadUint8()),
 			ID:             transaction.ReadID(&decoder),
 			ConditionIndex: uint32(decoder.ReadUvarint()),

@@ -10,7 +10,7 @@ import (
 
 func FuzzDecodeRequests(f *testing.F) {
 	sample := []Request{
-		{Ticket: Ticket{Submission: 1 << 63, Index: 999}, WaitAccepted: true, Principal: []byte("principal"), ClientID: []byte("client"), Number: 7, Content: []byte{0, 0}},
+		{CorrelationID: CorrelationID{Submission: 1 << 63, Index: 999}, WaitAccepted: true, Principal: []byte("principal"), ClientID: []byte("client"), Number: 7, Content: []byte{0, 0}},
 		{Reserved: true, Principal: []byte{}, ClientID: []byte{}, Content: []byte{}},
 	}
 	codectest.FuzzDecoder(f, sample, func(requests []Request) []byte { return EncodeRequests(requests)[1:] }, DecodeRequests)
@@ -18,7 +18,7 @@ func FuzzDecodeRequests(f *testing.F) {
 
 func FuzzDecodeReplies(f *testing.F) {
 	sample := []Reply{
-		{Ticket: Ticket{Submission: 1 << 63, Index: 999}, Result: transaction.Result{Code: transaction.Committed, ID: ledger.TransactionID{Term: 2, Version: 300}}},
+		{CorrelationID: CorrelationID{Submission: 1 << 63, Index: 999}, Result: transaction.Result{Code: transaction.Committed, ID: ledger.TransactionID{Term: 2, Version: 300}}},
 		{Result: transaction.Result{Code: transaction.ConditionFailed, ConditionIndex: 3}},
 	}
 	codectest.FuzzDecoder(f, sample, func(replies []Reply) []byte { return EncodeReplies(replies)[1:] }, DecodeReplies)

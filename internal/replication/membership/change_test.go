@@ -58,10 +58,10 @@ func TestPlannedChangesAreValidAndKeepTheMajority(t *testing.T) {
 
 func FuzzDecodeRequest(f *testing.F) {
 	node := ledger.Node{Member: ledger.Member{ID: 4, PublicKey: "key"}, ReplacedID: 2, PeerAddress: "a:1", ClientAddress: "a:2"}
-	sample := &Request{Ticket: 1 << 63, Term: 3, Change: Change{Kind: AddMember, Node: node, Principal: "admin"}}
+	sample := &Request{CorrelationID: 1 << 63, Term: 3, Change: Change{Kind: AddMember, Node: node, Principal: "admin"}}
 	codectest.FuzzDecoder(f, sample, func(request *Request) []byte { return request.Encode()[1:] }, DecodeRequest)
 }
 
 func FuzzDecodeRefusal(f *testing.F) {
-	codectest.FuzzDecoder(f, Refusal{Ticket: 1 << 63, Term: 3, Reason: "reason"}, func(refusal Refusal) []byte { return refusal.Encode()[1:] }, DecodeRefusal)
+	codectest.FuzzDecoder(f, Refusal{CorrelationID: 1 << 63, Term: 3, Reason: "reason"}, func(refusal Refusal) []byte { return refusal.Encode()[1:] }, DecodeRefusal)
 }

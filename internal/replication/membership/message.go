@@ -11,15 +11,15 @@ import (
 // Request carries a Change to the leader of Term. Its sender repeats it until
 // it has applied the change or receives a Refusal from its current leader.
 type Request struct {
-	// Ticket is random, and the same in every repetition.
-	Ticket uint64
-	Term   ledger.Term
+	// CorrelationID is random, and the same in every repetition.
+	CorrelationID uint64
+	Term          ledger.Term
 	Change
 }
 
 // Encode returns the message.
 func (r *Request) Encode() []byte {
-	buffer := codec.AppendUvarint(codec.AppendUvarint([]byte{byte(cluster.ChangeRequestMessage)}, r.Ticket), r.Term)
+	buffer := codec.AppendUvarint(codec.AppendUvarint([]byte{byte(cluster.ChangeRequestMessage)}, r.CorrelationID), r.Term)
 	buffer = codec.AppendUvarint(codec.AppendUvarint(append(buffer, byte(r.Kind)), r.Node.ID), r.Node.ReplacedID)
 	for _, text := range []string{r.Node.PublicKey, r.Node.PeerAddress, r.Node.ClientAddress, r.Principal} {
 		buffer = codec.AppendBytes(buffer, text)
@@ -33,7 +33,7 @@ func (r *Request) Encode() []byte {
 // DecodeRequest decodes the body of a message.
 func DecodeRequest(body []byte) (*Request, error) {
 	decoder := codec.NewDecoder(body)
-	r := &Request{Ticket: decoder.ReadUvarint(), Term: ledger.Term(decoder.ReadUvarint())}
+	r := &Request{CorrelationID: decoder.ReadUvarint(), Term: ledger.Term(decoder.ReadUvarint())}
 	if r.Kind = ChangeKind(decoder.ReadUint8()); r.Kind < AddMember || r.Kind > FinalizeUpgrade {
 		decoder.Fail("unknown change kind %d", r.Kind)
 	}
@@ -52,21 +52,21 @@ func DecodeRequest(body []byte) (*Request, error) {
 
 // Refusal answers a Request that the leader of Term will never execute.
 type Refusal struct {
-	Ticket uint64
-	Term   ledger.Term
-	Reason string
+	CorrelationID uint64
+	Term          ledger.Term
+	Reason        string
 }
 
 // Encode returns the message.
 func (r Refusal) Encode() []byte {
-	buffer := codec.AppendUvarint([]byte{byte(cluster.ChangeRefusalMessage)}, r.Ticket)
+	buffer := codec.AppendUvarint([]byte{byte(cluster.ChangeRefusalMessage)}, r.CorrelationID)
 	return codec.AppendBytes(codec.AppendUvarint(buffer, r.Term), r.Reason)
 }
 
 // DecodeRefusal decodes the body of a message.
 func DecodeRefusal(body []byte) (Refusal, error) {
 	decoder := codec.NewDecoder(body)
-	refusal := Refusal{Ticket: decoder.ReadUvarint(), Term: ledger.Term(decoder.ReadUvarint()), Reason: string(decoder.ReadBytes())}
+	refusal := Refusal{CorrelationID: decoder.ReadUvarint(), Term: ledger.Term(decoder.ReadUvarint()), Reason: string(decoder.ReadBytes())}
 	if err := decoder.Finish(); err != nil {
 		return Refusal{}, fmt.Errorf("decode membership refusal: %w", err)
 	}

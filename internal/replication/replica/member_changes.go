@@ -59,7 +59,7 @@ func (r *Replica) handleChangeRequest(originID ledger.NodeID, request *membershi
 		return
 	}
 	if index := slices.IndexFunc(r.refusals, func(refusal membership.Refusal) bool {
-		return refusal.Ticket == request.Ticket && refusal.Term == request.Term
+		return refusal.CorrelationID == request.CorrelationID && refusal.Term == request.Term
 	}); index >= 0 {
 		r.sendRefusal(originID, r.refusals[index])
 	} else if state := &r.coordinator; state.request == nil && r.mayChangeMembers() && !r.hasChangeBegun(&request.Change) {
@@ -122,7 +122,7 @@ func (r *Replica) decideChangeRequest(current *ledger.Membership, caughtUpIDs []
 }
 
 func (r *Replica) refuseChange(request *membership.Request, cause error) {
-	refusal := membership.Refusal{Ticket: request.Ticket, Term: request.Term, Reason: cause.Error()}
+	refusal := membership.Refusal{CorrelationID: request.CorrelationID, Term: request.Term, Reason: cause.Error()}
 	r.refusals = append(r.refusals[max(len(r.refusals)+1-maxRememberedRefusals, 0):], refusal)
 	r.sendRefusal(r.coordinator.originID, refusal)
 }

@@ -23,8 +23,8 @@ type MemberChange struct {
 	// membership.ErrRefused the change may still be made.
 	OnComplete func(error)
 
-	ticket   uint64
-	resendAt time.Time
+	correlationID uint64
+	resendAt      time.Time
 	// firstTerm and firstLeaderID are the leadership that the request was first sent to.
 	firstTerm           ledger.Term
 	firstLeaderID       ledger.NodeID
@@ -41,7 +41,7 @@ func (r *Replica) ChangeMembers(change *MemberChange) {
 	case len(r.heldChanges) >= maxHeldChanges:
 		change.OnComplete(fmt.Errorf("%w: %d membership changes are waiting", cluster.ErrOverloaded, maxHeldChanges))
 	default:
-		change.ticket = r.options.Random.Uint64()
+		change.correlationID = r.options.Random.Uint64()
 		r.heldChanges = append(r.heldChanges, change)
 	}
 }
@@ -66,7 +66,7 @@ func (r *Replica) sendChange(change *MemberChange) {
 	if change.resendAt = r.now.Add(changeResendInterval); change.firstLeaderID == 0 {
 		change.firstTerm, change.firstLeaderID = r.observed.Term, leaderID
 	}
-	request := &membership.Request{Ticket: change.ticket, Term: r.observed.Term, Change: change.Change}
+	request := &membership.Request{CorrelationID: change.correlationID, Term: r.observed.Term, Change: change.Change}
 	if leaderID == r.nodeID {
 		r.handleChangeRequest(r.nodeID, request)
 	} else if change.Kind != membership.FinalizeUpgrade || r.mayForwardUpgrade(change, leaderID) {
@@ -95,14 +95,14 @@ func (r *Replica) removesThisNode(change *MemberChange) bool {
 // handleRefusal passes a refusal on once a read has confirmed its leader. A
 // deposed leader may refuse from outdated members, and its successor may have the request too.
 func (r *Replica) handleRefusal(refusal membership.Refusal) {
-	index := slices.IndexFunc(r.heldChanges, func(change *MemberChange) bool { return change.ticket == refusal.Ticket })
+	index := slices.IndexFunc(r.heldChanges, func(change *MemberChange) bool { return change.correlationID == refusal.CorrelationID })
 	if index < 0 || r.heldChanges[index].isConfirmingRefusal {
 		return
 	}
 	refused := r.heldChanges[index]
 	if refused.Kind == membership.FinalizeUpgrade && refusal.Term != refused.firstTerm {
 		// An earlier leader may have raised its minimum, which no log entry shows, so the refusal is not final.
-		refused.ticket = r.options.Random.Uint64()
+		refused.correlationID = r.options.Random.Uint64()
 		return
 	}
 	refused.isConfirmingRefusal = true

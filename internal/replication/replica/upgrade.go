@@ -73,7 +73,7 @@ func (r *Replica) mayForwardUpgrade(change *MemberChange, leaderID ledger.NodeID
 	build := r.options.GetPeerBuild(leaderID)
 	err := build.CheckSupport(leaderID, change.ClusterVersion)
 	if err != nil && build.MaxClusterVersion != 0 {
-		r.handleRefusal(membership.Refusal{Ticket: change.ticket, Term: r.observed.Term, Reason: err.Error()})
+		r.handleRefusal(membership.Refusal{CorrelationID: change.correlationID, Term: r.observed.Term, Reason: err.Error()})
 	}
 	return err == nil
 }

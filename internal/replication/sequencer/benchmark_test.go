@@ -77,7 +77,7 @@ func generateHandoffs(store *referenceStore, requestCount int) []forward.Request
 		if index%100 == 0 {
 			request.Conditions[0].Value = make([]byte, valueBytes)
 		}
-		requests[index] = forward.Request{Ticket: forward.Ticket{Submission: uint64(index)}, ClientID: fmt.Append(nil, "terminal-", index%terminalCount), Number: uint64(index + 1), Content: request.AppendContent(nil)}
+		requests[index] = forward.Request{CorrelationID: forward.CorrelationID{Submission: uint64(index)}, ClientID: fmt.Append(nil, "terminal-", index%terminalCount), Number: uint64(index + 1), Content: request.AppendContent(nil)}
 	}
 	return requests
 }

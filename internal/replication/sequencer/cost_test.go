@@ -78,7 +78,7 @@ func TestSlowPrefetchSeesEvictedWritesWithoutReadingAgain(t *testing.T) {
 	l.requireDrained()
 	require.Zero(t, l.store.smallReadCount)
 	for index, isRefused := range []bool{true, true, false} {
-		require.Equal(t, isRefused, l.results[forward.Ticket{Index: index}].Code == transaction.ConditionFailed, "request %d", index)
+		require.Equal(t, isRefused, l.results[forward.CorrelationID{Index: index}].Code == transaction.ConditionFailed, "request %d", index)
 	}
 }
 

@@ -28,7 +28,7 @@ func (s *Sequencer) evaluateNextRequest(builder *batchBuilder) {
 	attempt := (*ready)[0]
 	job := attempt.job
 	switch request := &job.requests[0]; {
-	case job.canceled[request.Ticket.Submission]:
+	case job.canceled[request.CorrelationID.Submission]:
 		s.queue.removeFirstRequest(job)
 	case attempt.requests[0].needsBulkJob:
 		s.queue.demoteFirstSubmission(job)
@@ -58,7 +58,7 @@ func (s *speculation) addEvaluatedCost(priority priority, cost transaction.Cost)
 }
 
 func (s *Sequencer) answerRequest(builder *batchBuilder, origin ledger.NodeID, request *forward.Request, prepared *preparedRequest) {
-	reply := forward.Reply{Ticket: request.Ticket}
+	reply := forward.Reply{CorrelationID: request.CorrelationID}
 	if prepared.state == transaction.RequestNew && !request.Reserved && !s.options.Genesis.AcceptsClient(request.Principal, request.ClientID) {
 		prepared.state = transaction.RequestRetired
 	}

@@ -18,7 +18,9 @@ type principalTest struct {
 
 func newPrincipalTest(t *testing.T) *principalTest {
 	p := &principalTest{testLeader: newTestLeader(t, 1, 1000), replies: map[uint64]transaction.ResultCode{}}
-	p.sequencer.options.Reply = func(_ ledger.NodeID, reply forward.Reply) { p.replies[reply.Ticket.Submission] = reply.Result.Code }
+	p.sequencer.options.Reply = func(_ ledger.NodeID, reply forward.Reply) {
+		p.replies[reply.CorrelationID.Submission] = reply.Result.Code
+	}
 	p.reportApplied()
 	p.sequencer.Activate(p.store.base)
 	return p
@@ -27,7 +29,7 @@ func newPrincipalTest(t *testing.T) *principalTest {
 func (p *principalTest) enqueueWrite(number uint64, principal string, authorizedAt ledger.Version, key []byte) {
 	request := transaction.Request{Writes: []transaction.Write{{Key: key, Value: []byte{byte(number)}}}}
 	forwarded := forward.Request{
-		Ticket: forward.Ticket{Submission: number}, Principal: []byte(principal), AuthorizedAt: authorizedAt,
+		CorrelationID: forward.CorrelationID{Submission: number}, Principal: []byte(principal), AuthorizedAt: authorizedAt,
 		ClientID: []byte("client"), Number: number, Content: request.AppendContent(nil),
 	}
 	p.sequencer.Enqueue(1, []forward.Request{forwarded})

@@ -53,12 +53,12 @@ type jobQueue struct {
 func (q *jobQueue) addJob(origin ledger.NodeID, requests []forward.Request) {
 	// An evaluated request is accepted again, since its answer may be lost.
 	isQueued := func(request forward.Request) bool {
-		queued := q.jobs[submissionKey{origin, request.Ticket.Submission}]
+		queued := q.jobs[submissionKey{origin, request.CorrelationID.Submission}]
 		if queued == nil {
 			return false
 		}
-		next := queued.requests[0].Ticket
-		return next.Submission != request.Ticket.Submission || next.Index <= request.Ticket.Index
+		next := queued.requests[0].CorrelationID
+		return next.Submission != request.CorrelationID.Submission || next.Index <= request.CorrelationID.Index
 	}
 	if slices.ContainsFunc(requests, isQueued) {
 		requests = slices.DeleteFunc(slices.Clone(requests), isQueued)
@@ -77,7 +77,7 @@ func (q *jobQueue) insertJob(added *job) {
 	}
 	for index := range requests {
 		if isLastOfSubmission(requests, index) {
-			if key := (submissionKey{origin, requests[index].Ticket.Submission}); q.jobs[key] == nil {
+			if key := (submissionKey{origin, requests[index].CorrelationID.Submission}); q.jobs[key] == nil {
 				q.jobs[key] = added
 			}
 			added.submissionCount++
@@ -103,12 +103,12 @@ func newJob(origin ledger.NodeID, requests []forward.Request) *job {
 
 // isLastOfSubmission relies on the requests of a submission being adjacent in their message.
 func isLastOfSubmission(requests []forward.Request, index int) bool {
-	return index+1 == len(requests) || requests[index+1].Ticket.Submission != requests[index].Ticket.Submission
+	return index+1 == len(requests) || requests[index+1].CorrelationID.Submission != requests[index].CorrelationID.Submission
 }
 
 // removeFirstRequest follows the evaluation of the request, or its cancellation.
 func (q *jobQueue) removeFirstRequest(job *job) {
-	if number := job.requests[0].Ticket.Submission; isLastOfSubmission(job.requests, 0) && !job.canceled[number] {
+	if number := job.requests[0].CorrelationID.Submission; isLastOfSubmission(job.requests, 0) && !job.canceled[number] {
 		if key := (submissionKey{job.origin, number}); q.jobs[key] == job {
 			delete(q.jobs, key)
 		}

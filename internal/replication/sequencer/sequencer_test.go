@@ -41,16 +41,16 @@ type testLeader struct {
 	tasks  []stage.Task
 	events []stage.Event
 
-	// A ticket indexes groups and results.
+	// A correlationID indexes groups and results.
 	groups  [][]forward.Request
-	results map[forward.Ticket]transaction.Result
+	results map[forward.CorrelationID]transaction.Result
 }
 
 func newTestLeader(t *testing.T, seed uint64, snapshotInterval ledger.Version) *testLeader {
 	genesis := &ledger.Genesis{SnapshotInterval: snapshotInterval}
 	l := &testLeader{
 		t: t, random: rand.New(rand.NewPCG(seed, 0)), store: newReferenceStore(genesis), now: time.Unix(1000, 0), term: 2, commitIndex: 1,
-		committed: map[requestKey]transaction.Outcome{}, proposed: map[ledger.TransactionID]requestKey{}, results: map[forward.Ticket]transaction.Result{},
+		committed: map[requestKey]transaction.Outcome{}, proposed: map[ledger.TransactionID]requestKey{}, results: map[forward.CorrelationID]transaction.Result{},
 	}
 	l.sequencer = New(Options{Genesis: genesis, Committed: l.store, Scheduler: l, Propose: l.proposeBatch, Reply: l.checkReply})
 	l.rollBack()
@@ -86,11 +86,11 @@ func (l *testLeader) proposeBatch(term ledger.Term, payload []byte) (cluster.Log
 
 // checkReply expects Accepted only for a proposed batch, and any other answer only for a committed one.
 func (l *testLeader) checkReply(_ ledger.NodeID, reply forward.Reply) {
-	request := &l.groups[reply.Ticket.Submission][reply.Ticket.Index]
+	request := &l.groups[reply.CorrelationID.Submission][reply.CorrelationID.Index]
 	if reply.Result.Code == transaction.Accepted {
 		require.True(l.t, request.WaitAccepted)
 		require.Equal(l.t, getRequestKey(request), l.proposed[reply.Result.ID])
-		l.results[reply.Ticket] = reply.Result
+		l.results[reply.CorrelationID] = reply.Result
 		return
 	}
 	outcome, found := l.committed[getRequestKey(request)]
@@ -102,7 +102,7 @@ func (l *testLeader) checkReply(_ ledger.NodeID, reply forward.Reply) {
 		expected = transaction.Result{Code: transaction.ConditionFailed, ConditionIndex: outcome.ConditionIndex}
 	}
 	require.Equal(l.t, expected, reply.Result)
-	l.results[reply.Ticket] = reply.Result
+	l.results[reply.CorrelationID] = reply.Result
 }
 
 // submitGroup enqueues requests. Their content must be unique.
@@ -110,7 +110,7 @@ func (l *testLeader) submitGroup(requests ...transaction.Request) {
 	var group []forward.Request
 	for index, request := range requests {
 		forwarded := forward.Request{
-			Ticket: forward.Ticket{Submission: uint64(len(l.groups)), Index: index}, WaitAccepted: l.random.IntN(4) == 0,
+			CorrelationID: forward.CorrelationID{Submission: uint64(len(l.groups)), Index: index}, WaitAccepted: l.random.IntN(4) == 0,
 			ClientID: request.ClientID, Number: request.Number, Content: request.AppendContent(nil),
 		}
 		if forwarded.Reserved = len(request.ClientID) == 0; forwarded.Reserved {
@@ -149,7 +149,7 @@ func (l *testLeader) generateRequest(keyCount int) (request transaction.Request)
 
 func (l *testLeader) resubmitUnanswered() (requestCount int) {
 	for _, group := range l.groups {
-		unanswered := slices.DeleteFunc(slices.Clone(group), func(request forward.Request) bool { return l.results[request.Ticket].Code != 0 })
+		unanswered := slices.DeleteFunc(slices.Clone(group), func(request forward.Request) bool { return l.results[request.CorrelationID].Code != 0 })
 		l.sequencer.Enqueue(1, unanswered)
 		requestCount += len(unanswered)
 	}
@@ -292,7 +292,7 @@ func requireGroupOrder(t *testing.T, l *testLeader, group []forward.Request) {
 	var lastVersion ledger.Version
 	for _, request := range group {
 		// Accepted ends the resubmission of a request, so it promises no order.
-		if result := l.results[request.Ticket]; result.Code == transaction.Committed && !request.WaitAccepted {
+		if result := l.results[request.CorrelationID]; result.Code == transaction.Committed && !request.WaitAccepted {
 			require.Greater(t, result.ID.Version, lastVersion)
 			lastVersion = result.ID.Version
 		}

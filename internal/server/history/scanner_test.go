@@ -145,7 +145,7 @@ func TestScansAndMultiGetsMatchTheEarlierState(t *testing.T) {
 	for seed := range uint64(80) {
 		random, r := rand.New(rand.NewPCG(seed, 1)), newModelReplica()
 		r.commitRandomWrites(random, 1+random.IntN(200))
-		past := r.copyState()
+		earlier := r.copyState()
 		r.commitRandomWrites(random, random.IntN(300))
 
 		// Each page goes to any of three nodes, and the ledger grows in between.
@@ -155,13 +155,13 @@ func TestScansAndMultiGetsMatchTheEarlierState(t *testing.T) {
 		}
 		for _, prefix := range []string{"", "a/", "b/1", transaction.SystemKeyPrefix, "c/", ""} {
 			var actual []transaction.Item
-			expected := past.listItems(prefix)
+			expected := earlier.listItems(prefix)
 			for scan, hasMore := (transaction.ScanRange{Prefix: []byte(prefix)}), true; hasMore; {
 				scan.Limit, scan.MaxBytes = 1+random.IntN(20), 1<<random.IntN(13)
 				scanner, pageTime := scanners[random.IntN(3)], time.Duration(random.IntN(2))*time.Hour
-				page, err := r.readPage(t.Context(), scanner, scan, past.id, pageTime)
+				page, err := r.readPage(t.Context(), scanner, scan, earlier.id, pageTime)
 				require.NoError(t, err)
-				require.Equal(t, past.id, page.ReadAt)
+				require.Equal(t, earlier.id, page.ReadAt)
 				require.LessOrEqual(t, len(page.Items), scan.Limit)
 				actual, scan.StartAfter, hasMore = append(actual, page.Items...), page.NextStartAfter, page.HasMore
 				if pageTime > 0 {
@@ -181,15 +181,15 @@ func TestScansAndMultiGetsMatchTheEarlierState(t *testing.T) {
 		expected, expectedBytes := []transaction.Item{}, 0
 		for range 80 {
 			key := []byte(chooseKey(random))
-			if keys = append(keys, key); past.entries[string(key)].HasValue() {
-				entry := past.entries[string(key)]
+			if keys = append(keys, key); earlier.entries[string(key)].HasValue() {
+				entry := earlier.entries[string(key)]
 				expected, expectedBytes = append(expected, transaction.Item{Key: key, Value: entry.Value, ID: entry.ID}), expectedBytes+len(key)+len(entry.Value)
 			}
 		}
-		page, err := r.getItems(keys, past.id, expectedBytes)
+		page, err := r.getItems(keys, earlier.id, expectedBytes)
 		require.NoError(t, err)
-		require.Equal(t, transaction.Page{Items: expected, ReadAt: past.id}, page, "seed %d", seed)
-		page, err = r.getItems(keys, past.id, expectedBytes-1-random.IntN(1+expectedBytes))
+		require.Equal(t, transaction.Page{Items: expected, ReadAt: earlier.id}, page, "seed %d", seed)
+		page, err = r.getItems(keys, earlier.id, expectedBytes-1-random.IntN(1+expectedBytes))
 		require.NoError(t, err)
 		require.True(t, page.HasMore)
 	}
@@ -200,25 +200,25 @@ func TestScanReadsTheLedgerOnceHoweverOftenKeysAreWritten(t *testing.T) {
 	const keyCount, writeCount = 100, 20_000
 	r := newModelReplica()
 	r.commitKeys("key-%03d", keyCount, []byte("old"))
-	past, scanner := r.copyState(), r.newScanner(t, DefaultScanLimits)
+	earlier, scanner := r.copyState(), r.newScanner(t, DefaultScanLimits)
 	for range writeCount / 10 {
 		r.commitKeys("key-%02d0", 10, []byte("new"))
 	}
 	scan := transaction.ScanRange{Limit: 30, MaxBytes: 1 << 20}
-	page, err := r.readPage(t.Context(), scanner, scan, past.id, 0)
+	page, err := r.readPage(t.Context(), scanner, scan, earlier.id, 0)
 	require.NoError(t, err)
-	require.Equal(t, transaction.Page{HasMore: true, ReadAt: past.id}, page)
+	require.Equal(t, transaction.Page{HasMore: true, ReadAt: earlier.id}, page)
 	require.LessOrEqual(t, r.recordCount.Load(), int64(ledger.BlockVersions), "a page without time reads one block")
 
 	// The snapshot hides the later writes.
 	r.commitKeys("key-%03d", keyCount, nil)
 	var actual []transaction.Item
 	for ; page.HasMore; scan.StartAfter = page.NextStartAfter {
-		page, err = r.readPage(t.Context(), scanner, scan, past.id, time.Hour)
+		page, err = r.readPage(t.Context(), scanner, scan, earlier.id, time.Hour)
 		require.NoError(t, err)
 		actual = append(actual, page.Items...)
 	}
-	require.Equal(t, past.listItems(""), actual)
+	require.Equal(t, earlier.listItems(""), actual)
 	require.EqualValues(t, writeCount+10, r.recordCount.Load())
 	scanner.ExpireSessions(time.Now().Add(2 * briefIdleTimeout))
 	require.Zero(t, r.snapshotCount)
@@ -228,17 +228,17 @@ func TestMultiGetOfHotKeysReadsFewRecords(t *testing.T) {
 	r := newModelReplica()
 	r.commitKeys("key-%d", 10, []byte("old"))
 	r.commitKeys("other-%d", 10_000, []byte{})
-	past := r.copyState()
+	earlier := r.copyState()
 	for range 2000 {
 		r.commitKeys("key-%d", 10, []byte("new"))
 	}
 	var keys [][]byte
-	for _, item := range past.listItems("key-") {
+	for _, item := range earlier.listItems("key-") {
 		keys = append(keys, item.Key)
 	}
-	page, err := r.getItems(keys, past.id, 1<<20)
+	page, err := r.getItems(keys, earlier.id, 1<<20)
 	require.NoError(t, err)
-	require.Equal(t, past.listItems("key-"), page.Items)
+	require.Equal(t, earlier.listItems("key-"), page.Items)
 	require.Less(t, r.recordCount.Load(), int64(3*ledger.BlockVersions))
 }
 
@@ -246,7 +246,7 @@ func TestRetriedGetContinuesItsSearch(t *testing.T) {
 	r, getter := newModelReplica(), NewGetter()
 	r.commitKeys("key-%d", 1, []byte("old"))
 	r.commitKeys("other-%d", 5000, []byte{})
-	past := r.copyState()
+	earlier := r.copyState()
 	r.commitKeys("other-%d", 5000, nil)
 	for range 100 {
 		r.commitKeys("key-%d", 1, []byte("new"))
@@ -261,26 +261,26 @@ func TestRetriedGetContinuesItsSearch(t *testing.T) {
 				}
 				return source(first, last, visit)
 			}, release
-		}, r.readEntry, bindFinder(findNoDelete), [][]byte{[]byte("key-0")}, past.id, 1<<20)
+		}, r.readEntry, bindFinder(findNoDelete), [][]byte{[]byte("key-0")}, earlier.id, 1<<20)
 	}
 	_, err := attemptGet()
 	require.ErrorIs(t, err, cluster.ErrTimeout)
 	page, err := attemptGet()
 	require.NoError(t, err)
-	require.Equal(t, past.listItems("key-"), page.Items)
+	require.Equal(t, earlier.listItems("key-"), page.Items)
 }
 
 func TestScanFailsWithoutItsTemporaryFile(t *testing.T) {
 	r := newModelReplica()
 	r.commitKeys("key-%03d", 500, []byte("old"))
-	past := r.copyState()
+	earlier := r.copyState()
 	r.commitKeys("key-%03d", 500, nil)
 	limits := ScanLimits{SessionCount: 4, IndexMemoryBytes: 4096, IndexFileBytes: 6000}
 	scanner := r.newScanner(t, limits)
 	scanPrefix := func(prefix string) error {
-		page, err := r.readPage(t.Context(), scanner, transaction.ScanRange{Prefix: []byte(prefix), Limit: 1000, MaxBytes: 1 << 20}, past.id, time.Hour)
+		page, err := r.readPage(t.Context(), scanner, transaction.ScanRange{Prefix: []byte(prefix), Limit: 1000, MaxBytes: 1 << 20}, earlier.id, time.Hour)
 		if err == nil {
-			require.Equal(t, past.listItems(prefix), page.Items)
+			require.Equal(t, earlier.listItems(prefix), page.Items)
 		}
 		return err
 	}

@@ -31,8 +31,8 @@ import (
 )
 
 const (
-	handoverTimeout = time.Second
-	drainTimeout    = 5 * time.Second
+	leadershipTransferTimeout = time.Second
+	drainTimeout              = 5 * time.Second
 )
 
 // Options configures a node.
@@ -183,7 +183,7 @@ func (n *Node) serveUntilStopped(ctx context.Context, clientListener net.Listene
 	if current := n.instance.Load(); current != nil {
 		current.waitUntilTailIsSigned()
 		if n.members.hasOtherVoter(n.config.NodeID) {
-			current.resign(handoverTimeout)
+			current.resign(leadershipTransferTimeout)
 		}
 	}
 	err = errors.Join(err, n.drainClients(server))

@@ -178,7 +178,7 @@ func (m *maintainer) requestRebuild(ctx context.Context) {
 			continue
 		}
 		if status.Role == cluster.RoleLeader {
-			m.current.resign(handoverTimeout)
+			m.current.resign(leadershipTransferTimeout)
 		}
 		m.current.stopWithError(errRebuildDue)
 		return

@@ -184,7 +184,7 @@ func (b *stagedBatch) stageRecord(record *ledger.Record, genesis *ledger.Genesis
 	if err := b.ClusterVersion.ApplyRecord(record); err != nil {
 		return err
 	}
-	if err := b.followMembership(record, genesis); err != nil {
+	if err := b.applyMembership(record, genesis); err != nil {
 		return err
 	}
 	if record.ID.Term != b.LastID.Term {

@@ -44,8 +44,8 @@ type progress struct {
 	termFirstVersion ledger.Version
 }
 
-// followMembership applies a record to Chain and PendingMembership. The replica verifies both.
-func (p *progress) followMembership(record *ledger.Record, genesis *ledger.Genesis) error {
+// applyMembership applies a record to Chain and PendingMembership. The replica verifies both.
+func (p *progress) applyMembership(record *ledger.Record, genesis *ledger.Genesis) error {
 	switch {
 	case record.Kind == ledger.KindMembership && p.PendingMembership != nil:
 		return errors.New("the previous membership record has no handover")

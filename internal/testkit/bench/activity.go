@@ -20,12 +20,12 @@ type LedgerCheck func(readRecords RecordSource) error
 // after options.Duration. It ignores target.Fault and target.GetUsage.
 func RunDuring(ctx context.Context, options Options, target Target, activity Activity) (*Result, LedgerCheck, error) {
 	target.activity = activity
-	result, past, err := runWithHistory(ctx, options, target)
+	result, recorded, err := runWithHistory(ctx, options, target)
 	if err != nil {
 		return nil, nil, err
 	}
 	return result, func(readRecords RecordSource) error {
-		return checkLedgerRecords(past, readRecords)
+		return checkLedgerRecords(recorded, readRecords)
 	}, nil
 }
 

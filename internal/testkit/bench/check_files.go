@@ -79,9 +79,9 @@ func compareManifests(directories []string) error {
 }
 
 // checkFiles reads the records of one replica, to which the others are equal.
-func checkFiles(ctx context.Context, cluster *localcluster.Cluster, committed ledger.Version, past *history) error {
+func checkFiles(ctx context.Context, cluster *localcluster.Cluster, committed ledger.Version, recorded *history) error {
 	var group errgroup.Group
 	group.Go(func() error { return CheckReplicaFiles(ctx, cluster, committed) })
-	group.Go(func() error { return checkLedgerRecords(past, newRecordSource(ctx, cluster)) })
+	group.Go(func() error { return checkLedgerRecords(recorded, newRecordSource(ctx, cluster)) })
 	return group.Wait()
 }

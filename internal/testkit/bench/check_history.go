@@ -14,18 +14,18 @@ import (
 // checkHistory checks that every answer fits one serial execution: the
 // committed transactions in version order. The terminals have already checked
 // that versions respect real time, so together this shows linearizability.
-func checkHistory(past *history) error {
+func checkHistory(recorded *history) error {
 	var group errgroup.Group
-	group.Go(func() error { return checkIDs(past) })
-	model := buildModel(past)
+	group.Go(func() error { return checkIDs(recorded) })
+	model := buildModel(recorded)
 	modelErr := cmp.Or(model.checkConditions(), model.checkRefusals(), model.checkObservations())
 	return cmp.Or(group.Wait(), modelErr)
 }
 
 // checkIDs checks that no version is acknowledged twice and that terms never decrease.
-func checkIDs(past *history) error {
+func checkIDs(recorded *history) error {
 	var ids []ledger.TransactionID
-	for committed := range iterateCommitted(past.sessions) {
+	for committed := range iterateCommitted(recorded.sessions) {
 		ids = append(ids, committed.id)
 	}
 	slices.SortFunc(ids, func(a, b ledger.TransactionID) int { return cmp.Compare(a.Version, b.Version) })
@@ -46,13 +46,13 @@ const lastVersion ledger.Version = math.MaxUint64
 // revision is a committed mutation.
 type revision struct {
 	version        ledger.Version
-	writer         stamp
-	expectedWriter stamp
+	writer         writerID
+	expectedWriter writerID
 	key            keyIndex
 	isDelete       bool
 }
 
-func newRevision(committed pastTransaction, change mutation) revision {
+func newRevision(committed recordedTransaction, change mutation) revision {
 	return revision{
 		key: change.key, version: committed.id.Version, writer: committed.writer,
 		expectedWriter: change.expectedWriter, isDelete: change.amount == deletedAmount,
@@ -60,12 +60,12 @@ func newRevision(committed pastTransaction, change mutation) revision {
 }
 
 // isConditionMet takes the visible writer of the preceding revision.
-func (r revision) isConditionMet(current stamp) bool {
+func (r revision) isConditionMet(current writerID) bool {
 	return r.expectedWriter == anyWriter || r.expectedWriter == current
 }
 
-// getVisibleWriter returns the stamp that a read sees after this revision.
-func (r revision) getVisibleWriter() stamp {
+// getVisibleWriter returns the writer ID that a read sees after this revision.
+func (r revision) getVisibleWriter() writerID {
 	if r.isDelete {
 		return 0
 	}
@@ -74,14 +74,14 @@ func (r revision) getVisibleWriter() stamp {
 
 // model is the state of every indexed key at every version.
 type model struct {
-	past *history
+	recorded *history
 	// revisions is ordered by key, then by version.
 	revisions []revision
 }
 
-func buildModel(past *history) *model {
-	built := &model{past: past}
-	for committed := range iterateCommitted(past.sessions) {
+func buildModel(recorded *history) *model {
+	built := &model{recorded: recorded}
+	for committed := range iterateCommitted(recorded.sessions) {
 		for _, change := range committed.mutations {
 			built.revisions = append(built.revisions, newRevision(committed, change))
 		}
@@ -97,7 +97,7 @@ func (m *model) getRevisionAt(key keyIndex, version ledger.Version) revision {
 	})
 	switch {
 	case count == 0 || m.revisions[count-1].key != key:
-		return revision{writer: m.past.keys.initialWriter}
+		return revision{writer: m.recorded.keys.initialWriter}
 	case m.revisions[count-1].isDelete:
 		return revision{}
 	default:
@@ -108,13 +108,13 @@ func (m *model) getRevisionAt(key keyIndex, version ledger.Version) revision {
 // checkConditions checks that each committed condition held at its version.
 func (m *model) checkConditions() error {
 	for index, next := range m.revisions {
-		current := m.past.keys.initialWriter
+		current := m.recorded.keys.initialWriter
 		if index > 0 && m.revisions[index-1].key == next.key {
 			current = m.revisions[index-1].getVisibleWriter()
 		}
 		if !next.isConditionMet(current) {
-			return newCheckError("%s required %s to hold %s, but it held %s", m.past.describeWriter(next.writer),
-				m.past.keys.formatKey(next.key), m.past.describeWriter(next.expectedWriter), m.past.describeWriter(current))
+			return newCheckError("%s required %s to hold %s, but it held %s", m.recorded.describeWriter(next.writer),
+				m.recorded.keys.formatKey(next.key), m.recorded.describeWriter(next.expectedWriter), m.recorded.describeWriter(current))
 		}
 	}
 	return nil
@@ -124,7 +124,7 @@ func (m *model) checkConditions() error {
 // false before its terminal's next commit. A replaced value never returns, but
 // absence does, so the refusal of a condition on absence is accepted.
 func (m *model) checkRefusals() error {
-	for _, source := range m.past.sessions {
+	for _, source := range m.recorded.sessions {
 		latestVersion := lastVersion
 		for index, record := range slices.Backward(source.transactions) {
 			if record.version != 0 {
@@ -137,7 +137,7 @@ func (m *model) checkRefusals() error {
 					change.expectedWriter != anyWriter && change.expectedWriter != m.getRevisionAt(change.key, latestVersion).writer
 			}) {
 				return newCheckError("%s, which writes %s, was refused although its conditions held",
-					refused.writer, m.past.keys.formatKey(refused.mutations[0].key))
+					refused.writer, m.recorded.keys.formatKey(refused.mutations[0].key))
 			}
 		}
 	}
@@ -146,7 +146,7 @@ func (m *model) checkRefusals() error {
 
 // checkObservations checks that each read shows exactly the state at its read_at.
 func (m *model) checkObservations() error {
-	for _, source := range m.past.sessions {
+	for _, source := range m.recorded.sessions {
 		for _, actual := range source.observations {
 			if err := m.checkObservation(actual, m.getRevisionAt(actual.key, actual.readAt)); err != nil {
 				return err
@@ -159,8 +159,8 @@ func (m *model) checkObservations() error {
 func (m *model) checkObservation(actual observation, expected revision) error {
 	if actual.writer != expected.writer || actual.version != expected.version && expected.writer != datasetWriter {
 		return newCheckError("a read of %s at version %d shows %s with version %d, expected %s",
-			m.past.keys.formatKey(actual.key), actual.readAt, m.past.describeWriter(actual.writer), actual.version,
-			m.past.describeWriter(expected.writer))
+			m.recorded.keys.formatKey(actual.key), actual.readAt, m.recorded.describeWriter(actual.writer), actual.version,
+			m.recorded.describeWriter(expected.writer))
 	}
 	return nil
 }

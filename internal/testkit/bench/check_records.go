@@ -28,19 +28,19 @@ type recordMatcher struct {
 	rebuilt             request
 }
 
-func newRecordMatcher(past *history) *recordMatcher {
+func newRecordMatcher(recorded *history) *recordMatcher {
 	matcher := &recordMatcher{
-		sessionsByClientID: make(map[string]int, len(past.sessions)), datasetClientPrefix: []byte(past.getDatasetClientPrefix()),
-		rebuilt: request{keys: past.keys},
+		sessionsByClientID: make(map[string]int, len(recorded.sessions)), datasetClientPrefix: []byte(recorded.getDatasetClientPrefix()),
+		rebuilt: request{keys: recorded.keys},
 	}
-	for _, source := range past.sessions {
+	for _, source := range recorded.sessions {
 		matcher.sessionsByClientID[source.clientID] = source.index
 	}
 	return matcher
 }
 
 // findWriter returns false for a record that no terminal is expected to have sent.
-func (m *recordMatcher) findWriter(record *ledger.Record) (writer stamp, found bool, err error) {
+func (m *recordMatcher) findWriter(record *ledger.Record) (writer writerID, found bool, err error) {
 	if record.Kind != ledger.KindTransaction || bytes.HasPrefix(record.ClientID, m.datasetClientPrefix) ||
 		len(record.Writes) > 0 && (transaction.IsSystemKey(record.Writes[0].Key) || bytes.HasPrefix(record.Writes[0].Key, []byte(neighbourKeyPrefix))) {
 		return 0, false, nil
@@ -49,11 +49,11 @@ func (m *recordMatcher) findWriter(record *ledger.Record) (writer stamp, found b
 	if !found {
 		return 0, false, newCheckError("ledger record %s is from client %.100q, which is not part of this run", record.ID, record.ClientID)
 	}
-	return newStamp(sessionIndex, record.RequestNumber), true, nil
+	return newWriterID(sessionIndex, record.RequestNumber), true, nil
 }
 
 // checkRecord checks that record has the ID, the principal and the writes of answered.
-func (m *recordMatcher) checkRecord(record *ledger.Record, answered pastTransaction) error {
+func (m *recordMatcher) checkRecord(record *ledger.Record, answered recordedTransaction) error {
 	if answered.id != record.ID {
 		return newCheckError("ledger record %s holds %s", record.ID, answered)
 	}
@@ -68,20 +68,20 @@ func (m *recordMatcher) checkRecord(record *ledger.Record, answered pastTransact
 
 // checkLedgerRecords checks that the ledger's transactions are exactly the
 // acknowledged ones, each once, under its ID and with its writes.
-func checkLedgerRecords(past *history, readRecords RecordSource) error {
-	isInLedger := make([][]bool, len(past.sessions))
-	for _, source := range past.sessions {
+func checkLedgerRecords(recorded *history, readRecords RecordSource) error {
+	isInLedger := make([][]bool, len(recorded.sessions))
+	for _, source := range recorded.sessions {
 		isInLedger[source.index] = make([]bool, len(source.transactions))
 	}
-	matcher := newRecordMatcher(past)
+	matcher := newRecordMatcher(recorded)
 	err := readRecords(func(record *ledger.Record) error {
 		writer, found, err := matcher.findWriter(record)
 		if !found {
 			return err
 		}
-		answered, found := past.findTransaction(writer)
+		answered, found := recorded.findTransaction(writer)
 		if !found {
-			return newCheckError("ledger record %s holds %s", record.ID, past.describeWriter(writer))
+			return newCheckError("ledger record %s holds %s", record.ID, recorded.describeWriter(writer))
 		}
 		isInLedger[writer.getSessionIndex()][writer.getRequestNumber()-1] = true
 		return matcher.checkRecord(record, answered)
@@ -89,9 +89,9 @@ func checkLedgerRecords(past *history, readRecords RecordSource) error {
 	if err != nil {
 		return err
 	}
-	for committed := range iterateCommitted(past.sessions) {
+	for committed := range iterateCommitted(recorded.sessions) {
 		if !isInLedger[committed.writer.getSessionIndex()][committed.writer.getRequestNumber()-1] {
-			return newCheckError("%s is not in the ledger", past.describeWriter(committed.writer))
+			return newCheckError("%s is not in the ledger", recorded.describeWriter(committed.writer))
 		}
 	}
 	return nil

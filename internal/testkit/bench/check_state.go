@@ -43,8 +43,8 @@ func splitState(keys *keyspace, hasUniqueEvents bool) []stateRange {
 // which checkHistory compares; unique events are checked here.
 func (g *generator) readFinalState(ctx context.Context) error {
 	var expectedEventCount int64
-	for past := range iterateCommitted(g.history.sessions) {
-		if past.addsEvent {
+	for recorded := range iterateCommitted(g.history.sessions) {
+		if recorded.addsEvent {
 			expectedEventCount++
 		}
 	}
@@ -71,7 +71,7 @@ func (g *generator) readFinalState(ctx context.Context) error {
 	return err
 }
 
-func (t *terminal) readStateRange(ctx context.Context, past *history, remaining stateRange, eventCount *atomic.Int64) error {
+func (t *terminal) readStateRange(ctx context.Context, recorded *history, remaining stateRange, eventCount *atomic.Int64) error {
 	limit := min(statePageLimit, statePageBytes/t.keys.getMaxValueBytes())
 	eventPrefix, rebuilt := []byte(t.keys.events.prefix), request{keys: t.keys}
 	for {
@@ -94,7 +94,7 @@ func (t *terminal) readStateRange(ctx context.Context, past *history, remaining 
 				err = newCheckError("a scan returned key %.100q after %.100q", item.Key, previousKey)
 			case t.keys.events.count == 0 && bytes.HasPrefix(item.Key, eventPrefix):
 				eventCount.Add(1)
-				err = checkUniqueEvent(past, item, &rebuilt)
+				err = checkUniqueEvent(recorded, item, &rebuilt)
 			default:
 				remaining.first, err = t.observeItem(item, page.ReadAt.Version, remaining.first, remaining.end)
 			}
@@ -114,13 +114,13 @@ func (t *terminal) readStateRange(ctx context.Context, past *history, remaining 
 	}
 }
 
-func checkUniqueEvent(past *history, item Item, rebuilt *request) error {
+func checkUniqueEvent(recorded *history, item Item, rebuilt *request) error {
 	writer := decodeValue(item.Value).writer
-	if source, _ := past.findTransaction(writer); source.addsEvent && !source.id.IsZero() && source.id.Version == item.Version {
+	if source, _ := recorded.findTransaction(writer); source.addsEvent && !source.id.IsZero() && source.id.Version == item.Version {
 		writes := rebuilt.rebuildWrites(source)
 		if event := writes[len(writes)-1]; bytes.Equal(event.Key, item.Key) && bytes.Equal(event.Value, item.Value) {
 			return nil
 		}
 	}
-	return newCheckError("event %.100q at version %d matches no acknowledged handoff: its value names %s", item.Key, item.Version, past.describeWriter(writer))
+	return newCheckError("event %.100q at version %d matches no acknowledged handoff: its value names %s", item.Key, item.Version, recorded.describeWriter(writer))
 }

@@ -13,13 +13,13 @@ import (
 // TestCheckHistory extends a valid history of one key, written at 2.10 and
 // 2.20, with one more answer.
 func TestCheckHistory(t *testing.T) {
-	first, second, third := newStamp(0, 1), newStamp(0, 2), newStamp(1, 1)
-	write := func(term ledger.Term, version ledger.Version, expectedWriter stamp, amount int32) func(*session) {
+	first, second, third := newWriterID(0, 1), newWriterID(0, 2), newWriterID(1, 1)
+	write := func(term ledger.Term, version ledger.Version, expectedWriter writerID, amount int32) func(*session) {
 		return func(s *session) {
 			s.recordOutcome(ledger.TransactionID{Term: term, Version: version}, []mutation{{expectedWriter: expectedWriter, amount: amount}})
 		}
 	}
-	read := func(readAt ledger.Version, writer stamp, version ledger.Version) func(*session) {
+	read := func(readAt ledger.Version, writer writerID, version ledger.Version) func(*session) {
 		return func(s *session) {
 			s.observations = append(s.observations, observation{readAt: readAt, writer: writer, version: version})
 		}
@@ -46,14 +46,14 @@ func TestCheckHistory(t *testing.T) {
 		"read of a deleted value":  {steps{write(2, 30, second, deletedAmount), read(30, second, 20)}, "expected no value"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			past := &history{keys: newKeyspace(getTestOptions(WorkloadHotKey))}
-			base, extension := past.addSession(), past.addSession()
+			recorded := &history{keys: newKeyspace(getTestOptions(WorkloadHotKey))}
+			base, extension := recorded.addSession(), recorded.addSession()
 			write(2, 10, anyWriter, 0)(base)
 			write(2, 20, first, 0)(base)
 			for _, step := range test.steps {
 				step(extension)
 			}
-			if err := checkHistory(past); test.expectedMessage == "" {
+			if err := checkHistory(recorded); test.expectedMessage == "" {
 				require.NoError(t, err)
 			} else {
 				require.ErrorIs(t, err, ErrCheckFailed)
@@ -66,7 +66,7 @@ func TestCheckHistory(t *testing.T) {
 func TestObserveItemRejectsAlteredValuesAndKeysOutOfRange(t *testing.T) {
 	keys := newKeyspace(getTestOptions(WorkloadGet))
 	reader := &terminal{keys: keys, session: &session{}}
-	item := Item{Key: keys.appendKey(nil, 7), Value: keys.appendValue(nil, 7, content{writer: newStamp(1, 1)})}
+	item := Item{Key: keys.appendKey(nil, 7), Value: keys.appendValue(nil, 7, content{writer: newWriterID(1, 1)})}
 	next, err := reader.observeItem(item, 9, 5, 8)
 	require.NoError(t, err)
 	require.EqualValues(t, 8, next)

@@ -21,7 +21,7 @@ import (
 
 const (
 	// datasetWriter is the writer of every container between runs. No request has the number 0.
-	datasetWriter stamp = 1<<sessionBits - 1
+	datasetWriter writerID = 1<<sessionBits - 1
 
 	datasetClientCount = 32
 	// datasetBatchKeyCount conditions and as many writes are the largest transaction.

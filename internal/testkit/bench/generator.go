@@ -44,12 +44,12 @@ func NewRunID() string {
 }
 
 func newGenerator(options Options, driver Driver) *generator {
-	past := &history{keys: newKeyspace(options), clientIDPrefix: NewRunID()}
+	recorded := &history{keys: newKeyspace(options), clientIDPrefix: NewRunID()}
 	if options.UsesDataset {
-		past.keys.initialWriter = datasetWriter
-		past.keys.events.prefix += past.clientIDPrefix + "/"
+		recorded.keys.initialWriter = datasetWriter
+		recorded.keys.events.prefix += recorded.clientIDPrefix + "/"
 	}
-	return &generator{options: options, driver: driver, history: past}
+	return &generator{options: options, driver: driver, history: recorded}
 }
 
 func newPhase(warmup, duration time.Duration) *phase {

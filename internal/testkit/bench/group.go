@@ -32,14 +32,14 @@ type Group []*GroupMember
 
 // GroupResult holds the figures of a Group's window.
 type GroupResult struct {
-	// Calm and Faulted cover the members without and with a fault; nil if there is none.
-	Calm       *Statistics `json:"calm,omitempty"`
+	// FaultFree and Faulted cover the members without and with a fault; nil if there is none.
+	FaultFree  *Statistics `json:"calm,omitempty"`
 	Faulted    *Statistics `json:"faulted,omitempty"`
 	FaultCount int         `json:"faults"`
-	// CalmElectionCount counts elections that no injected fault explains.
-	CalmElectionCount uint64  `json:"calm_elections"`
-	NodeCores         float64 `json:"node_cores"`
-	GeneratorCores    float64 `json:"generator_cores"`
+	// FaultFreeElectionCount counts elections that no injected fault explains.
+	FaultFreeElectionCount uint64  `json:"calm_elections"`
+	NodeCores              float64 `json:"node_cores"`
+	GeneratorCores         float64 `json:"generator_cores"`
 	// DiskWriteRate is in bytes per second, by any process.
 	DiskWriteRate float64 `json:"disk_write_bytes_per_second"`
 }
@@ -85,8 +85,8 @@ func (g Group) MeasureLoad(ctx context.Context, faultInterval time.Duration, atM
 	}
 	defer restore()
 	options := g[0].Options
-	calm, faulted := newPhase(options.Warmup, options.Duration), newPhase(options.Warmup, options.Duration)
-	windowStart, windowEnd := calm.startTime.Add(options.Warmup), calm.startTime.Add(calm.endTime)
+	faultFree, faulted := newPhase(options.Warmup, options.Duration), newPhase(options.Warmup, options.Duration)
+	windowStart, windowEnd := faultFree.startTime.Add(options.Warmup), faultFree.startTime.Add(faultFree.endTime)
 
 	var usage windowUsage
 	var faultCount atomic.Int64
@@ -96,7 +96,7 @@ func (g Group) MeasureLoad(ctx context.Context, faultInterval time.Duration, atM
 			ctx, cancel := context.WithDeadline(ctx, windowEnd.Add(options.DrainTimeout))
 			defer cancel()
 			if member.Fault == FaultNone {
-				return runTerminals(ctx, member.load.loadTerminals, calm, (*terminal).runPhase)
+				return runTerminals(ctx, member.load.loadTerminals, faultFree, (*terminal).runPhase)
 			}
 			return runTerminals(ctx, member.load.loadTerminals, faulted, (*terminal).runPhase)
 		})
@@ -126,13 +126,13 @@ func (g Group) MeasureLoad(ctx context.Context, faultInterval time.Duration, atM
 
 	seconds := options.Duration.Seconds()
 	result := &GroupResult{
-		Calm: calm.writes.GetStatistics(), Faulted: faulted.writes.GetStatistics(), FaultCount: int(faultCount.Load()),
+		FaultFree: faultFree.writes.GetStatistics(), Faulted: faulted.writes.GetStatistics(), FaultCount: int(faultCount.Load()),
 		NodeCores: usage.nodes.CPUTime.Seconds() / seconds, GeneratorCores: usage.generatorCPUTime.Seconds() / seconds,
 		DiskWriteRate: float64(usage.nodes.DiskWriteBytes) / seconds,
 	}
 	for _, member := range g {
 		if _, termIncrease := member.load.countTerms(); member.Fault == FaultNone {
-			result.CalmElectionCount += termIncrease
+			result.FaultFreeElectionCount += termIncrease
 		}
 	}
 	return result, nil

@@ -18,35 +18,35 @@ func newCheckError(format string, arguments ...any) error {
 	return fmt.Errorf("%w: %s", ErrCheckFailed, fmt.Sprintf(format, arguments...))
 }
 
-// stamp identifies a transaction by session and request number. Each value
-// carries its writer's stamp. Zero stands for an absent key.
-type stamp uint64
+// writerID identifies a transaction by session and request number. Each value
+// carries its writer's ID. Zero stands for an absent key.
+type writerID uint64
 
 const (
 	sessionBits = 20
 	// anyWriter is the expected writer of an unconditional mutation.
-	anyWriter stamp = math.MaxUint64
+	anyWriter writerID = math.MaxUint64
 	// deletedAmount is the amount of a mutation that deletes its key.
 	deletedAmount = math.MinInt32
 )
 
-func newStamp(sessionIndex int, requestNumber uint64) stamp {
-	return stamp(requestNumber<<sessionBits | uint64(sessionIndex))
+func newWriterID(sessionIndex int, requestNumber uint64) writerID {
+	return writerID(requestNumber<<sessionBits | uint64(sessionIndex))
 }
 
-func (s stamp) getSessionIndex() int     { return int(s & (1<<sessionBits - 1)) }
-func (s stamp) getRequestNumber() uint64 { return uint64(s >> sessionBits) }
+func (w writerID) getSessionIndex() int     { return int(w & (1<<sessionBits - 1)) }
+func (w writerID) getRequestNumber() uint64 { return uint64(w >> sessionBits) }
 
-func (s stamp) String() string {
-	if s == 0 {
+func (w writerID) String() string {
+	if w == 0 {
 		return "no value"
 	}
-	return fmt.Sprintf("request %d of terminal %d", s.getRequestNumber(), s.getSessionIndex())
+	return fmt.Sprintf("request %d of terminal %d", w.getRequestNumber(), w.getSessionIndex())
 }
 
 // mutation is one write of an indexed key, and its condition. 16 bytes.
 type mutation struct {
-	expectedWriter stamp
+	expectedWriter writerID
 	key            keyIndex
 	amount         int32
 }
@@ -63,7 +63,7 @@ type transactionRecord struct {
 type observation struct {
 	readAt  ledger.Version
 	version ledger.Version // of the value; 0 if absent
-	writer  stamp
+	writer  writerID
 	key     keyIndex
 }
 
@@ -98,11 +98,11 @@ func (s *session) recordOutcome(id ledger.TransactionID, mutations []mutation) {
 }
 
 // takeOldestTransaction discards the oldest transaction and returns it, or false if there is none.
-func (s *session) takeOldestTransaction() (pastTransaction, bool) {
+func (s *session) takeOldestTransaction() (recordedTransaction, bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if len(s.transactions) == 0 {
-		return pastTransaction{}, false
+		return recordedTransaction{}, false
 	}
 	oldest := s.getTransaction(0)
 	s.discardedCount, s.mutationStart = s.discardedCount+1, s.transactions[0].mutationEnd
@@ -111,7 +111,7 @@ func (s *session) takeOldestTransaction() (pastTransaction, bool) {
 }
 
 // drawCommitted returns the zero value if it finds no committed transaction. The terminal may be running.
-func (s *session) drawCommitted(random *rand.Rand) pastTransaction {
+func (s *session) drawCommitted(random *rand.Rand) recordedTransaction {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for index := random.IntN(max(len(s.transactions), 1)); index < len(s.transactions); index++ {
@@ -119,25 +119,25 @@ func (s *session) drawCommitted(random *rand.Rand) pastTransaction {
 			return s.getTransaction(index)
 		}
 	}
-	return pastTransaction{}
+	return recordedTransaction{}
 }
 
-// pastTransaction is a transactionRecord in expanded form.
-type pastTransaction struct {
-	writer    stamp
+// recordedTransaction is a transactionRecord in expanded form.
+type recordedTransaction struct {
+	writer    writerID
 	id        ledger.TransactionID // zero if refused
 	mutations []mutation
 	addsEvent bool
 	principal string
 }
 
-func (s *session) getTransaction(index int) pastTransaction {
+func (s *session) getTransaction(index int) recordedTransaction {
 	record, mutationStart := s.transactions[index], s.mutationStart
 	if index > 0 {
 		mutationStart = s.transactions[index-1].mutationEnd
 	}
-	return pastTransaction{
-		writer:    newStamp(s.index, s.discardedCount+uint64(index)+1),
+	return recordedTransaction{
+		writer:    newWriterID(s.index, s.discardedCount+uint64(index)+1),
 		id:        ledger.TransactionID{Term: ledger.Term(record.term), Version: record.version},
 		mutations: s.mutations[mutationStart-s.mutationStart : record.mutationEnd-s.mutationStart],
 		addsEvent: s.addsEvents,
@@ -165,21 +165,21 @@ func (h *history) addSession() *session {
 }
 
 // findTransaction returns false if writer names no transaction of this run.
-func (h *history) findTransaction(writer stamp) (pastTransaction, bool) {
+func (h *history) findTransaction(writer writerID) (recordedTransaction, bool) {
 	index, number := writer.getSessionIndex(), writer.getRequestNumber()
 	if index >= len(h.sessions) {
-		return pastTransaction{}, false
+		return recordedTransaction{}, false
 	}
 	source := h.sessions[index]
 	if number <= source.discardedCount || number > source.answeredCount {
-		return pastTransaction{}, false
+		return recordedTransaction{}, false
 	}
 	return source.getTransaction(int(number - source.discardedCount - 1)), true
 }
 
-// describeWriter names a stamp and its outcome, for error messages.
-func (h *history) describeWriter(writer stamp) string {
-	switch past, found := h.findTransaction(writer); {
+// describeWriter names a writer ID and its outcome, for error messages.
+func (h *history) describeWriter(writer writerID) string {
+	switch recorded, found := h.findTransaction(writer); {
 	case writer == 0 || !found && h.isDiscarded(writer):
 		return writer.String()
 	case writer == datasetWriter:
@@ -187,24 +187,24 @@ func (h *history) describeWriter(writer stamp) string {
 	case !found:
 		return fmt.Sprintf("%s (never sent)", writer)
 	default:
-		return past.String()
+		return recorded.String()
 	}
 }
 
-func (h *history) isDiscarded(writer stamp) bool {
+func (h *history) isDiscarded(writer writerID) bool {
 	index, number := writer.getSessionIndex(), writer.getRequestNumber()
 	return index < len(h.sessions) && number > 0 && number <= h.sessions[index].discardedCount
 }
 
-func (p pastTransaction) String() string {
+func (p recordedTransaction) String() string {
 	if p.id.IsZero() {
 		return fmt.Sprintf("%s (refused)", p.writer)
 	}
 	return fmt.Sprintf("%s (acknowledged as %s)", p.writer, p.id)
 }
 
-func iterateCommitted(sessions []*session) iter.Seq[pastTransaction] {
-	return func(yield func(pastTransaction) bool) {
+func iterateCommitted(sessions []*session) iter.Seq[recordedTransaction] {
+	return func(yield func(recordedTransaction) bool) {
 		for _, source := range sessions {
 			for index, record := range source.transactions {
 				if record.version != 0 && !yield(source.getTransaction(index)) {

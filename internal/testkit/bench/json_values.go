@@ -52,7 +52,7 @@ func (e *eventEncoder) appendNumber(prefix string, minimum, maximum uint64) {
 }
 
 // appendJSONValue appends a custody event that depends only on state and writer.
-func appendJSONValue(buffer []byte, state uint64, writer stamp) []byte {
+func appendJSONValue(buffer []byte, state uint64, writer writerID) []byte {
 	const firstUnixMilliseconds, yearMilliseconds, vesselCount = 1_767_225_600_000, 365 * 86_400_000, 120
 	var id [eventIDBytes]byte
 	binary.LittleEndian.PutUint64(id[:], state)
@@ -100,12 +100,12 @@ func appendJSONValue(buffer []byte, state uint64, writer stamp) []byte {
 }
 
 // decodeJSONWriter returns false unless value starts as a custody event does.
-func decodeJSONWriter(value []byte) (stamp, bool) {
+func decodeJSONWriter(value []byte) (writerID, bool) {
 	var id [eventIDBytes]byte
 	text, found := bytes.CutPrefix(value, []byte(jsonValuePrefix))
 	if !found || len(text) < 2*eventIDBytes {
 		return 0, false
 	}
 	_, err := hex.Decode(id[:], text[:2*eventIDBytes])
-	return stamp(binary.LittleEndian.Uint64(id[8:]) ^ mixBits(binary.LittleEndian.Uint64(id[:]))), err == nil
+	return writerID(binary.LittleEndian.Uint64(id[8:]) ^ mixBits(binary.LittleEndian.Uint64(id[:]))), err == nil
 }

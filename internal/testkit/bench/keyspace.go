@@ -29,7 +29,7 @@ const (
 	maxDocumentCount = 64
 )
 
-// minValueBytes holds a value's stamp, its amount and 12 bytes that authenticate both.
+// minValueBytes holds a value's writer ID, its amount and 12 bytes that authenticate both.
 const minValueBytes = 24
 
 // keyClass is a range of indexes whose keys share a prefix and a value size.
@@ -54,7 +54,7 @@ type keyspace struct {
 	// initialCount is the number of leading indexes that exist before the first handoff.
 	initialCount int
 	// initialWriter wrote those keys before the run. It is zero without a dataset.
-	initialWriter stamp
+	initialWriter writerID
 
 	accounts, containers, counters, documents, events, holds, manifests *keyClass
 }
@@ -222,7 +222,7 @@ func (k *keyspace) parseKey(name []byte) (keyIndex, bool) {
 }
 
 // appendEventKey appends the unique key that the handoff writer adds for container.
-func (k *keyspace) appendEventKey(buffer []byte, container keyIndex, writer stamp) []byte {
+func (k *keyspace) appendEventKey(buffer []byte, container keyIndex, writer writerID) []byte {
 	buffer = k.containers.appendID(append(buffer, k.events.prefix...), container)
 	return strconv.AppendUint(append(buffer, '/'), uint64(writer), 36)
 }
@@ -230,7 +230,7 @@ func (k *keyspace) appendEventKey(buffer []byte, container keyIndex, writer stam
 // content is what a value encodes: its writer, and a counter value or balance.
 // The zero content stands for an absent key.
 type content struct {
-	writer stamp
+	writer writerID
 	amount int32
 }
 
@@ -241,7 +241,7 @@ func (k *keyspace) appendValue(buffer []byte, key keyIndex, value content) []byt
 	return k.appendSaltedValue(buffer, uint64(key), value, k.getClass(key))
 }
 
-func (k *keyspace) appendEventValue(buffer []byte, container keyIndex, writer stamp) []byte {
+func (k *keyspace) appendEventValue(buffer []byte, container keyIndex, writer writerID) []byte {
 	return k.appendSaltedValue(buffer, eventSalt+uint64(container), content{writer: writer}, k.events)
 }
 
@@ -277,7 +277,7 @@ func decodeValue(value []byte) content {
 	}
 	state := binary.LittleEndian.Uint64(value)
 	return content{
-		writer: stamp(binary.LittleEndian.Uint64(value[8:]) ^ mixBits(state)),
+		writer: writerID(binary.LittleEndian.Uint64(value[8:]) ^ mixBits(state)),
 		amount: int32(binary.LittleEndian.Uint32(value[16:]) ^ uint32(mixBits(^state))),
 	}
 }

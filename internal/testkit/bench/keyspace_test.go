@@ -22,7 +22,7 @@ func TestKeysAreOrderedAndValuesDecode(t *testing.T) {
 		require.True(t, isKnown)
 		require.Equal(t, key, parsed)
 
-		expected := content{writer: stamp(random.Uint64()), amount: int32(random.Uint32())}
+		expected := content{writer: writerID(random.Uint64()), amount: int32(random.Uint32())}
 		value := keys.appendValue(nil, key, expected)
 		require.Len(t, value, keys.getClass(key).valueBytes)
 		require.Equal(t, expected, decodeValue(value))

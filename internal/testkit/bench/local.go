@@ -145,7 +145,7 @@ func runOnFreshCluster(ctx context.Context, options Options, local LocalOptions)
 			return nil, err
 		}
 	}
-	result, past, err := runWithHistory(ctx, options, target)
+	result, recorded, err := runWithHistory(ctx, options, target)
 	if err == nil {
 		err = local.checkUpgradeComplete(result.Faults)
 	}
@@ -168,7 +168,7 @@ func runOnFreshCluster(ctx context.Context, options Options, local LocalOptions)
 		printArchiveProgress(local.Progress, cluster)
 	}
 	result.Checks = append(result.Checks, "ledger records", "equal replicas", "audit")
-	return result, checkFiles(ctx, cluster, committed, past)
+	return result, checkFiles(ctx, cluster, committed, recorded)
 }
 
 func (o LocalOptions) describeCluster() string {

@@ -93,16 +93,16 @@ func (p *production) checkRun(ctx context.Context, result *Result) error {
 }
 
 // replayLedger matches every record with its outcome, and runs each check, and
-// that of each of the terminals' reads, at its version. It consumes past.
-func replayLedger(ctx context.Context, past *history, readRecords RecordSource, checks []stateCheck) error {
-	for _, source := range past.sessions {
+// that of each of the terminals' reads, at its version. It consumes recorded.
+func replayLedger(ctx context.Context, recorded *history, readRecords RecordSource, checks []stateCheck) error {
+	for _, source := range recorded.sessions {
 		for index, read := range source.observations {
 			checks = append(checks, newObservationCheck(read.readAt, source.observations[index:index+1]))
 		}
 		source.observations = nil
 	}
 	slices.SortFunc(checks, func(a, b stateCheck) int { return cmp.Compare(a.version, b.version) })
-	stream := newRecordStream(past, 0)
+	stream := newRecordStream(recorded, 0)
 	stream.outcomeTimeout = 0
 	err := readRecords(func(record *ledger.Record) error {
 		err := stream.addRecord(ctx, record)

@@ -26,7 +26,7 @@ type stateDigest struct {
 	sum      uint64
 }
 
-func (d *stateDigest) addKey(key keyIndex, writer stamp, version ledger.Version) {
+func (d *stateDigest) addKey(key keyIndex, writer writerID, version ledger.Version) {
 	if writer == datasetWriter {
 		version = 0 // The history does not hold the load.
 	}
@@ -44,7 +44,7 @@ func newDigestCheck(description string, version ledger.Version, lastKey string, 
 				continue
 			}
 			if lastKey != "" {
-				if name = state.past.keys.appendKey(name[:0], current.key); string(name) > lastKey {
+				if name = state.recorded.keys.appendKey(name[:0], current.key); string(name) > lastKey {
 					continue
 				}
 			}

@@ -46,33 +46,33 @@ func FuzzJSONValue(f *testing.F) {
 		f.Add(mixBits(seed), seed<<sessionBits, []byte(jsonValuePrefix+"00"))
 	}
 	f.Fuzz(func(t *testing.T, state, writer uint64, foreign []byte) {
-		value := appendJSONValue(nil, state, stamp(writer))
+		value := appendJSONValue(nil, state, writerID(writer))
 		require.True(t, json.Valid(value), "%s", value)
 		require.LessOrEqual(t, len(value), maxJSONValueBytes)
-		require.Equal(t, content{writer: stamp(writer)}, decodeValue(value))
+		require.Equal(t, content{writer: writerID(writer)}, decodeValue(value))
 		require.NotPanics(t, func() { decodeValue(foreign) })
 	})
 }
 
 // newHandoffHistory returns three handoffs of one container, their records, and the state at each version.
-func newHandoffHistory(t *testing.T) (past *history, records []ledger.Record, states [][]client.Item) {
+func newHandoffHistory(t *testing.T) (recorded *history, records []ledger.Record, states [][]client.Item) {
 	t.Helper()
-	past = &history{keys: newProductionKeyspace(8), hasPrincipals: true}
-	keys, source := past.keys, past.addSession()
+	recorded = &history{keys: newProductionKeyspace(8), hasPrincipals: true}
+	keys, source := recorded.keys, recorded.addSession()
 	items := map[string]client.Item{}
 	for key := range keyIndex(keys.initialCount) {
 		items[keys.formatKey(key)] = client.Item{Key: keys.formatKey(key), Value: keys.appendValue(nil, key, content{writer: datasetWriter})}
 	}
-	handoffs, previous := newHandoffWorkload(past, nil), datasetWriter
+	handoffs, previous := newHandoffWorkload(recorded, nil), datasetWriter
 	states = append(states, nil)
 	for version := ledger.Version(1); version <= 3; version++ {
 		next, id := request{keys: keys}, ledger.TransactionID{Term: 2, Version: version}
-		next.resetContent(newStamp(0, uint64(version)))
+		next.resetContent(newWriterID(0, uint64(version)))
 		next.expectation = expectCommit
 		next.addConditionalWrite(0, content{writer: previous}, 0)
 		handoffs.replaceOldestEvent(&next)
 		source.recordOutcome(id, next.mutations)
-		record := buildRecord(past, source.getTransaction(int(version-1)), version)
+		record := buildRecord(recorded, source.getTransaction(int(version-1)), version)
 		record.Principal = []byte(source.principal)
 		for index, write := range record.Writes {
 			items[string(write.Key)] = client.Item{Key: string(write.Key), Value: write.Value, TransactionID: id}
@@ -84,7 +84,7 @@ func newHandoffHistory(t *testing.T) (past *history, records []ledger.Record, st
 		records, previous = append(records, record), next.writer
 		states = append(states, slices.SortedFunc(maps.Values(items), func(a, b client.Item) int { return strings.Compare(a.Key, b.Key) }))
 	}
-	return past, records, states
+	return recorded, records, states
 }
 
 func TestReplayFindsEachWrongAnswer(t *testing.T) {
@@ -113,14 +113,14 @@ func TestReplayFindsEachWrongAnswer(t *testing.T) {
 		"lost delete":           {func(a *answers) { a.records[0].Writes = a.records[0].Writes[:2] }, "does not hold the writes"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			past, records, states := newHandoffHistory(t)
-			actual := answers{records, states, client.Page{Items: states[2]}, observation{readAt: 2, version: 2, writer: newStamp(0, 2)}}
+			recorded, records, states := newHandoffHistory(t)
+			actual := answers{records, states, client.Page{Items: states[2]}, observation{readAt: 2, version: 2, writer: newWriterID(0, 2)}}
 			test.change(&actual)
-			past.sessions[0].observations = []observation{actual.read}
-			scan := stateScan{keys: past.keys}
+			recorded.sessions[0].observations = []observation{actual.read}
+			scan := stateScan{keys: recorded.keys}
 			_, err := scan.addPage(actual.page)
 			if err == nil {
-				err = replayLedger(t.Context(), past, func(visit func(*ledger.Record) error) (err error) {
+				err = replayLedger(t.Context(), recorded, func(visit func(*ledger.Record) error) (err error) {
 					for index := 0; err == nil && index < len(records); index++ {
 						err = visit(&records[index])
 					}

@@ -42,15 +42,15 @@ func (p *production) writeDocuments(ctx context.Context, measured *phase) error 
 
 // readReceipts verifies the receipts of handoffs that are drawn from the whole run so far.
 func (p *production) readReceipts(ctx context.Context, measured *phase) error {
-	options, past := p.load.options, p.load.history
+	options, recorded := p.load.options, p.load.history
 	receipts := NewRecorder(options.Warmup, options.Duration)
 	group, ctx := errgroup.WithContext(ctx)
 	for index := 0; p.ReceiptRate > 0 && index < receiptReaderCount; index++ {
-		random, matcher := rand.New(rand.NewPCG(^options.Seed, uint64(index))), &recordMatcher{rebuilt: request{keys: past.keys}}
+		random, matcher := rand.New(rand.NewPCG(^options.Seed, uint64(index))), &recordMatcher{rebuilt: request{keys: recorded.keys}}
 		arrivals := arrivalProcess{random: random, meanInterval: getMeanInterval(receiptReaderCount, p.ReceiptRate)}
 		group.Go(func() error {
 			return p.observers.runReader(ctx, index, "receipt-rate", arrivals, measured, func(connection *client.Client, scheduledTime time.Duration) error {
-				handoff := past.sessions[random.IntN(options.TerminalCount)].drawCommitted(random)
+				handoff := recorded.sessions[random.IntN(options.TerminalCount)].drawCommitted(random)
 				if handoff.id.IsZero() {
 					return nil
 				}

@@ -20,7 +20,7 @@ const (
 type request struct {
 	Transaction
 	keys        *keyspace
-	writer      stamp
+	writer      writerID
 	mutations   []mutation
 	expectation expectation
 	// scheduledTime is relative to the start of the run.
@@ -31,7 +31,7 @@ type request struct {
 	buffer []byte
 }
 
-func (r *request) resetContent(writer stamp) {
+func (r *request) resetContent(writer writerID) {
 	r.writer, r.RequestNumber, r.expectation = writer, writer.getRequestNumber(), expectEither
 	r.Conditions, r.Writes, r.mutations, r.buffer = r.Conditions[:0], r.Writes[:0], r.mutations[:0], r.buffer[:0]
 }
@@ -71,13 +71,13 @@ func (r *request) addUniqueEvent() {
 	r.Writes = append(r.Writes, Write{Key: key, Value: r.takeAppended(r.keys.appendEventValue(r.buffer, container, r.writer))})
 }
 
-// rebuildWrites derives the writes of a past transaction again.
-func (r *request) rebuildWrites(past pastTransaction) []Write {
-	r.resetContent(past.writer)
-	for _, change := range past.mutations {
+// rebuildWrites derives the writes of a recorded transaction again.
+func (r *request) rebuildWrites(recorded recordedTransaction) []Write {
+	r.resetContent(recorded.writer)
+	for _, change := range recorded.mutations {
 		r.addWrite(change.key, change.amount)
 	}
-	if past.addsEvent {
+	if recorded.addsEvent {
 		r.addUniqueEvent()
 	}
 	return r.Writes

@@ -31,11 +31,11 @@ func newTestTarget(t *testing.T, store *mockStore) Target {
 
 // runAndCheckLedger runs every check that does not need files.
 func runAndCheckLedger(t *testing.T, options Options, target Target, store *mockStore) (*Result, error) {
-	result, past, err := runWithHistory(t.Context(), options, target)
+	result, recorded, err := runWithHistory(t.Context(), options, target)
 	if err != nil {
 		return result, err
 	}
-	return result, checkLedgerRecords(past, store.readRecords)
+	return result, checkLedgerRecords(recorded, store.readRecords)
 }
 
 func dropEveryFiftiethAnswer(version ledger.Version) bool {

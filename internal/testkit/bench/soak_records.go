@@ -28,23 +28,23 @@ type recordStream struct {
 	termCount           int
 }
 
-func newRecordStream(past *history, preloadVersion ledger.Version) *recordStream {
-	keyCount := past.keys.keyCount
-	if past.keys.events.isScattered {
+func newRecordStream(recorded *history, preloadVersion ledger.Version) *recordStream {
+	keyCount := recorded.keys.keyCount
+	if recorded.keys.events.isScattered {
 		// Such a history is complete, and each of its transactions has used at most one new key.
-		keyCount = past.keys.initialCount
-		for _, source := range past.sessions {
+		keyCount = recorded.keys.initialCount
+		for _, source := range recorded.sessions {
 			keyCount += len(source.transactions)
 		}
 	}
 	stream := &recordStream{
-		matcher: newRecordMatcher(past), state: model{past: past, revisions: make([]revision, keyCount)},
+		matcher: newRecordMatcher(recorded), state: model{recorded: recorded, revisions: make([]revision, keyCount)},
 		outcomeTimeout: recoveryTimeout, preloadVersion: preloadVersion,
 	}
 	for key := range stream.state.revisions {
 		stream.state.revisions[key].key = keyIndex(key)
-		if key < past.keys.initialCount {
-			stream.state.revisions[key].writer = past.keys.initialWriter
+		if key < recorded.keys.initialCount {
+			stream.state.revisions[key].writer = recorded.keys.initialWriter
 		}
 	}
 	return stream
@@ -62,7 +62,7 @@ func (s *recordStream) addRecord(ctx context.Context, record *ledger.Record) err
 	return err
 }
 
-func (s *recordStream) addTransaction(ctx context.Context, record *ledger.Record, writer stamp) error {
+func (s *recordStream) addTransaction(ctx context.Context, record *ledger.Record, writer writerID) error {
 	answered, err := s.takeOutcome(ctx, record.ID, writer)
 	if err != nil {
 		return err
@@ -74,7 +74,7 @@ func (s *recordStream) addTransaction(ctx context.Context, record *ledger.Record
 		current, next := &s.state.revisions[change.key], newRevision(answered, change)
 		if !next.isConditionMet(current.getVisibleWriter()) {
 			return newCheckError("%s required %s to hold %s, but it held %s",
-				answered, s.state.past.keys.formatKey(change.key), next.expectedWriter, current.getVisibleWriter())
+				answered, s.state.recorded.keys.formatKey(change.key), next.expectedWriter, current.getVisibleWriter())
 		}
 		*current = next
 	}
@@ -88,22 +88,22 @@ func (s *recordStream) addTransaction(ctx context.Context, record *ledger.Record
 }
 
 // takeOutcome discards the outcome of writer, which the record id holds, and the refusals before it.
-func (s *recordStream) takeOutcome(ctx context.Context, id ledger.TransactionID, writer stamp) (pastTransaction, error) {
-	source := s.state.past.sessions[writer.getSessionIndex()]
+func (s *recordStream) takeOutcome(ctx context.Context, id ledger.TransactionID, writer writerID) (recordedTransaction, error) {
+	source := s.state.recorded.sessions[writer.getSessionIndex()]
 	if writer.getRequestNumber() <= source.discardedCount {
-		return pastTransaction{}, newCheckError("ledger record %s holds %s, which is refused or in an earlier record", id, writer)
+		return recordedTransaction{}, newCheckError("ledger record %s holds %s, which is refused or in an earlier record", id, writer)
 	}
 	for waitTime := time.Duration(0); ; {
 		switch oldest, found := source.takeOldestTransaction(); {
 		case found && oldest.writer == writer:
 			return oldest, nil
 		case found && !oldest.id.IsZero():
-			return pastTransaction{}, newCheckError("%s is not in the ledger", oldest)
+			return recordedTransaction{}, newCheckError("%s is not in the ledger", oldest)
 		case found:
 		case waitTime >= s.outcomeTimeout:
-			return pastTransaction{}, newCheckError("ledger record %s holds %s, which has no answer", id, writer)
+			return recordedTransaction{}, newCheckError("ledger record %s holds %s, which has no answer", id, writer)
 		case !timing.SleepContext(ctx, outcomePollInterval):
-			return pastTransaction{}, ctx.Err()
+			return recordedTransaction{}, ctx.Err()
 		default:
 			waitTime += outcomePollInterval
 		}
@@ -112,7 +112,7 @@ func (s *recordStream) takeOutcome(ctx context.Context, id ledger.TransactionID,
 
 // checkComplete follows the last record. No terminal may run.
 func (s *recordStream) checkComplete() error {
-	for committed := range iterateCommitted(s.state.past.sessions) {
+	for committed := range iterateCommitted(s.state.recorded.sessions) {
 		return newCheckError("%s is not in the ledger", committed)
 	}
 	return s.state.checkObservations()

@@ -15,31 +15,31 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-func buildRecord(past *history, answered pastTransaction, version ledger.Version) ledger.Record {
+func buildRecord(recorded *history, answered recordedTransaction, version ledger.Version) ledger.Record {
 	record := ledger.Record{
 		Kind: ledger.KindTransaction, ID: ledger.TransactionID{Term: 2, Version: version},
-		ClientID: []byte(past.sessions[answered.writer.getSessionIndex()].clientID), RequestNumber: answered.writer.getRequestNumber(),
+		ClientID: []byte(recorded.sessions[answered.writer.getSessionIndex()].clientID), RequestNumber: answered.writer.getRequestNumber(),
 	}
-	for _, write := range (&request{keys: past.keys}).rebuildWrites(answered) {
+	for _, write := range (&request{keys: recorded.keys}).rebuildWrites(answered) {
 		record.Writes = append(record.Writes, ledger.Write{Key: write.Key, Value: write.Value})
 	}
 	return record
 }
 
 // newAnsweredHistory returns one terminal's writes of one key: 2.10, a refusal, 2.20 and 2.30.
-func newAnsweredHistory() (past *history, records []ledger.Record) {
-	past = &history{keys: newKeyspace(getTestOptions(WorkloadHotKey))}
-	source, current := past.addSession(), stamp(0)
+func newAnsweredHistory() (recorded *history, records []ledger.Record) {
+	recorded = &history{keys: newKeyspace(getTestOptions(WorkloadHotKey))}
+	source, current := recorded.addSession(), writerID(0)
 	for index, version := range []ledger.Version{10, 0, 20, 30} {
 		if version == 0 {
 			source.recordOutcome(ledger.TransactionID{}, []mutation{{expectedWriter: unusedWriter}})
 			continue
 		}
 		source.recordOutcome(ledger.TransactionID{Term: 2, Version: version}, []mutation{{expectedWriter: current}})
-		records, current = append(records, buildRecord(past, source.getTransaction(index), version)), source.getTransaction(index).writer
+		records, current = append(records, buildRecord(recorded, source.getTransaction(index), version)), source.getTransaction(index).writer
 	}
 	source.observations = []observation{{readAt: 30, version: 30, writer: current}}
-	return past, records
+	return recorded, records
 }
 
 func TestRecordStreamFindsEachDefect(t *testing.T) {
@@ -56,21 +56,24 @@ func TestRecordStreamFindsEachDefect(t *testing.T) {
 		"altered ID":          {func(_ *history, r records) records { r[1].ID.Term++; return r }, "record 3.20 holds"},
 		"unsent request":      {func(_ *history, r records) records { r = append(r, r[2]); r[3].RequestNumber++; return r }, "has no answer"},
 		"foreign client":      {func(_ *history, r records) records { r[1].ClientID = []byte("other"); return r }, "not part of this run"},
-		"refused request": {func(past *history, r records) records {
-			return slices.Insert(r, 1, buildRecord(past, past.sessions[0].getTransaction(1), 15))
+		"refused request": {func(recorded *history, r records) records {
+			return slices.Insert(r, 1, buildRecord(recorded, recorded.sessions[0].getTransaction(1), 15))
 		}, "(refused)"},
-		"false condition": {func(past *history, r records) records { past.sessions[0].mutations[2].expectedWriter = 0; return r }, "to hold no value"},
-		"stale final state": {func(past *history, r records) records {
-			past.sessions[0].observations[0] = observation{readAt: 30, version: 20, writer: newStamp(0, 3)}
+		"false condition": {func(recorded *history, r records) records {
+			recorded.sessions[0].mutations[2].expectedWriter = 0
+			return r
+		}, "to hold no value"},
+		"stale final state": {func(recorded *history, r records) records {
+			recorded.sessions[0].observations[0] = observation{readAt: 30, version: 20, writer: newWriterID(0, 3)}
 			return r
 		}, "expected request 4 of terminal 0"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			past, valid := newAnsweredHistory()
-			stream := newRecordStream(past, 0)
+			recorded, valid := newAnsweredHistory()
+			stream := newRecordStream(recorded, 0)
 			stream.outcomeTimeout = 0
 			var err error
-			for _, record := range test.change(past, valid) {
+			for _, record := range test.change(recorded, valid) {
 				if err == nil {
 					err = stream.addRecord(t.Context(), &record)
 				}
@@ -80,8 +83,8 @@ func TestRecordStreamFindsEachDefect(t *testing.T) {
 			}
 			if test.expectedMessage == "" {
 				require.NoError(t, err)
-				require.Empty(t, past.sessions[0].transactions, "checked outcomes are discarded")
-				require.Empty(t, past.sessions[0].mutations)
+				require.Empty(t, recorded.sessions[0].transactions, "checked outcomes are discarded")
+				require.Empty(t, recorded.sessions[0].mutations)
 				return
 			}
 			require.ErrorIs(t, err, ErrCheckFailed)
@@ -91,9 +94,9 @@ func TestRecordStreamFindsEachDefect(t *testing.T) {
 }
 
 func TestRecordStreamResumesAtARecordWhoseAnswerIsLate(t *testing.T) {
-	past := &history{keys: newKeyspace(getTestOptions(WorkloadHotKey))}
-	source, mutations := past.addSession(), []mutation{{expectedWriter: anyWriter}}
-	stream, record := newRecordStream(past, 0), buildRecord(past, pastTransaction{writer: newStamp(0, 1), mutations: mutations}, 10)
+	recorded := &history{keys: newKeyspace(getTestOptions(WorkloadHotKey))}
+	source, mutations := recorded.addSession(), []mutation{{expectedWriter: anyWriter}}
+	stream, record := newRecordStream(recorded, 0), buildRecord(recorded, recordedTransaction{writer: newWriterID(0, 1), mutations: mutations}, 10)
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	require.ErrorIs(t, stream.addRecord(ctx, &record), context.Canceled)

@@ -157,7 +157,7 @@ func (t *terminal) planNextRequest(ctx context.Context) (*request, error) {
 		if err != nil {
 			return nil, err
 		}
-		next.resetContent(newStamp(t.session.index, t.sentCount+1))
+		next.resetContent(newWriterID(t.session.index, t.sentCount+1))
 		next.scheduledTime = scheduledTime
 		if err := t.workload.planOperation(ctx, t, next); err != nil {
 			return nil, err

@@ -61,8 +61,8 @@ func BenchmarkBuildHandoff(b *testing.B) {
 	var body []byte
 	b.ReportAllocs()
 	for b.Loop() {
-		next.resetContent(newStamp(1, 2))
-		next.addConditionalWrite(77, content{writer: newStamp(1, 1)}, 0)
+		next.resetContent(newWriterID(1, 2))
+		next.addConditionalWrite(77, content{writer: newWriterID(1, 1)}, 0)
 		next.addUniqueEvent()
 		body = appendTransactionJSON(body[:0], &next.Transaction)
 	}

@@ -25,17 +25,17 @@ func (plan statelessWorkload) planOperation(ctx context.Context, t *terminal, ne
 
 func (statelessWorkload) noteOutcome(*request, bool) {}
 
-// newWorkload is called after the preload, which is then the whole of past.
-func newWorkload(options Options, past *history, chooseContainer keyChooser) workload {
+// newWorkload is called after the preload, which is then the whole of recorded.
+func newWorkload(options Options, recorded *history, chooseContainer keyChooser) workload {
 	switch options.Workload {
 	case WorkloadMixed:
-		return newMixedWorkload(past.keys, chooseContainer)
+		return newMixedWorkload(recorded.keys, chooseContainer)
 	case WorkloadGet:
 		return newGetWorkload(chooseContainer)
 	case WorkloadHotKey:
 		return newPutWorkload(chooseContainer)
 	default:
-		return newHandoffWorkload(past, chooseContainer)
+		return newHandoffWorkload(recorded, chooseContainer)
 	}
 }
 
@@ -82,13 +82,13 @@ const (
 	staleHandoffFraction = 0.01
 	containerShardCount  = 256
 	// unusedWriter wrote nothing: no request has the number 0.
-	unusedWriter stamp = 1
+	unusedWriter writerID = 1
 )
 
 type containerState struct {
 	isInFlight bool
 	// staleWriter is the container's previous writer, or unusedWriter.
-	currentWriter, staleWriter stamp
+	currentWriter, staleWriter writerID
 }
 
 // containerShard holds the containers that the run has used.
@@ -107,12 +107,12 @@ type handoffWorkload struct {
 	replacedEventCount atomic.Uint32
 }
 
-func newHandoffWorkload(past *history, chooseContainer keyChooser) *handoffWorkload {
-	handoffs := &handoffWorkload{keys: past.keys, chooseContainer: chooseContainer}
+func newHandoffWorkload(recorded *history, chooseContainer keyChooser) *handoffWorkload {
+	handoffs := &handoffWorkload{keys: recorded.keys, chooseContainer: chooseContainer}
 	for index := range handoffs.shards {
 		handoffs.shards[index].states = map[keyIndex]containerState{}
 	}
-	for preloaded := range iterateCommitted(past.sessions) {
+	for preloaded := range iterateCommitted(recorded.sessions) {
 		for _, change := range preloaded.mutations {
 			handoffs.updateContainer(change.key, func(containerState) containerState {
 				return containerState{currentWriter: preloaded.writer, staleWriter: unusedWriter}

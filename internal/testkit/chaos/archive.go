@@ -117,7 +117,7 @@ func (a *archiveCycle) checkPrunedReceipt(ctx context.Context, node *localcluste
 }
 
 // addArchiveChecks runs on the stopped cluster.
-func (r *run) addArchiveChecks(ctx context.Context, e *evidence, source audit.Source) {
+func (r *run) addArchiveChecks(ctx context.Context, h *historyChecker, source audit.Source) {
 	cycle := r.archive
 	if cycle == nil {
 		return
@@ -133,7 +133,7 @@ func (r *run) addArchiveChecks(ctx context.Context, e *evidence, source audit.So
 		detail = fmt.Sprintf("%d chunks, %d nodes", report.ChunkCount, len(report.Replicas))
 	}
 	r.result.addCheck("P3 attestations match the archive", err, detail)
-	detail, err = r.checkArchivedSnapshots(ctx, e, cycle.genesis, source)
+	detail, err = r.checkArchivedSnapshots(ctx, h, cycle.genesis, source)
 	r.result.addCheck("archived snapshots restore", err, detail)
 }
 
@@ -152,20 +152,20 @@ func (a *archiveCycle) checkNoAlarm() error {
 }
 
 // checkArchivedSnapshots restores each snapshot, and compares its state digest with the ledger's.
-func (r *run) checkArchivedSnapshots(ctx context.Context, e *evidence, genesis *ledger.Genesis, source audit.Source) (detail string, err error) {
+func (r *run) checkArchivedSnapshots(ctx context.Context, h *historyChecker, genesis *ledger.Genesis, source audit.Source) (detail string, err error) {
 	versions, err := r.cluster.Archive.ListSnapshots(ctx)
 	if err != nil || len(versions) == 0 {
 		return "nothing to check, because none was archived; lower --snapshot-interval or run longer", err
 	}
 	for _, version := range versions {
-		if err := r.checkArchivedSnapshot(ctx, e, genesis, source, version); err != nil {
+		if err := r.checkArchivedSnapshot(ctx, h, genesis, source, version); err != nil {
 			return "", fmt.Errorf("snapshot of version %d: %w", version, err)
 		}
 	}
 	return fmt.Sprintf("%d snapshots, with the ledger's digests and no refused write", len(versions)), nil
 }
 
-func (r *run) checkArchivedSnapshot(ctx context.Context, e *evidence, genesis *ledger.Genesis, source audit.Source, version ledger.Version) error {
+func (r *run) checkArchivedSnapshot(ctx context.Context, h *historyChecker, genesis *ledger.Genesis, source audit.Source, version ledger.Version) error {
 	directory := filepath.Join(r.options.Cluster.Directory, "restored")
 	filesDirectory := filepath.Join(directory, "downloaded")
 	stored, err := r.cluster.Archive.ReadSnapshot(ctx, version)
@@ -173,7 +173,7 @@ func (r *run) checkArchivedSnapshot(ctx context.Context, e *evidence, genesis *l
 		err = r.cluster.Archive.DownloadSnapshot(ctx, stored, vfs.Default, filesDirectory, nil)
 	}
 	if err == nil {
-		_, err = e.checkFileValues(ctx, []string{filesDirectory})
+		_, err = h.checkFileValues(ctx, []string{filesDirectory})
 	}
 	if err != nil {
 		return err

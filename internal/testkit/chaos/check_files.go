@@ -23,7 +23,7 @@ const maxOpenFileCount = 8
 
 // checkFileValues checks P2 for every file under directories: each marked value
 // in them is committed. It returns the number of marked values.
-func (e *evidence) checkFileValues(ctx context.Context, directories []string) (valueCount int64, err error) {
+func (h *historyChecker) checkFileValues(ctx context.Context, directories []string) (valueCount int64, err error) {
 	var foundCount atomic.Int64
 	checkContent := func(content []byte) error {
 		const valueBytes = len(valueMarker) + valueDigitCount
@@ -33,7 +33,7 @@ func (e *evidence) checkFileValues(ctx context.Context, directories []string) (v
 				return nil
 			}
 			foundCount.Add(1)
-			if err := e.checkValueCommitted(parseValue(content[start : start+valueBytes])); err != nil {
+			if err := h.checkValueCommitted(parseValue(content[start : start+valueBytes])); err != nil {
 				return err
 			}
 			content = content[start+valueBytes:]

@@ -30,7 +30,7 @@ func writeCompressedTable(t *testing.T, path string, value []byte) {
 
 func TestFileCheckFindsUncommittedValues(t *testing.T) {
 	const committedCount = 100
-	e, committed := newFixture().buildEvidence(), bytes.Repeat(formatValue(firstPut), committedCount)
+	h, committed := newFixture().buildHistoryChecker(), bytes.Repeat(formatValue(firstPut), committedCount)
 	for name, writeFile := range map[string]func(*testing.T, string, []byte){
 		"1-9.chunk": writeRawFile, "9.delta": writeCompressedTable, "base-9/1.sst": writeCompressedTable,
 	} {
@@ -39,14 +39,14 @@ func TestFileCheckFindsUncommittedValues(t *testing.T) {
 			path := filepath.Join(directory, name)
 			require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
 			writeFile(t, path, slices.Concat(committed, formatValue(unknownPut)))
-			valueCount, err := e.checkFileValues(t.Context(), []string{directory})
+			valueCount, err := h.checkFileValues(t.Context(), []string{directory})
 			require.NoError(t, err)
 			require.EqualValues(t, committedCount+1, valueCount)
 
 			for _, writer := range []operationID{refusedSwap, lostPut} {
 				writeFile(t, path, slices.Concat(committed, formatValue(writer)))
-				_, err = e.checkFileValues(t.Context(), []string{directory})
-				require.ErrorContains(t, err, path+": uncommitted data: the value of "+e.findOperation(writer).String())
+				_, err = h.checkFileValues(t.Context(), []string{directory})
+				require.ErrorContains(t, err, path+": uncommitted data: the value of "+h.findOperation(writer).String())
 			}
 		})
 	}
@@ -55,6 +55,6 @@ func TestFileCheckFindsUncommittedValues(t *testing.T) {
 func TestFileCheckFailsOnAnUnreadableTable(t *testing.T) {
 	directory := t.TempDir()
 	writeRawFile(t, filepath.Join(directory, "1.sst"), []byte("not a table"))
-	_, err := newFixture().buildEvidence().checkFileValues(t.Context(), []string{directory})
+	_, err := newFixture().buildHistoryChecker().checkFileValues(t.Context(), []string{directory})
 	require.ErrorContains(t, err, "1.sst")
 }

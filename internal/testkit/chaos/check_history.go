@@ -13,8 +13,8 @@ import (
 
 // checkResponses checks that no response is outside the API contract, and that
 // a repeated request receives its first answer.
-func (e *evidence) checkResponses() error {
-	for _, actual := range e.Operations {
+func (h *historyChecker) checkResponses() error {
+	for _, actual := range h.Operations {
 		if actual.UnexpectedError != "" {
 			return fmt.Errorf("%s: %s", actual, actual.UnexpectedError)
 		}
@@ -27,18 +27,18 @@ func (e *evidence) checkResponses() error {
 
 // checkAcknowledgedWrites checks P1: each acknowledged write is in the ledger
 // under its ID. Every record holds the writes of one request, and no request has two.
-func (e *evidence) checkAcknowledgedWrites() error {
-	for _, record := range e.ledger.records {
-		source := e.findOperation(record.writer)
+func (h *historyChecker) checkAcknowledgedWrites() error {
+	for _, record := range h.ledger.records {
+		source := h.findOperation(record.writer)
 		switch {
 		case source == nil || !slices.EqualFunc(record.writes, source.buildTransaction().Writes, isSameWrite):
 			return fmt.Errorf("ledger record %s holds writes that no client sent", record.id)
-		case e.ledgerIDs[record.writer] != record.id:
-			return fmt.Errorf("%s is in the ledger twice, as %s and %s", source, e.ledgerIDs[record.writer], record.id)
+		case h.ledgerIDs[record.writer] != record.id:
+			return fmt.Errorf("%s is in the ledger twice, as %s and %s", source, h.ledgerIDs[record.writer], record.id)
 		}
 	}
-	for _, actual := range e.Operations {
-		if ledgerID, found := e.ledgerIDs[actual.Number]; actual.isWrite() && actual.Outcome == outcomeSuccess && ledgerID != actual.ID {
+	for _, actual := range h.Operations {
+		if ledgerID, found := h.ledgerIDs[actual.Number]; actual.isWrite() && actual.Outcome == outcomeSuccess && ledgerID != actual.ID {
 			if !found {
 				return fmt.Errorf("%s is not in the ledger", actual)
 			}
@@ -54,28 +54,28 @@ func isSameWrite(actual ledger.Write, expected client.Write) bool {
 
 // checkValueCommitted returns an error unless writer's value may be visible: it
 // is in the ledger, and its client was not told the opposite.
-func (e *evidence) checkValueCommitted(writer operationID) error {
-	source := e.findOperation(writer)
-	if _, isInLedger := e.ledgerIDs[writer]; !isInLedger || source == nil ||
+func (h *historyChecker) checkValueCommitted(writer operationID) error {
+	source := h.findOperation(writer)
+	if _, isInLedger := h.ledgerIDs[writer]; !isInLedger || source == nil ||
 		source.Outcome == outcomeConditionFailed || source.Outcome == outcomeRejected {
-		return fmt.Errorf("uncommitted data: %s", e.describeWriter(writer))
+		return fmt.Errorf("uncommitted data: %s", h.describeWriter(writer))
 	}
 	return nil
 }
 
 // checkRefusedWrites checks P2 for the ledger's records and for every read.
-func (e *evidence) checkRefusedWrites() error {
-	for _, record := range e.ledger.records {
-		if err := e.checkValueCommitted(record.writer); err != nil {
+func (h *historyChecker) checkRefusedWrites() error {
+	for _, record := range h.ledger.records {
+		if err := h.checkValueCommitted(record.writer); err != nil {
 			return fmt.Errorf("ledger record %s holds %w", record.id, err)
 		}
 	}
-	for _, read := range e.Operations {
+	for _, read := range h.Operations {
 		for _, actual := range read.Entries {
 			if actual.Writer == 0 {
 				continue
 			}
-			if err := e.checkValueCommitted(actual.Writer); err != nil {
+			if err := h.checkValueCommitted(actual.Writer); err != nil {
 				return fmt.Errorf("%s shows %w", read, err)
 			}
 		}
@@ -85,26 +85,26 @@ func (e *evidence) checkRefusedWrites() error {
 
 // checkReadStates checks P3 for reads: on every node, a read shows the state
 // that the ledger defines at its read_at.
-func (e *evidence) checkReadStates() error {
+func (h *historyChecker) checkReadStates() error {
 	revisions := map[int][]modelState{}
-	for _, record := range e.ledger.records {
-		if source := e.findOperation(record.writer); source != nil {
+	for _, record := range h.ledger.records {
+		if source := h.findOperation(record.writer); source != nil {
 			previous := getStateAt(revisions[source.Group], record.id.Version)
 			revisions[source.Group] = append(revisions[source.Group], modelState{record.id.Version, applyWrites(previous, source, record.id)})
 		}
 	}
-	for _, read := range e.Operations {
+	for _, read := range h.Operations {
 		if read.isWrite() || read.Outcome != outcomeSuccess {
 			continue
 		}
-		if !e.ledger.containsID(read.ID) {
+		if !h.ledger.containsID(read.ID) {
 			return fmt.Errorf("the read_at of %s is not in the ledger", read)
 		}
 		expected := getStateAt(revisions[read.Group], read.ID.Version)
 		if keyIndex, found := findWrongKey(expected, read); found {
 			actual := read.Entries[keyIndex]
 			return fmt.Errorf("%s shows for key %d transaction %s and %s, expected transaction %s and %s", read, keyIndex,
-				actual.ID, e.describeWriter(actual.Writer), expected[keyIndex].ID, e.describeWriter(expected[keyIndex].Writer))
+				actual.ID, h.describeWriter(actual.Writer), expected[keyIndex].ID, h.describeWriter(expected[keyIndex].Writer))
 		}
 	}
 	return nil
@@ -119,9 +119,9 @@ func getStateAt(revisions []modelState, version ledger.Version) groupState {
 }
 
 // checkMonotonicReads checks the first half of P4: no read precedes what its client has already seen.
-func (e *evidence) checkMonotonicReads() error {
+func (h *historyChecker) checkMonotonicReads() error {
 	latestByClient := map[int]*operation{}
-	for _, actual := range e.Operations {
+	for _, actual := range h.Operations {
 		if actual.Outcome != outcomeSuccess {
 			continue
 		}
@@ -136,10 +136,10 @@ func (e *evidence) checkMonotonicReads() error {
 
 // checkOutages checks the second half of P4: a node without a majority decides
 // no new write and answers no new linearizable read.
-func (e *evidence) checkOutages() error {
-	for _, span := range e.Outages {
-		first := sort.Search(len(e.Operations), func(index int) bool { return e.Operations[index].CallTime > span.StartTime })
-		for _, actual := range e.Operations[first:] {
+func (h *historyChecker) checkOutages() error {
+	for _, span := range h.Outages {
+		first := sort.Search(len(h.Operations), func(index int) bool { return h.Operations[index].CallTime > span.StartTime })
+		for _, actual := range h.Operations[first:] {
 			if actual.CallTime >= span.EndTime {
 				break
 			}
@@ -154,15 +154,15 @@ func (e *evidence) checkOutages() error {
 
 // checkStatuses checks that each final status agrees with the ledger, which
 // implies that it never changes, and that a provisional ID names no second transaction.
-func (e *evidence) checkStatuses() error {
-	for _, observed := range e.Statuses {
-		if isInLedger := e.ledger.containsID(observed.ID); isFinalStatus(observed.Status) && isInLedger != (observed.Status == client.StatusCommitted) {
+func (h *historyChecker) checkStatuses() error {
+	for _, observed := range h.Statuses {
+		if isInLedger := h.ledger.containsID(observed.ID); isFinalStatus(observed.Status) && isInLedger != (observed.Status == client.StatusCommitted) {
 			return fmt.Errorf("node %d reported transaction %s as %s at %.3fs, but in_ledger=%t",
 				observed.NodeID, observed.ID, observed.Status, observed.ReturnTime.Seconds(), isInLedger)
 		}
 	}
-	for _, actual := range e.Operations {
-		if e.ledger.containsID(actual.AcceptedID) && e.ledgerIDs[actual.Number] != actual.AcceptedID {
+	for _, actual := range h.Operations {
+		if h.ledger.containsID(actual.AcceptedID) && h.ledgerIDs[actual.Number] != actual.AcceptedID {
 			return fmt.Errorf("%s was accepted as %s, which names another transaction in the ledger", actual, actual.AcceptedID)
 		}
 	}
@@ -170,14 +170,14 @@ func (e *evidence) checkStatuses() error {
 }
 
 // checkStreamOrder checks that the writes of a stream are in the ledger in the order in which they were sent.
-func (e *evidence) checkStreamOrder() error {
+func (h *historyChecker) checkStreamOrder() error {
 	latestByStream := map[operationID]*operation{}
-	for _, actual := range e.Operations {
-		id, isInLedger := e.ledgerIDs[actual.Number]
+	for _, actual := range h.Operations {
+		id, isInLedger := h.ledgerIDs[actual.Number]
 		if actual.Stream == 0 || !isInLedger {
 			continue
 		}
-		if latest := latestByStream[actual.Stream]; latest != nil && e.ledgerIDs[latest.Number].Version > id.Version {
+		if latest := latestByStream[actual.Stream]; latest != nil && h.ledgerIDs[latest.Number].Version > id.Version {
 			return fmt.Errorf("%s is in the ledger as %s, before its predecessor in the stream, %s", actual, id, latest)
 		}
 		latestByStream[actual.Stream] = actual
@@ -187,8 +187,8 @@ func (e *evidence) checkStreamOrder() error {
 
 // checkRealTimeOrder checks across groups what Porcupine checks within one: an
 // operation is ordered after every version that was returned before its call.
-func (e *evidence) checkRealTimeOrder() error {
-	byReturnTime := slices.DeleteFunc(slices.Clone(e.Operations), func(o *operation) bool { return o.Outcome != outcomeSuccess })
+func (h *historyChecker) checkRealTimeOrder() error {
+	byReturnTime := slices.DeleteFunc(slices.Clone(h.Operations), func(o *operation) bool { return o.Outcome != outcomeSuccess })
 	byCallTime := slices.Clone(byReturnTime)
 	slices.SortFunc(byReturnTime, func(a, b *operation) int { return cmp.Compare(a.ReturnTime, b.ReturnTime) })
 	latest := &operation{}

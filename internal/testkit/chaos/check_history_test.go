@@ -90,12 +90,12 @@ func (f *fixture) appendRecord(writer operationID) {
 	f.records = append(f.records, f.buildRecord(writer, newID(3, 7)))
 }
 
-func (f *fixture) buildEvidence() *evidence {
+func (f *fixture) buildHistoryChecker() *historyChecker {
 	index := &ledgerIndex{}
 	for _, record := range f.records {
 		index.addRecord(record)
 	}
-	return newEvidence(f.history, index)
+	return newHistoryChecker(f.history, index)
 }
 
 // makeSecondReadStale gives secondRead the answer of firstRead.
@@ -105,10 +105,10 @@ func (f *fixture) makeSecondReadStale() {
 }
 
 func TestEachCheckRejectsADoctoredHistory(t *testing.T) {
-	checkLinearizability := func(e *evidence) error { return e.checkLinearizability(t.Context(), t.TempDir(), time.Minute) }
+	checkLinearizability := func(h *historyChecker) error { return h.checkLinearizability(t.Context(), t.TempDir(), time.Minute) }
 	for _, test := range []struct {
 		name          string
-		check         func(*evidence) error
+		check         func(*historyChecker) error
 		modify        func(*fixture)
 		expectedError string
 	}{
@@ -128,56 +128,56 @@ func TestEachCheckRejectsADoctoredHistory(t *testing.T) {
 			f.findOperation(otherGroupRead).ID = newID(3, 5)
 		}, "had already returned"},
 
-		{"lost write", (*evidence).checkAcknowledgedWrites, func(f *fixture) { f.records = f.records[:5] }, "is not in the ledger"},
-		{"changed ID", (*evidence).checkAcknowledgedWrites, func(f *fixture) { f.records[5].ID.Term++ }, "is in the ledger as 4.6"},
-		{"write executed twice", (*evidence).checkAcknowledgedWrites, func(f *fixture) { f.appendRecord(firstPut) }, "twice"},
-		{"partial transaction", (*evidence).checkAcknowledgedWrites, func(f *fixture) {
+		{"lost write", (*historyChecker).checkAcknowledgedWrites, func(f *fixture) { f.records = f.records[:5] }, "is not in the ledger"},
+		{"changed ID", (*historyChecker).checkAcknowledgedWrites, func(f *fixture) { f.records[5].ID.Term++ }, "is in the ledger as 4.6"},
+		{"write executed twice", (*historyChecker).checkAcknowledgedWrites, func(f *fixture) { f.appendRecord(firstPut) }, "twice"},
+		{"partial transaction", (*historyChecker).checkAcknowledgedWrites, func(f *fixture) {
 			f.records[2].Writes = f.records[2].Writes[:1]
 		}, "no client sent"},
 
-		{"refused write in the ledger", (*evidence).checkRefusedWrites, func(f *fixture) { f.appendRecord(refusedSwap) }, "record 3.7 holds uncommitted"},
-		{"rejected write in the ledger", (*evidence).checkRefusedWrites, func(f *fixture) {
+		{"refused write in the ledger", (*historyChecker).checkRefusedWrites, func(f *fixture) { f.appendRecord(refusedSwap) }, "record 3.7 holds uncommitted"},
+		{"rejected write in the ledger", (*historyChecker).checkRefusedWrites, func(f *fixture) {
 			f.findOperation(unknownPut).Outcome = outcomeRejected
 		}, "record 3.4 holds uncommitted"},
-		{"refused value in a read", (*evidence).checkRefusedWrites, func(f *fixture) {
+		{"refused value in a read", (*historyChecker).checkRefusedWrites, func(f *fixture) {
 			f.findOperation(secondRead).Entries[0].Writer = refusedSwap
 		}, "shows uncommitted"},
-		{"rolled-back value in a session read", (*evidence).checkRefusedWrites, func(f *fixture) {
+		{"rolled-back value in a session read", (*historyChecker).checkRefusedWrites, func(f *fixture) {
 			f.findOperation(sessionRead).Entries[0].Writer = lostPut
 		}, "shows uncommitted"},
-		{"foreign value in a read", (*evidence).checkRefusedWrites, func(f *fixture) {
+		{"foreign value in a read", (*historyChecker).checkRefusedWrites, func(f *fixture) {
 			f.findOperation(secondRead).Entries[0].Writer = parseValue([]byte("other"))
 		}, "no client sent"},
 
-		{"state of another version", (*evidence).checkReadStates, func(f *fixture) { f.findOperation(sessionRead).ID = newID(2, 3) }, "expected transaction 2.3"},
-		{"rolled-back read_at", (*evidence).checkReadStates, func(f *fixture) { f.findOperation(otherGroupRead).ID = newID(2, 4) }, "not in the ledger"},
+		{"state of another version", (*historyChecker).checkReadStates, func(f *fixture) { f.findOperation(sessionRead).ID = newID(2, 3) }, "expected transaction 2.3"},
+		{"rolled-back read_at", (*historyChecker).checkReadStates, func(f *fixture) { f.findOperation(otherGroupRead).ID = newID(2, 4) }, "not in the ledger"},
 
-		{"session read goes backwards", (*evidence).checkMonotonicReads, func(f *fixture) { f.findOperation(sessionRead).ClientIndex = 1 }, "lower version"},
-		{"commit without a majority", (*evidence).checkOutages, func(f *fixture) { f.Outages[0].EndTime = 9 * time.Second }, "operation 8"},
-		{"read without a majority", (*evidence).checkOutages, func(f *fixture) { f.Outages[0].StartTime = 4900 * time.Millisecond }, "operation 5"},
+		{"session read goes backwards", (*historyChecker).checkMonotonicReads, func(f *fixture) { f.findOperation(sessionRead).ClientIndex = 1 }, "lower version"},
+		{"commit without a majority", (*historyChecker).checkOutages, func(f *fixture) { f.Outages[0].EndTime = 9 * time.Second }, "operation 8"},
+		{"read without a majority", (*historyChecker).checkOutages, func(f *fixture) { f.Outages[0].StartTime = 4900 * time.Millisecond }, "operation 5"},
 
-		{"committed becomes invalid", (*evidence).checkStatuses, func(f *fixture) {
+		{"committed becomes invalid", (*historyChecker).checkStatuses, func(f *fixture) {
 			f.recordStatus(statusObservation{ID: newID(2, 3), Status: client.StatusInvalid})
 		}, "2.3 as invalid"},
-		{"invalid becomes committed", (*evidence).checkStatuses, func(f *fixture) {
+		{"invalid becomes committed", (*historyChecker).checkStatuses, func(f *fixture) {
 			f.recordStatus(statusObservation{ID: newID(2, 4), Status: client.StatusCommitted})
 		}, "2.4 as committed"},
-		{"reused ID", (*evidence).checkStatuses, func(f *fixture) { f.findOperation(lostPut).AcceptedID = newID(3, 4) }, "another transaction"},
+		{"reused ID", (*historyChecker).checkStatuses, func(f *fixture) { f.findOperation(lostPut).AcceptedID = newID(3, 4) }, "another transaction"},
 
-		{"reordered stream", (*evidence).checkStreamOrder, func(f *fixture) {
+		{"reordered stream", (*historyChecker).checkStreamOrder, func(f *fixture) {
 			f.records = slices.Delete(f.records, 4, 5)
 			f.appendRecord(firstStreamed)
 		}, "before its predecessor"},
-		{"changed answer", (*evidence).checkResponses, func(f *fixture) { f.findOperation(firstPut).RepeatedAnswer.ID.Version++ }, "a copy of"},
-		{"unexpected error", (*evidence).checkResponses, func(f *fixture) {
+		{"changed answer", (*historyChecker).checkResponses, func(f *fixture) { f.findOperation(firstPut).RepeatedAnswer.ID.Version++ }, "a copy of"},
+		{"unexpected error", (*historyChecker).checkResponses, func(f *fixture) {
 			f.findOperation(lostPut).recordError(&client.Error{Code: client.ErrRequestConflict})
 		}, "request_conflict"},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			f := newFixture()
-			require.NoError(t, test.check(f.buildEvidence()))
+			require.NoError(t, test.check(f.buildHistoryChecker()))
 			test.modify(f)
-			require.ErrorContains(t, test.check(f.buildEvidence()), test.expectedError)
+			require.ErrorContains(t, test.check(f.buildHistoryChecker()), test.expectedError)
 		})
 	}
 }
@@ -186,14 +186,14 @@ func TestLinearizabilityAcceptsAConcurrentStaleRead(t *testing.T) {
 	f := newFixture()
 	f.makeSecondReadStale()
 	f.findOperation(secondRead).CallTime = f.findOperation(swap).CallTime
-	require.NoError(t, checkPartition(0, f.buildEvidence().buildPartitions()[0], t.TempDir(), time.Minute))
+	require.NoError(t, checkPartition(0, f.buildHistoryChecker().buildPartitions()[0], t.TempDir(), time.Minute))
 }
 
 func TestLinearizabilityFailureWritesTheVisualization(t *testing.T) {
 	f, directory := newFixture(), t.TempDir()
 	f.makeSecondReadStale()
 	path := filepath.Join(directory, "linearizability-000000.html")
-	require.ErrorContains(t, f.buildEvidence().checkLinearizability(t.Context(), directory, time.Minute), path)
+	require.ErrorContains(t, f.buildHistoryChecker().checkLinearizability(t.Context(), directory, time.Minute), path)
 	require.FileExists(t, path)
 }
 
@@ -204,7 +204,7 @@ func TestCheckerTimeoutIsAFailure(t *testing.T) {
 		recorded.Operations = append(recorded.Operations, &operation{ReadKeys: []int{0}, answer: answer{Outcome: outcomeSuccess}, ReturnTime: time.Second})
 	}
 	recorded.Operations[64].Entries[0].Writer = 1
-	err := newEvidence(recorded, &ledgerIndex{}).checkLinearizability(t.Context(), t.TempDir(), 10*time.Millisecond)
+	err := newHistoryChecker(recorded, &ledgerIndex{}).checkLinearizability(t.Context(), t.TempDir(), 10*time.Millisecond)
 	require.ErrorContains(t, err, "within the timeout")
 }
 

@@ -25,37 +25,37 @@ func (r *run) runChecks(ctx context.Context, committed ledger.Version, checkLoad
 		r.result.addCheck("ledger records", errors.Join(err, <-replicaErr), "")
 		return
 	}
-	e := newEvidence(r.history, index)
-	counts := e.countOperations()
-	r.result.addCheck("linearizability", e.checkLinearizability(ctx, r.options.Cluster.Directory, partitionTimeout),
+	h := newHistoryChecker(r.history, index)
+	counts := h.countOperations()
+	r.result.addCheck("linearizability", h.checkLinearizability(ctx, r.options.Cluster.Directory, partitionTimeout),
 		fmt.Sprintf("Porcupine; %d unknown writes took effect", counts.unknownCommitted))
-	r.result.addCheck("P1 acknowledged writes survive", errors.Join(e.checkAcknowledgedWrites(), loadErr),
+	r.result.addCheck("P1 acknowledged writes survive", errors.Join(h.checkAcknowledgedWrites(), loadErr),
 		fmt.Sprintf("%d writes and every handoff, once each", counts.acknowledged))
-	r.result.addCheck("P2 refused writes in no read", e.checkRefusedWrites(), fmt.Sprintf("%d writes that did not commit", counts.uncommitted))
+	r.result.addCheck("P2 refused writes in no read", h.checkRefusedWrites(), fmt.Sprintf("%d writes that did not commit", counts.uncommitted))
 	var archivedDirectories []string
 	if archived := r.cluster.Archive; archived != nil {
 		// The directory is absent if no chunk was sealed.
 		archivedDirectories, _ = filepath.Glob(filepath.Join(archived.Location.Directory, "*", "ledger"))
 	}
-	r.addFileCheck(ctx, e, "P2 refused writes in no chunk", (*localcluster.Node).GetLedgerDirectory, archivedDirectories...)
-	r.addFileCheck(ctx, e, "P2 refused writes in no snapshot", (*localcluster.Node).GetSnapshotDirectory)
+	r.addFileCheck(ctx, h, "P2 refused writes in no chunk", (*localcluster.Node).GetLedgerDirectory, archivedDirectories...)
+	r.addFileCheck(ctx, h, "P2 refused writes in no snapshot", (*localcluster.Node).GetSnapshotDirectory)
 	r.result.addCheck("P3 equal chunks and manifests", <-replicaErr, fmt.Sprintf("%d versions; every replica passes audit", index.lastVersion))
-	r.result.addCheck("P3 equal state at each version", e.checkReadStates(), fmt.Sprintf("%d reads", counts.reads))
-	r.result.addCheck("P4 reads never go backwards", e.checkMonotonicReads(), fmt.Sprintf("%d clients", len(r.workers)))
-	r.result.addCheck("P4 no commit without a majority", e.checkOutages(), fmt.Sprintf("%d outages", len(e.Outages)))
-	r.result.addCheck("final statuses never change", e.checkStatuses(),
-		fmt.Sprintf("%d answers; %d provisional IDs became invalid", len(e.Statuses), counts.invalidIDs))
-	r.result.addCheck("stream order", e.checkStreamOrder(), fmt.Sprintf("%d writes", counts.streamed))
-	r.result.addCheck("errors and repeated requests", e.checkResponses(), fmt.Sprintf("%d repeated", counts.repeated))
+	r.result.addCheck("P3 equal state at each version", h.checkReadStates(), fmt.Sprintf("%d reads", counts.reads))
+	r.result.addCheck("P4 reads never go backwards", h.checkMonotonicReads(), fmt.Sprintf("%d clients", len(r.workers)))
+	r.result.addCheck("P4 no commit without a majority", h.checkOutages(), fmt.Sprintf("%d outages", len(h.Outages)))
+	r.result.addCheck("final statuses never change", h.checkStatuses(),
+		fmt.Sprintf("%d answers; %d provisional IDs became invalid", len(h.Statuses), counts.invalidIDs))
+	r.result.addCheck("stream order", h.checkStreamOrder(), fmt.Sprintf("%d writes", counts.streamed))
+	r.result.addCheck("errors and repeated requests", h.checkResponses(), fmt.Sprintf("%d repeated", counts.repeated))
 	r.addPrincipalChecks(source)
-	r.addArchiveChecks(ctx, e, source)
+	r.addArchiveChecks(ctx, h, source)
 }
 
-func (r *run) addFileCheck(ctx context.Context, e *evidence, name string, getDirectory func(*localcluster.Node) string, directories ...string) {
+func (r *run) addFileCheck(ctx context.Context, h *historyChecker, name string, getDirectory func(*localcluster.Node) string, directories ...string) {
 	for _, node := range r.cluster.Nodes {
 		directories = append(directories, getDirectory(node))
 	}
-	valueCount, err := e.checkFileValues(ctx, directories)
+	valueCount, err := h.checkFileValues(ctx, directories)
 	detail := fmt.Sprintf("%d committed values found", valueCount)
 	if valueCount == 0 {
 		detail = "nothing to check, because no such file holds a value; lower --snapshot-interval or run longer"
@@ -90,9 +90,9 @@ type operationCounts struct {
 	acknowledged, unknownCommitted, uncommitted, reads, invalidIDs, streamed, repeated int
 }
 
-func (e *evidence) countOperations() (counts operationCounts) {
-	for _, next := range e.Operations {
-		_, isInLedger := e.ledgerIDs[next.Number]
+func (h *historyChecker) countOperations() (counts operationCounts) {
+	for _, next := range h.Operations {
+		_, isInLedger := h.ledgerIDs[next.Number]
 		switch {
 		case next.Outcome == outcomeSuccess && next.isWrite():
 			counts.acknowledged++
@@ -103,7 +103,7 @@ func (e *evidence) countOperations() (counts operationCounts) {
 		case next.isWrite():
 			counts.uncommitted++
 		}
-		if !next.AcceptedID.IsZero() && !e.ledger.containsID(next.AcceptedID) {
+		if !next.AcceptedID.IsZero() && !h.ledger.containsID(next.AcceptedID) {
 			counts.invalidIDs++
 		}
 		if next.Stream != 0 && isInLedger {

@@ -47,20 +47,20 @@ func (l *ledgerIndex) containsID(id ledger.TransactionID) bool {
 	return count > 0 && id.Version <= l.lastVersion && l.termStarts[count-1].Term == id.Term
 }
 
-// evidence is the input of the history checks.
-type evidence struct {
+// historyChecker compares a recorded history with the ledger.
+type historyChecker struct {
 	*history
 	ledger *ledgerIndex
 	// ledgerIDs holds the first record of each write that is in the ledger.
 	ledgerIDs map[operationID]ledger.TransactionID
 }
 
-func newEvidence(recorded *history, index *ledgerIndex) *evidence {
+func newHistoryChecker(recorded *history, index *ledgerIndex) *historyChecker {
 	ledgerIDs := map[operationID]ledger.TransactionID{}
 	for _, record := range index.records {
 		if _, found := ledgerIDs[record.writer]; !found {
 			ledgerIDs[record.writer] = record.id
 		}
 	}
-	return &evidence{history: recorded, ledger: index, ledgerIDs: ledgerIDs}
+	return &historyChecker{history: recorded, ledger: index, ledgerIDs: ledgerIDs}
 }

@@ -97,14 +97,14 @@ var groupModel = porcupine.Model{
 
 // buildPartitions returns the linearizable operations of each group. The ledger
 // decides an unknown write: it is omitted, or it took effect at any time after its call.
-func (e *evidence) buildPartitions() map[int][]porcupine.Operation {
+func (h *historyChecker) buildPartitions() map[int][]porcupine.Operation {
 	var steps []modelStep
 	var endTime time.Duration
-	for _, next := range e.Operations {
+	for _, next := range h.Operations {
 		endTime = max(endTime, next.ReturnTime)
 		step := modelStep{operation: next}
 		if next.Outcome == outcomeUnknown {
-			step.committedID = e.ledgerIDs[next.Number]
+			step.committedID = h.ledgerIDs[next.Number]
 		} else if next.isWrite() {
 			step.committedID = next.ID
 		}
@@ -127,8 +127,8 @@ func (e *evidence) buildPartitions() map[int][]porcupine.Operation {
 }
 
 // checkLinearizability writes the visualization of a failed group into outputDirectory.
-func (e *evidence) checkLinearizability(ctx context.Context, outputDirectory string, timeout time.Duration) error {
-	partitions := e.buildPartitions()
+func (h *historyChecker) checkLinearizability(ctx context.Context, outputDirectory string, timeout time.Duration) error {
+	partitions := h.buildPartitions()
 	checks, groupContext := errgroup.WithContext(ctx)
 	checks.SetLimit(runtime.GOMAXPROCS(0))
 	for _, group := range slices.Sorted(maps.Keys(partitions)) {
@@ -139,7 +139,7 @@ func (e *evidence) checkLinearizability(ctx context.Context, outputDirectory str
 			return checkPartition(group, partitions[group], outputDirectory, timeout)
 		})
 	}
-	return errors.Join(checks.Wait(), e.checkRealTimeOrder())
+	return errors.Join(checks.Wait(), h.checkRealTimeOrder())
 }
 
 func checkPartition(group int, operations []porcupine.Operation, outputDirectory string, timeout time.Duration) error {

@@ -60,9 +60,9 @@ func (r *Result) GetSummary() (rows []bench.SummaryRow) {
 	options, load := r.Options, r.Load
 	addRow("fleet", "%d clusters, %d processes; %d/s offered, from %d/s to %d/s per cluster; %s, seed %d",
 		options.ClusterCount, options.ClusterCount*nodesPerCluster, options.Rate, r.QuietestRate, r.BusiestRate, options.Duration, options.Seed)
-	addWrites("calm", load.Calm)
+	addWrites("fault-free", load.FaultFree)
 	addWrites("faulted", load.Faulted)
-	addRow("faults", "%d injected; %d elections in calm clusters", load.FaultCount, load.CalmElectionCount)
+	addRow("faults", "%d injected; %d elections in fault-free clusters", load.FaultCount, load.FaultFreeElectionCount)
 	addRow("cost", "%.1f cores in the nodes, %.1f in the generator and proxies; %s/s written", load.NodeCores, load.GeneratorCores, humanize.Bytes(uint64(load.DiskWriteRate)))
 	addRow("host peak", "%s of memory, %s of disk, %d threads", humanize.Bytes(r.PeakHostMemoryBytes), humanize.Bytes(r.PeakHostDiskBytes), r.PeakHostThreadCount)
 	addRow("status", "under load: %s", r.StatusUnderLoad)

@@ -146,7 +146,7 @@ func (c *Cluster) start(ctx context.Context, options Options) (err error) {
 	return c.WaitUntilReady(ctx)
 }
 
-// createRuntimeDirectory prefers tmpfs, where a deployed node keeps its witness file.
+// createRuntimeDirectory prefers tmpfs, where a deployed node keeps its sync marker.
 func createRuntimeDirectory() (string, error) {
 	const pattern = "ledgerkv-runtime-"
 	if directory, err := os.MkdirTemp("/dev/shm", pattern); err == nil {

@@ -200,8 +200,8 @@ func (f *faultSchedule) isWithinFaultModel(target *Node) bool {
 	for _, node := range lost {
 		oldestVersion = min(oldestVersion, node.getOldestKnownVersion())
 	}
-	for _, past := range c.Checker.GetMemberships() {
-		if past.Version >= oldestVersion && countLost(past.IsVoter) > getToleratedCount(len(past.GetVoterIDs())) {
+	for _, earlier := range c.Checker.GetMemberships() {
+		if earlier.Version >= oldestVersion && countLost(earlier.IsVoter) > getToleratedCount(len(earlier.GetVoterIDs())) {
 			return false
 		}
 	}

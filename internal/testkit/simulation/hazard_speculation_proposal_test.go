@@ -98,10 +98,10 @@ func (s *sequencerScript) advanceSequencer() error {
 	return err
 }
 
-// startPrefetch enqueues request, which waits for acceptance. Its ticket is its request number.
+// startPrefetch enqueues request, which waits for acceptance. Its correlation ID is its request number.
 func (s *sequencerScript) startPrefetch(request transaction.Request) error {
 	s.sequencer.Enqueue(1, []forward.Request{{
-		Ticket: forward.Ticket{Submission: request.Number}, WaitAccepted: true,
+		CorrelationID: forward.CorrelationID{Submission: request.Number}, WaitAccepted: true,
 		ClientID: request.ClientID, Number: request.Number, Content: request.AppendContent(nil),
 	}})
 	return s.advanceSequencer()
@@ -170,7 +170,7 @@ func TestH05TransactionIDReuseWithinOneTerm(t *testing.T) {
 	id := s.offered[0].Decisions[0].Outcome.ID
 	require.Equal(t, id, s.offered[1].Decisions[0].Outcome.ID)
 
-	expected := forward.Reply{Ticket: forward.Ticket{Submission: 2}, Result: transaction.Result{Code: transaction.Accepted, ID: id}}
+	expected := forward.Reply{CorrelationID: forward.CorrelationID{Submission: 2}, Result: transaction.Result{Code: transaction.Accepted, ID: id}}
 	require.Equal(t, []forward.Reply{expected}, s.replies, "ID %v was disclosed for a dropped proposal", id)
 }
 

@@ -13,8 +13,8 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// handoverTimeout is how long a terminating process waits for a successor.
-const handoverTimeout = time.Second
+// leadershipTransferTimeout is how long a terminating process waits for a successor.
+const leadershipTransferTimeout = time.Second
 
 // Node is one machine: its disks, its clock and at most one process.
 type Node struct {
@@ -122,7 +122,7 @@ func (n *Node) TerminateProcess() {
 	c, terminating := n.cluster, n.getProcess()
 	c.recordEvent("process termination", n)
 	n.ResignLeadership()
-	deadline := c.timeline.now + handoverTimeout
+	deadline := c.timeline.now + leadershipTransferTimeout
 	var poll func()
 	poll = func() {
 		switch {

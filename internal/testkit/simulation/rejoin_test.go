@@ -137,7 +137,7 @@ func TestPowerLossOnAllFiveLosesNoAcknowledgedWrite(t *testing.T) {
 			for _, node := range c.Nodes {
 				node.CutPower()
 			}
-			// No node can vouch for its disk, so each needs the reports of all others.
+			// No node can verify that its disk is current, so each needs the reports of all others.
 			for _, node := range c.Nodes[:4] {
 				node.StartProcess()
 			}

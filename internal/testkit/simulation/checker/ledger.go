@@ -121,8 +121,8 @@ func (c *Checker) commitRequest(request *Request, record *ledger.Record) error {
 		}
 	}
 	previousVersion := record.ID.Version - 1
-	if previousVersion < request.floor {
-		return fmt.Errorf("P4: %v was submitted after version %d had committed", request, request.floor)
+	if previousVersion < request.submittedAfter {
+		return fmt.Errorf("P4: %v was submitted after version %d had committed", request, request.submittedAfter)
 	}
 	if index := c.state.findFailedCondition(request.Conditions, previousVersion); index >= 0 {
 		return fmt.Errorf("P1: condition %d of %v does not hold", index, request)

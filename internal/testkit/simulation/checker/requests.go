@@ -22,9 +22,9 @@ type Request struct {
 	// predecessor is the previous request of its ordered group.
 	predecessor *Request
 
-	// submittedAt and floor are the clock and the committed version at the first attempt.
-	submittedAt uint64
-	floor       ledger.Version
+	// submittedAt and submittedAfter are the clock and the committed version at the first attempt.
+	submittedAt    uint64
+	submittedAfter ledger.Version
 	// effectiveAttemptCount excludes the attempts that were answered as not submitted.
 	effectiveAttemptCount int
 
@@ -76,7 +76,7 @@ func (c *Checker) RecordSubmission(group []transaction.Request) ([]*Request, err
 		key := getRecordKey(&record)
 		request := c.requestsByContent[key]
 		if request == nil {
-			request = &Request{Request: submitted, recordKey: key, predecessor: predecessor, submittedAt: c.clock, floor: c.GetCommittedVersion()}
+			request = &Request{Request: submitted, recordKey: key, predecessor: predecessor, submittedAt: c.clock, submittedAfter: c.GetCommittedVersion()}
 			c.addRequest(request)
 		} else if request.client == nil || !bytes.Equal(request.AppendContent(nil), submitted.AppendContent(nil)) {
 			return nil, fmt.Errorf("the ledger cannot tell two submissions of %v apart", request)
@@ -214,7 +214,7 @@ func (c *Checker) checkRefusal(request *Request) error {
 	if request.answer.Code != transaction.ConditionFailed {
 		return nil
 	}
-	first := request.floor
+	first := request.submittedAfter
 	if request.predecessor != nil {
 		first = max(first, request.predecessor.committedID.Version)
 	}
