@@ -161,6 +161,7 @@ func (t Target) checkOptions(directory string) (*config.Archive, error) {
 	if t.DryRun && len(t.Cluster.Members) == 0 {
 		t.Cluster.Members = []config.Member{{ID: 1, PeerAddress: "localhost:7500", ClientAddress: "localhost:7400"}}
 	}
+	t.Cluster.ExpectsParent = true
 	if err := provision.WriteCluster(directory, t.Cluster); err != nil {
 		return nil, err
 	}

@@ -32,6 +32,8 @@ type ClusterOptions struct {
 	ChunkSizeBytes   int64
 	SnapshotInterval ledger.Version
 	Insecure         bool
+	// ExpectsParent validates the options as those of a restored ledger whose Parent is not known yet.
+	ExpectsParent bool
 	// Certificates apply unless Insecure is set.
 	Certificates CertificateOptions
 	Archive      config.ArchiveOptions
@@ -70,7 +72,7 @@ func WriteCluster(outputDirectory string, options ClusterOptions) error {
 	if err := config.ValidateMembers(options.Members...); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidOptions, err)
 	}
-	if interval := options.SnapshotInterval; options.Parent == nil && interval != 0 && interval < minInitialSnapshotInterval {
+	if interval := options.SnapshotInterval; options.Parent == nil && !options.ExpectsParent && interval != 0 && interval < minInitialSnapshotInterval {
 		return fmt.Errorf("%w: snapshot interval is %d, expected at least %d", ErrInvalidOptions, interval, minInitialSnapshotInterval)
 	}
 	createdAt := ledger.NewTimestamp(time.Now())
