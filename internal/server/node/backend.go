@@ -15,6 +15,9 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
+// clientBackend passes the clients' reads and writes to the open replica.
+type clientBackend struct{ *Node }
+
 func (n *Node) getInstance() (*instance, error) {
 	if current := n.instance.Load(); current != nil {
 		return current, n.repairs.checkStore()
@@ -23,8 +26,8 @@ func (n *Node) getInstance() (*instance, error) {
 }
 
 // SubmitRequests implements service.Backend.
-func (n *Node) SubmitRequests(ctx context.Context, requests []transaction.Request, results []transaction.Result, waitAccepted bool) {
-	current, err := n.getInstance()
+func (b clientBackend) SubmitRequests(ctx context.Context, requests []transaction.Request, results []transaction.Result, waitAccepted bool) {
+	current, err := b.getInstance()
 	wait := &loopWait{instance: current}
 	wait.submission = forward.NewSubmission(requests, results, waitAccepted, getDeadline(ctx), wait.completion.Done)
 	if err != nil || wait.waitForCompletion(ctx) != nil {
@@ -44,8 +47,8 @@ func (i *instance) readStore(read func(*store.Store) error) error {
 	return err
 }
 
-func (n *Node) readPage(ctx context.Context, consistency service.Consistency, read func(*store.Store) (transaction.Page, error)) (page transaction.Page, err error) {
-	current, err := n.getInstance()
+func (b clientBackend) readPage(ctx context.Context, consistency service.Consistency, read func(*store.Store) (transaction.Page, error)) (page transaction.Page, err error) {
+	current, err := b.getInstance()
 	if err != nil {
 		return page, err
 	}
@@ -72,15 +75,15 @@ func (n *Node) readPage(ctx context.Context, consistency service.Consistency, re
 }
 
 // GetItems implements service.Backend.
-func (n *Node) GetItems(ctx context.Context, keys [][]byte, maxBytes int, consistency service.Consistency) (transaction.Page, error) {
-	return n.readPage(ctx, consistency, func(committed *store.Store) (transaction.Page, error) {
+func (b clientBackend) GetItems(ctx context.Context, keys [][]byte, maxBytes int, consistency service.Consistency) (transaction.Page, error) {
+	return b.readPage(ctx, consistency, func(committed *store.Store) (transaction.Page, error) {
 		return committed.GetItems(keys, maxBytes)
 	})
 }
 
 // ScanItems implements service.Backend.
-func (n *Node) ScanItems(ctx context.Context, scan transaction.ScanRange, consistency service.Consistency) (transaction.Page, error) {
-	return n.readPage(ctx, consistency, func(committed *store.Store) (transaction.Page, error) {
+func (b clientBackend) ScanItems(ctx context.Context, scan transaction.ScanRange, consistency service.Consistency) (transaction.Page, error) {
+	return b.readPage(ctx, consistency, func(committed *store.Store) (transaction.Page, error) {
 		return committed.ScanItems(scan)
 	})
 }
@@ -88,8 +91,8 @@ func (n *Node) ScanItems(ctx context.Context, scan transaction.ScanRange, consis
 // GetTransactionStatus implements service.Backend. The leader answers a write
 // before any node has applied it, so a status that is not final is looked up
 // again after a linearizable wait.
-func (n *Node) GetTransactionStatus(ctx context.Context, id ledger.TransactionID) (status transaction.Status, err error) {
-	current, err := n.getInstance()
+func (b clientBackend) GetTransactionStatus(ctx context.Context, id ledger.TransactionID) (status transaction.Status, err error) {
+	current, err := b.getInstance()
 	if err != nil {
 		return "", err
 	}
@@ -111,8 +114,8 @@ func (n *Node) GetTransactionStatus(ctx context.Context, id ledger.TransactionID
 }
 
 // GetCheckpoint implements service.Backend.
-func (n *Node) GetCheckpoint(ctx context.Context) (ledger.Checkpoint, []byte, error) {
-	current, err := n.waitUntilCurrent(ctx)
+func (b clientBackend) GetCheckpoint(ctx context.Context) (ledger.Checkpoint, []byte, error) {
+	current, err := b.waitUntilCurrent(ctx)
 	if err == nil {
 		err = current.waitForStatus(ctx)
 	}

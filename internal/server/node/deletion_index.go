@@ -136,7 +136,7 @@ func (r indexedReplica) SubmitRequest(ctx context.Context, request transaction.R
 	ctx, cancel := context.WithTimeout(ctx, indexRequestTimeout)
 	defer cancel()
 	results := make([]transaction.Result, 1)
-	r.node.SubmitRequests(ctx, []transaction.Request{request}, results, false)
+	clientBackend{r.node}.SubmitRequests(ctx, []transaction.Request{request}, results, false)
 	return results[0]
 }
 

@@ -26,7 +26,7 @@ func (s *ledgerService) VisitHistory(ctx context.Context, query service.HistoryQ
 	}
 	// The entry is read last, so no write up to ReadAt follows it.
 	var latest transaction.Entry
-	page, err := s.node.readPage(ctx, query.Consistency, func(committed *store.Store) (page transaction.Page, err error) {
+	page, err := clientBackend{s.node}.readPage(ctx, query.Consistency, func(committed *store.Store) (page transaction.Page, err error) {
 		if committed != current.replica.GetStore() {
 			return page, fmt.Errorf("%w: it has reopened its data directory", cluster.ErrUnavailable)
 		}

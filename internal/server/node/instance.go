@@ -58,7 +58,7 @@ func (n *Node) getReplicaOptions() replica.Options {
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:])
 	storeOptions := n.getStoreOptions()
-	storeOptions.SystemObserver = n.getSystemObserver()
+	storeOptions.SystemObserver = n.security.getSystemObserver()
 	return replica.Options{
 		Signer:            n.config.Signer,
 		Store:             storeOptions,
@@ -68,8 +68,8 @@ func (n *Node) getReplicaOptions() replica.Options {
 		HasJoined:         n.directory.hasJoined,
 		OnJoined:          n.directory.markJoined,
 		KnownMembership:   n.members.view.Load().knownMembership,
-		OnKnownMembership: n.updatePeers,
-		GetAddresses:      n.getConfiguredAddresses,
+		OnKnownMembership: n.members.updatePeers,
+		GetAddresses:      n.members.getConfiguredAddresses,
 		Network:           n.transport,
 		GetPeerBuild:      n.transport.GetPeerBuild,
 		Build:             cluster.OwnBuild,

@@ -11,37 +11,40 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
+// memberBackend answers the operator's requests about members and their disks.
+type memberBackend struct{ *Node }
+
 // ListMembers implements service.MemberBackend.
-func (n *Node) ListMembers(ctx context.Context) (service.MemberList, error) {
-	current, err := n.waitUntilCurrent(ctx)
+func (b memberBackend) ListMembers(ctx context.Context) (service.MemberList, error) {
+	current, err := b.waitUntilCurrent(ctx)
 	if err == nil {
 		err = current.waitForStatus(ctx)
 	}
 	if err != nil {
 		return service.MemberList{}, err
 	}
-	return n.describeMembers(current.getStatus()), nil
+	return b.describeMembers(current.getStatus()), nil
 }
 
-func (n *Node) describeMembers(status replica.Status) service.MemberList {
+func (b memberBackend) describeMembers(status replica.Status) service.MemberList {
 	list := service.MemberList{
-		LedgerID: n.config.Genesis.LedgerID, Version: status.Membership.Version, HighestID: status.Membership.HighestID,
+		LedgerID: b.config.Genesis.LedgerID, Version: status.Membership.Version, HighestID: status.Membership.HighestID,
 		ClusterVersion: status.ClusterVersion, LeaderID: status.LeaderID, IsChanging: status.IsChanging || membership.HasRemainingSteps(status.Membership),
 	}
 	for _, node := range status.Membership.Nodes {
-		list.Members = append(list.Members, n.config.ResolveAddresses(node))
+		list.Members = append(list.Members, b.config.ResolveAddresses(node))
 	}
 	return list
 }
 
 // ValidateAddresses implements service.MemberBackend.
-func (n *Node) ValidateAddresses(node ledger.Node) error {
+func (b memberBackend) ValidateAddresses(node ledger.Node) error {
 	return config.ValidateMembers(config.Member{ID: node.ID, PeerAddress: node.PeerAddress, ClientAddress: node.ClientAddress})
 }
 
 // ChangeMembers implements service.MemberBackend.
-func (n *Node) ChangeMembers(ctx context.Context, change membership.Change) (service.MemberList, error) {
-	current, err := n.getInstance()
+func (b memberBackend) ChangeMembers(ctx context.Context, change membership.Change) (service.MemberList, error) {
+	current, err := b.getInstance()
 	if err != nil {
 		return service.MemberList{}, err
 	}
@@ -62,7 +65,7 @@ func (n *Node) ChangeMembers(ctx context.Context, change membership.Change) (ser
 	if err := <-completion; err != nil {
 		return service.MemberList{}, err
 	}
-	list := n.describeMembers(status)
+	list := b.describeMembers(status)
 	// A node may learn of its own removal from a peer, without having applied it.
 	list.Members = slices.DeleteFunc(list.Members, func(node ledger.Node) bool {
 		return change.Kind == membership.RemoveMember && node.ID == change.Node.ID

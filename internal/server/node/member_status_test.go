@@ -17,10 +17,11 @@ func TestStatusListsALeavingMemberUntilItsRemovalIsSettled(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	n := &Node{config: &config.Config{NodeID: 2}}
+	n.members = newMemberState(Options{Config: n.config})
 	n.transport = transport.Start(transport.Options{NodeID: 2, Listener: listener, Logger: slog.New(slog.DiscardHandler)})
 	defer func() { require.NoError(t, n.transport.Close()) }()
 	listIDs := func(knownMembership rejoin.KnownMembership) (ids []ledger.NodeID) {
-		n.storeKnownMembership(knownMembership)
+		n.members.storeKnownMembership(knownMembership)
 		for _, status := range n.listMemberStatuses() {
 			ids = append(ids, status.ID)
 		}

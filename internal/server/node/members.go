@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"log/slog"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -10,11 +11,18 @@ import (
 	"hubbard.example/ledgerkv/internal/network/transport"
 	"hubbard.example/ledgerkv/internal/replication/consensus"
 	"hubbard.example/ledgerkv/internal/replication/rejoin"
+	"hubbard.example/ledgerkv/internal/server/config"
 	"hubbard.example/ledgerkv/ledger"
 )
 
 // memberState is what the node knows of the members. It outlives a replica.
 type memberState struct {
+	config     *config.Config
+	peerRoutes map[ledger.NodeID]string
+	logger     *slog.Logger
+	// setPeers is assigned under updateMutex, when the transport starts.
+	setPeers func(transport.Peers)
+
 	view      atomic.Pointer[memberView]
 	isRemoved atomic.Bool
 	// reportsRemoval is set after the write of the marker file, because the role
@@ -32,6 +40,13 @@ type memberView struct {
 	nodes           []ledger.Node
 }
 
+func newMemberState(options Options) *memberState {
+	m := &memberState{config: options.Config, peerRoutes: options.PeerRoutes, logger: options.Logger}
+	m.storeKnownMembership(m.config.KnownMembership)
+	m.isRemoved.Store(m.config.IsRemoved)
+	return m
+}
+
 func (m *memberState) list() []ledger.Node {
 	return m.view.Load().nodes
 }
@@ -44,24 +59,24 @@ func (m *memberState) hasOtherVoter(ownID ledger.NodeID) bool {
 	return slices.ContainsFunc(m.list(), func(node ledger.Node) bool { return node.ID != ownID && !node.IsLearner })
 }
 
-func (n *Node) storeKnownMembership(knownMembership rejoin.KnownMembership) {
-	n.members.view.Store(&memberView{knownMembership: knownMembership, nodes: n.config.ListNodes(knownMembership)})
+func (m *memberState) storeKnownMembership(knownMembership rejoin.KnownMembership) {
+	m.view.Store(&memberView{knownMembership: knownMembership, nodes: m.config.ListNodes(knownMembership)})
 }
 
 // getPeers returns no address on a removed node, which dials nobody.
-func (n *Node) getPeers() transport.Peers {
-	view := n.members.view.Load()
+func (m *memberState) getPeers() transport.Peers {
+	view := m.view.Load()
 	peers := transport.Peers{Addresses: map[ledger.NodeID]string{}, IsRetired: view.knownMembership.IsRetired}
-	if n.members.isRemoved.Load() {
+	if m.isRemoved.Load() {
 		return peers
 	}
-	ownAddress, _ := n.getConfiguredAddresses(n.config.NodeID)
+	ownAddress, _ := m.getConfiguredAddresses(m.config.NodeID)
 	for _, node := range view.nodes {
 		// A replacement may have taken the address of the node that it replaces.
 		if node.PeerAddress != ownAddress {
 			peers.Addresses[node.ID] = node.PeerAddress
 		}
-		if route, found := n.options.PeerRoutes[node.ID]; found {
+		if route, found := m.peerRoutes[node.ID]; found {
 			peers.Addresses[node.ID] = route
 		}
 	}
@@ -70,26 +85,26 @@ func (n *Node) getPeers() transport.Peers {
 
 // updatePeers may run on the loop. The file only helps a later start that lacks
 // the data directory, so it is written in the background and may fail.
-func (n *Node) updatePeers(knownMembership rejoin.KnownMembership) error {
-	n.members.updateMutex.Lock()
-	defer n.members.updateMutex.Unlock()
-	if !knownMembership.IsNewerThan(n.members.view.Load().knownMembership) {
+func (m *memberState) updatePeers(knownMembership rejoin.KnownMembership) error {
+	m.updateMutex.Lock()
+	defer m.updateMutex.Unlock()
+	if !knownMembership.IsNewerThan(m.view.Load().knownMembership) {
 		return nil
 	}
-	n.storeKnownMembership(knownMembership)
-	n.transport.SetPeers(n.getPeers())
-	n.members.saves.Go(func() {
-		n.members.saveMutex.Lock()
-		defer n.members.saveMutex.Unlock()
-		if err := n.config.SaveKnownMembership(n.members.view.Load().knownMembership); err != nil {
-			n.logger.Warn("cannot record the members beside config.toml", "error", err)
+	m.storeKnownMembership(knownMembership)
+	m.setPeers(m.getPeers())
+	m.saves.Go(func() {
+		m.saveMutex.Lock()
+		defer m.saveMutex.Unlock()
+		if err := m.config.SaveKnownMembership(m.view.Load().knownMembership); err != nil {
+			m.logger.Warn("cannot record the members beside config.toml", "error", err)
 		}
 	})
 	return nil
 }
 
-func (n *Node) getConfiguredAddresses(id ledger.NodeID) (peerAddress, clientAddress string) {
-	member, _ := n.config.GetMember(id)
+func (m *memberState) getConfiguredAddresses(id ledger.NodeID) (peerAddress, clientAddress string) {
+	member, _ := m.config.GetMember(id)
 	return member.PeerAddress, member.ClientAddress
 }
 
@@ -102,15 +117,15 @@ func (n *Node) handleRemoval() {
 }
 
 // refuseAfterRemoval keeps the status endpoint up, and nothing else, until ctx ends.
-func (n *Node) refuseAfterRemoval(ctx context.Context) {
-	n.members.isRemoved.Store(true)
-	n.transport.SetPeers(n.getPeers())
-	if err := n.config.MarkRemoved(); err != nil {
-		n.logger.Warn("cannot record the removal beside config.toml", "error", err)
+func (s *supervisor) refuseAfterRemoval(ctx context.Context) {
+	s.members.isRemoved.Store(true)
+	s.transport.SetPeers(s.members.getPeers())
+	if err := s.config.MarkRemoved(); err != nil {
+		s.logger.Warn("cannot record the removal beside config.toml", "error", err)
 	}
-	n.setUnavailableReason("node %d was removed from the cluster; stop it, and delete its keys and its data directory", n.config.NodeID)
-	n.members.reportsRemoval.Store(true)
-	n.logger.Warn("not serving", "reason", *n.unavailableReason.Load())
+	s.setUnavailableReason("node %d was removed from the cluster; stop it, and delete its keys and its data directory", s.config.NodeID)
+	s.members.reportsRemoval.Store(true)
+	s.logger.Warn("not serving", "reason", *s.unavailableReason.Load())
 	<-ctx.Done()
 }
 

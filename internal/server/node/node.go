@@ -67,7 +67,7 @@ type Node struct {
 	ledger        *ledgerService
 	admission     *admission.Controller
 	security      security
-	members       memberState
+	members       *memberState
 	archive       *archiveService
 	backups       *backupService
 	// probes holds the rejoin probes that arrive while no replica is open.
@@ -79,7 +79,7 @@ type Node struct {
 	stopping          atomic.Bool
 }
 
-// Run serves until ctx ends, then hands over leadership, drains and returns nil.
+// Run serves until ctx ends, then transfers leadership, drains and returns nil.
 func Run(ctx context.Context, options Options) (err error) {
 	fileSystem := newCountingFileSystem(host.NewFileSystem(), options.DataDirectory)
 	n := &Node{options: options, config: options.Config, logger: options.Logger, fileSystem: fileSystem, repairs: newRepairState()}
@@ -91,10 +91,9 @@ func Run(ctx context.Context, options Options) (err error) {
 	n.ledger = newLedgerService(n)
 	n.probes = make(chan peerProbe, maxQueuedProbes)
 	n.setUnavailableReason("starting")
-	n.storeKnownMembership(n.config.KnownMembership)
-	n.members.isRemoved.Store(n.config.IsRemoved)
+	n.members = newMemberState(options)
 	defer n.members.saves.Wait()
-	if err := n.loadSecurity(); err != nil {
+	if n.security, err = loadSecurity(n.config, n.logger); err != nil {
 		return err
 	}
 	if n.directory, err = openDataDirectory(options); err != nil {
@@ -134,20 +133,21 @@ func (n *Node) startTransport(listener net.Listener) {
 		GenesisVersion: n.config.Genesis.GetClusterVersion(),
 		Listener:       listener,
 		Identity:       n.security.identity,
-		Peers:          n.getPeers(),
+		Peers:          n.members.getPeers(),
 		OnRemoved:      n.handleRemoval,
 		Handler:        peerHandler{n},
-		Routes:         n.backups.addPeerRoutes(n.addPrincipalsRoute(n.addRejoinRoute(n.addReadinessRoute(n.repairs)))),
+		Routes:         n.backups.addPeerRoutes(n.security.addPrincipalsRoute(memberBackend{n}.addRejoinRoute(n.addReadinessRoute(n.repairs)))),
 		Logger:         n.logger,
 	})
+	n.members.setPeers = n.transport.SetPeers
 }
 
 // serveUntilStopped runs the client port and the replica until either fails or ctx ends.
 func (n *Node) serveUntilStopped(ctx context.Context, clientListener net.Listener, peerAddress net.Addr) (err error) {
 	clientService := service.New(service.Options{
-		Backend:    n,
+		Backend:    clientBackend{n},
 		Ledger:     n.ledger,
-		Members:    n,
+		Members:    memberBackend{n},
 		Backups:    n.backups,
 		Genesis:    n.config.Genesis,
 		Logger:     n.logger,
@@ -162,13 +162,13 @@ func (n *Node) serveUntilStopped(ctx context.Context, clientListener net.Listene
 		LoopbackOnly:  n.config.Insecure && clientListener.Addr().(*net.TCPAddr).IP.IsLoopback(),
 	})
 	serverErrors, supervisorErrors := make(chan error, 1), make(chan error, 1)
-	// The replica must outlive ctx: it carries the handover and the last requests.
+	// The replica must outlive ctx: it carries the leadership transfer and the last requests.
 	replicaContext, stopReplica := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopReplica()
-	go func() { serverErrors <- server.Serve(n.secureClientListener(clientListener)) }()
-	go n.followPeerPrincipals(replicaContext)
+	go func() { serverErrors <- server.Serve(n.security.secureClientListener(clientListener)) }()
+	go n.security.followPeerPrincipals(replicaContext, n.transport, n.GetStatus)
 	go n.backups.pollCompletions(replicaContext)
-	go func() { supervisorErrors <- n.superviseReplica(replicaContext) }()
+	go func() { supervisorErrors <- (&supervisor{Node: n}).superviseReplica(replicaContext) }()
 	n.logger.Info("listening", "client_address", clientListener.Addr().String(), "peer_address", peerAddress.String())
 
 	select {

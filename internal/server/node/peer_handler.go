@@ -25,7 +25,7 @@ func (h peerHandler) HandleMessage(peerID ledger.NodeID, message []byte) {
 	} else if isKnownMembership {
 		// The replica may open only after a catch-up, and every peer that this node knows may have left.
 		if announcement, err := rejoin.DecodeAnnouncement(message[1:]); err == nil {
-			_ = h.node.updatePeers(announcement.KnownMembership)
+			_ = h.node.members.updatePeers(announcement.KnownMembership)
 		}
 	}
 }

@@ -25,12 +25,12 @@ const (
 )
 
 // GetRejoinPlan implements service.MemberBackend.
-func (n *Node) GetRejoinPlan(ctx context.Context) cluster.RejoinPlan {
-	voterSets := n.members.view.Load().knownMembership.GetVoterSets()
+func (b memberBackend) GetRejoinPlan(ctx context.Context) cluster.RejoinPlan {
+	voterSets := b.members.view.Load().knownMembership.GetVoterSets()
 	if len(voterSets) == 0 {
-		voterSets = append(voterSets, n.config.Genesis.GetMemberIDs())
+		voterSets = append(voterSets, b.config.Genesis.GetMemberIDs())
 	}
-	plan := cluster.RejoinPlan{LedgerID: n.config.Genesis.LedgerID, Nodes: n.queryRejoinNodes(ctx, voterSets[len(voterSets)-1], nil)}
+	plan := cluster.RejoinPlan{LedgerID: b.config.Genesis.LedgerID, Nodes: b.queryRejoinNodes(ctx, voterSets[len(voterSets)-1], nil)}
 	if err := rejoin.CheckConfirmation(voterSets, plan.Nodes); err != nil {
 		plan.Refusal = err.Error()
 	}
@@ -38,12 +38,12 @@ func (n *Node) GetRejoinPlan(ctx context.Context) cluster.RejoinPlan {
 }
 
 // ConfirmDisks implements service.MemberBackend.
-func (n *Node) ConfirmDisks(ctx context.Context, plan cluster.RejoinPlan) (cluster.RejoinPlan, error) {
+func (b memberBackend) ConfirmDisks(ctx context.Context, plan cluster.RejoinPlan) (cluster.RejoinPlan, error) {
 	startIDs := map[ledger.NodeID]uint64{}
 	for _, node := range plan.Nodes {
 		startIDs[node.ID] = node.StartID
 	}
-	for _, node := range n.queryRejoinNodes(ctx, plan.ListNodeIDs(cluster.RejoinWaiting), startIDs) {
+	for _, node := range b.queryRejoinNodes(ctx, plan.ListNodeIDs(cluster.RejoinWaiting), startIDs) {
 		if node.State != cluster.RejoinConfirmed && node.State != cluster.RejoinJoined {
 			return plan, fmt.Errorf("%w: node %d restarted or became unreachable before the confirmation, and has state %q", cluster.ErrUnavailable, node.ID, node.State)
 		}
@@ -53,25 +53,25 @@ func (n *Node) ConfirmDisks(ctx context.Context, plan cluster.RejoinPlan) (clust
 }
 
 // queryRejoinNodes asks the nodes in parallel, and confirms the disks of confirmedStartIDs.
-func (n *Node) queryRejoinNodes(ctx context.Context, ids []ledger.NodeID, confirmedStartIDs map[ledger.NodeID]uint64) []cluster.RejoinNode {
+func (b memberBackend) queryRejoinNodes(ctx context.Context, ids []ledger.NodeID, confirmedStartIDs map[ledger.NodeID]uint64) []cluster.RejoinNode {
 	// A silent peer must leave time for the response.
 	ctx, cancel := context.WithTimeout(ctx, min(rejoinPeerTimeout, time.Until(getDeadline(ctx))/2))
 	defer cancel()
 	nodes := make([]cluster.RejoinNode, len(ids))
 	var queries sync.WaitGroup
 	for index, id := range ids {
-		queries.Go(func() { nodes[index] = n.queryRejoinNode(ctx, id, confirmedStartIDs[id]) })
+		queries.Go(func() { nodes[index] = b.queryRejoinNode(ctx, id, confirmedStartIDs[id]) })
 	}
 	queries.Wait()
 	return nodes
 }
 
-func (n *Node) queryRejoinNode(ctx context.Context, id ledger.NodeID, confirmedStartID uint64) (node cluster.RejoinNode) {
+func (b memberBackend) queryRejoinNode(ctx context.Context, id ledger.NodeID, confirmedStartID uint64) (node cluster.RejoinNode) {
 	var err error
-	if id == n.config.NodeID {
-		node, err = n.describeOwnRejoin(ctx, confirmedStartID)
+	if id == b.config.NodeID {
+		node, err = b.describeOwnRejoin(ctx, confirmedStartID)
 	} else {
-		node, err = n.fetchPeerRejoin(ctx, id, confirmedStartID)
+		node, err = b.fetchPeerRejoin(ctx, id, confirmedStartID)
 	}
 	if err != nil {
 		return cluster.RejoinNode{ID: id, State: cluster.RejoinUnreachable, Error: err.Error()}
@@ -79,10 +79,10 @@ func (n *Node) queryRejoinNode(ctx context.Context, id ledger.NodeID, confirmedS
 	return node
 }
 
-func (n *Node) describeOwnRejoin(ctx context.Context, confirmedStartID uint64) (node cluster.RejoinNode, err error) {
-	current := n.instance.Load()
+func (b memberBackend) describeOwnRejoin(ctx context.Context, confirmedStartID uint64) (node cluster.RejoinNode, err error) {
+	current := b.instance.Load()
 	if current == nil {
-		return node, fmt.Errorf("replica is closed: %s", *n.unavailableReason.Load())
+		return node, fmt.Errorf("replica is closed: %s", *b.unavailableReason.Load())
 	}
 	result := make(chan cluster.RejoinNode, 1)
 	current.postAction(func() {
@@ -99,14 +99,14 @@ func (n *Node) describeOwnRejoin(ctx context.Context, confirmedStartID uint64) (
 	}
 }
 
-func (n *Node) fetchPeerRejoin(ctx context.Context, peerID ledger.NodeID, confirmedStartID uint64) (node cluster.RejoinNode, err error) {
-	if !n.transport.IsConnected(peerID) {
-		return node, fmt.Errorf("not connected to node %d", n.config.NodeID)
+func (b memberBackend) fetchPeerRejoin(ctx context.Context, peerID ledger.NodeID, confirmedStartID uint64) (node cluster.RejoinNode, err error) {
+	if !b.transport.IsConnected(peerID) {
+		return node, fmt.Errorf("not connected to node %d", b.config.NodeID)
 	}
-	if build := n.transport.GetPeerBuild(peerID); build.MaxClusterVersion == ledger.ClusterVersion1 {
+	if build := b.transport.GetPeerBuild(peerID); build.MaxClusterVersion == ledger.ClusterVersion1 {
 		return node, fmt.Errorf("release %s accepts no confirmation; restart the node with a newer one", build.Release)
 	}
-	response, err := n.transport.Get(ctx, peerID, rejoinPath, http.Header{confirmedStartHeader: {strconv.FormatUint(confirmedStartID, 10)}})
+	response, err := b.transport.Get(ctx, peerID, rejoinPath, http.Header{confirmedStartHeader: {strconv.FormatUint(confirmedStartID, 10)}})
 	if err != nil {
 		return node, err
 	}
@@ -120,14 +120,14 @@ func (n *Node) fetchPeerRejoin(ctx context.Context, peerID ledger.NodeID, confir
 }
 
 // addRejoinRoute lets peers call fetchPeerRejoin.
-func (n *Node) addRejoinRoute(routes http.Handler) http.Handler {
+func (b memberBackend) addRejoinRoute(routes http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.URL.Path != rejoinPath {
 			routes.ServeHTTP(writer, request)
 		} else if startID, err := strconv.ParseUint(request.Header.Get(confirmedStartHeader), 10, 64); err != nil {
 			http.Error(writer, confirmedStartHeader+": "+err.Error(), http.StatusBadRequest)
 		} else {
-			_ = json.NewEncoder(writer).Encode(n.queryRejoinNode(request.Context(), n.config.NodeID, startID)) // The peer detects a truncated body.
+			_ = json.NewEncoder(writer).Encode(b.queryRejoinNode(request.Context(), b.config.NodeID, startID)) // The peer detects a truncated body.
 		}
 	})
 }

@@ -37,50 +37,50 @@ func (n *Node) queueProbe(peerID ledger.NodeID, body []byte) {
 
 // runWithResponder answers rejoin probes during work, which needs the replica
 // closed and must not open the WAL. A failure of the WAL cancels work and is returned.
-func (n *Node) runWithResponder(ctx context.Context, work func(context.Context)) error {
+func (s *supervisor) runWithResponder(ctx context.Context, work func(context.Context)) error {
 	ctx, cancel := context.WithCancel(ctx)
 	result := make(chan error)
 	go func() {
-		responder := replica.NewResponder(n.getReplicaOptions())
-		err := n.answerProbes(ctx, responder)
+		responder := replica.NewResponder(s.getReplicaOptions())
+		err := s.answerProbes(ctx, responder)
 		cancel()
 		result <- errors.Join(err, responder.Close())
 	}()
 	work(ctx)
 	cancel()
 	if err := <-result; err != nil {
-		return fmt.Errorf("answer a rejoining peer from %s: %w", n.options.DataDirectory, err)
+		return fmt.Errorf("answer a rejoining peer from %s: %w", s.options.DataDirectory, err)
 	}
 	return nil
 }
 
-func (n *Node) answerProbes(ctx context.Context, responder *replica.Responder) error {
+func (s *supervisor) answerProbes(ctx context.Context, responder *replica.Responder) error {
 	var retryBackoff backoff
 	for {
 		var next peerProbe
 		select {
 		case <-ctx.Done():
 			return nil
-		case next = <-n.probes:
+		case next = <-s.probes:
 		}
 		// The identity must precede the WAL, and is missing if the disk was full at start-up.
-		err := n.directory.identity.CheckOrCreate()
+		err := s.directory.identity.CheckOrCreate()
 		if err == nil {
 			err = responder.HandleProbe(next.peerID, next.probe)
 		}
 		if err != nil && !durable.IsDiskFull(err) {
 			return err
 		}
-		if err != nil && os.Remove(n.getDataPath(datadir.RejoinReserveFileName)) != nil {
-			n.logger.Warn("cannot answer a rejoining peer until disk space is free", "peer_id", next.peerID, "error", err)
+		if err != nil && os.Remove(s.getDataPath(datadir.RejoinReserveFileName)) != nil {
+			s.logger.Warn("cannot answer a rejoining peer until disk space is free", "peer_id", next.peerID, "error", err)
 			timing.SleepContext(ctx, retryBackoff.getNextDelay(maxRepairDelay))
 		}
 	}
 }
 
 // allocateRejoinReserve runs before the replica opens.
-func (n *Node) allocateRejoinReserve() {
-	if err := n.preallocateFile(datadir.RejoinReserveFileName, rejoinReserveBytes); err != nil {
-		n.logger.Warn("cannot reserve disk space for answers to rejoining peers", "error", err)
+func (s *supervisor) allocateRejoinReserve() {
+	if err := s.preallocateFile(datadir.RejoinReserveFileName, rejoinReserveBytes); err != nil {
+		s.logger.Warn("cannot reserve disk space for answers to rejoining peers", "error", err)
 	}
 }

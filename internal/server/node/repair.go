@@ -57,8 +57,7 @@ type repairState struct {
 	damagedChunks map[ledger.Version]*chunkstore.DamageError
 
 	// Owned by the supervisor.
-	reopenBackoff, diskBackoff backoff
-	scrubs                     scrubProgress
+	scrubs scrubProgress
 	// Each is owned by one worker of the open replica.
 	storeScrubDueAt, chunkScrubDueAt time.Time
 }
@@ -92,73 +91,73 @@ func (s *repairState) needsRebuild() bool {
 	return s.storeDamage.Load() != nil
 }
 
-func (n *Node) loadDamageMarker() error {
-	reason, err := n.readMarker(datadir.DamageFileName)
-	n.repairs.storeDamage.Store(reason)
+func (s *supervisor) loadDamageMarker() error {
+	reason, err := s.readMarker(datadir.DamageFileName)
+	s.repairs.storeDamage.Store(reason)
 	return err
 }
 
-func (n *Node) recordStoreDamage(cause error) {
-	if !n.repairs.storeDamage.CompareAndSwap(nil, new(cause.Error())) {
+func (s *supervisor) recordStoreDamage(cause error) {
+	if !s.repairs.storeDamage.CompareAndSwap(nil, new(cause.Error())) {
 		return
 	}
-	n.repairs.metrics.damageFound.WithLabelValues(kindStore).Inc()
-	n.logger.Error("store must be rebuilt", "cause", cause)
-	if err := durable.ReplaceFile(vfs.Default, n.getDataPath(datadir.DamageFileName), []byte(cause.Error())); err != nil {
-		n.logger.Error("a restart will not know of the damage", "error", err)
+	s.repairs.metrics.damageFound.WithLabelValues(kindStore).Inc()
+	s.logger.Error("store must be rebuilt", "cause", cause)
+	if err := durable.ReplaceFile(vfs.Default, s.getDataPath(datadir.DamageFileName), []byte(cause.Error())); err != nil {
+		s.logger.Error("a restart will not know of the damage", "error", err)
 	}
 }
 
-func (n *Node) clearDamage() error {
-	if err := os.Remove(n.getDataPath(datadir.DamageFileName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+func (s *supervisor) clearDamage() error {
+	if err := os.Remove(s.getDataPath(datadir.DamageFileName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if n.repairs.storeDamage.Swap(nil) != nil {
+	if s.repairs.storeDamage.Swap(nil) != nil {
 		// The rebuild has replaced the snapshot files too.
-		n.repairs.hasSnapshotDamage.Store(false)
+		s.repairs.hasSnapshotDamage.Store(false)
 	}
-	return durable.SyncDirectory(vfs.Default, n.options.DataDirectory)
+	return durable.SyncDirectory(vfs.Default, s.options.DataDirectory)
 }
 
 // runCatchUp repairs what stopped the replica, which is closed.
-func (n *Node) runCatchUp(ctx context.Context, cause error) error {
+func (s *supervisor) runCatchUp(ctx context.Context, cause error) error {
 	var latestProgress atomic.Pointer[catchup.Progress]
 	latestProgress.Store(&catchup.Progress{Step: "asking peers for their files"})
 	options := catchup.Options{
-		Store:        n.getStoreOptions(),
-		NodeID:       n.config.NodeID,
-		Confirmer:    n.newConfirmer(),
-		HasArchive:   n.archive != nil,
-		StoreDamaged: n.repairs.needsRebuild(),
-		Throttle:     newThrottle(ctx, newLimiter(catchUpBytesPerSecond), n.repairs.metrics.receivedBytes),
+		Store:        s.getStoreOptions(),
+		NodeID:       s.config.NodeID,
+		Confirmer:    s.newConfirmer(),
+		HasArchive:   s.archive != nil,
+		StoreDamaged: s.repairs.needsRebuild(),
+		Throttle:     newThrottle(ctx, newLimiter(catchUpBytesPerSecond), s.repairs.metrics.receivedBytes),
 		WaitForPeer: func(stagedBytes int64, failureCount int) bool {
 			return isWorthRetrying(stagedBytes, failureCount) && timing.SleepContext(ctx, sourceRetryDelay)
 		},
 		OnProgress: func(progress catchup.Progress) {
 			host.ObserveLoad(time.Now())
 			latestProgress.Store(&progress)
-			n.setUnavailableReason("catching up from peers: %s; %s received", progress.Step, humanize.IBytes(uint64(progress.ReceivedBytes)))
+			s.setUnavailableReason("catching up from peers: %s; %s received", progress.Step, humanize.IBytes(uint64(progress.ReceivedBytes)))
 		},
 	}
 	var leaderID ledger.NodeID
 	if behind, isBehind := errors.AsType[*consensus.BehindError](cause); isBehind {
 		options.RequiredIndex, leaderID = behind.RequiredIndex, behind.LeaderID
 	}
-	options.Peers = n.listPeers(leaderID)
+	options.Peers = s.listPeers(leaderID)
 	options.DamagedChunk, _ = errors.AsType[*chunkstore.DamageError](cause)
 
-	n.logger.Info("catching up from peers", "cause", cause)
+	s.logger.Info("catching up from peers", "cause", cause)
 	startedAt := time.Now()
 	logContext, stopLogging := context.WithCancel(ctx)
 	defer stopLogging()
-	go logCatchUpProgress(logContext, n.logger, &latestProgress)
+	go logCatchUpProgress(logContext, s.logger, &latestProgress)
 	err := catchup.Run(ctx, options)
-	n.repairs.metrics.recordRepair(getRepairKind(options), err)
+	s.repairs.metrics.recordRepair(getRepairKind(options), err)
 	if err != nil {
 		return err
 	}
-	n.logger.Info("caught up from peers", "duration", time.Since(startedAt), "received", humanize.IBytes(uint64(latestProgress.Load().ReceivedBytes)))
-	return n.clearDamage()
+	s.logger.Info("caught up from peers", "duration", time.Since(startedAt), "received", humanize.IBytes(uint64(latestProgress.Load().ReceivedBytes)))
+	return s.clearDamage()
 }
 
 // isWorthRetrying waits no longer for a source than another would need to send stagedBytes again.

@@ -43,12 +43,12 @@ func (n *Node) isDiskLow() bool {
 }
 
 // waitForDiskSpace returns when the disk has enough free space, or ctx ends.
-func (n *Node) waitForDiskSpace(ctx context.Context, cause error) {
-	n.logger.Error("disk is full; not serving until space is free", "cause", cause)
-	n.setUnavailableReason("disk is full: %v", cause)
-	n.repairs.metrics.diskFull.Set(1)
-	defer n.repairs.metrics.diskFull.Set(0)
-	options := n.getStoreOptions()
+func (s *supervisor) waitForDiskSpace(ctx context.Context, cause error) {
+	s.logger.Error("disk is full; not serving until space is free", "cause", cause)
+	s.setUnavailableReason("disk is full: %v", cause)
+	s.repairs.metrics.diskFull.Set(1)
+	defer s.repairs.metrics.diskFull.Set(0)
+	options := s.getStoreOptions()
 	// Opening the store removes the partial files of the failed write, which may
 	// be what fills the disk. Any failure recurs when the replica opens.
 	if committed, err := store.Open(options); err == nil {
@@ -59,17 +59,17 @@ func (n *Node) waitForDiskSpace(ctx context.Context, cause error) {
 	defer reclaimer.Wait()
 	defer stopReclaiming()
 	reclaimer.Go(func() {
-		if err := n.archive.reclaimSpace(reclaimContext); err != nil {
-			n.logger.Warn("cannot prune while the disk is full", "error", err)
+		if err := s.archive.reclaimSpace(reclaimContext); err != nil {
+			s.logger.Warn("cannot prune while the disk is full", "error", err)
 		}
 	})
-	for delay := max(n.repairs.diskBackoff.getNextDelay(maxDiskDelay), pollInterval); timing.SleepContext(ctx, delay); delay = pollInterval {
-		freeBytes, resumeBytes, err := n.getDiskSpace()
+	for delay := max(s.diskBackoff.getNextDelay(maxDiskDelay), pollInterval); timing.SleepContext(ctx, delay); delay = pollInterval {
+		freeBytes, resumeBytes, err := s.getDiskSpace()
 		if err != nil || freeBytes >= resumeBytes {
-			n.logger.Info("retrying after a full disk", "free_bytes", freeBytes)
+			s.logger.Info("retrying after a full disk", "free_bytes", freeBytes)
 			return
 		}
-		n.setUnavailableReason("disk is full: %s has %s free, and the node resumes at %s",
+		s.setUnavailableReason("disk is full: %s has %s free, and the node resumes at %s",
 			options.DataDirectory, humanize.IBytes(freeBytes), humanize.IBytes(resumeBytes))
 	}
 }

@@ -21,32 +21,32 @@ import (
 	"hubbard.example/ledgerkv/internal/storage/wal"
 )
 
-func newUnstartedNode(dataDirectory string) *Node {
-	return &Node{options: Options{DataDirectory: dataDirectory}, logger: slog.New(slog.DiscardHandler), repairs: newRepairState()}
+func newUnstartedSupervisor(dataDirectory string) *supervisor {
+	return &supervisor{Node: &Node{options: Options{DataDirectory: dataDirectory}, logger: slog.New(slog.DiscardHandler), repairs: newRepairState()}}
 }
 
 func TestFailedFsyncEndsTheProcessEvenWithARepairableCause(t *testing.T) {
 	failedSync := fmt.Errorf("sync chunk: %w", syscall.EIO)
 	for _, cause := range []error{nil, &consensus.BehindError{}, store.ErrDamaged, wal.ErrCorrupt} {
-		err := newUnstartedNode(t.TempDir()).handleFailure(t.Context(), errors.Join(cause, failedSync))
+		err := newUnstartedSupervisor(t.TempDir()).handleFailure(t.Context(), errors.Join(cause, failedSync))
 		require.ErrorIs(t, err, failedSync)
 		require.ErrorContains(t, err, "check the disk before restarting")
 	}
-	require.ErrorIs(t, newUnstartedNode(t.TempDir()).handleFailure(t.Context(), syscall.EROFS), syscall.EROFS)
-	require.NoError(t, newUnstartedNode(t.TempDir()).handleFailure(t.Context(), wal.ErrCorrupt))
+	require.ErrorIs(t, newUnstartedSupervisor(t.TempDir()).handleFailure(t.Context(), syscall.EROFS), syscall.EROFS)
+	require.NoError(t, newUnstartedSupervisor(t.TempDir()).handleFailure(t.Context(), wal.ErrCorrupt))
 }
 
 func TestStoreDamageIsKnownAfterARestart(t *testing.T) {
 	directory := t.TempDir()
-	newUnstartedNode(directory).recordStoreDamage(errors.New("digest differs"))
-	restarted := newUnstartedNode(directory)
+	newUnstartedSupervisor(directory).recordStoreDamage(errors.New("digest differs"))
+	restarted := newUnstartedSupervisor(directory)
 	require.NoError(t, restarted.loadDamageMarker())
 	require.ErrorContains(t, restarted.repairs.checkStore(), "digest differs")
 }
 
 func TestUnreadableMarkerStopsTheNode(t *testing.T) {
 	for _, name := range []string{datadir.DivergedFileName, datadir.DamageFileName} {
-		n := newUnstartedNode(t.TempDir())
+		n := newUnstartedSupervisor(t.TempDir())
 		require.NoError(t, os.Mkdir(n.getDataPath(name), 0o700))
 		ctx, cancel := context.WithCancel(t.Context())
 		cancel()

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"log/slog"
 	"net"
 	"net/http"
 	"time"
@@ -16,6 +17,8 @@ import (
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/network/pki"
+	"hubbard.example/ledgerkv/internal/network/transport"
+	"hubbard.example/ledgerkv/internal/server/config"
 	"hubbard.example/ledgerkv/internal/server/httpapi"
 	"hubbard.example/ledgerkv/internal/storage/store"
 	"hubbard.example/ledgerkv/ledger"
@@ -33,80 +36,81 @@ type security struct {
 	identity *pki.Identity
 	// principals outlives each replica, so the status endpoint can always authenticate.
 	principals *access.Table
+	logger     *slog.Logger
 }
 
-func (n *Node) loadSecurity() error {
-	if n.config.Insecure {
-		return nil
+func loadSecurity(nodeConfig *config.Config, logger *slog.Logger) (security, error) {
+	if nodeConfig.Insecure {
+		return security{}, nil
 	}
-	identity, firstAdmin, err := n.config.LoadSecurity(n.logger)
+	identity, firstAdmin, err := nodeConfig.LoadSecurity(logger)
 	if err != nil {
-		return err
+		return security{}, err
 	}
-	n.security = security{identity: identity, principals: access.NewTable(firstAdmin)}
-	return nil
+	return security{identity: identity, principals: access.NewTable(firstAdmin), logger: logger}, nil
 }
 
-func (n *Node) secureClientListener(listener net.Listener) net.Listener {
-	if n.config.Insecure {
+func (s security) secureClientListener(listener net.Listener) net.Listener {
+	if s.identity == nil {
 		return listener
 	}
-	return httpapi.NewTLSListener(listener, n.security.identity)
+	return httpapi.NewTLSListener(listener, s.identity)
 }
 
-func (n *Node) getSystemObserver() store.SystemObserver {
-	if n.config.Insecure {
+func (s security) getSystemObserver() store.SystemObserver {
+	if s.identity == nil {
 		return nil
 	}
-	return n.applySystemItems
+	return s.applySystemItems
 }
 
-func (n *Node) applySystemItems(items []transaction.Item, version ledger.Version) {
-	if err := n.security.principals.ApplyItems(items, version); err != nil {
-		n.logger.Error("treating an invalid principal record as revoked", "error", err)
+func (s security) applySystemItems(items []transaction.Item, version ledger.Version) {
+	if err := s.principals.ApplyItems(items, version); err != nil {
+		s.logger.Error("treating an invalid principal record as revoked", "error", err)
 	}
 }
 
 // addPrincipalsRoute lets peers call fetchPrincipals.
-func (n *Node) addPrincipalsRoute(routes http.Handler) http.Handler {
+func (s security) addPrincipalsRoute(routes http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if n.config.Insecure || request.URL.Path != principalsPath {
+		if s.identity == nil || request.URL.Path != principalsPath {
 			routes.ServeHTTP(writer, request)
 			return
 		}
 		// The entity tag of the caller's table avoids the transfer if this one is no newer.
 		var known ledger.Version
 		_, _ = fmt.Sscan(request.Header.Get("If-None-Match"), &known)
-		if n.security.principals.GetRevision() <= known {
+		if s.principals.GetRevision() <= known {
 			writer.WriteHeader(http.StatusNotModified)
 			return
 		}
-		_ = json.NewEncoder(writer).Encode(n.security.principals.GetItems()) // The peer detects a truncated body.
+		_ = json.NewEncoder(writer).Encode(s.principals.GetItems()) // The peer detects a truncated body.
 	})
 }
 
 // followPeerPrincipals copies the peers' principals while this node is recovering.
 // A node with an empty or old disk could otherwise show its progress to nobody
 // but the first admin, and would show it to revoked principals.
-func (n *Node) followPeerPrincipals(ctx context.Context) {
-	for delay := principalsFetchInterval / 10; !n.config.Insecure && timing.SleepContext(ctx, delay); delay = principalsFetchInterval {
-		if n.getReplicaStatus().Role != cluster.RoleRecovering {
+func (s security) followPeerPrincipals(ctx context.Context, peers *transport.Transport, getStatus func() cluster.Status) {
+	for delay := principalsFetchInterval / 10; s.identity != nil && timing.SleepContext(ctx, delay); delay = principalsFetchInterval {
+		status := getStatus()
+		if status.Role != cluster.RoleRecovering {
 			continue
 		}
-		for _, member := range n.GetStatus().Members {
-			if member.Connected && member.ID != n.config.NodeID {
-				if err := n.fetchPrincipals(ctx, member.ID); err != nil {
-					n.logger.Debug("fetch principals failed", "peer_id", member.ID, "error", err)
+		for _, member := range status.Members {
+			if member.Connected && member.ID != status.NodeID {
+				if err := s.fetchPrincipals(ctx, peers, member.ID); err != nil {
+					s.logger.Debug("fetch principals failed", "peer_id", member.ID, "error", err)
 				}
 			}
 		}
 	}
 }
 
-func (n *Node) fetchPrincipals(ctx context.Context, peerID ledger.NodeID) error {
+func (s security) fetchPrincipals(ctx context.Context, peers *transport.Transport, peerID ledger.NodeID) error {
 	ctx, cancel := context.WithTimeout(ctx, principalsFetchTimeout)
 	defer cancel()
-	response, err := n.transport.Get(ctx, peerID, principalsPath, http.Header{"If-None-Match": {fmt.Sprint(n.security.principals.GetRevision())}})
+	response, err := peers.Get(ctx, peerID, principalsPath, http.Header{"If-None-Match": {fmt.Sprint(s.principals.GetRevision())}})
 	if err != nil {
 		return err
 	}
@@ -118,7 +122,7 @@ func (n *Node) fetchPrincipals(ctx context.Context, peerID ledger.NodeID) error 
 	if err := json.NewDecoder(io.LimitReader(response.Body, maxPrincipalsBytes)).Decode(&items); err != nil {
 		return err
 	}
-	n.applySystemItems(items, 0)
+	s.applySystemItems(items, 0)
 	return nil
 }
 

@@ -28,30 +28,36 @@ const (
 	pollInterval = 500 * time.Millisecond
 )
 
+// supervisor is the one goroutine that opens replicas, and repairs the data directory while none is open.
+type supervisor struct {
+	*Node
+	reopenBackoff, diskBackoff backoff
+}
+
 // superviseReplica keeps a replica open until ctx ends, or until an error that
 // only a new process or an operator can correct.
-func (n *Node) superviseReplica(ctx context.Context) error {
-	divergence, err := n.readMarker(datadir.DivergedFileName)
-	if err := errors.Join(err, n.loadDamageMarker()); err != nil {
+func (s *supervisor) superviseReplica(ctx context.Context) error {
+	divergence, err := s.readMarker(datadir.DivergedFileName)
+	if err := errors.Join(err, s.loadDamageMarker()); err != nil {
 		return err
 	}
 	if divergence != nil {
-		n.refuseService(ctx, *divergence)
+		s.refuseService(ctx, *divergence)
 	}
 	for ctx.Err() == nil {
-		if n.members.isRemoved.Load() {
-			n.refuseAfterRemoval(ctx)
+		if s.members.isRemoved.Load() {
+			s.refuseAfterRemoval(ctx)
 			break
 		}
 		// If the disk was full at start-up, the identity is not yet written.
-		err := n.directory.identity.CheckOrCreate()
+		err := s.directory.identity.CheckOrCreate()
 		if err == nil {
-			n.allocateRejoinReserve()
-			n.archive.allocateReserve()
-			err = n.runReplica(ctx)
+			s.allocateRejoinReserve()
+			s.archive.allocateReserve()
+			err = s.runReplica(ctx)
 		}
 		if err != nil {
-			if err := n.handleFailure(ctx, err); err != nil {
+			if err := s.handleFailure(ctx, err); err != nil {
 				return err
 			}
 		}
@@ -60,30 +66,30 @@ func (n *Node) superviseReplica(ctx context.Context) error {
 }
 
 // handleFailure returns nil once the replica may be opened again, or ctx has ended.
-func (n *Node) handleFailure(ctx context.Context, cause error) error {
+func (s *supervisor) handleFailure(ctx context.Context, cause error) error {
 	_, isBehind := errors.AsType[*consensus.BehindError](cause)
 	_, isChunkDamaged := errors.AsType[*chunkstore.DamageError](cause)
 	if errors.Is(cause, store.ErrDamaged) {
-		n.recordStoreDamage(cause)
+		s.recordStoreDamage(cause)
 	}
 	switch {
 	case errors.Is(cause, consensus.ErrRemoved):
-		n.refuseAfterRemoval(ctx)
+		s.refuseAfterRemoval(ctx)
 	case errors.Is(cause, replica.ErrDiverged):
-		if err := durable.ReplaceFile(vfs.Default, n.getDataPath(datadir.DivergedFileName), []byte(cause.Error())); err != nil {
+		if err := durable.ReplaceFile(vfs.Default, s.getDataPath(datadir.DivergedFileName), []byte(cause.Error())); err != nil {
 			return errors.Join(cause, err)
 		}
-		n.refuseService(ctx, cause.Error())
+		s.refuseService(ctx, cause.Error())
 	case durable.IsDiskFull(cause):
-		return n.runWithResponder(ctx, func(ctx context.Context) { n.waitForDiskSpace(ctx, cause) })
+		return s.runWithResponder(ctx, func(ctx context.Context) { s.waitForDiskSpace(ctx, cause) })
 	case errors.Is(cause, syscall.EIO) && !isChunkDamaged:
 		// After a failed write or fsync, the page cache may differ from the disk.
-		return fmt.Errorf("stopping after an I/O error in %s; check the disk before restarting: %w", n.options.DataDirectory, cause)
+		return fmt.Errorf("stopping after an I/O error in %s; check the disk before restarting: %w", s.options.DataDirectory, cause)
 	case isBehind, errors.Is(cause, errRebuildDue), errors.Is(cause, store.ErrDamaged), errors.Is(cause, ledger.ErrCorrupt):
-		return n.repairFiles(ctx, cause)
+		return s.repairFiles(ctx, cause)
 	case errors.Is(cause, consensus.ErrSuperseded), errors.Is(cause, wal.ErrCorrupt):
-		n.logger.Warn("rejoining", "cause", cause)
-		timing.SleepContext(ctx, n.repairs.reopenBackoff.getNextDelay(maxRepairDelay))
+		s.logger.Warn("rejoining", "cause", cause)
+		timing.SleepContext(ctx, s.reopenBackoff.getNextDelay(maxRepairDelay))
 	default:
 		return cause
 	}
@@ -92,11 +98,11 @@ func (n *Node) handleFailure(ctx context.Context, cause error) error {
 
 // repairFiles runs one repair. The replica is reopened even if no peer could
 // help, so that it votes until the next attempt.
-func (n *Node) repairFiles(ctx context.Context, cause error) error {
+func (s *supervisor) repairFiles(ctx context.Context, cause error) error {
 	var err error
-	if responderErr := n.runWithResponder(ctx, func(ctx context.Context) {
-		timing.SleepContext(ctx, n.repairs.reopenBackoff.getNextDelay(maxRepairDelay))
-		err = n.runCatchUp(ctx, cause)
+	if responderErr := s.runWithResponder(ctx, func(ctx context.Context) {
+		timing.SleepContext(ctx, s.reopenBackoff.getNextDelay(maxRepairDelay))
+		err = s.runCatchUp(ctx, cause)
 	}); responderErr != nil {
 		return responderErr
 	}
@@ -104,20 +110,20 @@ func (n *Node) repairFiles(ctx context.Context, cause error) error {
 	case err == nil || ctx.Err() != nil:
 		return nil
 	case errors.Is(err, catchup.ErrNoSource), errors.Is(err, store.ErrDamaged):
-		n.logger.Warn("repair must wait for a peer", "cause", cause, "error", err)
-		n.setUnavailableReason("waiting for a peer to repair from: %v; %v", cause, err)
+		s.logger.Warn("repair must wait for a peer", "cause", cause, "error", err)
+		s.setUnavailableReason("waiting for a peer to repair from: %v; %v", cause, err)
 		return nil
 	case errors.Is(err, replica.ErrDiverged), durable.IsDiskFull(err):
-		return n.handleFailure(ctx, err)
+		return s.handleFailure(ctx, err)
 	default:
-		return fmt.Errorf("repair %s: %w", n.options.DataDirectory, err)
+		return fmt.Errorf("repair %s: %w", s.options.DataDirectory, err)
 	}
 }
 
 // refuseService keeps the status endpoint up, and nothing else, until ctx ends.
-func (n *Node) refuseService(ctx context.Context, reason string) {
-	n.logger.Error("not serving", "reason", reason)
-	n.setUnavailableReason("%s. Keep the data directory as evidence, and restart this node with an empty one", reason)
+func (s *supervisor) refuseService(ctx context.Context, reason string) {
+	s.logger.Error("not serving", "reason", reason)
+	s.setUnavailableReason("%s. Keep the data directory as evidence, and restart this node with an empty one", reason)
 	<-ctx.Done()
 }
 
@@ -127,8 +133,8 @@ func (n *Node) getDataPath(name string) string {
 
 // readMarker returns the reason in a marker file, or nil if there is no such
 // file. An unreadable marker is an error, because it may forbid service.
-func (n *Node) readMarker(name string) (*string, error) {
-	reason, err := os.ReadFile(n.getDataPath(name))
+func (s *supervisor) readMarker(name string) (*string, error) {
+	reason, err := os.ReadFile(s.getDataPath(name))
 	if errors.Is(err, os.ErrNotExist) {
 		return nil, nil
 	}
