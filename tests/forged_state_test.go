@@ -10,6 +10,10 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/client"
@@ -38,12 +42,39 @@ func putForgeableKey(ctx context.Context, t *testing.T, writer *client.Client) l
 // that row. The size, the checksums and the state digest, which omits terms, stay valid.
 func forgeTerm(t *testing.T, table []byte, id ledger.TransactionID) bool {
 	t.Helper()
-	offset := bytes.Index(table, append(transaction.AppendID(nil, id), forgedKeyValue...))
+	row := append(transaction.AppendID(nil, id), forgedKeyValue...)
+	offset := bytes.Index(table, row)
 	if offset < 0 {
 		return false
 	}
+	options := &pebble.Options{FS: vfs.NewMem()}
+	options.EnsureDefaults()
+	if reader, err := sstable.NewMemReader(table, options.MakeReaderOptions()); err == nil {
+		incrementSSTableByte(t, reader, table, offset)
+	} else {
+		incrementPagedTableByte(t, table, offset, offset+len(row))
+	}
+	return true
+}
+
+// incrementSSTableByte edits a table of cluster version 1.
+func incrementSSTableByte(t *testing.T, reader *sstable.Reader, table []byte, offset int) {
+	t.Helper()
+	layout, err := reader.Layout()
+	require.NoError(t, err)
+	require.NoError(t, reader.Close())
+	table[offset]++
+	checksummer := block.Checksummer{Type: block.ChecksumTypeCRC32c}
+	for _, data := range layout.Data {
+		end := data.Offset + data.Length
+		binary.LittleEndian.PutUint32(table[end+1:], checksummer.Checksum(table[data.Offset:end], table[end]))
+	}
+}
+
+func incrementPagedTableByte(t *testing.T, table []byte, offset, rowEnd int) {
+	t.Helper()
 	// The row exceeds a page, so it ends its block, which an encoding byte and a CRC-32C follow.
-	checksumOffset := offset + len(transaction.AppendID(nil, id)) + len(forgedKeyValue) + 1
+	checksumOffset := rowEnd + 1
 	computeChecksum := func(start int) uint32 {
 		return crc32.Checksum(table[start:checksumOffset], crc32.MakeTable(crc32.Castagnoli))
 	}
@@ -53,7 +84,6 @@ func forgeTerm(t *testing.T, table []byte, id ledger.TransactionID) bool {
 	}
 	table[offset]++
 	binary.LittleEndian.PutUint32(table[checksumOffset:], computeChecksum(start))
-	return true
 }
 
 // forgeNodeFiles writes in place, so that the store's links to the snapshot files change too.

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
+	"runtime"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -44,6 +45,9 @@ func runWithCluster(t *testing.T, alteredID ledger.NodeID, test func(*testing.T,
 	c := &testCluster{nodes: map[ledger.NodeID]*testNode{}}
 	c.verifier, err = ledger.NewVerifier(genesis)
 	require.NoError(t, err)
+	// The engine pools zstd codecs, whose channels must not leave the bubble. Two collections empty a sync.Pool.
+	defer runtime.GC()
+	defer runtime.GC()
 	synctest.Test(t, func(t *testing.T) {
 		for id, key := range keys {
 			signer, err := ledger.NewSigner(genesis, key)
