@@ -137,7 +137,8 @@ func (f *benchFlags) addLoadFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&f.dataset, "dataset", "", "keep the containers under `NAME`/ and reuse them in later runs; for large --keys")
 	flags.StringVar((*string)(&options.Distribution), "distribution", string(options.Distribution), "popularity of containers: zipf or uniform")
 	flags.IntVar(&options.ValueBytes, "value-size", options.ValueBytes, "bytes per value")
-	flags.StringVar((*string)(&options.Values), "values", string(options.Values), "random (bytes that do not compress) or json (custody events of about 420 bytes)")
+	flags.StringVar((*string)(&options.Values), "values", string(options.Values),
+		"random (bytes that do not compress), json (custody events of about 420 bytes) or padded (mostly zeros)")
 	flags.IntVar(&options.EventKeyCount, "event-keys", 0, "overwrite this many event keys, which bounds the state; 0 adds one per handoff")
 	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the arrivals, key choices and values (default random)")
 	flags.StringVar(&f.driver, "driver", "plain", "plain (one connection, next node after a failure) or client (the Go client)")
@@ -177,7 +178,7 @@ func (f *benchFlags) completeOptions(flags *pflag.FlagSet) (err error) {
 		return err
 	}
 	if f.options.Values == bench.ValuesJSON && flags.Changed("value-size") {
-		return errors.New("--value-size applies only to --values random")
+		return errors.New("--value-size applies only to --values random or padded")
 	}
 	if !flags.Changed("seed") {
 		f.options.Seed = uint64(rand.Uint32())

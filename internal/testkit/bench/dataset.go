@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -28,8 +30,12 @@ const (
 	datasetBatchKeyCount = 500
 	datasetMarkerName    = "dataset"
 	datasetMarkerFormat  = "format=1 keys=%d value-size=%d"
-	// datasetInUseSuffix ends the marker while containers may hold other values.
-	datasetInUseSuffix = " in-use"
+	// datasetLoadingSuffix and the number of loaded containers end the marker during the load.
+	datasetLoadingSuffix = " loaded="
+	// datasetInUseSuffix and a run's event prefix end the marker while containers may hold that run's values.
+	datasetInUseSuffix = " in-use="
+	// datasetSegmentCount is the number of points from which a load can resume.
+	datasetSegmentCount = 100
 )
 
 // datasetClient writes outside the history.
@@ -76,7 +82,11 @@ func (g *generator) runDatasetBatches(ctx context.Context, keyCount, valueBytes 
 }
 
 func (g *generator) getDatasetMarker() (key, idleValue []byte) {
-	return []byte(g.options.KeyPrefix + datasetMarkerName), fmt.Appendf(nil, datasetMarkerFormat, g.options.KeyCount, g.options.ValueBytes)
+	idleValue = fmt.Appendf(nil, datasetMarkerFormat, g.options.KeyCount, g.options.ValueBytes)
+	if g.options.Values != ValuesRandom {
+		idleValue = fmt.Appendf(idleValue, " values=%s", g.options.Values)
+	}
+	return []byte(g.options.KeyPrefix + datasetMarkerName), idleValue
 }
 
 func (g *generator) writeDatasetMarker(ctx context.Context, suffix string) error {
@@ -102,61 +112,132 @@ func (g *generator) connectDatasetClients() error {
 	return nil
 }
 
-// openDataset marks the dataset as in use. It loads one that is absent, or that a run left in use.
+// openDataset completes the load or undoes an interrupted run, and marks the dataset as in use.
 func (g *generator) openDataset(ctx context.Context, progress io.Writer) error {
 	if err := g.connectDatasetClients(); err != nil {
 		return err
 	}
-	isLoaded, err := g.checkDatasetMarker(ctx)
-	if err == nil {
-		err = g.writeDatasetMarker(ctx, datasetInUseSuffix)
-	}
-	if err != nil || isLoaded {
+	state, err := g.readDatasetMarker(ctx)
+	if err != nil {
 		return err
 	}
-	return g.loadDataset(ctx, progress)
+	if state.loadedCount < g.options.KeyCount {
+		err = g.resumeDatasetLoad(ctx, state.loadedCount, progress)
+	} else if state.eventPrefix != "" {
+		printProgress(progress, "restoring the containers that an interrupted run wrote")
+		err = g.undoInterruptedRun(ctx, state.eventPrefix)
+	}
+	if err != nil {
+		return err
+	}
+	return g.writeDatasetMarker(ctx, datasetInUseSuffix+g.history.keys.events.prefix)
 }
 
-// loadDataset writes the initial keys in byte order.
+// putInitialValues writes the keys that getKey returns for the positions below keyCount.
+func (g *generator) putInitialValues(ctx context.Context, class *keyClass, keyCount int, getKey func(position int) keyIndex) error {
+	err := g.runDatasetBatches(ctx, keyCount, class.valueBytes, func(ctx context.Context, client *datasetClient, first, end int) error {
+		_, err := client.commitRequest(ctx, func(next *request) {
+			for position := first; position < end; position++ {
+				next.addWrite(getKey(position), 0)
+			}
+		})
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("load the dataset: %w", err)
+	}
+	return nil
+}
+
+// loadDataset writes the initial keys in byte order, without a marker.
 func (g *generator) loadDataset(ctx context.Context, progress io.Writer) error {
 	keys, startTime := g.history.keys, time.Now()
 	printProgress(progress, "loading %d keys under %s", keys.initialCount, cmp.Or(keys.prefix, "the empty prefix"))
 	for _, class := range keys.classes {
 		keyCount := keys.countInitialKeys(class)
-		getKey := class.sortKeys(keyCount)
-		err := g.runDatasetBatches(ctx, keyCount, class.valueBytes, func(ctx context.Context, client *datasetClient, first, end int) error {
-			_, err := client.commitRequest(ctx, func(next *request) {
-				for position := first; position < end; position++ {
-					next.addWrite(getKey(position), 0)
-				}
-			})
+		if err := g.putInitialValues(ctx, class, keyCount, class.sortKeys(keyCount)); err != nil {
 			return err
-		})
-		if err != nil {
-			return fmt.Errorf("load the dataset: %w", err)
 		}
 	}
 	printProgress(progress, "loaded in %s", time.Since(startTime).Round(time.Millisecond))
 	return nil
 }
 
-func (g *generator) checkDatasetMarker(ctx context.Context) (isLoaded bool, err error) {
+// resumeDatasetLoad writes the containers from loadedCount on, and keeps its progress in the marker.
+func (g *generator) resumeDatasetLoad(ctx context.Context, loadedCount int, progress io.Writer) error {
+	class, startTime := g.history.keys.containers, time.Now()
+	printProgress(progress, "loading %d keys under %s", class.count-loadedCount, g.options.KeyPrefix)
+	segmentKeyCount := max(class.count/datasetSegmentCount, datasetClientCount*datasetBatchKeyCount)
+	for first := loadedCount; first < class.count; first += segmentKeyCount {
+		if err := g.writeDatasetMarker(ctx, datasetLoadingSuffix+strconv.Itoa(first)); err != nil {
+			return err
+		}
+		getKey := func(position int) keyIndex { return class.first + keyIndex(first+position) }
+		if err := g.putInitialValues(ctx, class, min(segmentKeyCount, class.count-first), getKey); err != nil {
+			return err
+		}
+	}
+	printProgress(progress, "loaded in %s", time.Since(startTime).Round(time.Millisecond))
+	return nil
+}
+
+// undoInterruptedRun writes back the containers that the events under eventPrefix name. Each handoff added one.
+func (g *generator) undoInterruptedRun(ctx context.Context, eventPrefix string) error {
+	class := g.history.keys.containers
+	var keys []keyIndex
+	var startAfter []byte
+	for hasMore := true; hasMore; {
+		pageContext, cancel := context.WithTimeout(ctx, recoveryTimeout)
+		page, err := g.datasetClients[0].connection.Scan(pageContext, []byte(eventPrefix), startAfter, statePageLimit)
+		cancel()
+		if err != nil {
+			return fmt.Errorf("scan the prefix %q: %w", eventPrefix, err)
+		}
+		for _, item := range page.Items {
+			id, _, _ := bytes.Cut(bytes.TrimPrefix(item.Key, []byte(eventPrefix)), []byte("/"))
+			key, isValid := class.parseID(id)
+			if !isValid {
+				return fmt.Errorf("event %.100q names no container of the dataset", item.Key)
+			}
+			keys, startAfter = append(keys, key), append(startAfter[:0], item.Key...)
+		}
+		hasMore = page.HasMore
+	}
+	return g.putInitialValues(ctx, class, len(keys), func(position int) keyIndex { return keys[position] })
+}
+
+// datasetState is what the marker says. The zero value stands for an absent dataset.
+type datasetState struct {
+	loadedCount int
+	// eventPrefix is that of the run that has not restored its containers, if any.
+	eventPrefix string
+}
+
+func (g *generator) readDatasetMarker(ctx context.Context) (datasetState, error) {
 	ctx, cancel := context.WithTimeout(ctx, firstAnswerTimeout)
 	defer cancel()
 	connection := g.datasetClients[0].connection
 	key, idleValue := g.getDatasetMarker()
 	page, err := connection.Get(ctx, key, ledger.TransactionID{})
 	if err != nil {
-		return false, fmt.Errorf("reach the cluster: %w", err)
+		return datasetState{}, fmt.Errorf("reach the cluster: %w", err)
 	}
 	if len(page.Items) == 0 {
-		return false, checkPrefixUnused(ctx, connection, g.options.KeyPrefix)
+		return datasetState{}, checkPrefixUnused(ctx, connection, g.options.KeyPrefix)
 	}
-	value, isInUse := bytes.CutSuffix(page.Items[0].Value, []byte(datasetInUseSuffix))
-	if !bytes.Equal(value, idleValue) {
-		return false, fmt.Errorf("key %s describes the dataset as %.100q, expected %q", key, value, idleValue)
+	if suffix, found := strings.CutPrefix(string(page.Items[0].Value), string(idleValue)); found {
+		if eventPrefix, isInUse := strings.CutPrefix(suffix, datasetInUseSuffix); isInUse || suffix == "" {
+			return datasetState{loadedCount: g.options.KeyCount, eventPrefix: eventPrefix}, nil
+		}
+		text, isLoading := strings.CutPrefix(suffix, datasetLoadingSuffix)
+		if loadedCount, err := strconv.ParseUint(text, 10, 31); isLoading && err == nil {
+			return datasetState{loadedCount: int(loadedCount)}, nil
+		}
+		if suffix == " in-use" {
+			return datasetState{}, nil // Release 0.1.0 records neither the progress nor the run.
+		}
 	}
-	return !isInUse, nil
+	return datasetState{}, fmt.Errorf("key %s describes the dataset as %.100q, expected %q", key, page.Items[0].Value, idleValue)
 }
 
 // restoreDataset writes back each container that a transaction named, on

@@ -15,23 +15,47 @@ func getDatasetOptions() Options {
 	return options
 }
 
-func TestDatasetIsLoadedOnceUnlessARunWasInterrupted(t *testing.T) {
+func TestInterruptedDatasetLoadResumes(t *testing.T) {
+	t.Parallel()
+	store, options := startMockStore(t, &mockStore{}), getDatasetOptions()
+	options.Values = ValuesPadded
+	var progress strings.Builder
+	target := newTestTarget(t, store)
+	target.Progress = &progress
+	interrupted := newGenerator(options, target.Driver)
+	defer interrupted.closeConnections()
+	containers := interrupted.history.keys.containers
+	require.NoError(t, interrupted.connectDatasetClients())
+	require.NoError(t, interrupted.putInitialValues(t.Context(), containers, 3000, containers.sortKeys(3000)))
+	require.NoError(t, interrupted.writeDatasetMarker(t.Context(), datasetLoadingSuffix+"3000"))
+	_, err := Run(t.Context(), options, target)
+	require.NoError(t, err)
+	require.Contains(t, progress.String(), "loading 1100 keys")
+
+	options.Values = ValuesRandom
+	_, err = Run(t.Context(), options, target)
+	require.ErrorContains(t, err, `describes the dataset as "format=1 keys=4100 value-size=128 values=padded"`)
+}
+
+func TestDatasetIsLoadedOnceAndRestoredAfterAnInterruptedRun(t *testing.T) {
 	t.Parallel()
 	store, options := startMockStore(t, &mockStore{interceptAnswer: dropEveryFiftiethAnswer}), getDatasetOptions()
 	options.ReadRate = 500
-	for index, expectsLoad := range []bool{true, false, true} {
+	for index, expectedStage := range []string{"loading", "running", "restoring"} {
 		var progress strings.Builder
 		target := newTestTarget(t, store)
-		options.Seed, target.Progress = uint64(index), &progress
-		if index == 2 {
+		options.Seed = uint64(index)
+		if expectedStage == "restoring" {
 			interrupted := newGenerator(options, target.Driver)
-			require.NoError(t, interrupted.openDataset(t.Context(), nil))
+			_, err := prepareAndMeasureLoad(t.Context(), interrupted, target)
+			require.NoError(t, err)
 			interrupted.closeConnections()
 		}
+		target.Progress = &progress
 		result, err := Run(t.Context(), options, target)
 		require.NoError(t, err)
 		require.NotZero(t, result.Writes.SuccessCount)
-		require.Equal(t, expectsLoad, strings.Contains(progress.String(), "loading"), "run %d", index)
+		require.Regexp(t, "^"+expectedStage, progress.String())
 	}
 	options.KeyCount++
 	_, err := Run(t.Context(), options, newTestTarget(t, store))

@@ -37,9 +37,9 @@ type keyClass struct {
 	prefix string
 	first  keyIndex
 	count  int
-	// valueBytes is an upper bound if hasJSONValues is set.
-	valueBytes    int
-	hasJSONValues bool
+	// valueBytes is an upper bound if values is ValuesJSON.
+	valueBytes int
+	values     ValueSet
 	// isScattered gives consecutive indexes unrelated IDs.
 	isScattered bool
 }
@@ -93,9 +93,9 @@ func newKeyspace(options Options) *keyspace {
 		keys.initialCount += options.KeyCount - containerCount
 		keys.initialWriter, keys.events.isScattered = datasetWriter, true
 	}
-	if options.Values == ValuesJSON {
-		for _, class := range []*keyClass{keys.containers, keys.events} {
-			class.hasJSONValues, class.valueBytes = true, maxJSONValueBytes
+	for _, class := range []*keyClass{keys.containers, keys.events} {
+		if class.values = options.Values; class.values == ValuesJSON {
+			class.valueBytes = maxJSONValueBytes
 		}
 	}
 	return keys
@@ -253,8 +253,11 @@ func (k *keyspace) appendSaltedValue(buffer []byte, salt uint64, value content, 
 		salt += k.seed
 	}
 	state := mixBits(mixBits(mixBits(salt)+uint64(value.writer)) + uint64(value.amount))
-	if class.hasJSONValues {
+	if class.values == ValuesJSON {
 		return appendJSONValue(buffer, state, value.writer)
+	}
+	if class.values == ValuesPadded {
+		return appendPaddedValue(buffer, state, value, class.valueBytes)
 	}
 	buffer = binary.LittleEndian.AppendUint64(buffer, state)
 	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(value.writer)^mixBits(state))
@@ -271,6 +274,9 @@ func (k *keyspace) appendSaltedValue(buffer []byte, salt uint64, value content, 
 func decodeValue(value []byte) content {
 	if writer, isJSON := decodeJSONWriter(value); isJSON {
 		return content{writer: writer}
+	}
+	if claimed, isPadded := decodePaddedValue(value); isPadded {
+		return claimed
 	}
 	if len(value) < minValueBytes {
 		return content{}

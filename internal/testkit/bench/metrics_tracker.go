@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"sync"
+	"time"
 
 	"hubbard.example/ledgerkv/client"
 )
@@ -29,6 +30,17 @@ func (t *metricsTracker) sampleNodes(ctx context.Context) metricValues {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return t.addSamples(scrapeNodes(ctx, t.cluster))
+}
+
+// measureIncreases returns the increases of the nodes' counters from windowStart to windowEnd.
+func measureIncreases(ctx context.Context, cluster client.Options, windowStart, windowEnd time.Time) metricValues {
+	tracker := newMetricsTracker(cluster)
+	for due := windowStart; due.Before(windowEnd) && sleepUntil(ctx, due); due = due.Add(metricsInterval) {
+		tracker.sampleNodes(ctx)
+	}
+	sleepUntil(ctx, windowEnd)
+	tracker.sampleNodes(ctx)
+	return tracker.increases
 }
 
 func (t *metricsTracker) addSamples(samples []metricValues) (highest metricValues) {

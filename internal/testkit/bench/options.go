@@ -48,6 +48,8 @@ const (
 	ValuesRandom ValueSet = "random"
 	// ValuesJSON is custody events of varying length.
 	ValuesJSON ValueSet = "json"
+	// ValuesPadded is Options.ValueBytes that are mostly zeros, so that a large state fits a small disk.
+	ValuesPadded ValueSet = "padded"
 )
 
 const (
@@ -114,7 +116,7 @@ func (o Options) Validate() error {
 	err := errors.Join(
 		checkChoice("workload", o.Workload, Workloads),
 		checkChoice("distribution", o.Distribution, []Distribution{DistributionZipf, DistributionUniform}),
-		checkChoice("values", o.Values, []ValueSet{ValuesRandom, ValuesJSON}),
+		checkChoice("values", o.Values, []ValueSet{ValuesRandom, ValuesJSON, ValuesPadded}),
 		CheckRange("terminals", o.TerminalCount, 1, maxTerminalCount),
 		CheckRange("rate", o.Rate, 0, maxRate),
 		CheckRange("read-rate", o.ReadRate, 0, maxRate),

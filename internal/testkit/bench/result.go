@@ -47,6 +47,8 @@ type Result struct {
 	PeakResidentBytes uint64 `json:"peak_resident_bytes"`
 	// Store is nil if no node reported a snapshot.
 	Store *StoreUsage `json:"store,omitempty"`
+	// Costs is nil without a dataset. Production has those of the profile.
+	Costs *Costs `json:"costs,omitempty"`
 	// SchedulingLag is the generator's own part of the latency.
 	SchedulingLag Percentiles `json:"scheduling_lag"`
 
@@ -160,6 +162,9 @@ func (r *Result) GetSummary() []SummaryRow {
 	if store := r.Store; store != nil {
 		addRow(true, "store", "%d keys in %d MB; write amplification %.1f; %.0f ms per snapshot; %d L0 sublevels",
 			store.KeyCount, store.SizeBytes/1e6, store.WriteAmplification, store.FlushDuration, store.L0Sublevels)
+	}
+	if r.Costs != nil {
+		rows = append(rows, r.Costs.getSummary()...)
 	}
 	addRow(r.PeakResidentBytes > 0, "memory", "%d MiB peak resident, largest node", r.PeakResidentBytes>>20)
 	addRow(r.GeneratorCPUMicroseconds > 0, "generator", "%.1f µs CPU per %s", r.GeneratorCPUMicroseconds, unit)

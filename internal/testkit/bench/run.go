@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"hubbard.example/ledgerkv/client"
+	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 )
 
 // Target is the store under test. Only Driver is required.
@@ -134,6 +135,13 @@ func measureLoad(ctx context.Context, load *generator, target Target) (*Result, 
 		storeUsage = measureStoreUsage(groupContext, target.MetricsSource, windowStart, windowEnd)
 		return nil
 	})
+	var increases metricValues
+	if options.UsesDataset {
+		group.Go(func() error {
+			increases = measureIncreases(groupContext, target.MetricsSource, windowStart, windowEnd)
+			return nil
+		})
+	}
 	if target.production != nil {
 		group.Go(func() error { return target.production.runPhase(groupContext, measured) })
 	}
@@ -154,6 +162,10 @@ func measureLoad(ctx context.Context, load *generator, target Target) (*Result, 
 	}
 	result := newResult(options, target, measured, usage, faults)
 	result.Store = storeUsage
+	if writes := result.Writes; len(increases) > 0 && writes != nil && writes.SuccessCount > 0 {
+		costs, _ := computeCosts(increases, localcluster.DiskTraffic{}, float64(writes.SuccessCount), len(target.MetricsSource.Endpoints))
+		costs.Kernel, result.Costs = nil, &costs
+	}
 	if target.neighbours != nil {
 		var err error
 		if result.Neighbours, err = target.neighbours.finishResult(ctx, target.GetUsage); err != nil {
