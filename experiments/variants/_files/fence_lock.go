@@ -39,13 +39,13 @@ func (r fencedReader) GetOutcome(client []byte, number uint64) (transaction.Requ
 	return r.sequencer.options.Committed.GetOutcome(client, number)
 }
 
-func (r fencedReader) GetSmallEntry(key []byte) (transaction.Entry, int, error) {
+func (r fencedReader) GetSmallEntry(key, likelyValue []byte) (transaction.Entry, int, error) {
 	if r.isStale() {
 		return transaction.Entry{}, 0, nil
 	}
-	return r.sequencer.options.Committed.GetSmallEntry(key)
+	return r.sequencer.options.Committed.GetSmallEntry(key, likelyValue)
 }
 
-func (r fencedReader) GetCachedEntry(key []byte) (transaction.Entry, int, error) {
-	return r.GetSmallEntry(key)
+func (r fencedReader) GetCachedEntry(key, likelyValue []byte) (transaction.Entry, int, error) {
+	return r.GetSmallEntry(key, likelyValue)
 }

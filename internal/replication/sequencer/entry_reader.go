@@ -30,12 +30,17 @@ type entryReader struct {
 	largeValueSlots chan struct{}
 
 	// upcoming holds the keys that the task will read after those in window, in order.
-	upcoming [][]byte
+	upcoming []announcedRead
 	window   []startedRead
 }
 
+// announcedRead has the value that a condition expects, or nil.
+type announcedRead struct {
+	key, likelyValue []byte
+}
+
 type startedRead struct {
-	key          []byte
+	announcedRead
 	entry        transaction.Entry
 	omittedBytes int
 	err          error
@@ -50,10 +55,10 @@ func (r *entryReader) getOutcome(client []byte, number uint64) (transaction.Requ
 
 func (r *entryReader) announceKeys(request *transaction.Request) {
 	for index := range request.Conditions {
-		r.upcoming = append(r.upcoming, request.Conditions[index].Key)
+		r.upcoming = append(r.upcoming, announcedRead{request.Conditions[index].Key, request.Conditions[index].Value})
 	}
 	for index := range request.Writes {
-		r.upcoming = append(r.upcoming, request.Writes[index].Key)
+		r.upcoming = append(r.upcoming, announcedRead{key: request.Writes[index].Key})
 	}
 }
 
@@ -68,15 +73,15 @@ func (r *entryReader) findRead(key []byte) *startedRead {
 
 // startWindow starts the reads of the upcoming keys from key on. It does nothing if key was not announced.
 func (r *entryReader) startWindow(key []byte) {
-	index := slices.IndexFunc(r.upcoming, func(announced []byte) bool { return bytes.Equal(announced, key) })
+	index := slices.IndexFunc(r.upcoming, func(announced announcedRead) bool { return bytes.Equal(announced.key, key) })
 	if index < 0 {
 		return
 	}
 	r.upcoming = r.upcoming[index:]
 	r.window = slices.Grow(r.window[:0], min(len(r.upcoming), maxWindowKeys))
 	for ; len(r.upcoming) > 0 && len(r.window) < maxWindowKeys && !r.job.isDiscarded.Load(); r.upcoming = r.upcoming[1:] {
-		if read := (startedRead{key: r.upcoming[0]}); r.findRead(read.key) == nil {
-			read.entry, read.omittedBytes, read.err = r.committed.GetCachedEntry(read.key)
+		if read := (startedRead{announcedRead: r.upcoming[0]}); r.findRead(read.key) == nil {
+			read.entry, read.omittedBytes, read.err = r.committed.GetCachedEntry(read.key, read.likelyValue)
 			r.window = append(r.window, read)
 		}
 	}
@@ -92,7 +97,7 @@ func (r *entryReader) getSmallEntry(key []byte) (entry transaction.Entry, omitte
 		if r.job.isDiscarded.Load() {
 			return entry, 0, errJobDiscarded
 		}
-		read.entry, read.omittedBytes, read.err = r.committed.GetSmallEntry(key)
+		read.entry, read.omittedBytes, read.err = r.committed.GetSmallEntry(key, read.likelyValue)
 	}
 	return read.entry, read.omittedBytes, read.err
 }

@@ -122,7 +122,7 @@ func prepareRequests(reader *entryReader, requests []forward.Request, prepared [
 		return fmt.Errorf("prefetch for client_id=%q request_number=%d: %w", requests[index].ClientID, requests[index].Number, err)
 	}
 	const typicalKeyCount = 4
-	reader.upcoming = make([][]byte, 0, typicalKeyCount*len(requests))
+	reader.upcoming = make([]announcedRead, 0, typicalKeyCount*len(requests))
 	for index := range requests {
 		if err := prepared[index].loadOutcome(&requests[index], reader); err != nil {
 			return describeError(index, err)

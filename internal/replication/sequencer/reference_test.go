@@ -51,15 +51,15 @@ func (r *referenceStore) GetEntry(key []byte) (transaction.Entry, error) {
 }
 
 // GetCachedEntry has half of the keys.
-func (r *referenceStore) GetCachedEntry(key []byte) (entry transaction.Entry, omittedBytes int, err error) {
+func (r *referenceStore) GetCachedEntry(key, _ []byte) (entry transaction.Entry, omittedBytes int, err error) {
 	if key[len(key)-1]%2 == 0 {
 		return entry, 0, host.ErrNotCached
 	}
-	return r.GetSmallEntry(key)
+	return r.GetSmallEntry(key, nil)
 }
 
 // GetSmallEntry takes the values that begin with 0 for large ones, so that random tests have both kinds.
-func (r *referenceStore) GetSmallEntry(key []byte) (entry transaction.Entry, omittedBytes int, err error) {
+func (r *referenceStore) GetSmallEntry(key, _ []byte) (entry transaction.Entry, omittedBytes int, err error) {
 	r.smallReadCount++
 	if entry = r.entries[string(key)]; len(entry.Value) > 0 && entry.Value[0] == 0 {
 		entry.Value, omittedBytes = nil, len(entry.Value)

@@ -69,9 +69,10 @@ type Fence struct {
 type CommittedState interface {
 	GetEntry(key []byte) (transaction.Entry, error)
 	// GetSmallEntry omits a value above transaction.MaxSmallValueBytes, and returns its size.
-	GetSmallEntry(key []byte) (entry transaction.Entry, omittedBytes int, err error)
+	// likelyValue may be nil. It affects only the cost, which is lower if it is the key's value.
+	GetSmallEntry(key, likelyValue []byte) (entry transaction.Entry, omittedBytes int, err error)
 	// GetCachedEntry is GetSmallEntry, but where that would wait for the disk, it starts the read and fails with host.ErrNotCached.
-	GetCachedEntry(key []byte) (entry transaction.Entry, omittedBytes int, err error)
+	GetCachedEntry(key, likelyValue []byte) (entry transaction.Entry, omittedBytes int, err error)
 	GetOutcome(client []byte, number uint64) (transaction.RequestState, transaction.Outcome, error)
 }
 

@@ -31,7 +31,7 @@ func (s *ledgerService) VisitHistory(ctx context.Context, query service.HistoryQ
 			return page, fmt.Errorf("%w: it has reopened its data directory", cluster.ErrUnavailable)
 		}
 		page.ReadAt = committed.GetPosition().LastID
-		latest, _, err = committed.GetSmallEntry(query.Key)
+		latest, _, err = committed.GetSmallEntry(query.Key, nil)
 		return page, err
 	})
 	if err != nil {

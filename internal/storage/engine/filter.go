@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"bytes"
 	"encoding/binary"
 
 	"github.com/cespare/xxhash/v2"
@@ -39,22 +40,29 @@ func newFilterProbe(keyHash uint64) filterProbe {
 	return probe
 }
 
-func (f bloomFilter) getBlock(probe *filterProbe) *[filterBlockBytes]byte {
+type filterBlock [filterBlockBytes]byte
+
+// fullFilterBlock admits every key.
+var fullFilterBlock = filterBlock(bytes.Repeat([]byte{0xff}, filterBlockBytes))
+
+// getBlock returns fullFilterBlock if f is empty, which stands for no filter.
+func (f bloomFilter) getBlock(probe *filterProbe) *filterBlock {
+	if len(f) < filterBlockBytes {
+		return &fullFilterBlock
+	}
 	blockIndex := probe.blockHash * uint64(len(f)/filterBlockBytes) >> 32
-	return (*[filterBlockBytes]byte)(f[blockIndex*filterBlockBytes:])
+	return (*filterBlock)(f[blockIndex*filterBlockBytes:])
 }
 
-// mayContain reports true if f is empty, which stands for no filter.
-func (f bloomFilter) mayContain(probe *filterProbe) bool {
-	if len(f) < filterBlockBytes {
-		return true
-	}
-	block := f.getBlock(probe)
-	var missingBits uint64
-	for index := range probe.masks {
-		missingBits |= probe.masks[index] &^ binary.LittleEndian.Uint64(block[8*index:])
-	}
-	return missingBits == 0
+// findMissingBits returns 0 if the block admits the key of probe.
+func (b *filterBlock) findMissingBits(probe *filterProbe) uint64 {
+	return probe.masks[0]&^binary.LittleEndian.Uint64(b[0:]) | probe.masks[1]&^binary.LittleEndian.Uint64(b[8:]) |
+		probe.masks[2]&^binary.LittleEndian.Uint64(b[16:]) | probe.masks[3]&^binary.LittleEndian.Uint64(b[24:])
+}
+
+func (f bloomFilter) mayContain(key []byte) bool {
+	probe := newFilterProbe(xxhash.Sum64(key))
+	return f.getBlock(&probe).findMissingBits(&probe) == 0
 }
 
 // filterPolicy implements pebble.FilterPolicy with bloomFilter.
@@ -63,8 +71,7 @@ type filterPolicy struct{}
 func (filterPolicy) Name() string { return filterName }
 
 func (filterPolicy) MayContain(_ pebble.FilterType, filter, key []byte) bool {
-	probe := newFilterProbe(xxhash.Sum64(key))
-	return bloomFilter(filter).mayContain(&probe)
+	return bloomFilter(filter).mayContain(key)
 }
 
 func (filterPolicy) NewWriter(pebble.FilterType) pebble.FilterWriter { return &filterWriter{} }

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -9,16 +10,14 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/cespare/xxhash/v2"
-
 	"hubbard.example/ledgerkv/internal/base/codec"
 )
 
-// A paged table is what compactions write. Unlike an sstable's, its blocks do not straddle the
+// A paged table is what flushes and compactions write. Unlike an sstable's, its blocks do not straddle the
 // disk's pages, which halves the bytes that a lookup reads. The file holds, in this order:
 //
-//	data blocks, with zero bytes between them
-//	index blocks, whose rows map the last key of each data block to its location
+//	data blocks, with zero bytes and groups of fingerprint blocks between them
+//	index blocks, whose rows map the last key of each data block to its location, and that of its fingerprints if it has some
 //	the filter, as the content of one block
 //	the top index, whose rows map the last key of each index block to its location
 //	the footer, as the content of one block, and pagedMagic
@@ -38,9 +37,19 @@ func (l location) appendEncoding(buffer []byte) []byte {
 	return codec.AppendUvarint(codec.AppendUvarint(buffer, l.Offset), l.SizeBytes)
 }
 
-func decodeLocation(value []byte) (location, error) {
+// blockLocations is the value of an index's row. fingerprints is zero if the block has none.
+type blockLocations struct {
+	location
+	fingerprints location
+}
+
+func decodeLocations(value []byte) (decoded blockLocations, err error) {
 	decoder := codec.NewDecoder(value)
-	decoded := location{int64(decoder.ReadUvarint()), int64(decoder.ReadUvarint())}
+	decoded.location = location{int64(decoder.ReadUvarint()), int64(decoder.ReadUvarint())}
+	if remainder := decoder.ReadRemainder(); len(remainder) > 0 {
+		decoder = codec.NewDecoder(remainder)
+		decoded.fingerprints = location{int64(decoder.ReadUvarint()), int64(decoder.ReadUvarint())}
+	}
 	return decoded, decoder.Finish()
 }
 
@@ -75,9 +84,9 @@ func openPagedReader(file *tableFile) (*pagedReader, error) {
 	}
 	for err == nil && len(top.remainder) > 0 {
 		if err = top.advanceRow(); err == nil {
-			entry := indexEntry{lastKey: bytes.Clone(top.Key)}
-			entry.location, err = decodeLocation(top.Value)
-			r.topIndex = append(r.topIndex, entry)
+			var block blockLocations
+			block, err = decodeLocations(top.Value)
+			r.topIndex = append(r.topIndex, indexEntry{bytes.Clone(top.Key), block.location})
 		}
 	}
 	return r, err
@@ -121,24 +130,48 @@ func (r *pagedReader) estimateBytes(keys KeyRange) (uint64, error) {
 	return uint64(max(offsets[1]-offsets[0], 0)), nil
 }
 
-// verifyBlocks also checks that a lookup would find each row.
+func (r *pagedReader) confirmRow(ctx context.Context, key, payload []byte) (value []byte, err error) {
+	cursor := r.newCursor(ctx, KeyRange{Start: key})
+	block, found, err := cursor.findNextBlock()
+	if found && block.fingerprints.SizeBytes != 0 {
+		var header []byte
+		if err = cursor.data.loadBlock(ctx, block.fingerprints); err == nil {
+			header, err = findHeader(cursor.data.remainder, key, payload)
+		}
+		if header != nil {
+			value = slices.Concat(header, payload)
+		}
+	}
+	return value, cmp.Or(err, cursor.closeCursor())
+}
+
+// verifyBlocks also checks that a lookup would find each row, and confirm no other.
 func (r *pagedReader) verifyBlocks() error {
 	filter, err := r.readBlock(r.footer.Filter)
 	cursor := r.newCursor(context.Background(), KeyRange{})
 	var row Row
 	var previousKey []byte
+	fingerprints := pagedLevel{handle: readaheadHandle{file: r.file}}
+	cursor.checkBlock = func(block blockLocations) error {
+		if block.fingerprints.SizeBytes == 0 {
+			return nil
+		}
+		if err := fingerprints.loadBlock(cursor.ctx, block.fingerprints); err != nil {
+			return err
+		}
+		return verifyFingerprints(fingerprints.remainder, cursor.data.remainder)
+	}
 	for rowCount, found := int64(0), true; err == nil && found; rowCount++ {
 		if found, err = cursor.readRow(&row); err == nil && !found && rowCount != r.footer.RowCount {
 			err = fmt.Errorf("table has %d rows, expected %d", rowCount, r.footer.RowCount)
 		} else if found {
-			probe := newFilterProbe(xxhash.Sum64(row.Key))
-			if rowCount > 0 && bytes.Compare(previousKey, row.Key) >= 0 || !bloomFilter(filter).mayContain(&probe) || !cursor.matchesIndexes() {
+			if rowCount > 0 && bytes.Compare(previousKey, row.Key) >= 0 || !bloomFilter(filter).mayContain(row.Key) || !cursor.matchesIndexes() {
 				err = fmt.Errorf("row %.64q contradicts the table's order, filter or index", row.Key)
 			}
 			previousKey = append(previousKey[:0], row.Key...)
 		}
 	}
-	return errors.Join(err, cursor.closeCursor())
+	return errors.Join(err, cursor.closeCursor(), fingerprints.handle.Close())
 }
 
 // pagedLevel is a cursor's position among the index blocks or the data blocks.
@@ -172,6 +205,8 @@ type pagedCursor struct {
 	topIndex     []indexEntry
 	indexLastKey []byte
 	index, data  pagedLevel
+	// checkBlock, unless it is nil, is called after each data block is loaded.
+	checkBlock func(blockLocations) error
 }
 
 var pagedCursors = sync.Pool{New: func() any { return new(pagedCursor) }}
@@ -182,28 +217,28 @@ func (r *pagedReader) openCursor(ctx context.Context, keys KeyRange) (tableCurso
 
 func (r *pagedReader) newCursor(ctx context.Context, keys KeyRange) *pagedCursor {
 	c := pagedCursors.Get().(*pagedCursor)
-	c.ctx, c.keys, c.topIndex = ctx, keys, r.skipIndexBefore(keys.Start)
+	c.ctx, c.keys, c.topIndex, c.checkBlock = ctx, keys, r.skipIndexBefore(keys.Start), nil
 	c.index.handle, c.index.remainder = readaheadHandle{file: r.file}, nil
 	c.data.handle, c.data.remainder = readaheadHandle{file: r.file}, nil
 	return c
 }
 
-func (c *pagedCursor) findNextBlock() (_ location, found bool, err error) {
+func (c *pagedCursor) findNextBlock() (_ blockLocations, found bool, err error) {
 	for err == nil {
 		switch {
 		case len(c.index.remainder) > 0:
 			if err = c.index.advanceRow(); err == nil && bytes.Compare(c.index.Key, c.keys.Start) >= 0 {
-				block, err := decodeLocation(c.index.Value)
+				block, err := decodeLocations(c.index.Value)
 				return block, err == nil, err
 			}
 		case len(c.topIndex) > 0:
 			err = c.index.loadBlock(c.ctx, c.topIndex[0].location)
 			c.indexLastKey, c.topIndex = c.topIndex[0].lastKey, c.topIndex[1:]
 		default:
-			return location{}, false, nil
+			return blockLocations{}, false, nil
 		}
 	}
-	return location{}, false, err
+	return blockLocations{}, false, err
 }
 
 func (c *pagedCursor) readRow(row *Row) (found bool, err error) {
@@ -211,7 +246,10 @@ func (c *pagedCursor) readRow(row *Row) (found bool, err error) {
 		if len(c.data.remainder) == 0 {
 			block, found, err := c.findNextBlock()
 			if found {
-				err = c.data.loadBlock(c.ctx, block)
+				err = c.data.loadBlock(c.ctx, block.location)
+			}
+			if found && err == nil && c.checkBlock != nil {
+				err = c.checkBlock(block)
 			}
 			if !found || err != nil {
 				return false, err

@@ -3,6 +3,7 @@ package engine
 import (
 	"bytes"
 	"cmp"
+	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -17,6 +18,8 @@ const (
 	compressionRetryBlocks = 64
 	// maxPaddingBytes bounds the space that aligning a block may waste.
 	maxPaddingBytes = pageBytes / 8
+	// Fingerprint blocks are written in groups of this size.
+	fingerprintGroupBytes = 256 << 10
 )
 
 // pagedWriter implements TableWriter.
@@ -36,6 +39,16 @@ type pagedWriter struct {
 	// paddingCreditBytes is the padding that earlier blocks did not use.
 	paddingCreditBytes int64
 	buffer             []byte
+	// unindexed lists the data blocks whose fingerprint blocks are still in fingerprints, at relative offsets.
+	unindexed    []unindexedBlock
+	fingerprints []byte
+	// fingerprintBlockBytes is the size that the fingerprints of the rows in data would have.
+	fingerprintBlockBytes int
+}
+
+type unindexedBlock struct {
+	lastKey []byte
+	blockLocations
 }
 
 // CreateTable starts a paged table at path. Release 0.1.0 cannot read it.
@@ -60,6 +73,9 @@ func (w *pagedWriter) AddRow(key, value []byte) error {
 	}
 	w.data.addRow(key, value)
 	w.filter.AddKey(key)
+	if header, _ := splitValue(value); header != nil {
+		w.fingerprintBlockBytes += fingerprintBytes + len(header)
+	}
 	w.footer.RowCount++
 	if w.footer.RowBytes += (&Row{key, value}).getSizeBytes(); value == nil {
 		w.footer.DeleteCount++
@@ -78,8 +94,9 @@ func (w *pagedWriter) encodeDataBlock() []byte {
 		}
 		w.skippedBlockCount = compressionRetryBlocks
 	}
-	w.data.content = appendBlockTrailer(content, encodingPlain)
-	return w.data.content
+	block := appendBlockTrailer(content, encodingPlain)
+	w.data.content = block[:len(content)]
+	return block
 }
 
 func (w *pagedWriter) finishDataBlock() {
@@ -92,12 +109,42 @@ func (w *pagedWriter) finishDataBlock() {
 		w.paddingCreditBytes -= paddingBytes
 		w.writeBytes(make([]byte, paddingBytes))
 	}
-	var encoded [2 * binary.MaxVarintLen64]byte
-	// The minimum of a few rows keeps the top index small when keys are long.
-	if w.index.addRow(w.data.lastKey, w.writeBytes(block).appendEncoding(encoded[:0])); len(w.index.content) >= max(indexBlockBytes, 16*len(w.data.lastKey)) {
-		w.finishIndexBlock()
+	written := unindexedBlock{lastKey: bytes.Clone(w.data.lastKey)}
+	written.location = w.writeBytes(block)
+	if w.fingerprintBlockBytes > 0 && minFingerprintGain*w.fingerprintBlockBytes <= len(block) && len(w.data.content) <= maxFingerprintedBlockBytes {
+		written.fingerprints = w.addFingerprints()
 	}
-	w.data.content = w.data.content[:0]
+	w.data.content, w.fingerprintBlockBytes = w.data.content[:0], 0
+	if w.unindexed = append(w.unindexed, written); len(w.fingerprints) == 0 || len(w.fingerprints) >= fingerprintGroupBytes {
+		w.finishFingerprintGroup()
+	}
+}
+
+func (w *pagedWriter) addFingerprints() location {
+	var salt fingerprintSalt
+	_, _ = rand.Read(salt[:]) // It never returns an error.
+	content, err := appendFingerprints(w.buffer[:0], salt, w.data.content)
+	w.buffer, w.err = appendBlockTrailer(content, encodingPlain), cmp.Or(w.err, err)
+	w.fingerprints = append(w.fingerprints, w.buffer...)
+	return location{int64(len(w.fingerprints) - len(w.buffer)), int64(len(w.buffer))}
+}
+
+func (w *pagedWriter) finishFingerprintGroup() {
+	group := w.writeBytes(w.fingerprints)
+	if group.SizeBytes > 0 {
+		w.paddingCreditBytes = pageBytes
+	}
+	for _, block := range w.unindexed {
+		w.buffer = block.appendEncoding(w.buffer[:0])
+		if block.fingerprints.Offset += group.Offset; block.fingerprints.SizeBytes > 0 {
+			w.buffer = block.fingerprints.appendEncoding(w.buffer)
+		}
+		// The minimum of a few rows keeps the top index small when keys are long.
+		if w.index.addRow(block.lastKey, w.buffer); len(w.index.content) >= max(indexBlockBytes, 16*len(block.lastKey)) {
+			w.finishIndexBlock()
+		}
+	}
+	w.unindexed, w.fingerprints = w.unindexed[:0], w.fingerprints[:0]
 }
 
 func (w *pagedWriter) finishIndexBlock() {
@@ -124,6 +171,7 @@ func (w *pagedWriter) EstimateBytes() int64 {
 
 func (w *pagedWriter) Close() error {
 	w.finishDataBlock()
+	w.finishFingerprintGroup()
 	w.finishIndexBlock()
 	w.footer.TailOffset = w.offset
 	var top blockBuilder

@@ -42,6 +42,8 @@ type tableReader interface {
 	// findFilter returns the verified filter within tail, or nil.
 	findFilter(tail fileRegion) (bloomFilter, error)
 	openCursor(ctx context.Context, keys KeyRange) (tableCursor, error)
+	// confirmRow returns the value of key if that has payload. It returns nil if not, or if only a data block can tell.
+	confirmRow(ctx context.Context, key, payload []byte) ([]byte, error)
 	estimateBytes(keys KeyRange) (uint64, error)
 	// readLastKey needs a table with a row.
 	readLastKey() ([]byte, error)
@@ -185,7 +187,12 @@ func (t *table) readBounds() (bounds KeyRange, err error) {
 }
 
 // seekRow returns a copy of the newest value of key. If that write is a delete, found is true and value is nil.
-func (t *table) seekRow(ctx context.Context, key []byte) (value []byte, found bool, err error) {
+func (t *table) seekRow(ctx context.Context, key, likelyPayload []byte) (value []byte, found bool, err error) {
+	if len(likelyPayload) > 0 && len(likelyPayload) < maxFingerprintedBlockBytes {
+		if value, err = t.reader.confirmRow(ctx, key, likelyPayload); value != nil || err != nil {
+			return value, value != nil, t.describeError(err)
+		}
+	}
 	cursor, err := t.reader.openCursor(ctx, KeyRange{Start: key})
 	if err != nil {
 		return nil, false, t.describeError(err)

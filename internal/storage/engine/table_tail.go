@@ -16,6 +16,14 @@ func (t *table) getTailBytes() int64 {
 	return t.fileBytes - t.tailOffset
 }
 
+// getFilter returns nil unless the filter is in memory.
+func (t *table) getFilter() bloomFilter {
+	if tail := t.tail.Load(); tail != nil {
+		return tail.filter
+	}
+	return nil
+}
+
 func (t *table) loadTail() error {
 	region := fileRegion{offset: t.tailOffset, content: make([]byte, t.getTailBytes())}
 	if err := t.ReadAt(context.Background(), region.content, region.offset); err != nil {

@@ -13,6 +13,9 @@ import (
 	"github.com/cespare/xxhash/v2"
 )
 
+// probeGroupSize is about the number of cache misses that a core keeps in flight.
+const probeGroupSize = 16
+
 // View is the rows at one moment. It is safe for concurrent use until Release.
 // It keeps the disk space of its tables, also of those that are compacted meanwhile.
 type View struct {
@@ -100,12 +103,13 @@ func (c Candidate) GetTableNumber() uint64 {
 }
 
 // SeekRow returns a copy of the table's value of key. If the table deletes key, found is true and value is nil.
-func (c Candidate) SeekRow(key []byte) (value []byte, found bool, err error) {
+// likelyPayload may be nil, and affects no result: if it is the value without its header, the lookup reads only a fingerprint block.
+func (c Candidate) SeekRow(key, likelyPayload []byte) (value []byte, found bool, err error) {
 	var ctx context.Context = &c.view.counters.lookups
 	if c.view.cached == nil {
 		ctx = cachedRead{&c.view.counters.lookups}
 	}
-	if value, found, err = c.table.seekRow(ctx, key); err == nil {
+	if value, found, err = c.table.seekRow(ctx, key, likelyPayload); err == nil {
 		c.view.counters.seekCount.Add(1)
 	}
 	return value, found, err
@@ -115,12 +119,25 @@ func (c Candidate) SeekRow(key []byte) (value []byte, found bool, err error) {
 func (v *View) FindCandidates(key []byte) iter.Seq[Candidate] {
 	return func(yield func(Candidate) bool) {
 		probe := newFilterProbe(xxhash.Sum64(key))
-		for _, spans := range v.runs {
-			if spans = spans.skipBefore(key); len(spans) == 0 || bytes.Compare(key, spans[0].Start) < 0 {
-				continue
+		for group := range slices.Chunk(v.runs, probeGroupSize) {
+			var tables [probeGroupSize]*table
+			var blocks [probeGroupSize]*filterBlock
+			tableCount := 0
+			for _, spans := range group {
+				if spans = spans.skipBefore(key); len(spans) > 0 && bytes.Compare(key, spans[0].Start) >= 0 {
+					tables[tableCount], blocks[tableCount] = spans[0].table, spans[0].table.getFilter().getBlock(&probe)
+					tableCount++
+				}
 			}
-			if tail := spans[0].table.tail.Load(); (tail == nil || tail.filter.mayContain(&probe)) && !yield(Candidate{v, spans[0].table}) {
-				return
+			// In a loop of their own, the cache misses of the probes overlap.
+			var missingBits [probeGroupSize]uint64
+			for index, block := range blocks[:tableCount] {
+				missingBits[index] = block.findMissingBits(&probe)
+			}
+			for index, listed := range tables[:tableCount] {
+				if missingBits[index] == 0 && !yield(Candidate{v, listed}) {
+					return
+				}
 			}
 		}
 	}
@@ -129,7 +146,7 @@ func (v *View) FindCandidates(key []byte) iter.Seq[Candidate] {
 // GetRow returns a copy of the value of key, or nil. No row may have an empty value.
 func (v *View) GetRow(key []byte) ([]byte, error) {
 	for candidate := range v.FindCandidates(key) {
-		if value, found, err := candidate.SeekRow(key); found || err != nil {
+		if value, found, err := candidate.SeekRow(key, nil); found || err != nil {
 			return value, err
 		}
 	}

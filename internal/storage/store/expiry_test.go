@@ -76,7 +76,7 @@ func TestStateDoesNotDependOnWhichExpiredRowsAreDropped(t *testing.T) {
 			entry, err := store.GetEntry(formatKey(version))
 			require.NoError(t, err)
 			require.Equal(t, version > horizon, entry.Deleted, "version %d", version)
-			small, _, err := store.GetSmallEntry(formatKey(version))
+			small, _, err := store.GetSmallEntry(formatKey(version), nil)
 			require.NoError(t, err)
 			require.Equal(t, entry, small)
 		}

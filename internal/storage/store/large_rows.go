@@ -46,16 +46,17 @@ func (x *largeRowIndex) addRow(tableNumber uint64, rowKey []byte, row largeRow) 
 }
 
 // GetSmallEntry is GetEntry, but omits a value above transaction.MaxSmallValueBytes and returns its size.
-func (s *Store) GetSmallEntry(key []byte) (entry transaction.Entry, omittedBytes int, err error) {
-	return s.readSmallEntry(key, false)
+// likelyValue may be nil, and affects no result. If it is the key's value, the read seldom needs the disk.
+func (s *Store) GetSmallEntry(key, likelyValue []byte) (entry transaction.Entry, omittedBytes int, err error) {
+	return s.readSmallEntry(key, likelyValue, false)
 }
 
 // GetCachedEntry is GetSmallEntry, but where that would wait for the disk, it starts the read and fails with host.ErrNotCached.
-func (s *Store) GetCachedEntry(key []byte) (entry transaction.Entry, omittedBytes int, err error) {
-	return s.readSmallEntry(key, true)
+func (s *Store) GetCachedEntry(key, likelyValue []byte) (entry transaction.Entry, omittedBytes int, err error) {
+	return s.readSmallEntry(key, likelyValue, true)
 }
 
-func (s *Store) readSmallEntry(key []byte, isCachedOnly bool) (entry transaction.Entry, omittedBytes int, err error) {
+func (s *Store) readSmallEntry(key, likelyValue []byte, isCachedOnly bool) (entry transaction.Entry, omittedBytes int, err error) {
 	var expiry Expiry
 	err = s.readAtOnePosition(func() (found bool) {
 		expiry = s.applied.Expiry
@@ -65,7 +66,7 @@ func (s *Store) readSmallEntry(key []byte, isCachedOnly bool) (entry transaction
 		if isCachedOnly {
 			view = view.GetCachedView()
 		}
-		if entry, omittedBytes, err = s.largeRows.readLiveEntry(view, key); err == nil && entry.ID.IsZero() {
+		if entry, omittedBytes, err = s.largeRows.readLiveEntry(view, key, likelyValue); err == nil && entry.ID.IsZero() {
 			entry, err = readEntry(view, keyspaceTombstones, key)
 		}
 		return err
@@ -77,13 +78,13 @@ func (s *Store) readSmallEntry(key []byte, isCachedOnly bool) (entry transaction
 }
 
 // readLiveEntry reads no value that x lists, and adds those that it lacks.
-func (x *largeRowIndex) readLiveEntry(view *engine.View, key []byte) (entry transaction.Entry, omittedBytes int, err error) {
+func (x *largeRowIndex) readLiveEntry(view *engine.View, key, likelyValue []byte) (entry transaction.Entry, omittedBytes int, err error) {
 	rowKey := keyspaceLive.encodeKey(key)
 	for candidate := range view.FindCandidates(rowKey) {
 		if row, found := x.findRow(candidate.GetTableNumber(), rowKey); found {
 			return transaction.Entry{ID: row.id}, row.valueBytes, nil
 		}
-		value, found, err := candidate.SeekRow(rowKey)
+		value, found, err := candidate.SeekRow(rowKey, likelyValue)
 		if err != nil || found && value == nil {
 			return entry, 0, err
 		}

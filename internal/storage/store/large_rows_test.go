@@ -25,7 +25,7 @@ func TestSmallEntryReadsALargeValueOncePerTable(t *testing.T) {
 
 		isLarge := valueBytes > transaction.MaxSmallValueBytes
 		for range 3 {
-			entry, omittedBytes, err := store.GetSmallEntry([]byte("key"))
+			entry, omittedBytes, err := store.GetSmallEntry([]byte("key"), nil)
 			require.NoError(t, err)
 			require.Equal(t, []any{id, valueBytes, isLarge}, []any{entry.ID, len(entry.Value) + omittedBytes, entry.Value == nil})
 		}
