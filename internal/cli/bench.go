@@ -166,7 +166,9 @@ func (f *benchFlags) addClusterFlags(flags *pflag.FlagSet) {
 	f.localOnly.DurationVar(&local.LinkJitter, "link-jitter", 0, "random extra one-way delay between local nodes, at most")
 	f.localOnly.IntVar(&local.WatcherCount, "watchers", 0, "watchers beside the load: one of every key, the others of a two-letter container or event prefix each")
 	f.localOnly.IntVar(&local.HistoryRate, "history-rate", 0, "reads per second of the newest 100 entries of one of the 1,000 most popular containers")
-	f.localOnly.StringArrayVar(&local.Neighbours, "neighbour", nil, "heavy requests beside the load, as `NAME`[=CLIENTS]; repeatable; one of "+joinChoices(bench.ListNeighbours()))
+	f.localOnly.StringArrayVar(&local.Neighbours.Specifications, "neighbour", nil, "heavy requests beside the load, as `NAME`[=CLIENTS]; repeatable; one of "+joinChoices(bench.ListNeighbours()))
+	f.localOnly.BoolVar(&local.Neighbours.TakesTurns, "neighbour-turns", false, "divide --duration between the load alone and each neighbour, and report the terminals' waits per turn")
+	f.localOnly.DurationVar(&local.Neighbours.IdleDuration, "neighbour-idle", 0, "after the load, run each neighbour alone for this long, and compare its rates")
 	f.localOnly.IntVar(&local.Cluster.DescriptorLimit, "open-files", 0, "open-file limit of each local node (default: that of this process)")
 	f.localOnly.StringVar(&local.Cluster.MemoryBudget, "memory-budget", "", "memory_budget of each local node, as a `size` (default: that of init)")
 	flags.AddFlagSet(f.localOnly)
@@ -244,7 +246,7 @@ func (f *benchFlags) getProcessorCount() int {
 	if f.local.WatcherCount > 0 || f.local.HistoryRate > 0 {
 		count += observerProcessorCount
 	}
-	if len(f.local.Neighbours) > 0 {
+	if len(f.local.Neighbours.Specifications) > 0 {
 		count += neighbourProcessorCount
 	}
 	if f.isSoak {

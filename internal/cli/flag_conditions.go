@@ -21,10 +21,14 @@ type flagCondition struct {
 	isMet       func(otherValue string) bool
 }
 
-func isNonZero(value string) bool { return value != "" && value != "0" && value != "false" }
+func isNonZero(value string) bool {
+	return value != "" && value != "0" && value != "false" && value != "[]"
+}
 
 var flagConditions = []flagCondition{
 	{"read-terminals", "read-rate", "with --read-rate", isNonZero},
+	{"neighbour-turns", "neighbour", "with a --neighbour", isNonZero},
+	{"neighbour-idle", "neighbour", "with a --neighbour", isNonZero},
 	{"pipeline", "workload", "with --workload handoff-stream", func(value string) bool { return value == string(bench.WorkloadHandoffStream) }},
 	{"event-keys", "workload", "with a handoff --workload", func(value string) bool { return strings.HasPrefix(value, string(bench.WorkloadHandoff)) }},
 	{"fault-interval", "fault", "with a --fault", func(value string) bool { return value != string(bench.FaultNone) }},

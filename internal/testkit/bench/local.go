@@ -30,8 +30,7 @@ type LocalOptions struct {
 	LinkDelay, LinkJitter time.Duration
 	// WatcherCount and HistoryRate, in pages per second, add readers of the ledger beside the load.
 	WatcherCount, HistoryRate int
-	// Neighbours holds NAME or NAME=CLIENTS for each heavy workload beside the load.
-	Neighbours []string
+	Neighbours                NeighbourOptions
 	// Production selects the production profile. It needs Options.DeletesEvents.
 	Production *ProductionOptions
 
@@ -54,9 +53,10 @@ func (o LocalOptions) Validate() error {
 	if (o.Fault == FaultRollingUpgrade) != (o.OldBinary != "") {
 		return fmt.Errorf("--fault is %s and --old-binary is %q, expected --old-binary with exactly --fault %s", o.Fault, o.OldBinary, FaultRollingUpgrade)
 	}
-	_, neighbourErr := parseNeighbours(o.Neighbours)
+	_, neighbourErr := parseNeighbours(o.Neighbours.Specifications)
 	return errors.Join(
 		neighbourErr,
+		CheckRange("neighbour-idle", o.Neighbours.IdleDuration, 0, maxDuration),
 		CheckRange("open-files", o.Cluster.DescriptorLimit, 0, math.MaxInt32),
 		checkChoice("fault", o.Fault, FaultKinds),
 		CheckRange("nodes", o.Cluster.NodeCount, minNodeCount, localcluster.MaxNodeCount),
@@ -139,9 +139,9 @@ func runOnFreshCluster(ctx context.Context, options Options, local LocalOptions)
 	if local.WatcherCount > 0 || local.HistoryRate > 0 {
 		target.observers = &observers{cluster: cluster.GetClientOptions(), watcherCount: local.WatcherCount, historyRate: local.HistoryRate}
 	}
-	if len(local.Neighbours) > 0 {
+	if len(local.Neighbours.Specifications) > 0 {
 		options.KeyPrefix = cmp.Or(options.KeyPrefix, "main/")
-		if target.neighbours, err = prepareNeighbours(ctx, cluster.GetClientOptions(), local.Neighbours); err != nil {
+		if target.neighbours, err = prepareNeighbours(ctx, cluster, local.Neighbours); err != nil {
 			return nil, err
 		}
 	}

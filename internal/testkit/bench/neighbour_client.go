@@ -5,9 +5,9 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math/rand/v2"
 	"net/http"
 
-	"hubbard.example/ledgerkv/client"
 	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 )
 
@@ -18,67 +18,71 @@ var (
 
 // neighbourClient is one connection. Unlike the Go client, it neither retries nor hedges.
 type neighbourClient struct {
+	*neighbourRun
 	index      int
-	endpoints  []string
+	endpoint   string
 	connection *http.Client
+	random     *rand.Rand
+	// position and endPosition are the progress of a scan or a download.
+	position, endPosition int
 	// requestBody and responseBody are reused by each attempt.
 	requestBody  []byte
 	responseBody bytes.Buffer
 }
 
-func newNeighbourClient(cluster client.Options, index int) *neighbourClient {
-	return &neighbourClient{index: index, endpoints: cluster.Endpoints, connection: localcluster.NewHTTPClient(cluster, true)}
+// neighbourSender sends one request and checks its answer.
+type neighbourSender func(context.Context, *neighbourClient) error
+
+func newNeighbourClient(run *neighbourRun, index int) *neighbourClient {
+	return &neighbourClient{
+		neighbourRun: run, index: index, endpoint: run.cluster.Endpoints[index%len(run.cluster.Endpoints)],
+		connection: localcluster.NewHTTPClient(run.cluster, true), random: rand.New(rand.NewPCG(uint64(index), 0)),
+	}
 }
 
-func (c *neighbourClient) startRequest(ctx context.Context, method, url string) (*http.Response, error) {
-	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(c.requestBody))
+// startRequest returns the body of a response with status 200.
+func (c *neighbourClient) startRequest(ctx context.Context, method, target string) (io.ReadCloser, error) {
+	request, err := http.NewRequestWithContext(ctx, method, c.endpoint+target, bytes.NewReader(c.requestBody))
 	if err != nil {
 		return nil, err
 	}
 	request.Header.Set("Content-Type", "application/json")
-	return c.connection.Do(request)
+	response, err := c.connection.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	if response.StatusCode == http.StatusOK {
+		return response.Body, nil
+	}
+	defer response.Body.Close()
+	answer, err := io.ReadAll(response.Body)
+	if err != nil {
+		return nil, err
+	}
+	return nil, classifyFailure(answer, "HTTP status "+response.Status)
 }
 
-// expectedAnswer is the number of times that text occurs in a right answer.
-type expectedAnswer struct {
-	text               string
-	minCount, maxCount int
-}
-
-// readAnswer fails the run's check unless the body meets expected or has an error that invites a retry.
-func (c *neighbourClient) readAnswer(body io.ReadCloser, expected expectedAnswer) error {
+// fetchAnswer returns a body that is valid until the next call.
+func (c *neighbourClient) fetchAnswer(ctx context.Context, method, target string) ([]byte, error) {
+	body, err := c.startRequest(ctx, method, target)
+	if err != nil {
+		return nil, err
+	}
 	defer body.Close()
 	c.responseBody.Reset()
-	if _, err := c.responseBody.ReadFrom(body); err != nil {
-		return err
-	}
-	answer := c.responseBody.Bytes()
+	_, err = c.responseBody.ReadFrom(body)
+	return c.responseBody.Bytes(), err
+}
+
+// classifyFailure fails the run's check, unless answer has an error that invites a retry.
+func classifyFailure(answer []byte, description string) error {
 	hasCode := func(code string) bool { return bytes.Contains(answer, []byte(`"code":"`+code+`"`)) }
-	switch count := bytes.Count(answer, []byte(expected.text)); {
-	case count >= expected.minCount && count <= expected.maxCount:
-		return nil
+	switch {
 	case hasCode("overloaded"):
 		return errNeighbourOverloaded
 	case hasCode("timeout") || hasCode("request_timeout") || hasCode("unavailable") || hasCode("quorum_lost"):
 		return errNeighbourUnanswered
 	default:
-		return newCheckError("the answer has %q %d times, expected %d to %d: %.300q", expected.text, count, expected.minCount, expected.maxCount, answer)
-	}
-}
-
-// newSender returns a function that repeats one request to the client's node. buildBody is nil for a GET.
-func newSender(target string, buildBody func(clientIndex int) []byte, expected expectedAnswer) func(context.Context, *neighbourClient) error {
-	return func(ctx context.Context, c *neighbourClient) error {
-		method := http.MethodGet
-		if buildBody != nil {
-			if method = http.MethodPost; c.requestBody == nil {
-				c.requestBody = buildBody(c.index)
-			}
-		}
-		response, err := c.startRequest(ctx, method, c.endpoints[c.index%len(c.endpoints)]+target)
-		if err != nil {
-			return err
-		}
-		return c.readAnswer(response.Body, expected)
+		return newCheckError("the answer has %s: %.300q", description, answer)
 	}
 }

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,12 +9,16 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"hubbard.example/ledgerkv/client"
+	"hubbard.example/ledgerkv/internal/server/config"
+	"hubbard.example/ledgerkv/internal/testkit/localcluster"
+	"hubbard.example/ledgerkv/ledger"
 )
 
 const (
@@ -22,32 +27,18 @@ const (
 	neighbourRetryInterval = 250 * time.Millisecond
 	// residualInterval is the wait after the last request, and then the length of the sample of ResidualCores.
 	residualInterval = time.Second
+	// The last 1/turnPauseDivisor of a turn has no neighbour, so that its flushes end before the next turn.
+	turnPauseDivisor = 5
 )
 
-// NeighbourResult holds the figures of the clients that ran beside the main load.
-type NeighbourResult struct {
-	Workloads []NeighbourFigures `json:"workloads"`
-	// ResidualCores is the CPU use of all nodes, from one second after every client has left.
-	ResidualCores float64 `json:"residual_cores"`
-}
-
-// NeighbourFigures counts the attempts of one neighbour. Latency covers the answered ones.
-type NeighbourFigures struct {
-	Name              string      `json:"name"`
-	ClientCount       int         `json:"clients"`
-	AnsweredPerSecond float64     `json:"answered_per_second"`
-	Latency           Percentiles `json:"latency"`
-	OverloadedCount   uint64      `json:"overloaded"`
-	// FailedCount covers timeouts, unavailable nodes and closed connections.
-	FailedCount uint64 `json:"failed"`
-}
-
-func (r *NeighbourResult) getSummary() (rows []SummaryRow) {
-	for _, figures := range r.Workloads {
-		rows = append(rows, SummaryRow{"neighbour", fmt.Sprintf("%s, %d clients: %.1f answered/s; %d answered, %d with 429, %d failed; p50 %.0f  max %.0f ms",
-			figures.Name, figures.ClientCount, figures.AnsweredPerSecond, figures.Latency.Count, figures.OverloadedCount, figures.FailedCount, figures.Latency.P50, figures.Latency.Max)})
-	}
-	return append(rows, SummaryRow{"afterwards", fmt.Sprintf("%.2f cores busy on all nodes, %s after the clients left", r.ResidualCores, residualInterval)})
+// NeighbourOptions selects the heavy workloads beside the load.
+type NeighbourOptions struct {
+	// Specifications holds NAME or NAME=CLIENTS for each workload.
+	Specifications []string
+	// TakesTurns divides the window equally between the load alone and the load beside each workload.
+	TakesTurns bool
+	// IdleDuration, unless 0, is how long each workload runs alone after the load.
+	IdleDuration time.Duration
 }
 
 // ListNeighbours returns the names of the neighbour workloads.
@@ -58,9 +49,13 @@ func ListNeighbours() []string {
 // neighbour is one workload in a run.
 type neighbour struct {
 	neighbourWorkload
-	name                         string
-	answered                     *Recorder
-	overloadedCount, failedCount atomic.Uint64
+	name    string
+	cluster client.Options
+	genesis *ledger.Genesis
+	// datasetIDs has the ID of each transaction of the dataset.
+	datasetIDs []ledger.TransactionID
+	// verified has what a client has checked in full, so that a repetition costs the generator little.
+	verified sync.Map
 }
 
 // parseNeighbours accepts NAME and NAME=CLIENTS.
@@ -83,82 +78,145 @@ func parseNeighbours(specifications []string) (parsed []*neighbour, err error) {
 
 // neighbours are the clients that send heavy requests in a closed loop, during the window of a run.
 type neighbours struct {
-	cluster   client.Options
+	NeighbourOptions
 	workloads []*neighbour
 	result    NeighbourResult
+	// runPhase sets these.
+	terminalWaits *Recorder
+	turnDuration  time.Duration
 }
 
 // prepareNeighbours writes the keys that the workloads read.
-func prepareNeighbours(ctx context.Context, cluster client.Options, specifications []string) (*neighbours, error) {
-	workloads, err := parseNeighbours(specifications)
+func prepareNeighbours(ctx context.Context, cluster *localcluster.Cluster, options NeighbourOptions) (*neighbours, error) {
+	workloads, err := parseNeighbours(options.Specifications)
 	if err != nil {
 		return nil, err
 	}
-	connection, err := client.New(cluster)
+	settings, err := config.Load(config.GetConfigPath(cluster.GetConfigDirectory(), cluster.Nodes[0].ID))
 	if err != nil {
 		return nil, err
 	}
-	defer connection.Close()
+	written := map[*neighbourDataset][]ledger.TransactionID{nil: nil}
 	for _, workload := range workloads {
-		for index := range workload.dataset.transactionCount {
-			if _, err := connection.Commit(ctx, client.Transaction{Writes: workload.dataset.buildWrites(index)}); err != nil {
+		workload.cluster, workload.genesis = cluster.GetClientOptions(), settings.Genesis
+		if _, isWritten := written[workload.dataset]; !isWritten {
+			if written[workload.dataset], err = workload.dataset.writeTransactions(ctx, workload.cluster); err != nil {
 				return nil, fmt.Errorf("prepare neighbour %s: %w", workload.name, err)
 			}
 		}
+		workload.datasetIDs = written[workload.dataset]
 	}
-	return &neighbours{cluster: cluster, workloads: workloads}, nil
+	return &neighbours{NeighbourOptions: options, workloads: workloads}, nil
 }
 
-// runPhase closes the connections at the end of the window, whatever they have in flight.
 func (n *neighbours) runPhase(ctx context.Context, options Options, measured *phase) error {
-	sleepUntil(ctx, measured.startTime.Add(options.Warmup))
-	windowContext, cancel := context.WithDeadline(ctx, measured.startTime.Add(measured.endTime))
-	defer cancel()
-	group, groupContext := errgroup.WithContext(windowContext)
-	for _, workload := range n.workloads {
-		workload.answered = NewRecorder(options.Warmup, options.Duration)
-		for index := range workload.clientCount {
-			group.Go(func() error { return workload.runClient(groupContext, newNeighbourClient(n.cluster, index), measured) })
+	n.terminalWaits, n.turnDuration = measured.writes, options.Duration/time.Duration(len(n.workloads)+1)
+	if options.Workload == WorkloadGet {
+		n.terminalWaits = measured.reads
+	}
+	n.result.Workloads = make([]NeighbourFigures, len(n.workloads))
+	group, ctx := errgroup.WithContext(ctx)
+	for index, workload := range n.workloads {
+		active := timeSpan{end: options.Duration}
+		if n.TakesTurns {
+			active = n.getTurn(index + 1)
 		}
+		group.Go(func() (err error) {
+			sleepUntil(ctx, measured.startTime.Add(options.Warmup+active.start))
+			n.result.Workloads[index], err = workload.runClients(ctx, active.end-active.start)
+			return err
+		})
 	}
-	if err := group.Wait(); err != nil {
-		return err
+	return group.Wait()
+}
+
+// getTurn returns the measured part of a turn, relative to the window. Turn 0 has no neighbour.
+func (n *neighbours) getTurn(index int) timeSpan {
+	start := n.turnDuration * time.Duration(index)
+	return timeSpan{start, start + n.turnDuration - n.turnDuration/turnPauseDivisor}
+}
+
+// getTerminalWait returns nil unless the workloads take turns.
+func (n *neighbours) getTerminalWait(turnIndex int) *Percentiles {
+	if !n.TakesTurns {
+		return nil
 	}
-	for _, workload := range n.workloads {
-		figures := NeighbourFigures{Name: workload.name, ClientCount: workload.clientCount, OverloadedCount: workload.overloadedCount.Load(), FailedCount: workload.failedCount.Load()}
-		if statistics := workload.answered.GetStatistics(); statistics != nil {
-			figures.AnsweredPerSecond, figures.Latency = statistics.SuccessPerSecond, statistics.Latency
-		}
-		n.result.Workloads = append(n.result.Workloads, figures)
-	}
-	return nil
+	turn := n.getTurn(turnIndex)
+	return new(n.terminalWaits.getLatencyBetween(turn.start, turn.end))
 }
 
 // finishResult follows runPhase and the last answer to a terminal.
 func (n *neighbours) finishResult(ctx context.Context, getUsage func(context.Context) (Usage, error)) (*NeighbourResult, error) {
 	startTime := time.Now().Add(residualInterval)
 	residual, err := measureUsage(ctx, residualInterval, getUsage, startTime, startTime.Add(residualInterval))
-	n.result.ResidualCores = residual.nodes.CPUTime.Seconds() / residualInterval.Seconds()
+	n.result.ResidualCores, n.result.TerminalWaitAlone = residual.nodes.CPUTime.Seconds()/residualInterval.Seconds(), n.getTerminalWait(0)
+	for index, workload := range n.workloads {
+		figures := &n.result.Workloads[index]
+		figures.TerminalWait = n.getTerminalWait(index + 1)
+		if err == nil && n.IdleDuration > 0 && !workload.stalls {
+			var idle NeighbourFigures
+			idle, err = workload.runClients(ctx, n.IdleDuration)
+			figures.IdleUnitsPerSecond = idle.UnitsPerSecond
+			sleepUntil(ctx, time.Now().Add(n.IdleDuration/turnPauseDivisor))
+		}
+	}
 	return &n.result, err
 }
 
-func (n *neighbour) runClient(ctx context.Context, sender *neighbourClient, measured *phase) error {
+// runClients closes the connections after duration, whatever they have in flight.
+func (n *neighbour) runClients(ctx context.Context, duration time.Duration) (NeighbourFigures, error) {
+	run := &neighbourRun{neighbour: n, phase: newPhase(0, duration)}
+	ctx, cancel := context.WithTimeout(ctx, duration)
+	defer cancel()
+	group, ctx := errgroup.WithContext(ctx)
+	for index := range n.clientCount {
+		group.Go(func() error { return run.runClient(ctx, index) })
+	}
+	err := group.Wait()
+	seconds := min(run.phase.getElapsed(), duration).Seconds()
+	figures := NeighbourFigures{
+		Name: n.name, ClientCount: n.clientCount, OverloadedCount: run.overloadedCount.Load(), FailedCount: run.failedCount.Load(),
+		Unit: cmp.Or(n.unit, "requests"), UnitsPerSecond: float64(run.unitCount.Load()) / seconds,
+	}
+	if statistics := run.phase.writes.GetStatistics(); statistics != nil {
+		figures.AnsweredPerSecond, figures.Latency = statistics.SuccessPerSecond, statistics.Latency
+	}
+	return figures, err
+}
+
+// neighbourRun is one call of runClients.
+type neighbourRun struct {
+	*neighbour
+	phase                        *phase
+	overloadedCount, failedCount atomic.Uint64
+	unitCount                    atomic.Int64
+}
+
+// clientStartInterval keeps the generator from delaying its terminals while it starts thousands of clients.
+const clientStartInterval = 50 * time.Microsecond
+
+func (r *neighbourRun) runClient(ctx context.Context, index int) error {
+	sender := newNeighbourClient(r, index)
 	defer sender.connection.CloseIdleConnections()
-	for ctx.Err() == nil {
-		startTime := measured.getElapsed()
-		switch err := n.sendRequest(ctx, sender); {
+	sendAt := r.phase.startTime.Add(time.Duration(index) * max(clientStartInterval, r.requestInterval/time.Duration(r.clientCount)))
+	for ; sleepUntil(ctx, sendAt) && ctx.Err() == nil; sendAt = sendAt.Add(r.requestInterval) {
+		startTime := r.phase.getElapsed()
+		switch err := r.sendRequest(ctx, sender); {
 		case err == nil:
-			n.answered.RecordOperation(startTime, measured.getElapsed(), AnswerSuccess, 0)
-			if n.sendsOnce {
+			r.phase.writes.RecordOperation(startTime, r.phase.getElapsed(), AnswerSuccess, 0)
+			if r.unit == "" {
+				r.unitCount.Add(1)
+			}
+			if r.sendsOnce {
 				return nil
 			}
 			continue
 		case errors.Is(err, ErrCheckFailed):
-			return fmt.Errorf("neighbour %s: %w", n.name, err)
+			return fmt.Errorf("neighbour %s: %w", r.name, err)
 		case errors.Is(err, errNeighbourOverloaded):
-			n.overloadedCount.Add(1)
-		case ctx.Err() == nil:
-			n.failedCount.Add(1)
+			r.overloadedCount.Add(1)
+		case r.phase.getElapsed() < r.phase.endTime:
+			r.failedCount.Add(1)
 		}
 		sleepUntil(ctx, time.Now().Add(neighbourRetryInterval))
 	}
