@@ -130,6 +130,13 @@ linters:
           files: ["**/internal/server/httpapi/*.go", "!$test"]
           deny:
             - pkg: hubbard.example/ledgerkv/internal/storage
+        binary-size:
+          files: ["$all", "!$test"]
+          deny:
+            - pkg: html/template
+              desc: its calls by method name keep the linker from removing unused methods
+            - pkg: text/template
+              desc: its calls by method name keep the linker from removing unused methods
         engine:
           list-mode: lax
           files: ["$all", "!**/internal/storage/engine/**", "!**/experiments/**", "!$test"]

@@ -241,7 +241,7 @@ func TestFaultIsInjectedAndReported(t *testing.T) {
 	require.NoError(t, result.GetReport().WriteHTML(&page))
 	require.Equal(t, 2, strings.Count(page.String(), "<title>reconnect-half</title></rect>"))
 	require.Contains(t, page.String(), "&lt;script&gt;")
-	require.NotRegexp(t, `<script|NaN|Inf|ZgotmplZ|http:`, page.String())
+	require.NotRegexp(t, `<script|NaN|Inf|%!|http:`, page.String())
 }
 
 func TestUsageErrorFailsTheRun(t *testing.T) {
