@@ -35,15 +35,10 @@ type member struct {
 }
 
 func (m *member) startProcess() error {
-	logFile, err := os.OpenFile(m.logPath, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
-	if err != nil {
-		return fmt.Errorf("start %s: %w", m.name, err)
-	}
-	defer func() { _ = logFile.Close() }() // Only the child writes to it.
 	command, exited := exec.Command(m.commandLine[0], m.commandLine[1:]...), make(chan struct{})
 	// No ETCD_ variable is inherited, so the command line is the whole configuration.
-	command.Env, command.Stdout, command.Stderr = []string{fmt.Sprint("GOGC=", gcPercent)}, logFile, logFile
-	err = child.Start(command, func() {
+	command.Env = []string{fmt.Sprint("GOGC=", gcPercent)}
+	_, err := child.StartWithLog(command, m.logPath, func() {
 		m.recordExit(command.ProcessState)
 		close(exited)
 	})

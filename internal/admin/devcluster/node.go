@@ -4,10 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"log"
 	"net/http"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -59,20 +57,12 @@ func newNode(options Options, member config.Member) *node {
 }
 
 func (n *node) startProcess() error {
-	logFile, err := os.OpenFile(n.logPath, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
-	if err != nil {
-		return fmt.Errorf("open the log of node %d: %w", n.id, err)
-	}
-	defer func() { _ = logFile.Close() }() // Only the child writes to it.
-	if n.logOffset, err = logFile.Seek(0, io.SeekEnd); err != nil {
-		return fmt.Errorf("open the log of node %d: %w", n.id, err)
-	}
 	command, exited := exec.Command(n.arguments[0], n.arguments[1:]...), make(chan struct{})
-	command.Stdout, command.Stderr = logFile, logFile
-	if err := child.Start(command, func() { close(exited) }); err != nil {
+	logOffset, err := child.StartWithLog(command, n.logPath, func() { close(exited) })
+	if err != nil {
 		return fmt.Errorf("start node %d: %w", n.id, err)
 	}
-	n.command, n.exited = command, exited
+	n.command, n.exited, n.logOffset = command, exited, logOffset
 	return nil
 }
 
@@ -140,8 +130,7 @@ func (n *node) waitUntilReady(ctx context.Context) error {
 
 // restartOnExit restarts the process whenever it exits, until ctx ends.
 func (n *node) restartOnExit(ctx context.Context, logger *log.Logger) error {
-	delay := minRestartDelay
-	for {
+	for failureCount := 0; ; failureCount++ {
 		startTime := time.Now()
 		select {
 		case <-n.exited:
@@ -149,8 +138,9 @@ func (n *node) restartOnExit(ctx context.Context, logger *log.Logger) error {
 			return nil
 		}
 		if !n.hasFailed() || time.Since(startTime) > maxRestartDelay {
-			delay = minRestartDelay
+			failureCount = 0
 		}
+		delay := timing.ComputeBackoff(minRestartDelay, maxRestartDelay, failureCount)
 		report := fmt.Sprintf("node %d (process %d) exited (%s) and restarts in %s", n.id, n.command.Process.Pid, n.command.ProcessState, delay)
 		if n.hasFailed() {
 			report += "; " + n.describeLog()
@@ -163,6 +153,5 @@ func (n *node) restartOnExit(ctx context.Context, logger *log.Logger) error {
 			return err
 		}
 		logger.Printf("node %d restarted as process %d", n.id, n.command.Process.Pid)
-		delay = min(2*delay, maxRestartDelay)
 	}
 }

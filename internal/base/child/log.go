@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"io"
 	"os"
+	"os/exec"
 	"strings"
 )
 
@@ -13,6 +14,20 @@ const (
 	// logSearchBytes bounds how far from the end a panic message is found.
 	logSearchBytes = 1 << 20
 )
+
+// StartWithLog is Start for a process whose output is appended to the log at path, from startOffset on.
+func StartWithLog(command *exec.Cmd, path string, onExit func()) (startOffset int64, err error) {
+	file, err := os.OpenFile(path, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
+	if err != nil {
+		return 0, err
+	}
+	defer func() { _ = file.Close() }() // Only the child writes to it.
+	if startOffset, err = file.Seek(0, io.SeekEnd); err != nil {
+		return 0, err
+	}
+	command.Stdout, command.Stderr = file, file
+	return startOffset, Start(command, onExit)
+}
 
 // ReadLogTail returns the last lines that were written to the log at path from
 // startOffset on. After a panic it returns the start of the panic message,

@@ -20,6 +20,7 @@ import (
 	"io"
 	"strings"
 
+	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -42,9 +43,8 @@ type Peer interface {
 	OpenChunk(ctx context.Context, first ledger.Version) (io.ReadCloser, error)
 }
 
-// Throttle paces a transfer. It is called with each amount received, and its
-// error ends the transfer. A nil Throttle does not pace.
-type Throttle func(bytes int) error
+// Throttle is called with each amount received.
+type Throttle = pacing.Throttle
 
 // peerError is a failure that another peer may not have. It does not unwrap:
 // a peer's damage or full disk must not be taken for the receiver's own.

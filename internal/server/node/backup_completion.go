@@ -124,7 +124,7 @@ func (s *backupService) exchangeCompletions(ctx context.Context) {
 
 // pollCompletions learns of the backups that this node missed.
 func (s *backupService) pollCompletions(ctx context.Context) {
-	for delay := firstExchangeDelay; timing.SleepContext(ctx, delay); delay = min(2*delay, maxExchangeDelay) {
+	for roundCount := 0; timing.SleepContext(ctx, timing.ComputeBackoff(firstExchangeDelay, maxExchangeDelay, roundCount)); roundCount++ {
 		s.exchangeCompletions(ctx)
 	}
 }

@@ -42,19 +42,20 @@ func (m *maintainer) adjustScrubRate(ctx context.Context) {
 
 // backoff spaces the retries of an operation that keeps failing.
 type backoff struct {
-	delay   time.Duration
-	resetAt time.Time
+	retryCount int
+	resetAt    time.Time
 }
 
 // getNextDelay returns zero at first, then delays that double up to maxDelay.
-func (b *backoff) getNextDelay(maxDelay time.Duration) time.Duration {
+func (b *backoff) getNextDelay(maxDelay time.Duration) (delay time.Duration) {
 	if time.Now().After(b.resetAt) {
-		b.delay = 0
+		b.retryCount = 0
 	} else {
-		b.delay = min(max(2*b.delay, minBackoffDelay), maxDelay)
+		delay = timing.ComputeBackoff(minBackoffDelay, maxDelay, b.retryCount)
+		b.retryCount++
 	}
-	b.resetAt = time.Now().Add(b.delay + backoffResetInterval)
-	return b.delay
+	b.resetAt = time.Now().Add(delay + backoffResetInterval)
+	return delay
 }
 
 // byteLimiter is a rate.Limiter or a pacing.Limiter.
@@ -79,7 +80,7 @@ func newLimiter(bytesPerSecond int64) *rate.Limiter {
 
 // newThrottle returns a function, for one goroutine, that counts bytes and
 // blocks to keep them within limiter. It fails when ctx ends.
-func newThrottle(ctx context.Context, limiter byteLimiter, counter prometheus.Counter) func(bytes int) error {
+func newThrottle(ctx context.Context, limiter byteLimiter, counter prometheus.Counter) pacing.Throttle {
 	pendingBytes := 0
 	return func(bytes int) error {
 		counter.Add(float64(bytes))

@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 
+	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/internal/storage/objectstore"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -112,17 +113,8 @@ func getAttestedDigest(attestation *ledger.ChunkAttestation) objectstore.Digest 
 	return objectstore.Digest{SizeBytes: attestation.SizeBytes, SHA256: attestation.SHA256}
 }
 
-// Throttle paces a transfer. It is called with each amount, and its error ends
-// the transfer. A nil Throttle does not pace.
-type Throttle func(bytes int) error
-
-// Write implements io.Writer, so that a Throttle can be one end of a tee.
-func (t Throttle) Write(data []byte) (int, error) {
-	if t == nil {
-		return len(data), nil
-	}
-	return len(data), t(len(data))
-}
+// Throttle is called with each amount transferred.
+type Throttle = pacing.Throttle
 
 // copyVerifiedObject copies an object to output, and fails with ErrDamaged unless it has the expected digest.
 func (a *Archive) copyVerifiedObject(ctx context.Context, name string, expected objectstore.Digest, output io.Writer) error {

@@ -65,7 +65,7 @@ func (u *SnapshotUpload) UploadFile(ctx context.Context, file *SnapshotFile, fil
 }
 
 func (u *SnapshotUpload) uploadFileOnce(ctx context.Context, file *SnapshotFile, fileSystem vfs.FS, filePath string, throttle Throttle) error {
-	if err := store.VerifyTable(store.Options{FS: fileSystem}, filePath, store.Throttle(throttle)); err != nil {
+	if err := store.VerifyTable(store.Options{FS: fileSystem}, filePath, throttle); err != nil {
 		return err
 	}
 	content, err := fileSystem.Open(filePath)

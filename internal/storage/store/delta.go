@@ -102,7 +102,7 @@ func readDelta(options Options, path string, read func(*engine.View) error) (met
 
 // verifyDeltaFile checks every block checksum of a delta and returns its metadata.
 func verifyDeltaFile(options Options, path string, throttle Throttle) (metadata, error) {
-	if err := engine.VerifyTable(options.FS, path, throttle.waitForBytes); err != nil {
+	if err := engine.VerifyTable(options.FS, path, throttle.WaitForBytes); err != nil {
 		return metadata{}, err
 	}
 	return readDelta(options, path, nil)

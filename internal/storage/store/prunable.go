@@ -1,6 +1,7 @@
 package store
 
 import (
+	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/storage/snapshot"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -29,7 +30,7 @@ func (m *metadata) describePruning(genesis *ledger.Genesis) PruningState {
 // Unlike Open, it writes nothing, and so works on a full disk.
 func ReadPruningState(options Options) (PruningState, error) {
 	options = options.applyDefaults()
-	snapshots := snapshot.NewDirectory(options.FS, options.getPath(SnapshotsDirectoryName))
+	snapshots := snapshot.NewDirectory(options.FS, options.getPath(datadir.SnapshotsDirectoryName))
 	contents, err := snapshots.ListContents()
 	if err != nil || len(contents.Deltas) == 0 {
 		return PruningState{}, err

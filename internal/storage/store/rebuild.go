@@ -6,6 +6,7 @@ import (
 
 	"hubbard.example/ledgerkv/internal/base/durable"
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/storage/snapshot"
 )
 
@@ -57,12 +58,12 @@ func stageBase(options Options, basePath string) error {
 	if err != nil {
 		return err
 	}
-	snapshots := snapshot.NewDirectory(options.FS, options.getPath(SnapshotsDirectoryName))
+	snapshots := snapshot.NewDirectory(options.FS, options.getPath(datadir.SnapshotsDirectoryName))
 	retainedPath := snapshots.GetPath(snapshot.FormatBaseName(base.Log.Index))
 	if err := linkBase(options.FS, basePath, retainedPath); err != nil {
 		return err
 	}
-	if err := linkBase(options.FS, retainedPath, options.getPath(DatabaseDirectoryName)); err != nil {
+	if err := linkBase(options.FS, retainedPath, options.getPath(datadir.StoreDirectoryName)); err != nil {
 		return err
 	}
 	if err := writeManifest(snapshots, options.Genesis, base); err != nil {
@@ -98,8 +99,8 @@ func finishRebuild(options Options) error {
 		return err
 	}
 	for _, step := range []func() error{
-		func() error { return replaceDirectory(options, DatabaseDirectoryName) },
-		func() error { return replaceDirectory(options, SnapshotsDirectoryName) },
+		func() error { return replaceDirectory(options, datadir.StoreDirectoryName) },
+		func() error { return replaceDirectory(options, datadir.SnapshotsDirectoryName) },
 		func() error { return fs.RemoveAll(committedPath) },
 	} {
 		if err := step(); err != nil {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/storage/engine"
 	"hubbard.example/ledgerkv/internal/storage/requesttable"
 	"hubbard.example/ledgerkv/internal/storage/snapshot"
@@ -37,7 +38,7 @@ func RestoreSnapshot(options Options, snapshotsDirectory string, version ledger.
 
 func restoreRows(options Options, snapshotsDirectory string, version ledger.Version, verify func(ledger.StateStatement) error) (*Store, error) {
 	return openLocked(options, func(options Options) error {
-		for _, name := range []string{DatabaseDirectoryName, SnapshotsDirectoryName} {
+		for _, name := range []string{datadir.StoreDirectoryName, datadir.SnapshotsDirectoryName} {
 			if exists, err := checkExists(options.FS, options.getPath(name)); err != nil || exists {
 				return errors.Join(err, fmt.Errorf("restore version %d: %s must not exist", version, options.getPath(name)))
 			}

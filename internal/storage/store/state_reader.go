@@ -52,7 +52,7 @@ func (r *StateReader) ComputeStatementInParallel(throttle Throttle) (ledger.Stat
 	if err != nil {
 		return ledger.StateStatement{}, err
 	}
-	return r.hashState(boundaries, throttle.serializeCalls(), nil)
+	return r.hashState(boundaries, throttle.SerializeCalls(), nil)
 }
 
 // findPartBoundaries returns live keys that start a segment, and divide the state into ranges of about minBytes or more.
@@ -88,7 +88,7 @@ func (r *StateReader) hashState(boundaries [][]byte, throttle Throttle, observe 
 			if err := r.visitRows(engine.KeyRange{Start: boundaries[index], End: boundaries[index+1]}, &sums[index], func(row statehash.Row) error {
 				err := engine.MarkDamage(addRow(row))
 				if pendingBytes += len(row.Key) + len(row.Value); err == nil && pendingBytes >= throttleUnitBytes {
-					err, pendingBytes = throttle.waitForBytes(pendingBytes), 0
+					err, pendingBytes = throttle.WaitForBytes(pendingBytes), 0
 				}
 				if err != nil || observe == nil {
 					return err
@@ -97,7 +97,7 @@ func (r *StateReader) hashState(boundaries [][]byte, throttle Throttle, observe 
 			}); err != nil {
 				return err
 			}
-			return throttle.waitForBytes(pendingBytes)
+			return throttle.WaitForBytes(pendingBytes)
 		})
 	}
 	stateHash, err := statehash.HashRows(r.options.RunTasks, parts...)

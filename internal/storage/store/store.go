@@ -26,18 +26,14 @@ import (
 
 	"hubbard.example/ledgerkv/internal/base/durable"
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/storage/engine"
 	"hubbard.example/ledgerkv/internal/storage/requesttable"
 	"hubbard.example/ledgerkv/internal/storage/snapshot"
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// The names in the data directory.
-const (
-	DatabaseDirectoryName  = "store"
-	SnapshotsDirectoryName = "snapshots"
-	lockFileName           = "store.lock"
-)
+const lockFileName = "store.lock"
 
 const defaultCacheBytes = 512 << 20
 
@@ -158,7 +154,7 @@ func openLocked(options Options, prepare func(Options) error) (*Store, error) {
 	store := &Store{
 		options:       options,
 		directoryLock: directoryLock,
-		snapshots:     snapshot.NewDirectory(options.FS, options.getPath(SnapshotsDirectoryName)),
+		snapshots:     snapshot.NewDirectory(options.FS, options.getPath(datadir.SnapshotsDirectoryName)),
 	}
 	if err = finishRebuild(options); err == nil {
 		err = prepare(options)
@@ -177,13 +173,13 @@ func openLocked(options Options, prepare func(Options) error) (*Store, error) {
 
 // recoverFiles opens the database and completes a flush that a crash interrupted.
 func (s *Store) recoverFiles() (err error) {
-	if err := durable.CreateDirectoryIfMissing(s.options.FS, s.options.getPath(SnapshotsDirectoryName), directoryMode); err != nil {
+	if err := durable.CreateDirectoryIfMissing(s.options.FS, s.options.getPath(datadir.SnapshotsDirectoryName), directoryMode); err != nil {
 		return err
 	}
 	if err := errors.Join(s.snapshots.RemoveTemporaryFiles(), s.options.FS.RemoveAll(s.options.getPath(readersDirectoryName))); err != nil {
 		return err
 	}
-	if s.database, err = engine.Open(s.options.getEngineOptions(), s.options.getPath(DatabaseDirectoryName)); err != nil {
+	if s.database, err = engine.Open(s.options.getEngineOptions(), s.options.getPath(datadir.StoreDirectoryName)); err != nil {
 		return err
 	}
 	view := s.database.AcquireView()

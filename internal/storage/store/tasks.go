@@ -1,7 +1,6 @@
 package store
 
 import (
-	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -31,14 +30,4 @@ func (o Options) RunTasks(taskCount int, run func(index int) error) error {
 		workers.Go(work)
 	}
 	return workers.Wait()
-}
-
-// serializeCalls returns a Throttle that concurrent tasks can share.
-func (t Throttle) serializeCalls() Throttle {
-	var mutex sync.Mutex
-	return func(bytes int) error {
-		mutex.Lock()
-		defer mutex.Unlock()
-		return t.waitForBytes(bytes)
-	}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 
+	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/storage/engine"
 	"hubbard.example/ledgerkv/internal/storage/snapshot"
@@ -14,16 +15,8 @@ import (
 // throttleUnitBytes is the amount of rows that is hashed between two Throttle calls.
 const throttleUnitBytes = 64 << 10
 
-// Throttle paces a verification. It is called with each amount read, and its
-// error ends the verification. A nil Throttle does not pace.
-type Throttle func(bytes int) error
-
-func (t Throttle) waitForBytes(bytes int) error {
-	if t == nil {
-		return nil
-	}
-	return t(bytes)
-}
+// Throttle is called with each amount read.
+type Throttle = pacing.Throttle
 
 // HashedState describes the rows at the flush point Index.
 type HashedState struct {
@@ -65,7 +58,7 @@ func (s *Store) endAtClose(throttle Throttle) Throttle {
 		if err := s.checkUsable(); err != nil {
 			return err
 		}
-		return throttle.waitForBytes(bytes)
+		return throttle.WaitForBytes(bytes)
 	}
 }
 
@@ -98,7 +91,7 @@ func VerifyBase(options Options, path string, throttle Throttle) (HashedState, e
 	if err != nil {
 		return HashedState{}, fmt.Errorf("list base %s: %w", path, engine.ClassifyError(err))
 	}
-	throttle = throttle.serializeCalls()
+	throttle = throttle.SerializeCalls()
 	err = options.RunTasks(len(names), func(index int) error { return VerifyTable(options, options.FS.PathJoin(path, names[index]), throttle) })
 	if err != nil {
 		return HashedState{}, err
@@ -121,7 +114,7 @@ func VerifyTable(options Options, path string, throttle Throttle) error {
 	if !strings.HasSuffix(path, engine.TableSuffix) && !strings.HasSuffix(path, snapshot.DeltaSuffix) {
 		return nil
 	}
-	return engine.VerifyTable(options.applyDefaults().FS, path, throttle.waitForBytes)
+	return engine.VerifyTable(options.applyDefaults().FS, path, throttle.WaitForBytes)
 }
 
 // readBase opens a base read-only, calls verify if it is not nil, and returns the metadata.

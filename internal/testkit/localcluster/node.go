@@ -77,14 +77,9 @@ func (n *Node) GetState() State {
 // Start starts the process of a stopped node. It does not wait for readiness.
 func (n *Node) Start() error {
 	return n.runWhileStopped("start", func() error {
-		logFile, err := os.OpenFile(n.LogPath, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
-		if err != nil {
-			return err
-		}
-		defer func() { _ = logFile.Close() }() // Only the child writes to it.
 		process := &serverProcess{command: n.newServeCommand(), startedAt: time.Now(), exited: make(chan struct{})}
-		process.command.Env, process.command.Stdout, process.command.Stderr = n.environment, logFile, logFile
-		if err := child.Start(process.command, func() { n.recordExit(process) }); err != nil {
+		process.command.Env = n.environment
+		if _, err := child.StartWithLog(process.command, n.LogPath, func() { n.recordExit(process) }); err != nil {
 			return err
 		}
 		n.process = process
