@@ -14,8 +14,8 @@ import (
 // The content is a salt and, for each put of one data block, a fingerprint and the header.
 // The header is the two varints that start the value, and the payload is the rest.
 const (
-	// The salt is drawn after the rows were written, so a client cannot prepare a collision.
-	saltBytes = 8
+	// The salt is a hash of the rows, so a client that wants a false match needs a second preimage, and not only a collision.
+	saltBytes = 12
 	// A wrong payload matches with a probability of 2^-96 per row of the block.
 	fingerprintBytes = 12
 	// A data block gets fingerprints only if it is this many times larger than they are.
@@ -23,8 +23,6 @@ const (
 	// Larger blocks would cost more to hash than their rare lookups save.
 	maxFingerprintedBlockBytes = 2 * compressedBlockBytes
 )
-
-var errMalformedFingerprints = errors.New("fingerprint block is malformed")
 
 type fingerprintSalt [saltBytes]byte
 
@@ -48,7 +46,9 @@ func computeFingerprint(salt fingerprintSalt, key, payload []byte) [fingerprintB
 }
 
 // appendFingerprints appends the content of the fingerprint block of a data block's content.
-func appendFingerprints(output []byte, salt fingerprintSalt, content []byte) ([]byte, error) {
+func appendFingerprints(output, content []byte) ([]byte, error) {
+	contentHash := sha256.Sum256(content)
+	salt := fingerprintSalt(contentHash[:])
 	output = append(output, salt[:]...)
 	for rows := (blockCursor{remainder: content}); len(rows.remainder) > 0; {
 		if err := rows.advanceRow(); err != nil {
@@ -65,7 +65,7 @@ func appendFingerprints(output []byte, salt fingerprintSalt, content []byte) ([]
 // findHeader returns the header of the put of key that has payload, or nil. It aliases fingerprints.
 func findHeader(fingerprints, key, payload []byte) (header []byte, err error) {
 	if len(fingerprints) < saltBytes {
-		return nil, errMalformedFingerprints
+		return nil, errors.New("fingerprint block is shorter than its salt")
 	}
 	expected := computeFingerprint(fingerprintSalt(fingerprints), key, payload)
 	for remainder := fingerprints[saltBytes:]; len(remainder) > fingerprintBytes; {
@@ -79,10 +79,7 @@ func findHeader(fingerprints, key, payload []byte) (header []byte, err error) {
 
 // verifyFingerprints fails unless fingerprints describes exactly the rows of content.
 func verifyFingerprints(fingerprints, content []byte) error {
-	if len(fingerprints) < saltBytes {
-		return errMalformedFingerprints
-	}
-	expected, err := appendFingerprints(make([]byte, 0, len(fingerprints)), fingerprintSalt(fingerprints), content)
+	expected, err := appendFingerprints(make([]byte, 0, len(fingerprints)), content)
 	if err == nil && !bytes.Equal(expected, fingerprints) {
 		return errors.New("fingerprint block contradicts its data block")
 	}

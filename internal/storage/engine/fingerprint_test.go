@@ -73,7 +73,7 @@ func FuzzFingerprintBlock(f *testing.F) {
 	var rows blockBuilder
 	key, value := []byte("key"), []byte("\x01\x02payload")
 	rows.addRow(key, value)
-	valid, err := appendFingerprints(nil, fingerprintSalt{}, rows.content)
+	valid, err := appendFingerprints(nil, rows.content)
 	require.NoError(f, err)
 	f.Add(valid, value[2:])
 	f.Add(valid[:10], value[3:])

@@ -3,7 +3,6 @@ package engine
 import (
 	"bytes"
 	"cmp"
-	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -121,9 +120,7 @@ func (w *pagedWriter) finishDataBlock() {
 }
 
 func (w *pagedWriter) addFingerprints() location {
-	var salt fingerprintSalt
-	_, _ = rand.Read(salt[:]) // It never returns an error.
-	content, err := appendFingerprints(w.buffer[:0], salt, w.data.content)
+	content, err := appendFingerprints(w.buffer[:0], w.data.content)
 	w.buffer, w.err = appendBlockTrailer(content, encodingPlain), cmp.Or(w.err, err)
 	w.fingerprints = append(w.fingerprints, w.buffer...)
 	return location{int64(len(w.fingerprints) - len(w.buffer)), int64(len(w.buffer))}
