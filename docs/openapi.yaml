@@ -659,6 +659,10 @@ paths:
       tags: [backup]
       summary: Retain a snapshot, and list what a backup must copy
       parameters:
+        - name: Ledger-Max-Cluster-Version
+          in: header
+          description: The highest cluster version whose tables the caller reads. A cluster at a higher one offers no snapshot.
+          schema: {type: integer, minimum: 1, maximum: 255, default: 1}
         - $ref: "#/components/parameters/Timeout"
       responses:
         "200":

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -109,6 +110,7 @@ func (s *clusterSource) sendRequest(ctx context.Context, method, target string) 
 	if s.ledgerID != "" {
 		request.Header.Set("Ledger-Id", s.ledgerID)
 	}
+	request.Header.Set("Ledger-Max-Cluster-Version", strconv.Itoa(int(ledger.MaxClusterVersion)))
 	response, err := s.httpClient.Do(request)
 	if err != nil {
 		return nil, err

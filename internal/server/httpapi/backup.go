@@ -1,16 +1,26 @@
 package httpapi
 
 import (
+	"cmp"
 	"strconv"
 
 	"hubbard.example/ledgerkv/internal/server/service"
 	"hubbard.example/ledgerkv/ledger"
 )
 
-const parameterOffset = "offset"
+const (
+	parameterOffset = "offset"
+	// headerMaxClusterVersion is no query parameter, because release 0.1.0 refuses unknown ones.
+	headerMaxClusterVersion = "Ledger-Max-Cluster-Version"
+)
 
 func (s *Server) handleBackupPlan(e *exchange) *service.Error {
-	plan, failure := s.service.PlanBackup(e.call)
+	text := cmp.Or(string(e.Request.Header.Peek(headerMaxClusterVersion)), "1")
+	maxVersion, err := strconv.ParseUint(text, 10, 8)
+	if err != nil || maxVersion == 0 {
+		return service.NewError(service.CodeInvalidRequest, "header %s is %.40q, expected an integer from 1 to 255", headerMaxClusterVersion, text)
+	}
+	plan, failure := s.service.PlanBackup(e.call, ledger.ClusterVersion(maxVersion))
 	if failure != nil {
 		return failure
 	}

@@ -66,7 +66,7 @@ func (s *backupService) removeLinks(directory string) {
 }
 
 // PlanBackup implements service.BackupBackend.
-func (s *backupService) PlanBackup(ctx context.Context) (*archive.BackupPlan, error) {
+func (s *backupService) PlanBackup(ctx context.Context, maxClusterVersion ledger.ClusterVersion) (*archive.BackupPlan, error) {
 	current, err := s.node.waitUntilCurrent(ctx)
 	if err != nil {
 		return nil, err
@@ -80,6 +80,10 @@ func (s *backupService) PlanBackup(ctx context.Context) (*archive.BackupPlan, er
 	signedVersion := current.getStatus().Checkpoint.Version
 	position := committed.GetPosition()
 	plan.LastVersion, plan.Chain, plan.ClusterVersion = position.LastID.Version, position.Chain, position.ClusterVersion
+	if plan.ClusterVersion > maxClusterVersion {
+		// The caller cannot read the tables. Without a snapshot it copies every record, which a restore replays.
+		signedVersion = 0
+	}
 	select {
 	case s.planSlot <- struct{}{}:
 	case <-ctx.Done():

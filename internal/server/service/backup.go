@@ -17,8 +17,9 @@ const backupPageBytes = 1 << 20
 
 // BackupBackend supplies a backup in pages, under the rules of Backend. The client sets the pace.
 type BackupBackend interface {
-	// PlanBackup waits until a checkpoint covers every acknowledged write, and retains a snapshot.
-	PlanBackup(ctx context.Context) (*archive.BackupPlan, error)
+	// PlanBackup waits until a checkpoint covers every acknowledged write, and retains a snapshot,
+	// unless the cluster version exceeds the caller's maxClusterVersion.
+	PlanBackup(ctx context.Context, maxClusterVersion ledger.ClusterVersion) (*archive.BackupPlan, error)
 	// ReadBackupFile reads the file with an ID of BackupPlan.GetFileID. It fails
 	// with fs.ErrNotExist if the snapshot is no longer retained.
 	ReadBackupFile(ctx context.Context, id string, offset int64, maxBytes int) ([]byte, error)
@@ -32,8 +33,8 @@ type BackupBackend interface {
 }
 
 // PlanBackup retains a snapshot, and returns the files and versions that a backup must copy.
-func (s *Service) PlanBackup(call *Call) (*archive.BackupPlan, *Error) {
-	plan, err := s.backups.PlanBackup(call)
+func (s *Service) PlanBackup(call *Call, maxClusterVersion ledger.ClusterVersion) (*archive.BackupPlan, *Error) {
+	plan, err := s.backups.PlanBackup(call, maxClusterVersion)
 	return plan, s.ConvertError(err)
 }
 
