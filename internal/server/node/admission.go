@@ -9,6 +9,7 @@ import (
 
 	"hubbard.example/ledgerkv/internal/base/host"
 	"hubbard.example/ledgerkv/internal/base/stage"
+	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/replication/forward"
 	"hubbard.example/ledgerkv/internal/replication/replica"
 	"hubbard.example/ledgerkv/internal/server/admission"
@@ -65,7 +66,8 @@ func (w *loopWait) waitForCompletion(ctx context.Context) error {
 		select {
 		case <-completed:
 		case <-ctx.Done():
-			return ctx.Err()
+			// The loop reports the same deadline as ErrTimeout, and callers must not depend on which is first.
+			return fmt.Errorf("%w: %w", cluster.ErrTimeout, ctx.Err())
 		}
 	}
 	client.SetCanceler(w)

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/internal/base/stage"
+	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/server/service"
 )
 
@@ -18,4 +19,12 @@ func TestWorkerStopsWaitingForAStoppedLoop(t *testing.T) {
 		stopWorker()
 	}()
 	require.ErrorIs(t, current.waitUntilReadable(ctx, service.Consistency{}), context.Canceled)
+}
+
+// The reader of the watches continues after ErrTimeout, and ends every watch after any other error.
+func TestWorkerDeadlineIsATimeoutEvenIfTheLoopIsLate(t *testing.T) {
+	current := &instance{requests: stage.NewMailbox[stage.Event]()}
+	ctx, cancel := context.WithTimeout(t.Context(), 0)
+	defer cancel()
+	require.ErrorIs(t, current.waitUntilReadable(ctx, service.Consistency{}), cluster.ErrTimeout)
 }
