@@ -83,9 +83,14 @@ func ObserveLoad(now time.Time) {
 }
 
 func takeCPUSample() cpuSample {
+	return cpuSample{at: time.Now(), cpuTime: GetCPUTime()}
+}
+
+// GetCPUTime returns the CPU time that this process has used.
+func GetCPUTime() time.Duration {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails for invalid arguments only.
-	return cpuSample{at: time.Now(), cpuTime: time.Duration(usage.Utime.Nano() + usage.Stime.Nano())}
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 // applyMode may wait for a garbage collection to end.
@@ -103,7 +108,6 @@ func (g *governor) applyMode() {
 // watchProcess never returns. It also covers work that does not call ObserveLoad.
 func watchProcess() {
 	var releaser memoryReleaser
-	var steal stealMeter
 	// This adds threads permanently, so a short burst must not cause it.
 	reduceTimerSlackOnce := sync.OnceFunc(reduceTimerSlack)
 	lastSample := takeCPUSample()
@@ -111,9 +115,7 @@ func watchProcess() {
 		ObserveLoad(now)
 		releaser.releaseIfIdle()
 		sample := takeCPUSample()
-		cpuShare := sample.getShareSince(lastSample)
-		steal.publishSample(cpuShare)
-		if cpuShare > busyCPUShare {
+		if sample.getShareSince(lastSample) > busyCPUShare {
 			reduceTimerSlackOnce()
 		}
 		lastSample = sample

@@ -17,4 +17,6 @@ const (
 	ChangeRequestMessage                          // membership
 	ChangeRefusalMessage                          // membership
 	CancelMessage                                 // forward; only for a peer that supports cluster version 2
+	DetectorMessage                               // detector; likewise
+	RelayMessage                                  // forward; likewise
 )

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/replication/detector"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -72,23 +73,24 @@ func (p *backlogPacer) recordRead(entries []*raftpb.Entry) {
 
 // updateBacklogPacer sets no limit while commits wait for a lagging follower, or
 // under light load, where Raft would ask for entries again only at a distant heartbeat.
-func (n *Node) updateBacklogPacer() {
-	pacer := &n.leadership.backlogPacer
+func (l *leadership) updateBacklogPacer() {
+	n := l.node
+	pacer := &l.backlogPacer
 	pacer.laggingCount = 0
 	voterCount, currentCount := 0, 0
 	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		isResponsive := n.isResponsive(ledger.NodeID(id))
-		if isResponsive && cluster.LogIndex(progress.Next) <= n.appliedIndex {
+		isResponsive := n.detector.IsResponsive(ledger.NodeID(id))
+		if isResponsive && cluster.LogIndex(progress.Next) <= n.applied.index {
 			pacer.laggingCount++
 		}
 		if progress.IsLearner || id == placeholderVoterID {
 			return
 		}
 		voterCount++
-		if isResponsive && cluster.LogIndex(progress.Match) >= n.appliedIndex {
+		if isResponsive && cluster.LogIndex(progress.Match) >= n.applied.index {
 			currentCount++
 		}
 	})
-	isStalled := n.leadership.timedIndex != 0 && n.now.Sub(n.leadership.timedAt) > maxPacedCommitDelay+2*n.election.commitLatency
-	pacer.isLimiting = n.leadership.heartbeatInterval == busyHeartbeatInterval && currentCount >= cluster.GetMajority(voterCount) && !isStalled
+	isStalled := l.timedIndex != 0 && n.now.Sub(l.timedAt) > maxPacedCommitDelay+2*n.detector.GetCommitLatency()
+	pacer.isLimiting = n.detector.GetHeartbeatInterval() == detector.MinHeartbeatInterval && currentCount >= cluster.GetMajority(voterCount) && !isStalled
 }

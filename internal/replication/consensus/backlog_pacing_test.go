@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"hubbard.example/ledgerkv/internal/replication/detector"
 )
 
 const outageDuration = 200 * time.Millisecond
@@ -51,7 +53,7 @@ func TestFollowerThatCommitsWaitForIsNotPaced(t *testing.T) {
 	c.connectOnly(1)
 	c.runLoad(100*time.Millisecond, 100<<10)
 	c.connectOnly(1, 3)
-	c.runLoad(2*busyHeartbeatInterval, 100<<10)
+	c.runLoad(2*detector.MinHeartbeatInterval, 100<<10)
 	require.True(t, c.isCurrent(c.members[3]))
 }
 
@@ -63,16 +65,16 @@ func TestFollowerIsNotPacedWhileCommitsStall(t *testing.T) {
 		return err == nil && message.senderID == 2 && envelope.message.GetType() == raftpb.MsgAppResp
 	}
 	c.isDelivered = func(message testMessage) bool { return message.isBetween(1, 2) && !isAcknowledgementOfNode2(message) }
-	c.runLoad(maxPacedCommitDelay+5*busyHeartbeatInterval, 100<<10)
+	c.runLoad(maxPacedCommitDelay+5*detector.MinHeartbeatInterval, 100<<10)
 	c.isDelivered = func(message testMessage) bool { return !isAcknowledgementOfNode2(message) }
-	c.runLoad(2*busyHeartbeatInterval, 100<<10)
+	c.runLoad(2*detector.MinHeartbeatInterval, 100<<10)
 	require.True(t, c.isCurrent(c.members[3]))
 }
 
 func TestIdleLeaderDoesNotPace(t *testing.T) {
 	c := startLaggingCluster(t, 100<<10)
 	leader := c.members[1].node
-	require.True(t, c.runUntil(func() bool { return leader.leadership.heartbeatInterval > busyHeartbeatInterval }))
+	require.True(t, c.runUntil(func() bool { return leader.detector.GetHeartbeatInterval() > detector.MinHeartbeatInterval }))
 	c.connectOnly(c.memberIDs...)
 	leader.HandleConnect()
 	c.runTick()

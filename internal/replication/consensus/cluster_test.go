@@ -14,6 +14,7 @@ import (
 
 	"hubbard.example/ledgerkv/internal/base/stage"
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/replication/detector"
 	"hubbard.example/ledgerkv/internal/replication/rejoin"
 	"hubbard.example/ledgerkv/internal/storage/wal"
 	"hubbard.example/ledgerkv/ledger"
@@ -103,6 +104,9 @@ func (m *testMember) startProcess() {
 		NodeID: m.id, Membership: genesis.GetMembership(), Log: log, Recovery: recovery, SyncMarker: syncMarker,
 		HasJoined: m.hasJoined, OnJoined: func() error { m.hasJoined = true; return nil },
 		Applied: cluster.GenesisPosition,
+		Detector: detector.New(detector.Options{
+			NodeID: m.id, Send: m.Send, GetPeerBuild: func(ledger.NodeID) cluster.Build { return cluster.OwnBuild },
+		}, c.now),
 		Apply: func([]*raftpb.Entry) {
 			if m.applyDelay > 0 {
 				m.confirmTimes = append(m.confirmTimes, c.now.Add(m.applyDelay))
@@ -146,11 +150,15 @@ func (m *testMember) receiveMessage(message testMessage) {
 	case cluster.ProbeMessage:
 		probe, err := rejoin.DecodeProbe(body)
 		require.NoError(t, err)
-		handlerErr = m.node.HandleProbe(message.senderID, probe)
+		handlerErr = m.node.rejoiner.HandleProbe(message.senderID, probe)
 	case cluster.ReportMessage:
 		report, err := rejoin.DecodeReport(body)
 		require.NoError(t, err)
-		m.node.HandleReport(message.senderID, report)
+		m.node.rejoiner.HandleReport(message.senderID, report)
+	case cluster.DetectorMessage:
+		decoded, err := detector.DecodeMessage(body)
+		require.NoError(t, err)
+		m.node.detector.HandleMessage(message.senderID, decoded)
 	default:
 		envelope, err := DecodeEnvelope(body)
 		require.NoError(t, err)
@@ -197,7 +205,7 @@ func (c *testCluster) deliverMessages() {
 	}
 }
 
-// busyPayloadBytes per tick select busyHeartbeatInterval.
+// busyPayloadBytes per tick select detector.MinHeartbeatInterval.
 const busyPayloadBytes = 4 << 10
 
 // getLeaderID returns the leader with the highest term, or 0.

@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"fmt"
+
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/replication/rejoin"
 	"hubbard.example/ledgerkv/ledger"
@@ -8,21 +10,21 @@ import (
 
 // ConfirmDisk takes an operator's statement that the disk is no old copy. It is
 // ignored unless this is the start with startID and the disk shows no loss.
-func (n *Node) ConfirmDisk(startID uint64) {
-	if startID == n.startID && n.GetRejoinState() == cluster.RejoinWaiting {
-		n.options.Logger.Warn("disk confirmed by the operator", "log_end", n.lastPosition.String())
-		n.recoveryQuery.ConfirmDisk()
+func (r *Rejoiner) ConfirmDisk(startID uint64) {
+	if startID == r.disk.startID && r.GetRejoinState() == cluster.RejoinWaiting {
+		r.node.options.Logger.Warn("disk confirmed by the operator", "log_end", r.disk.lastPosition.String())
+		r.recoveryQuery.ConfirmDisk()
 	}
 }
 
 // GetRejoinState says whether the node may vote with its disk.
-func (n *Node) GetRejoinState() cluster.RejoinState {
+func (r *Rejoiner) GetRejoinState() cluster.RejoinState {
 	switch {
-	case n.recoveryQuery == nil:
+	case r.recoveryQuery == nil:
 		return cluster.RejoinJoined
-	case n.recoveryQuery.IsDiskConfirmed():
+	case r.recoveryQuery.IsDiskConfirmed():
 		return cluster.RejoinConfirmed
-	case n.metadata.Disk != rejoin.DiskIntact:
+	case r.disk.metadata.Disk != rejoin.DiskIntact:
 		return cluster.RejoinDiskLost
 	default:
 		return cluster.RejoinWaiting
@@ -30,16 +32,34 @@ func (n *Node) GetRejoinState() cluster.RejoinState {
 }
 
 // DescribeRejoin returns what an operator sees of this node before ConfirmDisk.
-func (n *Node) DescribeRejoin() cluster.RejoinNode {
-	report := n.getReport(0)
+func (r *Rejoiner) DescribeRejoin() cluster.RejoinNode {
+	n := r.node
+	report := r.getReport(0)
 	node := cluster.RejoinNode{
-		ID: n.options.NodeID, State: n.GetRejoinState(), StartID: n.startID, Term: report.Term,
+		ID: n.options.NodeID, State: r.GetRejoinState(), StartID: r.disk.startID, Term: report.Term,
 		LogEnd: cluster.RejoinPosition(report.LogEnd), MinVote: cluster.RejoinPosition(report.MinVoteLogPosition),
 	}
 	// A running node may commit between the reports of two peers, which would then seem to have lost the entry.
-	commitIndex := n.hardState.GetCommit()
+	commitIndex := r.disk.hardState.GetCommit()
 	if term, err := n.options.Log.Term(commitIndex); err == nil && n.raft == nil {
 		node.Committed = cluster.RejoinPosition{Term: ledger.Term(term), Index: cluster.LogIndex(commitIndex)}
 	}
 	return node
+}
+
+// DescribeRecovery says what a recovering node waits for.
+func (r *Rejoiner) DescribeRecovery() string {
+	switch {
+	case !r.isAdded():
+		return fmt.Sprintf("waiting to hear from a member that node %d has been added to the cluster", r.node.options.NodeID)
+	case r.recoveryQuery != nil && r.LacksRestoredData():
+		return r.recoveryQuery.DescribeWait(r.getReport(0)) +
+			". A rejoin cannot be forced, because neither this node nor a reachable peer has the restored data with which the ledger begins. If every disk is lost, run `ledgerkv restore` again"
+	case r.recoveryQuery != nil:
+		return r.recoveryQuery.DescribeWait(r.getReport(0))
+	case r.node.raft == nil:
+		return "recording the result of its rejoin"
+	default:
+		return fmt.Sprintf("catching up: its log ends at %v and must reach %v", r.disk.writer.syncedPosition, r.disk.metadata.MinVoteLogPosition)
+	}
 }

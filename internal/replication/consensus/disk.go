@@ -6,57 +6,67 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
-	"hubbard.example/ledgerkv/internal/replication/ledgerclock"
 	"hubbard.example/ledgerkv/internal/replication/rejoin"
 	"hubbard.example/ledgerkv/internal/storage/wal"
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// loadNode returns a node that has its metadata, and has started neither Raft nor a recovery query.
-func loadNode(options Options) (*Node, rejoin.DiskCheckResult, error) {
-	n := &Node{
-		options:      options,
-		membership:   options.Membership,
-		startID:      options.Random.Uint64(),
-		clock:        ledgerclock.New(options.NodeID),
-		appliedIndex: options.Applied.Index,
-		writer:       logWriter{log: options.Log, syncMarker: options.SyncMarker, network: options.Network},
+// diskState is what the WAL holds once the pending writes have completed.
+type diskState struct {
+	options *Options
+	startID uint64
+
+	metadata rejoin.Metadata
+	// incarnationEncoding caches metadata.Incarnations; nil after a change.
+	incarnationEncoding []byte
+	hardState           *raftpb.HardState
+	// lastPosition is the end of the log, written or not, as of the last DrainReady.
+	lastPosition cluster.LogPosition
+	writer       logWriter
+}
+
+// loadDiskState reads the metadata, but not yet the end of the log.
+func loadDiskState(options *Options) (*diskState, rejoin.DiskCheckResult, error) {
+	d := &diskState{
+		options: options,
+		startID: options.Random.Uint64(),
+		writer:  logWriter{log: options.Log, syncMarker: options.SyncMarker, network: options.Network, scheduler: options.Scheduler},
 	}
-	result, err := n.inspectDisk()
+	result, err := d.inspectDisk()
 	for _, knownMembership := range options.KnownMemberships {
-		if knownMembership.IsNewerThan(n.metadata.KnownMembership) {
-			n.metadata.KnownMembership = knownMembership
+		if knownMembership.IsNewerThan(d.metadata.KnownMembership) {
+			d.metadata.KnownMembership = knownMembership
 		}
 	}
-	return n, result, err
+	return d, result, err
 }
 
 // inspectDisk loads the metadata and decides whether the disk is current.
-func (n *Node) inspectDisk() (result rejoin.DiskCheckResult, err error) {
-	recovery := n.options.Recovery
-	if n.metadata, err = rejoin.DecodeMetadata(recovery.Metadata); err != nil {
+func (d *diskState) inspectDisk() (result rejoin.DiskCheckResult, err error) {
+	recovery := d.options.Recovery
+	if d.metadata, err = rejoin.DecodeMetadata(recovery.Metadata); err != nil {
 		return rejoin.DiskUnverified, err
 	}
-	result, err = n.options.SyncMarker.CheckDisk(n.metadata.WriterID, n.metadata.Certified, recovery.Sequence)
+	result, err = d.options.SyncMarker.CheckDisk(d.metadata.WriterID, d.metadata.Certified, recovery.Sequence)
 	if err != nil {
 		return rejoin.DiskUnverified, err
 	}
 	// A query that was aborted on another host may have left an incarnation that no quorum has stored.
-	isCertified := n.metadata.Incarnations[n.options.NodeID] == n.metadata.Certified
-	if result == rejoin.DiskIsCurrent && recovery.Damage == nil && n.metadata.Disk == rejoin.DiskIntact && isCertified {
+	isCertified := d.metadata.Incarnations[d.options.NodeID] == d.metadata.Certified
+	if result == rejoin.DiskIsCurrent && recovery.Damage == nil && d.metadata.Disk == rejoin.DiskIntact && isCertified {
 		return result, nil
 	}
-	if recovery.Damage != nil || result == rejoin.DiskIsOutdated || (n.metadata.Disk == rejoin.DiskNew && n.options.HasJoined) {
-		n.options.Logger.Warn("disk is empty, outdated or damaged; rejoining through peers", "wal_damage", recovery.Damage)
-		n.metadata.Disk = rejoin.DiskLost
+	if recovery.Damage != nil || result == rejoin.DiskIsOutdated || (d.metadata.Disk == rejoin.DiskNew && d.options.HasJoined) {
+		d.options.Logger.Warn("disk is empty, outdated or damaged; rejoining through peers", "wal_damage", recovery.Damage)
+		d.metadata.Disk = rejoin.DiskLost
 	}
 	// Revoke first: later writes raise the WAL sequence, which would make an
 	// outdated disk look current.
-	if err := n.options.SyncMarker.Revoke(); err != nil {
+	if err := d.options.SyncMarker.Revoke(); err != nil {
 		return rejoin.DiskUnverified, err
 	}
-	if n.metadata.Disk == rejoin.DiskLost {
-		if _, err := n.options.Log.Append([]wal.Update{{Metadata: n.metadata.Encode()}}); err != nil {
+	if d.metadata.Disk == rejoin.DiskLost {
+		if _, err := d.options.Log.Append([]wal.Update{{Metadata: d.metadata.Encode()}}); err != nil {
 			return rejoin.DiskUnverified, fmt.Errorf("record the loss of disk contents: %w", err)
 		}
 	}
@@ -66,22 +76,22 @@ func (n *Node) inspectDisk() (result rejoin.DiskCheckResult, err error) {
 // persistWriterID stores this start's WriterID on a current disk, which makes every
 // other copy of it outdated. The sync marker then also covers a write that preceded
 // a crash, whose promises Raft repeats without a new sync.
-func (n *Node) persistWriterID() error {
-	writerID := rejoin.WriterID(n.startID)
-	if err := n.options.SyncMarker.RecordClaim(n.metadata.WriterID, writerID, n.options.Recovery.Sequence); err != nil {
+func (d *diskState) persistWriterID() error {
+	writerID := rejoin.WriterID(d.startID)
+	if err := d.options.SyncMarker.RecordClaim(d.metadata.WriterID, writerID, d.options.Recovery.Sequence); err != nil {
 		return err
 	}
-	n.metadata.WriterID = writerID
-	return n.writer.syncUpdates([]*logWrite{{update: wal.Update{Metadata: n.metadata.Encode()}, certifies: writerID}})
+	d.metadata.WriterID = writerID
+	return d.writer.syncUpdates([]*logWrite{{update: wal.Update{Metadata: d.metadata.Encode()}, certifies: writerID}})
 }
 
-func (n *Node) recordIncarnation() error {
-	return n.options.SyncMarker.RecordIncarnation(n.metadata.WriterID, n.metadata.Certified)
+func (d *diskState) recordIncarnation() error {
+	return d.options.SyncMarker.RecordIncarnation(d.metadata.WriterID, d.metadata.Certified)
 }
 
 // alignLogWithStore makes the WAL continue from the committed store.
-func (n *Node) alignLogWithStore() error {
-	log, applied := n.options.Log, n.options.Applied
+func (d *diskState) alignLogWithStore() error {
+	log, applied := d.options.Log, d.options.Applied
 	firstIndex, _ := log.FirstIndex()
 	if start := cluster.LogIndex(firstIndex - 1); applied.Index < start {
 		return &BehindError{RequiredIndex: start}
@@ -89,27 +99,48 @@ func (n *Node) alignLogWithStore() error {
 	if term, err := log.Term(uint64(applied.Index)); err != nil || ledger.Term(term) != applied.Term {
 		// The store came from a peer, or outlived the WAL. Entries that
 		// conflict with its committed position can never commit.
-		if n.options.Recovery.Sequence, err = log.Reset(applied); err != nil {
+		if d.options.Recovery.Sequence, err = log.Reset(applied); err != nil {
 			return fmt.Errorf("restart the write-ahead log at %v: %w", applied, err)
 		}
 	}
-	return n.loadLogEnd()
+	return d.loadLogEnd()
 }
 
 // loadLogEnd reads the last position and the hard state.
-func (n *Node) loadLogEnd() error {
-	log, applied, stored := n.options.Log, n.options.Applied, n.options.Recovery.HardState
+func (d *diskState) loadLogEnd() error {
+	log, applied, stored := d.options.Log, d.options.Applied, d.options.Recovery.HardState
 	commitIndex := stored.GetCommit()
 	lastIndex, _ := log.LastIndex()
 	lastTerm, err := log.Term(lastIndex)
 	if err != nil {
 		return fmt.Errorf("read the term of log index %d: %w", lastIndex, err)
 	}
-	n.lastPosition = cluster.LogPosition{Term: ledger.Term(lastTerm), Index: cluster.LogIndex(lastIndex)}
-	n.writer.syncedPosition = n.lastPosition
-	n.hardState = &raftpb.HardState{Term: stored.Term, Vote: stored.Vote, Commit: new(max(min(commitIndex, lastIndex), uint64(applied.Index)))}
+	d.lastPosition = cluster.LogPosition{Term: ledger.Term(lastTerm), Index: cluster.LogIndex(lastIndex)}
+	d.writer.syncedPosition = d.lastPosition
+	d.hardState = &raftpb.HardState{Term: stored.Term, Vote: stored.Vote, Commit: new(max(min(commitIndex, lastIndex), uint64(applied.Index)))}
 	if stored.GetTerm() < lastTerm {
-		n.hardState.Term, n.hardState.Vote = &lastTerm, new(uint64(n.options.NodeID))
+		d.hardState.Term, d.hardState.Vote = &lastTerm, new(uint64(d.options.NodeID))
 	}
 	return nil
+}
+
+// getIncarnationEncoding returns this node's incarnations as an envelope carries them.
+func (d *diskState) getIncarnationEncoding() []byte {
+	if d.incarnationEncoding == nil {
+		d.incarnationEncoding = d.metadata.Incarnations.AppendEncoding(nil)
+	}
+	return d.incarnationEncoding
+}
+
+func (d *diskState) isBelowMinVotePosition() bool {
+	return d.lastPosition.Compare(d.metadata.MinVoteLogPosition) < 0
+}
+
+// getReport describes this node as of the last DrainReady.
+func (d *diskState) getReport(nonce uint64, isRecovering bool) rejoin.Report {
+	report := rejoin.Report{Nonce: nonce, Recovering: isRecovering, StartID: d.startID, Term: ledger.Term(d.hardState.GetTerm()), LogEnd: d.lastPosition, Metadata: d.metadata}
+	if !d.isBelowMinVotePosition() {
+		report.MinVoteLogPosition = d.lastPosition
+	}
+	return report
 }

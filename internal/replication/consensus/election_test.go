@@ -35,7 +35,7 @@ func (m *testMember) checkTimersAfter(delay time.Duration) {
 func (c *testCluster) requireFirstRoundElects(expectedID ledger.NodeID, previousTerm ledger.Term) {
 	c.t.Helper()
 	c.deliverMessages()
-	require.Equal(c.t, expectedID, c.getLeaderID())
+	require.Equal(c.t, expectedID, c.getLeaderID(), "the leader after the first round")
 	require.Equal(c.t, previousTerm+1, c.members[expectedID].node.GetState().Term)
 }
 
@@ -85,4 +85,18 @@ func TestPreVoteDefersCampaignThatIsDueInTheSameRound(t *testing.T) {
 	c.members[2].checkTimersAfter(0)
 	require.Equal(t, cluster.RoleFollower, c.members[2].node.GetState().Role)
 	c.requireFirstRoundElects(3, term)
+}
+
+func TestEarlyVoteRequestIsAnsweredOnceTheLeaderIsSuspected(t *testing.T) {
+	c := startCluster(t, 5)
+	term := c.members[1].node.GetState().Term
+	c.members[1].node = nil
+	c.members[2].node.HandleDisconnect(1)
+	c.members[2].checkTimersAfter(0)
+	c.deliverMessages()
+	for _, id := range []ledger.NodeID{3, 4} {
+		c.members[id].node.HandleDisconnect(1)
+		c.members[id].runTasks()
+	}
+	c.requireFirstRoundElects(2, term)
 }

@@ -5,12 +5,23 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"hubbard.example/ledgerkv/internal/base/codec"
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/replication/detector"
 	"hubbard.example/ledgerkv/internal/replication/rejoin"
 	"hubbard.example/ledgerkv/ledger"
+)
+
+// The header of an envelope is that of release 0.1.0. Later additions are Protocol Buffers
+// fields that Raft does not know. A peer of cluster version 1 ignores them, and sends none.
+const (
+	clockField protowire.Number = 1000 + iota
+	contactIntervalField
+	detectorFlagsField
+	falseAlarmField
 )
 
 // Envelope is a Raft message and what travels with it.
@@ -27,30 +38,39 @@ type Envelope struct {
 
 // hints affect timing and retention, never safety.
 type hints struct {
-	appliedIndex      cluster.LogIndex
-	applyLatency      time.Duration
-	grantedCPUPercent int
+	appliedIndex cluster.LogIndex
+	// report.Interval is 0 from release 0.1.0.
+	report detector.Report
 	// The remaining hints are meaningful from a leader.
 	replicatedIndex   cluster.LogIndex
 	heartbeatInterval time.Duration
-	commitLatency     time.Duration
 	successorID       ledger.NodeID
 }
 
 func (e *Envelope) encode() []byte {
-	const maxHeaderBytes = 64
+	// Release 0.1.0 reads an apply latency and a CPU share, and takes 0 for unknown.
+	const maxHeaderBytes, retiredField = 80, 0
 	options := proto.MarshalOptions{UseCachedSize: true}
 	buffer := make([]byte, 0, maxHeaderBytes+len(e.incarnations)+proto.Size(e.message))
 	buffer = codec.AppendBytes(append(buffer, byte(cluster.RaftMessage)), e.incarnations)
 	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, e.hints.appliedIndex), e.hints.replicatedIndex)
-	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, e.hints.heartbeatInterval), e.hints.commitLatency)
-	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, e.hints.applyLatency), e.hints.successorID)
-	buffer = codec.AppendUvarint(buffer, e.hints.grantedCPUPercent)
+	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, e.hints.heartbeatInterval), e.hints.report.CommitLatency)
+	buffer = append(codec.AppendUvarint(append(buffer, retiredField), e.hints.successorID), retiredField)
 	buffer, err := options.MarshalAppend(buffer, e.message)
 	if err != nil {
 		panic(fmt.Errorf("encode Raft message of type %v: %w", e.message.GetType(), err))
 	}
-	return appendClockReading(buffer, e.clockReading)
+	buffer = appendExtension(buffer, clockField, uint64(e.clockReading))
+	buffer = appendExtension(buffer, contactIntervalField, uint64(e.hints.report.Interval))
+	buffer = appendExtension(buffer, falseAlarmField, uint64(e.hints.report.FalseAlarm))
+	return appendExtension(buffer, detectorFlagsField, uint64(e.hints.report.Flags))
+}
+
+func appendExtension(encodedMessage []byte, field protowire.Number, value uint64) []byte {
+	if value == 0 {
+		return encodedMessage
+	}
+	return protowire.AppendVarint(protowire.AppendTag(encodedMessage, field, protowire.VarintType), value)
 }
 
 // DecodeEnvelope decodes the body of a message. Any goroutine may call it.
@@ -62,13 +82,12 @@ func DecodeEnvelope(body []byte) (*Envelope, error) {
 			appliedIndex:      cluster.LogIndex(decoder.ReadUvarint()),
 			replicatedIndex:   cluster.LogIndex(decoder.ReadUvarint()),
 			heartbeatInterval: time.Duration(decoder.ReadUvarint()),
-			commitLatency:     time.Duration(decoder.ReadUvarint()),
-			applyLatency:      time.Duration(decoder.ReadUvarint()),
-			successorID:       ledger.NodeID(decoder.ReadUvarint()),
-			grantedCPUPercent: int(decoder.ReadUvarint()),
+			report:            detector.Report{CommitLatency: time.Duration(decoder.ReadUvarint())},
 		},
 		message: &raftpb.Message{},
 	}
+	// The successor is between the two retired fields.
+	_, envelope.hints.successorID, _ = decoder.ReadUvarint(), ledger.NodeID(decoder.ReadUvarint()), decoder.ReadUvarint()
 	encoding := decoder.ReadRemainder()
 	err := decoder.Finish()
 	if err == nil {
@@ -77,8 +96,31 @@ func DecodeEnvelope(body []byte) (*Envelope, error) {
 	if err != nil {
 		return nil, fmt.Errorf("decode Raft envelope: %w", err)
 	}
-	envelope.clockReading = findClockReading(envelope.message)
+	fields := envelope.message.ProtoReflect()
+	envelope.readExtensions(fields.GetUnknown())
+	fields.SetUnknown(nil)
 	return envelope, nil
+}
+
+// readExtensions takes fields that proto.Unmarshal has checked.
+func (e *Envelope) readExtensions(fields []byte) {
+	for len(fields) > 0 {
+		field, wireType, tagBytes := protowire.ConsumeTag(fields)
+		fields = fields[tagBytes:]
+		if value, _ := protowire.ConsumeVarint(fields); wireType == protowire.VarintType {
+			switch field {
+			case clockField:
+				e.clockReading = ledger.Timestamp(value)
+			case contactIntervalField:
+				e.hints.report.Interval = time.Duration(value)
+			case falseAlarmField:
+				e.hints.report.FalseAlarm = time.Duration(value)
+			case detectorFlagsField:
+				e.hints.report.Flags = detector.Flags(value)
+			}
+		}
+		fields = fields[protowire.ConsumeFieldValue(field, wireType, fields):]
+	}
 }
 
 // GetMessage returns the Raft message.

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"hubbard.example/ledgerkv/internal/replication/detector"
 	"hubbard.example/ledgerkv/internal/replication/rejoin"
 )
 
@@ -21,7 +22,7 @@ func requireEnvelopeRoundTrip(t testing.TB, expected *Envelope) {
 func FuzzDecodeEnvelope(f *testing.F) {
 	sample := &Envelope{
 		incarnations: rejoin.Incarnations{1: 2, 3: 4}.AppendEncoding(nil),
-		hints:        hints{appliedIndex: 1, replicatedIndex: 2, heartbeatInterval: 3, commitLatency: 4, applyLatency: 5, successorID: 6, grantedCPUPercent: 7},
+		hints:        hints{appliedIndex: 1, replicatedIndex: 2, heartbeatInterval: 3, successorID: 6, report: detector.Report{CommitLatency: 4, Interval: 5, Flags: 7, FalseAlarm: 8}},
 		message:      &raftpb.Message{Type: raftpb.MsgApp.Enum(), Term: new(uint64(5)), Entries: []*raftpb.Entry{{Data: []byte("batch")}}},
 	}
 	requireEnvelopeRoundTrip(f, sample)

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/replication/detector"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -17,23 +18,32 @@ func (n *Node) HandleEnvelope(peerID ledger.NodeID, envelope *Envelope) error {
 	if n.raft == nil || message.GetFrom() != uint64(peerID) || message.GetType() == raftpb.MsgProp || raft.IsLocalMsg(message.GetType()) {
 		return nil
 	}
-	if isCurrent, err := n.checkIncarnations(peerID, envelope); err != nil || !isCurrent {
+	if isCurrent, err := n.rejoiner.checkIncarnations(peerID, envelope); err != nil || !isCurrent {
 		return err
+	}
+	term, report := ledger.Term(message.GetTerm()), envelope.hints.report
+	if report.Flags&detector.FlagLacksQuorum != 0 && n.state.LeaderID == 0 && term == n.state.Term {
+		// To step the message would end the election that replaces its sender. If the
+		// link has recovered, the response restores the sender's quorum. It acknowledges nothing.
+		if message.GetType() == raftpb.MsgHeartbeat {
+			n.outbox.sendEmptyResponse(peerID, term)
+		}
+		return nil
 	}
 
 	switch message.GetType() {
 	case raftpb.MsgPreVote, raftpb.MsgVote:
-		n.handleVoteRequest(message)
+		n.election.handleVoteRequest(message)
 		return nil
 	case raftpb.MsgPreVoteResp:
-		if n.ignoresPreVoteResponse(message) {
+		if n.election.ignoresPreVoteResponse(message) {
 			return nil
 		}
 	case raftpb.MsgTimeoutNow:
-		if !n.mayCampaign() {
+		if !n.election.mayCampaign() {
 			return nil
 		}
-		n.deferCampaign()
+		n.election.deferCampaign()
 	case raftpb.MsgReadIndex:
 		// Raft lets a sole voter answer a learner before it has committed in its term.
 		if n.state.Role == cluster.RoleLeader && n.state.CommitIndex < n.leadership.firstIndex {
@@ -47,17 +57,36 @@ func (n *Node) HandleEnvelope(peerID ledger.NodeID, envelope *Envelope) error {
 	}
 	n.stepRaft(message)
 
-	if ledger.Term(message.GetTerm()) != n.state.Term {
+	if report.Interval == 0 && peerID == n.state.LeaderID {
+		report.Interval = envelope.hints.heartbeatInterval
+	}
+	n.detector.RecordMessage(peerID, term, report)
+	if term != n.state.Term {
 		return nil
 	}
-	n.recordClockReading(peerID, envelope)
+	n.clock.recordReading(peerID, envelope)
 	if n.state.Role == cluster.RoleLeader {
 		n.leadership.followers[peerID] = followerContact{at: n.now, hints: envelope.hints}
 	} else if n.state.LeaderID == peerID {
-		n.election.recordLeaderContact(peerID, envelope.hints, n.now)
-		n.replicatedIndex, n.applyLag.leaderAppliedIndex = envelope.hints.replicatedIndex, envelope.hints.appliedIndex
+		n.election.recordLeaderContact(peerID, envelope.hints.successorID)
+		n.replicatedIndex, n.applied.leaderAppliedIndex = envelope.hints.replicatedIndex, envelope.hints.appliedIndex
 	}
 	return nil
+}
+
+// HandleDisconnect reports that a peer's connection has closed.
+func (n *Node) HandleDisconnect(peerID ledger.NodeID) {
+	n.detector.HandleDisconnect(peerID)
+	if n.raft != nil && n.state.LeaderID == peerID {
+		n.options.Logger.Info("leader closed its connection", "leader_id", peerID, "term", n.state.Term)
+		n.election.suspectLeader()
+	}
+}
+
+// HandleConnect reports a new connection to a peer; earlier messages may be lost.
+func (n *Node) HandleConnect() {
+	n.detector.HandleConnect()
+	n.rejoiner.nextProbeAt, n.leadership.heartbeatAt, n.election.failedRoundCount = n.now, n.now, 0
 }
 
 // checkSnapshotNotice handles a leader's statement of where its WAL starts.
@@ -68,7 +97,7 @@ func (n *Node) checkSnapshotNotice(message *raftpb.Message) (mayStep bool, err e
 	if ledger.Term(message.GetTerm()) < n.state.Term || cluster.LogIndex(start.GetIndex()) <= n.state.CommitIndex {
 		return true, nil
 	}
-	if n.DrainReady(); n.writer.pendingCount > 0 {
+	if n.DrainReady(); n.disk.writer.pendingCount > 0 {
 		// The WAL may not show the log's end yet. The leader repeats the notice.
 		return false, nil
 	}

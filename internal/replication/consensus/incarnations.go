@@ -14,8 +14,9 @@ import (
 
 // checkIncarnations learns the envelope's incarnations, and reports whether it
 // is from the peer's current incarnation to this node's.
-func (n *Node) checkIncarnations(peerID ledger.NodeID, envelope *Envelope) (bool, error) {
-	if bytes.Equal(envelope.incarnations, n.getIncarnationEncoding()) {
+func (r *Rejoiner) checkIncarnations(peerID ledger.NodeID, envelope *Envelope) (bool, error) {
+	n := r.node
+	if bytes.Equal(envelope.incarnations, r.disk.getIncarnationEncoding()) {
 		return true, nil
 	}
 	incarnations, err := envelope.decodeIncarnations()
@@ -23,42 +24,44 @@ func (n *Node) checkIncarnations(peerID ledger.NodeID, envelope *Envelope) (bool
 		n.options.Logger.Warn("dropped a malformed Raft message", "peer_id", peerID, "error", err)
 		return false, nil
 	}
-	if err := n.learnIncarnations(incarnations); err != nil {
+	if err := r.learnIncarnations(incarnations); err != nil {
 		return false, err
 	}
-	known := n.metadata.Incarnations
+	known := r.disk.metadata.Incarnations
 	isPeriodic := envelope.message.GetType() == raftpb.MsgHeartbeat || envelope.message.GetType() == raftpb.MsgPreVote
 	if incarnations[n.options.NodeID] < known[n.options.NodeID] && isPeriodic {
 		// The sender missed this node's recovery query. A response without a term or a
 		// read context acknowledges nothing, and carries the incarnations.
-		n.sendRaftMessage(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: new(uint64(n.options.NodeID)), To: new(uint64(peerID)), Term: new(uint64(ledger.GenesisID.Term))})
+		n.outbox.sendEmptyResponse(peerID, ledger.GenesisID.Term)
 	}
 	return incarnations[peerID] == known[peerID] && incarnations[n.options.NodeID] == known[n.options.NodeID], nil
 }
 
 // learnIncarnations merges and stores incarnations, and stops counting what the
 // earlier incarnations promised.
-func (n *Node) learnIncarnations(incarnations rejoin.Incarnations) error {
-	if !n.metadata.Incarnations.IsRaisedBy(incarnations) {
+func (r *Rejoiner) learnIncarnations(incarnations rejoin.Incarnations) error {
+	n := r.node
+	if !r.disk.metadata.Incarnations.IsRaisedBy(incarnations) {
 		return nil
 	}
 	// What Raft has produced so far is addressed to the earlier incarnations.
 	n.DrainReady()
-	raised := n.metadata.Incarnations.Merge(incarnations)
-	n.incarnationEncoding = nil
+	raised := r.disk.metadata.Incarnations.Merge(incarnations)
+	r.disk.incarnationEncoding = nil
 	if slices.Contains(raised, n.options.NodeID) {
 		return ErrSuperseded
 	}
-	n.submitWrite(&logWrite{update: wal.Update{Metadata: n.metadata.Encode()}})
+	n.submitWrite(&logWrite{update: wal.Update{Metadata: r.disk.metadata.Encode()}})
 	n.election.heldVoteRequests = nil
 	for _, peerID := range raised {
-		n.resetPeerVotesAndProgress(peerID)
+		r.resetPeerVotesAndProgress(peerID)
 	}
 	return nil
 }
 
 // resetPeerVotesAndProgress forgets a peer's acknowledgements and votes.
-func (n *Node) resetPeerVotesAndProgress(peerID ledger.NodeID) {
+func (r *Rejoiner) resetPeerVotesAndProgress(peerID ledger.NodeID) {
+	n := r.node
 	switch n.state.Role {
 	case cluster.RoleCandidate:
 		// A new campaign starts with an empty tally.
@@ -79,12 +82,4 @@ func (n *Node) resetPeerVotesAndProgress(peerID ledger.NodeID) {
 		return
 	}
 	n.refreshState()
-}
-
-// getIncarnationEncoding returns this node's incarnations as an envelope carries them.
-func (n *Node) getIncarnationEncoding() []byte {
-	if n.incarnationEncoding == nil {
-		n.incarnationEncoding = n.metadata.Incarnations.AppendEncoding(nil)
-	}
-	return n.incarnationEncoding
 }

@@ -13,39 +13,39 @@ import (
 // knownMembershipInterval is the time between announcements to peers that may not know the known membership.
 const knownMembershipInterval = 500 * time.Millisecond
 
-// addKnownMembershipToWrite stores the known membership of each handover together with its entry.
-func (n *Node) addKnownMembershipToWrite(write *logWrite) {
+// addKnownMembershipToWrite stores the known membership of each configuration change together with its entry.
+func (r *Rejoiner) addKnownMembershipToWrite(write *logWrite) {
 	for _, entry := range write.update.Entries {
 		// An entry that does not decode stops the replica when it is applied.
-		if knownMembership, _, _ := decodeEntry(entry); knownMembership.IsNewerThan(n.metadata.KnownMembership) {
-			n.adoptKnownMembership(knownMembership, write)
+		if knownMembership, _, _ := decodeEntry(entry); knownMembership.IsNewerThan(r.disk.metadata.KnownMembership) {
+			r.adoptKnownMembership(knownMembership, write)
 		}
 	}
 }
 
 // LearnKnownMembership adopts known membership if it is newer than this node's.
-func (n *Node) LearnKnownMembership(knownMembership rejoin.KnownMembership) {
-	if knownMembership.IsNewerThan(n.metadata.KnownMembership) {
+func (r *Rejoiner) LearnKnownMembership(knownMembership rejoin.KnownMembership) {
+	if knownMembership.IsNewerThan(r.disk.metadata.KnownMembership) {
 		write := &logWrite{}
-		n.adoptKnownMembership(knownMembership, write)
-		n.submitWrite(write)
+		r.adoptKnownMembership(knownMembership, write)
+		r.node.submitWrite(write)
 	}
 }
 
-func (n *Node) adoptKnownMembership(knownMembership rejoin.KnownMembership, write *logWrite) {
-	n.metadata.KnownMembership, n.logPositionQuery, n.nextProbeAt = knownMembership, nil, n.now
-	write.update.Metadata = n.metadata.Encode()
-	write.onDurable = func() error { return n.publishKnownMembership(knownMembership) }
+func (r *Rejoiner) adoptKnownMembership(knownMembership rejoin.KnownMembership, write *logWrite) {
+	r.disk.metadata.KnownMembership, r.logPositionQuery, r.nextProbeAt = knownMembership, nil, r.node.now
+	write.update.Metadata = r.disk.metadata.Encode()
+	write.onDurable = func() error { return r.publishKnownMembership(knownMembership) }
 }
 
-func (n *Node) publishKnownMembership(knownMembership rejoin.KnownMembership) error {
+func (r *Rejoiner) publishKnownMembership(knownMembership rejoin.KnownMembership) error {
 	if knownMembership.Current == nil {
 		return nil
 	}
-	if err := n.options.OnKnownMembership(knownMembership); err != nil {
+	if err := r.node.options.OnKnownMembership(knownMembership); err != nil {
 		return err
 	}
-	if knownMembership.IsRetired(n.options.NodeID) {
+	if knownMembership.IsRetired(r.node.options.NodeID) {
 		return ErrRemoved
 	}
 	return nil
@@ -53,18 +53,19 @@ func (n *Node) publishKnownMembership(knownMembership rejoin.KnownMembership) er
 
 // announceKnownMembership reaches the members that know only nodes which have left. Such
 // a member is recovering, so it is silent towards the leader.
-func (n *Node) announceKnownMembership() {
-	knownMembership, isLeader := n.metadata.KnownMembership, n.state.Role == cluster.RoleLeader
-	if knownMembership.Current == nil || n.now.Before(n.nextKnownMembershipAt) || n.state.LeaderID != 0 && !isLeader {
+func (r *Rejoiner) announceKnownMembership() {
+	n := r.node
+	knownMembership, isLeader := r.disk.metadata.KnownMembership, n.state.Role == cluster.RoleLeader
+	if knownMembership.Current == nil || n.now.Before(r.nextKnownMembershipAt) || n.state.LeaderID != 0 && !isLeader {
 		return
 	}
-	n.nextKnownMembershipAt = n.now.Add(knownMembershipInterval)
+	r.nextKnownMembershipAt = n.now.Add(knownMembershipInterval)
 	announcement := rejoin.Announcement{KnownMembership: knownMembership}
-	if term, err := n.options.Log.Term(uint64(n.appliedIndex)); err == nil {
-		announcement.Committed = cluster.LogPosition{Term: ledger.Term(term), Index: n.appliedIndex}
+	if term, err := n.options.Log.Term(uint64(n.applied.index)); err == nil {
+		announcement.Committed = cluster.LogPosition{Term: ledger.Term(term), Index: n.applied.index}
 	}
 	for _, node := range knownMembership.GetNodes() {
-		if node.ID != n.options.NodeID && (!isLeader || n.now.Sub(n.leadership.followers[node.ID].at) > 2*n.leadership.heartbeatInterval) {
+		if node.ID != n.options.NodeID && (!isLeader || n.now.Sub(n.leadership.followers[node.ID].at) > 2*n.detector.GetHeartbeatInterval()) {
 			n.options.Network.Send(node.ID, cluster.ControlStream, announcement.Encode())
 		}
 	}
@@ -72,13 +73,14 @@ func (n *Node) announceKnownMembership() {
 
 // HandleAnnouncement learns a peer's known membership and, without a leader, its commit index.
 //
-// Two nodes that disagree on whether a handover has committed could otherwise
+// Two nodes that disagree on whether a configuration change has committed could otherwise
 // block every election: one needs the vote of the other, which has the longer
 // log and takes itself for no voter.
-func (n *Node) HandleAnnouncement(announcement rejoin.Announcement) {
-	n.LearnKnownMembership(announcement.KnownMembership)
+func (r *Rejoiner) HandleAnnouncement(announcement rejoin.Announcement) {
+	n := r.node
+	r.LearnKnownMembership(announcement.KnownMembership)
 	committed := announcement.Committed
-	if n.raft == nil || n.state.LeaderID != 0 || n.metadata.KnownMembership.Previous == nil || committed.Index <= n.state.CommitIndex {
+	if n.raft == nil || n.state.LeaderID != 0 || r.disk.metadata.KnownMembership.Previous == nil || committed.Index <= n.state.CommitIndex {
 		return
 	}
 	// Raft commits on an empty append only if its log holds that position. The answer is never sent.
@@ -91,7 +93,8 @@ func (n *Node) HandleAnnouncement(announcement rejoin.Announcement) {
 }
 
 // isAdded reports whether this node knows of the change that made it a member.
-func (n *Node) isAdded() bool {
-	current := n.metadata.KnownMembership.Current
+func (r *Rejoiner) isAdded() bool {
+	n := r.node
+	current := r.disk.metadata.KnownMembership.Current
 	return n.options.NodeID <= n.membership.HighestID || current != nil && n.options.NodeID <= current.HighestID
 }

@@ -11,6 +11,7 @@ import (
 
 	"hubbard.example/ledgerkv/internal/base/stage"
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/replication/detector"
 	"hubbard.example/ledgerkv/internal/replication/rejoin"
 	"hubbard.example/ledgerkv/internal/storage/wal"
 	"hubbard.example/ledgerkv/ledger"
@@ -45,7 +46,10 @@ type logWriter struct {
 	log        *wal.Log
 	syncMarker *rejoin.SyncMarker
 	network    Network
-	queue      stage.Queue[*logWrite]
+	scheduler  stage.Scheduler
+	// onWritten runs on the loop for each group that has become durable.
+	onWritten func([]*logWrite) error
+	queue     stage.Queue[*logWrite]
 
 	// Owned by the Log stage while a write is pending.
 	writerID rejoin.WriterID
@@ -63,16 +67,20 @@ type logWriter struct {
 // submitWrite queues write behind the earlier ones.
 func (n *Node) submitWrite(write *logWrite) {
 	write.queuedAt = n.now
-	n.writer.pendingCount++
-	if !n.writer.queue.Push(write) {
+	n.disk.writer.queueWrite(write)
+}
+
+func (w *logWriter) queueWrite(write *logWrite) {
+	w.pendingCount++
+	if !w.queue.Push(write) {
 		return
 	}
-	n.options.Scheduler.Schedule(stage.Log, func() stage.Event {
-		writes := n.writer.queue.Drain(nil)
-		if err := n.writer.writeGroup(writes); err != nil {
+	w.scheduler.Schedule(stage.Log, func() stage.Event {
+		writes := w.queue.Drain(nil)
+		if err := w.writeGroup(writes); err != nil {
 			return stage.ReportError(err)
 		}
-		return func() error { return n.completeWrites(writes) }
+		return func() error { return w.onWritten(writes) }
 	})
 }
 
@@ -125,16 +133,19 @@ func sendMessages(network Network, messages []outboundMessage) {
 }
 
 func (n *Node) completeWrites(writes []*logWrite) error {
-	n.writer.pendingCount -= len(writes)
+	n.disk.writer.pendingCount -= len(writes)
 	if writes[0].hasUpdate() {
-		n.writer.syncLatency = smoothLatency(n.writer.syncLatency, n.now.Sub(writes[0].queuedAt))
+		n.disk.writer.syncLatency = detector.SmoothLatency(n.disk.writer.syncLatency, n.now.Sub(writes[0].queuedAt))
 	}
 	for _, write := range writes {
 		if len(write.update.Entries) > 0 {
-			n.writer.syncedPosition = getEndPosition(write.update.Entries)
+			n.disk.writer.syncedPosition = getEndPosition(write.update.Entries)
 			if n.state.Role == cluster.RoleRecovering {
 				n.refreshState()
 			}
+		}
+		for _, message := range write.messages {
+			n.detector.RecordSend(message.peerID)
 		}
 		for _, response := range write.responses {
 			n.stepRaft(response)
@@ -145,7 +156,7 @@ func (n *Node) completeWrites(writes []*logWrite) error {
 			}
 		}
 	}
-	n.prepareSpareSegment()
+	n.disk.writer.prepareSpareSegment()
 	return nil
 }
 
@@ -154,27 +165,16 @@ func getEndPosition(entries []*raftpb.Entry) cluster.LogPosition {
 	return cluster.LogPosition{Term: ledger.Term(last.GetTerm()), Index: cluster.LogIndex(last.GetIndex())}
 }
 
-func (n *Node) prepareSpareSegment() {
-	if n.writer.preparingSpare || !n.options.Log.NeedsSpare() {
+func (w *logWriter) prepareSpareSegment() {
+	if w.preparingSpare || !w.log.NeedsSpare() {
 		return
 	}
-	n.writer.preparingSpare = true
-	n.options.Scheduler.Schedule(stage.Maintenance, func() stage.Event {
-		err := n.options.Log.PrepareSpare()
+	w.preparingSpare = true
+	w.scheduler.Schedule(stage.Maintenance, func() stage.Event {
+		err := w.log.PrepareSpare()
 		return func() error {
-			n.writer.preparingSpare = false
+			w.preparingSpare = false
 			return err
 		}
 	})
-}
-
-// smoothLatency is an exponentially weighted mean. A sample counts for at most
-// maxLatencySample, so that one stall does not slow the elections after it.
-func smoothLatency(mean, sample time.Duration) time.Duration {
-	const maxLatencySample = 500 * time.Millisecond
-	sample = min(sample, maxLatencySample)
-	if mean == 0 {
-		return sample
-	}
-	return mean + (sample-mean)/8
 }

@@ -14,18 +14,18 @@ import (
 )
 
 // A node has two views of the members. Raft uses the membership of the applied
-// log. A rejoin uses the known membership, which changes as soon as a handover is
-// appended, so that whoever acknowledged a handover reports it to every recovery query.
+// log. A rejoin uses the known membership, which changes as soon as a configuration change
+// is appended, so that whoever acknowledged the change reports it to every recovery query.
 
 // ErrRemoved reports that this node is no longer a member. It must not serve again.
 var ErrRemoved = errors.New("this node was removed from the cluster")
 
-// ProposeHandover is Propose for the batch that holds the handover of next. The
-// caller has applied the previous handover, and proposes this one once per term.
+// ProposeConfigurationChange is Propose for the batch that puts next into effect. The
+// caller has applied the previous change, and proposes this one once per term.
 //
 // The entry is a configuration change, so that no node campaigns while it knows
 // the entry to be committed and has not applied it.
-func (n *Node) ProposeHandover(term ledger.Term, next *ledger.Membership, payload []byte) (cluster.LogIndex, error) {
+func (n *Node) ProposeConfigurationChange(term ledger.Term, next *ledger.Membership, payload []byte) (cluster.LogIndex, error) {
 	context := append(rejoin.KnownMembership{Current: next, Previous: n.membership}.AppendEncoding(nil), payload...)
 	return n.appendProposal(term, len(payload), func() error {
 		return n.raft.ProposeConfChange(&raftpb.ConfChange{Type: raftpb.ConfChangeUpdateNode.Enum(), Context: context})
@@ -55,7 +55,7 @@ func decodeEntry(entry *raftpb.Entry) (knownMembership rejoin.KnownMembership, p
 }
 
 // ApplyMembership switches Raft to the membership that follows the applied one.
-// It must precede the ConfirmApplied of its handover.
+// It must precede the ConfirmApplied of its configuration change.
 func (n *Node) ApplyMembership(next *ledger.Membership) {
 	for _, node := range n.membership.Nodes {
 		if next.IsRetired(node.ID) {
@@ -68,6 +68,7 @@ func (n *Node) ApplyMembership(next *ledger.Membership) {
 		}
 	}
 	n.membership = next
+	n.detector.SetMembership(next)
 	n.refreshState()
 }
 

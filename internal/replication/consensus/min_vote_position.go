@@ -6,45 +6,42 @@ import (
 	"hubbard.example/ledgerkv/internal/storage/wal"
 )
 
-func (n *Node) isBelowMinVotePosition() bool {
-	return n.lastPosition.Compare(n.metadata.MinVoteLogPosition) < 0
-}
-
-func (n *Node) endLogPositionRound() {
-	// A handover among the entries that this appends ends the review.
-	if n.DrainReady(); n.logPositionQuery == nil {
+func (r *Rejoiner) endLogPositionRound() {
+	// A configuration change among the entries that this appends ends the query.
+	if r.node.DrainReady(); r.logPositionQuery == nil {
 		return
 	}
-	minVotePosition, complete := n.logPositionQuery.EndRound(n.getReport(0))
+	minVotePosition, complete := r.logPositionQuery.EndRound(r.getReport(0))
 	if !complete {
-		n.sendProbes(n.logPositionQuery.GetProbe())
+		r.sendProbes(r.logPositionQuery.GetProbe())
 		return
 	}
-	n.logPositionQuery = nil
-	if minVotePosition.Compare(n.metadata.MinVoteLogPosition) < 0 {
-		n.options.Logger.Warn("lowering a minimum vote position that no disk holds", "floor", n.metadata.MinVoteLogPosition.String(), "highest_log_end", minVotePosition.String())
-		n.lowerMinVotePosition(minVotePosition)
+	r.logPositionQuery = nil
+	if minVotePosition.Compare(r.disk.metadata.MinVoteLogPosition) < 0 {
+		r.node.options.Logger.Warn("lowering a minimum vote position that no disk holds", "floor", r.disk.metadata.MinVoteLogPosition.String(), "highest_log_end", minVotePosition.String())
+		r.lowerMinVotePosition(minVotePosition)
 	}
 }
 
 // queryLogPositions replaces a campaign on a node below its minimum vote position.
-func (n *Node) queryLogPositions() {
-	if n.logPositionQuery == nil {
+func (r *Rejoiner) queryLogPositions() {
+	n := r.node
+	if r.logPositionQuery == nil {
 		voterIDs := n.membership.GetVoterIDs()
-		if sets := n.metadata.KnownMembership.GetVoterSets(); len(sets) > 0 {
+		if sets := r.disk.metadata.KnownMembership.GetVoterSets(); len(sets) > 0 {
 			voterIDs = sets[0]
 		}
-		n.logPositionQuery = rejoin.NewLogPositionQuery(n.options.NodeID, voterIDs, n.metadata.Certified, n.options.Random)
+		r.logPositionQuery = rejoin.NewLogPositionQuery(n.options.NodeID, voterIDs, r.disk.metadata.Certified, n.options.Random)
 	}
-	if probe, recipients := n.logPositionQuery.GetProbe(); len(recipients) > 0 {
-		n.sendProbes(probe, recipients)
+	if probe, recipients := r.logPositionQuery.GetProbe(); len(recipients) > 0 {
+		r.sendProbes(probe, recipients)
 	} else {
-		n.endLogPositionRound()
+		r.endLogPositionRound()
 	}
 }
 
-func (n *Node) lowerMinVotePosition(minVotePosition cluster.LogPosition) {
-	n.metadata.MinVoteLogPosition = minVotePosition
-	n.submitWrite(&logWrite{update: wal.Update{Metadata: n.metadata.Encode()}})
-	n.refreshState()
+func (r *Rejoiner) lowerMinVotePosition(minVotePosition cluster.LogPosition) {
+	r.disk.metadata.MinVoteLogPosition = minVotePosition
+	r.node.submitWrite(&logWrite{update: wal.Update{Metadata: r.disk.metadata.Encode()}})
+	r.node.refreshState()
 }

@@ -1,5 +1,5 @@
 // Package consensus runs etcd's Raft state machine with asynchronous storage,
-// and adds what that library leaves to its caller: election timing, the order of
+// and adds what that library leaves to its caller: the order of campaigns, the order of
 // disk writes and messages, and rejoining without a current disk.
 //
 // A Node belongs to the replica's loop. It reads no clock and never blocks on a write.
@@ -20,6 +20,7 @@ import (
 
 	"hubbard.example/ledgerkv/internal/base/stage"
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/replication/detector"
 	"hubbard.example/ledgerkv/internal/replication/ledgerclock"
 	"hubbard.example/ledgerkv/internal/replication/rejoin"
 	"hubbard.example/ledgerkv/internal/storage/wal"
@@ -77,6 +78,8 @@ type Options struct {
 	// OnReadIndex receives the answers to RequestReadIndex.
 	OnReadIndex func(context []byte, index cluster.LogIndex)
 
+	// Detector is told of the rounds, the members, the leader and the Raft messages.
+	Detector  *detector.Detector
 	Network   Network
 	Scheduler stage.Scheduler
 	Random    *rand.Rand
@@ -89,95 +92,71 @@ type State struct {
 	Term        ledger.Term
 	LeaderID    ledger.NodeID
 	CommitIndex cluster.LogIndex
-	// Transferring is set while the leader hands over and accepts no proposal.
+	// Transferring is set while the leader transfers its leadership and accepts no proposal.
 	Transferring bool
 }
 
-// Node is one member's consensus state.
+// Node is one member's consensus state. It owns Raft, and passes each event to the part that it concerns.
 type Node struct {
-	options Options
+	options *Options
 	// membership is Raft's configuration.
 	membership *ledger.Membership
-	startID    uint64
 	now        time.Time
-	clock      *ledgerclock.Clock
-
-	// Exactly one of raft and recovery query is set, except while the recovery query's result is being synced.
-	raft          *raft.RawNode
-	recoveryQuery *rejoin.RecoveryQuery
-	// logPositionQuery starts when a node below its minimum vote position finds no leader.
-	logPositionQuery *rejoin.LogPositionQuery
-
-	metadata rejoin.Metadata
-	// incarnationEncoding caches metadata.Incarnations; nil after a change.
-	incarnationEncoding   []byte
-	hardState             *raftpb.HardState
-	nextProbeAt           time.Time
-	nextKnownMembershipAt time.Time
-	forceRejoin           bool
-
+	// raft is nil until the node has rejoined.
+	raft  *raft.RawNode
 	state State
-	// lastPosition is the end of the log, written or not, as of the last DrainReady.
-	lastPosition   cluster.LogPosition
-	appliedIndex   cluster.LogIndex
-	pendingApplies []pendingApply
-	applyLatency   time.Duration
-
-	writer     logWriter
-	election   electionTimer
-	leadership leadership
-	applyLag   applyLagMonitor
-	// grantedCPUPercent is 0 if unknown.
-	grantedCPUPercent int
-	// nextStealHandoverAt outlasts a leadership.
-	nextStealHandoverAt time.Time
-	// lastAcknowledgement lets a follower omit repeats.
-	lastAcknowledgement acknowledgement
 	// replicatedIndex is the highest index that every member is known to hold.
 	replicatedIndex cluster.LogIndex
-}
+	isResigning     bool
 
-// pendingApply is a call of Options.Apply that awaits ConfirmApplied.
-type pendingApply struct {
-	reply     *raftpb.Message
-	startedAt time.Time
+	detector   *detector.Detector
+	disk       *diskState
+	clock      clockExchange
+	applied    applyTracker
+	outbox     outbox
+	rejoiner   Rejoiner
+	election   election
+	leadership leadership
 }
 
 // NewNode starts as a follower if the sync marker proves the disk current, and
 // queries its peers otherwise.
 func NewNode(options Options, now time.Time) (*Node, error) {
-	n, result, err := loadNode(options)
+	disk, result, err := loadDiskState(&options)
 	if err != nil {
 		return nil, err
 	}
-	n.now = now
-	if err := n.publishKnownMembership(n.metadata.KnownMembership); err != nil {
+	n := &Node{options: &options, membership: options.Membership, now: now, detector: options.Detector, disk: disk, clock: clockExchange{ledgerclock.New(options.NodeID)}}
+	n.outbox, n.rejoiner, n.election = outbox{node: n}, Rejoiner{node: n, disk: disk}, election{node: n}
+	n.applied.index, disk.writer.onWritten = options.Applied.Index, n.completeWrites
+	n.detector.SetMembership(n.membership)
+	if err := n.rejoiner.publishKnownMembership(n.disk.metadata.KnownMembership); err != nil {
 		return nil, err
 	}
-	if err := n.alignLogWithStore(); err != nil {
+	if err := n.disk.alignLogWithStore(); err != nil {
 		return nil, err
 	}
-	n.state = State{Role: cluster.RoleRecovering, Term: ledger.Term(n.hardState.GetTerm())}
+	n.state = State{Role: cluster.RoleRecovering, Term: ledger.Term(n.disk.hardState.GetTerm())}
 	if result == rejoin.DiskIsCurrent {
-		if err := n.persistWriterID(); err != nil {
+		if err := n.disk.persistWriterID(); err != nil {
 			return nil, err
 		}
 		return n, n.startRaft()
 	}
 	peerIDs := slices.DeleteFunc(n.membership.GetVoterIDs(), func(id ledger.NodeID) bool { return id == options.NodeID })
-	n.recoveryQuery = rejoin.NewRecoveryQuery(options.NodeID, peerIDs, &n.metadata, options.Random)
+	n.rejoiner.recoveryQuery = rejoin.NewRecoveryQuery(options.NodeID, peerIDs, &n.disk.metadata, options.Random)
 	return n, nil
 }
 
 func (n *Node) startRaft() (err error) {
-	if err := n.recordIncarnation(); err != nil {
+	if err := n.disk.recordIncarnation(); err != nil {
 		return err
 	}
 	storage := &raftStorage{
 		Log:          n.options.Log,
-		hardState:    n.hardState,
+		hardState:    n.disk.hardState,
 		getConfState: n.getConfState,
-		appliedIndex: &n.appliedIndex,
+		appliedIndex: &n.applied.index,
 		pacer:        &n.leadership.backlogPacer,
 		backlog:      backlogReader{log: n.options.Log, scheduler: n.options.Scheduler},
 	}
@@ -186,7 +165,7 @@ func (n *Node) startRaft() (err error) {
 		HeartbeatTick:             1,
 		ElectionTick:              checkQuorumHeartbeats,
 		Storage:                   storage,
-		Applied:                   uint64(n.appliedIndex),
+		Applied:                   uint64(n.applied.index),
 		AsyncStorageWrites:        true,
 		MaxSizePerMsg:             maxAppendBytes,
 		MaxCommittedSizePerReady:  maxApplyingBytes,
@@ -197,14 +176,14 @@ func (n *Node) startRaft() (err error) {
 		DisableProposalForwarding: true,
 		StepDownOnRemoval:         true,
 		// Raft would silently replace a change that it takes for a second one by
-		// an empty entry. ProposeHandover states the rule that holds instead.
+		// an empty entry. ProposeConfigurationChange states the rule that holds instead.
 		DisableConfChangeValidation: true,
 		Logger:                      &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
 	})
 	if err != nil {
 		return fmt.Errorf("start Raft: %w", err)
 	}
-	n.startElectionTimer()
+	n.election.startTimer()
 	n.refreshState()
 	return n.options.OnJoined()
 }
@@ -214,9 +193,14 @@ func (n *Node) GetState() State {
 	return n.state
 }
 
+// GetRejoiner returns the part that handles rejoin messages and the operator's overrides.
+func (n *Node) GetRejoiner() *Rejoiner {
+	return &n.rejoiner
+}
+
 // GetLastPosition returns the end of the log as of the last DrainReady or Propose.
 func (n *Node) GetLastPosition() cluster.LogPosition {
-	return n.lastPosition
+	return n.disk.lastPosition
 }
 
 // GetReplicatedIndex returns the highest index that every member is known to hold.
@@ -243,17 +227,18 @@ func (n *Node) refreshState() {
 		n.state.Role = cluster.RoleLeader
 	case status.RaftState != raft.StateFollower:
 		n.state.Role = cluster.RoleCandidate
-	case n.isBelowMinVotePosition(), n.writer.syncedPosition.Compare(n.metadata.MinVoteLogPosition) < 0:
+	case n.disk.isBelowMinVotePosition(), n.disk.writer.syncedPosition.Compare(n.disk.metadata.MinVoteLogPosition) < 0:
 		// An operator may take the next disk once this one has caught up, so that must be durable.
 		n.state.Role = cluster.RoleRecovering
 	case !n.membership.IsVoter(n.options.NodeID):
 		n.state.Role = cluster.RoleLearner
 	}
+	n.detector.SetLeader(n.state.Term, n.state.LeaderID)
 	if isLeader, wasLeader := n.state.Role == cluster.RoleLeader, previous.Role == cluster.RoleLeader; isLeader && !wasLeader {
-		n.startLeadership()
+		n.leadership = newLeadership(n)
 	} else if wasLeader && !isLeader {
 		n.leadership.backlogPacer = backlogPacer{}
-		n.deferCampaign()
+		n.election.deferCampaign()
 	}
 }
 
@@ -279,8 +264,8 @@ func (n *Node) appendProposal(term ledger.Term, payloadBytes int, propose func()
 	}
 	// Sending now lets followers work on this batch while the next is evaluated.
 	n.DrainReady()
-	n.recordProposal(payloadBytes)
-	return n.lastPosition.Index, nil
+	n.leadership.recordProposal(payloadBytes)
+	return n.disk.lastPosition.Index, nil
 }
 
 // RequestReadIndex asks for an index that covers every write committed before
@@ -291,50 +276,34 @@ func (n *Node) RequestReadIndex(context []byte) {
 
 // ConfirmApplied reports that the oldest outstanding call of Apply has completed.
 func (n *Node) ConfirmApplied() {
-	reply := n.pendingApplies[0].reply
-	n.applyLatency = smoothLatency(n.applyLatency, n.now.Sub(n.pendingApplies[0].startedAt))
-	n.pendingApplies[0], n.pendingApplies = pendingApply{}, n.pendingApplies[1:]
-	n.appliedIndex = cluster.LogIndex(reply.Entries[len(reply.Entries)-1].GetIndex())
-	n.leadership.recordApplyProgress(n.now)
-	_ = n.raft.Step(reply)
+	_ = n.raft.Step(n.applied.confirmOldest())
 }
 
-// SetTime starts a round of the loop. pause is how long this process did not
-// run when it should have; that time does not count as silence of the leader.
-func (n *Node) SetTime(now time.Time, wallTime ledger.Timestamp, pause time.Duration) {
+// CountLaggingEntries returns the number of known, unapplied entries if this node
+// applies them too late to be of use to clients, and otherwise 0.
+func (n *Node) CountLaggingEntries() cluster.LogIndex {
+	return n.applied.countLaggingEntries(n.disk.lastPosition.Index, n.now)
+}
+
+// SetTime starts a round of the loop, which was due delay before now.
+func (n *Node) SetTime(now time.Time, wallTime ledger.Timestamp, delay time.Duration) {
 	n.now = now
 	n.clock.SetLocalTime(now, wallTime)
-	n.election.excludePause(pause)
-	n.leadership.applyProgressAt = n.leadership.applyProgressAt.Add(n.leadership.applyExtension.limitPause(pause))
+	n.detector.StartRound(now, delay)
 }
 
 // CheckTimers acts on the timers that are due and returns when the next one is.
 func (n *Node) CheckTimers() time.Time {
-	n.announceKnownMembership()
-	n.advanceApplyLag()
-	switch {
-	case n.raft == nil:
-		return n.advanceRecoveryQuery()
-	case n.state.Role == cluster.RoleLeader:
-		return n.advanceLeadership()
-	default:
-		return n.advanceElection()
+	n.rejoiner.announceKnownMembership()
+	if n.state.LeaderID != 0 {
+		n.applied.advanceTarget(n.disk.lastPosition.Index, n.now, n.detector.GetCommitLatency())
 	}
-}
-
-// DescribeRecovery says what a recovering node waits for.
-func (n *Node) DescribeRecovery() string {
 	switch {
-	case !n.isAdded():
-		return fmt.Sprintf("waiting to hear from a member that node %d has been added to the cluster", n.options.NodeID)
-	case n.recoveryQuery != nil && n.LacksRestoredData():
-		return n.recoveryQuery.DescribeWait(n.getReport(0)) +
-			". A rejoin cannot be forced, because neither this node nor a reachable peer has the restored data with which the ledger begins. If every disk is lost, run `ledgerkv restore` again"
-	case n.recoveryQuery != nil:
-		return n.recoveryQuery.DescribeWait(n.getReport(0))
 	case n.raft == nil:
-		return "recording the result of its rejoin"
+		return n.rejoiner.advanceRecoveryQuery()
+	case n.state.Role == cluster.RoleLeader:
+		return n.leadership.checkTimers()
 	default:
-		return fmt.Sprintf("catching up: its log ends at %v and must reach %v", n.writer.syncedPosition, n.metadata.MinVoteLogPosition)
+		return n.election.checkTimers()
 	}
 }

@@ -19,44 +19,53 @@ type acknowledgement struct {
 	sentAt   time.Time
 }
 
+// outbox distributes Raft's output.
+type outbox struct {
+	node *Node
+	// lastAcknowledgement lets a follower omit repeats.
+	lastAcknowledgement acknowledgement
+}
+
 // DrainReady hands Raft's output to the network, the Log stage and the caller's
 // Apply. It reports whether there was any.
 func (n *Node) DrainReady() (hadOutput bool) {
 	for n.raft != nil && n.raft.HasReady() {
 		hadOutput = true
-		n.processReady(n.raft.Ready())
+		n.outbox.processReady(n.raft.Ready())
 	}
 	return hadOutput
 }
 
-func (n *Node) processReady(ready raft.Ready) {
+func (o *outbox) processReady(ready raft.Ready) {
+	n := o.node
 	write := &logWrite{}
 	var snapshotRecipients []uint64
 	for index, message := range ready.Messages {
 		switch message.GetType() {
 		case raftpb.MsgStorageAppend:
-			n.addStorageAppend(write, message)
+			o.addStorageAppend(write, message)
 		case raftpb.MsgStorageApply:
-			n.pendingApplies = append(n.pendingApplies, pendingApply{reply: message.Responses[0], startedAt: n.now})
+			n.applied.pendingReplies = append(n.applied.pendingReplies, message.Responses[0])
 			n.options.Apply(message.Entries)
 		case raftpb.MsgVote:
 			// Raft releases this before the candidate's term is durable. Sent now,
 			// it could elect this node twice in one term, across a crash.
-			write.messages = n.appendOutbound(write.messages, message)
+			write.messages = o.appendOutbound(write.messages, message)
 		case raftpb.MsgSnap:
 			snapshotRecipients = append(snapshotRecipients, message.GetTo())
-			n.sendRaftMessage(message)
+			o.sendRaftMessage(message)
 		default:
 			if !isSuperseded(message, ready.Messages[index+1:]) {
-				n.sendRaftMessage(message)
+				o.sendRaftMessage(message)
 			}
 		}
 	}
 	for _, readState := range ready.ReadStates {
+		n.detector.RecordReply()
 		n.options.OnReadIndex(readState.RequestCtx, cluster.LogIndex(readState.Index))
 	}
 
-	if write.hasUpdate() || (n.writer.pendingCount > 0 && len(write.messages)+len(write.responses) > 0) {
+	if write.hasUpdate() || (n.disk.writer.pendingCount > 0 && len(write.messages)+len(write.responses) > 0) {
 		n.submitWrite(write)
 	} else {
 		sendMessages(n.options.Network, write.messages)
@@ -88,55 +97,63 @@ func isSuperseded(message *raftpb.Message, later []*raftpb.Message) bool {
 	return false
 }
 
-func (n *Node) addStorageAppend(write *logWrite, message *raftpb.Message) {
+func (o *outbox) addStorageAppend(write *logWrite, message *raftpb.Message) {
+	n := o.node
 	write.update.Entries = message.Entries
 	voteChanged := false
 	if message.Term != nil {
-		voteChanged = message.GetTerm() != n.hardState.GetTerm() || message.GetVote() != n.hardState.GetVote()
-		n.hardState = &raftpb.HardState{Term: message.Term, Vote: message.Vote, Commit: message.Commit}
+		voteChanged = message.GetTerm() != n.disk.hardState.GetTerm() || message.GetVote() != n.disk.hardState.GetVote()
+		n.disk.hardState = &raftpb.HardState{Term: message.Term, Vote: message.Vote, Commit: message.Commit}
 	}
 	// The commit index needs no sync of its own; it is written along with other changes.
 	if voteChanged || len(message.Entries) > 0 {
-		write.update.HardState = n.hardState
+		write.update.HardState = n.disk.hardState
 	}
-	n.addKnownMembershipToWrite(write)
+	n.rejoiner.addKnownMembershipToWrite(write)
 	if len(message.Entries) > 0 {
-		n.lastPosition = getEndPosition(message.Entries)
+		n.disk.lastPosition = getEndPosition(message.Entries)
 	}
 	for _, response := range message.Responses {
 		if response.GetTo() == uint64(n.options.NodeID) {
 			write.responses = append(write.responses, response)
-		} else if n.observeResponse(response) {
-			write.messages = n.appendOutbound(write.messages, response)
+		} else if o.observeResponse(response) {
+			write.messages = o.appendOutbound(write.messages, response)
 		}
 	}
 }
 
 // observeResponse notes a vote or an acknowledgement for a peer, and reports
 // whether it is worth sending.
-func (n *Node) observeResponse(response *raftpb.Message) bool {
+func (o *outbox) observeResponse(response *raftpb.Message) bool {
+	n := o.node
 	if response.GetReject() {
 		return true
 	}
 	if response.GetType() != raftpb.MsgAppResp {
 		// Let the candidate that this node supports finish.
-		n.deferCampaign()
+		n.election.deferCampaign()
 		return true
 	}
 	position := cluster.LogPosition{Term: ledger.Term(response.GetTerm()), Index: cluster.LogIndex(response.GetIndex())}
-	if position == n.lastAcknowledgement.position && n.now.Sub(n.lastAcknowledgement.sentAt) < acknowledgementRepeatInterval {
+	if position == o.lastAcknowledgement.position && n.now.Sub(o.lastAcknowledgement.sentAt) < acknowledgementRepeatInterval {
 		return false
 	}
-	n.lastAcknowledgement = acknowledgement{position: position, sentAt: n.now}
+	o.lastAcknowledgement = acknowledgement{position: position, sentAt: n.now}
 	return true
 }
 
-func (n *Node) sendRaftMessage(message *raftpb.Message) {
-	var buffer [1]outboundMessage
-	sendMessages(n.options.Network, n.appendOutbound(buffer[:0], message))
+func (o *outbox) sendEmptyResponse(peerID ledger.NodeID, term ledger.Term) {
+	o.sendRaftMessage(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: new(uint64(o.node.options.NodeID)), To: new(uint64(peerID)), Term: new(uint64(term))})
 }
 
-func (n *Node) appendOutbound(messages []outboundMessage, message *raftpb.Message) []outboundMessage {
+func (o *outbox) sendRaftMessage(message *raftpb.Message) {
+	o.node.detector.RecordSend(ledger.NodeID(message.GetTo()))
+	var buffer [1]outboundMessage
+	sendMessages(o.node.options.Network, o.appendOutbound(buffer[:0], message))
+}
+
+func (o *outbox) appendOutbound(messages []outboundMessage, message *raftpb.Message) []outboundMessage {
+	n := o.node
 	if message.GetTo() == placeholderVoterID {
 		return messages
 	}
@@ -146,18 +163,16 @@ func (n *Node) appendOutbound(messages []outboundMessage, message *raftpb.Messag
 		streamType = cluster.DataStream
 	}
 	envelope := Envelope{
-		incarnations: n.getIncarnationEncoding(),
+		incarnations: n.disk.getIncarnationEncoding(),
 		hints: hints{
-			appliedIndex:      n.appliedIndex,
+			appliedIndex:      n.applied.index,
 			replicatedIndex:   n.replicatedIndex,
-			heartbeatInterval: n.leadership.heartbeatInterval,
-			commitLatency:     n.election.commitLatency,
-			applyLatency:      n.applyLatency,
-			grantedCPUPercent: n.grantedCPUPercent,
+			heartbeatInterval: n.detector.GetHeartbeatInterval(),
+			report:            n.detector.GetReport(),
 			successorID:       n.leadership.succession.successorID,
 		},
 		message:      message,
-		clockReading: n.getClockReading(message),
+		clockReading: n.clock.getReading(message, n.membership),
 	}
 	return append(messages, outboundMessage{peerID: ledger.NodeID(message.GetTo()), streamType: streamType, payload: envelope.encode()})
 }

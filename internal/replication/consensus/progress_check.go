@@ -11,6 +11,9 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
+// A member with more unapplied entries than this has not caught up.
+const maxUnappliedEntries = 256
+
 // ProgressCheck is the leader's state at the start of a check of its followers.
 type ProgressCheck struct {
 	startAt     time.Time
@@ -29,7 +32,7 @@ func (n *Node) GetCaughtUpIDs(check ProgressCheck) []ledger.NodeID {
 	ids := []ledger.NodeID{n.options.NodeID}
 	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		contact := n.leadership.followers[ledger.NodeID(id)]
-		if contact.at.After(check.startAt) && cluster.LogIndex(progress.Match) >= check.commitIndex && contact.appliedIndex+maxSuccessorApplyLag >= check.commitIndex {
+		if contact.at.After(check.startAt) && cluster.LogIndex(progress.Match) >= check.commitIndex && contact.appliedIndex+maxUnappliedEntries >= check.commitIndex {
 			ids = append(ids, ledger.NodeID(id))
 		}
 	})

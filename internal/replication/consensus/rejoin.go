@@ -20,110 +20,124 @@ const (
 	maxPendingWrites = 4096
 )
 
-// getReport describes this node as of the last DrainReady.
-func (n *Node) getReport(nonce uint64) rejoin.Report {
-	report := rejoin.Report{Nonce: nonce, Recovering: n.raft == nil && n.GetRejoinState() != cluster.RejoinConfirmed, StartID: n.startID, Term: ledger.Term(n.hardState.GetTerm()), LogEnd: n.lastPosition, Metadata: n.metadata}
-	if !n.isBelowMinVotePosition() {
-		report.MinVoteLogPosition = n.lastPosition
-	}
-	return report
+// Rejoiner applies the rules of package rejoin: it decides when a node without a current
+// disk may vote again, and answers the queries of such peers.
+type Rejoiner struct {
+	node *Node
+	disk *diskState
+	// Exactly one of Node.raft and recoveryQuery is set, except while the query's result is being synced.
+	recoveryQuery *rejoin.RecoveryQuery
+	// logPositionQuery starts when a node below its minimum vote position finds no leader.
+	logPositionQuery *rejoin.LogPositionQuery
+
+	nextProbeAt           time.Time
+	nextKnownMembershipAt time.Time
+	forceRejoin           bool
+}
+
+func (r *Rejoiner) getReport(nonce uint64) rejoin.Report {
+	return r.disk.getReport(nonce, r.node.raft == nil && r.GetRejoinState() != cluster.RejoinConfirmed)
 }
 
 // HandleProbe registers a recovering peer's incarnation and reports to it.
-func (n *Node) HandleProbe(peerID ledger.NodeID, probe rejoin.Probe) error {
-	if n.recoveryQuery == nil && probe.RecipientIncarnation > n.metadata.Incarnations[n.options.NodeID] {
+func (r *Rejoiner) HandleProbe(peerID ledger.NodeID, probe rejoin.Probe) error {
+	n := r.node
+	if r.recoveryQuery == nil && probe.RecipientIncarnation > r.disk.metadata.Incarnations[n.options.NodeID] {
 		return ErrSuperseded
 	}
-	if n.writer.pendingCount > maxPendingWrites {
+	if r.disk.writer.pendingCount > maxPendingWrites {
 		return nil
 	}
-	if err := n.learnIncarnations(rejoin.Incarnations{peerID: probe.Incarnation}); err != nil {
+	if err := r.learnIncarnations(rejoin.Incarnations{peerID: probe.Incarnation}); err != nil {
 		return err
 	}
 	n.DrainReady()
-	report := n.getReport(probe.Nonce)
+	report := r.getReport(probe.Nonce)
 	write := &logWrite{messages: []outboundMessage{{peerID: peerID, streamType: cluster.ControlStream, payload: report.Encode()}}}
-	if n.recoveryQuery != nil && probe.Incarnation != 0 {
+	if r.recoveryQuery != nil && probe.Incarnation != 0 {
 		// The recovery query may have merged this incarnation without storing it.
-		write.update.Metadata = n.metadata.Encode()
+		write.update.Metadata = r.disk.metadata.Encode()
 	}
 	n.submitWrite(write)
 	return nil
 }
 
 // HandleReport passes a peer's report to the recovery query or the log position query.
-func (n *Node) HandleReport(peerID ledger.NodeID, report rejoin.Report) {
-	n.LearnKnownMembership(report.KnownMembership)
-	if n.recoveryQuery != nil {
-		n.recoveryQuery.AddReport(peerID, report)
+func (r *Rejoiner) HandleReport(peerID ledger.NodeID, report rejoin.Report) {
+	r.LearnKnownMembership(report.KnownMembership)
+	if r.recoveryQuery != nil {
+		r.recoveryQuery.AddReport(peerID, report)
 	}
-	if n.logPositionQuery != nil && n.logPositionQuery.AddReport(peerID, report) {
-		n.endLogPositionRound()
+	if r.logPositionQuery != nil && r.logPositionQuery.AddReport(peerID, report) {
+		r.endLogPositionRound()
 	}
 }
 
 // ForceRejoin is the operator's override: it completes the recovery query with the
 // reports that arrive soon, and drops a minimum vote position that the log has not reached.
 // Committed writes may be lost.
-func (n *Node) ForceRejoin() {
-	if n.LacksRestoredData() {
+func (r *Rejoiner) ForceRejoin() {
+	n := r.node
+	if r.LacksRestoredData() {
 		n.options.Logger.Error("refused to force a rejoin without the restored data")
 		return
 	}
 	n.options.Logger.Warn("rejoin forced by the operator")
 	if n.raft == nil {
-		n.forceRejoin = true
-	} else if n.isBelowMinVotePosition() {
-		n.lowerMinVotePosition(n.lastPosition)
+		r.forceRejoin = true
+	} else if r.disk.isBelowMinVotePosition() {
+		r.lowerMinVotePosition(r.disk.lastPosition)
 	}
 }
 
 // LacksRestoredData reports whether a forced rejoin would let an empty log lead a restored ledger.
-func (n *Node) LacksRestoredData() bool {
-	position := n.lastPosition
-	if n.recoveryQuery != nil {
-		_, position = n.recoveryQuery.GetResult(n.getReport(0))
+func (r *Rejoiner) LacksRestoredData() bool {
+	position := r.disk.lastPosition
+	if r.recoveryQuery != nil {
+		_, position = r.recoveryQuery.GetResult(r.getReport(0))
 	}
-	return n.options.IsRestored && position == cluster.GenesisPosition
+	return r.node.options.IsRestored && position == cluster.GenesisPosition
 }
 
-func (n *Node) advanceRecoveryQuery() time.Time {
-	if n.recoveryQuery == nil {
+func (r *Rejoiner) advanceRecoveryQuery() time.Time {
+	n := r.node
+	if r.recoveryQuery == nil {
 		return n.now.Add(probeInterval)
 	}
-	previousProbe, _ := n.recoveryQuery.GetProbe()
-	probeIsDue := !n.now.Before(n.nextProbeAt)
-	if own := n.getReport(0); n.isAdded() && n.recoveryQuery.Advance(own, n.forceRejoin && probeIsDue) {
-		n.metadata.MinVoteCoversLoss = own.IsKnownIncomplete()
-		n.completeRecoveryQuery(n.recoveryQuery.GetResult(own))
+	previousProbe, _ := r.recoveryQuery.GetProbe()
+	probeIsDue := !n.now.Before(r.nextProbeAt)
+	if own := r.getReport(0); r.isAdded() && r.recoveryQuery.Advance(own, r.forceRejoin && probeIsDue) {
+		r.disk.metadata.MinVoteCoversLoss = own.IsKnownIncomplete()
+		r.completeRecoveryQuery(r.recoveryQuery.GetResult(own))
 		return n.now.Add(probeInterval)
 	}
-	if probe, recipients := n.recoveryQuery.GetProbe(); probeIsDue || probe != previousProbe {
-		n.nextProbeAt = n.now.Add(probeInterval)
-		n.sendProbes(probe, recipients)
+	if probe, recipients := r.recoveryQuery.GetProbe(); probeIsDue || probe != previousProbe {
+		r.nextProbeAt = n.now.Add(probeInterval)
+		r.sendProbes(probe, recipients)
 	}
-	return n.nextProbeAt
+	return r.nextProbeAt
 }
 
-func (n *Node) sendProbes(probe rejoin.Probe, recipients []ledger.NodeID) {
+func (r *Rejoiner) sendProbes(probe rejoin.Probe, recipients []ledger.NodeID) {
 	for _, peerID := range recipients {
-		probe.RecipientIncarnation = n.metadata.Incarnations[peerID]
-		n.options.Network.Send(peerID, cluster.ControlStream, probe.Encode())
+		probe.RecipientIncarnation = r.disk.metadata.Incarnations[peerID]
+		r.node.options.Network.Send(peerID, cluster.ControlStream, probe.Encode())
 	}
 }
 
 // completeRecoveryQuery stores the recovery query's result, and starts Raft once that is durable.
-func (n *Node) completeRecoveryQuery(term ledger.Term, minVotePosition cluster.LogPosition) {
-	n.recoveryQuery, n.incarnationEncoding = nil, nil
-	incarnation := n.metadata.Incarnations[n.options.NodeID]
-	n.metadata.Disk, n.metadata.Certified, n.metadata.MinVoteLogPosition = rejoin.DiskIntact, incarnation, minVotePosition
-	n.metadata.WriterID = rejoin.WriterID(n.startID)
+func (r *Rejoiner) completeRecoveryQuery(term ledger.Term, minVotePosition cluster.LogPosition) {
+	n := r.node
+	r.recoveryQuery, r.disk.incarnationEncoding = nil, nil
+	incarnation := r.disk.metadata.Incarnations[n.options.NodeID]
+	r.disk.metadata.Disk, r.disk.metadata.Certified, r.disk.metadata.MinVoteLogPosition = rejoin.DiskIntact, incarnation, minVotePosition
+	r.disk.metadata.WriterID = rejoin.WriterID(r.disk.startID)
 	// A vote for itself, without a campaign, is a vote that nobody can count.
-	n.hardState = &raftpb.HardState{Term: new(uint64(term)), Vote: new(uint64(n.options.NodeID)), Commit: n.hardState.Commit}
+	r.disk.hardState = &raftpb.HardState{Term: new(uint64(term)), Vote: new(uint64(n.options.NodeID)), Commit: r.disk.hardState.Commit}
 	n.options.Logger.Info("rejoined", "incarnation", incarnation, "term", term, "floor", minVotePosition.String())
 	n.submitWrite(&logWrite{
-		update:    wal.Update{HardState: n.hardState, Metadata: n.metadata.Encode()},
-		certifies: n.metadata.WriterID,
+		update:    wal.Update{HardState: r.disk.hardState, Metadata: r.disk.metadata.Encode()},
+		certifies: r.disk.metadata.WriterID,
 		onDurable: n.startRaft,
 	})
 }

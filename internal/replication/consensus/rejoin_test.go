@@ -87,7 +87,7 @@ func TestSyncMarkerCoversWriteThatPrecededCrash(t *testing.T) {
 	member := startCluster(t, 3).members[2]
 	oldDisk := member.copyDisk()
 	// The process crashes after this sync, before it updates the sync marker.
-	_, err := member.node.options.Log.Append([]wal.Update{{HardState: member.node.hardState}})
+	_, err := member.node.options.Log.Append([]wal.Update{{HardState: member.node.disk.hardState}})
 	require.NoError(t, err)
 	member.restartWithDisk(member.copyDisk())
 	require.False(t, member.isRecovering())
@@ -107,14 +107,14 @@ func TestSyncMarkerRefusesDiskOfAbortedRecoveryQuery(t *testing.T) {
 	c.runTick()
 	member.node.CheckTimers()
 	// Answering a probe stores the new number, which no peer has registered.
-	require.NoError(t, member.node.HandleProbe(2, rejoin.Probe{Incarnation: 1}))
+	require.NoError(t, member.node.rejoiner.HandleProbe(2, rejoin.Probe{Incarnation: 1}))
 	member.runTasks()
-	abortedDisk, abortedIncarnation := member.copyDisk(), member.node.metadata.Incarnations[3]
+	abortedDisk, abortedIncarnation := member.copyDisk(), member.node.disk.metadata.Incarnations[3]
 	c.messages = nil
 
 	member.rebootWithDisk(vfs.NewCrashableMem())
 	c.commitEntry(c.memberIDs...)
-	require.Equal(t, abortedIncarnation, member.node.metadata.Incarnations[3])
+	require.Equal(t, abortedIncarnation, member.node.disk.metadata.Incarnations[3])
 	member.restartWithDisk(abortedDisk)
 	require.True(t, member.isRecovering())
 }
@@ -123,7 +123,7 @@ func TestProbeTellsPeerThatItIsSuperseded(t *testing.T) {
 	c := startCluster(t, 5)
 	position := c.commitEntry(c.memberIDs...)
 	// Only node 2 received the probe of an aborted recovery query of node 1.
-	require.NoError(t, c.members[2].node.HandleProbe(1, rejoin.Probe{Incarnation: 9}))
+	require.NoError(t, c.members[2].node.rejoiner.HandleProbe(1, rejoin.Probe{Incarnation: 9}))
 	c.members[2].runTasks()
 	c.messages = nil
 	for _, id := range []ledger.NodeID{2, 3, 4} {
@@ -171,9 +171,9 @@ func TestMinVotePositionBlocksUntilForcedAfterSuccessiveLossesOfMajority(t *test
 	}
 	c.connectOnly(c.memberIDs...)
 	require.Nil(t, c.waitForLeader(c.memberIDs...))
-	require.Contains(t, c.members[2].node.DescribeRecovery(), "must reach")
+	require.Contains(t, c.members[2].node.rejoiner.DescribeRecovery(), "must reach")
 
-	c.members[2].node.ForceRejoin()
+	c.members[2].node.rejoiner.ForceRejoin()
 	c.requireEntrySurvives(position)
 }
 

@@ -1,64 +1,132 @@
 package consensus
 
 import (
+	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/tracker"
-
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/replication/detector"
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// The leader names the follower that campaigns first. All followers apply the
-// same entries, so the time that this takes shows whose machine is fastest and
-// least loaded. See journal/46-latency-between-machines.md.
 const (
-	successionSampleInterval = 250 * time.Millisecond
-	// laggingPenalty is added to the apply latency of a follower that lacks an entry
-	// one heartbeat after its commit: it is distant, or would lose the election.
-	laggingPenalty = busyHeartbeatInterval
-	// Another follower takes over only with at most this share of the successor's delay.
-	successorReplacementPercent = 75
+	minTransferTimeout = 50 * time.Millisecond
+	// A follower is current if it has applied what the foremost one had this many heartbeats ago.
+	currentHeartbeatCount = 2
 )
 
+// succession chooses the next leader, and transfers the leadership to it.
 type succession struct {
-	// successorID is 0 until the first sample ends, and while no follower responds.
+	node *Node
+	// successorID is named to the followers as the one that campaigns first. It is 0 if none responds.
 	successorID ledger.NodeID
-	sampleEndAt time.Time
-	// delays holds each follower's sum over the heartbeats of the sample.
-	delays map[ledger.NodeID]time.Duration
-	// commitIndex is that of the previous heartbeat.
-	commitIndex cluster.LogIndex
+	// foremostIndexes holds the highest applied index of a follower at the last heartbeats, oldest first.
+	foremostIndexes [currentHeartbeatCount]cluster.LogIndex
+
+	slowness         detector.SlownessMonitor
+	transferAbortAt  time.Time
+	lastTransfereeID ledger.NodeID
 }
 
-// advanceSuccession runs before each heartbeat.
-func (n *Node) advanceSuccession() {
-	state := &n.leadership.succession
-	var bestID ledger.NodeID
-	isSuccessorEligible := false
-	n.raft.WithProgress(func(raftID uint64, _ raft.ProgressType, progress tracker.Progress) {
-		id := ledger.NodeID(raftID)
-		if id == n.options.NodeID || raftID == placeholderVoterID || progress.IsLearner {
-			return
+// updateSuccessor runs before each heartbeat.
+func (s *succession) updateSuccessor() {
+	s.successorID = s.chooseSuccessor()
+	var foremostIndex cluster.LogIndex
+	for _, contact := range s.node.leadership.followers {
+		foremostIndex = max(foremostIndex, contact.appliedIndex)
+	}
+	copy(s.foremostIndexes[:], s.foremostIndexes[1:])
+	s.foremostIndexes[currentHeartbeatCount-1] = foremostIndex
+}
+
+// chooseSuccessor returns the responsive voter that can serve soonest, or 0. Of equal ones it returns
+// the next in the cyclic order of node IDs, which after repeated failures has run longest.
+func (s *succession) chooseSuccessor() (successorID ledger.NodeID) {
+	n := s.node
+	voterIDs := n.membership.GetVoterIDs()
+	nextIndex := slices.Index(voterIDs, n.options.NodeID) + 1
+	maxSilence := 2 * (n.detector.GetHeartbeatInterval() + n.detector.GetCommitLatency())
+	var bestScore cluster.LogIndex
+	for offset := range voterIDs {
+		id := voterIDs[(nextIndex+offset)%len(voterIDs)]
+		contact, found := n.leadership.followers[id]
+		if !found || !n.detector.IsResponsive(id) || n.now.Sub(contact.at) > maxSilence {
+			continue
 		}
-		isResponsive := n.isResponsive(id)
-		state.delays[id] += n.leadership.followers[id].applyLatency
-		if !isResponsive || cluster.LogIndex(progress.Match) < state.commitIndex {
-			state.delays[id] += laggingPenalty
+		const failedScore, delayedScore, minUsableScore = 1, 2, 3
+		score := minUsableScore + min(contact.appliedIndex, s.foremostIndexes[0])
+		if id == s.lastTransfereeID {
+			score = failedScore
+		} else if contact.report.Flags&detector.FlagDelayed != 0 {
+			score = delayedScore
 		}
-		if isResponsive && (bestID == 0 || state.delays[id] < state.delays[bestID]) {
-			bestID = id
+		if score > bestScore {
+			successorID, bestScore = id, score
 		}
-		isSuccessorEligible = isSuccessorEligible || (isResponsive && id == state.successorID)
+	}
+	return successorID
+}
+
+// advanceTransfer starts or aborts a transfer. It returns when to call it again, or the zero time.
+func (s *succession) advanceTransfer() time.Time {
+	n := s.node
+	if !n.state.Transferring {
+		s.startTransferIfNeeded()
+	} else if !n.now.Before(s.transferAbortAt) {
+		n.raft.TransferLeader(uint64(n.options.NodeID))
+		n.refreshState()
+	}
+	if !n.state.Transferring {
+		return time.Time{}
+	}
+	return s.transferAbortAt
+}
+
+func (s *succession) startTransferIfNeeded() {
+	n := s.node
+	slowness := s.slowness.CheckProgress(detector.Progress{
+		CommitIndex: n.state.CommitIndex, SyncedIndex: n.disk.writer.syncedPosition.Index, AppliedIndex: n.applied.index,
 	})
-	state.commitIndex = n.state.CommitIndex
-	if n.now.Before(state.sampleEndAt) {
+	if !n.isResigning && slowness == detector.NotSlow {
 		return
 	}
-	if !isSuccessorEligible || 100*state.delays[bestID] < successorReplacementPercent*state.delays[state.successorID] {
-		state.successorID = bestID
+	switch successorID := s.chooseSuccessor(); {
+	case successorID == 0:
+	case n.isResigning:
+		s.startTransfer(successorID, "resignation")
+	// A stall that all nodes share, such as a large flush, is no reason.
+	case slowness != detector.StalledDisk || n.leadership.followers[successorID].appliedIndex > n.applied.index:
+		s.startTransfer(successorID, string(slowness))
 	}
-	state.sampleEndAt = n.now.Add(successionSampleInterval)
-	clear(state.delays)
+}
+
+func (s *succession) startTransfer(successorID ledger.NodeID, reason string) {
+	n := s.node
+	n.options.Logger.Info("transferring leadership", "successor_id", successorID, "term", n.state.Term, "reason", reason)
+	s.lastTransfereeID, s.slowness = successorID, n.detector.NewSlownessMonitor()
+	s.transferAbortAt = n.now.Add(minTransferTimeout + 4*n.detector.GetCommitLatency())
+	n.raft.TransferLeader(uint64(successorID))
+	n.refreshState()
+}
+
+// Resign transfers the leadership to a follower, and stops this node from campaigning.
+// It continues to vote and to acknowledge.
+func (n *Node) Resign() {
+	n.isResigning = true
+}
+
+// TransferLeadership starts a transfer to successorID, or to the best voter if
+// that is 0, and reports whether it did. The attempt may fail without notice.
+func (n *Node) TransferLeadership(successorID ledger.NodeID) bool {
+	if n.state.Role != cluster.RoleLeader || n.state.Transferring {
+		return false
+	}
+	if successorID == 0 {
+		successorID = n.leadership.succession.chooseSuccessor()
+	}
+	if successorID == 0 || successorID == n.options.NodeID {
+		return false
+	}
+	n.leadership.succession.startTransfer(successorID, "request")
+	return true
 }

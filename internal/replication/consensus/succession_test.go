@@ -32,54 +32,41 @@ func (c *testCluster) failLeader() ledger.NodeID {
 	return leaderID
 }
 
-func TestFastestFollowerSucceeds(t *testing.T) {
+func TestNextCurrentFollowerSucceeds(t *testing.T) {
 	for _, test := range []struct {
 		name            string
 		applyTickCounts []int
 		expectedID      ledger.NodeID
 	}{
 		{"equal followers", []int{1, 2, 2, 2, 2}, 2},
-		{"one fast follower", []int{1, 3, 3, 1, 3}, 4},
-		{"last node", []int{4, 4, 3, 3, 1}, 5},
+		{"small differences", []int{1, 3, 3, 1, 3}, 2},
+		{"two lagging followers", []int{1, 12, 12, 2, 1}, 4},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			c := startTimedCluster(t, test.applyTickCounts...)
-			c.runLoad(time.Second, busyPayloadBytes)
-			require.Equal(t, test.expectedID, c.failLeader())
+			c.runLoad(time.Second/2, busyPayloadBytes)
+			require.Equal(t, test.expectedID, c.failLeader(), "the ID of the successor")
 		})
 	}
 }
 
-func TestSuccessorIsReplacedOnlyByMuchFasterFollower(t *testing.T) {
-	c := startTimedCluster(t, 1, 9, 5)
-	state := &c.members[1].node.leadership.succession
-	for _, step := range []struct {
-		applyTickCount int
-		expectedID     ledger.NodeID
-	}{{9, 3}, {4, 3}, {3, 2}} {
-		c.members[2].applyDelay = time.Duration(step.applyTickCount) * tickInterval
-		c.runLoad(time.Second, busyPayloadBytes)
-		require.Equal(t, step.expectedID, state.successorID, "applyTickCount=%d", step.applyTickCount)
-	}
-}
-
 func TestFollowerWithoutNewEntriesIsNotNamed(t *testing.T) {
-	c := startTimedCluster(t, 1, 2, 2, 1, 2)
-	c.runLoad(time.Second, busyPayloadBytes)
+	c := startLoadCluster(t, 5)
+	c.runLoad(time.Second/4, busyPayloadBytes)
 	state := &c.members[1].node.leadership.succession
-	require.EqualValues(t, 4, state.successorID)
+	require.EqualValues(t, 2, state.successorID)
 
 	// Heartbeats still arrive.
 	c.isDelivered = func(message testMessage) bool {
-		return message.recipientID != 4 || len(message.payload) < busyPayloadBytes
+		return message.recipientID != 2 || len(message.payload) < busyPayloadBytes
 	}
-	c.runLoad(time.Second, busyPayloadBytes)
-	require.EqualValues(t, 2, state.successorID)
+	c.runLoad(time.Second/4, busyPayloadBytes)
+	require.EqualValues(t, 3, state.successorID)
 }
 
 func TestElectionSurvivesLossOfNamedSuccessor(t *testing.T) {
-	c := startTimedCluster(t, 1, 3, 3, 1, 3)
-	c.runLoad(time.Second, busyPayloadBytes)
+	c := startTimedCluster(t, 1, 12, 12, 1, 12)
+	c.runLoad(time.Second/2, busyPayloadBytes)
 	c.members[4].node = nil
 	require.EqualValues(t, 5, c.failLeader())
 }

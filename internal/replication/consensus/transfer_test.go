@@ -11,14 +11,14 @@ import (
 func TestIdleLeaderWakesToAbortFailedTransfer(t *testing.T) {
 	c := startCluster(t, 3)
 	leader := c.members[1].node
-	for tickCount := 0; leader.CheckTimers().Sub(c.now) < idleHeartbeatInterval/2; tickCount++ {
+	for tickCount := 0; leader.CheckTimers().Sub(c.now) < 250*time.Millisecond; tickCount++ {
 		require.Less(t, tickCount, int(time.Minute/tickInterval), "the heartbeat interval did not grow")
 		c.runTick()
 	}
 	c.connectOnly(1, 3)
 	require.True(t, leader.TransferLeadership(2))
 	wakeAt := leader.CheckTimers()
-	require.Equal(t, leader.leadership.transferAbortAt, wakeAt)
+	require.Equal(t, leader.leadership.succession.transferAbortAt, wakeAt)
 	leader.SetTime(wakeAt, 0, 0)
 	leader.CheckTimers()
 	require.False(t, leader.GetState().Transferring)

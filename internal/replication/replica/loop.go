@@ -10,26 +10,13 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-const (
-	// LeaderlessTimeout is how long a node holds requests while it knows no
-	// leader. It outlasts an election, and is short enough for a client of a
-	// cut-off node to move on.
-	LeaderlessTimeout = 750 * time.Millisecond
-	// A round that starts this late means that the process was paused or starved.
-	pauseThreshold = 5 * time.Millisecond
-)
-
 // RunRound runs events and then everything that they or the time make possible.
 // now is monotonic; wallTime may jump. It returns when the
 // next round is due if no event comes first. After an error, call Stop and Close.
 func (r *Replica) RunRound(now time.Time, wallTime ledger.Timestamp, events []stage.Event) (wakeAt time.Time, err error) {
 	defer consensus.RecoverStorageFailure(&err)
-	var pause time.Duration
-	if now.Sub(r.wakeAt) > pauseThreshold {
-		pause = now.Sub(r.now)
-	}
 	r.now = now
-	r.consensus.SetTime(now, wallTime, pause)
+	r.consensus.SetTime(now, wallTime, max(now.Sub(r.wakeAt), 0))
 
 	for _, event := range events {
 		if err := event(); err != nil {
@@ -43,6 +30,7 @@ func (r *Replica) RunRound(now time.Time, wallTime ledger.Timestamp, events []st
 	for {
 		r.wakeAt = r.consensus.CheckTimers()
 		r.handleStateChange()
+		r.advanceRoute()
 		r.advanceForwarder()
 		r.advanceHeldChanges()
 		r.advanceSequencer()
@@ -72,12 +60,8 @@ func (r *Replica) handleStateChange() {
 	if state.Term != previous.Term || (state.Role == cluster.RoleLeader) != (previous.Role == cluster.RoleLeader) {
 		r.rollBack()
 	}
-	if previous.LeaderID != 0 {
-		r.leaderlessSince = r.now
-	}
-	if current := (leaderTerm{state.Term, state.LeaderID}); state.LeaderID != 0 && current != r.forwardedTo {
+	if current := (leaderTerm{state.Term, state.LeaderID}); state.LeaderID != 0 && current != r.loggedLeader {
 		r.options.Logger.Info("leader changed", "leader_id", state.LeaderID, "term", state.Term)
-		r.forwardedTo = current
-		r.resubmitHeldRequests()
+		r.loggedLeader = current
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/replication/detector"
 	"hubbard.example/ledgerkv/internal/replication/membership"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -52,7 +53,7 @@ func (r *Replica) advanceHeldChanges() {
 	}
 	r.completeChanges(nil, r.isChangeComplete)
 	r.completeChanges(cluster.ErrTimeout, func(change *MemberChange) bool { return !r.now.Before(change.Deadline) })
-	r.completeChanges(errNoLeader, func(*MemberChange) bool { return r.hasLostQuorum() })
+	r.completeChanges(errNoLeader, func(*MemberChange) bool { return r.routing.reachability != detector.Reachable })
 	r.wakeBy(r.now.Add(changeResendInterval))
 	for _, change := range r.heldChanges {
 		if r.observed.LeaderID != 0 && !r.now.Before(change.resendAt) {

@@ -54,7 +54,7 @@ func (r *Replica) applyMembership(result *applyResult) {
 		// The next step needs signatures.
 		r.verifier, r.signatures.nextRequestAt = result.verifier, r.now
 	}
-	r.consensus.LearnKnownMembership(r.getAppliedKnownMembership())
+	r.consensus.GetRejoiner().LearnKnownMembership(r.getAppliedKnownMembership())
 }
 
 func (r *Replica) getAppliedKnownMembership() rejoin.KnownMembership {
@@ -76,5 +76,5 @@ func (r *Replica) handleKnownMembership(knownMembership rejoin.KnownMembership) 
 }
 
 func (r *Replica) proposeHandover(term ledger.Term, payload []byte) (cluster.LogIndex, error) {
-	return r.consensus.ProposeHandover(term, r.verifier.GetPendingMembership(), payload)
+	return r.consensus.ProposeConfigurationChange(term, r.verifier.GetPendingMembership(), payload)
 }

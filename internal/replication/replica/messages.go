@@ -7,6 +7,7 @@ import (
 	"hubbard.example/ledgerkv/internal/base/stage"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/replication/consensus"
+	"hubbard.example/ledgerkv/internal/replication/detector"
 	"hubbard.example/ledgerkv/internal/replication/forward"
 	"hubbard.example/ledgerkv/internal/replication/membership"
 	"hubbard.example/ledgerkv/internal/replication/rejoin"
@@ -26,10 +27,10 @@ func (r *Replica) DecodeMessage(peerID ledger.NodeID, message []byte) (stage.Eve
 		return func() error { return r.consensus.HandleEnvelope(peerID, envelope) }, err
 	case cluster.ProbeMessage:
 		probe, err := rejoin.DecodeProbe(body)
-		return func() error { return r.consensus.HandleProbe(peerID, probe) }, err
+		return func() error { return r.consensus.GetRejoiner().HandleProbe(peerID, probe) }, err
 	case cluster.ReportMessage:
 		report, err := rejoin.DecodeReport(body)
-		return stage.NewEvent(func() { r.consensus.HandleReport(peerID, report) }), err
+		return stage.NewEvent(func() { r.consensus.GetRejoiner().HandleReport(peerID, report) }), err
 	case cluster.RequestsMessage:
 		requests, err := forward.DecodeRequests(body)
 		return stage.NewEvent(func() { r.handleRequests(peerID, requests) }), err
@@ -46,13 +47,18 @@ func (r *Replica) DecodeMessage(peerID ledger.NodeID, message []byte) (stage.Eve
 		return stage.NewEvent(func() { r.addSignature(peerID, signature) }), err
 	case cluster.KnownMembershipMessage:
 		announcement, err := rejoin.DecodeAnnouncement(body)
-		return stage.NewEvent(func() { r.consensus.HandleAnnouncement(announcement) }), err
+		return stage.NewEvent(func() { r.consensus.GetRejoiner().HandleAnnouncement(announcement) }), err
 	case cluster.ChangeRequestMessage:
 		request, err := membership.DecodeRequest(body)
 		return stage.NewEvent(func() { r.handleChangeRequest(peerID, request) }), err
 	case cluster.ChangeRefusalMessage:
 		refusal, err := membership.DecodeRefusal(body)
 		return stage.NewEvent(func() { r.handleRefusal(refusal) }), err
+	case cluster.DetectorMessage:
+		decoded, err := detector.DecodeMessage(body)
+		return stage.NewEvent(func() { r.detector.HandleMessage(peerID, decoded) }), err
+	case cluster.RelayMessage:
+		return r.decodeRelay(peerID, message)
 	default:
 		return nil, fmt.Errorf("unknown message kind %d", message[0])
 	}
@@ -61,6 +67,7 @@ func (r *Replica) DecodeMessage(peerID ledger.NodeID, message []byte) (stage.Eve
 // handleRequests drops requests that reach a former leader. Their sender
 // resubmits them when it learns of the next one.
 func (r *Replica) handleRequests(peerID ledger.NodeID, requests []forward.Request) {
+	delete(r.routing.returnRelayIDs, peerID)
 	if r.observed.Role == cluster.RoleLeader {
 		r.sequencer.Enqueue(peerID, requests)
 	}
@@ -69,7 +76,7 @@ func (r *Replica) handleRequests(peerID ledger.NodeID, requests []forward.Reques
 // HandleConnect reports a new connection to a peer; earlier messages may be lost.
 func (r *Replica) HandleConnect(peerID ledger.NodeID) {
 	r.consensus.HandleConnect()
-	if peerID == r.forwardedTo.leaderID {
+	if peerID == r.routing.usedRoute.LeaderID || peerID == r.routing.usedRoute.RelayID {
 		r.resubmitHeldRequests()
 	}
 }

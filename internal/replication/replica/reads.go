@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/replication/detector"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -18,11 +19,14 @@ const (
 	maxReadDelay     = 2 * time.Millisecond
 	readRoundTimeout = 20 * time.Millisecond
 	readScanInterval = 10 * time.Millisecond
+
+	starvedReason = "its process is starved of CPU time"
 )
 
 var (
 	errStopped    = fmt.Errorf("%w: it is stopping or repairing its data", cluster.ErrUnavailable)
 	errRecovering = fmt.Errorf("%w: it is recovering", cluster.ErrUnavailable)
+	errStarved    = fmt.Errorf("%w: %s", cluster.ErrUnavailable, starvedReason)
 	errNoLeader   = fmt.Errorf("%w: it reaches no leader", cluster.ErrUnavailable)
 )
 
@@ -63,6 +67,8 @@ func (r *Replica) Read(read *Read) {
 		read.OnComplete(errStopped)
 	case r.consensus.GetState().Role == cluster.RoleRecovering:
 		read.OnComplete(errRecovering)
+	case !read.Session && r.detector.IsStarved():
+		read.OnComplete(errStarved)
 	case read.Session:
 		queue.heldCount++
 		queue.sessions = append(queue.sessions, read)
@@ -93,7 +99,7 @@ func (r *Replica) advanceReads() {
 		queue.completeReads(queue.rounds[0].reads, nil, selectAll)
 		queue.rounds = slices.Delete(queue.rounds, 0, 1)
 	}
-	if r.hasLostQuorum() {
+	if r.routing.reachability != detector.Reachable {
 		queue.failAll(errNoLeader)
 		return
 	}
@@ -142,6 +148,10 @@ func (q *readQueue) confirmRound(context []byte, index cluster.LogIndex) {
 // restartRounds starts another round at once, since the last may be lost.
 func (q *readQueue) restartRounds() {
 	q.lastRoundAt = time.Time{}
+}
+
+func (q *readQueue) waitsForLeader() bool {
+	return len(q.arrived) > 0 || len(q.rounds) > 0 && q.rounds[len(q.rounds)-1].index == 0
 }
 
 func (q *readQueue) hasAnswerableRound(appliedIndex cluster.LogIndex) bool {

@@ -18,6 +18,7 @@ import (
 	"hubbard.example/ledgerkv/internal/base/stage"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/replication/consensus"
+	"hubbard.example/ledgerkv/internal/replication/detector"
 	"hubbard.example/ledgerkv/internal/replication/forward"
 	"hubbard.example/ledgerkv/internal/replication/membership"
 	"hubbard.example/ledgerkv/internal/replication/rejoin"
@@ -39,6 +40,9 @@ type Options struct {
 	WALRetentionBytes int64
 	// BatchInterval is that of sequencer.Options.
 	BatchInterval time.Duration
+	// GetCPUTime and MaxContactInterval are those of detector.Options.
+	GetCPUTime         func() time.Duration
+	MaxContactInterval time.Duration
 
 	// SyncMarker, HasJoined and OnJoined are those of consensus.Options.
 	SyncMarker *rejoin.SyncMarker
@@ -75,6 +79,7 @@ type Replica struct {
 	store  *store.Store
 
 	consensus *consensus.Node
+	detector  *detector.Detector
 	sequencer *sequencer.Sequencer
 	forwarder *forward.Forwarder
 
@@ -83,11 +88,10 @@ type Replica struct {
 	stopped bool
 
 	// observed is the consensus state that the sequencer's fence reflects.
-	observed consensus.State
-	// forwardedTo is the leadership that the held requests were last sent to.
-	forwardedTo     leaderTerm
-	leaderlessSince time.Time
-	replies         map[ledger.NodeID][]forward.Reply
+	observed     consensus.State
+	loggedLeader leaderTerm
+	routing      routing
+	replies      map[ledger.NodeID][]forward.Reply
 	// originIDs holds the keys of replies, in a reproducible order.
 	originIDs []ledger.NodeID
 
@@ -118,14 +122,14 @@ type leaderTerm struct {
 func Open(options Options, now time.Time) (_ *Replica, err error) {
 	options.WAL.Timer = options.Timer
 	r := &Replica{
-		options:         options,
-		nodeID:          options.Signer.GetNodeID(),
-		genesis:         options.Store.Genesis,
-		forwarder:       forward.NewForwarder(options.Random),
-		now:             now,
-		wakeAt:          now,
-		leaderlessSince: now,
-		replies:         map[ledger.NodeID][]forward.Reply{},
+		options:   options,
+		nodeID:    options.Signer.GetNodeID(),
+		genesis:   options.Store.Genesis,
+		forwarder: forward.NewForwarder(options.Random),
+		now:       now,
+		wakeAt:    now,
+		routing:   routing{returnRelayIDs: map[ledger.NodeID]ledger.NodeID{}},
+		replies:   map[ledger.NodeID][]forward.Reply{},
 	}
 	r.forwarder.Timer = options.Timer
 	defer func() {
@@ -138,7 +142,11 @@ func Open(options Options, now time.Time) (_ *Replica, err error) {
 		return nil, err
 	}
 	r.compaction = compaction{appliedAt: now, flushIndex: r.applied.Log.Index, flushAt: now}
+	r.detector = detector.New(detector.Options{
+		NodeID: r.nodeID, Send: options.Network.Send, GetPeerBuild: options.GetPeerBuild, GetCPUTime: options.GetCPUTime, MaxContactInterval: options.MaxContactInterval,
+	}, now)
 	consensusOptions := options.getConsensusOptions(r.log, recovery)
+	consensusOptions.Detector = r.detector
 	consensusOptions.Membership = r.verifier.GetMembership()
 	consensusOptions.KnownMemberships = append(consensusOptions.KnownMemberships, r.getAppliedKnownMembership())
 	consensusOptions.OnKnownMembership = r.handleKnownMembership
@@ -199,24 +207,19 @@ func (r *Replica) Resign() {
 	r.consensus.Resign()
 }
 
-// SetGrantedCPUPercent is that of consensus.Node. The loop may call it between rounds.
-func (r *Replica) SetGrantedCPUPercent(percent int) {
-	r.consensus.SetGrantedCPUPercent(percent)
-}
-
 // ForceRejoin is the operator's override of the rejoin rules.
 func (r *Replica) ForceRejoin() {
-	r.consensus.ForceRejoin()
+	r.consensus.GetRejoiner().ForceRejoin()
 }
 
-// ConfirmDisk is that of consensus.Node.
+// ConfirmDisk is that of consensus.Rejoiner.
 func (r *Replica) ConfirmDisk(startID uint64) {
-	r.consensus.ConfirmDisk(startID)
+	r.consensus.GetRejoiner().ConfirmDisk(startID)
 }
 
-// DescribeRejoin is that of consensus.Node.
+// DescribeRejoin is that of consensus.Rejoiner.
 func (r *Replica) DescribeRejoin() cluster.RejoinNode {
-	return r.consensus.DescribeRejoin()
+	return r.consensus.GetRejoiner().DescribeRejoin()
 }
 
 // Stop answers every held request. Submit and Read then refuse at once, and no

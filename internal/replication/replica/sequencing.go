@@ -57,7 +57,7 @@ func (r *Replica) requestResubmission() {
 	r.wakeBy(r.now)
 	for _, member := range r.verifier.GetMembership().Nodes {
 		if member.ID != r.nodeID {
-			r.options.Network.Send(member.ID, cluster.DataStream, []byte{byte(cluster.ResubmitMessage)})
+			r.sendToEntryNode(member.ID, []byte{byte(cluster.ResubmitMessage)})
 		}
 	}
 }
@@ -79,7 +79,7 @@ func (r *Replica) sendReplies() {
 		if originID == r.nodeID {
 			r.forwarder.HandleReplies(replies)
 		} else {
-			r.options.Network.Send(originID, cluster.DataStream, forward.EncodeReplies(replies))
+			r.sendToEntryNode(originID, forward.EncodeReplies(replies))
 		}
 		r.replies[originID] = replies[:0]
 	}

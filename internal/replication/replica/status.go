@@ -6,6 +6,7 @@ import (
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/replication/consensus"
+	"hubbard.example/ledgerkv/internal/replication/detector"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -26,6 +27,8 @@ type Status struct {
 	Chain        []ledger.Handover
 	HeldRequests int
 	WALBytes     int64
+	// LeaderTimeout is the silence after which this node suspects a leader.
+	LeaderTimeout time.Duration
 	// ClockOffset and LedgerTimeLead are those of consensus.Node.CompareClocks.
 	ClockOffset, LedgerTimeLead time.Duration
 	Rejoin                      cluster.RejoinState
@@ -51,14 +54,17 @@ func (r *Replica) GetStatus() Status {
 		IsChanging:     r.applied.PendingMembership != nil || !r.isMembershipSettled(),
 		HeldRequests:   r.forwarder.GetHeldCount(),
 		WALBytes:       r.log.GetSizeBytes(),
-		Rejoin:         r.consensus.GetRejoinState(),
+		LeaderTimeout:  r.detector.GetLeaderTimeout(),
+		Rejoin:         r.consensus.GetRejoiner().GetRejoinState(),
 	}
 	status.ClockOffset, status.LedgerTimeLead = r.consensus.CompareClocks(r.applied.Time)
 	switch {
 	case status.Role == cluster.RoleRecovering:
-		status.Detail, status.RefusesForcedRejoin = r.consensus.DescribeRecovery(), r.consensus.LacksRestoredData()
-	case status.LeaderID == 0:
+		status.Detail, status.RefusesForcedRejoin = r.consensus.GetRejoiner().DescribeRecovery(), r.consensus.GetRejoiner().LacksRestoredData()
+	case status.LeaderID == 0 && r.routing.reachability != detector.RelayOnly:
 		status.Detail = "no leader is known"
+	case r.describeRefusal() != "":
+		status.Detail = r.describeRefusal()
 	case r.applied.Log.Term != status.Term:
 		status.Detail = "applying the log up to the current term"
 	case r.consensus.CountLaggingEntries() > 0:

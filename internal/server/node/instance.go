@@ -64,6 +64,7 @@ func (n *Node) getReplicaOptions() replica.Options {
 		Store:             storeOptions,
 		WALRetentionBytes: n.config.WALRetentionBytes,
 		BatchInterval:     n.options.BatchInterval,
+		GetCPUTime:        host.GetCPUTime,
 		SyncMarker:        n.directory.syncMarker,
 		HasJoined:         n.directory.hasJoined,
 		OnJoined:          n.directory.markJoined,
@@ -146,6 +147,8 @@ func (i *instance) refuseRequests() {
 func (i *instance) runLoop(ctx context.Context) error {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
+	watchdog := &loopWatchdog{coverStall: i.replica.CoverLoopStall}
+	defer watchdog.stopWatching()
 	var armedAt time.Time
 	var events, requests, round []stage.Event
 	for {
@@ -165,13 +168,15 @@ func (i *instance) runLoop(ctx context.Context) error {
 		round = append(append(round, requests...), events...)
 		now := time.Now()
 		host.ObserveLoad(now)
-		i.replica.SetGrantedCPUPercent(host.GetGrantedCPUPercent())
 		wakeAt, err := i.replica.RunRound(now, ledger.Timestamp(now.UnixMicro()), round)
 		if err != nil {
 			return err
 		}
 		clear(round)
 		round = round[:0]
+		if i.replica.SendsKeepAlives() {
+			watchdog.expectRound(wakeAt)
+		}
 		i.publishStatus()
 		if armedAt.IsZero() || wakeAt.Before(armedAt) {
 			armedAt = wakeAt

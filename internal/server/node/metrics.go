@@ -21,6 +21,7 @@ func (n *Node) newMetricsRegistry() *prometheus.Registry {
 		return convertBool(s.Rejoin != "" && s.Rejoin != cluster.RejoinJoined)
 	})
 	addGauge("term", "Current Raft term.", func(s replica.Status) float64 { return float64(s.Term) })
+	addGauge("leader_timeout_seconds", "Silence after which the node suspects a leader.", func(s replica.Status) float64 { return s.LeaderTimeout.Seconds() })
 	addGauge("rollback_epoch", "Rollbacks of speculative state since the replica was opened.", func(s replica.Status) float64 { return float64(s.RollbackEpoch) })
 	addGauge("committed_version", "Last committed version in the store.", func(s replica.Status) float64 { return float64(s.Committed.Version) })
 	addGauge("checkpoint_version", "Last version that a majority-signed checkpoint covers.", func(s replica.Status) float64 { return float64(s.Checkpoint.Version) })

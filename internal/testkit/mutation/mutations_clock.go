@@ -5,6 +5,6 @@ func init() {
 		newSimulationMutation("clock/leader-clock-trusted", "TestMinorityOfClocksDoesNotMoveRecordTime", "record time",
 			replaceText("replication/ledgerclock/clock.go", "c.wallTime.Subtract(times[index]).Abs() <= Tolerance", "true")),
 		newSimulationMutation("clock/every-late-timer-extends", "TestLateTimersElectALeader", "while waiting until the nodes are ready",
-			replaceText("replication/consensus/election.go", "e.isUsed = pause > 0", "")),
+			replaceText("replication/detector/timeout.go", "t.maxExtension = 0", "")),
 	)
 }

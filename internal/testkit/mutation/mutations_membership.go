@@ -11,7 +11,7 @@ func init() {
 		newSimulationMutation("membership/query-ignores-known-membership", "TestOutdatedMemberListElectsNoLeader", elected,
 			replaceText("replication/rejoin/recovery_query.go", "if p.metadata.KnownMembership.Current == nil {\n\t\treturn []voterSet", "if p.metadata.KnownMembership.Current == nil || len(p.peerIDs) == 2 {\n\t\treturn []voterSet")),
 		newSimulationMutation("membership/known-membership-follows-apply-only", "TestUnappliedHandoverIsReportedToARecoveryQuery", elected,
-			replaceText("replication/consensus/outbound.go", "n.addKnownMembershipToWrite(write)", "")),
+			replaceText("replication/consensus/outbound.go", "n.rejoiner.addKnownMembershipToWrite(write)", "")),
 		newSimulationMutation("membership/handover-is-a-normal-entry", "TestNodeWithUnappliedHandoversDoesNotCampaign", elected,
 			replaceText("replication/replica/replica.go", "r.proposeHandover,", "r.consensus.Propose,"),
 			replaceText("replication/replica/membership.go", "if isHandover != (", "if false && isHandover != (")),

@@ -26,8 +26,8 @@ func init() {
 			name: "storage/acknowledgement-before-sync",
 			edits: []overlay.Replacement{{
 				Path: outboundPath,
-				Old:  "write.messages = n.appendOutbound(write.messages, response)",
-				New:  "n.sendRaftMessage(response)",
+				Old:  "write.messages = o.appendOutbound(write.messages, response)",
+				New:  "o.sendRaftMessage(response)",
 			}},
 			packagePath:     simulation,
 			test:            "TestWriteIsAcknowledgedOnlyAfterMajoritySync",
@@ -37,8 +37,8 @@ func init() {
 			name: "storage/vote-request-before-sync",
 			edits: []overlay.Replacement{{
 				Path: outboundPath,
-				Old:  "write.messages = n.appendOutbound(write.messages, message)",
-				New:  "n.sendRaftMessage(message)",
+				Old:  "write.messages = o.appendOutbound(write.messages, message)",
+				New:  "o.sendRaftMessage(message)",
 			}},
 			packagePath:     simulation,
 			test:            "TestH29OneNodeLeadsOneTermOnce",
@@ -80,7 +80,7 @@ func init() {
 		},
 		mutation{
 			name:            "storage/stalled-leader-keeps-leading",
-			edits:           []overlay.Replacement{{Path: "internal/replication/consensus/leadership.go", Old: "> stalledDiskTimeout", New: "> time.Hour"}},
+			edits:           []overlay.Replacement{{Path: "internal/replication/detector/slow_leader.go", Old: "return StalledDisk", New: ""}},
 			packagePath:     simulation,
 			test:            "TestH32LeaderWithStalledDiskStepsDown/Log",
 			expectedFailure: "waiting until another node leads",

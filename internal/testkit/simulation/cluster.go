@@ -60,6 +60,8 @@ type Config struct {
 	TaskLatency    time.Duration
 	// TimerDelay is how late the timer of the loop fires.
 	TimerDelay time.Duration
+	// MaxContactInterval, unless zero, gives the failure detector the timing of a busy cluster.
+	MaxContactInterval time.Duration
 	// SpikeProbability is the share of samples that are up to 100 times longer.
 	SpikeProbability float64
 	// UnsyncedSurvivalProbability is the share of unsynced sectors that a power loss keeps.

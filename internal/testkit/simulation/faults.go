@@ -32,6 +32,11 @@ var allFaults = []fault{
 	(*faultSchedule).loseDisk, (*faultSchedule).loseDisk,
 	(*faultSchedule).terminateProcess,
 	(*faultSchedule).shiftWallClock,
+	(*faultSchedule).cutLinkToLeader,
+	(*faultSchedule).flapLinks,
+	(*faultSchedule).losePackets,
+	(*faultSchedule).slowDisk,
+	(*faultSchedule).throttleProcess,
 }
 
 // faultSchedule injects random faults until it is stopped.

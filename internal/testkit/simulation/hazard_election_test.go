@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"hubbard.example/ledgerkv/internal/base/stage"
+	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/testkit/simulation/memdisk"
 )
@@ -135,7 +136,8 @@ func checkIsolatedLeaderMemory(t *testing.T, valueBytes, offeredCount int, inter
 	maxAcceptedCount := 33 << 20 / valueBytes
 	c := startLedCluster(t, Config{NodeCount: 3, WALSegmentBytes: 1 << 20})
 	nodeA, nodeB := c.Nodes[0], c.Nodes[1]
-	c.IsolateNodes(nodeA)
+	// A's peers still answer its route queries. Otherwise it would refuse requests before it reaches the limit.
+	c.DropMessages(Across(nodeA), OfKind(cluster.RaftMessage, cluster.RelayMessage))
 
 	request := NewRequest("terminal", 0, Put("container", strings.Repeat("v", valueBytes)))
 	counts := map[transaction.ResultCode]int{}

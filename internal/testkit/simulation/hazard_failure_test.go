@@ -22,7 +22,7 @@ import (
 func TestF1ReadInOneTermAndVersionInTheNext(t *testing.T) {
 	t.Parallel()
 	s := startLeaderScript(t, Config{})
-	s.DropMessages(From(s.leader), OfKind(cluster.RequestsMessage))
+	s.DropMessages(From(s.leader), OfKind(cluster.RequestsMessage, cluster.RelayMessage))
 	staleID := s.leader.GetStatus().Committed
 	staleID.Version++
 	suspended := s.suspendAfterPrefetch(SubmitOptions{WaitAccepted: true}, NewRequest("a", 1, IfValue("counter", "0"), Put("counter", "1")))

@@ -30,7 +30,7 @@ func TestH11DeposedLeaderReportsNoFailure(t *testing.T) {
 	s.replaceIsolatedLeader()
 	require.True(t, s.Checker.IsCommitted(id))
 	s.requireResult(transaction.QuorumLost, original)
-	require.False(t, s.leader.IsLeader())
+	s.RunUntil("the isolated leader has stepped down", func() bool { return !s.leader.IsLeader() })
 	require.Equal(t, transaction.StatusPending, s.leader.GetTransactionStatus(id))
 
 	s.HealFaults()
@@ -44,7 +44,7 @@ func TestH11DeposedLeaderReportsNoFailure(t *testing.T) {
 func TestH12WaiterOfOverwrittenIndex(t *testing.T) {
 	t.Parallel()
 	s := startLeaderScript(t, Config{})
-	s.DropMessages(From(s.leader), OfKind(cluster.RequestsMessage))
+	s.DropMessages(From(s.leader), OfKind(cluster.RequestsMessage, cluster.RelayMessage))
 	proposals, isolation := s.watchProposals(s.leader, s.successor), s.IsolateNodes(s.leader)
 	waiting := s.leader.SubmitRequests(NewRequest("a", 1, IfValue("counter", "0"), Put("counter", "discarded")))
 	discarded := s.waitForDecisions(proposals, 1)[0]

@@ -14,6 +14,7 @@ import (
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/replication/consensus"
+	"hubbard.example/ledgerkv/internal/replication/detector"
 	"hubbard.example/ledgerkv/internal/replication/forward"
 	"hubbard.example/ledgerkv/internal/replication/rejoin"
 	"hubbard.example/ledgerkv/internal/replication/sequencer"
@@ -184,7 +185,8 @@ func TestProposeRefusesBatchOfAnotherTerm(t *testing.T) {
 	require.NoError(t, err)
 	var scheduler manualScheduler
 	node, err := consensus.NewNode(consensus.Options{
-		NodeID: 1, Membership: (&ledger.Genesis{Members: []ledger.Member{{ID: 1}}}).GetMembership(), Log: log, Recovery: recovery, SyncMarker: syncMarker, OnJoined: func() error { return nil },
+		Detector: detector.New(detector.Options{NodeID: 1}, startTime),
+		NodeID:   1, Membership: (&ledger.Genesis{Members: []ledger.Member{{ID: 1}}}).GetMembership(), Log: log, Recovery: recovery, SyncMarker: syncMarker, OnJoined: func() error { return nil },
 		Applied: cluster.GenesisPosition, Apply: func([]*raftpb.Entry) {},
 		Scheduler: &scheduler, Random: rand.New(rand.NewPCG(1, 1)), Logger: slog.New(slog.DiscardHandler),
 	}, startTime)

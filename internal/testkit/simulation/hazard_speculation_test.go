@@ -47,7 +47,7 @@ func TestH01ReadAndAllocationInDifferentTerms(t *testing.T) {
 func TestH02LeadershipABA(t *testing.T) {
 	t.Parallel()
 	s := startLeaderScript(t, Config{})
-	s.DropMessages(From(s.leader), OfKind(cluster.RequestsMessage))
+	s.DropMessages(From(s.leader), OfKind(cluster.RequestsMessage, cluster.RelayMessage))
 	suspended := s.suspendAfterPrefetch(SubmitOptions{}, NewRequest("a", 1, IfValue("counter", "0"), Put("counter", "1")))
 	s.moveLeadership(s.successor)
 	s.successor.CommitRequests(NewRequest("b", 1, IfValue("counter", "0"), Put("counter", "1")))

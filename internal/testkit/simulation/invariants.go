@@ -26,6 +26,7 @@ func (c *Cluster) HealFaults() {
 	}
 	for _, node := range c.Nodes {
 		node.CancelCrash()
+		node.SetDegradation(Degradation{})
 		if running := node.process; running != nil && running.resigning {
 			node.KillProcess()
 		} else if running != nil {

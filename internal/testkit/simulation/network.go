@@ -112,7 +112,7 @@ func (n *network) transmitMessage(message *Message) {
 
 func (n *network) scheduleInOrder(link streamKey, deliver func()) {
 	c := n.cluster
-	n.deliveryAt[link] = max(n.deliveryAt[link], c.timeline.now+c.drawLatency(c.config.NetworkLatency))
+	n.deliveryAt[link] = max(n.deliveryAt[link], c.timeline.now+c.drawLatency(c.config.NetworkLatency)+c.drawRetransmissionDelay(link))
 	c.timeline.scheduleStep(n.deliveryAt[link]-c.timeline.now, deliver)
 }
 
@@ -129,6 +129,9 @@ func (n *network) deliverMessage(message *Message) {
 	}
 	recipient.checkMessageSupported(message)
 	n.cluster.trace("deliver %v", message)
+	if message.Kind == cluster.RelayMessage {
+		n.cluster.Coverage["relayed message"]++
+	}
 	if recipient.GetReplica() == nil {
 		recipient.process.answerProbe(message)
 		return

@@ -33,6 +33,7 @@ type Node struct {
 	bootCount       int
 	hasJoined       bool
 	wallClockOffset time.Duration
+	degradation     Degradation
 	// runsFirstBuild makes the node state the build of release 0.1.0. It still runs this build's code.
 	runsFirstBuild bool
 	// minVersion stands for the format version in identity.json, or is 0 for that of the genesis record.

@@ -100,12 +100,14 @@ func (p *process) getReplicaOptions() replica.Options {
 	syncMarker, err := rejoin.OpenSyncMarker(n.volatileDisk, syncMarkerPath, fmt.Sprint(n.bootCount))
 	c.check(err)
 	return replica.Options{
-		Signer:            n.signer,
-		Store:             p.getStoreOptions(),
-		WAL:               wal.Options{CacheBytes: c.config.WALCacheBytes, MinSegmentBytes: c.config.WALSegmentBytes, MaxSegmentBytes: c.config.WALSegmentBytes},
-		WALRetentionBytes: c.config.WALRetentionBytes,
-		SyncMarker:        syncMarker,
-		HasJoined:         n.hasJoined,
+		Signer:             n.signer,
+		Store:              p.getStoreOptions(),
+		WAL:                wal.Options{CacheBytes: c.config.WALCacheBytes, MinSegmentBytes: c.config.WALSegmentBytes, MaxSegmentBytes: c.config.WALSegmentBytes},
+		WALRetentionBytes:  c.config.WALRetentionBytes,
+		GetCPUTime:         func() time.Duration { return 0 },
+		MaxContactInterval: c.config.MaxContactInterval,
+		SyncMarker:         syncMarker,
+		HasJoined:          n.hasJoined,
 		OnJoined: func() error {
 			n.hasJoined = n.hasJoined || !p.ended
 			return nil

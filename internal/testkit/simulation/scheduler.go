@@ -31,12 +31,13 @@ type actionQueue struct {
 
 func (q *actionQueue) addAction(latency time.Duration, action func()) {
 	timeline := &q.process.cluster.timeline
+	startAt := timeline.now
 	if q.ordered {
-		q.idleAt = max(q.idleAt, timeline.now) + latency
-		latency = q.idleAt - timeline.now
+		startAt = max(q.idleAt, startAt)
 	}
+	q.idleAt = q.process.node.degradation.getNextRunTime(startAt + latency)
 	q.pendingCount++
-	timeline.scheduleStep(latency, func() {
+	timeline.scheduleStep(q.idleAt-timeline.now, func() {
 		q.due = append(q.due, action)
 		q.runDueActions()
 	})
@@ -73,7 +74,7 @@ func (q *actionQueue) setHeld(held bool) {
 // Schedule implements stage.Scheduler.
 func (p *process) Schedule(taskStage stage.Stage, task stage.Task) {
 	config := &p.cluster.config
-	latency := config.DiskLatency
+	latency := max(config.DiskLatency, p.node.degradation.DiskLatency)
 	switch taskStage {
 	case stage.Apply:
 		latency = config.TaskLatency

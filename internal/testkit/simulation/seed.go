@@ -80,6 +80,9 @@ func runSeed(seed uint64, trace io.Writer, tasks operatorTasks) (result SeedResu
 	}
 	// A generator of its own leaves the other draws of each seed as they are.
 	config.TimerDelay = drawMultiple(rand.New(rand.NewPCG(seed, 2)), time.Millisecond, 0, 0, 0, 0, 1, 6, 15)
+	if !tasks.upgrades {
+		config.MaxContactInterval = drawMultiple(rand.New(rand.NewPCG(seed, 3)), time.Millisecond, 0, 0, 2)
+	}
 	c := NewCluster(&reporter, config)
 	c.trace("* %+v %+v", config, clients)
 	if random.IntN(8) != 0 {

@@ -44,11 +44,16 @@ func (n *Node) ReplaceBinary(runsFirstBuild bool) bool {
 }
 
 // getPeerBuild counts a cut-off peer as connected, as a transport does until it notices.
+// A node of the first build knows no other build.
 func (p *process) getPeerBuild(id ledger.NodeID) cluster.Build {
-	if peer := p.cluster.GetNode(id); peer.IsRunning() {
+	switch peer := p.cluster.GetNode(id); {
+	case !peer.IsRunning():
+		return cluster.Build{}
+	case p.node.runsFirstBuild:
+		return cluster.FirstBuild
+	default:
 		return peer.getBuild()
 	}
-	return cluster.Build{}
 }
 
 // GetMinClusterVersion implements cluster.MinClusterVersion.

@@ -1,0 +1,41 @@
+package transport
+
+import (
+	"net"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// The options of linux/tcp.h, since Linux 6.15, in microseconds.
+const (
+	tcpMinRetransmissionTimeout = 45
+	tcpMaxAcknowledgementDelay  = 46
+)
+
+// shortenRetransmissions lowers TCP's minimum retransmission timeout from 200 ms. That is how long a stream
+// stalls when its last segment, or a retransmission, is lost. A failure costs only that time.
+func shortenRetransmissions(connection net.Conn) {
+	socket, isSocket := connection.(syscall.Conn)
+	if !isSocket {
+		return
+	}
+	raw, err := socket.SyscallConn()
+	if err != nil {
+		return
+	}
+	_ = raw.Control(func(descriptor uintptr) {
+		setOption := func(option int, value time.Duration) error {
+			return unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, option, int(value.Microseconds()))
+		}
+		// The kernel rounds up to its ticks, and refuses fewer than two.
+		for _, delay := range []time.Duration{2 * time.Millisecond, 8 * time.Millisecond, 20 * time.Millisecond} {
+			if setOption(tcpMaxAcknowledgementDelay, delay) == nil {
+				// A shorter timeout than the peer's delay would retransmit segments that have arrived.
+				_ = setOption(tcpMinRetransmissionTimeout, delay+2*time.Millisecond)
+				return
+			}
+		}
+	})
+}

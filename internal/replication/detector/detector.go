@@ -1,0 +1,229 @@
+// Package detector is the failure detector. It decides when a leader is silent, when a leader
+// has lost its majority, which route requests take to the leader, and when this node is too slow
+// to lead or to serve. Its timeouts follow the load and the delays that it observes.
+//
+// Invariant: no result affects safety. Each one only starts an election or a leadership transfer,
+// drops or redirects a message, or refuses a request.
+//
+// A Detector belongs to the replica's loop and reads no clock. journal/96-failure-detector.md has the figures.
+package detector
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// Options configures a Detector.
+type Options struct {
+	NodeID ledger.NodeID
+	// Send must not block. It and GetPeerBuild are called from any goroutine.
+	Send func(peerID ledger.NodeID, streamType cluster.StreamType, message []byte) bool
+	// GetPeerBuild returns the zero Build for a peer that is not connected.
+	GetPeerBuild func(ledger.NodeID) cluster.Build
+	// GetCPUTime returns the CPU time that this process has used.
+	GetCPUTime func() time.Duration
+	// MaxContactInterval, unless 0, replaces the contact interval of an idle cluster. The simulator
+	// uses it to get the timing of a busy cluster without its load.
+	MaxContactInterval time.Duration
+}
+
+// Report is the part of a detector's state that travels with each Raft message.
+type Report struct {
+	// Interval is the longest time that the sender leaves between two messages.
+	Interval time.Duration
+	// CommitLatency and FalseAlarm are meaningful from a leader.
+	CommitLatency time.Duration
+	// FalseAlarm is the longest recent silence of a leader that was replaced although it had only stalled.
+	FalseAlarm time.Duration
+	Flags      Flags
+}
+
+// Flags is a set of conditions of a node. Release 0.1.0 sends none.
+type Flags uint8
+
+// The flags.
+const (
+	// FlagDelayed marks a node whose loop often runs late.
+	FlagDelayed Flags = 1 << iota
+	// FlagLacksQuorum marks a leader that receives no messages from a majority.
+	FlagLacksQuorum
+	// FlagHealthyMajority marks a leader of which a majority is responsive and not delayed.
+	FlagHealthyMajority
+)
+
+// Detector is one node's view of its peers and of itself.
+type Detector struct {
+	options Options
+	round   round
+
+	isVoter  bool
+	majority int
+	peers    []*peer
+
+	term ledger.Term
+	// leaderID is 0 while this node knows no leader.
+	leaderID      ledger.NodeID
+	pacer         intervalPacer
+	commitLatency time.Duration
+
+	leader leaderMonitor
+	quorum quorumMonitor
+	stalls stallMeter
+	router router
+
+	keepAlive atomic.Pointer[keepAlivePlan]
+}
+
+type peer struct {
+	id      ledger.NodeID
+	isVoter bool
+	sentAt  time.Time
+	// link and flags are maintained while this node leads.
+	link  linkMonitor
+	flags Flags
+	probe pathProbe
+}
+
+// New returns the detector of a node that knows no leader. SetMembership must follow.
+func New(options Options, now time.Time) *Detector {
+	d := &Detector{options: options, round: round{now: now}, pacer: newIntervalPacer(options.MaxContactInterval)}
+	d.router.detector = d
+	return d
+}
+
+// SetMembership replaces the peers, and keeps what is known of those that remain.
+func (d *Detector) SetMembership(membership *ledger.Membership) {
+	var peers []*peer
+	for _, node := range membership.Nodes {
+		if node.ID == d.options.NodeID {
+			continue
+		}
+		member := d.findPeer(node.ID)
+		if member == nil {
+			member = &peer{id: node.ID}
+		}
+		member.isVoter = !node.IsLearner
+		peers = append(peers, member)
+	}
+	d.peers, d.isVoter = peers, membership.IsVoter(d.options.NodeID)
+	d.majority = cluster.GetMajority(len(membership.GetVoterIDs()))
+	d.keepAlive.Store(nil)
+}
+
+func (d *Detector) findPeer(id ledger.NodeID) *peer {
+	if index := slices.IndexFunc(d.peers, func(member *peer) bool { return member.id == id }); index >= 0 {
+		return d.peers[index]
+	}
+	return nil
+}
+
+// isMajority reports whether the selected peers, with this node if includesSelf, are a majority of the voters.
+func (d *Detector) isMajority(includesSelf bool, isSelected func(*peer) bool) bool {
+	voterCount := 0
+	if includesSelf && d.isVoter {
+		voterCount++
+	}
+	for _, member := range d.peers {
+		if member.isVoter && isSelected(member) {
+			voterCount++
+		}
+	}
+	return voterCount >= d.majority
+}
+
+// StartRound starts a round of the loop, which was due delay before now.
+func (d *Detector) StartRound(now time.Time, delay time.Duration) {
+	d.round = round{now: now, delay: delay}
+	if !d.pacer.needsKeepAlives() {
+		// The loop's timers are too sparse to sample its delays.
+		delay = 0
+	}
+	d.stalls.recordRound(now, delay, d.options.GetCPUTime)
+}
+
+// SetLeader must follow every change of Raft's term or leader.
+func (d *Detector) SetLeader(term ledger.Term, leaderID ledger.NodeID) {
+	if term == d.term && leaderID == d.leaderID {
+		return
+	}
+	d.term, d.leaderID, d.quorum = term, leaderID, quorumMonitor{}
+	d.keepAlive.Store(nil)
+	d.router.handleLeaderChange()
+	if d.isLeading() {
+		d.pacer.restartSample(d.round.now)
+		for _, member := range d.peers {
+			member.link.forgetContact()
+		}
+	}
+}
+
+func (d *Detector) isLeading() bool {
+	return d.leaderID == d.options.NodeID
+}
+
+// GetReport returns the Report for a message that is sent now.
+func (d *Detector) GetReport() Report {
+	report := Report{Interval: d.pacer.interval, CommitLatency: d.commitLatency, FalseAlarm: d.leader.falseAlarm.getValue(d.round.now)}
+	if d.stalls.isDelayed(d.round.now) {
+		report.Flags |= FlagDelayed
+	}
+	if d.quorum.isLost {
+		report.Flags |= FlagLacksQuorum
+	}
+	if d.quorum.isHealthy {
+		report.Flags |= FlagHealthyMajority
+	}
+	return report
+}
+
+// RecordMessage takes a Raft message of any term, after Raft has stepped it.
+func (d *Detector) RecordMessage(peerID ledger.NodeID, term ledger.Term, report Report) {
+	d.leader.reviewSuspicion(peerID, d.term, d.round)
+	if term != d.term {
+		return
+	}
+	if peerID == d.leaderID {
+		d.pacer.interval, d.commitLatency = max(report.Interval, minInterval), report.CommitLatency
+		d.leader.recordReport(term, report, d.round)
+	} else if member := d.findPeer(peerID); member != nil && d.isLeading() {
+		member.flags = report.Flags
+		if report.Interval == 0 {
+			report.Interval = d.GetHeartbeatInterval()
+		}
+		member.link.recordContact(report.Interval, getElectionCost(d.commitLatency), d.round)
+		if d.quorum.isLost {
+			d.updateQuorum()
+		}
+	}
+}
+
+// HandleConnect reports a new connection to a peer; earlier messages may be lost.
+func (d *Detector) HandleConnect() {
+	d.router.queryAt = d.round.now
+}
+
+// HandleDisconnect reports that a peer's connection has closed.
+func (d *Detector) HandleDisconnect(peerID ledger.NodeID) {
+	if member := d.findPeer(peerID); member != nil {
+		member.link.forgetContact()
+	}
+}
+
+// RecordCommitLatency takes the time from a proposal of this leader to its commit.
+func (d *Detector) RecordCommitLatency(latency time.Duration) {
+	d.commitLatency = SmoothLatency(d.commitLatency, latency)
+}
+
+// GetCommitLatency returns the mean that the current or last leader measured.
+func (d *Detector) GetCommitLatency() time.Duration {
+	return d.commitLatency
+}
+
+// getElectionCost estimates the duration of an election. To replace a leader after a shorter silence would lose time.
+func getElectionCost(commitLatency time.Duration) time.Duration {
+	return 2 * commitLatency
+}

@@ -1,0 +1,60 @@
+package detector
+
+import (
+	"fmt"
+
+	"hubbard.example/ledgerkv/internal/base/codec"
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// MessageType distinguishes the messages between detectors.
+type MessageType uint8
+
+// The message types.
+const (
+	// KeepAlive shows that its sender runs in Term.
+	KeepAlive MessageType = iota + 1
+	// RouteQuery asks for a RouteAnswer.
+	RouteQuery
+	// RouteAnswer names the leader of Term to which its sender can relay requests, if there is one.
+	RouteAnswer
+)
+
+// Message is sent only to a peer that supports cluster version 2.
+type Message struct {
+	Type     MessageType
+	Term     ledger.Term
+	LeaderID ledger.NodeID
+}
+
+// Encode returns the message with its kind.
+func (m Message) Encode() []byte {
+	return codec.AppendUvarint(codec.AppendUvarint([]byte{byte(cluster.DetectorMessage), byte(m.Type)}, m.Term), m.LeaderID)
+}
+
+// DecodeMessage decodes the body of a message. Any goroutine may call it.
+func DecodeMessage(body []byte) (Message, error) {
+	decoder := codec.NewDecoder(body)
+	message := Message{Type: MessageType(decoder.ReadUint8()), Term: ledger.Term(decoder.ReadUvarint()), LeaderID: ledger.NodeID(decoder.ReadUvarint())}
+	if err := decoder.Finish(); err != nil {
+		return Message{}, fmt.Errorf("decode failure detector message: %w", err)
+	}
+	return message, nil
+}
+
+// HandleMessage ignores an unknown type, and a sender that is not a member.
+func (d *Detector) HandleMessage(peerID ledger.NodeID, message Message) {
+	member := d.findPeer(peerID)
+	if member == nil {
+		return
+	}
+	switch message.Type {
+	case KeepAlive:
+		d.handleKeepAlive(member, message.Term)
+	case RouteQuery:
+		d.sendMessage(peerID, selectProbeStream(d.isLeading()), d.router.getAnswer().Encode())
+	case RouteAnswer:
+		member.probe = pathProbe{answer: message}
+	}
+}

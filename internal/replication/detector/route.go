@@ -1,0 +1,252 @@
+package detector
+
+import (
+	"time"
+
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// A node that knows no leader, or whose requests get no replies, queries all of its peers. An answer
+// shows that the link works in both directions, and names the leader to which the peer can relay.
+const (
+	// LeaderlessTimeout is how long a node holds requests while it has no route, although a majority
+	// may be reachable. It outlasts an election.
+	LeaderlessTimeout = 750 * time.Millisecond
+
+	// A reply or an answer is overdue after missedIntervalCount contact intervals, or after maxOverdueDelay.
+	// A false alarm costs a few messages.
+	maxOverdueDelay = 50 * time.Millisecond
+	// A peer is unreachable after unreachableIntervalCount contact intervals without an answer, or after
+	// maxUnreachableDelay. A false alarm makes clients reconnect.
+	unreachableIntervalCount = 15
+	maxUnreachableDelay      = 200 * time.Millisecond
+
+	// The time between queries is the duration of the probe divided by queryBackoffDivisor, within these bounds.
+	minQueryInterval    = 10 * time.Millisecond
+	maxQueryInterval    = 100 * time.Millisecond
+	queryBackoffDivisor = 16
+
+	// A relay stays in use for relayHoldFactor times as long as it was needed, so a flapping link is avoided.
+	relayHoldFactor = 10
+	maxRelayHold    = 2 * time.Second
+)
+
+// Route is the way from this node to the leader.
+type Route struct {
+	Term ledger.Term
+	// LeaderID is 0 if there is no route.
+	LeaderID ledger.NodeID
+	// RelayID is 0 if the route is direct.
+	RelayID ledger.NodeID
+}
+
+// Reachability says which requests a node can expect to complete.
+type Reachability uint8
+
+// The values of Reachability.
+const (
+	// Reachable includes the time in which an election may still succeed.
+	Reachable Reachability = iota
+	// RelayOnly means that writes are relayed, and that reads cannot be confirmed.
+	RelayOnly
+	// Unreachable means that no request can complete.
+	Unreachable
+)
+
+// pathProbe is the state of the queries to one peer.
+type pathProbe struct {
+	// queriedAt is the time of the oldest query after the last answer, or zero.
+	queriedAt time.Time
+	timeout   Timeout
+	answer    Message
+}
+
+func (p *pathProbe) isUnreachable(current round) bool {
+	return !p.queriedAt.IsZero() && p.timeout.checkExpiry(current)
+}
+
+// router selects the Route.
+type router struct {
+	detector *Detector
+	route    Route
+	// Each of these is zero while its condition does not hold.
+	waitingSince, probingSince, relayingSince, routelessSince time.Time
+	queryAt, relayUntil                                       time.Time
+}
+
+// RecordReply notes that the leader has answered a request or confirmed a read.
+func (d *Detector) RecordReply() {
+	d.router.waitingSince = time.Time{}
+}
+
+// SelectRoute returns the current route. isWaiting is set while a request or a read waits
+// for the leader. dueAt is when to call it again, or the zero time.
+func (d *Detector) SelectRoute(isWaiting bool) (_ Route, _ Reachability, dueAt time.Time) {
+	r, now := &d.router, d.round.now
+	trackCondition(&r.waitingSince, isWaiting, now)
+	if !r.needsProbe() {
+		r.route, r.probingSince, r.routelessSince = Route{Term: d.term, LeaderID: d.leaderID}, time.Time{}, time.Time{}
+		if isWaiting {
+			dueAt = r.waitingSince.Add(r.getOverdueDelay())
+		}
+		return r.route, Reachable, dueAt
+	}
+	r.sendDueQueries()
+	r.route = r.chooseRoute()
+	trackCondition(&r.relayingSince, r.route.RelayID != 0, now)
+	trackCondition(&r.routelessSince, r.route.LeaderID == 0, now)
+	reachability := r.getReachability()
+	return r.route, reachability, r.getNextCheckTime()
+}
+
+// trackCondition keeps in since the time from which a condition has held, or the zero time.
+func trackCondition(since *time.Time, holds bool, now time.Time) {
+	if !holds {
+		*since = time.Time{}
+	} else if since.IsZero() {
+		*since = now
+	}
+}
+
+// getRoundTripAllowance is what the observed delays may add to a round trip.
+func (r *router) getRoundTripAllowance() time.Duration {
+	return jitterFactor*r.detector.getJitter() + 2*r.detector.commitLatency
+}
+
+func (r *router) getOverdueDelay() time.Duration {
+	return max(min(missedIntervalCount*r.detector.pacer.interval, maxOverdueDelay), r.getRoundTripAllowance())
+}
+
+func (r *router) getUnreachableDelay() time.Duration {
+	return min(unreachableIntervalCount*r.detector.pacer.interval, maxUnreachableDelay) + r.getRoundTripAllowance()
+}
+
+func (r *router) isOverdue(since time.Time) bool {
+	return !since.IsZero() && r.detector.round.now.Sub(since) >= r.getOverdueDelay()
+}
+
+// needsProbe keeps a probe running until the leader, or on the leader a majority, has answered.
+func (r *router) needsProbe() bool {
+	d := r.detector
+	if d.leaderID == 0 || r.route.RelayID != 0 || r.isOverdue(r.waitingSince) {
+		return true
+	}
+	if r.probingSince.IsZero() {
+		return false
+	}
+	hasAnswered := func(member *peer) bool { return member.probe.queriedAt.IsZero() }
+	if leader := d.findPeer(d.leaderID); leader != nil {
+		return !hasAnswered(leader)
+	}
+	return d.isLeading() && !d.isMajority(true, hasAnswered)
+}
+
+func (r *router) sendDueQueries() {
+	d, now := r.detector, r.detector.round.now
+	if r.probingSince.IsZero() {
+		r.probingSince, r.queryAt = now, now
+		for _, member := range d.peers {
+			member.probe = pathProbe{}
+		}
+	}
+	if now.Before(r.queryAt) {
+		return
+	}
+	r.queryAt = now.Add(min(max(now.Sub(r.probingSince)/queryBackoffDivisor, minQueryInterval), maxQueryInterval))
+	query := Message{Type: RouteQuery}.Encode()
+	timeout := NewTimeout(now, r.getUnreachableDelay())
+	for _, member := range d.peers {
+		d.sendMessage(member.id, selectProbeStream(member.id == d.leaderID), query)
+		if d.options.GetPeerBuild(member.id).MaxClusterVersion == ledger.ClusterVersion1 {
+			// Release 0.1.0 cannot answer, so it counts as reachable while it is connected.
+			member.probe = pathProbe{}
+		} else if member.probe.queriedAt.IsZero() {
+			member.probe.queriedAt, member.probe.timeout = now, timeout
+		}
+	}
+}
+
+// selectProbeStream sends a query to the leader, and its answer, on the connections that carry
+// requests and replies. Those may stall alone, for example until a retransmission.
+func selectProbeStream(probesLeader bool) cluster.StreamType {
+	if probesLeader {
+		return cluster.DataStream
+	}
+	return cluster.ControlStream
+}
+
+func (r *router) chooseRoute() Route {
+	d, now := r.detector, r.detector.round.now
+	direct := Route{Term: d.term, LeaderID: d.leaderID}
+	leader := d.findPeer(d.leaderID)
+	if d.leaderID == 0 || leader != nil && r.isOverdue(leader.probe.queriedAt) {
+		if !r.relayingSince.IsZero() {
+			r.relayUntil = now.Add(min(relayHoldFactor*now.Sub(r.relayingSince), maxRelayHold))
+		}
+	} else if r.route.RelayID == 0 || r.route.Term != d.term || !now.Before(r.relayUntil) {
+		return direct
+	}
+	chosen := direct
+	for _, member := range d.peers {
+		answer := member.probe.answer
+		canRelay := answer.LeaderID != 0 && answer.LeaderID != d.options.NodeID && answer.Term >= d.term && !r.isOverdue(member.probe.queriedAt)
+		if canRelay && (chosen.RelayID == 0 || member.id == r.route.RelayID) {
+			chosen = Route{Term: answer.Term, LeaderID: answer.LeaderID, RelayID: member.id}
+		}
+	}
+	return chosen
+}
+
+func (r *router) getReachability() Reachability {
+	d := r.detector
+	isReachable := func(member *peer) bool { return member == nil || !member.probe.isUnreachable(d.round) }
+	switch {
+	case r.route.LeaderID != 0 && !d.isLeading() && isReachable(d.findPeer(r.route.LeaderID)):
+		return Reachable
+	case r.route.RelayID != 0:
+		return RelayOnly
+	case !d.isMajority(true, isReachable), r.route.LeaderID == 0 && d.round.now.Sub(r.routelessSince) >= LeaderlessTimeout:
+		return Unreachable
+	}
+	return Reachable
+}
+
+func (r *router) getNextCheckTime() time.Time {
+	dueAt, overdueDelay := r.queryAt, r.getOverdueDelay()
+	addTime := func(checkAt time.Time) {
+		if checkAt.After(r.detector.round.now) {
+			dueAt = SelectEarlier(dueAt, checkAt)
+		}
+	}
+	addTime(r.routelessSince.Add(LeaderlessTimeout))
+	for _, member := range r.detector.peers {
+		addTime(member.probe.queriedAt.Add(overdueDelay))
+		addTime(member.probe.timeout.DueAt)
+	}
+	return dueAt
+}
+
+// handleLeaderChange gives a leader that was unreachable a new timeout, because it has just sent a message.
+func (r *router) handleLeaderChange() {
+	d := r.detector
+	if d.leaderID == 0 {
+		return
+	}
+	r.queryAt = d.round.now
+	for _, member := range d.peers {
+		if (member.id == d.leaderID || d.isLeading()) && member.probe.isUnreachable(d.round) {
+			member.probe.timeout = NewTimeout(d.round.now, r.getUnreachableDelay())
+		}
+	}
+}
+
+// getAnswer offers this node as a relay if it is a follower whose own direct route works.
+func (r *router) getAnswer() Message {
+	d := r.detector
+	answer := Message{Type: RouteAnswer, Term: d.term}
+	if d.leaderID != 0 && !d.isLeading() && !r.needsProbe() && !d.IsStarved() && d.supportsMessages(d.leaderID) {
+		answer.LeaderID = d.leaderID
+	}
+	return answer
+}

@@ -1,0 +1,174 @@
+package detector
+
+import (
+	"slices"
+	"time"
+
+	"hubbard.example/ledgerkv/ledger"
+)
+
+const (
+	// A peer is silent after missedIntervalCount contact intervals, or once a message is maxMessageDelay late.
+	missedIntervalCount = 5
+	maxMessageDelay     = 750 * time.Millisecond
+
+	// The jitter is the most that a recent message was late. The timeout covers jitterFactor times that.
+	jitterFactor = 3
+	// A message that is later than maxJitter shows a fault. To learn from it would slow the next failover.
+	maxJitter = 50 * time.Millisecond
+	// The jitter halves after jitterHalfLifeIntervals contact intervals, or after maxJitterHalfLife.
+	jitterHalfLifeIntervals = 1000
+	maxJitterHalfLife       = 10 * time.Second
+
+	// A stall that caused a needless election is remembered for much longer than the jitter.
+	falseAlarmHalfLife = 10 * time.Minute
+)
+
+// linkMonitor times the messages from one peer. Its zero value is silent.
+type linkMonitor struct {
+	interval  time.Duration
+	contactAt time.Time
+	jitter    decayingMax
+	timeout   Timeout
+}
+
+func getSilenceTimeout(interval, jitter time.Duration) time.Duration {
+	return max(min(missedIntervalCount*interval, interval+maxMessageDelay), interval+jitterFactor*jitter)
+}
+
+func (m *linkMonitor) recordContact(interval, minTimeout time.Duration, current round) {
+	// The delay of this node's own round says nothing about the peer.
+	if jitter := current.now.Sub(m.contactAt) - m.interval - current.delay; jitter <= maxJitter {
+		m.jitter.addSample(jitter, min(jitterHalfLifeIntervals*interval, maxJitterHalfLife), current.now)
+	}
+	m.interval, m.contactAt = interval, current.now
+	m.timeout = NewTimeout(current.now, max(getSilenceTimeout(interval, m.jitter.getValue(current.now)), minTimeout))
+}
+
+func (m *linkMonitor) forgetContact() {
+	m.contactAt, m.timeout = time.Time{}, Timeout{}
+}
+
+// leaderMonitor is a follower's view of its leaders. What it has learned of one applies to the next.
+type leaderMonitor struct {
+	link linkMonitor
+	// term and report are those of the last message from a leader.
+	term      ledger.Term
+	report    Report
+	suspicion suspicion
+	// falseAlarm is that of Report. Often only the next leader sees the stalled one return.
+	falseAlarm decayingMax
+}
+
+// suspicion describes the last leader that was silent, until its next message.
+type suspicion struct {
+	leaderID  ledger.NodeID
+	term      ledger.Term
+	contactAt time.Time
+}
+
+// recordReport treats a leader without a quorum as silent, so the followers replace one that can send but not receive.
+func (m *leaderMonitor) recordReport(term ledger.Term, report Report, current round) {
+	isNewLeader := term != m.term
+	if isNewLeader {
+		m.link.forgetContact()
+	}
+	m.term, m.report = term, report
+	m.falseAlarm.addSample(min(report.FalseAlarm, maxJitter), falseAlarmHalfLife, current.now)
+	if isNewLeader || report.Flags&FlagLacksQuorum == 0 {
+		m.recordContact(current)
+	}
+}
+
+func (m *leaderMonitor) recordContact(current round) {
+	m.link.recordContact(m.report.Interval, m.getMinTimeout(current.now), current)
+}
+
+func (m *leaderMonitor) getMinTimeout(now time.Time) time.Duration {
+	return max(getElectionCost(m.report.CommitLatency), m.falseAlarm.getValue(now)*3/2)
+}
+
+// reviewSuspicion learns from the first message of a suspected leader. term is this node's.
+func (m *leaderMonitor) reviewSuspicion(peerID ledger.NodeID, term ledger.Term, current round) {
+	if peerID != m.suspicion.leaderID {
+		return
+	}
+	if silence := current.now.Sub(m.suspicion.contactAt); term != m.suspicion.term && silence <= maxJitter {
+		m.falseAlarm.addSample(silence, falseAlarmHalfLife, current.now)
+	}
+	m.suspicion = suspicion{}
+}
+
+// CheckLeader runs on a follower. Unless the leader is silent, it returns when to call it again.
+func (d *Detector) CheckLeader() (isSilent bool, dueAt time.Time) {
+	monitor := &d.leader
+	if !monitor.link.timeout.checkExpiry(d.round) {
+		return false, SelectEarlier(monitor.link.timeout.DueAt, d.sendDueKeepAlives())
+	}
+	if monitor.report.Flags&FlagLacksQuorum == 0 {
+		monitor.suspicion = suspicion{leaderID: d.leaderID, term: d.term, contactAt: monitor.link.contactAt}
+	}
+	return true, time.Time{}
+}
+
+// GetLeaderSilence returns the time since the last contact with a leader.
+func (d *Detector) GetLeaderSilence() time.Duration {
+	return d.round.now.Sub(d.leader.link.contactAt)
+}
+
+// GetLeaderTimeout returns the silence after which this node suspects a leader.
+func (d *Detector) GetLeaderTimeout() time.Duration {
+	return max(getSilenceTimeout(d.pacer.interval, d.leader.link.jitter.getValue(d.round.now)), d.leader.getMinTimeout(d.round.now))
+}
+
+// quorumMonitor is a leader's view of its majority.
+type quorumMonitor struct {
+	// wasReached is unset for the first round trip of a term, whose duration may be unknown.
+	wasReached, isLost, isHealthy bool
+}
+
+// CheckFollowers runs on the leader. It returns when to call it again, or the zero time.
+func (d *Detector) CheckFollowers() time.Time {
+	d.pacer.adaptInterval(d.round.now)
+	d.updateQuorum()
+	return d.sendDueKeepAlives()
+}
+
+func (d *Detector) updateQuorum() {
+	isResponsive := func(member *peer) bool { return !member.link.timeout.checkExpiry(d.round) }
+	isReached := d.isMajority(true, isResponsive)
+	d.quorum = quorumMonitor{
+		wasReached: d.quorum.wasReached || isReached,
+		isLost:     d.quorum.wasReached && !isReached,
+		isHealthy: d.isMajority(!d.stalls.isDelayed(d.round.now), func(member *peer) bool {
+			return member.flags&FlagDelayed == 0 && isResponsive(member)
+		}),
+	}
+}
+
+// HasResponsiveMajority returns the result of the last CheckFollowers.
+func (d *Detector) HasResponsiveMajority() bool {
+	return d.quorum.wasReached && !d.quorum.isLost
+}
+
+// IsResponsive reports whether id is this leader, or a follower that is not silent.
+func (d *Detector) IsResponsive(id ledger.NodeID) bool {
+	if member := d.findPeer(id); member != nil {
+		return !member.link.timeout.checkExpiry(d.round)
+	}
+	return id == d.options.NodeID
+}
+
+// getJitter returns the jitter of the leader or, on the leader, that of the median follower.
+func (d *Detector) getJitter() time.Duration {
+	if !d.isLeading() || len(d.peers) == 0 {
+		return d.leader.link.jitter.getValue(d.round.now)
+	}
+	const typicalPeerCount = 8
+	jitters := make([]time.Duration, 0, typicalPeerCount)
+	for _, member := range d.peers {
+		jitters = append(jitters, member.link.jitter.getValue(d.round.now))
+	}
+	slices.Sort(jitters)
+	return jitters[len(jitters)/2]
+}

@@ -1,0 +1,87 @@
+package detector
+
+import "time"
+
+// A process is starved if its loop keeps running late although it uses little CPU time. That distinguishes
+// a CPU quota, a busy neighbour or a hypervisor from an overload, which would follow the clients to any node.
+const (
+	// A shorter delay of a round is within the precision of timers.
+	minStallDuration = 2 * time.Millisecond
+	// A window ends with the first round after stallWindow, so one long stall is one window.
+	stallWindow = 10 * time.Millisecond
+	// A window is stalled if its rounds were late for minStalledShare of it.
+	minStalledShare = 0.4
+
+	// A run of stalled windows shows starvation once it has this length, at a CPU usage below this number of cores.
+	shortRunWindowCount, shortRunMaxCores = 3, 0.6
+	longRunWindowCount, longRunMaxCores   = 25, 1.1
+	// maxRunCredit lets a run span the part of each period in which a process with a CPU quota runs freely.
+	maxRunCredit = 20 * time.Millisecond
+	// A process counts as starved for as long again as the run has lasted, and at most for maxStarvationHold.
+	maxStarvationHold = time.Second
+
+	// A node is delayed if the mean over about meanWindowCount windows exceeds maxHealthyShare.
+	meanWindowCount = 32
+	maxHealthyShare = 0.1
+)
+
+// stallMeter measures the share of time for which the loop runs late.
+type stallMeter struct {
+	windowStartAt time.Time
+	windowStall   time.Duration
+	meanShare     float64
+
+	// runStartAt and runStartCPUTime were taken at the end of the run's first window.
+	runWindowCount  int
+	runStartAt      time.Time
+	runStartCPUTime time.Duration
+	// runCredit is the stalled time beyond minStalledShare. The run ends when other windows have used it up.
+	runCredit    time.Duration
+	starvedUntil time.Time
+}
+
+func (m *stallMeter) recordRound(now time.Time, delay time.Duration, getCPUTime func() time.Duration) {
+	if delay >= minStallDuration {
+		m.windowStall += delay
+	}
+	elapsed := now.Sub(m.windowStartAt)
+	if elapsed < stallWindow {
+		return
+	}
+	share := min(float64(m.windowStall)/float64(elapsed), 1)
+	m.windowStartAt, m.windowStall = now, 0
+	m.runCredit = min(max(m.runCredit+time.Duration((share-minStalledShare)*float64(elapsed)), 0), maxRunCredit)
+	m.meanShare += (share - m.meanShare) / meanWindowCount
+	if share < minStalledShare {
+		if m.runCredit == 0 {
+			m.runWindowCount = 0
+		}
+		return
+	}
+	if m.runWindowCount++; m.runWindowCount == 1 {
+		m.runStartAt, m.runStartCPUTime = now, getCPUTime()
+		return
+	}
+	runDuration := now.Sub(m.runStartAt)
+	cores := float64(getCPUTime()-m.runStartCPUTime) / float64(runDuration)
+	if m.runWindowCount >= shortRunWindowCount && cores < shortRunMaxCores || m.runWindowCount >= longRunWindowCount && cores < longRunMaxCores {
+		m.starvedUntil = now.Add(min(runDuration+elapsed, maxStarvationHold))
+	}
+}
+
+// isDelayed holds from the first stalled window, so that the peers of a busy host know of it before any is starved.
+func (m *stallMeter) isDelayed(now time.Time) bool {
+	return m.runWindowCount > 0 || m.meanShare > maxHealthyShare || now.Before(m.starvedUntil)
+}
+
+// IsStarved reports whether this process lacks CPU time while a majority does not. Its clients
+// are then served sooner by another node. No majority is starved at once, however busy the hosts are.
+func (d *Detector) IsStarved() bool {
+	if !d.round.now.Before(d.stalls.starvedUntil) {
+		return false
+	}
+	if d.isLeading() {
+		return d.quorum.isHealthy
+	}
+	return d.leader.report.Flags&FlagHealthyMajority != 0
+}

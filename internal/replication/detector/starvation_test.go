@@ -1,0 +1,44 @@
+package detector
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+var startTime = time.Unix(1000, 0)
+
+func TestOnlyRepeatedStallsWithLittleCPUTimeAreStarvation(t *testing.T) {
+	const ms = time.Millisecond
+	for _, test := range []struct {
+		name              string
+		runTime, stall    time.Duration
+		periodCount       int
+		cores             float64
+		expectsStarvation bool
+	}{
+		{"short quota period", 3 * ms, 7 * ms, 4, 0.3, true},
+		{"long quota period", 25 * ms, 75 * ms, 3, 0.5, true},
+		{"one saturated core", ms, 9 * ms, 30, 1, true},
+		{"burst on one core", ms, 9 * ms, 10, 1, false},
+		{"overload", ms, 9 * ms, 100, 4, false},
+		{"one pause", ms, time.Second, 1, 0, false},
+		{"frequent long stalls", 200 * ms, 50 * ms, 20, 0.5, false},
+		{"imprecise timers", ms, ms, 500, 0.1, false},
+	} {
+		var meter stallMeter
+		now, wasStarved := startTime, false
+		getCPUTime := func() time.Duration { return time.Duration(test.cores * float64(now.Sub(startTime))) }
+		for range test.periodCount {
+			for range test.runTime / ms {
+				now = now.Add(ms)
+				meter.recordRound(now, 0, getCPUTime)
+			}
+			now = now.Add(test.stall)
+			meter.recordRound(now, test.stall, getCPUTime)
+			wasStarved = wasStarved || now.Before(meter.starvedUntil)
+		}
+		require.Equal(t, test.expectsStarvation, wasStarved, test.name)
+	}
+}

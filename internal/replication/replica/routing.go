@@ -1,0 +1,104 @@
+package replica
+
+import (
+	"time"
+
+	"hubbard.example/ledgerkv/internal/base/stage"
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/replication/detector"
+	"hubbard.example/ledgerkv/internal/replication/forward"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// routing holds the paths between the entry nodes and the leader.
+type routing struct {
+	route        detector.Route
+	reachability detector.Reachability
+	// usedRoute is the one that the held requests were last sent on.
+	usedRoute detector.Route
+	// returnRelayIDs holds the relay of each entry node whose last requests came through one.
+	returnRelayIDs map[ledger.NodeID]ledger.NodeID
+}
+
+func (r *Replica) advanceRoute() {
+	state := &r.routing
+	route, reachability, dueAt := r.detector.SelectRoute(r.forwarder.GetHeldCount() > 0 || r.reads.waitsForLeader())
+	r.wakeBy(dueAt)
+	if reachability != state.reachability && reachability != detector.Reachable {
+		r.options.Logger.Warn("cannot reach a leader directly", "relay_id", route.RelayID)
+	}
+	state.route, state.reachability = route, reachability
+	if route.LeaderID != 0 && route != state.usedRoute {
+		state.usedRoute = route
+		r.resubmitHeldRequests()
+	}
+}
+
+// describeRefusal is empty unless the detector makes this node refuse reads.
+func (r *Replica) describeRefusal() string {
+	switch {
+	case r.routing.reachability == detector.RelayOnly:
+		return "it reaches the leader only through a peer, which serves writes but not reads"
+	case r.routing.reachability == detector.Unreachable:
+		return "it reaches neither a leader nor a majority"
+	case r.detector.IsStarved():
+		return starvedReason
+	}
+	return ""
+}
+
+func (r *Replica) sendToLeader(message []byte) {
+	r.sendThrough(r.routing.route.RelayID, r.routing.route.LeaderID, message)
+}
+
+func (r *Replica) sendToEntryNode(entryID ledger.NodeID, message []byte) {
+	r.sendThrough(r.routing.returnRelayIDs[entryID], entryID, message)
+}
+
+// sendThrough sends directly if relayID is 0.
+func (r *Replica) sendThrough(relayID, destinationID ledger.NodeID, message []byte) {
+	if relayID != 0 && r.supportsClusterVersion2(relayID) {
+		destinationID, message = relayID, forward.Relay{OriginID: r.nodeID, DestinationID: destinationID, Message: message}.Encode()
+	}
+	r.options.Network.Send(destinationID, cluster.DataStream, message)
+}
+
+func (r *Replica) supportsClusterVersion2(peerID ledger.NodeID) bool {
+	return r.options.GetPeerBuild(peerID).MaxClusterVersion >= ledger.ClusterVersion2
+}
+
+// decodeRelay returns the event that delivers a relayed message, or passes it on to its destination.
+func (r *Replica) decodeRelay(peerID ledger.NodeID, message []byte) (stage.Event, error) {
+	relay, err := forward.DecodeRelay(message[1:])
+	if err != nil {
+		return nil, err
+	}
+	if relay.DestinationID != r.nodeID {
+		return stage.NewEvent(func() {
+			if relay.OriginID == peerID && r.supportsClusterVersion2(relay.DestinationID) {
+				r.options.Network.Send(relay.DestinationID, cluster.DataStream, message)
+			}
+		}), nil
+	}
+	event, err := r.DecodeMessage(relay.OriginID, relay.Message)
+	return func() error {
+		if _, isMember := r.verifier.GetMembership().GetNode(relay.OriginID); !isMember || relay.OriginID == r.nodeID {
+			return nil
+		}
+		err := event()
+		if cluster.MessageKind(relay.Message[0]) == cluster.RequestsMessage {
+			r.routing.returnRelayIDs[relay.OriginID] = peerID
+		}
+		return err
+	}, err
+}
+
+// SendsKeepAlives is that of detector.Detector. Any goroutine may call it.
+func (r *Replica) SendsKeepAlives() bool {
+	return r.detector.SendsKeepAlives()
+}
+
+// CoverLoopStall is that of detector.Detector. Any goroutine may call it.
+func (r *Replica) CoverLoopStall(stall time.Duration) time.Duration {
+	return r.detector.CoverLoopStall(stall)
+}

@@ -1,0 +1,191 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+func TestFaultsAreInvisibleToTerminals(t *testing.T) {
+	t.Parallel()
+	const flapInterval, slowDiskLatency = 100 * time.Millisecond, 50 * time.Millisecond
+	for name, test := range map[string]struct {
+		injectFault   func(s *loadScript)
+		electionCount int
+		isRefused     bool
+	}{
+		"leader_cut":            {func(s *loadScript) { s.IsolateNodes(s.leader) }, 1, true},
+		"leader_outbound_cut":   {func(s *loadScript) { s.DropMessages(From(s.leader)) }, 1, true},
+		"leader_inbound_cut":    {func(s *loadScript) { s.DropMessages(To(s.leader)) }, 1, true},
+		"leader_flap":           {func(s *loadScript) { s.FlapLinks(flapInterval, Across(s.leader)) }, 1, true},
+		"follower_cut":          {func(s *loadScript) { s.IsolateNodes(s.successor) }, 0, true},
+		"follower_outbound_cut": {func(s *loadScript) { s.DropMessages(From(s.successor)) }, 0, true},
+		"follower_inbound_cut":  {func(s *loadScript) { s.DropMessages(To(s.successor)) }, 0, true},
+		"link_cut":              {func(s *loadScript) { s.DropMessages(Across(s.leader), Across(s.successor)) }, 0, false},
+		"link_cut_to_leader":    {func(s *loadScript) { s.DropMessages(To(s.leader), From(s.successor)) }, 0, false},
+		"link_cut_from_leader":  {func(s *loadScript) { s.DropMessages(From(s.leader), To(s.successor)) }, 0, false},
+		"link_flap":             {func(s *loadScript) { s.FlapLinks(flapInterval, Across(s.leader), Across(s.successor)) }, 0, false},
+		"leader_packet_loss":    {func(s *loadScript) { s.leader.SetDegradation(Degradation{PacketLoss: 0.01}) }, 0, false},
+		"leader_slow_disk":      {func(s *loadScript) { s.leader.SetDegradation(Degradation{DiskLatency: slowDiskLatency}) }, 1, false},
+		"follower_slow_disk":    {func(s *loadScript) { s.successor.SetDegradation(Degradation{DiskLatency: slowDiskLatency}) }, 0, false},
+		"leader_throttled":      {func(s *loadScript) { s.leader.SetDegradation(Degradation{IsThrottled: true}) }, 1, true},
+		"follower_throttled":    {func(s *loadScript) { s.successor.SetDegradation(Degradation{IsThrottled: true}) }, 0, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := startLoadScript(t, Config{})
+			s.runLoad(50 * time.Millisecond)
+			test.injectFault(s)
+			s.runLoad(faultDuration)
+			s.waitForWrites()
+			t.Logf("gap=%v slow_write_count=%d retry_count=%d", s.longestGap, s.slowWriteCount, s.retryCount)
+			s.requireElectionCount(test.electionCount)
+			require.Equal(t, test.isRefused, s.retryCount > 0, "whether a node refused writes")
+			require.LessOrEqual(t, s.slowWriteCount, maxSlowWriteCount, "the number of slow writes")
+			maxGap := maxWriteWait
+			if name == "leader_inbound_cut" {
+				// The followers' timeout starts after the leader's.
+				maxGap += s.successor.GetStatus().LeaderTimeout
+			}
+			require.LessOrEqual(t, s.longestGap, maxGap, "the commit gap")
+			s.CheckInvariants()
+		})
+	}
+}
+
+func TestRecurringStallCausesOneElection(t *testing.T) {
+	t.Parallel()
+	s := startLoadScript(t, Config{NodeCount: 3})
+	s.pauseNodes(25*time.Millisecond, s.leader)
+	// The jitter has decayed by then.
+	s.RunFor(10 * time.Second)
+	s.pauseNodes(25*time.Millisecond, s.GetLeader())
+	s.requireElectionCount(1)
+}
+
+func TestGrowingStallsCauseNoElection(t *testing.T) {
+	t.Parallel()
+	s := startLoadScript(t, Config{})
+	for _, milliseconds := range []time.Duration{8, 16, 32, 64} {
+		s.pauseNodes(milliseconds*time.Millisecond, s.leader)
+	}
+	s.requireElectionCount(0)
+}
+
+func TestLongPauseDoesNotSlowTheNextFailover(t *testing.T) {
+	t.Parallel()
+	s := startLoadScript(t, Config{})
+	for range 3 {
+		s.pauseNodes(100*time.Millisecond, s.GetLeader())
+	}
+	s.requireElectionCount(3)
+	require.LessOrEqual(t, s.longestGap, maxWriteWait)
+}
+
+func TestPauseOfTheWholeHostCausesNoSuspicion(t *testing.T) {
+	t.Parallel()
+	s := startLoadScript(t, Config{})
+	for range 5 {
+		s.pauseNodes(200*time.Millisecond, s.Nodes...)
+	}
+	require.Zero(t, s.Coverage["log: leader is silent"], "the number of suspicions")
+	require.Zero(t, s.retryCount)
+}
+
+func TestLeaderIsKeptWhileAnElectionWouldTakeLonger(t *testing.T) {
+	t.Parallel()
+	for name, config := range map[string]Config{"slow_syncs": {DiskLatency: 100 * time.Millisecond}, "long_round_trips": {NetworkLatency: 30 * time.Millisecond}} {
+		t.Run(name, func(t *testing.T) {
+			s := startLoadScript(t, config)
+			s.runLoad(time.Second)
+			clear(s.Coverage)
+			s.pauseNodes(70*time.Millisecond, s.leader)
+			s.waitForWrites()
+			require.Zero(t, s.Coverage["log: leader is silent"], "the number of suspicions")
+			s.requireElectionCount(0)
+			require.Zero(t, s.retryCount)
+		})
+	}
+}
+
+func TestEquallySlowNodesKeepTheirLeaderAndClients(t *testing.T) {
+	t.Parallel()
+	for _, degradation := range []Degradation{{IsThrottled: true}, {DiskLatency: 50 * time.Millisecond}} {
+		s := startLoadScript(t, Config{})
+		for _, node := range s.Nodes {
+			node.SetDegradation(degradation)
+		}
+		s.runLoad(time.Second)
+		s.requireElectionCount(0)
+		require.Zero(t, s.retryCount)
+	}
+}
+
+func TestSlownessThatFollowsTheLeadershipMovesItOnce(t *testing.T) {
+	t.Parallel()
+	s := startLoadScript(t, Config{})
+	for range 100 {
+		for _, node := range s.Nodes {
+			node.SetDegradation(Degradation{IsThrottled: node.IsLeader()})
+		}
+		s.runLoad(20 * time.Millisecond)
+	}
+	s.requireElectionCount(1)
+}
+
+func TestRelayedRequestAndItsDelayedCopyExecuteOnce(t *testing.T) {
+	t.Parallel()
+	s := startLeaderScript(t, Config{})
+	link := s.HoldMessages(Across(s.leader), Across(s.successor))
+	id := s.successor.CommitRequests(NewRequest("", 0, Put("counter", "relayed")))
+	s.leader.CommitRequests(NewRequest("", 0, Put("counter", "later")))
+	_, err := s.successor.ReadKeys("counter").WaitForPage()
+	require.ErrorIs(t, err, cluster.ErrUnavailable)
+	require.Contains(t, s.successor.GetStatus().Detail, "only through a peer")
+
+	link.Remove()
+	s.requireStatus(id, transaction.StatusCommitted)
+	s.RunFor(answerWindow)
+	s.requireValue("counter", "later")
+	s.CheckInvariants()
+}
+
+func TestIdleNodeThatIsCutOffAnswersWithinTheAttemptTimeout(t *testing.T) {
+	t.Parallel()
+	const attemptTimeout = 300 * time.Millisecond
+	s := startLeaderScript(t, Config{})
+	for _, node := range []*Node{s.successor, s.leader} {
+		s.RunFor(20 * time.Second)
+		isolation := s.IsolateNodes(node)
+		submission := node.SubmitRequests(newHandoff(s.Cluster))
+		require.True(t, s.RunUntilOrTimeout(attemptTimeout, submission.IsDone), "%v holds the request", node)
+		require.Equal(t, transaction.QuorumLost, submission.Results[0].Code)
+		require.Equal(t, transaction.Unavailable, node.SubmitRequests(newHandoff(s.Cluster)).WaitForResult().Code)
+		isolation.Remove()
+	}
+	s.CheckInvariants()
+}
+
+// The simulator fails if a node of the first build is sent a message that release 0.1.0 does not know.
+func TestRelayAvoidsNodesOfTheFirstBuild(t *testing.T) {
+	t.Parallel()
+	s := startLeaderScript(t, Config{ClusterVersion: ledger.ClusterVersion1})
+	others := s.GetOtherNodes(s.leader, s.successor)
+	others[0].ReplaceBinary(true)
+	others[1].ReplaceBinary(true)
+	s.WaitUntilReady()
+	link := s.DropMessages(Across(s.leader), Across(s.successor))
+	s.successor.CommitRequests(newHandoff(s.Cluster))
+	link.Remove()
+
+	s.WaitUntilReady()
+	s.moveLeadership(others[0])
+	s.DropMessages(Across(others[0]), Across(s.successor))
+	require.Equal(t, transaction.QuorumLost, s.successor.SubmitRequests(newHandoff(s.Cluster)).WaitForResult().Code)
+	s.CheckInvariants()
+}
