@@ -51,8 +51,11 @@ func (t *Transport) dialPeer(ctx context.Context, peer *peerState) (net.Conn, er
 		KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: 5 * time.Second, Interval: time.Second, Count: 5},
 	}
 	socket, err := dialer.DialContext(ctx, "tcp", peer.address)
-	if err != nil || t.options.Identity == nil {
-		return socket, err
+	if err != nil {
+		return nil, err
+	}
+	if shortenRetransmissions(socket); t.options.Identity == nil {
+		return socket, nil
 	}
 	return securedConnection{tls.Client(socket, t.options.Identity.NewPeerDialConfig(peer.id))}, nil
 }

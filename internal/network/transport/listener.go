@@ -31,6 +31,7 @@ func (l *peerListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	shortenRetransmissions(socket)
 	accepted := l.admission.AdmitConnection(socket, maxUnidentifiedConnections)
 	if l.tlsConfig == nil {
 		return accepted, nil

@@ -8,14 +8,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// The options of linux/tcp.h, since Linux 6.15, in microseconds.
-const (
-	tcpMinRetransmissionTimeout = 45
-	tcpMaxAcknowledgementDelay  = 46
-)
-
 // shortenRetransmissions lowers TCP's minimum retransmission timeout from 200 ms. That is how long a stream
-// stalls when its last segment, or a retransmission, is lost. A failure costs only that time.
+// stalls when its last segment, or a retransmission, is lost. Linux has the options since 6.15.
 func shortenRetransmissions(connection net.Conn) {
 	socket, isSocket := connection.(syscall.Conn)
 	if !isSocket {
@@ -31,9 +25,9 @@ func shortenRetransmissions(connection net.Conn) {
 		}
 		// The kernel rounds up to its ticks, and refuses fewer than two.
 		for _, delay := range []time.Duration{2 * time.Millisecond, 8 * time.Millisecond, 20 * time.Millisecond} {
-			if setOption(tcpMaxAcknowledgementDelay, delay) == nil {
+			if setOption(unix.TCP_DELACK_MAX_US, delay) == nil {
 				// A shorter timeout than the peer's delay would retransmit segments that have arrived.
-				_ = setOption(tcpMinRetransmissionTimeout, delay+2*time.Millisecond)
+				_ = setOption(unix.TCP_RTO_MIN_US, delay+2*time.Millisecond)
 				return
 			}
 		}

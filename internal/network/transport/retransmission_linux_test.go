@@ -28,7 +28,7 @@ func TestBothEndsOfAPeerConnectionRetransmitEarly(t *testing.T) {
 		require.NoError(t, err)
 		var microseconds int
 		require.NoError(t, raw.Control(func(descriptor uintptr) {
-			microseconds, err = unix.GetsockoptInt(int(descriptor), unix.IPPROTO_TCP, tcpMinRetransmissionTimeout)
+			microseconds, err = unix.GetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US)
 		}))
 		if errors.Is(err, unix.ENOPROTOOPT) {
 			t.Skip("the kernel lacks TCP_RTO_MIN_US")

@@ -71,8 +71,8 @@ func TestRecurringStallCausesOneElection(t *testing.T) {
 func TestGrowingStallsCauseNoElection(t *testing.T) {
 	t.Parallel()
 	s := startLoadScript(t, Config{})
-	for _, milliseconds := range []time.Duration{8, 16, 32, 64} {
-		s.pauseNodes(milliseconds*time.Millisecond, s.leader)
+	for _, milliseconds := range []int{8, 16, 32, 64} {
+		s.pauseNodes(time.Duration(milliseconds)*time.Millisecond, s.leader)
 	}
 	s.requireElectionCount(0)
 }
