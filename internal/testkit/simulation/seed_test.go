@@ -43,6 +43,10 @@ func TestRandomExpiry(t *testing.T) {
 }
 
 func checkSeeds(t *testing.T, count uint64, run func(uint64, io.Writer) (SeedResult, error)) {
+	if testing.Short() {
+		// A seed runs one goroutine at a time, so the race detector needs only enough of them to overlap.
+		count = max(count/10, 1)
+	}
 	var trace io.Writer
 	if *printsTrace {
 		trace, count = os.Stdout, 1
