@@ -36,7 +36,7 @@ func (r *Replica) DecodeMessage(peerID ledger.NodeID, message []byte) (stage.Eve
 		return stage.NewEvent(func() { r.handleRequests(peerID, requests) }), err
 	case cluster.RepliesMessage:
 		replies, err := forward.DecodeReplies(body)
-		return stage.NewEvent(func() { r.forwarder.HandleReplies(replies) }), err
+		return stage.NewEvent(func() { r.handleReplies(replies) }), err
 	case cluster.CancelMessage:
 		submissions, err := forward.DecodeCancellation(body)
 		return stage.NewEvent(func() { r.sequencer.CancelSubmissions(peerID, submissions) }), err

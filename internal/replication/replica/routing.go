@@ -47,6 +47,11 @@ func (r *Replica) describeRefusal() string {
 	return ""
 }
 
+func (r *Replica) handleReplies(replies []forward.Reply) {
+	r.detector.RecordReply()
+	r.forwarder.HandleReplies(replies)
+}
+
 func (r *Replica) sendToLeader(message []byte) {
 	r.sendThrough(r.routing.route.RelayID, r.routing.route.LeaderID, message)
 }

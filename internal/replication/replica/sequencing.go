@@ -77,7 +77,7 @@ func (r *Replica) sendReplies() {
 			continue
 		}
 		if originID == r.nodeID {
-			r.forwarder.HandleReplies(replies)
+			r.handleReplies(replies)
 		} else {
 			r.sendToEntryNode(originID, forward.EncodeReplies(replies))
 		}

@@ -58,6 +58,19 @@ func TestFaultsAreInvisibleToTerminals(t *testing.T) {
 	}
 }
 
+func TestNodeWhoseRequestsAreAnsweredQueriesNoRoute(t *testing.T) {
+	t.Parallel()
+	s := startLeaderScript(t, Config{})
+	queries := s.WatchMessages(OfKind(cluster.DetectorMessage))
+	for range 300 {
+		// The requests of each node overlap, so it always holds some.
+		s.leader.SubmitRequests(NewRequest("", 0, Put("key", "value")))
+		s.successor.SubmitRequests(NewRequest("", 0, Put("key", "value")))
+		s.RunFor(s.config.DiskLatency / 2)
+	}
+	require.Empty(t, queries.Matched)
+}
+
 func TestRecurringStallCausesOneElection(t *testing.T) {
 	t.Parallel()
 	s := startLoadScript(t, Config{NodeCount: 3})
