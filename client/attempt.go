@@ -111,7 +111,11 @@ func (c *Client) completeAttempt(a *attempt, result response, err error) {
 	}
 	a.connection = nil
 
-	switch mismatch := c.checkLedgerID(a.endpoint, result.ledgerID); {
+	mismatch := c.checkLedgerID(a.endpoint, result.ledgerID)
+	if mismatch == nil {
+		c.recordResponse(a.endpoint, result.statusCode, result.members)
+	}
+	switch {
 	case mismatch != nil:
 		a.failure = mismatch
 	case errors.Is(err, fasthttp.ErrBodyTooLarge):

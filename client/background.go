@@ -61,7 +61,7 @@ func (c *Client) finishDraining(a *attempt, graceEndTime time.Time) {
 // Calls drive it, so an idle or short-lived client opens none.
 func (c *Client) maintainStandby(now time.Time) {
 	dueTime := c.nextStandbyCheck.Load()
-	if len(c.balancer.endpoints) == 1 || (dueTime != nil && now.Before(*dueTime)) {
+	if dueTime != nil && now.Before(*dueTime) {
 		return
 	}
 	nextDueTime := now.Add(standbyCheckInterval/2 + rand.N(standbyCheckInterval))
@@ -69,7 +69,7 @@ func (c *Client) maintainStandby(now time.Time) {
 		return
 	}
 	standby := c.balancer.selectStandby(now)
-	if c.pool.hasConnection(standby, now.Add(-maxStandbyIdleTime)) || c.balancer.swapDraining(standby, true) {
+	if standby == nil || c.pool.hasConnection(standby, now.Add(-maxStandbyIdleTime)) || c.balancer.swapDraining(standby, true) {
 		return
 	}
 	go func() {

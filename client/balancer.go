@@ -21,17 +21,20 @@ const (
 	maxPenalty = 16 * time.Second
 )
 
+var defaultPorts = map[string]string{"http": "80", "https": "443"}
+
 // endpoint is one node's client port.
 type endpoint struct {
 	url     string
 	host    string // the Host header
 	address string // host:port
 	useTLS  bool
-	index   int // in balancer.endpoints
 	// authorization is the Authorization header, or empty.
 	authorization string
 	// tlsConfig is created by the first dial. It caches this node's session.
 	tlsConfig *atomic.Pointer[tls.Config]
+	// discovery is nil if the client's endpoints are fixed.
+	discovery *endpointDiscovery
 
 	// Guarded by balancer.mutex.
 	attemptCount   int // in flight
@@ -50,11 +53,15 @@ func parseEndpoint(text string) (*endpoint, error) {
 	return &endpoint{
 		url:     parsed.Scheme + "://" + parsed.Host,
 		host:    parsed.Host,
-		address: net.JoinHostPort(parsed.Hostname(), cmp.Or(parsed.Port(), parsed.Scheme)),
+		address: net.JoinHostPort(parsed.Hostname(), cmp.Or(parsed.Port(), defaultPorts[parsed.Scheme])),
 		useTLS:  parsed.Scheme == "https",
 
 		tlsConfig: new(atomic.Pointer[tls.Config]),
 	}, nil
+}
+
+func (e *endpoint) hasAddress(address string) bool {
+	return strings.EqualFold(e.address, address)
 }
 
 // setToken makes every request to the endpoint carry token, unless that is empty.
@@ -79,6 +86,9 @@ func (e *endpoint) getTLSConfig(base *tls.Config) *tls.Config {
 		if config.ClientSessionCache == nil {
 			config.ClientSessionCache = tls.NewLRUClientSessionCache(1)
 		}
+		if e.discovery != nil && e.discovery.requiredLedgerID != "" {
+			requireMemberCertificate(config, e.discovery.requiredLedgerID)
+		}
 		e.tlsConfig.Store(config)
 	}
 	return config
@@ -87,8 +97,11 @@ func (e *endpoint) getTLSConfig(base *tls.Config) *tls.Config {
 // balancer selects the endpoint of each attempt. Every client has its own
 // random order of endpoints, so a failed node's clients spread over the others.
 type balancer struct {
-	mutex     sync.Mutex
+	mutex sync.Mutex
+	// endpoints is replaced, and never modified.
 	endpoints []*endpoint
+	// preferred, unless nil, stays first.
+	preferred *endpoint
 }
 
 func newBalancer(urls []string, preferredURL string) (*balancer, error) {
@@ -108,11 +121,46 @@ func newBalancer(urls []string, preferredURL string) (*balancer, error) {
 			return nil, err
 		}
 		if !slices.ContainsFunc(b.endpoints, func(other *endpoint) bool { return other.url == parsed.url }) {
-			parsed.index = len(b.endpoints)
 			b.endpoints = append(b.endpoints, parsed)
 		}
 	}
+	if preferredURL != "" {
+		b.preferred = b.endpoints[0]
+	}
 	return b, nil
+}
+
+// listEndpoints returns a slice that must not be modified.
+func (b *balancer) listEndpoints() []*endpoint {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.endpoints
+}
+
+// replaceEndpoints keeps the order of the endpoints that remain. The others follow those or,
+// with shufflesAdded, get any position, so that a new member takes its share of the clients.
+func (b *balancer) replaceEndpoints(endpoints []*endpoint, shufflesAdded bool) (removed []*endpoint) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	var ordered []*endpoint
+	for _, target := range b.endpoints {
+		if slices.Contains(endpoints, target) {
+			ordered = append(ordered, target)
+		} else {
+			removed = append(removed, target)
+		}
+	}
+	minIndex := len(ordered)
+	if shufflesAdded {
+		minIndex = slices.Index(ordered, b.preferred) + 1
+	}
+	for _, target := range endpoints {
+		if !slices.Contains(ordered, target) {
+			ordered = slices.Insert(ordered, minIndex+rand.N(len(ordered)-minIndex+1), target)
+		}
+	}
+	b.endpoints = ordered
+	return removed
 }
 
 // endpointUsage is one call's use of one endpoint.
@@ -121,39 +169,41 @@ type endpointUsage struct {
 	inFlight     bool
 }
 
+type callUsage map[*endpoint]endpointUsage
+
 // acquireEndpoint starts an attempt on the result of selectEndpointLocked.
-func (b *balancer) acquireEndpoint(now time.Time, usage []endpointUsage) *endpoint {
+func (b *balancer) acquireEndpoint(now time.Time, usage callUsage) *endpoint {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	selected := b.selectEndpointLocked(now, usage)
-	selected.attemptCount++
+	if selected != nil {
+		selected.attemptCount++
+	}
 	return selected
 }
 
-// selectStandby returns the endpoint of a new call's hedge. It needs two endpoints.
+// selectStandby returns the endpoint of a new call's hedge, or nil if there is only one.
 func (b *balancer) selectStandby(now time.Time) *endpoint {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	usage := make([]endpointUsage, len(b.endpoints))
-	usage[b.selectEndpointLocked(now, nil).index].inFlight = true
-	return b.selectEndpointLocked(now, usage)
+	return b.selectEndpointLocked(now, callUsage{b.selectEndpointLocked(now, nil): {inFlight: true}})
 }
 
 // selectEndpointLocked selects an endpoint on which the call has no attempt in
-// flight; one must exist. usage is indexed like b.endpoints, or nil for a first
+// flight, or nil if there is none. usage is nil for a first
 // attempt. The criteria are, in order: fewest attempts by this call, not
 // draining, earliest end of a penalty, fewest attempts in flight, and this
 // client's order.
-func (b *balancer) selectEndpointLocked(now time.Time, usage []endpointUsage) *endpoint {
+func (b *balancer) selectEndpointLocked(now time.Time, usage callUsage) *endpoint {
 	var best *endpoint
 	var bestRank [4]int64
-	for index, candidate := range b.endpoints {
+	for _, candidate := range b.endpoints {
 		rank := [4]int64{3: int64(candidate.attemptCount)}
 		if usage != nil {
-			if usage[index].inFlight {
+			if usage[candidate].inFlight {
 				continue
 			}
-			rank[0] = int64(usage[index].attemptCount)
+			rank[0] = int64(usage[candidate].attemptCount)
 		}
 		if candidate.draining {
 			rank[1] = 1

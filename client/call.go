@@ -54,6 +54,9 @@ func (c *Client) executeRequest(ctx context.Context, r request) (result callResu
 	case !now.Before(r.deadline):
 		return callResult{failure: newContextError(context.DeadlineExceeded, nil)}
 	}
+	if c.discovery != nil && !c.discovery.hasRecentCall.Load() {
+		c.discovery.hasRecentCall.Store(true)
+	}
 	r.ledgerID = c.getLedgerID()
 	hedgeDelay := c.hedging.beginCall(r.class)
 	defer func() { c.hedging.endCall(r.class, result.latency) }()
@@ -69,7 +72,7 @@ func (c *Client) executeRequest(ctx context.Context, r request) (result callResu
 		client:     c,
 		request:    r,
 		hedgeDelay: hedgeDelay,
-		usage:      make([]endpointUsage, len(c.balancer.endpoints)),
+		usage:      callUsage{},
 		completed:  make(chan *attempt, maxConcurrentAttempts),
 	}
 	return call.runAttempts(ctx, first, complete)
@@ -81,7 +84,7 @@ type hedgedCall struct {
 	client     *Client
 	request    request
 	hedgeDelay time.Duration
-	usage      []endpointUsage
+	usage      callUsage
 	inFlight   []*attempt
 	completed  chan *attempt
 
@@ -161,10 +164,12 @@ func (h *hedgedCall) waitForFinalAttempt(ctx context.Context) *attempt {
 			h.startDueAttempt()
 		case a := <-h.completed:
 			h.releaseAttempt(a)
-			if a.isFinal() || h.recordUnsuitable(a) {
+			if a.isFinal() {
 				return a
 			}
-			h.scheduleRetry(a)
+			if h.scheduleRetry(a); h.recordUnsuitable(a) {
+				return a
+			}
 		}
 	}
 }
@@ -178,11 +183,11 @@ func (h *hedgedCall) recordUnsuitable(failed *attempt) bool {
 	if !slices.Contains(h.unsuitable, failed.endpoint) {
 		h.unsuitable = append(h.unsuitable, failed.endpoint)
 	}
-	return len(h.unsuitable) == len(h.usage)
+	return containsAll(h.unsuitable, h.client.balancer.listEndpoints())
 }
 
 func (h *hedgedCall) startDueAttempt() {
-	if len(h.inFlight) >= min(maxConcurrentAttempts, len(h.usage)) {
+	if len(h.inFlight) >= min(maxConcurrentAttempts, len(h.client.balancer.listEndpoints())) {
 		return // The next failure resets the timer.
 	}
 	now := time.Now()
@@ -192,8 +197,10 @@ func (h *hedgedCall) startDueAttempt() {
 		return
 	}
 	a := &attempt{endpoint: h.client.balancer.acquireEndpoint(now, h.usage), startTime: now}
-	h.registerAttempt(a)
-	h.launchAttempt(a)
+	if a.endpoint != nil { // A member may have been removed since the check above.
+		h.registerAttempt(a)
+		h.launchAttempt(a)
+	}
 }
 
 // launchAttempt runs a on its own goroutine, which can outlive the call.
@@ -209,9 +216,7 @@ func (h *hedgedCall) launchAttempt(a *attempt) {
 
 // registerAttempt counts a started attempt and schedules its hedge.
 func (h *hedgedCall) registerAttempt(a *attempt) {
-	usage := &h.usage[a.endpoint.index]
-	usage.attemptCount++
-	usage.inFlight = true
+	h.usage[a.endpoint] = endpointUsage{attemptCount: h.usage[a.endpoint].attemptCount + 1, inFlight: true}
 	h.attemptCount++
 	h.inFlight = append(h.inFlight, a)
 	h.retryDue, h.lastStartTime = false, a.startTime
@@ -223,7 +228,7 @@ func (h *hedgedCall) registerAttempt(a *attempt) {
 }
 
 func (h *hedgedCall) releaseAttempt(a *attempt) {
-	h.usage[a.endpoint.index].inFlight = false
+	h.usage[a.endpoint] = endpointUsage{attemptCount: h.usage[a.endpoint].attemptCount}
 	h.inFlight = slices.DeleteFunc(h.inFlight, func(other *attempt) bool { return other == a })
 	h.maybeSubmitted = h.maybeSubmitted || a.maybeSubmitted()
 	h.client.balancer.releaseEndpoint(a.endpoint)
@@ -237,6 +242,9 @@ func (c *Client) recordFailure(source *endpoint, failure *Error) {
 		return
 	}
 	c.balancer.penalizeEndpoint(source, time.Now())
+	if source.discovery != nil {
+		c.discovery.recordFailure(source)
+	}
 }
 
 // scheduleRetry replaces a failed attempt: at once while other nodes are
@@ -249,7 +257,7 @@ func (h *hedgedCall) scheduleRetry(failed *attempt) {
 	// During an overload, an attempt that is still in flight is not duplicated.
 	h.retryDue = !overloaded || len(h.inFlight) == 0
 	var delay time.Duration
-	if overloaded || h.failureCount >= len(h.usage) {
+	if overloaded || h.failureCount >= len(h.client.balancer.listEndpoints()) {
 		delay = computeBackoff(minRetryBackoff, maxRetryBackoff, h.backoffCount)
 		h.backoffCount++
 	}

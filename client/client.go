@@ -22,9 +22,10 @@ import (
 
 // The defaults of Options.
 const (
-	DefaultTimeout        = 30 * time.Second
-	DefaultAttemptTimeout = 5 * time.Second
-	DefaultMinHedgeDelay  = 10 * time.Millisecond
+	DefaultTimeout           = 30 * time.Second
+	DefaultAttemptTimeout    = 5 * time.Second
+	DefaultMinHedgeDelay     = 10 * time.Millisecond
+	DefaultDiscoveryInterval = 30 * time.Second
 )
 
 // TransactionID names a transaction. It is written "term.sequence".
@@ -41,6 +42,14 @@ type Options struct {
 	// ledger, such as one that outlived a restore, serves no call of this client.
 	// The default is the ledger of the first node that responds.
 	LedgerID string
+
+	// DisableDiscovery keeps the client to Endpoints. By default, a client that
+	// reaches a node at the node's own client address follows the cluster's members.
+	DisableDiscovery bool
+	// MembersFile, unless empty, keeps the discovered members across restarts.
+	MembersFile string
+	// DiscoveryInterval is the longest time for which an idle client sends no request.
+	DiscoveryInterval time.Duration
 
 	// ClientID names this client in the ledger. Unless FirstRequestNumber is
 	// set, a random suffix is appended, so that a restarted process cannot
@@ -75,6 +84,8 @@ type Client struct {
 	balancer *balancer
 	hedging  hedgePolicy
 	pool     connectionPool
+	// discovery is nil if the endpoints are fixed.
+	discovery *memberDiscovery
 
 	// ledgerID is nil until Options or a response names the ledger, and then constant.
 	ledgerID atomic.Pointer[string]
@@ -106,6 +117,7 @@ func New(options Options) (*Client, error) {
 	setDefault(&options.Timeout, DefaultTimeout)
 	setDefault(&options.AttemptTimeout, DefaultAttemptTimeout)
 	setDefault(&options.MinHedgeDelay, DefaultMinHedgeDelay)
+	setDefault(&options.DiscoveryInterval, DefaultDiscoveryInterval)
 
 	c := &Client{options: options, identity: &clientIdentity{base: options.ClientID}, balancer: balancer}
 	if options.FirstRequestNumber == 0 {
@@ -117,6 +129,7 @@ func New(options Options) (*Client, error) {
 	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
 	c.window.initialize(max(options.FirstRequestNumber, 1))
 	c.hedging.initialize(options.MinHedgeDelay)
+	c.startDiscovery()
 	return c, nil
 }
 
@@ -132,6 +145,8 @@ func (o *Options) validate() error {
 		return errors.New("the token has a space, a control character or a character outside ASCII")
 	case strings.Trim(o.LedgerID, "0123456789abcdef") != "":
 		return fmt.Errorf("Options.LedgerID is %.64q, expected the lowercase hexadecimal ledger_id of trust.json", o.LedgerID)
+	case o.DiscoveryInterval < 0:
+		return fmt.Errorf("Options.DiscoveryInterval=%v must not be negative", o.DiscoveryInterval)
 	case o.Timeout < 0 || o.AttemptTimeout < 0:
 		return fmt.Errorf("Options.Timeout=%v and Options.AttemptTimeout=%v must not be negative", o.Timeout, o.AttemptTimeout)
 	}
@@ -156,6 +171,9 @@ func (c *Client) GetClientID() string {
 func (c *Client) Close() {
 	c.endLifetime()
 	c.pool.close()
+	if c.discovery != nil {
+		c.discovery.waitForSave()
+	}
 }
 
 // GetSessionToken returns the highest committed ID that this client has seen,

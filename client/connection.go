@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"github.com/valyala/fasthttp"
+
+	"hubbard.example/ledgerkv/internal/model/cluster"
 )
 
 const (
@@ -42,6 +44,7 @@ type response struct {
 	body       []byte
 	keepAlive  bool
 	ledgerID   string // set only in the response to anyLedgerID
+	members    string // set only if the node has another list than it last sent
 }
 
 // connection is an HTTP/1.1 connection with at most one request in flight.
@@ -88,6 +91,9 @@ func (c *connection) writeRequest(r *request) error {
 	}
 	if r.ledgerID != "" {
 		message = append(append(message, "\r\n"+headerLedgerID+": "...), r.ledgerID...)
+	}
+	if c.endpoint.discovery != nil {
+		message = append(append(message, "\r\n"+cluster.AdvertisementHeader+": "...), *c.endpoint.discovery.membersTag.Load()...)
 	}
 	if r.contentType != "" {
 		message = append(append(message, "\r\nContent-Type: "...), r.contentType...)
@@ -168,6 +174,7 @@ func parseResponse(prefix []byte, remainder io.Reader) (response, error) {
 		statusCode: parser.response.StatusCode(),
 		body:       bytes.Clone(parser.response.Body()),
 		ledgerID:   string(parser.response.Header.Peek(headerLedgerID)),
+		members:    string(parser.response.Header.Peek(cluster.AdvertisementHeader)),
 		keepAlive:  !parser.response.ConnectionClose() && parser.reader.Buffered() == 0,
 	}, nil
 }

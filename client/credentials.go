@@ -22,6 +22,8 @@ const (
 	TokenFileName       = "token"
 	CertificateFileName = "client.crt"
 	KeyFileName         = "client.key"
+	// MembersFileName is the only file that a client writes.
+	MembersFileName = "discovered.json"
 )
 
 // CredentialFiles names the files with which a client trusts a cluster and
@@ -38,6 +40,8 @@ type CredentialFiles struct {
 	// Certificate and Key hold a client certificate and its key in PEM form.
 	Certificate string
 	Key         string
+	// Members is Options.MembersFile. It need not exist.
+	Members string
 }
 
 // FindCredentialFiles returns the files that exist in a credentials directory.
@@ -62,10 +66,11 @@ func FindCredentialFiles(directory string) (CredentialFiles, error) {
 	if files == (CredentialFiles{}) {
 		return files, fmt.Errorf("find credentials: %s has none of the files %s, %s and %s", directory, AuthorityFileName, TokenFileName, CertificateFileName)
 	}
+	files.Members = filepath.Join(directory, MembersFileName)
 	return files, nil
 }
 
-// LoadCredentials returns the Endpoints, LedgerID, Token and TLSConfig of a credentials directory.
+// LoadCredentials returns the Endpoints, MembersFile, LedgerID, Token and TLSConfig of a credentials directory.
 func LoadCredentials(directory string) (Options, error) {
 	files, err := FindCredentialFiles(directory)
 	if err != nil {
@@ -90,7 +95,7 @@ func (f CredentialFiles) LoadOptions() (Options, error) {
 			return Options{}, fmt.Errorf("load credentials: %w", err)
 		}
 	}
-	options := Options{Endpoints: strings.Fields(contents[f.Endpoints]), LedgerID: contents[f.LedgerID], Token: contents[f.Token], TLSConfig: &tls.Config{}}
+	options := Options{Endpoints: strings.Fields(contents[f.Endpoints]), LedgerID: contents[f.LedgerID], Token: contents[f.Token], TLSConfig: &tls.Config{}, MembersFile: f.Members}
 	if f.Authority != "" {
 		options.TLSConfig.RootCAs = x509.NewCertPool()
 		if !options.TLSConfig.RootCAs.AppendCertsFromPEM([]byte(contents[f.Authority])) {

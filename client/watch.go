@@ -7,13 +7,16 @@ import (
 	"errors"
 	"io"
 	"iter"
+	"maps"
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"time"
 	"unicode/utf8"
 
 	"hubbard.example/ledgerkv/internal/base/timing"
+	"hubbard.example/ledgerkv/internal/model/cluster"
 )
 
 const (
@@ -76,7 +79,7 @@ func (w *watchCall) runConnections(ctx context.Context) *Error {
 	}
 	c := w.client
 	startDeadline := time.Now().Add(c.options.Timeout)
-	usage := make([]endpointUsage, len(c.balancer.endpoints))
+	usage := callUsage{}
 	foreign := map[*endpoint]bool{}
 	var failure *Error
 	for failureCount := 0; c.lifetime.Err() == nil && ctx.Err() == nil; {
@@ -91,8 +94,13 @@ func (w *watchCall) runConnections(ctx context.Context) *Error {
 			failure = nil // It is only the effect of the cancellation.
 			break
 		}
+		c.balancer.penalizeEndpoint(target, time.Now())
+		if c.discovery != nil {
+			c.discovery.recordFailure(target)
+		}
+		endpoints := c.balancer.listEndpoints()
 		if isForeign(failure) && (w.eventCount == 0 || failure.Code == ErrWrongLedger) {
-			if foreign[target] = true; len(foreign) == len(usage) {
+			if foreign[target] = true; containsAll(slices.Collect(maps.Keys(foreign)), endpoints) {
 				return failure // The client trusts the wrong CA, or the ledger was replaced.
 			}
 		}
@@ -107,10 +115,9 @@ func (w *watchCall) runConnections(ctx context.Context) *Error {
 			clear(usage)
 			failureCount = 0
 		}
-		c.balancer.penalizeEndpoint(target, time.Now())
-		usage[target.index].attemptCount++
-		if failureCount++; failureCount >= len(usage) {
-			timing.SleepContext(ctx, computeBackoff(minRetryBackoff, maxRetryBackoff, failureCount-len(usage))) // The loop checks ctx.
+		usage[target] = endpointUsage{attemptCount: usage[target].attemptCount + 1}
+		if failureCount++; failureCount >= len(endpoints) {
+			timing.SleepContext(ctx, computeBackoff(minRetryBackoff, maxRetryBackoff, failureCount-len(endpoints))) // The loop checks ctx.
 		}
 	}
 	if c.lifetime.Err() != nil {
@@ -150,6 +157,7 @@ func (w *watchCall) receiveEvents(ctx context.Context, target *endpoint) *Error 
 	if mismatch := w.client.checkLedgerID(target, reply.Header.Get(headerLedgerID)); mismatch != nil {
 		return mismatch
 	}
+	w.client.recordResponse(target, reply.StatusCode, reply.Header.Get(cluster.AdvertisementHeader))
 	if reply.StatusCode != http.StatusOK {
 		body, _ := io.ReadAll(io.LimitReader(reply.Body, maxResponseHeadBytes)) // decodeFailure accepts any part.
 		return w.client.retryWithCurrentCertificate(link, decodeFailure(target, response{statusCode: reply.StatusCode, body: body}))

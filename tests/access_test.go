@@ -63,7 +63,7 @@ func (c *securedCluster) loadOptions(directory string, nodes ...*localcluster.No
 	options, err := client.LoadCredentials(directory)
 	require.NoError(c.t, err)
 	if len(nodes) > 0 {
-		options.Endpoints = []string{nodes[0].Endpoint}
+		options.Endpoints, options.DisableDiscovery = []string{nodes[0].Endpoint}, true
 	}
 	return options
 }

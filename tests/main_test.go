@@ -78,7 +78,7 @@ func startCluster(ctx context.Context, t *testing.T, options localcluster.Option
 
 func newClient(t *testing.T, endpoints ...string) *client.Client {
 	t.Helper()
-	created, err := client.New(client.Options{Endpoints: endpoints})
+	created, err := client.New(client.Options{Endpoints: endpoints, DisableDiscovery: true})
 	require.NoError(t, err)
 	t.Cleanup(created.Close)
 	return created

@@ -36,7 +36,7 @@ func (c *changingCluster) requireCertificateAccepted(authority *pki.Authority) {
 	require.NoError(c.t, err)
 	for _, node := range c.Nodes {
 		tlsConfig := &tls.Config{RootCAs: admin.TLSConfig.RootCAs, Certificates: []tls.Certificate{certificate}}
-		_, err := connectToCluster(c.t, client.Options{Endpoints: []string{node.Endpoint}, TLSConfig: tlsConfig, Timeout: testTimeout}).Put(c.ctx, "key", nil)
+		_, err := connectToCluster(c.t, client.Options{Endpoints: []string{node.Endpoint}, DisableDiscovery: true, TLSConfig: tlsConfig, Timeout: testTimeout}).Put(c.ctx, "key", nil)
 		require.NoError(c.t, err, "node %d", node.ID)
 	}
 }

@@ -109,7 +109,7 @@ func (c *cluster) scanLoadedState(name string, asOf client.TransactionID, endpoi
 	options, hasMore := client.ScanOptions{AsOf: asOf, Limit: 4000}, true
 	startTime, itemCount, lastKey := time.Now(), 0, ""
 	for index, endpoint := range endpoints {
-		reader, err := client.New(client.Options{Endpoints: []string{endpoint}})
+		reader, err := client.New(client.Options{Endpoints: []string{endpoint}, DisableDiscovery: true})
 		exitOnError(err)
 		age, firstCount := time.Since(startTime), itemCount
 		var firstItemTime, busyTime time.Duration

@@ -75,7 +75,7 @@ func (f *connectionFlags) findCredentialFiles() (files client.CredentialFiles, t
 	}
 	found, err := client.FindCredentialFiles(f.directory)
 	files.Authority, files.Endpoints = cmp.Or(files.Authority, found.Authority), found.Endpoints
-	files.LedgerID = found.LedgerID
+	files.LedgerID, files.Members = found.LedgerID, found.Members
 	if !hasOwnCredential && token == "" {
 		files.Token, files.Certificate, files.Key = found.Token, found.Certificate, found.Key
 	}
@@ -98,15 +98,18 @@ func (f *connectionFlags) loadClientOptions() (client.Options, error) {
 	if f.ledgerID != "" && (options.LedgerID == "" || isGiven("ledger-id") || !isGiven("credentials")) {
 		options.LedgerID = f.ledgerID
 	}
+	// Endpoints that the user names select those nodes.
+	options.DisableDiscovery = true
 	switch {
 	case isGiven("endpoints"):
 	case len(options.Endpoints) > 0 && (!hasVariable || isGiven("credentials")):
-		*f.endpoints = options.Endpoints
+		*f.endpoints, options.DisableDiscovery = options.Endpoints, false
 	case !hasVariable && strings.Join(*f.endpoints, ",") == devEndpoints && (files != client.CredentialFiles{} || token != ""):
 		// The dev cluster takes no credentials, so they are meant for another one.
 		return client.Options{}, newUsageError("the credentials name no endpoint: give --endpoints, or a --credentials directory with the file %s, such as CLUSTER/admin", client.EndpointsFileName)
 	}
 	options.Endpoints, options.Token = *f.endpoints, cmp.Or(options.Token, token)
+	*f.endpoints = options.ResolveEndpoints()
 	usesTLS := slices.ContainsFunc(options.Endpoints, func(endpoint string) bool { return strings.Contains(strings.ToLower(endpoint), "https://") })
 	for _, name := range []string{"ca-file", "cert-file"} {
 		if isGiven(name) && !usesTLS && f.command.Flags().Lookup(name).Value.String() != "" {

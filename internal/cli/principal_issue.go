@@ -83,7 +83,7 @@ func (f *issueFlags) writeDirectory(flags *clientFlags, secrets provision.Creden
 	if err != nil {
 		return err
 	}
-	secrets.Endpoints, secrets.LedgerID = options.Endpoints, options.LedgerID
+	secrets.Endpoints, secrets.LedgerID = options.ResolveEndpoints(), options.LedgerID
 	return provision.WriteCredentials(f.outputDirectory, secrets)
 }
 

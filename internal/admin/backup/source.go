@@ -57,7 +57,7 @@ func newClusterSource(options Options) *clusterSource {
 		},
 		token:         options.Client.Token,
 		ledgerID:      options.Client.LedgerID,
-		endpoints:     slices.Clone(options.Client.Endpoints),
+		endpoints:     slices.Clone(options.Client.ResolveEndpoints()),
 		outageTimeout: options.OutageTimeout,
 		limiter:       rate.NewLimiter(rate.Limit(options.BytesPerSecond), throttleBytes),
 	}

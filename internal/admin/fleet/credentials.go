@@ -22,10 +22,10 @@ func (c Cluster) newClient() (connection *client.Client, endpoints []string, err
 		return nil, nil, err
 	}
 	if len(c.Endpoints) > 0 {
-		options.Endpoints = c.Endpoints
+		options.Endpoints, options.DisableDiscovery = c.Endpoints, true
 	} else if len(options.Endpoints) == 0 {
 		return nil, nil, fmt.Errorf("neither the inventory nor %s lists an endpoint", c.CredentialsDirectory)
 	}
 	connection, err = client.New(options)
-	return connection, options.Endpoints, err
+	return connection, options.ResolveEndpoints(), err
 }

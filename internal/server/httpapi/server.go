@@ -18,12 +18,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/valyala/fasthttp"
 
+	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/server/admission"
 	"hubbard.example/ledgerkv/internal/server/service"
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// Options configures a Server. All but LoopbackOnly and IsMemberReady are required.
+// Options configures a Server. All but LoopbackOnly and the functions are required.
 type Options struct {
 	Service   *service.Service
 	Admission *admission.Controller
@@ -35,22 +36,25 @@ type Options struct {
 	LoopbackOnly bool
 	// IsMemberReady asks another member, and may block. If it is nil, connections are not rebalanced.
 	IsMemberReady func(ledger.NodeID) bool
+	// GetAdvertisement must not block. If it is nil, clients discover no members.
+	GetAdvertisement func() *cluster.Advertisement
 }
 
 // Server serves the client API.
 type Server struct {
-	service      *service.Service
-	registry     *prometheus.Registry
-	logger       *slog.Logger
-	loopbackOnly bool
-	limits       serverLimits
-	admission    *admission.Controller
-	metrics      *serverMetrics
-	refusals     *refusalLog
-	rebalancer   *rebalancer
-	routes       []*route
-	httpServer   *fasthttp.Server
-	getLedgerID  func() string
+	service          *service.Service
+	registry         *prometheus.Registry
+	logger           *slog.Logger
+	loopbackOnly     bool
+	limits           serverLimits
+	admission        *admission.Controller
+	metrics          *serverMetrics
+	refusals         *refusalLog
+	rebalancer       *rebalancer
+	routes           []*route
+	httpServer       *fasthttp.Server
+	getLedgerID      func() string
+	getAdvertisement func() *cluster.Advertisement
 	// shutdownContext is canceled when Shutdown starts.
 	shutdownContext context.Context
 	startShutdown   context.CancelFunc
@@ -69,6 +73,8 @@ func newServerWithLimits(options Options, limits serverLimits) *Server {
 		loopbackOnly: options.LoopbackOnly,
 		limits:       limits,
 		admission:    options.Admission,
+
+		getAdvertisement: options.GetAdvertisement,
 	}
 	s.getLedgerID = sync.OnceValue(func() string { return s.service.GetStatus().LedgerID })
 	s.rebalancer = newRebalancer(s.service.GetStatus, options.IsMemberReady)
@@ -191,6 +197,7 @@ func (s *Server) runHandler(e *exchange) *service.Error {
 	failure := s.service.Authorize(e.call, e.route.operation)
 	if e.call.GetPrincipal() != nil {
 		e.markAuthenticated()
+		s.advertiseMembers(e)
 	}
 	if failure != nil {
 		return failure

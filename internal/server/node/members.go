@@ -38,6 +38,26 @@ type memberState struct {
 type memberView struct {
 	knownMembership rejoin.KnownMembership
 	nodes           []ledger.Node
+	advertisement   cluster.Advertisement
+}
+
+func newMemberView(knownMembership rejoin.KnownMembership, nodes []ledger.Node) *memberView {
+	// Revisions have the order of KnownMembership.IsNewerThan.
+	revision := uint64(1)
+	if knownMembership.Current != nil {
+		if revision = 2 * uint64(knownMembership.Current.Version); knownMembership.Previous == nil {
+			revision++
+		}
+	}
+	var addresses []string
+	for _, node := range nodes {
+		addresses = append(addresses, node.ClientAddress)
+	}
+	return &memberView{knownMembership: knownMembership, nodes: nodes, advertisement: cluster.NewAdvertisement(revision, addresses)}
+}
+
+func (m *memberState) getAdvertisement() *cluster.Advertisement {
+	return &m.view.Load().advertisement
 }
 
 func newMemberState(options Options) *memberState {
@@ -60,7 +80,7 @@ func (m *memberState) hasOtherVoter(ownID ledger.NodeID) bool {
 }
 
 func (m *memberState) storeKnownMembership(knownMembership rejoin.KnownMembership) {
-	m.view.Store(&memberView{knownMembership: knownMembership, nodes: m.config.ListNodes(knownMembership)})
+	m.view.Store(newMemberView(knownMembership, m.config.ListNodes(knownMembership)))
 }
 
 // getPeers returns no address on a removed node, which dials nobody.

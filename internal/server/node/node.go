@@ -154,12 +154,13 @@ func (n *Node) serveUntilStopped(ctx context.Context, clientListener net.Listene
 		Principals: n.security.principals,
 	})
 	server := httpapi.NewServer(httpapi.Options{
-		Service:       clientService,
-		Admission:     n.admission,
-		Registry:      n.newMetricsRegistry(),
-		Logger:        n.logger,
-		IsMemberReady: n.isMemberReady,
-		LoopbackOnly:  n.config.Insecure && clientListener.Addr().(*net.TCPAddr).IP.IsLoopback(),
+		Service:          clientService,
+		Admission:        n.admission,
+		Registry:         n.newMetricsRegistry(),
+		Logger:           n.logger,
+		GetAdvertisement: n.members.getAdvertisement,
+		IsMemberReady:    n.isMemberReady,
+		LoopbackOnly:     n.config.Insecure && clientListener.Addr().(*net.TCPAddr).IP.IsLoopback(),
 	})
 	serverErrors, supervisorErrors := make(chan error, 1), make(chan error, 1)
 	// The replica must outlive ctx: it carries the leadership transfer and the last requests.

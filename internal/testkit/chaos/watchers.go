@@ -15,7 +15,7 @@ func (r *run) startWatchers(ctx context.Context) *bench.Watchers {
 	var options []bench.WatcherOptions
 	for index, node := range r.cluster.Nodes {
 		pinned, roaming := r.cluster.GetClientOptions(), r.cluster.GetClientOptions()
-		pinned.Endpoints, roaming.PreferredEndpoint = []string{node.Endpoint}, node.Endpoint
+		pinned.Endpoints, pinned.DisableDiscovery, roaming.PreferredEndpoint = []string{node.Endpoint}, true, node.Endpoint
 		options = append(options,
 			bench.WatcherOptions{Cluster: pinned, Prefix: keyPrefix, After: ledger.GenesisID},
 			bench.WatcherOptions{Cluster: roaming, Prefix: fmt.Sprintf("%scontainer/%c", loadKeyPrefix, 'A'+index)},

@@ -58,7 +58,7 @@ func newWorker(index int, pinnedNodeID ledger.NodeID, cluster client.Options, re
 	for nodeID := range len(endpoints) + 1 {
 		options := cluster
 		if nodeID != int(anyNode) {
-			options.Endpoints = endpoints[nodeID-1 : nodeID]
+			options.Endpoints, options.DisableDiscovery = endpoints[nodeID-1:nodeID], true
 		}
 		created, err := client.New(options)
 		if err != nil {

@@ -31,13 +31,13 @@ func (t tokenTransport) RoundTrip(request *http.Request) (*http.Response, error)
 // GetClientOptions returns the endpoints and, with Options.UseTLS, the first admin's credentials.
 func (c *Cluster) GetClientOptions() client.Options {
 	options := c.Nodes[0].credentials
-	options.Endpoints = c.GetEndpoints()
+	options.Endpoints, options.MembersFile = c.GetEndpoints(), ""
 	return options
 }
 
 // GetClientOptions is that of the Cluster, for this node alone.
 func (n *Node) GetClientOptions() client.Options {
 	options := n.credentials
-	options.Endpoints = []string{n.Endpoint}
+	options.Endpoints, options.DisableDiscovery = []string{n.Endpoint}, true
 	return options
 }

@@ -1,0 +1,96 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"slices"
+	"strings"
+
+	"github.com/go-json-experiment/json"
+
+	"hubbard.example/ledgerkv/internal/base/textfile"
+	"hubbard.example/ledgerkv/internal/model/cluster"
+)
+
+const (
+	membersFormatVersion = 1
+	maxMembersFileBytes  = 64 << 10
+)
+
+// savedMembers is the content of Options.MembersFile.
+type savedMembers struct {
+	FormatVersion int `json:"format_version"`
+	// Endpoints is the sorted Options.Endpoints. An operator who changes those overrides the file.
+	Endpoints []string `json:"endpoints"`
+	LedgerID  string   `json:"ledger_id"`
+	Revision  uint64   `json:"revision"`
+	Addresses []string `json:"addresses"`
+}
+
+// membersFile keeps the discovered members across restarts. With an empty path it keeps nothing.
+type membersFile struct {
+	path      string
+	endpoints []string
+	ledgerID  string
+}
+
+func newMembersFile(options *Options) membersFile {
+	return membersFile{path: options.MembersFile, endpoints: slices.Sorted(slices.Values(options.Endpoints)), ledgerID: options.LedgerID}
+}
+
+// ResolveEndpoints returns the URLs with which a new Client starts: those in MembersFile, if it applies, or else Endpoints.
+func (o *Options) ResolveEndpoints() (urls []string) {
+	if scheme := o.getDiscoveryScheme(); scheme != "" {
+		if saved, isUsable := newMembersFile(o).loadMembers(); isUsable {
+			for _, address := range saved.Addresses {
+				urls = append(urls, scheme+address)
+			}
+			return urls
+		}
+	}
+	return o.Endpoints
+}
+
+// loadMembers ignores a damaged file, since the configured endpoints may still work.
+func (f membersFile) loadMembers() (saved savedMembers, isUsable bool) {
+	if f.path == "" {
+		return saved, false
+	}
+	content, err := textfile.ReadLimited(f.path, maxMembersFileBytes)
+	if err == nil {
+		err = json.Unmarshal(content, &saved)
+	}
+	if err == nil {
+		err = saved.validate()
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		slog.Warn("ledgerkv: ignoring the saved members", "path", f.path, "error", err)
+	}
+	return saved, err == nil && slices.Equal(saved.Endpoints, f.endpoints) && (f.ledgerID == "" || f.ledgerID == saved.LedgerID)
+}
+
+func (m *savedMembers) validate() error {
+	_, isValid := cluster.ParseAdvertisement(cluster.NewAdvertisement(m.Revision, m.Addresses).FormatHeader())
+	switch {
+	case m.FormatVersion != membersFormatVersion:
+		return fmt.Errorf("format_version is %d, expected %d", m.FormatVersion, membersFormatVersion)
+	case !isValid || m.LedgerID == "" || strings.Trim(m.LedgerID, "0123456789abcdef") != "":
+		return fmt.Errorf("ledger_id is %.64q and addresses are %.64q, expected hexadecimal digits and HOST:PORT", m.LedgerID, m.Addresses)
+	}
+	return nil
+}
+
+func (f membersFile) saveMembers(saved savedMembers) error {
+	if f.path == "" {
+		return nil
+	}
+	saved.FormatVersion, saved.Endpoints = membersFormatVersion, f.endpoints
+	content, err := json.Marshal(saved)
+	if err != nil {
+		return err
+	}
+	// Several processes may share the file.
+	return replaceFile(f.path, f.path+"."+generateIdentity("").base, append(content, '\n'), 0o644)
+}

@@ -1,0 +1,49 @@
+package cluster
+
+import (
+	"fmt"
+	"hash/crc32"
+	"regexp"
+	"strconv"
+	"strings"
+)
+
+const (
+	// AdvertisementHeader holds a Tag in a request, and an Advertisement in the response if the node has another Tag.
+	AdvertisementHeader = "Ledger-Members"
+	// MaxAdvertisedAddresses is well above the limit on members.
+	MaxAdvertisedAddresses = 64
+)
+
+var advertisementPattern = regexp.MustCompile(`^([0-9]{1,19})\.[0-9a-z]{1,32}(?: (?:[\w.-]+|\[[0-9A-Fa-f:.]+\]):[0-9]{1,5})+$`)
+
+// Advertisement is the list of client addresses that a node gives to clients.
+type Advertisement struct {
+	// Revision increases with each membership change. An edit of config.toml changes only the rest of Tag.
+	Revision uint64
+	// Tag is Revision, a dot and a hash of Addresses.
+	Tag       string
+	Addresses []string
+}
+
+// NewAdvertisement computes the Tag.
+func NewAdvertisement(revision uint64, addresses []string) Advertisement {
+	tag := fmt.Sprintf("%d.%08x", revision, crc32.ChecksumIEEE([]byte(strings.Join(addresses, " "))))
+	return Advertisement{Revision: revision, Tag: tag, Addresses: addresses}
+}
+
+// FormatHeader returns the value of the response header.
+func (a Advertisement) FormatHeader() string {
+	return a.Tag + " " + strings.Join(a.Addresses, " ")
+}
+
+// ParseAdvertisement reverses FormatHeader.
+func ParseAdvertisement(header string) (advertisement Advertisement, isValid bool) {
+	match := advertisementPattern.FindStringSubmatch(header)
+	if match == nil || strings.Count(header, " ") > MaxAdvertisedAddresses {
+		return Advertisement{}, false
+	}
+	revision, _ := strconv.ParseUint(match[1], 10, 64) // Nineteen digits always fit.
+	fields := strings.Fields(header)
+	return Advertisement{Revision: revision, Tag: fields[0], Addresses: fields[1:]}, true
+}
