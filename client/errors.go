@@ -75,8 +75,12 @@ const (
 	ErrInvalidResponse Code = "invalid_response"
 	// ErrCanceled is a call whose context was canceled.
 	ErrCanceled Code = "canceled"
-	// ErrClosed is a call on a closed Client or Stream.
+	// ErrClosed is a call on a closed Client, Stream or Outbox.
 	ErrClosed Code = "closed"
+	// ErrPrincipalChanged is an outbox entry that another principal may have sent.
+	ErrPrincipalChanged Code = "principal_changed"
+	// ErrAbandoned is an outbox entry that AbandonEntry removed.
+	ErrAbandoned Code = "abandoned"
 )
 
 // Error describes a failed call. errors.Is matches its Code and, if the call

@@ -32,6 +32,7 @@ type Stream struct {
 	acceptsUntagged bool
 	// requestLimitBytes, unless zero, is half of the last request that a proxy refused for its size.
 	requestLimitBytes int
+	class             latencyClass
 	done              chan struct{}
 
 	mutex      sync.Mutex
@@ -54,7 +55,7 @@ type streamEntry struct {
 // The stream fails when ctx ends or, if ctx has no deadline, when a batch is
 // incomplete after Options.Timeout.
 func (c *Client) NewStream(ctx context.Context, handleResult func(Result, error)) *Stream {
-	s := &Stream{client: c, handleResult: handleResult, identity: generateIdentity(c.options.ClientID), done: make(chan struct{})}
+	s := &Stream{client: c, handleResult: handleResult, identity: generateIdentity(c.options.ClientID), class: classBulk, done: make(chan struct{})}
 	s.changed.L = &s.mutex
 	go s.sendBatches(ctx)
 	return s
@@ -151,7 +152,7 @@ func (s *Stream) executeBatch(ctx context.Context, batch []streamEntry) ([]strea
 	maybeSubmitted := false
 	for retryCount := 0; ; retryCount++ {
 		sent := s.selectOrderedPrefix(s.selectFittingPrefix(batch))
-		r := request{target: "/v1/transactions/stream", contentType: "application/x-ndjson", body: joinLines(sent), class: classBulk, deadline: deadline}
+		r := request{target: "/v1/transactions/stream", contentType: "application/x-ndjson", body: joinLines(sent), class: s.class, deadline: deadline}
 		result := s.client.executeRequest(ctx, r)
 		if result.failure != nil {
 			maybeSubmitted = maybeSubmitted || result.maybeSubmitted

@@ -1,0 +1,12 @@
+//go:build !linux && !darwin
+
+package client
+
+import (
+	"errors"
+	"os"
+)
+
+func lockFile(*os.File) error {
+	return errors.New("an outbox needs Linux or macOS")
+}

@@ -1,0 +1,279 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+	"unicode/utf8"
+
+	"hubbard.example/ledgerkv/internal/base/timing"
+	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+const (
+	maxReferenceBytes = 1 << 10
+	// maxOutboxNameBytes leaves room for the random part, the index in the batch and the ledger's tag.
+	maxOutboxNameBytes = transaction.MaxClientIDBytes - len(".1234567890123456.31@12345678")
+	maxOutboxBackoff   = 5 * time.Second
+)
+
+// OutboxEntry is a transaction that waits in an Outbox.
+type OutboxEntry struct {
+	// Reference is the caller's name for the entry, such as its position in the input. It is not sent.
+	Reference string
+	// Transaction must have no RequestID.
+	Transaction Transaction
+}
+
+// OutboxResult is the outcome of an entry.
+type OutboxResult struct {
+	OutboxEntry
+	// Sequence numbers the entries of an outbox from 1. It is the request number in the ledger.
+	Sequence uint64
+	// TransactionID is set if the entry committed, and Failure otherwise. Failure.Outcome
+	// is OutcomeRefused, except after ErrLedgerRestored and ErrAbandoned.
+	TransactionID TransactionID
+	Failure       *Error
+}
+
+// OutboxHandler receives each result, in order. Returning nil removes the entry from the outbox.
+// After an error or a crash it receives the result again, and can recognize that by its Sequence.
+// It may call Append and GetStatus.
+type OutboxHandler func(OutboxResult) error
+
+// OutboxStatus describes the content of an Outbox.
+type OutboxStatus struct {
+	// LastSequence and LastReference are those of the newest entry, even if it was removed.
+	// After a crash, they show whether an Append took effect.
+	LastSequence  uint64
+	LastReference string
+	PendingCount  int
+	// LastFailure is the reason why the latest attempt to send failed, or nil.
+	LastFailure error
+}
+
+// Outbox is a durable queue of transactions. Each executes exactly once and in order, and its
+// outcome is reported, across crashes and any time offline. It is safe for concurrent use.
+// Its directory must never be copied, or restored from a backup.
+type Outbox struct {
+	client *Client
+	// lifetime ends at Close.
+	lifetime    context.Context
+	endLifetime context.CancelFunc
+	appended    chan struct{}
+
+	// sendSemaphore admits one sender, which owns principal.
+	sendSemaphore chan struct{}
+	// principal is nil until the cluster has named it, and after a failure.
+	principal *string
+
+	mutex       sync.Mutex
+	log         *outboxLog
+	lastFailure error
+}
+
+// OpenOutbox opens or creates the outbox in directory, without using the network. One process can have it open at a time.
+func (c *Client) OpenOutbox(directory string) (*Outbox, error) {
+	if directory == "" {
+		return nil, errors.New("open outbox: directory is empty")
+	}
+	if _, isDated := ledger.ParseClientDate([]byte(c.options.ClientID)); isDated || len(c.options.ClientID) > maxOutboxNameBytes {
+		return nil, fmt.Errorf("open outbox: Options.ClientID is %.128q, expected at most %d bytes and no date", c.options.ClientID, maxOutboxNameBytes)
+	}
+	log, err := openOutboxLog(directory)
+	if err != nil {
+		return nil, fmt.Errorf("open outbox %s: %w", directory, err)
+	}
+	o := &Outbox{client: c, log: log, appended: make(chan struct{}, 1), sendSemaphore: make(chan struct{}, 1)}
+	o.lifetime, o.endLifetime = context.WithCancel(c.lifetime)
+	return o, nil
+}
+
+// Append returns the sequence number of the last of entries once all are on disk. A crash
+// during the call may keep any prefix of them. An invalid entry appends none.
+func (o *Outbox) Append(entries ...OutboxEntry) (lastSequence uint64, err error) {
+	records := make([]outboxRecord, len(entries))
+	for index, entry := range entries {
+		if records[index], err = entry.encodeRecord(); err != nil {
+			return 0, fmt.Errorf("append entries[%d] to the outbox: %w", index, err)
+		}
+	}
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	for index := range records {
+		records[index].Sequence = o.log.lastSequence + 1 + uint64(index)
+	}
+	if err := o.log.appendDurably(records...); err != nil {
+		return 0, fmt.Errorf("append to the outbox: %w", err)
+	}
+	select {
+	case o.appended <- struct{}{}:
+	default:
+	}
+	return o.log.lastSequence, nil
+}
+
+func (e *OutboxEntry) encodeRecord() (outboxRecord, error) {
+	switch failure := e.Transaction.validate(); {
+	case failure != nil:
+		return outboxRecord{}, failure
+	case e.Transaction.RequestID.Number != 0:
+		return outboxRecord{}, newError(ErrInvalidRequest, "Transaction.RequestID is set, but the outbox assigns it")
+	case len(e.Reference) > maxReferenceBytes || !utf8.ValidString(e.Reference):
+		return outboxRecord{}, newError(ErrInvalidRequest, "Reference is %.64q, expected at most %d bytes of UTF-8", e.Reference, maxReferenceBytes)
+	}
+	content := e.Transaction.appendContentJSON([]byte{'{'}, appendValue)
+	// The rest is for the request ID.
+	if limitBytes := transaction.MaxJSONBytes - 1<<10; len(content) > limitBytes {
+		return outboxRecord{}, newError(ErrTooLarge, "the transaction has %d bytes of JSON, the limit is %d", len(content), limitBytes)
+	}
+	return outboxRecord{Type: recordEntry, Reference: e.Reference, Transaction: content}, nil
+}
+
+// GetStatus does not use the network.
+func (o *Outbox) GetStatus() OutboxStatus {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return OutboxStatus{
+		LastSequence: o.log.lastSequence, LastReference: o.log.lastReference,
+		PendingCount: int(o.log.lastSequence - o.log.acknowledgedSequence), LastFailure: o.lastFailure,
+	}
+}
+
+// Flush sends entries until the outbox is empty. If ctx has no deadline, Options.Timeout bounds
+// each batch. After any error, the entries without a handled result remain for the next call.
+func (o *Outbox) Flush(ctx context.Context, handleResult OutboxHandler) error {
+	return o.runAsSender(ctx, func(ctx context.Context) error {
+		for {
+			pending, err := o.readPendingResults()
+			if err != nil || len(pending) == 0 {
+				return err
+			}
+			results, sendErr := o.sendBatch(ctx, pending)
+			o.mutex.Lock()
+			o.lastFailure = sendErr
+			o.mutex.Unlock()
+			if sendErr != nil {
+				o.principal = nil
+			}
+			if err := o.deliverResults(results, handleResult); err != nil {
+				return err
+			}
+			if sendErr != nil {
+				return &outboxSendError{sequence: pending[len(results)].Sequence, cause: sendErr}
+			}
+		}
+	})
+}
+
+// Run sends entries as they are appended, and retries for as long as the cluster is unreachable. It returns
+// when ctx ends, after Close, or with an error that no retry corrects, such as ErrPermissionDenied or that of handleResult.
+func (o *Outbox) Run(ctx context.Context, handleResult OutboxHandler) error {
+	ctx, cancel := o.bindContext(ctx)
+	defer cancel()
+	for failureCount := 0; ctx.Err() == nil; {
+		err := o.Flush(ctx, handleResult)
+		if failure, isSendError := errors.AsType[*outboxSendError](err); isSendError && failure.isTransient() {
+			timing.SleepContext(ctx, computeBackoff(minRetryBackoff, maxOutboxBackoff, failureCount))
+			failureCount++
+			continue
+		} else if err != nil {
+			return err
+		}
+		failureCount = 0
+		select {
+		case <-o.appended:
+		case <-ctx.Done():
+		}
+	}
+	return o.describeInterruption(ctx)
+}
+
+// AbandonEntry removes the oldest entry, which must have that sequence number, if it can never be sent.
+// handleResult receives it with ErrAbandoned and OutcomeUnknown, since an earlier attempt may have committed.
+func (o *Outbox) AbandonEntry(ctx context.Context, sequence uint64, handleResult OutboxHandler) error {
+	return o.runAsSender(ctx, func(context.Context) error {
+		pending, err := o.readPendingResults()
+		if err != nil {
+			return err
+		}
+		if len(pending) == 0 || pending[0].Sequence != sequence {
+			return newError(ErrInvalidRequest, "sequence=%d is not the oldest pending entry", sequence)
+		}
+		pending[0].Failure = newError(ErrAbandoned, "the entry was removed without an outcome").attributeToWrite(RequestID{}, true)
+		return o.deliverResults(pending[:1], handleResult)
+	})
+}
+
+// Close interrupts Run and Flush, and releases the directory. The pending entries remain on disk.
+func (o *Outbox) Close() error {
+	o.endLifetime()
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return o.log.closeFiles()
+}
+
+// bindContext returns a context that also ends when the outbox or its client is closed.
+func (o *Outbox) bindContext(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	stop := context.AfterFunc(o.lifetime, cancel)
+	return ctx, func() { stop(); cancel() }
+}
+
+func (o *Outbox) describeInterruption(ctx context.Context) error {
+	if o.lifetime.Err() != nil {
+		return newError(ErrClosed, "the outbox or its client is closed")
+	}
+	return newContextError(ctx.Err(), nil)
+}
+
+func (o *Outbox) runAsSender(ctx context.Context, send func(context.Context) error) error {
+	ctx, cancel := o.bindContext(ctx)
+	defer cancel()
+	select {
+	case o.sendSemaphore <- struct{}{}:
+		defer func() { <-o.sendSemaphore }()
+		if err := send(ctx); !errors.Is(err, ErrCanceled) || o.lifetime.Err() == nil {
+			return err
+		}
+	case <-ctx.Done():
+	}
+	return o.describeInterruption(ctx)
+}
+
+// readPendingResults returns the next batch of entries, without outcomes.
+func (o *Outbox) readPendingResults() ([]OutboxResult, error) {
+	o.mutex.Lock()
+	records, err := o.log.readPendingEntries()
+	o.mutex.Unlock()
+	if err != nil {
+		return nil, err
+	}
+	pending := make([]OutboxResult, len(records))
+	for index, record := range records {
+		pending[index].Sequence, pending[index].Reference = record.Sequence, record.Reference
+		if pending[index].Transaction, err = record.decodeTransaction(); err != nil {
+			return nil, fmt.Errorf("decode outbox entry %d: %w", record.Sequence, err)
+		}
+	}
+	return pending, nil
+}
+
+// deliverResults needs no sync: the next batch record precedes any request that replaces these outcomes in the cluster.
+func (o *Outbox) deliverResults(results []OutboxResult, handleResult OutboxHandler) error {
+	for _, result := range results {
+		if err := handleResult(result); err != nil {
+			return err
+		}
+		o.mutex.Lock()
+		err := o.log.appendRecords(outboxRecord{Type: recordAcknowledgement, Sequence: result.Sequence})
+		o.mutex.Unlock()
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,215 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+)
+
+const (
+	outboxLogName = "outbox.log"
+	// minCompactedBytes of acknowledged records make a log worth rewriting.
+	minCompactedBytes = 1 << 20
+)
+
+// outboxLog is the append-only file of an outbox. Its memory does not grow with the backlog. It is not safe for concurrent use.
+type outboxLog struct {
+	path      string
+	directory *os.File // locked
+	file      *os.File
+	// failure is set once the content of the file is unknown, or after closeFiles.
+	failure error
+
+	sizeBytes, syncedBytes int64
+	// No pending entry precedes pendingOffset.
+	pendingOffset int64
+
+	lastSequence, acknowledgedSequence uint64
+	lastReference                      string
+	// batch is the newest batch record, or zero.
+	batch outboxRecord
+}
+
+func openOutboxLog(directory string) (*outboxLog, error) {
+	directory, err := filepath.Abs(directory)
+	if err == nil {
+		err = createDirectory(directory)
+	}
+	l := &outboxLog{path: filepath.Join(directory, outboxLogName)}
+	if err == nil {
+		l.directory, err = os.Open(directory)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err = lockFile(l.directory); err != nil {
+		err = fmt.Errorf("lock the directory, which another outbox may have open: %w", err)
+	} else if err = l.recoverFile(); errors.Is(err, fs.ErrNotExist) {
+		err = l.rewriteFile(nil)
+	}
+	if err != nil {
+		_ = l.closeFiles() // The first error is the cause.
+		return nil, err
+	}
+	return l, nil
+}
+
+// recoverFile opens and replays the file, and truncates a tail that was never synced.
+func (l *outboxLog) recoverFile() (err error) {
+	if l.file, err = os.OpenFile(l.path, os.O_RDWR, 0); err != nil {
+		return err
+	}
+	l.sizeBytes, l.pendingOffset = 0, 0
+	lines := newLineScanner(l.file)
+	for offset := int64(0); lines.Scan(); offset += int64(len(lines.Bytes())) {
+		record, isIntact, err := decodeRecord(lines.Bytes())
+		switch {
+		case !isIntact || err != nil:
+		case offset == l.sizeBytes:
+			err = l.applyRecord(record)
+			l.sizeBytes += int64(len(lines.Bytes()))
+		case offset-record.UnsyncedBytes > l.sizeBytes:
+			return fmt.Errorf("%s: the synced record at offset %d is damaged", l.path, l.sizeBytes)
+		}
+		if err != nil {
+			return fmt.Errorf("%s: record at offset %d: %w", l.path, offset, err)
+		}
+	}
+	if err := lines.Err(); err != nil {
+		return err
+	}
+	if l.sizeBytes == 0 {
+		return fmt.Errorf("%s: the header is damaged", l.path)
+	}
+	if err := l.file.Truncate(l.sizeBytes); err != nil {
+		return err
+	}
+	// An earlier process may have crashed between its rename and the sync of the directory.
+	return errors.Join(l.syncFile(), l.directory.Sync())
+}
+
+func (l *outboxLog) applyRecord(record outboxRecord) error {
+	switch {
+	case l.sizeBytes == 0:
+		if record.Type != recordHeader || record.FormatVersion != outboxFormatVersion {
+			return fmt.Errorf("type=%.32q format_version=%d, expected a header with format_version=%d", record.Type, record.FormatVersion, outboxFormatVersion)
+		}
+		l.lastSequence, l.acknowledgedSequence, l.lastReference = record.Sequence, record.Sequence, record.Reference
+	case record.Type == recordEntry && record.Sequence == l.lastSequence+1:
+		l.lastSequence, l.lastReference = record.Sequence, record.Reference
+	case record.Type == recordBatch && record.Sequence <= l.acknowledgedSequence+1 && record.LastSequence <= l.lastSequence:
+		l.batch = record
+	case record.Type == recordAcknowledgement && record.Sequence == l.acknowledgedSequence+1 && record.Sequence <= l.lastSequence:
+		l.acknowledgedSequence = record.Sequence
+	default:
+		return fmt.Errorf("type=%.32q sequence=%d cannot follow entry %d and acknowledgement %d", record.Type, record.Sequence, l.lastSequence, l.acknowledgedSequence)
+	}
+	return nil
+}
+
+// appendRecords does not sync. After a failed write, such as on a full disk, the log is unchanged.
+func (l *outboxLog) appendRecords(records ...outboxRecord) (err error) {
+	if l.failure != nil {
+		return l.failure
+	}
+	var lines []byte
+	for _, record := range records {
+		record.UnsyncedBytes = l.sizeBytes - l.syncedBytes + int64(len(lines))
+		if lines, err = record.appendLine(lines); err != nil {
+			return err
+		}
+	}
+	if _, err := l.file.WriteAt(lines, l.sizeBytes); err != nil {
+		return errors.Join(err, l.recordFailure(l.file.Truncate(l.sizeBytes)), l.syncFile())
+	}
+	l.sizeBytes += int64(len(lines))
+	for _, record := range records {
+		if err := l.applyRecord(record); err != nil {
+			return l.recordFailure(err)
+		}
+	}
+	return nil
+}
+
+func (l *outboxLog) appendDurably(records ...outboxRecord) error {
+	if err := l.appendRecords(records...); err != nil {
+		return err
+	}
+	return l.syncFile()
+}
+
+func (l *outboxLog) syncFile() error {
+	l.syncedBytes = l.sizeBytes
+	return l.recordFailure(l.file.Sync())
+}
+
+// recordFailure makes err, unless it is nil, the result of every later operation.
+func (l *outboxLog) recordFailure(err error) error {
+	if err != nil {
+		l.failure = fmt.Errorf("the outbox must be opened again: %w", err)
+	}
+	return l.failure
+}
+
+// readPendingEntries returns the oldest entries without an acknowledgement, as many as fit one batch.
+// If those are all, it also drops the acknowledged ones from a large file.
+func (l *outboxLog) readPendingEntries() (entries []outboxRecord, err error) {
+	if l.failure != nil {
+		return nil, l.failure
+	}
+	pendingCount, contentBytes := int(l.lastSequence-l.acknowledgedSequence), 0
+	if pendingCount == 0 {
+		l.pendingOffset = l.sizeBytes
+	}
+	lines := newLineScanner(io.NewSectionReader(l.file, l.pendingOffset, l.sizeBytes-l.pendingOffset))
+	for len(entries) < min(pendingCount, maxOutboxBatchEntries) && contentBytes < maxBatchBytes {
+		lines.Scan()
+		record, isIntact, err := decodeRecord(lines.Bytes())
+		if !isIntact || err != nil {
+			return nil, errors.Join(fmt.Errorf("%s: a record after offset %d is damaged", l.path, l.pendingOffset), err, lines.Err())
+		}
+		if record.Type == recordEntry && record.Sequence > l.acknowledgedSequence {
+			entries, contentBytes = append(entries, record), contentBytes+len(lines.Bytes())
+		} else if len(entries) == 0 {
+			l.pendingOffset += int64(len(lines.Bytes()))
+		}
+	}
+	if len(entries) == pendingCount && l.pendingOffset >= minCompactedBytes {
+		return entries, l.recordFailure(l.rewriteFile(entries))
+	}
+	return entries, nil
+}
+
+// rewriteFile replaces the file with one that has the state and the pending entries.
+func (l *outboxLog) rewriteFile(entries []outboxRecord) (err error) {
+	records := append([]outboxRecord{{Type: recordHeader, FormatVersion: outboxFormatVersion, Sequence: l.acknowledgedSequence, Reference: l.lastReference}}, entries...)
+	if l.batch.Type == recordBatch {
+		records = append(records, l.batch)
+	}
+	var content []byte
+	for _, record := range records {
+		record.UnsyncedBytes = 0
+		if content, err = record.appendLine(content); err != nil {
+			return err
+		}
+	}
+	if err := replaceFile(l.path, l.path+".tmp", content, 0o600); err != nil {
+		return err
+	}
+	_ = l.file.Close() // It is nil or unlinked.
+	return l.recoverFile()
+}
+
+func (l *outboxLog) closeFiles() (err error) {
+	if errors.Is(l.failure, ErrClosed) {
+		return nil
+	}
+	if l.file != nil {
+		err = errors.Join(l.file.Sync(), l.file.Close())
+	}
+	l.failure = newError(ErrClosed, "the outbox is closed")
+	return errors.Join(err, l.directory.Close())
+}

@@ -1,0 +1,120 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// maxOutboxBatchEntries keeps the client IDs of 4,000 outboxes within the cluster's 200,000 active clients.
+const maxOutboxBatchEntries = 32
+
+// outboxSendError is the reason why the oldest entry has no outcome.
+type outboxSendError struct {
+	sequence uint64
+	cause    error
+}
+
+func (e *outboxSendError) Error() string {
+	return fmt.Sprintf("send outbox entry %d: %v", e.sequence, e.cause)
+}
+
+func (e *outboxSendError) Unwrap() error { return e.cause }
+
+// isTransient includes ErrInvalidResponse, which a gateway can cause while its link is down.
+func (e *outboxSendError) isTransient() bool {
+	failure, isFailure := errors.AsType[*Error](e.cause)
+	return isFailure && (failure.Code.isRetryable() || failure.Code == ErrInvalidResponse)
+}
+
+// getRequestID returns the ID of an entry of the batch r.
+//
+// Invariant: a client ID has at most one request without a durable acknowledgement, and no date. The
+// cluster keeps the last outcome of such a client for ever, so no outcome expires before it is handled.
+func (r *outboxRecord) getRequestID(sequence uint64) RequestID {
+	return RequestID{ClientID: fmt.Sprintf("%s.%d%s", r.ClientID, sequence-r.Sequence, r.LedgerTag), Number: sequence}
+}
+
+// prepareBatch returns the durable batch record that contains pending[0].
+func (o *Outbox) prepareBatch(ctx context.Context, pending []OutboxResult) (outboxRecord, error) {
+	if o.principal == nil {
+		own, err := o.client.GetOwnPrincipal(ctx)
+		if err != nil {
+			return outboxRecord{}, err
+		}
+		if o.client.getLedgerID() == anyLedgerID {
+			return outboxRecord{}, newError(ErrInvalidResponse, "response has no header %s; set Options.LedgerID", headerLedgerID)
+		}
+		o.principal = &own.Name
+	}
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	batch := o.log.batch
+	if pending[0].Sequence > batch.LastSequence {
+		batch = outboxRecord{
+			Type: recordBatch, Sequence: pending[0].Sequence, LastSequence: pending[len(pending)-1].Sequence,
+			ClientID: batch.ClientID, LedgerTag: ledger.GetClientTag(o.client.getLedgerID()), Principal: *o.principal,
+		}
+		if batch.ClientID == "" {
+			batch.ClientID = generateIdentity(o.client.options.ClientID).base
+		}
+		return batch, o.log.appendDurably(batch)
+	}
+	// Request IDs are scoped to the principal.
+	if batch.Principal != *o.principal {
+		return batch, newError(ErrPrincipalChanged, "the entries through %d may have been sent as principal %q, and could execute again as %q", batch.LastSequence, batch.Principal, *o.principal)
+	}
+	return batch, nil
+}
+
+// sendBatch returns a prefix of pending with its outcomes. The error is why the next entry has none.
+func (o *Outbox) sendBatch(ctx context.Context, pending []OutboxResult) ([]OutboxResult, error) {
+	batch, err := o.prepareBatch(ctx, pending)
+	if err != nil {
+		return nil, err
+	}
+	var transactions []Transaction
+	for _, entry := range pending {
+		if entry.Sequence <= batch.LastSequence {
+			entry.Transaction.RequestID = batch.getRequestID(entry.Sequence)
+			transactions = append(transactions, entry.Transaction)
+		}
+	}
+	decidedCount := 0
+	var undecidedErr error
+	err = o.client.commitInOrder(ctx, transactions, func(result Result, err error) {
+		failure, _ := errors.AsType[*Error](err)
+		if undecidedErr != nil || failure != nil && failure.Outcome != OutcomeRefused && failure.Code != ErrLedgerRestored {
+			undecidedErr = cmp.Or(undecidedErr, err)
+			return
+		}
+		pending[decidedCount].TransactionID, pending[decidedCount].Failure = result.TransactionID, failure
+		decidedCount++
+	})
+	return pending[:decidedCount], cmp.Or(undecidedErr, err)
+}
+
+// commitInOrder executes transactions that have request IDs, and reports the results of a prefix of them.
+func (c *Client) commitInOrder(ctx context.Context, transactions []Transaction, handleResult func(Result, error)) error {
+	if len(transactions) == 1 {
+		handleResult(c.Commit(ctx, transactions[0]))
+		return nil
+	}
+	entries, sizeBytes := make([]streamEntry, len(transactions)), 0
+	for index, transaction := range transactions {
+		entries[index] = streamEntry{requestID: transaction.RequestID, line: append(transaction.appendJSON(nil), '\n')}
+		sizeBytes += len(entries[index].line)
+	}
+	stream := &Stream{client: c, handleResult: handleResult, identity: &clientIdentity{}, class: classWrite}
+	if sizeBytes >= bulkBodyBytes {
+		stream.class = classBulk
+	}
+	if remainder, result := stream.executeBatch(ctx, entries); result.failure != nil {
+		result.failure.Outcome = "" // That of the HTTP request does not describe its transactions.
+		return result.failure.attributeToWrite(remainder[0].requestID, true)
+	}
+	return nil
+}
