@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -75,7 +76,7 @@ func (f *connectionFlags) findCredentialFiles() (files client.CredentialFiles, t
 	}
 	found, err := client.FindCredentialFiles(f.directory)
 	files.Authority, files.Endpoints = cmp.Or(files.Authority, found.Authority), found.Endpoints
-	files.LedgerID, files.Members = found.LedgerID, found.Members
+	files.LedgerID = found.LedgerID
 	if !hasOwnCredential && token == "" {
 		files.Token, files.Certificate, files.Key = found.Token, found.Certificate, found.Key
 	}
@@ -104,6 +105,7 @@ func (f *connectionFlags) loadClientOptions() (client.Options, error) {
 	case isGiven("endpoints"):
 	case len(options.Endpoints) > 0 && (!hasVariable || isGiven("credentials")):
 		*f.endpoints, options.DisableDiscovery = options.Endpoints, false
+		options.MembersFile = filepath.Join(f.directory, client.MembersFileName)
 	case !hasVariable && strings.Join(*f.endpoints, ",") == devEndpoints && (files != client.CredentialFiles{} || token != ""):
 		// The dev cluster takes no credentials, so they are meant for another one.
 		return client.Options{}, newUsageError("the credentials name no endpoint: give --endpoints, or a --credentials directory with the file %s, such as CLUSTER/admin", client.EndpointsFileName)
