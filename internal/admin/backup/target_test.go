@@ -1,7 +1,9 @@
 package backup
 
 import (
+	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -78,5 +80,29 @@ func TestNewLedgerInheritsEveryOutcomeAndVerifies(t *testing.T) {
 			require.EqualValues(t, index, outcome.ConditionIndex)
 		}
 		require.NoError(t, restored.Close())
+	}
+}
+
+func TestRefusedOrFailedRestoreChangesNoFile(t *testing.T) {
+	genesis, _ := newTestGenesis(t, 1000)
+	members := []config.Member{{ID: 1, PeerAddress: "db1:7500", ClientAddress: "db1:7400"}}
+	for expectedError, testCase := range map[string]struct {
+		existingName string
+		members      []config.Member
+	}{
+		"is never overwritten":              {"cluster", members},
+		"unless another restore is running": {"cluster" + incompleteSuffix, members},
+		provision.ErrInvalidOptions.Error(): {"other", nil},
+		"the source failed":                 {"other", members},
+	} {
+		directory := t.TempDir()
+		existingPath := filepath.Join(directory, testCase.existingName)
+		require.NoError(t, os.Mkdir(existingPath, directoryMode))
+		target := Target{OutputDirectory: filepath.Join(directory, "cluster") + "/", Cluster: provision.ClusterOptions{Insecure: true, Members: testCase.members}}
+		_, err := target.createLedger(t.Context(), genesis, func(*parentState, string) error { return errors.New("the source failed") })
+		require.ErrorContains(t, err, expectedError)
+		paths, err := filepath.Glob(filepath.Join(directory, "*"))
+		require.NoError(t, err)
+		require.Equal(t, []string{existingPath}, paths)
 	}
 }

@@ -1,0 +1,42 @@
+package node
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/internal/storage/datadir"
+)
+
+func loadScrubProgress(path string) *scrubProgress {
+	progress := &scrubProgress{}
+	progress.loadFile(path)
+	return progress
+}
+
+func TestScrubPositionIsSavedBeforeKnownDamage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		path := filepath.Join(t.TempDir(), datadir.ScrubFileName)
+		progress := loadScrubProgress(path)
+		progress.updatePosition(func(position *scrubPosition) { position.ChunkVersion, position.ChunkEndVersion = 700, 900 })
+		require.NoError(t, progress.saveFile(path, 300))
+		time.Sleep(time.Hour)
+
+		restarted := loadScrubProgress(path)
+		require.EqualValues(t, 300, restarted.getPosition().ChunkVersion)
+		require.EqualValues(t, 900, restarted.getPosition().ChunkEndVersion)
+		require.Equal(t, time.Hour, restarted.getAge(kindChunk), "a restart must not hide an overdue scrub")
+	})
+}
+
+func TestUnreadableScrubPositionStartsOver(t *testing.T) {
+	path := filepath.Join(t.TempDir(), datadir.ScrubFileName)
+	for _, content := range []string{"", `{"format_version":2,"chunk_version":5}`, `{"format_version":1,"chunk_version":5,"completed_at":7}`} {
+		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+		require.Zero(t, loadScrubProgress(path).getPosition().ChunkVersion, content)
+	}
+}
