@@ -1,6 +1,10 @@
 package wal
 
-import "hubbard.example/ledgerkv/internal/model/cluster"
+import (
+	"sort"
+
+	"hubbard.example/ledgerkv/internal/model/cluster"
+)
 
 // cacheOverheadBytes approximates the memory of a raftpb.Entry besides its data.
 const cacheOverheadBytes = 128
@@ -22,6 +26,11 @@ func (x *entryIndex) getLastIndex() cluster.LogIndex {
 // getRecords returns the records of indexes low to high-1.
 func (x *entryIndex) getRecords(low, high cluster.LogIndex) []entryRecord {
 	return x.records[low-x.start.Index-1 : high-x.start.Index-1]
+}
+
+// countRecordsBefore returns the number of records in the segments before used, which holds a group.
+func (x *entryIndex) countRecordsBefore(used *segment) int {
+	return sort.Search(len(x.records), func(index int) bool { return x.records[index].segment.firstSequence >= used.firstSequence })
 }
 
 // addGroup adds the records of the group at groupOffset; each replaces the

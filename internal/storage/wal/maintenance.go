@@ -49,15 +49,20 @@ func (l *Log) PrepareSpare() error {
 func (l *Log) Trim(durableIndex, replicatedIndex cluster.LogIndex, retentionBytes int64) error {
 	l.maintenanceMutex.Lock()
 	defer l.maintenanceMutex.Unlock()
-	spares, obsolete, err := l.detachPrefix(durableIndex, replicatedIndex, retentionBytes)
-	if err != nil || len(spares)+len(obsolete) == 0 {
+	dropped, spares, obsolete, err := l.detachPrefix(durableIndex, replicatedIndex, retentionBytes)
+	if err != nil || !l.writeSummaries(durableIndex) && len(dropped) == 0 {
 		return err
+	}
+	for _, segment := range dropped {
+		if segment.isSummarized {
+			l.removeSummary(segment.number)
+		}
 	}
 	return l.commitManifest(spares, obsolete)
 }
 
 // detachPrefix is the in-memory step of Trim.
-func (l *Log) detachPrefix(durableIndex, replicatedIndex cluster.LogIndex, retentionBytes int64) (spares, obsolete []*segment, err error) {
+func (l *Log) detachPrefix(durableIndex, replicatedIndex cluster.LogIndex, retentionBytes int64) (dropped, spares, obsolete []*segment, err error) {
 	l.backlogMutex.Lock()
 	defer l.backlogMutex.Unlock()
 	l.fileMutex.Lock()
@@ -65,7 +70,7 @@ func (l *Log) detachPrefix(durableIndex, replicatedIndex cluster.LogIndex, reten
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.writeErr != nil {
-		return nil, nil, l.writeErr
+		return nil, nil, nil, l.writeErr
 	}
 	usedBytes, segmentCount := l.getUsedBytesLocked(), 0
 	for _, oldest := range l.segments[:l.activeIndex] {
@@ -73,13 +78,7 @@ func (l *Log) detachPrefix(durableIndex, replicatedIndex cluster.LogIndex, reten
 		if usedBytes <= retentionBytes {
 			maxIndex = min(durableIndex, replicatedIndex)
 		}
-		// The records of the oldest segment are a prefix of the index.
-		recordCount, _ := slices.BinarySearchFunc(l.index.records, oldest, func(record entryRecord, oldest *segment) int {
-			if record.segment == oldest {
-				return -1
-			}
-			return 1
-		})
+		recordCount := l.index.countRecordsBefore(l.segments[segmentCount+1])
 		if recordCount > 0 && l.index.records[recordCount-1].position.Index > maxIndex {
 			break
 		}
@@ -90,16 +89,17 @@ func (l *Log) detachPrefix(durableIndex, replicatedIndex cluster.LogIndex, reten
 
 	// Segments that the log has outgrown, or that Append extended far, are not reused.
 	minBytes, maxBytes := l.getNextSegmentBytesLocked()/2, 2*l.options.MaxSegmentBytes
-	for _, dropped := range l.segments[:segmentCount] {
-		if l.getSpareCountLocked()+len(spares) < maxSpareCount && dropped.sizeBytes >= minBytes && dropped.sizeBytes <= maxBytes {
-			spares = append(spares, dropped.recycleFile())
+	dropped = slices.Clone(l.segments[:segmentCount])
+	for _, segment := range dropped {
+		if l.getSpareCountLocked()+len(spares) < maxSpareCount && segment.sizeBytes >= minBytes && segment.sizeBytes <= maxBytes {
+			spares = append(spares, segment.recycleFile())
 		} else {
-			obsolete = append(obsolete, dropped)
+			obsolete = append(obsolete, segment)
 		}
 	}
 	l.segments = slices.Delete(l.segments, 0, segmentCount)
 	l.activeIndex -= segmentCount
-	return spares, obsolete, nil
+	return dropped, spares, obsolete, nil
 }
 
 // Reset atomically and durably drops all entries and restarts the log after

@@ -124,13 +124,18 @@ func decodeManifestFile(contents []byte) (manifest, error) {
 	return manifest{}, fmt.Errorf("%w: no copy has a valid checksum", ErrCorrupt)
 }
 
-func (l *Log) readManifest() (manifest, error) {
-	file, err := l.options.FS.Open(l.getPath(manifestName))
+func (l *Log) readFile(path string, maxBytes int64) ([]byte, error) {
+	file, err := l.options.FS.Open(path)
 	if err != nil {
-		return manifest{}, err
+		return nil, err
 	}
-	contents, err := io.ReadAll(io.LimitReader(file, maxManifestBytes))
-	if err := errors.Join(err, file.Close()); err != nil {
+	contents, err := io.ReadAll(io.LimitReader(file, maxBytes))
+	return contents, errors.Join(err, file.Close())
+}
+
+func (l *Log) readManifest() (manifest, error) {
+	contents, err := l.readFile(l.getPath(manifestName), maxManifestBytes)
+	if err != nil {
 		return manifest{}, err
 	}
 	return decodeManifestFile(contents)

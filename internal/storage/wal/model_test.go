@@ -2,6 +2,7 @@ package wal
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"syscall"
 	"testing"
@@ -151,7 +152,9 @@ func (m *modelTest) prepareSpare() {
 
 func (m *modelTest) trimLog() {
 	oldFirstIndex, _ := getBounds(m.t, m.storage)
-	require.NoError(m.t, m.log.Trim(cluster.LogIndex(m.commitIndex), cluster.LogIndex(m.commitIndex), 0))
+	// A lagging peer leaves summarized segments.
+	replicatedIndex := cluster.LogIndex(m.commitIndex >> (m.expected.Sequence % 3))
+	require.NoError(m.t, m.log.Trim(cluster.LogIndex(m.commitIndex), replicatedIndex, math.MaxInt64))
 	if firstIndex, _ := getBounds(m.t, m.log); firstIndex != oldFirstIndex {
 		require.LessOrEqual(m.t, firstIndex-1, m.commitIndex)
 		require.NoError(m.t, m.storage.Compact(firstIndex-1))

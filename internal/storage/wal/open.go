@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"hubbard.example/ledgerkv/internal/base/durable"
@@ -41,10 +42,12 @@ func (l *Log) recoverDirectory() error {
 	if err := durable.CreateDirectory(l.options.FS, l.options.Directory, 0o700); err != nil {
 		return err
 	}
-	numbers, err := l.listSegmentFiles()
+	names, err := l.options.FS.List(l.options.Directory)
 	if err != nil {
 		return err
 	}
+	slices.Sort(names)
+	numbers := listSegmentNumbers(names)
 	replay, err := l.replaySegments(numbers)
 	if err != nil {
 		return err
@@ -73,6 +76,11 @@ func (l *Log) recoverDirectory() error {
 	if err := l.removeUnlistedFiles(numbers); err != nil {
 		return err
 	}
+	if len(l.segments) > 0 {
+		// Damage can end the log at a summarized segment, which Append then extends.
+		l.segments[l.activeIndex].isSummarized = false
+	}
+	l.removeUnusedSummaries(names)
 	if len(l.segments) == 0 {
 		return l.PrepareSpare()
 	}
@@ -97,7 +105,7 @@ func (l *Log) replaySegments(numbers []uint64) (*replay, error) {
 	}
 
 	replay := newReplay(l, stored)
-	for _, descriptor := range stored.segments {
+	for index, descriptor := range stored.segments {
 		if _, exists := slices.BinarySearch(numbers, descriptor.number); !exists {
 			replay.reportDamage("%s is missing", formatSegmentName(descriptor.number))
 			continue
@@ -112,6 +120,9 @@ func (l *Log) replaySegments(numbers []uint64) (*replay, error) {
 			replay.reportDamage("%s has %d bytes, expected at least %d",
 				formatSegmentName(segment.number), segment.sizeBytes, descriptor.sizeBytes)
 		}
+		if index+1 < len(stored.segments) && replay.loadSummary(segment, stored.segments[index+1].salt) || replay.isUnusedSpare(segment) {
+			continue
+		}
 		if err := replay.scanSegment(segment); err != nil {
 			return nil, err
 		}
@@ -122,7 +133,8 @@ func (l *Log) replaySegments(numbers []uint64) (*replay, error) {
 
 // openSegment opens an existing file. The caller sets the salt.
 func (l *Log) openSegment(number uint64) (*segment, error) {
-	file, err := l.options.FS.OpenReadWrite(l.getSegmentPath(number), writeCategory)
+	// The kernel's readahead, of up to several MiB, would delay the syncs of other users of the disk.
+	file, err := l.options.FS.OpenReadWrite(l.getSegmentPath(number), writeCategory, vfs.RandomReadsOption)
 	if err != nil {
 		return nil, err
 	}
@@ -133,17 +145,15 @@ func (l *Log) openSegment(number uint64) (*segment, error) {
 	return &segment{segmentDescriptor: segmentDescriptor{number: number, sizeBytes: info.Size()}, file: file}, nil
 }
 
-// listSegmentFiles returns the numbers of the segment files in ascending order.
-func (l *Log) listSegmentFiles() ([]uint64, error) {
-	names, err := l.options.FS.List(l.options.Directory)
-	var numbers []uint64
+// listSegmentNumbers returns the numbers of the segment files among names, in ascending order.
+func listSegmentNumbers(names []string) (numbers []uint64) {
 	for _, name := range names {
 		if number, ok := parseSegmentName(name); ok {
 			numbers = append(numbers, number)
 		}
 	}
 	slices.Sort(numbers)
-	return numbers, err
+	return numbers
 }
 
 // removeUnlistedFiles removes the segment files that the manifest does not list,

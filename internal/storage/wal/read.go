@@ -60,6 +60,8 @@ func (l *Log) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
 		}
 		buffer = slices.Grow(buffer[:0], record.sizeBytes)[:record.sizeBytes]
 		if entries[i], err = record.readEntry(buffer); err != nil {
+			// Only a scan by the next Open records the damage.
+			l.removeSummary(record.segment.number)
 			return nil, fmt.Errorf("read entry %s from %s at offset %d: %w",
 				record.position, l.getSegmentPath(record.segment.number), record.offset, err)
 		}

@@ -53,6 +53,30 @@ func (r *replay) reportDamage(format string, arguments ...any) {
 	}
 }
 
+// isUnusedSpare reports whether spare, the last opened segment, needs no scan. Append fills the
+// segments in order, so a group there would require that damage has erased every header of
+// the previous segment and also the first one of spare.
+func (r *replay) isUnusedSpare(spare *segment) bool {
+	if r.damage != "" || r.last.sequence < r.manifestSequence || len(r.log.segments) < 2 {
+		return false
+	}
+	if previous := r.log.segments[len(r.log.segments)-2]; previous.usedBytes > 0 || len(r.droppedOffsets[previous]) > 0 {
+		return false
+	}
+	header, isValid, err := readFirstHeader(spare)
+	return err == nil && (!isValid || header.salt != spare.salt)
+}
+
+// readFirstHeader decodes the first block, which never starts with user data.
+func readFirstHeader(segment *segment) (_ groupHeader, isValid bool, err error) {
+	block := make([]byte, groupHeaderBytes)
+	if _, err := segment.file.ReadAt(block, 0); err != nil && !errors.Is(err, io.EOF) {
+		return groupHeader{}, false, err
+	}
+	header, isValid := decodeGroupHeader(block)
+	return header, isValid, nil
+}
+
 // scanSegment visits every block of segment that starts with a header of its salt.
 func (r *replay) scanSegment(segment *segment) error {
 	r.reader.Reset(io.NewSectionReader(segment.file, 0, segment.sizeBytes))
@@ -141,15 +165,11 @@ func (r *replay) salvageState(numbers []uint64) error {
 	return nil
 }
 
-// salvageSegment takes the salt from the first block, which never starts with user data.
+// salvageSegment takes the salt from the first header.
 func (r *replay) salvageSegment(segment *segment) error {
-	block := make([]byte, groupHeaderBytes)
-	if _, err := segment.file.ReadAt(block, 0); err != nil && !errors.Is(err, io.EOF) {
+	header, isValid, err := readFirstHeader(segment)
+	if !isValid {
 		return err
-	}
-	header, ok := decodeGroupHeader(block)
-	if !ok {
-		return nil
 	}
 	segment.salt = header.salt
 	return r.scanSegment(segment)
@@ -175,6 +195,9 @@ func (r *replay) finishState() {
 // group, because after a failed fsync Linux may keep unwritten pages as clean.
 func (r *replay) syncPrefix() error {
 	for i, segment := range r.log.segments {
+		if segment.isSummarized {
+			continue // The manifest proves that its groups were synced.
+		}
 		if i == r.log.activeIndex && segment.usedBytes > 0 {
 			group := r.buffer[:segment.usedBytes-r.lastOffset]
 			if _, err := segment.file.ReadAt(group, r.lastOffset); err != nil {

@@ -40,6 +40,8 @@ type segment struct {
 	usedBytes int64
 	// firstSequence is that of the first group, if usedBytes is positive.
 	firstSequence Sequence
+	// isSummarized is set if a summary of this use may exist.
+	isSummarized bool
 }
 
 // newSegment starts a new use of file, in which its existing contents are invalid.
