@@ -41,6 +41,9 @@ type Options struct {
 	// MemoryBytes bounds the filters and indexes in memory, which the newest tables get first.
 	MemoryBytes int64
 	Shape       Shape
+	// ShortLivedKeysEnd bounds the keys that are few, and soon deleted. Steps merge them directly into
+	// the bottom run, so that a scan of them passes no deleted rows beyond those of the first tier.
+	ShortLivedKeysEnd []byte
 	// CreatesPebble makes a new directory a Pebble database, which release 0.1.0 can open.
 	CreatesPebble bool
 	// Deterministic runs all work in the calling goroutine, without pacing.

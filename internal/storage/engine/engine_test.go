@@ -116,6 +116,9 @@ func TestRowsMatchTheModelAcrossCompactionsRestartsAndConversion(t *testing.T) {
 			random, options := rand.New(rand.NewPCG(seed, 0)), newTestOptions(vfs.NewMem())
 			options.Deterministic, options.CreatesPebble, options.MemoryBytes = seed%2 == 0, seed%5 < 2, 1<<random.IntN(22)
 			options.Shape = Shape{RunsPerTier: 2 + random.IntN(4), StepBytes: 256 << random.IntN(6), BottomRatio: 0.5 + 3*random.Float64()}
+			if seed%3 == 0 {
+				options.ShortLivedKeysEnd = []byte(formatKey(10 * int(seed)))
+			}
 			e, expected, keyCount := openTestEngine(t, options), model{}, 20<<random.IntN(9)
 			oldView, oldExpected := e.AcquireView(), expected
 			for index := range 400 {

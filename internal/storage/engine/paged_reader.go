@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"hubbard.example/ledgerkv/internal/base/codec"
 )
@@ -66,9 +67,10 @@ type indexEntry struct {
 
 // pagedReader implements tableReader.
 type pagedReader struct {
-	file     *tableFile
-	footer   pagedFooter
-	topIndex []indexEntry
+	file   *tableFile
+	footer pagedFooter
+	// topIndex is nil until its first use, so that opening a table takes the same time at any size.
+	topIndex atomic.Pointer[[]indexEntry]
 }
 
 func openPagedReader(file *tableFile) (*pagedReader, error) {
@@ -78,18 +80,28 @@ func openPagedReader(file *tableFile) (*pagedReader, error) {
 	if err == nil {
 		_, err = binary.Decode(content, binary.LittleEndian, &r.footer)
 	}
-	var top blockCursor
-	if err == nil {
-		top.remainder, err = r.readBlock(r.footer.TopIndex)
+	return r, err
+}
+
+func (r *pagedReader) loadTopIndex(ctx context.Context) ([]indexEntry, error) {
+	if loaded := r.topIndex.Load(); loaded != nil {
+		return *loaded, nil
 	}
+	var entries []indexEntry
+	top := pagedLevel{handle: readaheadHandle{file: r.file}}
+	err := errors.Join(top.loadBlock(ctx, r.footer.TopIndex), top.handle.Close())
 	for err == nil && len(top.remainder) > 0 {
 		if err = top.advanceRow(); err == nil {
 			var block blockLocations
 			block, err = decodeLocations(top.Value)
-			r.topIndex = append(r.topIndex, indexEntry{bytes.Clone(top.Key), block.location})
+			entries = append(entries, indexEntry{bytes.Clone(top.Key), block.location})
 		}
 	}
-	return r, err
+	if err != nil {
+		return nil, err
+	}
+	r.topIndex.Store(&entries)
+	return entries, nil
 }
 
 func (r *pagedReader) readBlock(block location) ([]byte, error) {
@@ -103,16 +115,24 @@ func (r *pagedReader) getProperties() (size, int64) {
 }
 
 func (r *pagedReader) findFilter(tail fileRegion) (bloomFilter, error) {
+	if _, err := r.loadTopIndex(context.Background()); err != nil {
+		return nil, err
+	}
 	return decodeBlock(tail.getSlice(r.footer.Filter), new([]byte))
 }
 
 func (r *pagedReader) readLastKey() ([]byte, error) {
-	return r.topIndex[len(r.topIndex)-1].lastKey, nil
+	entries, err := r.loadTopIndex(context.Background())
+	if err != nil {
+		return nil, err
+	}
+	return entries[len(entries)-1].lastKey, nil
 }
 
-func (r *pagedReader) skipIndexBefore(key []byte) []indexEntry {
-	index, _ := slices.BinarySearchFunc(r.topIndex, key, func(entry indexEntry, key []byte) int { return bytes.Compare(entry.lastKey, key) })
-	return r.topIndex[index:]
+func (r *pagedReader) skipIndexBefore(ctx context.Context, key []byte) ([]indexEntry, error) {
+	entries, err := r.loadTopIndex(ctx)
+	index, _ := slices.BinarySearchFunc(entries, key, func(entry indexEntry, key []byte) int { return bytes.Compare(entry.lastKey, key) })
+	return entries[index:], err
 }
 
 func (r *pagedReader) estimateBytes(keys KeyRange) (uint64, error) {
@@ -203,6 +223,7 @@ type pagedCursor struct {
 	keys KeyRange
 	// topIndex starts after the entry of index, whose last key is indexLastKey.
 	topIndex     []indexEntry
+	topIndexErr  error
 	indexLastKey []byte
 	index, data  pagedLevel
 	// checkBlock, unless it is nil, is called after each data block is loaded.
@@ -217,14 +238,15 @@ func (r *pagedReader) openCursor(ctx context.Context, keys KeyRange) (tableCurso
 
 func (r *pagedReader) newCursor(ctx context.Context, keys KeyRange) *pagedCursor {
 	c := pagedCursors.Get().(*pagedCursor)
-	c.ctx, c.keys, c.topIndex, c.checkBlock = ctx, keys, r.skipIndexBefore(keys.Start), nil
+	c.ctx, c.keys, c.checkBlock = ctx, keys, nil
+	c.topIndex, c.topIndexErr = r.skipIndexBefore(ctx, keys.Start)
 	c.index.handle, c.index.remainder = readaheadHandle{file: r.file}, nil
 	c.data.handle, c.data.remainder = readaheadHandle{file: r.file}, nil
 	return c
 }
 
 func (c *pagedCursor) findNextBlock() (_ blockLocations, found bool, err error) {
-	for err == nil {
+	for err = c.topIndexErr; err == nil; {
 		switch {
 		case len(c.index.remainder) > 0:
 			if err = c.index.advanceRow(); err == nil && bytes.Compare(c.index.Key, c.keys.Start) >= 0 {

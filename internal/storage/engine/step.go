@@ -22,8 +22,10 @@ type step struct {
 	tierIndex        int
 	mergesIntoBottom bool
 	limitBytes       int64
-	outputNumber     uint64
-	rowFilter        *RowFilter
+	// limitKey, unless nil, also ends the step.
+	limitKey     []byte
+	outputNumber uint64
+	rowFilter    *RowFilter
 	// limiter is nil for a step that is not paced.
 	limiter *rate.Limiter
 
@@ -81,8 +83,15 @@ func (e *Engine) planStep() *step {
 		}
 		next := &step{engine: e, tierIndex: tierIndex, mergesIntoBottom: plan.mergesIntoBottom, rowFilter: e.rowFilter.Load()}
 		isBehind := current.isTierBehind(shape, tierIndex)
-		if state.creditBytes <= 0 && !isBehind || slices.ContainsFunc(next.listSweeps(), func(other sweep) bool { return other.isBusy }) {
+		if state.creditBytes <= 0 && !isBehind || state.isBusy {
 			continue
+		}
+		if !plan.mergesIntoBottom && tierIndex == 0 && bytes.Compare(current.tiers[0].cursor, e.options.ShortLivedKeysEnd) < 0 {
+			next.mergesIntoBottom, next.limitKey = true, e.options.ShortLivedKeysEnd
+		}
+		if slices.ContainsFunc(next.listSweeps(), func(other sweep) bool { return other.isBusy }) {
+			// Overlapping steps of the lower tiers would otherwise starve this one.
+			return nil
 		}
 		next.markBusy(true)
 		next.view, next.limitBytes, next.outputNumber = e.AcquireView(), current.getStepBytes(shape), e.allocateNumber()
@@ -130,6 +139,9 @@ func (s *step) openInput() *Iterator {
 // isComplete reports whether the step ends before key. It prefers the start of a
 // bottom table, since a partly consumed one keeps all of its space.
 func (s *step) isComplete(inputBytes int64, previousKey, key []byte) bool {
+	if s.limitKey != nil && bytes.Compare(key, s.limitKey) >= 0 {
+		return true
+	}
 	if inputBytes < s.limitBytes || bytes.Compare(key, s.keys.Start) <= 0 {
 		return false
 	}

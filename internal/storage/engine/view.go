@@ -170,6 +170,30 @@ func (v *View) EstimateBytes(keys KeyRange) (totalBytes uint64, err error) {
 	return totalBytes, nil
 }
 
+// SplitRange returns the ascending keys of stored rows that divide keys into at most partCount
+// ranges of similar size. It samples the top indexes of paged tables, and omits an unreadable one.
+func (v *View) SplitRange(keys KeyRange, partCount int) (boundaries [][]byte) {
+	var samples [][]byte
+	for _, spans := range v.runs {
+		for _, part := range spans.skipBefore(keys.Start) {
+			reader, isPaged := part.table.reader.(*pagedReader)
+			if !isPaged || !keys.endsAfter(part.Start) {
+				continue
+			}
+			sampled := part.intersectRange(keys)
+			entries, _ := reader.skipIndexBefore(&v.counters.scans, sampled.Start)
+			for ; len(entries) > 0 && sampled.endsAfter(entries[0].lastKey); entries = entries[1:] {
+				samples = append(samples, entries[0].lastKey)
+			}
+		}
+	}
+	slices.SortFunc(samples, bytes.Compare)
+	for index := 1; index < partCount && len(samples) > 0; index++ {
+		boundaries = append(boundaries, samples[index*len(samples)/partCount])
+	}
+	return slices.CompactFunc(boundaries, bytes.Equal)
+}
+
 // ListTablePaths returns the file of each table. A compaction may have removed it.
 func (v *View) ListTablePaths() (paths []string) {
 	for _, listed := range v.tables {
