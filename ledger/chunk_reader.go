@@ -2,8 +2,10 @@ package ledger
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
+	"slices"
 )
 
 const readBufferBytes = 256 << 10
@@ -33,6 +35,26 @@ func NewChunkReader(genesis *Genesis, first Version, source io.Reader) (*ChunkRe
 	}
 	frames.consumeBytes(GetChunkHeaderSize(first))
 	return &ChunkReader{frames: frames, builder: NewChunkBuilder(genesis, &header)}, nil
+}
+
+// SkipToBlock takes the hashes of all but the last of blocks, which start the chunk's
+// index, in place of their frames. It then reads the first frame of the last block
+// from source, which starts at that block's offset and replaces the reader's source.
+// It must precede ReadFrame, and blocks must not be empty.
+func (r *ChunkReader) SkipToBlock(blocks []BlockEntry, source io.Reader) error {
+	builder, skipped := r.builder, blocks[:len(blocks)-1]
+	for _, block := range skipped {
+		builder.nextHeader.Tree.CompleteBlock(block.Hash)
+	}
+	builder.blocks, builder.sizeBytes = slices.Clone(skipped), int64(blocks[len(skipped)].Offset)
+	r.frames = NewFrameReader(source, int(min(readBufferBytes, builder.chunkSizeBytes)))
+	r.frames.offset = builder.sizeBytes
+	// Only a frame supplies the term and the time of the builder's next header.
+	_, err := r.ReadFrame()
+	if errors.Is(err, io.EOF) {
+		return fmt.Errorf("%w: block %d has no frame", ErrTruncated, len(skipped))
+	}
+	return err
 }
 
 // ReadFrame returns the next frame, which is valid until the next call. It

@@ -1,8 +1,10 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"time"
 
 	"hubbard.example/ledgerkv/internal/replication/consensus"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
@@ -23,12 +25,8 @@ var ErrDiverged = errors.New("replica differs from the cluster")
 //   - The ledger was synced before that flush, so it ends there or later.
 //     Replay skips the records that it already has.
 func (r *Replica) openStorage() (recovery wal.Recovery, err error) {
-	fs, directory := r.options.Store.FS, r.options.Store.DataDirectory
-	if r.chunks, err = chunkstore.Open(fs, fs.PathJoin(directory, datadir.LedgerDirectoryName), r.genesis); err != nil {
-		return recovery, fmt.Errorf("open the ledger: %w", err)
-	}
-	if r.store, err = store.Open(r.options.Store); err != nil {
-		return recovery, fmt.Errorf("open the store: %w", err)
+	if recovery, err = r.openFiles(); err != nil {
+		return recovery, err
 	}
 	r.applied = r.store.GetPosition()
 	if err := r.applyClusterVersion(r.applied.ClusterVersion); err != nil {
@@ -55,7 +53,34 @@ func (r *Replica) openStorage() (recovery wal.Recovery, err error) {
 	r.chunks.ConfirmThrough(r.applied.LastID)
 	r.checkpoint, r.verifier = r.applier.checkpoint, r.applier.verifier.Load()
 
-	r.log, recovery, err = r.options.openLog()
+	return recovery, nil
+}
+
+// openFiles opens the ledger, the store and the WAL concurrently, and returns the first error in that order.
+func (r *Replica) openFiles() (recovery wal.Recovery, err error) {
+	fs, directory := r.options.Store.FS, r.options.Store.DataDirectory
+	var errs [3]error
+	var durations [len(errs)]time.Duration
+	_ = r.options.Store.RunTasks(len(errs), func(index int) (err error) {
+		startedAt := r.options.Timer.StartStep()
+		switch index {
+		case 0:
+			if r.chunks, err = chunkstore.Open(fs, fs.PathJoin(directory, datadir.LedgerDirectoryName), r.genesis); err != nil {
+				err = fmt.Errorf("open the ledger: %w", err)
+			}
+		case 1:
+			if r.store, err = store.Open(r.options.Store); err != nil {
+				err = fmt.Errorf("open the store: %w", err)
+			}
+		default:
+			r.log, recovery, err = r.options.openLog()
+		}
+		errs[index], durations[index] = err, r.options.Timer.StartStep().Sub(startedAt).Round(time.Millisecond)
+		return err
+	})
+	if err = cmp.Or(errs[:]...); err == nil {
+		r.options.Logger.Info("opened the data directory", "ledger", durations[0], "store", durations[1], "wal", durations[2])
+	}
 	return recovery, err
 }
 

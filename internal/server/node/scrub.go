@@ -11,6 +11,7 @@ import (
 	"hubbard.example/ledgerkv/internal/replication/cosign"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/storage/store"
+	"hubbard.example/ledgerkv/ledger"
 )
 
 const (
@@ -68,7 +69,9 @@ func (m *maintainer) scrubStore(ctx context.Context) {
 		if !m.checkScrubResult(ctx, verify(newThrottle(ctx, m.scrubLimiter, state.metrics.scrubbedBytes.WithLabelValues(kind)))) {
 			return false
 		}
-		m.recordScrubPass(kind, func(p *scrubPosition) { p.SnapshotFiles, p.IsDigestNext = store.FileCursor{}, kind == kindSnapshot })
+		m.recordScrubPass(kind, func(p *scrubPosition) {
+			p.SnapshotFiles, p.Digest, p.IsDigestNext = store.FileCursor{}, nil, kind == kindSnapshot
+		})
 		return true
 	}
 	verifySnapshotFiles := func(throttle store.Throttle) error {
@@ -76,12 +79,17 @@ func (m *maintainer) scrubStore(ctx context.Context) {
 			state.scrubs.updatePosition(func(p *scrubPosition) { p.SnapshotFiles = cursor })
 		})
 	}
+	verifyDigest := func(throttle store.Throttle) error {
+		return committed.ResumeDigestVerification(state.scrubs.getPosition().Digest, throttle, func(cursor store.DigestCursor) {
+			state.scrubs.updatePosition(func(p *scrubPosition) { p.Digest, p.IsDigestNext = cursor, true })
+		})
+	}
 	for state.checkStore() == nil && waitForScrub(ctx, state.storeScrubDueAt) {
-		// The digest needs one view of the store, so it cannot resume. If it was interrupted it
-		// goes first, and only once, so that restarts keep neither part from its turn.
+		// An interrupted digest goes first. One without a cursor does so only once,
+		// so that restarts keep neither part from its turn.
 		start := state.scrubs.getPosition()
-		state.scrubs.updatePosition(func(p *scrubPosition) { p.IsDigestNext = false })
-		if !start.IsDigestNext && !verifyFiles(kindSnapshot, verifySnapshotFiles) || !verifyFiles(kindStore, committed.VerifyDigest) {
+		state.scrubs.updatePosition(func(p *scrubPosition) { p.IsDigestNext = len(p.Digest) > 0 })
+		if !start.IsDigestNext && !verifyFiles(kindSnapshot, verifySnapshotFiles) || !verifyFiles(kindStore, verifyDigest) {
 			return
 		}
 		if isResumed := start.IsDigestNext || start.SnapshotFiles.EndIndex != 0; !isResumed {
@@ -94,29 +102,37 @@ func (m *maintainer) scrubStore(ctx context.Context) {
 	}
 }
 
-// scrubChunks verifies the local sealed chunks in order. A pass keeps its position and its end across restarts.
+// scrubChunks verifies the local chunks in order. A pass keeps its position and its end across restarts.
 func (m *maintainer) scrubChunks(ctx context.Context) {
 	chunks, state := m.current.replica.GetChunks(), m.repairs
 	throttle := newThrottle(ctx, m.scrubLimiter, state.metrics.scrubbedBytes.WithLabelValues(kindChunk))
+	recordVersion := func(version ledger.Version) {
+		state.scrubs.updatePosition(func(p *scrubPosition) { p.ChunkVersion = version })
+		state.metrics.scrubbedVersion.Set(float64(version))
+	}
 	for waitForScrub(ctx, state.chunkScrubDueAt) {
 		state.scrubs.updatePosition(func(p *scrubPosition) { p.ChunkEndVersion = cmp.Or(p.ChunkEndVersion, chunks.GetLastID().Version) })
 		start := state.scrubs.getPosition()
 		for version := start.ChunkVersion; version < start.ChunkEndVersion; {
-			name, isSealed := chunks.FindSealedChunk(max(version+1, chunks.GetFirstLocalVersion()))
+			next := max(version+1, chunks.GetFirstLocalVersion())
+			name, isSealed := chunks.FindSealedChunk(next)
 			if !isSealed {
 				break
 			}
-			if !m.checkScrubResult(ctx, chunks.VerifyChunk(name.FirstVersion, throttle)) {
+			if !m.checkScrubResult(ctx, chunks.ResumeChunkVerification(next, throttle, recordVersion)) {
 				return
 			}
+			chunks.EvictChunk(name.FirstVersion)
 			version = name.LastVersion
-			state.scrubs.updatePosition(func(p *scrubPosition) { p.ChunkVersion = version })
-			state.metrics.scrubbedVersion.Set(float64(version))
+			recordVersion(version)
 		}
 		// The rest of an interrupted pass is followed by the next without a pause.
 		if start.ChunkVersion == 0 {
 			state.chunkScrubDueAt = time.Now().Add(scrubInterval)
 		}
 		m.recordScrubPass(kindChunk, func(p *scrubPosition) { p.ChunkVersion, p.ChunkEndVersion = 0, 0 })
+		if !m.checkScrubResult(ctx, chunks.VerifyOpenChunk(throttle)) {
+			return
+		}
 	}
 }

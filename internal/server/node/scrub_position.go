@@ -21,7 +21,7 @@ import (
 const (
 	scrubFormatVersion = 1
 	// scrubSaveInterval bounds the work that a crash repeats.
-	scrubSaveInterval = 5 * time.Second
+	scrubSaveInterval = 2 * time.Second
 )
 
 // scrubKinds are the passes that a node makes over its own files.
@@ -36,7 +36,8 @@ type scrubPosition struct {
 	ChunkEndVersion ledger.Version   `json:"chunk_end_version"`
 	SnapshotFiles   store.FileCursor `json:"snapshot_files"`
 	// IsDigestNext is set from the end of the snapshot files until the end of the digest.
-	IsDigestNext bool `json:"is_digest_next"`
+	IsDigestNext bool               `json:"is_digest_next"`
+	Digest       store.DigestCursor `json:"digest,omitempty"`
 	// CompletedAt ends the last pass of each kind or, before that, is the node's first start.
 	CompletedAt map[string]time.Time `json:"completed_at"`
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"hubbard.example/ledgerkv/internal/base/durable"
+	"hubbard.example/ledgerkv/internal/base/host"
 	"hubbard.example/ledgerkv/internal/base/timing"
 	"hubbard.example/ledgerkv/internal/replication/catchup"
 	"hubbard.example/ledgerkv/internal/replication/consensus"
@@ -54,6 +55,7 @@ func (s *supervisor) superviseReplica(ctx context.Context) error {
 		if err == nil {
 			s.allocateRejoinReserve()
 			s.archive.allocateReserve()
+			go s.observeLoadUntilOpen(ctx)
 			err = s.runReplica(ctx)
 		}
 		if err != nil {
@@ -63,6 +65,14 @@ func (s *supervisor) superviseReplica(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// observeLoadUntilOpen lets a long replica.Open use several processors. Afterwards the loop reports the load.
+func (s *supervisor) observeLoadUntilOpen(ctx context.Context) {
+	const sampleInterval, maxSampleCount = 10 * time.Millisecond, 200
+	for count := 0; count < maxSampleCount && s.instance.Load() == nil && timing.SleepContext(ctx, sampleInterval); count++ {
+		host.ObserveLoad(time.Now())
+	}
 }
 
 // handleFailure returns nil once the replica may be opened again, or ctx has ended.

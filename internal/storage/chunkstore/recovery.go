@@ -218,7 +218,7 @@ func listRangeFirsts(next ledger.Version, sealed []ledger.ChunkName) ([]ledger.V
 func (s *Store) recoverUnsealedChunks(next *ledger.ChunkHeader, names []ledger.ChunkName) error {
 	// next is nil once the open chunk is found.
 	for ; next != nil && len(names) > 0 && names[0].FirstVersion == next.GetFirstVersion(); names = names[1:] {
-		builder, hasFooter, replayErr := s.replayChunk(names[0])
+		builder, hasFooter, replayErr := s.replayUnsealedChunk(names[0], next)
 		if ignoreDamage(replayErr) != nil {
 			return replayErr
 		}

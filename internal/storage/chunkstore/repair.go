@@ -105,6 +105,9 @@ func (s *Store) truncateAlteredRecords() error {
 	if chunk.damagedOffset == 0 {
 		return nil
 	}
+	if err := s.removeOpenIndex(); err != nil {
+		return err
+	}
 	stored, _, err := s.replayChunk(chunk.getOpenName())
 	if err != nil || *stored.GetNextHeader() == *chunk.builder.GetNextHeader() || stored.GetSize() <= chunk.damagedOffset {
 		return ignoreDamage(err)

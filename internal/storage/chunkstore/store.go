@@ -96,6 +96,7 @@ type unsealedChunk struct {
 	// Guarded by syncMutex.
 	syncedBytes    int64
 	writebackBytes int64
+	indexedBytes   int64
 }
 
 func (c *unsealedChunk) getOpenName() ledger.ChunkName {

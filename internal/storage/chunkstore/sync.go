@@ -49,6 +49,7 @@ func (s *Store) syncExclusively() error {
 	if err := s.sealChunks(ranges[:len(ranges)-1]); err != nil {
 		return s.recordTerminalError(err)
 	}
+	s.writeOpenIndex(ranges[len(ranges)-1])
 	return nil
 }
 

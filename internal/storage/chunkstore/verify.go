@@ -1,9 +1,11 @@
 package chunkstore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
+	"math"
 
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -122,10 +124,30 @@ func (s *Store) replayStream(name ledger.ChunkName, source io.Reader) (builder *
 	if err != nil {
 		return nil, false, wrapChunkError(name, 0, err)
 	}
-	for err == nil {
-		_, err = reader.ReadFrame()
+	return replayFrames(name, reader, nil)
+}
+
+// resumeReader returns a reader of file that has read the first frame of the last of blocks.
+func (s *Store) resumeReader(name ledger.ChunkName, file io.ReaderAt, blocks []ledger.BlockEntry, throttle func(bytes int) error) (*ledger.ChunkReader, error) {
+	reader, err := ledger.NewChunkReader(s.genesis, name.FirstVersion, io.NewSectionReader(file, 0, int64(ledger.MaxChunkHeaderBytes)))
+	if err != nil {
+		return nil, wrapChunkError(name, 0, err)
 	}
+	offset := int64(blocks[len(blocks)-1].Offset)
+	if err := reader.SkipToBlock(blocks, throttledReader{io.NewSectionReader(file, offset, math.MaxInt64-offset), throttle}); err != nil {
+		return nil, wrapChunkError(name, offset, err)
+	}
+	return reader, nil
+}
+
+// replayFrames is replayStream for the rest of reader. It calls onFrame, unless that is nil, after each frame.
+func replayFrames(name ledger.ChunkName, reader *ledger.ChunkReader, onFrame func(*ledger.ChunkBuilder)) (builder *ledger.ChunkBuilder, hasFooter bool, err error) {
 	builder = reader.GetBuilder()
+	for err == nil {
+		if _, err = reader.ReadFrame(); err == nil && onFrame != nil {
+			onFrame(builder)
+		}
+	}
 	switch last := builder.GetLastID().Version; {
 	case !errors.Is(err, io.EOF):
 	case name.IsSealed() && !reader.HasFooter():
@@ -145,8 +167,8 @@ type throttledReader struct {
 
 func (r throttledReader) Read(buffer []byte) (int, error) {
 	count, err := r.source.Read(buffer)
-	if err == nil && r.throttle != nil {
-		err = r.throttle(count)
+	if count > 0 && r.throttle != nil {
+		err = cmp.Or(r.throttle(count), err)
 	}
 	return count, err
 }

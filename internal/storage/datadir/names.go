@@ -24,6 +24,8 @@ const (
 	BackupDirectoryName = "backup.tmp"
 	// DeletionsDirectoryName holds the deletion index of a node without an archive.
 	DeletionsDirectoryName = "deletions"
+	// ScrubbedStateDirectoryName holds hard links to the tables of the state that the scrub is reading.
+	ScrubbedStateDirectoryName = "scrub.tmp"
 	// ScanDirectoryName holds the temporary files of scans with as_of.
 	ScanDirectoryName = "scans.tmp"
 )

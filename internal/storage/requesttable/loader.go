@@ -51,11 +51,24 @@ func (l *Loader) finishClient() {
 	l.entries = l.entries[:0]
 }
 
+// AppendLoader takes the clients of next, whose pages follow those of l and belong to other clients. It ends the use of next.
+func (l *Loader) AppendLoader(next *Loader) {
+	if len(next.clients) > 0 {
+		l.finishClient()
+		l.clients, l.entries = append(l.clients, next.clients...), next.entries
+	}
+}
+
+// TrimPageOrdinal returns the prefix that key shares with the other pages of its client.
+func TrimPageOrdinal(key []byte) []byte {
+	return key[:max(len(key)-ordinalBytes, min(len(key), 1))]
+}
+
 // BuildTable returns the table of the added pages. It ends the use of l.
 func (l *Loader) BuildTable(limits Limits) *Table {
 	l.finishClient()
 	slices.SortFunc(l.clients, func(left, right *client) int { return cmp.Compare(left.activity, right.activity) })
-	table := New(limits)
+	table := &Table{limits: limits, clients: make(map[string]*client, len(l.clients))}
 	for _, loaded := range l.clients {
 		loaded.element = table.byActivity.PushBack(loaded)
 		table.clients[loaded.name] = loaded

@@ -71,8 +71,7 @@ var ErrRowOrder = errors.New("invalid order of rows")
 // HashRows returns the hash of the rows of parts, each of which but the first starts
 // a segment. runTasks starts its tasks in order, and may run them concurrently.
 func HashRows(runTasks func(count int, run func(index int) error) error, parts ...Part) (ledger.Hash, error) {
-	outer := sha256.New()
-	outer.Write([]byte(domainPrefix))
+	outer := newOuterHash()
 	// turns[index] is closed once the parts before index have written to outer.
 	turns := make([]chan struct{}, len(parts)+1)
 	for index := range turns {
@@ -88,6 +87,12 @@ func HashRows(runTasks func(count int, run func(index int) error) error, parts .
 		return err
 	})
 	return ledger.Hash(outer.Sum(nil)), err
+}
+
+func newOuterHash() hash.Hash {
+	outer := sha256.New()
+	outer.Write([]byte(domainPrefix))
+	return outer
 }
 
 type partHasher struct {

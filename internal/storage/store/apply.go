@@ -58,7 +58,7 @@ func (s *Store) ApplyEntry(position cluster.LogPosition, batch *transaction.Batc
 	clear(staged.writes)
 	s.unflushedBytes += parameters.computeCostBytes(batch)
 	isRequested := batch != nil && batch.RequestsFlush
-	if !staged.isSnapshot && !isRequested && s.unflushedBytes < parameters.flushBytes {
+	if !staged.isSnapshot && !isRequested && s.unflushedBytes < parameters.flushBytes && s.active.writes.count < parameters.flushWriteCount {
 		return nil, nil
 	}
 	return s.freezeMemtable(staged.isSnapshot), nil

@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	"hubbard.example/ledgerkv/internal/model/transaction"
@@ -15,6 +16,8 @@ import (
 type parameters struct {
 	// flushBytes is the cost of the entries after which a flush point occurs even without a snapshot record.
 	flushBytes int
+	// flushWriteCount puts and deletes also cause one. Replaying a small write takes far longer than its bytes suggest.
+	flushWriteCount uint32
 	// An entry costs its frames and client IDs, and these fixed amounts.
 	entryCostBytes, decisionCostBytes int
 	requestLimits                     requesttable.Limits
@@ -23,6 +26,7 @@ type parameters struct {
 
 var version1Parameters = parameters{
 	flushBytes:        64 << 20,
+	flushWriteCount:   math.MaxUint32,
 	entryCostBytes:    256,
 	decisionCostBytes: 24,
 	requestLimits:     requesttable.DefaultLimits,
@@ -36,6 +40,7 @@ var parametersByVersion = [ledger.MaxClusterVersion + 1]parameters{
 
 func getVersion2Parameters() parameters {
 	p := version1Parameters
+	p.flushWriteCount = 1 << 18
 	p.requestLimits.MaxTimeStep, p.requestLimits.DatedLifetime = time.Hour, ledger.DatedClientLifetime
 	return p
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -14,11 +15,12 @@ import (
 
 func TestParametersOfReleasedClusterVersionsNeverChange(t *testing.T) {
 	version1 := parameters{
-		flushBytes: 67_108_864, entryCostBytes: 256, decisionCostBytes: 24,
+		flushBytes: 67_108_864, flushWriteCount: math.MaxUint32, entryCostBytes: 256, decisionCostBytes: 24,
 		requestLimits: requesttable.Limits{IdleTimeout: 24 * time.Hour, MaxActiveClients: 200_000, MaxOutcomes: 8_000_000},
 		baseCadence:   snapshot.Cadence{IntervalFlushes: 32, OverlapFlushes: 8},
 	}
 	version2 := version1
+	version2.flushWriteCount = 262_144
 	version2.requestLimits.MaxTimeStep, version2.requestLimits.DatedLifetime = time.Hour, 720*time.Hour
 	require.Equal(t, []parameters{version1, version2}, parametersByVersion[ledger.ClusterVersion1:], "a change needs a new cluster version")
 	require.Equal(t, 1024, transaction.RetainedOutcomeCount)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 
+	"hubbard.example/ledgerkv/internal/base/host"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/storage/engine"
 	"hubbard.example/ledgerkv/internal/storage/snapshot"
@@ -120,7 +121,9 @@ func openState(options Options, source *snapshot.Directory, contents snapshot.Co
 
 // openFiles takes an empty basePath for the empty store.
 func (r *StateReader) openFiles(basePath string, deltaPaths []string) (err error) {
-	if r.view, err = engine.OpenView(r.options.getEngineOptions(), basePath, deltaPaths...); err == nil {
+	options := r.options.getEngineOptions()
+	options.FS = host.BypassPageCache(options.FS)
+	if r.view, err = engine.OpenView(options, basePath, deltaPaths...); err == nil {
 		r.point, err = readMetadata(r.view, r.options.Genesis)
 	}
 	return err

@@ -84,20 +84,16 @@ func (r *StateReader) hashState(boundaries [][]byte, throttle Throttle, observe 
 	var parts []statehash.Part
 	for index := range sums {
 		parts = append(parts, func(addRow func(statehash.Row) error) error {
-			pendingBytes := 0
-			if err := r.visitRows(engine.KeyRange{Start: boundaries[index], End: boundaries[index+1]}, &sums[index], func(row statehash.Row) error {
-				err := engine.MarkDamage(addRow(row))
-				if pendingBytes += len(row.Key) + len(row.Value); err == nil && pendingBytes >= throttleUnitBytes {
-					err, pendingBytes = throttle.WaitForBytes(pendingBytes), 0
-				}
-				if err != nil || observe == nil {
+			var start statehash.Row
+			if index > 0 {
+				start = statehash.Row{Kind: statehash.KindKey, Key: boundaries[index]}
+			}
+			return r.visitPacedRows(start, boundaries[index+1], &sums[index], throttle, func(row statehash.Row) error {
+				if err := engine.MarkDamage(addRow(row)); err != nil || observe == nil {
 					return err
 				}
 				return observe(row)
-			}); err != nil {
-				return err
-			}
-			return throttle.WaitForBytes(pendingBytes)
+			})
 		})
 	}
 	stateHash, err := statehash.HashRows(r.options.RunTasks, parts...)
@@ -106,34 +102,59 @@ func (r *StateReader) hashState(boundaries [][]byte, throttle Throttle, observe 
 		actual.Digest.AddHash(ledger.Hash(sum.Digest))
 		actual.KeyCount += sum.KeyCount
 	}
+	return r.buildStatement(stateHash, actual, err)
+}
+
+// buildStatement takes the results of a pass over all rows.
+func (r *StateReader) buildStatement(stateHash ledger.Hash, actual Position, err error) (ledger.StateStatement, error) {
 	if err = cmp.Or(err, actual.compareDigest(r.point.Position)); err != nil {
 		return ledger.StateStatement{}, fmt.Errorf("verify state at %s: %w", r.point.LastID, err)
 	}
 	return ledger.StateStatement{ID: r.point.LastID, Root: r.point.root, StateHash: stateHash}, nil
 }
 
-// visitRows visits the logical rows of keys in order, and adds the live ones to actual.
-// The first range also has the rows before all keys, and the last range those after them.
-func (r *StateReader) visitRows(keys engine.KeyRange, actual *Position, visit func(statehash.Row) error) (err error) {
+// visitPacedRows is visitRows. It calls throttle only between two rows.
+func (r *StateReader) visitPacedRows(start statehash.Row, endKey []byte, actual *Position, throttle Throttle, visit func(statehash.Row) error) error {
+	pendingBytes, unitBytes := 0, int(min(throttleUnitBytes, r.options.Shape.StepBytes/throttleUnitsPerStep))
+	if err := r.visitRows(start, endKey, actual, func(row statehash.Row) error {
+		err := visit(row)
+		if pendingBytes += len(row.Key) + len(row.Value); err == nil && pendingBytes >= unitBytes {
+			err, pendingBytes = throttle.WaitForBytes(pendingBytes), 0
+		}
+		return err
+	}); err != nil {
+		return err
+	}
+	return throttle.WaitForBytes(pendingBytes)
+}
+
+// visitRows visits the logical rows from start on, in order, and adds the live ones to actual.
+// Unless endKey is nil, it ends before that key of statehash.KindKey.
+func (r *StateReader) visitRows(start statehash.Row, endKey []byte, actual *Position, visit func(statehash.Row) error) (err error) {
 	newVisitor := func(kind statehash.Kind) func(key, value []byte) error {
 		return func(key, value []byte) error { return visit(statehash.Row{Kind: kind, Key: key, Value: value}) }
 	}
-	if keys.Start == nil {
-		pages := requesttable.PageMerger{Visit: newVisitor(statehash.KindActiveClient)}
-		if err = scanRows(r.view, keyspacePages, engine.KeyRange{}, pages.AddPage); err == nil {
-			err = pages.FinishPages()
+	for kind := max(start.Kind, statehash.KindActiveClient); kind <= statehash.KindKey && err == nil; kind++ {
+		var keys engine.KeyRange
+		if kind == start.Kind {
+			keys.Start = start.Key
 		}
-		if err == nil {
-			err = r.point.Expiry.scanUnexpiredRows(r.view, keyspaceInactive, engine.KeyRange{}, newVisitor(statehash.KindInactiveClient))
-		}
-		if err == nil {
-			err = scanRows(r.view, keyspaceTerms, engine.KeyRange{}, newVisitor(statehash.KindTerm))
+		switch kind {
+		case statehash.KindActiveClient:
+			pages := requesttable.PageMerger{Visit: newVisitor(kind)}
+			if err = scanRows(r.view, keyspacePages, keys, pages.AddPage); err == nil {
+				err = pages.FinishPages()
+			}
+		case statehash.KindInactiveClient:
+			err = r.point.Expiry.scanUnexpiredRows(r.view, keyspaceInactive, keys, newVisitor(kind))
+		case statehash.KindTerm:
+			err = scanRows(r.view, keyspaceTerms, keys, newVisitor(kind))
+		default:
+			keys.End = endKey
+			err = r.visitKeys(keys, actual, newVisitor(kind))
 		}
 	}
-	if err == nil {
-		err = r.visitKeys(keys, actual, newVisitor(statehash.KindKey))
-	}
-	if err != nil || keys.End != nil {
+	if err != nil || endKey != nil {
 		return err
 	}
 	// The previous flush point and the retention describe files, and not the state.

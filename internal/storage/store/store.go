@@ -53,8 +53,8 @@ type Options struct {
 	// RequestLimits is an override like FlushBytes.
 	RequestLimits requesttable.Limits
 	Logger        *slog.Logger
-	// OmitsRequestTable leaves the request table on disk, since loading it takes
-	// about a second, at Open and after each ApplyDeltas. ApplyEntry, GetOutcome
+	// OmitsRequestTable leaves the request table on disk, since it is otherwise
+	// loaded at Open and after each ApplyDeltas. ApplyEntry, GetOutcome
 	// and GetMetrics must then not be called.
 	OmitsRequestTable bool
 	// Deterministic compacts within each flush, without goroutines or pacing, for the simulator.
@@ -83,7 +83,7 @@ func (o Options) applyDefaults() Options {
 func (o Options) getEngineOptions() engine.Options {
 	return engine.Options{
 		FS: o.DatabaseFS, UnpacedFS: o.UnpacedFS, MemoryBytes: o.CacheBytes, Shape: o.Shape, Deterministic: o.Deterministic, Logger: o.Logger,
-		CreatesPebble: o.Genesis.GetClusterVersion() == ledger.ClusterVersion1,
+		CreatesPebble: o.Genesis.GetClusterVersion() == ledger.ClusterVersion1, ShortLivedKeysEnd: (keyspacePages + 1).encodeKey(nil),
 	}
 }
 
@@ -229,21 +229,6 @@ func (s *Store) loadDurableState() error {
 	s.applied, s.active, s.requests = s.durable.progress, newMemtable(), requests
 	s.lastFlush, s.unflushedBytes = s.durable, 0
 	return nil
-}
-
-// loadRequestTable returns nil under OmitsRequestTable, so that a use of the
-// table panics where an empty one would let a request execute twice.
-func (s *Store) loadRequestTable() (*requesttable.Table, error) {
-	if s.options.OmitsRequestTable {
-		return nil, nil
-	}
-	var loader requesttable.Loader
-	view := s.database.AcquireView()
-	defer view.Release()
-	if err := scanRows(view, keyspacePages, engine.KeyRange{}, func(key, value []byte) error { return engine.MarkDamage(loader.AddPage(key, value)) }); err != nil {
-		return nil, s.database.CheckError(err)
-	}
-	return loader.BuildTable(s.options.getParameters(s.durable.ClusterVersion).requestLimits), nil
 }
 
 // Close waits for calls in progress and releases the files. It writes nothing:

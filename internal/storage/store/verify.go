@@ -12,8 +12,12 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// throttleUnitBytes is the amount of rows that is hashed between two Throttle calls.
-const throttleUnitBytes = 64 << 10
+const (
+	// throttleUnitBytes is the amount of rows that is hashed between two Throttle calls.
+	throttleUnitBytes = 64 << 10
+	// throttleUnitsPerStep scales that amount down with Options.Shape.
+	throttleUnitsPerStep = 256
+)
 
 // Throttle is called with each amount read.
 type Throttle = pacing.Throttle
@@ -27,29 +31,6 @@ type HashedState struct {
 // GetScrubbedState returns the result of the last VerifyDigest that succeeded, or nil.
 func (s *Store) GetScrubbedState() *HashedState {
 	return s.scrubbed.Load()
-}
-
-// VerifyDigest recomputes the state digest and the key count of the on-disk
-// store at its flush point. A mismatch wraps ErrDamaged. The same pass computes
-// the state hash, which the caller can compare with that of other replicas.
-func (s *Store) VerifyDigest(throttle Throttle) error {
-	s.scrubMutex.Lock()
-	defer s.scrubMutex.Unlock()
-	if err := s.checkUsable(); err != nil {
-		return err
-	}
-	view := s.database.AcquireView()
-	defer view.Release()
-	point, err := readMetadata(view, s.options.Genesis)
-	if err != nil {
-		return s.database.CheckError(err)
-	}
-	reader := &StateReader{options: s.options, point: point, view: view}
-	statement, err := reader.ComputeStatement(s.endAtClose(throttle))
-	if err == nil {
-		s.scrubbed.Store(&HashedState{Index: point.Log.Index, Statement: statement})
-	}
-	return s.database.CheckError(err)
 }
 
 // endAtClose returns a Throttle that also fails once the store is closed or damaged.

@@ -1,0 +1,8 @@
+//go:build !linux
+
+package host
+
+import "github.com/cockroachdb/pebble/v2/vfs"
+
+// BypassPageCache returns fs.
+func BypassPageCache(fs vfs.FS) vfs.FS { return fs }

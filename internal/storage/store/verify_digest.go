@@ -1,0 +1,129 @@
+package store
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"errors"
+	"math"
+
+	"hubbard.example/ledgerkv/internal/base/codec"
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/storage/datadir"
+	"hubbard.example/ledgerkv/internal/storage/engine"
+	"hubbard.example/ledgerkv/internal/storage/requesttable"
+	"hubbard.example/ledgerkv/internal/storage/statehash"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// A pass over a large store outlasts many restarts. It therefore reads a checkpoint of hard
+// links, which retains no more than an open view would, and reports the state of its hashes.
+const digestCursorFormatVersion = 1
+
+// DigestCursor is the position of a pass of ResumeDigestVerification. The empty cursor starts a pass.
+type DigestCursor []byte
+
+// digestPass is the state of a pass after some rows.
+type digestPass struct {
+	reader *StateReader
+	hasher *statehash.Hasher
+	// sum has the Digest and the KeyCount of those rows.
+	sum Position
+}
+
+// VerifyDigest recomputes the state digest and the key count of the on-disk
+// store at its flush point. A mismatch wraps ErrDamaged. The same pass computes
+// the state hash, which the caller can compare with that of other replicas.
+func (s *Store) VerifyDigest(throttle Throttle) error {
+	return s.ResumeDigestVerification(nil, throttle, nil)
+}
+
+// ResumeDigestVerification is VerifyDigest after cursor, at the flush point where that pass began. It starts
+// a new pass if cursor is unusable. Unless the store is small or recordCursor is nil, it calls that as it reads.
+func (s *Store) ResumeDigestVerification(cursor DigestCursor, throttle Throttle, recordCursor func(DigestCursor)) (err error) {
+	s.scrubMutex.Lock()
+	defer s.scrubMutex.Unlock()
+	if err := s.checkUsable(); err != nil {
+		return err
+	}
+	pass := s.resumeDigestPass(cursor)
+	if pass == nil {
+		// Release 0.1.0 would never remove a checkpoint.
+		if s.GetMetrics().DiskBytes < uint64(s.options.Shape.StepBytes/2) || s.getDurableMetadata().ClusterVersion < ledger.ClusterVersion2 {
+			recordCursor = nil
+		}
+		if pass, err = s.startDigestPass(recordCursor != nil); err != nil {
+			return s.database.CheckError(err)
+		}
+	}
+	statement, err := pass.hashRemainingRows(s.endAtClose(throttle), recordCursor)
+	if err == nil {
+		s.scrubbed.Store(&HashedState{Index: pass.reader.point.Log.Index, Statement: statement})
+	}
+	if err = s.database.CheckError(cmp.Or(err, pass.reader.Close())); err == nil || errors.Is(err, ErrDamaged) {
+		return cmp.Or(err, RemoveScrubbedState(s.options))
+	}
+	return err
+}
+
+// RemoveScrubbedState frees the tables that an interrupted ResumeDigestVerification retains.
+func RemoveScrubbedState(options Options) error {
+	options = options.applyDefaults()
+	return options.FS.RemoveAll(options.getPath(datadir.ScrubbedStateDirectoryName))
+}
+
+func (s *Store) startDigestPass(isResumable bool) (_ *digestPass, err error) {
+	reader, path := &StateReader{options: s.options}, s.options.getPath(datadir.ScrubbedStateDirectoryName)
+	if err := RemoveScrubbedState(s.options); err != nil {
+		return nil, err
+	}
+	if !isResumable {
+		reader.view = s.database.AcquireView()
+		reader.point, err = readMetadata(reader.view, s.options.Genesis)
+	} else if err = s.database.WriteCheckpoint(path); err == nil {
+		err = reader.openFiles(path, nil)
+	}
+	if err != nil {
+		return nil, errors.Join(err, reader.Close())
+	}
+	return &digestPass{reader: reader, hasher: statehash.NewHasher()}, nil
+}
+
+// resumeDigestPass returns nil unless cursor is intact and belongs to the checkpoint on disk.
+func (s *Store) resumeDigestPass(cursor DigestCursor) *digestPass {
+	end := len(cursor) - sha256.Size
+	if end < 1 || sha256.Sum256(cursor[:end]) != [sha256.Size]byte(cursor[end:]) || cursor[0] != digestCursorFormatVersion {
+		return nil
+	}
+	pass, decoder := &digestPass{reader: &StateReader{options: s.options}, hasher: statehash.NewHasher()}, codec.NewDecoder(cursor[1:end])
+	index := cluster.LogIndex(decoder.ReadUvarint())
+	pass.sum.KeyCount = decoder.ReadUvarint()
+	copy(pass.sum.Digest[:], decoder.ReadFixed(len(pass.sum.Digest)))
+	pass.hasher.ReadState(&decoder)
+	if decoder.Finish() != nil || pass.reader.openFiles(s.options.getPath(datadir.ScrubbedStateDirectoryName), nil) != nil || pass.reader.point.Log.Index != index {
+		_ = pass.reader.Close() // It fails only for a reader with a link directory.
+		return nil
+	}
+	return pass
+}
+
+func (p *digestPass) encodeCursor() DigestCursor {
+	cursor := codec.AppendUvarint(codec.AppendUvarint([]byte{digestCursorFormatVersion}, p.reader.point.Log.Index), p.sum.KeyCount)
+	cursor = p.hasher.AppendState(append(cursor, p.sum.Digest[:]...))
+	checksum := sha256.Sum256(cursor)
+	return append(cursor, checksum[:]...)
+}
+
+func (p *digestPass) hashRemainingRows(throttle Throttle, recordCursor func(DigestCursor)) (ledger.StateStatement, error) {
+	start := p.hasher.GetLastRow()
+	if start.Kind == statehash.KindActiveClient {
+		start.Key = requesttable.AppendPageKey(nil, start.Key, math.MaxUint64)
+	}
+	start.Key = append(start.Key, 0)
+	err := p.reader.visitPacedRows(start, nil, &p.sum, func(bytes int) error {
+		if recordCursor != nil && p.hasher.GetLastRow().Kind != statehash.KindPosition {
+			recordCursor(p.encodeCursor())
+		}
+		return throttle(bytes)
+	}, func(row statehash.Row) error { return engine.MarkDamage(p.hasher.AddRow(row)) })
+	return p.reader.buildStatement(p.hasher.FinishHash(), p.sum, err)
+}

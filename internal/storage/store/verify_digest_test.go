@@ -1,0 +1,38 @@
+package store
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+func TestDigestPassResumesAfterEveryRowWhileTheStoreChanges(t *testing.T) {
+	errInterrupted := errors.New("interrupted")
+	for seed := range uint64(4) {
+		h, options := generateHistory(seed, 300), newTestOptions(vfs.NewMem())
+		store := openTestStore(t, options)
+		h.applyThrough(t, store, 150)
+		require.NoError(t, store.VerifyDigest(nil))
+		expected, restartCount := store.GetScrubbedState(), 0
+		var cursor DigestCursor
+		for err := errInterrupted; err != nil; restartCount++ {
+			require.ErrorIs(t, err, errInterrupted)
+			require.NoError(t, store.Close())
+			store = openTestStore(t, options)
+			h.applyThrough(t, store, min(150+cluster.LogIndex(restartCount), h.getLastIndex()))
+			var interruption error
+			err = store.ResumeDigestVerification(cursor, func(int) error { return interruption }, func(next DigestCursor) { cursor, interruption = next, errInterrupted })
+		}
+		require.Equal(t, expected, store.GetScrubbedState())
+		require.Equal(t, testClusterVersion > ledger.ClusterVersion1, restartCount > 20)
+
+		// The checkpoint of the last cursor is gone, so a new pass starts.
+		require.NoError(t, store.ResumeDigestVerification(cursor, nil, func(DigestCursor) {}))
+		require.Equal(t, store.GetDurableIndex(), store.GetScrubbedState().Index)
+	}
+}
