@@ -169,6 +169,7 @@ func (f *benchFlags) addClusterFlags(flags *pflag.FlagSet) {
 	f.localOnly.StringArrayVar(&local.Neighbours.Specifications, "neighbour", nil, "heavy requests beside the load, as `NAME`[=CLIENTS]; repeatable; one of "+joinChoices(bench.ListNeighbours()))
 	f.localOnly.BoolVar(&local.Neighbours.TakesTurns, "neighbour-turns", false, "divide --duration between the load alone and each neighbour, and report the terminals' waits per turn")
 	f.localOnly.DurationVar(&local.Neighbours.IdleDuration, "neighbour-idle", 0, "after the load, run each neighbour alone for this long, and compare its rates")
+	f.localOnly.IntVar(&local.NodeCoreCount, "node-cores", 0, "pin each local node to this many cores of its own, and the generator to the others; needs taskset")
 	f.localOnly.IntVar(&local.Cluster.DescriptorLimit, "open-files", 0, "open-file limit of each local node (default: that of this process)")
 	f.localOnly.StringVar(&local.Cluster.MemoryBudget, "memory-budget", "", "memory_budget of each local node, as a `size` (default: that of init)")
 	flags.AddFlagSet(f.localOnly)

@@ -26,6 +26,8 @@ type LocalOptions struct {
 	FaultInterval time.Duration
 	// OldBinary creates and starts the cluster of FaultRollingUpgrade, which then moves to Cluster.Binary.
 	OldBinary string
+	// NodeCoreCount, unless 0, is the number of cores that each node has for itself.
+	NodeCoreCount int
 	// LinkDelay and LinkJitter apply to each direction of every peer link.
 	LinkDelay, LinkJitter time.Duration
 	// WatcherCount and HistoryRate, in pages per second, add readers of the ledger beside the load.
@@ -57,6 +59,7 @@ func (o LocalOptions) Validate() error {
 	return errors.Join(
 		neighbourErr,
 		CheckRange("neighbour-idle", o.Neighbours.IdleDuration, 0, maxDuration),
+		CheckRange("node-cores", o.NodeCoreCount, 0, math.MaxInt16),
 		CheckRange("open-files", o.Cluster.DescriptorLimit, 0, math.MaxInt32),
 		checkChoice("fault", o.Fault, FaultKinds),
 		CheckRange("nodes", o.Cluster.NodeCount, minNodeCount, localcluster.MaxNodeCount),
@@ -77,6 +80,12 @@ func (o LocalOptions) NeedsProxies() bool {
 func RunLocal(ctx context.Context, options Options, local LocalOptions) (*Result, error) {
 	if err := errors.Join(options.Validate(), local.Validate()); err != nil {
 		return nil, err
+	}
+	if local.NodeCoreCount > 0 {
+		var err error
+		if local.Cluster.CoreLists, err = localcluster.ReserveCores(local.Cluster.NodeCount, local.NodeCoreCount); err != nil {
+			return nil, fmt.Errorf("--node-cores: %w", err)
+		}
 	}
 	directory, err := os.MkdirTemp(local.Cluster.Directory, "ledgerkv-bench-")
 	if err != nil {
@@ -190,6 +199,9 @@ func (o LocalOptions) describeCluster() string {
 	}
 	if o.Cluster.UseProxies {
 		description += fmt.Sprintf(", proxied links with delay %s and jitter %s", o.LinkDelay, o.LinkJitter)
+	}
+	if o.NodeCoreCount > 0 {
+		description += fmt.Sprintf(", %d cores each", o.NodeCoreCount)
 	}
 	if o.WatcherCount > 0 {
 		description += fmt.Sprintf(", %d watchers", o.WatcherCount)

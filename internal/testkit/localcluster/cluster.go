@@ -55,6 +55,8 @@ type Options struct {
 	ServeArguments []string
 	// DescriptorLimit, unless 0, is the open-file limit of each node.
 	DescriptorLimit int
+	// CoreLists, unless nil, holds the cores of each initial node, in the syntax of taskset.
+	CoreLists []string
 	// MemoryBudget, unless empty, is the memory_budget of each initial node.
 	MemoryBudget string
 	// TombstoneLimit, unless 0, is the tombstone_limit of each initial node.
@@ -176,6 +178,9 @@ func (c *Cluster) CreateNode() (*Node, error) {
 		binary:           options.Binary,
 		descriptorLimit:  options.DescriptorLimit,
 		environment:      append(os.Environ(), options.Environment...),
+	}
+	if int(id) <= len(options.CoreLists) {
+		node.coreList = options.CoreLists[id-1]
 	}
 	node.arguments = []string{
 		"serve", "--config", filepath.Join(configDirectory, name, "config.toml"),

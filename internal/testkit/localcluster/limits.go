@@ -16,6 +16,9 @@ func (n *Node) newServeCommand() *exec.Cmd {
 		// This lowers the hard limit too, since a Go program raises its soft limit to that.
 		arguments = append([]string{"sh", "-c", `ulimit -n "$0" && exec "$@"`, strconv.Itoa(n.descriptorLimit)}, arguments...)
 	}
+	if n.coreList != "" {
+		arguments = append([]string{"taskset", "--cpu-list", n.coreList}, arguments...)
+	}
 	if n.memoryGroup != nil {
 		arguments = append([]string{"sh", "-c", `echo $$ >"$0/cgroup.procs" && exec "$@"`, n.memoryGroup.directory}, arguments...)
 	}

@@ -39,6 +39,7 @@ type Node struct {
 	binary                     string
 	arguments, environment     []string
 	descriptorLimit            int
+	coreList                   string
 	memoryGroup                *MemoryGroup
 	credentials                client.Options
 
