@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"hubbard.example/ledgerkv/internal/base/codec"
 )
@@ -125,6 +126,8 @@ func (w *Write) appendEncoding(buffer []byte) []byte {
 	return buffer
 }
 
+const maxPreallocatedWrites = 1000
+
 // DecodeBody replaces r with the record in body. The byte slices of r then
 // alias body, and the array behind r.Writes is reused.
 func (r *Record) DecodeBody(body []byte) error {
@@ -137,7 +140,8 @@ func (r *Record) DecodeBody(body []byte) error {
 		r.Principal = decoder.ReadBytes()
 		r.ClientID = decoder.ReadBytes()
 		r.RequestNumber = decoder.ReadUvarint()
-		for count := decoder.ReadCount(minWriteBytes); count > 0; count-- {
+		count := decoder.ReadCount(minWriteBytes)
+		for r.Writes = slices.Grow(r.Writes, min(count, maxPreallocatedWrites)); count > 0; count-- {
 			r.Writes = append(r.Writes, readWrite(&decoder))
 		}
 	case KindGenesis, KindSnapshot, KindCheckpoint, KindMembership, KindUpgrade:

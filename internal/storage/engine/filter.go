@@ -3,6 +3,7 @@ package engine
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
@@ -82,6 +83,9 @@ type filterWriter struct {
 }
 
 func (w *filterWriter) AddKey(key []byte) {
+	if count := len(w.keyHashes); count == cap(w.keyHashes) {
+		w.keyHashes = slices.Grow(w.keyHashes, 3*count)
+	}
 	w.keyHashes = append(w.keyHashes, xxhash.Sum64(key))
 }
 

@@ -33,19 +33,25 @@ func (w *deltaWriter) addRow(space keyspace, key string, value []byte) {
 	w.err = w.table.AddRow(w.key, value)
 }
 
-// addLiveRows adds at most encodeGroupSize writes. Their values are scattered
-// over the log entries; copied in one loop, their cache misses overlap.
-func (w *deltaWriter) addLiveRows(writes []keyWrite) {
-	for index := range writes {
-		w.values[index] = appendEntry(w.values[index][:0], writes[index].entry)
+// addLiveRows adds at most encodeGroupSize writes, and appends the deletes among them to deletes.
+// Their values are scattered over the log entries; copied in one loop, their cache misses overlap.
+func (w *deltaWriter) addLiveRows(writes *writeList, group, deletes []sortedWrite) []sortedWrite {
+	var entries [encodeGroupSize]transaction.Entry
+	for index, write := range group {
+		entries[index] = writes.getWrite(write.index).entry
 	}
-	for index, write := range writes {
-		if write.entry.Deleted {
+	for index := range group {
+		w.values[index] = appendEntry(w.values[index][:0], entries[index])
+	}
+	for index, write := range group {
+		if entries[index].Deleted {
 			w.addRow(keyspaceLive, write.key, nil)
+			deletes = append(deletes, write)
 		} else {
 			w.addRow(keyspaceLive, write.key, w.values[index])
 		}
 	}
+	return deletes
 }
 
 // createTable selects the format by whether Pebble, and so release 0.1.0, must read the table.
@@ -56,8 +62,8 @@ func createTable(fs vfs.FS, path string, isForPebble bool) (engine.TableWriter, 
 	return engine.CreateTable(fs, path)
 }
 
-// writeDeltaFile writes and syncs the table of flush.
-func writeDeltaFile(options Options, path string, flush *Flush) error {
+// writeDeltaFile writes and syncs the table of flush. It calls pace with the part that it has written, from 0 to 1.
+func writeDeltaFile(options Options, path string, flush *Flush, pace func(progress float64)) error {
 	table, err := createTable(options.FS, path, flush.metadata.ClusterVersion < ledger.ClusterVersion2)
 	if err != nil {
 		return err
@@ -70,15 +76,17 @@ func writeDeltaFile(options Options, path string, flush *Flush) error {
 	for _, rowKey := range slices.Sorted(maps.Keys(flush.memtable.rows)) {
 		writer.addRow(keyspace(rowKey[0]), rowKey[1:], flush.memtable.rows[rowKey])
 	}
-	writes := flush.memtable.sortWrites()
-	for group := range slices.Chunk(writes, encodeGroupSize) {
-		writer.addLiveRows(group)
+	writes, sorted := &flush.memtable.writes, flush.memtable.sortWrites()
+	deletes := sorted[:0] // It overwrites only elements that were added.
+	for start := 0; start < len(sorted); start += encodeGroupSize {
+		pace(float64(start) / float64(len(sorted)))
+		deletes = writer.addLiveRows(writes, sorted[start:min(start+encodeGroupSize, len(sorted))], deletes)
 	}
 	writer.addRow(keyspaceMetadata, "", flush.metadata.encodeRow(options.Genesis.LedgerID))
-	for _, write := range writes {
-		if write.entry.Deleted {
-			writer.addRow(keyspaceTombstones, write.key, appendEntry(nil, transaction.Entry{ID: write.entry.ID}))
-		}
+	var tombstone []byte
+	for _, write := range deletes {
+		tombstone = transaction.AppendID(tombstone[:0], writes.getWrite(write.index).entry.ID)
+		writer.addRow(keyspaceTombstones, write.key, tombstone)
 	}
 	return cmp.Or(writer.err, writer.table.Close())
 }

@@ -34,7 +34,7 @@ func (s *Store) WriteFlush(flush *Flush, root ledger.Hash) error {
 	defer s.databaseMutex.RUnlock()
 	flush.metadata.root = root
 	startTime := time.Now()
-	err := s.addDelta(flush.metadata, func(path string) error { return writeDeltaFile(s.options, path, flush) })
+	err := s.addDelta(flush.metadata, func(path string) error { return writeDeltaFile(s.options, path, flush, s.newFlushPacer(flush)) })
 	if err != nil {
 		return fmt.Errorf("write flush at %s: %w", flush.metadata.Log, err)
 	}

@@ -4,6 +4,7 @@ import (
 	"hash/maphash"
 	"slices"
 	"strings"
+	"time"
 	"unsafe"
 
 	"github.com/tidwall/btree"
@@ -16,7 +17,6 @@ const (
 	scanIndexDegree = 16
 	// scanIndexStep is the number of writes that a scan indexes before it filters the rest.
 	scanIndexStep  = 1024
-	keyBlockBytes  = 8 << 10
 	writeBlockSize = 256
 )
 
@@ -51,14 +51,16 @@ func (l *writeList) getWrite(index uint32) *keyWrite {
 // memtable holds the writes between two flush points. Applying a write does not
 // order it: the flush sorts once, and only scans maintain an ordered index.
 type memtable struct {
+	// createdAt serves only to pace the flush.
+	createdAt time.Time
 	// The values of writes alias committed log entries, which are immutable.
 	writes writeList
 	// lastWrites maps a hash of each key to the index of its last write; see
 	// findSlot. Unlike a map by key, it grows without reading the keys again.
 	lastWrites map[uint64]uint32
-	// keyBlock receives copies of the keys. Left in the log entries, each key
+	// keys receives copies of the keys. Left in the log entries, each key
 	// would cost the sort its own cache miss.
-	keyBlock []byte
+	keys byteArena
 	// rows holds encoded inactive client rows and term rows, by database key.
 	rows map[string][]byte
 
@@ -71,16 +73,11 @@ type memtable struct {
 }
 
 func newMemtable() *memtable {
-	return &memtable{lastWrites: map[uint64]uint32{}, rows: map[string][]byte{}, scanIndex: btree.NewMap[string, uint32](scanIndexDegree)}
+	return &memtable{createdAt: time.Now(), lastWrites: map[uint64]uint32{}, rows: map[string][]byte{}, scanIndex: btree.NewMap[string, uint32](scanIndexDegree)}
 }
 
 func (m *memtable) addWrite(write keyWrite) {
-	if len(write.key) > cap(m.keyBlock)-len(m.keyBlock) {
-		m.keyBlock = make([]byte, 0, keyBlockBytes)
-	}
-	start := len(m.keyBlock)
-	m.keyBlock = append(m.keyBlock, write.key...)
-	write.key = aliasString(m.keyBlock[start:])
+	write.key = aliasString(m.keys.cloneBytes([]byte(write.key)))
 	slot, _ := m.findSlot(write.key, maphash.String(keyHashSeed, write.key))
 	m.lastWrites[slot] = m.writes.count
 	m.writes.appendWrite(write)
@@ -107,22 +104,19 @@ func (m *memtable) findEntry(key []byte) (transaction.Entry, bool) {
 	return transaction.Entry{}, false
 }
 
+// sortedWrite locates a write of a memtable.
+type sortedWrite struct {
+	key   string
+	index uint32
+}
+
 // sortWrites returns the last write of each key of a frozen memtable, in key order.
-func (m *memtable) sortWrites() []keyWrite {
-	type sortItem struct {
-		key   string
-		index uint32
-	}
-	items := make([]sortItem, 0, len(m.lastWrites))
+func (m *memtable) sortWrites() []sortedWrite {
+	sorted := make([]sortedWrite, 0, len(m.lastWrites))
 	for _, index := range m.lastWrites {
-		items = append(items, sortItem{key: m.writes.getWrite(index).key, index: index})
+		sorted = append(sorted, sortedWrite{key: m.writes.getWrite(index).key, index: index})
 	}
-	slices.SortFunc(items, func(left, right sortItem) int { return strings.Compare(left.key, right.key) })
-	// In a loop of their own, the cache misses of these reads overlap.
-	sorted := make([]keyWrite, len(items))
-	for index, item := range items {
-		sorted[index] = *m.writes.getWrite(item.index)
-	}
+	slices.SortFunc(sorted, func(left, right sortedWrite) int { return strings.Compare(left.key, right.key) })
 	return sorted
 }
 

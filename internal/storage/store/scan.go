@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -137,6 +136,7 @@ type mergeIterator struct {
 	active *memtable
 	// deleteCount is the number of the memtables' deletes that fillPage has skipped.
 	deleteCount int
+	copies      byteArena
 }
 
 func (m *mergeIterator) seekKey(key string) {
@@ -165,8 +165,8 @@ func (m *mergeIterator) readNext() (key []byte, entry transaction.Entry, err err
 	if row != nil {
 		diskKey := row.Key[1:]
 		if entry.ID.IsZero() || string(diskKey) < memoryKey {
-			key = bytes.Clone(diskKey)
-			entry, err = decodeEntry(bytes.Clone(row.Value))
+			key = m.copies.cloneBytes(diskKey)
+			entry, err = decodeEntry(m.copies.cloneBytes(row.Value))
 			m.diskRowCount++
 			m.disk.Advance()
 			return key, entry, engine.MarkDamage(err)
@@ -199,6 +199,10 @@ func (m *mergeIterator) fillPage(page *transaction.Page, scan transaction.ScanRa
 		if len(page.Items) >= scan.Limit || len(page.Items) > 0 && pageBytes >= scan.MaxBytes {
 			page.HasMore = true
 			return nil
+		}
+		if count := len(page.Items); count == cap(page.Items) {
+			// append alone would allocate five times the result.
+			page.Items = slices.Grow(page.Items, min(3*count, scan.Limit-count))
 		}
 		page.Items = append(page.Items, transaction.Item{Key: key, Value: entry.Value, ID: entry.ID})
 		pageBytes += len(key) + len(entry.Value)
