@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -84,23 +83,31 @@ func (o *Outbox) sendBatch(ctx context.Context, pending []OutboxResult) ([]Outbo
 		}
 	}
 	decidedCount := 0
-	var undecidedErr error
 	err = o.client.commitInOrder(ctx, transactions, func(result Result, err error) {
-		failure, _ := errors.AsType[*Error](err)
-		if undecidedErr != nil || failure != nil && failure.Outcome != OutcomeRefused && failure.Code != ErrLedgerRestored {
-			undecidedErr = cmp.Or(undecidedErr, err)
-			return
-		}
-		pending[decidedCount].TransactionID, pending[decidedCount].Failure = result.TransactionID, failure
+		pending[decidedCount].TransactionID = result.TransactionID
+		pending[decidedCount].Failure, _ = errors.AsType[*Error](err)
 		decidedCount++
 	})
-	return pending[:decidedCount], cmp.Or(undecidedErr, err)
+	if failure, isFailure := errors.AsType[*Error](err); isFailure {
+		// An earlier call or process may have submitted the entry.
+		failure.Outcome, failure.RequestID = OutcomeUnknown, transactions[decidedCount].RequestID
+	}
+	return pending[:decidedCount], err
 }
 
-// commitInOrder executes transactions that have request IDs, and reports the results of a prefix of them.
+// isFinalOutcome reports whether err shows that its request can never execute in this ledger.
+func isFinalOutcome(err error) bool {
+	return GetOutcome(err) == OutcomeRefused || errors.Is(err, ErrLedgerRestored)
+}
+
+// commitInOrder executes transactions that have request IDs, and reports their final outcomes until one has none.
 func (c *Client) commitInOrder(ctx context.Context, transactions []Transaction, handleResult func(Result, error)) error {
 	if len(transactions) == 1 {
-		handleResult(c.Commit(ctx, transactions[0]))
+		result, err := c.Commit(ctx, transactions[0])
+		if err != nil && !isFinalOutcome(err) {
+			return err
+		}
+		handleResult(result, err)
 		return nil
 	}
 	entries, sizeBytes := make([]streamEntry, len(transactions)), 0
@@ -108,13 +115,12 @@ func (c *Client) commitInOrder(ctx context.Context, transactions []Transaction, 
 		entries[index] = streamEntry{requestID: transaction.RequestID, line: append(transaction.appendJSON(nil), '\n')}
 		sizeBytes += len(entries[index].line)
 	}
-	stream := &Stream{client: c, handleResult: handleResult, identity: &clientIdentity{}, class: classWrite}
+	stream := &Stream{client: c, handleResult: handleResult, identity: &clientIdentity{}, class: classWrite, requiresOutcomes: true}
 	if sizeBytes >= bulkBodyBytes {
 		stream.class = classBulk
 	}
-	if remainder, result := stream.executeBatch(ctx, entries); result.failure != nil {
-		result.failure.Outcome = "" // That of the HTTP request does not describe its transactions.
-		return result.failure.attributeToWrite(remainder[0].requestID, true)
+	if _, result := stream.executeBatch(ctx, entries); result.failure != nil {
+		return result.failure
 	}
 	return nil
 }

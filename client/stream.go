@@ -33,7 +33,9 @@ type Stream struct {
 	// requestLimitBytes, unless zero, is half of the last request that a proxy refused for its size.
 	requestLimitBytes int
 	class             latencyClass
-	done              chan struct{}
+	// requiresOutcomes ends a batch at a result that is no final outcome, so that no later entry is sent again.
+	requiresOutcomes bool
+	done             chan struct{}
 
 	mutex      sync.Mutex
 	changed    sync.Cond
@@ -250,7 +252,7 @@ func (s *Stream) reportResults(batch []streamEntry, body []byte, resent bool) (r
 			return index, failure
 		}
 		switch code := decoded.Error.Code; {
-		case code.isRetryable():
+		case code.isRetryable() || s.requiresOutcomes && code != "" && !isFinalOutcome(decoded.convertToError()):
 			return index, decoded.convertToError()
 		case code == ErrLedgerRestored && s.identity.isTaggable(entry.requestID):
 			s.tagEntries(batch[index:], unread)
