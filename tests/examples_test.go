@@ -5,6 +5,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"testing"
 
@@ -15,6 +16,9 @@ import (
 
 var exampleOutputPattern = regexp.MustCompile(`^ship to yard: committed as (\S+)\nthe same request again: committed as (\S+)\n` +
 	`ship to truck: refused\ncustody of container/\w+, newest first:\n  (\S+) \S+ yard\n  \S+ \S+ ship\n(receipt verified)?`)
+
+var pythonExampleOutputPattern = regexp.MustCompile(`^arrival: committed as (\S+)\nship to yard: committed as (\S+)\n` +
+	`ship to truck: refused\ncustody of container/\w+, newest first:\n  (\S+) \S+ yard\n  (\S+) \S+ ship\n$`)
 
 func TestExamplesHandOverExactlyOnce(t *testing.T) {
 	t.Parallel()
@@ -50,11 +54,15 @@ func TestExamplesHandOverExactlyOnce(t *testing.T) {
 		require.True(t, runExample(t, goExample, "-credentials", gate, "-trust", restored.TrustPath))
 	})
 	t.Run("python", func(t *testing.T) {
-		if _, err := exec.LookPath("python3"); err != nil {
-			t.Skip("python3 is not installed")
+		program := getPythonCommand(t, pythonExample)
+		for _, arguments := range [][]string{devArguments, {"--credentials", cluster.AdminDirectory}, {"--credentials", gate}} {
+			command := exec.CommandContext(ctx, program[0], slices.Concat(program[1:], arguments)...)
+			command.Dir = directory
+			output, err := command.CombinedOutput()
+			require.NoError(t, err, "%s", output)
+			match := pythonExampleOutputPattern.FindStringSubmatch(string(output))
+			require.NotNil(t, match, "%s", output)
+			require.Equal(t, []string{match[2], match[1]}, match[3:])
 		}
-		runExample(t, pythonExample, devArguments...)
-		runExample(t, pythonExample, "--credentials", cluster.AdminDirectory)
-		runExample(t, pythonExample, "--credentials", gate)
 	})
 }

@@ -1,0 +1,198 @@
+// Command godriver lets the conformance suite control the Go client.
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log"
+	"os"
+	"strings"
+	"sync"
+	"time"
+
+	"hubbard.example/ledgerkv/client"
+	"hubbard.example/ledgerkv/internal/testkit/conformance"
+)
+
+type driver struct {
+	client      *client.Client
+	outbox      *client.Outbox
+	outputMutex sync.Mutex
+}
+
+func main() {
+	connection, err := createClient(os.Args[len(os.Args)-1])
+	if err != nil {
+		log.Fatal(err)
+	}
+	defer connection.Close()
+	d := &driver{client: connection}
+	for commands := json.NewDecoder(os.Stdin); ; {
+		var command conformance.Command
+		if commands.Decode(&command) != nil {
+			return
+		}
+		d.printCompletion(d.executeCommand(context.Background(), command))
+	}
+}
+
+func createClient(text string) (*client.Client, error) {
+	var configuration conformance.Configuration
+	var options client.Options
+	err := json.Unmarshal([]byte(text), &configuration)
+	if err == nil && configuration.Credentials != "" {
+		options, err = client.LoadCredentials(configuration.Credentials)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if configuration.Endpoints != nil {
+		options.Endpoints = configuration.Endpoints
+	}
+	convertSeconds := func(seconds float64) time.Duration { return time.Duration(seconds * float64(time.Second)) }
+	options.PreferredEndpoint, options.DiscoveryInterval = configuration.PreferredEndpoint, convertSeconds(configuration.DiscoveryIntervalSeconds)
+	options.Timeout, options.AttemptTimeout = convertSeconds(configuration.TimeoutSeconds), convertSeconds(configuration.AttemptTimeoutSeconds)
+	return client.New(options)
+}
+
+func (d *driver) printMessage(message conformance.Message) {
+	d.outputMutex.Lock()
+	defer d.outputMutex.Unlock()
+	if err := json.NewEncoder(os.Stdout).Encode(message); err != nil {
+		panic(err)
+	}
+}
+
+func (d *driver) printCompletion(err error) {
+	message := conformance.Message{Done: true}
+	if err != nil {
+		message.Error = err.Error()
+	}
+	if failure, isFailure := errors.AsType[*client.Error](err); isFailure {
+		message.Code, message.Outcome = string(failure.Code), string(failure.Outcome)
+	}
+	d.printMessage(message)
+}
+
+func (d *driver) printWrite(id client.TransactionID, write client.Write) {
+	d.printMessage(conformance.Message{Key: write.Key, Value: write.Value, Delete: write.Delete, TransactionID: id.String()})
+}
+
+func (d *driver) printResult(result client.OutboxResult) error {
+	message := conformance.Message{Sequence: result.Sequence, Reference: result.Reference}
+	if result.Failure != nil {
+		message.Code, message.Outcome = string(result.Failure.Code), string(result.Failure.Outcome)
+	} else {
+		message.TransactionID = result.TransactionID.String()
+	}
+	d.printMessage(message)
+	return nil
+}
+
+func (d *driver) executeCommand(ctx context.Context, command conformance.Command) (err error) {
+	entries := make([]client.OutboxEntry, len(command.Entries))
+	for index, entry := range command.Entries {
+		entries[index].Reference = entry.Reference
+		if entries[index].Transaction, err = client.NewTransactionDecoder(strings.NewReader(string(entry.Transaction))).DecodeTransaction(); err != nil {
+			return err
+		}
+	}
+	switch command.Operation {
+	case conformance.Commit:
+		for _, entry := range entries {
+			result, err := d.client.Commit(ctx, entry.Transaction)
+			if err != nil {
+				return err
+			}
+			d.printWrite(result.TransactionID, client.Write{})
+		}
+	case conformance.GetEndpoints:
+		for _, url := range d.client.GetEndpoints() {
+			d.printMessage(conformance.Message{Key: url})
+		}
+	case conformance.OpenOutbox:
+		if d.outbox, err = d.client.OpenOutbox(command.Key); err != nil {
+			return err
+		}
+		status := d.outbox.GetStatus()
+		d.printMessage(conformance.Message{Sequence: status.LastSequence, Reference: status.LastReference})
+	case conformance.Append:
+		_, err = d.outbox.Append(entries...)
+	case conformance.Flush:
+		return d.outbox.Flush(ctx, d.printResult)
+	case conformance.StartSender:
+		go func() { d.printCompletion(d.outbox.Run(ctx, d.printResult)) }()
+	case conformance.Abandon:
+		return d.outbox.AbandonEntry(ctx, command.Number, d.printResult)
+	default:
+		return d.executeRead(ctx, command)
+	}
+	return err
+}
+
+func (d *driver) executeRead(ctx context.Context, command conformance.Command) (err error) {
+	var position client.TransactionID
+	if command.Position != "" {
+		if err := position.UnmarshalText([]byte(command.Position)); err != nil {
+			return err
+		}
+	}
+	switch command.Operation {
+	case conformance.Get:
+		return d.printKey(ctx, command, position)
+	case conformance.Scan:
+		for item, err := range d.client.ScanAll(ctx, client.ScanOptions{Prefix: command.Key, AsOf: position}) {
+			if err != nil {
+				return err
+			}
+			d.printWrite(item.TransactionID, client.Write{Key: item.Key, Value: item.Value})
+		}
+	case conformance.History:
+		for entry, err := range d.client.IterateHistory(ctx, command.Key, client.HistoryOptions{Before: position}) {
+			if err != nil {
+				return err
+			}
+			d.printWrite(entry.TransactionID, entry.Write)
+		}
+	case conformance.Watch:
+		for event, err := range d.client.Watch(ctx, client.WatchOptions{Prefix: command.Key, After: position}) {
+			for _, write := range event.Writes {
+				d.printWrite(event.TransactionID, write)
+			}
+			if command.Number--; command.Number == 0 || err != nil {
+				return err
+			}
+		}
+	case conformance.GetReceipt:
+		receipt, err := d.client.GetReceipt(ctx, position)
+		if err != nil {
+			return err
+		}
+		content, err := json.Marshal(receipt)
+		d.printMessage(conformance.Message{Value: content})
+		return err
+	default:
+		return fmt.Errorf("unknown operation %q", command.Operation)
+	}
+	return nil
+}
+
+func (d *driver) printKey(ctx context.Context, command conformance.Command, position client.TransactionID) (err error) {
+	var item client.Item
+	switch {
+	case command.Position != "":
+		item, err = d.client.GetAsOf(ctx, command.Key, position)
+	case command.Session:
+		item, err = d.client.Get(ctx, command.Key, client.Session)
+	default:
+		item, err = d.client.Get(ctx, command.Key)
+	}
+	if err == nil {
+		d.printWrite(item.TransactionID, client.Write{Key: item.Key, Value: item.Value})
+	} else if !errors.Is(err, client.ErrNotFound) {
+		return err
+	}
+	return nil
+}

@@ -1,0 +1,70 @@
+// Package conformance defines how the conformance suite in tests/ controls a client of any language.
+//
+// A driver is a program whose last argument is a Configuration. It reads one Command per line, and
+// answers each with any number of Messages and then one with Done. All three are JSON.
+package conformance
+
+import "encoding/json"
+
+// Configuration has either Credentials or Endpoints. With both, Endpoints replaces those of the directory.
+type Configuration struct {
+	Credentials              string   `json:"credentials,omitempty"`
+	Endpoints                []string `json:"endpoints,omitempty"`
+	PreferredEndpoint        string   `json:"preferred_endpoint,omitempty"`
+	TimeoutSeconds           float64  `json:"timeout_seconds"`
+	AttemptTimeoutSeconds    float64  `json:"attempt_timeout_seconds"`
+	DiscoveryIntervalSeconds float64  `json:"discovery_interval_seconds"`
+}
+
+// Operation selects a call of the client.
+type Operation string
+
+// The operations, with the fields of Command that each takes and the Messages that it returns.
+const (
+	Commit       Operation = "commit"        // Entries, one at a time; a TransactionID each
+	Get          Operation = "get"           // Key, Session, Position; an item if the key exists
+	Scan         Operation = "scan"          // Key as a prefix, Position; the items
+	History      Operation = "history"       // Key, Position; the writes before it, newest first
+	Watch        Operation = "watch"         // Key as a prefix, Position, Number of transactions; their writes
+	GetReceipt   Operation = "get_receipt"   // Position; the JSON as a Value
+	GetEndpoints Operation = "get_endpoints" // each URL as a Key, sorted
+	OpenOutbox   Operation = "open_outbox"   // Key as the directory; the last Sequence and Reference
+	Append       Operation = "append"        // Entries
+	Flush        Operation = "flush"         // a result per entry
+	StartSender  Operation = "start_sender"  // from then on, a result per entry at any time
+	Abandon      Operation = "abandon"       // Number as the sequence; its result
+)
+
+// Command is a line of a driver's input.
+type Command struct {
+	Operation Operation `json:"operation"`
+	Key       string    `json:"key"`
+	Session   bool      `json:"session"`
+	// Position is a transaction ID, an RFC 3339 time or empty.
+	Position string  `json:"position"`
+	Number   uint64  `json:"number"`
+	Entries  []Entry `json:"entries,omitempty"`
+}
+
+// Entry has a transaction in the JSON form of the HTTP API, without a request ID.
+type Entry struct {
+	Reference   string          `json:"reference"`
+	Transaction json.RawMessage `json:"transaction"`
+}
+
+// Message is a line of a driver's output. An item or a write has Key, Value or Delete, and TransactionID.
+// An outbox result has Sequence, Reference, and TransactionID or a failure. With Done, the failure is that of the command.
+type Message struct {
+	Done          bool   `json:"done,omitempty"`
+	Key           string `json:"key,omitempty"`
+	Value         []byte `json:"value,omitempty"`
+	Delete        bool   `json:"delete,omitempty"`
+	TransactionID string `json:"transaction_id,omitempty"`
+	Sequence      uint64 `json:"sequence,omitempty"`
+	Reference     string `json:"reference,omitempty"`
+
+	Code    string `json:"code,omitempty"`
+	Outcome string `json:"outcome,omitempty"`
+	// Error is any text. Only a Message with Done has it.
+	Error string `json:"error,omitempty"`
+}

@@ -1,0 +1,66 @@
+"""The Python client of ledgerkv.
+
+A call sends one request, under one request ID, to as many nodes as it takes to get a final
+response. The cluster executes a request ID at most once, so failover never duplicates a write.
+"""
+
+from ._client import Client
+from ._credentials import Credentials, load_credentials
+from ._errors import LedgerError, Outcome, RefusedError, UnknownOutcomeError
+from ._model import (
+    Add,
+    CommitResult,
+    Condition,
+    Consistency,
+    Delete,
+    Event,
+    Item,
+    Page,
+    Position,
+    Progress,
+    Put,
+    RequestId,
+    RequireAbsent,
+    RequireExists,
+    RequireTransactionId,
+    RequireValue,
+    Transaction,
+    TransactionId,
+    Write,
+)
+from ._outbox import Outbox, OutboxEntry, OutboxResult, OutboxStatus
+from ._outbox_log import OutboxFileError
+
+__all__ = [
+    "Add",
+    "Client",
+    "CommitResult",
+    "Condition",
+    "Consistency",
+    "Credentials",
+    "Delete",
+    "Event",
+    "Item",
+    "LedgerError",
+    "Outbox",
+    "OutboxEntry",
+    "OutboxFileError",
+    "OutboxResult",
+    "OutboxStatus",
+    "Outcome",
+    "Page",
+    "Position",
+    "Progress",
+    "Put",
+    "RefusedError",
+    "RequestId",
+    "RequireAbsent",
+    "RequireExists",
+    "RequireTransactionId",
+    "RequireValue",
+    "Transaction",
+    "TransactionId",
+    "UnknownOutcomeError",
+    "Write",
+    "load_credentials",
+]

@@ -1,0 +1,82 @@
+"""One transmission of a request to one endpoint."""
+
+from __future__ import annotations
+
+import ssl
+import time
+from collections.abc import Sequence
+
+from ._balancer import Endpoint
+from ._dial import dial_endpoint
+from ._errors import LedgerError, is_retryable
+from ._steps import Steps, Wait, wait_for_sockets
+from ._transport import Request, Transport, describe_io_error, describe_response
+
+
+class Attempt:
+    """Starts when it is created. One thread at a time advances it."""
+
+    def __init__(self, transport: Transport, endpoint: Endpoint, request: Request) -> None:
+        self.endpoint = endpoint
+        self.start_time = time.monotonic()
+        self.deadline = self.start_time + transport.attempt_timeout
+        self.body = b""
+        self.failure: LedgerError | None = None
+        self._is_sent = False
+        self._steps = self._exchange_messages(transport, request)
+        # None once the attempt is complete.
+        self.wait: Wait | None = None
+        self.advance_exchange()
+
+    def is_final(self) -> bool:
+        return self.wait is None and (self.failure is None or not is_retryable(self.failure))
+
+    def may_be_submitted(self) -> bool:
+        return self._is_sent and (self.failure is None or self.failure.outcome != "not_submitted")
+
+    def advance_exchange(self) -> None:
+        self.wait = next(self._steps, None)
+
+    def cancel_exchange(self) -> None:
+        self._steps.close()
+        elapsed_seconds = time.monotonic() - self.start_time
+        self.wait, self.failure = None, LedgerError("unavailable", f"{self.endpoint.url}: no response after {elapsed_seconds:.3f} s")
+
+    def _exchange_messages(self, transport: Transport, request: Request) -> Steps[None]:
+        endpoint, balancer = self.endpoint, transport.balancer
+        balancer.count_attempts(endpoint, 1)
+        connection, is_reusable = balancer.take_connection(endpoint), False
+        try:
+            connection = connection or (yield from dial_endpoint(endpoint, transport.tls_context))
+            self._is_sent = True
+            head = yield from connection.send_request(transport.encode_request(endpoint, request))
+            transport.record_response(endpoint, head)
+            self.body = yield from connection.read_body()
+            # TLS 1.3 sends the ticket after the handshake.
+            if connection.response_count == 1 and isinstance(connection.socket, ssl.SSLSocket):
+                endpoint.tls_session = connection.socket.session
+            is_reusable = connection.is_reusable() and head.status != 401
+            if head.status != 200:
+                self.failure = describe_response(endpoint, head.status, self.body)
+        except LedgerError as failure:
+            self.failure = failure
+        except OSError as error:
+            self.failure = describe_io_error(endpoint, error)
+            while broken := balancer.take_connection(endpoint):  # A restart of the node has broken them too.
+                broken.socket.close()
+        finally:
+            balancer.count_attempts(endpoint, -1)
+            if connection and is_reusable:
+                balancer.put_connection(endpoint, connection)
+            elif connection:
+                connection.socket.close()
+
+
+def advance_attempts(attempts: Sequence[Attempt], wake_time: float) -> None:
+    """Waits until one of attempts, which are incomplete, has made progress or timed out, or until wake_time."""
+    ready = wait_for_sockets([attempt.wait for attempt in attempts if attempt.wait], min([wake_time, *(attempt.deadline for attempt in attempts)]))
+    for attempt in attempts:
+        if attempt.wait in ready:
+            attempt.advance_exchange()
+        if attempt.wait and time.monotonic() >= attempt.deadline:
+            attempt.cancel_exchange()

@@ -1,0 +1,143 @@
+"""Selects the endpoint of each attempt, and holds the idle connections."""
+
+from __future__ import annotations
+
+import ipaddress
+import random
+import re
+import ssl
+import threading
+import time
+from collections import Counter
+from collections.abc import Collection, Sequence
+
+from ._http import Connection
+
+MIN_PENALTY_SECONDS = 2.0
+MAX_PENALTY_SECONDS = 16.0
+# Every idle connection closes after this time, except the newest to each of RETAINED_ENDPOINT_COUNT endpoints.
+SPARE_IDLE_SECONDS = 0.5
+RETAINED_ENDPOINT_COUNT = 3
+
+_URL_PATTERN = re.compile(r"(https?)://(?:((?:[\w-]{1,63}\.)*[\w-]{1,63}\.?)|\[([0-9a-f:.]+)\])(?::([0-9]{1,5}))?/?", re.ASCII)
+
+
+def compute_backoff(initial_seconds: float, max_seconds: float, retry_count: int) -> float:
+    return min(initial_seconds * (1 << min(retry_count, 16)), max_seconds) * random.uniform(0.5, 1)
+
+
+class Endpoint:
+    """One node's client port."""
+
+    def __init__(self, url: str, required_ledger_id: str | None = None) -> None:
+        match = _URL_PATTERN.fullmatch(url.strip().lower())
+        if match is None or not 0 < int(match[4] or 1) < 1 << 16:
+            raise ValueError(f"endpoint {url!r:.128} is not of the form http://HOST:PORT or https://HOST:PORT")
+        self.scheme: str = match[1]
+        self.host: str = match[2] or match[3]
+        self.port = int(match[4] or (443 if self.scheme == "https" else 80))
+        self.address = f"{self.host if match[2] else f'[{self.host}]'}:{self.port}"
+        self.url = f"{self.scheme}://{self.address}"
+        # A discovered endpoint must present the certificate of a node of this ledger.
+        self.required_ledger_id = required_ledger_id
+        self.members_tag = "0"
+        self.has_failed = False
+        self.address_index = 0
+        self.tls_session: ssl.SSLSession | None = None
+        # Guarded by the lock of the balancer.
+        self.attempt_count = 0
+        self.failure_count = 0
+        self.penalized_until = 0.0
+        self.is_draining = False
+
+    def is_loopback(self) -> bool:
+        try:
+            return ipaddress.ip_address(self.host).is_loopback
+        except ValueError:
+            return self.host == "localhost"
+
+
+class Balancer:
+    """Every client has its own random order of endpoints, so a failed node's clients spread over the others."""
+
+    def __init__(self, urls: Sequence[str], preferred_url: str | None) -> None:
+        if isinstance(urls, str) or not urls:
+            raise ValueError(f"endpoints is {urls!r:.128}, expected a list of at least one URL")
+        by_url = {endpoint.url: endpoint for endpoint in map(Endpoint, urls)}
+        self._preferred = by_url.get(Endpoint(preferred_url).url) if preferred_url else None
+        if preferred_url and self._preferred is None:
+            raise ValueError(f"preferred_endpoint {preferred_url!r:.128} is not in endpoints")
+        # The list is replaced, and never modified.
+        self.endpoints = sorted(by_url.values(), key=lambda endpoint: (endpoint is not self._preferred, random.random()))
+        self._lock = threading.Lock()
+        self._idle: list[tuple[Endpoint, Connection, float]] = []  # most recently used last
+        self._is_closed = False
+
+    def select_endpoint(self, attempt_counts: Counter[Endpoint], excluded: Collection[Endpoint] = ()) -> Endpoint | None:
+        """Prefers, in order: fewest attempts by this call, not draining, earliest end of a penalty, fewest attempts in flight."""
+        now = time.monotonic()
+        candidates = [endpoint for endpoint in self.endpoints if endpoint not in excluded]
+        if not candidates:
+            return None
+        return min(candidates, key=lambda endpoint: (attempt_counts.get(endpoint, 0), endpoint.is_draining, max(endpoint.penalized_until, now), endpoint.attempt_count))
+
+    def count_attempts(self, endpoint: Endpoint, change: int) -> None:
+        with self._lock:
+            endpoint.attempt_count += change
+
+    def start_draining(self, endpoint: Endpoint) -> bool:
+        """Reports False if endpoint already has an attempt that no call awaits."""
+        with self._lock:
+            was_draining, endpoint.is_draining = endpoint.is_draining, True
+            return not was_draining
+
+    def penalize_endpoint(self, endpoint: Endpoint) -> None:
+        """Makes endpoint a last choice for an interval, which doubles if it fails again soon afterwards."""
+        now = time.monotonic()
+        with self._lock:
+            if now > endpoint.penalized_until + MIN_PENALTY_SECONDS:
+                endpoint.failure_count = 0
+            if now >= endpoint.penalized_until:
+                endpoint.penalized_until = now + compute_backoff(MIN_PENALTY_SECONDS, MAX_PENALTY_SECONDS, endpoint.failure_count)
+                endpoint.failure_count += 1
+
+    def replace_endpoints(self, endpoints: Sequence[Endpoint], shuffles_added: bool) -> None:
+        """Keeps the order of those that remain. With shuffles_added, a new member can come first, and so takes its share of the clients."""
+        ordered = [endpoint for endpoint in self.endpoints if endpoint in endpoints]
+        min_index = int(self._preferred in ordered) if shuffles_added else len(ordered)
+        for endpoint in endpoints:
+            if endpoint not in ordered:
+                ordered.insert(random.randint(min_index, len(ordered)), endpoint)
+        self.endpoints = ordered
+
+    def take_connection(self, endpoint: Endpoint) -> Connection | None:
+        with self._lock:
+            for index in reversed(range(len(self._idle))):
+                if self._idle[index][0] is endpoint:
+                    return self._idle.pop(index)[1]
+        return None
+
+    def has_connection(self, endpoint: Endpoint, min_used_time: float) -> bool:
+        with self._lock:
+            return any(owner is endpoint and used_time > min_used_time for owner, _, used_time in self._idle)
+
+    def put_connection(self, endpoint: Endpoint, connection: Connection) -> None:
+        """Also closes the spare connections, and those to former members."""
+        now = time.monotonic()
+        with self._lock:
+            candidates, self._idle = [*self._idle, (endpoint, connection, now)], []
+            retained: set[Endpoint] = set()
+            for owner, idle, used_time in reversed(candidates):
+                is_retained = owner not in retained and len(retained) < RETAINED_ENDPOINT_COUNT
+                if not self._is_closed and owner in self.endpoints and (is_retained or now - used_time < SPARE_IDLE_SECONDS):
+                    retained.add(owner)
+                    self._idle.append((owner, idle, used_time))
+                else:
+                    idle.socket.close()
+            self._idle.reverse()
+
+    def close_connections(self) -> None:
+        with self._lock:
+            self._is_closed = True
+            while self._idle:
+                self._idle.pop()[1].socket.close()

@@ -1,0 +1,293 @@
+"""The calls of the HTTP API."""
+
+from __future__ import annotations
+
+import contextlib
+import random
+import threading
+import time
+import urllib.parse
+import weakref
+from collections.abc import Callable, Generator, Iterator, Mapping, Sequence
+from typing import Literal, TypeVar, overload
+
+from . import _codec, _watch
+from ._balancer import compute_backoff
+from ._call import Call
+from ._codec import JsonObject, format_position
+from ._credentials import Credentials
+from ._errors import LedgerError, RefusedError, attribute_to_write
+from ._hedging import LatencyClass
+from ._model import (
+    GENESIS_ID,
+    CommitResult,
+    Condition,
+    Consistency,
+    Delete,
+    Event,
+    Item,
+    Page,
+    Position,
+    Progress,
+    Put,
+    RequestId,
+    RequireAbsent,
+    RequireTransactionId,
+    Transaction,
+    TransactionId,
+    Write,
+)
+from ._request_ids import RequestIdAllocator
+from ._transport import Request, Transport
+from ._writes import commit_request
+
+BULK_KEY_COUNT = 32
+DEFAULT_PAGE_LIMIT = 100
+TARGET_PAGE_BYTES = 1 << 20
+# About the JSON of an item besides its value. It also keeps a limit below 10,000, the maximum of a node.
+ITEM_OVERHEAD_BYTES = 128
+MIN_CONFLICT_BACKOFF_SECONDS = 0.002
+MAX_CONFLICT_BACKOFF_SECONDS = 0.1
+WHOAMI_REQUEST = Request("/v1/whoami", LatencyClass.LINEARIZABLE_READ)
+
+T = TypeVar("T")
+
+
+def _escape_key(key: str) -> str:
+    """Escapes dots too, which keeps a proxy from treating the key as a relative path."""
+    return urllib.parse.quote(_codec.check_key(key), safe="").replace(".", "%2E")
+
+
+def _compute_next_page_limit(item_count: int, content_bytes: int) -> int:
+    """Pages grow, so that a caller that stops early reads little, and one that continues needs few round trips."""
+    return max(DEFAULT_PAGE_LIMIT, min(4 * item_count, TARGET_PAGE_BYTES // (content_bytes // max(item_count, 1) + ITEM_OVERHEAD_BYTES)))
+
+
+def _refresh_members(transport: Transport, interval: float, timeout: float) -> None:
+    """Makes an idle client send a request within every interval. Only the header of the response matters."""
+    while not transport.closed.wait(interval * random.uniform(0.375, 0.5)):
+        if time.monotonic() - transport.last_call_time > interval / 2:
+            with contextlib.suppress(LedgerError):
+                Call(transport, WHOAMI_REQUEST, time.monotonic() + timeout).execute_request()
+
+
+class Client:
+    """Accesses one cluster. Threads can share it. Creating it opens no connection.
+
+    All times are in seconds. timeout bounds a call, and attempt_timeout one attempt on one node.
+    min_hedge_delay=None disables hedging. client_name begins the client IDs in the ledger.
+    """
+
+    def __init__(
+        self,
+        credentials: Credentials,
+        *,
+        client_name: str = "",
+        timeout: float = 30.0,
+        attempt_timeout: float = 5.0,
+        min_hedge_delay: float | None = 0.01,
+        preferred_endpoint: str | None = None,
+        discover_members: bool = True,
+        discovery_interval: float = 30.0,
+    ) -> None:
+        durations = {"timeout": timeout, "attempt_timeout": attempt_timeout, "min_hedge_delay": min_hedge_delay, "discovery_interval": discovery_interval}
+        for name, seconds in durations.items():
+            if seconds is not None and not 0 < seconds <= threading.TIMEOUT_MAX:
+                raise ValueError(f"{name} is {seconds}, expected a positive, finite number of seconds")
+        self._name = client_name
+        self._timeout = timeout
+        self._request_ids = RequestIdAllocator(client_name)
+        self._transport = Transport(credentials, preferred_endpoint, attempt_timeout, min_hedge_delay, discover_members)
+        self._session_lock = threading.Lock()
+        self._session_token = GENESIS_ID
+        weakref.finalize(self, self._transport.closed.set).atexit = False
+        if self._transport.discovery:
+            threading.Thread(target=_refresh_members, args=(self._transport, discovery_interval, timeout), name="ledgerkv-discovery", daemon=True).start()
+
+    def __enter__(self) -> Client:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Makes calls in progress, and later ones, fail with the code closed."""
+        self._transport.close_transport()
+
+    def get_endpoints(self) -> list[str]:
+        """Returns the URLs in use: the discovered members, or else the configured endpoints."""
+        return sorted(endpoint.url for endpoint in self._transport.balancer.endpoints)
+
+    def get_session_token(self) -> TransactionId:
+        """Returns the highest committed ID that this client has seen."""
+        return self._session_token
+
+    def advance_session_token(self, transaction_id: TransactionId) -> None:
+        """Makes later session reads include the committed transaction_id, such as another client's token."""
+        with self._session_lock:
+            self._session_token = max(self._session_token, transaction_id)
+
+    def commit_transaction(self, transaction: Transaction, *, request_id: RequestId | None = None) -> CommitResult:
+        """Returns once the transaction is durable on a majority. Pass request_id to resolve an UnknownOutcomeError."""
+        self._transport.check_usable()
+        content, deadline = _codec.encode_transaction(transaction), time.monotonic() + self._timeout
+        if request_id:
+            return self._commit_content(content, request_id, deadline)
+        request_id = self._request_ids.acquire_id(deadline)
+        try:
+            return self._commit_content(content, request_id, deadline)
+        finally:
+            self._request_ids.release_id(request_id)
+
+    def put_value(self, key: str, value: bytes, *conditions: Condition) -> CommitResult:
+        return self.commit_transaction(Transaction([Put(key, value)], conditions))
+
+    def delete_key(self, key: str, *conditions: Condition) -> CommitResult:
+        return self.commit_transaction(Transaction([Delete(key)], conditions))
+
+    def update_keys(self, keys: Sequence[str], compute_writes: Callable[[Mapping[str, Item]], Sequence[Write]]) -> CommitResult | None:
+        """Reads keys, and commits the computed writes if none has changed. Repeats after a conflict, until the timeout. Returns None if there are no writes."""
+        deadline, conflict_count = time.monotonic() + self._timeout, 0
+        while True:
+            items = {item.key: item for item in self.get_items(keys).items}
+            conditions: list[Condition] = [RequireTransactionId(key, items[key].transaction_id) if key in items else RequireAbsent(key) for key in keys]
+            writes = compute_writes(items)
+            try:
+                return self.commit_transaction(Transaction(writes, conditions)) if writes else None
+            except RefusedError as failure:
+                if failure.code != "condition_failed" or time.monotonic() >= deadline:
+                    raise
+            time.sleep(compute_backoff(MIN_CONFLICT_BACKOFF_SECONDS, MAX_CONFLICT_BACKOFF_SECONDS, conflict_count))
+            conflict_count += 1
+
+    def get_item(self, key: str, *, consistency: Consistency = "linearizable", as_of: Position | None = None) -> Item | None:
+        """Returns None if key has no value. as_of selects an earlier state, and replaces consistency."""
+        try:
+            item = self._read_json("/v1/kv/" + _escape_key(key), {"as_of": format_position(as_of)}, _codec.decode_item, consistency)
+        except LedgerError as failure:
+            if failure.code != "not_found" or failure.read_at is None:
+                raise
+            self.advance_session_token(failure.read_at)
+            return None
+        if item.key != key:
+            raise LedgerError("invalid_response", f"response has key {item.key!r:.64}, expected {key!r:.64}")
+        self.advance_session_token(item.read_at)
+        return item
+
+    def get_items(self, keys: Sequence[str], *, consistency: Consistency = "linearizable", as_of: Position | None = None) -> Page:
+        """Returns those of keys that exist, all at one version."""
+        if isinstance(keys, str):
+            raise TypeError(f"keys is {keys!r:.64}, expected a list of keys")
+        body = _codec.encode_json({"keys": [_codec.check_key(key) for key in keys]})
+        page = self._read_json("/v1/reads", {"as_of": format_position(as_of)}, _codec.decode_page, consistency, len(keys) >= BULK_KEY_COUNT, body)
+        self.advance_session_token(page.read_at)
+        return page
+
+    def scan_page(
+        self, prefix: str = "", *, start_after: str = "", limit: int = DEFAULT_PAGE_LIMIT, consistency: Consistency = "linearizable", as_of: Position | None = None
+    ) -> Page:
+        query = {"prefix": prefix, "start_after": start_after or None, "limit": limit, "as_of": format_position(as_of), "timeout": self._format_page_timeout()}
+        page = self._read_json("/v1/kv", query, _codec.decode_page, consistency, is_bulk=True)
+        if page.items and page.items[0].key <= start_after:
+            raise LedgerError("invalid_response", f"response has key {page.items[0].key!r:.64}, expected one after {start_after!r:.64}")
+        self.advance_session_token(page.read_at)
+        return page
+
+    def scan_items(self, prefix: str = "", *, start_after: str = "", consistency: Consistency = "linearizable", as_of: Position | None = None) -> Iterator[Item]:
+        """Yields the whole range in key order, at as_of or else at the version of the first page."""
+        limit = DEFAULT_PAGE_LIMIT
+        while True:
+            page = self.scan_page(prefix, start_after=start_after, limit=limit, consistency=consistency, as_of=as_of)
+            yield from page.items
+            if page.next_start_after is None:
+                return
+            start_after, as_of = page.next_start_after, page.read_at
+            limit = _compute_next_page_limit(len(page.items), sum(len(item.key) + len(item.value) for item in page.items))
+
+    def iterate_history(self, key: str, *, before: Position | None = None, consistency: Consistency = "linearizable") -> Iterator[Event]:
+        """Yields the writes of key, newest first. A history that a restore left incomplete ends with the code history_unavailable."""
+
+        def decode_history(body: JsonObject) -> tuple[list[Event], JsonObject]:
+            events = [_codec.decode_event({**item, "writes": [{**item, "key": key}]}) for item in body["items"]]
+            if body["key"] != key or body["has_more"] and not events or isinstance(before, TransactionId) and events and events[0].transaction_id >= before:
+                raise ValueError(f"expected the history of {key!r:.64} before {before}")
+            self.advance_session_token(_codec.decode_read_at(body))
+            return events, body
+
+        limit = DEFAULT_PAGE_LIMIT
+        while True:
+            query = {"before": format_position(before), "limit": limit, "timeout": self._format_page_timeout()}
+            events, page = self._read_json("/v1/history/" + _escape_key(key), query, decode_history, consistency, is_bulk=True)
+            yield from events
+            if page.get("incomplete"):
+                raise LedgerError("history_unavailable", page["incomplete"])
+            if not page["has_more"]:
+                return
+            before = events[-1].transaction_id
+            limit = _compute_next_page_limit(len(events), sum(len(write.value) for event in events for write in event.writes if isinstance(write, Put)))
+
+    @overload
+    def watch_prefix(self, prefix: str = "", *, after: Position | None = None, include_progress: Literal[False] = False) -> Generator[Event, None, None]:
+        ...
+
+    @overload
+    def watch_prefix(self, prefix: str = "", *, after: Position | None = None, include_progress: bool) -> Generator[Event | Progress, None, None]:
+        ...
+
+    def watch_prefix(self, prefix: str = "", *, after: Position | None = None, include_progress: bool = False) -> Generator[Event | Progress, None, None]:
+        """Yields each committed transaction under prefix once and in order. Without after, it starts when the iteration does.
+
+        Once started, it resumes on another node after a failure, for as long as that takes.
+        """
+        with contextlib.closing(_watch.watch_prefix(self._transport, prefix, after, self._timeout)) as events:
+            for event in events:
+                self.advance_session_token(event.transaction_id)
+                if include_progress or isinstance(event, Event):
+                    yield event
+
+    def get_receipt(self, transaction_id: TransactionId) -> bytes:
+        """Returns the JSON of a receipt, without verifying it. `ledgerkv receipt verify` and the Python verifier do."""
+
+        def encode_receipt(body: JsonObject) -> bytes:
+            if _codec.decode_transaction_id(body) != transaction_id:
+                raise ValueError(f"expected the receipt of {transaction_id}")
+            return _codec.encode_json(body)
+
+        receipt = self._read_json(f"/v1/transactions/{urllib.parse.quote(str(transaction_id), safe='')}/receipt", {}, encode_receipt, is_bulk=True)
+        self.advance_session_token(transaction_id)
+        return receipt
+
+    def _commit_content(self, content: JsonObject, request_id: RequestId, deadline: float) -> CommitResult:
+        result = commit_request(self._transport, _codec.encode_request(request_id, content), deadline)
+        if isinstance(result, TransactionId):
+            self.advance_session_token(result)
+            return CommitResult(result, request_id)
+        ledger_id = self._transport.ledger_id
+        if result.code == "ledger_restored" and ledger_id and (tagged_id := self._request_ids.add_tag(request_id, ledger_id)):
+            return self._commit_content(content, tagged_id, deadline)
+        raise attribute_to_write(result, request_id)
+
+    def _format_page_timeout(self) -> str:
+        """Makes the node end a slow page before the attempt is abandoned."""
+        return f"{max(round(500 * min(self._transport.attempt_timeout, self._timeout)), 1)}ms"
+
+    def _read_json(
+        self,
+        path: str,
+        query: Mapping[str, object],
+        decode: Callable[[JsonObject], T],
+        consistency: Consistency = "linearizable",
+        is_bulk: bool = False,
+        body: bytes | None = None,
+    ) -> T:
+        if consistency not in ("linearizable", "session"):
+            raise ValueError(f"consistency is {consistency!r:.64}, expected 'linearizable' or 'session'")
+        parameters = {name: value for name, value in query.items() if value is not None}
+        latency_class = LatencyClass.LINEARIZABLE_READ
+        if consistency == "session" and "as_of" not in parameters:
+            parameters.update(consistency="session", min_transaction_id=self._session_token)
+            latency_class = LatencyClass.LOCAL_READ
+        if is_bulk or "as_of" in parameters:
+            latency_class = LatencyClass.BULK
+        request = Request(f"{path}?{urllib.parse.urlencode(parameters)}".removesuffix("?"), latency_class, body)
+        return _codec.decode_json(Call(self._transport, request, time.monotonic() + self._timeout).execute_request().body, decode)

@@ -1,0 +1,175 @@
+"""The JSON forms of the HTTP API."""
+
+from __future__ import annotations
+
+import base64
+import json
+from collections.abc import Callable
+from datetime import datetime, timezone
+from typing import Any, TypeAlias, TypeVar
+
+from ._errors import LedgerError
+from ._model import (
+    Add,
+    Condition,
+    Delete,
+    Event,
+    Item,
+    Page,
+    Position,
+    Put,
+    RequestId,
+    RequireAbsent,
+    RequireExists,
+    RequireTransactionId,
+    RequireValue,
+    Transaction,
+    TransactionId,
+    Write,
+)
+
+JsonObject: TypeAlias = dict[str, Any]
+T = TypeVar("T")
+
+# What a decoder raises for JSON of another shape.
+DECODING_ERRORS = (ValueError, LookupError, TypeError, AttributeError, RecursionError)
+
+_ENCODER = json.JSONEncoder(ensure_ascii=False, separators=(",", ":"))
+
+
+def encode_json(body: JsonObject) -> bytes:
+    return _ENCODER.encode(body).encode()
+
+
+def decode_json(content: bytes, decode: Callable[[JsonObject], T]) -> T:
+    try:
+        return decode(json.loads(content))
+    except DECODING_ERRORS as error:
+        raise LedgerError("invalid_response", f"decode response {content[:128]!r}: {error!r:.200}") from error
+
+
+def check_key(key: str) -> str:
+    if not isinstance(key, str):
+        raise TypeError(f"key is {key!r:.64}, expected str")
+    if not key:
+        raise ValueError("key is empty")
+    return key
+
+
+def format_position(position: Position | None) -> str | None:
+    if not isinstance(position, datetime):
+        return None if position is None else str(position)
+    if position.utcoffset() is None:
+        raise ValueError(f"time {position.isoformat()} has no time zone")
+    return position.astimezone(timezone.utc).isoformat().replace("+00:00", "Z")
+
+
+def _encode_value(key: str, value: bytes) -> JsonObject:
+    if not isinstance(value, (bytes, bytearray, memoryview)):
+        raise TypeError(f"value of key {key!r:.64} is {type(value).__name__}, expected bytes")
+    return {"key": check_key(key), "value_base64": base64.b64encode(value).decode()}
+
+
+def _encode_write(write: Write) -> JsonObject:
+    if isinstance(write, Put):
+        return _encode_value(write.key, write.value)
+    if isinstance(write, Delete):
+        return {"key": check_key(write.key), "delete": True}
+    if not isinstance(write, Add):
+        raise TypeError(f"write is {write!r:.64}, expected Put, Delete or Add")
+    body: JsonObject = {"key": check_key(write.key)}
+    for name, number in (("add", write.amount), ("min", write.minimum), ("max", write.maximum)):
+        if number is not None or name == "add":
+            if type(number) is not int or not -(1 << 63) <= number < 1 << 63:
+                raise ValueError(f"{write!r:.200} has the number {number!r:.64}, expected a signed 64-bit integer")
+            body[name] = number
+    return body
+
+
+def _encode_condition(condition: Condition) -> JsonObject:
+    if isinstance(condition, RequireValue):
+        return _encode_value(condition.key, condition.value)
+    if isinstance(condition, RequireTransactionId):
+        return {"key": check_key(condition.key), "transaction_id": str(TransactionId.parse_text(str(condition.transaction_id)))}
+    if isinstance(condition, (RequireExists, RequireAbsent)):
+        return {"key": check_key(condition.key), "exists": isinstance(condition, RequireExists)}
+    raise TypeError(f"condition is {condition!r:.64}, expected RequireValue, RequireTransactionId, RequireExists or RequireAbsent")
+
+
+def encode_transaction(transaction: Transaction) -> JsonObject:
+    return {"conditions": [_encode_condition(condition) for condition in transaction.conditions], "writes": [_encode_write(write) for write in transaction.writes]}
+
+
+def encode_request(request_id: RequestId, content: JsonObject) -> bytes:
+    return encode_json({"client_id": request_id.client_id, "request_number": request_id.number, **content})
+
+
+def _decode_value(body: JsonObject) -> bytes:
+    return str.encode(body["value"]) if "value" in body else base64.b64decode(body["value_base64"], validate=True)
+
+
+def _decode_committed_write(body: JsonObject) -> Put | Delete:
+    return Delete(body["key"]) if body.get("delete") else Put(body["key"], _decode_value(body))
+
+
+def _decode_write(body: JsonObject) -> Write:
+    return Add(body["key"], body["add"], body.get("min"), body.get("max")) if "add" in body else _decode_committed_write(body)
+
+
+def _decode_condition(body: JsonObject) -> Condition:
+    if "exists" in body:
+        return RequireExists(body["key"]) if body["exists"] else RequireAbsent(body["key"])
+    if "transaction_id" in body:
+        return RequireTransactionId(body["key"], decode_transaction_id(body))
+    return RequireValue(body["key"], _decode_value(body))
+
+
+def decode_transaction(body: JsonObject) -> Transaction:
+    return Transaction([_decode_write(write) for write in body["writes"]], [_decode_condition(condition) for condition in body.get("conditions", ())])
+
+
+def decode_transaction_id(body: JsonObject) -> TransactionId:
+    return TransactionId.parse_text(body["transaction_id"])
+
+
+def decode_read_at(body: JsonObject) -> TransactionId:
+    return TransactionId.parse_text(body["read_at"])
+
+
+def decode_failure(body: JsonObject) -> LedgerError:
+    error = body["error"]
+    failure = LedgerError(str(error["code"]), str(error["message"]), condition_index=error.get("condition_index"), write_index=error.get("write_index"))
+    if body.get("outcome") in ("refused", "not_submitted", "unknown"):
+        failure.outcome = body["outcome"]
+    if "read_at" in body:
+        failure.read_at = decode_read_at(body)
+    return failure
+
+
+def decode_write_result(body: JsonObject) -> TransactionId | LedgerError:
+    if "error" in body:
+        return decode_failure(body)
+    if body["status"] != "committed":
+        raise ValueError("expected the status committed")
+    return decode_transaction_id(body)
+
+
+def decode_item(body: JsonObject, read_at: TransactionId | None = None) -> Item:
+    return Item(body["key"], _decode_value(body), decode_transaction_id(body), read_at or decode_read_at(body))
+
+
+def decode_page(body: JsonObject) -> Page:
+    read_at = decode_read_at(body)
+    items = [decode_item(item, read_at) for item in body["items"]]
+    if not body.get("has_more"):
+        return Page(items, read_at)
+    return Page(items, read_at, body["next_start_after"] if "next_start_after" in body else items[-1].key)
+
+
+def decode_event(body: JsonObject) -> Event:
+    request_id = None
+    if body.get("request_number"):
+        client_id = body.get("client_id") or base64.b64decode(body.get("client_id_base64", "")).decode(errors="surrogateescape")
+        request_id = RequestId(client_id, body["request_number"])
+    time = datetime.fromisoformat(body["time"].replace("Z", "+00:00"))
+    return Event(decode_transaction_id(body), time, body.get("principal", ""), request_id, [_decode_committed_write(write) for write in body["writes"]])

@@ -1,0 +1,56 @@
+"""Where a cluster is, how to trust it and how to authenticate to it."""
+
+from __future__ import annotations
+
+import os
+import ssl
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from ._files import read_text_file
+
+
+@dataclass(frozen=True)
+class Credentials:
+    endpoints: Sequence[str]
+    """Client URLs, such as https://db1:7401."""
+    ledger_id: str | None = None
+    """The only ledger whose nodes may answer. The default is that of the first response."""
+    token: str | None = field(default=None, repr=False)
+    """A bearer token. It is sent over plain HTTP only to loopback."""
+    tls_context: ssl.SSLContext | None = None
+    """May hold a client certificate. The default trusts the system's roots."""
+    members_file: Path | None = None
+    """Keeps the discovered members across restarts."""
+
+
+def create_tls_context(authority_pem: str | None = None) -> ssl.SSLContext:
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    if authority_pem is None:
+        context.load_default_certs()
+    else:
+        context.load_verify_locations(cadata=authority_pem.encode("ascii", "ignore").decode())
+    return context
+
+
+def load_credentials(directory: str | os.PathLike[str]) -> Credentials:
+    """Reads a credentials directory, as `ledgerkv init` and `ledgerkv principal add` write it."""
+    names = set(os.listdir(directory))
+    path = Path(directory).absolute()
+
+    def read_file(name: str) -> str | None:
+        text = read_text_file(path / name).strip() if name in names else None
+        if text == "":
+            raise ValueError(f"{path / name} is empty")
+        return text
+
+    if not names & {"ca.crt", "endpoints", "token", "client.crt"}:
+        raise ValueError(f"{path} has none of the files ca.crt, endpoints, token and client.crt")
+    try:
+        context = create_tls_context(read_file("ca.crt"))
+        if names & {"client.crt", "client.key"}:
+            context.load_cert_chain(path / "client.crt", path / "client.key")
+    except OSError as error:
+        raise ValueError(f"load ca.crt, client.crt and client.key of {path}: {error}") from error
+    return Credentials((read_file("endpoints") or "").split(), read_file("ledger_id"), read_file("token"), context, path / "discovered.json")

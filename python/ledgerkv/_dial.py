@@ -1,0 +1,86 @@
+"""Opens TCP and TLS connections without blocking."""
+
+from __future__ import annotations
+
+import os
+import selectors
+import socket
+import ssl
+import threading
+from concurrent.futures import Future
+from typing import Any, TypeAlias, cast
+
+from ._balancer import Endpoint
+from ._http import Connection, retry_until_ready
+from ._steps import Steps, Wait
+
+_AddressInfo: TypeAlias = tuple[socket.AddressFamily, socket.SocketKind, int, str, Any]
+
+
+def _resolve_host(endpoint: Endpoint) -> Steps[list[_AddressInfo]]:
+    """Resolves a name on another thread, so that a slow resolver delays no hedge."""
+    try:
+        return socket.getaddrinfo(endpoint.host, endpoint.port, type=socket.SOCK_STREAM, flags=socket.AI_NUMERICHOST)
+    except socket.gaierror:
+        pass
+    addresses: Future[list[_AddressInfo]] = Future()
+    reader, writer = socket.socketpair()
+
+    def query_resolver() -> None:
+        with writer:
+            try:
+                addresses.set_result(socket.getaddrinfo(endpoint.host, endpoint.port, type=socket.SOCK_STREAM))
+            except OSError as error:
+                addresses.set_exception(error)
+
+    with reader:
+        threading.Thread(target=query_resolver, name="ledgerkv-resolver", daemon=True).start()
+        yield Wait(reader, selectors.EVENT_READ)
+    return addresses.result()
+
+
+def _connect_address(endpoint: Endpoint, address: _AddressInfo, tls_context: ssl.SSLContext | None) -> Steps[Connection]:
+    link = socket.socket(*address[:3])
+    try:
+        link.setblocking(False)
+        link.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        try:
+            link.connect(address[4])
+        except BlockingIOError:
+            yield Wait(link, selectors.EVENT_WRITE)
+        if error_number := link.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR):
+            raise OSError(error_number, os.strerror(error_number))
+        if tls_context:
+            link = secured = tls_context.wrap_socket(link, server_hostname=endpoint.host, do_handshake_on_connect=False, session=endpoint.tls_session)
+            yield from retry_until_ready(secured, secured.do_handshake, selectors.EVENT_READ)
+            if endpoint.required_ledger_id:
+                _check_member_certificate(secured, endpoint.required_ledger_id)
+        return Connection(link)
+    except BaseException:
+        link.close()
+        raise
+
+
+def _check_member_certificate(secured: ssl.SSLSocket, ledger_id: str) -> None:
+    names = cast("tuple[tuple[str, str], ...]", (secured.getpeercert() or {}).get("subjectAltName", ()))
+    if not any(kind == "URI" and name.startswith(f"ledgerkv://{ledger_id}/") for kind, name in names):
+        raise ssl.SSLCertVerificationError(ssl.SSL_ERROR_SSL, f"the certificate names no node of ledger {ledger_id}")
+
+
+def dial_endpoint(endpoint: Endpoint, tls_context: ssl.SSLContext | None) -> Steps[Connection]:
+    """Tries each address of the host, beginning after the last one that failed or timed out."""
+    addresses = yield from _resolve_host(endpoint)
+    failure = OSError(f"host {endpoint.host} has no address")
+    first_index = endpoint.address_index
+    for index in range(first_index, first_index + len(addresses)):
+        endpoint.address_index = index + 1
+        try:
+            connection = yield from _connect_address(endpoint, addresses[index % len(addresses)], tls_context if endpoint.scheme == "https" else None)
+        except ssl.SSLCertVerificationError:
+            raise
+        except OSError as error:
+            failure = error
+        else:
+            endpoint.address_index = index
+            return connection
+    raise failure

@@ -1,0 +1,132 @@
+"""Keeps the balancer's endpoints equal to the members. docs/writing-a-client.md has the rules."""
+
+from __future__ import annotations
+
+import json
+import logging
+import re
+import secrets
+import threading
+
+from ._balancer import Balancer, Endpoint
+from ._codec import DECODING_ERRORS, encode_json
+from ._credentials import Credentials
+from ._files import read_text_file, replace_file
+
+FORMAT_VERSION = 1
+MAX_ADDRESS_COUNT = 64
+LEDGER_ID_PATTERN = re.compile(r"[0-9a-f]+")
+_TAG_PATTERN = re.compile(r"([0-9]{1,19})\.[0-9a-z]{1,32}")
+
+_logger = logging.getLogger("ledgerkv")
+
+
+class MemberDiscovery:
+    """Needs endpoints that all have one scheme."""
+
+    def __init__(self, balancer: Balancer, credentials: Credentials) -> None:
+        self._balancer = balancer
+        self._credentials = credentials
+        self._configured = balancer.endpoints
+        self._lock = threading.Lock()
+        self._revision = 0
+        # Empty until a node has listed the address at which this client reached it.
+        self._members: list[Endpoint] = []
+        # A configured endpoint that is in use although it is no member. There is at most
+        # one, so that addresses which drop packets cannot occupy every attempt of a call.
+        self._fallback: Endpoint | None = None
+        self._fallback_count = 0
+        self._last_save: threading.Thread | None = None
+
+    def load_members(self) -> str | None:
+        """Returns the ledger ID of the members file, if the file applies."""
+        path = self._credentials.members_file
+        if path is None:
+            return None
+        try:
+            saved = json.loads(read_text_file(path))
+            ledger_id: str = saved["ledger_id"]
+            if saved["format_version"] != FORMAT_VERSION or not LEDGER_ID_PATTERN.fullmatch(ledger_id):
+                raise ValueError(f"expected format_version {FORMAT_VERSION} and a hexadecimal ledger_id")
+            if saved["endpoints"] == sorted(self._credentials.endpoints) and self._credentials.ledger_id in (None, ledger_id):
+                self._set_members(int(saved["revision"]), self._find_endpoints(saved["addresses"], ledger_id), shuffles_added=True)
+                return ledger_id
+        except FileNotFoundError:
+            pass
+        except (OSError, *DECODING_ERRORS) as error:
+            _logger.warning("ignoring the saved members in %s: %r", path, error)
+        return None
+
+    def apply_advertisement(self, source: Endpoint, ledger_id: str, header: str) -> None:
+        tag, *addresses = header.split(" ")
+        match = _TAG_PATTERN.fullmatch(tag)
+        if match is None:
+            return
+        with self._lock:
+            try:
+                members = self._find_endpoints(addresses, ledger_id)
+            except ValueError:
+                return
+            source.members_tag, revision = tag, int(match[1])
+            # A source that is not in its own list is a proxy or a translated address, so the list may be unreachable.
+            if not self._members and source not in members or revision < self._revision:
+                return
+            if revision == self._revision:
+                # The nodes disagree while their config.toml files are being changed.
+                members = list(dict.fromkeys(members + self._members))[:MAX_ADDRESS_COUNT]
+            if set(members) != set(self._members or self._configured):
+                self._start_save(ledger_id, revision, members)
+            # The first list moves no client from the endpoint that it was given.
+            self._set_members(revision, members, shuffles_added=bool(self._members))
+
+    def record_failure(self, source: Endpoint) -> None:
+        """Tries the other configured endpoints in turn while every member fails. The name of one may lead to the current members."""
+        with self._lock:
+            source.has_failed = True
+            if not self._members or self._fallback not in (None, source):
+                return
+            unlisted = [endpoint for endpoint in self._configured if endpoint not in self._members]
+            self._fallback = None
+            if unlisted and all(member.has_failed for member in self._members):
+                self._fallback = unlisted[self._fallback_count % len(unlisted)]
+                self._fallback_count += 1
+            self._set_members(self._revision, self._members, shuffles_added=False)
+
+    def wait_for_save(self) -> None:
+        if last_save := self._last_save:
+            last_save.join()
+
+    def _find_endpoints(self, addresses: list[str], ledger_id: str) -> list[Endpoint]:
+        if not isinstance(addresses, list) or not 0 < len(addresses) <= MAX_ADDRESS_COUNT:
+            raise ValueError(f"addresses is {addresses!r:.64}, expected 1 to {MAX_ADDRESS_COUNT} addresses")
+        existing = {endpoint.url: endpoint for endpoint in self._configured + self._members}
+        parsed = (Endpoint(f"{self._configured[0].scheme}://{address}", ledger_id) for address in addresses)
+        return list({endpoint.url: existing.get(endpoint.url, endpoint) for endpoint in parsed}.values())
+
+    def _set_members(self, revision: int, members: list[Endpoint], shuffles_added: bool) -> None:
+        self._revision, self._members = revision, members
+        self._balancer.replace_endpoints([*members, self._fallback] if self._fallback else members, shuffles_added)
+
+    def _start_save(self, ledger_id: str, revision: int, members: list[Endpoint]) -> None:
+        """Writes the file in the background, after any earlier write. The interpreter waits for that before it exits."""
+        previous_save = self._last_save
+        content = {
+            "format_version": FORMAT_VERSION,
+            "endpoints": sorted(self._credentials.endpoints),
+            "ledger_id": ledger_id,
+            "revision": revision,
+            "addresses": sorted(member.address for member in members),
+        }
+
+        def save_members() -> None:
+            if previous_save:
+                previous_save.join()
+            try:
+                if path := self._credentials.members_file:
+                    replace_file(path, "." + secrets.token_hex(8), encode_json(content) + b"\n", 0o644)  # Several processes may share it.
+            except OSError as error:
+                _logger.warning("cannot save the discovered members, so a restart will use the earlier endpoints: %s", error)
+
+        thread = threading.Thread(target=save_members, name="ledgerkv-members", daemon=False)
+        thread.start()
+        self._last_save = thread

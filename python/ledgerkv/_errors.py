@@ -1,0 +1,64 @@
+"""The failures of calls."""
+
+from __future__ import annotations
+
+from dataclasses import dataclass, fields
+from typing import Any, Literal, TypeAlias
+
+from ._model import RequestId, TransactionId
+
+Outcome: TypeAlias = Literal["refused", "not_submitted", "unknown"]
+
+_RETRYABLE_CODES = {"overloaded", "unavailable", "timeout", "quorum_lost", "request_timeout", "internal", "wrong_ledger", "untrusted_certificate"}
+
+
+@dataclass(eq=False)
+class LedgerError(Exception):
+    """A failed call. code is one of the HTTP API or of docs/python.md. For a write, outcome covers every attempt."""
+
+    code: str
+    message: str
+    outcome: Outcome | None = None
+    request_id: RequestId | None = None
+    condition_index: int | None = None
+    write_index: int | None = None
+    read_at: TransactionId | None = None
+
+    def __str__(self) -> str:
+        details = f" (outcome={self.outcome})" if self.outcome else ""
+        if self.outcome == "unknown" and self.request_id:
+            details = f" (outcome=unknown client_id={self.request_id.client_id!r} request_number={self.request_id.number})"
+        return f"{self.code}: {self.message}{details}"
+
+    def __reduce__(self) -> tuple[type[LedgerError], tuple[Any, ...]]:
+        return type(self), tuple(getattr(self, field.name) for field in fields(self))
+
+
+class RefusedError(LedgerError):
+    """A write that never commits, such as one with a failed condition."""
+
+
+class UnknownOutcomeError(LedgerError):
+    """A write that may have committed, or may yet. Commit the same transaction with request_id to resolve it."""
+
+
+def is_unsuitable(failure: LedgerError) -> bool:
+    """Reports whether the endpoint belongs to another cluster, or is older than this client."""
+    is_older = failure.code == "invalid_request" and failure.message.startswith("unknown query parameter")
+    return is_older or failure.code in ("wrong_ledger", "untrusted_certificate")
+
+
+def is_retryable(failure: LedgerError) -> bool:
+    return failure.code in _RETRYABLE_CODES or is_unsuitable(failure)
+
+
+def attribute_to_write(failure: LedgerError, request_id: RequestId | None) -> LedgerError:
+    """Returns failure as the error of a write. Without an outcome, the write may have been submitted."""
+    outcome = failure.outcome or "unknown"
+    error_class = {"refused": RefusedError, "not_submitted": LedgerError}.get(outcome, UnknownOutcomeError)
+    return error_class(failure.code, failure.message, outcome, request_id, failure.condition_index, failure.write_index)
+
+
+def create_timeout_error(last_failure: LedgerError | None) -> LedgerError:
+    cause = f"; last attempt: {last_failure.code}: {last_failure.message}" if last_failure else ""
+    return LedgerError("timeout", "no final response before the deadline" + cause)

@@ -1,0 +1,65 @@
+"""Reads small text files, and creates files and directories that survive a power loss."""
+
+import codecs
+import os
+import sys
+from pathlib import Path
+
+if sys.platform != "win32":
+    import fcntl
+
+MAX_TEXT_FILE_BYTES = 1 << 20
+
+
+def read_text_file(path: Path) -> str:
+    """Accepts the byte order marks and UTF-16 that Windows programs write."""
+    with path.open("rb") as file:
+        content = file.read(MAX_TEXT_FILE_BYTES + 1)
+    if len(content) > MAX_TEXT_FILE_BYTES:
+        raise ValueError(f"{path} exceeds the limit of {MAX_TEXT_FILE_BYTES} bytes")
+    return content.decode("utf-16" if content.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)) else "utf-8-sig", "replace")
+
+
+def lock_file(descriptor: int) -> None:
+    """Fails if another open file has the lock. Closing descriptor releases it."""
+    if sys.platform == "win32":
+        raise OSError("an outbox needs Linux or macOS")
+    fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+
+def sync_file(descriptor: int) -> None:
+    if sys.platform == "darwin":
+        fcntl.fcntl(descriptor, fcntl.F_FULLFSYNC)  # Its fsync leaves the data in the drive's cache.
+    else:
+        os.fsync(descriptor)
+
+
+def sync_directory(path: Path) -> None:
+    if sys.platform != "win32":
+        descriptor = os.open(path, os.O_RDONLY)
+        try:
+            sync_file(descriptor)
+        finally:
+            os.close(descriptor)
+
+
+def create_directory(path: Path) -> None:
+    """Creates the absolute path and its missing ancestors."""
+    if not path.exists():
+        create_directory(path.parent)
+        path.mkdir(0o700, exist_ok=True)
+        sync_directory(path.parent)
+
+
+def replace_file(path: Path, temporary_suffix: str, content: bytes, mode: int) -> None:
+    """Creates or replaces path atomically."""
+    temporary_path = path.with_name(path.name + temporary_suffix)
+    try:
+        with open(os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, mode), "wb") as file:
+            file.write(content)
+            file.flush()
+            sync_file(file.fileno())
+        temporary_path.replace(path)
+    finally:
+        temporary_path.unlink(missing_ok=True)
+    sync_directory(path.parent)

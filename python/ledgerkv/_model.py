@@ -1,0 +1,147 @@
+"""The values that a client sends and receives."""
+
+from __future__ import annotations
+
+import re
+from collections.abc import Sequence
+from dataclasses import dataclass
+from datetime import datetime
+from typing import Literal, TypeAlias
+
+_TRANSACTION_ID_PATTERN = re.compile(r"([0-9]{1,20})\.([0-9]{1,20})")
+
+
+@dataclass(frozen=True, order=True)
+class TransactionId:
+    """Names a transaction. Committed IDs compare in ledger order."""
+
+    term: int
+    version: int
+
+    @classmethod
+    def parse_text(cls, text: str) -> TransactionId:
+        match = _TRANSACTION_ID_PATTERN.fullmatch(text)
+        if match is None:
+            raise ValueError(f"transaction ID is {text!r:.64}, expected TERM.SEQUENCE")
+        return cls(int(match[1]), int(match[2]))
+
+    def __str__(self) -> str:
+        return f"{self.term}.{self.version}"
+
+
+GENESIS_ID = TransactionId(1, 1)
+
+Position: TypeAlias = TransactionId | datetime
+"""A point in the ledger. A datetime needs a time zone."""
+
+Consistency: TypeAlias = Literal["linearizable", "session"]
+
+
+@dataclass(frozen=True)
+class RequestId:
+    """Identifies a request across retries, nodes and processes."""
+
+    client_id: str
+    number: int
+
+
+@dataclass(frozen=True)
+class Put:
+    key: str
+    value: bytes
+
+
+@dataclass(frozen=True)
+class Delete:
+    key: str
+
+
+@dataclass(frozen=True)
+class Add:
+    """Adds amount to the decimal integer at key. A sum outside the bounds refuses the transaction."""
+
+    key: str
+    amount: int
+    minimum: int | None = None
+    maximum: int | None = None
+
+
+Write: TypeAlias = Put | Delete | Add
+
+
+@dataclass(frozen=True)
+class RequireValue:
+    key: str
+    value: bytes
+
+
+@dataclass(frozen=True)
+class RequireTransactionId:
+    """Holds if key exists and transaction_id wrote it last."""
+
+    key: str
+    transaction_id: TransactionId
+
+
+@dataclass(frozen=True)
+class RequireExists:
+    key: str
+
+
+@dataclass(frozen=True)
+class RequireAbsent:
+    key: str
+
+
+Condition: TypeAlias = RequireValue | RequireTransactionId | RequireExists | RequireAbsent
+
+
+@dataclass(frozen=True)
+class Transaction:
+    """Applies every write if every condition holds, and otherwise none."""
+
+    writes: Sequence[Write]
+    conditions: Sequence[Condition] = ()
+
+
+@dataclass(frozen=True)
+class CommitResult:
+    transaction_id: TransactionId
+    request_id: RequestId
+
+
+@dataclass(frozen=True)
+class Item:
+    """A key's value at the version read_at. transaction_id wrote it."""
+
+    key: str
+    value: bytes
+    transaction_id: TransactionId
+    read_at: TransactionId
+
+
+@dataclass(frozen=True)
+class Page:
+    """Items of one version. Unless next_start_after is None, a scan continues there, even after an empty page."""
+
+    items: list[Item]
+    read_at: TransactionId
+    next_start_after: str | None = None
+
+
+@dataclass(frozen=True)
+class Event:
+    """A committed transaction, with only its writes to the key of a history or under the prefix of a watch."""
+
+    transaction_id: TransactionId
+    time: datetime
+    principal: str
+    request_id: RequestId | None
+    writes: list[Put | Delete]
+
+
+@dataclass(frozen=True)
+class Progress:
+    """States that a watch has delivered every transaction through transaction_id."""
+
+    transaction_id: TransactionId

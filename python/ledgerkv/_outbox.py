@@ -1,0 +1,256 @@
+"""A durable queue of transactions."""
+
+from __future__ import annotations
+
+import logging
+import os
+import threading
+import time
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+from ._background import CLOSE_POLL_SECONDS
+from ._balancer import compute_backoff
+from ._call import MIN_BACKOFF_SECONDS, Call
+from ._client import WHOAMI_REQUEST, Client
+from ._codec import JsonObject, decode_json, decode_transaction, encode_json, encode_request, encode_transaction
+from ._errors import LedgerError, attribute_to_write, is_retryable
+from ._model import RequestId, Transaction, TransactionId
+from ._outbox_log import OutboxLog
+from ._request_ids import generate_client_id, get_ledger_tag
+from ._writes import commit_in_order
+
+MAX_REFERENCE_BYTES = 1 << 10
+# The limit of a node, less room for the request ID.
+MAX_CONTENT_BYTES = (8 << 20) - (1 << 10)
+MAX_BACKOFF_SECONDS = 5.0
+
+_logger = logging.getLogger("ledgerkv")
+
+
+@dataclass(frozen=True)
+class OutboxEntry:
+    transaction: Transaction
+    reference: str = ""
+    """The caller's name for the entry, such as its position in the input. It is not sent."""
+
+
+@dataclass(frozen=True)
+class OutboxResult:
+    """The outcome of an entry: either transaction_id or failure is set."""
+
+    sequence: int
+    """Numbers the entries from 1. It is the request number in the ledger."""
+    reference: str
+    transaction: Transaction
+    transaction_id: TransactionId | None
+    failure: LedgerError | None
+    """A RefusedError, or an UnknownOutcomeError with the code ledger_restored or abandoned."""
+
+
+@dataclass(frozen=True)
+class OutboxStatus:
+    """After a crash, last_sequence and last_reference show whether an append took effect."""
+
+    last_sequence: int
+    last_reference: str
+    pending_count: int
+    last_failure: LedgerError | None
+    """Why the latest attempt to send failed."""
+
+
+def _encode_entry(entry: OutboxEntry) -> JsonObject:
+    content = encode_transaction(entry.transaction)
+    if len(entry.reference.encode()) > MAX_REFERENCE_BYTES:
+        raise ValueError(f"reference is {entry.reference!r:.64}, expected at most {MAX_REFERENCE_BYTES} bytes")
+    if (size_bytes := len(encode_json(content))) > MAX_CONTENT_BYTES:
+        raise ValueError(f"the transaction has {size_bytes} bytes of JSON, the limit is {MAX_CONTENT_BYTES}")
+    return {"type": "entry", "sequence": 0, "reference": entry.reference, "transaction": content}
+
+
+def _create_result(entry: JsonObject, outcome: TransactionId | LedgerError) -> OutboxResult:
+    transaction_id, failure = (outcome, None) if isinstance(outcome, TransactionId) else (None, outcome)
+    return OutboxResult(entry["sequence"], entry.get("reference", ""), decode_transaction(entry["transaction"]), transaction_id, failure)
+
+
+def _get_request_id(batch: JsonObject, sequence: int) -> RequestId:
+    """Invariant: a client ID has at most one request without a durable acknowledgement, and no date.
+
+    The cluster keeps the last outcome of such a client for ever, so no outcome expires before it is handled.
+    """
+    return RequestId(f"{batch['client_id']}.{sequence - batch['sequence']}{batch['ledger_tag']}", sequence)
+
+
+class Outbox:
+    """Executes each transaction exactly once and in order, and reports its outcome, across crashes and any time offline.
+
+    Threads can share it. One process can have directory open at a time, and it must never be copied or restored from a backup.
+
+    An entry is removed when handle_result returns. After an exception or a crash, handle_result receives the
+    result again, and can recognize that by its sequence. It may append entries, get the status and close the outbox.
+    """
+
+    def __init__(self, client: Client, directory: str | os.PathLike[str]) -> None:
+        """Opens or creates the outbox, without using the network."""
+        if not os.fspath(directory):
+            raise ValueError("directory is empty")
+        self._client = client
+        self._transport = client._transport
+        self._closed = threading.Event()
+        self._appended = threading.Event()
+        self._log_lock = threading.Lock()
+        self._log = OutboxLog(Path(directory).absolute())
+        # Admits one sender, which owns the fields below.
+        self._send_lock = threading.Lock()
+        self._principal: str | None = None
+        self._last_failure: LedgerError | None = None
+
+    def __enter__(self) -> Outbox:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Interrupts the sender and releases the directory. The pending entries remain on disk."""
+        self._closed.set()
+        self._appended.set()
+        with self._log_lock:
+            self._log.close_files()
+
+    def append_transaction(self, transaction: Transaction, reference: str = "") -> int:
+        """Returns the sequence number of the entry once it is on disk."""
+        return self.append_entries([OutboxEntry(transaction, reference)])
+
+    def append_entries(self, entries: Iterable[OutboxEntry]) -> int:
+        """Returns the last sequence number, after one sync. A crash during the call may keep any prefix. An invalid entry appends none."""
+        self._transport.check_usable()
+        records = [_encode_entry(entry) for entry in entries]
+        with self._log_lock:
+            for sequence, record in enumerate(records, self._log.last_sequence + 1):
+                record["sequence"] = sequence
+            self._log.append_records(records, is_durable=True)
+            self._appended.set()
+            return self._log.last_sequence
+
+    def get_status(self) -> OutboxStatus:
+        with self._log_lock:
+            return OutboxStatus(self._log.last_sequence, self._log.last_reference, self._log.last_sequence - self._log.acknowledged_sequence, self._last_failure)
+
+    def flush_entries(self, handle_result: Callable[[OutboxResult], object]) -> None:
+        """Sends entries until the outbox is empty. The client's timeout bounds each batch. After an exception, the unhandled entries remain."""
+        if failure := self._send_entries(handle_result):
+            raise failure
+
+    def run_sender(self, handle_result: Callable[[OutboxResult], object]) -> None:
+        """Sends entries as they are appended, and retries while the cluster is unreachable, until the outbox or its client is closed.
+
+        Raises an error that no retry corrects, such as permission_denied or an exception of handle_result.
+        """
+        failure_count = 0
+        while not self._is_closed():
+            self._appended.clear()
+            try:
+                failure = self._send_entries(handle_result)
+            except LedgerError as error:
+                if error.code == "closed" and self._is_closed():
+                    return
+                raise
+            if failure is None or self._is_closed():
+                failure_count = 0
+                while not self._is_closed() and not self._appended.wait(10 * CLOSE_POLL_SECONDS):
+                    pass
+            elif is_retryable(failure) or failure.code == "invalid_response":  # A gateway can cause that while its link is down.
+                _logger.warning("the outbox will retry: %s", failure)
+                self._closed.wait(compute_backoff(MIN_BACKOFF_SECONDS, MAX_BACKOFF_SECONDS, failure_count))
+                failure_count += 1
+            else:
+                raise failure
+
+    def abandon_entry(self, sequence: int, handle_result: Callable[[OutboxResult], object]) -> None:
+        """Removes the oldest entry, which must have that sequence, if it can never be sent. Its outcome is unknown: an earlier attempt may have committed."""
+        with self._send_lock:
+            entries = self._read_pending_entries()
+            if not entries or entries[0]["sequence"] != sequence:
+                raise ValueError(f"sequence={sequence} is not the oldest pending entry")
+            failure = attribute_to_write(LedgerError("abandoned", "the entry was removed without an outcome"), None)
+            self._deliver_result(_create_result(entries[0], failure), handle_result)
+
+    def _is_closed(self) -> bool:
+        return self._closed.is_set() or self._transport.closed.is_set()
+
+    def _read_pending_entries(self) -> list[JsonObject]:
+        self._transport.check_usable()
+        with self._log_lock:
+            return self._log.read_pending_entries()
+
+    def _send_entries(self, handle_result: Callable[[OutboxResult], object]) -> LedgerError | None:
+        """Returns why the oldest entry has no outcome, which keeps that failure apart from an exception of handle_result."""
+        with self._send_lock:
+            while entries := self._read_pending_entries():
+                results: list[OutboxResult] = []
+                try:
+                    for result in self._send_batch(entries):
+                        results.append(result)
+                    self._last_failure = None
+                except LedgerError as failure:
+                    self._principal, self._last_failure = None, failure
+                for result in results:
+                    self._deliver_result(result, handle_result)
+                if self._last_failure:
+                    return self._last_failure
+        return None
+
+    def _deliver_result(self, result: OutboxResult, handle_result: Callable[[OutboxResult], object]) -> None:
+        """Needs no sync: the next batch record precedes any request that replaces this outcome in the cluster."""
+        handle_result(result)
+        with self._log_lock:
+            self._log.append_records([{"type": "acknowledgement", "sequence": result.sequence}], is_durable=False)
+
+    def _send_batch(self, entries: Sequence[JsonObject]) -> Iterator[OutboxResult]:
+        deadline = time.monotonic() + self._client._timeout
+        batch = self._prepare_batch(entries, deadline)
+        entries = [entry for entry in entries if entry["sequence"] <= batch["last_sequence"]]
+        request_ids = [_get_request_id(batch, entry["sequence"]) for entry in entries]
+        bodies = [encode_request(request_id, entry["transaction"]) for request_id, entry in zip(request_ids, entries)]
+        outcomes = commit_in_order(self._transport, bodies, deadline, self._closed)
+        for request_id, entry in zip(request_ids, entries):
+            try:
+                outcome = next(outcomes)
+                if isinstance(outcome, TransactionId):
+                    self._client.advance_session_token(outcome)
+                elif outcome.outcome == "refused" or outcome.code == "ledger_restored":
+                    outcome = attribute_to_write(outcome, request_id)
+                else:
+                    raise outcome
+            except LedgerError as failure:
+                # An earlier call or process may have submitted the entry.
+                raise attribute_to_write(LedgerError(failure.code, f"outbox entry {entry['sequence']}: {failure.message}"), request_id) from None
+            yield _create_result(entry, outcome)
+
+    def _prepare_batch(self, entries: Sequence[JsonObject], deadline: float) -> JsonObject:
+        """Returns the durable batch record that contains entries[0]."""
+        if self._principal is None:
+            winner = Call(self._transport, WHOAMI_REQUEST, deadline, self._closed).execute_request()
+            self._principal = decode_json(winner.body, lambda body: str(body["name"]))
+        if self._transport.ledger_id is None:
+            raise LedgerError("invalid_response", "response has no header Ledger-Id; set ledger_id in the credentials")
+        with self._log_lock:
+            batch = self._log.batch
+            if batch is None or entries[0]["sequence"] > batch["last_sequence"]:
+                batch = {
+                    "type": "batch",
+                    "sequence": entries[0]["sequence"],
+                    "last_sequence": entries[-1]["sequence"],
+                    "client_id": batch["client_id"] if batch else generate_client_id(self._client._name),
+                    "ledger_tag": get_ledger_tag(self._transport.ledger_id),
+                    "principal": self._principal,
+                }
+                self._log.append_records([batch], is_durable=True)
+        # Request IDs are scoped to the principal.
+        if (sender := batch.get("principal", "")) != self._principal:
+            raise LedgerError(
+                "principal_changed", f"the entries through {batch['last_sequence']} may have been sent as principal {sender!r}, and could execute again as {self._principal!r}"
+            )
+        return batch

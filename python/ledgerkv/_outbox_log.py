@@ -1,0 +1,192 @@
+"""The append-only file of an outbox. docs/writing-a-client.md specifies its format, which the Go client shares."""
+
+from __future__ import annotations
+
+import contextlib
+import json
+import os
+import zlib
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+from ._codec import DECODING_ERRORS, JsonObject, encode_json
+from ._errors import LedgerError
+from ._files import create_directory, lock_file, replace_file, sync_file
+
+FORMAT_VERSION = 1
+MAX_RECORD_BYTES = 16 << 20
+# Keeps the client IDs of 4,000 outboxes within the cluster's 200,000 active clients.
+MAX_BATCH_ENTRIES = 32
+MAX_BATCH_BYTES = 1 << 20
+# This many bytes of acknowledged records make a log worth rewriting.
+MIN_COMPACTED_BYTES = 1 << 20
+
+
+class OutboxFileError(OSError):
+    """An outbox that is in use, is damaged, or must be opened again."""
+
+
+def encode_record(record: JsonObject, unsynced_bytes: int) -> bytes:
+    """unsynced_bytes of the file precede the record, and may be lost although the record is not."""
+    body = encode_json({**record, "unsynced_bytes": unsynced_bytes})
+    return b"%08x %b\n" % (zlib.crc32(body), body)
+
+
+def decode_record(line: bytes) -> JsonObject | None:
+    """Returns None for a line that is incomplete or fails its checksum."""
+    body = line[9:-1]
+    if not line.endswith(b"\n") or not line.startswith(b"%08x " % zlib.crc32(body)):
+        return None
+    return dict(json.loads(body))
+
+
+class OutboxLog:
+    """Its memory does not grow with the backlog. It is not thread-safe."""
+
+    def __init__(self, directory: Path) -> None:
+        self.last_sequence = self.acknowledged_sequence = 0
+        self.last_reference = ""
+        # The newest batch record.
+        self.batch: JsonObject | None = None
+        self._path = directory / "outbox.log"
+        self._size_bytes = self._synced_bytes = 0
+        # No pending entry precedes this offset.
+        self._pending_offset = 0
+        self._descriptor: int = -1
+        self._is_consistent = True
+        self._is_closed = False
+        create_directory(directory)
+        self._directory_descriptor = os.open(directory, os.O_RDONLY)
+        try:
+            try:
+                lock_file(self._directory_descriptor)
+            except BlockingIOError as error:
+                raise OutboxFileError(f"cannot lock {directory}, which another outbox has open") from error
+            try:
+                self._recover_file()
+            except FileNotFoundError:
+                self._rewrite_file([])
+        except BaseException:
+            self.close_files()
+            raise
+
+    def close_files(self) -> None:
+        if not self._is_closed:
+            self._is_closed = True
+            with contextlib.ExitStack() as cleanup:
+                cleanup.callback(os.close, self._directory_descriptor)
+                if self._descriptor >= 0:
+                    cleanup.callback(os.close, self._descriptor)
+                    sync_file(self._descriptor)
+
+    def append_records(self, records: Sequence[JsonObject], is_durable: bool) -> None:
+        """After a failed write, such as on a full disk, the log is unchanged."""
+        lines = bytearray()
+        for record in records:
+            lines += encode_record(record, self._size_bytes - self._synced_bytes + len(lines))
+        write_error = None
+        with self._guard_change():
+            try:
+                written_bytes = 0
+                while written_bytes < len(lines):
+                    written_bytes += os.pwrite(self._descriptor, lines[written_bytes:], self._size_bytes + written_bytes)
+            except OSError as error:
+                write_error = error
+                os.ftruncate(self._descriptor, self._size_bytes)
+            else:
+                self._size_bytes += len(lines)
+                for record in records:
+                    self._apply_record(record)
+            if is_durable or write_error:
+                self._sync_log()
+        if write_error:
+            raise write_error
+
+    def read_pending_entries(self) -> list[JsonObject]:
+        """Returns the oldest entries without an acknowledgement, as many as fit one batch. If those are all, it also compacts a large file."""
+        self._check_usable()
+        entries: list[JsonObject] = []
+        pending_count, content_bytes = self.last_sequence - self.acknowledged_sequence, 0
+        if pending_count == 0:
+            self._pending_offset = self._size_bytes
+        with open(self._descriptor, "rb", closefd=False) as file:
+            file.seek(self._pending_offset)
+            while len(entries) < min(pending_count, MAX_BATCH_ENTRIES) and content_bytes < MAX_BATCH_BYTES:
+                line = file.readline(MAX_RECORD_BYTES)
+                record = decode_record(line)
+                if record is None:
+                    raise OutboxFileError(f"{self._path}: a record after offset {self._pending_offset} is damaged")
+                if record["type"] == "entry" and record["sequence"] > self.acknowledged_sequence:
+                    entries.append(record)
+                    content_bytes += len(line)
+                elif not entries:
+                    self._pending_offset += len(line)
+        if len(entries) == pending_count and self._pending_offset >= MIN_COMPACTED_BYTES:
+            with self._guard_change():
+                self._rewrite_file(entries)
+        return entries
+
+    def _check_usable(self) -> None:
+        if self._is_closed:
+            raise LedgerError("closed", "the outbox is closed")
+        if not self._is_consistent:
+            raise OutboxFileError(f"a change of {self._path} failed or was interrupted, so the outbox must be opened again")
+
+    @contextlib.contextmanager
+    def _guard_change(self) -> Iterator[None]:
+        """Any exception, such as a failed sync or KeyboardInterrupt, leaves the content of the file unknown."""
+        self._check_usable()
+        self._is_consistent = False
+        yield
+        self._is_consistent = True
+
+    def _sync_log(self) -> None:
+        sync_file(self._descriptor)
+        self._synced_bytes = self._size_bytes
+
+    def _recover_file(self) -> None:
+        """Opens and replays the file, and truncates a tail that was never synced."""
+        previous_descriptor, self._descriptor = self._descriptor, os.open(self._path, os.O_RDWR)
+        if previous_descriptor >= 0:
+            os.close(previous_descriptor)
+        offset = self._size_bytes = self._pending_offset = 0
+        with open(self._descriptor, "rb", closefd=False) as file:
+            while line := file.readline(MAX_RECORD_BYTES):
+                try:
+                    record = decode_record(line)
+                    if record is not None and offset == self._size_bytes:
+                        self._apply_record(record)
+                        self._size_bytes += len(line)
+                    elif record is not None and offset - record["unsynced_bytes"] > self._size_bytes:
+                        raise OutboxFileError(f"{self._path}: the synced record at offset {self._size_bytes} is damaged")
+                except DECODING_ERRORS as error:
+                    raise OutboxFileError(f"{self._path}: record at offset {offset}: {error!r}") from error
+                offset += len(line)
+        if self._size_bytes == 0:
+            raise OutboxFileError(f"{self._path}: the header is damaged")
+        os.ftruncate(self._descriptor, self._size_bytes)
+        self._sync_log()
+        sync_file(self._directory_descriptor)  # An earlier process may have crashed between its rename and this sync.
+
+    def _apply_record(self, record: JsonObject) -> None:
+        record_type, sequence = record["type"], record["sequence"]
+        if self._size_bytes == 0:
+            if record_type != "header" or record.get("format_version") != FORMAT_VERSION:
+                raise ValueError(f"type={record_type!r:.32} format_version={record.get('format_version')}, expected a header with format_version={FORMAT_VERSION}")
+            self.last_sequence = self.acknowledged_sequence = int(sequence)
+            self.last_reference = record.get("reference", "")
+        elif record_type == "entry" and sequence == self.last_sequence + 1:
+            self.last_sequence, self.last_reference = sequence, record.get("reference", "")
+        elif record_type == "batch" and sequence <= self.acknowledged_sequence + 1 and record["last_sequence"] <= self.last_sequence:
+            self.batch = record
+        elif record_type == "acknowledgement" and sequence == self.acknowledged_sequence + 1 <= self.last_sequence:
+            self.acknowledged_sequence = sequence
+        else:
+            raise ValueError(f"type={record_type!r:.32} sequence={sequence} cannot follow entry {self.last_sequence} and acknowledgement {self.acknowledged_sequence}")
+
+    def _rewrite_file(self, entries: Sequence[JsonObject]) -> None:
+        """Replaces the file with one that has the state and the pending entries."""
+        header = {"type": "header", "sequence": self.acknowledged_sequence, "format_version": FORMAT_VERSION, "reference": self.last_reference}
+        records = [header, *entries, *([self.batch] if self.batch else [])]
+        replace_file(self._path, ".tmp", b"".join(encode_record(record, 0) for record in records), 0o600)
+        self._recover_file()

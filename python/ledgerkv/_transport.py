@@ -1,0 +1,115 @@
+"""The state that all calls of a client share."""
+
+from __future__ import annotations
+
+import os
+import re
+import ssl
+import threading
+from dataclasses import dataclass
+
+from ._balancer import Balancer, Endpoint
+from ._codec import decode_failure, decode_json
+from ._credentials import Credentials, create_tls_context
+from ._discovery import LEDGER_ID_PATTERN, MemberDiscovery
+from ._errors import LedgerError
+from ._hedging import HedgePolicy, LatencyClass
+from ._http import ResponseHead
+
+
+@dataclass
+class Request:
+    """The content of every attempt of one call. With a body it is a POST."""
+
+    target: str
+    latency_class: LatencyClass
+    body: bytes | None = None
+    content_type: str = "application/json"
+    is_write: bool = False
+
+
+def describe_io_error(endpoint: Endpoint, error: OSError) -> LedgerError:
+    return LedgerError("untrusted_certificate" if isinstance(error, ssl.SSLCertVerificationError) else "unavailable", f"{endpoint.url}: {error}")
+
+
+def describe_response(endpoint: Endpoint, status: int, body: bytes) -> LedgerError:
+    """Interprets an error response, which may come from a proxy."""
+    try:
+        return decode_json(body, decode_failure)
+    except LedgerError:
+        if status == 413:
+            return LedgerError("too_large", f"{endpoint.url}: the request exceeds the body size limit of a proxy", "not_submitted")
+        code = "overloaded" if status == 429 else "unavailable" if status == 408 or status >= 500 else "invalid_response"
+        return LedgerError(code, f"{endpoint.url}: HTTP status {status} with body {body[:128]!r}")
+
+
+class Transport:
+    def __init__(self, credentials: Credentials, preferred_endpoint: str | None, attempt_timeout: float, min_hedge_delay: float | None, discover_members: bool) -> None:
+        self.balancer = Balancer(credentials.endpoints, preferred_endpoint)
+        if credentials.ledger_id is not None and not LEDGER_ID_PATTERN.fullmatch(credentials.ledger_id):
+            raise ValueError(f"ledger_id is {credentials.ledger_id!r:.64}, expected the lowercase hexadecimal ledger_id of trust.json")
+        if credentials.token is not None and not re.fullmatch(r"[!-~]+", credentials.token):
+            raise ValueError("token is empty, or has a space, a control character or a character outside ASCII")
+        for endpoint in self.balancer.endpoints:
+            if credentials.token and endpoint.scheme == "http" and not endpoint.is_loopback():
+                raise ValueError(f"endpoint {endpoint.url} would receive the token unencrypted; use https")
+        schemes = {endpoint.scheme for endpoint in self.balancer.endpoints}
+        self.tls_context = credentials.tls_context or (create_tls_context() if "https" in schemes else None)
+        self.attempt_timeout = attempt_timeout
+        self.hedging = HedgePolicy(min_hedge_delay)
+        self.closed = threading.Event()
+        self.last_call_time = 0.0
+        self.next_standby_check: float | None = None
+        self._authorization = f"Authorization: Bearer {credentials.token}\r\n" if credentials.token else ""
+        self._process_id = os.getpid()
+        self._lock = threading.Lock()
+        # None until the credentials or a response name the ledger, and then constant.
+        self.ledger_id = credentials.ledger_id
+        self.discovery: MemberDiscovery | None = None
+        # Without TLS, nothing authenticates an address for the token.
+        if discover_members and (schemes == {"https"} or schemes == {"http"} and not credentials.token):
+            self.discovery = MemberDiscovery(self.balancer, credentials)
+            self.ledger_id = self.discovery.load_members() or self.ledger_id
+
+    def check_usable(self) -> None:
+        if os.getpid() != self._process_id:
+            raise RuntimeError("the client was created before a fork, and would share its request IDs and connections; create one in each process")
+        if self.closed.is_set():
+            raise LedgerError("closed", "the client is closed")
+
+    def close_transport(self) -> None:
+        self.closed.set()
+        self.balancer.close_connections()
+        if self.discovery:
+            self.discovery.wait_for_save()
+
+    def encode_request(self, endpoint: Endpoint, request: Request) -> bytes:
+        head = f"{'GET' if request.body is None else 'POST'} {request.target} HTTP/1.1\r\nHost: {endpoint.address}\r\n"
+        head += f"{self._authorization}Ledger-Id: {self.ledger_id or '*'}\r\n"
+        if self.discovery:
+            head += f"Ledger-Members: {endpoint.members_tag}\r\n"
+        if request.body is not None:
+            head += f"Content-Type: {request.content_type}\r\nContent-Length: {len(request.body)}\r\n"
+        return head.encode() + b"\r\n" + (request.body or b"")
+
+    def record_response(self, source: Endpoint, head: ResponseHead) -> None:
+        """Binds the client to the first ledger that a response names, rejects any other, and takes the members."""
+        if actual := head.headers.get("ledger-id"):
+            with self._lock:
+                if self.ledger_id is None and LEDGER_ID_PATTERN.fullmatch(actual):
+                    self.ledger_id = actual
+            if actual != self.ledger_id:
+                raise LedgerError("wrong_ledger", f"{source.url} serves ledger {actual!r:.64}, expected {self.ledger_id!r}")
+        if head.status == 200:
+            source.has_failed = False
+        if self.discovery and self.ledger_id and (header := head.headers.get("ledger-members")):
+            self.discovery.apply_advertisement(source, self.ledger_id, header)
+
+    def record_failure(self, source: Endpoint, failure: LedgerError) -> None:
+        """Moves later attempts away from source. An overload concerns the whole cluster, and suspends hedging instead."""
+        if failure.code == "overloaded":
+            self.hedging.record_overload()
+            return
+        self.balancer.penalize_endpoint(source)
+        if self.discovery:
+            self.discovery.record_failure(source)

@@ -1,0 +1,130 @@
+"""Lets the conformance suite control the Python client. internal/testkit/conformance/protocol.go has the protocol."""
+
+import base64
+import dataclasses
+import itertools
+import json
+import sys
+import threading
+from collections.abc import Callable, Iterable
+from datetime import datetime
+from typing import Any
+
+from ledgerkv import (
+    Client,
+    Credentials,
+    Event,
+    Item,
+    LedgerError,
+    Outbox,
+    OutboxEntry,
+    OutboxResult,
+    Position,
+    Put,
+    TransactionId,
+    load_credentials,
+)
+from ledgerkv._codec import decode_transaction
+
+_output_lock = threading.Lock()
+
+
+def print_message(**fields: object) -> None:
+    line = json.dumps(fields, default=lambda value: base64.b64encode(value).decode() if isinstance(value, bytes) else str(value))
+    with _output_lock:
+        print(line, flush=True)
+
+
+def print_items(items: Iterable[Item | None]) -> None:
+    for item in filter(None, items):
+        print_message(key=item.key, value=item.value, transaction_id=item.transaction_id)
+
+
+def print_events(events: Iterable[Event]) -> None:
+    for event in events:
+        for write in event.writes:
+            value = write.value if isinstance(write, Put) else None
+            print_message(key=write.key, value=value, delete=value is None, transaction_id=event.transaction_id)
+
+
+def describe_failure(error: Exception | None) -> dict[str, object]:
+    return {"code": error.code, "outcome": error.outcome} if isinstance(error, LedgerError) else {}
+
+
+def print_result(result: OutboxResult) -> None:
+    print_message(sequence=result.sequence, reference=result.reference, transaction_id=result.transaction_id, **describe_failure(result.failure))
+
+
+def print_completion(run_command: Callable[[], None]) -> None:
+    try:
+        run_command()
+    except (LedgerError, OSError, ValueError) as error:
+        print_message(done=True, error=str(error), **describe_failure(error))
+    else:
+        print_message(done=True)
+
+
+def parse_position(text: str) -> Position | None:
+    if "T" in text:
+        return datetime.fromisoformat(text.replace("Z", "+00:00"))
+    return TransactionId.parse_text(text) if text else None
+
+
+def create_client(configuration: dict[str, Any]) -> Client:
+    credentials = load_credentials(configuration["credentials"]) if "credentials" in configuration else Credentials([])
+    return Client(
+        dataclasses.replace(credentials, endpoints=configuration.get("endpoints", credentials.endpoints)),
+        preferred_endpoint=configuration.get("preferred_endpoint"),
+        timeout=configuration["timeout_seconds"],
+        attempt_timeout=configuration["attempt_timeout_seconds"],
+        discovery_interval=configuration["discovery_interval_seconds"],
+    )
+
+
+class Driver:
+    outbox: Outbox
+
+    def __init__(self, client: Client) -> None:
+        self.client = client
+
+    def execute_command(self, command: dict[str, Any]) -> None:
+        client, key, position = self.client, command["key"], parse_position(command["position"])
+        entries = [OutboxEntry(decode_transaction(entry["transaction"]), entry["reference"]) for entry in command.get("entries", ())]
+        match command["operation"]:
+            case "commit":
+                for entry in entries:
+                    print_message(transaction_id=client.commit_transaction(entry.transaction).transaction_id)
+            case "get":
+                print_items([client.get_item(key, consistency="session" if command["session"] else "linearizable", as_of=position)])
+            case "scan":
+                print_items(client.scan_items(key, as_of=position))
+            case "history":
+                print_events(client.iterate_history(key, before=position))
+            case "watch":
+                print_events(itertools.islice(client.watch_prefix(key, after=position), command["number"]))
+            case "get_receipt":
+                print_message(value=client.get_receipt(TransactionId.parse_text(command["position"])))
+            case "get_endpoints":
+                for url in client.get_endpoints():
+                    print_message(key=url)
+            case "open_outbox":
+                self.outbox = Outbox(client, key)
+                status = self.outbox.get_status()
+                print_message(sequence=status.last_sequence, reference=status.last_reference)
+            case "append":
+                self.outbox.append_entries(entries)
+            case "flush":
+                self.outbox.flush_entries(print_result)
+            case "start_sender":
+                threading.Thread(target=print_completion, args=[lambda: self.outbox.run_sender(print_result)], daemon=True).start()
+            case "abandon":
+                self.outbox.abandon_entry(command["number"], print_result)
+            case operation:
+                raise ValueError(f"unknown operation {operation!r}")
+
+
+if __name__ == "__main__":
+    with create_client(json.loads(sys.argv[-1])) as connection:
+        driver = Driver(connection)
+        for command_line in sys.stdin.buffer:
+            print_completion(lambda: driver.execute_command(json.loads(command_line)))
