@@ -118,7 +118,12 @@ func (t *Tree) GetSubtreeHash(level int) Hash {
 // HashWithLeaf returns the root of the subtree of 2^level leaves that the next
 // record, which has the given body, completes.
 func (t *Tree) HashWithLeaf(level int, body []byte) Hash {
-	return t.foldSubtrees(0, level, HashLeaf(body))
+	return t.HashWithLeafHash(level, HashLeaf(body))
+}
+
+// HashWithLeafHash is HashWithLeaf, given the result of HashLeaf.
+func (t *Tree) HashWithLeafHash(level int, hash Hash) Hash {
+	return t.foldSubtrees(0, level, hash)
 }
 
 // HashWithBlock returns the root of the subtree of 2^level leaves that the

@@ -15,6 +15,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/internal/base/stage"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/replication/consensus"
@@ -38,8 +39,9 @@ type Options struct {
 	// WAL is completed with the file system, the directory and the Timer.
 	WAL               wal.Options
 	WALRetentionBytes int64
-	// BatchInterval is that of sequencer.Options.
+	// BatchInterval and BulkBudget are those of sequencer.Options.
 	BatchInterval time.Duration
+	BulkBudget    *pacing.Budget
 	// GetCPUTime and MaxContactInterval are those of detector.Options.
 	GetCPUTime         func() time.Duration
 	MaxContactInterval time.Duration
@@ -162,6 +164,7 @@ func Open(options Options, now time.Time) (_ *Replica, err error) {
 	}
 	r.sequencer = sequencer.New(sequencer.Options{
 		BatchInterval:   options.BatchInterval,
+		BulkBudget:      options.BulkBudget,
 		SaltSeed:        saltSeed,
 		Genesis:         r.genesis,
 		Committed:       r.store,

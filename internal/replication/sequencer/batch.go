@@ -25,7 +25,7 @@ type batchBuilder struct {
 
 func (s *speculation) startBatch(genesis *ledger.Genesis, term ledger.Term, wallTime ledger.Timestamp) *batchBuilder {
 	s.time = max(s.time, wallTime)
-	requestCount := min(s.readyRequestCount, MaxBatchRecords)
+	requestCount := min(s.countUnpacedRequests(), MaxBatchRecords)
 	b := &s.builder
 	*b = batchBuilder{
 		state:   s,

@@ -15,10 +15,26 @@ func (s *speculation) selectReadyQueue() *[]*prefetch {
 		return bulk
 	case len(*small) > 0:
 		return small
-	case len(*bulk) > 0 && s.unappliedBytes < maxBulkUnappliedBytes && !s.isStoreBehind:
+	case len(*bulk) > 0 && s.mayEvaluateBulk():
 		return bulk
 	}
 	return nil
+}
+
+func (s *speculation) mayEvaluateBulk() bool {
+	return s.unappliedBytes < maxBulkUnappliedBytes && !s.isStoreBehind && !s.isBulkDelayed && (!s.isBulkPaced || s.batchBulkCost < maxPacedBatchCost)
+}
+
+func (s *Sequencer) hasPacedBacklog() bool {
+	return s.speculation.isBulkPaced && len(s.speculation.ready[priorityBulk])+s.bulkTaskCount >= maxPacedBacklog
+}
+
+// countUnpacedRequests returns the number of ready requests that could fill a batch now.
+func (s *speculation) countUnpacedRequests() int {
+	if s.isBulkPaced || !s.mayEvaluateBulk() {
+		return s.readyRequestCounts[prioritySmall]
+	}
+	return s.readyRequestCounts[prioritySmall] + s.readyRequestCounts[priorityBulk]
 }
 
 // evaluateNextRequest decides the next ready request and arranges its answer.
@@ -27,6 +43,9 @@ func (s *Sequencer) evaluateNextRequest(builder *batchBuilder) {
 	ready := state.selectReadyQueue()
 	attempt := (*ready)[0]
 	job := attempt.job
+	if job.priority == prioritySmall && builder.pending.smallJobStartedAt.IsZero() {
+		builder.pending.smallJobStartedAt = attempt.startedAt
+	}
 	switch request := &job.requests[0]; {
 	case job.canceled[request.CorrelationID.Submission]:
 		s.queue.removeFirstRequest(job)
@@ -39,7 +58,7 @@ func (s *Sequencer) evaluateNextRequest(builder *batchBuilder) {
 	}
 	removedCount := len(attempt.requests) - len(job.requests)
 	attempt.requests = attempt.requests[removedCount:]
-	state.readyRequestCount -= removedCount
+	state.readyRequestCounts[job.priority] -= removedCount
 	if len(job.requests) == 0 {
 		s.options.Timer.FinishStep(stage.StepBatching, attempt.readyAt)
 		popFront(ready)
@@ -51,6 +70,7 @@ func (s *Sequencer) evaluateNextRequest(builder *batchBuilder) {
 func (s *speculation) addEvaluatedCost(priority priority, cost transaction.Cost) {
 	s.advanceCost += cost
 	if priority == priorityBulk {
+		s.batchBulkCost += cost
 		s.overtakingCost = max(0, s.overtakingCost-smallCostPerBulkCost*cost)
 	} else if len(s.ready[priorityBulk]) > 0 {
 		s.overtakingCost += cost

@@ -61,7 +61,7 @@ type preparedRequest struct {
 func (s *Sequencer) startPrefetches() {
 	for waiting := &s.queue.waiting; s.prefetchTaskCount+maxJobTasks <= stage.MaxPrefetchTasks; {
 		switch {
-		case len(waiting[priorityBulk]) > 0 && s.bulkTaskCount < maxBulkTasks:
+		case len(waiting[priorityBulk]) > 0 && s.bulkTaskCount < maxBulkTasks && !s.hasPacedBacklog():
 			s.startPrefetch(popFront(&waiting[priorityBulk]))
 		case len(waiting[prioritySmall]) > 0:
 			s.startPrefetch(popFront(&waiting[prioritySmall]))
@@ -111,7 +111,7 @@ func (s *Sequencer) completePrefetchTask(attempt *prefetch) {
 	}
 	ready := &s.speculation.ready[attempt.job.priority]
 	*ready = append(*ready, attempt)
-	s.speculation.readyRequestCount += len(attempt.requests)
+	s.speculation.readyRequestCounts[attempt.job.priority] += len(attempt.requests)
 	s.options.Timer.FinishStep(stage.StepPrefetch, attempt.startedAt)
 	attempt.readyAt = s.options.Timer.StartStep()
 }

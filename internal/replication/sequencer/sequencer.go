@@ -20,9 +20,11 @@ package sequencer
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"time"
 
+	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/internal/base/stage"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
@@ -52,6 +54,10 @@ const (
 	maxUnappliedBytes = 32 << 20
 	// maxBulkUnappliedBytes leaves the rest of maxUnappliedBytes to small requests, and keeps the disks' queues short for them.
 	maxBulkUnappliedBytes = 2 << 20
+	// While BulkBudget is limited, a batch takes no further bulk request after maxPacedBatchCost, which is about 200 writes.
+	maxPacedBatchCost transaction.Cost = 128 << 10
+	// No bulk prefetch then starts while maxPacedBacklog jobs are ready or tasks run, since each retains the batches that are applied meanwhile.
+	maxPacedBacklog = 3
 	// maxOvertakingCost of small requests precede a ready bulk request at most.
 	maxOvertakingCost transaction.Cost = 16 << 20
 	// smallCostPerBulkCost divides the leader between the priorities when small requests alone could saturate it.
@@ -86,6 +92,8 @@ type Options struct {
 	// it is 0 by default. On a host whose nodes together saturate the CPU or the
 	// disk, it raises the total rate; see journal/34-fleet.md.
 	BatchInterval time.Duration
+	// BulkBudget paces bulk requests by their cost, and receives the latency of small ones. It may be nil.
+	BulkBudget *pacing.Budget
 	// SaltSeed must be secret, and differ at each start.
 	SaltSeed [32]byte
 	// Propose appends payload to the log if this node leads in term.
@@ -211,21 +219,26 @@ func (s *Sequencer) Advance(now time.Time, wallTime ledger.Timestamp, appliedInd
 	defer s.startPrefetches()
 
 	state.advanceCost = 0
+	state.isBulkPaced = len(state.ready[priorityBulk])+len(s.queue.waiting[priorityBulk]) > 0 && !math.IsInf(s.options.BulkBudget.GetRate(now), 1)
+	state.isBulkDelayed = now.Before(state.bulkDueAt)
 	for mayPropose && state.hasWork() && state.unappliedBytes < maxUnappliedBytes {
 		if state.advanceCost >= maxAdvanceCost {
 			return now, nil
 		}
-		dueAt := state.lastProposedAt.Add(maxBatchDelay)
-		if len(state.uncommitted) >= pipelineDepth && state.readyRequestCount < MaxBatchRecords && now.Before(dueAt) {
+		dueAt, readyCount := state.lastProposedAt.Add(maxBatchDelay), state.countUnpacedRequests()
+		if len(state.uncommitted) >= pipelineDepth && readyCount < MaxBatchRecords && now.Before(dueAt) {
 			return dueAt, nil
 		}
 		dueAt = state.lastProposedAt.Add(s.options.BatchInterval)
-		if state.readyRequestCount < maxDelayedRequests && now.Before(dueAt) {
+		if readyCount < maxDelayedRequests && now.Before(dueAt) {
 			return dueAt, nil
 		}
 		if err := s.proposeBatch(now, wallTime); err != nil {
 			return time.Time{}, err
 		}
+	}
+	if state.isBulkDelayed && len(state.ready[priorityBulk]) > 0 {
+		return state.bulkDueAt, nil
 	}
 	return time.Time{}, nil
 }
@@ -237,6 +250,10 @@ func (s *Sequencer) proposeBatch(now time.Time, wallTime ledger.Timestamp) error
 	builder := state.startBatch(s.options.Genesis, s.fence.Term, wallTime)
 	for state.selectReadyQueue() != nil && !builder.isFull() && state.advanceCost < maxAdvanceCost {
 		s.evaluateNextRequest(builder)
+	}
+	if state.batchBulkCost > 0 {
+		delay := s.options.BulkBudget.ChargeWork(now, now, float64(state.batchBulkCost))
+		state.batchBulkCost, state.bulkDueAt, state.isBulkDelayed = 0, now.Add(delay), delay > 0
 	}
 	if builder.isEmpty() {
 		return nil
@@ -269,6 +286,11 @@ func (s *Sequencer) ReleaseCommittedBatches(commitIndex cluster.LogIndex) {
 	for len(state.uncommitted) > 0 && state.uncommitted[0].index <= commitIndex {
 		batch := popFront(&state.uncommitted)
 		s.options.Timer.FinishStep(stage.StepReplication, batch.proposedAt)
+		if budget := s.options.BulkBudget; budget != nil && !batch.smallJobStartedAt.IsZero() {
+			// A leader without terminals of its own has no other samples.
+			now := s.options.Timer.StartStep()
+			budget.RecordLatency(now, now.Sub(batch.smallJobStartedAt))
+		}
 		for _, waiter := range batch.waiters {
 			s.options.Reply(waiter.origin, waiter.reply)
 		}

@@ -246,7 +246,7 @@ func (l *testLeader) requireDrained() {
 	state := l.sequencer.speculation
 	require.Empty(l.t, state.writes)
 	require.Empty(l.t, state.decisions)
-	require.Equal(l.t, make([]int, 9), []int{state.unappliedBytes, state.retainedBytes, state.readyRequestCount, len(state.keyPinCounts), len(state.requestPinCounts),
+	require.Equal(l.t, make([]int, 9), []int{state.unappliedBytes, state.retainedBytes, state.readyRequestCounts[prioritySmall] + state.readyRequestCounts[priorityBulk], len(state.keyPinCounts), len(state.requestPinCounts),
 		int(l.sequencer.queue.cost), len(l.sequencer.queue.jobs), l.sequencer.bulkTaskCount, l.sequencer.prefetchTaskCount})
 }
 

@@ -14,6 +14,9 @@ import (
 // progress. A slower prefetch pins its own keys instead.
 const maxRetainedBytes = 32 << 20
 
+// maxBacklogEvictionBytes of the batches that a slow prefetch retained are evicted per round. All at once would take 20 ms.
+const maxBacklogEvictionBytes = 512 << 10
+
 // speculation is the layer over the committed store, with everything derived from it.
 //
 // Invariant: for each key and request of an unevaluated prefetch, writes and
@@ -46,11 +49,16 @@ type speculation struct {
 	// started holds the prefetches in start order, until they are used up or pinned.
 	started []*prefetch
 	// ready holds the completed prefetches in completion order.
-	ready             [priorityCount][]*prefetch
-	readyRequestCount int
+	ready              [priorityCount][]*prefetch
+	readyRequestCounts [priorityCount]int
 	// advanceCost was evaluated in this call of Advance, and overtakingCost ahead of ready bulk requests.
 	advanceCost, overtakingCost transaction.Cost
 	isStoreBehind               bool
+	// batchBulkCost is that of the bulk requests in the batch that is being built.
+	batchBulkCost transaction.Cost
+	// isBulkPaced is set while Options.BulkBudget is limited, and isBulkDelayed until bulkDueAt.
+	isBulkPaced, isBulkDelayed bool
+	bulkDueAt                  time.Time
 
 	signaturesRequested bool
 	flushRequested      bool
@@ -92,8 +100,8 @@ type pendingBatch struct {
 	keys        []string
 	requests    []requestKey
 	waiters     []waiter
-	// proposedAt is a time of Options.Timer.
-	proposedAt time.Time
+	// These are times of Options.Timer. The second is zero if the batch has no small job.
+	proposedAt, smallJobStartedAt time.Time
 }
 
 type waiter struct {
@@ -137,6 +145,7 @@ func (s *speculation) addProposedBatch(batch *pendingBatch, index cluster.LogInd
 // that a prefetch in progress may have missed.
 func (s *speculation) evictAppliedBatches(appliedIndex cluster.LogIndex) {
 	s.appliedIndex = appliedIndex
+	keptBytes := min(s.retainedBytes-maxBacklogEvictionBytes, maxRetainedBytes-maxBacklogEvictionBytes)
 	for len(s.unapplied) > 0 && s.unapplied[0].index <= appliedIndex {
 		batch := popFront(&s.unapplied)
 		s.unappliedBytes -= batch.sizeBytes
@@ -146,7 +155,7 @@ func (s *speculation) evictAppliedBatches(appliedIndex cluster.LogIndex) {
 	for len(s.started) > 0 && s.started[0].finished {
 		popFront(&s.started)
 	}
-	for len(s.retained) > 0 {
+	for len(s.retained) > 0 && s.retainedBytes > keptBytes {
 		needed := len(s.started) > 0 && s.started[0].readIndex < s.retained[0].index
 		if needed && s.retainedBytes <= maxRetainedBytes {
 			return

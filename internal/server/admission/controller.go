@@ -7,6 +7,7 @@
 //   - A request that does not fit waits in a queue that is fair between principals and
 //     connections. It leaves the queue when its context ends.
 //   - A client that has stopped sending or receiving loses its memory to those that wait.
+//   - While small commits are late, heavy work runs at a lower rate, but never stops.
 package admission
 
 import (
@@ -14,6 +15,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"hubbard.example/ledgerkv/internal/base/pacing"
 )
 
 // Controller accounts for the resources of one node. It is safe for concurrent use.
@@ -22,6 +25,8 @@ type Controller struct {
 	countStoreDescriptors func() int
 	pools                 [resourceCount]pool
 	metrics               controllerMetrics
+	governor              pacing.LatencyGovernor
+	budgets               Budgets
 
 	connectionCount atomic.Int64
 	// heavyWaiterCount counts the waiters for the resources that no small request uses.
@@ -43,6 +48,7 @@ func NewController(limits Limits, countStoreDescriptors func() int) *Controller 
 		c.pools[resource] = pool{capacity: limits.Capacities[resource], maxWeight: limits.Capacities[resource] / 64, principals: map[string]*principalQueue{}}
 	}
 	c.pools[Workers].maxWeight, c.pools[RemoteReaders].maxWeight = int(turnDuration), int(turnDuration)
+	c.budgets = newBudgets(&c.governor, limits.Capacities[Workers])
 	return c
 }
 

@@ -89,7 +89,7 @@ func ComputeLimits(memoryBytes, descriptorLimit, processorCount int) (Limits, er
 			Overdraft:   1,
 			SmallWrites: memoryBytes / 48,
 			// More would not commit sooner, but only wait on the leader.
-			BulkWrites:    min(memoryBytes/48, 8<<20),
+			BulkWrites:    min(memoryBytes/48, 4<<20),
 			RemoteReaders: readerCount - workerCount,
 			Workers:       workerCount,
 			StoreReads:    min(4*readerCount, 128),

@@ -2,8 +2,11 @@ package admission
 
 import (
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"hubbard.example/ledgerkv/internal/base/pacing"
 )
 
 type controllerMetrics struct {
@@ -21,6 +24,7 @@ var (
 	usedDescription     = newResourceDescription("used", "Amount of a resource that clients hold.")
 	waitingDescription  = newResourceDescription("waiting", "Requests that wait for a resource.")
 	refusalsDescription = newResourceDescription("refusals_total", "Requests and connections refused for lack of a resource.")
+	rateDescription     = newResourceDescription("rate_limit", "Rate of heavy work that the latency of small commits allows; +Inf while there are few of those.")
 	stallsDescription   = prometheus.NewDesc("ledgerkv_admission_stalled_connections_total", "Connections closed because they stalled while others waited for their memory.", nil, nil)
 )
 
@@ -41,6 +45,9 @@ func (c *Controller) Collect(metrics chan<- prometheus.Metric) {
 	for resource := range resourceCount {
 		used, waiterCount := c.GetUsage(resource)
 		addResource(resource.String(), c.pools[resource].capacity, used, waiterCount, c.metrics.refusalCounts[resource].Load())
+	}
+	for name, budget := range map[string]*pacing.Budget{Workers.String(): c.budgets.Workers, BulkWrites.String(): c.budgets.BulkWrites, "watches": c.budgets.Watches} {
+		metrics <- prometheus.MustNewConstMetric(rateDescription, prometheus.GaugeValue, budget.GetRate(time.Now()), name)
 	}
 	metrics <- prometheus.MustNewConstMetric(stallsDescription, prometheus.CounterValue, float64(c.metrics.stallCount.Load()))
 }

@@ -2,11 +2,16 @@ package admission
 
 import (
 	"context"
+	"math"
 	"time"
 )
 
-// turnDuration is how long a Slot is held before it goes to a waiter.
-const turnDuration = 2 * time.Millisecond
+const (
+	// turnDuration is how long a Slot is held before it goes to a waiter, or is charged to a limited budget.
+	turnDuration = 2 * time.Millisecond
+	// maxChargedTurn bounds the delay after a turn that a stalled disk or a paused process prolonged.
+	maxChargedTurn = 100 * time.Millisecond
+)
 
 // Slot is one goroutine's claim on a unit of Workers or RemoteReaders. The zero
 // value holds nothing. Its owner waits for no other resource but StoreReads.
@@ -48,14 +53,25 @@ func (s *Slot) isTurnOver() bool {
 		return false
 	}
 	_, waiterCount := s.client.controller.GetUsage(s.resource)
-	return waiterCount > 0
+	return waiterCount > 0 || s.resource == Workers && !math.IsInf(s.client.controller.budgets.Workers.GetRate(time.Now()), 1)
 }
 
-// Release does nothing unless the slot is held.
+// Release does nothing unless the slot is held. A worker becomes available once the budget has covered its turn.
 func (s *Slot) Release() {
-	if s.client != nil {
-		s.client.lastTurn.Store(int64(time.Since(s.acquiredAt)))
-		s.client.Release(s.resource, 1)
-		s.client = nil
+	client := s.client
+	if client == nil {
+		return
 	}
+	s.client = nil
+	now := time.Now()
+	turn := now.Sub(s.acquiredAt)
+	client.lastTurn.Store(int64(turn))
+	if s.resource == Workers {
+		turn = min(turn, maxChargedTurn)
+		if delay := client.controller.budgets.Workers.ChargeWork(now.Add(-turn), now, turn.Seconds()); delay > 0 {
+			time.AfterFunc(delay, func() { client.Release(Workers, 1) })
+			return
+		}
+	}
+	client.Release(s.resource, 1)
 }

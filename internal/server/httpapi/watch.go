@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"hubbard.example/ledgerkv/internal/base/host"
 	"hubbard.example/ledgerkv/internal/model/access"
 	"hubbard.example/ledgerkv/internal/server/service"
 	"hubbard.example/ledgerkv/internal/server/watch"
@@ -59,6 +60,7 @@ func (s *Server) handleWatch(e *exchange) *service.Error {
 	if failure != nil {
 		return failure
 	}
+	host.LimitUnsentBytes(getSocket(e.Conn()).Conn, watchWriteBytes)
 	e.SetConnectionClose()
 	e.SetContentType("text/event-stream")
 	e.Response.Header.Set("X-Accel-Buffering", "no") // nginx would hold events back.

@@ -29,6 +29,7 @@ func newLedgerService(n *Node) *ledgerService {
 	s := &ledgerService{node: n, damageReports: make(chan readDamage, 1)}
 	limits, shares := watch.DefaultLimits, n.admission.GetLimits()
 	limits.MaxWatchers, limits.TotalBytes = shares.WatcherCount, shares.WatchBytes
+	limits.Budget = n.admission.GetBudgets().Watches
 	s.hub = watch.NewHub(s, limits)
 	return s
 }

@@ -1,6 +1,8 @@
 package service
 
 import (
+	"time"
+
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/server/admission"
 )
@@ -73,5 +75,9 @@ func (s *Service) submitAdmitted(call *Call, requests []transaction.Request, res
 		return
 	}
 	defer call.client.Release(resource, int(cost))
+	submittedAt := time.Now()
 	s.backend.SubmitRequests(call, requests, results, waitAccepted)
+	if resource == admission.SmallWrites && !call.isStream && results[0].Code == transaction.Committed {
+		call.client.RecordSmallCommit(submittedAt)
+	}
 }

@@ -36,6 +36,11 @@ func (s *Service) readPage(call *Call, options pageRead, read func(maxBytes int,
 		isFinal := isReserved
 		if page.HasMore && len(page.Items) < options.itemLimit && maxBytes < MaxPageBytes && (isReserved || !options.mayEndEarly) {
 			maxBytes = min(maxBytes*pageGrowthFactor, MaxPageBytes)
+			// Each attempt repeats the work of the last, so the next is sized for the whole page if memory is free.
+			expectedBytes := min(pageBytes/max(len(page.Items), 1)*options.itemLimit, MaxPageBytes)
+			if expectedBytes > maxBytes && call.tryReserveMemory(pageMemoryFactor*expectedBytes) {
+				maxBytes = expectedBytes
+			}
 			pageBytes = max(pageBytes, maxBytes)
 			isReserved = call.tryReserveMemory(pageMemoryFactor * pageBytes)
 			isFinal = !isReserved && options.mayEndEarly

@@ -30,6 +30,8 @@ type batch struct {
 type recipient struct {
 	watcher    *Watcher
 	groupIndex int
+	// isFirst is set for one recipient of each group.
+	isFirst bool
 }
 
 // prefixGroup is the events of one prefix, which its watchers share.
@@ -106,7 +108,7 @@ func (b *batch) addWatcher(w *Watcher) {
 			b.prefixLengths = slices.Insert(b.prefixLengths, index, len(w.prefix))
 		}
 	}
-	b.recipients = append(b.recipients, recipient{watcher: w, groupIndex: groupIndex})
+	b.recipients = append(b.recipients, recipient{watcher: w, groupIndex: groupIndex, isFirst: !isIndexed})
 	b.groups[groupIndex].minVersion = min(b.groups[groupIndex].minVersion, w.position.Version+1)
 }
 

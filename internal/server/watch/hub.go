@@ -11,6 +11,7 @@
 //     to it, so its events have no gap or duplicate, whichever reader serves it.
 //   - No reader waits for a watcher, and the replica never waits for a reader.
 //     A watcher with a full queue keeps its position, and is served later.
+//   - The live reader never waits for the budget. It leaves the watchers that exceed it to the other readers.
 //   - Without watchers there is no goroutine and no buffer.
 package watch
 
@@ -21,6 +22,7 @@ import (
 	"sync"
 	"time"
 
+	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -50,6 +52,8 @@ type Limits struct {
 	ProgressInterval time.Duration
 	// ConfirmTimeout outlasts an election. After it, the node counts as cut off.
 	ConfirmTimeout time.Duration
+	// Budget, unless nil, paces the bytes for watchers that are behind, and for all but one watcher of each prefix.
+	Budget *pacing.Budget
 }
 
 // DefaultLimits are the limits of a node. docs/history.md lists them.
@@ -106,17 +110,20 @@ func (h *Hub) GetUsage() (watcherCount, unsentBytes int) {
 }
 
 // queueEventsLocked advances w through group, unless it has ended, is full or was advanced by another reader meanwhile.
-func (h *Hub) queueEventsLocked(w *Watcher, group *prefixGroup) {
+// It returns the size of the events that it queued.
+func (h *Hub) queueEventsLocked(w *Watcher, group *prefixGroup) (sizeBytes int) {
 	if w.ctx.Err() != nil || w.position.Version >= group.lastID.Version || !h.hasCapacityLocked(w) {
-		return
+		return 0
 	}
-	if events := group.getEventsAfter(w.position.Version); len(events) > 0 {
+	events := group.getEventsAfter(w.position.Version)
+	if len(events) > 0 {
 		w.queue = append(w.queue, events)
 		w.unsentBytes += len(events)
 		h.unsentBytes += len(events)
 		sendSignal(w.signal)
 	}
 	w.position = group.lastID
+	return len(events)
 }
 
 // removeWatcherLocked ends w with cause, unless it has ended.

@@ -300,7 +300,7 @@ func BenchmarkDeliverBatch(b *testing.B) {
 		for _, w := range hub.watchers {
 			w.position, w.queue, w.unsentBytes, hub.unsentBytes = ledger.TransactionID{}, nil, 0, 0
 		}
-		_, err := readers.deliverBatch(reused, 1)
+		_, err := readers.deliverBatch(reused, 1, true)
 		require.NoError(b, err)
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*recordCount), "ns/record")

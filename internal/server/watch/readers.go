@@ -12,6 +12,13 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
+const (
+	// stepBytes of events are queued at a time, and then charged to the budget.
+	stepBytes = 128 << 10
+	// sendOverheadBytes take as long to copy as a wake-up and a system call.
+	sendOverheadBytes = 16 << 10
+)
+
 var errStalled = fmt.Errorf("%w: unsent events have reached their limit, and this watcher is not reading", cluster.ErrOverloaded)
 
 // readerGroup is the goroutines of a hub, from its first watcher until it has none.
@@ -22,6 +29,9 @@ type readerGroup struct {
 	// Old chunks may be in an archive. Separate readers keep those reads from
 	// delaying a watcher that has just reconnected.
 	recent, old catchUpReader
+
+	// livePaidAt is when the budget has covered the last charge of the live reader, which owns it.
+	livePaidAt time.Time
 
 	// Guarded by hub.mutex.
 	liveVersion ledger.Version
@@ -75,7 +85,7 @@ func (g *readerGroup) followLedger(version ledger.Version) {
 		}
 		var frameBytes int
 		if err == nil {
-			frameBytes, err = g.deliverBatch(b, version+1)
+			frameBytes, err = g.deliverBatch(b, version+1, true)
 		}
 		if err != nil {
 			g.failWatchers(err, selectAll)
@@ -123,7 +133,7 @@ func (g *readerGroup) serveLaggingWatchers(reader *catchUpReader) {
 			}
 			continue
 		}
-		if _, err := g.deliverBatch(b, first); err != nil {
+		if _, err := g.deliverBatch(b, first, false); err != nil {
 			g.failWatchers(err, func(w *Watcher) bool { return w.position.Version+1 == first })
 		}
 		// Requests that became runnable during the batch need not wait for preemption.
@@ -161,8 +171,8 @@ func (g *readerGroup) selectFirstVersionLocked(reader *catchUpReader) ledger.Ver
 
 // deliverBatch reads from version first, which the ledger holds, and serves
 // every watcher that it can. It returns the size of the frames, and sets b.lastID.
-func (g *readerGroup) deliverBatch(b *batch, first ledger.Version) (frameBytes int, err error) {
-	hub := g.hub
+func (g *readerGroup) deliverBatch(b *batch, first ledger.Version, isLive bool) (frameBytes int, err error) {
+	hub, startedAt := g.hub, time.Now()
 	defer b.releaseEvents()
 	frames, err := hub.source.ReadFrames(first, hub.limits.ReadBytes)
 	if err == nil {
@@ -181,12 +191,53 @@ func (g *readerGroup) deliverBatch(b *batch, first ledger.Version) (frameBytes i
 	if err := b.encodeEvents(hub.limits.EncodedBytes); err != nil {
 		return 0, err
 	}
+	if isLive {
+		g.queueLiveEvents(b)
+	} else {
+		g.queuePacedEvents(b, startedAt)
+	}
+	return len(frames), nil
+}
+
+// queueStep serves recipients until their cost reaches stepBytes, and returns the others.
+func (g *readerGroup) queueStep(b *batch, recipients []recipient) (remaining []recipient, costBytes int) {
 	g.updateHub(func() {
-		for _, next := range b.recipients {
-			hub.queueEventsLocked(next.watcher, &b.groups[next.groupIndex])
+		for remaining = recipients; len(remaining) > 0 && costBytes < stepBytes; remaining = remaining[1:] {
+			if sizeBytes := g.hub.queueEventsLocked(remaining[0].watcher, &b.groups[remaining[0].groupIndex]); sizeBytes > 0 {
+				costBytes += sizeBytes + sendOverheadBytes
+			}
 		}
 	})
-	return len(frames), nil
+	return remaining, costBytes
+}
+
+// queueLiveEvents serves one watcher of each prefix, whose cost the ledger's growth bounds, and the others within the budget.
+func (g *readerGroup) queueLiveEvents(b *batch) {
+	g.updateHub(func() {
+		for _, next := range b.recipients {
+			if next.isFirst {
+				g.hub.queueEventsLocked(next.watcher, &b.groups[next.groupIndex])
+			}
+		}
+	})
+	for recipients := b.recipients; len(recipients) > 0 && time.Until(g.livePaidAt) <= g.hub.limits.BatchInterval; {
+		var costBytes int
+		if recipients, costBytes = g.queueStep(b, recipients); costBytes > 0 {
+			now := time.Now()
+			g.livePaidAt = now.Add(g.hub.limits.Budget.ChargeWork(now, now, float64(costBytes)))
+		}
+	}
+}
+
+// queuePacedEvents serves every recipient, at the rate of the budget.
+func (g *readerGroup) queuePacedEvents(b *batch, startedAt time.Time) {
+	for recipients, readBytes := b.recipients, len(b.frames); len(recipients) > 0; startedAt, readBytes = time.Now(), 0 {
+		var costBytes int
+		recipients, costBytes = g.queueStep(b, recipients)
+		if delay := g.hub.limits.Budget.ChargeWork(startedAt, time.Now(), float64(readBytes+costBytes)); delay > 0 {
+			timing.SleepContext(g.ctx, delay)
+		}
+	}
 }
 
 // reportProgress sends progress events for as long as the node is in contact

@@ -60,6 +60,7 @@ func (s *Store) buildProof(nodes proof.Nodes, startSize, treeSize ledger.Version
 	if err := collectCompactRange(treeSize); err != nil {
 		return nil, err
 	}
+	cursor.cacheTree()
 	return nodes.Rehash(hashes, rfc6962.DefaultHasher.HashChildren)
 }
 
@@ -74,12 +75,37 @@ type treeCursor struct {
 	tree   ledger.Tree
 }
 
+const (
+	// A cursor starts from a cached tree at a multiple of these sizes, since a chunk can have thousands of blocks.
+	anchorVersions       = 16 * ledger.BlockVersions
+	coarseAnchorVersions = 16 * anchorVersions
+	maxCachedProofTrees  = 2048
+)
+
+func (c *treeCursor) loadCachedTree(size ledger.Version) bool {
+	tree, found := c.reader.store.proofTrees.Get(size)
+	if found {
+		c.tree = tree
+	}
+	return found
+}
+
+// cacheTree skips a tree with records that the replay of the WAL has yet to confirm.
+func (c *treeCursor) cacheTree() {
+	if store := c.reader.store; c.tree.GetSize() <= store.GetConfirmedID().Version {
+		store.proofTrees.Put(c.tree.GetSize(), c.tree, 1)
+	}
+}
+
 // advanceToBlock completes every block before that of version.
 func (c *treeCursor) advanceToBlock(version ledger.Version) error {
 	if err := c.reader.selectChunk(version); err != nil {
 		return err
 	}
-	view := c.reader.view
+	view, anchor := c.reader.view, (version-1)/anchorVersions*anchorVersions
+	if c.tree.GetSize() < anchor && !c.loadCachedTree(anchor) && c.tree.GetSize() < anchor-anchor%coarseAnchorVersions {
+		c.loadCachedTree(anchor - anchor%coarseAnchorVersions)
+	}
 	if c.tree.GetSize()+1 < view.name.FirstVersion {
 		start, err := view.getStartTree()
 		if err != nil {
@@ -92,23 +118,29 @@ func (c *treeCursor) advanceToBlock(version ledger.Version) error {
 		if err != nil {
 			return err
 		}
-		c.tree.CompleteBlock(block.Hash)
+		if c.tree.CompleteBlock(block.Hash); c.tree.GetSize() == anchor || c.tree.GetSize()%coarseAnchorVersions == 0 {
+			c.cacheTree()
+		}
 	}
 	return nil
 }
 
 // advanceTo makes c.tree the tree of size.
 func (c *treeCursor) advanceTo(size ledger.Version) error {
-	if size == c.tree.GetSize() {
+	if size == c.tree.GetSize() || c.loadCachedTree(size) {
 		return nil
 	}
 	if err := c.advanceToBlock(size); err != nil {
 		return err
 	}
-	return c.reader.VisitBodies(c.tree.GetSize()+1, size, func(body []byte) error {
-		c.tree.AppendLeaf(body)
-		return nil
-	})
+	for c.tree.GetSize() < size {
+		hash, err := c.reader.readLeafHash(c.tree.GetSize() + 1)
+		if err != nil {
+			return err
+		}
+		c.tree.AppendLeafHash(hash)
+	}
+	return nil
 }
 
 // computeSubtreeHash returns the hash of a node that ends after c.tree.
@@ -125,9 +157,6 @@ func (c *treeCursor) computeSubtreeHash(node compact.NodeID) (hash ledger.Hash, 
 	if err := c.advanceTo(last - 1); err != nil {
 		return hash, err
 	}
-	err = c.reader.VisitBodies(last, last, func(body []byte) error {
-		hash = c.tree.HashWithLeaf(int(node.Level), body)
-		return nil
-	})
-	return hash, err
+	hash, err = c.reader.readLeafHash(last)
+	return c.tree.HashWithLeafHash(int(node.Level), hash), err
 }

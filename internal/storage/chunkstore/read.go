@@ -3,9 +3,12 @@ package chunkstore
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"hubbard.example/ledgerkv/ledger"
 )
+
+const maxPreallocatedBytes = 1 << 20
 
 // errBufferFull ends a visit of frames.
 var errBufferFull = errors.New("buffer is full")
@@ -37,6 +40,11 @@ func (s *Store) readFramesThrough(buffer []byte, first, last ledger.Version, max
 	err := reader.visitFrames(first, last, func(frame []byte) error {
 		if len(frames) > 0 && len(frames)+len(frame) > maxBytes {
 			return errBufferFull
+		}
+		if size := len(frames) + len(frame); size > cap(frames) {
+			// Growing in steps would allocate five times the result.
+			expectedBytes := int(min(last-first+1, ledger.Version(maxPreallocatedBytes/len(frame)+1))) * len(frame)
+			frames = slices.Grow(frames, max(min(max(expectedBytes, 2*size), maxBytes), size)-len(frames))
 		}
 		if frames = append(frames, frame...); len(frames) >= maxBytes {
 			return errBufferFull

@@ -101,13 +101,30 @@ func (r *RecordReader) visitFrames(first, last ledger.Version, visit func(frame 
 	return err
 }
 
+// selectBlock makes r.block the block of r.view that holds version.
+func (r *RecordReader) selectBlock(version ledger.Version) error {
+	if first := max(r.view.name.FirstVersion, getBlockFirstVersion(version)); first != r.block.first {
+		return r.authenticateBlock(first, true)
+	}
+	return nil
+}
+
+// readLeafHash returns the authentic leaf of version. It reads no record whose leaf is cached.
+func (r *RecordReader) readLeafHash(version ledger.Version) (hash ledger.Hash, err error) {
+	if err = r.selectChunk(version); err == nil {
+		err = r.selectBlock(version)
+	}
+	if err != nil {
+		return hash, err
+	}
+	return r.block.leaves[version-r.block.first].hash, nil
+}
+
 // visitBlock is visitFrames within one block of r.view.
 func (r *RecordReader) visitBlock(first, last ledger.Version, visit func(frame []byte) error) error {
 	block := &r.block
-	if blockFirst := max(r.view.name.FirstVersion, getBlockFirstVersion(first)); blockFirst != block.first {
-		if err := r.authenticateBlock(blockFirst, true); err != nil {
-			return err
-		}
+	if err := r.selectBlock(first); err != nil {
+		return err
 	}
 	r.readaheadEnd = block.offset
 	for _, known := range block.leaves[:last-block.first+1] {

@@ -25,6 +25,7 @@ func Open(fs vfs.FS, directory string, genesis *ledger.Genesis) (*Store, error) 
 	store := &Store{fs: fs, directory: fs.PathJoin(directory), genesis: genesis}
 	store.summaries = lru.New[ledger.ChunkName, *chunkSummary](maxSummaryCacheBytes)
 	store.boundaryTrees = lru.New[ledger.Version, ledger.Tree](maxCachedBoundaryCount)
+	store.proofTrees = lru.New[ledger.Version, ledger.Tree](maxCachedProofTrees)
 	if err := store.recoverLedger(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open ledger directory %s: %w", directory, err), store.closeFiles())
 	}

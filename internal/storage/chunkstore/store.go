@@ -49,8 +49,8 @@ type Store struct {
 	archivedVersion atomic.Uint64
 
 	summaries *lru.Cache[ledger.ChunkName, *chunkSummary]
-	// boundaryTrees holds results of getBoundaryTree.
-	boundaryTrees *lru.Cache[ledger.Version, ledger.Tree]
+	// boundaryTrees holds results of getBoundaryTree, and proofTrees the trees that a treeCursor has passed.
+	boundaryTrees, proofTrees *lru.Cache[ledger.Version, ledger.Tree]
 	// appendedLeaves holds those of the last block that this Store has appended. mutex guards it.
 	appendedLeaves blockLeaves
 

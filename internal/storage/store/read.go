@@ -81,13 +81,20 @@ func (s *Store) GetEntry(key []byte) (entry transaction.Entry, err error) {
 func (s *Store) GetItems(keys [][]byte, maxBytes int) (transaction.Page, error) {
 	var page transaction.Page
 	entries := make([]transaction.Entry, len(keys))
+	var memtables []*memtable
 	err := s.readAtOnePosition(func() bool {
-		page.ReadAt = s.applied.LastID
+		if page.ReadAt = s.applied.LastID; len(keys) > maxLockedLookups {
+			memtables = s.listMemtablesLocked()
+			return false
+		}
 		for index, key := range keys {
 			entries[index], _ = s.findEntryLocked(key)
 		}
 		return false
 	}, func(view *engine.View) (err error) {
+		if memtables != nil {
+			s.findEntriesAt(page.ReadAt.Version, memtables, keys, entries)
+		}
 		for index := 0; index < len(keys) && !page.HasMore; index++ {
 			key, entry := keys[index], entries[index]
 			if entry.ID.IsZero() {
@@ -107,6 +114,42 @@ func (s *Store) GetItems(keys [][]byte, maxBytes int) (transaction.Page, error) 
 		return transaction.Page{}, err
 	}
 	return page, nil
+}
+
+// maxLockedLookups bounds the time for which a read delays ApplyEntry, and with it every later read.
+const maxLockedLookups = 128
+
+// findEntriesAt fills entries from the memtables that were listed at version, newest first.
+func (s *Store) findEntriesAt(version ledger.Version, memtables []*memtable, keys [][]byte, entries []transaction.Entry) {
+	var writes writeList
+	// overwritten holds the entry at version of each key that has been written since.
+	overwritten := map[string]transaction.Entry{}
+	for start := 0; start < len(keys); start += maxLockedLookups {
+		s.mutex.RLock()
+		for index := start; index < min(start+maxLockedLookups, len(keys)); index++ {
+			if entries[index], _ = memtables[0].findEntry(keys[index]); entries[index].ID.Version > version {
+				overwritten[string(keys[index])] = transaction.Entry{}
+			}
+		}
+		writes = memtables[0].writes
+		s.mutex.RUnlock()
+	}
+	for index := uint32(0); len(overwritten) > 0 && writes.getWrite(index).entry.ID.Version <= version; index++ {
+		write := writes.getWrite(index)
+		if _, isOverwritten := overwritten[write.key]; isOverwritten {
+			overwritten[write.key] = write.entry
+		}
+	}
+	for index, key := range keys {
+		if entries[index].ID.Version > version {
+			entries[index] = overwritten[string(key)]
+		}
+		for _, frozen := range memtables[1:] {
+			if entries[index].ID.IsZero() {
+				entries[index], _ = frozen.findEntry(key)
+			}
+		}
+	}
 }
 
 // GetOutcome looks up a request ID in the committed request table.
