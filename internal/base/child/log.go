@@ -16,7 +16,7 @@ const (
 )
 
 // StartWithLog is Start for a process whose output is appended to the log at path, from startOffset on.
-func StartWithLog(command *exec.Cmd, path string, onExit func()) (startOffset int64, err error) {
+func StartWithLog(command *exec.Cmd, path string, onExit func(), threadSetups ...func() error) (startOffset int64, err error) {
 	file, err := os.OpenFile(path, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
 	if err != nil {
 		return 0, err
@@ -26,7 +26,7 @@ func StartWithLog(command *exec.Cmd, path string, onExit func()) (startOffset in
 		return 0, err
 	}
 	command.Stdout, command.Stderr = file, file
-	return startOffset, Start(command, onExit)
+	return startOffset, Start(command, onExit, threadSetups...)
 }
 
 // ReadLogTail returns the last lines that were written to the log at path from

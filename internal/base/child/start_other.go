@@ -3,6 +3,7 @@
 package child
 
 import (
+	"errors"
 	"fmt"
 	"os/exec"
 	"strconv"
@@ -15,7 +16,10 @@ import (
 //
 // There is no parent-death signal here. A watchdog blocks on a pipe, which the
 // kernel closes when this process exits, and then kills the child.
-func Start(command *exec.Cmd, onExit func()) error {
+func Start(command *exec.Cmd, onExit func(), threadSetups ...func() error) error {
+	if len(threadSetups) > 0 {
+		return fmt.Errorf("set up the parent thread: %w", errors.ErrUnsupported)
+	}
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	if err := command.Start(); err != nil {
 		return err

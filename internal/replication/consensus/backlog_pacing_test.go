@@ -25,8 +25,12 @@ func (c *testCluster) isCurrent(member *testMember) bool {
 }
 
 func TestBusyLeaderPacesLaggingFollower(t *testing.T) {
+	t.Parallel()
 	// The second size exceeds backlogBurstBytes.
 	for _, payloadBytes := range []int{100 << 10, 600 << 10} {
+		if testing.Short() && payloadBytes > backlogBurstBytes {
+			continue
+		}
 		c := startLaggingCluster(t, payloadBytes)
 		receivedBytes := 0
 		c.isDelivered = func(message testMessage) bool {
@@ -49,6 +53,7 @@ func TestBusyLeaderPacesLaggingFollower(t *testing.T) {
 }
 
 func TestFollowerThatCommitsWaitForIsNotPaced(t *testing.T) {
+	t.Parallel()
 	c := startLaggingCluster(t, 100<<10)
 	c.connectOnly(1)
 	c.runLoad(100*time.Millisecond, 100<<10)
@@ -59,6 +64,7 @@ func TestFollowerThatCommitsWaitForIsNotPaced(t *testing.T) {
 
 // Node 2 answers heartbeats and holds every committed entry, as with a stalled disk.
 func TestFollowerIsNotPacedWhileCommitsStall(t *testing.T) {
+	t.Parallel()
 	c := startLaggingCluster(t, 100<<10)
 	isAcknowledgementOfNode2 := func(message testMessage) bool {
 		envelope, err := DecodeEnvelope(message.payload[1:])
@@ -72,6 +78,7 @@ func TestFollowerIsNotPacedWhileCommitsStall(t *testing.T) {
 }
 
 func TestIdleLeaderDoesNotPace(t *testing.T) {
+	t.Parallel()
 	c := startLaggingCluster(t, 100<<10)
 	leader := c.members[1].node
 	require.True(t, c.runUntil(func() bool { return leader.detector.GetHeartbeatInterval() > detector.MinHeartbeatInterval }))

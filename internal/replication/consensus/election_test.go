@@ -40,6 +40,7 @@ func (c *testCluster) requireFirstRoundElects(expectedID ledger.NodeID, previous
 }
 
 func TestRejectionsOfEarlierPreVoteDoNotCount(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 5)
 	term, candidate := c.members[1].node.GetState().Term, c.members[2]
 	_, err := c.members[1].node.Propose(term, []byte("entry"))
@@ -60,6 +61,7 @@ func TestRejectionsOfEarlierPreVoteDoNotCount(t *testing.T) {
 }
 
 func TestOverlappingPreVotesDoNotSplitTheVote(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 5)
 	term := c.stopLeader()
 	// Node 3 is first with its pre-vote, and with its vote at node 5 only.
@@ -72,6 +74,7 @@ func TestOverlappingPreVotesDoNotSplitTheVote(t *testing.T) {
 }
 
 func TestPreVoteDefersCampaignThatIsDueInTheSameRound(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 5)
 	term := c.stopLeader()
 	c.members[3].checkTimersAfter(tickInterval)
@@ -88,6 +91,7 @@ func TestPreVoteDefersCampaignThatIsDueInTheSameRound(t *testing.T) {
 }
 
 func TestEarlyVoteRequestIsAnsweredOnceTheLeaderIsSuspected(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 5)
 	term := c.members[1].node.GetState().Term
 	c.members[1].node = nil

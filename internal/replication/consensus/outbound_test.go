@@ -8,6 +8,7 @@ import (
 )
 
 func TestFollowerDoesNotAcknowledgeCommitNotices(t *testing.T) {
+	t.Parallel()
 	c := startLoadCluster(t, 3)
 	const entryCount = 50
 	acknowledgementCount := 0

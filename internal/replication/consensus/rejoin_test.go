@@ -14,6 +14,7 @@ import (
 )
 
 func TestClusterSurvivesPowerLossWithMinorityOfEmptyDisks(t *testing.T) {
+	t.Parallel()
 	for _, memberCount := range []int{1, 2, 3, 4, 5, 7} {
 		t.Run(fmt.Sprintf("%d nodes", memberCount), func(t *testing.T) {
 			c := startCluster(t, memberCount)
@@ -31,6 +32,7 @@ func TestClusterSurvivesPowerLossWithMinorityOfEmptyDisks(t *testing.T) {
 }
 
 func TestMajorityServesAfterProcessCrashes(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 5)
 	c.connectOnly(3, 4, 5)
 	for _, id := range c.memberIDs {
@@ -40,6 +42,7 @@ func TestMajorityServesAfterProcessCrashes(t *testing.T) {
 }
 
 func TestMinVotePositionPreventsLeaderWithoutCommittedEntry(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 5)
 	oldDisk := c.members[3].copyDisk()
 	c.connectOnly(1, 2, 3)
@@ -52,6 +55,7 @@ func TestMinVotePositionPreventsLeaderWithoutCommittedEntry(t *testing.T) {
 }
 
 func TestForgottenAcknowledgementDoesNotCommit(t *testing.T) {
+	t.Parallel()
 	for _, isDelayed := range []bool{false, true} {
 		t.Run(fmt.Sprintf("delayed=%t", isDelayed), func(t *testing.T) {
 			c := startCluster(t, 5)
@@ -84,6 +88,7 @@ func TestForgottenAcknowledgementDoesNotCommit(t *testing.T) {
 }
 
 func TestSyncMarkerCoversWriteThatPrecededCrash(t *testing.T) {
+	t.Parallel()
 	member := startCluster(t, 3).members[2]
 	oldDisk := member.copyDisk()
 	// The process crashes after this sync, before it updates the sync marker.
@@ -97,6 +102,7 @@ func TestSyncMarkerCoversWriteThatPrecededCrash(t *testing.T) {
 }
 
 func TestSyncMarkerRefusesDiskOfAbortedRecoveryQuery(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 3)
 	member := c.members[3]
 	for range 20 {
@@ -120,6 +126,7 @@ func TestSyncMarkerRefusesDiskOfAbortedRecoveryQuery(t *testing.T) {
 }
 
 func TestProbeTellsPeerThatItIsSuperseded(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 5)
 	position := c.commitEntry(c.memberIDs...)
 	// Only node 2 received the probe of an aborted recovery query of node 1.
@@ -133,6 +140,7 @@ func TestProbeTellsPeerThatItIsSuperseded(t *testing.T) {
 }
 
 func TestCandidateLearnsIncarnationsFromNodesBelowMinVotePosition(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 5)
 	c.isDelivered = func(message testMessage) bool { return isRecoveryMessage(message) && message.isBetween(1, 2, 3, 4) }
 	for _, id := range []ledger.NodeID{3, 4} {
@@ -145,6 +153,7 @@ func TestCandidateLearnsIncarnationsFromNodesBelowMinVotePosition(t *testing.T) 
 }
 
 func TestMinVotePositionThatNoDiskHoldsIsLowered(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 3)
 	position := c.commitEntry(c.memberIDs...)
 	c.isDelivered = isRecoveryMessage
@@ -160,6 +169,7 @@ func TestMinVotePositionThatNoDiskHoldsIsLowered(t *testing.T) {
 }
 
 func TestMinVotePositionBlocksUntilForcedAfterSuccessiveLossesOfMajority(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 3)
 	position := c.commitEntry(c.memberIDs...)
 	c.connectOnly(1, 2)

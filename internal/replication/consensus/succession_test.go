@@ -33,6 +33,7 @@ func (c *testCluster) failLeader() ledger.NodeID {
 }
 
 func TestNextCurrentFollowerSucceeds(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		name            string
 		applyTickCounts []int
@@ -51,6 +52,7 @@ func TestNextCurrentFollowerSucceeds(t *testing.T) {
 }
 
 func TestFollowerWithoutNewEntriesIsNotNamed(t *testing.T) {
+	t.Parallel()
 	c := startLoadCluster(t, 5)
 	c.runLoad(time.Second/4, busyPayloadBytes)
 	state := &c.members[1].node.leadership.succession
@@ -65,6 +67,7 @@ func TestFollowerWithoutNewEntriesIsNotNamed(t *testing.T) {
 }
 
 func TestElectionSurvivesLossOfNamedSuccessor(t *testing.T) {
+	t.Parallel()
 	c := startTimedCluster(t, 1, 12, 12, 1, 12)
 	c.runLoad(time.Second/2, busyPayloadBytes)
 	c.members[4].node = nil

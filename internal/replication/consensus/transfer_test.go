@@ -9,6 +9,7 @@ import (
 
 // Proposals wait during a transfer, and an idle leader's next heartbeat is distant.
 func TestIdleLeaderWakesToAbortFailedTransfer(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 3)
 	leader := c.members[1].node
 	for tickCount := 0; leader.CheckTimers().Sub(c.now) < 250*time.Millisecond; tickCount++ {

@@ -4,16 +4,20 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
+	"time"
 
 	"hubbard.example/ledgerkv/internal/testkit/localcluster"
+	"hubbard.example/ledgerkv/ledger"
 )
 
 // FaultKind names a fault of a local cluster.
 type FaultKind string
 
-// The fault kinds.
+// The fault kinds that other code names. nodeFaults has more.
 const (
 	FaultNone           FaultKind = "none"
 	FaultLeaderKill     FaultKind = "leader-kill"
@@ -24,28 +28,60 @@ const (
 	FaultFollowerKill   FaultKind = "follower-kill"
 	FaultFollowerWipe   FaultKind = "follower-wipe"
 	FaultFollowerPause  FaultKind = "follower-pause"
-	FaultFollowerSlow   FaultKind = "follower-slow"
 	FaultRollingRestart FaultKind = "rolling-restart"
 	FaultRollingUpgrade FaultKind = "rolling-upgrade"
 	FaultReconnectHalf  FaultKind = "reconnect-half"
 )
 
-// FaultKinds lists every fault kind.
-var FaultKinds = []FaultKind{
-	FaultNone, FaultLeaderKill, FaultLeaderTerm, FaultLeaderPause, FaultLeaderCut, FaultLeaderCycle,
-	FaultFollowerKill, FaultFollowerWipe, FaultFollowerPause, FaultFollowerSlow, FaultRollingRestart, FaultRollingUpgrade, FaultReconnectHalf,
+// flapInterval is the duration of each cut of a flapping link, and of the time between two.
+const flapInterval = 100 * time.Millisecond
+
+// nodeFaults holds the faults of one node. Their names start with the target: the leader,
+// a random follower, or the link between the two.
+var nodeFaults = map[FaultKind]localcluster.FaultKind{
+	FaultLeaderKill:    localcluster.FaultKill,
+	FaultLeaderTerm:    localcluster.FaultTerminate,
+	FaultLeaderPause:   localcluster.FaultPause,
+	FaultLeaderCut:     localcluster.FaultFullCut,
+	"leader-cut-in":    localcluster.FaultInboundCut,
+	"leader-cut-out":   localcluster.FaultOutboundCut,
+	"leader-flap":      localcluster.FaultFlap,
+	"leader-loss":      localcluster.FaultPacketLoss,
+	"leader-slow-disk": localcluster.FaultSlowDisk,
+	"leader-throttle":  localcluster.FaultThrottle,
+
+	FaultFollowerKill:    localcluster.FaultKill,
+	FaultFollowerWipe:    localcluster.FaultWipedDisk,
+	FaultFollowerPause:   localcluster.FaultPause,
+	"follower-cut":       localcluster.FaultFullCut,
+	"follower-cut-in":    localcluster.FaultInboundCut,
+	"follower-cut-out":   localcluster.FaultOutboundCut,
+	"follower-flap":      localcluster.FaultFlap,
+	"follower-loss":      localcluster.FaultPacketLoss,
+	"follower-slow":      localcluster.FaultSlowLink,
+	"follower-slow-disk": localcluster.FaultSlowDisk,
+	"follower-throttle":  localcluster.FaultThrottle,
+
+	"link-cut":     localcluster.FaultFullCut,
+	"link-cut-in":  localcluster.FaultInboundCut,
+	"link-cut-out": localcluster.FaultOutboundCut,
+	"link-flap":    localcluster.FaultFlap,
 }
 
+// FaultKinds lists every fault kind.
+var FaultKinds = slices.Concat([]FaultKind{FaultNone}, slices.Sorted(maps.Keys(nodeFaults)),
+	[]FaultKind{FaultLeaderCycle, FaultRollingRestart, FaultRollingUpgrade, FaultReconnectHalf})
+
 func (k FaultKind) needsProxies() bool {
-	return k == FaultLeaderCut || k == FaultLeaderCycle || k == FaultFollowerSlow
+	return nodeFaults[k].AffectsLinks() || k == FaultLeaderCycle
 }
 
 func (k FaultKind) restartsNode() bool {
-	return k == FaultLeaderKill || k == FaultLeaderTerm || k == FaultFollowerKill || k == FaultFollowerWipe
+	return nodeFaults[k].StopsProcess()
 }
 
-func (k FaultKind) targetsFollower() bool {
-	return k == FaultFollowerKill || k == FaultFollowerWipe || k == FaultFollowerPause || k == FaultFollowerSlow
+func (k FaultKind) hasTarget(target string) bool {
+	return strings.HasPrefix(string(k), target+"-")
 }
 
 // newClusterFault returns nil for FaultNone.
@@ -56,7 +92,7 @@ func newClusterFault(cluster *localcluster.Cluster, local LocalOptions, seed uin
 	case FaultReconnectHalf:
 		return ChooseReconnectHalf
 	case FaultLeaderCycle:
-		return newLeaderCycle(cluster, local)
+		return newLeaderCycle(cluster)
 	case FaultRollingRestart:
 		return newRollingRestart(cluster)
 	case FaultRollingUpgrade:
@@ -64,14 +100,18 @@ func newClusterFault(cluster *localcluster.Cluster, local LocalOptions, seed uin
 	}
 	random := rand.New(rand.NewPCG(seed, 0))
 	return func(ctx context.Context, controls Controls) (Injection, error) {
-		node, err := cluster.WaitForLeader(ctx)
+		leader, err := cluster.WaitForLeader(ctx)
 		if err != nil {
 			return Injection{}, err
 		}
-		if nodeCount := len(cluster.Nodes); local.Fault.targetsFollower() {
-			node = cluster.Nodes[(int(node.ID)+random.IntN(nodeCount-1))%nodeCount]
+		node, others := leader, cluster.Nodes
+		if nodeCount := len(cluster.Nodes); !local.Fault.hasTarget("leader") {
+			node = cluster.Nodes[(int(leader.ID)+random.IntN(nodeCount-1))%nodeCount]
 		}
-		injection := newNodeInjection(ctx, cluster, local, local.Fault, node)
+		if local.Fault.hasTarget("link") {
+			others = []*localcluster.Node{leader}
+		}
+		injection := newInjection(ctx, cluster, local.Fault, newNodeFault(nodeFaults[local.Fault], node, others))
 		if local.Fault.restartsNode() {
 			injection.WaitForRecovery = func() *Recovery { return waitForRecovery(ctx, node, controls.GetCommittedVersion) }
 		}
@@ -79,32 +119,35 @@ func newClusterFault(cluster *localcluster.Cluster, local LocalOptions, seed uin
 	}
 }
 
-func newNodeInjection(ctx context.Context, cluster *localcluster.Cluster, local LocalOptions, kind FaultKind, node *localcluster.Node) Injection {
-	injection := Injection{Description: fmt.Sprintf("%s node %d", kind, node.ID)}
-	switch kind {
-	case FaultLeaderKill, FaultFollowerKill:
-		injection.Inject, injection.Undo = node.Kill, node.Start
-	case FaultFollowerWipe:
-		injection.Inject, injection.Undo = func() error { return errors.Join(node.Kill(), node.WipeDisk()) }, node.Start
-	case FaultLeaderTerm:
-		injection.Inject, injection.Undo = func() error { return terminateNode(ctx, node) }, node.Start
-	case FaultLeaderPause, FaultFollowerPause:
-		injection.Inject, injection.Undo = node.Pause, node.Resume
-	case FaultLeaderCut:
-		links := cluster.Network.GetBoundaryLinks(node.ID)
-		injection.Inject, injection.Undo = wrapInfallible(links.Cut), wrapInfallible(links.Heal)
-	case FaultFollowerSlow:
-		links := cluster.Network.GetBoundaryLinks(node.ID)
-		injection.Inject = wrapInfallible(func() { links.SetDelay(local.LinkDelay+slowFollowerDelay, local.LinkJitter+slowFollowerJitter) })
-		injection.Undo = wrapInfallible(func() { links.SetDelay(local.LinkDelay, local.LinkJitter) })
+// newNodeFault returns a fault of node. Of its links, the fault affects those with others.
+func newNodeFault(kind localcluster.FaultKind, node *localcluster.Node, others []*localcluster.Node) localcluster.Fault {
+	fault := localcluster.Fault{Kind: kind, TargetIDs: []ledger.NodeID{node.ID}, CutTime: flapInterval, HealTime: flapInterval}
+	for _, other := range others {
+		if other != node {
+			fault.OtherIDs = append(fault.OtherIDs, other.ID)
+		}
 	}
-	return injection
+	return fault
+}
+
+func newInjection(ctx context.Context, cluster *localcluster.Cluster, name FaultKind, fault localcluster.Fault) Injection {
+	var repair func() error
+	return Injection{
+		Description: fmt.Sprintf("%s node %d", name, fault.TargetIDs[0]),
+		Inject: func() (err error) {
+			if repair, err = cluster.InjectFault(ctx, fault); err != nil {
+				return errors.Join(err, repair())
+			}
+			return nil
+		},
+		Undo: func() error { return repair() },
+	}
 }
 
 // newLeaderCycle returns a Fault that gives the leader the least used of four
 // faults. The first node is only paused or cut, so its process spans the run.
 // No fault waits for the recovery from the previous one.
-func newLeaderCycle(cluster *localcluster.Cluster, local LocalOptions) Fault {
+func newLeaderCycle(cluster *localcluster.Cluster) Fault {
 	counts := map[FaultKind]int{}
 	return func(ctx context.Context, _ Controls) (Injection, error) {
 		leader, err := cluster.WaitForLeader(ctx)
@@ -117,15 +160,8 @@ func newLeaderCycle(cluster *localcluster.Cluster, local LocalOptions) Fault {
 		}
 		kind := slices.MinFunc(kinds, func(a, b FaultKind) int { return counts[a] - counts[b] })
 		counts[kind]++
-		return newNodeInjection(ctx, cluster, local, kind, leader), nil
+		return newInjection(ctx, cluster, kind, newNodeFault(nodeFaults[kind], leader, cluster.Nodes)), nil
 	}
-}
-
-// terminateNode lets the node finish its shutdown even if the window ends meanwhile.
-func terminateNode(ctx context.Context, node *localcluster.Node) error {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), recoveryTimeout)
-	defer cancel()
-	return node.Terminate(ctx)
 }
 
 // newRollingRestart returns a Fault that restarts each node in turn with
@@ -138,11 +174,8 @@ func newRollingRestart(cluster *localcluster.Cluster) Fault {
 		}
 		node := cluster.Nodes[restartCount%len(cluster.Nodes)]
 		restartCount++
-		return Injection{
-			Description:     fmt.Sprintf("%s node %d", FaultRollingRestart, node.ID),
-			Inject:          func() error { return terminateNode(ctx, node) },
-			Undo:            node.Start,
-			WaitForRecovery: func() *Recovery { return waitForRecovery(ctx, node, controls.GetCommittedVersion) },
-		}, nil
+		injection := newInjection(ctx, cluster, FaultRollingRestart, newNodeFault(localcluster.FaultTerminate, node, nil))
+		injection.WaitForRecovery = func() *Recovery { return waitForRecovery(ctx, node, controls.GetCommittedVersion) }
+		return injection, nil
 	}
 }

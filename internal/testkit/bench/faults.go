@@ -42,10 +42,8 @@ type FaultRecord struct {
 }
 
 const (
-	maxFaultDuration   = time.Second
-	minFaultInterval   = 100 * time.Millisecond
-	slowFollowerDelay  = 100 * time.Millisecond
-	slowFollowerJitter = 20 * time.Millisecond
+	maxFaultDuration = time.Second
+	minFaultInterval = 100 * time.Millisecond
 )
 
 // injectFaults injects a fault a third into each interval, and undoes it a

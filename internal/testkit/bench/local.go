@@ -67,6 +67,7 @@ func (o LocalOptions) Validate() error {
 		CheckRange("watchers", o.WatcherCount, 0, maxWatcherCount),
 		CheckRange("history-rate", o.HistoryRate, 0, maxRate),
 		CheckRange("link-delay", o.LinkDelay, 0, time.Minute),
+		CheckRange("sync-delay", o.Cluster.SyncDelay, 0, time.Second),
 		CheckRange("link-jitter", o.LinkJitter, 0, time.Minute),
 	)
 }
@@ -96,6 +97,7 @@ func RunLocal(ctx context.Context, options Options, local LocalOptions) (*Result
 		local.Cluster.Archive = config.ArchiveOptions{Location: filepath.Join(directory, "archive"), LocalRetention: "0"}
 	}
 	local.Cluster.UseProxies = local.NeedsProxies()
+	local.Cluster.InterceptsSyncs = local.Cluster.SyncDelay > 0 || nodeFaults[local.Fault] == localcluster.FaultSlowDisk
 	run := runOnFreshCluster
 	if local.Production != nil {
 		run = runProduction
@@ -202,6 +204,9 @@ func (o LocalOptions) describeCluster() string {
 	}
 	if o.NodeCoreCount > 0 {
 		description += fmt.Sprintf(", %d cores each", o.NodeCoreCount)
+	}
+	if o.Cluster.SyncDelay > 0 {
+		description += fmt.Sprintf(", syncs delayed by %s", o.Cluster.SyncDelay)
 	}
 	if o.WatcherCount > 0 {
 		description += fmt.Sprintf(", %d watchers", o.WatcherCount)

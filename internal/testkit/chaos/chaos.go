@@ -110,6 +110,7 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 		return nil, fmt.Errorf("create the cluster directory: %w", err)
 	}
 	options.Cluster.Directory, options.Cluster.UseProxies = directory, true
+	options.Cluster.InterceptsSyncs = localcluster.CheckSyncInterception() == nil
 	if options.UseArchive {
 		if directory, err = filepath.Abs(directory); err != nil {
 			return nil, err

@@ -8,8 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"hubbard.example/ledgerkv/client"
 	"hubbard.example/ledgerkv/internal/base/timing"
 	"hubbard.example/ledgerkv/internal/testkit/bench"
@@ -36,21 +34,22 @@ type injector struct {
 	leaderID ledger.NodeID
 	// leaderChangeCount counts the rounds after which another node led.
 	leaderChangeCount int
-	faultCounts       map[FaultKind]int
+	faultCounts       map[localcluster.FaultKind]int
 	records           []bench.FaultRecord
 
 	// lostData holds the nodes that lost data and are not known to have caught up.
 	lostData     map[ledger.NodeID]bool
 	hasSavedDisk map[ledger.NodeID]bool
-	cutLinks     localcluster.Links
-	openOutages  []outage
+	// repairs holds the repair of each active fault.
+	repairs     []func() error
+	openOutages []outage
 	// hasUnproxiedMember is set if a node that no cut affects may lead both sides.
 	hasUnproxiedMember bool
 }
 
 func newInjector(cluster *localcluster.Cluster, recorded *history, seed uint64) *injector {
 	return &injector{
-		cluster: cluster, history: recorded, random: rand.New(rand.NewPCG(seed, 0)), faultCounts: map[FaultKind]int{},
+		cluster: cluster, history: recorded, random: rand.New(rand.NewPCG(seed, 0)), faultCounts: map[localcluster.FaultKind]int{},
 		lostData: map[ledger.NodeID]bool{}, hasSavedDisk: map[ledger.NodeID]bool{},
 	}
 }
@@ -74,10 +73,10 @@ func (i *injector) observeLeader(ctx context.Context) error {
 func (i *injector) runRound(ctx context.Context) (err error) {
 	planned, firstRecord := drawRound(i.random, len(i.cluster.Nodes)), len(i.records)
 	for index := 0; index < len(planned.faults) && err == nil && timing.SleepContext(ctx, planned.faults[index].delay); index++ {
-		err = i.injectFault(ctx, planned.faults[index])
+		err = i.injectFault(ctx, planned.faults[index], planned.discardsBytes)
 	}
 	timing.SleepContext(ctx, planned.holdTime)
-	err = errors.Join(err, i.repairFaults(planned.discardsBytes))
+	err = errors.Join(err, i.repairFaults())
 	for index := firstRecord; index < len(i.records); index++ {
 		i.records[index].EndSeconds = i.history.getElapsed().Seconds()
 	}
@@ -87,41 +86,65 @@ func (i *injector) runRound(ctx context.Context) (err error) {
 	return i.observeLeader(ctx)
 }
 
-func (i *injector) injectFault(ctx context.Context, planned plannedFault) error {
+func (i *injector) injectFault(ctx context.Context, planned plannedFault, discardsBytes bool) error {
 	targets, others := planned.splitNodes(i.leaderID)
-	if planned.kind.losesData() {
+	if planned.kind.LosesData() {
 		// Outside the fault model, a disk fault degrades to SIGKILL.
 		if allowed := i.chooseDiskTargets(ctx, planned.kind, targets); len(allowed) > 0 {
 			targets = allowed
 		} else {
-			planned.kind = faultKill
+			planned.kind = localcluster.FaultKill
 		}
 	}
-	description := fmt.Sprintf("%s of nodes %v, leader %d", planned.kind, targets, i.leaderID)
-	i.faultCounts[planned.kind]++
-	i.records = append(i.records, bench.FaultRecord{Description: description, StartSeconds: i.history.getElapsed().Seconds()})
-
-	var err error
-	switch planned.kind {
-	case faultKill, faultTerminate, faultReboot, faultWipedDisk, faultOldDisk:
-		err = i.stopNodes(ctx, planned, targets)
-	case faultPause:
-		err = i.runOnNodes(targets, (*localcluster.Node).Pause)
-	default:
-		i.injectLinkFault(ctx, planned, targets, others)
+	fault := localcluster.Fault{
+		Kind: planned.kind, TargetIDs: targets, OtherIDs: others,
+		Reboots: planned.reboots && planned.kind.LosesData(), DiscardsBytes: discardsBytes, CutTime: flapCutTime, HealTime: flapHealTime,
+	}
+	record := bench.FaultRecord{Description: fmt.Sprintf("%s of nodes %v, leader %d", fault.Kind, targets, i.leaderID), StartSeconds: i.history.getElapsed().Seconds()}
+	if planned.isSingleLink && fault.Kind.AffectsLinks() && fault.Kind != localcluster.FaultPartialCut && len(others) > 1 {
+		fault.OtherIDs = others[:1]
+		record.Description += fmt.Sprintf(", links of node %d only", others[0])
+	}
+	if fault.Kind == localcluster.FaultFlap {
+		i.closeOutages() // These links may be part of an earlier cut.
+	}
+	repair, err := i.cluster.InjectFault(ctx, fault)
+	if errors.Is(err, errors.ErrUnsupported) {
+		// The result counts only the faults that this system can inject.
+		return repair()
+	}
+	i.faultCounts[fault.Kind]++
+	i.records, i.repairs = append(i.records, record), append(i.repairs, repair)
+	if err == nil {
+		err = i.followFault(ctx, fault)
 	}
 	if err != nil {
-		return fmt.Errorf("inject %s: %w", description, err)
+		return fmt.Errorf("inject %s: %w", record.Description, err)
 	}
 	return nil
 }
 
-func (i *injector) runOnNodes(ids []ledger.NodeID, run func(*localcluster.Node) error) error {
-	var group errgroup.Group
-	for _, id := range ids {
-		group.Go(func() error { return run(i.cluster.GetNode(id)) })
+// followFault records which nodes a new fault keeps from a majority, and copies the disks of stopped ones for a later fault.
+func (i *injector) followFault(ctx context.Context, fault localcluster.Fault) (err error) {
+	nodeCount := len(i.cluster.Nodes)
+	switch {
+	case fault.Kind.StopsProcess():
+		if len(fault.TargetIDs) > getMinority(nodeCount) {
+			i.openOutage(i.getNodeIDs())
+		}
+		for _, id := range fault.TargetIDs {
+			err = errors.Join(err, i.trackDisk(i.cluster.GetNode(id), fault.Kind))
+		}
+	case fault.Kind == localcluster.FaultFlap:
+		timing.SleepContext(ctx, flapCount*(flapCutTime+flapHealTime))
+	case fault.Kind == localcluster.FaultFullCut && len(fault.TargetIDs)+len(fault.OtherIDs) == nodeCount && !i.hasUnproxiedMember:
+		for _, side := range [][]ledger.NodeID{fault.TargetIDs, fault.OtherIDs} {
+			if len(side) <= getMinority(nodeCount) || len(fault.OtherIDs) == 0 {
+				i.openOutage(side)
+			}
+		}
 	}
-	return group.Wait()
+	return err
 }
 
 func (i *injector) getNodeIDs() (ids []ledger.NodeID) {
@@ -131,8 +154,8 @@ func (i *injector) getNodeIDs() (ids []ledger.NodeID) {
 	return ids
 }
 
-func (i *injector) chooseDiskTargets(ctx context.Context, kind FaultKind, targets []ledger.NodeID) []ledger.NodeID {
-	if kind == faultOldDisk {
+func (i *injector) chooseDiskTargets(ctx context.Context, kind localcluster.FaultKind, targets []ledger.NodeID) []ledger.NodeID {
+	if kind == localcluster.FaultOldDisk {
 		targets = slices.DeleteFunc(slices.Clone(targets), func(id ledger.NodeID) bool { return !i.hasSavedDisk[id] })
 	}
 	return limitDiskTargets(targets, i.findLaggingNodes(ctx), len(i.cluster.Nodes))
@@ -166,76 +189,15 @@ func hasCaughtUp(ctx context.Context, node *localcluster.Node) bool {
 	return err == nil
 }
 
-func (i *injector) stopNodes(ctx context.Context, planned plannedFault, targets []ledger.NodeID) error {
-	// A shutdown may finish even if the run ends meanwhile.
-	stopContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), recoveryTimeout)
-	defer cancel()
-	stopNode := (*localcluster.Node).Kill
-	if planned.kind == faultTerminate {
-		stopNode = func(node *localcluster.Node) error { return node.Terminate(stopContext) }
-	}
-	if err := i.runOnNodes(targets, stopNode); err != nil {
-		return err
-	}
-	if len(targets) > getMinority(len(i.cluster.Nodes)) {
-		i.openOutage(i.getNodeIDs())
-	}
-	for _, id := range targets {
-		if err := i.alterDisk(i.cluster.GetNode(id), planned); err != nil {
-			return err
-		}
+func (i *injector) trackDisk(stopped *localcluster.Node, kind localcluster.FaultKind) error {
+	if kind.LosesData() {
+		i.lostData[stopped.ID] = true
+		i.hasSavedDisk[stopped.ID] = i.hasSavedDisk[stopped.ID] && kind != localcluster.FaultOldDisk
+	} else if !i.hasSavedDisk[stopped.ID] {
+		i.hasSavedDisk[stopped.ID] = true
+		return stopped.SaveDisk()
 	}
 	return nil
-}
-
-// alterDisk applies the part of a fault that needs a stopped node.
-func (i *injector) alterDisk(node *localcluster.Node, planned plannedFault) error {
-	if planned.kind == faultReboot || planned.kind.losesData() && planned.reboots {
-		if err := node.ClearRuntimeDirectory(); err != nil {
-			return err
-		}
-	}
-	if planned.kind.losesData() {
-		i.lostData[node.ID] = true
-	}
-	switch {
-	case planned.kind == faultWipedDisk:
-		return node.WipeDisk()
-	case planned.kind == faultOldDisk:
-		i.hasSavedDisk[node.ID] = false
-		return node.RestoreDisk()
-	case !i.hasSavedDisk[node.ID]:
-		i.hasSavedDisk[node.ID] = true
-		return node.SaveDisk()
-	}
-	return nil
-}
-
-func (i *injector) injectLinkFault(ctx context.Context, planned plannedFault, targets, others []ledger.NodeID) {
-	links := i.cluster.Network.SelectLinks(func(from, to ledger.NodeID) bool { return planned.selectsLink(targets, others, from, to) })
-	switch planned.kind {
-	case faultReset:
-		links.Reset()
-		return
-	case faultFlap:
-		i.closeOutages() // These links may be part of an earlier cut.
-		for range flapCount {
-			links.Cut()
-			timing.SleepContext(ctx, flapCutTime)
-			links.Heal()
-			timing.SleepContext(ctx, flapHealTime)
-		}
-		return
-	}
-	links.Cut()
-	i.cutLinks = append(i.cutLinks, links...)
-	if planned.kind == faultFullCut && !i.hasUnproxiedMember {
-		for _, side := range [][]ledger.NodeID{targets, others} {
-			if len(side) <= getMinority(len(i.cluster.Nodes)) || len(others) == 0 {
-				i.openOutage(side)
-			}
-		}
-	}
 }
 
 func (i *injector) openOutage(ids []ledger.NodeID) {
@@ -252,17 +214,11 @@ func (i *injector) closeOutages() {
 	i.openOutages = nil
 }
 
-func (i *injector) repairFaults(discardsBytes bool) error {
+func (i *injector) repairFaults() (err error) {
 	i.closeOutages()
-	if discardsBytes {
-		i.cutLinks.Reset()
+	for _, repair := range i.repairs {
+		err = errors.Join(err, repair())
 	}
-	i.cutLinks.Heal()
-	i.cutLinks = nil
-	return i.runOnNodes(i.getNodeIDs(), func(node *localcluster.Node) error {
-		if node.GetState() == localcluster.StateStopped {
-			return node.Start()
-		}
-		return node.Resume()
-	})
+	i.repairs = nil
+	return err
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"hubbard.example/ledgerkv/internal/testkit/bench"
+	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 )
 
 // resultFormatVersion is the version of the JSON forms of Result and of the history.
@@ -26,8 +27,8 @@ type Result struct {
 	Passed        bool   `json:"passed"`
 	Seed          uint64 `json:"seed"`
 	// LeaderChangeCount is a lower bound: the leader is sampled once per round of faults.
-	LeaderChangeCount int               `json:"leader_changes"`
-	FaultCounts       map[FaultKind]int `json:"faults"`
+	LeaderChangeCount int                            `json:"leader_changes"`
+	FaultCounts       map[localcluster.FaultKind]int `json:"faults"`
 	// OperationCount is the length of the history on the contended keys.
 	OperationCount int `json:"operations"`
 	// Load is nil if the handoff load failed.

@@ -6,32 +6,9 @@ import (
 	"time"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 	"hubbard.example/ledgerkv/ledger"
 )
-
-// FaultKind names a fault.
-type FaultKind string
-
-const (
-	faultKill      FaultKind = "sigkill"
-	faultTerminate FaultKind = "sigterm"
-	faultPause     FaultKind = "sigstop"
-	// faultReboot is SIGKILL and the loss of the runtime directory.
-	faultReboot      FaultKind = "reboot"
-	faultWipedDisk   FaultKind = "wiped-disk"
-	faultOldDisk     FaultKind = "old-disk"
-	faultFullCut     FaultKind = "full-cut"
-	faultInboundCut  FaultKind = "inbound-cut"
-	faultOutboundCut FaultKind = "outbound-cut"
-	// faultPartialCut leaves the targets connected to one other node.
-	faultPartialCut FaultKind = "partial-cut"
-	faultFlap       FaultKind = "flap"
-	faultReset      FaultKind = "reset"
-)
-
-func (k FaultKind) losesData() bool {
-	return k == faultWipedDisk || k == faultOldDisk
-}
 
 // scope selects the targets of a fault.
 type scope string
@@ -44,9 +21,12 @@ const (
 )
 
 var (
-	faultWeights = []weighted[FaultKind]{
-		{8, faultKill}, {6, faultTerminate}, {14, faultPause}, {3, faultReboot}, {2, faultWipedDisk}, {4, faultOldDisk},
-		{14, faultFullCut}, {4, faultInboundCut}, {8, faultOutboundCut}, {5, faultPartialCut}, {4, faultFlap}, {4, faultReset},
+	faultWeights = []weighted[localcluster.FaultKind]{
+		{8, localcluster.FaultKill}, {6, localcluster.FaultTerminate}, {14, localcluster.FaultPause}, {3, localcluster.FaultReboot},
+		{2, localcluster.FaultWipedDisk}, {4, localcluster.FaultOldDisk},
+		{14, localcluster.FaultFullCut}, {4, localcluster.FaultInboundCut}, {8, localcluster.FaultOutboundCut},
+		{5, localcluster.FaultPartialCut}, {4, localcluster.FaultFlap}, {4, localcluster.FaultReset},
+		{3, localcluster.FaultSlowDisk}, {3, localcluster.FaultThrottle}, {3, localcluster.FaultPacketLoss},
 	}
 	scopeWeights = []weighted[scope]{{30, scopeLeader}, {8, scopeMinority}, {3, scopeMajority}, {1, scopeAll}}
 )
@@ -65,7 +45,7 @@ const (
 
 // plannedFault is independent of the cluster's state, so a seed determines it.
 type plannedFault struct {
-	kind  FaultKind
+	kind  localcluster.FaultKind
 	scope scope
 	delay time.Duration
 	// nodeOrder is a permutation of the node IDs. The targets are a prefix of it.
@@ -74,6 +54,8 @@ type plannedFault struct {
 	includesLeader bool
 	// reboots adds the loss of the runtime directory to a disk fault, which hides that fault from the node.
 	reboots bool
+	// isSingleLink confines a link fault to the links between the targets and one other node.
+	isSingleLink bool
 }
 
 // round is one or two faults, and the repair of all of them.
@@ -93,7 +75,7 @@ func drawRound(random *rand.Rand, nodeCount int) round {
 		drawn.holdTime = drawDuration(random, maxHoldTime, maxLongHoldTime)
 	}
 	// The budget for disk faults is computed on a repaired cluster, so they come first.
-	if second := drawFault(random, nodeCount, maxOverlapDelay); random.IntN(overlapPeriod) == 0 && !second.kind.losesData() {
+	if second := drawFault(random, nodeCount, maxOverlapDelay); random.IntN(overlapPeriod) == 0 && !second.kind.LosesData() {
 		drawn.faults = append(drawn.faults, second)
 	}
 	return drawn
@@ -102,7 +84,7 @@ func drawRound(random *rand.Rand, nodeCount int) round {
 func drawFault(random *rand.Rand, nodeCount int, maxDelay time.Duration) plannedFault {
 	drawn := plannedFault{
 		kind: drawWeighted(random, faultWeights), scope: drawWeighted(random, scopeWeights), delay: drawDuration(random, 0, maxDelay),
-		includesLeader: random.IntN(3) > 0, reboots: random.IntN(2) == 0,
+		includesLeader: random.IntN(3) > 0, reboots: random.IntN(2) == 0, isSingleLink: random.IntN(5) == 0,
 	}
 	for _, index := range random.Perm(nodeCount) {
 		drawn.nodeOrder = append(drawn.nodeOrder, ledger.NodeID(index+1))
@@ -125,24 +107,6 @@ func (f plannedFault) splitNodes(leaderID ledger.NodeID) (targets, others []ledg
 		scopeLeader: 1, scopeMinority: getMinority(len(order)), scopeMajority: cluster.GetMajority(len(order)), scopeAll: len(order),
 	}[f.scope]
 	return order[:targetCount], order[targetCount:]
-}
-
-// selectsLink reports whether a link fault on targets affects the link from one node to another.
-func (f plannedFault) selectsLink(targets, others []ledger.NodeID, from, to ledger.NodeID) bool {
-	fromTarget, toTarget := slices.Contains(targets, from), slices.Contains(targets, to)
-	switch {
-	case f.kind == faultPartialCut:
-		bridgeID := slices.Concat(others, targets)[0]
-		return (fromTarget != toTarget || len(others) == 0) && from != bridgeID && to != bridgeID
-	case len(others) == 0:
-		return true
-	case f.kind == faultInboundCut:
-		return !fromTarget && toTarget
-	case f.kind == faultOutboundCut:
-		return fromTarget && !toTarget
-	default:
-		return fromTarget != toTarget
-	}
 }
 
 // limitDiskTargets returns those of targets that may lose their data: with the

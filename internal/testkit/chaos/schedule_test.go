@@ -28,7 +28,7 @@ func TestScheduleCoversEveryFaultAndScope(t *testing.T) {
 	for _, drawn := range drawRounds(1) {
 		for index, planned := range drawn.faults {
 			combinations[fmt.Sprint(planned.kind, planned.scope)] = true
-			require.False(t, index > 0 && planned.kind.losesData())
+			require.False(t, index > 0 && planned.kind.LosesData())
 			targets, others := planned.splitNodes(4)
 			require.ElementsMatch(t, []ledger.NodeID{1, 2, 3, 4, 5}, append(others, targets...))
 			require.Len(t, targets, map[scope]int{scopeLeader: 1, scopeMinority: 2, scopeMajority: 3, scopeAll: 5}[planned.scope])
@@ -36,26 +36,6 @@ func TestScheduleCoversEveryFaultAndScope(t *testing.T) {
 		}
 	}
 	require.Len(t, combinations, len(faultWeights)*len(scopeWeights))
-}
-
-func TestLinkFaultsSelectTheirLinks(t *testing.T) {
-	for kind, expected := range map[FaultKind][]string{
-		faultFullCut:     {"1>2", "1>3", "2>1", "3>1"},
-		faultInboundCut:  {"2>1", "3>1"},
-		faultOutboundCut: {"1>2", "1>3"},
-		faultPartialCut:  {"1>3", "3>1"},
-	} {
-		var actual []string
-		nodeIDs := []ledger.NodeID{1, 2, 3}
-		for _, from := range nodeIDs {
-			for _, to := range nodeIDs {
-				if from != to && (plannedFault{kind: kind}).selectsLink(nodeIDs[:1], nodeIDs[1:], from, to) {
-					actual = append(actual, fmt.Sprintf("%d>%d", from, to))
-				}
-			}
-		}
-		require.Equal(t, expected, actual, kind)
-	}
 }
 
 func TestDiskFaultsAffectAtMostAMinority(t *testing.T) {

@@ -15,6 +15,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -40,6 +42,9 @@ type Options struct {
 	SnapshotInterval uint64
 	// UseProxies routes all peer traffic through one Link per directed pair.
 	UseProxies bool
+	// InterceptsSyncs makes each sync of a node wait for this process, which adds SyncDelay and that of a fault.
+	InterceptsSyncs bool
+	SyncDelay       time.Duration
 	// UseTLS selects TLS and authentication on both ports, as plain init does.
 	UseTLS bool
 	// Archive, if it has a Location, turns on archiving. A directory is created.
@@ -192,6 +197,10 @@ func (c *Cluster) CreateNode() (*Node, error) {
 	}
 	if int(id) <= len(options.MemoryGroups) {
 		node.memoryGroup = options.MemoryGroups[id-1]
+	}
+	if options.InterceptsSyncs {
+		node.syncDelay = new(atomic.Int64)
+		node.syncDelay.Store(int64(options.SyncDelay))
 	}
 	if len(c.Nodes) > 0 {
 		node.credentials = c.Nodes[0].credentials

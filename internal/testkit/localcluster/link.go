@@ -2,6 +2,7 @@ package localcluster
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -33,6 +34,9 @@ type Link struct {
 	// healed is nil unless the link is cut, and is closed when the cut ends.
 	healed        chan struct{}
 	delay, jitter time.Duration
+	// packetLoss applies to sockets, which holds both sockets of each connection.
+	packetLoss float64
+	sockets    map[*net.TCPConn]bool
 	// generation is the context of the connections accepted since the last reset.
 	generation       context.Context
 	cancelGeneration context.CancelFunc
@@ -49,7 +53,7 @@ func startLink(listenAddress, targetAddress string) (*Link, error) {
 	if err != nil {
 		return nil, fmt.Errorf("start proxy for %s: %w", targetAddress, err)
 	}
-	link := &Link{listener: listener, targetAddress: targetAddress, acceptDone: make(chan struct{})}
+	link := &Link{listener: listener, targetAddress: targetAddress, acceptDone: make(chan struct{}), sockets: map[*net.TCPConn]bool{}}
 	link.generation, link.cancelGeneration = context.WithCancel(context.Background())
 	go link.acceptConnections()
 	return link, nil
@@ -73,9 +77,11 @@ func (l *Link) proxyConnection(generation context.Context, source net.Conn) {
 	ctx, cancel := context.WithCancel(generation)
 	defer cancel()
 	closeWhenDone := func(connection net.Conn) {
+		socket := connection.(*net.TCPConn)
+		removeSocket := l.addSocket(socket)
 		context.AfterFunc(ctx, func() {
-			if tcpConnection, ok := connection.(*net.TCPConn); ok && generation.Err() != nil {
-				_ = tcpConnection.SetLinger(0) // Close then sends RST.
+			if removeSocket(); generation.Err() != nil {
+				_ = socket.SetLinger(0) // Close then sends RST.
 			}
 			_ = connection.Close()
 		})
@@ -169,6 +175,35 @@ func (l *Link) setDelay(delay, jitter time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.delay, l.jitter = delay, max(jitter, 0)
+}
+
+func (l *Link) addDelay(delay, jitter time.Duration) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.delay, l.jitter = l.delay+delay, l.jitter+jitter
+}
+
+func (l *Link) addSocket(socket *net.TCPConn) (removeSocket func()) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.sockets[socket] = true; l.packetLoss > 0 {
+		_ = dropPackets(socket, l.packetLoss) // setPacketLoss has reported the same error.
+	}
+	return func() {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		delete(l.sockets, socket)
+	}
+}
+
+func (l *Link) setPacketLoss(share float64) (err error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.packetLoss = share
+	for socket := range l.sockets {
+		err = cmp.Or(err, dropPackets(socket, share))
+	}
+	return err
 }
 
 func (l *Link) resetConnections() {

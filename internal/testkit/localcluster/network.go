@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -89,4 +90,18 @@ func (links Links) SetDelay(delay, jitter time.Duration) {
 	for _, link := range links {
 		link.setDelay(delay, jitter)
 	}
+}
+
+func (links Links) addDelay(delay, jitter time.Duration) {
+	for _, link := range links {
+		link.addDelay(delay, jitter)
+	}
+}
+
+// setPacketLoss drops a share of the packets that the nodes send on the links, in both directions.
+func (links Links) setPacketLoss(share float64) (err error) {
+	for _, link := range links {
+		err = cmp.Or(err, link.setPacketLoss(share))
+	}
+	return err
 }

@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -42,6 +44,8 @@ type Node struct {
 	coreList                   string
 	memoryGroup                *MemoryGroup
 	credentials                client.Options
+	// syncDelay is in nanoseconds. It is nil unless the syncs are intercepted.
+	syncDelay *atomic.Int64
 
 	mutex        sync.Mutex
 	process      *serverProcess // nil while stopped
@@ -80,12 +84,31 @@ func (n *Node) Start() error {
 	return n.runWhileStopped("start", func() error {
 		process := &serverProcess{command: n.newServeCommand(), startedAt: time.Now(), exited: make(chan struct{})}
 		process.command.Env = n.environment
-		if _, err := child.StartWithLog(process.command, n.LogPath, func() { n.recordExit(process) }); err != nil {
+		if err := n.startProcess(process); err != nil {
 			return err
 		}
 		n.process = process
 		return nil
 	})
+}
+
+func (n *Node) startProcess(process *serverProcess) error {
+	var threadSetups []func() error
+	var interceptor io.Closer = io.NopCloser(nil)
+	if n.syncDelay != nil {
+		threadSetups = append(threadSetups, func() (err error) {
+			interceptor, err = interceptSyncs(n.syncDelay)
+			return err
+		})
+	}
+	_, err := child.StartWithLog(process.command, n.LogPath, func() {
+		_ = interceptor.Close() // No process uses it any more.
+		n.recordExit(process)
+	}, threadSetups...)
+	if err != nil && interceptor != nil {
+		return errors.Join(err, interceptor.Close())
+	}
+	return err
 }
 
 // SetBinary selects the executable of the node's later processes.

@@ -14,7 +14,7 @@ func init() {
 		removePrefetchFence = replaceText("replication/sequencer/prefetch.go", "attempt.fence != s.fence", "s.speculation == nil")
 		// The first call remains, since it gives the fence its term. The blank assignment keeps an import in use.
 		removeElectionRollback = replaceText("replication/replica/loop.go", "if state.Term != previous.Term || (state.Role == cluster.RoleLeader) != (previous.Role == cluster.RoleLeader) {",
-			"if _ = cluster.RoleLeader; !r.sequencer.IsActive() {")
+			"if _, _ = previous, cluster.RoleLeader; !r.sequencer.IsActive() {")
 		removeProposeTermCheck     = replaceText("replication/consensus/node.go", " || n.state.Term != term {", " {")
 		removeProposeErrorRollback = replaceText("replication/replica/sequencing.go", "r.rollBack()\n\t\tr.requestResubmission()", "r.requestResubmission()")
 		removeApplyTermCheck       = replaceText("storage/store/apply.go", "case batch.Term != position.Term:", "case false:")
