@@ -7,9 +7,11 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -90,6 +92,24 @@ func TestOutboxCompactionKeepsItsState(t *testing.T) {
 	requests := node.getRequests()
 	require.Len(t, requests, 5)
 	require.Equal(t, requests[2], requests[4])
+}
+
+func TestOutboxSyncsBeforeItSends(t *testing.T) {
+	c, node := newOutboxClient(t)
+	outbox, respond := openTestOutbox(t, c, t.TempDir()), node.handler
+	assertSynced := func() {
+		outbox.mutex.Lock()
+		defer outbox.mutex.Unlock()
+		assert.Equal(t, outbox.log.sizeBytes, outbox.log.syncedBytes)
+	}
+	node.setHandler(func(writer http.ResponseWriter, request *http.Request) {
+		assertSynced()
+		respond(writer, request)
+	})
+	appendTestEntries(t, outbox, slices.Repeat([]OutboxEntry{newTestEntry("", 1)}, 2*maxOutboxBatchEntries+1)...)
+	assertSynced()
+	require.NoError(t, outbox.Flush(t.Context(), func(OutboxResult) error { return nil }))
+	require.Len(t, node.getRequests(), 4)
 }
 
 func TestOutboxRunsUntilItIsClosed(t *testing.T) {

@@ -11,6 +11,9 @@ info:
     Any request may have the header `Ledger-Id`, with the `ledger_id` of `trust.json`. A node of another ledger then answers
     421 `wrong_ledger`. With the value `*`, the response has that header with the node's ID.
 
+    Any request may have the header `Ledger-Members`, with `0` or the last tag from that node. If the node has another tag and the
+    request is authenticated, the response has that header with the tag and the members' client addresses, separated by spaces.
+
     Unknown or duplicate query parameters and request fields are errors, and so is `null`. Ignore unknown response fields.
     A path that does not exist gives 404 `not_found`, and a method that does not 405 `method_not_allowed`.
 externalDocs: {url: api.md, description: Guarantees and limits}

@@ -192,6 +192,11 @@ func TestConformanceOfOutboxAfterALongOutage(t *testing.T) {
 			d.runCommand(newCommit(slices.Repeat([]conformance.Entry{newPutEntry("newer", nil)}, 1100)...))
 			requireScansInLedger(ctx, t, cluster, language, backlogCount, d.runCommand(flushCommand))
 			require.Equal(t, []string{gateway.url}, d.getEndpoints(), "a client behind a proxy stays with it")
+			d.killProcess()
+
+			d = startDriver(ctx, t, program, conformance.Configuration{Endpoints: []string{gateway.url}})
+			require.Equal(t, conformance.Message{Sequence: backlogCount, Reference: strconv.Itoa(backlogCount)}, d.openOutbox(filepath.Join(directory, language)))
+			require.Empty(t, d.runCommand(flushCommand))
 		})
 	}
 }

@@ -39,7 +39,7 @@ from ._model import (
 )
 from ._request_ids import RequestIdAllocator
 from ._transport import Request, Transport
-from ._writes import commit_request
+from ._writes import EncodedWrite, commit_request
 
 BULK_KEY_COUNT = 32
 DEFAULT_PAGE_LIMIT = 100
@@ -258,10 +258,10 @@ class Client:
         return receipt
 
     def _commit_content(self, content: JsonObject, request_id: RequestId, deadline: float) -> CommitResult:
-        result = commit_request(self._transport, _codec.encode_request(request_id, content), deadline)
-        if isinstance(result, TransactionId):
-            self.advance_session_token(result)
-            return CommitResult(result, request_id)
+        result = commit_request(self._transport, EncodedWrite(request_id, content), deadline)
+        if isinstance(result, CommitResult):
+            self.advance_session_token(result.transaction_id)
+            return result
         ledger_id = self._transport.ledger_id
         if result.code == "ledger_restored" and ledger_id and (tagged_id := self._request_ids.add_tag(request_id, ledger_id)):
             return self._commit_content(content, tagged_id, deadline)

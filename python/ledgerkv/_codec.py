@@ -11,6 +11,7 @@ from typing import Any, TypeAlias, TypeVar
 from ._errors import LedgerError
 from ._model import (
     Add,
+    CommitResult,
     Condition,
     Delete,
     Event,
@@ -100,10 +101,6 @@ def encode_transaction(transaction: Transaction) -> JsonObject:
     return {"conditions": [_encode_condition(condition) for condition in transaction.conditions], "writes": [_encode_write(write) for write in transaction.writes]}
 
 
-def encode_request(request_id: RequestId, content: JsonObject) -> bytes:
-    return encode_json({"client_id": request_id.client_id, "request_number": request_id.number, **content})
-
-
 def _decode_value(body: JsonObject) -> bytes:
     return str.encode(body["value"]) if "value" in body else base64.b64decode(body["value_base64"], validate=True)
 
@@ -146,12 +143,12 @@ def decode_failure(body: JsonObject) -> LedgerError:
     return failure
 
 
-def decode_write_result(body: JsonObject) -> TransactionId | LedgerError:
+def decode_write_result(body: JsonObject, request_id: RequestId) -> CommitResult | LedgerError:
     if "error" in body:
         return decode_failure(body)
     if body["status"] != "committed":
         raise ValueError("expected the status committed")
-    return decode_transaction_id(body)
+    return CommitResult(decode_transaction_id(body), request_id, {key: int(value) for key, value in body.get("sums", {}).items()})
 
 
 def decode_item(body: JsonObject, read_at: TransactionId | None = None) -> Item:

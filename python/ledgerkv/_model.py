@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import re
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from datetime import datetime
 from typing import Literal, TypeAlias
@@ -58,7 +58,7 @@ class Delete:
 
 @dataclass(frozen=True)
 class Add:
-    """Adds amount to the decimal integer at key. A sum outside the bounds refuses the transaction."""
+    """Adds amount to the decimal integer at key, which counts as 0 if it is absent. A sum outside the bounds refuses the transaction."""
 
     key: str
     amount: int
@@ -108,6 +108,8 @@ class Transaction:
 class CommitResult:
     transaction_id: TransactionId
     request_id: RequestId
+    sums: Mapping[str, int]
+    """The new value of the key of each Add."""
 
 
 @dataclass(frozen=True)

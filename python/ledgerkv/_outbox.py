@@ -6,7 +6,7 @@ import logging
 import os
 import threading
 import time
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -14,12 +14,12 @@ from ._background import CLOSE_POLL_SECONDS
 from ._balancer import compute_backoff
 from ._call import MIN_BACKOFF_SECONDS, Call
 from ._client import WHOAMI_REQUEST, Client
-from ._codec import JsonObject, decode_json, decode_transaction, encode_json, encode_request, encode_transaction
+from ._codec import JsonObject, decode_json, decode_transaction, encode_json, encode_transaction
 from ._errors import LedgerError, attribute_to_write, is_retryable
-from ._model import RequestId, Transaction, TransactionId
+from ._model import CommitResult, RequestId, Transaction, TransactionId
 from ._outbox_log import OutboxLog
 from ._request_ids import generate_client_id, get_ledger_tag
-from ._writes import commit_in_order
+from ._writes import EncodedWrite, commit_in_order
 
 MAX_REFERENCE_BYTES = 1 << 10
 # The limit of a node, less room for the request ID.
@@ -47,6 +47,8 @@ class OutboxResult:
     transaction_id: TransactionId | None
     failure: LedgerError | None
     """A RefusedError, or an UnknownOutcomeError with the code ledger_restored or abandoned."""
+    sums: Mapping[str, int]
+    """The new value of the key of each Add."""
 
 
 @dataclass(frozen=True)
@@ -69,9 +71,9 @@ def _encode_entry(entry: OutboxEntry) -> JsonObject:
     return {"type": "entry", "sequence": 0, "reference": entry.reference, "transaction": content}
 
 
-def _create_result(entry: JsonObject, outcome: TransactionId | LedgerError) -> OutboxResult:
-    transaction_id, failure = (outcome, None) if isinstance(outcome, TransactionId) else (None, outcome)
-    return OutboxResult(entry["sequence"], entry.get("reference", ""), decode_transaction(entry["transaction"]), transaction_id, failure)
+def _create_result(entry: JsonObject, outcome: CommitResult | LedgerError) -> OutboxResult:
+    transaction_id, failure, sums = (outcome.transaction_id, None, outcome.sums) if isinstance(outcome, CommitResult) else (None, outcome, {})
+    return OutboxResult(entry["sequence"], entry.get("reference", ""), decode_transaction(entry["transaction"]), transaction_id, failure, sums)
 
 
 def _get_request_id(batch: JsonObject, sequence: int) -> RequestId:
@@ -212,21 +214,20 @@ class Outbox:
         deadline = time.monotonic() + self._client._timeout
         batch = self._prepare_batch(entries, deadline)
         entries = [entry for entry in entries if entry["sequence"] <= batch["last_sequence"]]
-        request_ids = [_get_request_id(batch, entry["sequence"]) for entry in entries]
-        bodies = [encode_request(request_id, entry["transaction"]) for request_id, entry in zip(request_ids, entries)]
-        outcomes = commit_in_order(self._transport, bodies, deadline, self._closed)
-        for request_id, entry in zip(request_ids, entries):
+        writes = [EncodedWrite(_get_request_id(batch, entry["sequence"]), entry["transaction"]) for entry in entries]
+        outcomes = commit_in_order(self._transport, writes, deadline, self._closed)
+        for write, entry in zip(writes, entries):
             try:
                 outcome = next(outcomes)
-                if isinstance(outcome, TransactionId):
-                    self._client.advance_session_token(outcome)
+                if isinstance(outcome, CommitResult):
+                    self._client.advance_session_token(outcome.transaction_id)
                 elif outcome.outcome == "refused" or outcome.code == "ledger_restored":
-                    outcome = attribute_to_write(outcome, request_id)
+                    outcome = attribute_to_write(outcome, write.request_id)
                 else:
                     raise outcome
             except LedgerError as failure:
                 # An earlier call or process may have submitted the entry.
-                raise attribute_to_write(LedgerError(failure.code, f"outbox entry {entry['sequence']}: {failure.message}"), request_id) from None
+                raise attribute_to_write(LedgerError(failure.code, f"outbox entry {entry['sequence']}: {failure.message}"), write.request_id) from None
             yield _create_result(entry, outcome)
 
     def _prepare_batch(self, entries: Sequence[JsonObject], deadline: float) -> JsonObject:

@@ -8,39 +8,49 @@ from collections.abc import Iterator, Sequence
 
 from ._balancer import compute_backoff
 from ._call import MAX_BACKOFF_SECONDS, MIN_BACKOFF_SECONDS, Call
-from ._codec import decode_json, decode_write_result
+from ._codec import JsonObject, decode_json, decode_write_result, encode_json
 from ._errors import LedgerError, create_timeout_error, is_retryable
 from ._hedging import LatencyClass
-from ._model import TransactionId
+from ._model import CommitResult, RequestId
 from ._transport import Request, Transport
 
 # From this size, transfer time dominates latency.
 BULK_BODY_BYTES = 64 << 10
 
 
+class EncodedWrite:
+    def __init__(self, request_id: RequestId, content: JsonObject) -> None:
+        self.request_id = request_id
+        self.body = encode_json({"client_id": request_id.client_id, "request_number": request_id.number, **content})
+
+    def decode_result(self, response: bytes) -> CommitResult | LedgerError:
+        return decode_json(response, lambda body: decode_write_result(body, self.request_id))
+
+
 def _create_request(target: str, body: bytes, content_type: str) -> Request:
     return Request(target, LatencyClass.WRITE if len(body) < BULK_BODY_BYTES else LatencyClass.BULK, body, content_type, is_write=True)
 
 
-def commit_request(transport: Transport, body: bytes, deadline: float, canceled: threading.Event | None = None) -> TransactionId | LedgerError:
+def commit_request(transport: Transport, write: EncodedWrite, deadline: float, canceled: threading.Event | None = None) -> CommitResult | LedgerError:
     try:
-        winner = Call(transport, _create_request("/v1/transactions", body, "application/json"), deadline, canceled).execute_request()
-        return decode_json(winner.body, decode_write_result)
+        winner = Call(transport, _create_request("/v1/transactions", write.body, "application/json"), deadline, canceled).execute_request()
+        return write.decode_result(winner.body)
     except LedgerError as failure:
         return failure
 
 
-def commit_in_order(transport: Transport, bodies: Sequence[bytes], deadline: float, canceled: threading.Event) -> Iterator[TransactionId | LedgerError]:
-    """Yields a result for each of bodies, or raises LedgerError. The caller stops at the first result that is not final."""
-    max_line_count, retry_count = len(bodies), 0
-    while bodies:
-        sent = bodies[:max_line_count]
+def commit_in_order(transport: Transport, writes: Sequence[EncodedWrite], deadline: float, canceled: threading.Event) -> Iterator[CommitResult | LedgerError]:
+    """Yields a result for each of writes, or raises LedgerError. The caller stops at the first result that is not final."""
+    max_line_count, retry_count = len(writes), 0
+    while writes:
+        sent = writes[:max_line_count]
         if len(sent) == 1:
             yield commit_request(transport, sent[0], deadline, canceled)
-            bodies = bodies[1:]
+            writes = writes[1:]
             continue
+        body = b"".join(write.body + b"\n" for write in sent)
         try:
-            winner = Call(transport, _create_request("/v1/transactions/stream", b"\n".join([*sent, b""]), "application/x-ndjson"), deadline, canceled).execute_request()
+            winner = Call(transport, _create_request("/v1/transactions/stream", body, "application/x-ndjson"), deadline, canceled).execute_request()
         except LedgerError as failure:
             if failure.code != "too_large":
                 raise
@@ -50,7 +60,7 @@ def commit_in_order(transport: Transport, bodies: Sequence[bytes], deadline: flo
         lines = winner.body.split(b"\n")[:-1]
         truncation = LedgerError("unavailable", f"response has {len(lines)} result lines, expected {len(sent)}")
         for index in range(len(sent)):
-            result = decode_json(lines[index], decode_write_result) if index < len(lines) else truncation
+            result = sent[index].decode_result(lines[index]) if index < len(lines) else truncation
             if isinstance(result, LedgerError) and is_retryable(result):
                 transport.record_failure(winner.endpoint, result)
                 canceled.wait(compute_backoff(MIN_BACKOFF_SECONDS, MAX_BACKOFF_SECONDS, retry_count))
@@ -58,5 +68,5 @@ def commit_in_order(transport: Transport, bodies: Sequence[bytes], deadline: flo
                 if time.monotonic() >= deadline:
                     raise create_timeout_error(result)
                 break
-            bodies = bodies[1:]
+            writes = writes[1:]
             yield result

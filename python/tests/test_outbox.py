@@ -24,7 +24,7 @@ class OfflineTest(unittest.TestCase):
         reserved = socket.socket()
         self.addCleanup(reserved.close)
         reserved.bind(("127.0.0.1", 0))
-        self.client = Client(Credentials([f"http://127.0.0.1:{reserved.getsockname()[1]}"]), timeout=0.01)
+        self.client = Client(Credentials([f"http://127.0.0.1:{reserved.getsockname()[1]}"], ledger_id="0123456789abcdef"), timeout=0.01)
         self.addCleanup(self.client.close)
 
     def test_only_an_unsynced_tail_is_dropped(self) -> None:
@@ -62,6 +62,22 @@ class OfflineTest(unittest.TestCase):
                 self.assertRaisesRegex(OSError, "sync failed", outbox.append_transaction, TRANSACTION)
             self.assertRaisesRegex(OutboxFileError, "opened again", outbox.append_transaction, TRANSACTION)
             self.assertRaisesRegex(OutboxFileError, "opened again", outbox.flush_entries, print)
+
+    def test_log_is_synced_before_each_batch_is_sent(self) -> None:
+        path, synced_sizes, unsynced_sizes = self.directory / "outbox.log", [0], []
+
+        def execute_request(_: object) -> mock.Mock:
+            unsynced_sizes.append(path.stat().st_size - synced_sizes[-1])
+            return mock.Mock(body=b'{"name":"gate"}' if len(unsynced_sizes) == 1 else b'{"transaction_id":"2.2","status":"committed"}\n' * 32)
+
+        with (
+            mock.patch("ledgerkv._outbox_log.sync_file", lambda _: synced_sizes.append(path.stat().st_size)),
+            mock.patch("ledgerkv._call.Call.execute_request", execute_request),
+            Outbox(self.client, self.directory) as outbox,
+        ):
+            outbox.append_entries([OutboxEntry(TRANSACTION)] * 70)
+            outbox.flush_entries(lambda _: None)
+        self.assertEqual([0] * 4, unsynced_sizes)
 
     def test_sender_retries_until_the_outbox_is_closed(self) -> None:
         retried = threading.Semaphore(0)
