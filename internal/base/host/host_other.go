@@ -18,6 +18,8 @@ func adviseHugePages(int64) {}
 
 func allowHugePages(bool) {}
 
+func allocatePrefaultedPages() {}
+
 func reduceTimerSlack() {}
 
 func startSocketHolder() {}

@@ -1,8 +1,10 @@
 package host
 
 import (
+	"cmp"
 	"runtime"
 	"runtime/debug"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -21,11 +23,21 @@ const (
 // The runtime offers no option for this, but it never unmaps heap and reuses the
 // lowest addresses first. So the advice is given on allocations that are freed unused.
 func adviseHugePages(heapBudgetBytes int64) {
+	var start, end uintptr
+	reserveHeap(min(heapBudgetBytes, maxHugePageHeapBytes), func(piece []byte) bool {
+		start, end = cmp.Or(start, getAddress(piece)), max(end, getAddress(piece)+reservationBytes)
+		return unix.Madvise(piece, unix.MADV_HUGEPAGE) == nil
+	})
+	// The budget also covers the runtime's metadata.
+	prefaulter.start, prefaulter.sizeBytes = start, min(end-start, uintptr(max(heapBudgetBytes-prefaultMarginBytes, 0)))
+}
+
+// reserveHeap allocates up to sizeBytes in pieces, for as long as visit returns true, and then frees them.
+func reserveHeap(sizeBytes int64, visit func(piece []byte) bool) {
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
-	reservations := make([][]byte, min(heapBudgetBytes, maxHugePageHeapBytes)/reservationBytes)
+	reservations := make([][]byte, sizeBytes/reservationBytes)
 	for index := range reservations {
-		reservations[index] = make([]byte, reservationBytes)
-		if unix.Madvise(reservations[index], unix.MADV_HUGEPAGE) != nil {
+		if reservations[index] = make([]byte, reservationBytes); !visit(reservations[index]) {
 			break
 		}
 	}
@@ -33,11 +45,16 @@ func adviseHugePages(heapBudgetBytes int64) {
 	runtime.GC()
 }
 
-// allowHugePages overrides the advice and the system's setting for later page faults.
+func getAddress(piece []byte) uintptr {
+	return uintptr(unsafe.Pointer(unsafe.SliceData(piece)))
+}
+
+// allowHugePages overrides the advice and the system's setting for later page faults, and starts or stops the prefaulter.
 func allowHugePages(isAllowed bool) {
 	var disable uintptr
 	if !isAllowed {
 		disable = 1
 	}
 	_ = unix.Prctl(unix.PR_SET_THP_DISABLE, disable, 0, 0, 0) // A failure costs memory only.
+	prefaulter.setEnabled(isAllowed)
 }

@@ -27,6 +27,7 @@ func (r *memoryReleaser) releaseIfIdle() {
 	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}}
 	metrics.Read(samples)
 	if r.isReleaseDue(samples[0].Value.Uint64(), samples[1].Value.Uint64()) {
+		allocatePrefaultedPages()
 		debug.FreeOSMemory()
 	}
 }

@@ -1,0 +1,74 @@
+package host
+
+import (
+	"runtime/metrics"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	hugePageBytes    = 2 << 20
+	prefaultInterval = 100 * time.Millisecond
+	// prefaultMarginBytes covers fragmentation, and the copies of a maximal transaction.
+	prefaultMarginBytes = 64 << 20
+)
+
+// heapPrefaulter maps the pages of a busy process's heap before the allocator reaches them.
+//
+// Where a hypervisor supplies memory on demand, the first access to a huge page takes 8 ms. The
+// loop would spend over 100 ms on those for one transaction of 4 MiB. See journal/101.
+type heapPrefaulter struct {
+	// start and sizeBytes describe the range that the allocator fills from its lowest address.
+	start, sizeBytes uintptr
+	isEnabled        atomic.Bool
+
+	// mutex is held by the one goroutine that runs.
+	mutex       sync.Mutex
+	mappedBytes uintptr
+}
+
+var prefaulter heapPrefaulter
+
+func (p *heapPrefaulter) setEnabled(isEnabled bool) {
+	if !p.isEnabled.Swap(isEnabled) && isEnabled {
+		go p.followHeap()
+	}
+}
+
+func (p *heapPrefaulter) followHeap() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for p.isEnabled.Load() && p.mapPages() == nil {
+		time.Sleep(prefaultInterval)
+	}
+}
+
+// mapPages covers the whole range each time, since the runtime returns pages within it. It fails before Linux 5.14.
+func (p *heapPrefaulter) mapPages() error {
+	samples := []metrics.Sample{{Name: "/gc/heap/goal:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
+	metrics.Read(samples)
+	targetBytes := min(uintptr(samples[0].Value.Uint64()+samples[1].Value.Uint64())+prefaultMarginBytes, p.sizeBytes)
+	// Each call holds the lock of the address space, so it covers one page.
+	for offset := uintptr(0); offset+hugePageBytes <= targetBytes && p.isEnabled.Load(); offset += hugePageBytes {
+		if _, _, errno := unix.Syscall(unix.SYS_MADVISE, p.start+offset, hugePageBytes, unix.MADV_POPULATE_WRITE); errno != 0 {
+			return errno
+		}
+		p.mappedBytes = max(p.mappedBytes, offset+hugePageBytes)
+	}
+	return nil
+}
+
+// allocatePrefaultedPages precedes debug.FreeOSMemory, which returns only pages that the runtime has used.
+func allocatePrefaultedPages() {
+	if !prefaulter.mutex.TryLock() {
+		return
+	}
+	defer prefaulter.mutex.Unlock()
+	if prefaulter.mappedBytes > 0 {
+		reserveHeap(int64(prefaulter.mappedBytes), func(piece []byte) bool { return getAddress(piece) < prefaulter.start+prefaulter.mappedBytes })
+		prefaulter.mappedBytes = 0
+	}
+}
