@@ -14,6 +14,7 @@ import (
 )
 
 const (
+	streamContentType = "application/x-ndjson"
 	streamBufferBytes = 64 << 10
 	// streamShutdownTimeout is how long a stream keeps answering lines after Shutdown starts.
 	streamShutdownTimeout = time.Second
@@ -32,13 +33,15 @@ type stream struct {
 	call       *service.Call
 	client     *admission.Client
 	connection net.Conn
-	body       bodyReader
+	body       io.Reader
 	// principal is fixed: any change of it ends the stream.
 	principal *access.Principal
 	// expiresAt, unless zero, is when the client's certificate expires, which ends the stream too.
 	expiresAt time.Time
 	// timeout bounds the execution of each group.
 	timeout time.Duration
+	// isBatch is set if the connection outlives the stream.
+	isBatch bool
 
 	mutex sync.Mutex
 	// changed is broadcast when any field below changes.
@@ -73,7 +76,7 @@ func (s *Server) handleStream(e *exchange) *service.Error {
 		server:       s,
 		call:         e.call,
 		connection:   e.Conn(),
-		body:         getBodyReader(e.RequestCtx),
+		body:         new(getBodyReader(e.RequestCtx)),
 		principal:    e.call.GetPrincipal(),
 		expiresAt:    e.credentialsExpireAt,
 		timeout:      e.query.timeout,
@@ -83,8 +86,11 @@ func (s *Server) handleStream(e *exchange) *service.Error {
 		isDeferred:   bodyBytes > 0 && bodyBytes <= s.limits.maxDeferredBodyBytes,
 	}
 	lines.changed.L = &lines.mutex
+	if e.Request.Header.IsHTTP11() && lines.readBatch(bodyBytes) {
+		return lines.answerBatch(e)
+	}
 	e.closeAfterResponse()
-	e.SetContentType("application/x-ndjson")
+	e.SetContentType(streamContentType)
 	e.Response.ImmediateHeaderFlush = !lines.isDeferred
 	e.SetBodyStream(responseBody{lines}, -1)
 	return nil
@@ -123,7 +129,9 @@ func (s *stream) WriteTo(writer io.Writer) (sentBytes int64, err error) {
 	defer func() {
 		stopWatching()
 		close(finished)
-		s.abortStream()
+		if !s.isBatch || err != nil {
+			s.abortStream()
+		}
 		workers.Wait()
 		if s.pending != nil {
 			s.pending.releaseGroup()

@@ -29,6 +29,16 @@ func TestBatchWithLengthStartsWithOneGroup(t *testing.T) {
 	}
 }
 
+func TestSmallStreamLeavesItsConnectionOpen(t *testing.T) {
+	t.Parallel()
+	client, body := startFixture(t).dialServer(), strings.Repeat(formatPut("key", "value")+"\n", 3)+"invalid"
+	for range 3 {
+		header := client.sendHeader("POST /v1/transactions/stream", fmt.Sprint("Content-Length: ", len(body))).sendText(body).receiveHeader()
+		require.False(t, header.Close)
+		require.Regexp(t, `^(.*committed.*\n){3}.*invalid_request.*\n$`, readResponse(t, header).body)
+	}
+}
+
 func TestStreamWithLengthAnswersBeforeItsEnd(t *testing.T) {
 	t.Parallel()
 	client := startFixture(t).dialServer().sendHeader("POST /v1/transactions/stream", "Content-Length: 1000").sendText(formatPut("key", "value") + "\n")
