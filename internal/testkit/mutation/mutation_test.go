@@ -2,8 +2,18 @@ package main
 
 import (
 	"errors"
+	"go/ast"
+	"go/build"
+	"go/importer"
+	"go/parser"
+	"go/token"
+	"go/types"
 	"io"
+	"os"
 	"os/exec"
+	"path"
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -12,10 +22,39 @@ import (
 	"hubbard.example/ledgerkv/internal/testkit/overlay"
 )
 
-func TestEveryMutationApplies(t *testing.T) {
+// newImporter reads the export data of the unchanged packages.
+func newImporter(t *testing.T, fileSet *token.FileSet) types.Importer {
+	output, err := exec.CommandContext(t.Context(), "go", "list", "-export", "-deps", "-f", "{{.ImportPath}}={{.Export}}", "../../../cmd/ledgerkv", "../simulation").Output()
+	require.NoError(t, err)
+	exportPaths := map[string]string{}
+	for line := range strings.Lines(string(output)) {
+		importPath, exportPath, _ := strings.Cut(strings.TrimSpace(line), "=")
+		exportPaths[importPath] = exportPath
+	}
+	return importer.ForCompiler(fileSet, "gc", func(importPath string) (io.ReadCloser, error) { return os.Open(exportPaths[importPath]) })
+}
+
+// parsePatchedPackage takes directory and the keys of patchedFiles relative to moduleRoot.
+func parsePatchedPackage(t *testing.T, fileSet *token.FileSet, moduleRoot, directory string, patchedFiles map[string]string) (files []*ast.File) {
+	listing, err := build.ImportDir(filepath.Join(moduleRoot, directory), 0)
+	require.NoError(t, err)
+	for _, name := range listing.GoFiles {
+		var source any
+		if content, isPatched := patchedFiles[path.Join(directory, name)]; isPatched {
+			source = content
+		}
+		file, err := parser.ParseFile(fileSet, filepath.Join(listing.Dir, name), source, parser.SkipObjectResolution)
+		require.NoError(t, err)
+		files = append(files, file)
+	}
+	return files
+}
+
+func TestEveryMutationAppliesAndHasValidTypes(t *testing.T) {
 	moduleRoot, err := overlay.FindModuleRoot(t.Context())
 	require.NoError(t, err)
-	names := map[string]bool{}
+	names, fileSet := map[string]bool{}, token.NewFileSet()
+	checker := types.Config{Importer: newImporter(t, fileSet)}
 	for _, m := range mutations {
 		t.Run(m.name, func(t *testing.T) {
 			require.False(t, names[m.name], "duplicate name")
@@ -23,8 +62,14 @@ func TestEveryMutationApplies(t *testing.T) {
 			require.NotEmpty(t, m.edits)
 			require.NotEmpty(t, m.test)
 			require.NotEmpty(t, m.expectedFailure)
-			_, err := m.getPatch().RenderFiles(moduleRoot)
+			patchedFiles, err := m.getPatch().RenderFiles(moduleRoot)
 			require.NoError(t, err)
+			// An edit of one package may use what another edit adds to a second one.
+			directory := path.Dir(m.edits[0].Path)
+			if !slices.ContainsFunc(m.edits, func(edit overlay.Replacement) bool { return path.Dir(edit.Path) != directory }) {
+				_, err := checker.Check(directory, fileSet, parsePatchedPackage(t, fileSet, moduleRoot, directory, patchedFiles), nil)
+				require.NoError(t, err)
+			}
 		})
 	}
 }
