@@ -40,7 +40,7 @@ var parametersByVersion = [ledger.MaxClusterVersion + 1]parameters{
 
 func getVersion2Parameters() parameters {
 	p := version1Parameters
-	p.flushWriteCount = 1 << 18
+	p.flushWriteCount = 200_000
 	p.requestLimits.MaxTimeStep, p.requestLimits.DatedLifetime = time.Hour, ledger.DatedClientLifetime
 	return p
 }
