@@ -111,6 +111,10 @@ func explainMissingStart(first chunkFile, from ledger.Version) error {
 			return fmt.Errorf("%w: %q starts at version %d, and the earlier versions are in its archive", ErrPruned, first.source.Directory, first.name.FirstVersion)
 		}
 	}
+	if _, err := os.Stat(filepath.Clean(first.source.Directory) + ledger.IncompleteMarkerSuffix); err == nil {
+		gap.Err = fmt.Errorf("%w; the node was rebuilt and has not yet copied them, so let it finish or audit another node", gap.Err)
+		return gap
+	}
 	gap.Err = fmt.Errorf("%w; if the node has pruned them, add its archive", gap.Err)
 	return gap
 }

@@ -10,6 +10,10 @@ import (
 // holds the header of its first chunk if the earlier ones are pruned.
 const PrunedMarkerSuffix = ".pruned"
 
+// IncompleteMarkerSuffix, after the path of a ledger directory, names a file that
+// exists while the node is still copying the earlier chunks from its peers.
+const IncompleteMarkerSuffix = ".incomplete"
+
 // ChunkName is the file name of a chunk. LastVersion is 0 while the chunk is open.
 type ChunkName struct {
 	FirstVersion Version

@@ -133,8 +133,10 @@ func TestSourceRepairsDamageThatItFindsWhileServing(t *testing.T) {
 	c.waitForMetric(`scrub_passes_total{kind="chunk"}`)
 	paths := c.listFiles("ledger/*.chunk")
 	flipMiddleByte(t, paths[3])
-	// If node 2 starts with node 1 as its source, earlier damage there sends it to the target.
-	flipMiddleByte(t, filepath.Join(c.Nodes[0].GetLedgerDirectory(), filepath.Base(paths[1])))
+	// If node 2 starts with node 1 as its source, damage there sends it to the target, in either order of copying.
+	for _, path := range []string{paths[1], paths[4]} {
+		flipMiddleByte(t, filepath.Join(c.Nodes[0].GetLedgerDirectory(), filepath.Base(path)))
+	}
 	forEachNode(t, c.Nodes[1:2], (*localcluster.Node).Kill, (*localcluster.Node).WipeDisk, (*localcluster.Node).Start)
 	c.waitForMetric(formatRepairSeries("chunk"))
 	// A restart starts a scrub.

@@ -11,3 +11,8 @@ func EvictPages(descriptor uintptr, offset, lengthBytes int64) {
 func DisableReadahead(descriptor uintptr) {
 	_ = unix.Fadvise(int(descriptor), 0, 0, unix.FADV_RANDOM) // It is only advice.
 }
+
+// PrefetchPages starts to read a range of a file into the page cache.
+func PrefetchPages(descriptor uintptr, offset, lengthBytes int64) {
+	_ = unix.Fadvise(int(descriptor), offset, lengthBytes, unix.FADV_WILLNEED) // It is only advice.
+}

@@ -6,3 +6,6 @@ import "github.com/cockroachdb/pebble/v2/vfs"
 
 // BypassPageCache returns fs.
 func BypassPageCache(fs vfs.FS) vfs.FS { return fs }
+
+// PrefetchPages does nothing.
+func PrefetchPages(uintptr, int64, int64) {}

@@ -1,7 +1,6 @@
 package catchup
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -20,12 +19,19 @@ type archivingPeer interface {
 // OpenLedgerStart implements archivingPeer. The chunks after the oldest base are
 // copied even if they are archived, because the deltas are checked against them.
 func (s *Source) OpenLedgerStart(context.Context) (io.ReadCloser, error) {
+	if err := s.checkCopied(ledger.GenesisID.Version); err != nil {
+		return nil, err
+	}
 	skippedVersion := min(s.chunks.GetArchivedVersion(), s.store.GetLastPrunableVersion())
-	start, err := s.chunks.ReadChunkHeader(skippedVersion + 1)
+	return s.openChunkHeader(skippedVersion + 1)
+}
+
+func (s *Source) openChunkHeader(version ledger.Version) (io.ReadCloser, error) {
+	start, err := s.chunks.ReadChunkHeader(version)
 	if err != nil {
 		return nil, err
 	}
-	return io.NopCloser(bytes.NewReader(s.chunks.EncodeChunkHeader(&start))), nil
+	return newMemoryStream(s.chunks.EncodeChunkHeader(&start)), nil
 }
 
 // OpenLedgerStart implements archivingPeer.
@@ -40,25 +46,27 @@ func (s *session) skipArchivedLedger(ctx context.Context) error {
 	if !s.HasArchive || !isArchiving {
 		return nil
 	}
-	stream, err := peer.OpenLedgerStart(ctx)
+	start, err := s.fetchChunkHeader(ctx, peer.OpenLedgerStart)
+	if err != nil || start.Tree.GetSize() <= s.chunks.GetLastID().Version {
+		return err
+	}
+	s.startStep("skipping the archived versions through %d", start.Tree.GetSize())
+	return s.chunks.SkipTo(&start)
+}
+
+func (s *session) fetchChunkHeader(ctx context.Context, open func(context.Context) (io.ReadCloser, error)) (ledger.ChunkHeader, error) {
+	stream, err := open(ctx)
 	if err != nil {
-		return newPeerError("%v", err)
+		return ledger.ChunkHeader{}, newPeerError("%v", err)
 	}
 	defer stream.Close()
 	encoding, err := io.ReadAll(io.LimitReader(peerStream{ReadCloser: stream}, int64(ledger.MaxChunkHeaderBytes)))
 	if err != nil {
-		return err
+		return ledger.ChunkHeader{}, err
 	}
 	start, ledgerID, err := ledger.ParseChunkHeader(encoding)
 	if err == nil && ledgerID != s.Store.Genesis.GetGenesisAt(start.GetFirstVersion()).LedgerID {
 		err = fmt.Errorf("%w: ledger ID is %s", ledger.ErrForeignLedger, ledgerID)
 	}
-	if err != nil {
-		return attributeInvalidData(err)
-	}
-	if start.Tree.GetSize() <= s.chunks.GetLastID().Version {
-		return nil
-	}
-	s.startStep("skipping the archived versions through %d", start.Tree.GetSize())
-	return s.chunks.SkipTo(&start)
+	return start, attributeInvalidData(err)
 }

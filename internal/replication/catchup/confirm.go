@@ -6,6 +6,7 @@ import (
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/storage/store"
+	"hubbard.example/ledgerkv/ledger"
 )
 
 // pollsPerLeaseRenewal polls of the voters, of about a second each, pass between two renewals.
@@ -13,12 +14,19 @@ const pollsPerLeaseRenewal = 16
 
 // Confirmer authenticates files whose checksums and state digest are valid, which
 // whoever can write to one peer's disk could achieve. A contradiction wraps store.ErrDamaged.
+// sourceID is the node from which the files come, or 0 for the receiver's own.
 type Confirmer interface {
 	// PrepareBase has the voters hash their state at index, until ctx ends.
-	PrepareBase(ctx context.Context, index cluster.LogIndex)
+	PrepareBase(ctx context.Context, index cluster.LogIndex, sourceID ledger.NodeID)
 	// ConfirmBase calls onPending periodically while it waits.
-	ConfirmBase(ctx context.Context, base store.HashedState, onPending func() error) error
-	ConfirmDelta(ctx context.Context, delta store.HashedState) error
+	ConfirmBase(ctx context.Context, base store.HashedState, sourceID ledger.NodeID, onPending func() error) error
+	ConfirmDelta(ctx context.Context, delta store.HashedState, sourceID ledger.NodeID) error
+}
+
+// getSourceID returns 0 for a peer that is no Client.
+func (s *session) getSourceID() ledger.NodeID {
+	client, _ := s.peer.(Client)
+	return client.PeerID
 }
 
 // prepareBase starts the voters' hashes before the copy, during which their own base may expire.
@@ -26,7 +34,7 @@ func (s *session) prepareBase(ctx context.Context, inventory Inventory) (stop fu
 	ctx, cancel := context.WithCancel(ctx)
 	var worker sync.WaitGroup
 	if s.Confirmer != nil && len(inventory.BaseFiles) > 0 {
-		worker.Go(func() { s.Confirmer.PrepareBase(ctx, inventory.BaseIndex) })
+		worker.Go(func() { s.Confirmer.PrepareBase(ctx, inventory.BaseIndex, s.getSourceID()) })
 	}
 	return func() {
 		cancel()
@@ -34,15 +42,15 @@ func (s *session) prepareBase(ctx context.Context, inventory Inventory) (stop fu
 	}
 }
 
-func (s *session) confirmBase(ctx context.Context, base store.HashedState) error {
+func (s *session) confirmBase(ctx context.Context, base store.HashedState, sourceID ledger.NodeID) error {
 	if s.Confirmer == nil {
 		return nil
 	}
 	s.startStep("waiting for the voters' hashes of the base at log index %d", base.Index)
-	return s.Confirmer.ConfirmBase(ctx, base, func() error { return s.renewLease(ctx, leaseRenewalBytes/pollsPerLeaseRenewal) })
+	return s.Confirmer.ConfirmBase(ctx, base, sourceID, func() error { return s.renewLease(ctx, leaseRenewalBytes/pollsPerLeaseRenewal) })
 }
 
-func (s *session) confirmDelta(ctx context.Context, path string) error {
+func (s *session) confirmDelta(ctx context.Context, path string, sourceID ledger.NodeID) error {
 	if s.Confirmer == nil {
 		return nil
 	}
@@ -50,5 +58,5 @@ func (s *session) confirmDelta(ctx context.Context, path string) error {
 	if err != nil {
 		return err
 	}
-	return s.Confirmer.ConfirmDelta(ctx, delta)
+	return s.Confirmer.ConfirmDelta(ctx, delta, sourceID)
 }

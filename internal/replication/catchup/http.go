@@ -65,7 +65,7 @@ func NewHandler(source Peer, onError func(error)) http.Handler {
 			return nil, err
 		}
 		encoding, err := json.Marshal(inventory)
-		return io.NopCloser(bytes.NewReader(encoding)), err
+		return newMemoryStream(encoding), err
 	})
 	addRoute(releasePath, []string{"receiver"}, func(ctx context.Context, numbers []uint64, _ string) (io.ReadCloser, error) {
 		return http.NoBody, source.ReleaseLease(ctx, ledger.NodeID(numbers[0]))
@@ -84,13 +84,39 @@ func NewHandler(source Peer, onError func(error)) http.Handler {
 			return archiving.OpenLedgerStart(ctx)
 		})
 	}
+	if deferring, isDeferring := source.(deferringPeer); isDeferring {
+		addRoute(recentStartPath, nil, func(ctx context.Context, _ []uint64, _ string) (io.ReadCloser, error) {
+			return deferring.OpenRecentStart(ctx)
+		})
+		addRoute(chunkRangePath, []string{"version", "offset", "size"}, func(ctx context.Context, numbers []uint64, _ string) (io.ReadCloser, error) {
+			return deferring.OpenChunkRange(ctx, ledger.Version(numbers[0]), int64(numbers[1]), int64(numbers[2]))
+		})
+	}
+	if streaming, isStreaming := source.(streamingPeer); isStreaming {
+		addRoute(unverifiedFilePath, []string{"receiver", "offset"}, func(ctx context.Context, numbers []uint64, name string) (io.ReadCloser, error) {
+			return streaming.OpenUnverifiedFile(ctx, ledger.NodeID(numbers[0]), name, int64(numbers[1]))
+		})
+	}
 	return mux
 }
+
+// memoryStream is a response that sendStream needs no buffer for.
+type memoryStream struct{ *bytes.Reader }
+
+func newMemoryStream(content []byte) io.ReadCloser {
+	return memoryStream{bytes.NewReader(content)}
+}
+
+func (memoryStream) Close() error { return nil }
 
 // sendStream aborts the connection after an error, so that a prefix never looks complete.
 func sendStream(writer http.ResponseWriter, stream io.ReadCloser, onError func(error)) {
 	defer stream.Close()
 	writer.Header().Set("Content-Type", "application/octet-stream")
+	if inMemory, isInMemory := stream.(memoryStream); isInMemory {
+		_, _ = inMemory.WriteTo(writer) // The peer detects a truncated body.
+		return
+	}
 	// The wrappers hide WriteTo and ReadFrom, which would use a small buffer.
 	if _, err := io.CopyBuffer(struct{ io.Writer }{writer}, struct{ io.Reader }{stream}, make([]byte, transferBytes)); err != nil {
 		onError(err)

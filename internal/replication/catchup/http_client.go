@@ -56,7 +56,11 @@ func (c Client) ReleaseLease(ctx context.Context, receiverID ledger.NodeID) erro
 
 // OpenSnapshotFile implements Peer.
 func (c Client) OpenSnapshotFile(ctx context.Context, receiverID ledger.NodeID, name string, offset int64) (io.ReadCloser, error) {
-	return c.openStream(ctx, fmt.Sprintf("%s?receiver=%d&name=%s&offset=%d", filePath, receiverID, url.QueryEscape(name), offset))
+	return c.openStream(ctx, filePath+formatFileQuery(receiverID, name, offset))
+}
+
+func formatFileQuery(receiverID ledger.NodeID, name string, offset int64) string {
+	return fmt.Sprintf("?receiver=%d&name=%s&offset=%d", receiverID, url.QueryEscape(name), offset)
 }
 
 // OpenFrames implements Peer.

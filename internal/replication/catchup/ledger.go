@@ -32,6 +32,9 @@ func (s *session) copyLedger(ctx context.Context, version ledger.Version) error 
 		if err := s.skipArchivedLedger(ctx); err != nil {
 			return err
 		}
+		if err := s.deferOldChunks(ctx); err != nil {
+			return err
+		}
 	}
 	if first := s.chunks.GetLastID().Version + 1; first <= version {
 		s.startStep("copying ledger versions %d to %d", first, version)

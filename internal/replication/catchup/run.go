@@ -21,6 +21,8 @@ import (
 const (
 	// deltaGroupCount deltas are staged at a time.
 	deltaGroupCount = 8
+	// workerCount covers a group of deltas and the ledger. Each task mostly waits for a disk or a voter.
+	workerCount = deltaGroupCount + 1
 	// maxReplayedFlushes is a distance that the leader's write-ahead log covers: a
 	// flush spans at most 64 MiB of log, and the default retention is twice this many.
 	maxReplayedFlushes = 16
@@ -44,6 +46,9 @@ type Options struct {
 	RequiredIndex cluster.LogIndex
 	// HasArchive lets the ledger skip the chunks that a peer has found in the archive.
 	HasArchive bool
+	// MinChunkHolderCount, unless 0, lets a new ledger without an archive leave its old
+	// chunks to CopyDeferredChunk, if that many peers have them.
+	MinChunkHolderCount int
 	// StoreDamaged rebuilds the store and the snapshot files, even if they open.
 	StoreDamaged bool
 	// DamagedChunk, unless nil, is replaced if it is sealed and still damaged.
@@ -89,7 +94,7 @@ func newReceiver(options Options) *receiver {
 // contradicts a flush point. Any other error is that of ctx, of Throttle or of
 // the local file system.
 func Run(ctx context.Context, options Options) (err error) {
-	options.Store.OmitsRequestTable = true
+	options.Store.OmitsRequestTable, options.Store.HasVerifiedDeltas, options.Store.WorkerCount = true, true, workerCount
 	r := newReceiver(options)
 	fs := r.Store.FS
 	if r.chunks, err = chunkstore.Open(fs, fs.PathJoin(options.Store.DataDirectory, datadir.LedgerDirectoryName), options.Store.Genesis); err != nil {
@@ -218,7 +223,9 @@ func (s *session) runRound(ctx context.Context, inventory Inventory) (isCurrent 
 	if deltas := inventory.Deltas; len(deltas) > 0 && s.chunks.GetLastID().Version < deltas[0].Version && !s.canApplyDeltas(inventory) {
 		// Copying a long ledger can take hours, and needs no retained snapshot files.
 		s.releaseLease(ctx)
-		return false, s.extendLedger(ctx, deltas[len(deltas)-1].Version, deltas[len(deltas)-1].Root)
+		// The records of the later deltas are copied beside those.
+		first := inventory.selectDeltasAfter(inventory.BaseIndex)[0]
+		return false, s.extendLedger(ctx, first.Version, first.Root)
 	}
 	if s.committed == nil {
 		return false, s.rebuildStore(ctx, inventory)

@@ -174,6 +174,10 @@ func (s *Source) renewLease(receiverID ledger.NodeID, name string) (*store.Pin, 
 // OpenSnapshotFile implements Peer. It verifies the file first, so that damage
 // is found by the replica that must repair it.
 func (s *Source) OpenSnapshotFile(_ context.Context, receiverID ledger.NodeID, name string, offset int64) (io.ReadCloser, error) {
+	return s.openLeasedFile(receiverID, name, offset, (*store.Pin).VerifyFile)
+}
+
+func (s *Source) openLeasedFile(receiverID ledger.NodeID, name string, offset int64, verify func(*store.Pin, string) error) (io.ReadCloser, error) {
 	if offset < 0 {
 		return nil, fmt.Errorf("open snapshot file %.128q: offset is %d, expected at least 0", name, offset)
 	}
@@ -182,7 +186,7 @@ func (s *Source) OpenSnapshotFile(_ context.Context, receiverID ledger.NodeID, n
 		return nil, err
 	}
 	var file vfs.File
-	if err = pin.VerifyFile(name); err == nil {
+	if err = verify(pin, name); err == nil {
 		file, err = pin.OpenFile(name)
 	}
 	if err != nil {
@@ -198,16 +202,46 @@ func (s *Source) OpenSnapshotFile(_ context.Context, receiverID ledger.NodeID, n
 
 // OpenChunk implements Peer.
 func (s *Source) OpenChunk(ctx context.Context, first ledger.Version) (io.ReadCloser, error) {
+	if err := s.checkCopied(first); err != nil {
+		return nil, err
+	}
 	if err := s.chunks.VerifyChunk(first, func(int) error { return ctx.Err() }); err != nil {
 		return nil, err
 	}
-	return s.chunks.OpenChunkFile(first)
+	stream, err := s.chunks.OpenChunkFile(first)
+	if err != nil {
+		return nil, err
+	}
+	return evictingStream{stream, s.chunks, first}, nil
+}
+
+// evictingStream removes its chunk from the page cache at Close.
+type evictingStream struct {
+	io.ReadCloser
+	chunks *chunkstore.Store
+	first  ledger.Version
+}
+
+func (s evictingStream) Close() error {
+	defer s.chunks.EvictChunk(s.first)
+	return s.ReadCloser.Close()
+}
+
+// checkCopied refuses a version that the receiver can get directly from this node's own source.
+func (s *Source) checkCopied(version ledger.Version) error {
+	if last := s.chunks.GetLastDeferredVersion(); last != 0 && version <= last {
+		return fmt.Errorf("read version %d: this node is still copying the versions through %d", version, last)
+	}
+	return nil
 }
 
 // OpenFrames implements Peer.
 func (s *Source) OpenFrames(_ context.Context, first, last ledger.Version) (io.ReadCloser, error) {
 	if end := s.chunks.GetLastID().Version; first == 0 || first > last || last > end {
 		return nil, fmt.Errorf("read versions %d to %d: the ledger holds 1 to %d", first, last, end)
+	}
+	if err := s.checkCopied(first); err != nil {
+		return nil, err
 	}
 	return io.NopCloser(&frameStream{chunks: s.chunks, next: first, last: last}), nil
 }
@@ -236,10 +270,12 @@ func (s *frameStream) Read(buffer []byte) (int, error) {
 }
 
 func (s *frameStream) readNextFrames() error {
+	s.chunks.PrefetchFrames(s.next, 2*transferBytes)
 	frames, err := s.chunks.ReadFramesInto(s.buffer, s.next, transferBytes)
 	if err != nil {
 		return err
 	}
+	name, isSealed := s.chunks.FindSealedChunk(s.next)
 	end := 0
 	for ; end < len(frames) && s.next <= s.last; s.next++ {
 		frameBytes, err := ledger.GetFrameSize(frames[end:])
@@ -247,6 +283,9 @@ func (s *frameStream) readNextFrames() error {
 			return err
 		}
 		end += frameBytes
+	}
+	if isSealed && s.next > name.LastVersion {
+		s.chunks.EvictChunk(name.FirstVersion)
 	}
 	s.buffer, s.unread = frames, frames[:end]
 	return nil

@@ -100,6 +100,10 @@ func (a stagingArea) linkRetainedBase(baseName string) error {
 // resumes an earlier download, and starts again if that proves invalid, as the
 // unsynced end of a file can be after a power loss.
 func (s *session) downloadFile(ctx context.Context, file File, verify func(path string) error) (string, error) {
+	return s.attemptDownload(ctx, file, verify, false)
+}
+
+func (s *session) attemptDownload(ctx context.Context, file File, verify func(path string) error, isRepeated bool) (string, error) {
 	target := s.staging.getDownloadPath(formatDownloadName(file))
 	var offset int64
 	info, err := s.staging.fs.Stat(target)
@@ -107,7 +111,7 @@ func (s *session) downloadFile(ctx context.Context, file File, verify func(path 
 		offset = info.Size()
 	}
 	if offset < file.SizeBytes || errors.Is(err, fs.ErrNotExist) {
-		if err := s.appendToDownload(ctx, file, target, offset); err != nil {
+		if err := s.appendToDownload(ctx, file, target, offset, isRepeated); err != nil {
 			return "", fmt.Errorf("copy %s from offset %d: %w", file.Name, offset, err)
 		}
 	}
@@ -117,14 +121,14 @@ func (s *session) downloadFile(ctx context.Context, file File, verify func(path 
 	if err := s.staging.fs.Remove(target); err != nil {
 		return "", err
 	}
-	if offset > 0 {
-		return s.downloadFile(ctx, file, verify)
+	if _, isStreaming := s.peer.(streamingPeer); !isRepeated && (offset > 0 || isStreaming) {
+		return s.attemptDownload(ctx, file, verify, true)
 	}
 	return "", newPeerError("received an invalid %s: %v", file.Name, err)
 }
 
-func (s *session) appendToDownload(ctx context.Context, file File, target string, offset int64) (err error) {
-	stream, err := s.peer.OpenSnapshotFile(ctx, s.NodeID, file.Name, offset)
+func (s *session) appendToDownload(ctx context.Context, file File, target string, offset int64, isRepeated bool) (err error) {
+	stream, err := s.openFile(ctx, file.Name, offset, isRepeated)
 	if err != nil {
 		return newPeerError("%v", err)
 	}

@@ -10,6 +10,7 @@ import (
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/storage/snapshot"
 	"hubbard.example/ledgerkv/internal/storage/store"
+	"hubbard.example/ledgerkv/ledger"
 )
 
 // applyDeltas advances the open store.
@@ -90,15 +91,14 @@ func (s *session) assembleDeltas(ctx context.Context, deltas []Delta) ([]string,
 // obtainDelta returns the path of a verified copy: the retained file if that is intact.
 func (s *session) obtainDelta(ctx context.Context, delta Delta) (string, error) {
 	s.startStep("copying delta %s", delta.Name)
-	verify := func(path string) error { return s.verifyDelta(ctx, path, delta) }
 	retainedPath := s.staging.getRetainedPath(delta.Name)
-	if err := verify(retainedPath); !isInvalidFile(err) {
+	if err := s.verifyDelta(ctx, retainedPath, delta, 0); !isInvalidFile(err) {
 		return retainedPath, err
 	}
-	return s.downloadFile(ctx, delta.File, verify)
+	return s.downloadFile(ctx, delta.File, func(path string) error { return s.verifyDelta(ctx, path, delta, s.getSourceID()) })
 }
 
-func (s *session) verifyDelta(ctx context.Context, path string, expected Delta) error {
+func (s *session) verifyDelta(ctx context.Context, path string, expected Delta, sourceID ledger.NodeID) error {
 	actual, err := store.VerifyDelta(s.Store, path)
 	if err != nil {
 		return err
@@ -107,7 +107,7 @@ func (s *session) verifyDelta(ctx context.Context, path string, expected Delta) 
 		return fmt.Errorf("%w: delta %s leads from log index %d to %d, version %d and root %v, which differs from the inventory",
 			store.ErrDamaged, expected.Name, actual.PreviousIndex, actual.Position.Log.Index, actual.Position.LastID.Version, actual.Root)
 	}
-	return s.confirmDelta(ctx, path)
+	return s.confirmDelta(ctx, path, sourceID)
 }
 
 // assembleBase prefers the local base at the same flush point. Bases of
@@ -142,7 +142,7 @@ func (s *session) downloadBase(ctx context.Context, inventory Inventory) error {
 	if err != nil {
 		return err
 	}
-	err = s.verifyBase(ctx, s.staging.getAssemblyPath(name), inventory.BaseIndex, store.VerifyBaseDigest)
+	err = s.verifyBase(ctx, s.staging.getAssemblyPath(name), inventory.BaseIndex, s.getSourceID(), store.VerifyBaseDigest)
 	if !isInvalidFile(err) {
 		return err
 	}
@@ -154,10 +154,10 @@ func (s *session) downloadBase(ctx context.Context, inventory Inventory) error {
 }
 
 func (s *session) verifyRetainedBase(ctx context.Context, index cluster.LogIndex) error {
-	return s.verifyBase(ctx, s.staging.getRetainedPath(snapshot.FormatBaseName(index)), index, store.VerifyBase)
+	return s.verifyBase(ctx, s.staging.getRetainedPath(snapshot.FormatBaseName(index)), index, 0, store.VerifyBase)
 }
 
-func (s *session) verifyBase(ctx context.Context, path string, index cluster.LogIndex, verify func(store.Options, string, store.Throttle) (store.HashedState, error)) error {
+func (s *session) verifyBase(ctx context.Context, path string, index cluster.LogIndex, sourceID ledger.NodeID, verify func(store.Options, string, store.Throttle) (store.HashedState, error)) error {
 	s.startStep("verifying the base at log index %d", index)
 	base, err := verify(s.Store, path, func(bytes int) error { return s.renewLease(ctx, bytes/verificationSpeedRatio) })
 	if err != nil {
@@ -166,7 +166,7 @@ func (s *session) verifyBase(ctx context.Context, path string, index cluster.Log
 	if base.Index != index {
 		return fmt.Errorf("%w: base %s is at log index %d, expected %d", store.ErrDamaged, path, base.Index, index)
 	}
-	return s.confirmBase(ctx, base)
+	return s.confirmBase(ctx, base, sourceID)
 }
 
 // isInvalidFile reports whether another copy of a file would cure err.

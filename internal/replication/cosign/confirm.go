@@ -3,6 +3,7 @@ package cosign
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -20,8 +21,13 @@ const absenceTimeout = 5 * time.Second
 //
 // It accepts a file that a majority confirms, and also one that no voter
 // contradicts: the cluster may have no majority until this node has caught up.
+//
+// The hash of the copy is its source's vote, and only as many other voters as complete a majority
+// read their state at full speed. The rest are asked once one of those fails or disagrees.
 type Confirmer struct {
-	NodeID      ledger.NodeID
+	NodeID ledger.NodeID
+	// LeaderID, if it is known, is the last voter to be asked.
+	LeaderID    ledger.NodeID
 	GetVoterIDs func() []ledger.NodeID
 	AskPeer     AskFunc
 	// OnUnconfirmed is called for each file that is accepted without a majority.
@@ -32,26 +38,28 @@ type Confirmer struct {
 }
 
 // PrepareBase keeps the voters reading their state at index until ctx ends.
-func (c *Confirmer) PrepareBase(ctx context.Context, index cluster.LogIndex) {
+func (c *Confirmer) PrepareBase(ctx context.Context, index cluster.LogIndex, sourceID ledger.NodeID) {
+	poller := confirmationPoller{Confirmer: c, request: Request{Index: index, Priority: PriorityRebuild}, sourceID: sourceID}
 	for isRunning := true; isRunning; isRunning = timing.SleepContext(ctx, answerTimeout) {
-		c.pollPeers(ctx, Request{Index: index, Priority: PriorityRebuild})
+		poller.pollPeers(ctx)
 	}
 }
 
 // ConfirmBase fails with store.ErrDamaged if the voters contradict base. It calls
 // onPending about once a second while they read, and returns that function's error.
-func (c *Confirmer) ConfirmBase(ctx context.Context, base store.HashedState, onPending func() error) error {
-	return c.confirmStatement(ctx, Request{Index: base.Index, Priority: PriorityRebuild}, base.Statement, onPending)
+func (c *Confirmer) ConfirmBase(ctx context.Context, base store.HashedState, sourceID ledger.NodeID, onPending func() error) error {
+	return c.confirmStatement(ctx, Request{Index: base.Index, Priority: PriorityRebuild}, base.Statement, sourceID, onPending)
 }
 
 // ConfirmDelta fails with store.ErrDamaged if the voters contradict delta.
-func (c *Confirmer) ConfirmDelta(ctx context.Context, delta store.HashedState) error {
-	return c.confirmStatement(ctx, Request{Index: delta.Index, IsDelta: true}, delta.Statement, ctx.Err)
+func (c *Confirmer) ConfirmDelta(ctx context.Context, delta store.HashedState, sourceID ledger.NodeID) error {
+	return c.confirmStatement(ctx, Request{Index: delta.Index, IsDelta: true}, delta.Statement, sourceID, ctx.Err)
 }
 
-func (c *Confirmer) confirmStatement(ctx context.Context, request Request, statement ledger.StateStatement, onPending func() error) error {
+func (c *Confirmer) confirmStatement(ctx context.Context, request Request, statement ledger.StateStatement, sourceID ledger.NodeID, onPending func() error) error {
+	poller := confirmationPoller{Confirmer: c, request: request, sourceID: sourceID, copied: &statement}
 	for {
-		switch counted := c.pollPeers(ctx, request); {
+		switch counted := poller.pollPeers(ctx); {
 		case ctx.Err() != nil:
 			return ctx.Err()
 		case counted.hasMajority(statement):
@@ -76,11 +84,62 @@ func (c *Confirmer) isAbsenceRecent() bool {
 	return time.Now().Before(*c.absenceDeadline.Load())
 }
 
-func (c *Confirmer) pollPeers(ctx context.Context, request Request) tally {
-	return pollVoters(ctx, c.GetVoterIDs(), func(ctx context.Context, id ledger.NodeID, request Request) (Answer, error) {
-		if id == c.NodeID {
-			return Answer{}, fmt.Errorf("%w: this node is the receiver", errNoHash)
+// confirmationPoller polls the voters about one file.
+type confirmationPoller struct {
+	*Confirmer
+	request  Request
+	sourceID ledger.NodeID
+	// copied is nil until the receiver has hashed its copy.
+	copied *ledger.StateStatement
+	// asksAllVoters is set once a preferred voter has failed or disagreed.
+	asksAllVoters bool
+}
+
+// listPreferredVoters returns those that form a majority with the source.
+func (p *confirmationPoller) listPreferredVoters(voterIDs []ledger.NodeID) (preferred []ledger.NodeID) {
+	count := cluster.GetMajority(len(voterIDs))
+	var leaderIDs []ledger.NodeID
+	for _, id := range voterIDs {
+		switch id {
+		case p.NodeID:
+		case p.sourceID:
+			count--
+		case p.LeaderID:
+			leaderIDs = append(leaderIDs, id)
+		default:
+			preferred = append(preferred, id)
 		}
-		return c.AskPeer(ctx, id, request)
-	}, request, 0)
+	}
+	preferred = append(preferred, leaderIDs...)
+	return preferred[:min(count, len(preferred))]
+}
+
+func (p *confirmationPoller) pollPeers(ctx context.Context) tally {
+	voterIDs := p.GetVoterIDs()
+	preferredIDs := p.listPreferredVoters(voterIDs)
+	counted := pollVoters(ctx, voterIDs, func(ctx context.Context, id ledger.NodeID, request Request) (Answer, error) {
+		switch {
+		case id == p.NodeID:
+			return Answer{}, fmt.Errorf("%w: this node is the receiver", errNoHash)
+		case id == p.sourceID && p.copied != nil:
+			return Answer{Statement: *p.copied}, nil
+		case p.asksAllVoters && id != p.sourceID || slices.Contains(preferredIDs, id):
+		case request.IsDelta:
+			return Answer{}, fmt.Errorf("%w: it was not asked", errNoHash)
+		default:
+			// The job retains the base in case it is needed, and shares the rate of the node's scrub.
+			request.Priority = PriorityScrub
+		}
+		return p.AskPeer(ctx, id, request)
+	}, p.request, 0)
+	if p.asksAllVoters || p.copied != nil && counted.hasMajority(*p.copied) {
+		return counted
+	}
+	if p.asksAllVoters = slices.ContainsFunc(preferredIDs, func(id ledger.NodeID) bool {
+		statement, found := counted.getStatement(id)
+		return counted.votes[id].err != nil || found && p.copied != nil && statement != *p.copied
+	}); p.asksAllVoters {
+		return p.pollPeers(ctx)
+	}
+	return counted
 }

@@ -192,9 +192,9 @@ func TestCopiedFilesNeedAMajorityOrNoContradiction(t *testing.T) {
 			confirmCopy := func(sourceID ledger.NodeID) error {
 				copied := c.getStatement(t, sourceID, Request{Index: 2, Priority: PriorityExport, IsDelta: isDelta})
 				if isDelta {
-					return confirmer.ConfirmDelta(t.Context(), copied)
+					return confirmer.ConfirmDelta(t.Context(), copied, sourceID)
 				}
-				return confirmer.ConfirmBase(t.Context(), copied, t.Context().Err)
+				return confirmer.ConfirmBase(t.Context(), copied, sourceID, t.Context().Err)
 			}
 			c.nodes[3].readDuration.Store(int64(time.Minute))
 			require.NoError(t, confirmCopy(1))
@@ -224,4 +224,21 @@ func TestInvalidQueryIsRefused(t *testing.T) {
 func FuzzDecodeAnswer(f *testing.F) {
 	sample := Answer{Statement: ledger.StateStatement{ID: ledger.GenesisID, Root: ledger.Hash{1}, StateHash: ledger.Hash{2}}, Signature: []byte("signature")}
 	codectest.FuzzDecoder(f, sample, Answer.encodeAnswer, decodeAnswer)
+}
+
+func TestConfirmationSparesTheLeaderAndTheSourceWhileOthersAgree(t *testing.T) {
+	runWithCluster(t, 0, func(t *testing.T, c *testCluster) {
+		var askedCounts [6]atomic.Int32
+		confirmer := Confirmer{NodeID: 5, LeaderID: 2, GetVoterIDs: c.verifier.GetMembership().GetVoterIDs, OnUnconfirmed: t.Fail}
+		confirmer.AskPeer = func(ctx context.Context, id ledger.NodeID, request Request) (Answer, error) {
+			askedCounts[id].Add(1)
+			return NewAskFunc(c.sendRequest)(ctx, id, request)
+		}
+		copied := c.getStatement(t, 1, Request{Index: 2, IsDelta: true})
+		require.NoError(t, confirmer.ConfirmDelta(t.Context(), copied, 1))
+		require.Zero(t, askedCounts[1].Load()+askedCounts[2].Load())
+		c.nodes[3].isDown.Store(true)
+		require.NoError(t, confirmer.ConfirmDelta(t.Context(), copied, 1))
+		require.NotZero(t, askedCounts[2].Load())
+	})
 }

@@ -47,6 +47,10 @@ func (r *Replica) openStorage() (recovery wal.Recovery, err error) {
 	if err := r.loadVerifier(&r.applied); err != nil {
 		return recovery, err
 	}
+	if pending := r.applier.verifier.Load().GetPendingMembership(); pending != nil && r.chunks.IsRootPruned(pending.Version) {
+		// Signing the handover must not need a peer or the archive.
+		return recovery, &consensus.BehindError{RequiredIndex: r.applied.Log.Index + 1}
+	}
 	if err := r.verifyCheckpoint(r.applied.CheckpointNote); err != nil {
 		return recovery, err
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
@@ -169,7 +170,7 @@ func (n *Node) GetStatus() cluster.Status {
 		Build:             cluster.OwnBuild,
 		Ready:             local.Detail == "",
 		Detail:            local.Detail,
-		Alarms:            append(listClockAlarms(local), n.listIndexAlarms()...),
+		Alarms:            slices.Concat(listClockAlarms(local), n.listIndexAlarms(), n.listLedgerAlarms()),
 		Archive:           n.archive.getStatus(),
 		Backup:            n.backups.getStatus(),
 		CheckpointVersion: local.Checkpoint.Version,

@@ -31,6 +31,7 @@ func (n *Node) newMetricsRegistry() *prometheus.Registry {
 	addGauge("held_requests", "Client writes that wait for their answer.", func(s replica.Status) float64 { return float64(s.HeldRequests) })
 	addGauge("keys", "Keys that have a value.", func(s replica.Status) float64 { return float64(n.countUserKeys(s.KeyCount)) })
 	addGauge("tombstone_horizon_version", "Version through which deletes have left the store for the deletion index.", func(replica.Status) float64 { return float64(n.getExpiry().Horizon) })
+	addGauge("deferred_version", "Last version of the old chunks that a rebuilt node has not yet copied, or 0.", func(replica.Status) float64 { return float64(n.getLastDeferredVersion()) })
 	addGauge("deletion_index_alarms", "1 if extending or rebuilding the deletion index has failed for a minute.", func(replica.Status) float64 { return float64(len(n.listIndexAlarms())) })
 	addGauge("wal_size_bytes", "Size of the write-ahead log.", func(s replica.Status) float64 { return float64(s.WALBytes) })
 	registry.MustRegister(n.repairs.metrics.listCollectors()...)

@@ -124,12 +124,12 @@ func (s *supervisor) runCatchUp(ctx context.Context, cause error) error {
 	var latestProgress atomic.Pointer[catchup.Progress]
 	latestProgress.Store(&catchup.Progress{Step: "asking peers for their files"})
 	options := catchup.Options{
-		Store:        s.getStoreOptions(),
-		NodeID:       s.config.NodeID,
-		Confirmer:    s.newConfirmer(),
-		HasArchive:   s.archive != nil,
-		StoreDamaged: s.repairs.needsRebuild(),
-		Throttle:     newThrottle(ctx, newLimiter(catchUpBytesPerSecond), s.repairs.metrics.receivedBytes),
+		Store:               s.getStoreOptions(),
+		NodeID:              s.config.NodeID,
+		MinChunkHolderCount: s.getMinChunkHolderCount(),
+		HasArchive:          s.archive != nil,
+		StoreDamaged:        s.repairs.needsRebuild(),
+		Throttle:            newThrottle(ctx, newLimiter(catchUpBytesPerSecond), s.repairs.metrics.receivedBytes),
 		WaitForPeer: func(stagedBytes int64, failureCount int) bool {
 			return isWorthRetrying(stagedBytes, failureCount) && timing.SleepContext(ctx, sourceRetryDelay)
 		},
@@ -143,7 +143,7 @@ func (s *supervisor) runCatchUp(ctx context.Context, cause error) error {
 	if behind, isBehind := errors.AsType[*consensus.BehindError](cause); isBehind {
 		options.RequiredIndex, leaderID = behind.RequiredIndex, behind.LeaderID
 	}
-	options.Peers = s.listPeers(leaderID)
+	options.Peers, options.Confirmer = s.listPeers(leaderID), s.newConfirmer(leaderID)
 	options.DamagedChunk, _ = errors.AsType[*chunkstore.DamageError](cause)
 
 	s.logger.Info("catching up from peers", "cause", cause)

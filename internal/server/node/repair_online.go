@@ -89,7 +89,7 @@ func (m *maintainer) reportChunkDamage(damage *chunkstore.DamageError) {
 // repairChunks replaces damaged sealed chunks while the replica serves.
 func (m *maintainer) repairChunks(ctx context.Context) {
 	sendSignal(m.chunkSignal) // An earlier replica may have left some.
-	throttle := newThrottle(ctx, newLimiter(catchUpBytesPerSecond), m.repairs.metrics.receivedBytes)
+	throttle := m.newChunkCopyThrottle(ctx)
 	var retries backoff
 	for waitForSignal(ctx, m.chunkSignal) {
 		isComplete := true
@@ -145,7 +145,7 @@ func (m *maintainer) repairSnapshots(ctx context.Context) {
 			return
 		}
 		err := catchup.RepairSnapshots(ctx, committed, catchup.Options{
-			Store: m.getStoreOptions(), NodeID: m.config.NodeID, Peers: m.listPeers(m.current.getStatus().LeaderID), Confirmer: m.newConfirmer(),
+			Store: m.getStoreOptions(), NodeID: m.config.NodeID, Peers: m.listPeers(m.current.getStatus().LeaderID), Confirmer: m.newConfirmer(m.current.getStatus().LeaderID),
 			Throttle: newThrottle(ctx, newLimiter(catchUpBytesPerSecond), m.repairs.metrics.receivedBytes),
 		}, newThrottle(ctx, newLimiter(catchUpBytesPerSecond), m.repairs.metrics.scrubbedBytes.WithLabelValues(kindStore)))
 		if ctx.Err() != nil {

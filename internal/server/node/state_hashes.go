@@ -60,10 +60,11 @@ func (n *Node) getFromConnectedPeer(ctx context.Context, peerID ledger.NodeID, p
 	return n.transport.Get(ctx, peerID, path, header)
 }
 
-func (n *Node) newConfirmer() *cosign.Confirmer {
+func (n *Node) newConfirmer(leaderID ledger.NodeID) *cosign.Confirmer {
 	return &cosign.Confirmer{
-		NodeID:  n.config.NodeID,
-		AskPeer: cosign.NewAskFunc(n.getFromConnectedPeer),
+		LeaderID: leaderID,
+		NodeID:   n.config.NodeID,
+		AskPeer:  cosign.NewAskFunc(n.getFromConnectedPeer),
 		GetVoterIDs: func() []ledger.NodeID {
 			return (&ledger.Membership{Nodes: n.members.list()}).GetVoterIDs()
 		},

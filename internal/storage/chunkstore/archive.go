@@ -9,9 +9,9 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// ErrArchiveUnavailable reports a pruned chunk that cannot be read now. It
+// ErrArchiveUnavailable reports a pruned or deferred chunk that cannot be read now. It
 // matches cluster.ErrUnavailable, and never counts as local damage.
-var ErrArchiveUnavailable = fmt.Errorf("%w: the records are pruned, and the archive did not supply them", cluster.ErrUnavailable)
+var ErrArchiveUnavailable = fmt.Errorf("%w: the records are not on this node, and the archive or a peer did not supply them", cluster.ErrUnavailable)
 
 // Archive supplies the pruned chunks. It is called without locks.
 type Archive interface {

@@ -106,28 +106,23 @@ func (s *Store) writeStart(start *ledger.ChunkHeader) error {
 	return nil
 }
 
-// recoverStart reads the marker of a pruned ledger. If the marker is damaged,
-// the oldest chunk supplies the same header.
+// recoverStart finds the first local version. names starts with the oldest chunk.
 func (s *Store) recoverStart(names []ledger.ChunkName) error {
-	path := s.directory + ledger.PrunedMarkerSuffix
-	file, err := s.fs.Open(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
+	if err := s.recoverPrunedStart(names); err != nil {
 		return err
 	}
-	defer closeReadOnly(file)
-	encoding, err := io.ReadAll(io.LimitReader(file, int64(ledger.MaxChunkHeaderBytes)))
-	if err != nil {
-		return fmt.Errorf("read %s: %w", path, err)
-	}
-	start, ledgerID, err := ledger.ParseChunkHeader(encoding)
+	return s.recoverDeferredStart(names)
+}
+
+// recoverPrunedStart reads the marker of a pruned ledger. If the marker is damaged,
+// the oldest chunk supplies the same header.
+func (s *Store) recoverPrunedStart(names []ledger.ChunkName) error {
+	start, isValid, err := s.readStartMarker(s.directory + ledger.PrunedMarkerSuffix)
 	switch {
-	case errors.Is(err, ledger.ErrUnsupportedFormat):
-		return fmt.Errorf("%s: %w", path, err)
-	case err == nil && ledgerID != s.genesis.GetGenesisAt(start.GetFirstVersion()).LedgerID:
-		return fmt.Errorf("%s: %w: ledger ID is %s, expected %s", path, ledger.ErrForeignLedger, ledgerID, s.genesis.LedgerID)
-	case err == nil:
+	case errors.Is(err, fs.ErrNotExist):
+	case err != nil:
+		return err
+	case isValid:
 		s.start = start
 	case len(names) > 0:
 		if start, err = s.readChunkHeader(names[0]); err != nil {
@@ -137,4 +132,24 @@ func (s *Store) recoverStart(names []ledger.ChunkName) error {
 		return s.writeStart(&start)
 	}
 	return nil
+}
+
+func (s *Store) readStartMarker(path string) (start ledger.ChunkHeader, isValid bool, err error) {
+	file, err := s.fs.Open(path)
+	if err != nil {
+		return start, false, err
+	}
+	defer closeReadOnly(file)
+	encoding, err := io.ReadAll(io.LimitReader(file, int64(ledger.MaxChunkHeaderBytes)))
+	if err != nil {
+		return start, false, fmt.Errorf("read %s: %w", path, err)
+	}
+	start, ledgerID, err := ledger.ParseChunkHeader(encoding)
+	switch {
+	case errors.Is(err, ledger.ErrUnsupportedFormat):
+		return start, false, fmt.Errorf("%s: %w", path, err)
+	case err == nil && ledgerID != s.genesis.GetGenesisAt(start.GetFirstVersion()).LedgerID:
+		return start, false, fmt.Errorf("%s: %w: ledger ID is %s, expected %s", path, ledger.ErrForeignLedger, ledgerID, s.genesis.LedgerID)
+	}
+	return start, err == nil, nil
 }

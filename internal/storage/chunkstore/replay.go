@@ -33,6 +33,7 @@ func (s *Store) compareReplayedFrames(frames []byte) error {
 		if id.Version >= s.GetFirstLocalVersion() {
 			if stored.first != id.Version || len(stored.frames) == 0 {
 				stored.first = id.Version
+				s.PrefetchFrames(id.Version, 2*replayReadBytes)
 				if stored.frames, err = s.ReadFrames(id.Version, replayReadBytes); err != nil {
 					return ignoreDamage(err) // No read returns a damaged record.
 				}

@@ -47,6 +47,8 @@ type Store struct {
 
 	archive         atomic.Pointer[Archive]
 	archivedVersion atomic.Uint64
+	// isIncomplete is set if Open found deferred chunks.
+	isIncomplete bool
 
 	summaries *lru.Cache[ledger.ChunkName, *chunkSummary]
 	// boundaryTrees holds results of getBoundaryTree, and proofTrees the trees that a treeCursor has passed.

@@ -27,6 +27,8 @@ const (
 	pageBytes  = 4 << 10
 	// A lookup scans one index block row by row.
 	indexBlockBytes = 512
+	// A top index of minEstimatingEntryCount entries estimates sizes without a read.
+	minEstimatingEntryCount = 32
 )
 
 // location is a block's offset and its size, trailer included.
@@ -136,6 +138,15 @@ func (r *pagedReader) skipIndexBefore(ctx context.Context, key []byte) ([]indexE
 }
 
 func (r *pagedReader) estimateBytes(keys KeyRange) (uint64, error) {
+	entries, err := r.loadTopIndex(context.Background())
+	if err != nil {
+		return 0, err
+	}
+	if len(entries) >= minEstimatingEntryCount {
+		fromStart, _ := r.skipIndexBefore(context.Background(), keys.Start)
+		fromEnd, _ := r.skipIndexBefore(context.Background(), keys.End)
+		return uint64(r.footer.TailOffset) * uint64(max(len(fromStart)-len(fromEnd), 0)) / uint64(len(entries)), nil
+	}
 	var offsets [2]int64
 	for index, key := range [][]byte{keys.Start, keys.End} {
 		cursor := r.newCursor(context.Background(), KeyRange{Start: key})

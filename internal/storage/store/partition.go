@@ -9,8 +9,8 @@ import (
 const (
 	// partitionCount ranges of about equal size keep the workers of RunTasks busy.
 	partitionCount = 32
-	// minPartitionBytes is far above the size of a block, which is the error of an estimate.
-	minPartitionBytes = 16 << 20
+	// minPartitionBytes is far above the error of an estimate.
+	minPartitionBytes = 64 << 20
 	// maxBoundaryBytes bounds the search within rows that share a long prefix.
 	maxBoundaryBytes = 128
 )

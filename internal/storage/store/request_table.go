@@ -23,7 +23,9 @@ func (s *Store) loadRequestTable() (*requesttable.Table, error) {
 		starts = append(starts, requesttable.TrimPageOrdinal(boundary[1:]))
 	}
 	loaders, ends := make([]requesttable.Loader, len(starts)), slices.Concat(starts[1:], [][]byte{nil})
-	if err := s.options.runTasksOnWorkers(loadWorkerCount, len(starts), func(index int) error {
+	options := s.options
+	options.WorkerCount = loadWorkerCount
+	if err := options.RunTasks(len(starts), func(index int) error {
 		return scanRows(view, keyspacePages, engine.KeyRange{Start: starts[index], End: ends[index]}, func(key, value []byte) error {
 			return engine.MarkDamage(loaders[index].AddPage(key, value))
 		})

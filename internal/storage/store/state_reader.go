@@ -58,22 +58,27 @@ func (r *StateReader) ComputeStatementInParallel(throttle Throttle) (ledger.Stat
 // findPartBoundaries returns live keys that start a segment, and divide the state into ranges of about minBytes or more.
 func (r *StateReader) findPartBoundaries(minBytes uint64) (boundaries [][]byte, err error) {
 	estimates, err := partitionLiveRows(r.view, minBytes)
-	for index := 0; index < len(estimates) && err == nil; index++ {
+	if err != nil {
+		return nil, err
+	}
+	boundaries = make([][]byte, len(estimates))
+	err = r.options.RunTasks(len(estimates), func(index int) error {
 		keys := engine.KeyRange{Start: estimates[index][1:]}
 		if index+1 < len(estimates) {
 			keys.End = estimates[index+1][1:]
 		}
-		if err = scanRows(r.view, keyspaceLive, keys, func(key, _ []byte) error {
+		if err := scanRows(r.view, keyspaceLive, keys, func(key, _ []byte) error {
 			if !statehash.StartsSegment(key) {
 				return nil
 			}
-			boundaries = append(boundaries, bytes.Clone(key))
+			boundaries[index] = bytes.Clone(key)
 			return errScanStopped
-		}); errors.Is(err, errScanStopped) {
-			err = nil
+		}); !errors.Is(err, errScanStopped) {
+			return err
 		}
-	}
-	return boundaries, err
+		return nil
+	})
+	return slices.DeleteFunc(boundaries, func(key []byte) bool { return key == nil }), err
 }
 
 // hashState is ComputeStatement with one task per range between boundaries. It passes

@@ -57,6 +57,10 @@ type Options struct {
 	// loaded at Open and after each ApplyDeltas. ApplyEntry, GetOutcome
 	// and GetMetrics must then not be called.
 	OmitsRequestTable bool
+	// HasVerifiedDeltas is set if the caller of ApplyDeltas or Rebuild has called VerifyDelta for each file.
+	HasVerifiedDeltas bool
+	// WorkerCount bounds the concurrent calls of RunTasks. Zero selects a count for a node that serves.
+	WorkerCount int
 	// Deterministic compacts within each flush, without goroutines or pacing, for the simulator.
 	Deterministic bool
 	// DatabaseFS, if set, is the view of FS that the engine uses.

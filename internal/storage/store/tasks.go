@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -12,10 +13,6 @@ const bulkWorkerCount = 4
 // RunTasks calls run for each index below taskCount, and starts no call after an
 // error. Calls overlap unless o.Deterministic is set.
 func (o Options) RunTasks(taskCount int, run func(index int) error) error {
-	return o.runTasksOnWorkers(bulkWorkerCount, taskCount, run)
-}
-
-func (o Options) runTasksOnWorkers(workerCount, taskCount int, run func(index int) error) error {
 	var claimedCount atomic.Int64
 	work := func() error {
 		for index := int(claimedCount.Add(1)) - 1; index < taskCount; index = int(claimedCount.Add(1)) - 1 {
@@ -30,7 +27,7 @@ func (o Options) runTasksOnWorkers(workerCount, taskCount int, run func(index in
 		return work()
 	}
 	var workers errgroup.Group
-	for range min(taskCount, workerCount) {
+	for range min(taskCount, cmp.Or(o.WorkerCount, bulkWorkerCount)) {
 		workers.Go(work)
 	}
 	return workers.Wait()

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"hubbard.example/ledgerkv/internal/base/host"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/storage/engine"
 	"hubbard.example/ledgerkv/internal/storage/snapshot"
@@ -97,12 +98,12 @@ func (p *Pin) Release() {
 	}
 }
 
-// OpenFile opens a file of a Listing for reading.
+// OpenFile opens a file of a Listing for reading. Its ReadAt calls add nothing to the page cache.
 func (p *Pin) OpenFile(name string) (vfs.File, error) {
 	if !filepath.IsLocal(name) {
 		return nil, fmt.Errorf("open snapshot file: name %.128q is outside the snapshots directory", name)
 	}
-	file, err := p.store.options.FS.Open(p.store.snapshots.GetPath(name))
+	file, err := host.BypassPageCache(p.store.options.FS).Open(p.store.snapshots.GetPath(name))
 	if err != nil {
 		return nil, fmt.Errorf("open snapshot file %.128q: %w", name, err)
 	}
@@ -209,7 +210,11 @@ func selectAfter[Number cmp.Ordered](sorted []Number, limit Number) []Number {
 func (s *Store) ApplyDeltas(paths ...string) error {
 	deltas := make([]metadata, len(paths))
 	err := s.options.RunTasks(len(paths), func(index int) (err error) {
-		deltas[index], err = verifyDeltaFile(s.options, paths[index], nil)
+		if s.options.HasVerifiedDeltas {
+			deltas[index], err = readDelta(s.options, paths[index], nil)
+		} else {
+			deltas[index], err = verifyDeltaFile(s.options, paths[index], nil)
+		}
 		return err
 	})
 	if err != nil {

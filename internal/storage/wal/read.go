@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"hubbard.example/ledgerkv/internal/base/host"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 )
 
@@ -54,9 +55,13 @@ func (l *Log) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
 	}
 	entries := make([]*raftpb.Entry, len(records))
 	var buffer []byte
+	prefetchedCount := 0
 	for i, record := range records {
 		if entries[i] = record.cached; entries[i] != nil {
 			continue
+		}
+		if i >= prefetchedCount {
+			prefetchedCount = i + prefetchRecords(records[i:])
 		}
 		buffer = slices.Grow(buffer[:0], record.sizeBytes)[:record.sizeBytes]
 		if entries[i], err = record.readEntry(buffer); err != nil {
@@ -67,6 +72,18 @@ func (l *Log) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
 		}
 	}
 	return entries, nil
+}
+
+// prefetchRecords starts one disk read for the first of records, up to scanBufferBytes, and returns their number.
+func prefetchRecords(records []entryRecord) (count int) {
+	first := records[0]
+	for count < len(records) && records[count].segment == first.segment && records[count].offset-first.offset < scanBufferBytes {
+		count++
+	}
+	if last := records[count-1]; count > 1 {
+		host.PrefetchPages(first.segment.file.Fd(), first.offset, last.offset+int64(last.sizeBytes)-first.offset)
+	}
+	return count
 }
 
 // ReadBacklog is Entries for a long read. It delays no call of Entries, even during Trim.

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -119,6 +121,9 @@ func (c *Cluster) WaitUntilConverged(ctx context.Context) (committed ledger.Tran
 			if committed = statuses[0].Committed; status.Committed != committed {
 				return fmt.Errorf("node %d has committed %s, node %d has committed %s",
 					statuses[0].NodeID, committed, status.NodeID, status.Committed)
+			}
+			if slices.ContainsFunc(status.Alarms, func(alarm string) bool { return strings.HasPrefix(alarm, cluster.IncompleteLedgerAlarm) }) {
+				return fmt.Errorf("node %d has the alarms %q", status.NodeID, status.Alarms)
 			}
 		}
 		return errors.Join(err, checkReady(statuses...))

@@ -24,14 +24,12 @@ var errPeerUnreachable = errors.New("peer is unreachable")
 func (p *process) startCatchUp(behind *consensus.BehindError) {
 	c := p.cluster
 	options := catchup.Options{Store: p.getStoreOptions(), NodeID: p.node.ID, RequiredIndex: behind.RequiredIndex}
+	if known := p.node.knownMembership.Current; known == nil || known.IsVoter(p.node.ID) {
+		options.MinChunkHolderCount = len(c.Nodes)/2 + 1
+	}
 	var err error
 	resume, stop := iter.Pull(func(yield func(struct{}) bool) {
-		for _, peer := range c.GetOtherNodes(p.node) {
-			if p.node.knowsAddress(peer.ID) && !peer.knownMembership.IsRetired(p.node.ID) {
-				options.Peers = append(options.Peers, &peerConnection{receiver: p, peer: peer, yield: yield})
-			}
-		}
-		shuffleElements(c.random, options.Peers)
+		options.Peers = p.listPeers(yield)
 		err = catchup.Run(context.Background(), options)
 	})
 	p.stopCatchUp = stop
@@ -54,6 +52,17 @@ func (p *process) startCatchUp(behind *consensus.BehindError) {
 		}
 	}
 	advance()
+}
+
+// listPeers returns the peers in random order. Each calls yield before a request or a read.
+func (p *process) listPeers(yield func(struct{}) bool) (peers []catchup.Peer) {
+	for _, peer := range p.cluster.GetOtherNodes(p.node) {
+		if p.node.knowsAddress(peer.ID) && !peer.knownMembership.IsRetired(p.node.ID) {
+			peers = append(peers, &peerConnection{receiver: p, peer: peer, yield: yield})
+		}
+	}
+	shuffleElements(p.cluster.random, peers)
+	return peers
 }
 
 // peerConnection implements catchup.Peer over the simulated network.

@@ -102,7 +102,7 @@ func (c *Cluster) commitOnEveryNode() (lastID ledger.TransactionID) {
 
 func (c *Cluster) hasConverged(checkpointedID ledger.TransactionID) bool {
 	for _, node := range c.Nodes {
-		if !node.IsReady() {
+		if !node.IsReady() || node.GetReplica().GetChunks().GetLastDeferredVersion() != 0 {
 			return false
 		}
 		p := node.process

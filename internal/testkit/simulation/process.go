@@ -148,6 +148,7 @@ func (p *process) openReplica() {
 	p.checkLedgerEnd()
 	p.checkNewSnapshots()
 	p.requestRound()
+	p.copyDeferredChunks()
 }
 
 // Send implements consensus.Network.

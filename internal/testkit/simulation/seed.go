@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"hubbard.example/ledgerkv/internal/storage/requesttable"
+	"hubbard.example/ledgerkv/internal/storage/snapshot"
 	"hubbard.example/ledgerkv/internal/testkit/simulation/memdisk"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -46,7 +47,12 @@ func RunUpgradeSeed(seed uint64, trace io.Writer) (SeedResult, error) {
 	return runSeed(seed, trace, operatorTasks{upgrades: true, changesMembers: seed%3 == 0})
 }
 
-type operatorTasks struct{ changesMembers, upgrades, expiresRows bool }
+// RunRebuildSeed is RunSeed with old chunks, a base and frequent disk losses, so that rebuilt nodes defer chunks.
+func RunRebuildSeed(seed uint64, trace io.Writer) (SeedResult, error) {
+	return runSeed(seed, trace, operatorTasks{replacesDisks: true, changesMembers: seed%4 == 0})
+}
+
+type operatorTasks struct{ replacesDisks, changesMembers, upgrades, expiresRows bool }
 
 func runSeed(seed uint64, trace io.Writer, tasks operatorTasks) (result SeedResult, err error) {
 	var reporter seedReporter
@@ -78,6 +84,9 @@ func runSeed(seed uint64, trace io.Writer, tasks operatorTasks) (result SeedResu
 	if tasks.expiresRows {
 		config.RequestLimits, clients.DatesClientIDs, clients.ClientCount = expiryRequestLimits, true, clients.ClientCount+3
 	}
+	if tasks.replacesDisks {
+		config.ChunkSizeBytes, config.FlushBytes, config.WALRetentionBytes, config.WALSegmentBytes, clients.BulkCount = 1<<10, 1, 1, 8<<10, 0
+	}
 	// A generator of its own leaves the other draws of each seed as they are.
 	config.TimerDelay = drawMultiple(rand.New(rand.NewPCG(seed, 2)), time.Millisecond, 0, 0, 0, 0, 1, 6, 15)
 	if !tasks.upgrades {
@@ -90,12 +99,18 @@ func runSeed(seed uint64, trace io.Writer, tasks operatorTasks) (result SeedResu
 		c.WaitUntilReady()
 	}
 
+	for tasks.replacesDisks && c.Nodes[0].GetStatus().Applied <= snapshot.BaseIntervalFlushes+snapshot.BaseOverlapFlushes {
+		c.commitOnEveryNode()
+	}
 	faults := &faultSchedule{
 		cluster:      c,
 		workload:     startWorkload(c, clients),
 		faults:       drawFaults(random),
 		meanInterval: drawMultiple(random, time.Millisecond, 25, 50, 50, 100),
 		savedDisks:   map[*Node][]*memdisk.Disk{},
+	}
+	if tasks.replacesDisks {
+		faults.faults = append(faults.faults, slices.Repeat([]fault{(*faultSchedule).loseDisk}, 1+len(faults.faults)/2)...)
 	}
 	faults.scheduleNextFault()
 	if tasks.expiresRows {

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -40,6 +41,16 @@ func TestRandomUpgrades(t *testing.T) {
 
 func TestRandomExpiry(t *testing.T) {
 	checkSeeds(t, max(*seedCount/4, 1), RunExpirySeed)
+}
+
+func TestRandomRebuilds(t *testing.T) {
+	var chunkCount atomic.Int64
+	checkSeeds(t, max(*seedCount/12, 1), func(seed uint64, trace io.Writer) (SeedResult, error) {
+		result, err := RunRebuildSeed(seed, trace)
+		chunkCount.Add(int64(result.Coverage["deferred chunk"]))
+		return result, err
+	})
+	require.True(t, chunkCount.Load() > 0 || testing.Short() || *printsTrace, "no seed deferred a chunk")
 }
 
 func checkSeeds(t *testing.T, count uint64, run func(uint64, io.Writer) (SeedResult, error)) {

@@ -1,0 +1,190 @@
+package catchup
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync/atomic"
+
+	"hubbard.example/ledgerkv/internal/storage/chunkstore"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+const (
+	recentStartPath = "/catchup/v1/recent-start"
+	chunkRangePath  = "/catchup/v1/chunk-range"
+)
+
+// deferringPeer is a Peer that lets a receiver serve before it has the old chunks. Release 0.1.0 fails both calls.
+type deferringPeer interface {
+	// OpenRecentStart streams the header of the first chunk that a rebuilt replica needs in order to open.
+	OpenRecentStart(ctx context.Context) (io.ReadCloser, error)
+	// OpenChunkRange streams a rangeHeader, and up to sizeBytes from offset in the sealed chunk that holds version.
+	OpenChunkRange(ctx context.Context, version ledger.Version, offset, sizeBytes int64) (io.ReadCloser, error)
+}
+
+// rangeHeader is sent as little-endian integers.
+type rangeHeader struct {
+	Name      ledger.ChunkName
+	SizeBytes int64
+}
+
+// OpenRecentStart implements deferringPeer.
+func (s *Source) OpenRecentStart(context.Context) (io.ReadCloser, error) {
+	if s.store.GetPosition().PendingMembership != nil {
+		// The receiver may have to sign the root at that record, which follows the last checkpoint.
+		return s.openChunkHeader(s.store.GetLastPrunableVersion() + 1)
+	}
+	return s.openChunkHeader(s.store.GetRetention().OldestBase.Version + 1)
+}
+
+// OpenChunkRange implements deferringPeer.
+func (s *Source) OpenChunkRange(_ context.Context, version ledger.Version, offset, sizeBytes int64) (io.ReadCloser, error) {
+	part, err := s.chunks.ReadChunkRange(version, offset, sizeBytes)
+	if err != nil {
+		return nil, err
+	}
+	header, err := binary.Append(nil, binary.LittleEndian, rangeHeader{part.Name, part.SizeBytes})
+	return newMemoryStream(append(header, part.Content...)), err
+}
+
+// OpenRecentStart implements deferringPeer.
+func (c Client) OpenRecentStart(ctx context.Context) (io.ReadCloser, error) {
+	return c.openStream(ctx, recentStartPath)
+}
+
+// OpenChunkRange implements deferringPeer.
+func (c Client) OpenChunkRange(ctx context.Context, version ledger.Version, offset, sizeBytes int64) (io.ReadCloser, error) {
+	return c.openStream(ctx, fmt.Sprintf("%s?version=%d&offset=%d&size=%d", chunkRangePath, version, offset, sizeBytes))
+}
+
+// readChunkRange fills buffer from the chunk of peer that holds version. It authenticates nothing, and each error is a peerError.
+func readChunkRange(ctx context.Context, peer Peer, version ledger.Version, offset int64, buffer []byte) (header rangeHeader, err error) {
+	source, isDeferring := peer.(deferringPeer)
+	if !isDeferring {
+		return header, newPeerError("it serves no part of a chunk")
+	}
+	stream, err := source.OpenChunkRange(ctx, version, offset, int64(len(buffer)))
+	if err != nil {
+		return header, newPeerError("%v", err)
+	}
+	defer stream.Close()
+	if err = binary.Read(stream, binary.LittleEndian, &header); err == nil {
+		_, err = io.ReadFull(stream, buffer)
+	}
+	if err != nil {
+		return header, newPeerError("receive %d bytes of the chunk with version %d: %v", len(buffer), version, err)
+	}
+	if header.Name.FirstVersion == 0 || header.Name.FirstVersion > version || header.Name.LastVersion < version || header.SizeBytes <= 0 {
+		return header, newPeerError("received chunk %s of %d bytes, expected the one with version %d", header.Name, header.SizeBytes, version)
+	}
+	// Reaching the end of the response keeps its connection.
+	_, _ = stream.Read(make([]byte, 1))
+	return header, nil
+}
+
+// deferOldChunks moves the end of a new ledger to the peer's recent chunks, if
+// Options.MinChunkHolderCount peers have the others. The next root check covers the header.
+func (s *session) deferOldChunks(ctx context.Context) error {
+	peer, isDeferring := s.peer.(deferringPeer)
+	if s.MinChunkHolderCount == 0 || s.HasArchive || !isDeferring || !s.chunks.IsNew() {
+		return nil
+	}
+	start, err := s.fetchChunkHeader(ctx, peer.OpenRecentStart)
+	if err != nil || start.Tree.GetSize() <= s.chunks.GetLastID().Version {
+		return nil //nolint:nilerr // The whole ledger is copied instead.
+	}
+	holderCount := 0
+	for _, holder := range s.Peers {
+		_, err := readChunkRange(ctx, holder, s.Store.Genesis.GetFirstAvailableVersion(), 0, nil)
+		if err == nil {
+			_, err = readChunkRange(ctx, holder, start.Tree.GetSize(), 0, nil)
+		}
+		if err != nil {
+			continue
+		}
+		if holderCount++; holderCount == s.MinChunkHolderCount {
+			s.startStep("deferring the versions through %d", start.Tree.GetSize())
+			return s.chunks.DeferChunksBefore(&start)
+		}
+	}
+	return nil
+}
+
+// CopyDeferredChunk copies the newest deferred chunk of chunks, which may be in use.
+// It returns ErrNoSource if no peer has an authentic copy, and otherwise moves that peer to the front of peers.
+func CopyDeferredChunk(ctx context.Context, chunks *chunkstore.Store, peers []Peer, throttle Throttle) error {
+	triedCount := 0
+	return tryPeers(ctx, peers, func(peer Peer) error {
+		triedCount++
+		header, err := readChunkRange(ctx, peer, chunks.GetLastDeferredVersion(), 0, nil)
+		if err != nil {
+			return err
+		}
+		stream, err := peer.OpenChunk(ctx, header.Name.FirstVersion)
+		if err != nil {
+			return newPeerError("%v", err)
+		}
+		defer stream.Close()
+		if err = chunks.PrependChunk(header.Name, peerStream{stream, throttle}); err == nil {
+			peers[0], peers[triedCount-1] = peer, peers[0]
+		}
+		if _, isLocalDamage := errors.AsType[*chunkstore.DamageError](err); isLocalDamage {
+			return err
+		}
+		return attributeInvalidData(err, chunkstore.ErrInvalidCopy)
+	})
+}
+
+// PeerChunks reads deferred chunks from peers. It implements chunkstore.Archive, whose caller authenticates them.
+type PeerChunks struct {
+	ctx       context.Context
+	listPeers func() []Peer
+	// damageCount rotates the peers, so that a read after a failed authentication asks another.
+	damageCount atomic.Uint32
+}
+
+// NewPeerChunks returns a PeerChunks whose calls fail once ctx ends.
+func NewPeerChunks(ctx context.Context, listPeers func() []Peer) *PeerChunks {
+	return &PeerChunks{ctx: ctx, listPeers: listPeers}
+}
+
+// OpenChunk implements chunkstore.Archive.
+func (p *PeerChunks) OpenChunk(version ledger.Version) (ledger.ChunkName, *io.SectionReader, error) {
+	chunk := peerChunk{p, version}
+	header, err := chunk.readRange(nil, 0)
+	return header.Name, io.NewSectionReader(chunk, 0, header.SizeBytes), err
+}
+
+// ReportDamage implements chunkstore.Archive.
+func (p *PeerChunks) ReportDamage(ledger.ChunkName, error) {
+	p.damageCount.Add(1)
+}
+
+// peerChunk is the chunk that holds version. All peers have the same bytes.
+type peerChunk struct {
+	*PeerChunks
+	version ledger.Version
+}
+
+func (c peerChunk) ReadAt(buffer []byte, offset int64) (int, error) {
+	if _, err := c.readRange(buffer, offset); err != nil {
+		return 0, err
+	}
+	return len(buffer), nil
+}
+
+func (c peerChunk) readRange(buffer []byte, offset int64) (header rangeHeader, err error) {
+	peers := c.listPeers()
+	first := int(c.damageCount.Load()) % max(len(peers), 1)
+	if err := tryPeers(c.ctx, slices.Concat(peers[first:], peers[:first]), func(peer Peer) (err error) {
+		header, err = readChunkRange(c.ctx, peer, c.version, offset, buffer)
+		return err
+	}); err != nil {
+		return header, fmt.Errorf("this node has not yet copied version %d: %w", c.version, err)
+	}
+	return header, nil
+}

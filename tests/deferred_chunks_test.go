@@ -1,0 +1,74 @@
+package tests
+
+import (
+	"bytes"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/internal/base/durable"
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/storage/snapshot"
+	"hubbard.example/ledgerkv/internal/testkit/localcluster"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+func TestRebuiltNodeServesAndVotesBeforeItHasOldChunks(t *testing.T) {
+	t.Parallel()
+	c := startStorageCluster(t)
+	first, err := c.writer.Put(c.ctx, "old", []byte("value"))
+	require.NoError(t, err)
+	_, err = c.writer.Put(c.ctx, "old", []byte("later value"))
+	require.NoError(t, err)
+	c.writeKeys(snapshot.BaseIntervalFlushes * storageSnapshotInterval)
+	waitUntil(c.ctx, t, "a checkpoint covers the base", func() bool { return getStatus(c.ctx, t, c.Nodes[0]).CheckpointVersion >= ledger.Version(c.writeCount) })
+	c.writeKeys(baseWriteCount - c.writeCount)
+	c.trimWALs(c.Nodes...)
+
+	// With a wrong byte that no read of a record uses, neither peer sends this chunk whole. That holds the copy.
+	heldName := filepath.Base(c.listFiles("ledger/*.chunk")[3])
+	intact, err := os.ReadFile(filepath.Join(c.target.GetLedgerDirectory(), heldName))
+	require.NoError(t, err)
+	writeHeldChunk := func(content []byte) {
+		for _, node := range c.Nodes[:2] {
+			require.NoError(t, durable.ReplaceFile(vfs.Default, filepath.Join(node.GetLedgerDirectory(), heldName), content))
+		}
+	}
+	forEachNode(t, c.Nodes[2:], (*localcluster.Node).Kill, (*localcluster.Node).WipeDisk)
+	writeHeldChunk(bytes.Replace(intact, []byte(ledger.FooterMagic), make([]byte, len(ledger.FooterMagic)), 1))
+
+	// The second start follows a crash with an incomplete ledger.
+	for range 2 {
+		require.NoError(t, c.target.Start())
+		require.NoError(t, c.WaitUntilReady(c.ctx))
+		require.Contains(t, strings.Join(getStatus(c.ctx, t, c.target).Alarms, ""), cluster.IncompleteLedgerAlarm)
+		require.Greater(t, c.getMetric("deferred_version"), float64(first.TransactionID.Version))
+		reader := newClient(t, c.target.Endpoint)
+		item, err := reader.GetAsOf(c.ctx, "old", first.TransactionID)
+		require.NoError(t, err)
+		require.Equal(t, "value", string(item.Value))
+		receipt, err := reader.GetReceipt(c.ctx, first.TransactionID)
+		require.NoError(t, err)
+		expected, err := c.writer.GetReceipt(c.ctx, first.TransactionID)
+		require.NoError(t, err)
+		require.Equal(t, expected.Record, receipt.Record)
+		runCommand(c.ctx, t, "backup", t.TempDir(), "--endpoints", c.target.Endpoint)
+		require.NoError(t, c.target.Kill())
+	}
+	output, err := exec.CommandContext(c.ctx, binaryPath, "audit", "verify", c.target.GetLedgerDirectory(), "--trust", c.TrustPath).CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(output), "has not yet copied")
+
+	require.NoError(t, c.target.Start())
+	require.NoError(t, c.Nodes[0].Kill())
+	c.writeKeys(1)
+	require.NoError(t, c.Nodes[0].Start())
+	writeHeldChunk(intact)
+	c.requireRecovery()
+	require.NoFileExists(t, c.target.GetLedgerDirectory()+ledger.IncompleteMarkerSuffix)
+}
