@@ -45,7 +45,7 @@ var variants = []variant{
 		addedPath: "internal/server/httpapi/net_http.go",
 		replacements: []overlay.Replacement{
 			insertAfter(serverPath, "type Server struct {", "standardServer http.Server"),
-			{Path: serverPath, Old: "s.httpServer.Serve(", New: "s.serveBothServers("},
+			{Path: serverPath, Old: "s.httpServer.Serve(taskListener{limited, s})", New: "s.serveBothServers(limited)"},
 			{Path: serverPath, Old: "s.httpServer.ShutdownWithContext(", New: "s.shutDownBothServers("},
 		},
 	},
@@ -77,6 +77,11 @@ var variants = []variant{
 	},
 	newEditVariant("unpaced-writes", "tables are written back as Pebble chooses", filesPath, "&pacedFile{File: file, writeback: &f.writeback}", "file"),
 	newEditVariant("small-pages", "no huge pages for the heap", processPath, "adviseHugePages(heapBudgetBytes)", ""),
+	{
+		name: "timer-slack", description: "24 threads set a timer slack of 1 µs (Linux)",
+		addedPath:    "internal/base/host/slack_linux.go",
+		replacements: []overlay.Replacement{insertAfter(processPath, "go watchProcess()", "reduceTimerSlack()")},
+	},
 	newEditVariant("all-processors", "GOMAXPROCS is not limited", processPath, "LimitProcessors(serverProcessorCount)", ""),
 }
 

@@ -25,12 +25,8 @@ func (s *Server) serveBothServers(listener net.Listener) error {
 	if err != nil {
 		return err
 	}
-	monitor, err := startCloseMonitor()
-	if err != nil {
-		return err
-	}
 	// Shutdown closes private. A failure of Serve shows as status 502.
-	go func() { _ = s.httpServer.Serve(newLimitedListener(private, s, monitor)) }()
+	go func() { _ = s.httpServer.Serve(taskListener{newLimitedListener(private, s), s}) }()
 
 	errorLog := slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug)
 	proxy := &httputil.ReverseProxy{

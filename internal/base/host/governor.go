@@ -108,16 +108,8 @@ func (g *governor) applyMode() {
 // watchProcess never returns. It also covers work that does not call ObserveLoad.
 func watchProcess() {
 	var releaser memoryReleaser
-	// This adds threads permanently, so a short burst must not cause it.
-	reduceTimerSlackOnce := sync.OnceFunc(reduceTimerSlack)
-	lastSample := takeCPUSample()
 	for now := range time.Tick(watchInterval) {
 		ObserveLoad(now)
 		releaser.releaseIfIdle()
-		sample := takeCPUSample()
-		if sample.getShareSince(lastSample) > busyCPUShare {
-			reduceTimerSlackOnce()
-		}
-		lastSample = sample
 	}
 }

@@ -20,8 +20,6 @@ func allowHugePages(bool) {}
 
 func allocatePrefaultedPages() {}
 
-func reduceTimerSlack() {}
-
 func startSocketHolder() {}
 
 // CanHoldUntilExit reports whether HoldUntilExit is available in this process.

@@ -1,6 +1,11 @@
 package stage
 
-import "sync"
+import (
+	"sync"
+	"sync/atomic"
+
+	"hubbard.example/ledgerkv/internal/base/reactor"
+)
 
 // Queue passes items between goroutines in groups: the consumer takes
 // everything that accumulated while it was busy.
@@ -28,11 +33,13 @@ func (q *Queue[Item]) Drain(previous []Item) []Item {
 	return items
 }
 
-// Mailbox is a Queue whose consumer waits on a channel.
+// Mailbox is a Queue whose consumer is a reactor.Task, or waits on a channel.
 type Mailbox[Item any] struct {
 	Queue[Item]
 	// Signal receives a value whenever the queue stops being empty.
 	Signal chan struct{}
+	// Task, unless nil, is then woken too.
+	Task atomic.Pointer[reactor.Task]
 }
 
 // NewMailbox returns an empty Mailbox.
@@ -42,10 +49,14 @@ func NewMailbox[Item any]() *Mailbox[Item] {
 
 // Post appends item and wakes the consumer.
 func (m *Mailbox[Item]) Post(item Item) {
-	if m.Push(item) {
-		select {
-		case m.Signal <- struct{}{}:
-		default:
-		}
+	if !m.Push(item) {
+		return
+	}
+	select {
+	case m.Signal <- struct{}{}:
+	default:
+	}
+	if task := m.Task.Load(); task != nil {
+		task.Wake()
 	}
 }

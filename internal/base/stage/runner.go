@@ -1,6 +1,12 @@
 package stage
 
-import "sync"
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"hubbard.example/ledgerkv/internal/base/reactor"
+)
 
 const (
 	// MaxPrefetchTasks bounds the Prefetch tasks that are queued or running.
@@ -9,71 +15,100 @@ const (
 	prefetchWorkerCount = 128
 )
 
-// Runner is the production Scheduler: one goroutine per ordered stage and a
-// pool for Prefetch.
+// Runner is the production Scheduler. Each stage is a pool of coroutines, with
+// one for an ordered stage, so a task starts on the thread that scheduled it.
 type Runner struct {
-	postEvent     func(Event)
-	orderedTasks  [Prefetch]*Mailbox[Task]
-	prefetchTasks chan Task
-	stopped       chan struct{}
-	workers       sync.WaitGroup
+	postEvent  func(Event)
+	pools      [Count]pool
+	isStopped  atomic.Bool
+	coroutines sync.WaitGroup
+}
+
+// pool holds the queued tasks and the idle coroutines of one stage.
+type pool struct {
+	mutex sync.Mutex
+	tasks []Task
+	// idle is a stack, whose top has the warmest caches.
+	idle []*reactor.Task
 }
 
 // StartRunner starts the stages. They pass each completion to postEvent.
 func StartRunner(postEvent func(Event)) *Runner {
-	r := &Runner{postEvent: postEvent, prefetchTasks: make(chan Task, MaxPrefetchTasks), stopped: make(chan struct{})}
-	for stage := range r.orderedTasks {
-		r.orderedTasks[stage] = NewMailbox[Task]()
-		r.workers.Go(func() { r.runOrderedStage(r.orderedTasks[stage]) })
-	}
-	for range prefetchWorkerCount {
-		r.workers.Go(func() {
-			for task := range r.prefetchTasks {
-				r.runTask(task)
-			}
-		})
+	r := &Runner{postEvent: postEvent}
+	for stage := range Count {
+		pool, coroutineCount, priority := &r.pools[stage], 1, reactor.Normal
+		if stage == Prefetch {
+			coroutineCount = prefetchWorkerCount
+		}
+		if stage == Log || stage == Prefetch {
+			priority = reactor.Urgent
+		}
+		r.coroutines.Add(coroutineCount)
+		for range coroutineCount {
+			pool.idle = append(pool.idle, reactor.NewTask(priority, func(coroutine *reactor.Task) { r.runTasks(stage, coroutine) }))
+		}
 	}
 	return r
 }
 
 // Schedule implements Scheduler.
 func (r *Runner) Schedule(stage Stage, task Task) {
-	if stage == Prefetch {
-		r.prefetchTasks <- task
-	} else {
-		r.orderedTasks[stage].Post(task)
+	pool := &r.pools[stage]
+	pool.mutex.Lock()
+	defer pool.mutex.Unlock()
+	pool.tasks = append(pool.tasks, task)
+	if last := len(pool.idle) - 1; last >= 0 {
+		pool.idle[last].Wake()
+		pool.idle = pool.idle[:last]
 	}
 }
 
 // Stop waits for the running tasks and discards the queued ones, as a crash
 // would. The loop must have stopped.
 func (r *Runner) Stop() {
-	close(r.stopped)
-	close(r.prefetchTasks)
-	r.workers.Wait()
-}
-
-func (r *Runner) runOrderedStage(mailbox *Mailbox[Task]) {
-	var tasks []Task
-	for {
-		select {
-		case <-r.stopped:
-			return
-		case <-mailbox.Signal:
-		}
-		tasks = mailbox.Drain(tasks)
-		for _, task := range tasks {
-			r.runTask(task)
+	r.isStopped.Store(true)
+	for stage := range Count {
+		// Each coroutine returns at its next task.
+		for range prefetchWorkerCount {
+			r.Schedule(stage, func() Event { return nil })
 		}
 	}
+	r.coroutines.Wait()
 }
 
-func (r *Runner) runTask(task Task) {
-	select {
-	case <-r.stopped:
-	default:
+func (r *Runner) runTasks(stage Stage, coroutine *reactor.Task) {
+	defer r.coroutines.Done()
+	for {
+		task := r.pools[stage].takeTask(coroutine)
+		if task == nil {
+			coroutine.Suspend()
+			continue
+		}
+		if r.isStopped.Load() {
+			return
+		}
+		if stage == Apply || stage == Prefetch {
+			coroutine.DetachIfAlone()
+		} else {
+			coroutine.Detach()
+		}
 		if completion := task(); completion != nil {
+			// The same thread then runs the loop, unless the stage has another task.
+			coroutine.Attach()
 			r.postEvent(completion)
 		}
 	}
+}
+
+// takeTask returns nil once it has made coroutine idle.
+func (p *pool) takeTask(coroutine *reactor.Task) Task {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(p.tasks) == 0 {
+		p.idle = append(p.idle, coroutine)
+		return nil
+	}
+	task := p.tasks[0]
+	p.tasks = slices.Delete(p.tasks, 0, 1)
+	return task
 }

@@ -2,6 +2,7 @@ package stage
 
 import (
 	"errors"
+	"runtime"
 	"sync"
 	"testing"
 
@@ -58,7 +59,9 @@ func TestStopWaitsForRunningTaskAndDiscardsQueuedOnes(t *testing.T) {
 	for range 2 {
 		runner.Schedule(Log, func() Event {
 			started <- struct{}{}
-			<-runner.stopped
+			for !runner.isStopped.Load() {
+				runtime.Gosched()
+			}
 			completedCount++
 			return nil
 		})

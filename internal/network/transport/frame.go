@@ -29,10 +29,20 @@ var (
 	castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 )
 
-func appendFrameHeader(buffer, message []byte) []byte {
-	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(len(message)))
-	lengthChecksum := crc32.Checksum(buffer[len(buffer)-frameLengthBytes:], castagnoliTable)
-	return binary.LittleEndian.AppendUint32(buffer, crc32.Update(lengthChecksum, castagnoliTable, message))
+// splitMessage is the concatenation of its parts.
+type splitMessage struct {
+	head, tail []byte
+}
+
+func (m splitMessage) getSizeBytes() int {
+	return len(m.head) + len(m.tail)
+}
+
+func appendFrameHeader(buffer []byte, message splitMessage) []byte {
+	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(message.getSizeBytes()))
+	checksum := crc32.Checksum(buffer[len(buffer)-frameLengthBytes:], castagnoliTable)
+	checksum = crc32.Update(crc32.Update(checksum, castagnoliTable, message.head), castagnoliTable, message.tail)
+	return binary.LittleEndian.AppendUint32(buffer, checksum)
 }
 
 // readFrame returns the next message. Its only allocation is the message.

@@ -12,7 +12,7 @@ import (
 const testMessageLimit = 1 << 10
 
 func encodeFrame(message []byte) []byte {
-	return append(appendFrameHeader(nil, message), message...)
+	return append(appendFrameHeader(nil, splitMessage{head: message}), message...)
 }
 
 func decodeFrame(frame []byte) ([]byte, error) {

@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"time"
 
+	"hubbard.example/ledgerkv/internal/base/reactor"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/network/pki"
 	"hubbard.example/ledgerkv/ledger"
@@ -54,7 +55,8 @@ func (t *Transport) dialPeer(ctx context.Context, peer *peerState) (net.Conn, er
 	if err != nil {
 		return nil, err
 	}
-	if shortenRetransmissions(socket); t.options.Identity == nil {
+	shortenRetransmissions(socket)
+	if socket = reactor.NewSocket(socket); t.options.Identity == nil {
 		return socket, nil
 	}
 	return securedConnection{tls.Client(socket, t.options.Identity.NewPeerDialConfig(peer.id))}, nil

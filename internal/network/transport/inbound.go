@@ -15,8 +15,10 @@ import (
 	"golang.org/x/time/rate"
 
 	"hubbard.example/ledgerkv/internal/base/host"
+	"hubbard.example/ledgerkv/internal/base/reactor"
 	"hubbard.example/ledgerkv/internal/base/timing"
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/network/pki"
 )
 
 // acknowledgementInterval is the time between acknowledgements on a busy stream.
@@ -61,6 +63,10 @@ func (r *receiver) serveStream(writer http.ResponseWriter, request *http.Request
 		http.Error(writer, fmt.Sprintf("upgrade connection: %v", err), http.StatusInternalServerError)
 		return
 	}
+	accepted := getSocket(connection).(*pki.LimitedConnection)
+	socket := reactor.NewSocket(accepted.Conn)
+	socket.Register(reactor.Urgent, nil)
+	accepted.Conn = socket
 	var acknowledger sync.WaitGroup
 	defer acknowledger.Wait()
 	ctx, cancel := context.WithCancel(r.peer.ctx)
@@ -86,7 +92,10 @@ func (r *receiver) serveStream(writer http.ResponseWriter, request *http.Request
 	select {
 	case r.deliveryLock <- struct{}{}:
 		defer func() { <-r.deliveryLock }()
-		r.deliverMessages(ctx, stream)
+		reactor.NewTask(reactor.Urgent, func(task *reactor.Task) {
+			socket.SetReader(task)
+			r.deliverMessages(ctx, stream)
+		}).Run()
 	case <-ctx.Done():
 	}
 }

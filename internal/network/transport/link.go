@@ -72,10 +72,10 @@ func (l *link) isConnected() bool {
 	return stream != nil && stream.isOpen()
 }
 
-func (l *link) sendMessage(message []byte) bool {
-	if limit := getMaxMessageBytes(l.streamType); len(message) > limit {
+func (l *link) sendMessage(message splitMessage) bool {
+	if limit := getMaxMessageBytes(l.streamType); message.getSizeBytes() > limit {
 		l.oversizeLog.Do(func() {
-			l.logger.Error("dropped an oversized message", "size_bytes", len(message), "limit_bytes", limit)
+			l.logger.Error("dropped an oversized message", "size_bytes", message.getSizeBytes(), "limit_bytes", limit)
 		})
 		return false
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"hubbard.example/ledgerkv/internal/base/host"
+	"hubbard.example/ledgerkv/internal/base/reactor"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -17,6 +18,12 @@ import (
 // queueEntryOverheadBytes is charged per queued message, so that the byte bound
 // also bounds the number of empty messages.
 const queueEntryOverheadBytes = 64
+
+const (
+	writeBufferBytes = 64 << 10
+	// maxAttachedWriteBytes take a worker about 0.1 ms.
+	maxAttachedWriteBytes = 128 << 10
+)
 
 // outboundStream is the sending end of one connection. Its queue ends with it:
 // a replacement never carries stale messages.
@@ -32,7 +39,7 @@ type outboundStream struct {
 	cancel context.CancelCauseFunc
 
 	mutex sync.Mutex
-	queue [][]byte
+	queue []splitMessage
 	// queuedBytes includes the messages being written.
 	queuedBytes int
 	flushing    bool
@@ -40,7 +47,7 @@ type outboundStream struct {
 	sentBytes         atomic.Uint64
 	acknowledgedBytes atomic.Uint64
 
-	queueChanged chan struct{}
+	writer       *reactor.Task
 	writeStarted chan struct{}
 	acknowledged chan struct{}
 }
@@ -53,16 +60,19 @@ func (t *Transport) startOutboundStream(ctx context.Context, connection upgraded
 		peerBuild:      connection.peerBuild,
 		peerMinVersion: connection.peerMinVersion,
 		maxQueuedBytes: streamProperties[streamType].maxQueuedBytes,
-		queueChanged:   make(chan struct{}, 1),
 		writeStarted:   make(chan struct{}, 1),
 		acknowledged:   make(chan struct{}, 1),
 	}
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
+	socket := getSocket(s.connection).(*reactor.Socket)
 	if streamType == cluster.ControlStream {
 		// The end of this stream starts an election.
-		context.AfterFunc(s.ctx, host.CloseFirstAtExit(getSocket(s.connection)))
+		context.AfterFunc(s.ctx, host.CloseFirstAtExit(socket.Conn))
 	}
-	t.goroutines.Go(s.writeMessages)
+	s.writer = reactor.NewTask(reactor.Urgent, s.writeMessages)
+	socket.Register(reactor.Urgent, nil)
+	socket.SetWriter(s.writer)
+	t.goroutines.Go(s.writer.Run)
 	t.goroutines.Go(s.readAcknowledgements)
 	return s
 }
@@ -71,8 +81,8 @@ func (s *outboundStream) isOpen() bool {
 	return s.ctx.Err() == nil
 }
 
-func (s *outboundStream) enqueueMessage(message []byte) bool {
-	sizeBytes := len(message) + queueEntryOverheadBytes
+func (s *outboundStream) enqueueMessage(message splitMessage) bool {
+	sizeBytes := message.getSizeBytes() + queueEntryOverheadBytes
 	s.mutex.Lock()
 	accepted := s.isOpen() && !s.flushing && s.queuedBytes+sizeBytes <= s.maxQueuedBytes
 	if accepted {
@@ -81,41 +91,31 @@ func (s *outboundStream) enqueueMessage(message []byte) bool {
 	}
 	s.mutex.Unlock()
 	if accepted {
-		sendSignal(s.queueChanged)
+		s.writer.Wake()
 	}
 	return accepted
 }
 
-// writeMessages sends everything that is queued with one vectored write.
-// Batches form while the previous write runs, never from a timer.
-func (s *outboundStream) writeMessages() {
-	var (
-		batch, vectors [][]byte
-		headers        []byte
-	)
-	writeVectors := newVectorWriter(s.connection)
-	for s.isOpen() {
-		<-s.queueChanged
+// writeMessages sends everything that is queued together. It runs after the task that
+// queued the messages, so those of one round of the loop share a system call.
+func (s *outboundStream) writeMessages(task *reactor.Task) {
+	var batch []splitMessage
+	for ; s.isOpen(); task.Suspend() {
 		s.mutex.Lock()
 		batch, s.queue = s.queue, batch[:0]
 		batchBytes, flushing := s.queuedBytes, s.flushing
 		s.mutex.Unlock()
 
-		headers, vectors = headers[:0], vectors[:0]
-		frameBytes := 0
-		for _, message := range batch {
-			headers = appendFrameHeader(headers, message)
-			vectors = append(vectors, headers[len(headers)-frameHeaderBytes:], message)
-			frameBytes += frameHeaderBytes + len(message)
+		if batchBytes > maxAttachedWriteBytes {
+			task.Detach()
 		}
-		s.sentBytes.Add(uint64(frameBytes))
+		s.sentBytes.Add(uint64(batchBytes + len(batch)*(frameHeaderBytes-queueEntryOverheadBytes)))
 		sendSignal(s.writeStarted)
-		if err := writeVectors(vectors); err != nil {
+		if err := writeFrames(s.connection, batch); err != nil {
 			s.cancel(fmt.Errorf("write messages: %w", err))
 			return
 		}
 		clear(batch)
-		clear(vectors)
 
 		s.mutex.Lock()
 		s.queuedBytes -= batchBytes
@@ -127,25 +127,21 @@ func (s *outboundStream) writeMessages() {
 	}
 }
 
-// newVectorWriter returns a function that writes vectors, which it may modify.
-func newVectorWriter(connection net.Conn) func(vectors [][]byte) error {
-	var unwritten net.Buffers
-	if _, isSecured := connection.(securedConnection); !isSecured {
-		return func(vectors [][]byte) error {
-			unwritten = vectors
-			_, err := unwritten.WriteTo(connection)
-			return err
-		}
+var writeBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeBufferBytes) }}
+
+// writeFrames buffers, because TLS has no vectored write: each vector would be a record and a system call.
+func writeFrames(connection net.Conn, messages []splitMessage) error {
+	writer := writeBuffers.Get().(*bufio.Writer)
+	defer writeBuffers.Put(writer)
+	defer writer.Reset(nil)
+	writer.Reset(connection)
+	for _, message := range messages {
+		// Flush returns the errors.
+		_, _ = writer.Write(appendFrameHeader(writer.AvailableBuffer(), message))
+		_, _ = writer.Write(message.head)
+		_, _ = writer.Write(message.tail)
 	}
-	// TLS has no vectored write: each vector would be a record and a system call.
-	const maxRecordBytes = 16 << 10
-	writer := bufio.NewWriterSize(connection, maxRecordBytes)
-	return func(vectors [][]byte) error {
-		for _, vector := range vectors {
-			_, _ = writer.Write(vector) // Flush returns the error.
-		}
-		return writer.Flush()
-	}
+	return writer.Flush()
 }
 
 // closeWrite sends EOF. The peer closes the connection once it has read
@@ -162,7 +158,7 @@ func (s *outboundStream) closeWrite() {
 func (s *outboundStream) readAcknowledgements() {
 	context.AfterFunc(s.ctx, func() {
 		s.connection.Close()
-		sendSignal(s.queueChanged)
+		s.writer.Wake()
 	})
 	for {
 		receivedBytes, err := readAcknowledgement(s.connection)
@@ -210,7 +206,7 @@ func (s *outboundStream) flushQueue(ctx context.Context) {
 	s.mutex.Lock()
 	s.flushing = true
 	s.mutex.Unlock()
-	sendSignal(s.queueChanged)
+	s.writer.Wake()
 	select {
 	case <-s.ctx.Done():
 	case <-ctx.Done():
@@ -220,8 +216,6 @@ func (s *outboundStream) flushQueue(ctx context.Context) {
 // abortConnection ends the stream and also discards the kernel's send buffer,
 // which a plain close would keep retransmitting.
 func (s *outboundStream) abortConnection(cause error) {
-	if connection, ok := getSocket(s.connection).(*net.TCPConn); ok {
-		_ = connection.SetLinger(0) // Fails only if the connection is already closed.
-	}
+	_ = getSocket(s.connection).(*reactor.Socket).DiscardAtClose() // Fails only if the connection is already closed.
 	s.cancel(cause)
 }

@@ -60,7 +60,8 @@ func getMaxMessageBytes(streamType cluster.StreamType) int {
 // concurrently, possibly before Start returns, and never after Close returns.
 type Handler interface {
 	// HandleMessage takes ownership of message. Calls for one peer and stream type are
-	// sequential. Blocking applies backpressure to that stream type only.
+	// sequential. They run in a reactor.Task, so blocking delays other work for some
+	// milliseconds, and then applies backpressure to that stream type only.
 	HandleMessage(from ledger.NodeID, message []byte)
 	// HandleConnect reports that a data stream to or from peer was
 	// established. Earlier messages may have been lost.
@@ -154,8 +155,13 @@ func Start(options Options) *Transport {
 // false if it dropped message because the stream type has no stream, its queue is
 // full, or message exceeds the stream type's limit.
 func (t *Transport) Send(peer ledger.NodeID, streamType cluster.StreamType, message []byte) bool {
+	return t.SendParts(peer, streamType, message, nil)
+}
+
+// SendParts is Send for the concatenation of head and tail. Messages can thus share a tail without a copy.
+func (t *Transport) SendParts(peer ledger.NodeID, streamType cluster.StreamType, head, tail []byte) bool {
 	state := t.getPeer(peer)
-	return state != nil && state.links[streamType].sendMessage(message)
+	return state != nil && state.links[streamType].sendMessage(splitMessage{head, tail})
 }
 
 // IsConnected reports whether both stream types have a stream to peer. A paused peer

@@ -47,9 +47,15 @@ type hints struct {
 	successorID       ledger.NodeID
 }
 
-func (e *Envelope) encode() []byte {
+// encode returns the encoding in two parts. tail is the data of the last entry itself, which all followers share.
+func (e *Envelope) encode() (head, tail []byte) {
+	var last *raftpb.Entry
+	if entries := e.message.Entries; len(entries) > 0 && len(entries[len(entries)-1].Data) > 0 {
+		last, e.message.Entries = entries[len(entries)-1], entries[:len(entries)-1]
+		defer func() { e.message.Entries = entries }()
+	}
 	// Release 0.1.0 reads an apply latency and a CPU share, and takes 0 for unknown.
-	const maxHeaderBytes, retiredField = 80, 0
+	const maxHeaderBytes, retiredField = 112, 0
 	options := proto.MarshalOptions{UseCachedSize: true}
 	buffer := make([]byte, 0, maxHeaderBytes+len(e.incarnations)+proto.Size(e.message))
 	buffer = codec.AppendBytes(append(buffer, byte(cluster.RaftMessage)), e.incarnations)
@@ -63,7 +69,11 @@ func (e *Envelope) encode() []byte {
 	buffer = appendExtension(buffer, clockField, uint64(e.clockReading))
 	buffer = appendExtension(buffer, contactIntervalField, uint64(e.hints.report.Interval))
 	buffer = appendExtension(buffer, falseAlarmField, uint64(e.hints.report.FalseAlarm))
-	return appendExtension(buffer, detectorFlagsField, uint64(e.hints.report.Flags))
+	buffer = appendExtension(buffer, detectorFlagsField, uint64(e.hints.report.Flags))
+	if last == nil {
+		return buffer, nil
+	}
+	return appendEntryHead(buffer, last), last.Data
 }
 
 func appendExtension(encodedMessage []byte, field protowire.Number, value uint64) []byte {
@@ -73,7 +83,7 @@ func appendExtension(encodedMessage []byte, field protowire.Number, value uint64
 	return protowire.AppendVarint(protowire.AppendTag(encodedMessage, field, protowire.VarintType), value)
 }
 
-// DecodeEnvelope decodes the body of a message. Any goroutine may call it.
+// DecodeEnvelope decodes the body of a message. Any goroutine may call it. The result aliases body.
 func DecodeEnvelope(body []byte) (*Envelope, error) {
 	decoder := codec.NewDecoder(body)
 	envelope := &Envelope{
@@ -91,7 +101,7 @@ func DecodeEnvelope(body []byte) (*Envelope, error) {
 	encoding := decoder.ReadRemainder()
 	err := decoder.Finish()
 	if err == nil {
-		err = proto.Unmarshal(encoding, envelope.message)
+		err = unmarshalMessage(encoding, envelope.message)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("decode Raft envelope: %w", err)

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,7 +13,7 @@ import (
 )
 
 func requireEnvelopeRoundTrip(t testing.TB, expected *Envelope) {
-	actual, err := DecodeEnvelope(expected.encode()[1:])
+	actual, err := DecodeEnvelope(slices.Concat(expected.encode())[1:])
 	require.NoError(t, err)
 	require.Equal(t, expected.incarnations, actual.incarnations)
 	require.Equal(t, expected.hints, actual.hints)
@@ -26,7 +27,7 @@ func FuzzDecodeEnvelope(f *testing.F) {
 		message:      &raftpb.Message{Type: raftpb.MsgApp.Enum(), Term: new(uint64(5)), Entries: []*raftpb.Entry{{Data: []byte("batch")}}},
 	}
 	requireEnvelopeRoundTrip(f, sample)
-	f.Add(sample.encode()[1:])
+	f.Add(slices.Concat(sample.encode())[1:])
 	f.Add([]byte{})
 	f.Fuzz(func(t *testing.T, body []byte) {
 		envelope, err := DecodeEnvelope(body)

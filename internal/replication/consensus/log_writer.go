@@ -22,6 +22,8 @@ type outboundMessage struct {
 	peerID     ledger.NodeID
 	streamType cluster.StreamType
 	payload    []byte
+	// tail continues payload.
+	tail []byte
 }
 
 // logWrite is an update, and what may happen only once that update and all
@@ -126,9 +128,18 @@ func (w *logWriter) syncUpdates(writes []*logWrite) error {
 	return w.syncMarker.RecordSync(w.writerID, sequence)
 }
 
+// partSender is a Network that sends the concatenation of head and tail without building it.
+type partSender interface {
+	SendParts(peer ledger.NodeID, streamType cluster.StreamType, head, tail []byte) bool
+}
+
 func sendMessages(network Network, messages []outboundMessage) {
 	for _, message := range messages {
-		network.Send(message.peerID, message.streamType, message.payload)
+		if sender, acceptsParts := network.(partSender); acceptsParts {
+			sender.SendParts(message.peerID, message.streamType, message.payload, message.tail)
+		} else {
+			network.Send(message.peerID, message.streamType, append(message.payload, message.tail...))
+		}
 	}
 }
 

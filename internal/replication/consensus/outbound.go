@@ -174,5 +174,6 @@ func (o *outbox) appendOutbound(messages []outboundMessage, message *raftpb.Mess
 		message:      message,
 		clockReading: n.clock.getReading(message, n.membership),
 	}
-	return append(messages, outboundMessage{peerID: ledger.NodeID(message.GetTo()), streamType: streamType, payload: envelope.encode()})
+	head, tail := envelope.encode()
+	return append(messages, outboundMessage{peerID: ledger.NodeID(message.GetTo()), streamType: streamType, payload: head, tail: tail})
 }

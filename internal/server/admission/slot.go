@@ -4,6 +4,8 @@ import (
 	"context"
 	"math"
 	"time"
+
+	"hubbard.example/ledgerkv/internal/base/reactor"
 )
 
 const (
@@ -38,6 +40,7 @@ func (s *Slot) Acquire(ctx context.Context, resource Resource, freeBuffers func(
 	if client == nil {
 		return nil
 	}
+	reactor.GetTask(ctx).Detach()
 	if !client.controller.pools[resource].tryAcquire(1) {
 		const minWeight = turnDuration / 20
 		if err := client.waitForResource(ctx, resource, 1, int(max(client.lastTurn.Load(), int64(minWeight))), nil); err != nil {

@@ -44,6 +44,8 @@ type exchange struct {
 	// credentialsExpireAt is zero for a token.
 	credentialsExpireAt time.Time
 	client              *admission.Client
+	// sharedSocket is set while any goroutine may read from it.
+	sharedSocket *clientSocket
 	// isBodyRead is set once the request body has been read to its end.
 	isBodyRead bool
 	// lingerConnection is set if the connection closes with input unread.
@@ -80,6 +82,9 @@ func (s *Server) acquireExchange(ctx *fasthttp.RequestCtx) *exchange {
 // response is written or has failed, and before it closes the connection.
 func (e *exchange) Close() error {
 	connection := e.lingerConnection
+	if socket := e.sharedSocket; socket != nil {
+		socket.SetReader(socket.task)
+	}
 	e.decoder.resetBuffers(maxPooledBufferBytes)
 	body, output := resetBuffer(e.body), resetBuffer(e.output.Buf)
 	e.call.Finish()
@@ -90,6 +95,21 @@ func (e *exchange) Close() error {
 		discardInput(connection)
 	}
 	return nil
+}
+
+// selectScheduler keeps a request for one key or one transaction on the reactor's worker.
+// Any other may block, and may pass its call and its connection to other goroutines.
+func (e *exchange) selectScheduler() {
+	socket := getSocket(e.Conn())
+	declaredBytes := e.Request.Header.ContentLength()
+	isSmall := declaredBytes <= maxPooledBufferBytes && declaredBytes != chunkedLength && e.query.boundID == nil
+	if isSmall && (e.route.pattern == keyPattern || e.route.pattern == transactionsPattern) {
+		e.call.SetTask(socket.task)
+		return
+	}
+	socket.task.Detach()
+	socket.SetReader(nil)
+	e.sharedSocket = socket
 }
 
 func resetBuffer(buffer []byte) []byte {

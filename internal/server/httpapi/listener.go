@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"hubbard.example/ledgerkv/internal/base/reactor"
 )
 
 const acceptRetryInterval = 50 * time.Millisecond
@@ -17,23 +19,21 @@ const acceptRetryInterval = 50 * time.Millisecond
 type limitedListener struct {
 	net.Listener
 	server    *Server
-	monitor   *closeMonitor
 	closeOnce func() error
 	logLimit  rate.Sometimes
 }
 
 // newLimitedListener admits the connections of listener, below its TLS layer if it has one.
-func newLimitedListener(listener net.Listener, server *Server, monitor *closeMonitor) net.Listener {
+func newLimitedListener(listener net.Listener, server *Server) net.Listener {
 	if secured, isTLS := listener.(*tlsListener); isTLS {
 		// Under a low open-file limit, unauthenticated connections would reach the node's limit before their own.
 		secured.maxUnauthenticatedCount = min(secured.maxUnauthenticatedCount, server.admission.GetLimits().ConnectionCount/2)
-		secured.Listener = newLimitedListener(secured.Listener, server, monitor)
+		secured.Listener = newLimitedListener(secured.Listener, server)
 		return secured
 	}
 	return &limitedListener{
 		Listener:  listener,
 		server:    server,
-		monitor:   monitor,
 		closeOnce: sync.OnceValue(listener.Close),
 		logLimit:  rate.Sometimes{Interval: 10 * time.Second},
 	}
@@ -49,9 +49,9 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 		case err != nil:
 			return nil, err
 		default:
-			if client := l.server.admission.AdmitConnection(connection); client != nil {
-				socket := &clientSocket{Conn: connection, client: client}
-				socket.stopMonitoring = l.monitor.addSocket(socket)
+			socket := &clientSocket{Socket: reactor.NewSocket(connection)}
+			if socket.client = l.server.admission.AdmitConnection(socket.Socket); socket.client != nil {
+				socket.Register(reactor.Normal, socket.handlePeerClose)
 				return socket, nil
 			}
 			l.logLimit.Do(func() {
@@ -64,6 +64,34 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 
 func (l *limitedListener) Close() error {
 	return l.closeOnce()
+}
+
+// taskListener serves each connection in a reactor.Task, where fasthttp would start a
+// goroutine. fasthttp still calls Accept, because its Shutdown ignores a server without a listener.
+type taskListener struct {
+	net.Listener
+	server *Server
+}
+
+// Accept returns errors only.
+func (l taskListener) Accept() (net.Conn, error) {
+	for {
+		connection, err := l.Listener.Accept()
+		if err != nil {
+			return nil, err
+		}
+		socket := getSocket(connection)
+		socket.task = reactor.NewTask(reactor.Normal, func(task *reactor.Task) {
+			socket.SetReader(task)
+			socket.SetWriter(task)
+			if l.server.shutdownContext.Err() != nil {
+				_ = connection.Close()
+			} else if err := l.server.httpServer.ServeConn(connection); err != nil {
+				l.server.logger.Debug("a client connection failed", "error", err)
+			}
+		})
+		socket.task.Wake()
+	}
 }
 
 func isResourceError(err error) bool {

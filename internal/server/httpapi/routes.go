@@ -8,7 +8,10 @@ import (
 	"hubbard.example/ledgerkv/internal/server/service"
 )
 
-const keyPattern = "/v1/kv/{key}"
+const (
+	keyPattern          = "/v1/kv/{key}"
+	transactionsPattern = "/v1/transactions"
+)
 
 // route is one method of one path.
 type route struct {
@@ -36,7 +39,7 @@ func newRoutes(metrics *serverMetrics) []*route {
 	historyParameters := append([]string{parameterBefore, parameterLimit}, readParameters...)
 	timeoutParameters := []string{parameterTimeout}
 	routes := []*route{
-		{method: http.MethodPost, pattern: "/v1/transactions", parameters: writeParameters, maxBodyBytes: maxTransactionBodyBytes, isWrite: true, operation: service.OperationWrite, handle: (*Server).handleTransaction},
+		{method: http.MethodPost, pattern: transactionsPattern, parameters: writeParameters, maxBodyBytes: maxTransactionBodyBytes, isWrite: true, operation: service.OperationWrite, handle: (*Server).handleTransaction},
 		{method: http.MethodGet, pattern: keyPattern, parameters: getParameters, operation: service.OperationRead, handle: (*Server).handleGet},
 		{method: http.MethodPut, pattern: keyPattern, parameters: writeParameters, maxBodyBytes: maxValueBytes, isWrite: true, operation: service.OperationWrite, handle: (*Server).handleKeyWrite},
 		{method: http.MethodDelete, pattern: keyPattern, parameters: writeParameters, maxBodyBytes: maxValueBytes, isWrite: true, operation: service.OperationWrite, handle: (*Server).handleKeyWrite},

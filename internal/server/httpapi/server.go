@@ -5,7 +5,6 @@ package httpapi
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -106,16 +105,11 @@ func newServerWithLimits(options Options, limits serverLimits) *Server {
 
 // Serve accepts connections until Shutdown, and then returns nil. It closes listener.
 func (s *Server) Serve(listener net.Listener) error {
-	monitor, err := startCloseMonitor()
-	if err != nil {
-		return errors.Join(err, listener.Close())
-	}
-	defer func() { _ = monitor.Close() }()
-	limited := newLimitedListener(listener, s, monitor)
+	limited := newLimitedListener(listener, s)
 	// fasthttp ignores a Shutdown that precedes its Serve.
 	stop := context.AfterFunc(s.shutdownContext, func() { _ = limited.Close() })
 	defer stop()
-	if err := s.httpServer.Serve(limited); err != nil {
+	if err := s.httpServer.Serve(taskListener{limited, s}); err != nil {
 		_ = limited.Close()
 		return fmt.Errorf("serve clients on %s: %w", listener.Addr(), err)
 	}
@@ -185,6 +179,7 @@ func (s *Server) dispatchRequest(e *exchange) (failure *service.Error) {
 	if e.query, failure = parseQuery(e.URI().QueryString(), e.route.parameters); failure != nil {
 		return failure
 	}
+	e.selectScheduler()
 	failure = s.runHandler(e)
 	s.refusals.recordFailure(failure, e.Conn(), e.route.pattern)
 	return failure

@@ -108,7 +108,7 @@ func (l *failingListener) Accept() (net.Conn, error) {
 func TestAcceptRetriesWithoutDescriptors(t *testing.T) {
 	t.Parallel()
 	listener := &failingListener{errs: []error{os.NewSyscallError("accept", syscall.EMFILE), net.ErrClosed}}
-	_, err := newLimitedListener(listener, startFixture(t).server, nil).Accept()
+	_, err := newLimitedListener(listener, startFixture(t).server).Accept()
 	require.ErrorIs(t, err, net.ErrClosed)
 }
 

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"hubbard.example/ledgerkv/internal/base/reactor"
 	"hubbard.example/ledgerkv/internal/server/admission"
 )
 
@@ -14,10 +15,10 @@ const halfCloseTimeout = 250 * time.Millisecond
 
 // clientSocket is an admitted connection, below TLS.
 type clientSocket struct {
-	net.Conn
+	*reactor.Socket
 	client *admission.Client
-	// stopMonitoring is called before the close.
-	stopMonitoring func()
+	// task serves the connection.
+	task *reactor.Task
 	// writeSequence is odd during a write.
 	writeSequence atomic.Uint64
 	// isPeerClosed is set once the client has closed at least its sending side.
@@ -40,41 +41,36 @@ func (s *clientSocket) Write(data []byte) (sentBytes int, err error) {
 	s.writeSequence.Add(1)
 	defer s.writeSequence.Add(1)
 	if !s.client.HoldsMemory() {
-		return s.Conn.Write(data)
+		return s.Socket.Write(data)
 	}
 	defer s.client.FinishTransfer(admission.Sending)
 	for sentBytes < len(data) && err == nil {
 		s.client.StartTransfer(admission.Sending)
 		var count int
-		count, err = s.Conn.Write(data[sentBytes:min(sentBytes+admission.TransferBytes, len(data))])
+		count, err = s.Socket.Write(data[sentBytes:min(sentBytes+admission.TransferBytes, len(data))])
 		sentBytes += count
 	}
 	return sentBytes, err
 }
 
 // handlePeerClose cancels the client once the node has stopped sending to it.
-func (s *clientSocket) handlePeerClose() {
+func (s *clientSocket) handlePeerClose(isReset bool) {
 	s.isPeerClosed.Store(true)
+	if isReset {
+		s.client.Cancel()
+		return
+	}
 	sequence := s.writeSequence.Load()
 	time.AfterFunc(halfCloseTimeout, func() {
 		if current := s.writeSequence.Load(); current == sequence && current%2 == 0 {
 			s.client.Cancel()
 		} else {
-			s.handlePeerClose()
+			s.handlePeerClose(false)
 		}
 	})
 }
 
-// CloseWrite lets the server deliver a refusal before it closes with input unread.
-func (s *clientSocket) CloseWrite() error {
-	if socket, isTCP := s.Conn.(*net.TCPConn); isTCP {
-		return socket.CloseWrite()
-	}
-	return nil
-}
-
 func (s *clientSocket) Close() error {
-	s.stopMonitoring()
 	defer s.client.Close()
-	return s.Conn.Close()
+	return s.Socket.Close()
 }

@@ -27,7 +27,7 @@ const (
 
 var errCertificateExpired = service.NewError(service.CodeUnavailable, "the client certificate of this connection has expired; reconnect")
 
-// tlsListener adds TLS. Each handshake runs on its connection's goroutine.
+// tlsListener adds TLS. Each handshake runs in its connection's task, detached.
 type tlsListener struct {
 	net.Listener
 	identity *pki.Identity
@@ -73,6 +73,7 @@ type handshakeSocket struct {
 
 // acquireSlot fails if the client has closed its sending side, since it cannot finish the handshake.
 func (s *handshakeSocket) acquireSlot(ctx context.Context) error {
+	getSocket(s.Conn).task.Detach()
 	if err := s.listener.handshakes.acquireSlot(ctx); err != nil {
 		return err
 	}
@@ -141,6 +142,7 @@ func (c *tlsConnection) inspectCertificate() {
 		c.failure = errNoCredential
 		return
 	}
+	getSocket(c).task.Detach()
 	switch leaf := presented[0]; {
 	case pki.IsNodeCertificate(leaf):
 		c.failure = service.NewError(service.CodeUnauthenticated, "the client certificate is a node's, which is no credential")

@@ -4,10 +4,10 @@ import (
 	"context"
 	"fmt"
 	"math"
-	"sync"
 	"syscall"
 
 	"hubbard.example/ledgerkv/internal/base/host"
+	"hubbard.example/ledgerkv/internal/base/reactor"
 	"hubbard.example/ledgerkv/internal/base/stage"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/replication/forward"
@@ -38,14 +38,14 @@ type loopWait struct {
 	submission *forward.Submission
 	read       *replica.Read
 	readErr    error
-	completion sync.WaitGroup
+	completion reactor.Completion
 }
 
 // waitForCompletion does not watch the ctx of a client, which would cost each request a timer.
 // A worker must return when its ctx ends: after the loop has stopped, the replica
 // completes its reads only once all workers have returned.
 func (w *loopWait) waitForCompletion(ctx context.Context) error {
-	w.completion.Add(1)
+	w.completion.Start(reactor.GetTask(ctx))
 	if err := w.instance.postRequest(func() error {
 		if w.submission != nil {
 			w.instance.replica.Submit(w.submission)
@@ -78,7 +78,7 @@ func (w *loopWait) waitForCompletion(ctx context.Context) error {
 
 func (w *loopWait) completeRead(err error) {
 	w.readErr = err
-	w.completion.Done()
+	w.completion.Complete()
 }
 
 // Cancel implements admission.Canceler. A replica that is closed has completed the wait.

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 
+	"hubbard.example/ledgerkv/internal/base/host"
+	"hubbard.example/ledgerkv/internal/base/reactor"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/replication/forward"
@@ -30,7 +32,7 @@ func (n *Node) getInstance() (*instance, error) {
 func (b clientBackend) SubmitRequests(ctx context.Context, requests []transaction.Request, results []transaction.Result, waitAccepted bool) {
 	current, err := b.getInstance()
 	wait := &loopWait{instance: current}
-	wait.submission = forward.NewSubmission(requests, results, waitAccepted, getDeadline(ctx), wait.completion.Done)
+	wait.submission = forward.NewSubmission(requests, results, waitAccepted, getDeadline(ctx), wait.completion.Complete)
 	if err != nil || wait.waitForCompletion(ctx) != nil {
 		for index := range results {
 			results[index].Code = transaction.Unavailable
@@ -78,6 +80,12 @@ func (b clientBackend) readPage(ctx context.Context, consistency service.Consist
 // GetItems implements service.Backend.
 func (b clientBackend) GetItems(ctx context.Context, keys [][]byte, maxBytes int, consistency service.Consistency) (transaction.Page, error) {
 	return b.readPage(ctx, consistency, func(committed *store.Store) (transaction.Page, error) {
+		if task := reactor.GetTask(ctx); task != nil {
+			if page, err := committed.GetCachedItems(keys, maxBytes); !errors.Is(err, host.ErrNotCached) {
+				return page, err
+			}
+			task.Detach()
+		}
 		return committed.GetItems(keys, maxBytes)
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"hubbard.example/ledgerkv/internal/base/host"
+	"hubbard.example/ledgerkv/internal/base/reactor"
 	"hubbard.example/ledgerkv/internal/base/stage"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/replication/replica"
@@ -20,8 +21,14 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// maxInboxBytes bounds the peer messages that wait for the loop.
-const maxInboxBytes = 256 << 20
+const (
+	// maxInboxBytes bounds the peer messages that wait for the loop.
+	maxInboxBytes = 256 << 20
+	// While minDeferringRequests wait for an answer, a message or a sync soon wakes the node, and client sockets wait
+	// for that. If none does, the loop's timer ends the wait, so the next round must be due within maxClientDeferral.
+	minDeferringRequests = 3
+	maxClientDeferral    = 2 * time.Millisecond
+)
 
 // instance is one replica from Open to Close, with its loop and stages.
 type instance struct {
@@ -64,6 +71,7 @@ func (n *Node) getReplicaOptions() replica.Options {
 		Store:             storeOptions,
 		WALRetentionBytes: n.config.WALRetentionBytes,
 		BatchInterval:     n.options.BatchInterval,
+		BulkBudget:        n.admission.GetBudgets().BulkWrites,
 		GetCPUTime:        host.GetCPUTime,
 		SyncMarker:        n.directory.syncMarker,
 		HasJoined:         n.directory.hasJoined,
@@ -144,29 +152,34 @@ func (i *instance) refuseRequests() {
 	}
 }
 
-func (i *instance) runLoop(ctx context.Context) error {
-	timer := time.NewTimer(0)
+func (i *instance) runLoop(ctx context.Context) (err error) {
+	task := reactor.NewTask(reactor.Urgent, func(task *reactor.Task) { err = i.runRounds(ctx, task) })
+	i.events.Task.Store(task)
+	i.requests.Task.Store(task)
+	defer context.AfterFunc(ctx, task.Wake)()
+	task.Run()
+	return err
+}
+
+func (i *instance) runRounds(ctx context.Context, task *reactor.Task) error {
+	timer := time.AfterFunc(0, task.Wake)
 	defer timer.Stop()
 	watchdog := &loopWatchdog{coverStall: i.replica.CoverLoopStall}
 	defer watchdog.stopWatching()
+	defer reactor.DeferNormalSockets(false)
 	var armedAt time.Time
 	var events, requests, round []stage.Event
-	for {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-i.events.Signal:
-		case <-i.requests.Signal:
-		case <-timer.C:
+	for ; ctx.Err() == nil; task.Suspend() {
+		events, requests = i.events.Drain(events), i.requests.Drain(requests)
+		now := time.Now()
+		if !now.Before(armedAt) {
 			armedAt = time.Time{}
 		}
-		events, requests = i.events.Drain(events), i.requests.Drain(requests)
 		if len(events)+len(requests) == 0 && !armedAt.IsZero() {
 			continue
 		}
 		// Requests come first and cannot fail, so an error loses none of them.
 		round = append(append(round, requests...), events...)
-		now := time.Now()
 		host.ObserveLoad(now)
 		wakeAt, err := i.replica.RunRound(now, ledger.Timestamp(now.UnixMicro()), round)
 		if err != nil {
@@ -178,11 +191,13 @@ func (i *instance) runLoop(ctx context.Context) error {
 			watchdog.expectRound(wakeAt)
 		}
 		i.publishStatus()
+		reactor.DeferNormalSockets(i.replica.CountHeldRequests() >= minDeferringRequests && wakeAt.Sub(now) <= maxClientDeferral)
 		if armedAt.IsZero() || wakeAt.Before(armedAt) {
 			armedAt = wakeAt
 			timer.Reset(time.Until(wakeAt))
 		}
 	}
+	return nil
 }
 
 // close answers every client of the stopped replica, waits for the stages and closes the files.

@@ -57,6 +57,7 @@ func (c *Call) Finish() {
 	c.Credentials, c.CredentialFailure = [2]access.Credential{}, nil
 	c.operation, c.principal, c.hasAuthorizedKeys = nil, nil, false
 	c.keys[0] = nil
+	c.SetTask(nil)
 }
 
 // GetPrincipal returns the authorized principal. It is nil for an operation of ScopePublic.

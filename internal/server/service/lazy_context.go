@@ -3,7 +3,10 @@ package service
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"hubbard.example/ledgerkv/internal/base/reactor"
 )
 
 // lazyContext is a context with a deadline that allocates nothing and starts no
@@ -16,6 +19,17 @@ type lazyContext struct {
 	// timed and cancel are nil until Done is called.
 	timed  context.Context
 	cancel context.CancelFunc
+	task   atomic.Pointer[reactor.Task]
+}
+
+// SetTask states that only task uses the context.
+func (c *lazyContext) SetTask(task *reactor.Task) {
+	c.task.Store(task)
+}
+
+// GetTask implements reactor.TaskContext.
+func (c *lazyContext) GetTask() *reactor.Task {
+	return c.task.Load()
 }
 
 // resetContext cancels the contexts that were derived from c.
@@ -35,8 +49,9 @@ func (c *lazyContext) Deadline() (time.Time, bool) {
 	return c.deadline, true
 }
 
-// Done implements context.Context.
+// Done implements context.Context. Its caller is about to block.
 func (c *lazyContext) Done() <-chan struct{} {
+	c.GetTask().Detach()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.timed == nil {

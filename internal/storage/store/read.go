@@ -79,6 +79,15 @@ func (s *Store) GetEntry(key []byte) (entry transaction.Entry, err error) {
 // version. If their keys and values exceed maxBytes, the page ends with the
 // item that exceeds it and has HasMore set. The items alias keys.
 func (s *Store) GetItems(keys [][]byte, maxBytes int) (transaction.Page, error) {
+	return s.readItems(keys, maxBytes, false)
+}
+
+// GetCachedItems is GetItems, but where that would wait for the disk, it starts the read and fails with host.ErrNotCached.
+func (s *Store) GetCachedItems(keys [][]byte, maxBytes int) (transaction.Page, error) {
+	return s.readItems(keys, maxBytes, true)
+}
+
+func (s *Store) readItems(keys [][]byte, maxBytes int, isCachedOnly bool) (transaction.Page, error) {
 	var page transaction.Page
 	entries := make([]transaction.Entry, len(keys))
 	var memtables []*memtable
@@ -94,6 +103,9 @@ func (s *Store) GetItems(keys [][]byte, maxBytes int) (transaction.Page, error) 
 	}, func(view *engine.View) (err error) {
 		if memtables != nil {
 			s.findEntriesAt(page.ReadAt.Version, memtables, keys, entries)
+		}
+		if isCachedOnly {
+			view = view.GetCachedView()
 		}
 		for index := 0; index < len(keys) && !page.HasMore; index++ {
 			key, entry := keys[index], entries[index]

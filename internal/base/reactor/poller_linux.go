@@ -1,0 +1,178 @@
+package reactor
+
+import (
+	"errors"
+	"os"
+	"sync"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// The events that belong to no socket.
+const (
+	interruptID = -iota
+	normalID
+)
+
+// poller is an edge-triggered epoll instance. Calls that cannot block are raw system calls,
+// which the runtime does not track.
+type poller struct {
+	descriptor int
+	// normal is an instance in the instance. It holds the sockets of priority Normal, whose events can be deferred.
+	normal int
+	// interrupt is an eventfd in the instance.
+	interrupt int
+	// outer is an instance that holds this one as a one-shot event. Only outer is in the
+	// runtime's poller, so an event wakes none of the runtime's threads unless a worker is parked.
+	outer syscall.RawConn
+
+	mutex sync.RWMutex
+	// sockets is not keyed by descriptor, since an event can follow the reuse of one.
+	sockets map[int32]*Socket
+	lastID  int32
+}
+
+// eventBuffer holds the events that one worker has not dispatched yet.
+type eventBuffer struct {
+	events [64]unix.EpollEvent
+	count  int
+}
+
+func (b *eventBuffer) isEmpty() bool {
+	return b.count == 0
+}
+
+// openPoller returns nil if the process can open no more descriptors.
+func openPoller() *poller {
+	descriptor, innerErr := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	outer, outerErr := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	normal, normalErr := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	interrupt, interruptErr := unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
+	if errors.Join(innerErr, outerErr, normalErr, interruptErr, unix.SetNonblock(outer, true),
+		unix.EpollCtl(descriptor, unix.EPOLL_CTL_ADD, normal, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: normalID}),
+		unix.EpollCtl(descriptor, unix.EPOLL_CTL_ADD, interrupt, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: interruptID}),
+		unix.EpollCtl(outer, unix.EPOLL_CTL_ADD, descriptor, &unix.EpollEvent{Events: unix.EPOLLONESHOT}),
+	) != nil {
+		_, _, _, _ = unix.Close(descriptor), unix.Close(normal), unix.Close(outer), unix.Close(interrupt)
+		return nil
+	}
+	p := &poller{descriptor: descriptor, normal: normal, interrupt: interrupt, sockets: map[int32]*Socket{}}
+	p.outer, _ = os.NewFile(uintptr(outer), "epoll").SyscallConn() // It fails for a nil file only.
+	return p
+}
+
+// waitForEvents blocks the thread. A longer timeout would prolong a pause of the runtime that misses the call; see journal/77.
+func (p *poller) waitForEvents(buffer *eventBuffer, timeout time.Duration) {
+	count, _ := unix.EpollWait(p.descriptor, buffer.events[:], int(timeout.Milliseconds())) // An interruption equals a timeout.
+	buffer.count = max(count, 0)
+}
+
+// interruptWait ends one call of waitForEvents. Each write is an event, so nothing reads the counter.
+func (p *poller) interruptWait() {
+	increment := uint64(1)
+	_, _, _ = unix.RawSyscall(unix.SYS_WRITE, uintptr(p.interrupt), uintptr(unsafe.Pointer(&increment)), unsafe.Sizeof(increment))
+}
+
+// parkUntilReady parks the goroutine until there may be events.
+func (p *poller) parkUntilReady() {
+	isArmed := false
+	// The descriptors are never closed, so no call fails.
+	_ = p.outer.Read(func(outer uintptr) bool {
+		events := [1]unix.EpollEvent{{Events: unix.EPOLLIN | unix.EPOLLONESHOT}}
+		if !isArmed {
+			isArmed, _ = true, unix.EpollCtl(int(outer), unix.EPOLL_CTL_MOD, p.descriptor, &events[0])
+		}
+		return pollEvents(int(outer), events[:]) > 0
+	})
+}
+
+func pollEvents(descriptor int, events []unix.EpollEvent) int {
+	count, _, _ := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(descriptor), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
+	return max(int(count), 0)
+}
+
+func (p *poller) readEvents(buffer *eventBuffer) {
+	buffer.count = pollEvents(p.descriptor, buffer.events[:])
+}
+
+// setNormalDeferred selects whether the events of Normal sockets wake no worker.
+func (p *poller) setNormalDeferred(isDeferred bool) {
+	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: normalID}
+	if isDeferred {
+		event.Events = unix.EPOLLET
+	}
+	_ = unix.EpollCtl(p.descriptor, unix.EPOLL_CTL_MOD, p.normal, &event) // Changing a registration allocates nothing.
+}
+
+// dispatchEvents empties buffer, and then the instance of the Normal sockets if buffer names it or pollsNormal is set.
+func (p *poller) dispatchEvents(buffer *eventBuffer, pollsNormal bool) (wasInterrupted bool) {
+	events := buffer.events[:buffer.count]
+	buffer.count = 0
+	for _, event := range events {
+		wasInterrupted, pollsNormal = wasInterrupted || event.Fd == interruptID, pollsNormal || event.Fd == normalID
+	}
+	for p.notifySockets(events); pollsNormal; pollsNormal = len(events) == len(buffer.events) {
+		events = buffer.events[:pollEvents(p.normal, buffer.events[:])]
+		p.notifySockets(events)
+	}
+	return wasInterrupted
+}
+
+func (p *poller) notifySockets(events []unix.EpollEvent) {
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	for _, event := range events {
+		if socket := p.sockets[event.Fd]; socket != nil {
+			socket.handleEvent(socketEvent{
+				isReadable:   event.Events&unix.EPOLLIN != 0,
+				isWritable:   event.Events&unix.EPOLLOUT != 0,
+				isPeerClosed: event.Events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0,
+				isReset:      event.Events&unix.EPOLLERR != 0,
+			})
+		}
+	}
+}
+
+// addSocket returns a duplicate of descriptor, whose events go to socket until removeSocket.
+func (p *poller) addSocket(socket *Socket, descriptor uintptr, priority Priority) (registration, error) {
+	duplicate, err := unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0)
+	if err != nil {
+		return registration{}, err
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for isUsed := true; isUsed; isUsed = p.sockets[p.lastID] != nil {
+		p.lastID = max(p.lastID+1, 1)
+	}
+	instance := p.descriptor
+	if priority == Normal {
+		instance = p.normal
+	}
+	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET, Fd: p.lastID}
+	if err := unix.EpollCtl(instance, unix.EPOLL_CTL_ADD, duplicate, &event); err != nil {
+		return registration{}, errors.Join(err, unix.Close(duplicate))
+	}
+	p.sockets[p.lastID] = socket
+	return registration{poller: p, descriptor: duplicate, id: p.lastID}, nil
+}
+
+// removeSocket closes the descriptor. The kernel then ends the registration.
+func (p *poller) removeSocket(removed registration) error {
+	p.mutex.Lock()
+	delete(p.sockets, removed.id)
+	p.mutex.Unlock()
+	return unix.Close(removed.descriptor)
+}
+
+func receiveBytes(descriptor int, buffer []byte) (int, syscall.Errno) {
+	count, _, errno := unix.RawSyscall6(unix.SYS_RECVFROM, uintptr(descriptor), uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)), unix.MSG_DONTWAIT, 0, 0)
+	return int(count), errno
+}
+
+func sendBytes(descriptor int, data []byte) (int, syscall.Errno) {
+	count, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, uintptr(descriptor), uintptr(unsafe.Pointer(&data[0])), uintptr(len(data)), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, 0, 0)
+	return int(count), errno
+}

@@ -1,0 +1,40 @@
+//go:build !linux
+
+package reactor
+
+import (
+	"errors"
+	"syscall"
+	"time"
+)
+
+// poller needs Linux. Elsewhere openPoller returns nil, and each socket stays in the runtime's poller.
+type poller struct{}
+
+type eventBuffer struct{}
+
+func (*eventBuffer) isEmpty() bool { return true }
+
+func openPoller() *poller { return nil }
+
+func (*poller) waitForEvents(*eventBuffer, time.Duration) {}
+
+func (*poller) interruptWait() {}
+
+func (*poller) parkUntilReady() {}
+
+func (*poller) readEvents(*eventBuffer) {}
+
+func (*poller) dispatchEvents(*eventBuffer, bool) bool { return false }
+
+func (*poller) setNormalDeferred(bool) {}
+
+func (*poller) addSocket(*Socket, uintptr, Priority) (registration, error) {
+	return registration{}, errors.ErrUnsupported
+}
+
+func (*poller) removeSocket(registration) error { return errors.ErrUnsupported }
+
+func receiveBytes(int, []byte) (int, syscall.Errno) { return 0, syscall.ENOSYS }
+
+func sendBytes(int, []byte) (int, syscall.Errno) { return 0, syscall.ENOSYS }

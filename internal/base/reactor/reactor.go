@@ -1,0 +1,256 @@
+// Package reactor runs the steps of a node's requests one after another on the thread
+// that received them. Passing work to a goroutine wakes up to two threads, which costs
+// more than most steps do. A Task is a coroutine instead, to which a worker switches
+// directly. Idle workers wait for every Socket in one epoll instance.
+//
+// Invariants:
+//
+//  1. A task runs on one worker at a time, and runs again after each Wake.
+//  2. While a task is queued, a worker is active or is being woken. Otherwise one is active or waits for the poller.
+//  3. A task that blocks delays the others by about 2*stallTimeout at most, and not at all after Detach.
+package reactor
+
+import (
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// pollInterval is how long a worker serves one queue before it turns to the other and to the poller.
+	pollInterval = 150 * time.Microsecond
+	// Another worker is woken when each has more than backlogPerWorker of expected work queued.
+	backlogPerWorker = 400 * time.Microsecond
+	// A task that is expected to run for longer than maxRunDuration is detached from the start.
+	maxRunDuration = 150 * time.Microsecond
+	// A task is detached when another worker finds that it has run for longRunDuration, and after stallTimeout in any case.
+	longRunDuration = 500 * time.Microsecond
+	stallTimeout    = 5 * time.Millisecond
+	// deferredPollInterval is the least time between two polls of the Normal sockets during DeferNormalSockets.
+	deferredPollInterval = 500 * time.Microsecond
+	// yieldInterval bounds how long a busy worker keeps other goroutines from its processor.
+	yieldInterval = 2 * time.Millisecond
+)
+
+// reactor schedules tasks. A worker is in one of four states:
+//
+//   - active: it runs queued tasks;
+//   - detached: it runs one task that may block, and is active again afterwards;
+//   - blocked: it waits in the kernel, which wakes it without the runtime's scheduler;
+//   - parked: it waits in the runtime's poller, without a thread or a processor. An idle process has only this one.
+type reactor struct {
+	poller *poller
+
+	mutex  sync.Mutex
+	queues [priorityCount]taskQueue
+	// backlog is the sum of the expected durations of the queued tasks.
+	backlog         time.Duration
+	activeWorkers   []*worker
+	blockedCount    int
+	hasParkedWorker bool
+	// isInterruptPending is set from poller.interruptWait until a worker receives that event.
+	isInterruptPending bool
+	// isDeferring may be read without the mutex.
+	isDeferring    atomic.Bool
+	normalPolledAt time.Duration
+	// The watchdog is needed only while no blocked worker will time out.
+	watchdog        *time.Timer
+	isWatchdogArmed bool
+}
+
+// worker is a goroutine that runs queued tasks.
+type worker struct {
+	events eventBuffer
+	// reactor.mutex guards the remaining fields. task is nil between tasks.
+	task      *Task
+	startedAt time.Duration
+}
+
+var clockOrigin = time.Now()
+
+func readClock() time.Duration {
+	return time.Since(clockOrigin)
+}
+
+// getReactor returns the scheduler of the process.
+var getReactor = sync.OnceValue(func() *reactor {
+	r := &reactor{poller: openPoller(), isWatchdogArmed: true}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.watchdog = time.AfterFunc(stallTimeout, r.detachStalledTasks)
+	r.addWorkerLocked()
+	return r
+})
+
+// addWorkerLocked wakes a blocked worker, or starts a new one.
+func (r *reactor) addWorkerLocked() {
+	if r.blockedCount == 0 {
+		started := &worker{}
+		r.activeWorkers = append(r.activeWorkers, started)
+		go r.runWorker(started)
+	} else if !r.isInterruptPending {
+		r.isInterruptPending = true
+		r.poller.interruptWait()
+	}
+}
+
+// ensureWorkerLocked restores invariant 2.
+func (r *reactor) ensureWorkerLocked() {
+	if len(r.activeWorkers) == 0 && (r.hasQueuedTaskLocked() || r.blockedCount == 0 && !r.hasParkedWorker && r.poller != nil) {
+		r.addWorkerLocked()
+	}
+}
+
+func (r *reactor) hasQueuedTaskLocked() bool {
+	return r.queues[Urgent].first != nil || r.queues[Normal].first != nil
+}
+
+func (r *reactor) deactivateWorkerLocked(w *worker) {
+	index := slices.Index(r.activeWorkers, w)
+	r.activeWorkers = slices.Delete(r.activeWorkers, index, index+1)
+}
+
+// getMaxBlockedCount leaves most processors to other goroutines, since a blocked worker keeps its own.
+func getMaxBlockedCount() int {
+	return runtime.GOMAXPROCS(0)/2 - 1
+}
+
+func (r *reactor) runWorker(w *worker) {
+	r.mutex.Lock()
+	for hasTimedOut := false; ; {
+		r.runTasksLocked(w)
+		r.deactivateWorkerLocked(w)
+		switch {
+		case r.poller != nil && !hasTimedOut && r.blockedCount < getMaxBlockedCount():
+			r.blockedCount++
+			r.mutex.Unlock()
+			r.poller.waitForEvents(&w.events, stallTimeout)
+			r.mutex.Lock()
+			r.blockedCount--
+			hasTimedOut = w.events.isEmpty()
+		case r.poller != nil && r.blockedCount == 0 && len(r.activeWorkers) == 0 && !r.hasParkedWorker:
+			r.hasParkedWorker = true
+			r.mutex.Unlock()
+			r.poller.parkUntilReady()
+			r.poller.readEvents(&w.events)
+			r.mutex.Lock()
+			r.hasParkedWorker, hasTimedOut = false, false
+		default:
+			r.armWatchdogLocked()
+			r.mutex.Unlock()
+			return
+		}
+		r.activeWorkers = append(r.activeWorkers, w)
+		r.detachLongTasksLocked()
+		r.dispatchEventsLocked(w)
+	}
+}
+
+// dispatchEventsLocked releases the mutex meanwhile. If w has no events, it polls for some.
+func (r *reactor) dispatchEventsLocked(w *worker) {
+	pollsNormal := r.isNormalPollDueLocked()
+	if pollsNormal {
+		r.normalPolledAt = readClock()
+	}
+	r.mutex.Unlock()
+	if w.events.isEmpty() {
+		r.poller.readEvents(&w.events)
+	}
+	wasInterrupted := r.poller.dispatchEvents(&w.events, pollsNormal)
+	r.mutex.Lock()
+	r.isInterruptPending = r.isInterruptPending && !wasInterrupted
+}
+
+func (r *reactor) isNormalPollDueLocked() bool {
+	return r.isDeferring.Load() && readClock()-r.normalPolledAt >= deferredPollInterval
+}
+
+// DeferNormalSockets selects whether the sockets of priority Normal wait until a worker runs for another
+// reason, and then are served together. The caller must expect such a reason soon, and must end the
+// deferral in time: a timer of its own would cost as much as the wake-ups that it saves.
+func DeferNormalSockets(isDeferring bool) {
+	r := getReactor()
+	if r.isDeferring.Load() == isDeferring || r.poller == nil {
+		return
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.isDeferring.Store(isDeferring)
+	r.poller.setNormalDeferred(isDeferring)
+}
+
+// runTasksLocked returns when no task is queued.
+func (r *reactor) runTasksLocked(w *worker) {
+	for yieldAt := readClock() + yieldInterval; ; {
+		r.runQueueLocked(w, Urgent)
+		r.runQueueLocked(w, Normal)
+		r.runQueueLocked(w, Urgent)
+		if !r.hasQueuedTaskLocked() && !r.isNormalPollDueLocked() {
+			return
+		}
+		if w.startedAt > yieldAt {
+			r.mutex.Unlock()
+			runtime.Gosched()
+			r.mutex.Lock()
+			yieldAt = readClock() + yieldInterval
+		}
+		if r.poller != nil {
+			r.dispatchEventsLocked(w)
+		}
+	}
+}
+
+// runQueueLocked runs tasks for about pollInterval, each without the mutex.
+func (r *reactor) runQueueLocked(w *worker, priority Priority) {
+	queue := &r.queues[priority]
+	if queue.first == nil {
+		return
+	}
+	now := readClock()
+	for deadline := now + pollInterval; queue.first != nil && now < deadline; {
+		task := queue.popTask()
+		r.backlog -= task.expectedDuration
+		task.state, task.worker, w.task, w.startedAt = running, w, task, now
+		if task.expectedDuration > maxRunDuration {
+			task.detachLocked()
+		}
+		if count := len(r.activeWorkers); r.backlog > backlogPerWorker*time.Duration(count) && count < runtime.GOMAXPROCS(0) {
+			r.addWorkerLocked()
+		}
+		r.armWatchdogLocked()
+
+		r.mutex.Unlock()
+		_, isSuspended := task.resume()
+		duration := readClock() - now
+		r.mutex.Lock()
+
+		now, w.task = now+duration, nil
+		task.attachLocked(now)
+		task.finishRunLocked(duration, isSuspended)
+	}
+}
+
+func (r *reactor) armWatchdogLocked() {
+	if !r.isWatchdogArmed && r.blockedCount == 0 && len(r.activeWorkers) > 0 {
+		r.isWatchdogArmed = true
+		r.watchdog.Reset(stallTimeout)
+	}
+}
+
+func (r *reactor) detachLongTasksLocked() {
+	for _, w := range slices.Backward(r.activeWorkers) {
+		if w.task != nil && readClock()-w.startedAt >= longRunDuration {
+			w.task.detachLocked()
+		}
+	}
+}
+
+func (r *reactor) detachStalledTasks() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.detachLongTasksLocked()
+	r.isWatchdogArmed = false
+	r.armWatchdogLocked()
+}
