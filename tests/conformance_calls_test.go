@@ -59,6 +59,8 @@ func TestConformanceOfReadsAndWrites(t *testing.T) {
 			require.Equal(t, []conformance.Message{deletion, items[index]}, d.runCommand(conformance.Command{Operation: conformance.History, Key: key}))
 		}
 		d.requireFailure(newCommit(newPutEntry("huge", make([]byte, 1<<20+1))), "too_large", "refused")
+		d.runCommand(conformance.Command{Operation: conformance.Update, Key: "shared", Number: 16})
+		require.Len(t, d.runCommand(conformance.Command{Operation: conformance.Get, Key: "shared"})[0].Value, 16)
 
 		receipt := d.runCommand(conformance.Command{Operation: conformance.GetReceipt, Position: items[0].TransactionID})[0].Value
 		runWithInput(ctx, t, 0, bytes.NewReader(receipt), "receipt", "verify", "-", "--trust", cluster.TrustPath)

@@ -35,6 +35,9 @@ T = TypeVar("T")
 # What a decoder raises for JSON of another shape.
 DECODING_ERRORS = (ValueError, LookupError, TypeError, AttributeError, RecursionError)
 
+# Beyond this size a transaction is refused before encoding multiplies its memory. Nodes judge all others.
+MAX_ENCODED_BYTES = 32 << 20
+
 _ENCODER = json.JSONEncoder(ensure_ascii=False, separators=(",", ":"))
 
 
@@ -98,7 +101,11 @@ def _encode_condition(condition: Condition) -> JsonObject:
 
 
 def encode_transaction(transaction: Transaction) -> JsonObject:
-    return {"conditions": [_encode_condition(condition) for condition in transaction.conditions], "writes": [_encode_write(write) for write in transaction.writes]}
+    conditions, writes = list(transaction.conditions), list(transaction.writes)
+    size_bytes = sum(len(operation.key) + len(operation.value) for operation in (*conditions, *writes) if isinstance(operation, (Put, RequireValue)))
+    if size_bytes > MAX_ENCODED_BYTES:
+        raise ValueError(f"the keys and values have {size_bytes} bytes; the limits are 1 KiB for a key, 1 MiB for a value and 4 MiB for a transaction")
+    return {"conditions": [_encode_condition(condition) for condition in conditions], "writes": [_encode_write(write) for write in writes]}
 
 
 def _decode_value(body: JsonObject) -> bytes:

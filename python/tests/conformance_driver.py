@@ -7,6 +7,7 @@ import json
 import sys
 import threading
 from collections.abc import Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
 from typing import Any
 
@@ -81,6 +82,10 @@ def create_client(configuration: dict[str, Any]) -> Client:
     )
 
 
+def extend_value(client: Client, key: str) -> None:
+    client.update_keys([key], lambda items: [Put(key, (items[key].value if items else b"") + b"x")])
+
+
 class Driver:
     outbox: Outbox
 
@@ -94,6 +99,10 @@ class Driver:
             case "commit":
                 for entry in entries:
                     print_message(transaction_id=client.commit_transaction(entry.transaction).transaction_id)
+            case "update":
+                with ThreadPoolExecutor(command["number"]) as pool:
+                    for update in [pool.submit(extend_value, client, key) for _ in range(command["number"])]:
+                        update.result()
             case "get":
                 print_items([client.get_item(key, consistency="session" if command["session"] else "linearizable", as_of=position)])
             case "scan":
@@ -116,7 +125,7 @@ class Driver:
             case "flush":
                 self.outbox.flush_entries(print_result)
             case "start_sender":
-                threading.Thread(target=print_completion, args=[lambda: self.outbox.run_sender(print_result)], daemon=True).start()
+                threading.Thread(target=print_completion, args=[lambda: self.outbox.run_sender(print_result)]).start()
             case "abandon":
                 self.outbox.abandon_entry(command["number"], print_result)
             case operation:

@@ -95,6 +95,7 @@ class OfflineTest(unittest.TestCase):
             "key is empty": OutboxEntry(Transaction([Put("", b"")])),
             "surrogates": OutboxEntry(Transaction([Put("\udc80", b"")])),
             "bytes of JSON": OutboxEntry(Transaction([Put("key", bytes(7 << 20))])),
+            "the limits are": OutboxEntry(Transaction([Put("key", bytes(1 << 20))] * 10_000)),
             "64-bit": OutboxEntry(Transaction([Add("key", 1 << 63)])),
             "reference": OutboxEntry(TRANSACTION, "r" * 2000),
         }

@@ -22,6 +22,7 @@ type Operation string
 // The operations, with the fields of Command that each takes and the Messages that it returns.
 const (
 	Commit       Operation = "commit"        // Entries, one at a time; a TransactionID each
+	Update       Operation = "update"        // Key, to whose value Number concurrent read-modify-writes each append "x"
 	Get          Operation = "get"           // Key, Session, Position; an item if the key exists
 	Scan         Operation = "scan"          // Key as a prefix, Position; the items
 	History      Operation = "history"       // Key, Position; the writes before it, newest first

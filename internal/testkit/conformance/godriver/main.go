@@ -12,6 +12,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"hubbard.example/ledgerkv/client"
 	"hubbard.example/ledgerkv/internal/testkit/conformance"
 )
@@ -108,6 +110,17 @@ func (d *driver) executeCommand(ctx context.Context, command conformance.Command
 			}
 			d.printWrite(result.TransactionID, client.Write{})
 		}
+	case conformance.Update:
+		var updates errgroup.Group
+		for range command.Number {
+			updates.Go(func() error {
+				_, err := d.client.Update(ctx, []string{command.Key}, func(items map[string]client.Item) ([]client.Write, error) {
+					return []client.Write{{Key: command.Key, Value: append(items[command.Key].Value, 'x')}}, nil
+				})
+				return err
+			})
+		}
+		return updates.Wait()
 	case conformance.GetEndpoints:
 		for _, url := range d.client.GetEndpoints() {
 			d.printMessage(conformance.Message{Key: url})
