@@ -7,7 +7,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
-	"hubbard.example/ledgerkv/internal/replication/detector"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -22,7 +21,7 @@ func (n *Node) HandleEnvelope(peerID ledger.NodeID, envelope *Envelope) error {
 		return err
 	}
 	term, report := ledger.Term(message.GetTerm()), envelope.hints.report
-	if report.Flags&detector.FlagLacksQuorum != 0 && n.state.LeaderID == 0 && term == n.state.Term {
+	if report.RequestsElection() && n.state.LeaderID == 0 && term == n.state.Term {
 		// To step the message would end the election that replaces its sender. If the
 		// link has recovered, the response restores the sender's quorum. It acknowledges nothing.
 		if message.GetType() == raftpb.MsgHeartbeat {

@@ -30,7 +30,9 @@ type succession struct {
 
 // updateSuccessor runs before each heartbeat.
 func (s *succession) updateSuccessor() {
-	s.successorID = s.chooseSuccessor()
+	if !s.node.state.Transferring {
+		s.successorID = s.chooseSuccessor()
+	}
 	var foremostIndex cluster.LogIndex
 	for _, contact := range s.node.leadership.followers {
 		foremostIndex = max(foremostIndex, contact.appliedIndex)
@@ -97,6 +99,9 @@ func (s *succession) startTransferIfNeeded() {
 	// A stall that all nodes share, such as a large flush, is no reason.
 	case slowness != detector.StalledDisk || n.leadership.followers[successorID].appliedIndex > n.applied.index:
 		s.startTransfer(successorID, string(slowness))
+		// Every follower learns of the successor, and of the detector's flags, in this round.
+		s.successorID = successorID
+		n.leadership.sendHeartbeat()
 	}
 }
 

@@ -53,7 +53,14 @@ const (
 	FlagLacksQuorum
 	// FlagHealthyMajority marks a leader of which a majority is responsive and not delayed.
 	FlagHealthyMajority
+	// FlagResigned marks a leader that is too slow even to complete a leadership transfer. Its followers suspect it at once.
+	FlagResigned
 )
+
+// RequestsElection reports whether the sender is a leader that should be replaced.
+func (r Report) RequestsElection() bool {
+	return r.Flags&(FlagLacksQuorum|FlagResigned) != 0
+}
 
 // Detector is one node's view of its peers and of itself.
 type Detector struct {
@@ -69,6 +76,7 @@ type Detector struct {
 	leaderID      ledger.NodeID
 	pacer         intervalPacer
 	commitLatency time.Duration
+	resignedUntil time.Time
 
 	leader leaderMonitor
 	quorum quorumMonitor
@@ -150,7 +158,7 @@ func (d *Detector) SetLeader(term ledger.Term, leaderID ledger.NodeID) {
 	if term == d.term && leaderID == d.leaderID {
 		return
 	}
-	d.term, d.leaderID, d.quorum = term, leaderID, quorumMonitor{}
+	d.term, d.leaderID, d.quorum, d.resignedUntil = term, leaderID, quorumMonitor{}, time.Time{}
 	d.keepAlive.Store(nil)
 	d.router.handleLeaderChange()
 	if d.isLeading() {
@@ -173,6 +181,9 @@ func (d *Detector) GetReport() Report {
 	}
 	if d.quorum.isLost {
 		report.Flags |= FlagLacksQuorum
+	}
+	if d.round.now.Before(d.resignedUntil) {
+		report.Flags |= FlagResigned
 	}
 	if d.quorum.isHealthy {
 		report.Flags |= FlagHealthyMajority

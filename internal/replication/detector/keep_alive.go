@@ -29,7 +29,7 @@ func (d *Detector) RecordSend(peerID ledger.NodeID) {
 // sendDueKeepAlives returns when the next one is due, or the zero time.
 func (d *Detector) sendDueKeepAlives() (dueAt time.Time) {
 	plan := d.keepAlive.Load()
-	if !d.pacer.needsKeepAlives() || d.quorum.isLost {
+	if !d.pacer.needsKeepAlives() || d.GetReport().RequestsElection() {
 		d.keepAlive.Store(nil)
 		return dueAt
 	}

@@ -15,7 +15,7 @@ type MessageType uint8
 const (
 	// KeepAlive shows that its sender runs in Term.
 	KeepAlive MessageType = iota + 1
-	// RouteQuery asks for a RouteAnswer.
+	// RouteQuery asks for a RouteAnswer. It names the leader of Term that its sender follows, if there is one.
 	RouteQuery
 	// RouteAnswer names the leader of Term to which its sender can relay requests, if there is one.
 	RouteAnswer
@@ -53,6 +53,9 @@ func (d *Detector) HandleMessage(peerID ledger.NodeID, message Message) {
 	case KeepAlive:
 		d.handleKeepAlive(member, message.Term)
 	case RouteQuery:
+		if message.LeaderID == 0 && message.Term == d.term {
+			d.leader.shareSuspicion(d.round.now)
+		}
 		d.sendMessage(peerID, selectProbeStream(d.isLeading()), d.router.getAnswer().Encode())
 	case RouteAnswer:
 		member.probe = pathProbe{answer: message}

@@ -17,10 +17,13 @@ const (
 	// A reply or an answer is overdue after missedIntervalCount contact intervals, or after maxOverdueDelay.
 	// A false alarm costs a few messages.
 	maxOverdueDelay = 50 * time.Millisecond
-	// A peer is unreachable after unreachableIntervalCount contact intervals without an answer, or after
-	// maxUnreachableDelay. A false alarm makes clients reconnect.
-	unreachableIntervalCount = 15
-	maxUnreachableDelay      = 200 * time.Millisecond
+	// A false report of an unreachable peer makes clients reconnect. It needs unreachableIntervalCount contact
+	// intervals without an answer under a load that has keep-alives, and lightUnreachableDelay otherwise.
+	unreachableIntervalCount = 10
+	lightUnreachableDelay    = 200 * time.Millisecond
+	// A query waits behind the requests that precede it, for at most maxSendBacklog at minSendBytesPerSecond.
+	minSendBytesPerSecond = 20 << 20
+	maxSendBacklog        = time.Second
 
 	// The time between queries is the duration of the probe divided by queryBackoffDivisor, within these bounds.
 	minQueryInterval    = 10 * time.Millisecond
@@ -56,7 +59,7 @@ const (
 
 // pathProbe is the state of the queries to one peer.
 type pathProbe struct {
-	// queriedAt is the time of the oldest query after the last answer, or zero.
+	// queriedAt is when the oldest query after the last answer has left this node, or zero.
 	queriedAt time.Time
 	timeout   Timeout
 	answer    Message
@@ -72,7 +75,7 @@ type router struct {
 	route    Route
 	// Each of these is zero while its condition does not hold.
 	waitingSince, probingSince, relayingSince, routelessSince time.Time
-	queryAt, relayUntil                                       time.Time
+	queryAt, relayUntil, backlogEndAt                         time.Time
 }
 
 // RecordReply notes that the leader has answered a request or confirmed a read.
@@ -109,17 +112,23 @@ func trackCondition(since *time.Time, holds bool, now time.Time) {
 	}
 }
 
-// getRoundTripAllowance is what the observed delays may add to a round trip.
-func (r *router) getRoundTripAllowance() time.Duration {
-	return jitterFactor*r.detector.getJitter() + 2*r.detector.commitLatency
+// RecordRequests notes the size of a message to the leader. A change of route sends all held requests again,
+// so a link that is merely busy must not count as cut.
+func (d *Detector) RecordRequests(sizeBytes int) {
+	backlog := max(d.router.backlogEndAt.Sub(d.round.now), 0) + time.Duration(sizeBytes)*time.Second/minSendBytesPerSecond
+	d.router.backlogEndAt = d.round.now.Add(min(backlog, maxSendBacklog))
 }
 
 func (r *router) getOverdueDelay() time.Duration {
-	return max(min(missedIntervalCount*r.detector.pacer.interval, maxOverdueDelay), r.getRoundTripAllowance())
+	return max(min(missedIntervalCount*r.detector.pacer.interval, maxOverdueDelay), 2*r.detector.commitLatency)
 }
 
 func (r *router) getUnreachableDelay() time.Duration {
-	return min(unreachableIntervalCount*r.detector.pacer.interval, maxUnreachableDelay) + r.getRoundTripAllowance()
+	d := r.detector
+	if d.pacer.needsKeepAlives() && d.commitLatency > 0 {
+		return unreachableIntervalCount*d.pacer.interval + d.getJitter() + 2*d.commitLatency
+	}
+	return lightUnreachableDelay + jitterFactor*d.getJitter() + 2*d.commitLatency
 }
 
 func (r *router) isOverdue(since time.Time) bool {
@@ -154,15 +163,18 @@ func (r *router) sendDueQueries() {
 		return
 	}
 	r.queryAt = now.Add(min(max(now.Sub(r.probingSince)/queryBackoffDivisor, minQueryInterval), maxQueryInterval))
-	query := Message{Type: RouteQuery}.Encode()
-	timeout := NewTimeout(now, r.getUnreachableDelay())
+	query := Message{Type: RouteQuery, Term: d.term, LeaderID: d.leaderID}.Encode()
+	unreachableDelay := r.getUnreachableDelay()
 	for _, member := range d.peers {
 		d.sendMessage(member.id, selectProbeStream(member.id == d.leaderID), query)
 		if d.options.GetPeerBuild(member.id).MaxClusterVersion == ledger.ClusterVersion1 {
 			// Release 0.1.0 cannot answer, so it counts as reachable while it is connected.
 			member.probe = pathProbe{}
 		} else if member.probe.queriedAt.IsZero() {
-			member.probe.queriedAt, member.probe.timeout = now, timeout
+			if member.probe.queriedAt = now; member.id == d.leaderID && r.backlogEndAt.After(now) {
+				member.probe.queriedAt = r.backlogEndAt
+			}
+			member.probe.timeout = NewTimeout(member.probe.queriedAt, unreachableDelay)
 		}
 	}
 }

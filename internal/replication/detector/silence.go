@@ -75,7 +75,9 @@ func (m *leaderMonitor) recordReport(term ledger.Term, report Report, current ro
 	}
 	m.term, m.report = term, report
 	m.falseAlarm.addSample(min(report.FalseAlarm, maxJitter), falseAlarmHalfLife, current.now)
-	if isNewLeader || report.Flags&FlagLacksQuorum == 0 {
+	if report.Flags&FlagResigned != 0 {
+		m.link.timeout = Timeout{}
+	} else if isNewLeader || report.Flags&FlagLacksQuorum == 0 {
 		m.recordContact(current)
 	}
 }
@@ -86,6 +88,15 @@ func (m *leaderMonitor) recordContact(current round) {
 
 func (m *leaderMonitor) getMinTimeout(now time.Time) time.Duration {
 	return max(getElectionCost(m.report.CommitLatency), m.falseAlarm.getValue(now)*3/2)
+}
+
+// shareSuspicion halves the margin for jitter in the current silence, which a peer has found too long. Most
+// jitter arises on one link or at its receiver, and the follower with the most would otherwise delay each election.
+func (m *leaderMonitor) shareSuspicion(now time.Time) {
+	timeout := max(getSilenceTimeout(m.link.interval, m.link.jitter.getValue(now)/2), m.getMinTimeout(now))
+	if dueAt := m.link.contactAt.Add(timeout); dueAt.Before(m.link.timeout.DueAt) {
+		m.link.timeout.DueAt = dueAt
+	}
 }
 
 // reviewSuspicion learns from the first message of a suspected leader. term is this node's.
@@ -105,7 +116,7 @@ func (d *Detector) CheckLeader() (isSilent bool, dueAt time.Time) {
 	if !monitor.link.timeout.checkExpiry(d.round) {
 		return false, SelectEarlier(monitor.link.timeout.DueAt, d.sendDueKeepAlives())
 	}
-	if monitor.report.Flags&FlagLacksQuorum == 0 {
+	if !monitor.report.RequestsElection() {
 		monitor.suspicion = suspicion{leaderID: d.leaderID, term: d.term, contactAt: monitor.link.contactAt}
 	}
 	return true, time.Time{}

@@ -75,6 +75,7 @@ func (m *SlownessMonitor) CheckProgress(progress Progress) Slowness {
 		return StalledDisk
 	case now.Before(m.transferAllowedAt):
 	case d.IsStarved():
+		d.resignedUntil = now.Add(LeaderlessTimeout)
 		return StarvedCPU
 	case !m.laggingSince.IsZero() && m.lateSyncAt.Sub(m.laggingSince) >= slowDiskDuration:
 		return SlowDisk

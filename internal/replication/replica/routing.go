@@ -53,6 +53,7 @@ func (r *Replica) handleReplies(replies []forward.Reply) {
 }
 
 func (r *Replica) sendToLeader(message []byte) {
+	r.detector.RecordRequests(len(message))
 	r.sendThrough(r.routing.route.RelayID, r.routing.route.LeaderID, message)
 }
 

@@ -1,10 +1,12 @@
 package simulation
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
@@ -38,6 +40,9 @@ func TestFaultsAreInvisibleToTerminals(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
+			if testing.Short() && !strings.HasSuffix(name, "r_cut") {
+				t.Skip("the short run has only the full cuts")
+			}
 			s := startLoadScript(t, Config{})
 			s.runLoad(50 * time.Millisecond)
 			test.injectFault(s)
@@ -88,6 +93,41 @@ func TestGrowingStallsCauseNoElection(t *testing.T) {
 		s.pauseNodes(time.Duration(milliseconds)*time.Millisecond, s.leader)
 	}
 	s.requireElectionCount(0)
+}
+
+func TestJitterOfSingleLinksDoesNotDelayTheElection(t *testing.T) {
+	t.Parallel()
+	const linkStall = 16 * time.Millisecond
+	s := startLoadScript(t, Config{})
+	for _, follower := range s.GetOtherNodes(s.leader, s.successor) {
+		stall := s.HoldMessages(From(s.leader), To(follower))
+		s.RunFor(linkStall)
+		stall.Remove()
+		s.RunFor(answerWindow)
+	}
+	s.IsolateNodes(s.leader)
+	s.runLoad(100 * time.Millisecond)
+	require.Less(t, s.longestGap, 2*linkStall+5*time.Millisecond, "the commit gap")
+}
+
+func TestStarvedLeaderIsReplacedEvenIfItsTransferFails(t *testing.T) {
+	t.Parallel()
+	s := startLoadScript(t, Config{})
+	s.DropMessages(OfType(raftpb.MsgTimeoutNow))
+	s.leader.SetDegradation(Degradation{IsThrottled: true})
+	s.runLoad(100 * time.Millisecond)
+	s.requireElectionCount(1)
+}
+
+func TestLargeRequestsInTransitAreNotRelayed(t *testing.T) {
+	t.Parallel()
+	s := startLoadScript(t, Config{})
+	transit := s.HoldMessages(From(s.successor), To(s.leader))
+	submission := s.successor.SubmitRequests(NewRequest("", 0, Put("document", strings.Repeat("x", 900<<10))))
+	s.RunFor(40 * time.Millisecond)
+	transit.Remove()
+	s.requireResult(transaction.Committed, submission)
+	require.Zero(t, s.Coverage["relayed message"], "relayed messages")
 }
 
 func TestLongPauseDoesNotSlowTheNextFailover(t *testing.T) {
