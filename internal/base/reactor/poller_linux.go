@@ -30,9 +30,9 @@ type poller struct {
 	outer syscall.RawConn
 
 	mutex sync.RWMutex
-	// sockets is not keyed by descriptor, since an event can follow the reuse of one.
-	sockets map[int32]*Socket
-	lastID  int32
+	// handlers is not keyed by descriptor, since an event can follow the reuse of one.
+	handlers map[int32]eventHandler
+	lastID   int32
 }
 
 // eventBuffer holds the events that one worker has not dispatched yet.
@@ -59,7 +59,7 @@ func openPoller() *poller {
 		_, _, _, _ = unix.Close(descriptor), unix.Close(normal), unix.Close(outer), unix.Close(interrupt)
 		return nil
 	}
-	p := &poller{descriptor: descriptor, normal: normal, interrupt: interrupt, sockets: map[int32]*Socket{}}
+	p := &poller{descriptor: descriptor, normal: normal, interrupt: interrupt, handlers: map[int32]eventHandler{}}
 	p.outer, _ = os.NewFile(uintptr(outer), "epoll").SyscallConn() // It fails for a nil file only.
 	return p
 }
@@ -114,19 +114,19 @@ func (p *poller) dispatchEvents(buffer *eventBuffer, pollsNormal bool) (wasInter
 	for _, event := range events {
 		wasInterrupted, pollsNormal = wasInterrupted || event.Fd == interruptID, pollsNormal || event.Fd == normalID
 	}
-	for p.notifySockets(events); pollsNormal; pollsNormal = len(events) == len(buffer.events) {
+	for p.notifyHandlers(events); pollsNormal; pollsNormal = len(events) == len(buffer.events) {
 		events = buffer.events[:pollEvents(p.normal, buffer.events[:])]
-		p.notifySockets(events)
+		p.notifyHandlers(events)
 	}
 	return wasInterrupted
 }
 
-func (p *poller) notifySockets(events []unix.EpollEvent) {
+func (p *poller) notifyHandlers(events []unix.EpollEvent) {
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()
 	for _, event := range events {
-		if socket := p.sockets[event.Fd]; socket != nil {
-			socket.handleEvent(socketEvent{
+		if handler := p.handlers[event.Fd]; handler != nil {
+			handler.handleEvent(pollEvent{
 				isReadable:   event.Events&unix.EPOLLIN != 0,
 				isWritable:   event.Events&unix.EPOLLOUT != 0,
 				isPeerClosed: event.Events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0,
@@ -136,15 +136,34 @@ func (p *poller) notifySockets(events []unix.EpollEvent) {
 	}
 }
 
-// addSocket returns a duplicate of descriptor, whose events go to socket until removeSocket.
+// addSocket returns a duplicate of descriptor, whose events go to socket until removeDescriptor.
 func (p *poller) addSocket(socket *Socket, descriptor uintptr, priority Priority) (registration, error) {
 	duplicate, err := unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0)
 	if err != nil {
 		return registration{}, err
 	}
+	return p.addDescriptor(socket, duplicate, priority)
+}
+
+func (p *poller) addTimer(alarm *Alarm) (registration, error) {
+	descriptor, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC|unix.TFD_NONBLOCK)
+	if err != nil {
+		return registration{}, err
+	}
+	return p.addDescriptor(alarm, descriptor, Urgent)
+}
+
+// setTimer also clears the timer's last expiration, so nothing reads it.
+func setTimer(descriptor int, delay time.Duration) {
+	setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(delay))}
+	_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(descriptor), 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
+}
+
+// addDescriptor takes ownership of descriptor.
+func (p *poller) addDescriptor(handler eventHandler, descriptor int, priority Priority) (registration, error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for isUsed := true; isUsed; isUsed = p.sockets[p.lastID] != nil {
+	for isUsed := true; isUsed; isUsed = p.handlers[p.lastID] != nil {
 		p.lastID = max(p.lastID+1, 1)
 	}
 	instance := p.descriptor
@@ -152,17 +171,17 @@ func (p *poller) addSocket(socket *Socket, descriptor uintptr, priority Priority
 		instance = p.normal
 	}
 	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET, Fd: p.lastID}
-	if err := unix.EpollCtl(instance, unix.EPOLL_CTL_ADD, duplicate, &event); err != nil {
-		return registration{}, errors.Join(err, unix.Close(duplicate))
+	if err := unix.EpollCtl(instance, unix.EPOLL_CTL_ADD, descriptor, &event); err != nil {
+		return registration{}, errors.Join(err, unix.Close(descriptor))
 	}
-	p.sockets[p.lastID] = socket
-	return registration{poller: p, descriptor: duplicate, id: p.lastID}, nil
+	p.handlers[p.lastID] = handler
+	return registration{poller: p, descriptor: descriptor, id: p.lastID}, nil
 }
 
-// removeSocket closes the descriptor. The kernel then ends the registration.
-func (p *poller) removeSocket(removed registration) error {
+// removeDescriptor closes the descriptor. The kernel then ends the registration.
+func (p *poller) removeDescriptor(removed registration) error {
 	p.mutex.Lock()
-	delete(p.sockets, removed.id)
+	delete(p.handlers, removed.id)
 	p.mutex.Unlock()
 	return unix.Close(removed.descriptor)
 }

@@ -33,8 +33,12 @@ func (*poller) addSocket(*Socket, uintptr, Priority) (registration, error) {
 	return registration{}, errors.ErrUnsupported
 }
 
-func (*poller) removeSocket(registration) error { return errors.ErrUnsupported }
+func (*poller) removeDescriptor(registration) error { return errors.ErrUnsupported }
 
 func receiveBytes(int, []byte) (int, syscall.Errno) { return 0, syscall.ENOSYS }
 
 func sendBytes(int, []byte) (int, syscall.Errno) { return 0, syscall.ENOSYS }
+
+func (*poller) addTimer(*Alarm) (registration, error) { return registration{}, errors.ErrUnsupported }
+
+func setTimer(int, time.Duration) {}

@@ -20,7 +20,7 @@ import (
 
 const (
 	// pollInterval is how long a worker serves one queue before it turns to the other and to the poller.
-	pollInterval = 150 * time.Microsecond
+	pollInterval = 400 * time.Microsecond
 	// Another worker is woken when each has more than backlogPerWorker of expected work queued.
 	backlogPerWorker = 400 * time.Microsecond
 	// A task that is expected to run for longer than maxRunDuration is detached from the start.
@@ -28,8 +28,10 @@ const (
 	// A task is detached when another worker finds that it has run for longRunDuration, and after stallTimeout in any case.
 	longRunDuration = 500 * time.Microsecond
 	stallTimeout    = 5 * time.Millisecond
-	// deferredPollInterval is the least time between two polls of the Normal sockets during DeferNormalSockets.
-	deferredPollInterval = 500 * time.Microsecond
+	// During DeferNormalSockets, they are polled when a worker runs out of Normal tasks, but at most once per
+	// minDeferral. Answers thus clock the next requests. After maxDeferral, any running worker polls them.
+	minDeferral = 400 * time.Microsecond
+	maxDeferral = 1200 * time.Microsecond
 	// yieldInterval bounds how long a busy worker keeps other goroutines from its processor.
 	yieldInterval = 2 * time.Millisecond
 )
@@ -104,7 +106,7 @@ func (r *reactor) ensureWorkerLocked() {
 }
 
 func (r *reactor) hasQueuedTaskLocked() bool {
-	return r.queues[Urgent].first != nil || r.queues[Normal].first != nil
+	return r.queues[Urgent].first != nil || r.queues[Normal].first != nil || r.queues[Background].first != nil
 }
 
 func (r *reactor) deactivateWorkerLocked(w *worker) {
@@ -144,13 +146,13 @@ func (r *reactor) runWorker(w *worker) {
 		}
 		r.activeWorkers = append(r.activeWorkers, w)
 		r.detachLongTasksLocked()
-		r.dispatchEventsLocked(w)
+		r.dispatchEventsLocked(w, maxDeferral)
 	}
 }
 
 // dispatchEventsLocked releases the mutex meanwhile. If w has no events, it polls for some.
-func (r *reactor) dispatchEventsLocked(w *worker) {
-	pollsNormal := r.isNormalPollDueLocked()
+func (r *reactor) dispatchEventsLocked(w *worker, deferral time.Duration) {
+	pollsNormal := r.isNormalPollDueLocked(deferral)
 	if pollsNormal {
 		r.normalPolledAt = readClock()
 	}
@@ -163,8 +165,8 @@ func (r *reactor) dispatchEventsLocked(w *worker) {
 	r.isInterruptPending = r.isInterruptPending && !wasInterrupted
 }
 
-func (r *reactor) isNormalPollDueLocked() bool {
-	return r.isDeferring.Load() && readClock()-r.normalPolledAt >= deferredPollInterval
+func (r *reactor) isNormalPollDueLocked(deferral time.Duration) bool {
+	return r.isDeferring.Load() && readClock()-r.normalPolledAt >= deferral
 }
 
 // DeferNormalSockets selects whether the sockets of priority Normal wait until a worker runs for another
@@ -185,9 +187,15 @@ func DeferNormalSockets(isDeferring bool) {
 func (r *reactor) runTasksLocked(w *worker) {
 	for yieldAt := readClock() + yieldInterval; ; {
 		r.runQueueLocked(w, Urgent)
+		hadNormalTask := r.queues[Normal].first != nil
 		r.runQueueLocked(w, Normal)
+		if hadNormalTask && r.queues[Normal].first == nil && r.isNormalPollDueLocked(minDeferral) {
+			r.dispatchEventsLocked(w, minDeferral)
+			r.runQueueLocked(w, Normal)
+		}
 		r.runQueueLocked(w, Urgent)
-		if !r.hasQueuedTaskLocked() && !r.isNormalPollDueLocked() {
+		r.runQueueLocked(w, Background)
+		if !r.hasQueuedTaskLocked() && !r.isNormalPollDueLocked(maxDeferral) {
 			return
 		}
 		if w.startedAt > yieldAt {
@@ -197,7 +205,7 @@ func (r *reactor) runTasksLocked(w *worker) {
 			yieldAt = readClock() + yieldInterval
 		}
 		if r.poller != nil {
-			r.dispatchEventsLocked(w)
+			r.dispatchEventsLocked(w, maxDeferral)
 		}
 	}
 }

@@ -42,7 +42,11 @@ type registration struct {
 	id         int32
 }
 
-type socketEvent struct {
+type eventHandler interface {
+	handleEvent(pollEvent)
+}
+
+type pollEvent struct {
 	isReadable, isWritable, isPeerClosed, isReset bool
 }
 
@@ -97,7 +101,7 @@ func (s *Socket) SetWriter(task *Task) {
 	s.output.task.Store(task)
 }
 
-func (s *Socket) handleEvent(event socketEvent) {
+func (s *Socket) handleEvent(event pollEvent) {
 	if event.isPeerClosed && !s.isPeerClosed.Swap(true) && s.onPeerClose != nil {
 		s.onPeerClose(event.isReset)
 	}
@@ -304,5 +308,5 @@ func (s *Socket) Close() error {
 	s.output.deadline.stopTimer()
 	s.wakeReader()
 	s.wakeWriter()
-	return s.registration.poller.removeSocket(s.registration)
+	return s.registration.poller.removeDescriptor(s.registration)
 }

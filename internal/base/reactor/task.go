@@ -17,6 +17,8 @@ const (
 	Normal Priority = iota
 	// Urgent is for the few tasks that must not wait behind those.
 	Urgent
+	// Background is for the few tasks that should follow the Normal ones.
+	Background
 	priorityCount
 )
 

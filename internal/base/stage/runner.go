@@ -36,7 +36,7 @@ type pool struct {
 func StartRunner(postEvent func(Event)) *Runner {
 	r := &Runner{postEvent: postEvent}
 	for stage := range Count {
-		pool, coroutineCount, priority := &r.pools[stage], 1, reactor.Normal
+		pool, coroutineCount, priority := &r.pools[stage], 1, reactor.Background
 		if stage == Prefetch {
 			coroutineCount = prefetchWorkerCount
 		}

@@ -162,8 +162,8 @@ func (i *instance) runLoop(ctx context.Context) (err error) {
 }
 
 func (i *instance) runRounds(ctx context.Context, task *reactor.Task) error {
-	timer := time.AfterFunc(0, task.Wake)
-	defer timer.Stop()
+	alarm := reactor.NewAlarm(task)
+	defer alarm.Close()
 	watchdog := &loopWatchdog{coverStall: i.replica.CoverLoopStall}
 	defer watchdog.stopWatching()
 	defer reactor.DeferNormalSockets(false)
@@ -194,7 +194,7 @@ func (i *instance) runRounds(ctx context.Context, task *reactor.Task) error {
 		reactor.DeferNormalSockets(i.replica.CountHeldRequests() >= minDeferringRequests && wakeAt.Sub(now) <= maxClientDeferral)
 		if armedAt.IsZero() || wakeAt.Before(armedAt) {
 			armedAt = wakeAt
-			timer.Reset(time.Until(wakeAt))
+			alarm.SetDelay(time.Until(wakeAt))
 		}
 	}
 	return nil
