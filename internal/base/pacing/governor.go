@@ -67,6 +67,15 @@ func (g *Governor) GetRates() (spare, growth float64) {
 	return g.spareBytesPerSecond, g.growthBytesPerSecond
 }
 
+// GetSpareRate returns the first result of GetRates. A nil Governor returns the highest rate.
+func (g *Governor) GetSpareRate() float64 {
+	if g == nil {
+		return maxSpareBytesPerSecond
+	}
+	spare, _ := g.GetRates()
+	return spare
+}
+
 func (g *Governor) advanceWindow() {
 	elapsed := time.Since(g.windowStart)
 	if elapsed < windowDuration {

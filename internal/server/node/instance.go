@@ -54,6 +54,7 @@ func (n *Node) getStoreOptions() store.Options {
 	return store.Options{
 		FS:            n.fileSystem,
 		UnpacedFS:     n.fileSystem.Unwrap(),
+		Governor:      n.governor,
 		DataDirectory: n.options.DataDirectory,
 		Genesis:       n.config.Genesis,
 		CacheBytes:    n.config.GetCacheBytes(),

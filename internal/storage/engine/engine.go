@@ -28,6 +28,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"hubbard.example/ledgerkv/internal/base/durable"
+	"hubbard.example/ledgerkv/internal/base/pacing"
 )
 
 const directoryMode = 0o750
@@ -36,8 +37,10 @@ const directoryMode = 0o750
 type Options struct {
 	FS vfs.FS
 	// UnpacedFS is FS without a limit on writeback. Compactions use it while they
-	// are behind: slower WAL syncs cost less than a write stall.
+	// are far behind: slower WAL syncs cost less than a write stall.
 	UnpacedFS vfs.FS
+	// Governor gives the rate at which compactions reduce a backlog. It may be nil.
+	Governor *pacing.Governor
 	// MemoryBytes bounds the filters and indexes in memory, which the newest tables get first.
 	MemoryBytes int64
 	Shape       Shape

@@ -20,11 +20,14 @@ var DefaultShape = Shape{RunsPerTier: 32, StepBytes: 16 << 20, BottomRatio: 1}
 const (
 	// maxStepCount bounds the tables, each of which takes a descriptor and a link per checkpoint.
 	maxStepCount = 2048
-	// A tier with this many times its planned runs is behind, and is compacted without pause.
-	behindFactor = 1.5
-	// From throttleFactor times its planned runs on, each run of the first tier delays an ingest by delayPerRun.
-	throttleFactor = 2
-	delayPerRun    = 100 * time.Millisecond
+	// Until a tier is behind, it is compacted at most this much faster than rows arrive, plus the spare rate.
+	maxCatchUpFactor = 1.15
+	// A tier with this many times its planned runs is behind. Each further run
+	// of the first tier lengthens the least interval between ingests by intervalPerRun.
+	behindFactor   = 1.5
+	intervalPerRun = 50 * time.Millisecond
+	// A tier with this many times its planned runs is compacted without pause.
+	urgentFactor = 2.5
 )
 
 // sweep is the part of a tier's state that a restart may forget.
@@ -78,8 +81,9 @@ func (l *layout) planTier(shape Shape, tierIndex int) tierPlan {
 	return plan
 }
 
-func (l *layout) isTierBehind(shape Shape, tierIndex int) bool {
-	return float64(len(l.tiers[tierIndex].runs)) > behindFactor*l.planTier(shape, tierIndex).runCount+1
+// exceedsPlan reports whether a tier has more than factor times its planned runs.
+func (l *layout) exceedsPlan(shape Shape, tierIndex int, factor float64) bool {
+	return float64(len(l.tiers[tierIndex].runs)) > factor*l.planTier(shape, tierIndex).runCount+1
 }
 
 // grantCredit follows the arrival of rows in a tier. completed is nil unless they complete a run.
@@ -87,29 +91,37 @@ func (e *Engine) grantCredit(tierIndex int, arrived size, completed *run) {
 	current := &e.current.Load().layout
 	plan := current.planTier(e.options.Shape, tierIndex)
 	arrivedBytes := current.weighSize(arrived)
+	pressure := float64(len(current.tiers[tierIndex].runs)) / plan.runCount
+	urgency := max(pressure-behindFactor, 0) / (urgentFactor - behindFactor)
 	if completed != nil {
 		// A small run costs a lookup as much as a large one.
-		arrivedBytes += max(plan.meanRunBytes-current.weighSize(completed.size), 0)
+		arrivedBytes += min(urgency, 1) * max(plan.meanRunBytes-current.weighSize(completed.size), 0)
 	}
 	// The square makes the planned number of runs a stable equilibrium.
-	pressure := float64(len(current.tiers[tierIndex].runs)) / plan.runCount
-	e.sweeps[tierIndex].creditBytes += arrivedBytes * plan.inputPerByte * pressure * pressure
+	grantedBytes := arrivedBytes * plan.inputPerByte * min(pressure*pressure, maxCatchUpFactor+urgency)
+	// Credit that a bulk load left unused must not become a burst afterwards.
+	state := &e.sweeps[tierIndex]
+	state.creditBytes = min(state.creditBytes, grantedBytes+float64(current.getStepBytes(e.options.Shape))) + grantedBytes
 }
 
-// isBehind reports whether the first tier has far more runs than planned. It never blocks.
+// countExcessRuns returns how far the first tier is beyond factor times its runs. It never blocks.
+func (e *Engine) countExcessRuns(factor float64) int {
+	return max(e.current.Load().layout.countFirstTierRuns()-int(factor*float64(e.options.Shape.RunsPerTier)), 0)
+}
+
 func (e *Engine) isBehind() bool {
-	return e.current.Load().layout.countFirstTierRuns() > int(behindFactor*float64(e.options.Shape.RunsPerTier))
+	return e.countExcessRuns(behindFactor) > 0
 }
 
 func (l *layout) countFirstTierRuns() int {
 	return len(l.tiers[0].runs)
 }
 
-// GetIngestDelay returns how long the next Ingest should wait. A delay that grows with the
-// backlog slows writes to the rate that compactions sustain, where a limit would stop them.
+// GetIngestDelay returns the least time between two ingests. It grows with the backlog, so it slows bulk
+// writes to the rate that compactions sustain long before it affects slower ones.
 func (e *Engine) GetIngestDelay() time.Duration {
 	if e.options.Deterministic {
 		return 0
 	}
-	return time.Duration(max(e.current.Load().layout.countFirstTierRuns()-throttleFactor*e.options.Shape.RunsPerTier, 0)) * delayPerRun
+	return time.Duration(e.countExcessRuns(behindFactor)) * intervalPerRun
 }

@@ -82,8 +82,8 @@ func (e *Engine) planStep() *step {
 			continue
 		}
 		next := &step{engine: e, tierIndex: tierIndex, mergesIntoBottom: plan.mergesIntoBottom, rowFilter: e.rowFilter.Load()}
-		isBehind := current.isTierBehind(shape, tierIndex)
-		if state.creditBytes <= 0 && !isBehind || state.isBusy {
+		hasBacklog := current.exceedsPlan(shape, tierIndex, 1)
+		if state.creditBytes <= 0 && !hasBacklog || state.isBusy {
 			continue
 		}
 		if !plan.mergesIntoBottom && tierIndex == 0 && bytes.Compare(current.tiers[0].cursor, e.options.ShortLivedKeysEnd) < 0 {
@@ -95,10 +95,13 @@ func (e *Engine) planStep() *step {
 		}
 		next.markBusy(true)
 		next.view, next.limitBytes, next.outputNumber = e.AcquireView(), current.getStepBytes(shape), e.allocateNumber()
-		if isBehind {
-			state.creditBytes = max(state.creditBytes, 0)
-		} else if !e.options.Deterministic {
-			next.limiter = rate.NewLimiter(rate.Limit((state.creditBytes+float64(DefaultShape.StepBytes))/pacingWindow.Seconds()), pacingUnitBytes)
+		var spareBytesPerSecond float64
+		if hasBacklog {
+			state.creditBytes, spareBytesPerSecond = max(state.creditBytes, 0), e.options.Governor.GetSpareRate()
+		}
+		if !e.options.Deterministic && !current.exceedsPlan(shape, tierIndex, urgentFactor) {
+			neededBytesPerSecond := (state.creditBytes + float64(DefaultShape.StepBytes)) / pacingWindow.Seconds()
+			next.limiter = rate.NewLimiter(rate.Limit(neededBytesPerSecond+spareBytesPerSecond), pacingUnitBytes)
 		}
 		return next
 	}
@@ -191,7 +194,7 @@ func (s *step) mergeRows() (err error) {
 
 func (s *step) createOutput() (TableWriter, error) {
 	fs := s.engine.options.FS
-	if s.engine.isBehind() {
+	if s.engine.countExcessRuns(urgentFactor) > 0 {
 		fs = s.engine.options.UnpacedFS
 	}
 	return CreateTable(fs, s.engine.getTablePath(s.outputNumber))

@@ -68,11 +68,12 @@ func (s *Store) AbortStalledFlushes() {
 }
 
 func (s *Store) waitForCompactions() error {
-	for startTime := time.Now(); ; {
+	for {
 		if err := cmp.Or(s.checkUsable(), s.database.GetWriteFailure()); err != nil {
 			return err
 		}
-		if time.Since(startTime) >= s.database.GetIngestDelay() {
+		if time.Since(s.lastDeltaAt) >= s.database.GetIngestDelay() {
+			s.lastDeltaAt = time.Now()
 			return nil
 		}
 		if s.isStopping.Load() {

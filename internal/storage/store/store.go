@@ -21,10 +21,12 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"hubbard.example/ledgerkv/internal/base/durable"
+	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/storage/engine"
@@ -66,8 +68,10 @@ type Options struct {
 	// DatabaseFS, if set, is the view of FS that the engine uses.
 	DatabaseFS vfs.FS
 	// UnpacedFS, if set, is DatabaseFS without a limit on writeback. Compactions
-	// use it while they are behind: slower WAL syncs cost less than a write stall.
+	// use it while they are far behind: slower WAL syncs cost less than a write stall.
 	UnpacedFS vfs.FS
+	// Governor, if set, limits the rate at which compactions reduce a backlog.
+	Governor *pacing.Governor
 	// SystemObserver, if set, is called by Open and by ApplyEntry.
 	SystemObserver SystemObserver
 	// Shape, if set, lets a test or a benchmark give a small store the tiers of a large one.
@@ -87,7 +91,7 @@ func (o Options) applyDefaults() Options {
 func (o Options) getEngineOptions() engine.Options {
 	return engine.Options{
 		FS: o.DatabaseFS, UnpacedFS: o.UnpacedFS, MemoryBytes: o.CacheBytes, Shape: o.Shape, Deterministic: o.Deterministic, Logger: o.Logger,
-		CreatesPebble: o.Genesis.GetClusterVersion() == ledger.ClusterVersion1, ShortLivedKeysEnd: (keyspacePages + 1).encodeKey(nil),
+		Governor: o.Governor, CreatesPebble: o.Genesis.GetClusterVersion() == ledger.ClusterVersion1, ShortLivedKeysEnd: (keyspacePages + 1).encodeKey(nil),
 	}
 }
 
@@ -114,6 +118,8 @@ type Store struct {
 	isStopping    atomic.Bool
 	// flushCount and flushDuration, in nanoseconds, are those of WriteFlush.
 	deltaBytes, flushCount, flushDuration atomic.Uint64
+	// lastDeltaAt belongs to the goroutine that adds deltas.
+	lastDeltaAt time.Time
 	// removals counts the goroutines that remove expired bases.
 	removals sync.WaitGroup
 	// readerCount numbers the readers of retained states.

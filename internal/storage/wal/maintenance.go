@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"hubbard.example/ledgerkv/internal/base/host"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 )
 
@@ -54,6 +55,8 @@ func (l *Log) Trim(durableIndex, replicatedIndex cluster.LogIndex, retentionByte
 		return err
 	}
 	for _, segment := range dropped {
+		// The kernel would keep the pages of a spare in preference to the store's, since they are written repeatedly.
+		host.EvictPages(segment.file.Fd(), 0, 0)
 		if segment.isSummarized {
 			l.removeSummary(segment.number)
 		}

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"hubbard.example/ledgerkv/internal/base/stage"
+	"hubbard.example/ledgerkv/internal/storage/archive"
 	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 )
 
@@ -121,8 +122,9 @@ func computeCosts(increases metricValues, traffic localcluster.DiskTraffic, hand
 		{"nodes dirtied", float64(traffic.NodeWriteBytes) / unitCount}, {"nodes read", float64(traffic.NodeReadBytes) / unitCount},
 		{"device wrote", float64(traffic.DeviceWriteBytes) / unitCount}, {"device read", float64(traffic.DeviceReadBytes) / unitCount},
 	}
-	costs.Tasks = []SourceBytes{
-		{"scrub", increases["ledgerkv_scrub_bytes_total"] / unitCount}, {"archive", increases["ledgerkv_archive_processed_bytes_total"] / unitCount},
+	costs.Tasks = []SourceBytes{{"scrub", increases["ledgerkv_scrub_bytes_total"] / unitCount}}
+	for _, kind := range []archive.Transfer{archive.TransferChunk, archive.TransferIncrement, archive.TransferSnapshot, archive.TransferPrune, archive.TransferScrub} {
+		costs.Tasks = append(costs.Tasks, SourceBytes{"archive " + string(kind), increases["ledgerkv_archive_processed_bytes_total{kind="+string(kind)+"}"] / unitCount})
 	}
 	if hitCount, found := increases["ledgerkv_page_cache_hits_total"]; found {
 		missCount := increases["ledgerkv_page_cache_misses_total"]
