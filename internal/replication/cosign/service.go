@@ -4,7 +4,7 @@
 //
 // Invariants:
 //  1. A node signs only a hash that it computed from its own committed rows.
-//  2. Nothing is replicated or stored. A commit never waits for a hash.
+//  2. Nothing is replicated, and only the position of an export's hash is stored. A commit never waits for a hash.
 //  3. At most maxRunningJobs states are read at a time, each at a limited rate
 //     and only while some node keeps asking for it.
 package cosign
@@ -115,7 +115,21 @@ func (j *job) isDone() bool {
 func NewService(options Options) *Service {
 	s := &Service{options: options, jobs: map[cluster.LogIndex]*job{}}
 	s.ctx, s.stop = context.WithCancel(context.Background())
+	s.workers.Go(s.removeAbandonedStates)
 	return s
+}
+
+// removeAbandonedStates frees the states of an earlier process for which no node asks any more.
+func (s *Service) removeAbandonedStates() {
+	for len(s.options.Store.ListResumableStates()) > 0 && timing.SleepContext(s.ctx, pollTimeout) {
+		s.mutex.Lock()
+		for index, advancedAt := range s.options.Store.ListResumableStates() {
+			if s.jobs[index] == nil && time.Since(advancedAt).Abs() > jobIdleTimeout {
+				_ = s.options.Store.RemoveResumableState(index) // The next round repeats a failed removal.
+			}
+		}
+		s.mutex.Unlock()
+	}
 }
 
 // Close ends the jobs and waits for them.
@@ -188,7 +202,11 @@ func (s *Service) findJob(request Request) (*job, error) {
 }
 
 func (s *Service) startJobLocked(request Request) (*job, error) {
-	reader, err := s.options.Store.OpenRetainedState(request.Index)
+	openState := s.options.Store.OpenRetainedState
+	if request.Priority == PriorityExport {
+		openState = s.options.Store.OpenResumableState
+	}
+	reader, err := openState(request.Index)
 	if err != nil {
 		s.options.OnFailure(err)
 		return nil, err
@@ -199,7 +217,9 @@ func (s *Service) startJobLocked(request Request) (*job, error) {
 	s.jobs[request.Index] = started
 	s.workers.Go(func() {
 		s.runJob(ctx, started, request.Index, reader)
-		<-ctx.Done()
+		if <-ctx.Done(); s.ctx.Err() == nil && request.Priority == PriorityExport {
+			_ = s.options.Store.RemoveResumableState(request.Index) // The next Service repeats a failed removal.
+		}
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		started.idleTimer.Stop()

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"hubbard.example/ledgerkv/internal/base/pacing"
+	"hubbard.example/ledgerkv/internal/base/timing"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/storage/archive"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
@@ -106,10 +107,21 @@ func (s *archiveService) describeReplica(current *instance) archive.Replica {
 		},
 		GetChain:         func() []ledger.Handover { return current.getStatus().Chain },
 		ListLiveMembers:  s.listLiveVoters,
-		CollectStatement: s.node.repairs.hashes.collectStatement,
+		CollectStatement: s.collectStatement,
 		ReportDamage: func(err error) {
 			_ = s.node.ledger.readChunks(current, func(*chunkstore.Store) error { return err })
 		},
+	}
+}
+
+// collectStatement outlasts the restart of a voter, since a failure discards the upload of a snapshot.
+func (s *archiveService) collectStatement(ctx context.Context, index cluster.LogIndex, holderID ledger.NodeID) ([]byte, error) {
+	const maxAttemptCount, retryDelay = 5, time.Second
+	for attemptCount := 1; ; attemptCount++ {
+		statement, err := s.node.repairs.hashes.collectStatement(ctx, index, holderID)
+		if err == nil || s.node.GetClusterVersion() < ledger.ClusterVersion2 || attemptCount == maxAttemptCount || !timing.SleepContext(ctx, retryDelay) {
+			return statement, err
+		}
 	}
 }
 

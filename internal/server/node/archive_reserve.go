@@ -43,6 +43,10 @@ func (s *archiveService) reclaimSpace(ctx context.Context) error {
 	if err := os.Remove(n.getDataPath(datadir.ReserveFileName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
+	// The upload of a snapshot retains tables that the store no longer needs.
+	if err := os.RemoveAll(n.getDataPath(datadir.ArchiveStagingDirectoryName)); err != nil {
+		return err
+	}
 	state, err := store.ReadPruningState(n.getStoreOptions())
 	if err != nil {
 		return err

@@ -51,7 +51,7 @@ func (s *supervisor) waitForDiskSpace(ctx context.Context, cause error) {
 	options := s.getStoreOptions()
 	// Opening the store removes the partial files of the failed write, which may
 	// be what fills the disk. Any failure recurs when the replica opens.
-	_ = store.RemoveScrubbedState(options)
+	_ = store.RemoveInterruptedPasses(options)
 	if committed, err := store.Open(options); err == nil {
 		_ = committed.Close()
 	}

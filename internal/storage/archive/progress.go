@@ -69,15 +69,20 @@ func (a *Archiver) loadProgress() {
 }
 
 func (a *Archiver) readProgress() (stored progress, err error) {
-	file, err := a.options.FS.Open(a.getProgressPath())
-	if err != nil {
-		return stored, err
-	}
-	content, err := io.ReadAll(io.LimitReader(file, maxProgressBytes))
-	if err = errors.Join(err, file.Close()); err == nil {
-		err = decodeVersionedJSON(content, &stored)
-	}
+	err = a.readLocalJSON(a.getProgressPath(), maxProgressBytes, &stored)
 	return stored, err
+}
+
+func (a *Archiver) readLocalJSON(path string, maxBytes int64, target any) error {
+	file, err := a.options.FS.Open(path)
+	if err != nil {
+		return err
+	}
+	content, err := io.ReadAll(io.LimitReader(file, maxBytes))
+	if err = errors.Join(err, file.Close()); err != nil {
+		return err
+	}
+	return decodeVersionedJSON(content, target)
 }
 
 func (a *Archiver) getProgress() progress {

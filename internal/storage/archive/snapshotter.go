@@ -41,12 +41,17 @@ type snapshotter struct {
 	// expiryDueAt is zero unless old snapshots wait for their deletion.
 	expiryDueAt time.Time
 	lastCheck   statementCheck
+	// interrupted is nil unless an earlier session has left an upload.
+	interrupted *pendingUpload
 }
 
 func newSnapshotter(ctx context.Context, s *session) *snapshotter {
-	// A failure costs only space, and the next upload reports it.
-	_ = s.options.FS.RemoveAll(s.getStagedPath(""))
-	return &snapshotter{session: s, throttle: s.options.NewThrottle(ctx, TransferSnapshot)}
+	interrupted := s.readPendingUpload()
+	if interrupted == nil {
+		// A failure costs only space, and the next upload reports it.
+		_ = s.options.FS.RemoveAll(s.getStagedPath(""))
+	}
+	return &snapshotter{session: s, interrupted: interrupted, throttle: s.options.NewThrottle(ctx, TransferSnapshot)}
 }
 
 func (s *session) getStagedPath(name string) string {
@@ -61,6 +66,9 @@ func (s *snapshotter) archiveSnapshotIfDue(ctx context.Context) (hasMore bool, e
 			s.expiryDueAt = time.Now().Add(s.getDelay(maxRetryPolls))
 		}
 		s.recordResult("expire snapshots", err)
+	}
+	if s.interrupted != nil {
+		return false, s.resumeUpload(ctx)
 	}
 	signedVersion := s.GetCheckpointVersion()
 	if time.Now().Before(s.checkDueAt) || len(s.listDamagedSnapshots()) == 0 && !s.needsSignatureNow() && !s.isSnapshotDue(signedVersion) {
@@ -79,7 +87,7 @@ func (s *snapshotter) archiveSnapshotIfDue(ctx context.Context) (hasMore bool, e
 	}
 	isUploader, err := s.isUploader(ctx, previous)
 	if isUploader {
-		err = errors.Join(s.uploadSnapshot(ctx, previous, signedVersion), s.options.FS.RemoveAll(s.getStagedPath("")))
+		err = errors.Join(s.uploadSnapshot(ctx, previous, signedVersion), s.removeStagedFiles(ctx))
 	}
 	if err == nil {
 		s.checkDueAt = time.Now().Add(min(s.getDelay(takeoverPolls), s.options.SnapshotInterval))
@@ -233,6 +241,13 @@ func (s *snapshotter) uploadSnapshot(ctx context.Context, previous Snapshot, sig
 	if err := s.prepareUpload(ctx); err != nil {
 		return err
 	}
+	if err := s.savePendingUpload(previous, staged); err != nil {
+		return err
+	}
+	return s.uploadStagedSnapshot(ctx, previous, staged)
+}
+
+func (s *snapshotter) uploadStagedSnapshot(ctx context.Context, previous, staged Snapshot) error {
 	claimContext, stopClaim := context.WithCancel(ctx)
 	var claimer sync.WaitGroup
 	claimer.Go(func() { s.renewClaim(claimContext) })
@@ -255,7 +270,7 @@ func (s *snapshotter) uploadSnapshot(ctx context.Context, previous Snapshot, sig
 	if err := s.prepareUpload(ctx); err != nil && !errors.Is(err, errNotCurrent) {
 		return err
 	}
-	if replacesPrevious {
+	if staged.GetVersion() == previous.GetVersion() {
 		if err := s.archive.bucket.DeleteObject(ctx, s.archive.getSnapshotName(staged.GetVersion())); err != nil {
 			return err
 		}
@@ -279,11 +294,17 @@ func (s *snapshotter) uploadFiles(ctx context.Context, previous Snapshot, staged
 	upload.ReuseThrottle = s.throttle
 	for index := range staged.Files {
 		file := &staged.Files[index]
+		if isUploaded(*file) {
+			continue
+		}
 		if !upload.ReuseFile(ctx, file) {
 			if err := upload.UploadFile(ctx, file, s.options.FS, s.getStagedPath(file.Name), s.throttle); err != nil {
 				_ = s.updateAlarm(alarmKey{kind: alarmSnapshotFile}, err)
 				return fmt.Errorf("snapshot of version %d: file %s: %w", staged.GetVersion(), file.Name, err)
 			}
+		}
+		if err := s.savePendingUpload(previous, *staged); err != nil {
+			return err
 		}
 		if err := s.options.FS.Remove(s.getStagedPath(file.Name)); err != nil {
 			return err

@@ -26,6 +26,8 @@ const (
 	DeletionsDirectoryName = "deletions"
 	// ScrubbedStateDirectoryName holds hard links to the tables of the state that the scrub is reading.
 	ScrubbedStateDirectoryName = "scrub.tmp"
+	// HashedStatesDirectoryName holds hard links to the files of each state that is being hashed for an export.
+	HashedStatesDirectoryName = "hashes.tmp"
 	// ScanDirectoryName holds the temporary files of scans with as_of.
 	ScanDirectoryName = "scans.tmp"
 )

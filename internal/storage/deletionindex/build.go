@@ -13,6 +13,8 @@ const (
 	// A scan ends after the record that reaches either limit, which bounds its memory and what a restart repeats.
 	maxScanEntries = 1 << 20
 	maxScanBytes   = 256 << 20
+	// The first scans of a process double from firstScanBytes, so that one that restarts often still completes some.
+	firstScanBytes = 32 << 20
 	scanUnitBytes  = 256 << 10
 )
 
@@ -24,6 +26,7 @@ func (x *Index) scanLedger(ctx context.Context, versions versionRange) (run, err
 		return run{}, err
 	}
 	defer x.scanSlot.Release(1)
+	x.scanLimitBytes = min(max(2*x.scanLimitBytes, firstScanBytes), maxScanBytes)
 	var entries []entry
 	var record ledger.Record
 	readBytes, pacedBytes := 0, 0
@@ -36,7 +39,7 @@ func (x *Index) scanLedger(ctx context.Context, versions versionRange) (run, err
 				entries = append(entries, entry{keyHash: hashKey(write.Key), version: record.ID.Version})
 			}
 		}
-		if readBytes += len(body); readBytes >= maxScanBytes || len(entries) >= maxScanEntries {
+		if readBytes += len(body); readBytes >= x.scanLimitBytes || len(entries) >= maxScanEntries {
 			return errScanFull
 		}
 		if readBytes-pacedBytes >= scanUnitBytes {

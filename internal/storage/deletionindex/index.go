@@ -83,6 +83,8 @@ type Index struct {
 	options               Options
 	innerBlocks           *lru.Cache[blockHash, innerBlock]
 	lookupSlots, scanSlot *semaphore.Weighted
+	// scanLimitBytes is the limit of the last scan. scanSlot guards it.
+	scanLimitBytes int
 
 	committed atomic.Pointer[committedManifest]
 	// storedRuns holds the runs of current and earlier manifests that the first location had at its last listing.

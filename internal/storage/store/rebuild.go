@@ -99,7 +99,7 @@ func finishRebuild(options Options) error {
 		return err
 	}
 	for _, step := range []func() error{
-		func() error { return RemoveScrubbedState(options) },
+		func() error { return RemoveInterruptedPasses(options) },
 		func() error { return replaceDirectory(options, datadir.StoreDirectoryName) },
 		func() error { return replaceDirectory(options, datadir.SnapshotsDirectoryName) },
 		func() error { return fs.RemoveAll(committedPath) },

@@ -26,6 +26,8 @@ type StateReader struct {
 	view    *engine.View
 	// linkDirectory, unless empty, holds the reader's own links to a base.
 	linkDirectory string
+	// cursorPath, unless empty, is where ComputeStatement keeps its position.
+	cursorPath string
 }
 
 // Close releases the files of r.
@@ -43,6 +45,9 @@ func (r *StateReader) Close() error {
 // ComputeStatement reads every row once. It fails with ErrDamaged if the keys
 // do not have the recorded state digest, so that no replica signs a corrupt state.
 func (r *StateReader) ComputeStatement(throttle Throttle) (ledger.StateStatement, error) {
+	if r.cursorPath != "" {
+		return r.resumeStatement(throttle)
+	}
 	return r.hashState(nil, throttle, nil)
 }
 

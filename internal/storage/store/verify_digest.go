@@ -47,8 +47,7 @@ func (s *Store) ResumeDigestVerification(cursor DigestCursor, throttle Throttle,
 	}
 	pass := s.resumeDigestPass(cursor)
 	if pass == nil {
-		// Release 0.1.0 would never remove a checkpoint.
-		if s.GetMetrics().DiskBytes < uint64(s.options.Shape.StepBytes/2) || s.getDurableMetadata().ClusterVersion < ledger.ClusterVersion2 {
+		if !s.isPassResumable() {
 			recordCursor = nil
 		}
 		if pass, err = s.startDigestPass(recordCursor != nil); err != nil {
@@ -60,20 +59,20 @@ func (s *Store) ResumeDigestVerification(cursor DigestCursor, throttle Throttle,
 		s.scrubbed.Store(&HashedState{Index: pass.reader.point.Log.Index, Statement: statement})
 	}
 	if err = s.database.CheckError(cmp.Or(err, pass.reader.Close())); err == nil || errors.Is(err, ErrDamaged) {
-		return cmp.Or(err, RemoveScrubbedState(s.options))
+		return cmp.Or(err, s.options.FS.RemoveAll(s.options.getPath(datadir.ScrubbedStateDirectoryName)))
 	}
 	return err
 }
 
-// RemoveScrubbedState frees the tables that an interrupted ResumeDigestVerification retains.
-func RemoveScrubbedState(options Options) error {
-	options = options.applyDefaults()
-	return options.FS.RemoveAll(options.getPath(datadir.ScrubbedStateDirectoryName))
+// isPassResumable is false for a store that is read in a second, and while the node may
+// return to release 0.1.0, which would never remove the links of an interrupted pass.
+func (s *Store) isPassResumable() bool {
+	return s.GetMetrics().DiskBytes >= uint64(s.options.Shape.StepBytes/2) && s.getDurableMetadata().ClusterVersion >= ledger.ClusterVersion2
 }
 
 func (s *Store) startDigestPass(isResumable bool) (_ *digestPass, err error) {
 	reader, path := &StateReader{options: s.options}, s.options.getPath(datadir.ScrubbedStateDirectoryName)
-	if err := RemoveScrubbedState(s.options); err != nil {
+	if err := s.options.FS.RemoveAll(path); err != nil {
 		return nil, err
 	}
 	if !isResumable {
@@ -88,19 +87,30 @@ func (s *Store) startDigestPass(isResumable bool) (_ *digestPass, err error) {
 	return &digestPass{reader: reader, hasher: statehash.NewHasher()}, nil
 }
 
-// resumeDigestPass returns nil unless cursor is intact and belongs to the checkpoint on disk.
+// resumeDigestPass returns nil unless cursor belongs to the checkpoint on disk.
 func (s *Store) resumeDigestPass(cursor DigestCursor) *digestPass {
+	reader := &StateReader{options: s.options}
+	if len(cursor) > 0 && reader.openFiles(s.options.getPath(datadir.ScrubbedStateDirectoryName), nil) == nil {
+		if pass := decodeDigestPass(reader, cursor); pass != nil {
+			return pass
+		}
+	}
+	_ = reader.Close() // It fails only for a reader with a link directory.
+	return nil
+}
+
+// decodeDigestPass returns nil unless cursor is intact and belongs to the flush point of reader.
+func decodeDigestPass(reader *StateReader, cursor DigestCursor) *digestPass {
 	end := len(cursor) - sha256.Size
 	if end < 1 || sha256.Sum256(cursor[:end]) != [sha256.Size]byte(cursor[end:]) || cursor[0] != digestCursorFormatVersion {
 		return nil
 	}
-	pass, decoder := &digestPass{reader: &StateReader{options: s.options}, hasher: statehash.NewHasher()}, codec.NewDecoder(cursor[1:end])
+	pass, decoder := &digestPass{reader: reader, hasher: statehash.NewHasher()}, codec.NewDecoder(cursor[1:end])
 	index := cluster.LogIndex(decoder.ReadUvarint())
 	pass.sum.KeyCount = decoder.ReadUvarint()
 	copy(pass.sum.Digest[:], decoder.ReadFixed(len(pass.sum.Digest)))
 	pass.hasher.ReadState(&decoder)
-	if decoder.Finish() != nil || pass.reader.openFiles(s.options.getPath(datadir.ScrubbedStateDirectoryName), nil) != nil || pass.reader.point.Log.Index != index {
-		_ = pass.reader.Close() // It fails only for a reader with a link directory.
+	if decoder.Finish() != nil || reader.point.Log.Index != index {
 		return nil
 	}
 	return pass

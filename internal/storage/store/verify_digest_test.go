@@ -36,3 +36,37 @@ func TestDigestPassResumesAfterEveryRowWhileTheStoreChanges(t *testing.T) {
 		require.Equal(t, store.GetDurableIndex(), store.GetScrubbedState().Index)
 	}
 }
+
+func TestExportedStateHashResumesAfterItsFlushPointHasExpired(t *testing.T) {
+	if testClusterVersion == ledger.ClusterVersion1 {
+		t.Skip("a hash resumes from cluster version 2 on")
+	}
+	errInterrupted := errors.New("interrupted")
+	h, options := generateHistory(1, 600), newTestOptions(vfs.NewMem())
+	store := openTestStore(t, options)
+	h.applyThrough(t, store, 150)
+	require.NoError(t, store.VerifyDigest(nil))
+	expected, restartCount := store.GetScrubbedState(), 0
+	var actual ledger.StateStatement
+	for err := errInterrupted; err != nil; restartCount++ {
+		require.ErrorIs(t, err, errInterrupted)
+		reader, openErr := store.OpenResumableState(expected.Index)
+		require.NoError(t, openErr)
+		callCount := 0
+		actual, err = reader.ComputeStatement(func(int) error {
+			if callCount++; callCount > 3 {
+				return errInterrupted
+			}
+			return nil
+		})
+		require.NoError(t, errors.Join(reader.Close(), store.Close()))
+		store = openTestStore(t, options)
+		h.applyThrough(t, store, h.getLastIndex())
+	}
+	require.Equal(t, expected.Statement, actual)
+	require.Greater(t, restartCount, 20)
+	require.NoError(t, store.RemoveResumableState(expected.Index))
+	_, err := store.OpenResumableState(expected.Index)
+	require.ErrorIs(t, err, ErrNotRetained)
+	require.Empty(t, store.ListResumableStates())
+}

@@ -1,0 +1,76 @@
+package archive
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"path/filepath"
+
+	"hubbard.example/ledgerkv/internal/base/durable"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+const (
+	pendingUploadName     = "upload.json"
+	maxPendingUploadBytes = 64 << 20
+)
+
+// pendingUpload is stored beside the staged files, so that a restarted node continues
+// the same snapshot. A file of Staged has its SHA256 once it is in the archive.
+type pendingUpload struct {
+	FormatVersion   int            `json:"format_version"`
+	Location        string         `json:"location"`
+	PreviousVersion ledger.Version `json:"previous_version"`
+	Staged          Snapshot       `json:"staged"`
+}
+
+func (s *snapshotter) savePendingUpload(previous, staged Snapshot) error {
+	content, err := json.Marshal(pendingUpload{formatVersion, s.options.Location, previous.GetVersion(), staged})
+	if err != nil {
+		return err
+	}
+	return durable.ReplaceFile(s.options.FS, s.getStagedPath(pendingUploadName), content)
+}
+
+// readPendingUpload returns nil unless an earlier process has left all that the upload needs.
+func (s *session) readPendingUpload() *pendingUpload {
+	var pending pendingUpload
+	if s.readLocalJSON(s.getStagedPath(pendingUploadName), maxPendingUploadBytes, &pending) != nil || pending.Location != s.options.Location {
+		return nil
+	}
+	for _, file := range pending.Staged.Files {
+		if _, err := s.options.FS.Stat(s.getStagedPath(file.Name)); !filepath.IsLocal(file.Name) || !isUploaded(file) && err != nil {
+			return nil
+		}
+	}
+	return &pending
+}
+
+func isUploaded(file SnapshotFile) bool {
+	return file.SHA256 != SnapshotFile{}.SHA256
+}
+
+// resumeUpload continues s.interrupted, unless another node has archived a snapshot meanwhile.
+func (s *snapshotter) resumeUpload(ctx context.Context) error {
+	previous, err := s.readNewestSnapshot(ctx)
+	if err == nil {
+		err = s.prepareUpload(ctx)
+	}
+	if errors.Is(err, errNotCurrent) {
+		return err
+	}
+	interrupted := s.interrupted
+	if s.interrupted = nil; err == nil && previous.GetVersion() == interrupted.PreviousVersion && previous.GetVersion() < interrupted.Staged.GetVersion() {
+		s.options.Logger.Info("continuing the upload of a snapshot", "version", interrupted.Staged.GetVersion())
+		err = s.uploadStagedSnapshot(ctx, previous, interrupted.Staged)
+	}
+	return errors.Join(err, s.removeStagedFiles(ctx))
+}
+
+// removeStagedFiles keeps them for the next session if ctx has ended.
+func (s *snapshotter) removeStagedFiles(ctx context.Context) error {
+	if ctx.Err() != nil {
+		return nil //nolint:nilerr // The caller reports the end of ctx.
+	}
+	return s.options.FS.RemoveAll(s.getStagedPath(""))
+}

@@ -1,0 +1,45 @@
+package archive
+
+import (
+	"context"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+)
+
+func TestSnapshotUploadContinuesAcrossRestarts(t *testing.T) {
+	for _, isSuperseded := range []bool{false, true} {
+		c := newTestCluster(t, 1<<20, 600)
+		node := c.nodes[0]
+		c.commitSnapshots(6)
+		expectedVersion := node.Chunks.GetLastID().Version
+		var newest Snapshot
+		for restartCount := 0; newest.GetVersion() == 0; restartCount++ {
+			require.Less(t, restartCount, 20)
+			// Each session ends within its second file, and the ledger grows by two files meanwhile.
+			ctx, cancel := context.WithCancel(t.Context())
+			restarted := newSnapshotter(ctx, node.session)
+			restarted.throttle = func(int) error {
+				if pending := node.readPendingUpload(); isUploaded(pending.Staged.Files[restartCount]) {
+					cancel()
+				}
+				return ctx.Err()
+			}
+			_, err := restarted.archiveSnapshotIfDue(ctx)
+			require.ErrorIs(t, err, ctx.Err())
+			cancel()
+			c.commitSnapshots(2)
+			newest, err = restarted.readNewestSnapshot(t.Context())
+			require.NoError(t, err)
+			if isSuperseded && restartCount == 2 {
+				c.liveIDs, expectedVersion = c.liveIDs[1:], node.Chunks.GetLastID().Version
+				restarted.deleteClaimsExcept(t.Context(), "")
+				require.NoError(t, c.nodes[1].archiveSnapshot())
+			}
+		}
+		require.Equal(t, expectedVersion, newest.GetVersion())
+		require.NoError(t, node.archive.DownloadSnapshot(t.Context(), newest, vfs.NewMem(), "/files", nil))
+		require.Nil(t, node.readPendingUpload())
+	}
+}
