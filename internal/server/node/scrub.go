@@ -3,12 +3,14 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
 
 	"hubbard.example/ledgerkv/internal/base/timing"
 	"hubbard.example/ledgerkv/internal/replication/cosign"
+	"hubbard.example/ledgerkv/internal/storage/chunkstore"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/storage/store"
 	"hubbard.example/ledgerkv/ledger"
@@ -54,7 +56,8 @@ func (m *maintainer) checkScrubResult(ctx context.Context, err error) bool {
 	if ctx.Err() != nil {
 		return false
 	}
-	if err != nil && !m.reportDamage(err) {
+	// Only a chunk that was pruned during its scrub needs the archive.
+	if err != nil && !errors.Is(err, chunkstore.ErrArchiveUnavailable) && !m.reportDamage(err) {
 		m.current.stopWithError(fmt.Errorf("scrub: %w", err))
 		return false
 	}
