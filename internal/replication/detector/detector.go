@@ -146,8 +146,8 @@ func (d *Detector) isMajority(includesSelf bool, isSelected func(*peer) bool) bo
 // StartRound starts a round of the loop, which was due delay before now.
 func (d *Detector) StartRound(now time.Time, delay time.Duration) {
 	d.round = round{now: now, delay: delay}
-	if !d.pacer.needsKeepAlives() {
-		// The loop's timers are too sparse to sample its delays.
+	// Without keep-alives, the loop's timers are too sparse to sample its delays. Clients hardly notice one below the commit latency.
+	if !d.pacer.needsKeepAlives() || delay < d.commitLatency {
 		delay = 0
 	}
 	d.stalls.recordRound(now, delay, d.options.GetCPUTime)
@@ -165,6 +165,11 @@ func (d *Detector) SetLeader(term ledger.Term, leaderID ledger.NodeID) {
 		d.pacer.restartSample(d.round.now)
 		for _, member := range d.peers {
 			member.link.forgetContact()
+			member.flags = 0
+		}
+		// A starved predecessor must go on refusing its clients.
+		if d.leader.report.Flags&FlagHealthyMajority != 0 {
+			d.quorum.undelayedSince = d.round.now.Add(-minHealthyMajorityTime)
 		}
 	}
 }
@@ -193,7 +198,7 @@ func (d *Detector) GetReport() Report {
 
 // RecordMessage takes a Raft message of any term, after Raft has stepped it.
 func (d *Detector) RecordMessage(peerID ledger.NodeID, term ledger.Term, report Report) {
-	d.leader.reviewSuspicion(peerID, d.term, d.round)
+	d.leader.suspicion.recordMessage(peerID, d.round.now)
 	if term != d.term {
 		return
 	}

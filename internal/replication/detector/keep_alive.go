@@ -72,7 +72,7 @@ func (d *Detector) CoverLoopStall(stall time.Duration) time.Duration {
 }
 
 func (d *Detector) handleKeepAlive(member *peer, term ledger.Term) {
-	d.leader.reviewSuspicion(member.id, d.term, d.round)
+	d.leader.suspicion.recordMessage(member.id, d.round.now)
 	switch {
 	case term != d.term:
 	case member.id == d.leaderID:

@@ -21,7 +21,11 @@ const (
 	maxJitterHalfLife       = 10 * time.Second
 
 	// A stall that caused a needless election is remembered for much longer than the jitter.
-	falseAlarmHalfLife = 10 * time.Minute
+	falseAlarmHalfLife    = 10 * time.Minute
+	falseAlarmReviewDelay = 500 * time.Millisecond
+
+	// On a busy host, any node is undelayed for a moment. A majority counts as healthy after minHealthyMajorityTime.
+	minHealthyMajorityTime = 500 * time.Millisecond
 )
 
 // linkMonitor times the messages from one peer. Its zero value is silent.
@@ -56,15 +60,22 @@ type leaderMonitor struct {
 	term      ledger.Term
 	report    Report
 	suspicion suspicion
-	// falseAlarm is that of Report. Often only the next leader sees the stalled one return.
+	// falseAlarm is that of Report.
 	falseAlarm decayingMax
 }
 
-// suspicion describes the last leader that was silent, until its next message.
+// suspicion describes the last leader that was silent.
 type suspicion struct {
 	leaderID  ledger.NodeID
-	term      ledger.Term
 	contactAt time.Time
+	// silence is 0 until its next message.
+	silence time.Duration
+}
+
+func (s *suspicion) recordMessage(peerID ledger.NodeID, now time.Time) {
+	if peerID == s.leaderID && s.silence == 0 {
+		s.silence = now.Sub(s.contactAt)
+	}
 }
 
 // recordReport treats a leader without a quorum as silent, so the followers replace one that can send but not receive.
@@ -73,7 +84,7 @@ func (m *leaderMonitor) recordReport(term ledger.Term, report Report, current ro
 	if isNewLeader {
 		m.link.forgetContact()
 	}
-	m.term, m.report = term, report
+	m.term, m.report, m.suspicion = term, report, suspicion{}
 	m.falseAlarm.addSample(min(report.FalseAlarm, maxJitter), falseAlarmHalfLife, current.now)
 	if report.Flags&FlagResigned != 0 {
 		m.link.timeout = Timeout{}
@@ -99,15 +110,17 @@ func (m *leaderMonitor) shareSuspicion(now time.Time) {
 	}
 }
 
-// reviewSuspicion learns from the first message of a suspected leader. term is this node's.
-func (m *leaderMonitor) reviewSuspicion(peerID ledger.NodeID, term ledger.Term, current round) {
-	if peerID != m.suspicion.leaderID {
+// reviewSuspicion runs on the node that has replaced a suspected leader. That was a false alarm
+// if the silence was short, and was not the start of a lasting lack of CPU time.
+func (d *Detector) reviewSuspicion() {
+	last, now := &d.leader.suspicion, d.round.now
+	if last.leaderID == 0 || now.Sub(last.contactAt) < falseAlarmReviewDelay {
 		return
 	}
-	if silence := current.now.Sub(m.suspicion.contactAt); term != m.suspicion.term && silence <= maxJitter {
-		m.falseAlarm.addSample(silence, falseAlarmHalfLife, current.now)
+	if member := d.findPeer(last.leaderID); member != nil && member.flags&FlagDelayed == 0 && last.silence <= maxJitter {
+		d.leader.falseAlarm.addSample(last.silence, falseAlarmHalfLife, now)
 	}
-	m.suspicion = suspicion{}
+	*last = suspicion{}
 }
 
 // CheckLeader runs on a follower. Unless the leader is silent, it returns when to call it again.
@@ -117,7 +130,7 @@ func (d *Detector) CheckLeader() (isSilent bool, dueAt time.Time) {
 		return false, SelectEarlier(monitor.link.timeout.DueAt, d.sendDueKeepAlives())
 	}
 	if !monitor.report.RequestsElection() {
-		monitor.suspicion = suspicion{leaderID: d.leaderID, term: d.term, contactAt: monitor.link.contactAt}
+		monitor.suspicion = suspicion{leaderID: d.leaderID, contactAt: monitor.link.contactAt}
 	}
 	return true, time.Time{}
 }
@@ -136,25 +149,28 @@ func (d *Detector) GetLeaderTimeout() time.Duration {
 type quorumMonitor struct {
 	// wasReached is unset for the first round trip of a term, whose duration may be unknown.
 	wasReached, isLost, isHealthy bool
+	undelayedSince                time.Time
 }
 
 // CheckFollowers runs on the leader. It returns when to call it again, or the zero time.
 func (d *Detector) CheckFollowers() time.Time {
 	d.pacer.adaptInterval(d.round.now)
+	d.reviewSuspicion()
 	d.updateQuorum()
 	return d.sendDueKeepAlives()
 }
 
 func (d *Detector) updateQuorum() {
+	quorum, now := &d.quorum, d.round.now
 	isResponsive := func(member *peer) bool { return !member.link.timeout.checkExpiry(d.round) }
 	isReached := d.isMajority(true, isResponsive)
-	d.quorum = quorumMonitor{
-		wasReached: d.quorum.wasReached || isReached,
-		isLost:     d.quorum.wasReached && !isReached,
-		isHealthy: d.isMajority(!d.stalls.isDelayed(d.round.now), func(member *peer) bool {
-			return member.flags&FlagDelayed == 0 && isResponsive(member)
-		}),
-	}
+	// A starved leader reads its followers' messages late, so their silence does not restart the time.
+	isUndelayed := d.isMajority(!d.stalls.isDelayed(now), func(member *peer) bool { return member.flags&FlagDelayed == 0 })
+	trackCondition(&quorum.undelayedSince, isUndelayed, now)
+	quorum.isHealthy = isUndelayed && now.Sub(quorum.undelayedSince) >= minHealthyMajorityTime &&
+		d.isMajority(!d.stalls.isDelayed(now), func(member *peer) bool { return member.flags&FlagDelayed == 0 && isResponsive(member) })
+	quorum.isLost = quorum.wasReached && !isReached
+	quorum.wasReached = quorum.wasReached || isReached
 }
 
 // HasResponsiveMajority returns the result of the last CheckFollowers.

@@ -15,6 +15,9 @@ const (
 	// The closes are spread over rebalanceDuration, so that they cause no burst of handshakes.
 	rebalanceDuration  = time.Second
 	rebalanceStepCount = 64
+	// A paused, cut-off or starved member stays connected. This many requests on new connections between two polls
+	// suggest that its clients are moving here, so every member is asked.
+	minArrivalBurst = 16
 )
 
 // rebalancer selects the connections that were accepted during a member's outage, once that member is
@@ -24,8 +27,9 @@ type rebalancer struct {
 	getStatus     func() cluster.Status
 	isMemberReady func(ledger.NodeID) bool
 	// state is immutable. Requests start the polls that replace it, so an idle node runs no timer.
-	state     atomic.Pointer[rebalanceState]
-	isPolling atomic.Bool
+	state        atomic.Pointer[rebalanceState]
+	isPolling    atomic.Bool
+	arrivalCount atomic.Int64
 }
 
 type rebalanceState struct {
@@ -53,6 +57,9 @@ func newRebalancer(getStatus func() cluster.Status, isMemberReady func(ledger.No
 // shouldCloseConnection never blocks.
 func (r *rebalancer) shouldCloseConnection(connectionID uint64, acceptedAt, now time.Time) bool {
 	state := r.state.Load()
+	if acceptedAt.After(state.polledAt) {
+		r.arrivalCount.Add(1)
+	}
 	if now.Sub(state.polledAt) >= memberPollInterval && r.isMemberReady != nil && r.isPolling.CompareAndSwap(false, true) {
 		go r.pollMembers(now)
 	}
@@ -72,10 +79,12 @@ func (s *rebalanceState) shouldCloseConnection(connectionID uint64, acceptedAt, 
 func (r *rebalancer) pollMembers(now time.Time) {
 	defer r.isPolling.Store(false)
 	previous, next := r.state.Load(), &rebalanceState{polledAt: now, members: map[ledger.NodeID]memberAvailability{}}
-	for _, member := range r.getStatus().Members {
+	status, hasArrivals := r.getStatus(), r.arrivalCount.Swap(0) >= minArrivalBurst
+	for _, member := range status.Members {
 		availability := previous.members[member.ID]
 		isInOutage := !availability.lastAvailableAt.IsZero() && availability.lastAvailableAt.Before(previous.polledAt)
-		if member.Connected && (!isInOutage || r.isMemberReady(member.ID)) {
+		isSuspected := isInOutage || hasArrivals && member.ID != status.NodeID
+		if member.Connected && (!isSuspected || r.isMemberReady(member.ID)) {
 			if isInOutage {
 				availability.lastOutage = memberOutage{startTime: availability.lastAvailableAt, endTime: now}
 			}

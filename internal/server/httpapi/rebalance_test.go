@@ -60,6 +60,19 @@ func TestRebalancerClosesOnlyConnectionsAcceptedDuringAnOutage(t *testing.T) {
 	require.Zero(t, f.countClosedConnections(1050, 2e8), "the member is disconnected again")
 }
 
+func TestRebalancerFindsTheOutageOfAConnectedMemberFromItsClients(t *testing.T) {
+	f := newRebalanceFixture()
+	f.setConnected(1000, true)
+	f.isReady = false
+	for id := range uint64(minArrivalBurst) {
+		require.False(t, f.shouldCloseConnection(id, time.UnixMilli(1050), time.UnixMilli(1060)))
+	}
+	f.setConnected(1100, true)
+	f.isReady = true
+	f.setConnected(2000, true)
+	require.Equal(t, rebalanceStepCount, f.countClosedConnections(1050, 4000))
+}
+
 func TestRebalancerIgnoresTheFirstConnectionOfAMember(t *testing.T) {
 	f := newRebalanceFixture()
 	f.setConnected(1000, false)

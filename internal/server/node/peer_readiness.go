@@ -10,7 +10,7 @@ import (
 
 const (
 	peerReadinessPath    = "/ready"
-	peerReadinessTimeout = time.Second
+	peerReadinessTimeout = 400 * time.Millisecond
 )
 
 // addReadinessRoute serves this node's readiness to the other members, and passes the rest to routes.

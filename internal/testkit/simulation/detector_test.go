@@ -86,6 +86,16 @@ func TestRecurringStallCausesOneElection(t *testing.T) {
 	s.requireElectionCount(1)
 }
 
+func TestStallAtTheStartOfStarvationIsNoFalseAlarm(t *testing.T) {
+	t.Parallel()
+	s := startLoadScript(t, Config{})
+	s.leader.SetDegradation(Degradation{IsThrottled: true})
+	s.pauseNodes(25*time.Millisecond, s.leader)
+	s.RunFor(time.Second)
+	s.requireElectionCount(1)
+	require.Less(t, s.GetLeader().GetStatus().LeaderTimeout, maxWriteWait)
+}
+
 func TestGrowingStallsCauseNoElection(t *testing.T) {
 	t.Parallel()
 	s := startLoadScript(t, Config{})
