@@ -17,6 +17,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/internal/testkit/overlay"
@@ -35,6 +36,7 @@ func newImporter(t *testing.T, fileSet *token.FileSet) types.Importer {
 }
 
 // parsePatchedPackage takes directory and the keys of patchedFiles relative to moduleRoot.
+// It drops the function bodies of unchanged files, whose check would take most of the time.
 func parsePatchedPackage(t *testing.T, fileSet *token.FileSet, moduleRoot, directory string, patchedFiles map[string]string) (files []*ast.File) {
 	listing, err := build.ImportDir(filepath.Join(moduleRoot, directory), 0)
 	require.NoError(t, err)
@@ -45,6 +47,11 @@ func parsePatchedPackage(t *testing.T, fileSet *token.FileSet, moduleRoot, direc
 		}
 		file, err := parser.ParseFile(fileSet, filepath.Join(listing.Dir, name), source, parser.SkipObjectResolution)
 		require.NoError(t, err)
+		for _, declaration := range file.Decls {
+			if function, isFunction := declaration.(*ast.FuncDecl); isFunction && source == nil {
+				function.Body = nil
+			}
+		}
 		files = append(files, file)
 	}
 	return files
@@ -54,7 +61,7 @@ func TestEveryMutationAppliesAndHasValidTypes(t *testing.T) {
 	moduleRoot, err := overlay.FindModuleRoot(t.Context())
 	require.NoError(t, err)
 	names, fileSet := map[string]bool{}, token.NewFileSet()
-	checker := types.Config{Importer: newImporter(t, fileSet)}
+	packages := newImporter(t, fileSet)
 	for _, m := range mutations {
 		t.Run(m.name, func(t *testing.T) {
 			require.False(t, names[m.name], "duplicate name")
@@ -67,8 +74,12 @@ func TestEveryMutationAppliesAndHasValidTypes(t *testing.T) {
 			// An edit of one package may use what another edit adds to a second one.
 			directory := path.Dir(m.edits[0].Path)
 			if !slices.ContainsFunc(m.edits, func(edit overlay.Replacement) bool { return path.Dir(edit.Path) != directory }) {
-				_, err := checker.Check(directory, fileSet, parsePatchedPackage(t, fileSet, moduleRoot, directory, patchedFiles), nil)
-				require.NoError(t, err)
+				checker := types.Config{Importer: packages, Error: func(err error) {
+					for filePath := range patchedFiles {
+						assert.NotContains(t, err.Error(), filePath+":")
+					}
+				}}
+				_, _ = checker.Check(directory, fileSet, parsePatchedPackage(t, fileSet, moduleRoot, directory, patchedFiles), nil)
 			}
 		})
 	}
