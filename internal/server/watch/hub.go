@@ -92,7 +92,9 @@ func (h *Hub) AddWatcher(prefix []byte, after ledger.TransactionID, lastVersion 
 	if len(h.watchers) >= h.limits.MaxWatchers {
 		return nil, fmt.Errorf("%w: it has %d watchers", cluster.ErrOverloaded, len(h.watchers))
 	}
-	w := &Watcher{hub: h, prefix: string(prefix), position: after, index: len(h.watchers), isProgressDue: true, signal: make(chan struct{}, 1)}
+	w := &Watcher{hub: h, prefix: string(prefix), position: after, index: len(h.watchers), signal: make(chan struct{}, 1)}
+	// The start position precedes any transaction that a reader queues before the first TakeEvents.
+	w.queue = [][]byte{encodeProgress(after)}
 	w.ctx, w.cancel = context.WithCancelCause(context.Background())
 	h.watchers = append(h.watchers, w)
 	if h.readers == nil {

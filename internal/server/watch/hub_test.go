@@ -147,6 +147,19 @@ func receiveThrough(w *Watcher, version int) (events []string, err error) {
 	return events, err
 }
 
+func TestFirstEventIsTheStartPositionEvenIfTransactionsAreQueued(t *testing.T) {
+	hub, source := newTestHub(10, func(*Limits) {})
+	w, err := hub.AddWatcher(nil, getID(5), source.getLastVersion())
+	require.NoError(t, err)
+	defer w.Close(ErrClosed)
+	for unsentBytes := 0; unsentBytes == 0; _, unsentBytes = hub.GetUsage() {
+		<-w.signal
+	}
+	events, err := w.TakeEvents()
+	require.NoError(t, err)
+	require.Regexp(t, "^id: 1.5\nevent: progress\n.*\n\nid: 1.6\n", string(bytes.Join(events, nil)))
+}
+
 func TestWatchersReceiveExactlyTheirTransactions(t *testing.T) {
 	const initialCount, finalCount = 2000, 6000
 	hub, source := newTestHub(initialCount, func(limits *Limits) {

@@ -74,9 +74,13 @@ func (w *Watcher) pollEvents() ([][]byte, error) {
 	w.queue, w.takenBytes = nil, w.unsentBytes
 	if w.isProgressDue {
 		w.isProgressDue = false
-		events = append(events, fmt.Appendf(nil, "id: %s\nevent: progress\ndata: {\"transaction_id\":\"%[1]s\"}\n\n", w.position))
+		events = append(events, encodeProgress(w.position))
 	}
 	return events, nil
+}
+
+func encodeProgress(position ledger.TransactionID) []byte {
+	return fmt.Appendf(nil, "id: %s\nevent: progress\ndata: {\"transaction_id\":\"%[1]s\"}\n\n", position)
 }
 
 func sendSignal(signal chan<- struct{}) {
