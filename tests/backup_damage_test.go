@@ -93,9 +93,10 @@ func TestBackupReplacesASnapshotWithAWrongDescription(t *testing.T) {
 func TestRecoverJoinsTheLedgerAndTheLogOfOneSurvivor(t *testing.T) {
 	t.Parallel()
 	ctx := newContext(t)
-	cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 1})
+	cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 1, ChunkSizeBytes: 3 << 10, SnapshotInterval: 40})
 	load := startTerminalLoad(ctx, t, cluster, "gate")
-	load.waitForWrites(ctx, t, 450)
+	// The log must keep every record, so the writes must fit its first segment even at one block each.
+	load.waitForWrites(ctx, t, 90)
 	load.stop()
 	node := cluster.Nodes[0]
 	require.NoError(t, cluster.Stop(ctx))

@@ -156,6 +156,7 @@ func checkFencing(t *testing.T, command string, useTLS bool) {
 	writeToBoth()
 	options := child.GetClientOptions()
 	options.Token, options.Endpoints, options.LedgerID = old.GetClientOptions().Token, options.Endpoints[:1], ""
+	options.DisableDiscovery = true // It must reach only the shared address.
 	learner := connectToCluster(t, options)
 	_, err = learner.Get(ctx, "holder")
 	require.NoError(t, err)

@@ -110,7 +110,11 @@ func requireRows(t *testing.T, expected model, view *View, random *rand.Rand, ke
 func TestRowsMatchTheModelAcrossCompactionsRestartsAndConversion(t *testing.T) {
 	var maxUsedTier atomic.Int64
 	t.Cleanup(func() { require.GreaterOrEqual(t, maxUsedTier.Load(), int64(2)) })
-	for seed := range uint64(40) {
+	seedCount := uint64(40)
+	if testing.Short() {
+		seedCount = 10
+	}
+	for seed := range seedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			random, options := rand.New(rand.NewPCG(seed, 0)), newTestOptions(vfs.NewMem())

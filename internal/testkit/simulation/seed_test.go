@@ -54,6 +54,7 @@ func TestRandomRebuilds(t *testing.T) {
 }
 
 func checkSeeds(t *testing.T, count uint64, run func(uint64, io.Writer) (SeedResult, error)) {
+	t.Parallel()
 	if testing.Short() {
 		// A seed runs one goroutine at a time, so the race detector needs only enough of them to overlap.
 		count = max(count/10, 1)
