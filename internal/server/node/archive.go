@@ -51,11 +51,12 @@ func newArchiveService(stopping context.Context, n *Node) (*archiveService, erro
 	bucket, s.bucket, s.traffic = counting, counting, counting.fileCounters
 	scrubLimiter := newLimiter(n.config.ScrubBytesPerSecond)
 	limiters := map[archive.Transfer]byteLimiter{
-		archive.TransferChunk:     newLimiter(settings.TransferBytesPerSecond),
-		archive.TransferIncrement: newLimiter(settings.TransferBytesPerSecond),
-		archive.TransferSnapshot:  n.governor.NewLimiter(settings.TransferBytesPerSecond/2, n.getStorePassRate),
-		archive.TransferPrune:     n.governor.NewLimiter(settings.TransferBytesPerSecond, n.getPruneRate),
-		archive.TransferScrub:     scrubLimiter,
+		archive.TransferChunk:       newLimiter(settings.TransferBytesPerSecond),
+		archive.TransferIncrement:   newLimiter(settings.TransferBytesPerSecond),
+		archive.TransferSnapshot:    n.governor.NewLimiter(settings.TransferBytesPerSecond/2, n.getStorePassRate),
+		archive.TransferPrune:       n.governor.NewLimiter(settings.TransferBytesPerSecond, n.getPruneRate),
+		archive.TransferAttestation: n.governor.NewLimiter(settings.TransferBytesPerSecond, pacing.FollowLedger),
+		archive.TransferScrub:       scrubLimiter,
 	}
 	s.archiver = archive.NewArchiver(archive.Options{
 		Bucket:              bucket,

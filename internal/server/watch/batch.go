@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"sort"
@@ -11,8 +12,8 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// typicalEventBytes saves the reallocations of a group's first event.
-const typicalEventBytes = 512
+// maxRetainedBufferBytes bounds the encoding buffers that a reader keeps between batches.
+const maxRetainedBufferBytes = 1 << 20
 
 // batch is consecutive records, and their events for each watched prefix. Each
 // reader reuses one, so that a watcher without events costs no allocation.
@@ -22,6 +23,8 @@ type batch struct {
 	lastID       ledger.TransactionID
 	recipients   []recipient
 	groups       []prefixGroup
+	// buffers is parallel to groups. Events grow in them and are then copied once, since watchers retain them.
+	buffers [][]byte
 	// groupIndexes and prefixLengths, which ascends, index groups by prefix: a key takes one lookup per distinct length.
 	groupIndexes  map[string]int
 	prefixLengths []int
@@ -118,6 +121,10 @@ func (b *batch) encodeEvents(maxBytes int) error {
 	if len(b.groups) == 0 {
 		return nil
 	}
+	for index := range min(len(b.groups), len(b.buffers)) {
+		b.groups[index].events = b.buffers[index][:0]
+	}
+	defer b.detachBuffers()
 	var record ledger.Record
 	var previousID ledger.TransactionID
 	var matches []*prefixGroup
@@ -137,6 +144,19 @@ func (b *batch) encodeEvents(maxBytes int) error {
 		previousID = record.ID
 		return nil
 	})
+}
+
+// detachBuffers leaves no group with events in a buffer that the next batch reuses.
+func (b *batch) detachBuffers() {
+	clear(b.buffers)
+	b.buffers = b.buffers[:0]
+	for retainedBytes := 0; len(b.buffers) < len(b.groups); {
+		group := &b.groups[len(b.buffers)]
+		if retainedBytes += cap(group.events); retainedBytes > maxRetainedBufferBytes {
+			return
+		}
+		b.buffers, group.events = append(b.buffers, group.events), bytes.Clone(group.events)
+	}
 }
 
 // matchWrites adds each write to the groups of its key's prefixes, and appends those groups to matches.
@@ -170,7 +190,6 @@ func (g *prefixGroup) appendEvent(record ledger.Record) int {
 	offset := len(g.events)
 	g.starts = append(g.starts, eventStart{version: record.ID.Version, offset: offset})
 	record.Writes = g.writes
-	g.events = slices.Grow(g.events, typicalEventBytes)
 	g.events, _ = record.ID.AppendText(append(g.events, "id: "...)) // AppendText never fails.
 	g.events = append(audit.AppendTransactionJSON(append(g.events, "\ndata: "...), &record), '\n')
 	return len(g.events) - offset

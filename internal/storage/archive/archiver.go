@@ -66,11 +66,12 @@ type Transfer string
 
 // The kinds of traffic.
 const (
-	TransferChunk     Transfer = "chunk"
-	TransferIncrement Transfer = "increment"
-	TransferSnapshot  Transfer = "snapshot"
-	TransferPrune     Transfer = "prune"
-	TransferScrub     Transfer = "scrub"
+	TransferChunk       Transfer = "chunk"
+	TransferAttestation Transfer = "attestation"
+	TransferIncrement   Transfer = "increment"
+	TransferSnapshot    Transfer = "snapshot"
+	TransferPrune       Transfer = "prune"
+	TransferScrub       Transfer = "scrub"
 )
 
 // Store is the part of *store.Store that an Archiver uses.

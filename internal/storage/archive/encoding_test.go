@@ -51,6 +51,7 @@ func (n *testNode) countTransfer() (totalBytes int) {
 		totalBytes += bytes
 		return nil
 	}
+	n.uploader.attestationThrottle = n.uploader.pacer.limit
 	require.NoError(n.t, n.runUntilIdle(n.uploader.archiveNextChunk))
 	return totalBytes
 }

@@ -8,6 +8,7 @@ import (
 	"io"
 	"time"
 
+	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/internal/storage/objectstore"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -26,6 +27,8 @@ const uploadPassCount = 3
 type uploader struct {
 	*session
 	pacer *pacer
+	// attestationThrottle paces the chunks that another member has archived.
+	attestationThrottle pacing.Throttle
 
 	// waitingSince is when the archive was first seen to lack the next chunk, or zero.
 	waitingSince time.Time
@@ -35,7 +38,7 @@ type uploader struct {
 }
 
 func newUploader(ctx context.Context, s *session) *uploader {
-	return &uploader{session: s, pacer: s.newPacer(ctx, TransferChunk, s.isUploadUrgent)}
+	return &uploader{session: s, pacer: s.newPacer(ctx, TransferChunk, s.isUploadUrgent), attestationThrottle: s.options.NewThrottle(ctx, TransferAttestation)}
 }
 
 func (u *uploader) archiveNextChunk(ctx context.Context) (hasMore bool, err error) {
@@ -82,11 +85,7 @@ func (u *uploader) archiveNextChunk(ctx context.Context) (hasMore bool, err erro
 		}
 		u.preparedAt = time.Now()
 	}
-	if backlogBytes := u.estimateBacklogBytes(name, u.Chunks.GetLastID().Version); attested == nil {
-		u.pacer.setBacklog(uploadPassCount*backlogBytes, u.options.MaxLag/100*urgentLagPercent)
-	} else {
-		u.pacer.setBacklog(backlogBytes, u.options.MaxLag)
-	}
+	u.pacer.setBacklog(uploadPassCount*u.estimateBacklogBytes(name, u.Chunks.GetLastID().Version), u.options.MaxLag/100*urgentLagPercent)
 	if err := u.updateAlarm(alarmKey{alarmConflict, name.FirstVersion}, u.attestChunk(ctx, name, attested)); err != nil {
 		return false, err
 	}
@@ -133,13 +132,20 @@ func (u *uploader) archiveChunk(ctx context.Context, name ledger.ChunkName) erro
 // A conflict with other content is attested, as evidence. An object that declares this content and
 // does not hold it is not. A matching index and an attestation therefore show that a member has read the object.
 func (u *uploader) attestChunk(ctx context.Context, name ledger.ChunkName, earlier *ledger.ChunkAttestation) error {
+	throttle := func(bytes int) error {
+		// This node may have to upload a later chunk.
+		if earlier == nil || u.isUploadUrgent() {
+			return u.pacer.throttleBytes(bytes)
+		}
+		return u.attestationThrottle.WaitForBytes(bytes)
+	}
 	var own *ledger.ChunkAttestation
 	digest, err := u.archive.createChunk(ctx, name, func(output io.Writer) (objectstore.Digest, error) {
 		content := newAttestationWriter()
-		err := u.Chunks.CopyVerifiedChunk(name.FirstVersion, io.MultiWriter(content, output), u.pacer.throttleBytes)
+		err := u.Chunks.CopyVerifiedChunk(name.FirstVersion, io.MultiWriter(content, output), throttle)
 		own = content.buildAttestation(name)
 		return getAttestedDigest(own), err
-	}, u.pacer.throttleBytes)
+	}, throttle)
 	if err != nil {
 		return err
 	}
@@ -149,7 +155,7 @@ func (u *uploader) attestChunk(ctx context.Context, name ledger.ChunkName, earli
 		return err
 	}
 	if !isDeclared || earlier == nil || getAttestedDigest(earlier) != digest || !u.isUnattested(ctx, name) {
-		err = u.archive.compareChunk(ctx, name, digest, u.pacer.throttleBytes)
+		err = u.archive.compareChunk(ctx, name, digest, throttle)
 	}
 	if err != nil && (isDeclared || !errors.Is(err, ErrDamaged)) {
 		return err

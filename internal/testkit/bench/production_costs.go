@@ -123,7 +123,7 @@ func computeCosts(increases metricValues, traffic localcluster.DiskTraffic, hand
 		{"device wrote", float64(traffic.DeviceWriteBytes) / unitCount}, {"device read", float64(traffic.DeviceReadBytes) / unitCount},
 	}
 	costs.Tasks = []SourceBytes{{"scrub", increases["ledgerkv_scrub_bytes_total"] / unitCount}}
-	for _, kind := range []archive.Transfer{archive.TransferChunk, archive.TransferIncrement, archive.TransferSnapshot, archive.TransferPrune, archive.TransferScrub} {
+	for _, kind := range []archive.Transfer{archive.TransferChunk, archive.TransferAttestation, archive.TransferIncrement, archive.TransferSnapshot, archive.TransferPrune, archive.TransferScrub} {
 		costs.Tasks = append(costs.Tasks, SourceBytes{"archive " + string(kind), increases["ledgerkv_archive_processed_bytes_total{kind="+string(kind)+"}"] / unitCount})
 	}
 	if hitCount, found := increases["ledgerkv_page_cache_hits_total"]; found {
