@@ -38,3 +38,12 @@ func TestWorkersFollowTheLatencyOfSmallCommits(t *testing.T) {
 		require.Zero(t, used)
 	})
 }
+
+func TestMaximalWriteDoesNotWaitForAllOtherBulkWrites(t *testing.T) {
+	bulk := &newTestController(t).pools[BulkWrites]
+	bulk.adjustUsage(bulk.capacity)
+	waiters := []*waiter{bulk.addWaiter("", bulk.capacity, 1), bulk.addWaiter("", 1, 1)}
+	require.Zero(t, countGranted(waiters))
+	bulk.adjustUsage(-1)
+	require.Equal(t, 1, countGranted(waiters))
+}

@@ -58,6 +58,11 @@ func (c *Client) StartRequest(principal string) {
 	}
 }
 
+// HasWaited reports whether the current request has waited for a resource that no small request uses.
+func (c *Client) HasWaited() bool {
+	return c.isHeavy.Load()
+}
+
 // ShouldClose reports whether the connection must end after its response, to make room for small requests.
 func (c *Client) ShouldClose() bool {
 	return c.isHeavy.Load() && c.controller.GetConnectionCount() > c.controller.getConnectionLimit()*3/4

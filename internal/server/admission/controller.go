@@ -48,6 +48,7 @@ func NewController(limits Limits, countStoreDescriptors func() int) *Controller 
 		c.pools[resource] = pool{capacity: limits.Capacities[resource], maxWeight: limits.Capacities[resource] / 64, principals: map[string]*principalQueue{}}
 	}
 	c.pools[Workers].maxWeight, c.pools[RemoteReaders].maxWeight = int(turnDuration), int(turnDuration)
+	c.pools[BulkWrites].mayOvershoot = true
 	c.budgets = newBudgets(&c.governor, limits.Capacities[Workers])
 	return c
 }

@@ -14,6 +14,8 @@ type pool struct {
 	// maxWeight, unless 0, bounds the weight among the waiters of one principal. Heavier ones are served in
 	// order of arrival, since the heaviest would otherwise wait for several rounds of all the others.
 	maxWeight int
+	// mayOvershoot grants any amount while some capacity is free, so that a large one need not wait for all holders.
+	mayOvershoot bool
 
 	mutex       sync.Mutex
 	used        int
@@ -52,7 +54,7 @@ func (p *pool) tryExtend(amount, heldAmount int) bool {
 }
 
 func (p *pool) takeLocked(amount, heldAmount int) bool {
-	if p.used > heldAmount && p.used+amount > p.capacity {
+	if p.used > heldAmount && p.used+amount > p.capacity && (!p.mayOvershoot || p.used >= p.capacity) {
 		return false
 	}
 	p.used += amount

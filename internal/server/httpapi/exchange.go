@@ -5,7 +5,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -177,7 +176,7 @@ func (e *exchange) fillBody(reader *bodyReader, capacity int) (isEnd bool, failu
 		}
 		defer e.client.FinishTransfer(admission.Receiving)
 	}
-	e.body = slices.Grow(e.body, capacity-len(e.body))
+	e.body = growBuffer(e.body, capacity-len(e.body))
 	for transferEnd := 0; len(e.body) < capacity; {
 		if isReserved && len(e.body) >= transferEnd {
 			transferEnd = len(e.body) + admission.TransferBytes

@@ -2,11 +2,15 @@ package service
 
 import (
 	"errors"
+	"time"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/server/watch"
 	"hubbard.example/ledgerkv/ledger"
 )
+
+// maxContendedPageDuration ends a page that has had to wait. Thousands of readers that take turns would otherwise all be answered at their timeout.
+const maxContendedPageDuration = 2 * time.Second
 
 // HistoryEncoder adds a write to a page and returns the page's size. Its arguments are valid only during the call.
 type HistoryEncoder func(record *ledger.Record, write *ledger.Write) (pageBytes int)
@@ -39,7 +43,7 @@ func (s *Service) ReadHistory(call *Call, query HistoryQuery, itemLimit int, enc
 func (s *Service) visitHistory(call *Call, query HistoryQuery, itemLimit int, encode HistoryEncoder) (page HistoryPage, missingBytes int, failure *Error) {
 	// JSON escapes a control character in six bytes.
 	const maxEscapeBytes, maxProvenanceBytes = 6, 2 << 10
-	itemCount, isExhausted := 0, true
+	itemCount, isExhausted, startedAt := 0, true, time.Now()
 	readAt, err := s.ledger.VisitHistory(call, query, func(record *ledger.Record, write *ledger.Write, isOldest bool) bool {
 		if itemBytes := maxEscapeBytes*len(write.Value) + maxProvenanceBytes; !call.tryReserveMemory(itemBytes) {
 			if itemCount == 0 {
@@ -51,7 +55,7 @@ func (s *Service) visitHistory(call *Call, query HistoryQuery, itemLimit int, en
 		pageBytes := encode(record, write)
 		isExhausted = isOldest
 		page.HasMore = !isExhausted || s.isRestoredRecord(record.ID)
-		return itemCount < itemLimit && pageBytes < MaxPageBytes
+		return itemCount < itemLimit && pageBytes < MaxPageBytes && (time.Since(startedAt) < maxContendedPageDuration || !call.client.HasWaited())
 	})
 	if page.ReadAt = readAt; err == nil && isExhausted {
 		page.Incomplete = s.describeCopiedParent()

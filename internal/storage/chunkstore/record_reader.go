@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 
 	"hubbard.example/ledgerkv/ledger"
@@ -18,15 +19,19 @@ const (
 	windowBytes = 128 << 10
 )
 
-var windowPool = sync.Pool{New: func() any { return new([windowBytes]byte) }}
+var (
+	windowPool      = sync.Pool{New: func() any { return new([windowBytes]byte) }}
+	largeWindowPool = sync.Pool{New: func() any { return new([]byte) }}
+)
 
 // RecordReader reads authenticated records by version. It keeps the last chunk
 // open, and the leaves of the last block. It is not safe for concurrent use.
 type RecordReader struct {
 	store *Store
 	view  *chunkView
-	// buffer backs window, unless a frame is larger.
-	buffer *[windowBytes]byte
+	// buffer backs window, and largeBuffer does for a larger frame.
+	buffer      *[windowBytes]byte
+	largeBuffer *[]byte
 	// window holds the bytes of the chunk from windowOffset.
 	window       []byte
 	windowOffset int64
@@ -58,6 +63,10 @@ func (r *RecordReader) Close() {
 	if r.buffer != nil {
 		windowPool.Put(r.buffer)
 		r.buffer = nil
+	}
+	if r.largeBuffer != nil {
+		largeWindowPool.Put(r.largeBuffer)
+		r.largeBuffer = nil
 	}
 }
 
@@ -256,7 +265,11 @@ func (r *RecordReader) readWindow(offset int64, sizeBytes int) ([]byte, error) {
 	}
 	window := r.buffer[:min(windowBytes, min(endOffset, r.readaheadEnd)-offset)]
 	if sizeBytes > len(window) {
-		window = make([]byte, sizeBytes)
+		if r.largeBuffer == nil {
+			r.largeBuffer = largeWindowPool.Get().(*[]byte)
+		}
+		*r.largeBuffer = slices.Grow(*r.largeBuffer, sizeBytes)
+		window = (*r.largeBuffer)[:sizeBytes]
 	}
 	r.window = nil
 	if count, err := r.view.file.ReadAt(window, offset); count < len(window) {

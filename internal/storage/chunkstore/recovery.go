@@ -240,7 +240,7 @@ func (s *Store) recoverUnsealedChunks(next *ledger.ChunkHeader, names []ledger.C
 		if err != nil {
 			return err
 		}
-		s.unsealed = append(s.unsealed, chunk)
+		s.setUnsealedLocked(append(s.unsealed, chunk))
 	}
 	for _, name := range names {
 		if err := s.quarantineChunk(name); err != nil {

@@ -51,6 +51,8 @@ type Store struct {
 	isIncomplete bool
 
 	summaries *lru.Cache[ledger.ChunkName, *chunkSummary]
+	// needsSync is read by the loop, which must not wait for the write that holds mutex.
+	needsSync atomic.Bool
 	// boundaryTrees holds results of getBoundaryTree, and proofTrees the trees that a treeCursor has passed.
 	boundaryTrees, proofTrees *lru.Cache[ledger.Version, ledger.Tree]
 	// appendedLeaves holds those of the last block that this Store has appended. mutex guards it.
@@ -212,7 +214,7 @@ func (s *Store) startChunkLocked(header *ledger.ChunkHeader) error {
 	if err := chunk.writeAt(header.AppendEncoding(nil, s.genesis), 0); err != nil {
 		return errors.Join(err, chunk.closeFile())
 	}
-	s.unsealed = append(s.unsealed, chunk)
+	s.setUnsealedLocked(append(s.unsealed, chunk))
 	return nil
 }
 

@@ -23,9 +23,12 @@ type writtenRange struct {
 
 // NeedsSync reports whether a completed chunk waits to be sealed.
 func (s *Store) NeedsSync() bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return len(s.unsealed) > 1
+	return s.needsSync.Load()
+}
+
+func (s *Store) setUnsealedLocked(chunks []*unsealedChunk) {
+	s.unsealed = chunks
+	s.needsSync.Store(len(chunks) > 1)
 }
 
 // Sync makes every record appended before the call durable, and seals the
@@ -133,7 +136,7 @@ func (s *Store) sealOldestChunk(chunk *unsealedChunk) error {
 	}
 	s.mutex.Lock()
 	s.sealedFirsts = append(s.sealedFirsts, sealedName.FirstVersion)
-	s.unsealed = slices.Delete(s.unsealed, 0, 1)
+	s.setUnsealedLocked(slices.Delete(s.unsealed, 0, 1))
 	s.mutex.Unlock()
 	return chunk.closeFile()
 }

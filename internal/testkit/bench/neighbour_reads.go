@@ -36,6 +36,11 @@ func (c *neighbourClient) readItems(ctx context.Context, method, target string, 
 	key := pageKey{expected, xxhash.Sum64(answer[:max(bytes.LastIndex(answer, []byte(`"read_at"`)), 0)])}
 	itemCount, isVerified := c.verified.Load(key)
 	if !isVerified {
+		c.checkMutex.Lock()
+		defer c.checkMutex.Unlock()
+		itemCount, isVerified = c.verified.Load(key)
+	}
+	if !isVerified {
 		if itemCount, err = c.checkItems(answer, expected); err != nil {
 			return 0, err
 		}

@@ -56,6 +56,8 @@ type neighbour struct {
 	datasetIDs []ledger.TransactionID
 	// verified has what a client has checked in full, so that a repetition costs the generator little.
 	verified sync.Map
+	// checkMutex leaves the generator's other processors to its terminals.
+	checkMutex sync.Mutex
 }
 
 // parseNeighbours accepts NAME and NAME=CLIENTS.
@@ -97,7 +99,7 @@ func prepareNeighbours(ctx context.Context, cluster *localcluster.Cluster, optio
 		return nil, err
 	}
 	written := map[*neighbourDataset][]ledger.TransactionID{nil: nil}
-	for _, workload := range workloads {
+	for index, workload := range workloads {
 		workload.cluster, workload.genesis = cluster.GetClientOptions(), settings.Genesis
 		if _, isWritten := written[workload.dataset]; !isWritten {
 			if written[workload.dataset], err = workload.dataset.writeTransactions(ctx, workload.cluster); err != nil {
@@ -105,8 +107,29 @@ func prepareNeighbours(ctx context.Context, cluster *localcluster.Cluster, optio
 			}
 		}
 		workload.datasetIDs = written[workload.dataset]
+		if workload.cluster.Token != "" {
+			if err := workload.createPrincipal(ctx, fmt.Sprint("neighbour-", index)); err != nil {
+				return nil, fmt.Errorf("create the principal of neighbour %s: %w", workload.name, err)
+			}
+		}
 	}
 	return &neighbours{NeighbourOptions: options, workloads: workloads}, nil
+}
+
+// createPrincipal gives the workload its own share of each resource. A download needs the right admin.
+func (n *neighbour) createPrincipal(ctx context.Context, name string) error {
+	options := n.cluster
+	options.Endpoints = options.Endpoints[:1]
+	admin, err := client.New(options)
+	if err != nil {
+		return err
+	}
+	defer admin.Close()
+	var credential client.Credential
+	n.cluster.Token, credential = client.GenerateToken()
+	grant := client.Grant{Rights: []client.Right{client.RightRead, client.RightWrite, client.RightAudit, client.RightAdmin}}
+	_, err = admin.PutPrincipal(ctx, client.Principal{Name: name, Grants: []client.Grant{grant}, Credentials: []client.Credential{credential}})
+	return err
 }
 
 func (n *neighbours) runPhase(ctx context.Context, options Options, measured *phase) error {

@@ -1,0 +1,13 @@
+package httpapi
+
+import "slices"
+
+// growBuffer is slices.Grow for sizes that a client chooses. That function clears its memory without
+// preemption, which can keep a garbage collection, and with it the whole node, waiting for 100 ms.
+func growBuffer(buffer []byte, extraBytes int) []byte {
+	sizeBytes := len(buffer) + extraBytes
+	if sizeBytes <= max(cap(buffer), maxPooledBufferBytes) {
+		return slices.Grow(buffer, extraBytes)
+	}
+	return append(make([]byte, 0, sizeBytes), buffer...)
+}
