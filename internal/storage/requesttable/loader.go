@@ -70,7 +70,7 @@ func (l *Loader) BuildTable(limits Limits) *Table {
 	slices.SortFunc(l.clients, func(left, right *client) int { return cmp.Compare(left.activity, right.activity) })
 	table := &Table{limits: limits, clients: make(map[string]*client, len(l.clients))}
 	for _, loaded := range l.clients {
-		loaded.element = table.byActivity.PushBack(loaded)
+		table.byActivity.appendClient(loaded)
 		table.clients[loaded.name] = loaded
 		table.outcomeCount += len(loaded.buffer)
 	}

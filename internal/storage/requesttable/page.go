@@ -73,15 +73,14 @@ type PageRow struct {
 func (t *Table) TakeChanges(ordinal uint64) Changes {
 	changes := make([]pageChange, 0, 2*len(t.changed))
 	for _, changed := range t.changed {
-		isActive := changed.element != nil
 		changed.pages = slices.DeleteFunc(changed.pages, func(stored pageReference) bool {
-			if isActive && stored.highestNumber > changed.expiredThrough {
+			if changed.isActive && stored.highestNumber > changed.expiredThrough {
 				return false
 			}
 			changes = append(changes, pageChange{name: changed.name, ordinal: stored.ordinal, isDeleted: true})
 			return true
 		})
-		if isActive {
+		if changed.isActive {
 			entries := changed.removeExpired(changed.unflushed)
 			changed.pages = append(changed.pages, newPageReference(ordinal, entries))
 			changes = append(changes, pageChange{name: changed.name, ordinal: ordinal, page: page{

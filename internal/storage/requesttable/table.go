@@ -8,7 +8,7 @@
 package requesttable
 
 import (
-	"container/list"
+	"cmp"
 	"time"
 
 	"hubbard.example/ledgerkv/internal/model/transaction"
@@ -40,15 +40,16 @@ var DefaultLimits = Limits{IdleTimeout: 24 * time.Hour, MaxActiveClients: 200_00
 type Table struct {
 	limits       Limits
 	clients      map[string]*client
-	byActivity   list.List // of *client, least recently active first
+	byActivity   activityList
 	outcomeCount int
 	changed      []*client // since the last TakeChanges
 }
 
 type client struct {
 	window
-	name    string
-	element *list.Element // nil once the client is inactive
+	name         string
+	older, newer *client
+	isActive     bool
 	// activity increases along byActivity, so that Loader can restore the order.
 	activity   uint64
 	activeTime ledger.Timestamp
@@ -100,7 +101,7 @@ func (t *Table) ApplyBatch(batch *transaction.Batch, previousTime ledger.Timesta
 		t.insertEntry(active, newEntry(decision.Number, decision.Outcome))
 	}
 	for shrinkCount := 0; len(t.clients) > 0; shrinkCount++ {
-		oldest := getClient(t.byActivity.Front())
+		oldest := t.byActivity.oldest
 		isIdle := int64(now-oldest.activeTime) >= t.limits.IdleTimeout.Microseconds()
 		isOverLimit := len(t.clients) > t.limits.MaxActiveClients || t.outcomeCount > t.limits.MaxOutcomes
 		if !isOverLimit && (!isIdle || shrinkCount >= maxIdleShrinksPerBatch) {
@@ -116,17 +117,11 @@ func (t *Table) computeTime(previousTime, batchTime ledger.Timestamp) ledger.Tim
 	if t.limits.MaxTimeStep == 0 || len(t.clients) == 0 {
 		return batchTime
 	}
-	return getClient(t.byActivity.Back()).activeTime + min(batchTime-previousTime, ledger.Timestamp(t.limits.MaxTimeStep.Microseconds()))
-}
-
-func getClient(element *list.Element) *client {
-	active, _ := element.Value.(*client)
-	return active
+	return t.byActivity.newest.activeTime + min(batchTime-previousTime, ledger.Timestamp(t.limits.MaxTimeStep.Microseconds()))
 }
 
 func (t *Table) activateClient(name string, stored map[string]InactiveClient) *client {
 	active := &client{name: name}
-	active.element = t.byActivity.PushFront(active)
 	t.clients[name] = active
 	if row, ok := stored[name]; ok {
 		active.expiredThrough = row.expiredThrough
@@ -141,16 +136,19 @@ func (t *Table) activateClient(name string, stored map[string]InactiveClient) *c
 func (t *Table) deactivateClient(active *client) InactiveClient {
 	row := active.shrinkToRow()
 	t.outcomeCount -= len(active.getEntries())
-	t.byActivity.Remove(active.element)
+	t.byActivity.removeClient(active)
 	delete(t.clients, active.name)
-	active.window, active.element, active.unflushed = window{}, nil, nil
+	active.window, active.unflushed = window{}, nil
 	t.markChanged(active)
 	return row
 }
 
 func (t *Table) recordActivity(active *client, now ledger.Timestamp) {
-	active.activity, active.activeTime = getClient(t.byActivity.Back()).activity+1, now
-	t.byActivity.MoveToBack(active.element)
+	active.activity, active.activeTime = cmp.Or(t.byActivity.newest, active).activity+1, now
+	if active.isActive {
+		t.byActivity.removeClient(active)
+	}
+	t.byActivity.appendClient(active)
 	t.markChanged(active)
 }
 

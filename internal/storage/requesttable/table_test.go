@@ -156,7 +156,7 @@ func FuzzDecodeRows(f *testing.F) {
 		}
 		var loader Loader
 		if loader.AddPage(key, value) == nil {
-			require.True(t, slices.IsSortedFunc(getClient(loader.BuildTable(DefaultLimits).byActivity.Front()).getEntries(), compareEntries))
+			require.True(t, slices.IsSortedFunc(loader.BuildTable(DefaultLimits).byActivity.oldest.getEntries(), compareEntries))
 		}
 	})
 }

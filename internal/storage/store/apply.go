@@ -40,9 +40,7 @@ func (s *Store) ApplyEntry(position cluster.LogPosition, batch *transaction.Batc
 	}
 	s.reportStagedSystemKeys(staged)
 	s.mutex.Lock()
-	for _, write := range staged.writes {
-		s.active.addWrite(write)
-	}
+	s.active.addWrites(staged.writes...)
 	if last := s.applied.LastID; staged.LastID.Term != last.Term {
 		s.active.rows[string(encodeTermKey(last.Term))] = versionRange{first: s.applied.termFirstVersion, last: last.Version}.encodeRow()
 	}

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"hash/maphash"
 	"slices"
 	"strings"
 	"time"
@@ -19,9 +18,6 @@ const (
 	scanIndexStep  = 1024
 	writeBlockSize = 256
 )
-
-// keyHashSeed is random, so that clients cannot choose colliding keys.
-var keyHashSeed = maphash.MakeSeed()
 
 // keyWrite is one put or delete.
 type keyWrite struct {
@@ -54,10 +50,8 @@ type memtable struct {
 	// createdAt serves only to pace the flush.
 	createdAt time.Time
 	// The values of writes alias committed log entries, which are immutable.
-	writes writeList
-	// lastWrites maps a hash of each key to the index of its last write; see
-	// findSlot. Unlike a map by key, it grows without reading the keys again.
-	lastWrites map[uint64]uint32
+	writes     writeList
+	lastWrites writeIndex
 	// keys receives copies of the keys. Left in the log entries, each key
 	// would cost the sort its own cache miss.
 	keys byteArena
@@ -73,51 +67,34 @@ type memtable struct {
 }
 
 func newMemtable() *memtable {
-	return &memtable{createdAt: time.Now(), lastWrites: map[uint64]uint32{}, rows: map[string][]byte{}, scanIndex: btree.NewMap[string, uint32](scanIndexDegree)}
+	return &memtable{createdAt: time.Now(), rows: map[string][]byte{}, scanIndex: btree.NewMap[string, uint32](scanIndexDegree)}
 }
 
-func (m *memtable) addWrite(write keyWrite) {
-	write.key = aliasString(m.keys.cloneBytes([]byte(write.key)))
-	slot, _ := m.findSlot(write.key, maphash.String(keyHashSeed, write.key))
-	m.lastWrites[slot] = m.writes.count
-	m.writes.appendWrite(write)
-}
-
-// findSlot returns the first slot of lastWrites from keyHash on that holds key,
-// with its last write, or that is free, with nil.
-func (m *memtable) findSlot(key string, keyHash uint64) (slot uint64, last *keyWrite) {
-	for slot = keyHash; ; slot++ {
-		index, isUsed := m.lastWrites[slot]
-		if !isUsed {
-			return slot, nil
+func (m *memtable) addWrites(writes ...keyWrite) {
+	m.lastWrites.reserveSlots(len(writes))
+	var keyHashes [64]uint32
+	for group := range slices.Chunk(writes, len(keyHashes)) {
+		for index := range group {
+			keyHashes[index] = hashKey(group[index].key)
 		}
-		if last = m.writes.getWrite(index); last.key == key {
-			return slot, last
+		m.lastWrites.loadSlots(&m.writes, keyHashes[:len(group)])
+		for index, write := range group {
+			write.key = aliasString(m.keys.cloneBytes([]byte(write.key)))
+			m.lastWrites.appendWrite(&m.writes, write, keyHashes[index])
 		}
 	}
 }
 
 func (m *memtable) findEntry(key []byte) (transaction.Entry, bool) {
-	if _, last := m.findSlot(aliasString(key), maphash.Bytes(keyHashSeed, key)); last != nil {
+	if last := m.lastWrites.findWrite(&m.writes, aliasString(key), hashKey(aliasString(key))); last != nil {
 		return last.entry, true
 	}
 	return transaction.Entry{}, false
 }
 
-// sortedWrite locates a write of a memtable.
-type sortedWrite struct {
-	key   string
-	index uint32
-}
-
 // sortWrites returns the last write of each key of a frozen memtable, in key order.
 func (m *memtable) sortWrites() []sortedWrite {
-	sorted := make([]sortedWrite, 0, len(m.lastWrites))
-	for _, index := range m.lastWrites {
-		sorted = append(sorted, sortedWrite{key: m.writes.getWrite(index).key, index: index})
-	}
-	slices.SortFunc(sorted, func(left, right sortedWrite) int { return strings.Compare(left.key, right.key) })
-	return sorted
+	return m.lastWrites.sortWrites(&m.writes)
 }
 
 // scanWindow is the keys that a scan needs: the lowest keyCount from start on that have prefix.

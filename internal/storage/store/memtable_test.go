@@ -16,23 +16,6 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-func TestKeysWithOneHashGetSeparateSlots(t *testing.T) {
-	const keyHash = math.MaxUint64
-	table := newMemtable()
-	for _, key := range []string{"a", "b", "c", "b"} {
-		slot, _ := table.findSlot(key, keyHash)
-		table.lastWrites[slot] = table.writes.count
-		table.writes.appendWrite(keyWrite{key: key})
-	}
-	require.Len(t, table.lastWrites, 3)
-	for key, index := range map[string]uint32{"a": 0, "b": 3, "c": 2} {
-		_, last := table.findSlot(key, keyHash)
-		require.Same(t, table.writes.getWrite(index), last, "key %q", key)
-	}
-	_, last := table.findSlot("d", keyHash)
-	require.Nil(t, last)
-}
-
 func TestScanIndexIsCompleteForItsWindowAndImmutable(t *testing.T) {
 	random, table := rand.New(rand.NewPCG(31, 0)), newMemtable()
 	lastWrites := map[string]uint32{}
@@ -42,7 +25,7 @@ func TestScanIndexIsCompleteForItsWindowAndImmutable(t *testing.T) {
 		for range []int{1, scanIndexStep, 4 * scanIndexStep}[random.IntN(3)] {
 			key := fmt.Sprintf("%03d", random.IntN(1000))
 			lastWrites[key] = table.writes.count
-			table.addWrite(keyWrite{key: key})
+			table.addWrites(keyWrite{key: key})
 		}
 		prefix := "123"[:random.IntN(4)]
 		window := scanWindow{prefix: prefix, start: fmt.Sprint(random.IntN(200)), keyCount: []int{1, 20, math.MaxInt}[random.IntN(3)]}
@@ -70,7 +53,7 @@ func TestScanContinuesPastAWindowOfDeletes(t *testing.T) {
 		// The lowest keys come last, so that the scan does not index them.
 		for index := keyCount - 1; index >= 0; index-- {
 			entry := transaction.Entry{ID: ledger.GenesisID, Deleted: index < deletedCount}
-			store.active.addWrite(keyWrite{key: fmt.Sprintf("%05d", index), entry: entry})
+			store.active.addWrites(keyWrite{key: fmt.Sprintf("%05d", index), entry: entry})
 		}
 		page, err := store.ScanItems(transaction.ScanRange{Limit: limit, MaxBytes: 1 << 20})
 		require.NoError(t, err)
