@@ -23,9 +23,10 @@ const (
 	pollInterval = 400 * time.Microsecond
 	// Another worker is woken when each has more than backlogPerWorker of expected work queued.
 	backlogPerWorker = 400 * time.Microsecond
-	// A task that is expected to run for longer than maxRunDuration is detached from the start.
-	maxRunDuration = 150 * time.Microsecond
-	// A task is detached when another worker finds that it has run for longRunDuration, and after stallTimeout in any case.
+	// shortRunDuration is about what waking another worker costs the waiting tasks.
+	shortRunDuration = 150 * time.Microsecond
+	// A task is detached if it is expected to run for longRunDuration, or another worker finds that
+	// it has. After stallTimeout it is detached in any case.
 	longRunDuration = 500 * time.Microsecond
 	stallTimeout    = 5 * time.Millisecond
 	// During DeferNormalSockets, they are polled when a worker runs out of Normal tasks, but at most once per
@@ -221,7 +222,7 @@ func (r *reactor) runQueueLocked(w *worker, priority Priority) {
 		task := queue.popTask()
 		r.backlog -= task.expectedDuration
 		task.state, task.worker, w.task, w.startedAt = running, w, task, now
-		if task.expectedDuration > maxRunDuration {
+		if task.expectedDuration > longRunDuration {
 			task.detachLocked()
 		}
 		if count := len(r.activeWorkers); r.backlog > backlogPerWorker*time.Duration(count) && count < runtime.GOMAXPROCS(0) {

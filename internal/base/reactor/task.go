@@ -105,7 +105,7 @@ func (t *Task) scheduleLocked() {
 
 func (t *Task) finishRunLocked(duration time.Duration, isSuspended bool) {
 	t.worker = nil
-	t.expectedDuration += (min(duration, 2*maxRunDuration) - t.expectedDuration) / 4
+	t.expectedDuration += (min(duration, 2*longRunDuration) - t.expectedDuration) / 4
 	switch {
 	case !isSuspended:
 		t.state = finished
@@ -135,12 +135,12 @@ func (t *Task) detachLocked() {
 	}
 }
 
-// DetachIfAlone precedes work that seldom blocks. It is Detach unless another worker waits for
-// events, which would then also take over the queued tasks. Only the task may call it.
-func (t *Task) DetachIfAlone() {
+// DetachIfSlow precedes work that seldom blocks. It is Detach unless the task's runs are short and another
+// worker waits for events, which would then also take over the queued tasks. Only the task may call it.
+func (t *Task) DetachIfSlow() {
 	t.reactor.mutex.Lock()
 	defer t.reactor.mutex.Unlock()
-	if t.reactor.blockedCount == 0 {
+	if t.reactor.blockedCount == 0 || t.expectedDuration > shortRunDuration {
 		t.detachLocked()
 	}
 }

@@ -77,7 +77,7 @@ func TestLongTaskIsDetachedFromTheStart(t *testing.T) {
 	hadWorker := true
 	NewTask(Urgent, func(task *Task) {
 		for range 4 {
-			time.Sleep(2 * maxRunDuration)
+			time.Sleep(2 * longRunDuration)
 			task.Wake()
 			task.Suspend()
 		}

@@ -18,10 +18,11 @@ const (
 // Runner is the production Scheduler. Each stage is a pool of coroutines, with
 // one for an ordered stage, so a task starts on the thread that scheduled it.
 type Runner struct {
-	postEvent  func(Event)
-	pools      [Count]pool
-	isStopped  atomic.Bool
-	coroutines sync.WaitGroup
+	postEvent    func(Event)
+	pools        [Count]pool
+	logCoroutine *reactor.Task
+	isStopped    atomic.Bool
+	coroutines   sync.WaitGroup
 }
 
 // pool holds the queued tasks and the idle coroutines of one stage.
@@ -48,6 +49,7 @@ func StartRunner(postEvent func(Event)) *Runner {
 			pool.idle = append(pool.idle, reactor.NewTask(priority, func(coroutine *reactor.Task) { r.runTasks(stage, coroutine) }))
 		}
 	}
+	r.logCoroutine = r.pools[Log].idle[0]
 	return r
 }
 
@@ -88,7 +90,7 @@ func (r *Runner) runTasks(stage Stage, coroutine *reactor.Task) {
 			return
 		}
 		if stage == Apply || stage == Prefetch {
-			coroutine.DetachIfAlone()
+			coroutine.DetachIfSlow()
 		} else {
 			coroutine.Detach()
 		}

@@ -41,6 +41,14 @@ type Scheduler interface {
 	Schedule(stage Stage, task Task)
 }
 
+// FinishLogWrite states that the running task of the Log stage will not block again. A Runner
+// then sends the task's messages on the same thread, where it would otherwise wake another.
+func FinishLogWrite(scheduler Scheduler) {
+	if runner, isRunner := scheduler.(*Runner); isRunner {
+		runner.logCoroutine.Attach()
+	}
+}
+
 // ReportError returns an event that stops the replica with err, or nil if err is nil.
 func ReportError(err error) Event {
 	if err == nil {

@@ -56,7 +56,7 @@ func (t *Transport) dialPeer(ctx context.Context, peer *peerState) (net.Conn, er
 		return nil, err
 	}
 	shortenRetransmissions(socket)
-	if socket = reactor.NewSocket(socket); t.options.Identity == nil {
+	if socket = (&dialedSocket{Socket: reactor.NewSocket(socket)}); t.options.Identity == nil {
 		return socket, nil
 	}
 	return securedConnection{tls.Client(socket, t.options.Identity.NewPeerDialConfig(peer.id))}, nil

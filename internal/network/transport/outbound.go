@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"bufio"
 	"context"
 	"fmt"
 	"net"
@@ -19,11 +18,8 @@ import (
 // also bounds the number of empty messages.
 const queueEntryOverheadBytes = 64
 
-const (
-	writeBufferBytes = 64 << 10
-	// maxAttachedWriteBytes take a worker about 0.1 ms.
-	maxAttachedWriteBytes = 128 << 10
-)
+// maxAttachedWriteBytes take a worker about 0.1 ms.
+const maxAttachedWriteBytes = 128 << 10
 
 // outboundStream is the sending end of one connection. Its queue ends with it:
 // a replacement never carries stale messages.
@@ -64,7 +60,7 @@ func (t *Transport) startOutboundStream(ctx context.Context, connection upgraded
 		acknowledged:   make(chan struct{}, 1),
 	}
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
-	socket := getSocket(s.connection).(*reactor.Socket)
+	socket := getSocket(s.connection).(*dialedSocket)
 	if streamType == cluster.ControlStream {
 		// The end of this stream starts an election.
 		context.AfterFunc(s.ctx, host.CloseFirstAtExit(socket.Conn))
@@ -125,23 +121,6 @@ func (s *outboundStream) writeMessages(task *reactor.Task) {
 			return
 		}
 	}
-}
-
-var writeBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeBufferBytes) }}
-
-// writeFrames buffers, because TLS has no vectored write: each vector would be a record and a system call.
-func writeFrames(connection net.Conn, messages []splitMessage) error {
-	writer := writeBuffers.Get().(*bufio.Writer)
-	defer writeBuffers.Put(writer)
-	defer writer.Reset(nil)
-	writer.Reset(connection)
-	for _, message := range messages {
-		// Flush returns the errors.
-		_, _ = writer.Write(appendFrameHeader(writer.AvailableBuffer(), message))
-		_, _ = writer.Write(message.head)
-		_, _ = writer.Write(message.tail)
-	}
-	return writer.Flush()
 }
 
 // closeWrite sends EOF. The peer closes the connection once it has read
@@ -216,6 +195,6 @@ func (s *outboundStream) flushQueue(ctx context.Context) {
 // abortConnection ends the stream and also discards the kernel's send buffer,
 // which a plain close would keep retransmitting.
 func (s *outboundStream) abortConnection(cause error) {
-	_ = getSocket(s.connection).(*reactor.Socket).DiscardAtClose() // Fails only if the connection is already closed.
+	_ = getSocket(s.connection).(*dialedSocket).DiscardAtClose() // Fails only if the connection is already closed.
 	s.cancel(cause)
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"hubbard.example/ledgerkv/internal/base/reactor"
 	"hubbard.example/ledgerkv/internal/network/pki"
 )
 
@@ -24,7 +23,7 @@ func TestBothEndsOfAPeerConnectionRetransmitEarly(t *testing.T) {
 	require.NoError(t, err)
 	defer accepted.Close()
 
-	for _, socket := range []net.Conn{dialled.(*reactor.Socket).Conn, accepted.(*pki.LimitedConnection).Conn} {
+	for _, socket := range []net.Conn{dialled.(*dialedSocket).Conn, accepted.(*pki.LimitedConnection).Conn} {
 		raw, err := socket.(syscall.Conn).SyscallConn()
 		require.NoError(t, err)
 		var microseconds int

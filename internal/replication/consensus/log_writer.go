@@ -95,6 +95,7 @@ func (w *logWriter) writeGroup(writes []*logWrite) error {
 	if w.failure != nil {
 		return w.failure
 	}
+	stage.FinishLogWrite(w.scheduler)
 	for _, write := range writes {
 		sendMessages(w.network, write.messages)
 	}

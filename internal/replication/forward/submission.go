@@ -2,6 +2,7 @@ package forward
 
 import (
 	"container/list"
+	"slices"
 	"time"
 
 	"hubbard.example/ledgerkv/internal/model/transaction"
@@ -14,6 +15,8 @@ import (
 // finds that prefix in the request table.
 type Submission struct {
 	requests []Request
+	// soleRequest backs requests if there is one.
+	soleRequest [1]Request
 	// results[i].Code is zero while request i is unanswered.
 	results         []transaction.Result
 	unansweredCount int
@@ -36,12 +39,12 @@ type Submission struct {
 func NewSubmission(requests []transaction.Request, results []transaction.Result, waitAccepted bool, deadline time.Time, onComplete func()) *Submission {
 	clear(results)
 	s := &Submission{
-		requests:        make([]Request, len(requests)),
 		results:         results,
 		unansweredCount: len(requests),
 		deadline:        deadline,
 		onComplete:      onComplete,
 	}
+	s.requests = slices.Grow(s.soleRequest[:0], len(requests))[:len(requests)]
 	for index := range requests {
 		request := &requests[index]
 		buffer := make([]byte, 0, request.EstimateSizeBytes())

@@ -182,6 +182,7 @@ func (i *instance) runRounds(ctx context.Context, task *reactor.Task) error {
 		// Requests come first and cannot fail, so an error loses none of them.
 		round = append(append(round, requests...), events...)
 		host.ObserveLoad(now)
+		heldCount := i.replica.CountHeldRequests()
 		wakeAt, err := i.replica.RunRound(now, ledger.Timestamp(now.UnixMicro()), round)
 		if err != nil {
 			return err
@@ -192,7 +193,8 @@ func (i *instance) runRounds(ctx context.Context, task *reactor.Task) error {
 			watchdog.expectRound(wakeAt)
 		}
 		i.publishStatus()
-		reactor.DeferNormalSockets(i.replica.CountHeldRequests() >= minDeferringRequests && wakeAt.Sub(now) <= maxClientDeferral)
+		heldCount = max(heldCount, i.replica.CountHeldRequests())
+		reactor.DeferNormalSockets(heldCount >= minDeferringRequests && wakeAt.Sub(now) <= maxClientDeferral)
 		if armedAt.IsZero() || wakeAt.Before(armedAt) {
 			armedAt = wakeAt
 			alarm.SetDelay(time.Until(wakeAt))

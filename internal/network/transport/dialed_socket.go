@@ -1,0 +1,74 @@
+package transport
+
+import (
+	"bufio"
+	"errors"
+	"net"
+	"sync"
+
+	"hubbard.example/ledgerkv/internal/base/reactor"
+)
+
+const writeBufferBytes = 64 << 10
+
+var writeBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeBufferBytes) }}
+
+// dialedSocket is an outbound connection, below TLS.
+type dialedSocket struct {
+	*reactor.Socket
+	// mutex is needed because a read of TLS can write an alert.
+	mutex sync.Mutex
+	// output is set during writeFrames.
+	output *bufio.Writer
+}
+
+func (s *dialedSocket) Write(data []byte) (int, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.output != nil {
+		return s.output.Write(data)
+	}
+	return s.Socket.Write(data)
+}
+
+// replaceOutput flushes the previous output.
+func (s *dialedSocket) replaceOutput(output *bufio.Writer) (err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.output != nil {
+		err = s.output.Flush()
+	}
+	s.output = output
+	return err
+}
+
+// writeFrames buffers above TLS, so that messages share a record, and below, so that records share a system call.
+func writeFrames(connection net.Conn, messages []splitMessage) error {
+	writeMessages := func(output *bufio.Writer) error {
+		for _, message := range messages {
+			// Flush returns the errors.
+			_, _ = output.Write(appendFrameHeader(output.AvailableBuffer(), message))
+			_, _ = output.Write(message.head)
+			_, _ = output.Write(message.tail)
+		}
+		return nil
+	}
+	socket := getSocket(connection).(*dialedSocket)
+	if connection == socket {
+		return writeBuffered(socket, writeMessages)
+	}
+	return writeBuffered(socket.Socket, func(records *bufio.Writer) error {
+		return errors.Join(socket.replaceOutput(records), writeBuffered(connection, writeMessages), socket.replaceOutput(nil))
+	})
+}
+
+func writeBuffered(connection net.Conn, write func(*bufio.Writer) error) error {
+	output := writeBuffers.Get().(*bufio.Writer)
+	defer writeBuffers.Put(output)
+	defer output.Reset(nil)
+	output.Reset(connection)
+	if err := write(output); err != nil {
+		return err
+	}
+	return output.Flush()
+}
