@@ -2,9 +2,10 @@ package tests
 
 import (
 	"context"
-	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
+	"net/http"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -12,7 +13,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/client"
@@ -145,22 +145,26 @@ func TestClientsShareTheOutboxFormat(t *testing.T) {
 }
 
 // deactivateClients has the effect of a day without requests: every client so far shrinks to its last outcome.
-func deactivateClients(ctx context.Context, t *testing.T, connection *client.Client) {
-	newRequest := func(clientID string, number uint64) client.Transaction {
-		return client.Transaction{
-			RequestID: client.RequestID{ClientID: clientID, Number: number}, Conditions: []client.Condition{client.RequireExists("absent")}, Writes: []client.Write{{Key: "absent"}},
-		}
+func deactivateClients(ctx context.Context, t *testing.T, endpoint string) {
+	formatRequest := func(clientIndex, number int) string {
+		return fmt.Sprintf(`{"client_id":"%d","request_number":%d,"conditions":[{"key":"a","exists":true}],"writes":[{"key":"a","value":""}]}`+"\n", clientIndex, number)
 	}
-	stream := connection.NewStream(ctx, func(_ client.Result, err error) { assert.ErrorIs(t, err, client.ErrConditionFailed) })
-	require.NoError(t, stream.Send(newRequest("0", 1)))
+	sendLines := func(lines string) string {
+		request, err := http.NewRequestWithContext(ctx, http.MethodPost, endpoint+"/v1/transactions/stream?timeout=60s", strings.NewReader(lines))
+		require.NoError(t, err)
+		response, err := localcluster.NewHTTPClient(client.Options{}, false).Do(request)
+		require.NoError(t, err)
+		defer response.Body.Close()
+		results, err := io.ReadAll(response.Body)
+		require.NoError(t, err)
+		return string(results)
+	}
+	lines := []string{formatRequest(0, 1)}
 	for index := range requesttable.DefaultLimits.MaxActiveClients + 1 {
-		require.NoError(t, stream.Send(newRequest(strconv.Itoa(index), 2)))
+		lines = append(lines, formatRequest(index, 2))
 	}
-	require.NoError(t, stream.Close())
-	waitUntil(ctx, t, "the first client is inactive", func() bool {
-		_, err := connection.Commit(ctx, newRequest("0", 1))
-		return errors.Is(err, client.ErrRequestExpired)
-	})
+	require.Equal(t, len(lines), strings.Count(sendLines(strings.Join(lines, "")), "condition_failed"))
+	waitUntil(ctx, t, "the first client is inactive", func() bool { return strings.Contains(sendLines(lines[0]), "request_expired") })
 }
 
 // The clients share the outage, which is the expensive part.
@@ -182,7 +186,7 @@ func TestConformanceOfOutboxAfterALongOutage(t *testing.T) {
 			gateway.crashAfterFirstBatch(d)
 		})
 	}
-	deactivateClients(ctx, t, newClient(t, cluster.GetEndpoints()...))
+	deactivateClients(ctx, t, cluster.Nodes[0].Endpoint)
 	for language, program := range programs {
 		t.Run(language+"-resumes", func(t *testing.T) {
 			gateway := startGateway(t, cluster.Nodes[0].Endpoint)
