@@ -193,11 +193,13 @@ func checkHistoryAnswers(answers []historyAnswer, readRecords RecordSource) erro
 		}
 		for ; len(answers) > 0 && answers[0].readAt == record.ID.Version; answers = answers[1:] {
 			answer, entries := answers[0], newestEntries[answers[0].key]
+			// A busy node may end a page after any entry.
+			entryCount := min(max(answer.entries.count, 1), historyPageEntries, len(entries))
 			var expected eventDigest
-			for _, entry := range entries[max(len(entries)-historyPageEntries, 0):] {
+			for _, entry := range entries[len(entries)-entryCount:] {
 				expected.addEvent(entry.Provenance, entry.Write)
 			}
-			if answer.entries != expected || answer.hasMore != (len(entries) > historyPageEntries) {
+			if answer.entries != expected || answer.hasMore != (len(entries) > entryCount) {
 				return newCheckError("the history of %s at %s has %d entries and has_more=%t, which differ from the ledger's newest %d",
 					answer.key, record.ID, answer.entries.count, answer.hasMore, expected.count)
 			}

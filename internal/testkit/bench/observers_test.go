@@ -55,7 +55,8 @@ func TestHistoryCheckFindsEachWrongPage(t *testing.T) {
 	}
 	require.NoError(t, checkPage(4, false, 1, 3))
 	require.NoError(t, checkPage(2, false, 1))
-	for _, err := range []error{checkPage(4, false, 3), checkPage(2, false, 1, 3), checkPage(4, true, 1, 3), checkPage(5, false, 1, 3)} {
+	require.NoError(t, checkPage(4, true, 3))
+	for _, err := range []error{checkPage(4, true), checkPage(4, true, 1), checkPage(4, false, 3), checkPage(2, false, 1, 3), checkPage(4, true, 1, 3), checkPage(5, false, 1, 3)} {
 		require.ErrorIs(t, err, ErrCheckFailed)
 	}
 }
