@@ -25,6 +25,7 @@ type variant struct {
 const (
 	sequencerPath = "internal/replication/sequencer/sequencer.go"
 	serverPath    = "internal/server/httpapi/server.go"
+	plainPath     = "internal/testkit/bench/plain.go"
 	applyPath     = "internal/replication/replica/apply.go"
 	filesPath     = "internal/base/host/files_linux.go"
 	processPath   = "internal/base/host/process.go"
@@ -73,6 +74,20 @@ var variants = []variant{
 			insertAfter(applyPath, "completeApply(result *applyResult) {", "r.flushTimer.idleAt = r.now.Add(flushIdleDelay)"),
 			insertAfter("internal/replication/replica/loop.go", "r.advanceLedgerWrites()", "r.advanceFlushTimer()"),
 			insertAfter("internal/replication/replica/replica.go", "type Replica struct {", "flushTimer flushTimer"),
+		},
+	},
+	{
+		name: "leader-direct", description: "responses name the leader, and the plain driver's terminals move to it",
+		addedPath: "internal/testkit/bench/follow_leader.go",
+		replacements: []overlay.Replacement{
+			insertAfter("internal/model/cluster/stream_type.go", "package cluster", "import \"sync/atomic\"\nvar KnownLeaderID atomic.Int64"),
+			insertAfter("internal/server/node/instance.go", "status := i.replica.GetStatus()", "cluster.KnownLeaderID.Store(int64(status.LeaderID))"),
+			insertAfter("internal/server/httpapi/writes.go", "package httpapi", `import ("strconv"; "hubbard.example/ledgerkv/internal/model/cluster")`),
+			insertAfter("internal/server/httpapi/writes.go", "status := transaction.StatusCommitted",
+				`e.Response.Header.Set("Ledger-Leader-Id", strconv.FormatInt(cluster.KnownLeaderID.Load(), 10))`),
+			insertAfter(plainPath, "type plainConnection struct {", "nodeAddresses []string"),
+			insertAfter(plainPath, "connection := &plainConnection{", "nodeAddresses: d.addresses,"),
+			{Path: plainPath, Old: "return c.route.failureCount, nil", New: "c.followLeader(); return c.route.failureCount, nil"},
 		},
 	},
 	newEditVariant("pipeline-1", "one partial batch in flight", sequencerPath, "pipelineDepth = ", "pipelineDepth = 1 // "),

@@ -53,6 +53,7 @@ type benchFlags struct {
 	dataset        string
 	chunkSize      string
 	driver         string
+	terminalDelay  time.Duration
 	attemptTimeout time.Duration
 	json           bool
 	reportPath     string
@@ -142,6 +143,7 @@ func (f *benchFlags) addLoadFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&options.EventKeyCount, "event-keys", 0, "overwrite this many event keys, which bounds the state; 0 adds one per handoff")
 	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the arrivals, key choices and values (default random)")
 	flags.StringVar(&f.driver, "driver", "plain", "plain (one connection, next node after a failure) or client (the Go client)")
+	flags.DurationVar(&f.terminalDelay, "terminal-delay", 0, "one-way delay that the plain driver adds between a terminal and its node")
 	flags.DurationVar(&f.attemptTimeout, "attempt-timeout", bench.DefaultAttemptTimeout, "the plain driver's wait for one node")
 }
 
@@ -201,6 +203,9 @@ func (f *benchFlags) completeOptions(flags *pflag.FlagSet) (err error) {
 	if err := errors.Join(completeClusterOptions(&f.local.Cluster, f.chunkSize), checkReportPath(f.reportPath)); err != nil {
 		return err
 	}
+	if f.terminalDelay != 0 && (f.driver == "client" || f.options.Workload == bench.WorkloadHandoffStream) {
+		return errors.New("--terminal-delay applies only to --driver plain, and not to streams")
+	}
 	if f.driver == "client" && flags.Changed("attempt-timeout") {
 		return errors.New("--attempt-timeout applies only to --driver plain")
 	}
@@ -223,7 +228,13 @@ func (f *benchFlags) newTarget(cluster client.Options) (target bench.Target, err
 	target.Description = f.driver + " driver"
 	switch f.driver {
 	case "plain":
-		target.Driver, err = bench.NewPlainDriver(cluster, f.attemptTimeout)
+		var driver *bench.PlainDriver
+		if driver, err = bench.NewPlainDriver(cluster, f.attemptTimeout); err == nil {
+			target.Driver, err = driver, driver.SetDelay(f.terminalDelay)
+		}
+		if f.terminalDelay > 0 {
+			target.Description += fmt.Sprintf(" with delay %s", f.terminalDelay)
+		}
 	case "client":
 		target.Driver, err = bench.NewClientDriver(cluster)
 	default:

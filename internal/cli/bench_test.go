@@ -21,6 +21,7 @@ func TestBenchRefusesBadFlags(t *testing.T) {
 		"--local --keys 100":                           "expected at least 8000",
 		"--local --value-size 8":                       "value-size is 8",
 		"--local --driver grpc":                        "expected plain or client",
+		"--local --driver client --terminal-delay 1ms": "--terminal-delay applies only",
 		"--local --driver client --attempt-timeout 1s": "applies only to --driver plain",
 		"--local --fault leader-kill --nodes 2":        "nodes is 2, expected 3",
 		"--local --chunk-size large":                   "--chunk-size",

@@ -41,6 +41,7 @@ type PlainDriver struct {
 	usesTLS        bool
 	addresses      []string
 	attemptTimeout time.Duration
+	delay          time.Duration
 }
 
 // NewPlainDriver returns a driver for the Endpoints, TLSConfig, LedgerID and Token of cluster.
@@ -67,7 +68,14 @@ func NewPlainDriver(cluster client.Options, attemptTimeout time.Duration) (*Plai
 	return driver, CheckRange("attempt-timeout", attemptTimeout, time.Millisecond, time.Hour)
 }
 
+// SetDelay makes later connections wait as on a network with that one-way delay. Streams ignore it.
+func (d *PlainDriver) SetDelay(delay time.Duration) error {
+	d.delay = delay
+	return CheckRange("terminal-delay", delay, 0, d.attemptTimeout/10)
+}
+
 type plainConnection struct {
+	delay          time.Duration
 	route          route
 	attemptTimeout time.Duration
 	socket         net.Conn // nil while disconnected
@@ -82,7 +90,7 @@ type plainConnection struct {
 // NewConnection implements Driver.
 func (d *PlainDriver) NewConnection(terminalIndex int) (Connection, error) {
 	connection := &plainConnection{
-		route: d.newRoute(terminalIndex), attemptTimeout: d.attemptTimeout,
+		route: d.newRoute(terminalIndex), attemptTimeout: d.attemptTimeout, delay: d.delay,
 		reader: bufio.NewReaderSize(nil, connectionBufferBytes), writer: bufio.NewWriterSize(nil, connectionBufferBytes),
 	}
 	return connection, nil
@@ -159,6 +167,8 @@ func (c *plainConnection) sendAttempt(ctx context.Context, deadline time.Time) e
 	if err := c.ensureConnected(ctx, deadline); err != nil {
 		return err
 	}
+	time.Sleep(c.delay)
+	defer time.Sleep(c.delay)
 	c.request.Header.SetHost(c.route.getAddress())
 	for _, header := range c.route.headers {
 		c.request.Header.Set(header[0], header[1])
@@ -178,6 +188,10 @@ func (c *plainConnection) sendAttempt(ctx context.Context, deadline time.Time) e
 func (c *plainConnection) ensureConnected(ctx context.Context, deadline time.Time) (err error) {
 	if c.socket != nil {
 		return nil
+	}
+	// TCP and TLS each take a round trip.
+	if time.Sleep(2 * c.delay); c.route.tlsConfigs != nil {
+		time.Sleep(2 * c.delay)
 	}
 	c.socket, err = c.route.dialNode(ctx, deadline)
 	c.reader.Reset(c.socket)
