@@ -12,6 +12,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"hubbard.example/ledgerkv/internal/base/timing"
 )
 
 // An endpoint is penalized for a jittered interval, which doubles if it fails
@@ -250,7 +252,6 @@ func (b *balancer) penalizeEndpoint(target *endpoint, now time.Time) {
 // computeBackoff returns a random delay in the upper half of
 // min(initial * 2^retryCount, limit).
 func computeBackoff(initial, limit time.Duration, retryCount int) time.Duration {
-	const maxExponent = 16
-	delay := min(initial<<min(retryCount, maxExponent), limit)
+	delay := timing.ComputeBackoff(initial, limit, retryCount)
 	return delay/2 + rand.N(delay/2)
 }

@@ -18,7 +18,7 @@ func (r *Rejoiner) endLogPositionRound() {
 	}
 	r.logPositionQuery = nil
 	if minVotePosition.Compare(r.disk.metadata.MinVoteLogPosition) < 0 {
-		r.node.options.Logger.Warn("lowering a minimum vote position that no disk holds", "floor", r.disk.metadata.MinVoteLogPosition.String(), "highest_log_end", minVotePosition.String())
+		r.node.options.Logger.Warn("lowering a minimum vote position that no disk holds", "min_vote_position", r.disk.metadata.MinVoteLogPosition.String(), "highest_log_end", minVotePosition.String())
 		r.lowerMinVotePosition(minVotePosition)
 	}
 }

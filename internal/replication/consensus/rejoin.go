@@ -134,7 +134,7 @@ func (r *Rejoiner) completeRecoveryQuery(term ledger.Term, minVotePosition clust
 	r.disk.metadata.WriterID = rejoin.WriterID(r.disk.startID)
 	// A vote for itself, without a campaign, is a vote that nobody can count.
 	r.disk.hardState = &raftpb.HardState{Term: new(uint64(term)), Vote: new(uint64(n.options.NodeID)), Commit: r.disk.hardState.Commit}
-	n.options.Logger.Info("rejoined", "incarnation", incarnation, "term", term, "floor", minVotePosition.String())
+	n.options.Logger.Info("rejoined", "incarnation", incarnation, "term", term, "min_vote_position", minVotePosition.String())
 	n.submitWrite(&logWrite{
 		update:    wal.Update{HardState: r.disk.hardState, Metadata: r.disk.metadata.Encode()},
 		certifies: r.disk.metadata.WriterID,

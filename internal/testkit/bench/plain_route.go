@@ -10,6 +10,8 @@ import (
 	"net"
 	"slices"
 	"time"
+
+	"hubbard.example/ledgerkv/internal/base/timing"
 )
 
 // route is the order in which one terminal tries the nodes.
@@ -78,7 +80,7 @@ func (r *route) prepareRetry(ctx context.Context, err error, isConnected bool) (
 	}
 	r.failureCount++
 	if failure.isOverload || r.failureCount >= len(r.addresses) {
-		backoff := meanBackoff << min(max(r.failureCount-len(r.addresses), 0), maxBackoffDoublingCount)
+		backoff := timing.ComputeBackoff(meanBackoff, meanBackoff<<maxBackoffDoublingCount, r.failureCount-len(r.addresses))
 		sleepUntil(ctx, time.Now().Add(backoff/2+rand.N(backoff)))
 	}
 	if ctx.Err() != nil {
