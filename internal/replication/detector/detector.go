@@ -98,7 +98,7 @@ type peer struct {
 
 // New returns the detector of a node that knows no leader. SetMembership must follow.
 func New(options Options, now time.Time) *Detector {
-	d := &Detector{options: options, round: round{now: now}, pacer: newIntervalPacer(options.MaxContactInterval)}
+	d := &Detector{options: options, round: round{now: now}, pacer: newIntervalPacer(options.MaxContactInterval), stalls: newStallMeter(now)}
 	d.router.detector = d
 	return d
 }
@@ -146,8 +146,13 @@ func (d *Detector) isMajority(includesSelf bool, isSelected func(*peer) bool) bo
 // StartRound starts a round of the loop, which was due delay before now.
 func (d *Detector) StartRound(now time.Time, delay time.Duration) {
 	d.round = round{now: now, delay: delay}
-	// Without keep-alives, the loop's timers are too sparse to sample its delays. Clients hardly notice one below the commit latency.
-	if !d.pacer.needsKeepAlives() || delay < d.commitLatency {
+	if !d.pacer.needsKeepAlives() {
+		// The loop's timers are too sparse to sample its delays.
+		d.stalls = newStallMeter(now)
+		return
+	}
+	if delay < d.commitLatency {
+		// Clients hardly notice it.
 		delay = 0
 	}
 	d.stalls.recordRound(now, delay, d.options.GetCPUTime)

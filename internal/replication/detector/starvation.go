@@ -1,6 +1,9 @@
 package detector
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // A process is starved if its loop keeps running late although it uses little CPU time. That distinguishes
 // a CPU quota, a busy neighbour or a hypervisor from an overload, which would follow the clients to any node.
@@ -15,6 +18,10 @@ const (
 	// A run of stalled windows shows starvation once it has this length, at a CPU usage below this number of cores.
 	shortRunWindowCount, shortRunMaxCores = 3, 0.6
 	longRunWindowCount, longRunMaxCores   = 25, 1.1
+	// On a busy host such runs occur by chance. So each earlier run raises the required length by noisePerRun windows,
+	// which halves per noiseHalfLife. initialNoise stands for the time before the first sample.
+	noisePerRun, initialNoise = 2, 12
+	noiseHalfLife             = 3 * time.Second
 	// maxRunCredit lets a run span the part of each period in which a process with a CPU quota runs freely.
 	maxRunCredit = 20 * time.Millisecond
 	// A process counts as starved for as long again as the run has lasted, and at most for maxStarvationHold.
@@ -30,6 +37,7 @@ type stallMeter struct {
 	windowStartAt time.Time
 	windowStall   time.Duration
 	meanShare     float64
+	noise         float64
 
 	// runStartAt and runStartCPUTime were taken at the end of the run's first window.
 	runWindowCount  int
@@ -38,6 +46,10 @@ type stallMeter struct {
 	// runCredit is the stalled time beyond minStalledShare. The run ends when other windows have used it up.
 	runCredit    time.Duration
 	starvedUntil time.Time
+}
+
+func newStallMeter(now time.Time) stallMeter {
+	return stallMeter{windowStartAt: now, noise: initialNoise}
 }
 
 func (m *stallMeter) recordRound(now time.Time, delay time.Duration, getCPUTime func() time.Duration) {
@@ -51,10 +63,11 @@ func (m *stallMeter) recordRound(now time.Time, delay time.Duration, getCPUTime 
 	share := min(float64(m.windowStall)/float64(elapsed), 1)
 	m.windowStartAt, m.windowStall = now, 0
 	m.runCredit = min(max(m.runCredit+time.Duration((share-minStalledShare)*float64(elapsed)), 0), maxRunCredit)
+	m.noise *= math.Exp2(-float64(elapsed) / float64(noiseHalfLife))
 	m.meanShare += (share - m.meanShare) / meanWindowCount
 	if share < minStalledShare {
-		if m.runCredit == 0 {
-			m.runWindowCount = 0
+		if m.runCredit == 0 && m.runWindowCount > 0 {
+			m.runWindowCount, m.noise = 0, m.noise+noisePerRun
 		}
 		return
 	}
@@ -64,7 +77,8 @@ func (m *stallMeter) recordRound(now time.Time, delay time.Duration, getCPUTime 
 	}
 	runDuration := now.Sub(m.runStartAt)
 	cores := float64(getCPUTime()-m.runStartCPUTime) / float64(runDuration)
-	if m.runWindowCount >= shortRunWindowCount && cores < shortRunMaxCores || m.runWindowCount >= longRunWindowCount && cores < longRunMaxCores {
+	windowCount := m.runWindowCount - int(m.noise)
+	if windowCount >= shortRunWindowCount && cores < shortRunMaxCores || windowCount >= longRunWindowCount && cores < longRunMaxCores {
 		m.starvedUntil = now.Add(min(runDuration+elapsed, maxStarvationHold))
 	}
 }

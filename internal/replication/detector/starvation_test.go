@@ -1,6 +1,7 @@
 package detector
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -40,5 +41,19 @@ func TestOnlyRepeatedStallsWithLittleCPUTimeAreStarvation(t *testing.T) {
 			wasStarved = wasStarved || now.Before(meter.starvedUntil)
 		}
 		require.Equal(t, test.expectsStarvation, wasStarved, test.name)
+	}
+}
+
+func TestRandomStallsOfABusyHostAreNoStarvation(t *testing.T) {
+	// Each stall is followed by another with probability one half.
+	random, meter := rand.New(rand.NewPCG(1, 0)), newStallMeter(startTime)
+	for now, delay := startTime, time.Duration(0); now.Sub(startTime) < 10*time.Minute; {
+		isStalled := random.IntN(100) == 0 || delay > 0 && random.IntN(2) == 0
+		if delay = 0; isStalled {
+			delay = time.Duration(4+random.IntN(20)) * time.Millisecond
+		}
+		now = now.Add(minInterval + delay)
+		meter.recordRound(now, delay, func() time.Duration { return 0 })
+		require.False(t, now.Before(meter.starvedUntil))
 	}
 }

@@ -10,10 +10,14 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
+const refusalLogInterval = time.Second
+
 // routing holds the paths between the entry nodes and the leader.
 type routing struct {
-	route        detector.Route
-	reachability detector.Reachability
+	route           detector.Route
+	reachability    detector.Reachability
+	refusal         string
+	refusalLoggedAt time.Time
 	// usedRoute is the one that the held requests were last sent on.
 	usedRoute detector.Route
 	// returnRelayIDs holds the relay of each entry node whose last requests came through one.
@@ -24,10 +28,14 @@ func (r *Replica) advanceRoute() {
 	state := &r.routing
 	route, reachability, dueAt := r.detector.SelectRoute(r.forwarder.GetHeldCount() > 0 || r.reads.waitsForLeader())
 	r.wakeBy(dueAt)
-	if reachability != state.reachability && reachability != detector.Reachable {
-		r.options.Logger.Warn("cannot reach a leader directly", "relay_id", route.RelayID)
-	}
 	state.route, state.reachability = route, reachability
+	// A condition that comes and goes is logged once per refusalLogInterval.
+	if refusal := r.describeRefusal(); refusal != state.refusal {
+		if state.refusal = refusal; refusal != "" && r.now.Sub(state.refusalLoggedAt) >= refusalLogInterval {
+			state.refusalLoggedAt = r.now
+			r.options.Logger.Warn("refusing requests", "reason", refusal, "relay_id", route.RelayID)
+		}
+	}
 	if route.LeaderID != 0 && route != state.usedRoute {
 		state.usedRoute = route
 		r.resubmitHeldRequests()

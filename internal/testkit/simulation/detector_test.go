@@ -125,7 +125,7 @@ func TestStarvedLeaderIsReplacedEvenIfItsTransferFails(t *testing.T) {
 	s := startLoadScript(t, Config{})
 	s.DropMessages(OfType(raftpb.MsgTimeoutNow))
 	s.leader.SetDegradation(Degradation{IsThrottled: true})
-	s.runLoad(100 * time.Millisecond)
+	s.runLoad(300 * time.Millisecond)
 	s.requireElectionCount(1)
 }
 
