@@ -82,7 +82,7 @@ var getReactor = sync.OnceValue(func() *reactor {
 	r := &reactor{poller: openPoller(), isWatchdogArmed: true}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.watchdog = time.AfterFunc(stallTimeout, r.detachStalledTasks)
+	r.watchdog = time.AfterFunc(stallTimeout, r.handleWatchdog)
 	r.addWorkerLocked()
 	return r
 })
@@ -132,7 +132,9 @@ func (r *reactor) runWorker(w *worker) {
 			r.poller.waitForEvents(&w.events, stallTimeout)
 			r.mutex.Lock()
 			r.blockedCount--
-			hasTimedOut = w.events.isEmpty()
+			if hasTimedOut = w.events.isEmpty(); hasTimedOut && r.blockedCount == 0 {
+				r.setDeferringLocked(false)
+			}
 		case r.poller != nil && r.blockedCount == 0 && len(r.activeWorkers) == 0 && !r.hasParkedWorker:
 			r.hasParkedWorker = true
 			r.mutex.Unlock()
@@ -171,17 +173,22 @@ func (r *reactor) isNormalPollDueLocked(deferral time.Duration) bool {
 }
 
 // DeferNormalSockets selects whether the sockets of priority Normal wait until a worker runs for another
-// reason, and then are served together. The caller must expect such a reason soon, and must end the
-// deferral in time: a timer of its own would cost as much as the wake-ups that it saves.
+// reason, and then are served together. The caller must expect such a reason soon, because a short timer would
+// cost as much as the wake-ups that it saves. If none comes, the deferral ends after about stallTimeout.
 func DeferNormalSockets(isDeferring bool) {
 	r := getReactor()
-	if r.isDeferring.Load() == isDeferring || r.poller == nil {
-		return
+	if r.isDeferring.Load() != isDeferring {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.setDeferringLocked(isDeferring)
+		r.armWatchdogLocked()
 	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.isDeferring.Store(isDeferring)
-	r.poller.setNormalDeferred(isDeferring)
+}
+
+func (r *reactor) setDeferringLocked(isDeferring bool) {
+	if r.poller != nil && r.isDeferring.Swap(isDeferring) != isDeferring {
+		r.poller.setNormalDeferred(isDeferring)
+	}
 }
 
 // runTasksLocked returns when no task is queued.
@@ -242,7 +249,7 @@ func (r *reactor) runQueueLocked(w *worker, priority Priority) {
 }
 
 func (r *reactor) armWatchdogLocked() {
-	if !r.isWatchdogArmed && r.blockedCount == 0 && len(r.activeWorkers) > 0 {
+	if !r.isWatchdogArmed && r.blockedCount == 0 && (len(r.activeWorkers) > 0 || r.isDeferring.Load()) {
 		r.isWatchdogArmed = true
 		r.watchdog.Reset(stallTimeout)
 	}
@@ -256,10 +263,13 @@ func (r *reactor) detachLongTasksLocked() {
 	}
 }
 
-func (r *reactor) detachStalledTasks() {
+func (r *reactor) handleWatchdog() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.detachLongTasksLocked()
+	if r.isNormalPollDueLocked(stallTimeout) {
+		r.setDeferringLocked(false)
+	}
 	r.isWatchdogArmed = false
 	r.armWatchdogLocked()
 }

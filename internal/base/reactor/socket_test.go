@@ -102,3 +102,29 @@ func TestPeerCloseIsReportedWithoutARead(t *testing.T) {
 		require.Equal(t, expectsReset, <-resets)
 	}
 }
+
+// The deferral's caller may be stalled, so nothing else runs and nothing ends it.
+func TestDeferredSocketIsServedWithoutOtherEvents(t *testing.T) {
+	defer DeferNormalSockets(false)
+	accepted, dialed := openSocketPair(t, nil)
+	go NewTask(Normal, func(task *Task) {
+		accepted.SetReader(task)
+		for buffer := make([]byte, 8); ; {
+			DeferNormalSockets(true)
+			count, err := accepted.Read(buffer)
+			if err != nil {
+				return
+			}
+			_, _ = accepted.Write(buffer[:count])
+		}
+	}).Run()
+	for expected := range byte(10) {
+		time.Sleep(time.Duration(expected) * time.Millisecond)
+		_, err := dialed.Write([]byte{expected})
+		require.NoError(t, err)
+		var actual [1]byte
+		_, err = dialed.Read(actual[:])
+		require.NoError(t, err)
+		require.Equal(t, expected, actual[0])
+	}
+}

@@ -1,6 +1,7 @@
 package reactor
 
 import (
+	"flag"
 	"math/rand/v2"
 	"runtime"
 	"sync"
@@ -117,4 +118,30 @@ func TestCompletionIgnoresOtherWakeUps(t *testing.T) {
 		wasComplete = isComplete.Load()
 	}).Run()
 	require.True(t, wasComplete)
+}
+
+func TestAlarmWakesItsTaskAtTheLastTimeSet(t *testing.T) {
+	delays, waits := []time.Duration{-time.Second, 0, 300 * time.Microsecond, 3 * stallTimeout}, []time.Duration{}
+	NewTask(Urgent, func(task *Task) {
+		alarm := NewAlarm(task)
+		defer alarm.Close()
+		for _, delay := range delays {
+			startedAt := readClock()
+			alarm.SetDelay(time.Hour)
+			alarm.SetDelay(delay)
+			task.Suspend()
+			waits = append(waits, readClock()-startedAt)
+		}
+	}).Run()
+	for index, delay := range delays {
+		require.GreaterOrEqual(t, waits[index], delay)
+	}
+}
+
+// With few processors workers only park, and with more they also block.
+func TestMain(m *testing.M) {
+	if err := flag.Set("test.cpu", "1,8"); err != nil {
+		panic(err)
+	}
+	m.Run()
 }

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/internal/replication/forward"
 )
 
 func TestBatchIntervalDelaysOnlySmallBatches(t *testing.T) {
@@ -34,4 +36,36 @@ func TestBatchIntervalDelaysOnlySmallBatches(t *testing.T) {
 	require.Equal(t, 1, proposeWrites(0))
 	p.commitLog()
 	require.Len(t, p.replies, int(number))
+}
+
+func TestBatchWaitsOnlyForALargePredecessor(t *testing.T) {
+	p := newPrincipalTest(t)
+	var number uint64
+	proposeWrites := func(count int) (batchCount int) {
+		before, request := p.getLastIndex(), newPutRequest("key", nil)
+		for range count {
+			number++
+			p.sequencer.Enqueue(1, []forward.Request{{
+				CorrelationID: forward.CorrelationID{Submission: number}, ClientID: []byte("client"), Number: number, Content: request.AppendContent(nil),
+			}})
+		}
+		// The first call starts the prefetches. Unlike evaluateRequests, neither moves the clock.
+		for range 2 {
+			_, err := p.sequencer.Advance(p.now, 1, p.reportedIndex, true)
+			require.NoError(t, err)
+			for len(p.tasks) > 0 {
+				p.runPrefetchTask()
+				p.completePrefetchTask()
+			}
+		}
+		return int(p.getLastIndex() - before)
+	}
+	require.Equal(t, 1, proposeWrites(minPacedRequests-1))
+	require.Equal(t, 1, proposeWrites(minPacedRequests))
+	require.Zero(t, proposeWrites(minPacedRequests))
+	p.commitLog()
+	require.Equal(t, 1, proposeWrites(0), "the predecessor has committed")
+	require.Zero(t, proposeWrites(1))
+	p.now = p.now.Add(pacedInterval)
+	require.Equal(t, 1, proposeWrites(0), "a long round trip is not paid twice")
 }
