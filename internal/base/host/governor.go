@@ -61,7 +61,7 @@ type governor struct {
 // serverGovernor is nil before TuneServer.
 var serverGovernor atomic.Pointer[governor]
 
-// GetBusyProcessorCount returns GOMAXPROCS as it is under load.
+// GetBusyProcessorCount returns how many cores the process uses under load.
 func GetBusyProcessorCount() int {
 	if g := serverGovernor.Load(); g != nil && g.busyProcessorCount > 0 {
 		return g.busyProcessorCount
@@ -93,13 +93,22 @@ func GetCPUTime() time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
+// addWaitingProcessors returns GOMAXPROCS for coreCount cores. A thread keeps its processor while it waits
+// for a sync or a socket, and the runtime lets a flush or a collection keep one for 10 ms.
+func addWaitingProcessors(coreCount int) int {
+	if coreCount < 2 {
+		return coreCount
+	}
+	return max(coreCount, minBusyProcessorCount)
+}
+
 // applyMode may wait for a garbage collection to end.
 func (g *governor) applyMode() {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	allowHugePages(g.classifier.isBusy)
 	if g.classifier.isBusy {
-		runtime.GOMAXPROCS(g.busyProcessorCount)
+		runtime.GOMAXPROCS(addWaitingProcessors(g.busyProcessorCount))
 	} else {
 		runtime.GOMAXPROCS(min(g.busyProcessorCount, 1))
 	}

@@ -14,8 +14,9 @@ import (
 const (
 	// serverProcessorCount carries a saturated leader. More processors mostly
 	// add threads that spin or collect garbage, and delay those with work.
-	serverProcessorCount = 8
-	serverGCPercent      = 200
+	serverProcessorCount  = 8
+	minBusyProcessorCount = 6
+	serverGCPercent       = 200
 )
 
 // TuneServer sets up the runtime for a node whose Go heap should stay within

@@ -22,9 +22,9 @@ const (
 	// pollInterval is how long a worker serves one queue before it turns to the other and to the poller.
 	pollInterval = 400 * time.Microsecond
 	// Another worker is woken when each has more than backlogPerWorker of expected work queued.
-	backlogPerWorker = 400 * time.Microsecond
-	// shortRunDuration is about what waking another worker costs the waiting tasks.
-	shortRunDuration = 150 * time.Microsecond
+	backlogPerWorker = 800 * time.Microsecond
+	// shortRunDuration is how long queued tasks wait for a stage, to save waking another worker.
+	shortRunDuration = 300 * time.Microsecond
 	// A task is detached if it is expected to run for longRunDuration, or another worker finds that
 	// it has. After stallTimeout it is detached in any case.
 	longRunDuration = 500 * time.Microsecond

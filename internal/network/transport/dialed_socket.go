@@ -51,7 +51,7 @@ func writeFrames(connection net.Conn, messages []splitMessage) error {
 			_, _ = output.Write(message.head)
 			_, _ = output.Write(message.tail)
 		}
-		return nil
+		return output.Flush()
 	}
 	socket := getSocket(connection).(*dialedSocket)
 	if connection == socket {
@@ -62,13 +62,11 @@ func writeFrames(connection net.Conn, messages []splitMessage) error {
 	})
 }
 
+// writeBuffered lends write a buffer, which write flushes.
 func writeBuffered(connection net.Conn, write func(*bufio.Writer) error) error {
 	output := writeBuffers.Get().(*bufio.Writer)
 	defer writeBuffers.Put(output)
 	defer output.Reset(nil)
 	output.Reset(connection)
-	if err := write(output); err != nil {
-		return err
-	}
-	return output.Flush()
+	return write(output)
 }
