@@ -145,6 +145,7 @@ func TestLongPauseDoesNotSlowTheNextFailover(t *testing.T) {
 	s := startLoadScript(t, Config{})
 	for range 3 {
 		s.pauseNodes(100*time.Millisecond, s.GetLeader())
+		s.RunFor(time.Second)
 	}
 	s.requireElectionCount(3)
 	require.LessOrEqual(t, s.longestGap, maxWriteWait)
