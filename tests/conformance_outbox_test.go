@@ -259,3 +259,18 @@ func TestConformanceAfterARestore(t *testing.T) {
 		require.Equal(t, []conformance.Message{direct, kept, {Key: "unsent", TransactionID: results[2].TransactionID}}, d.runCommand(conformance.Command{Operation: conformance.Scan}))
 	})
 }
+
+// With its defaults, nginx uses HTTP/1.0 towards the nodes.
+func TestConformanceBehindNginx(t *testing.T) {
+	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
+		c := &securedCluster{t: t, ctx: ctx, Cluster: startCluster(ctx, t, localcluster.Options{NodeCount: 1, UseTLS: true})}
+		proxyURL, _ := c.startProxy("nginx", defaultNginxConfiguration, slices.Repeat(c.GetEndpoints(), 3))
+		d := startDriver(ctx, t, program, conformance.Configuration{Credentials: c.AdminDirectory, Endpoints: []string{proxyURL}})
+		d.openOutbox(t.TempDir())
+		d.appendEntries(newScanEntries("scan/", 65)...)
+		requireScansInLedger(ctx, t, c.Cluster, "scan/", 65, d.runCommand(flushCommand))
+		require.Len(t, d.runCommand(conformance.Command{Operation: conformance.Watch, Key: "scan/", Position: "1.1", Number: 50}), 50)
+		d.requireFailure(newCommit(newPutEntry("large", make([]byte, 1<<20))), "too_large", "not_submitted")
+		require.Equal(t, []string{proxyURL}, d.getEndpoints())
+	})
+}
