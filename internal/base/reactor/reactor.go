@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// pollInterval is how long a worker serves one queue before it turns to the other and to the poller.
+	// pollInterval is how long a worker serves one queue before it turns to the others and to the poller.
 	pollInterval = 400 * time.Microsecond
 	// Another worker is woken when each has more than backlogPerWorker of expected work queued.
 	backlogPerWorker = 800 * time.Microsecond
@@ -107,7 +107,7 @@ func (r *reactor) ensureWorkerLocked() {
 }
 
 func (r *reactor) hasQueuedTaskLocked() bool {
-	return r.queues[Urgent].first != nil || r.queues[Normal].first != nil || r.queues[Background].first != nil
+	return r.queues != [priorityCount]taskQueue{}
 }
 
 func (r *reactor) deactivateWorkerLocked(w *worker) {
@@ -194,6 +194,8 @@ func (r *reactor) setDeferringLocked(isDeferring bool) {
 // runTasksLocked returns when no task is queued.
 func (r *reactor) runTasksLocked(w *worker) {
 	for yieldAt := readClock() + yieldInterval; ; {
+		r.runQueueLocked(w, Urgent)
+		r.runQueueLocked(w, Elevated)
 		r.runQueueLocked(w, Urgent)
 		hadNormalTask := r.queues[Normal].first != nil
 		r.runQueueLocked(w, Normal)

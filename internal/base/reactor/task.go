@@ -17,6 +17,8 @@ const (
 	Normal Priority = iota
 	// Urgent is for the few tasks that must not wait behind those.
 	Urgent
+	// Elevated precedes Normal too, but is for tasks that are woken in bursts.
+	Elevated
 	// Background is for the few tasks that should follow the Normal ones.
 	Background
 	priorityCount

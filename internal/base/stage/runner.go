@@ -39,9 +39,9 @@ func StartRunner(postEvent func(Event)) *Runner {
 	for stage := range Count {
 		pool, coroutineCount, priority := &r.pools[stage], 1, reactor.Background
 		if stage == Prefetch {
-			coroutineCount = prefetchWorkerCount
+			coroutineCount, priority = prefetchWorkerCount, reactor.Elevated
 		}
-		if stage == Log || stage == Prefetch {
+		if stage == Log {
 			priority = reactor.Urgent
 		}
 		r.coroutines.Add(coroutineCount)

@@ -225,6 +225,8 @@ func (s *Sequencer) Advance(now time.Time, wallTime ledger.Timestamp, appliedInd
 	state.advanceCost = 0
 	state.isBulkPaced = len(state.ready[priorityBulk])+len(s.queue.waiting[priorityBulk]) > 0 && !math.IsInf(s.options.BulkBudget.GetRate(now), 1)
 	state.isBulkDelayed = now.Before(state.bulkDueAt)
+	// These run beside the evaluation, which can queue further ones.
+	s.startPrefetches()
 	for mayPropose && state.hasWork() && state.unappliedBytes < maxUnappliedBytes {
 		if state.advanceCost >= maxAdvanceCost {
 			return now, nil
