@@ -185,13 +185,3 @@ func (p *poller) removeDescriptor(removed registration) error {
 	p.mutex.Unlock()
 	return unix.Close(removed.descriptor)
 }
-
-func receiveBytes(descriptor int, buffer []byte) (int, syscall.Errno) {
-	count, _, errno := unix.RawSyscall6(unix.SYS_RECVFROM, uintptr(descriptor), uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)), unix.MSG_DONTWAIT, 0, 0)
-	return int(count), errno
-}
-
-func sendBytes(descriptor int, data []byte) (int, syscall.Errno) {
-	count, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, uintptr(descriptor), uintptr(unsafe.Pointer(&data[0])), uintptr(len(data)), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, 0, 0)
-	return int(count), errno
-}
