@@ -29,12 +29,12 @@ func (m *maintainer) servePeers(ctx context.Context) {
 	}
 	source := catchup.NewSource(m.current.replica.GetStore(), m.current.replica.GetChunks())
 	defer source.Close()
-	m.repairs.sourceHandler.Store(new(catchup.NewHandler(source, func(err error) {
+	m.repairs.sourceHandler.Store(new(m.paceResponses(catchup.NewHandler(source, func(err error) {
 		// A request that outlives the replica may fail because of the repair itself.
 		if ctx.Err() == nil {
 			m.reportDamage(err)
 		}
-	})))
+	}))))
 	defer m.repairs.sourceHandler.Store(nil)
 	for timing.SleepContext(ctx, leaseInterval) {
 		source.ExpireLeases()

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"net/http"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -93,4 +94,30 @@ func newThrottle(ctx context.Context, limiter byteLimiter, counter prometheus.Co
 		}
 		return ctx.Err()
 	}
+}
+
+// minSourceBytesPerSecond is what a node sends to rebuilding peers even while its WAL syncs are slow.
+const minSourceBytesPerSecond = 256 << 20
+
+// paceResponses limits a catch-up at its source, since the receiver has no commits by which to judge a disk.
+func (n *Node) paceResponses(handler http.Handler) http.Handler {
+	limiter := n.governor.NewLimiter(catchUpBytesPerSecond, func(float64) float64 { return minSourceBytesPerSecond })
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		handler.ServeHTTP(pacedResponseWriter{writer, func(bytes int) error { return limiter.WaitN(request.Context(), bytes) }}, request)
+	})
+}
+
+// pacedResponseWriter does not delay a small write, for which a peer's client may be waiting.
+type pacedResponseWriter struct {
+	http.ResponseWriter
+	throttle pacing.Throttle
+}
+
+func (w pacedResponseWriter) Write(data []byte) (int, error) {
+	if len(data) >= throttleUnitBytes {
+		if err := w.throttle(len(data)); err != nil {
+			return 0, err
+		}
+	}
+	return w.ResponseWriter.Write(data)
 }
