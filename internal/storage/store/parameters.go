@@ -18,6 +18,8 @@ type parameters struct {
 	flushBytes int
 	// flushWriteCount puts and deletes also cause one. Replaying a small write takes far longer than its bytes suggest.
 	flushWriteCount uint32
+	// flushChunkCount, unless 0, lowers flushBytes to that many chunks. A replay opens each chunk that it passes.
+	flushChunkCount int
 	// An entry costs its frames and client IDs, and these fixed amounts.
 	entryCostBytes, decisionCostBytes int
 	requestLimits                     requesttable.Limits
@@ -40,7 +42,7 @@ var parametersByVersion = [ledger.MaxClusterVersion + 1]parameters{
 
 func getVersion2Parameters() parameters {
 	p := version1Parameters
-	p.flushWriteCount = 200_000
+	p.flushWriteCount, p.flushChunkCount = 200_000, 1024
 	p.requestLimits.MaxTimeStep, p.requestLimits.DatedLifetime = time.Hour, ledger.DatedClientLifetime
 	return p
 }
@@ -48,6 +50,9 @@ func getVersion2Parameters() parameters {
 // getParameters returns the parameters of version, with a test's overrides.
 func (o Options) getParameters(version ledger.ClusterVersion) parameters {
 	p := parametersByVersion[version]
+	if limitBytes := p.flushChunkCount * int(o.Genesis.ChunkSizeBytes); limitBytes > 0 {
+		p.flushBytes = min(p.flushBytes, limitBytes)
+	}
 	p.flushBytes, p.requestLimits = cmp.Or(o.FlushBytes, p.flushBytes), cmp.Or(o.RequestLimits, p.requestLimits)
 	return p
 }
