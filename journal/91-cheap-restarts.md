@@ -69,8 +69,10 @@ Compactions needed nothing: a step is small, and the forgotten credit returns as
 
 - The resumed scrub ran unpaced over small chunks. Its throttle skipped a read that returned bytes together with the end of the file. An existing test found it.
 - Turning off the kernel's readahead for the WAL left one disk read per entry for a lagging follower. Reads now prefetch 256 KiB. Found by reading.
+- Two of 1,000 membership seeds failed: a leader found damage in a segment that its start had skipped. Reopening would have ended its log there, although the
+  store held those entries. It now trims the log through that segment, and both seeds pass.
 
 ## Limits
 
-- Filters load after the start: 3 GB at full size, by estimate. A node that leads within those seconds reads every run for each key.
+- Filters load after the start. With 1.2 billion keys and a warm cache, an idle node was ready after 0.25 s, and had all 2.6 GB of them after 3.1 s. A node that leads within those seconds reads every run for each key.
 - Only the page cache was emptied. Directory entries and the host's cache stayed.

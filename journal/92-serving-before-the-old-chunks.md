@@ -58,3 +58,8 @@ part again, and evicting afterwards would also drop the pages that lookups use.
 
 Release 0.1.0 loaded the keys. Each node then opened its store in 46 to 81 ms, converted it at the finalize step, and restarted again. The stores ended at
 2.3 to 2.5 GiB. The p99 was 5.8 ms, the longest wait 20 ms, and the slowest restart 679 ms. Every check passed.
+
+## Limits
+
+- A rebuild copies the oldest base with its superseded rows, up to 40 deltas and their records. Between machines, that was about 5 GiB for 1.15 GB of live state.
+- The source's pinned base, its scrub and its snapshot upload can each retain a different set of tables. In that run they filled a volume of 7.8 GB.

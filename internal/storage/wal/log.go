@@ -58,6 +58,8 @@ type Options struct {
 	// Segments double in size from MinSegmentBytes (960 KiB by default) to
 	// MaxSegmentBytes (16 MiB) as the log grows. Both are rounded up to 4 KiB.
 	MinSegmentBytes, MaxSegmentBytes int64
+	// OnDroppedDamage, unless nil, receives damage that ReadBacklog has trimmed away.
+	OnDroppedDamage func(error)
 	// Timer may be nil.
 	Timer stage.Timer
 }

@@ -67,12 +67,20 @@ func (l *Log) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
 		if entries[i], err = record.readEntry(buffer); err != nil {
 			// Only a scan by the next Open records the damage.
 			l.removeSummary(record.segment.number)
-			return nil, fmt.Errorf("read entry %s from %s at offset %d: %w",
-				record.position, l.getSegmentPath(record.segment.number), record.offset, err)
+			return nil, &entryError{record.segment, fmt.Errorf("read entry %s from %s at offset %d: %w",
+				record.position, l.getSegmentPath(record.segment.number), record.offset, err)}
 		}
 	}
 	return entries, nil
 }
+
+// entryError is a failed read of an entry in segment.
+type entryError struct {
+	segment *segment
+	error
+}
+
+func (e *entryError) Unwrap() error { return e.error }
 
 // prefetchRecords starts one disk read for the first of records, up to scanBufferBytes, and returns their number.
 func prefetchRecords(records []entryRecord) (count int) {
@@ -87,10 +95,15 @@ func prefetchRecords(records []entryRecord) (count int) {
 }
 
 // ReadBacklog is Entries for a long read. It delays no call of Entries, even during Trim.
+// The entries below high must be applied. Damage to a summarized segment gives raft.ErrCompacted.
 func (l *Log) ReadBacklog(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
 	l.backlogMutex.Lock()
-	defer l.backlogMutex.Unlock()
-	return l.Entries(low, high, maxSize)
+	entries, err := l.Entries(low, high, maxSize)
+	l.backlogMutex.Unlock()
+	if damage, isDamaged := errors.AsType[*entryError](err); isDamaged && errors.Is(err, ErrCorrupt) {
+		return nil, l.dropDamagedPrefix(damage, cluster.LogIndex(high))
+	}
+	return entries, err
 }
 
 // IsEvicted reports whether the log holds the entry at index only in a file.

@@ -1,9 +1,12 @@
 package wal
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"strings"
+
+	"go.etcd.io/raft/v3"
 
 	"hubbard.example/ledgerkv/internal/base/codec"
 	"hubbard.example/ledgerkv/internal/model/cluster"
@@ -118,6 +121,24 @@ func (r *replay) loadSummary(full *segment, nextSalt uint64) (isLoaded bool) {
 	r.last.sequence, r.log.activeIndex = summary.lastSequence, len(r.log.segments)-1
 	r.log.index.addGroup(summary.records, full, 0)
 	return true
+}
+
+// dropDamagedPrefix trims the log through a damaged segment that only a lagging peer needs, which
+// then copies the store instead. A scan would end the log there, and discard every later promise.
+func (l *Log) dropDamagedPrefix(damage *entryError, appliedEnd cluster.LogIndex) error {
+	lastIndex := appliedEnd
+	l.mutex.Lock()
+	if index := slices.Index(l.segments, damage.segment); index >= 0 && damage.segment.isSummarized {
+		lastIndex = l.index.start.Index + cluster.LogIndex(l.index.countRecordsBefore(l.segments[index+1]))
+	}
+	l.mutex.Unlock()
+	if lastIndex >= appliedEnd {
+		return damage
+	}
+	if l.options.OnDroppedDamage != nil {
+		l.options.OnDroppedDamage(damage)
+	}
+	return cmp.Or(l.Trim(lastIndex, lastIndex, 0), raft.ErrCompacted)
 }
 
 // removeSummary makes the next Open scan the segment. The file need not exist.

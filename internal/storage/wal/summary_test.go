@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 )
 
@@ -95,4 +96,17 @@ func FuzzDecodeSummary(f *testing.F) {
 			require.Equal(t, summary, actual)
 		}
 	})
+}
+
+func TestBacklogReadDropsADamagedSummarizedSegmentAndKeepsLaterEntries(t *testing.T) {
+	fs, intact := newRetainedLog(t)
+	flipByte(t, fs, formatSegmentName(2), 200)
+	log, _ := openLog(t, newTestOptions(fs))
+	_, err := log.ReadBacklog(2, 42, math.MaxUint64)
+	require.ErrorIs(t, err, raft.ErrCompacted)
+	require.NoError(t, log.Close())
+	actual, recovery := recoverContents(t, cloneSyncedState(fs))
+	require.NoError(t, recovery.Damage)
+	require.Equal(t, intact.entries[4:], actual.entries)
+	require.Equal(t, intact.sequence, actual.sequence)
 }

@@ -260,6 +260,9 @@ func (p *process) handleError(cause error) {
 		p.rounds.addAction(c.drawLatency(c.config.DiskLatency), func() { p.startCatchUp(behind) })
 	case errors.Is(cause, consensus.ErrRemoved):
 		p.node.retireNode()
+	case errors.Is(cause, wal.ErrCorrupt):
+		c.recordEvent("WAL damage found by a read", p.node)
+		p.rounds.addAction(c.drawLatency(c.config.DiskLatency), p.openReplica)
 	case errors.Is(cause, consensus.ErrSuperseded):
 		c.recordEvent("superseded incarnation", p.node)
 		p.rounds.addAction(c.drawLatency(c.config.DiskLatency), p.openReplica)
