@@ -26,6 +26,8 @@ the stricter target, and leaves about 13 ms for detection.
 | Keep-alives from a second goroutine while the loop is blocked | Chosen, for at most 100 ms. It separates a stall of the loop from a pause of the process |
 
 The price of the long memory is that one needless election raises the next gaps, to at most about 80, for ten minutes and more.
+One run with pauses had five elections for four faults, and a median gap of 69. Its logs were not kept, but on separate machines the one needless election in 18 kills hit a new leader during
+the reconnects. So a stall in a leader's first 5 s now only doubles what is remembered, starting from 7.
 
 ## The mechanisms of 0.1.0
 
@@ -71,6 +73,7 @@ stall of two followers depose the leader of three nodes.
 | Overload, `--rate 0`, 10 s | 83,868 tx/s; no election |
 | Nodes and generator on two cores, `--rate 0 --terminals 500`, 15 s | 7,908 tx/s; no election |
 | Production profile with 2 million keys, 30 s, overloaded (p99 766, longest gap 48) | No election and no retry |
+| The same on a later build (p99 30) | None under the handoffs, where the second goroutine covered at least two stalls of 9 to 12. One as the bulk load began, when the whole process stalled for about 55 |
 | `--sync-delay 100ms --rate 5000`, 20 s, load average 60 to 100 | No election |
 | `--link-delay 20ms --link-jitter 10ms --rate 5000`, 20 s, the same load | None in the measured time. One in the warm-up was the false starvation of [98](98-slow-nodes.md) |
 | Idle `ledgerkv dev`, five nodes, 60 s, side by side | 19.5 ms of CPU a second, against 21.7 before this work. Release 0.1.0 has 15.6, so that increase has another cause |

@@ -23,6 +23,10 @@ const (
 	// A stall that caused a needless election is remembered for much longer than the jitter.
 	falseAlarmHalfLife    = 10 * time.Minute
 	falseAlarmReviewDelay = 500 * time.Millisecond
+	// For settlingDuration, a new leader has cold caches and reconnecting clients. A stall in that time may not
+	// recur, so it only doubles what is remembered, starting from minSettlingAlarm.
+	settlingDuration = 5 * time.Second
+	minSettlingAlarm = 7 * time.Millisecond
 
 	// On a busy host, any node is undelayed for a moment. A majority counts as healthy after minHealthyMajorityTime.
 	minHealthyMajorityTime = 500 * time.Millisecond
@@ -57,9 +61,10 @@ func (m *linkMonitor) forgetContact() {
 type leaderMonitor struct {
 	link linkMonitor
 	// term and report are those of the last message from a leader.
-	term      ledger.Term
-	report    Report
-	suspicion suspicion
+	term        ledger.Term
+	report      Report
+	termStartAt time.Time
+	suspicion   suspicion
 	// falseAlarm is that of Report.
 	falseAlarm decayingMax
 }
@@ -83,6 +88,7 @@ func (m *leaderMonitor) recordReport(term ledger.Term, report Report, current ro
 	isNewLeader := term != m.term
 	if isNewLeader {
 		m.link.forgetContact()
+		m.termStartAt = current.now
 	}
 	m.term, m.report, m.suspicion = term, report, suspicion{}
 	m.falseAlarm.addSample(min(report.FalseAlarm, maxJitter), falseAlarmHalfLife, current.now)
@@ -118,6 +124,9 @@ func (d *Detector) reviewSuspicion() {
 		return
 	}
 	if member := d.findPeer(last.leaderID); member != nil && member.flags&FlagDelayed == 0 && last.silence <= maxJitter {
+		if last.contactAt.Sub(d.leader.termStartAt) < settlingDuration {
+			last.silence = min(last.silence, max(2*d.leader.falseAlarm.getValue(now), minSettlingAlarm))
+		}
 		d.leader.falseAlarm.addSample(last.silence, falseAlarmHalfLife, now)
 	}
 	*last = suspicion{}

@@ -79,11 +79,22 @@ func TestNodeWhoseRequestsAreAnsweredQueriesNoRoute(t *testing.T) {
 func TestRecurringStallCausesOneElection(t *testing.T) {
 	t.Parallel()
 	s := startLoadScript(t, Config{NodeCount: 3})
+	s.RunFor(5 * time.Second)
 	s.pauseNodes(25*time.Millisecond, s.leader)
 	// The jitter has decayed by then.
 	s.RunFor(10 * time.Second)
 	s.pauseNodes(25*time.Millisecond, s.GetLeader())
 	s.requireElectionCount(1)
+}
+
+func TestStallsOfNewLeadersRaiseTheTimeoutOnlyIfTheyRecur(t *testing.T) {
+	t.Parallel()
+	s := startLoadScript(t, Config{NodeCount: 3})
+	for _, expectedElectionCount := range []int{1, 2, 3, 3} {
+		s.pauseNodes(30*time.Millisecond, s.GetLeader())
+		s.RunFor(time.Second)
+		s.requireElectionCount(expectedElectionCount)
+	}
 }
 
 func TestStallAtTheStartOfStarvationIsNoFalseAlarm(t *testing.T) {
