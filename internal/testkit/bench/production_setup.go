@@ -22,6 +22,8 @@ const (
 	// settleEndDelay exceeds nearly every wait for an arrival, so the load does not thin out before the warm-up.
 	settleEndDelay = 2 * time.Second
 
+	maxSettledSublevels = 40
+
 	debtMetric      = "ledgerkv_store_unmerged_bytes"
 	sublevelsMetric = "ledgerkv_store_l0_sublevels"
 	storeSizeMetric = "ledgerkv_store_size_bytes"
@@ -150,14 +152,17 @@ func (p *production) runUntilSettled(ctx context.Context) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error { return runTerminals(groupContext, p.load.loadTerminals, settling, (*terminal).runPhase) })
 	var debts []float64
-	for !isDebtStable(debts) && timing.SleepContext(groupContext, metricsInterval) {
+	for isSettled := false; !isSettled && timing.SleepContext(groupContext, metricsInterval); {
 		gauges := p.sampleNodes(groupContext, metrics)
 		debt, found := gauges[debtMetric]
 		if !found {
 			debt = gauges[sublevelsMetric] // Release 0.1.0 has no other measure.
 		}
-		if debts = append(debts, debt); settling.getElapsed() > p.SettleTimeout && !isDebtStable(debts) {
-			p.markInvalid("the compaction debt was still changing after --settle-timeout %s", p.SettleTimeout)
+		debts = append(debts, debt)
+		// The debt of the load is stable too, until the first sweep has passed it.
+		isSettled = isDebtStable(debts) && gauges[sublevelsMetric] <= maxSettledSublevels && gauges["ledgerkv_archive_lag_seconds"] <= gauges["ledgerkv_archive_max_lag_seconds"]
+		if settling.getElapsed() > p.SettleTimeout && !isSettled {
+			p.markInvalid("the compaction debt or the archive's lag had not settled after --settle-timeout %s", p.SettleTimeout)
 			break
 		}
 	}
