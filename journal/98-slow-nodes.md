@@ -33,4 +33,4 @@ Its first stall had also been remembered as a false alarm for ten minutes, so th
 
 **The p99 of 20 is missed** when a node falls to 30% of one core every 3 s. Its 800 terminals each need one answer from it before they move, which is already 0.9% of the requests in 3 s, and the node
 has too little CPU time to give those answers within 20. A leader also delays all requests until it has noticed. Dropping entries frees time for the refusals, but did not lower the p99, and
-removes a voter from the majority, so it was not kept. A client that hedges does not depend on that answer.
+removes a voter from the majority, so it is only the variant `starved-drops-entries` in `experiments/`. A client that hedges does not depend on that answer.

@@ -45,6 +45,8 @@ var variants = []variant{
 		},
 	},
 	newEditVariant("no-fingerprints", "tables have no fingerprint blocks", "internal/storage/engine/fingerprint.go", "minFingerprintGain = ", "minFingerprintGain = 1<<20 + "),
+	newEditVariant("starved-drops-entries", "a follower without enough CPU time stops replicating", "internal/replication/consensus/inbound.go", "case raftpb.MsgTimeoutNow:",
+		"case raftpb.MsgApp: if n.detector.IsStarved() { n.detector.RecordMessage(peerID, term, report); return nil }\ncase raftpb.MsgTimeoutNow:"),
 	newBatchVariant(1),
 	newBatchVariant(50),
 	newBatchVariant(500),

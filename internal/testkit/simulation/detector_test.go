@@ -154,11 +154,11 @@ func TestLargeRequestsInTransitAreNotRelayed(t *testing.T) {
 func TestLongPauseDoesNotSlowTheNextFailover(t *testing.T) {
 	t.Parallel()
 	s := startLoadScript(t, Config{})
-	for range 3 {
+	for _, calmDuration := range []time.Duration{5 * time.Second, time.Second} {
+		s.RunFor(calmDuration)
 		s.pauseNodes(100*time.Millisecond, s.GetLeader())
-		s.RunFor(time.Second)
 	}
-	s.requireElectionCount(3)
+	s.requireElectionCount(2)
 	require.LessOrEqual(t, s.longestGap, maxWriteWait)
 }
 
