@@ -14,7 +14,7 @@ type Budget struct {
 	minRate float64
 
 	// The governor's mutex guards these.
-	rate, usedRate, windowAmount float64
+	rate, recoveryRate, usedRate, windowAmount float64
 	// paidAt is when the rate has covered all charges.
 	paidAt time.Time
 }

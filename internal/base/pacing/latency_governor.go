@@ -25,6 +25,8 @@ const (
 	minDecreaseFactor, maxDecreaseFactor = 0.7, 0.9
 	// Another window raises them by maxIncrease times the unused part of the added latency, within these bounds.
 	minIncrease, maxIncrease = 0.02, 0.08
+	// After consecutive late windows, as in a flush, a rate grows by recoveryFactor until it has recoveredShare of its former value.
+	recoveryFactor, recoveredShare = 1.3, 0.85
 	// usageHorizon is the time over which the use of a Budget is averaged.
 	usageHorizon = 250 * time.Millisecond
 	// A rate is at most maxUnusedFactor times its use or its minimum, so new heavy work starts slowly.
@@ -44,6 +46,7 @@ type LatencyGovernor struct {
 	// busyUntil is idleTimeout after the end of the last window.
 	busyUntil time.Time
 	baseline  time.Duration
+	wasLate   bool
 }
 
 // RecordLatency samples a small commit that ended at now. It drops the sample rather than wait for a lock.
@@ -87,8 +90,18 @@ func (g *LatencyGovernor) adjustRates(window time.Duration) {
 	for _, budget := range g.budgets {
 		budget.usedRate += min(float64(window)/float64(usageHorizon), 1) * (budget.windowAmount/window.Seconds() - budget.usedRate)
 		isAtMinimum = isAtMinimum && min(budget.rate, budget.usedRate) <= budget.minRate
-		budget.rate = min(max(budget.rate*factor, budget.minRate), maxUnusedFactor*max(budget.usedRate, budget.minRate))
+		rate := budget.rate * factor
+		if tail <= limit {
+			rate = max(rate, min(budget.rate*recoveryFactor, budget.recoveryRate))
+		} else if !g.wasLate {
+			budget.recoveryRate = recoveredShare * max(budget.rate, budget.recoveryRate)
+		}
+		budget.rate = min(max(rate, budget.minRate), maxUnusedFactor*max(budget.usedRate, budget.minRate))
+		if budget.usedRate < budget.minRate/2 {
+			budget.recoveryRate = 0
+		}
 	}
+	g.wasLate = tail > limit
 	if tail < g.baseline {
 		g.baseline -= (g.baseline - tail) / baselineFallDivisor
 	} else if isAtMinimum {

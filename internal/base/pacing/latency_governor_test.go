@@ -80,3 +80,14 @@ func TestUnusedRateDoesNotAccumulate(t *testing.T) {
 	require.Zero(t, node.runLoad(time.Minute, getLatency))
 	require.Less(t, node.runLoad(100*time.Millisecond, getLatency), 1.2*maxUnusedFactor*testMinRate)
 }
+
+func TestRateRecoversSoonAfterABurstOfLatency(t *testing.T) {
+	node := newModelNode()
+	getLatency := func(float64) time.Duration { return time.Millisecond }
+	node.runLoad(2*time.Second, getLatency)
+	former := node.budget.GetRate(node.now)
+	node.runLoad(400*time.Millisecond, func(float64) time.Duration { return time.Second })
+	require.Less(t, node.budget.GetRate(node.now), former/5)
+	node.runLoad(700*time.Millisecond, getLatency)
+	require.Greater(t, node.budget.GetRate(node.now), 0.7*former)
+}

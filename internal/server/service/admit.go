@@ -44,7 +44,14 @@ func (c *Call) AcquireWorker(sizeBytes int) *Error {
 	if sizeBytes <= maxInlineBytes {
 		return nil
 	}
+	c.detachTask()
 	return convertRefusal(c.worker.Acquire(c, admission.Workers, func() {}))
+}
+
+// detachTask keeps the rest of a heavy request off the threads that serve small ones. A wait for the loop would return it to them.
+func (c *Call) detachTask() {
+	c.GetTask().Detach()
+	c.SetTask(nil)
 }
 
 // ReleaseWorker does nothing unless the call holds a worker.

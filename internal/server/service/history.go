@@ -28,6 +28,7 @@ func (s *Service) ReadHistory(call *Call, query HistoryQuery, itemLimit int, enc
 	if failure := s.authorizeKey(call, ledgerReadRights, query.Key); failure != nil {
 		return page, failure
 	}
+	call.detachTask()
 	for failure == nil {
 		var missingBytes int
 		if page, missingBytes, failure = s.visitHistory(call, query, itemLimit, encode); missingBytes == 0 {

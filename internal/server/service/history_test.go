@@ -63,3 +63,32 @@ func TestHistoryUnderOverloadReturnsTheItemsThatItHas(t *testing.T) {
 		})
 	}
 }
+
+func TestSlowHistoryPageEndsEarlyOnlyIfItHasWaited(t *testing.T) {
+	for hasWaited, expectedCount := range map[bool]int{false: 5, true: 2} {
+		synctest.Test(t, func(t *testing.T) {
+			limits, err := admission.ComputeLimits(1<<30, admission.MinDescriptorLimit, 8)
+			require.NoError(t, err)
+			client := admission.NewController(limits, func() int { return 0 }).AdmitConnection(nil)
+			s, call := New(Options{Ledger: mockLedger{itemCount: 5}}), &Call{GetBufferedBytes: func() int { return 0 }}
+			call.Start(client)
+			defer call.Finish()
+			call.RestartTimeout(time.Minute)
+			require.Nil(t, s.Authorize(call, OperationReadLedger))
+			if hasWaited {
+				require.NoError(t, client.Acquire(client, admission.Workers, limits.Capacities[admission.Workers]))
+				time.AfterFunc(time.Millisecond, func() { client.Release(admission.Workers, 1) })
+				require.NoError(t, client.Acquire(client, admission.Workers, 1))
+			}
+			itemCount := 0
+			page, failure := s.ReadHistory(call, HistoryQuery{Key: []byte("key")}, 5, func(*ledger.Record, *ledger.Write) int {
+				time.Sleep(maxContendedPageDuration / 2)
+				itemCount++
+				return 0
+			})
+			require.Nil(t, failure)
+			require.True(t, page.HasMore)
+			require.Equal(t, expectedCount, itemCount)
+		})
+	}
+}

@@ -77,6 +77,7 @@ func (s *Service) ScanItems(call *Call, scan transaction.ScanRange, consistency 
 	if failure := s.authorizeKey(call, access.Read, scan.Prefix); failure != nil {
 		return transaction.Page{}, failure
 	}
+	call.detachTask()
 	if asOf != nil {
 		// Such a page is too costly to read repeatedly. Its items come from the store and from the ledger.
 		scan.MaxBytes = max(minAsOfPageBytes, scan.Limit*asOfItemBytes)
