@@ -31,7 +31,7 @@ and other work of the same hour on the chunk store and the engine.
 | The open chunk was hashed again | Its block hashes are saved at each sync. The scrub now reads the open chunk instead |
 | The request table loaded in one goroutine | Eight key ranges at a time |
 | Every table's top index was decoded | It loads at its first use. 2,048 sparse tables of 210 GB in all opened in 33 ms from an empty page cache; the old code was not timed |
-| With 50,000 chunks of 1 KiB, a restart took 1,333 to 1,945 ms, of which opening the ledger took 148 to 316. The replay opens each chunk that it passes | A flush point after 1,024 chunks |
+| With 50,000 chunks of 1 KiB, a restart took 1,333 to 1,945 ms, of which opening the ledger took 148 to 316. The replay opens each chunk that it passes | A flush point after 1,024 chunks: 210 and 284 ms. The restart directly after the load still took 1,423 ms, probably to sync and seal its unfinished chunks; that was not profiled |
 
 **Deleted request pages grew with the state.** Each flush writes and deletes one page per client, and a delete lives until it reaches the
 bottom run. By my estimate a start at 200 GB would have passed 30 million dead rows. No small test could show it; I found it by reading.
