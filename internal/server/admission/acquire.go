@@ -44,7 +44,7 @@ func (c *Client) waitForResource(ctx context.Context, resource Resource, amount,
 		c.isHeavy.Store(true)
 		defer controller.heavyWaiterCount.Add(-1)
 		// The second quarter of the connections is for principals with few waiters.
-		count, limit := int(controller.heavyWaiterCount.Add(1)), max(controller.getConnectionLimit()/4, 1)
+		count, limit := int(controller.heavyWaiterCount.Add(1)), max(controller.GetConnectionLimit()/4, 1)
 		if count > 2*limit || count > limit && pool.countWaiters(c.principal) >= guaranteedWaiterCount {
 			return controller.refuseRequest(resource, "too many requests wait")
 		}

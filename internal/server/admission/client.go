@@ -65,7 +65,7 @@ func (c *Client) HasWaited() bool {
 
 // ShouldClose reports whether the connection must end after its response, to make room for small requests.
 func (c *Client) ShouldClose() bool {
-	return c.isHeavy.Load() && c.controller.GetConnectionCount() > c.controller.getConnectionLimit()*3/4
+	return c.isHeavy.Load() && c.controller.GetConnectionCount() > c.controller.GetConnectionLimit()*3/4
 }
 
 // SetCanceler makes Cancel call canceler, until it is replaced by nil. Unlike

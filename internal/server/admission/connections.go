@@ -9,7 +9,7 @@ import (
 // AdmitConnection returns nil if the node has no room for another connection. The
 // controller closes connection if others need its descriptor, or its memory while it stalls.
 func (c *Controller) AdmitConnection(connection io.Closer) *Client {
-	if limit := c.getConnectionLimit(); int(c.connectionCount.Add(1)) > limit && !c.evictConnection(limit) {
+	if limit := c.GetConnectionLimit(); int(c.connectionCount.Add(1)) > limit && !c.evictConnection(limit) {
 		c.connectionCount.Add(-1)
 		c.metrics.refusedConnectionCount.Add(1)
 		return nil
@@ -24,8 +24,8 @@ func (c *Controller) GetConnectionCount() int {
 	return int(c.connectionCount.Load())
 }
 
-// getConnectionLimit leaves the store room to grow by half.
-func (c *Controller) getConnectionLimit() int {
+// GetConnectionLimit leaves the store room to grow by half.
+func (c *Controller) GetConnectionLimit() int {
 	return min(c.limits.ConnectionCount, c.limits.SharedDescriptorCount-c.countStoreDescriptors()*3/2)
 }
 

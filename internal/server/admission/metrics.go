@@ -41,7 +41,7 @@ func (c *Controller) Collect(metrics chan<- prometheus.Metric) {
 		metrics <- prometheus.MustNewConstMetric(waitingDescription, prometheus.GaugeValue, float64(waiterCount), name)
 		metrics <- prometheus.MustNewConstMetric(refusalsDescription, prometheus.CounterValue, float64(refusalCount), name)
 	}
-	addResource("connections", c.getConnectionLimit(), c.GetConnectionCount(), 0, c.metrics.refusedConnectionCount.Load())
+	addResource("connections", c.GetConnectionLimit(), c.GetConnectionCount(), 0, c.metrics.refusedConnectionCount.Load())
 	for resource := range resourceCount {
 		used, waiterCount := c.GetUsage(resource)
 		addResource(resource.String(), c.pools[resource].capacity, used, waiterCount, c.metrics.refusalCounts[resource].Load())

@@ -19,6 +19,7 @@ const acceptRetryInterval = 50 * time.Millisecond
 type limitedListener struct {
 	net.Listener
 	server    *Server
+	queue     *acceptQueue
 	closeOnce func() error
 	logLimit  rate.Sometimes
 }
@@ -31,38 +32,48 @@ func newLimitedListener(listener net.Listener, server *Server) net.Listener {
 		secured.Listener = newLimitedListener(secured.Listener, server)
 		return secured
 	}
-	return &limitedListener{
+	l := &limitedListener{
 		Listener:  listener,
 		server:    server,
 		closeOnce: sync.OnceValue(listener.Close),
 		logLimit:  rate.Sometimes{Interval: 10 * time.Second},
 	}
+	getCapacity := func() int { return server.admission.GetConnectionLimit() - server.getConnectionCount() }
+	l.queue = startAcceptQueue(l.acceptWithRetries, getCapacity, handshakeOverloadDelay)
+	return l
+}
+
+func (l *limitedListener) acceptWithRetries() (net.Conn, error) {
+	for {
+		connection, err := l.Listener.Accept()
+		if !isResourceError(err) {
+			return connection, err
+		}
+		l.logLimit.Do(func() { l.server.logger.Warn("accept client connection failed, retrying", "error", err) })
+		time.Sleep(acceptRetryInterval)
+	}
 }
 
 func (l *limitedListener) Accept() (net.Conn, error) {
 	for {
-		connection, err := l.Listener.Accept()
-		switch {
-		case isResourceError(err):
-			l.logLimit.Do(func() { l.server.logger.Warn("accept client connection failed, retrying", "error", err) })
-			time.Sleep(acceptRetryInterval)
-		case err != nil:
+		connection, err := l.queue.popConnection()
+		if err != nil {
 			return nil, err
-		default:
-			socket := &clientSocket{Socket: reactor.NewSocket(connection)}
-			if socket.client = l.server.admission.AdmitConnection(socket.Socket); socket.client != nil {
-				socket.Register(reactor.Normal, socket.handlePeerClose)
-				return socket, nil
-			}
-			l.logLimit.Do(func() {
-				l.server.logger.Warn("closing new client connections; raise memory_budget or the open-file limit", "max_connections", l.server.getConnectionCount())
-			})
-			connection.Close()
 		}
+		socket := &clientSocket{Socket: reactor.NewSocket(connection)}
+		if socket.client = l.server.admission.AdmitConnection(socket.Socket); socket.client != nil {
+			socket.Register(reactor.Normal, socket.handlePeerClose)
+			return socket, nil
+		}
+		l.logLimit.Do(func() {
+			l.server.logger.Warn("closing new client connections; raise memory_budget or the open-file limit", "max_connections", l.server.getConnectionCount())
+		})
+		connection.Close()
 	}
 }
 
 func (l *limitedListener) Close() error {
+	l.queue.closeWithError(net.ErrClosed)
 	return l.closeOnce()
 }
 
