@@ -109,6 +109,8 @@ func (n *Node) refusesPeer(peer *Node) bool {
 	isRetired := n.knownMembership.IsRetired(peer.ID)
 	if isRetired && peer.GetReplica() != nil {
 		peer.process.postEvent(func() error { return consensus.ErrRemoved })
+	} else if isRetired && peer.process != nil {
+		peer.process.knowsOfRemoval = true
 	}
 	return isRetired
 }

@@ -32,6 +32,9 @@ const (
 // that package node gives it. A crash replaces the node's disks by copies, so
 // what an interrupted task does afterwards has no effect.
 type process struct {
+	// knowsOfRemoval is set by a refusal while the replica is closed.
+	knowsOfRemoval bool
+
 	cluster *Cluster
 	node    *Node
 	name    string
@@ -131,6 +134,10 @@ func (p *process) getReplicaOptions() replica.Options {
 }
 
 func (p *process) openReplica() {
+	if p.knowsOfRemoval {
+		p.handleError(consensus.ErrRemoved)
+		return
+	}
 	if p.responder != nil {
 		p.node.check(p.responder.Close())
 		p.responder = nil
