@@ -22,17 +22,15 @@ const (
 	// pollInterval is how long a worker serves one queue before it turns to the others and to the poller.
 	pollInterval = 400 * time.Microsecond
 	// Another worker is woken when each has more than backlogPerWorker of expected work queued.
-	backlogPerWorker = 800 * time.Microsecond
+	backlogPerWorker = 600 * time.Microsecond
 	// shortRunDuration is how long queued tasks wait for a stage, to save waking another worker.
 	shortRunDuration = 300 * time.Microsecond
 	// A task is detached if it is expected to run for longRunDuration, or another worker finds that
 	// it has. After stallTimeout it is detached in any case.
 	longRunDuration = 500 * time.Microsecond
 	stallTimeout    = 5 * time.Millisecond
-	// During DeferNormalSockets, they are polled when a worker runs out of Normal tasks, but at most once per
-	// minDeferral. Answers thus clock the next requests. After maxDeferral, any running worker polls them.
-	minDeferral = 400 * time.Microsecond
-	maxDeferral = 1200 * time.Microsecond
+	// deferredPollInterval is the least time between two polls of the Normal sockets during DeferNormalSockets.
+	deferredPollInterval = 600 * time.Microsecond
 	// yieldInterval bounds how long a busy worker keeps other goroutines from its processor.
 	yieldInterval = 2 * time.Millisecond
 )
@@ -149,13 +147,13 @@ func (r *reactor) runWorker(w *worker) {
 		}
 		r.activeWorkers = append(r.activeWorkers, w)
 		r.detachLongTasksLocked()
-		r.dispatchEventsLocked(w, maxDeferral)
+		r.dispatchEventsLocked(w)
 	}
 }
 
 // dispatchEventsLocked releases the mutex meanwhile. If w has no events, it polls for some.
-func (r *reactor) dispatchEventsLocked(w *worker, deferral time.Duration) {
-	pollsNormal := r.isNormalPollDueLocked(deferral)
+func (r *reactor) dispatchEventsLocked(w *worker) {
+	pollsNormal := r.isNormalPollDueLocked(deferredPollInterval)
 	if pollsNormal {
 		r.normalPolledAt = readClock()
 	}
@@ -197,15 +195,10 @@ func (r *reactor) runTasksLocked(w *worker) {
 		r.runQueueLocked(w, Urgent)
 		r.runQueueLocked(w, Elevated)
 		r.runQueueLocked(w, Urgent)
-		hadNormalTask := r.queues[Normal].first != nil
 		r.runQueueLocked(w, Normal)
-		if hadNormalTask && r.queues[Normal].first == nil && r.isNormalPollDueLocked(minDeferral) {
-			r.dispatchEventsLocked(w, minDeferral)
-			r.runQueueLocked(w, Normal)
-		}
 		r.runQueueLocked(w, Urgent)
 		r.runQueueLocked(w, Background)
-		if !r.hasQueuedTaskLocked() && !r.isNormalPollDueLocked(maxDeferral) {
+		if !r.hasQueuedTaskLocked() && !r.isNormalPollDueLocked(deferredPollInterval) {
 			return
 		}
 		if w.startedAt > yieldAt {
@@ -215,7 +208,7 @@ func (r *reactor) runTasksLocked(w *worker) {
 			yieldAt = readClock() + yieldInterval
 		}
 		if r.poller != nil {
-			r.dispatchEventsLocked(w, maxDeferral)
+			r.dispatchEventsLocked(w)
 		}
 	}
 }

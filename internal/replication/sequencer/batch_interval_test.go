@@ -66,6 +66,6 @@ func TestBatchWaitsOnlyForALargePredecessor(t *testing.T) {
 	p.commitLog()
 	require.Equal(t, 1, proposeWrites(0), "the predecessor has committed")
 	require.Zero(t, proposeWrites(1))
-	p.now = p.now.Add(pacedInterval)
+	p.now = p.now.Add(maxBatchDelay)
 	require.Equal(t, 1, proposeWrites(0), "a long round trip is not paid twice")
 }

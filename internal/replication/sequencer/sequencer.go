@@ -48,9 +48,8 @@ const (
 	pipelineDepth = 3
 	maxBatchDelay = 2 * time.Millisecond
 	// A batch costs the cluster as much CPU time as about ten requests. So once batches have
-	// minPacedRequests, the next also waits for its predecessor's commit, at most for pacedInterval.
+	// minPacedRequests, the next also waits for its predecessor's commit, within maxBatchDelay.
 	minPacedRequests = 6
-	pacedInterval    = time.Millisecond
 	// Options.BatchInterval does not delay maxDelayedRequests ready requests.
 	maxDelayedRequests = 64
 
@@ -232,7 +231,7 @@ func (s *Sequencer) Advance(now time.Time, wallTime ledger.Timestamp, appliedInd
 			return now, nil
 		}
 		dueAt, readyCount := state.lastProposedAt.Add(maxBatchDelay), state.countUnpacedRequests()
-		if state.isPipelineFull(now) && readyCount < MaxBatchRecords && now.Before(dueAt) {
+		if state.isPipelineFull() && readyCount < MaxBatchRecords && now.Before(dueAt) {
 			return dueAt, nil
 		}
 		dueAt = state.lastProposedAt.Add(s.options.BatchInterval)
@@ -249,10 +248,9 @@ func (s *Sequencer) Advance(now time.Time, wallTime ledger.Timestamp, appliedInd
 	return time.Time{}, nil
 }
 
-// isPipelineFull needs no timer for pacedInterval: at such a load, requests keep starting rounds.
-func (s *speculation) isPipelineFull(now time.Time) bool {
+func (s *speculation) isPipelineFull() bool {
 	count := len(s.uncommitted)
-	return count >= pipelineDepth || count > 0 && len(s.uncommitted[count-1].requests) >= minPacedRequests && now.Sub(s.lastProposedAt) < pacedInterval
+	return count >= pipelineDepth || count > 0 && len(s.uncommitted[count-1].requests) >= minPacedRequests
 }
 
 // proposeBatch evaluates ready requests until the batch is full, and proposes it.
