@@ -139,6 +139,7 @@ type failureBody struct {
 		Code           Code   `json:"code"`
 		Message        string `json:"message"`
 		ConditionIndex int    `json:"condition_index"`
+		WriteIndex     int    `json:"write_index"`
 	} `json:"error"`
 	Outcome Outcome       `json:"outcome"`
 	ReadAt  TransactionID `json:"read_at"`
@@ -146,7 +147,7 @@ type failureBody struct {
 
 func (b *failureBody) convertToError() *Error {
 	return &Error{
-		Code: b.Error.Code, Message: b.Error.Message, ConditionIndex: b.Error.ConditionIndex,
+		Code: b.Error.Code, Message: b.Error.Message, ConditionIndex: b.Error.ConditionIndex, WriteIndex: b.Error.WriteIndex,
 		Outcome: b.Outcome, ReadAt: b.ReadAt,
 	}
 }

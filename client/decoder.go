@@ -131,6 +131,7 @@ func (b *conditionBody) collectConditions() (conditions []Condition) {
 
 type writeBody struct {
 	operandBody
+	additionBody
 	Delete bool `json:"delete"`
 }
 
@@ -145,12 +146,16 @@ func (b *transactionBody) convertToTransaction() (Transaction, error) {
 	}
 	for index, write := range b.Writes {
 		switch values := write.collectValues(); {
+		case write.Add != nil && !write.Delete && len(values) == 0:
+			transaction.Writes = append(transaction.Writes, Write{Key: write.Key, Add: &Addition{Delta: int64(*write.Add), Min: (*int64)(write.Min), Max: (*int64)(write.Max)}})
+		case write.additionBody != additionBody{}:
+			return Transaction{}, fmt.Errorf("writes[%d]: min and max need add, which excludes value, value_base64 and delete", index)
 		case write.Delete && len(values) == 0:
 			transaction.Writes = append(transaction.Writes, Write{Key: write.Key, Delete: true})
 		case !write.Delete && len(values) == 1:
 			transaction.Writes = append(transaction.Writes, Write{Key: write.Key, Value: values[0]})
 		default:
-			return Transaction{}, fmt.Errorf("writes[%d] needs exactly one of value, value_base64 and delete", index)
+			return Transaction{}, fmt.Errorf("writes[%d] needs exactly one of value, value_base64, add and delete", index)
 		}
 	}
 	if failure := transaction.validate(); failure != nil {

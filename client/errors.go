@@ -29,6 +29,14 @@ func (c Code) Error() string { return string(c) }
 const (
 	// ErrConditionFailed is a transaction with a condition that does not hold; see Error.ConditionIndex.
 	ErrConditionFailed Code = "condition_failed"
+	// ErrNotAnInteger is an Addition to a value that is not a decimal int64; see Error.WriteIndex.
+	ErrNotAnInteger Code = "not_an_integer"
+	// ErrIntegerOverflow is an Addition whose sum is not an int64.
+	ErrIntegerOverflow Code = "integer_overflow"
+	// ErrOutOfBounds is an Addition whose sum is below its Min or above its Max.
+	ErrOutOfBounds Code = "out_of_bounds"
+	// ErrUpgradeRequired is a request that needs a higher cluster version.
+	ErrUpgradeRequired Code = "upgrade_required"
 	// ErrInvalidRequest is a malformed request.
 	ErrInvalidRequest Code = "invalid_request"
 	// ErrTooLarge is a request that exceeds a size limit.
@@ -94,6 +102,8 @@ type Error struct {
 	RequestID RequestID
 	// ConditionIndex is the first failed condition, for ErrConditionFailed.
 	ConditionIndex int
+	// WriteIndex is the first failed Addition, for ErrNotAnInteger, ErrIntegerOverflow and ErrOutOfBounds.
+	WriteIndex int
 	// ReadAt is the version at which the key was absent, for ErrNotFound.
 	ReadAt TransactionID
 

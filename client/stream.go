@@ -264,7 +264,7 @@ func (s *Stream) reportResults(batch []streamEntry, body []byte, resent bool) (r
 				return index, failure
 			}
 			s.acceptsUntagged = s.acceptsUntagged || s.identity.isTaggable(entry.requestID)
-			s.handleResult(Result{TransactionID: decoded.TransactionID, RequestID: entry.requestID}, nil)
+			s.handleResult(decoded.convertToResult(entry.requestID), nil)
 		}
 	}
 	return len(batch), nil

@@ -19,11 +19,13 @@ type Transaction struct {
 	RequestID RequestID
 }
 
-// Write puts or deletes one key.
+// Write puts, deletes or adds to one key.
 type Write struct {
 	Key    string
 	Value  []byte
 	Delete bool
+	// Add, unless nil, excludes Value and Delete. History and watches show it as a put of the sum.
+	Add *Addition
 }
 
 type conditionKind uint8
@@ -93,6 +95,9 @@ func (t *Transaction) validate() *Error {
 		if err := validateKey(write.Key); err != nil {
 			return refuse("writes[%d]: %v", index, err)
 		}
+		if write.Add != nil && (write.Delete || len(write.Value) > 0) {
+			return refuse("writes[%d]: key %.64q has both add and a value or delete", index, write.Key)
+		}
 		if write.Delete && len(write.Value) > 0 {
 			return refuse("writes[%d]: key %.64q has both a value and delete", index, write.Key)
 		}
@@ -109,6 +114,9 @@ func (t *Transaction) estimateJSONBytes() int {
 	}
 	for _, write := range t.Writes {
 		sizeBytes += syntaxBytes + len(write.Key) + base64.StdEncoding.EncodedLen(len(write.Value))
+		if write.Add != nil {
+			sizeBytes += 2 * syntaxBytes
+		}
 	}
 	return sizeBytes
 }
@@ -143,9 +151,12 @@ func (t *Transaction) appendContentJSON(buffer []byte, encodeValue func(buffer, 
 	buffer = append(buffer, `],"writes":[`...)
 	for index, write := range t.Writes {
 		buffer = appendElementStart(buffer, index, write.Key)
-		if write.Delete {
+		switch {
+		case write.Add != nil:
+			buffer = write.Add.appendJSONFields(buffer)
+		case write.Delete:
 			buffer = append(buffer, `"delete":true`...)
-		} else {
+		default:
 			buffer = encodeValue(buffer, write.Value)
 		}
 		buffer = append(buffer, '}')

@@ -18,12 +18,15 @@ var bodyBuffers = sync.Pool{New: func() any { return new([connectionBufferBytes]
 type Result struct {
 	TransactionID TransactionID
 	RequestID     RequestID
+	// Sums has the new value of each key with Write.Add. It is nil for a retry whose record or outcome the cluster no longer has.
+	Sums map[string]int64
 }
 
 // resultBody is the JSON form of a transaction's status.
 type resultBody struct {
-	TransactionID TransactionID     `json:"transaction_id"`
-	Status        TransactionStatus `json:"status"`
+	TransactionID TransactionID          `json:"transaction_id"`
+	Status        TransactionStatus      `json:"status"`
+	Sums          map[string]jsonInteger `json:"sums"`
 }
 
 // Commit executes a transaction. A nil error means that it is durable on a
@@ -33,7 +36,7 @@ func (c *Client) Commit(ctx context.Context, transaction Transaction) (Result, e
 	if failure != nil {
 		return Result{RequestID: transaction.RequestID}, failure
 	}
-	return Result{TransactionID: body.TransactionID, RequestID: transaction.RequestID}, nil
+	return body.convertToResult(transaction.RequestID), nil
 }
 
 // Put sets key to value if every condition holds.
@@ -152,7 +155,7 @@ func (c *Client) WaitForCommit(ctx context.Context, submission Submission) (Resu
 	// A repeated request waits for the commit on the node, so no polling is needed.
 	body, failure := c.sendTransaction(ctx, &submission.Transaction, StatusCommitted)
 	if failure == nil {
-		return Result{TransactionID: body.TransactionID, RequestID: requestID}, nil
+		return body.convertToResult(requestID), nil
 	}
 	// The status of an ID outlives the retained outcome of its request.
 	if failure.Code == ErrRequestExpired {

@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"unicode/utf16"
@@ -66,21 +68,25 @@ func (p *resultPrinter) printJSON(value any) {
 
 // printCommit prints the result of a successful commit, or returns err.
 func (p *resultPrinter) printCommit(result client.Result, err error) error {
-	if err == nil {
-		p.printTransactionStatus(result.TransactionID, client.StatusCommitted)
+	if err != nil {
+		return err
 	}
-	return err
-}
-
-func (p *resultPrinter) printTransactionStatus(id client.TransactionID, status client.TransactionStatus) {
+	body := struct {
+		TransactionID client.TransactionID     `json:"transaction_id"`
+		Status        client.TransactionStatus `json:"status"`
+		Sums          map[string]string        `json:"sums,omitempty"`
+	}{result.TransactionID, client.StatusCommitted, map[string]string{}}
+	fields := []string{fmt.Sprint(body.Status, " ", body.TransactionID)}
+	for _, key := range slices.Sorted(maps.Keys(result.Sums)) {
+		body.Sums[key] = strconv.FormatInt(result.Sums[key], 10)
+		fields = append(fields, quoteField(key), body.Sums[key])
+	}
 	if p.json {
-		p.printJSON(struct {
-			TransactionID client.TransactionID     `json:"transaction_id"`
-			Status        client.TransactionStatus `json:"status"`
-		}{id, status})
-		return
+		p.printJSON(body)
+	} else {
+		fmt.Fprintln(p, strings.Join(fields, "\t"))
 	}
-	fmt.Fprintln(p, escapeControlCharacters(string(status), ""), id)
+	return nil
 }
 
 func convertItemToJSON(item client.Item) any {
@@ -99,8 +105,12 @@ func convertItemToJSON(item client.Item) any {
 
 func convertFailureToJSON(failure *client.Error) any {
 	detail := map[string]any{"code": failure.Code, "message": failure.Message}
-	if failure.Code == client.ErrConditionFailed {
+	switch failure.Code {
+	case client.ErrConditionFailed:
 		detail["condition_index"] = failure.ConditionIndex
+	case client.ErrNotAnInteger, client.ErrIntegerOverflow, client.ErrOutOfBounds:
+		detail["write_index"] = failure.WriteIndex
+	default:
 	}
 	return struct {
 		Error         map[string]any       `json:"error"`

@@ -111,7 +111,7 @@ func TestConnectionFlagsReachEveryRequest(t *testing.T) {
 
 	addition := " --cluster-dir " + clusterDirectory + " --peer-address 127.0.0.1:3 --client-address 127.0.0.1:4"
 	requiredArguments := map[string]string{
-		"get": "a", "put": "a 1", "delete": "a", "history": "a", "import": "-", "receipt get": "2.3", "backup": t.TempDir(),
+		"get": "a", "put": "a 1", "add": "a 1", "delete": "a", "history": "a", "import": "-", "receipt get": "2.3", "backup": t.TempDir(),
 		"checkpoint": "--trust " + filepath.Join(clusterDirectory, "trust.json"), "bench": "--keys 10 --terminals 1 --rate 1",
 		"member add": addition, "member replace": "1" + addition, "member remove": "1",
 		"principal add": "a", "principal rotate": "a", "principal revoke": "a", "principal update": "a --drop-grants",

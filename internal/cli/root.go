@@ -53,7 +53,7 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.AddCommand(newDevCommand(), newInitCommand(), newServeCommand(), newRejoinCommand(), newForceRejoinCommand())
-	root.AddCommand(newGetCommand(), newPutCommand(), newDeleteCommand(), newScanCommand(), newTxnCommand(), newImportCommand(), newStatusCommand())
+	root.AddCommand(newGetCommand(), newPutCommand(), newAddCommand(), newDeleteCommand(), newScanCommand(), newTxnCommand(), newImportCommand(), newStatusCommand())
 	root.AddCommand(newHistoryCommand(), newWatchCommand(), newReceiptCommand(), newCheckpointCommand())
 	root.AddCommand(newMemberCommand(), newUpgradeCommand(), newPrincipalCommand(), newRenewCertificateCommand())
 	root.AddCommand(newBackupCommand(), newRestoreCommand(), newRecoverCommand())

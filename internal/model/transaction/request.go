@@ -43,12 +43,21 @@ func (c *Condition) IsSatisfiedBy(entry Entry) bool {
 	}
 }
 
-// Write puts or deletes one key.
+// Write puts, deletes or adds to one key.
 type Write struct {
 	Key    []byte
 	Value  []byte
 	Delete bool
+	// Add, unless nil, excludes Value and Delete.
+	Add *Addition
 }
+
+// The first byte of an encoded write.
+const (
+	writeKindPut byte = iota
+	writeKindDelete
+	writeKindAdd
+)
 
 // Request is a transaction as a client states it. If every condition holds,
 // every write applies; otherwise none does.
@@ -93,9 +102,13 @@ func (r *Request) AppendContent(buffer []byte) []byte {
 	}
 	buffer = codec.AppendUvarint(buffer, len(r.Writes))
 	for _, write := range r.Writes {
-		buffer = codec.AppendBytes(codec.AppendBool(buffer, write.Delete), write.Key)
-		if !write.Delete {
-			buffer = codec.AppendBytes(buffer, write.Value)
+		switch {
+		case write.Add != nil:
+			buffer = write.Add.appendEncoding(codec.AppendBytes(append(buffer, writeKindAdd), write.Key))
+		case write.Delete:
+			buffer = codec.AppendBytes(append(buffer, writeKindDelete), write.Key)
+		default:
+			buffer = codec.AppendBytes(codec.AppendBytes(append(buffer, writeKindPut), write.Key), write.Value)
 		}
 	}
 	return buffer
@@ -127,9 +140,16 @@ func (r *Request) DecodeContent(content []byte) error {
 	r.Writes = make([]Write, decoder.ReadCount(minOperationBytes))
 	for index := range r.Writes {
 		write := &r.Writes[index]
-		write.Delete, write.Key = decoder.ReadBool(), decoder.ReadBytes()
-		if !write.Delete {
+		kind := decoder.ReadUint8()
+		switch write.Key = decoder.ReadBytes(); kind {
+		case writeKindPut:
 			write.Value = decoder.ReadBytes()
+		case writeKindDelete:
+			write.Delete = true
+		case writeKindAdd:
+			write.Add = readAddition(&decoder)
+		default:
+			decoder.Fail("unknown write kind %d", kind)
 		}
 	}
 	if err := decoder.Finish(); err != nil {

@@ -22,7 +22,7 @@ type Outcome struct {
 	Fingerprint Fingerprint
 	// ID is zero if the request was refused.
 	ID ledger.TransactionID
-	// ConditionIndex is the first failed condition of a refused request.
+	// ConditionIndex is the first failed condition of a refused request, or AddFailure.GetConditionIndex.
 	ConditionIndex uint32
 }
 
@@ -65,9 +65,13 @@ const (
 
 // Result is the answer to one attempt.
 type Result struct {
-	Code           ResultCode
-	ID             ledger.TransactionID // for Committed and Accepted
-	ConditionIndex uint32               // for ConditionFailed
+	Code ResultCode
+	// ID is set for Committed and Accepted. With RequestConflict, it names a record from before a restore, which may be the request's own.
+	ID ledger.TransactionID
+	// ConditionIndex is that of the Outcome, for ConditionFailed.
+	ConditionIndex uint32
+	// Sums is set for Committed, if this attempt executed the request.
+	Sums Sums
 }
 
 // Status is a node's knowledge of a transaction ID.

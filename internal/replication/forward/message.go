@@ -109,6 +109,9 @@ type Reply struct {
 	Result        transaction.Result
 }
 
+// hasSumsFlag is set in the code of a reply that ends with Sums. Only a node that sent an addition receives one.
+const hasSumsFlag = 0x80
+
 // EncodeReplies returns the message.
 func EncodeReplies(replies []Reply) []byte {
 	const estimatedReplyBytes = 24
@@ -116,7 +119,12 @@ func EncodeReplies(replies []Reply) []byte {
 	buffer = codec.AppendUvarint(buffer, len(replies))
 	for _, reply := range replies {
 		buffer = append(appendCorrelationID(buffer, reply.CorrelationID), byte(reply.Result.Code))
+		codeOffset := len(buffer) - 1
 		buffer = codec.AppendUvarint(transaction.AppendID(buffer, reply.Result.ID), reply.Result.ConditionIndex)
+		if reply.Result.Sums != "" {
+			buffer[codeOffset] |= hasSumsFlag
+			buffer = codec.AppendBytes(buffer, reply.Result.Sums)
+		}
 	}
 	return buffer
 }
@@ -127,11 +135,15 @@ func DecodeReplies(body []byte) ([]Reply, error) {
 	decoder := codec.NewDecoder(body)
 	replies := make([]Reply, decoder.ReadCount(minReplyBytes))
 	for index := range replies {
-		replies[index] = Reply{CorrelationID: readCorrelationID(&decoder), Result: transaction.Result{
-			Code:           transaction.ResultCode(decoder.ReadUint8()),
+		correlationID, code := readCorrelationID(&decoder), decoder.ReadUint8()
+		replies[index] = Reply{CorrelationID: correlationID, Result: transaction.Result{
+			Code:           transaction.ResultCode(code &^ hasSumsFlag),
 			ID:             transaction.ReadID(&decoder),
 			ConditionIndex: uint32(decoder.ReadUvarint()),
 		}}
+		if code&hasSumsFlag != 0 {
+			replies[index].Result.Sums = transaction.Sums(decoder.ReadBytes())
+		}
 	}
 	if err := decoder.Finish(); err != nil {
 		return nil, fmt.Errorf("decode replies: %w", err)

@@ -86,6 +86,10 @@ func (s *Sequencer) answerRequest(builder *batchBuilder, origin ledger.NodeID, r
 	switch prepared.state {
 	case transaction.RequestDecided:
 		reply.Result = getResult(prepared.outcome, prepared.fingerprint)
+		// A restore derives fingerprints from records, in which an addition is a put. The entry node compares the two.
+		if prepared.outcome.ID.Version < s.options.Genesis.GetID().Version {
+			reply.Result.ID = prepared.outcome.ID
+		}
 		s.options.Reply(origin, reply)
 		return
 	case transaction.RequestEvicted:
@@ -112,6 +116,7 @@ func (s *Sequencer) answerRequest(builder *batchBuilder, origin ledger.NodeID, r
 	case decision.batch.committed:
 		s.options.Reply(origin, reply)
 	case !request.WaitAccepted || reply.Result.Code != transaction.Committed:
+		reply.Result.Sums = prepared.sums
 		decision.batch.waiters = append(decision.batch.waiters, waiter{origin, reply})
 	case decision.batch == builder.pending:
 		reply.Result.Code = transaction.Accepted
@@ -135,7 +140,7 @@ func getResult(outcome transaction.Outcome, fingerprint transaction.Fingerprint)
 }
 
 // findFailedCondition returns the index of the first condition that does not
-// hold in the speculative state, or -1. It changes nothing, so a refusal needs no undo.
+// hold in the speculative state, or -1. Additions are its last conditions. It changes no state, so a refusal needs no undo.
 func (s *speculation) findFailedCondition(request *preparedRequest) int {
 	for index := range request.Conditions {
 		condition := &request.Conditions[index]
@@ -147,7 +152,7 @@ func (s *speculation) findFailedCondition(request *preparedRequest) int {
 			return index
 		}
 	}
-	return -1
+	return s.resolveAdditions(request)
 }
 
 // applyWrite links write to the key's latest entry and makes it the new one.

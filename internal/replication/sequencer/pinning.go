@@ -1,12 +1,14 @@
 package sequencer
 
 import (
+	"bytes"
+
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/ledger"
 )
 
 // A prefetch that outlasts maxRetainedBytes of commits keeps only the last write of
-// each of its keys, without the value. Its memory thus follows its own size, however slow it is.
+// each of its keys, without a value that is longer than an integer. Its memory thus follows its own size, however slow it is.
 
 // pinnedKeys is all that the evaluation of one prefetch looks up in the layer.
 type pinnedKeys struct {
@@ -72,7 +74,10 @@ func (s *speculation) evictWrite(key string) {
 		return
 	}
 	write := s.writes[key]
-	write.entry.Value, write.isEvicted = nil, true
+	if write.isEvicted = true; len(write.entry.Value) > transaction.MaxIntegerBytes {
+		write.entry.Value = nil
+	}
+	write.entry.Value = bytes.Clone(write.entry.Value) // The original retains its whole message.
 	s.writes[key] = write
 }
 

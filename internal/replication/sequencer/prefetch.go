@@ -52,10 +52,14 @@ type preparedRequest struct {
 	// Set for RequestNew, as of the committed state.
 	conditionHolds []bool
 	recordWrites   []ledger.Write
+	additions      []preparedAddition
 	// principalVersion is 0 if loadPrincipal had no need to read it.
 	principalVersion ledger.Version
 	// needsBulkJob means that the fields above are incomplete: the request is small, but its stored values are not.
 	needsBulkJob bool
+
+	// sums is set once the request is executed.
+	sums transaction.Sums
 }
 
 func (s *Sequencer) startPrefetches() {
@@ -189,5 +193,5 @@ func (p *preparedRequest) loadEntries(reader *entryReader) (err error) {
 			return err
 		}
 	}
-	return nil
+	return p.loadAdditions(reader)
 }

@@ -75,7 +75,7 @@ type speculation struct {
 type speculativeWrite struct {
 	entry transaction.Entry
 	hash  ledger.Hash
-	// isEvicted marks a pinned write whose batch is evicted. Its entry then has no Value.
+	// isEvicted marks a pinned write whose batch is evicted. Its entry then lacks a Value above transaction.MaxIntegerBytes.
 	isEvicted bool
 }
 

@@ -26,12 +26,14 @@ const (
 	fieldTransactionID
 	fieldExists
 	fieldDelete = fieldTransactionID
+	// firstAdditionField is the index of additionFields in writeFields.
+	firstAdditionField = fieldDelete + 1
 )
 
 var (
 	transactionFields = []string{fieldClientID: "client_id", fieldRequestNumber: "request_number", fieldConditions: "conditions", fieldWrites: "writes"}
 	conditionFields   = []string{fieldKey: "key", fieldValue: "value", fieldValueBase64: "value_base64", fieldTransactionID: "transaction_id", fieldExists: "exists"}
-	writeFields       = []string{fieldKey: "key", fieldValue: "value", fieldValueBase64: "value_base64", fieldDelete: "delete"}
+	writeFields       = append([]string{fieldKey: "key", fieldValue: "value", fieldValueBase64: "value_base64", fieldDelete: "delete"}, additionFields...)
 	multiGetFields    = []string{"keys"}
 )
 
@@ -115,8 +117,12 @@ func (d *decoder) readCondition() *service.Error {
 
 func (d *decoder) readWrite() *service.Error {
 	var write transaction.Write
+	var addition additionBuilder
 	actionCount := 0
 	failure := d.readOperation(writeFields, &write.Key, func(fieldIndex int) (failure *service.Error) {
+		if fieldIndex >= firstAdditionField {
+			return addition.readField(&d.scanner, fieldIndex-firstAdditionField)
+		}
 		if fieldIndex != fieldDelete {
 			write.Value, failure = d.readValue(fieldIndex)
 			actionCount++
@@ -125,11 +131,15 @@ func (d *decoder) readWrite() *service.Error {
 		}
 		return failure
 	})
+	if failure == nil && addition.fields != 0 {
+		write.Add, failure = addition.buildAddition()
+		actionCount++
+	}
 	if failure != nil {
 		return failure
 	}
 	if actionCount != 1 {
-		return service.NewError(service.CodeInvalidRequest, ": has %d of value, value_base64 and delete:true, expected exactly one", actionCount)
+		return service.NewError(service.CodeInvalidRequest, ": has %d of value, value_base64, add and delete:true, expected exactly one", actionCount)
 	}
 	d.writes = append(d.writes, write)
 	return nil

@@ -22,11 +22,16 @@ func (e *encoder) writeID(id ledger.TransactionID) {
 }
 
 func (e *encoder) writeStatus(id ledger.TransactionID, status transaction.Status) {
+	e.writeStatusFields(id, status)
+	e.RawStr("}\n")
+}
+
+// writeStatusFields starts a body.
+func (e *encoder) writeStatusFields(id ledger.TransactionID, status transaction.Status) {
 	e.RawStr(`{"transaction_id":`)
 	e.writeID(id)
 	e.RawStr(`,"status":`)
 	e.Str(string(status))
-	e.RawStr("}\n")
 }
 
 // writeItemFields writes the fields of item, without the enclosing braces.
@@ -59,6 +64,9 @@ func (e *encoder) writeError(failure *service.Error, hasOutcome bool) {
 	if failure.Code == service.CodeConditionFailed {
 		e.RawStr(`,"condition_index":`)
 		e.UInt32(failure.ConditionIndex)
+	} else if failure.WriteIndex != nil {
+		e.RawStr(`,"write_index":`)
+		e.UInt32(*failure.WriteIndex)
 	}
 	e.RawStr("}")
 	if hasOutcome {

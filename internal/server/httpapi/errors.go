@@ -9,6 +9,10 @@ import (
 // httpStatuses has a row for every error code.
 var httpStatuses = map[*service.Code]int{
 	service.CodeConditionFailed:    http.StatusConflict,
+	service.CodeNotAnInteger:       http.StatusConflict,
+	service.CodeIntegerOverflow:    http.StatusConflict,
+	service.CodeOutOfBounds:        http.StatusConflict,
+	service.CodeUpgradeRequired:    http.StatusConflict,
 	service.CodeInvalidRequest:     http.StatusBadRequest,
 	service.CodeTooLarge:           http.StatusRequestEntityTooLarge,
 	service.CodeOverloaded:         http.StatusTooManyRequests,

@@ -43,6 +43,7 @@ func newRoutes(metrics *serverMetrics) []*route {
 		{method: http.MethodGet, pattern: keyPattern, parameters: getParameters, operation: service.OperationRead, handle: (*Server).handleGet},
 		{method: http.MethodPut, pattern: keyPattern, parameters: writeParameters, maxBodyBytes: maxValueBytes, isWrite: true, operation: service.OperationWrite, handle: (*Server).handleKeyWrite},
 		{method: http.MethodDelete, pattern: keyPattern, parameters: writeParameters, maxBodyBytes: maxValueBytes, isWrite: true, operation: service.OperationWrite, handle: (*Server).handleKeyWrite},
+		{method: http.MethodPost, pattern: keyPattern, parameters: writeParameters, maxBodyBytes: maxAdditionBodyBytes, isWrite: true, operation: service.OperationWrite, handle: (*Server).handleKeyWrite},
 		{method: http.MethodGet, pattern: "/v1/kv", parameters: scanParameters, operation: service.OperationRead, handle: (*Server).handleScan},
 		{method: http.MethodPost, pattern: "/v1/reads", parameters: getParameters, maxBodyBytes: maxReadBodyBytes, operation: service.OperationRead, handle: (*Server).handleMultiGet},
 		{method: http.MethodPost, pattern: "/v1/transactions/stream", parameters: timeoutParameters, isWrite: true, operation: service.OperationWrite, handle: (*Server).handleStream},

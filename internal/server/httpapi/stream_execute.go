@@ -3,7 +3,6 @@ package httpapi
 import (
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/server/service"
-	"hubbard.example/ledgerkv/ledger"
 )
 
 // executeGroups submits one pending group at a time and queues its results.
@@ -54,9 +53,9 @@ func (s *stream) executeGroup(group *lineGroup, stopReason *service.Error) *serv
 	output.Buf = make([]byte, 0, group.GetLineCount()*typicalResultBytes)
 	committedCount := 0
 	s.call.RestartTimeout(s.timeout)
-	stopReason = s.server.service.ExecuteGroup(s.call, &group.Group, stopReason, func(id ledger.TransactionID, failure *service.Error) {
+	stopReason = s.server.service.ExecuteGroup(s.call, &group.Group, stopReason, func(writes []transaction.Write, result transaction.Result, failure *service.Error) {
 		if failure == nil {
-			output.writeStatus(id, transaction.StatusCommitted)
+			output.writeResult(writes, result)
 			committedCount++
 			return
 		}

@@ -24,7 +24,7 @@ var writeHeaders = []string{headerClientID, headerRequestNumber, fasthttp.Header
 func checkNoWriteHeaders(header *fasthttp.RequestHeader) *service.Error {
 	for _, name := range writeHeaders {
 		if len(header.PeekAll(name)) > 0 {
-			return service.NewError(service.CodeInvalidRequest, "header %s: applies to PUT and DELETE of a key only; a transaction has the fields conditions, client_id and request_number, and a principal has transaction_id", name)
+			return service.NewError(service.CodeInvalidRequest, "header %s: applies to PUT, POST and DELETE of a key only; a transaction has the fields conditions, client_id and request_number, and a principal has transaction_id", name)
 		}
 	}
 	return nil
@@ -44,7 +44,7 @@ func (s *Server) handleTransaction(e *exchange) *service.Error {
 	return s.submitRequest(e, request)
 }
 
-// handleKeyWrite serves PUT and DELETE.
+// handleKeyWrite serves PUT, POST and DELETE.
 func (s *Server) handleKeyWrite(e *exchange) *service.Error {
 	key, failure := e.decodePathKey()
 	if failure != nil {
@@ -55,9 +55,12 @@ func (s *Server) handleKeyWrite(e *exchange) *service.Error {
 		return failure
 	}
 	write := transaction.Write{Key: key, Delete: e.IsDelete()}
-	if write.Delete {
+	switch {
+	case write.Delete:
 		failure = e.readEmptyBody()
-	} else {
+	case e.IsPost():
+		write.Add, failure = e.readAddition()
+	default:
 		failure = e.readBody()
 		write.Value = e.body
 	}
@@ -76,12 +79,10 @@ func (s *Server) submitRequest(e *exchange, request transaction.Request) *servic
 	if failure != nil {
 		return failure
 	}
-	status := transaction.StatusCommitted
 	if result.Code == transaction.Accepted {
-		status = transaction.StatusPending
 		e.SetStatusCode(http.StatusAccepted)
 	}
-	e.output.writeStatus(result.ID, status)
+	e.output.writeResult(request.Writes, result)
 	return nil
 }
 

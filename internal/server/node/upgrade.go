@@ -1,6 +1,8 @@
 package node
 
 import (
+	"context"
+
 	"github.com/prometheus/client_golang/prometheus"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
@@ -10,6 +12,18 @@ import (
 // GetClusterVersion returns a cluster version that is known to be active. Any goroutine may call it.
 func (n *Node) GetClusterVersion() ledger.ClusterVersion {
 	return max(n.config.Genesis.GetClusterVersion(), n.getReplicaStatus().ClusterVersion)
+}
+
+// ConfirmClusterVersion implements service.LedgerBackend.
+func (s *ledgerService) ConfirmClusterVersion(ctx context.Context, minimum ledger.ClusterVersion) (ledger.ClusterVersion, error) {
+	if version := s.node.GetClusterVersion(); version >= minimum {
+		return version, nil
+	}
+	current, err := s.node.waitUntilCurrent(ctx)
+	if err == nil {
+		err = current.waitForStatus(ctx)
+	}
+	return s.node.GetClusterVersion(), err
 }
 
 func (n *Node) getMemberBuild(id ledger.NodeID) cluster.Build {

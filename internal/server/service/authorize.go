@@ -78,7 +78,7 @@ func newKeyRefusal(principal *access.Principal, rights access.Rights, key []byte
 }
 
 // checkTransactionRights requires Write on each written key, and Read on the key
-// of each condition, whose outcome discloses something of the value.
+// of each condition and addition, whose outcome discloses something of the value.
 func checkTransactionRights(principal *access.Principal, request *transaction.Request) *Error {
 	for index := range request.Conditions {
 		if key := request.Conditions[index].Key; !principal.Allows(access.Read, key) {
@@ -88,6 +88,8 @@ func checkTransactionRights(principal *access.Principal, request *transaction.Re
 	for index := range request.Writes {
 		if key := request.Writes[index].Key; !principal.Allows(access.Write, key) {
 			return newKeyRefusal(principal, access.Write, key)
+		} else if request.Writes[index].Add != nil && !principal.Allows(access.Read, key) {
+			return newKeyRefusal(principal, access.Read, key).AddPrefix("add: ")
 		}
 	}
 	return nil

@@ -27,6 +27,9 @@ type Code struct {
 
 var (
 	CodeConditionFailed    = &Code{"condition_failed", outcomeRefused}
+	CodeNotAnInteger       = &Code{"not_an_integer", outcomeRefused}
+	CodeIntegerOverflow    = &Code{"integer_overflow", outcomeRefused}
+	CodeOutOfBounds        = &Code{"out_of_bounds", outcomeRefused}
 	CodeInvalidRequest     = &Code{"invalid_request", outcomeRefused}
 	CodeTooLarge           = &Code{"too_large", outcomeRefused}
 	CodeOverloaded         = &Code{"overloaded", outcomeNotSubmitted}
@@ -41,6 +44,7 @@ var (
 	CodeRequestTimeout     = &Code{"request_timeout", outcomeNotSubmitted}
 	CodeTransactionInvalid = &Code{"transaction_invalid", outcomeNotSubmitted}
 	CodeHistoryUnavailable = &Code{"history_unavailable", outcomeNotSubmitted}
+	CodeUpgradeRequired    = &Code{"upgrade_required", outcomeNotSubmitted}
 	CodeWrongLedger        = &Code{"wrong_ledger", outcomeNotSubmitted}
 	CodeTimeout            = &Code{"timeout", outcomeUnknown}
 	CodeQuorumLost         = &Code{"quorum_lost", outcomeUnknown}
@@ -55,6 +59,8 @@ type Error struct {
 	Message string
 	// ConditionIndex is set for CodeConditionFailed.
 	ConditionIndex uint32
+	// WriteIndex is set if an addition refused the request.
+	WriteIndex *uint32
 	// ReadAt is set if a read found no key.
 	ReadAt *ledger.TransactionID
 }
@@ -94,9 +100,7 @@ func getResultError(result transaction.Result) *Error {
 	case transaction.Committed, transaction.Accepted:
 		return nil
 	case transaction.ConditionFailed:
-		failure := NewError(CodeConditionFailed, "condition %d does not hold", result.ConditionIndex)
-		failure.ConditionIndex = result.ConditionIndex
-		return failure
+		return newRefusal(result.ConditionIndex)
 	}
 	if failure, found := resultErrors[result.Code]; found {
 		return failure

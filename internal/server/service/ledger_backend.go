@@ -27,6 +27,8 @@ type LedgerBackend interface {
 	// answer never changes, so any node that has committed asOf gives it alone.
 	GetItemsAsOf(ctx context.Context, keys [][]byte, maxBytes int, asOf ledger.TransactionID) (transaction.Page, error)
 	ScanItemsAsOf(ctx context.Context, scan transaction.ScanRange, asOf ledger.TransactionID) (transaction.Page, error)
+	// ConfirmClusterVersion returns an active cluster version. If that is below minimum, it was still the newest after the call began.
+	ConfirmClusterVersion(ctx context.Context, minimum ledger.ClusterVersion) (ledger.ClusterVersion, error)
 	// ReadRecord returns the body of a record, once it is committed.
 	ReadRecord(ctx context.Context, id ledger.TransactionID) ([]byte, error)
 	// ProveRecord returns the receipt of a result of ReadRecord, once a checkpoint covers it.

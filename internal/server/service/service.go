@@ -41,6 +41,8 @@ type Service struct {
 	logger     *slog.Logger
 	// principalsSyncedAt is a time before which every committed change is in principals.
 	principalsSyncedAt atomic.Pointer[time.Time]
+	// supportsAdditions is set once cluster version 2 is known to be active.
+	supportsAdditions atomic.Bool
 	// principalChangeSlot is a semaphore of one.
 	principalChangeSlot chan struct{}
 }

@@ -5,7 +5,6 @@ import (
 
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/server/admission"
-	"hubbard.example/ledgerkv/ledger"
 )
 
 var errEarlierLine = NewError(CodeUnavailable, "not executed, because an earlier line of this stream was not decided; continue from that line in a new stream")
@@ -49,25 +48,28 @@ func (g *Group) RemoveLines() {
 	g.failures, g.requests, g.cost = g.failures[:0], g.requests[:0], 0
 }
 
-// ExecuteGroup executes the lines in order, and passes each one's ID or failure to answer.
+// ExecuteGroup executes the lines in order, and passes each one's writes and result, or its failure, to answer.
 // stopReason, unless nil, is the answer to every line. The result is the stopReason
 // of the stream's next group. The principal of call is fixed: a change of it stops the stream.
-func (s *Service) ExecuteGroup(call *Call, group *Group, stopReason *Error, answer func(ledger.TransactionID, *Error)) *Error {
+func (s *Service) ExecuteGroup(call *Call, group *Group, stopReason *Error, answer func([]transaction.Write, transaction.Result, *Error)) *Error {
 	var results []transaction.Result
 	if stopReason == nil {
 		s.authorizeGroup(call, group)
 		results = s.submitGroup(call, group)
 	}
+	requests := group.requests
 	for _, failure := range group.failures {
-		var id ledger.TransactionID
+		var writes []transaction.Write
+		var result transaction.Result
 		switch {
 		case failure == nil && len(results) > 0:
 			// A submitted line gets its own result even after stopReason is set: it may have committed.
-			id, failure, results = results[0].ID, s.convertResult(results[0]), results[1:]
+			result, failure = s.completeResult(call, &requests[0], results[0])
+			writes, requests, results = requests[0].Writes, requests[1:], results[1:]
 		case stopReason != nil:
 			failure = stopReason
 		}
-		answer(id, failure)
+		answer(writes, result, failure)
 		if stopReason == nil && failure != nil && stopsStream(failure) {
 			stopReason = errEarlierLine
 		}
@@ -92,6 +94,9 @@ func (s *Service) authorizeGroup(call *Call, group *Group) {
 			continue
 		}
 		if failure = checkTransactionRights(call.principal, &requests[0]); failure == nil && isCurrent {
+			if group.failures[index] = s.checkAdditionSupport(call, &requests[0]); group.failures[index] != nil {
+				return
+			}
 			requests = requests[1:]
 			continue
 		}

@@ -20,9 +20,12 @@ func (s *Service) SubmitTransaction(call *Call, request transaction.Request, wai
 		if failure := s.authorizeWith(call, func(principal *access.Principal) *Error { return checkTransactionRights(principal, &request) }); failure != nil {
 			return transaction.Result{}, failure
 		}
+		if failure := s.checkAdditionSupport(call, &request); failure != nil {
+			return transaction.Result{}, failure
+		}
 		if s.attributeRequests(call.principal, requests[:]) {
 			if result := s.submitRequest(call, requests[0], waitAccepted); result.Code != transaction.PrincipalChanged {
-				return result, s.convertResult(result)
+				return s.completeResult(call, &request, result)
 			}
 		}
 		if call.Err() != nil {

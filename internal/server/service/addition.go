@@ -1,0 +1,95 @@
+package service
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"strconv"
+
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// addRefusals has the error of each failure. The request table holds no value, so no message names one.
+var addRefusals = map[transaction.AddFailure]Error{
+	transaction.NotAnInteger:    {Code: CodeNotAnInteger, Message: "the key's value is not a decimal 64-bit integer, such as 17 or -4"},
+	transaction.IntegerOverflow: {Code: CodeIntegerOverflow, Message: "the sum is outside the range -2^63 to 2^63-1"},
+	transaction.BelowMinimum:    {Code: CodeOutOfBounds, Message: "the sum is below min"},
+	transaction.AboveMaximum:    {Code: CodeOutOfBounds, Message: "the sum is above max"},
+}
+
+// newRefusal returns the error of a result with the code ConditionFailed.
+func newRefusal(conditionIndex uint32) *Error {
+	addFailure, writeIndex := transaction.SplitConditionIndex(conditionIndex)
+	if refusal, isAddition := addRefusals[addFailure]; isAddition {
+		failure := NewError(refusal.Code, "writes[%d].add: %s", writeIndex, refusal.Message)
+		failure.WriteIndex = &writeIndex
+		return failure
+	}
+	failure := NewError(CodeConditionFailed, "condition %d does not hold", conditionIndex)
+	failure.ConditionIndex = conditionIndex
+	return failure
+}
+
+// checkAdditionSupport keeps an addition from a leader that cannot decode it.
+func (s *Service) checkAdditionSupport(call *Call, request *transaction.Request) *Error {
+	if s.supportsAdditions.Load() || !request.HasAddition() {
+		return nil
+	}
+	version, err := s.ledger.ConfirmClusterVersion(call, ledger.ClusterVersion2)
+	if err != nil {
+		return NewError(CodeUnavailable, "this node could not confirm that the cluster version supports add: %s", s.ConvertError(err).Message)
+	}
+	if version < ledger.ClusterVersion2 {
+		return NewError(CodeUpgradeRequired, `add needs cluster version %d, and the cluster version is %d; upgrade every node, then run "ledgerkv upgrade finalize"`, ledger.ClusterVersion2, version)
+	}
+	s.supportsAdditions.Store(true)
+	return nil
+}
+
+// completeResult returns the answer to a submitted request. Only the attempt that the
+// leader executed carries sums. A retry takes them from the committed record.
+func (s *Service) completeResult(call *Call, request *transaction.Request, result transaction.Result) (transaction.Result, *Error) {
+	mayBeReplayed := result.Code == transaction.RequestConflict && !result.ID.IsZero()
+	if result.Sums != "" || result.Code != transaction.Committed && !mayBeReplayed || !request.HasAddition() {
+		return result, s.convertResult(result)
+	}
+	var record ledger.Record
+	body, err := s.ledger.ReadRecord(call, result.ID)
+	if err == nil {
+		err = record.DecodeBody(body)
+	}
+	switch isLost := errors.Is(err, cluster.ErrHistoryUnavailable) || errors.Is(err, cluster.ErrTransactionInvalid); {
+	case isLost:
+		return result, s.convertResult(result)
+	case err != nil:
+		return result, NewError(CodeTimeout, "the record of transaction %s could not be read for its sums; send the same request again: %s", result.ID, s.ConvertError(err).Message)
+	case !slices.EqualFunc(request.Writes, record.Writes, isRecordedAs):
+		// This also covers a collision of fingerprints, which must not disclose the value of another key.
+		return result, resultErrors[transaction.RequestConflict]
+	}
+	var sums []byte
+	for index := range request.Writes {
+		if request.Writes[index].Add != nil {
+			sum, _ := transaction.ParseInteger(record.Writes[index].Value)
+			sums = transaction.AppendSum(sums, sum)
+		}
+	}
+	return transaction.Result{Code: transaction.Committed, ID: result.ID, Sums: transaction.Sums(sums)}, nil
+}
+
+// isRecordedAs reports whether executing write gives recorded. The hash of the replaced value proves the delta of an addition.
+func isRecordedAs(write transaction.Write, recorded ledger.Write) bool {
+	if !bytes.Equal(write.Key, recorded.Key) || write.Delete != recorded.Delete {
+		return false
+	}
+	if write.Add == nil {
+		return bytes.Equal(write.Value, recorded.Value)
+	}
+	sum, isInteger := transaction.ParseInteger(recorded.Value)
+	if !isInteger || !recorded.Replaces {
+		return isInteger && sum == write.Add.Delta
+	}
+	return recorded.ReplacedHash == ledger.HashEntry(write.Key, recorded.PreviousVersion, strconv.AppendInt(nil, sum-write.Add.Delta, 10))
+}
