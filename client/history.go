@@ -29,6 +29,8 @@ type HistoryEntry struct {
 type HistoryOptions struct {
 	// Before, unless zero, is a committed ID. It selects the earlier writes.
 	Before TransactionID
+	// BeforeTime, unless zero, is an alternative to Before. It selects the writes with an earlier time.
+	BeforeTime time.Time
 	// Limit is the maximum number of entries of one page; 0 selects the node's default.
 	Limit int
 }
@@ -90,8 +92,8 @@ func (c *Client) GetHistory(ctx context.Context, key string, options HistoryOpti
 	}
 	// The node then ends a slow page before the attempt is abandoned.
 	query := url.Values{"timeout": {(c.options.AttemptTimeout / 2).String()}}
-	if !options.Before.IsZero() {
-		query.Set("before", options.Before.String())
+	if failure := setIDOrTime(query, "before", options.Before, options.BeforeTime); failure != nil {
+		return HistoryPage{}, failure
 	}
 	if options.Limit != 0 {
 		query.Set("limit", strconv.Itoa(options.Limit))
@@ -135,7 +137,7 @@ func (c *Client) IterateHistory(ctx context.Context, key string, options History
 				if !yield(entry, nil) {
 					return
 				}
-				remaining.Before = entry.TransactionID
+				remaining.Before, remaining.BeforeTime = entry.TransactionID, time.Time{}
 			}
 			if page.Incomplete != "" {
 				yield(HistoryEntry{}, newError(ErrHistoryUnavailable, "%s", page.Incomplete))

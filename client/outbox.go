@@ -37,6 +37,8 @@ type OutboxResult struct {
 	// is OutcomeRefused, except after ErrLedgerRestored and ErrAbandoned.
 	TransactionID TransactionID
 	Failure       *Error
+	// Sums is that of Result.
+	Sums map[string]int64
 }
 
 // OutboxHandler receives each result, in order. Returning nil removes the entry from the outbox.

@@ -6,6 +6,7 @@ import (
 	"iter"
 	"net/url"
 	"strconv"
+	"time"
 	"unicode/utf8"
 )
 
@@ -18,6 +19,8 @@ type ScanOptions struct {
 	// AsOf, unless zero, is a committed ID, such as the ReadAt of an earlier page. It
 	// selects the state after that transaction, and replaces the Consistency.
 	AsOf TransactionID
+	// AsOfTime, unless zero, is an alternative to AsOf. It selects the state after the last transaction at or before it.
+	AsOfTime time.Time
 }
 
 // Scan returns one page of items in key order.
@@ -35,8 +38,10 @@ func (c *Client) Scan(ctx context.Context, options ScanOptions, consistency ...C
 	if options.Limit != 0 {
 		query.Set("limit", strconv.Itoa(options.Limit))
 	}
-	if !options.AsOf.IsZero() {
-		query.Set("as_of", options.AsOf.String())
+	if failure := setIDOrTime(query, "as_of", options.AsOf, options.AsOfTime); failure != nil {
+		return Page{}, failure
+	}
+	if query.Has("as_of") {
 		// The node then ends a slow page before the attempt is abandoned.
 		query.Set("timeout", min(c.options.AttemptTimeout, c.options.Timeout).String())
 		consistency = nil
@@ -90,7 +95,7 @@ func (c *Client) ScanAll(ctx context.Context, options ScanOptions, consistency .
 			if !page.HasMore {
 				return
 			}
-			remaining.StartAfter, remaining.AsOf = page.NextStartAfter, page.ReadAt
+			remaining.StartAfter, remaining.AsOf, remaining.AsOfTime = page.NextStartAfter, page.ReadAt, time.Time{}
 			if options.Limit == 0 && len(page.Items) > 0 {
 				remaining.Limit = computeNextPageLimit(len(page.Items), contentBytes)
 			}

@@ -32,6 +32,8 @@ type WatchOptions struct {
 	// After is a committed ID, such as the ReadAt of a scan or the ID of an
 	// event. Zero starts with the next commit, and ledger.GenesisID with the first.
 	After TransactionID
+	// AfterTime, unless zero, is an alternative to After. It selects the transactions with a later time.
+	AfterTime time.Time
 	// IncludeProgress adds an event without writes when a connection starts, and
 	// twice a second. Saving its ID shortens the search after a restart.
 	IncludeProgress bool
@@ -143,8 +145,8 @@ func (w *watchCall) receiveEvents(ctx context.Context, target *endpoint) *Error 
 	defer context.AfterFunc(ctx, link.close)()
 
 	query := url.Values{"prefix": {w.options.Prefix}, "timeout": {watchStartTimeout.String()}}
-	if !w.options.After.IsZero() {
-		query.Set("after", w.options.After.String())
+	if failure := setIDOrTime(query, "after", w.options.After, w.options.AfterTime); failure != nil {
+		return failure
 	}
 	if err := link.writeRequest(&request{target: "/v1/watch?" + query.Encode(), ledgerID: w.client.getLedgerID()}); err != nil {
 		return describeFailure(err)
@@ -173,7 +175,7 @@ func (w *watchCall) receiveEvents(ctx context.Context, target *endpoint) *Error 
 		if id.Version <= w.options.After.Version && (!isProgress || id != w.options.After) {
 			return newError(ErrInvalidResponse, "%s: event %s does not follow %s", target.url, id, w.options.After)
 		}
-		w.options.After = id
+		w.options.After, w.options.AfterTime = id, time.Time{}
 		w.eventCount++
 		w.client.AdvanceSessionToken(id)
 		if (!isProgress || w.options.IncludeProgress) && !w.yield(event, nil) {

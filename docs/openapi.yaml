@@ -178,6 +178,41 @@ paths:
         "413": {$ref: "#/components/responses/TooLarge"}
         "422": {$ref: "#/components/responses/RequestConflict"}
         default: {$ref: "#/components/responses/Retryable"}
+    post:
+      operationId: addToKey
+      tags: [writes]
+      summary: Add to the integer that one key holds
+      description: Needs `read` and `write` on the key, and cluster version 2.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [add]
+              properties:
+                add: {$ref: "#/components/schemas/Integer"}
+                min: {$ref: "#/components/schemas/Integer"}
+                max: {$ref: "#/components/schemas/Integer"}
+            example: {add: 1, max: 5000}
+      parameters:
+        - $ref: "#/components/parameters/Wait"
+        - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/IfNoneMatch"
+        - $ref: "#/components/parameters/ClientID"
+        - $ref: "#/components/parameters/RequestNumber"
+      responses:
+        "200": {$ref: "#/components/responses/Committed"}
+        "202": {$ref: "#/components/responses/Accepted"}
+        "400": {$ref: "#/components/responses/InvalidRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/PermissionDenied"}
+        "409": {$ref: "#/components/responses/ConditionFailed"}
+        "410": {$ref: "#/components/responses/RequestExpired"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "422": {$ref: "#/components/responses/RequestConflict"}
+        default: {$ref: "#/components/responses/Retryable"}
     delete:
       operationId: deleteKey
       tags: [writes]
@@ -280,8 +315,8 @@ paths:
         - $ref: "#/components/parameters/Key"
         - name: before
           in: query
-          description: Only writes before this committed ID. While `has_more` is true, pass the last item's ID.
-          schema: {$ref: "#/components/schemas/TransactionID"}
+          description: Only writes before this committed ID. While `has_more` is true, pass the last item's ID. A time selects the writes with an earlier time.
+          schema: {$ref: "#/components/schemas/IDOrTime"}
         - $ref: "#/components/parameters/Limit"
         - $ref: "#/components/parameters/Consistency"
         - $ref: "#/components/parameters/MinTransactionID"
@@ -312,8 +347,8 @@ paths:
         - $ref: "#/components/parameters/Prefix"
         - name: after
           in: query
-          description: Start after this committed ID; `1.1` replays the whole ledger. The default is the next commit.
-          schema: {$ref: "#/components/schemas/TransactionID"}
+          description: Start after this committed ID; `1.1` replays the whole ledger. The default is the next commit. A time selects the transactions with a later time.
+          schema: {$ref: "#/components/schemas/IDOrTime"}
         - name: Last-Event-ID
           in: header
           description: Takes precedence over `after`.
@@ -871,8 +906,8 @@ components:
     MinTransactionID:
       name: min_transaction_id
       in: query
-      description: The highest committed ID or `read_at` that the client has seen. Required with `session`, and refused without.
-      schema: {$ref: "#/components/schemas/TransactionID"}
+      description: The highest committed ID or `read_at` that the client has seen. Required with `session`, and refused without. A time stands for the last record at or before it.
+      schema: {$ref: "#/components/schemas/IDOrTime"}
     Prefix:
       name: prefix
       in: query
@@ -882,8 +917,8 @@ components:
     AsOf:
       name: as_of
       in: query
-      description: Read the state after this committed transaction, such as the `read_at` of an earlier response.
-      schema: {$ref: "#/components/schemas/TransactionID"}
+      description: Read the state after this committed transaction, such as the `read_at` of an earlier response. A time stands for the last record at or before it.
+      schema: {$ref: "#/components/schemas/IDOrTime"}
     StartAfter:
       name: start_after
       in: query
@@ -982,7 +1017,7 @@ components:
         application/json:
           schema: {$ref: "#/components/schemas/Error"}
     ConditionFailed:
-      description: "`condition_failed`. Nothing was written, and with a request ID no delayed copy commits either."
+      description: "`condition_failed`, `not_an_integer`, `integer_overflow` or `out_of_bounds`. Nothing was written, and with a request ID no delayed copy commits either. `upgrade_required` is an `add` before cluster version 2, which was not submitted."
       content:
         application/json:
           schema: {$ref: "#/components/schemas/Error"}
@@ -1079,18 +1114,28 @@ components:
         value_base64: {$ref: "#/components/schemas/Base64"}
         transaction_id: {$ref: "#/components/schemas/TransactionID"}
         exists: {type: boolean}
+    Integer:
+      description: A signed 64-bit integer, as a number or as a decimal string.
+      oneOf: [{type: integer, format: int64}, {type: string, pattern: '^(0|-?[1-9][0-9]*)$'}]
+    IDOrTime:
+      type: string
+      description: A transaction ID, or an RFC 3339 time with a zone. A time more than 1 s in the future is `invalid_request`.
+      examples: ["3.1052", "2027-01-15T09:30:00Z"]
     Write:
       type: object
-      description: "`key` and exactly one other field."
+      description: "`add` adds to the key's decimal integer, or to 0 if the key does not exist. `min` and `max` are inclusive bounds of the sum."
       additionalProperties: false
       required: [key]
-      minProperties: 2
-      maxProperties: 2
+      oneOf: [{required: [value]}, {required: [value_base64]}, {required: [delete]}, {required: [add]}]
+      dependentRequired: {min: [add], max: [add]}
       properties:
         key: {$ref: "#/components/schemas/Key"}
         value: {$ref: "#/components/schemas/Value"}
         value_base64: {$ref: "#/components/schemas/Base64"}
         delete: {type: boolean, enum: [true]}
+        add: {$ref: "#/components/schemas/Integer"}
+        min: {$ref: "#/components/schemas/Integer"}
+        max: {$ref: "#/components/schemas/Integer"}
     TransactionStatus:
       type: object
       required: [transaction_id, status]
@@ -1100,6 +1145,10 @@ components:
           type: string
           enum: [committed, invalid, pending, unknown]
           description: "`committed` and `invalid` are final. `invalid` describes the ID only, and not the request."
+        sums:
+          type: object
+          description: The new value of each key with `add`, in the answer to a committed write.
+          additionalProperties: {type: string, pattern: '^(0|-?[1-9][0-9]*)$'}
 
     Error:
       type: object
@@ -1111,10 +1160,11 @@ components:
           properties:
             code:
               type: string
-              enum: [condition_failed, invalid_request, too_large, overloaded, unavailable, unauthenticated, permission_denied,
+              enum: [condition_failed, not_an_integer, integer_overflow, out_of_bounds, upgrade_required, invalid_request, too_large, overloaded, unavailable, unauthenticated, permission_denied,
                 principal_conflict, change_refused, request_conflict, transaction_invalid, not_found, method_not_allowed,
                 request_timeout, timeout, quorum_lost, request_expired, ledger_restored, history_unavailable, wrong_ledger, internal]
             message: {type: string}
+            write_index: {type: integer, description: The write whose `add` refused the transaction.}
             condition_index: {type: integer, minimum: 0, description: "With `condition_failed`, the first condition that does not hold."}
         outcome:
           type: string

@@ -17,7 +17,7 @@ func newAuditCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE:  refuseMissingSubcommand,
 	}
-	command.AddCommand(newAuditVerifyCommand(), newAuditCompareCommand(), newAuditExportCommand(), newAuditExtractCommand(),
+	command.AddCommand(newAuditVerifyCommand(), newAuditCompareCommand(), newAuditGetCommand(), newAuditExportCommand(), newAuditExtractCommand(),
 		newAuditSnapshotsCommand(), newAuditMembersCommand(), newAuditReplayCommand())
 	return command
 }

@@ -68,17 +68,21 @@ func (p *resultPrinter) printJSON(value any) {
 
 // printCommit prints the result of a successful commit, or returns err.
 func (p *resultPrinter) printCommit(result client.Result, err error) error {
-	if err != nil {
-		return err
+	if err == nil {
+		p.printTransactionStatus(result.TransactionID, client.StatusCommitted, result.Sums)
 	}
+	return err
+}
+
+func (p *resultPrinter) printTransactionStatus(id client.TransactionID, status client.TransactionStatus, sums map[string]int64) {
 	body := struct {
 		TransactionID client.TransactionID     `json:"transaction_id"`
 		Status        client.TransactionStatus `json:"status"`
 		Sums          map[string]string        `json:"sums,omitempty"`
-	}{result.TransactionID, client.StatusCommitted, map[string]string{}}
-	fields := []string{fmt.Sprint(body.Status, " ", body.TransactionID)}
-	for _, key := range slices.Sorted(maps.Keys(result.Sums)) {
-		body.Sums[key] = strconv.FormatInt(result.Sums[key], 10)
+	}{id, status, map[string]string{}}
+	fields := []string{escapeControlCharacters(string(status), "") + " " + id.String()}
+	for _, key := range slices.Sorted(maps.Keys(sums)) {
+		body.Sums[key] = strconv.FormatInt(sums[key], 10)
 		fields = append(fields, quoteField(key), body.Sums[key])
 	}
 	if p.json {
@@ -86,7 +90,6 @@ func (p *resultPrinter) printCommit(result client.Result, err error) error {
 	} else {
 		fmt.Fprintln(p, strings.Join(fields, "\t"))
 	}
-	return nil
 }
 
 func convertItemToJSON(item client.Item) any {

@@ -20,15 +20,22 @@ Several keys are read at one version, and those that exist are listed as by scan
 		Example: `  ledgerkv get container/MSCU1234566
   ledgerkv get manifest/9 > manifest.pdf
   ledgerkv get container/MSCU1234566 --as-of 3.1052 --json
+  ledgerkv get container/MSCU1234566 --as-of 2027-01-15T09:30:00+01:00
   ledgerkv get container/MSCU1234566 hold/MSCU1234566`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	flags, session := addClientFlags(command, defaultRequestTimeout), addSessionFlag(command)
 	var asOf transactionIDFlag
 	command.Flags().Var(&asOf, "as-of", "read the value that the key had after this transaction")
+	asOfTime := acceptTime(command, "as-of")
 	command.MarkFlagsMutuallyExclusive("as-of", "min-transaction-id")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		return flags.runWithClient(command, func(connection *client.Client, printer *resultPrinter) (err error) {
+			if !asOfTime.instant.IsZero() {
+				if asOf.TransactionID, err = connection.FindTransactionID(command.Context(), asOfTime.instant); err != nil {
+					return err
+				}
+			}
 			if len(arguments) > 1 {
 				var page client.Page
 				if command.Flags().Changed("as-of") {

@@ -31,12 +31,13 @@ A key that was never written exits with status 1.`,
 	flags, session := addClientFlags(command, defaultRequestTimeout), addSessionFlag(command)
 	var before transactionIDFlag
 	command.Flags().Var(&before, "before", "list only the writes before this transaction")
+	beforeTime := acceptTime(command, "before")
 	limit := command.Flags().Int("limit", 0, "maximum number of writes (default: all)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if *limit < 0 {
 			return newUsageError("--limit is %d, expected a positive number", *limit)
 		}
-		options := client.HistoryOptions{Before: before.TransactionID, Limit: historyPageEntryCount}
+		options := client.HistoryOptions{Before: before.TransactionID, BeforeTime: beforeTime.instant, Limit: historyPageEntryCount}
 		if *limit > 0 {
 			options.Limit = min(options.Limit, *limit)
 		}
@@ -46,17 +47,12 @@ A key that was never written exits with status 1.`,
 				if err != nil {
 					return err
 				}
-				record := convertToRecord(entry.Provenance, entry.Write)
-				if printer.json {
-					fmt.Fprintf(printer, "%s\n", audit.AppendHistoryJSON(nil, record, &record.Writes[0]))
-				} else {
-					printer.printWrites(record)
-				}
+				printer.printHistoryEntry(convertToRecord(entry.Provenance, entry.Write))
 				if entryCount++; entryCount == *limit {
 					break
 				}
 			}
-			if entryCount == 0 && before.IsZero() {
+			if entryCount == 0 && !command.Flags().Changed("before") {
 				return &client.Error{Code: client.ErrNotFound, Message: "the key was never written"}
 			}
 			return nil
@@ -74,6 +70,15 @@ func convertToRecord(provenance client.Provenance, writes ...client.Write) *ledg
 		record.Writes = append(record.Writes, ledger.Write{Key: []byte(write.Key), Value: write.Value, Delete: write.Delete})
 	}
 	return record
+}
+
+// printHistoryEntry prints a record that has one write.
+func (p *resultPrinter) printHistoryEntry(record *ledger.Record) {
+	if p.json {
+		fmt.Fprintf(p, "%s\n", audit.AppendHistoryJSON(nil, record, &record.Writes[0]))
+	} else {
+		p.printWrites(record)
+	}
 }
 
 // printWrites prints a line per write, as writeColumnsHelp describes.

@@ -28,11 +28,10 @@ All keys are read at one version: that of --as-of, or the newest when the scan s
 	limit := command.Flags().Int("limit", 0, "maximum number of keys (default: all)")
 	var asOf transactionIDFlag
 	command.Flags().Var(&asOf, "as-of", "list the keys and values as they were after this transaction")
+	asOfTime := acceptTime(command, "as-of")
 	command.MarkFlagsMutuallyExclusive("as-of", "min-transaction-id")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		if options.AsOf = asOf.TransactionID; asOf.IsZero() && command.Flags().Changed("as-of") {
-			return newUsageError("--as-of is 0.0, expected a committed transaction ID")
-		}
+		options.AsOf, options.AsOfTime = asOf.TransactionID, asOfTime.instant
 		if len(arguments) == 1 {
 			options.Prefix = arguments[0]
 		}

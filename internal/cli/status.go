@@ -64,7 +64,7 @@ func showTransactionStatus(ctx context.Context, connection *client.Client, text 
 	if err != nil {
 		return err
 	}
-	printer.printTransactionStatus(id, status)
+	printer.printTransactionStatus(id, status, nil)
 	if status != client.StatusCommitted {
 		return fmt.Errorf("transaction %s has status %q", id, status)
 	}

@@ -30,12 +30,13 @@ transaction, as in "audit export".`,
 	command.Flags().Lookup("timeout").Usage = "time limit for the watch to start"
 	var after transactionIDFlag
 	command.Flags().Var(&after, "after", "start after this transaction; 1.1 replays the whole ledger (default: the next commit)")
+	afterTime := acceptTime(command, "after")
 	limit := command.Flags().Int("limit", 0, "exit after this many transactions (default: never)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if *limit < 0 {
 			return newUsageError("--limit is %d, expected a positive number", *limit)
 		}
-		options := client.WatchOptions{After: after.TransactionID, IncludeProgress: true}
+		options := client.WatchOptions{After: after.TransactionID, AfterTime: afterTime.instant, IncludeProgress: true}
 		if len(arguments) == 1 {
 			options.Prefix = arguments[0]
 		}

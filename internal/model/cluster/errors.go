@@ -17,6 +17,8 @@ var (
 	ErrTransactionInvalid = errors.New("transaction ID is invalid")
 	// ErrHistoryUnavailable reports records that no node and no archive of this ledger ever had.
 	ErrHistoryUnavailable = errors.New("the earlier history is unavailable")
+	// ErrFutureTime reports a read at a time whose records are not final.
+	ErrFutureTime = errors.New("the requested time is in the future")
 	// ErrIndexUnavailable means that the node cannot tell now whether a key has an expired delete. It matches ErrUnavailable.
 	ErrIndexUnavailable = fmt.Errorf("%w: it cannot read the deletion index", ErrUnavailable)
 )

@@ -11,11 +11,14 @@ func (s *Server) handleHistory(e *exchange) *service.Error {
 	if failure != nil {
 		return failure
 	}
+	if failure := s.resolveTimes(e); failure != nil {
+		return failure
+	}
 	e.output.RawStr(`{"key":`)
 	e.output.ByteStr(key)
 	e.output.RawStr(`,"items":[`)
 	itemsOffset := len(e.output.Buf)
-	query := service.HistoryQuery{Key: key, Consistency: e.query.consistency, Bound: e.query.boundID}
+	query := service.HistoryQuery{Key: key, Consistency: e.query.consistency, Bound: e.query.boundID, IncludesBound: !e.query.boundTime.IsZero()}
 	page, failure := s.service.ReadHistory(e.call, query, e.query.limit, func(record *ledger.Record, write *ledger.Write) int {
 		if len(e.output.Buf) > itemsOffset {
 			e.output.RawStr(",")

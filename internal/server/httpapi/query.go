@@ -38,10 +38,12 @@ type query struct {
 	startAfter   []byte
 	limit        int
 	// boundID is as_of, before or after; no route accepts two of them.
-	boundID         *ledger.TransactionID
-	fromVersion     ledger.Version
-	offsetBytes     int64
-	profileDuration time.Duration
+	boundID *ledger.TransactionID
+	// boundTime and minTime, unless zero, stand for boundID and consistency.MinID until resolveTimes.
+	boundTime, minTime time.Time
+	fromVersion        ledger.Version
+	offsetBytes        int64
+	profileDuration    time.Duration
 	// rootVersion is 0 for the committed version.
 	hasRootAt   bool
 	rootVersion ledger.Version
@@ -102,7 +104,7 @@ func (q *query) setParameter(name string, encodedValue []byte) *service.Error {
 		q.consistency.Session, failure = parseChoice(value, "linearizable", "session")
 	case parameterMinID:
 		q.hasMinID = true
-		q.consistency.MinID, failure = parseTransactionID(value)
+		q.consistency.MinID, q.minTime, failure = parseIDOrTime(value)
 	case parameterPrefix:
 		q.prefix, failure = value, service.CheckPrefix(value)
 	case parameterStartAfter:
@@ -112,7 +114,10 @@ func (q *query) setParameter(name string, encodedValue []byte) *service.Error {
 		q.rootVersion, failure = parseRootAt(value)
 	case parameterAsOf, parameterBefore, parameterAfter:
 		q.boundID = new(ledger.TransactionID)
-		*q.boundID, failure = parseTransactionID(value)
+		*q.boundID, q.boundTime, failure = parseIDOrTime(value)
+		if name == parameterBefore && !q.boundTime.IsZero() {
+			q.boundTime = q.boundTime.Add(-time.Nanosecond)
+		}
 	case parameterFrom:
 		q.fromVersion, failure = parseTreeSize(value)
 	case parameterOffset:

@@ -15,6 +15,9 @@ func (s *Server) handleGet(e *exchange) *service.Error {
 	if failure != nil {
 		return failure
 	}
+	if failure := s.resolveTimes(e); failure != nil {
+		return failure
+	}
 	item, readAt, failure := s.service.GetItem(e.call, key, e.query.consistency, e.query.boundID)
 	if failure != nil {
 		return failure
@@ -41,6 +44,9 @@ func (s *Server) handleMultiGet(e *exchange) *service.Error {
 	}); failure != nil {
 		return failure
 	}
+	if failure := s.resolveTimes(e); failure != nil {
+		return failure
+	}
 	page, failure := s.service.GetItems(e.call, keys, e.query.consistency, e.query.boundID)
 	if failure != nil {
 		return failure
@@ -53,6 +59,9 @@ func (s *Server) handleMultiGet(e *exchange) *service.Error {
 }
 
 func (s *Server) handleScan(e *exchange) *service.Error {
+	if failure := s.resolveTimes(e); failure != nil {
+		return failure
+	}
 	scan := transaction.ScanRange{Prefix: e.query.prefix, StartAfter: e.query.startAfter, Limit: e.query.limit}
 	page, failure := s.service.ScanItems(e.call, scan, e.query.consistency, e.query.boundID)
 	if failure != nil {

@@ -55,6 +55,8 @@ func (s *Server) handleWatch(e *exchange) *service.Error {
 			return failure.AddPrefix("header " + headerLastEventID)
 		}
 		after = &id
+	} else if failure := s.resolveTimes(e); failure != nil {
+		return failure
 	}
 	watcher, failure := s.service.StartWatcher(e.call, e.query.prefix, after)
 	if failure != nil {

@@ -39,7 +39,9 @@ func (s *ledgerService) VisitHistory(ctx context.Context, query service.HistoryQ
 	}
 	selection := history.Query{Key: query.Key, LatestVersion: latest.ID.Version, MaxVersion: page.ReadAt.Version}
 	if query.Bound != nil {
-		selection.MaxVersion = query.Bound.Version - 1
+		if selection.MaxVersion = query.Bound.Version; !query.IncludesBound {
+			selection.MaxVersion--
+		}
 	}
 	source, release := s.newSourceFactory(ctx, current)()
 	defer release()

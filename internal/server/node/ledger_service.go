@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 
+	"golang.org/x/sync/singleflight"
+
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/server/admission"
 	"hubbard.example/ledgerkv/internal/server/watch"
@@ -14,6 +16,9 @@ import (
 
 // ledgerService implements service.LedgerBackend and watch.Source.
 type ledgerService struct {
+	// timeBarriers lets concurrent reads share one call of commitTimeBarrier.
+	timeBarriers singleflight.Group
+
 	node *Node
 	hub  *watch.Hub
 	// damageReports passes damaged chunks to the maintainer. Further reports are dropped while it is full.

@@ -125,6 +125,8 @@ func (s *Service) ConvertError(err error) *Error {
 		code = CodeTransactionInvalid
 	case errors.Is(err, cluster.ErrHistoryUnavailable):
 		code = CodeHistoryUnavailable
+	case errors.Is(err, cluster.ErrFutureTime):
+		code = CodeInvalidRequest
 	case durable.IsDiskFull(err):
 		// A read of the ledger first writes the open chunk's buffer.
 		return NewError(CodeUnavailable, "this node's disk is full; send the same request again to another node")

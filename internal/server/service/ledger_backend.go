@@ -13,8 +13,9 @@ import (
 type HistoryQuery struct {
 	Key         []byte
 	Consistency Consistency
-	// Bound, if not nil, must be committed. It excludes its own write and later ones.
-	Bound *ledger.TransactionID
+	// Bound, if not nil, must be committed. It excludes later writes, and its own unless IncludesBound.
+	Bound         *ledger.TransactionID
+	IncludesBound bool
 }
 
 // LedgerBackend answers from the node's ledger, under the rules of Backend. An
@@ -29,6 +30,9 @@ type LedgerBackend interface {
 	ScanItemsAsOf(ctx context.Context, scan transaction.ScanRange, asOf ledger.TransactionID) (transaction.Page, error)
 	// ConfirmClusterVersion returns an active cluster version. If that is below minimum, it was still the newest after the call began.
 	ConfirmClusterVersion(ctx context.Context, minimum ledger.ClusterVersion) (ledger.ClusterVersion, error)
+	// FindLastID returns the ID of the last record whose time is at most limit, or the first ID if limit
+	// precedes the ledger. It waits until the answer is final, or fails with cluster.ErrFutureTime.
+	FindLastID(ctx context.Context, limit ledger.Timestamp) (ledger.TransactionID, error)
 	// ReadRecord returns the body of a record, once it is committed.
 	ReadRecord(ctx context.Context, id ledger.TransactionID) ([]byte, error)
 	// ProveRecord returns the receipt of a result of ReadRecord, once a checkpoint covers it.

@@ -1,0 +1,55 @@
+package audit
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"slices"
+
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// FindLastWrite returns the last signed transaction through version to that puts or deletes key, with only
+// that write, or nil. A zero version selects the last signed one. It reads the chunks from there back to that write.
+func (s Source) FindLastWrite(ctx context.Context, key []byte, to ledger.Version) (*ledger.Record, error) {
+	files, err := s.listFiles(ledger.GenesisID.Version)
+	if err != nil {
+		return nil, err
+	}
+	isOtherKey := func(write ledger.Write) bool { return !bytes.Equal(write.Key, key) }
+	selector := recordSelector{versions: Range{To: to}, matches: func(record *ledger.Record) bool {
+		return slices.ContainsFunc(record.Writes, func(write ledger.Write) bool { return !isOtherKey(write) })
+	}}
+	options := s.getSignatureOptions()
+	var frame []byte
+	// The number of chunks doubles, so that a long search uses all cores.
+	for index, count := findChunkIndex(files, cmp.Or(to, math.MaxUint64)), 1; frame == nil; index, count = max(index-count, min(index-1, 0)), 2*count {
+		if selector.versions.From == ledger.GenesisID.Version {
+			return nil, nil
+		}
+		if selector.versions.From = ledger.GenesisID.Version; index >= 0 {
+			selector.versions.From = files[index].name.FirstVersion
+		}
+		coverage, err := s.readSignedRecords(ctx, selector, func(record *ledger.Record, _ Location) error {
+			frame = record.AppendFrame(frame[:0])
+			return nil
+		})
+		switch {
+		case err != nil:
+			return nil, err
+		case coverage.lastVersion < selector.versions.To:
+			return nil, fmt.Errorf("cannot read as of version %d: ledger ends at version %d", selector.versions.To, coverage.lastVersion)
+		case to != 0 && !options.IncludeUnsigned && coverage.SignedVersion < selector.versions.To:
+			return nil, fmt.Errorf("%w: cannot read as of version %d: the checkpoints cover version %d", ErrUnsigned, to, coverage.SignedVersion)
+		case coverage.SignedVersion != 0:
+			options.ReportCoverage, s.Signatures = nil, &options // The newest coverage is the one to report.
+		}
+		selector.versions.To = selector.versions.From - 1
+	}
+	var record ledger.Record
+	err = record.DecodeBody(frame[ledger.FrameHeaderBytes:])
+	record.Writes = slices.DeleteFunc(record.Writes, isOtherKey)
+	return &record, err
+}

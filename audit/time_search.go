@@ -1,0 +1,141 @@
+package audit
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"sort"
+	"time"
+
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// ErrTimeNotCovered reports a time that no signed record follows. The ledger may have more records up to that time than the Source.
+var ErrTimeNotCovered = errors.New("no signed record follows the requested time")
+
+// errSearchDone ends a read at the record that a search needs.
+var errSearchDone = errors.New("the search is complete")
+
+// timeBoundary is what signed records prove about a time.
+type timeBoundary struct {
+	// lastID and lastTime describe the last record at or before the time. They are zero if there is none.
+	lastID   ledger.TransactionID
+	lastTime ledger.Timestamp
+	// hasSuccessor is set if the next record is later than the time.
+	hasSuccessor bool
+	// hasCopiedParent is set if the search read version 1, and that is not the start of the history.
+	hasCopiedParent bool
+}
+
+// FindLastVersion returns the version of the last record whose time is at most instant, or 1 if instant
+// precedes the ledger. It reads the first record of a logarithmic number of chunks, and verifies one chunk.
+func (s Source) FindLastVersion(ctx context.Context, instant time.Time) (ledger.Version, error) {
+	boundary, err := s.findTimeBoundary(ctx, ledger.NewTimestamp(instant))
+	switch version := max(boundary.lastID.Version, ledger.GenesisID.Version); {
+	case err != nil:
+		return 0, err
+	case !boundary.hasSuccessor:
+		return 0, fmt.Errorf("%w, so %s may lack transactions up to %s; its signed records end with version %d at %s",
+			ErrTimeNotCovered, s, instant.UTC().Format(time.RFC3339Nano), version, AppendTime(nil, boundary.lastTime))
+	case version == ledger.GenesisID.Version && boundary.hasCopiedParent:
+		return 0, fmt.Errorf("%w: %s precedes the restore that created this ledger", ErrHistoryUnavailable, instant.UTC().Format(time.RFC3339Nano))
+	default:
+		return version, nil
+	}
+}
+
+// FindFirstVersion returns the version that follows every signed record whose time precedes instant.
+func (s Source) FindFirstVersion(ctx context.Context, instant time.Time) (ledger.Version, error) {
+	boundary, err := s.findTimeBoundary(ctx, ledger.NewTimestamp(instant.Add(-time.Nanosecond)))
+	return boundary.lastID.Version + 1, err
+}
+
+func (s Source) findTimeBoundary(ctx context.Context, limit ledger.Timestamp) (boundary timeBoundary, err error) {
+	files, index, err := s.locateChunkByTime(ctx, limit)
+	if err != nil {
+		return boundary, err
+	}
+	options := s.getSignatureOptions()
+	options.ReportCoverage, s.Signatures = nil, &options
+	// The index comes from unauthenticated bytes. Only the signed records on both sides of limit decide.
+	var versions Range
+	if index+1 < len(files) {
+		versions.To = files[index+1].name.FirstVersion
+	}
+	// The last chunks may hold no signed record.
+	for ; index >= 0 && boundary == (timeBoundary{}) && (err == nil || errors.Is(err, ErrUnsigned)); index-- {
+		versions.From = files[index].name.FirstVersion
+		err = s.ReadRecords(ctx, versions, func(record *ledger.Record) error { return boundary.addRecord(record, limit) })
+	}
+	switch first := files[index+1]; {
+	case err != nil && !errors.Is(err, errSearchDone):
+		return boundary, err
+	case !boundary.lastID.IsZero() || versions.From == ledger.GenesisID.Version:
+		return boundary, nil
+	case index < 0:
+		return boundary, explainMissingStart(first, versions.From-1)
+	default:
+		return boundary, &CheckError{Location: first.getStartLocation(), Err: errChunkChanged}
+	}
+}
+
+func (b *timeBoundary) addRecord(record *ledger.Record, limit ledger.Timestamp) error {
+	if record.ID.Version == ledger.GenesisID.Version {
+		genesis, err := ledger.ParseGenesis(record.Payload)
+		if err != nil {
+			return err
+		}
+		b.hasCopiedParent = genesis.GetCopiedParent() != nil
+	}
+	if b.hasSuccessor = record.Time > limit; b.hasSuccessor {
+		return errSearchDone
+	}
+	b.lastID, b.lastTime = record.ID, record.Time
+	return nil
+}
+
+// locateChunkByTime returns a listing, and the index of its last chunk that starts at or
+// before limit, or else 0. It lists the archive only if the directory starts after limit.
+func (s Source) locateChunkByTime(ctx context.Context, limit ledger.Timestamp) (files []chunkFile, index int, err error) {
+	firstVersions := []ledger.Version{math.MaxUint64, ledger.GenesisID.Version}
+	if s.Directory == "" {
+		firstVersions = firstVersions[1:]
+	}
+	for _, from := range firstVersions {
+		if files, err = s.listFiles(from); err != nil {
+			return nil, 0, err
+		}
+		count := sort.Search(len(files), func(index int) bool {
+			startTime, readErr := readFirstTime(ctx, files[index])
+			err = cmp.Or(err, readErr)
+			return startTime > limit
+		})
+		if count > 0 || err != nil {
+			return files, count - 1, err
+		}
+	}
+	if len(files) == 0 {
+		files, err = listChunks(s, 0, 0)
+	}
+	return files, 0, err
+}
+
+// readFirstTime returns the unauthenticated time of the first record of file, or the maximum if it is empty.
+func readFirstTime(ctx context.Context, file chunkFile) (ledger.Timestamp, error) {
+	firstTime := ledger.Timestamp(math.MaxInt64)
+	_, err := scanChunk(file, nil, func(scan *chunkScan) error {
+		const readBytes = 4 << 10
+		offset := int64(ledger.GetChunkHeaderSize(file.name.FirstVersion))
+		frame, err := ledger.NewFrameReader(scan.handle.newReader(min(offset, scan.handle.content.Size())), readBytes).ReadFrame()
+		if err == nil {
+			_, firstTime, err = ledger.DecodeRecordPrefix(frame[ledger.FrameHeaderBytes:])
+		}
+		if err != nil && file.name.IsSealed() {
+			return &CheckError{Location: file.getLocation(offset, file.name.FirstVersion), Err: err}
+		}
+		return ctx.Err()
+	})
+	return firstTime, err
+}

@@ -1,0 +1,95 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"hubbard.example/ledgerkv/internal/base/timing"
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/server/history"
+	"hubbard.example/ledgerkv/internal/storage/store"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+const (
+	// maxFutureTime is how far a requested time may be ahead of the cluster's. The request waits until it has passed.
+	maxFutureTime = time.Second
+	// timeBarrierTimeout covers an election.
+	timeBarrierTimeout = 3 * time.Second
+)
+
+// FindLastID implements service.LedgerBackend.
+func (s *ledgerService) FindLastID(ctx context.Context, limit ledger.Timestamp) (ledger.TransactionID, error) {
+	current, err := s.node.getInstance()
+	if err != nil {
+		return ledger.TransactionID{}, err
+	}
+	lastVersion, err := s.waitUntilTimePassed(ctx, current, limit)
+	if err != nil {
+		return ledger.TransactionID{}, err
+	}
+	source, release := s.newSourceFactory(ctx, current)()
+	defer release()
+	// A time in the local chunks needs no archive.
+	genesis, firstLocal := current.replica.GetGenesis(), current.replica.GetChunks().GetFirstLocalVersion()
+	id, err := history.FindLastID(source, firstLocal, lastVersion, limit)
+	if err == nil && id.IsZero() {
+		id, err = history.FindLastID(source, genesis.GetFirstAvailableVersion(), min(firstLocal-1, lastVersion), limit)
+	}
+	switch start := genesis.GetFirstChunkHeader(); {
+	case err != nil || id.Version > ledger.GenesisID.Version:
+		return id, err
+	case start.GetPreviousID().IsZero() && genesis.GetCopiedParent() != nil, !start.GetPreviousID().IsZero() && limit < start.PreviousTime:
+		return id, fmt.Errorf("%w: the restore that created this ledger had no records as early as %s", cluster.ErrHistoryUnavailable, limit.GetTime().Format(time.RFC3339Nano))
+	default:
+		return cmp.Or(start.GetPreviousID(), ledger.GenesisID), nil
+	}
+}
+
+// waitUntilTimePassed returns a committed version after which every record, present or future, has a time above limit.
+func (s *ledgerService) waitUntilTimePassed(ctx context.Context, current *instance, limit ledger.Timestamp) (ledger.Version, error) {
+	for barrierStart := (time.Time{}); ctx.Err() == nil; {
+		var position store.Position
+		if err := current.readStore(func(committed *store.Store) error {
+			position = committed.GetPosition()
+			return nil
+		}); err != nil || position.Time > limit {
+			return position.LastID.Version, err
+		}
+		if !barrierStart.IsZero() {
+			remaining := limit.Subtract(position.Time) - time.Since(barrierStart)
+			if remaining > maxFutureTime {
+				return 0, fmt.Errorf("%w: it is %s, and the cluster's time is %s", cluster.ErrFutureTime,
+					limit.GetTime().Format(time.RFC3339Nano), position.Time.GetTime().Format(time.RFC3339Nano))
+			}
+			timing.SleepContext(ctx, max(remaining, time.Millisecond))
+		}
+		select {
+		case result := <-s.timeBarriers.DoChan("", func() (any, error) { return time.Now(), s.commitTimeBarrier() }):
+			if barrierStart = result.Val.(time.Time); result.Err != nil {
+				return 0, result.Err
+			}
+		case <-ctx.Done():
+		}
+	}
+	return 0, fmt.Errorf("%w: this node has not committed through %s", cluster.ErrTimeout, limit.GetTime().Format(time.RFC3339Nano))
+}
+
+// commitTimeBarrier raises the store's time to the present, without a record. It submits a request that
+// is always refused: a refusal commits in a batch, and no leader's later batch has an earlier time.
+func (s *ledgerService) commitTimeBarrier() error {
+	ctx, cancel := context.WithTimeout(context.Background(), timeBarrierTimeout)
+	defer cancel()
+	key := []byte(transaction.SystemKeyPrefix + "time-barrier")
+	contradiction := []transaction.Condition{{Kind: transaction.KeyExists, Key: key}, {Kind: transaction.KeyAbsent, Key: key}}
+	var results [1]transaction.Result
+	clientBackend{s.node}.SubmitRequests(ctx, []transaction.Request{{Conditions: contradiction}}, results[:], false)
+	if results[0].Code != transaction.ConditionFailed {
+		return fmt.Errorf("%w: the time is later than its newest record, and no majority confirmed that it has passed", cluster.ErrUnavailable)
+	}
+	_, err := s.node.waitUntilCurrent(ctx)
+	return err
+}
