@@ -93,6 +93,8 @@ func checkWriteOperations(c apiChecker) ledger.TransactionID {
 	headers["If-None-Match"] = "*"
 	first := c.checkCall(apiCall{request: "PUT " + containerPath, body: "ship", headers: headers})
 	c.checkCall(apiCall{request: "PUT /v1/kv/binary", body: "\xff\x00"})
+	c.checkCall(apiCall{request: "POST /v1/kv/yard", body: `{"add": "2", "max": 2}`})
+	c.checkCall(apiCall{request: post, body: `{"writes": [{"key": "yard", "add": 1, "max": 2}]}`, status: 409, code: "out_of_bounds"})
 	handoff := c.checkCall(apiCall{request: post + "?timeout=30s", body: formatHandoff(1, "ship", "yard")})
 	c.checkCall(apiCall{request: post, body: fmt.Sprintf(`{"client_id": "c", "request_number": 1,
 		"conditions": [{"key": "container/A", "transaction_id": "%s"}, {"key": "binary", "value_base64": "/wA="}],
@@ -132,6 +134,7 @@ func checkWriteOperations(c apiChecker) ledger.TransactionID {
 	}
 	for _, body := range []string{
 		`{"conditons": [], "writes": [{"key": "k", "value": ""}]}`, `{"conditions": null, "writes": [{"key": "k", "value": ""}]}`,
+		`{"writes": [{"key": "k", "add": 1.5}]}`, `{"writes": [{"key": "k", "value": "", "min": 1}]}`, `{"writes": [{"key": "k", "value": "", "add": 1}]}`,
 		`{"writes": []}`, `{"writes": [{"key": "k"}]}`, `{"writes": [{"key": "", "value": ""}]}`, `{"writes": [{"key": "k", "delete": false}]}`,
 		`{"writes": [{"key": "k", "value": "", "delete": true}]}`, `{"writes": [{"key": "k", "value_base64": "_"}]}`,
 		`{"client_id": "c", "request_number": 0, "writes": [{"key": "k", "value": ""}]}`,

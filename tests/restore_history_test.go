@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -52,6 +53,7 @@ func requireCustody(ctx context.Context, t *testing.T, cluster *localcluster.Clu
 		actual, err := readCustody(ctx, connection)
 		require.NoError(t, err)
 		require.Equal(t, expected, actual)
+		requireReadsByTime(ctx, t, connection, expected)
 		for _, entry := range expected {
 			item, err := connection.GetAsOf(ctx, custodyKey, entry.TransactionID)
 			require.Equal(t, entry.Delete, errors.Is(err, client.ErrNotFound), err)
@@ -150,6 +152,9 @@ func TestRestoredLedgerReportsTheHistoryThatItLacks(t *testing.T) {
 		require.Contains(t, page.Incomplete, fmt.Sprint("before version ", first))
 		_, err = connection.GetAsOf(ctx, custodyKey, oldestID)
 		require.ErrorIs(t, err, client.ErrHistoryUnavailable)
+		_, err = connection.FindTransactionID(ctx, expected[len(expected)-1].Time)
+		require.ErrorIs(t, err, client.ErrHistoryUnavailable)
+		requireReadsByTime(ctx, t, connection, actual)
 		_, err = connection.GetReceipt(ctx, oldestID)
 		require.ErrorIs(t, err, client.ErrHistoryUnavailable)
 		for _, err = range connection.Watch(ctx, client.WatchOptions{After: oldestID}) {
@@ -197,6 +202,9 @@ func TestHistoryBeyondTheLocalRetentionIsInTheNewArchive(t *testing.T) {
 		for _, command := range []string{"verify", "compare"} {
 			runCommand(ctx, t, "audit", command, cluster.Nodes[0].GetLedgerDirectory(), "--archive", archive.Location, "--trust", cluster.TrustPath)
 		}
+		oldest := expected[len(expected)-1]
+		require.Contains(t, runCommand(ctx, t, "audit", "get", cluster.Nodes[0].GetLedgerDirectory(), custodyKey, "--as-of", oldest.Time.Format(time.RFC3339Nano),
+			"--archive", archive.Location, "--trust", cluster.TrustPath), oldest.TransactionID.String()+"\t")
 		command := []string{"recover", cluster.Nodes[0].DataDirectory, "--trust", cluster.TrustPath}
 		if next != archive {
 			command = append(command, "--history", archive.Location)
@@ -241,6 +249,8 @@ func TestHistoryOfALedgerThatTheFirstReleaseRestoredIsIncomplete(t *testing.T) {
 		_, err = connection.Scan(ctx, client.ScanOptions{AsOf: firstID})
 		require.ErrorIs(t, err, client.ErrHistoryUnavailable)
 		_, err = connection.GetAsOf(ctx, "absent", firstID)
+		require.ErrorIs(t, err, client.ErrHistoryUnavailable)
+		_, err = connection.FindTransactionID(ctx, time.Unix(1, 0))
 		require.ErrorIs(t, err, client.ErrHistoryUnavailable)
 		// The parent may have written and deleted any other key.
 		require.Contains(t, runFailingCommand(ctx, t, 1, "history", "absent", "--endpoints", cluster.Nodes[0].Endpoint), "without its history")

@@ -3,7 +3,7 @@ package tests
 import (
 	"context"
 	"fmt"
-	"path/filepath"
+	"os/exec"
 	"strings"
 	"testing"
 	"time"
@@ -72,7 +72,7 @@ func TestReadsAcceptTimesOnlineAndOffline(t *testing.T) {
 	}
 	require.Equal(t, 10, itemCount)
 	text := tenth.Time.In(time.FixedZone("", 3600)).Format(time.RFC3339Nano)
-	replacer := strings.NewReplacer("TIME", text, "NODE", "--endpoints "+endpoint, "DIR", filepath.Join(cluster.Nodes[1].DataDirectory, "ledger")+" --trust "+cluster.TrustPath)
+	replacer := strings.NewReplacer("TIME", text, "NODE", "--endpoints "+endpoint, "DIR", cluster.Nodes[1].GetLedgerDirectory()+" --trust "+cluster.TrustPath)
 	for _, testCase := range []struct {
 		commandLine string
 		status      int
@@ -95,6 +95,9 @@ func TestReadsAcceptTimesOnlineAndOffline(t *testing.T) {
 		{"audit export DIR --from 2001-01-01T00:00:00Z --to 2002-01-01T00:00:00Z", 0, `^signed`},
 		{"audit replay DIR --to TIME", 0, `: 11 keys`},
 	} {
-		require.Regexp(t, testCase.pattern, runWithInput(ctx, t, testCase.status, nil, strings.Fields(replacer.Replace(testCase.commandLine))...), testCase.commandLine)
+		command := exec.CommandContext(ctx, binaryPath, strings.Fields(replacer.Replace(testCase.commandLine))...)
+		output, _ := command.CombinedOutput()
+		require.Regexp(t, testCase.pattern, string(output), testCase.commandLine)
+		require.Equal(t, testCase.status, command.ProcessState.ExitCode(), testCase.commandLine)
 	}
 }

@@ -56,6 +56,10 @@ func TestUpgradeUnderLoadCanGoBackUntilFinalized(t *testing.T) {
 	options.Endpoints, options.Timeout = options.Endpoints[:1], testTimeout
 	_, err := connectToCluster(t, options).FinalizeUpgrade(ctx, ledger.MaxClusterVersion)
 	require.ErrorContains(t, err, "node 3 runs ledgerkv 0.1.0")
+	_, err = connectToCluster(t, options).Add(ctx, "sum", client.Addition{Delta: 1})
+	require.ErrorIs(t, err, client.ErrUpgradeRequired)
+	_, err = connectToCluster(t, options).FindTransactionID(ctx, time.Now().Add(100*time.Millisecond))
+	require.NoError(t, err)
 
 	replaceBinaries(ctx, t, c, binaryPath, c.Nodes[2])
 	runEachAsLeader()
@@ -72,6 +76,8 @@ func TestUpgradeUnderLoadCanGoBackUntilFinalized(t *testing.T) {
 	replaceBinaries(ctx, t, c, binaryPath, c.Nodes...)
 	finalizeUpgrade(ctx, t, c)
 	require.Contains(t, runUpgradeCommand(ctx, t, c, 0, "finalize"), "unchanged")
+	_, err = connectToCluster(t, options).Add(ctx, "sum", client.Addition{Delta: 1})
+	require.NoError(t, err)
 	require.Contains(t, runUpgradeCommand(ctx, t, c, 1, "finalize", "--cluster-version", "1"), "cannot go back")
 	requireArchiveProgress(ctx, t, c)
 	stopCounters()

@@ -60,6 +60,9 @@ func TestEveryRouteRefusesMissingAndInsufficientCredentials(t *testing.T) {
 	var publicPatterns []string
 	for _, route := range f.server.routes {
 		target, body := route.prefix, keyBodies[route.pattern]
+		if route.pattern == keyPattern && route.method == http.MethodPost {
+			body = `{"add":1}`
+		}
 		if route.prefix != route.pattern {
 			target += cmp.Or(map[string]string{"{id}": "2.1"}[route.pattern[len(route.prefix):min(len(route.prefix)+4, len(route.pattern))]], "k")
 			_, suffix, _ := strings.Cut(route.pattern, "}")

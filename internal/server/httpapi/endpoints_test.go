@@ -63,7 +63,7 @@ func TestPostRefusesWriteHeaders(t *testing.T) {
 	for _, path := range []string{"/v1/transactions", "/v1/transactions/stream"} {
 		for _, name := range writeHeaders {
 			f.sendRequest("POST", path, formatPut("k", "v"), "Content-Type", "application/json", name, "1").
-				requireError(400, "invalid_request", "refused", "header "+name+": applies to PUT and DELETE of a key only")
+				requireError(400, "invalid_request", "refused", "header "+name+": applies to PUT, POST and DELETE of a key only")
 		}
 	}
 	require.Empty(t, f.backend.getWrittenKeys())
@@ -152,10 +152,10 @@ func TestInvalidRequests(t *testing.T) {
 	f.sendRequest("POST", "/v1/reads", `{"keys":[`+strings.Repeat(`"k",`, service.MaxItemCount)+`"k"]}`).requireError(413, "too_large", "", "10000 keys")
 	f.sendRequest("GET", "/v1/kv/"+strings.Repeat("k", transaction.MaxKeyBytes+1), "").requireError(413, "too_large", "", "key: has 1025 bytes")
 	f.sendRequest("GET", "/v2", "").requireError(404, "not_found", "", "/v2")
-	f.sendRequest("POST", "/v1/transactions/2.2/x", "").requireError(404, "not_found", "not_submitted", "no endpoint")
-	actual := f.sendRequest("POST", "/v1/kv/k", "")
-	actual.requireError(405, "method_not_allowed", "not_submitted", "POST")
-	require.Equal(t, "GET, HEAD, PUT, DELETE", actual.header.Get("Allow"))
+	f.sendRequest("PATCH", "/v1/transactions/2.2/x", "").requireError(404, "not_found", "not_submitted", "no endpoint")
+	actual := f.sendRequest("PATCH", "/v1/kv/k", "")
+	actual.requireError(405, "method_not_allowed", "not_submitted", "PATCH")
+	require.Equal(t, "GET, HEAD, PUT, DELETE, POST", actual.header.Get("Allow"))
 	require.Empty(t, f.backend.getWrittenKeys())
 }
 
