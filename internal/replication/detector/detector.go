@@ -112,7 +112,7 @@ func (d *Detector) SetMembership(membership *ledger.Membership) {
 		}
 		member := d.findPeer(node.ID)
 		if member == nil {
-			member = &peer{id: node.ID}
+			member = &peer{id: node.ID, link: linkMonitor{omitsMargin: true}}
 		}
 		member.isVoter = !node.IsLearner
 		peers = append(peers, member)

@@ -38,6 +38,8 @@ type linkMonitor struct {
 	contactAt time.Time
 	jitter    decayingMax
 	timeout   Timeout
+	// omitsMargin is set for a follower. When a leader loses its majority, the followers add their own timeout.
+	omitsMargin bool
 }
 
 func getSilenceTimeout(interval, jitter time.Duration) time.Duration {
@@ -50,7 +52,11 @@ func (m *linkMonitor) recordContact(interval, minTimeout time.Duration, current 
 		m.jitter.addSample(jitter, min(jitterHalfLifeIntervals*interval, maxJitterHalfLife), current.now)
 	}
 	m.interval, m.contactAt = interval, current.now
-	m.timeout = NewTimeout(current.now, max(getSilenceTimeout(interval, m.jitter.getValue(current.now)), minTimeout))
+	jitter := m.jitter.getValue(current.now)
+	if m.omitsMargin {
+		jitter /= jitterFactor
+	}
+	m.timeout = NewTimeout(current.now, max(getSilenceTimeout(interval, jitter), minTimeout))
 }
 
 func (m *linkMonitor) forgetContact() {

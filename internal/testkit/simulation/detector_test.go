@@ -131,6 +131,17 @@ func TestJitterOfSingleLinksDoesNotDelayTheElection(t *testing.T) {
 	require.Less(t, s.longestGap, 2*linkStall+5*time.Millisecond, "the commit gap")
 }
 
+func TestLeaderThatCannotReceiveAddsNoMarginForJitter(t *testing.T) {
+	t.Parallel()
+	s := startLoadScript(t, Config{})
+	for _, follower := range s.GetOtherNodes(s.leader) {
+		s.pauseNodes(20*time.Millisecond, follower)
+	}
+	s.DropMessages(To(s.leader))
+	s.runLoad(200 * time.Millisecond)
+	require.Less(t, s.longestGap, 45*time.Millisecond, "the commit gap")
+}
+
 func TestStarvedLeaderIsReplacedEvenIfItsTransferFails(t *testing.T) {
 	t.Parallel()
 	s := startLoadScript(t, Config{})
