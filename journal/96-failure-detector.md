@@ -55,6 +55,10 @@ Each kept one has a mutation that its test detects, in `mutations_detector.go` u
 | Shared suspicion, earlier refusal; send lag 7.5 | `leader-cut` | 25, 28, 31, 41 | 39 | 181 |
 | Clients return after a cut ([97](97-relay-and-refusal.md)); unrelated changes to the loop's timer | `leader-cut` | 10, 17, 18, 21 | 27 | 31 |
 | The same | `leader-pause --driver client` | 10, 10, 10, 10 | 19 | 16 |
+| Nearly final | `leader-kill` | Not used | 9 | 33 |
+| The same | `leader-cut-in` | 39, 42, 42, 50 | 90 | 81 |
+| No margin in the leader's own timeout; send lag 6.7 | `leader-cut-in` | Not recorded | 40 | 109 |
+| The same; send lag 5.1 | `leader-cut` | 71, 76, 104, 105 | 47 | 122 |
 
 **Wrong guess:** that the followers would measure the same jitter. Most of it arises on one link or in the receiver, and the third of four timeouts decided the gap. A follower now
 halves its margin when a peer suspects the leader too. In the second row, all four acted within 4 ms. Its gain alone is shown only in the simulator.
@@ -76,4 +80,7 @@ stall of two followers depose the leader of three nodes.
 | The same on a later build (p99 30) | None under the handoffs, where the second goroutine covered at least two stalls of 9 to 12. One as the bulk load began, when the whole process stalled for about 55 |
 | `--sync-delay 100ms --rate 5000`, 20 s, load average 60 to 100 | No election |
 | `--link-delay 20ms --link-jitter 10ms --rate 5000`, 20 s, the same load | None in the measured time. One in the warm-up was the false starvation of [98](98-slow-nodes.md) |
+| Ten calm minutes at 4,500 tx/s without reserved cores, load average about 50 | No election; 73 retries |
+| Three calm minutes likewise, at a load average of up to 90 and a p99 of 3.6 s | No election; 1,734 retries |
+| Twelve seconds of `follower-cut` | One needless election in one of two runs, after a stall of about 25 |
 | Idle `ledgerkv dev`, five nodes, 60 s, side by side | 19.5 ms of CPU a second, against 21.7 before this work. Release 0.1.0 has 15.6, so that increase has another cause |

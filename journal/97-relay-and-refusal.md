@@ -28,6 +28,7 @@ would be sent again and again.
 | `link-cut`, first build | 20 | 0 |
 | `link-flap`, three faults | 10 | 0 |
 | `follower-cut`, at a p50 of 8.6 and a send lag of 4.5 | 72 | 2,998 |
+| `follower-cut` on a later build, at a p50 of 6.5 and a send lag of 3.5 | 39 | 3,202 |
 | `link-cut --rate 1000 --terminals 200 --duration 6s` without reserved cores: 0.1.0; this build | 340; 15 | 90; 0 |
 | `follower-cut`, likewise | 200; 32 | 40; 92 |
 

@@ -28,6 +28,7 @@ Its first stall had also been remembered as a false alarm for ten minutes, so th
 |---|---|---|---|---|---|
 | Transfer only | `leader-throttle` | 72 | 311 | 502 | 5,200 |
 | With the flag; send lag 6.5 | `leader-throttle` | 50 | 371 | 553 | 5,416 |
+| Final rules, on a saturated host: send lag 21, p50 70 | `leader-throttle` | 177 | 1,671 | 2,023 | 15,927 |
 | Three builds | `follower-throttle` | 8, 8, 7 | 42, 65, 38 | 285, 274, 143 | 3,000, 3,275, 2,678 |
 | A starved follower also drops new entries | `follower-throttle` | 7 | 43 | 88 | 3,764 |
 

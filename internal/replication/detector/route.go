@@ -216,6 +216,9 @@ func (r *router) getReachability() Reachability {
 	switch {
 	case r.route.LeaderID != 0 && !d.isLeading() && isReachable(d.findPeer(r.route.LeaderID)):
 		return Reachable
+	case r.route.RelayID != 0 && d.leaderID != 0 && d.round.now.Sub(r.relayingSince) < lightUnreachableDelay:
+		// The leader's messages still arrive, so it may only be slow to answer.
+		return Reachable
 	case r.route.RelayID != 0:
 		return RelayOnly
 	case !d.isMajority(true, isReachable), r.route.LeaderID == 0 && d.round.now.Sub(r.routelessSince) >= LeaderlessTimeout:
