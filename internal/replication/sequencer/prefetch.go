@@ -15,9 +15,11 @@ import (
 )
 
 const (
-	// A job is split into tasks of at least minTaskRequests requests.
-	minTaskRequests = 8
-	maxJobTasks     = 16
+	// A job is split into tasks of at least minTaskRequests requests. Those of a long bulk job
+	// are larger, so that the groups of several streams fit in maxBulkTasks.
+	minTaskRequests     = 8
+	minBulkTaskRequests = 48
+	maxJobTasks         = 16
 	// No bulk job starts while maxBulkTasks run, which leaves most of the stage to small ones.
 	maxBulkTasks = 16
 )
@@ -88,6 +90,9 @@ func (s *Sequencer) startPrefetch(job *job) {
 	attempt.startedAt = s.options.Timer.StartStep()
 	state.started = append(state.started, attempt)
 	taskRequests := max(minTaskRequests, (len(job.requests)+maxJobTasks-1)/maxJobTasks)
+	if job.priority == priorityBulk && len(job.requests) > minBulkTaskRequests {
+		taskRequests = max(taskRequests, minBulkTaskRequests)
+	}
 	for start := 0; start < len(job.requests); start += taskRequests {
 		end := min(start+taskRequests, len(job.requests))
 		requests, prepared := job.requests[start:end], attempt.requests[start:end]
