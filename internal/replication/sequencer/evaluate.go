@@ -1,6 +1,8 @@
 package sequencer
 
 import (
+	"time"
+
 	"hubbard.example/ledgerkv/internal/base/stage"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/replication/forward"
@@ -25,8 +27,23 @@ func (s *speculation) mayEvaluateBulk() bool {
 	return s.unappliedBytes < maxBulkUnappliedBytes && !s.isStoreBehind && !s.isBulkDelayed && (!s.isBulkPaced || s.batchBulkCost < maxPacedBatchCost)
 }
 
+// hasPacedBacklog reports whether a bulk prefetch that started now would wait long for its evaluation.
 func (s *Sequencer) hasPacedBacklog() bool {
-	return s.speculation.isBulkPaced && len(s.speculation.ready[priorityBulk])+s.bulkTaskCount >= maxPacedBacklog
+	const maxPrefetchLead, maxStartedCost = 10 * time.Millisecond, 768 << 10
+	state := s.speculation
+	if !state.isBulkPaced {
+		return false
+	}
+	if state.isBulkDelayed && state.bulkDueAt.Sub(state.lastProposedAt) > maxPrefetchLead || len(state.ready[priorityBulk]) >= maxPacedBacklog {
+		return true
+	}
+	var startedCost transaction.Cost
+	for _, attempt := range state.started {
+		if !attempt.finished && attempt.job.priority == priorityBulk {
+			startedCost += attempt.job.cost
+		}
+	}
+	return startedCost >= maxStartedCost
 }
 
 // countUnpacedRequests returns the number of ready requests that could fill a batch now.

@@ -55,12 +55,13 @@ func (s *Server) handleBackupCompletion(e *exchange) *service.Error {
 	return s.writeJSON(e, status)
 }
 
+// writeBinary takes ownership of page.
 func (e *exchange) writeBinary(page []byte, failure *service.Error) *service.Error {
 	if failure != nil {
 		return failure
 	}
 	e.SetContentType("application/octet-stream")
-	e.output.Buf = append(e.output.Buf, page...)
+	e.output.Buf = page
 	return nil
 }
 

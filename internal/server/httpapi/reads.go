@@ -2,7 +2,6 @@ package httpapi
 
 import (
 	"encoding/base64"
-	"slices"
 
 	"github.com/valyala/fasthttp"
 
@@ -87,7 +86,7 @@ func (e *exchange) writeItems(items []transaction.Item) *service.Error {
 	for _, item := range items {
 		expectedBytes += len(item.Key) + base64.StdEncoding.EncodedLen(len(item.Value)) + itemSyntaxBytes
 	}
-	e.output.Buf = slices.Grow(e.output.Buf, expectedBytes)
+	e.output.Buf = growBuffer(e.output.Buf, expectedBytes)
 	e.output.RawStr(`{"items":[`)
 	for index, item := range items {
 		if index > 0 {

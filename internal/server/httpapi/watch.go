@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"hubbard.example/ledgerkv/internal/base/host"
 	"hubbard.example/ledgerkv/internal/model/access"
 	"hubbard.example/ledgerkv/internal/server/service"
 	"hubbard.example/ledgerkv/internal/server/watch"
@@ -62,7 +61,7 @@ func (s *Server) handleWatch(e *exchange) *service.Error {
 	if failure != nil {
 		return failure
 	}
-	host.LimitUnsentBytes(getSocket(e.Conn()).Conn, watchWriteBytes)
+	_ = getSocket(e.Conn()).LimitUnsentBytes(watchWriteBytes) // A failure costs memory of the kernel only.
 	e.SetConnectionClose()
 	e.SetContentType("text/event-stream")
 	e.Response.Header.Set("X-Accel-Buffering", "no") // nginx would hold events back.

@@ -18,7 +18,7 @@ type neighbourWorkload struct {
 	sendRequest neighbourSender
 	// unit names what sendRequest adds to unitCount. If it is empty, each answer counts as one.
 	unit string
-	// requestInterval, unless 0, limits the rate of each client.
+	// requestInterval, unless 0, limits the rate of each client, and the clients start evenly within it.
 	requestInterval time.Duration
 	// sendsOnce ends a client at its first answer, and stalls means that it never has one.
 	sendsOnce, stalls bool
@@ -52,7 +52,7 @@ var neighbourWorkloads = map[string]neighbourWorkload{
 	"receipts":              {clientCount: 70, requestInterval: 10 * time.Millisecond, dataset: smallRows, sendRequest: newReceiptSender(1)},
 	"large-record-receipts": {clientCount: 32, dataset: largeValues, sendRequest: newReceiptSender(2)},
 	"ledger-downloads":      {clientCount: 16, unit: "KiB", sendRequest: downloadLedgerPage},
-	"stalled-watchers":      {clientCount: 5000, stalls: true, sendRequest: newStalledSender("/v1/watch", math.MaxInt)},
+	"stalled-watchers":      {clientCount: 5000, requestInterval: time.Second, stalls: true, sendRequest: newStalledSender("/v1/watch", math.MaxInt)},
 }
 
 var getFillerValue = sync.OnceValue(func() []byte { return newSeededWrite("", 0, 1e6).Value })
