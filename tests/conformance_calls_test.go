@@ -7,9 +7,11 @@ import (
 	"os/exec"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"hubbard.example/ledgerkv/client"
 	"hubbard.example/ledgerkv/internal/testkit/conformance"
 	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 )
@@ -139,6 +141,50 @@ func TestConformanceOfOutcomesAfterATimeout(t *testing.T) {
 		for endpoint, expected := range map[string]string{closedEndpoint: "not_submitted", startGateway(t, closedEndpoint).url: "unknown"} {
 			d := startDriver(ctx, t, program, conformance.Configuration{Endpoints: []string{endpoint}, TimeoutSeconds: 2})
 			d.requireFailure(newCommit(newPutEntry("key", nil)), "timeout", expected)
+		}
+	})
+}
+
+func TestConformanceOfCounters(t *testing.T) {
+	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
+		// A float64 cannot represent it.
+		const initial = 1<<53 + 1
+		gateway, directory := startGateway(t, startCluster(ctx, t, localcluster.Options{NodeCount: 1}).Nodes[0].Endpoint), t.TempDir()
+		configuration := conformance.Configuration{Endpoints: []string{gateway.url}}
+		newAddition := func(key string, delta int64) conformance.Entry {
+			return formatEntry(`{"writes":[{"key":%q,"add":%d,"min":0,"max":%d}]}`, key, delta, int64(initial+2))
+		}
+		d := startDriver(ctx, t, program, configuration)
+		require.Equal(t, map[string]int64{"count": initial}, d.runCommand(newCommit(newAddition("count", initial)))[0].Sums)
+		d.requireFailure(newCommit(newAddition("absent", -1)), "out_of_bounds", "refused")
+		d.openOutbox(directory)
+		d.appendEntries(newAddition("count", 2), newAddition("count", 1), newAddition("count", -4))
+		gateway.crashAfterFirstBatch(d)
+
+		d = startDriver(ctx, t, program, configuration)
+		d.openOutbox(directory)
+		results, history := d.runCommand(flushCommand), d.runCommand(conformance.Command{Operation: conformance.History, Key: "count"})
+		require.Len(t, history, 3)
+		require.Equal(t, []conformance.Message{
+			{Sequence: 1, TransactionID: history[1].TransactionID, Sums: map[string]int64{"count": initial + 2}},
+			{Sequence: 2, Code: "out_of_bounds", Outcome: "refused"},
+			{Sequence: 3, TransactionID: history[0].TransactionID, Sums: map[string]int64{"count": initial - 2}},
+		}, results)
+	})
+}
+
+func TestConformanceOfTimes(t *testing.T) {
+	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
+		cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 1})
+		d := startDriver(ctx, t, program, conformance.Configuration{Endpoints: cluster.GetEndpoints()})
+		first, second, third := d.putValue("key", []byte("1")), d.putValue("key", []byte("2")), d.putValue("key", []byte("3"))
+		history, err := newClient(t, cluster.GetEndpoints()...).GetHistory(ctx, "key", client.HistoryOptions{})
+		require.NoError(t, err)
+		secondTime := history.Entries[1].Time.In(time.FixedZone("", 5*3600+1800)).Format("2006-01-02T15:04:05.000000Z07:00")
+		for operation, expected := range map[conformance.Operation]conformance.Message{
+			conformance.History: first, conformance.Get: second, conformance.Scan: second, conformance.Watch: third,
+		} {
+			require.Equal(t, []conformance.Message{expected}, d.runCommand(conformance.Command{Operation: operation, Key: "key", Position: secondTime, Number: 1}), operation)
 		}
 	})
 }

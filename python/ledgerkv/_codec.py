@@ -117,7 +117,10 @@ def _decode_committed_write(body: JsonObject) -> Put | Delete:
 
 
 def _decode_write(body: JsonObject) -> Write:
-    return Add(body["key"], body["add"], body.get("min"), body.get("max")) if "add" in body else _decode_committed_write(body)
+    if "add" not in body:
+        return _decode_committed_write(body)
+    minimum, maximum = (int(body[name]) if name in body else None for name in ("min", "max"))  # Each may be a decimal string.
+    return Add(body["key"], int(body["add"]), minimum, maximum)
 
 
 def _decode_condition(body: JsonObject) -> Condition:

@@ -53,7 +53,7 @@ def describe_failure(error: Exception | None) -> dict[str, object]:
 
 
 def print_result(result: OutboxResult) -> None:
-    print_message(sequence=result.sequence, reference=result.reference, transaction_id=result.transaction_id, **describe_failure(result.failure))
+    print_message(sequence=result.sequence, reference=result.reference, transaction_id=result.transaction_id, sums=result.sums or None, **describe_failure(result.failure))
 
 
 def print_completion(run_command: Callable[[], None]) -> None:
@@ -98,7 +98,8 @@ class Driver:
         match command["operation"]:
             case "commit":
                 for entry in entries:
-                    print_message(transaction_id=client.commit_transaction(entry.transaction).transaction_id)
+                    result = client.commit_transaction(entry.transaction)
+                    print_message(transaction_id=result.transaction_id, sums=result.sums or None)
             case "update":
                 with ThreadPoolExecutor(command["number"]) as pool:
                     for update in [pool.submit(extend_value, client, key) for _ in range(command["number"])]:

@@ -21,7 +21,7 @@ type Operation string
 
 // The operations, with the fields of Command that each takes and the Messages that it returns.
 const (
-	Commit       Operation = "commit"        // Entries, one at a time; a TransactionID each
+	Commit       Operation = "commit"        // Entries, one at a time; a TransactionID and any Sums each
 	Update       Operation = "update"        // Key, to whose value Number concurrent read-modify-writes each append "x"
 	Get          Operation = "get"           // Key, Session, Position; an item if the key exists
 	Scan         Operation = "scan"          // Key as a prefix, Position; the items
@@ -56,13 +56,14 @@ type Entry struct {
 // Message is a line of a driver's output. An item or a write has Key, Value or Delete, and TransactionID.
 // An outbox result has Sequence, Reference, and TransactionID or a failure. With Done, the failure is that of the command.
 type Message struct {
-	Done          bool   `json:"done,omitempty"`
-	Key           string `json:"key,omitempty"`
-	Value         []byte `json:"value,omitempty"`
-	Delete        bool   `json:"delete,omitempty"`
-	TransactionID string `json:"transaction_id,omitempty"`
-	Sequence      uint64 `json:"sequence,omitempty"`
-	Reference     string `json:"reference,omitempty"`
+	Done          bool             `json:"done,omitempty"`
+	Key           string           `json:"key,omitempty"`
+	Value         []byte           `json:"value,omitempty"`
+	Delete        bool             `json:"delete,omitempty"`
+	TransactionID string           `json:"transaction_id,omitempty"`
+	Sequence      uint64           `json:"sequence,omitempty"`
+	Reference     string           `json:"reference,omitempty"`
+	Sums          map[string]int64 `json:"sums,omitempty"`
 
 	Code    string `json:"code,omitempty"`
 	Outcome string `json:"outcome,omitempty"`

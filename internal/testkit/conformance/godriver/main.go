@@ -87,7 +87,7 @@ func (d *driver) printResult(result client.OutboxResult) error {
 	if result.Failure != nil {
 		message.Code, message.Outcome = string(result.Failure.Code), string(result.Failure.Outcome)
 	} else {
-		message.TransactionID = result.TransactionID.String()
+		message.TransactionID, message.Sums = result.TransactionID.String(), result.Sums
 	}
 	d.printMessage(message)
 	return nil
@@ -108,7 +108,7 @@ func (d *driver) executeCommand(ctx context.Context, command conformance.Command
 			if err != nil {
 				return err
 			}
-			d.printWrite(result.TransactionID, client.Write{})
+			d.printMessage(conformance.Message{TransactionID: result.TransactionID.String(), Sums: result.Sums})
 		}
 	case conformance.Update:
 		var updates errgroup.Group
@@ -147,30 +147,31 @@ func (d *driver) executeCommand(ctx context.Context, command conformance.Command
 
 func (d *driver) executeRead(ctx context.Context, command conformance.Command) (err error) {
 	var position client.TransactionID
-	if command.Position != "" {
+	instant, timeErr := time.Parse(time.RFC3339, command.Position)
+	if command.Position != "" && timeErr != nil {
 		if err := position.UnmarshalText([]byte(command.Position)); err != nil {
 			return err
 		}
 	}
 	switch command.Operation {
 	case conformance.Get:
-		return d.printKey(ctx, command, position)
+		return d.printKey(ctx, command, position, instant)
 	case conformance.Scan:
-		for item, err := range d.client.ScanAll(ctx, client.ScanOptions{Prefix: command.Key, AsOf: position}) {
+		for item, err := range d.client.ScanAll(ctx, client.ScanOptions{Prefix: command.Key, AsOf: position, AsOfTime: instant}) {
 			if err != nil {
 				return err
 			}
 			d.printWrite(item.TransactionID, client.Write{Key: item.Key, Value: item.Value})
 		}
 	case conformance.History:
-		for entry, err := range d.client.IterateHistory(ctx, command.Key, client.HistoryOptions{Before: position}) {
+		for entry, err := range d.client.IterateHistory(ctx, command.Key, client.HistoryOptions{Before: position, BeforeTime: instant}) {
 			if err != nil {
 				return err
 			}
 			d.printWrite(entry.TransactionID, entry.Write)
 		}
 	case conformance.Watch:
-		for event, err := range d.client.Watch(ctx, client.WatchOptions{Prefix: command.Key, After: position}) {
+		for event, err := range d.client.Watch(ctx, client.WatchOptions{Prefix: command.Key, After: position, AfterTime: instant}) {
 			for _, write := range event.Writes {
 				d.printWrite(event.TransactionID, write)
 			}
@@ -192,9 +193,11 @@ func (d *driver) executeRead(ctx context.Context, command conformance.Command) (
 	return nil
 }
 
-func (d *driver) printKey(ctx context.Context, command conformance.Command, position client.TransactionID) (err error) {
+func (d *driver) printKey(ctx context.Context, command conformance.Command, position client.TransactionID, instant time.Time) (err error) {
 	var item client.Item
 	switch {
+	case !instant.IsZero():
+		item, err = d.client.GetAsOfTime(ctx, command.Key, instant)
 	case command.Position != "":
 		item, err = d.client.GetAsOf(ctx, command.Key, position)
 	case command.Session:
