@@ -133,8 +133,7 @@ func (u *uploader) archiveChunk(ctx context.Context, name ledger.ChunkName) erro
 // does not hold it is not. A matching index and an attestation therefore show that a member has read the object.
 func (u *uploader) attestChunk(ctx context.Context, name ledger.ChunkName, earlier *ledger.ChunkAttestation) error {
 	throttle := func(bytes int) error {
-		// This node may have to upload a later chunk.
-		if earlier == nil || u.isUploadUrgent() {
+		if earlier == nil || u.isAttestationUrgent() {
 			return u.pacer.throttleBytes(bytes)
 		}
 		return u.attestationThrottle.WaitForBytes(bytes)
@@ -161,6 +160,16 @@ func (u *uploader) attestChunk(ctx context.Context, name ledger.ChunkName, earli
 		return err
 	}
 	return cmp.Or(u.writeAttestation(ctx, own), err)
+}
+
+// isAttestationUrgent reports whether this node must reach the chunks that the archive lacks. The lag of a
+// busy ledger is often urgent for the first member, and the others would then all read at full speed together.
+func (u *uploader) isAttestationUrgent() bool {
+	if !u.isUploadUrgent() {
+		return false
+	}
+	rank := u.getRank()
+	return rank == 0 || rank == 1 && u.lag.getLag(time.Now()) > u.options.MaxLag || u.needsSpace()
 }
 
 // isUnattested is false if this node has attested the chunk before: a restart repeats the chunks with alarms.
