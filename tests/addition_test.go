@@ -76,3 +76,9 @@ func TestAdditionNeedsReadAndWrite(t *testing.T) {
 		require.ErrorIs(t, err, expected, key)
 	}
 }
+
+func TestCounterWorkloadPassesItsChecksWhileLeadersFail(t *testing.T) {
+	t.Parallel()
+	runCommand(newContext(t), t, "bench", "--local", "--nodes", "3", "--workload", "counter", "--keys", "1", "--terminals", "8", "--rate", "0",
+		"--warmup", "0s", "--duration", "2s", "--fault", "leader-kill", "--fault-interval", "1s")
+}

@@ -73,6 +73,7 @@ func (g *generator) readFinalState(ctx context.Context) error {
 
 func (t *terminal) readStateRange(ctx context.Context, recorded *history, remaining stateRange, eventCount *atomic.Int64) error {
 	limit := min(statePageLimit, statePageBytes/t.keys.getMaxValueBytes())
+	counterKey := t.keys.getCounterKey()
 	eventPrefix, rebuilt := []byte(t.keys.events.prefix), request{keys: t.keys}
 	for {
 		page, err := t.runRead(readLinearizable, 0, func() (Page, error) {
@@ -92,6 +93,7 @@ func (t *terminal) readStateRange(ctx context.Context, recorded *history, remain
 			switch {
 			case bytes.Compare(item.Key, previousKey) <= 0:
 				err = newCheckError("a scan returned key %.100q after %.100q", item.Key, previousKey)
+			case string(item.Key) == counterKey: // checkCounter reads it.
 			case t.keys.events.count == 0 && bytes.HasPrefix(item.Key, eventPrefix):
 				eventCount.Add(1)
 				err = checkUniqueEvent(recorded, item, &rebuilt)

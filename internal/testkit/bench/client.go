@@ -60,12 +60,16 @@ func (c *clientConnection) Execute(ctx context.Context, transaction *Transaction
 		}
 	}
 	for _, write := range transaction.Writes {
-		c.writes = append(c.writes, client.Write{Key: string(write.Key), Value: write.Value, Delete: write.Value == nil})
+		converted := client.Write{Key: string(write.Key), Value: write.Value, Delete: write.Value == nil}
+		if write.Delta != 0 {
+			converted.Delete, converted.Add = false, &client.Addition{Delta: write.Delta}
+		}
+		c.writes = append(c.writes, converted)
 	}
 	requestID := client.RequestID{ClientID: transaction.ClientID, Number: transaction.RequestNumber}
 	outcome.RetryCount, err = callWithRetries(ctx, func() error {
 		result, err := c.client.Commit(ctx, client.Transaction{Conditions: c.conditions, Writes: c.writes, RequestID: requestID})
-		outcome.ID = result.TransactionID
+		outcome.ID, outcome.Sum = result.TransactionID, result.Sums[c.writes[0].Key]
 		return err
 	})
 	if errors.Is(err, client.ErrConditionFailed) {

@@ -55,6 +55,8 @@ type Condition struct {
 // Write puts Value, or deletes Key if Value is nil.
 type Write struct {
 	Key, Value []byte
+	// Delta, unless 0, makes the write an addition. Only WorkloadCounter sets it.
+	Delta int64
 }
 
 // Outcome is the final answer to a Transaction.
@@ -62,6 +64,8 @@ type Outcome struct {
 	// ID is zero if a condition failed.
 	ID         ledger.TransactionID
 	RetryCount int
+	// Sum is the result of an addition.
+	Sum int64
 }
 
 // Item is a key, its value and the version that wrote it.

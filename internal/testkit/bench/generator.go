@@ -222,6 +222,11 @@ func (g *generator) checkAnswers(ctx context.Context) error {
 	if err := g.collectFinalAnswers(ctx); err != nil {
 		return err
 	}
+	if g.options.Workload == WorkloadCounter {
+		if err := g.checkCounter(ctx); err != nil {
+			return err
+		}
+	}
 	if err := checkHistory(g.history); err != nil || !g.options.UsesDataset {
 		return err
 	}

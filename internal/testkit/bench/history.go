@@ -87,6 +87,15 @@ type session struct {
 	discardedCount uint64
 	// mutationStart is the mutationEnd of the last discarded transaction.
 	mutationStart uint32
+	// sums[n-1] is the answer to request number n, if the session sends additions.
+	sums []int64
+}
+
+// recordSum precedes the recordOutcome of an addition.
+func (s *session) recordSum(sum int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.sums = append(s.sums, sum)
 }
 
 func (s *session) recordOutcome(id ledger.TransactionID, mutations []mutation) {
@@ -124,11 +133,13 @@ func (s *session) drawCommitted(random *rand.Rand) recordedTransaction {
 
 // recordedTransaction is a transactionRecord in expanded form.
 type recordedTransaction struct {
-	writer    writerID
-	id        ledger.TransactionID // zero if refused
-	mutations []mutation
-	addsEvent bool
-	principal string
+	writer     writerID
+	id         ledger.TransactionID // zero if refused
+	mutations  []mutation
+	addsEvent  bool
+	isAddition bool
+	sum        int64
+	principal  string
 }
 
 func (s *session) getTransaction(index int) recordedTransaction {
@@ -136,13 +147,17 @@ func (s *session) getTransaction(index int) recordedTransaction {
 	if index > 0 {
 		mutationStart = s.transactions[index-1].mutationEnd
 	}
-	return recordedTransaction{
+	recorded := recordedTransaction{
 		writer:    newWriterID(s.index, s.discardedCount+uint64(index)+1),
 		id:        ledger.TransactionID{Term: ledger.Term(record.term), Version: record.version},
 		mutations: s.mutations[mutationStart-s.mutationStart : record.mutationEnd-s.mutationStart],
 		addsEvent: s.addsEvents,
 		principal: s.principal,
 	}
+	if recorded.isAddition = s.sums != nil; recorded.isAddition {
+		recorded.sum = s.sums[recorded.writer.getRequestNumber()-1]
+	}
+	return recorded
 }
 
 // history holds every answer of a run. It may be read only while no terminal runs.

@@ -71,7 +71,7 @@ func newKeyspace(options Options) *keyspace {
 		return class
 	}
 	isMixed, containerCount := options.Workload == WorkloadMixed, options.KeyCount
-	if options.Workload == WorkloadHotKey {
+	if options.Workload == WorkloadHotKey || options.Workload == WorkloadCounter {
 		containerCount = 1
 	}
 	if options.DeletesEvents {

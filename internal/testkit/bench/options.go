@@ -23,12 +23,14 @@ const (
 	WorkloadMixed Workload = "mixed"
 	// WorkloadHotKey puts one key from every terminal.
 	WorkloadHotKey Workload = "hot-key"
+	// WorkloadCounter adds 1 to one key from every terminal.
+	WorkloadCounter Workload = "counter"
 	// WorkloadGet sends linearizable gets only.
 	WorkloadGet Workload = "get"
 )
 
 // Workloads lists every workload.
-var Workloads = []Workload{WorkloadHandoff, WorkloadHandoffStream, WorkloadMixed, WorkloadHotKey, WorkloadGet}
+var Workloads = []Workload{WorkloadHandoff, WorkloadHandoffStream, WorkloadMixed, WorkloadHotKey, WorkloadCounter, WorkloadGet}
 
 // Distribution names the popularity of containers.
 type Distribution string

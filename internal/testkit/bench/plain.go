@@ -104,6 +104,7 @@ func (c *plainConnection) Execute(ctx context.Context, transaction *Transaction)
 	c.request.SetBodyRaw(c.buffer)
 	outcome.RetryCount, err = c.sendWithRetries(ctx, c.attemptTimeout, func() (err error) {
 		outcome.ID, err = decodeOutcome(c.response.Body())
+		outcome.Sum = decodeSum(c.response.Body())
 		return err
 	})
 	return outcome, err

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"strconv"
 	"time"
 
 	"hubbard.example/ledgerkv/ledger"
@@ -79,6 +80,9 @@ func (r *request) rebuildWrites(recorded recordedTransaction) []Write {
 	}
 	if recorded.addsEvent {
 		r.addUniqueEvent()
+	}
+	if recorded.isAddition {
+		r.Writes = append(r.Writes, Write{Key: []byte(r.keys.getCounterKey()), Value: strconv.AppendInt(nil, recorded.sum, 10)})
 	}
 	return r.Writes
 }

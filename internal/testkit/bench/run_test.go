@@ -45,6 +45,9 @@ func dropEveryFiftiethAnswer(version ledger.Version) bool {
 func TestCorrectStorePassesWithDroppedConnections(t *testing.T) {
 	t.Parallel()
 	for _, load := range Workloads {
+		if load == WorkloadCounter {
+			continue // The mock has no additions; tests/addition_test.go uses real nodes.
+		}
 		for _, driverName := range []string{"plain", "client"} {
 			t.Run(fmt.Sprintf("%s/%s", load, driverName), func(t *testing.T) {
 				t.Parallel()

@@ -225,6 +225,9 @@ func (t *terminal) finishRequest(outcome Outcome) error {
 		t.noteCommittedID(outcome.ID)
 	}
 	t.phase.writes.RecordOperation(finished.scheduledTime, t.phase.getElapsed(), answer, outcome.RetryCount)
+	if finished.Writes[0].Delta != 0 {
+		t.session.recordSum(outcome.Sum)
+	}
 	t.session.recordOutcome(outcome.ID, finished.mutations)
 	t.workload.noteOutcome(finished, isCommitted)
 	return nil

@@ -21,7 +21,11 @@ func appendTransactionJSON(buffer []byte, transaction *Transaction) []byte {
 	}
 	buffer = append(buffer, `],"writes":[`...)
 	for index, write := range transaction.Writes {
-		buffer = appendElementJSON(buffer, index, write.Key, write.Value, `"delete":true}`)
+		suffix := `"delete":true}`
+		if write.Delta != 0 {
+			suffix = `"add":` + strconv.FormatInt(write.Delta, 10) + "}"
+		}
+		buffer = appendElementJSON(buffer, index, write.Key, write.Value, suffix)
 	}
 	return append(buffer, `]}`...)
 }
@@ -68,7 +72,7 @@ func classifyError(failure *serverError) error {
 func decodeOutcome(body []byte) (ledger.TransactionID, error) {
 	// The usual encoding of a commit is recognized without encoding/json.
 	if rest, found := bytes.CutPrefix(bytes.TrimSuffix(body, []byte("\n")), []byte(`{"transaction_id":"`)); found {
-		if text, found := bytes.CutSuffix(rest, []byte(`","status":"committed"}`)); found {
+		if text, end, _ := bytes.Cut(rest, []byte(`","status":"committed"`)); string(end) == "}" || bytes.HasPrefix(end, []byte(`,"sums":`)) {
 			if id, err := ledger.ParseTransactionID(string(text)); err == nil && id.Version != 0 {
 				return id, nil
 			}

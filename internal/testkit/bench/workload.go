@@ -32,6 +32,8 @@ func newWorkload(options Options, recorded *history, chooseContainer keyChooser)
 		return newMixedWorkload(recorded.keys, chooseContainer)
 	case WorkloadGet:
 		return newGetWorkload(chooseContainer)
+	case WorkloadCounter:
+		return newCounterWorkload(recorded.keys)
 	case WorkloadHotKey:
 		return newPutWorkload(chooseContainer)
 	default:

@@ -180,6 +180,9 @@ func (w *workload) drawRequest(clientID string, number uint64) transaction.Reque
 		event := fmt.Sprintf("event/%d", w.valueCount)
 		parts = append(parts, IfAbsent(event), Put(event, value))
 	}
+	if w.valueCount%4 == 0 && w.cluster.supportsAdditions() {
+		parts = append(parts, w.drawCounterWrite())
+	}
 	return NewRequest(clientID, number, parts...)
 }
 

@@ -124,8 +124,11 @@ func (c *Checker) commitRequest(request *Request, record *ledger.Record) error {
 	if previousVersion < request.submittedAfter {
 		return fmt.Errorf("P4: %v was submitted after version %d had committed", request, request.submittedAfter)
 	}
-	if index := c.state.findFailedCondition(request.Conditions, previousVersion); index >= 0 {
+	if index := c.state.findRefusal(request, previousVersion); index >= 0 {
 		return fmt.Errorf("P1: condition %d of %v does not hold", index, request)
+	}
+	if err := c.state.checkRecordedValues(request, record); err != nil {
+		return err
 	}
 	request.committedID = record.ID
 	if err := request.checkOutcome(); err != nil {

@@ -32,6 +32,8 @@ type Request struct {
 	answer      transaction.Result
 	answeredAt  uint64
 	committedID ledger.TransactionID
+	// answeredSums is empty unless the executed attempt was answered.
+	answeredSums, committedSums transaction.Sums
 }
 
 // clientHistory holds the contents submitted under each request number.
@@ -56,6 +58,9 @@ func (r *Request) getVariants() []*Request {
 func getRecordKey(record *ledger.Record) string {
 	key := codec.AppendUvarint(codec.AppendBytes(codec.AppendBytes(nil, record.Principal), record.ClientID), record.RequestNumber)
 	for _, write := range record.Writes {
+		if bytes.HasPrefix(write.Key, []byte(CounterPrefix)) {
+			write.Value = nil
+		}
 		key = codec.AppendBytes(codec.AppendBytes(codec.AppendBool(key, write.Delete), write.Key), write.Value)
 	}
 	return string(key)
@@ -134,6 +139,7 @@ func (c *Checker) RecordResult(request *Request, result transaction.Result) erro
 	default:
 		return fmt.Errorf("%v received the unknown result code %d", request, result.Code)
 	}
+	request.answeredSums, result.Sums = cmp.Or(result.Sums, request.answeredSums), ""
 	if request.answer.Code == 0 {
 		request.answer, request.answeredAt = result, c.clock
 	} else if request.answer != result {
@@ -173,6 +179,8 @@ func (r *Request) checkOutcome() error {
 		return fmt.Errorf("P1: the request ID of %v was executed with %d contents", r, decidedCount)
 	case r.committedID.IsZero():
 		return nil
+	case r.answeredSums != "" && r.answeredSums != r.committedSums:
+		return fmt.Errorf("P1: %v was answered with the sums %x, expected %x", r, r.answeredSums, r.committedSums)
 	case r.effectiveAttemptCount == 0:
 		return fmt.Errorf("P2: %v committed as %v, but every attempt was answered as not submitted", r, r.committedID)
 	case r.answer.Code == transaction.Committed && r.answer.ID != r.committedID:
@@ -223,7 +231,7 @@ func (c *Checker) checkRefusal(request *Request) error {
 		if writer := c.records[version-1].request; writer != nil && writer.submittedAt > request.answeredAt {
 			break
 		}
-		if c.state.findFailedCondition(request.Conditions, version) == int(request.answer.ConditionIndex) {
+		if c.state.findRefusal(request, version) == int(request.answer.ConditionIndex) {
 			return nil
 		}
 	}
@@ -242,7 +250,7 @@ func (c *Checker) checkOrder(request *Request) error {
 			return fmt.Errorf("%v committed as %v, before its predecessor %v", request, request.committedID, earlier.committedID)
 		case !earlier.committedID.IsZero():
 			return nil
-		case len(earlier.Conditions) == 0 && len(earlier.getVariants()) == 1 && !c.mayHaveExpired(earlier):
+		case len(earlier.Conditions) == 0 && !earlier.HasAddition() && len(earlier.getVariants()) == 1 && !c.mayHaveExpired(earlier):
 			return fmt.Errorf("%v committed as %v without its unconditional predecessor %v", request, request.committedID, earlier)
 		}
 	}
