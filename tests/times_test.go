@@ -2,6 +2,7 @@ package tests
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os/exec"
 	"strings"
@@ -100,4 +101,14 @@ func TestReadsAcceptTimesOnlineAndOffline(t *testing.T) {
 		require.Regexp(t, testCase.pattern, string(output), testCase.commandLine)
 		require.Equal(t, testCase.status, command.ProcessState.ExitCode(), testCase.commandLine)
 	}
+
+	// Without a majority, a node answers only for the times that it knows to be final.
+	require.NoError(t, errors.Join(cluster.Nodes[0].Kill(), cluster.Nodes[2].Kill()))
+	actualID, err := connection.FindTransactionID(ctx, instant)
+	require.NoError(t, err)
+	require.Equal(t, expectedID, actualID)
+	shortContext, cancel := context.WithTimeout(ctx, 500*time.Millisecond)
+	defer cancel()
+	_, err = connection.FindTransactionID(shortContext, time.Now())
+	require.ErrorIs(t, err, client.ErrTimeout)
 }

@@ -58,6 +58,9 @@ func (a *Addition) ComputeSum(entry Entry) (int64, AddFailure) {
 	}
 }
 
+// additionBytes is the size of an encoded Addition.
+const additionBytes = 3 * 8
+
 func (a *Addition) appendEncoding(buffer []byte) []byte {
 	for _, field := range [...]int64{a.Delta, a.Min, a.Max} {
 		buffer = binary.LittleEndian.AppendUint64(buffer, uint64(field))

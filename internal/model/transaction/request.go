@@ -82,6 +82,9 @@ func (r *Request) EstimateSizeBytes() int {
 	}
 	for _, write := range r.Writes {
 		sizeBytes += overheadBytes + len(write.Key) + len(write.Value)
+		if write.Add != nil {
+			sizeBytes += additionBytes
+		}
 	}
 	return sizeBytes
 }

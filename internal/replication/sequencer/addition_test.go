@@ -16,6 +16,7 @@ func TestSlowAdditionSeesAnEvictedInteger(t *testing.T) {
 	// The value is not sent. The reference store expects it in the record.
 	request := newPutRequest("counter", []byte("42"))
 	request.Writes[0].Add = &transaction.Addition{Delta: 1, Max: 100}
+	l.expectedSums = map[forward.CorrelationID]transaction.Sums{{}: transaction.Sums(transaction.AppendSum(nil, 42))}
 	l.submitGroup(request)
 	l.advanceSequencer()
 	l.runPrefetchTask()
@@ -31,5 +32,5 @@ func TestSlowAdditionSeesAnEvictedInteger(t *testing.T) {
 	require.True(t, l.sequencer.speculation.writes["counter"].isEvicted)
 	l.events = delayed
 	l.requireDrained()
-	require.Equal(t, transaction.Sums(transaction.AppendSum(nil, 42)), l.results[forward.CorrelationID{}].Sums)
+	require.Equal(t, transaction.Committed, l.results[forward.CorrelationID{}].Code)
 }

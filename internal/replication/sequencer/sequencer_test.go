@@ -22,6 +22,8 @@ var errProposalDropped = errors.New("proposal dropped")
 // testLeader gives a Sequencer a log, a store and entry nodes, and lets a test
 // choose the order of every asynchronous step.
 type testLeader struct {
+	expectedSums map[forward.CorrelationID]transaction.Sums
+
 	t         *testing.T
 	random    *rand.Rand
 	sequencer *Sequencer
@@ -95,7 +97,7 @@ func (l *testLeader) checkReply(_ ledger.NodeID, reply forward.Reply) {
 	}
 	outcome, found := l.committed[getRequestKey(request)]
 	require.True(l.t, found, "reply %+v precedes its commit", reply)
-	expected := transaction.Result{Code: transaction.Committed, ID: outcome.ID}
+	expected := transaction.Result{Code: transaction.Committed, ID: outcome.ID, Sums: l.expectedSums[reply.CorrelationID]}
 	if outcome.Fingerprint != getFingerprint(request) {
 		expected = transaction.Result{Code: transaction.RequestConflict}
 	} else if outcome.ID.IsZero() {

@@ -88,8 +88,11 @@ func isRecordedAs(write transaction.Write, recorded ledger.Write) bool {
 		return bytes.Equal(write.Value, recorded.Value)
 	}
 	sum, isInteger := transaction.ParseInteger(recorded.Value)
-	if !isInteger || !recorded.Replaces {
-		return isInteger && sum == write.Add.Delta
+	if !isInteger || sum < write.Add.Min || sum > write.Add.Max {
+		return false
+	}
+	if !recorded.Replaces {
+		return sum == write.Add.Delta
 	}
 	return recorded.ReplacedHash == ledger.HashEntry(write.Key, recorded.PreviousVersion, strconv.AppendInt(nil, sum-write.Add.Delta, 10))
 }
