@@ -47,6 +47,26 @@ One run each, with three nodes at 18,000 tx/s, which have about as many cores ea
 | `multi-gets` | 12.8 | 1,154,000 | 14.5 | 1,206,000 |
 | `large-writes` | 17.0 | 39 | 15.5 | 54 |
 
+## Three nodes, 18,000 tx/s, with that recovery
+
+The load alone had a p99 of 6 to 7 ms. The targets are 15 ms and 50%.
+
+| Neighbour | p99, ms | Share of the idle rate |
+|---|---|---|
+| `import` | 7.5 | 68% |
+| `receipts` | 8.0 | 100% |
+| `full-scans` | 12.5 | 62% |
+| `hot-key-history` | 12.8 | 54% |
+| `large-record-receipts` | 13.5 | 55% |
+| `multi-gets` | 15.4 | 60% |
+| `streams` | 12.3 | 45% |
+| `large-writes` | 33.0 | 55% |
+| `ledger-downloads` | 21.5 | 39% |
+| `stalled-watchers=3000` | 108 | |
+
+The generator lagged by up to 141 ms in the run with the watchers, probably while it connected them. They now connect over one second, and a download's page is no longer copied.
+The only later run, with five nodes, lost 1.2 to 2.5 cores to the hypervisor and had a p99 of 18 ms alone. It gave 36 ms and 38% for downloads, 43 ms for 5,000 watchers, and 30 ms and 23% for streams.
+
 ## Failures and wrong guesses
 
 - The first build never charged bulk requests, and its rate metric looked right. Only the unchanged throughput showed it.

@@ -26,6 +26,7 @@ The loop also waited for the chunk store's mutex in `NeedsSync`, for 6 ms in one
 | Mapping the whole budget at the start | Not built. It would take 4 s, and an idle node would keep 1 GiB |
 
 The runtime does not know the pages that were mapped for it. An idle node therefore allocates them once before it returns its free memory.
+At first it tried that only while it was still in the busy mode, and kept 118 MB where a build without the mapping kept 51. It now keeps 39 to 43 MB, and kept 73 with a watcher.
 
 ## Result
 

@@ -18,7 +18,7 @@ func adviseHugePages(int64) {}
 
 func allowHugePages(bool) {}
 
-func allocatePrefaultedPages() {}
+func allocatePrefaultedPages() bool { return false }
 
 func startSocketHolder() {}
 

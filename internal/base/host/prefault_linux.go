@@ -62,13 +62,15 @@ func (p *heapPrefaulter) mapPages() error {
 }
 
 // allocatePrefaultedPages precedes debug.FreeOSMemory, which returns only pages that the runtime has used.
-func allocatePrefaultedPages() {
+func allocatePrefaultedPages() (hadPages bool) {
 	if !prefaulter.mutex.TryLock() {
-		return
+		return false
 	}
 	defer prefaulter.mutex.Unlock()
-	if prefaulter.mappedBytes > 0 {
-		reserveHeap(int64(prefaulter.mappedBytes), func(piece []byte) bool { return getAddress(piece) < prefaulter.start+prefaulter.mappedBytes })
-		prefaulter.mappedBytes = 0
+	if prefaulter.mappedBytes == 0 {
+		return false
 	}
+	reserveHeap(int64(prefaulter.mappedBytes), func(piece []byte) bool { return getAddress(piece) < prefaulter.start+prefaulter.mappedBytes })
+	prefaulter.mappedBytes = 0
+	return true
 }

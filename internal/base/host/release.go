@@ -26,15 +26,21 @@ type memoryReleaser struct {
 func (r *memoryReleaser) releaseIfIdle() {
 	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}}
 	metrics.Read(samples)
-	if r.isReleaseDue(samples[0].Value.Uint64(), samples[1].Value.Uint64()) {
-		allocatePrefaultedPages()
+	allocatedBytes := samples[0].Value.Uint64()
+	// The busy mode, and with it the prefaulter, can outlast the last pass.
+	hadPrefaultedPages := r.isIdle(allocatedBytes) && allocatePrefaultedPages()
+	if r.isReleaseDue(allocatedBytes, samples[1].Value.Uint64()) || hadPrefaultedPages {
 		debug.FreeOSMemory()
 	}
 }
 
+func (r *memoryReleaser) isIdle(allocatedBytes uint64) bool {
+	return allocatedBytes-r.allocatedBytes < idleAllocationBytes
+}
+
 // isReleaseDue keeps the cost of collections in proportion to the garbage.
 func (r *memoryReleaser) isReleaseDue(allocatedBytes, liveBytes uint64) bool {
-	isIdle := allocatedBytes-r.allocatedBytes < idleAllocationBytes
+	isIdle := r.isIdle(allocatedBytes)
 	r.allocatedBytes = allocatedBytes
 	if !isIdle {
 		return false
