@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"cmp"
+	"context"
 	"net/http"
 	"slices"
 	"strings"
@@ -31,9 +32,16 @@ func (f *fixture) applyRecord(record access.Record) {
 }
 
 // startAuthenticatedFixture returns a server that knows records. No request is in flight yet.
+// version1Ledger is that of a cluster whose upgrade is not finalized. Its other methods panic.
+type version1Ledger struct{ service.LedgerBackend }
+
+func (version1Ledger) ConfirmClusterVersion(context.Context, ledger.ClusterVersion) (ledger.ClusterVersion, error) {
+	return ledger.ClusterVersion1, nil
+}
+
 func startAuthenticatedFixture(t *testing.T, records ...access.Record) *fixture {
 	backend, principals := newMemoryBackend(), access.NewTable(newTokenRecord("admin", access.Grant{Rights: access.AllRights}))
-	f := startServer(t, service.Options{Backend: backend, Principals: principals}, newTestLimits(t))
+	f := startServer(t, service.Options{Backend: backend, Ledger: version1Ledger{}, Principals: principals}, newTestLimits(t))
 	f.backend = backend
 	for _, record := range records {
 		f.applyRecord(record)

@@ -52,6 +52,14 @@ func TestDeniedLineStopsTheStream(t *testing.T) {
 	require.Equal(t, []string{"own/1"}, f.backend.getWrittenKeys())
 }
 
+func TestAdditionBeforeTheUpgradeStopsTheStream(t *testing.T) {
+	f := startAuthenticatedFixture(t, clerkRecord)
+	body := strings.Join([]string{formatPut("own/1", "v"), `{"writes":[{"key":"own/count","add":1}]}`, formatPut("other", "v"), formatPut("own/2", "v")}, "\n")
+	results := summarizeResults(t, f.sendAs("clerk", "POST", streamPath, body).body)
+	require.Equal(t, []string{"own/1"}, f.backend.getWrittenKeys())
+	require.Equal(t, []string{"committed", "upgrade_required/not_submitted", "unavailable/not_submitted", "unavailable/not_submitted"}, results)
+}
+
 func TestRevocationEndsAnIdleStream(t *testing.T) {
 	f := startAuthenticatedFixture(t, clerkRecord)
 	connection := f.dialServer().sendHeader("POST /v1/transactions/stream", "Transfer-Encoding: chunked", "Authorization: Bearer "+getToken("clerk"))

@@ -85,7 +85,7 @@ func (s *Service) StartStream(call *Call) *Error {
 }
 
 // authorizeGroup gives a failure to the first valid line that the principal may
-// not submit. That stops the stream, so the requests from there on are never used.
+// not submit, and to every later line, so that no unchecked request is submitted.
 func (s *Service) authorizeGroup(call *Call, group *Group) {
 	isCurrent := s.attributeRequests(call.principal, group.requests)
 	requests := group.requests
@@ -94,19 +94,18 @@ func (s *Service) authorizeGroup(call *Call, group *Group) {
 			continue
 		}
 		if failure = checkTransactionRights(call.principal, &requests[0]); failure == nil && isCurrent {
-			if group.failures[index] = s.checkAdditionSupport(call, &requests[0]); group.failures[index] != nil {
-				return
+			if failure = s.checkAdditionSupport(call, &requests[0]); failure == nil {
+				requests = requests[1:]
+				continue
 			}
-			requests = requests[1:]
-			continue
-		}
-		// This node may not yet have applied a new grant.
-		if syncFailure := s.syncPrincipals(call); syncFailure != nil {
+		} else if syncFailure := s.syncPrincipals(call); syncFailure != nil { // This node may not yet have applied a new grant.
 			failure = syncFailure
 		} else if call.principal.IsSuperseded() {
 			failure = ErrPrincipalChanged
 		}
-		group.failures[index] = failure
+		for ; index < len(group.failures); index++ {
+			group.failures[index], failure = failure, errEarlierLine
+		}
 		return
 	}
 }
@@ -115,7 +114,7 @@ func (s *Service) authorizeGroup(call *Call, group *Group) {
 // itself or when the client sends it again. No later line may then precede it.
 func stopsStream(failure *Error) bool {
 	switch failure.Code {
-	case CodeOverloaded, CodeUnavailable, CodeTimeout, CodeQuorumLost, CodeInternal, CodeUnauthenticated, CodePermissionDenied:
+	case CodeOverloaded, CodeUnavailable, CodeTimeout, CodeQuorumLost, CodeInternal, CodeUnauthenticated, CodePermissionDenied, CodeUpgradeRequired:
 		return true
 	default:
 		return false
