@@ -57,7 +57,7 @@ func (s *clientSocket) Write(data []byte) (sentBytes int, err error) {
 func (s *clientSocket) handlePeerClose(isReset bool) {
 	s.isPeerClosed.Store(true)
 	if isReset {
-		s.client.Cancel()
+		go s.client.Cancel() // It waits while the replica is being closed, and the poller must not.
 		return
 	}
 	sequence := s.writeSequence.Load()
