@@ -91,8 +91,10 @@ func (r *Replica) openFiles() (recovery wal.Recovery, err error) {
 func (o *Options) openLog() (*wal.Log, wal.Recovery, error) {
 	walOptions := o.WAL
 	walOptions.FS, walOptions.Directory = o.Store.FS, o.Store.FS.PathJoin(o.Store.DataDirectory, datadir.WALDirectoryName)
-	walOptions.OnDroppedDamage = func(err error) {
-		o.Logger.Error("dropped damaged log entries that the store already holds", "error", err)
+	if walOptions.OnDroppedDamage == nil {
+		walOptions.OnDroppedDamage = func(err error) {
+			o.Logger.Error("dropped damaged log entries that the store already holds", "error", err)
+		}
 	}
 	log, recovery, err := wal.Open(walOptions)
 	if err != nil {

@@ -104,6 +104,7 @@ func (n *Node) WipeDisk() {
 func (n *Node) CorruptWAL() {
 	const blockBytes, headerBytes, maxOffset = 4096, 32, 256
 	n.beginDiskLoss("corrupt WAL")
+	n.wasWALCorrupted = true
 	type block struct {
 		path   string
 		offset int

@@ -34,6 +34,8 @@ type Node struct {
 	hasJoined       bool
 	wallClockOffset time.Duration
 	degradation     Degradation
+	// wasWALCorrupted is never cleared, because a saved disk can return the damage.
+	wasWALCorrupted bool
 	// runsFirstBuild makes the node state the build of release 0.1.0. It still runs this build's code.
 	runsFirstBuild bool
 	// minVersion stands for the format version in identity.json, or is 0 for that of the genesis record.

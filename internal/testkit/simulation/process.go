@@ -105,7 +105,7 @@ func (p *process) getReplicaOptions() replica.Options {
 	return replica.Options{
 		Signer:             n.signer,
 		Store:              p.getStoreOptions(),
-		WAL:                wal.Options{CacheBytes: c.config.WALCacheBytes, MinSegmentBytes: c.config.WALSegmentBytes, MaxSegmentBytes: c.config.WALSegmentBytes},
+		WAL:                wal.Options{CacheBytes: c.config.WALCacheBytes, MinSegmentBytes: c.config.WALSegmentBytes, MaxSegmentBytes: c.config.WALSegmentBytes, OnDroppedDamage: p.checkDroppedDamage},
 		WALRetentionBytes:  c.config.WALRetentionBytes,
 		GetCPUTime:         func() time.Duration { return 0 },
 		MaxContactInterval: c.config.MaxContactInterval,
@@ -130,6 +130,13 @@ func (p *process) getReplicaOptions() replica.Options {
 		Scheduler:    p,
 		Random:       rand.New(rand.NewPCG(c.random.Uint64(), c.random.Uint64())),
 		Logger:       slog.New(logHandler{p}),
+	}
+}
+
+// checkDroppedDamage fails the run unless a fault explains the damage.
+func (p *process) checkDroppedDamage(damage error) {
+	if p.cluster.recordEvent("dropped WAL damage", p.node); !p.node.wasWALCorrupted {
+		p.node.check(damage)
 	}
 }
 
@@ -267,7 +274,7 @@ func (p *process) handleError(cause error) {
 		p.rounds.addAction(c.drawLatency(c.config.DiskLatency), func() { p.startCatchUp(behind) })
 	case errors.Is(cause, consensus.ErrRemoved):
 		p.node.retireNode()
-	case errors.Is(cause, wal.ErrCorrupt):
+	case errors.Is(cause, wal.ErrCorrupt) && p.node.wasWALCorrupted:
 		c.recordEvent("WAL damage found by a read", p.node)
 		p.rounds.addAction(c.drawLatency(c.config.DiskLatency), p.openReplica)
 	case errors.Is(cause, consensus.ErrSuperseded):
