@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"hubbard.example/ledgerkv/client"
 	"hubbard.example/ledgerkv/internal/base/durable"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/storage/snapshot"
@@ -18,9 +19,9 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-func TestRebuiltNodeServesAndVotesBeforeItHasOldChunks(t *testing.T) {
-	t.Parallel()
-	c := startStorageCluster(t)
+// wipeTargetAndHoldCopy leaves c.target stopped. It cannot copy the chunk with firstID until releaseCopy is called.
+func wipeTargetAndHoldCopy(t *testing.T) (c *storageCluster, firstID client.TransactionID, releaseCopy func()) {
+	c = startStorageCluster(t)
 	first, err := c.writer.Put(c.ctx, "old", []byte("value"))
 	require.NoError(t, err)
 	_, err = c.writer.Put(c.ctx, "old", []byte("later value"))
@@ -41,20 +42,50 @@ func TestRebuiltNodeServesAndVotesBeforeItHasOldChunks(t *testing.T) {
 	}
 	forEachNode(t, c.Nodes[2:], (*localcluster.Node).Kill, (*localcluster.Node).WipeDisk)
 	writeHeldChunk(bytes.Replace(intact, []byte(ledger.FooterMagic), make([]byte, len(ledger.FooterMagic)), 1))
+	return c, first.TransactionID, func() { writeHeldChunk(intact) }
+}
+
+func TestLastHolderOfOldChunksIsNotRemoved(t *testing.T) {
+	t.Parallel()
+	c, firstID, releaseCopy := wipeTargetAndHoldCopy(t)
+	require.NoError(t, c.target.Start())
+	require.NoError(t, c.WaitUntilReady(c.ctx))
+	operator := newClient(t, c.target.Endpoint)
+	_, err := operator.RemoveMember(c.ctx, c.Nodes[0].ID)
+	require.NoError(t, err)
+	for _, leader := range c.Nodes[1:] {
+		_, err = operator.TransferLeadership(c.ctx, leader.ID)
+		require.NoError(t, err)
+		_, err = operator.RemoveMember(c.ctx, c.Nodes[1].ID)
+		require.ErrorContains(t, err, "[3] are still copying")
+	}
+
+	releaseCopy()
+	waitUntil(c.ctx, t, "the old chunks are copied", func() bool { return c.getMetric("deferred_version") == 0 })
+	_, err = operator.RemoveMember(c.ctx, c.Nodes[1].ID)
+	require.NoError(t, err)
+	item, err := operator.GetAsOf(c.ctx, "old", firstID)
+	require.NoError(t, err)
+	require.Equal(t, "value", string(item.Value))
+}
+
+func TestRebuiltNodeServesAndVotesBeforeItHasOldChunks(t *testing.T) {
+	t.Parallel()
+	c, firstID, releaseCopy := wipeTargetAndHoldCopy(t)
 
 	// The second start follows a crash with an incomplete ledger.
 	for range 2 {
 		require.NoError(t, c.target.Start())
 		require.NoError(t, c.WaitUntilReady(c.ctx))
 		require.Contains(t, strings.Join(getStatus(c.ctx, t, c.target).Alarms, ""), cluster.IncompleteLedgerAlarm)
-		require.Greater(t, c.getMetric("deferred_version"), float64(first.TransactionID.Version))
+		require.Greater(t, c.getMetric("deferred_version"), float64(firstID.Version))
 		reader := newClient(t, c.target.Endpoint)
-		item, err := reader.GetAsOf(c.ctx, "old", first.TransactionID)
+		item, err := reader.GetAsOf(c.ctx, "old", firstID)
 		require.NoError(t, err)
 		require.Equal(t, "value", string(item.Value))
-		receipt, err := reader.GetReceipt(c.ctx, first.TransactionID)
+		receipt, err := reader.GetReceipt(c.ctx, firstID)
 		require.NoError(t, err)
-		expected, err := c.writer.GetReceipt(c.ctx, first.TransactionID)
+		expected, err := c.writer.GetReceipt(c.ctx, firstID)
 		require.NoError(t, err)
 		require.Equal(t, expected.Record, receipt.Record)
 		runCommand(c.ctx, t, "backup", t.TempDir(), "--endpoints", c.target.Endpoint)
@@ -68,7 +99,7 @@ func TestRebuiltNodeServesAndVotesBeforeItHasOldChunks(t *testing.T) {
 	require.NoError(t, c.Nodes[0].Kill())
 	c.writeKeys(1)
 	require.NoError(t, c.Nodes[0].Start())
-	writeHeldChunk(intact)
+	releaseCopy()
 	c.requireRecovery()
 	require.NoFileExists(t, c.target.GetLedgerDirectory()+ledger.IncompleteMarkerSuffix)
 }

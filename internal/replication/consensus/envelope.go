@@ -22,6 +22,7 @@ const (
 	contactIntervalField
 	detectorFlagsField
 	falseAlarmField
+	incompleteLedgerField
 )
 
 // Envelope is a Raft message and what travels with it.
@@ -34,6 +35,8 @@ type Envelope struct {
 	message      *raftpb.Message
 	// clockReading is 0 if absent.
 	clockReading ledger.Timestamp
+	// isLedgerIncomplete is the sender's Options.IsLedgerIncomplete.
+	isLedgerIncomplete bool
 }
 
 // hints affect timing and retention, never safety.
@@ -70,6 +73,9 @@ func (e *Envelope) encode() (head, tail []byte) {
 	buffer = appendExtension(buffer, contactIntervalField, uint64(e.hints.report.Interval))
 	buffer = appendExtension(buffer, falseAlarmField, uint64(e.hints.report.FalseAlarm))
 	buffer = appendExtension(buffer, detectorFlagsField, uint64(e.hints.report.Flags))
+	if e.isLedgerIncomplete {
+		buffer = appendExtension(buffer, incompleteLedgerField, 1)
+	}
 	if last == nil {
 		return buffer, nil
 	}
@@ -123,6 +129,8 @@ func (e *Envelope) readExtensions(fields []byte) {
 				e.clockReading = ledger.Timestamp(value)
 			case contactIntervalField:
 				e.hints.report.Interval = time.Duration(value)
+			case incompleteLedgerField:
+				e.isLedgerIncomplete = value != 0
 			case falseAlarmField:
 				e.hints.report.FalseAlarm = time.Duration(value)
 			case detectorFlagsField:

@@ -65,7 +65,7 @@ func (n *Node) HandleEnvelope(peerID ledger.NodeID, envelope *Envelope) error {
 	}
 	n.clock.recordReading(peerID, envelope)
 	if n.state.Role == cluster.RoleLeader {
-		n.leadership.followers[peerID] = followerContact{at: n.now, hints: envelope.hints}
+		n.leadership.followers[peerID] = followerContact{at: n.now, hints: envelope.hints, isLedgerIncomplete: envelope.isLedgerIncomplete}
 	} else if n.state.LeaderID == peerID {
 		n.election.recordLeaderContact(peerID, envelope.hints.successorID)
 		n.replicatedIndex, n.applied.leaderAppliedIndex = envelope.hints.replicatedIndex, envelope.hints.appliedIndex

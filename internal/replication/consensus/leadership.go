@@ -29,7 +29,8 @@ type leadership struct {
 
 // followerContact describes the last Raft message of a follower.
 type followerContact struct {
-	at time.Time
+	at                 time.Time
+	isLedgerIncomplete bool
 	hints
 }
 

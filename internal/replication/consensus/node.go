@@ -70,6 +70,8 @@ type Options struct {
 	IsRestored bool
 	// OnJoined runs on the loop once the node may vote. An error stops it.
 	OnJoined func() error
+	// IsLedgerIncomplete, unless nil, reports whether this node still copies old chunks. It must not block.
+	IsLedgerIncomplete func() bool
 	// Applied is the position of the committed store.
 	Applied cluster.LogPosition
 	// Apply receives committed, locally durable entries in order. The caller

@@ -171,8 +171,9 @@ func (o *outbox) appendOutbound(messages []outboundMessage, message *raftpb.Mess
 			report:            n.detector.GetReport(),
 			successorID:       n.leadership.succession.successorID,
 		},
-		message:      message,
-		clockReading: n.clock.getReading(message, n.membership),
+		message:            message,
+		isLedgerIncomplete: n.isLedgerIncomplete(),
+		clockReading:       n.clock.getReading(message, n.membership),
 	}
 	head, tail := envelope.encode()
 	return append(messages, outboundMessage{peerID: ledger.NodeID(message.GetTo()), streamType: streamType, payload: head, tail: tail})

@@ -39,3 +39,17 @@ func (n *Node) GetCaughtUpIDs(check ProgressCheck) []ledger.NodeID {
 	slices.Sort(ids)
 	return ids
 }
+
+// GetIncompleteIDs returns those of caughtUpIDs that still copy old chunks.
+func (n *Node) GetIncompleteIDs(caughtUpIDs []ledger.NodeID) (ids []ledger.NodeID) {
+	for _, id := range caughtUpIDs {
+		if id == n.options.NodeID && n.isLedgerIncomplete() || n.leadership.followers[id].isLedgerIncomplete {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+func (n *Node) isLedgerIncomplete() bool {
+	return n.options.IsLedgerIncomplete != nil && n.options.IsLedgerIncomplete()
+}

@@ -105,10 +105,11 @@ func checkAddition(current *ledger.Membership, added ledger.Node) error {
 }
 
 // CheckAvailability returns an error unless the cluster can commit after the
-// change with only the members in caughtUpIDs. next is the result of Plan.
-func (c *Change) CheckAvailability(current, next *ledger.Membership, leaderID ledger.NodeID, caughtUpIDs []ledger.NodeID) error {
+// change with only the members in caughtUpIDs, and enough of those have the
+// old chunks, which incompleteIDs lack. next is the result of Plan.
+func (c *Change) CheckAvailability(current, next *ledger.Membership, leaderID ledger.NodeID, caughtUpIDs, incompleteIDs []ledger.NodeID) error {
 	if next != nil {
-		return checkMajority(current, next, caughtUpIDs)
+		return checkVoters(current, next, caughtUpIDs, incompleteIDs)
 	}
 	isSuccessor := func(id ledger.NodeID) bool {
 		return id == c.Node.ID || c.Node.ID == 0 && id != leaderID && current.IsVoter(id)
@@ -122,11 +123,17 @@ func (c *Change) CheckAvailability(current, next *ledger.Membership, leaderID le
 	return fmt.Errorf("node %d is down or has not caught up", c.Node.ID)
 }
 
-func checkMajority(current, next *ledger.Membership, caughtUpIDs []ledger.NodeID) error {
+func checkVoters(current, next *ledger.Membership, caughtUpIDs, incompleteIDs []ledger.NodeID) error {
 	voters := next.GetVoterIDs()
+	majority := cluster.GetMajority(len(voters))
 	unavailable := slices.DeleteFunc(slices.Clone(voters), func(id ledger.NodeID) bool { return slices.Contains(caughtUpIDs, id) })
-	if majority := cluster.GetMajority(len(voters)); len(voters)-len(unavailable) < majority && !slices.Equal(voters, current.GetVoterIDs()) {
+	if len(voters)-len(unavailable) < majority && !slices.Equal(voters, current.GetVoterIDs()) {
 		return fmt.Errorf("it would lose the majority: %d of the voters %v must be up, and %v are down or have not caught up", majority, voters, unavailable)
+	}
+	// The old chunks must survive the loss of as many disks as the voters tolerate.
+	copying := slices.DeleteFunc(slices.Clone(incompleteIDs), func(id ledger.NodeID) bool { return !next.IsVoter(id) })
+	if len(voters) < len(current.GetVoterIDs()) && len(copying) > 0 && len(unavailable)+len(copying) >= majority {
+		return fmt.Errorf("too few copies of the old chunks would remain: %d of the voters %v must be up and have them, and %v are still copying them", len(voters)-majority+1, voters, copying)
 	}
 	return nil
 }
@@ -137,7 +144,7 @@ func HasRemainingSteps(current *ledger.Membership) bool {
 }
 
 // PlanRemainingStep returns the membership after the first such step that is safe now, or nil.
-func PlanRemainingStep(current *ledger.Membership, caughtUpIDs []ledger.NodeID) *ledger.Membership {
+func PlanRemainingStep(current *ledger.Membership, caughtUpIDs, incompleteIDs []ledger.NodeID) *ledger.Membership {
 	for index, node := range current.Nodes {
 		var next *ledger.Membership
 		switch {
@@ -151,7 +158,7 @@ func PlanRemainingStep(current *ledger.Membership, caughtUpIDs []ledger.NodeID) 
 		default:
 			continue
 		}
-		if checkMajority(current, next, caughtUpIDs) == nil {
+		if checkVoters(current, next, caughtUpIDs, incompleteIDs) == nil {
 			return next
 		}
 	}

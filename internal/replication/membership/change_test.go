@@ -16,18 +16,21 @@ import (
 // Every planned membership is one that the auditor accepts, and keeps a majority of the nodes that are up.
 func TestPlannedChangesAreValidAndKeepTheMajority(t *testing.T) {
 	source := rand.NewChaCha8([32]byte{1})
-	random := rand.New(source)
+	random, rebuilds := rand.New(source), rand.New(rand.NewPCG(1, 1))
 	genesis, _, err := ledger.NewGenesis("test", 1024, 100, []ledger.NodeID{1, 2, 3}, 0, source)
 	require.NoError(t, err)
 	current, refusalCount := genesis.GetMembership(), 0
 	for range 3000 {
-		var caughtUpIDs []ledger.NodeID
+		var caughtUpIDs, incompleteIDs []ledger.NodeID
 		for _, node := range current.Nodes {
 			if random.IntN(4) != 0 {
 				caughtUpIDs = append(caughtUpIDs, node.ID)
+				if rebuilds.IntN(4) == 0 {
+					incompleteIDs = append(incompleteIDs, node.ID)
+				}
 			}
 		}
-		next, targetID := PlanRemainingStep(current, caughtUpIDs), current.Nodes[random.IntN(len(current.Nodes))].ID
+		next, targetID := PlanRemainingStep(current, caughtUpIDs, incompleteIDs), current.Nodes[random.IntN(len(current.Nodes))].ID
 		if next == nil || random.IntN(2) == 0 {
 			change := Change{Kind: RemoveMember, Node: ledger.Node{Member: ledger.Member{ID: targetID}}}
 			if random.IntN(2) == 0 {
@@ -37,7 +40,7 @@ func TestPlannedChangesAreValidAndKeepTheMajority(t *testing.T) {
 					Member: member, ReplacedID: targetID * ledger.NodeID(random.IntN(2)), PeerAddress: fmt.Sprint("peer", member.ID), ClientAddress: fmt.Sprint("client", member.ID),
 				}}
 			}
-			if next, err = change.Plan(genesis, current); err != nil || change.CheckAvailability(current, next, 0, caughtUpIDs) != nil {
+			if next, err = change.Plan(genesis, current); err != nil || change.CheckAvailability(current, next, 0, caughtUpIDs, incompleteIDs) != nil {
 				refusalCount++
 				continue
 			}
@@ -49,6 +52,10 @@ func TestPlannedChangesAreValidAndKeepTheMajority(t *testing.T) {
 		if voters := next.GetVoterIDs(); !slices.Equal(voters, current.GetVoterIDs()) {
 			majority := cluster.GetMajority(len(voters))
 			require.GreaterOrEqual(t, len(slices.DeleteFunc(voters, func(id ledger.NodeID) bool { return !slices.Contains(caughtUpIDs, id) })), majority)
+			if len(voters) < len(current.GetVoterIDs()) {
+				holderIDs := slices.DeleteFunc(caughtUpIDs, func(id ledger.NodeID) bool { return !next.IsVoter(id) || slices.Contains(incompleteIDs, id) })
+				require.Greater(t, len(holderIDs), len(voters)-majority)
+			}
 		}
 		next.Version, current = current.Version+1, next
 	}

@@ -97,7 +97,7 @@ func (r *Replica) advanceMemberChanges() {
 		r.decideUpgradeRequest(caughtUpIDs, hasCheckEnded)
 	} else if state.request != nil {
 		r.decideChangeRequest(r.addConfiguredAddresses(current), caughtUpIDs, hasCheckEnded)
-	} else if next := membership.PlanRemainingStep(current, caughtUpIDs); next != nil {
+	} else if next := membership.PlanRemainingStep(current, caughtUpIDs, r.consensus.GetIncompleteIDs(caughtUpIDs)); next != nil {
 		r.proposeMembership(next)
 	}
 }
@@ -106,7 +106,7 @@ func (r *Replica) decideChangeRequest(current *ledger.Membership, caughtUpIDs []
 	state, request := &r.coordinator, r.coordinator.request
 	next, err := request.Plan(r.genesis, current)
 	if err == nil {
-		if err = request.CheckAvailability(current, next, r.nodeID, caughtUpIDs); err != nil && !hasCheckEnded {
+		if err = request.CheckAvailability(current, next, r.nodeID, caughtUpIDs, r.consensus.GetIncompleteIDs(caughtUpIDs)); err != nil && !hasCheckEnded {
 			return
 		}
 	}

@@ -153,6 +153,7 @@ func Open(options Options, now time.Time) (_ *Replica, err error) {
 	consensusOptions.KnownMemberships = append(consensusOptions.KnownMemberships, r.getAppliedKnownMembership())
 	consensusOptions.OnKnownMembership = r.handleKnownMembership
 	consensusOptions.Applied, consensusOptions.Apply = r.applied.Log, r.scheduleApply
+	consensusOptions.IsLedgerIncomplete = r.chunks.IsIncomplete
 	consensusOptions.OnReadIndex = r.reads.confirmRound
 	r.consensus, err = consensus.NewNode(consensusOptions, now)
 	if err != nil {

@@ -86,7 +86,7 @@ func (n *Node) getLastDeferredVersion() ledger.Version {
 
 func (n *Node) listLedgerAlarms() []string {
 	if version := n.getLastDeferredVersion(); version != 0 {
-		return []string{fmt.Sprintf("%s through version %d from its peers; remove no member until it has finished", cluster.IncompleteLedgerAlarm, version)}
+		return []string{fmt.Sprintf("%s through version %d from its peers", cluster.IncompleteLedgerAlarm, version)}
 	}
 	return nil
 }

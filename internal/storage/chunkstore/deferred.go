@@ -52,9 +52,14 @@ func (s *Store) DeferChunksBefore(start *ledger.ChunkHeader) error {
 	return s.recoverLedger()
 }
 
+// IsIncomplete reports whether chunks are deferred. It takes no lock.
+func (s *Store) IsIncomplete() bool {
+	return s.isIncomplete.Load()
+}
+
 // GetLastDeferredVersion returns the version through which PrependChunk must still add chunks, or 0.
 func (s *Store) GetLastDeferredVersion() ledger.Version {
-	if first := s.GetFirstLocalVersion(); s.isIncomplete && first > s.genesis.GetFirstAvailableVersion() {
+	if first := s.GetFirstLocalVersion(); s.IsIncomplete() && first > s.genesis.GetFirstAvailableVersion() {
 		return first - 1
 	}
 	return 0
@@ -82,6 +87,7 @@ func (s *Store) PrependChunk(name ledger.ChunkName, source io.Reader) error {
 	s.summaries.Remove(name)
 	if name.FirstVersion == s.genesis.GetFirstAvailableVersion() {
 		err = s.removeIncompleteMarker()
+		defer s.isIncomplete.Store(false)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -123,7 +129,8 @@ func (s *Store) recoverDeferredStart(names []ledger.ChunkName) error {
 	if err != nil {
 		return err
 	}
-	if s.isIncomplete = isValid && s.start.GetFirstVersion() == firstAvailable && start.GetFirstVersion() > firstAvailable; !s.isIncomplete {
+	s.isIncomplete.Store(isValid && s.start.GetFirstVersion() == firstAvailable && start.GetFirstVersion() > firstAvailable)
+	if !s.IsIncomplete() {
 		return s.removeIncompleteMarker()
 	}
 	s.start = start

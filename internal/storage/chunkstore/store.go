@@ -47,8 +47,8 @@ type Store struct {
 
 	archive         atomic.Pointer[Archive]
 	archivedVersion atomic.Uint64
-	// isIncomplete is set if Open found deferred chunks.
-	isIncomplete bool
+	// isIncomplete is set while chunks are deferred.
+	isIncomplete atomic.Bool
 
 	summaries *lru.Cache[ledger.ChunkName, *chunkSummary]
 	// needsSync is read by the loop, which must not wait for the write that holds mutex.
