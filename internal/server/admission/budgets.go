@@ -8,8 +8,8 @@ import (
 
 // Heavy work gets these rates however late the small commits are.
 const (
-	// minWorkerShare is a fraction of Workers.
-	minWorkerShare = 1.0 / 8
+	// minWorkerShare of Workers is one core of eight, which carries ordinary back-office reads.
+	minWorkerShare = 1.0 / 4
 	// minBulkCostPerSecond executes the BulkWrites of five nodes in about a second.
 	minBulkCostPerSecond = 16 << 20
 	// minWatchBytesPerSecond lets a watcher of every key catch up with 30,000 transactions a second.
@@ -18,7 +18,7 @@ const (
 
 // Budgets holds the rates of heavy work, which one governor derives from the latency of small commits.
 type Budgets struct {
-	// Workers counts the seconds for which Workers are held.
+	// Workers counts the processor seconds of the holders of Workers.
 	Workers *pacing.Budget
 	// BulkWrites counts the cost of the bulk requests that this node evaluates as the leader.
 	BulkWrites *pacing.Budget

@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"hubbard.example/ledgerkv/internal/base/host"
 	"hubbard.example/ledgerkv/internal/base/pacing"
 )
 
@@ -26,6 +27,7 @@ type Controller struct {
 	pools                 [resourceCount]pool
 	metrics               controllerMetrics
 	governor              pacing.LatencyGovernor
+	cpuMeter              cpuMeter
 	budgets               Budgets
 
 	connectionCount atomic.Int64
@@ -49,6 +51,7 @@ func NewController(limits Limits, countStoreDescriptors func() int) *Controller 
 	}
 	c.pools[Workers].maxWeight, c.pools[RemoteReaders].maxWeight = int(turnDuration), int(turnDuration)
 	c.pools[BulkWrites].mayOvershoot = true
+	c.cpuMeter.readThreadTime = host.ReadThreadTime
 	c.budgets = newBudgets(&c.governor, limits.Capacities[Workers])
 	return c
 }

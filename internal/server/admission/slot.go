@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"hubbard.example/ledgerkv/internal/base/host"
 	"hubbard.example/ledgerkv/internal/base/reactor"
 )
 
@@ -22,6 +23,7 @@ type Slot struct {
 	client     *Client
 	resource   Resource
 	acquiredAt time.Time
+	threadTime host.ThreadTime
 }
 
 // Acquire precedes each step of work. If the slot is held, and its turn is over or it
@@ -47,7 +49,7 @@ func (s *Slot) Acquire(ctx context.Context, resource Resource, freeBuffers func(
 			return err
 		}
 	}
-	*s = Slot{client: client, resource: resource, acquiredAt: time.Now()}
+	*s = Slot{client: client, resource: resource, acquiredAt: time.Now(), threadTime: client.controller.cpuMeter.readThreadTime()}
 	return nil
 }
 
@@ -59,7 +61,7 @@ func (s *Slot) isTurnOver() bool {
 	return waiterCount > 0 || s.resource == Workers && !math.IsInf(s.client.controller.budgets.Workers.GetRate(time.Now()), 1)
 }
 
-// Release does nothing unless the slot is held. A worker becomes available once the budget has covered its turn.
+// Release does nothing unless the slot is held. A worker becomes available once the budget has covered its processor time.
 func (s *Slot) Release() {
 	client := s.client
 	if client == nil {
@@ -70,8 +72,8 @@ func (s *Slot) Release() {
 	turn := now.Sub(s.acquiredAt)
 	client.lastTurn.Store(int64(turn))
 	if s.resource == Workers {
-		turn = min(turn, maxChargedTurn)
-		if delay := client.controller.budgets.Workers.ChargeWork(now.Add(-turn), now, turn.Seconds()); delay > 0 {
+		cpuTime := min(client.controller.cpuMeter.measureTurn(s.threadTime, turn), maxChargedTurn)
+		if delay := client.controller.budgets.Workers.ChargeWork(now.Add(-min(turn, maxChargedTurn)), now, cpuTime.Seconds()); delay > 0 {
 			time.AfterFunc(delay, func() { client.Release(Workers, 1) })
 			return
 		}
