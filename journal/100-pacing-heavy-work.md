@@ -14,7 +14,7 @@ All runs here were on a shared host, on 20 of its 32 cores, beside other jobs th
 |---|---|---|
 | Signal | The 95th percentile of small commits in each 50 ms, on the entry node and on the leader | Scheduling latency, as in CockroachDB, misses the loop, locks and the disk. WAL sync times (journal/81) miss everything else, but need no clients, so background reads keep them |
 | Target | 5 ms, or half, above a learned baseline | A fixed target holds heavy work at its minimum for ever behind a slow disk or a long round trip |
-| When both targets cannot be met | Terminals come first, and heavy work keeps about an eighth | A guaranteed half leaves terminals near the first column below, where heavy work had 43 to 74% |
+| When both targets cannot be met | Terminals come first, and heavy work keeps a minimum | A guaranteed half leaves terminals near the first column below, where heavy work had 43 to 74% |
 | Workers | A released worker stays unavailable until the rate has covered its turn | Changing their number has four steps. Threads of low priority would hold locks and delay the collector's pauses while they starve |
 | Bulk writes | The leader paces them, in slices of 128 KiB per batch | An entry node without terminals has no signal, and five entry nodes would send their large writes at once |
 | Watches | The readers are paced, and the live one serves one watcher of each prefix without limit | Paced senders would keep full queues, and be closed as stalled |
@@ -67,6 +67,23 @@ The load alone had a p99 of 6 to 7 ms. The targets are 15 ms and 50%.
 The generator lagged by up to 141 ms in the run with the watchers, probably while it connected them. They now connect over one second, and a download's page is no longer copied.
 The only later run, with five nodes, lost 1.2 to 2.5 cores to the hypervisor and had a p99 of 18 ms alone. It gave 36 ms and 38% for downloads, 43 ms for 5,000 watchers, and 30 ms and 23% for streams.
 
+## The minimum of the workers
+
+In all runs above, workers were charged for elapsed time, with a minimum of half a worker. On the production profile the disk alone made commits late, and the waits of history
+readers for it used up that minimum. The scan then read 20,000 to 44,000 of its 50,000 keys a second, and none for 18 s with Zipf keys.
+
+Workers are now charged for processor time, with a minimum of one core. In one run with 2 million Zipf keys, the scan had its full rate and history had 192 of 200 pages a second.
+The generator lagged in that run, and the commits had a p99 of 360 ms. The two changes were not measured separately, so half a core may suffice. With three nodes they gave:
+
+| Neighbour | p99, ms | Share of the idle rate |
+|---|---|---|
+| `hot-key-history` | 14.9 | 67% |
+| `multi-gets` | 16.3 | 52% |
+| `full-scans` | 17.4 | 63% |
+| `large-record-receipts` | 19.5 | 58% |
+| `ledger-downloads` | 28.5 | 50% |
+| `stalled-watchers=3000` | 17.3 | |
+
 ## Failures and wrong guesses
 
 - The first build never charged bulk requests, and its rate metric looked right. Only the unchanged throughput showed it.
@@ -79,5 +96,5 @@ The only later run, with five nodes, lost 1.2 to 2.5 cores to the hypervisor and
 
 - One transaction is one log entry, so small writes wait behind a large one. Beside four maximal transactions a second, the p99 was 35 to 48 ms.
 - 4,000 clients that connect within 0.2 s and send a wide transaction each delay terminals by 0.3 s, and by 1.2 s with TLS. The generator lags by up to 0.2 s meanwhile.
-- A worker is charged for its waits for the disk too, and not for sending its response.
+- A worker is not charged for sending its response, and only the number of workers bounds their reads of the disk.
 - The leader serves bulk requests in order of arrival, so principals are equal on each entry node, and not across the cluster.
