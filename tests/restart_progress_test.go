@@ -1,12 +1,17 @@
 package tests
 
 import (
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 )
 
@@ -23,13 +28,23 @@ func TestScrubOfALargeStoreEndsAlthoughNoProcessOutlastsIt(t *testing.T) {
 		require.NoError(t, err)
 	}
 	c.stopTarget()
-	var hasEnded bool
-	for restartCount := 0; !hasEnded; restartCount++ {
+	startTime := time.Now()
+	// A pass can end between the last look at the metrics and the exit, so the saved position decides.
+	hasEnded := func() bool {
+		var position struct {
+			CompletedAt map[string]time.Time `json:"completed_at"`
+		}
+		content, err := os.ReadFile(filepath.Join(c.target.DataDirectory, datadir.ScrubFileName))
+		require.NoError(t, err)
+		require.NoError(t, json.Unmarshal(content, &position))
+		return position.CompletedAt["store"].After(startTime)
+	}
+	require.False(t, hasEnded())
+	for restartCount := 0; !hasEnded(); restartCount++ {
 		require.LessOrEqual(t, restartCount, valueCount*valueBytes/maxProcessBytes)
 		require.NoError(t, c.target.Start())
 		waitUntil(ctx, t, "the scrub has advanced", func() bool {
-			hasEnded = c.getMetric(`scrub_passes_total{kind="store"}`) > 0
-			return hasEnded || c.getMetric(`scrub_bytes_total{kind="store"}`) >= maxProcessBytes
+			return c.getMetric(`scrub_passes_total{kind="store"}`) > 0 || c.getMetric(`scrub_bytes_total{kind="store"}`) >= maxProcessBytes
 		})
 		require.Zero(t, c.getMetric(`damage_found_total{kind="store"}`))
 		require.NoError(t, c.target.Terminate(ctx))
