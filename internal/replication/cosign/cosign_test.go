@@ -213,6 +213,19 @@ func TestCopiedFilesNeedAMajorityOrNoContradiction(t *testing.T) {
 	}
 }
 
+func TestRebuildRestartsTheSequentialJobOfAScrub(t *testing.T) {
+	runWithCluster(t, 0, func(t *testing.T, c *testCluster) {
+		node, rebuild := c.nodes[1], Request{Index: 2, Priority: PriorityRebuild}
+		node.readDuration.Store(int64(answerTimeout * 3 / 2))
+		answer, err := node.AnswerRequest(t.Context(), Request{Index: 2, Priority: PriorityScrub})
+		require.NoError(t, err)
+		require.True(t, answer.IsPending)
+		node.readDuration.Store(0)
+		require.Equal(t, c.getStatement(t, 2, rebuild), c.getStatement(t, 1, rebuild))
+		require.EqualValues(t, 2, node.jobCount.Load(), "the number of passes")
+	})
+}
+
 func TestInvalidQueryIsRefused(t *testing.T) {
 	for _, query := range []string{"", "index=-1&priority=1&delta=false", "index=2&priority=4&delta=false", "index=2&priority=-1&delta=false"} {
 		recorder := httptest.NewRecorder()

@@ -228,19 +228,34 @@ func (s *Service) startJobLocked(request Request) (*job, error) {
 	return started, nil
 }
 
-func (s *Service) runJob(ctx context.Context, running *job, index cluster.LogIndex, reader *store.StateReader) {
+var errJobPromoted = errors.New("a rebuild needs the job")
+
+// computeStatement starts again in parallel if a rebuild comes to depend on a pass that began at PriorityScrub.
+func (s *Service) computeStatement(ctx context.Context, running *job, reader *store.StateReader) (ledger.StateStatement, error) {
 	var throttle store.Throttle
-	priority := PriorityNone
+	priority, firstPriority := PriorityNone, Priority(running.priority.Load())
 	compute := reader.ComputeStatement
-	if Priority(running.priority.Load()) == PriorityRebuild {
+	if firstPriority == PriorityRebuild {
 		compute = reader.ComputeStatementInParallel
 	}
 	statement, err := compute(func(bytes int) error {
 		if requested := Priority(running.priority.Load()); requested != priority {
 			priority, throttle = requested, s.options.NewThrottle(ctx, requested)
 		}
-		return throttle(bytes)
+		err := throttle(bytes)
+		if err == nil && firstPriority == PriorityScrub && Priority(running.priority.Load()) == PriorityRebuild {
+			return errJobPromoted
+		}
+		return err
 	})
+	if errors.Is(err, errJobPromoted) {
+		return s.computeStatement(ctx, running, reader)
+	}
+	return statement, err
+}
+
+func (s *Service) runJob(ctx context.Context, running *job, index cluster.LogIndex, reader *store.StateReader) {
+	statement, err := s.computeStatement(ctx, running, reader)
 	if running.err = errors.Join(err, reader.Close()); running.err == nil {
 		running.answer = s.signStatement(statement)
 	}
