@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"runtime"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -60,6 +61,9 @@ func TestCancellationConcurrentWithGrantLeaksNoSlot(t *testing.T) {
 }
 
 func TestQueuedHandshakeOfDisconnectedClientIsDropped(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux reports the close of a connection during its handshake")
+	}
 	f := startTLSFixture(t, time.Hour)
 	queue := &f.listener.handshakes
 	require.NoError(t, queue.acquireSlot(t.Context()))
