@@ -26,6 +26,7 @@ tests parallel: on two cores their fixed windows would hold too few commits.
 
 The first whole run from cold caches took 115 core-minutes and 24 minutes, without concurrent steps, since it started on 12 cores. The engine's seeds were not yet reduced.
 The second, with concurrent steps and warm dependencies, took 107 core-minutes and 16 minutes at a load average of 40 to 80.
+The third took 122 core-minutes and 6.4 minutes, as the other work on the host ended.
 
 ## Faults of the product
 
@@ -46,7 +47,7 @@ The first two passed in other runs of the same tests, and looked like flaky test
 | `cosign` died with "receive on synctest channel from outside bubble" | A pooled zstd decoder holds a channel, and passed from one test's bubble to the next |
 | A recovery from the WAL failed on a RAM disk only | 450 writes made so many batches that the first segment was trimmed. The test now has a fifth of the writes, chunk size and snapshot interval |
 | A fenced client's write succeeded | It had discovered the other members of its own ledger |
-| A scrub seemed not to end within three processes | By the processes' durations, it ended between the last look at the metrics and the exit. The test now reads the saved position |
+| A scrub seemed not to end within three processes | By the processes' durations, it ended between the last look at the metrics and the exit. The test now also reads the saved position |
 | The benchmark rejected a history page | A busy node may end a page early. The check now requires a non-empty run of the newest entries, with the right `has_more` |
 
 No step runs a whole server under the race detector. One 40 s chaos run with 84 faults and one 15 s run of the production profile, built with `-race`, reported no race.

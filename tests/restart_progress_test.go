@@ -28,25 +28,28 @@ func TestScrubOfALargeStoreEndsAlthoughNoProcessOutlastsIt(t *testing.T) {
 		require.NoError(t, err)
 	}
 	c.stopTarget()
-	startTime := time.Now()
-	// A pass can end between the last look at the metrics and the exit, so the saved position decides.
-	hasEnded := func() bool {
+	readCompletionTime := func() time.Time {
 		var position struct {
 			CompletedAt map[string]time.Time `json:"completed_at"`
 		}
 		content, err := os.ReadFile(filepath.Join(c.target.DataDirectory, datadir.ScrubFileName))
 		require.NoError(t, err)
 		require.NoError(t, json.Unmarshal(content, &position))
-		return position.CompletedAt["store"].After(startTime)
+		return position.CompletedAt["store"]
 	}
-	require.False(t, hasEnded())
-	for restartCount := 0; !hasEnded(); restartCount++ {
+	var hasEnded bool
+	var polledAt time.Time
+	for restartCount := 0; !hasEnded; restartCount++ {
 		require.LessOrEqual(t, restartCount, valueCount*valueBytes/maxProcessBytes)
 		require.NoError(t, c.target.Start())
 		waitUntil(ctx, t, "the scrub has advanced", func() bool {
-			return c.getMetric(`scrub_passes_total{kind="store"}`) > 0 || c.getMetric(`scrub_bytes_total{kind="store"}`) >= maxProcessBytes
+			polledAt = time.Now()
+			hasEnded = c.getMetric(`scrub_passes_total{kind="store"}`) > 0
+			return hasEnded || c.getMetric(`scrub_bytes_total{kind="store"}`) >= maxProcessBytes
 		})
 		require.Zero(t, c.getMetric(`damage_found_total{kind="store"}`))
 		require.NoError(t, c.target.Terminate(ctx))
+		// A pass can also end between the last poll and the exit.
+		hasEnded = hasEnded || readCompletionTime().After(polledAt)
 	}
 }
