@@ -3,9 +3,13 @@ package client
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"fmt"
+	"maps"
+	"slices"
 	"strconv"
 
+	"hubbard.example/ledgerkv/internal/base/codec"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 )
 
@@ -17,7 +21,7 @@ type Addition struct {
 	Min, Max *int64
 }
 
-// Add applies addition to key if every condition holds. The new value is Result.Sums[key].
+// Add applies addition to key if every condition holds. The new value is Result.GetSums()[key].
 // ErrNotAnInteger, ErrIntegerOverflow and ErrOutOfBounds are final refusals.
 func (c *Client) Add(ctx context.Context, key string, addition Addition, conditions ...Condition) (Result, error) {
 	return c.Commit(ctx, Transaction{Conditions: conditions, Writes: []Write{{Key: key, Add: &addition}}})
@@ -55,10 +59,24 @@ type additionBody struct {
 func (b *resultBody) convertToResult(requestID RequestID) Result {
 	result := Result{TransactionID: b.TransactionID, RequestID: requestID}
 	if len(b.Sums) > 0 {
-		result.Sums = make(map[string]int64, len(b.Sums))
-	}
-	for key, sum := range b.Sums {
-		result.Sums[key] = int64(sum)
+		var sums []byte
+		for _, key := range slices.Sorted(maps.Keys(b.Sums)) {
+			sums = binary.LittleEndian.AppendUint64(codec.AppendBytes(sums, key), uint64(b.Sums[key]))
+		}
+		result.sums = string(sums)
 	}
 	return result
+}
+
+// GetSums returns the new value of each key with Write.Add. It is nil for a retry whose record or outcome the cluster no longer has.
+func (r Result) GetSums() map[string]int64 {
+	if r.sums == "" {
+		return nil
+	}
+	sums, decoder := map[string]int64{}, codec.NewDecoder([]byte(r.sums))
+	for decoder.GetRemainingBytes() > 0 {
+		key := string(decoder.ReadBytes())
+		sums[key] = int64(decoder.ReadUint64())
+	}
+	return sums
 }

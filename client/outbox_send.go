@@ -84,7 +84,7 @@ func (o *Outbox) sendBatch(ctx context.Context, pending []OutboxResult) ([]Outbo
 	}
 	decidedCount := 0
 	err = o.client.commitInOrder(ctx, transactions, func(result Result, err error) {
-		pending[decidedCount].TransactionID, pending[decidedCount].Sums = result.TransactionID, result.Sums
+		pending[decidedCount].TransactionID, pending[decidedCount].Sums = result.TransactionID, result.GetSums()
 		pending[decidedCount].Failure, _ = errors.AsType[*Error](err)
 		decidedCount++
 	})

@@ -14,12 +14,12 @@ const (
 // bodyBuffers hold encoded transactions, which would be most of a commit's garbage.
 var bodyBuffers = sync.Pool{New: func() any { return new([connectionBufferBytes]byte) }}
 
-// Result identifies a transaction and the request that produced it.
+// Result identifies a transaction and the request that produced it. It is comparable.
 type Result struct {
 	TransactionID TransactionID
 	RequestID     RequestID
-	// Sums has the new value of each key with Write.Add. It is nil for a retry whose record or outcome the cluster no longer has.
-	Sums map[string]int64
+	// sums encodes the result of GetSums in key order. A map would make Result incomparable.
+	sums string
 }
 
 // resultBody is the JSON form of a transaction's status.

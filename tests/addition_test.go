@@ -51,7 +51,7 @@ func TestAdditionsKeepTheirAnswersOnEveryNodeAndAfterARestore(t *testing.T) {
 	require.NoError(t, err)
 	expected, err := connection.WaitForCommit(ctx, submission)
 	require.NoError(t, err)
-	require.Equal(t, map[string]int64{"a": 6}, expected.Sums)
+	require.Equal(t, map[string]int64{"a": 6}, expected.GetSums())
 	_, err = connection.GetReceipt(ctx, expected.TransactionID)
 	require.NoError(t, err)
 	runCommand(ctx, t, listBackupArguments(parent, location)...)

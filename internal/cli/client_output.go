@@ -69,7 +69,7 @@ func (p *resultPrinter) printJSON(value any) {
 // printCommit prints the result of a successful commit, or returns err.
 func (p *resultPrinter) printCommit(result client.Result, err error) error {
 	if err == nil {
-		p.printTransactionStatus(result.TransactionID, client.StatusCommitted, result.Sums)
+		p.printTransactionStatus(result.TransactionID, client.StatusCommitted, result.GetSums())
 	}
 	return err
 }

@@ -69,7 +69,7 @@ func (c *clientConnection) Execute(ctx context.Context, transaction *Transaction
 	requestID := client.RequestID{ClientID: transaction.ClientID, Number: transaction.RequestNumber}
 	outcome.RetryCount, err = callWithRetries(ctx, func() error {
 		result, err := c.client.Commit(ctx, client.Transaction{Conditions: c.conditions, Writes: c.writes, RequestID: requestID})
-		outcome.ID, outcome.Sum = result.TransactionID, result.Sums[c.writes[0].Key]
+		outcome.ID, outcome.Sum = result.TransactionID, result.GetSums()[c.writes[0].Key]
 		return err
 	})
 	if errors.Is(err, client.ErrConditionFailed) {

@@ -108,7 +108,7 @@ func (d *driver) executeCommand(ctx context.Context, command conformance.Command
 			if err != nil {
 				return err
 			}
-			d.printMessage(conformance.Message{TransactionID: result.TransactionID.String(), Sums: result.Sums})
+			d.printMessage(conformance.Message{TransactionID: result.TransactionID.String(), Sums: result.GetSums()})
 		}
 	case conformance.Update:
 		var updates errgroup.Group
