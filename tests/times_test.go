@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"os/exec"
 	"strings"
 	"testing"
@@ -111,4 +112,42 @@ func TestReadsAcceptTimesOnlineAndOffline(t *testing.T) {
 	defer cancel()
 	_, err = connection.FindTransactionID(shortContext, time.Now())
 	require.ErrorIs(t, err, client.ErrTimeout)
+}
+
+func TestLaggingNodeAnswersATimeOnlyAfterCatchingUp(t *testing.T) {
+	t.Parallel()
+	ctx := newContext(t)
+	cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 3, UseProxies: true})
+	lagging, connection := cluster.Nodes[0], newClient(t, cluster.Nodes[1].Endpoint)
+	putValue := func(value string) (recordTime string) {
+		_, err := connection.Put(ctx, "key", []byte(value))
+		require.NoError(t, err)
+		page, err := connection.GetHistory(ctx, "key", client.HistoryOptions{Limit: 1})
+		require.NoError(t, err)
+		// This commits a later time, so the answer for the record's time is final.
+		_, err = connection.FindTransactionID(ctx, page.Entries[0].Time)
+		require.NoError(t, err)
+		return page.Entries[0].Time.UTC().Format(time.RFC3339Nano)
+	}
+	paths := []string{"/v1/kv/key?as_of=", "/v1/kv?as_of=", "/v1/kv/key?consistency=session&min_transaction_id=",
+		"/v1/kv?consistency=session&min_transaction_id=", "/v1/history/key?consistency=session&min_transaction_id="}
+	requireValue := func(instant, expected string) {
+		for _, path := range paths {
+			require.Contains(t, sendUntilAnswered(ctx, t, lagging, http.MethodGet, path+instant, "").body, `"value":"`+expected+`"`, path)
+		}
+	}
+	firstTime := putValue("first")
+	requireValue(firstTime, "first")
+
+	cluster.Network.GetBoundaryLinks(lagging.ID).Cut()
+	secondTime := putValue("second")
+	requireValue(firstTime, "first")
+	for _, path := range paths {
+		require.Regexp(t, `"code":"(timeout|unavailable)"`, sendRequest(ctx, t, lagging, http.MethodGet, path+secondTime+"&timeout=100ms", "").body, path)
+	}
+	cluster.Network.GetAllLinks().Heal()
+	requireValue(secondTime, "second")
+	for _, path := range paths {
+		require.Contains(t, sendUntilAnswered(ctx, t, lagging, http.MethodGet, path+"2999-01-01T00:00:00Z", "").body, "in the future", path)
+	}
 }

@@ -11,7 +11,7 @@ func (s *Server) handleHistory(e *exchange) *service.Error {
 	if failure != nil {
 		return failure
 	}
-	if failure := s.resolveTimes(e); failure != nil {
+	if failure := s.resolveTimes(e, key); failure != nil {
 		return failure
 	}
 	e.output.RawStr(`{"key":`)

@@ -14,7 +14,7 @@ func (s *Server) handleGet(e *exchange) *service.Error {
 	if failure != nil {
 		return failure
 	}
-	if failure := s.resolveTimes(e); failure != nil {
+	if failure := s.resolveTimes(e, key); failure != nil {
 		return failure
 	}
 	item, readAt, failure := s.service.GetItem(e.call, key, e.query.consistency, e.query.boundID)
@@ -43,7 +43,7 @@ func (s *Server) handleMultiGet(e *exchange) *service.Error {
 	}); failure != nil {
 		return failure
 	}
-	if failure := s.resolveTimes(e); failure != nil {
+	if failure := s.resolveTimes(e, keys...); failure != nil {
 		return failure
 	}
 	page, failure := s.service.GetItems(e.call, keys, e.query.consistency, e.query.boundID)
@@ -58,7 +58,7 @@ func (s *Server) handleMultiGet(e *exchange) *service.Error {
 }
 
 func (s *Server) handleScan(e *exchange) *service.Error {
-	if failure := s.resolveTimes(e); failure != nil {
+	if failure := s.resolveTimes(e, e.query.prefix); failure != nil {
 		return failure
 	}
 	scan := transaction.ScanRange{Prefix: e.query.prefix, StartAfter: e.query.startAfter, Limit: e.query.limit}

@@ -20,13 +20,13 @@ func parseIDOrTime(text []byte) (id ledger.TransactionID, instant time.Time, fai
 	return id, instant, failure
 }
 
-// resolveTimes sets each ID that the query gave as a time.
-func (s *Server) resolveTimes(e *exchange) (failure *service.Error) {
+// resolveTimes sets each ID that the query gave as a time, for a read of keys or of those prefixes.
+func (s *Server) resolveTimes(e *exchange, keys ...[]byte) (failure *service.Error) {
 	if !e.query.boundTime.IsZero() {
-		*e.query.boundID, failure = s.service.FindLastID(e.call, e.query.boundTime)
+		*e.query.boundID, failure = s.service.FindLastID(e.call, e.query.boundTime, keys...)
 	}
 	if !e.query.minTime.IsZero() && failure == nil {
-		e.query.consistency.MinID, failure = s.service.FindLastID(e.call, e.query.minTime)
+		e.query.consistency.MinID, failure = s.service.FindLastID(e.call, e.query.minTime, keys...)
 	}
 	return failure
 }

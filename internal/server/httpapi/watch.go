@@ -54,7 +54,7 @@ func (s *Server) handleWatch(e *exchange) *service.Error {
 			return failure.AddPrefix("header " + headerLastEventID)
 		}
 		after = &id
-	} else if failure := s.resolveTimes(e); failure != nil {
+	} else if failure := s.resolveTimes(e, e.query.prefix); failure != nil {
 		return failure
 	}
 	watcher, failure := s.service.StartWatcher(e.call, e.query.prefix, after)
