@@ -49,10 +49,12 @@ func (s *Service) checkAdditionSupport(call *Call, request *transaction.Request)
 }
 
 // completeResult returns the answer to a submitted request. Only the attempt that the
-// leader executed carries sums. A retry takes them from the committed record.
+// leader executed carries sums. A retry takes them from the committed record,
+// with which it is also compared if that record precedes a restore.
 func (s *Service) completeResult(call *Call, request *transaction.Request, result transaction.Result) (transaction.Result, *Error) {
 	mayBeReplayed := result.Code == transaction.RequestConflict && !result.ID.IsZero()
-	if result.Sums != "" || result.Code != transaction.Committed && !mayBeReplayed || !request.HasAddition() {
+	checksConditions := len(request.Conditions) > 0 && s.genesis != nil && result.ID.Version < s.genesis.GetID().Version
+	if result.Sums != "" || result.Code != transaction.Committed && !mayBeReplayed || !request.HasAddition() && (mayBeReplayed || !checksConditions) {
 		return result, s.convertResult(result)
 	}
 	var record ledger.Record
@@ -64,10 +66,15 @@ func (s *Service) completeResult(call *Call, request *transaction.Request, resul
 	case isLost:
 		return result, s.convertResult(result)
 	case err != nil:
-		return result, NewError(CodeTimeout, "the record of transaction %s could not be read for its sums; send the same request again: %s", result.ID, s.ConvertError(err).Message)
+		return result, NewError(CodeTimeout, "the record of transaction %s could not be read; send the same request again: %s", result.ID, s.ConvertError(err).Message)
 	case !slices.EqualFunc(request.Writes, record.Writes, isRecordedAs):
 		// This also covers a collision of fingerprints, which must not disclose the value of another key.
 		return result, resultErrors[transaction.RequestConflict]
+	}
+	if checksConditions {
+		if failure := s.checkRestoredConditions(call, request.Conditions, &record); failure != nil {
+			return result, failure
+		}
 	}
 	var sums []byte
 	for index := range request.Writes {

@@ -1,7 +1,10 @@
 package service
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
+	"slices"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
@@ -15,6 +18,46 @@ func (s *Service) convertResult(result transaction.Result) *Error {
 	}
 	return NewError(CodeLedgerRestored, "the ledger was restored, and the old cluster may have answered this request; it has no effect here. "+
 		"Read the keys, decide again, and send what is still needed under a client_id that contains %[1]s, such as gate-17%[1]s", ledger.GetClientTag(s.genesis.LedgerID))
+}
+
+// checkRestoredConditions fails unless conditions held just before record. A restore rebuilds outcomes from records, which have
+// no conditions. Without this check, a request that reuses an ID would be reported as committed although its condition was false.
+func (s *Service) checkRestoredConditions(call *Call, conditions []transaction.Condition, record *ledger.Record) *Error {
+	call.detachTask()
+	for _, condition := range conditions {
+		switch isSatisfied, err := s.evaluateConditionBefore(call, &condition, record); {
+		case errors.Is(err, cluster.ErrHistoryUnavailable):
+			// The restore lacked the key's earlier records, so only the writes identify the request.
+		case err != nil:
+			return NewError(CodeTimeout, "the conditions could not be compared with transaction %s; send the same request again: %s", record.ID, s.ConvertError(err).Message)
+		case !isSatisfied:
+			return resultErrors[transaction.RequestConflict]
+		}
+	}
+	return nil
+}
+
+// evaluateConditionBefore reads the ledger only for a key that record does not write.
+func (s *Service) evaluateConditionBefore(call *Call, condition *transaction.Condition, record *ledger.Record) (bool, error) {
+	index := slices.IndexFunc(record.Writes, func(write ledger.Write) bool { return bytes.Equal(write.Key, condition.Key) })
+	if index < 0 {
+		page, err := s.ledger.GetItemsAsOf(call, [][]byte{condition.Key}, MaxPageBytes, record.ID)
+		if err != nil || len(page.Items) == 0 {
+			return condition.Kind == transaction.KeyAbsent, err
+		}
+		return condition.IsSatisfiedBy(transaction.Entry{ID: page.Items[0].ID, Value: page.Items[0].Value}), nil
+	}
+	switch write := &record.Writes[index]; {
+	case !write.Replaces:
+		return condition.Kind == transaction.KeyAbsent, nil
+	case condition.Kind == transaction.ValueEquals:
+		return write.ReplacedHash == ledger.HashEntry(write.Key, write.PreviousVersion, condition.Value), nil
+	case condition.Kind == transaction.IDEquals && condition.ID.Version == write.PreviousVersion:
+		status, err := s.backend.GetTransactionStatus(call, condition.ID)
+		return status == transaction.StatusCommitted, err
+	default:
+		return condition.Kind == transaction.KeyExists, nil
+	}
 }
 
 // describeCopiedParent returns why the oldest write in this ledger may not be a key's first, or "".
