@@ -87,6 +87,8 @@ const (
 	ErrClosed Code = "closed"
 	// ErrPrincipalChanged is an outbox entry that another principal may have sent.
 	ErrPrincipalChanged Code = "principal_changed"
+	// ErrOutboxCopied is an outbox entry that another copy of the directory may have sent, and whose outcome is unknown.
+	ErrOutboxCopied Code = "outbox_copied"
 	// ErrAbandoned is an outbox entry that AbandonEntry removed.
 	ErrAbandoned Code = "abandoned"
 )

@@ -10,3 +10,5 @@ import (
 func lockFile(*os.File) error {
 	return errors.New("an outbox needs Linux or macOS")
 }
+
+func getInode(os.FileInfo) uint64 { return 0 }

@@ -11,3 +11,7 @@ import (
 func lockFile(file *os.File) error {
 	return syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
 }
+
+func getInode(info os.FileInfo) uint64 {
+	return info.Sys().(*syscall.Stat_t).Ino
+}

@@ -31,8 +31,10 @@ type OutboxEntry struct {
 // OutboxResult is the outcome of an entry.
 type OutboxResult struct {
 	OutboxEntry
-	// Sequence numbers the entries of an outbox from 1. It is the request number in the ledger.
+	// Sequence numbers the entries of an outbox from 1. A copied or restored directory continues from its own last entry.
 	Sequence uint64
+	// RequestNumber is the entry's request number in the ledger. It identifies the entry in every copy of the directory.
+	RequestNumber uint64
 	// TransactionID is set if the entry committed, and Failure otherwise. Failure.Outcome
 	// is OutcomeRefused, except after ErrLedgerRestored and ErrAbandoned.
 	TransactionID TransactionID
@@ -42,7 +44,7 @@ type OutboxResult struct {
 }
 
 // OutboxHandler receives each result, in order. Returning nil removes the entry from the outbox.
-// After an error or a crash it receives the result again, and can recognize that by its Sequence.
+// After an error or a crash it receives the result again, and can recognize that by its RequestNumber.
 // It may call Append and GetStatus.
 type OutboxHandler func(OutboxResult) error
 
@@ -59,7 +61,7 @@ type OutboxStatus struct {
 
 // Outbox is a durable queue of transactions. Each executes exactly once and in order, and its
 // outcome is reported, across crashes and any time offline. It is safe for concurrent use.
-// Its directory must never be copied, or restored from a backup.
+// docs/outbox.md states what holds for a copied or restored directory.
 type Outbox struct {
 	client *Client
 	// lifetime ends at Close.
@@ -105,8 +107,11 @@ func (o *Outbox) Append(entries ...OutboxEntry) (lastSequence uint64, err error)
 	}
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
+	identity := o.log.lastIdentity
 	for index := range records {
-		records[index].Sequence = o.log.lastSequence + 1 + uint64(index)
+		previousSequence := o.log.lastSequence + uint64(index)
+		identity = identity.generateSuccessor(o.client.options.ClientID, o.log.directoryInode, previousSequence > o.log.acknowledgedSequence)
+		records[index].Sequence, records[index].Identity = previousSequence+1, identity
 	}
 	if err := o.log.appendDurably(records...); err != nil {
 		return 0, fmt.Errorf("append to the outbox: %w", err)
@@ -150,11 +155,11 @@ func (o *Outbox) GetStatus() OutboxStatus {
 func (o *Outbox) Flush(ctx context.Context, handleResult OutboxHandler) error {
 	return o.runAsSender(ctx, func(ctx context.Context) error {
 		for {
-			pending, err := o.readPendingResults()
+			records, pending, err := o.readPendingResults()
 			if err != nil || len(pending) == 0 {
 				return err
 			}
-			results, sendErr := o.sendBatch(ctx, pending)
+			results, sendErr := o.sendBatch(ctx, records, pending)
 			o.mutex.Lock()
 			o.lastFailure = sendErr
 			o.mutex.Unlock()
@@ -196,18 +201,29 @@ func (o *Outbox) Run(ctx context.Context, handleResult OutboxHandler) error {
 
 // AbandonEntry removes the oldest entry, which must have that sequence number, if it can never be sent.
 // handleResult receives it with ErrAbandoned and OutcomeUnknown, since an earlier attempt may have committed.
+// By then the decision is on disk: after a crash or an error of handleResult, Flush repeats that result.
 func (o *Outbox) AbandonEntry(ctx context.Context, sequence uint64, handleResult OutboxHandler) error {
 	return o.runAsSender(ctx, func(context.Context) error {
-		pending, err := o.readPendingResults()
+		_, pending, err := o.readPendingResults()
 		if err != nil {
 			return err
 		}
 		if len(pending) == 0 || pending[0].Sequence != sequence {
 			return newError(ErrInvalidRequest, "sequence=%d is not the oldest pending entry", sequence)
 		}
-		pending[0].Failure = newError(ErrAbandoned, "the entry was removed without an outcome").attributeToWrite(RequestID{}, true)
+		o.mutex.Lock()
+		err = o.log.appendDurably(outboxRecord{Type: recordAbandonment, Sequence: sequence})
+		o.mutex.Unlock()
+		if err != nil {
+			return err
+		}
+		pending[0].Failure = newAbandonedError()
 		return o.deliverResults(pending[:1], handleResult)
 	})
+}
+
+func newAbandonedError() *Error {
+	return newError(ErrAbandoned, "the entry was removed without an outcome").attributeToWrite(RequestID{}, true)
 }
 
 // Close interrupts Run and Flush, and releases the directory. The pending entries remain on disk.
@@ -246,22 +262,26 @@ func (o *Outbox) runAsSender(ctx context.Context, send func(context.Context) err
 	return o.describeInterruption(ctx)
 }
 
-// readPendingResults returns the next batch of entries, without outcomes.
-func (o *Outbox) readPendingResults() ([]OutboxResult, error) {
+// readPendingResults returns the next batch of entries, as records and as results. Only an abandoned one has an outcome.
+func (o *Outbox) readPendingResults() ([]outboxRecord, []OutboxResult, error) {
 	o.mutex.Lock()
 	records, err := o.log.readPendingEntries()
+	abandonedSequence := o.log.abandonedSequence
 	o.mutex.Unlock()
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	pending := make([]OutboxResult, len(records))
 	for index, record := range records {
-		pending[index].Sequence, pending[index].Reference = record.Sequence, record.Reference
+		pending[index].Sequence, pending[index].RequestNumber, pending[index].Reference = record.Sequence, record.Identity.RequestNumber, record.Reference
+		if record.Sequence == abandonedSequence {
+			pending[index].Failure = newAbandonedError()
+		}
 		if pending[index].Transaction, err = record.decodeTransaction(); err != nil {
-			return nil, fmt.Errorf("decode outbox entry %d: %w", record.Sequence, err)
+			return nil, nil, fmt.Errorf("decode outbox entry %d: %w", record.Sequence, err)
 		}
 	}
-	return pending, nil
+	return records, pending, nil
 }
 
 // deliverResults needs no sync: the next batch record precedes any request that replaces these outcomes in the cluster.

@@ -17,9 +17,10 @@ const (
 
 // outboxLog is the append-only file of an outbox. Its memory does not grow with the backlog. It is not safe for concurrent use.
 type outboxLog struct {
-	path      string
-	directory *os.File // locked
-	file      *os.File
+	path           string
+	directory      *os.File // locked
+	directoryInode uint64
+	file           *os.File
 	// failure is set once the content of the file is unknown, or after closeFiles.
 	failure error
 
@@ -29,6 +30,9 @@ type outboxLog struct {
 
 	lastSequence, acknowledgedSequence uint64
 	lastReference                      string
+	lastIdentity                       entryIdentity
+	// abandonedSequence is the newest abandoned entry, which is never sent again.
+	abandonedSequence uint64
 	// batch is the newest batch record, or zero.
 	batch outboxRecord
 }
@@ -39,7 +43,12 @@ func openOutboxLog(directory string) (*outboxLog, error) {
 		err = createDirectory(directory)
 	}
 	l := &outboxLog{path: filepath.Join(directory, outboxLogName)}
+	var info os.FileInfo
 	if err == nil {
+		info, err = os.Stat(directory)
+	}
+	if err == nil {
+		l.directoryInode = getInode(info)
 		l.directory, err = os.Open(directory)
 	}
 	if err != nil {
@@ -97,11 +106,13 @@ func (l *outboxLog) applyRecord(record outboxRecord) error {
 		if record.Type != recordHeader || record.FormatVersion != outboxFormatVersion {
 			return fmt.Errorf("type=%.32q format_version=%d, expected a header with format_version=%d", record.Type, record.FormatVersion, outboxFormatVersion)
 		}
-		l.lastSequence, l.acknowledgedSequence, l.lastReference = record.Sequence, record.Sequence, record.Reference
+		l.lastSequence, l.acknowledgedSequence, l.lastReference, l.lastIdentity = record.Sequence, record.Sequence, record.Reference, record.Identity
 	case record.Type == recordEntry && record.Sequence == l.lastSequence+1:
-		l.lastSequence, l.lastReference = record.Sequence, record.Reference
+		l.lastSequence, l.lastReference, l.lastIdentity = record.Sequence, record.Reference, record.Identity
 	case record.Type == recordBatch && record.Sequence <= l.acknowledgedSequence+1 && record.LastSequence <= l.lastSequence:
 		l.batch = record
+	case record.Type == recordAbandonment && record.Sequence == l.acknowledgedSequence+1 && record.Sequence <= l.lastSequence:
+		l.abandonedSequence = record.Sequence
 	case record.Type == recordAcknowledgement && record.Sequence == l.acknowledgedSequence+1 && record.Sequence <= l.lastSequence:
 		l.acknowledgedSequence = record.Sequence
 	default:
@@ -185,9 +196,12 @@ func (l *outboxLog) readPendingEntries() (entries []outboxRecord, err error) {
 
 // rewriteFile replaces the file with one that has the state and the pending entries.
 func (l *outboxLog) rewriteFile(entries []outboxRecord) (err error) {
-	records := append([]outboxRecord{{Type: recordHeader, FormatVersion: outboxFormatVersion, Sequence: l.acknowledgedSequence, Reference: l.lastReference}}, entries...)
+	records := append([]outboxRecord{{Type: recordHeader, FormatVersion: outboxFormatVersion, Sequence: l.acknowledgedSequence, Reference: l.lastReference, Identity: l.lastIdentity}}, entries...)
 	if l.batch.Type == recordBatch {
 		records = append(records, l.batch)
+	}
+	if l.abandonedSequence > l.acknowledgedSequence {
+		records = append(records, outboxRecord{Type: recordAbandonment, Sequence: l.abandonedSequence})
 	}
 	var content []byte
 	for _, record := range records {

@@ -13,7 +13,7 @@ import (
 
 // The format of an outbox's log, which docs/writing-a-client.md specifies.
 const (
-	outboxFormatVersion = 1
+	outboxFormatVersion = 2
 	maxRecordBytes      = 16 << 20
 	checksumPrefixBytes = len("00000000 ")
 )
@@ -24,6 +24,7 @@ const (
 	recordHeader          recordType = "header"
 	recordEntry           recordType = "entry"
 	recordBatch           recordType = "batch"
+	recordAbandonment     recordType = "abandonment"
 	recordAcknowledgement recordType = "acknowledgement"
 )
 
@@ -37,10 +38,11 @@ type outboxRecord struct {
 	FormatVersion int            `json:"format_version,omitzero"`
 	Reference     string         `json:"reference,omitzero"`
 	Transaction   jsontext.Value `json:"transaction,omitzero"`
+	// Identity is that of an entry. A header has that of the newest entry.
+	Identity entryIdentity `json:"identity,omitzero"`
 
 	// A batch has the entries from Sequence through LastSequence.
 	LastSequence uint64 `json:"last_sequence,omitzero"`
-	ClientID     string `json:"client_id,omitzero"`
 	LedgerTag    string `json:"ledger_tag,omitzero"`
 	Principal    string `json:"principal,omitzero"`
 }

@@ -11,6 +11,8 @@ import (
 // maxOutboxBatchEntries keeps the client IDs of 4,000 outboxes within the cluster's 200,000 active clients.
 const maxOutboxBatchEntries = 32
 
+const copiedEntryRemedy = "check the history of its keys, abandon it, and append it again if it is still needed"
+
 // outboxSendError is the reason why the oldest entry has no outcome.
 type outboxSendError struct {
 	sequence uint64
@@ -29,16 +31,8 @@ func (e *outboxSendError) isTransient() bool {
 	return isFailure && (failure.Code.isRetryable() || failure.Code == ErrInvalidResponse)
 }
 
-// getRequestID returns the ID of an entry of the batch r.
-//
-// Invariant: a client ID has at most one request without a durable acknowledgement, and no date. The
-// cluster keeps the last outcome of such a client for ever, so no outcome expires before it is handled.
-func (r *outboxRecord) getRequestID(sequence uint64) RequestID {
-	return RequestID{ClientID: fmt.Sprintf("%s.%d%s", r.ClientID, sequence-r.Sequence, r.LedgerTag), Number: sequence}
-}
-
 // prepareBatch returns the durable batch record that contains pending[0].
-func (o *Outbox) prepareBatch(ctx context.Context, pending []OutboxResult) (outboxRecord, error) {
+func (o *Outbox) prepareBatch(ctx context.Context, pending []outboxRecord) (outboxRecord, error) {
 	if o.principal == nil {
 		own, err := o.client.GetOwnPrincipal(ctx)
 		if err != nil {
@@ -55,10 +49,10 @@ func (o *Outbox) prepareBatch(ctx context.Context, pending []OutboxResult) (outb
 	if pending[0].Sequence > batch.LastSequence {
 		batch = outboxRecord{
 			Type: recordBatch, Sequence: pending[0].Sequence, LastSequence: pending[len(pending)-1].Sequence,
-			ClientID: batch.ClientID, LedgerTag: ledger.GetClientTag(o.client.getLedgerID()), Principal: *o.principal,
+			LedgerTag: ledger.GetClientTag(o.client.getLedgerID()), Principal: *o.principal,
 		}
-		if batch.ClientID == "" {
-			batch.ClientID = generateIdentity(o.client.options.ClientID).base
+		if pending[0].Identity.DirectoryInode != o.log.directoryInode && (batch.LedgerTag != o.log.batch.LedgerTag || batch.Principal != o.log.batch.Principal) {
+			return batch, newError(ErrOutboxCopied, "the entry was copied from another directory, which may have sent it as another principal than %q or before a restore of the ledger; %s", batch.Principal, copiedEntryRemedy)
 		}
 		return batch, o.log.appendDurably(batch)
 	}
@@ -69,16 +63,19 @@ func (o *Outbox) prepareBatch(ctx context.Context, pending []OutboxResult) (outb
 	return batch, nil
 }
 
-// sendBatch returns a prefix of pending with its outcomes. The error is why the next entry has none.
-func (o *Outbox) sendBatch(ctx context.Context, pending []OutboxResult) ([]OutboxResult, error) {
-	batch, err := o.prepareBatch(ctx, pending)
+// sendBatch returns a prefix of pending, the decoded records, with its outcomes. The error is why the next entry has none.
+func (o *Outbox) sendBatch(ctx context.Context, records []outboxRecord, pending []OutboxResult) ([]OutboxResult, error) {
+	if pending[0].Failure != nil {
+		return pending[:1], nil // It was abandoned.
+	}
+	batch, err := o.prepareBatch(ctx, records)
 	if err != nil {
 		return nil, err
 	}
 	var transactions []Transaction
-	for _, entry := range pending {
+	for index, entry := range pending {
 		if entry.Sequence <= batch.LastSequence {
-			entry.Transaction.RequestID = batch.getRequestID(entry.Sequence)
+			entry.Transaction.RequestID = records[index].Identity.getRequestID(batch.LedgerTag)
 			transactions = append(transactions, entry.Transaction)
 		}
 	}
@@ -91,6 +88,9 @@ func (o *Outbox) sendBatch(ctx context.Context, pending []OutboxResult) ([]Outbo
 	if failure, isFailure := errors.AsType[*Error](err); isFailure {
 		// An earlier call or process may have submitted the entry.
 		failure.Outcome, failure.RequestID = OutcomeUnknown, transactions[decidedCount].RequestID
+		if failure.Code == ErrRequestExpired || failure.Code == ErrRequestConflict {
+			failure.Code, failure.Message = ErrOutboxCopied, fmt.Sprintf("the cluster answered %s, so another copy of the directory has been used and may have sent the entry; %s", failure.Code, copiedEntryRemedy)
+		}
 	}
 	return pending[:decidedCount], err
 }

@@ -113,7 +113,7 @@ func TestOutboxSyncsBeforeItSends(t *testing.T) {
 }
 
 func TestOutboxRunsUntilItIsClosed(t *testing.T) {
-	c, _ := newOutboxClient(t)
+	c, node := newOutboxClient(t)
 	outbox, results, done := openTestOutbox(t, c, t.TempDir()), make(chan OutboxResult), make(chan error)
 	go func() {
 		done <- outbox.Run(t.Context(), func(result OutboxResult) error {
@@ -123,12 +123,31 @@ func TestOutboxRunsUntilItIsClosed(t *testing.T) {
 	}()
 	for sequence := uint64(1); sequence <= 3; sequence++ {
 		appendTestEntries(t, outbox, newTestEntry("scan", 1))
-		require.Equal(t, OutboxResult{OutboxEntry: newTestEntry("scan", 1), Sequence: sequence, TransactionID: committedID}, <-results)
+		result := <-results
+		require.Equal(t, OutboxResult{OutboxEntry: newTestEntry("scan", 1), Sequence: sequence, RequestNumber: result.RequestNumber, TransactionID: committedID}, result)
+		require.Contains(t, fmt.Sprint(node.getRequests()[sequence]), fmt.Sprintf(`"request_number":%d,`, result.RequestNumber))
 	}
 	require.NoError(t, outbox.Close())
 	require.ErrorIs(t, <-done, ErrClosed)
 	_, err := outbox.Append(newTestEntry("late", 1))
 	require.ErrorIs(t, err, ErrClosed)
+}
+
+func TestOutboxSyncsAnAbandonmentBeforeItsResult(t *testing.T) {
+	c, node := newOutboxClient(t)
+	directory, errHandler := t.TempDir(), errors.New("handler failed")
+	outbox := openTestOutbox(t, c, directory)
+	appendTestEntries(t, outbox, newTestEntry("1", 1))
+	require.ErrorIs(t, outbox.AbandonEntry(t.Context(), 1, func(OutboxResult) error { return errHandler }), errHandler)
+	require.Equal(t, outbox.log.sizeBytes, outbox.log.syncedBytes)
+	entries, err := outbox.log.readPendingEntries()
+	require.NoError(t, errors.Join(err, outbox.log.rewriteFile(entries), outbox.Close()))
+
+	require.ErrorIs(t, openTestOutbox(t, c, directory).Flush(t.Context(), func(result OutboxResult) error {
+		require.NotNil(t, result.Failure)
+		return result.Failure
+	}), ErrAbandoned)
+	require.Empty(t, node.getRequests())
 }
 
 func TestOutboxRefusesInvalidEntries(t *testing.T) {

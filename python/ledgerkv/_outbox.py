@@ -17,14 +17,16 @@ from ._client import WHOAMI_REQUEST, Client
 from ._codec import JsonObject, decode_json, decode_transaction, encode_json, encode_transaction
 from ._errors import LedgerError, attribute_to_write, is_retryable
 from ._model import CommitResult, RequestId, Transaction, TransactionId
+from ._outbox_identity import generate_identity, get_request_id
 from ._outbox_log import OutboxLog
-from ._request_ids import generate_client_id, get_ledger_tag
+from ._request_ids import get_ledger_tag
 from ._writes import EncodedWrite, commit_in_order
 
 MAX_REFERENCE_BYTES = 1 << 10
 # The limit of a node, less room for the request ID.
 MAX_CONTENT_BYTES = (8 << 20) - (1 << 10)
 MAX_BACKOFF_SECONDS = 5.0
+COPIED_ENTRY_REMEDY = "check the history of its keys, abandon it, and append it again if it is still needed"
 
 _logger = logging.getLogger("ledgerkv")
 
@@ -41,7 +43,9 @@ class OutboxResult:
     """The outcome of an entry: either transaction_id or failure is set."""
 
     sequence: int
-    """Numbers the entries from 1. It is the request number in the ledger."""
+    """Numbers the entries from 1. A copied or restored directory continues from its own last entry."""
+    request_number: int
+    """The entry's request number in the ledger. It identifies the entry in every copy of the directory."""
     reference: str
     transaction: Transaction
     transaction_id: TransactionId | None
@@ -73,24 +77,21 @@ def _encode_entry(entry: OutboxEntry) -> JsonObject:
 
 def _create_result(entry: JsonObject, outcome: CommitResult | LedgerError) -> OutboxResult:
     transaction_id, failure, sums = (outcome.transaction_id, None, outcome.sums) if isinstance(outcome, CommitResult) else (None, outcome, {})
-    return OutboxResult(entry["sequence"], entry.get("reference", ""), decode_transaction(entry["transaction"]), transaction_id, failure, sums)
+    transaction = decode_transaction(entry["transaction"])
+    return OutboxResult(entry["sequence"], entry["identity"]["request_number"], entry.get("reference", ""), transaction, transaction_id, failure, sums)
 
 
-def _get_request_id(batch: JsonObject, sequence: int) -> RequestId:
-    """Invariant: a client ID has at most one request without a durable acknowledgement, and no date.
-
-    The cluster keeps the last outcome of such a client for ever, so no outcome expires before it is handled.
-    """
-    return RequestId(f"{batch['client_id']}.{sequence - batch['sequence']}{batch['ledger_tag']}", sequence)
+def _create_abandoned_result(entry: JsonObject) -> OutboxResult:
+    return _create_result(entry, attribute_to_write(LedgerError("abandoned", "the entry was removed without an outcome"), None))
 
 
 class Outbox:
     """Executes each transaction exactly once and in order, and reports its outcome, across crashes and any time offline.
 
-    Threads can share it. One process can have directory open at a time, and it must never be copied or restored from a backup.
+    Threads can share it. One process can have directory open at a time. docs/outbox.md states what holds for a copied or restored directory.
 
     An entry is removed when handle_result returns. After an exception or a crash, handle_result receives the
-    result again, and can recognize that by its sequence. It may append entries, get the status and close the outbox.
+    result again, and can recognize that by its request_number. It may append entries, get the status and close the outbox.
     """
 
     def __init__(self, client: Client, directory: str | os.PathLike[str]) -> None:
@@ -130,8 +131,10 @@ class Outbox:
         self._transport.check_usable()
         records = [_encode_entry(entry) for entry in entries]
         with self._log_lock:
+            identity = self._log.last_identity
             for sequence, record in enumerate(records, self._log.last_sequence + 1):
-                record["sequence"] = sequence
+                identity = generate_identity(identity, self._client._name, self._log.directory_inode, sequence - 1 > self._log.acknowledged_sequence)
+                record["sequence"], record["identity"] = sequence, identity
             self._log.append_records(records, is_durable=True)
             self._appended.set()
             return self._log.last_sequence
@@ -171,13 +174,17 @@ class Outbox:
                 raise failure
 
     def abandon_entry(self, sequence: int, handle_result: Callable[[OutboxResult], object]) -> None:
-        """Removes the oldest entry, which must have that sequence, if it can never be sent. Its outcome is unknown: an earlier attempt may have committed."""
+        """Removes the oldest entry, which must have that sequence, if it can never be sent. Its outcome is unknown: an earlier attempt may have committed.
+
+        The decision is on disk before handle_result runs: after a crash or an exception, the sender repeats that result.
+        """
         with self._send_lock:
             entries = self._read_pending_entries()
             if not entries or entries[0]["sequence"] != sequence:
                 raise ValueError(f"sequence={sequence} is not the oldest pending entry")
-            failure = attribute_to_write(LedgerError("abandoned", "the entry was removed without an outcome"), None)
-            self._deliver_result(_create_result(entries[0], failure), handle_result)
+            with self._log_lock:
+                self._log.append_records([{"type": "abandonment", "sequence": sequence}], is_durable=True)
+            self._deliver_result(_create_abandoned_result(entries[0]), handle_result)
 
     def _is_closed(self) -> bool:
         return self._closed.is_set() or self._transport.closed.is_set()
@@ -211,10 +218,13 @@ class Outbox:
             self._log.append_records([{"type": "acknowledgement", "sequence": result.sequence}], is_durable=False)
 
     def _send_batch(self, entries: Sequence[JsonObject]) -> Iterator[OutboxResult]:
+        if entries[0]["sequence"] == self._log.abandoned_sequence:
+            yield _create_abandoned_result(entries[0])
+            return
         deadline = time.monotonic() + self._client._timeout
         batch = self._prepare_batch(entries, deadline)
         entries = [entry for entry in entries if entry["sequence"] <= batch["last_sequence"]]
-        writes = [EncodedWrite(_get_request_id(batch, entry["sequence"]), entry["transaction"]) for entry in entries]
+        writes = [EncodedWrite(get_request_id(entry["identity"], batch["ledger_tag"]), entry["transaction"]) for entry in entries]
         outcomes = commit_in_order(self._transport, writes, deadline, self._closed)
         for write, entry in zip(writes, entries):
             try:
@@ -226,8 +236,11 @@ class Outbox:
                 else:
                     raise outcome
             except LedgerError as failure:
+                code, message = failure.code, failure.message
+                if code in ("request_expired", "request_conflict"):
+                    code, message = "outbox_copied", f"the cluster answered {code}, so another copy of the directory has been used and may have sent the entry; {COPIED_ENTRY_REMEDY}"
                 # An earlier call or process may have submitted the entry.
-                raise attribute_to_write(LedgerError(failure.code, f"outbox entry {entry['sequence']}: {failure.message}"), write.request_id) from None
+                raise attribute_to_write(LedgerError(code, f"outbox entry {entry['sequence']}: {message}"), write.request_id) from None
             yield _create_result(entry, outcome)
 
     def _prepare_batch(self, entries: Sequence[JsonObject], deadline: float) -> JsonObject:
@@ -244,10 +257,17 @@ class Outbox:
                     "type": "batch",
                     "sequence": entries[0]["sequence"],
                     "last_sequence": entries[-1]["sequence"],
-                    "client_id": batch["client_id"] if batch else generate_client_id(self._client._name),
                     "ledger_tag": get_ledger_tag(self._transport.ledger_id),
                     "principal": self._principal,
                 }
+                previous_batch = self._log.batch or {}
+                is_copied = entries[0]["identity"]["directory_inode"] != self._log.directory_inode
+                if is_copied and any(batch[field] != previous_batch.get(field, "") for field in ("ledger_tag", "principal")):
+                    raise LedgerError(
+                        "outbox_copied",
+                        f"outbox entry {batch['sequence']} was copied from another directory, which may have sent it "
+                        f"as another principal than {self._principal!r} or before a restore of the ledger; {COPIED_ENTRY_REMEDY}",
+                    )
                 self._log.append_records([batch], is_durable=True)
         # Request IDs are scoped to the principal.
         if (sender := batch.get("principal", "")) != self._principal:

@@ -13,7 +13,7 @@ from ._codec import DECODING_ERRORS, JsonObject, encode_json
 from ._errors import LedgerError
 from ._files import create_directory, lock_file, replace_file, sync_file
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 MAX_RECORD_BYTES = 16 << 20
 # Keeps the client IDs of 4,000 outboxes within the cluster's 200,000 active clients.
 MAX_BATCH_ENTRIES = 32
@@ -46,6 +46,9 @@ class OutboxLog:
     def __init__(self, directory: Path) -> None:
         self.last_sequence = self.acknowledged_sequence = 0
         self.last_reference = ""
+        self.last_identity: JsonObject = {}
+        # The newest abandoned entry, which is never sent again.
+        self.abandoned_sequence = 0
         # The newest batch record.
         self.batch: JsonObject | None = None
         self._path = directory / "outbox.log"
@@ -56,6 +59,7 @@ class OutboxLog:
         self._is_consistent = True
         self._is_closed = False
         create_directory(directory)
+        self.directory_inode = directory.stat().st_ino
         self._directory_descriptor = os.open(directory, os.O_RDONLY)
         try:
             try:
@@ -174,11 +178,13 @@ class OutboxLog:
             if record_type != "header" or record.get("format_version") != FORMAT_VERSION:
                 raise ValueError(f"type={record_type!r:.32} format_version={record.get('format_version')}, expected a header with format_version={FORMAT_VERSION}")
             self.last_sequence = self.acknowledged_sequence = int(sequence)
-            self.last_reference = record.get("reference", "")
+            self.last_reference, self.last_identity = record.get("reference", ""), record.get("identity", {})
         elif record_type == "entry" and sequence == self.last_sequence + 1:
-            self.last_sequence, self.last_reference = sequence, record.get("reference", "")
+            self.last_sequence, self.last_reference, self.last_identity = sequence, record.get("reference", ""), record["identity"]
         elif record_type == "batch" and sequence <= self.acknowledged_sequence + 1 and record["last_sequence"] <= self.last_sequence:
             self.batch = record
+        elif record_type == "abandonment" and sequence == self.acknowledged_sequence + 1 <= self.last_sequence:
+            self.abandoned_sequence = sequence
         elif record_type == "acknowledgement" and sequence == self.acknowledged_sequence + 1 <= self.last_sequence:
             self.acknowledged_sequence = sequence
         else:
@@ -186,7 +192,9 @@ class OutboxLog:
 
     def _rewrite_file(self, entries: Sequence[JsonObject]) -> None:
         """Replaces the file with one that has the state and the pending entries."""
-        header = {"type": "header", "sequence": self.acknowledged_sequence, "format_version": FORMAT_VERSION, "reference": self.last_reference}
+        header = {"type": "header", "sequence": self.acknowledged_sequence, "format_version": FORMAT_VERSION, "reference": self.last_reference, "identity": self.last_identity}
         records = [header, *entries, *([self.batch] if self.batch else [])]
+        if self.abandoned_sequence > self.acknowledged_sequence:
+            records.append({"type": "abandonment", "sequence": self.abandoned_sequence})
         replace_file(self._path, ".tmp", b"".join(encode_record(record, 0) for record in records), 0o600)
         self._recover_file()
