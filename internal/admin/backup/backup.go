@@ -119,7 +119,7 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 		return nil, fmt.Errorf("version %d is restorable, but the older part of the location was not confirmed: %w", c.result.SignedVersion, err)
 	}
 	c.reportCompletion(ctx)
-	c.result.LedgerID, c.result.ReceivedBytes, c.result.SnapshotVersion = c.plan.Genesis.LedgerID, c.source.receivedBytes, c.plan.Snapshot.GetVersion()
+	c.result.LedgerID, c.result.ReceivedBytes, c.result.SnapshotVersion = c.plan.Genesis.LedgerID, c.source.receivedBytes.Load(), c.plan.Snapshot.GetVersion()
 	return &c.result, nil
 }
 

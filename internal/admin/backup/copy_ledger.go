@@ -1,12 +1,12 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 
-	"hubbard.example/ledgerkv/internal/storage/archive"
 	"hubbard.example/ledgerkv/internal/storage/snapshot"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -27,10 +27,11 @@ func (c *copier) getLastStart() ledger.Version {
 
 // copyRecords stores the chunks from start through the one with version last, and returns their
 // names. It builds them from frames, which any node can supply from any version.
-func (c *copier) copyRecords(ctx context.Context, start *ledger.ChunkHeader, last ledger.Version) (map[ledger.ChunkName]bool, error) {
+func (c *copier) copyRecords(ctx context.Context, start *ledger.ChunkHeader, last ledger.Version) (_ map[ledger.ChunkName]bool, err error) {
 	plan := c.plan
-	writer := &chunkWriter{destination: c.destination, genesis: plan.Genesis, isWritten: map[ledger.ChunkName]bool{}}
+	writer := &chunkWriter{destination: c.destination, genesis: plan.Genesis, maxPendingCount: c.source.concurrency, isWritten: map[ledger.ChunkName]bool{}}
 	writer.startChunk(start)
+	defer func() { err = cmp.Or(writer.waitForWrites(), err) }()
 	isStored := func() bool { return writer.builder.GetHeader().GetFirstVersion() > last }
 	records := &authenticator{verifier: c.verifier, maxUnsignedBytes: unsignedBufferBytes, tree: start.Tree}
 	records.visit = func(frame []byte) error {
@@ -44,34 +45,26 @@ func (c *copier) copyRecords(ctx context.Context, start *ledger.ChunkHeader, las
 		}
 		return writer.addFrame(ctx, frame)
 	}
-	for records.getLastVersion() < plan.LastVersion {
-		if err := c.copyPage(ctx, records); err != nil || isStored() && records.signedVersion >= writer.builder.GetLastID().Version {
-			return writer.isWritten, err
+	for frames, err := range c.source.iterateRecordPages(ctx, start.GetFirstVersion(), last, plan.LastVersion) {
+		first := records.getLastVersion() + 1
+		for index := 0; index < len(frames) && err == nil; index++ {
+			err = records.addFrame(frames[index])
+		}
+		if err != nil {
+			return nil, fmt.Errorf("records from version %d: %w", first, err)
+		}
+		if isStored() && records.signedVersion >= writer.builder.GetLastID().Version {
+			return writer.isWritten, nil
 		}
 	}
 	if records.signedVersion < c.getSignedVersion() {
 		return nil, fmt.Errorf("%w: a checkpoint covers version %d, expected %d", errNotAuthentic, records.signedVersion, c.getSignedVersion())
 	}
-	if err := records.releaseTail(); err != nil || isStored() {
+	if err := cmp.Or(records.releaseTail(), writer.waitForWrites()); err != nil || isStored() {
 		return writer.isWritten, err
 	}
 	c.result.FirstVersion, c.result.LastID, c.result.SignedVersion = start.GetFirstVersion(), writer.builder.GetLastID(), records.signedVersion
 	return writer.isWritten, c.destination.WriteTail(ctx, writer.builder.GetHeader().GetFirstVersion(), plan.LastVersion, writer.content)
-}
-
-func (c *copier) copyPage(ctx context.Context, records *authenticator) error {
-	first := records.getLastVersion() + 1
-	page, err := c.source.readPageFromAnyNode(ctx, fmt.Sprintf("/v1/backup/records?from=%d&timeout=%v", first, requestTimeout))
-	for isFirst := true; err == nil && (isFirst || len(page) > 0) && records.getLastVersion() < c.plan.LastVersion; isFirst = false {
-		var frame []byte
-		if frame, page, err = ledger.CutFrame(page); err == nil {
-			err = records.addFrame(frame)
-		}
-	}
-	if err != nil {
-		return fmt.Errorf("records from version %d: %w", first, err)
-	}
-	return nil
 }
 
 // verifyContent checks every byte of a copy, and the checkpoints in it. It returns the state after the last frame.
@@ -124,30 +117,4 @@ func checkManifest(manifest snapshot.Manifest, frame []byte, tree *ledger.Tree) 
 			errWrongSnapshot, manifest.TransactionID, manifest.StateDigest, manifest.TreeRoot, record.ID, digest, root)
 	}
 	return nil
-}
-
-// chunkWriter holds one chunk in memory, and stores it when the next frame does not fit.
-type chunkWriter struct {
-	destination archive.Destination
-	isWritten   map[ledger.ChunkName]bool
-	genesis     *ledger.Genesis
-	builder     *ledger.ChunkBuilder
-	content     []byte
-}
-
-func (w *chunkWriter) startChunk(header *ledger.ChunkHeader) {
-	w.builder, w.content = ledger.NewChunkBuilder(w.genesis, header), header.AppendEncoding(w.content[:0], w.genesis)
-}
-
-func (w *chunkWriter) addFrame(ctx context.Context, frame []byte) error {
-	if !w.builder.HasCapacity(len(frame)) {
-		name := ledger.ChunkName{FirstVersion: w.builder.GetHeader().GetFirstVersion(), LastVersion: w.builder.GetLastID().Version}
-		if err := w.destination.RepairChunk(ctx, name, w.builder.AppendFooter(w.content)); err != nil {
-			return err
-		}
-		w.isWritten[name] = true
-		w.startChunk(w.builder.GetNextHeader())
-	}
-	w.content = append(w.content, frame...)
-	return w.builder.AddFrame(frame)
 }

@@ -1,24 +1,25 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"net/url"
 	"os"
 	"path"
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
-	"hubbard.example/ledgerkv/internal/base/timing"
+	"hubbard.example/ledgerkv/internal/storage/archive"
 )
 
 const (
 	// maxSnapshotAttempts bounds how often a snapshot starts again, on the next node.
 	maxSnapshotAttempts = 10
-	// maxFileAttempts requests for one page pass the nodes behind a load balancer that cannot relay it.
-	maxFileAttempts = 16
+	// maxTemporaryFileCount files are downloaded, verified or stored at a time.
+	maxTemporaryFileCount = 4
 )
 
 // copySnapshotFromAnyNode starts again after a failure, because replicas' tables differ.
@@ -47,59 +48,53 @@ func (c *copier) copySnapshotFromAnyNode(ctx context.Context) error {
 	}
 }
 
-// copySnapshot holds one file at a time in a temporary directory.
+// copySnapshot passes each file that the destination lacks through a temporary directory.
 func (c *copier) copySnapshot(ctx context.Context) (err error) {
 	directory, err := os.MkdirTemp("", "ledgerkv-backup-")
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
-	upload := c.destination.NewSnapshotUpload(c.previous, c.plan.Snapshot.NodeID)
+	upload, downloader := c.destination.NewSnapshotUpload(c.previous, c.plan.Snapshot.NodeID), newFileDownloader(c.source)
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	var copies errgroup.Group
+	copies.SetLimit(min(c.source.concurrency+1, maxTemporaryFileCount))
 	c.result.ReusedFileCount = 0
-	for index := range c.plan.Snapshot.Files {
-		file := &c.plan.Snapshot.Files[index]
-		if previous, isKnown := upload.FindReusableFile(*file); isKnown {
-			if err := c.checkSnapshotFile(ctx, previous); err == nil {
-				file.SHA256, file.Generation = previous.SHA256, previous.Generation
-				c.result.ReusedFileCount++
-				continue
-			} else if !isDamage(err) {
-				return err
-			}
-		}
-		filePath := filepath.Join(directory, path.Base(file.Name))
-		err := c.downloadFile(ctx, c.plan.GetFileID(index), file.SizeBytes, filePath)
-		if err == nil {
-			err = errors.Join(upload.UploadFile(ctx, file, vfs.Default, filePath, nil), os.Remove(filePath))
-		}
-		if err != nil {
-			return fmt.Errorf("file %.128q: %w", file.Name, err)
+	for index := 0; index < len(c.plan.Snapshot.Files) && ctx.Err() == nil; index++ {
+		file, id := &c.plan.Snapshot.Files[index], c.plan.GetFileID(index)
+		// Files of different directories may have one base name.
+		filePath := filepath.Join(directory, fmt.Sprintf("%d-%s", index, path.Base(file.Name)))
+		if isReused, err := c.reuseFile(ctx, upload, file); err != nil {
+			cancel(err)
+		} else if !isReused {
+			copies.Go(func() error {
+				err := downloader.downloadFile(ctx, id, file.SizeBytes, filePath)
+				if err == nil {
+					err = errors.Join(upload.UploadFile(ctx, file, vfs.Default, filePath, nil), os.Remove(filePath))
+				}
+				if err != nil {
+					cancel(fmt.Errorf("file %.128q: %w", file.Name, err))
+				}
+				return nil
+			})
 		}
 	}
-	return nil
+	return cmp.Or(copies.Wait(), context.Cause(ctx))
 }
 
-func (c *copier) downloadFile(ctx context.Context, id string, sizeBytes int64, filePath string) (err error) {
-	file, err := os.Create(filePath)
-	if err != nil {
-		return err
+// reuseFile completes file and reports true if the previous snapshot has its content intact.
+func (c *copier) reuseFile(ctx context.Context, upload *archive.SnapshotUpload, file *archive.SnapshotFile) (bool, error) {
+	previous, isKnown := upload.FindReusableFile(*file)
+	if !isKnown {
+		return false, nil
 	}
-	defer func() { err = errors.Join(err, file.Close()) }()
-	for offset, failureCount := int64(0), 0; offset < sizeBytes; {
-		page, err := c.source.readPage(ctx, fmt.Sprintf("/v1/backup/files/%s?offset=%d", url.PathEscape(id), offset))
-		if err != nil {
-			c.source.httpClient.CloseIdleConnections()
-			if failureCount++; failureCount == maxFileAttempts || !timing.SleepContext(ctx, retryDelay) {
-				return err
-			}
-			continue
-		}
-		if offset, failureCount = offset+int64(len(page)), 0; len(page) == 0 || offset > sizeBytes {
-			return fmt.Errorf("received %d bytes, expected %d", offset, sizeBytes)
-		}
-		if _, err := file.Write(page); err != nil {
-			return err
-		}
+	if err := c.checkSnapshotFile(ctx, previous); isDamage(err) {
+		return false, nil
+	} else if err != nil {
+		return false, err
 	}
-	return nil
+	file.SHA256, file.Generation = previous.SHA256, previous.Generation
+	c.result.ReusedFileCount++
+	return true, nil
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"slices"
 
 	"hubbard.example/ledgerkv/internal/base/timing"
 	"hubbard.example/ledgerkv/internal/storage/archive"
@@ -19,9 +18,7 @@ func (c *copier) needsStatement() bool {
 
 // copySignedSnapshot copies the files of the plan's snapshot while the voters hash its state.
 func (c *copier) copySignedSnapshot(ctx context.Context) error {
-	// The requests for the statement select their node independently.
-	source := *c.source
-	source.endpoints = slices.Clone(source.endpoints)
+	source := c.source.cloneSource()
 	described := archive.Snapshot{Manifest: c.plan.Snapshot.Manifest, NodeID: c.plan.Snapshot.NodeID}
 	var statementErr error
 	err := c.plan.Snapshot.CopyWhileSigning(ctx, c.copySnapshot, func(ctx context.Context) (statement string, _ error) {

@@ -1,17 +1,18 @@
 package backup
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -28,14 +29,19 @@ const (
 	transferTimeout = 10 * time.Second
 	statusTimeout   = time.Second
 	retryDelay      = 100 * time.Millisecond
-	// throttleBytes is the burst of the rate limit.
-	throttleBytes = 64 << 10
+	// The burst of the rate limit covers a timer that oversleeps by 1/burstsPerSecond, and at least minBurstBytes.
+	burstsPerSecond = 20
+	minBurstBytes   = 64 << 10
+	// Each bytesPerSecondPerRequest of the rate allows one concurrent request, up to maxConcurrency.
+	bytesPerSecondPerRequest = 16 << 20
+	maxConcurrency           = 8
 )
 
 // errRefused marks a response that no other node or attempt would change.
 var errRefused = errors.New("the cluster refused the request")
 
 // clusterSource reads pages from one node at a time, at a limited rate.
+// Only readPage is safe for concurrent use. A goroutine that selects nodes needs cloneSource.
 type clusterSource struct {
 	httpClient *http.Client
 	token      string
@@ -45,13 +51,16 @@ type clusterSource struct {
 	endpoints     []string
 	outageTimeout time.Duration
 	limiter       *rate.Limiter
-	receivedBytes int64
+	receivedBytes *atomic.Int64
+	// concurrency bounds the requests for pages that are in flight.
+	concurrency int
 }
 
 func newClusterSource(options Options) *clusterSource {
+	burstBytes := min(max(options.BytesPerSecond/burstsPerSecond, minBurstBytes), maxResponseBytes)
 	return &clusterSource{
 		httpClient: &http.Client{
-			Transport:     &http.Transport{TLSClientConfig: options.Client.TLSConfig.Clone()},
+			Transport:     &http.Transport{TLSClientConfig: options.Client.TLSConfig.Clone(), MaxIdleConnsPerHost: maxConcurrency + 1},
 			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 			Timeout:       transferTimeout,
 		},
@@ -59,8 +68,17 @@ func newClusterSource(options Options) *clusterSource {
 		ledgerID:      options.Client.LedgerID,
 		endpoints:     slices.Clone(options.Client.ResolveEndpoints()),
 		outageTimeout: options.OutageTimeout,
-		limiter:       rate.NewLimiter(rate.Limit(options.BytesPerSecond), throttleBytes),
+		limiter:       rate.NewLimiter(rate.Limit(options.BytesPerSecond), int(burstBytes)),
+		receivedBytes: new(atomic.Int64),
+		concurrency:   int(min(max(options.BytesPerSecond/bytesPerSecondPerRequest, 1), maxConcurrency)),
 	}
+}
+
+// cloneSource returns a source that selects its node independently. It shares the connections and the rate.
+func (s *clusterSource) cloneSource() *clusterSource {
+	clone := *s
+	clone.endpoints = slices.Clone(s.endpoints)
+	return &clone
 }
 
 // sortEndpoints prefers node preferredID, whose tables the backup has, and then any follower.
@@ -116,10 +134,11 @@ func (s *clusterSource) sendRequest(ctx context.Context, method, target string) 
 		return nil, err
 	}
 	defer response.Body.Close()
-	page, err := io.ReadAll(http.MaxBytesReader(nil, response.Body, maxResponseBytes))
-	if err != nil {
+	body := bytes.NewBuffer(make([]byte, 0, min(response.ContentLength, maxResponseBytes)+bytes.MinRead))
+	if _, err := body.ReadFrom(http.MaxBytesReader(nil, response.Body, maxResponseBytes)); err != nil {
 		return nil, fmt.Errorf("read from %s: %w", s.endpoints[0], err)
 	}
+	page := body.Bytes()
 	if status := response.StatusCode; status != http.StatusOK {
 		err := fmt.Errorf("%s answered %d: %.300q", s.endpoints[0], status, strings.TrimSpace(string(page)))
 		switch status {
@@ -130,9 +149,9 @@ func (s *clusterSource) sendRequest(ctx context.Context, method, target string) 
 		}
 		return nil, err
 	}
-	s.receivedBytes += int64(len(page))
-	for remainingBytes := len(page); remainingBytes > 0 && err == nil; remainingBytes -= throttleBytes {
-		err = s.limiter.WaitN(ctx, min(remainingBytes, throttleBytes))
+	s.receivedBytes.Add(int64(len(page)))
+	for remainingBytes := len(page); remainingBytes > 0 && err == nil; remainingBytes -= s.limiter.Burst() {
+		err = s.limiter.WaitN(ctx, min(remainingBytes, s.limiter.Burst()))
 	}
 	return page, err
 }

@@ -84,8 +84,12 @@ func (a *Archive) createVerifiedObject(ctx context.Context, name string, content
 
 // WriteChunk stores a sealed chunk. It fails with ErrDamaged if other bytes have its name.
 func (a *Archive) WriteChunk(ctx context.Context, name ledger.ChunkName, content []byte) error {
+	return a.writeVerifiedChunk(ctx, name, newMemorySource(content))
+}
+
+func (a *Archive) writeVerifiedChunk(ctx context.Context, name ledger.ChunkName, source contentSource) error {
 	return retryRequest(ctx, func() error {
-		digest, err := a.createChunk(ctx, name, newMemorySource(content), nil)
+		digest, err := a.createChunk(ctx, name, source, nil)
 		if err != nil {
 			return err
 		}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"strings"
 
 	"hubbard.example/ledgerkv/internal/storage/objectstore"
@@ -58,11 +59,25 @@ func (d Destination) replaceDamaged(ctx context.Context, name string, write func
 	return write()
 }
 
-// RepairChunk is WriteChunk that replaces other bytes.
-func (d Destination) RepairChunk(ctx context.Context, name ledger.ChunkName, content []byte) error {
+// RepairChunk is WriteChunk that replaces other bytes. It compresses content at once, but creates or
+// replaces the object only after waitForPredecessor has returned nil. It may call that several times.
+func (d Destination) RepairChunk(ctx context.Context, name ledger.ChunkName, content []byte, waitForPredecessor func() error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	writeContent := newMemorySource(content)
+	// createChunk reads its whole source before it creates the object.
+	source := func(output io.Writer) (objectstore.Digest, error) {
+		digest, err := writeContent(output)
+		if err := waitForPredecessor(); err != nil {
+			cancel() // No retry can succeed.
+			// The predecessor's ErrDamaged must not quarantine this chunk.
+			return digest, fmt.Errorf("the predecessor of chunk %s was not stored: %s", name, err.Error())
+		}
+		return digest, err
+	}
 	// If the chunk is missing, the name is not used.
 	stored, _ := d.FindChunk(ctx, name)
-	return d.replaceDamaged(ctx, stored.ObjectName, func() error { return d.WriteChunk(ctx, name, content) })
+	return d.replaceDamaged(ctx, stored.ObjectName, func() error { return d.writeVerifiedChunk(ctx, name, source) })
 }
 
 // RepairDescription stores genesis. A valid description with other content is replaced

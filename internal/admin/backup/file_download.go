@@ -1,0 +1,96 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/url"
+	"os"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"hubbard.example/ledgerkv/internal/base/timing"
+)
+
+const (
+	// filePageBytes is the size of a node's pages. Another size costs only time.
+	filePageBytes = 1 << 20
+	// maxFileAttempts requests for one page pass the nodes behind a load balancer that cannot relay it.
+	maxFileAttempts = 16
+	// serialPageCount pages are requested one at a time after a failure.
+	serialPageCount = 256
+)
+
+// fileDownloader reads the files of one lease. It is safe for concurrent use.
+//
+// A node of release 0.1.0 relays no page. Through a load balancer, only serial
+// requests are sure to reach the lease's holder in turn, and to keep its connection.
+type fileDownloader struct {
+	source *clusterSource
+	// A serial request holds all requestSlots.
+	requestSlots         *semaphore.Weighted
+	remainingSerialPages atomic.Int64
+}
+
+func newFileDownloader(source *clusterSource) *fileDownloader {
+	return &fileDownloader{source: source, requestSlots: semaphore.NewWeighted(int64(source.concurrency))}
+}
+
+func (d *fileDownloader) downloadFile(ctx context.Context, id string, sizeBytes int64, filePath string) error {
+	file, err := os.Create(filePath)
+	if err != nil {
+		return err
+	}
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(d.source.concurrency)
+	for start := int64(0); start < sizeBytes && groupContext.Err() == nil; start += filePageBytes {
+		group.Go(func() error {
+			for offset, end := start, min(start+filePageBytes, sizeBytes); offset < end; {
+				page, err := d.readPage(groupContext, fmt.Sprintf("/v1/backup/files/%s?offset=%d", url.PathEscape(id), offset))
+				if err != nil {
+					return err
+				}
+				pageEnd := offset + int64(len(page))
+				if len(page) == 0 || pageEnd > sizeBytes {
+					return fmt.Errorf("received %d bytes at offset %d, expected a file of %d bytes", len(page), offset, sizeBytes)
+				}
+				if _, err := file.WriteAt(page[:min(pageEnd, end)-offset], offset); err != nil {
+					return err
+				}
+				offset = pageEnd
+			}
+			return nil
+		})
+	}
+	return errors.Join(cmp.Or(group.Wait(), ctx.Err()), file.Close())
+}
+
+func (d *fileDownloader) readPage(ctx context.Context, target string) ([]byte, error) {
+	if d.remainingSerialPages.Add(-1) < 0 {
+		if err := d.requestSlots.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
+		page, err := d.source.readPage(ctx, target)
+		if d.requestSlots.Release(1); err == nil {
+			return page, nil
+		}
+		d.remainingSerialPages.Store(serialPageCount)
+	}
+	if err := d.requestSlots.Acquire(ctx, int64(d.source.concurrency)); err != nil {
+		return nil, err
+	}
+	defer d.requestSlots.Release(int64(d.source.concurrency))
+	for attempt := 1; ; attempt++ {
+		page, err := d.source.readPage(ctx, target)
+		if err == nil {
+			return page, nil
+		}
+		d.source.httpClient.CloseIdleConnections()
+		if attempt == maxFileAttempts || !timing.SleepContext(ctx, retryDelay) {
+			return nil, err
+		}
+	}
+}
