@@ -143,7 +143,7 @@ func (f temporaryFile) Close() error {
 }
 
 func (i *instance) expireScans(ctx context.Context) {
-	for timing.SleepContext(ctx, scanExpiryInterval) {
+	for timing.SleepUntilTick(ctx, scanExpiryInterval) {
 		i.scanner.ExpireSessions(time.Now())
 	}
 }

@@ -29,7 +29,7 @@ func listClockAlarms(status replica.Status) (alarms []string) {
 
 func (m *maintainer) logClockAlarms(ctx context.Context) {
 	limiter := rate.Sometimes{Interval: time.Minute}
-	for timing.SleepContext(ctx, maxClockOffset) {
+	for timing.SleepUntilTick(ctx, maxClockOffset) {
 		if alarms := listClockAlarms(m.current.getStatus()); len(alarms) > 0 {
 			limiter.Do(func() { m.logger.Error("clock alarm", "alarms", alarms) })
 		}

@@ -62,7 +62,7 @@ func (n *Node) maintainReplica(ctx context.Context, current *instance) {
 	} {
 		workers.Go(func() { work(ctx) })
 	}
-	for timing.SleepContext(ctx, pollInterval) {
+	for timing.SleepUntilTick(ctx, pollInterval) {
 		committed := current.replica.GetStore()
 		if err := cmp.Or(committed.GetDamage(), committed.GetWriteFailure()); err != nil {
 			current.stopWithError(err)

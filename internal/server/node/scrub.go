@@ -30,7 +30,7 @@ func (m *maintainer) runScrubs(ctx context.Context) {
 	var workers sync.WaitGroup
 	workers.Go(func() { m.scrubStore(ctx) })
 	workers.Go(func() { m.scrubChunks(ctx) })
-	for timing.SleepContext(ctx, scrubSaveInterval) {
+	for timing.SleepUntilTick(ctx, scrubSaveInterval) {
 		m.saveScrubPosition()
 	}
 	workers.Wait()

@@ -92,7 +92,7 @@ func (s security) addPrincipalsRoute(routes http.Handler) http.Handler {
 // A node with an empty or old disk could otherwise show its progress to nobody
 // but the first admin, and would show it to revoked principals.
 func (s security) followPeerPrincipals(ctx context.Context, peers *transport.Transport, getStatus func() cluster.Status) {
-	for delay := principalsFetchInterval / 10; s.identity != nil && timing.SleepContext(ctx, delay); delay = principalsFetchInterval {
+	for delay := principalsFetchInterval / 10; s.identity != nil && timing.SleepUntilTick(ctx, delay); delay = principalsFetchInterval {
 		status := getStatus()
 		if status.Role != cluster.RoleRecovering {
 			continue

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"hubbard.example/ledgerkv/internal/base/timing"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -52,15 +53,13 @@ type jobResult struct {
 // Maintain extends, merges and repairs the index, and advances the horizon, until ctx ends.
 func (x *Index) Maintain(ctx context.Context) {
 	m := &maintainer{Index: x, results: make(chan jobResult), inventory: inventory{scrubbedAt: time.Now(), completeAt: time.Now()}}
-	ticker := time.NewTicker(x.options.PollInterval)
-	defer ticker.Stop()
 	for ctx.Err() == nil {
 		if !time.Now().Before(m.retryAt) {
 			m.handleFailure(ctx, m.startDueWork(ctx))
 		}
 		select {
 		case <-ctx.Done():
-		case <-ticker.C:
+		case <-time.After(timing.GetTickDelay(x.options.PollInterval)):
 		case result := <-m.results:
 			m.jobs = slices.DeleteFunc(m.jobs, func(versions versionRange) bool { return versions == result.versions })
 			m.inventory.listedAt = time.Time{}
