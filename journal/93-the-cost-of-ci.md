@@ -26,7 +26,7 @@ tests parallel: on two cores their fixed windows would hold too few commits.
 
 The first whole run from cold caches took 115 core-minutes and 24 minutes, without concurrent steps, since it started on 12 cores. The engine's seeds were not yet reduced.
 The second, with concurrent steps and warm dependencies, took 107 core-minutes and 16 minutes at a load average of 40 to 80.
-The third took 122 core-minutes and 6.4 minutes, as the other work on the host ended.
+The third took 122 core-minutes and 6.4 minutes. The fourth, from cold build caches, passed in 143 core-minutes and 10.5 minutes.
 
 ## Faults of the product
 
