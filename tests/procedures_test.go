@@ -101,6 +101,34 @@ func TestMemberIsReplacedAfterAChangeOfAuthority(t *testing.T) {
 	c.requireVoters()
 }
 
+func TestClusterDirectoryWorksWithoutTheNodeKeys(t *testing.T) {
+	t.Parallel()
+	ctx := newContext(t)
+	cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 1, UseTLS: true})
+	directory := filepath.Join(t.TempDir(), "cluster")
+	require.NoError(t, exec.Command("cp", "-a", cluster.GetConfigDirectory(), directory).Run())
+	runWithoutKeys := func(arguments ...string) {
+		paths, err := filepath.Glob(filepath.Join(directory, "node-*", "*.key"))
+		require.NoError(t, err)
+		require.NotEmpty(t, paths)
+		for _, path := range paths {
+			require.NoError(t, os.Remove(path))
+		}
+		runCommand(ctx, t, append(arguments, "--cluster-dir", directory)...)
+	}
+	addresses, release, err := localcluster.ReserveAddresses(2)
+	require.NoError(t, err)
+	defer release()
+
+	runWithoutKeys("renew-certificate", "--node=1")
+	runWithoutKeys("member", "add", "--peer-address", addresses[0], "--client-address", addresses[1])
+	runWithoutKeys("member", "remove", "2")
+
+	admin, err := client.LoadCredentials(filepath.Join(directory, "admin"))
+	require.NoError(t, err)
+	require.Equal(t, cluster.GetEndpoints(), admin.Endpoints)
+}
+
 // startRestoredCluster also returns the credentials directory of a principal that predates
 // the restore. Unlike the new admin, it needs the ledger's tag in its client IDs.
 func startRestoredCluster(ctx context.Context, t *testing.T) (*localcluster.Cluster, string) {

@@ -73,7 +73,7 @@ stay, unless --tls-host replaces them, and so does client-ca.crt without --clien
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			for _, id := range nodeIDs {
-				nodeConfig, err := config.Load(config.GetConfigPath(clusterDirectory, ledger.NodeID(id)))
+				nodeConfig, err := config.LoadWithoutSigner(config.GetConfigPath(clusterDirectory, ledger.NodeID(id)))
 				if err != nil {
 					return err
 				}

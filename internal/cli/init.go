@@ -116,6 +116,7 @@ func printStartCommands(stdout io.Writer, directory string, options provision.Cl
 			quoteShellWord(config.GetConfigPath(directory, member.ID)), quoteShellWord(dataDirectory))
 	}
 	fmt.Fprintln(stdout, "In production, keep --data-dir on another volume than the node directory.")
+	fmt.Fprintln(stdout, "Once a node runs on its own host, delete every other copy of its .key files: a majority of them can sign another history.")
 	if !options.Insecure {
 		fmt.Fprintf(stdout, "\nThen, as the first admin:\n  ledgerkv status --credentials %s\n", quoteShellWord(provision.GetAdminDirectory(directory)))
 	}

@@ -127,7 +127,7 @@ func (f *memberFlags) updateAdminEndpoints(list client.MemberList) error {
 	for id := ledger.NodeID(1); id <= list.HighestID; id++ {
 		if index := slices.IndexFunc(list.Members, func(member ledger.Node) bool { return member.ID == id }); index >= 0 {
 			added = append(added, list.Members[index].ClientAddress)
-		} else if former, err := config.Load(config.GetConfigPath(f.clusterDirectory, id)); err == nil {
+		} else if former, err := config.LoadWithoutSigner(config.GetConfigPath(f.clusterDirectory, id)); err == nil {
 			own, _ := former.GetMember(id)
 			removed = append(removed, own.ClientAddress)
 		}

@@ -118,14 +118,14 @@ func listNodeIDs(clusterDirectory string) ([]ledger.NodeID, error) {
 	return ids, nil
 }
 
-// LoadNodes returns the configuration of each node directory in clusterDirectory, in ascending order of ID.
+// LoadNodes returns the configuration of each node directory in clusterDirectory, in ascending order of ID and without signers.
 func LoadNodes(clusterDirectory string) (nodes []*config.Config, err error) {
 	ids, err := listNodeIDs(clusterDirectory)
 	if err != nil {
 		return nil, err
 	}
 	for _, id := range ids {
-		node, err := config.Load(config.GetConfigPath(clusterDirectory, id))
+		node, err := config.LoadWithoutSigner(config.GetConfigPath(clusterDirectory, id))
 		if err != nil {
 			return nil, err
 		}

@@ -48,7 +48,7 @@ func inheritTLSSettings(nodeDirectory string, sources []string, options Certific
 func listSharedHosts(directories []string) (shared []string) {
 	for index, directory := range directories {
 		hosts := readCertificateHosts(filepath.Join(directory, pki.NodeCertificateFileName))
-		if node, err := config.Load(filepath.Join(directory, config.FileName)); err == nil {
+		if node, err := config.LoadWithoutSigner(filepath.Join(directory, config.FileName)); err == nil {
 			own, _ := node.GetMember(node.NodeID)
 			ownHost, _, _ := net.SplitHostPort(own.ClientAddress)
 			hosts = slices.DeleteFunc(hosts, func(host string) bool { return host == strings.TrimSuffix(ownHost, ".") })

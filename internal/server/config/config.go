@@ -60,40 +60,62 @@ func (c *Config) GetMember(id ledger.NodeID) (Member, bool) {
 // Load reads the config.toml at path, and the trust.json and signing key beside
 // it, and checks that all three describe the same node and cluster.
 func Load(path string) (*Config, error) {
-	content, err := ReadTextFile(path)
-	if err != nil {
-		return nil, fmt.Errorf("read configuration: %w", err)
-	}
-	source := document{path: path, content: content}
-	config, err := source.parseConfig()
+	source, err := readDocument(path)
 	if err != nil {
 		return nil, err
 	}
-	if config.Directory, err = filepath.Abs(filepath.Dir(path)); err != nil {
-		return nil, fmt.Errorf("resolve the directory of %s: %w", path, err)
-	}
-
-	if config.Genesis, err = LoadGenesis(config.Directory); err != nil {
+	config, err := source.loadPublicFiles()
+	if err != nil {
 		return nil, err
 	}
-	trustPath := GetTrustPath(config.Directory)
-
 	keyPath := filepath.Join(config.Directory, SigningKeyFileName)
 	key, err := ReadTextFile(keyPath)
 	if err != nil {
 		return nil, fmt.Errorf("read signing key: %w", err)
 	}
 	if config.Signer, err = ledger.NewSigner(config.Genesis, strings.TrimSpace(string(key))); err != nil {
-		return nil, fmt.Errorf("check %s against %s: %w", keyPath, trustPath, err)
+		return nil, fmt.Errorf("check %s against %s: %w", keyPath, GetTrustPath(config.Directory), err)
 	}
 	if owner := config.Signer.GetNodeID(); owner != config.NodeID {
 		return nil, source.newKeyError("node_id", fmt.Errorf("is %d, but %s belongs to node %d", config.NodeID, keyPath, owner))
+	}
+	return config, nil
+}
+
+// LoadWithoutSigner is Load for a copy of a node directory whose keys may have been deleted. Signer is nil.
+func LoadWithoutSigner(path string) (*Config, error) {
+	source, err := readDocument(path)
+	if err != nil {
+		return nil, err
+	}
+	return source.loadPublicFiles()
+}
+
+func readDocument(path string) (document, error) {
+	content, err := ReadTextFile(path)
+	if err != nil {
+		return document{}, fmt.Errorf("read configuration: %w", err)
+	}
+	return document{path: path, content: content}, nil
+}
+
+func (d document) loadPublicFiles() (*Config, error) {
+	config, err := d.parseConfig()
+	if err != nil {
+		return nil, err
+	}
+	if config.Directory, err = filepath.Abs(filepath.Dir(d.path)); err != nil {
+		return nil, fmt.Errorf("resolve the directory of %s: %w", d.path, err)
+	}
+
+	if config.Genesis, err = LoadGenesis(config.Directory); err != nil {
+		return nil, err
 	}
 	if err := config.loadMembershipFiles(); err != nil {
 		return nil, err
 	}
 	if !config.hasValidMemberIDs() {
-		return nil, source.newKeyError("members", fmt.Errorf("IDs are %v, but %s lists %v; only added and removed members may differ", GetMemberIDs(config.Members), trustPath, config.Genesis.GetMemberIDs()))
+		return nil, d.newKeyError("members", fmt.Errorf("IDs are %v, but %s lists %v; only added and removed members may differ", GetMemberIDs(config.Members), GetTrustPath(config.Directory), config.Genesis.GetMemberIDs()))
 	}
 	return config, nil
 }
