@@ -49,7 +49,7 @@ the model's state and digest. None hung, panicked or reported damage. 14 gave th
 | Proposals are dropped during a transfer, and forwarded by default | `raft.go` `stepLeader`, `stepFollower` | The error causes a rollback. Forwarding is off and `MsgProp` is filtered |
 | A transfer to the leader itself aborts a transfer | `raft.go` `stepLeader` | `advanceTransfer` uses that |
 | The forged append of an announcement commits only a matching position | `raft.go` `handleAppendEntries` | It keeps term and vote, and its answer is never sent |
-| One entry may exceed `MaxSizePerMsg` | `log.go` `slice` | A batch ends after 1 MiB; the data lane carries 32 MiB |
+| One entry may exceed `MaxSizePerMsg` | `log.go` `slice` | A batch ends after 1 MiB; the data stream carries 32 MiB |
 
 ## Pebble: sound by reading
 
