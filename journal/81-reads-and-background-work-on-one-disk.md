@@ -25,6 +25,8 @@ Single runs, unless a row says otherwise. "Shared" is a host on which other work
 | Filter probes in a loop of their own | 7.0 to 2.8 s of the leader's CPU in 15 s |
 | A flush is spread over 60% of its interval | None that could be seen: p99 of 130, 770 and 561 ms before, and 142, 309 and 483 after, in three pairs with different flags |
 | Compaction and attestation of a backlog use only the spare rate | None directly after a load: 252 ms, with 68 runs instead of 47 |
+| Only the first member hurries its attestations | The lag passes its urgent level with every chunk, and all five nodes then reread that chunk at full speed together. The three pairs ran on a host that withheld up to a quarter of the CPU time, and gave 51 ms to 20 s in no order. The gain is unknown; quiet runs had 117 to 680 ms before this and other changes, and 21 to 348 after |
+| 16 processors for a node that uses more than 4.5 cores; rejected | p99 of 93, 25 and 26 ms with 8, and 197, 348 and 26 with 16, alternating. Saturation was 129,000 to 148,000 against 134,000 to 137,000 |
 
 ### Fingerprints
 
@@ -33,6 +35,19 @@ A record holds the hash of each value that it replaces, so the leader reads both
 with 96 bits they never do. The first version drew a random salt, and failed the test that equal flushes give equal files. The salt is now a hash of the block.
 
 At 1.2 billion keys the fingerprints of the containers take 10 GB or more. Where they are not cached, a lookup reads one page, as it did before.
+
+### Where a prefetch waits
+
+Temporary counters on a shared host, with a mean prefetch of 17 ms, gave these typical times: 1 to 10 ms until a worker started, 2 to 4 ms for the yield before a blocking read, 0.3 ms in that read,
+and 2 ms until the loop saw the result. The 95,000 reads a second with `RWF_NOWAIT` held two processors or more. So the leader waited for processors, and not for the disk. More processors did not help on a quiet machine, where
+the bad runs are instead those in which WAL syncs take over 3 ms on average, at the same traffic as the good runs with 1.5 ms. I could not see the host's disk.
+
+## Not tried
+
+- Starting the reads of a message with one `io_submit`, which would notify the device once.
+- Resuming a lookup at the block that it missed. The second attempt probes every filter again.
+- One filter for a whole tier. At 1.2 billion keys a lookup probes 67 to 94 runs (journal/89).
+- Keeping a follower's fingerprints cached, so that a new leader does not start cold.
 
 ## Wrong guesses
 
