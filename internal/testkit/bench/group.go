@@ -14,7 +14,7 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// GroupMember is one local cluster of a Group.
+// GroupMember is one cluster of a Group. Cluster is nil if it runs on other hosts.
 type GroupMember struct {
 	Name    string
 	Cluster *localcluster.Cluster
@@ -93,12 +93,10 @@ func (g Group) MeasureLoad(ctx context.Context, faultInterval time.Duration, atM
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		return g.RunEach(ctx, len(g), func(ctx context.Context, member *GroupMember) error {
-			ctx, cancel := context.WithDeadline(ctx, windowEnd.Add(options.DrainTimeout))
-			defer cancel()
 			if member.Fault == FaultNone {
-				return runTerminals(ctx, member.load.loadTerminals, faultFree, (*terminal).runPhase)
+				return member.runPhase(ctx, faultFree)
 			}
-			return runTerminals(ctx, member.load.loadTerminals, faulted, (*terminal).runPhase)
+			return member.runPhase(ctx, faulted)
 		})
 	})
 	for index, member := range g {
@@ -136,6 +134,12 @@ func (g Group) MeasureLoad(ctx context.Context, faultInterval time.Duration, atM
 		}
 	}
 	return result, nil
+}
+
+func (m *GroupMember) runPhase(ctx context.Context, measured *phase) error {
+	ctx, cancel := context.WithDeadline(ctx, measured.startTime.Add(measured.endTime+m.Options.DrainTimeout))
+	defer cancel()
+	return runTerminals(ctx, m.load.loadTerminals, measured, (*terminal).runPhase)
 }
 
 func (g Group) getUsage(context.Context) (total Usage, err error) {

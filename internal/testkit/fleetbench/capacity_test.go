@@ -18,7 +18,7 @@ func TestPlanDistributesExactRateAndFaultShare(t *testing.T) {
 		options.ClusterCount, options.Skew = 1+random.IntN(300), 4*random.Float64()
 		options.Rate, options.FaultShare = options.ClusterCount+random.IntN(30_000), random.Float64()
 		var totalRate, faultedCount int
-		for _, member := range options.planMembers() {
+		for _, member := range options.PlanMembers() {
 			require.NoError(t, member.Options.Validate())
 			require.Positive(t, member.Options.Rate)
 			totalRate += member.Options.Rate

@@ -78,8 +78,8 @@ func (o Options) Validate() error {
 // faultKinds are assigned in turn.
 var faultKinds = []bench.FaultKind{bench.FaultLeaderPause, bench.FaultLeaderCut, bench.FaultFollowerPause}
 
-// planMembers returns the clusters, busiest first, without processes or drivers.
-func (o Options) planMembers() bench.Group {
+// PlanMembers returns the clusters, busiest first, without processes or drivers.
+func (o Options) PlanMembers() bench.Group {
 	getWeight := func(index int) float64 { return math.Pow(float64(index+1), -o.Skew) }
 	var totalWeight, assignedWeight float64
 	for index := range o.ClusterCount {

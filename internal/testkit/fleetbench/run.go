@@ -35,7 +35,7 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	if err := options.Validate(); err != nil {
 		return nil, err
 	}
-	r := &runner{options: options, group: options.planMembers(), startTime: time.Now()}
+	r := &runner{options: options, group: options.PlanMembers(), startTime: time.Now()}
 	parent := cmp.Or(options.Directory, os.TempDir())
 	measure := func() (resources, error) { return measureFreeResources(parent) }
 	free, err := measure()
