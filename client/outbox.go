@@ -107,10 +107,14 @@ func (o *Outbox) Append(entries ...OutboxEntry) (lastSequence uint64, err error)
 	}
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	identity := o.log.lastIdentity
+	identity, ledgerTag := o.log.lastIdentity, o.log.batch.LedgerTag
+	if ledgerID := o.client.getLedgerID(); ledgerID != anyLedgerID {
+		ledgerTag = ledger.GetClientTag(ledgerID)
+	}
 	for index := range records {
 		previousSequence := o.log.lastSequence + uint64(index)
 		identity = identity.generateSuccessor(o.client.options.ClientID, o.log.directoryInode, previousSequence > o.log.acknowledgedSequence)
+		identity.LedgerTag = ledgerTag
 		records[index].Sequence, records[index].Identity = previousSequence+1, identity
 	}
 	if err := o.log.appendDurably(records...); err != nil {

@@ -26,6 +26,8 @@ type entryIdentity struct {
 	RequestNumber uint64 `json:"request_number"`
 	// DirectoryInode identifies the directory in which the entry was appended.
 	DirectoryInode uint64 `json:"directory_inode"`
+	// LedgerTag is that of the ledger which the outbox knew when the entry was appended, if any.
+	LedgerTag string `json:"ledger_tag,omitzero"`
 }
 
 // generateSuccessor returns the identity of the next entry. isPending states that the entry of i has no acknowledgement.

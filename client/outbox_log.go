@@ -21,6 +21,7 @@ type outboxLog struct {
 	directory      *os.File // locked
 	directoryInode uint64
 	file           *os.File
+	syncMarker     *os.File
 	// failure is set once the content of the file is unknown, or after closeFiles.
 	failure error
 
@@ -28,6 +29,7 @@ type outboxLog struct {
 	// No pending entry precedes pendingOffset.
 	pendingOffset int64
 
+	headerSequence                     uint64
 	lastSequence, acknowledgedSequence uint64
 	lastReference                      string
 	lastIdentity                       entryIdentity
@@ -56,8 +58,10 @@ func openOutboxLog(directory string) (*outboxLog, error) {
 	}
 	if err = lockFile(l.directory); err != nil {
 		err = fmt.Errorf("lock the directory, which another outbox may have open: %w", err)
-	} else if err = l.recoverFile(); errors.Is(err, fs.ErrNotExist) {
-		err = l.rewriteFile(nil)
+	} else if l.syncMarker, err = os.OpenFile(filepath.Join(directory, outboxSyncMarkerName), os.O_RDWR|os.O_CREATE, 0o600); err == nil {
+		if err = l.recoverFile(); errors.Is(err, fs.ErrNotExist) {
+			err = l.rewriteFile(nil)
+		}
 	}
 	if err != nil {
 		_ = l.closeFiles() // The first error is the cause.
@@ -73,7 +77,8 @@ func (l *outboxLog) recoverFile() (err error) {
 	}
 	l.sizeBytes, l.pendingOffset = 0, 0
 	lines := newLineScanner(l.file)
-	for offset := int64(0); lines.Scan(); offset += int64(len(lines.Bytes())) {
+	offset := int64(0)
+	for ; lines.Scan(); offset += int64(len(lines.Bytes())) {
 		record, isIntact, err := decodeRecord(lines.Bytes())
 		switch {
 		case !isIntact || err != nil:
@@ -93,11 +98,16 @@ func (l *outboxLog) recoverFile() (err error) {
 	if l.sizeBytes == 0 {
 		return fmt.Errorf("%s: the header is damaged", l.path)
 	}
+	if offset > l.sizeBytes {
+		if err := l.checkTailIsUnsynced(); err != nil {
+			return err
+		}
+	}
 	if err := l.file.Truncate(l.sizeBytes); err != nil {
 		return err
 	}
-	// An earlier process may have crashed between its rename and the sync of the directory.
-	return errors.Join(l.syncFile(), l.directory.Sync())
+	// The previous marker may be that of a longer log, and an earlier process may have crashed between its rename and the sync of the directory.
+	return errors.Join(l.syncFile(), l.syncMarker.Sync(), l.directory.Sync())
 }
 
 func (l *outboxLog) applyRecord(record outboxRecord) error {
@@ -106,6 +116,7 @@ func (l *outboxLog) applyRecord(record outboxRecord) error {
 		if record.Type != recordHeader || record.FormatVersion != outboxFormatVersion {
 			return fmt.Errorf("type=%.32q format_version=%d, expected a header with format_version=%d", record.Type, record.FormatVersion, outboxFormatVersion)
 		}
+		l.headerSequence = record.Sequence
 		l.lastSequence, l.acknowledgedSequence, l.lastReference, l.lastIdentity = record.Sequence, record.Sequence, record.Reference, record.Identity
 	case record.Type == recordEntry && record.Sequence == l.lastSequence+1:
 		l.lastSequence, l.lastReference, l.lastIdentity = record.Sequence, record.Reference, record.Identity
@@ -153,8 +164,12 @@ func (l *outboxLog) appendDurably(records ...outboxRecord) error {
 }
 
 func (l *outboxLog) syncFile() error {
+	if err := l.recordFailure(l.file.Sync()); err != nil {
+		return err
+	}
 	l.syncedBytes = l.sizeBytes
-	return l.recordFailure(l.file.Sync())
+	l.writeSyncMarker()
+	return nil
 }
 
 // recordFailure makes err, unless it is nil, the result of every later operation.
@@ -223,6 +238,9 @@ func (l *outboxLog) closeFiles() (err error) {
 	}
 	if l.file != nil {
 		err = errors.Join(l.file.Sync(), l.file.Close())
+	}
+	if l.syncMarker != nil {
+		err = errors.Join(err, l.syncMarker.Sync(), l.syncMarker.Close())
 	}
 	l.failure = newError(ErrClosed, "the outbox is closed")
 	return errors.Join(err, l.directory.Close())

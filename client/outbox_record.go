@@ -26,6 +26,7 @@ const (
 	recordBatch           recordType = "batch"
 	recordAbandonment     recordType = "abandonment"
 	recordAcknowledgement recordType = "acknowledgement"
+	recordSync            recordType = "sync"
 )
 
 // outboxRecord is one line of the log.
@@ -45,6 +46,8 @@ type outboxRecord struct {
 	LastSequence uint64 `json:"last_sequence,omitzero"`
 	LedgerTag    string `json:"ledger_tag,omitzero"`
 	Principal    string `json:"principal,omitzero"`
+
+	SyncedBytes int64 `json:"synced_bytes,omitzero"`
 }
 
 func appendChecksum(buffer, body []byte) []byte {

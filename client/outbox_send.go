@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -72,15 +73,34 @@ func (o *Outbox) sendBatch(ctx context.Context, records []outboxRecord, pending 
 	if err != nil {
 		return nil, err
 	}
+	// A copy of the directory may have sent an entry before a restore. The tag from the time of the append therefore
+	// comes first, and only ErrLedgerRestored, which proves that the entry has no effect here, permits the batch's tag.
+	getFirstTag := func(record outboxRecord) string { return cmp.Or(record.Identity.LedgerTag, batch.LedgerTag) }
 	var transactions []Transaction
 	for index, entry := range pending {
-		if entry.Sequence <= batch.LastSequence {
-			entry.Transaction.RequestID = records[index].Identity.getRequestID(batch.LedgerTag)
-			transactions = append(transactions, entry.Transaction)
+		if entry.Sequence > batch.LastSequence || getFirstTag(records[index]) != getFirstTag(records[0]) {
+			break
+		}
+		entry.Transaction.RequestID = records[index].Identity.getRequestID(getFirstTag(records[0]))
+		transactions = append(transactions, entry.Transaction)
+	}
+	results, err := o.commitEntries(ctx, transactions, pending)
+	needsResend := false
+	for index, result := range results {
+		if result.Failure != nil && result.Failure.Code == ErrLedgerRestored && getFirstTag(records[0]) != batch.LedgerTag {
+			transactions[index].RequestID, needsResend = records[index].Identity.getRequestID(batch.LedgerTag), true
 		}
 	}
+	if needsResend {
+		return o.commitEntries(ctx, transactions[:len(results)], pending)
+	}
+	return results, err
+}
+
+// commitEntries executes transactions, which belong to a prefix of pending, and has the results of sendBatch.
+func (o *Outbox) commitEntries(ctx context.Context, transactions []Transaction, pending []OutboxResult) ([]OutboxResult, error) {
 	decidedCount := 0
-	err = o.client.commitInOrder(ctx, transactions, func(result Result, err error) {
+	err := o.client.commitInOrder(ctx, transactions, func(result Result, err error) {
 		pending[decidedCount].TransactionID, pending[decidedCount].Sums = result.TransactionID, result.GetSums()
 		pending[decidedCount].Failure, _ = errors.AsType[*Error](err)
 		decidedCount++

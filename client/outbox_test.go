@@ -52,8 +52,12 @@ func TestOutboxDropsOnlyAnUnsyncedTail(t *testing.T) {
 	directory := t.TempDir()
 	path, outbox := filepath.Join(directory, outboxLogName), openTestOutbox(t, c, directory)
 	appendTestEntries(t, outbox, newTestEntry("1", 1))
+	markerPath := filepath.Join(directory, outboxSyncMarkerName)
+	markerBeforeSync, err := os.ReadFile(markerPath)
+	require.NoError(t, err)
 	appendTestEntries(t, outbox, newTestEntry("2", 1), newTestEntry("3", 1))
-	require.NoError(t, outbox.Close())
+	markerAfterSync, err := os.ReadFile(markerPath)
+	require.NoError(t, errors.Join(err, outbox.Close()))
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)
 
@@ -64,6 +68,11 @@ func TestOutboxDropsOnlyAnUnsyncedTail(t *testing.T) {
 		lineIndex, damaged := bytes.Count(content[:offset], []byte{'\n'}), bytes.Clone(content)
 		damaged[offset] = 0
 		require.NoError(t, os.WriteFile(path, damaged, 0o600))
+		require.NoError(t, os.WriteFile(markerPath, markerAfterSync, 0o600))
+		_, err := c.OpenOutbox(directory)
+		require.ErrorContains(t, err, "is damaged", "offset %d", offset)
+
+		require.NoError(t, os.WriteFile(markerPath, markerBeforeSync, 0o600))
 		reopened, err := c.OpenOutbox(directory)
 		if lineIndex < 2 {
 			require.ErrorContains(t, err, "is damaged", "offset %d", offset)

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -121,5 +122,30 @@ func TestConformanceOfOutboxCrashAfterAbandoning(t *testing.T) {
 		require.Len(t, results, 2)
 		require.Equal(t, expected, results[0])
 		require.Equal(t, []conformance.Message{{Key: "sent", TransactionID: results[1].TransactionID}}, d.runCommand(conformance.Command{Operation: conformance.Scan}))
+	})
+}
+
+func TestConformanceOfOutboxImageAfterARestore(t *testing.T) {
+	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
+		parent, directory, location := startCluster(ctx, t, localcluster.Options{NodeCount: 1}), t.TempDir(), t.TempDir()
+		d := startDriver(ctx, t, program, conformance.Configuration{Endpoints: parent.GetEndpoints()})
+		increment := formatEntry(`{"writes":[{"key":"count","add":1}]}`)
+		d.putValue("count", []byte("0"))
+		d.openOutbox(directory)
+		d.appendEntries(increment, increment, increment)
+		image := readOutboxLog(t, directory)
+		kept := d.runCommand(flushCommand)[:2]
+		d.killProcess()
+		runCommand(ctx, t, listBackupArguments(parent, location)...)
+		_, keptVersion, _ := strings.Cut(kept[1].TransactionID, ".")
+		child, _ := startChildCluster(ctx, t, parent, 1, "restore", location, "--to", keptVersion)
+
+		d = startDriver(ctx, t, program, conformance.Configuration{Endpoints: child.GetEndpoints()}).restoreOutbox(directory, image)
+		d.appendEntries(increment)
+		results := d.runCommand(flushCommand)
+		require.Len(t, results, 4)
+		require.Equal(t, kept, results[:2])
+		expected := conformance.Message{Key: "count", Value: []byte("4"), TransactionID: results[3].TransactionID}
+		require.Equal(t, expected, d.runCommand(conformance.Command{Operation: conformance.Get, Key: "count"})[0])
 	})
 }

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import itertools
 import logging
 import os
 import threading
@@ -131,10 +132,11 @@ class Outbox:
         self._transport.check_usable()
         records = [_encode_entry(entry) for entry in entries]
         with self._log_lock:
-            identity = self._log.last_identity
+            identity, ledger_id = self._log.last_identity, self._transport.ledger_id
+            ledger_tag = get_ledger_tag(ledger_id) if ledger_id else (self._log.batch or {}).get("ledger_tag", "")
             for sequence, record in enumerate(records, self._log.last_sequence + 1):
                 identity = generate_identity(identity, self._client._name, self._log.directory_inode, sequence - 1 > self._log.acknowledged_sequence)
-                record["sequence"], record["identity"] = sequence, identity
+                record["sequence"], record["identity"] = sequence, {**identity, "ledger_tag": ledger_tag}
             self._log.append_records(records, is_durable=True)
             self._appended.set()
             return self._log.last_sequence
@@ -223,8 +225,29 @@ class Outbox:
             return
         deadline = time.monotonic() + self._client._timeout
         batch = self._prepare_batch(entries, deadline)
-        entries = [entry for entry in entries if entry["sequence"] <= batch["last_sequence"]]
-        writes = [EncodedWrite(get_request_id(entry["identity"], batch["ledger_tag"]), entry["transaction"]) for entry in entries]
+
+        def get_first_tag(entry: JsonObject) -> str:
+            return str(entry["identity"].get("ledger_tag") or batch["ledger_tag"])
+
+        # A copy of the directory may have sent an entry before a restore. The tag from the time of the append therefore
+        # comes first, and only ledger_restored, which proves that the entry has no effect here, permits the batch's tag.
+        first_tag = get_first_tag(entries[0])
+        entries = list(itertools.takewhile(lambda entry: entry["sequence"] <= batch["last_sequence"] and get_first_tag(entry) == first_tag, entries))
+        results = self._commit_entries(entries, [first_tag] * len(entries), deadline)
+        if first_tag != batch["ledger_tag"]:
+            ledger_tags = []
+            try:
+                for result in results:
+                    ledger_tags.append(batch["ledger_tag"] if result.failure and result.failure.code == "ledger_restored" else first_tag)
+            except LedgerError:
+                if not ledger_tags:
+                    raise
+            results = self._commit_entries(entries, ledger_tags, deadline)
+        yield from results
+
+    def _commit_entries(self, entries: Sequence[JsonObject], ledger_tags: Sequence[str], deadline: float) -> Iterator[OutboxResult]:
+        """Executes one entry for each of ledger_tags."""
+        writes = [EncodedWrite(get_request_id(entry["identity"], ledger_tag), entry["transaction"]) for entry, ledger_tag in zip(entries, ledger_tags)]
         outcomes = commit_in_order(self._transport, writes, deadline, self._closed)
         for write, entry in zip(writes, entries):
             try:

@@ -20,6 +20,10 @@ MAX_BATCH_ENTRIES = 32
 MAX_BATCH_BYTES = 1 << 20
 # This many bytes of acknowledged records make a log worth rewriting.
 MIN_COMPACTED_BYTES = 1 << 20
+# The first line of this file states how much of the log was synced. Nothing follows the log's
+# last append, so without the marker its damage would equal a write that a power loss interrupted.
+SYNC_MARKER_NAME = "outbox.synced"
+MAX_SYNC_MARKER_BYTES = 1 << 10
 
 
 class OutboxFileError(OSError):
@@ -44,7 +48,7 @@ class OutboxLog:
     """Its memory does not grow with the backlog. It is not thread-safe."""
 
     def __init__(self, directory: Path) -> None:
-        self.last_sequence = self.acknowledged_sequence = 0
+        self.last_sequence = self.acknowledged_sequence = self._header_sequence = 0
         self.last_reference = ""
         self.last_identity: JsonObject = {}
         # The newest abandoned entry, which is never sent again.
@@ -56,6 +60,7 @@ class OutboxLog:
         # No pending entry precedes this offset.
         self._pending_offset = 0
         self._descriptor: int = -1
+        self._marker_descriptor = -1
         self._is_consistent = True
         self._is_closed = False
         create_directory(directory)
@@ -66,6 +71,7 @@ class OutboxLog:
                 lock_file(self._directory_descriptor)
             except BlockingIOError as error:
                 raise OutboxFileError(f"cannot lock {directory}, which another outbox has open") from error
+            self._marker_descriptor = os.open(directory / SYNC_MARKER_NAME, os.O_RDWR | os.O_CREAT, 0o600)
             try:
                 self._recover_file()
             except FileNotFoundError:
@@ -79,9 +85,10 @@ class OutboxLog:
             self._is_closed = True
             with contextlib.ExitStack() as cleanup:
                 cleanup.callback(os.close, self._directory_descriptor)
-                if self._descriptor >= 0:
-                    cleanup.callback(os.close, self._descriptor)
-                    sync_file(self._descriptor)
+                for descriptor in (self._marker_descriptor, self._descriptor):
+                    if descriptor >= 0:
+                        cleanup.callback(os.close, descriptor)
+                        cleanup.callback(sync_file, descriptor)
 
     def append_records(self, records: Sequence[JsonObject], is_durable: bool) -> None:
         """After a failed write, such as on a full disk, the log is unchanged."""
@@ -147,6 +154,17 @@ class OutboxLog:
     def _sync_log(self) -> None:
         sync_file(self._descriptor)
         self._synced_bytes = self._size_bytes
+        # A marker that is lost or torn only fails to report damage, so it needs no sync.
+        with contextlib.suppress(OSError):
+            os.pwrite(self._marker_descriptor, encode_record({"type": "sync", "sequence": self._header_sequence, "synced_bytes": self._synced_bytes}, 0), 0)
+
+    def _check_tail_is_unsynced(self) -> None:
+        marker = decode_record(os.pread(self._marker_descriptor, MAX_SYNC_MARKER_BYTES, 0).partition(b"\n")[0] + b"\n") or {}
+        # A compaction changes the header's sequence, and every offset.
+        if marker.get("sequence") == self._header_sequence and marker.get("synced_bytes", 0) > self._size_bytes:
+            raise OutboxFileError(
+                f"{self._path}: the synced record at offset {self._size_bytes} is damaged; to discard the entries after sequence {self.last_sequence}, delete {SYNC_MARKER_NAME}"
+            )
 
     def _recover_file(self) -> None:
         """Opens and replays the file, and truncates a tail that was never synced."""
@@ -168,8 +186,11 @@ class OutboxLog:
                 offset += len(line)
         if self._size_bytes == 0:
             raise OutboxFileError(f"{self._path}: the header is damaged")
+        if offset > self._size_bytes:
+            self._check_tail_is_unsynced()
         os.ftruncate(self._descriptor, self._size_bytes)
         self._sync_log()
+        sync_file(self._marker_descriptor)  # The previous marker may be that of a longer log.
         sync_file(self._directory_descriptor)  # An earlier process may have crashed between its rename and this sync.
 
     def _apply_record(self, record: JsonObject) -> None:
@@ -177,7 +198,7 @@ class OutboxLog:
         if self._size_bytes == 0:
             if record_type != "header" or record.get("format_version") != FORMAT_VERSION:
                 raise ValueError(f"type={record_type!r:.32} format_version={record.get('format_version')}, expected a header with format_version={FORMAT_VERSION}")
-            self.last_sequence = self.acknowledged_sequence = int(sequence)
+            self.last_sequence = self.acknowledged_sequence = self._header_sequence = int(sequence)
             self.last_reference, self.last_identity = record.get("reference", ""), record.get("identity", {})
         elif record_type == "entry" and sequence == self.last_sequence + 1:
             self.last_sequence, self.last_reference, self.last_identity = sequence, record.get("reference", ""), record["identity"]

@@ -30,11 +30,17 @@ class OfflineTest(unittest.TestCase):
     def test_only_an_unsynced_tail_is_dropped(self) -> None:
         with Outbox(self.client, self.directory) as outbox:
             outbox.append_transaction(TRANSACTION, "1")
+            marker_path = self.directory / "outbox.synced"
+            marker_before_sync = marker_path.read_bytes()
             outbox.append_entries([OutboxEntry(TRANSACTION, "2"), OutboxEntry(TRANSACTION, "3")])
+            marker_after_sync = marker_path.read_bytes()
         path = self.directory / "outbox.log"
         content = path.read_bytes()
         for offset in (offset for offset in range(0, len(content), 7) if content[offset] != ord("\n")):
             path.write_bytes(content[:offset] + b"\0" + content[offset + 1 :])
+            marker_path.write_bytes(marker_after_sync)
+            self.assertRaisesRegex(OutboxFileError, "is damaged", Outbox, self.client, self.directory)
+            marker_path.write_bytes(marker_before_sync)
             intact_count = content.count(b"\n", 0, offset) - 1
             if intact_count < 1:
                 self.assertRaisesRegex(OutboxFileError, "is damaged", Outbox, self.client, self.directory)

@@ -1,0 +1,32 @@
+package client
+
+import (
+	"fmt"
+	"io"
+)
+
+// The sync marker is a second file, whose first line states how much of the log was synced. Nothing follows
+// the log's last append, so without the marker its damage would equal a write that a power loss interrupted.
+const (
+	outboxSyncMarkerName = "outbox.synced"
+	maxSyncMarkerBytes   = 1 << 10
+)
+
+// writeSyncMarker follows a sync of the log. A marker that is lost or torn only fails to report damage, so it needs no sync.
+func (l *outboxLog) writeSyncMarker() {
+	record := outboxRecord{Type: recordSync, Sequence: l.headerSequence, SyncedBytes: l.syncedBytes}
+	if line, err := record.appendLine(nil); err == nil {
+		_, _ = l.syncMarker.WriteAt(line, 0)
+	}
+}
+
+// checkTailIsUnsynced runs before recovery truncates the log to sizeBytes.
+func (l *outboxLog) checkTailIsUnsynced() error {
+	lines := newLineScanner(io.NewSectionReader(l.syncMarker, 0, maxSyncMarkerBytes))
+	lines.Scan()
+	// A compaction changes the header's sequence, and every offset.
+	if marker, _, _ := decodeRecord(lines.Bytes()); marker.Sequence == l.headerSequence && marker.SyncedBytes > l.sizeBytes {
+		return fmt.Errorf("%s: the synced record at offset %d is damaged; to discard the entries after sequence %d, delete %s", l.path, l.sizeBytes, l.lastSequence, outboxSyncMarkerName)
+	}
+	return lines.Err()
+}
