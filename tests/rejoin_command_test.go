@@ -40,13 +40,11 @@ func TestRejoinResumesSiteWithDeadMachine(t *testing.T) {
 	local := startCluster(ctx, t, localcluster.Options{UseTLS: true})
 	connection := connectToCluster(t, local.GetClientOptions())
 	runCommand(ctx, t, "principal", "add", "manager", "--grant", "admin:yard/", "--output-dir", prefixAdmin, "--credentials", local.AdminDirectory)
-	// A node without a leader knows only the principals that precede its flush point.
-	waitUntil(ctx, t, "node 2 has flushed the principal", func() bool {
+	// The second entry makes the commit index of the principal durable.
+	for range 2 {
 		_, err := connection.Put(ctx, "filler", nil)
 		require.NoError(t, err)
-		manifests, _ := filepath.Glob(filepath.Join(local.Nodes[1].GetSnapshotDirectory(), "*.manifest"))
-		return len(manifests) > 1
-	})
+	}
 	earlier, err := connection.Put(ctx, "earlier", []byte("saved"))
 	require.NoError(t, err)
 	rebootSite(ctx, t, local, local.Nodes[1:])
@@ -65,6 +63,26 @@ func TestRejoinResumesSiteWithDeadMachine(t *testing.T) {
 		require.Contains(t, runCommand(ctx, t, "get", key, "--credentials", local.AdminDirectory, "--endpoints", local.Nodes[0].Endpoint), "saved")
 	}
 	stopAndAudit(ctx, t, local)
+}
+
+func TestRejoinFollowsThePrincipalsInTheLogs(t *testing.T) {
+	t.Parallel()
+	c := startSecuredCluster(t)
+	added, revoked := c.addPrincipal("added", "--grant", "admin"), c.addPrincipal("revoked", "--grant", "admin")
+	for range 2 {
+		_, err := c.admin.Put(c.ctx, "filler", nil)
+		require.NoError(t, err)
+		_, err = c.WaitUntilConverged(c.ctx)
+		require.NoError(t, err)
+	}
+	// Node 1 misses the revocation, which is the last entry of node 2.
+	require.NoError(t, c.Nodes[0].Kill())
+	_, err := c.admin.RevokePrincipal(c.ctx, "revoked")
+	require.NoError(t, err)
+	rebootSite(c.ctx, t, c.Cluster, c.Nodes[:2])
+
+	require.Regexp(t, "removes the credential|has been revoked", runRejoin(c.ctx, t, c.Cluster, 1, confirmFlag, "--credentials", revoked, "--endpoints", c.Nodes[0].Endpoint))
+	require.Contains(t, runRejoin(c.ctx, t, c.Cluster, 0, confirmFlag, "--credentials", added, "--endpoints", c.Nodes[0].Endpoint), "The cluster has a leader")
 }
 
 func TestRejoinRefusesEmptyAndRestoredDisks(t *testing.T) {

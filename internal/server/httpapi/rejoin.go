@@ -3,7 +3,11 @@ package httpapi
 import "hubbard.example/ledgerkv/internal/server/service"
 
 func (s *Server) handleRejoinPlan(e *exchange) *service.Error {
-	return s.writeJSON(e, s.service.GetRejoinPlan(e.call))
+	plan, failure := s.service.GetRejoinPlan(e.call)
+	if failure != nil {
+		return failure
+	}
+	return s.writeJSON(e, plan)
 }
 
 func (s *Server) handleConfirmDisks(e *exchange) *service.Error {

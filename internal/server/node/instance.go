@@ -121,6 +121,7 @@ func (n *Node) runReplica(ctx context.Context) error {
 	workers.Go(func() { n.archive.archiveLedger(workerContext, current) })
 	workers.Go(func() { current.deletions.Maintain(workerContext) })
 	workers.Go(func() { current.expireScans(workerContext) })
+	workers.Go(func() { n.security.loadPrincipalsOfWaitingNode(workerContext, current) })
 	err = current.runLoop(ctx)
 	n.setUnavailableReason("reopening its data directory")
 	n.instance.Store(nil)

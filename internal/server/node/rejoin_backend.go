@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -12,29 +13,45 @@ import (
 	"time"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/replication/rejoin"
 	"hubbard.example/ledgerkv/ledger"
 )
 
 const (
-	// rejoinPath returns a peer's cluster.RejoinNode, after it has confirmed the disk of the start in confirmedStartHeader.
+	// rejoinPath returns a peer's rejoinReport, after it has confirmed the disk of the start in confirmedStartHeader.
 	rejoinPath           = "/rejoin"
 	confirmedStartHeader = "Ledger-Confirmed-Start"
+	principalHeader      = "Ledger-Principal"
 	rejoinPeerTimeout    = 2 * time.Second
-	maxRejoinNodeBytes   = 16 << 10
+	maxRejoinReportBytes = 1 << 20
 )
 
+type rejoinQuery struct {
+	confirmedStartID uint64
+	principalName    string
+}
+
+type rejoinReport struct {
+	cluster.RejoinNode
+	// PrincipalItems has the newest committed and the newest logged record of the queried principal.
+	PrincipalItems []transaction.Item `json:"principal_items,omitempty"`
+}
+
 // GetRejoinPlan implements service.MemberBackend.
-func (b memberBackend) GetRejoinPlan(ctx context.Context) cluster.RejoinPlan {
+func (b memberBackend) GetRejoinPlan(ctx context.Context, principalName string) (plan cluster.RejoinPlan, principalItems []transaction.Item) {
 	voterSets := b.members.view.Load().knownMembership.GetVoterSets()
 	if len(voterSets) == 0 {
 		voterSets = append(voterSets, b.config.Genesis.GetMemberIDs())
 	}
-	plan := cluster.RejoinPlan{LedgerID: b.config.Genesis.LedgerID, Nodes: b.queryRejoinNodes(ctx, voterSets[len(voterSets)-1], nil)}
+	plan.LedgerID = b.config.Genesis.LedgerID
+	for _, report := range b.queryRejoinNodes(ctx, voterSets[len(voterSets)-1], nil, principalName) {
+		plan.Nodes, principalItems = append(plan.Nodes, report.RejoinNode), append(principalItems, report.PrincipalItems...)
+	}
 	if err := rejoin.CheckConfirmation(voterSets, plan.Nodes); err != nil {
 		plan.Refusal = err.Error()
 	}
-	return plan
+	return plan, principalItems
 }
 
 // ConfirmDisks implements service.MemberBackend.
@@ -43,53 +60,71 @@ func (b memberBackend) ConfirmDisks(ctx context.Context, plan cluster.RejoinPlan
 	for _, node := range plan.Nodes {
 		startIDs[node.ID] = node.StartID
 	}
-	for _, node := range b.queryRejoinNodes(ctx, plan.ListNodeIDs(cluster.RejoinWaiting), startIDs) {
+	for _, node := range b.queryRejoinNodes(ctx, plan.ListNodeIDs(cluster.RejoinWaiting), startIDs, "") {
 		if node.State != cluster.RejoinConfirmed && node.State != cluster.RejoinJoined {
 			return plan, fmt.Errorf("%w: node %d restarted or became unreachable before the confirmation, and has state %q", cluster.ErrUnavailable, node.ID, node.State)
 		}
-		plan.Nodes[slices.IndexFunc(plan.Nodes, func(other cluster.RejoinNode) bool { return other.ID == node.ID })] = node
+		plan.Nodes[slices.IndexFunc(plan.Nodes, func(other cluster.RejoinNode) bool { return other.ID == node.ID })] = node.RejoinNode
 	}
 	return plan, nil
 }
 
 // queryRejoinNodes asks the nodes in parallel, and confirms the disks of confirmedStartIDs.
-func (b memberBackend) queryRejoinNodes(ctx context.Context, ids []ledger.NodeID, confirmedStartIDs map[ledger.NodeID]uint64) []cluster.RejoinNode {
+func (b memberBackend) queryRejoinNodes(ctx context.Context, ids []ledger.NodeID, confirmedStartIDs map[ledger.NodeID]uint64, principalName string) []rejoinReport {
 	// A silent peer must leave time for the response.
 	ctx, cancel := context.WithTimeout(ctx, min(rejoinPeerTimeout, time.Until(getDeadline(ctx))/2))
 	defer cancel()
-	nodes := make([]cluster.RejoinNode, len(ids))
+	nodes := make([]rejoinReport, len(ids))
 	var queries sync.WaitGroup
 	for index, id := range ids {
-		queries.Go(func() { nodes[index] = b.queryRejoinNode(ctx, id, confirmedStartIDs[id]) })
+		queries.Go(func() { nodes[index] = b.queryRejoinNode(ctx, id, rejoinQuery{confirmedStartIDs[id], principalName}) })
 	}
 	queries.Wait()
 	return nodes
 }
 
-func (b memberBackend) queryRejoinNode(ctx context.Context, id ledger.NodeID, confirmedStartID uint64) (node cluster.RejoinNode) {
+func (b memberBackend) queryRejoinNode(ctx context.Context, id ledger.NodeID, query rejoinQuery) (node rejoinReport) {
 	var err error
 	if id == b.config.NodeID {
-		node, err = b.describeOwnRejoin(ctx, confirmedStartID)
+		node, err = b.describeOwnRejoin(ctx, query)
 	} else {
-		node, err = b.fetchPeerRejoin(ctx, id, confirmedStartID)
+		node, err = b.fetchPeerRejoin(ctx, id, query)
 	}
 	if err != nil {
-		return cluster.RejoinNode{ID: id, State: cluster.RejoinUnreachable, Error: err.Error()}
+		return rejoinReport{RejoinNode: cluster.RejoinNode{ID: id, State: cluster.RejoinUnreachable, Error: err.Error()}}
 	}
 	return node
 }
 
-func (b memberBackend) describeOwnRejoin(ctx context.Context, confirmedStartID uint64) (node cluster.RejoinNode, err error) {
+func (b memberBackend) describeOwnRejoin(ctx context.Context, query rejoinQuery) (node rejoinReport, err error) {
 	current := b.instance.Load()
 	if current == nil {
 		return node, fmt.Errorf("replica is closed: %s", *b.unavailableReason.Load())
 	}
-	result := make(chan cluster.RejoinNode, 1)
-	current.postAction(func() {
-		if confirmedStartID != 0 {
-			current.replica.ConfirmDisk(confirmedStartID)
+	if node.RejoinNode, err = current.describeRejoin(ctx, query.confirmedStartID); err != nil || query.principalName == "" || b.security.principals == nil {
+		return node, err
+	}
+	uncertainItems, err := b.security.applyLoggedPrincipals(ctx, current, node.Committed.Index)
+	key := transaction.GetPrincipalKey(query.principalName)
+	if principal := b.security.principals.GetPrincipal(query.principalName); principal != nil {
+		node.PrincipalItems = append(node.PrincipalItems, transaction.Item{Key: key, Value: principal.Encode(), ID: principal.ID})
+	}
+	for _, item := range slices.Backward(uncertainItems) {
+		if bytes.Equal(item.Key, key) {
+			node.PrincipalItems = append(node.PrincipalItems, item)
+			break
 		}
-		result <- current.replica.DescribeRejoin()
+	}
+	return node, err
+}
+
+func (i *instance) describeRejoin(ctx context.Context, confirmedStartID uint64) (node cluster.RejoinNode, err error) {
+	result := make(chan cluster.RejoinNode, 1)
+	i.postAction(func() {
+		if confirmedStartID != 0 {
+			i.replica.ConfirmDisk(confirmedStartID)
+		}
+		result <- i.replica.DescribeRejoin()
 	})
 	select {
 	case node = <-result:
@@ -99,14 +134,14 @@ func (b memberBackend) describeOwnRejoin(ctx context.Context, confirmedStartID u
 	}
 }
 
-func (b memberBackend) fetchPeerRejoin(ctx context.Context, peerID ledger.NodeID, confirmedStartID uint64) (node cluster.RejoinNode, err error) {
+func (b memberBackend) fetchPeerRejoin(ctx context.Context, peerID ledger.NodeID, query rejoinQuery) (node rejoinReport, err error) {
 	if !b.transport.IsConnected(peerID) {
 		return node, fmt.Errorf("not connected to node %d", b.config.NodeID)
 	}
 	if build := b.transport.GetPeerBuild(peerID); build.MaxClusterVersion == ledger.ClusterVersion1 {
 		return node, fmt.Errorf("release %s accepts no confirmation; restart the node with a newer one", build.Release)
 	}
-	response, err := b.transport.Get(ctx, peerID, rejoinPath, http.Header{confirmedStartHeader: {strconv.FormatUint(confirmedStartID, 10)}})
+	response, err := b.transport.Get(ctx, peerID, rejoinPath, http.Header{confirmedStartHeader: {strconv.FormatUint(query.confirmedStartID, 10)}, principalHeader: {query.principalName}})
 	if err != nil {
 		return node, err
 	}
@@ -114,7 +149,7 @@ func (b memberBackend) fetchPeerRejoin(ctx context.Context, peerID ledger.NodeID
 	if response.StatusCode != http.StatusOK {
 		return node, fmt.Errorf("GET %s has HTTP status %d", rejoinPath, response.StatusCode)
 	}
-	err = json.NewDecoder(io.LimitReader(response.Body, maxRejoinNodeBytes)).Decode(&node)
+	err = json.NewDecoder(io.LimitReader(response.Body, maxRejoinReportBytes)).Decode(&node)
 	node.ID = peerID
 	return node, err
 }
@@ -127,7 +162,8 @@ func (b memberBackend) addRejoinRoute(routes http.Handler) http.Handler {
 		} else if startID, err := strconv.ParseUint(request.Header.Get(confirmedStartHeader), 10, 64); err != nil {
 			http.Error(writer, confirmedStartHeader+": "+err.Error(), http.StatusBadRequest)
 		} else {
-			_ = json.NewEncoder(writer).Encode(b.queryRejoinNode(request.Context(), b.config.NodeID, startID)) // The peer detects a truncated body.
+			query := rejoinQuery{startID, request.Header.Get(principalHeader)}
+			_ = json.NewEncoder(writer).Encode(b.queryRejoinNode(request.Context(), b.config.NodeID, query)) // The peer detects a truncated body.
 		}
 	})
 }

@@ -28,6 +28,7 @@ const (
 	principalsPath          = "/principals"
 	principalsFetchInterval = time.Second
 	principalsFetchTimeout  = 5 * time.Second
+	loggedPrincipalsDelay   = 250 * time.Millisecond
 	maxPrincipalsBytes      = 256 << 20
 )
 
@@ -67,6 +68,34 @@ func (s security) getSystemObserver() store.SystemObserver {
 func (s security) applySystemItems(items []transaction.Item, version ledger.Version) {
 	if err := s.principals.ApplyItems(items, version); err != nil {
 		s.logger.Error("treating an invalid principal record as revoked", "error", err)
+	}
+}
+
+// applyLoggedPrincipals adds the unapplied changes through commitIndex to the table, and returns the later ones.
+func (s security) applyLoggedPrincipals(ctx context.Context, current *instance, commitIndex cluster.LogIndex) (uncertain []transaction.Item, err error) {
+	var committed []transaction.Item
+	err = current.useReplica(func() (err error) {
+		committed, uncertain, err = current.replica.ReadLoggedPrincipalChanges(ctx, commitIndex)
+		return err
+	})
+	if err == nil {
+		s.applySystemItems(committed, 0)
+	}
+	return uncertain, err
+}
+
+// loadPrincipalsOfWaitingNode lets a node that does not rejoin at once accept the principals that were added after
+// its last flush point, and refuse those that were revoked.
+func (s security) loadPrincipalsOfWaitingNode(ctx context.Context, current *instance) {
+	if s.identity == nil || !timing.SleepContext(ctx, loggedPrincipalsDelay) {
+		return
+	}
+	node, err := current.describeRejoin(ctx, 0)
+	if err == nil && node.Committed.Index != 0 {
+		_, err = s.applyLoggedPrincipals(ctx, current, node.Committed.Index)
+	}
+	if err != nil && ctx.Err() == nil {
+		s.logger.Warn("cannot read the principals in the log", "error", err)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/replication/membership"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -31,8 +32,8 @@ type MemberBackend interface {
 	ValidateAddresses(node ledger.Node) error
 	// ChangeMembers may also fail with membership.ErrRefused.
 	ChangeMembers(ctx context.Context, change membership.Change) (MemberList, error)
-	// GetRejoinPlan asks every voter, and needs no leader.
-	GetRejoinPlan(ctx context.Context) cluster.RejoinPlan
+	// GetRejoinPlan asks every voter, and needs no leader. It also returns their newest records of principalName, committed or not.
+	GetRejoinPlan(ctx context.Context, principalName string) (cluster.RejoinPlan, []transaction.Item)
 	// ConfirmDisks confirms the disks of the waiting nodes in plan, and returns plan with their new states.
 	ConfirmDisks(ctx context.Context, plan cluster.RejoinPlan) (cluster.RejoinPlan, error)
 }
