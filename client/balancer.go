@@ -88,8 +88,8 @@ func (e *endpoint) getTLSConfig(base *tls.Config) *tls.Config {
 		if config.ClientSessionCache == nil {
 			config.ClientSessionCache = tls.NewLRUClientSessionCache(1)
 		}
-		if e.discovery != nil && e.discovery.requiredLedgerID != "" {
-			requireMemberCertificate(config, e.discovery.requiredLedgerID)
+		if e.discovery != nil {
+			e.discovery.requireMemberCertificate(config)
 		}
 		e.tlsConfig.Store(config)
 	}

@@ -54,6 +54,8 @@ type connection struct {
 	endpoint *endpoint
 	socket   net.Conn
 	lastUsed time.Time
+	// checkedRevision is the revision of the members at which the server's certificate was last accepted.
+	checkedRevision uint64
 	// buffer holds the request while it is written, then the first bytes of the response.
 	buffer []byte
 }
@@ -68,6 +70,17 @@ func dialEndpoint(ctx context.Context, target *endpoint, tlsConfig *tls.Config) 
 		return nil, err
 	}
 	return &connection{endpoint: target, socket: socket, buffer: make([]byte, 0, connectionBufferBytes)}, nil
+}
+
+// isCertificateAccepted reports false if the server has been removed from the cluster since the handshake.
+func (c *connection) isCertificateAccepted() bool {
+	secured, isTLS := c.socket.(*tls.Conn)
+	discovery := c.endpoint.discovery
+	if !isTLS || discovery == nil || c.checkedRevision == discovery.owner.revision.Load() {
+		return true
+	}
+	c.checkedRevision = discovery.owner.revision.Load()
+	return discovery.checkCertificateURIs(secured.ConnectionState().PeerCertificates[0].URIs) == nil
 }
 
 func (c *connection) close() {

@@ -14,6 +14,7 @@ import (
 	"weak"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/ledger"
 )
 
 // unknownMembersTag differs from the tag of every node.
@@ -27,10 +28,11 @@ type endpointDiscovery struct {
 	hasFailed atomic.Bool
 	// requiredLedgerID must be in the certificate of an endpoint that is not in Options.Endpoints.
 	requiredLedgerID string
+	owner            *memberDiscovery
 }
 
-func newEndpointDiscovery(requiredLedgerID string) *endpointDiscovery {
-	created := &endpointDiscovery{requiredLedgerID: requiredLedgerID}
+func (d *memberDiscovery) newEndpointDiscovery(requiredLedgerID string) *endpointDiscovery {
+	created := &endpointDiscovery{requiredLedgerID: requiredLedgerID, owner: d}
 	created.membersTag.Store(new(unknownMembersTag))
 	return created
 }
@@ -45,6 +47,8 @@ type memberDiscovery struct {
 	file       membersFile
 	// hasRecentCall is cleared by each tick of the refresh timer.
 	hasRecentCall atomic.Bool
+	// revision is that of known.
+	revision atomic.Uint64
 
 	mutex sync.Mutex
 	// known has no addresses until a node has listed the address at which this client reached it.
@@ -78,7 +82,7 @@ func (c *Client) startDiscovery() {
 	}
 	d := &memberDiscovery{balancer: c.balancer, pool: &c.pool, scheme: scheme, configured: slices.Clone(c.balancer.endpoints), file: newMembersFile(&c.options)}
 	for _, target := range d.configured {
-		target.discovery = newEndpointDiscovery("")
+		target.discovery = d.newEndpointDiscovery("")
 	}
 	if saved, isUsable := d.file.loadMembers(); isUsable {
 		c.ledgerID.Store(&saved.LedgerID)
@@ -145,13 +149,13 @@ func (d *memberDiscovery) applyAdvertisement(source *endpoint, ledgerID string, 
 	if len(addresses) > cluster.MaxAdvertisedAddresses {
 		return
 	}
-	previousEndpoints := d.members
+	previousEndpoints, previousRemovedIDs := d.members, d.known.RemovedIDs
 	if isFirst {
 		previousEndpoints = d.configured
 	}
 	// The first list moves no client from the endpoint that it was given.
-	d.setMembersLocked(savedMembers{LedgerID: ledgerID, Revision: advertisement.Revision, Addresses: addresses}, !isFirst)
-	if len(d.members) != len(previousEndpoints) || !containsAll(previousEndpoints, d.members) {
+	d.setMembersLocked(savedMembers{LedgerID: ledgerID, Revision: advertisement.Revision, Addresses: addresses, RemovedIDs: advertisement.RemovedIDs}, !isFirst)
+	if len(d.members) != len(previousEndpoints) || !containsAll(previousEndpoints, d.members) || !slices.Equal(previousRemovedIDs, d.known.RemovedIDs) {
 		d.startSaveLocked()
 	}
 }
@@ -167,12 +171,13 @@ func (d *memberDiscovery) setMembersLocked(known savedMembers, shufflesAdded boo
 		if index := slices.IndexFunc(candidates, func(target *endpoint) bool { return target.hasAddress(address) }); index >= 0 {
 			members = append(members, candidates[index])
 		} else if added, err := parseEndpoint(d.scheme + address); err == nil {
-			added.authorization, added.discovery = d.configured[0].authorization, newEndpointDiscovery(known.LedgerID)
+			added.authorization, added.discovery = d.configured[0].authorization, d.newEndpointDiscovery(known.LedgerID)
 			members = append(members, added)
 		}
 	}
 	if len(members) > 0 {
 		d.known, d.members = known, members
+		d.revision.Store(known.Revision)
 		d.updateBalancerLocked(shufflesAdded)
 	}
 }
@@ -229,12 +234,32 @@ func (d *memberDiscovery) waitForSave() {
 	}
 }
 
-// requireMemberCertificate makes a handshake fail, before any credential is sent, unless the server is a node of ledgerID.
-func requireMemberCertificate(config *tls.Config, ledgerID string) {
+func (e *endpointDiscovery) checkCertificateURIs(uris []*url.URL) error {
+	e.owner.mutex.Lock()
+	known := e.owner.known
+	e.owner.mutex.Unlock()
+	isAccepted := e.requiredLedgerID == ""
+	for _, uri := range uris {
+		if uri.Scheme != "ledgerkv" {
+			continue
+		}
+		isAccepted = isAccepted || uri.Host == e.requiredLedgerID
+		if uri.Host == known.LedgerID && slices.ContainsFunc(known.RemovedIDs, func(id ledger.NodeID) bool { return uri.Path == fmt.Sprint("/node/", id) }) {
+			return fmt.Errorf("the certificate names %s, which was removed from the cluster", uri)
+		}
+	}
+	if !isAccepted {
+		return fmt.Errorf("the certificate names no node of ledger %s", e.requiredLedgerID)
+	}
+	return nil
+}
+
+// requireMemberCertificate makes a handshake fail, before any credential is sent, if the server is a removed node or lacks requiredLedgerID.
+func (e *endpointDiscovery) requireMemberCertificate(config *tls.Config) {
 	verifyConnection := config.VerifyConnection
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		if !slices.ContainsFunc(state.PeerCertificates[0].URIs, func(uri *url.URL) bool { return uri.Scheme == "ledgerkv" && uri.Host == ledgerID }) {
-			return &tls.CertificateVerificationError{UnverifiedCertificates: state.PeerCertificates, Err: fmt.Errorf("the certificate names no node of ledger %s", ledgerID)}
+		if err := e.checkCertificateURIs(state.PeerCertificates[0].URIs); err != nil {
+			return &tls.CertificateVerificationError{UnverifiedCertificates: state.PeerCertificates, Err: err}
 		}
 		if verifyConnection != nil {
 			return verifyConnection(state)

@@ -12,6 +12,7 @@ import (
 
 	"hubbard.example/ledgerkv/internal/base/textfile"
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/ledger"
 )
 
 const (
@@ -23,10 +24,11 @@ const (
 type savedMembers struct {
 	FormatVersion int `json:"format_version"`
 	// Endpoints is the sorted Options.Endpoints. An operator who changes those overrides the file.
-	Endpoints []string `json:"endpoints"`
-	LedgerID  string   `json:"ledger_id"`
-	Revision  uint64   `json:"revision"`
-	Addresses []string `json:"addresses"`
+	Endpoints  []string        `json:"endpoints"`
+	LedgerID   string          `json:"ledger_id"`
+	Revision   uint64          `json:"revision"`
+	Addresses  []string        `json:"addresses"`
+	RemovedIDs []ledger.NodeID `json:"removed_ids,omitempty"`
 }
 
 // membersFile keeps the discovered members across restarts. With an empty path it keeps nothing.

@@ -25,6 +25,16 @@ type connectionPool struct {
 
 // takeConnection removes and returns an idle connection to target, or nil.
 func (p *connectionPool) takeConnection(target *endpoint) *connection {
+	for {
+		idle := p.removeNewestConnection(target)
+		if idle == nil || idle.isCertificateAccepted() {
+			return idle
+		}
+		idle.close()
+	}
+}
+
+func (p *connectionPool) removeNewestConnection(target *endpoint) *connection {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for index, candidate := range slices.Backward(p.idle) {

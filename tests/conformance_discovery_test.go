@@ -30,6 +30,7 @@ import (
 	"hubbard.example/ledgerkv/internal/network/pki"
 	"hubbard.example/ledgerkv/internal/testkit/conformance"
 	"hubbard.example/ledgerkv/internal/testkit/localcluster"
+	"hubbard.example/ledgerkv/ledger"
 )
 
 func TestConformanceWhenEveryNodeIsReplaced(t *testing.T) {
@@ -66,6 +67,11 @@ func TestConformanceWhenEveryNodeIsReplaced(t *testing.T) {
 			startDriver(ctx, t, program, configuration).putValue("key", []byte("restarted"))
 		}
 		if os.Getenv(driverVariable) == "" {
+			for _, directory := range []string{busyConfiguration.Credentials, idleConfiguration.Credentials} {
+				saved, err := os.ReadFile(filepath.Join(directory, "discovered.json"))
+				require.NoError(t, err)
+				require.Contains(t, string(saved), `"removed_ids":[5,4,3,2,1]`)
+			}
 			require.Equal(t, "restarted", runCommand(ctx, t, "get", "key", "--credentials", busyConfiguration.Credentials))
 		}
 	})
@@ -82,6 +88,10 @@ type mockMember struct {
 }
 
 func startMockMember(t *testing.T, certifiedLedgerID string) *mockMember {
+	return startMockMemberWithID(t, certifiedLedgerID, 1)
+}
+
+func startMockMemberWithID(t *testing.T, certifiedLedgerID string, nodeID ledger.NodeID) *mockMember {
 	m := &mockMember{}
 	m.Server = httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		m.requestCount.Add(1)
@@ -103,7 +113,7 @@ func startMockMember(t *testing.T, certifiedLedgerID string) *mockMember {
 	require.NoError(t, err)
 	template := &x509.Certificate{
 		Subject: pkix.Name{CommonName: m.Listener.Addr().String()}, NotBefore: time.Now().Add(-time.Hour), NotAfter: time.Now().Add(time.Hour),
-		IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}, URIs: []*url.URL{pki.GetNodeURI(certifiedLedgerID, 1)},
+		IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}, URIs: []*url.URL{pki.GetNodeURI(certifiedLedgerID, nodeID)},
 	}
 	certificate, err := x509.CreateCertificate(rand.Reader, template, template, publicKey, privateKey)
 	require.NoError(t, err)
@@ -159,6 +169,33 @@ func TestConformanceOfDiscoveryWithUntrustedAddresses(t *testing.T) {
 		d = startDriver(ctx, t, program, writeMockCredentials(t, plainSeed))
 		d.putValue("key", nil)
 		require.Equal(t, []string{plainSeed.URL}, d.getEndpoints(), "without TLS, a client with a token discovers nothing")
+	})
+}
+
+func TestConformanceOfDiscoveryWithARemovedNode(t *testing.T) {
+	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
+		removed, member := startMockMemberWithID(t, mockLedgerID, 1), startMockMemberWithID(t, mockLedgerID, 12)
+		configuration := writeMockCredentials(t, removed, removed, member)
+		advertisement := cluster.NewAdvertisement(5, []string{member.Listener.Addr().String()})
+		advertisement.RemovedIDs = []ledger.NodeID{2, 1}
+		removed.advertiseMembers(1, removed)
+		for restartCount := range 2 {
+			d := startDriver(ctx, t, program, configuration)
+			d.putValue("key", nil)
+			removed.advertisement.Store(&advertisement)
+			d.putValue("key", nil)
+			// While the only member fails, the client returns to its configured endpoint.
+			member.isUnavailable.Store(true)
+			handshakeCount := removed.handshakeCount.Load()
+			d.sendCommand(newCommit(newPutEntry("key", nil)))
+			waitUntil(ctx, t, "the client has dialled the removed node twice", func() bool {
+				require.Equal(t, int64(2), removed.requestCount.Load(), "restartCount=%d", restartCount)
+				return removed.handshakeCount.Load() >= handshakeCount+2
+			})
+			member.isUnavailable.Store(false)
+			require.Equal(t, "2.2", d.readMessage().TransactionID)
+			d.stopProcess()
+		}
 	})
 }
 

@@ -40,6 +40,8 @@ class Endpoint:
         self.url = f"{self.scheme}://{self.address}"
         # A discovered endpoint must present the certificate of a node of this ledger.
         self.required_ledger_id = required_ledger_id
+        # The URIs in the certificates of removed nodes.
+        self.refused_uris: frozenset[str] = frozenset()
         self.members_tag = "0"
         self.has_failed = False
         self.address_index = 0
@@ -114,7 +116,10 @@ class Balancer:
         with self._lock:
             for index in reversed(range(len(self._idle))):
                 if self._idle[index][0] is endpoint:
-                    return self._idle.pop(index)[1]
+                    connection = self._idle.pop(index)[1]
+                    if connection.certificate_uris.isdisjoint(endpoint.refused_uris):
+                        return connection
+                    connection.socket.close()
         return None
 
     def has_connection(self, endpoint: Endpoint, min_used_time: float) -> bool:

@@ -53,18 +53,22 @@ def _connect_address(endpoint: Endpoint, address: _AddressInfo, tls_context: ssl
         if tls_context:
             link = secured = tls_context.wrap_socket(link, server_hostname=endpoint.host, do_handshake_on_connect=False, session=endpoint.tls_session)
             yield from retry_until_ready(secured, secured.do_handshake, selectors.EVENT_READ)
-            if endpoint.required_ledger_id:
-                _check_member_certificate(secured, endpoint.required_ledger_id)
+            return Connection(link, _check_member_certificate(secured, endpoint))
         return Connection(link)
     except BaseException:
         link.close()
         raise
 
 
-def _check_member_certificate(secured: ssl.SSLSocket, ledger_id: str) -> None:
+def _check_member_certificate(secured: ssl.SSLSocket, endpoint: Endpoint) -> frozenset[str]:
+    """Returns the URIs in the certificate."""
     names = cast("tuple[tuple[str, str], ...]", (secured.getpeercert() or {}).get("subjectAltName", ()))
-    if not any(kind == "URI" and name.startswith(f"ledgerkv://{ledger_id}/") for kind, name in names):
+    uris, ledger_id = frozenset(name for kind, name in names if kind == "URI"), endpoint.required_ledger_id
+    if refused_uris := uris & endpoint.refused_uris:
+        raise ssl.SSLCertVerificationError(ssl.SSL_ERROR_SSL, f"the certificate names {min(refused_uris)}, which was removed from the cluster")
+    if ledger_id and not any(uri.startswith(f"ledgerkv://{ledger_id}/") for uri in uris):
         raise ssl.SSLCertVerificationError(ssl.SSL_ERROR_SSL, f"the certificate names no node of ledger {ledger_id}")
+    return uris
 
 
 def dial_endpoint(endpoint: Endpoint, tls_context: ssl.SSLContext | None) -> Steps[Connection]:

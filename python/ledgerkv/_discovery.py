@@ -30,6 +30,7 @@ class MemberDiscovery:
         self._configured = balancer.endpoints
         self._lock = threading.Lock()
         self._revision = 0
+        self._removed_ids: list[int] = []
         # Empty until a node has listed the address at which this client reached it.
         self._members: list[Endpoint] = []
         # A configured endpoint that is in use although it is no member. There is at most
@@ -49,7 +50,9 @@ class MemberDiscovery:
             if saved["format_version"] != FORMAT_VERSION or not LEDGER_ID_PATTERN.fullmatch(ledger_id):
                 raise ValueError(f"expected format_version {FORMAT_VERSION} and a hexadecimal ledger_id")
             if saved["endpoints"] == sorted(self._credentials.endpoints) and self._credentials.ledger_id in (None, ledger_id):
-                self._set_members(int(saved["revision"]), self._find_endpoints(saved["addresses"], ledger_id), shuffles_added=True)
+                members = self._find_endpoints(saved["addresses"], ledger_id)
+                self._refuse_nodes(ledger_id, [int(node_id) for node_id in saved.get("removed_ids", [])], members)
+                self._set_members(int(saved["revision"]), members, shuffles_added=True)
                 return ledger_id
         except FileNotFoundError:
             pass
@@ -58,6 +61,7 @@ class MemberDiscovery:
         return None
 
     def apply_advertisement(self, source: Endpoint, ledger_id: str, header: str) -> None:
+        header, _, removed_text = header.partition(" removed=")
         tag, *addresses = header.split(" ")
         match = _TAG_PATTERN.fullmatch(tag)
         if match is None:
@@ -65,6 +69,7 @@ class MemberDiscovery:
         with self._lock:
             try:
                 members = self._find_endpoints(addresses, ledger_id)
+                removed_ids = [int(text) for text in removed_text.split(",") if text]
             except ValueError:
                 return
             source.members_tag, revision = tag, int(match[1])
@@ -74,7 +79,9 @@ class MemberDiscovery:
             if revision == self._revision:
                 # The nodes disagree while their config.toml files are being changed.
                 members = list(dict.fromkeys(members + self._members))[:MAX_ADDRESS_COUNT]
-            if set(members) != set(self._members or self._configured):
+            is_changed = set(members) != set(self._members or self._configured) or removed_ids != self._removed_ids
+            self._refuse_nodes(ledger_id, removed_ids, members)
+            if is_changed:
                 self._start_save(ledger_id, revision, members)
             # The first list moves no client from the endpoint that it was given.
             self._set_members(revision, members, shuffles_added=bool(self._members))
@@ -103,6 +110,11 @@ class MemberDiscovery:
         parsed = (Endpoint(f"{self._configured[0].scheme}://{address}", ledger_id) for address in addresses)
         return list({endpoint.url: existing.get(endpoint.url, endpoint) for endpoint in parsed}.values())
 
+    def _refuse_nodes(self, ledger_id: str, removed_ids: list[int], members: list[Endpoint]) -> None:
+        self._removed_ids = removed_ids
+        for endpoint in self._configured + members:
+            endpoint.refused_uris = frozenset(f"ledgerkv://{ledger_id}/node/{node_id}" for node_id in removed_ids)
+
     def _set_members(self, revision: int, members: list[Endpoint], shuffles_added: bool) -> None:
         self._revision, self._members = revision, members
         self._balancer.replace_endpoints([*members, self._fallback] if self._fallback else members, shuffles_added)
@@ -116,6 +128,7 @@ class MemberDiscovery:
             "ledger_id": ledger_id,
             "revision": revision,
             "addresses": sorted(member.address for member in members),
+            "removed_ids": self._removed_ids,
         }
 
         def save_members() -> None:

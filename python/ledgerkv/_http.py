@@ -50,7 +50,8 @@ class ResponseHead:
 class Connection:
     """Has at most one request in flight."""
 
-    def __init__(self, link: socket.socket) -> None:
+    def __init__(self, link: socket.socket, certificate_uris: frozenset[str] = frozenset()) -> None:
+        self.certificate_uris = certificate_uris
         self.socket = link
         self.response_count = 0
         self._buffer = bytearray()

@@ -6,6 +6,8 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+
+	"hubbard.example/ledgerkv/ledger"
 )
 
 const (
@@ -13,9 +15,13 @@ const (
 	AdvertisementHeader = "Ledger-Members"
 	// MaxAdvertisedAddresses is well above the limit on members.
 	MaxAdvertisedAddresses = 64
+	// MaxRemovedIDs keeps the header within the 4 KiB that nginx accepts by default.
+	MaxRemovedIDs = 256
+
+	removedIDsPrefix = " removed="
 )
 
-var advertisementPattern = regexp.MustCompile(`^([0-9]{1,19})\.[0-9a-z]{1,32}(?: (?:[\w.-]+|\[[0-9A-Fa-f:.]+\]):[0-9]{1,5})+$`)
+var advertisementPattern = regexp.MustCompile(`^([0-9]{1,19})\.[0-9a-z]{1,32}(?: (?:[\w.-]+|\[[0-9A-Fa-f:.]+\]):[0-9]{1,5})+(?: removed=([1-9][0-9]{0,8}(?:,[1-9][0-9]{0,8})*))?$`)
 
 // Advertisement is the list of client addresses that a node gives to clients.
 type Advertisement struct {
@@ -24,6 +30,8 @@ type Advertisement struct {
 	// Tag is Revision, a dot and a hash of Addresses.
 	Tag       string
 	Addresses []string
+	// RemovedIDs are former members, whose certificates a client must refuse. Revision determines them.
+	RemovedIDs []ledger.NodeID
 }
 
 // NewAdvertisement computes the Tag.
@@ -34,16 +42,27 @@ func NewAdvertisement(revision uint64, addresses []string) Advertisement {
 
 // FormatHeader returns the value of the response header.
 func (a Advertisement) FormatHeader() string {
-	return a.Tag + " " + strings.Join(a.Addresses, " ")
+	header, separator := []byte(a.Tag+" "+strings.Join(a.Addresses, " ")), removedIDsPrefix
+	for _, id := range a.RemovedIDs {
+		header, separator = fmt.Append(header, separator, id), ","
+	}
+	return string(header)
 }
 
 // ParseAdvertisement reverses FormatHeader.
 func ParseAdvertisement(header string) (advertisement Advertisement, isValid bool) {
 	match := advertisementPattern.FindStringSubmatch(header)
-	if match == nil || strings.Count(header, " ") > MaxAdvertisedAddresses {
+	header, _, _ = strings.Cut(header, removedIDsPrefix)
+	if match == nil || strings.Count(header, " ") > MaxAdvertisedAddresses || strings.Count(match[2], ",") >= MaxRemovedIDs {
 		return Advertisement{}, false
 	}
 	revision, _ := strconv.ParseUint(match[1], 10, 64) // Nineteen digits always fit.
 	fields := strings.Fields(header)
-	return Advertisement{Revision: revision, Tag: fields[0], Addresses: fields[1:]}, true
+	advertisement = Advertisement{Revision: revision, Tag: fields[0], Addresses: fields[1:]}
+	for text := range strings.SplitSeq(match[2], ",") {
+		if id, err := strconv.ParseUint(text, 10, 32); err == nil {
+			advertisement.RemovedIDs = append(advertisement.RemovedIDs, ledger.NodeID(id))
+		}
+	}
+	return advertisement, true
 }

@@ -53,7 +53,15 @@ func newMemberView(knownMembership rejoin.KnownMembership, nodes []ledger.Node) 
 	for _, node := range nodes {
 		addresses = append(addresses, node.ClientAddress)
 	}
-	return &memberView{knownMembership: knownMembership, nodes: nodes, advertisement: cluster.NewAdvertisement(revision, addresses)}
+	advertisement := cluster.NewAdvertisement(revision, addresses)
+	if knownMembership.Current != nil {
+		for id := knownMembership.Current.HighestID; id > 0 && len(advertisement.RemovedIDs) < cluster.MaxRemovedIDs; id-- {
+			if knownMembership.IsRetired(id) {
+				advertisement.RemovedIDs = append(advertisement.RemovedIDs, id)
+			}
+		}
+	}
+	return &memberView{knownMembership: knownMembership, nodes: nodes, advertisement: advertisement}
 }
 
 func (m *memberState) getAdvertisement() *cluster.Advertisement {
