@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/internal/network/pki"
+	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 )
 
 // trustClientAuthority gives node 1 a new CA for clients. It returns the credentials directory of a principal of that CA.
@@ -94,6 +95,17 @@ func TestIsolatedNodeStopsAuthorizingReads(t *testing.T) {
 	waitUntil(c.ctx, t, "the isolated node refuses", hasSessionReadStatus(http.StatusServiceUnavailable))
 	code, _ := c.sendAs(options, "GET", "/v1/status", "")
 	require.Equal(t, http.StatusOK, code)
+}
+
+func TestStatusTellsARefusedCredentialFromAnOutage(t *testing.T) {
+	t.Parallel()
+	ctx := newContext(t)
+	c := &securedCluster{t: t, ctx: ctx, Cluster: startCluster(ctx, t, localcluster.Options{NodeCount: 1, UseTLS: true})}
+	revoked := c.addPrincipal("monitor")
+	c.runAs(c.AdminDirectory, 0, "principal", "revoke", "monitor")
+	output := c.runAs(revoked, 1, "status")
+	require.Contains(t, output, "no node accepts the credential")
+	require.NotRegexp(t, "unreachable|No leader", output)
 }
 
 func TestRefusedCredentialsAreCountedAndLogged(t *testing.T) {

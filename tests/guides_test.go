@@ -21,7 +21,7 @@ func TestGuidesPrintTheDocumentedOutput(t *testing.T) {
 	const blockSeparator = "END OF BLOCK"
 	ctx := newContext(t)
 	cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 1, UseTLS: true})
-	for _, name := range []string{"offline-scanner", "secondary-index", "consistent-report", "customs-hold"} {
+	for _, name := range []string{"offline-scanner", "secondary-index", "consistent-report", "customs-hold", "custody-at-a-time"} {
 		t.Run(name, func(t *testing.T) {
 			page, err := os.ReadFile(filepath.Join("..", "docs", "guides", name+".md"))
 			require.NoError(t, err)

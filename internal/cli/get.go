@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -51,6 +52,9 @@ Several keys are read at one version, and those that exist are listed as by scan
 			var item client.Item
 			if command.Flags().Changed("as-of") {
 				item, err = connection.GetAsOf(command.Context(), arguments[0], asOf.TransactionID)
+				if failure, isFailure := errors.AsType[*client.Error](err); isFailure && failure.Code == client.ErrNotFound {
+					failure.Message = fmt.Sprintf("the key had no value as of transaction %s", asOf.TransactionID)
+				}
 			} else {
 				item, err = connection.Get(command.Context(), arguments[0], session.selectConsistency(connection))
 			}

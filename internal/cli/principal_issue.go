@@ -95,7 +95,9 @@ func (f *issueFlags) issueCredential(command *cobra.Command, flags *clientFlags,
 		return err
 	}
 	if f.outputDirectory != "" {
-		if err := f.writeDirectory(flags, secrets); err != nil {
+		if err := f.writeDirectory(flags, secrets); errors.Is(err, os.ErrExist) {
+			return fmt.Errorf("--output-dir: %w; name a new directory, so that no credential is overwritten", err)
+		} else if err != nil {
 			return fmt.Errorf("--output-dir: %w", err)
 		}
 		secrets.Token = ""

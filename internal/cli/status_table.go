@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -40,6 +41,10 @@ func (p *resultPrinter) printClusterReport(report fleet.ClusterReport) {
 		rows = append(rows, formatNodeRow(node, report.GetReferenceID()))
 	}
 	p.printAlignedRows(rows)
+	if report.RespondingCount == 0 && slices.ContainsFunc(report.Nodes, func(node fleet.NodeReport) bool { return node.RefusesCredential }) {
+		fmt.Fprintln(p, "\nThe state of the cluster is unknown, because no node accepts the credential. Check --credentials.")
+		return
+	}
 
 	leader, ledgers := "No leader", ""
 	if report.LeaderID != 0 {
@@ -73,7 +78,11 @@ func (p *resultPrinter) printLastBackup(nodes []fleet.NodeReport) {
 func formatNodeRow(node fleet.NodeReport, referenceID ledger.NodeID) []string {
 	status := node.Status
 	if status == nil {
-		return []string{formatNodeID(node.NodeID), node.Endpoint, "unreachable", "", "", "", "", "", node.Error}
+		role := "unreachable"
+		if node.RefusesCredential {
+			role = "unknown"
+		}
+		return []string{formatNodeID(node.NodeID), node.Endpoint, role, "", "", "", "", "", node.Error}
 	}
 	var agreement string
 	switch {

@@ -65,7 +65,7 @@ func queryNodes(ctx context.Context, connection *client.Client, nodes []NodeRepo
 		node := &nodes[index]
 		group.Go(func() {
 			if status, err := connection.GetNodeStatusWithRoot(ctx, node.Endpoint, 0); err != nil {
-				node.Error = describeError(ctx, err)
+				node.Error, node.RefusesCredential = describeError(ctx, err), errors.Is(err, client.ErrUnauthenticated)
 			} else {
 				node.NodeID, node.Status = status.NodeID, &status
 			}

@@ -63,6 +63,8 @@ type NodeReport struct {
 	Endpoint string                     `json:"endpoint"`
 	Status   *client.NodeStatusWithRoot `json:"status,omitempty"`
 	Error    string                     `json:"error,omitempty"`
+	// RefusesCredential means that the node is reachable although it has no Status.
+	RefusesCredential bool `json:"refuses_credential,omitempty"`
 	// Lag is the number of versions that the node lacks.
 	Lag ledger.Version `json:"lag"`
 	// Comparison is nil for the reference, and for a node that was not compared.
@@ -118,7 +120,11 @@ func newClusterReport(nodes []NodeReport, maxLag ledger.Version) ClusterReport {
 	}
 	report.checkLedgers()
 	if report.RespondingCount == 0 {
-		report.addProblem(HealthUnavailable, "no node responds: %s", nodes[0].Error)
+		if index := slices.IndexFunc(nodes, func(node NodeReport) bool { return node.RefusesCredential }); index >= 0 {
+			report.addProblem(HealthUnavailable, "no node accepts the credential: %s", nodes[index].Error)
+		} else {
+			report.addProblem(HealthUnavailable, "no node responds: %s", nodes[0].Error)
+		}
 		return report
 	}
 	report.summarizeVersions()
