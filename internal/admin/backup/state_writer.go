@@ -82,7 +82,7 @@ func (w *stateWriter) startLedger(record *ledger.Record, frame []byte) error {
 
 func getClientKey(record *ledger.Record) []byte {
 	request := forward.Request{Principal: record.Principal, ClientID: record.ClientID}
-	return request.GetClientKey()
+	return request.AppendClientKey(nil)
 }
 
 func rebuildDecision(record *ledger.Record) transaction.Decision {

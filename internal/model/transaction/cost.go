@@ -25,10 +25,25 @@ func (r *Request) EstimateCost() Cost {
 
 // ComputeContentCost returns the cost of the output of AppendContent, without allocating.
 func ComputeContentCost(content []byte) Cost {
+	return MeasureContent(content).GetCost()
+}
+
+// ContentSize describes the output of AppendContent.
+type ContentSize struct {
+	Bytes, ConditionCount, WriteCount int
+}
+
+// MeasureContent allocates nothing. The counts of invalid content are still bounded by its size.
+func MeasureContent(content []byte) ContentSize {
 	decoder := codec.NewDecoder(content)
 	conditionCount := decoder.ReadCount(minOperationBytes)
 	for range conditionCount {
 		readCondition(&decoder)
 	}
-	return Cost(len(content)) + OperationCost*Cost(conditionCount+decoder.ReadCount(minOperationBytes))
+	return ContentSize{len(content), conditionCount, decoder.ReadCount(minOperationBytes)}
+}
+
+// GetCost returns the cost of the content.
+func (s ContentSize) GetCost() Cost {
+	return Cost(s.Bytes) + OperationCost*Cost(s.ConditionCount+s.WriteCount)
 }

@@ -5,6 +5,7 @@ package transaction
 import (
 	"bytes"
 	"fmt"
+	"slices"
 
 	"hubbard.example/ledgerkv/internal/base/codec"
 	"hubbard.example/ledgerkv/ledger"
@@ -133,18 +134,20 @@ func readCondition(decoder *codec.Decoder) (condition Condition) {
 	return condition
 }
 
-// DecodeContent sets the conditions and writes, which then alias content.
+// DecodeContent sets the conditions and writes, which then alias content. It reuses their arrays.
 func (r *Request) DecodeContent(content []byte) error {
 	decoder := codec.NewDecoder(content)
-	r.Conditions = make([]Condition, decoder.ReadCount(minOperationBytes))
+	count := decoder.ReadCount(minOperationBytes)
+	r.Conditions = slices.Grow(r.Conditions[:0], count)[:count]
 	for index := range r.Conditions {
 		r.Conditions[index] = readCondition(&decoder)
 	}
-	r.Writes = make([]Write, decoder.ReadCount(minOperationBytes))
+	count = decoder.ReadCount(minOperationBytes)
+	r.Writes = slices.Grow(r.Writes[:0], count)[:count]
 	for index := range r.Writes {
 		write := &r.Writes[index]
 		kind := decoder.ReadUint8()
-		switch write.Key = decoder.ReadBytes(); kind {
+		switch *write = (Write{Key: decoder.ReadBytes()}); kind {
 		case writeKindPut:
 			write.Value = decoder.ReadBytes()
 		case writeKindDelete:

@@ -42,14 +42,13 @@ type Request struct {
 	Content []byte
 }
 
-// GetClientKey returns the request table's key for the client. A principal is
+// AppendClientKey appends the request table's key for the client. A principal is
 // UTF-8 without NUL, so no two principals and no reserved ID share a key.
-func (r *Request) GetClientKey() []byte {
+func (r *Request) AppendClientKey(buffer []byte) []byte {
 	if r.Reserved {
-		return append([]byte{0xff}, r.ClientID...)
+		return append(append(buffer, 0xff), r.ClientID...)
 	}
-	key := make([]byte, 0, len(r.Principal)+1+len(r.ClientID))
-	return append(append(append(key, r.Principal...), 0), r.ClientID...)
+	return append(append(append(buffer, r.Principal...), 0), r.ClientID...)
 }
 
 func (r *Request) appendEncoding(buffer []byte) []byte {

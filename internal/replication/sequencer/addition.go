@@ -34,8 +34,8 @@ func (s *speculation) resolveAdditions(request *preparedRequest) int {
 	var sums []byte
 	for _, addition := range request.additions {
 		write := &request.Writes[addition.writeIndex]
-		if latest, found := s.writes[string(write.Key)]; found {
-			addition.sum, addition.failure = write.Add.ComputeSum(latest.entry)
+		if latest := s.writes.findEntry(layerKey{write.Key, request.writeHashes[addition.writeIndex]}); latest != nil {
+			addition.sum, addition.failure = write.Add.ComputeSum(latest.value.entry)
 		}
 		if addition.failure != 0 {
 			return addition.failure.GetConditionIndex(addition.writeIndex)

@@ -29,7 +29,7 @@ func TestSlowAdditionSeesAnEvictedInteger(t *testing.T) {
 		l.completePrefetches()
 		l.applyLog()
 	}
-	require.True(t, l.sequencer.speculation.writes["counter"].isEvicted)
+	require.True(t, l.sequencer.speculation.writes.findEntry(newLayerKey([]byte("counter"))).value.isEvicted)
 	l.events = delayed
 	l.requireDrained()
 	require.Equal(t, transaction.Committed, l.results[forward.CorrelationID{}].Code)

@@ -36,23 +36,23 @@ func (s *speculation) startBatch(genesis *ledger.Genesis, term ledger.Term, wall
 			Decisions:   b.batch.Decisions[:0],
 		},
 		pending: &pendingBatch{
-			keys:     make([]string, 0, 2*requestCount),
-			requests: make([]requestKey, 0, requestCount),
-			waiters:  make([]waiter, 0, requestCount),
+			writes:    entryList[speculativeWrite]{blockSize: requestCount},
+			decisions: entryList[speculativeDecision]{blockSize: requestCount},
+			waiters:   make([]waiter, 0, requestCount),
 		},
 	}
 	switch {
 	case s.checkpointNote != nil:
-		b.appendRecord(&ledger.Record{Kind: ledger.KindCheckpoint, Payload: s.checkpointNote})
+		b.appendRecord(&ledger.Record{Kind: ledger.KindCheckpoint, Payload: s.checkpointNote}, nil)
 		b.holdsHandover = s.isHandover
 	case s.membership != nil:
 		// One system record per batch, since a snapshot record may follow it.
-		b.appendRecord(&ledger.Record{Kind: ledger.KindMembership, Payload: s.membership})
+		b.appendRecord(&ledger.Record{Kind: ledger.KindMembership, Payload: s.membership}, nil)
 		s.membership = nil
 	case s.isUpgradeDue():
 		// No request shares the batch, and no later entry shares its flush, so each has one cluster version.
 		s.clusterVersion, b.holdsUpgrade, b.batch.RequestsFlush = s.upgrade.ClusterVersion, true, true
-		b.appendRecord(&ledger.Record{Kind: ledger.KindUpgrade, Payload: s.upgrade.AppendPayload(nil)})
+		b.appendRecord(&ledger.Record{Kind: ledger.KindUpgrade, Payload: s.upgrade.AppendPayload(nil)}, nil)
 	}
 	s.signaturesRequested, s.flushRequested, s.checkpointNote = false, false, nil
 	return b
@@ -80,32 +80,31 @@ func (b *batchBuilder) decideRequest(request *preparedRequest) speculativeDecisi
 			RequestNumber: request.Number,
 			Writes:        request.recordWrites,
 			Salt:          b.state.salts.Uint64(),
-		})
+		}, request.writeHashes)
 	}
-	b.batch.Decisions = append(b.batch.Decisions, transaction.Decision{Client: request.clientKey, Number: request.key.number, Outcome: outcome})
-	b.pending.requests = append(b.pending.requests, request.key)
+	b.batch.Decisions = append(b.batch.Decisions, transaction.Decision{Client: request.getClientKey(), Number: request.keyNumber, Outcome: outcome})
 	b.pending.sizeBytes += layerEntryOverheadBytes * (1 + len(request.Writes))
 	decision := speculativeDecision{outcome: outcome, batch: b.pending}
-	b.state.decisions[request.key] = decision
+	b.state.decisions.putEntry(b.pending.decisions.addEntry(request.key, decision))
 	return decision
 }
 
 // appendRecord gives record the next version and applies its writes. The
 // snapshot record follows in the same batch as its predecessor, so no election
 // can come between them.
-func (b *batchBuilder) appendRecord(record *ledger.Record) ledger.TransactionID {
+func (b *batchBuilder) appendRecord(record *ledger.Record, keyHashes []uint64) ledger.TransactionID {
 	state := b.state
 	state.lastVersion++
 	record.ID = ledger.TransactionID{Term: b.batch.Term, Version: state.lastVersion}
 	record.Time = b.batch.Time
 	for index := range record.Writes {
-		b.pending.keys = append(b.pending.keys, state.applyWrite(&record.Writes[index], record.ID))
+		state.applyWrite(&record.Writes[index], keyHashes[index], record.ID)
 	}
 	b.batch.Frames = record.AppendFrame(b.batch.Frames)
 	b.batch.RecordCount++
 	if b.genesis.IsSnapshotVersion(state.lastVersion + 1) {
 		b.endsWithSnapshot = true
-		b.appendRecord(&ledger.Record{Kind: ledger.KindSnapshot, Payload: state.digest[:]})
+		b.appendRecord(&ledger.Record{Kind: ledger.KindSnapshot, Payload: state.digest[:]}, nil)
 	}
 	return record.ID
 }

@@ -73,13 +73,14 @@ func TestSlowPrefetchSeesEvictedWritesWithoutReadingAgain(t *testing.T) {
 		l.applyLog()
 		require.LessOrEqual(t, l.sequencer.speculation.retainedBytes, maxRetainedBytes)
 	}
-	require.Empty(t, l.sequencer.speculation.writes["key2"].entry.Value)
+	pinned := l.sequencer.speculation.writes.findEntry(newLayerKey([]byte("key2")))
 	l.events, l.store.smallReadCount = delayed, 0
 	l.requireDrained()
 	require.Zero(t, l.store.smallReadCount)
 	for index, isRefused := range []bool{true, true, false} {
 		require.Equal(t, isRefused, l.results[forward.CorrelationID{Index: index}].Code == transaction.ConditionFailed, "request %d", index)
 	}
+	require.Empty(t, pinned.value.entry.Value)
 }
 
 func TestPrefetchReadsLargeValueOnlyIfNeeded(t *testing.T) {

@@ -70,7 +70,7 @@ func (s *Sequencer) evaluateNextRequest(builder *batchBuilder) {
 		s.queue.demoteFirstSubmission(job)
 	default:
 		s.answerRequest(builder, job.origin, request, &attempt.requests[0])
-		state.addEvaluatedCost(job.priority, transaction.ComputeContentCost(request.Content))
+		state.addEvaluatedCost(job.priority, attempt.requests[0].cost)
 		s.queue.removeFirstRequest(job)
 	}
 	removedCount := len(attempt.requests) - len(job.requests)
@@ -120,7 +120,7 @@ func (s *Sequencer) answerRequest(builder *batchBuilder, origin ledger.NodeID, r
 	case transaction.RequestNew:
 	}
 
-	decision, isDuplicate := s.speculation.decisions[prepared.key]
+	decision, isDuplicate := s.speculation.findDecision(prepared.key)
 	if !isDuplicate {
 		if s.speculation.hasPrincipalChanged(request, prepared) {
 			s.refuseOutdatedRequest(origin, reply)
@@ -144,6 +144,13 @@ func (s *Sequencer) answerRequest(builder *batchBuilder, origin ledger.NodeID, r
 	}
 }
 
+func (s *speculation) findDecision(key layerKey) (_ speculativeDecision, found bool) {
+	if decision := s.decisions.findEntry(key); decision != nil {
+		return decision.value, true
+	}
+	return speculativeDecision{}, false
+}
+
 // getResult returns the answer to a request with the given fingerprint, once outcome has committed.
 func getResult(outcome transaction.Outcome, fingerprint transaction.Fingerprint) transaction.Result {
 	switch {
@@ -162,8 +169,8 @@ func (s *speculation) findFailedCondition(request *preparedRequest) int {
 	for index := range request.Conditions {
 		condition := &request.Conditions[index]
 		holds := request.conditionHolds[index]
-		if write, found := s.writes[string(condition.Key)]; found {
-			holds = write.satisfiesCondition(condition)
+		if write := s.writes.findEntry(layerKey{condition.Key, request.conditionHashes[index]}); write != nil {
+			holds = write.value.satisfiesCondition(condition)
 		}
 		if !holds {
 			return index
@@ -173,23 +180,20 @@ func (s *speculation) findFailedCondition(request *preparedRequest) int {
 }
 
 // applyWrite links write to the key's latest entry and makes it the new one.
-// It returns the key as the layer stores it.
-func (s *speculation) applyWrite(write *ledger.Write, id ledger.TransactionID) string {
-	key := string(write.Key)
-	if previous, found := s.writes[key]; found {
+func (s *speculation) applyWrite(write *ledger.Write, keyHash uint64, id ledger.TransactionID) {
+	next := s.builder.pending.writes.addEntry(layerKey{write.Key, keyHash}, speculativeWrite{entry: transaction.Entry{ID: id, Value: write.Value, Deleted: write.Delete}})
+	if replaced := s.writes.putEntry(next); replaced != nil {
+		previous := &replaced.value
 		write.PreviousVersion, write.Replaces, write.ReplacedHash = previous.entry.ID.Version, previous.entry.HasValue(), previous.hash
 	}
 	if write.Replaces {
 		s.digest.SubtractHash(write.ReplacedHash)
 	}
-	next := speculativeWrite{entry: transaction.Entry{ID: id, Value: write.Value, Deleted: write.Delete}}
 	if !write.Delete {
-		next.hash = ledger.HashEntry(write.Key, id.Version, write.Value)
-		s.digest.AddHash(next.hash)
+		next.value.hash = ledger.HashEntry(write.Key, id.Version, write.Value)
+		s.digest.AddHash(next.value.hash)
 	}
-	s.writes[key] = next
-	if transaction.IsSystemKey(key) {
+	if transaction.IsSystemKey(write.Key) {
 		s.lastSystemWrite = systemWrite{version: id.Version, batch: s.builder.pending}
 	}
-	return key
 }

@@ -12,8 +12,7 @@ import (
 
 // pinnedKeys is all that the evaluation of one prefetch looks up in the layer.
 type pinnedKeys struct {
-	keys     []string
-	requests []requestKey
+	keys, requests []string
 }
 
 // pinKeys reads the job's requests, since the tasks may still be writing the prepared ones.
@@ -23,7 +22,7 @@ func (s *speculation) pinKeys(attempt *prefetch) {
 	}
 	pinned := &pinnedKeys{}
 	for _, request := range attempt.job.requests {
-		pinned.requests = append(pinned.requests, requestKey{client: string(request.GetClientKey()), number: request.Number})
+		pinned.requests = append(pinned.requests, string(appendRequestKey(nil, &request)))
 		pinned.keys = append(pinned.keys, string(transaction.GetPrincipalKey(request.Principal)))
 		var content transaction.Request
 		_ = content.DecodeContent(request.Content) // The prefetch reports invalid content.
@@ -48,19 +47,19 @@ func (s *speculation) unpinKeys(attempt *prefetch) {
 		return
 	}
 	for _, key := range attempt.pinned.keys {
-		if removePin(s.keyPinCounts, key) && s.writes[key].isEvicted {
-			delete(s.writes, key)
+		if write := s.writes.findEntry(newLayerKey([]byte(key))); removePin(s.keyPinCounts, key) && write != nil && write.value.isEvicted {
+			s.writes.removeEntry(write)
 		}
 	}
 	for _, key := range attempt.pinned.requests {
-		if decision, found := s.decisions[key]; removePin(s.requestPinCounts, key) && found && decision.batch.isEvicted {
-			delete(s.decisions, key)
+		if decision := s.decisions.findEntry(newLayerKey([]byte(key))); removePin(s.requestPinCounts, key) && decision != nil && decision.value.batch.isEvicted {
+			s.decisions.removeEntry(decision)
 		}
 	}
 }
 
 // removePin reports whether it removed the last pin of key.
-func removePin[Key comparable](pinCounts map[Key]int, key Key) bool {
+func removePin(pinCounts map[string]int, key string) bool {
 	if pinCounts[key]--; pinCounts[key] > 0 {
 		return false
 	}
@@ -68,17 +67,24 @@ func removePin[Key comparable](pinCounts map[Key]int, key Key) bool {
 	return true
 }
 
-func (s *speculation) evictWrite(key string) {
-	if s.keyPinCounts[key] == 0 {
-		delete(s.writes, key)
+// evictWrite keeps a later write of the same key. A pinned one is copied, since the original retains its whole message and batch.
+func (s *speculation) evictWrite(evicted *layerEntry[speculativeWrite]) {
+	if !s.writes.removeEntry(evicted) || s.keyPinCounts[string(evicted.key.bytes)] == 0 {
 		return
 	}
-	write := s.writes[key]
+	write := evicted.value
 	if write.isEvicted = true; len(write.entry.Value) > transaction.MaxIntegerBytes {
 		write.entry.Value = nil
 	}
-	write.entry.Value = bytes.Clone(write.entry.Value) // The original retains its whole message.
-	s.writes[key] = write
+	write.entry.Value = bytes.Clone(write.entry.Value)
+	s.writes.putEntry(&layerEntry[speculativeWrite]{newLayerKey(bytes.Clone(evicted.key.bytes)), write})
+}
+
+func (s *speculation) evictDecision(evicted *layerEntry[speculativeDecision]) {
+	if !s.decisions.removeEntry(evicted) || s.requestPinCounts[string(evicted.key.bytes)] == 0 {
+		return
+	}
+	s.decisions.putEntry(&layerEntry[speculativeDecision]{newLayerKey(bytes.Clone(evicted.key.bytes)), evicted.value})
 }
 
 func (w *speculativeWrite) satisfiesCondition(condition *transaction.Condition) bool {

@@ -44,9 +44,13 @@ type prefetch struct {
 // committed store. It holds no stored value, so its size follows the request's.
 type preparedRequest struct {
 	transaction.Request
-	key         requestKey
-	clientKey   []byte
-	fingerprint transaction.Fingerprint
+	// key is the output of appendRequestKey. Unlike Number, keyNumber is also set for a reserved request ID.
+	key       layerKey
+	keyNumber uint64
+	cost      transaction.Cost
+	// These are the hashes of the layerKey of each condition and write.
+	conditionHashes, writeHashes []uint64
+	fingerprint                  transaction.Fingerprint
 
 	state   transaction.RequestState
 	outcome transaction.Outcome
@@ -130,8 +134,7 @@ func prepareRequests(reader *entryReader, requests []forward.Request, prepared [
 	describeError := func(index int, err error) error {
 		return fmt.Errorf("prefetch for client_id=%q request_number=%d: %w", requests[index].ClientID, requests[index].Number, err)
 	}
-	const typicalKeyCount = 4
-	reader.upcoming = make([]announcedRead, 0, typicalKeyCount*len(requests))
+	reader.upcoming = make([]announcedRead, 0, allocateRequests(requests, prepared))
 	for index := range requests {
 		if err := prepared[index].loadOutcome(&requests[index], reader); err != nil {
 			return describeError(index, err)
@@ -152,6 +155,35 @@ func prepareRequests(reader *entryReader, requests []forward.Request, prepared [
 	return nil
 }
 
+// allocateRequests gives each prepared request its part of the arrays that they share, and its key.
+func allocateRequests(requests []forward.Request, prepared []preparedRequest) (operationCount int) {
+	var conditionCount, writeCount, keyBytes int
+	sizes := make([]transaction.ContentSize, 0, 2*minBulkTaskRequests)
+	for index := range requests {
+		size := transaction.MeasureContent(requests[index].Content)
+		sizes, conditionCount, writeCount = append(sizes, size), conditionCount+size.ConditionCount, writeCount+size.WriteCount
+		keyBytes += len(requests[index].Principal) + 1 + len(requests[index].ClientID) + requestNumberBytes
+	}
+	conditions, conditionHolds := make([]transaction.Condition, conditionCount), make([]bool, conditionCount)
+	writes, recordWrites := make([]transaction.Write, writeCount), make([]ledger.Write, writeCount)
+	hashes, keys := make([]uint64, conditionCount+writeCount), make([]byte, 0, keyBytes)
+	for index, size := range sizes {
+		p := &prepared[index]
+		p.Conditions, p.conditionHolds, p.conditionHashes = cutPrefix(&conditions, size.ConditionCount), cutPrefix(&conditionHolds, size.ConditionCount), cutPrefix(&hashes, size.ConditionCount)
+		p.Writes, p.recordWrites, p.writeHashes = cutPrefix(&writes, size.WriteCount), cutPrefix(&recordWrites, size.WriteCount), cutPrefix(&hashes, size.WriteCount)
+		// Only a new request is decoded.
+		p.Conditions, p.Writes = p.Conditions[:0], p.Writes[:0]
+		keys = appendRequestKey(keys[len(keys):], &requests[index])
+		p.key, p.keyNumber, p.cost = newLayerKey(keys), requests[index].Number, size.GetCost()
+	}
+	return conditionCount + writeCount
+}
+
+func cutPrefix[Element any](array *[]Element, length int) (prefix []Element) {
+	prefix, *array = (*array)[:length:length], (*array)[length:]
+	return prefix
+}
+
 // matchReplayedOutcome recognizes the retry of a request whose outcome a restore rebuilt from the ledger.
 func (p *preparedRequest) matchReplayedOutcome(content []byte) {
 	if p.state != transaction.RequestDecided || p.outcome.Fingerprint == p.fingerprint {
@@ -163,12 +195,14 @@ func (p *preparedRequest) matchReplayedOutcome(content []byte) {
 	}
 }
 
+func (p *preparedRequest) getClientKey() []byte {
+	return p.key.bytes[:len(p.key.bytes)-requestNumberBytes]
+}
+
 // loadOutcome also decodes a new request.
 func (p *preparedRequest) loadOutcome(request *forward.Request, reader *entryReader) (err error) {
-	p.clientKey = request.GetClientKey()
-	p.key = requestKey{client: string(p.clientKey), number: request.Number}
 	p.fingerprint = transaction.Fingerprint(xxhash.Sum64(request.Content))
-	if p.state, p.outcome, err = reader.getOutcome(p.clientKey, request.Number); err != nil {
+	if p.state, p.outcome, err = reader.getOutcome(p.getClientKey(), request.Number); err != nil {
 		return err
 	}
 	if p.state != transaction.RequestNew {
@@ -186,14 +220,14 @@ func (p *preparedRequest) loadOutcome(request *forward.Request, reader *entryRea
 }
 
 func (p *preparedRequest) loadEntries(reader *entryReader) (err error) {
-	p.conditionHolds = make([]bool, len(p.Conditions))
 	for index := range p.Conditions {
+		p.conditionHashes[index] = newLayerKey(p.Conditions[index].Key).hash
 		if p.conditionHolds[index], err = reader.testCondition(&p.Conditions[index]); err != nil {
 			return err
 		}
 	}
-	p.recordWrites = make([]ledger.Write, len(p.Writes))
 	for index, write := range p.Writes {
+		p.writeHashes[index] = newLayerKey(write.Key).hash
 		if p.recordWrites[index], err = reader.linkWrite(write); err != nil {
 			return err
 		}

@@ -37,7 +37,10 @@ func (s *speculation) hasPrincipalChanged(request *forward.Request, prepared *pr
 	if !mayBeOutdated(request, s.lastSystemWrite.version) {
 		return false
 	}
-	speculative := s.writes[string(transaction.GetPrincipalKey(request.Principal))]
+	var speculative speculativeWrite
+	if write := s.writes.findEntry(newLayerKey(transaction.GetPrincipalKey(request.Principal))); write != nil {
+		speculative = write.value
+	}
 	return max(prepared.principalVersion, speculative.entry.ID.Version) > request.AuthorizedAt
 }
 

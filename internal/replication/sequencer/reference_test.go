@@ -27,6 +27,11 @@ type referenceStore struct {
 	requests map[transaction.Fingerprint]transaction.Request
 }
 
+type requestKey struct {
+	client string
+	number uint64
+}
+
 func newReferenceStore(genesis *ledger.Genesis) *referenceStore {
 	return &referenceStore{
 		genesis:  genesis,
@@ -42,7 +47,7 @@ func getFingerprint(request *forward.Request) transaction.Fingerprint {
 }
 
 func getRequestKey(request *forward.Request) requestKey {
-	return requestKey{client: string(request.GetClientKey()), number: request.Number}
+	return requestKey{client: string(request.AppendClientKey(nil)), number: request.Number}
 }
 
 func (r *referenceStore) GetEntry(key []byte) (transaction.Entry, error) {

@@ -250,7 +250,7 @@ func (s *Sequencer) Advance(now time.Time, wallTime ledger.Timestamp, appliedInd
 
 func (s *speculation) isPipelineFull() bool {
 	count := len(s.uncommitted)
-	return count >= pipelineDepth || count > 0 && len(s.uncommitted[count-1].requests) >= minPacedRequests
+	return count >= pipelineDepth || count > 0 && s.uncommitted[count-1].decisions.count >= minPacedRequests
 }
 
 // proposeBatch evaluates ready requests until the batch is full, and proposes it.

@@ -246,8 +246,8 @@ func (l *testLeader) requireDrained() {
 	}
 	require.Zero(l.t, l.resubmitUnanswered())
 	state := l.sequencer.speculation
-	require.Empty(l.t, state.writes)
-	require.Empty(l.t, state.decisions)
+	require.Zero(l.t, state.writes.count)
+	require.Zero(l.t, state.decisions.count)
 	require.Equal(l.t, make([]int, 9), []int{state.unappliedBytes, state.retainedBytes, state.readyRequestCounts[prioritySmall] + state.readyRequestCounts[priorityBulk], len(state.keyPinCounts), len(state.requestPinCounts),
 		int(l.sequencer.queue.cost), len(l.sequencer.queue.jobs), l.sequencer.bulkTaskCount, l.sequencer.prefetchTaskCount})
 }

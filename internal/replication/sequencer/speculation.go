@@ -26,11 +26,10 @@ type speculation struct {
 	// salts outlives a rollback, so that no salt is used twice.
 	salts *rand.ChaCha8
 
-	writes    map[string]speculativeWrite
-	decisions map[requestKey]speculativeDecision
+	writes    layerTable[speculativeWrite]
+	decisions layerTable[speculativeDecision]
 	// Eviction keeps the writes and decisions that are pinned.
-	keyPinCounts     map[string]int
-	requestPinCounts map[requestKey]int
+	keyPinCounts, requestPinCounts map[string]int
 
 	lastVersion ledger.Version
 	time        ledger.Timestamp
@@ -79,11 +78,6 @@ type speculativeWrite struct {
 	isEvicted bool
 }
 
-type requestKey struct {
-	client string
-	number uint64
-}
-
 type speculativeDecision struct {
 	outcome transaction.Outcome
 	batch   *pendingBatch
@@ -92,14 +86,13 @@ type speculativeDecision struct {
 // pendingBatch is what the leader remembers of a batch until it evicts it.
 type pendingBatch struct {
 	// index is 0 until the batch is proposed.
-	index       cluster.LogIndex
-	committed   bool
-	isEvicted   bool
-	lastVersion ledger.Version
-	sizeBytes   int
-	keys        []string
-	requests    []requestKey
-	waiters     []waiter
+	index     cluster.LogIndex
+	committed bool
+	isEvicted bool
+	sizeBytes int
+	writes    entryList[speculativeWrite]
+	decisions entryList[speculativeDecision]
+	waiters   []waiter
 	// These are times of Options.Timer. The second is zero if the batch has no small job.
 	proposedAt, smallJobStartedAt time.Time
 }
@@ -111,14 +104,12 @@ type waiter struct {
 
 func newSpeculation(base Base) *speculation {
 	return &speculation{
-		writes:           map[string]speculativeWrite{},
-		decisions:        map[requestKey]speculativeDecision{},
 		lastVersion:      base.LastVersion,
 		time:             base.Time,
 		digest:           base.Digest,
 		appliedIndex:     base.Index,
 		keyPinCounts:     map[string]int{},
-		requestPinCounts: map[requestKey]int{},
+		requestPinCounts: map[string]int{},
 
 		clusterVersion:  base.ClusterVersion,
 		lastSystemWrite: systemWrite{version: base.LastVersion},
@@ -134,7 +125,7 @@ func (s *speculation) isUpgradeDue() bool {
 }
 
 func (s *speculation) addProposedBatch(batch *pendingBatch, index cluster.LogIndex, payloadBytes int, now time.Time) {
-	batch.index, batch.lastVersion = index, s.lastVersion
+	batch.index = index
 	batch.sizeBytes += payloadBytes
 	s.uncommitted = append(s.uncommitted, batch)
 	s.unappliedBytes += batch.sizeBytes
@@ -169,17 +160,8 @@ func (s *speculation) evictAppliedBatches(appliedIndex cluster.LogIndex) {
 }
 
 func (s *speculation) evictBatch(batch *pendingBatch) {
-	for _, key := range batch.keys {
-		// A later batch may have written the key again.
-		if s.writes[key].entry.ID.Version <= batch.lastVersion {
-			s.evictWrite(key)
-		}
-	}
-	for _, key := range batch.requests {
-		if s.requestPinCounts[key] == 0 {
-			delete(s.decisions, key)
-		}
-	}
+	batch.writes.visitEntries(s.evictWrite)
+	batch.decisions.visitEntries(s.evictDecision)
 	s.retainedBytes -= batch.sizeBytes
-	batch.isEvicted, batch.keys, batch.requests = true, nil, nil
+	*batch = pendingBatch{index: batch.index, committed: true, isEvicted: true}
 }

@@ -5,7 +5,7 @@ func init() {
 	const path = "replication/sequencer/addition.go"
 	registerMutations(
 		newSimulationMutation("addition/ignores-speculative-state", "TestAdditionsAcrossARollback", "P1: counter",
-			replaceText(path, "s.writes[string(write.Key)]; found {", "s.writes[string(write.Key)]; found && latest.entry.Deleted {")),
+			replaceText(path, "latest != nil {", "latest != nil && latest.value.entry.Deleted {")),
 		newSimulationMutation("addition/answers-with-the-delta", "TestAdditionsAcrossARollback", "was answered with the sums",
 			replaceText(path, "AppendSum(sums, addition.sum)", "AppendSum(sums, write.Add.Delta)")),
 		newSimulationMutation("addition/ignores-maximum", "TestAdditionsAcrossARollback", "P1: condition",
