@@ -1,6 +1,7 @@
 package host
 
 import (
+	"errors"
 	"runtime/metrics"
 	"sync"
 	"sync/atomic"
@@ -12,6 +13,8 @@ import (
 const (
 	hugePageBytes    = 2 << 20
 	prefaultInterval = 100 * time.Millisecond
+	// The runtime returns pages within the mapped range, so each pass also repeats this much of it.
+	prefaultRepeatBytes = 8 * hugePageBytes
 	// prefaultMarginBytes covers fragmentation, and the copies of a maximal transaction.
 	prefaultMarginBytes = 64 << 20
 )
@@ -26,8 +29,8 @@ type heapPrefaulter struct {
 	isEnabled        atomic.Bool
 
 	// mutex is held by the one goroutine that runs.
-	mutex       sync.Mutex
-	mappedBytes uintptr
+	mutex                                      sync.Mutex
+	mappedBytes, lastTargetBytes, repeatOffset uintptr
 }
 
 var prefaulter heapPrefaulter
@@ -46,13 +49,25 @@ func (p *heapPrefaulter) followHeap() {
 	}
 }
 
-// mapPages covers the whole range each time, since the runtime returns pages within it. It fails before Linux 5.14.
+// mapPages fails before Linux 5.14.
 func (p *heapPrefaulter) mapPages() error {
 	samples := []metrics.Sample{{Name: "/gc/heap/goal:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
 	metrics.Read(samples)
 	targetBytes := min(uintptr(samples[0].Value.Uint64()+samples[1].Value.Uint64())+prefaultMarginBytes, p.sizeBytes)
+	// The runtime returns the pages above its goal first.
+	startOffset := min(p.mappedBytes, p.lastTargetBytes)
+	targetBytes -= targetBytes % hugePageBytes
+	if p.lastTargetBytes = targetBytes; p.repeatOffset >= targetBytes {
+		p.repeatOffset = 0
+	}
+	repeatOffset := p.repeatOffset
+	p.repeatOffset += prefaultRepeatBytes
+	return errors.Join(p.mapRange(startOffset, targetBytes), p.mapRange(repeatOffset, min(p.repeatOffset, targetBytes)))
+}
+
+func (p *heapPrefaulter) mapRange(startOffset, endOffset uintptr) error {
 	// Each call holds the lock of the address space, so it covers one page.
-	for offset := uintptr(0); offset+hugePageBytes <= targetBytes && p.isEnabled.Load(); offset += hugePageBytes {
+	for offset := startOffset; offset < endOffset && p.isEnabled.Load(); offset += hugePageBytes {
 		if _, _, errno := unix.Syscall(unix.SYS_MADVISE, p.start+offset, hugePageBytes, unix.MADV_POPULATE_WRITE); errno != 0 {
 			return errno
 		}
