@@ -17,6 +17,8 @@ type Budget struct {
 	rate, recoveryRate, usedRate, windowAmount float64
 	// paidAt is when the rate has covered all charges.
 	paidAt time.Time
+	// ceiling is 0 before the first SetCeiling.
+	ceiling float64
 }
 
 // NewBudget returns a Budget whose rate is never below minRate.
@@ -28,7 +30,14 @@ func (g *LatencyGovernor) NewBudget(minRate float64) *Budget {
 	return budget
 }
 
-// GetRate returns +Inf while there are too few small commits to protect.
+// SetCeiling makes ChargeWork keep the work within a positive rate, whatever the latency of small commits. +Inf removes the limit.
+func (b *Budget) SetCeiling(rate float64) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.ceiling = rate
+}
+
+// GetRate returns +Inf while there are too few small commits to protect. It ignores the ceiling.
 func (b *Budget) GetRate(now time.Time) float64 {
 	if b == nil {
 		return math.Inf(1)
@@ -48,12 +57,16 @@ func (b *Budget) ChargeWork(startedAt, now time.Time, amount float64) time.Durat
 	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	var minDelay time.Duration
+	if b.ceiling > 0 {
+		minDelay = max(time.Duration(amount/b.ceiling*float64(time.Second))-now.Sub(startedAt), 0)
+	}
 	if b.windowAmount += amount; !now.Before(b.busyUntil) {
-		return 0
+		return minDelay
 	}
 	if earliest := startedAt.Add(-budgetSlack); b.paidAt.Before(earliest) {
 		b.paidAt = earliest
 	}
 	b.paidAt = b.paidAt.Add(time.Duration(amount / b.rate * float64(time.Second)))
-	return max(b.paidAt.Sub(now), 0)
+	return max(b.paidAt.Sub(now), minDelay)
 }

@@ -20,7 +20,7 @@ import (
 
 const (
 	defaultLocalRetentionBytes   = 100 << 30
-	defaultArchiveBytesPerSecond = 128 << 20
+	defaultArchiveBytesPerSecond = 512 << 20
 	defaultArchiveSnapshotPeriod = "24h"
 	defaultArchivedSnapshotCount = 7
 	defaultArchiveMaxLag         = "10s"

@@ -24,6 +24,9 @@ const maxStatusAlarmCount = 10
 // archiveReadTimeout bounds the archiver's wait for the leader's commit index.
 const archiveReadTimeout = 5 * time.Second
 
+// uploadMemoryDivisor gives the part of the memory budget that buffers the uploads of a backlog of chunks.
+const uploadMemoryDivisor = 10
+
 // archiveService connects the archiver to the node. It is nil without an [archive] section.
 type archiveService struct {
 	node     *Node
@@ -51,11 +54,11 @@ func newArchiveService(stopping context.Context, n *Node) (*archiveService, erro
 	bucket, s.bucket, s.traffic = counting, counting, counting.fileCounters
 	scrubLimiter := newLimiter(n.config.ScrubBytesPerSecond)
 	limiters := map[archive.Transfer]byteLimiter{
-		archive.TransferChunk:       newLimiter(settings.TransferBytesPerSecond),
-		archive.TransferIncrement:   newLimiter(settings.TransferBytesPerSecond),
+		archive.TransferChunk:       n.governor.NewLimiter(settings.TransferBytesPerSecond, s.getUploadRate),
+		archive.TransferIncrement:   n.governor.NewLimiter(settings.TransferBytesPerSecond, s.getUploadRate),
 		archive.TransferSnapshot:    n.governor.NewLimiter(settings.TransferBytesPerSecond/2, n.getStorePassRate),
 		archive.TransferPrune:       n.governor.NewLimiter(settings.TransferBytesPerSecond, n.getPruneRate),
-		archive.TransferAttestation: n.governor.NewLimiter(settings.TransferBytesPerSecond, pacing.FollowLedger),
+		archive.TransferAttestation: n.governor.NewLimiter(settings.TransferBytesPerSecond, n.getPruneRate),
 		archive.TransferScrub:       scrubLimiter,
 	}
 	s.archiver = archive.NewArchiver(archive.Options{
@@ -70,6 +73,8 @@ func newArchiveService(stopping context.Context, n *Node) (*archiveService, erro
 		SnapshotInterval:    settings.SnapshotPeriod,
 		SnapshotCount:       settings.KeptSnapshotCount,
 		MaxLag:              settings.MaxLag,
+		LimitBulkWrites:     n.admission.GetBudgets().BulkWrites.SetCeiling,
+		UploadMemoryBytes:   n.config.MemoryBudgetBytes / uploadMemoryDivisor,
 		AcceptedLossVersion: settings.AcceptedLossVersion,
 		SetScrubRate: func(bytesPerSecond float64) {
 			bytesPerSecond = min(bytesPerSecond, float64(settings.TransferBytesPerSecond))
@@ -81,6 +86,11 @@ func newArchiveService(stopping context.Context, n *Node) (*archiveService, erro
 		Logger: n.logger,
 	})
 	return s, nil
+}
+
+// getUploadRate is a pacing.NeedFunc.
+func (s *archiveService) getUploadRate(growthBytesPerSecond float64) float64 {
+	return max(s.archiver.GetUploadRate(growthBytesPerSecond), s.node.getPruneRate(0))
 }
 
 // getPruneRate is a pacing.NeedFunc. Free space matters more than commit waits.
@@ -196,6 +206,7 @@ func (s *archiveService) listCollectors() []prometheus.Collector {
 	addGauge("restorable_version", "Last version that a restore finds in the archive.", func(s *cluster.ArchiveStatus) float64 { return float64(s.RestorableVersion) })
 	addGauge("lag_seconds", "Time since the commit of the oldest record that the archive lacks.", func(s *cluster.ArchiveStatus) float64 { return s.LagSeconds })
 	addGauge("max_lag_seconds", "The setting max_lag.", func(*cluster.ArchiveStatus) float64 { return s.node.config.Archive.MaxLag.Seconds() })
+	addGauge("bulk_rate_limit", "Cost of bulk writes per second that the archive's backlog allows.", func(*cluster.ArchiveStatus) float64 { return s.archiver.GetBulkRate() })
 	addGauge("scrub_version", "Last version that this node's current pass over the archive has verified.", func(*cluster.ArchiveStatus) float64 {
 		return float64(s.archiver.GetStatus().ScrubbedVersion)
 	})

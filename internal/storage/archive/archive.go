@@ -8,11 +8,12 @@
 //  2. A local chunk is deleted only right after its archived copy was read and
 //     matched this node's own attestation.
 //  3. A byte read for the node is used only after the chunk store has authenticated it.
-//  4. No commit, start or shutdown waits for the archive.
+//  4. No commit, start or shutdown waits for the archive. Its lag only lowers the rate of bulk writes.
 //  5. A node adds only to an archive that ends with its own history, and prunes
 //     only while its listings show every earlier record.
 //  6. Work is scheduled by the monotonic clock. A stored wall time can make it
 //     early, and never late by more than one interval.
+//  7. A new chunk appears only after its predecessor.
 package archive
 
 import (

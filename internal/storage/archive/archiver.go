@@ -27,6 +27,8 @@ const (
 	maxRetryPolls   = 16
 	alarmRetryPolls = 30
 	takeoverPolls   = 15
+	// ticksPerPoll divides the poll interval for the tasks on which the lag depends.
+	ticksPerPoll = 5
 
 	// maxAlarmCount stops the work that would raise more.
 	maxAlarmCount = 100
@@ -50,6 +52,10 @@ type Options struct {
 	SnapshotCount int
 	// MaxLag is the time within which a committed record and its checkpoint are archived.
 	MaxLag time.Duration
+	// LimitBulkWrites, unless nil, receives the rate of bulk writes at which MaxLag holds. It may be +Inf.
+	LimitBulkWrites func(bytesPerSecond float64)
+	// UploadMemoryBytes bounds the buffers of concurrent uploads of chunks. One upload is always allowed.
+	UploadMemoryBytes int64
 	// AcceptedLossVersion ends the records that the archive need not hold.
 	AcceptedLossVersion ledger.Version
 	// SetScrubRate receives the rate of TransferScrub at which the pass ends within scrubInterval.
@@ -134,6 +140,8 @@ type Archiver struct {
 	saved progress
 
 	lag lagMeter
+	// uploadedChunks saves the attester a second read of the local chunks that this process has uploaded.
+	uploadedChunks recentItems[*ledger.ChunkAttestation]
 	// hasInspected is set by this process's first inspection, hasListedFirst by one that
 	// starts a pass, and hasListedAll by the end of such a pass.
 	hasInspected, hasListedFirst, hasListedAll atomic.Bool
@@ -161,6 +169,7 @@ func NewArchiver(options Options) *Archiver {
 	}
 	a := &Archiver{options: options, archive: NewWithAncestors(options.Bucket, options.Genesis), alarms: map[alarmKey]string{}, failures: map[string]error{}}
 	a.damagedFiles = map[ledger.Version]SnapshotFile{}
+	a.uploadedChunks.maxCount, a.lag.maxLag = maxUnattestedUploadCount, options.MaxLag
 	a.loadProgress()
 	return a
 }
@@ -171,7 +180,7 @@ func (a *Archiver) GetStatus() Status {
 	defer a.mutex.Unlock()
 	status := Status{
 		ArchivedVersion: a.limitToAlarmsLocked(alarmConflict, a.progress.ArchivedVersion),
-		Lag:             a.lag.getLag(time.Now()),
+		Lag:             a.measureBacklog().lag,
 		IsUnreachable:   !a.unreachableSince.IsZero() && time.Since(a.unreachableSince) > a.options.MaxLag,
 		ScrubbedVersion: a.progress.Scrub.ChunkVersion,
 		ScrubEndVersion: a.progress.Scrub.EndVersion,
@@ -227,25 +236,38 @@ type session struct {
 	// locationMutex serializes checkLocation, which found lastChunk.
 	locationMutex sync.Mutex
 	lastChunk     ledger.ChunkName
+	// checkedAt is nil before the first successful checkLocation.
+	checkedAt     atomic.Pointer[time.Time]
+	sealedVersion atomic.Uint64
+
+	role uploaderRole
 }
 
 // task is a step that repeats. It reports whether more work is ready.
 type task func(context.Context) (hasMore bool, err error)
 
+// The tasks on which the lag depends.
+const (
+	lagTaskName       = "measure lag"
+	uploadTaskName    = "archive chunks"
+	incrementTaskName = "archive increments"
+)
+
 // Run works until ctx ends.
 func (a *Archiver) Run(ctx context.Context, replica Replica) {
 	s := &session{Archiver: a, Replica: replica}
 	a.runTasks(ctx, s, map[string]task{
-		"archive chunks":     newUploader(ctx, s).archiveNextChunk,
-		"prune chunks":       newPruner(ctx, s, replica.Store.GetLastPrunableVersion).pruneChunks,
-		"scrub archive":      newScrubber(ctx, s).scrubNextObject,
-		"inspect archive":    newInspector(ctx, s).inspectIfDue,
-		"measure lag":        s.sampleLag,
-		"archive increments": newIncrementWriter(ctx, s).archiveNewRecords,
-		"delete increments":  newIncrementWriter(ctx, s).deleteSupersededIncrements,
-		"archive snapshot":   newSnapshotter(ctx, s).archiveSnapshotIfDue,
-		"require snapshot":   newSnapshotChecker(ctx, s).checkRequiredSnapshot,
-		"verify snapshot":    newSnapshotChecker(ctx, s).checkSnapshotState,
+		uploadTaskName:      newUploader(s).uploadChunks,
+		"attest chunks":     newAttester(ctx, s).attestNextChunk,
+		"prune chunks":      newPruner(ctx, s, replica.Store.GetLastPrunableVersion).pruneChunks,
+		"scrub archive":     newScrubber(ctx, s).scrubNextObject,
+		"inspect archive":   newInspector(ctx, s).inspectIfDue,
+		lagTaskName:         s.sampleLag,
+		incrementTaskName:   newIncrementWriter(ctx, s).archiveNewRecords,
+		"delete increments": newIncrementWriter(ctx, s).deleteSupersededIncrements,
+		"archive snapshot":  newSnapshotter(ctx, s).archiveSnapshotIfDue,
+		"require snapshot":  newSnapshotChecker(ctx, s).checkRequiredSnapshot,
+		"verify snapshot":   newSnapshotChecker(ctx, s).checkSnapshotState,
 	})
 }
 
@@ -255,7 +277,8 @@ func (a *Archiver) ReclaimSpace(ctx context.Context, replica Replica, lastPrunab
 	_ = a.options.FS.RemoveAll(s.getStagedPath("")) // A crash may have left links to compacted tables.
 	a.runTasks(ctx, s, map[string]task{
 		"inspect archive": newInspector(ctx, s).inspectIfDue,
-		"archive chunks":  newUploader(ctx, s).archiveNextChunk,
+		uploadTaskName:    newUploader(s).uploadChunks,
+		"attest chunks":   newAttester(ctx, s).attestNextChunk,
 		"prune chunks":    newPruner(ctx, s, func() ledger.Version { return lastPrunable }).pruneChunks,
 	})
 }
@@ -278,7 +301,7 @@ func (a *Archiver) runTasks(ctx context.Context, s *session, tasks map[string]ta
 
 func (s *session) repeatTask(ctx context.Context, name string, step task) {
 	retryPolls := 1
-	for delay := s.options.PollInterval; delay == 0 || timing.SleepContext(ctx, delay); {
+	for delay := s.options.PollInterval / ticksPerPoll; delay == 0 || timing.SleepContext(ctx, delay); {
 		hasMore, err := step(ctx)
 		if ctx.Err() != nil {
 			return
@@ -290,13 +313,21 @@ func (s *session) repeatTask(ctx context.Context, name string, step task) {
 		switch {
 		case err != nil:
 			s.ReportDamage(err)
-			delay, retryPolls = s.getDelay(retryPolls), min(2*retryPolls, maxRetryPolls)
+			delay, retryPolls = time.Duration(retryPolls)*s.getInterval(name), min(2*retryPolls, maxRetryPolls)
 		case hasMore:
 			delay, retryPolls = 0, 1
 		default:
-			delay, retryPolls = s.options.PollInterval, 1
+			delay, retryPolls = s.getInterval(name), 1
 		}
 	}
+}
+
+// getInterval returns the time between two steps of a task that has no work ready.
+func (a *Archiver) getInterval(taskName string) time.Duration {
+	if taskName == lagTaskName || (taskName == uploadTaskName || taskName == incrementTaskName) && a.measureBacklog().lag > 0 {
+		return a.options.PollInterval / ticksPerPoll
+	}
+	return a.options.PollInterval
 }
 
 func (a *Archiver) getDelay(pollCount int) time.Duration {

@@ -57,6 +57,7 @@ func TestAnotherNodeTakesOver(t *testing.T) {
 	c.nodes[2].archiveAndPrune()
 	require.NotEmpty(t, c.nodes[2].Chunks.ListSealedChunks())
 	c.nodes[2].uploader.waitingSince = time.Now().Add(-takeoverPolls * time.Hour)
+	c.nodes[2].attester.waitingSince = c.nodes[2].uploader.waitingSince
 	c.nodes[2].archiveAndPrune()
 	require.Empty(t, c.nodes[2].Chunks.ListSealedChunks(), "node 2 is connected and uploads nothing")
 }
@@ -75,7 +76,7 @@ func TestUnsignedOrDamagedChunkIsNotArchived(t *testing.T) {
 	require.NoError(t, err)
 	_, err = file.WriteAt([]byte("damage"), 1000)
 	require.NoError(t, errors.Join(err, file.Close()))
-	require.ErrorAs(t, node.runUntilIdle(node.uploader.archiveNextChunk), new(*chunkstore.DamageError))
+	require.ErrorAs(t, node.runUntilIdle(node.archiveChunks), new(*chunkstore.DamageError))
 	require.NoFileExists(t, c.getChunkPath(sealed[1]))
 }
 
@@ -139,12 +140,12 @@ func TestEmptyDirectoryIsNotTakenForTheArchive(t *testing.T) {
 	c := newTestCluster(t, 4096, 600)
 	c.commitSnapshots(4)
 	c.nodes[0].archiveAndPrune()
-	require.NoError(t, c.nodes[1].runUntilIdle(c.nodes[1].uploader.archiveNextChunk))
+	require.NoError(t, c.nodes[1].runUntilIdle(c.nodes[1].archiveChunks))
 	require.NoError(t, os.RemoveAll(c.getObjectPath(c.genesis.LedgerID)))
 	c.commitSnapshots(4)
-	require.ErrorContains(t, c.nodes[0].runUntilIdle(c.nodes[0].uploader.archiveNextChunk), "lacks the pruned part")
+	require.ErrorContains(t, c.nodes[0].runUntilIdle(c.nodes[0].archiveChunks), "lacks the pruned part")
 	c.liveIDs = []ledger.NodeID{2}
-	require.ErrorContains(t, c.nodes[1].runUntilIdle(c.nodes[1].uploader.archiveNextChunk), "lacks what this node archived")
+	require.ErrorContains(t, c.nodes[1].runUntilIdle(c.nodes[1].archiveChunks), "lacks what this node archived")
 	require.NoError(t, c.nodes[1].runUntilIdle(c.nodes[1].pruner.pruneChunks))
 	require.EqualValues(t, 1, c.nodes[1].Chunks.GetFirstLocalVersion())
 	require.NoDirExists(t, c.getObjectPath(c.genesis.LedgerID))
@@ -164,7 +165,7 @@ func TestRandomFailuresLoseNothingAndRaiseNoAlarm(t *testing.T) {
 				node.restartArchiver()
 			case choice < 14:
 				c.liveIDs = []ledger.NodeID{1, 2, 3}[random.IntN(3):]
-				_, err = node.uploader.archiveNextChunk(t.Context())
+				_, err = node.archiveChunks(t.Context())
 			default:
 				if _, err = newInspector(t.Context(), node.session).inspectIfDue(t.Context()); err == nil {
 					_, err = node.pruner.pruneChunks(t.Context())

@@ -108,6 +108,12 @@ func (a *Archive) createChunk(ctx context.Context, name ledger.ChunkName, source
 	} else if !errors.Is(err, objectstore.ErrNotFound) {
 		return objectstore.Digest{}, err
 	}
+	digest, err := a.uploadChunk(ctx, name, a.newUpload(name.FirstVersion, source), throttle)
+	return digest, ignoreExists(err)
+}
+
+// uploadChunk returns the digest of the content, also with objectstore.ErrExists.
+func (a *Archive) uploadChunk(ctx context.Context, name ledger.ChunkName, upload *objectUpload, throttle Throttle) (objectstore.Digest, error) {
 	objectName := a.getChunkObjectName(name)
 	if a.isRangedName(objectName) && !a.hasLayoutMarker.Load() {
 		if err := ignoreExists(objectstore.CreateSmallObject(ctx, a.bucket, a.getName(layoutMarkerName), nil)); err != nil {
@@ -115,8 +121,7 @@ func (a *Archive) createChunk(ctx context.Context, name ledger.ChunkName, source
 		}
 		a.hasLayoutMarker.Store(true)
 	}
-	digest, err := a.createContent(ctx, objectName, name.FirstVersion, source, throttle)
-	return digest, ignoreExists(err)
+	return upload.createObject(ctx, a.bucket, objectName, throttle)
 }
 
 // IterateChunks yields the sealed chunks that start at or after version from,

@@ -2,11 +2,11 @@ package archive
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"os"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -45,14 +45,14 @@ func (c *testCluster) readFile(path string) []byte {
 	return content
 }
 
-// countTransfer returns the bytes that the uploader reads and writes for the pending chunks.
+// countTransfer returns the bytes that the node reads and writes to archive and attest the pending chunks.
 func (n *testNode) countTransfer() (totalBytes int) {
-	n.uploader.pacer.limit = func(bytes int) error {
+	n.attester.throttle = Throttle(func(bytes int) error {
 		totalBytes += bytes
 		return nil
-	}
-	n.uploader.attestationThrottle = n.uploader.pacer.limit
-	require.NoError(n.t, n.runUntilIdle(n.uploader.archiveNextChunk))
+	}).SerializeCalls()
+	n.options.NewThrottle = func(context.Context, Transfer) Throttle { return n.attester.throttle }
+	require.NoError(n.t, n.runUntilIdle(n.archiveChunks))
 	return totalBytes
 }
 
@@ -109,7 +109,7 @@ func TestDamagedSegmentIsNeitherAttestedNorPruned(t *testing.T) {
 	for _, id := range c.liveIDs {
 		require.NoError(t, c.bucket.DeleteObject(t.Context(), follower.archive.getAttestationName(attestationKey{name.LastVersion, id})))
 	}
-	require.ErrorIs(t, c.nodes[0].uploader.archiveChunk(t.Context(), name), ErrDamaged)
+	require.ErrorIs(t, c.nodes[0].attester.archiveChunk(t.Context(), name), ErrDamaged)
 	c.nodes[2].countTransfer()
 	require.Equal(t, name.FirstVersion-1, c.nodes[2].GetStatus().ArchivedVersion, "a damaged object counts as archived")
 }
@@ -135,23 +135,5 @@ func TestUploadBeyondItsBufferStoresTheSameBytes(t *testing.T) {
 			require.NoError(t, c.bucket.DeleteObject(t.Context(), "object"))
 		}
 		require.True(t, slices.Equal(objects[0], objects[1]))
-	}
-}
-
-func TestPacerSpreadsItsBacklogUnlessUrgent(t *testing.T) {
-	for _, test := range []struct {
-		backlogBytes    int
-		isUrgent        bool
-		expectedSeconds float64
-	}{{256 << 20, false, 4}, {1 << 30, false, 4}, {minPacedBytesPerSecond, false, 1}, {256 << 20, true, 0}} {
-		paced, startTime := pacer{isUrgent: func() bool { return test.isUrgent }}, time.Unix(1, 0)
-		paced.setBacklog(float64(test.backlogBytes), 4*time.Second)
-		now := startTime
-		for range test.backlogBytes / segmentBytes {
-			delay := paced.reserveBytes(segmentBytes, now)
-			require.Less(t, delay, 2*pacingStep)
-			now = now.Add(delay)
-		}
-		require.InDelta(t, test.expectedSeconds, now.Sub(startTime).Seconds(), 0.01)
 	}
 }

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"io"
@@ -37,6 +38,8 @@ type objectUpload struct {
 	source       contentSource
 	isCompressed bool
 	maxPageCount int
+	// beforeLastByte delays the appearance of the object, and its error prevents it.
+	beforeLastByte barrier
 
 	pages         []*bytes.Buffer
 	hasOverflowed bool
@@ -44,8 +47,21 @@ type objectUpload struct {
 
 // createContent stores the records from version first, and returns the digest of the content, also with objectstore.ErrExists.
 func (a *Archive) createContent(ctx context.Context, objectName string, first ledger.Version, source contentSource, throttle Throttle) (objectstore.Digest, error) {
-	upload := objectUpload{source: source, isCompressed: a.shouldCompress(first), maxPageCount: maxUploadPageCount}
-	return upload.createObject(ctx, a.bucket, objectName, throttle)
+	return a.newUpload(first, source).createObject(ctx, a.bucket, objectName, throttle)
+}
+
+func (a *Archive) newUpload(first ledger.Version, source contentSource) *objectUpload {
+	return &objectUpload{source: source, isCompressed: a.shouldCompress(first), maxPageCount: maxUploadPageCount}
+}
+
+// barrier is an empty io.Reader that blocks until the function returns. A nil barrier does not block.
+type barrier func() error
+
+func (b barrier) Read([]byte) (int, error) {
+	if b == nil {
+		return 0, io.EOF
+	}
+	return 0, cmp.Or(b(), io.EOF)
 }
 
 func (u *objectUpload) createObject(ctx context.Context, bucket objectstore.Bucket, objectName string, throttle Throttle) (objectstore.Digest, error) {
@@ -65,7 +81,7 @@ func (u *objectUpload) createObject(ctx context.Context, bucket objectstore.Buck
 	producer.Go(func() { writer.CloseWithError(u.copyObject(index, io.MultiWriter(throttle, writer))) })
 	defer producer.Wait()
 	defer reader.CloseWithError(nil)
-	return content, bucket.CreateObject(ctx, objectName, reader, stored)
+	return content, bucket.CreateObject(ctx, objectName, io.MultiReader(io.LimitReader(reader, stored.SizeBytes-1), u.beforeLastByte, reader), stored)
 }
 
 // encodeContent writes what follows the index, which is empty for an uncompressed object.

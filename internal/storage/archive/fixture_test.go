@@ -97,6 +97,7 @@ type testNode struct {
 	t         *testing.T
 	committed *store.Store
 	uploader  *uploader
+	attester  *attester
 	pruner    *pruner
 }
 
@@ -129,7 +130,7 @@ func newTestCluster(t *testing.T, chunkSizeBytes int64, maxValueBytes int) *test
 		node.startArchiver(Options{
 			Bucket: c.bucket, Location: c.directory, FS: fs, DataDirectory: "/data", Genesis: genesis, Signer: signer,
 			SnapshotInterval: time.Nanosecond, SnapshotCount: 2, PollInterval: time.Hour, Logger: slog.New(slog.DiscardHandler),
-			MaxLag: testMaxLag, SetScrubRate: func(float64) {},
+			MaxLag: testMaxLag, UploadMemoryBytes: 1 << 30, SetScrubRate: func(float64) {},
 			NewThrottle: func(context.Context, Transfer) Throttle { return nil },
 		}, Replica{
 			Chunks: chunks, Store: unrestrictedStore{node.committed},
@@ -149,7 +150,8 @@ func newTestCluster(t *testing.T, chunkSizeBytes int64, maxValueBytes int) *test
 
 func (n *testNode) startArchiver(options Options, replica Replica) {
 	n.session = &session{Archiver: NewArchiver(options), Replica: replica}
-	n.uploader, n.pruner = newUploader(n.t.Context(), n.session), newPruner(n.t.Context(), n.session, replica.Store.GetLastPrunableVersion)
+	n.uploader, n.attester = newUploader(n.session), newAttester(n.t.Context(), n.session)
+	n.pruner = newPruner(n.t.Context(), n.session, replica.Store.GetLastPrunableVersion)
 	n.Chunks.SetArchive(n.NewReader(n.t.Context(), replica))
 }
 
@@ -190,11 +192,20 @@ func (n *testNode) runUntilIdle(step task) error {
 	}
 }
 
+// archiveChunks is a task that uploads every chunk, and attests the next.
+func (n *testNode) archiveChunks(ctx context.Context) (hasMore bool, err error) {
+	n.checkedAt.Store(nil) // A poll interval has passed.
+	if _, err := n.uploader.uploadChunks(ctx); err != nil {
+		return false, err
+	}
+	return n.attester.attestNextChunk(ctx)
+}
+
 // archiveAndPrune does all work that is ready, including the checks that alarms repeat.
 func (n *testNode) archiveAndPrune() {
 	n.t.Helper()
-	n.uploader.recheckDueAt, n.pruner.detachedDueAt = time.Time{}, time.Time{}
-	require.NoError(n.t, n.runUntilIdle(n.uploader.archiveNextChunk))
+	n.attester.recheckDueAt, n.pruner.detachedDueAt = time.Time{}, time.Time{}
+	require.NoError(n.t, n.runUntilIdle(n.archiveChunks))
 	n.inspectArchive()
 	require.NoError(n.t, n.runUntilIdle(n.pruner.pruneChunks))
 }

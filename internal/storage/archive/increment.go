@@ -25,6 +25,8 @@ const (
 	// mergeFactor is the least growth of an increment that is merged, so a byte
 	// is uploaded at most 1 + log(chunk size / increment size) times, to this base.
 	mergeFactor = 8
+	// maxMergeBytes keeps a merge short, since the newest records wait for it.
+	maxMergeBytes = 16 << 20
 	// maxChainLength increments of one chunk are merged whatever their sizes.
 	maxChainLength = 128
 )
@@ -100,7 +102,7 @@ func findMergeStart(chain []increment) int {
 	var totalBytes, largestBytes int64
 	for index, stored := range slices.Backward(chain) {
 		totalBytes, largestBytes = totalBytes+stored.sizeBytes, max(largestBytes, stored.sizeBytes)
-		if totalBytes >= mergeFactor*largestBytes {
+		if totalBytes >= mergeFactor*largestBytes && totalBytes <= maxMergeBytes {
 			start = index
 		}
 	}

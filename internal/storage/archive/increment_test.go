@@ -51,6 +51,7 @@ func (c *testCluster) commitSigned(transactionCount int) {
 // archiveRecordsAtLag runs the increment writer as if the oldest unarchived record had waited for lag.
 func (n *testNode) archiveRecordsAtLag(lag time.Duration) error {
 	require.NoError(n.t, n.runUntilIdle(n.sampleLag))
+	n.checkedAt.Store(nil)
 	if len(n.lag.samples) > 0 {
 		n.lag.samples[0].observedAt = time.Now().Add(-lag)
 		n.lag.samples[len(n.lag.samples)-1].observedAt = time.Now().Add(-lag)
@@ -192,13 +193,13 @@ func TestLagOfALongOutageIsNeverUnderstated(t *testing.T) {
 	var meter lagMeter
 	start := time.Now()
 	for version := ledger.Version(1); version <= 5000; version++ {
-		meter.requireVersion(version, start.Add(time.Duration(version)))
+		meter.requireVersion(version, 0, start.Add(time.Duration(version)))
 		require.LessOrEqual(t, len(meter.samples), maxLagSampleCount)
 	}
-	require.EqualValues(t, 4999, meter.getLag(start.Add(5000)))
+	require.EqualValues(t, 4999, meter.measureBacklog(start.Add(5000)).lag)
 	for version := ledger.Version(1); version < 5000; version++ {
-		meter.setArchivedVersion(version)
-		require.GreaterOrEqual(t, meter.getLag(start.Add(5000)), time.Duration(4999-version))
+		meter.setArchivedVersion(version, start.Add(time.Duration(version)))
+		require.GreaterOrEqual(t, meter.measureBacklog(start.Add(5000)).lag, time.Duration(4999-version))
 	}
 }
 

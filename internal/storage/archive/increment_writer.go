@@ -14,15 +14,6 @@ import (
 )
 
 const (
-	// An increment is due at these shares of Options.MaxLag: for the first live member, for
-	// the second, and later for each further one. Two polls and the transfer must fit before
-	// the second's turn and after it.
-	incrementDuePercent      = 15
-	incrementTakeoverPercent = 55
-	incrementPercentPerRank  = 10
-	// incrementUploadPercent is the share over which an upload is spread.
-	incrementUploadPercent = 10
-
 	// maxReadBackBytes limits the increments that are read back although they replace none. Larger ones are soon superseded.
 	// The bucket checks their digest, and the inspector reads those that remain.
 	maxReadBackBytes = 4 << 20
@@ -34,7 +25,7 @@ const (
 // archived chunk holds, through the newest checkpoint record.
 type incrementWriter struct {
 	*session
-	pacer *pacer
+	throttle Throttle
 	// contentBytes caches the uncompressed sizes of the increments of the last chain.
 	contentBytes map[increment]int64
 	// cleanedVersion is the archived version at the last deleteSupersededIncrements.
@@ -42,24 +33,16 @@ type incrementWriter struct {
 }
 
 func newIncrementWriter(ctx context.Context, s *session) *incrementWriter {
-	return &incrementWriter{session: s, pacer: s.newPacer(ctx, TransferIncrement, s.isUploadUrgent)}
-}
-
-func (w *incrementWriter) isDueForRank(rank int) bool {
-	percent := incrementDuePercent
-	if rank > 0 {
-		percent = incrementTakeoverPercent + (rank-1)*incrementPercentPerRank
-	}
-	return w.lag.getLag(time.Now()) > w.options.MaxLag/100*time.Duration(percent)
+	return &incrementWriter{session: s, throttle: s.options.NewThrottle(ctx, TransferIncrement)}
 }
 
 func (w *incrementWriter) archiveNewRecords(ctx context.Context) (hasMore bool, err error) {
-	if !w.isDueForRank(0) {
+	if !w.measureBacklog().isIncrementDue() || !w.isLocationCheckDue() {
 		return false, nil
 	}
 	// The check also lowers the lag by what other nodes have archived.
 	end, err := w.checkLocation(ctx)
-	if err != nil || !w.isDueForRank(w.getRank()) {
+	if err != nil || !w.measureBacklog().isIncrementDue() || !w.claimUploads() {
 		return false, err
 	}
 	last, err := w.findCheckpointRecord()
@@ -67,13 +50,19 @@ func (w *incrementWriter) archiveNewRecords(ctx context.Context) (hasMore bool, 
 		if chainBytes, err := w.measureChain(ctx, end.chain); err != nil || chainBytes > getMaxChainBytes(w.options.Genesis) {
 			return false, err
 		}
-		next := end.getLastVersion() + 1
-		if name, _ := w.Chunks.FindSealedChunk(next); name.FirstVersion == next && name.LastVersion <= w.GetCheckpointVersion() {
-			break // The uploader transfers the same bytes.
+		if w.isLeftToUploader(end.getLastVersion() + 1) {
+			break
 		}
 		err = w.appendIncrement(ctx, &end, last)
 	}
 	return false, err
+}
+
+// isLeftToUploader reports whether the chunk of version next is uploaded about as soon as an increment would be.
+func (w *incrementWriter) isLeftToUploader(next ledger.Version) bool {
+	name, isReady := w.findSignedChunk(next)
+	_, hasSuccessor := w.Chunks.FindSealedChunk(name.LastVersion + 1)
+	return isReady && (name.FirstVersion == next || hasSuccessor)
 }
 
 // measureChain returns the uncompressed size of chain, which a reader holds in memory.
@@ -120,11 +109,12 @@ func (w *incrementWriter) appendIncrement(ctx context.Context, end *archiveEnd, 
 	if err := w.writeTrust(ctx, end); err != nil {
 		return err
 	}
+	w.role.recordUpload(added.lastVersion)
 	if added.sizeBytes, err = w.uploadIncrement(ctx, added, keptCount < len(end.chain)); err != nil {
 		return err
 	}
 	end.chain = append(end.chain[:keptCount], added)
-	w.recordEnd(end)
+	w.lag.raiseArchivedVersion(added.lastVersion, time.Now())
 	for _, stored := range end.increments {
 		if stored.firstVersion >= added.firstVersion && stored.lastVersion <= added.lastVersion && w.archive.getIncrementName(stored) != w.archive.getIncrementName(added) {
 			// deleteSupersededIncrements repeats a failed deletion, and reports it.
@@ -137,10 +127,11 @@ func (w *incrementWriter) appendIncrement(ctx context.Context, end *archiveEnd, 
 func (w *incrementWriter) uploadIncrement(ctx context.Context, added increment, isMerge bool) (storedBytes int64, err error) {
 	name := w.archive.getIncrementName(added)
 	digest, err := w.archive.createContent(ctx, name, added.firstVersion, func(output io.Writer) (objectstore.Digest, error) {
-		digest, err := w.copyIncrement(added, output)
-		w.pacer.setBacklog(float64(digest.SizeBytes), w.options.MaxLag/100*incrementUploadPercent)
-		return digest, err
-	}, w.pacer.throttleBytes)
+		return w.copyIncrement(added, output)
+	}, w.throttle)
+	if errors.Is(err, objectstore.ErrExists) {
+		w.role.isActive.Store(false)
+	}
 	if errors.Is(err, objectstore.ErrExists) || err == nil && (isMerge || digest.SizeBytes <= maxReadBackBytes) {
 		err = w.verifyIncrement(ctx, added, digest)
 	}
@@ -167,7 +158,7 @@ func (w *incrementWriter) computeDigest(stored increment) (objectstore.Digest, e
 // again. It fails with errNotCurrent if the object is gone for that or any other reason.
 func (w *incrementWriter) verifyIncrement(ctx context.Context, stored increment, expected objectstore.Digest) error {
 	name := w.archive.getIncrementName(stored)
-	err := w.archive.copyVerifiedContent(ctx, name, expected, io.Discard, w.pacer.throttleBytes)
+	err := w.archive.copyVerifiedContent(ctx, name, expected, io.Discard, w.throttle)
 	if !errors.Is(err, ErrDamaged) {
 		return err
 	}

@@ -18,7 +18,7 @@ const idleInspectionPolls = 900
 // still has. The scrubber, which is far slower, checks the content.
 type inspector struct {
 	*session
-	chunks     *uploader
+	chunks     *attester
 	increments *incrementWriter
 	snapshots  snapshotInspector
 
@@ -33,7 +33,7 @@ type inspector struct {
 
 func newInspector(ctx context.Context, s *session) *inspector {
 	return &inspector{
-		session: s, chunks: newUploader(ctx, s), increments: newIncrementWriter(ctx, s), snapshots: snapshotInspector{session: s},
+		session: s, chunks: newAttester(ctx, s), increments: newIncrementWriter(ctx, s), snapshots: snapshotInspector{session: s},
 		verifiedAt: map[increment]time.Time{},
 	}
 }

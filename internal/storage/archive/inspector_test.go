@@ -62,7 +62,7 @@ func TestNothingIsAddedToAnotherHistory(t *testing.T) {
 				if err := node.archiveSnapshot(); len(second.frames) > len(first.frames) {
 					require.ErrorIs(t, err, ErrOtherHistory)
 				}
-				if err := node.runUntilIdle(node.uploader.archiveNextChunk); node.Chunks.CountSealedChunks() > 0 {
+				if err := node.runUntilIdle(node.archiveChunks); node.Chunks.CountSealedChunks() > 0 {
 					require.ErrorIs(t, err, ErrOtherHistory)
 				}
 				second.commitSigned(1)
@@ -115,7 +115,7 @@ func TestPartialCopyStopsPruningUntilItIsWhole(t *testing.T) {
 					node.inspectArchive()
 					node.requireAlarm(ErrDamaged.Error())
 				}
-				require.NoError(t, ignoreDamage(node.runUntilIdle(node.uploader.archiveNextChunk)))
+				require.NoError(t, ignoreDamage(node.runUntilIdle(node.archiveChunks)))
 				require.NoError(t, node.runUntilIdle(node.pruner.pruneChunks))
 				require.Equal(t, firstLocal, node.Chunks.GetFirstLocalVersion())
 			}

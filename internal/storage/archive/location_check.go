@@ -49,7 +49,7 @@ func (s *session) checkLocation(ctx context.Context) (end archiveEnd, err error)
 	if err == nil {
 		s.recordEnd(&end)
 	} else if isAlarmCause(err) {
-		s.lag.setArchivedVersion(0)
+		s.lag.setArchivedVersion(0, time.Now())
 		s.updateProgress(func(p *progress) { p.IsWhole, p.ListedVersion = false, 0 })
 	}
 	return end, err
@@ -66,8 +66,21 @@ func (a *Archiver) recordReachability(isReachable bool) {
 }
 
 func (s *session) recordEnd(end *archiveEnd) {
-	s.lag.setArchivedVersion(end.getLastVersion())
+	now := time.Now()
+	s.checkedAt.Store(&now)
+	if end.sealedVersion > ledger.Version(s.sealedVersion.Swap(uint64(end.sealedVersion))) {
+		s.role.observeUpload(end.sealedVersion)
+	}
+	if end.getLastVersion() > s.lag.getArchivedVersion() {
+		s.role.observeUpload(end.getLastVersion())
+	}
+	s.lag.setArchivedVersion(end.getLastVersion(), now)
 	s.updateProgress(func(p *progress) { p.IsInitialized = p.IsInitialized || end.hasDescription })
+}
+
+// getSealedVersion returns the end of the last chunk that this session has seen in the archive.
+func (s *session) getSealedVersion() ledger.Version {
+	return ledger.Version(s.sealedVersion.Load())
 }
 
 // prepareUpload is checkLocation and writeTrust.
@@ -89,6 +102,7 @@ func (s *session) writeTrust(ctx context.Context, end *archiveEnd) error {
 			return err
 		}
 		end.hasDescription = true
+		s.updateProgress(func(p *progress) { p.IsInitialized = true })
 	}
 	chain := s.GetChain()
 	if err := s.archive.WriteHandovers(ctx, chain, int(s.handoverCount.Load())); err != nil {
@@ -156,6 +170,7 @@ func (s *session) confirmVersion(ctx context.Context, version ledger.Version) (i
 			return false, nil
 		}
 		if err := s.WaitUntilCurrent(ctx); err != nil {
+			s.lag.discardSamples() // This node is behind, and not the archive.
 			return false, fmt.Errorf("%w: %s", errNotCurrent, err.Error())
 		}
 	}

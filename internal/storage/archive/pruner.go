@@ -54,7 +54,7 @@ func (p *pruner) pruneChunks(ctx context.Context) (hasMore bool, err error) {
 		}
 		var own *ledger.ChunkAttestation
 		if own, err = p.verifyArchivedCopy(ctx, name); err != nil {
-			// The uploader's recheck restores a lost object, and clears the alarm.
+			// The attester's recheck restores a lost object, and clears the alarm.
 			err = p.updateAlarm(alarmKey{alarmConflict, name.FirstVersion}, err)
 			break
 		}

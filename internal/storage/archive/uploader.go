@@ -1,194 +1,169 @@
 package archive
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"time"
 
-	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/internal/storage/objectstore"
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// takeoverBytesPerPoll extends the takeover delay by the time that a slow upload of a chunk takes.
-const takeoverBytesPerPoll = 4 << 20
+const (
+	maxConcurrentUploadCount = 4
+	// maxUnattestedUploadCount attestations of chunks of the default size take 2 MiB.
+	maxUnattestedUploadCount = 256
+)
 
-// uploadPassCount counts the local read of a chunk, its upload and its read-back.
-const uploadPassCount = 3
-
-// uploader attests every chunk in order, and uploads those that no other node does.
-//
-// The live member with the lowest ID uploads. The others wait for its
-// attestation, each for a longer time, and one whose wait ends uploads until it
-// meets another node's work, or the first member has caught up. Two uploaders waste a transfer and nothing else.
+// uploader extends the archive by the sealed chunks after its last one. It verifies, compresses
+// and sends several at once, but withholds the last byte of each until its predecessor is stored.
 type uploader struct {
 	*session
-	pacer *pacer
-	// attestationThrottle paces the chunks that another member has archived.
-	attestationThrottle pacing.Throttle
-
-	// waitingSince is when the archive was first seen to lack the next chunk, or zero.
+	// pending holds the uploads in progress, in the order of their chunks.
+	pending []*chunkUpload
+	// end was found at endFoundAt.
+	end        archiveEnd
+	endFoundAt time.Time
+	// waitingSince is when the archive was first seen to lack waitingChunk.
+	waitingChunk ledger.ChunkName
 	waitingSince time.Time
-	hasTakenOver bool
-	recheckDueAt time.Time
-	preparedAt   time.Time
 }
 
-func newUploader(ctx context.Context, s *session) *uploader {
-	return &uploader{session: s, pacer: s.newPacer(ctx, TransferChunk, s.isUploadUrgent), attestationThrottle: s.options.NewThrottle(ctx, TransferAttestation)}
+type chunkUpload struct {
+	name ledger.ChunkName
+	// err is valid once done is closed.
+	done chan struct{}
+	err  error
 }
 
-func (u *uploader) archiveNextChunk(ctx context.Context) (hasMore bool, err error) {
+func (c *chunkUpload) waitUntilDone() error {
+	<-c.done
+	return c.err
+}
+
+func newUploader(s *session) *uploader {
+	return &uploader{session: s}
+}
+
+// findSignedChunk returns the local sealed chunk that holds version, if a checkpoint covers all of it.
+func (s *session) findSignedChunk(version ledger.Version) (ledger.ChunkName, bool) {
+	name, isSealed := s.Chunks.FindSealedChunk(version)
+	return name, isSealed && name.LastVersion <= s.GetCheckpointVersion()
+}
+
+// uploadChunks returns once no upload is in progress.
+func (u *uploader) uploadChunks(ctx context.Context) (hasMore bool, err error) {
+	ctx, cancel := context.WithCancel(ctx)
 	defer func() {
-		if hasMore || err != nil && !errors.Is(err, errNotCurrent) {
-			u.waitingSince = time.Time{}
+		cancel()
+		for _, upload := range u.pending {
+			<-upload.done
 		}
-		if !hasMore {
-			u.preparedAt = time.Time{}
-		}
+		u.pending, u.endFoundAt = nil, time.Time{}
 	}()
-	if err := u.recheckAlarms(alarmConflict, &u.recheckDueAt, func(first ledger.Version) error {
-		if name, isLocal := u.Chunks.FindSealedChunk(first); isLocal {
-			if err := u.prepareUpload(ctx); err != nil {
-				return errNotCurrent // The inspector reports the cause.
-			}
-			return u.archiveChunk(ctx, name)
-		}
-		return nil
-	}); err != nil {
-		return false, err
-	}
-	name, isSealed := u.Chunks.FindSealedChunk(max(u.getProgress().ArchivedVersion+1, u.Chunks.GetFirstLocalVersion()))
-	if !isSealed || name.LastVersion > u.GetCheckpointVersion() {
-		return false, nil
-	}
-	verifier, err := u.getVerifier()
-	if err != nil {
-		return false, err
-	}
-	attested, err := u.archive.findAttestation(ctx, verifier, name.LastVersion)
-	if err != nil {
-		return false, err
-	}
-	// An attestation of a later chunk means that the uploader has passed this one.
-	if attested == nil && !u.claimUpload(ctx, name) {
-		return false, nil
-	}
-	u.hasTakenOver = attested == nil
-	// Small chunks in a row share one check.
-	if time.Since(u.preparedAt) > u.options.PollInterval/4 {
-		if err := u.prepareUpload(ctx); err != nil {
+	for {
+		if err := u.startUploads(ctx); err != nil || len(u.pending) == 0 {
 			return false, err
 		}
-		u.preparedAt = time.Now()
-	}
-	u.pacer.setBacklog(uploadPassCount*u.estimateBacklogBytes(name, u.Chunks.GetLastID().Version), u.options.MaxLag/100*urgentLagPercent)
-	if err := u.updateAlarm(alarmKey{alarmConflict, name.FirstVersion}, u.attestChunk(ctx, name, attested)); err != nil {
-		return false, err
-	}
-	u.updateProgress(func(p *progress) { p.ArchivedVersion = name.LastVersion })
-	return true, nil
-}
-
-// claimUpload reports whether this node uploads chunk next now.
-func (u *uploader) claimUpload(ctx context.Context, next ledger.ChunkName) bool {
-	if u.waitingSince.IsZero() {
-		u.waitingSince = time.Now()
-	}
-	pollsPerRank := takeoverPolls + int(u.options.Genesis.ChunkSizeBytes/takeoverBytesPerPoll)
-	rank := u.getRank()
-	if rank == 0 || u.hasTakenOver && !u.hasFirstMemberCaughtUp(ctx, next) {
-		return true
-	}
-	u.hasTakenOver = false
-	// The first successor keeps the lag bounded. The others wait longer, so that they do not all share a slow link.
-	delay := u.options.MaxLag/2 + u.getDelay((rank-1)*pollsPerRank)
-	if u.lag.getArchivedVersion() >= next.LastVersion && u.lag.getLag(time.Now()) <= u.options.MaxLag/100*incrementTakeoverPercent {
-		delay += u.options.MaxLag // The records are archived, so the first member may be pacing its transfer.
-	}
-	return time.Since(u.waitingSince) >= delay
-}
-
-// hasFirstMemberCaughtUp reports whether next is the only chunk that waits, for this node and for the first live member.
-func (u *uploader) hasFirstMemberCaughtUp(ctx context.Context, next ledger.ChunkName) bool {
-	members := u.ListLiveMembers()
-	if _, hasBacklog := u.Chunks.FindSealedChunk(next.LastVersion + 1); hasBacklog || len(members) == 0 {
-		return false
-	}
-	_, err := u.archive.bucket.GetObjectSize(ctx, u.archive.getAttestationName(attestationKey{next.FirstVersion - 1, members[0]}))
-	return err == nil
-}
-
-// archiveChunk follows prepareUpload. It makes sure that the archive holds the chunk and this node's attestation, and reads the whole object.
-func (u *uploader) archiveChunk(ctx context.Context, name ledger.ChunkName) error {
-	return u.attestChunk(ctx, name, nil)
-}
-
-// attestChunk is archiveChunk, and relies on the read of the member that signed earlier, unless that is nil.
-//
-// A conflict with other content is attested, as evidence. An object that declares this content and
-// does not hold it is not. A matching index and an attestation therefore show that a member has read the object.
-func (u *uploader) attestChunk(ctx context.Context, name ledger.ChunkName, earlier *ledger.ChunkAttestation) error {
-	throttle := func(bytes int) error {
-		if earlier == nil || u.isAttestationUrgent() {
-			return u.pacer.throttleBytes(bytes)
+		select {
+		case <-u.pending[0].done:
+			if err := u.pending[0].err; err != nil {
+				return false, err
+			}
+			u.pending = u.pending[1:]
+		case <-time.After(u.options.PollInterval / ticksPerPoll):
 		}
-		return u.attestationThrottle.WaitForBytes(bytes)
 	}
-	var own *ledger.ChunkAttestation
-	digest, err := u.archive.createChunk(ctx, name, func(output io.Writer) (objectstore.Digest, error) {
-		content := newAttestationWriter()
-		err := u.Chunks.CopyVerifiedChunk(name.FirstVersion, io.MultiWriter(content, output), throttle)
-		own = content.buildAttestation(name)
-		return getAttestedDigest(own), err
-	}, throttle)
-	if err != nil {
-		return err
-	}
-	u.Chunks.EvictChunk(name.FirstVersion)
-	isDeclared, err := u.archive.declaresContent(ctx, name, digest)
-	if err != nil {
-		return err
-	}
-	if !isDeclared || earlier == nil || getAttestedDigest(earlier) != digest || !u.isUnattested(ctx, name) {
-		err = u.archive.compareChunk(ctx, name, digest, throttle)
-	}
-	if err != nil && (isDeclared || !errors.Is(err, ErrDamaged)) {
-		return err
-	}
-	return cmp.Or(u.writeAttestation(ctx, own), err)
 }
 
-// isAttestationUrgent reports whether this node must reach the chunks that the archive lacks. The lag of a
-// busy ledger is often urgent for the first member, and the others would then all read at full speed together.
-func (u *uploader) isAttestationUrgent() bool {
-	if !u.isUploadUrgent() {
-		return false
+func (u *uploader) findNextChunk() (ledger.ChunkName, bool) {
+	last := max(u.getSealedVersion(), u.getProgress().ArchivedVersion, u.Chunks.GetFirstLocalVersion()-1)
+	if len(u.pending) > 0 {
+		last = max(last, u.pending[len(u.pending)-1].name.LastVersion)
 	}
-	rank := u.getRank()
-	return rank == 0 || rank == 1 && u.lag.getLag(time.Now()) > u.options.MaxLag || u.needsSpace()
+	return u.findSignedChunk(last + 1)
 }
 
-// isUnattested is false if this node has attested the chunk before: a restart repeats the chunks with alarms.
-func (u *uploader) isUnattested(ctx context.Context, name ledger.ChunkName) bool {
-	_, err := u.archive.bucket.GetObjectSize(ctx, u.archive.getAttestationName(attestationKey{name.LastVersion, u.options.Signer.GetNodeID()}))
-	return errors.Is(err, objectstore.ErrNotFound)
-}
-
-func (u *uploader) writeAttestation(ctx context.Context, own *ledger.ChunkAttestation) error {
-	name := u.archive.getAttestationName(attestationKey{own.Name.LastVersion, u.options.Signer.GetNodeID()})
-	encoded := u.options.Signer.SignAttestation(own)
-	err := objectstore.CreateSmallObject(ctx, u.archive.bucket, name, encoded)
-	if !errors.Is(err, objectstore.ErrExists) {
-		return err
-	}
-	expected := objectstore.NewDigestWriter()
-	_, _ = expected.Write(encoded)
-	if err := u.archive.copyVerifiedObject(ctx, name, expected.GetDigest(), io.Discard); err != nil {
-		return fmt.Errorf("compare this node's earlier attestation of chunk %s: %w", own.Name, err)
+func (u *uploader) startUploads(ctx context.Context) (err error) {
+	maxCount := min(max(int(u.options.UploadMemoryBytes/(maxUploadPageCount*uploadPageBytes)), 1), maxConcurrentUploadCount)
+	for len(u.pending) < maxCount {
+		name, isReady := u.findNextChunk()
+		if !isReady || !u.isOverdue(name) && !u.isLocationCheckDue() {
+			return nil
+		}
+		// Small chunks in a row share one check.
+		if time.Since(u.endFoundAt) > u.options.PollInterval/ticksPerPoll {
+			if u.end, err = u.checkLocation(ctx); err != nil {
+				return err
+			}
+			u.endFoundAt = time.Now()
+		}
+		if name, isReady = u.findNextChunk(); isReady && u.isOverdue(name) {
+			u.role.isActive.Store(true)
+		}
+		if !isReady || !u.claimUploads() {
+			return nil
+		}
+		if err := u.writeTrust(ctx, &u.end); err != nil {
+			return err
+		}
+		u.startUpload(ctx, name)
 	}
 	return nil
+}
+
+// isOverdue covers an uploader that stores increments, so that the archive does not stall, but no chunks.
+func (u *uploader) isOverdue(next ledger.ChunkName) bool {
+	if next != u.waitingChunk {
+		u.waitingChunk, u.waitingSince = next, time.Now()
+	}
+	return time.Since(u.waitingSince) >= u.getStandbyDelay(u.getRank())
+}
+
+func (u *uploader) startUpload(ctx context.Context, name ledger.ChunkName) {
+	var waitForPredecessor barrier
+	if len(u.pending) > 0 {
+		waitForPredecessor = u.pending[len(u.pending)-1].waitUntilDone
+	}
+	started := &chunkUpload{name: name, done: make(chan struct{})}
+	u.pending = append(u.pending, started)
+	u.role.recordUpload(name.LastVersion)
+	go func() {
+		defer close(started.done)
+		started.err = u.uploadLocalChunk(ctx, name, waitForPredecessor)
+	}()
+}
+
+func (s *session) uploadLocalChunk(ctx context.Context, name ledger.ChunkName, waitForPredecessor barrier) error {
+	own, throttle := new(ledger.ChunkAttestation), s.options.NewThrottle(ctx, TransferChunk)
+	upload := s.archive.newUpload(name.FirstVersion, s.newChunkSource(name, own, throttle))
+	upload.beforeLastByte = waitForPredecessor
+	switch _, err := s.archive.uploadChunk(ctx, name, upload, throttle); {
+	case errors.Is(err, objectstore.ErrExists):
+		s.role.isActive.Store(false)
+	case err != nil:
+		return err
+	default:
+		s.uploadedChunks.addItem(own)
+		s.lag.raiseArchivedVersion(name.LastVersion, time.Now())
+	}
+	s.sealedVersion.Store(uint64(max(s.getSealedVersion(), name.LastVersion)))
+	return nil
+}
+
+// newChunkSource returns the source of a verified local chunk. Each read stores the chunk's attestation in own.
+func (s *session) newChunkSource(name ledger.ChunkName, own *ledger.ChunkAttestation, throttle Throttle) contentSource {
+	return func(output io.Writer) (objectstore.Digest, error) {
+		content := newAttestationWriter()
+		err := s.Chunks.CopyVerifiedChunk(name.FirstVersion, io.MultiWriter(content, output), throttle)
+		*own = *content.buildAttestation(name)
+		return getAttestedDigest(own), err
+	}
+}
+
+// findUploadedChunk returns the attestation of a chunk that this process has uploaded and not yet attested, or nil.
+func (a *Archiver) findUploadedChunk(name ledger.ChunkName) *ledger.ChunkAttestation {
+	own, _ := a.uploadedChunks.findItem(func(uploaded *ledger.ChunkAttestation) bool { return uploaded.Name == name })
+	return own
 }

@@ -47,6 +47,7 @@ type Store struct {
 
 	archive         atomic.Pointer[Archive]
 	archivedVersion atomic.Uint64
+	appendedBytes   atomic.Int64
 	// isIncomplete is set while chunks are deferred.
 	isIncomplete atomic.Bool
 
@@ -133,6 +134,7 @@ func (s *Store) AppendFrames(frames []byte) error {
 	if err := s.compareReplayedFrames(frames); err != nil {
 		return err
 	}
+	s.appendedBytes.Add(int64(len(frames)))
 	for {
 		remainder, err := s.appendWithinPendingLimit(frames)
 		if err != nil || len(remainder) == 0 {
@@ -143,6 +145,11 @@ func (s *Store) AppendFrames(frames []byte) error {
 		}
 		frames = remainder
 	}
+}
+
+// GetAppendedBytes returns the size of all frames that AppendFrames has received.
+func (s *Store) GetAppendedBytes() int64 {
+	return s.appendedBytes.Load()
 }
 
 func (s *Store) appendWithinPendingLimit(frames []byte) (remainder []byte, err error) {

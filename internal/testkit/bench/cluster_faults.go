@@ -28,6 +28,7 @@ const (
 	FaultFollowerKill   FaultKind = "follower-kill"
 	FaultFollowerWipe   FaultKind = "follower-wipe"
 	FaultFollowerPause  FaultKind = "follower-pause"
+	FaultUploaderKill   FaultKind = "uploader-kill"
 	FaultRollingRestart FaultKind = "rolling-restart"
 	FaultRollingUpgrade FaultKind = "rolling-upgrade"
 	FaultReconnectHalf  FaultKind = "reconnect-half"
@@ -37,7 +38,7 @@ const (
 const flapInterval = 100 * time.Millisecond
 
 // nodeFaults holds the faults of one node. Their names start with the target: the leader,
-// a random follower, or the link between the two.
+// a random follower, the link between the two, or in turn the archive's first and second uploader.
 var nodeFaults = map[FaultKind]localcluster.FaultKind{
 	FaultLeaderKill:    localcluster.FaultKill,
 	FaultLeaderTerm:    localcluster.FaultTerminate,
@@ -61,6 +62,8 @@ var nodeFaults = map[FaultKind]localcluster.FaultKind{
 	"follower-slow":      localcluster.FaultSlowLink,
 	"follower-slow-disk": localcluster.FaultSlowDisk,
 	"follower-throttle":  localcluster.FaultThrottle,
+
+	FaultUploaderKill: localcluster.FaultKill,
 
 	"link-cut":     localcluster.FaultFullCut,
 	"link-cut-in":  localcluster.FaultInboundCut,
@@ -98,7 +101,7 @@ func newClusterFault(cluster *localcluster.Cluster, local LocalOptions, seed uin
 	case FaultRollingUpgrade:
 		return newRollingUpgrade(cluster, local.Cluster.Binary)
 	}
-	random := rand.New(rand.NewPCG(seed, 0))
+	random, faultCount := rand.New(rand.NewPCG(seed, 0)), 0
 	return func(ctx context.Context, controls Controls) (Injection, error) {
 		leader, err := cluster.WaitForLeader(ctx)
 		if err != nil {
@@ -107,6 +110,9 @@ func newClusterFault(cluster *localcluster.Cluster, local LocalOptions, seed uin
 		node, others := leader, cluster.Nodes
 		if nodeCount := len(cluster.Nodes); !local.Fault.hasTarget("leader") {
 			node = cluster.Nodes[(int(leader.ID)+random.IntN(nodeCount-1))%nodeCount]
+		}
+		if local.Fault == FaultUploaderKill {
+			node, faultCount = cluster.Nodes[faultCount%2], faultCount+1
 		}
 		if local.Fault.hasTarget("link") {
 			others = []*localcluster.Node{leader}

@@ -141,6 +141,14 @@ func runOnFreshCluster(ctx context.Context, options Options, local LocalOptions)
 	target.Description += ", " + local.describeCluster()
 	target.GetUsage, target.MetricsSource, target.Progress = newClusterUsageSource(cluster), cluster.GetClientOptions(), local.Progress
 	target.Fault, target.FaultInterval = newClusterFault(cluster, local, options.Seed), local.FaultInterval
+	if cluster.Archive != nil {
+		stopSampling := sampleArchiveLag(ctx, cluster)
+		defer func() {
+			if peakLag := stopSampling(); result != nil {
+				result.PeakArchiveLag = toMilliseconds(peakLag)
+			}
+		}()
+	}
 	if local.isSoak {
 		return runSoakOnCluster(ctx, options, target, cluster, local)
 	}

@@ -37,6 +37,8 @@ type Result struct {
 	// included. TermIncrease also counts the elections between them that failed.
 	TermCount    int    `json:"terms"`
 	TermIncrease uint64 `json:"elections"`
+	// PeakArchiveLag covers the whole run, including the loading of keys. It is 0 without a local cluster's archive.
+	PeakArchiveLag Milliseconds `json:"peak_archive_lag_ms,omitempty"`
 
 	// The costs are per committed transaction, or per read if there are no
 	// writes. Zero means not available.
@@ -157,6 +159,7 @@ func (r *Result) GetSummary() []SummaryRow {
 	if r.Neighbours != nil {
 		rows = append(rows, r.Neighbours.getSummary()...)
 	}
+	addRow(r.PeakArchiveLag > 0, "archive lag", "peak %.1f s, including the loading of keys", r.PeakArchiveLag/1e3)
 	addRow(r.NodeCPUMicroseconds > 0, "node CPU", "%.1f µs per %s, all nodes together", r.NodeCPUMicroseconds, unit)
 	addRow(r.DiskWriteBytes > 0, "disk", "%.0f bytes per %s written to the device, by any process", r.DiskWriteBytes, unit)
 	if store := r.Store; store != nil {

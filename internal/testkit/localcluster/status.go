@@ -25,7 +25,12 @@ const (
 
 // GetStatus returns the node's answer to GET /v1/status. It fails at once if
 // the node is stopped or paused.
-func (n *Node) GetStatus(ctx context.Context) (status cluster.Status, err error) {
+func (n *Node) GetStatus(ctx context.Context) (cluster.Status, error) {
+	return n.FetchStatus(ctx, NewHTTPClient(n.credentials, false))
+}
+
+// FetchStatus is GetStatus with a result of NewHTTPClient.
+func (n *Node) FetchStatus(ctx context.Context, httpClient *http.Client) (status cluster.Status, err error) {
 	if state := n.GetState(); state != StateRunning {
 		return status, fmt.Errorf("get status: node %d is %s", n.ID, state)
 	}
@@ -35,7 +40,7 @@ func (n *Node) GetStatus(ctx context.Context) (status cluster.Status, err error)
 	if err != nil {
 		return status, err
 	}
-	response, err := NewHTTPClient(n.credentials, false).Do(request)
+	response, err := httpClient.Do(request)
 	if err != nil {
 		return status, fmt.Errorf("get status of node %d: %w", n.ID, err)
 	}

@@ -7,7 +7,7 @@ func init() {
 	registerMutations(
 		mutation{
 			name:            "archive/attest-a-damaged-object",
-			edits:           []overlay.Replacement{replaceText("storage/archive/uploader.go", "(isDeclared || !errors.Is(err, ErrDamaged))", "!errors.Is(err, ErrDamaged)")},
+			edits:           []overlay.Replacement{replaceText("storage/archive/attester.go", "(isDeclared || !errors.Is(err, ErrDamaged))", "!errors.Is(err, ErrDamaged)")},
 			packagePath:     archive,
 			test:            "TestDamagedSegmentIsNeitherAttestedNorPruned",
 			expectedFailure: "a damaged object counts as archived",

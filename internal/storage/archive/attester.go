@@ -1,0 +1,161 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"hubbard.example/ledgerkv/internal/storage/objectstore"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// attester attests every archived chunk in order, and uploads one that is missing before the end of the archive.
+// The lag does not depend on it.
+//
+// The member that uploaded a chunk, or else the live member with the lowest ID, reads the object back. The others wait for
+// that attestation, each for a longer time, and one whose wait ends continues until the first member has caught up.
+type attester struct {
+	*session
+	throttle Throttle
+
+	// waitingSince is when the next chunk was first seen to lack an attestation, or zero.
+	waitingSince time.Time
+	hasTakenOver bool
+	recheckDueAt time.Time
+	preparedAt   time.Time
+}
+
+func newAttester(ctx context.Context, s *session) *attester {
+	return &attester{session: s, throttle: s.options.NewThrottle(ctx, TransferAttestation)}
+}
+
+func (a *attester) attestNextChunk(ctx context.Context) (hasMore bool, err error) {
+	defer func() {
+		if hasMore || err != nil && !errors.Is(err, errNotCurrent) {
+			a.waitingSince = time.Time{}
+		}
+		if !hasMore {
+			a.preparedAt = time.Time{}
+		}
+	}()
+	if err := a.recheckAlarms(alarmConflict, &a.recheckDueAt, func(first ledger.Version) error {
+		if name, isLocal := a.Chunks.FindSealedChunk(first); isLocal {
+			if err := a.prepareUpload(ctx); err != nil {
+				return errNotCurrent // The inspector reports the cause.
+			}
+			return a.archiveChunk(ctx, name)
+		}
+		return nil
+	}); err != nil {
+		return false, err
+	}
+	name, isSealed := a.Chunks.FindSealedChunk(max(a.getProgress().ArchivedVersion+1, a.Chunks.GetFirstLocalVersion()))
+	if !isSealed || name.LastVersion > a.GetCheckpointVersion() {
+		return false, nil
+	}
+	verifier, err := a.getVerifier()
+	if err != nil {
+		return false, err
+	}
+	attested, err := a.archive.findAttestation(ctx, verifier, name.LastVersion)
+	if err != nil {
+		return false, err
+	}
+	// An attestation of a later chunk means that the first reader has passed this one.
+	if attested == nil && !a.shouldReadBack(ctx, name) {
+		return false, nil
+	}
+	a.hasTakenOver = attested == nil
+	// Small chunks in a row share one check.
+	if time.Since(a.preparedAt) > a.options.PollInterval/4 {
+		if err := a.prepareUpload(ctx); err != nil {
+			return false, err
+		}
+		a.preparedAt = time.Now()
+	}
+	if err := a.updateAlarm(alarmKey{alarmConflict, name.FirstVersion}, a.attestChunk(ctx, name, attested)); err != nil {
+		return false, err
+	}
+	a.updateProgress(func(p *progress) { p.ArchivedVersion = name.LastVersion })
+	return true, nil
+}
+
+// shouldReadBack reports whether this node is now the first to attest chunk next.
+func (a *attester) shouldReadBack(ctx context.Context, next ledger.ChunkName) bool {
+	if next.LastVersion > a.getSealedVersion() {
+		return false
+	}
+	if a.waitingSince.IsZero() {
+		a.waitingSince = time.Now()
+	}
+	a.hasTakenOver = a.hasTakenOver && a.getRank() > 0 && !a.hasFirstMemberCaughtUp(ctx, next)
+	return a.hasTakenOver || a.findUploadedChunk(next) != nil || time.Since(a.waitingSince) >= a.getStandbyDelay(a.getRank())
+}
+
+// hasFirstMemberCaughtUp reports whether next is the only chunk that waits, for this node and for the first live member.
+func (a *attester) hasFirstMemberCaughtUp(ctx context.Context, next ledger.ChunkName) bool {
+	members := a.ListLiveMembers()
+	if _, hasBacklog := a.Chunks.FindSealedChunk(next.LastVersion + 1); hasBacklog || len(members) == 0 {
+		return false
+	}
+	_, err := a.archive.bucket.GetObjectSize(ctx, a.archive.getAttestationName(attestationKey{next.FirstVersion - 1, members[0]}))
+	return err == nil
+}
+
+// archiveChunk follows prepareUpload. It makes sure that the archive holds the chunk and this node's attestation, and reads the whole object.
+func (a *attester) archiveChunk(ctx context.Context, name ledger.ChunkName) error {
+	return a.attestChunk(ctx, name, nil)
+}
+
+// attestChunk is archiveChunk, and relies on the read of the member that signed earlier, unless that is nil.
+//
+// A conflict with other content is attested, as evidence. An object that declares this content and
+// does not hold it is not. A matching index and an attestation therefore show that a member has read the object.
+func (a *attester) attestChunk(ctx context.Context, name ledger.ChunkName, earlier *ledger.ChunkAttestation) error {
+	own := a.findUploadedChunk(name)
+	// A repeated attempt must store the object again if it is missing.
+	a.uploadedChunks.removeItems(func(uploaded *ledger.ChunkAttestation) bool { return uploaded == own })
+	if own == nil {
+		own = new(ledger.ChunkAttestation)
+		if _, err := a.archive.createChunk(ctx, name, a.newChunkSource(name, own, a.throttle), a.throttle); err != nil {
+			return err
+		}
+	}
+	digest := getAttestedDigest(own)
+	a.Chunks.EvictChunk(name.FirstVersion)
+	isDeclared, err := a.archive.declaresContent(ctx, name, digest)
+	if err != nil {
+		return err
+	}
+	if !isDeclared || earlier == nil || getAttestedDigest(earlier) != digest || !a.isUnattested(ctx, name) {
+		err = a.archive.compareChunk(ctx, name, digest, a.throttle)
+	}
+	if err != nil && (isDeclared || !errors.Is(err, ErrDamaged)) {
+		return err
+	}
+	return cmp.Or(a.writeAttestation(ctx, own), err)
+}
+
+// isUnattested is false if this node has attested the chunk before: a restart repeats the chunks with alarms.
+func (a *attester) isUnattested(ctx context.Context, name ledger.ChunkName) bool {
+	_, err := a.archive.bucket.GetObjectSize(ctx, a.archive.getAttestationName(attestationKey{name.LastVersion, a.options.Signer.GetNodeID()}))
+	return errors.Is(err, objectstore.ErrNotFound)
+}
+
+func (a *attester) writeAttestation(ctx context.Context, own *ledger.ChunkAttestation) error {
+	name := a.archive.getAttestationName(attestationKey{own.Name.LastVersion, a.options.Signer.GetNodeID()})
+	encoded := a.options.Signer.SignAttestation(own)
+	err := objectstore.CreateSmallObject(ctx, a.archive.bucket, name, encoded)
+	if !errors.Is(err, objectstore.ErrExists) {
+		return err
+	}
+	expected := objectstore.NewDigestWriter()
+	_, _ = expected.Write(encoded)
+	if err := a.archive.copyVerifiedObject(ctx, name, expected.GetDigest(), io.Discard); err != nil {
+		return fmt.Errorf("compare this node's earlier attestation of chunk %s: %w", own.Name, err)
+	}
+	return nil
+}

@@ -1,0 +1,70 @@
+package archive
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// takeoverBytesPerPoll extends the standby delay by the time that a slow transfer of a chunk takes.
+const takeoverBytesPerPoll = 4 << 20
+
+// uploaderRole says whether this node uploads the new chunks and increments.
+//
+// The live member with the lowest ID always does, and another one once the archive stalls. A member keeps the role
+// until it sees another's upload, so a restarted first member causes no stall while it catches up. Two uploaders waste a transfer and nothing else.
+type uploaderRole struct {
+	isActive atomic.Bool
+
+	mutex sync.Mutex
+	// lastVersions is a ring of the last versions of this node's latest uploads, including those in progress.
+	lastVersions [4 * maxConcurrentUploadCount]ledger.Version
+	uploadCount  int
+}
+
+func (r *uploaderRole) recordUpload(last ledger.Version) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.lastVersions[r.uploadCount%len(r.lastVersions)] = last
+	r.uploadCount++
+}
+
+// observeUpload takes the last version of an object that has just appeared.
+func (r *uploaderRole) observeUpload(last ledger.Version) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if !slices.Contains(r.lastVersions[:], last) {
+		r.isActive.Store(false)
+	}
+}
+
+func (s *session) shouldUpload() bool {
+	rank := s.getRank()
+	return rank == 0 || s.role.isActive.Load() || s.measureBacklog().isTakeoverDue(rank, s.getStandbyDelay(rank))
+}
+
+// claimUploads follows checkLocation. It takes the role, and reports true, if this node should upload.
+func (s *session) claimUploads() bool {
+	shouldUpload := s.shouldUpload()
+	if shouldUpload {
+		s.role.isActive.Store(true)
+	}
+	return shouldUpload
+}
+
+// isLocationCheckDue limits a member that does not upload to one check per poll, unless bulk writes may be waiting for the result.
+func (s *session) isLocationCheckDue() bool {
+	checkedAt := s.checkedAt.Load()
+	return checkedAt == nil || time.Since(*checkedAt) >= s.options.PollInterval || s.shouldUpload() || s.measureBacklog().isWindowNearlyFull()
+}
+
+// getStandbyDelay returns how long a member waits for those before it when the lag does not depend on the work.
+func (a *Archiver) getStandbyDelay(rank int) time.Duration {
+	if rank == 0 {
+		return 0
+	}
+	return a.options.MaxLag + a.getDelay((rank-1)*(takeoverPolls+int(a.options.Genesis.ChunkSizeBytes/takeoverBytesPerPoll)))
+}
