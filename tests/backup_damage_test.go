@@ -100,6 +100,7 @@ func TestRecoverJoinsTheLedgerAndTheLogOfOneSurvivor(t *testing.T) {
 	load.stop()
 	node := cluster.Nodes[0]
 	require.NoError(t, cluster.Stop(ctx))
+	require.Greater(t, len(findPaths(t, node.GetLedgerDirectory(), "*")), 3, "each of three kinds of damage needs a sealed chunk")
 	require.NoError(t, node.SaveDisk())
 	arguments := listDryRunArguments(t, cluster, "recover", node.DataDirectory)
 	expected := runJSONCommand[backup.RecoverResult](ctx, t, arguments...).Parent
@@ -110,6 +111,7 @@ func TestRecoverJoinsTheLedgerAndTheLogOfOneSurvivor(t *testing.T) {
 	}
 	damageLog := func() {
 		editFile(t, findPaths(t, node.DataDirectory, "wal", "*.segment")[0], func(content []byte) []byte {
+			require.True(t, bytes.Contains(content, []byte("gate-3/2")), "the first segment has the record to damage")
 			return bytes.Replace(content, []byte("gate-3/2"), []byte("gate-3/x"), 1)
 		})
 	}

@@ -110,11 +110,10 @@ func requireRows(t *testing.T, expected model, view *View, random *rand.Rand, ke
 func TestRowsMatchTheModelAcrossCompactionsRestartsAndConversion(t *testing.T) {
 	var maxUsedTier atomic.Int64
 	t.Cleanup(func() { require.GreaterOrEqual(t, maxUsedTier.Load(), int64(2)) })
-	seedCount := uint64(40)
-	if testing.Short() {
-		seedCount = 10
-	}
-	for seed := range seedCount {
+	for seed := range uint64(40) {
+		if testing.Short() && seed%2 == 0 {
+			continue // A deterministic engine has no goroutines for the race detector.
+		}
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			random, options := rand.New(rand.NewPCG(seed, 0)), newTestOptions(vfs.NewMem())
