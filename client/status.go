@@ -174,6 +174,9 @@ func (c *Client) fetchFromNode(ctx context.Context, endpointURL, path string, bo
 	if err != nil {
 		return newError(ErrInvalidRequest, "%v", err)
 	}
+	if target.useTLS {
+		target.tlsConfig.Store(c.options.newNodeTLSConfig(target.address))
+	}
 	a := attempt{endpoint: target, startTime: time.Now()}
 	c.runAttempt(ctx, &a, &request{target: path})
 	c.pool.closeConnections(target)

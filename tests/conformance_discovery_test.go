@@ -199,6 +199,19 @@ func TestConformanceOfDiscoveryWithARemovedNode(t *testing.T) {
 	})
 }
 
+func TestCommandsSendNoTokenToASavedAddressWithoutAMemberCertificate(t *testing.T) {
+	t.Parallel()
+	ctx := newContext(t)
+	seed, otherLedger, removed := startMockMember(t, mockLedgerID), startMockMember(t, strings.Repeat("f", 32)), startMockMemberWithID(t, mockLedgerID, 2)
+	directory := writeMockCredentials(t, seed, otherLedger, removed).Credentials
+	saved := fmt.Sprintf(`{"format_version":1,"endpoints":[%q],"ledger_id":%q,"revision":5,"addresses":["%s","%s"],"removed_ids":[2]}`,
+		seed.URL, mockLedgerID, otherLedger.Listener.Addr(), removed.Listener.Addr())
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "discovered.json"), []byte(saved), 0o600))
+	require.Regexp(t, "(?s)names no node of ledger.*was removed", runWithInput(ctx, t, 1, nil, "status", "--credentials", directory, "--timeout", "1m"))
+	runFailingCommand(ctx, t, 1, "backup", t.TempDir(), "--credentials", directory, "--timeout", "1s")
+	require.Zero(t, otherLedger.requestCount.Load()+removed.requestCount.Load())
+}
+
 func TestConformanceOfDiscoveryWithOutdatedLists(t *testing.T) {
 	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
 		seed, second, third := startMockMember(t, mockLedgerID), startMockMember(t, mockLedgerID), startMockMember(t, mockLedgerID)

@@ -44,7 +44,6 @@ var errRefused = errors.New("the cluster refused the request")
 // Only readPage is safe for concurrent use. A goroutine that selects nodes needs cloneSource.
 type clusterSource struct {
 	httpClient *http.Client
-	token      string
 	// ledgerID keeps out the nodes of other ledgers. It is empty until an option or a plan names it.
 	ledgerID string
 	// endpoints starts with the node in use.
@@ -58,13 +57,10 @@ type clusterSource struct {
 
 func newClusterSource(options Options) *clusterSource {
 	burstBytes := min(max(options.BytesPerSecond/burstsPerSecond, minBurstBytes), maxResponseBytes)
+	httpClient := options.Client.NewHTTPClient(maxConcurrency + 1)
+	httpClient.Timeout = transferTimeout
 	return &clusterSource{
-		httpClient: &http.Client{
-			Transport:     &http.Transport{TLSClientConfig: options.Client.TLSConfig.Clone(), MaxIdleConnsPerHost: maxConcurrency + 1},
-			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-			Timeout:       transferTimeout,
-		},
-		token:         options.Client.Token,
+		httpClient:    httpClient,
 		ledgerID:      options.Client.LedgerID,
 		endpoints:     slices.Clone(options.Client.ResolveEndpoints()),
 		outageTimeout: options.OutageTimeout,
@@ -121,9 +117,6 @@ func (s *clusterSource) sendRequest(ctx context.Context, method, target string) 
 	request, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(s.endpoints[0], "/")+target, nil)
 	if err != nil {
 		return nil, err
-	}
-	if s.token != "" {
-		request.Header.Set("Authorization", "Bearer "+s.token)
 	}
 	if s.ledgerID != "" {
 		request.Header.Set("Ledger-Id", s.ledgerID)

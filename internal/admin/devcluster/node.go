@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"hubbard.example/ledgerkv/client"
 	"hubbard.example/ledgerkv/internal/base/child"
 	"hubbard.example/ledgerkv/internal/base/timing"
 	"hubbard.example/ledgerkv/internal/server/config"
@@ -102,14 +103,15 @@ func (n *node) describeLog() string {
 
 // waitUntilReady polls /readyz until it answers 200, the process exits or ctx ends.
 func (n *node) waitUntilReady(ctx context.Context) error {
-	client := http.Client{Timeout: time.Second, Transport: &http.Transport{}}
-	defer client.CloseIdleConnections()
+	httpClient := client.Options{}.NewHTTPClient(1)
+	httpClient.Timeout = time.Second
+	defer httpClient.CloseIdleConnections()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, n.endpoint+"/readyz", nil)
 	if err != nil {
 		return err
 	}
 	for {
-		if response, err := client.Do(request); err == nil {
+		if response, err := httpClient.Do(request); err == nil {
 			response.Body.Close()
 			if response.StatusCode == http.StatusOK {
 				return nil

@@ -9,23 +9,10 @@ import (
 // NewHTTPClient returns a plain HTTP client with the TLSConfig and the Token of
 // options. Without keepsConnections, no restart leaves it a stale connection.
 func NewHTTPClient(options client.Options, keepsConnections bool) *http.Client {
-	return &http.Client{Transport: tokenTransport{
-		Transport: &http.Transport{TLSClientConfig: options.TLSConfig.Clone(), DisableKeepAlives: !keepsConnections},
-		token:     options.Token,
-	}}
-}
-
-type tokenTransport struct {
-	*http.Transport
-	token string
-}
-
-func (t tokenTransport) RoundTrip(request *http.Request) (*http.Response, error) {
-	if t.token != "" {
-		request = request.Clone(request.Context())
-		request.Header.Set("Authorization", "Bearer "+t.token)
+	if keepsConnections {
+		return options.NewHTTPClient(http.DefaultMaxIdleConnsPerHost)
 	}
-	return t.Transport.RoundTrip(request)
+	return options.NewHTTPClient(0)
 }
 
 // GetClientOptions returns the endpoints and, with Options.UseTLS, the first admin's credentials.
