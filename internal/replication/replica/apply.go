@@ -147,7 +147,7 @@ func (r *Replica) verifyCheckpoint(note []byte) error {
 func (r *Replica) completeApply(result *applyResult) {
 	r.applied, r.checkpoint = result.position, result.checkpoint
 	r.applyMembership(result)
-	r.compaction.appliedAt = r.now
+	r.walTruncation.appliedAt = r.now
 	for _, flush := range result.flushes {
 		r.scheduleFlush(flush)
 	}

@@ -43,7 +43,7 @@ func (r *Replica) sealChunks() {
 func (r *Replica) scheduleFlush(flush *store.Flush) {
 	position := flush.GetPosition()
 	r.applier.pendingFlushes++
-	r.compaction.flushIndex, r.compaction.flushAt = position.Log.Index, r.now
+	r.walTruncation.flushIndex, r.walTruncation.flushAt = position.Log.Index, r.now
 	r.scheduleDurableWrite(func() error {
 		if err := r.chunks.Sync(); err != nil {
 			return err

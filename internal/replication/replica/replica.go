@@ -102,10 +102,10 @@ type Replica struct {
 	applied    store.Position
 	checkpoint ledger.Checkpoint
 
-	applier    applier
-	compaction compaction
-	reads      readQueue
-	signatures signatureCollector
+	applier       applier
+	walTruncation walTruncationState
+	reads         readQueue
+	signatures    signatureCollector
 
 	heldChanges []*MemberChange
 	coordinator changeCoordinator
@@ -143,7 +143,7 @@ func Open(options Options, now time.Time) (_ *Replica, err error) {
 	if err != nil {
 		return nil, err
 	}
-	r.compaction = compaction{appliedAt: now, flushIndex: r.applied.Log.Index, flushAt: now}
+	r.walTruncation = walTruncationState{appliedAt: now, flushIndex: r.applied.Log.Index, flushAt: now}
 	r.detector = detector.New(detector.Options{
 		NodeID: r.nodeID, Send: options.Network.Send, GetPeerBuild: options.GetPeerBuild, GetCPUTime: options.GetCPUTime, MaxContactInterval: options.MaxContactInterval,
 	}, now)

@@ -16,7 +16,7 @@ const (
 	idleDelay = 3 * time.Second
 )
 
-type compaction struct {
+type walTruncationState struct {
 	appliedAt time.Time
 	// flushIndex and flushAt are those of the last flush point, durable or not.
 	flushIndex cluster.LogIndex
@@ -26,13 +26,13 @@ type compaction struct {
 }
 
 func (r *Replica) isIdle() bool {
-	return r.now.Sub(r.compaction.appliedAt) >= idleDelay
+	return r.now.Sub(r.walTruncation.appliedAt) >= idleDelay
 }
 
 // requestFlushIfDue runs on a leader with an active sequencer. While a member
 // lacks the last flush point, another one would free no WAL.
 func (r *Replica) requestFlushIfDue() {
-	state := &r.compaction
+	state := &r.walTruncation
 	isDue := r.isIdle() || r.now.Sub(state.flushAt) >= maxFlushInterval
 	if !isDue || r.now.Before(state.nextRequestAt) || r.applied.Log.Index == state.flushIndex {
 		return
@@ -45,7 +45,7 @@ func (r *Replica) requestFlushIfDue() {
 
 // shrinkLogIfIdle drops the WAL once the store and every member hold all of it.
 func (r *Replica) shrinkLogIfIdle() {
-	state := &r.compaction
+	state := &r.walTruncation
 	if !r.isIdle() || r.now.Before(state.nextShrinkAt) || r.applier.pendingFlushes > 0 || r.applier.unconfirmedCount > 0 {
 		return
 	}
