@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/replication/replica"
 )
 
@@ -96,4 +97,21 @@ func TestConfirmationOfAnEarlierStartIsIgnored(t *testing.T) {
 	nodeC.postAction(func(open *replica.Replica) { open.ConfirmDisk(startID) })
 	requireNoLeader(t, c, nodeC, nodeD, nodeE)
 	requireWriteSurvives(t, c, id)
+}
+
+func TestWaitingNodeReadsThePrincipalChangesInItsLog(t *testing.T) {
+	c := startLedCluster(t, Config{NodeCount: 3})
+	leader, key := c.Nodes[0], string(transaction.GetPrincipalKey("anna"))
+	committedID := leader.SubmitRequests(NewRequest("admin", 1, Put(key, "committed"))).WaitForResult().ID
+	commitWrites(leader, 1)
+	c.DropMessages(From(leader), WithEntries())
+	require.False(t, c.RunUntilOrTimeout(10*deliveryWindow, leader.SubmitRequests(NewRequest("admin", 2, Put(key, "uncertain"))).IsDone))
+	rebootSite(c, leader)
+	requireNoLeader(t, c, leader)
+
+	committed, uncertain, err := leader.GetReplica().ReadLoggedPrincipalChanges(t.Context(), leader.GetReplica().DescribeRejoin().Committed.Index)
+	require.NoError(t, err)
+	require.Equal(t, []transaction.Item{{Key: []byte(key), Value: []byte("committed"), ID: committedID}}, committed)
+	require.Len(t, uncertain, 1)
+	require.Equal(t, "uncertain", string(uncertain[0].Value))
 }

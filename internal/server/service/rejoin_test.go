@@ -1,0 +1,44 @@
+package service
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/internal/model/access"
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+type mockVoters struct {
+	MemberBackend
+	reported transaction.Item
+}
+
+func (m mockVoters) GetRejoinPlan(context.Context, string) (cluster.RejoinPlan, []transaction.Item) {
+	return cluster.RejoinPlan{Refusal: "the caller is authorized"}, []transaction.Item{m.reported}
+}
+
+func TestConfirmationNeedsTheRightInEveryNewerRecord(t *testing.T) {
+	const knownVersion = 10
+	credential, admin := access.Credential{CommonName: "current"}, []access.Grant{{Rights: access.Admin}}
+	current := access.Record{Name: "anna", Grants: admin, Credentials: []access.Credential{credential}}
+	for name, testCase := range map[string]struct {
+		record   access.Record
+		version  ledger.Version
+		expected *Code
+	}{
+		"unchanged":    {current, knownVersion + 1, CodeChangeRefused},
+		"older record": {access.Record{Name: "anna"}, knownVersion - 1, CodeChangeRefused},
+		"revoked":      {access.Record{Name: "anna", Revoked: true}, knownVersion + 1, CodePermissionDenied},
+		"no grant":     {access.Record{Name: "anna", Credentials: current.Credentials}, knownVersion + 1, CodePermissionDenied},
+		"rotated":      {access.Record{Name: "anna", Grants: admin, Credentials: []access.Credential{access.Credential{CommonName: "new"}}}, knownVersion + 1, CodePermissionDenied},
+	} {
+		s := &Service{members: mockVoters{reported: transaction.Item{Value: testCase.record.Encode(), ID: ledger.TransactionID{Term: 2, Version: testCase.version}}}}
+		call := &Call{Credentials: [2]access.Credential{credential}, principal: &access.Principal{Record: current, ID: ledger.TransactionID{Term: 2, Version: knownVersion}}}
+		_, failure := s.ConfirmDisks(call, true)
+		require.Equal(t, testCase.expected, failure.Code, name)
+	}
+}
