@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"syscall"
 
@@ -71,6 +72,8 @@ func runSocketHolder(channel int, started chan<- error) {
 type socketHolder struct {
 	channel, epoll int
 	heldCount      int
+	// subscribers are the held sockets that receive stall notices.
+	subscribers []int
 }
 
 func (h *socketHolder) openPrivateEpoll() (_ syscall.RawConn, err error) {
@@ -93,7 +96,7 @@ func (h *socketHolder) watchDescriptor(descriptor int, events uint32) error {
 	return unix.EpollCtl(h.epoll, unix.EPOLL_CTL_ADD, descriptor, &unix.EpollEvent{Events: events, Fd: int32(descriptor)})
 }
 
-// handleEvents returns false once no event is pending.
+// handleEvents returns false once no event is pending and no stall notice is scheduled.
 func (h *socketHolder) handleEvents(uintptr) bool {
 	var events [1]unix.EpollEvent
 	for {
@@ -101,10 +104,18 @@ func (h *socketHolder) handleEvents(uintptr) bool {
 		switch descriptor := int(events[0].Fd); {
 		case errors.Is(err, unix.EINTR):
 		case count < 1:
-			return false
+			if !h.followStallSchedule() {
+				stallSchedule.isFollowed.Store(false)
+				return false
+			}
 		case descriptor == h.channel:
 			h.acceptSockets()
+		case events[0].Events == unix.EPOLLIN:
+			_, _ = unix.Read(descriptor, make([]byte, 1))
+			_ = unix.EpollCtl(h.epoll, unix.EPOLL_CTL_MOD, descriptor, &unix.EpollEvent{Events: unix.EPOLLRDHUP, Fd: int32(descriptor)})
+			h.subscribers = append(h.subscribers, descriptor)
 		default:
+			h.subscribers = slices.DeleteFunc(h.subscribers, func(subscriber int) bool { return subscriber == descriptor })
 			// Closing does not end the registration while the sender has its own descriptor.
 			_ = unix.EpollCtl(h.epoll, unix.EPOLL_CTL_DEL, descriptor, nil)
 			_ = unix.Close(descriptor)
@@ -115,7 +126,7 @@ func (h *socketHolder) handleEvents(uintptr) bool {
 
 func (h *socketHolder) acceptSockets() {
 	for _, descriptor := range receiveDescriptors(h.channel) {
-		if h.heldCount < maxHeldSockets && h.watchDescriptor(descriptor, unix.EPOLLRDHUP) == nil {
+		if h.heldCount < maxHeldSockets && h.watchDescriptor(descriptor, unix.EPOLLIN|unix.EPOLLRDHUP) == nil {
 			h.heldCount++
 		} else {
 			_ = unix.Close(descriptor)

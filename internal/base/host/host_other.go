@@ -5,6 +5,7 @@ package host
 import (
 	"errors"
 	"net"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -31,6 +32,9 @@ func CanHoldUntilExit() bool {
 func HoldUntilExit(net.Conn) error {
 	return errors.ErrUnsupported
 }
+
+// ScheduleStallNotices has an effect on Linux only.
+func ScheduleStallNotices(time.Time, time.Duration, time.Duration) {}
 
 // EvictPages has an effect on Linux only.
 func EvictPages(uintptr, int64, int64) {}

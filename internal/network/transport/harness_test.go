@@ -32,8 +32,9 @@ type testNode struct {
 	log      bytes.Buffer
 }
 
-func (n *testNode) HandleConnect(ledger.NodeID)    { n.connectCount.Add(1) }
-func (n *testNode) HandleDisconnect(ledger.NodeID) { n.disconnectCount.Add(1) }
+func (n *testNode) HandleConnect(ledger.NodeID)     { n.connectCount.Add(1) }
+func (n *testNode) HandleStallNotice(ledger.NodeID) {}
+func (n *testNode) HandleDisconnect(ledger.NodeID)  { n.disconnectCount.Add(1) }
 
 // HandleMessage blocks until the test receives message.
 func (n *testNode) HandleMessage(_ ledger.NodeID, message []byte) {

@@ -70,6 +70,8 @@ type Handler interface {
 	// its exit connection, was closed or reset, which usually means that its process
 	// has exited. One exit may be reported several times.
 	HandleDisconnect(peer ledger.NodeID)
+	// HandleStallNotice reports that peer's process runs although its loop is late. It is not authenticated.
+	HandleStallNotice(peer ledger.NodeID)
 }
 
 // Options configures a Transport.

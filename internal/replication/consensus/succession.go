@@ -99,6 +99,9 @@ func (s *succession) startTransferIfNeeded() {
 	// A stall that all nodes share, such as a large flush, is no reason.
 	case slowness != detector.StalledDisk || n.leadership.followers[successorID].appliedIndex > n.applied.index:
 		s.startTransfer(successorID, string(slowness))
+		if slowness == detector.StalledDisk {
+			n.detector.RecordStalledDiskTransfer()
+		}
 		// Every follower learns of the successor, and of the detector's flags, in this round.
 		s.successorID = successorID
 		n.leadership.sendHeartbeat()

@@ -10,7 +10,6 @@ package detector
 
 import (
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
@@ -55,6 +54,8 @@ const (
 	FlagHealthyMajority
 	// FlagResigned marks a leader that is too slow even to complete a leadership transfer. Its followers suspect it at once.
 	FlagResigned
+	// FlagStalledDisk marks a leader that has started a transfer because of StalledDisk.
+	FlagStalledDisk
 )
 
 // RequestsElection reports whether the sender is a leader that should be replaced.
@@ -73,17 +74,17 @@ type Detector struct {
 
 	term ledger.Term
 	// leaderID is 0 while this node knows no leader.
-	leaderID      ledger.NodeID
-	pacer         intervalPacer
-	commitLatency time.Duration
-	resignedUntil time.Time
+	leaderID       ledger.NodeID
+	pacer          intervalPacer
+	commitLatency  time.Duration
+	resignedUntil  time.Time
+	bulkProposedAt time.Time
+	diskBackoff    stalledDiskBackoff
 
 	leader leaderMonitor
 	quorum quorumMonitor
 	stalls stallMeter
 	router router
-
-	keepAlive atomic.Pointer[keepAlivePlan]
 }
 
 type peer struct {
@@ -119,7 +120,6 @@ func (d *Detector) SetMembership(membership *ledger.Membership) {
 	}
 	d.peers, d.isVoter = peers, membership.IsVoter(d.options.NodeID)
 	d.majority = cluster.GetMajority(len(membership.GetVoterIDs()))
-	d.keepAlive.Store(nil)
 }
 
 func (d *Detector) findPeer(id ledger.NodeID) *peer {
@@ -164,7 +164,6 @@ func (d *Detector) SetLeader(term ledger.Term, leaderID ledger.NodeID) {
 		return
 	}
 	d.term, d.leaderID, d.quorum, d.resignedUntil = term, leaderID, quorumMonitor{}, time.Time{}
-	d.keepAlive.Store(nil)
 	d.router.handleLeaderChange()
 	if d.isLeading() {
 		d.pacer.restartSample(d.round.now)
@@ -195,6 +194,9 @@ func (d *Detector) GetReport() Report {
 	if d.round.now.Before(d.resignedUntil) {
 		report.Flags |= FlagResigned
 	}
+	if d.isLeading() && d.diskBackoff.term == d.term {
+		report.Flags |= FlagStalledDisk
+	}
 	if d.quorum.isHealthy {
 		report.Flags |= FlagHealthyMajority
 	}
@@ -210,6 +212,9 @@ func (d *Detector) RecordMessage(peerID ledger.NodeID, term ledger.Term, report 
 	if peerID == d.leaderID {
 		d.pacer.interval, d.commitLatency = max(report.Interval, minInterval), report.CommitLatency
 		d.leader.recordReport(term, report, d.round)
+		if report.Flags&FlagStalledDisk != 0 {
+			d.RecordStalledDiskTransfer()
+		}
 	} else if member := d.findPeer(peerID); member != nil && d.isLeading() {
 		member.flags = report.Flags
 		if report.Interval == 0 {

@@ -70,6 +70,9 @@ func (p *intervalPacer) needsKeepAlives() bool {
 // RecordProposal adds a proposal to the leader's load.
 func (d *Detector) RecordProposal(payloadBytes int) {
 	d.pacer.sampleLoad += 1 + payloadBytes/loadUnitBytes
+	if payloadBytes >= minBulkProposalBytes {
+		d.bulkProposedAt = d.round.now
+	}
 }
 
 // GetHeartbeatInterval returns the time between two of Raft's heartbeats.

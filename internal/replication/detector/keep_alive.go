@@ -8,67 +8,63 @@ import (
 )
 
 // A keep-alive goes to a peer that was sent nothing else for one contact interval. It is not answered.
+// While the loop is late, the process sends stall notices instead, so its peers can tell a stall from a pause.
+const (
+	// stallNoticeDelay keeps a notice from being sent together with the keep-alives of a punctual round.
+	stallNoticeDelay = time.Millisecond
+	// maxLoopStall is how long stall notices replace a node's messages. It is below the attempt timeout of a terminal.
+	maxLoopStall = 250 * time.Millisecond
 
-// maxLoopStall is how long another goroutine sends the keep-alives of a blocked loop.
-const maxLoopStall = 100 * time.Millisecond
-
-// keepAlivePlan is immutable. Outside the loop, only the id of a recipient may be read.
-type keepAlivePlan struct {
-	message    []byte
-	interval   time.Duration
-	recipients []*peer
-}
+	// Raft's messages may wait behind a proposal of minBulkProposalBytes, so for bulkTransferDuration they replace no keep-alive.
+	minBulkProposalBytes = 256 << 10
+	bulkTransferDuration = 100 * time.Millisecond
+)
 
 // RecordSend notes a Raft message to a peer, which makes a keep-alive unnecessary.
 func (d *Detector) RecordSend(peerID ledger.NodeID) {
-	if member := d.findPeer(peerID); member != nil {
+	if member := d.findPeer(peerID); member != nil && d.round.now.Sub(d.bulkProposedAt) >= bulkTransferDuration {
 		member.sentAt = d.round.now
 	}
 }
 
+func (d *Detector) sendsKeepAlives() bool {
+	return d.leaderID != 0 && d.pacer.needsKeepAlives() && !d.GetReport().RequestsElection()
+}
+
 // sendDueKeepAlives returns when the next one is due, or the zero time.
 func (d *Detector) sendDueKeepAlives() (dueAt time.Time) {
-	plan := d.keepAlive.Load()
-	if !d.pacer.needsKeepAlives() || d.GetReport().RequestsElection() {
-		d.keepAlive.Store(nil)
+	if !d.sendsKeepAlives() {
 		return dueAt
 	}
-	if plan == nil || plan.interval != d.pacer.interval {
-		plan = &keepAlivePlan{message: Message{Type: KeepAlive, Term: d.term}.Encode(), interval: d.pacer.interval}
-		for _, member := range d.peers {
-			if d.isLeading() || member.id == d.leaderID {
-				plan.recipients = append(plan.recipients, member)
-			}
+	for _, member := range d.peers {
+		if !d.isLeading() && member.id != d.leaderID {
+			continue
 		}
-		d.keepAlive.Store(plan)
-	}
-	for _, member := range plan.recipients {
-		if d.round.now.Sub(member.sentAt) >= plan.interval {
+		if d.round.now.Sub(member.sentAt) >= d.pacer.interval {
 			member.sentAt = d.round.now
-			d.sendMessage(member.id, cluster.ControlStream, plan.message)
+			d.sendMessage(member.id, cluster.ControlStream, Message{Type: KeepAlive, Term: d.term}.Encode())
 		}
-		dueAt = SelectEarlier(dueAt, member.sentAt.Add(plan.interval))
+		dueAt = SelectEarlier(dueAt, member.sentAt.Add(d.pacer.interval))
 	}
 	return dueAt
 }
 
-// SendsKeepAlives reports whether CoverLoopStall would send any.
-func (d *Detector) SendsKeepAlives() bool {
-	return d.keepAlive.Load() != nil
+// GetStallNoticeSchedule returns when the process sends stall notices unless the round
+// that is due at roundDueAt ends first. A duration of 0 means that it sends none.
+func (d *Detector) GetStallNoticeSchedule(roundDueAt time.Time) (startAt time.Time, interval, duration time.Duration) {
+	if !d.sendsKeepAlives() {
+		return time.Time{}, 0, 0
+	}
+	return roundDueAt.Add(stallNoticeDelay), d.pacer.interval, maxLoopStall
 }
 
-// CoverLoopStall sends the keep-alives of a loop whose round is overdue by stall, so that its peers
-// can tell a short stall from a pause of the process. It returns the time until the next call, or 0
-// if none is needed. Any goroutine may call it.
-func (d *Detector) CoverLoopStall(stall time.Duration) time.Duration {
-	plan := d.keepAlive.Load()
-	if plan == nil || stall > maxLoopStall {
-		return 0
+// HandleStallNotice reports that a peer's process runs although its loop is late.
+func (d *Detector) HandleStallNotice(peerID ledger.NodeID) {
+	if peerID == d.leaderID && !d.leader.report.RequestsElection() {
+		d.leader.link.recordStallNotice(d.leader.getMinTimeout(d.round.now), d.round)
+	} else if member := d.findPeer(peerID); member != nil && d.isLeading() {
+		member.link.recordStallNotice(getElectionCost(d.commitLatency), d.round)
 	}
-	for _, member := range plan.recipients {
-		d.sendMessage(member.id, cluster.ControlStream, plan.message)
-	}
-	return plan.interval
 }
 
 func (d *Detector) handleKeepAlive(member *peer, term ledger.Term) {

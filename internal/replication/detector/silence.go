@@ -34,10 +34,11 @@ const (
 
 // linkMonitor times the messages from one peer. Its zero value is silent.
 type linkMonitor struct {
-	interval  time.Duration
-	contactAt time.Time
-	jitter    decayingMax
-	timeout   Timeout
+	interval time.Duration
+	// contactAt includes stall notices, and messageAt does not.
+	contactAt, messageAt time.Time
+	jitter               decayingMax
+	timeout              Timeout
 	// omitsMargin is set for a follower. When a leader loses its majority, the followers add their own timeout.
 	omitsMargin bool
 }
@@ -51,7 +52,7 @@ func (m *linkMonitor) recordContact(interval, minTimeout time.Duration, current 
 	if jitter := current.now.Sub(m.contactAt) - m.interval - current.delay; jitter <= maxJitter {
 		m.jitter.addSample(jitter, min(jitterHalfLifeIntervals*interval, maxJitterHalfLife), current.now)
 	}
-	m.interval, m.contactAt = interval, current.now
+	m.interval, m.contactAt, m.messageAt = interval, current.now, current.now
 	jitter := m.jitter.getValue(current.now)
 	if m.omitsMargin {
 		jitter /= jitterFactor
@@ -59,8 +60,15 @@ func (m *linkMonitor) recordContact(interval, minTimeout time.Duration, current 
 	m.timeout = NewTimeout(current.now, max(getSilenceTimeout(interval, jitter), minTimeout))
 }
 
+func (m *linkMonitor) recordStallNotice(minTimeout time.Duration, current round) {
+	if messageAt := m.messageAt; current.now.Sub(messageAt) <= maxLoopStall {
+		m.recordContact(m.interval, minTimeout, current)
+		m.messageAt = messageAt
+	}
+}
+
 func (m *linkMonitor) forgetContact() {
-	m.contactAt, m.timeout = time.Time{}, Timeout{}
+	m.contactAt, m.messageAt, m.timeout = time.Time{}, time.Time{}, Timeout{}
 }
 
 // leaderMonitor is a follower's view of its leaders. What it has learned of one applies to the next.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/ledger"
 )
 
 const (
@@ -12,8 +13,12 @@ const (
 	maxLateSyncGap   = 100 * time.Millisecond
 	maxSyncLag       = 20 * time.Millisecond
 	slowDiskDuration = 500 * time.Millisecond
-	// A leader's disk has stalled if it applies nothing for stalledDiskTimeout.
-	stalledDiskTimeout = time.Second
+	// A leader's disk has stalled if it applies nothing for a timeout within these bounds.
+	minStalledDiskTimeout, maxStalledDiskTimeout = time.Second, 16 * time.Second
+	// An overload stalls any leader, and a new one has cold caches. So each transfer multiplies
+	// the timeout of all nodes by stalledDiskBackoffFactor, and it halves per stalledDiskHalfLife.
+	stalledDiskBackoffFactor = 4
+	stalledDiskHalfLife      = time.Minute
 
 	// Slowness that begins with a leadership may be its result, and would follow it to the next node. So a
 	// slow leader must have led for minHealthyDuration without being slow, or else for slowLeaderRetryInterval.
@@ -37,6 +42,25 @@ type Progress struct {
 	CommitIndex, SyncedIndex, AppliedIndex cluster.LogIndex
 }
 
+// stalledDiskBackoff follows the transfers for StalledDisk of all leaders.
+type stalledDiskBackoff struct {
+	// term is the last one in which such a transfer started.
+	term    ledger.Term
+	timeout decayingMax
+}
+
+func (b *stalledDiskBackoff) getTimeout(now time.Time) time.Duration {
+	return max(b.timeout.getValue(now), minStalledDiskTimeout)
+}
+
+// RecordStalledDiskTransfer notes that the current leader has started a transfer because of StalledDisk.
+func (d *Detector) RecordStalledDiskTransfer() {
+	if backoff, now := &d.diskBackoff, d.round.now; backoff.term != d.term {
+		backoff.term = d.term
+		backoff.timeout.addSample(min(stalledDiskBackoffFactor*backoff.getTimeout(now), maxStalledDiskTimeout), stalledDiskHalfLife, now)
+	}
+}
+
 // SlownessMonitor compares a leader with its majority, for one leadership.
 type SlownessMonitor struct {
 	detector *Detector
@@ -56,14 +80,14 @@ type SlownessMonitor struct {
 // NewSlownessMonitor returns the monitor of a leadership that starts now, or whose transfer starts now.
 func (d *Detector) NewSlownessMonitor() SlownessMonitor {
 	now := d.round.now
-	return SlownessMonitor{detector: d, applyTimeout: NewTimeout(now, stalledDiskTimeout), transferAllowedAt: now.Add(slowLeaderRetryInterval)}
+	return SlownessMonitor{detector: d, applyTimeout: NewTimeout(now, d.diskBackoff.getTimeout(now)), transferAllowedAt: now.Add(slowLeaderRetryInterval)}
 }
 
 // CheckProgress runs in each round of the leader.
 func (m *SlownessMonitor) CheckProgress(progress Progress) Slowness {
 	d, now := m.detector, m.detector.round.now
 	if progress.AppliedIndex > m.appliedIndex || progress.AppliedIndex >= progress.CommitIndex {
-		m.appliedIndex, m.applyTimeout = progress.AppliedIndex, NewTimeout(now, stalledDiskTimeout)
+		m.appliedIndex, m.applyTimeout = progress.AppliedIndex, NewTimeout(now, d.diskBackoff.getTimeout(now))
 	}
 	m.timeSyncLag(progress, now)
 	trackCondition(&m.healthySince, m.laggingSince.IsZero() && !d.IsStarved(), now)

@@ -107,12 +107,12 @@ func (r *Replica) decodeRelay(peerID ledger.NodeID, message []byte) (stage.Event
 	}, err
 }
 
-// SendsKeepAlives is that of detector.Detector. Any goroutine may call it.
-func (r *Replica) SendsKeepAlives() bool {
-	return r.detector.SendsKeepAlives()
+// GetStallNoticeSchedule is that of detector.Detector, for the next round.
+func (r *Replica) GetStallNoticeSchedule() (startAt time.Time, interval, duration time.Duration) {
+	return r.detector.GetStallNoticeSchedule(r.wakeAt)
 }
 
-// CoverLoopStall is that of detector.Detector. Any goroutine may call it.
-func (r *Replica) CoverLoopStall(stall time.Duration) time.Duration {
-	return r.detector.CoverLoopStall(stall)
+// HandleStallNotice is that of detector.Detector.
+func (r *Replica) HandleStallNotice(peerID ledger.NodeID) {
+	r.detector.HandleStallNotice(peerID)
 }

@@ -166,8 +166,7 @@ func (i *instance) runLoop(ctx context.Context) (err error) {
 func (i *instance) runRounds(ctx context.Context, task *reactor.Task) error {
 	alarm := reactor.NewAlarm(task)
 	defer alarm.Close()
-	watchdog := &loopWatchdog{coverStall: i.replica.CoverLoopStall}
-	defer watchdog.stopWatching()
+	defer host.ScheduleStallNotices(time.Time{}, 0, 0)
 	defer reactor.DeferNormalSockets(false)
 	var armedAt time.Time
 	var events, requests, round []stage.Event
@@ -190,9 +189,7 @@ func (i *instance) runRounds(ctx context.Context, task *reactor.Task) error {
 		}
 		clear(round)
 		round = round[:0]
-		if i.replica.SendsKeepAlives() {
-			watchdog.expectRound(wakeAt)
-		}
+		host.ScheduleStallNotices(i.replica.GetStallNoticeSchedule())
 		i.publishStatus()
 		heldCount = max(heldCount, i.replica.CountHeldRequests())
 		reactor.DeferNormalSockets(heldCount >= minDeferringRequests && wakeAt.Sub(now) <= maxClientDeferral)

@@ -41,3 +41,9 @@ func (h peerHandler) HandleDisconnect(peerID ledger.NodeID) {
 		current.postAction(func() { current.replica.HandleDisconnect(peerID) })
 	}
 }
+
+func (h peerHandler) HandleStallNotice(peerID ledger.NodeID) {
+	if current := h.node.instance.Load(); current != nil {
+		current.postAction(func() { current.replica.HandleStallNotice(peerID) })
+	}
+}
