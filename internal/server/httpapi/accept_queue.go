@@ -6,13 +6,14 @@ import (
 	"time"
 )
 
-// acceptQueue drains the kernel's accept queue, which is FIFO, and orders the connections as handshakeQueue does.
+// acceptQueue drains the kernel's accept queue, which is FIFO, and orders the connections by queueOrder.
 // Once the kernel's delay reached the clients' timeout, each connection would expire there and be dialed again.
 type acceptQueue struct {
 	overloadDelay time.Duration
 
 	mutex   sync.Mutex
 	changed sync.Cond
+	order   queueOrder
 	pending []pendingConnection // oldest first
 	// err ends the queue.
 	err error
@@ -66,7 +67,7 @@ func (q *acceptQueue) popConnection() (net.Conn, error) {
 		q.changed.Wait()
 	}
 	var next pendingConnection
-	if last := len(q.pending) - 1; time.Since(q.pending[0].acceptedAt) >= q.overloadDelay {
+	if last := len(q.pending) - 1; q.order.selectNewest(time.Since(q.pending[0].acceptedAt), q.overloadDelay) {
 		next, q.pending = q.pending[last], q.pending[:last]
 	} else {
 		next, q.pending = q.pending[0], q.pending[1:]

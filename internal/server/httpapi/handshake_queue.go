@@ -10,13 +10,13 @@ import (
 // handshakeOverloadDelay is the queueing delay from which the newest handshake runs first.
 const handshakeOverloadDelay = 100 * time.Millisecond
 
-// handshakeQueue is a semaphore that is FIFO until its oldest waiter has waited overloadDelay, and LIFO
-// from then on. A FIFO queue longer than the clients' timeout serves only clients that are about to disconnect.
+// handshakeQueue is a semaphore that serves its waiters by queueOrder.
 type handshakeQueue struct {
 	overloadDelay time.Duration
 
 	mutex         sync.Mutex
 	freeSlotCount int
+	order         queueOrder
 	waiters       list.List // of *handshakeWaiter, oldest first
 }
 
@@ -61,7 +61,7 @@ func (q *handshakeQueue) releaseSlot() {
 		q.freeSlotCount++
 		return
 	}
-	if time.Since(next.Value.(*handshakeWaiter).enqueuedAt) >= q.overloadDelay {
+	if q.order.selectNewest(time.Since(next.Value.(*handshakeWaiter).enqueuedAt), q.overloadDelay) {
 		next = q.waiters.Back()
 	}
 	close(q.waiters.Remove(next).(*handshakeWaiter).granted)
