@@ -16,6 +16,8 @@ var writeBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, w
 // dialedSocket is an outbound connection, below TLS.
 type dialedSocket struct {
 	*reactor.Socket
+	// wasPathDown is that of connectRepeatedly.
+	wasPathDown bool
 	// mutex is needed because a read of TLS can write an alert.
 	mutex sync.Mutex
 	// output is set during writeFrames.

@@ -51,12 +51,12 @@ func (t *Transport) dialPeer(ctx context.Context, peer *peerState) (net.Conn, er
 		Timeout:         handshakeTimeout,
 		KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: 5 * time.Second, Interval: time.Second, Count: 5},
 	}
-	socket, err := dialer.DialContext(ctx, "tcp", peer.address)
+	socket, wasPathDown, err := connectRepeatedly(ctx, func(ctx context.Context) (net.Conn, error) { return dialer.DialContext(ctx, "tcp", peer.address) })
 	if err != nil {
 		return nil, err
 	}
 	shortenRetransmissions(socket)
-	if socket = (&dialedSocket{Socket: reactor.NewSocket(socket)}); t.options.Identity == nil {
+	if socket = (&dialedSocket{Socket: reactor.NewSocket(socket), wasPathDown: wasPathDown}); t.options.Identity == nil {
 		return socket, nil
 	}
 	return securedConnection{tls.Client(socket, t.options.Identity.NewPeerDialConfig(peer.id))}, nil

@@ -185,7 +185,8 @@ func (l *link) resolveStall(stream *outboundStream) (*outboundStream, error) {
 	for {
 		connection, err := l.dialPeer()
 		if err == nil {
-			if stream.waitForAcknowledgement(resumeTimeout) {
+			// After a cut, the stream's next retransmission may be as far away as the cut was long.
+			if !getSocket(connection.Conn).(*dialedSocket).wasPathDown && stream.waitForAcknowledgement(resumeTimeout) {
 				connection.Close()
 				return nil, nil
 			}
