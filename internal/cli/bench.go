@@ -248,7 +248,7 @@ func (f *benchFlags) newTarget(cluster client.Options) (target bench.Target, err
 func (f *benchFlags) getProcessorCount() int {
 	const closedLoopRate, ratePerProcessor = 200_000, 20_000
 	count := 3 + (cmp.Or(f.options.Rate, closedLoopRate)+f.options.ReadRate)/ratePerProcessor
-	hasHandshakeBursts := f.local.Cluster.UseTLS && f.local.Fault != bench.FaultNone
+	hasHandshakeBursts := f.local.Cluster.UseTLS && (f.local.Fault != bench.FaultNone || f.local.Neighbours.HasConnectionBursts())
 	if f.driver == "client" || hasHandshakeBursts || f.local.Production != nil || f.local.NeedsProxies() {
 		// Hedges, handshakes and scan pages arrive in bursts, and link proxies run in this process.
 		count *= 3

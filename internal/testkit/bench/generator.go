@@ -199,9 +199,12 @@ func getMeanInterval(terminalCount, rate int) time.Duration {
 
 // reconnectHalf makes every second terminal reconnect as soon as it has no outstanding request.
 func (g *generator) reconnectHalf() {
-	for index := 0; index < len(g.loadTerminals); index += 2 {
+	for _, t := range g.loadTerminals {
+		if t.staysConnected() {
+			continue
+		}
 		select {
-		case g.loadTerminals[index].reconnectRequests <- struct{}{}:
+		case t.reconnectRequests <- struct{}{}:
 		default:
 		}
 	}

@@ -6,9 +6,8 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"net"
 	"net/http"
-
-	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 )
 
 var (
@@ -36,8 +35,18 @@ type neighbourSender func(context.Context, *neighbourClient) error
 func newNeighbourClient(run *neighbourRun, index int) *neighbourClient {
 	return &neighbourClient{
 		neighbourRun: run, index: index, endpoint: run.cluster.Endpoints[index%len(run.cluster.Endpoints)],
-		connection: localcluster.NewHTTPClient(run.cluster, true), random: rand.New(rand.NewPCG(uint64(index), 0)),
+		connection: &http.Client{Transport: &http.Transport{DialTLSContext: run.dialTLS}}, random: rand.New(rand.NewPCG(uint64(index), 0)),
 	}
+}
+
+// dialTLS shares the terminals' limit on handshakes.
+func (n *neighbour) dialTLS(ctx context.Context, network, address string) (net.Conn, error) {
+	waitForHandshakeCapacity()
+	socket, err := new(net.Dialer).DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	return runHandshake(ctx, socket, cloneTLSConfig(n.cluster.TLSConfig, address))
 }
 
 // startRequest returns the body of a response with status 200.
@@ -47,6 +56,9 @@ func (c *neighbourClient) startRequest(ctx context.Context, method, target strin
 		return nil, err
 	}
 	request.Header.Set("Content-Type", "application/json")
+	if c.cluster.Token != "" {
+		request.Header.Set("Authorization", "Bearer "+c.cluster.Token)
+	}
 	response, err := c.connection.Do(request)
 	if err != nil {
 		return nil, err

@@ -41,6 +41,13 @@ type NeighbourOptions struct {
 	IdleDuration time.Duration
 }
 
+// HasConnectionBursts reports whether a workload opens about as many connections at once as a node's failure does.
+func (o NeighbourOptions) HasConnectionBursts() bool {
+	const minBurstClientCount = 500
+	workloads, _ := parseNeighbours(o.Specifications) // The run reports an error.
+	return slices.ContainsFunc(workloads, func(workload *neighbour) bool { return workload.clientCount >= minBurstClientCount })
+}
+
 // ListNeighbours returns the names of the neighbour workloads.
 func ListNeighbours() []string {
 	return slices.Sorted(maps.Keys(neighbourWorkloads))

@@ -40,13 +40,19 @@ func (d *PlainDriver) newRoute(terminalIndex int) route {
 		result.headers = append(result.headers, [2]string{"Ledger-Id", d.cluster.LedgerID})
 	}
 	for index := 0; d.usesTLS && index < nodeCount; index++ {
-		config := cmp.Or(d.cluster.TLSConfig.Clone(), &tls.Config{})
+		config := cloneTLSConfig(d.cluster.TLSConfig, result.addresses[index])
 		config.ClientSessionCache, config.DynamicRecordSizingDisabled = tls.NewLRUClientSessionCache(1), true
-		host, _, _ := net.SplitHostPort(result.addresses[index]) // NewPlainDriver joined it.
-		config.ServerName = cmp.Or(config.ServerName, host)
 		result.tlsConfigs = append(result.tlsConfigs, config)
 	}
 	return result
+}
+
+// cloneTLSConfig returns a copy of base, which may be nil, for the node at the valid address.
+func cloneTLSConfig(base *tls.Config, address string) *tls.Config {
+	config := cmp.Or(base.Clone(), &tls.Config{})
+	host, _, _ := net.SplitHostPort(address)
+	config.ServerName = cmp.Or(config.ServerName, host)
+	return config
 }
 
 func (r *route) getAddress() string {

@@ -33,6 +33,8 @@ type Result struct {
 	Faults           []FaultRecord `json:"faults,omitempty"`
 	MedianFaultGap   Milliseconds  `json:"median_fault_gap_ms"`
 	WorstFaultGap    Milliseconds  `json:"worst_fault_gap_ms"`
+	// ConnectedWait is that of the terminals that FaultReconnectHalf leaves connected. It is nil without that fault.
+	ConnectedWait *Percentiles `json:"connected_wait,omitempty"`
 	// TermCount is the number of terms in which a write committed, warm-up
 	// included. TermIncrease also counts the elections between them that failed.
 	TermCount    int    `json:"terms"`
@@ -70,6 +72,9 @@ func newResult(options Options, target Target, measured *phase, usage windowUsag
 		result.LongestCommitGap = toMilliseconds(measured.writes.GetLongestGap())
 		result.MedianFaultGap, result.WorstFaultGap = measured.writes.SetFaultGaps(faults)
 		measured.writes.setRecoveryLatencies(faults)
+		if len(faults) > 0 && faults[0].Description == string(FaultReconnectHalf) {
+			result.ConnectedWait = new(measured.connectedWaits.getPercentiles())
+		}
 	}
 	if costBasis != nil && costBasis.SuccessPerSecond > 0 {
 		operationCount := costBasis.SuccessPerSecond * options.Duration.Seconds()
@@ -134,6 +139,7 @@ func (r *Result) GetSummary() []SummaryRow {
 		addRow(true, "writes", "%.0f committed/s; %d committed, %d refused, %d unknown, %d unsent, %d retries",
 			writes.SuccessPerSecond, writes.SuccessCount, writes.RefusedCount, writes.UnknownCount, writes.UnsentCount, writes.RetryCount)
 		addRow(true, "write wait", "%s", writes.Latency)
+		addRow(r.ConnectedWait != nil, "connected", "%s, for the terminals that did not reconnect", r.ConnectedWait)
 		addRow(true, "commit gap", "longest %.1f ms; %d terms, %d elections", r.LongestCommitGap, r.TermCount, r.TermIncrease)
 		addRow(len(r.Faults) > 0, "faults", "%d injected; gap median %.1f ms, worst %.1f ms", len(r.Faults), r.MedianFaultGap, r.WorstFaultGap)
 	}

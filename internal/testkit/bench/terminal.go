@@ -27,6 +27,8 @@ type phase struct {
 	writes, reads *Recorder
 	// schedulingLag is how late idle terminals woke for their arrivals.
 	schedulingLag histogram
+	// connectedWaits covers the writes of the terminals that FaultReconnectHalf leaves connected.
+	connectedWaits histogram
 }
 
 func (p *phase) getElapsed() time.Duration {
@@ -64,6 +66,10 @@ type terminal struct {
 	timer             *time.Timer
 	reconnectRequests chan struct{}
 	scratch           []byte
+}
+
+func (t *terminal) staysConnected() bool {
+	return t.session.index%2 == 1
 }
 
 func (t *terminal) getRequest(requestNumber uint64) *request {
@@ -225,6 +231,9 @@ func (t *terminal) finishRequest(outcome Outcome) error {
 		t.noteCommittedID(outcome.ID)
 	}
 	t.phase.writes.RecordOperation(finished.scheduledTime, t.phase.getElapsed(), answer, outcome.RetryCount)
+	if t.staysConnected() && t.phase.writes.findInterval(finished.scheduledTime) != nil {
+		t.phase.connectedWaits.recordDuration(t.phase.getElapsed() - finished.scheduledTime)
+	}
 	if finished.Writes[0].Delta != 0 {
 		t.session.recordSum(outcome.Sum)
 	}
