@@ -36,6 +36,14 @@ func (f *fileSystem) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 	return &pacedFile{File: file, writeback: &f.writeback}, nil
 }
 
+func (f *fileSystem) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := f.FS.OpenReadWrite(name, category, options...)
+	if err != nil || category != TableCategory {
+		return file, err
+	}
+	return &pacedFile{File: file, writeback: &f.writeback}, nil
+}
+
 // pacedFile writes back as it is written, so that its final sync is short.
 type pacedFile struct {
 	vfs.File

@@ -4,17 +4,16 @@
 //
 // Invariants:
 //  1. A removed name is gone when Remove returns, as with the wrapped file system.
-//  2. A file that has another link, or is open in any process, is never truncated.
+//  2. A file that has another link, or is open in any process, is never truncated or reused.
 //  3. Nothing reads the trash directory's files, so any of them may be deleted at any time.
 package trash
 
 import (
 	"context"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"syscall"
@@ -40,6 +39,8 @@ const (
 	drainDuration = 10 * time.Second
 	// closeDelay lets readers close a removed file, and calls that resolved its former name finish.
 	closeDelay = time.Second
+	// startDelay lets a restarted node show which files it can reuse.
+	startDelay = 3 * time.Second
 	// Below minFreeBytes, space matters more than latency, and files are freed at once.
 	minFreeBytes = 4 << 30
 )
@@ -53,6 +54,7 @@ type FileSystem struct {
 	hasNewFiles chan struct{}
 	cancel      context.CancelFunc
 	worker      sync.WaitGroup
+	reusable    reusePool
 }
 
 // Start wraps base, and starts to free what an earlier process left in the trash.
@@ -61,8 +63,13 @@ func Start(base vfs.FS, dataDirectory string) *FileSystem {
 	var ctx context.Context
 	ctx, f.cancel = context.WithCancel(context.Background())
 	f.worker.Go(func() {
-		for {
-			f.freeBatch(ctx, closeDelay)
+		for delay := startDelay; ; delay = closeDelay {
+			if f.isDiskLow() {
+				delay = closeDelay
+			}
+			if hasReusableFiles := f.freeBatch(ctx, delay); hasReusableFiles {
+				continue
+			}
 			select {
 			case <-f.hasNewFiles:
 			case <-ctx.Done():
@@ -74,7 +81,10 @@ func Start(base vfs.FS, dataDirectory string) *FileSystem {
 }
 
 func newFileSystem(base vfs.FS, dataDirectory string) *FileSystem {
-	return &FileSystem{FS: base, directory: filepath.Join(dataDirectory, DirectoryName), hasNewFiles: make(chan struct{}, 1)}
+	return &FileSystem{
+		FS: base, directory: filepath.Join(dataDirectory, DirectoryName), hasNewFiles: make(chan struct{}, 1),
+		reusable: reusePool{paths: map[fileKind][]string{}, requestedAt: map[fileKind]time.Time{}},
+	}
 }
 
 // Stop ends the goroutine. The remaining files wait for the next Start.
@@ -108,7 +118,7 @@ func (f *FileSystem) moveToTrash(path string) bool {
 	}
 	_ = os.Mkdir(f.directory, 0o700) // If it is missing, Rename fails.
 	// No other file in the trash has this inode number.
-	if os.Rename(path, filepath.Join(f.directory, strconv.FormatUint(info.Sys().(*syscall.Stat_t).Ino, 10)+fileSuffix)) != nil {
+	if os.Rename(path, filepath.Join(f.directory, fmt.Sprintf("%d.%s%s", info.Sys().(*syscall.Stat_t).Ino, getFileKind(path), fileSuffix))) != nil {
 		return false
 	}
 	select {
@@ -127,28 +137,46 @@ func (f *FileSystem) isDiskLow() bool {
 	return err != nil || usage.AvailBytes < minFreeBytes
 }
 
-// freeBatch frees the files that are in the trash now, starting after delay.
-// The next batch retries a file that cannot be removed.
-func (f *FileSystem) freeBatch(ctx context.Context, delay time.Duration) {
-	entries, _ := os.ReadDir(f.directory)
-	entries = slices.DeleteFunc(entries, func(entry fs.DirEntry) bool { return !strings.HasSuffix(entry.Name(), fileSuffix) })
-	if len(entries) == 0 || !timing.SleepContext(ctx, delay) {
-		return
+// freeBatch frees the files that are in the trash now, starting after delay, apart from those
+// that wait for reuse. The next batch retries a file that cannot be removed.
+func (f *FileSystem) freeBatch(ctx context.Context, delay time.Duration) (hasReusableFiles bool) {
+	files := f.listFiles()
+	if len(files) == 0 || !timing.SleepContext(ctx, delay) {
+		return false
 	}
+	reusableBytes := int64(maxReusableBytes)
+	if f.isDiskLow() {
+		reusableBytes = 0
+	}
+	unused := f.reusable.replaceFiles(files, reusableBytes)
+	if len(unused) > 0 {
+		f.freeFiles(ctx, unused)
+	}
+	return len(unused) < len(files)
+}
+
+func (f *FileSystem) listFiles() (files []removedFile) {
+	entries, _ := os.ReadDir(f.directory)
+	for _, entry := range entries {
+		if info, err := entry.Info(); err == nil && strings.HasSuffix(entry.Name(), fileSuffix) {
+			files = append(files, removedFile{filepath.Join(f.directory, entry.Name()), info.Size()})
+		}
+	}
+	return files
+}
+
+func (f *FileSystem) freeFiles(ctx context.Context, files []removedFile) {
 	// A power loss must not keep a truncation and undo the rename before it.
 	isDurable := durable.SyncDirectory(f.FS, f.directory) == nil
 	stepCount := int64(1)
-	for _, entry := range entries {
-		if info, err := entry.Info(); err == nil {
-			stepCount += info.Size() / stepBytes
-		}
+	for _, file := range files {
+		stepCount += file.sizeBytes / stepBytes
 	}
 	stepInterval, stepTime := min(maxStepInterval, drainDuration/time.Duration(stepCount)), time.Now()
-	for _, entry := range entries {
-		path := filepath.Join(f.directory, entry.Name())
+	for _, file := range files {
 		// Where truncation is too slow for the schedule, the backlog would grow without bound.
 		if isDurable && time.Since(stepTime) < drainDuration && !f.isDiskLow() {
-			truncateInSteps(path, func() bool {
+			truncateInSteps(file.path, func() bool {
 				stepTime = stepTime.Add(stepInterval)
 				return timing.SleepContext(ctx, time.Until(stepTime))
 			})
@@ -156,26 +184,36 @@ func (f *FileSystem) freeBatch(ctx context.Context, delay time.Duration) {
 		if ctx.Err() != nil {
 			return
 		}
-		_ = os.Remove(path)
+		_ = os.Remove(file.path)
 	}
+}
+
+// openUnreferencedFile opens a large file for writing. It returns nil if anything else refers to the file.
+func openUnreferencedFile(path string) (_ *os.File, sizeBytes int64) {
+	info, err := os.Lstat(path)
+	if err != nil || !isLastLinkOfLargeFile(info) {
+		return nil, 0
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|syscall.O_NOFOLLOW, 0)
+	if err != nil {
+		return nil, 0
+	}
+	if !isOnlyOpenHandle(file) {
+		_ = file.Close() // It was not written.
+		return nil, 0
+	}
+	return file, info.Size()
 }
 
 // truncateInSteps empties the file at path, if nothing else refers to it, and
 // until waitForStep reports false. A failure costs latency only.
 func truncateInSteps(path string, waitForStep func() bool) {
-	info, err := os.Lstat(path)
-	if err != nil || !isLastLinkOfLargeFile(info) {
-		return
-	}
-	file, err := os.OpenFile(path, os.O_WRONLY|syscall.O_NOFOLLOW, 0)
-	if err != nil {
+	file, sizeBytes := openUnreferencedFile(path)
+	if file == nil {
 		return
 	}
 	defer func() { _ = file.Close() }()
-	if !isOnlyOpenHandle(file) {
-		return
-	}
-	for stepIndex := (info.Size() - 1) / stepBytes; stepIndex >= 0 && err == nil && waitForStep(); stepIndex-- {
+	for stepIndex, err := (sizeBytes-1)/stepBytes, error(nil); stepIndex >= 0 && err == nil && waitForStep(); stepIndex-- {
 		err = file.Truncate(stepIndex * stepBytes)
 	}
 }

@@ -8,6 +8,8 @@ import (
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"hubbard.example/ledgerkv/internal/base/host"
 )
 
 const (
@@ -52,7 +54,7 @@ type unindexedBlock struct {
 
 // CreateTable starts a paged table at path. Release 0.1.0 cannot read it.
 func CreateTable(fs vfs.FS, path string) (TableWriter, error) {
-	file, err := createBufferedFile(fs, path, vfs.WriteCategoryUnspecified)
+	file, err := createBufferedFile(fs, path, host.TableCategory)
 	if err != nil {
 		return nil, err
 	}

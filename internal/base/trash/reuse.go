@@ -1,0 +1,126 @@
+package trash
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"hubbard.example/ledgerkv/internal/base/durable"
+	"hubbard.example/ledgerkv/internal/base/host"
+)
+
+const (
+	// Removed files wait for reuse until no file of their kind has been created for reuseTimeout.
+	reuseTimeout = 5 * time.Second
+	// maxReusableBytes holds the files of a busy store's snapshot, which are removed together.
+	maxReusableBytes = 4 << 30
+)
+
+// fileKind is the first extension of a name. Files of one kind have similar sizes.
+type fileKind string
+
+func getFileKind(path string) fileKind {
+	_, extensions, _ := strings.Cut(filepath.Base(path), ".")
+	first, _, _ := strings.Cut(extensions, ".")
+	return fileKind(first)
+}
+
+type removedFile struct {
+	path      string
+	sizeBytes int64
+}
+
+// reusePool holds the files in the trash that Create may take, and that no batch frees.
+type reusePool struct {
+	mutex       sync.Mutex
+	paths       map[fileKind][]string
+	requestedAt map[fileKind]time.Time
+}
+
+// replaceFiles keeps those of files that are in demand, up to maxBytes, and returns the others.
+func (p *reusePool) replaceFiles(files []removedFile, maxBytes int64) (unused []removedFile) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	clear(p.paths)
+	for _, file := range files {
+		if kind := getFileKind(file.path); time.Since(p.requestedAt[kind]) < reuseTimeout && file.sizeBytes <= maxBytes {
+			p.paths[kind], maxBytes = append(p.paths[kind], file.path), maxBytes-file.sizeBytes
+		} else {
+			unused = append(unused, file)
+		}
+	}
+	return unused
+}
+
+func (p *reusePool) takeFile(kind fileKind) (path string, found bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.requestedAt[kind] = time.Now(); len(p.paths[kind]) == 0 {
+		return "", false
+	}
+	path, p.paths[kind] = p.paths[kind][0], p.paths[kind][1:]
+	return path, true
+}
+
+// Create implements vfs.FS. A file of host.TableCategory overwrites a removed one
+// where possible, which saves freeing those blocks and allocating others.
+func (f *FileSystem) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category != host.TableCategory {
+		return f.FS.Create(path, category)
+	}
+	removedPath, found := f.reusable.takeFile(getFileKind(path))
+	if !found {
+		return f.FS.Create(path, category)
+	}
+	removed, sizeBytes := openUnreferencedFile(removedPath)
+	if removed == nil {
+		return f.FS.Create(path, category)
+	}
+	if os.Rename(removedPath, path) != nil {
+		_ = removed.Close() // It was not written.
+		return f.FS.Create(path, category)
+	}
+	// A power loss must not keep the new content under the name in the trash.
+	err := durable.SyncDirectory(f.FS, f.directory)
+	var file vfs.File
+	if err == nil {
+		file, err = f.OpenReadWrite(path, category)
+	}
+	if err != nil {
+		return nil, errors.Join(err, removed.Close())
+	}
+	return &reusedFile{File: file, resizable: removed, staleEnd: sizeBytes}, nil
+}
+
+// reusedFile holds its former content from writtenBytes to staleEnd.
+type reusedFile struct {
+	vfs.File
+	resizable              *os.File
+	writtenBytes, staleEnd int64
+}
+
+func (f *reusedFile) Write(data []byte) (int, error) {
+	count, err := f.File.Write(data)
+	f.writtenBytes += int64(count)
+	return count, err
+}
+
+func (f *reusedFile) Sync() error {
+	for f.staleEnd > f.writtenBytes {
+		endOffset := max(f.staleEnd-stepBytes, f.writtenBytes)
+		if err := f.resizable.Truncate(endOffset); err != nil {
+			return err
+		}
+		f.staleEnd = endOffset
+	}
+	return f.File.Sync()
+}
+
+func (f *reusedFile) Close() error {
+	return errors.Join(f.File.Close(), f.resizable.Close())
+}
