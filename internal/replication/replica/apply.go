@@ -24,9 +24,6 @@ const (
 	maxPendingFlushes = 2
 	// ledgerWriteDelay is how long a record may stay in the chunk store's buffer.
 	ledgerWriteDelay = 5 * time.Millisecond
-	// writebackBytes of ledger go to the disk at a time. Small steps keep the
-	// disk's queue short for the WAL.
-	writebackBytes = 512 << 10
 )
 
 type applier struct {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"hubbard.example/ledgerkv/internal/base/stage"
+	"hubbard.example/ledgerkv/internal/storage/chunkstore"
 	"hubbard.example/ledgerkv/internal/storage/store"
 )
 
@@ -20,7 +21,7 @@ func (r *Replica) advanceLedgerWrites() {
 	}
 	state.ledgerWriteAt = time.Time{}
 	r.options.Scheduler.Schedule(stage.Apply, func() stage.Event { return stage.ReportError(r.chunks.WriteBuffered()) })
-	if state.unwrittenBytes >= writebackBytes {
+	if state.unwrittenBytes >= chunkstore.WritebackBytes {
 		state.unwrittenBytes = 0
 		r.options.Scheduler.Schedule(stage.Maintenance, func() stage.Event { return stage.ReportError(r.chunks.StartWriteback()) })
 	}

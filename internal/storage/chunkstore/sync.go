@@ -12,6 +12,9 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
+// WritebackBytes is the most that a chunk adds to the disk's queue at a time, ahead of a WAL sync.
+const WritebackBytes = 128 << 10
+
 // writebackAlignmentBytes keeps writeback off the pages that the next append rewrites.
 const writebackAlignmentBytes = 64 << 10
 
@@ -156,12 +159,17 @@ func (s *Store) StartWriteback() error {
 	}
 	for _, written := range ranges {
 		alignedBytes := written.sizeBytes - written.sizeBytes%writebackAlignmentBytes
-		if alignedBytes <= max(written.chunk.syncedBytes, written.chunk.writebackBytes) {
+		startedBytes := max(written.chunk.syncedBytes, written.chunk.writebackBytes)
+		if alignedBytes <= startedBytes {
 			continue
 		}
 		// A writeback error is reported once; a later fsync would succeed without the data.
-		if err := s.flushChunk(written.chunk, func(file vfs.File) error {
-			_, err := file.SyncTo(alignedBytes)
+		if err := s.flushChunk(written.chunk, func(file vfs.File) (err error) {
+			// Each call first waits for the previous one's bytes.
+			for err == nil && startedBytes < alignedBytes {
+				startedBytes = min(startedBytes+WritebackBytes, alignedBytes)
+				_, err = file.SyncTo(startedBytes)
+			}
 			return err
 		}); err != nil {
 			return s.recordTerminalError(err)
