@@ -24,6 +24,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -77,6 +78,9 @@ type Engine struct {
 	pebble     *pebbleDatabase
 	lastNumber uint64
 	sweeps     [maxTierCount]sweep
+	// ingestInterval ended at ingestedAt. Both serve only to pace steps.
+	ingestedAt     time.Time
+	ingestInterval time.Duration
 }
 
 func newEngine(options Options, directory string) *Engine {
@@ -185,6 +189,7 @@ func (e *Engine) addRun(paths []string) error {
 	if err := e.commitLayout(next); err != nil {
 		return err
 	}
+	e.ingestedAt, e.ingestInterval = time.Now(), time.Since(e.ingestedAt)
 	e.grantCredit(0, added.size, &added)
 	e.startSteps()
 	return nil
@@ -228,6 +233,7 @@ func (e *Engine) publishLayout(next layout) (obsoleteNumbers []uint64) {
 	for _, listed := range previous.tables {
 		if !isCurrent[listed] {
 			listed.tail.Store(nil)
+			listed.isObsolete.Store(e.background.Err() == nil)
 			obsoleteNumbers = append(obsoleteNumbers, listed.number)
 		}
 	}

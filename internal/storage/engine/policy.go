@@ -97,8 +97,9 @@ func (e *Engine) grantCredit(tierIndex int, arrived size, completed *run) {
 		// A small run costs a lookup as much as a large one.
 		arrivedBytes += min(urgency, 1) * max(plan.meanRunBytes-current.weighSize(completed.size), 0)
 	}
-	// The square makes the planned number of runs a stable equilibrium.
-	grantedBytes := arrivedBytes * plan.inputPerByte * min(pressure*pressure, maxCatchUpFactor+urgency)
+	// The rows ahead of the cursor are as dense as the runs are many. So this moves it by
+	// the same share of the keys for each run, and a sweep ends at the planned number of runs.
+	grantedBytes := arrivedBytes * plan.inputPerByte * min(pressure, maxCatchUpFactor+urgency)
 	// Credit that a bulk load left unused must not become a burst afterwards.
 	state := &e.sweeps[tierIndex]
 	state.creditBytes = min(state.creditBytes, grantedBytes+float64(current.getStepBytes(e.options.Shape))) + grantedBytes

@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	// A step is paced to spend its tier's credit, and one step more, within pacingWindow.
-	pacingWindow    = 2 * time.Second
+	// A step is paced to spend its tier's credit, and one step more, by the next ingest. That time is assumed to lie within these bounds.
+	minPacingWindow, maxPacingWindow = 50 * time.Millisecond, 2 * time.Second
+
 	pacingUnitBytes = 128 << 10
 )
 
@@ -77,7 +78,7 @@ func (e *Engine) planStep() *step {
 	current, shape := &e.current.Load().layout, e.options.Shape
 	for tierIndex := range maxTierCount {
 		state, plan := &e.sweeps[tierIndex], current.planTier(shape, tierIndex)
-		if float64(len(current.tiers[tierIndex].runs)) < plan.runCount/2 {
+		if float64(len(current.tiers[tierIndex].runs)) < plan.runCount/8 {
 			state.creditBytes = min(state.creditBytes, 0)
 			continue
 		}
@@ -100,12 +101,16 @@ func (e *Engine) planStep() *step {
 			state.creditBytes, spareBytesPerSecond = max(state.creditBytes, 0), e.options.Governor.GetSpareRate()
 		}
 		if !e.options.Deterministic && !current.exceedsPlan(shape, tierIndex, urgentFactor) {
-			neededBytesPerSecond := (state.creditBytes + float64(DefaultShape.StepBytes)) / pacingWindow.Seconds()
+			neededBytesPerSecond := (state.creditBytes + float64(DefaultShape.StepBytes)) / e.getPacingWindow().Seconds()
 			next.limiter = rate.NewLimiter(rate.Limit(neededBytesPerSecond+spareBytesPerSecond), pacingUnitBytes)
 		}
 		return next
 	}
 	return nil
+}
+
+func (e *Engine) getPacingWindow() time.Duration {
+	return min(max(e.ingestInterval, time.Since(e.ingestedAt), minPacingWindow), maxPacingWindow)
 }
 
 // openInput returns the rows to merge. It skips the bottom run's tables up to the first that a newer row overlaps, or whose rows can expire.

@@ -68,6 +68,8 @@ type table struct {
 	tailOffset int64
 	// referenceCount counts the views that hold the table. The last one closes it.
 	referenceCount atomic.Int32
+	// isObsolete is set once compactions have consumed the table. A snapshot may keep its file for another minute.
+	isObsolete atomic.Bool
 }
 
 func (t *table) openFile(fs vfs.FS, path string) (err error) {
@@ -113,6 +115,9 @@ func (t *table) describeError(err error) error {
 
 func (t *table) releaseReference() {
 	if t.referenceCount.Add(-1) == 0 {
+		if t.isObsolete.Load() {
+			host.EvictPages(t.descriptor, 0, 0)
+		}
 		_ = t.Close() // The file is only read.
 	}
 }
