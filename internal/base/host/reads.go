@@ -8,5 +8,5 @@ import (
 // ErrNotCached reports a read that would have to wait for the disk.
 var ErrNotCached = errors.New("data is not in the page cache")
 
-// PageCacheHitCount and PageCacheMissCount count the block reads of this process's commits. They stay 0 except on Linux.
-var PageCacheHitCount, PageCacheMissCount atomic.Uint64
+// PageCacheMissCount counts the lookups of this process that waited for the disk. It stays 0 except on Linux.
+var PageCacheMissCount atomic.Uint64

@@ -21,6 +21,7 @@ type Runner struct {
 	postEvent    func(Event)
 	pools        [Count]pool
 	logCoroutine *reactor.Task
+	poller       poller
 	isStopped    atomic.Bool
 	coroutines   sync.WaitGroup
 }
@@ -50,6 +51,7 @@ func StartRunner(postEvent func(Event)) *Runner {
 		}
 	}
 	r.logCoroutine = r.pools[Log].idle[0]
+	r.poller.startPolling(r)
 	return r
 }
 
@@ -76,6 +78,7 @@ func (r *Runner) Stop() {
 		}
 	}
 	r.coroutines.Wait()
+	r.poller.stopPolling()
 }
 
 func (r *Runner) runTasks(stage Stage, coroutine *reactor.Task) {

@@ -46,6 +46,10 @@ type startedRead struct {
 	err          error
 }
 
+func (r startedRead) isPending() bool {
+	return errors.Is(r.err, host.ErrNotCached)
+}
+
 func (r *entryReader) getOutcome(client []byte, number uint64) (transaction.RequestState, transaction.Outcome, error) {
 	if r.job.isDiscarded.Load() {
 		return 0, transaction.Outcome{}, errJobDiscarded
@@ -71,18 +75,30 @@ func (r *entryReader) findRead(key []byte) *startedRead {
 	return nil
 }
 
-// startWindow starts the reads of the upcoming keys from key on. It does nothing if key was not announced.
-func (r *entryReader) startWindow(key []byte) {
-	index := slices.IndexFunc(r.upcoming, func(announced announcedRead) bool { return bytes.Equal(announced.key, key) })
-	if index < 0 {
-		return
-	}
-	r.upcoming = r.upcoming[index:]
+// startWindow starts the reads of the first upcoming keys.
+func (r *entryReader) startWindow() {
 	r.window = slices.Grow(r.window[:0], min(len(r.upcoming), maxWindowKeys))
 	for ; len(r.upcoming) > 0 && len(r.window) < maxWindowKeys && !r.job.isDiscarded.Load(); r.upcoming = r.upcoming[1:] {
 		if read := (startedRead{announcedRead: r.upcoming[0]}); r.findRead(read.key) == nil {
 			read.entry, read.omittedBytes, read.err = r.committed.GetCachedEntry(read.key, read.likelyValue)
-			r.window = append(r.window, read)
+			if r.window = append(r.window, read); read.isPending() {
+				host.PageCacheMissCount.Add(1)
+			}
+		}
+	}
+}
+
+func (r *entryReader) isWaitingForDisk() bool {
+	return slices.ContainsFunc(r.window, startedRead.isPending) && !r.job.isDiscarded.Load()
+}
+
+// pollWindow completes the window's reads, up to the first that the disk has not answered.
+func (r *entryReader) pollWindow() {
+	for index := range r.window {
+		if read := &r.window[index]; read.isPending() {
+			if read.entry, read.omittedBytes, read.err = r.committed.GetCachedEntry(read.key, read.likelyValue); read.isPending() {
+				return
+			}
 		}
 	}
 }
@@ -90,10 +106,13 @@ func (r *entryReader) startWindow(key []byte) {
 func (r *entryReader) getSmallEntry(key []byte) (entry transaction.Entry, omittedBytes int, err error) {
 	read := r.findRead(key)
 	if read == nil {
-		r.startWindow(key)
+		if index := slices.IndexFunc(r.upcoming, func(announced announcedRead) bool { return bytes.Equal(announced.key, key) }); index >= 0 {
+			r.upcoming = r.upcoming[index:]
+			r.startWindow()
+		}
 		read = cmp.Or(r.findRead(key), &startedRead{err: host.ErrNotCached})
 	}
-	if errors.Is(read.err, host.ErrNotCached) {
+	if read.isPending() {
 		if r.job.isDiscarded.Load() {
 			return entry, 0, errJobDiscarded
 		}

@@ -1,8 +1,6 @@
 package sequencer
 
 import (
-	"errors"
-	"fmt"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -99,16 +97,14 @@ func (s *Sequencer) startPrefetch(job *job) {
 	}
 	for start := 0; start < len(job.requests); start += taskRequests {
 		end := min(start+taskRequests, len(job.requests))
-		requests, prepared := job.requests[start:end], attempt.requests[start:end]
 		attempt.remainingTaskCount++
 		s.countTasks(job, 1)
-		s.options.Scheduler.Schedule(stage.Prefetch, func() stage.Event {
-			reader := entryReader{committed: s.options.Committed, job: job, largeValueSlots: s.largeValueSlots}
-			if err := prepareRequests(&reader, requests, prepared, systemVersion); err != nil && !errors.Is(err, errJobDiscarded) {
-				return stage.ReportError(err)
-			}
-			return stage.NewEvent(func() { s.completePrefetchTask(attempt) })
-		})
+		task := &prefetchTask{
+			scheduler: s.options.Scheduler, requests: job.requests[start:end], prepared: attempt.requests[start:end], systemVersion: systemVersion,
+			reader:     entryReader{committed: s.options.Committed, job: job, largeValueSlots: s.largeValueSlots},
+			completion: stage.NewEvent(func() { s.completePrefetchTask(attempt) }),
+		}
+		s.options.Scheduler.Schedule(stage.Prefetch, task.startReads)
 	}
 }
 
@@ -127,32 +123,6 @@ func (s *Sequencer) completePrefetchTask(attempt *prefetch) {
 	s.speculation.readyRequestCounts[attempt.job.priority] += len(attempt.requests)
 	s.options.Timer.FinishStep(stage.StepPrefetch, attempt.startedAt)
 	attempt.readyAt = s.options.Timer.StartStep()
-}
-
-// prepareRequests runs on the Prefetch stage.
-func prepareRequests(reader *entryReader, requests []forward.Request, prepared []preparedRequest, systemVersion ledger.Version) error {
-	describeError := func(index int, err error) error {
-		return fmt.Errorf("prefetch for client_id=%q request_number=%d: %w", requests[index].ClientID, requests[index].Number, err)
-	}
-	reader.upcoming = make([]announcedRead, 0, allocateRequests(requests, prepared))
-	for index := range requests {
-		if err := prepared[index].loadOutcome(&requests[index], reader); err != nil {
-			return describeError(index, err)
-		}
-		reader.announceKeys(&prepared[index].Request)
-	}
-	for index := range requests {
-		err := prepared[index].loadEntries(reader)
-		if err == nil {
-			err = prepared[index].loadPrincipal(&requests[index], systemVersion, reader)
-		}
-		if errors.Is(err, errNeedsBulkJob) {
-			prepared[index].needsBulkJob = true
-		} else if err != nil {
-			return describeError(index, err)
-		}
-	}
-	return nil
 }
 
 // allocateRequests gives each prepared request its part of the arrays that they share, and its key.

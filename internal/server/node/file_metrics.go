@@ -34,8 +34,6 @@ func newCountingFileSystem(base vfs.FS, dataDirectory string) *countingFileSyste
 		return prometheus.CounterOpts{Namespace: "ledgerkv", Name: name, Help: help}
 	}
 	f := &countingFileSystem{FS: base, counters: map[string]fileCounters{}, collectors: []prometheus.Collector{
-		prometheus.NewCounterFunc(describeCounter("page_cache_hits_total", "Random reads of the store that the page cache served, on Linux."),
-			func() float64 { return float64(host.PageCacheHitCount.Load()) }),
 		prometheus.NewCounterFunc(describeCounter("page_cache_misses_total", "Random reads of the store that waited for the disk, on Linux."),
 			func() float64 { return float64(host.PageCacheMissCount.Load()) }),
 	}}

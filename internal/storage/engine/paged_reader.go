@@ -62,17 +62,12 @@ type pagedFooter struct {
 	TailOffset, RowBytes, RowCount, DeleteCount int64
 }
 
-type indexEntry struct {
-	lastKey []byte
-	location
-}
-
 // pagedReader implements tableReader.
 type pagedReader struct {
 	file   *tableFile
 	footer pagedFooter
 	// topIndex is nil until its first use, so that opening a table takes the same time at any size.
-	topIndex atomic.Pointer[[]indexEntry]
+	topIndex atomic.Pointer[topIndex]
 }
 
 func openPagedReader(file *tableFile) (*pagedReader, error) {
@@ -85,25 +80,28 @@ func openPagedReader(file *tableFile) (*pagedReader, error) {
 	return r, err
 }
 
-func (r *pagedReader) loadTopIndex(ctx context.Context) ([]indexEntry, error) {
+func (r *pagedReader) loadTopIndex(ctx context.Context) (*topIndex, error) {
 	if loaded := r.topIndex.Load(); loaded != nil {
-		return *loaded, nil
+		return loaded, nil
 	}
-	var entries []indexEntry
+	var loaded topIndex
 	top := pagedLevel{handle: readaheadHandle{file: r.file}}
 	err := errors.Join(top.loadBlock(ctx, r.footer.TopIndex), top.handle.Close())
 	for err == nil && len(top.remainder) > 0 {
 		if err = top.advanceRow(); err == nil {
 			var block blockLocations
 			block, err = decodeLocations(top.Value)
-			entries = append(entries, indexEntry{bytes.Clone(top.Key), block.location})
+			loaded.appendEntry(top.Key, block.location)
+		}
+		if len(loaded.keys) > maxBlockBytes {
+			err = fmt.Errorf("keys of the top index exceed %d bytes", maxBlockBytes)
 		}
 	}
 	if err != nil {
 		return nil, err
 	}
-	r.topIndex.Store(&entries)
-	return entries, nil
+	r.topIndex.Store(&loaded)
+	return &loaded, nil
 }
 
 func (r *pagedReader) readBlock(block location) ([]byte, error) {
@@ -124,28 +122,29 @@ func (r *pagedReader) findFilter(tail fileRegion) (bloomFilter, error) {
 }
 
 func (r *pagedReader) readLastKey() ([]byte, error) {
-	entries, err := r.loadTopIndex(context.Background())
+	top, err := r.loadTopIndex(context.Background())
 	if err != nil {
 		return nil, err
 	}
-	return entries[len(entries)-1].lastKey, nil
+	return top.getLastKey(len(top.entries) - 1), nil
 }
 
-func (r *pagedReader) skipIndexBefore(ctx context.Context, key []byte) ([]indexEntry, error) {
-	entries, err := r.loadTopIndex(ctx)
-	index, _ := slices.BinarySearchFunc(entries, key, func(entry indexEntry, key []byte) int { return bytes.Compare(entry.lastKey, key) })
-	return entries[index:], err
+func (r *pagedReader) skipIndexBefore(ctx context.Context, key []byte) (topIndex, error) {
+	top, err := r.loadTopIndex(ctx)
+	if err != nil {
+		return topIndex{}, err
+	}
+	return top.skipBefore(key), nil
 }
 
 func (r *pagedReader) estimateBytes(keys KeyRange) (uint64, error) {
-	entries, err := r.loadTopIndex(context.Background())
+	top, err := r.loadTopIndex(context.Background())
 	if err != nil {
 		return 0, err
 	}
-	if len(entries) >= minEstimatingEntryCount {
-		fromStart, _ := r.skipIndexBefore(context.Background(), keys.Start)
-		fromEnd, _ := r.skipIndexBefore(context.Background(), keys.End)
-		return uint64(r.footer.TailOffset) * uint64(max(len(fromStart)-len(fromEnd), 0)) / uint64(len(entries)), nil
+	if len(top.entries) >= minEstimatingEntryCount {
+		entryCount := max(len(top.skipBefore(keys.Start).entries)-len(top.skipBefore(keys.End).entries), 0)
+		return uint64(r.footer.TailOffset) * uint64(entryCount) / uint64(len(top.entries)), nil
 	}
 	var offsets [2]int64
 	for index, key := range [][]byte{keys.Start, keys.End} {
@@ -233,7 +232,7 @@ type pagedCursor struct {
 	// keys.Start is nil once a row has reached it.
 	keys KeyRange
 	// topIndex starts after the entry of index, whose last key is indexLastKey.
-	topIndex     []indexEntry
+	topIndex     topIndex
 	topIndexErr  error
 	indexLastKey []byte
 	index, data  pagedLevel
@@ -264,9 +263,9 @@ func (c *pagedCursor) findNextBlock() (_ blockLocations, found bool, err error) 
 				block, err := decodeLocations(c.index.Value)
 				return block, err == nil, err
 			}
-		case len(c.topIndex) > 0:
-			err = c.index.loadBlock(c.ctx, c.topIndex[0].location)
-			c.indexLastKey, c.topIndex = c.topIndex[0].lastKey, c.topIndex[1:]
+		case len(c.topIndex.entries) > 0:
+			err = c.index.loadBlock(c.ctx, c.topIndex.entries[0].location)
+			c.indexLastKey, c.topIndex.entries = c.topIndex.getLastKey(0), c.topIndex.entries[1:]
 		default:
 			return blockLocations{}, false, nil
 		}
@@ -305,7 +304,7 @@ func (c *pagedCursor) matchesIndexes() bool {
 
 func (c *pagedCursor) closeCursor() error {
 	err := errors.Join(c.index.handle.Close(), c.data.handle.Close())
-	c.index.handle.file, c.data.handle.file, c.topIndex = nil, nil, nil
+	c.index.handle.file, c.data.handle.file, c.topIndex, c.indexLastKey = nil, nil, topIndex{}, nil
 	if max(cap(c.data.stored), cap(c.data.decompressed)) <= maxReadaheadBytes {
 		pagedCursors.Put(c)
 	}

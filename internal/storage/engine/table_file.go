@@ -54,13 +54,7 @@ func (f *tableFile) ReadAt(ctx context.Context, buffer []byte, offset int64) err
 func (f *tableFile) readFile(buffer []byte, offset int64, isCachedOnly bool) error {
 	if f.descriptor != vfs.InvalidFd {
 		switch err := host.ReadCached(f.descriptor, buffer, offset); {
-		case err == nil && isCachedOnly:
-			host.PageCacheHitCount.Add(1)
-			return nil
-		case err == nil:
-			return nil
-		case errors.Is(err, host.ErrNotCached) && isCachedOnly:
-			host.PageCacheMissCount.Add(1)
+		case err == nil, errors.Is(err, host.ErrNotCached) && isCachedOnly:
 			return err
 		case errors.Is(err, host.ErrNotCached):
 			// The runtime takes a processor back from a blocked system call only after about

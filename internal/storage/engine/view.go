@@ -181,9 +181,9 @@ func (v *View) SplitRange(keys KeyRange, partCount int) (boundaries [][]byte) {
 				continue
 			}
 			sampled := part.intersectRange(keys)
-			entries, _ := reader.skipIndexBefore(&v.counters.scans, sampled.Start)
-			for ; len(entries) > 0 && sampled.endsAfter(entries[0].lastKey); entries = entries[1:] {
-				samples = append(samples, entries[0].lastKey)
+			top, _ := reader.skipIndexBefore(&v.counters.scans, sampled.Start)
+			for index := 0; index < len(top.entries) && sampled.endsAfter(top.getLastKey(index)); index++ {
+				samples = append(samples, top.getLastKey(index))
 			}
 		}
 	}

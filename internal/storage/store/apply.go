@@ -39,8 +39,8 @@ func (s *Store) ApplyEntry(position cluster.LogPosition, batch *transaction.Batc
 		staged.Expiry.ForgottenDates = staged.Expiry.ForgottenDates.ApplyBatchTime(parameters.requestLimits, s.applied.Time, staged.Time)
 	}
 	s.reportStagedSystemKeys(staged)
+	s.active.addWrites(hashKey, staged.writes...)
 	s.mutex.Lock()
-	s.active.addWrites(staged.writes...)
 	if last := s.applied.LastID; staged.LastID.Term != last.Term {
 		s.active.rows[string(encodeTermKey(last.Term))] = versionRange{first: s.applied.termFirstVersion, last: last.Version}.encodeRow()
 	}
@@ -51,12 +51,13 @@ func (s *Store) ApplyEntry(position cluster.LogPosition, batch *transaction.Batc
 		})
 	}
 	s.applied = staged.progress
+	s.publishStateLocked()
 	s.mutex.Unlock()
 
 	clear(staged.writes)
 	s.unflushedBytes += parameters.computeCostBytes(batch)
 	isRequested := batch != nil && batch.RequestsFlush
-	if !staged.isSnapshot && !isRequested && s.unflushedBytes < parameters.flushBytes && s.active.writes.count < parameters.flushWriteCount {
+	if !staged.isSnapshot && !isRequested && s.unflushedBytes < parameters.flushBytes && s.active.writes.Load().count < parameters.flushWriteCount {
 		return nil, nil
 	}
 	return s.freezeMemtable(staged.isSnapshot), nil
@@ -109,6 +110,7 @@ func (s *Store) freezeMemtable(isSnapshot bool) *Flush {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.frozen, s.active = append(s.frozen, s.active), newMemtable()
+	s.publishStateLocked()
 	return flush
 }
 

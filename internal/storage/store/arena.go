@@ -3,9 +3,13 @@ package store
 import (
 	"bytes"
 	"slices"
+	"unsafe"
 )
 
-const maxArenaBlockBytes = 32 << 10
+const (
+	maxArenaBlockBytes = 32 << 10
+	maxCopiedBytes     = maxArenaBlockBytes / 8
+)
 
 // byteArena copies many small slices into few allocations, whose size doubles up to maxArenaBlockBytes.
 type byteArena struct {
@@ -13,7 +17,7 @@ type byteArena struct {
 }
 
 func (a *byteArena) cloneBytes(content []byte) []byte {
-	if len(content) > maxArenaBlockBytes/8 {
+	if len(content) > maxCopiedBytes {
 		return bytes.Clone(content)
 	}
 	if len(content) > cap(a.block)-len(a.block) {
@@ -21,4 +25,50 @@ func (a *byteArena) cloneBytes(content []byte) []byte {
 	}
 	a.block = append(a.block, content...)
 	return slices.Clip(a.block[len(a.block)-len(content):])
+}
+
+// bufferRange locates bytes in a bufferList without a pointer.
+type bufferRange struct {
+	bufferIndex, start, end uint32
+}
+
+// bufferList is an append-only list of an arena's blocks and of slices that are too large to copy.
+type bufferList struct {
+	buffers    [][]byte
+	arena      byteArena
+	arenaIndex uint32
+}
+
+func (l *bufferList) addBytes(content []byte) bufferRange {
+	switch {
+	case len(content) == 0:
+		return bufferRange{}
+	case len(content) > maxCopiedBytes:
+		l.buffers = append(l.buffers, content)
+		return bufferRange{uint32(len(l.buffers) - 1), 0, uint32(len(content))}
+	}
+	l.arena.cloneBytes(content)
+	block := l.arena.block
+	if len(block) == len(content) {
+		l.arenaIndex, l.buffers = uint32(len(l.buffers)), append(l.buffers, block[:cap(block)])
+	}
+	return bufferRange{l.arenaIndex, uint32(len(block) - len(content)), uint32(len(block))}
+}
+
+// getBytes never returns nil.
+func (l *bufferList) getBytes(located bufferRange) []byte {
+	if located.end == 0 {
+		return []byte{}
+	}
+	return l.buffers[located.bufferIndex][located.start:located.end:located.end]
+}
+
+// aliasString returns key as a string. key must not change while the string is in use.
+func aliasString(key []byte) string {
+	return unsafe.String(unsafe.SliceData(key), len(key))
+}
+
+// aliasBytes is the inverse of aliasString. The result must not be modified.
+func aliasBytes(key string) []byte {
+	return unsafe.Slice(unsafe.StringData(key), len(key))
 }

@@ -34,11 +34,11 @@ func (w *deltaWriter) addRow(space keyspace, key string, value []byte) {
 }
 
 // addLiveRows adds at most encodeGroupSize writes, and appends the deletes among them to deletes.
-// Their values are scattered over the log entries; copied in one loop, their cache misses overlap.
+// Their values are scattered over the memtable; copied in one loop, their cache misses overlap.
 func (w *deltaWriter) addLiveRows(writes *writeList, group, deletes []sortedWrite) []sortedWrite {
 	var entries [encodeGroupSize]transaction.Entry
 	for index, write := range group {
-		entries[index] = writes.getWrite(write.index).entry
+		entries[index] = writes.getEntry(write.index)
 	}
 	for index := range group {
 		w.values[index] = appendEntry(w.values[index][:0], entries[index])
@@ -76,7 +76,7 @@ func writeDeltaFile(options Options, path string, flush *Flush, pace func(progre
 	for _, rowKey := range slices.Sorted(maps.Keys(flush.memtable.rows)) {
 		writer.addRow(keyspace(rowKey[0]), rowKey[1:], flush.memtable.rows[rowKey])
 	}
-	writes, sorted := &flush.memtable.writes, flush.memtable.sortWrites()
+	writes, sorted := flush.memtable.writes.Load(), flush.memtable.sortWrites()
 	deletes := sorted[:0] // It overwrites only elements that were added.
 	for start := 0; start < len(sorted); start += encodeGroupSize {
 		pace(float64(start) / float64(len(sorted)))
@@ -85,7 +85,7 @@ func writeDeltaFile(options Options, path string, flush *Flush, pace func(progre
 	writer.addRow(keyspaceMetadata, "", flush.metadata.encodeRow(options.Genesis.LedgerID))
 	var tombstone []byte
 	for _, write := range deletes {
-		tombstone = transaction.AppendID(tombstone[:0], writes.getWrite(write.index).entry.ID)
+		tombstone = transaction.AppendID(tombstone[:0], writes.getEntry(write.index).ID)
 		writer.addRow(keyspaceTombstones, write.key, tombstone)
 	}
 	return cmp.Or(writer.err, writer.table.Close())

@@ -35,10 +35,10 @@ func skipEmptyRange(memtables []*memtable, cursors []memtableCursor, start strin
 	known := memtables[holderIndex].emptyRanges[start]
 	end, firstWrite := known.end, known.writeCount
 	for index := holderIndex; index >= 0; index-- {
-		writes := &cursors[index].writes
+		writes := cursors[index].writes
 		for writeIndex := firstWrite; writeIndex < writes.count; writeIndex++ {
-			if write := writes.getWrite(writeIndex); !write.entry.Deleted && start <= write.key && write.key < end {
-				end = write.key
+			if key := writes.getKey(writeIndex); !writes.getStoredWrite(writeIndex).isDelete && start <= key && key < end {
+				end = key
 			}
 		}
 		firstWrite = 0

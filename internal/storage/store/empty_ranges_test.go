@@ -54,7 +54,7 @@ func TestScanSkipsTheDeletedHeadOfAQueueOnce(t *testing.T) {
 	for _, isFlushed := range []bool{false, true} {
 		store := openTestStore(t, newTestOptions(vfs.NewMem()))
 		for index := range deletedCount + 2 {
-			store.active.addWrites(keyWrite{key: formatQueueKey(index), entry: transaction.Entry{ID: ledger.GenesisID, Deleted: index < deletedCount}})
+			addVisibleWrite(store, keyWrite{key: formatQueueKey(index), entry: transaction.Entry{ID: ledger.GenesisID, Deleted: index < deletedCount}})
 		}
 		for states := generateHistory(0, 100); isFlushed && store.flushCount.Load() == 0; {
 			states.applyThrough(t, store, store.GetPosition().Log.Index+1)
@@ -70,9 +70,9 @@ func TestScanSkipsTheDeletedHeadOfAQueueOnce(t *testing.T) {
 			require.Equal(t, formatQueueKey(index), merged.start, "start of the next scan")
 		}
 		requireHead(deletedCount)
-		store.active.addWrites(keyWrite{key: formatQueueKey(deletedCount), entry: transaction.Entry{ID: ledger.GenesisID, Deleted: true}})
+		addVisibleWrite(store, keyWrite{key: formatQueueKey(deletedCount), entry: transaction.Entry{ID: ledger.GenesisID, Deleted: true}})
 		requireHead(deletedCount + 1)
-		store.active.addWrites(keyWrite{key: formatQueueKey(7), entry: transaction.Entry{ID: ledger.GenesisID}})
+		addVisibleWrite(store, keyWrite{key: formatQueueKey(7), entry: transaction.Entry{ID: ledger.GenesisID}})
 		requireHead(7)
 	}
 }

@@ -88,7 +88,7 @@ func readExpiry(decoder *codec.Decoder) Expiry {
 
 // CountTombstones counts the tombstones on disk, expired or not, up to limit.
 func (s *Store) CountTombstones(limit uint64) (count uint64, err error) {
-	err = s.readAtOnePosition(func() bool { return false }, func(view *engine.View) error {
+	err = s.readAtOnePosition(func(_ *visibleState, view *engine.View) error {
 		err := scanRows(view, keyspaceTombstones, engine.KeyRange{}, func(_, _ []byte) error {
 			if count++; count >= limit {
 				return errScanStopped

@@ -43,6 +43,7 @@ func (s *Store) WriteFlush(flush *Flush, root ledger.Hash) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.frozen = slices.Delete(s.frozen, 0, 1)
+	s.publishStateLocked()
 	return nil
 }
 

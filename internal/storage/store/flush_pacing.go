@@ -14,7 +14,7 @@ const (
 // so a majority cannot hide a burst. Pacing ends when the next flush point or a stop waits.
 func (s *Store) newFlushPacer(flush *Flush) func(progress float64) {
 	startTime := time.Now()
-	seconds := min(flushTimeShare*startTime.Sub(flush.memtable.createdAt).Seconds(), float64(flush.memtable.writes.count)/minFlushWritesPerSecond)
+	seconds := min(flushTimeShare*startTime.Sub(flush.memtable.createdAt).Seconds(), float64(flush.memtable.writes.Load().count)/minFlushWritesPerSecond)
 	if s.options.Deterministic {
 		seconds = 0
 	}

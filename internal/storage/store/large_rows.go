@@ -58,11 +58,12 @@ func (s *Store) GetCachedEntry(key, likelyValue []byte) (entry transaction.Entry
 
 func (s *Store) readSmallEntry(key, likelyValue []byte, isCachedOnly bool) (entry transaction.Entry, omittedBytes int, err error) {
 	var expiry Expiry
-	err = s.readAtOnePosition(func() (found bool) {
-		expiry = s.applied.Expiry
-		entry, found = s.findEntryLocked(key)
-		return found
-	}, func(view *engine.View) (err error) {
+	err = s.readAtOnePosition(func(state *visibleState, view *engine.View) (err error) {
+		var found bool
+		expiry = state.Expiry
+		if entry, found = state.findEntry(key); found {
+			return nil
+		}
 		if isCachedOnly {
 			view = view.GetCachedView()
 		}

@@ -24,12 +24,12 @@ func TestScanIndexIsCompleteForItsWindowAndImmutable(t *testing.T) {
 	for range 100 {
 		for range []int{1, scanIndexStep, 4 * scanIndexStep}[random.IntN(3)] {
 			key := fmt.Sprintf("%03d", random.IntN(1000))
-			lastWrites[key] = table.writes.count
-			table.addWrites(keyWrite{key: key})
+			lastWrites[key] = table.writes.Load().count
+			table.addWrites(hashKey, keyWrite{key: key})
 		}
 		prefix := "123"[:random.IntN(4)]
 		window := scanWindow{prefix: prefix, start: fmt.Sprint(random.IntN(200)), keyCount: []int{1, 20, math.MaxInt}[random.IntN(3)]}
-		index, lastKey := table.buildScanIndex(&table.writes, window)
+		index, lastKey := table.buildScanIndex(table.writes.Load(), window)
 
 		expected, actual := maps.Clone(lastWrites), maps.Collect(index.Scan)
 		isOutsideWindow := func(key string, _ uint32) bool {
@@ -46,6 +46,11 @@ func TestScanIndexIsCompleteForItsWindowAndImmutable(t *testing.T) {
 	}
 }
 
+func addVisibleWrite(store *Store, write keyWrite) {
+	store.active.addWrites(hashKey, write)
+	store.publishStateLocked()
+}
+
 func TestScanContinuesPastAWindowOfDeletes(t *testing.T) {
 	const keyCount, limit = 4 * scanIndexStep, 10
 	for _, deletedCount := range []int{0, 1, 5 * limit} {
@@ -53,7 +58,7 @@ func TestScanContinuesPastAWindowOfDeletes(t *testing.T) {
 		// The lowest keys come last, so that the scan does not index them.
 		for index := keyCount - 1; index >= 0; index-- {
 			entry := transaction.Entry{ID: ledger.GenesisID, Deleted: index < deletedCount}
-			store.active.addWrites(keyWrite{key: fmt.Sprintf("%05d", index), entry: entry})
+			addVisibleWrite(store, keyWrite{key: fmt.Sprintf("%05d", index), entry: entry})
 		}
 		page, err := store.ScanItems(transaction.ScanRange{Limit: limit, MaxBytes: 1 << 20})
 		require.NoError(t, err)

@@ -1,49 +1,49 @@
 package store
 
 import (
+	"errors"
+
+	"hubbard.example/ledgerkv/internal/base/host"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/storage/engine"
 	"hubbard.example/ledgerkv/internal/storage/requesttable"
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// readAtOnePosition calls readMemory under the read lock and, unless that
-// reports an answer, readDisk without it.
-//
-// A row that no memtable holds is equal at every flush point from the durable
-// one through the applied position. The view that is current under the lock is
-// at one of those, so the two calls observe one position.
-func (s *Store) readAtOnePosition(readMemory func() (isAnswered bool), readDisk func(*engine.View) error) error {
+// readAtOnePosition passes the results of acquireState to read.
+func (s *Store) readAtOnePosition(read func(*visibleState, *engine.View) error) error {
 	s.databaseMutex.RLock()
 	defer s.databaseMutex.RUnlock()
 	if err := s.checkUsable(); err != nil {
 		return err
 	}
-	s.mutex.RLock()
-	if readMemory() {
-		s.mutex.RUnlock()
-		return nil
-	}
-	view := s.database.AcquireView()
+	state, view := s.acquireState()
 	defer view.Release()
-	s.mutex.RUnlock()
-	return s.database.CheckError(readDisk(view))
+	return s.database.CheckError(read(state, view))
 }
 
-// readRow returns the value of an inactive client row or a term row, or nil.
-// It also returns nil if answerLocked, called under the read lock, reports true.
+// readRow returns the value of an inactive client row or a term row, or nil. It also
+// returns nil if answerLocked, which sees the same position under the read lock, reports true.
 func (s *Store) readRow(rowKey []byte, answerLocked func() bool) (value []byte, err error) {
-	err = s.readAtOnePosition(func() bool {
-		if answerLocked() {
-			return true
+	s.databaseMutex.RLock()
+	defer s.databaseMutex.RUnlock()
+	if err := s.checkUsable(); err != nil {
+		return nil, err
+	}
+	var view *engine.View
+	s.mutex.RLock()
+	if !answerLocked() {
+		if value = s.findRowLocked(rowKey); value == nil {
+			_, view = s.acquireState()
 		}
-		value = s.findRowLocked(rowKey)
-		return value != nil
-	}, func(view *engine.View) (err error) {
-		value, err = view.GetRow(rowKey)
-		return err
-	})
-	return value, err
+	}
+	s.mutex.RUnlock()
+	if view == nil {
+		return value, nil
+	}
+	defer view.Release()
+	value, err = view.GetRow(rowKey)
+	return value, s.database.CheckError(err)
 }
 
 // readEntry reads a live row or a tombstone. It returns the zero entry if there is none.
@@ -62,11 +62,12 @@ func readEntry(view *engine.View, space keyspace, key []byte) (transaction.Entry
 // GetEntry returns the last applied write of key, which may be a delete above the horizon.
 func (s *Store) GetEntry(key []byte) (entry transaction.Entry, err error) {
 	var expiry Expiry
-	err = s.readAtOnePosition(func() (found bool) {
-		expiry = s.applied.Expiry
-		entry, found = s.findEntryLocked(key)
-		return found
-	}, func(view *engine.View) (err error) {
+	err = s.readAtOnePosition(func(state *visibleState, view *engine.View) (err error) {
+		var found bool
+		expiry = state.Expiry
+		if entry, found = state.findEntry(key); found {
+			return nil
+		}
 		if entry, err = readEntry(view, keyspaceLive, key); err == nil && entry.ID.IsZero() {
 			entry, err = readEntry(view, keyspaceTombstones, key)
 		}
@@ -84,27 +85,22 @@ func (s *Store) GetItems(keys [][]byte, maxBytes int) (transaction.Page, error) 
 
 // GetCachedItems is GetItems, but where that would wait for the disk, it starts the read and fails with host.ErrNotCached.
 func (s *Store) GetCachedItems(keys [][]byte, maxBytes int) (transaction.Page, error) {
-	return s.readItems(keys, maxBytes, true)
+	page, err := s.readItems(keys, maxBytes, true)
+	if errors.Is(err, host.ErrNotCached) {
+		host.PageCacheMissCount.Add(1)
+	}
+	return page, err
 }
 
 func (s *Store) readItems(keys [][]byte, maxBytes int, isCachedOnly bool) (transaction.Page, error) {
 	var page transaction.Page
-	entries := make([]transaction.Entry, len(keys))
-	var memtables []*memtable
-	err := s.readAtOnePosition(func() bool {
-		if page.ReadAt = s.applied.LastID; len(keys) > maxLockedLookups {
-			memtables = s.listMemtablesLocked()
-			return false
-		}
+	err := s.readAtOnePosition(func(state *visibleState, view *engine.View) (err error) {
+		// A lookup passes each later write of its key, so none waits for the disk.
+		entries := make([]transaction.Entry, len(keys))
 		for index, key := range keys {
-			entries[index], _ = s.findEntryLocked(key)
+			entries[index], _ = state.findEntry(key)
 		}
-		return false
-	}, func(view *engine.View) (err error) {
-		if memtables != nil {
-			s.findEntriesAt(page.ReadAt.Version, memtables, keys, entries)
-		}
-		if isCachedOnly {
+		if page.ReadAt = state.LastID; isCachedOnly {
 			view = view.GetCachedView()
 		}
 		for index := 0; index < len(keys) && !page.HasMore; index++ {
@@ -126,42 +122,6 @@ func (s *Store) readItems(keys [][]byte, maxBytes int, isCachedOnly bool) (trans
 		return transaction.Page{}, err
 	}
 	return page, nil
-}
-
-// maxLockedLookups bounds the time for which a read delays ApplyEntry, and with it every later read.
-const maxLockedLookups = 128
-
-// findEntriesAt fills entries from the memtables that were listed at version, newest first.
-func (s *Store) findEntriesAt(version ledger.Version, memtables []*memtable, keys [][]byte, entries []transaction.Entry) {
-	var writes writeList
-	// overwritten holds the entry at version of each key that has been written since.
-	overwritten := map[string]transaction.Entry{}
-	for start := 0; start < len(keys); start += maxLockedLookups {
-		s.mutex.RLock()
-		for index := start; index < min(start+maxLockedLookups, len(keys)); index++ {
-			if entries[index], _ = memtables[0].findEntry(keys[index]); entries[index].ID.Version > version {
-				overwritten[string(keys[index])] = transaction.Entry{}
-			}
-		}
-		writes = memtables[0].writes
-		s.mutex.RUnlock()
-	}
-	for index := uint32(0); len(overwritten) > 0 && writes.getWrite(index).entry.ID.Version <= version; index++ {
-		write := writes.getWrite(index)
-		if _, isOverwritten := overwritten[write.key]; isOverwritten {
-			overwritten[write.key] = write.entry
-		}
-	}
-	for index, key := range keys {
-		if entries[index].ID.Version > version {
-			entries[index] = overwritten[string(key)]
-		}
-		for _, frozen := range memtables[1:] {
-			if entries[index].ID.IsZero() {
-				entries[index], _ = frozen.findEntry(key)
-			}
-		}
-	}
 }
 
 // GetOutcome looks up a request ID in the committed request table.

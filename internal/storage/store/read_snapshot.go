@@ -17,7 +17,7 @@ type ReadSnapshot struct {
 	readAt ledger.TransactionID
 	view   *engine.View
 	// writes and indexes have an element for each memtable, newest first.
-	writes  []writeList
+	writes  []*writeList
 	indexes []*btree.Map[string, uint32]
 }
 
@@ -31,16 +31,11 @@ func (s *Store) OpenReadSnapshot() (*ReadSnapshot, error) {
 	s.scanMutex.Lock()
 	defer s.scanMutex.Unlock()
 
-	s.mutex.RLock()
-	memtables := s.listMemtablesLocked()
-	opened := &ReadSnapshot{store: s, readAt: s.applied.LastID, view: s.database.AcquireView()}
-	for _, table := range memtables {
-		opened.writes = append(opened.writes, table.writes)
-	}
-	s.mutex.RUnlock()
-
-	for index, table := range memtables {
-		table.extendScanIndex(&opened.writes[index], opened.writes[index].count)
+	state, view := s.acquireState()
+	opened := &ReadSnapshot{store: s, readAt: state.LastID, view: view}
+	for index, table := range state.memtables {
+		opened.writes = append(opened.writes, state.getWrites(index))
+		table.extendScanIndex(opened.writes[index], opened.writes[index].count)
 		opened.indexes = append(opened.indexes, table.scanIndex.Copy())
 	}
 	return opened, nil

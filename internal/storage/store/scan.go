@@ -75,33 +75,24 @@ func (s *Store) openMergeIterator(window scanWindow) (merged mergeIterator, read
 	s.scanMutex.Lock()
 	defer s.scanMutex.Unlock()
 
-	s.mutex.RLock()
-	memtables := s.listMemtablesLocked()
-	merged, readAt = mergeIterator{prefix: window.prefix, active: s.active}, s.applied.LastID
-	for _, table := range memtables {
-		merged.memory = append(merged.memory, memtableCursor{writes: table.writes})
+	state, view := s.acquireState()
+	memtables := state.memtables
+	merged, readAt = mergeIterator{prefix: window.prefix, active: memtables[0], view: view}, state.LastID
+	for index := range memtables {
+		merged.memory = append(merged.memory, memtableCursor{writes: state.getWrites(index)})
 	}
-	merged.view = s.database.AcquireView()
-	s.mutex.RUnlock()
 
 	window.start = skipEmptyRange(memtables, merged.memory, window.start)
 	merged.start = window.start
 	// Indexing can take milliseconds, and must not delay ApplyEntry.
 	for index, table := range memtables {
-		ordered, lastKey := table.buildScanIndex(&merged.memory[index].writes, window)
+		ordered, lastKey := table.buildScanIndex(merged.memory[index].writes, window)
 		merged.memory[index].MapIter = ordered.Iter()
 		if lastKey != "" && (merged.lastKey == "" || lastKey < merged.lastKey) {
 			merged.lastKey = lastKey
 		}
 	}
 	return merged, readAt
-}
-
-// listMemtablesLocked returns the memtables, newest first.
-func (s *Store) listMemtablesLocked() []*memtable {
-	memtables := append(slices.Clone(s.frozen), s.active)
-	slices.Reverse(memtables)
-	return memtables
 }
 
 // computePrefixEnd returns the lowest key above all keys with the prefix, which
@@ -116,7 +107,7 @@ func computePrefixEnd(prefix []byte) []byte {
 
 type memtableCursor struct {
 	btree.MapIter[string, uint32]
-	writes  writeList
+	writes  *writeList
 	isValid bool
 }
 
@@ -159,7 +150,7 @@ func (m *mergeIterator) readNext() (key []byte, entry transaction.Entry, err err
 	for index := range m.memory {
 		cursor := &m.memory[index]
 		if cursor.isValid && strings.HasPrefix(cursor.Key(), m.prefix) && (entry.ID.IsZero() || cursor.Key() < memoryKey) {
-			memoryKey, entry = cursor.Key(), cursor.writes.getWrite(cursor.Value()).entry
+			memoryKey, entry = cursor.Key(), cursor.writes.getEntry(cursor.Value())
 		}
 	}
 	if row != nil {

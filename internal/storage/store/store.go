@@ -138,6 +138,8 @@ type Store struct {
 	frozen   []*memtable // oldest first
 	requests *requesttable.Table
 	durable  metadata
+	// visible is replaced under mutex, and read without it.
+	visible atomic.Pointer[visibleState]
 
 	// Owned by the apply goroutine.
 	lastFlush      metadata
@@ -237,6 +239,7 @@ func (s *Store) loadDurableState() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.applied, s.active, s.requests = s.durable.progress, newMemtable(), requests
+	s.publishStateLocked()
 	s.lastFlush, s.unflushedBytes = s.durable, 0
 	return nil
 }
@@ -283,9 +286,7 @@ func (s *Store) GetWriteFailure() error {
 
 // GetPosition returns the position after the last applied entry.
 func (s *Store) GetPosition() Position {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	return s.applied.Position
+	return s.visible.Load().Position
 }
 
 func (s *Store) getDurableMetadata() metadata {

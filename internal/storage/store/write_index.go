@@ -6,6 +6,7 @@ import (
 	"hash/maphash"
 	"slices"
 	"strings"
+	"sync/atomic"
 )
 
 // keyHashSeed is random, so that clients cannot choose colliding keys.
@@ -15,53 +16,92 @@ func hashKey(key string) uint32 {
 	return uint32(maphash.String(keyHashSeed, key))
 }
 
-// writeIndex is a hash table with linear probing, from each key of a writeList to its last write.
-// Unlike a map, it grows without reading the keys, and lets the cache misses of a batch overlap.
+// writeIndex is a list of writes, and a hash table with linear probing from each key to its last one. Unlike a map, it grows
+// without reading the keys, and lets the cache misses of a batch overlap. One goroutine adds writes while any number read.
+//
+// Invariant: a write is in the published list, and linked to its predecessor, before a slot names it.
 type writeIndex struct {
-	// slots has a length of 0 or a power of two, and at most half are used.
-	slots    []writeSlot
+	writes atomic.Pointer[writeList]
+	// slots holds writeSlots. Its length is a power of two, and at most half are used.
+	slots    atomic.Pointer[[]atomic.Uint64]
 	keyCount int
 	// loadedBytes receives the results of loadSlots, which the compiler would otherwise omit.
 	loadedBytes byte
 }
 
-type writeSlot struct {
-	keyHash uint32
-	// ordinal is the index of the write plus 1, or 0 in a free slot.
-	ordinal uint32
+// writeSlot is a key's hash and the ordinal of a write, which is its index plus 1. A free slot is 0.
+type writeSlot uint64
+
+func (s writeSlot) getKeyHash() uint32 { return uint32(s >> 32) }
+func (s writeSlot) getOrdinal() uint32 { return uint32(s) }
+
+func newWriteIndex() *writeIndex {
+	x := &writeIndex{}
+	x.writes.Store(&writeList{})
+	x.slots.Store(new(make([]atomic.Uint64, 1)))
+	return x
 }
 
-// reserveSlots makes room for addedCount more keys.
+// addWrites indexes each write under computeHash of its key.
+func (x *writeIndex) addWrites(computeHash func(string) uint32, added ...keyWrite) {
+	writes := new(*x.writes.Load())
+	ordinal := writes.count
+	for _, write := range added {
+		writes.appendWrite(write)
+	}
+	x.writes.Store(writes)
+	x.reserveSlots(len(added))
+	var keyHashes [64]uint32
+	for group := range slices.Chunk(added, len(keyHashes)) {
+		for index := range group {
+			keyHashes[index] = computeHash(group[index].key)
+		}
+		x.loadSlots(keyHashes[:len(group)])
+		for index, write := range group {
+			slot, previous := x.findSlot(write.key, keyHashes[index])
+			if previous == 0 {
+				x.keyCount++
+			}
+			writes.getStoredWrite(ordinal).previousOrdinal = previous.getOrdinal()
+			ordinal++
+			slot.Store(uint64(keyHashes[index])<<32 | uint64(ordinal))
+		}
+	}
+}
+
+// reserveSlots makes room for addedCount more keys. The former slots stay valid for the earlier writes.
 func (x *writeIndex) reserveSlots(addedCount int) {
-	slotCount := max(len(x.slots), 1)
+	slots := *x.slots.Load()
+	slotCount := len(slots)
 	for slotCount < 2*(x.keyCount+addedCount) {
 		slotCount *= 2
 	}
-	if slotCount == len(x.slots) {
+	if slotCount == len(slots) {
 		return
 	}
-	grown, mask := make([]writeSlot, slotCount), uint32(slotCount-1)
-	for _, slot := range x.slots {
-		if slot.ordinal != 0 {
-			position := slot.keyHash
-			for grown[position&mask].ordinal != 0 {
+	grown, mask := make([]atomic.Uint64, slotCount), uint32(slotCount-1)
+	for index := range slots {
+		if slot := writeSlot(slots[index].Load()); slot != 0 {
+			position := slot.getKeyHash()
+			for grown[position&mask].Load() != 0 {
 				position++
 			}
-			grown[position&mask] = slot
+			grown[position&mask].Store(uint64(slot))
 		}
 	}
-	x.slots = grown
+	x.slots.Store(&grown)
 }
 
 // loadSlots brings what findSlot will read into the cache. The reads of one loop do not depend on each other.
-func (x *writeIndex) loadSlots(writes *writeList, keyHashes []uint32) {
-	mask, loaded := uint32(len(x.slots)-1), byte(0)
+func (x *writeIndex) loadSlots(keyHashes []uint32) {
+	slots, writes := *x.slots.Load(), x.writes.Load()
+	mask, loaded := uint32(len(slots)-1), byte(0)
 	for _, keyHash := range keyHashes {
-		loaded += byte(x.slots[keyHash&mask].ordinal)
+		loaded += byte(slots[keyHash&mask].Load())
 	}
 	for _, keyHash := range keyHashes {
-		if slot := x.slots[keyHash&mask]; slot.keyHash == keyHash && slot.ordinal != 0 {
-			if key := writes.getWrite(slot.ordinal - 1).key; key != "" {
+		if slot := writeSlot(slots[keyHash&mask].Load()); slot != 0 && slot.getKeyHash() == keyHash {
+			if key := writes.getKey(slot.getOrdinal() - 1); key != "" {
 				loaded += key[0]
 			}
 		}
@@ -69,34 +109,25 @@ func (x *writeIndex) loadSlots(writes *writeList, keyHashes []uint32) {
 	x.loadedBytes = loaded
 }
 
-// findSlot returns the slot of key, or the free one that it would take. The index must have slots.
-func (x *writeIndex) findSlot(writes *writeList, key string, keyHash uint32) *writeSlot {
-	for position, mask := keyHash, uint32(len(x.slots)-1); ; position++ {
-		slot := &x.slots[position&mask]
-		if slot.ordinal == 0 || slot.keyHash == keyHash && writes.getWrite(slot.ordinal-1).key == key {
-			return slot
+// findSlot returns the slot of key, or the free one that it would take, and its content.
+func (x *writeIndex) findSlot(key string, keyHash uint32) (*atomic.Uint64, writeSlot) {
+	slots := *x.slots.Load()
+	for position, mask := keyHash, uint32(len(slots)-1); ; position++ {
+		slot := writeSlot(slots[position&mask].Load())
+		if slot == 0 || slot.getKeyHash() == keyHash && x.writes.Load().getKey(slot.getOrdinal()-1) == key {
+			return &slots[position&mask], slot
 		}
 	}
 }
 
-// appendWrite adds write to writes and to the index. It follows reserveSlots.
-func (x *writeIndex) appendWrite(writes *writeList, write keyWrite, keyHash uint32) {
-	slot := x.findSlot(writes, write.key, keyHash)
-	if slot.ordinal == 0 {
-		x.keyCount++
+// findOrdinal returns the ordinal of the last write of key among the first writeCount, or 0.
+func (x *writeIndex) findOrdinal(key string, keyHash, writeCount uint32) uint32 {
+	_, slot := x.findSlot(key, keyHash)
+	ordinal := slot.getOrdinal()
+	for ordinal > writeCount {
+		ordinal = x.writes.Load().getStoredWrite(ordinal - 1).previousOrdinal
 	}
-	writes.appendWrite(write)
-	*slot = writeSlot{keyHash: keyHash, ordinal: writes.count}
-}
-
-// findWrite returns nil if key has no write.
-func (x *writeIndex) findWrite(writes *writeList, key string, keyHash uint32) *keyWrite {
-	if x.keyCount > 0 {
-		if slot := x.findSlot(writes, key, keyHash); slot.ordinal != 0 {
-			return writes.getWrite(slot.ordinal - 1)
-		}
-	}
-	return nil
+	return ordinal
 }
 
 // sortedWrite locates a write of a memtable.
@@ -107,16 +138,17 @@ type sortedWrite struct {
 	digit uint32
 }
 
-// sortWrites returns the last write of each key, in key order.
-func (x *writeIndex) sortWrites(writes *writeList) []sortedWrite {
+// sortWrites returns the last write of each key, in key order. No write may be added meanwhile.
+func (x *writeIndex) sortWrites() []sortedWrite {
+	writes, slots := x.writes.Load(), *x.slots.Load()
 	isLast := make([]bool, writes.count+1)
-	for _, slot := range x.slots {
-		isLast[slot.ordinal] = true
+	for index := range slots {
+		isLast[writeSlot(slots[index].Load()).getOrdinal()] = true
 	}
 	sorted := make([]sortedWrite, 0, x.keyCount)
 	for index := range writes.count {
 		if isLast[index+1] {
-			sorted = append(sorted, sortedWrite{key: writes.getWrite(index).key, index: index})
+			sorted = append(sorted, sortedWrite{key: writes.getKey(index), index: index})
 		}
 	}
 	sortByKey(sorted, 0)

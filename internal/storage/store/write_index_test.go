@@ -18,8 +18,7 @@ func TestWriteIndexMatchesAMap(t *testing.T) {
 		"colliding hashes": func(key string) uint32 { return math.MaxUint32 - uint32(len(key)%3) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			var index writeIndex
-			var writes writeList
+			index := newWriteIndex()
 			random, expected := rand.New(rand.NewPCG(7, 0)), map[string]uint32{}
 			for range 3000 {
 				key := []string{"", "container/"}[random.IntN(2)]
@@ -27,18 +26,17 @@ func TestWriteIndexMatchesAMap(t *testing.T) {
 				for range random.IntN(2) * random.IntN(40) {
 					key += string("\x00\x00\x00\x00\x00\x00a\x7f"[random.IntN(8)])
 				}
+				writeCount, previousOrdinal := index.writes.Load().count, uint32(0)
 				if last, isWritten := expected[key]; isWritten {
-					require.Same(t, writes.getWrite(last), index.findWrite(&writes, key, computeHash(key)))
-				} else {
-					require.Nil(t, index.findWrite(&writes, key, computeHash(key)))
+					previousOrdinal = last + 1
 				}
-				expected[key] = writes.count
-				index.reserveSlots(1)
-				index.loadSlots(&writes, []uint32{computeHash(key)})
-				index.appendWrite(&writes, keyWrite{key: key}, computeHash(key))
+				expected[key] = writeCount
+				index.addWrites(computeHash, keyWrite{key: key})
+				require.Equal(t, previousOrdinal, index.findOrdinal(key, computeHash(key), writeCount))
+				require.Equal(t, writeCount+1, index.findOrdinal(key, computeHash(key), writeCount+1))
 			}
 			var sortedKeys []string
-			for _, write := range index.sortWrites(&writes) {
+			for _, write := range index.sortWrites() {
 				require.Equal(t, expected[write.key], write.index)
 				sortedKeys = append(sortedKeys, write.key)
 			}

@@ -126,10 +126,10 @@ func computeCosts(increases metricValues, traffic localcluster.DiskTraffic, hand
 	for _, kind := range []archive.Transfer{archive.TransferChunk, archive.TransferAttestation, archive.TransferIncrement, archive.TransferSnapshot, archive.TransferPrune, archive.TransferScrub} {
 		costs.Tasks = append(costs.Tasks, SourceBytes{"archive " + string(kind), increases["ledgerkv_archive_processed_bytes_total{kind="+string(kind)+"}"] / unitCount})
 	}
-	if hitCount, found := increases["ledgerkv_page_cache_hits_total"]; found {
-		missCount := increases["ledgerkv_page_cache_misses_total"]
+	if missCount, found := increases["ledgerkv_page_cache_misses_total"]; found {
+		seekCount := increases["ledgerkv_store_seeks_total"]
 		costs.Lookups = &LookupCosts{
-			BlockCount: increases["ledgerkv_store_seeks_total"] / handoffCount, DiskReadCount: missCount / handoffCount, PageCacheHitRate: hitCount / max(hitCount+missCount, 1),
+			BlockCount: seekCount / handoffCount, DiskReadCount: missCount / handoffCount, PageCacheHitRate: max(seekCount-missCount, 0) / max(seekCount, 1),
 		}
 	} else {
 		missing = append(missing, "cache hits")

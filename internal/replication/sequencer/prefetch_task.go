@@ -1,0 +1,68 @@
+package sequencer
+
+import (
+	"errors"
+	"fmt"
+
+	"hubbard.example/ledgerkv/internal/base/stage"
+	"hubbard.example/ledgerkv/internal/replication/forward"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// After maxPollCount polls a task blocks in its reads, which also reports a read that has failed.
+const maxPollCount = 32
+
+// prefetchTask prepares some requests of a prefetch, on the Prefetch stage.
+type prefetchTask struct {
+	scheduler     stage.Scheduler
+	reader        entryReader
+	requests      []forward.Request
+	prepared      []preparedRequest
+	systemVersion ledger.Version
+	completion    stage.Event
+	pollCount     int
+}
+
+func (t *prefetchTask) startReads() stage.Event {
+	t.reader.upcoming = make([]announcedRead, 0, allocateRequests(t.requests, t.prepared))
+	for index := range t.requests {
+		if err := t.prepared[index].loadOutcome(&t.requests[index], &t.reader); err != nil {
+			return t.reportError(index, err)
+		}
+		t.reader.announceKeys(&t.prepared[index].Request)
+	}
+	t.reader.startWindow()
+	return t.finishReads()
+}
+
+func (t *prefetchTask) pollReads() stage.Event {
+	t.pollCount++
+	t.reader.pollWindow()
+	return t.finishReads()
+}
+
+// finishReads returns nil if it has scheduled a poll, which then owns the task.
+func (t *prefetchTask) finishReads() stage.Event {
+	if t.pollCount < maxPollCount && t.reader.isWaitingForDisk() && stage.SchedulePoll(t.scheduler, t.pollReads) {
+		return nil
+	}
+	for index := range t.requests {
+		err := t.prepared[index].loadEntries(&t.reader)
+		if err == nil {
+			err = t.prepared[index].loadPrincipal(&t.requests[index], t.systemVersion, &t.reader)
+		}
+		if errors.Is(err, errNeedsBulkJob) {
+			t.prepared[index].needsBulkJob = true
+		} else if err != nil {
+			return t.reportError(index, err)
+		}
+	}
+	return t.completion
+}
+
+func (t *prefetchTask) reportError(index int, err error) stage.Event {
+	if errors.Is(err, errJobDiscarded) {
+		return t.completion
+	}
+	return stage.ReportError(fmt.Errorf("prefetch for client_id=%q request_number=%d: %w", t.requests[index].ClientID, t.requests[index].Number, err))
+}
