@@ -256,6 +256,7 @@ const (
 // Run works until ctx ends.
 func (a *Archiver) Run(ctx context.Context, replica Replica) {
 	s := &session{Archiver: a, Replica: replica}
+	replica.Chunks.EnableAttestations()
 	a.runTasks(ctx, s, map[string]task{
 		uploadTaskName:      newUploader(s).uploadChunks,
 		"attest chunks":     newAttester(ctx, s).attestNextChunk,

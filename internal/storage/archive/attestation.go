@@ -2,10 +2,8 @@ package archive
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
-	"hash"
 	"io"
 	"path"
 	"strconv"
@@ -74,39 +72,6 @@ func (a *Archive) findAttestation(ctx context.Context, verifier *ledger.Verifier
 		}
 	}
 	return nil, err
-}
-
-// attestationWriter computes the attestation of the bytes written to it.
-type attestationWriter struct {
-	whole         *objectstore.DigestWriter
-	segment       hash.Hash
-	segmentBytes  int
-	segmentHashes []ledger.Hash
-}
-
-func newAttestationWriter() *attestationWriter {
-	return &attestationWriter{whole: objectstore.NewDigestWriter(), segment: sha256.New()}
-}
-
-func (w *attestationWriter) Write(data []byte) (int, error) {
-	for remainder := data; len(remainder) > 0; {
-		if w.segmentBytes == ledger.AttestedSegmentBytes {
-			w.segmentHashes, w.segmentBytes = append(w.segmentHashes, ledger.Hash(w.segment.Sum(nil))), 0
-			w.segment.Reset()
-		}
-		count := min(len(remainder), ledger.AttestedSegmentBytes-w.segmentBytes)
-		w.segment.Write(remainder[:count])
-		w.segmentBytes, remainder = w.segmentBytes+count, remainder[count:]
-	}
-	return w.whole.Write(data)
-}
-
-func (w *attestationWriter) buildAttestation(name ledger.ChunkName) *ledger.ChunkAttestation {
-	digest := w.whole.GetDigest()
-	return &ledger.ChunkAttestation{
-		Name: name, SizeBytes: digest.SizeBytes, SHA256: digest.SHA256,
-		SegmentHashes: append(w.segmentHashes, ledger.Hash(w.segment.Sum(nil))),
-	}
 }
 
 func getAttestedDigest(attestation *ledger.ChunkAttestation) objectstore.Digest {

@@ -115,14 +115,9 @@ func (a *attester) archiveChunk(ctx context.Context, name ledger.ChunkName) erro
 // A conflict with other content is attested, as evidence. An object that declares this content and
 // does not hold it is not. A matching index and an attestation therefore show that a member has read the object.
 func (a *attester) attestChunk(ctx context.Context, name ledger.ChunkName, earlier *ledger.ChunkAttestation) error {
-	own := a.findUploadedChunk(name)
-	// A repeated attempt must store the object again if it is missing.
-	a.uploadedChunks.removeItems(func(uploaded *ledger.ChunkAttestation) bool { return uploaded == own })
-	if own == nil {
-		own = new(ledger.ChunkAttestation)
-		if _, err := a.archive.createChunk(ctx, name, a.newChunkSource(name, own, a.throttle), a.throttle); err != nil {
-			return err
-		}
+	own, err := a.storeChunk(ctx, name)
+	if err != nil {
+		return err
 	}
 	digest := getAttestedDigest(own)
 	a.Chunks.EvictChunk(name.FirstVersion)
@@ -137,6 +132,18 @@ func (a *attester) attestChunk(ctx context.Context, name ledger.ChunkName, earli
 		return err
 	}
 	return cmp.Or(a.writeAttestation(ctx, own), err)
+}
+
+// storeChunk uploads a chunk that has no object, and returns this node's attestation. It reads the local file only if it must.
+func (a *attester) storeChunk(ctx context.Context, name ledger.ChunkName) (*ledger.ChunkAttestation, error) {
+	if own := cmp.Or(a.findUploadedChunk(name), a.Chunks.FindAttestation(name)); own != nil {
+		if _, err := a.archive.FindChunk(ctx, name); !errors.Is(err, objectstore.ErrNotFound) {
+			return own, err
+		}
+	}
+	own := new(ledger.ChunkAttestation)
+	_, err := a.archive.createChunk(ctx, name, a.newChunkSource(name, own, a.throttle), a.throttle)
+	return own, err
 }
 
 // isUnattested is false if this node has attested the chunk before: a restart repeats the chunks with alarms.

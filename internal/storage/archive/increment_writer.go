@@ -146,7 +146,7 @@ func (w *incrementWriter) uploadIncrement(ctx context.Context, added increment, 
 
 func (w *incrementWriter) copyIncrement(stored increment, output io.Writer) (objectstore.Digest, error) {
 	digest := objectstore.NewDigestWriter()
-	_, err := io.Copy(io.MultiWriter(digest, output), &incrementReader{chunks: w.Chunks, next: stored.firstVersion, last: stored.lastVersion})
+	_, err := io.Copy(io.MultiWriter(digest, output, w.throttle), &incrementReader{chunks: w.Chunks, next: stored.firstVersion, last: stored.lastVersion})
 	return digest.GetDigest(), err
 }
 

@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 
+	"hubbard.example/ledgerkv/internal/storage/chunkstore"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -11,9 +12,9 @@ func (a *Archive) WriteInheritedChunk(ctx context.Context, name ledger.ChunkName
 	if err := a.WriteChunk(ctx, name, content); err != nil {
 		return err
 	}
-	writer := newAttestationWriter()
+	writer := chunkstore.NewAttestationWriter()
 	_, _ = writer.Write(content) // It never returns an error.
-	attestation := writer.buildAttestation(name)
+	attestation := writer.BuildAttestation(name)
 	for _, signer := range signers {
 		if err := a.createVerifiedObject(ctx, a.getAttestationName(attestationKey{name.LastVersion, signer.GetNodeID()}), signer.SignAttestation(attestation)); err != nil {
 			return err

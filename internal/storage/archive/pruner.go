@@ -24,10 +24,13 @@ type pruner struct {
 	getLastPrunableVersion func() ledger.Version
 	// detachedDueAt is when the detached chunks are examined next.
 	detachedDueAt time.Time
+	// waitingSince is when this node began to wait for another member's check, or zero.
+	waitingSince        time.Time
+	minSharedCheckBytes int64
 }
 
 func newPruner(ctx context.Context, s *session, getLastPrunableVersion func() ledger.Version) *pruner {
-	return &pruner{session: s, throttle: s.options.NewThrottle(ctx, TransferPrune), getLastPrunableVersion: getLastPrunableVersion}
+	return &pruner{session: s, throttle: s.options.NewThrottle(ctx, TransferPrune), getLastPrunableVersion: getLastPrunableVersion, minSharedCheckBytes: minSharedCheckBytes}
 }
 
 func (p *pruner) pruneChunks(ctx context.Context) (hasMore bool, err error) {
@@ -61,6 +64,9 @@ func (p *pruner) pruneChunks(ctx context.Context) (hasMore bool, err error) {
 		next, prunedBytes = name.LastVersion+1, prunedBytes+own.SizeBytes
 	}
 	if next == first {
+		if err == nil {
+			p.waitingSince = time.Time{}
+		}
 		return false, err
 	}
 	if _, checkErr := p.checkLocation(ctx); checkErr != nil || !p.isKnownWhole() {
@@ -83,7 +89,7 @@ func (p *pruner) verifyArchivedCopy(ctx context.Context, name ledger.ChunkName) 
 		// name is a run of missing files.
 		return nil, errors.Join(fmt.Errorf("this node attested chunk %s, and lists %s", own.Name, name), p.Chunks.VerifyChunk(name.FirstVersion, nil))
 	}
-	return own, p.archive.verifyChunk(ctx, own, p.throttle)
+	return own, p.verifyChunkOnce(ctx, own)
 }
 
 // removeDetachedChunks deletes each detached file that is a prefix of its archived chunk.

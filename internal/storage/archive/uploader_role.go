@@ -9,9 +9,6 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// takeoverBytesPerPoll extends the standby delay by the time that a slow transfer of a chunk takes.
-const takeoverBytesPerPoll = 4 << 20
-
 // uploaderRole says whether this node uploads the new chunks and increments.
 //
 // The live member with the lowest ID always does, and another one once the archive stalls. A member keeps the role
@@ -66,5 +63,11 @@ func (a *Archiver) getStandbyDelay(rank int) time.Duration {
 	if rank == 0 {
 		return 0
 	}
-	return a.options.MaxLag + a.getDelay((rank-1)*(takeoverPolls+int(a.options.Genesis.ChunkSizeBytes/takeoverBytesPerPoll)))
+	return a.options.MaxLag + time.Duration(rank-1)*a.getSlowTransferTime()
+}
+
+// getSlowTransferTime returns the time that a member may need for one chunk at the lowest pace.
+func (a *Archiver) getSlowTransferTime() time.Duration {
+	const minBytesPerPoll = 4 << 20
+	return a.getDelay(takeoverPolls + int(a.options.Genesis.ChunkSizeBytes/minBytesPerPoll))
 }

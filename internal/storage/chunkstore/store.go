@@ -83,6 +83,9 @@ type Store struct {
 	unsealed []*unsealedChunk
 	// confirmedID is the highest record that AppendFrames or ConfirmThrough has received.
 	confirmedID ledger.TransactionID
+	// attestations holds those of the last chunks that this Store has written from their start, once computesAttestations is set.
+	attestations         []*ledger.ChunkAttestation
+	computesAttestations bool
 	// buffer holds the open chunk's frames that are not yet written.
 	buffer []byte
 	// terminalErr is ErrClosed or the first failure of a sync. After a failed
@@ -96,6 +99,8 @@ type unsealedChunk struct {
 	// inode and with it any writeback error that fsync must report.
 	file         vfs.File
 	writtenBytes int64
+	// attestation, unless nil, has hashed the written bytes.
+	attestation *AttestationWriter
 	// damagedOffset is the lowest offset at which a read failed, or 0.
 	damagedOffset int64
 	// Guarded by syncMutex.
@@ -112,6 +117,11 @@ func (c *unsealedChunk) getOpenName() ledger.ChunkName {
 func (c *unsealedChunk) writeAt(data []byte, offset int64) error {
 	if _, err := c.file.WriteAt(data, offset); err != nil {
 		return fmt.Errorf("write %d bytes at offset %d of chunk %s: %w", len(data), offset, c.getOpenName(), err)
+	}
+	if c.attestation != nil && offset == c.writtenBytes {
+		_, _ = c.attestation.Write(data)
+	} else {
+		c.attestation = nil
 	}
 	c.writtenBytes = offset + int64(len(data))
 	return nil
@@ -210,13 +220,20 @@ func (s *Store) completeOpenChunkLocked() error {
 	if err := chunk.writeAt(chunk.builder.AppendFooter(nil), chunk.builder.GetSize()); err != nil {
 		return err
 	}
-	return s.startChunkLocked(chunk.builder.GetNextHeader())
+	if err := s.startChunkLocked(chunk.builder.GetNextHeader()); err != nil {
+		return err
+	}
+	s.addAttestationLocked(chunk)
+	return nil
 }
 
 func (s *Store) startChunkLocked(header *ledger.ChunkHeader) error {
 	chunk, err := s.openUnsealedChunk(ledger.NewChunkBuilder(s.genesis, header), 0)
 	if err != nil {
 		return err
+	}
+	if s.computesAttestations {
+		chunk.attestation = NewAttestationWriter()
 	}
 	if err := chunk.writeAt(header.AppendEncoding(nil, s.genesis), 0); err != nil {
 		return errors.Join(err, chunk.closeFile())
