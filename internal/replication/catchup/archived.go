@@ -8,22 +8,36 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-const ledgerStartPath = "/catchup/v1/ledger-start"
+const (
+	ledgerStartPath = "/catchup/v1/ledger-start"
+	latestStartPath = "/catchup/v1/latest-start"
+)
 
 // archivingPeer is a Peer that can say how much of the ledger a receiver with an archive need not copy.
 type archivingPeer interface {
 	// OpenLedgerStart streams the header of the first chunk to copy. The archive holds every earlier version.
 	OpenLedgerStart(ctx context.Context) (io.ReadCloser, error)
+	// OpenLatestStart is OpenLedgerStart for a receiver that keeps none of its chunks. It also skips the archived records of the deltas.
+	// Release 0.1.0 fails the call.
+	OpenLatestStart(ctx context.Context) (io.ReadCloser, error)
 }
 
 // OpenLedgerStart implements archivingPeer. The chunks after the oldest base are
-// copied even if they are archived, because the deltas are checked against them.
+// copied even if they are archived, so that a receiver which has reached that base keeps its own.
 func (s *Source) OpenLedgerStart(context.Context) (io.ReadCloser, error) {
+	return s.openUnarchivedHeader(s.store.GetLastPrunableVersion())
+}
+
+// OpenLatestStart implements archivingPeer.
+func (s *Source) OpenLatestStart(context.Context) (io.ReadCloser, error) {
+	return s.openUnarchivedHeader(s.store.GetDurableCheckpointVersion())
+}
+
+func (s *Source) openUnarchivedHeader(maxSkippedVersion ledger.Version) (io.ReadCloser, error) {
 	if err := s.checkCopied(ledger.GenesisID.Version); err != nil {
 		return nil, err
 	}
-	skippedVersion := min(s.chunks.GetArchivedVersion(), s.store.GetLastPrunableVersion())
-	return s.openChunkHeader(skippedVersion + 1)
+	return s.openChunkHeader(min(s.chunks.GetArchivedVersion(), maxSkippedVersion) + 1)
 }
 
 func (s *Source) openChunkHeader(version ledger.Version) (io.ReadCloser, error) {
@@ -39,6 +53,11 @@ func (c Client) OpenLedgerStart(ctx context.Context) (io.ReadCloser, error) {
 	return c.openStream(ctx, ledgerStartPath)
 }
 
+// OpenLatestStart implements archivingPeer.
+func (c Client) OpenLatestStart(ctx context.Context) (io.ReadCloser, error) {
+	return c.openStream(ctx, latestStartPath)
+}
+
 // skipArchivedLedger moves the end of the ledger past what the peer has found in
 // the archive, without contacting the archive. The next root check covers the header.
 func (s *session) skipArchivedLedger(ctx context.Context) error {
@@ -47,8 +66,14 @@ func (s *session) skipArchivedLedger(ctx context.Context) error {
 		return nil
 	}
 	start, err := s.fetchChunkHeader(ctx, peer.OpenLedgerStart)
-	if err != nil || start.Tree.GetSize() <= s.chunks.GetLastID().Version {
+	if err != nil || start.Tree.GetSize() <= s.chunks.GetLastID().Version && !s.chunks.IsNew() {
 		return err
+	}
+	if latest, err := s.fetchChunkHeader(ctx, peer.OpenLatestStart); err == nil {
+		start = latest
+	}
+	if start.Tree.GetSize() <= s.chunks.GetLastID().Version {
+		return nil
 	}
 	s.startStep("skipping the archived versions through %d", start.Tree.GetSize())
 	return s.chunks.SkipTo(&start)

@@ -1,9 +1,13 @@
 package catchup
 
 import (
+	"context"
+	"io"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/ledger"
 )
 
 func TestReceiverWithAnArchiveSkipsThePrunedLedger(t *testing.T) {
@@ -25,4 +29,29 @@ func TestReceiverWithAnArchiveSkipsThePrunedLedger(t *testing.T) {
 		require.Equal(t, source.committed.GetPosition(), node.committed.GetPosition())
 		node.closeFiles()
 	}
+}
+
+func TestOnlyAReceiverWithoutRecentChunksSkipsTheRecordsOfTheDeltas(t *testing.T) {
+	h := generateSmallHistory(t, 1, baseFlushCount+20)
+	source := h.newNode(t, len(h.batches))
+	peer := latestStartPeer{source.openSource()}
+	sealed := source.chunks.ListSealedChunks()
+	for flushCount, expectedFirst := range map[int]ledger.Version{0: sealed[len(sealed)-1].LastVersion + 1, baseFlushCount: 1} {
+		node := h.newNode(t, flushCount)
+		options := node.getOptions(peer)
+		options.HasArchive = true
+		require.NoError(t, Run(t.Context(), options))
+		node.openFiles()
+		require.Equal(t, expectedFirst, node.chunks.GetFirstLocalVersion())
+		require.Equal(t, source.committed.GetPosition(), node.committed.GetPosition())
+		require.Equal(t, source.readFiles("ledger", ".open"), node.readFiles("ledger", ".open"))
+		node.closeFiles()
+	}
+}
+
+// latestStartPeer stands for a source whose checkpoint and archive cover all sealed chunks.
+type latestStartPeer struct{ *Source }
+
+func (p latestStartPeer) OpenLatestStart(context.Context) (io.ReadCloser, error) {
+	return p.openChunkHeader(p.chunks.GetLastID().Version)
 }

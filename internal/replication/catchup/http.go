@@ -83,6 +83,9 @@ func NewHandler(source Peer, onError func(error)) http.Handler {
 		addRoute(ledgerStartPath, nil, func(ctx context.Context, _ []uint64, _ string) (io.ReadCloser, error) {
 			return archiving.OpenLedgerStart(ctx)
 		})
+		addRoute(latestStartPath, nil, func(ctx context.Context, _ []uint64, _ string) (io.ReadCloser, error) {
+			return archiving.OpenLatestStart(ctx)
+		})
 	}
 	if deferring, isDeferring := source.(deferringPeer); isDeferring {
 		addRoute(recentStartPath, nil, func(ctx context.Context, _ []uint64, _ string) (io.ReadCloser, error) {

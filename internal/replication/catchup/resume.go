@@ -35,8 +35,12 @@ func (r *receiver) orderPeers(ctx context.Context) []Peer {
 // copyStateWithRetries stays with a failing peer for as long as Options.WaitForPeer allows.
 func (s *session) copyStateWithRetries(ctx context.Context) error {
 	for failureCount := 1; ; failureCount++ {
+		stagedBytes := s.stagedBytes.Load()
 		err := s.copyState(ctx)
-		if !isPeerError(err) || s.WaitForPeer == nil || !s.WaitForPeer(s.stagedBaseBytes.Load(), failureCount) {
+		if s.stagedBytes.Load() > stagedBytes {
+			failureCount = 1
+		}
+		if !isPeerError(err) || s.WaitForPeer == nil || !s.WaitForPeer(s.stagedBytes.Load(), failureCount) {
 			return err
 		}
 	}

@@ -20,9 +20,10 @@ import (
 
 const (
 	// deltaGroupCount deltas are staged at a time.
-	deltaGroupCount = 8
-	// workerCount covers a group of deltas and the ledger. Each task mostly waits for a disk or a voter.
-	workerCount = deltaGroupCount + 1
+	deltaGroupCount = 40
+	// Of workerCount tasks, downloadCount receive a file while the others verify theirs, or wait for a voter.
+	workerCount   = 10
+	downloadCount = 4
 	// maxReplayedFlushes is a distance that the leader's write-ahead log covers: a
 	// flush spans at most 64 MiB of log, and the default retention is twice this many.
 	maxReplayedFlushes = 16
@@ -54,6 +55,8 @@ type Options struct {
 	// DamagedChunk, unless nil, is replaced if it is sealed and still damaged.
 	DamagedChunk *chunkstore.DamageError
 	Throttle     Throttle
+	// VerificationThrottle, unless nil, receives the bytes of the rows of a base as they are hashed.
+	VerificationThrottle Throttle
 	// WaitForPeer, unless nil, is called after each failure of a peer, with the
 	// bytes of its base that another peer would have to send again. It returns
 	// true to try that peer again.
@@ -75,8 +78,9 @@ type receiver struct {
 	Options
 	chunks *chunkstore.Store
 	// committed is nil until a damaged store is rebuilt.
-	committed *store.Store
-	staging   stagingArea
+	committed     *store.Store
+	staging       stagingArea
+	downloadSlots chan struct{}
 
 	// mutex guards progress and the lease fields of a session, and serializes the callbacks of Options.
 	mutex    sync.Mutex
@@ -85,7 +89,7 @@ type receiver struct {
 
 func newReceiver(options Options) *receiver {
 	options.Store.FS = cmp.Or(options.Store.FS, vfs.Default)
-	return &receiver{Options: options, staging: newStagingArea(options.Store)}
+	return &receiver{Options: options, staging: newStagingArea(options.Store), downloadSlots: make(chan struct{}, downloadCount)}
 }
 
 // Run brings the ledger and the store of a closed replica near enough to a peer
@@ -186,8 +190,10 @@ type session struct {
 	unrenewedBytes int
 	// previousDeltaCount is the number of deltas that the previous round applied.
 	previousDeltaCount int
-	// stagedBaseBytes counts the verified files of an incomplete base.
-	stagedBaseBytes atomic.Int64
+	// stagedBytes counts the verified downloads that the store does not yet hold.
+	stagedBytes atomic.Int64
+	// verifiedPaths holds the downloads that a retry need not verify again.
+	verifiedPaths sync.Map
 	// checkProgress, unless nil, can end a transfer or a verification.
 	checkProgress func() error
 }
@@ -250,10 +256,10 @@ func (s *session) runRound(ctx context.Context, inventory Inventory) (isCurrent 
 // reduce the distance to the peer. A round has a fixed cost, so under load that
 // distance has a lower bound, which can be several flushes.
 func (s *session) isLastRound(deltas []Delta) bool {
-	if len(deltas) <= 1 {
+	if len(deltas) == 0 {
 		return true
 	}
-	isAtLowerBound := s.previousDeltaCount > 0 && len(deltas) >= s.previousDeltaCount
+	isAtLowerBound := len(deltas) == 1 || s.previousDeltaCount > 0 && len(deltas) >= s.previousDeltaCount
 	return isAtLowerBound && len(deltas) <= maxReplayedFlushes && !s.chunks.IsRootPruned(deltas[len(deltas)-1].Version)
 }
 

@@ -106,7 +106,7 @@ func TestBaseCopyResumesWithItsPeer(t *testing.T) {
 			options = node.getOptions(other, failing)
 		} else {
 			options.WaitForPeer = func(stagedBytes int64, failureCount int) bool {
-				require.EqualValues(t, failing.sumReadBytes("base-"), stagedBytes)
+				require.EqualValues(t, failing.sumReadBytes("base-")+failing.sumReadBytes(snapshot.DeltaSuffix), stagedBytes)
 				return failureCount == 1
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"io"
 	"math"
 	"slices"
+	"strconv"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -47,7 +48,26 @@ type lease struct {
 // NewSource returns the Source of an open replica. The caller calls ExpireLeases
 // periodically, and Close before it changes the replica's closed files.
 func NewSource(committed *store.Store, chunks *chunkstore.Store) *Source {
-	return &Source{store: committed, chunks: chunks, leases: map[ledger.NodeID]*lease{}}
+	s := &Source{store: committed, chunks: chunks, leases: map[ledger.NodeID]*lease{}}
+	for name, pin := range committed.TakeRestoredPins() {
+		restored := &lease{pin: pin, listedNames: map[string]bool{}}
+		receiverID, err := strconv.ParseUint(name, 10, 64)
+		if err == nil {
+			_, err = s.buildInventory(restored)
+		}
+		if err == nil {
+			s.leases[ledger.NodeID(receiverID)] = restored
+		} else {
+			pin.Release() // The lease may have ended just before a power loss.
+		}
+	}
+	return s
+}
+
+// markRenewed also lets the lease outlast one restart of the source.
+func (l *lease) markRenewed(receiverID ledger.NodeID) {
+	l.isRenewed = true
+	_ = l.pin.Persist(strconv.FormatUint(uint64(receiverID), 10)) // A failure at worst repeats a copy.
 }
 
 // ExpireLeases ends the leases that were not renewed since the previous call.
@@ -62,12 +82,14 @@ func (s *Source) ExpireLeases() {
 	}
 }
 
-// Close ends all leases and refuses new ones.
+// Close refuses new leases, and ends those that the next Source cannot restore.
 func (s *Source) Close() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for receiverID := range s.leases {
-		s.releaseLeaseLocked(receiverID)
+	for receiverID, held := range s.leases {
+		if !held.pin.IsPersistent() {
+			s.releaseLeaseLocked(receiverID)
+		}
 	}
 	s.leases = nil
 }
@@ -102,7 +124,7 @@ func (s *Source) GetInventory(_ context.Context, receiverID ledger.NodeID) (Inve
 		held = &lease{pin: s.store.PinSnapshots(), listedNames: map[string]bool{}}
 		s.leases[receiverID] = held
 	}
-	held.isRenewed = true
+	held.markRenewed(receiverID)
 	inventory, err := s.buildInventory(held)
 	if err != nil {
 		s.releaseLeaseLocked(receiverID)
@@ -167,7 +189,7 @@ func (s *Source) renewLease(receiverID ledger.NodeID, name string) (*store.Pin, 
 	if held == nil || !held.listedNames[name] {
 		return nil, fmt.Errorf("no lease of node %d covers snapshot file %.128q", receiverID, name)
 	}
-	held.isRenewed = true
+	held.markRenewed(receiverID)
 	return held.pin, nil
 }
 

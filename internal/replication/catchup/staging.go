@@ -111,11 +111,19 @@ func (s *session) attemptDownload(ctx context.Context, file File, verify func(pa
 		offset = info.Size()
 	}
 	if offset < file.SizeBytes || errors.Is(err, fs.ErrNotExist) {
+		s.verifiedPaths.Delete(target)
 		if err := s.appendToDownload(ctx, file, target, offset, isRepeated); err != nil {
 			return "", fmt.Errorf("copy %s from offset %d: %w", file.Name, offset, err)
 		}
 	}
-	if err = verify(target); !isInvalidFile(err) {
+	if _, isVerified := s.verifiedPaths.Load(target); isVerified {
+		return target, nil
+	}
+	if err = verify(target); err == nil {
+		s.verifiedPaths.Store(target, true)
+		s.stagedBytes.Add(file.SizeBytes)
+	}
+	if !isInvalidFile(err) {
 		return target, err
 	}
 	if err := s.staging.fs.Remove(target); err != nil {
@@ -128,6 +136,8 @@ func (s *session) attemptDownload(ctx context.Context, file File, verify func(pa
 }
 
 func (s *session) appendToDownload(ctx context.Context, file File, target string, offset int64, isRepeated bool) (err error) {
+	s.downloadSlots <- struct{}{}
+	defer func() { <-s.downloadSlots }()
 	stream, err := s.openFile(ctx, file.Name, offset, isRepeated)
 	if err != nil {
 		return newPeerError("%v", err)

@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,6 +28,7 @@ func (s *session) applyDeltas(ctx context.Context, deltas []Delta) error {
 		if err := s.committed.ApplyDeltas(paths...); err != nil {
 			return err
 		}
+		s.stagedBytes.Store(0)
 		if err := s.staging.retainDownloads(nil); err != nil {
 			return err
 		}
@@ -60,7 +62,7 @@ func (s *session) rebuildStore(ctx context.Context, inventory Inventory) (err er
 		return err
 	}
 	// The staged links would keep every table of the base after its compaction.
-	s.stagedBaseBytes.Store(0)
+	s.stagedBytes.Store(0)
 	return s.staging.removeAll()
 }
 
@@ -99,7 +101,7 @@ func (s *session) obtainDelta(ctx context.Context, delta Delta) (string, error) 
 }
 
 func (s *session) verifyDelta(ctx context.Context, path string, expected Delta, sourceID ledger.NodeID) error {
-	actual, err := store.VerifyDelta(s.Store, path)
+	actual, err := store.VerifyDelta(s.Store.UseLargeReads(), path)
 	if err != nil {
 		return err
 	}
@@ -124,18 +126,16 @@ func (s *session) assembleBase(ctx context.Context, inventory Inventory) error {
 // downloadBase puts the peer's base, verified, into the assembly directory.
 func (s *session) downloadBase(ctx context.Context, inventory Inventory) error {
 	name := snapshot.FormatBaseName(inventory.BaseIndex)
-	s.stagedBaseBytes.Store(0)
 	err := s.Store.RunTasks(len(inventory.BaseFiles), func(index int) error {
 		file := inventory.BaseFiles[index]
 		s.startStep("copying file %d of %d of %s", index+1, len(inventory.BaseFiles), name)
-		source, err := s.downloadFile(ctx, file, func(path string) error { return store.VerifyTable(s.Store, path, nil) })
+		source, err := s.downloadFile(ctx, file, func(path string) error { return store.VerifyTable(s.Store.UseLargeReads(), path, nil) })
 		if err == nil {
 			_, err = s.staging.linkIntoAssembly(source, file.Name)
 		}
 		if err != nil {
 			return err
 		}
-		s.stagedBaseBytes.Add(file.SizeBytes)
 		// A file of an earlier attempt was verified without any request to the peer.
 		return s.renewLease(ctx, int(file.SizeBytes/verificationSpeedRatio))
 	})
@@ -146,7 +146,7 @@ func (s *session) downloadBase(ctx context.Context, inventory Inventory) error {
 	if !isInvalidFile(err) {
 		return err
 	}
-	s.stagedBaseBytes.Store(0)
+	s.stagedBytes.Store(0)
 	if err := s.staging.removeAll(); err != nil {
 		return err
 	}
@@ -159,7 +159,9 @@ func (s *session) verifyRetainedBase(ctx context.Context, index cluster.LogIndex
 
 func (s *session) verifyBase(ctx context.Context, path string, index cluster.LogIndex, sourceID ledger.NodeID, verify func(store.Options, string, store.Throttle) (store.HashedState, error)) error {
 	s.startStep("verifying the base at log index %d", index)
-	base, err := verify(s.Store, path, func(bytes int) error { return s.renewLease(ctx, bytes/verificationSpeedRatio) })
+	base, err := verify(s.Store, path, func(bytes int) error {
+		return cmp.Or(s.VerificationThrottle.WaitForBytes(bytes), s.renewLease(ctx, bytes/verificationSpeedRatio))
+	})
 	if err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -34,7 +35,9 @@ type Snapshot interface {
 type Replica struct {
 	State        State
 	OpenSnapshot func() (Snapshot, error)
-	OpenSource   SourceFactory
+	// OpenEarlierState, unless nil, returns a state from shortly before the scan's version, or nil.
+	OpenEarlierState func() (Snapshot, ledger.Version)
+	OpenSource       SourceFactory
 	// AdmitScan, unless nil, precedes each scan of a State.
 	AdmitScan func() (release func(), err error)
 }
@@ -59,7 +62,7 @@ type ScannerOptions struct {
 }
 
 // Scanner lists the keys that existed at an earlier version. It scans a later
-// state, and undoes the writes in between, which it reads from the ledger.
+// state, and undoes the writes in between, which it reads from the ledger. Given an earlier state, it redoes them instead.
 //
 // A session keeps the undo index of one version and prefix between pages, and if
 // possible a Snapshot, with which that index stops growing. A session is only a
@@ -82,15 +85,16 @@ type sessionKey struct {
 }
 
 type session struct {
-	// lock is held for a page, and guards index and snapshot.
-	lock     chan struct{}
-	index    undoIndex
-	snapshot Snapshot
+	// lock is held for a page, and guards the next three fields.
+	lock             chan struct{}
+	index            undoIndex
+	snapshot         Snapshot
+	hasAbandonedRedo bool
 
 	// Guarded by Scanner.mutex.
-	userCount  int
-	usedAt     time.Time
-	isFinished bool
+	userCount         int
+	createdAt, usedAt time.Time
+	isFinished        bool
 }
 
 // NewScanner returns a Scanner. The caller calls ExpireSessions every second or so, and Close before it closes the store.
@@ -115,13 +119,18 @@ func (s *Scanner) ScanItems(ctx context.Context, replica Replica, scan transacti
 	if bytes.Compare(scan.StartAfter, current.index.startAfter) < 0 {
 		current.index.resetIndex(scan.StartAfter)
 	}
-	if current.snapshot != nil {
-		replica.State = current.snapshot
-	}
 	builder := pageBuilder{
 		replica: replica, index: &current.index, scan: scan,
 		shouldStop: func() bool { return ctx.Err() != nil || !time.Now().Before(pageEnd) },
 		page:       transaction.Page{ReadAt: asOf, HasMore: true, NextStartAfter: scan.StartAfter},
+	}
+	if isReady, err := s.prepareRedoState(current, replica, asOf, builder.shouldStop); err != nil {
+		return page, err
+	} else if !isReady {
+		return builder.page, nil
+	}
+	if current.snapshot != nil {
+		builder.replica.State = current.snapshot
 	}
 	if err := builder.fillPage(); err != nil {
 		return page, err
@@ -158,7 +167,7 @@ func (s *Scanner) acquireSession(key sessionKey, startAfter []byte) (*session, e
 		if len(s.sessions) == s.budget.options.Limits.SessionCount && !s.evictSessionLocked() {
 			return nil, fmt.Errorf("%w: %d scans with as_of are in progress", cluster.ErrUnavailable, len(s.sessions))
 		}
-		current = &session{lock: make(chan struct{}, 1), index: undoIndex{budget: &s.budget, prefix: []byte(key.prefix), asOf: key.asOf}}
+		current = &session{createdAt: time.Now(), lock: make(chan struct{}, 1), index: undoIndex{budget: &s.budget, prefix: []byte(key.prefix), asOf: key.asOf}}
 		current.index.resetIndex(startAfter)
 		s.sessions[key] = current
 	}
@@ -203,6 +212,19 @@ func (s *Scanner) endSessionLocked(key sessionKey, idle *session) {
 		idle.snapshot.Close()
 		s.snapshotCount--
 	}
+}
+
+// ListLongScans returns, in ascending order, the versions of the unfinished scans that began over duration before now and have read a page since.
+func (s *Scanner) ListLongScans(now time.Time, duration time.Duration) (versions []ledger.Version) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for key, current := range s.sessions {
+		if !current.isFinished && now.Sub(current.createdAt) > duration && (current.userCount > 0 || now.Sub(current.usedAt) < duration) {
+			versions = append(versions, key.asOf)
+		}
+	}
+	slices.Sort(versions)
+	return slices.Compact(versions)
 }
 
 // ExpireSessions ends the sessions that are idle at now.

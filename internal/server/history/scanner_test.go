@@ -59,6 +59,8 @@ type modelReplica struct {
 	snapshotCount int
 	files         []*os.File
 	isDiskLow     bool
+	// retained, unless nil, is the result of OpenEarlierState.
+	retained *modelState
 }
 
 func newModelReplica() *modelReplica {
@@ -137,14 +139,24 @@ func (r *modelReplica) readPage(ctx context.Context, scanner *Scanner, scan tran
 	return scanner.ScanItems(ctx, Replica{State: r, OpenSource: r.openSource, OpenSnapshot: func() (Snapshot, error) {
 		r.snapshotCount++
 		return r.copyState(), nil
+	}, OpenEarlierState: func() (Snapshot, ledger.Version) {
+		if r.retained == nil {
+			return nil, 0
+		}
+		r.snapshotCount++
+		return r.retained, r.retained.id.Version
 	}}, scan, asOf, time.Now().Add(pageTime))
 }
 
 func TestScansAndMultiGetsMatchTheEarlierState(t *testing.T) {
 	spillCount := 0
-	for seed := range uint64(80) {
+	for seed := range uint64(160) {
 		random, r := rand.New(rand.NewPCG(seed, 1)), newModelReplica()
 		r.commitRandomWrites(random, 1+random.IntN(200))
+		if seed >= 80 {
+			r.retained = r.copyState()
+			r.commitRandomWrites(random, random.IntN(60))
+		}
 		earlier := r.copyState()
 		r.commitRandomWrites(random, random.IntN(300))
 
@@ -302,4 +314,22 @@ func TestScanFailsWithoutItsTemporaryFile(t *testing.T) {
 	scanner = r.newScanner(t, limits)
 	require.ErrorIs(t, scanPrefix("key"), cluster.ErrHistoryUnavailable)
 	require.NoError(t, scanPrefix("key-1"))
+}
+
+func TestScanOfARetainedStateReadsNoLaterRecord(t *testing.T) {
+	r := newModelReplica()
+	r.commitKeys("key-%03d", 100, []byte("oldest"))
+	r.retained = r.copyState()
+	r.commitKeys("key-%02d0", 10, []byte("old"))
+	earlier, scanner := r.copyState(), r.newScanner(t, DefaultScanLimits)
+	r.commitKeys("key-%03d", 1000, []byte("new"))
+	page, err := r.readPage(t.Context(), scanner, transaction.ScanRange{Limit: 50, MaxBytes: 1 << 20}, earlier.id, time.Hour)
+	require.NoError(t, err)
+	require.Equal(t, earlier.listItems("")[:50], page.Items)
+	require.EqualValues(t, 10+5, r.recordCount.Load())
+
+	require.Empty(t, scanner.ListLongScans(time.Now(), time.Hour))
+	scanner.sessions[sessionKey{asOf: earlier.id.Version}].createdAt = time.Now().Add(-2 * time.Hour)
+	require.Equal(t, []ledger.Version{earlier.id.Version}, scanner.ListLongScans(time.Now(), time.Hour))
+	require.Empty(t, scanner.ListLongScans(time.Now().Add(2*time.Hour), time.Hour))
 }

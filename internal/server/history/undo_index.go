@@ -53,9 +53,8 @@ func (x *undoIndex) indexNextBlock(source Source, lastVersion ledger.Version) er
 	})
 }
 
-// coversKey excludes the system keys from the empty prefix, as the store does.
 func (x *undoIndex) coversKey(key []byte) bool {
-	return bytes.HasPrefix(key, x.prefix) && bytes.Compare(key, x.startAfter) > 0 && (len(x.prefix) > 0 || !transaction.IsSystemKey(key))
+	return isInScan(key, x.prefix) && bytes.Compare(key, x.startAfter) > 0
 }
 
 func (x *undoIndex) resizeBuffer(sizeBytes int64) {

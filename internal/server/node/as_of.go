@@ -72,9 +72,10 @@ func (s *ledgerService) ScanItemsAsOf(ctx context.Context, scan transaction.Scan
 		return transaction.Page{}, err
 	}
 	return current.scanner.ScanItems(ctx, history.Replica{
-		State:        guardedState{current, current.replica.GetStore()},
-		OpenSnapshot: current.openReadSnapshot,
-		OpenSource:   s.newSourceFactory(ctx, current),
+		State:            guardedState{current, current.replica.GetStore()},
+		OpenSnapshot:     current.openReadSnapshot,
+		OpenEarlierState: func() (history.Snapshot, ledger.Version) { return current.openScanState(asOf.Version) },
+		OpenSource:       s.newSourceFactory(ctx, current),
 		AdmitScan: func() (func(), error) {
 			var slot admission.Slot
 			return slot.Release, slot.Acquire(ctx, admission.Workers, nil)

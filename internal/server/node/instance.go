@@ -32,12 +32,13 @@ const (
 
 // instance is one replica from Open to Close, with its loop and stages.
 type instance struct {
-	replica   *replica.Replica
-	runner    *stage.Runner
-	getter    *history.Getter
-	scanner   *history.Scanner
-	deletions *deletionindex.Index
-	events    *stage.Mailbox[stage.Event]
+	replica    *replica.Replica
+	runner     *stage.Runner
+	getter     *history.Getter
+	scanner    *history.Scanner
+	scanStates scanStates
+	deletions  *deletionindex.Index
+	events     *stage.Mailbox[stage.Event]
 	// requests holds clients' events, which still run after the replica stops, to be refused.
 	requests   *stage.Mailbox[stage.Event]
 	inboxBytes atomic.Int64

@@ -70,6 +70,8 @@ type Node struct {
 	members       *memberState
 	archive       *archiveService
 	backups       *backupService
+	// rebuildBudget counts the bytes that this node reads for rebuilding peers.
+	rebuildBudget *pacing.Budget
 	// probes holds the rejoin probes that arrive while no replica is open.
 	probes chan peerProbe
 
@@ -88,6 +90,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	if n.admission, err = n.newAdmissionController(); err != nil {
 		return err
 	}
+	n.rebuildBudget = n.admission.GetBudgets().Workers.NewBudget(minRebuildBytesPerSecond)
 	n.ledger = newLedgerService(n)
 	n.probes = make(chan peerProbe, maxQueuedProbes)
 	n.setUnavailableReason("starting")
@@ -136,7 +139,7 @@ func (n *Node) startTransport(listener net.Listener) {
 		Peers:          n.members.getPeers(),
 		OnRemoved:      n.handleRemoval,
 		Handler:        peerHandler{n},
-		Routes:         n.backups.addPeerRoutes(n.security.addPrincipalsRoute(memberBackend{n}.addRejoinRoute(n.addReadinessRoute(n.repairs)))),
+		Routes:         n.backups.addPeerRoutes(n.security.addPrincipalsRoute(memberBackend{n}.addRejoinRoute(n.addReadinessRoute(n.addScanStateRoute(n.repairs))))),
 		Logger:         n.logger,
 	})
 	n.members.setPeers = n.transport.SetPeers

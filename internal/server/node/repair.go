@@ -33,8 +33,11 @@ const (
 	catchUpBytesPerSecond = 384 << 20
 	peerStallTimeout      = 5 * time.Second
 	maxRepairDelay        = 2 * time.Second
-	// A source that fails is retried every sourceRetryDelay, for at most maxSourceWait.
+	// repeatedCopyBytesPerSecond is a low estimate of the rate at which another source's files are copied and verified.
+	repeatedCopyBytesPerSecond = 64 << 20
+	// A source that fails is retried every sourceRetryDelay, for minSourceWait, which covers a restart, to maxSourceWait.
 	sourceRetryDelay = 500 * time.Millisecond
+	minSourceWait    = 3 * time.Second
 	maxSourceWait    = 2 * time.Minute
 )
 
@@ -148,6 +151,9 @@ func (s *supervisor) runCatchUp(ctx context.Context, cause error) error {
 
 	s.logger.Info("catching up from peers", "cause", cause)
 	startedAt := time.Now()
+	options.VerificationThrottle = newVerificationThrottle(ctx, func() float64 {
+		return float64(latestProgress.Load().ReceivedBytes) / time.Since(startedAt).Seconds()
+	})
 	logContext, stopLogging := context.WithCancel(ctx)
 	defer stopLogging()
 	go logCatchUpProgress(logContext, s.logger, &latestProgress)
@@ -160,10 +166,10 @@ func (s *supervisor) runCatchUp(ctx context.Context, cause error) error {
 	return s.clearDamage()
 }
 
-// isWorthRetrying waits no longer for a source than another would need to send stagedBytes again.
+// isWorthRetrying waits about as long for a source as another would need to send stagedBytes again.
 func isWorthRetrying(stagedBytes int64, failureCount int) bool {
-	copyDuration := time.Duration(float64(stagedBytes) / catchUpBytesPerSecond * float64(time.Second))
-	return time.Duration(failureCount)*sourceRetryDelay <= min(copyDuration, maxSourceWait)
+	copyDuration := time.Duration(float64(stagedBytes) / repeatedCopyBytesPerSecond * float64(time.Second))
+	return copyDuration >= sourceRetryDelay && time.Duration(failureCount)*sourceRetryDelay <= min(max(copyDuration, minSourceWait), maxSourceWait)
 }
 
 func getRepairKind(options catchup.Options) string {

@@ -42,8 +42,13 @@ func (m *maintainer) servePeers(ctx context.Context) {
 }
 
 // releaseLeases lets peers remove the files that they retain for an interrupted
-// catch-up of this node. A lease that it cannot release expires.
+// catch-up of this node, once it is ready and so will not resume. A lease that it cannot release expires.
 func (m *maintainer) releaseLeases(ctx context.Context) {
+	for !m.GetStatus().Ready {
+		if !timing.SleepUntilTick(ctx, pollInterval) {
+			return
+		}
+	}
 	for _, peer := range m.listPeers(0) {
 		_ = peer.ReleaseLease(ctx, m.config.NodeID)
 	}

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -96,12 +97,47 @@ func newThrottle(ctx context.Context, limiter byteLimiter, counter prometheus.Co
 	}
 }
 
-// minSourceBytesPerSecond is what a node sends to rebuilding peers even while its WAL syncs are slow.
-const minSourceBytesPerSecond = 256 << 20
+const (
+	// A node reads for rebuilding peers at minRebuildBytesPerSecond however late its small commits are,
+	// or at rebuildRatePerGrowth times the ledger's growth if that is more, so that the rebuild ends.
+	minRebuildBytesPerSecond = 64 << 20
+	rebuildRatePerGrowth     = 4
+	// verificationRatePerCopyRate counts the transfers of a copied byte that a shared disk carries: the source's, the receiver's and at least one voter's.
+	verificationRatePerCopyRate = 3
+)
+
+// rebuildLimiter paces the work for a rebuilding peer by the latency of this node's small commits.
+type rebuildLimiter struct {
+	node    *Node
+	maximum *rate.Limiter
+}
+
+// WaitN implements byteLimiter, for any number of bytes.
+func (l rebuildLimiter) WaitN(ctx context.Context, bytes int) (err error) {
+	_, growth := l.node.governor.GetRates()
+	weight := minRebuildBytesPerSecond / max(rebuildRatePerGrowth*growth, minRebuildBytesPerSecond)
+	now := time.Now()
+	dueAt := now.Add(l.node.rebuildBudget.ChargeWork(now, now, weight*float64(bytes)))
+	for ; bytes > 0 && err == nil; bytes -= pacing.BurstBytes {
+		err = l.maximum.WaitN(ctx, min(bytes, pacing.BurstBytes))
+	}
+	if delay := time.Until(dueAt); delay > 0 && !timing.SleepContext(ctx, delay) {
+		return ctx.Err()
+	}
+	return err
+}
+
+// newVerificationThrottle paces the receiver's hash of a base by the rate that its source has allowed, in case the nodes share a disk.
+func newVerificationThrottle(ctx context.Context, getCopyRate func() float64) pacing.Throttle {
+	getLimiter := sync.OnceValue(func() *rate.Limiter {
+		return newLimiter(int64(verificationRatePerCopyRate * max(getCopyRate(), minRebuildBytesPerSecond)))
+	})
+	return func(bytes int) error { return getLimiter().WaitN(ctx, min(bytes, pacing.BurstBytes)) }
+}
 
 // paceResponses limits a catch-up at its source, since the receiver has no commits by which to judge a disk.
 func (n *Node) paceResponses(handler http.Handler) http.Handler {
-	limiter := n.governor.NewLimiter(catchUpBytesPerSecond, func(float64) float64 { return minSourceBytesPerSecond })
+	limiter := rebuildLimiter{n, newLimiter(catchUpBytesPerSecond)}
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		handler.ServeHTTP(pacedResponseWriter{writer, func(bytes int) error { return limiter.WaitN(request.Context(), bytes) }}, request)
 	})

@@ -84,7 +84,7 @@ func (m *maintainer) startStateHashes() (stop func()) {
 	limiters := map[cosign.Priority]byteLimiter{
 		cosign.PriorityScrub:   m.scrubLimiter,
 		cosign.PriorityExport:  m.governor.NewLimiter(exportHashBytesPerSecond, m.getStorePassRate),
-		cosign.PriorityRebuild: newLimiter(rebuildHashBytesPerSecond),
+		cosign.PriorityRebuild: rebuildLimiter{m.Node, newLimiter(rebuildHashBytesPerSecond)},
 	}
 	m.hashService = cosign.NewService(cosign.Options{
 		Store:  m.current.replica.GetStore(),

@@ -28,6 +28,10 @@ const (
 	ScrubbedStateDirectoryName = "scrub.tmp"
 	// HashedStatesDirectoryName holds hard links to the files of each state that is being hashed for an export.
 	HashedStatesDirectoryName = "hashes.tmp"
+	// PinsDirectoryName holds the leases of the peers that copy this node's snapshot files.
+	PinsDirectoryName = "leases.tmp"
+	// ScanStatesDirectoryName holds hard links to the files of the state at the start of each long scan.
+	ScanStatesDirectoryName = "scan-states.tmp"
 	// ScanDirectoryName holds the temporary files of scans with as_of.
 	ScanDirectoryName = "scans.tmp"
 )

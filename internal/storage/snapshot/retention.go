@@ -57,8 +57,8 @@ func (r Retention) retainsBase(index cluster.LogIndex) bool {
 // Retained describes the files that ApplyRetention has left.
 type Retained struct {
 	Retention
-	// firstDelta is the index from which deltas are kept. Those through OldestBase are spare.
-	firstDelta cluster.LogIndex
+	// FirstDelta is the index from which deltas are kept. Those through OldestBase are spare.
+	FirstDelta cluster.LogIndex
 }
 
 // Pin keeps the files that are retained now, and all later deltas and
@@ -68,14 +68,24 @@ type Retained struct {
 func (d *Directory) Pin() (pinned Retained, release func() (isOutdated bool)) {
 	d.retentionMutex.Lock()
 	defer d.retentionMutex.Unlock()
-	pin := new(d.retained)
+	return d.retained, d.addPinLocked(new(d.retained))
+}
+
+// RestorePin is Pin for the result of an earlier process's call. It precedes ApplyRetention.
+func (d *Directory) RestorePin(pinned Retained) (release func() (isOutdated bool)) {
+	d.retentionMutex.Lock()
+	defer d.retentionMutex.Unlock()
+	return d.addPinLocked(&pinned)
+}
+
+func (d *Directory) addPinLocked(pin *Retained) (release func() (isOutdated bool)) {
 	d.pins[pin] = true
-	return *pin, func() bool {
+	return func() bool {
 		d.retentionMutex.Lock()
 		defer d.retentionMutex.Unlock()
 		wasPinned := d.pins[pin]
 		delete(d.pins, pin)
-		return wasPinned && (pin.OldestBase != d.retained.OldestBase || pin.firstDelta != d.retained.firstDelta)
+		return wasPinned && (pin.OldestBase != d.retained.OldestBase || pin.FirstDelta != d.retained.FirstDelta)
 	}
 }
 
@@ -86,7 +96,7 @@ func (d *Directory) ListPinned(pinned Retained) (Contents, error) {
 	contents, err := d.ListContents()
 	return Contents{
 		Bases:     slices.DeleteFunc(contents.Bases, func(index cluster.LogIndex) bool { return !pinned.retainsBase(index) }),
-		Deltas:    contents.Deltas[countBelow(contents.Deltas, pinned.firstDelta):],
+		Deltas:    contents.Deltas[countBelow(contents.Deltas, pinned.FirstDelta):],
 		Manifests: contents.Manifests[d.countManifestsBefore(contents.Manifests, pinned.OldestBase):],
 	}, err
 }
@@ -157,7 +167,7 @@ func (d *Directory) ApplyRetention(retention Retention, spareBytes int64) (hasEx
 	if err != nil {
 		return false, err
 	}
-	d.retained = Retained{Retention: retention, firstDelta: d.findFirstDelta(contents.Deltas, retention.OldestBase.Index, spareBytes)}
+	d.retained = Retained{Retention: retention, FirstDelta: d.findFirstDelta(contents.Deltas, retention.OldestBase.Index, spareBytes)}
 	return d.removeExpiredLocked(contents)
 }
 
@@ -173,10 +183,10 @@ func (d *Directory) RemoveUnpinnedFiles() (hasExpiredBases bool, err error) {
 }
 
 func (d *Directory) removeExpiredLocked(contents Contents) (hasExpiredBases bool, err error) {
-	retention, firstDelta := d.retained.Retention, d.retained.firstDelta
+	retention, firstDelta := d.retained.Retention, d.retained.FirstDelta
 	expiredBases := contents.Bases[:countBelow(contents.Bases, retention.OldestBase.Index)]
 	for pin := range d.pins {
-		expiredBases, firstDelta = slices.DeleteFunc(expiredBases, pin.retainsBase), min(firstDelta, pin.firstDelta)
+		expiredBases, firstDelta = slices.DeleteFunc(expiredBases, pin.retainsBase), min(firstDelta, pin.FirstDelta)
 	}
 	var names []string
 	for _, version := range contents.Manifests[:d.countManifestsBefore(contents.Manifests, d.getOldestBaseLocked())] {

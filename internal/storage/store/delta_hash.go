@@ -6,6 +6,7 @@ import (
 	"os"
 
 	"hubbard.example/ledgerkv/internal/base/codec"
+	"hubbard.example/ledgerkv/internal/base/host"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/storage/engine"
 	"hubbard.example/ledgerkv/internal/storage/snapshot"
@@ -17,7 +18,8 @@ import (
 // in the delta at path. It is equal on all replicas.
 func HashDelta(options Options, path string) (HashedState, error) {
 	var stateHash ledger.Hash
-	delta, err := readDelta(options.applyDefaults(), path, func(view *engine.View) (err error) {
+	options = options.applyDefaults().UseLargeReads()
+	delta, err := readDelta(options, path, func(view *engine.View) (err error) {
 		stateHash, err = statehash.HashRows(options.RunTasks, func(addRow func(statehash.Row) error) error {
 			var value []byte
 			return view.VisitRows(engine.KeyRange{}, func(row *engine.Row) error {
@@ -28,6 +30,14 @@ func HashDelta(options Options, path string) (HashedState, error) {
 		return err
 	})
 	return HashedState{Index: delta.Log.Index, Statement: ledger.StateStatement{ID: delta.LastID, Root: delta.root, StateHash: stateHash}}, err
+}
+
+// UseLargeReads returns the options for a fast pass over one file, which adds nothing to the page cache.
+func (o Options) UseLargeReads() Options {
+	if !o.Deterministic {
+		o.FS = host.BufferReads(host.BypassPageCache(o.FS))
+	}
+	return o
 }
 
 // HashRetainedDelta is HashDelta for the store's own delta that ends at index.

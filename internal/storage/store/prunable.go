@@ -14,6 +14,12 @@ func (s *Store) GetLastPrunableVersion() ledger.Version {
 	return durable.describePruning(s.options.Genesis).LastPrunableVersion
 }
 
+// GetDurableCheckpointVersion returns the version through which a restart of this store, or of a copy of it, does not read the ledger.
+func (s *Store) GetDurableCheckpointVersion() ledger.Version {
+	durable := s.getDurableMetadata()
+	return durable.describePruning(s.options.Genesis).CheckpointVersion
+}
+
 // PruningState is what archiving and pruning need of a flush point.
 type PruningState struct {
 	CheckpointVersion, LastPrunableVersion ledger.Version

@@ -124,8 +124,11 @@ func (s *Store) RemoveResumableState(index cluster.LogIndex) error {
 	return s.options.FS.RemoveAll(s.getResumablePath(index))
 }
 
-// RemoveInterruptedPasses frees the files that the scrub and the exports of a closed store retain.
-func RemoveInterruptedPasses(options Options) error {
+// RemoveInterruptedPasses frees the files that the scrub, the exports, the leases and the scans of a closed store retain.
+func RemoveInterruptedPasses(options Options) (err error) {
 	options = options.applyDefaults()
-	return errors.Join(options.FS.RemoveAll(options.getPath(datadir.ScrubbedStateDirectoryName)), options.FS.RemoveAll(options.getPath(datadir.HashedStatesDirectoryName)))
+	for _, name := range []string{datadir.ScrubbedStateDirectoryName, datadir.HashedStatesDirectoryName, datadir.PinsDirectoryName, datadir.ScanStatesDirectoryName} {
+		err = errors.Join(err, options.FS.RemoveAll(options.getPath(name)))
+	}
+	return err
 }

@@ -121,7 +121,8 @@ type Store struct {
 	// lastDeltaAt belongs to the goroutine that adds deltas.
 	lastDeltaAt time.Time
 	// removals counts the goroutines that remove expired bases.
-	removals sync.WaitGroup
+	removals     sync.WaitGroup
+	restoredPins atomic.Pointer[map[string]*Pin]
 	// readerCount numbers the readers of retained states.
 	readerCount atomic.Uint64
 	// scrubbed is the result of the last VerifyDigest that succeeded, or nil.
@@ -188,7 +189,7 @@ func (s *Store) recoverFiles() (err error) {
 	if err := durable.CreateDirectoryIfMissing(s.options.FS, s.options.getPath(datadir.SnapshotsDirectoryName), directoryMode); err != nil {
 		return err
 	}
-	if err := errors.Join(s.snapshots.RemoveTemporaryFiles(), s.options.FS.RemoveAll(s.options.getPath(readersDirectoryName))); err != nil {
+	if err := errors.Join(s.snapshots.RemoveTemporaryFiles(), s.restorePins(), s.options.FS.RemoveAll(s.options.getPath(readersDirectoryName))); err != nil {
 		return err
 	}
 	if s.database, err = engine.Open(s.options.getEngineOptions(), s.options.getPath(datadir.StoreDirectoryName)); err != nil {

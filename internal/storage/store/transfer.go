@@ -72,19 +72,23 @@ type Pin struct {
 	// mutex guards deltas, which saves a repeated listing from reading each file again.
 	mutex  sync.Mutex
 	deltas map[cluster.LogIndex]DeltaFile
+	// filePath is set by Persist. mutex guards it.
+	filePath string
 }
 
 // PinSnapshots retains the current snapshot files. Disk use grows until Release,
 // by the later deltas and by at most the size of the pinned bases.
 func (s *Store) PinSnapshots() *Pin {
-	pin := &Pin{store: s, deltas: map[cluster.LogIndex]DeltaFile{}}
-	pin.pinned, pin.release = s.snapshots.Pin()
-	return pin
+	return s.newPin(s.snapshots.Pin())
+}
+
+func (s *Store) newPin(pinned snapshot.Retained, release func() (isOutdated bool)) *Pin {
+	return &Pin{store: s, pinned: pinned, release: release, deltas: map[cluster.LogIndex]DeltaFile{}}
 }
 
 // Release ends the pin, and removes the files that expired meanwhile. It is idempotent.
 func (p *Pin) Release() {
-	if !p.release() {
+	if p.removeFile(); !p.release() {
 		return
 	}
 	s := p.store
