@@ -101,7 +101,7 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 		return nil, err
 	}
 	if c.plan.ClusterVersion >= ledger.ClusterVersion2 {
-		c.destination.EnableChunkRanges()
+		c.destination.EnableChunkRanges(c.plan.Genesis.ChunkSizeBytes)
 	}
 	check, err := c.copyLedger(ctx)
 	if err == nil {

@@ -118,7 +118,7 @@ func (c *historyCopier) copyArchivedChunks(ctx context.Context, directory string
 		return err
 	}
 	destination := archive.New(c.archiveBucket, child.LedgerID)
-	destination.EnableChunkRanges()
+	destination.EnableChunkRanges(child.ChunkSizeBytes)
 	var loss error
 	first := max(child.GetFirstAvailableVersion(), child.Parent.SharedVersion+1)
 	if err = destination.Initialize(ctx, child); err == nil && first < start.GetFirstVersion() {

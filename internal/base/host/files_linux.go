@@ -16,12 +16,18 @@ const writebackBytes = 128 << 10
 // reach the disk one small piece at a time.
 type fileSystem struct {
 	vfs.FS
-	writeback sync.Mutex
+	pieceBytes int64
+	writeback  sync.Mutex
 }
 
 // NewFileSystem returns the file system of a node's data directory.
 func NewFileSystem() vfs.FS {
-	return &fileSystem{FS: vfs.Default}
+	return NewPacedFileSystem(writebackBytes)
+}
+
+// NewPacedFileSystem returns a file system whose new files together have at most pieceBytes in the disk's queue.
+func NewPacedFileSystem(pieceBytes int64) vfs.FS {
+	return &fileSystem{FS: vfs.Default, pieceBytes: pieceBytes}
 }
 
 func (f *fileSystem) Unwrap() vfs.FS {
@@ -33,7 +39,7 @@ func (f *fileSystem) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 	if err != nil {
 		return nil, err
 	}
-	return &pacedFile{File: file, writeback: &f.writeback}, nil
+	return &pacedFile{File: file, writeback: &f.writeback, pieceBytes: f.pieceBytes}, nil
 }
 
 func (f *fileSystem) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
@@ -47,17 +53,17 @@ func (f *fileSystem) OpenReadWrite(name string, category vfs.DiskWriteCategory, 
 // pacedFile writes back as it is written, so that its final sync is short.
 type pacedFile struct {
 	vfs.File
-	writeback                 *sync.Mutex
-	writtenBytes, onDiskBytes int64
+	writeback                             *sync.Mutex
+	pieceBytes, writtenBytes, onDiskBytes int64
 }
 
 func (f *pacedFile) Write(data []byte) (int, error) {
 	count, err := f.File.Write(data)
 	f.writtenBytes += int64(count)
-	for ; err == nil && f.writtenBytes-f.onDiskBytes >= writebackBytes; f.onDiskBytes += writebackBytes {
+	for ; err == nil && f.writtenBytes-f.onDiskBytes >= f.pieceBytes; f.onDiskBytes += f.pieceBytes {
 		f.writeback.Lock()
 		// Waiting consumes a writeback error that fsync would have reported, so it is returned here.
-		err = unix.SyncFileRange(int(f.Fd()), f.onDiskBytes, writebackBytes, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+		err = unix.SyncFileRange(int(f.Fd()), f.onDiskBytes, f.pieceBytes, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
 		f.writeback.Unlock()
 		if errors.Is(err, unix.ENOSYS) {
 			return count, nil

@@ -41,3 +41,8 @@ func EvictPages(uintptr, int64, int64) {}
 
 // DisableReadahead has an effect on Linux only.
 func DisableReadahead(uintptr) {}
+
+// NewPacedFileSystem paces on Linux only.
+func NewPacedFileSystem(int64) vfs.FS {
+	return NewFileSystem()
+}

@@ -52,9 +52,9 @@ var ledgerIDPattern = regexp.MustCompile(`^[0-9a-f]{32}$`)
 type Archive struct {
 	bucket   objectstore.Bucket
 	ledgerID string
-	// writesRanges is set by EnableChunkRanges.
-	writesRanges    atomic.Bool
-	hasLayoutMarker atomic.Bool
+	// These are set by EnableChunkRanges.
+	writesRanges, compressesEveryChunk atomic.Bool
+	hasLayoutMarker                    atomic.Bool
 }
 
 // New returns the archive of ledgerID. It performs no I/O.

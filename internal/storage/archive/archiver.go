@@ -140,6 +140,8 @@ type Archiver struct {
 	saved progress
 
 	lag lagMeter
+	// uploadCount chunks are being uploaded.
+	uploadCount atomic.Int32
 	// uploadedChunks saves the attester a second read of the local chunks that this process has uploaded.
 	uploadedChunks recentItems[*ledger.ChunkAttestation]
 	// hasInspected is set by this process's first inspection, hasListedFirst by one that

@@ -57,7 +57,7 @@ func (a *Archiver) GetBulkRate() float64 {
 
 // GetUploadRate is the pacing.NeedFunc of TransferChunk and TransferIncrement.
 func (a *Archiver) GetUploadRate(growthBytesPerSecond float64) float64 {
-	if current := a.measureBacklog(); current.lag > current.getDuration(urgentPercent) || current.isWindowNearlyFull() {
+	if current := a.measureBacklog(); current.lag > current.getDuration(urgentPercent) || current.isWindowNearlyFull() || a.uploadCount.Load() > 1 {
 		return math.Inf(1)
 	}
 	return max(uploadRatePerGrowth*growthBytesPerSecond, minUploadBytesPerSecond)

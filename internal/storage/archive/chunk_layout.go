@@ -25,6 +25,8 @@ const (
 	// rangeDirectory sorts after every chunk name.
 	rangeDirectory    = chunkDirectory + "/ranges"
 	firstRangeVersion = 100_000
+	// Layout 2 compresses chunks of minLargeChunkBytes or more also before firstRangeVersion, where a bulk load can put a hundred million keys.
+	minLargeChunkBytes = 8 << 20
 	// layoutMarkerName is an empty object that precedes the first chunk of layout 2. Release 0.1.0 takes it
 	// for an open chunk after a gap, and so fails instead of restoring only the chunks of layout 1.
 	layoutMarkerName = tailDirectory + "/needs-a-newer-reader-09223372036854775807.open"
@@ -41,7 +43,8 @@ type StoredChunk struct {
 
 // EnableChunkRanges selects layout 2, with compression, for new objects. Release 0.1.0 cannot read
 // them, so the caller has seen cluster version 2.
-func (a *Archive) EnableChunkRanges() {
+func (a *Archive) EnableChunkRanges(chunkSizeBytes int64) {
+	a.compressesEveryChunk.Store(chunkSizeBytes >= minLargeChunkBytes)
 	a.writesRanges.Store(true)
 }
 
@@ -115,7 +118,8 @@ func (a *Archive) createChunk(ctx context.Context, name ledger.ChunkName, source
 // uploadChunk returns the digest of the content, also with objectstore.ErrExists.
 func (a *Archive) uploadChunk(ctx context.Context, name ledger.ChunkName, upload *objectUpload, throttle Throttle) (objectstore.Digest, error) {
 	objectName := a.getChunkObjectName(name)
-	if a.isRangedName(objectName) && !a.hasLayoutMarker.Load() {
+	upload.isCompressed = upload.isCompressed || a.compressesEveryChunk.Load()
+	if (upload.isCompressed || a.isRangedName(objectName)) && !a.hasLayoutMarker.Load() {
 		if err := ignoreExists(objectstore.CreateSmallObject(ctx, a.bucket, a.getName(layoutMarkerName), nil)); err != nil {
 			return objectstore.Digest{}, err
 		}

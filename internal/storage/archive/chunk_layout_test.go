@@ -21,7 +21,7 @@ func TestChunksOfBothLayoutsFormOneSequence(t *testing.T) {
 	bucket, err := objectstore.Open(objectstore.Location{Directory: directory}, objectstore.Options{})
 	require.NoError(t, err)
 	flat, ranged := New(bucket, "id"), New(bucket, "id")
-	ranged.EnableChunkRanges()
+	ranged.EnableChunkRanges(4096)
 	var names []ledger.ChunkName
 	for first := ledger.Version(1); len(names) < 1300; first = names[len(names)-1].LastVersion + 1 {
 		name := ledger.ChunkName{FirstVersion: first, LastVersion: first + ledger.Version(random.IntN(1000))}
@@ -55,7 +55,7 @@ func TestChunkObjectNames(t *testing.T) {
 	archived := New(nil, "id")
 	early, late := ledger.ChunkName{FirstVersion: 99_999, LastVersion: 200_000}, ledger.ChunkName{FirstVersion: 123_456_789, LastVersion: 123_456_790}
 	require.Equal(t, "id/ledger/"+late.String(), archived.getChunkObjectName(late))
-	archived.EnableChunkRanges()
+	archived.EnableChunkRanges(4096)
 	require.Equal(t, "id/ledger/"+early.String(), archived.getChunkObjectName(early))
 	require.Equal(t, "id/ledger/ranges/0000000000/012/345/"+late.String(), archived.getChunkObjectName(late))
 }

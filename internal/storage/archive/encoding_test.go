@@ -137,3 +137,20 @@ func TestUploadBeyondItsBufferStoresTheSameBytes(t *testing.T) {
 		require.True(t, slices.Equal(objects[0], objects[1]))
 	}
 }
+
+func TestLargeChunkOfTheFirstVersionsIsCompressed(t *testing.T) {
+	c := newTestCluster(t, minLargeChunkBytes, 1)
+	for index := range 10 {
+		c.appendRecord(ledger.Record{Kind: ledger.KindTransaction, Writes: []ledger.Write{{Key: []byte{byte('a' + index)}, Value: make([]byte, 1<<20)}}})
+	}
+	c.commitSigned(1)
+	node := c.nodes[0]
+	require.NoError(t, node.Chunks.Sync())
+	name := node.Chunks.ListSealedChunks()[0]
+	node.archiveAndPrune()
+	require.Less(t, len(c.readFile(c.getChunkPath(name))), 1<<20)
+	require.FileExists(t, c.getObjectPath(node.archive.getName(layoutMarkerName)))
+	require.Empty(t, node.GetStatus().Alarms)
+	require.Equal(t, name.LastVersion+1, node.Chunks.GetFirstLocalVersion())
+	c.requireAllFrames(node)
+}

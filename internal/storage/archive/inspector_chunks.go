@@ -101,7 +101,7 @@ func (i *inspector) getMinChunkBytes(stored StoredChunk) int64 {
 	if genesis := i.options.Genesis; name.FirstVersion >= genesis.GetID().Version {
 		minBytes = max(minBytes, genesis.ChunkSizeBytes-2*ledger.MaxRecordBytes)
 	}
-	if i.archive.isRangedName(stored.ObjectName) {
+	if i.archive.isRangedName(stored.ObjectName) || i.options.Genesis.ChunkSizeBytes >= minLargeChunkBytes || name.FirstVersion < i.options.Genesis.GetID().Version {
 		return min(minBytes, chunkzip.GetIndexSize(minBytes)) // The object may be compressed.
 	}
 	return minBytes

@@ -95,7 +95,7 @@ func (s *session) prepareUpload(ctx context.Context) error {
 // writeTrust stores the description and the handovers, which a reader needs before any record.
 func (s *session) writeTrust(ctx context.Context, end *archiveEnd) error {
 	if s.GetClusterVersion() >= ledger.ClusterVersion2 {
-		s.archive.EnableChunkRanges()
+		s.archive.EnableChunkRanges(s.options.Genesis.ChunkSizeBytes)
 	}
 	if !end.hasDescription {
 		if err := s.archive.Initialize(ctx, s.options.Genesis); err != nil {

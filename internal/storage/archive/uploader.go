@@ -137,6 +137,8 @@ func (u *uploader) startUpload(ctx context.Context, name ledger.ChunkName) {
 }
 
 func (s *session) uploadLocalChunk(ctx context.Context, name ledger.ChunkName, waitForPredecessor barrier) error {
+	s.uploadCount.Add(1)
+	defer s.uploadCount.Add(-1)
 	own, throttle := new(ledger.ChunkAttestation), s.options.NewThrottle(ctx, TransferChunk)
 	upload := s.archive.newUpload(name.FirstVersion, s.newChunkSource(name, own, throttle))
 	upload.beforeLastByte = waitForPredecessor

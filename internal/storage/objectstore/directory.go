@@ -26,6 +26,8 @@ const (
 	temporaryFileLifetime = 24 * time.Hour
 	directoryMode         = 0o750
 	copyBufferBytes       = 128 << 10
+	// Each upload waits for the disk after writebackBytes, in case it shares that with a WAL. At a latency of 10 ms, it still writes 50 MB/s.
+	writebackBytes = 512 << 10
 	// evictionBytes are transferred between two evictions. Smaller reads stay in the page cache.
 	evictionBytes = 1 << 20
 )
@@ -35,15 +37,13 @@ var copyBuffers = sync.Pool{New: func() any { return new([copyBufferBytes]byte) 
 // directoryBucket keeps each object in a file. Several machines may share it, so
 // an object is published by a hard link, which unlike a rename never replaces.
 type directoryBucket struct {
-	path string
-	// fileSystem paces writeback, in case the directory shares a disk with a WAL.
-	fileSystem  vfs.FS
+	path        string
 	cleanupOnce sync.Once
 	lister      directoryLister
 }
 
 func newDirectoryBucket(path string) *directoryBucket {
-	return &directoryBucket{path: path, fileSystem: host.NewFileSystem(), lister: directoryLister{windowNameCount: defaultWindowNameCount}}
+	return &directoryBucket{path: path, lister: directoryLister{windowNameCount: defaultWindowNameCount}}
 }
 
 // useRoot opens the directory for each call, so that a missing directory is
@@ -84,7 +84,7 @@ func (b *directoryBucket) CreateObject(_ context.Context, name string, content i
 }
 
 func (b *directoryBucket) writeFile(name string, content io.Reader) error {
-	file, err := b.fileSystem.Create(filepath.Join(b.path, name), vfs.WriteCategoryUnspecified)
+	file, err := host.NewPacedFileSystem(writebackBytes).Create(filepath.Join(b.path, name), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
