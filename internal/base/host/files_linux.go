@@ -47,7 +47,7 @@ func (f *fileSystem) OpenReadWrite(name string, category vfs.DiskWriteCategory, 
 	if err != nil || category != TableCategory {
 		return file, err
 	}
-	return &pacedFile{File: file, writeback: &f.writeback}, nil
+	return &pacedFile{File: file, writeback: &f.writeback, pieceBytes: f.pieceBytes}, nil
 }
 
 // pacedFile writes back as it is written, so that its final sync is short.
