@@ -4,9 +4,14 @@ import (
 	"bytes"
 	"encoding/base64"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
 	"net/http"
+	"slices"
 	"strconv"
+
+	"github.com/go-faster/jx"
 
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -98,37 +103,87 @@ func decodeOutcome(body []byte) (ledger.TransactionID, error) {
 	}
 }
 
-type itemJSON struct {
-	Key           string               `json:"key"`
-	Value         string               `json:"value"`
-	ValueBase64   []byte               `json:"value_base64"`
-	TransactionID ledger.TransactionID `json:"transaction_id"`
-}
-
 // decodePage decodes the response to a get or a scan, reusing page.Items.
 func decodePage(statusCode int, body []byte, page *Page) error {
-	var response struct {
-		itemJSON
-		Items   []itemJSON           `json:"items"`
-		HasMore bool                 `json:"has_more"`
-		ReadAt  ledger.TransactionID `json:"read_at"`
-		Error   *serverError         `json:"error"`
-	}
-	if err := json.Unmarshal(body, &response); err != nil {
+	*page = Page{Items: page.Items[:0]}
+	// No key or value is longer decoded than encoded.
+	decoder := pageDecoder{arena: make([]byte, 0, len(body))}
+	decoder.ResetBytes(body)
+	var single Item
+	var failure *serverError
+	err := decoder.ObjBytes(func(tokens *jx.Decoder, name []byte) (err error) {
+		switch string(name) {
+		case "items":
+			return tokens.Arr(func(tokens *jx.Decoder) error {
+				page.Items = append(page.Items, Item{})
+				return tokens.ObjBytes(func(_ *jx.Decoder, name []byte) error {
+					return decoder.readItemField(name, &page.Items[len(page.Items)-1])
+				})
+			})
+		case "has_more":
+			page.HasMore, err = tokens.Bool()
+		case "read_at":
+			page.ReadAt, err = decoder.readID()
+		case "error":
+			var encoding jx.Raw
+			if encoding, err = tokens.Raw(); err == nil {
+				err = json.Unmarshal(encoding, &failure)
+			}
+		default:
+			err = decoder.readItemField(name, &single)
+		}
+		return err
+	})
+	switch {
+	case err != nil:
 		return fmt.Errorf("decode response %.200q with HTTP status %d: %w", body, statusCode, err)
-	}
-	if response.Error != nil && (statusCode != http.StatusNotFound || response.Error.Code != "not_found") {
-		return classifyError(response.Error)
-	}
-	*page = Page{Items: page.Items[:0], HasMore: response.HasMore, ReadAt: response.ReadAt}
-	addItem := func(item itemJSON) {
-		page.Items = append(page.Items, Item{Key: []byte(item.Key), Value: append(item.ValueBase64, item.Value...), Version: item.TransactionID.Version})
-	}
-	if response.Key != "" && response.Error == nil {
-		addItem(response.itemJSON)
-	}
-	for _, item := range response.Items {
-		addItem(item)
+	case !errors.Is(decoder.Skip(), io.EOF):
+		return fmt.Errorf("decode response %.200q with HTTP status %d: data follows the JSON object", body, statusCode)
+	case failure != nil && (statusCode != http.StatusNotFound || failure.Code != "not_found"):
+		return classifyError(failure)
+	case failure == nil && len(single.Key) > 0:
+		page.Items = append(page.Items, single)
 	}
 	return nil
+}
+
+// pageDecoder copies the keys and values of one response into arena.
+type pageDecoder struct {
+	jx.Decoder
+	arena []byte
+}
+
+// readItemField skips an unknown field.
+func (d *pageDecoder) readItemField(name []byte, item *Item) (err error) {
+	switch string(name) {
+	case "key":
+		item.Key, err = d.readIntoArena(d.StrAppend)
+	case "value":
+		item.Value, err = d.readIntoArena(d.StrAppend)
+	case "value_base64":
+		item.Value, err = d.readIntoArena(d.Base64Append)
+	case "transaction_id":
+		var id ledger.TransactionID
+		id, err = d.readID()
+		item.Version = id.Version
+	default:
+		err = d.Skip()
+	}
+	return err
+}
+
+// readIntoArena returns nil for an empty string.
+func (d *pageDecoder) readIntoArena(appendString func([]byte) ([]byte, error)) (text []byte, err error) {
+	if d.arena, err = appendString(d.arena[len(d.arena):]); len(d.arena) > 0 {
+		text = slices.Clip(d.arena)
+	}
+	return text, err
+}
+
+func (d *pageDecoder) readID() (id ledger.TransactionID, err error) {
+	text, err := d.StrBytes()
+	if err == nil {
+		err = id.UnmarshalText(text)
+	}
+	return id, err
 }
