@@ -102,6 +102,11 @@ var variants = []variant{
 		},
 	},
 	newEditVariant("unpaced-writes", "tables are written back as Pebble chooses", filesPath, "&pacedFile{File: file, writeback: &f.writeback}", "file"),
+	{
+		name: "deferred-clients", description: "client sockets are read together, every 0.6 ms (Linux)",
+		addedPath:    "internal/base/reactor/deferred_linux.go",
+		replacements: []overlay.Replacement{{Path: "internal/base/reactor/poller_linux.go", Old: "EpollCtl(p.descriptor,", New: "EpollCtl(p.selectInstance(handler),"}},
+	},
 	newEditVariant("small-pages", "no huge pages for the heap", processPath, "adviseHugePages(heapBudgetBytes)", ""),
 	{
 		name: "timer-slack", description: "24 threads set a timer slack of 1 µs (Linux)",

@@ -3,6 +3,7 @@ package reactor
 import (
 	"errors"
 	"os"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -11,18 +12,13 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// The events that belong to no socket.
-const (
-	interruptID = -iota
-	normalID
-)
+// interruptID is that of the event that belongs to no handler.
+const interruptID = 0
 
 // poller is an edge-triggered epoll instance. Calls that cannot block are raw system calls,
 // which the runtime does not track.
 type poller struct {
 	descriptor int
-	// normal is an instance in the instance. It holds the sockets of priority Normal, whose events can be deferred.
-	normal int
 	// interrupt is an eventfd in the instance.
 	interrupt int
 	// outer is an instance that holds this one as a one-shot event. Only outer is in the
@@ -49,17 +45,15 @@ func (b *eventBuffer) isEmpty() bool {
 func openPoller() *poller {
 	descriptor, innerErr := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	outer, outerErr := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
-	normal, normalErr := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	interrupt, interruptErr := unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
-	if errors.Join(innerErr, outerErr, normalErr, interruptErr, unix.SetNonblock(outer, true),
-		unix.EpollCtl(descriptor, unix.EPOLL_CTL_ADD, normal, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: normalID}),
+	if errors.Join(innerErr, outerErr, interruptErr, unix.SetNonblock(outer, true),
 		unix.EpollCtl(descriptor, unix.EPOLL_CTL_ADD, interrupt, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: interruptID}),
 		unix.EpollCtl(outer, unix.EPOLL_CTL_ADD, descriptor, &unix.EpollEvent{Events: unix.EPOLLONESHOT}),
 	) != nil {
-		_, _, _, _ = unix.Close(descriptor), unix.Close(normal), unix.Close(outer), unix.Close(interrupt)
+		_, _, _ = unix.Close(descriptor), unix.Close(outer), unix.Close(interrupt)
 		return nil
 	}
-	p := &poller{descriptor: descriptor, normal: normal, interrupt: interrupt, handlers: map[int32]eventHandler{}}
+	p := &poller{descriptor: descriptor, interrupt: interrupt, handlers: map[int32]eventHandler{}}
 	p.outer, _ = os.NewFile(uintptr(outer), "epoll").SyscallConn() // It fails for a nil file only.
 	return p
 }
@@ -98,27 +92,17 @@ func (p *poller) readEvents(buffer *eventBuffer) {
 	buffer.count = pollEvents(p.descriptor, buffer.events[:])
 }
 
-// setNormalDeferred selects whether the events of Normal sockets wake no worker.
-func (p *poller) setNormalDeferred(isDeferred bool) {
-	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: normalID}
-	if isDeferred {
-		event.Events = unix.EPOLLET
-	}
-	_ = unix.EpollCtl(p.descriptor, unix.EPOLL_CTL_MOD, p.normal, &event) // Changing a registration allocates nothing.
-}
-
-// dispatchEvents empties buffer, and then the instance of the Normal sockets if buffer names it or pollsNormal is set.
-func (p *poller) dispatchEvents(buffer *eventBuffer, pollsNormal bool) (wasInterrupted bool) {
-	events := buffer.events[:buffer.count]
-	buffer.count = 0
-	for _, event := range events {
-		wasInterrupted, pollsNormal = wasInterrupted || event.Fd == interruptID, pollsNormal || event.Fd == normalID
-	}
-	for p.notifyHandlers(events); pollsNormal; pollsNormal = len(events) == len(buffer.events) {
-		events = buffer.events[:pollEvents(p.normal, buffer.events[:])]
+// dispatchEvents empties buffer. After a full one it reads more, so that thousands of clients do not hide a peer's event.
+func (p *poller) dispatchEvents(buffer *eventBuffer) (wasInterrupted bool) {
+	for {
+		events := buffer.events[:buffer.count]
+		wasInterrupted = wasInterrupted || slices.ContainsFunc(events, func(event unix.EpollEvent) bool { return event.Fd == interruptID })
 		p.notifyHandlers(events)
+		if buffer.count = 0; len(events) < len(buffer.events) {
+			return wasInterrupted
+		}
+		p.readEvents(buffer)
 	}
-	return wasInterrupted
 }
 
 func (p *poller) notifyHandlers(events []unix.EpollEvent) {
@@ -137,12 +121,12 @@ func (p *poller) notifyHandlers(events []unix.EpollEvent) {
 }
 
 // addSocket returns a duplicate of descriptor, whose events go to socket until removeDescriptor.
-func (p *poller) addSocket(socket *Socket, descriptor uintptr, priority Priority) (registration, error) {
+func (p *poller) addSocket(socket *Socket, descriptor uintptr) (registration, error) {
 	duplicate, err := unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0)
 	if err != nil {
 		return registration{}, err
 	}
-	return p.addDescriptor(socket, duplicate, priority)
+	return p.addDescriptor(socket, duplicate)
 }
 
 func (p *poller) addTimer(alarm *Alarm) (registration, error) {
@@ -150,7 +134,7 @@ func (p *poller) addTimer(alarm *Alarm) (registration, error) {
 	if err != nil {
 		return registration{}, err
 	}
-	return p.addDescriptor(alarm, descriptor, Urgent)
+	return p.addDescriptor(alarm, descriptor)
 }
 
 // setTimer also clears the timer's last expiration, so nothing reads it.
@@ -160,18 +144,14 @@ func setTimer(descriptor int, delay time.Duration) {
 }
 
 // addDescriptor takes ownership of descriptor.
-func (p *poller) addDescriptor(handler eventHandler, descriptor int, priority Priority) (registration, error) {
+func (p *poller) addDescriptor(handler eventHandler, descriptor int) (registration, error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for isUsed := true; isUsed; isUsed = p.handlers[p.lastID] != nil {
 		p.lastID = max(p.lastID+1, 1)
 	}
-	instance := p.descriptor
-	if priority == Normal {
-		instance = p.normal
-	}
 	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET, Fd: p.lastID}
-	if err := unix.EpollCtl(instance, unix.EPOLL_CTL_ADD, descriptor, &event); err != nil {
+	if err := unix.EpollCtl(p.descriptor, unix.EPOLL_CTL_ADD, descriptor, &event); err != nil {
 		return registration{}, errors.Join(err, unix.Close(descriptor))
 	}
 	p.handlers[p.lastID] = handler

@@ -25,11 +25,9 @@ func (*poller) parkUntilReady() {}
 
 func (*poller) readEvents(*eventBuffer) {}
 
-func (*poller) dispatchEvents(*eventBuffer, bool) bool { return false }
+func (*poller) dispatchEvents(*eventBuffer) bool { return false }
 
-func (*poller) setNormalDeferred(bool) {}
-
-func (*poller) addSocket(*Socket, uintptr, Priority) (registration, error) {
+func (*poller) addSocket(*Socket, uintptr) (registration, error) {
 	return registration{}, errors.ErrUnsupported
 }
 

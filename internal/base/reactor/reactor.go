@@ -29,10 +29,13 @@ const (
 	// it has. After stallTimeout it is detached in any case.
 	longRunDuration = 500 * time.Microsecond
 	stallTimeout    = 5 * time.Millisecond
-	// deferredPollInterval is the least time between two polls of the Normal sockets during DeferNormalSockets.
-	deferredPollInterval = 600 * time.Microsecond
 	// yieldInterval bounds how long a busy worker keeps other goroutines from its processor.
 	yieldInterval = 2 * time.Millisecond
+	// A worker also yields before a wait, after idleYieldInterval. Otherwise the runtime's monitor would take its processor
+	// after 10 ms and then poll every 20 µs, and until then no thread might wait for the runtime's timers and sockets.
+	idleYieldInterval = 4 * time.Millisecond
+	// lockAttemptCount takes a few microseconds, which is much less than parking the worker does.
+	lockAttemptCount = 2000
 )
 
 // reactor schedules tasks. A worker is in one of four states:
@@ -43,6 +46,8 @@ const (
 //   - parked: it waits in the runtime's poller, without a thread or a processor. An idle process has only this one.
 type reactor struct {
 	poller *poller
+	// processorCount is a recent GOMAXPROCS. Reading that takes the lock of the runtime's scheduler.
+	processorCount atomic.Int64
 
 	mutex  sync.Mutex
 	queues [priorityCount]taskQueue
@@ -51,11 +56,11 @@ type reactor struct {
 	activeWorkers   []*worker
 	blockedCount    int
 	hasParkedWorker bool
-	// isInterruptPending is set from poller.interruptWait until a worker receives that event.
+	// isInterruptPending is set from needsInterrupt until a worker receives that event.
 	isInterruptPending bool
-	// isDeferring may be read without the mutex.
-	isDeferring    atomic.Bool
-	normalPolledAt time.Duration
+	// unlockMutex performs these wake-ups, since each takes longer than any other use of the mutex.
+	needsInterrupt   bool
+	unstartedWorkers []*worker
 	// The watchdog is needed only while no blocked worker will time out.
 	watchdog        *time.Timer
 	isWatchdogArmed bool
@@ -63,7 +68,8 @@ type reactor struct {
 
 // worker is a goroutine that runs queued tasks.
 type worker struct {
-	events eventBuffer
+	events    eventBuffer
+	yieldedAt time.Duration
 	// reactor.mutex guards the remaining fields. task is nil between tasks.
 	task      *Task
 	startedAt time.Duration
@@ -78,22 +84,42 @@ func readClock() time.Duration {
 // getReactor returns the scheduler of the process.
 var getReactor = sync.OnceValue(func() *reactor {
 	r := &reactor{poller: openPoller(), isWatchdogArmed: true}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
+	r.lockMutex()
+	defer r.unlockMutex()
 	r.watchdog = time.AfterFunc(stallTimeout, r.handleWatchdog)
 	r.addWorkerLocked()
 	return r
 })
+
+func (r *reactor) lockMutex() {
+	for range lockAttemptCount {
+		if r.mutex.TryLock() {
+			return
+		}
+	}
+	r.mutex.Lock()
+}
+
+func (r *reactor) unlockMutex() {
+	needsInterrupt, unstarted := r.needsInterrupt, r.unstartedWorkers
+	r.needsInterrupt, r.unstartedWorkers = false, nil
+	r.mutex.Unlock()
+	if needsInterrupt {
+		r.poller.interruptWait()
+	}
+	for _, w := range unstarted {
+		go r.runWorker(w)
+	}
+}
 
 // addWorkerLocked wakes a blocked worker, or starts a new one.
 func (r *reactor) addWorkerLocked() {
 	if r.blockedCount == 0 {
 		started := &worker{}
 		r.activeWorkers = append(r.activeWorkers, started)
-		go r.runWorker(started)
+		r.unstartedWorkers = append(r.unstartedWorkers, started)
 	} else if !r.isInterruptPending {
-		r.isInterruptPending = true
-		r.poller.interruptWait()
+		r.isInterruptPending, r.needsInterrupt = true, true
 	}
 }
 
@@ -114,35 +140,49 @@ func (r *reactor) deactivateWorkerLocked(w *worker) {
 }
 
 // getMaxBlockedCount leaves most processors to other goroutines, since a blocked worker keeps its own.
-func getMaxBlockedCount() int {
-	return runtime.GOMAXPROCS(0)/2 - 1
+func (r *reactor) getMaxBlockedCount() int {
+	return int(r.processorCount.Load())/2 - 1
+}
+
+func (r *reactor) readProcessorCount() {
+	r.processorCount.Store(int64(runtime.GOMAXPROCS(0)))
+}
+
+func (r *reactor) yieldProcessor(w *worker) {
+	runtime.Gosched()
+	r.readProcessorCount()
+	w.yieldedAt = readClock()
 }
 
 func (r *reactor) runWorker(w *worker) {
-	r.mutex.Lock()
+	r.readProcessorCount()
+	r.lockMutex()
 	for hasTimedOut := false; ; {
 		r.runTasksLocked(w)
 		r.deactivateWorkerLocked(w)
 		switch {
-		case r.poller != nil && !hasTimedOut && r.blockedCount < getMaxBlockedCount():
+		case r.poller != nil && !hasTimedOut && r.blockedCount < r.getMaxBlockedCount():
 			r.blockedCount++
-			r.mutex.Unlock()
-			r.poller.waitForEvents(&w.events, stallTimeout)
-			r.mutex.Lock()
-			r.blockedCount--
-			if hasTimedOut = w.events.isEmpty(); hasTimedOut && r.blockedCount == 0 {
-				r.setDeferringLocked(false)
+			r.unlockMutex()
+			if readClock()-w.yieldedAt > idleYieldInterval {
+				r.yieldProcessor(w)
 			}
+			r.poller.waitForEvents(&w.events, stallTimeout)
+			r.lockMutex()
+			r.blockedCount--
+			hasTimedOut = w.events.isEmpty()
 		case r.poller != nil && r.blockedCount == 0 && len(r.activeWorkers) == 0 && !r.hasParkedWorker:
 			r.hasParkedWorker = true
-			r.mutex.Unlock()
+			r.isWatchdogArmed = r.isWatchdogArmed && !r.watchdog.Stop()
+			r.unlockMutex()
 			r.poller.parkUntilReady()
+			r.readProcessorCount()
 			r.poller.readEvents(&w.events)
-			r.mutex.Lock()
+			r.lockMutex()
 			r.hasParkedWorker, hasTimedOut = false, false
 		default:
 			r.armWatchdogLocked()
-			r.mutex.Unlock()
+			r.unlockMutex()
 			return
 		}
 		r.activeWorkers = append(r.activeWorkers, w)
@@ -153,40 +193,13 @@ func (r *reactor) runWorker(w *worker) {
 
 // dispatchEventsLocked releases the mutex meanwhile. If w has no events, it polls for some.
 func (r *reactor) dispatchEventsLocked(w *worker) {
-	pollsNormal := r.isNormalPollDueLocked(deferredPollInterval)
-	if pollsNormal {
-		r.normalPolledAt = readClock()
-	}
-	r.mutex.Unlock()
+	r.unlockMutex()
 	if w.events.isEmpty() {
 		r.poller.readEvents(&w.events)
 	}
-	wasInterrupted := r.poller.dispatchEvents(&w.events, pollsNormal)
-	r.mutex.Lock()
+	wasInterrupted := r.poller.dispatchEvents(&w.events)
+	r.lockMutex()
 	r.isInterruptPending = r.isInterruptPending && !wasInterrupted
-}
-
-func (r *reactor) isNormalPollDueLocked(deferral time.Duration) bool {
-	return r.isDeferring.Load() && readClock()-r.normalPolledAt >= deferral
-}
-
-// DeferNormalSockets selects whether the sockets of priority Normal wait until a worker runs for another
-// reason, and then are served together. The caller must expect such a reason soon, because a short timer would
-// cost as much as the wake-ups that it saves. If none comes, the deferral ends after about stallTimeout.
-func DeferNormalSockets(isDeferring bool) {
-	r := getReactor()
-	if r.isDeferring.Load() != isDeferring {
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
-		r.setDeferringLocked(isDeferring)
-		r.armWatchdogLocked()
-	}
-}
-
-func (r *reactor) setDeferringLocked(isDeferring bool) {
-	if r.poller != nil && r.isDeferring.Swap(isDeferring) != isDeferring {
-		r.poller.setNormalDeferred(isDeferring)
-	}
 }
 
 // runTasksLocked returns when no task is queued.
@@ -198,14 +211,14 @@ func (r *reactor) runTasksLocked(w *worker) {
 		r.runQueueLocked(w, Normal)
 		r.runQueueLocked(w, Urgent)
 		r.runQueueLocked(w, Background)
-		if !r.hasQueuedTaskLocked() && !r.isNormalPollDueLocked(deferredPollInterval) {
+		if !r.hasQueuedTaskLocked() {
 			return
 		}
 		if w.startedAt > yieldAt {
-			r.mutex.Unlock()
-			runtime.Gosched()
-			r.mutex.Lock()
-			yieldAt = readClock() + yieldInterval
+			r.unlockMutex()
+			r.yieldProcessor(w)
+			r.lockMutex()
+			yieldAt = w.yieldedAt + yieldInterval
 		}
 		if r.poller != nil {
 			r.dispatchEventsLocked(w)
@@ -227,15 +240,15 @@ func (r *reactor) runQueueLocked(w *worker, priority Priority) {
 		if task.expectedDuration > longRunDuration {
 			task.detachLocked()
 		}
-		if count := len(r.activeWorkers); r.backlog > backlogPerWorker*time.Duration(count) && count < runtime.GOMAXPROCS(0) {
+		if count := len(r.activeWorkers); r.backlog > backlogPerWorker*time.Duration(count) && count < int(r.processorCount.Load()) {
 			r.addWorkerLocked()
 		}
 		r.armWatchdogLocked()
 
-		r.mutex.Unlock()
+		r.unlockMutex()
 		_, isSuspended := task.resume()
 		duration := readClock() - now
-		r.mutex.Lock()
+		r.lockMutex()
 
 		now, w.task = now+duration, nil
 		task.attachLocked(now)
@@ -244,27 +257,25 @@ func (r *reactor) runQueueLocked(w *worker, priority Priority) {
 }
 
 func (r *reactor) armWatchdogLocked() {
-	if !r.isWatchdogArmed && r.blockedCount == 0 && (len(r.activeWorkers) > 0 || r.isDeferring.Load()) {
+	if !r.isWatchdogArmed && r.blockedCount == 0 && len(r.activeWorkers) > 0 {
 		r.isWatchdogArmed = true
 		r.watchdog.Reset(stallTimeout)
 	}
 }
 
 func (r *reactor) detachLongTasksLocked() {
+	now := readClock()
 	for _, w := range slices.Backward(r.activeWorkers) {
-		if w.task != nil && readClock()-w.startedAt >= longRunDuration {
+		if w.task != nil && now-w.startedAt >= longRunDuration {
 			w.task.detachLocked()
 		}
 	}
 }
 
 func (r *reactor) handleWatchdog() {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
+	r.lockMutex()
+	defer r.unlockMutex()
 	r.detachLongTasksLocked()
-	if r.isNormalPollDueLocked(stallTimeout) {
-		r.setDeferringLocked(false)
-	}
 	r.isWatchdogArmed = false
 	r.armWatchdogLocked()
 }

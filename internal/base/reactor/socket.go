@@ -73,14 +73,14 @@ func NewSocket(connection net.Conn) *Socket {
 // Register moves a TCP connection from the runtime's poller to that of the workers, and clears its deadlines. No other call
 // may overlap it. onPeerClose, unless nil, is called once when the peer has closed at least its sending side;
 // it must neither block nor close a socket. A failure, as on systems other than Linux, costs that call and speed.
-func (s *Socket) Register(priority Priority, onPeerClose func(isReset bool)) {
+func (s *Socket) Register(onPeerClose func(isReset bool)) {
 	connection, isTCP := s.Conn.(*net.TCPConn)
 	if !isTCP || getReactor().poller == nil {
 		return
 	}
 	s.onPeerClose = onPeerClose
 	if raw, err := connection.SyscallConn(); err == nil {
-		_ = raw.Control(func(descriptor uintptr) { s.registration, _ = getReactor().poller.addSocket(s, descriptor, priority) })
+		_ = raw.Control(func(descriptor uintptr) { s.registration, _ = getReactor().poller.addSocket(s, descriptor) })
 	}
 	if s.isRegistered() {
 		_ = connection.Close() // The duplicate keeps the connection open.

@@ -23,8 +23,8 @@ func openSocketPair(t *testing.T, onPeerClose func(isReset bool)) (accepted, dia
 	server, err := listener.Accept()
 	require.NoError(t, err)
 	accepted, dialed = NewSocket(server), NewSocket(client)
-	accepted.Register(Normal, onPeerClose)
-	dialed.Register(Urgent, nil)
+	accepted.Register(onPeerClose)
+	dialed.Register(nil)
 	require.Equal(t, runtime.GOOS == "linux", accepted.isRegistered())
 	t.Cleanup(func() { _, _ = accepted.Close(), dialed.Close() })
 	return accepted, dialed
@@ -100,31 +100,5 @@ func TestPeerCloseIsReportedWithoutARead(t *testing.T) {
 		}
 		require.NoError(t, dialed.Close())
 		require.Equal(t, expectsReset, <-resets)
-	}
-}
-
-// The deferral's caller may be stalled, so nothing else runs and nothing ends it.
-func TestDeferredSocketIsServedWithoutOtherEvents(t *testing.T) {
-	defer DeferNormalSockets(false)
-	accepted, dialed := openSocketPair(t, nil)
-	go NewTask(Normal, func(task *Task) {
-		accepted.SetReader(task)
-		for buffer := make([]byte, 8); ; {
-			DeferNormalSockets(true)
-			count, err := accepted.Read(buffer)
-			if err != nil {
-				return
-			}
-			_, _ = accepted.Write(buffer[:count])
-		}
-	}).Run()
-	for expected := range byte(10) {
-		time.Sleep(time.Duration(expected) * time.Millisecond)
-		_, err := dialed.Write([]byte{expected})
-		require.NoError(t, err)
-		var actual [1]byte
-		_, err = dialed.Read(actual[:])
-		require.NoError(t, err)
-		require.Equal(t, expected, actual[0])
 	}
 }

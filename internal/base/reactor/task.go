@@ -83,8 +83,8 @@ func (t *Task) Suspend() {
 
 // Wake makes the task run. Any goroutine may call it, and it never blocks.
 func (t *Task) Wake() {
-	t.reactor.mutex.Lock()
-	defer t.reactor.mutex.Unlock()
+	t.reactor.lockMutex()
+	defer t.reactor.unlockMutex()
 	switch t.state {
 	case suspended:
 		t.scheduleLocked()
@@ -123,8 +123,8 @@ func (t *Task) finishRunLocked(duration time.Duration, isSuspended bool) {
 // It wakes a thread only if one is queued. Any goroutine may call it, also on a nil Task.
 func (t *Task) Detach() {
 	if t != nil {
-		t.reactor.mutex.Lock()
-		defer t.reactor.mutex.Unlock()
+		t.reactor.lockMutex()
+		defer t.reactor.unlockMutex()
 		t.detachLocked()
 	}
 }
@@ -140,8 +140,8 @@ func (t *Task) detachLocked() {
 // DetachIfSlow precedes work that seldom blocks. It is Detach unless the task's runs are short and another
 // worker waits for events, which would then also take over the queued tasks. Only the task may call it.
 func (t *Task) DetachIfSlow() {
-	t.reactor.mutex.Lock()
-	defer t.reactor.mutex.Unlock()
+	t.reactor.lockMutex()
+	defer t.reactor.unlockMutex()
 	if t.reactor.blockedCount == 0 || t.expectedDuration > shortRunDuration {
 		t.detachLocked()
 	}
@@ -149,8 +149,8 @@ func (t *Task) DetachIfSlow() {
 
 // Attach undoes Detach, so that the tasks that this one wakes wait for its worker. Only the task may call it.
 func (t *Task) Attach() {
-	t.reactor.mutex.Lock()
-	defer t.reactor.mutex.Unlock()
+	t.reactor.lockMutex()
+	defer t.reactor.unlockMutex()
 	t.attachLocked(readClock())
 }
 

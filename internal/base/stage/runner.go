@@ -59,11 +59,14 @@ func StartRunner(postEvent func(Event)) *Runner {
 func (r *Runner) Schedule(stage Stage, task Task) {
 	pool := &r.pools[stage]
 	pool.mutex.Lock()
-	defer pool.mutex.Unlock()
 	pool.tasks = append(pool.tasks, task)
+	var idle *reactor.Task
 	if last := len(pool.idle) - 1; last >= 0 {
-		pool.idle[last].Wake()
-		pool.idle = pool.idle[:last]
+		idle, pool.idle = pool.idle[last], pool.idle[:last]
+	}
+	pool.mutex.Unlock()
+	if idle != nil {
+		idle.Wake()
 	}
 }
 

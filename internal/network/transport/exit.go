@@ -43,7 +43,7 @@ func (t *Transport) watchPeerExit(ctx context.Context, peer *peerState) {
 	}
 	defer connection.Close()
 	socket := getSocket(connection.Conn).(*dialedSocket).Socket
-	socket.Register(reactor.Urgent, nil)
+	socket.Register(nil)
 	defer context.AfterFunc(ctx, func() { connection.Close() })()
 	if requestActivation(connection) != nil {
 		return

@@ -65,7 +65,7 @@ func (r *receiver) serveStream(writer http.ResponseWriter, request *http.Request
 	}
 	accepted := getSocket(connection).(*pki.LimitedConnection)
 	socket := reactor.NewSocket(accepted.Conn)
-	socket.Register(reactor.Urgent, nil)
+	socket.Register(nil)
 	accepted.Conn = socket
 	var acknowledger sync.WaitGroup
 	defer acknowledger.Wait()

@@ -66,7 +66,7 @@ func (t *Transport) startOutboundStream(ctx context.Context, connection upgraded
 		context.AfterFunc(s.ctx, host.CloseFirstAtExit(socket.Conn))
 	}
 	s.writer = reactor.NewTask(reactor.Urgent, s.writeMessages)
-	socket.Register(reactor.Urgent, nil)
+	socket.Register(nil)
 	socket.SetWriter(s.writer)
 	t.goroutines.Go(s.writer.Run)
 	t.goroutines.Go(s.readAcknowledgements)

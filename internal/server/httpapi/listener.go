@@ -62,7 +62,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 		}
 		socket := &clientSocket{Socket: reactor.NewSocket(connection)}
 		if socket.client = l.server.admission.AdmitConnection(socket.Socket); socket.client != nil {
-			socket.Register(reactor.Normal, socket.handlePeerClose)
+			socket.Register(socket.handlePeerClose)
 			return socket, nil
 		}
 		l.logLimit.Do(func() {

@@ -24,10 +24,8 @@ import (
 const (
 	// maxInboxBytes bounds the peer messages that wait for the loop.
 	maxInboxBytes = 256 << 20
-	// While minDeferringRequests wait for an answer, a message or a sync soon wakes the node, and client sockets wait
-	// for that. If none does, the loop's timer ends the wait, so the next round must be due within maxClientDeferral.
-	minDeferringRequests = 3
-	maxClientDeferral    = 2 * time.Millisecond
+	// Moving the loop's alarm costs a tenth of a needless wake-up, so the alarm is at most maxAlarmLead early.
+	maxAlarmLead = 500 * time.Microsecond
 )
 
 // instance is one replica from Open to Close, with its loop and stages.
@@ -168,7 +166,6 @@ func (i *instance) runRounds(ctx context.Context, task *reactor.Task) error {
 	alarm := reactor.NewAlarm(task)
 	defer alarm.Close()
 	defer host.ScheduleStallNotices(time.Time{}, 0, 0)
-	defer reactor.DeferNormalSockets(false)
 	var armedAt time.Time
 	var events, requests, round []stage.Event
 	for ; ctx.Err() == nil; task.Suspend() {
@@ -183,7 +180,6 @@ func (i *instance) runRounds(ctx context.Context, task *reactor.Task) error {
 		// Requests come first and cannot fail, so an error loses none of them.
 		round = append(append(round, requests...), events...)
 		host.ObserveLoad(now)
-		heldCount := i.replica.CountHeldRequests()
 		wakeAt, err := i.replica.RunRound(now, ledger.Timestamp(now.UnixMicro()), round)
 		if err != nil {
 			return err
@@ -192,9 +188,7 @@ func (i *instance) runRounds(ctx context.Context, task *reactor.Task) error {
 		round = round[:0]
 		host.ScheduleStallNotices(i.replica.GetStallNoticeSchedule())
 		i.publishStatus()
-		heldCount = max(heldCount, i.replica.CountHeldRequests())
-		reactor.DeferNormalSockets(heldCount >= minDeferringRequests && wakeAt.Sub(now) <= maxClientDeferral)
-		if armedAt.IsZero() || wakeAt.Before(armedAt) {
+		if armedAt.IsZero() || wakeAt.Before(armedAt) || wakeAt.Sub(armedAt) > maxAlarmLead {
 			armedAt = wakeAt
 			alarm.SetDelay(time.Until(wakeAt))
 		}
