@@ -9,6 +9,8 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
+const maxPresizedEntries = 24
+
 // page holds the outcomes that one client gained between two flush points. The
 // other fields of a client's newest page supersede those of its older pages.
 type page struct {
@@ -87,7 +89,7 @@ func (t *Table) TakeChanges(ordinal uint64) Changes {
 				expiredThrough: changed.expiredThrough, activity: changed.activity, activeTime: changed.activeTime, entries: entries,
 			}})
 		}
-		changed.isChanged, changed.unflushed = false, nil
+		changed.isChanged, changed.flushedCount, changed.unflushed = false, min(len(changed.unflushed), maxPresizedEntries), nil
 	}
 	t.changed = nil
 	return Changes{changes: changes}

@@ -56,7 +56,9 @@ type client struct {
 
 	isChanged bool
 	unflushed []entry
-	pages     []pageReference
+	// flushedCount entries were in the last page. It sizes unflushed.
+	flushedCount int
+	pages        []pageReference
 }
 
 // New returns an empty table.
@@ -155,6 +157,9 @@ func (t *Table) recordActivity(active *client, now ledger.Timestamp) {
 func (t *Table) insertEntry(active *client, added entry) {
 	previousCount := len(active.getEntries())
 	if active.insertEntry(added) {
+		if active.unflushed == nil {
+			active.unflushed = make([]entry, 0, 1+active.flushedCount*5/4)
+		}
 		active.unflushed = append(active.unflushed, added)
 		t.outcomeCount += len(active.getEntries()) - previousCount
 	}

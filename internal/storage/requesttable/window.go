@@ -43,6 +43,8 @@ type window struct {
 	buffer         []entry
 	start          int
 	expiredThrough uint64
+	// highestNumber is that of the last entry, or 0 if unknown. It saves a new request a cache miss.
+	highestNumber uint64
 }
 
 func (w *window) getEntries() []entry {
@@ -51,7 +53,7 @@ func (w *window) getEntries() []entry {
 
 func (w *window) findEntry(number uint64) (index int, found bool) {
 	entries := w.getEntries()
-	if len(entries) == 0 || number > entries[len(entries)-1].number {
+	if w.highestNumber != 0 && number > w.highestNumber || len(entries) == 0 || number > entries[len(entries)-1].number {
 		return len(entries), false
 	}
 	return slices.BinarySearchFunc(entries, entry{number: number}, compareEntries)
@@ -87,6 +89,7 @@ func (w *window) insertEntry(added entry) bool {
 		w.buffer, w.start = target, 0
 	}
 	w.buffer = slices.Insert(w.buffer, w.start+index, added)
+	w.highestNumber = w.buffer[len(w.buffer)-1].number
 	if len(w.getEntries()) > transaction.RetainedOutcomeCount {
 		w.expiredThrough = w.buffer[w.start].number
 		w.start++
