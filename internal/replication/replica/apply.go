@@ -22,13 +22,14 @@ const (
 	// maxPendingFlushes bounds the frozen memtables. Beyond it, Raft is not told
 	// of applied entries, and soon releases no more.
 	maxPendingFlushes = 2
-	// ledgerWriteDelay is how long a record may stay in the chunk store's buffer.
+	// ledgerWriteDelay is how long a record stays in the chunk store's buffer, or twice that on an idle node.
 	ledgerWriteDelay = 5 * time.Millisecond
 )
 
 type applier struct {
 	// verifier is written by the Apply stage only.
-	verifier atomic.Pointer[ledger.Verifier]
+	verifier     atomic.Pointer[ledger.Verifier]
+	recentFrames recentFrames
 	// Owned by the Apply stage.
 	batch          transaction.Batch
 	checkpoint     ledger.Checkpoint
@@ -119,6 +120,7 @@ func (r *Replica) applyEntry(entry *raftpb.Entry, result *applyResult) error {
 	if err := r.verifyCheckpoint(result.position.CheckpointNote); err != nil {
 		return err
 	}
+	r.applier.recentFrames.addBatch(recentBatch{firstVersion: batch.FirstVersion, frames: batch.Frames, sizeBytes: len(payload)})
 	if batch.RequestsSignature {
 		result.signature, err = r.signLedger(result.position.LastID.Version)
 	}

@@ -16,7 +16,8 @@ func (r *Replica) advanceLedgerWrites() {
 		return
 	}
 	if r.now.Before(state.ledgerWriteAt) {
-		r.wakeBy(state.ledgerWriteAt)
+		// Under load, another event causes a round before this timer does.
+		r.wakeBy(state.ledgerWriteAt.Add(ledgerWriteDelay))
 		return
 	}
 	state.ledgerWriteAt = time.Time{}

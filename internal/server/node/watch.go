@@ -38,8 +38,8 @@ func (s *ledgerService) ReadFrames(first ledger.Version, maxBytes int) (frames [
 	if err != nil {
 		return nil, err
 	}
-	err = s.readChunks(current, func(chunks *chunkstore.Store) (err error) {
-		frames, err = chunks.ReadConfirmedFrames(first, maxBytes)
+	err = s.readChunks(current, func(*chunkstore.Store) (err error) {
+		frames, err = current.replica.ReadConfirmedFrames(first, maxBytes)
 		return err
 	})
 	return frames, err
