@@ -54,6 +54,8 @@ type testMember struct {
 	// Each call of Apply is confirmed after applyDelay, at its element of confirmTimes.
 	applyDelay   time.Duration
 	confirmTimes []time.Time
+	// readIndexes holds the confirmed reads, by context.
+	readIndexes map[string]cluster.LogIndex
 }
 
 func (m *testMember) Schedule(_ stage.Stage, task stage.Task) { m.tasks = append(m.tasks, task) }
@@ -99,7 +101,7 @@ func (m *testMember) startProcess() {
 	for _, id := range c.memberIDs {
 		genesis.Members = append(genesis.Members, ledger.Member{ID: id})
 	}
-	m.tasks, m.confirmTimes = nil, nil
+	m.tasks, m.confirmTimes, m.readIndexes = nil, nil, map[string]cluster.LogIndex{}
 	m.node, err = NewNode(Options{
 		NodeID: m.id, Membership: genesis.GetMembership(), Log: log, Recovery: recovery, SyncMarker: syncMarker,
 		HasJoined: m.hasJoined, OnJoined: func() error { m.hasJoined = true; return nil },
@@ -114,7 +116,8 @@ func (m *testMember) startProcess() {
 			}
 			m.Schedule(stage.Apply, func() stage.Event { return stage.NewEvent(m.node.ConfirmApplied) })
 		},
-		Network: m, Scheduler: m, Random: c.random, Logger: slog.New(slog.DiscardHandler),
+		OnReadIndex: func(context []byte, index cluster.LogIndex) { m.readIndexes[string(context)] = index },
+		Network:     m, Scheduler: m, Random: c.random, Logger: slog.New(slog.DiscardHandler),
 	}, c.now)
 	require.NoError(c.t, err)
 }

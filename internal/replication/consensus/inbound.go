@@ -45,7 +45,7 @@ func (n *Node) HandleEnvelope(peerID ledger.NodeID, envelope *Envelope) error {
 		n.election.deferCampaign()
 	case raftpb.MsgReadIndex:
 		// Raft lets a sole voter answer a learner before it has committed in its term.
-		if n.state.Role == cluster.RoleLeader && n.state.CommitIndex < n.leadership.firstIndex {
+		if n.state.Role == cluster.RoleLeader && n.state.CommitIndex < n.leadership.firstIndex && !isReadQueryMessage(message) {
 			return nil
 		}
 	case raftpb.MsgSnap:
@@ -54,7 +54,11 @@ func (n *Node) HandleEnvelope(peerID ledger.NodeID, envelope *Envelope) error {
 		}
 	default:
 	}
-	n.stepRaft(message)
+	if isReadQueryMessage(message) {
+		n.handleReadQueryMessage(peerID, message)
+	} else {
+		n.stepRaft(message)
+	}
 
 	if report.Interval == 0 && peerID == n.state.LeaderID {
 		report.Interval = envelope.hints.heartbeatInterval

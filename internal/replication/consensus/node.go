@@ -119,6 +119,7 @@ type Node struct {
 	rejoiner   Rejoiner
 	election   election
 	leadership leadership
+	reads      readQuorum
 }
 
 // NewNode starts as a follower if the sync marker proves the disk current, and
@@ -268,12 +269,6 @@ func (n *Node) appendProposal(term ledger.Term, payloadBytes int, propose func()
 	n.DrainReady()
 	n.leadership.recordProposal(payloadBytes)
 	return n.disk.lastPosition.Index, nil
-}
-
-// RequestReadIndex asks for an index that covers every write committed before
-// the call. The answer may never come. context must be unique.
-func (n *Node) RequestReadIndex(context []byte) {
-	n.raft.ReadIndex(context)
 }
 
 // ConfirmApplied reports that the oldest outstanding call of Apply has completed.

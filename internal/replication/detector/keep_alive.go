@@ -78,12 +78,13 @@ func (d *Detector) handleKeepAlive(member *peer, term ledger.Term) {
 	}
 }
 
-func (d *Detector) supportsMessages(peerID ledger.NodeID) bool {
+// SupportsMessages reports whether a peer understands the messages of cluster version 2.
+func (d *Detector) SupportsMessages(peerID ledger.NodeID) bool {
 	return d.options.GetPeerBuild(peerID).MaxClusterVersion >= ledger.ClusterVersion2
 }
 
 func (d *Detector) sendMessage(peerID ledger.NodeID, streamType cluster.StreamType, message []byte) {
-	if d.supportsMessages(peerID) {
+	if d.SupportsMessages(peerID) {
 		d.options.Send(peerID, streamType, message)
 	}
 }

@@ -260,7 +260,7 @@ func (r *router) handleLeaderChange() {
 func (r *router) getAnswer() Message {
 	d := r.detector
 	answer := Message{Type: RouteAnswer, Term: d.term}
-	if d.leaderID != 0 && !d.isLeading() && !r.needsProbe() && !d.IsStarved() && d.supportsMessages(d.leaderID) {
+	if d.leaderID != 0 && !d.isLeading() && !r.needsProbe() && !d.IsStarved() && d.SupportsMessages(d.leaderID) {
 		answer.LeaderID = d.leaderID
 	}
 	return answer

@@ -14,7 +14,14 @@ func init() {
 		}
 	}
 	const authenticatePath, readerPath = "storage/chunkstore/authenticate.go", "storage/chunkstore/record_reader.go"
+	const quorumPath = "replication/consensus/read_quorum.go"
 	registerMutations(
+		newMutation("query-ignores-term", "TestReadQueryIsNotConfirmedByANodeOfALaterTerm", "Should be empty", quorumPath, "ledger.Term(message.GetTerm()) != n.state.Term", "false"),
+		newMutation("query-counts-duplicates", "TestReadQueryNeedsTheLeaderAndADistinctMajority", "Should be empty", quorumPath, " || slices.Contains(state.queries[queryIndex].confirmerIDs, peerID)", ""),
+		newMutation("query-ignores-incarnations", "TestReadQueryIgnoresTheAnswerOfAnEarlierIncarnation", "Should be empty", quorumPath,
+			" && bytes.Equal(query.incarnations, n.disk.getIncarnationEncoding())", ""),
+		newMutation("query-ignores-membership", "TestReadQueryWithAnOutdatedMembershipFallsBackToRaft", "Should be empty", quorumPath,
+			" && ledger.Version(answer.GetLogTerm()) == query.membership.Version", ""),
 		newMutation("trusted-frames", "TestForgedChunkIsNeverReturned", "Not equal", readerPath, "actual != entry.Hash {", "false {"),
 		newMutation("trusted-footer", "TestForgedChunkIsNeverReturned", "Not equal", authenticatePath, "actual != expected {", "false {"),
 		newMutation("footer-trusted-after-first-read", "TestForgedChunkIsNeverReturned", "Not equal", authenticatePath,

@@ -159,7 +159,7 @@ func TestH22DelayedConfirmationAnswersNoLaterRead(t *testing.T) {
 			nodeA, nodeB, reader := c.Nodes[0], c.Nodes[1], c.GetNode(testCase.readerID)
 			nodeA.CommitRequests(NewRequest("", 0, Put("container", "old")))
 			c.WaitUntilReady()
-			confirmations := c.HoldMessages(To(reader), OfType(testCase.confirmation))
+			confirmations := c.HoldMessages(To(reader), OfType(testCase.confirmation, raftpb.MsgReadIndexResp))
 			earlierRead := reader.ReadKeys("container")
 			c.RunFor(deliveryWindow)
 			require.True(t, confirmations.HasMatched())
