@@ -43,7 +43,11 @@ type Batch struct {
 // Encode returns the Raft entry payload.
 func (b *Batch) Encode() []byte {
 	const estimatedDecisionBytes = 48
-	buffer := make([]byte, 0, len(b.Frames)+(len(b.Decisions)+1)*estimatedDecisionBytes)
+	return b.AppendEncoding(make([]byte, 0, len(b.Frames)+(len(b.Decisions)+1)*estimatedDecisionBytes))
+}
+
+// AppendEncoding appends the result of Encode.
+func (b *Batch) AppendEncoding(buffer []byte) []byte {
 	buffer = append(buffer, batchFormatVersion)
 	buffer = AppendID(buffer, ledger.TransactionID{Term: b.Term, Version: b.FirstVersion})
 	buffer = codec.AppendUvarint(buffer, b.RecordCount)

@@ -251,7 +251,7 @@ func (n *Node) stepRaft(message *raftpb.Message) {
 	n.refreshState()
 }
 
-// Propose appends payload to the log and returns its index. It fails unless
+// Propose appends a copy of payload to the log and returns its index. It fails unless
 // this node leads in term, the term in which payload was evaluated. A failure
 // is definite: nothing was appended.
 func (n *Node) Propose(term ledger.Term, payload []byte) (cluster.LogIndex, error) {

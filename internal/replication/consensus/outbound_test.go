@@ -21,3 +21,19 @@ func TestFollowerDoesNotAcknowledgeCommitNotices(t *testing.T) {
 	c.runLoad(entryCount*tickInterval, 1)
 	require.Equal(t, entryCount, acknowledgementCount, "acknowledgements of node 2")
 }
+
+// The sequencer reuses its buffer, which relies on Raft copying each proposal.
+func TestProposeDoesNotRetainItsPayload(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	leader, payload := c.members[1].node, []byte("proposed")
+	index, err := leader.Propose(leader.state.Term, payload)
+	require.NoError(t, err)
+	clear(payload)
+	c.commitEntry(c.memberIDs...)
+	for _, member := range c.members {
+		entries, err := member.node.options.Log.Entries(uint64(index), uint64(index)+1, maxAppendBytes)
+		require.NoError(t, err)
+		require.Equal(t, "proposed", string(entries[0].Data))
+	}
+}

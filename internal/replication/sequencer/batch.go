@@ -35,11 +35,7 @@ func (s *speculation) startBatch(genesis *ledger.Genesis, term ledger.Term, wall
 			Frames:      b.batch.Frames[:0],
 			Decisions:   b.batch.Decisions[:0],
 		},
-		pending: &pendingBatch{
-			writes:    entryList[speculativeWrite]{blockSize: requestCount},
-			decisions: entryList[speculativeDecision]{blockSize: requestCount},
-			waiters:   make([]waiter, 0, requestCount),
-		},
+		pending: &pendingBatch{waiters: make([]waiter, 0, requestCount)},
 	}
 	switch {
 	case s.checkpointNote != nil:
@@ -85,7 +81,8 @@ func (b *batchBuilder) decideRequest(request *preparedRequest) speculativeDecisi
 	b.batch.Decisions = append(b.batch.Decisions, transaction.Decision{Client: request.getClientKey(), Number: request.keyNumber, Outcome: outcome})
 	b.pending.sizeBytes += layerEntryOverheadBytes * (1 + len(request.Writes))
 	decision := speculativeDecision{outcome: outcome, batch: b.pending}
-	b.state.decisions.putEntry(b.pending.decisions.addEntry(request.key, decision))
+	b.state.decisions.putEntry(b.state.decisions.allocateEntry(&b.pending.decisions, request.key, decision))
+	b.pending.decisionCount++
 	return decision
 }
 

@@ -80,7 +80,8 @@ func (s *Sequencer) evaluateNextRequest(builder *batchBuilder) {
 		s.options.Timer.FinishStep(stage.StepBatching, attempt.readyAt)
 		popFront(ready)
 		state.unpinKeys(attempt)
-		attempt.finished, attempt.requests, attempt.job = true, nil, nil
+		prefetchBufferPools[job.priority].Put(attempt.buffers)
+		attempt.finished, attempt.requests, attempt.buffers, attempt.job = true, nil, nil, nil
 	}
 }
 
@@ -181,7 +182,7 @@ func (s *speculation) findFailedCondition(request *preparedRequest) int {
 
 // applyWrite links write to the key's latest entry and makes it the new one.
 func (s *speculation) applyWrite(write *ledger.Write, keyHash uint64, id ledger.TransactionID) {
-	next := s.builder.pending.writes.addEntry(layerKey{write.Key, keyHash}, speculativeWrite{entry: transaction.Entry{ID: id, Value: write.Value, Deleted: write.Delete}})
+	next := s.writes.allocateEntry(&s.builder.pending.writes, layerKey{write.Key, keyHash}, speculativeWrite{entry: transaction.Entry{ID: id, Value: write.Value, Deleted: write.Delete}})
 	if replaced := s.writes.putEntry(next); replaced != nil {
 		previous := &replaced.value
 		write.PreviousVersion, write.Replaces, write.ReplacedHash = previous.entry.ID.Version, previous.entry.HasValue(), previous.hash

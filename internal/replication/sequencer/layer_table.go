@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"hash/maphash"
+	"slices"
 
 	"hubbard.example/ledgerkv/internal/replication/forward"
 )
@@ -11,8 +12,9 @@ import (
 const (
 	minLayerSlotCount = 16
 	// A table of at most maxIdleLayerSlotCount slots never shrinks, so bursts do not resize it.
-	maxIdleLayerSlotCount = 1 << 15
-	requestNumberBytes    = 8
+	maxIdleLayerSlotCount              = 1 << 15
+	entryBlockSize, maxSpareBlockCount = 16, 1024
+	requestNumberBytes                 = 8
 )
 
 // layerSeed keeps clients from choosing keys that collide. No result depends on it.
@@ -51,6 +53,8 @@ type layerSlot[Value any] struct {
 type layerTable[Value any] struct {
 	slots []layerSlot[Value]
 	count int
+	// spareBlocks are empty.
+	spareBlocks entryList[Value]
 }
 
 // findSlot returns the slot of key, or the empty one that it would take.
@@ -120,28 +124,33 @@ func (t *layerTable[Value]) resizeSlots(slotCount int) {
 	}
 }
 
-// entryList allocates the entries of one batch in blocks, so that their addresses never change.
-type entryList[Value any] struct {
-	blocks [][]layerEntry[Value]
-	// blockSize is the least capacity of the next block.
-	blockSize, count int
-}
+// entryList holds the entries of one batch in blocks, so that their addresses never change.
+type entryList[Value any] [][]layerEntry[Value]
 
-func (l *entryList[Value]) addEntry(key layerKey, value Value) *layerEntry[Value] {
-	last := len(l.blocks) - 1
-	if last < 0 || len(l.blocks[last]) == cap(l.blocks[last]) {
-		l.blocks = append(l.blocks, make([]layerEntry[Value], 0, max(l.blockSize, l.count/2, 1)))
-		last++
+// allocateEntry adds an entry to list, and not yet to the table.
+func (t *layerTable[Value]) allocateEntry(list *entryList[Value], key layerKey, value Value) *layerEntry[Value] {
+	if len(*list) == 0 || len((*list)[len(*list)-1]) == entryBlockSize {
+		if len(t.spareBlocks) == 0 {
+			t.spareBlocks = append(t.spareBlocks, make([]layerEntry[Value], 0, entryBlockSize))
+		}
+		last := len(t.spareBlocks) - 1
+		*list = append(*list, t.spareBlocks[last])
+		t.spareBlocks = slices.Delete(t.spareBlocks, last, last+1)
 	}
-	l.blocks[last] = append(l.blocks[last], layerEntry[Value]{key, value})
-	l.count++
-	return &l.blocks[last][len(l.blocks[last])-1]
+	block := &(*list)[len(*list)-1]
+	*block = append(*block, layerEntry[Value]{key, value})
+	return &(*block)[len(*block)-1]
 }
 
-func (l *entryList[Value]) visitEntries(visit func(*layerEntry[Value])) {
-	for _, block := range l.blocks {
+// freeEntries passes each entry of list to evict, which must remove it from the table.
+func (t *layerTable[Value]) freeEntries(list entryList[Value], evict func(*layerEntry[Value])) {
+	for _, block := range list {
 		for index := range block {
-			visit(&block[index])
+			evict(&block[index])
+		}
+		if len(t.spareBlocks) < maxSpareBlockCount {
+			clear(block)
+			t.spareBlocks = append(t.spareBlocks, block[:0])
 		}
 	}
 }

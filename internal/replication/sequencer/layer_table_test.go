@@ -38,9 +38,9 @@ func TestLayerTableShrinksAfterABurst(t *testing.T) {
 	var table layerTable[int]
 	var list entryList[int]
 	for number := range 2 * maxIdleLayerSlotCount {
-		table.putEntry(list.addEntry(newLayerKey([]byte(strconv.Itoa(number))), number))
+		table.putEntry(table.allocateEntry(&list, newLayerKey([]byte(strconv.Itoa(number))), number))
 	}
-	list.visitEntries(func(entry *layerEntry[int]) { require.True(t, table.removeEntry(entry)) })
+	table.freeEntries(list, func(entry *layerEntry[int]) { require.True(t, table.removeEntry(entry)) })
 	require.Zero(t, table.count)
 	require.Len(t, table.slots, maxIdleLayerSlotCount)
 }

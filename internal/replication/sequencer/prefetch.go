@@ -30,6 +30,7 @@ type prefetch struct {
 	readIndex cluster.LogIndex
 	// requests is parallel to job.requests.
 	requests           []preparedRequest
+	buffers            *prefetchBuffers
 	remainingTaskCount int
 	finished           bool
 	// pinned is nil unless batches that the reads may have missed were evicted.
@@ -87,7 +88,7 @@ func (s *Sequencer) countTasks(job *job, delta int) {
 
 func (s *Sequencer) startPrefetch(job *job) {
 	state := s.speculation
-	attempt := &prefetch{job: job, fence: s.fence, readIndex: state.appliedIndex, requests: make([]preparedRequest, len(job.requests))}
+	attempt := &prefetch{job: job, fence: s.fence, readIndex: state.appliedIndex}
 	systemVersion := state.lastSystemWrite.version
 	attempt.startedAt = s.options.Timer.StartStep()
 	state.started = append(state.started, attempt)
@@ -95,14 +96,20 @@ func (s *Sequencer) startPrefetch(job *job) {
 	if job.priority == priorityBulk && len(job.requests) > minBulkTaskRequests {
 		taskRequests = max(taskRequests, minBulkTaskRequests)
 	}
-	for start := 0; start < len(job.requests); start += taskRequests {
-		end := min(start+taskRequests, len(job.requests))
-		attempt.remainingTaskCount++
-		s.countTasks(job, 1)
-		task := &prefetchTask{
+	attempt.remainingTaskCount = (len(job.requests) + taskRequests - 1) / taskRequests
+	attempt.buffers = acquirePrefetchBuffers(job, attempt.remainingTaskCount)
+	attempt.requests = attempt.buffers.requests
+	s.countTasks(job, attempt.remainingTaskCount)
+	completion := func() error {
+		s.completePrefetchTask(attempt)
+		return nil
+	}
+	for index := range attempt.buffers.tasks {
+		task, start, end := &attempt.buffers.tasks[index], index*taskRequests, min((index+1)*taskRequests, len(job.requests))
+		*task = prefetchTask{
 			scheduler: s.options.Scheduler, requests: job.requests[start:end], prepared: attempt.requests[start:end], systemVersion: systemVersion,
-			reader:     entryReader{committed: s.options.Committed, job: job, largeValueSlots: s.largeValueSlots},
-			completion: stage.NewEvent(func() { s.completePrefetchTask(attempt) }),
+			reader:     entryReader{committed: s.options.Committed, job: job, largeValueSlots: s.largeValueSlots, window: task.reader.window},
+			completion: completion, arrays: task.arrays, announcements: task.announcements,
 		}
 		s.options.Scheduler.Schedule(stage.Prefetch, task.startReads)
 	}
@@ -123,35 +130,6 @@ func (s *Sequencer) completePrefetchTask(attempt *prefetch) {
 	s.speculation.readyRequestCounts[attempt.job.priority] += len(attempt.requests)
 	s.options.Timer.FinishStep(stage.StepPrefetch, attempt.startedAt)
 	attempt.readyAt = s.options.Timer.StartStep()
-}
-
-// allocateRequests gives each prepared request its part of the arrays that they share, and its key.
-func allocateRequests(requests []forward.Request, prepared []preparedRequest) (operationCount int) {
-	var conditionCount, writeCount, keyBytes int
-	sizes := make([]transaction.ContentSize, 0, 2*minBulkTaskRequests)
-	for index := range requests {
-		size := transaction.MeasureContent(requests[index].Content)
-		sizes, conditionCount, writeCount = append(sizes, size), conditionCount+size.ConditionCount, writeCount+size.WriteCount
-		keyBytes += len(requests[index].Principal) + 1 + len(requests[index].ClientID) + requestNumberBytes
-	}
-	conditions, conditionHolds := make([]transaction.Condition, conditionCount), make([]bool, conditionCount)
-	writes, recordWrites := make([]transaction.Write, writeCount), make([]ledger.Write, writeCount)
-	hashes, keys := make([]uint64, conditionCount+writeCount), make([]byte, 0, keyBytes)
-	for index, size := range sizes {
-		p := &prepared[index]
-		p.Conditions, p.conditionHolds, p.conditionHashes = cutPrefix(&conditions, size.ConditionCount), cutPrefix(&conditionHolds, size.ConditionCount), cutPrefix(&hashes, size.ConditionCount)
-		p.Writes, p.recordWrites, p.writeHashes = cutPrefix(&writes, size.WriteCount), cutPrefix(&recordWrites, size.WriteCount), cutPrefix(&hashes, size.WriteCount)
-		// Only a new request is decoded.
-		p.Conditions, p.Writes = p.Conditions[:0], p.Writes[:0]
-		keys = appendRequestKey(keys[len(keys):], &requests[index])
-		p.key, p.keyNumber, p.cost = newLayerKey(keys), requests[index].Number, size.GetCost()
-	}
-	return conditionCount + writeCount
-}
-
-func cutPrefix[Element any](array *[]Element, length int) (prefix []Element) {
-	prefix, *array = (*array)[:length:length], (*array)[length:]
-	return prefix
 }
 
 // matchReplayedOutcome recognizes the retry of a request whose outcome a restore rebuilt from the ledger.

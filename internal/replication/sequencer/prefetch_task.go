@@ -21,10 +21,13 @@ type prefetchTask struct {
 	systemVersion ledger.Version
 	completion    stage.Event
 	pollCount     int
+	// arrays, announcements and reader.window are reused from an earlier task.
+	arrays        requestArrays
+	announcements []announcedRead
 }
 
 func (t *prefetchTask) startReads() stage.Event {
-	t.reader.upcoming = make([]announcedRead, 0, allocateRequests(t.requests, t.prepared))
+	t.reader.upcoming = resizeBuffer(&t.announcements, t.arrays.resetRequests(t.requests, t.prepared))[:0]
 	for index := range t.requests {
 		if err := t.prepared[index].loadOutcome(&t.requests[index], &t.reader); err != nil {
 			return t.reportError(index, err)
@@ -57,6 +60,7 @@ func (t *prefetchTask) finishReads() stage.Event {
 			return t.reportError(index, err)
 		}
 	}
+	clear(t.reader.window[:cap(t.reader.window)])
 	return t.completion
 }
 

@@ -99,7 +99,7 @@ type Options struct {
 	BulkBudget *pacing.Budget
 	// SaltSeed must be secret, and differ at each start.
 	SaltSeed [32]byte
-	// Propose appends payload to the log if this node leads in term.
+	// Propose appends a copy of payload to the log if this node leads in term.
 	Propose func(term ledger.Term, payload []byte) (cluster.LogIndex, error)
 	// ProposeHandover is Propose for the batch that holds a handover.
 	ProposeHandover func(term ledger.Term, payload []byte) (cluster.LogIndex, error)
@@ -250,7 +250,7 @@ func (s *Sequencer) Advance(now time.Time, wallTime ledger.Timestamp, appliedInd
 
 func (s *speculation) isPipelineFull() bool {
 	count := len(s.uncommitted)
-	return count >= pipelineDepth || count > 0 && s.uncommitted[count-1].decisions.count >= minPacedRequests
+	return count >= pipelineDepth || count > 0 && s.uncommitted[count-1].decisionCount >= minPacedRequests
 }
 
 // proposeBatch evaluates ready requests until the batch is full, and proposes it.
@@ -268,7 +268,11 @@ func (s *Sequencer) proposeBatch(now time.Time, wallTime ledger.Timestamp) error
 	if builder.isEmpty() {
 		return nil
 	}
-	payload := builder.batch.Encode()
+	state.payload = builder.batch.AppendEncoding(state.payload[:0])
+	payload := state.payload
+	if cap(payload) > maxBatchBytes {
+		state.payload = nil
+	}
 	propose := s.options.Propose
 	if builder.holdsHandover {
 		propose = s.options.ProposeHandover

@@ -74,7 +74,7 @@ func (l *testLeader) proposeBatch(term ledger.Term, payload []byte) (cluster.Log
 		return 0, errProposalDropped
 	}
 	batch := &transaction.Batch{}
-	require.NoError(l.t, batch.Decode(payload))
+	require.NoError(l.t, batch.Decode(slices.Clone(payload)))
 	require.Equal(l.t, []ledger.Term{l.term, l.term}, []ledger.Term{term, batch.Term})
 	for _, decision := range batch.Decisions {
 		if id := decision.Outcome.ID; !id.IsZero() {

@@ -67,8 +67,9 @@ type speculation struct {
 	// upgrade is due while its version is above clusterVersion.
 	upgrade ledger.Upgrade
 
-	// builder is kept for its buffers.
+	// builder and payload are kept for their buffers.
 	builder batchBuilder
+	payload []byte
 }
 
 type speculativeWrite struct {
@@ -86,13 +87,14 @@ type speculativeDecision struct {
 // pendingBatch is what the leader remembers of a batch until it evicts it.
 type pendingBatch struct {
 	// index is 0 until the batch is proposed.
-	index     cluster.LogIndex
-	committed bool
-	isEvicted bool
-	sizeBytes int
-	writes    entryList[speculativeWrite]
-	decisions entryList[speculativeDecision]
-	waiters   []waiter
+	index         cluster.LogIndex
+	committed     bool
+	isEvicted     bool
+	sizeBytes     int
+	writes        entryList[speculativeWrite]
+	decisions     entryList[speculativeDecision]
+	decisionCount int
+	waiters       []waiter
 	// These are times of Options.Timer. The second is zero if the batch has no small job.
 	proposedAt, smallJobStartedAt time.Time
 }
@@ -160,8 +162,8 @@ func (s *speculation) evictAppliedBatches(appliedIndex cluster.LogIndex) {
 }
 
 func (s *speculation) evictBatch(batch *pendingBatch) {
-	batch.writes.visitEntries(s.evictWrite)
-	batch.decisions.visitEntries(s.evictDecision)
+	s.writes.freeEntries(batch.writes, s.evictWrite)
+	s.decisions.freeEntries(batch.decisions, s.evictDecision)
 	s.retainedBytes -= batch.sizeBytes
 	*batch = pendingBatch{index: batch.index, committed: true, isEvicted: true}
 }
