@@ -1,17 +1,20 @@
 package trash
 
 import (
+	"errors"
 	"os"
 
 	"golang.org/x/sys/unix"
 )
 
-// isOnlyOpenHandle reports whether no process has another descriptor or a mapping
+// checkOnlyOpenHandle succeeds if no process has another descriptor or a mapping
 // of file, which is the kernel's condition for a write lease.
-func isOnlyOpenHandle(file *os.File) bool {
+func checkOnlyOpenHandle(file *os.File) error {
 	_, err := unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_WRLCK)
 	if err == nil {
 		_, err = unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_UNLCK)
+	} else if errors.Is(err, unix.EAGAIN) {
+		return errOpenElsewhere
 	}
-	return err == nil
+	return err
 }

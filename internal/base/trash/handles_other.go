@@ -2,9 +2,12 @@
 
 package trash
 
-import "os"
+import (
+	"errors"
+	"os"
+)
 
-// isOnlyOpenHandle cannot tell without leases, so files are removed whole.
-func isOnlyOpenHandle(*os.File) bool {
-	return false
+// checkOnlyOpenHandle cannot tell without leases, so files are removed whole.
+func checkOnlyOpenHandle(*os.File) error {
+	return errors.ErrUnsupported
 }

@@ -1,6 +1,7 @@
 package trash
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -19,6 +20,8 @@ const (
 	reuseTimeout = 5 * time.Second
 	// maxReusableBytes holds the files of a busy store's snapshot, which are removed together.
 	maxReusableBytes = 4 << 30
+	// maxSyncDelay bounds the time in which a reused file frees its excess.
+	maxSyncDelay = 150 * time.Millisecond
 )
 
 // fileKind is the first extension of a name. Files of one kind have similar sizes.
@@ -77,8 +80,8 @@ func (f *FileSystem) Create(path string, category vfs.DiskWriteCategory) (vfs.Fi
 	if !found {
 		return f.FS.Create(path, category)
 	}
-	removed, sizeBytes := openUnreferencedFile(removedPath)
-	if removed == nil {
+	removed, sizeBytes, err := openUnreferencedFile(removedPath)
+	if err != nil {
 		return f.FS.Create(path, category)
 	}
 	if os.Rename(removedPath, path) != nil {
@@ -86,7 +89,7 @@ func (f *FileSystem) Create(path string, category vfs.DiskWriteCategory) (vfs.Fi
 		return f.FS.Create(path, category)
 	}
 	// A power loss must not keep the new content under the name in the trash.
-	err := durable.SyncDirectory(f.FS, f.directory)
+	err = durable.SyncDirectory(f.FS, f.directory)
 	var file vfs.File
 	if err == nil {
 		file, err = f.OpenReadWrite(path, category)
@@ -111,13 +114,10 @@ func (f *reusedFile) Write(data []byte) (int, error) {
 }
 
 func (f *reusedFile) Sync() error {
-	for f.staleEnd > f.writtenBytes {
-		endOffset := max(f.staleEnd-stepBytes, f.writtenBytes)
-		if err := f.resizable.Truncate(endOffset); err != nil {
-			return err
-		}
-		f.staleEnd = endOffset
+	if err := newTruncationSchedule(f.staleEnd-f.writtenBytes, maxSyncDelay).truncateFile(context.Background(), f.resizable, f.staleEnd, f.writtenBytes); err != nil {
+		return err
 	}
+	f.staleEnd = 0
 	return f.File.Sync()
 }
 

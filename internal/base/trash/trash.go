@@ -10,10 +10,12 @@ package trash
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -31,10 +33,6 @@ const DirectoryName = "trash"
 const (
 	// fileSuffix marks this package's files, since an operator's directory may have the same name.
 	fileSuffix = ".ledgerkv-removed"
-	// stepBytes is the most that one truncation frees.
-	stepBytes = 1 << 20
-	// maxStepInterval sets the lowest rate of truncation.
-	maxStepInterval = 20 * time.Millisecond
 	// drainDuration raises the rate for a large batch, which bounds the backlog.
 	drainDuration = 10 * time.Second
 	// closeDelay lets readers close a removed file, and calls that resolved its former name finish.
@@ -67,7 +65,7 @@ func Start(base vfs.FS, dataDirectory string) *FileSystem {
 			if f.isDiskLow() {
 				delay = closeDelay
 			}
-			if hasReusableFiles := f.freeBatch(ctx, delay); hasReusableFiles {
+			if hasKeptFiles := f.freeBatch(ctx, delay); hasKeptFiles {
 				continue
 			}
 			select {
@@ -128,18 +126,14 @@ func (f *FileSystem) moveToTrash(path string) bool {
 	return true
 }
 
-func isLastLinkOfLargeFile(info fs.FileInfo) bool {
-	return info.Mode().IsRegular() && info.Size() > stepBytes && info.Sys().(*syscall.Stat_t).Nlink == 1
-}
-
 func (f *FileSystem) isDiskLow() bool {
 	usage, err := f.GetDiskUsage(filepath.Dir(f.directory))
 	return err != nil || usage.AvailBytes < minFreeBytes
 }
 
 // freeBatch frees the files that are in the trash now, starting after delay, apart from those
-// that wait for reuse. The next batch retries a file that cannot be removed.
-func (f *FileSystem) freeBatch(ctx context.Context, delay time.Duration) (hasReusableFiles bool) {
+// that are open or wait for reuse. The next batch retries a file that cannot be removed.
+func (f *FileSystem) freeBatch(ctx context.Context, delay time.Duration) (hasKeptFiles bool) {
 	files := f.listFiles()
 	if len(files) == 0 || !timing.SleepContext(ctx, delay) {
 		return false
@@ -149,10 +143,7 @@ func (f *FileSystem) freeBatch(ctx context.Context, delay time.Duration) (hasReu
 		reusableBytes = 0
 	}
 	unused := f.reusable.replaceFiles(files, reusableBytes)
-	if len(unused) > 0 {
-		f.freeFiles(ctx, unused)
-	}
-	return len(unused) < len(files)
+	return len(unused) > 0 && f.freeFiles(ctx, unused) || len(unused) < len(files)
 }
 
 func (f *FileSystem) listFiles() (files []removedFile) {
@@ -165,55 +156,32 @@ func (f *FileSystem) listFiles() (files []removedFile) {
 	return files
 }
 
-func (f *FileSystem) freeFiles(ctx context.Context, files []removedFile) {
+// freeFiles keeps a file that is open, whose last close would free it at once.
+func (f *FileSystem) freeFiles(ctx context.Context, files []removedFile) (hasOpenFiles bool) {
+	var totalBytes int64
+	files = slices.DeleteFunc(files, func(removed removedFile) bool {
+		file, _, err := openUnreferencedFile(removed.path)
+		if err == nil {
+			totalBytes, _ = totalBytes+removed.sizeBytes, file.Close()
+		}
+		isKept := errors.Is(err, errOpenElsewhere) && !f.isDiskLow()
+		hasOpenFiles = hasOpenFiles || isKept
+		return isKept
+	})
 	// A power loss must not keep a truncation and undo the rename before it.
-	isDurable := durable.SyncDirectory(f.FS, f.directory) == nil
-	stepCount := int64(1)
-	for _, file := range files {
-		stepCount += file.sizeBytes / stepBytes
-	}
-	stepInterval, stepTime := min(maxStepInterval, drainDuration/time.Duration(stepCount)), time.Now()
-	for _, file := range files {
+	isDurable := len(files) > 0 && durable.SyncDirectory(f.FS, f.directory) == nil
+	schedule := newTruncationSchedule(totalBytes, drainDuration)
+	for _, removed := range files {
 		// Where truncation is too slow for the schedule, the backlog would grow without bound.
-		if isDurable && time.Since(stepTime) < drainDuration && !f.isDiskLow() {
-			truncateInSteps(file.path, func() bool {
-				stepTime = stepTime.Add(stepInterval)
-				return timing.SleepContext(ctx, time.Until(stepTime))
-			})
+		if isDurable && time.Since(schedule.stepTime) < drainDuration && !f.isDiskLow() {
+			if file, sizeBytes, err := openUnreferencedFile(removed.path); err == nil {
+				_, _ = schedule.truncateFile(ctx, file, sizeBytes, 0), file.Close() // A failure costs latency only.
+			}
 		}
 		if ctx.Err() != nil {
-			return
+			break
 		}
-		_ = os.Remove(file.path)
+		_ = os.Remove(removed.path)
 	}
-}
-
-// openUnreferencedFile opens a large file for writing. It returns nil if anything else refers to the file.
-func openUnreferencedFile(path string) (_ *os.File, sizeBytes int64) {
-	info, err := os.Lstat(path)
-	if err != nil || !isLastLinkOfLargeFile(info) {
-		return nil, 0
-	}
-	file, err := os.OpenFile(path, os.O_WRONLY|syscall.O_NOFOLLOW, 0)
-	if err != nil {
-		return nil, 0
-	}
-	if !isOnlyOpenHandle(file) {
-		_ = file.Close() // It was not written.
-		return nil, 0
-	}
-	return file, info.Size()
-}
-
-// truncateInSteps empties the file at path, if nothing else refers to it, and
-// until waitForStep reports false. A failure costs latency only.
-func truncateInSteps(path string, waitForStep func() bool) {
-	file, sizeBytes := openUnreferencedFile(path)
-	if file == nil {
-		return
-	}
-	defer func() { _ = file.Close() }()
-	for stepIndex, err := (sizeBytes-1)/stepBytes, error(nil); stepIndex >= 0 && err == nil && waitForStep(); stepIndex-- {
-		err = file.Truncate(stepIndex * stepBytes)
-	}
+	return hasOpenFiles
 }

@@ -132,8 +132,9 @@ func TestReferencedFileKeepsItsContent(t *testing.T) {
 					readContent = addReference(t, paths[0])
 				}
 				f.freeBatch(t.Context(), 0)
-				require.Empty(t, listTrashSizes(t, f))
 				require.True(t, bytes.Equal(largeContent, readContent()))
+				require.False(t, f.freeBatch(t.Context(), 0))
+				require.Empty(t, listTrashSizes(t, f))
 			})
 		}
 	}

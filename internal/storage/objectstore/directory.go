@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"hubbard.example/ledgerkv/internal/base/host"
+	"hubbard.example/ledgerkv/internal/base/trash"
 )
 
 const (
@@ -206,7 +207,8 @@ func (b *directoryBucket) confirmRemoval(name string, cause error) error {
 
 func (b *directoryBucket) DeleteObject(_ context.Context, name string) error {
 	return b.useRoot(func(root *os.Root) error {
-		if err := root.Remove(name); !errors.Is(err, fs.ErrNotExist) {
+		removeName, syncRemoval := func() error { return root.Remove(name) }, func() error { return syncAncestors(root, name) }
+		if err := trash.RemoveGradually(filepath.Join(b.path, name), removeName, syncRemoval); !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 		return nil
