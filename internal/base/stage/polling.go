@@ -1,14 +1,19 @@
 package stage
 
 import (
+	"slices"
 	"sync"
 	"time"
 
 	"hubbard.example/ledgerkv/internal/base/reactor"
 )
 
-// pollInterval is about the time in which an SSD answers a read.
-const pollInterval = 150 * time.Microsecond
+const (
+	// pollInterval is about the time in which an SSD answers a read.
+	pollInterval = 150 * time.Microsecond
+	// pollGroupSize polls share a coroutine, since most take less time than waking one.
+	pollGroupSize = 6
+)
 
 // poller repeats the Prefetch tasks that wait for the disk. A thread that blocked in a read would
 // keep one of the runtime's few processors, and so delay the loop whenever the disk is slow.
@@ -31,9 +36,9 @@ func SchedulePoll(scheduler Scheduler, task Task) bool {
 	return isRunner
 }
 
-func (p *poller) startPolling(scheduler Scheduler) {
+func (p *poller) startPolling(runner *Runner) {
 	p.coroutine = reactor.NewTask(reactor.Urgent, func(coroutine *reactor.Task) {
-		for p.releaseTasks(scheduler) {
+		for p.releaseTasks(runner) {
 			coroutine.Suspend()
 		}
 	})
@@ -48,15 +53,22 @@ func (p *poller) addTask(task Task) {
 	}
 }
 
-func (p *poller) releaseTasks(scheduler Scheduler) (isPolling bool) {
+func (p *poller) releaseTasks(runner *Runner) (isPolling bool) {
 	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	for _, task := range p.tasks {
-		scheduler.Schedule(Prefetch, task)
+	tasks, isPolling := p.tasks, p.alarm != nil
+	p.tasks = nil
+	p.mutex.Unlock()
+	for group := range slices.Chunk(tasks, pollGroupSize) {
+		runner.Schedule(Prefetch, func() Event {
+			for _, task := range group {
+				if completion := task(); completion != nil {
+					runner.postEvent(completion)
+				}
+			}
+			return nil
+		})
 	}
-	clear(p.tasks)
-	p.tasks = p.tasks[:0]
-	return p.alarm != nil
+	return isPolling
 }
 
 func (p *poller) stopPolling() {
