@@ -163,6 +163,8 @@ func (s *Store) StartWriteback() error {
 		if alignedBytes <= startedBytes {
 			continue
 		}
+		// All replicas append a large record at once, so it is spread over several calls.
+		alignedBytes = min(alignedBytes, startedBytes+max(2, (alignedBytes-startedBytes)/WritebackBytes/4)*WritebackBytes)
 		// A writeback error is reported once; a later fsync would succeed without the data.
 		if err := s.flushChunk(written.chunk, func(file vfs.File) (err error) {
 			// Each call first waits for the previous one's bytes.
