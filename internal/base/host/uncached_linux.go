@@ -24,12 +24,18 @@ func (f uncachedFileSystem) Open(name string, options ...vfs.OpenOption) (vfs.Fi
 		return file, err
 	}
 	DisableReadahead(file.Fd())
-	return uncachedFile{file, int(file.Fd())}, nil
+	return uncachedFile{file, file.Fd()}, nil
+}
+
+// ReadWithoutCaching reports whether it has filled buffer. If not, the caller makes an ordinary read.
+func ReadWithoutCaching(descriptor uintptr, buffer []byte, offset int64) bool {
+	count, _ := unix.Preadv2(int(descriptor), [][]byte{buffer}, offset, unix.RWF_DONTCACHE)
+	return count == len(buffer)
 }
 
 type uncachedFile struct {
 	vfs.File
-	descriptor int
+	descriptor uintptr
 }
 
 // Fd hides the descriptor, through which a caller would read into the page cache.
@@ -38,8 +44,8 @@ func (uncachedFile) Fd() uintptr {
 }
 
 func (f uncachedFile) ReadAt(buffer []byte, offset int64) (int, error) {
-	if count, _ := unix.Preadv2(f.descriptor, [][]byte{buffer}, offset, unix.RWF_DONTCACHE); count == len(buffer) {
-		return count, nil
+	if ReadWithoutCaching(f.descriptor, buffer, offset) {
+		return len(buffer), nil
 	}
 	// The ordinary read reports the end of the file, and any error but an unsupported flag.
 	return f.File.ReadAt(buffer, offset)

@@ -15,7 +15,9 @@ const (
 	filterName = "ledgerkv.SplitBlockBloom.1"
 	// filterBitsPerKey is high because a lookup probes dozens of filters.
 	filterBitsPerKey = 16
-	filterBlockBytes = 32
+	// Ingested tables have most of those filters and few of the keys, so they get more.
+	ingestedExtraBitsPerKey = 12
+	filterBlockBytes        = 32
 )
 
 // bloomFilter is a split block Bloom filter: a key sets two bits in each
@@ -79,7 +81,8 @@ func (filterPolicy) NewWriter(pebble.FilterType) pebble.FilterWriter { return &f
 
 // filterWriter implements pebble.FilterWriter.
 type filterWriter struct {
-	keyHashes []uint64
+	keyHashes       []uint64
+	extraBitsPerKey int
 }
 
 func (w *filterWriter) AddKey(key []byte) {
@@ -90,7 +93,7 @@ func (w *filterWriter) AddKey(key []byte) {
 }
 
 func (w *filterWriter) Finish(buffer []byte) []byte {
-	start, blockCount := len(buffer), 1+len(w.keyHashes)*filterBitsPerKey/(8*filterBlockBytes)
+	start, blockCount := len(buffer), 1+len(w.keyHashes)*(filterBitsPerKey+w.extraBitsPerKey)/(8*filterBlockBytes)
 	buffer = append(buffer, make([]byte, blockCount*filterBlockBytes)...)
 	for _, keyHash := range w.keyHashes {
 		probe := newFilterProbe(keyHash)

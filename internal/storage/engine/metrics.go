@@ -18,6 +18,11 @@ func (*readCounter) Value(any) any               { return nil }
 // cachedRead is the context of a read that fails with host.ErrNotCached where it would wait for the disk.
 type cachedRead struct{ *readCounter }
 
+// finalRead is the context of a read of rows that are about to be replaced. It adds nothing to the page cache.
+type finalRead struct{ *readCounter }
+
+func (c *readCounter) countBytes(count int) { c.readBytes.Add(uint64(count)) }
+
 type counters struct {
 	lookups, scans, compactions readCounter
 	seekCount, compactionBytes  atomic.Uint64

@@ -209,18 +209,29 @@ type pagedLevel struct {
 	blockCursor
 	handle               readaheadHandle
 	stored, decompressed []byte
+	// largeBuffer replaces stored for a large block, so that few cursors hold one.
+	largeBuffer *[]byte
 }
+
+var largeBlockBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 func (l *pagedLevel) loadBlock(ctx context.Context, block location) (err error) {
 	if block.Offset < 0 || block.SizeBytes < 0 || block.SizeBytes > min(maxBlockBytes, l.handle.file.fileBytes-block.Offset) {
 		return fmt.Errorf("block of %d bytes at offset %d is outside the file", block.SizeBytes, block.Offset)
 	}
-	l.stored = slices.Grow(l.stored[:0], int(block.SizeBytes))[:block.SizeBytes]
-	if err := l.handle.ReadAt(ctx, l.stored, block.Offset); err != nil {
+	buffer := &l.stored
+	if block.SizeBytes > maxReadaheadBytes {
+		if l.largeBuffer == nil {
+			l.largeBuffer = largeBlockBuffers.Get().(*[]byte)
+		}
+		buffer = l.largeBuffer
+	}
+	*buffer = slices.Grow((*buffer)[:0], int(block.SizeBytes))[:block.SizeBytes]
+	if err := l.handle.ReadAt(ctx, *buffer, block.Offset); err != nil {
 		return err
 	}
 	l.Key = l.Key[:0]
-	if l.remainder, err = decodeBlock(l.stored, &l.decompressed); err != nil {
+	if l.remainder, err = decodeBlock(*buffer, &l.decompressed); err != nil {
 		return fmt.Errorf("offset %d: %w", block.Offset, err)
 	}
 	return nil
@@ -305,7 +316,11 @@ func (c *pagedCursor) matchesIndexes() bool {
 func (c *pagedCursor) closeCursor() error {
 	err := errors.Join(c.index.handle.Close(), c.data.handle.Close())
 	c.index.handle.file, c.data.handle.file, c.topIndex, c.indexLastKey = nil, nil, topIndex{}, nil
-	if max(cap(c.data.stored), cap(c.data.decompressed)) <= maxReadaheadBytes {
+	if c.data.largeBuffer != nil {
+		largeBlockBuffers.Put(c.data.largeBuffer)
+		c.data.largeBuffer, c.data.Value, c.data.remainder = nil, nil, nil
+	}
+	if cap(c.data.decompressed) <= maxReadaheadBytes {
 		pagedCursors.Put(c)
 	}
 	return err

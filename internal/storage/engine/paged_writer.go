@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -52,13 +53,20 @@ type unindexedBlock struct {
 	blockLocations
 }
 
-// CreateTable starts a paged table at path. Release 0.1.0 cannot read it.
+// keyHashBuffers saves each table from growing a list of megabytes, which cannot be preempted.
+var keyHashBuffers = sync.Pool{New: func() any { return new([]uint64) }}
+
+// CreateTable starts a paged table at path, for Ingest. Release 0.1.0 cannot read it.
 func CreateTable(fs vfs.FS, path string) (TableWriter, error) {
+	return createPagedTable(fs, path, ingestedExtraBitsPerKey)
+}
+
+func createPagedTable(fs vfs.FS, path string, extraBitsPerKey int) (TableWriter, error) {
 	file, err := createBufferedFile(fs, path, host.TableCategory)
 	if err != nil {
 		return nil, err
 	}
-	return &pagedWriter{file: file}, nil
+	return &pagedWriter{file: file, filter: filterWriter{*keyHashBuffers.Get().(*[]uint64), extraBitsPerKey}}, nil
 }
 
 func (w *pagedWriter) AddRow(key, value []byte) error {
@@ -178,6 +186,8 @@ func (w *pagedWriter) Close() error {
 		top.addRow(block.lastKey, w.writePlainBlock(block.content).appendEncoding(nil))
 	}
 	w.footer.Filter = w.writePlainBlock(w.filter.Finish(nil))
+	keyHashBuffers.Put(new(w.filter.keyHashes))
+	w.filter.keyHashes = nil
 	w.footer.TopIndex = w.writePlainBlock(top.content)
 	footer, err := binary.Append(nil, binary.LittleEndian, w.footer)
 	w.writePlainBlock(footer)

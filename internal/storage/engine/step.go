@@ -78,7 +78,7 @@ func (e *Engine) planStep() *step {
 	current, shape := &e.current.Load().layout, e.options.Shape
 	for tierIndex := range maxTierCount {
 		state, plan := &e.sweeps[tierIndex], current.planTier(shape, tierIndex)
-		if float64(len(current.tiers[tierIndex].runs)) < plan.runCount/8 {
+		if float64(len(current.tiers[tierIndex].runs)) < plan.runCount/6 {
 			state.creditBytes = min(state.creditBytes, 0)
 			continue
 		}
@@ -125,7 +125,7 @@ func (s *step) openInput() *Iterator {
 		runs = append(runs, (&layout{tiers: current.tiers}).listRunsFrom(s.tierIndex+1)...)
 	}
 	s.keys.Start = level.cursor
-	input := newIterator(&s.engine.counters.compactions, runs, s.keys)
+	input := newIterator(finalRead{&s.engine.counters.compactions}, runs, s.keys)
 	firstKey := s.rowFilter.findFirstKey(current.bottom, s.keys.Start)
 	if first := input.GetRow(); first != nil && (firstKey == nil || bytes.Compare(first.Key, firstKey) < 0) {
 		firstKey = bytes.Clone(first.Key)
@@ -202,7 +202,7 @@ func (s *step) createOutput() (TableWriter, error) {
 	if s.engine.countExcessRuns(urgentFactor) > 0 {
 		fs = s.engine.options.UnpacedFS
 	}
-	return CreateTable(fs, s.engine.getTablePath(s.outputNumber))
+	return createPagedTable(fs, s.engine.getTablePath(s.outputNumber), 0)
 }
 
 // finishStep commits the result of mergeRows, unless that is err. The caller holds the engine's mutex.

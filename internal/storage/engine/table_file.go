@@ -39,20 +39,19 @@ func (f *tableFile) ReadAt(ctx context.Context, buffer []byte, offset int64) err
 			return err
 		}
 	}
-	source, _ := ctx.(*readCounter)
-	cached, isCachedOnly := ctx.(cachedRead)
-	if isCachedOnly {
-		source = cached.readCounter
-	}
-	err := f.readFile(buffer, offset, isCachedOnly)
-	if err == nil && source != nil {
-		source.readBytes.Add(uint64(len(buffer)))
+	err := f.readFile(ctx, buffer, offset)
+	if counter, isCounted := ctx.(interface{ countBytes(int) }); isCounted && err == nil {
+		counter.countBytes(len(buffer))
 	}
 	return err
 }
 
-func (f *tableFile) readFile(buffer []byte, offset int64, isCachedOnly bool) error {
+func (f *tableFile) readFile(ctx context.Context, buffer []byte, offset int64) error {
 	if f.descriptor != vfs.InvalidFd {
+		if _, isFinal := ctx.(finalRead); isFinal && host.ReadWithoutCaching(f.descriptor, buffer, offset) {
+			return nil
+		}
+		_, isCachedOnly := ctx.(cachedRead)
 		switch err := host.ReadCached(f.descriptor, buffer, offset); {
 		case err == nil, errors.Is(err, host.ErrNotCached) && isCachedOnly:
 			return err
