@@ -23,6 +23,7 @@ func newCreateCommand() *cobra.Command {
 	command := &cobra.Command{Use: "create PLAN_DIRECTORY", Short: "Assign the nodes to hosts, and write their configurations and an inventory", Args: cobra.ExactArgs(1)}
 	flags := command.Flags()
 	hosts := flags.StringSlice("hosts", nil, "names or addresses of the servers")
+	mixesHosts := flags.Bool("mix", false, "spread the clusters over all combinations of hosts, and not over fixed groups of five")
 	binary := flags.String("binary", "ledgerkv", "executable that runs init")
 	firstPort := flags.Int("first-port", 9000, "each cluster takes the next two ports")
 	flags.IntVar(&options.ClusterCount, "clusters", 300, "number of clusters")
@@ -33,7 +34,7 @@ func newCreateCommand() *cobra.Command {
 		if err := options.Validate(); err != nil {
 			return err
 		}
-		clusters, err := planClusters(options, *hosts)
+		clusters, err := planClusters(options, *hosts, *mixesHosts)
 		if err != nil {
 			return err
 		}

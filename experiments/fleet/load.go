@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -67,12 +68,21 @@ func newLoadCommand() *cobra.Command {
 	return command
 }
 
-// divideClusters gives each cluster, busiest first, to the generator with the lowest total rate.
+// divideClusters takes the clusters busiest first, and returns shares of about equal rate. It keeps
+// the clusters of a group of hosts together, so that a generator connects to few hosts.
 func divideClusters(clusters []plannedCluster, generatorCount int) [][]plannedCluster {
-	shares, rates := make([][]plannedCluster, generatorCount), make([]int, generatorCount)
+	totalRate := 0
 	for _, cluster := range clusters {
-		index := slices.Index(rates, slices.Min(rates))
-		shares[index], rates[index] = append(shares[index], cluster), rates[index]+cluster.Load.Rate
+		totalRate += cluster.Load.Rate
+	}
+	if generatorCount > 1 && clusters[0].Load.Rate*generatorCount >= totalRate {
+		return append([][]plannedCluster{clusters[:1]}, divideClusters(clusters[1:], generatorCount-1)...)
+	}
+	shares, assignedRate := make([][]plannedCluster, generatorCount), 0
+	compareHosts := func(a, b plannedCluster) int { return cmp.Compare(slices.Min(a.Hosts), slices.Min(b.Hosts)) }
+	for _, cluster := range slices.SortedStableFunc(slices.Values(clusters), compareHosts) {
+		index := (assignedRate + cluster.Load.Rate/2) * generatorCount / totalRate
+		shares[index], assignedRate = append(shares[index], cluster), assignedRate+cluster.Load.Rate
 	}
 	return shares
 }

@@ -30,8 +30,9 @@ type plannedCluster struct {
 	directory string
 }
 
-// planClusters puts each cluster, busiest first, on the least loaded hosts.
-func planClusters(options fleetbench.Options, hosts []string) ([]plannedCluster, error) {
+// planClusters puts each cluster, busiest first, on the least loaded hosts. Unless mixesHosts is set,
+// a multiple of five hosts thus forms fixed groups, and each host has only four peers.
+func planClusters(options fleetbench.Options, hosts []string, mixesHosts bool) ([]plannedCluster, error) {
 	hosts = slices.Compact(slices.Sorted(slices.Values(hosts)))
 	if len(hosts) < nodesPerCluster {
 		return nil, fmt.Errorf("--hosts has %d distinct hosts, expected at least %d", len(hosts), nodesPerCluster)
@@ -44,8 +45,11 @@ func planClusters(options fleetbench.Options, hosts []string) ([]plannedCluster,
 		chosen := slices.Clone(hosts[:nodesPerCluster])
 		random.Shuffle(len(chosen), func(i, j int) { chosen[i], chosen[j] = chosen[j], chosen[i] })
 		for _, host := range chosen {
-			// Without the random term, the hosts would form fixed groups of five.
-			costs[host] += math.Pow(float64(member.Options.Rate), costExponent) * (1 + random.Float64()/10)
+			cost := math.Pow(float64(member.Options.Rate), costExponent)
+			if mixesHosts {
+				cost *= 1 + random.Float64()/10
+			}
+			costs[host] += cost
 		}
 		clusters = append(clusters, plannedCluster{Name: member.Name, Hosts: chosen, Load: member.Options})
 	}
