@@ -117,8 +117,11 @@ func (g *governor) applyMode() {
 // watchProcess never returns. It also covers work that does not call ObserveLoad.
 func watchProcess() {
 	var releaser memoryReleaser
+	var crowding crowdingMeter
+	crowding.sampleHost()
 	for now := range time.Tick(watchInterval) {
 		ObserveLoad(now)
+		crowding.sampleHost()
 		releaser.releaseIfIdle()
 	}
 }

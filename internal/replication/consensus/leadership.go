@@ -21,6 +21,8 @@ type leadership struct {
 	followers    map[ledger.NodeID]followerContact
 	backlogPacer backlogPacer
 	succession   succession
+	// pacedFollowers is not a map, so that the order of messages is deterministic.
+	pacedFollowers []*pacedFollower
 
 	// One proposal at a time is timed, for the commit latency.
 	timedIndex cluster.LogIndex

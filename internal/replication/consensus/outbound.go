@@ -55,7 +55,7 @@ func (o *outbox) processReady(ready raft.Ready) {
 			snapshotRecipients = append(snapshotRecipients, message.GetTo())
 			o.sendRaftMessage(message)
 		default:
-			if !isSuperseded(message, ready.Messages[index+1:]) {
+			if !isSuperseded(message, ready.Messages[index+1:]) && !n.withholdMessage(message) {
 				o.sendRaftMessage(message)
 			}
 		}
@@ -135,7 +135,8 @@ func (o *outbox) observeResponse(response *raftpb.Message) bool {
 		return true
 	}
 	position := cluster.LogPosition{Term: ledger.Term(response.GetTerm()), Index: cluster.LogIndex(response.GetIndex())}
-	if position == o.lastAcknowledgement.position && n.now.Sub(o.lastAcknowledgement.sentAt) < acknowledgementRepeatInterval {
+	repeatInterval := acknowledgementRepeatInterval + 2*n.detector.GetPacingInterval()
+	if position == o.lastAcknowledgement.position && n.now.Sub(o.lastAcknowledgement.sentAt) < repeatInterval {
 		return false
 	}
 	o.lastAcknowledgement = acknowledgement{position: position, sentAt: n.now}

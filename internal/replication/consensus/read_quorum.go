@@ -120,6 +120,7 @@ func (n *Node) handleReadQueryMessage(peerID ledger.NodeID, message *raftpb.Mess
 	} else if n.mayConfirmTerm() {
 		answer := n.newReadQueryMessage(raftpb.MsgReadIndexResp, peerID, message.Context)
 		answer.Index, answer.LogTerm = new(uint64(n.getReadableIndex())), new(uint64(n.membership.Version))
+		n.RecordAnswers(peerID)
 		n.outbox.sendRaftMessage(answer)
 	}
 }

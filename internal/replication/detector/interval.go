@@ -15,6 +15,8 @@ const (
 	MinHeartbeatInterval = 10 * time.Millisecond
 
 	loadPerInterval = 8
+	// Paced batches need no keep-alives between them. One holds at most maxPacingFactor times loadPerInterval transactions.
+	maxPacingFactor = 8
 	// A proposal is one unit of load, and one more per loadUnitBytes.
 	loadUnitBytes = 512
 	// A sample ends after loadPerSample units, or after slowdownDelay.
@@ -32,6 +34,7 @@ type intervalPacer struct {
 	slowdownAt, speedupAt time.Time
 	sampleStartAt         time.Time
 	sampleLoad            int
+	pacingInterval        time.Duration
 }
 
 func newIntervalPacer(maxInterval time.Duration) intervalPacer {
@@ -50,7 +53,8 @@ func (p *intervalPacer) adaptInterval(now time.Time) {
 	if p.sampleLoad < loadPerSample && elapsed < slowdownDelay {
 		return
 	}
-	target := min(max(elapsed*loadPerInterval/time.Duration(max(p.sampleLoad, 1)), minInterval), p.maxInterval)
+	target := elapsed * loadPerInterval / time.Duration(max(p.sampleLoad, 1))
+	target = min(max(target, min(p.pacingInterval, maxPacingFactor*target), minInterval), p.maxInterval)
 	p.sampleStartAt, p.sampleLoad = now, 0
 	switch {
 	case target > p.interval && now.Before(p.slowdownAt):
@@ -61,6 +65,16 @@ func (p *intervalPacer) adaptInterval(now time.Time) {
 		p.interval, p.speedupAt = min(max(target, p.interval/2), 2*p.interval), now.Add(speedupDelay)
 	}
 	p.slowdownAt = now.Add(slowdownDelay)
+}
+
+// SetPacingInterval takes the time by which this node spaces its batches on a crowded host, or 0.
+func (d *Detector) SetPacingInterval(interval time.Duration) {
+	d.pacer.pacingInterval = interval
+}
+
+// GetPacingInterval returns the argument of the last SetPacingInterval.
+func (d *Detector) GetPacingInterval() time.Duration {
+	return d.pacer.pacingInterval
 }
 
 func (p *intervalPacer) needsKeepAlives() bool {

@@ -27,6 +27,8 @@ const (
 	// grow with the queue, and the wait stays a small share of the time in it.
 	backlogPerMessage = 24
 	maxSendInterval   = time.Millisecond
+	// PacingInterval does not delay maxPacedRequests new requests.
+	maxPacedRequests = 6
 )
 
 // Forwarder holds a node's unanswered submissions. It belongs to the loop.
@@ -34,6 +36,8 @@ const (
 type Forwarder struct {
 	// Timer may be nil.
 	Timer stage.Timer
+	// PacingInterval is the minimum time between small messages while earlier requests are unanswered.
+	PacingInterval time.Duration
 
 	reservedClients reservedClientPool
 	nextSubmission  uint64
@@ -103,7 +107,7 @@ func (f *Forwarder) SendRequests(now time.Time, send func([]Request)) {
 	f.Timer.FinishStep(stage.StepForward, f.unsentSince)
 	f.unsentSince = time.Time{}
 	requests := make([]Request, 0, min(f.addedRequests, f.heldRequests))
-	f.addedRequests, f.sendAt = 0, now.Add(maxSendInterval)
+	f.addedRequests, f.sendAt = 0, now.Add(max(maxSendInterval, f.PacingInterval))
 	messageBytes := 0
 	for f.firstUnsent != nil {
 		submission := f.firstUnsent.Value.(*Submission)
@@ -121,7 +125,8 @@ func (f *Forwarder) SendRequests(now time.Time, send func([]Request)) {
 }
 
 func (f *Forwarder) isSendDeferred(now time.Time) bool {
-	return f.firstUnsent != nil && now.Before(f.sendAt) && f.addedRequests*backlogPerMessage < f.heldRequests
+	isPaced := f.PacingInterval > maxSendInterval && f.addedRequests < min(maxPacedRequests, f.heldRequests)
+	return f.firstUnsent != nil && now.Before(f.sendAt) && (isPaced || f.addedRequests*backlogPerMessage < f.heldRequests)
 }
 
 // HandleReplies records answers. Duplicates and late answers are ignored.

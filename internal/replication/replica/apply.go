@@ -156,7 +156,7 @@ func (r *Replica) completeApply(result *applyResult) {
 		r.sendSignature(result.signature)
 	}
 	if result.frameBytes > 0 && r.applier.ledgerWriteAt.IsZero() {
-		r.applier.ledgerWriteAt = r.now.Add(ledgerWriteDelay)
+		r.applier.ledgerWriteAt = r.now.Add(r.getLedgerWriteDelay())
 	}
 	r.applier.unwrittenBytes += result.frameBytes
 }

@@ -17,6 +17,7 @@ func (r *Replica) RunRound(now time.Time, wallTime ledger.Timestamp, events []st
 	defer consensus.RecoverStorageFailure(&err)
 	r.now = now
 	r.consensus.SetTime(now, wallTime, max(now.Sub(r.wakeAt), 0))
+	r.updatePacing()
 
 	for _, event := range events {
 		if err := event(); err != nil {
@@ -41,6 +42,7 @@ func (r *Replica) RunRound(now time.Time, wallTime ledger.Timestamp, events []st
 		before := r.consensus.GetState()
 		r.consensus.DrainReady()
 		if r.consensus.GetState() == before && !r.reads.hasAnswerableRound(r.applied.Log.Index) {
+			r.wakeBy(r.consensus.SendDueNotices())
 			return r.wakeAt, nil
 		}
 	}

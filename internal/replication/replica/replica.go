@@ -45,6 +45,8 @@ type Options struct {
 	// GetCPUTime and MaxContactInterval are those of detector.Options.
 	GetCPUTime         func() time.Duration
 	MaxContactInterval time.Duration
+	// GetCrowding is host.GetCrowding.
+	GetCrowding func() float64
 
 	// SyncMarker, HasJoined and OnJoined are those of consensus.Options.
 	SyncMarker *rejoin.SyncMarker

@@ -79,6 +79,7 @@ func (r *Replica) sendReplies() {
 		if originID == r.nodeID {
 			r.handleReplies(replies)
 		} else {
+			r.consensus.RecordAnswers(originID)
 			r.sendToEntryNode(originID, forward.EncodeReplies(replies))
 		}
 		r.replies[originID] = replies[:0]

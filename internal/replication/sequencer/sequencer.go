@@ -50,7 +50,7 @@ const (
 	// A batch costs the cluster as much CPU time as about ten requests. So once batches have
 	// minPacedRequests, the next also waits for its predecessor's commit, within maxBatchDelay.
 	minPacedRequests = 6
-	// Options.BatchInterval does not delay maxDelayedRequests ready requests.
+	// The batch interval does not delay maxDelayedRequests ready requests.
 	maxDelayedRequests = 64
 
 	// maxUnappliedBytes stops an isolated or stalled leader from proposing more.
@@ -128,6 +128,10 @@ type Sequencer struct {
 	prefetchTaskCount, bulkTaskCount int
 	// largeValueSlots is a semaphore for the Prefetch stage.
 	largeValueSlots chan struct{}
+
+	pacingInterval time.Duration
+	// hasConcurrentRequests is set if the last batch had several requests, or if another was ready before its commit.
+	hasConcurrentRequests bool
 }
 
 // New returns an inactive Sequencer.
@@ -234,7 +238,8 @@ func (s *Sequencer) Advance(now time.Time, wallTime ledger.Timestamp, appliedInd
 		if state.isPipelineFull() && readyCount < MaxBatchRecords && now.Before(dueAt) {
 			return dueAt, nil
 		}
-		dueAt = state.lastProposedAt.Add(s.options.BatchInterval)
+		s.hasConcurrentRequests = s.hasConcurrentRequests || readyCount > 0 && len(state.uncommitted) > 0
+		dueAt = state.lastProposedAt.Add(s.getBatchInterval())
 		if readyCount < maxDelayedRequests && now.Before(dueAt) {
 			return dueAt, nil
 		}
@@ -246,6 +251,19 @@ func (s *Sequencer) Advance(now time.Time, wallTime ledger.Timestamp, appliedInd
 		return state.bulkDueAt, nil
 	}
 	return time.Time{}, nil
+}
+
+// SetPacingInterval sets the minimum time between small batches while requests are concurrent.
+func (s *Sequencer) SetPacingInterval(interval time.Duration) {
+	s.pacingInterval = interval
+}
+
+// getBatchInterval does not pace a single sequential client or bulk requests, since waiting would save no batch.
+func (s *Sequencer) getBatchInterval() time.Duration {
+	if s.hasConcurrentRequests && len(s.speculation.ready[priorityBulk]) == 0 {
+		return max(s.options.BatchInterval, s.pacingInterval)
+	}
+	return s.options.BatchInterval
 }
 
 func (s *speculation) isPipelineFull() bool {
@@ -281,6 +299,7 @@ func (s *Sequencer) proposeBatch(now time.Time, wallTime ledger.Timestamp) error
 	if err != nil {
 		return fmt.Errorf("propose batch with term=%d first_version=%d: %w", s.fence.Term, builder.batch.FirstVersion, err)
 	}
+	s.hasConcurrentRequests = len(builder.batch.Decisions) > 1
 	state.addProposedBatch(builder.pending, index, len(payload), now)
 	s.options.Timer.FinishStep(stage.StepEvaluation, startedAt)
 	builder.pending.proposedAt = s.options.Timer.StartStep()

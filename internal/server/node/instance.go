@@ -73,6 +73,7 @@ func (n *Node) getReplicaOptions() replica.Options {
 		BatchInterval:     n.options.BatchInterval,
 		BulkBudget:        n.admission.GetBudgets().BulkWrites,
 		GetCPUTime:        host.GetCPUTime,
+		GetCrowding:       host.GetCrowding,
 		SyncMarker:        n.directory.syncMarker,
 		HasJoined:         n.directory.hasJoined,
 		OnJoined:          n.directory.markJoined,

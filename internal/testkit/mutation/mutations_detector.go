@@ -52,6 +52,6 @@ func init() {
 		inConsensus(newSimulationMutation("detector/named-successor-ignored", "TestNextCurrentFollowerSucceeds/two_lagging_followers", "the ID of the successor",
 			replaceText(election, "slices.Index(members, e.successorID)", "-1"))),
 		inConsensus(newSimulationMutation("detector/acknowledgements-repeated", "TestFollowerDoesNotAcknowledgeCommitNotices", "acknowledgements of node 2",
-			replaceText("replication/consensus/outbound.go", "< acknowledgementRepeatInterval", "< 0"))),
+			replaceText("replication/consensus/outbound.go", "< repeatInterval", "< 0*repeatInterval"))),
 	)
 }

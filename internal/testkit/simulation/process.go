@@ -109,6 +109,7 @@ func (p *process) getReplicaOptions() replica.Options {
 		WALRetentionBytes:  c.config.WALRetentionBytes,
 		GetCPUTime:         func() time.Duration { return 0 },
 		MaxContactInterval: c.config.MaxContactInterval,
+		GetCrowding:        func() float64 { return c.config.Crowding },
 		SyncMarker:         syncMarker,
 		HasJoined:          n.hasJoined,
 		OnJoined: func() error {

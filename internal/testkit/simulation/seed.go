@@ -92,6 +92,9 @@ func runSeed(seed uint64, trace io.Writer, tasks operatorTasks) (result SeedResu
 	if !tasks.upgrades {
 		config.MaxContactInterval = drawMultiple(rand.New(rand.NewPCG(seed, 3)), time.Millisecond, 0, 0, 2)
 	}
+	if rand.New(rand.NewPCG(seed, 135)).IntN(4) == 0 {
+		config.Crowding = 1
+	}
 	c := NewCluster(&reporter, config)
 	c.trace("* %+v %+v", config, clients)
 	if random.IntN(8) != 0 {

@@ -1,0 +1,33 @@
+package host
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestCrowdingCountsOnlyOtherProcesses(t *testing.T) {
+	const coreCount = 8
+	var meter crowdingMeter
+	var idleSeconds, crowding float64
+	sample := cpuSample{at: time.Unix(1, 0)}
+	meter.addSample(sample, idleSeconds, coreCount)
+	for _, step := range []struct {
+		name                          string
+		idleCores, ownCores, expected float64
+	}{
+		{"idle host", 7.9, 0.1, 0},
+		{"own load", 0.5, 7, 0},
+		{"others use half", 3, 1, 0.5},
+		{"others use most", 1, 0.1, 1},
+		{"idle cores outside the affinity mask", 20, 0.1, 0},
+	} {
+		for range 12 {
+			sample = cpuSample{at: sample.at.Add(time.Second), cpuTime: sample.cpuTime + time.Duration(step.ownCores*float64(time.Second))}
+			idleSeconds += step.idleCores
+			crowding = meter.addSample(sample, idleSeconds, coreCount)
+		}
+		require.InDelta(t, step.expected, crowding, step.expected/100, step.name)
+	}
+}

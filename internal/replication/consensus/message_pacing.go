@@ -1,0 +1,97 @@
+package consensus
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/replication/detector"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// While the pacing interval is not 0, a leader sends fewer messages. A commit notice waits for the next entry,
+// which replaces it, and entries replace heartbeats. To Raft, both are a delay or a loss in the network.
+
+// maxHeartbeatOmission keeps the clock readings recent, which only heartbeats carry.
+const maxHeartbeatOmission = 500 * time.Millisecond
+
+// pacedFollower holds the last messages to one follower.
+type pacedFollower struct {
+	id                            ledger.NodeID
+	appendSentAt, heartbeatSentAt time.Time
+	// notice is nil unless a commit notice is deferred until noticeDueAt.
+	notice      *raftpb.Message
+	noticeDueAt time.Time
+	// The follower was sent notifiedIndex as the commit index, and its clients know of answeredIndex.
+	notifiedIndex, answeredIndex uint64
+}
+
+func (l *leadership) getPacedFollower(id ledger.NodeID) *pacedFollower {
+	for _, follower := range l.pacedFollowers {
+		if follower.id == id {
+			return follower
+		}
+	}
+	l.pacedFollowers = append(l.pacedFollowers, &pacedFollower{id: id})
+	return l.pacedFollowers[len(l.pacedFollowers)-1]
+}
+
+// withholdMessage reports whether it has dropped or deferred message.
+func (n *Node) withholdMessage(message *raftpb.Message) bool {
+	if n.state.Role != cluster.RoleLeader {
+		return false
+	}
+	follower, pacingInterval := n.leadership.getPacedFollower(ledger.NodeID(message.GetTo())), n.detector.GetPacingInterval()
+	switch message.GetType() {
+	case raftpb.MsgApp:
+		isNotice := len(message.Entries) == 0 && message.GetCommit() > follower.notifiedIndex
+		if pacingInterval > 0 && isNotice && follower.answeredIndex <= follower.notifiedIndex {
+			if follower.notice == nil {
+				follower.noticeDueAt = n.now.Add(pacingInterval)
+			}
+			follower.notice = message
+			return true
+		}
+		follower.notice, follower.notifiedIndex, follower.appendSentAt = nil, message.GetCommit(), n.now
+	case raftpb.MsgHeartbeat:
+		recentAt := n.now.Add(-n.detector.GetHeartbeatInterval())
+		// A heartbeat with a context confirms a read.
+		if pacingInterval > 0 && len(message.Context) == 0 && !n.state.Transferring && n.now.Sub(follower.heartbeatSentAt) < maxHeartbeatOmission &&
+			follower.appendSentAt.After(recentAt) && n.leadership.followers[follower.id].at.After(recentAt) {
+			return true
+		}
+		follower.heartbeatSentAt = n.now
+	default:
+		// A read index or a transfer may depend on the notice.
+		n.sendDeferredNotice(follower)
+	}
+	return false
+}
+
+func (n *Node) sendDeferredNotice(follower *pacedFollower) {
+	if notice := follower.notice; notice != nil {
+		follower.notice, follower.notifiedIndex, follower.appendSentAt = nil, notice.GetCommit(), n.now
+		n.outbox.sendRaftMessage(notice)
+	}
+}
+
+// RecordAnswers notes that the leader answers the writes or reads of a follower. Reads may wait for those commits, so its commit notice is not deferred.
+func (n *Node) RecordAnswers(followerID ledger.NodeID) {
+	n.leadership.getPacedFollower(followerID).answeredIndex = uint64(n.state.CommitIndex)
+}
+
+// SendDueNotices follows the last DrainReady of a round. It returns when the next commit notice is due, or the zero time.
+func (n *Node) SendDueNotices() (dueAt time.Time) {
+	for _, follower := range n.leadership.pacedFollowers {
+		if follower.notice == nil {
+			continue
+		}
+		if follower.answeredIndex > follower.notifiedIndex || !n.now.Before(follower.noticeDueAt) {
+			n.sendDeferredNotice(follower)
+		} else {
+			dueAt = detector.SelectEarlier(dueAt, follower.noticeDueAt)
+		}
+	}
+	return dueAt
+}

@@ -1,0 +1,33 @@
+package replica
+
+import (
+	"time"
+
+	"hubbard.example/ledgerkv/internal/replication/detector"
+)
+
+// A lightly loaded cluster spends most of its CPU time on the messages and syncs of small batches. Where many
+// share a host, that work delays all of them by more than larger batches would. So on a crowded host a replica
+// spaces its batches and messages by a pacing interval. It follows the commit latency, which keeps it short
+// where the crowding does no harm. journal/135-pacing-on-a-crowded-host.md has the gain of each part.
+const (
+	pacingLatencyFactor = 3
+	maxPacingInterval   = 20 * time.Millisecond
+	forwardsPerInterval = 3
+)
+
+func (r *Replica) updatePacing() {
+	interval := min(pacingLatencyFactor*r.detector.GetCommitLatency(), maxPacingInterval)
+	interval = time.Duration(r.options.GetCrowding() * float64(interval))
+	r.detector.SetPacingInterval(interval)
+	r.sequencer.SetPacingInterval(interval)
+	r.forwarder.PacingInterval = interval / forwardsPerInterval
+}
+
+// getLedgerWriteDelay is 0 if the delay would cost a wake-up and merge no writes.
+func (r *Replica) getLedgerWriteDelay() time.Duration {
+	if r.detector.GetPacingInterval() > ledgerWriteDelay && r.detector.GetHeartbeatInterval() > detector.MinHeartbeatInterval {
+		return 0
+	}
+	return ledgerWriteDelay
+}
