@@ -228,6 +228,7 @@ func (r *incrementReader) fillBuffer() (err error) {
 		r.unread = r.buffer
 		return err
 	}
+	r.chunks.PrefetchFrames(r.next, 2*frameBatchBytes)
 	if r.buffer, err = r.chunks.ReadFramesInto(r.buffer, r.next, frameBatchBytes); err != nil {
 		return err
 	}
