@@ -53,13 +53,13 @@ func TestRepairSnapshotsCopiesOnlyWhatIsDamaged(t *testing.T) {
 }
 
 func TestRepairSnapshotsFindsDamageInALinkedTable(t *testing.T) {
-	h := generateSmallHistory(t, 7, 5)
-	node := h.newNode(t, 5)
+	h := generateSmallHistory(t, 7, 2)
+	node := h.newNode(t, 2)
 	node.openSource()
 	node.flipByte(node.listFiles("snapshots", ".delta")[1], 30)
-	require.ErrorIs(t, RepairSnapshots(t.Context(), node.committed, node.getOptions(h.newNode(t, 4).openSource()), nil), ErrNoSource)
+	require.ErrorIs(t, RepairSnapshots(t.Context(), node.committed, node.getOptions(h.newNode(t, 1).openSource()), nil), ErrNoSource)
 	require.NoError(t, node.committed.GetDamage())
-	require.ErrorIs(t, RepairSnapshots(t.Context(), node.committed, node.getOptions(h.newNode(t, 5).openSource()), nil), store.ErrDamaged)
+	require.ErrorIs(t, RepairSnapshots(t.Context(), node.committed, node.getOptions(h.newNode(t, 2).openSource()), nil), store.ErrDamaged)
 	require.ErrorIs(t, node.committed.GetDamage(), store.ErrDamaged)
 }
 
