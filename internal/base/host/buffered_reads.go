@@ -7,7 +7,8 @@ import (
 )
 
 const (
-	readBufferBytes = 1 << 20
+	// readBufferBytes is the largest request that does not delay the syncs of a WAL on the same disk.
+	readBufferBytes = 256 << 10
 	// A read below minBufferedReadBytes moves the buffer only if it continues the previous one. Any other is of an index.
 	minBufferedReadBytes = 32 << 10
 )

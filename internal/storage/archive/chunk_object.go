@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 
 	"hubbard.example/ledgerkv/internal/storage/chunkzip"
 	"hubbard.example/ledgerkv/ledger"
@@ -15,6 +16,13 @@ const (
 	segmentBytes = chunkzip.SegmentBytes
 	// readAheadSegments are fetched in one request once as many were read sequentially.
 	readAheadSegments = 32
+	// A shorter run than minSequentialSegments may be one record, and starts no read-ahead.
+	minSequentialSegments = 8
+)
+
+var (
+	segmentBuffers  = sync.Pool{New: func() any { return new([segmentBytes]byte) }}
+	responseBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 )
 
 type segment struct {
@@ -22,7 +30,8 @@ type segment struct {
 	index int
 	// runLength counts the segments through this one that were fetched in sequence.
 	runLength int
-	content   []byte
+	// content is reused after its eviction, so it is read only within useItem.
+	content []byte
 }
 
 // chunkObject is an io.ReaderAt over the uncompressed content of an object.
@@ -85,20 +94,20 @@ func (c *chunkObject) ReadAt(buffer []byte, offset int64) (count int, err error)
 		if position >= c.sizeBytes {
 			return count, io.EOF
 		}
-		content, err := c.getSegment(int(position/segmentBytes), lastIndex)
+		copiedBytes, err := c.copySegment(buffer[count:], position, lastIndex)
 		if err != nil {
 			if c.onError != nil {
 				c.onError(err)
 			}
 			return count, err
 		}
-		count += copy(buffer[count:], content[position%segmentBytes:])
+		count += copiedBytes
 	}
 	return count, nil
 }
 
-func (c *chunkObject) findCachedSegment(index int) (segment, bool) {
-	return c.segments.findItem(func(cached segment) bool { return cached.index == index && cached.chunk == c.name })
+func (c *chunkObject) useCachedSegment(index int, use func(segment)) bool {
+	return c.segments.useItem(func(cached segment) bool { return cached.index == index && cached.chunk == c.name }, use)
 }
 
 func (c *chunkObject) isOwnEncoding(cached cachedEncoding) bool {
@@ -122,13 +131,18 @@ func (c *chunkObject) getEncoding() (encoding objectEncoding, err error) {
 	return encoding, err
 }
 
-// getSegment also fetches the segments through lastIndex, and more the longer the reads have been sequential.
-func (c *chunkObject) getSegment(index, lastIndex int) ([]byte, error) {
-	if cached, found := c.findCachedSegment(index); found {
-		return cached.content, nil
+// copySegment copies from position to the end of its segment. It also fetches the
+// segments through lastIndex, and more the longer the reads have been sequential.
+func (c *chunkObject) copySegment(buffer []byte, position int64, lastIndex int) (copiedBytes int, _ error) {
+	index, offset := int(position/segmentBytes), position%segmentBytes
+	if c.useCachedSegment(index, func(cached segment) { copiedBytes = copy(buffer, cached.content[offset:]) }) {
+		return copiedBytes, nil
 	}
-	previous, _ := c.findCachedSegment(index - 1)
-	count := min(max(lastIndex-index+1, previous.runLength), readAheadSegments)
+	count, runLength := lastIndex-index+1, 0
+	if c.useCachedSegment(index-1, func(previous segment) { runLength = previous.runLength }) && runLength >= minSequentialSegments {
+		count = max(count, runLength)
+	}
+	count = min(count, readAheadSegments)
 	contents, err := c.fetchSegments(index, count)
 	if len(contents) == 0 && errors.Is(err, ErrDamaged) && c.encodings != nil {
 		// A repair may have stored the same content in another encoding.
@@ -136,12 +150,15 @@ func (c *chunkObject) getSegment(index, lastIndex int) ([]byte, error) {
 		contents, err = c.fetchSegments(index, count)
 	}
 	if len(contents) == 0 {
-		return nil, err
+		return 0, err
 	}
+	copiedBytes = copy(buffer, contents[0][offset:])
 	for step, content := range contents {
-		c.segments.addItem(segment{chunk: c.name, index: index + step, runLength: previous.runLength + step + 1, content: content})
+		if evicted := c.segments.addItem(segment{chunk: c.name, index: index + step, runLength: runLength + step + 1, content: content}); cap(evicted.content) == segmentBytes {
+			segmentBuffers.Put((*[segmentBytes]byte)(evicted.content[:segmentBytes]))
+		}
 	}
-	return contents[0], nil
+	return copiedBytes, nil
 }
 
 // fetchSegments returns, with an error, the segments before the damaged one.
@@ -157,12 +174,15 @@ func (c *chunkObject) fetchSegments(first, count int) (contents [][]byte, _ erro
 	} else if index != nil {
 		storedStart, storedEnd = index.GetSegmentOffset(first), index.GetSegmentOffset(first+count)
 	}
-	received := bytes.NewBuffer(make([]byte, 0, storedEnd-storedStart))
+	received := responseBuffers.Get().(*bytes.Buffer)
+	defer responseBuffers.Put(received)
+	received.Reset()
+	received.Grow(int(storedEnd - storedStart))
 	if err := c.archive.bucket.ReadObject(c.ctx, encoding.objectName, storedStart, storedEnd-storedStart, received); err != nil {
 		return nil, markMissingAsDamage(err)
 	}
 	for stored := received.Bytes(); start < end; start += segmentBytes {
-		content := make([]byte, min(segmentBytes, end-start))
+		content := segmentBuffers.Get().(*[segmentBytes]byte)[:min(segmentBytes, end-start)]
 		switch {
 		case encoding.index != nil:
 			if content, stored, err = encoding.index.CutSegment(content, int(start/segmentBytes), stored); err != nil {

@@ -27,8 +27,8 @@ const (
 	temporaryFileLifetime = 24 * time.Hour
 	directoryMode         = 0o750
 	copyBufferBytes       = 128 << 10
-	// Each upload waits for the disk after writebackBytes, in case it shares that with a WAL. At a latency of 10 ms, it still writes 50 MB/s.
-	writebackBytes = 512 << 10
+	// Each upload waits for the disk after writebackBytes, in case it shares that with a WAL. At a latency of 5 ms, it still writes 50 MB/s.
+	writebackBytes = 256 << 10
 	// evictionBytes are transferred between two evictions. Smaller reads stay in the page cache.
 	evictionBytes = 1 << 20
 )
