@@ -108,6 +108,7 @@ func (m *testMember) startProcess() {
 		Applied: cluster.GenesisPosition,
 		Detector: detector.New(detector.Options{
 			NodeID: m.id, Send: m.Send, GetPeerBuild: func(ledger.NodeID) cluster.Build { return cluster.OwnBuild },
+			GetCPUTime: func() time.Duration { return 0 },
 		}, c.now),
 		Apply: func([]*raftpb.Entry) {
 			if m.applyDelay > 0 {

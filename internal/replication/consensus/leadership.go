@@ -69,7 +69,12 @@ func (l *leadership) checkTimers() time.Time {
 		l.timedIndex = 0
 	}
 	l.backlogPacer.refillCredit(n.now, n.detector.GetCommitLatency())
+	hadMajority := n.detector.HasResponsiveMajority()
 	dueAt := detector.SelectEarlier(n.detector.CheckFollowers(), l.succession.advanceTransfer())
+	if hadMajority && !n.detector.HasResponsiveMajority() {
+		// The followers may still receive it, and then elect another leader.
+		l.heartbeatAt = n.now
+	}
 	// The second condition holds after the interval has shrunk.
 	if remaining := l.heartbeatAt.Sub(n.now); remaining <= 0 || remaining > n.detector.GetHeartbeatInterval() {
 		l.updateBacklogPacer()

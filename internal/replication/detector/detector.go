@@ -84,7 +84,9 @@ type Detector struct {
 	leader leaderMonitor
 	quorum quorumMonitor
 	stalls stallMeter
-	router router
+	// negligibleDelay is the delay of a round that clients hardly notice.
+	negligibleDelay time.Duration
+	router          router
 }
 
 type peer struct {
@@ -151,8 +153,14 @@ func (d *Detector) StartRound(now time.Time, delay time.Duration) {
 		d.stalls = newStallMeter(now)
 		return
 	}
-	if delay < d.commitLatency {
-		// Clients hardly notice it.
+	if delay >= minStallDuration {
+		d.leader.ownStallAt = now
+	}
+	// Starvation of a leader raises the commit latency, which must not hide it.
+	if d.stalls.runWindowCount == 0 {
+		d.negligibleDelay = d.commitLatency
+	}
+	if delay < d.negligibleDelay {
 		delay = 0
 	}
 	d.stalls.recordRound(now, delay, d.options.GetCPUTime)

@@ -20,7 +20,7 @@ func applyLoad(d *Detector, rate, payloadBytes int, duration time.Duration) {
 }
 
 func TestContactIntervalFollowsLoad(t *testing.T) {
-	d := New(Options{NodeID: 1}, startTime)
+	d := New(Options{NodeID: 1, GetCPUTime: getZeroCPUTime}, startTime)
 	d.SetLeader(1, 1)
 	for _, step := range []struct {
 		name               string

@@ -39,7 +39,7 @@ type linkMonitor struct {
 	contactAt, messageAt time.Time
 	jitter               decayingMax
 	timeout              Timeout
-	// omitsMargin is set for a follower. When a leader loses its majority, the followers add their own timeout.
+	// omitsMargin is set for a follower. When a leader loses its majority, the followers add their own margin.
 	omitsMargin bool
 }
 
@@ -67,6 +67,12 @@ func (m *linkMonitor) recordStallNotice(minTimeout time.Duration, current round)
 	}
 }
 
+func (m *linkMonitor) shortenTimeout(timeout time.Duration) {
+	if dueAt := m.contactAt.Add(timeout); dueAt.Before(m.timeout.DueAt) {
+		m.timeout.DueAt = dueAt
+	}
+}
+
 func (m *linkMonitor) forgetContact() {
 	m.contactAt, m.messageAt, m.timeout = time.Time{}, time.Time{}, Timeout{}
 }
@@ -79,6 +85,8 @@ type leaderMonitor struct {
 	report      Report
 	termStartAt time.Time
 	suspicion   suspicion
+	// ownStallAt is the last time that this node's loop was late.
+	ownStallAt time.Time
 	// falseAlarm is that of Report.
 	falseAlarm decayingMax
 }
@@ -110,6 +118,10 @@ func (m *leaderMonitor) recordReport(term ledger.Term, report Report, current ro
 		m.link.timeout = Timeout{}
 	} else if isNewLeader || report.Flags&FlagLacksQuorum == 0 {
 		m.recordContact(current)
+	} else if current.now.Sub(m.ownStallAt) > maxJitter {
+		// This node has sent its messages on time, and the leader's timeout has passed. Only the margin for jitter remains.
+		margin := max((jitterFactor-1)*m.link.jitter.getValue(current.now), m.falseAlarm.getValue(current.now))
+		m.link.shortenTimeout(margin)
 	}
 }
 
@@ -124,10 +136,7 @@ func (m *leaderMonitor) getMinTimeout(now time.Time) time.Duration {
 // shareSuspicion halves the margin for jitter in the current silence, which a peer has found too long. Most
 // jitter arises on one link or at its receiver, and the follower with the most would otherwise delay each election.
 func (m *leaderMonitor) shareSuspicion(now time.Time) {
-	timeout := max(getSilenceTimeout(m.link.interval, m.link.jitter.getValue(now)/2), m.getMinTimeout(now))
-	if dueAt := m.link.contactAt.Add(timeout); dueAt.Before(m.link.timeout.DueAt) {
-		m.link.timeout.DueAt = dueAt
-	}
+	m.link.shortenTimeout(max(getSilenceTimeout(m.link.interval, m.link.jitter.getValue(now)/2), m.getMinTimeout(now)))
 }
 
 // reviewSuspicion runs on the node that has replaced a suspected leader. That was a false alarm

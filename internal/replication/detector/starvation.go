@@ -18,8 +18,8 @@ const (
 	// A run of stalled windows shows starvation once it has this length, at a CPU usage below this number of cores.
 	shortRunWindowCount, shortRunMaxCores = 3, 0.6
 	longRunWindowCount, longRunMaxCores   = 25, 1.1
-	// On a busy host such runs occur by chance. So each earlier run raises the required length by noisePerRun windows,
-	// which halves per noiseHalfLife. initialNoise stands for the time before the first sample.
+	// On a busy host such runs occur by chance. So each earlier run with such a low usage raises the required length
+	// by noisePerRun windows, which halves per noiseHalfLife. initialNoise stands for the time before the first sample.
 	noisePerRun, initialNoise = 2, 12
 	noiseHalfLife             = 3 * time.Second
 	// maxRunCredit lets a run span the part of each period in which a process with a CPU quota runs freely.
@@ -34,15 +34,17 @@ const (
 
 // stallMeter measures the share of time for which the loop runs late.
 type stallMeter struct {
-	windowStartAt time.Time
-	windowStall   time.Duration
-	meanShare     float64
-	noise         float64
+	windowStartAt                   time.Time
+	windowStartCPUTime, windowStall time.Duration
+	meanShare                       float64
+	noise                           float64
 
-	// runStartAt and runStartCPUTime were taken at the end of the run's first window.
+	// runStartAt and runStartCPUTime were taken at the end of the run's first window, which may be a pause.
 	runWindowCount  int
 	runStartAt      time.Time
 	runStartCPUTime time.Duration
+	// runLacksCPU is set once a window of the run has used less than shortRunMaxCores.
+	runLacksCPU bool
 	// runCredit is the stalled time beyond minStalledShare. The run ends when other windows have used it up.
 	runCredit    time.Duration
 	starvedUntil time.Time
@@ -61,22 +63,27 @@ func (m *stallMeter) recordRound(now time.Time, delay time.Duration, getCPUTime 
 		return
 	}
 	share := min(float64(m.windowStall)/float64(elapsed), 1)
-	m.windowStartAt, m.windowStall = now, 0
+	cpuTime := getCPUTime()
+	windowCores := float64(cpuTime-m.windowStartCPUTime) / float64(elapsed)
+	m.windowStartAt, m.windowStartCPUTime, m.windowStall = now, cpuTime, 0
 	m.runCredit = min(max(m.runCredit+time.Duration((share-minStalledShare)*float64(elapsed)), 0), maxRunCredit)
 	m.noise *= math.Exp2(-float64(elapsed) / float64(noiseHalfLife))
 	m.meanShare += (share - m.meanShare) / meanWindowCount
 	if share < minStalledShare {
 		if m.runCredit == 0 && m.runWindowCount > 0 {
-			m.runWindowCount, m.noise = 0, m.noise+noisePerRun
+			if m.runWindowCount = 0; m.runLacksCPU {
+				m.runLacksCPU, m.noise = false, m.noise+noisePerRun
+			}
 		}
 		return
 	}
+	m.runLacksCPU = m.runLacksCPU || windowCores < shortRunMaxCores
 	if m.runWindowCount++; m.runWindowCount == 1 {
-		m.runStartAt, m.runStartCPUTime = now, getCPUTime()
+		m.runStartAt, m.runStartCPUTime = now, cpuTime
 		return
 	}
 	runDuration := now.Sub(m.runStartAt)
-	cores := float64(getCPUTime()-m.runStartCPUTime) / float64(runDuration)
+	cores := float64(cpuTime-m.runStartCPUTime) / float64(runDuration)
 	windowCount := m.runWindowCount - int(m.noise)
 	if windowCount >= shortRunWindowCount && cores < shortRunMaxCores || windowCount >= longRunWindowCount && cores < longRunMaxCores {
 		m.starvedUntil = now.Add(min(runDuration+elapsed, maxStarvationHold))

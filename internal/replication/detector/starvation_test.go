@@ -57,3 +57,23 @@ func TestRandomStallsOfABusyHostAreNoStarvation(t *testing.T) {
 		require.False(t, now.Before(meter.starvedUntil))
 	}
 }
+
+func getZeroCPUTime() time.Duration {
+	return 0
+}
+
+func TestStallsWithMuchCPUTimeDoNotDelayTheDetectionOfStarvation(t *testing.T) {
+	meter, now := stallMeter{windowStartAt: startTime}, startTime
+	for range 100 {
+		for _, delay := range []time.Duration{stallWindow / 2, 0, 0} {
+			now = now.Add(stallWindow)
+			meter.recordRound(now, delay, func() time.Duration { return 2 * now.Sub(startTime) })
+		}
+	}
+	cpuTime := 2 * now.Sub(startTime)
+	for range shortRunWindowCount {
+		now = now.Add(stallWindow)
+		meter.recordRound(now, stallWindow/2, func() time.Duration { return cpuTime })
+	}
+	require.True(t, now.Before(meter.starvedUntil))
+}

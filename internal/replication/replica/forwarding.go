@@ -26,7 +26,17 @@ func (r *Replica) CancelSubmission(submission *forward.Submission) {
 	r.forwarder.CancelSubmission(submission, r.now)
 }
 
+// reportStarvation calls OnStarved once per starvation. A leader first needs its CPU time for the election.
+func (r *Replica) reportStarvation() {
+	wasShedding := r.routing.isShedding
+	r.routing.isShedding = r.detector.IsStarved() && r.observed.Role != cluster.RoleLeader
+	if r.routing.isShedding && !wasShedding && r.options.OnStarved != nil {
+		r.options.OnStarved()
+	}
+}
+
 func (r *Replica) advanceForwarder() {
+	r.reportStarvation()
 	if r.routing.reachability == detector.Unreachable {
 		r.forwarder.AbandonAll()
 	}

@@ -42,6 +42,8 @@ type Options struct {
 	// BatchInterval and BulkBudget are those of sequencer.Options.
 	BatchInterval time.Duration
 	BulkBudget    *pacing.Budget
+	// OnStarved, unless nil, runs on the loop when the clients should move to nodes with more CPU time.
+	OnStarved func()
 	// GetCPUTime and MaxContactInterval are those of detector.Options.
 	GetCPUTime         func() time.Duration
 	MaxContactInterval time.Duration

@@ -18,6 +18,7 @@ type routing struct {
 	reachability    detector.Reachability
 	refusal         string
 	refusalLoggedAt time.Time
+	isShedding      bool
 	// usedRoute is the one that the held requests were last sent on.
 	usedRoute detector.Route
 	// returnRelayIDs holds the relay of each entry node whose last requests came through one.

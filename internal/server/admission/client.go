@@ -35,6 +35,9 @@ type Client struct {
 	// transferStarts holds, per Direction, the value of getUptime at the start of the transfer in progress, or 0.
 	transferStarts [2]atomic.Int64
 	isClosed       atomic.Bool
+	// isSmallWrite describes the current or last request, and hasWritten any.
+	isSmallWrite atomic.Bool
+	hasWritten   bool
 
 	mutex    sync.Mutex
 	canceler Canceler
@@ -53,6 +56,7 @@ func GetClient(ctx context.Context) *Client {
 func (c *Client) StartRequest(principal string) {
 	c.principal = principal
 	c.isHeavy.Store(false)
+	c.isSmallWrite.Store(false)
 	if principal != "" && principal != c.owner {
 		c.controller.setOwner(c, principal)
 	}
@@ -96,6 +100,7 @@ func (c *Client) Close() {
 	if !c.isClosed.Swap(true) {
 		c.Cancel()
 		c.controller.setOwner(c, "")
+		c.controller.updateWriters(c)
 		c.controller.connectionCount.Add(-1)
 	}
 }

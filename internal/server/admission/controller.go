@@ -38,6 +38,8 @@ type Controller struct {
 	// holders has the clients with a reservation of memory.
 	holders     map[*Client]struct{}
 	reclaimedAt time.Time
+	// writers has the clients that have sent a small write.
+	writers map[*Client]struct{}
 	// owners lists the clients of each principal, oldest first. largestOwner was the longest list when it last grew.
 	owners       map[string]*list.List
 	largestOwner *list.List
@@ -46,6 +48,7 @@ type Controller struct {
 // NewController returns an idle Controller. It calls countStoreDescriptors for each new connection.
 func NewController(limits Limits, countStoreDescriptors func() int) *Controller {
 	c := &Controller{limits: limits, countStoreDescriptors: countStoreDescriptors, holders: map[*Client]struct{}{}, owners: map[string]*list.List{}}
+	c.writers = map[*Client]struct{}{}
 	for resource := range resourceCount {
 		c.pools[resource] = pool{capacity: limits.Capacities[resource], maxWeight: limits.Capacities[resource] / 64, principals: map[string]*principalQueue{}}
 	}

@@ -72,6 +72,7 @@ func (n *Node) getReplicaOptions() replica.Options {
 		WALRetentionBytes: n.config.WALRetentionBytes,
 		BatchInterval:     n.options.BatchInterval,
 		BulkBudget:        n.admission.GetBudgets().BulkWrites,
+		OnStarved:         n.admission.ShedWriters,
 		GetCPUTime:        host.GetCPUTime,
 		GetCrowding:       host.GetCrowding,
 		SyncMarker:        n.directory.syncMarker,

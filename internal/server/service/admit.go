@@ -82,9 +82,13 @@ func (s *Service) submitAdmitted(call *Call, requests []transaction.Request, res
 		return
 	}
 	defer call.client.Release(resource, int(cost))
+	isSmallWrite := resource == admission.SmallWrites && !call.isStream
+	if isSmallWrite {
+		call.client.StartSmallWrite()
+	}
 	submittedAt := time.Now()
 	s.backend.SubmitRequests(call, requests, results, waitAccepted)
-	if resource == admission.SmallWrites && !call.isStream && results[0].Code == transaction.Committed {
+	if isSmallWrite && results[0].Code == transaction.Committed {
 		call.client.RecordSmallCommit(submittedAt)
 	}
 }

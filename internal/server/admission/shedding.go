@@ -1,0 +1,60 @@
+package admission
+
+import "time"
+
+const (
+	// With fewer writers, it is cheap enough to refuse the next request of each.
+	minShedWriterCount = 64
+	// maxShedWriterCount bounds the duration of ShedWriters.
+	maxShedWriterCount = 4096
+	// shedCloseDelay postpones the work of a full close until the clients have moved.
+	shedCloseDelay = time.Second
+)
+
+// StartSmallWrite states that the current request is one small write, which the client can repeat on any node.
+func (c *Client) StartSmallWrite() {
+	if c == nil {
+		return
+	}
+	if c.isSmallWrite.Store(true); !c.hasWritten {
+		c.hasWritten = true
+		c.controller.updateWriters(c)
+	}
+}
+
+func (c *Controller) updateWriters(client *Client) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if client.isClosed.Load() {
+		delete(c.writers, client)
+	} else {
+		c.writers[client] = struct{}{}
+	}
+}
+
+// ShedWriters ends the connections whose current or last request is a small write, as a crash would, so their clients
+// move to other nodes. A node without CPU time would need far longer to refuse a request on each. It does not block.
+func (c *Controller) ShedWriters() {
+	var shed []*Client
+	c.mutex.Lock()
+	for client := range c.writers {
+		if client.isSmallWrite.Load() && len(shed) < maxShedWriterCount {
+			shed = append(shed, client)
+		}
+	}
+	c.mutex.Unlock()
+	if len(shed) < minShedWriterCount {
+		return
+	}
+	for _, client := range shed {
+		client.isSmallWrite.Store(false)
+		if socket, canHalfClose := client.connection.(interface{ CloseWrite() error }); canHalfClose {
+			_ = socket.CloseWrite() // It fails if the client has left.
+		}
+	}
+	time.AfterFunc(shedCloseDelay, func() {
+		for _, client := range shed {
+			_ = client.connection.Close()
+		}
+	})
+}
