@@ -109,6 +109,7 @@ func (g *governor) applyMode() {
 	allowHugePages(g.classifier.isBusy)
 	if g.classifier.isBusy {
 		runtime.GOMAXPROCS(addWaitingProcessors(g.busyProcessorCount))
+		startMemoryHolder()
 	} else {
 		runtime.GOMAXPROCS(min(g.busyProcessorCount, 1))
 	}

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+	"time"
 )
 
 const cgroupMountDirectory = "/sys/fs/cgroup"
@@ -101,9 +102,18 @@ func (g *MemoryGroups) createChildren(parent string, files cgroupFiles, nodeCoun
 func (g *MemoryGroups) createChild(parent string) (string, error) {
 	directory, err := os.MkdirTemp(parent, "ledgerkv-bench-")
 	if err == nil {
-		g.undoSteps = append(g.undoSteps, func() error { return os.Remove(directory) })
+		g.undoSteps = append(g.undoSteps, func() error { return removeCgroup(directory) })
 	}
 	return directory, err
+}
+
+// removeCgroup waits for the process that frees the memory of a node after its exit.
+func removeCgroup(directory string) error {
+	for deadline := time.Now().Add(10 * time.Second); ; time.Sleep(10 * time.Millisecond) {
+		if err := os.Remove(directory); !errors.Is(err, syscall.EBUSY) || time.Now().After(deadline) {
+			return err
+		}
+	}
 }
 
 // enableController moves this process to a child, since version 2 gives controllers only to the children of an empty cgroup.
