@@ -25,6 +25,9 @@ const (
 	benchStreamTerminalCount = 20
 	// benchGCPercent makes collections in the generator rare, since they delay its sends.
 	benchGCPercent = 400
+	// A collection during a burst of handshakes delays about 1,000 requests. With faults or neighbours, a large machine
+	// therefore gets an untouched allocation, which raises the heap's goal by five times its size. See journal/126.
+	benchBallastBytes = 768 << 20
 	// handshakeProcessorCount computes the TLS handshakes of the terminals that a fault disconnects.
 	handshakeProcessorCount = 8
 	// observerProcessorCount decodes the events of --watchers and the pages of --history-rate.
@@ -283,6 +286,9 @@ func (f *benchFlags) runBench(command *cobra.Command) error {
 }
 
 func (f *benchFlags) runAndReport(command *cobra.Command, run func(*cobra.Command) (*bench.Result, error)) error {
+	if os.Getenv("GOGC") == "" && runtime.GOMAXPROCS(0) >= mainJobCoreCount && !f.isSoak && (f.local.Fault != bench.FaultNone || len(f.local.Neighbours.Specifications) > 0) {
+		defer runtime.KeepAlive(make([]byte, benchBallastBytes))
+	}
 	host.LimitProcessors(f.getProcessorCount())
 	host.GrowDescriptorTable()
 	if os.Getenv("GOGC") == "" {

@@ -114,11 +114,12 @@ func (m *leaderMonitor) recordReport(term ledger.Term, report Report, current ro
 	}
 	m.term, m.report, m.suspicion = term, report, suspicion{}
 	m.falseAlarm.addSample(min(report.FalseAlarm, maxJitter), falseAlarmHalfLife, current.now)
-	if report.Flags&FlagResigned != 0 {
+	switch {
+	case report.Flags&FlagResigned != 0:
 		m.link.timeout = Timeout{}
-	} else if isNewLeader || report.Flags&FlagLacksQuorum == 0 {
+	case isNewLeader || report.Flags&FlagLacksQuorum == 0:
 		m.recordContact(current)
-	} else if current.now.Sub(m.ownStallAt) > maxJitter {
+	case current.now.Sub(m.ownStallAt) > maxJitter:
 		// This node has sent its messages on time, and the leader's timeout has passed. Only the margin for jitter remains.
 		margin := max((jitterFactor-1)*m.link.jitter.getValue(current.now), m.falseAlarm.getValue(current.now))
 		m.link.shortenTimeout(margin)

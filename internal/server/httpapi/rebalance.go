@@ -11,7 +11,7 @@ import (
 const (
 	memberPollInterval = 100 * time.Millisecond
 	// rebalanceDelay is the time that a ready member may still need to apply its entries.
-	rebalanceDelay = 500 * time.Millisecond
+	rebalanceDelay = 100 * time.Millisecond
 	// The closes are spread over rebalanceDuration, so that they cause no burst of handshakes.
 	rebalanceDuration  = time.Second
 	rebalanceStepCount = 64

@@ -50,10 +50,10 @@ func TestRebalancerClosesOnlyConnectionsAcceptedDuringAnOutage(t *testing.T) {
 	require.Zero(t, f.countClosedConnections(1050, 9000), "the member is catching up")
 	f.isReady = true
 	f.setConnected(10_000, true)
-	require.Zero(t, f.countClosedConnections(1050, 10_499), "the first round has not started")
-	require.Equal(t, rebalanceStepCount/2, f.countClosedConnections(1050, 10_999))
-	require.Equal(t, rebalanceStepCount, f.countClosedConnections(1050, 11_500))
-	require.Zero(t, f.countClosedConnections(999, 11_500), "accepted before the outage")
+	require.Zero(t, f.countClosedConnections(1050, 10_099), "the first round has not started")
+	require.Equal(t, rebalanceStepCount/2, f.countClosedConnections(1050, 10_599))
+	require.Equal(t, rebalanceStepCount, f.countClosedConnections(1050, 11_100))
+	require.Zero(t, f.countClosedConnections(999, 11_100), "accepted before the outage")
 	require.Zero(t, f.countClosedConnections(10_001, 1e8), "accepted after the outage")
 
 	f.setConnected(2e8, false)

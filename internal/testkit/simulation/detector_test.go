@@ -52,12 +52,7 @@ func TestFaultsAreInvisibleToTerminals(t *testing.T) {
 			s.requireElectionCount(test.electionCount)
 			require.Equal(t, test.isRefused, s.retryCount > 0, "whether a node refused writes")
 			require.LessOrEqual(t, s.slowWriteCount, maxSlowWriteCount, "the number of slow writes")
-			maxGap := maxWriteWait
-			if name == "leader_inbound_cut" {
-				// The followers' timeout starts after the leader's.
-				maxGap += s.successor.GetStatus().LeaderTimeout
-			}
-			require.LessOrEqual(t, s.longestGap, maxGap, "the commit gap")
+			require.LessOrEqual(t, s.longestGap, maxWriteWait, "the commit gap")
 			s.CheckInvariants()
 		})
 	}
