@@ -36,9 +36,10 @@ Bytes per handoff and replica in the profile, from the row `processed`. Pruning 
 | Build | Chunk uploads | Attestations | Pruning |
 |---|---|---|---|
 | Before, catching up with a load | 485 | 372 | 400 |
-| After, four runs with leader kills | 176-192 | 76-241 | 0-135 |
+| After, five runs without faults | 176-192 | 76-241 | 0-135 |
+| After, with leader kills directly after a load | 306 | 393 | 0 |
 
-One read-back is 82 bytes. The rest of the attestations is the chunks that a killed node reads again.
+One read-back is 82 bytes. The rest of the attestations is probably chunks from before a start, which a node must read.
 
 With `--values json`, the chunks of a load took 99% of their size before and 18% after. Chunks of handoffs, with the profile's random documents, took 23 to 30%.
 

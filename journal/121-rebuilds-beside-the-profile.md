@@ -41,4 +41,4 @@ Not built: hashing each key range while later tables arrive. It would remove the
 ## A killed node
 
 On the saturated disk, a killed leader was current after a median of 1.65 s. Opening its files took 0.35 to 1.07 s of that. The rest is the replay, and the missed log at the pace of journal/46.
-It copies nothing else, so I changed neither.
+Without a cache limit the median was 1.03 s. I changed none of these.

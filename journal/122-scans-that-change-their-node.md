@@ -2,7 +2,7 @@
 
 ## Problem
 
-With the leader killed every 3 s, the profile's scan read 23,000 to 36,000 of 50,000 keys a second. The cause was in the product. Only the node of the first page has a snapshot near `as_of`, and
+With the leader killed every 3 s, the profile's scan read 23,000 to 36,000 of 50,000 keys a second. Reading the code showed a cause in the product. Only the node of the first page has a snapshot near `as_of`, and
 every node restarts about every 15 s. The next node indexed all writes since `as_of`, and read each changed key's old value from a pruned record of 160 KB. Both costs grow with the scan's age.
 
 ## Options
@@ -25,6 +25,6 @@ The links cost each node up to one more copy of the store, where before one node
 | Run | Keys a second | Median page, ms |
 |---|---|---|
 | 4 million keys for 36 s, with a saturated disk and a lagging generator | 44,167 | 65 |
-| 10 million keys for about 25 s, five runs with other changes to the store and the generator | 50,000 | 45-75 |
+| 1.2 million keys for 18 s, without TLS or a cache limit, and with a faster decoder in the generator | 50,000 | 25 |
 
-No run was long enough for a whole pass. The validity check is unchanged.
+No run had the full size or a whole pass, and the old build was not run with these flags. The validity check is unchanged.
