@@ -24,7 +24,7 @@ func (s *speculation) selectReadyQueue() *[]*prefetch {
 }
 
 func (s *speculation) mayEvaluateBulk() bool {
-	return s.unappliedBytes < maxBulkUnappliedBytes && !s.isStoreBehind && !s.isBulkDelayed && (!s.isBulkPaced || s.batchBulkCost < maxPacedBatchCost)
+	return s.unappliedBytes < maxBulkUnappliedBytes && !s.isStoreBehind && !s.isBulkDelayed && (!s.isBulkPaced || s.batchBulkCost < s.pacedBatchCost)
 }
 
 // hasPacedBacklog reports whether a bulk prefetch that started now would wait long for its evaluation.

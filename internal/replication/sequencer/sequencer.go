@@ -57,8 +57,10 @@ const (
 	maxUnappliedBytes = 32 << 20
 	// maxBulkUnappliedBytes leaves the rest of maxUnappliedBytes to small requests, and keeps the disks' queues short for them.
 	maxBulkUnappliedBytes = 2 << 20
-	// While BulkBudget is limited, a batch takes no further bulk request after maxPacedBatchCost, which is about 200 writes.
-	maxPacedBatchCost transaction.Cost = 128 << 10
+	// While BulkBudget is limited, a batch takes no further bulk request after the cost that the budget allows in
+	// pacedBatchDuration, or after minPacedBatchCost, which is about 200 writes. A fixed cost would cap the rate.
+	minPacedBatchCost  transaction.Cost = 128 << 10
+	pacedBatchDuration                  = 2 * time.Millisecond
 	// No bulk prefetch then starts while maxPacedBacklog jobs are ready or tasks run, since each retains the batches that are applied meanwhile.
 	maxPacedBacklog = 3
 	// maxOvertakingCost of small requests precede a ready bulk request at most.
@@ -226,7 +228,11 @@ func (s *Sequencer) Advance(now time.Time, wallTime ledger.Timestamp, appliedInd
 	defer s.startPrefetches()
 
 	state.advanceCost = 0
-	state.isBulkPaced = len(state.ready[priorityBulk])+len(s.queue.waiting[priorityBulk]) > 0 && !math.IsInf(s.options.BulkBudget.GetRate(now), 1)
+	if state.isBulkPaced = false; len(state.ready[priorityBulk])+len(s.queue.waiting[priorityBulk]) > 0 {
+		if rate := s.options.BulkBudget.GetRate(now); !math.IsInf(rate, 1) {
+			state.isBulkPaced, state.pacedBatchCost = true, max(minPacedBatchCost, transaction.Cost(rate*pacedBatchDuration.Seconds()))
+		}
+	}
 	state.isBulkDelayed = now.Before(state.bulkDueAt)
 	// These run beside the evaluation, which can queue further ones.
 	s.startPrefetches()

@@ -55,6 +55,8 @@ type speculation struct {
 	isStoreBehind               bool
 	// batchBulkCost is that of the bulk requests in the batch that is being built.
 	batchBulkCost transaction.Cost
+	// pacedBatchCost limits batchBulkCost while isBulkPaced.
+	pacedBatchCost transaction.Cost
 	// isBulkPaced is set while Options.BulkBudget is limited, and isBulkDelayed until bulkDueAt.
 	isBulkPaced, isBulkDelayed bool
 	bulkDueAt                  time.Time
