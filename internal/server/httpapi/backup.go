@@ -61,7 +61,7 @@ func (e *exchange) writeBinary(page []byte, failure *service.Error) *service.Err
 		return failure
 	}
 	e.SetContentType("application/octet-stream")
-	e.output.Buf = page
+	e.output.Buf, e.pooledOutput = page, page
 	return nil
 }
 

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/go-faster/jx"
@@ -168,6 +169,8 @@ func (d *decoder) decodeKeys(body []byte) ([][]byte, *service.Error) {
 	hasKeys := false
 	failure := d.readDocument(body, multiGetFields, func(int) *service.Error {
 		hasKeys = true
+		// Growing in steps would allocate five times the result.
+		d.keys = slices.Grow(d.keys, min(bytes.Count(body, []byte{'"'})/2, len(body)/len(`"k",`), service.MaxItemCount))
 		return d.readArray(func() *service.Error {
 			if len(d.keys) == service.MaxItemCount {
 				return service.NewError(service.CodeTooLarge, ": the limit is %d keys", service.MaxItemCount)

@@ -12,6 +12,7 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/valyala/fasthttp"
 
+	"hubbard.example/ledgerkv/internal/base/bufferpool"
 	"hubbard.example/ledgerkv/internal/server/admission"
 	"hubbard.example/ledgerkv/internal/server/service"
 )
@@ -53,6 +54,8 @@ type exchange struct {
 	body    []byte
 	decoder decoder
 	output  encoder
+	// pooledOutput is the memory of output that Close passes to package bufferpool.
+	pooledOutput []byte
 }
 
 type exchangeKey struct{}
@@ -86,6 +89,7 @@ func (e *exchange) Close() error {
 	}
 	e.decoder.resetBuffers(maxPooledBufferBytes)
 	body, output := resetBuffer(e.body), resetBuffer(e.output.Buf)
+	bufferpool.ReleaseBuffer(e.pooledOutput)
 	e.call.Finish()
 	*e = exchange{call: e.call, body: body, decoder: e.decoder}
 	e.output.Buf = output

@@ -5,6 +5,7 @@ import (
 
 	"github.com/valyala/fasthttp"
 
+	"hubbard.example/ledgerkv/internal/base/bufferpool"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/server/service"
 )
@@ -86,7 +87,10 @@ func (e *exchange) writeItems(items []transaction.Item) *service.Error {
 	for _, item := range items {
 		expectedBytes += len(item.Key) + base64.StdEncoding.EncodedLen(len(item.Value)) + itemSyntaxBytes
 	}
-	e.output.Buf = growBuffer(e.output.Buf, expectedBytes)
+	if expectedBytes > cap(e.output.Buf) {
+		e.pooledOutput = bufferpool.AcquireBuffer(expectedBytes)
+		e.output.Buf = e.pooledOutput
+	}
 	e.output.RawStr(`{"items":[`)
 	for index, item := range items {
 		if index > 0 {

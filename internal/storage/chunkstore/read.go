@@ -3,8 +3,8 @@ package chunkstore
 import (
 	"errors"
 	"fmt"
-	"slices"
 
+	"hubbard.example/ledgerkv/internal/base/bufferpool"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -44,7 +44,7 @@ func (s *Store) readFramesThrough(buffer []byte, first, last ledger.Version, max
 		if size := len(frames) + len(frame); size > cap(frames) {
 			// Growing in steps would allocate five times the result.
 			expectedBytes := int(min(last-first+1, ledger.Version(maxPreallocatedBytes/len(frame)+1))) * len(frame)
-			frames = slices.Grow(frames, max(min(max(expectedBytes, 2*size), maxBytes), size)-len(frames))
+			frames = append(bufferpool.AcquireBuffer(max(min(max(expectedBytes, 2*size), maxBytes), size)), frames...)
 		}
 		if frames = append(frames, frame...); len(frames) >= maxBytes {
 			return errBufferFull

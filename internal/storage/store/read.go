@@ -111,6 +111,9 @@ func (s *Store) readItems(keys [][]byte, maxBytes int, isCachedOnly bool) (trans
 				}
 			}
 			if entry.HasValue() {
+				if page.Items == nil {
+					page.Items = make([]transaction.Item, 0, min(len(keys)-index, max(maxBytes, 0)/(len(key)+len(entry.Value)+1)+1))
+				}
 				page.Items = append(page.Items, transaction.Item{Key: key, Value: entry.Value, ID: entry.ID})
 				maxBytes -= len(key) + len(entry.Value)
 				page.HasMore = maxBytes < 0
