@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/go-faster/jx"
@@ -169,13 +168,15 @@ func (d *decoder) decodeKeys(body []byte) ([][]byte, *service.Error) {
 	hasKeys := false
 	failure := d.readDocument(body, multiGetFields, func(int) *service.Error {
 		hasKeys = true
-		// Growing in steps would allocate five times the result.
-		d.keys = slices.Grow(d.keys, min(bytes.Count(body, []byte{'"'})/2, len(body)/len(`"k",`), service.MaxItemCount))
 		return d.readArray(func() *service.Error {
 			if len(d.keys) == service.MaxItemCount {
 				return service.NewError(service.CodeTooLarge, ": the limit is %d keys", service.MaxItemCount)
 			}
 			key, failure := d.readCheckedString(service.CheckKey)
+			if len(d.keys) == cap(d.keys) {
+				// The smaller steps of append would allocate five times the result.
+				d.keys = slices.Grow(d.keys, min(3*len(d.keys), service.MaxItemCount-len(d.keys)))
+			}
 			d.keys = append(d.keys, key)
 			return failure
 		})
