@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
@@ -16,8 +15,10 @@ import (
 const (
 	nodesPerCluster = 5
 	planFileName    = "plan.jsonl"
-	// A node's CPU time grows with about this power of the rate, because batches grow with it.
-	costExponent = 0.6
+	// A node under any load takes as much CPU time as baseCostRate more transactions a second.
+	baseCostRate = 1500
+	// A busy node also needs idle cores. At headroomRate it gets as many as it uses.
+	headroomRate = 25_000
 )
 
 // plannedCluster is one line of the plan. Node n runs on Hosts[n-1].
@@ -45,7 +46,8 @@ func planClusters(options fleetbench.Options, hosts []string, mixesHosts bool) (
 		chosen := slices.Clone(hosts[:nodesPerCluster])
 		random.Shuffle(len(chosen), func(i, j int) { chosen[i], chosen[j] = chosen[j], chosen[i] })
 		for _, host := range chosen {
-			cost := math.Pow(float64(member.Options.Rate), costExponent)
+			rate := float64(member.Options.Rate)
+			cost := baseCostRate + rate*(1+rate/headroomRate)
 			if mixesHosts {
 				cost *= 1 + random.Float64()/10
 			}
