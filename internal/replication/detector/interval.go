@@ -17,6 +17,8 @@ const (
 	loadPerInterval = 8
 	// Paced batches need no keep-alives between them. One holds at most maxPacingFactor times loadPerInterval transactions.
 	maxPacingFactor = 8
+	// On a crowded host, minPacedInterval corresponds to about 20,000 transactions a second.
+	minPacedInterval = 3 * time.Millisecond
 	// A proposal is one unit of load, and one more per loadUnitBytes.
 	loadUnitBytes = 512
 	// A sample ends after loadPerSample units, or after slowdownDelay.
@@ -72,8 +74,11 @@ func (d *Detector) SetPacingInterval(interval time.Duration) {
 	d.pacer.pacingInterval = interval
 }
 
-// GetPacingInterval returns the argument of the last SetPacingInterval.
+// GetPacingInterval returns the argument of the last SetPacingInterval, or 0 under a load that fills batches by itself.
 func (d *Detector) GetPacingInterval() time.Duration {
+	if d.pacer.interval < minPacedInterval {
+		return 0
+	}
 	return d.pacer.pacingInterval
 }
 

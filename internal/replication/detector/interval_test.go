@@ -49,3 +49,16 @@ func TestSilenceTimeoutCoversOneSlowdown(t *testing.T) {
 		require.Greater(t, getSilenceTimeout(interval, 0), min(2*interval, idleInterval))
 	}
 }
+
+func TestPacingEndsKeepAlivesButSparesTheFullLoad(t *testing.T) {
+	const pacingInterval = 20 * time.Millisecond
+	d := New(Options{NodeID: 1}, startTime)
+	d.SetLeader(1, 1)
+	d.SetPacingInterval(pacingInterval)
+	applyLoad(d, 30_000, 400, 5*time.Second)
+	require.InEpsilon(t, minInterval, d.pacer.interval, 0.1)
+	require.Zero(t, d.GetPacingInterval())
+	applyLoad(d, 2000, 400, 15*time.Second)
+	require.Equal(t, pacingInterval, d.pacer.interval)
+	require.Equal(t, pacingInterval, d.GetPacingInterval())
+}

@@ -18,8 +18,8 @@ const (
 
 func (r *Replica) updatePacing() {
 	interval := min(pacingLatencyFactor*r.detector.GetCommitLatency(), maxPacingInterval)
-	interval = time.Duration(r.options.GetCrowding() * float64(interval))
-	r.detector.SetPacingInterval(interval)
+	r.detector.SetPacingInterval(time.Duration(r.options.GetCrowding() * float64(interval)))
+	interval = r.detector.GetPacingInterval()
 	r.sequencer.SetPacingInterval(interval)
 	r.forwarder.PacingInterval = interval / forwardsPerInterval
 }
