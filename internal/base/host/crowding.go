@@ -6,6 +6,7 @@ import (
 	"os"
 	"runtime"
 	"sync/atomic"
+	"time"
 )
 
 // A host is crowded to the degree that other processes keep its cores from being idle. Time that a
@@ -57,4 +58,26 @@ func (m *crowdingMeter) addSample(sample cpuSample, idleSeconds float64, coreCou
 		return 0
 	}
 	return m.mean
+}
+
+// After each system call that may block, the runtime's monitor thread polls every 20 µs, and it moves the
+// processor to another thread during each sync. A timer slack prevents most of that, and delays Go's timers.
+const (
+	crowdedTimerSlack = time.Millisecond
+	// The slack applies from minSlackCrowding until the crowding is 0 or the process is busy.
+	minSlackCrowding = 0.5
+)
+
+var inheritedTimerSlack = getTimerSlack()
+
+type slackSelector struct {
+	isRaised bool
+}
+
+func (s *slackSelector) selectSlack(isBusy bool, crowding float64) (slack time.Duration, isChanged bool) {
+	wasRaised := s.isRaised
+	if s.isRaised = !isBusy && (crowding >= minSlackCrowding || wasRaised && crowding > 0); s.isRaised {
+		return max(crowdedTimerSlack, inheritedTimerSlack), !wasRaised
+	}
+	return inheritedTimerSlack, wasRaised
 }

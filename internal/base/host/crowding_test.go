@@ -31,3 +31,23 @@ func TestCrowdingCountsOnlyOtherProcesses(t *testing.T) {
 		require.InDelta(t, step.expected, crowding, step.expected/100, step.name)
 	}
 }
+
+func TestTimerSlackRisesOnlyForALightProcessOnACrowdedHost(t *testing.T) {
+	var selector slackSelector
+	for index, step := range []struct {
+		isBusy, expectsChange bool
+		crowding              float64
+		expected              time.Duration
+	}{
+		{false, false, 0.3, inheritedTimerSlack},
+		{false, true, 0.6, max(crowdedTimerSlack, inheritedTimerSlack)},
+		{false, false, 0.3, max(crowdedTimerSlack, inheritedTimerSlack)},
+		{true, true, 1, inheritedTimerSlack},
+		{false, true, 1, max(crowdedTimerSlack, inheritedTimerSlack)},
+		{false, true, 0, inheritedTimerSlack},
+	} {
+		slack, isChanged := selector.selectSlack(step.isBusy, step.crowding)
+		require.Equal(t, step.expected, slack, "step %d", index)
+		require.Equal(t, step.expectsChange, isChanged, "step %d", index)
+	}
+}

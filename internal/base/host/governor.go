@@ -56,6 +56,7 @@ type governor struct {
 
 	mutex      sync.Mutex
 	classifier loadClassifier
+	slack      slackSelector
 }
 
 // serverGovernor is nil before TuneServer.
@@ -107,11 +108,18 @@ func (g *governor) applyMode() {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	allowHugePages(g.classifier.isBusy)
+	g.applyTimerSlackLocked()
 	if g.classifier.isBusy {
 		runtime.GOMAXPROCS(addWaitingProcessors(g.busyProcessorCount))
 		startMemoryHolder()
 	} else {
 		runtime.GOMAXPROCS(min(g.busyProcessorCount, 1))
+	}
+}
+
+func (g *governor) applyTimerSlackLocked() {
+	if slack, isChanged := g.slack.selectSlack(g.classifier.isBusy, GetCrowding()); isChanged {
+		setTimerSlack(slack)
 	}
 }
 
@@ -123,6 +131,10 @@ func watchProcess() {
 	for now := range time.Tick(watchInterval) {
 		ObserveLoad(now)
 		crowding.sampleHost()
+		g := serverGovernor.Load()
+		g.mutex.Lock()
+		g.applyTimerSlackLocked()
+		g.mutex.Unlock()
 		releaser.releaseIfIdle()
 	}
 }

@@ -46,3 +46,7 @@ func DisableReadahead(uintptr) {}
 func NewPacedFileSystem(int64) vfs.FS {
 	return NewFileSystem()
 }
+
+func setTimerSlack(time.Duration) {}
+
+func getTimerSlack() time.Duration { return 0 }
