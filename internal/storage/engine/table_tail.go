@@ -2,7 +2,12 @@ package engine
 
 import (
 	"context"
+
+	"golang.org/x/sync/errgroup"
 )
+
+// tailWorkerCount tails load at a time. After a start, lookups without filters would leave a single worker little CPU time.
+const tailWorkerCount = 16
 
 // tableTail is the part of a table after its data blocks: the index and the filter.
 // With it in memory, a lookup reads at most one block from the file.
@@ -46,11 +51,18 @@ func (e *Engine) balanceTails() {
 	view := e.AcquireView()
 	defer view.Release()
 	remainingBytes := e.options.MemoryBytes
+	var workers errgroup.Group
+	workers.SetLimit(tailWorkerCount)
 	for _, listed := range view.tables {
-		if remainingBytes -= listed.getTailBytes(); remainingBytes < 0 {
+		switch remainingBytes -= listed.getTailBytes(); {
+		case remainingBytes < 0:
 			listed.tail.Store(nil)
-		} else if listed.tail.Load() == nil && e.background.Err() == nil {
+		case listed.tail.Load() != nil, e.background.Err() != nil:
+		case e.options.Deterministic:
 			e.RecordFailure(listed.loadTail())
+		default:
+			workers.Go(listed.loadTail)
 		}
 	}
+	e.RecordFailure(workers.Wait())
 }
