@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"fmt"
+	"time"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
@@ -106,7 +107,7 @@ func (s *Store) freezeMemtable(isSnapshot bool) *Flush {
 		isSnapshot:    isSnapshot,
 	}
 	s.unflushedBytes = 0
-	flush := &Flush{metadata: s.lastFlush, memtable: s.active, pages: s.requests.TakeChanges(s.lastFlush.retention.FlushOrdinal)}
+	flush := &Flush{fillTime: time.Since(s.active.createdAt), metadata: s.lastFlush, memtable: s.active, pages: s.requests.TakeChanges(s.lastFlush.retention.FlushOrdinal)}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.frozen, s.active = append(s.frozen, s.active), newMemtable()

@@ -15,6 +15,8 @@ const compactionPollInterval = 10 * time.Millisecond
 
 // Flush is the frozen state of one flush point.
 type Flush struct {
+	// fillTime serves only to pace the flush.
+	fillTime time.Duration
 	metadata metadata
 	memtable *memtable
 	pages    requesttable.Changes
@@ -34,7 +36,7 @@ func (s *Store) WriteFlush(flush *Flush, root ledger.Hash) error {
 	defer s.databaseMutex.RUnlock()
 	flush.metadata.root = root
 	startTime := time.Now()
-	err := s.addDelta(flush.metadata, func(path string) error { return writeDeltaFile(s.options, path, flush, s.newFlushPacer(flush)) })
+	err := s.addDelta(flush.metadata, func(path string) error { return s.writePacedDelta(path, flush) })
 	if err != nil {
 		return fmt.Errorf("write flush at %s: %w", flush.metadata.Log, err)
 	}
@@ -43,6 +45,7 @@ func (s *Store) WriteFlush(flush *Flush, root ledger.Hash) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.frozen = slices.Delete(s.frozen, 0, 1)
+	s.flushLoad.recordFlush(len(s.frozen) > 0)
 	s.publishStateLocked()
 	return nil
 }

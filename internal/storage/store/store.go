@@ -118,7 +118,8 @@ type Store struct {
 	isStopping    atomic.Bool
 	// flushCount and flushDuration, in nanoseconds, are those of WriteFlush.
 	deltaBytes, flushCount, flushDuration atomic.Uint64
-	// lastDeltaAt belongs to the goroutine that adds deltas.
+	// flushLoad and lastDeltaAt belong to the goroutine that adds deltas.
+	flushLoad   flushLoad
 	lastDeltaAt time.Time
 	// removals counts the goroutines that remove expired bases.
 	removals     sync.WaitGroup
