@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"strings"
+	"time"
 )
 
 const (
@@ -16,6 +17,7 @@ const (
 	// add threads that spin or collect garbage, and delay those with work.
 	serverProcessorCount  = 8
 	minBusyProcessorCount = 6
+	serverTimeSlice       = 300 * time.Microsecond
 	serverGCPercent       = 200
 )
 
@@ -23,6 +25,7 @@ const (
 // heapBudgetBytes. GOMAXPROCS, GOGC and GOMEMLIMIT override it. It must precede
 // every lock and listener.
 func TuneServer(heapBudgetBytes int64) {
+	shortenTimeSlices(serverTimeSlice)
 	startSocketHolder()
 	LimitProcessors(serverProcessorCount)
 	g := &governor{}

@@ -33,7 +33,7 @@ const (
 	yieldInterval = 2 * time.Millisecond
 	// A worker also yields before a wait, after idleYieldInterval. Otherwise the runtime's monitor would take its processor
 	// after 10 ms and then poll every 20 µs, and until then no thread might wait for the runtime's timers and sockets.
-	idleYieldInterval = 4 * time.Millisecond
+	idleYieldInterval = 8 * time.Millisecond
 	// lockAttemptCount takes a few microseconds, which is much less than parking the worker does.
 	lockAttemptCount = 2000
 )
@@ -179,7 +179,7 @@ func (r *reactor) runWorker(w *worker) {
 			r.readProcessorCount()
 			r.poller.readEvents(&w.events)
 			r.lockMutex()
-			r.hasParkedWorker, hasTimedOut = false, false
+			r.hasParkedWorker, hasTimedOut, w.yieldedAt = false, false, 0
 		default:
 			r.armWatchdogLocked()
 			r.unlockMutex()
