@@ -27,6 +27,7 @@ const (
 	serverPath    = "internal/server/httpapi/server.go"
 	plainPath     = "internal/testkit/bench/plain.go"
 	applyPath     = "internal/replication/replica/apply.go"
+	useDirectFile = "if err == nil && category == walCategory { return openDirect(name, file), nil }"
 	filesPath     = "internal/base/host/files_linux.go"
 	processPath   = "internal/base/host/process.go"
 )
@@ -98,10 +99,11 @@ var variants = []variant{
 		name: "direct-wal", description: "WAL writes bypass the page cache (Linux)",
 		addedPath: "internal/base/host/direct_linux.go",
 		replacements: []overlay.Replacement{
-			insertAfter(filesPath, "f.FS.Create(name, category)", "if err == nil && category == walCategory { return openDirect(name, file), nil }"),
+			insertAfter(filesPath, "f.FS.Create(name, category)", useDirectFile),
+			insertAfter(filesPath, "f.FS.OpenReadWrite(name, category, options...)", useDirectFile),
 		},
 	},
-	newEditVariant("unpaced-writes", "tables are written back as Pebble chooses", filesPath, "&pacedFile{File: file, writeback: &f.writeback}", "file"),
+	newEditVariant("unpaced-writes", "tables are written back as Pebble chooses", filesPath, "f.writtenBytes += int64(count)", ""),
 	{
 		name: "deferred-clients", description: "client sockets are read together, every 0.6 ms (Linux)",
 		addedPath:    "internal/base/reactor/deferred_linux.go",

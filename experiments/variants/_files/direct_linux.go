@@ -16,14 +16,6 @@ const (
 	directBufferBytes = 1 << 20
 )
 
-func (f *fileSystem) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
-	file, err := f.FS.OpenReadWrite(name, category, options...)
-	if err == nil && category == walCategory {
-		file = openDirect(name, file)
-	}
-	return file, err
-}
-
 // directFile writes whole blocks with O_DIRECT. Reads and syncs use the ordinary descriptor.
 type directFile struct {
 	vfs.File
