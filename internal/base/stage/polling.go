@@ -1,7 +1,6 @@
 package stage
 
 import (
-	"slices"
 	"sync"
 	"time"
 
@@ -11,9 +10,19 @@ import (
 const (
 	// pollInterval is about the time in which an SSD answers a read.
 	pollInterval = 150 * time.Microsecond
-	// pollGroupSize polls share a coroutine, since most take less time than waking one.
-	pollGroupSize = 6
+	// lookupPool holds the Prefetch tasks that seldom block.
+	lookupPool = Count
+	// lookupWorkerCount leaves processors to the loop during a backlog.
+	lookupWorkerCount = 4
 )
+
+// LookupScheduler is a Scheduler with a clock, on which a Prefetch task can wait for the disk without a thread.
+type LookupScheduler interface {
+	Scheduler
+	// ScheduleLookup queues a task that seldom blocks. SchedulePoll does so within about pollInterval.
+	ScheduleLookup(task Task)
+	SchedulePoll(task Task)
+}
 
 // poller repeats the Prefetch tasks that wait for the disk. A thread that blocked in a read would
 // keep one of the runtime's few processors, and so delay the loop whenever the disk is slow.
@@ -26,14 +35,14 @@ type poller struct {
 	tasks []Task
 }
 
-// SchedulePoll queues task on the Prefetch stage within about pollInterval.
-// It does nothing and reports false if scheduler has no clock.
-func SchedulePoll(scheduler Scheduler, task Task) bool {
-	runner, isRunner := scheduler.(*Runner)
-	if isRunner {
-		runner.poller.addTask(task)
-	}
-	return isRunner
+// ScheduleLookup implements LookupScheduler.
+func (r *Runner) ScheduleLookup(task Task) {
+	r.Schedule(lookupPool, task)
+}
+
+// SchedulePoll implements LookupScheduler.
+func (r *Runner) SchedulePoll(task Task) {
+	r.poller.addTask(task)
 }
 
 func (p *poller) startPolling(runner *Runner) {
@@ -58,15 +67,8 @@ func (p *poller) releaseTasks(runner *Runner) (isPolling bool) {
 	tasks, isPolling := p.tasks, p.alarm != nil
 	p.tasks = nil
 	p.mutex.Unlock()
-	for group := range slices.Chunk(tasks, pollGroupSize) {
-		runner.Schedule(Prefetch, func() Event {
-			for _, task := range group {
-				if completion := task(); completion != nil {
-					runner.postEvent(completion)
-				}
-			}
-			return nil
-		})
+	for _, task := range tasks {
+		runner.ScheduleLookup(task)
 	}
 	return isPolling
 }

@@ -14,17 +14,18 @@ func TestPollingTasksHoldNoWorkerAndEndAtStop(t *testing.T) {
 	for index := range taskCount {
 		var pollForever, pollThrice Task
 		pollForever = func() Event {
-			SchedulePoll(runner, pollForever)
+			runner.SchedulePoll(pollForever)
 			return nil
 		}
 		pollThrice = func() Event {
-			if pollCounts[index]++; pollCounts[index] < expectedPollCount && SchedulePoll(runner, pollThrice) {
+			if pollCounts[index]++; pollCounts[index] < expectedPollCount {
+				runner.SchedulePoll(pollThrice)
 				return nil
 			}
 			return NewEvent(func() { require.Equal(t, expectedPollCount, pollCounts[index]) })
 		}
-		runner.Schedule(Prefetch, pollForever)
-		runner.Schedule(Prefetch, pollThrice)
+		runner.ScheduleLookup(pollForever)
+		runner.ScheduleLookup(pollThrice)
 	}
 	for range taskCount {
 		require.NoError(t, (<-events)())

@@ -19,7 +19,7 @@ const (
 // one for an ordered stage, so a task starts on the thread that scheduled it.
 type Runner struct {
 	postEvent    func(Event)
-	pools        [Count]pool
+	pools        [lookupPool + 1]pool
 	logCoroutine *reactor.Task
 	poller       poller
 	isStopped    atomic.Bool
@@ -37,12 +37,14 @@ type pool struct {
 // StartRunner starts the stages. They pass each completion to postEvent.
 func StartRunner(postEvent func(Event)) *Runner {
 	r := &Runner{postEvent: postEvent}
-	for stage := range Count {
+	for stage := range lookupPool + 1 {
 		pool, coroutineCount, priority := &r.pools[stage], 1, reactor.Background
-		if stage == Prefetch {
+		switch stage {
+		case Prefetch:
 			coroutineCount, priority = prefetchWorkerCount, reactor.Elevated
-		}
-		if stage == Log {
+		case lookupPool:
+			coroutineCount, priority = lookupWorkerCount, reactor.Elevated
+		case Log:
 			priority = reactor.Urgent
 		}
 		r.coroutines.Add(coroutineCount)
@@ -74,7 +76,7 @@ func (r *Runner) Schedule(stage Stage, task Task) {
 // would. The loop must have stopped.
 func (r *Runner) Stop() {
 	r.isStopped.Store(true)
-	for stage := range Count {
+	for stage := range lookupPool + 1 {
 		// Each coroutine returns at its next task.
 		for range prefetchWorkerCount {
 			r.Schedule(stage, func() Event { return nil })
@@ -95,7 +97,7 @@ func (r *Runner) runTasks(stage Stage, coroutine *reactor.Task) {
 		if r.isStopped.Load() {
 			return
 		}
-		if stage == Apply || stage == Prefetch {
+		if stage == Apply || stage == lookupPool {
 			coroutine.DetachIfSlow()
 		} else {
 			coroutine.Detach()

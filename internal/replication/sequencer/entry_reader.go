@@ -46,6 +46,11 @@ type startedRead struct {
 	err          error
 }
 
+// resumableRead is an error of CommittedState.GetCachedEntry that repeats the call.
+type resumableRead interface {
+	ResumeRead() (entry transaction.Entry, omittedBytes int, err error)
+}
+
 func (r startedRead) isPending() bool {
 	return errors.Is(r.err, host.ErrNotCached)
 }
@@ -96,7 +101,10 @@ func (r *entryReader) isWaitingForDisk() bool {
 func (r *entryReader) pollWindow() {
 	for index := range r.window {
 		if read := &r.window[index]; read.isPending() {
-			if read.entry, read.omittedBytes, read.err = r.committed.GetCachedEntry(read.key, read.likelyValue); read.isPending() {
+			if pending, canResume := read.err.(resumableRead); canResume {
+				read.entry, read.omittedBytes, read.err = pending.ResumeRead()
+			}
+			if read.isPending() {
 				return
 			}
 		}

@@ -107,11 +107,16 @@ func (s *Sequencer) startPrefetch(job *job) {
 	for index := range attempt.buffers.tasks {
 		task, start, end := &attempt.buffers.tasks[index], index*taskRequests, min((index+1)*taskRequests, len(job.requests))
 		*task = prefetchTask{
-			scheduler: s.options.Scheduler, requests: job.requests[start:end], prepared: attempt.requests[start:end], systemVersion: systemVersion,
+			requests: job.requests[start:end], prepared: attempt.requests[start:end], systemVersion: systemVersion,
 			reader:     entryReader{committed: s.options.Committed, job: job, largeValueSlots: s.largeValueSlots, window: task.reader.window},
 			completion: completion, arrays: task.arrays, announcements: task.announcements,
 		}
-		s.options.Scheduler.Schedule(stage.Prefetch, task.startReads)
+		if lookups, canPoll := s.options.Scheduler.(stage.LookupScheduler); canPoll && job.priority == prioritySmall {
+			task.lookups = lookups
+			lookups.ScheduleLookup(task.startReads)
+		} else {
+			s.options.Scheduler.Schedule(stage.Prefetch, task.startReads)
+		}
 	}
 }
 

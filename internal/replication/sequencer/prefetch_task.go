@@ -14,7 +14,8 @@ const maxPollCount = 32
 
 // prefetchTask prepares some requests of a prefetch, on the Prefetch stage.
 type prefetchTask struct {
-	scheduler     stage.Scheduler
+	// lookups is nil if the task may block from its start.
+	lookups       stage.LookupScheduler
 	reader        entryReader
 	requests      []forward.Request
 	prepared      []preparedRequest
@@ -44,11 +45,21 @@ func (t *prefetchTask) pollReads() stage.Event {
 	return t.finishReads()
 }
 
-// finishReads returns nil if it has scheduled a poll, which then owns the task.
+// finishReads returns nil if it has scheduled the rest, which then owns the task.
 func (t *prefetchTask) finishReads() stage.Event {
-	if t.pollCount < maxPollCount && t.reader.isWaitingForDisk() && stage.SchedulePoll(t.scheduler, t.pollReads) {
-		return nil
+	isWaiting := t.reader.isWaitingForDisk()
+	switch {
+	case t.lookups == nil || !isWaiting && len(t.reader.upcoming) == 0:
+		return t.loadEntries()
+	case isWaiting && t.pollCount < maxPollCount:
+		t.lookups.SchedulePoll(t.pollReads)
+	default:
+		t.lookups.Schedule(stage.Prefetch, t.loadEntries)
 	}
+	return nil
+}
+
+func (t *prefetchTask) loadEntries() stage.Event {
 	for index := range t.requests {
 		err := t.prepared[index].loadEntries(&t.reader)
 		if err == nil {

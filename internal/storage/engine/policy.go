@@ -1,11 +1,14 @@
 package engine
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // Shape decides how often a row is rewritten, how many runs a read visits, and the space of
 // superseded rows. It affects no result, so replicas need not agree on it.
 type Shape struct {
-	// RunsPerTier is the number of runs that a step merges. A key is in half of them on average.
+	// RunsPerTier is the most runs that a step should merge. A key is in half of a tier's runs on average.
 	RunsPerTier int
 	// StepBytes is about the size of a step's input, and so of a table, in a store of up to maxStepCount steps.
 	StepBytes int64
@@ -77,13 +80,22 @@ func (l *layout) planTier(shape Shape, tierIndex int) tierPlan {
 		minSweepBytes := float64(shape.StepBytes) * plan.runCount / 2
 		plan.runCount = min(plan.runCount, max(max(lowerBytes/shape.BottomRatio, minSweepBytes)/plan.meanRunBytes, 1))
 		plan.inputPerByte += lowerBytes / (plan.runCount * plan.meanRunBytes)
+	} else {
+		// Equal tiers need the fewest runs for the same number of merges.
+		growth := lowerBytes / shape.BottomRatio / plan.meanRunBytes
+		mergeCount := math.Ceil(math.Log(growth*shape.BottomRatio/(1+shape.BottomRatio)) / math.Log(plan.runCount))
+		plan.runCount = min(plan.runCount, math.Ceil(math.Pow(growth, 1/mergeCount)))
 	}
 	return plan
 }
 
 // exceedsPlan reports whether a tier has more than factor times its planned runs.
 func (l *layout) exceedsPlan(shape Shape, tierIndex int, factor float64) bool {
-	return float64(len(l.tiers[tierIndex].runs)) > factor*l.planTier(shape, tierIndex).runCount+1
+	plan := l.planTier(shape, tierIndex)
+	if !plan.mergesIntoBottom {
+		plan.runCount = float64(shape.RunsPerTier) // Fewer runs are not worth a burst.
+	}
+	return float64(len(l.tiers[tierIndex].runs)) > factor*plan.runCount+1
 }
 
 // grantCredit follows the arrival of rows in a tier. completed is nil unless they complete a run.

@@ -22,6 +22,7 @@ type View struct {
 	layout         layout
 	runs           []spanList
 	tables         []*table
+	index          *rangeIndex
 	counters       *counters
 	referenceCount atomic.Int64
 	// cached is the result of GetCachedView, and nil in that view itself.
@@ -30,7 +31,8 @@ type View struct {
 
 func (e *Engine) newView(listed layout) *View {
 	view := &View{layout: listed, runs: listed.listRuns(), tables: listed.listTables(), counters: &e.counters}
-	view.cached = &View{runs: view.runs, counters: view.counters}
+	view.index = buildRangeIndex(view.runs)
+	view.cached = &View{runs: view.runs, index: view.index, counters: view.counters}
 	view.referenceCount.Store(1)
 	for _, held := range view.tables {
 		held.referenceCount.Add(1)
@@ -97,6 +99,11 @@ type Candidate struct {
 	table *table
 }
 
+// BelongsTo reports whether view has yielded c.
+func (c Candidate) BelongsTo(view *View) bool {
+	return c.view == view
+}
+
 // GetTableNumber returns a number that no other table of the same Engine ever has.
 func (c Candidate) GetTableNumber() uint64 {
 	return c.table.number
@@ -119,22 +126,17 @@ func (c Candidate) SeekRow(key, likelyPayload []byte) (value []byte, found bool,
 func (v *View) FindCandidates(key []byte) iter.Seq[Candidate] {
 	return func(yield func(Candidate) bool) {
 		probe := newFilterProbe(xxhash.Sum64(key))
-		for group := range slices.Chunk(v.runs, probeGroupSize) {
-			var tables [probeGroupSize]*table
+		for tables := range slices.Chunk(v.index.findTables(key), probeGroupSize) {
 			var blocks [probeGroupSize]*filterBlock
-			tableCount := 0
-			for _, spans := range group {
-				if spans = spans.skipBefore(key); len(spans) > 0 && bytes.Compare(key, spans[0].Start) >= 0 {
-					tables[tableCount], blocks[tableCount] = spans[0].table, spans[0].table.getFilter().getBlock(&probe)
-					tableCount++
-				}
+			for index, listed := range tables {
+				blocks[index] = listed.getFilter().getBlock(&probe)
 			}
 			// In a loop of their own, the cache misses of the probes overlap.
 			var missingBits [probeGroupSize]uint64
-			for index, block := range blocks[:tableCount] {
+			for index, block := range blocks[:len(tables)] {
 				missingBits[index] = block.findMissingBits(&probe)
 			}
-			for index, listed := range tables[:tableCount] {
+			for index, listed := range tables {
 				if missingBits[index] == 0 && !yield(Candidate{v, listed}) {
 					return
 				}

@@ -3,8 +3,6 @@ package store
 import (
 	"sync"
 
-	"hubbard.example/ledgerkv/internal/model/transaction"
-	"hubbard.example/ledgerkv/internal/storage/engine"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -43,58 +41,4 @@ func (x *largeRowIndex) addRow(tableNumber uint64, rowKey []byte, row largeRow) 
 		x.rows = map[largeRowKey]largeRow{}
 	}
 	x.rows[largeRowKey{tableNumber, string(rowKey)}] = row
-}
-
-// GetSmallEntry is GetEntry, but omits a value above transaction.MaxSmallValueBytes and returns its size.
-// likelyValue may be nil, and affects no result. If it is the key's value, the read seldom needs the disk.
-func (s *Store) GetSmallEntry(key, likelyValue []byte) (entry transaction.Entry, omittedBytes int, err error) {
-	return s.readSmallEntry(key, likelyValue, false)
-}
-
-// GetCachedEntry is GetSmallEntry, but where that would wait for the disk, it starts the read and fails with host.ErrNotCached.
-func (s *Store) GetCachedEntry(key, likelyValue []byte) (entry transaction.Entry, omittedBytes int, err error) {
-	return s.readSmallEntry(key, likelyValue, true)
-}
-
-func (s *Store) readSmallEntry(key, likelyValue []byte, isCachedOnly bool) (entry transaction.Entry, omittedBytes int, err error) {
-	var expiry Expiry
-	err = s.readAtOnePosition(func(state *visibleState, view *engine.View) (err error) {
-		var found bool
-		expiry = state.Expiry
-		if entry, found = state.findEntry(key); found {
-			return nil
-		}
-		if isCachedOnly {
-			view = view.GetCachedView()
-		}
-		if entry, omittedBytes, err = s.largeRows.readLiveEntry(view, key, likelyValue); err == nil && entry.ID.IsZero() {
-			entry, err = readEntry(view, keyspaceTombstones, key)
-		}
-		return err
-	})
-	if len(entry.Value) > transaction.MaxSmallValueBytes {
-		entry.Value, omittedBytes = nil, len(entry.Value)
-	}
-	return expiry.hideExpiredEntry(entry), omittedBytes, err
-}
-
-// readLiveEntry reads no value that x lists, and adds those that it lacks.
-func (x *largeRowIndex) readLiveEntry(view *engine.View, key, likelyValue []byte) (entry transaction.Entry, omittedBytes int, err error) {
-	rowKey := keyspaceLive.encodeKey(key)
-	for candidate := range view.FindCandidates(rowKey) {
-		if row, found := x.findRow(candidate.GetTableNumber(), rowKey); found {
-			return transaction.Entry{ID: row.id}, row.valueBytes, nil
-		}
-		value, found, err := candidate.SeekRow(rowKey, likelyValue)
-		if err != nil || found && value == nil {
-			return entry, 0, err
-		}
-		if found {
-			if entry, err = decodeEntry(value); len(entry.Value) > transaction.MaxSmallValueBytes {
-				x.addRow(candidate.GetTableNumber(), rowKey, largeRow{entry.ID, len(entry.Value)})
-			}
-			return entry, 0, engine.MarkDamage(err)
-		}
-	}
-	return entry, 0, nil
 }
