@@ -5,6 +5,7 @@ package pacing
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -41,6 +42,7 @@ type Governor struct {
 	syncDuration, fastestSync                 time.Duration
 	ledgerBytes                               float64
 	spareBytesPerSecond, growthBytesPerSecond float64
+	congestion                                congestionDetector
 }
 
 // NewGovernor takes a counter of the bytes that the process has appended to the ledger.
@@ -54,6 +56,7 @@ func (g *Governor) RecordSync(duration time.Duration) {
 	defer g.mutex.Unlock()
 	g.advanceWindow()
 	g.syncCount, g.syncDuration = g.syncCount+1, g.syncDuration+duration
+	g.congestion.recordSync(duration)
 	if g.fastestSync == 0 || duration < g.fastestSync {
 		g.fastestSync = duration
 	}
@@ -111,20 +114,31 @@ func FollowLedger(growthBytesPerSecond float64) float64 {
 type Limiter struct {
 	governor          *Governor
 	getNeed           NeedFunc
-	maxBytesPerSecond float64
+	maxBytesPerSecond atomic.Int64
 	limiter           *rate.Limiter
 }
 
 // NewLimiter returns a Limiter that never exceeds maxBytesPerSecond.
 func (g *Governor) NewLimiter(maxBytesPerSecond int64, getNeed NeedFunc) *Limiter {
-	return &Limiter{g, getNeed, float64(maxBytesPerSecond), rate.NewLimiter(minSpareBytesPerSecond, BurstBytes)}
+	l := &Limiter{governor: g, getNeed: getNeed, limiter: rate.NewLimiter(minSpareBytesPerSecond, BurstBytes)}
+	l.SetMaxRate(maxBytesPerSecond)
+	return l
+}
+
+// SetMaxRate replaces the first argument of NewLimiter.
+func (l *Limiter) SetMaxRate(bytesPerSecond int64) {
+	l.maxBytesPerSecond.Store(bytesPerSecond)
 }
 
 // WaitN is like that of rate.Limiter, for any number of bytes.
 func (l *Limiter) WaitN(ctx context.Context, bytes int) (err error) {
 	for ; bytes > 0 && err == nil; bytes -= BurstBytes {
 		spare, growth := l.governor.GetRates()
-		l.limiter.SetLimit(rate.Limit(min(l.getNeed(growth)+spare, l.maxBytesPerSecond)))
+		l.limiter.SetLimit(rate.Limit(min(l.getNeed(growth)+spare, float64(l.maxBytesPerSecond.Load()))))
+		// A task that is behind its rate would not recover the delay.
+		if l.limiter.Tokens() < BurstBytes/2 {
+			l.governor.YieldToSyncs()
+		}
 		err = l.limiter.WaitN(ctx, min(bytes, BurstBytes))
 	}
 	return err

@@ -64,8 +64,8 @@ func TestSmallRequestsPollTheDiskBeforeTheyBlock(t *testing.T) {
 		l.sequencer.options.Committed, l.sequencer.options.Scheduler = disk, disk
 		for range requestCount {
 			l.submitGroup(l.generateRequest(4))
-			l.runUntilIdle()
 		}
+		l.requireDrained()
 		require.Len(t, l.results, requestCount)
 		require.Equal(t, requiredPollCount > maxPollCount, disk.blockingReadCount > 0)
 	}

@@ -5,8 +5,7 @@ import (
 	"context"
 	"sync"
 
-	"golang.org/x/time/rate"
-
+	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/internal/base/timing"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/replication/cosign"
@@ -16,7 +15,7 @@ import (
 type maintainer struct {
 	*Node
 	current      *instance
-	scrubLimiter *rate.Limiter
+	scrubLimiter *pacing.Limiter
 	hashService  *cosign.Service
 
 	snapshotSignal chan struct{}
@@ -27,7 +26,7 @@ func newMaintainer(n *Node, current *instance) *maintainer {
 	return &maintainer{
 		Node:           n,
 		current:        current,
-		scrubLimiter:   newLimiter(n.config.ScrubBytesPerSecond),
+		scrubLimiter:   n.governor.NewLimiter(n.config.ScrubBytesPerSecond, n.getRequiredScrubRate),
 		snapshotSignal: make(chan struct{}, 1),
 		chunkSignal:    make(chan struct{}, 1),
 	}

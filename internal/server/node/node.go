@@ -53,23 +53,24 @@ type Options struct {
 
 // Node is a running server.
 type Node struct {
-	options       Options
-	config        *config.Config
-	logger        *slog.Logger
-	fileSystem    vfs.FS
-	fileMetrics   []prometheus.Collector
-	commitMetrics *commitMetrics
-	governor      *pacing.Governor
-	storeBytes    atomic.Uint64
-	directory     *dataDirectory
-	transport     *transport.Transport
-	repairs       *repairState
-	ledger        *ledgerService
-	admission     *admission.Controller
-	security      security
-	members       *memberState
-	archive       *archiveService
-	backups       *backupService
+	options          Options
+	config           *config.Config
+	logger           *slog.Logger
+	fileSystem       vfs.FS
+	fileMetrics      []prometheus.Collector
+	commitMetrics    *commitMetrics
+	governor         *pacing.Governor
+	storeBytes       atomic.Uint64
+	localLedgerBytes atomic.Int64
+	directory        *dataDirectory
+	transport        *transport.Transport
+	repairs          *repairState
+	ledger           *ledgerService
+	admission        *admission.Controller
+	security         security
+	members          *memberState
+	archive          *archiveService
+	backups          *backupService
 	// rebuildBudget counts the bytes that this node reads for rebuilding peers.
 	rebuildBudget *pacing.Budget
 	// probes holds the rejoin probes that arrive while no replica is open.

@@ -38,8 +38,14 @@ func (m *maintainer) adjustScrubRate(ctx context.Context) {
 	for isRunning := true; isRunning; isRunning = timing.SleepContext(ctx, time.Minute) {
 		ledgerBytes := int64(m.current.replica.GetChunks().CountSealedChunks()) * m.config.Genesis.ChunkSizeBytes
 		m.storeBytes.Store(m.current.replica.GetStore().GetMetrics().DiskBytes)
-		m.scrubLimiter.SetLimit(getScrubRate(m.config.ScrubBytesPerSecond, m.storeBytes.Load(), ledgerBytes))
+		m.localLedgerBytes.Store(ledgerBytes)
+		m.scrubLimiter.SetMaxRate(int64(getScrubRate(m.config.ScrubBytesPerSecond, m.storeBytes.Load(), ledgerBytes)))
 	}
+}
+
+// getRequiredScrubRate is the scrub's pacing.NeedFunc.
+func (n *Node) getRequiredScrubRate(float64) float64 {
+	return float64(getScrubRate(0, n.storeBytes.Load(), n.localLedgerBytes.Load()))
 }
 
 // backoff spaces the retries of an operation that keeps failing.

@@ -26,6 +26,8 @@ type runCursor struct {
 	spans spanList
 	// iterator is nil, or belongs to spans[0].
 	iterator tableCursor
+	// isDeferred means that Key is only the start of spans[0], which a short scan may never have to read.
+	isDeferred bool
 }
 
 // advanceRow moves to the next row, and reports whether there is one.
@@ -33,6 +35,10 @@ func (c *runCursor) advanceRow(ctx context.Context) (found bool, err error) {
 	for ; len(c.spans) > 0; c.spans = c.spans[1:] {
 		if c.iterator == nil && !c.keys.endsAfter(c.spans[0].Start) {
 			break
+		}
+		if c.isDeferred = c.iterator == nil && !c.isDeferred && bytes.Compare(c.keys.Start, c.spans[0].Start) < 0; c.isDeferred {
+			c.Row = Row{Key: c.spans[0].Start}
+			return true, nil
 		}
 		if found, err = c.advanceInSpan(ctx); found || err != nil {
 			return err == nil, c.spans[0].table.describeError(err)
@@ -113,6 +119,9 @@ func (i *Iterator) advanceFirstCursor() {
 
 // GetRow returns the current row, which is valid until Advance. It returns nil at the end and after an error.
 func (i *Iterator) GetRow() *Row {
+	for i.err == nil && len(i.cursors) > 0 && i.cursors[0].isDeferred {
+		i.advanceFirstCursor()
+	}
 	if i.err != nil || len(i.cursors) == 0 {
 		return nil
 	}
@@ -121,7 +130,7 @@ func (i *Iterator) GetRow() *Row {
 
 // Advance moves past the current row.
 func (i *Iterator) Advance() {
-	i.lastKey = append(i.lastKey[:0], i.cursors[0].Key...)
+	i.lastKey = append(i.lastKey[:0], i.GetRow().Key...)
 	for row := i.GetRow(); row != nil && bytes.Equal(row.Key, i.lastKey); row = i.GetRow() {
 		i.consumed.rowCount++
 		i.consumed.rowBytes += row.getSizeBytes()

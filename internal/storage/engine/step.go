@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"hubbard.example/ledgerkv/internal/base/pacing"
 )
 
 const (
@@ -28,7 +30,8 @@ type step struct {
 	outputNumber uint64
 	rowFilter    *RowFilter
 	// limiter is nil for a step that is not paced.
-	limiter *rate.Limiter
+	limiter  *rate.Limiter
+	mayYield bool
 
 	// keys is what the step has consumed from the tiers, and bottomStart where it began to read the bottom run.
 	keys        KeyRange
@@ -102,7 +105,9 @@ func (e *Engine) planStep() *step {
 		}
 		if !e.options.Deterministic && !current.exceedsPlan(shape, tierIndex, urgentFactor) {
 			neededBytesPerSecond := (state.creditBytes + float64(DefaultShape.StepBytes)) / e.getPacingWindow().Seconds()
-			next.limiter = rate.NewLimiter(rate.Limit(neededBytesPerSecond+spareBytesPerSecond), pacingUnitBytes)
+			next.limiter = rate.NewLimiter(rate.Limit(neededBytesPerSecond+spareBytesPerSecond), pacing.BurstBytes)
+			next.limiter.AllowN(time.Now(), pacing.BurstBytes)
+			next.mayYield = !current.exceedsPlan(shape, tierIndex, behindFactor)
 		}
 		return next
 	}
@@ -179,6 +184,8 @@ func (s *step) mergeRows() (err error) {
 		for ; err == nil && input.consumed.rowBytes-s.inputBytes >= pacingUnitBytes; s.inputBytes += pacingUnitBytes {
 			if e.background.Err() != nil || s.limiter != nil && s.limiter.WaitN(e.background, pacingUnitBytes) != nil {
 				err = errCompactionAborted
+			} else if s.mayYield {
+				e.options.Governor.YieldToSyncs()
 			}
 		}
 	}

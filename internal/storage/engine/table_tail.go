@@ -6,8 +6,9 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// tailWorkerCount tails load at a time. After a start, lookups without filters would leave a single worker little CPU time.
-const tailWorkerCount = 16
+// After a start, lookups without filters would leave a single worker of a large store little CPU time.
+// A small store loads its tails in milliseconds anyway, and more workers would only fill the disk's queue.
+const tablesPerTailWorker, maxTailWorkerCount = 128, 16
 
 // tableTail is the part of a table after its data blocks: the index and the filter.
 // With it in memory, a lookup reads at most one block from the file.
@@ -52,7 +53,7 @@ func (e *Engine) balanceTails() {
 	defer view.Release()
 	remainingBytes := e.options.MemoryBytes
 	var workers errgroup.Group
-	workers.SetLimit(tailWorkerCount)
+	workers.SetLimit(min(1+len(view.tables)/tablesPerTailWorker, maxTailWorkerCount))
 	for _, listed := range view.tables {
 		switch remainingBytes -= listed.getTailBytes(); {
 		case remainingBytes < 0:

@@ -10,6 +10,8 @@ const (
 	minFlushSleep           = 2 * time.Millisecond
 	// maxSaturatedFillTime is that of 100,000 transactions a second, at the default snapshot interval.
 	maxSaturatedFillTime = 500 * time.Millisecond
+	// A flush yields to WAL syncs until it is late by this part of its planned duration.
+	maxLatenessDivisor = 3
 )
 
 // flushLoad recognizes a load that paced writeback cannot keep up with, and that would therefore
@@ -46,15 +48,20 @@ func (s *Store) newFlushPacer(flush *Flush) func(progress float64) {
 	if s.options.Deterministic {
 		seconds = 0
 	}
+	duration := time.Duration(seconds * float64(time.Second))
 	return func(progress float64) {
-		if delay := time.Duration(progress*seconds*float64(time.Second)) - time.Since(startTime); delay >= minFlushSleep && !s.isFlushUrgent() {
+		delay := time.Duration(progress*float64(duration)) - time.Since(startTime)
+		if delay <= -duration/maxLatenessDivisor || s.isFlushUrgent() {
+			return
+		}
+		if delay >= minFlushSleep {
 			time.Sleep(delay)
 		}
+		s.options.Governor.YieldToSyncs()
 	}
 }
 
 func (s *Store) isFlushUrgent() bool {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	return len(s.frozen) > 1 || s.isStopping.Load()
+	const activeAndFlushingCount = 2
+	return len(s.visible.Load().memtables) > activeAndFlushingCount || s.isStopping.Load()
 }
