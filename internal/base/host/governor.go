@@ -135,6 +135,7 @@ func watchProcess() {
 		g.mutex.Lock()
 		g.applyTimerSlackLocked()
 		g.mutex.Unlock()
+		limitHeapGoal()
 		releaser.releaseIfIdle()
 	}
 }

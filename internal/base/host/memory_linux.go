@@ -10,7 +10,8 @@ import (
 )
 
 const (
-	maxHugePageHeapBytes = 1 << 30
+	// maxHugePageHeapBytes holds the heap of the default budget. Each GiB costs an idle process 1 MB.
+	maxHugePageHeapBytes = 1536 << 20
 	// The runtime clears a whole allocation if any part was used before, so
 	// small pieces keep nearly all of the range untouched.
 	reservationBytes = 4 << 20

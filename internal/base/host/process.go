@@ -18,7 +18,6 @@ const (
 	serverProcessorCount  = 8
 	minBusyProcessorCount = 6
 	serverTimeSlice       = 300 * time.Microsecond
-	serverGCPercent       = 200
 )
 
 // TuneServer sets up the runtime for a node whose Go heap should stay within
