@@ -34,7 +34,9 @@ const (
 	// fileSuffix marks this package's files, since an operator's directory may have the same name.
 	fileSuffix = ".ledgerkv-removed"
 	// drainDuration raises the rate for a large batch, which bounds the backlog.
-	drainDuration = 10 * time.Second
+	drainDuration = 30 * time.Second
+	// A batch ends with the first file after maxBatchDuration, so that newly removed files can be reused.
+	maxBatchDuration = 5 * time.Second
 	// closeDelay lets readers close a removed file, and calls that resolved its former name finish.
 	closeDelay = time.Second
 	// startDelay lets a restarted node show which files it can reuse.
@@ -157,7 +159,7 @@ func (f *FileSystem) listFiles() (files []removedFile) {
 }
 
 // freeFiles keeps a file that is open, whose last close would free it at once.
-func (f *FileSystem) freeFiles(ctx context.Context, files []removedFile) (hasOpenFiles bool) {
+func (f *FileSystem) freeFiles(ctx context.Context, files []removedFile) (hasKeptFiles bool) {
 	var totalBytes int64
 	files = slices.DeleteFunc(files, func(removed removedFile) bool {
 		file, _, err := openUnreferencedFile(removed.path)
@@ -165,13 +167,17 @@ func (f *FileSystem) freeFiles(ctx context.Context, files []removedFile) (hasOpe
 			totalBytes, _ = totalBytes+removed.sizeBytes, file.Close()
 		}
 		isKept := errors.Is(err, errOpenElsewhere) && !f.isDiskLow()
-		hasOpenFiles = hasOpenFiles || isKept
+		hasKeptFiles = hasKeptFiles || isKept
 		return isKept
 	})
 	// A power loss must not keep a truncation and undo the rename before it.
 	isDurable := len(files) > 0 && durable.SyncDirectory(f.FS, f.directory) == nil
 	schedule := newTruncationSchedule(totalBytes, drainDuration)
+	deadline := schedule.stepTime.Add(maxBatchDuration)
 	for _, removed := range files {
+		if schedule.stepTime.After(deadline) && !f.isDiskLow() {
+			return true
+		}
 		// Where truncation is too slow for the schedule, the backlog would grow without bound.
 		if isDurable && time.Since(schedule.stepTime) < drainDuration && !f.isDiskLow() {
 			if file, sizeBytes, err := openUnreferencedFile(removed.path); err == nil {
@@ -183,5 +189,5 @@ func (f *FileSystem) freeFiles(ctx context.Context, files []removedFile) (hasOpe
 		}
 		_ = os.Remove(removed.path)
 	}
-	return hasOpenFiles
+	return hasKeptFiles
 }

@@ -44,10 +44,10 @@ func (n *Node) addScanStateRoute(routes http.Handler) http.Handler {
 	})
 }
 
-// hasSpaceForScanStates leaves room for compactions. A state retains at most one more copy of the store.
+// hasSpaceForScanStates leaves room for compactions and snapshots. Each state retains at most one more copy of the store.
 func (n *Node) hasSpaceForScanStates() bool {
 	freeBytes, _, err := n.getDiskSpace()
-	return err == nil && freeBytes > n.storeBytes.Load()/2 && !n.isDiskLow()
+	return err == nil && freeBytes > (1+maxScanStateCount)*n.storeBytes.Load() && !n.isDiskLow()
 }
 
 func (n *Node) renewScanState(current *instance, asOf ledger.Version) {
