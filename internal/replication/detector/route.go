@@ -213,7 +213,9 @@ func (r *router) chooseRoute() Route {
 func (r *router) getReachability() Reachability {
 	d := r.detector
 	isReachable := func(member *peer) bool { return member == nil || !member.probe.isUnreachable(d.round) }
-	switch {
+	switch deposedAt := r.getDepositionTime(); {
+	case !deposedAt.IsZero() && !d.round.now.Before(deposedAt) && r.route.RelayID == 0:
+		return Unreachable
 	case r.route.LeaderID != 0 && !d.isLeading() && isReachable(d.findPeer(r.route.LeaderID)):
 		return Reachable
 	case r.route.RelayID != 0 && d.leaderID != 0 && d.round.now.Sub(r.relayingSince) < lightUnreachableDelay:
@@ -227,6 +229,16 @@ func (r *router) getReachability() Reachability {
 	return Reachable
 }
 
+// getDepositionTime returns when a busy leader without a majority must assume that it has been replaced, or the zero time.
+// It has seen its peers' keep-alives end, so it need not wait for the timeouts of its queries.
+func (r *router) getDepositionTime() time.Time {
+	d := r.detector
+	if !d.quorum.isLost || !d.pacer.needsKeepAlives() {
+		return time.Time{}
+	}
+	return d.quorum.lostSince.Add(r.getOverdueDelay() + jitterFactor*d.getJitter())
+}
+
 func (r *router) getNextCheckTime() time.Time {
 	dueAt, overdueDelay := r.queryAt, r.getOverdueDelay()
 	addTime := func(checkAt time.Time) {
@@ -235,6 +247,7 @@ func (r *router) getNextCheckTime() time.Time {
 		}
 	}
 	addTime(r.routelessSince.Add(LeaderlessTimeout))
+	addTime(r.getDepositionTime())
 	for _, member := range r.detector.peers {
 		addTime(member.probe.queriedAt.Add(overdueDelay))
 		addTime(member.probe.timeout.DueAt)

@@ -182,7 +182,7 @@ func (d *Detector) GetLeaderTimeout() time.Duration {
 type quorumMonitor struct {
 	// wasReached is unset for the first round trip of a term, whose duration may be unknown.
 	wasReached, isLost, isHealthy bool
-	undelayedSince                time.Time
+	lostSince, undelayedSince     time.Time
 }
 
 // CheckFollowers runs on the leader. It returns when to call it again, or the zero time.
@@ -203,6 +203,7 @@ func (d *Detector) updateQuorum() {
 	quorum.isHealthy = isUndelayed && now.Sub(quorum.undelayedSince) >= minHealthyMajorityTime &&
 		d.isMajority(!d.stalls.isDelayed(now), func(member *peer) bool { return member.flags&FlagDelayed == 0 && isResponsive(member) })
 	quorum.isLost = quorum.wasReached && !isReached
+	trackCondition(&quorum.lostSince, quorum.isLost, now)
 	quorum.wasReached = quorum.wasReached || isReached
 }
 

@@ -129,6 +129,11 @@ func (c *tlsConnection) Handshake() error {
 
 // Close does not wait for a client that has stopped reading.
 func (c *tlsConnection) Close() error {
+	if getSocket(c).isPeerClosed.Load() {
+		// The alert would cost more than the rest of the close, and thousands of clients can leave at once.
+		_ = c.socket.Close()
+		return nil
+	}
 	timer := time.AfterFunc(closeTimeout, func() { _ = c.socket.Close() })
 	defer timer.Stop()
 	_ = c.Conn.Close() // The alert is optional, since HTTP delimits each message.
