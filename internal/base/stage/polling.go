@@ -10,16 +10,18 @@ import (
 const (
 	// pollInterval is about the time in which an SSD answers a read.
 	pollInterval = 150 * time.Microsecond
+	// Each waiting task lengthens the interval by more than its poll takes, so a slow disk cannot turn the lookup workers to polling.
+	intervalPerTask = 20 * time.Microsecond
 	// lookupPool holds the Prefetch tasks that seldom block.
 	lookupPool = Count
 	// lookupWorkerCount leaves processors to the loop during a backlog.
-	lookupWorkerCount = 4
+	lookupWorkerCount = 5
 )
 
 // LookupScheduler is a Scheduler with a clock, on which a Prefetch task can wait for the disk without a thread.
 type LookupScheduler interface {
 	Scheduler
-	// ScheduleLookup queues a task that seldom blocks. SchedulePoll does so within about pollInterval.
+	// ScheduleLookup queues a task that seldom blocks. SchedulePoll does so after a short delay.
 	ScheduleLookup(task Task)
 	SchedulePoll(task Task)
 }
@@ -33,6 +35,8 @@ type poller struct {
 	// alarm is nil after stopPolling.
 	alarm *reactor.Alarm
 	tasks []Task
+	// releasedCount is the number of tasks in the last round of polls.
+	releasedCount int
 }
 
 // ScheduleLookup implements LookupScheduler.
@@ -58,14 +62,14 @@ func (p *poller) addTask(task Task) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.tasks = append(p.tasks, task); len(p.tasks) == 1 {
-		p.alarm.SetDelay(pollInterval)
+		p.alarm.SetDelay(pollInterval + time.Duration(p.releasedCount)*intervalPerTask)
 	}
 }
 
 func (p *poller) releaseTasks(runner *Runner) (isPolling bool) {
 	p.mutex.Lock()
 	tasks, isPolling := p.tasks, p.alarm != nil
-	p.tasks = nil
+	p.tasks, p.releasedCount = nil, len(tasks)
 	p.mutex.Unlock()
 	for _, task := range tasks {
 		runner.ScheduleLookup(task)

@@ -49,7 +49,7 @@ func newFileSystemWithRemovedTable(t *testing.T, base vfs.FS, beforeRemoval func
 func TestNewTableOverwritesARemovedOneOfItsKind(t *testing.T) {
 	skipWithoutLeases(t)
 	for _, sizeBytes := range []int{0, 5, stepBytes, len(largeContent), len(largeContent) + 1} {
-		f, removed := newFileSystemWithRemovedTable(t, newBaseFS(), func(string) {})
+		f, removed := newFileSystemWithRemovedTable(t, &fixedUsageFS{host.NewFileSystem(), minFreeBytes}, func(string) {})
 		require.False(t, os.SameFile(removed, createFile(t, f, "3.delta", host.TableCategory, sizeBytes)))
 		require.False(t, os.SameFile(removed, createFile(t, f, "4.sst", vfs.WriteCategoryUnspecified, sizeBytes)))
 		require.True(t, os.SameFile(removed, createFile(t, f, "5.sst.tmp", host.TableCategory, sizeBytes)))

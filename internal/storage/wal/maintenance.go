@@ -12,6 +12,9 @@ import (
 // maxSpareCount segments of the default size absorb 2.7 s of writes at 50 MB/s.
 const maxSpareCount = 8
 
+// cachedSegmentCount segments cover the replay after a restart, and the catch-up of a restarted peer.
+const cachedSegmentCount = 8
+
 // NeedsSpare reports whether the active segment is half full and has no successor.
 func (l *Log) NeedsSpare() bool {
 	l.mutex.Lock()
@@ -51,6 +54,7 @@ func (l *Log) Trim(durableIndex, replicatedIndex cluster.LogIndex, retentionByte
 	l.maintenanceMutex.Lock()
 	defer l.maintenanceMutex.Unlock()
 	dropped, spares, obsolete, err := l.detachPrefix(durableIndex, replicatedIndex, retentionBytes)
+	l.evictOldSegments()
 	if err != nil || !l.writeSummaries(durableIndex) && len(dropped) == 0 {
 		return err
 	}
@@ -62,6 +66,16 @@ func (l *Log) Trim(durableIndex, replicatedIndex cluster.LogIndex, retentionByte
 		}
 	}
 	return l.commitManifest(spares, obsolete)
+}
+
+// evictOldSegments keeps the segments that only a lagging follower needs from displacing the store in the page cache.
+func (l *Log) evictOldSegments() {
+	l.mutex.Lock()
+	old := slices.Clone(l.segments[:min(max(l.activeIndex-cachedSegmentCount, 0), len(l.segments))])
+	l.mutex.Unlock()
+	for _, segment := range old {
+		host.EvictPages(segment.file.Fd(), 0, 0)
+	}
 }
 
 // detachPrefix is the in-memory step of Trim.
