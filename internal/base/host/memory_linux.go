@@ -10,8 +10,12 @@ import (
 )
 
 const (
-	// maxHugePageHeapBytes holds the heap of the default budget. Each GiB costs an idle process 1 MB.
-	maxHugePageHeapBytes = 1536 << 20
+	// defaultHugePageHeapBytes holds the heap of the default budget. Each GiB costs an idle process 1 MB.
+	defaultHugePageHeapBytes = 1536 << 20
+	// A larger heap holds the filters of a large state, whose probes would miss the TLB; see journal/89.
+	// Its last smallPageHeapBytes keep the rounding to huge pages within the budget.
+	smallPageHeapBytes   = 1 << 30
+	maxHugePageHeapBytes = 16 << 30
 	// The runtime clears a whole allocation if any part was used before, so
 	// small pieces keep nearly all of the range untouched.
 	reservationBytes = 4 << 20
@@ -25,7 +29,7 @@ const (
 // lowest addresses first. So the advice is given on allocations that are freed unused.
 func adviseHugePages(heapBudgetBytes int64) {
 	var start, end uintptr
-	reserveHeap(min(heapBudgetBytes, maxHugePageHeapBytes), func(piece []byte) bool {
+	reserveHeap(min(heapBudgetBytes, max(defaultHugePageHeapBytes, heapBudgetBytes-smallPageHeapBytes), maxHugePageHeapBytes), func(piece []byte) bool {
 		start, end = cmp.Or(start, getAddress(piece)), max(end, getAddress(piece)+reservationBytes)
 		return unix.Madvise(piece, unix.MADV_HUGEPAGE) == nil
 	})
