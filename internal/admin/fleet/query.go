@@ -151,7 +151,7 @@ func compareRoots(ctx context.Context, connection *client.Client, nodes []NodeRe
 // QueryFleet queries the clusters in parallel and returns their reports in the
 // same order. Unreadable credentials make only that cluster unavailable.
 func QueryFleet(ctx context.Context, clusters []Cluster, options QueryOptions) []ClusterReport {
-	reports := visitClusters(clusters, func(cluster Cluster) ClusterReport {
+	reports := visitClusters(clusters, maxConcurrentClusters, func(cluster Cluster) ClusterReport {
 		report := ClusterReport{Ledger: LedgerUnchecked, Nodes: []NodeReport{}}
 		if connection, endpoints, err := cluster.newClient(); err != nil {
 			report.addProblem(HealthUnavailable, "%v", err)
@@ -166,11 +166,11 @@ func QueryFleet(ctx context.Context, clusters []Cluster, options QueryOptions) [
 	return reports
 }
 
-// visitClusters calls visit in parallel, and returns the results in the order of clusters.
-func visitClusters[Result any](clusters []Cluster, visit func(Cluster) Result) []Result {
+// visitClusters calls visit for concurrency clusters at a time, and returns the results in the order of clusters.
+func visitClusters[Result any](clusters []Cluster, concurrency int, visit func(Cluster) Result) []Result {
 	results := make([]Result, len(clusters))
 	var group errgroup.Group
-	group.SetLimit(maxConcurrentClusters)
+	group.SetLimit(concurrency)
 	for index, cluster := range clusters {
 		group.Go(func() error {
 			results[index] = visit(cluster)

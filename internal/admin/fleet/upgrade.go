@@ -138,7 +138,9 @@ func FinalizeCluster(ctx context.Context, connection *client.Client, endpoints [
 
 // FinalizeFleet finalizes the clusters independently, and returns their results in the same order.
 func FinalizeFleet(ctx context.Context, clusters []Cluster, options FinalizeOptions) []FinalizeResult {
-	return visitClusters(clusters, func(entry Cluster) (result FinalizeResult) {
+	// Each node converts its store and reconnects. If all nodes of a shared host did so at once, commits would wait for a second.
+	const minConcurrency, maxRoundCount = 4, 64
+	return visitClusters(clusters, max(minConcurrency, len(clusters)/maxRoundCount), func(entry Cluster) (result FinalizeResult) {
 		if connection, endpoints, err := entry.newClient(); err != nil {
 			result.setError(err)
 		} else {
