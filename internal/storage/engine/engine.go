@@ -44,7 +44,9 @@ type Options struct {
 	Governor *pacing.Governor
 	// MemoryBytes bounds the filters and indexes in memory, which the newest tables get first.
 	MemoryBytes int64
-	Shape       Shape
+	// TailGate, unless nil, delays the loading of filters and indexes until it is closed. Deterministic ignores it.
+	TailGate <-chan struct{}
+	Shape    Shape
 	// ShortLivedKeysEnd bounds the keys that are few, and soon deleted. Steps merge them directly into
 	// the bottom run, so that a scan of them passes no deleted rows beyond those of the first tier.
 	ShortLivedKeysEnd []byte

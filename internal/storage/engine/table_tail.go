@@ -47,6 +47,12 @@ func (t *table) loadTail() error {
 // balanceTails keeps the tails of the newest tables in memory, up to Options.MemoryBytes.
 // Open does not wait for it: a lookup without a tail is slower, but right.
 func (e *Engine) balanceTails() {
+	if e.options.TailGate != nil && !e.options.Deterministic {
+		select {
+		case <-e.options.TailGate:
+		case <-e.background.Done():
+		}
+	}
 	e.tailMutex.Lock()
 	defer e.tailMutex.Unlock()
 	view := e.AcquireView()

@@ -193,7 +193,11 @@ func (s *Store) recoverFiles() (err error) {
 	if err := errors.Join(s.snapshots.RemoveTemporaryFiles(), s.restorePins(), s.options.FS.RemoveAll(s.options.getPath(readersDirectoryName))); err != nil {
 		return err
 	}
-	if s.database, err = engine.Open(s.options.getEngineOptions(), s.options.getPath(datadir.StoreDirectoryName)); err != nil {
+	// The node needs the request table to serve at all, and gigabytes of filters would slow its loading.
+	engineOptions, recovered := s.options.getEngineOptions(), make(chan struct{})
+	defer close(recovered)
+	engineOptions.TailGate = recovered
+	if s.database, err = engine.Open(engineOptions, s.options.getPath(datadir.StoreDirectoryName)); err != nil {
 		return err
 	}
 	view := s.database.AcquireView()
