@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math"
 	"net"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -18,12 +19,16 @@ import (
 )
 
 const (
-	// DefaultTimeout keeps a command within 5 s.
+	// DefaultTimeout keeps the query of a cluster within 5 s.
 	DefaultTimeout = 4 * time.Second
 	// DefaultMaxLag is one second of the main job.
 	DefaultMaxLag = 30_000
 	// maxConcurrentClusters bounds the open sockets.
 	maxConcurrentClusters = 1000
+	// A cluster's TLS handshakes take about 12 ms of CPU time. If hundreds started at once, they would use up
+	// their timeouts in this process. So few start at a time, and one that hangs counts for maxStartDuration.
+	startingClustersPerProcessor = 4
+	maxStartDuration             = 150 * time.Millisecond
 )
 
 // QueryOptions configures a query.
@@ -171,8 +176,13 @@ func visitClusters[Result any](clusters []Cluster, concurrency int, visit func(C
 	results := make([]Result, len(clusters))
 	var group errgroup.Group
 	group.SetLimit(concurrency)
+	startSlots := make(chan struct{}, startingClustersPerProcessor*runtime.GOMAXPROCS(0))
 	for index, cluster := range clusters {
 		group.Go(func() error {
+			startSlots <- struct{}{}
+			releaseSlot := sync.OnceFunc(func() { <-startSlots })
+			defer releaseSlot()
+			defer time.AfterFunc(maxStartDuration, releaseSlot).Stop()
 			results[index] = visit(cluster)
 			return nil
 		})
