@@ -31,3 +31,13 @@ The reading found more ways to pass wrongly. Each is now a failure:
 - A session read from 5 to 5.2 s after a revocation.
 
 The recorder also ordered operations by the wall clock, and now uses the monotonic one.
+
+On five local nodes of b6ffd18, a 40 s recording with six pauses and six kills of the leader, one wiped disk and pruning passed every rule, with 50,757 acknowledgements. It had no other load.
+
+## Later changes
+
+| Change | Verdict |
+|---|---|
+| The repair test damages a delta after two flushes instead of five | As strict: it needs a delta that the store still links, and it still requires `ErrDamaged` |
+| `TestH22` also holds the answers to read queries | As strict: they are the new form of the confirmation that it delays |
+| The rebalancer's test expects closes 400 ms sooner | It follows the constant |

@@ -11,4 +11,5 @@ Each item of that review was compared with the code. The layers, the `service` p
 | `replica.compaction` | Now `walTruncationState` |
 | Pebble's constructor named `ForTest` | It stays. It differs from the default only by a ticker, which cost half of an idle node's CPU time. The version is pinned, the wrapper has a test, and a store of cluster version 2 uses no Pebble database |
 | The simulator's own supervisor | Not done. The simulator has late timers and the engine's compactions, but the node's supervisor blocks on real files and peers, so only the process tests run it |
+| Three aliases of `pacing.Throttle`, which only kept the old names compiling | Deleted |
 | Dead code | `deadcode` finds two product functions that only tests call, and a search by name a few more methods of that kind. No function is unused |

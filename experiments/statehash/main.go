@@ -13,6 +13,7 @@ import (
 	"syscall"
 	"time"
 
+	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/storage/store"
@@ -104,7 +105,7 @@ func measureStore(state *store.Store, recordCount int) error {
 		return err
 	}
 	index, keyCount := state.GetDurableIndex(), int(state.GetPosition().KeyCount)
-	measureFiles := func(name string, compute func(*store.StateReader, store.Throttle) (ledger.StateStatement, error)) error {
+	measureFiles := func(name string, compute func(*store.StateReader, pacing.Throttle) (ledger.StateStatement, error)) error {
 		return printCPUTime(name, "key", keyCount, func() error {
 			reader, err := state.OpenRetainedState(index)
 			if err != nil {

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -116,7 +117,7 @@ func (s *session) deferOldChunks(ctx context.Context) error {
 
 // CopyDeferredChunk copies the newest deferred chunk of chunks, which may be in use.
 // It returns ErrNoSource if no peer has an authentic copy, and otherwise moves that peer to the front of peers.
-func CopyDeferredChunk(ctx context.Context, chunks *chunkstore.Store, peers []Peer, throttle Throttle) error {
+func CopyDeferredChunk(ctx context.Context, chunks *chunkstore.Store, peers []Peer, throttle pacing.Throttle) error {
 	triedCount := 0
 	return tryPeers(ctx, peers, func(peer Peer) error {
 		triedCount++

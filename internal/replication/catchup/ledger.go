@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 
+	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/internal/replication/replica"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
 	"hubbard.example/ledgerkv/ledger"
@@ -99,7 +100,7 @@ func (s *session) fetchFrames(ctx context.Context, first, last ledger.Version) e
 // RepairChunk replaces the sealed chunks in the version range of damage that
 // fail verification, and the damaged ones that authenticate them. chunks
 // may be in use. It returns ErrNoSource if no peer has an authentic copy.
-func RepairChunk(ctx context.Context, chunks *chunkstore.Store, damage *chunkstore.DamageError, peers []Peer, throttle Throttle) error {
+func RepairChunk(ctx context.Context, chunks *chunkstore.Store, damage *chunkstore.DamageError, peers []Peer, throttle pacing.Throttle) error {
 	damaged, _ := ledger.ParseChunkName(damage.FileName)
 	for first := damaged.FirstVersion; first <= damaged.LastVersion; {
 		first = max(first, chunks.GetFirstLocalVersion())
@@ -121,7 +122,7 @@ func RepairChunk(ctx context.Context, chunks *chunkstore.Store, damage *chunksto
 	return nil
 }
 
-func verifyOrReplaceChunk(ctx context.Context, chunks *chunkstore.Store, first ledger.Version, peers []Peer, throttle Throttle) error {
+func verifyOrReplaceChunk(ctx context.Context, chunks *chunkstore.Store, first ledger.Version, peers []Peer, throttle pacing.Throttle) error {
 	for copyCount := 0; ; {
 		err := chunks.VerifyChunk(first, func(int) error { return ctx.Err() })
 		if err == nil && copyCount > 0 && first > chunks.GetFirstLocalVersion() {
@@ -144,7 +145,7 @@ func verifyOrReplaceChunk(ctx context.Context, chunks *chunkstore.Store, first l
 	}
 }
 
-func replaceChunk(ctx context.Context, chunks *chunkstore.Store, first ledger.Version, peers []Peer, throttle Throttle) error {
+func replaceChunk(ctx context.Context, chunks *chunkstore.Store, first ledger.Version, peers []Peer, throttle pacing.Throttle) error {
 	return tryPeers(ctx, peers, func(peer Peer) error {
 		stream, err := peer.OpenChunk(ctx, first)
 		if err != nil {

@@ -43,9 +43,6 @@ type Peer interface {
 	OpenChunk(ctx context.Context, first ledger.Version) (io.ReadCloser, error)
 }
 
-// Throttle is called with each amount received.
-type Throttle = pacing.Throttle
-
 // peerError is a failure that another peer may not have. It does not unwrap:
 // a peer's damage or full disk must not be taken for the receiver's own.
 type peerError struct{ message string }
@@ -95,7 +92,7 @@ func tryPeers(ctx context.Context, peers []Peer, attempt func(Peer) error) error
 // peerStream throttles a peer's stream and marks its errors as the peer's.
 type peerStream struct {
 	io.ReadCloser
-	throttle Throttle
+	throttle pacing.Throttle
 }
 
 func (s peerStream) Read(buffer []byte) (int, error) {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
@@ -54,9 +55,9 @@ type Options struct {
 	StoreDamaged bool
 	// DamagedChunk, unless nil, is replaced if it is sealed and still damaged.
 	DamagedChunk *chunkstore.DamageError
-	Throttle     Throttle
+	Throttle     pacing.Throttle
 	// VerificationThrottle, unless nil, receives the bytes of the rows of a base as they are hashed.
-	VerificationThrottle Throttle
+	VerificationThrottle pacing.Throttle
 	// WaitForPeer, unless nil, is called after each failure of a peer, with the
 	// bytes of its base that another peer would have to send again. It returns
 	// true to try that peer again.
@@ -304,7 +305,7 @@ func (s *session) releaseLease(ctx context.Context) {
 	_ = s.peer.ReleaseLease(ctx, s.NodeID)
 }
 
-func (s *session) newTransferThrottle(ctx context.Context) Throttle {
+func (s *session) newTransferThrottle(ctx context.Context) pacing.Throttle {
 	return func(bytes int) error {
 		return cmp.Or(s.recordReceivedBytes(bytes), s.renewLease(ctx, bytes))
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 
+	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/storage/snapshot"
 	"hubbard.example/ledgerkv/internal/storage/store"
@@ -19,7 +20,7 @@ var errBaseExpired = errors.New("base has expired")
 // RepairSnapshots replaces the damaged or missing snapshot files of committed,
 // which may be in use. It returns ErrNoSource if no peer retains the same flush
 // points now, and store.ErrDamaged if the damage extends to the store itself.
-func RepairSnapshots(ctx context.Context, committed *store.Store, options Options, verifyThrottle store.Throttle) error {
+func RepairSnapshots(ctx context.Context, committed *store.Store, options Options, verifyThrottle pacing.Throttle) error {
 	options.Store.CacheBytes = onlineCacheBytes
 	r := newReceiver(options)
 	r.committed = committed

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"slices"
 
+	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/storage/snapshot"
 	"hubbard.example/ledgerkv/internal/storage/store"
@@ -157,7 +158,7 @@ func (s *session) verifyRetainedBase(ctx context.Context, index cluster.LogIndex
 	return s.verifyBase(ctx, s.staging.getRetainedPath(snapshot.FormatBaseName(index)), index, 0, store.VerifyBase)
 }
 
-func (s *session) verifyBase(ctx context.Context, path string, index cluster.LogIndex, sourceID ledger.NodeID, verify func(store.Options, string, store.Throttle) (store.HashedState, error)) error {
+func (s *session) verifyBase(ctx context.Context, path string, index cluster.LogIndex, sourceID ledger.NodeID, verify func(store.Options, string, pacing.Throttle) (store.HashedState, error)) error {
 	s.startStep("verifying the base at log index %d", index)
 	base, err := verify(s.Store, path, func(bytes int) error {
 		return cmp.Or(s.VerificationThrottle.WaitForBytes(bytes), s.renewLease(ctx, bytes/verificationSpeedRatio))

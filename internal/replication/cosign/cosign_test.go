@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/internal/base/codec/codectest"
+	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/internal/base/timing"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
@@ -81,7 +82,7 @@ func (c *testCluster) addNode(t *testing.T, signer *ledger.Signer, committed *st
 	node.Service = NewService(Options{
 		Store: committed, Signer: signer, AskPeer: NewAskFunc(c.sendRequest),
 		GetVerifier: func() (*ledger.Verifier, error) { return c.verifier, nil },
-		NewThrottle: func(ctx context.Context, _ Priority) store.Throttle {
+		NewThrottle: func(ctx context.Context, _ Priority) pacing.Throttle {
 			node.jobCount.Add(1)
 			return func(int) error {
 				timing.SleepContext(ctx, time.Duration(node.readDuration.Load()))

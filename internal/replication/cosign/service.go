@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/internal/base/timing"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/storage/store"
@@ -73,7 +74,7 @@ type Options struct {
 	GetVerifier func() (*ledger.Verifier, error)
 	AskPeer     AskFunc
 	// NewThrottle returns the Throttle of one job.
-	NewThrottle func(context.Context, Priority) store.Throttle
+	NewThrottle func(context.Context, Priority) pacing.Throttle
 	// OnFailure receives the error of each job, and an ErrOutvoted.
 	OnFailure func(error)
 	// OnAgreement is called when a majority has this node's hash.
@@ -232,7 +233,7 @@ var errJobPromoted = errors.New("a rebuild needs the job")
 
 // computeStatement starts again in parallel if a rebuild comes to depend on a pass that began at PriorityScrub.
 func (s *Service) computeStatement(ctx context.Context, running *job, reader *store.StateReader) (ledger.StateStatement, error) {
-	var throttle store.Throttle
+	var throttle pacing.Throttle
 	priority, firstPriority := PriorityNone, Priority(running.priority.Load())
 	compute := reader.ComputeStatement
 	if firstPriority == PriorityRebuild {

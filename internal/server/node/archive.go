@@ -80,7 +80,7 @@ func newArchiveService(stopping context.Context, n *Node) (*archiveService, erro
 			bytesPerSecond = min(bytesPerSecond, float64(settings.TransferBytesPerSecond))
 			scrubLimiter.SetLimit(rate.Limit(max(bytesPerSecond, float64(n.config.ScrubBytesPerSecond))))
 		},
-		NewThrottle: func(ctx context.Context, transfer archive.Transfer) archive.Throttle {
+		NewThrottle: func(ctx context.Context, transfer archive.Transfer) pacing.Throttle {
 			return newThrottle(ctx, limiters[transfer], s.transferredBytes.WithLabelValues(string(transfer)))
 		},
 		Logger: n.logger,

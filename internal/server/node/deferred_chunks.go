@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 
+	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/internal/base/timing"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/replication/catchup"
@@ -17,7 +18,7 @@ import (
 // minChunkCopyBytesPerSecond is the rate of a copy of chunks while the node serves and its disk has no spare bandwidth.
 const minChunkCopyBytesPerSecond = 64 << 20
 
-func (n *Node) newChunkCopyThrottle(ctx context.Context) catchup.Throttle {
+func (n *Node) newChunkCopyThrottle(ctx context.Context) pacing.Throttle {
 	limiter := n.governor.NewLimiter(catchUpBytesPerSecond, func(float64) float64 { return minChunkCopyBytesPerSecond })
 	return newThrottle(ctx, limiter, n.repairs.metrics.receivedBytes)
 }

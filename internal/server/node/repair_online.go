@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/internal/base/timing"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/replication/catchup"
@@ -116,7 +117,7 @@ func (m *maintainer) listDamagedChunks() (damaged []*chunkstore.DamageError) {
 	return damaged
 }
 
-func (m *maintainer) repairChunk(ctx context.Context, damage *chunkstore.DamageError, throttle catchup.Throttle) (isRepaired bool) {
+func (m *maintainer) repairChunk(ctx context.Context, damage *chunkstore.DamageError, throttle pacing.Throttle) (isRepaired bool) {
 	err := catchup.RepairChunk(ctx, m.current.replica.GetChunks(), damage, m.listPeers(m.current.getStatus().LeaderID), throttle)
 	if ctx.Err() != nil {
 		return false

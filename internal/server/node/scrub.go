@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/internal/base/timing"
 	"hubbard.example/ledgerkv/internal/replication/cosign"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
@@ -68,7 +69,7 @@ func (m *maintainer) checkScrubResult(ctx context.Context, err error) bool {
 // and compares the state hash with the voters'.
 func (m *maintainer) scrubStore(ctx context.Context) {
 	committed, state := m.current.replica.GetStore(), m.repairs
-	verifyFiles := func(kind string, verify func(store.Throttle) error) bool {
+	verifyFiles := func(kind string, verify func(pacing.Throttle) error) bool {
 		if !m.checkScrubResult(ctx, verify(newThrottle(ctx, m.scrubLimiter, state.metrics.scrubbedBytes.WithLabelValues(kind)))) {
 			return false
 		}
@@ -77,12 +78,12 @@ func (m *maintainer) scrubStore(ctx context.Context) {
 		})
 		return true
 	}
-	verifySnapshotFiles := func(throttle store.Throttle) error {
+	verifySnapshotFiles := func(throttle pacing.Throttle) error {
 		return committed.ResumeSnapshotVerification(state.scrubs.getPosition().SnapshotFiles, throttle, func(cursor store.FileCursor) {
 			state.scrubs.updatePosition(func(p *scrubPosition) { p.SnapshotFiles = cursor })
 		})
 	}
-	verifyDigest := func(throttle store.Throttle) error {
+	verifyDigest := func(throttle pacing.Throttle) error {
 		return committed.ResumeDigestVerification(state.scrubs.getPosition().Digest, throttle, func(cursor store.DigestCursor) {
 			state.scrubs.updatePosition(func(p *scrubPosition) { p.Digest, p.IsDigestNext = cursor, true })
 		})

@@ -8,10 +8,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/internal/base/timing"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/replication/cosign"
-	"hubbard.example/ledgerkv/internal/storage/store"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -93,7 +93,7 @@ func (m *maintainer) startStateHashes() (stop func()) {
 			return ledger.NewVerifier(m.config.Genesis, m.current.getStatus().Chain...)
 		},
 		AskPeer: cosign.NewAskFunc(m.getFromConnectedPeer),
-		NewThrottle: func(ctx context.Context, priority cosign.Priority) store.Throttle {
+		NewThrottle: func(ctx context.Context, priority cosign.Priority) pacing.Throttle {
 			return newThrottle(ctx, limiters[priority], m.repairs.metrics.scrubbedBytes.WithLabelValues(kindStateHash))
 		},
 		OnFailure: func(err error) {

@@ -34,7 +34,7 @@ func TestConfirmationNeedsTheRightInEveryNewerRecord(t *testing.T) {
 		"older record": {access.Record{Name: "anna"}, knownVersion - 1, CodeChangeRefused},
 		"revoked":      {access.Record{Name: "anna", Revoked: true}, knownVersion + 1, CodePermissionDenied},
 		"no grant":     {access.Record{Name: "anna", Credentials: current.Credentials}, knownVersion + 1, CodePermissionDenied},
-		"rotated":      {access.Record{Name: "anna", Grants: admin, Credentials: []access.Credential{access.Credential{CommonName: "new"}}}, knownVersion + 1, CodePermissionDenied},
+		"rotated":      {access.Record{Name: "anna", Grants: admin, Credentials: []access.Credential{{CommonName: "new"}}}, knownVersion + 1, CodePermissionDenied},
 	} {
 		s := &Service{members: mockVoters{reported: transaction.Item{Value: testCase.record.Encode(), ID: ledger.TransactionID{Term: 2, Version: testCase.version}}}}
 		call := &Call{Credentials: [2]access.Credential{credential}, principal: &access.Principal{Record: current, ID: ledger.TransactionID{Term: 2, Version: knownVersion}}}

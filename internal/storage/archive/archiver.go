@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/internal/base/timing"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
@@ -61,7 +62,7 @@ type Options struct {
 	// SetScrubRate receives the rate of TransferScrub at which the pass ends within scrubInterval.
 	SetScrubRate func(bytesPerSecond float64)
 	// NewThrottle returns a Throttle, for one goroutine, that fails when ctx ends.
-	NewThrottle func(ctx context.Context, transfer Transfer) Throttle
+	NewThrottle func(ctx context.Context, transfer Transfer) pacing.Throttle
 	// PollInterval is the time between checks for work. The default is 1 s.
 	PollInterval time.Duration
 	Logger       *slog.Logger

@@ -78,9 +78,6 @@ func getAttestedDigest(attestation *ledger.ChunkAttestation) objectstore.Digest 
 	return objectstore.Digest{SizeBytes: attestation.SizeBytes, SHA256: attestation.SHA256}
 }
 
-// Throttle is called with each amount transferred.
-type Throttle = pacing.Throttle
-
 // copyVerifiedObject copies an object to output, and fails with ErrDamaged unless it has the expected digest.
 func (a *Archive) copyVerifiedObject(ctx context.Context, name string, expected objectstore.Digest, output io.Writer) error {
 	content := objectstore.NewDigestWriter()
@@ -90,6 +87,6 @@ func (a *Archive) copyVerifiedObject(ctx context.Context, name string, expected 
 	return compareDigests(name, content.GetDigest(), expected)
 }
 
-func (a *Archive) verifyChunk(ctx context.Context, attestation *ledger.ChunkAttestation, throttle Throttle) error {
+func (a *Archive) verifyChunk(ctx context.Context, attestation *ledger.ChunkAttestation, throttle pacing.Throttle) error {
 	return a.compareChunk(ctx, attestation.Name, getAttestedDigest(attestation), throttle)
 }

@@ -8,6 +8,7 @@ import (
 	"io"
 	"time"
 
+	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/internal/storage/objectstore"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -19,7 +20,7 @@ import (
 // that attestation, each for a longer time, and one whose wait ends continues until the first member has caught up.
 type attester struct {
 	*session
-	throttle Throttle
+	throttle pacing.Throttle
 
 	// waitingSince is when the next chunk was first seen to lack an attestation, or zero.
 	waitingSince time.Time

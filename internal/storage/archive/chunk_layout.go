@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/internal/storage/objectstore"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -85,7 +86,7 @@ func (a *Archive) FindChunk(ctx context.Context, name ledger.ChunkName) (stored 
 }
 
 // compareChunk fails with ErrDamaged unless the archived chunk has the expected digest.
-func (a *Archive) compareChunk(ctx context.Context, name ledger.ChunkName, expected objectstore.Digest, throttle Throttle) error {
+func (a *Archive) compareChunk(ctx context.Context, name ledger.ChunkName, expected objectstore.Digest, throttle pacing.Throttle) error {
 	return a.useChunkObject(name, func(objectName string) error {
 		return a.copyVerifiedContent(ctx, objectName, expected, io.Discard, throttle)
 	})
@@ -105,7 +106,7 @@ func (a *Archive) isRangedName(objectName string) bool {
 }
 
 // createChunk reads source, uploads it unless the chunk exists, and returns its digest.
-func (a *Archive) createChunk(ctx context.Context, name ledger.ChunkName, source contentSource, throttle Throttle) (objectstore.Digest, error) {
+func (a *Archive) createChunk(ctx context.Context, name ledger.ChunkName, source contentSource, throttle pacing.Throttle) (objectstore.Digest, error) {
 	if _, err := a.FindChunk(ctx, name); err == nil {
 		return source(io.Discard)
 	} else if !errors.Is(err, objectstore.ErrNotFound) {
@@ -116,7 +117,7 @@ func (a *Archive) createChunk(ctx context.Context, name ledger.ChunkName, source
 }
 
 // uploadChunk returns the digest of the content, also with objectstore.ErrExists.
-func (a *Archive) uploadChunk(ctx context.Context, name ledger.ChunkName, upload *objectUpload, throttle Throttle) (objectstore.Digest, error) {
+func (a *Archive) uploadChunk(ctx context.Context, name ledger.ChunkName, upload *objectUpload, throttle pacing.Throttle) (objectstore.Digest, error) {
 	objectName := a.getChunkObjectName(name)
 	upload.isCompressed = upload.isCompressed || a.compressesEveryChunk.Load()
 	if (upload.isCompressed || a.isRangedName(objectName)) && !a.hasLayoutMarker.Load() {

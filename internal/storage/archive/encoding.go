@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 
+	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/internal/storage/chunkzip"
 	"hubbard.example/ledgerkv/internal/storage/objectstore"
 	"hubbard.example/ledgerkv/ledger"
@@ -73,9 +74,9 @@ func (a *Archive) declaresContent(ctx context.Context, name ledger.ChunkName, ex
 }
 
 // copyContent fails with ErrDamaged if an object is malformed, or has more than maxBytes of content. throttle receives the stored bytes.
-func (a *Archive) copyContent(ctx context.Context, objectName string, maxBytes int64, output io.Writer, throttle Throttle) error {
+func (a *Archive) copyContent(ctx context.Context, objectName string, maxBytes int64, output io.Writer, throttle pacing.Throttle) error {
 	remainingBytes := maxBytes
-	checkLimit := Throttle(func(bytes int) error {
+	checkLimit := pacing.Throttle(func(bytes int) error {
 		if remainingBytes -= int64(bytes); remainingBytes < 0 {
 			return fmt.Errorf("%w: object %q differs: it holds more than %d bytes", ErrDamaged, objectName, maxBytes)
 		}
@@ -90,7 +91,7 @@ func (a *Archive) copyContent(ctx context.Context, objectName string, maxBytes i
 }
 
 // copyVerifiedContent is copyVerifiedObject for an object that may be compressed.
-func (a *Archive) copyVerifiedContent(ctx context.Context, objectName string, expected objectstore.Digest, output io.Writer, throttle Throttle) error {
+func (a *Archive) copyVerifiedContent(ctx context.Context, objectName string, expected objectstore.Digest, output io.Writer, throttle pacing.Throttle) error {
 	content := objectstore.NewDigestWriter()
 	if err := a.copyContent(ctx, objectName, expected.SizeBytes, io.MultiWriter(content, output), throttle); err != nil {
 		return markMissingAsDamage(err)

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/audit"
+	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/internal/storage/chunkzip"
 	"hubbard.example/ledgerkv/internal/storage/objectstore"
 	"hubbard.example/ledgerkv/ledger"
@@ -47,11 +48,11 @@ func (c *testCluster) readFile(path string) []byte {
 
 // countTransfer returns the bytes that the node reads and writes to archive and attest the pending chunks.
 func (n *testNode) countTransfer() (totalBytes int) {
-	n.attester.throttle = Throttle(func(bytes int) error {
+	n.attester.throttle = pacing.Throttle(func(bytes int) error {
 		totalBytes += bytes
 		return nil
 	}).SerializeCalls()
-	n.options.NewThrottle = func(context.Context, Transfer) Throttle { return n.attester.throttle }
+	n.options.NewThrottle = func(context.Context, Transfer) pacing.Throttle { return n.attester.throttle }
 	require.NoError(n.t, n.runUntilIdle(n.archiveChunks))
 	return totalBytes
 }

@@ -8,6 +8,7 @@ import (
 	"io"
 	"sync"
 
+	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/internal/storage/chunkzip"
 	"hubbard.example/ledgerkv/internal/storage/objectstore"
 	"hubbard.example/ledgerkv/ledger"
@@ -46,7 +47,7 @@ type objectUpload struct {
 }
 
 // createContent stores the records from version first, and returns the digest of the content, also with objectstore.ErrExists.
-func (a *Archive) createContent(ctx context.Context, objectName string, first ledger.Version, source contentSource, throttle Throttle) (objectstore.Digest, error) {
+func (a *Archive) createContent(ctx context.Context, objectName string, first ledger.Version, source contentSource, throttle pacing.Throttle) (objectstore.Digest, error) {
 	return a.newUpload(first, source).createObject(ctx, a.bucket, objectName, throttle)
 }
 
@@ -64,7 +65,7 @@ func (b barrier) Read([]byte) (int, error) {
 	return 0, cmp.Or(b(), io.EOF)
 }
 
-func (u *objectUpload) createObject(ctx context.Context, bucket objectstore.Bucket, objectName string, throttle Throttle) (objectstore.Digest, error) {
+func (u *objectUpload) createObject(ctx context.Context, bucket objectstore.Bucket, objectName string, throttle pacing.Throttle) (objectstore.Digest, error) {
 	defer u.releasePages()
 	content, index, err := u.encodeContent(u)
 	stored := content

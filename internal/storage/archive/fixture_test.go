@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
@@ -131,7 +132,7 @@ func newTestCluster(t *testing.T, chunkSizeBytes int64, maxValueBytes int) *test
 			Bucket: c.bucket, Location: c.directory, FS: fs, DataDirectory: "/data", Genesis: genesis, Signer: signer,
 			SnapshotInterval: time.Nanosecond, SnapshotCount: 2, PollInterval: time.Hour, Logger: slog.New(slog.DiscardHandler),
 			MaxLag: testMaxLag, UploadMemoryBytes: 1 << 30, SetScrubRate: func(float64) {},
-			NewThrottle: func(context.Context, Transfer) Throttle { return nil },
+			NewThrottle: func(context.Context, Transfer) pacing.Throttle { return nil },
 		}, Replica{
 			Chunks: chunks, Store: unrestrictedStore{node.committed},
 			GetCheckpointVersion: func() ledger.Version { return chunks.GetLastID().Version },

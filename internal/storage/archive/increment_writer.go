@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
 	"hubbard.example/ledgerkv/internal/storage/objectstore"
 	"hubbard.example/ledgerkv/ledger"
@@ -25,7 +26,7 @@ const (
 // archived chunk holds, through the newest checkpoint record.
 type incrementWriter struct {
 	*session
-	throttle Throttle
+	throttle pacing.Throttle
 	// contentBytes caches the uncompressed sizes of the increments of the last chain.
 	contentBytes map[increment]int64
 	// cleanedVersion is the archived version at the last deleteSupersededIncrements.

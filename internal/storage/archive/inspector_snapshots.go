@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 
+	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/internal/storage/objectstore"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -92,7 +93,7 @@ func (i *snapshotInspector) inspectSnapshot(ctx context.Context, version ledger.
 }
 
 // verifyFileOfSnapshot is VerifySnapshotFile, and passes if the snapshot of version has expired or was replaced.
-func (a *Archive) verifyFileOfSnapshot(ctx context.Context, version ledger.Version, file SnapshotFile, throttle Throttle) error {
+func (a *Archive) verifyFileOfSnapshot(ctx context.Context, version ledger.Version, file SnapshotFile, throttle pacing.Throttle) error {
 	damage := a.VerifySnapshotFile(ctx, file, throttle)
 	if !errors.Is(damage, ErrDamaged) {
 		return damage

@@ -7,6 +7,7 @@ import (
 	"io"
 	"time"
 
+	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/internal/storage/objectstore"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -20,7 +21,7 @@ const (
 // pruner deletes the local chunks that are archived and past the retention.
 type pruner struct {
 	*session
-	throttle               Throttle
+	throttle               pacing.Throttle
 	getLastPrunableVersion func() ledger.Version
 	// detachedDueAt is when the detached chunks are examined next.
 	detachedDueAt time.Time

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -30,7 +31,7 @@ var errProofDamaged = fmt.Errorf("%w: a later chunk is needed to authenticate th
 // started, so it ends however fast the ledger grows.
 type scrubber struct {
 	*session
-	throttle                           Throttle
+	throttle                           pacing.Throttle
 	recheckDueAt, snapshotRecheckDueAt time.Time
 	// files are the snapshot files that the pass has yet to read, if hasListedFiles.
 	files          []scrubbedFile

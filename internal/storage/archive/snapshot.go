@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"hubbard.example/ledgerkv/internal/base/durable"
+	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/internal/storage/objectstore"
 	"hubbard.example/ledgerkv/internal/storage/snapshot"
 	"hubbard.example/ledgerkv/ledger"
@@ -117,7 +118,7 @@ func (s Snapshot) validateFiles() error {
 
 // DownloadSnapshot writes the verified files of stored to directory, from which
 // store.RestoreSignedSnapshot restores. After an error the caller removes directory.
-func (a *Archive) DownloadSnapshot(ctx context.Context, stored Snapshot, fileSystem vfs.FS, directory string, throttle Throttle) error {
+func (a *Archive) DownloadSnapshot(ctx context.Context, stored Snapshot, fileSystem vfs.FS, directory string, throttle pacing.Throttle) error {
 	for _, listed := range stored.Files {
 		filePath := fileSystem.PathJoin(directory, listed.Name)
 		if err := durable.CreateDirectoryIfMissing(fileSystem, fileSystem.PathDir(filePath), directoryMode); err != nil {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/internal/storage/store"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -21,7 +22,7 @@ const (
 )
 
 // VerifySnapshotState compares the stored rows with the statement, as a restore does. Without a statement, it checks their state digest.
-func (a *Archive) VerifySnapshotState(ctx context.Context, stored Snapshot, genesis *ledger.Genesis, verifier *ledger.Verifier, throttle Throttle) error {
+func (a *Archive) VerifySnapshotState(ctx context.Context, stored Snapshot, genesis *ledger.Genesis, verifier *ledger.Verifier, throttle pacing.Throttle) error {
 	actual, err := a.hashSnapshot(ctx, stored, genesis, throttle)
 	if err != nil || stored.Statement == "" {
 		return err
@@ -34,7 +35,7 @@ func (a *Archive) VerifySnapshotState(ctx context.Context, stored Snapshot, gene
 
 // hashSnapshot reads the rows of stored from the bucket as a restore would, without
 // local files. It fails with ErrDamaged if the files do not form that snapshot.
-func (a *Archive) hashSnapshot(ctx context.Context, stored Snapshot, genesis *ledger.Genesis, throttle Throttle) (statement ledger.StateStatement, err error) {
+func (a *Archive) hashSnapshot(ctx context.Context, stored Snapshot, genesis *ledger.Genesis, throttle pacing.Throttle) (statement ledger.StateStatement, err error) {
 	mounted, err := a.mountSnapshot(ctx, stored)
 	var reader *store.StateReader
 	if err == nil {

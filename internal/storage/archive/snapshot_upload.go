@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/internal/storage/objectstore"
 	"hubbard.example/ledgerkv/internal/storage/snapshot"
 	"hubbard.example/ledgerkv/internal/storage/store"
@@ -18,7 +19,7 @@ import (
 // SnapshotUpload stores the files of one staged snapshot.
 type SnapshotUpload struct {
 	// ReuseThrottle paces the reads of ReuseFile.
-	ReuseThrottle Throttle
+	ReuseThrottle pacing.Throttle
 
 	archive    *Archive
 	generation ledger.Version
@@ -58,13 +59,13 @@ func (u *SnapshotUpload) ReuseFile(ctx context.Context, file *SnapshotFile) bool
 
 // UploadFile verifies the content at filePath and completes file. It uploads
 // the content, unless an interrupted attempt left it, and reads it back.
-func (u *SnapshotUpload) UploadFile(ctx context.Context, file *SnapshotFile, fileSystem vfs.FS, filePath string, throttle Throttle) error {
+func (u *SnapshotUpload) UploadFile(ctx context.Context, file *SnapshotFile, fileSystem vfs.FS, filePath string, throttle pacing.Throttle) error {
 	file.Generation = u.generation
 	// One failed request must not discard hours of work.
 	return retryRequest(ctx, func() error { return u.uploadFileOnce(ctx, file, fileSystem, filePath, throttle) })
 }
 
-func (u *SnapshotUpload) uploadFileOnce(ctx context.Context, file *SnapshotFile, fileSystem vfs.FS, filePath string, throttle Throttle) error {
+func (u *SnapshotUpload) uploadFileOnce(ctx context.Context, file *SnapshotFile, fileSystem vfs.FS, filePath string, throttle pacing.Throttle) error {
 	if err := store.VerifyTable(store.Options{FS: fileSystem}, filePath, throttle); err != nil {
 		return err
 	}
@@ -97,6 +98,6 @@ func (u *SnapshotUpload) uploadFileOnce(ctx context.Context, file *SnapshotFile,
 }
 
 // VerifySnapshotFile reads the object of file, and fails with ErrDamaged if it is missing or differs.
-func (a *Archive) VerifySnapshotFile(ctx context.Context, file SnapshotFile, throttle Throttle) error {
+func (a *Archive) VerifySnapshotFile(ctx context.Context, file SnapshotFile, throttle pacing.Throttle) error {
 	return a.copyVerifiedObject(ctx, a.getSnapshotFileName(file), file.getDigest(), throttle)
 }

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/internal/base/timing"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/storage/objectstore"
@@ -31,7 +32,7 @@ const (
 // can reuse its files. It goes first, and the others take over by rank.
 type snapshotter struct {
 	*session
-	throttle Throttle
+	throttle pacing.Throttle
 
 	checkDueAt time.Time
 	// waitingSince is when a snapshot was first seen to be due and unclaimed, or zero.

@@ -6,6 +6,7 @@ import (
 	"io"
 	"time"
 
+	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
 	"hubbard.example/ledgerkv/internal/storage/objectstore"
 	"hubbard.example/ledgerkv/ledger"
@@ -156,7 +157,7 @@ func (s *session) uploadLocalChunk(ctx context.Context, name ledger.ChunkName, w
 }
 
 // newChunkSource returns the source of a verified local chunk. Each read stores the chunk's attestation in own.
-func (s *session) newChunkSource(name ledger.ChunkName, own *ledger.ChunkAttestation, throttle Throttle) contentSource {
+func (s *session) newChunkSource(name ledger.ChunkName, own *ledger.ChunkAttestation, throttle pacing.Throttle) contentSource {
 	return func(output io.Writer) (objectstore.Digest, error) {
 		content := chunkstore.NewAttestationWriter()
 		err := s.Chunks.CopyVerifiedChunk(name.FirstVersion, io.MultiWriter(content, output), throttle)

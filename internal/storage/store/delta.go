@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/storage/engine"
 	"hubbard.example/ledgerkv/ledger"
@@ -109,7 +110,7 @@ func readDelta(options Options, path string, read func(*engine.View) error) (met
 }
 
 // verifyDeltaFile checks every block checksum of a delta and returns its metadata.
-func verifyDeltaFile(options Options, path string, throttle Throttle) (metadata, error) {
+func verifyDeltaFile(options Options, path string, throttle pacing.Throttle) (metadata, error) {
 	if err := engine.VerifyTable(options.FS, path, throttle.WaitForBytes); err != nil {
 		return metadata{}, err
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 
+	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/storage/snapshot"
 )
@@ -59,7 +60,7 @@ func (s *Store) RepairManifests() error {
 
 // VerifyTables checks every block of the database, whose tables may be links to
 // a damaged snapshot file. GetDamage then reports a failure.
-func (s *Store) VerifyTables(throttle Throttle) error {
+func (s *Store) VerifyTables(throttle pacing.Throttle) error {
 	s.scrubMutex.Lock()
 	defer s.scrubMutex.Unlock()
 	if err := s.checkUsable(); err != nil {

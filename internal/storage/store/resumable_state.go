@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"hubbard.example/ledgerkv/internal/base/codec"
+	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/storage/snapshot"
@@ -85,7 +86,7 @@ func (s *Store) linkState(linked *snapshot.Directory, index cluster.LogIndex) er
 }
 
 // resumeStatement is ComputeStatement for a reader with a cursorPath.
-func (r *StateReader) resumeStatement(throttle Throttle) (ledger.StateStatement, error) {
+func (r *StateReader) resumeStatement(throttle pacing.Throttle) (ledger.StateStatement, error) {
 	file, err := r.options.FS.OpenReadWrite(r.cursorPath, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return ledger.StateStatement{}, err

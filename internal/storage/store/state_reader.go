@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"hubbard.example/ledgerkv/internal/base/codec"
+	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/internal/storage/engine"
 	"hubbard.example/ledgerkv/internal/storage/requesttable"
 	"hubbard.example/ledgerkv/internal/storage/snapshot"
@@ -44,7 +45,7 @@ func (r *StateReader) Close() error {
 
 // ComputeStatement reads every row once. It fails with ErrDamaged if the keys
 // do not have the recorded state digest, so that no replica signs a corrupt state.
-func (r *StateReader) ComputeStatement(throttle Throttle) (ledger.StateStatement, error) {
+func (r *StateReader) ComputeStatement(throttle pacing.Throttle) (ledger.StateStatement, error) {
 	if r.cursorPath != "" {
 		return r.resumeStatement(throttle)
 	}
@@ -52,7 +53,7 @@ func (r *StateReader) ComputeStatement(throttle Throttle) (ledger.StateStatement
 }
 
 // ComputeStatementInParallel uses several processors, and more CPU time in total, for a large base.
-func (r *StateReader) ComputeStatementInParallel(throttle Throttle) (ledger.StateStatement, error) {
+func (r *StateReader) ComputeStatementInParallel(throttle pacing.Throttle) (ledger.StateStatement, error) {
 	boundaries, err := r.findPartBoundaries(minPartitionBytes)
 	if err != nil {
 		return ledger.StateStatement{}, err
@@ -88,7 +89,7 @@ func (r *StateReader) findPartBoundaries(minBytes uint64) (boundaries [][]byte, 
 
 // hashState is ComputeStatement with one task per range between boundaries. It passes
 // each hashed row to observe, unless that is nil.
-func (r *StateReader) hashState(boundaries [][]byte, throttle Throttle, observe func(statehash.Row) error) (ledger.StateStatement, error) {
+func (r *StateReader) hashState(boundaries [][]byte, throttle pacing.Throttle, observe func(statehash.Row) error) (ledger.StateStatement, error) {
 	boundaries = slices.Concat([][]byte{nil}, boundaries, [][]byte{nil})
 	sums := make([]Position, len(boundaries)-1)
 	var parts []statehash.Part
@@ -124,7 +125,7 @@ func (r *StateReader) buildStatement(stateHash ledger.Hash, actual Position, err
 }
 
 // visitPacedRows is visitRows. It calls throttle only between two rows.
-func (r *StateReader) visitPacedRows(start statehash.Row, endKey []byte, actual *Position, throttle Throttle, visit func(statehash.Row) error) error {
+func (r *StateReader) visitPacedRows(start statehash.Row, endKey []byte, actual *Position, throttle pacing.Throttle, visit func(statehash.Row) error) error {
 	pendingBytes, unitBytes := 0, int(min(throttleUnitBytes, r.options.Shape.StepBytes/throttleUnitsPerStep))
 	if err := r.visitRows(start, endKey, actual, func(row statehash.Row) error {
 		err := visit(row)

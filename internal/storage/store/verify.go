@@ -19,9 +19,6 @@ const (
 	throttleUnitsPerStep = 256
 )
 
-// Throttle is called with each amount read.
-type Throttle = pacing.Throttle
-
 // HashedState describes the rows at the flush point Index.
 type HashedState struct {
 	Index     cluster.LogIndex
@@ -34,7 +31,7 @@ func (s *Store) GetScrubbedState() *HashedState {
 }
 
 // endAtClose returns a Throttle that also fails once the store is closed or damaged.
-func (s *Store) endAtClose(throttle Throttle) Throttle {
+func (s *Store) endAtClose(throttle pacing.Throttle) pacing.Throttle {
 	return func(bytes int) error {
 		if err := s.checkUsable(); err != nil {
 			return err
@@ -66,7 +63,7 @@ func VerifyDelta(options Options, path string) (Delta, error) {
 
 // VerifyBase checks every block and the state digest of the base directory at
 // path, which it does not modify, and returns its state hash.
-func VerifyBase(options Options, path string, throttle Throttle) (HashedState, error) {
+func VerifyBase(options Options, path string, throttle pacing.Throttle) (HashedState, error) {
 	options = options.applyDefaults()
 	names, err := options.FS.List(path)
 	if err != nil {
@@ -81,7 +78,7 @@ func VerifyBase(options Options, path string, throttle Throttle) (HashedState, e
 }
 
 // VerifyBaseDigest is VerifyBase for a base whose tables have passed VerifyTable.
-func VerifyBaseDigest(options Options, path string, throttle Throttle) (hashed HashedState, err error) {
+func VerifyBaseDigest(options Options, path string, throttle pacing.Throttle) (hashed HashedState, err error) {
 	_, err = readBase(options.applyDefaults(), path, func(reader *StateReader) (err error) {
 		hashed.Index = reader.point.Log.Index
 		hashed.Statement, err = reader.ComputeStatementInParallel(throttle)
@@ -91,7 +88,7 @@ func VerifyBaseDigest(options Options, path string, throttle Throttle) (hashed H
 }
 
 // VerifyTable checks the block checksums of path if it names a table or a delta.
-func VerifyTable(options Options, path string, throttle Throttle) error {
+func VerifyTable(options Options, path string, throttle pacing.Throttle) error {
 	if !strings.HasSuffix(path, engine.TableSuffix) && !strings.HasSuffix(path, snapshot.DeltaSuffix) {
 		return nil
 	}

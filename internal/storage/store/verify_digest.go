@@ -7,6 +7,7 @@ import (
 	"math"
 
 	"hubbard.example/ledgerkv/internal/base/codec"
+	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/storage/engine"
@@ -33,13 +34,13 @@ type digestPass struct {
 // VerifyDigest recomputes the state digest and the key count of the on-disk
 // store at its flush point. A mismatch wraps ErrDamaged. The same pass computes
 // the state hash, which the caller can compare with that of other replicas.
-func (s *Store) VerifyDigest(throttle Throttle) error {
+func (s *Store) VerifyDigest(throttle pacing.Throttle) error {
 	return s.ResumeDigestVerification(nil, throttle, nil)
 }
 
 // ResumeDigestVerification is VerifyDigest after cursor, at the flush point where that pass began. It starts
 // a new pass if cursor is unusable. Unless the store is small or recordCursor is nil, it calls that as it reads.
-func (s *Store) ResumeDigestVerification(cursor DigestCursor, throttle Throttle, recordCursor func(DigestCursor)) (err error) {
+func (s *Store) ResumeDigestVerification(cursor DigestCursor, throttle pacing.Throttle, recordCursor func(DigestCursor)) (err error) {
 	s.scrubMutex.Lock()
 	defer s.scrubMutex.Unlock()
 	if err := s.checkUsable(); err != nil {
@@ -123,7 +124,7 @@ func (p *digestPass) encodeCursor() DigestCursor {
 	return append(cursor, checksum[:]...)
 }
 
-func (p *digestPass) hashRemainingRows(throttle Throttle, recordCursor func(DigestCursor)) (ledger.StateStatement, error) {
+func (p *digestPass) hashRemainingRows(throttle pacing.Throttle, recordCursor func(DigestCursor)) (ledger.StateStatement, error) {
 	start := p.hasher.GetLastRow()
 	if start.Kind == statehash.KindActiveClient {
 		start.Key = requesttable.AppendPageKey(nil, start.Key, math.MaxUint64)

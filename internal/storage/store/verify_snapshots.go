@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/storage/engine"
 	"hubbard.example/ledgerkv/internal/storage/snapshot"
@@ -17,7 +18,7 @@ import (
 // VerifySnapshotFiles checks that the retained deltas lead from a base to the
 // durable index, that the manifests match them, and every block checksum. A
 // failure wraps ErrDamaged, but leaves the store itself usable.
-func (s *Store) VerifySnapshotFiles(throttle Throttle) error {
+func (s *Store) VerifySnapshotFiles(throttle pacing.Throttle) error {
 	return s.ResumeSnapshotVerification(FileCursor{}, throttle, func(FileCursor) {})
 }
 
@@ -30,7 +31,7 @@ type FileCursor struct {
 }
 
 // ResumeSnapshotVerification is VerifySnapshotFiles after cursor. It calls recordCursor after each file.
-func (s *Store) ResumeSnapshotVerification(cursor FileCursor, throttle Throttle, recordCursor func(FileCursor)) error {
+func (s *Store) ResumeSnapshotVerification(cursor FileCursor, throttle pacing.Throttle, recordCursor func(FileCursor)) error {
 	cursor.EndIndex = cmp.Or(cursor.EndIndex, s.GetDurableIndex())
 	// The pin covers the structure only: reading every block can take hours.
 	pin := s.PinSnapshots()
