@@ -49,6 +49,11 @@ type tierPlan struct {
 	inputPerByte float64
 }
 
+// getMinRunCount returns the runs at which a sweep starts. A late start overshoots runCount, unless one step takes the whole tier.
+func (p tierPlan) getMinRunCount(shape Shape) float64 {
+	return min(max(p.runCount/6, float64(shape.StepBytes)/p.meanRunBytes), p.runCount/2)
+}
+
 // weighSize counts a delete like the row that it frees, unless puts outweigh that.
 func (l *layout) weighSize(weighed size) float64 {
 	bottom := l.bottom.sumSizes()

@@ -81,7 +81,7 @@ func (e *Engine) planStep() *step {
 	current, shape := &e.current.Load().layout, e.options.Shape
 	for tierIndex := range maxTierCount {
 		state, plan := &e.sweeps[tierIndex], current.planTier(shape, tierIndex)
-		if float64(len(current.tiers[tierIndex].runs)) < plan.runCount/6 {
+		if float64(len(current.tiers[tierIndex].runs)) < plan.getMinRunCount(shape) {
 			state.creditBytes = min(state.creditBytes, 0)
 			continue
 		}

@@ -114,6 +114,9 @@ func decodePage(statusCode int, body []byte, page *Page) error {
 	err := decoder.ObjBytes(func(tokens *jx.Decoder, name []byte) (err error) {
 		switch string(name) {
 		case "items":
+			if tokens.Next() == jx.Null {
+				return tokens.Null()
+			}
 			return tokens.Arr(func(tokens *jx.Decoder) error {
 				page.Items = append(page.Items, Item{})
 				return tokens.ObjBytes(func(_ *jx.Decoder, name []byte) error {
