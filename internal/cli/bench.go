@@ -168,6 +168,11 @@ func (f *benchFlags) addClusterFlags(flags *pflag.FlagSet) {
 	f.localOnly.StringVar(&f.chunkSize, "chunk-size", "", "chunk `size` of the local cluster (default: that of init)")
 	f.localOnly.Uint64Var(&local.Cluster.SnapshotInterval, "snapshot-interval", 0, "versions between snapshots of the local cluster (default: that of init)")
 	f.localOnly.DurationVar(&local.LinkDelay, "link-delay", 0, "one-way delay added between local nodes")
+	f.localOnly.Func("batch-interval", "minimum `duration` between small batches of each local node", func(text string) error {
+		_, err := time.ParseDuration(text)
+		local.Cluster.ServeArguments = append(local.Cluster.ServeArguments, "--batch-interval", text)
+		return err
+	})
 	f.localOnly.DurationVar(&local.Cluster.SyncDelay, "sync-delay", 0, "delay added to each sync of each local node")
 	f.localOnly.DurationVar(&local.LinkJitter, "link-jitter", 0, "random extra one-way delay between local nodes, at most")
 	f.localOnly.IntVar(&local.WatcherCount, "watchers", 0, "watchers beside the load: one of every key, the others of a two-letter container or event prefix each")

@@ -38,6 +38,8 @@ type Forwarder struct {
 	Timer stage.Timer
 	// PacingInterval is the minimum time between small messages while earlier requests are unanswered.
 	PacingInterval time.Duration
+	// ExtraPacedRequests raises maxPacedRequests.
+	ExtraPacedRequests int
 
 	reservedClients reservedClientPool
 	nextSubmission  uint64
@@ -125,7 +127,7 @@ func (f *Forwarder) SendRequests(now time.Time, send func([]Request)) {
 }
 
 func (f *Forwarder) isSendDeferred(now time.Time) bool {
-	isPaced := f.PacingInterval > maxSendInterval && f.addedRequests < min(maxPacedRequests, f.heldRequests)
+	isPaced := f.PacingInterval > maxSendInterval && f.addedRequests < min(maxPacedRequests+f.ExtraPacedRequests, f.heldRequests)
 	return f.firstUnsent != nil && now.Before(f.sendAt) && (isPaced || f.addedRequests*backlogPerMessage < f.heldRequests)
 }
 

@@ -25,4 +25,8 @@ func TestPacingDelaysOnlyFewRequestsBehindUnansweredOnes(t *testing.T) {
 	dueAt := forwarder.CheckDeadlines(startTime)
 	require.Equal(t, startTime.Add(forwarder.PacingInterval), dueAt)
 	require.Len(t, collectRequests(forwarder, dueAt), 1)
+
+	forwarder.ExtraPacedRequests = 2
+	require.Empty(t, sendRequests(maxPacedRequests+1))
+	require.Len(t, sendRequests(1), maxPacedRequests+2)
 }

@@ -14,6 +14,9 @@ const (
 	pacingLatencyFactor = 3
 	maxPacingInterval   = 20 * time.Millisecond
 	forwardsPerInterval = 3
+	// Options.BatchInterval spaces the forwards of a busy cluster too; see journal/131-few-cores.md.
+	maxConfiguredForwardInterval = 3 * time.Millisecond
+	extraConfiguredPacedRequests = 18
 )
 
 func (r *Replica) updatePacing() {
@@ -22,6 +25,9 @@ func (r *Replica) updatePacing() {
 	interval = r.detector.GetPacingInterval()
 	r.sequencer.SetPacingInterval(interval)
 	r.forwarder.PacingInterval = interval / forwardsPerInterval
+	if configured := min(r.options.BatchInterval/2, maxConfiguredForwardInterval); configured > r.forwarder.PacingInterval {
+		r.forwarder.PacingInterval, r.forwarder.ExtraPacedRequests = configured, extraConfiguredPacedRequests
+	}
 }
 
 // getLedgerWriteDelay is 0 if the delay would cost a wake-up and merge no writes.

@@ -50,8 +50,9 @@ const (
 	// A batch costs the cluster as much CPU time as about ten requests. So once batches have
 	// minPacedRequests, the next also waits for its predecessor's commit, within maxBatchDelay.
 	minPacedRequests = 6
-	// The batch interval does not delay maxDelayedRequests ready requests.
-	maxDelayedRequests = 64
+	// Options.BatchInterval does not delay maxDelayedRequests ready requests. Without it, the limit is maxPacedReadyRequests.
+	maxDelayedRequests    = 200
+	maxPacedReadyRequests = 64
 
 	// maxUnappliedBytes stops an isolated or stalled leader from proposing more.
 	maxUnappliedBytes = 32 << 20
@@ -246,7 +247,8 @@ func (s *Sequencer) Advance(now time.Time, wallTime ledger.Timestamp, appliedInd
 		}
 		s.hasConcurrentRequests = s.hasConcurrentRequests || readyCount > 0 && len(state.uncommitted) > 0
 		dueAt = state.lastProposedAt.Add(s.getBatchInterval())
-		if readyCount < maxDelayedRequests && now.Before(dueAt) {
+		isSmall := readyCount < maxPacedReadyRequests || s.options.BatchInterval > 0 && readyCount < maxDelayedRequests
+		if isSmall && now.Before(dueAt) {
 			return dueAt, nil
 		}
 		if err := s.proposeBatch(now, wallTime); err != nil {
