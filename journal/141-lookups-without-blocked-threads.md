@@ -50,7 +50,10 @@ Nearly all of it is cache misses, which are slow under nested paging. The leader
 The 100 ms around a collection on the leader had a median p99 of 43 to 77 ms. **Wrong guess:** marking. It takes only 85 ms of CPU time, for 250,000 objects. A trace showed the loop running for 10 ms in one copy, just before the collection:
 the heap had passed the 1 GiB that was mapped ahead. That range is now 1.5 GiB, and the collector's goal stays below 76% of the limit. Those intervals then had 32 ms. A range of 2 GiB cost an idle node 1.3 MB.
 
-**Wrong guess, for the second time:** more processors. With 14 the p99 was 47 ms, against 41 with 8.
+## Processors
+
+With random values, 14 processors gave a p99 of 47 ms against 41 with 8. With JSON values the leader also decompresses a block per handoff, and used 6.7 cores. Its prefetch then took 79 ms, and the p99 was 3.4 s.
+A node now adds four processors above 6.4 cores. Together with reads of 128 KiB in compactions, the next run had a prefetch of 1.3 ms and a p99 of 44. The host may have been quieter too, since syncs fell from 2.0 to 1.2 ms.
 
 ## Not built
 

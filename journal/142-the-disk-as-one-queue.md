@@ -34,6 +34,15 @@ Each document adds 5 MiB of WAL at once, twice a second, which alone delays more
 
 **A bug on the way.** Two changes that each passed their tests gave a reused table a writeback size of 0, and its write never ended. No test had combined the trash with the paced file system.
 
+## The scale model
+
+The model of [80](80-the-storage-engine.md), which had no fingerprints then, on commit 96a07ec and a busy host:
+
+| | Compaction, bytes per handoff | Delta | Disk over live state | Runs | Get, µs | Short scan, µs |
+|---|---|---|---|---|---|---|
+| Then | 1,002 | 341 | 1.31 | 95 | 23 | 590 |
+| Now | 1,147 | 375 | 1.40 | 67 | 18 | 273 |
+
 ## Not built
 
 - One tier of 128 runs would save 7% of the disk's time at 2.4 GB, by calculation. It would triple the cost of a lookup and of a short scan, and save nothing that matters with one disk per node.

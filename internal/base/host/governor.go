@@ -19,6 +19,9 @@ const (
 	// A mean below lightCPUShare over lightDelay selects the light mode.
 	lightCPUShare = 0.3
 	lightDelay    = 5 * time.Second
+	// One sample above heavyCPUShare adds heavyProcessorCount, until a mean over lightDelay is below half of it.
+	heavyCPUShare       = 0.8 * serverProcessorCount
+	heavyProcessorCount = 4
 )
 
 // cpuSample is the CPU time that the process had used at an instant.
@@ -33,20 +36,23 @@ func (s cpuSample) getShareSince(earlier cpuSample) float64 {
 
 // loadClassifier decides between the modes. It starts in the light one.
 type loadClassifier struct {
-	isBusy            bool
+	isBusy, isHeavy   bool
 	last, windowStart cpuSample
 }
 
-// addSample reports whether isBusy changed.
+// addSample reports whether the mode changed.
 func (c *loadClassifier) addSample(sample cpuSample) bool {
-	wasBusy := c.isBusy
+	wasBusy, wasHeavy := c.isBusy, c.isHeavy
 	if !c.isBusy {
 		c.isBusy, c.windowStart = sample.getShareSince(c.last) > busyCPUShare, sample
 	} else if sample.at.Sub(c.windowStart.at) >= lightDelay {
-		c.isBusy, c.windowStart = sample.getShareSince(c.windowStart) >= lightCPUShare, sample
+		share := sample.getShareSince(c.windowStart)
+		c.isBusy, c.isHeavy, c.windowStart = share >= lightCPUShare, c.isHeavy && share >= heavyCPUShare/2, sample
+	} else if sample.getShareSince(c.last) > heavyCPUShare {
+		c.isHeavy = true
 	}
 	c.last = sample
-	return c.isBusy != wasBusy
+	return c.isBusy != wasBusy || c.isHeavy != wasHeavy
 }
 
 // governor applies the mode to the process.
@@ -110,7 +116,11 @@ func (g *governor) applyMode() {
 	allowHugePages(g.classifier.isBusy)
 	g.applyTimerSlackLocked()
 	if g.classifier.isBusy {
-		runtime.GOMAXPROCS(addWaitingProcessors(g.busyProcessorCount))
+		count := addWaitingProcessors(g.busyProcessorCount)
+		if g.classifier.isHeavy {
+			count = max(count, min(count+heavyProcessorCount, runtime.NumCPU()))
+		}
+		runtime.GOMAXPROCS(count)
 		startMemoryHolder()
 	} else {
 		runtime.GOMAXPROCS(min(g.busyProcessorCount, 1))

@@ -45,3 +45,19 @@ func TestMemoryIsReleasedOnlyAfterLoadEnds(t *testing.T) {
 	require.Equal(t, 3, countReleases(10<<10), "after load")
 	require.Zero(t, countReleases(10<<10), "while idle")
 }
+
+func TestHeavyModeLastsUntilTheMeanLoadHalves(t *testing.T) {
+	classifier := loadClassifier{isBusy: true}
+	for _, step := range []struct {
+		duration time.Duration
+		share    float64
+		expected bool
+	}{
+		{sampleInterval, 0.9 * heavyCPUShare, false}, {sampleInterval, 1.1 * heavyCPUShare, true}, {sampleInterval, 0, true},
+		{lightDelay, 0.6 * heavyCPUShare, true}, {lightDelay, 0.4 * heavyCPUShare, false},
+	} {
+		last, wasHeavy := classifier.last, classifier.isHeavy
+		isChanged := classifier.addSample(cpuSample{last.at.Add(step.duration), last.cpuTime + time.Duration(step.share*float64(step.duration))})
+		require.Equal(t, []bool{step.expected, step.expected != wasHeavy}, []bool{classifier.isHeavy, isChanged}, "%+v", step)
+	}
+}

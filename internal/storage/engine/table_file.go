@@ -16,7 +16,10 @@ import (
 // maxReadaheadBytes bounds both the memory of an iterator, per run, and the bytes that it reads in vain.
 const maxReadaheadBytes = 64 << 10
 
-var readaheadBuffers = sync.Pool{New: func() any { return new([maxReadaheadBytes]byte) }}
+// stepReadBytes replaces it in a step, which reads far into each run and spends much of its time waiting for that.
+const stepReadBytes = 128 << 10
+
+var readaheadBuffers = sync.Pool{New: func() any { return new([stepReadBytes]byte) }}
 
 // tableFile implements objstorage.Readable. The engine caches no data block: the
 // kernel's page cache does, and unlike a cache in the process it survives a restart.
@@ -98,7 +101,7 @@ func (r *fileRegion) copyTo(buffer []byte, offset int64) bool {
 type readaheadHandle struct {
 	file                         *tableFile
 	nextOffset, consecutiveBytes int64
-	buffer                       *[maxReadaheadBytes]byte
+	buffer                       *[stepReadBytes]byte
 	buffered                     fileRegion
 }
 
@@ -112,11 +115,14 @@ func (h *readaheadHandle) ReadAt(ctx context.Context, buffer []byte, offset int6
 		return nil
 	}
 	readBytes := min(h.consecutiveBytes, maxReadaheadBytes, h.file.fileBytes-offset)
+	if _, isFinal := ctx.(finalRead); isFinal {
+		readBytes = min(stepReadBytes, h.file.fileBytes-offset)
+	}
 	if readBytes <= int64(len(buffer)) {
 		return h.file.ReadAt(ctx, buffer, offset)
 	}
 	if h.buffer == nil {
-		h.buffer = readaheadBuffers.Get().(*[maxReadaheadBytes]byte)
+		h.buffer = readaheadBuffers.Get().(*[stepReadBytes]byte)
 	}
 	h.buffered = fileRegion{}
 	if err := h.file.ReadAt(ctx, h.buffer[:readBytes], offset); err != nil {
