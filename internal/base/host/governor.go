@@ -43,12 +43,13 @@ type loadClassifier struct {
 // addSample reports whether the mode changed.
 func (c *loadClassifier) addSample(sample cpuSample) bool {
 	wasBusy, wasHeavy := c.isBusy, c.isHeavy
-	if !c.isBusy {
+	switch {
+	case !c.isBusy:
 		c.isBusy, c.windowStart = sample.getShareSince(c.last) > busyCPUShare, sample
-	} else if sample.at.Sub(c.windowStart.at) >= lightDelay {
+	case sample.at.Sub(c.windowStart.at) >= lightDelay:
 		share := sample.getShareSince(c.windowStart)
 		c.isBusy, c.isHeavy, c.windowStart = share >= lightCPUShare, c.isHeavy && share >= heavyCPUShare/2, sample
-	} else if sample.getShareSince(c.last) > heavyCPUShare {
+	case sample.getShareSince(c.last) > heavyCPUShare:
 		c.isHeavy = true
 	}
 	c.last = sample

@@ -69,6 +69,10 @@ func openUnreferencedFile(path string) (_ *os.File, sizeBytes int64, err error) 
 	if err := checkOnlyOpenHandle(file); err != nil {
 		return nil, 0, errors.Join(err, file.Close())
 	}
+	// Another goroutine may have reused the file since it was opened.
+	if current, err := os.Lstat(path); err != nil || !os.SameFile(info, current) {
+		return nil, 0, errors.Join(fs.ErrNotExist, file.Close())
+	}
 	return file, info.Size(), nil
 }
 
