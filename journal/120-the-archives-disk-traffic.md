@@ -44,3 +44,11 @@ One read-back is 82 bytes. The rest of the attestations is probably chunks from 
 With `--values json`, the chunks of a load took 99% of their size before and 18% after. Chunks of handoffs, with the profile's random documents, took 23 to 30%.
 
 The uploader spent about 14 s of CPU time in 30 s, of which 3.9 s compressed and 2.6 s read objects. That is 3% of the cluster's.
+
+## Two faults of separate attestations
+
+Attesting apart from uploading widened the time in which a chunk is stored without an attestation. Two process tests then failed, once each.
+
+- `TestBackupModel`: a restore left such a chunk in its parent's archive, where no node of the new ledger could find it. A restore now shares only attested chunks, and copies the others.
+  It checks that an attestation is listed. One that is damaged, or only by a member that joined after the restored version, is found by the new cluster's scrub.
+- `TestRestoreFromTheArchive`: a backup took an archive with only chunks for a backup's location. The description now says that nodes wrote it.

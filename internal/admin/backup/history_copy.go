@@ -90,12 +90,8 @@ func (c *historyCopier) copyLocalChunks(ctx context.Context, directory string, e
 // findSharedEnd returns the version through which the new archive is also the whole archive of parent, or 0.
 func (c *historyCopier) findSharedEnd(ctx context.Context, parent *ledger.Genesis) (ledger.Version, error) {
 	stored := archive.NewWithAncestors(c.archiveBucket, parent)
-	// A node finds an archived chunk by its attestation, and a backup has none.
-	if isArchive, err := stored.IsWrittenByNodes(ctx); !isArchive {
-		return 0, err
-	}
 	c.sharedSource = newArchivedChunkSource(ctx, stored, c.genesis)
-	return stored.FindContiguousEnd(ctx, parent.GetFirstAvailableVersion())
+	return stored.FindAttestedEnd(ctx, parent.GetFirstAvailableVersion())
 }
 
 // shareEarlierChunks records in link that the chunks before next stay in sharedSource, if the last

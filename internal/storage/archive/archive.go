@@ -93,8 +93,10 @@ func (a *Archive) getName(elements ...string) string {
 
 // description is the first object of an archive.
 type description struct {
-	FormatVersion int             `json:"format_version"`
-	Genesis       *ledger.Genesis `json:"genesis"`
+	// IsWrittenByNodes is false in a backup, and in an archive that release 0.1.0 created.
+	IsWrittenByNodes bool            `json:"written_by_nodes,omitempty"`
+	FormatVersion    int             `json:"format_version"`
+	Genesis          *ledger.Genesis `json:"genesis"`
 }
 
 // ReadGenesis returns the archive's unauthenticated copy of trust.json. It fails
@@ -112,7 +114,12 @@ func (a *Archive) ReadGenesis(ctx context.Context) (*ledger.Genesis, error) {
 
 // Initialize creates the description of the archive, unless it exists.
 func (a *Archive) Initialize(ctx context.Context, genesis *ledger.Genesis) error {
-	return ignoreExists(a.createJSON(ctx, a.getName(descriptionName), description{FormatVersion: formatVersion, Genesis: genesis}))
+	return a.createDescription(ctx, description{Genesis: genesis})
+}
+
+func (a *Archive) createDescription(ctx context.Context, created description) error {
+	created.FormatVersion = formatVersion
+	return ignoreExists(a.createJSON(ctx, a.getName(descriptionName), created))
 }
 
 func ignoreExists(err error) error {

@@ -64,6 +64,10 @@ func (p *BackupPlan) GetFileID(index int) string {
 
 // IsWrittenByNodes reports whether a is a cluster's own archive, and not a backup.
 func (a *Archive) IsWrittenByNodes(ctx context.Context) (bool, error) {
+	// An archive can briefly have chunks alone, between the removal of its increments and its first attestation.
+	if stored := (description{}); a.readJSON(ctx, a.getName(descriptionName), &stored) == nil && stored.IsWrittenByNodes {
+		return true, nil
+	}
 	for _, directory := range []string{incrementDirectory, attestationDirectory} {
 		if objects, err := a.bucket.ListObjects(ctx, a.getName(directory), "", 1); err != nil || len(objects) > 0 {
 			return len(objects) > 0, err

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"iter"
 	"path"
 	"slices"
 	"strconv"
@@ -106,14 +107,24 @@ func (b *sharedBucket) listSharedObjects(ctx context.Context, directory, startAf
 	return shared, nil
 }
 
-// FindContiguousEnd returns the last version through which the listed chunks follow version first-1 without a gap.
-func (a *Archive) FindContiguousEnd(ctx context.Context, first ledger.Version) (ledger.Version, error) {
-	last := first - 1
+// FindAttestedEnd returns the last version through which the listed chunks follow version first-1 without a gap, and each has
+// an attestation. A node finds a chunk by that, and a cluster may have stopped between an upload and its attestations.
+func (a *Archive) FindAttestedEnd(ctx context.Context, first ledger.Version) (ledger.Version, error) {
+	readAttestation, stop := iter.Pull2(objectstore.IterateObjects(ctx, a.bucket, a.getName(attestationDirectory), a.getAttestationStem(first)))
+	defer stop()
+	last, attested := first-1, first-1
 	for stored, err := range a.IterateChunks(ctx, first) {
-		if err != nil || stored.Name.FirstVersion != last+1 {
+		for hasMore := true; err == nil && hasMore && attested < stored.Name.LastVersion; {
+			var object objectstore.Object
+			object, err, hasMore = readAttestation()
+			if key, isValid := a.parseAttestationName(object.Name); isValid {
+				attested = key.lastVersion
+			}
+		}
+		if err != nil || stored.Name.FirstVersion != last+1 || attested != stored.Name.LastVersion {
 			return last, err
 		}
-		last = stored.Name.LastVersion
+		last = attested
 	}
 	return last, nil
 }
