@@ -37,6 +37,17 @@ The target of a p99 of 20 ms is missed. Each row is one run of three clusters at
 The nodes and generators need 26 of the 32 vCPUs, besides the kernel's threads, and the generators lagged by 8 to 24 ms at the p99. Fifteen nodes also share one disk, which writes 480 MB/s and whose syncs take 2.2 ms in place of 0.5.
 Pacing halved the forwards, but lowered the typical p99 only from 44 to 38 ms.
 
+**Wrong guess:** that pacing therefore cannot help. It was too weak, because 64 ready requests ended the wait, and switching it every 100 ms left all settings with the same backlog.
+Runs on the shared host showed no gain either. These are separate runs on the quiet machine, after 18 s of warm-up:
+
+| Setting | Idle CPU | CPU per handoff, µs | p50, ms | p99, ms |
+|---|---|---|---|---|
+| Default | 10% | 201 to 223 | 35 to 148 | 184 to 5,800 |
+| Batches of up to 128 requests, and forwards of up to 12 | 18% | 199 | 9.1 | 40 to 46 |
+| Batches of up to 200, and forwards of up to 24 that do not wake the loop | 20% | 188 | 10.5 | 23 to 25 |
+
+An explicit `--batch-interval` now has the limits of the last row. The automatic interval still leaves busy clusters alone, since a rule for them was not tested on the production profile, which also fills most of a host.
+
 ## The production profile
 
 Shares of all nodes' CPU time in one profile, before these changes. Neither change was timed alone.
