@@ -19,7 +19,9 @@ const (
 	// Removed files wait for reuse until no file of their kind has been created for reuseTimeout.
 	reuseTimeout = 5 * time.Second
 	// maxReusableBytes holds the files of a busy store's snapshot, which are removed together.
-	maxReusableBytes = 4 << 30
+	maxReusableBytes = 3 << 30
+	// The pool shrinks with the free space, so that little remains to be freed at once when the disk is low.
+	spareShareDivisor = 8
 	// maxSyncDelay bounds the time in which a reused file frees its excess.
 	maxSyncDelay = 150 * time.Millisecond
 )

@@ -49,7 +49,7 @@ func newFileSystemWithRemovedTable(t *testing.T, base vfs.FS, beforeRemoval func
 func TestNewTableOverwritesARemovedOneOfItsKind(t *testing.T) {
 	skipWithoutLeases(t)
 	for _, sizeBytes := range []int{0, 5, stepBytes, len(largeContent), len(largeContent) + 1} {
-		f, removed := newFileSystemWithRemovedTable(t, &fixedUsageFS{host.NewFileSystem(), minFreeBytes}, func(string) {})
+		f, removed := newFileSystemWithRemovedTable(t, &fixedUsageFS{host.NewFileSystem(), 2 * minFreeBytes}, func(string) {})
 		require.False(t, os.SameFile(removed, createFile(t, f, "3.delta", host.TableCategory, sizeBytes)))
 		require.False(t, os.SameFile(removed, createFile(t, f, "4.sst", vfs.WriteCategoryUnspecified, sizeBytes)))
 		require.True(t, os.SameFile(removed, createFile(t, f, "5.sst.tmp", host.TableCategory, sizeBytes)))
@@ -59,7 +59,7 @@ func TestNewTableOverwritesARemovedOneOfItsKind(t *testing.T) {
 
 func TestOpenTableIsNotOverwritten(t *testing.T) {
 	var reader *os.File
-	f, removed := newFileSystemWithRemovedTable(t, newBaseFS(), func(path string) {
+	f, removed := newFileSystemWithRemovedTable(t, &fixedUsageFS{vfs.Default, 2 * minFreeBytes}, func(path string) {
 		var err error
 		reader, err = os.Open(path)
 		require.NoError(t, err)
@@ -72,11 +72,11 @@ func TestOpenTableIsNotOverwritten(t *testing.T) {
 }
 
 func TestReusableFilesAreFreedWithoutDemandOrSpace(t *testing.T) {
-	for _, isDiskLow := range []bool{false, true} {
+	for _, lacksSpace := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
-			base := newBaseFS()
+			base := &fixedUsageFS{vfs.Default, minFreeBytes + spareShareDivisor*uint64(len(largeContent))}
 			f, _ := newFileSystemWithRemovedTable(t, base, func(string) {})
-			if isDiskLow {
+			if lacksSpace {
 				base.availableBytes--
 			} else {
 				time.Sleep(reuseTimeout)

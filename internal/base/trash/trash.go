@@ -128,9 +128,14 @@ func (f *FileSystem) moveToTrash(path string) bool {
 	return true
 }
 
+// getSpareBytes returns the free space above minFreeBytes. It is negative if that is unknown.
+func (f *FileSystem) getSpareBytes() int64 {
+	usage, _ := f.GetDiskUsage(filepath.Dir(f.directory))
+	return int64(usage.AvailBytes) - minFreeBytes
+}
+
 func (f *FileSystem) isDiskLow() bool {
-	usage, err := f.GetDiskUsage(filepath.Dir(f.directory))
-	return err != nil || usage.AvailBytes < minFreeBytes
+	return f.getSpareBytes() < 0
 }
 
 // freeBatch frees the files that are in the trash now, starting after delay, apart from those
@@ -140,11 +145,7 @@ func (f *FileSystem) freeBatch(ctx context.Context, delay time.Duration) (hasKep
 	if len(files) == 0 || !timing.SleepContext(ctx, delay) {
 		return false
 	}
-	reusableBytes := int64(maxReusableBytes)
-	if f.isDiskLow() {
-		reusableBytes = 0
-	}
-	unused := f.reusable.replaceFiles(files, reusableBytes)
+	unused := f.reusable.replaceFiles(files, min(maxReusableBytes, f.getSpareBytes()/spareShareDivisor))
 	return len(unused) > 0 && f.freeFiles(ctx, unused) || len(unused) < len(files)
 }
 
