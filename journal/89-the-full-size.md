@@ -69,3 +69,42 @@ From the start of the process until `/readyz`, with builds from ba7eadd to 31d81
 | 31d8111, 30,000 tx/s, 180 s | 3,041 | 123,732 | 25,746 committed per second; the backlog outlasted the window |
 
 An earlier run at 20,000 was invalid, because the generator ran out of ports. The runs named 37e238c used that change just before its rebase over a commit to the journal.
+
+## The second attempt
+
+The same method, on two other machines. Commit 1f20142 loaded the keys in 45 minutes, again patched to skip the lookups. From the third row on, `transfer_per_second` had its default.
+
+| Build | Duration | p50 | p99 | CPU per handoff, µs | Note |
+|---|---|---|---|---|---|
+| ecb3d19 and parallel filter loading | 35 s | 25 | Over 12,000 | 187 | Invalid: a reconnect storm began after 20 s. 101 runs |
+| With huge pages; two restarts | 75 s | 25 | Over 7,000 | 179 | Invalid: the backlog outlasted a drain timeout of 1 s. It had none before the first restart |
+| With huge pages | 30 s | 20 | 311 | 180 | The client lost up to 18% to the hypervisor |
+| With filters after the request table; two restarts | 90 s | 129 | Over 35,000 | 162 | Invalid: the generator was probably short of ports |
+| b6ffd18 | 120 s | 35 | 346 | 173 | The node's machine lost 0.4 cores |
+| **d36d5d8** | **10 minutes** | 12 | **66** | 167 | 8 retries; about 50 runs; 0.08 disk reads per handoff |
+| d36d5d8; six restarts | 320 s | 54 | 52,167 | 178 | 591,874 retries |
+
+The node is close to saturation, and the two runs with steal time had five times the p99, although their builds also differ. So the ten minutes show what a quiet hypervisor allows, and not a margin.
+
+| Change | Its own gain |
+|---|---|
+| Huge pages for the whole heap, instead of its first GiB | In a closed loop, 39,600 and 41,000 tx/s against 35,600, by switching the kernel's setting. A killed process exits in 0.1 s instead of 1.0 to 1.3 |
+| 16 filters load at a time | 0.8 s instead of 3.0, when idle |
+| Filters load after the request table | The store opens in 0.42 to 0.53 s under load, instead of 0.80 to 0.89 |
+| [Cheaper lookups](141-lookups-without-blocked-threads.md) | With the huge pages, lookups fell from 35% of the CPU time to 30%. Decompression is 11% and cached reads are 7% |
+
+Huge pages have a cost under this hypervisor, which supplies memory on demand. Mapping the heap takes 0.75 cores for 10 to 20 s after a start, and an idle store opens in 0.23 to 0.39 s instead of 0.09.
+
+| Restarts of d36d5d8 | Until ready, s | Until all filters are resident, s |
+|---|---|---|
+| Idle | 0.56, 0.39, 0.42, 0.36 | 1.9, 1.6, 0.8, 0.7 |
+| Idle, with an empty page cache | 0.63, 0.69 | 1.6, 1.7 |
+| Under load, SIGKILL | 1.47, 1.21, 0.91 | 1.9, 1.3, 0.9 |
+| Under load, SIGTERM | 0.99, 0.99, 0.79 | 1.9, 1.1, 3.6 |
+
+The probe of `/readyz` needs a handshake of its own among 4,000 others, so these times are upper bounds. In the first second of a restart, handshakes took 17% of the machine, filters 12% and the request table 8%.
+
+**Wrong guess:** that a slow recovery after a restart came from the node. The generator's machine was spending 4.9 cores in the kernel with 8,000 ports in TIME_WAIT, although `tcp_tw_reuse` was set.
+With `tcp_max_tw_buckets=1000`, the next run was back at the offered rate 3 to 4 s after each of two restarts. The final run had that setting and still needed about 15 s, and it was not profiled.
+
+Smaller compressed blocks were not tried. They would mostly help these padded values, and need another load.

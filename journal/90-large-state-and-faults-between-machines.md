@@ -58,3 +58,28 @@ Release 0.1.0 was not run for ten minutes.
 
 **Discarded series.** The first series of cuts and of power losses always hit the same node, which had lost its terminals before the window. The cuts gave 68 and 52 with ba7eadd, and 336, 124 and 121 with 0.1.0. One run of the new
 build in each series exceeded the script's limit of 47 s and has no result. A power loss hit the final check of one; the other is unexplained.
+
+## The same runs with d36d5d8
+
+The commands were the same, on twelve other machines. They were chosen from 22 by the p99 and the steal time of a local run, which did not last: a client with no steal time had 9 to 13% ten minutes later.
+A rehearsal with b6ffd18, while that client still had none, gave a p99 of 44 under cuts and 58 under power losses, with gaps of 38.
+
+| Fault of the leader | p99; longest gaps | 0.1.0 | The client's steal time, %: this build; 0.1.0 |
+|---|---|---|---|
+| None | 1,180, 49, 45; 29, 17, 14 | 64, 52, 54; 16, 16, 14 | 8, 1, 0; 1, 1, 0 |
+| Cut | 93, 67, 101; 46, 44, 130 | 338, 293, 471; 102, 103, 103 | 9, 9, 13; 11, 7, 10 |
+| Power loss | 222, 208, 754; 45, 42, 65 | 395, 338, 336; 93, 142, 131 | 22, 11, 5; 16, 9, 8 |
+| 1% loss | 33, 64, 61; 14, 25, 22 | 83, 70, 113; 20, 26, 21 | 1, 13, 13; 12, 13, 23 |
+
+The nine runs with faults had one needless election, 90 ms after a cut. In the run with 1,180, the requested transfer of the leadership had not taken effect. Two followers then logged a switch to a relay about once a second, and each switch resubmits
+their held requests. That may have amplified a slow leader; the servers' steal time was not recorded. The same machine led for about 9 s of the run with 754.
+
+| Pair | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| p99: 16 million keys / a million | 87 / 75 | 64 / 52 | 41 / 49 | 46 / 121 | 95 / 48 | 59 / 73 |
+| The client's steal time, % | 13 / 10 | 15 / 15 | 3 / 5 | 2 / 5 | 0 / 0 | 0 / 11 |
+| Prefetch, mean | 0.36 / 0.37 | 0.38 / 0.23 | 0.34 / 0.24 | 0.54 / 0.33 | 0.50 / 0.24 | 0.73 / 0.31 |
+| 0.1.0: p99 | 324 / 65 | 197 / 44 | 88 / 50 | 89 / 92 | 134 / 67 | 171 / 70 |
+
+The first three pairs gave a ratio of 1.23. Their generator lagged by 6 to 14 at p99, so three more were run, and all six give 0.98. As with 23f3d62, noise may hide a difference. The leader's machine was 37 to 46% idle with the large state
+and 46 to 50% with the small one; with 0.1.0 it was 18 to 22% and 35 to 47%.
