@@ -112,9 +112,9 @@ func (a *Archive) ReadGenesis(ctx context.Context) (*ledger.Genesis, error) {
 	return stored.Genesis, stored.Genesis.Validate()
 }
 
-// Initialize creates the description of the archive, unless it exists.
+// Initialize creates the description of a cluster's own archive, unless a description exists.
 func (a *Archive) Initialize(ctx context.Context, genesis *ledger.Genesis) error {
-	return a.createDescription(ctx, description{Genesis: genesis})
+	return a.createDescription(ctx, description{IsWrittenByNodes: true, Genesis: genesis})
 }
 
 func (a *Archive) createDescription(ctx context.Context, created description) error {

@@ -86,7 +86,9 @@ func (d Destination) RepairDescription(ctx context.Context, genesis *ledger.Gene
 	name := d.getName(descriptionName)
 	return d.replaceDamaged(ctx, name, func() error {
 		var stored description
-		if err := retryRequest(ctx, func() error { return errors.Join(d.Initialize(ctx, genesis), d.readJSON(ctx, name, &stored)) }); err != nil {
+		if err := retryRequest(ctx, func() error {
+			return errors.Join(d.createDescription(ctx, description{Genesis: genesis}), d.readJSON(ctx, name, &stored))
+		}); err != nil {
 			return err
 		}
 		switch {

@@ -98,7 +98,7 @@ func (s *session) writeTrust(ctx context.Context, end *archiveEnd) error {
 		s.archive.EnableChunkRanges(s.options.Genesis.ChunkSizeBytes)
 	}
 	if !end.hasDescription {
-		if err := s.archive.createDescription(ctx, description{IsWrittenByNodes: true, Genesis: s.options.Genesis}); err != nil {
+		if err := s.archive.Initialize(ctx, s.options.Genesis); err != nil {
 			return err
 		}
 		end.hasDescription = true
