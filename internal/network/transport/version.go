@@ -90,13 +90,16 @@ func parseBuildHeaders(header http.Header) cluster.Build {
 	return build
 }
 
-// GetPeerBuild returns the build of the process that receives the data stream
-// to peer, or the zero Build if there is no such stream.
+// GetPeerBuild returns the build of the process that receives the data stream to peer. It returns the zero Build if
+// there is no such stream, or if the control stream reaches another process, which may run another release.
 func (t *Transport) GetPeerBuild(peer ledger.NodeID) cluster.Build {
-	if state := t.getPeer(peer); state != nil {
-		if stream := state.links[cluster.DataStream].stream.Load(); stream != nil && stream.isOpen() {
-			return stream.peerBuild
-		}
+	state := t.getPeer(peer)
+	if state == nil {
+		return cluster.Build{}
 	}
-	return cluster.Build{}
+	data, control := state.links[cluster.DataStream].stream.Load(), state.links[cluster.ControlStream].stream.Load()
+	if data == nil || !data.isOpen() || control != nil && control.peerInstanceID != data.peerInstanceID && control.isOpen() {
+		return cluster.Build{}
+	}
+	return data.peerBuild
 }

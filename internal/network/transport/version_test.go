@@ -34,6 +34,17 @@ func (m *memoryMinVersion) RaiseMinClusterVersion(version ledger.ClusterVersion)
 	return nil
 }
 
+func TestPeerBuildIsUnknownWhileTheStreamsReachDifferentProcesses(t *testing.T) {
+	firstOptions, secondOptions := newPairOptions(t)
+	first, _ := startPair(t, firstOptions, secondOptions)
+	control := &first.getPeer(2).links[cluster.ControlStream].stream
+	original := control.Swap(&outboundStream{peerInstanceID: "restarted", ctx: t.Context()})
+	build := first.GetPeerBuild(2)
+	control.Store(original)
+	require.Zero(t, build)
+	require.Equal(t, cluster.OwnBuild, first.GetPeerBuild(2))
+}
+
 func TestMinimumVersionReachesAPeerBeforeTheNextDataMessage(t *testing.T) {
 	firstOptions, secondOptions := newPairOptions(t)
 	first, second := startPair(t, firstOptions, secondOptions)
