@@ -47,3 +47,5 @@ One needless election remained in 66 s of the production profile with leader kil
 at its cgroup's memory limit, where a send can wait for reclaim. Which of the two stopped the thread is unknown. The election took 2 ms.
 
 **Wrong guess:** that the neighbours' large values caused the stalls. The longest delays of the probe came after the load had ended.
+
+Ten calm minutes of the production profile then had no election on commit f292b6e, and one on d36d5d8, in a run whose disk filled. Eight more runs of the heavy inputs on a shared, partly overloaded host had none.

@@ -31,3 +31,7 @@ The proxies of the benchmark lose no SYN, so only a unit test covers this.
 ## Not explained
 
 The 3.0 s gap of [113](113-promise-check-at-full-rate.md) could not be examined, because its logs were not kept.
+
+## Between machines
+
+With real cuts of a second on commit b6ffd18, the links were back within about 50 ms. Once, 60 ms after a cut had ended, the followers found the healthy new leader silent. Its burst of entries for the old leader is the suspect; that was not examined.
