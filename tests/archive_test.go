@@ -184,6 +184,9 @@ func TestS3ArchiveThatHangs(t *testing.T) {
 
 	// Commits, a shutdown with exit status 0, a start and a rebuild all complete without the archive.
 	require.NoError(t, server.Process.Signal(syscall.SIGSTOP))
+	// The restart empties the target's cache of archived records, and outlasts the delivery of the signal.
+	require.NoError(t, c.target.Terminate(c.ctx))
+	require.NoError(t, c.target.Start())
 	committed, err := c.WaitUntilConverged(c.ctx)
 	require.NoError(t, err)
 	// This read still waits for the archive when its node is stopped.
