@@ -62,3 +62,11 @@ One core, 7,200 custody events, with 16 bytes per row assumed for the key and th
 
 The machine was busy, so the times are rough. Fingerprints and filters add up to 4.5 points. Under steady handoffs half of the rows again are superseded, so no row of the table keeps the whole store
 within a third of its live bytes. Only more frequent merges would, at twice the writes.
+
+## The final runs
+
+[docs/performance.md](../docs/performance.md) has the second of two ten-minute runs. The first, on d36d5d8 with 6% of steal time, had a p50 of 22.5 ms, a p99 of 4,522 ms, one commit gap of 4 s and one election.
+It filled 68.9 of the disk's 69 free GB, and its logs were lost. I inferred that the five pools of reusable files were freed at once when space ran low, so f292b6e shrinks a pool as the disk fills.
+The second run had more free space and 3% of steal time, so it does not prove that cause. Its 10 s intervals had a p99 of 26 to 82 ms, except for three with 171 to 236, which were not profiled.
+
+A sorted bulk load leaves 45 to 85 runs in the first tier. With Zipf keys, the p99 fell to 15-33 ms once they were merged, after 30 s. Those runs hardly overlap, so the next thing to try is to join them without rewriting them.
