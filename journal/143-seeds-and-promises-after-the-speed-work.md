@@ -35,3 +35,4 @@ Six runs of `ledgerkv chaos --tls --archive`, with seeds 51 to 53 and 61 to 63, 
 
 `TestS3ArchiveThatHangs` failed once under load, when a read of a pruned record returned 200 although the archive's server had been sent SIGSTOP. Its node had caught up from peers during the setup.
 **Wrong guess:** that a catch-up alone fills the cache of archived records. A forced one still gave 503. Either the cache was filled in another way, or the signal took effect late. The test now restarts the node after the signal, which excludes both.
+A second model read the change, judged it as strict, and found no path to a wrong or empty page. It did not identify the cause either.
