@@ -36,3 +36,17 @@ Six runs of `ledgerkv chaos --tls --archive`, with seeds 51 to 53 and 61 to 63, 
 `TestS3ArchiveThatHangs` failed once under load, when a read of a pruned record returned 200 although the archive's server had been sent SIGSTOP. Its node had caught up from peers during the setup.
 **Wrong guess:** that a catch-up alone fills the cache of archived records. A forced one still gave 503. Either the cache was filled in another way, or the signal took effect late. The test now restarts the node after the signal, which excludes both.
 A second model read the change, judged it as strict, and found no path to a wrong or empty page. It did not identify the cause either.
+
+## Heavy inputs
+
+Seven runs of `ledgerkv bench --local --rate 30000 --keys 100000 --duration 15s` had no election or exit, and passed their checks. The highest resident memory was 1,107 MiB.
+
+| `--neighbour` | Order | Terminals' p99, ms |
+|---|---|---|
+| `condition-stream` and `wide-conditions` | 1, 6, 7 | 11, 190, 153 |
+| `wide-transactions` and `maximal-transactions` | 2 | 104 |
+| `history=10500`, with 20,000 descriptors | 3 | 7,274, with a commit gap of 1,232 |
+| `large-record-history=2000` | 4 | 428 |
+| `stalled-scans` | 5 | 119 |
+
+The waits were not profiled. The spread of the first row suggests that the host became busy, but its steal time was not recorded.
