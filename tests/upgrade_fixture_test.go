@@ -25,28 +25,33 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// oldBinaryVariable may name an executable of release 0.1.0.
-const oldBinaryVariable = "LEDGERKV_TEST_OLD_BINARY"
+var (
+	// getOldBinary returns the executable of release 0.1.0.
+	getOldBinary = newReleaseGetter("0.1.0", "LEDGERKV_TEST_OLD_BINARY")
+	// getVersion2Binary returns the executable of the first release with cluster version 2.
+	getVersion2Binary = newReleaseGetter("0.2.0-dev", "LEDGERKV_TEST_VERSION_2_BINARY")
+)
 
-var buildOldBinary = sync.OnceValues(func() (string, error) {
-	path := filepath.Join(filepath.Dir(binaryPath), "ledgerkv-0.1.0")
-	if output, err := exec.Command("../scripts/build-previous-release", path).CombinedOutput(); err != nil {
-		return "", fmt.Errorf("%w: %s", err, output)
-	}
-	return path, nil
-})
-
-// getOldBinary returns the executable of release 0.1.0.
-func getOldBinary(t *testing.T) string {
-	t.Helper()
-	if path := os.Getenv(oldBinaryVariable); path != "" {
+// newReleaseGetter returns a function that returns the executable in the environment variable, or builds release once.
+func newReleaseGetter(release, variable string) func(*testing.T) string {
+	buildRelease := sync.OnceValues(func() (string, error) {
+		path := filepath.Join(filepath.Dir(binaryPath), "ledgerkv-"+release)
+		if output, err := exec.Command("../scripts/build-previous-release", path, release).CombinedOutput(); err != nil {
+			return "", fmt.Errorf("%w: %s", err, output)
+		}
+		return path, nil
+	})
+	return func(t *testing.T) string {
+		t.Helper()
+		if path := os.Getenv(variable); path != "" {
+			return path
+		}
+		path, err := buildRelease()
+		if err != nil {
+			t.Skipf("needs release %s, from %s or built from the git history: %v", release, variable, err)
+		}
 		return path
 	}
-	path, err := buildOldBinary()
-	if err != nil {
-		t.Skipf("needs release 0.1.0, from %s or built from the git history: %v", oldBinaryVariable, err)
-	}
-	return path
 }
 
 // replaceBinaries restarts nodes with binary, one at a time.
@@ -55,6 +60,20 @@ func replaceBinaries(ctx context.Context, t *testing.T, c *localcluster.Cluster,
 	for _, node := range nodes {
 		node.SetBinary(binary)
 		require.NoError(t, errors.Join(node.Terminate(ctx), node.Start(), c.WaitUntilReady(ctx)))
+	}
+}
+
+// runEachAsLeader lets each node lead, seal chunks and take a snapshot. Another goroutine must be writing.
+func runEachAsLeader(ctx context.Context, t *testing.T, c *localcluster.Cluster) {
+	t.Helper()
+	for _, node := range c.Nodes {
+		admin := connectToCluster(t, c.GetClientOptions())
+		waitUntil(ctx, t, "the node leads", func() bool {
+			_, err := admin.TransferLeadership(ctx, node.ID)
+			return err == nil
+		})
+		version := getStatus(ctx, t, node).Committed.Version + 50
+		waitUntil(ctx, t, "a later version is signed", func() bool { return getStatus(ctx, t, node).CheckpointVersion > version })
 	}
 }
 

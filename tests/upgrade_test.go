@@ -36,20 +36,8 @@ func TestUpgradeUnderLoadCanGoBackUntilFinalized(t *testing.T) {
 		Binary: oldBinary, NodeCount: 3, UseTLS: true, ChunkSizeBytes: 4 << 10, SnapshotInterval: 40, Archive: config.ArchiveOptions{Location: t.TempDir()},
 	})
 	stopCounters := startCounters(ctx, t, c)
-	// Each node leads, seals chunks and takes a snapshot beside the other build.
-	runEachAsLeader := func() {
-		for _, node := range c.Nodes {
-			admin := connectToCluster(t, c.GetClientOptions())
-			waitUntil(ctx, t, "the node leads", func() bool {
-				_, err := admin.TransferLeadership(ctx, node.ID)
-				return err == nil
-			})
-			version := getStatus(ctx, t, node).Committed.Version + 50
-			waitUntil(ctx, t, "a later version is signed", func() bool { return getStatus(ctx, t, node).CheckpointVersion > version })
-		}
-	}
 	replaceBinaries(ctx, t, c, binaryPath, c.Nodes[:2]...)
-	runEachAsLeader()
+	runEachAsLeader(ctx, t, c)
 	require.Contains(t, runUpgradeCommand(ctx, t, c, 0, "status"), "An upgrade is in progress")
 	require.Contains(t, runUpgradeCommand(ctx, t, c, 1, "finalize"), "node 3 runs ledgerkv 0.1.0")
 	options := c.GetClientOptions()
@@ -62,7 +50,7 @@ func TestUpgradeUnderLoadCanGoBackUntilFinalized(t *testing.T) {
 	require.NoError(t, err)
 
 	replaceBinaries(ctx, t, c, binaryPath, c.Nodes[2])
-	runEachAsLeader()
+	runEachAsLeader(ctx, t, c)
 	require.Contains(t, runUpgradeCommand(ctx, t, c, 0, "status"), "The cluster version is 1. A finalize step is pending")
 	require.Contains(t, runUpgradeCommand(ctx, t, c, 0, "finalize", "--dry-run"), "ready")
 	clerk := filepath.Join(t.TempDir(), "clerk")
