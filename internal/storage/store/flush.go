@@ -3,7 +3,6 @@ package store
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"time"
 
 	"hubbard.example/ledgerkv/internal/storage/requesttable"
@@ -44,9 +43,8 @@ func (s *Store) WriteFlush(flush *Flush, root ledger.Hash) error {
 	s.flushDuration.Add(uint64(time.Since(startTime)))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.frozen = slices.Delete(s.frozen, 0, 1)
+	s.dropFlushedMemtableLocked()
 	s.flushLoad.recordFlush(len(s.frozen) > 0)
-	s.publishStateLocked()
 	return nil
 }
 

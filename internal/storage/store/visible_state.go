@@ -16,11 +16,20 @@ type visibleState struct {
 	activeWrites *writeList
 }
 
-// publishStateLocked follows each change of applied, active or frozen.
+// publishStateLocked follows each change of applied or active. Only the apply goroutine
+// calls it: to any other, the active memtable may hold a batch that applied lacks.
 func (s *Store) publishStateLocked() {
 	memtables := slices.Concat(s.frozen, []*memtable{s.active})
 	slices.Reverse(memtables)
 	s.visible.Store(&visibleState{Position: s.applied.Position, memtables: memtables, activeWrites: s.active.writes.Load()})
+}
+
+// dropFlushedMemtableLocked removes the oldest frozen memtable, and keeps the published position and writes.
+func (s *Store) dropFlushedMemtableLocked() {
+	s.frozen = slices.Delete(s.frozen, 0, 1)
+	state := *s.visible.Load()
+	state.memtables = slices.Clone(state.memtables[:len(state.memtables)-1])
+	s.visible.Store(&state)
 }
 
 // acquireState returns the current state, and a view of the rows that its memtables lack. The caller releases the view.
