@@ -27,6 +27,14 @@ func (c *Client) Add(ctx context.Context, key string, addition Addition, conditi
 	return c.Commit(ctx, Transaction{Conditions: conditions, Writes: []Write{{Key: key, Add: &addition}}})
 }
 
+func newUpgradeRequiredError() *Error {
+	return newError(ErrUpgradeRequired, `add needs cluster version 2; upgrade every node, then run "ledgerkv upgrade finalize"`)
+}
+
+func (t *Transaction) hasAddition() bool {
+	return slices.ContainsFunc(t.Writes, func(write Write) bool { return write.Add != nil })
+}
+
 func (a *Addition) appendJSONFields(buffer []byte) []byte {
 	buffer = strconv.AppendInt(append(buffer, `"add":`...), a.Delta, 10)
 	if a.Min != nil {

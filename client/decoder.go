@@ -3,19 +3,22 @@ package client
 import (
 	"bufio"
 	"bytes"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
+
+	"hubbard.example/ledgerkv/internal/base/strictjson"
 )
 
 // maxTransactionJSONBytes admits a 4 MiB transaction in which every byte is escaped.
 const maxTransactionJSONBytes = 32 << 20
 
 // TransactionDecoder reads transactions in the JSON form of the HTTP API,
-// separated by white space, as in JSON Lines. Unknown or duplicate fields and
+// separated by white space, as in JSON Lines. Unknown or duplicate fields, null and
 // invalid UTF-8 are errors. A leading UTF-8 byte order mark is ignored.
 type TransactionDecoder struct {
 	buffered *bufio.Reader
@@ -41,11 +44,13 @@ func (d *TransactionDecoder) DecodeTransaction() (Transaction, error) {
 	}
 	d.limited.N = maxTransactionJSONBytes
 	var body transactionBody
-	var transaction Transaction
-	err := json.UnmarshalDecode(d.decoder, &body, json.RejectUnknownMembers(true))
+	var decoded Transaction
+	text, err := d.decoder.ReadValue()
 	switch {
 	case err == nil:
-		transaction, err = body.convertToTransaction()
+		if err = strictjson.Unmarshal(text, &body); err == nil {
+			decoded, err = body.convertToTransaction()
+		}
 	case d.limited.N == 0:
 		err = fmt.Errorf("JSON text exceeds %d bytes", maxTransactionJSONBytes)
 	case errors.Is(err, io.EOF):
@@ -54,7 +59,7 @@ func (d *TransactionDecoder) DecodeTransaction() (Transaction, error) {
 	if err != nil {
 		return Transaction{}, fmt.Errorf("decode transaction %d: %w", d.count, describeUnknownField(err))
 	}
-	return transaction, nil
+	return decoded, nil
 }
 
 // describeUnknownField replaces the JSON library's message, which names Go types.
@@ -81,17 +86,27 @@ func (d *TransactionDecoder) skipByteOrderMark() error {
 }
 
 type transactionBody struct {
-	ClientID      string          `json:"client_id"`
-	RequestNumber uint64          `json:"request_number"`
+	ClientID      *string         `json:"client_id"`
+	RequestNumber *uint64         `json:"request_number"`
 	Conditions    []conditionBody `json:"conditions"`
 	Writes        []writeBody     `json:"writes"`
 }
 
+// base64Value has the one spelling that a node accepts. The JSON library ignores stray bits in the last character.
+type base64Value []byte
+
+func (v *base64Value) UnmarshalText(text []byte) (err error) {
+	if *v, err = base64.StdEncoding.Strict().AppendDecode([]byte{}, text); err != nil || base64.StdEncoding.EncodedLen(len(*v)) != len(text) {
+		return errors.New("expected standard base64 with padding")
+	}
+	return nil
+}
+
 // operandBody holds the fields that conditions and writes share.
 type operandBody struct {
-	Key         string  `json:"key"`
-	Value       *string `json:"value"`
-	ValueBase64 *[]byte `json:"value_base64"`
+	Key         string       `json:"key"`
+	Value       *string      `json:"value"`
+	ValueBase64 *base64Value `json:"value_base64"`
 }
 
 // collectValues returns one element for each value field that is present.
@@ -136,7 +151,13 @@ type writeBody struct {
 }
 
 func (b *transactionBody) convertToTransaction() (Transaction, error) {
-	transaction := Transaction{RequestID: RequestID{ClientID: b.ClientID, Number: b.RequestNumber}}
+	var transaction Transaction
+	if b.ClientID != nil || b.RequestNumber != nil {
+		if b.ClientID == nil || b.RequestNumber == nil || *b.RequestNumber == 0 {
+			return Transaction{}, errors.New("a request ID needs a client_id and a request_number from 1")
+		}
+		transaction.RequestID = RequestID{ClientID: *b.ClientID, Number: *b.RequestNumber}
+	}
 	for index := range b.Conditions {
 		conditions := b.Conditions[index].collectConditions()
 		if len(conditions) != 1 {

@@ -38,7 +38,7 @@ func TestDecoderRejectsAmbiguousInput(t *testing.T) {
 		`{"condition": []}`:                                       `unknown field "/condition"`,
 		`{"Writes": []}`:                                          `unknown field "/Writes"`,
 		`{"conditions": [], "conditions": []}`:                    "duplicate",
-		`{"conditions": [{"key": "a", "value": null}]}`:           "conditions[0] needs exactly one",
+		`{"conditions": [{"key": "a", "value": null}]}`:           `"/conditions/0/value" is null`,
 		`{"conditions": [{"key":"a","value":"","exists":true}]}`:  "conditions[0] needs exactly one",
 		`{"writes": [{"key": "a"}]}`:                              "writes[0] needs exactly one",
 		`{"writes": [{"key": "a", "value": "", "delete": true}]}`: "writes[0] needs exactly one",

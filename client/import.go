@@ -6,6 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
+
+	"hubbard.example/ledgerkv/ledger"
 )
 
 // ImportOptions configures an import. The zero value reads rows of key and value,
@@ -25,6 +28,9 @@ type ImportOptions struct {
 	OnProgress func(ImportResult)
 	// OnRefusal, unless nil, receives each row that counts as refused.
 	OnRefusal func(line int, failure *Error)
+	// OnUnknownOutcome, unless nil, receives each row with a request ID of its own that counts as unknown.
+	// Unlike the other unknown rows, it may never have been executed.
+	OnUnknownOutcome func(line int, failure *Error)
 }
 
 // ImportResult counts the rows of an import.
@@ -36,12 +42,12 @@ type ImportResult struct {
 	CommittedCount int `json:"committed_count"`
 	// SkippedCount rows were committed by an earlier call.
 	SkippedCount int `json:"skipped_count"`
-	// UnknownCount rows have conditions and were executed by an earlier call. The cluster
-	// no longer retains whether they committed or were refused.
+	// UnknownCount rows have a condition, an addition or a request ID of their own, and the
+	// cluster no longer retains whether they committed. No later call executes them.
 	UnknownCount int `json:"unknown_count"`
 	// PrincipalChangeCount exported changes of principals are not imported, and are not part of RowCount.
 	PrincipalChangeCount int `json:"principal_change_count"`
-	// RefusedCount rows have a failed condition, or a request ID of their own that is expired or in use.
+	// RefusedCount rows never commit: a condition or an addition failed, or their own request ID is in use.
 	RefusedCount int `json:"refused_count"`
 }
 
@@ -67,8 +73,14 @@ func (c *Client) Import(ctx context.Context, input io.Reader, options ImportOpti
 		return result, err
 	}
 	defer func() { err = errors.Join(err, spool.close()) }()
+	checkAdditionSupport := sync.OnceValue(func() error { return c.checkAdditionSupport(ctx) })
 	for row, err := range readImportRows(input, options, &run.result.PrincipalChangeCount) {
-		if err = cmp.Or(err, ctx.Err(), row.checkRights(&own.Principal)); err == nil {
+		if err = cmp.Or(err, ctx.Err(), row.checkRights(&own.Principal)); err == nil && row.Transaction.hasAddition() {
+			if err = checkAdditionSupport(); err != nil {
+				err = fmt.Errorf("line %d: %w", row.Line, err)
+			}
+		}
+		if err == nil {
 			err = spool.appendRow(&row)
 		}
 		if err != nil {
@@ -82,6 +94,15 @@ func (c *Client) Import(ctx context.Context, input io.Reader, options ImportOpti
 		err = run.executeRows(ctx, c, spool)
 	}
 	return run.result, err
+}
+
+// checkAdditionSupport anticipates upgrade_required.
+func (c *Client) checkAdditionSupport(ctx context.Context) error {
+	list, err := c.ListMembers(ctx)
+	if err == nil && list.ClusterVersion < ledger.ClusterVersion2 {
+		return newUpgradeRequiredError()
+	}
+	return err
 }
 
 // importRun is the state of one call of Import.
@@ -131,26 +152,30 @@ func (r *importRun) executeRows(ctx context.Context, c *Client, spool *importSpo
 	return r.failure
 }
 
-// countResult returns an error if the row was not executed and could still be.
+// countResult returns an error if the row was not executed and could still be. The node
+// executes the rest of the batch after every other result, so the import must continue too.
 func (r *importRun) countResult(result Result, err error) error {
-	line := r.pending[0].line
+	row := r.pending[0]
+	hasOwnID := row.traits&traitOwnRequestID != 0
 	failure, _ := errors.AsType[*Error](err)
-	isExpired := errors.Is(err, ErrRequestExpired)
 	switch {
 	case err == nil && result.TransactionID.IsAfter(r.committedBefore):
 		r.result.CommittedCount++
-	case isExpired && result.RequestID.ClientID == r.result.ClientID && r.pending[0].hasConditions:
-		r.result.UnknownCount++
-	case err == nil, isExpired && result.RequestID.ClientID == r.result.ClientID:
+	// An expired number of the import proves that the row was executed, and nothing can refuse a row without traits.
+	case err == nil, failure.Code == ErrRequestExpired && row.traits == 0:
 		r.result.SkippedCount++
-	case isExpired, errors.Is(err, ErrLedgerRestored) && result.RequestID.ClientID != r.result.ClientID,
-		errors.Is(err, ErrConditionFailed), errors.Is(err, ErrRequestConflict):
+	case failure.Outcome == OutcomeRefused, hasOwnID && failure.Code == ErrRequestConflict:
 		r.result.RefusedCount++
 		if r.options.OnRefusal != nil {
-			r.options.OnRefusal(line, failure)
+			r.options.OnRefusal(row.line, failure)
+		}
+	case failure.Code == ErrRequestExpired, failure.Code == ErrRequestConflict, hasOwnID && failure.Code == ErrLedgerRestored:
+		r.result.UnknownCount++
+		if hasOwnID && r.options.OnUnknownOutcome != nil {
+			r.options.OnUnknownOutcome(row.line, failure)
 		}
 	default:
-		return fmt.Errorf("line %d: %w", line, err)
+		return fmt.Errorf("line %d: %w", row.line, err)
 	}
 	r.pending = r.pending[1:]
 	return nil

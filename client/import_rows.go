@@ -15,6 +15,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"hubbard.example/ledgerkv/internal/base/importfile"
+	"hubbard.example/ledgerkv/internal/base/strictjson"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 )
 
@@ -114,12 +115,12 @@ func decodeImportedTransaction(text []byte) (Transaction, error) {
 		Time          jsontext.Value `json:"time"`
 		Principal     jsontext.Value `json:"principal"`
 	}
-	if err := json.Unmarshal(text, &body, json.RejectUnknownMembers(true)); err != nil {
+	if err := strictjson.Unmarshal(text, &body); err != nil {
 		return Transaction{}, describeUnknownField(err)
 	}
 	switch {
 	case body.TransactionID != nil && body.Time != nil && body.Principal != nil:
-		body.ClientID, body.RequestNumber = "", 0
+		body.ClientID, body.RequestNumber = nil, nil
 	case body.TransactionID != nil || body.Time != nil || body.Principal != nil:
 		return Transaction{}, errors.New("transaction_id, time and principal are accepted only together, in a line of audit export")
 	}
@@ -149,6 +150,9 @@ func (t *Transaction) checkLimits() error {
 			return fmt.Errorf("key %.64q is written twice", write.Key)
 		}
 		writtenKeys[write.Key] = true
+		if add := write.Add; add != nil && add.Min != nil && add.Max != nil && *add.Min > *add.Max {
+			return fmt.Errorf("key %.64q: min is %d, expected at most max, which is %d", write.Key, *add.Min, *add.Max)
+		}
 	}
 	if len(t.Writes) == 0 {
 		return errors.New("the transaction has no writes")
@@ -174,7 +178,9 @@ func (r *ImportRow) checkRights(principal *Principal) (err error) {
 		requireRight(RightRead, condition.key)
 	}
 	for _, write := range r.Transaction.Writes {
-		requireRight(RightWrite, write.Key)
+		if requireRight(RightWrite, write.Key); write.Add != nil {
+			requireRight(RightRead, write.Key)
+		}
 	}
 	return err
 }

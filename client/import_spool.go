@@ -2,7 +2,6 @@ package client
 
 import (
 	"bufio"
-	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -53,11 +52,12 @@ func (s *importSpool) close() error {
 	return s.file.Close()
 }
 
-// appendRow stores a row as its length, line, request ID and JSON content.
+// appendRow stores a row as its length, line, traits, request ID and JSON content.
 func (s *importSpool) appendRow(row *ImportRow) error {
 	const lengthBytes = 4
 	id := row.Transaction.RequestID
 	record := codec.AppendUvarint(append(s.scratch[:0], make([]byte, lengthBytes)...), row.Line)
+	record = codec.AppendUvarint(record, getRowTraits(&row.Transaction))
 	hashedOffset := len(record)
 	record = codec.AppendUvarint(codec.AppendBytes(record, id.ClientID), id.Number)
 	contentOffset := len(record)
@@ -82,10 +82,32 @@ func (s *importSpool) finishWriting() (clientID string, err error) {
 	return s.clientID, wrapSpoolError(errors.Join(err, seekErr))
 }
 
+// rowTraits is a set of properties that decide how a row is sent and counted.
+type rowTraits uint8
+
+const (
+	traitCondition rowTraits = 1 << iota
+	traitAddition
+	traitOwnRequestID
+)
+
+func getRowTraits(row *Transaction) (traits rowTraits) {
+	if len(row.Conditions) > 0 {
+		traits |= traitCondition
+	}
+	if row.hasAddition() {
+		traits |= traitAddition
+	}
+	if row.RequestID.Number != 0 {
+		traits |= traitOwnRequestID
+	}
+	return traits
+}
+
 // pendingRow describes a row that was read from the spool.
 type pendingRow struct {
-	line          int
-	hasConditions bool
+	line   int
+	traits rowTraits
 }
 
 // readBatch returns the next rows. A row without a request ID gets the next number.
@@ -102,14 +124,14 @@ func (s *importSpool) readBatch() (batch []streamEntry, rows []pendingRow, err e
 			return nil, nil, wrapSpoolError(err)
 		}
 		decoder := codec.NewDecoder(record)
-		lineNumber := int(decoder.ReadUvarint())
+		row := pendingRow{line: int(decoder.ReadUvarint()), traits: rowTraits(decoder.ReadUvarint())}
 		id := RequestID{ClientID: string(decoder.ReadBytes()), Number: decoder.ReadUvarint()}
 		if id.Number == 0 {
 			s.lastNumber++
 			id = RequestID{ClientID: s.clientID, Number: s.lastNumber}
 		}
 		content := decoder.ReadRemainder()
-		rows = append(rows, pendingRow{line: lineNumber, hasConditions: !bytes.HasPrefix(content, []byte(`"conditions":[]`))})
+		rows = append(rows, row)
 		line := append(id.appendJSONPrefix(make([]byte, 0, len(record)+2*len(s.clientID)+16)), content...)
 		batch = append(batch, streamEntry{requestID: id, line: line})
 		batchBytes += len(line)

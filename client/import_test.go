@@ -25,7 +25,7 @@ func TestImportClientIDIsStable(t *testing.T) {
 
 	batch, pending, err := spool.readBatch()
 	require.NoError(t, err)
-	require.Equal(t, []pendingRow{{1, true}, {1, true}, {2, true}}, pending)
+	require.Equal(t, []pendingRow{{1, traitCondition}, {1, traitCondition}, {2, traitCondition | traitOwnRequestID}}, pending)
 	require.Equal(t, RequestID{ClientID: clientID, Number: 2}, batch[1].requestID)
 	require.Equal(t, RequestID{ClientID: "gate", Number: 7}, batch[2].requestID)
 }
@@ -46,6 +46,8 @@ func TestImportSendsNothingIfARowIsInvalid(t *testing.T) {
 		{formatWrites(4, 1<<20), "size of the keys and values"},
 		{`{"key":"` + strings.Repeat("k", 1025) + `","value":""}`, "size of a key is 1025"},
 		{`{"writes":[{"key":"a","value":""},{"key":"a","delete":true}]}`, "written twice"},
+		{`{"writes":[{"key":"a","add":1,"min":2,"max":1}]}`, "min is 2, expected at most max"},
+		{`{"writes":[{"key":"a","add":1,"max":null}]}`, `field "/writes/0/max" is null`},
 		{`{"condition":[],"writes":[{"key":"a","value":""}]}`, `unknown field "/condition"`},
 		{`{"transaction_id":"2.3","writes":[{"key":"a","value":""}]}`, "only together"},
 		{`{"writes":[{"system_key":"principals","value":""}]}`, `unknown field "/writes/0/system_key"`},

@@ -154,6 +154,36 @@ func TestDeployedProxiesNeverRepeatAWriteWithoutRequestID(t *testing.T) {
 	})
 }
 
+// The response to a repeated write would describe only the last attempt, so a request ID does not make the repetition safe.
+func TestDeployedProxiesReportALostResponseAsUnknown(t *testing.T) {
+	runWithDeployedProxies(t, func(t *testing.T, c *securedCluster, program, configuration string) {
+		httpClient := localcluster.NewHTTPClient(c.GetClientOptions(), true)
+		defer httpClient.CloseIdleConnections()
+		for path, header := range map[string]http.Header{
+			"/v1/kv/container":        {"Ledger-Client-Id": {"gate"}, "Ledger-Request-Number": {"1"}},
+			"/v1/kv/..%2F..%2Freadyz": {},
+		} {
+			var dropsResponse atomic.Bool
+			dropsResponse.Store(true)
+			proxyURL, _ := c.startProxy(program, configuration, c.startLossyRelays(&dropsResponse))
+			var body []byte
+			waitUntil(c.ctx, t, "the write reaches a node", func() bool {
+				request, err := http.NewRequestWithContext(c.ctx, http.MethodPut, proxyURL+path, strings.NewReader("v"))
+				require.NoError(t, err)
+				request.Header, body = header.Clone(), nil
+				if response, err := httpClient.Do(request); err == nil {
+					body, _ = io.ReadAll(response.Body)
+					response.Body.Close()
+				}
+				return !dropsResponse.Load()
+			})
+			if body != nil { // HAProxy may close the connection instead.
+				require.Contains(t, string(body), `"outcome":"unknown"`, path)
+			}
+		}
+	})
+}
+
 func TestDeployedProxiesSurviveNodeFailures(t *testing.T) {
 	runWithDeployedProxies(t, func(t *testing.T, c *securedCluster, program, configuration string) {
 		proxyURL, _ := c.startProxy(program, configuration, c.GetEndpoints())

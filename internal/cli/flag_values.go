@@ -17,7 +17,7 @@ var (
 	// singleValueFlagNames state a condition, a selection or an input, so a user who gives two
 	// expects both to apply. For a setting, a later value overrides an earlier one.
 	singleValueFlagNames = []string{
-		"if-value", "if-transaction-id", "client-id", "request-number", "min-transaction-id", "as-of", "before", "after", "from", "to",
+		"if-value", "if-transaction-id", "min", "max", "client-id", "request-number", "min-transaction-id", "as-of", "before", "after", "from", "to",
 		"prefix", "key-prefix", "start-after", "key-column", "value-column", "file", "checkpoint", "save-checkpoint", "child",
 		"archive", "ledger-id", "ca-file", "common-name", "pin-cert",
 	}

@@ -63,6 +63,9 @@ make the exit status 1. It is 3 if only an earlier run knows whether rows were r
 		if err := mapping.Validate(); err != nil {
 			return usageError{err}
 		}
+		if *dryRun && options.AfterRestore {
+			return newUsageError("--after-restore has no effect with --dry-run, which sends nothing")
+		}
 		input, err := openInput(command, arguments[0])
 		if err != nil {
 			return err
@@ -105,6 +108,7 @@ func runImport(command *cobra.Command, connection *client.Client, input io.Reade
 		fmt.Fprintf(printer, "line %d: ", line)
 		printer.printFailure(failure)
 	}
+	options.OnUnknownOutcome = options.OnRefusal
 	result, err := connection.Import(command.Context(), input, options)
 	progress.clearLine()
 	switch {
@@ -131,7 +135,7 @@ func runImport(command *cobra.Command, connection *client.Client, input io.Reade
 	case result.RefusedCount > 0:
 		return fmt.Errorf("%d of %d rows were refused", result.RefusedCount, result.RowCount)
 	case result.UnknownCount > 0:
-		return degradedError{fmt.Errorf("every row is executed, but an earlier run may have refused some of %d rows whose outcomes are no longer retained; its output lists them", result.UnknownCount)}
+		return degradedError{fmt.Errorf("no row remains to execute, but the outcomes of %d rows are no longer retained; the output of the earlier run lists those that it refused", result.UnknownCount)}
 	case result.SkippedCount == result.RowCount:
 		fmt.Fprintln(command.ErrOrStderr(), "These rows were imported before. To execute them again, add --name with a new name.")
 	}

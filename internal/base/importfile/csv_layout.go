@@ -3,11 +3,16 @@ package importfile
 import (
 	"bytes"
 	"fmt"
+	"regexp"
 	"slices"
+	"strings"
 )
 
 // separators is in order of preference, for a header that has a single column.
 const separators = ",;\t|"
+
+// separatorLinePattern matches the line with which a file tells a spreadsheet its separator.
+var separatorLinePattern = regexp.MustCompile(`^sep=[` + separators + `]+\s*$`)
 
 // csvLayout holds the start and the separator of a file's table.
 type csvLayout struct {
@@ -22,7 +27,7 @@ func findLayout(sample []byte, options Options) (csvLayout, error) {
 	var layout csvLayout
 	var firstLine []byte
 	for line := range bytes.Lines(sample) {
-		if content := bytes.TrimSpace(line); len(content) > 0 && !bytes.HasPrefix(content, []byte("sep=")) {
+		if content := bytes.TrimSpace(line); len(content) > 0 && !separatorLinePattern.Match(line) {
 			if firstLine == nil {
 				firstLine = content
 			}
@@ -32,7 +37,7 @@ func findLayout(sample []byte, options Options) (csvLayout, error) {
 			}
 			if len(matches) > 0 {
 				layout.separator = matches[0]
-				return layout, checkTitles(sample[:layout.skippedBytes], splitLine(line, layout.separator), layout.separator)
+				return layout, checkTitles(sample[:layout.skippedBytes], splitLine(line, layout.separator), layout.separator, options)
 			}
 		}
 		layout.skippedBytes += len(line)
@@ -64,17 +69,23 @@ func splitLine(line []byte, separator rune) []string {
 
 // checkTitles refuses a line above the header that could be a row. Sorting a
 // file moves its header between the rows, and those above it would be lost.
-func checkTitles(titles []byte, header []string, separator rune) error {
+func checkTitles(titles []byte, header []string, separator rune, options Options) error {
 	countFilledCells := func(cells []string) int {
 		return len(slices.DeleteFunc(slices.Clone(cells), func(cell string) bool { return trimCell(cell) == "" }))
 	}
-	columnCount, lineNumber := countFilledCells(header), 0
-	for line := range bytes.Lines(titles) {
-		lineNumber++
+	columnCount, lines := countFilledCells(header), slices.Collect(bytes.Lines(titles))
+	keyIndex := slices.IndexFunc(header, func(column string) bool { return isNamed(column, options.getKeyColumn()) })
+	endsWithEmptyRow := len(lines) > 0 && !hasContent(splitLine(lines[len(lines)-1], separator))
+	for index, line := range lines {
 		cells := splitLine(line, separator)
-		isComment := bytes.HasPrefix(line, []byte("# ")) || bytes.HasPrefix(line, []byte("sep="))
-		if !isComment && len(cells) >= columnCount && countFilledCells(cells) >= min(2, columnCount) {
-			return newLineError(lineNumber, fmt.Errorf("%s is above the header but has the form of a row; move the header to the top or, if this is a title, remove it or start it with \"# \"", formatColumns(cells)))
+		if bytes.HasPrefix(line, []byte("# ")) || separatorLinePattern.Match(line) || len(cells) < columnCount {
+			continue
+		}
+		hasKey := keyIndex >= 0 && keyIndex < len(cells) && trimCell(cells[keyIndex]) != ""
+		// A spreadsheet pads a title with empty cells. Only several words above an empty row differ from a key with an empty value.
+		isTitle := !hasKey || endsWithEmptyRow && strings.Contains(trimCell(cells[keyIndex]), " ")
+		if !isTitle || countFilledCells(cells) >= min(2, columnCount) {
+			return newLineError(index+1, fmt.Errorf("%s is above the header but has the form of a row; move the header to the top or, if this is a title, remove it or start it with \"# \"", formatColumns(cells)))
 		}
 	}
 	return nil

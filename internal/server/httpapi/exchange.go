@@ -9,10 +9,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/go-json-experiment/json"
 	"github.com/valyala/fasthttp"
 
 	"hubbard.example/ledgerkv/internal/base/bufferpool"
+	"hubbard.example/ledgerkv/internal/base/strictjson"
 	"hubbard.example/ledgerkv/internal/server/admission"
 	"hubbard.example/ledgerkv/internal/server/service"
 )
@@ -167,7 +167,7 @@ func (e *exchange) readBody() *service.Error {
 	e.isBodyRead = true
 	// The transfer timeout has bounded the time so far.
 	e.call.RestartTimeout(e.query.timeout)
-	return nil
+	return checkTrailers(&e.Request.Header)
 }
 
 // fillBody reads until e.body has capacity bytes, or the body ends.
@@ -228,7 +228,7 @@ func (e *exchange) decodeJSONBody(body any) *service.Error {
 	if failure := e.readBody(); failure != nil {
 		return failure
 	}
-	if err := json.Unmarshal(e.body, body, json.RejectUnknownMembers(true)); err != nil {
+	if err := strictjson.Unmarshal(e.body, body); err != nil {
 		return service.NewError(service.CodeInvalidRequest, "body: %.300s", strings.ToValidUTF8(err.Error(), "?"))
 	}
 	return nil

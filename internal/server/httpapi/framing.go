@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"bytes"
+	"strings"
 
 	"github.com/valyala/fasthttp"
 
@@ -46,13 +47,12 @@ func hasRawHeader(header *fasthttp.RequestHeader, name string) bool {
 	return false
 }
 
-// checkNoWriteTrailers refuses a condition or a request ID that follows a chunked body.
-func checkNoWriteTrailers(header *fasthttp.RequestHeader) *service.Error {
+// checkTrailers refuses a condition or a request ID that follows a chunked body. Before the
+// body is read it sees the announced trailers, which is all that a stream can check.
+func checkTrailers(header *fasthttp.RequestHeader) *service.Error {
 	for _, trailer := range header.PeekTrailerKeys() {
-		for _, name := range writeHeaders {
-			if bytes.EqualFold(trailer, []byte(name)) {
-				return service.NewError(service.CodeInvalidRequest, "trailer %s: must be sent as a header", name)
-			}
+		if name := strings.ToLower(string(trailer)); strings.HasPrefix(name, "if-") || strings.HasPrefix(name, "ledger-") {
+			return service.NewError(service.CodeInvalidRequest, "trailer %.40q: must be sent as a header", trailer)
 		}
 	}
 	return nil

@@ -56,6 +56,12 @@ func TestUnclearOrIgnoredRequestPartIsRefused(t *testing.T) {
 		put + "Transfer-Encoding: chunked\n\n3\nvalue\n0\n\n",
 		put + "Transfer-Encoding: chunked\n\n5\nvalue\n0\nIf-Match: 2.3\n\n",
 		put + "Transfer-Encoding: chunked\n\n5\nvalue\n0\nLedger-Client-Id: a\nLedger-Request-Number: 1\n\n",
+		put + "Transfer-Encoding: chunked\n\n5\nvalue\n0\nIf-Unmodified-Since: Thu, 01 Jan 1970 00:00:00 GMT\n\n",
+		put + "Transfer-Encoding: chunked\n\n5\nvalue\n0\nledger-id: other\n\n",
+		"POST /v1/transactions/stream HTTP/1.1\nTransfer-Encoding: chunked\nTrailer: If-Match\n\n24\n" + framedTransaction + "\n0\nIf-Match: 2.3\n\n",
+		"GET /v1/kv HTTP/1.1\nTransfer-Encoding: chunked\n\n" + chunkedValue,
+		"PUT /v1/leader HTTP/1.1\nContent-Type: application/json\nContent-Length: 4\n\nnull",
+		"PUT /v1/leader HTTP/1.1\nContent-Type: application/json\nContent-Length: 11\n\n" + `{"id":null}`,
 		put + "Content-Length: 5\nContent-Encoding: identity\nContent-Encoding: gzip\n\nvalue",
 		put + "Content-Length: 5\nContent-Type: Multipart/Form-Data; boundary=x\n\n--x--",
 		put + "Content-Length: 5\nIf-Match: 2.3\nIf-Match: 2.4\n\nvalue",
@@ -69,6 +75,15 @@ func TestUnclearOrIgnoredRequestPartIsRefused(t *testing.T) {
 	} {
 		require.Regexp(t, `^HTTP/1.. 400 `, f.sendAndClose(t, formatRawRequest(request)), request)
 		require.Empty(t, f.backend.getWrittenKeys(), request)
+	}
+}
+
+func TestPipelinedResponsesKeepTheirOrder(t *testing.T) {
+	t.Parallel()
+	const stream = "POST /v1/transactions/stream HTTP/1.0\nContent-Length: 36\n\n" + framedTransaction
+	for _, first := range []string{"GET /v1/kv/missing HTTP/1.1\n\n", "GET /v1/kv/missing HTTP/1.0\nConnection: keep-alive\n\n"} {
+		output := startFixture(t).sendAndClose(t, formatRawRequest(first)+formatRawRequest(stream))
+		require.Regexp(t, `(?s)^HTTP/1.. 404 .*HTTP/1.. 200 .*"committed"`, output)
 	}
 }
 

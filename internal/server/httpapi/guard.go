@@ -56,6 +56,9 @@ func checkReadHeaders(header *fasthttp.RequestHeader) *service.Error {
 	if !header.IsPost() && header.ContentLength() > 0 {
 		return service.NewError(service.CodeInvalidRequest, "body: has %d bytes, but %s takes none; parameters go in the query", header.ContentLength(), header.Method())
 	}
+	if !header.IsPost() && header.ContentLength() == chunkedLength {
+		return service.NewError(service.CodeInvalidRequest, "body: is chunked, but %s takes none; parameters go in the query", header.Method())
+	}
 	for _, name := range []string{fasthttp.HeaderIfMatch, fasthttp.HeaderIfUnmodifiedSince} {
 		if len(header.PeekCanonical([]byte(name))) > 0 {
 			return service.NewError(service.CodeInvalidRequest, "header %s: a read takes no precondition; the query parameter as_of selects a version", name)
@@ -76,6 +79,9 @@ func checkBodyHeaders(header *fasthttp.RequestHeader, route *route) *service.Err
 		if len(encoding) > 0 && !bytes.EqualFold(encoding, []byte("identity")) {
 			return service.NewError(service.CodeInvalidRequest, "header Content-Encoding is %.40q, but compressed bodies are not supported", encoding)
 		}
+	}
+	if failure := checkTrailers(header); failure != nil {
+		return failure
 	}
 	if !route.isWrite {
 		return checkReadHeaders(header)

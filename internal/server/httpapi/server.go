@@ -141,6 +141,9 @@ func (s *Server) handleRequest(ctx *fasthttp.RequestCtx) {
 		e.closeAfterResponse()
 	}
 	e.finishResponse()
+	// A deadline from the handler makes fasthttp flush this response before it reads the next pipelined request.
+	// Otherwise the response waits for that request, and sendCloseDelimited would overtake it.
+	_ = ctx.SetWriteDeadline(time.Now().Add(s.limits.transferTimeout)) // The write reports a closed connection.
 	metrics.recordRequest(ctx.Response.StatusCode(), time.Since(startTime))
 	if ctx.Response.IsBodyStream() && !ctx.Request.Header.IsHTTP11() {
 		s.sendCloseDelimited(ctx)

@@ -72,9 +72,6 @@ func (s *Server) handleKeyWrite(e *exchange) *service.Error {
 }
 
 func (s *Server) submitRequest(e *exchange, request transaction.Request) *service.Error {
-	if failure := checkNoWriteTrailers(&e.Request.Header); failure != nil {
-		return failure
-	}
 	result, failure := s.service.SubmitTransaction(e.call, request, e.query.waitAccepted)
 	if failure != nil {
 		return failure

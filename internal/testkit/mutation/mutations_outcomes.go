@@ -1,0 +1,32 @@
+package main
+
+import "hubbard.example/ledgerkv/internal/testkit/overlay"
+
+// These mutations drop a guard of a write, repeat a write, or misreport its outcome.
+func init() {
+	register := func(name, packagePath, test, expectedFailure, path, oldText, newText string) {
+		registerMutations(mutation{
+			name: "outcomes/" + name, packagePath: packagePath, test: test, expectedFailure: expectedFailure,
+			edits: []overlay.Replacement{{Path: path, Old: oldText, New: newText}},
+		})
+	}
+	const httpapi = "./internal/server/httpapi"
+	register("import-stops-at-addition", "./tests", "TestImportContinuesAfterARefusedAddition", "not_an_integer",
+		"client/import.go", "failure.Outcome == OutcomeRefused,", "failure.Code == ErrConditionFailed,")
+	register("import-skips-expired-addition", "./tests", "TestImportContinuesAfterARefusedAddition", "counts of the import",
+		"client/import.go", "row.traits == 0", "row.traits&^traitAddition == 0")
+	register("import-refuses-expired-own-id", "./tests", "TestImportCountsExpiredOwnRequestIDsAsUnknown", "counts of the import",
+		"client/import.go", "hasOwnID && failure.Code == ErrRequestConflict", "hasOwnID")
+	register("import-omits-read-right", "./tests", "TestImportChecksTheReadRightOfAnAddition", "not_found",
+		"client/import_rows.go", "requireRight(RightRead, write.Key)", "")
+	register("title-hides-empty-value", "./internal/base/importfile", "TestAmbiguousInputNamesItsCause", "is above the header",
+		"internal/base/importfile/csv_layout.go", "if !isTitle ||", "if !isTitle && false ||")
+	register("null-is-absent", "./client", "FuzzDecodersAreAsStrictAsTheAPI", "null",
+		"internal/base/strictjson/strictjson.go", `!bytes.Contains(text, []byte("null"))`, "true")
+	register("announced-trailer-is-ignored", httpapi, "TestUnclearOrIgnoredRequestPartIsRefused", "Trailer: If-Match",
+		"internal/server/httpapi/guard.go", "checkTrailers(header); failure != nil", "checkTrailers(header); false")
+	register("chunked-get-body-is-ignored", httpapi, "TestUnclearOrIgnoredRequestPartIsRefused", "GET /v1/kv",
+		"internal/server/httpapi/guard.go", "header.ContentLength() == chunkedLength", "false")
+	register("response-is-overtaken", httpapi, "TestPipelinedResponsesKeepTheirOrder", "404",
+		"internal/server/httpapi/server.go", "_ = ctx.SetWriteDeadline(", "_ = ctx.Conn().SetWriteDeadline(")
+}
