@@ -19,7 +19,7 @@ func init() {
 		"client/import.go", "hasOwnID && failure.Code == ErrRequestConflict", "hasOwnID")
 	register("import-omits-read-right", "./tests", "TestImportChecksTheReadRightOfAnAddition", "not_found",
 		"client/import_rows.go", "requireRight(RightRead, write.Key)", "")
-	register("title-hides-empty-value", "./internal/base/importfile", "TestAmbiguousInputNamesItsCause", "is above the header",
+	register("title-hides-empty-value", "./internal/base/importfile", "TestAmbiguousInputNamesItsCause", "An error is expected",
 		"internal/base/importfile/csv_layout.go", "if !isTitle ||", "if !isTitle && false ||")
 	register("null-is-absent", "./client", "FuzzDecodersAreAsStrictAsTheAPI", "null",
 		"internal/base/strictjson/strictjson.go", `!bytes.Contains(text, []byte("null"))`, "true")
