@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
@@ -209,6 +210,11 @@ func (g *Genesis) GetRecord() Record {
 		panic(fmt.Sprintf("encode genesis, which holds only strings and integers: %v", err))
 	}
 	return Record{Kind: KindGenesis, ID: g.GetID(), Time: g.CreatedAt, Payload: payload}
+}
+
+// ComputeHash returns the SHA-256 of the genesis record's payload, which covers every parameter.
+func (g *Genesis) ComputeHash() Hash {
+	return sha256.Sum256(g.GetRecord().Payload)
 }
 
 // GetMemberIDs returns the members' IDs in ascending order.

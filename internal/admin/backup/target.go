@@ -232,7 +232,7 @@ func (t Target) writeCluster(ctx context.Context, directory string, parent *pare
 	}
 	for _, id := range starter.genesis.GetMemberIDs() {
 		nodeData := filepath.Join(config.GetNodeDirectory(directory, id), datadir.DefaultName)
-		if err := cloneDirectory(data, nodeData, isImmutableFile); err != nil {
+		if err := cmp.Or(cloneDirectory(data, nodeData, isImmutableFile), datadir.NewIdentityFile(nodeData, starter.genesis, id).RecordGenesis()); err != nil {
 			return fmt.Errorf("write the data directory of node %d: %w", id, err)
 		}
 	}

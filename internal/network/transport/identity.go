@@ -29,6 +29,9 @@ const (
 	instanceHeader = "Ledger-Instance"
 )
 
+// genesisHeader is Options.GenesisHash. Earlier releases neither send nor read it.
+const genesisHeader = "Ledger-Genesis-Hash"
+
 // removedHeader marks the refusal of a retired node.
 const removedHeader = "Ledger-Removed"
 
@@ -48,6 +51,7 @@ func formatNodeID(id ledger.NodeID) string {
 func (t *Transport) setIdentityHeaders(header http.Header, receiverID ledger.NodeID) {
 	header.Set(protocolHeader, protocolVersion)
 	header.Set(ledgerHeader, t.options.LedgerID)
+	header.Set(genesisHeader, t.options.GenesisHash.String())
 	header.Set(senderHeader, formatNodeID(t.options.NodeID))
 	header.Set(receiverHeader, formatNodeID(receiverID))
 	header.Set(instanceHeader, t.instanceID)
@@ -70,6 +74,9 @@ func (t *Transport) identifySender(header http.Header) (ledger.NodeID, error) {
 	case header.Get(ledgerHeader) != t.options.LedgerID:
 		return senderID, fmt.Errorf("request is for ledger %.128q, but node %d belongs to ledger %q",
 			header.Get(ledgerHeader), nodeID, t.options.LedgerID)
+	case header.Get(genesisHeader) != "" && header.Get(genesisHeader) != t.options.GenesisHash.String():
+		return senderID, fmt.Errorf("the sender has another trust.json than node %d: its genesis hash is %.16q, expected %.16q; replace the file that differs from the other nodes'",
+			nodeID, header.Get(genesisHeader), t.options.GenesisHash.String())
 	case header.Get(receiverHeader) != formatNodeID(nodeID):
 		return senderID, fmt.Errorf("request is for node %.20q, but this address belongs to node %d",
 			header.Get(receiverHeader), nodeID)

@@ -76,9 +76,11 @@ type Handler interface {
 
 // Options configures a Transport.
 type Options struct {
-	NodeID     ledger.NodeID
-	LedgerID   string
-	MinVersion cluster.MinClusterVersion
+	NodeID   ledger.NodeID
+	LedgerID string
+	// GenesisHash covers the parameters that all members must share.
+	GenesisHash ledger.Hash
+	MinVersion  cluster.MinClusterVersion
 	// GenesisVersion is supported by every binary that can read the ledger's trust.json.
 	GenesisVersion ledger.ClusterVersion
 	// Listener is the peer port. The Transport closes it.

@@ -112,6 +112,7 @@ func TestCloseWritesQueuedMessagesThenDisconnects(t *testing.T) {
 func TestIdentityMismatchIsRefusedAndLoggedOnBothSides(t *testing.T) {
 	for expected, modify := range map[string]func(*Options){
 		"belongs to ledger":              func(options *Options) { options.LedgerID = "ledger-b" },
+		"has another trust.json":         func(options *Options) { options.GenesisHash[0] = 1 },
 		"this address belongs to node 3": func(options *Options) { options.NodeID = 3 },
 	} {
 		t.Run(expected, func(t *testing.T) {

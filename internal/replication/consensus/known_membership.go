@@ -17,7 +17,11 @@ const knownMembershipInterval = 500 * time.Millisecond
 func (r *Rejoiner) addKnownMembershipToWrite(write *logWrite) {
 	for _, entry := range write.update.Entries {
 		// An entry that does not decode stops the replica when it is applied.
-		if knownMembership, _, _ := decodeEntry(entry); knownMembership.IsNewerThan(r.disk.metadata.KnownMembership) {
+		knownMembership, _, _ := decodeEntry(entry)
+		if knownMembership.IsNewerThan(r.loggedKnownMembership) {
+			r.loggedKnownMembership = knownMembership
+		}
+		if knownMembership.IsNewerThan(r.disk.metadata.KnownMembership) {
 			r.adoptKnownMembership(knownMembership, write)
 		}
 	}

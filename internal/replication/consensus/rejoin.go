@@ -32,6 +32,8 @@ type Rejoiner struct {
 
 	nextProbeAt           time.Time
 	nextKnownMembershipAt time.Time
+	// loggedKnownMembership is the newest in the entries that this Node has written.
+	loggedKnownMembership rejoin.KnownMembership
 	forceRejoin           bool
 }
 

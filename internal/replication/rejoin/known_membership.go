@@ -1,6 +1,7 @@
 package rejoin
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 
@@ -30,6 +31,11 @@ func (r KnownMembership) IsNewerThan(other KnownMembership) bool {
 		return r.Current.Version > other.Current.Version
 	}
 	return r.Previous == nil && other.Previous != nil
+}
+
+// Equal compares every field of both memberships.
+func (r KnownMembership) Equal(other KnownMembership) bool {
+	return bytes.Equal(r.AppendEncoding(nil), other.AppendEncoding(nil))
 }
 
 // IsRetired reports whether id was removed and no quorum needs it any more.

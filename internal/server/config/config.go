@@ -36,6 +36,8 @@ type Config struct {
 	// KnownMembership and IsRemoved are what the node had learned when it last ran.
 	KnownMembership rejoin.KnownMembership
 	IsRemoved       bool
+	// HasMembershipChecksum is false if an earlier release wrote KnownMembership.
+	HasMembershipChecksum bool
 	// Insecure selects plain HTTP without authentication on both ports.
 	Insecure            bool
 	MemoryBudgetBytes   int64

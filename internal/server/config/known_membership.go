@@ -1,6 +1,8 @@
 package config
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -10,7 +12,9 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	jsonv2 "github.com/go-json-experiment/json"
 
+	"hubbard.example/ledgerkv/internal/base/checkedjson"
 	"hubbard.example/ledgerkv/internal/base/durable"
 	"hubbard.example/ledgerkv/internal/replication/rejoin"
 	"hubbard.example/ledgerkv/ledger"
@@ -27,6 +31,8 @@ type knownMembershipFile struct {
 	FormatVersion int                `json:"format_version"`
 	Current       *ledger.Membership `json:"current"`
 	Previous      *ledger.Membership `json:"previous,omitempty"`
+	// Checksum belongs to package checkedjson.
+	Checksum string `json:"checksum,omitempty"`
 }
 
 // loadMembershipFiles sets KnownMembership and IsRemoved.
@@ -41,6 +47,9 @@ func (c *Config) loadMembershipFiles() error {
 		return nil
 	}
 	if err == nil {
+		c.HasMembershipChecksum, err = checkedjson.Verify(content)
+	}
+	if err == nil {
 		c.KnownMembership, err = parseKnownMembership(content, c.Genesis)
 	}
 	if err != nil {
@@ -51,7 +60,8 @@ func (c *Config) loadMembershipFiles() error {
 
 func parseKnownMembership(content []byte, genesis *ledger.Genesis) (rejoin.KnownMembership, error) {
 	var file knownMembershipFile
-	if err := json.Unmarshal(content, &file); err != nil {
+	// Without a checksum, a damaged name would drop its value.
+	if err := jsonv2.Unmarshal(content, &file, jsonv2.RejectUnknownMembers(true)); err != nil {
 		return rejoin.KnownMembership{}, err
 	}
 	switch {
@@ -70,11 +80,12 @@ func parseKnownMembership(content []byte, genesis *ledger.Genesis) (rejoin.Known
 
 // SaveKnownMembership replaces the known membership that the next Load returns.
 func (c *Config) SaveKnownMembership(knownMembership rejoin.KnownMembership) error {
-	content, err := json.MarshalIndent(knownMembershipFile{FormatVersion: formatVersion, Current: knownMembership.Current, Previous: knownMembership.Previous}, "", "  ")
-	if err != nil {
+	content, err := checkedjson.Marshal(knownMembershipFile{FormatVersion: formatVersion, Current: knownMembership.Current, Previous: knownMembership.Previous})
+	var indented bytes.Buffer
+	if err = cmp.Or(err, json.Indent(&indented, content, "", "  ")); err != nil {
 		return err
 	}
-	return durable.ReplaceFile(vfs.Default, filepath.Join(c.Directory, knownMembershipFileName), append(content, '\n'))
+	return durable.ReplaceFile(vfs.Default, filepath.Join(c.Directory, knownMembershipFileName), indented.Bytes())
 }
 
 // MarkRemoved makes the next Load set IsRemoved.

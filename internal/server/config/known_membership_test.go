@@ -1,6 +1,7 @@
 package config_test
 
 import (
+	"bytes"
 	"crypto/rand"
 	"os"
 	"path/filepath"
@@ -62,4 +63,23 @@ func FuzzParseKnownMembership(f *testing.F) {
 			require.Equal(t, knownMembership.GetVoterSets(), decoded.KnownMembership.GetVoterSets())
 		}
 	})
+}
+
+func TestNoInvertedBitChangesTheKnownMembership(t *testing.T) {
+	nodeConfig, expected := saveTestKnownMembership(t)
+	path := filepath.Join(nodeConfig.Directory, "members.json")
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	for offset := range content {
+		content[offset] ^= 1
+		require.NoError(t, os.WriteFile(path, content, 0o600))
+		if loaded, err := config.Load(filepath.Join(nodeConfig.Directory, "config.toml")); err == nil {
+			require.Equal(t, expected, loaded.KnownMembership, "%s", content)
+		}
+		content[offset] ^= 1
+	}
+
+	// The file of an earlier release has no checksum.
+	_, err = config.ParseKnownMembership(bytes.Replace(content, []byte(`"previous":`), []byte(`"previout":`), 1), nodeConfig.Genesis)
+	require.ErrorContains(t, err, "previout")
 }

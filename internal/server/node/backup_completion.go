@@ -13,6 +13,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"hubbard.example/ledgerkv/internal/base/checkedjson"
 	"hubbard.example/ledgerkv/internal/base/durable"
 	"hubbard.example/ledgerkv/internal/base/timing"
 	"hubbard.example/ledgerkv/internal/model/cluster"
@@ -48,7 +49,7 @@ func (s *backupService) getCompletionPath() string {
 // loadCompletion leaves a missing or damaged file to the next exchange.
 func (s *backupService) loadCompletion() {
 	stored := &backupCompletion{}
-	if content, err := os.ReadFile(s.getCompletionPath()); err != nil || json.Unmarshal(content, stored) != nil {
+	if content, err := os.ReadFile(s.getCompletionPath()); err != nil || checkedjson.Unmarshal(content, stored) != nil {
 		stored = &backupCompletion{}
 	}
 	s.completion.Store(stored)
@@ -79,9 +80,9 @@ func (s *backupService) mergeCompletion(offered *backupCompletion) error {
 	if !offered.supersedes(s.completion.Load()) {
 		return nil
 	}
-	content, err := json.Marshal(offered)
+	content, err := checkedjson.Marshal(offered)
 	if err == nil {
-		err = durable.ReplaceFile(s.node.fileSystem, s.getCompletionPath(), append(content, '\n'))
+		err = durable.ReplaceFile(s.node.fileSystem, s.getCompletionPath(), content)
 	}
 	if err == nil {
 		s.completion.Store(offered)

@@ -105,6 +105,9 @@ func (n *Node) runReplica(ctx context.Context) error {
 		current.runner.Stop()
 		return err
 	}
+	if err := n.directory.identity.RecordGenesis(); err != nil {
+		n.logger.Warn("only the peers will detect a change of trust.json", "error", err)
+	}
 	if n.repairs.checkStore() != nil {
 		current.replica.Resign()
 	}

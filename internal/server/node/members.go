@@ -28,6 +28,8 @@ type memberState struct {
 	// reportsRemoval is set after the write of the marker file, because the role
 	// "removed" tells an operator that the process may be killed.
 	reportsRemoval atomic.Bool
+	// fileLacksChecksum is set until the members.json of an earlier release has been written again.
+	fileLacksChecksum atomic.Bool
 	// updateMutex orders the changes of view.
 	updateMutex sync.Mutex
 	// saveMutex orders the writes of the known membership file; saves counts them.
@@ -72,6 +74,7 @@ func newMemberState(options Options) *memberState {
 	m := &memberState{config: options.Config, peerRoutes: options.PeerRoutes, logger: options.Logger}
 	m.storeKnownMembership(m.config.KnownMembership)
 	m.isRemoved.Store(m.config.IsRemoved)
+	m.fileLacksChecksum.Store(m.config.KnownMembership.Current != nil && !m.config.HasMembershipChecksum)
 	return m
 }
 
@@ -116,11 +119,19 @@ func (m *memberState) getPeers() transport.Peers {
 func (m *memberState) updatePeers(knownMembership rejoin.KnownMembership) error {
 	m.updateMutex.Lock()
 	defer m.updateMutex.Unlock()
-	if !knownMembership.IsNewerThan(m.view.Load().knownMembership) {
-		return nil
+	if knownMembership.IsNewerThan(m.view.Load().knownMembership) {
+		m.adoptKnownMembershipLocked(knownMembership)
 	}
+	return nil
+}
+
+func (m *memberState) adoptKnownMembershipLocked(knownMembership rejoin.KnownMembership) {
 	m.storeKnownMembership(knownMembership)
 	m.setPeers(m.getPeers())
+	m.saveKnownMembership()
+}
+
+func (m *memberState) saveKnownMembership() {
 	m.saves.Go(func() {
 		m.saveMutex.Lock()
 		defer m.saveMutex.Unlock()
@@ -128,7 +139,6 @@ func (m *memberState) updatePeers(knownMembership rejoin.KnownMembership) error 
 			m.logger.Warn("cannot record the members beside config.toml", "error", err)
 		}
 	})
-	return nil
 }
 
 func (m *memberState) getConfiguredAddresses(id ledger.NodeID) (peerAddress, clientAddress string) {

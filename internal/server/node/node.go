@@ -133,6 +133,7 @@ func (n *Node) startTransport(listener net.Listener) {
 	n.transport = transport.Start(transport.Options{
 		NodeID:         n.config.NodeID,
 		LedgerID:       n.config.Genesis.LedgerID,
+		GenesisHash:    n.config.Genesis.ComputeHash(),
 		MinVersion:     n.directory.identity,
 		GenesisVersion: n.config.Genesis.GetClusterVersion(),
 		Listener:       listener,

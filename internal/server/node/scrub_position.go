@@ -2,7 +2,6 @@ package node
 
 import (
 	"cmp"
-	"encoding/json"
 	"maps"
 	"math"
 	"os"
@@ -11,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"hubbard.example/ledgerkv/internal/base/checkedjson"
 	"hubbard.example/ledgerkv/internal/base/durable"
 	"hubbard.example/ledgerkv/internal/base/timing"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
@@ -55,7 +55,7 @@ type scrubProgress struct {
 func (p *scrubProgress) loadFile(path string) {
 	p.loadOnce.Do(func() {
 		var stored scrubPosition
-		if content, err := os.ReadFile(path); err != nil || json.Unmarshal(content, &stored) != nil || stored.FormatVersion != scrubFormatVersion {
+		if content, err := os.ReadFile(path); err != nil || checkedjson.Unmarshal(content, &stored) != nil || stored.FormatVersion != scrubFormatVersion {
 			stored = scrubPosition{FormatVersion: scrubFormatVersion}
 		}
 		now, completedAt := time.Now(), map[string]time.Time{}
@@ -104,11 +104,11 @@ func (p *scrubProgress) saveFile(path string, maxChunkVersion ledger.Version) er
 	for kind, completedAt := range position.CompletedAt {
 		position.CompletedAt[kind] = timing.ConvertToWall(completedAt, time.Now())
 	}
-	content, err := json.Marshal(position)
+	content, err := checkedjson.Marshal(position)
 	if err != nil {
 		return err
 	}
-	return durable.ReplaceFile(vfs.Default, path, append(content, '\n'))
+	return durable.ReplaceFile(vfs.Default, path, content)
 }
 
 func (m *maintainer) saveScrubPosition() {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"syscall"
 	"time"
 
@@ -29,6 +30,9 @@ const (
 	pollInterval = 500 * time.Millisecond
 )
 
+// irregularSnapshotPattern matches the reason for which earlier releases stopped every replica at a committed record that the store now applies.
+var irregularSnapshotPattern = regexp.MustCompile(`kind \d+ is not valid at version \d+ with snapshot interval`)
+
 // supervisor is the one goroutine that opens replicas, and repairs the data directory while none is open.
 type supervisor struct {
 	*Node
@@ -42,7 +46,11 @@ func (s *supervisor) superviseReplica(ctx context.Context) error {
 	if err := errors.Join(err, s.loadDamageMarker(), s.reportDeferredChunksAsMissing()); err != nil {
 		return err
 	}
-	if divergence != nil {
+	if divergence != nil && irregularSnapshotPattern.MatchString(*divergence) {
+		if err := os.Remove(s.getDataPath(datadir.DivergedFileName)); err != nil {
+			return err
+		}
+	} else if divergence != nil {
 		s.refuseService(ctx, *divergence)
 	}
 	for ctx.Err() == nil {

@@ -1,13 +1,13 @@
 package archive
 
 import (
-	"encoding/json"
 	"errors"
 	"io"
 	"io/fs"
 	"slices"
 	"time"
 
+	"hubbard.example/ledgerkv/internal/base/checkedjson"
 	"hubbard.example/ledgerkv/internal/base/durable"
 	"hubbard.example/ledgerkv/internal/base/timing"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
@@ -82,6 +82,9 @@ func (a *Archiver) readLocalJSON(path string, maxBytes int64, target any) error 
 	if err = errors.Join(err, file.Close()); err != nil {
 		return err
 	}
+	if _, err := checkedjson.Verify(content); err != nil {
+		return err
+	}
 	return decodeVersionedJSON(content, target)
 }
 
@@ -115,9 +118,9 @@ func (a *Archiver) saveProgress() error {
 	if current == a.saved {
 		return nil
 	}
-	content, err := json.Marshal(current)
+	content, err := checkedjson.Marshal(current)
 	if err == nil {
-		err = durable.ReplaceFile(a.options.FS, a.getProgressPath(), append(content, '\n'))
+		err = durable.ReplaceFile(a.options.FS, a.getProgressPath(), content)
 	}
 	if err == nil {
 		a.saved = current

@@ -2,10 +2,10 @@ package archive
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"path/filepath"
 
+	"hubbard.example/ledgerkv/internal/base/checkedjson"
 	"hubbard.example/ledgerkv/internal/base/durable"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -25,7 +25,7 @@ type pendingUpload struct {
 }
 
 func (s *snapshotter) savePendingUpload(previous, staged Snapshot) error {
-	content, err := json.Marshal(pendingUpload{formatVersion, s.options.Location, previous.GetVersion(), staged})
+	content, err := checkedjson.Marshal(pendingUpload{formatVersion, s.options.Location, previous.GetVersion(), staged})
 	if err != nil {
 		return err
 	}

@@ -17,7 +17,10 @@ type stagedBatch struct {
 	progress
 	writes     []keyWrite
 	isSnapshot bool
-	record     ledger.Record // decode buffer
+	// irregularVersion, unless 0, has a record that contradicts the snapshot interval. A leader of an
+	// earlier release with a damaged trust.json could commit one, and it has the same effect on every replica.
+	irregularVersion ledger.Version
+	record           ledger.Record // decode buffer
 }
 
 // ApplyEntry applies the next committed log entry; batch is nil for an empty
@@ -29,6 +32,10 @@ func (s *Store) ApplyEntry(position cluster.LogPosition, batch *transaction.Batc
 	staged := &s.staged
 	if err := staged.stageEntry(s.applied, position, batch, s.options.Genesis); err != nil {
 		return nil, fmt.Errorf("apply entry %s: %w: %w", position, ErrDiverged, err)
+	}
+	if staged.irregularVersion != 0 {
+		s.options.Logger.Error("a committed record contradicts the snapshot interval; compare trust.json on all nodes",
+			"version", staged.irregularVersion, "snapshot_interval", s.options.Genesis.SnapshotInterval)
 	}
 	inactiveClients, err := s.readInactiveClients(batch)
 	if err != nil {
@@ -117,7 +124,7 @@ func (s *Store) freezeMemtable(isSnapshot bool) *Flush {
 
 // stageEntry checks an entry against applied and replaces b with its effects.
 func (b *stagedBatch) stageEntry(applied progress, position cluster.LogPosition, batch *transaction.Batch, genesis *ledger.Genesis) error {
-	b.progress, b.writes, b.isSnapshot = applied, b.writes[:0], false
+	b.progress, b.writes, b.isSnapshot, b.irregularVersion = applied, b.writes[:0], false, 0
 	b.Log = position
 	switch {
 	case position.Index != applied.Log.Index+1 || position.Term < applied.Log.Term:
@@ -168,8 +175,8 @@ func (b *stagedBatch) stageRecord(record *ledger.Record, genesis *ledger.Genesis
 		return fmt.Errorf("ID %s belongs to an ancestor: a restored ledger starts from the data directories that the restore wrote", record.ID)
 	case record.Time < b.Time:
 		return fmt.Errorf("time is %d, expected at least %d", record.Time, b.Time)
-	case b.isSnapshot != genesis.IsSnapshotVersion(record.ID.Version) || record.Kind == ledger.KindGenesis:
-		return fmt.Errorf("kind %d is not valid at version %d with snapshot interval %d", record.Kind, record.ID.Version, genesis.SnapshotInterval)
+	case record.Kind == ledger.KindGenesis:
+		return fmt.Errorf("a genesis record is not valid at version %d", record.ID.Version)
 	case b.isSnapshot && !bytes.Equal(record.Payload, b.Digest[:]):
 		return fmt.Errorf("snapshot digest is %.64x, computed %s", record.Payload, b.Digest)
 	case record.Kind == ledger.KindCheckpoint:
@@ -181,6 +188,9 @@ func (b *stagedBatch) stageRecord(record *ledger.Record, genesis *ledger.Genesis
 		if err := b.stageWrites(record); err != nil {
 			return err
 		}
+	}
+	if b.isSnapshot != genesis.IsSnapshotVersion(record.ID.Version) {
+		b.irregularVersion = record.ID.Version
 	}
 	if err := b.ClusterVersion.ApplyRecord(record); err != nil {
 		return err

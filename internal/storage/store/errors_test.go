@@ -58,8 +58,7 @@ func TestDivergedEntryChangesNothing(t *testing.T) {
 		"ID is 3.3, expected 2.3":            func(e *testEntry) { e.records[1].ID.Term++ },
 		"ID is 2.4, expected 2.3":            func(e *testEntry) { e.records[1].ID.Version++ },
 		"time is 999, expected at least":     func(e *testEntry) { e.records[0].Time = 999 },
-		"kind 3 is not valid at version 2":   func(e *testEntry) { e.records[0].Kind = ledger.KindSnapshot },
-		"kind 4 is not valid at version 3":   func(e *testEntry) { e.records[1].Kind = ledger.KindCheckpoint },
+		"genesis record is not valid":        func(e *testEntry) { e.records[1].Kind = ledger.KindGenesis },
 		"snapshot digest is":                 func(e *testEntry) { e.records[1].Payload[0]++ },
 		"does not end its batch":             func(e *testEntry) { e.records = append(e.records, e.records[0]) },
 	} {
@@ -76,6 +75,20 @@ func TestDivergedEntryChangesNothing(t *testing.T) {
 	flush, err := newTestEntry().applyTo(store)
 	require.NoError(t, err)
 	require.NotNil(t, flush)
+}
+
+func TestCommittedRecordThatContradictsTheSnapshotIntervalIsApplied(t *testing.T) {
+	for name, interval := range map[string]ledger.Version{"transaction at a snapshot version": 2, "snapshot at another version": 900} {
+		options := newTestOptions(vfs.NewMem())
+		options.Genesis.SnapshotInterval = interval
+		store := openTestStore(t, options)
+		flush, err := newTestEntry().applyTo(store)
+		require.NoError(t, err, name)
+		require.NoError(t, writeTestFlush(store, flush), name)
+		stored, err := store.GetEntry([]byte("key"))
+		require.NoError(t, err)
+		require.Equal(t, ledger.TransactionID{Term: 2, Version: 2}, stored.ID, name)
+	}
 }
 
 func TestVerifyDigestFindsAWrongReplacedHash(t *testing.T) {

@@ -3,10 +3,12 @@ package store
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"hubbard.example/ledgerkv/internal/base/checkedjson"
 	"hubbard.example/ledgerkv/internal/base/durable"
 )
 
@@ -46,4 +48,17 @@ func linkBase(fs vfs.FS, source, target string) error {
 		return fmt.Errorf("link base %s to %s: %w", source, target, err)
 	}
 	return durable.SyncDirectory(fs, target)
+}
+
+// readCheckedJSON decodes a file of package checkedjson.
+func readCheckedJSON(fs vfs.FS, path string, maxBytes int64, target any) error {
+	file, err := fs.Open(path)
+	if err != nil {
+		return err
+	}
+	content, err := io.ReadAll(io.LimitReader(file, maxBytes))
+	if err = errors.Join(err, file.Close()); err != nil {
+		return err
+	}
+	return checkedjson.Unmarshal(content, target)
 }

@@ -2,10 +2,8 @@ package store
 
 import (
 	"cmp"
-	"encoding/json"
-	"errors"
-	"io"
 
+	"hubbard.example/ledgerkv/internal/base/checkedjson"
 	"hubbard.example/ledgerkv/internal/base/durable"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/storage/snapshot"
@@ -30,7 +28,7 @@ func (p *Pin) Persist(name string) error {
 		return nil
 	}
 	fs, directory := p.store.options.FS, p.store.options.getPath(datadir.PinsDirectoryName)
-	content, err := json.Marshal(pinFile{pinFormatVersion, p.pinned})
+	content, err := checkedjson.Marshal(pinFile{pinFormatVersion, p.pinned})
 	if err = cmp.Or(err, durable.CreateDirectoryIfMissing(fs, directory, directoryMode)); err != nil {
 		return err
 	}
@@ -64,11 +62,7 @@ func (s *Store) restorePins() error {
 	pins := map[string]*Pin{}
 	for _, name := range names {
 		var stored pinFile
-		file, err := fs.Open(fs.PathJoin(directory, name))
-		if err == nil {
-			err = errors.Join(json.NewDecoder(io.LimitReader(file, maxPinFileBytes)).Decode(&stored), file.Close())
-		}
-		if err == nil && stored.FormatVersion == pinFormatVersion {
+		if readCheckedJSON(fs, fs.PathJoin(directory, name), maxPinFileBytes, &stored) == nil && stored.FormatVersion == pinFormatVersion {
 			pins[name] = s.newPin(stored.Pinned, s.snapshots.RestorePin(stored.Pinned))
 		}
 	}
