@@ -10,5 +10,11 @@ func init() {
 	registerMutations(
 		newMutation("flush-publishes-active-writes", "./internal/storage/store", "TestFlushDoesNotPublishTheBatchThatIsBeingApplied", "Not equal",
 			replaceText("storage/store/visible_state.go", "s.visible.Store(&state)", "s.publishStateLocked()")),
+		newMutation("json-checksum-ignored", "./internal/server/config", "TestNoInvertedBitChangesTheKnownMembership", "Not equal",
+			replaceText("base/checkedjson/checkedjson.go", "return true, ErrChecksum", "return true, nil")),
+		newMutation("changed-trust-file-accepted", "./internal/storage/datadir", "TestChangedTrustFileIsRefused", "An error is expected",
+			replaceText("storage/datadir/identity.go", "actual.GenesisHash != f.genesisHash:", "false:")),
+		newMutation("peer-with-other-genesis-accepted", "./internal/network/transport", "TestIdentityMismatchIsRefusedAndLoggedOnBothSides", "Routes served a refused request",
+			replaceText("network/transport/identity.go", "case header.Get(genesisHeader) != \"\" &&", "case false &&")),
 	)
 }
