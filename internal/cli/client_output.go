@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -165,13 +164,4 @@ func quoteField(text string) string {
 // isGraphicText reports whether text is valid UTF-8 of graphic characters only.
 func isGraphicText(text string) bool {
 	return isPrintableASCII(text) || utf8.ValidString(text) && !strings.ContainsFunc(text, func(character rune) bool { return !strconv.IsGraphic(character) })
-}
-
-func isCharacterDevice(writer io.Writer) bool {
-	file, isFile := writer.(*os.File)
-	if !isFile {
-		return false
-	}
-	info, err := file.Stat()
-	return err == nil && info.Mode()&os.ModeCharDevice != 0
 }

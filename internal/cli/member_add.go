@@ -95,7 +95,7 @@ func (f *additionFlags) runAddition(command *cobra.Command, replacedID ledger.No
 			fmt.Fprintf(command.ErrOrStderr(), "Added node %d as a learner. Copy %s to its host and start it:\n\n  ledgerkv serve --config %s --data-dir DATA\n\n",
 				added.NodeID, quoteShellWord(config.GetNodeDirectory(f.clusterDirectory, added.NodeID)), quoteShellWord(config.GetConfigPath(f.clusterDirectory, added.NodeID)))
 			return list, nil
-		case isNew && client.GetOutcome(err) != client.OutcomeUnknown:
+		case isNew && !mayHaveCommitted(err):
 			return list, errors.Join(err, os.RemoveAll(added.Directory))
 		}
 		return list, fmt.Errorf("%w; %s is kept, since node %d may have been added: see `ledgerkv member list`, or repeat this command", err, added.Directory, added.NodeID)

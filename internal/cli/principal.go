@@ -101,7 +101,7 @@ status and the metrics.`,
 	flags, grants, issuer := addClientFlags(command, defaultRequestTimeout), addGrantsFlag(command), addIssueFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		return flags.runWithClient(command, func(connection *client.Client, printer *resultPrinter) error {
-			err := issuer.issueCredential(command, flags, connection, printer, client.Principal{Name: arguments[0], Grants: *grants})
+			err := issuer.issueCredential(command, flags, connection, printer, client.Principal{Name: arguments[0], Grants: *grants}, false)
 			if errors.Is(err, client.ErrPrincipalConflict) {
 				err = fmt.Errorf(`%w; "principal update" and "principal rotate" change an existing principal`, err)
 			}
@@ -130,10 +130,7 @@ and then run "principal update NAME --drop-old-credentials".`,
 			if err != nil {
 				return err
 			}
-			if !*keepsCurrent {
-				principal.Credentials = nil
-			}
-			return issuer.issueCredential(command, flags, connection, printer, principal)
+			return issuer.issueCredential(command, flags, connection, printer, principal, !*keepsCurrent)
 		})
 	}
 	return command

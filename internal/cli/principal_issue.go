@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 
 	"hubbard.example/ledgerkv/client"
 	"hubbard.example/ledgerkv/internal/admin/provision"
+	"hubbard.example/ledgerkv/internal/model/access"
 	"hubbard.example/ledgerkv/internal/network/pki"
 )
 
@@ -87,9 +89,10 @@ func (f *issueFlags) writeDirectory(flags *clientFlags, secrets provision.Creden
 	return provision.WriteCredentials(f.outputDirectory, secrets)
 }
 
-// issueCredential adds a new credential to principal and commits it. The secret
-// is saved first and is kept unless the change is known to have failed.
-func (f *issueFlags) issueCredential(command *cobra.Command, flags *clientFlags, connection *client.Client, printer *resultPrinter, principal client.Principal) error {
+// issueCredential adds a new credential to principal, in place of the current ones if dropsCurrent is set.
+//
+// Invariant: the current credentials stay valid until the new secret is in a directory or in the output.
+func (f *issueFlags) issueCredential(command *cobra.Command, flags *clientFlags, connection *client.Client, printer *resultPrinter, principal client.Principal, dropsCurrent bool) error {
 	credential, secrets, err := f.createCredential(command, &principal)
 	if err != nil {
 		return err
@@ -102,26 +105,34 @@ func (f *issueFlags) issueCredential(command *cobra.Command, flags *clientFlags,
 		}
 		secrets.Token = ""
 	}
+	// A token is printed after its commit, so a second transaction drops the current credentials.
+	dropsLater := dropsCurrent && secrets.Token != ""
+	if dropsLater && len(principal.Credentials) == access.MaxCredentialCount {
+		return newUsageError("principal %q has %d credentials, which is the limit; give --output-dir", principal.Name, access.MaxCredentialCount)
+	} else if dropsCurrent && !dropsLater {
+		principal.Credentials = nil
+	}
 	principal.Credentials = append(principal.Credentials, credential)
 	id, err := connection.PutPrincipal(command.Context(), principal)
-	if err != nil && client.GetOutcome(err) != client.OutcomeUnknown {
+	// A proxy that repeats a committed rotation gets 401, so no answer proves that the old credential is still valid.
+	if mayBeValid := mayHaveCommitted(err) || dropsCurrent && !dropsLater; !mayBeValid {
 		if f.outputDirectory != "" {
 			return errors.Join(err, os.RemoveAll(f.outputDirectory))
 		}
 		return err
 	}
-	if printer.json {
-		printer.printJSON(struct {
-			Name          string               `json:"name"`
-			TransactionID client.TransactionID `json:"transaction_id,omitzero"`
-			Token         string               `json:"token,omitempty"`
-			Directory     string               `json:"directory,omitempty"`
-		}{principal.Name, id, secrets.Token, f.outputDirectory})
-	} else if secrets.Token != "" {
-		fmt.Fprintln(printer, secrets.Token)
-	}
+	f.printCredential(printer, principal.Name, id, secrets.Token)
 	if err != nil {
 		return fmt.Errorf(`%w; the new credential may be valid, which "principal whoami" with it shows`, err)
+	}
+	if err := errors.Join(printer.Flush(), syncOutput(command.OutOrStdout())); err != nil && secrets.Token != "" {
+		return fmt.Errorf(`the new token was not saved, and no earlier credential was dropped; run "principal rotate %s": %w`, principal.Name, err)
+	}
+	if dropsLater {
+		principal.TransactionID, principal.Credentials = id, []client.Credential{credential}
+		if id, err = connection.PutPrincipal(command.Context(), principal); err != nil {
+			return fmt.Errorf(`%w; the new token is valid, and the earlier credentials may be too: run "principal update %s --drop-old-credentials"`, err, principal.Name)
+		}
 	}
 	if !printer.json {
 		fmt.Fprintf(command.ErrOrStderr(), "committed %s\n", id)
@@ -130,4 +141,26 @@ func (f *issueFlags) issueCredential(command *cobra.Command, flags *clientFlags,
 		}
 	}
 	return nil
+}
+
+func (f *issueFlags) printCredential(printer *resultPrinter, name string, id client.TransactionID, token string) {
+	if printer.json {
+		printer.printJSON(struct {
+			Name          string               `json:"name"`
+			TransactionID client.TransactionID `json:"transaction_id,omitzero"`
+			Token         string               `json:"token,omitempty"`
+			Directory     string               `json:"directory,omitempty"`
+		}{name, id, token, f.outputDirectory})
+	} else if token != "" {
+		fmt.Fprintln(printer, token)
+	}
+}
+
+// mayHaveCommitted reports whether a change with the result err may have taken effect, in which case its secret is kept.
+// A node that is busy or not serving knows nothing of an attempt that a proxy sent to another node.
+func mayHaveCommitted(err error) bool {
+	if dialErr, isNetworkError := errors.AsType[*net.OpError](err); isNetworkError && dialErr.Op == "dial" {
+		return client.GetOutcome(err) == client.OutcomeUnknown
+	}
+	return err == nil || client.GetOutcome(err) == client.OutcomeUnknown || errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrOverloaded)
 }

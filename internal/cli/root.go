@@ -72,7 +72,8 @@ func Run(arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	root := newRootCommand()
 	root.SetArgs(arguments)
 	root.SetIn(stdin)
-	root.SetOut(stdout)
+	output := &checkedOutput{Writer: stdout}
+	root.SetOut(output)
 	root.SetErr(stderr)
 	// Cobra's own errors are untyped; all of them precede the start of a command.
 	started := false
@@ -83,6 +84,10 @@ func Run(arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	}
 
 	command, err := root.ExecuteContextC(ctx)
+	if writeErr := output.getError(); writeErr != nil && !errors.Is(err, writeErr) {
+		fmt.Fprintf(stderr, "%s: the output is incomplete: %v\n", command.CommandPath(), errors.Join(writeErr, err))
+		return exitFailure
+	}
 	if err == nil {
 		return exitSuccess
 	}

@@ -18,7 +18,7 @@ const (
 	// MinTokenBytes refuses passwords: the ledger shows a token's unsalted hash to auditors.
 	MinTokenBytes      = 32
 	maxGrantCount      = 64
-	maxCredentialCount = 8
+	MaxCredentialCount = 8
 	maxPrefixBytes     = 1 << 10
 	maxSubjectBytes    = 256
 
@@ -93,8 +93,8 @@ func (r *Record) Validate() error {
 		return errors.New("a revoked principal has grants or credentials, expected none")
 	case len(r.Grants) > maxGrantCount:
 		return fmt.Errorf("grants: has %d elements, the limit is %d", len(r.Grants), maxGrantCount)
-	case !r.Revoked && (len(r.Credentials) == 0 || len(r.Credentials) > maxCredentialCount):
-		return fmt.Errorf("credentials: has %d elements, expected 1 to %d", len(r.Credentials), maxCredentialCount)
+	case !r.Revoked && (len(r.Credentials) == 0 || len(r.Credentials) > MaxCredentialCount):
+		return fmt.Errorf("credentials: has %d elements, expected 1 to %d", len(r.Credentials), MaxCredentialCount)
 	}
 	for index, grant := range r.Grants {
 		if grant.Rights == 0 {

@@ -1,0 +1,95 @@
+package cli
+
+import (
+	"encoding/json"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/client"
+)
+
+// functionWriter is an io.Writer.
+type functionWriter func(content []byte) error
+
+func (w functionWriter) Write(content []byte) (int, error) {
+	if err := w(content); err != nil {
+		return 0, err
+	}
+	return len(content), nil
+}
+
+// useMockPrincipal serves the principal admin. Each PUT commits, and gets the given response.
+func useMockPrincipal(t *testing.T, statusCode int, response string) (initial client.Credential, listCredentials func() []client.Credential) {
+	_, initial = client.GenerateToken()
+	var mutex sync.Mutex
+	principal := client.Principal{Name: "admin", TransactionID: client.TransactionID{Term: 3, Version: 6}, Credentials: []client.Credential{initial}}
+	useMockEndpoint(t, func(request *http.Request, body string) (int, string) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if request.Method == http.MethodPut {
+			principal.Credentials = nil
+			assert.NoError(t, json.Unmarshal([]byte(body), &principal))
+			return statusCode, response
+		}
+		encoded, err := json.Marshal(principal)
+		assert.NoError(t, err)
+		return http.StatusOK, string(encoded)
+	})
+	return initial, func() []client.Credential {
+		mutex.Lock()
+		defer mutex.Unlock()
+		return principal.Credentials
+	}
+}
+
+func TestRotationDropsTheOldCredentialOnlyAfterPrintingTheToken(t *testing.T) {
+	for _, format := range []string{"--json=false", "--json"} {
+		for writeErr, expectedStatus := range map[error]int{nil: exitSuccess, syscall.ENOSPC: exitFailure} {
+			initial, listCredentials := useMockPrincipal(t, http.StatusOK, mockCommitted)
+			writeCount := 0
+			stdout := functionWriter(func(content []byte) error {
+				writeCount++
+				assert.Contains(t, string(content), "lkv_")
+				assert.Contains(t, listCredentials(), initial)
+				return writeErr
+			})
+			require.Equal(t, expectedStatus, Run([]string{"principal", "rotate", "admin", format}, strings.NewReader(""), stdout, io.Discard))
+			require.Equal(t, 1, writeCount)
+			if writeErr == nil {
+				require.Len(t, listCredentials(), 1)
+				require.NotContains(t, listCredentials(), initial)
+			} else {
+				require.Contains(t, listCredentials(), initial)
+			}
+		}
+	}
+}
+
+// A proxy repeats the committed request on another node, and relays that node's answer.
+func TestSecretIsKeptUnlessEveryNodeWouldRefuseTheChange(t *testing.T) {
+	for _, test := range []struct {
+		command    string
+		statusCode int
+		code       client.Code
+		isKept     bool
+	}{
+		{"rotate", http.StatusUnauthorized, client.ErrUnauthenticated, true},
+		{"add", http.StatusServiceUnavailable, client.ErrUnavailable, true},
+		{"add", http.StatusForbidden, client.ErrPermissionDenied, false},
+	} {
+		useMockPrincipal(t, test.statusCode, `{"error":{"code":"`+string(test.code)+`","message":"refused"},"outcome":"not_submitted"}`)
+		directory := filepath.Join(t.TempDir(), "new")
+		runClientCommand(t, exitFailure, "", "principal", test.command, "admin", "--output-dir", directory, "--timeout", "2s")
+		_, err := os.Stat(filepath.Join(directory, client.TokenFileName))
+		require.Equal(t, test.isKept, err == nil, "%+v", test)
+	}
+}
