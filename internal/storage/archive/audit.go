@@ -4,12 +4,15 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"path"
+	"slices"
 	"sync"
 	"sync/atomic"
 
 	"hubbard.example/ledgerkv/audit"
+	"hubbard.example/ledgerkv/internal/storage/objectstore"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -30,9 +33,9 @@ type AuditSource struct {
 	ctx      context.Context
 	archive  *Archive
 	location string
-	// tailNames maps each open chunk that ListChunks returned to its object.
-	tailNames sync.Map
-	assembled atomic.Pointer[assembledTail]
+	// assemblyMutex is held while assembled is extended.
+	assemblyMutex sync.Mutex
+	assembled     atomic.Pointer[assembledTail]
 }
 
 // NewAuditSource returns the chunks of a for package audit. location names the bucket in messages.
@@ -91,7 +94,6 @@ func (s *AuditSource) ListChunks(from ledger.Version) (names []ledger.ChunkName,
 	}
 	if len(tails) > 0 && (len(names) == 0 || names[len(names)-1].IsSealed()) {
 		if newest := tails[len(tails)-1]; len(names) == 0 || newest.Name.FirstVersion > names[len(names)-1].LastVersion {
-			s.tailNames.Store(newest.Name, newest.ObjectName)
 			names = append(names, newest.Name)
 		}
 	}
@@ -114,19 +116,39 @@ func (s *AuditSource) OpenChunk(name ledger.ChunkName) (*io.SectionReader, error
 	if content := s.findAssembledChunk(name); content != nil {
 		return io.NewSectionReader(bytes.NewReader(content), 0, int64(len(content))), nil
 	}
-	tailName, isTail := s.tailNames.Load(name)
 	var stored StoredChunk
 	if err := retryRequest(s.ctx, func() (err error) {
-		if stored.ObjectName, _ = tailName.(string); isTail {
-			stored.SizeBytes, err = s.archive.bucket.GetObjectSize(s.ctx, stored.ObjectName)
-		} else {
+		if name.IsSealed() {
 			stored, err = s.archive.FindChunk(s.ctx, name)
+		} else {
+			stored, err = s.findOpenChunk(name)
 		}
 		return err
 	}); err != nil {
 		return nil, err
 	}
 	return s.archive.openRetryingContent(s.ctx, stored.ObjectName, stored.SizeBytes)
+}
+
+// findOpenChunk returns the object that now starts like the open chunk name: a backup's newest tail, or the sealed chunk.
+func (s *AuditSource) findOpenChunk(name ledger.ChunkName) (StoredChunk, error) {
+	// A tail is deleted after its chunk appears, so the tails are listed first.
+	tails, err := s.archive.ListTails(s.ctx)
+	if err != nil {
+		return StoredChunk{}, err
+	}
+	for _, tail := range slices.Backward(tails) {
+		if tail.Name == name {
+			return StoredChunk{Name: name, ObjectName: tail.ObjectName, SizeBytes: tail.SizeBytes}, nil
+		}
+	}
+	for stored, err := range s.archive.IterateChunks(s.ctx, name.FirstVersion) {
+		if err != nil || stored.Name.FirstVersion == name.FirstVersion {
+			return stored, err
+		}
+		break
+	}
+	return StoredChunk{}, fmt.Errorf("%w: no chunk, tail or increment starts at version %d", objectstore.ErrNotFound, name.FirstVersion)
 }
 
 type retryingObject struct {

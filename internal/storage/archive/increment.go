@@ -159,21 +159,27 @@ func parseIncrement(genesis *ledger.Genesis, stored increment, encoded []byte, f
 
 // assembledChunk is a chunk that was built from increments.
 type assembledChunk struct {
-	name    ledger.ChunkName
-	content []byte
+	name        ledger.ChunkName
+	content     []byte
+	lastVersion ledger.Version
 }
 
-// assembleChunks builds the chunks from version next, which starts one. The last
-// is open. With an error, it returns those of the increments before the failed one.
-func (a *Archive) assembleChunks(ctx context.Context, genesis *ledger.Genesis, increments []increment, next ledger.Version) (chunks []assembledChunk, err error) {
+// assembleChunks builds the chunks from version next, which starts one. It continues those of an earlier call that
+// follow next. The last is open. With an error, it returns those of the increments before the failed one.
+func (a *Archive) assembleChunks(ctx context.Context, genesis *ledger.Genesis, increments []increment, next ledger.Version, earlier []assembledChunk) (chunks []assembledChunk, err error) {
 	var chainBytes int64
+	for _, chunk := range earlier {
+		if chunk.name.FirstVersion == next {
+			chunks, next, chainBytes = append(chunks, chunk), chunk.lastVersion+1, chainBytes+int64(len(chunk.content))
+		}
+	}
 	for _, stored := range selectChain(increments, next) {
 		if chainBytes > getMaxChainBytes(genesis) {
 			return chunks, fmt.Errorf("%w: the increments before version %d have %d bytes, expected at most %d", ErrDamaged, next, chainBytes, getMaxChainBytes(genesis))
 		}
 		content, err := a.readIncrement(ctx, genesis, stored, next)
 		if err != nil {
-			return chunks, markMissingAsDamage(err)
+			return chunks, err
 		}
 		if content.header.GetFirstVersion() == next {
 			if len(chunks) > 0 {
@@ -181,12 +187,13 @@ func (a *Archive) assembleChunks(ctx context.Context, genesis *ledger.Genesis, i
 					return chunks, err
 				}
 			}
-			chunks = append(chunks, assembledChunk{ledger.ChunkName{FirstVersion: next}, content.header.AppendEncoding(nil, genesis)})
+			chunks = append(chunks, assembledChunk{name: ledger.ChunkName{FirstVersion: next}, content: content.header.AppendEncoding(nil, genesis)})
 		} else if len(chunks) == 0 {
 			break
 		}
 		open := &chunks[len(chunks)-1]
 		open.content, next, chainBytes = append(open.content, content.frames...), stored.lastVersion+1, chainBytes+int64(len(content.frames))
+		open.lastVersion = stored.lastVersion
 	}
 	if last := increments[len(increments)-1]; last.lastVersion >= next {
 		return chunks, fmt.Errorf("%w: no chunk or increment continues at version %d, before object %q", ErrDamaged, next, a.getIncrementName(last))
