@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"time"
 
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -25,6 +26,9 @@ const (
 // ExportOptions selects the transactions to export and their format.
 type ExportOptions struct {
 	Range
+	// FromTime, unless zero, excludes the transactions with an earlier time. Records that are appended
+	// after FindFirstVersion may have one.
+	FromTime time.Time
 	// Prefix selects the transactions that write a key with this prefix. They
 	// are exported with all their writes.
 	Prefix string
@@ -49,9 +53,9 @@ func (s Source) Export(ctx context.Context, options ExportOptions, output io.Wri
 	default:
 		return fmt.Errorf("export format is %q, expected %q or %q", options.Format, FormatJSONLines, FormatCSV)
 	}
-	prefix := []byte(options.Prefix)
+	prefix, excludedTime := []byte(options.Prefix), getTimestampBefore(options.FromTime)
 	selector := recordSelector{versions: options.Range, matches: func(record *ledger.Record) bool {
-		return record.Kind == ledger.KindTransaction && (len(prefix) == 0 ||
+		return record.Kind == ledger.KindTransaction && (options.FromTime.IsZero() || record.Time > excludedTime) && (len(prefix) == 0 ||
 			slices.ContainsFunc(record.Writes, func(write ledger.Write) bool { return bytes.HasPrefix(write.Key, prefix) }))
 	}}
 	textPool := sync.Pool{New: func() any { return new([]byte) }}

@@ -45,6 +45,15 @@ func (s *restoredState) checkComplete(parent *ledger.Parent) error {
 	return nil
 }
 
+// parseCopiedParent returns the parent whose live keys follow record, which has version 1, or nil.
+func parseCopiedParent(record *ledger.Record) (*ledger.Parent, error) {
+	genesis, err := ledger.ParseGenesis(record.Payload)
+	if err != nil {
+		return nil, err
+	}
+	return genesis.GetCopiedParent(), nil
+}
+
 // checkParent requires that the verified records, which start in the file first, reach the genesis record and hold every restored record.
 func (v *ledgerVerifier) checkParent(genesis *ledger.Genesis, first chunkFile) error {
 	result, genesisVersion := &v.result, genesis.GetID().Version
@@ -86,7 +95,7 @@ func (v *ledgerVerifier) checkChild(ctx context.Context, roots *rootFinder, link
 	if version > v.result.LastVersion {
 		return newCheckError(v.lastScan.frameLocation, "ledger is truncated: it ends at version %d, and the child was restored from version %d", v.result.LastVersion, version)
 	}
-	if link.Genesis != nil && !bytes.Equal(link.Genesis.GetRecord().Payload, roots.genesis.GetRecord().Payload) {
+	if link.Genesis != nil && !bytes.Equal(link.Genesis.GetRecord().Payload, roots.genesis.GetGenesisAt(version).GetRecord().Payload) {
 		return newCheckError(roots.files[0].getStartLocation(), "the child holds another trust.json of ledger %s", link.LedgerID)
 	}
 	if err := checkVersionAvailable(roots.genesis, version); err != nil {

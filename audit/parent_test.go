@@ -85,3 +85,20 @@ func TestVerifyChecksTheLinkFromAChild(t *testing.T) {
 		require.ErrorContains(t, verify(func(link *ledger.Parent) { link.LedgerID = child.LedgerID }), "was not restored from")
 	}
 }
+
+func TestReadsOfACopiedStateNameTheRestore(t *testing.T) {
+	parent := generateLedger(t, 1, 100)
+	source := Source{Directory: generateChild(t, parent, func(int, *ledger.Record) {}).writeDirectory()}
+	_, err := source.FindLastWrite(t.Context(), []byte("deleted in the parent"), 0)
+	require.ErrorIs(t, err, ErrHistoryUnavailable)
+	record, err := source.FindLastWrite(t.Context(), parent.getLiveEntries()[0].Key, 0)
+	require.NoError(t, err)
+	require.NotNil(t, record)
+
+	ignoreEntry := func(*Entry) error { return nil }
+	_, err = source.Replay(t.Context(), ReplayOptions{To: 3}, ignoreEntry)
+	require.ErrorIs(t, err, ErrHistoryUnavailable)
+	result, err := source.Replay(t.Context(), ReplayOptions{}, ignoreEntry)
+	require.NoError(t, err)
+	require.Len(t, parent.getLiveEntries(), int(result.KeyCount))
+}

@@ -86,7 +86,16 @@ func (s Source) Replay(ctx context.Context, options ReplayOptions, visit func(*E
 
 // sortWrites adds the writes through version to to sorter and horizons, and checks the snapshots.
 func sortWrites(ctx context.Context, source Source, to ledger.Version, sorter *writeSorter, horizons *horizonList) (result ReplayResult, err error) {
-	coverage, err := source.readSignedRecords(ctx, recordSelector{versions: Range{To: to}}, func(record *ledger.Record, location Location) error {
+	var copiedParent *ledger.Parent
+	var transactionCount uint64
+	coverage, err := source.readSignedRecords(ctx, recordSelector{versions: Range{To: to}}, func(record *ledger.Record, location Location) (err error) {
+		if record.ID == ledger.GenesisID {
+			if copiedParent, err = parseCopiedParent(record); err != nil {
+				return &CheckError{Location: location, Err: err}
+			}
+		} else if record.Kind == ledger.KindTransaction {
+			transactionCount++
+		}
 		result.LastID = record.ID
 		result.StateDigest.ApplyRecord(record)
 		if err := horizons.addRecord(record); err != nil {
@@ -108,6 +117,8 @@ func sortWrites(ctx context.Context, source Source, to ledger.Version, sorter *w
 		err = fmt.Errorf("cannot replay to version %d: ledger ends at version %d", to, coverage.lastVersion)
 	} else if err == nil && result.LastID.Version < to && coverage.UnsignedCount > 0 {
 		err = fmt.Errorf("%w: cannot replay to version %d: the checkpoints cover version %d", ErrUnsigned, to, coverage.SignedVersion)
+	} else if err == nil && copiedParent != nil && transactionCount < copiedParent.KeyCount {
+		err = fmt.Errorf("%w: at version %d, the restore that created this ledger had copied %d of %d keys", ErrHistoryUnavailable, result.LastID.Version, transactionCount, copiedParent.KeyCount)
 	}
 	return result, err
 }

@@ -24,7 +24,7 @@ type SignatureOptions struct {
 	// Genesis is the content of trust.json. Without it, a ledger that was replaced together with its keys passes.
 	Genesis *ledger.Genesis
 	// Checkpoint is a kept checkpoint, or nil. It supplies the membership changes before
-	// the range, and the ledger must have its root if its version is among those read.
+	// the range. The ledger must have its root, so the chunks between its version and the range are read too.
 	Checkpoint []byte
 	// IncludeUnsigned also returns the unsigned tail. Without Genesis and Checkpoint, no signature is checked.
 	IncludeUnsigned bool
@@ -36,7 +36,7 @@ type SignatureOptions struct {
 
 // Coverage states what the signatures of a read covered.
 type Coverage struct {
-	// SignedVersion is the highest version that a verified checkpoint covers, or 0.
+	// SignedVersion is the highest examined version that a verified checkpoint covers, or 0.
 	SignedVersion ledger.Version
 	// UnsignedCount selected records, other than checkpoints, follow SignedVersion.
 	// They were omitted, unless IncludeUnsigned is set.
@@ -45,8 +45,16 @@ type Coverage struct {
 	UnsignedVersions Range
 	// MatchesCheckpoint is set if the ledger was compared with the root of the kept checkpoint.
 	MatchesCheckpoint bool
-	// lastVersion is that of the last record read.
+	// lastVersion is that of the last record examined.
 	lastVersion ledger.Version
+}
+
+// addEarlierRead extends c by the coverage of a read of the versions that precede those of c.
+func (c *Coverage) addEarlierRead(earlier Coverage) {
+	c.SignedVersion = max(c.SignedVersion, min(earlier.SignedVersion, c.lastVersion))
+	if c.UnsignedCount += earlier.UnsignedCount; earlier.UnsignedCount > 0 {
+		c.UnsignedVersions = Range{From: earlier.UnsignedVersions.From, To: max(earlier.UnsignedVersions.To, c.UnsignedVersions.To)}
+	}
 }
 
 func (s Source) getSignatureOptions() SignatureOptions {
@@ -76,6 +84,8 @@ func (s Source) readSignedBatches(ctx context.Context, selector recordSelector, 
 	if err := reader.readChunks(ctx); err != nil {
 		return Coverage{}, err
 	}
+	// The wait releases no record after those of the first pass, so the coverage ends with them.
+	examinedVersion := reader.coverage.lastVersion
 	for deadline := getTailDeadline(reader.lastFile, options.TailTimeout); reader.coverage.UnsignedCount > 0 && !options.IncludeUnsigned && time.Now().Before(deadline); {
 		if !timing.SleepContext(ctx, tailPollInterval) {
 			return Coverage{}, ctx.Err()
@@ -86,6 +96,7 @@ func (s Source) readSignedBatches(ctx context.Context, selector recordSelector, 
 		}
 	}
 	coverage := reader.coverage
+	coverage.lastVersion, coverage.SignedVersion = min(coverage.lastVersion, examinedVersion), min(coverage.SignedVersion, examinedVersion)
 	if coverage.SignedVersion == 0 && coverage.UnsignedCount > 0 && !options.IncludeUnsigned {
 		return Coverage{}, fmt.Errorf("%w: no checkpoint follows versions %d to %d", ErrUnsigned, coverage.UnsignedVersions.From, coverage.UnsignedVersions.To)
 	}

@@ -43,20 +43,32 @@ type pendingChunk struct {
 	end     ledger.Checkpoint
 }
 
-// readChunks reads the selected range, and then as many chunks as its signature needs.
+// readChunks reads the selected range, the chunks that link it to the kept checkpoint, and then as many as its signature needs.
 func (r *signedReader) readChunks(ctx context.Context) error {
 	versions := r.selector.versions
 	files, err := listChunks(r.source, versions.From, 0)
 	if err != nil {
 		return err
 	}
-	if err := r.loadSigners(ctx, files[0]); err != nil {
+	if err := r.loadTrust(ctx, files[0]); err != nil {
 		return err
 	}
-	r.sequence, r.pending, r.lastFile = sequenceChecker{}, nil, files[len(files)-1]
+	// Only the chunks in between prove that a header continues the tree of the kept checkpoint.
+	if r.kept.Version != 0 && r.kept.Version+1 < files[0].name.FirstVersion {
+		if files, err = listChunks(r.source, r.kept.Version+1, 0); err != nil {
+			return fmt.Errorf("read on from the kept checkpoint of version %d: %w", r.kept.Version, err)
+		}
+	}
+	if r.signers != nil {
+		if r.signers, err = ledger.NewVerifier(r.genesis, r.signers.GetChain(files[0].name.FirstVersion)...); err != nil {
+			return err
+		}
+		r.knowsAllSigners = r.knowsAllSigners || files[0].name.FirstVersion <= r.kept.Version+1
+	}
+	r.sequence, r.pending, r.lastFile, r.coverage.MatchesCheckpoint = sequenceChecker{}, nil, files[len(files)-1], false
 	count := len(files)
 	if versions.To != 0 {
-		count = max(findChunkIndex(files, versions.To)+1, 1)
+		count = max(findChunkIndex(files, max(versions.To, r.kept.Version))+1, 1)
 	}
 	for ; len(files) > 0 && err == nil; files, count = files[count:], 1 {
 		err = scanChunksInParallel(ctx, files[:count], r.genesis, r.newChunkScanner(), func(scan *chunkScan, chunk *pendingChunk) error {
@@ -75,24 +87,22 @@ func (r *signedReader) readChunks(ctx context.Context) error {
 	return r.finishTail()
 }
 
-// loadSigners sets the keys that are valid before first, as far as they are known without reading earlier chunks.
-func (r *signedReader) loadSigners(ctx context.Context, first chunkFile) (err error) {
+// loadTrust sets the genesis record, the kept checkpoint and the signers that these two name.
+func (r *signedReader) loadTrust(ctx context.Context, first chunkFile) (err error) {
 	if r.options.IncludeUnsigned && r.options.Genesis == nil && r.options.Checkpoint == nil {
 		r.genesis, err = inferGenesis(first)
 		return err
 	}
-	if r.signers == nil {
-		if r.genesis = r.options.Genesis; r.genesis == nil {
-			if r.genesis, err = r.source.readGenesis(ctx); err != nil {
-				return err
-			}
-		}
-		if r.kept, err = readKeptCheckpoint(r.genesis, r.options.Checkpoint, r.options.Checkpoint != nil); err != nil {
+	if r.signers != nil {
+		return nil
+	}
+	if r.genesis = r.options.Genesis; r.genesis == nil {
+		if r.genesis, err = r.source.readGenesis(ctx); err != nil {
 			return err
 		}
-		r.signers, r.knowsAllSigners = r.kept.trust, first.name.FirstVersion <= r.kept.Version+1
 	}
-	r.signers, err = ledger.NewVerifier(r.genesis, r.signers.GetChain(first.name.FirstVersion)...)
+	r.kept, err = readKeptCheckpoint(r.genesis, r.options.Checkpoint, r.options.Checkpoint != nil)
+	r.signers = r.kept.trust
 	return err
 }
 
@@ -120,7 +130,7 @@ func (r *signedReader) newChunkScanner() func(context.Context, *chunkScan) (*pen
 	}
 }
 
-// addChunk returns errRangeEnd once the whole range is released.
+// addChunk returns errRangeEnd once the whole range is released, and the kept checkpoint is compared.
 func (r *signedReader) addChunk(ctx context.Context, scan *chunkScan, chunk *pendingChunk) error {
 	if err := r.sequence.addChunk(scan); err != nil || scan.builder == nil {
 		return err
@@ -145,7 +155,7 @@ func (r *signedReader) addChunk(ctx context.Context, scan *chunkScan, chunk *pen
 	if err := r.releaseRecords(releasable); err != nil {
 		return err
 	}
-	if last := r.selector.versions.To; last != 0 && r.releasedVersion >= last {
+	if last := r.selector.versions.To; last != 0 && r.releasedVersion >= last && chunk.end.Version >= r.kept.Version {
 		return errRangeEnd
 	}
 	return nil

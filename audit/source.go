@@ -106,15 +106,30 @@ func explainMissingStart(first chunkFile, from ledger.Version) error {
 	if first.source.Archive != nil {
 		return gap
 	}
-	if marker, err := os.ReadFile(filepath.Clean(first.source.Directory) + ledger.PrunedMarkerSuffix); err == nil {
+	if marker, err := first.source.readMarker(ledger.PrunedMarkerSuffix); err == nil {
 		if start, _, err := ledger.ParseChunkHeader(marker); err == nil && start.GetFirstVersion() >= first.name.FirstVersion {
 			return fmt.Errorf("%w: %q starts at version %d, and the earlier versions are in its archive", ErrPruned, first.source.Directory, first.name.FirstVersion)
 		}
 	}
-	if _, err := os.Stat(filepath.Clean(first.source.Directory) + ledger.IncompleteMarkerSuffix); err == nil {
+	if _, err := first.source.readMarker(ledger.IncompleteMarkerSuffix); err == nil {
 		gap.Err = fmt.Errorf("%w; the node was rebuilt and has not yet copied them, so let it finish or audit another node", gap.Err)
 		return gap
 	}
 	gap.Err = fmt.Errorf("%w; if the node has pruned them, add its archive", gap.Err)
 	return gap
+}
+
+// readMarker reads the file with suffix beside the directory or, if that is a symbolic link, beside its target.
+func (s Source) readMarker(suffix string) ([]byte, error) {
+	path, err := filepath.Abs(s.Directory)
+	if err != nil {
+		return nil, err
+	}
+	if content, err := os.ReadFile(path + suffix); err == nil {
+		return content, nil
+	}
+	if path, err = filepath.EvalSymlinks(path); err != nil {
+		return nil, err
+	}
+	return os.ReadFile(path + suffix)
 }

@@ -47,9 +47,15 @@ func (s Source) FindLastVersion(ctx context.Context, instant time.Time) (ledger.
 }
 
 // FindFirstVersion returns the version that follows every signed record whose time precedes instant.
+// A running node may append more such records, which ExportOptions.FromTime excludes.
 func (s Source) FindFirstVersion(ctx context.Context, instant time.Time) (ledger.Version, error) {
-	boundary, err := s.findTimeBoundary(ctx, ledger.NewTimestamp(instant.Add(-time.Nanosecond)))
+	boundary, err := s.findTimeBoundary(ctx, getTimestampBefore(instant))
 	return boundary.lastID.Version + 1, err
+}
+
+// getTimestampBefore returns the last record time that precedes instant.
+func getTimestampBefore(instant time.Time) ledger.Timestamp {
+	return ledger.NewTimestamp(instant.Add(-time.Nanosecond))
 }
 
 func (s Source) findTimeBoundary(ctx context.Context, limit ledger.Timestamp) (boundary timeBoundary, err error) {
@@ -83,11 +89,11 @@ func (s Source) findTimeBoundary(ctx context.Context, limit ledger.Timestamp) (b
 
 func (b *timeBoundary) addRecord(record *ledger.Record, limit ledger.Timestamp) error {
 	if record.ID.Version == ledger.GenesisID.Version {
-		genesis, err := ledger.ParseGenesis(record.Payload)
+		parent, err := parseCopiedParent(record)
 		if err != nil {
 			return err
 		}
-		b.hasCopiedParent = genesis.GetCopiedParent() != nil
+		b.hasCopiedParent = parent != nil
 	}
 	if b.hasSuccessor = record.Time > limit; b.hasSuccessor {
 		return errSearchDone

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"hubbard.example/ledgerkv/ledger"
@@ -44,14 +45,26 @@ func (c *trustChecker) confirmTrust(ctx context.Context, scan *chunkScan, actual
 	if c.assumed == actual {
 		return c.current, c.failure
 	}
-	*c = newTrustChecker(actual)
-	_, err := scanChunk(scan.handle.chunkFile, scan.genesis, func(scan *chunkScan) error {
+	if *c = newTrustChecker(actual); scan.builder == nil || scan.builder.IsEmpty() {
+		return actual, nil
+	}
+	// The second read ends where the first did, and must find the same records.
+	end := getEndCheckpoint(scan.builder)
+	second, err := scanChunk(scan.handle.chunkFile, scan.genesis, func(scan *chunkScan) error {
 		return scan.visitRecords(ctx, func(record *ledger.Record, frame []byte) error {
-			c.addRecord(record, frame, scan.frameLocation)
+			if c.addRecord(record, frame, scan.frameLocation); c.failure == nil && record.ID.Version == end.Version {
+				return errRangeEnd
+			}
 			return c.failure
 		})
 	})
-	return c.current, err
+	if err != nil && !errors.Is(err, errRangeEnd) {
+		return nil, err
+	}
+	if second.builder == nil || getEndCheckpoint(second.builder) != end {
+		return nil, &CheckError{Location: scan.handle.getStartLocation(), Err: errChunkChanged}
+	}
+	return c.current, nil
 }
 
 // keptCheckpoint is the content of VerifyOptions.Checkpoint.

@@ -32,8 +32,28 @@ func (o *VerifyOptions) validate() error {
 	switch {
 	case o.Genesis == nil || (o.Resume && o.Checkpoint == nil):
 		return errors.New("verify ledger: option Genesis is required, and option Resume requires option Checkpoint")
-	case o.Child != nil && o.Child.FindLink(o.Genesis.LedgerID) == nil:
+	case o.Child != nil && o.findChildLink() == nil:
 		return fmt.Errorf("verify ledger: ledger %s was not restored from ledger %s", o.Child.LedgerID, o.Genesis.LedgerID)
+	}
+	return nil
+}
+
+// findChildLink returns the Parent, of Child or of its ancestors, that names a record of the verified ledger, or nil.
+// A restore to a version before that ledger's genesis record names the ancestor that wrote the version.
+func (o *VerifyOptions) findChildLink() *ledger.Parent {
+	if link := o.Child.FindLink(o.Genesis.LedgerID); link != nil {
+		return link
+	}
+	if o.Child.LedgerID == o.Genesis.LedgerID || o.Genesis.FindLink(o.Child.LedgerID) != nil {
+		return nil
+	}
+	for genesis := o.Genesis; genesis.GetContinuedGenesis() != nil; genesis = genesis.GetContinuedGenesis() {
+		if link := o.Child.FindLink(genesis.Parent.LedgerID); link != nil {
+			if link.TransactionID.Version > genesis.Parent.TransactionID.Version {
+				return nil
+			}
+			return link
+		}
 	}
 	return nil
 }
@@ -45,7 +65,7 @@ func (o *VerifyOptions) getResumeVersion(keptVersion ledger.Version) ledger.Vers
 	}
 	version := keptVersion
 	if o.Child != nil {
-		version = min(version, o.Child.FindLink(o.Genesis.LedgerID).TransactionID.Version)
+		version = min(version, o.findChildLink().TransactionID.Version)
 	}
 	return max(o.Genesis.GetLastSnapshotVersion(version), o.Genesis.GetFirstAvailableVersion())
 }

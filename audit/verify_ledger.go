@@ -99,7 +99,7 @@ func (v *ledgerVerifier) completeResult(ctx context.Context, options VerifyOptio
 	result.UnsignedRecordCount = uint64(result.LastVersion - result.SignedVersion)
 	result.UnsignedTransactionCount = v.countTransactionsAfter(max(result.SignedVersion, ledger.GenesisID.Version), genesis)
 	if options.Child != nil {
-		if err := v.checkChild(ctx, roots, options.Child.FindLink(genesis.LedgerID)); err != nil {
+		if err := v.checkChild(ctx, roots, options.findChildLink()); err != nil {
 			return nil, err
 		}
 		result.ChildID = options.Child.LedgerID

@@ -7,16 +7,18 @@ import argparse
 import codecs
 import json
 import sys
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from dataclasses import asdict
 from pathlib import Path
 
-from chunks import DirectoryVerifier, Position
+from chunks import DirectoryVerifier, Position, check_ledger_directory
 from codec import CheckError, JSONObject, require_that
-from genesis import parse_genesis
+from genesis import Genesis, parse_genesis
 from proofs import verify_consistency, verify_receipt
 from records import Kind, Record, Transaction
 from replay import Replay
-from trust import check_signers, verify_kept_checkpoint
+from trust import Checkpoint, check_signers, verify_kept_checkpoint
 
 MAXIMUM_INPUT_SIZE = 16 << 20
 COPIED_STATE_WARNING = (
@@ -24,21 +26,55 @@ COPIED_STATE_WARNING = (
 )
 
 
+class UsageError(Exception):
+    """An argument names no usable input, so nothing was checked."""
+
+
+class StoreOnce(argparse.Action):
+    """Refuses a second value, which would otherwise replace the first."""
+
+    def __call__(
+        self,
+        parser: argparse.ArgumentParser,
+        namespace: argparse.Namespace,
+        values: str | Sequence[object] | None,
+        option_string: str | None = None,
+    ) -> None:
+        if getattr(namespace, self.dest) not in (None, values):
+            parser.error(f"{option_string} takes one value")
+        setattr(namespace, self.dest, values)
+
+
+@contextmanager
+def report_as_usage_error(argument_name: str) -> Iterator[None]:
+    try:
+        yield
+    except (CheckError, OSError) as error:
+        raise UsageError(f"{argument_name}: {error}") from error
+
+
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="python3 verifier", description=__doc__)
-    parser.set_defaults(child=None)
+    parser.set_defaults(child=None, checkpoint=None, checkpoints=[])
     commands = parser.add_subparsers(dest="command", required=True)
     ledger = commands.add_parser("ledger", help="verify a ledger directory")
     receipt = commands.add_parser("receipt", help="verify a receipt")
     consistency = commands.add_parser("consistency", help="verify a consistency proof")
     for command, metavar in ((ledger, "LEDGER_DIR"), (receipt, "FILE"), (consistency, "FILE")):
         command.add_argument("path", type=Path, metavar=metavar)
-        command.add_argument("--trust", type=Path, metavar="FILE", required=True, help="the ledger's trust.json")
         command.add_argument(
-            "--checkpoint", type=Path, metavar="FILE", required=command is consistency, help="a kept checkpoint or receipt"
+            "--trust", action=StoreOnce, type=Path, metavar="FILE", required=True, help="the ledger's trust.json"
+        )
+    kept_help = "a kept checkpoint or receipt"
+    ledger.add_argument(
+        "--checkpoint", action="append", dest="checkpoints", default=[], type=Path, metavar="FILE", help=kept_help + "; repeatable"
+    )
+    for command in (receipt, consistency):
+        command.add_argument(
+            "--checkpoint", action=StoreOnce, type=Path, metavar="FILE", required=command is consistency, help=kept_help
         )
     ledger.add_argument(
-        "--child", type=Path, metavar="FILE", help="the trust.json of a ledger that was restored from this one"
+        "--child", action=StoreOnce, type=Path, metavar="FILE", help="the trust.json of a ledger that was restored from this one"
     )
     policy = ledger.add_mutually_exclusive_group()
     policy.add_argument("--allow-unsigned", action="store_true", help="accept transactions without any signature")
@@ -71,14 +107,22 @@ def describe_record(record: Record) -> JSONObject:
     return result
 
 
+def read_kept_checkpoint(genesis: Genesis, path: Path, position: Position) -> Checkpoint:
+    with report_as_usage_error("--checkpoint"):
+        data = read_input(path, position)
+    return verify_receipt(genesis, data)[1] if data.lstrip().startswith(b"{") else verify_kept_checkpoint(genesis, data)
+
+
 def run_command(arguments: argparse.Namespace, position: Position) -> JSONObject:
-    genesis = parse_genesis(read_input(arguments.trust, position))
-    kept = link = None
-    if arguments.checkpoint:
-        data = read_input(arguments.checkpoint, position)
-        kept = verify_receipt(genesis, data)[1] if data.lstrip().startswith(b"{") else verify_kept_checkpoint(genesis, data)
+    with report_as_usage_error("--trust"):
+        genesis = parse_genesis(read_input(arguments.trust, position))
+    kept_paths = [arguments.checkpoint] if arguments.checkpoint else arguments.checkpoints
+    all_kept = [read_kept_checkpoint(genesis, path, position) for path in kept_paths]
+    kept, link = max(all_kept, key=lambda checkpoint: checkpoint.tree_size, default=None), None
     if arguments.child:
-        link = parse_genesis(read_input(arguments.child, position)).find_link(genesis.ledger_id)
+        with report_as_usage_error("--child"):
+            child = parse_genesis(read_input(arguments.child, position))
+        link = genesis.find_child_link(child)
         require_that(link is not None, "that ledger was not restored from this one")
 
     if arguments.command == "receipt":
@@ -91,7 +135,9 @@ def run_command(arguments: argparse.Namespace, position: Position) -> JSONObject
     if arguments.command == "consistency" and kept:
         return {"signed_version": verify_consistency(genesis, read_input(arguments.path, position), kept).tree_size}
     position.file = str(arguments.path)
-    replay = Replay(genesis, kept, link)
+    with report_as_usage_error("LEDGER_DIR"):
+        check_ledger_directory(arguments.path)
+    replay = Replay(genesis, all_kept, link)
     DirectoryVerifier(replay, position).verify_directory(arguments.path)
     signed_version = max(replay.signed_tree.size, kept.tree_size if kept else 0)
     unsigned_kinds = [kind for _, kind in replay.unsigned_leaves][signed_version - replay.signed_tree.size :]
@@ -133,9 +179,9 @@ def run_verifier() -> int:
     position = Position(file="")
     try:
         print(json.dumps({"ok": True} | run_command(parse_arguments(), position)))
-    except (CheckError, OSError) as error:
+    except (CheckError, OSError, UsageError) as error:
         print(json.dumps({"ok": False, "error": asdict(position) | {"message": str(error)}}))
-        return 1
+        return 2 if isinstance(error, UsageError) else 1
     return 0
 
 

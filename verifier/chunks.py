@@ -17,6 +17,7 @@ from codec import (
     require_range,
     require_that,
 )
+from records import find_record_version
 from replay import BLOCK_SIZE, Replay
 
 _METADATA_PATTERN = re.compile(r"\.DS_Store|Thumbs\.db|desktop\.ini|\._.*", re.DOTALL)
@@ -25,6 +26,8 @@ _FORMAT_VERSION = 1
 _FOOTER_MAGIC = b"LKVINDEX"
 _FRAME_HEADER_SIZE = 8
 _MAXIMUM_BODY_SIZE = 5_242_880
+_MAXIMUM_PREFIX_SIZE = 31
+_MAXIMUM_CANDIDATE_COUNT = 64
 
 
 @dataclass
@@ -86,6 +89,21 @@ def _list_chunk_paths(directory: Path) -> list[Path]:
     return sorted((path for path in paths if not _METADATA_PATTERN.fullmatch(path.name)), key=lambda path: path.name)
 
 
+def check_ledger_directory(directory: Path) -> None:
+    """Fails for a path that is no directory, that encloses the ledger directory, or whose first chunks are pruned."""
+    names = [name for path in _list_chunk_paths(directory) if (name := _NAME_PATTERN.fullmatch(path.name))]
+    if not names:
+        for path in directory.iterdir():
+            require_that(path.name != "ledger", f"it holds no chunk; its ledger directory is {path}")
+            require_that(not (path / "archive.json").exists(), "it is an archive or a backup; use ledgerkv audit extract")
+        return
+    first_version = int(names[0]["first"])
+    for path in (directory.absolute(), directory.resolve()):
+        marker = path.with_name(path.name + ".pruned")
+        if first_version > 1 and marker.is_file() and decode_integer(marker.read_bytes()[32:40]) >= first_version:
+            raise CheckError(f"the versions before {first_version} are pruned; use ledgerkv audit extract")
+
+
 class DirectoryVerifier:
     """Feeds the records of a directory to a Replay. After a CheckError, position is that of the failure."""
 
@@ -121,7 +139,7 @@ class DirectoryVerifier:
             frame_header = file.read(_FRAME_HEADER_SIZE)
             if frame_header == _FOOTER_MAGIC or (layout.has_records() and _FOOTER_MAGIC.startswith(frame_header)):
                 break
-            body = _read_body(file, frame_header)
+            body = _read_body(file, frame_header, self._position.version)
             if body is None:
                 require_that(may_be_incomplete, "the file ends before its footer")
                 return
@@ -148,18 +166,36 @@ class DirectoryVerifier:
         return len(actual) == len(expected)
 
 
-def _read_body(file: BinaryIO, frame_header: bytes) -> bytes | None:
+def _read_body(file: BinaryIO, frame_header: bytes, version: int) -> bytes | None:
     """Returns None if the file ends inside the frame."""
     if len(frame_header) < _FRAME_HEADER_SIZE:
         return None
     length = require_range("the body length", decode_integer(frame_header[:4]), 1, _MAXIMUM_BODY_SIZE)
     body = file.read(length)
     if len(body) < length:
-        # Otherwise a damaged length would hide this record and all later ones.
-        damaged = {length ^ mask << shift for shift in range(0, 32, 8) for mask in range(1, 256)} | {len(body)}
-        for size in damaged:
-            if 0 < size <= len(body) and frame_header[4:] == compute_crc(encode_u32(size) + body[:size]):
-                raise CheckError(f"the body length is {length}, and the checksum matches length {size}")
+        _check_incomplete_frame(frame_header + body, version)
         return None
     require_equal("the frame's checksum", frame_header[4:], compute_crc(frame_header[:4] + body))
     return body
+
+
+def _check_incomplete_frame(tail: bytes, version: int) -> None:
+    """Requires that tail is an interrupted write of version. A damaged length would hide that record and all later ones."""
+    length, body = decode_integer(tail[:4]), tail[_FRAME_HEADER_SIZE:]
+    for size in {length ^ mask << shift for shift in range(0, 32, 8) for mask in range(1, 256)} | {len(body)}:
+        if 0 < size <= len(body) and tail[4:_FRAME_HEADER_SIZE] == compute_crc(encode_u32(size) + body[:size]):
+            raise CheckError(f"the body length is {length}, and the checksum matches length {size}")
+    if (stated_version := find_record_version(body)) is not None:
+        require_equal("the version of the incomplete record", stated_version, version)
+    candidate_count = 0
+    for offset in range(1, len(tail) - _FRAME_HEADER_SIZE):
+        start, size = offset + _FRAME_HEADER_SIZE, decode_integer(tail[offset : offset + 4])
+        if not 0 < size <= len(tail) - start:
+            continue
+        later_version = find_record_version(tail[start : start + min(size, _MAXIMUM_PREFIX_SIZE)])
+        if later_version is None or not 0 < later_version - version <= offset // _FRAME_HEADER_SIZE:
+            continue
+        if tail[offset + 4 : start] == compute_crc(encode_u32(size) + tail[start : start + size]):
+            raise CheckError(f"the body length is {length}, and the valid record {later_version} starts {offset} bytes later")
+        candidate_count += 1
+        require_range("the number of later record headers in an incomplete frame", candidate_count, 0, _MAXIMUM_CANDIDATE_COUNT)

@@ -90,6 +90,19 @@ class Genesis:
             return self.parent
         return self.parent.genesis.find_link(ledger_id) if self.parent.genesis else None
 
+    def find_child_link(self, child: "Genesis") -> Parent | None:
+        """Returns the parent field, of child or of an ancestor of it, that names a record of this ledger."""
+        if link := child.find_link(self.ledger_id):
+            return link
+        if child.ledger_id == self.ledger_id or self.find_link(child.ledger_id):
+            return None
+        parent = self.parent
+        while parent and parent.genesis:
+            if link := child.find_link(parent.ledger_id):
+                return link if link.version <= parent.version else None
+            parent = parent.genesis.parent
+        return None
+
 
 @dataclass(frozen=True)
 class PublicKey:

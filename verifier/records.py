@@ -127,6 +127,19 @@ def _read_upgrade(reader: BodyReader) -> Upgrade:
     return Upgrade(cluster_version)
 
 
+def find_record_version(body: bytes) -> int | None:
+    """Returns the version that a possibly incomplete body states, whatever its kind."""
+    reader = BodyReader(body)
+    try:
+        reader.read_u8()
+        reader.read_varint()
+        version = reader.read_varint()
+        require_range("the time", reader.read_varint(), 0, MAXIMUM_TIME)
+    except CheckError:
+        return None
+    return version
+
+
 def decode_record(body: bytes) -> Record:
     reader = BodyReader(body)
     kind = Kind(require_range("the kind", reader.read_u8(), min(Kind).value, max(Kind).value))

@@ -60,7 +60,7 @@ class RestoredRecords:
 class Replay:
     """What follows from versions 1 through tree.size. Memory grows only with the unsigned tail."""
 
-    def __init__(self, genesis: Genesis, kept: Checkpoint | None, link: Parent | None) -> None:
+    def __init__(self, genesis: Genesis, kept: list[Checkpoint], link: Parent | None) -> None:
         """link is the parent field of a ledger that was restored from this one."""
         self.genesis = genesis
         self.first_version = genesis.parent.first_version if genesis.parent else 1
@@ -116,9 +116,9 @@ class Replay:
 
     def check_end(self) -> None:
         require_that(self.tree.size >= self.genesis.get_record_id()[1], "the ledger has no genesis record")
-        if self._kept:
-            require_range("the tree size of the kept checkpoint", self._kept.tree_size, self.first_version)
-            require_range("the last version, given the kept checkpoint,", self.tree.size, self._kept.tree_size)
+        for kept in self._kept:
+            require_range("the tree size of the kept checkpoint", kept.tree_size, self.first_version)
+            require_range("the last version, given the kept checkpoint,", self.tree.size, kept.tree_size)
         if self._link:
             require_range("the version of parent.transaction_id", self._link.version, self.first_version)
             require_range("the last version, given the restored ledger,", self.tree.size, self._link.version)
@@ -174,8 +174,10 @@ class Replay:
         require_equal("the checkpoint's root", checkpoint.root, self.signed_tree.compute_root())
 
     def _check_external_roots(self) -> None:
-        if self._kept and self._kept.tree_size == self.tree.size:
-            require_equal("the kept checkpoint's root", self._kept.root, self.tree.compute_root())
+        for kept in self._kept:
+            if kept.tree_size == self.tree.size:
+                require_equal("the kept checkpoint's root", kept.root, self.tree.compute_root())
         if self._link and self._link.version == self.tree.size:
-            require_that(self._link.genesis in (None, self.genesis), "parent.genesis differs from trust.json")
+            writer = self.genesis.get_genesis_at(self.tree.size)
+            require_that(self._link.genesis in (None, writer), "parent.genesis differs from trust.json")
             self._check_link(self._link)

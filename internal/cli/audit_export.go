@@ -29,6 +29,7 @@ func newAuditExportCommand() *cobra.Command {
 				if err := to.resolveVersion(command.Context(), source.FindLastVersion, &options.To); err != nil {
 					return err
 				}
+				options.FromTime = from.instant
 				return source.Export(command.Context(), options, command.OutOrStdout())
 			})
 		},

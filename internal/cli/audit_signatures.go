@@ -69,7 +69,4 @@ func (f *signedSourceFlags) printCoverage(stderr io.Writer, coverage audit.Cover
 	} else if count > 0 {
 		fmt.Fprintf(stderr, "omitted %d %s in versions %d to %d that no signature covers; --include-unsigned includes them\n", count, recordNoun, versions.From, versions.To)
 	}
-	if f.checkpointPath != "" && !coverage.MatchesCheckpoint {
-		fmt.Fprintln(stderr, "the root of the kept checkpoint was not compared: its version is outside the chunks that were read")
-	}
 }

@@ -126,7 +126,7 @@ func explainAuditError(err error) error {
 		return fmt.Errorf("%w; add --archive, or --trust and, if the members have changed, --checkpoint", err)
 	}
 	if errors.Is(err, audit.ErrHistoryUnavailable) {
-		return fmt.Errorf("%w; start there with --from, or audit the parent's files", err)
+		return fmt.Errorf("%w; select later versions, or audit the parent's files", err)
 	}
 	if errors.Is(err, audit.ErrPruned) {
 		return newUsageError("%w: add --archive LOCATION", err)

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -176,4 +177,27 @@ func TestAuditAcceptsFilesFromWindowsAndMacOS(t *testing.T) {
 	}
 	runAuditCommand(t, exitSuccess, "verify a --trust trust.json --checkpoint kept")
 	runAuditCommand(t, exitSuccess, "compare a b")
+}
+
+func TestAuditFailsIfItsReportCannotBeWritten(t *testing.T) {
+	t.Chdir(t.TempDir())
+	writeAuditFixture(t)
+	for _, commandLine := range []string{"verify a --trust trust.json", "compare a b", "snapshots a"} {
+		var stderr strings.Builder
+		status := Run(strings.Fields("audit "+commandLine), strings.NewReader(""), functionWriter(func([]byte) error { return syscall.ENOSPC }), &stderr)
+		require.Equal(t, exitFailure, status, commandLine)
+		require.Contains(t, stderr.String(), syscall.ENOSPC.Error())
+	}
+}
+
+func TestAuditVerifyChecksEveryCheckpointFlag(t *testing.T) {
+	t.Chdir(t.TempDir())
+	writeAuditFixture(t)
+	runAuditCommand(t, exitSuccess, "verify a --trust trust.json --save-checkpoint first.note")
+	runAuditCommand(t, exitSuccess, "verify a --trust trust.json --save-checkpoint second.note")
+	require.NoError(t, os.WriteFile("invalid.note", []byte("invalid"), 0o600))
+	runAuditCommand(t, exitSuccess, "verify a --trust trust.json --checkpoint first.note --checkpoint second.note")
+	runAuditCommand(t, exitFailure, "verify a --trust trust.json --checkpoint invalid.note --checkpoint second.note")
+	runAuditCommand(t, exitFailure, "verify a --trust trust.json --checkpoint first.note --checkpoint invalid.note")
+	runAuditCommand(t, exitUsage, "export a --checkpoint first.note --checkpoint second.note")
 }

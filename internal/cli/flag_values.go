@@ -55,8 +55,9 @@ func (v *strictValue) String() string {
 }
 
 func (v *strictValue) Set(text string) error {
+	_, isRepeatable := v.Value.(pflag.SliceValue)
 	switch {
-	case v.flag.Changed && text != v.previous && slices.Contains(singleValueFlagNames, v.flag.Name):
+	case v.flag.Changed && text != v.previous && !isRepeatable && slices.Contains(singleValueFlagNames, v.flag.Name):
 		return fmt.Errorf("the flag takes one value, and is already %.64q", v.previous)
 	case text == "" && !slices.Contains(emptyValueFlagNames, v.flag.Name) && !v.overridesEnvironment():
 		// An unset shell variable must not switch a check off.
