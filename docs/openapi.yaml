@@ -1443,6 +1443,8 @@ components:
         ready: {type: boolean}
         detail: {type: string, description: Why the node is not ready.}
         alarms: {type: array, items: {type: string}, description: "Faults that need an operator, such as a wrong clock."}
+        diverged: {type: boolean, description: "The node has stopped serving because its ledger differs from the cluster's."}
+        damaged_chunk_count: {type: integer, description: "Damaged chunks, and runs of missing ones, that wait for a copy."}
         checkpoint_version: {$ref: "#/components/schemas/Version"}
         checkpoint_root: {type: string, description: "The Merkle root of the newest signed checkpoint, in hexadecimal."}
         root_version: {$ref: "#/components/schemas/Version"}

@@ -19,9 +19,10 @@ func newStatusCommand() *cobra.Command {
 		Short: "Show the state of every node, or of one transaction",
 		Long: `Query every member in parallel and show its role, its lag in versions, whether its
 ledger agrees with the longest one, and why it is not ready. The exit status is
-1 if no leader is ready, the ledgers differ or the archive is damaged, behind or
-unreachable. With an ID, show that transaction's status: committed, invalid,
-pending or unknown. The exit status is then 1 unless it is committed.`,
+1 if no leader is ready, the ledgers differ, every node has damaged chunks, or the
+archive is damaged, behind or unreachable. With an ID, show that transaction's
+status: committed, invalid, pending or unknown. The exit status is then 1 unless
+it is committed.`,
 		Example: `  ledgerkv status
   ledgerkv status --endpoints http://10.0.0.1:7400 --json
   ledgerkv status 3.1052`,

@@ -93,6 +93,9 @@ func formatNodeRow(node fleet.NodeReport, referenceID ledger.NodeID) []string {
 	case node.NodeID == referenceID:
 		agreement = "reference"
 	}
+	if status.Diverged {
+		agreement = "DIFFERS"
+	}
 	state := "ready"
 	if !status.Ready {
 		state = "not ready: " + status.Detail
@@ -105,6 +108,9 @@ func formatNodeRow(node fleet.NodeReport, referenceID ledger.NodeID) []string {
 	}
 	if len(disconnected) > 0 {
 		state += "; no link to " + strings.Join(disconnected, ",")
+	}
+	for _, alarm := range status.Alarms {
+		state += "; alarm: " + alarm
 	}
 	if archive := status.Archive; archive != nil && len(archive.Alarms) > 0 {
 		state += "; archive alarm: " + archive.Alarms[0]

@@ -24,8 +24,11 @@ type mockMember struct {
 	role    string
 	version ledger.Version
 	// Its ledger differs from the others' from forkVersion on, if that is set.
-	forkVersion ledger.Version
-	ledgerID    string
+	forkVersion       ledger.Version
+	ledgerID          string
+	alarms            []string
+	isDiverged        bool
+	damagedChunkCount int
 }
 
 // startMockMembers returns the endpoint of the first member only.
@@ -47,6 +50,7 @@ func startMockMembers(t *testing.T, name string, mocks ...mockMember) string {
 				NodeStatus: client.NodeStatus{
 					NodeID: ledger.NodeID(index + 1), Role: mock.role, Term: 3, Committed: client.TransactionID{Term: 3, Version: mock.version},
 					LedgerID: cmp.Or(mock.ledgerID, name), Ready: mock.role != "recovering", Detail: "waiting for\tnode 4", Members: members,
+					Alarms: mock.alarms, Diverged: mock.isDiverged, DamagedChunkCount: mock.damagedChunkCount,
 				},
 				RootVersion: version, Root: fmt.Sprint(version, mock.forkVersion != 0 && version >= mock.forkVersion),
 			})

@@ -93,16 +93,29 @@ type inventoryParser struct {
 	reader    *csv.Reader
 	directory string
 	// columns has one element per field of the header; 0 is an ignored column.
-	columns       []column
+	columns []column
+	// titles holds the rows through the header.
 	titles        [][]string
 	clusters      []Cluster
 	indexesByName map[string]int
 }
 
+// normalizeHeadings returns the letters of each field of row, in lower case.
+func normalizeHeadings(row []string) (headings []string) {
+	for _, field := range row {
+		headings = append(headings, strings.ToLower(strings.Join(strings.FieldsFunc(field, func(character rune) bool { return !unicode.IsLetter(character) }), "")))
+	}
+	return headings
+}
+
+// identifyColumns takes "cluster-2" and "credentials/" for values. Only the headings of endpoints may be numbered.
 func identifyColumns(row []string) (columns []column) {
-	for _, heading := range row {
-		letters := strings.Join(strings.FieldsFunc(heading, func(character rune) bool { return !unicode.IsLetter(character) }), "")
-		columns = append(columns, columnsByHeading[strings.ToLower(letters)])
+	for index, heading := range normalizeHeadings(row) {
+		kind := columnsByHeading[heading]
+		if kind != endpointsColumn && strings.ContainsAny(row[index], `0123456789/\`) {
+			kind = 0
+		}
+		columns = append(columns, kind)
 	}
 	return columns
 }
@@ -131,7 +144,7 @@ func (p *inventoryParser) parseRows() ([]Cluster, error) {
 	}
 	// Sorting a file moves its header between the rows, and the clusters above it would not be queried.
 	for _, title := range p.titles {
-		trial := inventoryParser{columns: p.columns, indexesByName: map[string]int{}}
+		trial := inventoryParser{columns: p.columns, titles: p.titles, indexesByName: map[string]int{}}
 		if trial.addRow(title) == nil && len(trial.clusters) > 0 {
 			return nil, fmt.Errorf("cluster %.64q is above the header; move the header to the top, or begin a note with #", trial.clusters[0].Name)
 		}
@@ -154,8 +167,14 @@ func (p *inventoryParser) parseRows() ([]Cluster, error) {
 }
 
 func (p *inventoryParser) addRow(row []string) error {
-	if strings.TrimSpace(strings.Join(row, "")) == "" || isHeader(identifyColumns(row)) {
+	if strings.TrimSpace(strings.Join(row, "")) == "" {
 		return nil
+	}
+	if isHeader(identifyColumns(row)) {
+		if strings.TrimRight(strings.Join(normalizeHeadings(row), ","), ",") == strings.TrimRight(strings.Join(normalizeHeadings(p.titles[len(p.titles)-1]), ","), ",") {
+			return nil
+		}
+		return errors.New("the row may be a cluster, or a header that differs from the first; remove it, or begin its credentials path with ./")
 	}
 	var entry Cluster
 	for index, field := range row {

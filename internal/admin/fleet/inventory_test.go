@@ -69,3 +69,17 @@ func TestClusterAboveTheHeaderIsRefused(t *testing.T) {
 	_, err := ParseInventory(strings.NewReader("hull,http://c:1\nname,endpoints\nrotterdam,http://a:1\n"), "base")
 	require.ErrorContains(t, err, `cluster "hull" is above the header`)
 }
+
+func TestRowThatResemblesTheHeaderIsACluster(t *testing.T) {
+	clusters, err := ParseInventory(strings.NewReader(
+		"name,endpoints,credentials\nrotterdam,,credentials/1\ncluster-2,,credentials/2\ncluster,,credentials/\nName, Endpoints,CREDENTIALS\n"), "")
+	require.NoError(t, err)
+	require.Equal(t, []Cluster{
+		{Name: "rotterdam", CredentialsDirectory: "credentials/1"}, {Name: "cluster-2", CredentialsDirectory: "credentials/2"}, {Name: "cluster", CredentialsDirectory: "credentials"},
+	}, clusters)
+
+	_, err = ParseInventory(strings.NewReader("cluster-2,,credentials/2\nname,endpoints,credentials\nrotterdam,,credentials/1\n"), "")
+	require.ErrorContains(t, err, "above the header")
+	_, err = ParseInventory(strings.NewReader("name,credentials\nrotterdam,credentials/1\ncredentials,name\ncredentials/2,hull\n"), "")
+	require.ErrorContains(t, err, "line 3")
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"net"
 	"runtime"
@@ -167,7 +168,12 @@ func QueryFleet(ctx context.Context, clusters []Cluster, options QueryOptions) [
 		report.Name = cluster.Name
 		return report
 	})
-	reportDuplicateLedgers(reports)
+	names := ledgerNames{}
+	for index := range reports {
+		if err := names.addCluster(reports[index].LedgerID, reports[index].Name); err != nil {
+			reports[index].addProblem(HealthDegraded, "%v", err)
+		}
+	}
 	return reports
 }
 
@@ -191,15 +197,16 @@ func visitClusters[Result any](clusters []Cluster, concurrency int, visit func(C
 	return results
 }
 
-// reportDuplicateLedgers finds copied inventory rows, which hide a cluster from the query.
-func reportDuplicateLedgers(reports []ClusterReport) {
-	namesByLedgerID := map[string]string{}
-	for index := range reports {
-		report := &reports[index]
-		if name, found := namesByLedgerID[report.LedgerID]; found {
-			report.addProblem(HealthDegraded, "its endpoints belong to cluster %q", name)
-		} else if report.LedgerID != "" {
-			namesByLedgerID[report.LedgerID] = report.Name
-		}
+// ledgerNames maps each ledger ID to the first cluster of an inventory that has it.
+type ledgerNames map[string]string
+
+// addCluster fails for a copied inventory row, which hides a cluster from the command.
+func (n ledgerNames) addCluster(ledgerID, name string) error {
+	if first, found := n[ledgerID]; found {
+		return fmt.Errorf("its endpoints belong to cluster %q", first)
 	}
+	if ledgerID != "" {
+		n[ledgerID] = name
+	}
+	return nil
 }

@@ -17,7 +17,7 @@ const (
 	HealthOK Health = "ok"
 	// HealthDegraded serves, but a node is unreachable, not ready, behind or not compared.
 	HealthDegraded Health = "degraded"
-	// HealthAlarm serves, but its archive may not restore.
+	// HealthAlarm serves, but its archive may not restore, or no node can repair its ledger.
 	HealthAlarm Health = "alarm"
 	// HealthUnavailable has no responding, ready leader.
 	HealthUnavailable Health = "unavailable"
@@ -131,6 +131,11 @@ func newClusterReport(nodes []NodeReport, maxLag ledger.Version) ClusterReport {
 	if report.LeaderID == 0 {
 		report.addProblem(HealthUnavailable, "no responding node is a ready leader with links to a majority")
 	}
+	if !slices.ContainsFunc(nodes, func(node NodeReport) bool {
+		return node.Status != nil && node.Status.Ready && node.Status.DamagedChunkCount == 0
+	}) && report.LeaderID != 0 {
+		report.addProblem(HealthAlarm, "every ready node has damaged or missing chunks, so records may be lost; keep the backups")
+	}
 	for index := range nodes {
 		report.checkNode(&nodes[index], maxLag)
 	}
@@ -148,6 +153,9 @@ func (r *ClusterReport) checkLedgers() {
 		}
 		if node.Status.LedgerID != r.LedgerID {
 			r.addProblem(HealthDiverged, "node %d has ledger_id %.64q, but node %d has %.64q", node.NodeID, node.Status.LedgerID, firstID, r.LedgerID)
+		}
+		if node.Status.Diverged {
+			r.addProblem(HealthDiverged, "node %d has stopped serving: %s", node.NodeID, node.Status.Detail)
 		}
 		if comparison := node.Comparison; comparison != nil {
 			r.ComparedCount++
@@ -202,11 +210,12 @@ func (r *ClusterReport) checkNode(node *NodeReport, maxLag ledger.Version) {
 	}
 }
 
-// checkArchive counts an archive that is behind or unreachable as an alarm, unless another node has archived more.
+// checkArchive counts an archive that is behind or unreachable as an alarm, unless another ready node has archived more.
 func (r *ClusterReport) checkArchive(name string, archive *client.ArchiveStatus) {
 	health := HealthDegraded
 	if (archive.Behind || archive.Unreachable) && !slices.ContainsFunc(r.Nodes, func(node NodeReport) bool {
-		if node.Status == nil || node.Status.Archive == nil {
+		// A node that is cut off sees no commits, and so no lag.
+		if node.Status == nil || !node.Status.Ready || node.Status.Archive == nil {
 			return false
 		}
 		return node.Status.Archive.RestorableVersion > archive.RestorableVersion

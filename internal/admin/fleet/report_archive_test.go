@@ -18,8 +18,15 @@ func TestArchiveThatNoNodeKeepsCurrentIsAnAlarm(t *testing.T) {
 		"one failed request":   {client.ArchiveStatus{Failure: "timeout"}, client.ArchiveStatus{}, HealthDegraded},
 		"another node uploads": {client.ArchiveStatus{Behind: true, Unreachable: true}, client.ArchiveStatus{RestorableVersion: 9}, HealthDegraded},
 	} {
-		report := ClusterReport{Health: HealthOK, Nodes: []NodeReport{{}, {Status: &client.NodeStatusWithRoot{NodeStatus: client.NodeStatus{Archive: &test.other}}}}}
+		report := ClusterReport{Health: HealthOK, Nodes: []NodeReport{{}, {Status: &client.NodeStatusWithRoot{NodeStatus: client.NodeStatus{Ready: true, Archive: &test.other}}}}}
 		report.checkArchive("node 1", &test.own)
 		require.Equal(t, test.expected, report.Health, name)
 	}
+}
+
+func TestCutOffNodeDoesNotHideALaggingArchive(t *testing.T) {
+	cutOff := client.NodeStatus{Archive: &client.ArchiveStatus{RestorableVersion: 9}}
+	report := ClusterReport{Health: HealthOK, Nodes: []NodeReport{{}, {Status: &client.NodeStatusWithRoot{NodeStatus: cutOff}}}}
+	report.checkArchive("node 1", &client.ArchiveStatus{Behind: true})
+	require.Equal(t, HealthAlarm, report.Health)
 }

@@ -85,6 +85,8 @@ type FinalizeResult struct {
 	Outcome        FinalizeOutcome       `json:"outcome"`
 	ClusterVersion ledger.ClusterVersion `json:"cluster_version"`
 	Error          string                `json:"error,omitempty"`
+
+	ledgerID string
 }
 
 func (r *FinalizeResult) setError(err error) {
@@ -116,7 +118,7 @@ func (r *ClusterReport) checkFinalization(options FinalizeOptions) error {
 // FinalizeCluster finalizes the upgrade of the cluster at endpoints.
 func FinalizeCluster(ctx context.Context, connection *client.Client, endpoints []string, options FinalizeOptions) FinalizeResult {
 	report := QueryCluster(ctx, connection, endpoints, QueryOptions{Timeout: options.Timeout, MaxLag: DefaultMaxLag})
-	result := FinalizeResult{Name: report.Name, ClusterVersion: report.ClusterVersion}
+	result := FinalizeResult{Name: report.Name, ClusterVersion: report.ClusterVersion, ledgerID: report.LedgerID}
 	ctx, cancel := context.WithTimeout(ctx, options.Timeout)
 	defer cancel()
 	switch err := report.checkFinalization(options); {
@@ -140,7 +142,7 @@ func FinalizeCluster(ctx context.Context, connection *client.Client, endpoints [
 func FinalizeFleet(ctx context.Context, clusters []Cluster, options FinalizeOptions) []FinalizeResult {
 	// Each node converts its store and reconnects. If all nodes of a shared host did so at once, commits would wait for a second.
 	const minConcurrency, maxRoundCount = 4, 64
-	return visitClusters(clusters, max(minConcurrency, len(clusters)/maxRoundCount), func(entry Cluster) (result FinalizeResult) {
+	results := visitClusters(clusters, max(minConcurrency, len(clusters)/maxRoundCount), func(entry Cluster) (result FinalizeResult) {
 		if connection, endpoints, err := entry.newClient(); err != nil {
 			result.setError(err)
 		} else {
@@ -150,4 +152,11 @@ func FinalizeFleet(ctx context.Context, clusters []Cluster, options FinalizeOpti
 		result.Name = entry.Name
 		return result
 	})
+	names := ledgerNames{}
+	for index := range results {
+		if err := names.addCluster(results[index].ledgerID, results[index].Name); err != nil {
+			results[index].setError(err)
+		}
+	}
+	return results
 }

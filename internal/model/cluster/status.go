@@ -63,6 +63,10 @@ type Status struct {
 	Detail string `json:"detail,omitempty"`
 	// Alarms describes faults that need an operator, though the node may be ready.
 	Alarms []string `json:"alarms,omitempty"`
+	// Diverged is set if the node has stopped serving because its ledger differs from the cluster's.
+	Diverged bool `json:"diverged,omitempty"`
+	// DamagedChunkCount counts the damaged chunks, and the runs of missing ones, that wait for a copy.
+	DamagedChunkCount int `json:"damaged_chunk_count,omitempty"`
 	// Backup is nil before the first backup.
 	Backup *BackupStatus `json:"backup,omitempty"`
 	// Archive is nil on a node without one.
