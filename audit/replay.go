@@ -113,11 +113,13 @@ func sortWrites(ctx context.Context, source Source, to ledger.Version, sorter *w
 		}
 		return nil
 	})
-	if err == nil && coverage.lastVersion < to {
+	switch {
+	case err != nil:
+	case coverage.lastVersion < to:
 		err = fmt.Errorf("cannot replay to version %d: ledger ends at version %d", to, coverage.lastVersion)
-	} else if err == nil && result.LastID.Version < to && coverage.UnsignedCount > 0 {
+	case result.LastID.Version < to && coverage.UnsignedCount > 0:
 		err = fmt.Errorf("%w: cannot replay to version %d: the checkpoints cover version %d", ErrUnsigned, to, coverage.SignedVersion)
-	} else if err == nil && copiedParent != nil && transactionCount < copiedParent.KeyCount {
+	case copiedParent != nil && transactionCount < copiedParent.KeyCount:
 		err = fmt.Errorf("%w: at version %d, the restore that created this ledger had copied %d of %d keys", ErrHistoryUnavailable, result.LastID.Version, transactionCount, copiedParent.KeyCount)
 	}
 	return result, err
