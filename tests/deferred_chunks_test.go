@@ -57,7 +57,7 @@ func TestLastHolderOfOldChunksIsNotRemoved(t *testing.T) {
 		_, err = operator.TransferLeadership(c.ctx, leader.ID)
 		require.NoError(t, err)
 		_, err = operator.RemoveMember(c.ctx, c.Nodes[1].ID)
-		require.ErrorContains(t, err, "[3] are still copying")
+		require.ErrorContains(t, err, "too few copies of the old chunks")
 	}
 
 	releaseCopy()

@@ -13,7 +13,7 @@ const (
 	latestStartPath = "/catchup/v1/latest-start"
 )
 
-// archivingPeer is a Peer that can say how much of the ledger a receiver with an archive need not copy.
+// archivingPeer is a Peer that can say how much of the ledger a receiver with an archive may defer.
 type archivingPeer interface {
 	// OpenLedgerStart streams the header of the first chunk to copy. The archive holds every earlier version.
 	OpenLedgerStart(ctx context.Context) (io.ReadCloser, error)
@@ -58,14 +58,26 @@ func (c Client) OpenLatestStart(ctx context.Context) (io.ReadCloser, error) {
 	return c.openStream(ctx, latestStartPath)
 }
 
-// skipArchivedLedger moves the end of the ledger past what the peer has found in
-// the archive, without contacting the archive. The next root check covers the header.
-func (s *session) skipArchivedLedger(ctx context.Context) error {
+// deferArchivedChunks moves the end of the ledger past what the peer has found in the archive, without contacting the
+// archive. A ledger that the peer's own files continue keeps its chunks. The next root check covers the header.
+func (s *session) deferArchivedChunks(ctx context.Context) error {
 	peer, isArchiving := s.peer.(archivingPeer)
 	if !s.HasArchive || !isArchiving {
 		return nil
 	}
+	if !s.chunks.IsNew() {
+		if holding, err := queryHolding(ctx, s.peer, HoldingQuery{}); err == nil && holding.FirstVersion <= s.chunks.GetLastID().Version+1 {
+			return nil
+		}
+	}
 	start, err := s.fetchChunkHeader(ctx, peer.OpenLedgerStart)
+	isArchived := err == nil
+	if deferring, isDeferring := s.peer.(deferringPeer); isDeferring && err != nil {
+		// A peer that has deferred chunks itself says nothing about the archive.
+		if holding, holdingErr := queryHolding(ctx, s.peer, HoldingQuery{}); holdingErr == nil && holding.IsDeferred {
+			start, err = s.fetchChunkHeader(ctx, deferring.OpenRecentStart)
+		}
+	}
 	if err != nil || start.Tree.GetSize() <= s.chunks.GetLastID().Version && !s.chunks.IsNew() {
 		return err
 	}
@@ -75,8 +87,8 @@ func (s *session) skipArchivedLedger(ctx context.Context) error {
 	if start.Tree.GetSize() <= s.chunks.GetLastID().Version {
 		return nil
 	}
-	s.startStep("skipping the archived versions through %d", start.Tree.GetSize())
-	return s.chunks.SkipTo(&start)
+	s.startStep("deferring the archived versions through %d", start.Tree.GetSize())
+	return s.chunks.DeferChunksBefore(&start, isArchived)
 }
 
 func (s *session) fetchChunkHeader(ctx context.Context, open func(context.Context) (io.ReadCloser, error)) (ledger.ChunkHeader, error) {

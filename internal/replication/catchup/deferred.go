@@ -87,8 +87,8 @@ func readChunkRange(ctx context.Context, peer Peer, version ledger.Version, offs
 	return header, nil
 }
 
-// deferOldChunks moves the end of a new ledger to the peer's recent chunks, if
-// Options.MinChunkHolderCount peers have the others. The next root check covers the header.
+// deferOldChunks moves the end of a new ledger to the peer's recent chunks. The next root check covers the header.
+// With too few peers that could pass a CopyCheck, the node is ready sooner if it copies everything at once.
 func (s *session) deferOldChunks(ctx context.Context) error {
 	peer, isDeferring := s.peer.(deferringPeer)
 	if s.MinChunkHolderCount == 0 || s.HasArchive || !isDeferring || !s.chunks.IsNew() {
@@ -100,16 +100,13 @@ func (s *session) deferOldChunks(ctx context.Context) error {
 	}
 	holderCount := 0
 	for _, holder := range s.Peers {
-		_, err := readChunkRange(ctx, holder, s.Store.Genesis.GetFirstAvailableVersion(), 0, nil)
-		if err == nil {
-			_, err = readChunkRange(ctx, holder, start.Tree.GetSize(), 0, nil)
-		}
-		if err != nil {
+		holding, err := queryHolding(ctx, holder, HoldingQuery{})
+		if err != nil || holding.IsDeferred || holding.LastVersion < start.Tree.GetSize() {
 			continue
 		}
 		if holderCount++; holderCount == s.MinChunkHolderCount {
 			s.startStep("deferring the versions through %d", start.Tree.GetSize())
-			return s.chunks.DeferChunksBefore(&start)
+			return s.chunks.DeferChunksBefore(&start, false)
 		}
 	}
 	return nil

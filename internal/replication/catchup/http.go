@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"strconv"
 
+	"hubbard.example/ledgerkv/internal/storage/chunkstore"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -93,6 +94,11 @@ func NewHandler(source Peer, onError func(error)) http.Handler {
 		})
 		addRoute(chunkRangePath, []string{"version", "offset", "size"}, func(ctx context.Context, numbers []uint64, _ string) (io.ReadCloser, error) {
 			return deferring.OpenChunkRange(ctx, ledger.Version(numbers[0]), int64(numbers[1]), int64(numbers[2]))
+		})
+	}
+	if holder, isHolder := source.(Holder); isHolder {
+		addRoute(holdingPath, []string{"first", "last", "read_bytes"}, func(ctx context.Context, numbers []uint64, _ string) (io.ReadCloser, error) {
+			return holder.OpenHolding(ctx, HoldingQuery{chunkstore.VersionRange{First: ledger.Version(numbers[0]), Last: ledger.Version(numbers[1])}, int64(numbers[2])})
 		})
 	}
 	if streaming, isStreaming := source.(streamingPeer); isStreaming {

@@ -86,7 +86,11 @@ func (c Client) openStream(ctx context.Context, path string) (io.ReadCloser, err
 	if response.StatusCode != http.StatusOK {
 		// A truncated reason is still the best available description.
 		reason, _ := io.ReadAll(io.LimitReader(stream, maxReasonBytes))
-		return nil, errors.Join(fmt.Errorf("HTTP status %d: %q", response.StatusCode, bytes.TrimSpace(reason)), stream.Close())
+		err = fmt.Errorf("HTTP status %d: %q", response.StatusCode, bytes.TrimSpace(reason))
+		if response.StatusCode == http.StatusNotFound {
+			err = fmt.Errorf("%w: %w", errEarlierRelease, err)
+		}
+		return nil, errors.Join(err, stream.Close())
 	}
 	return stream, nil
 }

@@ -30,7 +30,7 @@ func (s *session) extendLedger(ctx context.Context, version ledger.Version, expe
 // copyLedger makes the ledger durable through version.
 func (s *session) copyLedger(ctx context.Context, version ledger.Version) error {
 	if s.chunks.GetLastID().Version < version {
-		if err := s.skipArchivedLedger(ctx); err != nil {
+		if err := s.deferArchivedChunks(ctx); err != nil {
 			return err
 		}
 		if err := s.deferOldChunks(ctx); err != nil {

@@ -46,10 +46,10 @@ type Options struct {
 	Confirmer Confirmer
 	// RequiredIndex is the log index that the store must reach.
 	RequiredIndex cluster.LogIndex
-	// HasArchive lets the ledger skip the chunks that a peer has found in the archive.
+	// HasArchive lets the ledger defer the chunks that a peer has found in the archive.
 	HasArchive bool
 	// MinChunkHolderCount, unless 0, lets a new ledger without an archive leave its old
-	// chunks to CopyDeferredChunk, if that many peers have them.
+	// chunks to CopyDeferredChunk, if that many peers have not deferred them.
 	MinChunkHolderCount int
 	// StoreDamaged rebuilds the store and the snapshot files, even if they open.
 	StoreDamaged bool

@@ -32,6 +32,8 @@ var errSourceClosed = errors.New("replica is closed")
 type Source struct {
 	store  *store.Store
 	chunks *chunkstore.Store
+	// ReportDamage, unless nil, receives the damage that a call finds and does not fail for.
+	ReportDamage func(error)
 
 	mutex sync.Mutex
 	// leases is nil after Close.

@@ -130,12 +130,17 @@ func checkVoters(current, next *ledger.Membership, caughtUpIDs, incompleteIDs []
 	if len(voters)-len(unavailable) < majority && !slices.Equal(voters, current.GetVoterIDs()) {
 		return fmt.Errorf("it would lose the majority: %d of the voters %v must be up, and %v are down or have not caught up", majority, voters, unavailable)
 	}
-	// The old chunks must survive the loss of as many disks as the voters tolerate.
+	// The node that receives a removal verifies the copies. This covers one of an earlier release, and the end of a replacement.
 	copying := slices.DeleteFunc(slices.Clone(incompleteIDs), func(id ledger.NodeID) bool { return !next.IsVoter(id) })
 	if len(voters) < len(current.GetVoterIDs()) && len(copying) > 0 && len(unavailable)+len(copying) >= majority {
-		return fmt.Errorf("too few copies of the old chunks would remain: %d of the voters %v must be up and have them, and %v are still copying them", len(voters)-majority+1, voters, copying)
+		return fmt.Errorf("too few copies of the old chunks would remain: %d of the voters %v must be up and have them, and %v are still copying them", GetRequiredCopyCount(len(voters)), voters, copying)
 	}
 	return nil
+}
+
+// GetRequiredCopyCount returns how many copies of a chunk survive the loss of as many disks as voterCount voters tolerate.
+func GetRequiredCopyCount(voterCount int) int {
+	return voterCount - cluster.GetMajority(voterCount) + 1
 }
 
 // HasRemainingSteps reports whether a learner waits for its promotion, or a replaced member for its removal.
@@ -153,6 +158,8 @@ func PlanRemainingStep(current *ledger.Membership, caughtUpIDs, incompleteIDs []
 		case node.IsLearner:
 			next = copyMembership(current)
 			next.Nodes[index].IsLearner = false
+		case slices.Contains(incompleteIDs, node.ID) && slices.Contains(caughtUpIDs, node.ReplacedID):
+			continue // The replaced node may have the last intact copy of a chunk.
 		case node.ReplacedID != 0:
 			next = removeNode(current, node.ReplacedID)
 		default:

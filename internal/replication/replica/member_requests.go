@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -16,10 +17,15 @@ const (
 	maxHeldChanges       = 16
 )
 
+// ErrMembersChanged completes a MemberChange that its caller must check again.
+var ErrMembersChanged = errors.New("the members have changed")
+
 // MemberChange is an operator's request at the node that received it.
 type MemberChange struct {
 	membership.Change
 	Deadline time.Time
+	// CheckedVersion, unless 0, is the membership for which the caller has checked the change. Another gives ErrMembersChanged.
+	CheckedVersion ledger.Version
 	// OnComplete is called once, on the loop. After an error other than
 	// membership.ErrRefused the change may still be made.
 	OnComplete func(error)
@@ -52,6 +58,10 @@ func (r *Replica) advanceHeldChanges() {
 		return
 	}
 	r.completeChanges(nil, r.isChangeComplete)
+	r.completeChanges(ErrMembersChanged, func(change *MemberChange) bool {
+		current := r.verifier.GetMembership()
+		return change.CheckedVersion != 0 && change.CheckedVersion != current.Version && !change.IsMadeIn(current)
+	})
 	r.completeChanges(cluster.ErrTimeout, func(change *MemberChange) bool { return !r.now.Before(change.Deadline) })
 	r.completeChanges(errNoLeader, func(*MemberChange) bool { return r.routing.reachability != detector.Reachable })
 	r.wakeBy(r.now.Add(changeResendInterval))

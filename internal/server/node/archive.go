@@ -145,15 +145,12 @@ func (s *archiveService) listLiveVoters() (ids []ledger.NodeID) {
 	return ids
 }
 
-// attachReader makes the pruned chunks of current readable until ctx ends or the node begins to stop.
-func (s *archiveService) attachReader(ctx context.Context, current *instance) {
-	if s == nil {
-		return
-	}
+// newReader returns the source of the pruned chunks of current, which works until ctx ends or the node begins to stop.
+func (s *archiveService) newReader(ctx context.Context, current *instance) chunkstore.Archive {
 	ctx, cancel := context.WithCancel(ctx)
 	stopWatching := context.AfterFunc(s.stopping, cancel)
 	context.AfterFunc(ctx, func() { stopWatching() })
-	current.replica.GetChunks().SetArchive(s.archiver.NewReader(ctx, s.describeReplica(current)))
+	return s.archiver.NewReader(ctx, s.describeReplica(current))
 }
 
 // archiveLedger archives and prunes, unless the store is damaged.
@@ -180,8 +177,10 @@ func (s *archiveService) getStatus() *cluster.ArchiveStatus {
 		Alarms:            local.Alarms[:min(len(local.Alarms), maxStatusAlarmCount)],
 	}
 	if current := s.node.instance.Load(); current != nil {
-		status.PrunedVersion = current.replica.GetChunks().GetFirstLocalVersion() - 1
-		status.ArchivedVersion = max(status.ArchivedVersion, status.PrunedVersion)
+		chunks := current.replica.GetChunks()
+		if status.PrunedVersion = chunks.GetFirstLocalVersion() - 1; !chunks.IsIncomplete() {
+			status.ArchivedVersion = max(status.ArchivedVersion, status.PrunedVersion)
+		}
 	}
 	return status
 }

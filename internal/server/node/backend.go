@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -160,7 +161,7 @@ func (n *Node) GetStatus() cluster.Status {
 	}
 	members := n.listMemberStatuses()
 	if local.Detail == "" {
-		local.Detail = describeMissingLinks(local, members)
+		local.Detail = cmp.Or(describeMissingLinks(local, members), n.describeUnconfirmedCopies())
 	}
 	status := cluster.Status{
 		NodeID:            n.config.NodeID,

@@ -4,19 +4,26 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
+	"io"
 	"slices"
+	"time"
 
 	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/internal/base/timing"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/replication/catchup"
-	"hubbard.example/ledgerkv/internal/storage/datadir"
+	"hubbard.example/ledgerkv/internal/storage/chunkstore"
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// minChunkCopyBytesPerSecond is the rate of a copy of chunks while the node serves and its disk has no spare bandwidth.
-const minChunkCopyBytesPerSecond = 64 << 20
+const (
+	// minChunkCopyBytesPerSecond is the rate of a copy of chunks while the node serves and its disk has no spare bandwidth.
+	minChunkCopyBytesPerSecond = 64 << 20
+	// surveyInterval separates a deferred copy's questions where the peers' ledgers start.
+	surveyInterval = time.Second
+	// silentMemberTimeout is how long a deferred copy waits for a member that may have earlier chunks than the others.
+	silentMemberTimeout = 30 * time.Second
+)
 
 func (n *Node) newChunkCopyThrottle(ctx context.Context) pacing.Throttle {
 	limiter := n.governor.NewLimiter(catchUpBytesPerSecond, func(float64) float64 { return minChunkCopyBytesPerSecond })
@@ -37,32 +44,116 @@ func (n *Node) getMinChunkHolderCount() int {
 	return cluster.GetMajority(len(view.nodes))
 }
 
-// reportDeferredChunksAsMissing leaves the deferred chunks to ordinary repair if an
-// archive was configured meanwhile. The archiver would take them for pruned ones.
-func (n *Node) reportDeferredChunksAsMissing() error {
-	if n.archive == nil {
-		return nil
+// attachChunkReader makes the versions before the local files of current readable until ctx ends.
+func (n *Node) attachChunkReader(ctx context.Context, current *instance) {
+	chunks := current.replica.GetChunks()
+	peers := catchup.NewPeerChunks(ctx, func() []catchup.Peer { return n.listPeers(current.getStatus().LeaderID) })
+	if n.archive != nil {
+		chunks.SetArchive(chunkReader{n.archive.newReader(ctx, current), peers, func() bool { return chunks.IsIncomplete() && n.archive.archiver.LacksRecords() }})
+	} else if chunks.IsIncomplete() {
+		chunks.SetArchive(peers)
 	}
-	return os.RemoveAll(n.getDataPath(datadir.LedgerDirectoryName + ledger.IncompleteMarkerSuffix))
 }
 
-// copyDeferredChunks completes the ledger of a rebuilt node. Meanwhile its peers supply the old records.
+// chunkReader implements chunkstore.Archive for a node with an archive.
+type chunkReader struct {
+	archive, peers chunkstore.Archive
+	needsPeers     func() bool
+}
+
+func (r chunkReader) selectSource() chunkstore.Archive {
+	if r.needsPeers() {
+		return r.peers
+	}
+	return r.archive
+}
+
+func (r chunkReader) OpenChunk(version ledger.Version) (ledger.ChunkName, *io.SectionReader, error) {
+	return r.selectSource().OpenChunk(version)
+}
+
+func (r chunkReader) ReportDamage(name ledger.ChunkName, err error) {
+	r.selectSource().ReportDamage(name, err)
+}
+
+// newPeerCopyCheck requires a majority, so that the deferred chunks survive the loss of any minority of disks.
+func (m *maintainer) newPeerCopyCheck() *catchup.CopyCheck {
+	members := m.members.list()
+	var peerIDs []ledger.NodeID
+	for _, member := range members {
+		if member.ID != m.config.NodeID {
+			peerIDs = append(peerIDs, member.ID)
+		}
+	}
+	return m.newCopyCheck(m.current, peerIDs, cluster.GetMajority(len(members)))
+}
+
+// confirmDeferredCopies lets the node report that it is ready, which tells an operator that the next disk may go.
+func (m *maintainer) confirmDeferredCopies(ctx context.Context) {
+	chunks := m.current.replica.GetChunks()
+	var retries backoff
+	for chunks.IsIncomplete() {
+		startedAt := time.Now()
+		err := m.newPeerCopyCheck().CheckVersions(ctx, chunks.GetLastDeferredVersion())
+		if m.current.hasConfirmedCopies.Store(err == nil); err == nil {
+			return
+		}
+		delay := retries.getNextDelay(maxRepairDelay)
+		if delay == 0 && ctx.Err() == nil {
+			m.logger.Warn("not ready until more of the old chunks are copied", "reason", err)
+		}
+		// The members read chunks for each check, so the checks take a fifth of the time at most.
+		if !timing.SleepContext(ctx, max(delay, min(4*time.Since(startedAt), maxOnlineRepairDelay))) {
+			return
+		}
+	}
+}
+
+// describeUnconfirmedCopies is empty unless the node must wait for confirmDeferredCopies.
+func (n *Node) describeUnconfirmedCopies() string {
+	if current := n.instance.Load(); current != nil && current.replica.GetChunks().IsIncomplete() && !current.hasConfirmedCopies.Load() {
+		return "it serves and votes, but neither a majority of the members nor the archive has yet shown intact copies of the old chunks that it lacks"
+	}
+	return ""
+}
+
+// deferredCopier decides where the deferred copy of a node with an archive ends.
+type deferredCopier struct {
+	*maintainer
+	startedAt, surveyDueAt time.Time
+	// firstHeldVersion starts the chunks that some peer has.
+	firstHeldVersion ledger.Version
+}
+
+// copyDeferredChunks restores the node's copy of each chunk that a peer has. With an archive,
+// it omits those beyond the node's retention once it has read them there, as pruning does.
 func (m *maintainer) copyDeferredChunks(ctx context.Context) {
 	chunks := m.current.replica.GetChunks()
-	if chunks.GetLastDeferredVersion() == 0 {
+	if !chunks.IsIncomplete() {
 		return
 	}
-	listPeers := func() []catchup.Peer { return m.listPeers(m.current.getStatus().LeaderID) }
-	chunks.SetArchive(catchup.NewPeerChunks(ctx, listPeers))
 	m.logger.Info("copying old chunks while serving", "last_version", chunks.GetLastDeferredVersion())
+	if m.archive != nil {
+		m.archive.archiver.RestartAttestations()
+	}
+	copier := deferredCopier{maintainer: m, startedAt: time.Now()}
 	var retries backoff
 	var leaderID ledger.NodeID
 	var peers []catchup.Peer
-	for throttle := m.newChunkCopyThrottle(ctx); chunks.GetLastDeferredVersion() != 0; {
+	var err error
+	for throttle := m.newChunkCopyThrottle(ctx); chunks.IsIncomplete(); {
 		if currentID := m.current.getStatus().LeaderID; peers == nil || currentID != leaderID {
 			leaderID, peers = currentID, m.listPeers(currentID)
 		}
-		switch err := catchup.CopyDeferredChunk(ctx, chunks, peers, throttle); {
+		switch {
+		case m.archive != nil && copier.mayOmitRest(ctx, err != nil):
+			err = chunks.EndDeferral()
+		case chunks.GetLastDeferredVersion() < copier.firstHeldVersion:
+			timing.SleepContext(ctx, pollInterval)
+		default:
+			err = catchup.CopyDeferredChunk(ctx, chunks, peers, throttle)
+		}
+		switch {
 		case ctx.Err() != nil:
 			return
 		case errors.Is(err, catchup.ErrNoSource), m.reportDamage(err):
@@ -74,7 +165,37 @@ func (m *maintainer) copyDeferredChunks(ctx context.Context) {
 			return
 		}
 	}
-	m.logger.Info("copied the old chunks")
+	m.logger.Info("copied the old chunks", "first_version", chunks.GetFirstLocalVersion())
+}
+
+// mayOmitRest reports whether each deferred chunk is on no peer, or has just been read from the archive.
+func (c *deferredCopier) mayOmitRest(ctx context.Context, hasCopyFailed bool) bool {
+	chunks := c.current.replica.GetChunks()
+	last := chunks.GetLastDeferredVersion()
+	if time.Now().Before(c.surveyDueAt) && last >= c.firstHeldVersion && !hasCopyFailed {
+		return false
+	}
+	defer func(startedAt time.Time) {
+		c.surveyDueAt = time.Now().Add(max(surveyInterval, 4*time.Since(startedAt)))
+	}(time.Now())
+	check := c.newPeerCopyCheck()
+	first, isUnanimous := check.FindFirstHeldVersion(ctx)
+	if c.firstHeldVersion = first; !isUnanimous && time.Since(c.startedAt) < silentMemberTimeout {
+		return false
+	}
+	isRetained := chunks.CountSealedChunks() < c.archive.archiver.GetRetainedChunkCount()
+	return last < first || (!isRetained || hasCopyFailed) && check.VerifyArchive(ctx, chunkstore.VersionRange{First: first, Last: last}) == nil
+}
+
+// reportMissingChunks starts the repair of the files that were gone at the start, which a scrub may reach only after days.
+func (m *maintainer) reportMissingChunks(context.Context) {
+	missing, err := m.current.replica.GetChunks().ListMissingChunks()
+	if err != nil {
+		m.logger.Warn("cannot list the chunks", "error", err)
+	}
+	for _, damage := range missing {
+		m.reportChunkDamage(damage)
+	}
 }
 
 // getLastDeferredVersion returns 0 while no replica is open.
@@ -85,9 +206,12 @@ func (n *Node) getLastDeferredVersion() ledger.Version {
 	return 0
 }
 
-func (n *Node) listLedgerAlarms() []string {
+func (n *Node) listLedgerAlarms() (alarms []string) {
 	if version := n.getLastDeferredVersion(); version != 0 {
-		return []string{fmt.Sprintf("%s through version %d from its peers", cluster.IncompleteLedgerAlarm, version)}
+		alarms = append(alarms, fmt.Sprintf("%s through version %d from its peers", cluster.IncompleteLedgerAlarm, version))
 	}
-	return nil
+	if damaged := n.listDamagedChunks(); len(damaged) > 0 {
+		alarms = append(alarms, fmt.Sprintf("%d missing or damaged parts of its ledger wait for a peer's copy; the first is %s", len(damaged), damaged[0].FileName))
+	}
+	return alarms
 }

@@ -40,6 +40,8 @@ type instance struct {
 	// requests holds clients' events, which still run after the replica stops, to be refused.
 	requests   *stage.Mailbox[stage.Event]
 	inboxBytes atomic.Int64
+	// hasConfirmedCopies is set once the deferred chunks have passed a catchup.CopyCheck.
+	hasConfirmedCopies atomic.Bool
 
 	// lifetime is held for reading by every use of the replica outside the loop.
 	lifetime sync.RWMutex
@@ -114,7 +116,7 @@ func (n *Node) runReplica(ctx context.Context) error {
 	current.publishStatus()
 	current.getter, current.scanner = history.NewGetter(), n.newScanner()
 	workerContext, stopWorkers := context.WithCancel(ctx)
-	n.archive.attachReader(workerContext, current)
+	n.attachChunkReader(workerContext, current)
 	n.instance.Store(current)
 	if n.members.isRemoved.Load() {
 		n.handleRemoval()

@@ -2,8 +2,11 @@ package node
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 
+	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/replication/membership"
 	"hubbard.example/ledgerkv/internal/replication/replica"
 	"hubbard.example/ledgerkv/internal/server/config"
@@ -44,13 +47,45 @@ func (b memberBackend) ValidateAddresses(node ledger.Node) error {
 
 // ChangeMembers implements service.MemberBackend.
 func (b memberBackend) ChangeMembers(ctx context.Context, change membership.Change) (service.MemberList, error) {
+	for {
+		checkedVersion, err := b.checkChange(ctx, change)
+		if err != nil {
+			return service.MemberList{}, err
+		}
+		if list, err := b.submitChange(ctx, change, checkedVersion); !errors.Is(err, replica.ErrMembersChanged) {
+			return list, err
+		}
+	}
+}
+
+// checkChange returns the version of the membership on which its result depends, or 0.
+func (b memberBackend) checkChange(ctx context.Context, change membership.Change) (ledger.Version, error) {
+	if change.Kind != membership.RemoveMember {
+		return 0, nil
+	}
+	current, err := b.waitUntilCurrent(ctx)
+	if err == nil {
+		err = current.waitForStatus(ctx)
+	}
+	if err != nil {
+		return 0, err
+	}
+	status := current.getStatus()
+	if err = b.checkRemoval(ctx, current, status.Membership, change.Node.ID); err != nil && status.IsChanging {
+		// The change in progress may be an earlier attempt of this one, so a refusal is not final.
+		err = fmt.Errorf("%w: the members are changing", cluster.ErrUnavailable)
+	}
+	return status.Membership.Version, err
+}
+
+func (b memberBackend) submitChange(ctx context.Context, change membership.Change, checkedVersion ledger.Version) (service.MemberList, error) {
 	current, err := b.getInstance()
 	if err != nil {
 		return service.MemberList{}, err
 	}
 	var status replica.Status
 	completion := make(chan error, 1)
-	held := &replica.MemberChange{Change: change, Deadline: getDeadline(ctx), OnComplete: func(err error) {
+	held := &replica.MemberChange{Change: change, Deadline: getDeadline(ctx), CheckedVersion: checkedVersion, OnComplete: func(err error) {
 		if err == nil {
 			status = current.replica.GetStatus()
 		}

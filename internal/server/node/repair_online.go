@@ -30,12 +30,13 @@ func (m *maintainer) servePeers(ctx context.Context) {
 	}
 	source := catchup.NewSource(m.current.replica.GetStore(), m.current.replica.GetChunks())
 	defer source.Close()
-	m.repairs.sourceHandler.Store(new(m.paceResponses(catchup.NewHandler(source, func(err error) {
+	source.ReportDamage = func(err error) {
 		// A request that outlives the replica may fail because of the repair itself.
 		if ctx.Err() == nil {
 			m.reportDamage(err)
 		}
-	}))))
+	}
+	m.repairs.sourceHandler.Store(new(m.paceResponses(catchup.NewHandler(source, source.ReportDamage))))
 	defer m.repairs.sourceHandler.Store(nil)
 	for timing.SleepContext(ctx, leaseInterval) {
 		source.ExpireLeases()
@@ -108,11 +109,11 @@ func (m *maintainer) repairChunks(ctx context.Context) {
 	}
 }
 
-func (m *maintainer) listDamagedChunks() (damaged []*chunkstore.DamageError) {
-	m.repairs.chunkMutex.Lock()
-	defer m.repairs.chunkMutex.Unlock()
-	for _, first := range slices.Sorted(maps.Keys(m.repairs.damagedChunks)) {
-		damaged = append(damaged, m.repairs.damagedChunks[first])
+func (n *Node) listDamagedChunks() (damaged []*chunkstore.DamageError) {
+	n.repairs.chunkMutex.Lock()
+	defer n.repairs.chunkMutex.Unlock()
+	for _, first := range slices.Sorted(maps.Keys(n.repairs.damagedChunks)) {
+		damaged = append(damaged, n.repairs.damagedChunks[first])
 	}
 	return damaged
 }

@@ -43,7 +43,7 @@ type supervisor struct {
 // only a new process or an operator can correct.
 func (s *supervisor) superviseReplica(ctx context.Context) error {
 	divergence, err := s.readMarker(datadir.DivergedFileName)
-	if err := errors.Join(err, s.loadDamageMarker(), s.reportDeferredChunksAsMissing()); err != nil {
+	if err := errors.Join(err, s.loadDamageMarker()); err != nil {
 		return err
 	}
 	if divergence != nil && irregularSnapshotPattern.MatchString(*divergence) {

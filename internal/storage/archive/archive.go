@@ -5,8 +5,8 @@
 // Invariants:
 //  1. Only chunks that a majority-signed checkpoint covers are archived, so a
 //     diverged replica cannot claim a name.
-//  2. A local chunk is deleted only soon after a member has read its archived copy, and
-//     found the content that this node's own attestation describes.
+//  2. A local chunk is deleted only just after this node has read its archived copy, and
+//     found the content that its own attestation describes.
 //  3. A byte read for the node is used only after the chunk store has authenticated it.
 //  4. No commit, start or shutdown waits for the archive. Its lag only lowers the rate of bulk writes.
 //  5. A node adds only to an archive that ends with its own history, and prunes

@@ -256,7 +256,7 @@ func TestDetachedChunksAreComparedBeforeRemoval(t *testing.T) {
 	first := c.nodes[0].Chunks.ListSealedChunks()[0]
 	c.nodes[0].archiveAndPrune()
 	start, err := c.nodes[0].Chunks.ReadChunkHeader(1)
-	require.NoError(t, errors.Join(err, stale.Chunks.SkipTo(&start)))
+	require.NoError(t, errors.Join(err, stale.Chunks.DeferChunksBefore(&start, true), stale.Chunks.EndDeferral()))
 
 	file, err := stale.options.FS.OpenReadWrite(stale.Chunks.GetDetachedPath(first), vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)

@@ -53,6 +53,9 @@ func (a *attester) attestNextChunk(ctx context.Context) (hasMore bool, err error
 	}); err != nil {
 		return false, err
 	}
+	if a.Chunks.IsIncomplete() {
+		return false, nil // The chunks are attested in order, and earlier ones may still arrive.
+	}
 	name, isSealed := a.Chunks.FindSealedChunk(max(a.getProgress().ArchivedVersion+1, a.Chunks.GetFirstLocalVersion()))
 	if !isSealed || name.LastVersion > a.GetCheckpointVersion() {
 		return false, nil

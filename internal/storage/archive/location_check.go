@@ -137,6 +137,8 @@ func (s *session) findEnd(ctx context.Context) (end archiveEnd, err error) {
 	}
 	end.hasDescription, end.sealedVersion = check.hasDescription, max(last.LastVersion, lastPruned)
 	switch isEmpty := !check.hasDescription && !last.IsSealed() && len(end.increments) == 0; {
+	case last.LastVersion < lastPruned && lastPruned >= s.getFirstRequiredVersion() && s.Chunks.IsIncomplete():
+		return end, fmt.Errorf("%w or new: the location lacks versions %d to %d, which this node has not yet copied from its peers", ErrDamaged, last.LastVersion+1, lastPruned)
 	case last.LastVersion < lastPruned && lastPruned >= s.getFirstRequiredVersion():
 		// Nothing local can show that those chunks are this ledger's.
 		return end, fmt.Errorf("%w: the location lacks the pruned part of this ledger, versions %d to %d; mount the archive, or copy it to this location",

@@ -25,17 +25,14 @@ type pruner struct {
 	getLastPrunableVersion func() ledger.Version
 	// detachedDueAt is when the detached chunks are examined next.
 	detachedDueAt time.Time
-	// waitingSince is when this node began to wait for another member's check, or zero.
-	waitingSince        time.Time
-	minSharedCheckBytes int64
 }
 
 func newPruner(ctx context.Context, s *session, getLastPrunableVersion func() ledger.Version) *pruner {
-	return &pruner{session: s, throttle: s.options.NewThrottle(ctx, TransferPrune), getLastPrunableVersion: getLastPrunableVersion, minSharedCheckBytes: minSharedCheckBytes}
+	return &pruner{session: s, throttle: s.options.NewThrottle(ctx, TransferPrune), getLastPrunableVersion: getLastPrunableVersion}
 }
 
 func (p *pruner) pruneChunks(ctx context.Context) (hasMore bool, err error) {
-	if !p.isKnownWhole() {
+	if !p.isKnownWhole() || p.Chunks.IsIncomplete() {
 		return false, nil
 	}
 	if time.Now().After(p.detachedDueAt) {
@@ -45,13 +42,9 @@ func (p *pruner) pruneChunks(ctx context.Context) (hasMore bool, err error) {
 		p.detachedDueAt = time.Now().Add(p.getDelay(alarmRetryPolls))
 	}
 	lastPrunable := min(p.getPrunableArchivedVersion(), p.getLastPrunableVersion())
-	retainedCount := int((p.options.RetentionBytes-1)/p.options.Genesis.ChunkSizeBytes + 1)
-	if p.options.RetentionBytes == 0 || p.options.IsDiskLow != nil && p.options.IsDiskLow() {
-		retainedCount = 0
-	}
 	first := p.Chunks.GetFirstLocalVersion()
 	next, prunedBytes := first, int64(0)
-	for range min(p.Chunks.CountSealedChunks()-retainedCount, maxPruneChunkCount) {
+	for range min(p.Chunks.CountSealedChunks()-p.GetRetainedChunkCount(), maxPruneChunkCount) {
 		name, _ := p.Chunks.FindSealedChunk(next)
 		if name.LastVersion > lastPrunable || prunedBytes >= maxPruneBytes {
 			break
@@ -65,9 +58,6 @@ func (p *pruner) pruneChunks(ctx context.Context) (hasMore bool, err error) {
 		next, prunedBytes = name.LastVersion+1, prunedBytes+own.SizeBytes
 	}
 	if next == first {
-		if err == nil {
-			p.waitingSince = time.Time{}
-		}
 		return false, err
 	}
 	if _, checkErr := p.checkLocation(ctx); checkErr != nil || !p.isKnownWhole() {
@@ -90,7 +80,7 @@ func (p *pruner) verifyArchivedCopy(ctx context.Context, name ledger.ChunkName) 
 		// name is a run of missing files.
 		return nil, errors.Join(fmt.Errorf("this node attested chunk %s, and lists %s", own.Name, name), p.Chunks.VerifyChunk(name.FirstVersion, nil))
 	}
-	return own, p.verifyChunkOnce(ctx, own)
+	return own, p.archive.verifyChunk(ctx, own, p.throttle)
 }
 
 // removeDetachedChunks deletes each detached file that is a prefix of its archived chunk.

@@ -92,7 +92,7 @@ func (s *scrubber) recheckScrubAlarms(ctx context.Context) error {
 		return err
 	}
 	return s.recheckAlarms(alarmPruned, &s.recheckDueAt, func(version ledger.Version) error {
-		_, err := s.verifyArchivedChunk(ctx, version)
+		_, err := s.verifyArchivedChunk(ctx, version, s.paceChunk)
 		return err
 	})
 }
@@ -148,7 +148,7 @@ func (s *scrubber) scrubSnapshotFile(ctx context.Context) error {
 }
 
 func (s *scrubber) scrubChunk(ctx context.Context, version ledger.Version) error {
-	last, err := s.verifyArchivedChunk(ctx, version)
+	last, err := s.verifyArchivedChunk(ctx, version, s.paceChunk)
 	if errors.Is(err, errProofDamaged) {
 		err = nil
 	}
@@ -170,7 +170,7 @@ func (s *scrubber) paceChunk(name ledger.ChunkName) {
 }
 
 // verifyArchivedChunk returns the end of the chunk that holds version or, with ErrDamaged, of the gap that does.
-func (s *scrubber) verifyArchivedChunk(ctx context.Context, version ledger.Version) (last ledger.Version, err error) {
+func (s *scrubber) verifyArchivedChunk(ctx context.Context, version ledger.Version, beforeRead func(ledger.ChunkName)) (last ledger.Version, err error) {
 	verifier, err := s.getVerifier()
 	if err != nil {
 		return 0, err
@@ -181,7 +181,7 @@ func (s *scrubber) verifyArchivedChunk(ctx context.Context, version ledger.Versi
 	}
 	switch err := checkAttestationCovers(attestation, version); {
 	case err == nil:
-		s.paceChunk(attestation.Name)
+		beforeRead(attestation.Name)
 		return attestation.Name.LastVersion, s.authenticateChunk(ctx, attestation)
 	case attestation == nil:
 		return max(s.Chunks.GetFirstLocalVersion()-1, version), err

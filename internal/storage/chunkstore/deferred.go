@@ -12,10 +12,9 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// A rebuilt node without an archive starts its ledger at a recent chunk, and then prepends the
-// deferred chunks, newest first, so that local files authenticate each one. Until the last is
-// there, the file "<directory>.incomplete" exists, and the Archive is the node's peers.
-// Without that file, the deferred chunks count as missing, which repair also corrects.
+// A rebuilt node starts its ledger at a recent chunk, and then prepends the deferred chunks, newest first, so that
+// local files authenticate each one. The file "<directory>.incomplete" exists until the first chunk is there, or until
+// EndDeferral. It takes precedence over "<directory>.pruned", which meanwhile serves only an earlier release.
 
 // MaxRangeBytes bounds ReadChunkRange. No read of a chunk is larger.
 const MaxRangeBytes = 2 * ledger.MaxRecordBytes
@@ -32,24 +31,55 @@ func (s *Store) IsNew() bool {
 	return s.GetLastID().Version <= max(s.genesis.GetFirstAvailableVersion()-1, ledger.GenesisID.Version)
 }
 
-// DeferChunksBefore continues a ledger for which IsNew holds at the chunk with header
-// start. No other call may be in progress, and after an error the caller closes the Store.
-func (s *Store) DeferChunksBefore(start *ledger.ChunkHeader) error {
-	if last := s.GetLastID().Version; !s.IsNew() || start.Tree.GetSize() <= last {
+// DeferChunksBefore continues the ledger at the chunk with header start, which is past its end. The present files are
+// detached. isArchived says that a peer has found the earlier versions in the archive. No other call may be in
+// progress, and after an error the caller closes the Store.
+func (s *Store) DeferChunksBefore(start *ledger.ChunkHeader, isArchived bool) error {
+	if last := s.GetLastID().Version; start.Tree.GetSize() <= last {
 		return fmt.Errorf("defer the versions before %d: the ledger already ends at version %d", start.GetFirstVersion(), last)
 	}
+	isNew := s.IsNew()
 	if err := s.Close(); err != nil {
 		return err
 	}
-	// Open starts an incomplete ledger at its oldest file.
-	if err := errors.Join(s.fs.Remove(s.getChunkPath(s.unsealed[0].getOpenName())), durable.SyncDirectory(s.fs, s.directory)); err != nil {
-		return err
+	// Open starts an incomplete ledger at its oldest file, so the marker has no effect until the last file is gone.
+	if isNew {
+		if err := errors.Join(s.fs.Remove(s.getChunkPath(s.unsealed[0].getOpenName())), durable.SyncDirectory(s.fs, s.directory)); err != nil {
+			return err
+		}
 	}
 	if err := durable.ReplaceFile(s.fs, s.directory+ledger.IncompleteMarkerSuffix, s.EncodeChunkHeader(start)); err != nil {
 		return fmt.Errorf("record that the versions before %d are deferred: %w", start.GetFirstVersion(), err)
 	}
+	sealed, unsealed, err := listChunks(s.fs, s.directory)
+	if s.start = *start; err == nil {
+		_, err = s.detachChunks(append(sealed, unsealed...))
+	}
+	if err == nil && isArchived {
+		err = s.writeStart(start)
+	}
+	if err != nil {
+		return err
+	}
 	s.unsealed, s.terminalErr = nil, nil
 	return s.recoverLedger()
+}
+
+// EndDeferral makes the deferred versions pruned ones. The caller has verified the archived copy of each that a peer holds.
+func (s *Store) EndDeferral() error {
+	s.repairMutex.Lock()
+	defer s.repairMutex.Unlock()
+	start, err := s.ReadChunkHeader(s.GetFirstLocalVersion())
+	if err == nil {
+		err = s.writeStart(&start)
+	}
+	if err == nil {
+		err = s.removeIncompleteMarker()
+	}
+	if err == nil {
+		s.isIncomplete.Store(false)
+	}
+	return err
 }
 
 // IsIncomplete reports whether chunks are deferred. It takes no lock.
@@ -86,7 +116,7 @@ func (s *Store) PrependChunk(name ledger.ChunkName, source io.Reader) error {
 	}
 	s.summaries.Remove(name)
 	if name.FirstVersion == s.genesis.GetFirstAvailableVersion() {
-		err = s.removeIncompleteMarker()
+		err = s.removeStartMarkers()
 		defer s.isIncomplete.Store(false)
 	}
 	s.mutex.Lock()
@@ -115,23 +145,36 @@ func (s *Store) removeIncompleteMarker() error {
 	return s.fs.RemoveAll(s.directory + ledger.IncompleteMarkerSuffix)
 }
 
-// recoverDeferredStart follows recoverStart. names starts with the oldest chunk.
+// removeStartMarkers is for a deferred ledger that has reached its first chunk.
+func (s *Store) removeStartMarkers() error {
+	if err := errors.Join(s.fs.RemoveAll(s.directory+ledger.PrunedMarkerSuffix), durable.SyncDirectory(s.fs, s.fs.PathDir(s.directory))); err != nil {
+		return err
+	}
+	return s.removeIncompleteMarker()
+}
+
+// recoverDeferredStart follows recoverPrunedStart. names starts with the oldest chunk.
 func (s *Store) recoverDeferredStart(names []ledger.ChunkName) error {
-	path, firstAvailable := s.directory+ledger.IncompleteMarkerSuffix, s.genesis.GetFirstAvailableVersion()
+	path := s.directory + ledger.IncompleteMarkerSuffix
 	if _, err := s.fs.Stat(path); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	start, isValid, err := s.readStartMarker(path)
-	if err == nil && len(names) > 0 && (!isValid || names[0].FirstVersion < start.GetFirstVersion()) {
-		start, err = s.readChunkHeader(names[0])
-		isValid, err = err == nil, ignoreDamage(err)
-	}
 	if err != nil {
 		return err
+	} else if !isValid || start.GetFirstVersion() < s.start.GetFirstVersion() {
+		start = s.start
 	}
-	s.isIncomplete.Store(isValid && s.start.GetFirstVersion() == firstAvailable && start.GetFirstVersion() > firstAvailable)
-	if !s.IsIncomplete() {
-		return s.removeIncompleteMarker()
+	if len(names) > 0 && (!isValid || names[0].FirstVersion < start.GetFirstVersion()) {
+		if start, err = s.readChunkHeader(names[0]); isDamage(err) {
+			start = s.start
+		} else if err != nil {
+			return err
+		}
+	}
+	if s.isIncomplete.Store(start.GetFirstVersion() > s.genesis.GetFirstAvailableVersion()); !s.IsIncomplete() {
+		s.start = s.genesis.GetFirstChunkHeader()
+		return s.removeStartMarkers()
 	}
 	s.start = start
 	return nil

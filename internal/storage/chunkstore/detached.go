@@ -23,7 +23,7 @@ func (s *Store) detachChunks(names []ledger.ChunkName) ([]ledger.ChunkName, erro
 	return names, nil
 }
 
-// ListDetachedChunks returns the files that SkipTo or an interrupted Prune left.
+// ListDetachedChunks returns the files that DeferChunksBefore or an interrupted Prune left.
 func (s *Store) ListDetachedChunks() ([]ledger.ChunkName, error) {
 	sealed, unsealed, err := listChunks(s.fs, s.directory+detachedSuffix)
 	if errors.Is(err, fs.ErrNotExist) {

@@ -32,6 +32,7 @@ func (s *Store) EncodeChunkHeader(header *ledger.ChunkHeader) []byte {
 }
 
 // GetArchivedVersion returns the value of the last SetArchivedVersion, or the last pruned version if that is higher.
+// It tells a peer where to start its copy, and permits no loss of a chunk.
 func (s *Store) GetArchivedVersion() ledger.Version {
 	return max(ledger.Version(s.archivedVersion.Load()), s.GetFirstLocalVersion()-1)
 }
@@ -48,6 +49,8 @@ func (s *Store) Prune(first ledger.Version) error {
 	defer s.repairMutex.Unlock()
 	if first <= s.GetFirstLocalVersion() {
 		return nil
+	} else if s.IsIncomplete() {
+		return fmt.Errorf("prune the versions before %d: earlier ones are deferred", first)
 	}
 	start, err := s.ReadChunkHeader(first)
 	if err != nil {
@@ -77,26 +80,10 @@ func (s *Store) advanceStart(start *ledger.ChunkHeader) (pruned []ledger.ChunkNa
 	count, _ := slices.BinarySearch(s.sealedFirsts, start.GetFirstVersion())
 	for index := range count {
 		pruned = append(pruned, s.getSealedNameLocked(index))
+		s.verifiedStamps.Delete(pruned[index])
 	}
 	s.start, s.sealedFirsts = *start, s.sealedFirsts[count:]
 	return pruned
-}
-
-// SkipTo continues the ledger at the chunk with header start, which is past its
-// end. The archive must hold every earlier version. The present files are
-// detached. No other call may be in progress, and after an error the caller closes the Store.
-func (s *Store) SkipTo(start *ledger.ChunkHeader) error {
-	if last := s.GetLastID().Version; start.Tree.GetSize() <= last {
-		return fmt.Errorf("skip to version %d: the ledger already ends at version %d", start.GetFirstVersion(), last)
-	}
-	if err := s.Close(); err != nil {
-		return err
-	}
-	if err := s.writeStart(start); err != nil {
-		return err
-	}
-	s.unsealed, s.terminalErr = nil, nil
-	return s.recoverLedger()
 }
 
 func (s *Store) writeStart(start *ledger.ChunkHeader) error {

@@ -105,13 +105,15 @@ func TestCrashAtEachStepOfPruneAndSkip(t *testing.T) {
 	}))
 	require.NoError(t, errors.Join(store.AppendFrames(f.joinFrames(0, 150)), store.Sync()))
 	isRecording = true
-	require.NoError(t, errors.Join(store.Prune(f.sealed[3].FirstVersion), store.SkipTo(&start)))
+	require.NoError(t, errors.Join(store.Prune(f.sealed[3].FirstVersion), store.DeferChunksBefore(&start, true), store.EndDeferral()))
 
 	seenFirsts := map[ledger.Version]bool{}
 	for _, crashed := range crashes {
 		store := f.openStore(t, crashed)
 		first := store.GetFirstLocalVersion()
-		seenFirsts[first] = true
+		if !store.IsIncomplete() || first == start.GetFirstVersion() {
+			seenFirsts[first] = true
+		}
 		require.NoError(t, errors.Join(store.AppendFrames(f.joinFrames(int(store.GetLastID().Version), 400)), store.Close()))
 		expected := map[string][]byte{}
 		for _, name := range append(f.sealed, f.open) {
@@ -120,7 +122,7 @@ func TestCrashAtEachStepOfPruneAndSkip(t *testing.T) {
 			}
 		}
 		require.Equal(t, expected, readFiles(t, crashed, testDirectory))
-		if first == start.GetFirstVersion() {
+		if first > f.sealed[3].FirstVersion {
 			detached, err := store.ListDetachedChunks()
 			require.NoError(t, err)
 			require.Contains(t, detached, f.sealed[3], "an unverified chunk is never deleted")

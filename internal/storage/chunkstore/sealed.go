@@ -69,3 +69,10 @@ func (s *Store) CountSealedChunks() int {
 	defer s.mutex.Unlock()
 	return len(s.sealedFirsts)
 }
+
+// GetLastSealedVersion returns the version before the unsealed chunks.
+func (s *Store) GetLastSealedVersion() ledger.Version {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.unsealed[0].getOpenName().FirstVersion - 1
+}

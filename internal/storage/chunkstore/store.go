@@ -50,6 +50,8 @@ type Store struct {
 	appendedBytes   atomic.Int64
 	// isIncomplete is set while chunks are deferred.
 	isIncomplete atomic.Bool
+	// verifiedStamps holds the fileStamp that each local sealed chunk had when this Store last authenticated it.
+	verifiedStamps sync.Map
 
 	summaries *lru.Cache[ledger.ChunkName, *chunkSummary]
 	// needsSync is read by the loop, which must not wait for the write that holds mutex.

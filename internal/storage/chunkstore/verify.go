@@ -29,11 +29,12 @@ func (s *Store) CopyVerifiedChunk(first ledger.Version, output io.Writer, thrott
 		return err
 	}
 	defer closeReadOnly(file)
+	stamp := s.readFileStamp(name)
 	builder, _, err := s.replayStream(name, throttledReader{source: io.TeeReader(file, output), throttle: throttle})
-	if err != nil {
-		return err
+	if err == nil {
+		err = s.authenticateChunk(builder, func(offset int64, cause error) error { return wrapChunkError(name, offset, cause) })
 	}
-	return s.authenticateChunk(builder, func(offset int64, cause error) error { return wrapChunkError(name, offset, cause) })
+	return s.recordVerification(name, stamp, err)
 }
 
 // AuthenticateCopy reads source, and returns ErrInvalidCopy unless it is this

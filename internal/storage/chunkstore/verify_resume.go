@@ -21,6 +21,7 @@ func (s *Store) ResumeChunkVerification(version ledger.Version, throttle func(by
 	if !view.name.IsSealed() {
 		return fmt.Errorf("sealed chunk with version %d is %w", version, ErrNotFound)
 	}
+	stamp := s.readFileStamp(view.name)
 	stored, err := view.readStoredIndex()
 	if err != nil {
 		return err
@@ -39,10 +40,13 @@ func (s *Store) ResumeChunkVerification(version ledger.Version, throttle func(by
 			recordVersion(builder.GetLastID().Version - 1)
 		}
 	})
-	if err != nil {
-		return err
+	if err == nil {
+		err = s.authenticateChunk(builder, func(offset int64, cause error) error { return wrapChunkError(view.name, offset, cause) })
 	}
-	return s.authenticateChunk(builder, func(offset int64, cause error) error { return wrapChunkError(view.name, offset, cause) })
+	if err == nil && version != view.name.FirstVersion {
+		return nil // The earlier blocks were not read.
+	}
+	return s.recordVerification(view.name, stamp, err)
 }
 
 // readStoredIndex returns the index of a sealed chunk, which it does not authenticate.

@@ -164,6 +164,7 @@ func (v *chunkView) reportError(offset int64, cause error) error {
 	if !isDamage(err) {
 		return err
 	}
+	v.store.verifiedStamps.Delete(v.name)
 	if v.store.summaries.Remove(v.name); !v.name.IsSealed() {
 		v.store.recordUnsealedDamage(v.name, offset)
 	}

@@ -50,3 +50,7 @@ func (c *peerConnection) OpenChunkRange(ctx context.Context, version ledger.Vers
 		return source.OpenChunkRange(ctx, version, offset, sizeBytes)
 	})
 }
+
+func (c *peerConnection) OpenHolding(ctx context.Context, query catchup.HoldingQuery) (io.ReadCloser, error) {
+	return c.openStream(func(source *catchup.Source) (io.ReadCloser, error) { return source.OpenHolding(ctx, query) })
+}

@@ -1,0 +1,206 @@
+package catchup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"hubbard.example/ledgerkv/internal/storage/chunkstore"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// surveyTimeout is how long a member has to say where its ledger starts.
+const surveyTimeout = 2 * time.Second
+
+// ErrTooFewCopies reports a failed CopyCheck.
+var ErrTooFewCopies = errors.New("too few copies of the old chunks")
+
+// CopyCheck is the rule by which a cluster does without one member's copy of a chunk: for the check, the archived
+// copy or those of RequiredCount other members were read and authenticated. A marker, a name or a size never counts.
+// Pruning, and the end of a deferred copy, are permanent without an operator's request, so they accept only the archive.
+type CopyCheck struct {
+	// Members keep their copies.
+	Members []Holder
+	// Leaving is the member whose copies go. It is nil if they are already lost, as after the wipe of a disk.
+	Leaving       Holder
+	RequiredCount int
+	// FirstAvailableVersion starts the ledger.
+	FirstAvailableVersion ledger.Version
+	// VerifyArchive reads and authenticates the archived chunks of versions. It is nil without an archive.
+	VerifyArchive func(ctx context.Context, versions chunkstore.VersionRange) error
+	// WaitForBytes, unless nil, paces the reads of all members.
+	WaitForBytes func(ctx context.Context, bytes int) error
+}
+
+// memberCopies is what is known of one member. With err, it may have more than Verified.
+type memberCopies struct {
+	holder Holder
+	chunkstore.Holding
+	err error
+}
+
+func (m *memberCopies) hasVerified(version ledger.Version) bool {
+	return slices.ContainsFunc(m.Verified, func(held chunkstore.VersionRange) bool { return held.First <= version && version <= held.Last })
+}
+
+func (m *memberCopies) isEarlierRelease() bool {
+	return errors.Is(m.err, errEarlierRelease)
+}
+
+func (m *memberCopies) isSilent() bool {
+	return m.FirstVersion == 0 && !m.isEarlierRelease()
+}
+
+func surveyMembers(ctx context.Context, holders []Holder) []*memberCopies {
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	var members []*memberCopies
+	var queries sync.WaitGroup
+	for _, holder := range holders {
+		member := &memberCopies{holder: holder}
+		members = append(members, member)
+		queries.Go(func() { member.Holding, member.err = queryHolding(ctx, holder, HoldingQuery{}) })
+	}
+	queries.Wait()
+	return members
+}
+
+// FindFirstHeldVersion returns the version before which Members have pruned everything, so that only the
+// archive is left. isUnanimous is false if a member did not answer, and may have earlier chunks.
+func (c *CopyCheck) FindFirstHeldVersion(ctx context.Context) (first ledger.Version, isUnanimous bool) {
+	members := surveyMembers(ctx, c.Members)
+	return c.getFirstHeldVersion(members), !slices.ContainsFunc(members, (*memberCopies).isSilent)
+}
+
+func (c *CopyCheck) getFirstHeldVersion(members []*memberCopies) ledger.Version {
+	first, hasPruned := ledger.Version(math.MaxUint64), false
+	for _, member := range members {
+		if member.err == nil {
+			first, hasPruned = min(first, member.FirstVersion), hasPruned || !member.IsDeferred
+		}
+	}
+	isUnknown := slices.ContainsFunc(members, (*memberCopies).isEarlierRelease) || !hasPruned && slices.ContainsFunc(members, (*memberCopies).isSilent)
+	if c.VerifyArchive == nil || isUnknown || len(members) == 0 {
+		return c.FirstAvailableVersion
+	}
+	return first
+}
+
+// CheckVersions applies the rule to each chunk through version last of which some member may have a copy. Its error matches ErrTooFewCopies.
+func (c *CopyCheck) CheckVersions(ctx context.Context, last ledger.Version) error {
+	holders := c.Members
+	if c.Leaving != nil {
+		holders = append(slices.Clip(holders), c.Leaving)
+	}
+	members := surveyMembers(ctx, holders)
+	staying, versions := members[:len(c.Members)], chunkstore.VersionRange{First: c.getFirstHeldVersion(members), Last: last}
+	var leaving *memberCopies
+	if c.Leaving != nil {
+		if leaving = members[len(staying)]; leaving.err == nil {
+			versions.First = max(leaving.FirstVersion, c.FirstAvailableVersion)
+		} else if leaving.isSilent() {
+			versions.First = c.getFirstHeldVersion(slices.DeleteFunc(slices.Clone(staying), (*memberCopies).isEarlierRelease))
+		}
+	}
+	var verifications sync.WaitGroup
+	for _, member := range members {
+		verifications.Go(func() { c.verifyMember(ctx, member, versions) })
+	}
+	verifications.Wait()
+	for _, short := range c.listShortfalls(staying, leaving, versions) {
+		if err := c.findOtherCopies(ctx, staying, short); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *CopyCheck) verifyMember(ctx context.Context, member *memberCopies, versions chunkstore.VersionRange) {
+	for query := (HoldingQuery{Versions: versions}); member.err == nil && query.Versions.First <= versions.Last; {
+		var step chunkstore.Holding
+		if step, member.err = queryHolding(ctx, member.holder, query); member.err != nil {
+			return
+		}
+		for _, held := range step.Verified {
+			member.Verified = chunkstore.AppendVersionRange(member.Verified, held)
+		}
+		query.Versions.First, query.ReadBytes = step.LastExaminedVersion+1, query.ReadBytes+step.ReadBytes
+		if member.err = ctx.Err(); member.err == nil && c.WaitForBytes != nil {
+			member.err = c.WaitForBytes(ctx, int(step.ReadBytes))
+		}
+	}
+}
+
+// shortfall is a range of versions for which the staying members have verified too few copies.
+type shortfall struct {
+	chunkstore.VersionRange
+	copyCount int
+}
+
+// listShortfalls omits the versions that leaving is known to lack, and those that no member can supply.
+func (c *CopyCheck) listShortfalls(staying []*memberCopies, leaving *memberCopies, versions chunkstore.VersionRange) (shortfalls []shortfall) {
+	starts := []ledger.Version{versions.First, versions.Last + 1}
+	for _, member := range append(slices.Clip(staying), leaving) {
+		for index := 0; member != nil && index < len(member.Verified); index++ {
+			starts = append(starts, member.Verified[index].First, member.Verified[index].Last+1)
+		}
+	}
+	starts = slices.DeleteFunc(starts, func(start ledger.Version) bool { return start < versions.First || start > versions.Last+1 })
+	slices.Sort(starts)
+	starts = slices.Compact(starts)
+	for index := 0; index+1 < len(starts); index++ {
+		short, mayExist := shortfall{VersionRange: chunkstore.VersionRange{First: starts[index], Last: starts[index+1] - 1}}, false
+		for _, member := range staying {
+			if mayExist = mayExist || member.err != nil; member.hasVerified(short.First) {
+				short.copyCount, mayExist = short.copyCount+1, true
+			}
+		}
+		if leaving != nil && leaving.err == nil {
+			mayExist = leaving.hasVerified(short.First)
+		} else if leaving != nil {
+			// Only a member that gave no answer at all counts as a lost disk.
+			mayExist = mayExist || !leaving.isSilent()
+		}
+		if mayExist && short.copyCount < c.RequiredCount {
+			shortfalls = append(shortfalls, short)
+		}
+	}
+	return shortfalls
+}
+
+// findOtherCopies reads the archive and, before a removal, the records of the members of an earlier release.
+func (c *CopyCheck) findOtherCopies(ctx context.Context, staying []*memberCopies, short shortfall) error {
+	var archiveReason string
+	if c.VerifyArchive != nil {
+		err := c.VerifyArchive(ctx, short.VersionRange)
+		if err == nil {
+			return nil
+		}
+		archiveReason = fmt.Sprintf(", and the archive did not supply them (%v)", err)
+	}
+	for _, member := range staying {
+		if peer, isPeer := member.holder.(Peer); isPeer && c.Leaving != nil && member.isEarlierRelease() && readFrames(ctx, peer, short.VersionRange) == nil {
+			if short.copyCount++; short.copyCount == c.RequiredCount {
+				return nil
+			}
+		}
+	}
+	return fmt.Errorf("%w: versions %d to %d have %d verified copies on other members, expected %d%s",
+		ErrTooFewCopies, short.First, short.Last, short.copyCount, c.RequiredCount, archiveReason)
+}
+
+// readFrames relies on the peer, which verifies each frame that it sends and aborts the stream at a damaged one.
+func readFrames(ctx context.Context, peer Peer, versions chunkstore.VersionRange) error {
+	stream, err := peer.OpenFrames(ctx, versions.First, versions.Last)
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	_, err = io.Copy(io.Discard, stream)
+	return err
+}

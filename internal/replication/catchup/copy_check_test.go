@@ -1,0 +1,107 @@
+package catchup
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/internal/storage/chunkstore"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// silentHolder is a member that is down.
+type silentHolder struct{}
+
+func (silentHolder) OpenHolding(context.Context, HoldingQuery) (io.ReadCloser, error) {
+	return nil, errors.New("connection refused")
+}
+
+// copyFixture is three open replicas of one ledger, behind HTTP.
+type copyFixture struct {
+	nodes   []*testNode
+	holders []Holder
+	sealed  []ledger.ChunkName
+	last    ledger.Version
+}
+
+func newCopyFixture(t *testing.T) (f copyFixture) {
+	h := generateSmallHistory(t, 1, baseFlushCount)
+	for range 3 {
+		node := h.newNode(t, len(h.batches))
+		f.nodes, f.holders = append(f.nodes, node), append(f.holders, startServer(t, NewHandler(node.openSource(), func(error) {})))
+	}
+	f.sealed, f.last = f.nodes[0].chunks.ListSealedChunks(), f.nodes[0].chunks.GetLastSealedVersion()
+	return f
+}
+
+func TestOnlyAuthenticatedBytesCountAsACopy(t *testing.T) {
+	for name, damageFile := range map[string]func(*testNode, string){
+		"missing": func(n *testNode, path string) { require.NoError(t, n.options.FS.Remove(path)) },
+		"altered": func(n *testNode, path string) { n.flipByte(path, 1000) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newCopyFixture(t)
+			var reported []error
+			local := LocalHolder{f.nodes[0].chunks, func(damage error) { reported = append(reported, damage) }}
+			rebuild := CopyCheck{Members: []Holder{local, f.holders[1]}, RequiredCount: 2, FirstAvailableVersion: 1}
+			removal := CopyCheck{Members: f.holders[:1], Leaving: f.holders[1], RequiredCount: 1, FirstAvailableVersion: 1}
+			require.NoError(t, errors.Join(rebuild.CheckVersions(t.Context(), f.last), removal.CheckVersions(t.Context(), f.last)))
+
+			path := f.nodes[0].getPath("ledger", f.sealed[4].String())
+			damageFile(f.nodes[0], path)
+			require.ErrorIs(t, rebuild.CheckVersions(t.Context(), f.last), ErrTooFewCopies)
+			require.ErrorIs(t, removal.CheckVersions(t.Context(), f.last), ErrTooFewCopies)
+			require.ErrorContains(t, errors.Join(reported...), f.sealed[4].String())
+
+			// A chunk that no member has blocks nothing, unless a silent member may have it.
+			damageFile(f.nodes[1], path)
+			require.NoError(t, errors.Join(rebuild.CheckVersions(t.Context(), f.last), removal.CheckVersions(t.Context(), f.last)))
+			rebuild.Members = append(rebuild.Members, silentHolder{})
+			require.ErrorIs(t, rebuild.CheckVersions(t.Context(), f.last), ErrTooFewCopies)
+		})
+	}
+}
+
+func TestPrunedChunkCountsOnlyAfterAReadOfTheArchive(t *testing.T) {
+	f := newCopyFixture(t)
+	require.NoError(t, errors.Join(f.nodes[0].chunks.Prune(f.sealed[6].FirstVersion), f.nodes[1].chunks.Prune(f.sealed[2].FirstVersion)))
+	for _, check := range []CopyCheck{{Members: f.holders[:2], RequiredCount: 2}, {Members: f.holders[:1], Leaving: f.holders[1], RequiredCount: 1}} {
+		for _, archiveErr := range []error{nil, ledger.ErrCorrupt} {
+			var verified []chunkstore.VersionRange
+			check.FirstAvailableVersion, check.VerifyArchive = 1, func(_ context.Context, versions chunkstore.VersionRange) error {
+				verified = append(verified, versions)
+				return archiveErr
+			}
+			require.Equal(t, archiveErr != nil, errors.Is(check.CheckVersions(t.Context(), f.last), ErrTooFewCopies))
+			require.Equal(t, []chunkstore.VersionRange{{First: f.sealed[2].FirstVersion, Last: f.sealed[5].LastVersion}}, verified)
+		}
+	}
+}
+
+func TestMemberOfAnEarlierReleaseCountsOnlyAfterItHasSentTheRecords(t *testing.T) {
+	f := newCopyFixture(t)
+	handler := http.NewServeMux()
+	handler.Handle(framesPath, NewHandler(NewSource(f.nodes[0].committed, f.nodes[0].chunks), func(error) {}))
+	removal := CopyCheck{Members: []Holder{startServer(t, handler)}, Leaving: f.holders[1], RequiredCount: 1, FirstAvailableVersion: 1}
+	require.NoError(t, removal.CheckVersions(t.Context(), f.last))
+	require.NoError(t, f.nodes[0].options.FS.Remove(f.nodes[0].getPath("ledger", f.sealed[4].String())))
+	require.ErrorIs(t, removal.CheckVersions(t.Context(), f.last), ErrTooFewCopies)
+}
+
+func TestReceiverWithAnArchiveOnlyDefersWhatItsSourceLacks(t *testing.T) {
+	h, source, peer := newDeferringFixture(t)
+	require.NoError(t, source.chunks.Prune(source.chunks.ListSealedChunks()[8].FirstVersion))
+	// The second receiver copies from the first.
+	for range 2 {
+		node := h.newNode(t, 0)
+		options := node.getOptions(peer)
+		options.HasArchive = true
+		require.NoError(t, Run(t.Context(), options))
+		peer = node.openSource()
+		require.GreaterOrEqual(t, node.chunks.GetLastDeferredVersion(), source.chunks.GetFirstLocalVersion()-1)
+	}
+}

@@ -1,0 +1,92 @@
+package catchup
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+
+	"hubbard.example/ledgerkv/internal/storage/chunkstore"
+)
+
+const (
+	holdingPath     = "/catchup/v1/holding"
+	maxHoldingBytes = 1 << 20
+	// rereadBytes of a verification are read whatever an earlier read has found, since a disk can alter a file without a trace.
+	// Beyond them, a holder relies on its scrub for unchanged files, so that a long ledger takes no hours.
+	rereadBytes = 256 << 20
+	// holdingStallRatio extends Client.StallTimeout for a peer that reads chunks before it answers.
+	holdingStallRatio = 6
+)
+
+// errEarlierRelease reports a peer whose release lacks a call.
+var errEarlierRelease = errors.New("it runs an earlier release")
+
+// Holder is a member that says which chunks it has. An earlier release fails the call.
+type Holder interface {
+	// OpenHolding streams a chunkstore.Holding as JSON.
+	OpenHolding(ctx context.Context, query HoldingQuery) (io.ReadCloser, error)
+}
+
+// HoldingQuery is one step of a verification. The zero value verifies nothing.
+type HoldingQuery struct {
+	Versions chunkstore.VersionRange
+	// ReadBytes is what the earlier steps have read.
+	ReadBytes int64
+}
+
+// LocalHolder is the Holder of an open ledger.
+type LocalHolder struct {
+	Chunks *chunkstore.Store
+	// ReportDamage, unless nil, receives each damaged chunk.
+	ReportDamage func(error)
+}
+
+// OpenHolding implements Holder.
+func (h LocalHolder) OpenHolding(_ context.Context, query HoldingQuery) (io.ReadCloser, error) {
+	holding, err := h.Chunks.VerifyHolding(query.Versions, query.ReadBytes >= rereadBytes, func(damage error) {
+		if h.ReportDamage != nil {
+			h.ReportDamage(damage)
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	encoding, err := json.Marshal(holding)
+	return newMemoryStream(encoding), err
+}
+
+// OpenHolding implements Holder.
+func (s *Source) OpenHolding(ctx context.Context, query HoldingQuery) (io.ReadCloser, error) {
+	return LocalHolder{s.chunks, s.ReportDamage}.OpenHolding(ctx, query)
+}
+
+// OpenHolding implements Holder.
+func (c Client) OpenHolding(ctx context.Context, query HoldingQuery) (io.ReadCloser, error) {
+	if query.Versions.Last != 0 {
+		c.StallTimeout *= holdingStallRatio
+	}
+	return c.openStream(ctx, fmt.Sprintf("%s?first=%d&last=%d&read_bytes=%d", holdingPath, query.Versions.First, query.Versions.Last, query.ReadBytes))
+}
+
+// queryHolding takes a Holder or a Peer.
+func queryHolding(ctx context.Context, member any, query HoldingQuery) (holding chunkstore.Holding, _ error) {
+	holder, isHolder := member.(Holder)
+	if !isHolder {
+		return holding, errEarlierRelease
+	}
+	stream, err := holder.OpenHolding(ctx, query)
+	if err != nil {
+		return holding, err
+	}
+	defer stream.Close()
+	encoding, err := io.ReadAll(io.LimitReader(stream, maxHoldingBytes))
+	if err == nil {
+		err = json.Unmarshal(encoding, &holding)
+	}
+	if err == nil && (holding.FirstVersion == 0 || holding.LastExaminedVersion < query.Versions.First) {
+		err = fmt.Errorf("holding has first_version=%d and last_examined_version=%d, expected at least 1 and %d", holding.FirstVersion, holding.LastExaminedVersion, query.Versions.First)
+	}
+	return holding, err
+}

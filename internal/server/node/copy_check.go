@@ -1,0 +1,79 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"hubbard.example/ledgerkv/internal/base/timing"
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/replication/catchup"
+	"hubbard.example/ledgerkv/internal/replication/membership"
+	"hubbard.example/ledgerkv/internal/storage/chunkstore"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+const (
+	// A removal repeats a failed check, since a member may be about to receive the newest chunk.
+	maxRemovalCheckCount = 3
+	removalCheckDelay    = 200 * time.Millisecond
+	// removalCheckPercent of a request's timeout leaves the rest for the refusal to arrive.
+	removalCheckPercent = 75
+)
+
+// newCopyCheck returns the check for the members memberIDs, which may include this node.
+func (n *Node) newCopyCheck(current *instance, memberIDs []ledger.NodeID, requiredCount int) *catchup.CopyCheck {
+	check := &catchup.CopyCheck{RequiredCount: requiredCount, FirstAvailableVersion: n.config.Genesis.GetFirstAvailableVersion()}
+	for _, id := range memberIDs {
+		check.Members = append(check.Members, n.getHolder(current, id))
+	}
+	maxBytesPerSecond := float64(len(memberIDs) * catchUpBytesPerSecond)
+	check.WaitForBytes = n.governor.NewLimiter(int64(maxBytesPerSecond), func(float64) float64 { return maxBytesPerSecond }).WaitN
+	if n.archive != nil {
+		check.VerifyArchive = func(ctx context.Context, versions chunkstore.VersionRange) error {
+			return n.archive.archiver.VerifyVersions(ctx, n.archive.describeReplica(current), versions)
+		}
+	}
+	return check
+}
+
+func (n *Node) getHolder(current *instance, id ledger.NodeID) catchup.Holder {
+	if id != n.config.NodeID {
+		return catchup.Client{PeerID: id, Get: n.transport.Get, StallTimeout: peerStallTimeout}
+	}
+	return catchup.LocalHolder{Chunks: current.replica.GetChunks(), ReportDamage: func(damage error) {
+		_ = n.ledger.readChunks(current, func(*chunkstore.Store) error { return damage })
+	}}
+}
+
+// checkRemoval refuses the removal of a voter of members, unless each sealed chunk that it has would survive the loss
+// of as many disks as the other voters tolerate. It runs on the node that received the request, so under any leader.
+func (n *Node) checkRemoval(ctx context.Context, current *instance, members *ledger.Membership, removedID ledger.NodeID) (err error) {
+	var voterIDs []ledger.NodeID
+	for _, id := range members.GetVoterIDs() {
+		if id != removedID {
+			voterIDs = append(voterIDs, id)
+		}
+	}
+	if !members.IsVoter(removedID) || len(voterIDs) == 0 {
+		return nil // The leader decides.
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Until(getDeadline(ctx))/100*removalCheckPercent)
+	defer cancel()
+	check := n.newCopyCheck(current, voterIDs, membership.GetRequiredCopyCount(len(voterIDs)))
+	check.Leaving = n.getHolder(current, removedID)
+	last := current.replica.GetChunks().GetLastSealedVersion()
+	for checkCount := 1; ; checkCount++ {
+		if err = check.CheckVersions(ctx, last); err == nil {
+			return nil
+		} else if checkCount == maxRemovalCheckCount || !timing.SleepContext(ctx, removalCheckDelay) {
+			break
+		}
+	}
+	if current != n.instance.Load() {
+		return fmt.Errorf("%w: it is reopening its data directory", cluster.ErrUnavailable)
+	} else if ctx.Err() != nil {
+		err = fmt.Errorf("%w; the verification did not end within the timeout, so repeat the request with a longer one", err)
+	}
+	return fmt.Errorf("%w: without node %d there would be %w", membership.ErrRefused, removedID, err)
+}

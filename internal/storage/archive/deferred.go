@@ -1,0 +1,56 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"hubbard.example/ledgerkv/internal/storage/chunkstore"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// errNotTrusted fails a verification that would only wait for the archive, or repeat an alarm.
+var errNotTrusted = errors.New("it is unreachable, has an alarm or has not been inspected")
+
+// LacksRecords reports whether an alarm shows that the archive cannot supply every record.
+func (a *Archiver) LacksRecords() bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.lacksRecordsLocked()
+}
+
+// VerifyVersions reads the archived chunks that hold versions, and authenticates them against the
+// Merkle tree of replica. Damage to a chunk of which replica has no copy raises an alarm.
+func (a *Archiver) VerifyVersions(ctx context.Context, replica Replica, versions chunkstore.VersionRange) error {
+	a.mutex.Lock()
+	isTrusted := a.hasInspected.Load() && !a.lacksRecordsLocked() && a.unreachableSince.IsZero()
+	a.mutex.Unlock()
+	if !isTrusted {
+		return errNotTrusted
+	}
+	reader := &scrubber{session: &session{Archiver: a, Replica: replica}, throttle: a.options.NewThrottle(ctx, TransferPrune)}
+	for next := max(versions.First, a.getFirstRequiredVersion()); next <= versions.Last; {
+		last, err := reader.verifyArchivedChunk(ctx, next, func(ledger.ChunkName) {})
+		if isAlarmCause(err) && last < replica.Chunks.GetFirstLocalVersion() && !errors.Is(err, errProofDamaged) {
+			_ = a.updateAlarm(alarmKey{alarmPruned, last}, err)
+		}
+		if err != nil {
+			return fmt.Errorf("verify the archived version %d: %w", next, err)
+		}
+		next = last + 1
+	}
+	return nil
+}
+
+// GetRetainedChunkCount returns the number of sealed chunks that the node should keep now.
+func (a *Archiver) GetRetainedChunkCount() int {
+	if a.options.RetentionBytes == 0 || a.options.IsDiskLow != nil && a.options.IsDiskLow() {
+		return 0
+	}
+	return int((a.options.RetentionBytes-1)/a.options.Genesis.ChunkSizeBytes + 1)
+}
+
+// RestartAttestations precedes a deferred copy, whose chunks the attester would otherwise have passed.
+func (a *Archiver) RestartAttestations() {
+	a.updateProgress(func(p *progress) { p.ArchivedVersion = 0 })
+}

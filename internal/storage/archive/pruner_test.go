@@ -1,0 +1,38 @@
+package archive
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestEachMemberReadsAChunkBeforeItPrunesIt(t *testing.T) {
+	c, name := newCompressingCluster(t)
+	for _, node := range c.nodes {
+		node.countTransfer()
+	}
+	first, third := c.nodes[0], c.nodes[2]
+	third.archiveAndPrune()
+	require.Equal(t, name.LastVersion+1, third.Chunks.GetFirstLocalVersion())
+	c.flipByte(c.getChunkPath(name), 500_000)
+	first.archiveAndPrune()
+	require.Equal(t, name.FirstVersion, first.Chunks.GetFirstLocalVersion(), "the last intact copy is pruned")
+	require.Len(t, first.GetStatus().Alarms, 1)
+}
+
+func TestChunkThatWasHashedWhileWrittenIsNotReadAgain(t *testing.T) {
+	c := newTestCluster(t, 1<<20, 60_000)
+	c.nodes[1].Chunks.EnableAttestations()
+	c.commitSnapshots(14)
+	sealed := c.nodes[0].Chunks.ListSealedChunks()
+	require.Greater(t, len(sealed), 2)
+	c.nodes[0].countTransfer()
+	savedBytes := 0
+	for _, name := range sealed[1:] {
+		savedBytes += len(c.readFile(c.getChunkPath(name)))
+	}
+	require.Equal(t, savedBytes, c.nodes[2].countTransfer()-c.nodes[1].countTransfer())
+	report, err := c.nodes[0].archive.NewAuditSource(t.Context(), c.directory).CompareAttestations(c.genesis, 0)
+	require.NoError(t, err)
+	require.Equal(t, len(sealed), report.Replicas[1].ChunkCount)
+}

@@ -1,0 +1,126 @@
+package chunkstore
+
+import (
+	"errors"
+	"slices"
+
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// One call of VerifyHolding ends after it has read holdingStepBytes, or examined holdingStepChunkCount chunks.
+const (
+	holdingStepBytes      = 64 << 20
+	holdingStepChunkCount = 1024
+)
+
+// VersionRange includes both ends.
+type VersionRange struct {
+	First ledger.Version `json:"first_version"`
+	Last  ledger.Version `json:"last_version"`
+}
+
+// Holding says which versions a replica has in its own files.
+type Holding struct {
+	// FirstVersion starts the local files. The earlier versions are pruned or, with IsDeferred, not yet copied.
+	FirstVersion ledger.Version `json:"first_version"`
+	IsDeferred   bool           `json:"is_deferred"`
+	LastVersion  ledger.Version `json:"last_version"`
+	// Verified lists the authenticated ones among the requested versions through LastExaminedVersion.
+	Verified            []VersionRange `json:"verified"`
+	LastExaminedVersion ledger.Version `json:"last_examined_version"`
+	ReadBytes           int64          `json:"read_bytes"`
+}
+
+// fileStamp changes when a file is written or replaced.
+type fileStamp struct {
+	sizeBytes, modifiedAt int64
+}
+
+func (s *Store) readFileStamp(name ledger.ChunkName) fileStamp {
+	info, err := s.fs.Stat(s.getChunkPath(name))
+	if err != nil {
+		return fileStamp{}
+	}
+	return fileStamp{info.Size(), info.ModTime().UnixNano()}
+}
+
+// recordVerification takes the stamp from before a verification, and returns result.
+func (s *Store) recordVerification(name ledger.ChunkName, stamp fileStamp, result error) error {
+	if result == nil {
+		s.verifiedStamps.Store(name, stamp)
+	} else if isDamage(result) {
+		s.verifiedStamps.Delete(name)
+	}
+	return result
+}
+
+// VerifyHolding authenticates the local chunks from the start of versions, up to a bounded amount of work. With
+// usesEarlierReads, it does not read a file that is unchanged since this process last did so, as the scrub does.
+// It passes each damaged chunk to reportDamage.
+func (s *Store) VerifyHolding(versions VersionRange, usesEarlierReads bool, reportDamage func(error)) (Holding, error) {
+	holding := Holding{IsDeferred: s.IsIncomplete(), FirstVersion: s.GetFirstLocalVersion(), LastVersion: s.GetLastID().Version, LastExaminedVersion: versions.Last}
+	next := max(versions.First, holding.FirstVersion)
+	for chunkCount := 0; next <= min(versions.Last, holding.LastVersion); chunkCount++ {
+		if holding.ReadBytes >= holdingStepBytes || chunkCount == holdingStepChunkCount {
+			holding.LastExaminedVersion = next - 1
+			break
+		}
+		held := VersionRange{First: next, Last: holding.LastVersion}
+		name, isSealed := s.FindSealedChunk(next)
+		var err error
+		if isSealed {
+			held.Last = name.LastVersion
+			err = s.verifyHeldChunk(name, usesEarlierReads, &holding.ReadBytes)
+		}
+		switch first := s.GetFirstLocalVersion(); {
+		case next < first:
+			held.Last = first - 1 // It was pruned meanwhile.
+		case isDamage(err):
+			reportDamage(err)
+		case err != nil:
+			return Holding{}, err
+		default:
+			holding.Verified = AppendVersionRange(holding.Verified, held)
+		}
+		next = held.Last + 1
+	}
+	return holding, nil
+}
+
+func (s *Store) verifyHeldChunk(name ledger.ChunkName, usesEarlierReads bool, readBytes *int64) error {
+	if stamp, isKnown := s.verifiedStamps.Load(name); usesEarlierReads && isKnown && stamp == s.readFileStamp(name) {
+		return nil
+	}
+	return s.VerifyChunk(name.FirstVersion, func(bytes int) error {
+		*readBytes += int64(bytes)
+		return nil
+	})
+}
+
+// AppendVersionRange joins added to the last of ranges if they are adjacent.
+func AppendVersionRange(ranges []VersionRange, added VersionRange) []VersionRange {
+	if last := len(ranges) - 1; last >= 0 && ranges[last].Last+1 == added.First {
+		ranges[last].Last = added.Last
+		return ranges
+	}
+	return append(ranges, added)
+}
+
+// ListMissingChunks returns a *DamageError for each run of missing files among the local sealed chunks.
+func (s *Store) ListMissingChunks() (missing []*DamageError, _ error) {
+	expected := s.ListSealedChunks()
+	present, _, err := listChunks(s.fs, s.directory)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range expected {
+		if _, isPresent := slices.BinarySearchFunc(present, name, compareChunkNames); isPresent {
+			continue
+		}
+		// The chunk may have been pruned or repaired since the first listing.
+		if damage, isDamaged := errors.AsType[*DamageError](s.VerifyChunk(name.FirstVersion, nil)); isDamaged {
+			missing = append(missing, damage)
+		}
+	}
+	return missing, nil
+}
