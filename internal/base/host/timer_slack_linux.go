@@ -10,14 +10,13 @@ import (
 )
 
 // setTimerSlack lets the kernel end each sleep of each thread up to slack late. A timerfd is not affected.
-// It does nothing in a program that has cgo and lacks CAP_SYS_NICE, which costs CPU time only.
+// It does nothing without CAP_SYS_NICE, which costs CPU time only. syscall.AllThreadsSyscall needs no
+// capability, but stops the whole process for as long as one thread waits for a hung file system.
 func setTimerSlack(slack time.Duration) {
 	threads, _ := os.ReadDir("/proc/self/task")
 	for _, thread := range threads {
 		err := os.WriteFile("/proc/"+thread.Name()+"/timerslack_ns", strconv.AppendInt(nil, slack.Nanoseconds(), 10), 0)
 		if errors.Is(err, fs.ErrPermission) {
-			// This needs no capability, but pauses the process until each thread has left its system call.
-			_, _, _ = syscall.AllThreadsSyscall(syscall.SYS_PRCTL, syscall.PR_SET_TIMERSLACK, uintptr(slack), 0)
 			return
 		}
 	}

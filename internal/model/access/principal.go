@@ -23,6 +23,11 @@ type Principal struct {
 // the empty name and all rights.
 var Anonymous = newPrincipal(Record{Grants: []Grant{{Rights: AllRights}}}, ledger.TransactionID{})
 
+// NewPrincipal returns a principal that is in no Table, and so is never superseded.
+func NewPrincipal(record Record, id ledger.TransactionID) *Principal {
+	return newPrincipal(record, id)
+}
+
 func newPrincipal(record Record, id ledger.TransactionID) *Principal {
 	return &Principal{Record: record, ID: id, nameBytes: []byte(record.Name), superseded: make(chan struct{})}
 }

@@ -13,6 +13,8 @@ const (
 	RejoinWaiting RejoinState = "waiting"
 	// RejoinConfirmed means that an operator has confirmed the disk, and the node has yet to rejoin.
 	RejoinConfirmed RejoinState = "confirmed"
+	// RejoinUnconfirmable is RejoinWaiting on a node for which a confirmation would be unsafe. RejoinNode.Error says why.
+	RejoinUnconfirmable RejoinState = "unconfirmable"
 	// RejoinDiskLost means that the disk is known to be empty, outdated or damaged.
 	RejoinDiskLost RejoinState = "disk_lost"
 	// RejoinJoined means that the node takes part in Raft.

@@ -26,6 +26,8 @@ func (r *Rejoiner) GetRejoinState() cluster.RejoinState {
 		return cluster.RejoinConfirmed
 	case r.disk.metadata.Disk != rejoin.DiskIntact:
 		return cluster.RejoinDiskLost
+	case r.disk.metadata.WriterID == rejoin.DroppedTailWriterID:
+		return cluster.RejoinUnconfirmable
 	default:
 		return cluster.RejoinWaiting
 	}
@@ -39,9 +41,15 @@ func (r *Rejoiner) DescribeRejoin() cluster.RejoinNode {
 		ID: n.options.NodeID, State: r.GetRejoinState(), StartID: r.disk.startID, Term: report.Term,
 		LogEnd: cluster.RejoinPosition(report.LogEnd), MinVote: cluster.RejoinPosition(report.MinVoteLogPosition),
 	}
-	// A running node may commit between the reports of two peers, which would then seem to have lost the entry.
+	if node.State == cluster.RejoinUnconfirmable {
+		node.Error = "the last write of its write-ahead log is torn or damaged, and may have been acknowledged"
+	}
 	commitIndex := r.disk.hardState.GetCommit()
-	if term, err := n.options.Log.Term(commitIndex); err == nil && n.raft == nil {
+	if n.raft != nil {
+		// The WAL may not hold the committed entries yet.
+		commitIndex = uint64(n.applied.index)
+	}
+	if term, err := n.options.Log.Term(commitIndex); err == nil {
 		node.Committed = cluster.RejoinPosition{Term: ledger.Term(term), Index: cluster.LogIndex(commitIndex)}
 	}
 	return node

@@ -65,7 +65,10 @@ func (d *diskState) inspectDisk() (result rejoin.DiskCheckResult, err error) {
 	if err := d.options.SyncMarker.Revoke(); err != nil {
 		return rejoin.DiskUnverified, err
 	}
-	if d.metadata.Disk == rejoin.DiskLost {
+	if recovery.HasDroppedTail {
+		d.metadata.WriterID = rejoin.DroppedTailWriterID
+	}
+	if d.metadata.Disk == rejoin.DiskLost || recovery.HasDroppedTail {
 		if _, err := d.options.Log.Append([]wal.Update{{Metadata: d.metadata.Encode()}}); err != nil {
 			return rejoin.DiskUnverified, fmt.Errorf("record the loss of disk contents: %w", err)
 		}

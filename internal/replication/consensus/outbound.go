@@ -112,6 +112,7 @@ func (o *outbox) addStorageAppend(write *logWrite, message *raftpb.Message) {
 	n.rejoiner.addKnownMembershipToWrite(write)
 	if len(message.Entries) > 0 {
 		n.disk.lastPosition = getEndPosition(message.Entries)
+		n.detector.RecordAppend()
 	}
 	for _, response := range message.Responses {
 		if response.GetTo() == uint64(n.options.NodeID) {

@@ -27,6 +27,11 @@ const (
 	// A process counts as starved for as long again as the run has lasted, and at most for maxStarvationHold.
 	maxStarvationHold = time.Second
 
+	// Late rounds harm no client of an idle node. So starvation also needs new log entries in minLoadedShare
+	// of about the last loadWindowCount windows.
+	loadWindowCount = 8
+	minLoadedShare  = 0.4
+
 	// A node is delayed if the mean over about meanWindowCount windows exceeds maxHealthyShare.
 	meanWindowCount = 32
 	maxHealthyShare = 0.1
@@ -38,6 +43,9 @@ type stallMeter struct {
 	windowStartCPUTime, windowStall time.Duration
 	meanShare                       float64
 	noise                           float64
+	// isWindowLoaded is set if the log has grown in the current window, and loadedShare is its mean.
+	isWindowLoaded bool
+	loadedShare    float64
 
 	// runStartAt and runStartCPUTime were taken at the end of the run's first window, which may be a pause.
 	runWindowCount  int
@@ -52,6 +60,11 @@ type stallMeter struct {
 
 func newStallMeter(now time.Time) stallMeter {
 	return stallMeter{windowStartAt: now, noise: initialNoise}
+}
+
+// RecordAppend notes that this node's log has new entries.
+func (d *Detector) RecordAppend() {
+	d.stalls.isWindowLoaded = true
 }
 
 func (m *stallMeter) recordRound(now time.Time, delay time.Duration, getCPUTime func() time.Duration) {
@@ -69,6 +82,9 @@ func (m *stallMeter) recordRound(now time.Time, delay time.Duration, getCPUTime 
 	m.runCredit = min(max(m.runCredit+time.Duration((share-minStalledShare)*float64(elapsed)), 0), maxRunCredit)
 	m.noise *= math.Exp2(-float64(elapsed) / float64(noiseHalfLife))
 	m.meanShare += (share - m.meanShare) / meanWindowCount
+	if m.loadedShare -= m.loadedShare / loadWindowCount; m.isWindowLoaded {
+		m.isWindowLoaded, m.loadedShare = false, m.loadedShare+1.0/loadWindowCount
+	}
 	if share < minStalledShare {
 		if m.runCredit == 0 && m.runWindowCount > 0 {
 			if m.runWindowCount = 0; m.runLacksCPU {
@@ -85,7 +101,8 @@ func (m *stallMeter) recordRound(now time.Time, delay time.Duration, getCPUTime 
 	runDuration := now.Sub(m.runStartAt)
 	cores := float64(cpuTime-m.runStartCPUTime) / float64(runDuration)
 	windowCount := m.runWindowCount - int(m.noise)
-	if windowCount >= shortRunWindowCount && cores < shortRunMaxCores || windowCount >= longRunWindowCount && cores < longRunMaxCores {
+	lacksCPU := windowCount >= shortRunWindowCount && cores < shortRunMaxCores || windowCount >= longRunWindowCount && cores < longRunMaxCores
+	if lacksCPU && m.loadedShare >= minLoadedShare {
 		m.starvedUntil = now.Add(min(runDuration+elapsed, maxStarvationHold))
 	}
 }

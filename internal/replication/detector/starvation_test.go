@@ -34,10 +34,10 @@ func TestOnlyRepeatedStallsWithLittleCPUTimeAreStarvation(t *testing.T) {
 		for range test.periodCount {
 			for range test.runTime / ms {
 				now = now.Add(ms)
-				meter.recordRound(now, 0, getCPUTime)
+				meter.recordLoadedRound(now, 0, getCPUTime)
 			}
 			now = now.Add(test.stall)
-			meter.recordRound(now, test.stall, getCPUTime)
+			meter.recordLoadedRound(now, test.stall, getCPUTime)
 			wasStarved = wasStarved || now.Before(meter.starvedUntil)
 		}
 		require.Equal(t, test.expectsStarvation, wasStarved, test.name)
@@ -53,7 +53,7 @@ func TestRandomStallsOfABusyHostAreNoStarvation(t *testing.T) {
 			delay = time.Duration(4+random.IntN(20)) * time.Millisecond
 		}
 		now = now.Add(minInterval + delay)
-		meter.recordRound(now, delay, func() time.Duration { return 0 })
+		meter.recordLoadedRound(now, delay, func() time.Duration { return 0 })
 		require.False(t, now.Before(meter.starvedUntil))
 	}
 }
@@ -67,13 +67,18 @@ func TestStallsWithMuchCPUTimeDoNotDelayTheDetectionOfStarvation(t *testing.T) {
 	for range 100 {
 		for _, delay := range []time.Duration{stallWindow / 2, 0, 0} {
 			now = now.Add(stallWindow)
-			meter.recordRound(now, delay, func() time.Duration { return 2 * now.Sub(startTime) })
+			meter.recordLoadedRound(now, delay, func() time.Duration { return 2 * now.Sub(startTime) })
 		}
 	}
 	cpuTime := 2 * now.Sub(startTime)
 	for range shortRunWindowCount {
 		now = now.Add(stallWindow)
-		meter.recordRound(now, stallWindow/2, func() time.Duration { return cpuTime })
+		meter.recordLoadedRound(now, stallWindow/2, func() time.Duration { return cpuTime })
 	}
 	require.True(t, now.Before(meter.starvedUntil))
+}
+
+func (m *stallMeter) recordLoadedRound(now time.Time, delay time.Duration, getCPUTime func() time.Duration) {
+	m.isWindowLoaded = true
+	m.recordRound(now, delay, getCPUTime)
 }

@@ -10,6 +10,7 @@ import (
 // CheckConfirmation returns nil if the nodes' logs are consistent with an
 // operator's statement that no disk was restored, and if that statement lets each
 // voter set elect a leader. A voter that nodes lacks counts as unreachable.
+// Each Committed must have been read before every MinVote.
 func CheckConfirmation(voterSets [][]ledger.NodeID, nodes []cluster.RejoinNode) error {
 	nodesByID := map[ledger.NodeID]cluster.RejoinNode{}
 	var highestCommit, highestMinVote, longestLog cluster.RejoinNode
@@ -25,27 +26,34 @@ func CheckConfirmation(voterSets [][]ledger.NodeID, nodes []cluster.RejoinNode) 
 			longestLog = node
 		}
 	}
+	// During a membership change, either voter set may have committed the entry.
+	var behindIDs []ledger.NodeID
+	mayMajorityHoldCommit := false
 	for _, voterIDs := range voterSets {
-		var intactIDs, behindIDs []ledger.NodeID
+		var intactIDs []ledger.NodeID
+		var reasons string
+		behindIDs = nil
 		for _, id := range voterIDs {
 			switch node := nodesByID[id]; node.State {
 			case cluster.RejoinWaiting, cluster.RejoinConfirmed, cluster.RejoinJoined:
 				if intactIDs = append(intactIDs, id); isBefore(node.MinVote, highestCommit.Committed) {
 					behindIDs = append(behindIDs, id)
 				}
+			case cluster.RejoinUnconfirmable:
+				reasons += fmt.Sprintf("; node %d does not count, because %s", id, node.Error)
 			default:
 			}
 		}
 		majority := cluster.GetMajority(len(voterIDs))
 		if len(intactIDs) < majority {
-			return fmt.Errorf("only nodes %v of the voters %v are reachable with an intact disk, expected at least %d; start more nodes, or use `ledgerkv recover` if they are permanently lost",
-				intactIDs, voterIDs, majority)
+			return fmt.Errorf("only nodes %v of the voters %v are reachable with an intact disk, expected at least %d%s; start more nodes, "+
+				"ask another node with --endpoints if this one is cut off, or use `ledgerkv recover` if they are permanently lost", intactIDs, voterIDs, majority, reasons)
 		}
-		// During a membership change, the other voter set may have committed the entry.
-		if len(voterSets) == 1 && len(voterIDs)-len(behindIDs) < majority {
-			return fmt.Errorf("a disk was restored: node %d has committed log position %v, so a majority stored that entry, but nodes %v lack it; mount their current disks, start the missing nodes, or use `ledgerkv recover`",
-				highestCommit.ID, cluster.LogPosition(highestCommit.Committed), behindIDs)
-		}
+		mayMajorityHoldCommit = mayMajorityHoldCommit || len(voterIDs)-len(behindIDs) >= majority
+	}
+	if !mayMajorityHoldCommit {
+		return fmt.Errorf("a disk was restored: node %d has committed log position %v, so a majority stored that entry, but nodes %v lack it; mount their current disks, start the missing nodes, or use `ledgerkv recover`",
+			highestCommit.ID, cluster.LogPosition(highestCommit.Committed), behindIDs)
 	}
 	if isBefore(longestLog.LogEnd, highestMinVote.MinVote) {
 		return fmt.Errorf("node %d knows of log position %v, which may be committed, but the longest reachable log ends at %v; start the missing nodes, or use `ledgerkv recover`",

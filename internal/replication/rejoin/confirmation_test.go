@@ -32,7 +32,9 @@ func TestCheckConfirmation(t *testing.T) {
 		"a majority lacks a commit":       {five, []cluster.RejoinNode{current, behind, behind, behind, down}, "a disk was restored"},
 		"a rebuild covers the commit":     {five, []cluster.RejoinNode{current, newNode(cluster.RejoinJoined, 5, 5, 10), behind, behind, down}, ""},
 		"only a missing log has an entry": {five, []cluster.RejoinNode{current, current, newNode(cluster.RejoinWaiting, 9, 10, 11), current, down}, "node 3 knows of log position"},
-		"majority of both voter sets":     {changing, []cluster.RejoinNode{current, behind, behind, behind, down}, ""},
+		"majority of both voter sets":     {changing, []cluster.RejoinNode{current, behind, behind, current, down}, ""},
+		"both voter sets lack a commit":   {changing, []cluster.RejoinNode{current, behind, behind, behind, down}, "a disk was restored"},
+		"one node has dropped a tail":     {five, []cluster.RejoinNode{current, current, {State: cluster.RejoinUnconfirmable}, down, down}, "node 3 does not count"},
 		"majority of one voter set":       {changing, []cluster.RejoinNode{current, current, down, down, current}, "of the voters [1 2 3 4]"},
 	} {
 		t.Run(name, func(t *testing.T) {

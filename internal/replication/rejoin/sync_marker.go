@@ -27,6 +27,10 @@ const (
 // two starts may continue two copies of a disk differently.
 type WriterID uint64
 
+// DroppedTailWriterID replaces the WriterID of an unverified disk whose last WAL write was invalid. That write
+// may have been synced and acknowledged, so no operator can confirm the disk. The next recovery query replaces it.
+const DroppedTailWriterID WriterID = 1
+
 // DiskCheckResult is what a sync marker says about a disk.
 type DiskCheckResult uint8
 

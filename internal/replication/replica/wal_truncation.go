@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/internal/base/stage"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 )
@@ -41,6 +42,11 @@ func (r *Replica) requestFlushIfDue() {
 		state.nextRequestAt = r.now.Add(idleDelay)
 		r.sequencer.RequestFlush()
 	}
+}
+
+// ScrubLog drops the damaged WAL segments whose entries the store holds. Any goroutine may call it until Close.
+func (r *Replica) ScrubLog(throttle pacing.Throttle) error {
+	return r.log.ScrubSummarizedSegments(r.store.GetDurableIndex(), throttle.WaitForBytes)
 }
 
 // shrinkLogIfIdle drops the WAL once the store and every member hold all of it.

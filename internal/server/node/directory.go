@@ -28,6 +28,7 @@ const (
 type dataDirectory struct {
 	identity   *datadir.IdentityFile
 	syncMarker *rejoin.SyncMarker
+	host       lastHostFile
 	hasJoined  bool
 	joinedPath string
 	closers    []io.Closer
@@ -95,12 +96,13 @@ func (d *dataDirectory) openSyncMarker(options Options) error {
 		return err
 	}
 	d.closers = append(d.closers, d.syncMarker)
-	return nil
+	d.host, err = newLastHostFile(options.DataDirectory, path+".witness")
+	return err
 }
 
 func (d *dataDirectory) markJoined() error {
-	if d.hasJoined {
-		return nil
+	if err := d.host.recordLocation(); err != nil || d.hasJoined {
+		return err
 	}
 	if err := durable.ReplaceFile(vfs.Default, d.joinedPath, []byte(joinedFileText)); err != nil {
 		return fmt.Errorf("the configuration directory must be writable at first start: %w", err)

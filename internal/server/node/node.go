@@ -74,7 +74,8 @@ type Node struct {
 	// rebuildBudget counts the bytes that this node reads for rebuilding peers.
 	rebuildBudget *pacing.Budget
 	// probes holds the rejoin probes that arrive while no replica is open.
-	probes chan peerProbe
+	probes       chan peerProbe
+	loggedAdmins loggedAdminCache
 
 	// instance is nil while no replica is open; unavailableReason then says why.
 	instance          atomic.Pointer[instance]

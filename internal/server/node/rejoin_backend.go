@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -34,24 +35,53 @@ type rejoinQuery struct {
 
 type rejoinReport struct {
 	cluster.RejoinNode
+	// RunningCommit replaces Committed on a joined node. An earlier release would compare that with logs that it read before.
+	RunningCommit cluster.RejoinPosition `json:"running_commit,omitzero"`
 	// PrincipalItems has the newest committed and the newest logged record of the queried principal.
 	PrincipalItems []transaction.Item `json:"principal_items,omitempty"`
 }
 
 // GetRejoinPlan implements service.MemberBackend.
-func (b memberBackend) GetRejoinPlan(ctx context.Context, principalName string) (plan cluster.RejoinPlan, principalItems []transaction.Item) {
-	voterSets := b.members.view.Load().knownMembership.GetVoterSets()
-	if len(voterSets) == 0 {
-		voterSets = append(voterSets, b.config.Genesis.GetMemberIDs())
+func (b memberBackend) GetRejoinPlan(ctx context.Context, principalName string) (plan cluster.RejoinPlan, principalItems []transaction.Item, _ error) {
+	if b.members.isRemoved.Load() {
+		return plan, nil, fmt.Errorf("%w: node %d was removed from the cluster", cluster.ErrUnavailable, b.config.NodeID)
 	}
+	voterSets := b.getVoterSets()
 	plan.LedgerID = b.config.Genesis.LedgerID
-	for _, report := range b.queryRejoinNodes(ctx, voterSets[len(voterSets)-1], nil, principalName) {
+	reports := b.queryRejoinNodes(ctx, voterSets[len(voterSets)-1], nil, principalName)
+	for _, report := range reports {
 		plan.Nodes, principalItems = append(plan.Nodes, report.RejoinNode), append(principalItems, report.PrincipalItems...)
+	}
+	if len(plan.ListNodeIDs(cluster.RejoinWaiting)) > 0 && len(plan.ListNodeIDs(cluster.RejoinJoined)) > 0 {
+		b.addRunningCommits(ctx, plan.Nodes, reports)
 	}
 	if err := rejoin.CheckConfirmation(voterSets, plan.Nodes); err != nil {
 		plan.Refusal = err.Error()
 	}
-	return plan, principalItems
+	return plan, principalItems, nil
+}
+
+func (b memberBackend) getVoterSets() [][]ledger.NodeID {
+	if voterSets := b.members.view.Load().knownMembership.GetVoterSets(); len(voterSets) > 0 {
+		return voterSets
+	}
+	return [][]ledger.NodeID{b.config.Genesis.GetMemberIDs()}
+}
+
+// addRunningCommits gives nodes the commit positions in reports, which is parallel to it. It then reads the logs again,
+// because a running node may have committed an entry after another had reported its log.
+func (b memberBackend) addRunningCommits(ctx context.Context, nodes []cluster.RejoinNode, reports []rejoinReport) {
+	var queries sync.WaitGroup
+	for index, report := range reports {
+		if report.State == cluster.RejoinUnreachable {
+			continue
+		}
+		queries.Go(func() {
+			nodes[index] = b.queryRejoinNodes(ctx, []ledger.NodeID{report.ID}, nil, "")[0].RejoinNode
+			nodes[index].Committed = cmp.Or(report.Committed, report.RunningCommit)
+		})
+	}
+	queries.Wait()
 }
 
 // ConfirmDisks implements service.MemberBackend.
@@ -101,10 +131,17 @@ func (b memberBackend) describeOwnRejoin(ctx context.Context, query rejoinQuery)
 	if current == nil {
 		return node, fmt.Errorf("replica is closed: %s", *b.unavailableReason.Load())
 	}
-	if node.RejoinNode, err = current.describeRejoin(ctx, query.confirmedStartID); err != nil || query.principalName == "" || b.security.principals == nil {
+	if node.RejoinNode, err = b.confirmOwnDisk(ctx, current, query.confirmedStartID); node.State == cluster.RejoinJoined {
+		node.RunningCommit, node.Committed = node.Committed, cluster.RejoinPosition{}
+	}
+	if err != nil || query.principalName == "" || b.security.principals == nil {
 		return node, err
 	}
 	uncertainItems, err := b.security.applyLoggedPrincipals(ctx, current, node.Committed.Index)
+	if query.principalName == everyAdminName {
+		node.PrincipalItems = b.security.selectAdminItems(uncertainItems)
+		return node, err
+	}
 	key := transaction.GetPrincipalKey(query.principalName)
 	if principal := b.security.principals.GetPrincipal(query.principalName); principal != nil {
 		node.PrincipalItems = append(node.PrincipalItems, transaction.Item{Key: key, Value: principal.Encode(), ID: principal.ID})
@@ -116,6 +153,21 @@ func (b memberBackend) describeOwnRejoin(ctx context.Context, query rejoinQuery)
 		}
 	}
 	return node, err
+}
+
+// confirmOwnDisk only describes the node if confirmedStartID is 0.
+func (b memberBackend) confirmOwnDisk(ctx context.Context, current *instance, confirmedStartID uint64) (cluster.RejoinNode, error) {
+	node, err := current.describeRejoin(ctx, 0)
+	if err != nil || node.State != cluster.RejoinWaiting {
+		return node, err
+	}
+	isConfirmed := confirmedStartID == node.StartID
+	if err := b.directory.host.checkLastMarker(isConfirmed); err != nil {
+		node.State, node.Error = cluster.RejoinUnconfirmable, err.Error()
+	} else if isConfirmed {
+		return current.describeRejoin(ctx, confirmedStartID)
+	}
+	return node, nil
 }
 
 func (i *instance) describeRejoin(ctx context.Context, confirmedStartID uint64) (node cluster.RejoinNode, err error) {

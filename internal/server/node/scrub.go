@@ -31,6 +31,7 @@ func (m *maintainer) runScrubs(ctx context.Context) {
 	var workers sync.WaitGroup
 	workers.Go(func() { m.scrubStore(ctx) })
 	workers.Go(func() { m.scrubChunks(ctx) })
+	workers.Go(func() { m.scrubLog(ctx) })
 	for timing.SleepUntilTick(ctx, scrubSaveInterval) {
 		m.saveScrubPosition()
 	}

@@ -91,7 +91,7 @@ func (s security) loadPrincipalsOfWaitingNode(ctx context.Context, current *inst
 		return
 	}
 	node, err := current.describeRejoin(ctx, 0)
-	if err == nil && node.Committed.Index != 0 {
+	if err == nil && node.State != cluster.RejoinJoined && node.Committed.Index != 0 {
 		_, err = s.applyLoggedPrincipals(ctx, current, node.Committed.Index)
 	}
 	if err != nil && ctx.Err() == nil {

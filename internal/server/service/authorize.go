@@ -18,7 +18,10 @@ func (s *Service) Authorize(call *Call, operation *Operation) *Error {
 		return nil
 	}
 	if operation.worksWithoutLeader && call.CredentialFailure == nil && s.backend.GetStatus().LeaderID == 0 {
-		if call.principal = s.findPrincipal(call); call.principal != nil {
+		if call.principal = s.findPrincipal(call); call.principal == nil {
+			call.principal = s.findRotatedAdmin(call)
+		}
+		if call.principal != nil {
 			return operation.checkPrincipal(call.principal)
 		}
 	}

@@ -33,7 +33,9 @@ type MemberBackend interface {
 	// ChangeMembers may also fail with membership.ErrRefused.
 	ChangeMembers(ctx context.Context, change membership.Change) (MemberList, error)
 	// GetRejoinPlan asks every voter, and needs no leader. It also returns their newest records of principalName, committed or not.
-	GetRejoinPlan(ctx context.Context, principalName string) (cluster.RejoinPlan, []transaction.Item)
+	GetRejoinPlan(ctx context.Context, principalName string) (cluster.RejoinPlan, []transaction.Item, error)
+	// ListLoggedAdmins returns, on a node that waits to rejoin, the changes of admins in the voters' logs that may be committed.
+	ListLoggedAdmins(ctx context.Context) []transaction.Item
 	// ConfirmDisks confirms the disks of the waiting nodes in plan, and returns plan with their new states.
 	ConfirmDisks(ctx context.Context, plan cluster.RejoinPlan) (cluster.RejoinPlan, error)
 }

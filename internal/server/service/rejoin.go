@@ -10,19 +10,37 @@ import (
 // GetRejoinPlan needs no leader. A confirmation needs a majority's reports, and a committed revocation is in the
 // log of one of those voters, so the caller must keep its rights in every newer record that a voter reports.
 func (s *Service) GetRejoinPlan(call *Call) (cluster.RejoinPlan, *Error) {
-	plan, items := s.members.GetRejoinPlan(call, call.principal.Name)
+	plan, items, err := s.members.GetRejoinPlan(call, call.principal.Name)
+	if err != nil {
+		return plan, s.ConvertError(err)
+	}
 	for _, item := range items {
-		if item.ID.Version <= call.principal.ID.Version {
+		if !item.ID.IsAfter(call.principal.ID) {
 			continue
 		}
 		record, err := access.DecodeRecord(item.Value)
-		hasCredential := slices.ContainsFunc(record.Credentials, func(credential access.Credential) bool { return slices.Contains(call.Credentials[:], credential) })
-		if err != nil || !hasCredential || OperationRejoin.checkPrincipal(&access.Principal{Record: record}) != nil {
+		if err != nil || !call.hasCredentialOf(record) || OperationRejoin.checkPrincipal(&access.Principal{Record: record}) != nil {
 			return cluster.RejoinPlan{}, NewError(CodePermissionDenied,
-				"transaction %s in a voter's log removes the credential or the right admin of principal %q, and may be committed; use another admin", item.ID, call.principal.Name)
+				"transaction %s in a voter's log removes the credential or the right admin of principal %q, and may be committed; use its new credential, or another admin", item.ID, call.principal.Name)
 		}
 	}
 	return plan, nil
+}
+
+func (c *Call) hasCredentialOf(record access.Record) bool {
+	return slices.ContainsFunc(record.Credentials, func(credential access.Credential) bool { return slices.Contains(c.Credentials[:], credential) })
+}
+
+// findRotatedAdmin returns the admin to whom a logged change gives the request's credential, or nil. That
+// change may be committed, so GetRejoinPlan refuses the admin's earlier credential.
+func (s *Service) findRotatedAdmin(call *Call) *access.Principal {
+	for _, item := range slices.Backward(s.members.ListLoggedAdmins(call)) {
+		record, err := access.DecodeRecord(item.Value)
+		if known := s.principals.GetPrincipal(record.Name); err == nil && known != nil && item.ID.IsAfter(known.ID) && call.hasCredentialOf(record) {
+			return access.NewPrincipal(record, item.ID)
+		}
+	}
+	return nil
 }
 
 // ConfirmDisks passes the operator's statement that no disk was restored to every voter that waits for its peers.

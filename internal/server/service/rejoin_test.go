@@ -17,8 +17,8 @@ type mockVoters struct {
 	reported transaction.Item
 }
 
-func (m mockVoters) GetRejoinPlan(context.Context, string) (cluster.RejoinPlan, []transaction.Item) {
-	return cluster.RejoinPlan{Refusal: "the caller is authorized"}, []transaction.Item{m.reported}
+func (m mockVoters) GetRejoinPlan(context.Context, string) (cluster.RejoinPlan, []transaction.Item, error) {
+	return cluster.RejoinPlan{Refusal: "the caller is authorized"}, []transaction.Item{m.reported}, nil
 }
 
 func TestConfirmationNeedsTheRightInEveryNewerRecord(t *testing.T) {
@@ -41,4 +41,29 @@ func TestConfirmationNeedsTheRightInEveryNewerRecord(t *testing.T) {
 		_, failure := s.ConfirmDisks(call, true)
 		require.Equal(t, testCase.expected, failure.Code, name)
 	}
+}
+
+func (m mockVoters) ListLoggedAdmins(context.Context) []transaction.Item {
+	return []transaction.Item{m.reported}
+}
+
+type leaderlessBackend struct{ Backend }
+
+func (leaderlessBackend) GetStatus() cluster.Status {
+	return cluster.Status{}
+}
+
+func TestRejoinAcceptsTheCredentialOfALoggedRotation(t *testing.T) {
+	rotated := access.Record{Name: "anna", Grants: []access.Grant{{Rights: access.Admin}}, Credentials: []access.Credential{{CommonName: "new"}}}
+	item := transaction.Item{Key: transaction.GetPrincipalKey("anna"), Value: rotated.Encode(), ID: ledger.TransactionID{Term: 2, Version: 11}}
+	s := &Service{backend: leaderlessBackend{}, members: mockVoters{reported: item}, principals: access.NewTable(access.Record{Name: "anna"})}
+	call := &Call{Credentials: [2]access.Credential{{CommonName: "new"}}}
+	require.NotNil(t, s.findRotatedAdmin(call), "the admin of the new credential")
+	require.Nil(t, s.Authorize(call, OperationRejoin))
+	require.Nil(t, s.findRotatedAdmin(&Call{Credentials: [2]access.Credential{{CommonName: "other"}}}))
+
+	// A change of a later term discards the rotation, although its version is lower.
+	item.Value, item.ID = new(access.Record{Name: "anna", Revoked: true}).Encode(), ledger.TransactionID{Term: 3, Version: 10}
+	require.NoError(t, s.principals.ApplyItems([]transaction.Item{item}, 0))
+	require.Nil(t, s.findRotatedAdmin(call), "the admin of a discarded rotation")
 }

@@ -54,6 +54,8 @@ const (
 	ReserveFileName = "reserve"
 	// RejoinReserveFileName holds the space that answers to rejoining peers need.
 	RejoinReserveFileName = "rejoin-reserve"
+	// LastHostFileName names the machine and the sync marker with which the node last joined.
+	LastHostFileName = "last-host.json"
 
 	ArchiveProgressFileName  = "archive.json"
 	BackupCompletionFileName = "backup.json"

@@ -92,6 +92,12 @@ func decodeGroupHeader(block []byte) (groupHeader, bool) {
 	}, true
 }
 
+// resemblesGroupHeader reports whether block, which has no valid header, retains one of the first two fields of the expected one.
+func resemblesGroupHeader(block []byte, salt uint64, sequence Sequence) bool {
+	decoder := codec.NewDecoder(block)
+	return decoder.ReadUint64() == salt || Sequence(decoder.ReadUint64()) == sequence
+}
+
 // groupPayload describes the contents of a group.
 type groupPayload struct {
 	// metadata is nil if unchanged.

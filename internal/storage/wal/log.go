@@ -58,7 +58,7 @@ type Options struct {
 	// Segments double in size from MinSegmentBytes (960 KiB by default) to
 	// MaxSegmentBytes (16 MiB) as the log grows. Both are rounded up to 4 KiB.
 	MinSegmentBytes, MaxSegmentBytes int64
-	// OnDroppedDamage, unless nil, receives damage that ReadBacklog has trimmed away.
+	// OnDroppedDamage, unless nil, receives damage that ReadBacklog or ScrubSummarizedSegments has trimmed away.
 	OnDroppedDamage func(error)
 	// Timer may be nil.
 	Timer stage.Timer
@@ -104,6 +104,9 @@ type Recovery struct {
 	// the vote and Metadata are the newest readable. Every Open reports it
 	// until an Append with Metadata succeeds.
 	Damage error
+	// HasDroppedTail is set if the last group was invalid and nothing proves that it was synced: it was
+	// torn, or damaged afterwards. Every Open reports it until an Append with Metadata succeeds.
+	HasDroppedTail bool
 }
 
 // logState is everything that the log stores besides entries.

@@ -31,7 +31,7 @@ func Open(options Options) (*Log, Recovery, error) {
 		Metadata:  bytes.Clone(state.metadata),
 		Sequence:  state.sequence,
 	}
-	if state.damage != "" {
+	if recovery.HasDroppedTail = state.damage == droppedTailDamage; state.damage != "" && !recovery.HasDroppedTail {
 		recovery.Damage = fmt.Errorf("%w in %s: %s", ErrCorrupt, options.Directory, state.damage)
 	}
 	return log, recovery, nil

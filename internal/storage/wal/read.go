@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -101,7 +102,9 @@ func (l *Log) ReadBacklog(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
 	entries, err := l.Entries(low, high, maxSize)
 	l.backlogMutex.Unlock()
 	if damage, isDamaged := errors.AsType[*entryError](err); isDamaged && errors.Is(err, ErrCorrupt) {
-		return nil, l.dropDamagedPrefix(damage, cluster.LogIndex(high))
+		if isDropped, err := l.dropDamagedPrefix(damage, cluster.LogIndex(high)); isDropped {
+			return nil, cmp.Or(err, raft.ErrCompacted)
+		}
 	}
 	return entries, err
 }

@@ -8,7 +8,11 @@ import (
 	"slices"
 )
 
-const scanBufferBytes = 256 << 10
+const (
+	scanBufferBytes = 256 << 10
+	// droppedTailDamage is the logState.damage of Recovery.HasDroppedTail. An earlier release takes it for damage.
+	droppedTailDamage = "the last group is torn or damaged"
+)
 
 // replay rebuilds a Log from its groups. The valid prefix is the run of intact
 // groups with consecutive sequence numbers. An invalid group after it is a torn
@@ -30,6 +34,8 @@ type replay struct {
 	newest groupHeader
 	// droppedOffsets locates the headers that are not in the prefix.
 	droppedOffsets map[*segment][]int64
+	// hasDroppedTail is set if the remains of a group follow the prefix.
+	hasDroppedTail bool
 	// damage is the first damage that this replay found.
 	damage string
 }
@@ -97,6 +103,9 @@ func (r *replay) scanGroup(segment *segment, offset int64) (int64, error) {
 		return 0, err
 	}
 	header, ok := decodeGroupHeader(block)
+	if !ok && offset == segment.usedBytes && resemblesGroupHeader(block, segment.salt, r.last.sequence+1) {
+		r.hasDroppedTail = true
+	}
 	if !ok || header.salt != segment.salt {
 		_, err := r.reader.Discard(blockBytes)
 		return blockBytes, err
@@ -134,10 +143,10 @@ func (r *replay) scanGroup(segment *segment, offset int64) (int64, error) {
 	}
 	// Without a manifest, no segment is in the log and no group is in the prefix.
 	if !isNext || !isIntact || len(r.log.segments) == 0 {
-		r.droppedOffsets[segment] = append(r.droppedOffsets[segment], offset)
+		r.droppedOffsets[segment], r.hasDroppedTail = append(r.droppedOffsets[segment], offset), true
 		return sizeBytes, nil
 	}
-	r.last, r.lastOffset = header, offset
+	r.last, r.lastOffset, r.hasDroppedTail = header, offset, false
 	r.log.activeIndex = len(r.log.segments) - 1
 	segment.recordGroup(header.sequence, offset+sizeBytes)
 	r.log.index.addGroup(payload.records, segment, offset)
@@ -183,6 +192,9 @@ func (r *replay) finishState() {
 	state, index := &r.log.state, &r.log.index
 	state.sequence = r.last.sequence
 	if r.damage == "" {
+		if r.hasDroppedTail && state.damage == "" {
+			state.damage = droppedTailDamage
+		}
 		return
 	}
 	state.damage = r.damage

@@ -1,12 +1,9 @@
 package wal
 
 import (
-	"cmp"
 	"encoding/binary"
 	"slices"
 	"strings"
-
-	"go.etcd.io/raft/v3"
 
 	"hubbard.example/ledgerkv/internal/base/codec"
 	"hubbard.example/ledgerkv/internal/model/cluster"
@@ -14,8 +11,9 @@ import (
 )
 
 // A summary lists the entries of a segment that is retained only for a lagging peer, so
-// that Open does not read that segment. It is an unsynced file beside the segment, and
-// Open scans a segment whose summary is missing, invalid or stale.
+// that Open does not read that segment. It is a file beside the segment, and Open scans a
+// segment whose summary is missing, invalid or stale. It is synced, so that a power loss
+// does not turn harmless damage in its segment into the end of the log.
 //
 // A summary names the salts of its segment and of the next one. A segment is extended
 // again only after its successor has been recycled, which makes the summary stale.
@@ -84,7 +82,7 @@ func (l *Log) writeSummaries(durableIndex cluster.LogIndex) (hasWritten bool) {
 			return hasWritten
 		}
 		if file, err := l.options.FS.Create(l.getSummaryPath(number), writeCategory); err == nil {
-			_, _ = file.WriteAt(summary.encodeFile(), 0)
+			_ = writeAndSync(file, summary.encodeFile(), 0)
 			_ = file.Close()
 		}
 		hasWritten = true
@@ -125,7 +123,7 @@ func (r *replay) loadSummary(full *segment, nextSalt uint64) (isLoaded bool) {
 
 // dropDamagedPrefix trims the log through a damaged segment that only a lagging peer needs, which
 // then copies the store instead. A scan would end the log there, and discard every later promise.
-func (l *Log) dropDamagedPrefix(damage *entryError, appliedEnd cluster.LogIndex) error {
+func (l *Log) dropDamagedPrefix(damage *entryError, appliedEnd cluster.LogIndex) (isDropped bool, _ error) {
 	lastIndex := appliedEnd
 	l.mutex.Lock()
 	if index := slices.Index(l.segments, damage.segment); index >= 0 && damage.segment.isSummarized {
@@ -133,12 +131,12 @@ func (l *Log) dropDamagedPrefix(damage *entryError, appliedEnd cluster.LogIndex)
 	}
 	l.mutex.Unlock()
 	if lastIndex >= appliedEnd {
-		return damage
+		return false, nil
 	}
 	if l.options.OnDroppedDamage != nil {
 		l.options.OnDroppedDamage(damage)
 	}
-	return cmp.Or(l.Trim(lastIndex, lastIndex, 0), raft.ErrCompacted)
+	return true, l.Trim(lastIndex, lastIndex, 0)
 }
 
 // removeSummary makes the next Open scan the segment. The file need not exist.

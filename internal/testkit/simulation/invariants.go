@@ -106,7 +106,8 @@ func (c *Cluster) hasConverged(checkpointedID ledger.TransactionID) bool {
 			return false
 		}
 		p := node.process
-		if p.status.Committed.Version != c.Checker.GetCommittedVersion() || p.status.Checkpoint.Version < checkpointedID.Version ||
+		// An entry without records can still make a flush point.
+		if p.status.Applied != c.maxCommitIndex || p.status.Committed.Version != c.Checker.GetCommittedVersion() || p.status.Checkpoint.Version < checkpointedID.Version ||
 			slices.ContainsFunc(p.calls, func(waiting *call) bool { return !waiting.done }) ||
 			slices.ContainsFunc(p.getQueues(), func(queue *actionQueue) bool { return queue.pendingCount > 0 }) {
 			return false
