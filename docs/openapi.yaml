@@ -1383,8 +1383,8 @@ components:
             required: [id, state]
             properties:
               id: {type: integer, format: int64}
-              state: {type: string, enum: [unreachable, waiting, confirmed, disk_lost, joined]}
-              error: {type: string, description: Why the node is unreachable.}
+              state: {type: string, enum: [unreachable, waiting, confirmed, unconfirmable, disk_lost, joined]}
+              error: {type: string, description: Why the node is unreachable or unconfirmable.}
               start_id: {type: string, description: Random for each start of the node.}
               term: {type: integer, format: int64}
               log_end: {$ref: "#/components/schemas/LogPosition"}
