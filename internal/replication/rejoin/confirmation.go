@@ -2,6 +2,7 @@ package rejoin
 
 import (
 	"fmt"
+	"strings"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/ledger"
@@ -31,7 +32,7 @@ func CheckConfirmation(voterSets [][]ledger.NodeID, nodes []cluster.RejoinNode) 
 	mayMajorityHoldCommit := false
 	for _, voterIDs := range voterSets {
 		var intactIDs []ledger.NodeID
-		var reasons string
+		var reasons strings.Builder
 		behindIDs = nil
 		for _, id := range voterIDs {
 			switch node := nodesByID[id]; node.State {
@@ -40,14 +41,14 @@ func CheckConfirmation(voterSets [][]ledger.NodeID, nodes []cluster.RejoinNode) 
 					behindIDs = append(behindIDs, id)
 				}
 			case cluster.RejoinUnconfirmable:
-				reasons += fmt.Sprintf("; node %d does not count, because %s", id, node.Error)
+				fmt.Fprintf(&reasons, "; node %d does not count, because %s", id, node.Error)
 			default:
 			}
 		}
 		majority := cluster.GetMajority(len(voterIDs))
 		if len(intactIDs) < majority {
 			return fmt.Errorf("only nodes %v of the voters %v are reachable with an intact disk, expected at least %d%s; start more nodes, "+
-				"ask another node with --endpoints if this one is cut off, or use `ledgerkv recover` if they are permanently lost", intactIDs, voterIDs, majority, reasons)
+				"ask another node with --endpoints if this one is cut off, or use `ledgerkv recover` if they are permanently lost", intactIDs, voterIDs, majority, &reasons)
 		}
 		mayMajorityHoldCommit = mayMajorityHoldCommit || len(voterIDs)-len(behindIDs) >= majority
 	}

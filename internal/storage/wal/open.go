@@ -31,7 +31,9 @@ func Open(options Options) (*Log, Recovery, error) {
 		Metadata:  bytes.Clone(state.metadata),
 		Sequence:  state.sequence,
 	}
-	if recovery.HasDroppedTail = state.damage == droppedTailDamage; state.damage != "" && !recovery.HasDroppedTail {
+	if state.damage == droppedTailDamage {
+		recovery.HasDroppedTail = true
+	} else if state.damage != "" {
 		recovery.Damage = fmt.Errorf("%w in %s: %s", ErrCorrupt, options.Directory, state.damage)
 	}
 	return log, recovery, nil
