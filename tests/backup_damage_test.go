@@ -42,7 +42,7 @@ func TestBackupsScrubTheOlderHistoryInTurn(t *testing.T) {
 	require.NoError(t, os.Chtimes(chunks[0], info.ModTime(), info.ModTime()))
 	damageFile(t, damageTruncate, chunks[3], "", 0.5)
 	damageFile(t, damageDelete, chunks[6], "", 0)
-	restored := runJSONCommand[backup.RestoreResult](ctx, t, listDryRunArguments(t, cluster, "restore", location)...)
+	restored := runJSONCommand[backup.RestoreResult](ctx, t, listDryRunArguments(t, cluster, "restore", location, "--accept-missing-history")...)
 	require.False(t, getLastID(load.getWrites()).IsAfter(restored.Parent.TransactionID), "the state needs no chunk before its snapshot")
 	require.NotEmpty(t, restored.Warnings)
 

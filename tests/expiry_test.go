@@ -146,7 +146,7 @@ func TestRestoredLedgerReportsTheExpiredDeletesThatItLacks(t *testing.T) {
 	chunks, err := filepath.Glob(filepath.Join(location, "*", "ledger", "*.chunk*"))
 	require.NoError(t, err)
 	require.NoError(t, os.Remove(chunks[0]))
-	child, _ := startChildCluster(ctx, t, parent, 1, "restore", location)
+	child, _ := startChildCluster(ctx, t, parent, 1, "restore", location, "--accept-missing-history")
 	connection := newClient(t, child.GetEndpoints()...)
 	waitUntil(ctx, t, "the index of the remaining records is built", func() bool {
 		page, err := connection.GetHistory(ctx, "young", client.HistoryOptions{})

@@ -139,7 +139,7 @@ func TestRestoredLedgerReportsTheHistoryThatItLacks(t *testing.T) {
 	chunks, err := filepath.Glob(filepath.Join(damaged, "*", "ledger", "*.chunk"))
 	require.NoError(t, err)
 	require.NoError(t, os.Remove(chunks[3]))
-	require.Contains(t, runCommand(ctx, t, listDryRunArguments(t, parent, "restore", damaged)...), "--history LOCATION")
+	require.Contains(t, runFailingCommand(ctx, t, 1, listDryRunArguments(t, parent, "restore", damaged)...), "--history LOCATION")
 
 	requirePartialHistory := func(cluster *localcluster.Cluster, first ledger.Version) {
 		connection := newClient(t, cluster.Nodes[0].Endpoint)
@@ -163,7 +163,7 @@ func TestRestoredLedgerReportsTheHistoryThatItLacks(t *testing.T) {
 		require.ErrorIs(t, err, client.ErrHistoryUnavailable)
 		require.Contains(t, runFailingCommand(ctx, t, 1, "history", custodyKey, "--endpoints", cluster.Nodes[0].Endpoint), "history_unavailable")
 	}
-	child, link := startChildCluster(ctx, t, parent, 3, "restore", damaged)
+	child, link := startChildCluster(ctx, t, parent, 3, "restore", damaged, "--accept-missing-history")
 	rebuildNode(ctx, t, child)
 	requirePartialHistory(child, link.FirstVersion)
 	location := t.TempDir()

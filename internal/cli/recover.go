@@ -29,8 +29,9 @@ Each record need be intact in only one directory, or in --history.`,
 	}
 	flags := addNewLedgerFlags(command)
 	acceptLoss := command.Flags().Bool("accept-loss", false, "keep the records before damage that hides later ones")
+	preferredDirectory := command.Flags().String("prefer", "", "the `DATA_DIR` whose log is kept if the survivors' logs conflict")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
-		options := backup.RecoverOptions{Directories: arguments, AcceptLoss: *acceptLoss}
+		options := backup.RecoverOptions{Directories: arguments, AcceptLoss: *acceptLoss, PreferredDirectory: *preferredDirectory}
 		if options.Target, options.Genesis, err = flags.parseTarget(command); err != nil {
 			return err
 		}
@@ -54,7 +55,7 @@ func printRecoverResult(stdout io.Writer, target backup.Target, result *backup.R
 			fmt.Fprintf(stdout, "  It counts as missing: %s.\n", survivor.Damage)
 		}
 		if survivor.Conflict != nil {
-			fmt.Fprintf(stdout, "  Its records from %s on are not kept: a later leader replaced them on node %d. To keep them instead, name only this directory.\n", survivor.Conflict, result.SourceID)
+			fmt.Fprintf(stdout, "  Its records from %s on are not kept: the log of node %d has other entries in their place.\n", survivor.Conflict, result.SourceID)
 		}
 	}
 	printKeptState(stdout, result.NewLedger)

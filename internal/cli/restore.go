@@ -19,14 +19,16 @@ import (
 // newLedgerFlags are the flags that restore and recover share.
 type newLedgerFlags struct {
 	initFlags
-	trustPath           string
-	dryRun              bool
-	keepClientIDs       bool
-	outputJSON          bool
-	skipHistory         bool
-	acceptUnsignedState bool
-	historyLocations    []string
-	credentialsPath     *string
+	trustPath            string
+	dryRun               bool
+	keepClientIDs        bool
+	outputJSON           bool
+	skipHistory          bool
+	acceptUnsignedState  bool
+	acceptMissingHistory bool
+	checkpointPath       string
+	historyLocations     []string
+	credentialsPath      *string
 }
 
 func addNewLedgerFlags(command *cobra.Command) *newLedgerFlags {
@@ -43,6 +45,9 @@ func addNewLedgerFlags(command *cobra.Command) *newLedgerFlags {
 	command.Flags().StringArrayVar(&f.historyLocations, "history", nil, "backup or archive `location` with earlier records that the source lacks; may be repeated")
 	command.Flags().BoolVar(&f.skipHistory, "skip-history", false, "keep only the last chunk of the old records; the new cluster can never serve the earlier ones")
 	command.MarkFlagsMutuallyExclusive("history", "skip-history")
+	command.Flags().BoolVar(&f.acceptMissingHistory, "accept-missing-history", false, "if a chunk that the state does not need is lost, give up that chunk and all earlier records")
+	command.MarkFlagsMutuallyExclusive("accept-missing-history", "skip-history")
+	command.Flags().StringVar(&f.checkpointPath, "checkpoint", "", "kept checkpoint or receipt `file` that the source must contain")
 	command.Flags().BoolVar(&f.acceptUnsignedState, "accept-unsigned-state", false,
 		"use a snapshot or a store that no majority signed, instead of replaying the records; whoever could write to it may have changed it")
 	f.credentialsPath = addStorageCredentialsFlag(command)
@@ -53,7 +58,7 @@ func addNewLedgerFlags(command *cobra.Command) *newLedgerFlags {
 
 func (f *newLedgerFlags) parseTarget(command *cobra.Command) (target backup.Target, genesis *ledger.Genesis, err error) {
 	target = backup.Target{OutputDirectory: f.outputDirectory, DryRun: f.dryRun, KeepClientIDs: f.keepClientIDs, SkipHistory: f.skipHistory, CredentialsFile: *f.credentialsPath}
-	target.AcceptUnsignedState = f.acceptUnsignedState
+	target.AcceptUnsignedState, target.AcceptMissingHistory = f.acceptUnsignedState, f.acceptMissingHistory
 	if target.Cluster, err = f.parseClusterOptions(); err != nil {
 		return target, nil, err
 	}
@@ -65,6 +70,11 @@ func (f *newLedgerFlags) parseTarget(command *cobra.Command) (target backup.Targ
 	}
 	if !command.Flags().Changed("snapshot-interval") {
 		target.Cluster.SnapshotInterval = 0
+	}
+	if f.checkpointPath != "" {
+		if target.Checkpoint, err = readAuditInput(f.checkpointPath); err != nil {
+			return target, nil, newUsageError("--checkpoint: %w", err)
+		}
 	}
 	for _, location := range f.historyLocations {
 		bucket, err := openLocation(location, *f.credentialsPath)

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -151,7 +152,7 @@ func (c *copier) completeRun(ctx context.Context, check *chunkCheck) (err error)
 	if run.ScrubVersion, err = check.scrubHistory(ctx); err != nil {
 		return err
 	}
-	run.CompletedAt = time.Now().UTC()
+	run.FirstVersion, run.CompletedAt = cmp.Or(check.unbrokenStart, check.next), time.Now().UTC()
 	if err := c.destination.WriteRun(ctx, run); err != nil {
 		return err
 	}

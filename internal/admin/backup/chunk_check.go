@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,6 +25,8 @@ type chunkCheck struct {
 	getNextHeader func() (ledger.ChunkHeader, error)
 	// firstRequired is the header from which the destination must have every record.
 	firstRequired ledger.ChunkHeader
+	// unbrokenStart follows the newest gap below firstRequired, or is 0.
+	unbrokenStart ledger.Version
 }
 
 // copyLedger extends the destination to the end of the plan.
@@ -95,6 +98,7 @@ func (c *chunkCheck) checkPrecedingChunk(ctx context.Context, readsContent bool)
 	count := len(c.unchecked)
 	if count == 0 || c.unchecked[count-1].Name.LastVersion+1 < c.next {
 		if c.next <= c.firstRequired.GetFirstVersion() {
+			c.unbrokenStart = cmp.Or(c.unbrokenStart, c.next)
 			c.next, c.getNextHeader = c.unchecked[count-1].Name.LastVersion+1, nil
 			return nil
 		}

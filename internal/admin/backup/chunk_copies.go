@@ -124,10 +124,14 @@ func (l *ledgerCopies) findHeader(ctx context.Context, first ledger.Version) (he
 		failure = fmt.Errorf("%w; %s: %w", failure, candidate.location, err)
 	}
 	if previous := l.findStart(first - 1); previous != 0 {
+		var end chunkEnd
 		if header, err = l.findHeader(ctx, previous); err == nil {
-			if end, err := l.readChunk(ctx, &header, first-1, nil); err == nil && end.builder.GetLastID().Version == first-1 {
-				return *end.builder.GetNextHeader(), nil
-			}
+			end, err = l.readChunk(ctx, &header, first-1, nil)
+		}
+		if err == nil && end.builder.GetLastID().Version == first-1 {
+			return *end.builder.GetNextHeader(), nil
+		} else if isOutage(err) {
+			return ledger.ChunkHeader{}, err
 		}
 	}
 	return ledger.ChunkHeader{}, cmp.Or(ctx.Err(), failure)

@@ -56,7 +56,9 @@ func (r *replay) examineLaterSnapshot(ctx context.Context, versions []ledger.Ver
 			break
 		}
 		directory := r.directory + "-later"
-		if err := r.examineSnapshot(ctx, version, directory); err != nil {
+		if err := r.examineSnapshot(ctx, version, directory); isOutage(err) {
+			return fmt.Errorf("read the revocations in the snapshot of version %d: %w", version, err)
+		} else if err != nil {
 			r.parent.addWarning("the revocations in the snapshot of version %d were not read: %v", version, err)
 		} else {
 			examinedVersion = version

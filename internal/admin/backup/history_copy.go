@@ -88,7 +88,11 @@ func (c *historyCopier) copyLocalChunks(ctx context.Context, directory string, e
 }
 
 // findSharedEnd returns the version through which the new archive is also the whole archive of parent, or 0.
+// Shared chunks start where the parent's do, so nothing is shared if a source has earlier ones.
 func (c *historyCopier) findSharedEnd(ctx context.Context, parent *ledger.Genesis) (ledger.Version, error) {
+	if isExtensible, err := c.canExtendHistory(ctx, parent); err != nil || isExtensible {
+		return 0, err
+	}
 	stored := archive.NewWithAncestors(c.archiveBucket, parent)
 	c.sharedSource = newArchivedChunkSource(ctx, stored, c.genesis)
 	return stored.FindAttestedEnd(ctx, parent.GetFirstAvailableVersion())

@@ -10,6 +10,7 @@ import (
 	"syscall"
 
 	"hubbard.example/ledgerkv/internal/storage/archive"
+	"hubbard.example/ledgerkv/internal/storage/objectstore"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -94,4 +95,9 @@ func isChunkLost(err error) bool {
 	return isDamage(err) || slices.ContainsFunc([]error{
 		errChunkMissing, errRecordsUnreadable, errOtherHistory, ledger.ErrUnsupportedFormat, fs.ErrNotExist, syscall.EIO,
 	}, func(cause error) bool { return errors.Is(err, cause) })
+}
+
+// isOutage reports whether a location failed to answer. No older or partial state may then replace what it holds.
+func isOutage(err error) bool {
+	return objectstore.IsRequestFailure(err) && !errors.Is(err, syscall.EIO)
 }

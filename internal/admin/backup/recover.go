@@ -9,10 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 
-	"hubbard.example/ledgerkv/internal/model/cluster"
-	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/storage/archive"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/ledger"
@@ -30,6 +27,8 @@ type RecoverOptions struct {
 	Directories []string
 	// AcceptLoss keeps the records before damage that hides later ones.
 	AcceptLoss bool
+	// PreferredDirectory is the one of Directories whose log is kept if the logs conflict, or is empty.
+	PreferredDirectory string
 }
 
 // RecoverResult describes a recovery.
@@ -77,7 +76,7 @@ func Recover(ctx context.Context, options RecoverOptions) (_ *RecoverResult, err
 				}
 			}
 		}()
-		if err := r.openSurvivors(ctx, directory); err != nil {
+		if err := r.openSurvivors(ctx); err != nil {
 			return err
 		}
 		if err := r.listSources(ctx); err != nil {
@@ -86,6 +85,7 @@ func Recover(ctx context.Context, options RecoverOptions) (_ *RecoverResult, err
 		if err := r.loadNewestState(ctx, directory); err != nil {
 			return err
 		}
+		parent.locations = r.stored
 		parent.ledgerDirectories = []string{filepath.Join(directory, ParentDirectoryName, datadir.LedgerDirectoryName)}
 		for _, survivor := range r.Directories {
 			parent.ledgerDirectories = append(parent.ledgerDirectories, filepath.Join(survivor, datadir.LedgerDirectoryName))
@@ -98,13 +98,13 @@ func Recover(ctx context.Context, options RecoverOptions) (_ *RecoverResult, err
 	return &r.result, nil
 }
 
-func (r *recovery) openSurvivors(ctx context.Context, directory string) error {
-	for index, source := range r.Directories {
-		survivor, err := openSurvivor(ctx, source, filepath.Join(directory, scratchName, "wal-"+strconv.Itoa(index)), r.Genesis)
+func (r *recovery) openSurvivors(ctx context.Context) error {
+	for _, source := range r.Directories {
+		survivor, err := openSurvivor(ctx, source, r.Genesis)
 		if r.result.Survivors = append(r.result.Survivors, survivor); err != nil {
 			return fmt.Errorf("survivor %s: %w", source, err)
 		}
-		r.parent.highestTerm = max(r.parent.highestTerm, survivor.term)
+		r.parent.highestTerm = max(r.parent.highestTerm, survivor.log.Term)
 		r.result.CommittedID = selectLaterID(r.result.CommittedID, survivor.CommittedID)
 	}
 	return nil
@@ -112,13 +112,9 @@ func (r *recovery) openSurvivors(ctx context.Context, directory string) error {
 
 // listSources orders the survivors, and lists the bucket.
 func (r *recovery) listSources(ctx context.Context) (err error) {
-	r.candidates = slices.Clone(r.result.Survivors)
-	slices.SortStableFunc(r.candidates, func(left, right *Survivor) int {
-		// The term comes first, as in an election: a leader's empty entry replaces the later records of earlier terms.
-		return cmp.Or(cmp.Compare(max(right.logEnd.Term, right.LastID.Term), max(left.logEnd.Term, left.LastID.Term)),
-			cmp.Compare(right.LastID.Version, left.LastID.Version), right.logEnd.Compare(left.logEnd))
-	})
-	r.result.SourceID = r.candidates[0].NodeID
+	if err := r.orderSurvivors(); err != nil {
+		return err
+	}
 	r.stored = make([]*storedLedger, len(r.HistoryBuckets))
 	for index := 0; index < len(r.stored) && err == nil; index++ {
 		r.stored[index], err = listStoredLedger(ctx, r.HistoryBuckets[index], r.Genesis)
@@ -140,11 +136,7 @@ func (r *recovery) preferCopiesOf(preferredIndex int) {
 	for index, survivor := range r.candidates {
 		r.copies.addCopies(r.candidates[(preferredIndex+index)%len(r.candidates)].chunks...)
 		// A later leader may have replaced the uncommitted entries of any log but the first.
-		last := survivor.logCommittedVersion
-		if index == 0 {
-			last = survivor.logID.Version
-		}
-		r.copies.logs = append(r.copies.logs, survivor.newFrameFinder(last))
+		r.copies.logs = append(r.copies.logs, survivor.newFrameFinder(survivor.findLastSharedVersion(r.candidates[0])))
 	}
 	for _, stored := range r.stored {
 		r.copies.addCopies(stored.copies...)
@@ -163,7 +155,7 @@ func (r *recovery) findGenesisFrame(version ledger.Version) []byte {
 // loadNewestState keeps fewer records than the survivors show only with AcceptLoss.
 func (r *recovery) loadNewestState(ctx context.Context, directory string) error {
 	merged, err := r.loadThrough(ctx, directory, math.MaxUint64)
-	if merged == nil || errors.Is(err, errSourcesDiverge) {
+	if merged == nil || errors.Is(err, errSourcesDiverge) || isOutage(err) {
 		return err
 	}
 	var loss error
@@ -172,7 +164,7 @@ func (r *recovery) loadNewestState(ctx context.Context, directory string) error 
 		case err != nil && !r.AcceptLoss:
 			return fmt.Errorf("%w\n%s", err, describeRemedies(gap.lastVersion))
 		case err != nil:
-			if merged, err = r.loadThrough(ctx, directory, gap.lastVersion); merged == nil {
+			if merged, err = r.loadThrough(ctx, directory, gap.lastVersion); merged == nil || isOutage(err) {
 				return err
 			}
 			loss = gap.cause
@@ -188,6 +180,16 @@ func (r *recovery) loadNewestState(ctx context.Context, directory string) error 
 	if expectedID := selectLaterID(r.candidates[0].LastID, r.result.CommittedID); expectedID.IsAfter(merged.lastID) {
 		loss = fmt.Errorf("%w; the survivors reached %s", cmp.Or(loss, newGapError(merged.lastID.Version+1)), expectedID)
 	}
+	kept := r.parent.kept
+	if err := cmp.Or(kept.checkReached(merged.lastID.Version), kept.checkChain(r.parent.store.GetPosition().Chain)); err != nil {
+		return err
+	}
+	if err := kept.checkRecords(ctx, r.copies, merged.getEnd()); err != nil {
+		return err
+	}
+	// A state without a checkpoint has signed version 0.
+	signed, _ := r.Genesis.ParseNote(r.parent.store.GetPosition().CheckpointNote)
+	loss = cmp.Or(loss, checkFirstTermSigned(r.Genesis, signed.Version), r.findLogLoss())
 	for _, stored := range r.stored {
 		loss = cmp.Or(loss, findTailLoss(ctx, stored, merged.lastID.Version))
 	}
@@ -240,7 +242,7 @@ func (r *recovery) loadThrough(ctx context.Context, directory string, last ledge
 		if err = previousErr; previous == nil || merged.root != previous.root || len(merged.gaps) != len(previous.gaps) {
 			err = r.loadState(ctx, merged, filepath.Join(directory, scratchName, "parent"))
 		}
-		if err == nil || errors.Is(err, errSourcesDiverge) {
+		if err == nil || errors.Is(err, errSourcesDiverge) || isOutage(err) {
 			break
 		}
 	}
@@ -257,53 +259,4 @@ func (r *recovery) findFirstVersion() ledger.Version {
 		}
 	}
 	return cmp.Or(r.copies.findStart(math.MaxUint64), r.Genesis.GetFirstAvailableVersion())
-}
-
-// assessLoss compares every survivor with the recovered state.
-func (r *recovery) assessLoss() error {
-	verifier, err := ledger.NewVerifier(r.Genesis, r.parent.store.GetPosition().Chain...)
-	if err != nil {
-		return err
-	}
-	voterIDs := verifier.GetMembership().GetVoterIDs()
-	r.result.MissingIDs = slices.Clone(voterIDs)
-	for _, survivor := range r.result.Survivors {
-		if survivor.Damage == "" {
-			r.result.MissingIDs = slices.DeleteFunc(r.result.MissingIDs, func(id ledger.NodeID) bool { return id == survivor.NodeID })
-		}
-		if err := r.findConflict(survivor); err != nil {
-			return fmt.Errorf("survivor %s: %w", survivor.Directory, err)
-		}
-		r.result.MayLoseWrites = r.result.MayLoseWrites || survivor.Conflict != nil
-	}
-	r.result.MayLoseWrites = r.result.MayLoseWrites || len(r.result.MissingIDs) >= cluster.GetMajority(len(voterIDs))
-	return nil
-}
-
-func (r *recovery) findConflict(survivor *Survivor) error {
-	isKept := func(id ledger.TransactionID) (bool, error) {
-		status, err := r.parent.store.GetTransactionStatus(id)
-		return id.IsZero() || status == transaction.StatusCommitted, err
-	}
-	isLossReported := func(id ledger.TransactionID) bool {
-		return r.isTruncated && id.Version > r.parent.store.GetPosition().LastID.Version
-	}
-	if kept, err := isKept(survivor.CommittedID); err != nil {
-		return err
-	} else if !kept && !isLossReported(survivor.CommittedID) {
-		return fmt.Errorf("it committed %s, which node %d lacks; the ledgers diverge, so recover from one of them alone", survivor.CommittedID, r.result.SourceID)
-	}
-	firstIndex, _ := survivor.log.FirstIndex()
-	return survivor.visitEntries(cluster.LogIndex(firstIndex), func(_ cluster.LogPosition, batch *transaction.Batch) error {
-		if batch == nil || batch.RecordCount == 0 {
-			return nil
-		}
-		if kept, err := isKept(getLastID(batch)); kept || err != nil {
-			return err
-		}
-		if !isLossReported(getLastID(batch)) {
-			survivor.Conflict = cmp.Or(survivor.Conflict, &ledger.TransactionID{Term: batch.Term, Version: batch.FirstVersion})
-		}
-		return r.parent.observeDiscarded(batch.Frames)
-	})
 }

@@ -111,3 +111,7 @@ func (l *ledgerCopies) findLocalStart(first ledger.Version) ledger.Version {
 	}
 	return first
 }
+
+func (m *mergedLedger) getEnd() ledger.Checkpoint {
+	return ledger.Checkpoint{Version: m.lastID.Version, Root: m.root}
+}

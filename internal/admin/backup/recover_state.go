@@ -47,7 +47,9 @@ func (r *recovery) openStoredSnapshot(ctx context.Context, stored *storedLedger,
 	attempt := &replay{RestoreOptions: RestoreOptions{Target: r.Target, Genesis: r.Genesis}, source: stored.archive, parent: r.parent, directory: directory}
 	attempt.result.SnapshotVersion = version
 	var err error
-	if attempt.records.verifier, err = stored.archive.LoadVerifier(ctx, r.Genesis); err != nil {
+	if attempt.records.verifier, err = stored.archive.LoadVerifier(ctx, r.Genesis); isOutage(err) {
+		return nil, err
+	} else if err != nil {
 		if attempt.records.verifier, err = stored.rebuildVerifier(ctx); err != nil {
 			return nil, err
 		}
@@ -72,7 +74,7 @@ func (r *recovery) loadState(ctx context.Context, merged *mergedLedger, director
 			return nil
 		}
 		failures = errors.Join(failures, fmt.Errorf("from %s: %w", base.description, err))
-		if err := errors.Join(ctx.Err(), r.discardState(directory)); err != nil {
+		if err := errors.Join(ctx.Err(), r.discardState(directory)); err != nil || isOutage(failures) {
 			return errors.Join(failures, err)
 		}
 	}
@@ -150,7 +152,7 @@ func (r *recovery) replayRecords(ctx context.Context, merged *mergedLedger) (led
 		err = r.parent.applyPending()
 	}
 	if err == nil && usesLog {
-		err = source.visitEntries(logged.index, func(position cluster.LogPosition, batch *transaction.Batch) error {
+		err = visitEntries(source.selectEntries(logged.position.Index), func(position cluster.LogPosition, batch *transaction.Batch) error {
 			for _, frame := range splitFrames(batch) {
 				tree.AppendLeaf(frame[ledger.FrameHeaderBytes:])
 			}
@@ -169,13 +171,7 @@ func (m *mergedLedger) verifyCheckpoint(ctx context.Context, position store.Posi
 	if err != nil {
 		return fmt.Errorf("%w: %w", errNotAuthentic, err)
 	}
-	expectedRoots := map[ledger.Version]ledger.Hash{m.lastID.Version: m.root, checkpoint.Version: checkpoint.Root}
-	return m.readRange(ctx, checkpoint.Version, m.lastID.Version, func(_ []byte, state *ledger.ChunkHeader) error {
-		if expected, isExpected := expectedRoots[state.Tree.GetSize()]; isExpected && state.Tree.GetRootHash() != expected {
-			return fmt.Errorf("%w: the root of version %d is %s, expected %s", errNotAuthentic, state.Tree.GetSize(), state.Tree.GetRootHash(), expected)
-		}
-		return nil
-	})
+	return m.verifyRoots(ctx, checkpoint, m.getEnd())
 }
 
 // verifyState audits the ledger from the last signed snapshot record, and compares the store's digest with the result.

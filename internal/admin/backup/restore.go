@@ -70,6 +70,9 @@ func Restore(ctx context.Context, options RestoreOptions) (result *RestoreResult
 			return result, err
 		}
 	}
+	if isOutage(err) {
+		return nil, err
+	}
 	rebuilt, rebuildErr := stored.rebuildVerifier(ctx)
 	if rebuildErr != nil || verifier != nil && rebuilt.GetMembership().Version <= verifier.GetMembership().Version {
 		return nil, errors.Join(err, rebuildErr)
@@ -81,7 +84,7 @@ func restoreNewestState(ctx context.Context, options RestoreOptions, stored *sto
 	versions := slices.Clone(stored.snapshotVersions)
 	versions = slices.DeleteFunc(versions, func(version ledger.Version) bool { return options.Version != 0 && version > options.Version })
 	created, err := options.createLedger(ctx, options.Genesis, func(parent *parentState, directory string) error {
-		parent.buckets = []objectstore.Bucket{options.Bucket}
+		parent.buckets, parent.locations = []objectstore.Bucket{options.Bucket}, []*storedLedger{stored}
 		for _, version := range slices.Backward(slices.Concat([]ledger.Version{0}, versions)) {
 			attempt := &replay{RestoreOptions: options, source: stored.archive, stored: stored, parent: parent, directory: filepath.Join(directory, scratchName, "parent")}
 			attempt.result.SnapshotVersion, attempt.records.verifier, result = version, verifier, &attempt.result
@@ -160,15 +163,27 @@ func (r *replay) loadState(ctx context.Context) (err error) {
 		r.parent.addWarning("without a snapshot, the request IDs and transaction IDs of ledger %s are forgotten", copied.LedgerID)
 	}
 	r.parent.root = r.keptTree.GetRootHash()
-	return nil
+	return r.compareKeptCheckpoint(ctx)
+}
+
+// compareKeptCheckpoint lets only Version end the restored records before the checkpoint. The source must reach it even then.
+func (r *replay) compareKeptCheckpoint(ctx context.Context) error {
+	kept, last := r.parent.kept, r.keptVersion
+	if r.Version != 0 {
+		last = r.result.LastVersion
+	}
+	if err := cmp.Or(kept.checkReached(last), kept.checkChain(r.records.verifier.GetChain(math.MaxUint64))); err != nil {
+		return err
+	}
+	return kept.checkRecords(ctx, &r.stored.ledgerCopies, ledger.Checkpoint{Version: r.keptVersion, Root: r.parent.root})
 }
 
 func (r *replay) visitFrame(ctx context.Context, frame []byte) (err error) {
-	id, recordTime, err := ledger.DecodeRecordPrefix(frame[ledger.FrameHeaderBytes:])
+	id, _, err := ledger.DecodeRecordPrefix(frame[ledger.FrameHeaderBytes:])
 	if err != nil {
 		return err
 	}
-	r.parent.observeRecord(id, recordTime)
+	r.parent.highestTerm = max(r.parent.highestTerm, id.Term)
 	switch first := max(r.result.SnapshotVersion, ledger.GenesisID.Version); {
 	case id.Version < first:
 		return nil
@@ -179,7 +194,7 @@ func (r *replay) visitFrame(ctx context.Context, frame []byte) (err error) {
 	case r.result.SnapshotVersion == 0:
 		r.parent.store, err = openEmptyStore(r.directory, r.Genesis)
 	default:
-		if _, err = r.restoreSnapshot(ctx, frame); err != nil {
+		if _, err = r.restoreSnapshot(ctx, frame); err != nil && !isOutage(err) {
 			err = fmt.Errorf("%w of version %d: %w", errUnusableSnapshot, id.Version, err)
 		}
 	}

@@ -47,6 +47,9 @@ func (r *replay) readChunks(ctx context.Context) error {
 			return err
 		}
 	}
+	if err := r.examineAncestors(ctx); err != nil {
+		return err
+	}
 	return r.parent.examineDamagedIncrements(ctx, r.stored, r.Version)
 }
 
@@ -71,6 +74,34 @@ func (r *replay) readConsecutiveChunks(ctx context.Context, start ledger.Version
 		return fmt.Errorf("%w; the last backup reached version %d", newGapError(last+1), r.stored.completedVersion)
 	} else if r.stored.tailDamage != nil {
 		return fmt.Errorf("%w: %w", errRecordsUnreadable, r.stored.tailDamage)
+	}
+	if r.records.signedVersion < r.result.SnapshotVersion {
+		return nil // An attempt from an older state follows.
+	}
+	return checkFirstTermSigned(r.Genesis, r.records.signedVersion)
+}
+
+// checkFirstTermSigned fails if a source lacks records that the ledger of genesis had from its start:
+// those of its parent, and the revocations with which the restore followed them, before the first checkpoint.
+func checkFirstTermSigned(genesis *ledger.Genesis, signedVersion ledger.Version) error {
+	if genesis.GetContinuedGenesis() == nil || signedVersion >= genesis.GetID().Version {
+		return nil
+	}
+	return fmt.Errorf("%w: the signed records end at version %d, and ledger %s began at version %d; the location or the nodes of its parent %s hold the records "+
+		"through %s, so use them with the parent's trust.json, which is the field parent.genesis of this one",
+		errRecordsUnreadable, signedVersion, genesis.LedgerID, genesis.GetID().Version, genesis.Parent.LedgerID, genesis.Parent.TransactionID)
+}
+
+// examineAncestors keeps the revocations in the ancestors' parts of the location, if the ledger's own part ends before its genesis record.
+func (r *replay) examineAncestors(ctx context.Context) error {
+	for child := r.Genesis; checkFirstTermSigned(child, r.records.signedVersion) != nil; child = child.GetContinuedGenesis() {
+		stored, err := listStoredLedger(ctx, r.Bucket, child.GetContinuedGenesis())
+		if err == nil {
+			err = r.parent.examineDamagedChunks(ctx, &stored.ledgerCopies, r.Version, r.Version+1, math.MaxUint64)
+		}
+		if err != nil {
+			return err
+		}
 	}
 	return nil
 }

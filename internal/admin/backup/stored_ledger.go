@@ -21,6 +21,8 @@ type storedLedger struct {
 	snapshotVersions []ledger.Version
 	// completedVersion is the last version of the last complete backup, or 0.
 	completedVersion ledger.Version
+	// completeFromVersion is where the unbroken records of that backup started, or 0 if that is unknown.
+	completeFromVersion ledger.Version
 	// tailDamage is why the last increments of an archive are unreadable, or nil.
 	tailDamage error
 }
@@ -29,7 +31,7 @@ type storedLedger struct {
 func listStoredLedger(ctx context.Context, bucket objectstore.Bucket, genesis *ledger.Genesis) (*storedLedger, error) {
 	s := &storedLedger{ledgerCopies: ledgerCopies{genesis: genesis}, archive: archive.NewWithAncestors(bucket, genesis)}
 	run, err := s.archive.ReadLastRun(ctx)
-	if s.completedVersion = run.LastVersion; err != nil {
+	if s.completedVersion, s.completeFromVersion = run.LastVersion, run.FirstVersion; err != nil {
 		return nil, err
 	}
 	if s.snapshotVersions, err = s.archive.ListSnapshots(ctx); err != nil {
@@ -107,6 +109,8 @@ func (s *storedLedger) rebuildVerifier(ctx context.Context) (*ledger.Verifier, e
 		header, headerErr := s.findHeader(ctx, first)
 		if errors.Is(headerErr, errRecordsUnreadable) {
 			continue
+		} else if isOutage(headerErr) {
+			return nil, headerErr
 		}
 		isChecked := false
 		_, err = s.readChunk(ctx, &header, math.MaxUint64, func(frame []byte, _ *ledger.ChunkHeader) (err error) {
@@ -123,6 +127,9 @@ func (s *storedLedger) rebuildVerifier(ctx context.Context) (*ledger.Verifier, e
 			verifier = cmp.Or(next, verifier)
 			return err
 		})
+	}
+	if isOutage(err) {
+		return nil, err
 	}
 	return verifier, ctx.Err()
 }

@@ -34,16 +34,17 @@ type Survivor struct {
 	batches []loggedBatch
 	// logCommittedVersion is the last version that the log marks as committed.
 	logCommittedVersion ledger.Version
-	// log is a copy, because opening a log writes to it.
-	log *wal.Log
+	// committedTerm is that of the last entry or record that the node knew to be committed.
+	committedTerm ledger.Term
+	log           *wal.Salvage
+	// unbrokenIndex follows the last gap in the log.
+	unbrokenIndex cluster.LogIndex
 	// ledgerID and logID are the last records of the two; logID may be zero.
 	ledgerID, logID ledger.TransactionID
-	logEnd          cluster.LogPosition
-	term            ledger.Term
 }
 
-// openSurvivor reads directory, and copies its log to logDirectory. The caller closes the log, also after an error.
-func openSurvivor(ctx context.Context, directory, logDirectory string, genesis *ledger.Genesis) (*Survivor, error) {
+// openSurvivor reads directory. The caller closes the log, also after an error.
+func openSurvivor(ctx context.Context, directory string, genesis *ledger.Genesis) (*Survivor, error) {
 	s := &Survivor{Directory: directory}
 	identityErr := s.readIdentity(genesis)
 	if err := cmp.Or(checkStopped(directory), s.readLedger(ctx, genesis)); err != nil {
@@ -53,14 +54,11 @@ func openSurvivor(ctx context.Context, directory, logDirectory string, genesis *
 	if identityErr != nil && s.ledgerID.IsZero() {
 		return s, identityErr
 	}
-	// A missing log opens as an empty one, which counts as a lost disk.
-	if err := ignoreNotExist(cloneDirectory(filepath.Join(directory, datadir.WALDirectoryName), logDirectory, func(string) bool { return false })); err != nil {
-		return s, err
-	}
 	if identityErr != nil {
 		s.Damage = "its " + datadir.IdentityFileName + " is damaged, so its node ID is unknown"
 	}
-	return s, s.readLog(logDirectory)
+	s.CommittedID = selectLaterID(s.CommittedID, s.findLastFlushedID(genesis))
+	return s, s.readLog()
 }
 
 func (s *Survivor) readIdentity(genesis *ledger.Genesis) error {

@@ -1,8 +1,8 @@
 package backup
 
 import (
-	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"sort"
 
@@ -12,80 +12,91 @@ import (
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/replication/consensus"
 	"hubbard.example/ledgerkv/internal/replication/rejoin"
+	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/storage/store"
 	"hubbard.example/ledgerkv/internal/storage/wal"
 	"hubbard.example/ledgerkv/ledger"
 )
 
-const logPageBytes = 4 << 20
-
-// errPageEnd stops visitEntries.
-var errPageEnd = errors.New("end of the page")
-
 // loggedBatch locates a batch in a survivor's log. Without records, its lastID precedes firstVersion.
 type loggedBatch struct {
-	index        cluster.LogIndex
+	position     cluster.LogPosition
 	firstVersion ledger.Version
 	lastID       ledger.TransactionID
 }
 
-func (s *Survivor) readLog(logDirectory string) (err error) {
-	var recovery wal.Recovery
-	if s.log, recovery, err = wal.Open(wal.Options{FS: vfs.Default, Directory: logDirectory}); err != nil {
+func (s *Survivor) readLog() (err error) {
+	// A missing log is an empty one, which counts as a lost disk.
+	if s.log, err = wal.OpenSalvage(vfs.Default, filepath.Join(s.Directory, datadir.WALDirectoryName)); err != nil {
 		return err
 	}
-	metadata, err := rejoin.DecodeMetadata(recovery.Metadata)
+	metadata, err := rejoin.DecodeMetadata(s.log.Metadata)
 	if err != nil {
 		return err
 	}
-	s.term = ledger.Term(recovery.HardState.GetTerm())
-	firstIndex, _ := s.log.FirstIndex()
-	s.logEnd = cluster.LogPosition{Index: cluster.LogIndex(firstIndex - 1)}
-	startTerm, _ := s.log.Term(firstIndex - 1)
-	s.logEnd.Term = ledger.Term(startTerm)
-	err = s.visitEntries(s.logEnd.Index+1, func(position cluster.LogPosition, batch *transaction.Batch) error {
-		if batch != nil {
-			s.batches = append(s.batches, loggedBatch{position.Index, batch.FirstVersion, getLastID(batch)})
+	var previousIndex cluster.LogIndex
+	err = visitEntries(s.log.Entries, func(position cluster.LogPosition, batch *transaction.Batch) error {
+		if position.Index != previousIndex+1 {
+			s.unbrokenIndex = position.Index
 		}
-		if s.logEnd = position; batch != nil && batch.RecordCount > 0 {
+		if previousIndex = position.Index; batch != nil {
+			s.batches = append(s.batches, loggedBatch{position, batch.FirstVersion, getLastID(batch)})
+		}
+		if batch != nil && batch.RecordCount > 0 {
 			s.logID = getLastID(batch)
 		}
-		if uint64(position.Index) <= recovery.HardState.GetCommit() {
-			s.CommittedID, s.logCommittedVersion = selectLaterID(s.CommittedID, s.logID), s.logID.Version
+		if position.Index <= s.log.CommitIndex {
+			s.CommittedID, s.logCommittedVersion, s.committedTerm = selectLaterID(s.CommittedID, s.logID), s.logID.Version, position.Term
 		}
 		return nil
 	})
-	s.LastID = selectLaterID(s.ledgerID, s.logID)
-	if recovery.Damage != nil {
-		s.Damage = "its write-ahead log is damaged, and was read up to the damage"
-	} else if metadata.Disk != rejoin.DiskIntact || s.logEnd.Compare(metadata.MinVoteLogPosition) < 0 {
+	s.LastID, s.committedTerm = selectLaterID(s.ledgerID, s.logID), max(s.committedTerm, s.CommittedID.Term)
+	if s.log.Damage != nil {
+		s.Damage = fmt.Sprintf("only the intact entries of its log were read (%v)", s.log.Damage)
+	} else if metadata.Disk != rejoin.DiskIntact || s.log.End.Compare(metadata.MinVoteLogPosition) < 0 {
 		s.Damage = "its write-ahead log is empty, or had not yet caught up after a loss"
 	}
 	return err
 }
 
-// visitEntries reads the log from index first. batch is nil for an empty entry.
-func (s *Survivor) visitEntries(first cluster.LogIndex, visit func(cluster.LogPosition, *transaction.Batch) error) error {
-	lastIndex, _ := s.log.LastIndex()
-	for index := uint64(first); index <= lastIndex; {
-		entries, err := s.log.Entries(index, lastIndex+1, logPageBytes)
-		if err != nil {
-			return fmt.Errorf("read the write-ahead log at index %d: %w", index, err)
+// selectEntries returns the entries of the log from index first.
+func (s *Survivor) selectEntries(first cluster.LogIndex) []wal.SalvagedEntry {
+	return s.log.Entries[sort.Search(len(s.log.Entries), func(index int) bool { return s.log.Entries[index].GetPosition().Index >= first }):]
+}
+
+func (s *Survivor) hasEntry(position cluster.LogPosition) bool {
+	entries := s.selectEntries(position.Index)
+	return len(entries) > 0 && entries[0].GetPosition() == position
+}
+
+// findLastSharedVersion returns the version through which the records of the log are committed, or also in the log of other.
+func (s *Survivor) findLastSharedVersion(other *Survivor) ledger.Version {
+	for _, batch := range slices.Backward(s.batches) {
+		if other.hasEntry(batch.position) {
+			return max(batch.lastID.Version, s.logCommittedVersion)
 		}
-		for _, entry := range entries {
-			var batch *transaction.Batch
-			payload, err := consensus.GetPayload(entry)
-			if err == nil && len(payload) > 0 {
-				batch = &transaction.Batch{}
-				err = batch.Decode(payload)
-			}
-			if err == nil {
-				err = visit(cluster.LogPosition{Term: ledger.Term(entry.GetTerm()), Index: cluster.LogIndex(index)}, batch)
-			}
-			if err != nil {
-				return fmt.Errorf("log entry %d: %w", index, err)
-			}
-			index++
+	}
+	return s.logCommittedVersion
+}
+
+// visitEntries passes a nil batch for an empty entry.
+func visitEntries(entries []wal.SalvagedEntry, visit func(cluster.LogPosition, *transaction.Batch) error) error {
+	for _, salvaged := range entries {
+		var batch *transaction.Batch
+		var payload []byte
+		entry, err := salvaged.ReadEntry()
+		if err == nil {
+			payload, err = consensus.GetPayload(entry)
+		}
+		if err == nil && len(payload) > 0 {
+			batch = &transaction.Batch{}
+			err = batch.Decode(payload)
+		}
+		if err == nil {
+			err = visit(salvaged.GetPosition(), batch)
+		}
+		if err != nil {
+			return fmt.Errorf("log entry %d: %w", salvaged.GetPosition().Index, err)
 		}
 	}
 	return nil
@@ -124,15 +135,9 @@ func (s *Survivor) newFrameFinder(last ledger.Version) func(ledger.Version) []by
 		}
 		if version < first || version-first >= ledger.Version(len(page)) {
 			first, page = s.batches[index].firstVersion, nil
-			pageBytes := 0
-			// After a failure the page is shorter, and the caller reports the missing record.
-			_ = s.visitEntries(s.batches[index].index, func(_ cluster.LogPosition, batch *transaction.Batch) error {
-				for _, frame := range splitFrames(batch) {
-					page, pageBytes = append(page, frame), pageBytes+len(frame)
-				}
-				if pageBytes >= logPageBytes {
-					return errPageEnd
-				}
+			// After a failure the page is empty, and the caller reports the missing record.
+			_ = visitEntries(s.selectEntries(s.batches[index].position.Index)[:1], func(_ cluster.LogPosition, batch *transaction.Batch) error {
+				page = splitFrames(batch)
 				return nil
 			})
 		}
@@ -143,10 +148,10 @@ func (s *Survivor) newFrameFinder(last ledger.Version) func(ledger.Version) []by
 	}
 }
 
-// findFirstBatch returns the first batch after base, if the log leads from there exactly to lastID.
+// findFirstBatch returns the first batch after base and after the last gap, if the log leads from there exactly to lastID.
 func (s *Survivor) findFirstBatch(base store.Position, lastID ledger.TransactionID) (loggedBatch, bool) {
 	index := slices.IndexFunc(s.batches, func(batch loggedBatch) bool {
-		return batch.index > base.Log.Index && batch.firstVersion > base.LastID.Version
+		return batch.position.Index >= max(base.Log.Index+1, s.unbrokenIndex) && batch.firstVersion > base.LastID.Version
 	})
 	if index < 0 {
 		return loggedBatch{}, false

@@ -63,3 +63,16 @@ func (s *Survivor) rebuildStore(options store.Options, last ledger.Version) (_ *
 	}
 	return store.Rebuild(options, intact.GetPath(""))
 }
+
+// findLastFlushedID returns the last record of the newest delta, or the zero ID if that is unreadable.
+// It shows records that both the ledger and the log have lost.
+func (s *Survivor) findLastFlushedID(genesis *ledger.Genesis) ledger.TransactionID {
+	source := snapshot.NewDirectory(vfs.Default, filepath.Join(s.Directory, datadir.SnapshotsDirectoryName))
+	if contents, err := source.ListContents(); err == nil && len(contents.Deltas) > 0 {
+		path := source.GetPath(snapshot.FormatDeltaName(slices.Max(contents.Deltas)))
+		if delta, err := store.VerifyDelta(getStoreOptions(s.Directory, genesis), path); err == nil {
+			return delta.Position.LastID
+		}
+	}
+	return ledger.TransactionID{}
+}

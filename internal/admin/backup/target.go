@@ -24,8 +24,6 @@ const (
 	// incompleteSuffix marks the output directory until it is whole.
 	incompleteSuffix = ".incomplete"
 	scratchName      = "scratch"
-	// termMargin separates the terms of two ledgers even if every clock is wrong.
-	termMargin = 1 << 20
 )
 
 // Target describes the cluster that a restore or a recovery creates.
@@ -43,6 +41,10 @@ type Target struct {
 	CredentialsFile string
 	// SkipHistory keeps only the parent's last chunk.
 	SkipHistory bool
+	// AcceptMissingHistory starts the new ledger after a chunk that its source should have, and that no location has intact.
+	AcceptMissingHistory bool
+	// Checkpoint is the content of a kept checkpoint file or a receipt that the source must extend, or nil.
+	Checkpoint []byte
 	// AcceptUnsignedState allows a snapshot without a valid statement, and a survivor's store.
 	AcceptUnsignedState bool
 	// DryRun builds and checks the state beside OutputDirectory, and then removes it.
@@ -68,32 +70,22 @@ type NewLedger struct {
 type parentState struct {
 	stateWriter
 	root ledger.Hash
-	// highestTerm and newestTime also cover the records that are discarded.
+	kept keptCheckpoint
+	// highestTerm also covers the records that are discarded.
 	highestTerm ledger.Term
-	newestTime  ledger.Timestamp
 	principals  discardedPrincipals
 	// archiveBucket is the new cluster's archive, which is often the old one's too, or nil.
 	archiveBucket objectstore.Bucket
 	// ledgerDirectories, buckets and then archiveBucket are searched for the ledger's chunks.
 	ledgerDirectories []string
 	buckets           []objectstore.Bucket
-	warnings          []string
-}
-
-func (p *parentState) observeRecord(id ledger.TransactionID, recordTime ledger.Timestamp) {
-	p.highestTerm, p.newestTime = max(p.highestTerm, id.Term), max(p.newestTime, recordTime)
+	// locations are the listings of the backups and archives from which the state was built.
+	locations []*storedLedger
+	warnings  []string
 }
 
 func (p *parentState) addWarning(format string, arguments ...any) {
 	p.warnings = append(p.warnings, fmt.Sprintf(format, arguments...))
-}
-
-// selectFirstTerm returns the Unix time in milliseconds. A ledger starts at term 1
-// or at such a time, and holds fewer than one election per millisecond, so this
-// also exceeds the terms of records that the restore has never seen.
-func (p *parentState) selectFirstTerm(now time.Time) ledger.Term {
-	milliseconds := max(now.UnixMilli(), time.UnixMicro(int64(p.newestTime)).UnixMilli())
-	return max(ledger.Term(milliseconds), p.highestTerm+termMargin)
 }
 
 // createLedger has load fill parent, in a directory that it may use, and starts the new ledger from it.
@@ -111,6 +103,9 @@ func (t Target) createLedger(ctx context.Context, genesis *ledger.Genesis, load 
 	parent := &parentState{principals: discardedPrincipals{}, warnings: []string{}}
 	defer func() { err = errors.Join(err, parent.close(), os.RemoveAll(directory)) }()
 
+	if parent.kept, err = openKeptCheckpoint(genesis, t.Checkpoint); err != nil {
+		return nil, err
+	}
 	t.Cluster.Name = cmp.Or(t.Cluster.Name, genesis.Name)
 	t.Cluster.ChunkSizeBytes = cmp.Or(t.Cluster.ChunkSizeBytes, genesis.ChunkSizeBytes)
 	t.Cluster.SnapshotInterval = cmp.Or(t.Cluster.SnapshotInterval, genesis.SnapshotInterval)
@@ -138,6 +133,12 @@ func (t Target) createLedger(ctx context.Context, genesis *ledger.Genesis, load 
 	if loss, err := history.copyLocalChunks(ctx, filepath.Join(getStagedDataPath(directory), datadir.LedgerDirectoryName), end, &result.Parent); err != nil {
 		return nil, fmt.Errorf("copy the earlier records: %w", err)
 	} else if loss != nil {
+		if isLost, err := history.isHistoryLost(ctx, parent.locations, result.Parent.FirstVersion); err != nil {
+			return nil, fmt.Errorf("copy the earlier records: %w", err)
+		} else if isLost && !t.AcceptMissingHistory {
+			return nil, fmt.Errorf("the new ledger would lack every record before version %d (%w); name a backup or an archive that has that chunk with --history LOCATION, "+
+				"or give up the earlier records with --accept-missing-history", result.Parent.FirstVersion, loss)
+		}
 		parent.addWarning("the new ledger lacks the records before version %d for good (%v); if another backup or archive has them, repeat the command with --history LOCATION",
 			result.Parent.FirstVersion, loss)
 	}
@@ -182,7 +183,7 @@ func (p *parentState) describeState(genesis *ledger.Genesis) (*NewLedger, error)
 		return nil, err
 	}
 	position := p.store.GetPosition()
-	p.observeRecord(ledger.TransactionID{Term: position.Log.Term}, position.Time)
+	p.highestTerm = max(p.highestTerm, position.Log.Term)
 	if genesis.Parent != nil {
 		p.highestTerm = max(p.highestTerm, genesis.Parent.FirstTerm)
 	}
@@ -196,7 +197,7 @@ func (p *parentState) describeState(genesis *ledger.Genesis) (*NewLedger, error)
 	return &NewLedger{
 		Parent: ledger.Parent{
 			LedgerID: genesis.LedgerID, TransactionID: position.LastID, TreeRoot: p.root.String(),
-			StateDigest: position.Digest.String(), KeyCount: position.KeyCount, FirstTerm: p.selectFirstTerm(time.Now()),
+			StateDigest: position.Digest.String(), KeyCount: position.KeyCount, FirstTerm: selectFirstTerm(p.highestTerm, time.Now()),
 			Genesis: genesis, Chain: position.Chain,
 		},
 		ParentTime:      time.UnixMicro(int64(position.Time)).UTC(),

@@ -24,10 +24,16 @@ import (
 
 func TestFirstTermExceedsEveryTermDespiteTheClock(t *testing.T) {
 	now := time.Date(2027, 1, 8, 0, 0, 0, 0, time.UTC)
-	milliseconds := ledger.Term(now.UnixMilli())
-	require.Equal(t, milliseconds, (&parentState{highestTerm: 7}).selectFirstTerm(now))
-	require.Equal(t, milliseconds, (&parentState{newestTime: ledger.Timestamp(now.UnixMicro())}).selectFirstTerm(time.Unix(0, 0)))
-	require.Equal(t, milliseconds+termMargin, (&parentState{highestTerm: milliseconds}).selectFirstTerm(now))
+	recent := selectFirstTerm(7, now.Add(-time.Second))
+	for _, highestTerm := range []ledger.Term{7, ledger.Term(now.UnixMilli()) + termMargin, recent, selectFirstTerm(7, now.AddDate(70, 0, 0))} {
+		for _, clock := range []time.Time{now, now.AddDate(-1, 0, 0), time.Unix(0, 0)} {
+			first, second := selectFirstTerm(highestTerm, clock), selectFirstTerm(highestTerm, clock.Add(time.Second))
+			require.Greater(t, first, highestTerm+1000)
+			require.Greater(t, second, first+1000, "two restores of one source share terms")
+		}
+	}
+	grandchild := selectFirstTerm(recent, now)
+	require.Greater(t, selectFirstTerm(7, now.Add(time.Second)), grandchild+1000, "a later restore of the grandparent has lower terms")
 }
 
 // The parent has refusals, and more clients than it keeps in memory. Each size ends at another offset from a snapshot record.

@@ -63,6 +63,10 @@ func (s *Service) completeResult(call *Call, request *transaction.Request, resul
 		err = record.DecodeBody(body)
 	}
 	switch isLost := errors.Is(err, cluster.ErrHistoryUnavailable) || errors.Is(err, cluster.ErrTransactionInvalid); {
+	case isLost && mayBeReplayed:
+		// A restore rebuilt the fingerprint from the sums, so only the record could tell a retry from a conflict.
+		return result, NewError(CodeRequestExpired, "this client_id and request_number committed as transaction %s, whose record a restore lacked, "+
+			"so it cannot be compared with this request; the request was not executed again", result.ID)
 	case isLost:
 		return result, s.convertResult(result)
 	case err != nil:

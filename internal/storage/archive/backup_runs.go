@@ -25,6 +25,8 @@ type BackupRun struct {
 	LastVersion ledger.Version `json:"-"`
 	Number      uint64         `json:"-"`
 	CompletedAt time.Time      `json:"completed_at"`
+	// FirstVersion starts the records that the run confirmed without a gap. Earlier releases omit it.
+	FirstVersion ledger.Version `json:"first_version,omitempty"`
 	// ScrubVersion is the version below which the pass over the history continues, or 0 after a whole pass.
 	ScrubVersion ledger.Version `json:"scrub_version"`
 	// ModifiedAt is that of the object.

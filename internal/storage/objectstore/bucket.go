@@ -33,6 +33,18 @@ var (
 	ErrContentMismatch = errors.New("content does not match its digest")
 )
 
+// requestError is a failure of the storage or of the path to it.
+type requestError struct {
+	error
+}
+
+func (e requestError) Unwrap() error { return e.error }
+
+// IsRequestFailure reports whether a Bucket failed to answer. Such an error says nothing about the object.
+func IsRequestFailure(err error) bool {
+	return errors.As(err, new(requestError))
+}
+
 // Bucket is a set of named objects. A name is a relative path with slashes. A
 // Bucket is safe for concurrent use, and does not retry.
 type Bucket interface {

@@ -106,7 +106,9 @@ func runGuarded[Result any](ctx context.Context, b *guardedBucket, action, name 
 	case call.streamErr != nil:
 		completed.err = call.streamErr
 	case ctx.Err() != nil:
-		completed.err = context.Cause(ctx)
+		completed.err = requestError{context.Cause(ctx)}
+	case !errors.Is(completed.err, ErrNotFound) && !errors.Is(completed.err, ErrExists):
+		completed.err = requestError{completed.err}
 	}
 	return completed.result, fmt.Errorf("%s %.512q: %w", action, b.description+"/"+name, completed.err)
 }

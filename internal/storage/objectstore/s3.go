@@ -67,7 +67,7 @@ func translateS3Error(err error) error {
 // CreateObject checks for the name first, because some servers ignore
 // If-None-Match, and because that saves the transfer.
 func (b *s3Bucket) CreateObject(ctx context.Context, name string, content io.Reader, digest Digest) error {
-	if _, err := b.GetObjectSize(ctx, name); !errors.Is(err, ErrNotFound) {
+	if _, err := b.requestSize(ctx, name); !errors.Is(err, ErrNotFound) {
 		return cmp.Or(err, ErrExists)
 	}
 	// The option turns off chunked signing; the request is signed with the digest instead.
@@ -104,7 +104,23 @@ func (b *s3Bucket) ReadObject(ctx context.Context, name string, offset, lengthBy
 	return err
 }
 
+// GetObjectSize confirms a 404 with a GET. The response to HEAD has no body, so it is
+// the same for a missing object, a missing bucket and a proxy without a backend.
 func (b *s3Bucket) GetObjectSize(ctx context.Context, name string) (int64, error) {
+	sizeBytes, err := b.requestSize(ctx, name)
+	if !errors.Is(err, ErrNotFound) {
+		return sizeBytes, err
+	}
+	if err := b.ReadObject(ctx, name, 0, 1, io.Discard); err != nil {
+		return 0, err
+	}
+	if sizeBytes, err = b.requestSize(ctx, name); errors.Is(err, ErrNotFound) {
+		return 0, errors.New("HEAD has HTTP status 404, although GET finds the object")
+	}
+	return sizeBytes, err
+}
+
+func (b *s3Bucket) requestSize(ctx context.Context, name string) (int64, error) {
 	info, err := b.client.StatObject(ctx, b.bucket, b.getKey(name), minio.StatObjectOptions{})
 	return info.Size, translateS3Error(err)
 }

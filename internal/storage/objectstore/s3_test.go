@@ -3,6 +3,7 @@ package objectstore_test
 import (
 	"crypto/sha256"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -138,4 +139,16 @@ func TestS3DefaultCredentials(t *testing.T) {
 	t.Setenv("AWS_PROFILE", "misspelled")
 	_, err := readAuthorization("")
 	require.ErrorContains(t, err, "misspelled")
+}
+
+func TestS3MissingBucketIsNoMissingObject(t *testing.T) {
+	for body, isMissing := range map[string]bool{
+		"": false, "<html>no backend</html>": false, "<ErrorPage>no backend</ErrorPage>": false,
+		"<Error><Code>NoSuchBucket</Code></Error>": false, "<Error><Code>NoSuchKey</Code></Error>": true,
+	} {
+		bucket, _ := openMockBucket(t, objectstore.Options{}, respondWith(404, body))
+		_, err := bucket.GetObjectSize(t.Context(), "a")
+		require.Equal(t, isMissing, errors.Is(err, objectstore.ErrNotFound), "body %q gives %v", body, err)
+		require.Equal(t, !isMissing, objectstore.IsRequestFailure(err), "body %q gives %v", body, err)
+	}
 }

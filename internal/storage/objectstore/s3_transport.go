@@ -26,7 +26,8 @@ func (t checkedTransport) RoundTrip(request *http.Request) (*http.Response, erro
 	case err != nil:
 		return nil, err
 	case response.StatusCode == http.StatusNotFound && request.Method != http.MethodHead:
-		expectedElement = "<Error"
+		// Without a code, the library assumes NoSuchKey.
+		expectedElement = "<Code>"
 	case response.StatusCode == http.StatusOK && request.URL.Query().Has("list-type"):
 		expectedElement = "<ListBucket"
 	default:

@@ -1,0 +1,29 @@
+package backup
+
+import (
+	"time"
+
+	"hubbard.example/ledgerkv/ledger"
+)
+
+const (
+	// microsecondsPerTerm is far shorter than an election, and keeps terms within 15 decimal digits.
+	microsecondsPerTerm = 10
+	// termMargin exceeds the elections that a source may lack.
+	termMargin = 1 << 20
+	// clockTermModulus bounds what one restore with a wrong clock adds to the term. It is 127 days.
+	clockTermModulus = 1 << 40
+)
+
+// selectFirstTerm returns the time of the restore as a term. No ledger's terms grow as fast as that clock, so
+// the result exceeds the terms of every earlier ledger: also those of another restore from the same source.
+//
+// Invariant: the result always depends on now, which is all that distinguishes two restores of one source.
+func selectFirstTerm(highestTerm ledger.Term, now time.Time) ledger.Term {
+	clockTerm := ledger.Term(max(now.UnixMicro(), 0) / microsecondsPerTerm)
+	if clockTerm > max(highestTerm, termMargin) {
+		return clockTerm
+	}
+	// This clock is behind, or that of an earlier restore was ahead.
+	return highestTerm + termMargin + clockTerm%clockTermModulus
+}

@@ -1,0 +1,129 @@
+package backup
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+
+	"hubbard.example/ledgerkv/internal/admin/provision"
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// errLogsConflict reports uncommitted entries in two logs, either of which the lost nodes may have committed.
+var errLogsConflict = errors.New("the survivors' logs conflict")
+
+// orderSurvivors puts the preferred survivor first, and orders the others as an election does.
+func (r *recovery) orderSurvivors() error {
+	r.candidates = slices.Clone(r.result.Survivors)
+	slices.SortStableFunc(r.candidates, func(left, right *Survivor) int {
+		return cmp.Or(cmp.Compare(max(right.log.End.Term, right.LastID.Term), max(left.log.End.Term, left.LastID.Term)),
+			cmp.Compare(right.LastID.Version, left.LastID.Version), right.log.End.Compare(left.log.End), cmp.Compare(left.unbrokenIndex, right.unbrokenIndex))
+	})
+	if r.PreferredDirectory != "" {
+		index := slices.IndexFunc(r.candidates, func(s *Survivor) bool { return filepath.Clean(s.Directory) == filepath.Clean(r.PreferredDirectory) })
+		if index < 0 {
+			return fmt.Errorf("%w: --prefer is %q, expected one of the data directories %q", provision.ErrInvalidOptions, r.PreferredDirectory, r.Directories)
+		}
+		// A log that continues the preferred one is on the same side of every conflict.
+		end := r.candidates[index].log.End
+		index = slices.IndexFunc(r.candidates, func(s *Survivor) bool {
+			return s == r.candidates[index] || s.hasEntry(end) && (s.log.End.Term == end.Term || s.log.CommitIndex > end.Index)
+		})
+		preferred := r.candidates[index]
+		r.candidates = slices.Insert(slices.Delete(r.candidates, index, index+1), 0, preferred)
+	}
+	r.result.SourceID = r.candidates[0].NodeID
+	return nil
+}
+
+// findLogLoss returns nil unless damage may hide the end of a log, and no log with a known end reaches as far.
+func (r *recovery) findLogLoss() error {
+	for _, damaged := range r.candidates {
+		log := damaged.log
+		replacesLog := func(other *Survivor) bool {
+			return other.log.MinLastIndex == 0 && other.log.End.Compare(cluster.LogPosition{Term: log.End.Term, Index: log.MinLastIndex}) >= 0
+		}
+		if log.MinLastIndex != 0 && !slices.ContainsFunc(r.candidates, replacesLog) {
+			return fmt.Errorf("%w: survivor %s may have had later entries than log index %d: %w", errRecordsUnreadable, damaged.Directory, log.End.Index, log.Damage)
+		}
+	}
+	return nil
+}
+
+// assessLoss compares every survivor with the recovered state.
+func (r *recovery) assessLoss() error {
+	verifier, err := ledger.NewVerifier(r.Genesis, r.parent.store.GetPosition().Chain...)
+	if err != nil {
+		return err
+	}
+	voterIDs := verifier.GetMembership().GetVoterIDs()
+	r.result.MissingIDs = slices.Clone(voterIDs)
+	for _, survivor := range r.result.Survivors {
+		if survivor.Damage == "" {
+			r.result.MissingIDs = slices.DeleteFunc(r.result.MissingIDs, func(id ledger.NodeID) bool { return id == survivor.NodeID })
+		}
+		if err := r.findConflict(survivor); err != nil {
+			return fmt.Errorf("survivor %s: %w", survivor.Directory, err)
+		}
+		r.result.MayLoseWrites = r.result.MayLoseWrites || survivor.Conflict != nil
+	}
+	// Otherwise a survivor has every committed entry, and so has the log that would win an election.
+	if len(r.result.MissingIDs) >= cluster.GetMajority(len(voterIDs)) {
+		r.result.MayLoseWrites = true
+		return r.checkConflictsDecided()
+	}
+	return nil
+}
+
+// checkConflictsDecided fails if a record that is not kept may have committed. A log with a higher
+// term does not rule that out: its leader may have lost the next election to a holder of the record.
+func (r *recovery) checkConflictsDecided() error {
+	for _, survivor := range r.candidates {
+		first := survivor.Conflict
+		if first == nil || r.PreferredDirectory != "" {
+			continue
+		}
+		// Every committed record precedes a committed entry of a later term, and each version commits once.
+		isDisproved := func(other *Survivor) bool {
+			return other.committedTerm > first.Term || other.CommittedID.Version >= first.Version
+		}
+		if !slices.ContainsFunc(r.candidates, isDisproved) {
+			source := r.candidates[0]
+			return fmt.Errorf("%w: %s has the records %s to %s, and %s has entries of term %d in their place, with records through %s. "+
+				"Only the missing nodes %v knew which were acknowledged; ask the clients, and name the log to keep with --prefer DATA_DIR",
+				errLogsConflict, survivor.Directory, first, survivor.LastID, source.Directory, source.log.End.Term, source.LastID, r.result.MissingIDs)
+		}
+	}
+	return nil
+}
+
+func (r *recovery) findConflict(survivor *Survivor) error {
+	isKept := func(id ledger.TransactionID) (bool, error) {
+		status, err := r.parent.store.GetTransactionStatus(id)
+		return id.IsZero() || status == transaction.StatusCommitted, err
+	}
+	isLossReported := func(id ledger.TransactionID) bool {
+		return r.isTruncated && id.Version > r.parent.store.GetPosition().LastID.Version
+	}
+	if kept, err := isKept(survivor.CommittedID); err != nil {
+		return err
+	} else if !kept && !isLossReported(survivor.CommittedID) {
+		return fmt.Errorf("it committed %s, which node %d lacks; the ledgers diverge, so recover from one of them alone", survivor.CommittedID, r.result.SourceID)
+	}
+	return visitEntries(slices.Concat(survivor.log.Entries, survivor.log.Unconfirmed), func(position cluster.LogPosition, batch *transaction.Batch) error {
+		if batch == nil || batch.RecordCount == 0 {
+			return nil
+		}
+		if kept, err := isKept(getLastID(batch)); kept || err != nil {
+			return err
+		}
+		if !isLossReported(getLastID(batch)) && survivor.hasEntry(position) {
+			survivor.Conflict = cmp.Or(survivor.Conflict, &ledger.TransactionID{Term: batch.Term, Version: batch.FirstVersion})
+		}
+		return r.parent.observeDiscarded(batch.Frames)
+	})
+}

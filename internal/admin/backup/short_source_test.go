@@ -1,0 +1,65 @@
+package backup
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/ledger"
+)
+
+func (l *testLedger) getLastCheckpoint() []byte {
+	var record ledger.Record
+	require.NoError(l.t, record.DecodeBody(l.frames[len(l.frames)-1][ledger.FrameHeaderBytes:]))
+	return record.Payload
+}
+
+func TestSourceMustContainTheKeptCheckpoint(t *testing.T) {
+	earlier := newTestLedger(t).extendLedger(3, 'a')
+	location := newTestLocation(earlier.extendLedger(5, 'a'))
+	for kept, expectedError := range map[*testLedger]string{
+		earlier: "", location.testLedger: "", location.extendLedger(1, 'a'): "omit --checkpoint", earlier.extendLedger(2, 'b'): "not authentic",
+	} {
+		target := location.newDryRun()
+		target.Checkpoint = kept.getLastCheckpoint()
+		_, recoverErr := location.runRecover(RecoverOptions{Target: target}, location.chunks)
+		failures := []error{recoverErr}
+		for _, version := range []ledger.Version{0, 15} {
+			_, err := Restore(t.Context(), RestoreOptions{Target: target, Bucket: openTestBucket(t, location.directory), Genesis: location.genesis, Version: version})
+			failures = append(failures, err)
+		}
+		for _, err := range failures {
+			if expectedError == "" {
+				require.NoError(t, err)
+			} else {
+				require.ErrorContains(t, err, expectedError)
+			}
+		}
+	}
+}
+
+func TestRestoreGivesUpHistoryOnlyWithConsent(t *testing.T) {
+	source := newTestLedger(t).extendLedger(14, 'a')
+	location := newTestLocation(source)
+	stored, err := listStoredLedger(t.Context(), openTestBucket(t, location.directory), source.genesis)
+	require.NoError(t, err)
+	first := location.chunks[2].name.FirstVersion
+	for description, testCase := range map[string]struct {
+		completeFromVersion ledger.Version
+		hasOlderChunks      bool
+		expected            bool
+	}{
+		"the last run had the chunk":        {1, false, true},
+		"the last run skipped the chunk":    {first, true, false},
+		"older chunks of an earlier format": {0, true, true},
+		"nothing older":                     {0, false, false},
+	} {
+		copier := &historyCopier{genesis: source.genesis}
+		if stored.completeFromVersion = testCase.completeFromVersion; testCase.hasOlderChunks {
+			copier.sources = []chunkSource{newArchivedChunkSource(t.Context(), stored.archive, source.genesis)}
+		}
+		actual, err := copier.isHistoryLost(t.Context(), []*storedLedger{stored}, first)
+		require.NoError(t, err)
+		require.Equal(t, testCase.expected, actual, description)
+	}
+}

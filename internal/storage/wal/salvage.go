@@ -1,0 +1,303 @@
+package wal
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// emptyPayloadBytes is the payload of a group that changes only the hard state.
+const emptyPayloadBytes = 1
+
+// Salvage holds every intact entry of a stopped node's log. Unlike Open, it changes
+// no file, needs no manifest, and continues after damage, so its indexes may have gaps.
+type Salvage struct {
+	// Entries is in ascending order of index. All of them were in the log at one time.
+	Entries []SalvagedEntry
+	// Unconfirmed entries precede a lost group that may have overwritten them.
+	Unconfirmed []SalvagedEntry
+	// End is the position of the last entry, or else the start of the log.
+	End cluster.LogPosition
+	// Term is the highest one that the node has stored.
+	Term ledger.Term
+	// CommitIndex applies to Entries.
+	CommitIndex cluster.LogIndex
+	Metadata    []byte
+	// Damage is the first damage, or nil.
+	Damage error
+	// MinLastIndex is 0 unless damage may hide entries after End. The log then reached at least this index.
+	MinLastIndex cluster.LogIndex
+
+	segments []*segment
+}
+
+// SalvagedEntry locates an entry. It is readable until its Salvage is closed.
+type SalvagedEntry struct {
+	record entryRecord
+	// groupTerm is the node's term when it wrote the entry.
+	groupTerm uint64
+}
+
+// GetPosition returns the term and the index of the entry.
+func (e SalvagedEntry) GetPosition() cluster.LogPosition {
+	return e.record.position
+}
+
+// ReadEntry verifies the entry again.
+func (e SalvagedEntry) ReadEntry() (*raftpb.Entry, error) {
+	return e.record.readEntry(make([]byte, e.record.sizeBytes))
+}
+
+// salvagedGroup is a valid header, with its payload if that is intact.
+type salvagedGroup struct {
+	groupHeader
+	groupPayload
+	isIntact bool
+	// isTorn is set if the last block of a damaged group was never written.
+	isTorn bool
+}
+
+type salvager struct {
+	*Salvage
+	// stored is the zero manifest unless hasManifest is set.
+	stored      manifest
+	hasManifest bool
+	groups      []salvagedGroup
+	// mayHideGroups is set if a lost part of a segment may have held the last groups.
+	mayHideGroups bool
+}
+
+// OpenSalvage reads the log in directory. A missing directory is an empty log.
+func OpenSalvage(fileSystem vfs.FS, directory string) (*Salvage, error) {
+	s := salvager{Salvage: &Salvage{}}
+	if err := s.scanDirectory(&Log{options: Options{FS: fileSystem, Directory: directory}}); err != nil {
+		return nil, fmt.Errorf("read the write-ahead log in %s: %w", directory, errors.Join(err, s.Close()))
+	}
+	// Without a manifest, a spare may hold groups whose sequence numbers were used again after earlier damage.
+	slices.SortStableFunc(s.groups, func(left, right salvagedGroup) int {
+		return cmp.Or(cmp.Compare(left.hardState.term, right.hardState.term), cmp.Compare(left.sequence, right.sequence))
+	})
+	s.replayGroups()
+	return s.Salvage, nil
+}
+
+// Close releases the files.
+func (s *Salvage) Close() (err error) {
+	for _, segment := range s.segments {
+		err = errors.Join(err, segment.file.Close())
+	}
+	return err
+}
+
+func (s *salvager) reportDamage(format string, arguments ...any) {
+	if s.Damage == nil {
+		s.Damage = fmt.Errorf("%w: %s", ErrCorrupt, fmt.Sprintf(format, arguments...))
+	}
+}
+
+// reportHiddenGroups is reportDamage for a loss that leaves no header.
+func (s *salvager) reportHiddenGroups(format string, arguments ...any) {
+	s.mayHideGroups = true
+	s.reportDamage(format, arguments...)
+}
+
+func (s *salvager) scanDirectory(log *Log) error {
+	names, err := log.options.FS.List(log.options.Directory)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	numbers := listSegmentNumbers(names)
+	switch s.stored, err = log.readManifest(); {
+	case err == nil:
+		s.hasManifest = true
+	case errors.Is(err, os.ErrNotExist) && len(names) == 0:
+	case errors.Is(err, os.ErrNotExist) || errors.Is(err, ErrCorrupt) || errors.Is(err, syscall.EIO):
+		s.reportDamage("read %s: %v", manifestName, err)
+		s.mayHideGroups = len(numbers) == 0
+		for _, number := range numbers {
+			s.stored.segments = append(s.stored.segments, segmentDescriptor{number: number})
+		}
+	default:
+		return fmt.Errorf("read %s: %w", manifestName, err)
+	}
+	if s.stored.state.damage != "" {
+		s.reportDamage("%s", s.stored.state.damage)
+	}
+	for _, descriptor := range s.stored.segments {
+		file, err := log.options.FS.Open(log.getSegmentPath(descriptor.number))
+		if errors.Is(err, os.ErrNotExist) {
+			s.reportHiddenGroups("%s is missing", formatSegmentName(descriptor.number))
+			continue
+		} else if err != nil {
+			return err
+		}
+		opened := &segment{segmentDescriptor: descriptor, file: file}
+		s.segments = append(s.segments, opened)
+		if err := s.scanSegment(opened); err != nil {
+			return fmt.Errorf("read %s: %w", formatSegmentName(descriptor.number), err)
+		}
+	}
+	return nil
+}
+
+// readBlocks returns zeros in place of each block that the disk cannot read. lostOffset is that of the last lost byte, or -1.
+func (s *salvager) readBlocks(source *segment) (content []byte, lostOffset int64, _ error) {
+	info, err := source.file.Stat()
+	if err != nil {
+		return nil, 0, err
+	}
+	content, lostOffset = make([]byte, alignToBlock(info.Size())), -1
+	for offset := int64(0); offset < info.Size(); offset += blockBytes {
+		if _, err := source.file.ReadAt(content[offset:offset+blockBytes], offset); errors.Is(err, syscall.EIO) {
+			s.reportDamage("%s at offset %d: %v", formatSegmentName(source.number), offset, err)
+			lostOffset = offset
+		} else if err != nil && !errors.Is(err, io.EOF) {
+			return nil, 0, err
+		}
+	}
+	if info.Size() < max(source.sizeBytes, int64(len(content)), blockBytes) {
+		s.reportDamage("%s is truncated to %d bytes", formatSegmentName(source.number), info.Size())
+		lostOffset = info.Size()
+	}
+	return content, lostOffset, nil
+}
+
+func isZero(block []byte) bool {
+	return len(bytes.TrimLeft(block, "\x00")) == 0
+}
+
+func (s *salvager) scanSegment(source *segment) error {
+	content, lostOffset, err := s.readBlocks(source)
+	if err != nil || isZero(content) {
+		s.mayHideGroups = s.mayHideGroups || lostOffset >= 0
+		return err
+	}
+	// Only the first block is sure to start with no client's bytes, which could imitate a header.
+	first, isValid := decodeGroupHeader(content)
+	if !s.hasManifest && !isValid {
+		s.reportHiddenGroups("%s starts with no valid header", formatSegmentName(source.number))
+		return nil
+	} else if !s.hasManifest {
+		source.salt = first.salt
+	} else if isValid && first.salt != source.salt && slices.ContainsFunc(s.stored.segments, func(other segmentDescriptor) bool { return other.salt == first.salt }) {
+		s.reportDamage("%s has the content of another segment", formatSegmentName(source.number))
+		source.salt = first.salt
+	}
+	nextSequence := s.stored.baseSequence + 1
+	if len(s.groups) > 0 {
+		nextSequence = s.groups[len(s.groups)-1].sequence + 1
+	}
+	for offset := int64(0); offset < int64(len(content)); offset += blockBytes {
+		header, isValid := decodeGroupHeader(content[offset:])
+		if !isValid || header.salt != source.salt {
+			// A sector is written whole, so a header with one of its first two fields is damaged, and not torn.
+			salt, sequence := binary.LittleEndian.Uint64(content[offset:]), Sequence(binary.LittleEndian.Uint64(content[offset+8:]))
+			if !isValid && (salt == source.salt || nextSequence != 0 && sequence == nextSequence) {
+				s.reportDamage("%s has a damaged header at offset %d", formatSegmentName(source.number), offset)
+				lostOffset = max(lostOffset, offset)
+			}
+			nextSequence = 0
+			continue
+		}
+		encoded := content[offset+groupHeaderBytes:]
+		encoded = encoded[:min(header.payloadBytes, uint64(len(encoded)))]
+		end := offset + alignToBlock(groupHeaderBytes+int64(len(encoded)))
+		group := salvagedGroup{groupHeader: header, isTorn: isZero(content[end-blockBytes : end])}
+		if computeChecksum(encoded) == header.payloadChecksum {
+			payload, err := decodeGroupPayload(encoded)
+			for index := range payload.records {
+				payload.records[index].segment, payload.records[index].offset = source, payload.records[index].offset+offset
+			}
+			group.groupPayload, group.isIntact = payload, err == nil
+		}
+		s.groups, nextSequence, offset = append(s.groups, group), header.sequence+1, end-blockBytes
+		// A later group reveals an earlier loss by its sequence number. Only a manifest gives the order of the segments.
+		if s.mayHideGroups = s.mayHideGroups && !s.hasManifest; lostOffset < offset {
+			lostOffset = -1
+		}
+	}
+	s.mayHideGroups = s.mayHideGroups || lostOffset >= 0
+	return nil
+}
+
+func (s *salvager) replayGroups() {
+	s.Metadata, s.Term = s.stored.state.metadata, ledger.Term(s.stored.state.hardState.term)
+	previous, highestCommit := s.stored.baseSequence, s.stored.state.hardState.commit
+	// hasGap is set from a lost group to the next entry. hasLostEntry is set if a header shows that such a group had a payload.
+	hasGap, hasLostEntry := false, false
+	for index, group := range s.groups {
+		if group.sequence != previous+1 && (s.hasManifest || index > 0) {
+			s.reportDamage("group sequence=%d is missing", previous+1)
+			hasGap = true
+		}
+		if !group.isIntact && group.isTorn && index == len(s.groups)-1 && group.sequence > s.stored.state.sequence {
+			break // Its write was never synced.
+		}
+		if !group.isIntact && group.payloadBytes > emptyPayloadBytes {
+			s.reportDamage("group sequence=%d is corrupt", group.sequence)
+			hasGap, hasLostEntry = true, hasLostEntry || index < len(s.groups)-1
+		} else if group.isIntact {
+			for _, record := range group.records {
+				s.addEntry(SalvagedEntry{record, group.hardState.term}, hasGap)
+				hasGap, hasLostEntry = false, false
+			}
+			if group.metadata != nil && group.sequence > s.stored.state.sequence {
+				s.Metadata = group.metadata
+			}
+		}
+		// After a gap, a commit index may refer to the lost entries that overwrote the earlier ones.
+		if highestCommit = max(highestCommit, group.hardState.commit); !hasGap {
+			s.CommitIndex = max(s.CommitIndex, cluster.LogIndex(group.hardState.commit))
+		}
+		previous, s.Term = group.sequence, max(s.Term, ledger.Term(group.hardState.term))
+	}
+	if previous < s.stored.state.sequence {
+		s.reportHiddenGroups("the last group has sequence=%d, but sequence=%d was synced", previous, s.stored.state.sequence)
+	}
+	s.Entries = slices.DeleteFunc(s.Entries, func(entry SalvagedEntry) bool { return entry.GetPosition().Index <= s.stored.start.Index })
+	if s.End = cmp.Or(s.stored.start, cluster.GenesisPosition); len(s.Entries) > 0 {
+		s.End = s.Entries[len(s.Entries)-1].GetPosition()
+	}
+	if hasGap || s.mayHideGroups {
+		if s.MinLastIndex = max(s.End.Index, cluster.LogIndex(highestCommit)); hasLostEntry {
+			s.MinLastIndex = max(s.MinLastIndex, s.End.Index+1)
+		}
+	}
+}
+
+func (s *salvager) addEntry(added SalvagedEntry, followsGap bool) {
+	position := added.GetPosition()
+	count, exists := slices.BinarySearchFunc(s.Entries, position.Index, func(entry SalvagedEntry, index cluster.LogIndex) int {
+		return cmp.Compare(entry.GetPosition().Index, index)
+	})
+	if !s.hasManifest && count < len(s.Entries) && s.Entries[count].groupTerm == added.groupTerm {
+		// The order of the groups is uncertain, but one term's leader never overwrites its entries.
+		if !exists {
+			s.Entries = slices.Insert(s.Entries, count, added)
+		}
+		if s.Entries[count].GetPosition() == position {
+			return
+		}
+	}
+	s.Entries = s.Entries[:count]
+	// A lost group has overwritten no committed entry, and none that precedes an entry of its own term.
+	for ; followsGap && count > 0; count-- {
+		if last := s.Entries[count-1].GetPosition(); last.Index <= s.CommitIndex || last.Term == position.Term {
+			break
+		}
+		s.Unconfirmed = append(s.Unconfirmed, s.Entries[count-1])
+	}
+	s.Entries = append(s.Entries[:count], added)
+}
