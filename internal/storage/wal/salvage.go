@@ -185,13 +185,13 @@ func (s *salvager) scanSegment(source *segment) error {
 		return err
 	}
 	// Only the first block is sure to start with no client's bytes, which could imitate a header.
-	first, isValid := decodeGroupHeader(content)
-	if !s.hasManifest && !isValid {
+	switch first, isValid := decodeGroupHeader(content); {
+	case !s.hasManifest && !isValid:
 		s.reportHiddenGroups("%s starts with no valid header", formatSegmentName(source.number))
 		return nil
-	} else if !s.hasManifest {
+	case !s.hasManifest:
 		source.salt = first.salt
-	} else if isValid && first.salt != source.salt && slices.ContainsFunc(s.stored.segments, func(other segmentDescriptor) bool { return other.salt == first.salt }) {
+	case isValid && first.salt != source.salt && slices.ContainsFunc(s.stored.segments, func(other segmentDescriptor) bool { return other.salt == first.salt }):
 		s.reportDamage("%s has the content of another segment", formatSegmentName(source.number))
 		source.salt = first.salt
 	}
