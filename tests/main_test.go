@@ -39,7 +39,7 @@ func runWithBinary(m *testing.M) int {
 	}
 	defer func() { _ = os.RemoveAll(directory) }()
 	binaryPath = filepath.Join(directory, "ledgerkv")
-	if output, err := exec.Command("go", "build", "-o", binaryPath, "../cmd/ledgerkv").CombinedOutput(); err != nil {
+	if output, err := exec.Command("go", "build", "-C", "..", "-o", binaryPath, "./cmd/ledgerkv").CombinedOutput(); err != nil {
 		fmt.Fprintf(os.Stderr, "build ledgerkv: %v\n%s", err, output)
 		return 1
 	}

@@ -91,7 +91,8 @@ func (p Patch) RunGo(ctx context.Context, moduleRoot, subcommand string, argumen
 		return nil, err
 	}
 	command := exec.CommandContext(ctx, "go", append([]string{subcommand, "-overlay", overlayPath}, arguments...)...)
-	command.Dir = moduleRoot
+	// GOFLAGS patches the binary that a process test builds in moduleRoot.
+	command.Dir, command.Env = moduleRoot, append(os.Environ(), "GOFLAGS="+os.Getenv("GOFLAGS")+" -overlay="+overlayPath)
 	if output, err = command.CombinedOutput(); err != nil {
 		return output, fmt.Errorf("run go %s with arguments %q: %w", subcommand, arguments, err)
 	}
