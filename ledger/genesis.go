@@ -24,12 +24,15 @@ const (
 	DefaultChunkSizeBytes = 64 << 20
 	// DefaultSnapshotInterval is the default number of versions between snapshots.
 	DefaultSnapshotInterval = 50_000
+	// MaxGenesisBytes bounds the payload of a genesis record, which holds the handovers of every ancestor.
+	MaxGenesisBytes = MaxRecordBytes - 1<<10
+	// MaxTrustFileBytes bounds trust.json, which adds indentation to that payload.
+	MaxTrustFileBytes = 16 << 20
 
 	minChunkSizeBytes   = 1 << 10
 	maxChunkSizeBytes   = 1 << 30
 	minSnapshotInterval = 2
 	maxMemberCount      = 100 // The number of signatures that a signed note can hold.
-	maxGenesisBytes     = 1 << 20
 	ledgerIDBytes       = 16
 	encodedKeyBytes     = 44
 )
@@ -112,8 +115,8 @@ func (g *Genesis) GenerateMember(id NodeID, random io.Reader) (Member, string, e
 
 // ParseGenesis parses and validates trust.json or the payload of a genesis record.
 func ParseGenesis(data []byte) (*Genesis, error) {
-	if len(data) > maxGenesisBytes {
-		return nil, fmt.Errorf("parse genesis: size is %d bytes, expected at most %d", len(data), maxGenesisBytes)
+	if len(data) > MaxTrustFileBytes {
+		return nil, fmt.Errorf("parse genesis: size is %d bytes, expected at most %d", len(data), MaxTrustFileBytes)
 	}
 	// The version is read first because a newer format may have other fields.
 	var envelope struct {

@@ -263,6 +263,10 @@ func TestUpgradeKeepsEvidenceValidInBothVerifiers(t *testing.T) {
 	require.Regexp(t, `rotterdam +finalized`, runCommand(ctx, t, "fleet", "finalize", inventory, "--timeout", "1m"))
 	newID := writeKeys("new/")
 	writeKeys("newer/")
+	before := readTree(t, backup)
+	require.Contains(t, runFailingCommand(ctx, t, 1, listBackupArguments(c, backup)...), "--upgrade-location")
+	require.Equal(t, before, readTree(t, backup), "release 0.1.0 needs the location unchanged")
+	runClient(binaryPath, "backup", backup, "--upgrade-location")
 	runClient(binaryPath, "backup", backup)
 	// A backup job that was left at release 0.1.0 reports success, so its result must restore too.
 	lateBackup := t.TempDir()

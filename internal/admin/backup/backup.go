@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"hubbard.example/ledgerkv/client"
@@ -31,6 +32,8 @@ type Options struct {
 	OutageTimeout time.Duration
 	// SkipHistory omits the chunks before the snapshot.
 	SkipHistory bool
+	// UpgradeLocation continues a location that release 0.1.0 may need with objects that it cannot read.
+	UpgradeLocation bool
 	// KeptSnapshotCount is 0 to keep all snapshots, or at least 2.
 	KeptSnapshotCount int
 	// ScrubBytes is how much of the older history is read again, at least.
@@ -111,13 +114,11 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	if err != nil {
 		return nil, fmt.Errorf("copy the ledger: %w", err)
 	}
-	if c.isSnapshotNew {
-		if err := c.destination.WriteSnapshot(ctx, c.plan.Snapshot); err != nil {
-			return nil, fmt.Errorf("complete the snapshot: %w", err)
-		}
-	}
 	if err := c.completeRun(ctx, check); err != nil {
 		return nil, fmt.Errorf("version %d is restorable, but the older part of the location was not confirmed: %w", c.result.SignedVersion, err)
+	}
+	if err := checkChainFits(c.plan.Genesis, c.plan.Chain); err != nil {
+		return nil, fmt.Errorf("the location holds version %d, but cannot be restored to it: %w", c.result.SignedVersion, err)
 	}
 	c.reportCompletion(ctx)
 	c.result.LedgerID, c.result.ReceivedBytes, c.result.SnapshotVersion = c.plan.Genesis.LedgerID, c.source.receivedBytes.Load(), c.plan.Snapshot.GetVersion()
@@ -157,8 +158,14 @@ func (c *copier) completeRun(ctx context.Context, check *chunkCheck) (err error)
 		return err
 	}
 	if c.options.KeptSnapshotCount != 0 {
+		versions, err := c.destination.ListSnapshots(ctx)
+		if err != nil {
+			return err
+		}
+		// The later snapshots of concurrent runs may still lack their records, so they replace none.
+		laterVersions := slices.DeleteFunc(versions, func(version ledger.Version) bool { return version <= c.plan.LastVersion })
 		// A concurrent run may have deleted a snapshot of the listing. The next run deletes the files.
-		if err := c.destination.ExpireSnapshots(ctx, c.options.KeptSnapshotCount); err != nil && !isDamage(err) {
+		if err := c.destination.ExpireSnapshots(ctx, c.options.KeptSnapshotCount+len(laterVersions)); err != nil && !isDamage(err) {
 			return err
 		}
 	}
@@ -189,8 +196,7 @@ func (c *copier) requestPlan(ctx context.Context) error {
 		if err == nil {
 			c.plan, err = archive.ParseBackupPlan(content)
 		}
-		// The records of a restored ledger alone need not give its state. One that release 0.1.0 restored may have no snapshot point yet.
-		if err == nil && c.plan.Genesis.Parent != nil && c.plan.Snapshot.GetVersion() == 0 && c.plan.Genesis.GetLastSnapshotVersion(c.plan.LastVersion) != 0 {
+		if err == nil && c.plan.NeedsSnapshot() && c.plan.Snapshot.GetVersion() == 0 {
 			err = errors.New("the node has no signed snapshot of this restored ledger")
 		}
 		return err

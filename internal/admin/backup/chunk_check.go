@@ -42,10 +42,11 @@ func (c *copier) copyLedger(ctx context.Context) (*chunkCheck, error) {
 	if err := c.destination.RepairHandovers(ctx, c.plan.Chain); err != nil {
 		return nil, err
 	}
-	if err := check.completeTails(ctx); err != nil {
+	// The records after an earlier tail may replace the signers of its snapshot, so the new backup is stored first.
+	if err := check.copyPrecedingChunks(ctx); err != nil {
 		return nil, err
 	}
-	return check, check.copyPrecedingChunks(ctx)
+	return check, check.completeTails(ctx)
 }
 
 // completeTails seals the open chunks of earlier runs that precede firstRequired, whose tails will be deleted.

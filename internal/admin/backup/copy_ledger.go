@@ -36,7 +36,7 @@ func (c *copier) copyRecords(ctx context.Context, start *ledger.ChunkHeader, las
 	records := &authenticator{verifier: c.verifier, maxUnsignedBytes: unsignedBufferBytes, tree: start.Tree}
 	records.visit = func(frame []byte) error {
 		if records.tree.GetSize() == plan.Snapshot.GetVersion() {
-			if err := checkManifest(plan.Snapshot.Manifest, frame, &records.tree); err != nil {
+			if err := c.completeSnapshot(ctx, frame, &records.tree); err != nil {
 				return err
 			}
 		}
@@ -65,6 +65,17 @@ func (c *copier) copyRecords(ctx context.Context, start *ledger.ChunkHeader, las
 	}
 	c.result.FirstVersion, c.result.LastID, c.result.SignedVersion = start.GetFirstVersion(), writer.builder.GetLastID(), records.signedVersion
 	return writer.isWritten, c.destination.WriteTail(ctx, writer.builder.GetHeader().GetFirstVersion(), plan.LastVersion, writer.content)
+}
+
+// completeSnapshot stores the description before the chunk of frame, which a restore cannot use without it after a gap.
+func (c *copier) completeSnapshot(ctx context.Context, frame []byte, tree *ledger.Tree) error {
+	if err := checkManifest(c.plan.Snapshot.Manifest, frame, tree); err != nil || !c.isSnapshotNew {
+		return err
+	}
+	if err := c.destination.WriteSnapshot(ctx, c.plan.Snapshot); err != nil {
+		return fmt.Errorf("complete the snapshot: %w", err)
+	}
+	return nil
 }
 
 // verifyContent checks every byte of a copy, and the checkpoints in it. It returns the state after the last frame.
@@ -105,14 +116,17 @@ func (c chunkCopy) verifyContent(genesis *ledger.Genesis, verifier *ledger.Verif
 
 var errWrongSnapshot = errors.New("the snapshot is not that of the ledger")
 
-// checkManifest compares an unsigned manifest with the snapshot record in frame, the last leaf of tree.
+// checkManifest compares an unsigned manifest with the record in frame, the last leaf of tree. Only a snapshot record has a state digest.
 func checkManifest(manifest snapshot.Manifest, frame []byte, tree *ledger.Tree) error {
 	var record ledger.Record
 	if err := record.DecodeBody(frame[ledger.FrameHeaderBytes:]); err != nil {
 		return err
 	}
 	digest, root := fmt.Sprintf("%.32x", record.Payload), tree.GetRootHash().String()
-	if record.Kind != ledger.KindSnapshot || record.ID != manifest.TransactionID || digest != manifest.StateDigest || root != manifest.TreeRoot {
+	if record.Kind != ledger.KindSnapshot {
+		digest = manifest.StateDigest
+	}
+	if record.ID != manifest.TransactionID || digest != manifest.StateDigest || root != manifest.TreeRoot {
 		return fmt.Errorf("%w: its manifest has transaction %s, state digest %.64q and root %.64q, expected %s, %q and %q",
 			errWrongSnapshot, manifest.TransactionID, manifest.StateDigest, manifest.TreeRoot, record.ID, digest, root)
 	}

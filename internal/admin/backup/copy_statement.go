@@ -29,7 +29,14 @@ func (c *copier) copySignedSnapshot(ctx context.Context) error {
 	})
 	if err == nil && statementErr != nil {
 		c.options.Report(fmt.Sprintf("the snapshot has no signature, so a restore will replay every record; a majority must run this release to sign: %v", statementErr))
-	} else if statementErr != nil && c.plan.ClusterVersion < ledger.ClusterVersion2 && c.needsStatement() {
+	} else if statementErr != nil {
+		return c.explainMissingStatement(err)
+	}
+	return err
+}
+
+func (c *copier) explainMissingStatement(err error) error {
+	if c.plan.ClusterVersion < ledger.ClusterVersion2 && c.needsStatement() {
 		return fmt.Errorf("%w; a backup with --skip-history, or of a restored ledger, needs a majority that runs this release", err)
 	}
 	return err

@@ -65,6 +65,21 @@ func (c *copier) openDestination(ctx context.Context, isGenesisTrusted bool) err
 	return err
 }
 
+// upgradeDestination precedes the first object of cluster version 2. Release 0.1.0 fails at any such object, also if it restores an earlier version.
+func (c *copier) upgradeDestination(ctx context.Context) error {
+	if c.plan.ClusterVersion < ledger.ClusterVersion2 || c.plan.Genesis.GetClusterVersion() >= ledger.ClusterVersion2 {
+		return nil
+	}
+	if isUpgraded, err := c.destination.IsUpgraded(ctx); err != nil || isUpgraded {
+		return err
+	}
+	if c.listing.getLastVersion() != 0 && !c.options.UpgradeLocation {
+		return errors.New("the cluster is at cluster version 2, and this run would keep release 0.1.0 from restoring or continuing the backups in the location; " +
+			"back up to a new location, or give that up with --upgrade-location")
+	}
+	return c.destination.MarkUpgraded(ctx)
+}
+
 func (c *copier) listDestination(ctx context.Context) (err error) {
 	if c.listing.lastRun, err = c.destination.ReadLastRun(ctx); err != nil {
 		return err

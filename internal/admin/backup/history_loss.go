@@ -2,7 +2,6 @@ package backup
 
 import (
 	"context"
-	"slices"
 
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -21,8 +20,7 @@ func (c *historyCopier) isHistoryLost(ctx context.Context, locations []*storedLe
 			return true, err
 		}
 		// A run with --skip-history starts at the chunk of its snapshot.
-		isSkipped = isSkipped || first <= stored.completeFromVersion ||
-			slices.ContainsFunc(stored.snapshotVersions, func(version ledger.Version) bool { return stored.findStart(version) == first })
+		isSkipped = isSkipped || first <= stored.completeFromVersion || stored.hasSnapshotInChunk(first)
 	}
 	for index := 0; index < len(c.sources) && !isSkipped; index++ {
 		if listed, err := c.sources[index].list(); err != nil || listed.findStart(first-1) != 0 {

@@ -106,22 +106,10 @@ func (r *recovery) loadStateFrom(ctx context.Context, merged *mergedLedger, base
 		return err
 	}
 	if base.isSigned {
-		return r.checkBaseSigners(position.Chain)
+		return r.checkSigners(r.baseSnapshot, r.Genesis, position.Chain)
 	}
 	if err = r.verifyState(ctx, merged.directory, position); err == nil {
 		r.parent.warnOfUnsignedState(base.description)
-	}
-	return err
-}
-
-// checkBaseSigners repeats the check of the statement with the recovered membership, of which a location may hide the end.
-func (r *recovery) checkBaseSigners(chain []ledger.Handover) error {
-	if r.baseSnapshot.GetVersion() == 0 || r.AcceptUnsignedState {
-		return nil
-	}
-	verifier, err := ledger.NewVerifier(r.Genesis, chain...)
-	if err == nil {
-		_, err = r.baseSnapshot.OpenStatement(verifier)
 	}
 	return err
 }

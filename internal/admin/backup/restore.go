@@ -66,7 +66,7 @@ func Restore(ctx context.Context, options RestoreOptions) (result *RestoreResult
 	}
 	verifier, err := stored.archive.LoadVerifier(ctx, options.Genesis)
 	if err == nil {
-		if result, err = restoreNewestState(ctx, options, stored, verifier); !errors.Is(err, ledger.ErrInvalidCheckpoint) {
+		if result, err = restoreLocation(ctx, options, stored, verifier); !errors.Is(err, ledger.ErrInvalidCheckpoint) {
 			return result, err
 		}
 	}
@@ -77,22 +77,45 @@ func Restore(ctx context.Context, options RestoreOptions) (result *RestoreResult
 	if rebuildErr != nil || verifier != nil && rebuilt.GetMembership().Version <= verifier.GetMembership().Version {
 		return nil, errors.Join(err, rebuildErr)
 	}
-	return restoreNewestState(ctx, options, stored, rebuilt)
+	return restoreLocation(ctx, options, stored, rebuilt)
 }
 
-func restoreNewestState(ctx context.Context, options RestoreOptions, stored *storedLedger, verifier *ledger.Verifier) (result *RestoreResult, err error) {
+// restoreLocation keeps the last completed backup restorable although an interrupted run has stored handovers that
+// replace the signers of its snapshot. That gives nothing to a forger, who could as well delete those handovers.
+func restoreLocation(ctx context.Context, options RestoreOptions, stored *storedLedger, verifier *ledger.Verifier) (*RestoreResult, error) {
+	result, failure := restoreNewestState(ctx, options, stored, verifier, nil)
+	completed := stored.completedVersion
+	if failure == nil || isOutage(failure) || completed == 0 || verifier.GetMembership().Version <= completed {
+		return result, failure
+	}
+	completedVerifier, err := ledger.NewVerifier(options.Genesis, verifier.GetChain(completed+1)...)
+	if err == nil {
+		result, err = restoreNewestState(ctx, options, stored, verifier, completedVerifier)
+	}
+	if errors.Is(err, ledger.ErrInvalidStateStatement) {
+		return nil, fmt.Errorf("%w; --to %d restores the last completed backup without that, and loses the records of the interrupted run after it", failure, completed-1)
+	} else if err != nil {
+		return nil, failure
+	}
+	return result, nil
+}
+
+func restoreNewestState(ctx context.Context, options RestoreOptions, stored *storedLedger, verifier, completedVerifier *ledger.Verifier) (result *RestoreResult, err error) {
 	versions := slices.Clone(stored.snapshotVersions)
 	versions = slices.DeleteFunc(versions, func(version ledger.Version) bool { return options.Version != 0 && version > options.Version })
 	created, err := options.createLedger(ctx, options.Genesis, func(parent *parentState, directory string) error {
 		parent.buckets, parent.locations = []objectstore.Bucket{options.Bucket}, []*storedLedger{stored}
+		hasUnusableSnapshot := false
 		for _, version := range slices.Backward(slices.Concat([]ledger.Version{0}, versions)) {
 			attempt := &replay{RestoreOptions: options, source: stored.archive, stored: stored, parent: parent, directory: filepath.Join(directory, scratchName, "parent")}
 			attempt.result.SnapshotVersion, attempt.records.verifier, result = version, verifier, &attempt.result
+			attempt.completedVerifier, attempt.hasUnusableSnapshot = completedVerifier, hasUnusableSnapshot
 			switch err := attempt.loadState(ctx); {
 			case errors.Is(err, errUnusableSnapshot) && ctx.Err() == nil:
+				hasUnusableSnapshot = true
 				parent.addWarning("an older snapshot was used, or none: %v", err)
 			case errors.Is(err, errSnapshotUnsigned):
-				parent.addWarning("the source has a snapshot of version %d, but its signed records end earlier: the later writes are lost", version)
+				parent.addWarning("the source has a snapshot of version %d, but its signed records end earlier, as after an interrupted backup: the later writes are lost", version)
 			case err != nil && len(parent.warnings) > 0:
 				return fmt.Errorf("%w; before that: %s", err, strings.Join(parent.warnings, "; "))
 			case err != nil:
@@ -122,10 +145,15 @@ type replay struct {
 	stored    *storedLedger
 	parent    *parentState
 	directory string
+	// completedVerifier, unless nil, checks the snapshot's statement with the voters of the last completed backup.
+	completedVerifier *ledger.Verifier
+	// hasUnusableSnapshot is set if a later snapshot failed for another reason than a lack of records.
+	hasUnusableSnapshot bool
 
-	records     authenticator
-	keptVersion ledger.Version
-	keptTree    ledger.Tree
+	baseSnapshot archive.Snapshot
+	records      authenticator
+	keptVersion  ledger.Version
+	keptTree     ledger.Tree
 	// discardsTail is set while the frames that no checkpoint covers are only examined.
 	discardsTail bool
 	// firstUnreadVersion and lastUnreadVersion span the gaps after the restored version, or are 0.
@@ -162,6 +190,14 @@ func (r *replay) loadState(ctx context.Context) (err error) {
 		}
 		r.parent.addWarning("without a snapshot, the request IDs and transaction IDs of ledger %s are forgotten", copied.LedgerID)
 	}
+	if r.completedVerifier != nil {
+		if err := r.parent.applyPending(); err != nil {
+			return err
+		}
+		if err := r.checkSigners(r.baseSnapshot, r.Genesis, r.parent.store.GetPosition().Chain); err != nil {
+			return err
+		}
+	}
 	r.parent.root = r.keptTree.GetRootHash()
 	return r.compareKeptCheckpoint(ctx)
 }
@@ -194,7 +230,7 @@ func (r *replay) visitFrame(ctx context.Context, frame []byte) (err error) {
 	case r.result.SnapshotVersion == 0:
 		r.parent.store, err = openEmptyStore(r.directory, r.Genesis)
 	default:
-		if _, err = r.restoreSnapshot(ctx, frame); err != nil && !isOutage(err) {
+		if r.baseSnapshot, err = r.restoreSnapshot(ctx, frame); err != nil && !isOutage(err) {
 			err = fmt.Errorf("%w of version %d: %w", errUnusableSnapshot, id.Version, err)
 		}
 	}

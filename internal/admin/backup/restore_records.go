@@ -68,7 +68,7 @@ func (r *replay) readConsecutiveChunks(ctx context.Context, start ledger.Version
 		header, isSealed = *end.builder.GetNextHeader(), end.isSealed
 	}
 	last := header.Tree.GetSize()
-	if next := r.stored.findNextStart(last); next != 0 {
+	if next := r.stored.findNextStart(last); next != 0 && !r.isInterruptedRun(last, next) {
 		return fmt.Errorf("%w; the next one starts at version %d", newGapError(last+1), next)
 	} else if r.stored.completedVersion > last {
 		return fmt.Errorf("%w; the last backup reached version %d", newGapError(last+1), r.stored.completedVersion)
@@ -79,6 +79,12 @@ func (r *replay) readConsecutiveChunks(ctx context.Context, start ledger.Version
 		return nil // An attempt from an older state follows.
 	}
 	return checkFirstTermSigned(r.Genesis, r.records.signedVersion)
+}
+
+// isInterruptedRun reports whether the chunks from version next on, after a gap at version last, are from runs with
+// --skip-history that ended before a checkpoint covered their snapshots. No state can be built from those.
+func (r *replay) isInterruptedRun(last, next ledger.Version) bool {
+	return r.Version == 0 && !r.hasUnusableSnapshot && r.stored.isBackup && last >= r.stored.completedVersion && r.stored.hasSnapshotInChunk(next)
 }
 
 // checkFirstTermSigned fails if a source lacks records that the ledger of genesis had from its start:

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 
 	"hubbard.example/ledgerkv/internal/storage/archive"
 	"hubbard.example/ledgerkv/internal/storage/store"
+	"hubbard.example/ledgerkv/ledger"
 )
 
 // errUnsignedState ends the refusal of a state that only its checksums and its additive digest cover.
@@ -26,10 +28,14 @@ func (r *replay) restoreSnapshot(ctx context.Context, frame []byte) (stored arch
 	if stored, err = r.source.ReadSnapshot(ctx, r.result.SnapshotVersion); err == nil {
 		err = checkManifest(stored.Manifest, frame, &r.records.tree)
 	}
+	verifier := cmp.Or(r.completedVerifier, r.records.verifier)
+	if err == nil {
+		stored, err = r.source.SelectStatement(ctx, stored, verifier)
+	}
 	if err != nil {
 		return stored, err
 	}
-	statement, statementErr := stored.OpenStatement(r.records.verifier)
+	statement, statementErr := stored.OpenStatement(verifier)
 	if statementErr != nil && !r.AcceptUnsignedState {
 		return stored, fmt.Errorf("%w: %w", statementErr, errUnsignedState)
 	}
@@ -56,4 +62,16 @@ func (r *replay) restoreUnsignedSnapshot(stored archive.Snapshot, options store.
 	}
 	r.parent.warnOfUnsignedState(fmt.Sprintf("the snapshot of version %d", stored.GetVersion()))
 	return nil
+}
+
+// checkSigners repeats the check of the statement of base, which may be zero, with the membership of the kept records.
+func (t Target) checkSigners(base archive.Snapshot, genesis *ledger.Genesis, chain []ledger.Handover) error {
+	if base.GetVersion() == 0 || t.AcceptUnsignedState {
+		return nil
+	}
+	verifier, err := ledger.NewVerifier(genesis, chain...)
+	if err == nil {
+		_, err = base.OpenStatement(verifier)
+	}
+	return err
 }

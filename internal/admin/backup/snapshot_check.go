@@ -60,24 +60,38 @@ func (c *copier) checkSnapshotsFrom(ctx context.Context, first ledger.Version, r
 // checkSnapshot withdraws a damaged snapshot, so that it does not count among the kept ones.
 func (c *copier) checkSnapshot(ctx context.Context, version ledger.Version) (isIntact bool, err error) {
 	stored, err := c.destination.ReadSnapshot(ctx, version)
-	if err == nil && version == c.plan.Snapshot.GetVersion() && stored.Manifest != c.plan.Snapshot.Manifest {
-		err = fmt.Errorf("%w: the manifest differs from that of node %d", archive.ErrDamaged, c.plan.Snapshot.NodeID)
-	}
-	if err == nil && version == c.plan.Snapshot.GetVersion() && c.needsStatement() {
-		if _, statementErr := stored.OpenStatement(c.verifier); statementErr != nil {
-			err = fmt.Errorf("%w: %w", archive.ErrDamaged, statementErr)
-		}
-	}
 	for index := 0; err == nil && index < len(stored.Files); index++ {
 		err = c.checkSnapshotFile(ctx, stored.Files[index])
 	}
 	if err == nil && version == c.plan.Snapshot.GetVersion() {
-		err = c.checkSnapshotState(ctx, stored)
+		err = c.checkCurrentSnapshot(ctx, stored)
 	}
 	if isDamage(err) {
 		return false, c.destination.QuarantineSnapshot(ctx, version, err)
 	}
 	return err == nil, err
+}
+
+// checkCurrentSnapshot adds a statement to an intact snapshot that release 0.1.0 wrote, or whose signers have left.
+func (c *copier) checkCurrentSnapshot(ctx context.Context, stored archive.Snapshot) (err error) {
+	// Flush points that only refusals separate have one version.
+	expected := c.plan.Snapshot.Manifest
+	if expected.LogIndex = stored.Manifest.LogIndex; stored.Manifest != expected {
+		return fmt.Errorf("%w: the manifest differs from that of node %d", archive.ErrDamaged, c.plan.Snapshot.NodeID)
+	}
+	if stored, err = c.destination.SelectStatement(ctx, stored, c.verifier); err != nil {
+		return err
+	}
+	if _, err := stored.OpenStatement(c.verifier); err == nil || !c.needsStatement() {
+		return c.checkSnapshotState(ctx, stored)
+	}
+	if stored.Statement, err = c.source.requestStatement(ctx, c.plan.Snapshot, c.verifier); err != nil {
+		return c.explainMissingStatement(fmt.Errorf("have the voters sign the stored snapshot of version %d: %w", stored.GetVersion(), err))
+	}
+	if err := c.checkSnapshotState(ctx, stored); err != nil {
+		return err
+	}
+	return c.destination.AddStatement(ctx, stored)
 }
 
 func (c *copier) checkSnapshotState(ctx context.Context, stored archive.Snapshot) error {

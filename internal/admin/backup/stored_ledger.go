@@ -23,6 +23,8 @@ type storedLedger struct {
 	completedVersion ledger.Version
 	// completeFromVersion is where the unbroken records of that backup started, or 0 if that is unknown.
 	completeFromVersion ledger.Version
+	// isBackup is set if a backup has stored its open chunk.
+	isBackup bool
 	// tailDamage is why the last increments of an archive are unreadable, or nil.
 	tailDamage error
 }
@@ -44,7 +46,7 @@ func (s *storedLedger) listChunks(ctx context.Context) error {
 	chunks := s.archive.NewAuditSource(ctx, "")
 	chunks.Genesis = s.genesis
 	tails, err := s.archive.ListTails(ctx)
-	if err != nil {
+	if s.isBackup = len(tails) > 0; err != nil {
 		return err
 	}
 	names, err := chunks.ListChunks(0)
@@ -60,6 +62,10 @@ func (s *storedLedger) listChunks(ctx context.Context) error {
 	}
 	s.addCopies(copies...)
 	return nil
+}
+
+func (s *storedLedger) hasSnapshotInChunk(first ledger.Version) bool {
+	return slices.ContainsFunc(s.snapshotVersions, func(version ledger.Version) bool { return s.findStart(version) == first })
 }
 
 func newStoredCopy(name ledger.ChunkName, lastVersion ledger.Version, location string, open func() (*io.SectionReader, error)) chunkCopy {

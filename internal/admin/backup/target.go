@@ -125,6 +125,9 @@ func (t Target) createLedger(ctx context.Context, genesis *ledger.Genesis, load 
 	if err != nil {
 		return nil, err
 	}
+	if err := checkChainFits(result.Parent.Genesis, result.Parent.Chain); err != nil {
+		return nil, err
+	}
 	if err := parent.warnOfCommonNames(); err != nil {
 		return nil, err
 	}

@@ -125,7 +125,7 @@ func (d document) loadPublicFiles() (*Config, error) {
 // LoadGenesis reads the trust.json of a cluster directory or a node directory.
 func LoadGenesis(directory string) (*ledger.Genesis, error) {
 	path := GetTrustPath(directory)
-	content, err := ReadTextFile(path)
+	content, err := readLimitedText(path, ledger.MaxTrustFileBytes)
 	if err != nil {
 		return nil, fmt.Errorf("read trust file: %w", err)
 	}
@@ -153,7 +153,11 @@ func GetConfigPath(clusterDirectory string, id ledger.NodeID) string {
 
 // ReadTextFile returns the content of a small file without its byte order mark.
 func ReadTextFile(path string) ([]byte, error) {
-	content, err := textfile.ReadLimited(path, maxFileBytes)
+	return readLimitedText(path, maxFileBytes)
+}
+
+func readLimitedText(path string, maxBytes int) ([]byte, error) {
+	content, err := textfile.ReadLimited(path, maxBytes)
 	if err != nil {
 		return nil, err
 	}

@@ -81,6 +81,10 @@ func (s *backupService) PlanBackup(ctx context.Context, maxClusterVersion ledger
 	position := committed.GetPosition()
 	plan.LastVersion, plan.Chain, plan.ClusterVersion = position.LastID.Version, position.Chain, position.ClusterVersion
 	if plan.ClusterVersion > maxClusterVersion {
+		if plan.NeedsSnapshot() {
+			return nil, fmt.Errorf("%w: a backup of this restored ledger needs a snapshot of cluster version %d, and the caller reads only version %d; upgrade the backup command",
+				cluster.ErrUnavailable, plan.ClusterVersion, maxClusterVersion)
+		}
 		// The caller cannot read the tables. Without a snapshot it copies every record, which a restore replays.
 		signedVersion = 0
 	}
@@ -96,6 +100,10 @@ func (s *backupService) PlanBackup(ctx context.Context, maxClusterVersion ledger
 	}
 	err = current.readStore(func(committed *store.Store) (err error) {
 		plan.Snapshot, err = staging.StageSnapshot(committed, signedVersion)
+		// No record has the outcomes that a restore inherited. Release 0.1.0 cannot have the voters sign a flush point.
+		if err == nil && plan.Snapshot.GetVersion() == 0 && plan.Genesis.Parent != nil && maxClusterVersion >= ledger.ClusterVersion2 {
+			plan.Snapshot, err = staging.StageFlushPoint(committed, signedVersion)
+		}
 		return err
 	})
 	if err == nil {

@@ -57,6 +57,12 @@ func ParseBackupPlan(content []byte) (*BackupPlan, error) {
 	return plan, nil
 }
 
+// NeedsSnapshot reports whether the ledger's records alone do not give its state: a restore
+// lacked the first of them, or release 0.1.0 kept the parent's transaction IDs only in the store.
+func (p *BackupPlan) NeedsSnapshot() bool {
+	return p.Genesis.GetCopiedParent() != nil || p.Genesis.GetFirstAvailableVersion() > ledger.GenesisID.Version
+}
+
 // GetFileID names Snapshot.Files[index] on the node that made the plan.
 func (p *BackupPlan) GetFileID(index int) string {
 	return p.LeaseID + "." + strconv.Itoa(index)

@@ -32,9 +32,6 @@ func (s Staging) StageSnapshot(committed Store, lastVersion ledger.Version) (Sna
 	if err != nil {
 		return Snapshot{}, err
 	}
-	local := snapshot.NewDirectory(s.FS, s.FS.PathJoin(s.DataDirectory, datadir.SnapshotsDirectoryName))
-	staged := Snapshot{FormatVersion: formatVersion, NodeID: s.NodeID, CreatedAt: time.Now().UTC()}
-	var files []store.File
 	for _, delta := range slices.Backward(listing.Deltas) {
 		version := delta.Position.LastID.Version
 		if version = s.Genesis.GetLastSnapshotVersion(version); version == 0 || version > lastVersion {
@@ -42,30 +39,74 @@ func (s Staging) StageSnapshot(committed Store, lastVersion ledger.Version) (Sna
 		}
 		index := slices.IndexFunc(listing.Manifests, func(file store.File) bool { return file.Name == snapshot.FormatManifestName(version) })
 		if index < 0 {
-			return Snapshot{}, nil
+			break
 		}
-		if staged.Manifest, err = local.ReadManifest(version); err != nil {
+		manifest, err := s.getLocalDirectory().ReadManifest(version)
+		if err != nil {
 			return Snapshot{}, err
 		}
-		var isComplete bool
-		if files, isComplete = selectFiles(listing, staged.Manifest.LogIndex); !isComplete {
-			return Snapshot{}, nil
+		if files, isComplete := selectFiles(listing, manifest.LogIndex); isComplete {
+			return s.linkFiles(manifest, append(files, listing.Manifests[index]))
 		}
-		files = append(files, listing.Manifests[index])
 		break
 	}
+	return Snapshot{}, nil
+}
+
+// StageFlushPoint is StageSnapshot for the newest flush point. The ledger has no digest of its state, so only a statement authenticates it.
+func (s Staging) StageFlushPoint(committed Store, lastVersion ledger.Version) (Snapshot, error) {
+	pin := committed.PinSnapshots()
+	defer pin.Release()
+	listing, err := pin.ListFiles()
+	if err != nil {
+		return Snapshot{}, err
+	}
+	for _, delta := range slices.Backward(listing.Deltas) {
+		position := delta.Position
+		files, isComplete := selectFiles(listing, position.Log.Index)
+		if !isComplete || position.LastID.Version > lastVersion {
+			continue
+		}
+		staged, err := s.linkFiles(snapshot.Manifest{
+			FormatVersion: snapshot.ManifestFormatVersion, LedgerID: s.Genesis.LedgerID, TransactionID: position.LastID, LogIndex: position.Log.Index,
+			StateDigest: position.Digest.String(), KeyCount: position.KeyCount, TreeRoot: delta.Root.String(),
+		}, files)
+		if err == nil {
+			err = snapshot.NewDirectory(s.FS, s.Directory).WriteManifest(staged.Manifest)
+		}
+		if err == nil {
+			err = staged.addFile(s.FS, s.Directory, snapshot.FormatManifestName(position.LastID.Version))
+		}
+		return staged, err
+	}
+	return Snapshot{}, nil
+}
+
+func (s Staging) getLocalDirectory() *snapshot.Directory {
+	return snapshot.NewDirectory(s.FS, s.FS.PathJoin(s.DataDirectory, datadir.SnapshotsDirectoryName))
+}
+
+func (s Staging) linkFiles(manifest snapshot.Manifest, files []store.File) (Snapshot, error) {
+	local := s.getLocalDirectory()
+	staged := Snapshot{FormatVersion: formatVersion, Manifest: manifest, NodeID: s.NodeID, CreatedAt: time.Now().UTC()}
 	for _, file := range files {
 		stagedPath := s.FS.PathJoin(s.Directory, file.Name)
-		info, err := s.FS.Stat(local.GetPath(file.Name))
-		if err != nil {
+		if err := staged.addFile(s.FS, local.GetPath(""), file.Name); err != nil {
 			return Snapshot{}, err
 		}
 		if err := errors.Join(s.FS.MkdirAll(s.FS.PathDir(stagedPath), directoryMode), vfs.LinkOrCopy(s.FS, local.GetPath(file.Name), stagedPath)); err != nil {
 			return Snapshot{}, err
 		}
-		staged.Files = append(staged.Files, SnapshotFile{Name: file.Name, SizeBytes: info.Size(), ModifiedAt: info.ModTime().UnixNano()})
 	}
 	return staged, nil
+}
+
+func (s *Snapshot) addFile(fileSystem vfs.FS, directory, name string) error {
+	info, err := fileSystem.Stat(fileSystem.PathJoin(directory, name))
+	if err == nil {
+		s.Files = append(s.Files, SnapshotFile{Name: name, SizeBytes: info.Size(), ModifiedAt: info.ModTime().UnixNano()})
+	}
+	return err
 }
 
 // selectFiles returns the newest base through lastIndex, and the deltas from there to lastIndex.
