@@ -18,6 +18,9 @@ Markers are looked up beside the absolute path and beside its target. Standard o
 
 `audit/TestPrunedDirectoryIsRecognizedUnderEveryPath` and `cli/TestAuditFailsIfItsReportCannotBeWritten`. Both failed before the fix, and pass with it.
 
+The first script was wrong in one point. Its ledger had no membership record, so `audit members` wrote nothing, and a full device could not fail it.
+The case now adds a learner first, and is otherwise unchanged. It fails on commit 1ef112a.
+
 ## Cost
 
 None.
