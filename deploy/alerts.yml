@@ -73,6 +73,10 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "The node waits for disk space."}
+      - alert: LedgerkvNodeDiverged
+        expr: ledgerkv_diverged == 1
+        labels: {severity: critical}
+        annotations: {summary: "The node's ledger differs from the cluster's; keep its data directory as evidence."}
       - alert: LedgerkvDamageFound
         expr: sum without (kind) (increase(ledgerkv_damage_found_total[1h])) > 0
         labels: {severity: warning}

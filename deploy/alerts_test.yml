@@ -175,6 +175,16 @@ tests:
             exp_annotations: {summary: "The node found a damaged file; check its disk."}
   - interval: 1m
     input_series:
+      - {series: 'ledgerkv_diverged{job="ledgerkv",cluster="bad",instance="bad1"}', values: 1x5}
+      - {series: 'ledgerkv_diverged{job="ledgerkv",cluster="good",instance="good1"}', values: 0x5}
+    alert_rule_test:
+      - alertname: LedgerkvNodeDiverged
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {job: ledgerkv, cluster: bad, instance: bad1, severity: critical}
+            exp_annotations: {summary: "The node's ledger differs from the cluster's; keep its data directory as evidence."}
+  - interval: 1m
+    input_series:
       - {series: 'ledgerkv_damaged_chunks{job="ledgerkv",cluster="bad",instance="bad1"}', values: 1x30}
       - {series: 'ledgerkv_damaged_chunks{job="ledgerkv",cluster="good",instance="good1"}', values: 1x3 0x27}
       - {series: 'ledgerkv_rebuild_due{job="ledgerkv",cluster="bad",instance="bad1"}', values: 0x30}

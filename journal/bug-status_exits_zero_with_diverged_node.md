@@ -16,7 +16,7 @@ A diverged node closes its replica, so it has no root to compare, and counted as
 
 ## Test
 
-`cli/TestStatusReportsWhatTheNodesKnow`, and `tests/TestStatusFailsForADivergedNode` on real processes.
+`cli/TestStatusReportsWhatTheNodesKnow`, and `tests/TestStatusFailsForADivergedNode` on real processes. Both failed before the fix, and pass with it.
 
 ## Cost
 

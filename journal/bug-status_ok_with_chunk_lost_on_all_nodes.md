@@ -16,7 +16,7 @@ A node has an alarm for damaged or missing chunks, for damaged snapshot files, f
 
 ## Test
 
-`cli/TestStatusReportsWhatTheNodesKnow`, and `tests/TestStatusFailsForAChunkThatEveryNodeLacks` on real processes.
+`cli/TestStatusReportsWhatTheNodesKnow`, and `tests/TestStatusFailsForAChunkThatEveryNodeLacks` and `tests/TestNodeHasAlarmsForLostSettings` on real processes. They failed before the fix, and pass with it. No test covers the alarm for snapshot files.
 
 ## Cost
 

@@ -20,6 +20,7 @@ func (n *Node) newMetricsRegistry() *prometheus.Registry {
 	addGauge("rejoin_waiting", "1 while the node may not vote because it cannot verify its disk with enough peers.", func(s replica.Status) float64 {
 		return convertBool(s.Rejoin != "" && s.Rejoin != cluster.RejoinJoined)
 	})
+	addGauge("diverged", "1 if the node has stopped serving because its ledger differs from the cluster's.", func(replica.Status) float64 { return convertBool(n.repairs.isDiverged.Load()) })
 	addGauge("term", "Current Raft term.", func(s replica.Status) float64 { return float64(s.Term) })
 	addGauge("leader_timeout_seconds", "Silence after which the node suspects a leader.", func(s replica.Status) float64 { return s.LeaderTimeout.Seconds() })
 	addGauge("rollback_epoch", "Rollbacks of speculative state since the replica was opened.", func(s replica.Status) float64 { return float64(s.RollbackEpoch) })

@@ -50,6 +50,8 @@ type repairState struct {
 	sourceHandler atomic.Pointer[http.Handler]
 	// storeDamage, until a rebuild, keeps the replica from leading or answering. It still votes.
 	storeDamage atomic.Pointer[string]
+	// isDiverged is set once the node refuses service because its ledger differs from the cluster's.
+	isDiverged atomic.Bool
 	// hasSnapshotDamage does not affect service.
 	hasSnapshotDamage atomic.Bool
 	metrics           repairMetrics

@@ -142,6 +142,7 @@ func (s *supervisor) repairFiles(ctx context.Context, cause error) error {
 func (s *supervisor) refuseService(ctx context.Context, reason string) {
 	s.logger.Error("not serving", "reason", reason)
 	s.setUnavailableReason("%s. Keep the data directory as evidence, and restart this node with an empty one", reason)
+	s.repairs.isDiverged.Store(true)
 	<-ctx.Done()
 }
 
