@@ -56,6 +56,17 @@ type watchCall struct {
 	yield   func(Event, error) bool
 	// eventCount includes progress events.
 	eventCount int
+	// startDeadline applies until the first event.
+	startDeadline time.Time
+}
+
+// getSilenceTimeout shares Options.Timeout among the nodes that a call would try, until the first event.
+func (w *watchCall) getSilenceTimeout() time.Duration {
+	if w.eventCount > 0 {
+		return watchSilenceTimeout
+	}
+	nodeCount := min(len(w.client.balancer.listEndpoints()), maxConcurrentAttempts)
+	return min(watchSilenceTimeout, w.client.options.Timeout/time.Duration(nodeCount), time.Until(w.startDeadline))
 }
 
 // Watch iterates over the committed transactions that write under a prefix, in
@@ -80,7 +91,7 @@ func (w *watchCall) runConnections(ctx context.Context) *Error {
 		return newError(ErrInvalidRequest, "prefix %.64q must be valid UTF-8", w.options.Prefix)
 	}
 	c := w.client
-	startDeadline := time.Now().Add(c.options.Timeout)
+	w.startDeadline = time.Now().Add(c.options.Timeout)
 	usage := callUsage{}
 	foreign := map[*endpoint]bool{}
 	var failure *Error
@@ -106,7 +117,7 @@ func (w *watchCall) runConnections(ctx context.Context) *Error {
 				return failure // The client trusts the wrong CA, or the ledger was replaced.
 			}
 		}
-		if w.eventCount == 0 && time.Now().After(startDeadline) {
+		if w.eventCount == 0 && !time.Now().Before(w.startDeadline) {
 			return newContextError(context.DeadlineExceeded, failure)
 		}
 		if w.options.OnRetry != nil {
@@ -135,7 +146,7 @@ func (w *watchCall) receiveEvents(ctx context.Context, target *endpoint) *Error 
 		failure.causes = []error{err}
 		return failure
 	}
-	dialContext, cancel := context.WithTimeout(ctx, watchSilenceTimeout)
+	dialContext, cancel := context.WithTimeout(ctx, w.getSilenceTimeout())
 	defer cancel()
 	link, err := dialEndpoint(dialContext, target, w.client.options.TLSConfig)
 	if err != nil {
@@ -152,7 +163,7 @@ func (w *watchCall) receiveEvents(ctx context.Context, target *endpoint) *Error 
 		return describeFailure(err)
 	}
 	// The body is not closed, since that would read it to its end. The socket is.
-	reply, err := http.ReadResponse(bufio.NewReader(silenceLimitedReader{link.socket}), nil)
+	reply, err := http.ReadResponse(bufio.NewReader(silenceLimitedReader{link.socket, w.getSilenceTimeout}), nil)
 	if err != nil {
 		return describeFailure(err)
 	}
@@ -186,11 +197,12 @@ func (w *watchCall) receiveEvents(ctx context.Context, target *endpoint) *Error 
 
 // silenceLimitedReader fails a read that receives nothing. The time between reads does not count.
 type silenceLimitedReader struct {
-	socket net.Conn
+	socket     net.Conn
+	getTimeout func() time.Duration
 }
 
 func (r silenceLimitedReader) Read(buffer []byte) (int, error) {
-	if err := r.socket.SetReadDeadline(time.Now().Add(watchSilenceTimeout)); err != nil {
+	if err := r.socket.SetReadDeadline(time.Now().Add(r.getTimeout())); err != nil {
 		return 0, err
 	}
 	return r.socket.Read(buffer)

@@ -74,6 +74,7 @@ class Balancer:
         self._lock = threading.Lock()
         self._idle: list[tuple[Endpoint, Connection, float]] = []  # most recently used last
         self._is_closed = False
+        self._spare_timer: threading.Timer | None = None
 
     def select_endpoint(self, attempt_counts: Counter[Endpoint], excluded: Collection[Endpoint] = ()) -> Endpoint | None:
         """Prefers, in order: fewest attempts by this call, not draining, earliest end of a penalty, fewest attempts in flight."""
@@ -127,22 +128,38 @@ class Balancer:
             return any(owner is endpoint and used_time > min_used_time for owner, _, used_time in self._idle)
 
     def put_connection(self, endpoint: Endpoint, connection: Connection) -> None:
-        """Also closes the spare connections, and those to former members."""
-        now = time.monotonic()
         with self._lock:
-            candidates, self._idle = [*self._idle, (endpoint, connection, now)], []
-            retained: set[Endpoint] = set()
-            for owner, idle, used_time in reversed(candidates):
-                is_retained = owner not in retained and len(retained) < RETAINED_ENDPOINT_COUNT
-                if not self._is_closed and owner in self.endpoints and (is_retained or now - used_time < SPARE_IDLE_SECONDS):
-                    retained.add(owner)
-                    self._idle.append((owner, idle, used_time))
-                else:
-                    idle.socket.close()
-            self._idle.reverse()
+            self._idle.append((endpoint, connection, time.monotonic()))
+            self._close_spare_connections()
+
+    def _close_spare_connections(self) -> None:
+        """Also closes the connections to former members. The caller holds the lock."""
+        now, candidates, self._idle = time.monotonic(), self._idle, []
+        retained: set[Endpoint] = set()
+        has_spare = False
+        for owner, idle, used_time in reversed(candidates):
+            is_retained = owner not in retained and len(retained) < RETAINED_ENDPOINT_COUNT
+            if not self._is_closed and owner in self.endpoints and (is_retained or now - used_time < SPARE_IDLE_SECONDS):
+                retained.add(owner)
+                self._idle.append((owner, idle, used_time))
+                has_spare |= not is_retained
+            else:
+                idle.socket.close()
+        self._idle.reverse()
+        if has_spare and self._spare_timer is None:
+            self._spare_timer = threading.Timer(SPARE_IDLE_SECONDS, self._handle_spare_timer)
+            self._spare_timer.daemon = True
+            self._spare_timer.start()
+
+    def _handle_spare_timer(self) -> None:
+        with self._lock:
+            self._spare_timer = None
+            self._close_spare_connections()
 
     def close_connections(self) -> None:
         with self._lock:
             self._is_closed = True
+            if self._spare_timer:
+                self._spare_timer.cancel()
             while self._idle:
                 self._idle.pop()[1].socket.close()

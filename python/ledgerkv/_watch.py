@@ -7,10 +7,10 @@ import logging
 import time
 import urllib.parse
 from collections import Counter
-from collections.abc import Generator, Iterable, Iterator
+from collections.abc import Callable, Generator, Iterable, Iterator
 
 from ._balancer import Endpoint, compute_backoff
-from ._call import MAX_BACKOFF_SECONDS, MIN_BACKOFF_SECONDS
+from ._call import MAX_BACKOFF_SECONDS, MAX_CONCURRENT_ATTEMPTS, MIN_BACKOFF_SECONDS
 from ._codec import decode_event, decode_failure, decode_json, decode_transaction_id, format_position
 from ._dial import dial_endpoint
 from ._errors import LedgerError, create_timeout_error, is_retryable, is_unsuitable
@@ -55,20 +55,22 @@ def parse_events(parts: Iterable[bytes]) -> Iterator[Event | Progress]:
             raise LedgerError("invalid_response", f"an event exceeds {MAX_EVENT_BYTES} bytes")
 
 
-def _receive_events(transport: Transport, endpoint: Endpoint, prefix: str, after: Position | None) -> Generator[Event | Progress, None, None]:
+def _receive_events(
+    transport: Transport, endpoint: Endpoint, prefix: str, after: Position | None, get_silence_timeout: Callable[[], float]
+) -> Generator[Event | Progress, None, None]:
     """Yields the events of one connection, and then raises LedgerError."""
     query = {"prefix": prefix, "timeout": START_TIMEOUT}
     if position := format_position(after):
         query["after"] = position
     message = transport.encode_request(endpoint, Request("/v1/watch?" + urllib.parse.urlencode(query), LatencyClass.BULK))
     try:
-        connection = run_steps(dial_endpoint(endpoint, transport.tls_context), SILENCE_TIMEOUT_SECONDS)
+        connection = run_steps(dial_endpoint(endpoint, transport.tls_context), get_silence_timeout())
         with connection.socket:
-            head = run_steps(connection.send_request(message), SILENCE_TIMEOUT_SECONDS)
+            head = run_steps(connection.send_request(message), get_silence_timeout())
             transport.record_response(endpoint, head)
             if head.status != 200:
-                raise describe_response(endpoint, head.status, run_steps(connection.read_body(MAX_HEAD_BYTES), SILENCE_TIMEOUT_SECONDS))
-            yield from parse_events(iter(lambda: run_steps(connection.read_body_part(), SILENCE_TIMEOUT_SECONDS), b""))
+                raise describe_response(endpoint, head.status, run_steps(connection.read_body(MAX_HEAD_BYTES), get_silence_timeout()))
+            yield from parse_events(iter(lambda: run_steps(connection.read_body_part(), get_silence_timeout()), b""))
         raise ProtocolError("the watch ended")
     except OSError as error:
         raise describe_io_error(endpoint, error) from error
@@ -78,10 +80,18 @@ def watch_prefix(transport: Transport, prefix: str, after: Position | None, star
     start_deadline: float | None = time.monotonic() + start_timeout
     failure_counts: Counter[Endpoint] = Counter()
     unsuitable: set[Endpoint] = set()
+
+    def get_silence_timeout() -> float:
+        """Shares start_timeout among the nodes that a call would try, until the first event."""
+        if start_deadline is None:
+            return SILENCE_TIMEOUT_SECONDS
+        node_count = min(len(transport.balancer.endpoints), MAX_CONCURRENT_ATTEMPTS)
+        return min(SILENCE_TIMEOUT_SECONDS, start_timeout / node_count, max(start_deadline - time.monotonic(), 0))
+
     while endpoint := transport.balancer.select_endpoint(failure_counts):
         try:
             transport.check_usable()
-            with contextlib.closing(_receive_events(transport, endpoint, prefix, after)) as events:
+            with contextlib.closing(_receive_events(transport, endpoint, prefix, after, get_silence_timeout)) as events:
                 for index, event in enumerate(events):
                     transport.check_usable()
                     if isinstance(after, TransactionId) and event.transaction_id.version <= after.version and event != Progress(after):
