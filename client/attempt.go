@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"regexp"
 	"strings"
 	"time"
 
@@ -145,7 +146,23 @@ type failureBody struct {
 	ReadAt  TransactionID `json:"read_at"`
 }
 
+// unknownAdditionPattern matches the answer of release 0.1.0 to an addition.
+var unknownAdditionPattern = regexp.MustCompile(`^writes\[[0-9]+\]: unknown field "add"`)
+
+// convertToError keeps OutcomeRefused only for a verdict that every attempt of the request would get.
 func (b *failureBody) convertToError() *Error {
+	var failure *Error
+	switch {
+	case b.Error.Code != ErrInvalidRequest:
+	case unknownAdditionPattern.MatchString(b.Error.Message):
+		failure = newUpgradeRequiredError()
+	case strings.HasPrefix(b.Error.Message, "malformed HTTP request"):
+		failure = newError(ErrUnavailable, "the request was truncated or altered in transit: %s", b.Error.Message)
+	}
+	if failure != nil {
+		failure.Outcome = OutcomeNotSubmitted
+		return failure
+	}
 	return &Error{
 		Code: b.Error.Code, Message: b.Error.Message, ConditionIndex: b.Error.ConditionIndex, WriteIndex: b.Error.WriteIndex,
 		Outcome: b.Outcome, ReadAt: b.ReadAt,

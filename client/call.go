@@ -58,7 +58,13 @@ func (c *Client) executeRequest(ctx context.Context, r request) (result callResu
 		c.discovery.hasRecentCall.Store(true)
 	}
 	r.ledgerID = c.getLedgerID()
+	if name := c.principalName.Load(); name != nil {
+		r.principalName = *name
+	}
 	hedgeDelay := c.hedging.beginCall(r.class)
+	if r.isUnrepeatable {
+		hedgeDelay = hedgingDisabled
+	}
 	defer func() { c.hedging.endCall(r.class, result.latency) }()
 	defer c.maintainStandby(now)
 
@@ -167,7 +173,7 @@ func (h *hedgedCall) waitForFinalAttempt(ctx context.Context) *attempt {
 			if a.isFinal() {
 				return a
 			}
-			if h.scheduleRetry(a); h.recordUnsuitable(a) {
+			if h.scheduleRetry(a); h.recordUnsuitable(a) || h.request.isUnrepeatable && h.maybeSubmitted {
 				return a
 			}
 		}

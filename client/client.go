@@ -88,7 +88,12 @@ type Client struct {
 	discovery *memberDiscovery
 
 	// ledgerID is nil until Options or a response names the ledger, and then constant.
-	ledgerID atomic.Pointer[string]
+	ledgerID            atomic.Pointer[string]
+	hasAskedForLedgerID atomic.Bool
+	// principalName is nil until bindPrincipal sets it, and then constant.
+	principalName atomic.Pointer[string]
+	// supportsAdditions is set once every node is known to decode an addition.
+	supportsAdditions atomic.Bool
 
 	// lifetime ends at Close. It bounds the attempts that no call awaits.
 	lifetime    context.Context

@@ -29,13 +29,17 @@ const (
 
 // request is the content of every attempt of one call.
 type request struct {
-	target      string // the escaped path and query
-	contentType string // set if there is a body
-	method      string // empty for POST with a contentType, and for GET without
-	ledgerID    string // the Ledger-Id header, if any
-	body        []byte
-	class       latencyClass
-	deadline    time.Time
+	target        string // the escaped path and query
+	contentType   string // set if there is a body
+	method        string // empty for POST with a contentType, and for GET without
+	ledgerID      string // the Ledger-Id header, if any
+	principalName string // the Ledger-Principal header, if any
+	matching      requestMatching
+	// isUnrepeatable ends the call with the first attempt that may have been submitted.
+	isUnrepeatable bool
+	body           []byte
+	class          latencyClass
+	deadline       time.Time
 }
 
 // response is a complete HTTP response.
@@ -104,6 +108,15 @@ func (c *connection) writeRequest(r *request) error {
 	}
 	if r.ledgerID != "" {
 		message = append(append(message, "\r\n"+headerLedgerID+": "...), r.ledgerID...)
+	}
+	if r.principalName != "" {
+		message = append(append(message, "\r\n"+headerPrincipal+": "...), r.principalName...)
+	}
+	if r.matching.taggedPrefix != "" {
+		message = append(append(message, "\r\n"+headerMatchTags+": "...), r.matching.taggedPrefix...)
+	}
+	if r.matching.otherPrincipals != "" {
+		message = append(append(message, "\r\n"+headerMatchPrincipals+": "...), r.matching.otherPrincipals...)
 	}
 	if c.endpoint.discovery != nil {
 		message = append(append(message, "\r\n"+cluster.AdvertisementHeader+": "...), *c.endpoint.discovery.membersTag.Load()...)

@@ -80,7 +80,7 @@ func LoadCredentials(directory string) (Options, error) {
 }
 
 // LoadOptions returns Endpoints, LedgerID, Token and TLSConfig from the files. Each
-// handshake rereads the certificate, so it can be renewed in place.
+// handshake rereads the certificate, so it can be renewed in place for the same principal.
 func (f CredentialFiles) LoadOptions() (Options, error) {
 	contents := map[string]string{}
 	for _, path := range []string{f.Authority, f.Endpoints, f.LedgerID, f.Token} {
@@ -119,12 +119,17 @@ func (f CredentialFiles) LoadOptions() (Options, error) {
 	return options, nil
 }
 
+// reloadsCertificate reports whether two handshakes may authenticate with different certificates.
+func (o *Options) reloadsCertificate() bool {
+	return o.Token == "" && o.TLSConfig != nil && o.TLSConfig.GetClientCertificate != nil
+}
+
 // retryWithCurrentCertificate makes a refused certificate retryable if it may be
 // outdated: a reused connection and a resumed session keep that of their first handshake.
 func (c *Client) retryWithCurrentCertificate(link *connection, failure *Error) *Error {
 	secured, isTLS := link.socket.(*tls.Conn)
 	config := c.options.TLSConfig
-	if failure.Code != ErrUnauthenticated || !isTLS || c.options.Token != "" || config == nil || config.GetClientCertificate == nil {
+	if failure.Code != ErrUnauthenticated || !isTLS || !c.options.reloadsCertificate() {
 		return failure
 	}
 	link.endpoint.tlsConfig.Store(nil) // This drops the session, unless the cache is the caller's.

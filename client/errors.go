@@ -102,6 +102,8 @@ type Error struct {
 	Outcome Outcome
 	// RequestID is zero for a read and for a write that was assigned none.
 	RequestID RequestID
+	// Transaction is set if Commit, or a method that calls it, has OutcomeUnknown. It includes the RequestID, so committing it resolves the outcome.
+	Transaction *Transaction
 	// ConditionIndex is the first failed condition, for ErrConditionFailed.
 	ConditionIndex int
 	// WriteIndex is the first failed Addition, for ErrNotAnInteger, ErrIntegerOverflow and ErrOutOfBounds.

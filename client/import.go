@@ -63,7 +63,7 @@ func (r ImportResult) GetFinishedCount() int {
 // The rows' request IDs follow from their content, so calling Import again as the
 // same principal, after any interruption, executes exactly the remaining rows.
 func (c *Client) Import(ctx context.Context, input io.Reader, options ImportOptions) (result ImportResult, err error) {
-	own, err := c.fetchOwnPrincipal(ctx)
+	own, err := c.fetchWritingPrincipal(ctx)
 	if err != nil {
 		return result, err
 	}
@@ -99,10 +99,14 @@ func (c *Client) Import(ctx context.Context, input io.Reader, options ImportOpti
 // checkAdditionSupport anticipates upgrade_required.
 func (c *Client) checkAdditionSupport(ctx context.Context) error {
 	list, err := c.ListMembers(ctx)
-	if err == nil && list.ClusterVersion < ledger.ClusterVersion2 {
+	if err != nil {
+		return err
+	}
+	if list.ClusterVersion < ledger.ClusterVersion2 {
 		return newUpgradeRequiredError()
 	}
-	return err
+	c.supportsAdditions.Store(true)
+	return nil
 }
 
 // importRun is the state of one call of Import.
@@ -129,7 +133,7 @@ func (r *importRun) executeRows(ctx context.Context, c *Client, spool *importSpo
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	identity := &clientIdentity{base: r.result.ClientID, mayTakeTag: r.options.AfterRestore}
-	stream := &Stream{client: c, identity: identity, handleResult: func(result Result, err error) {
+	stream := &Stream{client: c, identity: identity, committedBefore: r.committedBefore, matching: requestMatching{taggedPrefix: r.result.ClientID}, handleResult: func(result Result, err error) {
 		if r.failure == nil {
 			r.failure = r.countResult(result, err)
 		}

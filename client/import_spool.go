@@ -133,7 +133,7 @@ func (s *importSpool) readBatch() (batch []streamEntry, rows []pendingRow, err e
 		content := decoder.ReadRemainder()
 		rows = append(rows, row)
 		line := append(id.appendJSONPrefix(make([]byte, 0, len(record)+2*len(s.clientID)+16)), content...)
-		batch = append(batch, streamEntry{requestID: id, line: line})
+		batch = append(batch, streamEntry{requestID: id, line: line, hasAddition: row.traits&traitAddition != 0})
 		batchBytes += len(line)
 	}
 	return batch, rows, nil

@@ -48,9 +48,18 @@ func (c *Client) RemoveMember(ctx context.Context, id ledger.NodeID) (MemberList
 	return c.changeMembers(ctx, request{method: http.MethodDelete, target: fmt.Sprintf("%s/%d", membersPath, id)}, nil)
 }
 
-// TransferLeadership makes the voter id the leader, or any other voter if id is 0.
+// TransferLeadership makes the voter id the leader, or any other voter if id is 0. A repetition of the
+// latter would move the leadership again, so a lost response ends that call with OutcomeUnknown.
 func (c *Client) TransferLeadership(ctx context.Context, id ledger.NodeID) (MemberList, error) {
-	return c.changeMembers(ctx, request{method: http.MethodPut, target: "/v1/leader"}, map[string]any{"id": id})
+	ctx, cancel := context.WithDeadline(ctx, c.getDeadline(ctx))
+	defer cancel()
+	if id == 0 {
+		// The read fails over, and so directs the only attempt to a node that reaches the leader.
+		if failure := c.fetchJSON(ctx, request{target: membersPath, class: classLinearizableRead}, new(MemberList)); failure != nil {
+			return MemberList{}, failure.attributeToWrite(RequestID{}, false)
+		}
+	}
+	return c.changeMembers(ctx, request{method: http.MethodPut, target: "/v1/leader", isUnrepeatable: id == 0}, map[string]any{"id": id})
 }
 
 func (c *Client) changeMembers(ctx context.Context, r request, body map[string]any) (list MemberList, err error) {
@@ -58,7 +67,7 @@ func (c *Client) changeMembers(ctx context.Context, r request, body map[string]a
 	return list, err
 }
 
-// changeCluster sends a change that may be repeated, and decodes its answer into response.
+// changeCluster sends a change, and decodes its answer into response.
 func (c *Client) changeCluster(ctx context.Context, r request, body map[string]any, response any) (err error) {
 	if body != nil {
 		r.contentType = contentTypeJSON
@@ -67,7 +76,7 @@ func (c *Client) changeCluster(ctx context.Context, r request, body map[string]a
 		}
 	}
 	r.class, r.deadline = classBulk, c.getDeadline(ctx)
-	result := c.executeRequest(ctx, r)
+	result := c.executeChange(ctx, r)
 	if result.failure == nil {
 		result.failure = decodeBody(result.body, response)
 	}

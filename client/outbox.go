@@ -73,6 +73,8 @@ type Outbox struct {
 	sendSemaphore chan struct{}
 	// principal is nil until the cluster has named it, and after a failure.
 	principal *string
+	// backlogSequence was the last entry when the cluster named the principal.
+	backlogSequence uint64
 
 	mutex       sync.Mutex
 	log         *outboxLog
@@ -114,7 +116,7 @@ func (o *Outbox) Append(entries ...OutboxEntry) (lastSequence uint64, err error)
 	for index := range records {
 		previousSequence := o.log.lastSequence + uint64(index)
 		identity = identity.generateSuccessor(o.client.options.ClientID, o.log.directoryInode, previousSequence > o.log.acknowledgedSequence)
-		identity.LedgerTag = ledgerTag
+		identity.LedgerTag, identity.Principal = ledgerTag, o.log.batch.Principal
 		records[index].Sequence, records[index].Identity = previousSequence+1, identity
 	}
 	if err := o.log.appendDurably(records...); err != nil {

@@ -28,6 +28,8 @@ type entryIdentity struct {
 	DirectoryInode uint64 `json:"directory_inode"`
 	// LedgerTag is that of the ledger which the outbox knew when the entry was appended, if any.
 	LedgerTag string `json:"ledger_tag,omitzero"`
+	// Principal is that of the last batch before the append, if any.
+	Principal string `json:"principal,omitzero"`
 }
 
 // generateSuccessor returns the identity of the next entry. isPending states that the entry of i has no acknowledgement.
@@ -45,6 +47,11 @@ func (i entryIdentity) generateSuccessor(clientName string, directoryInode uint6
 	_, _ = rand.Read(random[:]) // It never fails.
 	next.RequestNumber = max(i.RequestNumber, milliseconds<<requestNumberRandomBits) + 1 + binary.LittleEndian.Uint64(random[:])%(1<<requestNumberRandomBits)
 	return next
+}
+
+// getAge returns the time since the append.
+func (i entryIdentity) getAge() time.Duration {
+	return time.Since(time.UnixMilli(int64(i.RequestNumber >> requestNumberRandomBits)))
 }
 
 func (i entryIdentity) getRequestID(ledgerTag string) RequestID {

@@ -60,7 +60,7 @@ func openOutboxLog(directory string) (*outboxLog, error) {
 		err = fmt.Errorf("lock the directory, which another outbox may have open: %w", err)
 	} else if l.syncMarker, err = os.OpenFile(filepath.Join(directory, outboxSyncMarkerName), os.O_RDWR|os.O_CREATE, 0o600); err == nil {
 		if err = l.recoverFile(); errors.Is(err, fs.ErrNotExist) {
-			err = l.rewriteFile(nil)
+			err = l.createFile()
 		}
 	}
 	if err != nil {
@@ -68,6 +68,18 @@ func openOutboxLog(directory string) (*outboxLog, error) {
 		return nil, err
 	}
 	return l, nil
+}
+
+// createFile starts an empty log, unless the sync marker shows that there was one.
+func (l *outboxLog) createFile() error {
+	info, err := l.syncMarker.Stat()
+	if err != nil {
+		return err
+	}
+	if info.Size() > 0 {
+		return fmt.Errorf("%s is missing, but %s shows that it existed; to discard its entries, delete that file too", l.path, outboxSyncMarkerName)
+	}
+	return l.rewriteFile(nil)
 }
 
 // recoverFile opens and replays the file, and truncates a tail that was never synced.
@@ -98,16 +110,17 @@ func (l *outboxLog) recoverFile() (err error) {
 	if l.sizeBytes == 0 {
 		return fmt.Errorf("%s: the header is damaged", l.path)
 	}
-	if offset > l.sizeBytes {
-		if err := l.checkTailIsUnsynced(); err != nil {
-			return err
-		}
+	if err := l.checkSyncedRecords(); err != nil {
+		return err
 	}
 	if err := l.file.Truncate(l.sizeBytes); err != nil {
 		return err
 	}
-	// The previous marker may be that of a longer log, and an earlier process may have crashed between its rename and the sync of the directory.
-	return errors.Join(l.syncFile(), l.syncMarker.Sync(), l.directory.Sync())
+	// An earlier process may have crashed between its rename and the sync of the directory. The marker must not describe a log that can still vanish.
+	if err := l.directory.Sync(); err != nil {
+		return err
+	}
+	return l.syncFile()
 }
 
 func (l *outboxLog) applyRecord(record outboxRecord) error {
@@ -240,7 +253,7 @@ func (l *outboxLog) closeFiles() (err error) {
 		err = errors.Join(l.file.Sync(), l.file.Close())
 	}
 	if l.syncMarker != nil {
-		err = errors.Join(err, l.syncMarker.Sync(), l.syncMarker.Close())
+		err = errors.Join(err, l.syncMarker.Close())
 	}
 	l.failure = newError(ErrClosed, "the outbox is closed")
 	return errors.Join(err, l.directory.Close())

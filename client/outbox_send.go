@@ -5,12 +5,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"hubbard.example/ledgerkv/ledger"
 )
 
 // maxOutboxBatchEntries keeps the client IDs of 4,000 outboxes within the cluster's 200,000 active clients.
 const maxOutboxBatchEntries = 32
+
+// maxUncheckedEntryAge is too short for a copy of the directory to be made and to send an entry.
+const maxUncheckedEntryAge = 10 * time.Second
 
 const copiedEntryRemedy = "check the history of its keys, abandon it, and append it again if it is still needed"
 
@@ -35,14 +39,14 @@ func (e *outboxSendError) isTransient() bool {
 // prepareBatch returns the durable batch record that contains pending[0].
 func (o *Outbox) prepareBatch(ctx context.Context, pending []outboxRecord) (outboxRecord, error) {
 	if o.principal == nil {
-		own, err := o.client.GetOwnPrincipal(ctx)
+		own, err := o.client.fetchWritingPrincipal(ctx)
 		if err != nil {
 			return outboxRecord{}, err
 		}
 		if o.client.getLedgerID() == anyLedgerID {
 			return outboxRecord{}, newError(ErrInvalidResponse, "response has no header %s; set Options.LedgerID", headerLedgerID)
 		}
-		o.principal = &own.Name
+		o.principal, o.backlogSequence = &own.Name, o.GetStatus().LastSequence
 	}
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
@@ -84,7 +88,8 @@ func (o *Outbox) sendBatch(ctx context.Context, records []outboxRecord, pending 
 		entry.Transaction.RequestID = records[index].Identity.getRequestID(getFirstTag(records[0]))
 		transactions = append(transactions, entry.Transaction)
 	}
-	results, err := o.commitEntries(ctx, transactions, pending)
+	matching := requestMatching{taggedPrefix: "*", otherPrincipals: o.selectOtherOutcomes(&records[0])}
+	results, err := o.commitEntries(ctx, transactions, matching, pending)
 	needsResend := false
 	for index, result := range results {
 		if result.Failure != nil && result.Failure.Code == ErrLedgerRestored && getFirstTag(records[0]) != batch.LedgerTag {
@@ -92,15 +97,27 @@ func (o *Outbox) sendBatch(ctx context.Context, records []outboxRecord, pending 
 		}
 	}
 	if needsResend {
-		return o.commitEntries(ctx, transactions[:len(results)], pending)
+		return o.commitEntries(ctx, transactions[:len(results)], matching, pending)
 	}
 	return results, err
 }
 
+// selectOtherOutcomes returns requestMatching.otherPrincipals for a batch that starts with entry, which an image of the directory may
+// have sent as another principal. The search is too slow for every handoff. Images share a client ID, so an expired number is only a suspicion.
+func (o *Outbox) selectOtherOutcomes(entry *outboxRecord) string {
+	switch {
+	case entry.Identity.Principal != *o.principal:
+		return "any"
+	case entry.Sequence <= o.backlogSequence || entry.Identity.getAge() > maxUncheckedEntryAge:
+		return "retained"
+	}
+	return ""
+}
+
 // commitEntries executes transactions, which belong to a prefix of pending, and has the results of sendBatch.
-func (o *Outbox) commitEntries(ctx context.Context, transactions []Transaction, pending []OutboxResult) ([]OutboxResult, error) {
+func (o *Outbox) commitEntries(ctx context.Context, transactions []Transaction, matching requestMatching, pending []OutboxResult) ([]OutboxResult, error) {
 	decidedCount := 0
-	err := o.client.commitInOrder(ctx, transactions, func(result Result, err error) {
+	err := o.client.commitInOrder(ctx, transactions, matching, func(result Result, err error) {
 		pending[decidedCount].TransactionID, pending[decidedCount].Sums = result.TransactionID, result.GetSums()
 		pending[decidedCount].Failure, _ = errors.AsType[*Error](err)
 		decidedCount++
@@ -121,9 +138,9 @@ func isFinalOutcome(err error) bool {
 }
 
 // commitInOrder executes transactions that have request IDs, and reports their final outcomes until one has none.
-func (c *Client) commitInOrder(ctx context.Context, transactions []Transaction, handleResult func(Result, error)) error {
+func (c *Client) commitInOrder(ctx context.Context, transactions []Transaction, matching requestMatching, handleResult func(Result, error)) error {
 	if len(transactions) == 1 {
-		result, err := c.Commit(ctx, transactions[0])
+		result, err := c.commitTransaction(ctx, transactions[0], matching)
 		if err != nil && !isFinalOutcome(err) {
 			return err
 		}
@@ -131,11 +148,11 @@ func (c *Client) commitInOrder(ctx context.Context, transactions []Transaction, 
 		return nil
 	}
 	entries, sizeBytes := make([]streamEntry, len(transactions)), 0
-	for index, transaction := range transactions {
-		entries[index] = streamEntry{requestID: transaction.RequestID, line: append(transaction.appendJSON(nil), '\n')}
+	for index := range transactions {
+		entries[index] = newStreamEntry(&transactions[index])
 		sizeBytes += len(entries[index].line)
 	}
-	stream := &Stream{client: c, handleResult: handleResult, identity: &clientIdentity{}, class: classWrite, requiresOutcomes: true}
+	stream := &Stream{client: c, handleResult: handleResult, identity: &clientIdentity{}, class: classWrite, requiresOutcomes: true, matching: matching}
 	if sizeBytes >= bulkBodyBytes {
 		stream.class = classBulk
 	}

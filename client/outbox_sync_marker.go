@@ -12,21 +12,23 @@ const (
 	maxSyncMarkerBytes   = 1 << 10
 )
 
-// writeSyncMarker follows a sync of the log. A marker that is lost or torn only fails to report damage, so it needs no sync.
+// writeSyncMarker follows a sync of the log, and is synced too, so that a power loss cannot hide later damage.
+// The records are durable by now, so a failure here must not report them as lost.
 func (l *outboxLog) writeSyncMarker() {
 	record := outboxRecord{Type: recordSync, Sequence: l.headerSequence, SyncedBytes: l.syncedBytes}
 	if line, err := record.appendLine(nil); err == nil {
 		_, _ = l.syncMarker.WriteAt(line, 0)
+		_ = l.syncMarker.Sync()
 	}
 }
 
-// checkTailIsUnsynced runs before recovery truncates the log to sizeBytes.
-func (l *outboxLog) checkTailIsUnsynced() error {
+// checkSyncedRecords fails unless the first sizeBytes of the log hold all that was synced.
+func (l *outboxLog) checkSyncedRecords() error {
 	lines := newLineScanner(io.NewSectionReader(l.syncMarker, 0, maxSyncMarkerBytes))
 	lines.Scan()
-	// A compaction changes the header's sequence, and every offset.
-	if marker, _, _ := decodeRecord(lines.Bytes()); marker.Sequence == l.headerSequence && marker.SyncedBytes > l.sizeBytes {
-		return fmt.Errorf("%s: the synced record at offset %d is damaged; to discard the entries after sequence %d, delete %s", l.path, l.sizeBytes, l.lastSequence, outboxSyncMarkerName)
+	// A compaction raises the header's sequence, and changes every offset.
+	if marker, _, _ := decodeRecord(lines.Bytes()); marker.Sequence > l.headerSequence || marker.Sequence == l.headerSequence && marker.SyncedBytes > l.sizeBytes {
+		return fmt.Errorf("%s: the synced record at offset %d is damaged or missing; to discard the entries after sequence %d, delete %s", l.path, l.sizeBytes, l.lastSequence, outboxSyncMarkerName)
 	}
 	return lines.Err()
 }

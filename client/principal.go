@@ -13,7 +13,10 @@ import (
 	"github.com/go-json-experiment/json"
 )
 
-const principalsPath = "/v1/principals"
+const (
+	principalsPath = "/v1/principals"
+	whoamiPath     = "/v1/whoami"
+)
 
 // Right is something that a principal may do with keys. No right implies another.
 type Right string
@@ -81,7 +84,7 @@ type ownPrincipalBody struct {
 }
 
 func (c *Client) fetchOwnPrincipal(ctx context.Context) (own ownPrincipalBody, err error) {
-	if failure := c.fetchJSON(ctx, request{target: "/v1/whoami", class: classLinearizableRead}, &own); failure != nil {
+	if failure := c.fetchJSON(ctx, request{target: whoamiPath, class: classLinearizableRead}, &own); failure != nil {
 		return ownPrincipalBody{}, failure
 	}
 	return own, nil
@@ -141,7 +144,7 @@ func (c *Client) RevokePrincipal(ctx context.Context, name string) (TransactionI
 
 func (c *Client) changePrincipal(ctx context.Context, name string, r request) (TransactionID, error) {
 	r.target, r.class, r.deadline = principalsPath+"/"+url.PathEscape(name), classBulk, c.getDeadline(ctx)
-	body, failure := c.decodeWriteResult(c.executeRequest(ctx, r), RequestID{}, StatusCommitted)
+	body, failure := c.decodeWriteResult(c.executeChange(ctx, r), RequestID{}, StatusCommitted)
 	if failure != nil {
 		return TransactionID{}, failure
 	}

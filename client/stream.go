@@ -28,8 +28,12 @@ type Stream struct {
 	handleResult func(Result, error)
 	// identity is the stream's own, so that other calls cannot evict its outcomes.
 	identity *clientIdentity
-	// acceptsUntagged is set once the ledger has committed a request of identity without a tag.
+	// acceptsUntagged is set once the ledger has committed a request of identity without a tag, after committedBefore.
 	acceptsUntagged bool
+	// committedBefore bounds the outcomes that identity may have from earlier streams.
+	committedBefore TransactionID
+	// matching is that of every request.
+	matching requestMatching
 	// requestLimitBytes, unless zero, is half of the last request that a proxy refused for its size.
 	requestLimitBytes int
 	class             latencyClass
@@ -47,8 +51,13 @@ type Stream struct {
 }
 
 type streamEntry struct {
-	requestID RequestID
-	line      []byte
+	requestID   RequestID
+	line        []byte
+	hasAddition bool
+}
+
+func newStreamEntry(transaction *Transaction) streamEntry {
+	return streamEntry{requestID: transaction.RequestID, line: append(transaction.appendJSON(nil), '\n'), hasAddition: transaction.hasAddition()}
 }
 
 // NewStream starts a stream, which the caller must close. handleResult runs on
@@ -84,9 +93,9 @@ func (s *Stream) Send(transaction Transaction) error {
 		s.lastNumber++
 		transaction.RequestID = RequestID{ClientID: s.identity.getClientID(), Number: s.lastNumber}
 	}
-	line := append(transaction.appendJSON(nil), '\n')
-	s.queue = append(s.queue, streamEntry{requestID: transaction.RequestID, line: line})
-	s.queueBytes += len(line)
+	entry := newStreamEntry(&transaction)
+	s.queue = append(s.queue, entry)
+	s.queueBytes += len(entry.line)
 	s.changed.Broadcast()
 	return nil
 }
@@ -154,8 +163,8 @@ func (s *Stream) executeBatch(ctx context.Context, batch []streamEntry) ([]strea
 	maybeSubmitted := false
 	for retryCount := 0; ; retryCount++ {
 		sent := s.selectOrderedPrefix(s.selectFittingPrefix(batch))
-		r := request{target: "/v1/transactions/stream", contentType: "application/x-ndjson", body: joinLines(sent), class: s.class, deadline: deadline}
-		result := s.client.executeRequest(ctx, r)
+		r := request{target: "/v1/transactions/stream", contentType: "application/x-ndjson", body: joinLines(sent), class: s.class, deadline: deadline, matching: s.matching}
+		result := s.client.executeTransactions(ctx, r)
 		if result.failure != nil {
 			maybeSubmitted = maybeSubmitted || result.maybeSubmitted
 			if len(sent) > 1 && errors.Is(result.failure, errProxyBodyLimit) {
@@ -197,10 +206,14 @@ func (s *Stream) selectFittingPrefix(batch []streamEntry) []streamEntry {
 	return batch
 }
 
-// selectOrderedPrefix ends a request before an entry that could execute while an earlier one still needs the ledger's tag.
+// selectOrderedPrefix ends a request before an entry that could overtake an earlier one. A node continues
+// after a line that lacks the ledger's tag, and release 0.1.0 after an addition, although both may execute later.
 func (s *Stream) selectOrderedPrefix(batch []streamEntry) []streamEntry {
-	for index := 1; index < len(batch) && !s.acceptsUntagged; index++ {
-		if s.identity.isTaggable(batch[index-1].requestID) && !s.identity.isTaggable(batch[index].requestID) {
+	supportsAdditions := s.client.supportsAdditions.Load()
+	for index := 1; index < len(batch); index++ {
+		previous := &batch[index-1]
+		mayNeedTag := !s.acceptsUntagged && s.identity.isUntaggedID(previous.requestID.ClientID) && !s.identity.isUntaggedID(batch[index].requestID.ClientID)
+		if mayNeedTag || previous.hasAddition && !supportsAdditions {
 			return batch[:index]
 		}
 	}
@@ -251,6 +264,9 @@ func (s *Stream) reportResults(batch []streamEntry, body []byte, resent bool) (r
 			}
 			return index, failure
 		}
+		if code := decoded.Error.Code; entry.hasAddition && (code == "" || decoded.Outcome == OutcomeRefused && code != ErrInvalidRequest && code != ErrTooLarge) {
+			s.client.supportsAdditions.Store(true) // The leader has evaluated it.
+		}
 		switch code := decoded.Error.Code; {
 		case code.isRetryable() || s.requiresOutcomes && code != "" && !isFinalOutcome(decoded.convertToError()):
 			return index, decoded.convertToError()
@@ -263,7 +279,7 @@ func (s *Stream) reportResults(batch []streamEntry, body []byte, resent bool) (r
 			if failure := s.client.acceptResult(decoded.resultBody, StatusCommitted); failure != nil {
 				return index, failure
 			}
-			s.acceptsUntagged = s.acceptsUntagged || s.identity.isTaggable(entry.requestID)
+			s.acceptsUntagged = s.acceptsUntagged || s.identity.isUntaggedID(entry.requestID.ClientID) && decoded.TransactionID.IsAfter(s.committedBefore)
 			s.handleResult(decoded.convertToResult(entry.requestID), nil)
 		}
 	}

@@ -17,7 +17,8 @@ const (
 // those that exist to modify, and commits the returned writes on condition that
 // none of keys has changed. After a conflict it starts again, so modify may run
 // several times. An error from modify is returned as is. If modify returns no
-// writes, nothing is committed and the Result is zero.
+// writes, nothing is committed and the Result is zero. After OutcomeUnknown, commit
+// Error.Transaction to learn the outcome; another Update could apply the change twice.
 func (c *Client) Update(ctx context.Context, keys []string, modify func(items map[string]Item) ([]Write, error)) (Result, error) {
 	ctx, cancel := context.WithDeadline(ctx, c.getDeadline(ctx))
 	defer cancel()

@@ -32,8 +32,15 @@ type resultBody struct {
 // Commit executes a transaction. A nil error means that it is durable on a
 // majority of the nodes. Any other error is an *Error with an Outcome.
 func (c *Client) Commit(ctx context.Context, transaction Transaction) (Result, error) {
-	body, failure := c.sendTransaction(ctx, &transaction, StatusCommitted)
+	return c.commitTransaction(ctx, transaction, requestMatching{})
+}
+
+func (c *Client) commitTransaction(ctx context.Context, transaction Transaction, matching requestMatching) (Result, error) {
+	body, failure := c.sendTransaction(ctx, &transaction, StatusCommitted, matching)
 	if failure != nil {
+		if failure.Outcome == OutcomeUnknown {
+			failure.Transaction = new(transaction)
+		}
 		return Result{RequestID: transaction.RequestID}, failure
 	}
 	return body.convertToResult(transaction.RequestID), nil
@@ -51,11 +58,11 @@ func (c *Client) Delete(ctx context.Context, key string, conditions ...Condition
 
 // sendTransaction assigns a request ID if there is none, and waits until the
 // transaction has minStatus, which is StatusPending or StatusCommitted.
-func (c *Client) sendTransaction(ctx context.Context, transaction *Transaction, minStatus TransactionStatus) (resultBody, *Error) {
+func (c *Client) sendTransaction(ctx context.Context, transaction *Transaction, minStatus TransactionStatus, matching requestMatching) (resultBody, *Error) {
 	if failure := transaction.validate(); failure != nil {
 		return resultBody{}, failure
 	}
-	r := request{target: "/v1/transactions", contentType: contentTypeJSON, class: classWrite, deadline: c.getDeadline(ctx)}
+	r := request{target: "/v1/transactions", contentType: contentTypeJSON, class: classWrite, deadline: c.getDeadline(ctx), matching: matching}
 	if transaction.RequestID.Number == 0 {
 		number, err := c.window.acquireNumber(ctx, r.deadline)
 		if err != nil {
@@ -84,7 +91,7 @@ func (c *Client) executeWrite(ctx context.Context, r request, transaction *Trans
 		r.class = classBulk
 	}
 
-	result := c.executeRequest(ctx, r)
+	result := c.executeTransactions(ctx, r)
 	if result.attemptCount == 1 { // Otherwise an attempt that lost may still read the buffer.
 		bodyBuffers.Put(buffer)
 	}
@@ -136,7 +143,7 @@ type Submission struct {
 
 // Submit returns as soon as the leader has accepted the transaction.
 func (c *Client) Submit(ctx context.Context, transaction Transaction) (Submission, error) {
-	body, failure := c.sendTransaction(ctx, &transaction, StatusPending)
+	body, failure := c.sendTransaction(ctx, &transaction, StatusPending, requestMatching{})
 	if failure != nil {
 		return Submission{}, failure
 	}
@@ -153,7 +160,7 @@ func (c *Client) WaitForCommit(ctx context.Context, submission Submission) (Resu
 		return Result{}, newError(ErrInvalidRequest, "Submission.Transaction has no request ID").attributeToWrite(requestID, false)
 	}
 	// A repeated request waits for the commit on the node, so no polling is needed.
-	body, failure := c.sendTransaction(ctx, &submission.Transaction, StatusCommitted)
+	body, failure := c.sendTransaction(ctx, &submission.Transaction, StatusCommitted, requestMatching{})
 	if failure == nil {
 		return body.convertToResult(requestID), nil
 	}

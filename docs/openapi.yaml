@@ -11,6 +11,9 @@ info:
     Any request may have the header `Ledger-Id`, with the `ledger_id` of `trust.json`. A node of another ledger then answers
     421 `wrong_ledger`. With the value `*`, the response has that header with the node's ID.
 
+    With the header `Ledger-Principal`, a credential of any other principal gets 401. The headers `Ledger-Match-Tags` and
+    `Ledger-Match-Principals` of a write widen the search for its earlier attempts, as api.md describes.
+
     Any request may have the header `Ledger-Members`, with `0` or the last tag from that node. If the node has another tag and the
     request is authenticated, the response has that header with the tag and the members' client addresses, separated by spaces.
 

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -139,7 +141,12 @@ func TestConformanceOfOutcomesAfterATimeout(t *testing.T) {
 		defer release()
 		closedEndpoint := "http://" + addresses[0]
 		for endpoint, expected := range map[string]string{closedEndpoint: "not_submitted", startGateway(t, closedEndpoint).url: "unknown"} {
-			d := startDriver(ctx, t, program, conformance.Configuration{Endpoints: []string{endpoint}, TimeoutSeconds: 2})
+			// Without a ledger ID, the client would send no write before its first response.
+			credentials := t.TempDir()
+			for name, content := range map[string]string{"endpoints": endpoint, "ledger_id": mockLedgerID} {
+				require.NoError(t, os.WriteFile(filepath.Join(credentials, name), []byte(content), 0o600))
+			}
+			d := startDriver(ctx, t, program, conformance.Configuration{Credentials: credentials, TimeoutSeconds: 2})
 			d.requireFailure(newCommit(newPutEntry("key", nil)), "timeout", expected)
 		}
 	})

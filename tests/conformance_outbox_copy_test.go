@@ -23,7 +23,9 @@ func readOutboxLog(t *testing.T, directory string) []byte {
 }
 
 // restoreOutbox opens directory with content as its log. The directory keeps its inode, as in a disk image.
+// The sync marker of a later log is removed, since it would report the older one as truncated.
 func (d *driverProcess) restoreOutbox(directory string, content []byte) *driverProcess {
+	require.NoError(d.t, os.RemoveAll(filepath.Join(directory, "outbox.synced")))
 	require.NoError(d.t, os.WriteFile(filepath.Join(directory, "outbox.log"), content, 0o600))
 	d.openOutbox(directory)
 	return d

@@ -1,6 +1,7 @@
 package tests
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"hubbard.example/ledgerkv/client"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/testkit/localcluster"
+	"hubbard.example/ledgerkv/ledger"
 )
 
 // expiredRowCount rows of formatRows have no retained outcome after their import.
@@ -60,4 +62,36 @@ func TestImportChecksTheReadRightOfAnAddition(t *testing.T) {
 	require.ErrorIs(t, err, client.ErrPermissionDenied)
 	_, err = c.admin.Get(c.ctx, "yard/a")
 	require.ErrorIs(t, err, client.ErrNotFound)
+}
+
+func TestImportExecutesEachRowOnceAcrossRestores(t *testing.T) {
+	t.Parallel()
+	const rowCount = transaction.RetainedOutcomeCount + expiredRowCount
+	ctx, rows := newContext(t), formatRows(`{"key":"row/%d","value":""}`)
+	second := restoreWholeCluster(ctx, t, startClusterWithOneWrite(ctx, t))
+	connection := newClient(t, second.GetEndpoints()...)
+
+	// The row with its own ID could execute, and must not overtake the row that stops the import.
+	ownID := ledger.GetClientTag(getStatus(ctx, t, second.Nodes[0]).LedgerID)
+	_, err := connection.Import(ctx, strings.NewReader(`{"key":"a","value":""} {"client_id":"`+ownID+`","request_number":1,"writes":[{"key":"b","value":""}]}`), client.ImportOptions{})
+	require.ErrorIs(t, err, client.ErrLedgerRestored)
+	_, err = connection.Get(ctx, "b")
+	require.ErrorIs(t, err, client.ErrNotFound)
+
+	options := client.ImportOptions{AfterRestore: true}
+	requireImportCounts(t, connection, rows, options, rowCount, 0, 0, 0)
+	requireImportCounts(t, connection, rows, options, 0, rowCount, 0, 0)
+	for _, flags := range [][]string{nil, {"--keep-client-ids"}} {
+		connection = newClient(t, restoreWholeCluster(ctx, t, second, flags...).GetEndpoints()...)
+		requireImportCounts(t, connection, rows, options, 0, rowCount, 0, 0)
+		requireImportCounts(t, connection, rows, client.ImportOptions{}, 0, rowCount, 0, 0)
+		requireImportCounts(t, connection, rows, client.ImportOptions{AfterRestore: true, Name: "new"}, rowCount, 0, 0, 0)
+	}
+}
+
+func startClusterWithOneWrite(ctx context.Context, t *testing.T) *localcluster.Cluster {
+	cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 1})
+	_, err := newClient(t, cluster.GetEndpoints()...).Put(ctx, "first", nil)
+	require.NoError(t, err)
+	return cluster
 }

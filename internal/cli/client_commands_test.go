@@ -28,6 +28,9 @@ type mockResponder func(request *http.Request, body string) (int, string)
 
 func startMockEndpoint(t *testing.T, respond mockResponder) (url string) {
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == "/healthz" {
+			return // A client asks for the ledger's ID before its first write.
+		}
 		body, err := io.ReadAll(request.Body)
 		assert.NoError(t, err)
 		statusCode, response := respond(request, string(body))

@@ -10,7 +10,7 @@ from collections import Counter
 from ._attempt import Attempt, advance_attempts
 from ._background import CLOSE_POLL_SECONDS, drain_attempt, maintain_standby
 from ._balancer import Endpoint, compute_backoff
-from ._errors import LedgerError, create_timeout_error, is_unsuitable
+from ._errors import LedgerError, create_timeout_error, decide_outcome, is_unsuitable
 from ._transport import Request, Transport
 
 # Reaches a live node while two of five are paused.
@@ -58,10 +58,7 @@ class Call:
             return winner
         except LedgerError as failure:
             self._cancel_attempts()
-            if not self._request.is_write:
-                failure.outcome = None
-            elif failure.outcome in (None, "not_submitted"):
-                failure.outcome = "unknown" if self._may_be_submitted else "not_submitted"
+            failure.outcome = decide_outcome(failure, self._may_be_submitted) if self._request.is_write else None
             raise
         finally:
             self._cancel_attempts()

@@ -16,7 +16,7 @@ from ._balancer import compute_backoff
 from ._call import Call
 from ._codec import JsonObject, format_position
 from ._credentials import Credentials
-from ._errors import LedgerError, RefusedError, attribute_to_write
+from ._errors import LedgerError, RefusedError, UnknownOutcomeError, attribute_to_write
 from ._hedging import LatencyClass
 from ._model import (
     GENESIS_ID,
@@ -43,8 +43,9 @@ from ._writes import EncodedWrite, commit_request
 
 BULK_KEY_COUNT = 32
 DEFAULT_PAGE_LIMIT = 100
+MAX_PAGE_LIMIT = 10_000
 TARGET_PAGE_BYTES = 1 << 20
-# About the JSON of an item besides its value. It also keeps a limit below 10,000, the maximum of a node.
+# About the JSON of an item besides its value. It also keeps a limit below MAX_PAGE_LIMIT.
 ITEM_OVERHEAD_BYTES = 128
 MIN_CONFLICT_BACKOFF_SECONDS = 0.002
 MAX_CONFLICT_BACKOFF_SECONDS = 0.1
@@ -56,6 +57,12 @@ T = TypeVar("T")
 def _escape_key(key: str) -> str:
     """Escapes dots too, which keeps a proxy from treating the key as a relative path."""
     return urllib.parse.quote(_codec.check_key(key), safe="").replace(".", "%2E")
+
+
+def _list_keys(keys: Sequence[str]) -> list[str]:
+    if isinstance(keys, str):
+        raise TypeError(f"keys is {keys!r:.64}, expected a list of keys")
+    return [_codec.check_key(key) for key in keys]
 
 
 def _compute_next_page_limit(item_count: int, content_bytes: int) -> int:
@@ -94,7 +101,7 @@ class Client:
         for name, seconds in durations.items():
             if seconds is not None and not 0 < seconds <= threading.TIMEOUT_MAX:
                 raise ValueError(f"{name} is {seconds}, expected a positive, finite number of seconds")
-        self._name = client_name
+        self._name = _codec.check_type("client_name", client_name, str)
         self._timeout = timeout
         self._request_ids = RequestIdAllocator(client_name)
         self._transport = Transport(credentials, preferred_endpoint, attempt_timeout, min_hedge_delay, discover_members)
@@ -125,19 +132,21 @@ class Client:
     def advance_session_token(self, transaction_id: TransactionId) -> None:
         """Makes later session reads include the committed transaction_id, such as another client's token."""
         with self._session_lock:
-            self._session_token = max(self._session_token, transaction_id)
+            self._session_token = max(self._session_token, _codec.check_type("transaction_id", transaction_id, TransactionId))
 
     def commit_transaction(self, transaction: Transaction, *, request_id: RequestId | None = None) -> CommitResult:
         """Returns once the transaction is durable on a majority. Pass request_id to resolve an UnknownOutcomeError."""
         self._transport.check_usable()
         content, deadline = _codec.encode_transaction(transaction), time.monotonic() + self._timeout
-        if request_id:
-            return self._commit_content(content, request_id, deadline)
-        request_id = self._request_ids.acquire_id(deadline)
+        assigned_id = self._request_ids.acquire_id(deadline) if request_id is None else _codec.check_request_id(request_id)
         try:
-            return self._commit_content(content, request_id, deadline)
+            return self._commit_content(content, assigned_id, deadline)
+        except UnknownOutcomeError as failure:
+            failure.transaction = transaction
+            raise
         finally:
-            self._request_ids.release_id(request_id)
+            if request_id is None:
+                self._request_ids.release_id(assigned_id)
 
     def put_value(self, key: str, value: bytes, *conditions: Condition) -> CommitResult:
         return self.commit_transaction(Transaction([Put(key, value)], conditions))
@@ -146,12 +155,16 @@ class Client:
         return self.commit_transaction(Transaction([Delete(key)], conditions))
 
     def update_keys(self, keys: Sequence[str], compute_writes: Callable[[Mapping[str, Item]], Sequence[Write]]) -> CommitResult | None:
-        """Reads keys, and commits the computed writes if none has changed. Repeats after a conflict, until the timeout. Returns None if there are no writes."""
+        """Reads keys, and commits the computed writes if none has changed. Repeats after a conflict, until the timeout. Returns None if there are no writes.
+
+        After an UnknownOutcomeError, commit its transaction with its request_id. Another call could apply the change twice.
+        """
+        keys = _list_keys(keys)
         deadline, conflict_count = time.monotonic() + self._timeout, 0
         while True:
             items = {item.key: item for item in self.get_items(keys).items}
             conditions: list[Condition] = [RequireTransactionId(key, items[key].transaction_id) if key in items else RequireAbsent(key) for key in keys]
-            writes = compute_writes(items)
+            writes = list(compute_writes(items) or ())
             try:
                 return self.commit_transaction(Transaction(writes, conditions)) if writes else None
             except RefusedError as failure:
@@ -176,9 +189,8 @@ class Client:
 
     def get_items(self, keys: Sequence[str], *, consistency: Consistency = "linearizable", as_of: Position | None = None) -> Page:
         """Returns those of keys that exist, all at one version."""
-        if isinstance(keys, str):
-            raise TypeError(f"keys is {keys!r:.64}, expected a list of keys")
-        body = _codec.encode_json({"keys": [_codec.check_key(key) for key in keys]})
+        keys = _list_keys(keys)
+        body = _codec.encode_json({"keys": keys})
         page = self._read_json("/v1/reads", {"as_of": format_position(as_of)}, _codec.decode_page, consistency, len(keys) >= BULK_KEY_COUNT, body)
         self.advance_session_token(page.read_at)
         return page
@@ -186,6 +198,9 @@ class Client:
     def scan_page(
         self, prefix: str = "", *, start_after: str = "", limit: int = DEFAULT_PAGE_LIMIT, consistency: Consistency = "linearizable", as_of: Position | None = None
     ) -> Page:
+        _codec.check_type("prefix", prefix, str)
+        _codec.check_type("start_after", start_after, str)
+        _codec.check_integer("limit", limit, 1, MAX_PAGE_LIMIT)
         query = {"prefix": prefix, "start_after": start_after or None, "limit": limit, "as_of": format_position(as_of), "timeout": self._format_page_timeout()}
         page = self._read_json("/v1/kv", query, _codec.decode_page, consistency, is_bulk=True)
         if page.items and page.items[0].key <= start_after:
@@ -239,7 +254,7 @@ class Client:
 
         Once started, it resumes on another node after a failure, for as long as that takes.
         """
-        with contextlib.closing(_watch.watch_prefix(self._transport, prefix, after, self._timeout)) as events:
+        with contextlib.closing(_watch.watch_prefix(self._transport, _codec.check_type("prefix", prefix, str), after, self._timeout)) as events:
             for event in events:
                 self.advance_session_token(event.transaction_id)
                 if include_progress or isinstance(event, Event):
@@ -247,6 +262,8 @@ class Client:
 
     def get_receipt(self, transaction_id: TransactionId) -> bytes:
         """Returns the JSON of a receipt, without verifying it. `ledgerkv receipt verify` and the Python verifier do."""
+
+        _codec.check_type("transaction_id", transaction_id, TransactionId)
 
         def encode_receipt(body: JsonObject) -> bytes:
             if _codec.decode_transaction_id(body) != transaction_id:

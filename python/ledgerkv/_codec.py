@@ -4,7 +4,8 @@ from __future__ import annotations
 
 import base64
 import json
-from collections.abc import Callable
+import re
+from collections.abc import Callable, Collection
 from datetime import datetime, timezone
 from typing import Any, TypeAlias, TypeVar
 
@@ -38,6 +39,11 @@ DECODING_ERRORS = (ValueError, LookupError, TypeError, AttributeError, Recursion
 # Beyond this size a transaction is refused before encoding multiplies its memory. Nodes judge all others.
 MAX_ENCODED_BYTES = 32 << 20
 
+# The answer of release 0.1.0 to an addition.
+_UNKNOWN_ADDITION_PATTERN = re.compile(r'writes\[[0-9]+\]: unknown field "add"')
+
+_TIME_PATTERN = re.compile(r"[0-9]{4}-[0-9]{2}-[0-9]{2}T[0-9:.]+(Z|[-+][0-9:]+)")
+
 _ENCODER = json.JSONEncoder(ensure_ascii=False, separators=(",", ":"))
 
 
@@ -52,17 +58,41 @@ def decode_json(content: bytes, decode: Callable[[JsonObject], T]) -> T:
         raise LedgerError("invalid_response", f"decode response {content[:128]!r}: {error!r:.200}") from error
 
 
+def check_type(name: str, value: T, expected_type: type) -> T:
+    if not issubclass(type(value), expected_type):
+        raise TypeError(f"{name} is {value!r:.64}, expected {expected_type.__name__}")
+    return value
+
+
+def check_integer(name: str, value: int, minimum: int, maximum: int) -> int:
+    if isinstance(value, bool) or not minimum <= check_type(name, value, int) <= maximum:
+        raise ValueError(f"{name} is {value}, expected an integer from {minimum} to {maximum}")
+    return value
+
+
 def check_key(key: str) -> str:
-    if not isinstance(key, str):
-        raise TypeError(f"key is {key!r:.64}, expected str")
-    if not key:
+    if not check_type("key", key, str):
         raise ValueError("key is empty")
     return key
 
 
+def check_request_id(request_id: RequestId) -> RequestId:
+    check_integer("request_id.number", check_type("request_id", request_id, RequestId).number, 1, (1 << 64) - 1)
+    check_integer("the size of request_id.client_id", len(check_type("request_id.client_id", request_id.client_id, str).encode()), 1, 128)
+    return request_id
+
+
+def format_transaction_id(transaction_id: TransactionId) -> str:
+    """Also takes an ID's text. A number is refused, since 1.10 would become 1.1."""
+    text = transaction_id if isinstance(transaction_id, str) else str(check_type("transaction ID", transaction_id, TransactionId))
+    return str(TransactionId.parse_text(text))
+
+
 def format_position(position: Position | None) -> str | None:
+    if position is None or isinstance(position, str) and _TIME_PATTERN.fullmatch(position):
+        return position
     if not isinstance(position, datetime):
-        return None if position is None else str(position)
+        return format_transaction_id(position)
     if position.utcoffset() is None:
         raise ValueError(f"time {position.isoformat()} has no time zone")
     return position.astimezone(timezone.utc).isoformat().replace("+00:00", "Z")
@@ -94,14 +124,16 @@ def _encode_condition(condition: Condition) -> JsonObject:
     if isinstance(condition, RequireValue):
         return _encode_value(condition.key, condition.value)
     if isinstance(condition, RequireTransactionId):
-        return {"key": check_key(condition.key), "transaction_id": str(TransactionId.parse_text(str(condition.transaction_id)))}
+        return {"key": check_key(condition.key), "transaction_id": format_transaction_id(condition.transaction_id)}
     if isinstance(condition, (RequireExists, RequireAbsent)):
         return {"key": check_key(condition.key), "exists": isinstance(condition, RequireExists)}
     raise TypeError(f"condition is {condition!r:.64}, expected RequireValue, RequireTransactionId, RequireExists or RequireAbsent")
 
 
 def encode_transaction(transaction: Transaction) -> JsonObject:
-    conditions, writes = list(transaction.conditions), list(transaction.writes)
+    check_type("transaction", transaction, Transaction)
+    # An iterator would be empty when the caller sends the transaction again.
+    conditions, writes = list(check_type("conditions", transaction.conditions, Collection)), list(check_type("writes", transaction.writes, Collection))
     size_bytes = sum(len(operation.key) + len(operation.value) for operation in (*conditions, *writes) if isinstance(operation, (Put, RequireValue)))
     if size_bytes > MAX_ENCODED_BYTES:
         raise ValueError(f"the keys and values have {size_bytes} bytes; the limits are 1 KiB for a key, 1 MiB for a value and 4 MiB for a transaction")
@@ -144,7 +176,12 @@ def decode_read_at(body: JsonObject) -> TransactionId:
 
 
 def decode_failure(body: JsonObject) -> LedgerError:
+    """Keeps the outcome refused only for a verdict that every attempt of the request would get."""
     error = body["error"]
+    if error["code"] == "invalid_request" and _UNKNOWN_ADDITION_PATTERN.match(error["message"]):
+        return LedgerError("upgrade_required", 'add needs cluster version 2; upgrade every node, then run "ledgerkv upgrade finalize"', "not_submitted")
+    if error["code"] == "invalid_request" and error["message"].startswith("malformed HTTP request"):
+        return LedgerError("unavailable", f"the request was truncated or altered in transit: {error['message']}", "not_submitted")
     failure = LedgerError(str(error["code"]), str(error["message"]), condition_index=error.get("condition_index"), write_index=error.get("write_index"))
     if body.get("outcome") in ("refused", "not_submitted", "unknown"):
         failure.outcome = body["outcome"]

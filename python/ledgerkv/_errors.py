@@ -2,10 +2,10 @@
 
 from __future__ import annotations
 
-from dataclasses import dataclass, fields
+from dataclasses import dataclass, field, fields
 from typing import Any, Literal, TypeAlias
 
-from ._model import RequestId, TransactionId
+from ._model import RequestId, Transaction, TransactionId
 
 Outcome: TypeAlias = Literal["refused", "not_submitted", "unknown"]
 
@@ -23,6 +23,8 @@ class LedgerError(Exception):
     condition_index: int | None = None
     write_index: int | None = None
     read_at: TransactionId | None = None
+    transaction: Transaction | None = field(default=None, repr=False)
+    """The transaction of a call whose outcome is unknown."""
 
     def __str__(self) -> str:
         details = f" (outcome={self.outcome})" if self.outcome else ""
@@ -31,7 +33,7 @@ class LedgerError(Exception):
         return f"{self.code}: {self.message}{details}"
 
     def __reduce__(self) -> tuple[type[LedgerError], tuple[Any, ...]]:
-        return type(self), tuple(getattr(self, field.name) for field in fields(self))
+        return type(self), tuple(getattr(self, attribute.name) for attribute in fields(self))
 
 
 class RefusedError(LedgerError):
@@ -39,7 +41,7 @@ class RefusedError(LedgerError):
 
 
 class UnknownOutcomeError(LedgerError):
-    """A write that may have committed, or may yet. Commit the same transaction with request_id to resolve it."""
+    """A write that may have committed, or may yet. Commit its transaction with its request_id to resolve it."""
 
 
 def is_unsuitable(failure: LedgerError) -> bool:
@@ -50,6 +52,13 @@ def is_unsuitable(failure: LedgerError) -> bool:
 
 def is_retryable(failure: LedgerError) -> bool:
     return failure.code in _RETRYABLE_CODES or is_unsuitable(failure)
+
+
+def decide_outcome(failure: LedgerError, may_be_submitted: bool) -> Outcome:
+    """Returns the outcome of a call that ends with failure. may_be_submitted covers all of its attempts."""
+    if failure.outcome in ("refused", "unknown"):
+        return failure.outcome
+    return "unknown" if may_be_submitted else "not_submitted"
 
 
 def attribute_to_write(failure: LedgerError, request_id: RequestId | None) -> LedgerError:

@@ -15,10 +15,10 @@ from ._background import CLOSE_POLL_SECONDS
 from ._balancer import compute_backoff
 from ._call import MIN_BACKOFF_SECONDS, Call
 from ._client import WHOAMI_REQUEST, Client
-from ._codec import JsonObject, decode_json, decode_transaction, encode_json, encode_transaction
+from ._codec import JsonObject, check_type, decode_json, decode_transaction, encode_json, encode_transaction
 from ._errors import LedgerError, attribute_to_write, is_retryable
 from ._model import CommitResult, RequestId, Transaction, TransactionId
-from ._outbox_identity import generate_identity, get_request_id
+from ._outbox_identity import generate_identity, get_age_seconds, get_request_id
 from ._outbox_log import OutboxLog
 from ._request_ids import get_ledger_tag
 from ._writes import EncodedWrite, commit_in_order
@@ -27,6 +27,8 @@ MAX_REFERENCE_BYTES = 1 << 10
 # The limit of a node, less room for the request ID.
 MAX_CONTENT_BYTES = (8 << 20) - (1 << 10)
 MAX_BACKOFF_SECONDS = 5.0
+# Too short for a copy of the directory to be made and to send an entry.
+MAX_UNCHECKED_ENTRY_AGE_SECONDS = 10.0
 COPIED_ENTRY_REMEDY = "check the history of its keys, abandon it, and append it again if it is still needed"
 
 _logger = logging.getLogger("ledgerkv")
@@ -68,8 +70,8 @@ class OutboxStatus:
 
 
 def _encode_entry(entry: OutboxEntry) -> JsonObject:
-    content = encode_transaction(entry.transaction)
-    if len(entry.reference.encode()) > MAX_REFERENCE_BYTES:
+    content = encode_transaction(check_type("entry", entry, OutboxEntry).transaction)
+    if len(check_type("reference", entry.reference, str).encode()) > MAX_REFERENCE_BYTES:
         raise ValueError(f"reference is {entry.reference!r:.64}, expected at most {MAX_REFERENCE_BYTES} bytes")
     if (size_bytes := len(encode_json(content))) > MAX_CONTENT_BYTES:
         raise ValueError(f"the transaction has {size_bytes} bytes of JSON, the limit is {MAX_CONTENT_BYTES}")
@@ -108,6 +110,8 @@ class Outbox:
         # Admits one sender, which owns the fields below.
         self._send_lock = threading.Lock()
         self._principal: str | None = None
+        # The last entry when the cluster named the principal.
+        self._backlog_sequence = 0
         self._last_failure: LedgerError | None = None
 
     def __enter__(self) -> Outbox:
@@ -136,7 +140,7 @@ class Outbox:
             ledger_tag = get_ledger_tag(ledger_id) if ledger_id else (self._log.batch or {}).get("ledger_tag", "")
             for sequence, record in enumerate(records, self._log.last_sequence + 1):
                 identity = generate_identity(identity, self._client._name, self._log.directory_inode, sequence - 1 > self._log.acknowledged_sequence)
-                record["sequence"], record["identity"] = sequence, {**identity, "ledger_tag": ledger_tag}
+                record["sequence"], record["identity"] = sequence, {**identity, "ledger_tag": ledger_tag, "principal": (self._log.batch or {}).get("principal", "")}
             self._log.append_records(records, is_durable=True)
             self._appended.set()
             return self._log.last_sequence
@@ -248,7 +252,14 @@ class Outbox:
     def _commit_entries(self, entries: Sequence[JsonObject], ledger_tags: Sequence[str], deadline: float) -> Iterator[OutboxResult]:
         """Executes one entry for each of ledger_tags."""
         writes = [EncodedWrite(get_request_id(entry["identity"], ledger_tag), entry["transaction"]) for entry, ledger_tag in zip(entries, ledger_tags)]
-        outcomes = commit_in_order(self._transport, writes, deadline, self._closed)
+        header_lines = "Ledger-Match-Tags: *\r\n"
+        # An image of the directory may have sent an entry as another principal. The search is too slow for every handoff.
+        # Images share a client ID, so an expired number is only a suspicion.
+        if entries[0]["identity"].get("principal", "") != self._principal:
+            header_lines += "Ledger-Match-Principals: any\r\n"
+        elif entries[0]["sequence"] <= self._backlog_sequence or get_age_seconds(entries[0]["identity"]) > MAX_UNCHECKED_ENTRY_AGE_SECONDS:
+            header_lines += "Ledger-Match-Principals: retained\r\n"
+        outcomes = commit_in_order(self._transport, writes, deadline, self._closed, header_lines)
         for write, entry in zip(writes, entries):
             try:
                 outcome = next(outcomes)
@@ -271,6 +282,7 @@ class Outbox:
         if self._principal is None:
             winner = Call(self._transport, WHOAMI_REQUEST, deadline, self._closed).execute_request()
             self._principal = decode_json(winner.body, lambda body: str(body["name"]))
+            self._backlog_sequence = self.get_status().last_sequence
         if self._transport.ledger_id is None:
             raise LedgerError("invalid_response", "response has no header Ledger-Id; set ledger_id in the credentials")
         with self._log_lock:

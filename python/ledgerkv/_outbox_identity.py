@@ -34,5 +34,10 @@ def generate_identity(previous: JsonObject, client_name: str, directory_inode: i
     }
 
 
+def get_age_seconds(identity: JsonObject) -> float:
+    """Returns the time since the append."""
+    return time.time() - (int(identity["request_number"]) >> RANDOM_BITS) / 1000
+
+
 def get_request_id(identity: JsonObject, ledger_tag: str) -> RequestId:
     return RequestId(f"{identity['client_id']}.{identity['client_index']}{ledger_tag}", identity["request_number"])

@@ -75,6 +75,8 @@ class OutboxLog:
             try:
                 self._recover_file()
             except FileNotFoundError:
+                if os.fstat(self._marker_descriptor).st_size > 0:
+                    raise OutboxFileError(f"{self._path} is missing, but {SYNC_MARKER_NAME} shows that it existed; to discard its entries, delete that file too") from None
                 self._rewrite_file([])
         except BaseException:
             self.close_files()
@@ -154,16 +156,17 @@ class OutboxLog:
     def _sync_log(self) -> None:
         sync_file(self._descriptor)
         self._synced_bytes = self._size_bytes
-        # A marker that is lost or torn only fails to report damage, so it needs no sync.
+        # The marker is synced too, so that a power loss cannot hide later damage. The records are durable by now, so a failure here must not report them as lost.
         with contextlib.suppress(OSError):
             os.pwrite(self._marker_descriptor, encode_record({"type": "sync", "sequence": self._header_sequence, "synced_bytes": self._synced_bytes}, 0), 0)
+            sync_file(self._marker_descriptor)
 
-    def _check_tail_is_unsynced(self) -> None:
+    def _check_synced_records(self) -> None:
         marker = decode_record(os.pread(self._marker_descriptor, MAX_SYNC_MARKER_BYTES, 0).partition(b"\n")[0] + b"\n") or {}
-        # A compaction changes the header's sequence, and every offset.
-        if marker.get("sequence") == self._header_sequence and marker.get("synced_bytes", 0) > self._size_bytes:
+        # A compaction raises the header's sequence, and changes every offset.
+        if (marker.get("sequence", 0), marker.get("synced_bytes", 0)) > (self._header_sequence, self._size_bytes):
             raise OutboxFileError(
-                f"{self._path}: the synced record at offset {self._size_bytes} is damaged; to discard the entries after sequence {self.last_sequence}, delete {SYNC_MARKER_NAME}"
+                f"{self._path}: the synced record at offset {self._size_bytes} is damaged or missing; to discard the entries after sequence {self.last_sequence}, delete {SYNC_MARKER_NAME}"
             )
 
     def _recover_file(self) -> None:
@@ -186,12 +189,11 @@ class OutboxLog:
                 offset += len(line)
         if self._size_bytes == 0:
             raise OutboxFileError(f"{self._path}: the header is damaged")
-        if offset > self._size_bytes:
-            self._check_tail_is_unsynced()
+        self._check_synced_records()
         os.ftruncate(self._descriptor, self._size_bytes)
+        # An earlier process may have crashed between its rename and this sync. The marker must not describe a log that can still vanish.
+        sync_file(self._directory_descriptor)
         self._sync_log()
-        sync_file(self._marker_descriptor)  # The previous marker may be that of a longer log.
-        sync_file(self._directory_descriptor)  # An earlier process may have crashed between its rename and this sync.
 
     def _apply_record(self, record: JsonObject) -> None:
         record_type, sequence = record["type"], record["sequence"]

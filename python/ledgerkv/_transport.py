@@ -26,6 +26,8 @@ class Request:
     body: bytes | None = None
     content_type: str = "application/json"
     is_write: bool = False
+    header_lines: str = ""
+    """Further headers, each with its CRLF."""
 
 
 def describe_io_error(endpoint: Endpoint, error: OSError) -> LedgerError:
@@ -65,6 +67,9 @@ class Transport:
         self._lock = threading.Lock()
         # None until the credentials or a response name the ledger, and then constant.
         self.ledger_id = credentials.ledger_id
+        self.has_asked_for_ledger_id = False
+        # Set once every node is known to decode an addition.
+        self.supports_additions = False
         self.discovery: MemberDiscovery | None = None
         # Without TLS, nothing authenticates an address for the token.
         if discover_members and (schemes == {"https"} or schemes == {"http"} and not credentials.token):
@@ -85,7 +90,7 @@ class Transport:
 
     def encode_request(self, endpoint: Endpoint, request: Request) -> bytes:
         head = f"{'GET' if request.body is None else 'POST'} {request.target} HTTP/1.1\r\nHost: {endpoint.address}\r\n"
-        head += f"{self._authorization}Ledger-Id: {self.ledger_id or '*'}\r\n"
+        head += f"{self._authorization}Ledger-Id: {self.ledger_id or '*'}\r\n{request.header_lines}"
         if self.discovery:
             head += f"Ledger-Members: {endpoint.members_tag}\r\n"
         if request.body is not None:

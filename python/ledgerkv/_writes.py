@@ -6,10 +6,11 @@ import threading
 import time
 from collections.abc import Iterator, Sequence
 
+from ._attempt import Attempt
 from ._balancer import compute_backoff
 from ._call import MAX_BACKOFF_SECONDS, MIN_BACKOFF_SECONDS, Call
 from ._codec import JsonObject, decode_json, decode_write_result, encode_json
-from ._errors import LedgerError, create_timeout_error, is_retryable
+from ._errors import LedgerError, create_timeout_error, decide_outcome, is_retryable
 from ._hedging import LatencyClass
 from ._model import CommitResult, RequestId
 from ._transport import Request, Transport
@@ -21,36 +22,65 @@ BULK_BODY_BYTES = 64 << 10
 class EncodedWrite:
     def __init__(self, request_id: RequestId, content: JsonObject) -> None:
         self.request_id = request_id
+        self.has_addition = any("add" in write for write in content["writes"])
         self.body = encode_json({"client_id": request_id.client_id, "request_number": request_id.number, **content})
 
     def decode_result(self, response: bytes) -> CommitResult | LedgerError:
         return decode_json(response, lambda body: decode_write_result(body, self.request_id))
 
 
-def _create_request(target: str, body: bytes, content_type: str) -> Request:
-    return Request(target, LatencyClass.WRITE if len(body) < BULK_BODY_BYTES else LatencyClass.BULK, body, content_type, is_write=True)
+def _create_request(target: str, body: bytes, content_type: str, header_lines: str) -> Request:
+    return Request(target, LatencyClass.WRITE if len(body) < BULK_BODY_BYTES else LatencyClass.BULK, body, content_type, is_write=True, header_lines=header_lines)
 
 
-def commit_request(transport: Transport, write: EncodedWrite, deadline: float, canceled: threading.Event | None = None) -> CommitResult | LedgerError:
+def _execute_write(transport: Transport, request: Request, deadline: float, canceled: threading.Event | None) -> Attempt:
+    """Fixes the ledger before the first attempt, since a request ID executes once in each ledger."""
+    if transport.ledger_id is None and not transport.has_asked_for_ledger_id:
+        try:
+            Call(transport, Request("/healthz", LatencyClass.LOCAL_READ), deadline, canceled).execute_request()
+        except LedgerError as failure:
+            # Any final response will do. Behind a proxy that drops the header, no request can learn the ID.
+            if is_retryable(failure) or failure.code == "closed":
+                failure.outcome = decide_outcome(failure, may_be_submitted=False)
+                raise
+        transport.has_asked_for_ledger_id = True
+    return Call(transport, request, deadline, canceled).execute_request()
+
+
+def _select_ordered_prefix(transport: Transport, writes: Sequence[EncodedWrite]) -> Sequence[EncodedWrite]:
+    """Release 0.1.0 continues a stream after an addition, so later writes would overtake it."""
+    return writes[: next((index + 1 for index, write in enumerate(writes) if write.has_addition and not transport.supports_additions), None)]
+
+
+def commit_request(
+    transport: Transport, write: EncodedWrite, deadline: float, canceled: threading.Event | None = None, header_lines: str = ""
+) -> CommitResult | LedgerError:
     try:
-        winner = Call(transport, _create_request("/v1/transactions", write.body, "application/json"), deadline, canceled).execute_request()
+        winner = _execute_write(transport, _create_request("/v1/transactions", write.body, "application/json", header_lines), deadline, canceled)
         return write.decode_result(winner.body)
     except LedgerError as failure:
         return failure
 
 
-def commit_in_order(transport: Transport, writes: Sequence[EncodedWrite], deadline: float, canceled: threading.Event) -> Iterator[CommitResult | LedgerError]:
+def commit_in_order(transport: Transport, writes: Sequence[EncodedWrite], deadline: float, canceled: threading.Event, header_lines: str) -> Iterator[CommitResult | LedgerError]:
     """Yields a result for each of writes, or raises LedgerError. The caller stops at the first result that is not final."""
+    for write, result in zip(writes, _stream_writes(transport, writes, deadline, canceled, header_lines)):
+        if write.has_addition and (isinstance(result, CommitResult) or result.outcome == "refused" and result.code not in ("invalid_request", "too_large")):
+            transport.supports_additions = True  # The leader has evaluated it.
+        yield result
+
+
+def _stream_writes(transport: Transport, writes: Sequence[EncodedWrite], deadline: float, canceled: threading.Event, header_lines: str) -> Iterator[CommitResult | LedgerError]:
     max_line_count, retry_count = len(writes), 0
     while writes:
-        sent = writes[:max_line_count]
+        sent = _select_ordered_prefix(transport, writes[:max_line_count])
         if len(sent) == 1:
-            yield commit_request(transport, sent[0], deadline, canceled)
+            yield commit_request(transport, sent[0], deadline, canceled, header_lines)
             writes = writes[1:]
             continue
         body = b"".join(write.body + b"\n" for write in sent)
         try:
-            winner = Call(transport, _create_request("/v1/transactions/stream", body, "application/x-ndjson"), deadline, canceled).execute_request()
+            winner = _execute_write(transport, _create_request("/v1/transactions/stream", body, "application/x-ndjson", header_lines), deadline, canceled)
         except LedgerError as failure:
             if failure.code != "too_large":
                 raise

@@ -91,6 +91,7 @@ class Driver:
 
     def __init__(self, client: Client) -> None:
         self.client = client
+        self.update_failure: BaseException | None = None
 
     def execute_command(self, command: dict[str, Any]) -> None:
         client, key, position = self.client, command["key"], parse_position(command["position"])
@@ -103,7 +104,12 @@ class Driver:
             case "update":
                 with ThreadPoolExecutor(command["number"]) as pool:
                     for update in [pool.submit(extend_value, client, key) for _ in range(command["number"])]:
+                        self.update_failure = update.exception()
                         update.result()
+            case "resolve":
+                if not isinstance(failure := self.update_failure, LedgerError) or failure.transaction is None:
+                    raise ValueError("the last update left no transaction to resolve")
+                print_message(transaction_id=client.commit_transaction(failure.transaction, request_id=failure.request_id).transaction_id)
             case "get":
                 print_items([client.get_item(key, consistency="session" if command["session"] else "linearizable", as_of=position)])
             case "scan":

@@ -4,6 +4,7 @@ package httpapi
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -196,6 +197,7 @@ func (s *Server) runHandler(e *exchange) *service.Error {
 	if e.call.GetPrincipal() != nil {
 		e.markAuthenticated()
 		s.advertiseMembers(e)
+		failure = cmp.Or(e.applyRequestScope(), failure)
 	}
 	if failure != nil {
 		return failure

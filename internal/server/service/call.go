@@ -18,6 +18,8 @@ type Call struct {
 	Credentials [2]access.Credential
 	// CredentialFailure is why the request has no valid credential, or nil.
 	CredentialFailure *Error
+	// Matching applies to the request's transactions.
+	Matching RequestMatching
 	// GetBufferedBytes returns the memory of the request and of the response so far.
 	GetBufferedBytes func() int
 
@@ -56,6 +58,7 @@ func (c *Call) Finish() {
 	c.resetContext(context.Background(), time.Time{})
 	c.Credentials, c.CredentialFailure = [2]access.Credential{}, nil
 	c.operation, c.principal, c.hasAuthorizedKeys = nil, nil, false
+	c.Matching = RequestMatching{}
 	c.keys[0] = nil
 	c.SetTask(nil)
 }

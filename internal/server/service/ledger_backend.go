@@ -18,6 +18,12 @@ type HistoryQuery struct {
 	IncludesBound bool
 }
 
+// RequestKey is a request ID with the principal to which it is scoped.
+type RequestKey struct {
+	Principal, ClientID []byte
+	Number              uint64
+}
+
 // LedgerBackend answers from the node's ledger, under the rules of Backend. An
 // ID that never commits gives cluster.ErrTransactionInvalid.
 type LedgerBackend interface {
@@ -30,6 +36,8 @@ type LedgerBackend interface {
 	ScanItemsAsOf(ctx context.Context, scan transaction.ScanRange, asOf ledger.TransactionID) (transaction.Page, error)
 	// ConfirmClusterVersion returns an active cluster version. If that is below minimum, it was still the newest after the call began.
 	ConfirmClusterVersion(ctx context.Context, minimum ledger.ClusterVersion) (ledger.ClusterVersion, error)
+	// GetRequestStates looks up keys in the request table. It is linearizable.
+	GetRequestStates(ctx context.Context, keys []RequestKey) ([]transaction.RequestState, error)
 	// FindLastID returns the ID of the last record whose time is at most limit, or the first ID if limit
 	// precedes the ledger. It waits until the answer is final, or fails with cluster.ErrFutureTime.
 	FindLastID(ctx context.Context, limit ledger.Timestamp) (ledger.TransactionID, error)

@@ -39,6 +39,8 @@ type Service struct {
 	genesis    *ledger.Genesis
 	principals *access.Table
 	logger     *slog.Logger
+	// clientTags is the result of listClientTags.
+	clientTags []string
 	// principalsSyncedAt is a time before which every committed change is in principals.
 	principalsSyncedAt atomic.Pointer[time.Time]
 	// supportsAdditions is set once cluster version 2 is known to be active.
@@ -55,6 +57,7 @@ func New(options Options) *Service {
 		members:             options.Members,
 		backups:             options.Backups,
 		genesis:             options.Genesis,
+		clientTags:          listClientTags(options.Genesis),
 		principals:          options.Principals,
 		logger:              options.Logger,
 		principalChangeSlot: make(chan struct{}, 1),

@@ -23,6 +23,7 @@ type Operation string
 const (
 	Commit       Operation = "commit"        // Entries, one at a time; a TransactionID and any Sums each
 	Update       Operation = "update"        // Key, to whose value Number concurrent read-modify-writes each append "x"
+	Resolve      Operation = "resolve"       // commits the transaction in the error of the last Update; its TransactionID
 	Get          Operation = "get"           // Key, Session, Position; an item if the key exists
 	Scan         Operation = "scan"          // Key as a prefix, Position; the items
 	History      Operation = "history"       // Key, Position; the writes before it, newest first

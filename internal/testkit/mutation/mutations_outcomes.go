@@ -19,6 +19,24 @@ func init() {
 		"client/import.go", "hasOwnID && failure.Code == ErrRequestConflict", "hasOwnID")
 	register("import-omits-read-right", "./tests", "TestImportChecksTheReadRightOfAnAddition", "not_found",
 		"client/import_rows.go", "requireRight(RightRead, write.Key)", "")
+	register("import-forgets-earlier-tags", "./tests", "TestImportExecutesEachRowOnceAcrossRestores", "counts of the import",
+		"client/import.go", " matching: requestMatching{taggedPrefix: r.result.ClientID},", "")
+	register("own-id-overtakes-stopped-row", "./tests", "TestImportExecutesEachRowOnceAcrossRestores", "not_found",
+		"client/stream.go", "if mayNeedTag ||", "if mayNeedTag && s.identity.mayTakeTag ||")
+	register("principal-is-not-bound", "./tests", "TestClientKeepsItsPrincipalWhenItsCertificateIsReplaced", "unauthenticated",
+		"client/call.go", "r.principalName = *name", "")
+	register("transfer-is-repeated", "./client", "TestTransferToAnyVoterIsSubmittedOnce", "count of transfer requests",
+		"client/members.go", ", isUnrepeatable: id == 0", "")
+	register("first-write-has-no-ledger", "./client", "TestFirstWriteWaitsForTheLedgerID", "count of requests for the ledger ID",
+		"client/request_scope.go", "!c.hasAskedForLedgerID.Load()", "false")
+	register("old-node-refuses-addition", "./client", "TestNoEntryFollowsAnAdditionToRelease010", "upgrade_required",
+		"client/attempt.go", "case unknownAdditionPattern.MatchString(b.Error.Message):", "case false:")
+	register("entry-overtakes-addition", "./client", "TestNoEntryFollowsAnAdditionToRelease010", "should not contain",
+		"client/stream.go", "previous.hasAddition && !supportsAdditions", "false && supportsAdditions")
+	register("truncated-outbox-opens", "./client", "TestOutboxReportsMissingRecords", "a truncated log",
+		"client/outbox_log.go", "l.checkSyncedRecords(); err != nil", "l.checkSyncedRecords(); err != nil && offset > l.sizeBytes")
+	register("missing-outbox-opens", "./client", "TestOutboxReportsMissingRecords", "a missing log",
+		"client/outbox_log.go", "info.Size() > 0", "info.Size() < 0")
 	register("title-hides-empty-value", "./internal/base/importfile", "TestAmbiguousInputNamesItsCause", "An error is expected",
 		"internal/base/importfile/csv_layout.go", "if !isTitle ||", "if !isTitle && false ||")
 	register("null-is-absent", "./client", "FuzzDecodersAreAsStrictAsTheAPI", "null",

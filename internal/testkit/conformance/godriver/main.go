@@ -19,9 +19,10 @@ import (
 )
 
 type driver struct {
-	client      *client.Client
-	outbox      *client.Outbox
-	outputMutex sync.Mutex
+	client        *client.Client
+	outbox        *client.Outbox
+	outputMutex   sync.Mutex
+	updateFailure *client.Error
 }
 
 func main() {
@@ -120,7 +121,15 @@ func (d *driver) executeCommand(ctx context.Context, command conformance.Command
 				return err
 			})
 		}
-		return updates.Wait()
+		err = updates.Wait()
+		d.updateFailure, _ = errors.AsType[*client.Error](err)
+	case conformance.Resolve:
+		if d.updateFailure == nil || d.updateFailure.Transaction == nil {
+			return errors.New("the last update left no transaction to resolve")
+		}
+		result, err := d.client.Commit(ctx, *d.updateFailure.Transaction)
+		d.printMessage(conformance.Message{TransactionID: result.TransactionID.String()})
+		return err
 	case conformance.GetEndpoints:
 		for _, url := range d.client.GetEndpoints() {
 			d.printMessage(conformance.Message{Key: url})

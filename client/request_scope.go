@@ -1,0 +1,66 @@
+package client
+
+import (
+	"context"
+	"time"
+)
+
+// A request ID executes at most once per ledger and principal. A client therefore fixes both before the first attempt of a write.
+
+const (
+	headerPrincipal       = "Ledger-Principal"
+	headerMatchTags       = "Ledger-Match-Tags"
+	headerMatchPrincipals = "Ledger-Match-Principals"
+)
+
+// requestMatching asks a node to look for attempts that an earlier process may have made in another scope.
+type requestMatching struct {
+	// taggedPrefix, unless empty, starts the client IDs that may have run under any ledger's tag. "*" selects all.
+	taggedPrefix string
+	// otherPrincipals, unless empty, selects their outcomes that make a request a conflict: "retained" or "any".
+	otherPrincipals string
+}
+
+// executeChange is executeRequest for a request that changes the cluster.
+func (c *Client) executeChange(ctx context.Context, r request) callResult {
+	if c.getLedgerID() == anyLedgerID && !c.hasAskedForLedgerID.Load() {
+		result := c.executeRequest(ctx, request{target: probePath, class: classLocalRead, deadline: r.deadline})
+		// Any final response will do. Behind a proxy that drops the header, no request can learn the ID.
+		if result.failure != nil && (result.endpoint == nil || result.failure.Code.isRetryable()) {
+			return callResult{failure: result.failure}
+		}
+		c.hasAskedForLedgerID.Store(true)
+	}
+	return c.executeRequest(ctx, r)
+}
+
+// executeTransactions is executeChange for a request with request IDs.
+func (c *Client) executeTransactions(ctx context.Context, r request) callResult {
+	if failure := c.bindPrincipal(ctx, r.deadline); failure != nil {
+		return callResult{failure: failure}
+	}
+	return c.executeChange(ctx, r)
+}
+
+// bindPrincipal makes every later request name the current principal, if a later handshake may present another's certificate.
+func (c *Client) bindPrincipal(ctx context.Context, deadline time.Time) *Error {
+	if !c.options.reloadsCertificate() || c.principalName.Load() != nil {
+		return nil
+	}
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	var own Principal
+	if failure := c.fetchJSON(ctx, request{target: whoamiPath, class: classLinearizableRead}, &own); failure != nil {
+		return failure
+	}
+	c.principalName.CompareAndSwap(nil, &own.Name)
+	return nil
+}
+
+// fetchWritingPrincipal returns the principal of this client's later writes.
+func (c *Client) fetchWritingPrincipal(ctx context.Context) (ownPrincipalBody, error) {
+	if failure := c.bindPrincipal(ctx, c.getDeadline(ctx)); failure != nil {
+		return ownPrincipalBody{}, failure
+	}
+	return c.fetchOwnPrincipal(ctx)
+}

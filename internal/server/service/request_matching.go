@@ -1,0 +1,122 @@
+package service
+
+import (
+	"bytes"
+	"slices"
+
+	"hubbard.example/ledgerkv/internal/model/access"
+	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// RequestMatching widens the search for earlier attempts of a request. An import, or a copy of an outbox, cannot
+// know under which tag or principal those ran. The entry node does the search, so replicas need no rule for it.
+type RequestMatching struct {
+	// IncludesTags equates the client IDs that start with ClientPrefix and differ only in a ledger's tag.
+	IncludesTags bool
+	ClientPrefix string
+	// IncludesPrincipals makes a request ID that another principal has used a conflict.
+	IncludesPrincipals bool
+	// IncludesExpired extends that to an ID that the other principal may have used, because its number has expired there.
+	IncludesExpired bool
+}
+
+// listClientTags returns the empty tag, and the tags of the ledger of genesis and of its ancestors.
+func listClientTags(genesis *ledger.Genesis) []string {
+	tags := []string{""}
+	if genesis != nil {
+		tags = append(tags, ledger.GetClientTag(genesis.LedgerID))
+	}
+	for ; genesis != nil && genesis.Parent != nil; genesis = genesis.Parent.Genesis {
+		tags = append(tags, ledger.GetClientTag(genesis.Parent.LedgerID))
+	}
+	return tags
+}
+
+// listClientIDs returns the client ID of request, and then the others that matching equates with it.
+func (s *Service) listClientIDs(matching RequestMatching, request *transaction.Request) [][]byte {
+	clientIDs := [][]byte{request.ClientID}
+	if !matching.IncludesTags || !s.isRestored() || !bytes.HasPrefix(request.ClientID, []byte(matching.ClientPrefix)) {
+		return clientIDs
+	}
+	untagged := request.ClientID
+	for _, tag := range s.clientTags[1:] {
+		if prefix, hasTag := bytes.CutSuffix(request.ClientID, []byte(tag)); hasTag {
+			untagged = prefix
+		}
+	}
+	for _, tag := range s.clientTags {
+		if clientID := slices.Concat(untagged, []byte(tag)); !bytes.Equal(clientID, request.ClientID) {
+			clientIDs = append(clientIDs, clientID)
+		}
+	}
+	return clientIDs
+}
+
+func (s *Service) isRestored() bool {
+	return s.genesis != nil && s.genesis.Parent != nil
+}
+
+// matchRequests gives each request the client ID under which its principal has already run it, so that the leader answers
+// a retry. It returns how many requests may be submitted: none from the first new one on, if another principal has run that.
+func (s *Service) matchRequests(call *Call, requests []transaction.Request) (permittedCount int, err error) {
+	checksPrincipals := call.Matching.IncludesPrincipals && s.principals != nil
+	if !checksPrincipals && (!call.Matching.IncludesTags || !s.isRestored()) {
+		return len(requests), nil
+	}
+	call.detachTask()
+	var keys []RequestKey
+	endIndexes := make([]int, len(requests))
+	for index := range requests {
+		if request := &requests[index]; request.Number != 0 {
+			for _, clientID := range s.listClientIDs(call.Matching, request) {
+				keys = append(keys, RequestKey{request.Principal, clientID, request.Number})
+			}
+		}
+		endIndexes[index] = len(keys)
+	}
+	states, err := s.ledger.GetRequestStates(call, keys)
+	if err != nil {
+		return 0, err
+	}
+	firstNewIndex, startIndex := -1, 0
+	for index, endIndex := range endIndexes {
+		if match := findRecordedState(states[startIndex:endIndex]); match >= 0 {
+			requests[index].ClientID = keys[startIndex+match].ClientID
+		} else if firstNewIndex < 0 && requests[index].Number != 0 {
+			firstNewIndex = index
+		}
+		startIndex = endIndex
+	}
+	// The other sender kept the same order, so it ran no later request unless it ran this one.
+	if checksPrincipals && firstNewIndex >= 0 {
+		if isUsed, err := s.isUsedByAnotherPrincipal(call, &requests[firstNewIndex]); isUsed || err != nil {
+			return firstNewIndex, err
+		}
+	}
+	return len(requests), nil
+}
+
+// findRecordedState returns the index of the first retained outcome, or else of the first expired one, or else -1.
+func findRecordedState(states []transaction.RequestState) int {
+	if index := slices.Index(states, transaction.RequestDecided); index >= 0 {
+		return index
+	}
+	return slices.Index(states, transaction.RequestEvicted)
+}
+
+// isUsedByAnotherPrincipal ignores the writers of other keys, who must not be able to block request.
+func (s *Service) isUsedByAnotherPrincipal(call *Call, request *transaction.Request) (bool, error) {
+	var keys []RequestKey
+	clientIDs := s.listClientIDs(call.Matching, request)
+	for _, other := range s.principals.ListPrincipals() {
+		if other.Name == call.principal.Name || other.HasRight(access.Write) && !other.Allows(access.Write, request.Writes[0].Key) {
+			continue
+		}
+		for _, clientID := range clientIDs {
+			keys = append(keys, RequestKey{other.GetNameBytes(), clientID, request.Number})
+		}
+	}
+	states, err := s.ledger.GetRequestStates(call, keys)
+	return slices.Contains(states, transaction.RequestDecided) || call.Matching.IncludesExpired && slices.Contains(states, transaction.RequestEvicted), err
+}

@@ -1,0 +1,121 @@
+package tests
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/client"
+	"hubbard.example/ledgerkv/internal/testkit/conformance"
+	"hubbard.example/ledgerkv/internal/testkit/localcluster"
+)
+
+const mockCommitBody = `{"transaction_id":"2.2","status":"committed"}`
+
+// startMockLedger serves ledgerID. It passes each transaction that it accepts to handleWrite, and holds no key.
+func startMockLedger(t *testing.T, ledgerID string, handleWrite http.HandlerFunc) (url string) {
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		expectedID := request.Header.Get("Ledger-Id")
+		if expectedID == "*" {
+			writer.Header().Set("Ledger-Id", ledgerID)
+		}
+		switch {
+		case expectedID != "*" && expectedID != ledgerID:
+			http.Error(writer, `{"error":{"code":"wrong_ledger","message":"mock"},"outcome":"not_submitted"}`, http.StatusMisdirectedRequest)
+		case request.URL.Path == "/v1/transactions":
+			handleWrite(writer, request)
+		default:
+			fmt.Fprint(writer, `{"items":[],"read_at":"2.1"}`)
+		}
+	}))
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+func TestConformanceOfTheFirstWriteWithTwoLedgers(t *testing.T) {
+	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
+		var writeCounts [2]atomic.Int64
+		var endpoints []string
+		for index, ledgerID := range []string{"aaaaaaaa", "bbbbbbbb"} {
+			endpoints = append(endpoints, startMockLedger(t, ledgerID, func(writer http.ResponseWriter, _ *http.Request) {
+				if writeCounts[index].Add(1) == 1 {
+					panic(http.ErrAbortHandler)
+				}
+				fmt.Fprint(writer, mockCommitBody)
+			}))
+		}
+		startDriver(ctx, t, program, conformance.Configuration{Endpoints: endpoints}).putValue("key", nil)
+		require.Zero(t, writeCounts[0].Load()*writeCounts[1].Load(), "both ledgers executed the write")
+	})
+}
+
+func TestConformanceOfARequestThatIsTruncatedInTransit(t *testing.T) {
+	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
+		var writeCount atomic.Int64
+		endpoint := startMockLedger(t, mockLedgerID, func(writer http.ResponseWriter, _ *http.Request) {
+			switch writeCount.Add(1) {
+			case 1:
+				panic(http.ErrAbortHandler)
+			case 2:
+				http.Error(writer, `{"error":{"code":"invalid_request","message":"malformed HTTP request: \"unexpected EOF\""},"outcome":"refused"}`, http.StatusBadRequest)
+			default:
+				fmt.Fprint(writer, mockCommitBody)
+			}
+		})
+		startDriver(ctx, t, program, conformance.Configuration{Endpoints: []string{endpoint}}).putValue("key", nil)
+	})
+}
+
+func TestConformanceOfAnUpdateWithAnUnknownOutcome(t *testing.T) {
+	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
+		bodies := make(chan string, 100)
+		var isResolvable atomic.Bool
+		endpoint := startMockLedger(t, mockLedgerID, func(writer http.ResponseWriter, request *http.Request) {
+			if bodies <- readRequestBody(request); isResolvable.Load() {
+				fmt.Fprint(writer, mockCommitBody)
+			} else {
+				fmt.Fprint(writer, `{"status":"garbled"}`)
+			}
+		})
+		d := startDriver(ctx, t, program, conformance.Configuration{Endpoints: []string{endpoint}})
+		d.requireFailure(conformance.Command{Operation: conformance.Update, Key: "key", Number: 1}, "invalid_response", "unknown")
+		isResolvable.Store(true)
+		require.Equal(t, "2.2", d.runCommand(conformance.Command{Operation: conformance.Resolve})[0].TransactionID)
+		first := <-bodies
+		require.Contains(t, first, `"exists":false`)
+		require.Equal(t, first, <-bodies)
+	})
+}
+
+func readRequestBody(request *http.Request) string {
+	body, _ := io.ReadAll(request.Body) // A truncated body fails the comparison.
+	return string(body)
+}
+
+func TestConformanceOfAnAdditionOnRelease010(t *testing.T) {
+	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
+		cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 1, Binary: getOldBinary(t)})
+		d := startDriver(ctx, t, program, conformance.Configuration{Endpoints: cluster.GetEndpoints()})
+		const addition = `{"writes":[{"key":"count","add":1}]}`
+		d.requireFailure(newCommit(formatEntry(addition)), "upgrade_required", "not_submitted")
+		_, err := newClient(t, cluster.GetEndpoints()...).Import(ctx, strings.NewReader(`{"key":"imported","value":""}`+addition), client.ImportOptions{})
+		require.ErrorIs(t, err, client.ErrUpgradeRequired)
+
+		d.openOutbox(t.TempDir())
+		d.appendEntries(newPutEntry("earlier", nil), formatEntry(addition), newPutEntry("later", nil))
+		results := d.requireFailure(flushCommand, "upgrade_required", "unknown")
+		require.Len(t, results, 1)
+		require.Equal(t, []conformance.Message{{Key: "earlier", TransactionID: results[0].TransactionID}}, d.runCommand(conformance.Command{Operation: conformance.Scan}), "a write overtook the addition")
+
+		replaceBinaries(ctx, t, cluster, binaryPath, cluster.Nodes...)
+		finalizeUpgrade(ctx, t, cluster)
+		require.Equal(t, map[string]int64{"count": 1}, d.runCommand(flushCommand)[0].Sums)
+	})
+}

@@ -1,0 +1,98 @@
+package tests
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/client"
+	"hubbard.example/ledgerkv/internal/testkit/conformance"
+	"hubbard.example/ledgerkv/internal/testkit/localcluster"
+)
+
+// restoreWholeCluster returns a one-node cluster with every record of parent.
+func restoreWholeCluster(ctx context.Context, t *testing.T, parent *localcluster.Cluster, flags ...string) *localcluster.Cluster {
+	location := t.TempDir()
+	runCommand(ctx, t, listBackupArguments(parent, location)...)
+	child, _ := startChildCluster(ctx, t, parent, 1, append([]string{"restore", location}, flags...)...)
+	return child
+}
+
+// The images never learn the tag of the second ledger, in which the originals send their entries.
+func TestConformanceOfOutboxImageAfterTwoRestores(t *testing.T) {
+	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
+		startTerminal := func(cluster *localcluster.Cluster) *driverProcess {
+			return startDriver(ctx, t, program, conformance.Configuration{Endpoints: cluster.GetEndpoints()})
+		}
+		first, increment := startCluster(ctx, t, localcluster.Options{NodeCount: 1}), formatEntry(`{"writes":[{"key":"count","add":1}]}`)
+		directories := []string{t.TempDir(), t.TempDir()}
+		var images [][]byte
+		for index, directory := range directories {
+			d := startTerminal(first)
+			if index == 1 {
+				d.putValue("count", []byte("0")) // Only this outbox knows a ledger ID when it appends.
+			}
+			d.openOutbox(directory)
+			d.appendEntries(increment, increment, increment)
+			d.killProcess()
+			images = append(images, readOutboxLog(t, directory))
+		}
+		flushImages := func(cluster *localcluster.Cluster) (results []conformance.Message) {
+			for index, directory := range directories {
+				d := startTerminal(cluster).restoreOutbox(directory, images[index])
+				results = append(results, d.runCommand(flushCommand)...)
+				d.killProcess()
+			}
+			return results
+		}
+		second := restoreWholeCluster(ctx, t, first)
+		expected := flushImages(second)
+		require.Equal(t, map[string]int64{"count": 6}, expected[5].Sums)
+		for _, flags := range [][]string{nil, {"--keep-client-ids"}} {
+			require.Equal(t, expected, flushImages(restoreWholeCluster(ctx, t, second, flags...)), "entries executed again")
+		}
+	})
+}
+
+func TestConformanceOfOutboxImageUnderAnotherPrincipal(t *testing.T) {
+	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
+		cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 1, UseTLS: true})
+		credentials := map[string]string{}
+		for _, name := range []string{"old", "new"} {
+			credentials[name] = issueTerminalCredentials(ctx, t, cluster.AdminDirectory, name, "--grant", "read,write")
+		}
+		startTerminal := func(name string) *driverProcess {
+			return startDriver(ctx, t, program, conformance.Configuration{Credentials: credentials[name]})
+		}
+		// The first copy sends a backlog that was appended as "old". The second is an image in the same directory.
+		for _, test := range []struct {
+			key, first, second string
+			isExpired          bool
+		}{{"forward", "old", "new", false}, {"backward", "new", "old", false}, {"expired", "old", "new", true}} {
+			d, directory, increment := startTerminal("old"), t.TempDir(), formatEntry(`{"writes":[{"key":%q,"add":1}]}`, test.key)
+			d.openOutbox(directory)
+			d.appendEntries(newPutEntry("sent", nil))
+			d.runCommand(flushCommand)
+			d.appendEntries(increment, increment)
+			d.killProcess()
+			image := readOutboxLog(t, directory)
+			d = startTerminal(test.first).restoreOutbox(directory, image)
+			require.Len(t, d.runCommand(flushCommand), 2)
+			d.killProcess()
+			if test.isExpired {
+				options, err := client.LoadCredentials(credentials[test.first])
+				require.NoError(t, err)
+				expireLastRequest(ctx, t, connectToCluster(t, options), test.key)
+			}
+
+			d = startTerminal(test.second).restoreOutbox(directory, image)
+			d.appendEntries(increment)
+			for sequence := range uint64(2) {
+				require.Empty(t, d.requireFailure(flushCommand, "outbox_copied", "unknown"), test.key)
+				d.runCommand(conformance.Command{Operation: conformance.Abandon, Number: sequence + 2})
+			}
+			require.Equal(t, map[string]int64{test.key: 3}, d.runCommand(flushCommand)[0].Sums)
+		}
+	})
+}
