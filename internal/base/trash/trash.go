@@ -4,7 +4,8 @@
 //
 // Invariants:
 //  1. A removed name is gone when Remove returns, as with the wrapped file system.
-//  2. A file that has another link, or is open in any process, is never truncated or reused.
+//  2. A file that has another link, or is open in any process, is never truncated or reused. Nor is
+//     one to which a power loss could bring back a link.
 //  3. Nothing reads the trash directory's files, so any of them may be deleted at any time.
 package trash
 
@@ -23,7 +24,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"hubbard.example/ledgerkv/internal/base/durable"
 	"hubbard.example/ledgerkv/internal/base/timing"
 )
 
@@ -55,6 +55,8 @@ type FileSystem struct {
 	cancel      context.CancelFunc
 	worker      sync.WaitGroup
 	reusable    reusePool
+	// directorySyncs is owned by the goroutine.
+	directorySyncs map[string]directorySync
 }
 
 // Start wraps base, and starts to free what an earlier process left in the trash.
@@ -145,8 +147,13 @@ func (f *FileSystem) freeBatch(ctx context.Context, delay time.Duration) (hasKep
 	if len(files) == 0 || !timing.SleepContext(ctx, delay) {
 		return false
 	}
-	unused := f.reusable.replaceFiles(files, min(maxReusableBytes, f.getSpareBytes()/spareShareDivisor))
-	return len(unused) > 0 && f.freeFiles(ctx, unused) || len(unused) < len(files)
+	// A power loss must not keep a truncation or new content, and undo a removal before it.
+	isDurable, reusableBytes := f.syncChangedDirectories() == nil, int64(-1)
+	if isDurable {
+		reusableBytes = min(maxReusableBytes, f.getSpareBytes()/spareShareDivisor)
+	}
+	unused := f.reusable.replaceFiles(files, reusableBytes)
+	return len(unused) > 0 && f.freeFiles(ctx, unused, isDurable) || len(unused) < len(files)
 }
 
 func (f *FileSystem) listFiles() (files []removedFile) {
@@ -160,7 +167,7 @@ func (f *FileSystem) listFiles() (files []removedFile) {
 }
 
 // freeFiles keeps a file that is open, whose last close would free it at once.
-func (f *FileSystem) freeFiles(ctx context.Context, files []removedFile) (hasKeptFiles bool) {
+func (f *FileSystem) freeFiles(ctx context.Context, files []removedFile, isDurable bool) (hasKeptFiles bool) {
 	var totalBytes int64
 	files = slices.DeleteFunc(files, func(removed removedFile) bool {
 		file, _, err := openUnreferencedFile(removed.path)
@@ -171,8 +178,6 @@ func (f *FileSystem) freeFiles(ctx context.Context, files []removedFile) (hasKep
 		hasKeptFiles = hasKeptFiles || isKept
 		return isKept
 	})
-	// A power loss must not keep a truncation and undo the rename before it.
-	isDurable := len(files) > 0 && durable.SyncDirectory(f.FS, f.directory) == nil
 	schedule := newTruncationSchedule(totalBytes, drainDuration)
 	deadline := schedule.stepTime.Add(maxBatchDuration)
 	for _, removed := range files {

@@ -138,6 +138,18 @@ func checkVoters(current, next *ledger.Membership, caughtUpIDs, incompleteIDs []
 	return nil
 }
 
+// CheckUnverifiedRemoval is for a removal that a node of release 0.1.0 has forwarded, and so has verified no copy. A member
+// of that release does not say whether it lacks chunks, so enough of the voters of next must be among completeIDs.
+func CheckUnverifiedRemoval(current, next *ledger.Membership, completeIDs []ledger.NodeID) error {
+	voters := next.GetVoterIDs()
+	complete := slices.DeleteFunc(slices.Clone(voters), func(id ledger.NodeID) bool { return !slices.Contains(completeIDs, id) })
+	if len(voters) < len(current.GetVoterIDs()) && len(complete) < GetRequiredCopyCount(len(voters)) {
+		return fmt.Errorf("only the voters %v are known to have the old chunks, expected %d; send the request to an upgraded node, which verifies the copies",
+			complete, GetRequiredCopyCount(len(voters)))
+	}
+	return nil
+}
+
 // GetRequiredCopyCount returns how many copies of a chunk survive the loss of as many disks as voterCount voters tolerate.
 func GetRequiredCopyCount(voterCount int) int {
 	return voterCount - cluster.GetMajority(voterCount) + 1

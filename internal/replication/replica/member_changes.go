@@ -106,7 +106,14 @@ func (r *Replica) decideChangeRequest(current *ledger.Membership, caughtUpIDs []
 	state, request := &r.coordinator, r.coordinator.request
 	next, err := request.Plan(r.genesis, current)
 	if err == nil {
-		if err = request.CheckAvailability(current, next, r.nodeID, caughtUpIDs, r.consensus.GetIncompleteIDs(caughtUpIDs)); err != nil && !hasCheckEnded {
+		incompleteIDs := r.consensus.GetIncompleteIDs(caughtUpIDs)
+		err = request.CheckAvailability(current, next, r.nodeID, caughtUpIDs, incompleteIDs)
+		if err == nil && next != nil && state.originID != r.nodeID && r.getMemberBuild(state.originID) == cluster.FirstBuild {
+			err = membership.CheckUnverifiedRemoval(current, next, slices.DeleteFunc(slices.Clone(caughtUpIDs), func(id ledger.NodeID) bool {
+				return slices.Contains(incompleteIDs, id) || r.getMemberBuild(id) == cluster.FirstBuild
+			}))
+		}
+		if err != nil && !hasCheckEnded {
 			return
 		}
 	}

@@ -146,7 +146,7 @@ func (s *archiveService) listLiveVoters() (ids []ledger.NodeID) {
 }
 
 // newReader returns the source of the pruned chunks of current, which works until ctx ends or the node begins to stop.
-func (s *archiveService) newReader(ctx context.Context, current *instance) chunkstore.Archive {
+func (s *archiveService) newReader(ctx context.Context, current *instance) *archive.Reader {
 	ctx, cancel := context.WithCancel(ctx)
 	stopWatching := context.AfterFunc(s.stopping, cancel)
 	context.AfterFunc(ctx, func() { stopWatching() })

@@ -12,6 +12,7 @@ import (
 	"hubbard.example/ledgerkv/internal/base/timing"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/replication/catchup"
+	"hubbard.example/ledgerkv/internal/storage/archive"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -57,15 +58,16 @@ func (n *Node) attachChunkReader(ctx context.Context, current *instance) {
 
 // chunkReader implements chunkstore.Archive for a node with an archive.
 type chunkReader struct {
-	archive, peers chunkstore.Archive
-	needsPeers     func() bool
+	*archive.Reader
+	peers      chunkstore.Archive
+	needsPeers func() bool
 }
 
 func (r chunkReader) selectSource() chunkstore.Archive {
 	if r.needsPeers() {
 		return r.peers
 	}
-	return r.archive
+	return r.Reader
 }
 
 func (r chunkReader) OpenChunk(version ledger.Version) (ledger.ChunkName, *io.SectionReader, error) {

@@ -87,6 +87,13 @@ func (a *Archiver) updateAlarm(key alarmKey, result error) error {
 	return nil
 }
 
+func (a *Archiver) hasAlarm(key alarmKey) bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	_, isRaised := a.alarms[key]
+	return isRaised
+}
+
 func (a *Archiver) listAlarms(kind alarmKind) []ledger.Version {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()

@@ -52,6 +52,8 @@ var ledgerIDPattern = regexp.MustCompile(`^[0-9a-f]{32}$`)
 type Archive struct {
 	bucket   objectstore.Bucket
 	ledgerID string
+	// isOwn is set for a running node. Its cluster writes no format that it cannot read, so an unknown format version is damage.
+	isOwn bool
 	// These are set by EnableChunkRanges.
 	writesRanges, compressesEveryChunk atomic.Bool
 	hasLayoutMarker                    atomic.Bool
@@ -150,7 +152,7 @@ func (a *Archive) readJSON(ctx context.Context, name string, value any) error {
 	if err != nil {
 		return err
 	}
-	if err := decodeVersionedJSON(content, value); errors.Is(err, errUnsupportedFormat) {
+	if err := decodeVersionedJSON(content, value); errors.Is(err, errUnsupportedFormat) && !a.isOwn {
 		return fmt.Errorf("parse object %q: %w", name, err)
 	} else if err != nil {
 		return fmt.Errorf("%w: parse object %q: %w", ErrDamaged, name, err)

@@ -150,6 +150,9 @@ type Archiver struct {
 	hasInspected, hasListedFirst, hasListedAll atomic.Bool
 	// damagedFiles holds the cause of each alarmSnapshotContent. Only the scrubber uses it.
 	damagedFiles map[ledger.Version]SnapshotFile
+	reports      damageReports
+	// hasOtherHistory is set while the location is known to hold one.
+	hasOtherHistory atomic.Bool
 
 	mutex    sync.Mutex
 	progress progress
@@ -161,6 +164,9 @@ type Archiver struct {
 	snapshotAt, scrubbedAt time.Time
 	// unreachableSince is zero unless the last checkLocation failed to read the location.
 	unreachableSince time.Time
+	// lossCount counts the calls of recordLostEnd. hasUnlistedLoss lasts from each until the end of the next whole inspection.
+	lossCount       int
+	hasUnlistedLoss bool
 	// newestSnapshot has no files.
 	newestSnapshot Snapshot
 }
@@ -173,6 +179,7 @@ func NewArchiver(options Options) *Archiver {
 	a := &Archiver{options: options, archive: NewWithAncestors(options.Bucket, options.Genesis), alarms: map[alarmKey]string{}, failures: map[string]error{}}
 	a.damagedFiles = map[ledger.Version]SnapshotFile{}
 	a.uploadedChunks.maxCount, a.lag.maxLag = maxUnattestedUploadCount, options.MaxLag
+	a.archive.isOwn = true
 	a.loadProgress()
 	return a
 }
@@ -192,7 +199,7 @@ func (a *Archiver) GetStatus() Status {
 		SnapshotTime:    timing.ConvertToWall(a.snapshotAt, time.Now()),
 		Alarms:          slices.Sorted(maps.Values(a.alarms)),
 	}
-	if !a.lacksRecordsLocked() && len(a.listAlarmsLocked(alarmSnapshotRequired)) == 0 {
+	if !a.lacksRecordsLocked() && !a.hasUnlistedLoss && len(a.listAlarmsLocked(alarmSnapshotRequired)) == 0 {
 		status.RestorableVersion = a.limitToAlarmsLocked(alarmConflict, a.lag.getArchivedVersion())
 	}
 	if tasks := slices.Sorted(maps.Keys(a.failures)); len(tasks) > 0 {
@@ -223,6 +230,10 @@ func (a *Archiver) NewReader(ctx context.Context, replica Replica) *Reader {
 		if version >= a.getFirstRequiredVersion() {
 			_ = a.updateAlarm(alarmKey{alarmPruned, version}, err)
 		}
+	}
+	// The voters also sign another history of this ledger, and those of an ancestor are not the verifier's.
+	reader.mayUseAttestations = func(version ledger.Version) bool {
+		return !a.hasOtherHistory.Load() && version >= a.options.Genesis.GetID().Version
 	}
 	return reader
 }
@@ -264,6 +275,7 @@ func (a *Archiver) Run(ctx context.Context, replica Replica) {
 		uploadTaskName:      newUploader(s).uploadChunks,
 		"attest chunks":     newAttester(ctx, s).attestNextChunk,
 		"prune chunks":      newPruner(ctx, s, replica.Store.GetLastPrunableVersion).pruneChunks,
+		"report damage":     s.storeDamageReports,
 		"scrub archive":     newScrubber(ctx, s).scrubNextObject,
 		"inspect archive":   newInspector(ctx, s).inspectIfDue,
 		lagTaskName:         s.sampleLag,
@@ -279,7 +291,10 @@ func (a *Archiver) Run(ctx context.Context, replica Replica) {
 func (a *Archiver) ReclaimSpace(ctx context.Context, replica Replica, lastPrunable ledger.Version) {
 	s := &session{Archiver: a, Replica: replica}
 	_ = a.options.FS.RemoveAll(s.getStagedPath("")) // A crash may have left links to compacted tables.
+	replica.Chunks.SetArchive(a.NewReader(ctx, replica))
+	rechecker := newScrubber(ctx, s)
 	a.runTasks(ctx, s, map[string]task{
+		"recheck alarms":  func(ctx context.Context) (bool, error) { return false, rechecker.recheckScrubAlarms(ctx) },
 		"inspect archive": newInspector(ctx, s).inspectIfDue,
 		uploadTaskName:    newUploader(s).uploadChunks,
 		"attest chunks":   newAttester(ctx, s).attestNextChunk,

@@ -53,7 +53,7 @@ func (a *attester) attestNextChunk(ctx context.Context) (hasMore bool, err error
 	}); err != nil {
 		return false, err
 	}
-	if a.Chunks.IsIncomplete() {
+	if a.isCopyingChunks() {
 		return false, nil // The chunks are attested in order, and earlier ones may still arrive.
 	}
 	name, isSealed := a.Chunks.FindSealedChunk(max(a.getProgress().ArchivedVersion+1, a.Chunks.GetFirstLocalVersion()))
@@ -130,7 +130,7 @@ func (a *attester) attestChunk(ctx context.Context, name ledger.ChunkName, earli
 		return err
 	}
 	if !isDeclared || earlier == nil || getAttestedDigest(earlier) != digest || !a.isUnattested(ctx, name) {
-		err = a.archive.compareChunk(ctx, name, digest, a.throttle)
+		err = a.archive.compareChunk(objectstore.WithDurableReads(ctx), name, digest, a.throttle)
 	}
 	if err != nil && (isDeclared || !errors.Is(err, ErrDamaged)) {
 		return err

@@ -17,7 +17,10 @@ const (
 	takeoverPercent        = 35
 	takeoverPercentPerRank = 12
 	// slowTakeoverPercent is the lag at which the second member takes over although the archive advances.
-	slowTakeoverPercent = 60
+	// Each further one does so slowTakeoverPercentPerRank later, and the last in time for its upload.
+	slowTakeoverPercent        = 60
+	slowTakeoverPercentPerRank = 8
+	maxSlowTakeoverPercent     = 84
 	// Beyond a lag of outagePercent, an early takeover cannot restore the bound, and would share a link that may be slow.
 	outagePercent = 200
 )
@@ -89,11 +92,12 @@ func (b backlog) isIncrementDue() bool {
 	return b.lag > b.getDuration(incrementDuePercent) || b.isWindowNearlyFull()
 }
 
-// isTakeoverDue reports whether the member of a rank above 0 must upload. After an outage, it waits for standbyDelay.
-func (b backlog) isTakeoverDue(rank int, standbyDelay time.Duration) bool {
+// isTakeoverDue reports whether the member of a rank above 0 must upload. After an outage, it waits for
+// standbyDelay, unless isUploaderIdle: an uploader that has stored all that it has is itself behind.
+func (b backlog) isTakeoverDue(rank int, standbyDelay time.Duration, isUploaderIdle bool) bool {
 	if b.lag > b.getDuration(outagePercent) {
-		return b.stallTime > standbyDelay
+		return b.stallTime > standbyDelay || isUploaderIdle
 	}
-	extraPercent := (rank - 1) * takeoverPercentPerRank
-	return b.stallTime > b.getDuration(takeoverPercent+extraPercent) || rank == 1 && b.lag > b.getDuration(slowTakeoverPercent)
+	return b.stallTime > b.getDuration(takeoverPercent+(rank-1)*takeoverPercentPerRank) ||
+		b.lag > b.getDuration(min(slowTakeoverPercent+(rank-1)*slowTakeoverPercentPerRank, maxSlowTakeoverPercent))
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
+	"hubbard.example/ledgerkv/internal/storage/objectstore"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -29,9 +30,9 @@ func (a *Archiver) VerifyVersions(ctx context.Context, replica Replica, versions
 		return errNotTrusted
 	}
 	reader := &scrubber{session: &session{Archiver: a, Replica: replica}, throttle: a.options.NewThrottle(ctx, TransferPrune)}
-	for next := max(versions.First, a.getFirstRequiredVersion()); next <= versions.Last; {
-		last, err := reader.verifyArchivedChunk(ctx, next, func(ledger.ChunkName) {})
-		if isAlarmCause(err) && last < replica.Chunks.GetFirstLocalVersion() && !errors.Is(err, errProofDamaged) {
+	for next := versions.First; next <= versions.Last; {
+		last, err := reader.verifyArchivedChunk(objectstore.WithDurableReads(ctx), next, func(ledger.ChunkName) {})
+		if isAlarmCause(err) && last >= a.getFirstRequiredVersion() && last < replica.Chunks.GetFirstLocalVersion() && !errors.Is(err, errProofDamaged) {
 			_ = a.updateAlarm(alarmKey{alarmPruned, last}, err)
 		}
 		if err != nil {
@@ -53,4 +54,9 @@ func (a *Archiver) GetRetainedChunkCount() int {
 // RestartAttestations precedes a deferred copy, whose chunks the attester would otherwise have passed.
 func (a *Archiver) RestartAttestations() {
 	a.updateProgress(func(p *progress) { p.ArchivedVersion = 0 })
+}
+
+// isCopyingChunks is false for a closed replica, whose disk is full. What that prunes is deferred again.
+func (s *session) isCopyingChunks() bool {
+	return s.Chunks.IsIncomplete() && s.WaitUntilCurrent != nil
 }

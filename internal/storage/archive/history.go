@@ -39,6 +39,8 @@ type historyCheck struct {
 	// matchedVersion is the highest version whose root was equal.
 	matchedVersion ledger.Version
 	hasDescription bool
+	// damagedChunks holds the last chunks that were passed over.
+	damagedChunks map[ledger.ChunkName]error
 }
 
 // compareEnd returns the last chunk that starts before version limit, which it expects at or after version hint.
@@ -82,6 +84,10 @@ func (c *historyCheck) compareLastChunk(ctx context.Context, last StoredChunk) e
 		} else if !errors.Is(err, ErrDamaged) || skippedCount == maxSkippedChunkCount {
 			return err
 		}
+		if c.damagedChunks == nil {
+			c.damagedChunks = map[ledger.ChunkName]error{}
+		}
+		c.damagedChunks[last.Name] = err
 		first := last.Name.FirstVersion
 		if last, err = c.findLastChunk(ctx, first-min(first, 2*(last.Name.LastVersion-first+1)), first); err != nil {
 			return err

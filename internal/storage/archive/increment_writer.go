@@ -14,13 +14,7 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-const (
-	// maxReadBackBytes limits the increments that are read back although they replace none. Larger ones are soon superseded.
-	// The bucket checks their digest, and the inspector reads those that remain.
-	maxReadBackBytes = 4 << 20
-
-	frameBatchBytes = 256 << 10
-)
+const frameBatchBytes = 256 << 10
 
 // incrementWriter bounds the archive's lag: it uploads the records that no
 // archived chunk holds, through the newest checkpoint record.
@@ -111,7 +105,7 @@ func (w *incrementWriter) appendIncrement(ctx context.Context, end *archiveEnd, 
 		return err
 	}
 	w.role.recordUpload(added.lastVersion)
-	if added.sizeBytes, err = w.uploadIncrement(ctx, added, keptCount < len(end.chain)); err != nil {
+	if added.sizeBytes, err = w.uploadIncrement(ctx, added); err != nil {
 		return err
 	}
 	end.chain = append(end.chain[:keptCount], added)
@@ -125,7 +119,7 @@ func (w *incrementWriter) appendIncrement(ctx context.Context, end *archiveEnd, 
 	return nil
 }
 
-func (w *incrementWriter) uploadIncrement(ctx context.Context, added increment, isMerge bool) (storedBytes int64, err error) {
+func (w *incrementWriter) uploadIncrement(ctx context.Context, added increment) (storedBytes int64, err error) {
 	name := w.archive.getIncrementName(added)
 	digest, err := w.archive.createContent(ctx, name, added.firstVersion, func(output io.Writer) (objectstore.Digest, error) {
 		return w.copyIncrement(added, output)
@@ -133,7 +127,7 @@ func (w *incrementWriter) uploadIncrement(ctx context.Context, added increment, 
 	if errors.Is(err, objectstore.ErrExists) {
 		w.role.isActive.Store(false)
 	}
-	if errors.Is(err, objectstore.ErrExists) || err == nil && (isMerge || digest.SizeBytes <= maxReadBackBytes) {
+	if errors.Is(err, objectstore.ErrExists) || err == nil {
 		err = w.verifyIncrement(ctx, added, digest)
 	}
 	if err != nil {
@@ -173,6 +167,10 @@ func (w *incrementWriter) verifyIncrement(ctx context.Context, stored increment,
 		}
 		w.options.Logger.Warn("replacing a damaged increment of the archive", "error", err)
 	}
+	// A listing may have counted the object. The next one shows what remains, and the lag then makes the writer replace it.
+	w.locationMutex.Lock()
+	defer w.locationMutex.Unlock()
+	w.lag.setArchivedVersion(min(w.lag.getArchivedVersion(), max(stored.firstVersion-1, w.getSealedVersion())), time.Now())
 	return errNotCurrent
 }
 

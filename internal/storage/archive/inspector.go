@@ -27,8 +27,6 @@ type inspector struct {
 	inspectedVersion ledger.Version
 	// verifiedAt holds the time at which each increment of the chain was read.
 	verifiedAt map[increment]time.Time
-	// previousChain is that of the last inspection.
-	previousChain []increment
 }
 
 func newInspector(ctx context.Context, s *session) *inspector {
@@ -83,6 +81,9 @@ func (i *inspector) inspectObjects(ctx context.Context, end *archiveEnd) error {
 			return err
 		}
 	}
+	if err := i.checkDamageReports(ctx); err != nil {
+		return err
+	}
 	if err := i.inspectChunks(ctx, end.sealedVersion); err != nil || i.WaitUntilCurrent == nil {
 		return err
 	}
@@ -93,15 +94,13 @@ func (i *inspector) inspectObjects(ctx context.Context, end *archiveEnd) error {
 }
 
 // verifyIncrements reads each increment that lives until an inspection, and again after scrubInterval.
-// A large one must live until a second inspection: under load, its chunk supersedes it within seconds.
+// Its writer may have stopped before it read the object back.
 func (i *inspector) verifyIncrements(ctx context.Context, chain []increment) error {
 	maps.DeleteFunc(i.verifiedAt, func(stored increment, at time.Time) bool {
 		return !slices.Contains(chain, stored) || time.Since(at) >= scrubInterval
 	})
-	previousChain := i.previousChain
-	i.previousChain = chain
 	for _, stored := range chain {
-		if _, isVerified := i.verifiedAt[stored]; isVerified || stored.sizeBytes > maxReadBackBytes && !slices.Contains(previousChain, stored) {
+		if _, isVerified := i.verifiedAt[stored]; isVerified {
 			continue
 		}
 		digest, err := i.increments.computeDigest(stored)
@@ -109,7 +108,6 @@ func (i *inspector) verifyIncrements(ctx context.Context, chain []increment) err
 			err = i.increments.verifyIncrement(ctx, stored, digest)
 		}
 		if errors.Is(err, errNotCurrent) {
-			// If the increment has no successor, the lag now makes the writer replace it.
 			_, err = i.checkLocation(ctx)
 			return err
 		} else if err != nil {

@@ -15,7 +15,9 @@ const inspectedChunkCount = 900
 
 // inspectChunks continues the pass over the chunk names. The pass does not move past a defect.
 func (i *inspector) inspectChunks(ctx context.Context, sealedVersion ledger.Version) error {
-	known := i.getProgress()
+	var known progress
+	var lossCount int
+	i.updateProgress(func(p *progress) { known, lossCount = *p, i.lossCount })
 	attestedVersion := max(known.ArchivedVersion, i.Chunks.GetFirstLocalVersion()-1)
 	next, last := max(known.ListedVersion+1, i.getFirstRequiredVersion()), max(attestedVersion, sealedVersion)
 	if known.ListedVersion == 0 {
@@ -29,6 +31,10 @@ func (i *inspector) inspectChunks(ctx context.Context, sealedVersion ledger.Vers
 		}
 		isComplete := defect == nil && next > last
 		i.updateProgress(func(p *progress) {
+			if i.lossCount != lossCount {
+				return // This listing may precede the loss.
+			}
+			i.hasUnlistedLoss = i.hasUnlistedLoss && !isComplete
 			if p.IsWhole, p.ListedVersion = isComplete || p.IsWhole && defect == nil, next-1; isComplete {
 				p.ListedVersion = 0
 			}

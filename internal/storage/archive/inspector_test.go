@@ -159,6 +159,7 @@ func TestInspectionStoresWhatTheNodeStillHas(t *testing.T) {
 		require.NoError(t, os.Remove(path))
 	}
 	node.inspectArchive()
+	require.NoError(t, node.runUntilIdle(node.uploader.uploadChunks)) // The uploader continues at the last chunk.
 	for _, path := range paths {
 		require.FileExists(t, path)
 	}

@@ -43,6 +43,9 @@ func (s *session) checkLocation(ctx context.Context) (end archiveEnd, err error)
 		}
 	}
 	_ = s.updateAlarm(alarmKey{kind: alarmLocation}, err)
+	if err == nil || isAlarmCause(err) {
+		s.hasOtherHistory.Store(errors.Is(err, ErrOtherHistory))
+	}
 	if ctx.Err() == nil {
 		s.recordReachability(err == nil || isAlarmCause(err) || errors.Is(err, errNotCurrent))
 	}
@@ -70,9 +73,11 @@ func (s *session) recordEnd(end *archiveEnd) {
 	s.checkedAt.Store(&now)
 	if end.sealedVersion > ledger.Version(s.sealedVersion.Swap(uint64(end.sealedVersion))) {
 		s.role.observeUpload(end.sealedVersion)
+		s.role.incrementCount.Store(0)
 	}
 	if end.getLastVersion() > s.lag.getArchivedVersion() {
 		s.role.observeUpload(end.getLastVersion())
+		s.role.observeAdvance(end)
 	}
 	s.lag.setArchivedVersion(end.getLastVersion(), now)
 	s.updateProgress(func(p *progress) { p.IsInitialized = p.IsInitialized || end.hasDescription })
@@ -131,11 +136,17 @@ func (s *session) findEnd(ctx context.Context) (end archiveEnd, err error) {
 	if err != nil {
 		return end, err
 	}
+	end.hasDescription, end.sealedVersion = check.hasDescription, max(last.LastVersion, lastPruned)
+	hasLostEnd, err := s.hasLostEnd(ctx, s.lastChunk, last)
+	if err != nil {
+		return end, err
+	} else if hasLostEnd {
+		s.recordLostEnd(known.ArchivedVersion)
+	}
 	hasShrunk := last.LastVersion < s.lastChunk.LastVersion
 	if s.lastChunk = last; hasShrunk {
 		return s.findEnd(ctx)
 	}
-	end.hasDescription, end.sealedVersion = check.hasDescription, max(last.LastVersion, lastPruned)
 	switch isEmpty := !check.hasDescription && !last.IsSealed() && len(end.increments) == 0; {
 	case last.LastVersion < lastPruned && lastPruned >= s.getFirstRequiredVersion() && s.Chunks.IsIncomplete():
 		return end, fmt.Errorf("%w or new: the location lacks versions %d to %d, which this node has not yet copied from its peers", ErrDamaged, last.LastVersion+1, lastPruned)
@@ -147,6 +158,14 @@ func (s *session) findEnd(ctx context.Context) (end archiveEnd, err error) {
 		// An unmounted directory looks like a new one.
 		return end, fmt.Errorf("%w: the location lacks what this node archived; mount the archive, or stop the node and delete %s to start again",
 			ErrDamaged, s.getProgressPath())
+	}
+	if end.sealedVersion < known.ArchivedVersion {
+		s.recordLostEnd(end.sealedVersion)
+	}
+	for name, damage := range check.damagedChunks {
+		if name.LastVersion >= s.getFirstRequiredVersion() && name.LastVersion <= s.Chunks.GetLastSealedVersion() {
+			_ = s.updateAlarm(s.getChunkAlarmKey(name.LastVersion), damage)
+		}
 	}
 	end.increments = slices.DeleteFunc(end.increments, func(stored increment) bool { return stored.lastVersion <= end.sealedVersion })
 	for ; len(end.increments) > 0; end.increments = end.increments[:len(end.increments)-1] {

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"slices"
@@ -33,6 +34,10 @@ type progress struct {
 	ListedVersion ledger.Version `json:"listed_version"`
 	IsWhole       bool           `json:"is_whole"`
 	Scrub         scrubProgress  `json:"scrub"`
+	// DamagedVersion is the key of the first alarmPruned, or 0. It covers a report that could not be stored.
+	DamagedVersion ledger.Version `json:"damaged_version,omitempty"`
+	// HasDamagedSnapshot makes a restarted node of any rank read the snapshot files again.
+	HasDamagedSnapshot bool `json:"has_damaged_snapshot,omitempty"`
 }
 
 // scrubProgress is the position of the scrubber's pass.
@@ -62,6 +67,10 @@ func (a *Archiver) loadProgress() {
 		a.options.Logger.Warn("comparing all local chunks with the archive again", "file", a.getProgressPath(), "error", err)
 	}
 	a.saved = a.progress
+	if version := a.progress.DamagedVersion; version >= a.getFirstRequiredVersion() {
+		a.alarms[alarmKey{alarmPruned, version}] = fmt.Sprintf("%v: the chunk with version %d was missing or differed before this node restarted", ErrDamaged, version)
+	}
+	a.progress.DamagedVersion = 0
 	now, scrub := time.Now(), &a.progress.Scrub
 	if a.scrubbedAt = timing.ConvertToMonotonic(time.Unix(scrub.CompletedAt, 0), now); scrub.CompletedAt == 0 || a.scrubbedAt.IsZero() {
 		a.scrubbedAt, scrub.CompletedAt, scrub.HasCompleted = now, now.Unix(), false
@@ -105,14 +114,15 @@ func (a *Archiver) saveProgress() error {
 	current := a.progress
 	current.ArchivedVersion = a.limitToAlarmsLocked(alarmConflict, current.ArchivedVersion)
 	if versions := a.listAlarmsLocked(alarmPruned); len(versions) > 0 {
-		// A restarted node resumes at the damage, and so raises the alarm again.
-		if first := slices.Min(versions); current.Scrub.EndVersion == 0 || first <= current.Scrub.ChunkVersion {
-			current.Scrub.ChunkVersion = first - 1
+		current.DamagedVersion = slices.Min(versions)
+		// A restarted scrub resumes at the damage, and so raises the later alarms again.
+		if current.Scrub.EndVersion == 0 || current.DamagedVersion <= current.Scrub.ChunkVersion {
+			current.Scrub.ChunkVersion = current.DamagedVersion - 1
 		}
 		current.Scrub.HasCompleted = false
 	}
 	if len(a.listAlarmsLocked(alarmSnapshotContent)) > 0 {
-		current.Scrub.SnapshotFile, current.Scrub.HasCompleted = "", false
+		current.Scrub.SnapshotFile, current.Scrub.HasCompleted, current.HasDamagedSnapshot = "", false, true
 	}
 	a.mutex.Unlock()
 	if current == a.saved {

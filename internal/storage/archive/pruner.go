@@ -32,7 +32,7 @@ func newPruner(ctx context.Context, s *session, getLastPrunableVersion func() le
 }
 
 func (p *pruner) pruneChunks(ctx context.Context) (hasMore bool, err error) {
-	if !p.isKnownWhole() || p.Chunks.IsIncomplete() {
+	if !p.isKnownWhole() || p.isCopyingChunks() {
 		return false, nil
 	}
 	if time.Now().After(p.detachedDueAt) {
@@ -60,7 +60,11 @@ func (p *pruner) pruneChunks(ctx context.Context) (hasMore bool, err error) {
 	if next == first {
 		return false, err
 	}
-	if _, checkErr := p.checkLocation(ctx); checkErr != nil || !p.isKnownWhole() {
+	_, checkErr := p.checkLocation(ctx)
+	if checkErr == nil {
+		checkErr = p.checkDamageReports(ctx)
+	}
+	if checkErr != nil || p.getPrunableArchivedVersion() < next-1 {
 		return false, checkErr
 	}
 	return true, errors.Join(err, p.Chunks.Prune(next))
@@ -80,7 +84,7 @@ func (p *pruner) verifyArchivedCopy(ctx context.Context, name ledger.ChunkName) 
 		// name is a run of missing files.
 		return nil, errors.Join(fmt.Errorf("this node attested chunk %s, and lists %s", own.Name, name), p.Chunks.VerifyChunk(name.FirstVersion, nil))
 	}
-	return own, p.archive.verifyChunk(ctx, own, p.throttle)
+	return own, p.archive.verifyChunk(objectstore.WithDurableReads(ctx), own, p.throttle)
 }
 
 // removeDetachedChunks deletes each detached file that is a prefix of its archived chunk.
@@ -89,7 +93,7 @@ func (p *pruner) removeDetachedChunks(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	reader := p.archive.NewReader(ctx, p.getVerifier)
+	reader := p.archive.NewReader(objectstore.WithDurableReads(ctx), p.getVerifier)
 	remaining := map[ledger.Version]bool{}
 	for _, name := range names {
 		err := p.compareDetachedChunk(reader, name)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync/atomic"
 
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -21,6 +22,10 @@ type Reader struct {
 	getVerifier func() (*ledger.Verifier, error)
 	// onDamage, unless nil, receives each ErrDamaged with the last version of the chunk or gap.
 	onDamage func(ledger.Version, error)
+	// lastDamagedVersion is the highest such version.
+	lastDamagedVersion atomic.Uint64
+	// mayUseAttestations, unless nil, can allow FindMajorityAttestation for a version.
+	mayUseAttestations func(ledger.Version) bool
 
 	attestations recentItems[*ledger.ChunkAttestation]
 	encodings    recentItems[cachedEncoding]
@@ -57,6 +62,7 @@ func (r *Reader) ReportDamage(name ledger.ChunkName, err error) {
 
 func (r *Reader) reportIfDamaged(version ledger.Version, err error) {
 	if r.onDamage != nil && errors.Is(err, ErrDamaged) {
+		r.lastDamagedVersion.Store(max(r.lastDamagedVersion.Load(), uint64(version)))
 		r.onDamage(version, err)
 	}
 }

@@ -52,7 +52,7 @@ func (s *scrubber) scrubNextObject(ctx context.Context) (hasMore bool, err error
 	if err := s.recheckScrubAlarms(ctx); err != nil {
 		return false, err
 	}
-	if s.getRank() != len(s.ListLiveMembers())-1 || len(s.listAlarms(alarmLocation)) > 0 {
+	if s.getRank() != len(s.ListLiveMembers())-1 && !s.getProgress().HasDamagedSnapshot || len(s.listAlarms(alarmLocation)) > 0 {
 		return false, nil
 	}
 	status, position := s.GetStatus(), s.getProgress().Scrub
@@ -69,6 +69,8 @@ func (s *scrubber) scrubNextObject(ctx context.Context) (hasMore bool, err error
 		s.hasListedFiles = err == nil
 	case len(s.files) > 0:
 		err = s.scrubSnapshotFile(ctx)
+	case s.getProgress().HasDamagedSnapshot:
+		s.updateProgress(func(p *progress) { p.HasDamagedSnapshot = false })
 	case next <= min(position.EndVersion, archived):
 		err = s.scrubChunk(ctx, next)
 	default:

@@ -178,20 +178,27 @@ func (s *snapshotter) getLocalSnapshots() *snapshot.Directory {
 }
 
 func (s *snapshotter) getClaimName(at time.Time) string {
-	return s.archive.getName(claimDirectory, fmt.Sprintf("%020d.node-%d", at.UnixMicro(), s.options.Signer.GetNodeID()))
+	return s.archive.getName(claimDirectory, fmt.Sprintf("%020d%s", at.UnixMicro(), formatClaimSuffix(s.options.Signer.GetNodeID())))
+}
+
+func formatClaimSuffix(id ledger.NodeID) string {
+	return fmt.Sprintf(".node-%d", id)
 }
 
 func (s *snapshotter) isUploader(ctx context.Context, previous Snapshot) (bool, error) {
 	ownID, lifetime := s.options.Signer.GetNodeID(), s.getDelay(claimLifetimePolls)
 	oldestLiveName := s.getClaimName(time.Now().Add(-lifetime))
-	seenAt, isClaimed := map[string]time.Time{}, false
+	seenAt, isClaimed, isAbandoned := map[string]time.Time{}, false, false
 	for claim, err := range objectstore.IterateObjects(ctx, s.archive.bucket, s.archive.getName(claimDirectory), oldestLiveName) {
 		if err != nil {
 			return false, err
 		}
 		// A claim with a future time also expires, one lifetime after it was first seen.
 		seenAt[claim.Name] = cmp.Or(s.claimSeenAt[claim.Name], time.Now())
-		isClaimed = isClaimed || path.Ext(claim.Name) != path.Ext(oldestLiveName) && time.Since(seenAt[claim.Name]) < lifetime
+		if path.Ext(claim.Name) != path.Ext(oldestLiveName) && time.Since(seenAt[claim.Name]) < lifetime {
+			isLive := slices.ContainsFunc(s.ListLiveMembers(), func(id ledger.NodeID) bool { return path.Ext(claim.Name) == formatClaimSuffix(id) })
+			isClaimed, isAbandoned = isClaimed || isLive, isAbandoned || !isLive
+		}
 	}
 	if s.claimSeenAt = seenAt; isClaimed {
 		s.waitingSince = time.Time{}
@@ -206,8 +213,11 @@ func (s *snapshotter) isUploader(ctx context.Context, previous Snapshot) (bool, 
 	} else if slices.Contains(s.ListLiveMembers(), previous.NodeID) {
 		rank++
 	}
+	if isAbandoned {
+		rank++ // The claimant may only be restarting, and then continues its upload.
+	}
 	delayPerRank := min(lifetime, s.options.SnapshotInterval+s.getDelay(takeoverPolls))
-	if s.needsReplacement(previous) || s.precedesLostRecords() {
+	if s.needsReplacement(previous) || s.precedesLostRecords() || s.lacksRequiredSnapshot() {
 		delayPerRank = s.getDelay(takeoverPolls) // The other nodes may not know of the damage.
 	}
 	return time.Since(s.waitingSince) >= time.Duration(rank)*delayPerRank, nil

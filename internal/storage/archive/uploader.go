@@ -80,7 +80,7 @@ func (u *uploader) uploadChunks(ctx context.Context) (hasMore bool, err error) {
 }
 
 func (u *uploader) findNextChunk() (ledger.ChunkName, bool) {
-	last := max(u.getSealedVersion(), u.getProgress().ArchivedVersion, u.Chunks.GetFirstLocalVersion()-1)
+	last := max(u.getSealedVersion(), u.Chunks.GetFirstLocalVersion()-1)
 	if len(u.pending) > 0 {
 		last = max(last, u.pending[len(u.pending)-1].name.LastVersion)
 	}

@@ -20,6 +20,18 @@ type uploaderRole struct {
 	// lastVersions is a ring of the last versions of this node's latest uploads, including those in progress.
 	lastVersions [4 * maxConcurrentUploadCount]ledger.Version
 	uploadCount  int
+	// incrementCount counts the latest advances of the archive by other members' increments.
+	incrementCount atomic.Int32
+}
+
+// minIdleIncrementCount increments in a row show an uploader without a backlog of chunks.
+const minIdleIncrementCount = 3
+
+// observeAdvance follows observeUpload for a new end of the archive.
+func (r *uploaderRole) observeAdvance(end *archiveEnd) {
+	if len(end.chain) > 0 && !r.isActive.Load() {
+		r.incrementCount.Add(1)
+	}
 }
 
 func (r *uploaderRole) recordUpload(last ledger.Version) {
@@ -27,6 +39,7 @@ func (r *uploaderRole) recordUpload(last ledger.Version) {
 	defer r.mutex.Unlock()
 	r.lastVersions[r.uploadCount%len(r.lastVersions)] = last
 	r.uploadCount++
+	r.incrementCount.Store(0)
 }
 
 // observeUpload takes the last version of an object that has just appeared.
@@ -40,7 +53,7 @@ func (r *uploaderRole) observeUpload(last ledger.Version) {
 
 func (s *session) shouldUpload() bool {
 	rank := s.getRank()
-	return rank == 0 || s.role.isActive.Load() || s.measureBacklog().isTakeoverDue(rank, s.getStandbyDelay(rank))
+	return rank == 0 || s.role.isActive.Load() || s.measureBacklog().isTakeoverDue(rank, s.getStandbyDelay(rank), s.role.incrementCount.Load() >= minIdleIncrementCount)
 }
 
 // claimUploads follows checkLocation. It takes the role, and reports true, if this node should upload.

@@ -55,6 +55,20 @@ func (s *Store) getBoundaryTree(size ledger.Version) (ledger.Tree, error) {
 	if tree, found := s.boundaryTrees.Get(size); found {
 		return tree, nil
 	}
+	tree, err := s.readBoundaryTree(size, mergeSize)
+	if errors.Is(err, ErrArchiveUnavailable) {
+		if attested, found := s.findAttestedTree(size); found {
+			tree, err = attested, nil
+		}
+	}
+	if err == nil {
+		s.boundaryTrees.Put(size, tree, 1)
+	}
+	return tree, err
+}
+
+// readBoundaryTree takes the tree of size from the header of the chunk that holds version mergeSize.
+func (s *Store) readBoundaryTree(size, mergeSize ledger.Version) (ledger.Tree, error) {
 	view, err := s.openView(mergeSize)
 	if err != nil {
 		return ledger.Tree{}, err
@@ -71,9 +85,7 @@ func (s *Store) getBoundaryTree(size ledger.Version) (ledger.Tree, error) {
 	if err != nil {
 		return ledger.Tree{}, err
 	}
-	tree := view.summary.header.Tree.GetPrefix(size)
-	s.boundaryTrees.Put(size, tree, 1)
-	return tree, nil
+	return view.summary.header.Tree.GetPrefix(size), nil
 }
 
 // authenticateIndex authenticates the tree in the header, and the hashes of the blocks through that of version.

@@ -49,8 +49,6 @@ func (s *Store) Prune(first ledger.Version) error {
 	defer s.repairMutex.Unlock()
 	if first <= s.GetFirstLocalVersion() {
 		return nil
-	} else if s.IsIncomplete() {
-		return fmt.Errorf("prune the versions before %d: earlier ones are deferred", first)
 	}
 	start, err := s.ReadChunkHeader(first)
 	if err != nil {

@@ -139,6 +139,23 @@ func TestLookupBeforeTheAvailableRecordsFails(t *testing.T) {
 	require.ErrorIs(t, err, cluster.ErrHistoryUnavailable)
 }
 
+func TestIndexIsRebuiltOnceAnAcceptedLossIsWithdrawn(t *testing.T) {
+	random := rand.New(rand.NewPCG(9, 0))
+	c, x, _ := buildIndex(t, random)
+	x.options.AcceptedLossVersion = 99
+	stop := startMaintainer(t, x)
+	waitUntil(t, "the index starts after the loss", func() bool { return x.committed.Load().FirstVersion == 100 })
+	waitUntilIdle(t, x)
+	stop()
+
+	x.options.AcceptedLossVersion = 0
+	startMaintainer(t, x)
+	c.waitForHorizon(t, c.commitDeletes(random, testTombstoneLimit))
+	waitUntilIdle(t, x)
+	require.EqualValues(t, 1, x.committed.Load().FirstVersion, "the deletes before the withdrawn loss stay unindexed")
+	require.NoError(t, c.checkLookups(t, x, random))
+}
+
 // No replica can apply a horizon that does not precede its own record.
 func TestAcceptedLossBeyondTheLedgerIsIgnored(t *testing.T) {
 	random := rand.New(rand.NewPCG(7, 0))

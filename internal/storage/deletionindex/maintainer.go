@@ -132,7 +132,12 @@ func (m *maintainer) getLostVersion() ledger.Version {
 
 // needsRestart reports whether the available records are not those from which current was built.
 func (m *maintainer) needsRestart(current *manifest) bool {
-	return current.HistoryStart != m.options.HistoryStart || current.FirstVersion <= m.getLostVersion()
+	return current.HistoryStart != m.options.HistoryStart || current.FirstVersion != m.getFirstAvailableVersion()
+}
+
+// getFirstAvailableVersion falls again if an accepted loss is withdrawn.
+func (m *maintainer) getFirstAvailableVersion() ledger.Version {
+	return max(m.options.HistoryStart, m.getLostVersion()+1)
 }
 
 // advanceTarget sets a new target after TombstoneLimit deletes. Each further voter
@@ -170,7 +175,7 @@ func (m *maintainer) advanceTarget(ctx context.Context, rank int) error {
 			return false
 		}
 		if m.needsRestart(next) {
-			next.HistoryStart, next.FirstVersion, next.Runs = m.options.HistoryStart, max(m.options.HistoryStart, m.getLostVersion()+1), nil
+			next.HistoryStart, next.FirstVersion, next.Runs = m.options.HistoryStart, m.getFirstAvailableVersion(), nil
 		}
 		position := m.options.Replica.GetPosition()
 		next.TargetVersion, next.TargetDeleteCount, m.ownTarget = position.LastID.Version, position.Expiry.DeleteCount, position.LastID.Version

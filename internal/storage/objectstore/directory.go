@@ -140,7 +140,7 @@ func removeAbandonedFiles(root *os.Root) {
 	}
 }
 
-func (b *directoryBucket) ReadObject(_ context.Context, name string, offset, lengthBytes int64, output io.Writer) error {
+func (b *directoryBucket) ReadObject(ctx context.Context, name string, offset, lengthBytes int64, output io.Writer) error {
 	return b.useRoot(func(root *os.Root) error {
 		file, err := root.Open(name)
 		if err != nil {
@@ -153,6 +153,10 @@ func (b *directoryBucket) ReadObject(_ context.Context, name string, offset, len
 		copiedBytes, err := io.CopyBuffer(&evictingWriter{output: output, descriptor: file.Fd(), offset: offset}, io.NewSectionReader(file, offset, lengthBytes), buffer[:])
 		if copiedBytes >= evictionBytes {
 			host.EvictPages(file.Fd(), 0, offset+copiedBytes)
+		}
+		if err == nil && NeedsDurableRead(ctx) {
+			// An operator's copy of the object may not be synced either.
+			err = errors.Join(file.Sync(), syncAncestors(root, name))
 		}
 		return errors.Join(err, file.Close())
 	})

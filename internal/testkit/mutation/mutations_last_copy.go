@@ -1,0 +1,61 @@
+package main
+
+import "hubbard.example/ledgerkv/internal/testkit/overlay"
+
+func init() {
+	const archive, catchup, processes = "./internal/storage/archive", "./internal/replication/catchup", "./tests"
+	register := func(name, packagePath, test, expectedFailure string, edits ...overlay.Replacement) {
+		registerMutations(mutation{name: "last-copy/" + name, edits: edits, packagePath: packagePath, test: test, expectedFailure: expectedFailure})
+	}
+	register("skip-without-reading-the-archive", processes, "TestRebuildsKeepTheChunkThatTheArchiveHasLost/wipes_beyond_the_retention", "has skipped the damaged chunk",
+		replaceText("storage/archive/deferred.go", "next <= versions.Last;", "false;"),
+		replaceText("storage/archive/deferred.go", "if !isTrusted {", "if !isTrusted && false {"))
+	register("skip-what-a-peer-holds", processes, "TestRebuildsKeepTheChunkThatTheArchiveHasLost/wipes", "has skipped the damaged chunk",
+		replaceText("server/node/deferred_chunks.go", "return last < first ||", "return last < first+last ||"))
+	register("ready-without-copies", processes, "TestRebuiltNodeIsNotReadyWhileAnOldChunkHasTooFewCopies", "the next wipe would lose a chunk",
+		replaceText("server/node/deferred_chunks.go", "!current.hasConfirmedCopies.Load()", "false"))
+	register("remove-without-verification", processes, "TestRemovalVerifiesTheRemainingCopies", "the last intact copy was removed",
+		replaceText("server/node/member_backend.go", "change.Kind != membership.RemoveMember {", "true {"))
+	register("remove-before-the-replacement-has-copied", "./internal/replication/membership", "TestRunningNodeStaysUntilItsReplacementHasTheOldChunks", "a holder is removed",
+		replaceText("replication/membership/change.go", "slices.Contains(caughtUpIDs, node.ReplacedID)", "false"))
+	register("count-an-unread-chunk", catchup, "TestOnlyAuthenticatedBytesCountAsACopy/altered", "too few copies",
+		replaceText("storage/chunkstore/holding.go", "usesEarlierReads && isKnown && stamp == s.readFileStamp(name)", "isKnown || stamp == nil"))
+	register("prune-without-a-read", archive, "TestEachMemberReadsAChunkBeforeItPrunesIt", "the last intact copy is pruned",
+		replaceText("storage/archive/pruner.go", "p.archive.verifyChunk(objectstore.WithDurableReads(ctx), own, p.throttle)", "nil"))
+	register("prune-an-unsynced-name", archive, "TestChunkIsPrunedOnlyAfterADurableRead", "may not be synced",
+		replaceText("storage/archive/pruner.go", "verifyChunk(objectstore.WithDurableReads(ctx),", "verifyChunk(ctx,"))
+	register("prune-despite-a-report", archive, "TestAlarmForAPrunedChunkStopsEveryPruner", "prunes although node 3 has an alarm",
+		replaceText("storage/archive/pruner.go", "p.checkDamageReports(ctx)", "nil"))
+	register("forget-an-alarm", archive, "TestAlarmForAPrunedChunkOutlastsARestart", "the restart has cleared the alarm",
+		replaceText("storage/archive/progress.go", "version >= a.getFirstRequiredVersion()", "false"))
+	register("forget-a-snapshot-alarm", archive, "TestAlarmForASnapshotFileOutlastsARestartAsAnotherRank", `does not contain "snapshot"`,
+		replaceText("storage/archive/scrubber.go", " && !s.getProgress().HasDamagedSnapshot", ""))
+	register("overlook-a-gap", archive, "TestOutdatedLocationIsFilledAndNotExtended/by_another_node", "after a gap count as restorable",
+		replaceText("storage/archive/location_check.go", "} else if hasLostEnd {", "} else if hasLostEnd && false {"))
+	register("extend-across-a-gap", archive, "TestOutdatedLocationIsFilledAndNotExtended/by_this_node", "after a gap count as restorable",
+		replaceText("storage/archive/location_check.go", "} else if hasLostEnd {", "} else if hasLostEnd && false {"),
+		replaceText("storage/archive/location_check.go", "end.sealedVersion < known.ArchivedVersion", "false"),
+		replaceText("storage/archive/uploader.go", "max(u.getSealedVersion(), u.Chunks", "max(u.getSealedVersion(), u.getProgress().ArchivedVersion, u.Chunks"))
+	register("pass-over-a-truncated-chunk", archive, "TestTruncatedLastChunkRaisesAnAlarm", "the truncated chunk is passed over",
+		replaceText("storage/archive/history.go", "c.damagedChunks[last.Name] = err", ""))
+	register("count-a-deleted-increment", archive, "TestIncrementThatIsStoredDamagedIsNotRestorable/small", "counts as restorable",
+		replaceText("storage/archive/increment_writer.go", "max(stored.firstVersion-1, w.getSealedVersion())", "stored.lastVersion"))
+	register("no-read-back", archive, "TestIncrementThatIsStoredDamagedIsNotRestorable/large", "counts as restorable",
+		replaceText("storage/archive/increment_writer.go", "objectstore.ErrExists) || err == nil {", "objectstore.ErrExists) || err == nil && digest.SizeBytes <= 4<<20 {"))
+	register("excuse-a-format-version", archive, "TestSnapshotWithAnAlteredFormatVersionIsReplaced", "unsupported format",
+		replaceText("storage/archive/archive.go", " && !a.isOwn", ""))
+	register("honor-an-abandoned-claim", archive, "TestClaimOfADisconnectedUploaderDelaysOnlyOneTurn", "holds back the snapshot",
+		replaceText("storage/archive/snapshotter.go", "isClaimed || isLive,", "true,"))
+	register("no-takeover-by-later-members", archive, "TestAnyMemberTakesOverFromUploadersThatAreBehind", "rank 2 waits for a stall",
+		replaceText("storage/archive/backlog.go", "b.lag > b.getDuration(min(", "rank == 1 && b.lag > b.getDuration(min("))
+	register("no-attested-tree", archive, "TestChunksBeforeALostOneAreReadOnAMajorityOfAttestations", "an intact chunk is unreadable",
+		replaceText("storage/chunkstore/authenticate.go", "s.findAttestedTree(size); found", "s.findAttestedTree(size); found && false"))
+	register("trust-one-attestation", archive, "TestChunksBeforeALostOneAreReadOnAMajorityOfAttestations", "one member's word",
+		replaceText("storage/archive/attested_chunk.go", "voterCount >= cluster.GetMajority(len(members.GetVoterIDs()))", "voterCount >= cluster.GetMajority(1)"))
+	register("keep-a-withdrawn-loss", "./internal/storage/deletionindex", "TestIndexIsRebuiltOnceAnAcceptedLossIsWithdrawn", "stay unindexed",
+		replaceText("storage/deletionindex/maintainer.go", "current.FirstVersion != m.getFirstAvailableVersion()", "current.FirstVersion < m.getFirstAvailableVersion()"))
+	register("reuse-before-the-unlink-is-synced", "./internal/base/trash", "TestFileIsReusedOnlyAfterTheRemovalOfEachLinkIsDurable", "can bring back the other link",
+		replaceText("base/trash/directories.go", "f.syncTree(filepath.Dir(f.directory), syncs)", "f.syncTree(f.directory, syncs)"))
+	register("no-alarm-for-missing-chunks", processes, "TestNodeThatLacksOldChunksSaysSo", "raise no alarm",
+		replaceText("server/node/deferred_chunks.go", "len(damaged) > 0", "len(damaged) < 0"))
+}
