@@ -52,6 +52,13 @@ func startCopyCluster(t *testing.T, setting archiveSetting) *copyCluster {
 			return setting == withoutArchive || c.getArchiveStatus(node).ArchivedVersion >= baseWriteCount-100
 		})
 	}
+	// A source lets a receiver defer the archived chunks a moment after it has found them.
+	waitUntil(c.ctx, t, "a rebuild defers the old chunks", func() bool {
+		c.wipeNode(c.Nodes[0])
+		_, err := c.WaitUntilConverged(c.ctx)
+		require.NoError(t, err)
+		return strings.Contains(readNodeLog(t, c.Nodes[0]), "copying old chunks while serving") && c.getMetric("archive_scrub_end_version") == 0
+	})
 	return c
 }
 

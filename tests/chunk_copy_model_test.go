@@ -11,7 +11,10 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-const chunkCopyStepCount = 12
+const (
+	chunkCopyStepCount  = 12
+	archivePollDuration = 1300 * time.Millisecond
+)
 
 // chunkCopyModel applies random steps to real processes, each as soon as every node is ready. The seed fixes the steps, but not the timing.
 //
@@ -47,6 +50,8 @@ func TestChunkCopyModel(t *testing.T) {
 }
 
 func (m *chunkCopyModel) runStep(node *localcluster.Node) {
+	// A node that has just started knows nothing of the archive, so it lets no peer rely on it.
+	time.Sleep(time.Duration(m.random.IntN(2)) * archivePollDuration)
 	switch choice := m.random.IntN(10); {
 	case choice < 3:
 		m.t.Logf("wipe node %d", node.ID)
