@@ -105,3 +105,20 @@ func TestReceiverWithAnArchiveOnlyDefersWhatItsSourceLacks(t *testing.T) {
 		require.GreaterOrEqual(t, node.chunks.GetLastDeferredVersion(), source.chunks.GetFirstLocalVersion()-1)
 	}
 }
+
+func TestLossOfTheIncompleteMarkerPrunesNothing(t *testing.T) {
+	h, source, peer := newDeferringFixture(t)
+	source.chunks.SetArchivedVersion(source.chunks.GetLastSealedVersion())
+	node := h.newNode(t, 0)
+	options := node.getOptions(latestStartPeer{peer})
+	options.HasArchive = true
+	require.NoError(t, Run(t.Context(), options))
+	for isIncomplete := true; isIncomplete; node.closeFiles() {
+		require.NoError(t, node.options.FS.RemoveAll(node.getPath("ledger"+ledger.IncompleteMarkerSuffix)))
+		node.openFiles()
+		require.True(t, node.chunks.IsIncomplete(), "the deferred chunks count as pruned")
+		require.NoError(t, CopyDeferredChunk(t.Context(), node.chunks, []Peer{peer}, nil))
+		isIncomplete = node.chunks.IsIncomplete()
+	}
+	node.requireEqual(source)
+}

@@ -31,10 +31,8 @@ func (r *Reader) FindMajorityAttestation(version ledger.Version) (*ledger.ChunkA
 		attestation, err := r.archive.readAttestation(r.ctx, verifier, key)
 		if ignoreDamage(err) != nil {
 			return nil, err
-		} else if err != nil {
+		} else if err != nil || attestation.Name.FirstVersion > version {
 			continue
-		} else if attestation.Name.FirstVersion > version {
-			break
 		}
 		digest := getAttestedDigest(attestation)
 		signerIDs[digest] = append(signerIDs[digest], key.nodeID)

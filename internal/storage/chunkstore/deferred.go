@@ -1,6 +1,7 @@
 package chunkstore
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -14,7 +15,10 @@ import (
 
 // A rebuilt node starts its ledger at a recent chunk, and then prepends the deferred chunks, newest first, so that
 // local files authenticate each one. The file "<directory>.incomplete" exists until the first chunk is there, or until
-// EndDeferral. It takes precedence over "<directory>.pruned", which meanwhile serves only an earlier release.
+// EndDeferral. It takes precedence over "<directory>.pruned", which meanwhile lets an earlier release open the ledger.
+
+// deferredTag follows the header in such a "<directory>.pruned", so that the loss of the other marker prunes nothing. Earlier releases ignore it.
+const deferredTag = "deferred v1\n"
 
 // MaxRangeBytes bounds ReadChunkRange. No read of a chunk is larger.
 const MaxRangeBytes = 2 * ledger.MaxRecordBytes
@@ -56,7 +60,7 @@ func (s *Store) DeferChunksBefore(start *ledger.ChunkHeader, isArchived bool) er
 		_, err = s.detachChunks(append(sealed, unsealed...))
 	}
 	if err == nil && isArchived {
-		err = s.writeStart(start)
+		err = s.writeStart(start, true)
 	}
 	if err != nil {
 		return err
@@ -71,7 +75,7 @@ func (s *Store) EndDeferral() error {
 	defer s.repairMutex.Unlock()
 	start, err := s.ReadChunkHeader(s.GetFirstLocalVersion())
 	if err == nil {
-		err = s.writeStart(&start)
+		err = s.writeStart(&start, false)
 	}
 	if err == nil {
 		err = s.removeIncompleteMarker()
@@ -157,7 +161,12 @@ func (s *Store) removeStartMarkers() error {
 func (s *Store) recoverDeferredStart(names []ledger.ChunkName) error {
 	path := s.directory + ledger.IncompleteMarkerSuffix
 	if _, err := s.fs.Stat(path); errors.Is(err, fs.ErrNotExist) {
-		return nil
+		path = s.directory + ledger.PrunedMarkerSuffix
+		if content, err := s.readMarkerFile(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		} else if !bytes.HasSuffix(content, []byte(deferredTag)) {
+			return nil
+		}
 	}
 	start, isValid, err := s.readStartMarker(path)
 	if err != nil {

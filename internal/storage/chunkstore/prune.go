@@ -57,7 +57,7 @@ func (s *Store) Prune(first ledger.Version) error {
 	if start.GetFirstVersion() != first {
 		return fmt.Errorf("prune the ledger: a chunk with first version %d is %w", first, ErrNotFound)
 	}
-	if err := s.writeStart(&start); err != nil {
+	if err := s.writeStart(&start, s.IsIncomplete()); err != nil {
 		return err
 	}
 	// The removals are not synced: Open detaches the files that a crash brings back.
@@ -84,8 +84,12 @@ func (s *Store) advanceStart(start *ledger.ChunkHeader) (pruned []ledger.ChunkNa
 	return pruned
 }
 
-func (s *Store) writeStart(start *ledger.ChunkHeader) error {
-	if err := durable.ReplaceFile(s.fs, s.directory+ledger.PrunedMarkerSuffix, s.EncodeChunkHeader(start)); err != nil {
+func (s *Store) writeStart(start *ledger.ChunkHeader, isDeferred bool) error {
+	content := s.EncodeChunkHeader(start)
+	if isDeferred {
+		content = append(content, deferredTag...)
+	}
+	if err := durable.ReplaceFile(s.fs, s.directory+ledger.PrunedMarkerSuffix, content); err != nil {
 		return fmt.Errorf("record that the ledger starts at version %d: %w", start.GetFirstVersion(), err)
 	}
 	return nil
@@ -114,20 +118,28 @@ func (s *Store) recoverPrunedStart(names []ledger.ChunkName) error {
 			return ignoreDamage(err)
 		}
 		s.start = start
-		return s.writeStart(&start)
+		return s.writeStart(&start, false)
 	}
 	return nil
 }
 
-func (s *Store) readStartMarker(path string) (start ledger.ChunkHeader, isValid bool, err error) {
+func (s *Store) readMarkerFile(path string) ([]byte, error) {
 	file, err := s.fs.Open(path)
 	if err != nil {
-		return start, false, err
+		return nil, err
 	}
 	defer closeReadOnly(file)
-	encoding, err := io.ReadAll(io.LimitReader(file, int64(ledger.MaxChunkHeaderBytes)))
+	content, err := io.ReadAll(io.LimitReader(file, int64(ledger.MaxChunkHeaderBytes+len(deferredTag))))
 	if err != nil {
-		return start, false, fmt.Errorf("read %s: %w", path, err)
+		return nil, fmt.Errorf("read %s: %w", path, err)
+	}
+	return content, nil
+}
+
+func (s *Store) readStartMarker(path string) (start ledger.ChunkHeader, isValid bool, err error) {
+	encoding, err := s.readMarkerFile(path)
+	if err != nil {
+		return start, false, err
 	}
 	start, ledgerID, err := ledger.ParseChunkHeader(encoding)
 	switch {

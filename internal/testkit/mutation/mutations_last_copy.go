@@ -20,6 +20,8 @@ func init() {
 		replaceText("replication/membership/change.go", "slices.Contains(caughtUpIDs, node.ReplacedID)", "false"))
 	register("count-an-unread-chunk", catchup, "TestOnlyAuthenticatedBytesCountAsACopy/altered", "too few copies",
 		replaceText("storage/chunkstore/holding.go", "usesEarlierReads && isKnown && stamp == s.readFileStamp(name)", "isKnown || stamp == nil"))
+	register("prune-by-losing-a-marker", catchup, "TestLossOfTheIncompleteMarkerPrunesNothing", "count as pruned",
+		replaceText("storage/chunkstore/deferred.go", "s.writeStart(start, true)", "s.writeStart(start, false)"))
 	register("prune-without-a-read", archive, "TestEachMemberReadsAChunkBeforeItPrunesIt", "the last intact copy is pruned",
 		replaceText("storage/archive/pruner.go", "p.archive.verifyChunk(objectstore.WithDurableReads(ctx), own, p.throttle)", "nil"))
 	register("prune-an-unsynced-name", archive, "TestChunkIsPrunedOnlyAfterADurableRead", "may not be synced",
