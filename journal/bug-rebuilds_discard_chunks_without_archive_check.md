@@ -15,6 +15,6 @@ Case: `rebuilds_discard_chunks_without_archive_check`. Found by a model tester.
 
 **Failed attempts and limits.** A check before the replica opens was rejected: the node has no tree yet with which to authenticate the archive, and would not vote while peers read terabytes. The first process test passed without the fix, because its sources had not yet published their archived version; it now waits until a rebuild defers. Beyond 256 MiB, a member relies on its last read of an unchanged file, so damage since that scrub goes unseen.
 
-**Test.** `tests/TestRebuildsKeepTheChunkThatTheArchiveHasLost`, and the seeded `tests/TestChunkCopyModel`. Mutations: `last-copy/skip-*`, `last-copy/prune-by-losing-a-marker`, `last-copy/remove-before-the-replacement-has-copied`.
+**Test.** `tests/TestRebuildsKeepTheChunkThatTheArchiveHasLost`, and the seeded `tests/TestChunkCopyModel`, whose seed 4 loses records on commit 1ef112a, and whose seeds 1 to 24 pass. Mutations: `last-copy/skip-*`, `last-copy/prune-by-losing-a-marker`, `last-copy/remove-before-the-replacement-has-copied`.
 
 **Cost.** A rebuilt node with an archive copies up to its `local_retention` in the background, and prunes nothing meanwhile. Readiness waits for the peers' reads. A lagging node copies the records that its source has locally, and no longer skips them. The peer protocol has one new route, and `ledger.pruned` a suffix that earlier releases ignore.

@@ -454,6 +454,7 @@ func TestBackupAndRecoverFromPrunedNodes(t *testing.T) {
 	c, _ := startArchivingCluster(t, archiveLocation)
 	runCommand(c.ctx, t, listBackupArguments(c.Cluster, location)...)
 	require.Contains(t, runCommand(c.ctx, t, "audit", "verify", "--archive", location, "--trust", c.TrustPath), "versions 1 to")
+	waitUntil(c.ctx, t, "a snapshot is archived", func() bool { return c.getArchiveStatus(c.Nodes[0]).SnapshotVersion > 0 })
 	require.NoError(t, c.Stop(c.ctx))
 	// Pruned survivors alone have only their stores, which no signature covers.
 	command := []string{"recover", c.Nodes[0].DataDirectory, c.Nodes[1].DataDirectory}
