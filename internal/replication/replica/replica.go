@@ -71,6 +71,8 @@ type Options struct {
 	// Random must be unpredictable, and seeded differently at each start.
 	Random *rand.Rand
 	Logger *slog.Logger
+	// OnDamage, unless nil, receives the damage to the WAL or the ledger that the replica corrects itself. Any goroutine may call it.
+	OnDamage func(error)
 }
 
 // Replica is one member of a cluster. Unless a method says otherwise, only an

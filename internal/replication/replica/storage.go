@@ -28,6 +28,13 @@ func (r *Replica) openStorage() (recovery wal.Recovery, err error) {
 	if recovery, err = r.openFiles(); err != nil {
 		return recovery, err
 	}
+	if err := r.chunks.GetRecoveredDamage(); err != nil {
+		r.options.Logger.Error("moved damaged records out of the ledger", "error", err)
+		r.options.reportDamage(err)
+	}
+	if recovery.Damage != nil {
+		r.options.reportDamage(recovery.Damage)
+	}
 	r.applied = r.store.GetPosition()
 	if err := r.applyClusterVersion(r.applied.ClusterVersion); err != nil {
 		return recovery, err
@@ -88,12 +95,19 @@ func (r *Replica) openFiles() (recovery wal.Recovery, err error) {
 	return recovery, err
 }
 
+func (o *Options) reportDamage(err error) {
+	if o.OnDamage != nil {
+		o.OnDamage(err)
+	}
+}
+
 func (o *Options) openLog() (*wal.Log, wal.Recovery, error) {
 	walOptions := o.WAL
 	walOptions.FS, walOptions.Directory = o.Store.FS, o.Store.FS.PathJoin(o.Store.DataDirectory, datadir.WALDirectoryName)
 	if walOptions.OnDroppedDamage == nil {
 		walOptions.OnDroppedDamage = func(err error) {
 			o.Logger.Error("dropped damaged log entries that the store already holds", "error", err)
+			o.reportDamage(errors.Join(wal.ErrCorrupt, err))
 		}
 	}
 	log, recovery, err := wal.Open(walOptions)

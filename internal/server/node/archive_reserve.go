@@ -3,9 +3,11 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 
+	"hubbard.example/ledgerkv/internal/base/iofault"
 	"hubbard.example/ledgerkv/internal/storage/archive"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
@@ -19,19 +21,23 @@ const (
 	reserveMarginBytes = 4 << 20
 )
 
-// allocateReserve sets that space aside. It runs before the replica opens.
-func (s *archiveService) allocateReserve() {
+// allocateReserve sets that space aside before the replica opens. It fails only on a
+// full disk, where the replica must stay closed: it would use the space that pruning needs.
+func (s *archiveService) allocateReserve() error {
 	if s == nil {
-		return
+		return nil
 	}
 	_, resumeBytes, err := s.node.getDiskSpace()
 	if err == nil {
 		// At most half of resumeBytes, so that a node which resumes can write.
 		err = s.node.preallocateFile(datadir.ReserveFileName, min(s.node.config.Genesis.ChunkSizeBytes+reserveMarginBytes, int64(resumeBytes/2)))
 	}
-	if err != nil {
+	if iofault.Classify(err) == iofault.Full {
+		return fmt.Errorf("reserve disk space for pruning: %w", err)
+	} else if err != nil {
 		s.node.logger.Warn("cannot reserve disk space for pruning", "error", err)
 	}
+	return nil
 }
 
 // reclaimSpace releases the reserve, and archives and prunes until ctx ends. The replica is closed.

@@ -74,6 +74,7 @@ func (n *Node) getReplicaOptions() replica.Options {
 		WALRetentionBytes: n.config.WALRetentionBytes,
 		BatchInterval:     n.options.BatchInterval,
 		BulkBudget:        n.admission.GetBudgets().BulkWrites,
+		OnDamage:          n.repairs.metrics.countRecoveredDamage,
 		OnStarved:         n.admission.ShedWriters,
 		GetCPUTime:        host.GetCPUTime,
 		GetCrowding:       host.GetCrowding,
@@ -118,6 +119,7 @@ func (n *Node) runReplica(ctx context.Context) error {
 	workerContext, stopWorkers := context.WithCancel(ctx)
 	n.attachChunkReader(workerContext, current)
 	n.instance.Store(current)
+	n.hasOpenedReplica.Store(true)
 	if n.members.isRemoved.Load() {
 		n.handleRemoval()
 	}

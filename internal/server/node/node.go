@@ -81,6 +81,8 @@ type Node struct {
 	instance          atomic.Pointer[instance]
 	unavailableReason atomic.Pointer[string]
 	stopping          atomic.Bool
+	// hasOpenedReplica is set once the current call of runReplica has opened the data directory.
+	hasOpenedReplica atomic.Bool
 }
 
 // Run serves until ctx ends, then transfers leadership, drains and returns nil.

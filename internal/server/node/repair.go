@@ -135,9 +135,7 @@ func (s *supervisor) runCatchUp(ctx context.Context, cause error) error {
 		HasArchive:          s.archive != nil,
 		StoreDamaged:        s.repairs.needsRebuild(),
 		Throttle:            newThrottle(ctx, newLimiter(catchUpBytesPerSecond), s.repairs.metrics.receivedBytes),
-		WaitForPeer: func(stagedBytes int64, failureCount int) bool {
-			return isWorthRetrying(stagedBytes, failureCount) && timing.SleepContext(ctx, sourceRetryDelay)
-		},
+		WaitForPeer:         newSourceWait(ctx),
 		OnProgress: func(progress catchup.Progress) {
 			host.ObserveLoad(time.Now())
 			latestProgress.Store(&progress)
@@ -168,10 +166,24 @@ func (s *supervisor) runCatchUp(ctx context.Context, cause error) error {
 	return s.clearDamage()
 }
 
+// newSourceWait returns a catchup.Options.WaitForPeer. It measures the attempts, since a silent peer fails only after peerStallTimeout.
+func newSourceWait(ctx context.Context) func(stagedBytes int64, failureCount int) bool {
+	var firstFailureAt, lastFailureAt time.Time
+	return func(stagedBytes int64, failureCount int) bool {
+		now := time.Now()
+		if failureCount == 1 {
+			firstFailureAt, lastFailureAt = now, now
+		}
+		nextFailureAt := now.Add(now.Sub(lastFailureAt))
+		lastFailureAt = now
+		return isWorthRetrying(stagedBytes, nextFailureAt.Sub(firstFailureAt)) && timing.SleepContext(ctx, sourceRetryDelay)
+	}
+}
+
 // isWorthRetrying waits about as long for a source as another would need to send stagedBytes again.
-func isWorthRetrying(stagedBytes int64, failureCount int) bool {
+func isWorthRetrying(stagedBytes int64, waitDuration time.Duration) bool {
 	copyDuration := time.Duration(float64(stagedBytes) / repeatedCopyBytesPerSecond * float64(time.Second))
-	return copyDuration >= sourceRetryDelay && time.Duration(failureCount)*sourceRetryDelay <= min(max(copyDuration, minSourceWait), maxSourceWait)
+	return copyDuration >= sourceRetryDelay && waitDuration <= min(max(copyDuration, minSourceWait), maxSourceWait)
 }
 
 func getRepairKind(options catchup.Options) string {

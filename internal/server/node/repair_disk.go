@@ -60,7 +60,11 @@ func (s *supervisor) waitForDiskSpace(ctx context.Context, cause error) {
 	defer reclaimer.Wait()
 	defer stopReclaiming()
 	reclaimer.Go(func() {
-		if err := s.archive.reclaimSpace(reclaimContext); err != nil {
+		for retries := (backoff{}); timing.SleepContext(reclaimContext, retries.getNextDelay(maxDiskDelay)); {
+			err := s.archive.reclaimSpace(reclaimContext)
+			if err == nil {
+				return
+			}
 			s.logger.Warn("cannot prune while the disk is full", "error", err)
 		}
 	})

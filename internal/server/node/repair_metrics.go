@@ -1,6 +1,12 @@
 package node
 
-import "github.com/prometheus/client_golang/prometheus"
+import (
+	"errors"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"hubbard.example/ledgerkv/internal/storage/wal"
+)
 
 // The values of the label "kind".
 const (
@@ -8,6 +14,7 @@ const (
 	kindChunk    = "chunk"
 	kindSnapshot = "snapshot"
 	kindStore    = "store"
+	kindWAL      = "wal"
 	// kindStateHash counts the rows that are read for the voters' hashes, and the agreements with a majority.
 	kindStateHash = "state_hash"
 )
@@ -62,6 +69,7 @@ func newRepairMetrics(state *repairState) repairMetrics {
 		m.scrubPasses.WithLabelValues(kind)
 	}
 	m.scrubPasses.WithLabelValues(kindStateHash)
+	m.damageFound.WithLabelValues(kindWAL)
 	return m
 }
 
@@ -77,4 +85,13 @@ func (m repairMetrics) recordRepair(kind string, err error) {
 		result = "failed"
 	}
 	m.repairs.WithLabelValues(kind, result).Inc()
+}
+
+// countRecoveredDamage is replica.Options.OnDamage.
+func (m repairMetrics) countRecoveredDamage(err error) {
+	kind := kindChunk
+	if errors.Is(err, wal.ErrCorrupt) {
+		kind = kindWAL
+	}
+	m.damageFound.WithLabelValues(kind).Inc()
 }

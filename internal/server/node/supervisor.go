@@ -7,18 +7,17 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"hubbard.example/ledgerkv/internal/base/durable"
 	"hubbard.example/ledgerkv/internal/base/host"
+	"hubbard.example/ledgerkv/internal/base/iofault"
 	"hubbard.example/ledgerkv/internal/base/timing"
 	"hubbard.example/ledgerkv/internal/replication/catchup"
 	"hubbard.example/ledgerkv/internal/replication/consensus"
 	"hubbard.example/ledgerkv/internal/replication/replica"
-	"hubbard.example/ledgerkv/internal/storage/chunkstore"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/storage/store"
 	"hubbard.example/ledgerkv/internal/storage/wal"
@@ -62,8 +61,11 @@ func (s *supervisor) superviseReplica(ctx context.Context) error {
 		err := s.directory.identity.CheckOrCreate()
 		if err == nil {
 			s.allocateRejoinReserve()
-			s.archive.allocateReserve()
+			err = s.archive.allocateReserve()
+		}
+		if err == nil {
 			go s.observeLoadUntilOpen(ctx)
+			s.hasOpenedReplica.Store(false)
 			err = s.runReplica(ctx)
 		}
 		if err != nil {
@@ -86,8 +88,8 @@ func (s *supervisor) observeLoadUntilOpen(ctx context.Context) {
 // handleFailure returns nil once the replica may be opened again, or ctx has ended.
 func (s *supervisor) handleFailure(ctx context.Context, cause error) error {
 	_, isBehind := errors.AsType[*consensus.BehindError](cause)
-	_, isChunkDamaged := errors.AsType[*chunkstore.DamageError](cause)
-	if errors.Is(cause, store.ErrDamaged) {
+	class := iofault.Classify(cause)
+	if errors.Is(cause, store.ErrDamaged) && iofault.FindUnreadablePath(cause) == "" {
 		s.recordStoreDamage(cause)
 	}
 	switch {
@@ -98,16 +100,19 @@ func (s *supervisor) handleFailure(ctx context.Context, cause error) error {
 			return errors.Join(cause, err)
 		}
 		s.refuseService(ctx, cause.Error())
-	case durable.IsDiskFull(cause):
+	case class == iofault.Full:
 		return s.runWithResponder(ctx, func(ctx context.Context) { s.waitForDiskSpace(ctx, cause) })
-	case errors.Is(cause, syscall.EIO) && !isChunkDamaged:
-		// After a failed write or fsync, the page cache may differ from the disk.
-		return fmt.Errorf("stopping after an I/O error in %s; check the disk before restarting: %w", s.options.DataDirectory, cause)
+	case class == iofault.WriteFailed:
+		return s.newIOError(cause)
+	case class == iofault.Unreadable && !isSealedChunkDamage(cause):
+		return s.handleUnreadableFile(ctx, cause)
 	case isBehind, errors.Is(cause, errRebuildDue), errors.Is(cause, store.ErrDamaged), errors.Is(cause, ledger.ErrCorrupt):
 		return s.repairFiles(ctx, cause)
 	case errors.Is(cause, consensus.ErrSuperseded), errors.Is(cause, wal.ErrCorrupt):
 		s.logger.Warn("rejoining", "cause", cause)
 		timing.SleepContext(ctx, s.reopenBackoff.getNextDelay(maxRepairDelay))
+	case class == iofault.Exhausted, class == iofault.Absent && s.isRepairedByReopening():
+		s.delayReopening(ctx, cause)
 	default:
 		return cause
 	}
@@ -124,14 +129,16 @@ func (s *supervisor) repairFiles(ctx context.Context, cause error) error {
 	}); responderErr != nil {
 		return responderErr
 	}
-	switch {
+	switch class := iofault.Classify(err); {
 	case err == nil || ctx.Err() != nil:
 		return nil
+	case class == iofault.Unreadable && !errors.Is(err, store.ErrDamaged):
+		return s.handleUnreadableFile(ctx, err)
 	case errors.Is(err, catchup.ErrNoSource), errors.Is(err, store.ErrDamaged):
 		s.logger.Warn("repair must wait for a peer", "cause", cause, "error", err)
 		s.setUnavailableReason("waiting for a peer to repair from: %v; %v", cause, err)
 		return nil
-	case errors.Is(err, replica.ErrDiverged), durable.IsDiskFull(err):
+	case errors.Is(err, replica.ErrDiverged), class == iofault.Full, class == iofault.Exhausted:
 		return s.handleFailure(ctx, err)
 	default:
 		return fmt.Errorf("repair %s: %w", s.options.DataDirectory, err)

@@ -175,7 +175,7 @@ func (s *Store) recoverDeferredStart(names []ledger.ChunkName) error {
 		start = s.start
 	}
 	if len(names) > 0 && (!isValid || names[0].FirstVersion < start.GetFirstVersion()) {
-		if start, err = s.readChunkHeader(names[0]); isDamage(err) {
+		if start, err = s.readChunkHeader(names[0]); isInvalid(err) {
 			start = s.start
 		} else if err != nil {
 			return err

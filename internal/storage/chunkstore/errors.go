@@ -59,6 +59,19 @@ func isDamage(err error) bool {
 	return errors.As(err, &damage)
 }
 
+// isInvalid is isDamage, except for a failed read. That file may be intact, so Open changes nothing because of it.
+func isInvalid(err error) bool {
+	return isDamage(err) && !errors.Is(err, syscall.EIO)
+}
+
+// ignoreInvalid returns err unless isInvalid holds.
+func ignoreInvalid(err error) error {
+	if isInvalid(err) {
+		return nil
+	}
+	return err
+}
+
 // ignoreDamage returns err unless it is a *DamageError.
 func ignoreDamage(err error) error {
 	if isDamage(err) {

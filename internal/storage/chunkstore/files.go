@@ -77,18 +77,18 @@ func (s *Store) moveChunkToSibling(name ledger.ChunkName, suffix string) error {
 	return errors.Join(durable.SyncDirectory(s.fs, s.directory+suffix), durable.SyncDirectory(s.fs, s.directory))
 }
 
-// truncateChunk moves the bytes from sizeBytes on to the quarantine directory.
+// truncateChunk moves the bytes from sizeBytes on to the quarantine directory, or drops them if isCopyOptional and the disk is full.
 // The Sync that ends Open makes the new size durable.
-func (s *Store) truncateChunk(name ledger.ChunkName, sizeBytes int64) error {
+func (s *Store) truncateChunk(name ledger.ChunkName, sizeBytes int64, isCopyOptional bool) error {
 	file, err := s.fs.OpenReadWrite(s.getChunkPath(name), writeCategory)
 	if err != nil {
 		return fmt.Errorf("open chunk %s to truncate it: %w", name, err)
 	}
 	defer func() { _ = file.Close() }() // No data is written through file.
-	if _, err := s.writeSiblingFile(quarantineSuffix, fmt.Sprintf("%s.from-%d", name, sizeBytes), io.NewSectionReader(file, sizeBytes, math.MaxInt64-sizeBytes)); err != nil {
-		return err
+	if _, err = s.writeSiblingFile(quarantineSuffix, fmt.Sprintf("%s.from-%d", name, sizeBytes), io.NewSectionReader(file, sizeBytes, math.MaxInt64-sizeBytes)); err == nil {
+		err = durable.SyncDirectory(s.fs, s.directory+quarantineSuffix)
 	}
-	if err := durable.SyncDirectory(s.fs, s.directory+quarantineSuffix); err != nil {
+	if err != nil && (!isCopyOptional || !durable.IsDiskFull(err)) {
 		return err
 	}
 	if file.Fd() == vfs.InvalidFd {

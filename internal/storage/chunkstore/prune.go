@@ -115,7 +115,7 @@ func (s *Store) recoverPrunedStart(names []ledger.ChunkName) error {
 		s.start = start
 	case len(names) > 0:
 		if start, err = s.readChunkHeader(names[0]); err != nil {
-			return ignoreDamage(err)
+			return ignoreInvalid(err)
 		}
 		s.start = start
 		return s.writeStart(&start, false)

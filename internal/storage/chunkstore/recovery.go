@@ -20,7 +20,8 @@ import (
 // The ledger ends at the last valid record that continues the last sealed
 // chunk; the caller replays or fetches the rest. Whatever Open keeps is durable
 // when it returns. Missing or damaged older chunks do not fail Open; a directory
-// of another ledger or format version does, and is left unchanged.
+// of another ledger or format version does, and is left unchanged. So does a
+// failed read of a file that Open would otherwise cut or move.
 func Open(fs vfs.FS, directory string, genesis *ledger.Genesis) (*Store, error) {
 	store := &Store{fs: fs, directory: fs.PathJoin(directory), genesis: genesis}
 	store.summaries = lru.New[ledger.ChunkName, *chunkSummary](maxSummaryCacheBytes)
@@ -31,6 +32,11 @@ func Open(fs vfs.FS, directory string, genesis *ledger.Genesis) (*Store, error) 
 	}
 	store.recoveredVersion = store.GetLastID().Version
 	return store, nil
+}
+
+// GetRecoveredDamage returns an error for invalid bytes that Open has moved out of the ledger, other than a torn write, or nil.
+func (s *Store) GetRecoveredDamage() error {
+	return s.recoveredDamage
 }
 
 // recoverLedger runs before the Store is shared, so it needs no locks.
@@ -137,7 +143,7 @@ func (s *Store) finishRenames(sealed, unsealed []ledger.ChunkName) (_, _ []ledge
 		})
 		builder, hasFooter, err := s.replayChunk(name)
 		switch {
-		case ignoreDamage(err) != nil:
+		case ignoreInvalid(err) != nil:
 		case !hasFooter:
 			err = s.quarantineChunk(name)
 		case isRenamed:
@@ -160,7 +166,7 @@ func (s *Store) recoverSealedEnd(sealed, unsealed []ledger.ChunkName) ([]ledger.
 	for ; len(sealed) > 0; sealed = sealed[:len(sealed)-1] {
 		last := sealed[len(sealed)-1]
 		if len(unsealed) > 0 && unsealed[0].FirstVersion == last.LastVersion+1 {
-			if header, err := s.readSuccessorHeader(last, unsealed[0]); !isDamage(err) {
+			if header, err := s.readSuccessorHeader(last, unsealed[0]); !isInvalid(err) {
 				return sealed, header, err
 			}
 		}
@@ -168,8 +174,8 @@ func (s *Store) recoverSealedEnd(sealed, unsealed []ledger.ChunkName) ([]ledger.
 		if err == nil {
 			return sealed, *builder.GetNextHeader(), nil
 		}
-		if isDamage(err) {
-			err = s.quarantineChunk(last)
+		if isInvalid(err) {
+			s.recoveredDamage, err = err, s.quarantineChunk(last)
 		}
 		if err != nil {
 			return nil, ledger.ChunkHeader{}, err
@@ -220,10 +226,13 @@ func (s *Store) recoverUnsealedChunks(next *ledger.ChunkHeader, names []ledger.C
 	// next is nil once the open chunk is found.
 	for ; next != nil && len(names) > 0 && names[0].FirstVersion == next.GetFirstVersion(); names = names[1:] {
 		builder, hasFooter, replayErr := s.replayUnsealedChunk(names[0], next)
-		if ignoreDamage(replayErr) != nil {
+		if ignoreInvalid(replayErr) != nil {
 			return replayErr
 		}
 		if builder == nil || *builder.GetHeader() != *next {
+			if !errors.Is(replayErr, ledger.ErrTruncated) {
+				s.recoveredDamage = cmp.Or(replayErr, s.recoveredDamage)
+			}
 			break
 		}
 		sizeBytes := builder.GetSize()
@@ -232,7 +241,12 @@ func (s *Store) recoverUnsealedChunks(next *ledger.ChunkHeader, names []ledger.C
 			sizeBytes += ledger.GetChunkFooterSize(names[0].FirstVersion, builder.GetLastID().Version)
 			next = builder.GetNextHeader()
 		} else if replayErr != nil {
-			if err := s.truncateChunk(names[0], sizeBytes); err != nil {
+			// A full disk tears the last record, and pruning must then work without space for a copy of that fragment.
+			isTorn := errors.Is(replayErr, ledger.ErrTruncated)
+			if !isTorn {
+				s.recoveredDamage = replayErr
+			}
+			if err := s.truncateChunk(names[0], sizeBytes, isTorn); err != nil {
 				return err
 			}
 		}

@@ -112,5 +112,5 @@ func (s *Store) truncateAlteredRecords() error {
 	if err != nil || *stored.GetNextHeader() == *chunk.builder.GetNextHeader() || stored.GetSize() <= chunk.damagedOffset {
 		return ignoreDamage(err)
 	}
-	return s.truncateChunk(chunk.getOpenName(), chunk.damagedOffset)
+	return s.truncateChunk(chunk.getOpenName(), chunk.damagedOffset, false)
 }

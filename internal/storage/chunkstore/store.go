@@ -64,6 +64,7 @@ type Store struct {
 	// recoveredVersion is the last version that Open found in the files. AppendFrames owns replayed.
 	recoveredVersion ledger.Version
 	replayed         storedFrames
+	recoveredDamage  error
 
 	// Lock order: syncMutex or repairMutex, then renameMutex, then mutex.
 	// AppendFrames takes only mutex, which is never held during an fsync.

@@ -3,13 +3,13 @@ package engine
 import (
 	"errors"
 	"fmt"
-	"os"
 	"sync/atomic"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"hubbard.example/ledgerkv/internal/base/host"
+	"hubbard.example/ledgerkv/internal/base/iofault"
 )
 
 var (
@@ -46,9 +46,9 @@ func MarkDamage(err error) error {
 	return fmt.Errorf("%w: %w", ErrDamaged, err)
 }
 
-// ClassifyError marks Pebble's corruption errors and missing files as damage.
+// ClassifyError marks Pebble's corruption errors, and missing or unreadable files, as damage.
 func ClassifyError(err error) error {
-	if pebble.IsCorruptionError(err) || errors.Is(err, os.ErrNotExist) {
+	if class := iofault.Classify(err); pebble.IsCorruptionError(err) || class == iofault.Absent || class == iofault.Unreadable {
 		return MarkDamage(err)
 	}
 	return err

@@ -99,6 +99,10 @@ func (e *Engine) ingestIntoPebble(paths []string) error {
 	linkPaths := make([]string, len(paths))
 	for index, path := range paths {
 		linkPaths[index] = e.options.FS.PathJoin(e.directory, fmt.Sprint(index, ingestLinkSuffix))
+		// Pebble only logs a failure of that removal, so the name may still exist.
+		if err := e.options.FS.RemoveAll(linkPaths[index]); err != nil {
+			return err
+		}
 		if err := vfs.LinkOrCopy(e.options.FS, path, linkPaths[index]); err != nil {
 			return err
 		}

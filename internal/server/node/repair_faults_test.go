@@ -1,0 +1,34 @@
+package node
+
+import (
+	"io/fs"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestWaitForASourceCountsTheDurationOfItsAttempts(t *testing.T) {
+	const copyDuration = 20 * time.Second
+	for _, attemptDuration := range []time.Duration{0, peerStallTimeout} {
+		synctest.Test(t, func(t *testing.T) {
+			waitForPeer, startedAt := newSourceWait(t.Context()), time.Now()
+			for failureCount := 1; waitForPeer(int64(copyDuration.Seconds())*repeatedCopyBytesPerSecond, failureCount); failureCount++ {
+				time.Sleep(attemptDuration)
+			}
+			require.InDelta(t, copyDuration.Seconds(), time.Since(startedAt).Seconds(), peerStallTimeout.Seconds())
+		})
+	}
+}
+
+func TestLackOfDescriptorsReopensTheReplica(t *testing.T) {
+	require.NoError(t, newUnstartedSupervisor(t.TempDir()).handleFailure(t.Context(), &fs.PathError{Op: "open", Err: syscall.EMFILE}))
+}
+
+func TestLossOfTheWholeVolumeEndsTheProcess(t *testing.T) {
+	s := newUnstartedSupervisor(t.TempDir())
+	s.hasOpenedReplica.Store(true)
+	require.ErrorIs(t, s.handleFailure(t.Context(), fs.ErrNotExist), fs.ErrNotExist)
+}

@@ -1,0 +1,132 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"hubbard.example/ledgerkv/internal/base/iofault"
+	"hubbard.example/ledgerkv/internal/base/timing"
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/replication/catchup"
+	"hubbard.example/ledgerkv/internal/storage/chunkstore"
+	"hubbard.example/ledgerkv/internal/storage/datadir"
+	"hubbard.example/ledgerkv/internal/storage/store"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// unreadableTimeout is how long a file must stay unreadable before it is replaced. It exceeds
+// the time in which a leader notices that it has lost its majority with this replica.
+const unreadableTimeout = 4 * time.Second
+
+// handleUnreadableFile follows a failed read. The error may be transient, and may have hit every node, so it
+// changes no file and writes no marker until the file stays unreadable while a peer has all that it holds.
+func (s *supervisor) handleUnreadableFile(ctx context.Context, cause error) error {
+	path := iofault.FindUnreadablePath(cause)
+	kind, keptDirectory := s.classifyUnreadableFile(path, cause)
+	if kind == "" {
+		return s.newIOError(cause)
+	}
+	s.logger.Error("a file is unreadable", "path", path, "cause", cause)
+	s.setUnavailableReason("waiting until a file is readable, or a peer can replace it: %v", cause)
+	var mustReplace bool
+	wait := func(ctx context.Context) { mustReplace = s.waitForReplacementSource(ctx, path, kind) }
+	if kind == kindWAL {
+		wait(ctx)
+	} else if err := s.runWithResponder(ctx, wait); err != nil {
+		return err
+	}
+	if !mustReplace {
+		return nil
+	}
+	s.repairs.metrics.damageFound.WithLabelValues(kind).Inc()
+	if kind == kindStore {
+		if reason := new(cause.Error()); s.repairs.storeDamage.CompareAndSwap(nil, reason) {
+			defer s.repairs.storeDamage.CompareAndSwap(reason, nil)
+		}
+		return s.repairFiles(ctx, errRebuildDue)
+	}
+	s.logger.Error("replacing the unreadable blocks of a file", "path", path, "original_directory", keptDirectory)
+	err := iofault.ReplaceUnreadableBlocks(s.fileSystem, path, keptDirectory)
+	if iofault.Classify(err) == iofault.Full {
+		return s.handleFailure(ctx, err)
+	} else if err != nil {
+		return s.newIOError(errors.Join(cause, err))
+	}
+	return nil
+}
+
+// classifyUnreadableFile returns no kind for a file that no peer can replace.
+func (s *supervisor) classifyUnreadableFile(path string, cause error) (kind, keptDirectory string) {
+	const keptSuffix = ".damaged"
+	ledgerPath, logPath := s.getDataPath(datadir.LedgerDirectoryName), s.getDataPath(datadir.WALDirectoryName)
+	switch directory := filepath.Dir(path); {
+	case directory == logPath:
+		return kindWAL, logPath + keptSuffix
+	case directory == ledgerPath, path == ledgerPath+ledger.PrunedMarkerSuffix, path == ledgerPath+ledger.IncompleteMarkerSuffix:
+		return kindChunk, ledgerPath + keptSuffix
+	case errors.Is(cause, store.ErrDamaged), directory == s.getDataPath(datadir.StoreDirectoryName), directory == s.getDataPath(datadir.SnapshotsDirectoryName):
+		return kindStore, ""
+	}
+	return "", ""
+}
+
+// waitForReplacementSource reports false if the file becomes readable first, or ctx ends.
+func (s *supervisor) waitForReplacementSource(ctx context.Context, path, kind string) bool {
+	for startedAt := time.Now(); timing.SleepContext(ctx, max(s.reopenBackoff.getNextDelay(maxRepairDelay), pollInterval)); {
+		hasSource := time.Since(startedAt) >= unreadableTimeout && s.hasReplacementSource(ctx, kind)
+		if isUnreadable := iofault.IsUnreadable(s.fileSystem, path); !isUnreadable || hasSource {
+			return isUnreadable
+		}
+	}
+	return false
+}
+
+// hasReplacementSource accepts a ready peer, whose leader has every committed entry. For a file
+// outside the WAL, a peer at this node's flush point suffices, because the WAL holds the rest.
+func (s *supervisor) hasReplacementSource(ctx context.Context, kind string) bool {
+	if slices.ContainsFunc(s.listMemberStatuses(), func(member cluster.MemberStatus) bool {
+		return member.ID != s.config.NodeID && s.isMemberReady(member.ID)
+	}) {
+		return true
+	}
+	if kind == kindWAL {
+		return false
+	}
+	committed, err := store.Open(s.getStoreOptions())
+	if err != nil {
+		return false
+	}
+	durableIndex := committed.GetDurableIndex()
+	return committed.Close() == nil && catchup.HasSource(ctx, s.listPeers(0), s.config.NodeID, durableIndex)
+}
+
+func (s *supervisor) newIOError(cause error) error {
+	return fmt.Errorf("stopping after an I/O error in %s; check the disk before restarting: %w", s.options.DataDirectory, cause)
+}
+
+// isSealedChunkDamage reports a chunk that a verified copy replaces, without a change before that.
+func isSealedChunkDamage(cause error) bool {
+	damage, isDamaged := errors.AsType[*chunkstore.DamageError](cause)
+	if !isDamaged {
+		return false
+	}
+	name, _ := ledger.ParseChunkName(damage.FileName)
+	return name.IsSealed()
+}
+
+// isRepairedByReopening is false if opening has just failed, and if the volume is gone, and with it the lock.
+func (s *supervisor) isRepairedByReopening() bool {
+	_, err := os.Stat(s.getDataPath(datadir.LockFileName))
+	return err == nil && s.hasOpenedReplica.Load()
+}
+
+func (s *supervisor) delayReopening(ctx context.Context, cause error) {
+	s.logger.Error("reopening the data directory", "cause", cause)
+	s.setUnavailableReason("reopening its data directory: %v", cause)
+	timing.SleepContext(ctx, s.reopenBackoff.getNextDelay(maxRepairDelay))
+}

@@ -1,0 +1,50 @@
+package chunkstore
+
+import (
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+)
+
+func TestOpenChangesNothingBecauseOfAFailedRead(t *testing.T) {
+	f := newFixture(t, 2048, 100, 1)
+	for _, hasOpenChunk := range []bool{true, false} {
+		for firstFailure, readCount := 1, 1; firstFailure <= readCount; firstFailure++ {
+			fs := f.copyFiles(t)
+			if !hasOpenChunk {
+				removeChunk(t, fs, f.open)
+			}
+			expected := readFiles(t, fs, testDirectory)
+			readCount = 0
+			store, err := Open(wrapFS(fs, func(operation errorfs.Op) error {
+				if operation.Kind == errorfs.OpFileRead || operation.Kind == errorfs.OpFileReadAt {
+					if readCount++; readCount >= firstFailure {
+						return syscall.EIO
+					}
+				}
+				return nil
+			}), testDirectory, f.genesis)
+			if err == nil {
+				require.NoError(t, store.Close())
+			}
+			require.Subset(t, readFiles(t, fs, testDirectory), expected, "reads fail from number %d", firstFailure)
+		}
+	}
+}
+
+func TestOpenCutsATornRecordOnAFullDisk(t *testing.T) {
+	f := newFixture(t, 2048, 100, 1)
+	fs, content := f.copyFiles(t), f.getFile(f.open)
+	writeFile(t, fs, f.open.String(), content[:len(content)-3])
+	store := f.openStore(t, wrapFS(fs, func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpCreate && strings.Contains(operation.Path, quarantineSuffix) {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	require.NoError(t, store.GetRecoveredDamage(), "a torn write is no damage")
+	f.completeAndCompare(t, store)
+}

@@ -1,0 +1,123 @@
+package tests
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/internal/server/config"
+	"hubbard.example/ledgerkv/internal/storage/datadir"
+	"hubbard.example/ledgerkv/internal/testkit/localcluster"
+)
+
+// makeUnreadable makes reads of path fail with EIO, because no process has memory at address 0.
+func makeUnreadable(t *testing.T, path string) (restore func()) {
+	savedPath := filepath.Join(t.TempDir(), "saved")
+	require.NoError(t, os.Rename(path, savedPath))
+	require.NoError(t, os.Symlink("/proc/self/mem", path))
+	return func() { require.NoError(t, os.Rename(savedPath, path)) }
+}
+
+func TestClusterResumesAfterReadErrorsOnEveryNode(t *testing.T) {
+	t.Parallel()
+	c := startStorageCluster(t)
+	c.trimWALs(c.Nodes...)
+	forEachNode(t, c.Nodes, (*localcluster.Node).Kill)
+	var restores []func()
+	for _, node := range c.Nodes {
+		paths, _ := filepath.Glob(filepath.Join(node.DataDirectory, "ledger", "*.open"))
+		restores = append(restores, makeUnreadable(t, paths[0]))
+		require.NoError(t, node.Start())
+	}
+	for _, node := range c.Nodes {
+		waitUntilRecovering(c.ctx, t, node, "waiting until a file is readable")
+	}
+	for _, restore := range restores {
+		restore()
+	}
+	c.requireRecovery()
+}
+
+func TestFileThatStaysUnreadableIsReplaced(t *testing.T) {
+	t.Parallel()
+	for _, pattern := range []string{"ledger/*.open", "wal/MANIFEST", "store/MANIFEST"} {
+		t.Run(filepath.Dir(pattern), func(t *testing.T) {
+			t.Parallel()
+			c := startStorageCluster(t)
+			c.trimWALs(c.Nodes...)
+			c.stopTarget()
+			makeUnreadable(t, c.listFiles(pattern)[0])
+			require.NoError(t, c.target.Start())
+			c.requireRecovery()
+		})
+	}
+}
+
+func TestFilesThatARunningNodeLosesAreRepaired(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{datadir.LedgerDirectoryName, datadir.SnapshotsDirectoryName, datadir.WALDirectoryName} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startStorageCluster(t)
+			c.trimWALs(c.Nodes...)
+			path := filepath.Join(c.target.DataDirectory, name)
+			require.NoError(t, os.Rename(path, filepath.Join(t.TempDir(), name)))
+			waitUntil(c.ctx, t, name+" exists again", func() bool {
+				require.NoError(t, c.CheckExits())
+				c.writeKeys(storageSnapshotInterval)
+				_, err := os.Stat(path)
+				return err == nil
+			})
+			c.requireRecovery()
+		})
+	}
+}
+
+func TestDamageThatAStartCorrectsIsCounted(t *testing.T) {
+	t.Parallel()
+	for kind, pattern := range map[string]string{"wal": "wal/*", "chunk": "ledger/*.open"} {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			c := startStorageCluster(t)
+			c.writeKeys(3)
+			_, err := c.WaitUntilConverged(c.ctx)
+			require.NoError(t, err)
+			require.NoError(t, c.target.Terminate(c.ctx))
+			_, value := formatStorageItem(0)
+			for _, path := range c.listFiles(pattern) {
+				editFile(t, path, func(content []byte) []byte { return bytes.Replace(content, value, bytes.ToUpper(value), 1) })
+			}
+			require.NoError(t, c.target.Start())
+			require.NoError(t, c.WaitUntilReady(c.ctx))
+			require.Positive(t, c.getMetric(`damage_found_total{kind="`+kind+`"}`))
+		})
+	}
+}
+
+func TestReplicaStaysClosedWithoutThePruningReserve(t *testing.T) {
+	t.Parallel()
+	if os.Getenv(mountNamespaceVariable) == "" {
+		runInMountNamespace(t)
+		return
+	}
+	c := startStorageClusterWithOptions(t, localcluster.Options{Archive: config.ArchiveOptions{Location: t.TempDir()}})
+	require.NoError(t, c.target.Terminate(c.ctx))
+	if err := syscall.Mount("tmpfs", c.target.DataDirectory, "tmpfs", 0, "size=128m"); err != nil {
+		t.Skipf("mount a tmpfs: %v", err)
+	}
+	t.Cleanup(func() { require.NoError(t, syscall.Unmount(c.target.DataDirectory, syscall.MNT_DETACH)) })
+	fillerPath := filepath.Join(c.target.DataDirectory, "filler")
+	require.NoError(t, os.Truncate(fillerPath, fillDisk(t, fillerPath)-4<<20))
+	require.NoError(t, c.target.Start())
+	waitUntil(c.ctx, t, "the node has opened its replica or waits for space", func() bool {
+		return c.getMetric("disk_full") > 0 || c.getMetric("committed_version") > 0
+	})
+	require.Contains(t, readNodeLog(t, c.target), "reserve disk space for pruning: no space")
+	removeFile(t, fillerPath)
+	require.NoError(t, c.WaitUntilReady(c.ctx))
+	require.FileExists(t, filepath.Join(c.target.DataDirectory, datadir.ReserveFileName))
+}
