@@ -96,6 +96,8 @@ type tier struct {
 type layout struct {
 	tiers  [maxTierCount]tier
 	bottom spanList
+	// tablesHash is the result of hashTables in a stored layout, or 0 if an earlier release stored it.
+	tablesHash int64
 }
 
 // cloneTiers returns a layout whose lists of runs may be modified.

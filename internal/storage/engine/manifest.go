@@ -17,6 +17,7 @@ import (
 
 // The manifest is replaced as a whole. It holds its format version, the last allocated number,
 // each tier (cursor, incoming run, complete runs), the bottom run, and an XXH64 of all that.
+// The first size of the bottom run, which earlier releases write as 0 and ignore, holds layout.tablesHash.
 // Version 1 of a directory is a Pebble database, which has no file of this name.
 const (
 	manifestName          = "MANIFEST"
@@ -26,7 +27,17 @@ const (
 )
 
 func writeManifest(fs vfs.FS, directory string, stored layout, lastNumber uint64) error {
+	stored.tablesHash = stored.hashTables()
 	return durable.ReplaceFile(fs, fs.PathJoin(directory, manifestName), encodeManifest(stored, lastNumber))
+}
+
+// hashTables binds each table's number to the ID and the size of its file. The tables must be open.
+func (l *layout) hashTables() int64 {
+	var content []byte
+	for _, listed := range l.listTables() {
+		content = codec.AppendUvarint(codec.AppendUvarint(codec.AppendUvarint(content, listed.number), listed.id), listed.fileBytes)
+	}
+	return int64(xxhash.Sum64(content)>>1 | 1)
 }
 
 // readManifest returns a layout whose tables are not open.
@@ -55,7 +66,7 @@ func encodeManifest(stored layout, lastNumber uint64) []byte {
 			content = appendRun(content, complete)
 		}
 	}
-	return appendChecksum(appendRun(content, run{spans: stored.bottom}))
+	return appendChecksum(appendRun(content, run{spans: stored.bottom, size: size{rowBytes: stored.tablesHash}}))
 }
 
 func appendChecksum(content []byte) []byte {
@@ -95,7 +106,8 @@ func decodeManifest(content []byte) (stored layout, lastNumber uint64, err error
 			level.runs = append(level.runs, decoder.readRun())
 		}
 	}
-	stored.bottom = decoder.readRun().spans
+	bottom := decoder.readRun()
+	stored.bottom, stored.tablesHash = bottom.spans, bottom.size.rowBytes
 	return stored, lastNumber, decoder.Finish()
 }
 

@@ -21,6 +21,7 @@ import (
 //	index blocks, whose rows map the last key of each data block to its location, and that of its fingerprints if it has some
 //	the filter, as the content of one block
 //	the top index, whose rows map the last key of each index block to its location
+//	the table's ID, as the content of one block
 //	the footer, as the content of one block, and pagedMagic
 const (
 	pagedMagic = "LKVTABL2"
@@ -73,11 +74,20 @@ type pagedReader struct {
 func openPagedReader(file *tableFile) (*pagedReader, error) {
 	r := &pagedReader{file: file}
 	footerBytes := int64(binary.Size(r.footer) + blockTrailerBytes)
-	content, err := r.readBlock(location{file.fileBytes - int64(len(pagedMagic)) - footerBytes, footerBytes})
-	if err == nil {
-		_, err = binary.Decode(content, binary.LittleEndian, &r.footer)
+	footerOffset := file.fileBytes - int64(len(pagedMagic)) - footerBytes
+	err := r.readFixedBlock(location{footerOffset, footerBytes}, &r.footer)
+	if top := r.footer.TopIndex; err == nil && top.Offset+top.SizeBytes != footerOffset {
+		err = r.readFixedBlock(location{footerOffset - tableIDBlockBytes, tableIDBlockBytes}, &file.id)
 	}
 	return r, err
+}
+
+func (r *pagedReader) readFixedBlock(block location, target any) error {
+	content, err := r.readBlock(block)
+	if err == nil {
+		_, err = binary.Decode(content, binary.LittleEndian, target)
+	}
+	return err
 }
 
 func (r *pagedReader) loadTopIndex(ctx context.Context) (*topIndex, error) {
@@ -118,7 +128,8 @@ func (r *pagedReader) findFilter(tail fileRegion) (bloomFilter, error) {
 	if _, err := r.loadTopIndex(context.Background()); err != nil {
 		return nil, err
 	}
-	return decodeBlock(tail.getSlice(r.footer.Filter), new([]byte))
+	filter, id := r.footer.Filter, r.file.id
+	return id.decodeTaggedBlock(tail.getSlice(location{filter.Offset, filter.SizeBytes + id.getTagBytes()}), filter.Offset, new([]byte))
 }
 
 func (r *pagedReader) readLastKey() ([]byte, error) {
@@ -216,7 +227,8 @@ type pagedLevel struct {
 var largeBlockBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 func (l *pagedLevel) loadBlock(ctx context.Context, block location) (err error) {
-	if block.Offset < 0 || block.SizeBytes < 0 || block.SizeBytes > min(maxBlockBytes, l.handle.file.fileBytes-block.Offset) {
+	id := l.handle.file.id
+	if block.SizeBytes += id.getTagBytes(); block.Offset < 0 || block.SizeBytes < 0 || block.SizeBytes > min(maxBlockBytes, l.handle.file.fileBytes-block.Offset) {
 		return fmt.Errorf("block of %d bytes at offset %d is outside the file", block.SizeBytes, block.Offset)
 	}
 	buffer := &l.stored
@@ -231,7 +243,18 @@ func (l *pagedLevel) loadBlock(ctx context.Context, block location) (err error) 
 		return err
 	}
 	l.Key = l.Key[:0]
-	if l.remainder, err = decodeBlock(*buffer, &l.decompressed); err != nil {
+	if l.remainder, err = id.decodeTaggedBlock(*buffer, block.Offset, &l.decompressed); err != nil {
+		return fmt.Errorf("offset %d: %w", block.Offset, err)
+	}
+	return nil
+}
+
+// loadRows is loadBlock for a block that an index lists under lastKey.
+func (l *pagedLevel) loadRows(ctx context.Context, block location, lastKey []byte) error {
+	if err := l.loadBlock(ctx, block); err != nil || l.handle.file.id != 0 {
+		return err
+	}
+	if err := checkLastKey(l.remainder, lastKey); err != nil {
 		return fmt.Errorf("offset %d: %w", block.Offset, err)
 	}
 	return nil
@@ -275,7 +298,7 @@ func (c *pagedCursor) findNextBlock() (_ blockLocations, found bool, err error) 
 				return block, err == nil, err
 			}
 		case len(c.topIndex.entries) > 0:
-			err = c.index.loadBlock(c.ctx, c.topIndex.entries[0].location)
+			err = c.index.loadRows(c.ctx, c.topIndex.entries[0].location, c.topIndex.getLastKey(0))
 			c.indexLastKey, c.topIndex.entries = c.topIndex.getLastKey(0), c.topIndex.entries[1:]
 		default:
 			return blockLocations{}, false, nil
@@ -289,7 +312,7 @@ func (c *pagedCursor) readRow(row *Row) (found bool, err error) {
 		if len(c.data.remainder) == 0 {
 			block, found, err := c.findNextBlock()
 			if found {
-				err = c.data.loadBlock(c.ctx, block.location)
+				err = c.data.loadRows(c.ctx, block.location, c.index.Key)
 			}
 			if found && err == nil && c.checkBlock != nil {
 				err = c.checkBlock(block)

@@ -27,6 +27,7 @@ const (
 // pagedWriter implements TableWriter.
 type pagedWriter struct {
 	file   vfs.File
+	id     tableID
 	offset int64
 	err    error
 
@@ -41,6 +42,7 @@ type pagedWriter struct {
 	// paddingCreditBytes is the padding that earlier blocks did not use.
 	paddingCreditBytes int64
 	buffer             []byte
+	tag                [blockTagBytes]byte
 	// unindexed lists the data blocks whose fingerprint blocks are still in fingerprints, at relative offsets.
 	unindexed    []unindexedBlock
 	fingerprints []byte
@@ -58,22 +60,22 @@ var keyHashBuffers = sync.Pool{New: func() any { return new([]uint64) }}
 
 // CreateTable starts a paged table at path, for Ingest. Release 0.1.0 cannot read it.
 func CreateTable(fs vfs.FS, path string) (TableWriter, error) {
-	return createPagedTable(fs, path, ingestedExtraBitsPerKey)
+	return createPagedTable(fs, path, deriveTableID(fs.PathBase(path)), ingestedExtraBitsPerKey)
 }
 
-func createPagedTable(fs vfs.FS, path string, extraBitsPerKey int) (TableWriter, error) {
+func createPagedTable(fs vfs.FS, path string, id tableID, extraBitsPerKey int) (TableWriter, error) {
 	file, err := createBufferedFile(fs, path, host.TableCategory)
 	if err != nil {
 		return nil, err
 	}
-	return &pagedWriter{file: file, filter: filterWriter{*keyHashBuffers.Get().(*[]uint64), extraBitsPerKey}}, nil
+	return &pagedWriter{file: file, id: id, filter: filterWriter{*keyHashBuffers.Get().(*[]uint64), extraBitsPerKey}}, nil
 }
 
 func (w *pagedWriter) AddRow(key, value []byte) error {
 	if w.footer.RowCount > 0 && bytes.Compare(key, w.data.lastKey) <= 0 {
 		return fmt.Errorf("key %.64q does not follow %.64q", key, w.data.lastKey)
 	}
-	limitBytes := pageBytes
+	limitBytes := pageBytes - blockTagBytes
 	if w.isCompressing {
 		limitBytes = compressedBlockBytes
 	}
@@ -114,12 +116,12 @@ func (w *pagedWriter) finishDataBlock() {
 	}
 	block := w.encodeDataBlock()
 	w.paddingCreditBytes = min(w.paddingCreditBytes+maxPaddingBytes, pageBytes)
-	if paddingBytes := -w.offset & (pageBytes - 1); !w.isCompressing && paddingBytes < int64(len(block)) && paddingBytes <= w.paddingCreditBytes {
+	if paddingBytes := -w.offset & (pageBytes - 1); !w.isCompressing && paddingBytes < int64(len(block)+blockTagBytes) && paddingBytes <= w.paddingCreditBytes {
 		w.paddingCreditBytes -= paddingBytes
 		w.writeBytes(make([]byte, paddingBytes))
 	}
 	written := unindexedBlock{lastKey: bytes.Clone(w.data.lastKey)}
-	written.location = w.writeBytes(block)
+	written.location = w.writeBlock(block)
 	if w.fingerprintBlockBytes > 0 && minFingerprintGain*w.fingerprintBlockBytes <= len(block) && len(w.data.content) <= maxFingerprintedBlockBytes {
 		written.fingerprints = w.addFingerprints()
 	}
@@ -137,14 +139,13 @@ func (w *pagedWriter) addFingerprints() location {
 }
 
 func (w *pagedWriter) finishFingerprintGroup() {
-	group := w.writeBytes(w.fingerprints)
-	if group.SizeBytes > 0 {
+	if len(w.fingerprints) > 0 {
 		w.paddingCreditBytes = pageBytes
 	}
 	for _, block := range w.unindexed {
 		w.buffer = block.appendEncoding(w.buffer[:0])
-		if block.fingerprints.Offset += group.Offset; block.fingerprints.SizeBytes > 0 {
-			w.buffer = block.fingerprints.appendEncoding(w.buffer)
+		if buffered := block.fingerprints; buffered.SizeBytes > 0 {
+			w.buffer = w.writeBlock(w.fingerprints[buffered.Offset:][:buffered.SizeBytes]).appendEncoding(w.buffer)
 		}
 		// The minimum of a few rows keeps the top index small when keys are long.
 		if w.index.addRow(block.lastKey, w.buffer); len(w.index.content) >= max(indexBlockBytes, 16*len(block.lastKey)) {
@@ -168,8 +169,15 @@ func (w *pagedWriter) writeBytes(content []byte) location {
 	return written
 }
 
+// writeBlock returns a location that excludes the tag.
+func (w *pagedWriter) writeBlock(block []byte) location {
+	written := w.writeBytes(block)
+	w.writeBytes(w.id.appendTag(w.tag[:0], block, written.Offset))
+	return written
+}
+
 func (w *pagedWriter) writePlainBlock(content []byte) location {
-	return w.writeBytes(appendBlockTrailer(content, encodingPlain))
+	return w.writeBlock(appendBlockTrailer(content, encodingPlain))
 }
 
 func (w *pagedWriter) EstimateBytes() int64 {
@@ -190,7 +198,8 @@ func (w *pagedWriter) Close() error {
 	w.filter.keyHashes = nil
 	w.footer.TopIndex = w.writePlainBlock(top.content)
 	footer, err := binary.Append(nil, binary.LittleEndian, w.footer)
-	w.writePlainBlock(footer)
+	w.writeBytes(appendBlockTrailer(binary.LittleEndian.AppendUint64(nil, uint64(w.id)), encodingPlain))
+	w.writeBytes(appendBlockTrailer(footer, encodingPlain))
 	w.writeBytes([]byte(pagedMagic))
 	if err = cmp.Or(err, w.err); err == nil {
 		err = w.file.Sync()

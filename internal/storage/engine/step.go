@@ -3,6 +3,7 @@ package engine
 import (
 	"bytes"
 	"cmp"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -209,7 +210,12 @@ func (s *step) createOutput() (TableWriter, error) {
 	if s.engine.countExcessRuns(urgentFactor) > 0 {
 		fs = s.engine.options.UnpacedFS
 	}
-	return createPagedTable(fs, s.engine.getTablePath(s.outputNumber), 0)
+	id := deriveTableID(formatTableName(s.outputNumber))
+	if !s.engine.options.Deterministic {
+		// A crash or a rebuild repeats numbers, and the new table may overwrite the file of its namesake.
+		id = tableID(rand.Uint64() | 1)
+	}
+	return createPagedTable(fs, s.engine.getTablePath(s.outputNumber), id, 0)
 }
 
 // finishStep commits the result of mergeRows, unless that is err. The caller holds the engine's mutex.

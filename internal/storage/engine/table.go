@@ -165,7 +165,10 @@ func (e *Engine) openTables(listed layout) (err error) {
 			workers.Go(open)
 		}
 	}
-	if err = cmp.Or(workers.Wait(), err); err != nil {
+	if err = cmp.Or(workers.Wait(), err); err == nil && listed.tablesHash != 0 && listed.tablesHash != listed.hashTables() {
+		err = fmt.Errorf("%w: a table in %s is not the file that the manifest lists under its name", ErrDamaged, e.directory)
+	}
+	if err != nil {
 		for _, opened := range closed {
 			if opened.reader != nil {
 				_ = opened.Close() // The file is only read.

@@ -27,6 +27,7 @@ type tableFile struct {
 	file       vfs.File
 	descriptor uintptr
 	fileBytes  int64
+	id         tableID
 	// tail is nil unless the end of the file is in memory.
 	tail atomic.Pointer[tableTail]
 	// throttle is nil unless reads are paced.

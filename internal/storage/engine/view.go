@@ -64,6 +64,11 @@ func OpenView(options Options, directory string, newerPaths ...string) (_ *View,
 			return nil, fmt.Errorf("open database %s: %w", directory, ClassifyParseError(err))
 		}
 	}
+	if err := e.openTables(stored); err != nil {
+		return nil, err
+	}
+	// The view closes the stored tables if a newer one fails.
+	defer e.newView(stored).Release()
 	for _, path := range newerPaths {
 		whole, err := openSpan(options.FS, path)
 		if err != nil {
@@ -71,9 +76,6 @@ func OpenView(options Options, directory string, newerPaths ...string) (_ *View,
 		}
 		defer whole.table.releaseReference()
 		stored.tiers[0].runs = slices.Insert(stored.tiers[0].runs, 0, run{}.appendSpan(whole))
-	}
-	if err := e.openTables(stored); err != nil {
-		return nil, err
 	}
 	return e.newView(stored), nil
 }

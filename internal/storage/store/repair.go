@@ -66,10 +66,7 @@ func (s *Store) VerifyTables(throttle pacing.Throttle) error {
 	if err := s.checkUsable(); err != nil {
 		return err
 	}
-	view := s.database.AcquireView()
-	paths := view.ListTablePaths()
-	view.Release()
-	for _, path := range paths {
+	for _, path := range s.listTablePaths() {
 		// A compaction that has removed the table has also checked it.
 		if err := VerifyTable(s.options, path, s.endAtClose(throttle)); err != nil && !errors.Is(err, os.ErrNotExist) {
 			return s.database.CheckError(err)

@@ -17,7 +17,7 @@ import (
 
 // VerifySnapshotFiles checks that the retained deltas lead from a base to the
 // durable index, that the manifests match them, and every block checksum. A
-// failure wraps ErrDamaged, but leaves the store itself usable.
+// failure wraps ErrDamaged, but leaves the store usable unless it is in one of the database's own tables.
 func (s *Store) VerifySnapshotFiles(throttle pacing.Throttle) error {
 	return s.ResumeSnapshotVerification(FileCursor{}, throttle, func(FileCursor) {})
 }
@@ -28,11 +28,14 @@ type FileCursor struct {
 	EndIndex cluster.LogIndex `json:"end_index"`
 	// Name is the last verified file, in the order of the names.
 	Name string `json:"name"`
+	// TableName is the last verified table of the database, and EndTableName was its last one at the start of the pass.
+	TableName    string `json:"table_name,omitempty"`
+	EndTableName string `json:"end_table_name,omitempty"`
 }
 
 // ResumeSnapshotVerification is VerifySnapshotFiles after cursor. It calls recordCursor after each file.
 func (s *Store) ResumeSnapshotVerification(cursor FileCursor, throttle pacing.Throttle, recordCursor func(FileCursor)) error {
-	cursor.EndIndex = cmp.Or(cursor.EndIndex, s.GetDurableIndex())
+	cursor.EndIndex, cursor.EndTableName = cmp.Or(cursor.EndIndex, s.GetDurableIndex()), cmp.Or(cursor.EndTableName, s.getLastTableName())
 	// The pin covers the structure only: reading every block can take hours.
 	pin := s.PinSnapshots()
 	listing, err := pin.ListFiles()
@@ -57,7 +60,7 @@ func (s *Store) ResumeSnapshotVerification(cursor FileCursor, throttle pacing.Th
 		}
 	}
 	slices.Sort(names)
-	for _, name := range slices.DeleteFunc(names, func(name string) bool { return name <= cursor.Name }) {
+	for _, name := range slices.DeleteFunc(slices.Clone(names), func(name string) bool { return name <= cursor.Name }) {
 		if path := s.snapshots.GetPath(name); strings.HasSuffix(name, snapshot.DeltaSuffix) {
 			_, err = verifyDeltaFile(s.options, path, throttle)
 		} else {
@@ -69,7 +72,7 @@ func (s *Store) ResumeSnapshotVerification(cursor FileCursor, throttle pacing.Th
 		cursor.Name = name
 		recordCursor(cursor)
 	}
-	return nil
+	return s.verifyLiveTables(names, cursor, throttle, recordCursor)
 }
 
 func (s *Store) verifyListing(listing Listing) error {
