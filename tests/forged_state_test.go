@@ -6,10 +6,12 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"math/rand/v2"
+	"net/http"
 	"os"
 	"path/filepath"
 	"testing"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
@@ -24,9 +26,9 @@ import (
 
 const forgedKey = "container"
 
-// forgedKeyValue is larger than a page, and does not compress.
+// forgedKeyValue does not compress, and is too large for a fingerprint, which would expose an alteration.
 var forgedKeyValue = func() string {
-	value := make([]byte, 20<<10)
+	value := make([]byte, 40<<10)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(value)
 	return string(value)
 }()
@@ -52,7 +54,7 @@ func forgeTerm(t *testing.T, table []byte, id ledger.TransactionID) bool {
 	if reader, err := sstable.NewMemReader(table, options.MakeReaderOptions()); err == nil {
 		incrementSSTableByte(t, reader, table, offset)
 	} else {
-		incrementPagedTableByte(t, table, offset, offset+len(row))
+		changePagedTableByte(t, table, offset, offset+len(row), 1)
 	}
 	return true
 }
@@ -71,7 +73,7 @@ func incrementSSTableByte(t *testing.T, reader *sstable.Reader, table []byte, of
 	}
 }
 
-func incrementPagedTableByte(t *testing.T, table []byte, offset, rowEnd int) {
+func changePagedTableByte(t *testing.T, table []byte, offset, rowEnd int, addend byte) {
 	t.Helper()
 	// The row exceeds a page, so it ends its block, which an encoding byte and a CRC-32C follow.
 	checksumOffset := rowEnd + 1
@@ -82,8 +84,13 @@ func incrementPagedTableByte(t *testing.T, table []byte, offset, rowEnd int) {
 	for ; computeChecksum(start) != binary.LittleEndian.Uint32(table[checksumOffset:]); start-- {
 		require.Positive(t, start, "no block ends with the row")
 	}
-	table[offset]++
+	table[offset] += addend
 	binary.LittleEndian.PutUint32(table[checksumOffset:], computeChecksum(start))
+
+	// The tag follows the checksum, and hashes the table's ID, the block's offset and that checksum.
+	const idDistanceBytes = 13 + 69 + len("LKVTABL2")
+	tagInput := binary.LittleEndian.AppendUint64(bytes.Clone(table[len(table)-idDistanceBytes:][:8]), uint64(start))
+	binary.LittleEndian.PutUint32(table[checksumOffset+4:], uint32(xxhash.Sum64(append(tagInput, table[checksumOffset:][:4]...))))
 }
 
 // forgeNodeFiles writes in place, so that the store's links to the snapshot files change too.
@@ -139,11 +146,50 @@ func TestCatchUpDoesNotCopyTheAlteredStateOfOnePeer(t *testing.T) {
 	require.Zero(t, c.getMetric(formatRepairSeries("store")))
 	require.NoError(t, altered.Terminate(c.ctx))
 	c.waitForMetric(formatRepairSeries("store"))
-	c.requireCommittedID(c.target, id)
+	waitUntilRecovering(c.ctx, t, c.target, "confirm the state that it copied")
 
+	// The operator has found the voter that is wrong.
+	rebuilt := c.target
 	c.target = altered
-	require.NoError(t, altered.Start())
-	c.waitForMetric(formatRepairSeries("store"))
+	forEachNode(t, c.Nodes[:1], (*localcluster.Node).WipeDisk, (*localcluster.Node).Start)
+	require.NoError(t, c.WaitUntilReady(c.ctx))
+	c.requireCommittedID(rebuilt, id)
 	c.requireCommittedID(altered, id)
 	c.requireRecovery()
+}
+
+func TestUnconfirmedCopyVotesAndDoesNotServe(t *testing.T) {
+	t.Parallel()
+	for name, isAltered := range map[string]bool{"intact source": false, "altered source": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startStorageCluster(t)
+			witness, source := c.Nodes[0], c.Nodes[1]
+			c.writeKeys(storageSnapshotInterval)
+			c.stopTarget()
+			id := putForgeableKey(c.ctx, t, c.writer)
+			c.writeKeys(baseWriteCount - 10*storageSnapshotInterval)
+			c.trimWALs(witness, source)
+			require.NoError(t, witness.Terminate(c.ctx))
+			if isAltered {
+				forgeNodeFiles(t, source, "snapshots/*.delta", id)
+			}
+			for range 2 {
+				forEachNode(t, c.Nodes[2:], (*localcluster.Node).Kill, (*localcluster.Node).Start)
+				waitUntilRecovering(c.ctx, t, c.target, "confirm the state that it copied")
+				c.writeKeys(1)
+				require.Equal(t, http.StatusServiceUnavailable, sendRequest(c.ctx, t, c.target, http.MethodGet, "/v1/kv/"+forgedKey, "").statusCode)
+			}
+
+			require.NoError(t, source.Terminate(c.ctx))
+			require.NoError(t, witness.Start())
+			if isAltered {
+				c.waitForMetric(`damage_found_total{kind="store"}`)
+				c.requireCommittedID(witness, id)
+				return
+			}
+			require.NoError(t, c.WaitUntilReady(c.ctx))
+			c.requireCommittedID(c.target, id)
+		})
+	}
 }

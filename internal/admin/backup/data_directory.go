@@ -46,6 +46,9 @@ func (s ledgerStarter) writeDataDirectory(directory string, changes []PrincipalC
 	if err := s.writeFirstTerm(changes); err != nil {
 		return err
 	}
+	if err := s.store.ExportDigestOffset(directory); err != nil {
+		return err
+	}
 	if err := errors.Join(writeLog(filepath.Join(directory, datadir.WALDirectoryName), s.store.GetPosition().Log), s.close()); err != nil {
 		return err
 	}

@@ -20,6 +20,8 @@ type Confirmer interface {
 	PrepareBase(ctx context.Context, index cluster.LogIndex, sourceID ledger.NodeID)
 	// ConfirmBase calls onPending periodically while it waits.
 	ConfirmBase(ctx context.Context, base store.HashedState, sourceID ledger.NodeID, onPending func() error) error
+	// ConfirmMismatch is ConfirmBase for a base whose rows differ from its state digest.
+	ConfirmMismatch(ctx context.Context, mismatch *store.DigestMismatchError, onPending func() error) error
 	ConfirmDelta(ctx context.Context, delta store.HashedState, sourceID ledger.NodeID) error
 }
 
@@ -48,6 +50,15 @@ func (s *session) confirmBase(ctx context.Context, base store.HashedState, sourc
 	}
 	s.startStep("waiting for the voters' hashes of the base at log index %d", base.Index)
 	return s.Confirmer.ConfirmBase(ctx, base, sourceID, func() error { return s.renewLease(ctx, leaseRenewalBytes/pollsPerLeaseRenewal) })
+}
+
+// confirmMismatch accepts a base whose rows differ from its state digest if a majority has the same rows.
+func (s *session) confirmMismatch(ctx context.Context, mismatch *store.DigestMismatchError) error {
+	s.startStep("waiting for the voters' hashes of the base at log index %d, which differs from its state digest", mismatch.State.Index)
+	if err := s.Confirmer.ConfirmMismatch(ctx, mismatch, func() error { return s.renewLease(ctx, leaseRenewalBytes/pollsPerLeaseRenewal) }); err != nil {
+		return err
+	}
+	return store.AcceptDigestMismatch(s.Store, mismatch)
 }
 
 func (s *session) confirmDelta(ctx context.Context, path string, sourceID ledger.NodeID) error {

@@ -163,7 +163,9 @@ func (s *session) verifyBase(ctx context.Context, path string, index cluster.Log
 	base, err := verify(s.Store, path, func(bytes int) error {
 		return cmp.Or(s.VerificationThrottle.WaitForBytes(bytes), s.renewLease(ctx, bytes/verificationSpeedRatio))
 	})
-	if err != nil {
+	if mismatch, found := errors.AsType[*store.DigestMismatchError](err); found && mismatch.State.Index == index && s.Confirmer != nil {
+		return s.confirmMismatch(ctx, mismatch)
+	} else if err != nil {
 		return err
 	}
 	if base.Index != index {

@@ -48,6 +48,19 @@ func (s *Service) CollectStatement(ctx context.Context, index cluster.LogIndex, 
 	return nil, ctx.Err()
 }
 
+// HashOwnState returns this node's statement, and keeps the voters reading the same state meanwhile.
+func (s *Service) HashOwnState(ctx context.Context, request Request) (ledger.StateStatement, error) {
+	for ctx.Err() == nil {
+		if _, _, err := s.pollSignatures(ctx, request, 0); err != nil {
+			return ledger.StateStatement{}, err
+		}
+		if own, err := s.AnswerRequest(ctx, request); err != nil || !own.IsPending {
+			return own.Statement, err
+		}
+	}
+	return ledger.StateStatement{}, ctx.Err()
+}
+
 // CompareState compares own, which this node computed, with the voters' statements.
 // It returns nil after OnAgreement, ErrOutvoted after OnFailure, or another error without a result.
 func (s *Service) CompareState(ctx context.Context, request Request, own ledger.StateStatement) error {
@@ -58,7 +71,7 @@ func (s *Service) CompareState(ctx context.Context, request Request, own ledger.
 		}
 		if counted.hasMajority(own) {
 			s.options.OnAgreement()
-			return nil
+			return s.acceptSharedMismatch(request.Index)
 		}
 		for _, other := range counted.listOtherStatements(own) {
 			// Another root means another ledger, which a rebuilt store would not correct.

@@ -19,8 +19,8 @@ const absenceTimeout = 5 * time.Second
 
 // Confirmer compares the files that a node copies from one peer with the other voters' hashes.
 //
-// It accepts a file that a majority confirms, and also one that no voter
-// contradicts: the cluster may have no majority until this node has caught up.
+// It accepts a file that a majority confirms, and leaves one that no voter contradicts
+// to OnUnconfirmed: the cluster may have no majority until this node has caught up.
 //
 // The hash of the copy is its source's vote, and only as many other voters as complete a majority
 // read their state at full speed. The rest are asked once one of those fails or disagrees.
@@ -30,8 +30,9 @@ type Confirmer struct {
 	LeaderID    ledger.NodeID
 	GetVoterIDs func() []ledger.NodeID
 	AskPeer     AskFunc
-	// OnUnconfirmed is called for each file that is accepted without a majority.
-	OnUnconfirmed func()
+	// OnUnconfirmed is called for each file that lacks a majority, and refuses it with an error.
+	// hasMissingWitness is set if a voter that has not answered could still confirm or contradict it.
+	OnUnconfirmed func(sourceID ledger.NodeID, hasMissingWitness bool) error
 
 	// absenceDeadline is nil until a file lacks a majority.
 	absenceDeadline atomic.Pointer[time.Time]
@@ -49,6 +50,14 @@ func (c *Confirmer) PrepareBase(ctx context.Context, index cluster.LogIndex, sou
 // onPending about once a second while they read, and returns that function's error.
 func (c *Confirmer) ConfirmBase(ctx context.Context, base store.HashedState, sourceID ledger.NodeID, onPending func() error) error {
 	return c.confirmStatement(ctx, Request{Index: base.Index, Priority: PriorityRebuild}, base.Statement, sourceID, onPending)
+}
+
+// ConfirmMismatch is ConfirmBase for rows that differ from their state digest. It returns mismatch
+// unless a majority has computed the same hash, so the copy is not the vote of its source.
+func (c *Confirmer) ConfirmMismatch(ctx context.Context, mismatch *store.DigestMismatchError, onPending func() error) error {
+	strict := &Confirmer{NodeID: c.NodeID, LeaderID: c.LeaderID, GetVoterIDs: c.GetVoterIDs, AskPeer: c.AskPeer}
+	strict.OnUnconfirmed = func(ledger.NodeID, bool) error { return mismatch }
+	return strict.ConfirmBase(ctx, mismatch.State, 0, onPending)
 }
 
 // ConfirmDelta fails with store.ErrDamaged if the voters contradict delta.
@@ -73,8 +82,7 @@ func (c *Confirmer) confirmStatement(ctx context.Context, request Request, state
 		case counted.hasAbsentVoter() && c.isAbsenceRecent():
 			timing.SleepContext(ctx, answerTimeout/10)
 		default:
-			c.OnUnconfirmed()
-			return nil
+			return c.OnUnconfirmed(sourceID, counted.hasMissingWitness())
 		}
 	}
 }
@@ -120,7 +128,7 @@ func (p *confirmationPoller) pollPeers(ctx context.Context) tally {
 	counted := pollVoters(ctx, voterIDs, func(ctx context.Context, id ledger.NodeID, request Request) (Answer, error) {
 		switch {
 		case id == p.NodeID:
-			return Answer{}, fmt.Errorf("%w: this node is the receiver", errNoHash)
+			return Answer{}, fmt.Errorf("%w: this node is the receiver", errNoWitness)
 		case id == p.sourceID && p.copied != nil:
 			return Answer{Statement: *p.copied}, nil
 		case p.asksAllVoters && id != p.sourceID || slices.Contains(preferredIDs, id):

@@ -189,7 +189,11 @@ func TestCopiedFilesNeedAMajorityOrNoContradiction(t *testing.T) {
 	for _, isDelta := range []bool{false, true} {
 		runWithCluster(t, 2, func(t *testing.T, c *testCluster) {
 			unconfirmedCount := 0
-			confirmer := Confirmer{NodeID: 5, GetVoterIDs: c.verifier.GetMembership().GetVoterIDs, AskPeer: NewAskFunc(c.sendRequest), OnUnconfirmed: func() { unconfirmedCount++ }}
+			confirmer := Confirmer{NodeID: 5, GetVoterIDs: c.verifier.GetMembership().GetVoterIDs, AskPeer: NewAskFunc(c.sendRequest), OnUnconfirmed: func(_ ledger.NodeID, hasMissingWitness bool) error {
+				require.True(t, hasMissingWitness)
+				unconfirmedCount++
+				return nil
+			}}
 			confirmCopy := func(sourceID ledger.NodeID) error {
 				copied := c.getStatement(t, sourceID, Request{Index: 2, Priority: PriorityExport, IsDelta: isDelta})
 				if isDelta {
@@ -243,7 +247,7 @@ func FuzzDecodeAnswer(f *testing.F) {
 func TestConfirmationSparesTheLeaderAndTheSourceWhileOthersAgree(t *testing.T) {
 	runWithCluster(t, 0, func(t *testing.T, c *testCluster) {
 		var askedCounts [6]atomic.Int32
-		confirmer := Confirmer{NodeID: 5, LeaderID: 2, GetVoterIDs: c.verifier.GetMembership().GetVoterIDs, OnUnconfirmed: t.Fail}
+		confirmer := Confirmer{NodeID: 5, LeaderID: 2, GetVoterIDs: c.verifier.GetMembership().GetVoterIDs, OnUnconfirmed: func(ledger.NodeID, bool) error { return ErrNoMajority }}
 		confirmer.AskPeer = func(ctx context.Context, id ledger.NodeID, request Request) (Answer, error) {
 			askedCounts[id].Add(1)
 			return NewAskFunc(c.sendRequest)(ctx, id, request)

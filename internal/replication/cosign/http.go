@@ -53,7 +53,11 @@ func NewAskFunc(get func(ctx context.Context, id ledger.NodeID, path string, hea
 			return Answer{}, err
 		}
 		if response.StatusCode == http.StatusNotFound {
-			return Answer{}, fmt.Errorf("%w: %q", errNoHash, bytes.TrimSpace(body))
+			cause := errNoWitness
+			if bytes.Contains(body, []byte(store.ErrNotRetained.Error())) {
+				cause = errNoHash
+			}
+			return Answer{}, fmt.Errorf("%w: %q", cause, bytes.TrimSpace(body))
 		}
 		if response.StatusCode != http.StatusOK {
 			return Answer{}, fmt.Errorf("HTTP status %d: %q", response.StatusCode, bytes.TrimSpace(body))

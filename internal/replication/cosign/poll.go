@@ -16,8 +16,13 @@ import (
 // pollTimeout ends the wait for a voter that is paused or cut off.
 const pollTimeout = answerTimeout + 4*time.Second
 
-// errNoHash reports a voter that was reached, and lacks the flush point or runs release 0.1.0.
-var errNoHash = errors.New("no hash")
+var (
+	// errNoHash reports a voter that was reached, and has no hash of the flush point.
+	errNoHash = errors.New("no hash")
+	// errNoWitness reports one whose later answers cannot confirm a copy either: the receiver,
+	// a node of release 0.1.0, or one whose own store is an unconfirmed copy.
+	errNoWitness = fmt.Errorf("%w", errNoHash)
+)
 
 // vote is the result of asking one voter.
 type vote struct {
@@ -96,6 +101,10 @@ func (t tally) hasPendingVote() bool {
 
 func (t tally) hasAbsentVoter() bool {
 	return slices.ContainsFunc(slices.Collect(maps.Values(t.votes)), func(received vote) bool { return received.err != nil && !errors.Is(received.err, errNoHash) })
+}
+
+func (t tally) hasMissingWitness() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(t.votes)), func(received vote) bool { return received.err != nil && !errors.Is(received.err, errNoWitness) })
 }
 
 func (t tally) String() string {

@@ -101,6 +101,8 @@ type job struct {
 	done   chan struct{}
 	answer Answer
 	err    error
+	// mismatch is set with answer if the rows differ from the state digest. Only a majority's equal hashes excuse that.
+	mismatch *store.DigestMismatchError
 }
 
 func (j *job) isDone() bool {
@@ -256,15 +258,36 @@ func (s *Service) computeStatement(ctx context.Context, running *job, reader *st
 }
 
 func (s *Service) runJob(ctx context.Context, running *job, index cluster.LogIndex, reader *store.StateReader) {
-	statement, err := s.computeStatement(ctx, running, reader)
+	statement, mismatch, err := store.CutDigestMismatch(s.computeStatement(ctx, running, reader))
+	if mismatch != nil && !s.hasSeveralVoters() {
+		err = mismatch
+	}
 	if running.err = errors.Join(err, reader.Close()); running.err == nil {
-		running.answer = s.signStatement(statement)
+		running.answer, running.mismatch = s.signStatement(statement), mismatch
 	}
 	close(running.done)
 	if running.err != nil {
 		s.options.OnFailure(running.err)
 	} else if timing.SleepContext(ctx, answerTimeout) {
 		// By now the request has reached the other voters. The comparison reports its own result.
-		_ = s.CompareState(ctx, Request{Index: index}, statement)
+		if err := s.CompareState(ctx, Request{Index: index}, statement); mismatch != nil && errors.Is(err, ErrNoMajority) {
+			s.options.OnFailure(mismatch)
+		}
 	}
+}
+
+func (s *Service) hasSeveralVoters() bool {
+	verifier, err := s.options.GetVerifier()
+	return err == nil && len(verifier.GetMembership().GetVoterIDs()) > 1
+}
+
+// acceptSharedMismatch follows a majority's agreement with this node's hash at index.
+func (s *Service) acceptSharedMismatch(index cluster.LogIndex) error {
+	s.mutex.Lock()
+	found := s.jobs[index]
+	s.mutex.Unlock()
+	if found == nil || !found.isDone() || found.mismatch == nil {
+		return nil
+	}
+	return s.options.Store.AcceptDigestMismatch(found.mismatch)
 }

@@ -50,6 +50,10 @@ type repairState struct {
 	sourceHandler atomic.Pointer[http.Handler]
 	// storeDamage, until a rebuild, keeps the replica from leading or answering. It still votes.
 	storeDamage atomic.Pointer[string]
+	// unconfirmedSourceID has the same effect until the voters confirm the files that were
+	// copied from that peer. It is 0 for several peers. unconfirmedMutex orders its writes.
+	unconfirmedSourceID atomic.Pointer[ledger.NodeID]
+	unconfirmedMutex    sync.Mutex
 	// isDiverged is set once the node refuses service because its ledger differs from the cluster's.
 	isDiverged atomic.Bool
 	// hasSnapshotDamage does not affect service.
@@ -70,7 +74,6 @@ type repairState struct {
 func newRepairState() *repairState {
 	state := &repairState{damagedChunks: map[ledger.Version]*chunkstore.DamageError{}}
 	state.metrics = newRepairMetrics(state)
-	state.hashes.recordAgreement()
 	return state
 }
 
@@ -78,6 +81,8 @@ func newRepairState() *repairState {
 func (s *repairState) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if service := s.hashes.service.Load(); service != nil && request.URL.Path == cosign.Path {
 		service.ServeHTTP(writer, request)
+	} else if request.URL.Path == cosign.Path && s.unconfirmedSourceID.Load() != nil {
+		http.Error(writer, "the store is an unconfirmed copy", http.StatusNotFound)
 	} else if handler := s.sourceHandler.Load(); handler != nil {
 		(*handler).ServeHTTP(writer, request)
 	} else {
@@ -88,6 +93,9 @@ func (s *repairState) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 func (s *repairState) checkStore() error {
 	if damage := s.storeDamage.Load(); damage != nil {
 		return fmt.Errorf("%w: waiting for a peer to repair from: %s", cluster.ErrUnavailable, *damage)
+	}
+	if s.unconfirmedSourceID.Load() != nil {
+		return fmt.Errorf("%w: it votes, and waits for a majority of the voters to confirm the state that it copied; start the missing nodes", cluster.ErrUnavailable)
 	}
 	return nil
 }
@@ -103,10 +111,13 @@ func (s *supervisor) loadDamageMarker() error {
 }
 
 func (s *supervisor) recordStoreDamage(cause error) {
-	if !s.repairs.storeDamage.CompareAndSwap(nil, new(cause.Error())) {
+	// Any other damage is final, and replaces a digest mismatch.
+	if s.repairs.needsRebuild() && !s.repairs.hasDigestMismatch() {
 		return
 	}
-	s.repairs.metrics.damageFound.WithLabelValues(kindStore).Inc()
+	if s.repairs.storeDamage.Swap(new(cause.Error())) == nil {
+		s.repairs.metrics.damageFound.WithLabelValues(kindStore).Inc()
+	}
 	s.logger.Error("store must be rebuilt", "cause", cause)
 	if err := durable.ReplaceFile(vfs.Default, s.getDataPath(datadir.DamageFileName), []byte(cause.Error())); err != nil {
 		s.logger.Error("a restart will not know of the damage", "error", err)
@@ -146,7 +157,7 @@ func (s *supervisor) runCatchUp(ctx context.Context, cause error) error {
 	if behind, isBehind := errors.AsType[*consensus.BehindError](cause); isBehind {
 		options.RequiredIndex, leaderID = behind.RequiredIndex, behind.LeaderID
 	}
-	options.Peers, options.Confirmer = s.listPeers(leaderID), s.newConfirmer(leaderID)
+	options.Peers, options.Confirmer = s.listPeers(leaderID), s.newConfirmer(leaderID, s.recordUnconfirmedCopy)
 	options.DamagedChunk, _ = errors.AsType[*chunkstore.DamageError](cause)
 
 	s.logger.Info("catching up from peers", "cause", cause)

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -151,8 +152,14 @@ func (m *maintainer) repairSnapshots(ctx context.Context) {
 		if !timing.SleepContext(ctx, retries.getNextDelay(maxOnlineRepairDelay)) {
 			return
 		}
+		confirmer := m.newConfirmer(m.current.getStatus().LeaderID, func(sourceID ledger.NodeID) error {
+			if sourceID == 0 {
+				return nil // The file is this node's own.
+			}
+			return fmt.Errorf("%w: %w", catchup.ErrNoSource, errWitnessMissing)
+		})
 		err := catchup.RepairSnapshots(ctx, committed, catchup.Options{
-			Store: m.getStoreOptions(), NodeID: m.config.NodeID, Peers: m.listPeers(m.current.getStatus().LeaderID), Confirmer: m.newConfirmer(m.current.getStatus().LeaderID),
+			Store: m.getStoreOptions(), NodeID: m.config.NodeID, Peers: m.listPeers(m.current.getStatus().LeaderID), Confirmer: confirmer,
 			Throttle: newThrottle(ctx, newLimiter(catchUpBytesPerSecond), m.repairs.metrics.receivedBytes),
 		}, newThrottle(ctx, newLimiter(catchUpBytesPerSecond), m.repairs.metrics.scrubbedBytes.WithLabelValues(kindStore)))
 		if ctx.Err() != nil {
@@ -180,6 +187,10 @@ func (m *maintainer) requestRebuild(ctx context.Context) {
 	}
 	var retries backoff
 	for timing.SleepContext(ctx, max(retries.getNextDelay(maxRepairDelay), pollInterval)) {
+		if m.repairs.hasDigestMismatch() && m.isMismatchShared(ctx) {
+			m.current.stopWithError(errStoreConfirmed)
+			return
+		}
 		status := m.current.getStatus()
 		if !catchup.HasSource(ctx, m.listPeers(status.LeaderID), m.config.NodeID, m.current.replica.GetStore().GetDurableIndex()) {
 			continue

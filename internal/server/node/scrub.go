@@ -12,7 +12,6 @@ import (
 	"hubbard.example/ledgerkv/internal/base/timing"
 	"hubbard.example/ledgerkv/internal/replication/cosign"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
-	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/storage/store"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -27,7 +26,6 @@ const (
 // runScrubs scrubs the store and the ledger concurrently, within one rate limit: a
 // pass over a long ledger takes days, and must not delay the store's.
 func (m *maintainer) runScrubs(ctx context.Context) {
-	m.repairs.scrubs.loadFile(m.getDataPath(datadir.ScrubFileName))
 	var workers sync.WaitGroup
 	workers.Go(func() { m.scrubStore(ctx) })
 	workers.Go(func() { m.scrubChunks(ctx) })

@@ -40,6 +40,8 @@ type scrubPosition struct {
 	Digest       store.DigestCursor `json:"digest,omitempty"`
 	// CompletedAt ends the last pass of each kind or, before that, is the node's first start.
 	CompletedAt map[string]time.Time `json:"completed_at"`
+	// ComparedAt is the wall time at which a majority last had this node's state hash or, before that, its first start.
+	ComparedAt time.Time `json:"compared_at,omitzero"`
 }
 
 // scrubProgress holds the scrubPosition of a process, with monotonic times. It is safe for concurrent use.
@@ -62,7 +64,7 @@ func (p *scrubProgress) loadFile(path string) {
 		for _, kind := range scrubKinds {
 			completedAt[kind] = cmp.Or(timing.ConvertToMonotonic(stored.CompletedAt[kind], now), now)
 		}
-		stored.CompletedAt = completedAt
+		stored.CompletedAt, stored.ComparedAt = completedAt, cmp.Or(stored.ComparedAt, now)
 		p.updatePosition(func(position *scrubPosition) { *position = stored })
 	})
 }
@@ -80,6 +82,14 @@ func (p *scrubProgress) updatePosition(update func(*scrubPosition)) {
 	defer p.mutex.Unlock()
 	update(&p.position)
 	p.isChanged = true
+}
+
+func (p *scrubProgress) setComparedAt(comparedAt time.Time) {
+	p.updatePosition(func(position *scrubPosition) { position.ComparedAt = comparedAt })
+}
+
+func (p *scrubProgress) isComparisonDue() bool {
+	return time.Since(p.getPosition().ComparedAt).Abs() >= comparisonInterval
 }
 
 // getAge returns the time since the last complete pass of kind, or 0 before loadFile.

@@ -40,3 +40,16 @@ func TestUnreadableScrubPositionStartsOver(t *testing.T) {
 		require.Zero(t, loadScrubProgress(path).getPosition().ChunkVersion, content)
 	}
 }
+
+func TestDailyComparisonKeepsItsTimerAcrossRestarts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		path := filepath.Join(t.TempDir(), datadir.ScrubFileName)
+		for range 4 {
+			progress := loadScrubProgress(path)
+			require.False(t, progress.isComparisonDue())
+			require.NoError(t, progress.saveFile(path, 0))
+			time.Sleep(comparisonInterval / 4)
+		}
+		require.True(t, loadScrubProgress(path).isComparisonDue())
+	})
+}

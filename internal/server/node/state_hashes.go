@@ -27,20 +27,8 @@ const (
 
 // stateHashes is the node's part in package cosign. It outlives a replica.
 type stateHashes struct {
-	// service is nil unless a replica is open and its store is trusted.
+	// service is nil unless a replica is open and its hashes count as a vote.
 	service atomic.Pointer[cosign.Service]
-	// agreedAt is when a majority last had this node's state hash, or else the start
-	// of the process. It is nil after a copy of files that no majority confirmed.
-	agreedAt atomic.Pointer[time.Time]
-}
-
-func (h *stateHashes) recordAgreement() {
-	h.agreedAt.Store(new(time.Now()))
-}
-
-func (h *stateHashes) isComparisonDue() bool {
-	agreedAt := h.agreedAt.Load()
-	return agreedAt == nil || time.Since(*agreedAt) >= comparisonInterval
 }
 
 // collectStatement is cosign.Service.CollectStatement.
@@ -60,25 +48,30 @@ func (n *Node) getFromConnectedPeer(ctx context.Context, peerID ledger.NodeID, p
 	return n.transport.Get(ctx, peerID, path, header)
 }
 
-func (n *Node) newConfirmer(leaderID ledger.NodeID) *cosign.Confirmer {
+func (n *Node) getVoterIDs() []ledger.NodeID {
+	return (&ledger.Membership{Nodes: n.members.list()}).GetVoterIDs()
+}
+
+// newConfirmer calls onMissingWitness for each file that lacks a majority which a later answer could complete.
+func (n *Node) newConfirmer(leaderID ledger.NodeID, onMissingWitness func(sourceID ledger.NodeID) error) *cosign.Confirmer {
 	return &cosign.Confirmer{
-		LeaderID: leaderID,
-		NodeID:   n.config.NodeID,
-		AskPeer:  cosign.NewAskFunc(n.getFromConnectedPeer),
-		GetVoterIDs: func() []ledger.NodeID {
-			return (&ledger.Membership{Nodes: n.members.list()}).GetVoterIDs()
-		},
-		OnUnconfirmed: func() {
-			if n.repairs.hashes.agreedAt.Swap(nil) != nil {
-				n.logger.Warn("no majority of the voters can confirm the copied state now; it is compared once one can")
+		LeaderID:    leaderID,
+		NodeID:      n.config.NodeID,
+		AskPeer:     cosign.NewAskFunc(n.getFromConnectedPeer),
+		GetVoterIDs: n.getVoterIDs,
+		OnUnconfirmed: func(sourceID ledger.NodeID, hasMissingWitness bool) error {
+			n.repairs.scrubs.setComparedAt(time.Unix(0, 0))
+			if hasMissingWitness {
+				return onMissingWitness(sourceID)
 			}
+			return nil
 		},
 	}
 }
 
-// startStateHashes leaves m.hashService nil if the store is damaged.
+// startStateHashes leaves m.hashService nil if the store is damaged, unless the voters must judge that.
 func (m *maintainer) startStateHashes() (stop func()) {
-	if m.repairs.checkStore() != nil {
+	if m.repairs.needsRebuild() && !m.repairs.hasDigestMismatch() {
 		return func() {}
 	}
 	limiters := map[cosign.Priority]byteLimiter{
@@ -105,11 +98,14 @@ func (m *maintainer) startStateHashes() (stop func()) {
 			}
 		},
 		OnAgreement: func() {
-			m.repairs.hashes.recordAgreement()
+			m.repairs.scrubs.setComparedAt(time.Now())
 			m.repairs.metrics.scrubPasses.WithLabelValues(kindStateHash).Inc()
 		},
 	})
-	m.repairs.hashes.service.Store(m.hashService)
+	// The hash of an unconfirmed copy would repeat the vote of its source.
+	if m.repairs.unconfirmedSourceID.Load() == nil {
+		m.repairs.hashes.service.Store(m.hashService)
+	}
 	return func() {
 		m.repairs.hashes.service.Store(nil)
 		m.hashService.Close()
@@ -120,8 +116,8 @@ func (m *maintainer) startStateHashes() (stop func()) {
 // so recently. A long scrub under load ends after the others have dropped its flush point.
 func (m *maintainer) compareStates(ctx context.Context) {
 	var retries backoff
-	for m.hashService != nil && timing.SleepContext(ctx, scrubStartDelay) {
-		if !m.repairs.hashes.isComparisonDue() {
+	for m.repairs.checkStore() == nil && timing.SleepContext(ctx, scrubStartDelay) {
+		if !m.repairs.scrubs.isComparisonDue() {
 			timing.SleepContext(ctx, time.Minute)
 			continue
 		}

@@ -41,8 +41,9 @@ type supervisor struct {
 // superviseReplica keeps a replica open until ctx ends, or until an error that
 // only a new process or an operator can correct.
 func (s *supervisor) superviseReplica(ctx context.Context) error {
+	s.repairs.scrubs.loadFile(s.getDataPath(datadir.ScrubFileName))
 	divergence, err := s.readMarker(datadir.DivergedFileName)
-	if err := errors.Join(err, s.loadDamageMarker()); err != nil {
+	if err := errors.Join(err, s.loadDamageMarker(), s.loadUnconfirmedMarker()); err != nil {
 		return err
 	}
 	if divergence != nil && irregularSnapshotPattern.MatchString(*divergence) {
@@ -88,6 +89,7 @@ func (s *supervisor) observeLoadUntilOpen(ctx context.Context) {
 // handleFailure returns nil once the replica may be opened again, or ctx has ended.
 func (s *supervisor) handleFailure(ctx context.Context, cause error) error {
 	_, isBehind := errors.AsType[*consensus.BehindError](cause)
+	_, isMismatch := errors.AsType[*store.DigestMismatchError](cause)
 	class := iofault.Classify(cause)
 	if errors.Is(cause, store.ErrDamaged) && iofault.FindUnreadablePath(cause) == "" {
 		s.recordStoreDamage(cause)
@@ -106,6 +108,11 @@ func (s *supervisor) handleFailure(ctx context.Context, cause error) error {
 		return s.newIOError(cause)
 	case class == iofault.Unreadable && !isSealedChunkDamage(cause):
 		return s.handleUnreadableFile(ctx, cause)
+	case errors.Is(cause, errStoreConfirmed) && !errors.Is(cause, store.ErrDamaged):
+		s.logger.Info("serving again", "cause", cause)
+		return s.clearSuspicion()
+	case isMismatch && s.repairs.hasDigestMismatch():
+		// The next replica asks the voters before it requests a rebuild.
 	case isBehind, errors.Is(cause, errRebuildDue), errors.Is(cause, store.ErrDamaged), errors.Is(cause, ledger.ErrCorrupt):
 		return s.repairFiles(ctx, cause)
 	case errors.Is(cause, consensus.ErrSuperseded), errors.Is(cause, wal.ErrCorrupt):

@@ -48,6 +48,10 @@ func (a *Archive) hashSnapshot(ctx context.Context, stored Snapshot, genesis *le
 			}
 			return throttle(bytes)
 		})
+		if stored.Statement != "" {
+			// The voters' statement also authenticates rows that differ from the digest.
+			statement, _, err = store.CutDigestMismatch(statement, err)
+		}
 		err = errors.Join(err, reader.Close())
 	}
 	if failure := mounted.requestFailure.Load(); failure != nil {

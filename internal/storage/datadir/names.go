@@ -44,6 +44,10 @@ const (
 	// DamageFileName keeps a damaged store from serving after a restart: some
 	// damage shows only in a recomputed digest, hours into a scrub.
 	DamageFileName = "store-damaged"
+	// UnconfirmedFileName keeps a copied store from serving until the voters have confirmed it. It holds the source's node ID.
+	UnconfirmedFileName = "store-unconfirmed"
+	// DigestOffsetsFileName lists the differences between the rows and the state digest that a majority shares.
+	DigestOffsetsFileName = "digest-offsets.json"
 	// DivergedFileName keeps a replica that differs from the cluster from serving.
 	DivergedFileName = "diverged"
 	// ForceRejoinFileName is a request to force a rejoin. It is valid only while its

@@ -22,7 +22,7 @@ const restoredTableSteps = 4
 // It copies the rows that it hashes into new tables. The given tables could hold a
 // filter, an index or a range deletion that shows a lookup other rows than a scan.
 func RestoreSignedSnapshot(options Options, snapshotsDirectory string, expected ledger.StateStatement) (*Store, error) {
-	return restoreRows(options, snapshotsDirectory, expected.ID.Version, func(actual ledger.StateStatement) error {
+	return restoreRows(options, snapshotsDirectory, expected.ID.Version, func(actual ledger.StateStatement, _ *DigestMismatchError) error {
 		if actual != expected {
 			return fmt.Errorf("%w: the files hold %s, and the voters signed %s", ErrDamaged, actual, expected)
 		}
@@ -33,10 +33,18 @@ func RestoreSignedSnapshot(options Options, snapshotsDirectory string, expected 
 // RestoreSnapshot is RestoreSignedSnapshot for files that the caller trusts. It
 // compares their keys with their own state digest, which detects corruption only.
 func RestoreSnapshot(options Options, snapshotsDirectory string, version ledger.Version) (*Store, error) {
-	return restoreRows(options, snapshotsDirectory, version, func(ledger.StateStatement) error { return nil })
+	return restoreRows(options, snapshotsDirectory, version, func(_ ledger.StateStatement, mismatch *DigestMismatchError) error {
+		if mismatch != nil {
+			return mismatch
+		}
+		return nil
+	})
 }
 
-func restoreRows(options Options, snapshotsDirectory string, version ledger.Version, verify func(ledger.StateStatement) error) (*Store, error) {
+// stateVerifier judges the copied rows. mismatch is nil if they have the recorded digest.
+type stateVerifier func(actual ledger.StateStatement, mismatch *DigestMismatchError) error
+
+func restoreRows(options Options, snapshotsDirectory string, version ledger.Version, verify stateVerifier) (*Store, error) {
 	return openLocked(options, func(options Options) error {
 		for _, name := range []string{datadir.StoreDirectoryName, datadir.SnapshotsDirectoryName} {
 			if exists, err := checkExists(options.FS, options.getPath(name)); err != nil || exists {
@@ -59,14 +67,14 @@ func restoreRows(options Options, snapshotsDirectory string, version ledger.Vers
 }
 
 // copyRows fills the database of an empty store. The next Open makes it the only base.
-func (s *Store) copyRows(reader *StateReader, verify func(ledger.StateStatement) error) error {
+func (s *Store) copyRows(reader *StateReader, verify stateVerifier) error {
 	point := reader.point
 	base := snapshot.Point{Index: point.Log.Index, Version: point.LastID.Version}
 	cadence := s.options.getParameters(point.ClusterVersion).baseCadence
 	point.previousIndex, point.retention = 0, snapshot.Retention{FlushOrdinal: cadence.IntervalFlushes, NewestBase: base, OldestBase: base}
 	// Tombstones arrive among the live rows, but sort after them.
 	rows, tombstones := &tableSeries{store: s, name: "rows"}, &tableSeries{store: s, name: "tombstones"}
-	statement, err := reader.hashState(nil, nil, func(row statehash.Row) error {
+	statement, mismatch, err := CutDigestMismatch(reader.hashState(nil, nil, func(row statehash.Row) error {
 		switch {
 		case row.Kind == statehash.KindActiveClient:
 			return rows.addRow(keyspacePages, requesttable.AppendPageKey(nil, row.Key, point.retention.FlushOrdinal), row.Value)
@@ -81,9 +89,9 @@ func (s *Store) copyRows(reader *StateReader, verify func(ledger.StateStatement)
 		default:
 			return tombstones.addRow(keyspaceTombstones, row.Key, row.Value[1:])
 		}
-	})
+	}))
 	if err = errors.Join(err, rows.finishTable(), tombstones.finishTable()); err == nil {
-		err = verify(statement)
+		err = verify(statement, mismatch)
 	}
 	if err == nil {
 		err = s.database.Ingest(append(rows.paths, tombstones.paths...)...)

@@ -43,8 +43,8 @@ func (r *StateReader) Close() error {
 	return r.options.FS.RemoveAll(r.linkDirectory)
 }
 
-// ComputeStatement reads every row once. It fails with ErrDamaged if the keys
-// do not have the recorded state digest, so that no replica signs a corrupt state.
+// ComputeStatement reads every row once. It fails with a DigestMismatchError if the keys
+// do not have the recorded state digest.
 func (r *StateReader) ComputeStatement(throttle pacing.Throttle) (ledger.StateStatement, error) {
 	if r.cursorPath != "" {
 		return r.resumeStatement(throttle)
@@ -118,10 +118,14 @@ func (r *StateReader) hashState(boundaries [][]byte, throttle pacing.Throttle, o
 
 // buildStatement takes the results of a pass over all rows.
 func (r *StateReader) buildStatement(stateHash ledger.Hash, actual Position, err error) (ledger.StateStatement, error) {
-	if err = cmp.Or(err, actual.compareDigest(r.point.Position)); err != nil {
+	statement := ledger.StateStatement{ID: r.point.LastID, Root: r.point.root, StateHash: stateHash}
+	if err == nil {
+		err = r.compareDigest(actual, statement)
+	}
+	if err != nil {
 		return ledger.StateStatement{}, fmt.Errorf("verify state at %s: %w", r.point.LastID, err)
 	}
-	return ledger.StateStatement{ID: r.point.LastID, Root: r.point.root, StateHash: stateHash}, nil
+	return statement, nil
 }
 
 // visitPacedRows is visitRows. It calls throttle only between two rows.

@@ -48,13 +48,6 @@ func (p *Position) addLiveRow(key, value []byte) error {
 	return engine.MarkDamage(err)
 }
 
-func (p *Position) compareDigest(expected Position) error {
-	if p.Digest != expected.Digest || p.KeyCount != expected.KeyCount {
-		return engine.MarkDamage(fmt.Errorf("computed digest=%s key_count=%d, expected digest=%s key_count=%d", p.Digest, p.KeyCount, expected.Digest, expected.KeyCount))
-	}
-	return nil
-}
-
 // VerifyDelta checks every block of the delta at path and describes it.
 func VerifyDelta(options Options, path string) (Delta, error) {
 	delta, err := verifyDeltaFile(options.applyDefaults(), path, nil)

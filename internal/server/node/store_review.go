@@ -1,0 +1,132 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"strconv"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"hubbard.example/ledgerkv/internal/base/durable"
+	"hubbard.example/ledgerkv/internal/base/timing"
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/replication/cosign"
+	"hubbard.example/ledgerkv/internal/storage/datadir"
+	"hubbard.example/ledgerkv/internal/storage/store"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// A node cannot judge two kinds of store alone: one whose rows differ from the state digest, and one that
+// it has copied from a peer without a majority's confirmation. It votes, but neither leads nor answers
+// until it has compared its state hash with the voters'.
+
+var (
+	// errStoreConfirmed stops a replica that may now serve, so that it is opened as any other.
+	errStoreConfirmed = errors.New("the voters have confirmed the store")
+	errWitnessMissing = errors.New("a voter that could confirm the copied state has not answered")
+)
+
+// hasDigestMismatch reports whether the only known damage may be in a committed record.
+func (s *repairState) hasDigestMismatch() bool {
+	damage := s.storeDamage.Load()
+	return damage != nil && store.IsDigestMismatch(*damage)
+}
+
+func (s *supervisor) loadUnconfirmedMarker() error {
+	content, err := s.readMarker(datadir.UnconfirmedFileName)
+	if content != nil {
+		sourceID, _ := strconv.ParseUint(*content, 10, 64) // An unknown source is 0.
+		s.repairs.unconfirmedSourceID.Store(new(ledger.NodeID(sourceID)))
+	}
+	return err
+}
+
+// recordUnconfirmedCopy precedes the use of a file of sourceID that an absent voter could contradict.
+func (n *Node) recordUnconfirmedCopy(sourceID ledger.NodeID) error {
+	if sourceID == 0 {
+		return nil // The file is this node's own.
+	}
+	n.repairs.unconfirmedMutex.Lock()
+	defer n.repairs.unconfirmedMutex.Unlock()
+	if earlierID := n.repairs.unconfirmedSourceID.Load(); earlierID != nil && (*earlierID == sourceID || *earlierID == 0) {
+		return nil
+	} else if earlierID != nil {
+		sourceID = 0
+	}
+	n.logger.Warn("no majority of the voters can confirm the copied state now; this node votes, and serves once one has")
+	if err := durable.ReplaceFile(vfs.Default, n.getDataPath(datadir.UnconfirmedFileName), fmt.Append(nil, uint64(sourceID))); err != nil {
+		return err
+	}
+	n.repairs.unconfirmedSourceID.Store(&sourceID)
+	return nil
+}
+
+// clearSuspicion follows errStoreConfirmed.
+func (s *supervisor) clearSuspicion() error {
+	if s.repairs.hasDigestMismatch() {
+		return s.clearDamage()
+	}
+	if err := os.Remove(s.getDataPath(datadir.UnconfirmedFileName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	s.repairs.unconfirmedSourceID.Store(nil)
+	return nil
+}
+
+// isMismatchShared reports whether a majority has the rows that differ from the digest.
+func (m *maintainer) isMismatchShared(ctx context.Context) bool {
+	if m.hashService == nil || !m.canReachMajority(m.config.NodeID) {
+		return false
+	}
+	request := cosign.Request{Index: m.current.replica.GetStore().GetDurableIndex(), Priority: cosign.PriorityRebuild}
+	own, err := m.hashService.HashOwnState(ctx, request)
+	if err == nil {
+		err = m.hashService.CompareState(ctx, request, own)
+	}
+	m.logger.Debug("compared the rows that differ from the state digest", "error", err)
+	return err == nil
+}
+
+// confirmCopiedStore stops the replica once the voters have confirmed or contradicted an unconfirmed copy.
+func (m *maintainer) confirmCopiedStore(ctx context.Context) {
+	sourceID := m.repairs.unconfirmedSourceID.Load()
+	if sourceID == nil || m.repairs.needsRebuild() {
+		return
+	}
+	var retries backoff
+	for timing.SleepContext(ctx, max(retries.getNextDelay(maxRepairDelay), pollInterval)) {
+		if !m.canReachMajority(*sourceID) {
+			continue
+		}
+		request := cosign.Request{Index: m.current.replica.GetStore().GetDurableIndex(), Priority: cosign.PriorityRebuild}
+		own, err := m.hashService.HashOwnState(ctx, request)
+		if err == nil {
+			confirmer := m.newConfirmer(0, func(ledger.NodeID) error { return errWitnessMissing })
+			err = confirmer.ConfirmBase(ctx, store.HashedState{Index: request.Index, Statement: own}, *sourceID, ctx.Err)
+		}
+		if err == nil || errors.Is(err, store.ErrDamaged) {
+			m.current.stopWithError(cmp.Or(err, errStoreConfirmed))
+			return
+		}
+		m.logger.Debug("the confirmation of the copied state must be repeated", "error", err)
+	}
+}
+
+// canReachMajority saves a pass that can have no result. This node's own hash is the vote of representedID.
+func (m *maintainer) canReachMajority(representedID ledger.NodeID) bool {
+	voterIDs := m.getVoterIDs()
+	var voteCount, absentCount int
+	for _, id := range voterIDs {
+		switch {
+		case id == representedID, id != m.config.NodeID && m.transport.IsConnected(id):
+			voteCount++
+		case id != m.config.NodeID:
+			absentCount++
+		}
+	}
+	return absentCount == 0 || voteCount >= cluster.GetMajority(len(voterIDs))
+}
