@@ -166,6 +166,7 @@ func TestUnconfirmedCopyVotesAndDoesNotServe(t *testing.T) {
 			c := startStorageCluster(t)
 			witness, source := c.Nodes[0], c.Nodes[1]
 			c.writeKeys(storageSnapshotInterval)
+			c.waitForFirstScrubs()
 			c.stopTarget()
 			id := putForgeableKey(c.ctx, t, c.writer)
 			c.writeKeys(baseWriteCount - 10*storageSnapshotInterval)

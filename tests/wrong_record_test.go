@@ -14,6 +14,14 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
+// waitForFirstScrubs returns when the next scrub of each store is an hour away.
+func (c *storageCluster) waitForFirstScrubs() {
+	observed := *c
+	for _, observed.target = range c.Nodes {
+		observed.waitForMetric(`scrub_passes_total{kind="store"}`)
+	}
+}
+
 // startClusterWithWrongRecord returns a cluster whose files are intact, and whose leader has
 // read an altered row for the record of id. The digest of every replica then differs from its rows.
 func startClusterWithWrongRecord(t *testing.T) (c *storageCluster, id ledger.TransactionID) {
@@ -22,11 +30,7 @@ func startClusterWithWrongRecord(t *testing.T) (c *storageCluster, id ledger.Tra
 	firstID := putForgeableKey(c.ctx, t, c.writer)
 	c.writeKeys(2 * storageSnapshotInterval)
 	c.waitUntilFlushed(c.Nodes...)
-	// The next scrub of each node is an hour away.
-	observed := *c
-	for _, observed.target = range c.Nodes {
-		observed.waitForMetric(`scrub_passes_total{kind="store"}`)
-	}
+	c.waitForFirstScrubs()
 	c.moveLeadership(c.target)
 	paths := c.listFiles("store/*.sst")
 	for _, change := range []byte{1, 0xff} {

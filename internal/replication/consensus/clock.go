@@ -38,9 +38,13 @@ func (c clockExchange) recordReading(peerID ledger.NodeID, envelope *Envelope) {
 	case envelope.clockReading != 0:
 		c.AddReading(peerID, envelope.clockReading)
 	case carriesClockReading(envelope.message) && envelope.message.GetType() != raftpb.MsgHeartbeat:
-		// A follower of cluster version 1 accepts any time from its leader.
-		c.AddReading(peerID, c.GetLocalTime())
+		c.AddBoundedReading(peerID)
 	}
+}
+
+// SetClockBounds is that of ledgerclock.Clock, for a peer of release 0.1.0.
+func (n *Node) SetClockBounds(peerID ledger.NodeID, bounds ledgerclock.Bounds) {
+	n.clock.SetBounds(peerID, bounds)
 }
 
 // GetMajorityTime returns the time of the voters' majority, which a follower knows from its leader.

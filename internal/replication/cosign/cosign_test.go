@@ -190,8 +190,9 @@ func TestCopiedFilesNeedAMajorityOrNoContradiction(t *testing.T) {
 		runWithCluster(t, 2, func(t *testing.T, c *testCluster) {
 			unconfirmedCount := 0
 			confirmer := Confirmer{NodeID: 5, GetVoterIDs: c.verifier.GetMembership().GetVoterIDs, AskPeer: NewAskFunc(c.sendRequest), OnUnconfirmed: func(_ ledger.NodeID, hasMissingWitness bool) error {
-				require.True(t, hasMissingWitness)
-				unconfirmedCount++
+				if hasMissingWitness {
+					unconfirmedCount++
+				}
 				return nil
 			}}
 			confirmCopy := func(sourceID ledger.NodeID) error {

@@ -20,17 +20,15 @@ const (
 	Tolerance = 250 * time.Millisecond
 	// readingLifetime bounds the extrapolation of a peer's reading by monotonic time.
 	readingLifetime = 5 * time.Second
+	boundsLifetime  = time.Minute
 )
 
-// reading is a peer's wall clock, received at a local monotonic time.
-type reading struct {
-	wallTime   ledger.Timestamp
-	receivedAt time.Time
-}
-
-// peerClock keeps the least delayed recent reading, and the newest one to succeed it.
-type peerClock struct {
-	highest, newest reading
+// Bounds is a coarse reading of a peer whose messages carry none. At the local monotonic
+// time At, its clock was from Earliest to Width later.
+type Bounds struct {
+	Earliest ledger.Timestamp
+	Width    time.Duration
+	At       time.Time
 }
 
 // Clock belongs to the replica's loop.
@@ -38,16 +36,23 @@ type Clock struct {
 	nodeID   ledger.NodeID
 	now      time.Time
 	wallTime ledger.Timestamp
-	peers    map[ledger.NodeID]peerClock
+	peers    map[ledger.NodeID]*peerClock
+	bounds   map[ledger.NodeID]Bounds
 }
 
 // New returns the Clock of a node.
 func New(nodeID ledger.NodeID) *Clock {
-	return &Clock{nodeID: nodeID, peers: map[ledger.NodeID]peerClock{}}
+	return &Clock{nodeID: nodeID, peers: map[ledger.NodeID]*peerClock{}, bounds: map[ledger.NodeID]Bounds{}}
 }
 
 // SetLocalTime starts a round of the loop. now is monotonic; wallTime may jump.
 func (c *Clock) SetLocalTime(now time.Time, wallTime ledger.Timestamp) {
+	// The monotonic clock stops while a machine is suspended, which makes all readings as old as the jump.
+	if wallTime.Subtract(reading{c.wallTime, c.now}.extrapolateTo(now)) > Tolerance {
+		for _, peer := range c.peers {
+			peer.settledAt = peer.observedTime + settlingTime
+		}
+	}
 	c.now, c.wallTime = now, wallTime
 }
 
@@ -58,12 +63,26 @@ func (c *Clock) GetLocalTime() ledger.Timestamp {
 
 // AddReading records the time that a peer's message carried.
 func (c *Clock) AddReading(peerID ledger.NodeID, wallTime ledger.Timestamp) {
-	peer := c.peers[peerID]
-	peer.newest = reading{wallTime: wallTime, receivedAt: c.now}
-	if highest, isValid := c.extrapolateReading(peer.highest); !isValid || wallTime >= highest {
-		peer.highest = peer.newest
+	added := reading{wallTime: wallTime, receivedAt: c.now}
+	if peer := c.peers[peerID]; peer != nil {
+		peer.addReading(added)
+	} else {
+		c.peers[peerID] = newPeerClock(added)
 	}
-	c.peers[peerID] = peer
+}
+
+// SetBounds replaces the bounds that AddBoundedReading uses.
+func (c *Clock) SetBounds(peerID ledger.NodeID, bounds Bounds) {
+	c.bounds[peerID] = bounds
+}
+
+// AddBoundedReading takes a message without a reading. It records the time within the peer's
+// bounds that is nearest to the local one, so the peer may count as up to their width too late.
+func (c *Clock) AddBoundedReading(peerID ledger.NodeID) {
+	if bounds, found := c.bounds[peerID]; found && c.now.Sub(bounds.At) <= boundsLifetime {
+		earliest := reading{bounds.Earliest, bounds.At}.extrapolateTo(c.now)
+		c.AddReading(peerID, min(max(c.wallTime, earliest), earliest+ledger.Timestamp(bounds.Width.Microseconds())))
+	}
 }
 
 // DiscardReadings forgets all peers. A leader's messages carry the majority's time and
@@ -72,24 +91,17 @@ func (c *Clock) DiscardReadings() {
 	clear(c.peers)
 }
 
-func (c *Clock) extrapolateReading(r reading) (_ ledger.Timestamp, isValid bool) {
-	age := c.now.Sub(r.receivedAt)
-	return r.wallTime + ledger.Timestamp(age.Microseconds()), !r.receivedAt.IsZero() && age <= readingLifetime
-}
-
 // GetPeerTime returns the present value of a peer's readings, if it has a recent one.
 func (c *Clock) GetPeerTime(peerID ledger.NodeID) (_ ledger.Timestamp, isKnown bool) {
-	peer := c.peers[peerID]
-	if highest, isValid := c.extrapolateReading(peer.highest); isValid {
-		return highest, true
-	}
-	return c.extrapolateReading(peer.newest)
+	return c.peers[peerID].getTime(c.now)
 }
 
 // GetMajorityTime returns the latest time that the clocks of a majority of the voters
-// have reached, or the local time if that is within Tolerance of it.
+// have reached, or the local time if that is within Tolerance of it. An earlier time than the
+// local one is unknown until enough readings show that it does not come from delayed messages.
 func (c *Clock) GetMajorityTime(membership *ledger.Membership) (_ ledger.Timestamp, isKnown bool) {
-	times, voterCount := make([]ledger.Timestamp, 0, 16), 0
+	// possibleTimes has the local time in place of each earlier one that is not settled.
+	times, possibleTimes, voterCount := make([]ledger.Timestamp, 0, 16), make([]ledger.Timestamp, 0, 16), 0
 	for index := range membership.Nodes {
 		member := &membership.Nodes[index]
 		if member.IsLearner {
@@ -97,9 +109,13 @@ func (c *Clock) GetMajorityTime(membership *ledger.Membership) (_ ledger.Timesta
 		}
 		voterCount++
 		if member.ID == c.nodeID {
-			times = append(times, c.wallTime)
+			times, possibleTimes = append(times, c.wallTime), append(possibleTimes, c.wallTime)
 		} else if peerTime, isKnown := c.GetPeerTime(member.ID); isKnown {
 			times = append(times, peerTime)
+			if peer := c.peers[member.ID]; peer.observedTime < peer.settledAt {
+				peerTime = max(peerTime, c.wallTime)
+			}
+			possibleTimes = append(possibleTimes, peerTime)
 		}
 	}
 	index := len(times) - cluster.GetMajority(voterCount)
@@ -109,6 +125,9 @@ func (c *Clock) GetMajorityTime(membership *ledger.Membership) (_ ledger.Timesta
 	slices.Sort(times)
 	if c.wallTime.Subtract(times[index]).Abs() <= Tolerance {
 		return c.wallTime, true
+	}
+	if slices.Sort(possibleTimes); possibleTimes[index].Subtract(times[index]) > Tolerance {
+		return 0, false
 	}
 	return times[index], true
 }

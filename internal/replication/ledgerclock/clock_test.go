@@ -38,6 +38,9 @@ func TestMinorityOfClocksDoesNotMoveTheTime(t *testing.T) {
 				clock.AddReading(ledger.NodeID(index+2), ledger.NewTimestamp(startTime.Add(offset-time.Duration(random.Int64N(int64(maxDelay))))))
 			}
 		}
+		for _, peer := range clock.peers {
+			peer.observedTime = settlingTime
+		}
 		actual, isKnown := clock.GetMajorityTime(newMembership(voterCount))
 		require.Equal(t, readingCount > voterCount/2, isKnown, "seed %d", seed)
 		deviation := actual.Subtract(ledger.NewTimestamp(startTime))
@@ -60,23 +63,96 @@ func TestLearnersHaveNoInfluence(t *testing.T) {
 	require.EqualValues(t, 1, actual)
 }
 
-func TestDelayedReadingIsIgnoredAndCorrectedClockIsFollowed(t *testing.T) {
-	clock := New(1)
-	getTimeAfter := func(elapsed time.Duration) (time.Duration, bool) {
-		clock.SetLocalTime(startTime.Add(elapsed), 0)
-		peerTime, isKnown := clock.GetPeerTime(2)
-		return peerTime.Subtract(0), isKnown
-	}
-	_, isKnown := getTimeAfter(0)
-	require.False(t, isKnown)
-	clock.AddReading(2, 100e6)
-	getTimeAfter(3 * time.Second)
-	clock.AddReading(2, 1e6)
+const heartbeatInterval = 10 * time.Millisecond
 
-	actual, _ := getTimeAfter(4 * time.Second)
-	require.Equal(t, 104*time.Second, actual)
-	actual, _ = getTimeAfter(6 * time.Second)
-	require.Equal(t, 4*time.Second, actual)
-	_, isKnown = getTimeAfter(9 * time.Second)
+// testLeader is node 1 of three voters, of which node 3 is down.
+type testLeader struct {
+	*Clock
+	// elapsed is the true time. The monotonic clock lacks suspendedTime, and the wall clock has offset.
+	elapsed, suspendedTime, offset time.Duration
+}
+
+func (l *testLeader) advanceTime(duration time.Duration) {
+	l.elapsed += duration
+	l.SetLocalTime(startTime.Add(l.elapsed-l.suspendedTime), ledger.NewTimestamp(startTime.Add(l.elapsed+l.offset)))
+}
+
+// addPeerReading takes the difference of the reading from the true time.
+func (l *testLeader) addPeerReading(difference time.Duration) {
+	l.AddReading(2, ledger.NewTimestamp(startTime.Add(l.elapsed+difference)))
+}
+
+func (l *testLeader) runHeartbeats(duration, difference time.Duration) {
+	for range duration / heartbeatInterval {
+		l.advanceTime(heartbeatInterval)
+		l.addPeerReading(difference)
+	}
+}
+
+// getDeviation compares the majority's time with the true one.
+func (l *testLeader) getDeviation() (_ time.Duration, isKnown bool) {
+	majorityTime, isKnown := l.GetMajorityTime(newMembership(3))
+	return majorityTime.Subtract(ledger.NewTimestamp(startTime.Add(l.elapsed))), isKnown
+}
+
+func (l *testLeader) requireDeviation(t *testing.T, expected time.Duration) {
+	t.Helper()
+	actual, isKnown := l.getDeviation()
+	require.True(t, isKnown)
+	require.Equal(t, expected, actual)
+}
+
+func TestReadingsFromBeforeAPauseDoNotBackdateTheTime(t *testing.T) {
+	for _, pause := range []time.Duration{time.Second, 4 * time.Second, 7 * time.Second, time.Hour} {
+		// A lead time of 0 is a pause between the vote and its receipt.
+		for leadTime := time.Duration(0); leadTime < 3*readingLifetime; leadTime += 10 * heartbeatInterval {
+			for _, suspendedTime := range []time.Duration{0, pause} {
+				leader := &testLeader{Clock: New(1)}
+				leader.runHeartbeats(leadTime, -20*time.Millisecond)
+				// Five messages wait for the end of each of two pauses.
+				for index := range 10 {
+					if index%5 == 0 {
+						leader.suspendedTime += suspendedTime
+						leader.advanceTime(pause)
+					}
+					leader.addPeerReading(-pause)
+					if deviation, isKnown := leader.getDeviation(); isKnown {
+						require.Zero(t, deviation, "backdated: pause=%s lead_time=%s suspended_time=%s", pause, leadTime, suspendedTime)
+					}
+					leader.advanceTime(time.Millisecond)
+				}
+				leader.runHeartbeats(heartbeatInterval, -20*time.Millisecond)
+				leader.requireDeviation(t, 0)
+			}
+		}
+	}
+}
+
+func TestDelayedReadingIsIgnoredAndCorrectedClockIsFollowed(t *testing.T) {
+	leader := &testLeader{Clock: New(1), offset: time.Hour}
+	leader.runHeartbeats(settlingTime+heartbeatInterval, 100*time.Second)
+	leader.requireDeviation(t, 100*time.Second)
+	leader.runHeartbeats(readingWindow, 0)
+	leader.requireDeviation(t, 100*time.Second)
+	leader.runHeartbeats(readingWindow, 0)
+	leader.requireDeviation(t, 0)
+	leader.advanceTime(readingLifetime + heartbeatInterval)
+	_, isKnown := leader.getDeviation()
 	require.False(t, isKnown)
+}
+
+func TestPeerWithoutReadingsBoundsTheLocalClock(t *testing.T) {
+	for offset, expected := range map[time.Duration]time.Duration{0: 0, 24 * time.Hour: 600 * time.Millisecond} {
+		leader := &testLeader{Clock: New(1), offset: offset}
+		leader.advanceTime(400 * time.Millisecond)
+		leader.AddBoundedReading(2)
+		_, isKnown := leader.getDeviation()
+		require.False(t, isKnown, "a peer of unknown time does not agree")
+		leader.SetBounds(2, Bounds{Earliest: ledger.NewTimestamp(startTime), Width: time.Second, At: leader.now})
+		for range time.Second / heartbeatInterval {
+			leader.advanceTime(heartbeatInterval)
+			leader.AddBoundedReading(2)
+		}
+		leader.requireDeviation(t, expected)
+	}
 }

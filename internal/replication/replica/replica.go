@@ -78,6 +78,9 @@ type Options struct {
 // Replica is one member of a cluster. Unless a method says otherwise, only an
 // event of RunRound may call it.
 type Replica struct {
+	// isStoreUntrusted is set by DistrustStore.
+	isStoreUntrusted bool
+
 	options Options
 	nodeID  ledger.NodeID
 	genesis *ledger.Genesis

@@ -21,7 +21,7 @@ func (r *Replica) rollBack() {
 }
 
 func (r *Replica) advanceSequencer() {
-	if r.observed.Role != cluster.RoleLeader {
+	if r.observed.Role != cluster.RoleLeader || r.isStoreUntrusted {
 		return
 	}
 	if !r.sequencer.IsActive() {

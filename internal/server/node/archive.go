@@ -155,7 +155,7 @@ func (s *archiveService) newReader(ctx context.Context, current *instance) *arch
 
 // archiveLedger archives and prunes, unless the store is damaged.
 func (s *archiveService) archiveLedger(ctx context.Context, current *instance) {
-	if s != nil && s.node.repairs.checkStore() == nil {
+	if s != nil && !s.node.repairs.needsRebuild() {
 		s.archiver.Run(ctx, s.describeReplica(current))
 	}
 }

@@ -112,7 +112,7 @@ func (n *Node) runReplica(ctx context.Context) error {
 		n.logger.Warn("only the peers will detect a change of trust.json", "error", err)
 	}
 	if n.repairs.checkStore() != nil {
-		current.replica.Resign()
+		current.replica.DistrustStore()
 	}
 	current.publishStatus()
 	current.getter, current.scanner = history.NewGetter(), n.newScanner()

@@ -26,7 +26,7 @@ const (
 
 // servePeers makes the replica a source for catch-up, unless its store is damaged.
 func (m *maintainer) servePeers(ctx context.Context) {
-	if m.repairs.checkStore() != nil {
+	if m.repairs.needsRebuild() {
 		return
 	}
 	source := catchup.NewSource(m.current.replica.GetStore(), m.current.replica.GetChunks())

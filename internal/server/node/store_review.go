@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"strconv"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -21,8 +22,11 @@ import (
 )
 
 // A node cannot judge two kinds of store alone: one whose rows differ from the state digest, and one that
-// it has copied from a peer without a majority's confirmation. It votes, but neither leads nor answers
-// until it has compared its state hash with the voters'.
+// it has copied from a peer without a majority's confirmation. It votes, but neither evaluates nor answers
+// a request until it has compared its state hash with the voters'.
+
+// interimLeaderDelay is far longer than an election that another node can win.
+const interimLeaderDelay = 2 * time.Second
 
 var (
 	// errStoreConfirmed stops a replica that may now serve, so that it is opened as any other.
@@ -129,4 +133,20 @@ func (m *maintainer) canReachMajority(representedID ledger.NodeID) bool {
 		}
 	}
 	return absentCount == 0 || voteCount >= cluster.GetMajority(len(voterIDs))
+}
+
+// leadIfNobodyCan keeps an unconfirmed store from blocking all elections. Its node may
+// have the longest log of the only majority, whose other voters need that log to confirm the store.
+func (m *maintainer) leadIfNobodyCan(ctx context.Context) {
+	if m.repairs.unconfirmedSourceID.Load() == nil || m.repairs.needsRebuild() {
+		return
+	}
+	for leaderSeenAt := time.Now(); timing.SleepUntilTick(ctx, pollInterval); {
+		if m.current.getStatus().LeaderID != 0 {
+			leaderSeenAt = time.Now()
+			m.current.postAction(m.current.replica.Resign)
+		} else if time.Since(leaderSeenAt) >= interimLeaderDelay {
+			m.current.postAction(m.current.replica.CancelResignation)
+		}
+	}
 }

@@ -72,9 +72,29 @@ func (s *Store) removeOpenIndex() error {
 	return s.fs.RemoveAll(s.directory + openIndexSuffix)
 }
 
+// getIndexedBytes returns the size that the chunk of an open index had synced at least.
+func getIndexedBytes(blocks []ledger.BlockEntry) int64 {
+	if len(blocks) == 0 {
+		return 0
+	}
+	return int64(blocks[len(blocks)-1].Offset)
+}
+
+// removeOutdatedOpenIndex follows a recovery. An index beyond the recovered end would claim a sync of the next appends.
+func (s *Store) removeOutdatedOpenIndex() error {
+	open := s.getOpenChunkLocked()
+	if blocks := s.readOpenIndex(open.builder.GetHeader()); len(blocks) > 0 && getIndexedBytes(blocks) < open.writtenBytes {
+		return nil
+	}
+	return s.removeOpenIndex()
+}
+
 // replayUnsealedChunk is replayChunk from the last block of the open index, if the chunk has a valid frame there.
 func (s *Store) replayUnsealedChunk(name ledger.ChunkName, header *ledger.ChunkHeader) (*ledger.ChunkBuilder, bool, error) {
 	blocks := s.readOpenIndex(header)
+	if err := s.rewriteUnsyncedBytes(name, getIndexedBytes(blocks)); ignoreDamage(err) != nil {
+		return nil, false, err
+	}
 	if len(blocks) == 0 {
 		return s.replayChunk(name)
 	}

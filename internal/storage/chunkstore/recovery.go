@@ -80,6 +80,9 @@ func (s *Store) recoverLedger() error {
 	if err := s.recoverUnsealedChunks(&start, unsealed); err != nil {
 		return err
 	}
+	if err := s.removeOutdatedOpenIndex(); err != nil {
+		return err
+	}
 	if err := s.AppendFrames(s.encodeGenesisFrame()); err != nil {
 		return err
 	}

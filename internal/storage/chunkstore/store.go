@@ -33,7 +33,7 @@ const (
 	// writeThresholdBytes is the buffer size at which an append writes to the file.
 	writeThresholdBytes = 128 << 10
 	// maxPendingChunks bounds the file descriptors and memory that wait for Sync.
-	maxPendingChunks = 512
+	maxPendingChunks = 256
 
 	writeCategory vfs.DiskWriteCategory = "ledger"
 )
@@ -98,10 +98,10 @@ type Store struct {
 
 type unsealedChunk struct {
 	builder *ledger.ChunkBuilder
-	// file stays open until the chunk is sealed, so that the kernel keeps the
-	// inode and with it any writeback error that fsync must report.
-	file         vfs.File
-	writtenBytes int64
+	// syncFile is a second handle, because vfs.File forbids a sync concurrent with a write. It is opened
+	// before the first write: a later descriptor would miss a writeback error that another has received.
+	file, syncFile vfs.File
+	writtenBytes   int64
 	// attestation, unless nil, has hashed the written bytes.
 	attestation *AttestationWriter
 	// damagedOffset is the lowest offset at which a read failed, or 0.
@@ -131,7 +131,7 @@ func (c *unsealedChunk) writeAt(data []byte, offset int64) error {
 }
 
 func (c *unsealedChunk) closeFile() error {
-	if err := c.file.Close(); err != nil {
+	if err := errors.Join(c.file.Close(), c.syncFile.Close()); err != nil {
 		return fmt.Errorf("close chunk %s: %w", c.getOpenName(), err)
 	}
 	return nil
@@ -250,6 +250,9 @@ func (s *Store) openUnsealedChunk(builder *ledger.ChunkBuilder, writtenBytes int
 	file, err := s.fs.OpenReadWrite(s.getChunkPath(chunk.getOpenName()), writeCategory)
 	if err != nil {
 		return nil, fmt.Errorf("open chunk %s for writing: %w", chunk.getOpenName(), err)
+	}
+	if chunk.syncFile, err = s.fs.Open(s.getChunkPath(chunk.getOpenName())); err != nil {
+		return nil, fmt.Errorf("open chunk %s for syncing: %w", chunk.getOpenName(), errors.Join(err, file.Close()))
 	}
 	chunk.file = file
 	return chunk, nil

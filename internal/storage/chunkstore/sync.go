@@ -80,7 +80,7 @@ func (s *Store) syncRanges(ranges []writtenRange) error {
 		if written.sizeBytes == written.chunk.syncedBytes {
 			continue
 		}
-		if err := s.flushChunk(written.chunk, vfs.File.SyncData); err != nil {
+		if err := written.chunk.flushFile(vfs.File.SyncData); err != nil {
 			return err
 		}
 		hasNewFile = hasNewFile || written.chunk.syncedBytes == 0
@@ -92,30 +92,35 @@ func (s *Store) syncRanges(ranges []writtenRange) error {
 	return nil
 }
 
-// flushChunk calls flush on a separate handle, because vfs.File forbids a sync
-// concurrent with a write on one handle.
-func (s *Store) flushChunk(chunk *unsealedChunk, flush func(vfs.File) error) error {
-	file, err := s.fs.Open(s.getChunkPath(chunk.getOpenName()))
-	if err == nil {
-		defer closeReadOnly(file)
-		if err = flush(file); err != nil {
-			err = errors.Join(err, s.rewriteUnsyncedBytes(chunk, file))
-		}
-	}
-	if err != nil {
-		return fmt.Errorf("sync chunk %s: %w", chunk.getOpenName(), err)
+func (c *unsealedChunk) flushFile(flush func(vfs.File) error) error {
+	if err := flush(c.syncFile); err != nil {
+		return fmt.Errorf("sync chunk %s: %w", c.getOpenName(), err)
 	}
 	return nil
 }
 
-// rewriteUnsyncedBytes follows a failed writeback, after which Linux keeps the
-// unwritten pages as clean. Open would read them, and its fsync would skip them.
-func (s *Store) rewriteUnsyncedBytes(chunk *unsealedChunk, source io.ReaderAt) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	unsynced := io.NewSectionReader(source, chunk.syncedBytes, chunk.writtenBytes-chunk.syncedBytes)
-	_, err := io.Copy(io.NewOffsetWriter(chunk.file, chunk.syncedBytes), unsynced)
-	return err
+// rewriteUnsyncedBytes marks the bytes of a chunk from syncedBytes on as dirty. After a failed writeback, Linux keeps
+// the unwritten pages as clean, also for the next process: Open would accept their records, and its fsync would skip them.
+func (s *Store) rewriteUnsyncedBytes(name ledger.ChunkName, syncedBytes int64) error {
+	file, err := s.fs.OpenReadWrite(s.getChunkPath(name), writeCategory)
+	if err != nil {
+		return fmt.Errorf("open chunk %s for writing: %w", name, err)
+	}
+	defer func() { _ = file.Close() }() // The sync at the end of Open reports a writeback error that nobody has received.
+	buffer := make([]byte, WritebackBytes)
+	for offset := syncedBytes; ; offset += int64(len(buffer)) {
+		count, readErr := file.ReadAt(buffer, offset)
+		if count > 0 {
+			if _, err := file.WriteAt(buffer[:count], offset); err != nil {
+				return fmt.Errorf("write chunk %s again from offset %d: %w", name, offset, err)
+			}
+		}
+		if errors.Is(readErr, io.EOF) || readErr == nil && count < len(buffer) {
+			return nil
+		} else if readErr != nil {
+			return wrapChunkError(name, offset, readErr)
+		}
+	}
 }
 
 func (s *Store) sealChunks(pending []writtenRange) error {
@@ -166,7 +171,7 @@ func (s *Store) StartWriteback() error {
 		// All replicas append a large record at once, so it is spread over several calls.
 		alignedBytes = min(alignedBytes, startedBytes+max(2, (alignedBytes-startedBytes)/WritebackBytes/4)*WritebackBytes)
 		// A writeback error is reported once; a later fsync would succeed without the data.
-		if err := s.flushChunk(written.chunk, func(file vfs.File) (err error) {
+		if err := written.chunk.flushFile(func(file vfs.File) (err error) {
 			// Each call first waits for the previous one's bytes.
 			for err == nil && startedBytes < alignedBytes {
 				startedBytes = min(startedBytes+WritebackBytes, alignedBytes)
