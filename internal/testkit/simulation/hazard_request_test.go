@@ -164,8 +164,8 @@ func TestH15RequestTableAfterCatchUpAndExpiry(t *testing.T) {
 	// Time that passes in steps enters the log, so every node shrinks the idle client to its last outcome.
 	s.Checker.DeactivatesClients = true
 	for hour := range uint64(beyondIdleTimeout / time.Hour) {
+		// The request follows at once, since a step that a batch without requests takes adds no idle time.
 		s.ShiftAllWallClocks(time.Hour)
-		s.RunFor(time.Second)
 		s.successor.CommitRequests(NewRequest("other", 3+hour, Put("other", "3")))
 		s.RunFor(time.Second)
 	}
