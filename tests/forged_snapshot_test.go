@@ -90,7 +90,7 @@ func TestRecoverNeverUsesASurvivorsAlteredStore(t *testing.T) {
 	t.Parallel()
 	ctx, c, id := startForgeableCluster(t, localcluster.Options{})
 	require.NoError(t, c.Stop(ctx))
-	forgeNodeFiles(t, c.target, "snapshots/*.delta", id)
+	forgeNodeFiles(t, c.target, id)
 	child, _ := startChildCluster(ctx, t, c.Cluster, 1, "recover", c.target.DataDirectory)
 	c.requireCommittedID(child.Nodes[0], id)
 }

@@ -94,9 +94,9 @@ func changePagedTableByte(t *testing.T, table []byte, offset, rowEnd int, addend
 }
 
 // forgeNodeFiles writes in place, so that the store's links to the snapshot files change too.
-func forgeNodeFiles(t *testing.T, node *localcluster.Node, pattern string, id ledger.TransactionID) {
+func forgeNodeFiles(t *testing.T, node *localcluster.Node, id ledger.TransactionID) {
 	t.Helper()
-	paths, err := filepath.Glob(filepath.Join(node.DataDirectory, pattern))
+	paths, err := filepath.Glob(filepath.Join(node.GetSnapshotDirectory(), "*.delta"))
 	require.NoError(t, err)
 	for _, path := range paths {
 		table, err := os.ReadFile(path)
@@ -106,7 +106,7 @@ func forgeNodeFiles(t *testing.T, node *localcluster.Node, pattern string, id le
 			return
 		}
 	}
-	require.Fail(t, "no table has the row", pattern)
+	require.Fail(t, "no delta has the row")
 }
 
 func (c *storageCluster) requireCommittedID(node *localcluster.Node, expected ledger.TransactionID) {
@@ -122,7 +122,7 @@ func TestScrubRebuildsAStoreThatWasAlteredWithTheSameDigest(t *testing.T) {
 	id := putForgeableKey(c.ctx, t, c.writer)
 	c.writeKeys(2 * storageSnapshotInterval)
 	c.stopTarget()
-	forgeNodeFiles(t, c.target, "snapshots/*.delta", id)
+	forgeNodeFiles(t, c.target, id)
 	require.NoError(t, c.target.Start())
 	c.waitForMetric(formatRepairSeries("store"))
 	c.requireCommittedID(c.target, id)
@@ -137,7 +137,7 @@ func TestCatchUpDoesNotCopyTheAlteredStateOfOnePeer(t *testing.T) {
 	c.waitUntilFlushed(c.Nodes...)
 	require.NoError(t, c.Stop(c.ctx))
 	altered := c.Nodes[0]
-	forgeNodeFiles(t, altered, "snapshots/*.delta", id)
+	forgeNodeFiles(t, altered, id)
 	editFile(t, c.listFiles("snapshots/*.delta")[0], func([]byte) []byte { return nil })
 	forEachNode(t, c.Nodes, (*localcluster.Node).Start)
 
@@ -173,7 +173,7 @@ func TestUnconfirmedCopyVotesAndDoesNotServe(t *testing.T) {
 			c.trimWALs(witness, source)
 			require.NoError(t, witness.Terminate(c.ctx))
 			if isAltered {
-				forgeNodeFiles(t, source, "snapshots/*.delta", id)
+				forgeNodeFiles(t, source, id)
 			}
 			for range 2 {
 				forEachNode(t, c.Nodes[2:], (*localcluster.Node).Kill, (*localcluster.Node).Start)
