@@ -35,11 +35,18 @@ func (c clockExchange) getReading(message *raftpb.Message, membership *ledger.Me
 // recordReading takes a message of the current term.
 func (c clockExchange) recordReading(peerID ledger.NodeID, envelope *Envelope) {
 	switch {
+	case envelope.clockReading != 0 && envelope.message.GetType() == raftpb.MsgHeartbeat:
+		c.AddLeaderReading(peerID, envelope.clockReading)
 	case envelope.clockReading != 0:
 		c.AddReading(peerID, envelope.clockReading)
 	case carriesClockReading(envelope.message) && envelope.message.GetType() != raftpb.MsgHeartbeat:
 		c.AddBoundedReading(peerID)
 	}
+}
+
+// SetRecordTime is that of ledgerclock.Clock.
+func (n *Node) SetRecordTime(recordTime ledger.Timestamp) {
+	n.clock.SetRecordTime(recordTime)
 }
 
 // SetClockBounds is that of ledgerclock.Clock, for a peer of release 0.1.0.

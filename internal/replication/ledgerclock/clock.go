@@ -2,8 +2,8 @@
 // majority of the voters. Record times never decrease, so one time in the future
 // would otherwise stay in every later record.
 //
-// Invariant: the time exceeds the clocks of a majority by at most Tolerance. A
-// reading is a lower bound of its clock, because message delays only make it older.
+// Invariant: the time exceeds the clocks of a majority by at most Tolerance, and the drift of the
+// monotonic clock while too few right clocks answer. A reading is a lower bound of its clock, because message delays only make it older.
 package ledgerclock
 
 import (
@@ -20,7 +20,9 @@ const (
 	Tolerance = 250 * time.Millisecond
 	// readingLifetime bounds the extrapolation of a peer's reading by monotonic time.
 	readingLifetime = 5 * time.Second
-	boundsLifetime  = time.Minute
+	// currentReadingLifetime is how long a reading can be evidence of a later time than the agreed one.
+	currentReadingLifetime = time.Second
+	boundsLifetime         = time.Minute
 )
 
 // Bounds is a coarse reading of a peer whose messages carry none. At the local monotonic
@@ -38,6 +40,9 @@ type Clock struct {
 	wallTime ledger.Timestamp
 	peers    map[ledger.NodeID]*peerClock
 	bounds   map[ledger.NodeID]Bounds
+	// agreed is the last time that a majority's readings determined, in any term. The monotonic clock continues it.
+	agreed     reading
+	recordTime ledger.Timestamp
 }
 
 // New returns the Clock of a node.
@@ -91,16 +96,40 @@ func (c *Clock) DiscardReadings() {
 	clear(c.peers)
 }
 
-// GetPeerTime returns the present value of a peer's readings, if it has a recent one.
-func (c *Clock) GetPeerTime(peerID ledger.NodeID) (_ ledger.Timestamp, isKnown bool) {
-	return c.peers[peerID].getTime(c.now)
+// SetRecordTime takes the time of the newest record, which no right clock is behind.
+func (c *Clock) SetRecordTime(recordTime ledger.Timestamp) {
+	c.recordTime = recordTime
 }
 
-// GetMajorityTime returns the latest time that the clocks of a majority of the voters
-// have reached, or the local time if that is within Tolerance of it. An earlier time than the
-// local one is unknown until enough readings show that it does not come from delayed messages.
+// AddLeaderReading is AddReading for the majority's time, as the leader has stated it.
+func (c *Clock) AddLeaderReading(leaderID ledger.NodeID, majorityTime ledger.Timestamp) {
+	c.AddReading(leaderID, majorityTime)
+	agreedTime, _ := c.GetPeerTime(leaderID)
+	c.agreed = reading{agreedTime, c.now}
+}
+
+// GetPeerTime returns the present value of a peer's readings, if it has a recent one.
+func (c *Clock) GetPeerTime(peerID ledger.NodeID) (_ ledger.Timestamp, isKnown bool) {
+	peer := c.peers[peerID]
+	if peer == nil || c.now.Sub(peer.newest.receivedAt) > readingLifetime {
+		return 0, false
+	}
+	peerTime := peer.getHighestTime(c.now)
+	if c.agreed.receivedAt.IsZero() {
+		return peerTime, true
+	}
+	// The peer's clock may have been corrected since an earlier reading, so only a current one can lead beyond the agreed time.
+	peerTime = min(peerTime, c.agreed.extrapolateTo(c.now))
+	if peer.isCurrent(c.now) {
+		peerTime = max(peerTime, peer.newest.extrapolateTo(c.now))
+	}
+	return peerTime, true
+}
+
+// GetMajorityTime returns the median of the voters' clocks, or the local time if that is within Tolerance of it.
+// An earlier time than the local one is unknown until enough readings show that it does not come from delayed messages.
 func (c *Clock) GetMajorityTime(membership *ledger.Membership) (_ ledger.Timestamp, isKnown bool) {
-	// possibleTimes has the local time in place of each earlier one that is not settled.
+	// possibleTimes has the local time in place of each earlier one that further readings are about to settle.
 	times, possibleTimes, voterCount := make([]ledger.Timestamp, 0, 16), make([]ledger.Timestamp, 0, 16), 0
 	for index := range membership.Nodes {
 		member := &membership.Nodes[index]
@@ -112,22 +141,41 @@ func (c *Clock) GetMajorityTime(membership *ledger.Membership) (_ ledger.Timesta
 			times, possibleTimes = append(times, c.wallTime), append(possibleTimes, c.wallTime)
 		} else if peerTime, isKnown := c.GetPeerTime(member.ID); isKnown {
 			times = append(times, peerTime)
-			if peer := c.peers[member.ID]; peer.observedTime < peer.settledAt {
+			if peer := c.peers[member.ID]; peer.observedTime < peer.settledAt && peer.isCurrent(c.now) {
 				peerTime = max(peerTime, c.wallTime)
 			}
 			possibleTimes = append(possibleTimes, peerTime)
 		}
 	}
-	index := len(times) - cluster.GetMajority(voterCount)
-	if index < 0 {
+	majority := cluster.GetMajority(voterCount)
+	if len(times) < majority {
 		return 0, false
 	}
-	slices.Sort(times)
-	if c.wallTime.Subtract(times[index]).Abs() <= Tolerance {
+	median, isAgreed := c.estimateMedian(times, majority)
+	if possibleMedian, _ := c.estimateMedian(possibleTimes, majority); possibleMedian.Subtract(median) > Tolerance {
+		return 0, false
+	}
+	if isAgreed {
+		c.agreed = reading{median, c.now}
+	}
+	if c.wallTime.Subtract(median).Abs() <= Tolerance {
 		return c.wallTime, true
 	}
-	if slices.Sort(possibleTimes); possibleTimes[index].Subtract(times[index]) > Tolerance {
-		return 0, false
+	return median, true
+}
+
+// estimateMedian sorts times. A majority of them is at least earliest, and a majority is at most latest, so the right
+// time is between the two. They differ only if a clock is wrong and a voter is silent; earlier knowledge then decides.
+func (c *Clock) estimateMedian(times []ledger.Timestamp, majority int) (_ ledger.Timestamp, isAgreed bool) {
+	slices.Sort(times)
+	candidates := times[len(times)-majority : majority]
+	earliest, latest := candidates[0], candidates[len(candidates)-1]
+	if latest.Subtract(earliest) <= Tolerance {
+		return earliest, true
 	}
-	return times[index], true
+	if !c.agreed.receivedAt.IsZero() {
+		return min(max(c.agreed.extrapolateTo(c.now), earliest), latest), false
+	}
+	index := slices.IndexFunc(candidates, func(candidate ledger.Timestamp) bool { return c.recordTime.Subtract(candidate) <= Tolerance })
+	return candidates[max(index, 0)], false
 }

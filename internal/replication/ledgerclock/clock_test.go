@@ -156,3 +156,57 @@ func TestPeerWithoutReadingsBoundsTheLocalClock(t *testing.T) {
 		leader.requireDeviation(t, expected)
 	}
 }
+
+func TestOneWrongClockBesideASilentVoterDoesNotMoveTheTime(t *testing.T) {
+	for _, offset := range []time.Duration{-time.Hour, time.Hour} {
+		for _, isOwnClockWrong := range []bool{false, true} {
+			for source, learnTime := range map[string]func(*testLeader){
+				"as a follower":    func(l *testLeader) { l.AddLeaderReading(3, ledger.NewTimestamp(startTime)) },
+				"from the records": func(l *testLeader) { l.SetRecordTime(ledger.NewTimestamp(startTime.Add(-time.Minute))) },
+				"as the leader": func(l *testLeader) {
+					l.addPeerReading(0)
+					l.requireDeviation(t, 0)
+				},
+			} {
+				leader, peerOffset := &testLeader{Clock: New(1)}, offset
+				leader.advanceTime(0)
+				learnTime(leader)
+				leader.DiscardReadings()
+				if isOwnClockWrong {
+					leader.offset, peerOffset = offset, 0
+				}
+				leader.runHeartbeats(3*readingLifetime, peerOffset)
+				t.Logf("offset=%s is_own_clock_wrong=%t, time learned %s", offset, isOwnClockWrong, source)
+				leader.requireDeviation(t, 0)
+			}
+		}
+	}
+}
+
+func TestClockErrorsThatDoNotOverlapAreNoMajority(t *testing.T) {
+	const day = 24 * time.Hour
+	for _, isFirstPeerSilent := range []bool{false, true} {
+		for _, isOwnClockSecond := range []bool{false, true} {
+			leader := &testLeader{Clock: New(1)}
+			// offsets is by node ID. A negative one stands for a silent peer.
+			for index, offsets := range [][4]time.Duration{{}, {3: day}, {}, {2: day}} {
+				if index > 1 && isFirstPeerSilent {
+					offsets[3] = -1
+				}
+				if isOwnClockSecond {
+					leader.offset, offsets[2] = offsets[2], 0
+				}
+				for range (currentReadingLifetime + heartbeatInterval) / heartbeatInterval {
+					leader.runHeartbeats(heartbeatInterval, offsets[2])
+					if offsets[3] >= 0 {
+						leader.AddReading(3, ledger.NewTimestamp(startTime.Add(leader.elapsed+offsets[3])))
+					}
+					if deviation, isKnown := leader.getDeviation(); isKnown {
+						require.Equal(t, time.Duration(0), deviation, "step %d", index)
+					}
+				}
+				leader.requireDeviation(t, 0)
+			}
+		}
+	}
+}

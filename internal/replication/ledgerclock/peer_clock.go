@@ -30,20 +30,20 @@ func (r reading) extrapolateTo(now time.Time) ledger.Timestamp {
 // peerClock keeps the least delayed reading of the current window and of the previous one.
 type peerClock struct {
 	highest, previousHighest reading
-	lastReceivedAt           time.Time
+	newest                   reading
 	observedTime             time.Duration
 	// settledAt is an observed time.
 	settledAt time.Duration
 }
 
 func newPeerClock(first reading) *peerClock {
-	return &peerClock{highest: first, previousHighest: first, lastReceivedAt: first.receivedAt, settledAt: settlingTime}
+	return &peerClock{highest: first, previousHighest: first, newest: first, settledAt: settlingTime}
 }
 
 func (p *peerClock) addReading(added reading) {
 	windowIndex := p.observedTime / readingWindow
-	p.observedTime += min(added.receivedAt.Sub(p.lastReceivedAt), maxReadingGap)
-	p.lastReceivedAt = added.receivedAt
+	p.observedTime += min(added.receivedAt.Sub(p.newest.receivedAt), maxReadingGap)
+	p.newest = added
 	if p.observedTime/readingWindow != windowIndex {
 		p.previousHighest, p.highest = p.highest, added
 	} else if added.wallTime >= p.highest.extrapolateTo(added.receivedAt) {
@@ -51,10 +51,10 @@ func (p *peerClock) addReading(added reading) {
 	}
 }
 
-// getTime accepts a nil p.
-func (p *peerClock) getTime(now time.Time) (_ ledger.Timestamp, isKnown bool) {
-	if p == nil || now.Sub(p.lastReceivedAt) > readingLifetime {
-		return 0, false
-	}
-	return max(p.highest.extrapolateTo(now), p.previousHighest.extrapolateTo(now)), true
+func (p *peerClock) getHighestTime(now time.Time) ledger.Timestamp {
+	return max(p.highest.extrapolateTo(now), p.previousHighest.extrapolateTo(now))
+}
+
+func (p *peerClock) isCurrent(now time.Time) bool {
+	return now.Sub(p.newest.receivedAt) <= currentReadingLifetime
 }

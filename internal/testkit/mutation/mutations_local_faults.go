@@ -33,10 +33,14 @@ func init() {
 		newMutation("sync-through-new-descriptor", "./internal/storage/chunkstore", "TestSyncReportsAWritebackErrorThatAnotherProcessHasReceived", "Expected error with",
 			replaceText("storage/chunkstore/sync.go", "\t\tif err := written.chunk.flushFile(vfs.File.SyncData)", "\t\twritten.chunk.syncFile, _ = s.fs.Open(s.getChunkPath(written.chunk.getOpenName()))\n\t\tif err := written.chunk.flushFile(vfs.File.SyncData)")),
 		newMutation("pause-expires-readings", "./internal/replication/ledgerclock", "TestReadingsFromBeforeAPauseDoNotBackdateTheTime", "backdated",
-			replaceText("replication/ledgerclock/peer_clock.go", "min(added.receivedAt.Sub(p.lastReceivedAt), maxReadingGap)", "added.receivedAt.Sub(p.lastReceivedAt)")),
+			replaceText("replication/ledgerclock/peer_clock.go", "min(added.receivedAt.Sub(p.newest.receivedAt), maxReadingGap)", "added.receivedAt.Sub(p.newest.receivedAt)")),
 		newMutation("first-reading-trusted", "./internal/replication/ledgerclock", "TestReadingsFromBeforeAPauseDoNotBackdateTheTime", "backdated",
 			replaceText("replication/ledgerclock/clock.go", "peer.observedTime < peer.settledAt", "peer == nil")),
 		newMutation("peer-without-readings-agrees", "./internal/replication/ledgerclock", "TestPeerWithoutReadingsBoundsTheLocalClock", "Not equal",
 			replaceText("replication/ledgerclock/clock.go", "min(max(c.wallTime, earliest), earliest+ledger.Timestamp(bounds.Width.Microseconds()))", "max(c.wallTime, earliest)")),
+		newMutation("slowest-clock-of-a-majority-used", "./internal/replication/ledgerclock", "TestOneWrongClockBesideASilentVoterDoesNotMoveTheTime", "Not equal",
+			replaceText("replication/ledgerclock/clock.go", "return min(max(c.agreed.extrapolateTo(c.now), earliest), latest), false", "return earliest, false")),
+		newMutation("corrected-clock-still-counts", "./internal/replication/ledgerclock", "TestClockErrorsThatDoNotOverlapAreNoMajority", "Not equal",
+			replaceText("replication/ledgerclock/clock.go", "peerTime = min(peerTime, c.agreed.extrapolateTo(c.now))", "")),
 	)
 }
