@@ -16,6 +16,8 @@ import (
 const (
 	maxInventoryBytes = 64 << 20
 	maxReasonBytes    = 512
+	// maxTimedReadBytes keeps a slow link from counting as a stall: one Read of a chunked body waits until its buffer is full.
+	maxTimedReadBytes = 32 << 10
 )
 
 // Client is the Peer at the other end of a NewHandler.
@@ -107,7 +109,7 @@ type responseStream struct {
 func (s *responseStream) Read(buffer []byte) (int, error) {
 	s.timer.Reset(s.timeout)
 	defer s.timer.Stop()
-	return s.body.Read(buffer)
+	return s.body.Read(buffer[:min(len(buffer), maxTimedReadBytes)])
 }
 
 func (s *responseStream) Close() error {

@@ -22,6 +22,8 @@ func init() {
 		replaceText("storage/chunkstore/holding.go", "usesEarlierReads && isKnown && stamp == s.readFileStamp(name)", "isKnown || stamp == nil"))
 	register("prune-by-losing-a-marker", catchup, "TestLossOfTheIncompleteMarkerPrunesNothing", "count as pruned",
 		replaceText("storage/chunkstore/deferred.go", "s.writeStart(start, true)", "s.writeStart(start, false)"))
+	register("take-a-slow-link-for-a-stall", catchup, "TestSlowResponseIsNoStall", "peer sent nothing",
+		replaceText("replication/catchup/http_client.go", "buffer[:min(len(buffer), maxTimedReadBytes)]", "buffer"))
 	register("prune-without-a-read", archive, "TestEachMemberReadsAChunkBeforeItPrunesIt", "the last intact copy is pruned",
 		replaceText("storage/archive/pruner.go", "p.archive.verifyChunk(objectstore.WithDurableReads(ctx), own, p.throttle)", "nil"))
 	register("prune-an-unsynced-name", archive, "TestChunkIsPrunedOnlyAfterADurableRead", "may not be synced",
