@@ -16,6 +16,8 @@ type leadership struct {
 	node *Node
 	// firstIndex is that of the term's first entry.
 	firstIndex cluster.LogIndex
+	// electedAt is zero once that entry is committed.
+	electedAt time.Time
 
 	heartbeatAt  time.Time
 	followers    map[ledger.NodeID]followerContact
@@ -39,6 +41,7 @@ type followerContact struct {
 func newLeadership(n *Node) leadership {
 	l := leadership{
 		node:        n,
+		electedAt:   n.now,
 		heartbeatAt: n.now.Add(detector.MinHeartbeatInterval),
 		followers:   map[ledger.NodeID]followerContact{},
 		succession:  succession{node: n, slowness: n.detector.NewSlownessMonitor()},
@@ -64,6 +67,10 @@ func (l *leadership) recordProposal(payloadBytes int) {
 // checkTimers returns when the next timer is due.
 func (l *leadership) checkTimers() time.Time {
 	n := l.node
+	if !l.electedAt.IsZero() && n.state.CommitIndex >= l.firstIndex {
+		n.detector.RecordFirstCommit(n.now.Sub(l.electedAt))
+		l.electedAt = time.Time{}
+	}
 	if l.timedIndex != 0 && n.state.CommitIndex >= l.timedIndex {
 		n.detector.RecordCommitLatency(n.now.Sub(l.timedAt))
 		l.timedIndex = 0
@@ -76,12 +83,18 @@ func (l *leadership) checkTimers() time.Time {
 		l.heartbeatAt = n.now
 	}
 	// The second condition holds after the interval has shrunk.
-	if remaining := l.heartbeatAt.Sub(n.now); remaining <= 0 || remaining > n.detector.GetHeartbeatInterval() {
+	if remaining := l.heartbeatAt.Sub(n.now); remaining <= 0 || remaining > l.getTickInterval(n.detector.GetHeartbeatInterval()) {
 		l.updateBacklogPacer()
 		l.succession.updateSuccessor()
 		l.sendHeartbeat()
 	}
 	return detector.SelectEarlier(dueAt, l.heartbeatAt)
+}
+
+// getTickInterval lengthens interval, so that Raft's quorum check lasts for checkQuorumLatencies commit latencies.
+func (l *leadership) getTickInterval(interval time.Duration) time.Duration {
+	const checkQuorumLatencies = 3
+	return max(interval, checkQuorumLatencies*l.node.detector.GetCommitLatency()/checkQuorumHeartbeats)
 }
 
 // sendHeartbeat ticks Raft, which counts its quorum check in ticks. While the
@@ -92,9 +105,9 @@ func (l *leadership) sendHeartbeat() {
 	n.raft.WithProgress(func(_ uint64, _ raft.ProgressType, progress tracker.Progress) {
 		n.replicatedIndex = min(n.replicatedIndex, cluster.LogIndex(progress.Match))
 	})
-	l.heartbeatAt = n.now.Add(detector.MinHeartbeatInterval)
+	l.heartbeatAt = n.now.Add(l.getTickInterval(detector.MinHeartbeatInterval))
 	if n.detector.HasResponsiveMajority() {
-		l.heartbeatAt = n.now.Add(n.detector.GetHeartbeatInterval())
+		l.heartbeatAt = n.now.Add(l.getTickInterval(n.detector.GetHeartbeatInterval()))
 	}
 	n.raft.Tick()
 	n.refreshState()

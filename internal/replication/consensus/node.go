@@ -110,6 +110,7 @@ type Node struct {
 	// replicatedIndex is the highest index that every member is known to hold.
 	replicatedIndex cluster.LogIndex
 	isResigning     bool
+	requestProgress detector.RequestProgress
 
 	detector   *detector.Detector
 	disk       *diskState

@@ -24,6 +24,7 @@ type succession struct {
 	foremostIndexes [currentHeartbeatCount]cluster.LogIndex
 
 	slowness         detector.SlownessMonitor
+	stalls           detector.StallMonitor
 	transferAbortAt  time.Time
 	lastTransfereeID ledger.NodeID
 }
@@ -72,8 +73,13 @@ func (s *succession) chooseSuccessor() (successorID ledger.NodeID) {
 // advanceTransfer starts or aborts a transfer. It returns when to call it again, or the zero time.
 func (s *succession) advanceTransfer() time.Time {
 	n := s.node
-	if !n.state.Transferring {
-		s.startTransferIfNeeded()
+	progress := detector.Progress{
+		LastIndex: n.disk.lastPosition.Index, CommitIndex: n.state.CommitIndex, SyncedIndex: n.disk.writer.syncedPosition.Index, AppliedIndex: n.applied.index,
+	}
+	if stall := n.detector.CheckStall(&s.stalls, progress, n.requestProgress); stall != detector.NotSlow {
+		s.replaceStalledLeader(stall)
+	} else if !n.state.Transferring {
+		s.startTransferIfNeeded(progress)
 	} else if !n.now.Before(s.transferAbortAt) {
 		n.raft.TransferLeader(uint64(n.options.NodeID))
 		n.refreshState()
@@ -84,11 +90,24 @@ func (s *succession) advanceTransfer() time.Time {
 	return s.transferAbortAt
 }
 
-func (s *succession) startTransferIfNeeded() {
+// replaceStalledLeader tries both ways: a transfer needs a follower with the whole log, and an election needs a majority without this node.
+func (s *succession) replaceStalledLeader(stall detector.Slowness) {
 	n := s.node
-	slowness := s.slowness.CheckProgress(detector.Progress{
-		CommitIndex: n.state.CommitIndex, SyncedIndex: n.disk.writer.syncedPosition.Index, AppliedIndex: n.applied.index,
-	})
+	n.options.Logger.Warn("asking the followers for an election", "term", n.state.Term, "reason", stall)
+	if s.successorID = s.chooseSuccessor(); s.successorID != 0 {
+		s.startTransfer(s.successorID, string(stall))
+	}
+	n.leadership.sendHeartbeat()
+}
+
+// SetRequestProgress takes the state of a leader's requests, before CheckTimers.
+func (n *Node) SetRequestProgress(progress detector.RequestProgress) {
+	n.requestProgress = progress
+}
+
+func (s *succession) startTransferIfNeeded(progress detector.Progress) {
+	n := s.node
+	slowness := s.slowness.CheckProgress(progress)
 	if !n.isResigning && slowness == detector.NotSlow {
 		return
 	}

@@ -52,10 +52,14 @@ const (
 	FlagLacksQuorum
 	// FlagHealthyMajority marks a leader of which a majority is responsive and not delayed.
 	FlagHealthyMajority
-	// FlagResigned marks a leader that is too slow even to complete a leadership transfer. Its followers suspect it at once.
+	// FlagResigned marks a leader that may be too slow even to complete a leadership transfer. Its followers suspect it at once.
 	FlagResigned
-	// FlagStalledDisk marks a leader that has started a transfer because of StalledDisk.
+	// FlagStalledDisk marks a leader that has started a transfer because of a stall.
 	FlagStalledDisk
+	// FlagUncommittedTerm marks a leader that has committed nothing in its term.
+	FlagUncommittedTerm
+	// FlagHoldsWrites marks a node whose clients wait for the leader's answer to a write.
+	FlagHoldsWrites
 )
 
 // RequestsElection reports whether the sender is a leader that should be replaced.
@@ -77,6 +81,8 @@ type Detector struct {
 	leaderID       ledger.NodeID
 	pacer          intervalPacer
 	commitLatency  time.Duration
+	latencyHistory latencyHistory
+	holdsWrites    bool
 	resignedUntil  time.Time
 	bulkProposedAt time.Time
 	diskBackoff    stalledDiskBackoff
@@ -171,6 +177,9 @@ func (d *Detector) SetLeader(term ledger.Term, leaderID ledger.NodeID) {
 	if term == d.term && leaderID == d.leaderID {
 		return
 	}
+	if term != d.term && d.term != 0 {
+		d.startTerm()
+	}
 	d.term, d.leaderID, d.quorum, d.resignedUntil = term, leaderID, quorumMonitor{}, time.Time{}
 	d.router.handleLeaderChange()
 	if d.isLeading() {
@@ -205,6 +214,12 @@ func (d *Detector) GetReport() Report {
 	if d.isLeading() && d.diskBackoff.term == d.term {
 		report.Flags |= FlagStalledDisk
 	}
+	if d.isLeading() && !d.latencyHistory.uncommittedSince.IsZero() {
+		report.Flags |= FlagUncommittedTerm
+	}
+	if d.holdsWrites {
+		report.Flags |= FlagHoldsWrites
+	}
 	if d.quorum.isHealthy {
 		report.Flags |= FlagHealthyMajority
 	}
@@ -218,7 +233,8 @@ func (d *Detector) RecordMessage(peerID ledger.NodeID, term ledger.Term, report 
 		return
 	}
 	if peerID == d.leaderID {
-		d.pacer.interval, d.commitLatency = max(report.Interval, minInterval), report.CommitLatency
+		d.pacer.interval = max(report.Interval, minInterval)
+		d.adoptCommitLatency(report)
 		d.leader.recordReport(term, report, d.round)
 		if report.Flags&FlagStalledDisk != 0 {
 			d.RecordStalledDiskTransfer()
@@ -245,19 +261,4 @@ func (d *Detector) HandleDisconnect(peerID ledger.NodeID) {
 	if member := d.findPeer(peerID); member != nil {
 		member.link.forgetContact()
 	}
-}
-
-// RecordCommitLatency takes the time from a proposal of this leader to its commit.
-func (d *Detector) RecordCommitLatency(latency time.Duration) {
-	d.commitLatency = SmoothLatency(d.commitLatency, latency)
-}
-
-// GetCommitLatency returns the mean that the current or last leader measured.
-func (d *Detector) GetCommitLatency() time.Duration {
-	return d.commitLatency
-}
-
-// getElectionCost estimates the duration of an election. To replace a leader after a shorter silence would lose time.
-func getElectionCost(commitLatency time.Duration) time.Duration {
-	return 2 * commitLatency
 }

@@ -199,11 +199,15 @@ func (r *router) chooseRoute() Route {
 	} else if r.route.RelayID == 0 || r.route.Term != d.term || !now.Before(r.relayUntil) {
 		return direct
 	}
-	chosen := direct
+	// A failed campaign raises this node's term above that of the leader, which only the leader's messages would correct.
+	chosen, minTerm := direct, d.term
+	if d.leaderID == 0 {
+		minTerm = d.leader.term
+	}
 	for _, member := range d.peers {
 		answer := member.probe.answer
-		canRelay := answer.LeaderID != 0 && answer.LeaderID != d.options.NodeID && answer.Term >= d.term && !r.isOverdue(member.probe.queriedAt)
-		if canRelay && (chosen.RelayID == 0 || member.id == r.route.RelayID) {
+		canRelay := answer.LeaderID != 0 && answer.LeaderID != d.options.NodeID && answer.Term >= minTerm && !r.isOverdue(member.probe.queriedAt)
+		if canRelay && (chosen.RelayID == 0 || answer.Term > chosen.Term || answer.Term == chosen.Term && member.id == r.route.RelayID) {
 			chosen = Route{Term: answer.Term, LeaderID: answer.LeaderID, RelayID: member.id}
 		}
 	}

@@ -35,11 +35,14 @@ const (
 	StarvedCPU  Slowness = "starved of CPU time"
 	SlowDisk    Slowness = "slow disk"
 	StalledDisk Slowness = "stalled disk"
+	// StalledCommits and StalledRead are the results of a StallMonitor.
+	StalledCommits Slowness = "requests wait and nothing commits"
+	StalledRead    Slowness = "stalled read"
 )
 
 // Progress is the state of a leader's own log.
 type Progress struct {
-	CommitIndex, SyncedIndex, AppliedIndex cluster.LogIndex
+	LastIndex, CommitIndex, SyncedIndex, AppliedIndex cluster.LogIndex
 }
 
 // stalledDiskBackoff follows the transfers for StalledDisk of all leaders.
@@ -53,7 +56,11 @@ func (b *stalledDiskBackoff) getTimeout(now time.Time) time.Duration {
 	return max(b.timeout.getValue(now), minStalledDiskTimeout)
 }
 
-// RecordStalledDiskTransfer notes that the current leader has started a transfer because of StalledDisk.
+func (d *Detector) getStalledDiskTimeout() time.Duration {
+	return max(d.diskBackoff.getTimeout(d.round.now), getElectionCost(d.commitLatency))
+}
+
+// RecordStalledDiskTransfer notes that the current leader has started a transfer because of a stall.
 func (d *Detector) RecordStalledDiskTransfer() {
 	if backoff, now := &d.diskBackoff, d.round.now; backoff.term != d.term {
 		backoff.term = d.term
@@ -80,14 +87,14 @@ type SlownessMonitor struct {
 // NewSlownessMonitor returns the monitor of a leadership that starts now, or whose transfer starts now.
 func (d *Detector) NewSlownessMonitor() SlownessMonitor {
 	now := d.round.now
-	return SlownessMonitor{detector: d, applyTimeout: NewTimeout(now, d.diskBackoff.getTimeout(now)), transferAllowedAt: now.Add(slowLeaderRetryInterval)}
+	return SlownessMonitor{detector: d, applyTimeout: NewTimeout(now, d.getStalledDiskTimeout()), transferAllowedAt: now.Add(slowLeaderRetryInterval)}
 }
 
 // CheckProgress runs in each round of the leader.
 func (m *SlownessMonitor) CheckProgress(progress Progress) Slowness {
 	d, now := m.detector, m.detector.round.now
 	if progress.AppliedIndex > m.appliedIndex || progress.AppliedIndex >= progress.CommitIndex {
-		m.appliedIndex, m.applyTimeout = progress.AppliedIndex, NewTimeout(now, d.diskBackoff.getTimeout(now))
+		m.appliedIndex, m.applyTimeout = progress.AppliedIndex, NewTimeout(now, d.getStalledDiskTimeout())
 	}
 	m.timeSyncLag(progress, now)
 	trackCondition(&m.healthySince, m.laggingSince.IsZero() && !d.IsStarved(), now)

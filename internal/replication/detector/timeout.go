@@ -68,10 +68,11 @@ func (m *decayingMax) getValue(now time.Time) time.Duration {
 	return m.value
 }
 
+const maxLatencySample = 500 * time.Millisecond
+
 // SmoothLatency is an exponentially weighted mean. A sample counts for at most
 // maxLatencySample, so that one stall does not slow the elections after it.
 func SmoothLatency(mean, sample time.Duration) time.Duration {
-	const maxLatencySample = 500 * time.Millisecond
 	sample = min(sample, maxLatencySample)
 	if mean == 0 {
 		return sample

@@ -29,6 +29,7 @@ func (r *Replica) RunRound(now time.Time, wallTime ledger.Timestamp, events []st
 		r.handleStateChange()
 	}
 	for {
+		r.reportRequestProgress()
 		r.wakeAt = r.consensus.CheckTimers()
 		r.handleStateChange()
 		r.advanceRoute()

@@ -104,7 +104,8 @@ type Replica struct {
 	routing      routing
 	replies      map[ledger.NodeID][]forward.Reply
 	// originIDs holds the keys of replies, in a reproducible order.
-	originIDs []ledger.NodeID
+	originIDs  []ledger.NodeID
+	replyCount uint64
 
 	// applied, checkpoint and verifier trail the Apply stage by its completion events.
 	verifier   *ledger.Verifier

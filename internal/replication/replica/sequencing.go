@@ -2,6 +2,7 @@ package replica
 
 import (
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/replication/detector"
 	"hubbard.example/ledgerkv/internal/replication/forward"
 	"hubbard.example/ledgerkv/internal/replication/sequencer"
 	"hubbard.example/ledgerkv/ledger"
@@ -52,6 +53,14 @@ func (r *Replica) advanceSequencer() {
 	}
 }
 
+// reportRequestProgress lets the detector find a leader for which requests wait in vain.
+func (r *Replica) reportRequestProgress() {
+	r.detector.SetHoldsWrites(r.forwarder.GetHeldCount() > 0)
+	progress := detector.RequestProgress{ReplyCount: r.replyCount, IsStoreBehind: r.applier.pendingFlushes >= maxPendingFlushes}
+	progress.OldestPrefetch, progress.ReadCount = r.sequencer.GetOldestPrefetch()
+	r.consensus.SetRequestProgress(progress)
+}
+
 func (r *Replica) requestResubmission() {
 	r.forwarder.ResubmitAll()
 	r.wakeBy(r.now)
@@ -63,6 +72,7 @@ func (r *Replica) requestResubmission() {
 }
 
 func (r *Replica) queueReply(origin ledger.NodeID, reply forward.Reply) {
+	r.replyCount++
 	replies, found := r.replies[origin]
 	if !found {
 		r.originIDs = append(r.originIDs, origin)

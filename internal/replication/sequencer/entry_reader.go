@@ -59,6 +59,7 @@ func (r *entryReader) getOutcome(client []byte, number uint64) (transaction.Requ
 	if r.job.isDiscarded.Load() {
 		return 0, transaction.Outcome{}, errJobDiscarded
 	}
+	defer r.job.readCount.Add(1)
 	return r.committed.GetOutcome(client, number)
 }
 
@@ -125,6 +126,7 @@ func (r *entryReader) getSmallEntry(key []byte) (entry transaction.Entry, omitte
 			return entry, 0, errJobDiscarded
 		}
 		read.entry, read.omittedBytes, read.err = r.committed.GetSmallEntry(key, read.likelyValue)
+		r.job.readCount.Add(1)
 	}
 	return read.entry, read.omittedBytes, read.err
 }
@@ -141,6 +143,7 @@ func (r *entryReader) useLargeEntry(key []byte, use func(transaction.Entry)) err
 	}
 	entry, err := r.committed.GetEntry(key)
 	use(entry)
+	r.job.readCount.Add(1)
 	return err
 }
 

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -26,6 +27,8 @@ const (
 type prefetch struct {
 	job   *job
 	fence Fence
+	// number counts the sequencer's prefetches from 1.
+	number uint64
 	// readIndex is the applied index at the start. Each read sees that state or a later one.
 	readIndex cluster.LogIndex
 	// requests is parallel to job.requests.
@@ -88,7 +91,9 @@ func (s *Sequencer) countTasks(job *job, delta int) {
 
 func (s *Sequencer) startPrefetch(job *job) {
 	state := s.speculation
-	attempt := &prefetch{job: job, fence: s.fence, readIndex: state.appliedIndex}
+	s.prefetchCount++
+	attempt := &prefetch{job: job, fence: s.fence, number: s.prefetchCount, readIndex: state.appliedIndex}
+	state.running = append(state.running, attempt)
 	systemVersion := state.lastSystemWrite.version
 	attempt.startedAt = s.options.Timer.StartStep()
 	state.started = append(state.started, attempt)
@@ -130,11 +135,22 @@ func (s *Sequencer) completePrefetchTask(attempt *prefetch) {
 	if attempt.fence != s.fence {
 		return
 	}
+	index := slices.Index(s.speculation.running, attempt)
+	s.speculation.running = slices.Delete(s.speculation.running, index, index+1)
 	ready := &s.speculation.ready[attempt.job.priority]
 	*ready = append(*ready, attempt)
 	s.speculation.readyRequestCounts[attempt.job.priority] += len(attempt.requests)
 	s.options.Timer.FinishStep(stage.StepPrefetch, attempt.startedAt)
 	attempt.readyAt = s.options.Timer.StartStep()
+}
+
+// GetOldestPrefetch returns the number of the oldest prefetch whose tasks run, or 0, and a count that grows with its blocking reads.
+func (s *Sequencer) GetOldestPrefetch() (number, readCount uint64) {
+	if s.speculation == nil || len(s.speculation.running) == 0 {
+		return 0, 0
+	}
+	oldest := s.speculation.running[0]
+	return oldest.number, oldest.job.readCount.Load()
 }
 
 // matchReplayedOutcome recognizes the retry of a request whose outcome a restore rebuilt from the ledger.

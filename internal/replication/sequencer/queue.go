@@ -34,6 +34,8 @@ type job struct {
 	canceled map[uint64]bool
 	// isDiscarded tells the prefetch tasks that nothing will use their result.
 	isDiscarded atomic.Bool
+	// readCount counts the completed reads of those tasks that may have waited for the disk.
+	readCount atomic.Uint64
 }
 
 type submissionKey struct {

@@ -129,6 +129,7 @@ type Sequencer struct {
 	queue       jobQueue
 	// The counts include tasks of earlier fences, which still occupy the stage.
 	prefetchTaskCount, bulkTaskCount int
+	prefetchCount                    uint64
 	// largeValueSlots is a semaphore for the Prefetch stage.
 	largeValueSlots chan struct{}
 

@@ -47,6 +47,8 @@ type speculation struct {
 
 	// started holds the prefetches in start order, until they are used up or pinned.
 	started []*prefetch
+	// running holds those whose tasks have not completed, in start order.
+	running []*prefetch
 	// ready holds the completed prefetches in completion order.
 	ready              [priorityCount][]*prefetch
 	readyRequestCounts [priorityCount]int

@@ -14,8 +14,10 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// defaultCallTimeout lets a call expire before a wait for it does.
-const defaultCallTimeout = WaitTimeout / 2
+// getCallTimeout lets a call expire before a wait for it does.
+func (c *Cluster) getCallTimeout() time.Duration {
+	return c.waitTimeout / 2
+}
 
 var resultNames = map[transaction.ResultCode]string{
 	0:                            "none",
@@ -117,7 +119,7 @@ func (n *Node) SubmitWithOptions(options SubmitOptions, requests ...transaction.
 			options.OnDone(submission)
 		}
 	}
-	deadline := c.GetTime().Add(cmp.Or(options.Timeout, defaultCallTimeout))
+	deadline := c.GetTime().Add(cmp.Or(options.Timeout, c.getCallTimeout()))
 	forwarded := forward.NewSubmission(requests, submission.Results, options.WaitAccepted, deadline, func() { submission.finishCall(false) })
 	if !n.startCall(&submission.call, func(open *replica.Replica) { open.Submit(forwarded) }) {
 		forwarded.Reject(transaction.Unavailable)
@@ -187,7 +189,7 @@ func (n *Node) ReadWithOptions(options ReadOptions) *Read {
 	if !isSession {
 		minVersion = c.Checker.GetCommittedVersion()
 	}
-	deadline := c.GetTime().Add(cmp.Or(options.Timeout, defaultCallTimeout))
+	deadline := c.GetTime().Add(cmp.Or(options.Timeout, c.getCallTimeout()))
 	if !n.startCall(&read.call, func(open *replica.Replica) {
 		open.Read(&replica.Read{Session: isSession, MinID: options.MinID, Deadline: deadline, OnComplete: func(err error) {
 			if read.Err = err; err == nil {

@@ -105,7 +105,9 @@ type Cluster struct {
 	config   Config
 	random   *rand.Rand
 	timeline timeline
-	network  network
+	// waitTimeout is WaitTimeout, unless the latencies are long.
+	waitTimeout time.Duration
+	network     network
 	// failure is the first broken invariant.
 	failure   error
 	traceHash *xxhash.Digest
@@ -124,12 +126,13 @@ type Cluster struct {
 func NewCluster(reporter Reporter, config Config) *Cluster {
 	config.applyDefaults()
 	c := &Cluster{
-		Coverage:  Coverage{},
-		reporter:  reporter,
-		config:    config,
-		random:    rand.New(rand.NewPCG(config.Seed, 0)),
-		traceHash: xxhash.New(),
-		manifests: map[ledger.Version][]byte{},
+		Coverage:    Coverage{},
+		reporter:    reporter,
+		config:      config,
+		waitTimeout: WaitTimeout,
+		random:      rand.New(rand.NewPCG(config.Seed, 0)),
+		traceHash:   xxhash.New(),
+		manifests:   map[ledger.Version][]byte{},
 
 		savedMinVersions: map[*memdisk.Disk]ledger.ClusterVersion{},
 	}
@@ -233,8 +236,8 @@ func (c *Cluster) RunFor(duration time.Duration) {
 // after WaitTimeout. description completes the phrase "waiting until".
 func (c *Cluster) RunUntil(description string, isMet func() bool) {
 	c.reporter.Helper()
-	if !c.RunUntilOrTimeout(WaitTimeout, isMet) {
-		c.check(fmt.Errorf("timeout of %v while waiting until %s", WaitTimeout, description))
+	if !c.RunUntilOrTimeout(c.waitTimeout, isMet) {
+		c.check(fmt.Errorf("timeout of %v while waiting until %s", c.waitTimeout, description))
 		c.reportFailure()
 	}
 }

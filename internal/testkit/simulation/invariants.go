@@ -79,11 +79,16 @@ func (c *Cluster) CheckInvariants() {
 }
 
 // commitOnEveryNode returns the highest ID of one write through each node.
-func (c *Cluster) commitOnEveryNode() (lastID ledger.TransactionID) {
+func (c *Cluster) commitOnEveryNode() ledger.TransactionID {
+	c.reporter.Helper()
+	return c.commitOnNodes(c.Nodes)
+}
+
+func (c *Cluster) commitOnNodes(nodes []*Node) (lastID ledger.TransactionID) {
 	c.reporter.Helper()
 	const retryInterval = 20 * time.Millisecond
-	remainingCount := len(c.Nodes)
-	for _, node := range c.Nodes {
+	remainingCount := len(nodes)
+	for _, node := range nodes {
 		var submit func()
 		submit = func() {
 			node.SubmitWithOptions(SubmitOptions{OnDone: func(submission *Submission) {

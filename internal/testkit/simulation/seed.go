@@ -54,7 +54,11 @@ func RunRebuildSeed(seed uint64, trace io.Writer) (SeedResult, error) {
 
 type operatorTasks struct{ replacesDisks, changesMembers, upgrades, expiresRows bool }
 
-func runSeed(seed uint64, trace io.Writer, tasks operatorTasks) (result SeedResult, err error) {
+func runSeed(seed uint64, trace io.Writer, tasks operatorTasks) (SeedResult, error) {
+	return recoverSeedFailure(seed, func(reporter Reporter) SeedResult { return runSchedule(reporter, seed, trace, tasks) })
+}
+
+func recoverSeedFailure(seed uint64, run func(Reporter) SeedResult) (_ SeedResult, err error) {
 	var reporter seedReporter
 	defer func() {
 		switch value := recover().(type) {
@@ -68,7 +72,10 @@ func runSeed(seed uint64, trace io.Writer, tasks operatorTasks) (result SeedResu
 		}
 		reporter.cleanup()
 	}()
+	return run(&reporter), nil
+}
 
+func runSchedule(reporter Reporter, seed uint64, trace io.Writer, tasks operatorTasks) SeedResult {
 	random := rand.New(rand.NewPCG(seed, 1))
 	config, clients := drawConfig(random), drawWorkloadConfig(random)
 	config.Seed, config.Trace, config.MaxMessageCount = seed, trace, maxSeedMessageCount
@@ -95,7 +102,7 @@ func runSeed(seed uint64, trace io.Writer, tasks operatorTasks) (result SeedResu
 	if rand.New(rand.NewPCG(seed, 135)).IntN(4) == 0 {
 		config.Crowding = 1
 	}
-	c := NewCluster(&reporter, config)
+	c := NewCluster(reporter, config)
 	c.trace("* %+v %+v", config, clients)
 	if random.IntN(8) != 0 {
 		// Most runs spend no faults on the first start.
@@ -146,7 +153,7 @@ func runSeed(seed uint64, trace io.Writer, tasks operatorTasks) (result SeedResu
 	if tasks.expiresRows {
 		c.Coverage["write after an expired delete"] = c.Checker.ExpiredLinkCount
 	}
-	return SeedResult{TraceHash: c.GetTraceHash(), Coverage: c.Coverage}, nil
+	return SeedResult{TraceHash: c.GetTraceHash(), Coverage: c.Coverage}
 }
 
 func drawConfig(random *rand.Rand) Config {

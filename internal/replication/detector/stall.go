@@ -1,0 +1,83 @@
+package detector
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// A leader has stalled after stallTimeoutFactor times the timeout of StalledDisk, which grows with each such transfer.
+	stallTimeoutFactor = 5
+	// A store that flushes too slowly holds back bulk requests on any leader.
+	storeBehindTimeoutFactor = 6
+	// Requests count as waiting across a gap of maxRetryGap between a timeout and its retry.
+	maxRetryGap = time.Second
+)
+
+// RequestProgress is the state of the requests that a leader has received.
+type RequestProgress struct {
+	// OldestPrefetch numbers the oldest unfinished prefetch, and is 0 if there is none. ReadCount counts its reads from the disk.
+	OldestPrefetch, ReadCount uint64
+	ReplyCount                uint64
+	IsStoreBehind             bool
+}
+
+// SetHoldsWrites says whether this node's clients wait for the leader's answer to a write.
+func (d *Detector) SetHoldsWrites(holdsWrites bool) {
+	d.holdsWrites = holdsWrites
+}
+
+// StallMonitor finds that requests wait for a leader in vain, whatever the cause. Its zero value suits a new leadership.
+type StallMonitor struct {
+	progress Progress
+	requests RequestProgress
+	// Each of these is zero while nothing waits.
+	commitStalledSince, readStalledSince time.Time
+	waitedAt, checkedAt                  time.Time
+}
+
+// CheckStall runs in each round of the leader. After a stall, the leader's messages ask its followers for an election.
+func (d *Detector) CheckStall(m *StallMonitor, progress Progress, requests RequestProgress) Slowness {
+	now := d.round.now
+	if d.majority == 1 || now.Sub(m.checkedAt) > d.GetHeartbeatInterval()+d.commitLatency+maxRetryGap {
+		*m = StallMonitor{} // No other voter could lead, or this process did not run.
+	}
+	isSamePrefetch := requests.OldestPrefetch != 0 && requests.OldestPrefetch == m.requests.OldestPrefetch
+	hasRead := isSamePrefetch && requests.ReadCount != m.requests.ReadCount
+	trackCondition(&m.readStalledSince, isSamePrefetch && !hasRead, now)
+
+	hasProgress := progress.CommitIndex != m.progress.CommitIndex
+	if progress.LastIndex > progress.CommitIndex {
+		m.waitedAt = now
+	} else {
+		// StalledDisk covers the wait for committed entries, which all nodes may share.
+		hasProgress = hasProgress || hasRead || requests.ReplyCount != m.requests.ReplyCount || progress.AppliedIndex < progress.CommitIndex
+		if d.isAnyWriteHeld() {
+			m.waitedAt = now
+		}
+	}
+	if hasProgress {
+		m.waitedAt = time.Time{}
+	}
+	trackCondition(&m.commitStalledSince, now.Sub(m.waitedAt) <= maxRetryGap, now)
+	m.progress, m.requests, m.checkedAt = progress, requests, now
+
+	timeout, slowness := stallTimeoutFactor*d.getStalledDiskTimeout(), StalledRead
+	if m.readStalledSince.IsZero() || now.Sub(m.readStalledSince) < timeout {
+		if slowness = StalledCommits; requests.IsStoreBehind {
+			timeout *= storeBehindTimeoutFactor
+		}
+		if m.commitStalledSince.IsZero() || m.waitedAt.Sub(m.commitStalledSince) < timeout {
+			return NotSlow
+		}
+	}
+	*m, d.resignedUntil = StallMonitor{}, now.Add(LeaderlessTimeout+getElectionCost(d.commitLatency))
+	d.RecordStalledDiskTransfer()
+	return slowness
+}
+
+func (d *Detector) isAnyWriteHeld() bool {
+	return d.holdsWrites || slices.ContainsFunc(d.peers, func(member *peer) bool {
+		return member.flags&FlagHoldsWrites != 0 && d.round.now.Before(member.link.timeout.DueAt)
+	})
+}
