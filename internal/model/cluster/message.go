@@ -19,4 +19,6 @@ const (
 	CancelMessage                                 // forward; only for a peer that supports cluster version 2
 	DetectorMessage                               // detector; likewise
 	RelayMessage                                  // forward; likewise
+	LogRequestMessage                             // consensus; likewise. A build without it logs a warning and drops it
+	LogEntriesMessage                             // consensus; the answer to a LogRequestMessage
 )

@@ -11,9 +11,9 @@ import (
 // repeat a lost SYN only after a second, which a link would add to each cut.
 const connectInterval = 100 * time.Millisecond
 
-// connectRepeatedly calls connect once per connectInterval, and returns the first result.
+// connectRepeatedly calls connect once per interval, and returns the first result.
 // wasPathDown is set if that is not the result of the first call, which has then lost packets.
-func connectRepeatedly(ctx context.Context, connect func(context.Context) (net.Conn, error)) (_ net.Conn, wasPathDown bool, _ error) {
+func connectRepeatedly(ctx context.Context, interval time.Duration, connect func(context.Context) (net.Conn, error)) (_ net.Conn, wasPathDown bool, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type attempt struct {
@@ -38,7 +38,7 @@ func connectRepeatedly(ctx context.Context, connect func(context.Context) (net.C
 			return result.socket, result.index > 0, result.err
 		case <-ctx.Done():
 			return nil, false, fmt.Errorf("connect: %w", ctx.Err())
-		case <-time.After(connectInterval):
+		case <-time.After(interval):
 		}
 	}
 }

@@ -17,7 +17,7 @@ func TestConnectionFollowsTheEndOfACutWithinOneInterval(t *testing.T) {
 	for _, cutDuration := range []time.Duration{0, 450 * time.Millisecond} {
 		synctest.Test(t, func(t *testing.T) {
 			healedAt := time.Now().Add(cutDuration)
-			_, wasPathDown, err := connectRepeatedly(t.Context(), func(ctx context.Context) (net.Conn, error) {
+			_, wasPathDown, err := connectRepeatedly(t.Context(), connectInterval, func(ctx context.Context) (net.Conn, error) {
 				if time.Now().Before(healedAt) {
 					<-ctx.Done()
 				}

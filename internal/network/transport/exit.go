@@ -45,7 +45,7 @@ func (t *Transport) watchPeerExit(ctx context.Context, peer *peerState) {
 	socket := getSocket(connection.Conn).(*dialedSocket).Socket
 	socket.Register(nil)
 	defer context.AfterFunc(ctx, func() { connection.Close() })()
-	if requestActivation(connection) != nil {
+	if requestActivation(connection, peer) != nil {
 		return
 	}
 	if connection.peerBuild.MaxClusterVersion >= ledger.ClusterVersion2 {

@@ -10,6 +10,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"time"
 
 	"hubbard.example/ledgerkv/internal/base/reactor"
@@ -32,7 +33,7 @@ const (
 	upgradeProtocol      = "ledgerkv-stream"
 	activationByte  byte = 'A'
 
-	// handshakeTimeout bounds each of the dialer's two steps.
+	// handshakeTimeout bounds each of the dialer's two steps, unless the last handshake was slow.
 	handshakeTimeout = time.Second
 )
 
@@ -47,11 +48,15 @@ func getStreamPath(streamType cluster.StreamType) string {
 // dialPeer opens every outbound connection. The net package sets TCP_NODELAY.
 // The first write performs the TLS handshake, so a paused peer stalls there.
 func (t *Transport) dialPeer(ctx context.Context, peer *peerState) (net.Conn, error) {
+	return t.dialWithLimits(ctx, peer, peer.getDialLimits())
+}
+
+func (t *Transport) dialWithLimits(ctx context.Context, peer *peerState, limits dialLimits) (net.Conn, error) {
 	dialer := net.Dialer{
-		Timeout:         handshakeTimeout,
+		Timeout:         limits.timeout,
 		KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: 5 * time.Second, Interval: time.Second, Count: 5},
 	}
-	socket, wasPathDown, err := connectRepeatedly(ctx, func(ctx context.Context) (net.Conn, error) { return dialer.DialContext(ctx, "tcp", peer.address) })
+	socket, wasPathDown, err := connectRepeatedly(ctx, limits.connectInterval, func(ctx context.Context) (net.Conn, error) { return dialer.DialContext(ctx, "tcp", peer.address) })
 	if err != nil {
 		return nil, err
 	}
@@ -79,13 +84,22 @@ type upgradedConnection struct {
 
 // dialUpgraded connects to peer and performs the first round trip.
 func (t *Transport) dialUpgraded(ctx context.Context, peer *peerState, path string) (upgradedConnection, error) {
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	connection, err := t.upgradeWithLimits(ctx, peer, path, peer.getDialLimits())
+	if errors.Is(err, context.DeadlineExceeded) || errors.Is(err, os.ErrDeadlineExceeded) {
+		t.measureHandshake(peer, path)
+	}
+	return connection, err
+}
+
+func (t *Transport) upgradeWithLimits(ctx context.Context, peer *peerState, path string, limits dialLimits) (upgradedConnection, error) {
+	startedAt := time.Now()
+	ctx, cancel := context.WithTimeout(ctx, limits.timeout)
 	defer cancel()
 	request, err := t.newRequest(ctx, peer, path, http.Header{"Connection": {"Upgrade"}, "Upgrade": {upgradeProtocol}})
 	if err != nil {
 		return upgradedConnection{}, err
 	}
-	connection, err := t.dialPeer(ctx, peer)
+	connection, err := t.dialWithLimits(ctx, peer, limits)
 	if err != nil {
 		return upgradedConnection{}, err
 	}
@@ -98,6 +112,7 @@ func (t *Transport) dialUpgraded(ctx context.Context, peer *peerState, path stri
 		connection.Close()
 		return upgradedConnection{}, err
 	}
+	peer.handshakeDuration.Store(min(peer.handshakeDuration.Load(), int64(time.Since(startedAt))))
 	return upgradedConnection{connection, header.Get(instanceHeader), parseBuildHeaders(header), parseVersionHeader(header, minClusterVersionHeader)}, nil
 }
 
@@ -122,8 +137,8 @@ func (t *Transport) requestUpgrade(peerID ledger.NodeID, connection net.Conn, re
 }
 
 // requestActivation performs the second round trip.
-func requestActivation(connection net.Conn) error {
-	if err := connection.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
+func requestActivation(connection net.Conn, peer *peerState) error {
+	if err := connection.SetDeadline(time.Now().Add(peer.getDialLimits().timeout)); err != nil {
 		return err
 	}
 	if _, err := connection.Write([]byte{activationByte}); err != nil {

@@ -153,7 +153,7 @@ type testProxy struct {
 	// Connections numbered up to discardThrough lose all data and never close.
 	connectionCount, discardThrough atomic.Int64
 	corruptNextWrite                atomic.Bool
-	target                          atomic.Value
+	target, delay                   atomic.Value
 
 	mutex       sync.Mutex
 	connections []net.Conn
@@ -162,6 +162,7 @@ type testProxy struct {
 func startProxy(t testing.TB, target string) *testProxy {
 	proxy := &testProxy{listener: listenOnLoopback(t)}
 	proxy.target.Store(target)
+	proxy.delay.Store(time.Duration(0))
 	t.Cleanup(proxy.closeConnections)
 	go func() {
 		for {
@@ -189,6 +190,7 @@ func (p *testProxy) forwardBytes(destination, source net.Conn, number int64, cor
 	buffer := make([]byte, 32<<10)
 	for {
 		byteCount, err := source.Read(buffer)
+		time.Sleep(p.delay.Load().(time.Duration))
 		p.pauseLock.RLock()
 		discard := number <= p.discardThrough.Load()
 		p.pauseLock.RUnlock()

@@ -144,7 +144,7 @@ func (l *link) dialPeer() (upgradedConnection, error) {
 func (l *link) activateStream(connection upgradedConnection) (*outboundStream, error) {
 	stop := context.AfterFunc(l.peer.ctx, func() { connection.Close() })
 	defer stop()
-	if err := requestActivation(connection); err != nil {
+	if err := requestActivation(connection, l.peer); err != nil {
 		connection.Close()
 		return nil, fmt.Errorf("activate stream: %w", err)
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"net/http"
+	"sync/atomic"
 
 	"golang.org/x/time/rate"
 
@@ -46,6 +47,9 @@ type peerState struct {
 	links      [cluster.StreamTypeCount]*link
 	receivers  [cluster.StreamTypeCount]*receiver
 	refusalLog rate.Sometimes
+	// handshakeDuration is the time.Duration of the fastest first step of a handshake since the last measurement.
+	handshakeDuration atomic.Int64
+	isMeasuring       atomic.Bool
 }
 
 func (t *Transport) getPeer(id ledger.NodeID) *peerState {

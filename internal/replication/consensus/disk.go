@@ -33,22 +33,30 @@ func loadDiskState(options *Options) (*diskState, rejoin.DiskCheckResult, error)
 		writer:  logWriter{log: options.Log, syncMarker: options.SyncMarker, network: options.Network, scheduler: options.Scheduler},
 	}
 	result, err := d.inspectDisk()
-	for _, knownMembership := range options.KnownMemberships {
+	d.adoptKnownMemberships()
+	return d, result, err
+}
+
+func (d *diskState) adoptKnownMemberships() {
+	for _, knownMembership := range d.options.KnownMemberships {
 		if knownMembership.IsNewerThan(d.metadata.KnownMembership) {
 			d.metadata.KnownMembership = knownMembership
 		}
 	}
-	return d, result, err
+}
+
+// checkMetadata loads the metadata and compares it with the sync marker. It writes nothing.
+func (d *diskState) checkMetadata() (_ rejoin.DiskCheckResult, err error) {
+	if d.metadata, err = rejoin.DecodeMetadata(d.options.Recovery.Metadata); err != nil {
+		return rejoin.DiskUnverified, err
+	}
+	return d.options.SyncMarker.CheckDisk(d.metadata.WriterID, d.metadata.Certified, d.options.Recovery.Sequence)
 }
 
 // inspectDisk loads the metadata and decides whether the disk is current.
 func (d *diskState) inspectDisk() (result rejoin.DiskCheckResult, err error) {
 	recovery := d.options.Recovery
-	if d.metadata, err = rejoin.DecodeMetadata(recovery.Metadata); err != nil {
-		return rejoin.DiskUnverified, err
-	}
-	result, err = d.options.SyncMarker.CheckDisk(d.metadata.WriterID, d.metadata.Certified, recovery.Sequence)
-	if err != nil {
+	if result, err = d.checkMetadata(); err != nil {
 		return rejoin.DiskUnverified, err
 	}
 	// A query that was aborted on another host may have left an incarnation that no quorum has stored.

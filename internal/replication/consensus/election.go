@@ -82,6 +82,11 @@ func (e *election) startCampaign() {
 	e.hasWithdrawn = false
 	if n.disk.isBelowMinVotePosition() {
 		n.rejoiner.queryLogPositions()
+		if e.failedRoundCount >= minLogCopyRoundCount {
+			for _, voterID := range n.rejoiner.getKnownVoterIDs() {
+				n.rejoiner.requestLogEntries(voterID, 0)
+			}
+		}
 	} else if e.mayCampaign() {
 		_ = n.raft.Campaign()
 		n.refreshState()

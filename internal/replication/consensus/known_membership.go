@@ -87,13 +87,8 @@ func (r *Rejoiner) HandleAnnouncement(announcement rejoin.Announcement) {
 	if n.raft == nil || n.state.LeaderID != 0 || r.disk.metadata.KnownMembership.Previous == nil || committed.Index <= n.state.CommitIndex {
 		return
 	}
-	// Raft commits on an empty append only if its log holds that position. The answer is never sent.
-	_ = n.raft.Step(&raftpb.Message{
-		Type: raftpb.MsgApp.Enum(), From: new(uint64(placeholderVoterID)), To: new(uint64(n.options.NodeID)), Term: new(uint64(n.state.Term)),
-		LogTerm: new(uint64(committed.Term)), Index: new(uint64(committed.Index)), Commit: new(uint64(committed.Index)),
-	})
-	_ = n.raft.ForgetLeader()
-	n.refreshState()
+	// Raft commits on an empty append only if its log holds that position.
+	r.stepLocalAppend(n.state.Term, &raftpb.Message{LogTerm: new(uint64(committed.Term)), Index: new(uint64(committed.Index)), Commit: new(uint64(committed.Index))})
 }
 
 // isAdded reports whether this node knows of the change that made it a member.

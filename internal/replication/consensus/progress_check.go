@@ -40,6 +40,13 @@ func (n *Node) GetCaughtUpIDs(check ProgressCheck) []ledger.NodeID {
 	return ids
 }
 
+// HasUnheardVoter reports whether this leader has had no message from some voter in its term.
+func (n *Node) HasUnheardVoter() bool {
+	return slices.ContainsFunc(n.membership.GetVoterIDs(), func(id ledger.NodeID) bool {
+		return id != n.options.NodeID && n.leadership.followers[id].at.IsZero()
+	})
+}
+
 // GetIncompleteIDs returns those of caughtUpIDs that still copy old chunks.
 func (n *Node) GetIncompleteIDs(caughtUpIDs []ledger.NodeID) (ids []ledger.NodeID) {
 	for _, id := range caughtUpIDs {

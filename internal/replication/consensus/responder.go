@@ -14,6 +14,7 @@ import (
 type Responder struct {
 	disk          *diskState
 	isDiskCurrent bool
+	isReadOnly    bool
 }
 
 // NewResponder uses only the options that describe the WAL and the node, and Network, Random and Logger.
@@ -33,6 +34,27 @@ func NewResponder(options Options) (*Responder, error) {
 	return &Responder{disk: disk, isDiskCurrent: result == rejoin.DiskIsCurrent}, nil
 }
 
+// NewReadOnlyResponder is NewResponder for a WAL that accepts no write. It forgets each registration, as if it lost its disk after
+// the answer. So it reports its log as that of a lost disk, and makes the next start query the peers.
+func NewReadOnlyResponder(options Options) (*Responder, error) {
+	disk := &diskState{options: &options, startID: options.Random.Uint64(), writer: logWriter{network: options.Network}}
+	result, err := disk.checkMetadata()
+	if err == nil && result == rejoin.DiskIsCurrent {
+		err = options.SyncMarker.Revoke()
+	}
+	if err == nil {
+		err = disk.loadLogEnd()
+	}
+	if err != nil {
+		return nil, err
+	}
+	disk.adoptKnownMemberships()
+	if disk.metadata.Disk != rejoin.DiskNew || options.HasJoined {
+		disk.metadata.Disk = rejoin.DiskLost
+	}
+	return &Responder{disk: disk, isReadOnly: true}, nil
+}
+
 // HandleProbe registers the peer's incarnation and reports to it. An error ends the Responder.
 func (r *Responder) HandleProbe(peerID ledger.NodeID, probe rejoin.Probe) error {
 	disk := r.disk
@@ -47,7 +69,7 @@ func (r *Responder) HandleProbe(peerID ledger.NodeID, probe rejoin.Probe) error 
 		}
 	}
 	write := &logWrite{}
-	if raised := disk.metadata.Incarnations.Merge(rejoin.Incarnations{peerID: probe.Incarnation}); len(raised) > 0 {
+	if raised := disk.metadata.Incarnations.Merge(rejoin.Incarnations{peerID: probe.Incarnation}); len(raised) > 0 && !r.isReadOnly {
 		write.update.Metadata = disk.metadata.Encode()
 	}
 	report := disk.getReport(probe.Nonce, !r.isDiskCurrent)

@@ -106,13 +106,13 @@ type Announcement struct {
 
 // Encode returns the message.
 func (a Announcement) Encode() []byte {
-	return appendPosition(a.KnownMembership.AppendEncoding([]byte{byte(cluster.KnownMembershipMessage)}), a.Committed)
+	return AppendPosition(a.KnownMembership.AppendEncoding([]byte{byte(cluster.KnownMembershipMessage)}), a.Committed)
 }
 
 // DecodeAnnouncement decodes the body of a message.
 func DecodeAnnouncement(body []byte) (Announcement, error) {
 	decoder := codec.NewDecoder(body)
-	announcement := Announcement{KnownMembership: ReadKnownMembership(&decoder), Committed: readPosition(&decoder)}
+	announcement := Announcement{KnownMembership: ReadKnownMembership(&decoder), Committed: ReadPosition(&decoder)}
 	if err := decoder.Finish(); err != nil {
 		return Announcement{}, fmt.Errorf("decode known membership announcement: %w", err)
 	}

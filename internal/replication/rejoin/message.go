@@ -59,7 +59,7 @@ func (r *Report) IsKnownIncomplete() bool {
 func (r *Report) Encode() []byte {
 	buffer := codec.AppendUvarint([]byte{byte(cluster.ReportMessage)}, r.Nonce)
 	buffer = codec.AppendUvarint(codec.AppendBool(buffer, r.Recovering), r.StartID)
-	return r.appendFields(appendPosition(codec.AppendUvarint(buffer, r.Term), r.LogEnd))
+	return r.appendFields(AppendPosition(codec.AppendUvarint(buffer, r.Term), r.LogEnd))
 }
 
 // DecodeReport decodes the body of a message.
@@ -70,7 +70,7 @@ func DecodeReport(body []byte) (Report, error) {
 		Recovering: decoder.ReadBool(),
 		StartID:    decoder.ReadUvarint(),
 		Term:       ledger.Term(decoder.ReadUvarint()),
-		LogEnd:     readPosition(&decoder),
+		LogEnd:     ReadPosition(&decoder),
 		Metadata:   readMetadata(&decoder),
 	}
 	if err := decoder.Finish(); err != nil {

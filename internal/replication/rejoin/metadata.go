@@ -130,7 +130,7 @@ func DecodeMetadata(encoding []byte) (Metadata, error) {
 func (m *Metadata) appendFields(buffer []byte) []byte {
 	buffer = codec.AppendUvarint(append(buffer, byte(m.Disk)), m.WriterID)
 	buffer = codec.AppendUvarint(buffer, m.Certified)
-	buffer = codec.AppendBool(appendPosition(buffer, m.MinVoteLogPosition), m.MinVoteCoversLoss)
+	buffer = codec.AppendBool(AppendPosition(buffer, m.MinVoteLogPosition), m.MinVoteCoversLoss)
 	return m.KnownMembership.AppendEncoding(m.Incarnations.AppendEncoding(buffer))
 }
 
@@ -143,17 +143,19 @@ func readMetadata(decoder *codec.Decoder) Metadata {
 		Disk:               disk,
 		WriterID:           WriterID(decoder.ReadUvarint()),
 		Certified:          Incarnation(decoder.ReadUvarint()),
-		MinVoteLogPosition: readPosition(decoder),
+		MinVoteLogPosition: ReadPosition(decoder),
 		MinVoteCoversLoss:  decoder.ReadBool(),
 		Incarnations:       ReadIncarnations(decoder),
 		KnownMembership:    ReadKnownMembership(decoder),
 	}
 }
 
-func appendPosition(buffer []byte, position cluster.LogPosition) []byte {
+// AppendPosition appends the term and the index.
+func AppendPosition(buffer []byte, position cluster.LogPosition) []byte {
 	return codec.AppendUvarint(codec.AppendUvarint(buffer, position.Term), position.Index)
 }
 
-func readPosition(decoder *codec.Decoder) cluster.LogPosition {
+// ReadPosition reads what AppendPosition wrote.
+func ReadPosition(decoder *codec.Decoder) cluster.LogPosition {
 	return cluster.LogPosition{Term: ledger.Term(decoder.ReadUvarint()), Index: cluster.LogIndex(decoder.ReadUvarint())}
 }

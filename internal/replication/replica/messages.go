@@ -31,6 +31,11 @@ func (r *Replica) DecodeMessage(peerID ledger.NodeID, message []byte) (stage.Eve
 	case cluster.ReportMessage:
 		report, err := rejoin.DecodeReport(body)
 		return stage.NewEvent(func() { r.consensus.GetRejoiner().HandleReport(peerID, report) }), err
+	case cluster.LogRequestMessage:
+		return stage.NewEvent(func() {}), nil // An open replica campaigns instead.
+	case cluster.LogEntriesMessage:
+		entries, err := consensus.DecodeLogEntries(body)
+		return stage.NewEvent(func() { r.consensus.GetRejoiner().HandleLogEntries(peerID, entries) }), err
 	case cluster.RequestsMessage:
 		requests, err := forward.DecodeRequests(body)
 		return stage.NewEvent(func() { r.handleRequests(peerID, requests) }), err

@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"hubbard.example/ledgerkv/internal/base/stage"
@@ -20,6 +22,17 @@ import (
 //     record, once every member is connected and supports it.
 //
 // Step 3 needs no request, so a later leader completes an interrupted upgrade.
+
+// uncertainRefusalSuffix ends the reason of a refusal that is not final. A voter that has not answered in this term may
+// have run step 2 as an earlier leader, which no log entry shows. The message of a refusal has no field for that.
+const uncertainRefusalSuffix = "; a voter has not answered since the last election, and completes any finalize step that it had begun when it returns"
+
+func newRefusalError(reason string) error {
+	if strings.HasSuffix(reason, uncertainRefusalSuffix) {
+		return fmt.Errorf("%w: %s", cluster.ErrUnavailable, reason)
+	}
+	return fmt.Errorf("%w: %s", membership.ErrRefused, reason)
+}
 
 func (r *Replica) getMemberBuild(id ledger.NodeID) cluster.Build {
 	if id == r.nodeID {
@@ -44,6 +57,8 @@ func (r *Replica) decideUpgradeRequest(caughtUpIDs []ledger.NodeID, hasCheckEnde
 	state.request, state.checkEndsAt = nil, time.Time{}
 	switch {
 	case r.hasUpgradeBegun(request.ClusterVersion):
+	case err != nil && r.consensus.HasUnheardVoter():
+		r.refuseChange(request, fmt.Errorf("%w%s", err, uncertainRefusalSuffix))
 	case err != nil:
 		r.refuseChange(request, err)
 	default:

@@ -7,10 +7,9 @@ import (
 	"os"
 
 	"hubbard.example/ledgerkv/internal/base/durable"
-	"hubbard.example/ledgerkv/internal/base/timing"
-	"hubbard.example/ledgerkv/internal/replication/rejoin"
 	"hubbard.example/ledgerkv/internal/replication/replica"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
+	"hubbard.example/ledgerkv/internal/storage/wal"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -22,16 +21,14 @@ const (
 )
 
 type peerProbe struct {
-	peerID ledger.NodeID
-	probe  rejoin.Probe
+	peerID  ledger.NodeID
+	message []byte
 }
 
-func (n *Node) queueProbe(peerID ledger.NodeID, body []byte) {
-	if probe, err := rejoin.DecodeProbe(body); err == nil {
-		select {
-		case n.probes <- peerProbe{peerID, probe}:
-		default:
-		}
+func (n *Node) queueProbe(peerID ledger.NodeID, message []byte) {
+	select {
+	case n.probes <- peerProbe{peerID, message}:
+	default:
 	}
 }
 
@@ -54,26 +51,40 @@ func (s *supervisor) runWithResponder(ctx context.Context, work func(context.Con
 	return nil
 }
 
+// refuseAfterDivergence still answers rejoin probes, because the WAL holds this node's promises whatever its ledger holds.
+func (s *supervisor) refuseAfterDivergence(ctx context.Context, reason string) {
+	if err := s.runWithResponder(ctx, func(ctx context.Context) { s.refuseService(ctx, reason) }); err != nil {
+		s.logger.Error("cannot answer rejoining peers", "error", err)
+	}
+	<-ctx.Done()
+}
+
 func (s *supervisor) answerProbes(ctx context.Context, responder *replica.Responder) error {
-	var retryBackoff backoff
-	for {
+	for isReadOnly := false; ; {
 		var next peerProbe
 		select {
 		case <-ctx.Done():
 			return nil
 		case next = <-s.probes:
 		}
-		// The identity must precede the WAL, and is missing if the disk was full at start-up.
-		err := s.directory.identity.CheckOrCreate()
+		var err error
+		if !isReadOnly {
+			// The identity must precede the WAL, and is missing if the disk was full at start-up.
+			err = s.directory.identity.CheckOrCreate()
+		}
 		if err == nil {
-			err = responder.HandleProbe(next.peerID, next.probe)
+			err = responder.HandleMessage(next.peerID, next.message)
 		}
-		if err != nil && !durable.IsDiskFull(err) {
+		switch {
+		case err == nil:
+		case errors.Is(err, wal.ErrCorrupt):
+			s.logger.Warn("cannot read the log for a peer", "peer_id", next.peerID, "error", err)
+		case !durable.IsDiskFull(err):
 			return err
-		}
-		if err != nil && os.Remove(s.getDataPath(datadir.RejoinReserveFileName)) != nil {
-			s.logger.Warn("cannot answer a rejoining peer until disk space is free", "peer_id", next.peerID, "error", err)
-			timing.SleepContext(ctx, retryBackoff.getNextDelay(maxRepairDelay))
+		case os.Remove(s.getDataPath(datadir.RejoinReserveFileName)) != nil:
+			s.logger.Warn("answering rejoining peers as a lost disk until disk space is free", "error", err)
+			isReadOnly = true
+			responder.StopWriting()
 		}
 	}
 }

@@ -51,7 +51,7 @@ func (s *supervisor) superviseReplica(ctx context.Context) error {
 			return err
 		}
 	} else if divergence != nil {
-		s.refuseService(ctx, *divergence)
+		s.refuseAfterDivergence(ctx, *divergence)
 	}
 	for ctx.Err() == nil {
 		if s.members.isRemoved.Load() {
@@ -101,7 +101,7 @@ func (s *supervisor) handleFailure(ctx context.Context, cause error) error {
 		if err := durable.ReplaceFile(vfs.Default, s.getDataPath(datadir.DivergedFileName), []byte(cause.Error())); err != nil {
 			return errors.Join(cause, err)
 		}
-		s.refuseService(ctx, cause.Error())
+		s.refuseAfterDivergence(ctx, cause.Error())
 	case class == iofault.Full:
 		return s.runWithResponder(ctx, func(ctx context.Context) { s.waitForDiskSpace(ctx, cause) })
 	case class == iofault.WriteFailed:

@@ -60,6 +60,8 @@ type Options struct {
 	MinSegmentBytes, MaxSegmentBytes int64
 	// OnDroppedDamage, unless nil, receives damage that ReadBacklog or ScrubSummarizedSegments has trimmed away.
 	OnDroppedDamage func(error)
+	// IsReadOnly makes Open change no file, and every write fail.
+	IsReadOnly bool
 	// Timer may be nil.
 	Timer stage.Timer
 }

@@ -22,7 +22,11 @@ func Open(options Options) (*Log, Recovery, error) {
 		return nil, Recovery{}, fmt.Errorf("open write-ahead log: %w", err)
 	}
 	log := &Log{options: options}
-	if err := log.recoverDirectory(); err != nil {
+	load := log.recoverDirectory
+	if options.IsReadOnly {
+		load = log.readDirectory
+	}
+	if err := load(); err != nil {
 		return nil, Recovery{}, fmt.Errorf("open write-ahead log in %s: %w", options.Directory, errors.Join(err, log.Close()))
 	}
 	state := log.state
@@ -37,6 +41,16 @@ func Open(options Options) (*Log, Recovery, error) {
 		recovery.Damage = fmt.Errorf("%w in %s: %s", ErrCorrupt, options.Directory, state.damage)
 	}
 	return log, recovery, nil
+}
+
+// readDirectory takes a missing directory for an empty log.
+func (l *Log) readDirectory() error {
+	l.writeErr = errors.New("write-ahead log is read-only")
+	names, err := l.options.FS.List(l.options.Directory)
+	if err == nil || errors.Is(err, os.ErrNotExist) {
+		_, err = l.replaySegments(listSegmentNumbers(names))
+	}
+	return err
 }
 
 // recoverDirectory runs before the log is shared, so it needs no lock.

@@ -3,7 +3,11 @@ package main
 import "hubbard.example/ledgerkv/internal/testkit/overlay"
 
 func init() {
-	const walPackage = "./internal/storage/wal"
+	const (
+		walPackage = "./internal/storage/wal"
+		stall      = "replication/detector/stall.go"
+		stalls     = "TestLeaderIsReplacedWhileRequestsWaitInVain/"
+	)
 	registerMutations(
 		newSimulationMutation("elections/idle-node-is-starved", "TestNodeWithoutLoadIsNotStarved", "an idle node with late rounds",
 			replaceText("replication/detector/starvation.go", "m.loadedShare >= minLoadedShare", "m.loadedShare >= 0")),
@@ -17,7 +21,34 @@ func init() {
 			replaceText("replication/consensus/disk.go", "d.metadata.WriterID = rejoin.DroppedTailWriterID", "d.metadata.WriterID = 0")),
 		newElectionUnitMutation("elections/rotated-admin-is-unknown", "./internal/server/service", "TestRejoinAcceptsTheCredentialOfALoggedRotation", "the admin of the new credential",
 			replaceText("server/service/rejoin.go", "&& call.hasCredentialOf(record) {", "&& false {")),
-		// END
+		newSimulationMutation("elections/limits-do-not-grow", "TestRandomLatencies", "every node has committed a write",
+			replaceText("replication/detector/detector.go", "d.startTerm()", "")),
+		newSimulationMutation("elections/quorum-check-ignores-latency", "TestRandomLatencies", "every node has committed a write",
+			replaceText("replication/consensus/leadership.go", "checkQuorumLatencies = 3", "checkQuorumLatencies = 0")),
+		newSimulationMutation("elections/stalled-leader-only-transfers", stalls+"entries_are_lost", "no write commits",
+			replaceText(stall, "now.Add(LeaderlessTimeout+getElectionCost(d.commitLatency))", "now")),
+		newSimulationMutation("elections/stalled-leader-never-transfers", stalls+"reads_stall_and_a_follower_is_down", "no write commits",
+			replaceText("replication/consensus/succession.go", "s.startTransfer(s.successorID, string(stall))", "")),
+		newSimulationMutation("elections/held-writes-are-ignored", stalls+"requests_are_lost", "no write commits",
+			replaceText(stall, "if d.isAnyWriteHeld() {", "if false {")),
+		newSimulationMutation("elections/hung-read-is-ignored", "TestLeaderIsReplacedIfOneReadHangsWhileOtherWritesCommit", "still waits for its read",
+			replaceText(stall, "isSamePrefetch && !hasRead", "false")),
+		newSimulationMutation("elections/replies-are-no-progress", "TestLeaderThatAnswersSlowlyIsKept", "the term",
+			replaceText(stall, "requests.ReplyCount != m.requests.ReplyCount || ", "")),
+		newSimulationMutation("elections/higher-term-prevents-relay", "TestFollowerWithAHigherTermRelays", "no write is relayed",
+			replaceText("replication/detector/route.go", "minTerm = d.leader.term", "")),
+		newSimulationMutation("elections/log-is-not-copied", "TestPeersCopyTheLongestLogFromAClosedReplica", "no leader is elected",
+			replaceText("replication/consensus/election.go", "e.failedRoundCount >= minLogCopyRoundCount", "false")),
+		newSimulationMutation("elections/copy-keeps-the-term", "TestCopyThatReplacesEntriesEndsTheTerm", "the term after the copy",
+			replaceText("replication/consensus/log_copy.go", "term++", "")),
+		newSimulationMutation("elections/read-only-node-stays-current", "TestNodeThatStoresNoRegistrationCountsAsLostAndQueriesItsPeers", "the state after the answers",
+			replaceText("replication/consensus/responder.go", "err = options.SyncMarker.Revoke()", "")),
+		newSimulationMutation("elections/read-only-node-counts-as-intact", "TestNodeThatStoresNoRegistrationCountsAsLostAndQueriesItsPeers", "recovering",
+			replaceText("replication/consensus/responder.go", "disk.metadata.Disk = rejoin.DiskLost", "")),
+		newSimulationMutation("elections/uncertain-refusal-is-final", "TestLaterFinalizationIsNotRefusedWhileAFormerLeaderIsDown", "should not be in err chain",
+			replaceText("replication/replica/upgrade.go", "r.consensus.HasUnheardVoter()", "false")),
+		newElectionUnitMutation("elections/handshake-is-not-measured", "./internal/network/transport", "TestPeersConnectIfTheHandshakeExceedsItsTimeout", "both nodes are connected",
+			replaceText("network/transport/handshake.go", "t.measureHandshake(peer, path)", "")),
 	)
 }
 

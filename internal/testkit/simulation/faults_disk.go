@@ -70,3 +70,27 @@ func (f *faultSchedule) loseDiskWithPromisesInFlight(target *Node) {
 		})
 	})
 }
+
+// rebootWithFullDisk lets the target append entries that no peer receives, and then reboots every node.
+func (f *faultSchedule) rebootWithFullDisk(target *Node) {
+	c := f.cluster
+	loss := c.DropMessages(From(target), WithEntries())
+	f.workload.startBurst(0)
+	f.scheduleAction(c.drawDuration(electionDuration), func() {
+		for _, node := range c.Nodes {
+			node.CutPower()
+		}
+		loss.Remove()
+		target.StartWithFullDisk(c.random.IntN(2) == 0)
+		full := target.process
+		for _, node := range c.Nodes {
+			node.StartProcess()
+		}
+		f.scheduleAction(20*electionDuration+f.drawFaultDuration(), func() {
+			if target.process == full {
+				target.KillProcess()
+				target.StartProcess()
+			}
+		})
+	})
+}

@@ -27,7 +27,7 @@ func (c *Cluster) HealFaults() {
 	for _, node := range c.Nodes {
 		node.CancelCrash()
 		node.SetDegradation(Degradation{})
-		if running := node.process; running != nil && running.resigning {
+		if running := node.process; running != nil && (running.resigning || running.hasFullDisk) {
 			node.KillProcess()
 		} else if running != nil {
 			for _, queue := range running.getQueues() {

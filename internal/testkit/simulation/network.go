@@ -118,7 +118,7 @@ func (n *network) scheduleInOrder(link streamKey, deliver func()) {
 
 func (n *network) deliverMessage(message *Message) {
 	recipient := n.cluster.GetNode(message.To)
-	if !recipient.IsRunning() || recipient.GetReplica() == nil && message.Kind != cluster.ProbeMessage || recipient.refusesPeer(n.cluster.GetNode(message.From)) {
+	if !recipient.IsRunning() || recipient.GetReplica() == nil && !replica.IsResponderMessage(message.payload) || recipient.refusesPeer(n.cluster.GetNode(message.From)) {
 		return
 	}
 	if message.Kind != cluster.KnownMembershipMessage && !recipient.knowsAddress(message.From) {
@@ -131,6 +131,9 @@ func (n *network) deliverMessage(message *Message) {
 	n.cluster.trace("deliver %v", message)
 	if message.Kind == cluster.RelayMessage {
 		n.cluster.Coverage["relayed message"]++
+	}
+	if message.Kind == cluster.LogEntriesMessage {
+		n.cluster.Coverage["copied log entries"]++
 	}
 	if recipient.GetReplica() == nil {
 		recipient.process.answerProbe(message)

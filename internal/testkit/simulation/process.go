@@ -48,7 +48,7 @@ type process struct {
 	// stopCatchUp, unless nil, ends a suspended catch-up.
 	stopCatchUp func()
 
-	ended, paused, resigning bool
+	ended, paused, resigning, hasFullDisk bool
 	// interruptible is set while product code runs, and not during checks.
 	interruptible bool
 

@@ -16,13 +16,25 @@ func (p *process) answerProbe(message *Message) {
 		if p.responder == nil {
 			return
 		}
-		probe, err := rejoin.DecodeProbe(message.payload[1:])
-		p.node.check(err)
+		var err error
 		p.cluster.recordEvent("probe of a closed replica", message)
-		if p.runInterruptibly(func() { err = p.responder.HandleProbe(message.From, probe) }) {
+		if p.runInterruptibly(func() { err = p.responder.HandleMessage(message.From, message.payload) }) {
 			p.node.check(err)
 		}
 	})
+}
+
+// StartWithFullDisk starts a process whose replica stays closed, unless one is running. Without its reserve, it cannot write at all.
+func (n *Node) StartWithFullDisk(hasReserve bool) {
+	if n.process != nil || n.IsRemoved() {
+		return
+	}
+	n.cluster.recordEvent("start with a full disk", n)
+	started := n.createProcess()
+	started.hasFullDisk, started.responder = true, replica.NewResponder(started.getReplicaOptions())
+	if !hasReserve {
+		started.responder.StopWriting()
+	}
 }
 
 // ConfirmDisks is "ledgerkv rejoin --confirm-no-disk-restored", sent to this node.

@@ -52,7 +52,12 @@ func RunRebuildSeed(seed uint64, trace io.Writer) (SeedResult, error) {
 	return runSeed(seed, trace, operatorTasks{replacesDisks: true, changesMembers: seed%4 == 0})
 }
 
-type operatorTasks struct{ replacesDisks, changesMembers, upgrades, expiresRows bool }
+// RunFullDiskSeed is RunSeed with frequent power losses after which the former leader has a full disk.
+func RunFullDiskSeed(seed uint64, trace io.Writer) (SeedResult, error) {
+	return runSeed(seed, trace, operatorTasks{fillsDisks: true})
+}
+
+type operatorTasks struct{ replacesDisks, fillsDisks, changesMembers, upgrades, expiresRows bool }
 
 func runSeed(seed uint64, trace io.Writer, tasks operatorTasks) (SeedResult, error) {
 	return recoverSeedFailure(seed, func(reporter Reporter) SeedResult { return runSchedule(reporter, seed, trace, tasks) })
@@ -121,6 +126,9 @@ func runSchedule(reporter Reporter, seed uint64, trace io.Writer, tasks operator
 	}
 	if tasks.replacesDisks {
 		faults.faults = append(faults.faults, slices.Repeat([]fault{(*faultSchedule).loseDisk}, 1+len(faults.faults)/2)...)
+	}
+	if tasks.fillsDisks {
+		faults.faults = append(faults.faults, slices.Repeat([]fault{(*faultSchedule).rebootWithFullDisk}, 1+len(faults.faults)/3)...)
 	}
 	faults.scheduleNextFault()
 	if tasks.expiresRows {

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"time"
@@ -34,6 +35,16 @@ func RunSlowSeed(seed uint64, trace io.Writer) (SeedResult, error) {
 			crashed.StartProcess()
 			c.commitOnEveryNode()
 		}
+		// Once the latency is known, the delays themselves cause few elections.
+		const writeRoundCount = 20
+		electionCount := c.Coverage["election"]
+		for range writeRoundCount {
+			c.commitOnEveryNode()
+		}
+		if electionCount = c.Coverage["election"] - electionCount; electionCount > writeRoundCount/4 {
+			c.check(fmt.Errorf("%d elections in %d rounds of writes, with a network latency of %v and a disk latency of %v", electionCount, writeRoundCount, network, disk))
+		}
+		c.Coverage["election at a known latency"] = electionCount
 		c.SetLatencies(fast.NetworkLatency, fast.DiskLatency)
 		c.CheckInvariants()
 		return SeedResult{TraceHash: c.GetTraceHash(), Coverage: c.Coverage}

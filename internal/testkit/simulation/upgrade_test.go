@@ -123,3 +123,18 @@ func TestFinalizationThatOnlyAStoppedLeaderKnowsIsNotReportedAsRefused(t *testin
 	waitUntilUpgraded(c, c.Nodes...)
 	c.CheckInvariants()
 }
+
+func TestLaterFinalizationIsNotRefusedWhileAFormerLeaderIsDown(t *testing.T) {
+	c, leader, followers := startVersion1Cluster(t, 0)
+	leader.SubmitChange(finalization)
+	c.RunUntil("the leader has raised its minimum", func() bool { return leader.minVersion != 0 })
+	leader.KillProcess()
+	err := c.WaitUntilReady(followers...).ChangeMembers(finalization)
+	require.NotErrorIs(t, err, membership.ErrRefused)
+	require.ErrorIs(t, err, cluster.ErrUnavailable)
+	require.ErrorContains(t, err, "is down")
+
+	leader.StartProcess()
+	waitUntilUpgraded(c, c.Nodes...)
+	c.CheckInvariants()
+}

@@ -1,0 +1,21 @@
+package transport
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/internal/model/cluster"
+)
+
+func TestPeersConnectIfTheHandshakeExceedsItsTimeout(t *testing.T) {
+	t.Parallel()
+	firstOptions, secondOptions := newSecuredPairOptions(t, newAuthority(t))
+	proxy := startProxy(t, firstOptions.Peers.Addresses[2])
+	// TLS and the upgrade take two round trips.
+	proxy.delay.Store(handshakeTimeout * 3 / 10)
+	firstOptions.Peers.Addresses[2] = proxy.listener.Addr().String()
+	first, second := startPair(t, firstOptions, secondOptions)
+	require.True(t, first.Send(2, cluster.DataStream, []byte("message")))
+	require.Equal(t, []byte("message"), second.receiveMessage(t))
+}

@@ -1,0 +1,144 @@
+package consensus
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"hubbard.example/ledgerkv/internal/base/codec"
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/replication/rejoin"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// The only log that reaches a minimum vote position may be that of a closed replica, which cannot campaign. Its last
+// entries may be committed, so the position must stay. A node without a leader copies those entries instead.
+//
+// That is safe for the reason that a vote is: a log with a later end holds every committed entry of the node's own.
+// The copy commits nothing and acknowledges nothing.
+
+// minLogCopyRoundCount campaign timeouts let an open replica win an election first.
+const minLogCopyRoundCount = 3
+
+// LogRequest asks a closed replica whose log reaches MinEnd for the entries after AfterIndex.
+type LogRequest struct {
+	MinEnd     cluster.LogPosition
+	AfterIndex cluster.LogIndex
+}
+
+func (q LogRequest) encode() []byte {
+	return codec.AppendUvarint(rejoin.AppendPosition([]byte{byte(cluster.LogRequestMessage)}, q.MinEnd), q.AfterIndex)
+}
+
+// DecodeLogRequest decodes the body of a message.
+func DecodeLogRequest(body []byte) (LogRequest, error) {
+	decoder := codec.NewDecoder(body)
+	request := LogRequest{MinEnd: rejoin.ReadPosition(&decoder), AfterIndex: cluster.LogIndex(decoder.ReadUvarint())}
+	if err := decoder.Finish(); err != nil {
+		return LogRequest{}, fmt.Errorf("decode log request: %w", err)
+	}
+	return request, nil
+}
+
+// LogEntries is a part of the log that ends at logEnd.
+type LogEntries struct {
+	logEnd cluster.LogPosition
+	// part has LogTerm, Index and at least one entry, as in a MsgApp.
+	part *raftpb.Message
+}
+
+func (e LogEntries) encode() ([]byte, error) {
+	return proto.MarshalOptions{}.MarshalAppend(rejoin.AppendPosition([]byte{byte(cluster.LogEntriesMessage)}, e.logEnd), e.part)
+}
+
+// DecodeLogEntries decodes the body of a message.
+func DecodeLogEntries(body []byte) (LogEntries, error) {
+	decoder := codec.NewDecoder(body)
+	entries := LogEntries{logEnd: rejoin.ReadPosition(&decoder), part: &raftpb.Message{}}
+	encoding := decoder.ReadRemainder()
+	err := cmp.Or(decoder.Finish(), proto.Unmarshal(encoding, entries.part))
+	if err == nil && len(entries.part.Entries) == 0 {
+		err = errors.New("it has no entry")
+	}
+	for offset, entry := range entries.part.Entries {
+		if expected := entries.part.GetIndex() + 1 + uint64(offset); err == nil && entry.GetIndex() != expected {
+			err = fmt.Errorf("entry has index=%d, expected %d", entry.GetIndex(), expected)
+		}
+	}
+	if err != nil {
+		return LogEntries{}, fmt.Errorf("decode log entries: %w", err)
+	}
+	return entries, nil
+}
+
+// HandleLogRequest sends the next entries, if it has any. An error ends the Responder.
+func (r *Responder) HandleLogRequest(peerID ledger.NodeID, request LogRequest) error {
+	log, logEnd := r.disk.options.Log, r.disk.lastPosition
+	firstIndex, _ := log.FirstIndex()
+	afterIndex := max(uint64(request.AfterIndex), firstIndex-1)
+	if logEnd.Compare(request.MinEnd) < 0 || afterIndex >= uint64(logEnd.Index) {
+		return nil
+	}
+	term, termErr := log.Term(afterIndex)
+	entries, err := log.Entries(afterIndex+1, uint64(logEnd.Index)+1, maxAppendBytes)
+	if err := cmp.Or(termErr, err); err != nil {
+		return fmt.Errorf("read the log after index %d: %w", afterIndex, err)
+	}
+	message, err := LogEntries{logEnd, &raftpb.Message{LogTerm: &term, Index: &afterIndex, Entries: entries}}.encode()
+	if err == nil {
+		r.disk.options.Network.Send(peerID, cluster.DataStream, message)
+	}
+	return err
+}
+
+// requestLogEntries asks for the entries after afterIndex or, if that is higher, the commit index.
+func (r *Rejoiner) requestLogEntries(peerID ledger.NodeID, afterIndex cluster.LogIndex) {
+	if n := r.node; peerID != n.options.NodeID && n.detector.SupportsMessages(peerID) {
+		request := LogRequest{MinEnd: r.disk.metadata.MinVoteLogPosition, AfterIndex: max(afterIndex, n.state.CommitIndex)}
+		n.options.Network.Send(peerID, cluster.ControlStream, request.encode())
+	}
+}
+
+// HandleLogEntries appends a closed replica's entries, and asks for the next ones.
+func (r *Rejoiner) HandleLogEntries(peerID ledger.NodeID, entries LogEntries) {
+	n, part := r.node, entries.part
+	if n.DrainReady(); n.raft == nil || n.state.LeaderID != 0 || !r.disk.isBelowMinVotePosition() || entries.logEnd.Compare(r.disk.lastPosition) <= 0 {
+		return
+	}
+	partEnd := getEndPosition(part.Entries)
+	term := max(n.state.Term, entries.logEnd.Term)
+	if overlapIndex := min(partEnd.Index, r.disk.lastPosition.Index); uint64(overlapIndex) > part.GetIndex() {
+		if r.disk.writer.syncedPosition != r.disk.lastPosition {
+			return // The WAL does not show the overlap yet. The request is repeated.
+		}
+		ownTerm, err := n.options.Log.Term(uint64(overlapIndex))
+		if err == nil && ownTerm != part.Entries[uint64(overlapIndex)-part.GetIndex()-1].GetTerm() {
+			// The leader of this term may rely on an acknowledgement of the entries that are replaced.
+			term++
+		}
+	}
+	r.stepLocalAppend(term, &raftpb.Message{LogTerm: part.LogTerm, Index: part.Index, Entries: part.Entries})
+	if n.DrainReady(); r.disk.isBelowMinVotePosition() {
+		r.requestLogEntries(peerID, partEnd.Index)
+	}
+}
+
+// stepLocalAppend passes message to Raft as an append of term that no leader sent. The answer is never sent.
+func (r *Rejoiner) stepLocalAppend(term ledger.Term, message *raftpb.Message) {
+	n := r.node
+	message.Type, message.From, message.To, message.Term = raftpb.MsgApp.Enum(), new(uint64(placeholderVoterID)), new(uint64(n.options.NodeID)), new(uint64(term))
+	_ = n.raft.Step(message)
+	_ = n.raft.ForgetLeader()
+	n.refreshState()
+}
+
+// getKnownVoterIDs returns the voters before and after the last known change.
+func (r *Rejoiner) getKnownVoterIDs() []ledger.NodeID {
+	if sets := r.disk.metadata.KnownMembership.GetVoterSets(); len(sets) > 0 {
+		return sets[len(sets)-1]
+	}
+	return r.node.membership.GetVoterIDs()
+}

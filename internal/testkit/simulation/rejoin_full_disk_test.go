@@ -1,0 +1,90 @@
+package simulation
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"hubbard.example/ledgerkv/internal/model/cluster"
+)
+
+func TestRandomFullDisks(t *testing.T) {
+	checkSeeds(t, max(*seedCount/4, 1), RunFullDiskSeed)
+}
+
+func TestPeersCopyTheLongestLogFromAClosedReplica(t *testing.T) {
+	t.Parallel()
+	for _, hasReserve := range []bool{true, false} {
+		t.Run(fmt.Sprint("reserve ", hasReserve), func(t *testing.T) {
+			c := startLedCluster(t, Config{WALSegmentBytes: 4 << 20, ChunkSizeBytes: 4 << 20})
+			nodeA, nodeB, nodeC, _, _ := getFiveNodes(c)
+			oldDiskB, oldDiskC := nodeB.SaveDisk(), nodeC.SaveDisk()
+			// The entries need several messages, and the last is committed although only node A holds it.
+			isolation := c.IsolateNodes(c.Nodes[3:]...)
+			for range 6 {
+				nodeA.CommitRequests(NewRequest("", 0, Put("document", strings.Repeat("v", 400<<10))))
+			}
+			id := commitWrites(nodeA, 1)
+			rebootSite(c)
+			isolation.Remove()
+			nodeB.RestoreDisk(oldDiskB)
+			nodeC.RestoreDisk(oldDiskC)
+			nodeA.StartWithFullDisk(hasReserve)
+			for _, node := range c.Nodes {
+				node.StartProcess()
+			}
+			require.True(t, c.RunUntilOrTimeout(WaitTimeout, func() bool { return c.GetLeader() != nil }), "no leader is elected")
+			commitWrites(c.WaitUntilReady(c.Nodes[1:]...), 1)
+			requireWriteSurvives(t, c, id)
+		})
+	}
+}
+
+func TestCopyThatReplacesEntriesEndsTheTerm(t *testing.T) {
+	t.Parallel()
+	c := startLedCluster(t, Config{NodeCount: 3})
+	nodeA, nodeB, nodeC := c.Nodes[0], c.Nodes[1], c.Nodes[2]
+	// Node A appends alone in its term, and node B in the next.
+	loss := c.DropMessages(OfType(raftpb.MsgApp))
+	extendLogAlone(c, nodeA)
+	nodeA.KillProcess()
+	c.ElectLeader(nodeB)
+	c.RunFor(deliveryWindow)
+	term := nodeB.GetStatus().Term
+	rebootSite(c)
+	loss.Remove()
+	c.DropMessages(To(nodeC), OfKind(cluster.LogEntriesMessage))
+	campaigns := blockCampaigns(c, nodeA)
+	nodeB.StartWithFullDisk(true)
+	nodeA.StartProcess()
+	nodeC.StartProcess()
+	c.RunUntil("node A has replaced its entries", func() bool { return nodeA.GetReplica().DescribeRejoin().LogEnd.Term == term })
+	require.Greater(t, nodeA.GetStatus().Term, term, "the term after the copy")
+	campaigns.Remove()
+	commitWrites(c.WaitUntilReady(nodeA, nodeC), 1)
+	c.CheckInvariants()
+}
+
+func TestNodeThatStoresNoRegistrationCountsAsLostAndQueriesItsPeers(t *testing.T) {
+	t.Parallel()
+	c := startLedCluster(t, Config{NodeCount: 3})
+	nodeA, nodeB, nodeC := c.Nodes[0], c.Nodes[1], c.Nodes[2]
+	id := commitWrites(nodeA, 1)
+	nodeC.KillProcess()
+	nodeC.StartWithFullDisk(false)
+	nodeB.CutPower()
+	nodeB.StartProcess()
+	commitWrites(c.WaitUntilReady(nodeA, nodeB), 1)
+
+	nodeB.WipeDisk()
+	nodeB.StartProcess()
+	c.RunFor(time.Second)
+	requireRecovering(t, nodeB, "2 of 3 nodes have an empty")
+	restartProcess(nodeC)
+	require.Equal(t, cluster.RejoinWaiting, nodeC.GetStatus().Rejoin, "the state after the answers")
+	requireWriteSurvives(t, c, id)
+}
