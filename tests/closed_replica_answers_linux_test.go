@@ -14,6 +14,10 @@ import (
 // requireRebootedPeersResume needs an answer from the target, since the cluster has three nodes.
 func (c *storageCluster) requireRebootedPeersResume() {
 	forEachNode(c.t, c.Nodes[:2], (*localcluster.Node).Kill, (*localcluster.Node).ClearRuntimeDirectory, (*localcluster.Node).Start)
+	waitUntil(c.ctx, c.t, "a rebooted node is ready", func() bool {
+		status, err := c.Nodes[0].GetStatus(c.ctx)
+		return err == nil && status.Ready
+	})
 	putValue(c.ctx, c.t, c.Nodes[0], "later")
 	requireValue(c.ctx, c.t, c.Nodes[:2], "earlier")
 }

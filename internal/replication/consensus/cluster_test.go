@@ -159,6 +159,8 @@ func (m *testMember) receiveMessage(message testMessage) {
 		report, err := rejoin.DecodeReport(body)
 		require.NoError(t, err)
 		m.node.rejoiner.HandleReport(message.senderID, report)
+	case cluster.LogRequestMessage:
+		// Only a closed replica answers.
 	case cluster.DetectorMessage:
 		decoded, err := detector.DecodeMessage(body)
 		require.NoError(t, err)

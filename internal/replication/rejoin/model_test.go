@@ -373,7 +373,7 @@ func (m *model) deliverProbe(s *modelState, index, peer int, incarnation uint8) 
 	}
 	registration := s.nodes[peer].known
 	registration[index] = max(registration[index], incarnation)
-	if m.removedRule != ruleRegistration {
+	if m.removedRule != ruleRegistration && !m.isReadOnly(s, peer) {
 		m.learnIncarnations(s, peer, registration)
 	}
 	return true
@@ -392,6 +392,9 @@ func (m *model) exchangeProbe(s *modelState, index, peer int) bool {
 	query := m.loadRecoveryQuery(node, index)
 	report := m.getReport(s, peer).expandToReport(peer)
 	report.Incarnations = s.nodes[peer].known.expandToMap()
+	if m.isReadOnly(s, peer) {
+		report.Disk = DiskLost
+	}
 	query.AddReport(getNodeID(peer), report)
 	if m.removedRule == ruleSimultaneous {
 		query.previousReports = query.reports

@@ -34,6 +34,8 @@ type bounds struct {
 	confirmedNodes nodeSet
 	// Only reviewers review their minimum vote position.
 	reviewers nodeSet
+	// copiers copy the logs of closed replicas, and readOnlyNodes have a full disk after a fault.
+	copiers, readOnlyNodes nodeSet
 	// reviewOrder, unless nil, is the only order in which peers answer each round of a review.
 	reviewOrder []int
 }
@@ -145,6 +147,9 @@ func (s *search) expandState(state *modelState) {
 					s.hasLoweredMinVotePosition = s.hasLoweredMinVotePosition || next.nodes[index].minVoteTerm < state.nodes[index].minVoteTerm
 					return enabled
 				})
+			}
+			if s.copiers.hasNode(index) {
+				tryStep(searchStep{"copy the log of", index, peer}, func() bool { return s.copyLog(next, index, peer) })
 			}
 			switch role := state.nodes[index].role; {
 			case peer == index || role == roleFollower:

@@ -33,7 +33,7 @@ func init() {
 			replaceText(stall, "if d.isAnyWriteHeld() {", "if false {")),
 		newSimulationMutation("elections/hung-read-is-ignored", "TestLeaderIsReplacedIfOneReadHangsWhileOtherWritesCommit", "still waits for its read",
 			replaceText(stall, "isSamePrefetch && !hasRead", "false")),
-		newSimulationMutation("elections/replies-are-no-progress", "TestLeaderThatAnswersSlowlyIsKept", "the term",
+		newElectionUnitMutation("elections/replies-are-no-progress", "./internal/replication/detector", "TestStallMonitor/replies", "the stall",
 			replaceText(stall, "requests.ReplyCount != m.requests.ReplyCount || ", "")),
 		newSimulationMutation("elections/higher-term-prevents-relay", "TestFollowerWithAHigherTermRelays", "no write is relayed",
 			replaceText("replication/detector/route.go", "minTerm = d.leader.term", "")),
