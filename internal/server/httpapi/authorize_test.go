@@ -41,7 +41,7 @@ func (version1Ledger) ConfirmClusterVersion(context.Context, ledger.ClusterVersi
 
 func startAuthenticatedFixture(t *testing.T, records ...access.Record) *fixture {
 	backend, principals := newMemoryBackend(), access.NewTable(newTokenRecord("admin", access.Grant{Rights: access.AllRights}))
-	f := startServer(t, service.Options{Backend: backend, Ledger: version1Ledger{}, Principals: principals}, newTestLimits(t))
+	f := startServer(t, service.Options{Backend: backend, Ledger: version1Ledger{}, Members: joinedMembers{}, Principals: principals}, newTestLimits(t))
 	f.backend = backend
 	for _, record := range records {
 		f.applyRecord(record)
@@ -126,4 +126,11 @@ func TestEveryRouteRefusesMissingAndInsufficientCredentials(t *testing.T) {
 	}
 	require.Empty(t, f.backend.getWrittenKeys())
 	require.ElementsMatch(t, []string{"/healthz", "/readyz"}, publicPatterns)
+}
+
+// joinedMembers is the backend of a node that does not wait to rejoin.
+type joinedMembers struct{ service.MemberBackend }
+
+func (joinedMembers) ListLoggedAdmins(context.Context) []transaction.Item {
+	return nil
 }
