@@ -704,6 +704,10 @@ paths:
           in: header
           description: The highest cluster version whose tables the caller reads. A cluster at a higher one offers no snapshot.
           schema: {type: integer, minimum: 1, maximum: 255, default: 1}
+        - name: Ledger-Snapshot
+          in: header
+          description: Which retained snapshot point the plan offers. `any` is the newest, or else the newest flush point.
+          schema: {type: string, enum: [newest, oldest, any], default: newest}
         - $ref: "#/components/parameters/Timeout"
       responses:
         "200":

@@ -81,6 +81,8 @@ type backupModel struct {
 	backedUp modelHistory
 	// isArchiveDamaged is set once pruned records may be unavailable.
 	isArchiveDamaged bool
+	// highestTerm is that of any ledger so far, also an abandoned one.
+	highestTerm ledger.Term
 }
 
 // After any backup that succeeded, or with an archive that has no alarm, a restore gives the model's state.
@@ -111,6 +113,7 @@ func (m *backupModel) runSteps() {
 		{"lose a disk", 1, m.loseDisk}, {"replace a member", 1, m.replaceMember}, {"force a rejoin", 1, m.forceRejoin},
 		{"check the archive", 2, m.checkArchive}, {"damage the archive", 1, m.damageArchive},
 		{"restore", 2, m.restoreCluster}, {"restore the archive", 1, m.restoreArchive}, {"recover", 2, m.recoverCluster},
+		{"restore twice", 1, m.restoreTwice}, {"restore after each step of a backup", 2, m.restoreDuringBackup},
 	}
 	var choices []int
 	for index, step := range steps {
@@ -143,7 +146,7 @@ func (m *backupModel) writeKeys() {
 		}
 		result, err := connection.Commit(m.ctx, client.Transaction{Writes: []client.Write{write}})
 		require.NoError(m.t, err)
-		m.history = append(m.history, modelWrite{write, result.TransactionID})
+		m.history, m.highestTerm = append(m.history, modelWrite{write, result.TransactionID}), max(m.highestTerm, result.TransactionID.Term)
 	}
 }
 
@@ -271,6 +274,8 @@ func (m *backupModel) interruptBackup() {
 	_, _ = m.tryCommand(ctx, append(m.selectBackupArguments(), "--rate=128KiB")...)
 	if m.backedUp != nil {
 		require.NoError(m.t, m.tryLastBackup())
+	} else {
+		m.requireNoPartialParent()
 	}
 }
 
@@ -355,7 +360,9 @@ func (m *backupModel) checkArchive() {
 	}
 	waitUntil(m.ctx, m.t, "the archive has an alarm, or restores every write", func() bool {
 		for _, node := range m.cluster.Nodes {
-			if status := getStatus(m.ctx, m.t, node).Archive; status.AlarmCount > 0 {
+			if status := getStatus(m.ctx, m.t, node).Archive; m.isFirstSnapshotPending(status.Alarms) {
+				return false
+			} else if status.AlarmCount > 0 {
 				require.True(m.t, m.isArchiveDamaged, "false alarm: %v", status.Alarms)
 				return true
 			} else if status.PrunedVersion > 0 {
@@ -396,6 +403,9 @@ func (m *backupModel) restoreCluster() {
 	if _, err := m.tryDryRun("restore", m.location, "--to", fmt.Sprint(version)); err == nil && m.random.IntN(2) == 0 {
 		command, m.history = append(command, "--to", fmt.Sprint(version)), m.history.selectThrough(version)
 	}
+	if m.random.IntN(4) == 0 {
+		command = append(command, "--skip-history")
+	}
 	m.replaceCluster(command)
 }
 
@@ -431,6 +441,8 @@ func (m *backupModel) recoverCluster() {
 func (m *backupModel) replaceCluster(command []string) {
 	forEachNode(m.t, m.cluster.Nodes, (*localcluster.Node).Kill)
 	m.startCluster(append(command, "--trust", m.cluster.TrustPath)...)
+	require.Greater(m.t, m.loadGenesis().Parent.FirstTerm, m.highestTerm, "the new ledger may issue a transaction ID again")
+	m.requireNoPartialParent()
 	m.backedUp, m.isArchiveDamaged = nil, false
 	actual := map[string]modelWrite{}
 	for item, err := range connectToCluster(m.t, m.cluster.GetClientOptions()).ScanAll(m.ctx, client.ScanOptions{}) {

@@ -232,6 +232,7 @@ func checkBackupOperations(c apiChecker) {
 	})
 	c.checkCall(apiCall{request: "GET /v1/backup/files/" + plan.GetFileID(0) + "?offset=0"})
 	c.checkCall(apiCall{request: "GET /v1/backup", headers: map[string]string{"Ledger-Max-Cluster-Version": "0"}, status: 400, code: "invalid_request", violatesSchema: true})
+	c.checkCall(apiCall{request: "GET /v1/backup", headers: map[string]string{"Ledger-Snapshot": "oldest"}})
 	c.checkCall(apiCall{request: "GET /v1/backup/files/absent", status: 404, code: "not_found"})
 	c.checkCall(apiCall{request: fmt.Sprintf("GET /v1/backup/statements/%d.%d", plan.Snapshot.NodeID, plan.Snapshot.Manifest.LogIndex)})
 	c.checkCall(apiCall{request: "GET /v1/backup/statements/1", status: 400, code: "invalid_request", violatesSchema: true})

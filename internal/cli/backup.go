@@ -121,6 +121,9 @@ func printBackupResult(stdout io.Writer, result *backup.Result) {
 		fmt.Fprintf(stdout, "%s of older chunks and %d older snapshots, which the newest state does not need, are left to other runs; see --scrub.\n",
 			humanize.IBytes(uint64(result.UnreadBytes)), result.UnreadSnapshotCount)
 	}
+	if result.FirstRestorableVersion != 0 {
+		fmt.Fprintf(stdout, "This restored ledger needs a snapshot for each restore, so the first restorable version is %d.\n", result.FirstRestorableVersion)
+	}
 	if result.SnapshotVersion != 0 {
 		fmt.Fprintf(stdout, "The newest snapshot is at version %d; %d files were reused.\n", result.SnapshotVersion, result.ReusedFileCount)
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -60,7 +61,10 @@ func printRecoverResult(stdout io.Writer, target backup.Target, result *backup.R
 	}
 	printKeptState(stdout, result.NewLedger)
 	fmt.Fprintf(stdout, "The records were replayed from %s.\n", result.Base)
-	if lastID := result.Parent.TransactionID; lastID.IsAfter(result.CommittedID) {
+	lastID := result.Parent.TransactionID
+	if !slices.ContainsFunc(result.Survivors, func(survivor *backup.Survivor) bool { return !lastID.IsAfter(survivor.LastID) }) {
+		fmt.Fprintln(stdout, "The last records are from --history or --archive; no survivor has them.")
+	} else if lastID.IsAfter(result.CommittedID) {
 		fmt.Fprintf(stdout, "Versions %d to %d are only in the write-ahead log of node %d. They may have been acknowledged, so they are kept.\n",
 			result.CommittedID.Version+1, lastID.Version, result.SourceID)
 	}

@@ -50,6 +50,8 @@ type Result struct {
 	SignedVersion ledger.Version `json:"signed_version"`
 	// SnapshotVersion is the newest snapshot in the destination, or 0.
 	SnapshotVersion ledger.Version `json:"snapshot_version"`
+	// FirstRestorableVersion is the oldest snapshot in the destination, or 0 if the ledger's records give its state without one.
+	FirstRestorableVersion ledger.Version `json:"first_restorable_version,omitempty"`
 	// FirstVersion is the first record that this run copied.
 	FirstVersion    ledger.Version `json:"first_copied_version"`
 	ReusedFileCount int            `json:"reused_file_count"`
@@ -101,6 +103,9 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	if err := c.selectPreviousNode(ctx, connection); err != nil {
 		return nil, err
 	}
+	if err := c.selectOldestSnapshot(ctx); err != nil {
+		return nil, err
+	}
 	if err := c.copySnapshotFromAnyNode(ctx); err != nil {
 		return nil, err
 	}
@@ -144,6 +149,15 @@ func (c *copier) selectPreviousNode(ctx context.Context, connection *client.Clie
 	return nil
 }
 
+// selectOldestSnapshot applies to the first run for a ledger that no replay from version 1 restores. No version before its oldest snapshot is restorable.
+func (c *copier) selectOldestSnapshot(ctx context.Context) error {
+	if !c.plan.NeedsSnapshot() || c.plan.Genesis.GetContinuedGenesis() == nil || c.options.SkipHistory || c.listing.lastRun.Number != 0 {
+		return nil
+	}
+	c.source.snapshotSelection = archive.SelectOldest
+	return c.requestPlan(ctx)
+}
+
 // completeRun deletes nothing before the older objects are checked.
 func (c *copier) completeRun(ctx context.Context, check *chunkCheck) (err error) {
 	run := archive.BackupRun{LastVersion: c.plan.LastVersion, Number: c.listing.lastRun.Number + 1}
@@ -168,6 +182,13 @@ func (c *copier) completeRun(ctx context.Context, check *chunkCheck) (err error)
 		if err := c.destination.ExpireSnapshots(ctx, c.options.KeptSnapshotCount+len(laterVersions)); err != nil && !isDamage(err) {
 			return err
 		}
+	}
+	if c.plan.NeedsSnapshot() {
+		versions, err := c.destination.ListSnapshots(ctx)
+		if err != nil {
+			return err
+		}
+		c.result.FirstRestorableVersion = slices.Min(append(versions, c.plan.Snapshot.GetVersion()))
 	}
 	return c.destination.ExpireTails(ctx)
 }

@@ -45,6 +45,10 @@ func (c *copier) copySnapshotFromAnyNode(ctx context.Context) error {
 		}
 		c.options.Report(fmt.Sprintf("continuing on another node: %v", err))
 		c.source.selectNextNode()
+		// Under load, the voters may drop the oldest snapshot before they are asked for it.
+		if c.source.snapshotSelection == archive.SelectOldest && attempt == maxSnapshotAttempts/2 {
+			c.source.snapshotSelection = archive.SelectNewest
+		}
 		if err := c.requestPlan(ctx); err != nil {
 			return err
 		}

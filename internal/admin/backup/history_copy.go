@@ -24,7 +24,9 @@ import (
 // unless it holds them under the parent's ID. The time of a restore then does not grow with the history.
 type historyCopier struct {
 	genesis *ledger.Genesis
-	sources []chunkSource
+	// sources starts with directoryCount ledger directories.
+	sources        []chunkSource
+	directoryCount int
 	// archiveBucket is nil if the new cluster has no archive.
 	archiveBucket objectstore.Bucket
 	localBytes    int64
@@ -43,6 +45,7 @@ func (t Target) newHistoryCopier(ctx context.Context, genesis *ledger.Genesis, p
 	for _, directory := range parent.ledgerDirectories {
 		c.sources = append(c.sources, newDirectoryChunkSource(directory, genesis))
 	}
+	c.directoryCount = len(c.sources)
 	buckets := slices.Concat(parent.buckets, t.HistoryBuckets)
 	if archiveConfig != nil {
 		buckets, c.localBytes = append(buckets, c.archiveBucket), archiveConfig.LocalRetentionBytes
@@ -65,7 +68,7 @@ func (c *historyCopier) copyLocalChunks(ctx context.Context, directory string, e
 		return nil, err
 	}
 	var writtenBytes int64
-	findSharedEnd := sync.OnceValues(func() (ledger.Version, error) { return c.findSharedEnd(ctx, link.Genesis) })
+	findSharedEnd := sync.OnceValues(func() (ledger.Version, error) { return c.findSharedEnd(ctx, link) })
 	reader := &historyReader{genesis: c.genesis, sources: c.sources, end: end}
 	return reader.visitChunks(ctx, func(chunk *sealedChunk) (hasMore bool, err error) {
 		name, header := chunk.getName(), bytes.Clone(chunk.getEncodedHeader())
@@ -87,15 +90,33 @@ func (c *historyCopier) copyLocalChunks(ctx context.Context, directory string, e
 	})
 }
 
-// findSharedEnd returns the version through which the new archive is also the whole archive of parent, or 0.
+// findSharedEnd returns the version through which the new archive is also the whole archive of the parent, or 0.
 // Shared chunks start where the parent's do, so nothing is shared if a source has earlier ones.
-func (c *historyCopier) findSharedEnd(ctx context.Context, parent *ledger.Genesis) (ledger.Version, error) {
+func (c *historyCopier) findSharedEnd(ctx context.Context, link *ledger.Parent) (ledger.Version, error) {
+	parent := link.Genesis
 	if isExtensible, err := c.canExtendHistory(ctx, parent); err != nil || isExtensible {
 		return 0, err
 	}
 	stored := archive.NewWithAncestors(c.archiveBucket, parent)
 	c.sharedSource = newArchivedChunkSource(ctx, stored, c.genesis)
-	return stored.FindAttestedEnd(ctx, parent.GetFirstAvailableVersion())
+	verifier, err := ledger.NewVerifier(parent, link.Chain...)
+	if err != nil {
+		return 0, err
+	}
+	last, err := stored.FindAttestedEnd(ctx, parent.GetFirstAvailableVersion())
+	if err != nil {
+		return 0, err
+	}
+	// As in pruning, a node's copy is given up only for archived bytes that were read.
+	firstLocal := ledger.Version(math.MaxUint64)
+	for _, source := range c.sources[:c.directoryCount] {
+		listed, err := source.list()
+		if err != nil {
+			return 0, err
+		}
+		firstLocal = min(firstLocal, cmp.Or(listed.findNextStart(0), firstLocal))
+	}
+	return stored.FindVerifiableEnd(ctx, verifier, parent.GetFirstAvailableVersion(), firstLocal, min(last, link.TransactionID.Version))
 }
 
 // shareEarlierChunks records in link that the chunks before next stay in sharedSource, if the last

@@ -120,8 +120,10 @@ func (r *recovery) listSources(ctx context.Context) (err error) {
 		r.stored[index], err = listStoredLedger(ctx, r.HistoryBuckets[index], r.Genesis)
 	}
 	if err == nil && r.parent.archiveBucket != nil {
-		// Only the new nodes must reach their archive, unless the survivors lack something.
-		if stored, err := listStoredLedger(ctx, r.parent.archiveBucket, r.Genesis); err != nil {
+		// The new nodes create the directory of a new archive. Any other may hold records that the survivors lack.
+		if stored, err := listStoredLedger(ctx, r.parent.archiveBucket, r.Genesis); err != nil && !errors.Is(err, os.ErrNotExist) && !r.AcceptLoss {
+			return fmt.Errorf("search the new cluster's archive for records of the old one, which --accept-loss omits: %w", err)
+		} else if err != nil {
 			r.parent.addWarning("the new cluster's archive was not searched for records of the old one: %v", err)
 		} else {
 			r.stored = append(r.stored, stored)

@@ -88,12 +88,19 @@ func restoreLocation(ctx context.Context, options RestoreOptions, stored *stored
 	if failure == nil || isOutage(failure) || completed == 0 || verifier.GetMembership().Version <= completed {
 		return result, failure
 	}
-	completedVerifier, err := ledger.NewVerifier(options.Genesis, verifier.GetChain(completed+1)...)
+	// A kept checkpoint rules that deletion out.
+	chain := verifier.GetChain(completed + 1)
+	if kept, err := openKeptCheckpoint(options.Genesis, options.Checkpoint); err != nil || kept.checkChain(chain) != nil {
+		return nil, failure
+	}
+	completedVerifier, err := ledger.NewVerifier(options.Genesis, chain...)
 	if err == nil {
 		result, err = restoreNewestState(ctx, options, stored, verifier, completedVerifier)
 	}
 	if errors.Is(err, ledger.ErrInvalidStateStatement) {
 		return nil, fmt.Errorf("%w; --to %d restores the last completed backup without that, and loses the records of the interrupted run after it", failure, completed-1)
+	} else if isOutage(err) {
+		return nil, err
 	} else if err != nil {
 		return nil, failure
 	}

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"io"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -62,4 +63,24 @@ func TestRestoreGivesUpHistoryOnlyWithConsent(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, testCase.expected, actual, description)
 	}
+}
+
+func TestRestoreOutlastsTheBackupsThatDeleteItsTail(t *testing.T) {
+	location := newTestLocation(newTestLedger(t).extendLedger(14, 'a'))
+	bucket := openTestBucket(t, location.directory)
+	stored, err := listStoredLedger(t.Context(), bucket, location.genesis)
+	require.NoError(t, err)
+	// A restore downloads a snapshot between two reads of the chunk with its record.
+	content, release, err := stored.listCopies(stored.findStart(141))[0].open()
+	require.NoError(t, err)
+	defer release()
+	for groupCount := range 2 {
+		_, err := location.extendLedger(1+groupCount, 'a').runBackup(bucket)
+		require.NoError(t, err)
+	}
+	_, err = io.ReadAll(content)
+	require.NoError(t, err)
+	result, err := restoreLocation(t.Context(), RestoreOptions{Target: location.newDryRun(), Bucket: bucket, Genesis: location.genesis}, stored, location.verifier)
+	require.NoError(t, err)
+	require.EqualValues(t, 140, result.SignedVersion)
 }

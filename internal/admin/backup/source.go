@@ -19,6 +19,7 @@ import (
 
 	"hubbard.example/ledgerkv/client"
 	"hubbard.example/ledgerkv/internal/base/timing"
+	"hubbard.example/ledgerkv/internal/storage/archive"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -46,6 +47,8 @@ type clusterSource struct {
 	httpClient *http.Client
 	// ledgerID keeps out the nodes of other ledgers. It is empty until an option or a plan names it.
 	ledgerID string
+	// snapshotSelection applies to the next plans. Earlier releases ignore it.
+	snapshotSelection archive.SnapshotSelection
 	// endpoints starts with the node in use.
 	endpoints     []string
 	outageTimeout time.Duration
@@ -59,14 +62,19 @@ func newClusterSource(options Options) *clusterSource {
 	burstBytes := min(max(options.BytesPerSecond/burstsPerSecond, minBurstBytes), maxResponseBytes)
 	httpClient := options.Client.NewHTTPClient(maxConcurrency + 1)
 	httpClient.Timeout = transferTimeout
+	selection := archive.SelectNewest
+	if options.SkipHistory {
+		selection = archive.SelectAny
+	}
 	return &clusterSource{
-		httpClient:    httpClient,
-		ledgerID:      options.Client.LedgerID,
-		endpoints:     slices.Clone(options.Client.ResolveEndpoints()),
-		outageTimeout: options.OutageTimeout,
-		limiter:       rate.NewLimiter(rate.Limit(options.BytesPerSecond), int(burstBytes)),
-		receivedBytes: new(atomic.Int64),
-		concurrency:   int(min(max(options.BytesPerSecond/bytesPerSecondPerRequest, 1), maxConcurrency)),
+		snapshotSelection: selection,
+		httpClient:        httpClient,
+		ledgerID:          options.Client.LedgerID,
+		endpoints:         slices.Clone(options.Client.ResolveEndpoints()),
+		outageTimeout:     options.OutageTimeout,
+		limiter:           rate.NewLimiter(rate.Limit(options.BytesPerSecond), int(burstBytes)),
+		receivedBytes:     new(atomic.Int64),
+		concurrency:       int(min(max(options.BytesPerSecond/bytesPerSecondPerRequest, 1), maxConcurrency)),
 	}
 }
 
@@ -122,6 +130,7 @@ func (s *clusterSource) sendRequest(ctx context.Context, method, target string) 
 		request.Header.Set("Ledger-Id", s.ledgerID)
 	}
 	request.Header.Set("Ledger-Max-Cluster-Version", strconv.Itoa(int(ledger.MaxClusterVersion)))
+	request.Header.Set("Ledger-Snapshot", string(s.snapshotSelection))
 	response, err := s.httpClient.Do(request)
 	if err != nil {
 		return nil, err

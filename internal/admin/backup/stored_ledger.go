@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -39,7 +40,30 @@ func listStoredLedger(ctx context.Context, bucket objectstore.Bucket, genesis *l
 	if s.snapshotVersions, err = s.archive.ListSnapshots(ctx); err != nil {
 		return nil, err
 	}
-	return s, s.listChunks(ctx)
+	if err := s.listChunks(ctx); err != nil {
+		return nil, err
+	}
+	return s, s.loadNewestTail()
+}
+
+// loadNewestTail keeps the open chunk of a backup in memory, because the second run from now deletes it.
+func (s *storedLedger) loadNewestTail() error {
+	if !s.isBackup || len(s.copies) == 0 {
+		return nil
+	}
+	tail := &s.listCopies(s.findStart(math.MaxUint64))[0]
+	if tail.name.IsSealed() {
+		return nil
+	}
+	content, err := tail.readContent()
+	if isOutage(err) {
+		return fmt.Errorf("read %s: %w", tail.location, err)
+	} else if err == nil {
+		*tail = newStoredCopy(tail.name, tail.lastVersion, tail.location, func() (*io.SectionReader, error) {
+			return io.NewSectionReader(bytes.NewReader(content), 0, int64(len(content))), nil
+		})
+	}
+	return nil
 }
 
 func (s *storedLedger) listChunks(ctx context.Context) error {

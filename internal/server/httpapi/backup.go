@@ -12,6 +12,7 @@ const (
 	parameterOffset = "offset"
 	// headerMaxClusterVersion is no query parameter, because release 0.1.0 refuses unknown ones.
 	headerMaxClusterVersion = "Ledger-Max-Cluster-Version"
+	headerSnapshot          = "Ledger-Snapshot"
 )
 
 func (s *Server) handleBackupPlan(e *exchange) *service.Error {
@@ -20,7 +21,7 @@ func (s *Server) handleBackupPlan(e *exchange) *service.Error {
 	if err != nil || maxVersion == 0 {
 		return service.NewError(service.CodeInvalidRequest, "header %s is %.40q, expected an integer from 1 to 255", headerMaxClusterVersion, text)
 	}
-	plan, failure := s.service.PlanBackup(e.call, ledger.ClusterVersion(maxVersion))
+	plan, failure := s.service.PlanBackup(e.call, ledger.ClusterVersion(maxVersion), string(e.Request.Header.Peek(headerSnapshot)))
 	if failure != nil {
 		return failure
 	}

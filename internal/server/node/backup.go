@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"hubbard.example/ledgerkv/internal/base/timing"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/server/admission"
 	"hubbard.example/ledgerkv/internal/storage/archive"
@@ -28,6 +29,7 @@ const (
 	// A lease ends when it is idle for backupLeaseTimeout, or is the least recently used beyond maxBackupLeases.
 	backupLeaseTimeout = 5 * time.Minute
 	maxBackupLeases    = 4
+	flushPollInterval  = 20 * time.Millisecond
 )
 
 // backupService implements service.BackupBackend. Its leases outlive a replica, but not the process.
@@ -66,7 +68,7 @@ func (s *backupService) removeLinks(directory string) {
 }
 
 // PlanBackup implements service.BackupBackend.
-func (s *backupService) PlanBackup(ctx context.Context, maxClusterVersion ledger.ClusterVersion) (*archive.BackupPlan, error) {
+func (s *backupService) PlanBackup(ctx context.Context, maxClusterVersion ledger.ClusterVersion, selection archive.SnapshotSelection) (*archive.BackupPlan, error) {
 	current, err := s.node.waitUntilCurrent(ctx)
 	if err != nil {
 		return nil, err
@@ -98,14 +100,19 @@ func (s *backupService) PlanBackup(ctx context.Context, maxClusterVersion ledger
 		FS: s.node.fileSystem, DataDirectory: s.node.options.DataDirectory, Genesis: plan.Genesis, NodeID: s.node.config.NodeID,
 		Directory: filepath.Join(s.node.options.DataDirectory, datadir.BackupDirectoryName, plan.LeaseID),
 	}
-	err = current.readStore(func(committed *store.Store) (err error) {
-		plan.Snapshot, err = staging.StageSnapshot(committed, signedVersion)
-		// No record has the outcomes that a restore inherited. Release 0.1.0 cannot have the voters sign a flush point.
-		if err == nil && plan.Snapshot.GetVersion() == 0 && plan.Genesis.Parent != nil && maxClusterVersion >= ledger.ClusterVersion2 {
-			plan.Snapshot, err = staging.StageFlushPoint(committed, signedVersion)
+	// No record has the outcomes that a restore inherited. Release 0.1.0 cannot have the voters sign a flush point.
+	acceptsFlushPoint := (plan.Genesis.Parent != nil || selection == archive.SelectAny) && maxClusterVersion >= ledger.ClusterVersion2
+	for isFlushPending := true; err == nil && isFlushPending; {
+		err = current.readStore(func(committed *store.Store) (err error) {
+			durableVersion, _, _ := committed.GetDurableRoot()
+			plan.Snapshot, err = stageSnapshot(staging, committed, signedVersion, selection, acceptsFlushPoint)
+			isFlushPending = plan.Snapshot.GetVersion() == 0 && durableVersion < plan.Genesis.GetLastSnapshotVersion(signedVersion)
+			return err
+		})
+		if err == nil && isFlushPending && !timing.SleepContext(ctx, flushPollInterval) {
+			err = fmt.Errorf("%w while the node writes its first snapshot", cluster.ErrTimeout)
 		}
-		return err
-	})
+	}
 	if err == nil {
 		err = s.node.ledger.readChunks(current, func(chunks *chunkstore.Store) error {
 			header, err := chunks.ReadChunkHeader(plan.Snapshot.GetVersion())
@@ -119,6 +126,20 @@ func (s *backupService) PlanBackup(ctx context.Context, maxClusterVersion ledger
 	}
 	s.startLease(plan, staging.Directory)
 	return plan, nil
+}
+
+// stageSnapshot returns the zero Snapshot if the node retains none through lastVersion.
+func stageSnapshot(staging archive.Staging, committed *store.Store, lastVersion ledger.Version, selection archive.SnapshotSelection, acceptsFlushPoint bool) (staged archive.Snapshot, err error) {
+	if selection == archive.SelectOldest {
+		staged, err = staging.StageOldestSnapshot(committed, lastVersion)
+	}
+	if err == nil && staged.GetVersion() == 0 {
+		staged, err = staging.StageSnapshot(committed, lastVersion)
+	}
+	if err == nil && staged.GetVersion() == 0 && acceptsFlushPoint {
+		staged, err = staging.StageFlushPoint(committed, lastVersion)
+	}
+	return staged, err
 }
 
 func (s *backupService) startLease(plan *archive.BackupPlan, directory string) {

@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -19,7 +20,7 @@ const backupPageBytes = 1 << 20
 type BackupBackend interface {
 	// PlanBackup waits until a checkpoint covers every acknowledged write, and retains a snapshot,
 	// unless the cluster version exceeds the caller's maxClusterVersion.
-	PlanBackup(ctx context.Context, maxClusterVersion ledger.ClusterVersion) (*archive.BackupPlan, error)
+	PlanBackup(ctx context.Context, maxClusterVersion ledger.ClusterVersion, selection archive.SnapshotSelection) (*archive.BackupPlan, error)
 	// ReadBackupFile reads the file with an ID of BackupPlan.GetFileID. It fails
 	// with fs.ErrNotExist if the snapshot is no longer retained.
 	ReadBackupFile(ctx context.Context, id string, offset int64, maxBytes int) ([]byte, error)
@@ -33,8 +34,12 @@ type BackupBackend interface {
 }
 
 // PlanBackup retains a snapshot, and returns the files and versions that a backup must copy.
-func (s *Service) PlanBackup(call *Call, maxClusterVersion ledger.ClusterVersion) (*archive.BackupPlan, *Error) {
-	plan, err := s.backups.PlanBackup(call, maxClusterVersion)
+func (s *Service) PlanBackup(call *Call, maxClusterVersion ledger.ClusterVersion, selectionText string) (*archive.BackupPlan, *Error) {
+	selection := cmp.Or(archive.SnapshotSelection(selectionText), archive.SelectNewest)
+	if selection != archive.SelectNewest && selection != archive.SelectOldest && selection != archive.SelectAny {
+		return nil, NewError(CodeInvalidRequest, "header Ledger-Snapshot is %.40q, expected newest, oldest or any", selection)
+	}
+	plan, err := s.backups.PlanBackup(call, maxClusterVersion, selection)
 	return plan, s.ConvertError(err)
 }
 

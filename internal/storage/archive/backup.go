@@ -33,6 +33,17 @@ type BackupPlan struct {
 	ClusterVersion ledger.ClusterVersion `json:"cluster_version"`
 }
 
+// SnapshotSelection is the value of the header Ledger-Snapshot, with which a backup requests a plan.
+type SnapshotSelection string
+
+const (
+	// SelectNewest and SelectOldest select among the retained snapshot points.
+	SelectNewest SnapshotSelection = "newest"
+	SelectOldest SnapshotSelection = "oldest"
+	// SelectAny is SelectNewest, or else the newest flush point.
+	SelectAny SnapshotSelection = "any"
+)
+
 // NewBackupPlan returns a plan without versions or snapshot.
 func NewBackupPlan(genesis *ledger.Genesis, leaseID string) *BackupPlan {
 	return &BackupPlan{FormatVersion: formatVersion, Genesis: genesis, LeaseID: leaseID}

@@ -121,20 +121,24 @@ func (s Snapshot) validateFiles() error {
 func (a *Archive) DownloadSnapshot(ctx context.Context, stored Snapshot, fileSystem vfs.FS, directory string, throttle pacing.Throttle) error {
 	for _, listed := range stored.Files {
 		filePath := fileSystem.PathJoin(directory, listed.Name)
-		if err := durable.CreateDirectoryIfMissing(fileSystem, fileSystem.PathDir(filePath), directoryMode); err != nil {
-			return err
-		}
-		file, err := fileSystem.Create(filePath, vfs.WriteCategoryUnspecified)
-		if err != nil {
-			return err
-		}
-		// A vfs.File may modify the slice that it is given, so it comes last.
-		err = a.copyVerifiedObject(ctx, a.getSnapshotFileName(listed), listed.getDigest(), io.MultiWriter(throttle, file))
-		if err := errors.Join(err, file.Sync(), file.Close(), durable.SyncDirectory(fileSystem, fileSystem.PathDir(filePath))); err != nil {
+		if err := retryRequest(ctx, func() error { return a.downloadFile(ctx, listed, fileSystem, filePath, throttle) }); err != nil {
 			return fmt.Errorf("download %s: %w", listed.Name, err)
 		}
 	}
 	return nil
+}
+
+func (a *Archive) downloadFile(ctx context.Context, listed SnapshotFile, fileSystem vfs.FS, filePath string, throttle pacing.Throttle) error {
+	if err := durable.CreateDirectoryIfMissing(fileSystem, fileSystem.PathDir(filePath), directoryMode); err != nil {
+		return err
+	}
+	file, err := fileSystem.Create(filePath, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	// A vfs.File may modify the slice that it is given, so it comes last.
+	err = a.copyVerifiedObject(ctx, a.getSnapshotFileName(listed), listed.getDigest(), io.MultiWriter(throttle, file))
+	return errors.Join(err, file.Sync(), file.Close(), durable.SyncDirectory(fileSystem, fileSystem.PathDir(filePath)))
 }
 
 // expireSnapshots keeps the newest keptCount snapshots, at least 2, and deletes the other files.

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"errors"
+	"iter"
 	"slices"
 	"time"
 
@@ -55,16 +56,26 @@ func (s Staging) StageSnapshot(committed Store, lastVersion ledger.Version) (Sna
 
 // StageFlushPoint is StageSnapshot for the newest flush point. The ledger has no digest of its state, so only a statement authenticates it.
 func (s Staging) StageFlushPoint(committed Store, lastVersion ledger.Version) (Snapshot, error) {
+	return s.stageDelta(committed, slices.Backward, func(version ledger.Version) bool { return version <= lastVersion })
+}
+
+// StageOldestSnapshot is StageSnapshot for the oldest snapshot point that every replica retains.
+func (s Staging) StageOldestSnapshot(committed Store, lastVersion ledger.Version) (Snapshot, error) {
+	return s.stageDelta(committed, slices.All, func(version ledger.Version) bool { return version <= lastVersion && s.Genesis.IsSnapshotVersion(version) })
+}
+
+// stageDelta links the first state in the order of iterateDeltas whose version isSelected accepts, and writes its manifest.
+func (s Staging) stageDelta(committed Store, iterateDeltas func([]store.DeltaFile) iter.Seq2[int, store.DeltaFile], isSelected func(ledger.Version) bool) (Snapshot, error) {
 	pin := committed.PinSnapshots()
 	defer pin.Release()
 	listing, err := pin.ListFiles()
 	if err != nil {
 		return Snapshot{}, err
 	}
-	for _, delta := range slices.Backward(listing.Deltas) {
+	for _, delta := range iterateDeltas(listing.Deltas) {
 		position := delta.Position
 		files, isComplete := selectFiles(listing, position.Log.Index)
-		if !isComplete || position.LastID.Version > lastVersion {
+		if !isComplete || position.Log.Index < listing.OldestBaseIndex || !isSelected(position.LastID.Version) {
 			continue
 		}
 		staged, err := s.linkFiles(snapshot.Manifest{

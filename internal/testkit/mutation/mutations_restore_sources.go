@@ -29,6 +29,23 @@ func init() {
 		"./tests", "TestRestoreAddsHistoryBeforeASharedArchive", "history_unavailable")
 	register("kept-checkpoint-ignored", "admin/backup/kept_checkpoint.go", "if content == nil {", "if true {",
 		backupPackage, "TestSourceMustContainTheKeptCheckpoint", "An error is expected")
+	register("outage-skips-snapshot", "admin/backup/history_source.go", "return objectstore.IsRequestFailure(err) &&", "return false && objectstore.IsRequestFailure(err) &&",
+		"./tests", "TestRestoreTakesNoOutageForDamage", "Not equal")
+	register("shares-unknown-attester", "storage/archive/shared_attestations.go", "case err != nil || !checksChunk:\n\t\t\t\t\treturn err", "case err != nil || !checksChunk:\n\t\t\t\t\treturn nil",
+		"./tests", "TestRestoreSharesNoChunkThatALaterMemberAttested", "Not equal")
+	register("shares-damaged-chunk", "storage/archive/shared_attestations.go", "key.lastVersion >= firstRead", "false",
+		"./tests", "TestRestoreAndRecoverShareNoDamagedChunkThatTheirSourceHasIntact", "Not equal")
+	register("tail-not-loaded", "admin/backup/stored_ledger.go", "return s, s.loadNewestTail()", "return s, nil",
+		backupPackage, "TestRestoreOutlastsTheBackupsThatDeleteItsTail", "archive is damaged")
+	const stepTest = "TestEveryStepOfABackupWithoutHistoryLeavesTheEarlierOneRestorable"
+	register("interrupted-run-is-damage", "admin/backup/restore_records.go", "return r.Version == 0 && !r.hasUnusableSnapshot", "return false && !r.hasUnusableSnapshot",
+		"./tests", stepTest, "no restore after")
+	register("later-handovers-count", "admin/backup/restore.go", "completed == 0 ||", "true ||", "./tests", stepTest, "no restore after")
+	register("unsigned-snapshot-withdrawn", "admin/backup/snapshot_check.go", "err == nil || !c.needsStatement() {", "err != nil {\n\t\treturn archive.ErrDamaged\n\t} else {",
+		"./tests", stepTest, "no restore after")
+	const startTest = "TestLedgerWithoutHistoryIsBackedUpFromItsStartAndBetweenSnapshotPoints"
+	register("no-flush-point", "server/node/backup.go", "== 0 && acceptsFlushPoint", "== 0 && false", "./tests", startTest, "no signed snapshot")
+	register("no-oldest-snapshot", "server/node/backup.go", "selection == archive.SelectOldest", "false", "./tests", startTest, "is not less than")
 	register("addition-retry-conflicts", "server/service/addition.go", "case isLost && mayBeReplayed:", "case false:",
 		"./tests", "TestRetryOfAnAdditionWithoutItsRecordHasAnUnknownOutcome", "not_submitted")
 }

@@ -1,0 +1,78 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"hubbard.example/ledgerkv/internal/storage/objectstore"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// sharedAttestationConcurrency attestations are read at a time.
+const sharedAttestationConcurrency = 32
+
+// FindVerifiableEnd returns the last version, at most last, through which verifier accepts every attestation from version first on.
+// A restored ledger knows only the members through its kept version, and later ones may have attested earlier chunks.
+//
+// Each chunk must also have the attested size and, from version firstRead on, the attested bytes.
+func (a *Archive) FindVerifiableEnd(ctx context.Context, verifier *ledger.Verifier, first, firstRead, last ledger.Version) (ledger.Version, error) {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(sharedAttestationConcurrency)
+	var mutex sync.Mutex
+	limitEnd := func(version ledger.Version) ledger.Version {
+		mutex.Lock()
+		defer mutex.Unlock()
+		last = min(last, version)
+		return last
+	}
+	var previous attestationKey
+	for object, err := range objectstore.IterateObjects(ctx, a.bucket, a.getName(attestationDirectory), a.getAttestationStem(first)) {
+		if err != nil {
+			return 0, cmp.Or(group.Wait(), err)
+		}
+		key, isValid := a.parseAttestationName(object.Name)
+		if !isValid {
+			continue
+		} else if key.lastVersion > limitEnd(math.MaxUint64) {
+			break
+		}
+		checksChunk := key.lastVersion != previous.lastVersion
+		previous = key
+		group.Go(func() error {
+			err := retryRequest(ctx, func() error {
+				switch attestation, err := a.readAttestation(ctx, verifier, key); {
+				case err != nil || !checksChunk:
+					return err
+				case key.lastVersion >= firstRead:
+					return a.verifyChunk(ctx, attestation, nil)
+				default:
+					return a.checkChunkSize(ctx, attestation)
+				}
+			})
+			if errors.Is(err, ErrDamaged) {
+				limitEnd(key.lastVersion - 1)
+			}
+			return ignoreDamage(err)
+		})
+	}
+	err := group.Wait()
+	return last, err
+}
+
+// checkChunkSize fails with ErrDamaged if the object cannot hold the attested content. It reads only the index of a compressed one.
+func (a *Archive) checkChunkSize(ctx context.Context, attestation *ledger.ChunkAttestation) error {
+	stored, err := a.FindChunk(ctx, attestation.Name)
+	if err != nil || stored.SizeBytes == attestation.SizeBytes {
+		return markMissingAsDamage(err)
+	}
+	if isDeclared, err := a.declaresContent(ctx, attestation.Name, getAttestedDigest(attestation)); err != nil || isDeclared {
+		return err
+	}
+	return fmt.Errorf("%w: object %q has %d bytes, expected the content of %d bytes", ErrDamaged, stored.ObjectName, stored.SizeBytes, attestation.SizeBytes)
+}

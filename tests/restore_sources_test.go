@@ -1,0 +1,111 @@
+package tests
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/internal/admin/backup"
+	"hubbard.example/ledgerkv/internal/server/config"
+	"hubbard.example/ledgerkv/internal/testkit/localcluster"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+func TestLedgerWithoutHistoryIsBackedUpFromItsStartAndBetweenSnapshotPoints(t *testing.T) {
+	t.Parallel()
+	ctx, location := newContext(t), t.TempDir()
+	parent := startCluster(ctx, t, localcluster.Options{NodeCount: 1, ChunkSizeBytes: 4 << 10, SnapshotInterval: 20})
+	writeDocuments(ctx, t, parent, 5)
+	runCommand(ctx, t, listBackupArguments(parent, location)...)
+	start := func(snapshotInterval, chunkSizeBytes uint64) *localcluster.Cluster {
+		return startCluster(ctx, t, localcluster.Options{
+			NodeCount: 1, ChunkSizeBytes: chunkSizeBytes, SnapshotInterval: snapshotInterval, CreateCommand: []string{"restore", location, "--skip-history", "--trust", parent.TrustPath},
+		})
+	}
+	child := start(20, 4<<10)
+	early := writeDocuments(ctx, t, child, 1)
+	writeDocuments(ctx, t, child, 50)
+	require.Less(t, runJSONCommand[backup.Result](ctx, t, listBackupArguments(child, location)...).FirstRestorableVersion, early)
+	runCommand(ctx, t, listDryRunArguments(t, child, "restore", location, "--to", fmt.Sprint(early))...)
+
+	// Every 1,024 chunks end at a flush point, so the first snapshot point expires.
+	child = start(1<<40, 1<<10)
+	connection := connectToCluster(t, child.GetClientOptions())
+	var last ledger.Version
+	for manifests := []string{""}; len(manifests) > 0; manifests, _ = filepath.Glob(filepath.Join(child.Nodes[0].GetSnapshotDirectory(), "*.manifest")) {
+		result, err := connection.Put(ctx, "document", make([]byte, 1<<20))
+		require.NoError(t, err)
+		last = result.TransactionID.Version
+	}
+	runCommand(ctx, t, listBackupArguments(child, location, "--timeout=20s")...)
+	restored := runJSONCommand[backup.RestoreResult](ctx, t, listDryRunArguments(t, child, "restore", location)...)
+	require.GreaterOrEqual(t, restored.Parent.TransactionID.Version, last)
+	require.NotZero(t, restored.SnapshotVersion)
+}
+
+func TestRestoreSharesNoChunkThatALaterMemberAttested(t *testing.T) {
+	t.Parallel()
+	ctx := newContext(t)
+	archive := config.ArchiveOptions{Location: filepath.Join(t.TempDir(), "archive"), LocalRetention: "0"}
+	options := localcluster.Options{NodeCount: 1, ChunkSizeBytes: 4 << 10, SnapshotInterval: 10, Archive: archive}
+	parent := startCluster(ctx, t, options)
+	expected := extendCustody(ctx, t, parent)
+	kept := expected[0].TransactionID.Version
+	last := writeDocuments(ctx, t, parent, 3)
+	waitUntil(ctx, t, "the chunks are archived", func() bool { return getStatus(ctx, t, parent.Nodes[0]).Archive.ArchivedVersion >= last-1 })
+	location := t.TempDir()
+	runCommand(ctx, t, listBackupArguments(parent, location)...)
+	require.NoError(t, parent.Stop(ctx))
+	// The kept chain has no key for node 2, as if that had joined later.
+	path := findPaths(t, archive.Location, "*", "attestations", "*", "*", "*", "*")[1]
+	require.NoError(t, os.Rename(path, strings.TrimSuffix(path, "1")+"2"))
+	options.CreateCommand = []string{"restore", location, "--to", fmt.Sprint(kept), "--trust", parent.TrustPath}
+	child := startCluster(ctx, t, options)
+	runCommand(ctx, t, "audit", "compare", child.Nodes[0].GetLedgerDirectory(), "--archive", archive.Location, "--trust", child.TrustPath)
+	requireCustody(ctx, t, child, expected)
+}
+
+func TestRestoreTakesNoOutageForDamage(t *testing.T) {
+	t.Parallel()
+	ctx, location := newContext(t), t.TempDir()
+	cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 1, SnapshotInterval: 10})
+	writeDocuments(ctx, t, cluster, 30)
+	runCommand(ctx, t, listBackupArguments(cluster, location)...)
+	require.NoError(t, cluster.Stop(ctx))
+	// A link to itself fails each read, also for root.
+	path := findPaths(t, location, "*", "snapshot-files", "*")[0]
+	require.NoError(t, errors.Join(os.Remove(path), os.Symlink(filepath.Base(path), path)))
+	for _, command := range [][]string{{"restore", location}, {"recover", cluster.Nodes[0].DataDirectory, "--history", location}} {
+		require.Contains(t, runFailingCommand(ctx, t, 1, listDryRunArguments(t, cluster, command...)...), "symbolic links")
+	}
+}
+
+func TestRestoreAndRecoverShareNoDamagedChunkThatTheirSourceHasIntact(t *testing.T) {
+	t.Parallel()
+	ctx, location := newContext(t), t.TempDir()
+	archive := config.ArchiveOptions{Location: filepath.Join(t.TempDir(), "archive")}
+	options := localcluster.Options{NodeCount: 1, ChunkSizeBytes: 4 << 10, SnapshotInterval: 10, Archive: archive}
+	parent := startCluster(ctx, t, options)
+	expected := extendCustody(ctx, t, parent)
+	last := writeDocuments(ctx, t, parent, 3)
+	waitUntil(ctx, t, "the chunks are archived", func() bool { return getStatus(ctx, t, parent.Nodes[0]).Archive.ArchivedVersion >= last-1 })
+	runCommand(ctx, t, listBackupArguments(parent, location)...)
+	require.NoError(t, parent.Stop(ctx))
+	options.Archive.LocalRetention = "16KiB"
+	path := findPaths(t, archive.Location, "*", "ledger", "*.chunk")[1]
+	for _, testCase := range []struct {
+		kind    damageKind
+		command []string
+	}{{damageInvert, []string{"recover", parent.Nodes[0].DataDirectory}}, {damageTruncate, []string{"restore", location}}} {
+		damageFile(t, testCase.kind, path, "", 0.5)
+		options.CreateCommand = append(testCase.command, "--trust", parent.TrustPath)
+		child := startCluster(ctx, t, options)
+		runCommand(ctx, t, "audit", "verify", child.Nodes[0].GetLedgerDirectory(), "--archive", archive.Location, "--trust", child.TrustPath)
+		requireCustody(ctx, t, child, expected)
+	}
+}
