@@ -81,7 +81,7 @@ func TestParseGenesisRejectsInvalidInput(t *testing.T) {
 		valid + "{}":                      "after top-level value",
 		`{"extra":1,` + valid[1:]:         `unknown field "extra"`,
 		`{"format_version":99,"extra":1}`: "format version is 99, this release supports 1",
-		strings.Repeat(" ", 2<<20):        "expected at most",
+		strings.Repeat(" ", 17<<20):       "expected at most",
 	} {
 		_, err := ledger.ParseGenesis([]byte(input))
 		require.ErrorContains(t, err, expected)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -143,7 +144,9 @@ func requireWritesThrough(ctx context.Context, t *testing.T, connection *client.
 		require.NoError(t, err)
 		require.Equal(t, map[bool]client.TransactionStatus{true: client.StatusCommitted, false: client.StatusInvalid}[isKept], status, write.id)
 		retry, err := connection.Commit(ctx, write.transaction)
-		if isKept {
+		if isKept && isOutcomeEvicted(writes, write.transaction.RequestID) && errors.Is(err, client.ErrRequestExpired) {
+			continue
+		} else if isKept {
 			require.NoError(t, err, "retry of %s", write.id)
 			require.Equal(t, write.id, retry.TransactionID)
 			continue
@@ -154,6 +157,14 @@ func requireWritesThrough(ctx context.Context, t *testing.T, connection *client.
 		require.NoError(t, err)
 		require.True(t, retry.TransactionID.IsAfter(writes[len(writes)-1].id), "ID %s is not new", retry.TransactionID)
 	}
+}
+
+// isOutcomeEvicted reports whether the client of id has gone beyond the 1,024 outcomes that a cluster retains for it, as it does in a slow test.
+func isOutcomeEvicted(writes []acknowledgedWrite, id client.RequestID) bool {
+	return slices.ContainsFunc(writes, func(later acknowledgedWrite) bool {
+		// The last request of a stopped terminal may have committed without an acknowledgement.
+		return later.transaction.RequestID.ClientID == id.ClientID && later.transaction.RequestID.Number+1 >= id.Number+1024
+	})
 }
 
 func getLastID(writes []acknowledgedWrite) (lastID ledger.TransactionID) {

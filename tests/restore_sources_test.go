@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -103,7 +104,7 @@ func TestRestoreAndRecoverShareNoDamagedChunkThatTheirSourceHasIntact(t *testing
 		command []string
 	}{{damageInvert, []string{"recover", parent.Nodes[0].DataDirectory}}, {damageTruncate, []string{"restore", location}}} {
 		damageFile(t, testCase.kind, path, "", 0.5)
-		options.CreateCommand = append(testCase.command, "--trust", parent.TrustPath)
+		options.CreateCommand = slices.Concat(testCase.command, []string{"--trust", parent.TrustPath})
 		child := startCluster(ctx, t, options)
 		runCommand(ctx, t, "audit", "verify", child.Nodes[0].GetLedgerDirectory(), "--archive", archive.Location, "--trust", child.TrustPath)
 		requireCustody(ctx, t, child, expected)

@@ -97,11 +97,12 @@ func restoreLocation(ctx context.Context, options RestoreOptions, stored *stored
 	if err == nil {
 		result, err = restoreNewestState(ctx, options, stored, verifier, completedVerifier)
 	}
-	if errors.Is(err, ledger.ErrInvalidStateStatement) {
+	switch {
+	case errors.Is(err, ledger.ErrInvalidStateStatement):
 		return nil, fmt.Errorf("%w; --to %d restores the last completed backup without that, and loses the records of the interrupted run after it", failure, completed-1)
-	} else if isOutage(err) {
+	case isOutage(err):
 		return nil, err
-	} else if err != nil {
+	case err != nil:
 		return nil, failure
 	}
 	return result, nil

@@ -61,7 +61,9 @@ func (s Staging) StageFlushPoint(committed Store, lastVersion ledger.Version) (S
 
 // StageOldestSnapshot is StageSnapshot for the oldest snapshot point that every replica retains.
 func (s Staging) StageOldestSnapshot(committed Store, lastVersion ledger.Version) (Snapshot, error) {
-	return s.stageDelta(committed, slices.All, func(version ledger.Version) bool { return version <= lastVersion && s.Genesis.IsSnapshotVersion(version) })
+	return s.stageDelta(committed, slices.All, func(version ledger.Version) bool {
+		return version <= lastVersion && s.Genesis.IsSnapshotVersion(version)
+	})
 }
 
 // stageDelta links the first state in the order of iterateDeltas whose version isSelected accepts, and writes its manifest.
