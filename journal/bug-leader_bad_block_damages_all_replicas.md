@@ -14,6 +14,9 @@ The scrub now also verifies the tables that are in no snapshot, which was a lead
 That also clears the markers that 1ef112a left. Backups, catch-ups and restores accept such rows if a majority has signed or confirmed them, and a restore writes the difference for the new nodes.
 My first version rebuilt the store before it asked, which the process test showed.
 
+I stopped five nodes of 1ef112a with the case and upgraded them one at a time. All five then served the 300 keys, and `backup` and `restore --dry-run` exited 0.
+A node of 1ef112a opened a store with tagged tables, and rebuilt its own beside a peer of this build.
+
 **Limits.** A wrong record that is already signed stays wrong: the history of its keys ends there, and `audit replay` reports it. In a table without tags, a lost write that leaves a block with the same size and last key is not detected.
 
 **Tests.** `engine/TestBlockOfAnotherOffsetOrTableIsDamage`, `engine/TestMisplacedBlockOfAnEarlierReleaseIsDamage`, `engine/TestReplacedTableIsDamage`, `store/TestScrubVerifiesTablesThatAreInNoSnapshot`,

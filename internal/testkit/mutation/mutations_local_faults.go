@@ -42,5 +42,11 @@ func init() {
 			replaceText("replication/ledgerclock/clock.go", "return min(max(c.agreed.extrapolateTo(c.now), earliest), latest), false", "return earliest, false")),
 		newMutation("corrected-clock-still-counts", "./internal/replication/ledgerclock", "TestClockErrorsThatDoNotOverlapAreNoMajority", "Not equal",
 			replaceText("replication/ledgerclock/clock.go", "peerTime = min(peerTime, c.agreed.extrapolateTo(c.now))", "")),
+		newMutation("irregular-snapshot-point-diverges", "./internal/storage/store", "TestCommittedRecordThatContradictsTheSnapshotIntervalIsApplied", "Received unexpected error",
+			replaceText("storage/store/apply.go", "b.irregularVersion = record.ID.Version", "return ErrDiverged")),
+		newMutation("comparison-timer-restarts", "./internal/server/node", "TestDailyComparisonKeepsItsTimerAcrossRestarts", "Should be true",
+			replaceText("server/node/scrub_position.go", "cmp.Or(stored.ComparedAt, now)", "now")),
+		newMutation("restore-omits-digest-offset", "./tests", "TestBackupAndRecoveryKeepALedgerWithAWrongRecord", "digest-offsets.json",
+			replaceText("admin/backup/data_directory.go", "s.store.ExportDigestOffset(directory)", "error(nil)")),
 	)
 }
