@@ -46,6 +46,12 @@ func init() {
 	const startTest = "TestLedgerWithoutHistoryIsBackedUpFromItsStartAndBetweenSnapshotPoints"
 	register("no-flush-point", "server/node/backup.go", "== 0 && acceptsFlushPoint", "== 0 && false", "./tests", startTest, "no signed snapshot")
 	register("no-oldest-snapshot", "server/node/backup.go", "selection == archive.SelectOldest", "false", "./tests", startTest, "is not less than")
+	register("trust-file-limit", "server/config/config.go", "path, ledger.MaxTrustFileBytes", "path, maxFileBytes",
+		backupPackage, "TestTrustFileHoldsEveryChainThatFitsARecord", "exceeds the limit")
+	register("location-upgraded-silently", "admin/backup/destination.go", "!= 0 && !c.options.UpgradeLocation", "!= 0 && false",
+		"./tests", "TestUpgradeKeepsEvidenceValidInBothVerifiers", "Not equal")
+	register("old-job-without-snapshot", "server/node/backup.go", "if plan.NeedsSnapshot() {", "if false {",
+		"./tests", "TestOldBackupJobOfARestoredLedgerFailsAfterTheFinalizeStep", "An error is expected")
 	register("addition-retry-conflicts", "server/service/addition.go", "case isLost && mayBeReplayed:", "case false:",
 		"./tests", "TestRetryOfAnAdditionWithoutItsRecordHasAnUnknownOutcome", "not_submitted")
 }
