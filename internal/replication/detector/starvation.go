@@ -82,9 +82,7 @@ func (m *stallMeter) recordRound(now time.Time, delay time.Duration, getCPUTime 
 	m.runCredit = min(max(m.runCredit+time.Duration((share-minStalledShare)*float64(elapsed)), 0), maxRunCredit)
 	m.noise *= math.Exp2(-float64(elapsed) / float64(noiseHalfLife))
 	m.meanShare += (share - m.meanShare) / meanWindowCount
-	if m.loadedShare -= m.loadedShare / loadWindowCount; m.isWindowLoaded {
-		m.isWindowLoaded, m.loadedShare = false, m.loadedShare+1.0/loadWindowCount
-	}
+	m.updateLoad(elapsed)
 	if share < minStalledShare {
 		if m.runCredit == 0 && m.runWindowCount > 0 {
 			if m.runWindowCount = 0; m.runLacksCPU {
@@ -104,6 +102,15 @@ func (m *stallMeter) recordRound(now time.Time, delay time.Duration, getCPUTime 
 	lacksCPU := windowCount >= shortRunWindowCount && cores < shortRunMaxCores || windowCount >= longRunWindowCount && cores < longRunMaxCores
 	if lacksCPU && m.loadedShare >= minLoadedShare {
 		m.starvedUntil = now.Add(min(runDuration+elapsed, maxStarvationHold))
+	}
+}
+
+// updateLoad ends a starvation together with its load.
+func (m *stallMeter) updateLoad(elapsed time.Duration) {
+	if m.isWindowLoaded {
+		m.isWindowLoaded, m.loadedShare = false, m.loadedShare+(1-m.loadedShare)/loadWindowCount
+	} else if m.loadedShare *= math.Pow(1-1.0/loadWindowCount, float64(elapsed)/float64(stallWindow)); m.loadedShare < minLoadedShare {
+		m.starvedUntil = time.Time{}
 	}
 }
 

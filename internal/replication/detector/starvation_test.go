@@ -82,3 +82,19 @@ func (m *stallMeter) recordLoadedRound(now time.Time, delay time.Duration, getCP
 	m.isWindowLoaded = true
 	m.recordRound(now, delay, getCPUTime)
 }
+
+func TestStarvationEndsWithTheLoad(t *testing.T) {
+	for _, stall := range []time.Duration{stallWindow, 5 * stallWindow} {
+		meter, now := stallMeter{windowStartAt: startTime}, startTime
+		for range 200 {
+			now = now.Add(stall)
+			meter.recordLoadedRound(now, stall, getZeroCPUTime)
+		}
+		require.True(t, now.Before(meter.starvedUntil))
+		for endAt := now.Add(10 * stallWindow); now.Before(endAt); {
+			now = now.Add(stall)
+			meter.recordRound(now, stall, getZeroCPUTime)
+		}
+		require.False(t, now.Before(meter.starvedUntil), "starved without load, with stalls of %v", stall)
+	}
+}

@@ -10,7 +10,9 @@ func init() {
 	)
 	registerMutations(
 		newSimulationMutation("elections/idle-node-is-starved", "TestNodeWithoutLoadIsNotStarved", "an idle node with late rounds",
-			replaceText("replication/detector/starvation.go", "m.loadedShare >= minLoadedShare", "m.loadedShare >= 0")),
+			replaceText("replication/detector/starvation.go", "minLoadedShare  = 0.4", "minLoadedShare  = 0")),
+		newElectionUnitMutation("elections/starvation-outlasts-the-load", "./internal/replication/detector", "TestStarvationEndsWithTheLoad", "starved without load",
+			replaceText("replication/detector/starvation.go", "m.starvedUntil = time.Time{}", "")),
 		newElectionUnitMutation("elections/summary-is-not-synced", walPackage, "TestDamageInASummarizedSegmentIsHarmlessAfterAPowerLoss", "write-ahead log is corrupt",
 			replaceText("storage/wal/summary.go", "_ = writeAndSync(file, summary.encodeFile(), 0)", "_, _ = file.WriteAt(summary.encodeFile(), 0)")),
 		newElectionUnitMutation("elections/scrub-keeps-damaged-segment", walPackage, "TestScrubDropsOnlyDamagedSummarizedSegments", "write-ahead log is corrupt",
