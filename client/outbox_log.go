@@ -110,10 +110,15 @@ func (l *outboxLog) recoverFile() (err error) {
 	if l.sizeBytes == 0 {
 		return fmt.Errorf("%s: the header is damaged", l.path)
 	}
-	if err := l.checkSyncedRecords(); err != nil {
+	syncedBytes, err := l.checkSyncedRecords()
+	if err != nil {
 		return err
 	}
 	if err := l.file.Truncate(l.sizeBytes); err != nil {
+		return err
+	}
+	// After a failed writeback the tail is only in clean pages of the cache, which no sync writes.
+	if _, err := io.Copy(io.NewOffsetWriter(l.file, syncedBytes), io.NewSectionReader(l.file, syncedBytes, l.sizeBytes-syncedBytes)); err != nil {
 		return err
 	}
 	// An earlier process may have crashed between its rename and the sync of the directory. The marker must not describe a log that can still vanish.
@@ -145,8 +150,17 @@ func (l *outboxLog) applyRecord(record outboxRecord) error {
 	return nil
 }
 
-// appendRecords does not sync. After a failed write, such as on a full disk, the log is unchanged.
-func (l *outboxLog) appendRecords(records ...outboxRecord) (err error) {
+// appendRecords does not sync.
+func (l *outboxLog) appendRecords(records ...outboxRecord) error {
+	return l.writeRecords(records, false)
+}
+
+func (l *outboxLog) appendDurably(records ...outboxRecord) error {
+	return l.writeRecords(records, true)
+}
+
+// writeRecords leaves the log unchanged after a failed write or sync. A full disk can cause either.
+func (l *outboxLog) writeRecords(records []outboxRecord, isDurable bool) (err error) {
 	if l.failure != nil {
 		return l.failure
 	}
@@ -161,19 +175,15 @@ func (l *outboxLog) appendRecords(records ...outboxRecord) (err error) {
 		return errors.Join(err, l.recordFailure(l.file.Truncate(l.sizeBytes)), l.syncFile())
 	}
 	l.sizeBytes += int64(len(lines))
+	if isDurable && l.syncFile() != nil {
+		return errors.Join(l.failure, l.file.Truncate(l.sizeBytes-int64(len(lines))), l.file.Sync())
+	}
 	for _, record := range records {
 		if err := l.applyRecord(record); err != nil {
 			return l.recordFailure(err)
 		}
 	}
 	return nil
-}
-
-func (l *outboxLog) appendDurably(records ...outboxRecord) error {
-	if err := l.appendRecords(records...); err != nil {
-		return err
-	}
-	return l.syncFile()
 }
 
 func (l *outboxLog) syncFile() error {

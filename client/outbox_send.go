@@ -77,27 +77,35 @@ func (o *Outbox) sendBatch(ctx context.Context, records []outboxRecord, pending 
 	if err != nil {
 		return nil, err
 	}
+	matching := requestMatching{taggedPrefix: "*", otherPrincipals: o.selectOtherOutcomes(&records[0])}
+	commitRange := func(first, end int, ledgerTag string) ([]OutboxResult, error) {
+		transactions := make([]Transaction, end-first)
+		for index := range transactions {
+			transactions[index] = pending[first+index].Transaction
+			transactions[index].RequestID = records[first+index].Identity.getRequestID(ledgerTag)
+		}
+		results, err := o.commitEntries(ctx, transactions, matching, pending[first:])
+		return pending[:first+len(results)], err
+	}
+	hasOtherTag := func(record outboxRecord) bool {
+		return cmp.Or(record.Identity.LedgerTag, batch.LedgerTag) != batch.LedgerTag
+	}
+	count := 1
+	for count < len(records) && records[count].Sequence <= batch.LastSequence && hasOtherTag(records[count]) == hasOtherTag(records[0]) {
+		count++
+	}
+	if !hasOtherTag(records[0]) {
+		return commitRange(0, count, batch.LedgerTag)
+	}
 	// A copy of the directory may have sent an entry before a restore. The tag from the time of the append therefore
 	// comes first, and only ErrLedgerRestored, which proves that the entry has no effect here, permits the batch's tag.
-	getFirstTag := func(record outboxRecord) string { return cmp.Or(record.Identity.LedgerTag, batch.LedgerTag) }
-	var transactions []Transaction
-	for index, entry := range pending {
-		if entry.Sequence > batch.LastSequence || getFirstTag(records[index]) != getFirstTag(records[0]) {
-			break
+	// Each entry goes alone, since a later one might execute under its first tag, and overtake it.
+	var results []OutboxResult
+	for index := 0; index < count && err == nil; index++ {
+		results, err = commitRange(index, index+1, records[index].Identity.LedgerTag)
+		if err == nil && results[index].Failure != nil && results[index].Failure.Code == ErrLedgerRestored {
+			results, err = commitRange(index, index+1, batch.LedgerTag)
 		}
-		entry.Transaction.RequestID = records[index].Identity.getRequestID(getFirstTag(records[0]))
-		transactions = append(transactions, entry.Transaction)
-	}
-	matching := requestMatching{taggedPrefix: "*", otherPrincipals: o.selectOtherOutcomes(&records[0])}
-	results, err := o.commitEntries(ctx, transactions, matching, pending)
-	needsResend := false
-	for index, result := range results {
-		if result.Failure != nil && result.Failure.Code == ErrLedgerRestored && getFirstTag(records[0]) != batch.LedgerTag {
-			transactions[index].RequestID, needsResend = records[index].Identity.getRequestID(batch.LedgerTag), true
-		}
-	}
-	if needsResend {
-		return o.commitEntries(ctx, transactions[:len(results)], matching, pending)
 	}
 	return results, err
 }

@@ -22,13 +22,17 @@ func (l *outboxLog) writeSyncMarker() {
 	}
 }
 
-// checkSyncedRecords fails unless the first sizeBytes of the log hold all that was synced.
-func (l *outboxLog) checkSyncedRecords() error {
+// checkSyncedRecords returns the size through which the log is known to be synced, and fails if sizeBytes is less.
+func (l *outboxLog) checkSyncedRecords() (syncedBytes int64, err error) {
 	lines := newLineScanner(io.NewSectionReader(l.syncMarker, 0, maxSyncMarkerBytes))
 	lines.Scan()
+	marker, _, _ := decodeRecord(lines.Bytes())
 	// A compaction raises the header's sequence, and changes every offset.
-	if marker, _, _ := decodeRecord(lines.Bytes()); marker.Sequence > l.headerSequence || marker.Sequence == l.headerSequence && marker.SyncedBytes > l.sizeBytes {
-		return fmt.Errorf("%s: the synced record at offset %d is damaged or missing; to discard the entries after sequence %d, delete %s", l.path, l.sizeBytes, l.lastSequence, outboxSyncMarkerName)
+	if marker.Sequence == l.headerSequence {
+		syncedBytes = marker.SyncedBytes
 	}
-	return lines.Err()
+	if marker.Sequence > l.headerSequence || syncedBytes > l.sizeBytes {
+		return 0, fmt.Errorf("%s: the synced record at offset %d is damaged or missing; to discard the entries after sequence %d, delete %s", l.path, l.sizeBytes, l.lastSequence, outboxSyncMarkerName)
+	}
+	return syncedBytes, lines.Err()
 }

@@ -24,7 +24,7 @@ def create_handoff(key: str, giver: bytes | None, receiver: bytes) -> Transactio
 
 
 def print_result(result: OutboxResult) -> None:
-    print(f"{result.reference}:", result.failure.outcome if result.failure else f"committed as {result.transaction_id}")
+    print(f"{result.reference}:", result.failure.outcome if result.failure else f"committed as {result.transaction_id}", flush=True)
 
 
 def run_handoffs(client: Client, outbox: Outbox) -> None:

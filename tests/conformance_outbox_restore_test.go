@@ -2,6 +2,7 @@ package tests
 
 import (
 	"context"
+	"os/exec"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -94,5 +95,27 @@ func TestConformanceOfOutboxImageUnderAnotherPrincipal(t *testing.T) {
 			}
 			require.Equal(t, map[string]int64{test.key: 3}, d.runCommand(flushCommand)[0].Sums)
 		}
+	})
+}
+
+// A restore by release 0.1.0 retires only the client IDs that it knows, so the others of a batch could overtake them.
+func TestConformanceOfOutboxOrderAfterARestoreByRelease010(t *testing.T) {
+	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
+		parent, directory, location := startCluster(ctx, t, localcluster.Options{NodeCount: 1, Binary: getOldBinary(t)}), t.TempDir(), t.TempDir()
+		d := startDriver(ctx, t, program, conformance.Configuration{Endpoints: parent.GetEndpoints()})
+		d.openOutbox(directory)
+		d.appendEntries(newPutEntry("holder", []byte("ship")))
+		d.runCommand(flushCommand)
+		d.appendEntries(newPutEntry("holder", []byte("yard")), newPutEntry("holder", []byte("truck")))
+		d.killProcess()
+		output, err := exec.CommandContext(ctx, getOldBinary(t), listBackupArguments(parent, location)...).CombinedOutput()
+		require.NoError(t, err, string(output))
+		child := startCluster(ctx, t, localcluster.Options{NodeCount: 1, Binary: getOldBinary(t), CreateCommand: []string{"restore", location, "--trust", parent.TrustPath}})
+		replaceBinaries(ctx, t, child, binaryPath, child.Nodes...)
+
+		d = startDriver(ctx, t, program, conformance.Configuration{Endpoints: child.GetEndpoints()})
+		d.openOutbox(directory)
+		require.Len(t, d.runCommand(flushCommand), 2)
+		require.Equal(t, "truck", string(d.runCommand(conformance.Command{Operation: conformance.Get, Key: "holder"})[0].Value))
 	})
 }

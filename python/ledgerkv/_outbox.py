@@ -237,21 +237,19 @@ class Outbox:
         # comes first, and only ledger_restored, which proves that the entry has no effect here, permits the batch's tag.
         first_tag = get_first_tag(entries[0])
         entries = list(itertools.takewhile(lambda entry: entry["sequence"] <= batch["last_sequence"] and get_first_tag(entry) == first_tag, entries))
-        results = self._commit_entries(entries, [first_tag] * len(entries), deadline)
-        if first_tag != batch["ledger_tag"]:
-            ledger_tags = []
-            try:
-                for result in results:
-                    ledger_tags.append(batch["ledger_tag"] if result.failure and result.failure.code == "ledger_restored" else first_tag)
-            except LedgerError:
-                if not ledger_tags:
-                    raise
-            results = self._commit_entries(entries, ledger_tags, deadline)
-        yield from results
+        if first_tag == batch["ledger_tag"]:
+            yield from self._commit_entries(entries, first_tag, deadline)
+            return
+        # Each entry goes alone, since a later one might execute under the first tag, and overtake it.
+        for entry in entries:
+            deadline = time.monotonic() + self._client._timeout
+            [result] = self._commit_entries([entry], first_tag, deadline)
+            if result.failure and result.failure.code == "ledger_restored":
+                [result] = self._commit_entries([entry], batch["ledger_tag"], deadline)
+            yield result
 
-    def _commit_entries(self, entries: Sequence[JsonObject], ledger_tags: Sequence[str], deadline: float) -> Iterator[OutboxResult]:
-        """Executes one entry for each of ledger_tags."""
-        writes = [EncodedWrite(get_request_id(entry["identity"], ledger_tag), entry["transaction"]) for entry, ledger_tag in zip(entries, ledger_tags)]
+    def _commit_entries(self, entries: Sequence[JsonObject], ledger_tag: str, deadline: float) -> Iterator[OutboxResult]:
+        writes = [EncodedWrite(get_request_id(entry["identity"], ledger_tag), entry["transaction"]) for entry in entries]
         header_lines = "Ledger-Match-Tags: *\r\n"
         # An image of the directory may have sent an entry as another principal. The search is too slow for every handoff.
         # Images share a client ID, so an expired number is only a suspicion.

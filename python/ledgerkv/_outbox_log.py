@@ -93,27 +93,35 @@ class OutboxLog:
                         cleanup.callback(sync_file, descriptor)
 
     def append_records(self, records: Sequence[JsonObject], is_durable: bool) -> None:
-        """After a failed write, such as on a full disk, the log is unchanged."""
+        """After a failed write or sync the log is unchanged. A full disk can cause either."""
         lines = bytearray()
         for record in records:
             lines += encode_record(record, self._size_bytes - self._synced_bytes + len(lines))
-        write_error = None
+        write_error, previous_size_bytes = None, self._size_bytes
         with self._guard_change():
             try:
-                written_bytes = 0
-                while written_bytes < len(lines):
-                    written_bytes += os.pwrite(self._descriptor, lines[written_bytes:], self._size_bytes + written_bytes)
+                self._write_bytes(bytes(lines), previous_size_bytes)
             except OSError as error:
                 write_error = error
-                os.ftruncate(self._descriptor, self._size_bytes)
+                os.ftruncate(self._descriptor, previous_size_bytes)
             else:
                 self._size_bytes += len(lines)
-                for record in records:
-                    self._apply_record(record)
-            if is_durable or write_error:
-                self._sync_log()
+            try:
+                if is_durable or write_error:
+                    self._sync_log()
+            except OSError:
+                os.ftruncate(self._descriptor, previous_size_bytes)
+                sync_file(self._descriptor)
+                raise
+            for record in () if write_error else records:
+                self._apply_record(record)
         if write_error:
             raise write_error
+
+    def _write_bytes(self, content: bytes, offset: int) -> None:
+        written_bytes = 0
+        while written_bytes < len(content):
+            written_bytes += os.pwrite(self._descriptor, content[written_bytes:], offset + written_bytes)
 
     def read_pending_entries(self) -> list[JsonObject]:
         """Returns the oldest entries without an acknowledgement, as many as fit one batch. If those are all, it also compacts a large file."""
@@ -161,13 +169,15 @@ class OutboxLog:
             os.pwrite(self._marker_descriptor, encode_record({"type": "sync", "sequence": self._header_sequence, "synced_bytes": self._synced_bytes}, 0), 0)
             sync_file(self._marker_descriptor)
 
-    def _check_synced_records(self) -> None:
+    def _check_synced_records(self) -> int:
+        """Returns the size through which the log is known to be synced."""
         marker = decode_record(os.pread(self._marker_descriptor, MAX_SYNC_MARKER_BYTES, 0).partition(b"\n")[0] + b"\n") or {}
         # A compaction raises the header's sequence, and changes every offset.
         if (marker.get("sequence", 0), marker.get("synced_bytes", 0)) > (self._header_sequence, self._size_bytes):
             raise OutboxFileError(
                 f"{self._path}: the synced record at offset {self._size_bytes} is damaged or missing; to discard the entries after sequence {self.last_sequence}, delete {SYNC_MARKER_NAME}"
             )
+        return int(marker.get("synced_bytes", 0)) if marker.get("sequence") == self._header_sequence else 0
 
     def _recover_file(self) -> None:
         """Opens and replays the file, and truncates a tail that was never synced."""
@@ -189,8 +199,14 @@ class OutboxLog:
                 offset += len(line)
         if self._size_bytes == 0:
             raise OutboxFileError(f"{self._path}: the header is damaged")
-        self._check_synced_records()
+        synced_bytes = self._check_synced_records()
         os.ftruncate(self._descriptor, self._size_bytes)
+        # After a failed writeback the tail is only in clean pages of the cache, which no sync writes.
+        with open(self._descriptor, "rb", closefd=False) as file:
+            file.seek(synced_bytes)
+            while content := file.read(MAX_BATCH_BYTES):
+                self._write_bytes(content, synced_bytes)
+                synced_bytes += len(content)
         # An earlier process may have crashed between its rename and this sync. The marker must not describe a log that can still vanish.
         sync_file(self._directory_descriptor)
         self._sync_log()

@@ -267,6 +267,10 @@ func convertTransferError(err error) *service.Error {
 	if errors.As(err, &timeoutError) && timeoutError.Timeout() {
 		return service.NewError(service.CodeRequestTimeout, "the request was not received within the transfer timeout")
 	}
+	// An incomplete request says nothing about its transaction, so it is not refused. fasthttp wraps io.EOF only in some of its errors.
+	if _, isBroken := errors.AsType[*net.OpError](err); isBroken || strings.Contains(err.Error(), io.EOF.Error()) {
+		return service.NewError(service.CodeUnavailable, "the connection ended within the request; send the same request again: %.200q", err.Error())
+	}
 	return service.NewError(service.CodeInvalidRequest, "malformed HTTP request: %.200q", err.Error())
 }
 

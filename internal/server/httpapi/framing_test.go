@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -103,5 +104,17 @@ func TestNoTruncatedRequestCommits(t *testing.T) {
 			require.Empty(t, f.backend.getWrittenKeys(), "%q", request[:length])
 		}
 		require.Contains(t, f.sendAndClose(t, request), `"committed"`)
+	}
+}
+
+// An earlier attempt may have committed, and the next may, so a truncated one must not be called refused.
+func TestTruncatedRequestIsNotRefused(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	for _, request := range []string{"PUT /v1/kv/a HTTP/1.1\nContent-Length: 5\n\nvalue", "PUT /v1/kv/a HTTP/1.1\nTransfer-Encoding: chunked\n\n" + chunkedValue} {
+		request := formatRawRequest(request)
+		for length := 1; length < len(request); length++ {
+			assert.NotContains(t, f.sendAndClose(t, request[:length]), `"refused"`, "%q", request[:length])
+		}
 	}
 }

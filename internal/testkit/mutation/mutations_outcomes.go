@@ -34,7 +34,9 @@ func init() {
 	register("entry-overtakes-addition", "./client", "TestNoEntryFollowsAnAdditionToRelease010", "should not contain",
 		"client/stream.go", "previous.hasAddition && !supportsAdditions", "false && supportsAdditions")
 	register("truncated-outbox-opens", "./client", "TestOutboxReportsMissingRecords", "a truncated log",
-		"client/outbox_log.go", "l.checkSyncedRecords(); err != nil", "l.checkSyncedRecords(); err != nil && offset > l.sizeBytes")
+		"client/outbox_sync_marker.go", " || syncedBytes > l.sizeBytes", "")
+	register("truncated-request-is-refused", httpapi, "TestTruncatedRequestIsNotRefused", "should not contain",
+		"internal/server/httpapi/exchange.go", "isBroken || strings.Contains(err.Error(), io.EOF.Error())", "isBroken")
 	register("missing-outbox-opens", "./client", "TestOutboxReportsMissingRecords", "a missing log",
 		"client/outbox_log.go", "info.Size() > 0", "info.Size() < 0")
 	register("title-hides-empty-value", "./internal/base/importfile", "TestAmbiguousInputNamesItsCause", "An error is expected",
