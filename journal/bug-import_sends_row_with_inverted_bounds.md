@@ -8,6 +8,6 @@ Case: `import_sends_row_with_inverted_bounds`. Found by a model tester.
 
 **Fix.** It has the rule, so nothing is sent.
 
-**Test.** `client/TestImportSendsNothingIfARowIsInvalid`. `client/FuzzDecodersAreAsStrictAsTheAPI` looks for further rules that it lacks.
+**Test.** `client/TestImportSendsNothingIfARowIsInvalid`, with the mutation `outcomes/import-sends-inverted-bounds`. `client/FuzzDecodersAreAsStrictAsTheAPI` looks for further rules that it lacks.
 
 **Cost.** None.

@@ -50,7 +50,7 @@ func TestProtocolErrors(t *testing.T) {
 	requireRefusal(f.dialServer().sendHeader("PUT /v1/kv/a", "Transfer-Encoding: chunked").sendText("zz\r\n"), 400, "invalid_request", "malformed HTTP")
 	truncated := f.dialServer().sendHeader("PUT /v1/kv/a", "Content-Length: 10").sendText("12345")
 	require.NoError(t, truncated.CloseWrite())
-	requireRefusal(truncated, 503, "unavailable", "unexpected EOF")
+	truncated.receiveResponse().requireError(503, "unavailable", "not_submitted", "unexpected EOF")
 
 	requireRefusal(f.dialServer().sendHeader("PUT /v1/kv/"+strings.Repeat("k", 100_000)), 413, "too_large", "headers")
 	requireRefusal(f.dialServer().sendHeader("PUT /v1/kv/a", "Content-Length: 1048577", "Expect: 100-continue"), 413, "too_large", "1048577")

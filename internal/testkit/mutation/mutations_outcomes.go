@@ -17,6 +17,8 @@ func init() {
 		"client/import.go", "row.traits == 0", "row.traits&^traitAddition == 0")
 	register("import-refuses-expired-own-id", "./tests", "TestImportCountsExpiredOwnRequestIDsAsUnknown", "counts of the import",
 		"client/import.go", "hasOwnID && failure.Code == ErrRequestConflict", "hasOwnID")
+	register("import-sends-inverted-bounds", "./client", "TestImportSendsNothingIfARowIsInvalid", "min is 2",
+		"client/import_rows.go", "*add.Min > *add.Max", "false")
 	register("import-omits-read-right", "./tests", "TestImportChecksTheReadRightOfAnAddition", "not_found",
 		"client/import_rows.go", "requireRight(RightRead, write.Key)", "")
 	register("import-forgets-earlier-tags", "./tests", "TestImportExecutesEachRowOnceAcrossRestores", "counts of the import",
