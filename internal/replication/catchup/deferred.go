@@ -141,8 +141,8 @@ func CopyDeferredChunk(ctx context.Context, chunks *chunkstore.Store, peers []Pe
 type PeerChunks struct {
 	ctx       context.Context
 	listPeers func() []Peer
-	// damageCount rotates the peers, so that a read after a failed authentication asks another.
-	damageCount atomic.Uint32
+	// firstIndex rotates the peers, so that a read asks the one that answered last, or another after a failed authentication.
+	firstIndex atomic.Uint32
 }
 
 // NewPeerChunks returns a PeerChunks whose calls fail once ctx ends.
@@ -159,7 +159,7 @@ func (p *PeerChunks) OpenChunk(version ledger.Version) (ledger.ChunkName, *io.Se
 
 // ReportDamage implements chunkstore.Archive.
 func (p *PeerChunks) ReportDamage(ledger.ChunkName, error) {
-	p.damageCount.Add(1)
+	p.firstIndex.Add(1)
 }
 
 // peerChunk is the chunk that holds version. All peers have the same bytes.
@@ -177,9 +177,13 @@ func (c peerChunk) ReadAt(buffer []byte, offset int64) (int, error) {
 
 func (c peerChunk) readRange(buffer []byte, offset int64) (header rangeHeader, err error) {
 	peers := c.listPeers()
-	first := int(c.damageCount.Load()) % max(len(peers), 1)
+	index := c.firstIndex.Load()
+	first := int(index) % max(len(peers), 1)
 	if err := tryPeers(c.ctx, slices.Concat(peers[first:], peers[:first]), func(peer Peer) (err error) {
-		header, err = readChunkRange(c.ctx, peer, c.version, offset, buffer)
+		if header, err = readChunkRange(c.ctx, peer, c.version, offset, buffer); err != nil {
+			c.firstIndex.CompareAndSwap(index, index+1)
+			index++
+		}
 		return err
 	}); err != nil {
 		return header, fmt.Errorf("this node has not yet copied version %d: %w", c.version, err)

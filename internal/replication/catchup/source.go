@@ -229,26 +229,7 @@ func (s *Source) OpenChunk(ctx context.Context, first ledger.Version) (io.ReadCl
 	if err := s.checkCopied(first); err != nil {
 		return nil, err
 	}
-	if err := s.chunks.VerifyChunk(first, func(int) error { return ctx.Err() }); err != nil {
-		return nil, err
-	}
-	stream, err := s.chunks.OpenChunkFile(first)
-	if err != nil {
-		return nil, err
-	}
-	return evictingStream{stream, s.chunks, first}, nil
-}
-
-// evictingStream removes its chunk from the page cache at Close.
-type evictingStream struct {
-	io.ReadCloser
-	chunks *chunkstore.Store
-	first  ledger.Version
-}
-
-func (s evictingStream) Close() error {
-	defer s.chunks.EvictChunk(s.first)
-	return s.ReadCloser.Close()
+	return openChunkStream(ctx, s.chunks, first)
 }
 
 // checkCopied refuses a version that the receiver can get directly from this node's own source.

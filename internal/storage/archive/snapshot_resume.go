@@ -12,6 +12,7 @@ import (
 
 const (
 	pendingUploadName     = "upload.json"
+	pendingStatementName  = "statement.json"
 	maxPendingUploadBytes = 64 << 20
 )
 
@@ -44,6 +45,33 @@ func (s *session) readPendingUpload() *pendingUpload {
 		}
 	}
 	return &pending
+}
+
+// pendingStatement is stored as soon as the voters have signed, since they forget a state long before its files are uploaded.
+type pendingStatement struct {
+	FormatVersion int    `json:"format_version"`
+	Statement     string `json:"statement"`
+}
+
+func (s *snapshotter) saveStatement(statement string) error {
+	content, err := checkedjson.Marshal(pendingStatement{formatVersion, statement})
+	if err != nil {
+		return err
+	}
+	return durable.ReplaceFile(s.options.FS, s.getStagedPath(pendingStatementName), content)
+}
+
+// readSavedStatement is empty unless an earlier process has left a statement that is still valid for staged.
+func (s *snapshotter) readSavedStatement(staged *Snapshot) string {
+	var saved pendingStatement
+	verifier, err := s.getVerifier()
+	if err != nil || s.readLocalJSON(s.getStagedPath(pendingStatementName), maxPendingUploadBytes, &saved) != nil {
+		return ""
+	}
+	if _, err := (Snapshot{Manifest: staged.Manifest, Statement: saved.Statement}).OpenStatement(verifier); err != nil {
+		return ""
+	}
+	return saved.Statement
 }
 
 func isUploaded(file SnapshotFile) bool {

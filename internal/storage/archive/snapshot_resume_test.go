@@ -2,10 +2,14 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/ledger"
 )
 
 func TestSnapshotUploadContinuesAcrossRestarts(t *testing.T) {
@@ -42,4 +46,32 @@ func TestSnapshotUploadContinuesAcrossRestarts(t *testing.T) {
 		require.NoError(t, node.archive.DownloadSnapshot(t.Context(), newest, vfs.NewMem(), "/files", nil))
 		require.Nil(t, node.readPendingUpload())
 	}
+}
+
+func TestResumedUploadNeedsNoSecondSignature(t *testing.T) {
+	c := newTestCluster(t, 1<<20, 600)
+	node := c.nodes[0]
+	c.commitSnapshots(6)
+	ctx, cancel := context.WithCancel(t.Context())
+	interrupted, collectStatement := newSnapshotter(ctx, node.session), node.CollectStatement
+	node.CollectStatement = func(ctx context.Context, index cluster.LogIndex, holderID ledger.NodeID) ([]byte, error) {
+		defer cancel()
+		return collectStatement(ctx, index, holderID)
+	}
+	interrupted.throttle = func(int) error {
+		<-ctx.Done()
+		return ctx.Err()
+	}
+	_, err := interrupted.archiveSnapshotIfDue(ctx)
+	require.ErrorIs(t, err, context.Canceled)
+
+	node.CollectStatement = func(context.Context, cluster.LogIndex, ledger.NodeID) ([]byte, error) {
+		return nil, errors.New("the voters no longer have that state")
+	}
+	restarted := newSnapshotter(t.Context(), node.session)
+	_, err = restarted.archiveSnapshotIfDue(t.Context())
+	require.NoError(t, err)
+	newest, err := restarted.readNewestSnapshot(t.Context())
+	require.NoError(t, err)
+	require.NotEmpty(t, newest.Statement)
 }

@@ -75,7 +75,13 @@ func (s *snapshotter) lacksSignature() bool {
 
 // signSnapshot returns no statement while too few members run a build that signs.
 func (s *snapshotter) signSnapshot(ctx context.Context, staged *Snapshot) (string, error) {
+	if saved := s.readSavedStatement(staged); saved != "" {
+		return saved, nil
+	}
 	statement, err := s.CollectStatement(ctx, staged.Manifest.LogIndex, staged.NodeID)
+	if err == nil {
+		err = s.saveStatement(string(statement))
+	}
 	if err != nil && ctx.Err() == nil && s.GetClusterVersion() < ledger.ClusterVersion2 {
 		s.options.Logger.Info("archiving a snapshot without a signature until the upgrade is finalized", "version", staged.GetVersion(), "cause", err)
 		return "", nil

@@ -64,12 +64,16 @@ func (s *Store) openArchivedView(version ledger.Version) (*chunkView, error) {
 		return nil, newArchiveError(errors.New("this node has no [archive] section"))
 	}
 	name, content, err := (*archive).OpenChunk(version)
+	firstLocal := s.GetFirstLocalVersion()
+	if version >= firstLocal {
+		return s.openView(version) // The deferred chunk has arrived meanwhile.
+	}
 	if err != nil {
 		return nil, newArchiveError(err)
 	}
 	view := s.newView(name)
 	view.file, view.sizeBytes = archivedFile{*archive, content}, content.Size()
-	if name.LastVersion >= s.GetFirstLocalVersion() || view.sizeBytes > s.getMaxChunkBytes(name.FirstVersion) {
+	if name.LastVersion >= firstLocal || view.sizeBytes > s.getMaxChunkBytes(name.FirstVersion) {
 		return nil, view.reportError(0, fmt.Errorf("%w: no pruned chunk has that last version and %d bytes", ledger.ErrCorrupt, view.sizeBytes))
 	}
 	return view, view.readTrailer()

@@ -38,7 +38,7 @@ func (m *maintainer) maintainStoredRuns(ctx context.Context, current *committedM
 	if index < 0 || current.Runs[index].First > current.Horizon {
 		state.completeAt = time.Now()
 	} else if m.hasElapsed(state.completeAt, horizonPolls) && m.findMergeInputs(current.Runs[index].versionRange, current.Horizon) == nil {
-		m.recordFailure(fmt.Errorf("the run of versions %d to %d is being rebuilt", current.Runs[index].First, current.Runs[index].Last))
+		m.recordResult(task{kind: taskMissingRun}, fmt.Errorf("the run of versions %d to %d is being rebuilt", current.Runs[index].First, current.Runs[index].Last))
 	}
 	if index >= 0 || state.hasRemovedFormer {
 		return nil

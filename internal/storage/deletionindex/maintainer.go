@@ -55,7 +55,7 @@ func (x *Index) Maintain(ctx context.Context) {
 	m := &maintainer{Index: x, results: make(chan jobResult), inventory: inventory{scrubbedAt: time.Now(), completeAt: time.Now()}}
 	for ctx.Err() == nil {
 		if !time.Now().Before(m.retryAt) {
-			m.handleFailure(ctx, m.startDueWork(ctx))
+			m.handleResult(ctx, task{kind: taskScheduling}, m.startDueWork(ctx))
 		}
 		select {
 		case <-ctx.Done():
@@ -63,7 +63,7 @@ func (x *Index) Maintain(ctx context.Context) {
 		case result := <-m.results:
 			m.jobs = slices.DeleteFunc(m.jobs, func(versions versionRange) bool { return versions == result.versions })
 			m.inventory.listedAt = time.Time{}
-			m.handleFailure(ctx, result.err)
+			m.handleResult(ctx, task{taskJob, result.versions}, result.err)
 		}
 	}
 	for range m.jobs {
@@ -71,11 +71,14 @@ func (x *Index) Maintain(ctx context.Context) {
 	}
 }
 
-func (m *maintainer) handleFailure(ctx context.Context, err error) {
-	if err == nil || ctx.Err() != nil {
+func (m *maintainer) handleResult(ctx context.Context, attempted task, err error) {
+	if ctx.Err() != nil {
 		return
 	}
-	if m.retryAt = time.Now().Add(retryPolls * m.options.PollInterval); m.recordFailure(err) {
+	if err != nil {
+		m.retryAt = time.Now().Add(retryPolls * m.options.PollInterval)
+	}
+	if m.recordResult(attempted, err) {
 		m.options.Logger.Warn("work on the deletion index failed and will be retried", "error", err)
 	}
 }

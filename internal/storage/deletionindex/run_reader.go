@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sort"
 
+	"hubbard.example/ledgerkv/internal/base/iofault"
 	"hubbard.example/ledgerkv/internal/storage/objectstore"
 )
 
@@ -46,12 +47,17 @@ func (x *Index) readBlocks(ctx context.Context, versions versionRange, blocks ..
 		}
 		content, err := location.readBlocks(ctx, versions, blocks)
 		if err == nil {
+			x.recordResult(task{taskRead, versions}, nil)
 			return content, nil
 		}
-		if firstErr == nil && errors.Is(err, errDamaged) {
+		// The local ledger can always replace a local run. A shared run may be the only trace of its deletes, and is kept.
+		if firstErr == nil && (errors.Is(err, errDamaged) || !x.options.IsShared && iofault.Classify(err) == iofault.Unreadable) {
 			x.suspects.Store(versions, true)
 		}
 		firstErr = cmp.Or(firstErr, err)
+	}
+	if firstErr != nil && ctx.Err() == nil && !errors.Is(firstErr, errDamaged) && x.recordResult(task{taskRead, versions}, firstErr) {
+		x.options.Logger.Warn("a run of the deletion index cannot be read", "first_version", versions.First, "last_version", versions.Last, "error", firstErr)
 	}
 	return nil, firstErr
 }

@@ -34,8 +34,12 @@ type fileProvider struct {
 }
 
 func (p fileProvider) RetrieveWithCredContext(context *credentials.CredContext) (credentials.Value, error) {
-	value, err := readStaticCredentials(p.Filename)
-	if err == nil && value.AccessKeyID == "" {
+	value, process, err := readStaticCredentials(p.Filename)
+	if process != "" {
+		if value, err = runCredentialProcess(process, credentialProcessTimeout); err == nil {
+			p.SetExpiration(value.Expiration, credentials.DefaultExpiryWindow)
+		}
+	} else if err == nil && value.AccessKeyID == "" {
 		value, err = p.FileAWSCredentials.RetrieveWithCredContext(context)
 	}
 	if err == nil && value.AccessKeyID == "" && p.Filename != "" {
@@ -51,8 +55,6 @@ func (p fileProvider) RetrieveWithCredContext(context *credentials.CredContext) 
 	}
 	if kind := syntaxErrorPattern.FindString(err.Error()); kind != "" {
 		err = errors.New("a line is malformed: " + kind)
-	} else if err.Error() == "invalid credential process args" {
-		err = errors.New("credential_process needs an argument; write env PROGRAM for a program that takes none")
 	}
 	return value, fmt.Errorf("load credentials from %s: %w", cmp.Or(p.Filename, "the default AWS files"), err)
 }

@@ -19,7 +19,7 @@ const maxCredentialsFileBytes = 16 << 20
 
 var (
 	sectionPattern = regexp.MustCompile(`^\[\s*([^\]]*?)\s*\]`)
-	settingPattern = regexp.MustCompile(`(?i)^(aws_access_key_id|aws_secret_access_key|aws_session_token|credential_process)\s*[=:]\s*(.*)$`)
+	settingPattern = regexp.MustCompile(`(?i)^(aws_access_key_id|aws_secret_access_key|aws_session_token|credential_process|sso_role_name)\s*[=:]\s*(.*)$`)
 	quotedPattern  = regexp.MustCompile(`^("[^"]*"|'[^']*')$`)
 	// trailingCommentPattern matches what some AWS tools read as a comment, and others as part of the value.
 	trailingCommentPattern = regexp.MustCompile(`\s[#;]`)
@@ -49,30 +49,34 @@ func listProfileSources(credentialsFile string) []profileSource {
 	return []profileSource{{getPath("AWS_SHARED_CREDENTIALS_FILE", "credentials"), []string{profile}}, {getPath("AWS_CONFIG_FILE", "config"), configNames}}
 }
 
-// readStaticCredentials returns the profile's key pair exactly as it is written, or the zero Value.
+// readStaticCredentials returns the profile's key pair exactly as it is written. Without one, it returns the credential_process that applies, if any.
 // The library's INI parser cuts a value at # and ;, and interprets backquotes, \ and %(name)s.
-func readStaticCredentials(credentialsFile string) (credentials.Value, error) {
-	var process string
+func readStaticCredentials(credentialsFile string) (_ credentials.Value, process string, _ error) {
+	var hasPrecedingSetting bool
 	for _, source := range listProfileSources(credentialsFile) {
 		content, err := textfile.ReadLimited(source.path, maxCredentialsFileBytes)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return credentials.Value{}, err
+			return credentials.Value{}, "", err
 		}
 		for _, name := range source.sectionNames {
 			settings, err := parseCredentialSettings(string(textfile.NormalizeText(content)), name)
 			if err != nil {
-				return credentials.Value{}, err
+				return credentials.Value{}, "", err
 			}
 			if keyID, secret := settings["aws_access_key_id"], settings["aws_secret_access_key"]; keyID != "" && secret != "" {
-				return credentials.Value{AccessKeyID: keyID, SecretAccessKey: secret, SessionToken: settings["aws_session_token"], SignerType: credentials.SignatureV4}, nil
+				return credentials.Value{AccessKeyID: keyID, SecretAccessKey: secret, SessionToken: settings["aws_session_token"], SignerType: credentials.SignatureV4}, "", nil
 			}
 			process = cmp.Or(process, settings["credential_process"])
+			hasPrecedingSetting = hasPrecedingSetting || settings["aws_access_key_id"]+settings["aws_secret_access_key"]+settings["sso_role_name"] != ""
 		}
 	}
 	if strings.ContainsAny(process, "#;") {
-		return credentials.Value{}, errors.New("credential_process contains # or ;, which would end the command; move the command to a script")
+		return credentials.Value{}, "", errors.New("credential_process contains # or ;, which would end the command; move the command to a script")
 	}
-	return credentials.Value{}, nil
+	if hasPrecedingSetting {
+		process = ""
+	}
+	return credentials.Value{}, process, nil
 }
 
 // parseCredentialSettings returns the settings of settingPattern in one section. Its errors quote no value.
