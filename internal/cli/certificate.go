@@ -1,13 +1,17 @@
 package cli
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
+	"os"
 	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"hubbard.example/ledgerkv/client"
 	"hubbard.example/ledgerkv/internal/admin/provision"
 	"hubbard.example/ledgerkv/internal/network/pki"
 	"hubbard.example/ledgerkv/internal/server/config"
@@ -17,6 +21,8 @@ import (
 const (
 	day             = 24 * time.Hour
 	maxValidityDays = 36500
+	// memberQueryTimeout is short, because a renewal must work while the cluster is down.
+	memberQueryTimeout = 2 * time.Second
 )
 
 // validityFlag is a duration in whole days. Zero stands for pki.DefaultValidity.
@@ -68,10 +74,19 @@ func newRenewCertificateCommand() *cobra.Command {
 		Short: "Issue new TLS certificates for nodes",
 		Long: `Replace node.crt and node.key in DIR/node-ID. Copy both files to the node's
 host; the node uses them for new connections, without a restart. The host names
-stay, unless --tls-host replaces them, and so does client-ca.crt without --client-ca.`,
+stay, unless --tls-host replaces them, and so does client-ca.crt without --client-ca.
+A node that was removed gets no certificate.`,
 		Example: "  ledgerkv renew-certificate --cluster-dir cluster --node 1,2,3",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			if err := refuseRemovedNodes(command.Context(), clusterDirectory, nodeIDs); err != nil {
+				return err
+			}
+			unlock, err := provision.LockClusterDirectory(command.Context(), clusterDirectory)
+			if err != nil {
+				return err
+			}
+			defer unlock()
 			for _, id := range nodeIDs {
 				nodeConfig, err := config.LoadWithoutSigner(config.GetConfigPath(clusterDirectory, ledger.NodeID(id)))
 				if err != nil {
@@ -98,4 +113,41 @@ stay, unless --tls-host replaces them, and so does client-ca.crt without --clien
 	_ = command.MarkFlagRequired("cluster-dir")
 	_ = command.MarkFlagRequired("node")
 	return command
+}
+
+// refuseRemovedNodes first lets clusterDirectory learn of the removals that no command with --cluster-dir has seen.
+func refuseRemovedNodes(ctx context.Context, clusterDirectory string, nodeIDs []uint) error {
+	if list, err := queryMembers(ctx, clusterDirectory); err == nil {
+		if err := provision.RecordMembers(ctx, clusterDirectory, list); err != nil {
+			return err
+		}
+	}
+	for _, id := range nodeIDs {
+		if provision.IsNodeRemoved(clusterDirectory, ledger.NodeID(id)) {
+			return fmt.Errorf("node %d was removed from the cluster, so it gets no certificate; nothing was renewed", id)
+		}
+	}
+	return nil
+}
+
+func queryMembers(ctx context.Context, clusterDirectory string) (client.MemberList, error) {
+	genesis, genesisErr := config.LoadGenesis(clusterDirectory)
+	options, err := client.LoadCredentials(cmp.Or(os.Getenv(getFlagVariable("credentials")), provision.GetAdminDirectory(clusterDirectory)))
+	if err := cmp.Or(genesisErr, err); err != nil {
+		return client.MemberList{}, err
+	}
+	if options.LedgerID != "" && options.LedgerID != genesis.LedgerID {
+		return client.MemberList{}, fmt.Errorf("the credentials belong to ledger %.64q, expected %q", options.LedgerID, genesis.LedgerID)
+	}
+	options.LedgerID, options.Timeout = genesis.LedgerID, memberQueryTimeout
+	connection, err := client.New(options)
+	if err != nil {
+		return client.MemberList{}, err
+	}
+	defer connection.Close()
+	list, err := connection.ListMembers(ctx)
+	if err == nil && list.LedgerID != genesis.LedgerID {
+		err = fmt.Errorf("the endpoints serve ledger %.64q, expected %q", list.LedgerID, genesis.LedgerID)
+	}
+	return list, err
 }

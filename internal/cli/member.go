@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -52,7 +51,10 @@ func (f *memberFlags) runMemberCommand(command *cobra.Command, run func(*client.
 			return err
 		}
 		printer.printMembers(list)
-		return f.updateAdminEndpoints(list)
+		if f.clusterDirectory == "" {
+			return nil
+		}
+		return provision.RecordMembers(command.Context(), f.clusterDirectory, list)
 	})
 }
 
@@ -116,23 +118,6 @@ func (f *memberFlags) applyConnectionDefaults(command *cobra.Command) error {
 		return newUsageError("--cluster-dir names no endpoint; give --endpoints or --credentials")
 	}
 	return err
-}
-
-// updateAdminEndpoints lets the cluster directory's credential follow the members.
-func (f *memberFlags) updateAdminEndpoints(list client.MemberList) error {
-	if f.clusterDirectory == "" {
-		return nil
-	}
-	var added, removed []string
-	for id := ledger.NodeID(1); id <= list.HighestID; id++ {
-		if index := slices.IndexFunc(list.Members, func(member ledger.Node) bool { return member.ID == id }); index >= 0 {
-			added = append(added, list.Members[index].ClientAddress)
-		} else if former, err := config.LoadWithoutSigner(config.GetConfigPath(f.clusterDirectory, id)); err == nil {
-			own, _ := former.GetMember(id)
-			removed = append(removed, own.ClientAddress)
-		}
-	}
-	return provision.UpdateAdminEndpoints(f.clusterDirectory, added, removed)
 }
 
 func (p *resultPrinter) printMembers(list client.MemberList) {

@@ -74,6 +74,11 @@ func (f *additionFlags) runAddition(command *cobra.Command, replacedID ledger.No
 		}
 	}
 	return f.runMemberCommand(command, func(connection *client.Client) (client.MemberList, error) {
+		unlock, err := provision.LockClusterDirectory(command.Context(), f.clusterDirectory)
+		if err != nil {
+			return client.MemberList{}, err
+		}
+		defer unlock()
 		list, err := connection.ListMembers(command.Context())
 		if err != nil {
 			return list, err
@@ -82,9 +87,11 @@ func (f *additionFlags) runAddition(command *cobra.Command, replacedID ledger.No
 		if err != nil {
 			return list, err
 		}
-		if isNew {
-			if err := provision.CheckPeersAccept(command.Context(), added); err != nil {
+		if added.NodeID > list.HighestID {
+			if err := provision.CheckPeersAccept(command.Context(), added); err != nil && isNew {
 				return list, errors.Join(err, os.RemoveAll(added.Directory))
+			} else if err != nil {
+				return list, fmt.Errorf("%w; %s is from an earlier run, and may be deleted", err, added.Directory)
 			}
 		}
 		list, err = connection.AddMember(command.Context(), added.ResolveAddresses(ledger.Node{

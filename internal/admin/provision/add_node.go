@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,8 +13,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"hubbard.example/ledgerkv/client"
 	"hubbard.example/ledgerkv/internal/base/durable"
+	"hubbard.example/ledgerkv/internal/replication/membership"
 	"hubbard.example/ledgerkv/internal/server/config"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -22,20 +23,19 @@ import (
 // clusterDirectory, and returns its configuration. members are the current
 // ones, and replacedID is 0 or one of them.
 //
-// If the directory exists for the same addresses, it is kept: the cluster may
+// The directory appears whole or not at all. If it exists for the same addresses, it is kept: the cluster may
 // yet accept the key that an earlier request named.
 func WriteNode(clusterDirectory string, member config.Member, members []config.Member, replacedID ledger.NodeID, certificates CertificateOptions) (_ *config.Config, isNew bool, err error) {
 	genesis, err := config.LoadGenesis(clusterDirectory)
 	if err != nil {
 		return nil, false, err
 	}
-	// The new node learns of the replaced one, whose addresses it may have, from the others.
 	peers := slices.DeleteFunc(slices.Clone(members), func(peer config.Member) bool { return peer.ID == replacedID && len(members) > 1 })
 	sources := listNodeDirectories(clusterDirectory, peers)
 	if sources == nil {
 		sources = []string{clusterDirectory}
 	}
-	options := ClusterOptions{Name: genesis.Name, Members: append(slices.Clone(peers), member), Insecure: IsInsecureCluster(clusterDirectory)}
+	options := ClusterOptions{Name: genesis.Name, Members: listConfiguredMembers(member, members, replacedID), Insecure: IsInsecureCluster(clusterDirectory)}
 	if err := config.ValidateMembers(options.Members...); err != nil {
 		return nil, false, fmt.Errorf("%w: %w", ErrInvalidOptions, err)
 	}
@@ -43,17 +43,21 @@ func WriteNode(clusterDirectory string, member config.Member, members []config.M
 		return nil, false, err
 	}
 	nodeDirectory := config.GetNodeDirectory(clusterDirectory, member.ID)
-	if err := os.Mkdir(nodeDirectory, 0o755); errors.Is(err, fs.ErrExist) {
+	if _, err := os.Lstat(nodeDirectory); err == nil {
 		existing, err := loadUnusedNode(clusterDirectory, member)
 		return existing, false, err
-	} else if err != nil {
+	} else if !errors.Is(err, fs.ErrNotExist) {
 		return nil, false, err
 	}
-	defer func() {
-		if err != nil {
-			err = errors.Join(err, os.RemoveAll(nodeDirectory))
-		}
-	}()
+	staging, err := os.MkdirTemp(clusterDirectory, nodeStagingPrefix)
+	if err != nil {
+		return nil, false, err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(staging)) }()
+	stagedDirectory := config.GetNodeDirectory(staging, member.ID)
+	if err := os.Mkdir(stagedDirectory, 0o755); err != nil {
+		return nil, false, err
+	}
 
 	_, signingKey, err := genesis.GenerateMember(member.ID, rand.Reader)
 	if err != nil {
@@ -61,13 +65,23 @@ func WriteNode(clusterDirectory string, member config.Member, members []config.M
 	}
 	trust, err := config.ReadTextFile(config.GetTrustPath(clusterDirectory))
 	if err == nil {
-		err = writeNodeFiles(clusterDirectory, member.ID, options, signingKey, trust)
+		err = writeNodeFiles(staging, member.ID, options, signingKey, trust)
 	}
 	if err == nil && !options.Insecure {
-		certificates, err = inheritTLSSettings(nodeDirectory, sources, certificates)
+		certificates, err = inheritTLSSettings(stagedDirectory, sources, certificates)
 	}
 	if err == nil && !options.Insecure {
-		err = WriteNodeCertificate(clusterDirectory, nodeDirectory, genesis.LedgerID, member, certificates)
+		err = WriteNodeCertificate(clusterDirectory, stagedDirectory, genesis.LedgerID, member, certificates)
+	}
+	if err != nil {
+		return nil, false, err
+	}
+	staged, err := config.Load(config.GetConfigPath(staging, member.ID))
+	if err == nil {
+		err = copyArchiveCredentials(staged, sources)
+	}
+	if err == nil {
+		err = os.Rename(stagedDirectory, nodeDirectory)
 	}
 	if err == nil {
 		err = durable.SyncDirectory(vfs.Default, clusterDirectory)
@@ -76,10 +90,20 @@ func WriteNode(clusterDirectory string, member config.Member, members []config.M
 		return nil, false, err
 	}
 	created, err := config.Load(config.GetConfigPath(clusterDirectory, member.ID))
-	if err != nil {
-		return nil, false, err
+	return created, true, err
+}
+
+// listConfiguredMembers returns the tables of added's config.toml. It omits a member whose address belongs to
+// a replacement, which has a higher ID. Any other stays, since the membership records may hold a former address.
+func listConfiguredMembers(added config.Member, members []config.Member, replacedID ledger.NodeID) []config.Member {
+	sharesAddress := func(a, b config.Member) bool {
+		node := ledger.Node{PeerAddress: a.PeerAddress, ClientAddress: a.ClientAddress}
+		return membership.HasAddress(node, b.PeerAddress) || membership.HasAddress(node, b.ClientAddress)
 	}
-	return created, true, copyArchiveCredentials(created, sources)
+	return append(slices.DeleteFunc(slices.Clone(members), func(member config.Member) bool {
+		return member.ID == replacedID && len(members) > 1 && sharesAddress(member, added) ||
+			slices.ContainsFunc(members, func(other config.Member) bool { return other.ID > member.ID && sharesAddress(member, other) })
+	}), added)
 }
 
 // IsInsecureCluster reports whether init created the cluster without TLS.
@@ -94,6 +118,10 @@ func loadUnusedNode(clusterDirectory string, member config.Member) (*config.Conf
 		if own, _ := existing.GetMember(existing.NodeID); own != member {
 			err = fmt.Errorf("it has the addresses %s and %s", own.PeerAddress, own.ClientAddress)
 		}
+	}
+	// An interrupted run of an earlier release left a part of the files.
+	if err == nil && !existing.Insecure {
+		_, _, err = existing.LoadSecurity(slog.New(slog.DiscardHandler))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s exists, but node %d is no member, so it may be deleted: %w", config.GetNodeDirectory(clusterDirectory, member.ID), member.ID, err)
@@ -132,25 +160,4 @@ func LoadNodes(clusterDirectory string) (nodes []*config.Config, err error) {
 		nodes = append(nodes, node)
 	}
 	return nodes, nil
-}
-
-// UpdateAdminEndpoints edits the endpoints of the first credential, if the
-// cluster directory has one. Lines that the operator added stay.
-func UpdateAdminEndpoints(clusterDirectory string, addedAddresses, removedAddresses []string) error {
-	path := filepath.Join(GetAdminDirectory(clusterDirectory), client.EndpointsFileName)
-	content, err := config.ReadTextFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	endpoints := slices.DeleteFunc(strings.Fields(string(content)), func(endpoint string) bool {
-		return slices.Contains(removedAddresses, strings.TrimPrefix(endpoint, "https://"))
-	})
-	for _, address := range addedAddresses {
-		if !slices.Contains(endpoints, "https://"+address) {
-			endpoints = append(endpoints, "https://"+address)
-		}
-	}
-	return durable.ReplaceFile(vfs.Default, path, []byte(strings.Join(endpoints, "\n")+"\n"))
 }

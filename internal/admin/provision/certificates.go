@@ -173,7 +173,7 @@ func copyFileIfMissing(source, destination string) error {
 
 // installNodeCertificate replaces the files only if the node would accept the new ones.
 func installNodeCertificate(nodeDirectory, ledgerID string, id ledger.NodeID, pair pki.KeyPair, clientAuthorities []byte) (err error) {
-	staging, err := os.MkdirTemp(nodeDirectory, ".certificate-")
+	staging, err := os.MkdirTemp(nodeDirectory, certificateStagingPrefix)
 	if err != nil {
 		return err
 	}

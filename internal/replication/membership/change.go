@@ -96,12 +96,18 @@ func checkAddition(current *ledger.Membership, added ledger.Node) error {
 		}
 		// A replacement may run on the machine of a node that has stopped.
 		for _, address := range []string{added.PeerAddress, added.ClientAddress} {
-			if node.ID != added.ReplacedID && (address == node.PeerAddress || address == node.ClientAddress) {
+			if node.ID != added.ReplacedID && HasAddress(node, address) {
 				return fmt.Errorf("address %q is that of node %d", address, node.ID)
 			}
 		}
 	}
 	return nil
+}
+
+// HasAddress reports whether address is one of node's, in any spelling.
+func HasAddress(node ledger.Node, address string) bool {
+	address = cluster.NormalizeAddress(address)
+	return address == cluster.NormalizeAddress(node.PeerAddress) || address == cluster.NormalizeAddress(node.ClientAddress)
 }
 
 // CheckAvailability returns an error unless the cluster can commit after the
@@ -174,6 +180,9 @@ func PlanRemainingStep(current *ledger.Membership, caughtUpIDs, incompleteIDs []
 			continue // The replaced node may have the last intact copy of a chunk.
 		case node.ReplacedID != 0:
 			next = removeNode(current, node.ReplacedID)
+			// The replaced node may itself have been a replacement that never completed.
+			replaced, _ := current.GetNode(node.ReplacedID)
+			next.Nodes[slices.IndexFunc(next.Nodes, func(kept ledger.Node) bool { return kept.ID == node.ID })].ReplacedID = replaced.ReplacedID
 		default:
 			continue
 		}

@@ -166,13 +166,15 @@ func (r *Replica) sendRefusal(originID ledger.NodeID, refusal membership.Refusal
 	}
 }
 
-// addConfiguredAddresses completes the members of the genesis record, which has no addresses.
+// addConfiguredAddresses gives each member the addresses at which this node reaches it. The genesis
+// record has none, and those of a later record are outdated once an operator has changed them.
 func (r *Replica) addConfiguredAddresses(current *ledger.Membership) *ledger.Membership {
 	completed := *current
 	completed.Nodes = slices.Clone(current.Nodes)
 	for index := range completed.Nodes {
-		if node := &completed.Nodes[index]; node.PeerAddress == "" {
-			node.PeerAddress, node.ClientAddress = r.options.GetAddresses(node.ID)
+		node := &completed.Nodes[index]
+		if peerAddress, clientAddress := r.options.GetAddresses(node.ID); peerAddress != "" {
+			node.PeerAddress, node.ClientAddress = peerAddress, clientAddress
 		}
 	}
 	return &completed

@@ -36,6 +36,8 @@ type Config struct {
 	// KnownMembership and IsRemoved are what the node had learned when it last ran.
 	KnownMembership rejoin.KnownMembership
 	IsRemoved       bool
+	// HasUnownedRemovedMarker is set if an earlier node left a marker that a later Load would take for this node's.
+	HasUnownedRemovedMarker bool
 	// HasMembershipChecksum is false if an earlier release wrote KnownMembership.
 	HasMembershipChecksum bool
 	// Insecure selects plain HTTP without authentication on both ports.

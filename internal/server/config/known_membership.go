@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 
@@ -20,12 +19,8 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// A node writes these files beside config.toml, where they outlast its data directory.
-const (
-	knownMembershipFileName = "members.json"
-	removedFileName         = "removed"
-	removedFileText         = "This node was removed from its cluster. While this file exists, it serves nothing.\n"
-)
+// A node writes this file beside config.toml, where it outlasts its data directory.
+const knownMembershipFileName = "members.json"
 
 type knownMembershipFile struct {
 	FormatVersion int                `json:"format_version"`
@@ -37,10 +32,16 @@ type knownMembershipFile struct {
 
 // loadMembershipFiles sets KnownMembership and IsRemoved.
 func (c *Config) loadMembershipFiles() error {
-	_, err := os.Stat(filepath.Join(c.Directory, removedFileName))
-	if c.IsRemoved = err == nil; err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := c.loadKnownMembership(); err != nil {
+		return err
+	}
+	if err := c.loadRemovedMarker(); err != nil {
 		return fmt.Errorf("check whether this node was removed: %w", err)
 	}
+	return nil
+}
+
+func (c *Config) loadKnownMembership() error {
 	path := filepath.Join(c.Directory, knownMembershipFileName)
 	content, err := ReadTextFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -86,11 +87,6 @@ func (c *Config) SaveKnownMembership(knownMembership rejoin.KnownMembership) err
 		return err
 	}
 	return durable.ReplaceFile(vfs.Default, filepath.Join(c.Directory, knownMembershipFileName), indented.Bytes())
-}
-
-// MarkRemoved makes the next Load set IsRemoved.
-func (c *Config) MarkRemoved() error {
-	return durable.ReplaceFile(vfs.Default, filepath.Join(c.Directory, removedFileName), []byte(removedFileText))
 }
 
 // hasValidMemberIDs requires an initial member to list the initial members, until it

@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 
+	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -112,10 +113,8 @@ func normalizeAddress(address string) (string, error) {
 	switch {
 	case host == "" || ip.IsUnspecified():
 		return "", errors.New("expected a host that others can dial; to listen on every interface, use serve --peer-listen or --client-listen")
-	case err == nil && ip.Zone() == "":
-		host = ip.Unmap().String()
-	case !IsHostName(host):
+	case (err != nil || ip.Zone() != "") && !IsHostName(host):
 		return "", errors.New("expected an IP address or a host name before the port")
 	}
-	return net.JoinHostPort(strings.ToLower(host), strconv.FormatUint(port, 10)), nil
+	return cluster.NormalizeAddress(address), nil
 }

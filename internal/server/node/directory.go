@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,13 +13,8 @@ import (
 
 	"hubbard.example/ledgerkv/internal/base/durable"
 	"hubbard.example/ledgerkv/internal/replication/rejoin"
+	"hubbard.example/ledgerkv/internal/server/config"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
-)
-
-const (
-	// The joined marker lies beside config.toml, on another volume than the data.
-	joinedFileName = "joined"
-	joinedFileText = "This node has joined its cluster. While this file exists, an empty data directory never starts a new ledger.\n"
 )
 
 // dataDirectory holds the locks on a node's files, and the two files that lie
@@ -30,12 +24,14 @@ type dataDirectory struct {
 	syncMarker *rejoin.SyncMarker
 	host       lastHostFile
 	hasJoined  bool
-	joinedPath string
-	closers    []io.Closer
+	// markerNamesLedger is false for the joined marker of an earlier release.
+	markerNamesLedger bool
+	config            *config.Config
+	closers           []io.Closer
 }
 
 func openDataDirectory(options Options) (_ *dataDirectory, err error) {
-	d := &dataDirectory{identity: datadir.NewIdentityFile(options.DataDirectory, options.Config.Genesis, options.Config.NodeID), joinedPath: filepath.Join(options.Config.Directory, joinedFileName)}
+	d := &dataDirectory{identity: datadir.NewIdentityFile(options.DataDirectory, options.Config.Genesis, options.Config.NodeID), config: options.Config}
 	defer func() {
 		if err != nil {
 			err = errors.Join(err, d.close())
@@ -53,10 +49,14 @@ func openDataDirectory(options Options) (_ *dataDirectory, err error) {
 	// The first members of a restored ledger start with data, so an empty disk is a lost one.
 	genesis := options.Config.Genesis
 	isRestored := genesis.Parent != nil && slices.Contains(genesis.GetMemberIDs(), options.Config.NodeID)
-	if _, err := os.Stat(d.joinedPath); err == nil || isRestored {
-		d.hasJoined = true
-	} else if !errors.Is(err, fs.ErrNotExist) {
+	if d.hasJoined, d.markerNamesLedger, err = d.config.HasJoined(); err != nil {
 		return nil, fmt.Errorf("check whether this node has joined before: %w", err)
+	}
+	d.hasJoined = d.hasJoined || isRestored
+	if d.config.HasUnownedRemovedMarker {
+		if err := os.Remove(d.config.GetRemovedMarkerPath()); err != nil {
+			return nil, fmt.Errorf("delete the marker of an earlier node: %w", err)
+		}
 	}
 	return d, d.openSyncMarker(options)
 }
@@ -101,13 +101,13 @@ func (d *dataDirectory) openSyncMarker(options Options) error {
 }
 
 func (d *dataDirectory) markJoined() error {
-	if err := d.host.recordLocation(); err != nil || d.hasJoined {
+	if err := d.host.recordLocation(); err != nil || d.markerNamesLedger {
 		return err
 	}
-	if err := durable.ReplaceFile(vfs.Default, d.joinedPath, []byte(joinedFileText)); err != nil {
+	if err := d.config.MarkJoined(); err != nil && !d.hasJoined {
 		return fmt.Errorf("the configuration directory must be writable at first start: %w", err)
 	}
-	d.hasJoined = true
+	d.hasJoined, d.markerNamesLedger = true, true
 	return nil
 }
 

@@ -158,10 +158,13 @@ func (n *Node) handleRemoval() {
 func (s *supervisor) refuseAfterRemoval(ctx context.Context) {
 	s.members.isRemoved.Store(true)
 	s.transport.SetPeers(s.members.getPeers())
-	if err := s.config.MarkRemoved(); err != nil {
-		s.logger.Warn("cannot record the removal beside config.toml", "error", err)
+	// A marker without an owner gets none here, since it may be that of an earlier node.
+	if !s.config.IsRemoved {
+		if err := s.config.MarkRemoved(); err != nil {
+			s.logger.Warn("cannot record the removal beside config.toml", "error", err)
+		}
 	}
-	s.setUnavailableReason("node %d was removed from the cluster; stop it, and delete its keys and its data directory", s.config.NodeID)
+	s.setUnavailableReason("node %d was removed from the cluster, as %s records; stop it, and delete its keys and its data directory", s.config.NodeID, s.config.GetRemovedMarkerPath())
 	s.members.reportsRemoval.Store(true)
 	s.logger.Warn("not serving", "reason", *s.unavailableReason.Load())
 	<-ctx.Done()
