@@ -33,6 +33,8 @@ type attempt struct {
 	latency time.Duration
 	body    []byte
 	failure *Error
+	// membersHeader is that of the response.
+	membersHeader string
 }
 
 func (a *attempt) isFinal() bool {
@@ -87,7 +89,7 @@ func (c *Client) exchangeMessages(ctx context.Context, a *attempt, r *request) (
 		a.connection = c.pool.takeConnection(a.endpoint)
 	}
 	if a.connection == nil {
-		if a.connection, err = dialEndpoint(ctx, a.endpoint, c.options.TLSConfig); err != nil {
+		if a.connection, err = dialEndpoint(ctx, a.endpoint, &c.options); err != nil {
 			return response{}, err
 		}
 	}
@@ -110,7 +112,7 @@ func (c *Client) completeAttempt(a *attempt, result response, err error) {
 	} else if a.connection != nil {
 		a.connection.close()
 	}
-	a.connection = nil
+	a.connection, a.membersHeader = nil, result.members
 
 	mismatch := c.checkLedgerID(a.endpoint, result.ledgerID)
 	if mismatch == nil {

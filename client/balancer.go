@@ -78,12 +78,12 @@ func (e *endpoint) setToken(token string) error {
 	return nil
 }
 
-// getTLSConfig returns base with a session cache for this endpoint. A shared cache
+// getTLSConfig returns options.TLSConfig with a session cache for this endpoint. A shared cache
 // is keyed by host name, and would mix the sessions of the nodes on one host.
-func (e *endpoint) getTLSConfig(base *tls.Config) *tls.Config {
+func (e *endpoint) getTLSConfig(options *Options) *tls.Config {
 	config := e.tlsConfig.Load()
 	if config == nil {
-		config = cmp.Or(base.Clone(), &tls.Config{})
+		config = cmp.Or(options.TLSConfig.Clone(), &tls.Config{})
 		config.DynamicRecordSizingDisabled = true
 		if config.ClientSessionCache == nil {
 			config.ClientSessionCache = tls.NewLRUClientSessionCache(1)
@@ -91,6 +91,12 @@ func (e *endpoint) getTLSConfig(base *tls.Config) *tls.Config {
 		if e.discovery != nil {
 			e.discovery.requireMemberCertificate(config)
 		}
+		e.tlsConfig.Store(config)
+	}
+	if roots := options.getRoots(0); roots != config.RootCAs {
+		// crypto/tls resumes a session only if its chain still ends in RootCAs.
+		config = config.Clone()
+		config.RootCAs = roots
 		e.tlsConfig.Store(config)
 	}
 	return config

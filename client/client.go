@@ -73,6 +73,9 @@ type Options struct {
 	// Token is a bearer token. It takes precedence over a client certificate,
 	// and is sent over plain HTTP only to loopback.
 	Token string
+
+	// authority is set by LoadCredentials.
+	authority *authorityFile
 }
 
 // Client accesses one cluster. It is safe for concurrent use. An idle Client

@@ -35,6 +35,8 @@ type request struct {
 	ledgerID      string // the Ledger-Id header, if any
 	principalName string // the Ledger-Principal header, if any
 	matching      requestMatching
+	// asksForMembers requests the members from an endpoint that takes no part in discovery.
+	asksForMembers bool
 	// isUnrepeatable ends the call with the first attempt that may have been submitted.
 	isUnrepeatable bool
 	body           []byte
@@ -58,26 +60,39 @@ type connection struct {
 	endpoint *endpoint
 	socket   net.Conn
 	lastUsed time.Time
+	trust    serverTrust
 	// checkedRevision is the revision of the members at which the server's certificate was last accepted.
 	checkedRevision uint64
 	// buffer holds the request while it is written, then the first bytes of the response.
 	buffer []byte
 }
 
-func dialEndpoint(ctx context.Context, target *endpoint, tlsConfig *tls.Config) (*connection, error) {
-	dial := new(net.Dialer).DialContext
+func dialEndpoint(ctx context.Context, target *endpoint, options *Options) (link *connection, err error) {
+	link = &connection{endpoint: target, buffer: make([]byte, 0, connectionBufferBytes)}
 	if target.useTLS {
-		dial = (&tls.Dialer{Config: target.getTLSConfig(tlsConfig)}).DialContext
+		link.socket, link.trust, err = dialTLS(ctx, target.address, options, target.getTLSConfig(options))
+	} else {
+		link.socket, err = new(net.Dialer).DialContext(ctx, "tcp", target.address)
 	}
-	socket, err := dial(ctx, "tcp", target.address)
 	if err != nil {
 		return nil, err
 	}
-	return &connection{endpoint: target, socket: socket, buffer: make([]byte, 0, connectionBufferBytes)}, nil
+	return link, nil
 }
 
-// isCertificateAccepted reports false if the server has been removed from the cluster since the handshake.
+func dialTLS(ctx context.Context, address string, options *Options, config *tls.Config) (net.Conn, serverTrust, error) {
+	socket, err := (&tls.Dialer{Config: config}).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, serverTrust{}, err
+	}
+	return socket, newServerTrust(options, config, socket.(*tls.Conn).ConnectionState()), nil
+}
+
+// isCertificateAccepted reports false if the server has been removed from the cluster since the handshake, or is no longer trusted.
 func (c *connection) isCertificateAccepted() bool {
+	if !c.trust.isTrusted() {
+		return false
+	}
 	secured, isTLS := c.socket.(*tls.Conn)
 	discovery := c.endpoint.discovery
 	if !isTLS || discovery == nil || c.checkedRevision == discovery.owner.revision.Load() {
@@ -118,7 +133,9 @@ func (c *connection) writeRequest(r *request) error {
 	if r.matching.otherPrincipals != "" {
 		message = append(append(message, "\r\n"+headerMatchPrincipals+": "...), r.matching.otherPrincipals...)
 	}
-	if c.endpoint.discovery != nil {
+	if r.asksForMembers {
+		message = append(message, "\r\n"+cluster.AdvertisementHeader+": "+unknownMembersTag...)
+	} else if c.endpoint.discovery != nil {
 		message = append(append(message, "\r\n"+cluster.AdvertisementHeader+": "...), *c.endpoint.discovery.membersTag.Load()...)
 	}
 	if r.contentType != "" {

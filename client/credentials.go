@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 
 	"hubbard.example/ledgerkv/internal/base/textfile"
 )
@@ -81,6 +82,7 @@ func LoadCredentials(directory string) (Options, error) {
 
 // LoadOptions returns Endpoints, LedgerID, Token and TLSConfig from the files. Each
 // handshake rereads the certificate, so it can be renewed in place for the same principal.
+// A Client with these Options also follows the changes of the CA file.
 func (f CredentialFiles) LoadOptions() (Options, error) {
 	contents := map[string]string{}
 	for _, path := range []string{f.Authority, f.Endpoints, f.LedgerID, f.Token} {
@@ -101,6 +103,7 @@ func (f CredentialFiles) LoadOptions() (Options, error) {
 		if !options.TLSConfig.RootCAs.AppendCertsFromPEM([]byte(contents[f.Authority])) {
 			return Options{}, fmt.Errorf("load credentials: %s holds no PEM certificate", f.Authority)
 		}
+		options.authority = newAuthorityFile(f.Authority, options.TLSConfig.RootCAs)
 	}
 	if f.Certificate == "" && f.Key == "" {
 		return options, nil
@@ -109,12 +112,14 @@ func (f CredentialFiles) LoadOptions() (Options, error) {
 	if err != nil {
 		return Options{}, fmt.Errorf("load client certificate %q with key %q: %w", f.Certificate, f.Key, err)
 	}
+	var lastLoaded atomic.Pointer[tls.Certificate]
+	lastLoaded.Store(&initial)
 	options.TLSConfig.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
 		// The two files do not match while they are being replaced.
 		if current, err := tls.LoadX509KeyPair(f.Certificate, f.Key); err == nil {
-			return &current, nil
+			lastLoaded.Store(&current)
 		}
-		return &initial, nil
+		return lastLoaded.Load(), nil
 	}
 	return options, nil
 }

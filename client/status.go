@@ -2,7 +2,10 @@ package client
 
 import (
 	"context"
+	"net/http"
+	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"hubbard.example/ledgerkv/ledger"
@@ -65,6 +68,8 @@ type NodeStatus struct {
 	Detail string `json:"detail,omitempty"`
 	// Alarms describes faults that need an operator, though the node may be ready.
 	Alarms []string `json:"alarms,omitempty"`
+	// UnusedAuthorities names the CAs in the node's ca.crt that could issue a member's certificate, but issued none of the current ones.
+	UnusedAuthorities []string `json:"unused_cas,omitempty"`
 	// Diverged is set if the node has stopped serving because its ledger differs from the cluster's.
 	Diverged bool `json:"diverged,omitempty"`
 	// DamagedChunkCount counts the damaged chunks, and the runs of missing ones, that wait for a copy.
@@ -123,9 +128,10 @@ func (c *Client) GetStatus(ctx context.Context) (NodeStatus, error) {
 }
 
 // GetNodeStatus returns the status of the node at endpointURL, which need not
-// be in Options.Endpoints. It makes a single attempt.
+// be in Options.Endpoints. Another address gets a request only if its certificate names a node of the
+// client's ledger, once that is known, and no token without TLS. It makes a single attempt.
 func (c *Client) GetNodeStatus(ctx context.Context, endpointURL string) (status NodeStatus, err error) {
-	err = c.fetchFromNode(ctx, endpointURL, statusPath, &status)
+	err = c.fetchFromNode(ctx, endpointURL, statusPath, &status, &status)
 	return status, err
 }
 
@@ -165,24 +171,24 @@ func (c *Client) GetNodeStatusWithRoot(ctx context.Context, endpointURL string, 
 	if version != 0 {
 		rootAt = strconv.FormatUint(uint64(version), 10)
 	}
-	err = c.fetchFromNode(ctx, endpointURL, statusPath+"?root_at="+rootAt, &status)
+	err = c.fetchFromNode(ctx, endpointURL, statusPath+"?root_at="+rootAt, &status, &status.NodeStatus)
 	return status, err
 }
 
-// fetchFromNode makes a single attempt, and leaves no connection open.
-func (c *Client) fetchFromNode(ctx context.Context, endpointURL, path string, body any) error {
+// fetchFromNode makes a single attempt, and leaves no connection open. status is body, or a part of it.
+func (c *Client) fetchFromNode(ctx context.Context, endpointURL, path string, body any, status *NodeStatus) error {
 	target, err := parseEndpoint(endpointURL)
-	if err == nil {
+	if err == nil && (target.useTLS || c.options.isConfiguredAddress(target.address)) {
 		err = target.setToken(c.options.Token)
 	}
 	if err != nil {
 		return newError(ErrInvalidRequest, "%v", err)
 	}
 	if target.useTLS {
-		target.tlsConfig.Store(c.options.newNodeTLSConfig(target.address))
+		target.tlsConfig.Store(c.options.newNodeTLSConfig(target.address, strings.TrimPrefix(c.getLedgerID(), anyLedgerID)))
 	}
 	a := attempt{endpoint: target, startTime: time.Now()}
-	c.runAttempt(ctx, &a, &request{target: path})
+	c.runAttempt(ctx, &a, &request{target: path, asksForMembers: c.discovery != nil})
 	c.pool.closeConnections(target)
 	if a.failure == nil {
 		a.failure = decodeBody(a.body, body)
@@ -190,5 +196,16 @@ func (c *Client) fetchFromNode(ctx context.Context, endpointURL, path string, bo
 	if a.failure != nil {
 		return a.failure
 	}
+	c.recordStatusResponse(target.address, status.LedgerID, a.membersHeader)
 	return nil
+}
+
+// recordStatusResponse takes the ledger and the members from the status of an endpoint that other calls would use.
+// A node reports its status whichever ledger it serves, and a client behind a proxy must not start to follow the members.
+func (c *Client) recordStatusResponse(address, ledgerID, membersHeader string) {
+	endpoints := c.balancer.listEndpoints()
+	index := slices.IndexFunc(endpoints, func(source *endpoint) bool { return source.hasAddress(address) })
+	if index >= 0 && ledgerID != "" && strings.Trim(ledgerID, "0123456789abcdef") == "" && c.checkLedgerID(endpoints[index], ledgerID) == nil {
+		c.recordResponse(endpoints[index], http.StatusOK, membersHeader)
+	}
 }

@@ -148,7 +148,7 @@ func (w *watchCall) receiveEvents(ctx context.Context, target *endpoint) *Error 
 	}
 	dialContext, cancel := context.WithTimeout(ctx, w.getSilenceTimeout())
 	defer cancel()
-	link, err := dialEndpoint(dialContext, target, w.client.options.TLSConfig)
+	link, err := dialEndpoint(dialContext, target, &w.client.options)
 	if err != nil {
 		return describeFailure(err)
 	}
@@ -181,6 +181,9 @@ func (w *watchCall) receiveEvents(ctx context.Context, target *endpoint) *Error 
 			return failure
 		} else if err = cmp.Or(err, ctx.Err()); err != nil {
 			return describeFailure(err)
+		}
+		if !link.trust.isTrusted() {
+			return describeFailure(errServerUntrusted)
 		}
 		isProgress, id := len(event.Writes) == 0, event.TransactionID
 		if id.Version <= w.options.After.Version && (!isProgress || id != w.options.After) {

@@ -133,6 +133,20 @@ groups:
         expr: ledgerkv_tls_ca_expiry_timestamp_seconds - time() < 60 * 86400
         labels: {severity: warning}
         annotations: {summary: "A CA certificate expires within 60 days."}
+      - alert: LedgerkvCertificateReloadFailing
+        expr: ledgerkv_tls_reload_failing == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The node's TLS files are invalid. It uses the previous ones, and cannot restart."}
+      - alert: LedgerkvNodeRestarting
+        expr: changes(process_start_time_seconds{job="ledgerkv"}[30m]) >= 3
+        labels: {severity: warning}
+        annotations: {summary: "The node has restarted three times within 30 minutes."}
+      - alert: LedgerkvConnectionsRefused
+        expr: rate(ledgerkv_admission_refusals_total{resource="connections"}[5m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The node closes new client connections, because it has reached its limit."}
       - alert: LedgerkvUpgradeNotFinalized
         expr: max by (cluster) (max_over_time(ledgerkv_upgrade_finalize_pending[1h])) == 1
         for: 24h

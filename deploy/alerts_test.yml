@@ -319,3 +319,33 @@ tests:
         exp_alerts:
           - exp_labels: {cluster: bad, severity: warning}
             exp_annotations: {summary: "The cluster has no backup and no archive."}
+  - interval: 1m
+    input_series:
+      - {series: 'ledgerkv_tls_reload_failing{job="ledgerkv",cluster="bad",instance="bad1"}', values: 1x30}
+      - {series: 'ledgerkv_tls_reload_failing{job="ledgerkv",cluster="good",instance="good1"}', values: 0x22 1x7}
+    alert_rule_test:
+      - alertname: LedgerkvCertificateReloadFailing
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {job: ledgerkv, cluster: bad, instance: bad1, severity: warning}
+            exp_annotations: {summary: "The node's TLS files are invalid. It uses the previous ones, and cannot restart."}
+  - interval: 1m
+    input_series:
+      - {series: 'process_start_time_seconds{job="ledgerkv",cluster="bad",instance="bad1"}', values: 0+60x30}
+      - {series: 'process_start_time_seconds{job="ledgerkv",cluster="good",instance="good1"}', values: 0x10 600x20}
+    alert_rule_test:
+      - alertname: LedgerkvNodeRestarting
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {job: ledgerkv, cluster: bad, instance: bad1, severity: warning}
+            exp_annotations: {summary: "The node has restarted three times within 30 minutes."}
+  - interval: 1m
+    input_series:
+      - {series: 'ledgerkv_admission_refusals_total{job="ledgerkv",cluster="bad",instance="bad1",resource="connections"}', values: 0+10x30}
+      - {series: 'ledgerkv_admission_refusals_total{job="ledgerkv",cluster="good",instance="good1",resource="connections"}', values: 5x30}
+    alert_rule_test:
+      - alertname: LedgerkvConnectionsRefused
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {job: ledgerkv, cluster: bad, instance: bad1, resource: connections, severity: warning}
+            exp_annotations: {summary: "The node closes new client connections, because it has reached its limit."}

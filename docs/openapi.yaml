@@ -1450,6 +1450,7 @@ components:
         ready: {type: boolean}
         detail: {type: string, description: Why the node is not ready.}
         alarms: {type: array, items: {type: string}, description: "Faults that need an operator, such as a wrong clock."}
+        unused_cas: {type: array, items: {type: string}, description: "CAs in the node's ca.crt that could issue a member's certificate, but issued none of the current ones."}
         diverged: {type: boolean, description: "The node has stopped serving because its ledger differs from the cluster's."}
         damaged_chunk_count: {type: integer, description: "Damaged chunks, and runs of missing ones, that wait for a copy."}
         checkpoint_version: {$ref: "#/components/schemas/Version"}

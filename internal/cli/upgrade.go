@@ -62,6 +62,9 @@ func (p *resultPrinter) printBuilds(report fleet.ClusterReport) {
 	p.printAlignedRows(rows)
 	fmt.Fprintln(p)
 	p.printUpgradeState(report.Versions)
+	for _, sentence := range report.DescribeUnusedAuthorities() {
+		fmt.Fprintf(p, "The %s.\n", sentence)
+	}
 }
 
 func (p *resultPrinter) printUpgradeState(versions fleet.Versions) {
@@ -109,7 +112,8 @@ func newUpgradeFinalizeCommand() *cobra.Command {
 refuses the data directories, and the nodes refuse it as a peer.
 
 The command is refused, and changes nothing, unless every member, learners too,
-is up and supports the version. It needs the admin right, and may be repeated.`,
+is up and supports the version, and every CA of clients has moved from ca.crt to
+client-ca.crt. It needs the admin right, and may be repeated.`,
 		Example: "  ledgerkv upgrade finalize --cluster-dir cluster",
 		Args:    cobra.NoArgs,
 	}

@@ -47,14 +47,17 @@ class Attempt:
         balancer.count_attempts(endpoint, 1)
         connection, is_reusable = balancer.take_connection(endpoint), False
         try:
-            connection = connection or (yield from dial_endpoint(endpoint, transport.tls_context))
+            while connection and not transport.is_trusted(connection):
+                connection.socket.close()
+                connection = balancer.take_connection(endpoint)
+            connection = connection or (yield from dial_endpoint(endpoint, transport.get_tls_context()))
             self._is_sent = True
             head = yield from connection.send_request(transport.encode_request(endpoint, request))
             transport.record_response(endpoint, head)
             self.body = yield from connection.read_body()
             # TLS 1.3 sends the ticket after the handshake.
             if connection.response_count == 1 and isinstance(connection.socket, ssl.SSLSocket):
-                endpoint.tls_session = connection.socket.session
+                endpoint.tls_session = (connection.socket.context, connection.socket.session)
             is_reusable = connection.is_reusable() and head.status != 401
             if head.status != 200:
                 self.failure = describe_response(endpoint, head.status, self.body)

@@ -45,7 +45,7 @@ class Endpoint:
         self.members_tag = "0"
         self.has_failed = False
         self.address_index = 0
-        self.tls_session: ssl.SSLSession | None = None
+        self.tls_session: tuple[ssl.SSLContext, ssl.SSLSession | None] | None = None
         # Guarded by the lock of the balancer.
         self.attempt_count = 0
         self.failure_count = 0

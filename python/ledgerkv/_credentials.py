@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from ._files import read_text_file
+from ._trust import AuthorityFile, create_tls_context
 
 
 @dataclass(frozen=True)
@@ -23,19 +24,11 @@ class Credentials:
     """May hold a client certificate. The default trusts the system's roots."""
     members_file: Path | None = None
     """Keeps the discovered members across restarts."""
-
-
-def create_tls_context(authority_pem: str | None = None) -> ssl.SSLContext:
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-    if authority_pem is None:
-        context.load_default_certs()
-    else:
-        context.load_verify_locations(cadata=authority_pem.encode("ascii", "ignore").decode())
-    return context
+    _authority: AuthorityFile | None = field(default=None, repr=False, compare=False)
 
 
 def load_credentials(directory: str | os.PathLike[str]) -> Credentials:
-    """Reads a credentials directory, as `ledgerkv init` and `ledgerkv principal add` write it."""
+    """Reads a credentials directory, as `ledgerkv init` and `ledgerkv principal add` write it. A running client follows the changes of ca.crt."""
     names = set(os.listdir(directory))
     path = Path(directory).absolute()
 
@@ -48,9 +41,11 @@ def load_credentials(directory: str | os.PathLike[str]) -> Credentials:
     if not names & {"ca.crt", "endpoints", "token", "client.crt"}:
         raise ValueError(f"{path} has none of the files ca.crt, endpoints, token and client.crt")
     try:
-        context = create_tls_context(read_file("ca.crt"))
-        if names & {"client.crt", "client.key"}:
+        authority_pem, has_certificate = read_file("ca.crt"), bool(names & {"client.crt", "client.key"})
+        context = create_tls_context(authority_pem)
+        if has_certificate:
             context.load_cert_chain(path / "client.crt", path / "client.key")
+        authority = AuthorityFile(path, authority_pem, context, has_certificate) if authority_pem else None
     except OSError as error:
         raise ValueError(f"load ca.crt, client.crt and client.key of {path}: {error}") from error
-    return Credentials((read_file("endpoints") or "").split(), read_file("ledger_id"), read_file("token"), context, path / "discovered.json")
+    return Credentials((read_file("endpoints") or "").split(), read_file("ledger_id"), read_file("token"), context, path / "discovered.json", authority)

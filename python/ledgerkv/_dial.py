@@ -2,11 +2,13 @@
 
 from __future__ import annotations
 
+import math
 import os
 import selectors
 import socket
 import ssl
 import threading
+import time
 from concurrent.futures import Future
 from typing import Any, TypeAlias, cast
 
@@ -51,9 +53,10 @@ def _connect_address(endpoint: Endpoint, address: _AddressInfo, tls_context: ssl
         if error_number := link.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR):
             raise OSError(error_number, os.strerror(error_number))
         if tls_context:
-            link = secured = tls_context.wrap_socket(link, server_hostname=endpoint.host, do_handshake_on_connect=False, session=endpoint.tls_session)
+            session_context, session = endpoint.tls_session or (None, None)
+            link = secured = tls_context.wrap_socket(link, server_hostname=endpoint.host, do_handshake_on_connect=False, session=session if session_context is tls_context else None)
             yield from retry_until_ready(secured, secured.do_handshake, selectors.EVENT_READ)
-            return Connection(link, _check_member_certificate(secured, endpoint))
+            return Connection(link, _check_member_certificate(secured, endpoint), _check_expiry(secured, endpoint))
         return Connection(link)
     except BaseException:
         link.close()
@@ -69,6 +72,16 @@ def _check_member_certificate(secured: ssl.SSLSocket, endpoint: Endpoint) -> fro
     if ledger_id and not any(uri.startswith(f"ledgerkv://{ledger_id}/") for uri in uris):
         raise ssl.SSLCertVerificationError(ssl.SSL_ERROR_SSL, f"the certificate names no node of ledger {ledger_id}")
     return uris
+
+
+def _check_expiry(secured: ssl.SSLSocket, endpoint: Endpoint) -> float:
+    """Returns when the certificate expires. A resumed session has that of its first handshake, which OpenSSL does not verify again."""
+    not_after = (secured.getpeercert() or {}).get("notAfter")
+    expiry_time = ssl.cert_time_to_seconds(str(not_after)) if not_after else math.inf
+    if time.time() > expiry_time:
+        endpoint.tls_session = None
+        raise ConnectionError(f"the certificate of the resumed session expired at {not_after}")
+    return expiry_time
 
 
 def dial_endpoint(endpoint: Endpoint, tls_context: ssl.SSLContext | None) -> Steps[Connection]:

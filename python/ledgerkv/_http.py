@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 import re
 import selectors
 import socket
@@ -50,8 +51,9 @@ class ResponseHead:
 class Connection:
     """Has at most one request in flight."""
 
-    def __init__(self, link: socket.socket, certificate_uris: frozenset[str] = frozenset()) -> None:
+    def __init__(self, link: socket.socket, certificate_uris: frozenset[str] = frozenset(), certificate_expiry_time: float = math.inf) -> None:
         self.certificate_uris = certificate_uris
+        self.certificate_expiry_time = certificate_expiry_time
         self.socket = link
         self.response_count = 0
         self._buffer = bytearray()

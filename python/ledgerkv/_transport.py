@@ -6,15 +6,17 @@ import os
 import re
 import ssl
 import threading
+import time
 from dataclasses import dataclass
 
 from ._balancer import Balancer, Endpoint
 from ._codec import decode_failure, decode_json
-from ._credentials import Credentials, create_tls_context
+from ._credentials import Credentials
 from ._discovery import LEDGER_ID_PATTERN, MemberDiscovery
 from ._errors import LedgerError
 from ._hedging import HedgePolicy, LatencyClass
-from ._http import ResponseHead
+from ._http import Connection, ResponseHead
+from ._trust import CHECK_INTERVAL_SECONDS, create_tls_context
 
 
 @dataclass
@@ -56,7 +58,9 @@ class Transport:
             if credentials.token and endpoint.scheme == "http" and not endpoint.is_loopback():
                 raise ValueError(f"endpoint {endpoint.url} would receive the token unencrypted; use https")
         schemes = {endpoint.scheme for endpoint in self.balancer.endpoints}
-        self.tls_context = credentials.tls_context or (create_tls_context() if "https" in schemes else None)
+        self._tls_context = credentials.tls_context or (create_tls_context() if "https" in schemes else None)
+        # A caller's own context is never replaced.
+        self._authority = credentials._authority if credentials._authority and credentials._authority.initial_context is self._tls_context else None
         self.attempt_timeout = attempt_timeout
         self.hedging = HedgePolicy(min_hedge_delay)
         self.closed = threading.Event()
@@ -75,6 +79,14 @@ class Transport:
         if discover_members and (schemes == {"https"} or schemes == {"http"} and not credentials.token):
             self.discovery = MemberDiscovery(self.balancer, credentials)
             self.ledger_id = self.discovery.load_members() or self.ledger_id
+
+    def get_tls_context(self, max_age_seconds: float = 0.0) -> ssl.SSLContext | None:
+        return self._authority.get_context(max_age_seconds) if self._authority else self._tls_context
+
+    def is_trusted(self, connection: Connection) -> bool:
+        """Reports False once the CAs have changed since the handshake, or the server's certificate has expired."""
+        link = connection.socket
+        return not isinstance(link, ssl.SSLSocket) or link.context is self.get_tls_context(CHECK_INTERVAL_SECONDS) and time.time() <= connection.certificate_expiry_time
 
     def check_usable(self) -> None:
         if os.getpid() != self._process_id:

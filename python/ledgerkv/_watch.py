@@ -64,13 +64,16 @@ def _receive_events(
         query["after"] = position
     message = transport.encode_request(endpoint, Request("/v1/watch?" + urllib.parse.urlencode(query), LatencyClass.BULK))
     try:
-        connection = run_steps(dial_endpoint(endpoint, transport.tls_context), get_silence_timeout())
+        connection = run_steps(dial_endpoint(endpoint, transport.get_tls_context()), get_silence_timeout())
         with connection.socket:
             head = run_steps(connection.send_request(message), get_silence_timeout())
             transport.record_response(endpoint, head)
             if head.status != 200:
                 raise describe_response(endpoint, head.status, run_steps(connection.read_body(MAX_HEAD_BYTES), get_silence_timeout()))
-            yield from parse_events(iter(lambda: run_steps(connection.read_body_part(), get_silence_timeout()), b""))
+            for event in parse_events(iter(lambda: run_steps(connection.read_body_part(), get_silence_timeout()), b"")):
+                if not transport.is_trusted(connection):
+                    raise ConnectionError("the trusted CAs have changed, or the server's certificate has expired")
+                yield event
         raise ProtocolError("the watch ended")
     except OSError as error:
         raise describe_io_error(endpoint, error) from error

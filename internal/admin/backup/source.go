@@ -89,7 +89,7 @@ func (s *clusterSource) cloneSource() *clusterSource {
 func (s *clusterSource) sortEndpoints(ctx context.Context, connection *client.Client, preferredID ledger.NodeID) {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	ranks := make([]int, len(s.endpoints))
+	ranks, formerEndpoints := make([]int, len(s.endpoints)), connection.GetEndpoints()
 	var requests sync.WaitGroup
 	for index, endpoint := range s.endpoints {
 		requests.Go(func() {
@@ -105,6 +105,12 @@ func (s *clusterSource) sortEndpoints(ctx context.Context, connection *client.Cl
 		})
 	}
 	requests.Wait()
+	// The responses may have named new members.
+	for _, endpoint := range connection.GetEndpoints() {
+		if !slices.Contains(formerEndpoints, endpoint) && !slices.Contains(s.endpoints, endpoint) {
+			s.endpoints, ranks = append(s.endpoints, endpoint), slices.Concat(ranks, []int{2})
+		}
+	}
 	unsorted := slices.Clone(s.endpoints)
 	getRank := func(endpoint string) int { return ranks[slices.Index(unsorted, endpoint)] }
 	slices.SortStableFunc(s.endpoints, func(left, right string) int { return cmp.Compare(getRank(left), getRank(right)) })

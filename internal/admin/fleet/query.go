@@ -53,9 +53,16 @@ func QueryCluster(ctx context.Context, connection *client.Client, endpoints []st
 	for _, endpoint := range endpoints {
 		nodes = append(nodes, NodeReport{Endpoint: normalizeEndpoint(endpoint)})
 	}
+	formerEndpoints := connection.GetEndpoints()
 	runStage(0.5, func(ctx context.Context) { queryNodes(ctx, connection, nodes) })
+	// The responses may have shown that an endpoint is no longer a member's.
+	currentEndpoints := connection.GetEndpoints()
+	nodes = slices.DeleteFunc(nodes, func(node NodeReport) bool {
+		return node.Status == nil && slices.Contains(formerEndpoints, node.Endpoint) && !slices.Contains(currentEndpoints, node.Endpoint)
+	})
+	queriedCount := len(nodes)
 	nodes = addUnlistedMembers(nodes)
-	runStage(0.75, func(ctx context.Context) { queryNodes(ctx, connection, nodes[len(endpoints):]) })
+	runStage(0.75, func(ctx context.Context) { queryNodes(ctx, connection, nodes[queriedCount:]) })
 	nodes = removeAliases(nodes)
 	runStage(1, func(ctx context.Context) { compareRoots(ctx, connection, nodes) })
 	report := newClusterReport(nodes, options.MaxLag)

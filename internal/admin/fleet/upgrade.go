@@ -109,10 +109,23 @@ func (r *ClusterReport) checkFinalization(options FinalizeOptions) error {
 			reasons = append(reasons, err.Error())
 		}
 	}
+	if r.ClusterVersion < options.Target {
+		reasons = append(reasons, r.DescribeUnusedAuthorities()...)
+	}
 	if len(reasons) > 0 {
 		return errors.New(strings.Join(reasons, "; "))
 	}
 	return nil
+}
+
+// DescribeUnusedAuthorities has a sentence for each node whose peer port trusts a CA that no member needs.
+func (r *ClusterReport) DescribeUnusedAuthorities() (sentences []string) {
+	for _, node := range r.Nodes {
+		if node.Status != nil && len(node.Status.UnusedAuthorities) > 0 {
+			sentences = append(sentences, cluster.DescribeUnusedAuthorities(node.NodeID, node.Status.UnusedAuthorities))
+		}
+	}
+	return sentences
 }
 
 // FinalizeCluster finalizes the upgrade of the cluster at endpoints.

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"fmt"
 	"time"
 
 	"hubbard.example/ledgerkv/ledger"
@@ -63,6 +64,8 @@ type Status struct {
 	Detail string `json:"detail,omitempty"`
 	// Alarms describes faults that need an operator, though the node may be ready.
 	Alarms []string `json:"alarms,omitempty"`
+	// UnusedAuthorities names the CAs in ca.crt that could issue a member's certificate, but issued none of the current ones.
+	UnusedAuthorities []string `json:"unused_cas,omitempty"`
 	// Diverged is set if the node has stopped serving because its ledger differs from the cluster's.
 	Diverged bool `json:"diverged,omitempty"`
 	// DamagedChunkCount counts the damaged chunks, and the runs of missing ones, that wait for a copy.
@@ -78,4 +81,9 @@ type Status struct {
 	// Root is that of this node's own ledger at RootVersion. Both are set on request only.
 	RootVersion ledger.Version `json:"root_version,omitempty"`
 	Root        string         `json:"root,omitempty"`
+}
+
+// DescribeUnusedAuthorities explains the Status.UnusedAuthorities of node id.
+func DescribeUnusedAuthorities(id ledger.NodeID, subjects []string) string {
+	return fmt.Sprintf("ca.crt of node %d lets %.128q issue members' certificates, though no member has one from there; move a CA of clients to client-ca.crt, and remove any other", id, subjects)
 }

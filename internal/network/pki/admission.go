@@ -40,6 +40,17 @@ type LimitedConnection struct {
 	element     atomic.Pointer[list.Element]
 	readBytes   int
 	isUnlimited atomic.Bool
+	// OnClose, unless nil, is called by every Close. It is set before the connection is used.
+	OnClose func()
+	// socketMutex orders ReplaceSocket and Close.
+	socketMutex sync.Mutex
+}
+
+// ReplaceSocket sets Conn, for the only goroutine that reads and writes. Any goroutine may call Close meanwhile.
+func (c *LimitedConnection) ReplaceSocket(socket net.Conn) {
+	c.socketMutex.Lock()
+	defer c.socketMutex.Unlock()
+	c.Conn = socket
 }
 
 // FinishHandshake removes the limit on bytes.
@@ -83,5 +94,11 @@ func (c *LimitedConnection) CloseWrite() error {
 // Close also frees the connection's slot in its AdmissionLimit.
 func (c *LimitedConnection) Close() error {
 	c.releaseSlot()
-	return c.Conn.Close()
+	if c.OnClose != nil {
+		c.OnClose()
+	}
+	c.socketMutex.Lock()
+	socket := c.Conn
+	c.socketMutex.Unlock()
+	return socket.Close()
 }

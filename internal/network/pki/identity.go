@@ -2,6 +2,7 @@ package pki
 
 import (
 	"bytes"
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -17,6 +18,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"hubbard.example/ledgerkv/internal/base/timing"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -37,14 +39,16 @@ func IsNodeCertificate(certificate *x509.Certificate) bool {
 	return slices.ContainsFunc(certificate.URIs, func(uri *url.URL) bool { return uri.Scheme == nodeURIScheme })
 }
 
-// Identity holds a node's certificate and its trusted CAs. A handshake rereads
-// their files if reloadInterval has passed. It is safe for concurrent use.
+// Identity holds a node's certificate and its trusted CAs. WatchFiles rereads their files,
+// and so does a handshake if reloadInterval has passed. It is safe for concurrent use.
 type Identity struct {
 	directory string
 	ledgerID  string
 	nodeID    ledger.NodeID
 	logger    *slog.Logger
 	current   atomic.Pointer[material]
+	// peerChains maps a ledger.NodeID to the verified []*x509.Certificate of the last dial.
+	peerChains sync.Map
 
 	reloadMutex sync.Mutex
 	reloadedAt  time.Time
@@ -52,13 +56,28 @@ type Identity struct {
 	isStale     atomic.Bool
 }
 
-// material is one validated version of the files.
-type material struct {
-	files       [4][]byte
+// memberFiles is one validated version of ca.crt, node.crt and node.key.
+type memberFiles struct {
+	contents    [3][]byte
 	certificate tls.Certificate
+	// chain is the verified one of certificate.
+	chain       []*x509.Certificate
+	authorities []*x509.Certificate
+	memberRoots *x509.CertPool
+}
+
+// material adds one validated version of client-ca.crt.
+type material struct {
+	*memberFiles
+	clientAuthorities []*x509.Certificate
 	// clientRoots includes memberRoots.
-	memberRoots, clientRoots *x509.CertPool
-	authorityExpiresAt       time.Time
+	clientRoots *x509.CertPool
+	// replaced is closed when another material is current.
+	replaced chan struct{}
+}
+
+func newMaterial(files *memberFiles, clientAuthorities []*x509.Certificate) *material {
+	return &material{files, clientAuthorities, newPool(slices.Concat(files.authorities, clientAuthorities)), make(chan struct{})}
 }
 
 // LoadIdentity reads ca.crt, client-ca.crt, node.crt and node.key from directory, and checks
@@ -68,45 +87,39 @@ func LoadIdentity(directory, ledgerID string, nodeID ledger.NodeID, logger *slog
 		directory: directory, ledgerID: ledgerID, nodeID: nodeID, logger: logger,
 		reloadedAt: time.Now(), failureLog: rate.Sometimes{Interval: time.Minute},
 	}
-	loaded, err := identity.loadMaterial(nil)
-	if err != nil {
+	files, filesErr := identity.loadMemberFiles(nil)
+	clientAuthorities, clientErr := identity.loadClientAuthorities()
+	if err := errors.Join(filesErr, clientErr); err != nil {
 		return nil, fmt.Errorf("load the TLS certificate: %w", err)
 	}
-	identity.current.Store(loaded)
+	identity.current.Store(newMaterial(files, clientAuthorities))
 	return identity, nil
 }
 
-// loadMaterial returns previous if the files have not changed.
-func (i *Identity) loadMaterial(previous *material) (*material, error) {
+func (i *Identity) loadClientAuthorities() ([]*x509.Certificate, error) {
+	authorities, err := ReadCertificates(filepath.Join(i.directory, ClientAuthorityFileName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return authorities, err
+}
+
+// loadMemberFiles returns previous if the files have not changed.
+func (i *Identity) loadMemberFiles(previous *memberFiles) (*memberFiles, error) {
 	authorityPath, certificatePath := filepath.Join(i.directory, AuthorityFileName), filepath.Join(i.directory, NodeCertificateFileName)
 	pair, pairErr := readKeyPair(certificatePath, filepath.Join(i.directory, NodeKeyFileName))
-	authorityContent, authorityErr := readFile(authorityPath)
-	clientAuthorityPath := filepath.Join(i.directory, ClientAuthorityFileName)
-	clientAuthorityContent, clientAuthorityErr := readFile(clientAuthorityPath)
-	hasClientAuthorities := !errors.Is(clientAuthorityErr, fs.ErrNotExist)
-	if !hasClientAuthorities {
-		clientAuthorityErr = nil
-	}
-	if err := errors.Join(pairErr, authorityErr, clientAuthorityErr); err != nil {
+	authorityContent, err := readFile(authorityPath)
+	if err := errors.Join(pairErr, err); err != nil {
 		return nil, err
 	}
-	loaded := &material{files: [4][]byte{authorityContent, clientAuthorityContent, pair.Certificate, pair.Key}}
-	if previous != nil && slices.EqualFunc(previous.files[:], loaded.files[:], bytes.Equal) {
+	loaded := &memberFiles{contents: [3][]byte{authorityContent, pair.Certificate, pair.Key}}
+	if previous != nil && slices.EqualFunc(previous.contents[:], loaded.contents[:], bytes.Equal) {
 		return previous, nil
 	}
-	authorities, err := parseCertificates(authorityContent)
-	if err != nil {
+	if loaded.authorities, err = parseCertificates(authorityContent); err != nil {
 		return nil, fmt.Errorf("%s: %w", authorityPath, err)
 	}
-	loaded.memberRoots = newPool(authorities)
-	if hasClientAuthorities {
-		clientAuthorities, err := parseCertificates(clientAuthorityContent)
-		if err != nil {
-			return nil, fmt.Errorf("%s: %w", clientAuthorityPath, err)
-		}
-		authorities = append(authorities, clientAuthorities...)
-	}
-	loaded.clientRoots = newPool(authorities)
+	loaded.memberRoots = newPool(loaded.authorities)
 	if loaded.certificate, err = tls.X509KeyPair(pair.Certificate, pair.Key); err != nil {
 		return nil, fmt.Errorf("%s with %s: %w", certificatePath, NodeKeyFileName, err)
 	}
@@ -114,57 +127,63 @@ func (i *Identity) loadMaterial(previous *material) (*material, error) {
 	if err == nil {
 		err = i.CheckNodeName(presented[0], i.nodeID)
 	}
-	var chain []*x509.Certificate
 	if err == nil {
-		chain, err = loaded.verifyMemberChain(presented)
+		loaded.chain, err = loaded.verifyMemberChain(presented)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s, which needs the usages serverAuth and clientAuth and an issuer in %s: %w", certificatePath, AuthorityFileName, err)
 	}
-	loaded.authorityExpiresAt = slices.MinFunc(chain[min(1, len(chain)-1):], func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter
 	return loaded, nil
 }
 
-// verifyMemberChain requires both usages in either direction, so a CA that is limited to clientAuth issues no member.
-func (m *material) verifyMemberChain(presented []*x509.Certificate) ([]*x509.Certificate, error) {
-	if _, err := verifyChain(presented, m.memberRoots, x509.ExtKeyUsageClientAuth); err != nil {
-		return nil, err
+// WatchFiles applies changes of the files until ctx ends. Open connections have no handshake that would.
+func (i *Identity) WatchFiles(ctx context.Context) {
+	for timing.SleepUntilTick(ctx, reloadInterval) {
+		i.ReloadFiles()
 	}
-	return verifyChain(presented, m.memberRoots, x509.ExtKeyUsageServerAuth)
 }
 
-func verifyChain(presented []*x509.Certificate, roots *x509.CertPool, usage x509.ExtKeyUsage) ([]*x509.Certificate, error) {
-	chains, err := presented[0].Verify(x509.VerifyOptions{Roots: roots, Intermediates: newPool(presented[1:]), KeyUsages: []x509.ExtKeyUsage{usage}})
-	if err != nil {
-		return nil, err
-	}
-	return chains[0], nil
-}
-
-// getMaterial keeps the last valid files, since an operator replaces them one at a time.
-func (i *Identity) getMaterial() *material {
-	if !i.reloadMutex.TryLock() {
-		return i.current.Load()
-	}
+// ReloadFiles rereads the files now.
+func (i *Identity) ReloadFiles() {
+	i.reloadMutex.Lock()
 	defer i.reloadMutex.Unlock()
-	previous := i.current.Load()
-	if time.Since(i.reloadedAt) < reloadInterval {
-		return previous
+	i.reloadLocked()
+}
+
+func (i *Identity) getMaterial() *material {
+	if i.reloadMutex.TryLock() {
+		defer i.reloadMutex.Unlock()
+		if time.Since(i.reloadedAt) >= reloadInterval {
+			i.reloadLocked()
+		}
 	}
+	return i.current.Load()
+}
+
+// reloadLocked keeps the last valid files, since an operator replaces them one at a time.
+// client-ca.crt is independent of the others, so that a fault in those cannot keep a removed CA trusted.
+func (i *Identity) reloadLocked() {
+	previous := i.current.Load()
 	i.reloadedAt = time.Now()
-	loaded, err := i.loadMaterial(previous)
-	i.isStale.Store(err != nil)
-	if err != nil {
+	files, filesErr := i.loadMemberFiles(previous.memberFiles)
+	if filesErr != nil {
+		files = previous.memberFiles
+	}
+	clientAuthorities, clientErr := i.loadClientAuthorities()
+	if clientErr != nil {
+		clientAuthorities = previous.clientAuthorities
+	}
+	err := errors.Join(filesErr, clientErr)
+	if i.isStale.Store(err != nil); err != nil {
 		i.failureLog.Do(func() {
 			i.logger.Error("the TLS files are invalid; the previous certificate stays in use", "error", err)
 		})
-		return previous
 	}
-	if loaded != previous {
-		i.current.Store(loaded)
-		i.logger.Info("reloaded the TLS certificate", "expires_at", loaded.certificate.Leaf.NotAfter)
+	if files != previous.memberFiles || !slices.EqualFunc(clientAuthorities, previous.clientAuthorities, (*x509.Certificate).Equal) {
+		i.current.Store(newMaterial(files, clientAuthorities))
+		close(previous.replaced)
+		i.logger.Info("reloaded the TLS certificate", "expires_at", files.certificate.Leaf.NotAfter)
 	}
-	return loaded
 }
 
 // State describes the certificates in use.
@@ -177,8 +196,13 @@ type State struct {
 
 // GetState rereads the files like a handshake.
 func (i *Identity) GetState() State {
-	current := i.getMaterial()
-	return State{current.certificate.Leaf.NotAfter, current.authorityExpiresAt, i.isStale.Load()}
+	chain := i.getMaterial().chain
+	return State{chain[0].NotAfter, getExpiry(chain[min(1, len(chain)-1):]), i.isStale.Load()}
+}
+
+// GetExpiry returns when the node's certificate, or a CA of its chain, expires. It reads no file.
+func (i *Identity) GetExpiry() time.Time {
+	return getExpiry(i.current.Load().chain)
 }
 
 // CheckNodeName returns an error unless certificate names member id of this ledger.
@@ -188,10 +212,4 @@ func (i *Identity) CheckNodeName(certificate *x509.Certificate, id ledger.NodeID
 		return fmt.Errorf("certificate has the URIs %.300q, expected %s", fmt.Sprint(certificate.URIs), expected)
 	}
 	return nil
-}
-
-// IsTrustedClient reports whether presented is a valid client certificate from a trusted CA.
-func (i *Identity) IsTrustedClient(presented []*x509.Certificate) bool {
-	_, err := verifyChain(presented, i.getMaterial().clientRoots, x509.ExtKeyUsageClientAuth)
-	return err == nil
 }

@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -50,13 +51,34 @@ func (i *Identity) NewPeerDialConfig(id ledger.NodeID) *tls.Config {
 	// This disables the check of the host name. VerifyConnection checks the chain and the URI.
 	config.InsecureSkipVerify = true
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		_, err := i.getMaterial().verifyMemberChain(state.PeerCertificates)
+		chain, err := i.getMaterial().verifyMemberChain(state.PeerCertificates)
 		if err == nil {
 			err = i.CheckNodeName(state.PeerCertificates[0], id)
 		}
 		if err != nil {
 			return fmt.Errorf("%w: %w", ErrUntrustedPeer, err)
 		}
+		i.peerChains.Store(id, chain)
+		return nil
+	}
+	return config
+}
+
+// CloseWhenUntrusted makes config, which is for one connection with a peer, close socket once the peer's certificate
+// chain has expired or its CA was removed. The caller closes done when the connection ends.
+func (i *Identity) CloseWhenUntrusted(config *tls.Config, socket io.Closer, done <-chan struct{}) *tls.Config {
+	verifyConnection := config.VerifyConnection
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		if err := verifyConnection(state); err != nil {
+			return err
+		}
+		chain := &Chain{identity: i, presented: state.PeerCertificates, verify: (*material).verifyMemberChain}
+		go func() {
+			if err := chain.WaitUntilUntrusted(done); err != nil {
+				i.logger.Warn("closing a connection whose peer certificate is no longer trusted", "subject", state.PeerCertificates[0].Subject.String(), "error", err)
+				_ = socket.Close() // Its owner sees the next read fail.
+			}
+		}()
 		return nil
 	}
 	return config

@@ -2,11 +2,15 @@ package transport
 
 import (
 	"bufio"
+	"context"
+	"crypto/tls"
 	"errors"
 	"net"
 	"sync"
 
 	"hubbard.example/ledgerkv/internal/base/reactor"
+	"hubbard.example/ledgerkv/internal/network/pki"
+	"hubbard.example/ledgerkv/ledger"
 )
 
 const writeBufferBytes = 64 << 10
@@ -22,6 +26,22 @@ type dialedSocket struct {
 	mutex sync.Mutex
 	// output is set during writeFrames.
 	output *bufio.Writer
+	// onClose is set by addTLS.
+	onClose func()
+}
+
+// addTLS returns a connection to member id that ends when that member's certificate is no longer trusted.
+func (s *dialedSocket) addTLS(identity *pki.Identity, id ledger.NodeID) *tls.Conn {
+	lifetime, endLifetime := context.WithCancel(context.Background())
+	s.onClose = endLifetime
+	return tls.Client(s, identity.CloseWhenUntrusted(identity.NewPeerDialConfig(id), s, lifetime.Done()))
+}
+
+func (s *dialedSocket) Close() error {
+	if s.onClose != nil {
+		s.onClose()
+	}
+	return s.Socket.Close()
 }
 
 func (s *dialedSocket) Write(data []byte) (int, error) {

@@ -61,10 +61,11 @@ func (t *Transport) dialWithLimits(ctx context.Context, peer *peerState, limits 
 		return nil, err
 	}
 	shortenRetransmissions(socket)
-	if socket = (&dialedSocket{Socket: reactor.NewSocket(socket), wasPathDown: wasPathDown}); t.options.Identity == nil {
-		return socket, nil
+	dialed := &dialedSocket{Socket: reactor.NewSocket(socket), wasPathDown: wasPathDown}
+	if t.options.Identity == nil {
+		return dialed, nil
 	}
-	return securedConnection{tls.Client(socket, t.options.Identity.NewPeerDialConfig(peer.id))}, nil
+	return securedConnection{dialed.addTLS(t.options.Identity, peer.id)}, nil
 }
 
 // securedConnection is a dialled TLS connection whose Close never blocks.

@@ -66,7 +66,7 @@ func (r *receiver) serveStream(writer http.ResponseWriter, request *http.Request
 	accepted := getSocket(connection).(*pki.LimitedConnection)
 	socket := reactor.NewSocket(accepted.Conn)
 	socket.Register(nil)
-	accepted.Conn = socket
+	accepted.ReplaceSocket(socket)
 	var acknowledger sync.WaitGroup
 	defer acknowledger.Wait()
 	ctx, cancel := context.WithCancel(r.peer.ctx)

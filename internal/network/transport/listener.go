@@ -19,8 +19,8 @@ const maxUnidentifiedConnections = 256
 // peerListener bounds what unidentified clients can hold on the peer port, and adds TLS.
 type peerListener struct {
 	net.Listener
-	// tlsConfig is nil in an insecure cluster.
-	tlsConfig *tls.Config
+	// identity is nil in an insecure cluster.
+	identity  *pki.Identity
 	admission pki.AdmissionLimit
 }
 
@@ -33,10 +33,12 @@ func (l *peerListener) Accept() (net.Conn, error) {
 	}
 	shortenRetransmissions(socket)
 	accepted := l.admission.AdmitConnection(socket, maxUnidentifiedConnections)
-	if l.tlsConfig == nil {
+	if l.identity == nil {
 		return accepted, nil
 	}
-	return tls.Server(accepted, l.tlsConfig), nil
+	lifetime, endLifetime := context.WithCancel(context.Background())
+	accepted.OnClose = endLifetime
+	return tls.Server(accepted, l.identity.CloseWhenUntrusted(l.identity.NewPeerPortConfig(), accepted, lifetime.Done())), nil
 }
 
 func addConnectionToContext(ctx context.Context, connection net.Conn) context.Context {

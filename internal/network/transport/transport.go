@@ -142,10 +142,7 @@ func Start(options Options) *Transport {
 	}
 	t.peers.Store(&peerTable{})
 	t.SetPeers(options.Peers)
-	listener := &peerListener{Listener: options.Listener}
-	if options.Identity != nil {
-		listener.tlsConfig = options.Identity.NewPeerPortConfig()
-	}
+	listener := &peerListener{Listener: options.Listener, identity: options.Identity}
 	t.goroutines.Go(func() {
 		if err := t.server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 			options.Logger.Error("peer port stopped accepting connections", "error", err)

@@ -12,9 +12,14 @@ import (
 // FirstAdminFileName holds the first admin's record, which has no secret.
 const FirstAdminFileName = "first-admin.json"
 
+// CheckSigningKeyMode refuses an exposed key. An insecure cluster signs its ledger too.
+func (c *Config) CheckSigningKeyMode() error {
+	return pki.CheckPrivateFile(filepath.Join(c.Directory, SigningKeyFileName))
+}
+
 // LoadSecurity reads the TLS files and the first admin of a cluster that is not insecure.
 func (c *Config) LoadSecurity(logger *slog.Logger) (*pki.Identity, access.Record, error) {
-	if err := pki.CheckPrivateFile(filepath.Join(c.Directory, SigningKeyFileName)); err != nil {
+	if err := c.CheckSigningKeyMode(); err != nil {
 		return nil, access.Record{}, err
 	}
 	identity, err := pki.LoadIdentity(c.Directory, c.Genesis.LedgerID, c.NodeID, logger)

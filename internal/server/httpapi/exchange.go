@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"net"
@@ -38,12 +39,11 @@ type exchange struct {
 	*fasthttp.RequestCtx
 	route *route
 	// argument is the percent-encoded {key} or {id} of the path.
-	argument []byte
-	query    query
-	call     *service.Call
-	// credentialsExpireAt is zero for a token.
-	credentialsExpireAt time.Time
-	client              *admission.Client
+	argument    []byte
+	query       query
+	call        *service.Call
+	certificate certificateValidity
+	client      *admission.Client
 	// sharedSocket is set while any goroutine may read from it.
 	sharedSocket *clientSocket
 	// isBodyRead is set once the request body has been read to its end.
@@ -167,7 +167,7 @@ func (e *exchange) readBody() *service.Error {
 	e.isBodyRead = true
 	// The transfer timeout has bounded the time so far.
 	e.call.RestartTimeout(e.query.timeout)
-	return checkTrailers(&e.Request.Header)
+	return cmp.Or(checkTrailers(&e.Request.Header), e.confirmCertificate())
 }
 
 // fillBody reads until e.body has capacity bytes, or the body ends.

@@ -208,7 +208,7 @@ func (s *Server) runHandler(e *exchange) *service.Error {
 	if e.route.isWrite || e.Response.IsBodyStream() {
 		return failure
 	}
-	if refusal := s.service.ConfirmAuthorization(e.call); refusal != nil {
+	if refusal := cmp.Or(s.service.ConfirmPrincipalsRecent(e.call, failure, e.query.timeout), s.service.ConfirmAuthorization(e.call), e.confirmCertificate()); refusal != nil {
 		e.Response.Header.Del("ETag")
 		return refusal
 	}

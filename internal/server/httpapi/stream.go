@@ -36,8 +36,8 @@ type stream struct {
 	body       io.Reader
 	// principal is fixed: any change of it ends the stream.
 	principal *access.Principal
-	// expiresAt, unless zero, is when the client's certificate expires, which ends the stream too.
-	expiresAt time.Time
+	// The end of the certificate's validity ends the stream too.
+	certificate certificateValidity
 	// timeout bounds the execution of each group.
 	timeout time.Duration
 	// isBatch is set if the connection outlives the stream.
@@ -78,7 +78,7 @@ func (s *Server) handleStream(e *exchange) *service.Error {
 		connection:   e.Conn(),
 		body:         new(getBodyReader(e.RequestCtx)),
 		principal:    e.call.GetPrincipal(),
-		expiresAt:    e.credentialsExpireAt,
+		certificate:  e.certificate,
 		timeout:      e.query.timeout,
 		resultMemory: e.client.NewReservation(),
 		client:       e.client,
@@ -118,10 +118,12 @@ func (s *stream) WriteTo(writer io.Writer) (sentBytes int64, err error) {
 	defer collectTimer.Stop()
 	finished := make(chan struct{})
 	workers.Go(func() {
+		certificateEnded, stop := s.certificate.newEndSignal()
+		defer stop()
 		select {
 		case <-s.principal.GetSupersededSignal():
 			s.updateState(func() { s.limitInputLocked(streamShutdownTimeout) })
-		case <-newExpirySignal(s.expiresAt):
+		case <-certificateEnded:
 			s.updateState(func() { s.limitInputLocked(0) })
 		case <-finished:
 		}

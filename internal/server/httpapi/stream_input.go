@@ -7,7 +7,6 @@ import (
 	"errors"
 	"io"
 	"sync"
-	"time"
 
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/server/admission"
@@ -121,8 +120,8 @@ func (s *stream) convertInputError(err error) *service.Error {
 	if s.principal.IsSuperseded() {
 		return service.ErrPrincipalChanged
 	}
-	if !s.expiresAt.IsZero() && !time.Now().Before(s.expiresAt) {
-		return errCertificateExpired
+	if failure := s.certificate.checkValidity(); failure != nil {
+		return failure
 	}
 	if convertTransferError(err).Code == service.CodeRequestTimeout {
 		return service.NewError(service.CodeUnavailable, "the stream was closed after %v without input", s.server.limits.idleTimeout)

@@ -6,10 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"sync"
 	"time"
 
-	"hubbard.example/ledgerkv/internal/model/access"
 	"hubbard.example/ledgerkv/internal/network/pki"
 	"hubbard.example/ledgerkv/internal/server/service"
 )
@@ -24,8 +22,6 @@ const (
 	// maxUnauthenticatedConnections lets all 4,000 terminals, with a standby each, connect to one node at once.
 	maxUnauthenticatedConnections = 8192
 )
-
-var errCertificateExpired = service.NewError(service.CodeUnavailable, "the client certificate of this connection has expired; reconnect")
 
 // tlsListener adds TLS. Each handshake runs in its connection's task, detached.
 type tlsListener struct {
@@ -101,11 +97,8 @@ type tlsConnection struct {
 	*tls.Conn
 	socket *handshakeSocket
 
-	inspectOnce sync.Once
-	credentials [2]access.Credential
-	expiresAt   time.Time
-	// failure is why the certificate is no credential.
-	failure *service.Error
+	// certificate is nil until a request has used it.
+	certificate *clientCertificate
 }
 
 // Handshake is called by fasthttp before the first request.
@@ -140,54 +133,9 @@ func (c *tlsConnection) Close() error {
 	return nil
 }
 
-// inspectCertificate sets credentials and expiresAt, or failure.
-func (c *tlsConnection) inspectCertificate() {
-	presented, now := c.ConnectionState().PeerCertificates, time.Now()
-	if len(presented) == 0 {
-		c.failure = errNoCredential
-		return
-	}
-	getSocket(c).task.Detach()
-	switch leaf := presented[0]; {
-	case pki.IsNodeCertificate(leaf):
-		c.failure = service.NewError(service.CodeUnauthenticated, "the client certificate is a node's, which is no credential")
-	case now.Before(leaf.NotBefore) || now.After(leaf.NotAfter):
-		c.failure = service.NewError(service.CodeUnauthenticated, "the client certificate is valid only from %s to %s", leaf.NotBefore.Format(time.RFC3339), leaf.NotAfter.Format(time.RFC3339))
-	default:
-		c.credentials[0].CertificateSHA256, c.expiresAt = access.ComputeHash(leaf.Raw), leaf.NotAfter
-		if c.socket.listener.identity.IsTrustedClient(presented) {
-			c.credentials[1].CommonName = leaf.Subject.CommonName
-		}
-	}
-}
-
 // markAuthenticated keeps the connection from being closed in favour of a newer one.
 func (e *exchange) markAuthenticated() {
 	if connection, isTLS := e.Conn().(*tlsConnection); isTLS {
 		connection.socket.MarkAuthenticated()
 	}
-}
-
-// readCertificate sets e.call.Credentials from the connection. Only its first request verifies the chain.
-func (e *exchange) readCertificate() *service.Error {
-	connection, isTLS := e.Conn().(*tlsConnection)
-	if !isTLS {
-		return errNoCredential
-	}
-	connection.inspectOnce.Do(connection.inspectCertificate)
-	if connection.failure == nil && time.Now().After(connection.expiresAt) {
-		// The client may have a renewed certificate for its next connection.
-		e.SetConnectionClose()
-		return errCertificateExpired
-	}
-	e.call.Credentials, e.credentialsExpireAt = connection.credentials, connection.expiresAt
-	return connection.failure
-}
-
-// newExpirySignal returns a channel that receives at expiresAt, or never if that is zero.
-func newExpirySignal(expiresAt time.Time) <-chan time.Time {
-	if expiresAt.IsZero() {
-		return nil
-	}
-	return time.After(time.Until(expiresAt))
 }

@@ -32,8 +32,9 @@ const testUnauthenticatedCount = 50
 // tlsFixture is a fixture with the files of plain init, and one handshake slot.
 type tlsFixture struct {
 	*fixture
-	listener *tlsListener
-	options  client.Options
+	listener      *tlsListener
+	options       client.Options
+	nodeDirectory string
 }
 
 func startTLSFixture(t testing.TB, timeout time.Duration, configure ...func(*service.Options, *testLimits)) *tlsFixture {
@@ -52,7 +53,7 @@ func startTLSFixture(t testing.TB, timeout time.Duration, configure ...func(*ser
 	for _, apply := range configure {
 		apply(&options, &limits)
 	}
-	f := &tlsFixture{fixture: newFixture(t, options, limits, socket)}
+	f := &tlsFixture{fixture: newFixture(t, options, limits, socket), nodeDirectory: nodeConfig.Directory}
 	f.listener = NewTLSListener(socket, identity).(*tlsListener)
 	f.listener.timeout, f.listener.handshakes.freeSlotCount = timeout, 1
 	f.listener.maxUnauthenticatedCount = testUnauthenticatedCount

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
 	"io"
 	"net"
@@ -35,12 +36,12 @@ var (
 
 // eventStream is the body of one GET /v1/watch.
 type eventStream struct {
-	server     *Server
-	watcher    *watch.Watcher
-	principal  *access.Principal
-	expiresAt  time.Time
-	connection net.Conn
-	chunks     io.Writer
+	server      *Server
+	watcher     *watch.Watcher
+	principal   *access.Principal
+	certificate certificateValidity
+	connection  net.Conn
+	chunks      io.Writer
 	// endDeadline bounds all writes after the watcher has ended.
 	endDeadline time.Time
 }
@@ -65,7 +66,7 @@ func (s *Server) handleWatch(e *exchange) *service.Error {
 	e.SetConnectionClose()
 	e.SetContentType("text/event-stream")
 	e.Response.Header.Set("X-Accel-Buffering", "no") // nginx would hold events back.
-	e.SetBodyStream(&eventStream{server: s, watcher: watcher, principal: e.call.GetPrincipal(), expiresAt: e.credentialsExpireAt, connection: e.Conn()}, -1)
+	e.SetBodyStream(&eventStream{server: s, watcher: watcher, principal: e.call.GetPrincipal(), certificate: e.certificate, connection: e.Conn()}, -1)
 	return nil
 }
 
@@ -108,14 +109,16 @@ func (s *eventStream) WriteTo(chunks io.Writer) (int64, error) {
 
 // monitorWatcher ends the watcher for the API's own reasons, and interrupts a blocked write once it has ended.
 func (s *eventStream) monitorWatcher() {
+	certificateEnded, stop := s.certificate.newEndSignal()
+	defer stop()
 	select {
 	case <-s.watcher.GetContext().Done():
 	case <-s.server.shutdownContext.Done():
 		s.watcher.Close(errWatchShutdown)
 	case <-s.principal.GetSupersededSignal():
 		s.watcher.Close(errWatchPrincipal)
-	case <-newExpirySignal(s.expiresAt):
-		s.watcher.Close(watchEndError{errCertificateExpired})
+	case <-certificateEnded:
+		s.watcher.Close(watchEndError{cmp.Or(s.certificate.checkValidity(), errCertificateUntrusted)})
 	}
 	s.setWriteTimeout(watchEndTimeout)
 }

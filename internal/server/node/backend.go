@@ -156,6 +156,7 @@ func (n *Node) getReplicaStatus() replica.Status {
 // GetStatus implements service.Backend.
 func (n *Node) GetStatus() cluster.Status {
 	local := n.getReplicaStatus()
+	local.Detail = cmp.Or(n.security.describeExpiredCertificate(), local.Detail)
 	if n.stopping.Load() {
 		local.Detail = "stopping"
 	}
@@ -182,6 +183,7 @@ func (n *Node) GetStatus() cluster.Status {
 		Alarms:            slices.Concat(listClockAlarms(local), n.listIndexAlarms(), n.listLedgerAlarms(), n.listFileAlarms()),
 		Diverged:          n.repairs.isDiverged.Load(),
 		DamagedChunkCount: len(n.listDamagedChunks()),
+		UnusedAuthorities: n.security.listUnusedAuthorities(members, n.config.NodeID),
 		Archive:           n.archive.getStatus(),
 		Backup:            n.backups.getStatus(),
 		CheckpointVersion: local.Checkpoint.Version,

@@ -100,7 +100,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	n.setUnavailableReason("starting")
 	n.members = newMemberState(options)
 	defer n.members.saves.Wait()
-	if n.security, err = loadSecurity(n.config, n.logger); err != nil {
+	if n.security, err = loadSecurity(n.config, options.DataDirectory, n.logger); err != nil {
 		return err
 	}
 	if n.directory, err = openDataDirectory(options); err != nil {
@@ -153,13 +153,14 @@ func (n *Node) startTransport(listener net.Listener) {
 // serveUntilStopped runs the client port and the replica until either fails or ctx ends.
 func (n *Node) serveUntilStopped(ctx context.Context, clientListener net.Listener, peerAddress net.Addr) (err error) {
 	clientService := service.New(service.Options{
-		Backend:    clientBackend{n},
-		Ledger:     n.ledger,
-		Members:    memberBackend{n},
-		Backups:    n.backups,
-		Genesis:    n.config.Genesis,
-		Logger:     n.logger,
-		Principals: n.security.principals,
+		Backend:            clientBackend{n},
+		Ledger:             n.ledger,
+		Members:            memberBackend{n},
+		Backups:            n.backups,
+		Genesis:            n.config.Genesis,
+		Logger:             n.logger,
+		Principals:         n.security.principals,
+		GetLocalPrincipals: n.security.saved.getNewestTable,
 	})
 	server := httpapi.NewServer(httpapi.Options{
 		Service:          clientService,
@@ -175,6 +176,7 @@ func (n *Node) serveUntilStopped(ctx context.Context, clientListener net.Listene
 	replicaContext, stopReplica := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopReplica()
 	go func() { serverErrors <- server.Serve(n.security.secureClientListener(clientListener)) }()
+	defer n.security.maintainFiles(func() bool { return n.GetStatus().Ready })()
 	go n.security.followPeerPrincipals(replicaContext, n.transport, n.GetStatus)
 	go n.backups.pollCompletions(replicaContext)
 	go func() { supervisorErrors <- (&supervisor{Node: n}).superviseReplica(replicaContext) }()
@@ -229,5 +231,5 @@ func (n *Node) listen(ctx context.Context) (peerListener, clientListener net.Lis
 }
 
 func (n *Node) setUnavailableReason(format string, arguments ...any) {
-	n.unavailableReason.Store(new(fmt.Sprintf(format, arguments...)))
+	n.unavailableReason.Store(new(redactQuotedText(fmt.Sprintf(format, arguments...))))
 }

@@ -92,7 +92,7 @@ func (s *repairState) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 
 func (s *repairState) checkStore() error {
 	if damage := s.storeDamage.Load(); damage != nil {
-		return fmt.Errorf("%w: waiting for a peer to repair from: %s", cluster.ErrUnavailable, *damage)
+		return fmt.Errorf("%w: waiting for a peer to repair from: %s", cluster.ErrUnavailable, redactQuotedText(*damage))
 	}
 	if s.unconfirmedSourceID.Load() != nil {
 		return fmt.Errorf("%w: it votes, and waits for a majority of the voters to confirm the state that it copied; start the missing nodes", cluster.ErrUnavailable)

@@ -8,6 +8,8 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"path/filepath"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -20,6 +22,7 @@ import (
 	"hubbard.example/ledgerkv/internal/network/transport"
 	"hubbard.example/ledgerkv/internal/server/config"
 	"hubbard.example/ledgerkv/internal/server/httpapi"
+	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/storage/store"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -37,18 +40,21 @@ type security struct {
 	identity *pki.Identity
 	// principals outlives each replica, so the status endpoint can always authenticate.
 	principals *access.Table
+	saved      *savedPrincipals
 	logger     *slog.Logger
 }
 
-func loadSecurity(nodeConfig *config.Config, logger *slog.Logger) (security, error) {
+func loadSecurity(nodeConfig *config.Config, dataDirectory string, logger *slog.Logger) (security, error) {
 	if nodeConfig.Insecure {
-		return security{}, nil
+		return security{}, nodeConfig.CheckSigningKeyMode()
 	}
 	identity, firstAdmin, err := nodeConfig.LoadSecurity(logger)
 	if err != nil {
 		return security{}, err
 	}
-	return security{identity: identity, principals: access.NewTable(firstAdmin), logger: logger}, nil
+	principals := access.NewTable(firstAdmin)
+	saved := loadSavedPrincipals(filepath.Join(dataDirectory, datadir.PrincipalsFileName), nodeConfig.Genesis.LedgerID, firstAdmin, principals, logger)
+	return security{identity: identity, principals: principals, saved: saved, logger: logger}, nil
 }
 
 func (s security) secureClientListener(listener net.Listener) net.Listener {
@@ -56,6 +62,43 @@ func (s security) secureClientListener(listener net.Listener) net.Listener {
 		return listener
 	}
 	return httpapi.NewTLSListener(listener, s.identity)
+}
+
+// maintainFiles follows the TLS files and saves the principals until stop is called, which waits for the last save.
+func (s security) maintainFiles(isReady func() bool) (stop func()) {
+	if s.identity == nil {
+		return func() {}
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	go s.identity.WatchFiles(ctx)
+	var saver sync.WaitGroup
+	saver.Go(func() { s.saved.maintainFile(ctx, isReady) })
+	return func() {
+		cancel()
+		saver.Wait()
+	}
+}
+
+// listUnusedAuthorities is that of pki.Identity, for the members other than ownID.
+func (s security) listUnusedAuthorities(members []cluster.MemberStatus, ownID ledger.NodeID) []string {
+	if s.identity == nil {
+		return nil
+	}
+	var peerIDs []ledger.NodeID
+	for _, member := range members {
+		if member.ID != ownID {
+			peerIDs = append(peerIDs, member.ID)
+		}
+	}
+	return s.identity.ListUnusedAuthorities(peerIDs)
+}
+
+// describeExpiredCertificate is empty while a client that verifies certificates can connect.
+func (s security) describeExpiredCertificate() string {
+	if s.identity == nil || !time.Now().After(s.identity.GetExpiry()) {
+		return ""
+	}
+	return fmt.Sprintf("its TLS certificate, or the CA of that, expired at %s; run ledgerkv renew-certificate", s.identity.GetExpiry().Format(time.RFC3339))
 }
 
 func (s security) getSystemObserver() store.SystemObserver {
@@ -68,6 +111,9 @@ func (s security) getSystemObserver() store.SystemObserver {
 func (s security) applySystemItems(items []transaction.Item, version ledger.Version) {
 	if err := s.principals.ApplyItems(items, version); err != nil {
 		s.logger.Error("treating an invalid principal record as revoked", "error", err)
+	}
+	if len(items) > 0 {
+		s.saved.signalChange()
 	}
 }
 

@@ -15,8 +15,12 @@ var errUnknownCredential = NewError(CodeUnauthenticated, "the credential belongs
 
 // findPrincipal returns the holder of the request's credentials in this node's table, or nil.
 func (s *Service) findPrincipal(call *Call) *access.Principal {
+	table := s.principals
+	if s.getLocalPrincipals != nil && call.operation.Scope == ScopeLocal {
+		table = s.getLocalPrincipals()
+	}
 	for _, credential := range call.Credentials {
-		if principal := s.principals.FindPrincipal(credential); principal != nil {
+		if principal := table.FindPrincipal(credential); principal != nil {
 			return principal
 		}
 	}

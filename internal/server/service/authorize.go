@@ -1,6 +1,9 @@
 package service
 
 import (
+	"slices"
+	"time"
+
 	"hubbard.example/ledgerkv/internal/model/access"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 )
@@ -109,6 +112,20 @@ func (s *Service) attributeRequests(principal *access.Principal, requests []tran
 		requests[index].Principal, requests[index].AuthorizedAt = principal.GetNameBytes(), max(version, principal.ID.Version)
 	}
 	return !principal.IsSuperseded()
+}
+
+// ConfirmPrincipalsRecent repeats the check of Authorize for a read that has waited since: for its body, its turn or its
+// version. failure is the result of the read, and timeout bounds the wait for the leader.
+func (s *Service) ConfirmPrincipalsRecent(call *Call, failure *Error, timeout time.Duration) *Error {
+	if s.principals == nil || call.principal == nil || call.operation.Scope == ScopeLocal || call.operation.worksWithoutLeader || s.arePrincipalsRecent() {
+		return nil
+	}
+	// These disclose nothing.
+	if failure != nil && slices.Contains([]*Code{CodeTimeout, CodeUnavailable, CodeOverloaded, CodeQuorumLost, CodeRequestTimeout}, failure.Code) {
+		return nil
+	}
+	call.RestartTimeout(timeout)
+	return s.syncPrincipals(call)
 }
 
 // ConfirmAuthorization runs after a read. The read has waited for

@@ -66,6 +66,8 @@ func (s *Service) FinalizeUpgrade(call *Call, target ledger.ClusterVersion) (Mem
 		return MemberList{}, failure
 	} else if list.ClusterVersion > target {
 		return MemberList{}, NewError(CodeChangeRefused, "the cluster version is %d, and cannot go back to %d", list.ClusterVersion, target)
+	} else if status := s.GetStatus(); list.ClusterVersion < target && len(status.UnusedAuthorities) > 0 {
+		return MemberList{}, NewError(CodeChangeRefused, "%s", cluster.DescribeUnusedAuthorities(status.NodeID, status.UnusedAuthorities))
 	}
 	return s.submitChange(call, membership.Change{Kind: membership.FinalizeUpgrade, ClusterVersion: target})
 }

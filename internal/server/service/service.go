@@ -27,7 +27,9 @@ type Options struct {
 	// Principals authenticates requests. If it is nil, every request is access.Anonymous.
 	// The Backend updates it before a read can observe the version of a change.
 	Principals *access.Table
-	Logger     *slog.Logger
+	// GetLocalPrincipals, unless nil, returns the table for ScopeLocal, which may be newer than Principals after a restart.
+	GetLocalPrincipals func() *access.Table
+	Logger             *slog.Logger
 }
 
 // Service executes clients' requests. It is safe for concurrent use.
@@ -40,7 +42,8 @@ type Service struct {
 	principals *access.Table
 	logger     *slog.Logger
 	// clientTags is the result of listClientTags.
-	clientTags []string
+	clientTags         []string
+	getLocalPrincipals func() *access.Table
 	// principalsSyncedAt is a time before which every committed change is in principals.
 	principalsSyncedAt atomic.Pointer[time.Time]
 	// supportsAdditions is set once cluster version 2 is known to be active.
@@ -59,6 +62,7 @@ func New(options Options) *Service {
 		genesis:             options.Genesis,
 		clientTags:          listClientTags(options.Genesis),
 		principals:          options.Principals,
+		getLocalPrincipals:  options.GetLocalPrincipals,
 		logger:              options.Logger,
 		principalChangeSlot: make(chan struct{}, 1),
 	}

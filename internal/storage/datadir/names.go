@@ -58,6 +58,8 @@ const (
 	ReserveFileName = "reserve"
 	// RejoinReserveFileName holds the space that answers to rejoining peers need.
 	RejoinReserveFileName = "rejoin-reserve"
+	// PrincipalsFileName authenticates status requests while no replica can be opened.
+	PrincipalsFileName = "principals.json"
 	// LastHostFileName names the machine and the sync marker with which the node last joined.
 	LastHostFileName = "last-host.json"
 

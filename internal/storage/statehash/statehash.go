@@ -108,13 +108,13 @@ type partHasher struct {
 func (h *partHasher) addRow(row Row) error {
 	switch {
 	case cmp.Or(cmp.Compare(row.Kind, h.lastRow.Kind), bytes.Compare(row.Key, h.lastRow.Key)) <= 0:
-		return fmt.Errorf("%w: kind %d and key %.64q follow kind %d and key %.64q", ErrRowOrder, row.Kind, row.Key, h.lastRow.Kind, h.lastRow.Key)
+		return fmt.Errorf("%w: a row of kind %d follows one of kind %d", ErrRowOrder, row.Kind, h.lastRow.Kind)
 	case StartsSegment(row.Key):
 		if h.finishSegment(); len(h.segmentHashes) >= maxWaitingBytes {
 			h.writeSegmentHashes()
 		}
 	case h.lastRow.Kind == 0 && !h.isFirstPart:
-		return fmt.Errorf("%w: a part starts with key %.64q, which starts no segment", ErrRowOrder, row.Key)
+		return fmt.Errorf("%w: a part starts with a key that starts no segment", ErrRowOrder)
 	}
 	h.lastRow.Kind, h.lastRow.Key = row.Kind, append(h.lastRow.Key[:0], row.Key...)
 	if h.rows = codec.AppendBytes(codec.AppendBytes(append(h.rows, byte(row.Kind)), row.Key), row.Value); len(h.rows) >= bufferBytes {

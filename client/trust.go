@@ -1,0 +1,104 @@
+package client
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"hubbard.example/ledgerkv/internal/base/textfile"
+)
+
+// authorityCheckInterval is the longest time for which an open connection is used without a read of the CA file.
+const authorityCheckInterval = time.Second
+
+var errServerUntrusted = errors.New("the server's certificate has expired, or its CA was removed")
+
+// authorityFile follows a file of trusted CAs. It keeps the previous ones while the file is unreadable or holds none.
+type authorityFile struct {
+	path string
+	// initialRoots identifies the TLSConfig that LoadOptions returned. A caller's own RootCAs are never replaced.
+	initialRoots *x509.CertPool
+	roots        atomic.Pointer[x509.CertPool]
+	readAt       atomic.Pointer[time.Time]
+	mutex        sync.Mutex
+	content      string
+}
+
+func newAuthorityFile(path string, roots *x509.CertPool) *authorityFile {
+	file := &authorityFile{path: path, initialRoots: roots}
+	file.roots.Store(roots)
+	file.readAt.Store(new(time.Now()))
+	return file
+}
+
+func (f *authorityFile) reloadFile() {
+	f.readAt.Store(new(time.Now()))
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	content, err := os.ReadFile(f.path)
+	if err != nil || string(content) == f.content {
+		return
+	}
+	f.content = string(content)
+	if roots := x509.NewCertPool(); roots.AppendCertsFromPEM(textfile.NormalizeText(content)) && !roots.Equal(f.roots.Load()) {
+		f.roots.Store(roots)
+	}
+}
+
+// getRoots returns the CAs that were trusted at most maxAge ago. The pointer changes only if they do.
+func (o *Options) getRoots(maxAge time.Duration) *x509.CertPool {
+	switch {
+	case o.TLSConfig == nil:
+		return nil
+	case o.authority == nil || o.authority.initialRoots != o.TLSConfig.RootCAs:
+		return o.TLSConfig.RootCAs
+	case time.Since(*o.authority.readAt.Load()) >= maxAge:
+		o.authority.reloadFile()
+	}
+	return o.authority.roots.Load()
+}
+
+// serverTrust is the verification of one connection's server. It is zero if there was none.
+type serverTrust struct {
+	options   *Options
+	presented []*x509.Certificate
+	roots     *x509.CertPool
+	expiresAt time.Time
+}
+
+func newServerTrust(options *Options, config *tls.Config, state tls.ConnectionState) serverTrust {
+	// A caller that has its own clock does not judge expiry by this one.
+	if len(state.VerifiedChains) == 0 || config.Time != nil {
+		return serverTrust{}
+	}
+	return serverTrust{options: options, presented: state.PeerCertificates, roots: config.RootCAs, expiresAt: getChainExpiry(state.VerifiedChains[0])}
+}
+
+func getChainExpiry(chain []*x509.Certificate) time.Time {
+	return slices.MinFunc(chain, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter
+}
+
+// isTrusted verifies the server again if the CAs have changed or a certificate has expired.
+func (t *serverTrust) isTrusted() bool {
+	if t.options == nil {
+		return true
+	}
+	roots := t.options.getRoots(authorityCheckInterval)
+	if roots == t.roots && !time.Now().After(t.expiresAt) {
+		return true
+	}
+	intermediates := x509.NewCertPool()
+	for _, certificate := range t.presented[1:] {
+		intermediates.AddCert(certificate)
+	}
+	chains, err := t.presented[0].Verify(x509.VerifyOptions{Roots: roots, Intermediates: intermediates})
+	if err == nil {
+		t.roots, t.expiresAt = roots, getChainExpiry(chains[0])
+	}
+	return err == nil
+}

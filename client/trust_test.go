@@ -1,0 +1,168 @@
+package client
+
+import (
+	"crypto/tls"
+	"fmt"
+	"io"
+	"log"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/network/pki"
+)
+
+const trustLedgerID = "ab12"
+
+func createAuthority(t *testing.T) *pki.Authority {
+	authority, _, err := pki.NewAuthority("test")
+	require.NoError(t, err)
+	return authority
+}
+
+func startTLSNode(t *testing.T, authority *pki.Authority, ledgerID string, handler http.HandlerFunc) *httptest.Server {
+	pair, err := authority.IssueNodeCertificate(ledgerID, 1, nil, time.Hour)
+	require.NoError(t, err)
+	certificate, err := tls.X509KeyPair(pair.Certificate, pair.Key)
+	require.NoError(t, err)
+	server := httptest.NewUnstartedServer(handler)
+	server.TLS, server.Config.ErrorLog = &tls.Config{Certificates: []tls.Certificate{certificate}, ClientAuth: tls.RequestClientCert}, log.New(io.Discard, "", 0)
+	server.StartTLS()
+	t.Cleanup(server.Close)
+	return server
+}
+
+func serveStatus(writer http.ResponseWriter, _ *http.Request) {
+	_, _ = fmt.Fprintf(writer, `{"ledger_id": %q}`, trustLedgerID)
+}
+
+func writeCredentialFile(t *testing.T, directory, name string, content []byte) {
+	require.NoError(t, os.WriteFile(filepath.Join(directory, name), content, 0o600))
+}
+
+func openCredentials(t *testing.T, directory, endpointURL string) (Options, *Client) {
+	options, err := LoadCredentials(directory)
+	require.NoError(t, err)
+	options.Endpoints, options.AttemptTimeout = []string{endpointURL}, time.Minute
+	c, err := New(options)
+	require.NoError(t, err)
+	t.Cleanup(c.Close)
+	return options, c
+}
+
+func fetchStatusCode(t *testing.T, httpClient *http.Client, url string) (int, error) {
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, url, nil)
+	require.NoError(t, err)
+	response, err := httpClient.Do(request)
+	if err != nil {
+		return 0, err
+	}
+	defer response.Body.Close()
+	_, err = io.Copy(io.Discard, response.Body)
+	return response.StatusCode, err
+}
+
+func TestRunningClientFollowsItsAuthorityFile(t *testing.T) {
+	other, issuer, directory := createAuthority(t), createAuthority(t), t.TempDir()
+	server := startTLSNode(t, issuer, trustLedgerID, serveStatus)
+	writeCredentialFile(t, directory, AuthorityFileName, other.EncodeCertificates())
+	options, c := openCredentials(t, directory, server.URL)
+	httpClient := options.NewHTTPClient(1)
+	defer httpClient.CloseIdleConnections()
+	requireTrust := func(isTrusted bool, step string) {
+		options.authority.readAt.Store(&time.Time{})
+		_, callErr := c.GetStatus(t.Context())
+		_, statusErr := c.GetNodeStatus(t.Context(), server.URL)
+		_, httpErr := fetchStatusCode(t, httpClient, server.URL)
+		for _, err := range []error{callErr, statusErr, httpErr} {
+			if isTrusted {
+				require.NoError(t, err, step)
+			} else {
+				require.ErrorContains(t, err, "unknown authority", step)
+			}
+		}
+	}
+	requireTrust(false, "before the addition")
+	writeCredentialFile(t, directory, AuthorityFileName, slices.Concat(other.EncodeCertificates(), issuer.EncodeCertificates()))
+	requireTrust(true, "after the addition")
+	writeCredentialFile(t, directory, AuthorityFileName, nil)
+	requireTrust(true, "while the file is empty")
+	writeCredentialFile(t, directory, AuthorityFileName, other.EncodeCertificates())
+	requireTrust(false, "after the removal")
+}
+
+func TestRotationNeverReturnsToAnEarlierCertificate(t *testing.T) {
+	authority, directory := createAuthority(t), t.TempDir()
+	var acceptedName atomic.Value
+	server := startTLSNode(t, authority, trustLedgerID, func(writer http.ResponseWriter, request *http.Request) {
+		if request.TLS.PeerCertificates[0].Subject.CommonName != acceptedName.Load() {
+			writer.WriteHeader(http.StatusUnauthorized)
+		}
+	})
+	deployCertificate := func(name string, isComplete bool) {
+		pair, err := pki.CreateSelfSignedClientCertificate(name, time.Hour)
+		require.NoError(t, err)
+		if writeCredentialFile(t, directory, KeyFileName, pair.Key); isComplete {
+			writeCredentialFile(t, directory, CertificateFileName, pair.Certificate)
+			acceptedName.Store(name)
+		}
+	}
+	writeCredentialFile(t, directory, AuthorityFileName, authority.EncodeCertificates())
+	deployCertificate("first", true)
+	options, _ := openCredentials(t, directory, server.URL)
+	httpClient := options.NewHTTPClient(1)
+	defer httpClient.CloseIdleConnections()
+	requireAccepted := func(step string) {
+		statusCode, err := fetchStatusCode(t, httpClient, server.URL)
+		require.NoError(t, err)
+		require.Equal(t, http.StatusOK, statusCode, step)
+	}
+	requireAccepted("before the rotations")
+	deployCertificate("second", true)
+	requireAccepted("after a rotation, with an open connection")
+	deployCertificate("third", false)
+	httpClient.CloseIdleConnections()
+	requireAccepted("during the second rotation")
+}
+
+func TestStatusSendsNoTokenToAnotherService(t *testing.T) {
+	authority, directory := createAuthority(t), t.TempDir()
+	configured, member := startTLSNode(t, authority, trustLedgerID, serveStatus), startTLSNode(t, authority, trustLedgerID, serveStatus)
+	foreign := startTLSNode(t, authority, "cd34", serveStatus)
+	writeCredentialFile(t, directory, AuthorityFileName, authority.EncodeCertificates())
+	writeCredentialFile(t, directory, TokenFileName, []byte("secret"))
+	_, c := openCredentials(t, directory, configured.URL)
+	for _, server := range []*httptest.Server{configured, member} {
+		_, err := c.GetNodeStatus(t.Context(), server.URL)
+		require.NoError(t, err)
+	}
+	_, err := c.GetNodeStatus(t.Context(), foreign.URL)
+	require.ErrorContains(t, err, "names no node of ledger "+trustLedgerID)
+}
+
+func TestNodeStatusSavesTheMembers(t *testing.T) {
+	authority, directory := createAuthority(t), t.TempDir()
+	added := startTLSNode(t, authority, trustLedgerID, serveStatus)
+	server := startTLSNode(t, authority, trustLedgerID, func(writer http.ResponseWriter, request *http.Request) {
+		if request.Header.Get(cluster.AdvertisementHeader) != "" {
+			advertisement := cluster.NewAdvertisement(5, []string{request.Host, strings.TrimPrefix(added.URL, "https://")})
+			writer.Header().Set(cluster.AdvertisementHeader, advertisement.FormatHeader())
+		}
+		serveStatus(writer, request)
+	})
+	writeCredentialFile(t, directory, AuthorityFileName, authority.EncodeCertificates())
+	options, c := openCredentials(t, directory, server.URL)
+	_, err := c.GetNodeStatus(t.Context(), server.URL)
+	require.NoError(t, err)
+	c.Close()
+	require.ElementsMatch(t, []string{server.URL, added.URL}, options.ResolveEndpoints())
+}

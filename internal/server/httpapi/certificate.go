@@ -1,0 +1,102 @@
+package httpapi
+
+import (
+	"context"
+	"crypto/x509"
+	"time"
+
+	"hubbard.example/ledgerkv/internal/model/access"
+	"hubbard.example/ledgerkv/internal/network/pki"
+	"hubbard.example/ledgerkv/internal/server/service"
+)
+
+var (
+	errCertificateExpired   = service.NewError(service.CodeUnavailable, "the client certificate of this connection has expired; reconnect")
+	errCertificateUntrusted = service.NewError(service.CodeUnavailable, "the CA of this connection's client certificate has expired or was removed; reconnect")
+)
+
+// clientCertificate is what the client of a connection presented. Its requests use it one at a time.
+type clientCertificate struct {
+	leaf  *x509.Certificate
+	hash  string
+	chain *pki.Chain
+	// accepted is that of the connection's last request.
+	accepted certificateValidity
+}
+
+// certificateValidity is the condition under which a request's certificate remains a credential. It is zero for a token.
+type certificateValidity struct {
+	expiresAt time.Time
+	// chain is nil unless the common name is a credential.
+	chain *pki.Chain
+}
+
+func (v certificateValidity) checkValidity() *service.Error {
+	switch {
+	case !v.expiresAt.IsZero() && !time.Now().Before(v.expiresAt):
+		return errCertificateExpired
+	case v.chain != nil && v.chain.Check() != nil:
+		return errCertificateUntrusted
+	}
+	return nil
+}
+
+// newEndSignal returns a channel that is closed when checkValidity would fail. The caller must call stop.
+func (v certificateValidity) newEndSignal() (_ <-chan struct{}, stop func()) {
+	if v.expiresAt.IsZero() {
+		return nil, func() {}
+	}
+	ctx, cancel := context.WithDeadline(context.Background(), v.expiresAt)
+	if v.chain != nil {
+		go func() {
+			_ = v.chain.WaitUntilUntrusted(ctx.Done()) // checkValidity gives the cause.
+			cancel()
+		}()
+	}
+	return ctx.Done(), cancel
+}
+
+// readCertificate sets e.call.Credentials from the connection.
+func (e *exchange) readCertificate() *service.Error {
+	connection, isTLS := e.Conn().(*tlsConnection)
+	if !isTLS {
+		return errNoCredential
+	}
+	if connection.certificate == nil {
+		presented := connection.ConnectionState().PeerCertificates
+		if len(presented) == 0 {
+			return errNoCredential
+		}
+		connection.certificate = &clientCertificate{leaf: presented[0], hash: access.ComputeHash(presented[0].Raw), chain: connection.socket.listener.identity.NewClientChain(presented)}
+	}
+	certificate := connection.certificate
+	if !certificate.chain.IsCached() {
+		getSocket(connection).task.Detach()
+	}
+	e.certificate = certificate.accepted
+	if failure := e.confirmCertificate(); failure != nil {
+		return failure
+	}
+	switch leaf, now := certificate.leaf, time.Now(); {
+	case pki.IsNodeCertificate(leaf):
+		return service.NewError(service.CodeUnauthenticated, "the client certificate is a node's, which is no credential")
+	case now.Before(leaf.NotBefore) || now.After(leaf.NotAfter):
+		return service.NewError(service.CodeUnauthenticated, "the client certificate is valid only from %s to %s", leaf.NotBefore.Format(time.RFC3339), leaf.NotAfter.Format(time.RFC3339))
+	}
+	e.call.Credentials[0].CertificateSHA256, e.certificate.expiresAt = certificate.hash, certificate.leaf.NotAfter
+	if certificate.chain.Check() == nil {
+		e.call.Credentials[1].CommonName, e.certificate.chain = certificate.leaf.Subject.CommonName, certificate.chain
+	}
+	certificate.accepted = e.certificate
+	return nil
+}
+
+// confirmCertificate fails if the certificate has stopped being a credential since it was accepted.
+func (e *exchange) confirmCertificate() *service.Error {
+	failure := e.certificate.checkValidity()
+	if failure != nil {
+		// The client may have a renewed certificate for its next connection.
+		e.SetConnectionClose()
+	}
+	return failure
+}

@@ -1,0 +1,118 @@
+package httpapi
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/internal/model/access"
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/network/pki"
+	"hubbard.example/ledgerkv/internal/server/service"
+)
+
+func sendText(t *testing.T, connection net.Conn, text string) {
+	t.Helper()
+	_, err := io.WriteString(connection, text)
+	require.NoError(t, err)
+}
+
+func readStatusCode(t *testing.T, connection net.Conn) int {
+	t.Helper()
+	response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	return readResponse(t, response).statusCode
+}
+
+func TestChangeOfClientAuthoritiesAppliesToOpenConnections(t *testing.T) {
+	f := startTLSFixture(t, time.Hour, func(options *service.Options, _ *testLimits) { options.Ledger = idleLedger{} })
+	authority, _, err := pki.NewAuthority("clients")
+	require.NoError(t, err)
+	pair, err := authority.IssueClientCertificate("gate", time.Hour)
+	require.NoError(t, err)
+	certificate, err := tls.X509KeyPair(pair.Certificate, pair.Key)
+	require.NoError(t, err)
+	f.applyRecord(access.Record{Name: "gate", Grants: []access.Grant{{Rights: access.AllRights}}, Credentials: []access.Credential{{CommonName: "gate"}}})
+	config := f.options.TLSConfig.Clone()
+	config.Certificates = []tls.Certificate{certificate}
+	const writeHead = "PUT /v1/kv/key HTTP/1.1\r\nHost: localhost\r\nContent-Length: 1\r\n\r\n"
+	writer := tls.Client(f.dialServer(), config)
+	sendWrite := func() int {
+		sendText(t, writer, writeHead+"v")
+		return readStatusCode(t, writer)
+	}
+	require.Equal(t, http.StatusUnauthorized, sendWrite())
+
+	path := filepath.Join(f.nodeDirectory, pki.ClientAuthorityFileName)
+	require.NoError(t, os.WriteFile(path, authority.EncodeCertificates(), 0o600))
+	f.listener.identity.ReloadFiles()
+	require.Equal(t, http.StatusOK, sendWrite(), "after the addition of the CA")
+
+	delayed := tls.Client(f.dialServer(), config)
+	sendText(t, delayed, writeHead)
+	var streams []net.Conn
+	for _, head := range []string{"GET /v1/watch HTTP/1.1", "POST /v1/transactions/stream HTTP/1.1\r\nTransfer-Encoding: chunked"} {
+		connection := tls.Client(f.dialServer(), config)
+		sendText(t, connection, head+"\r\nHost: localhost\r\nConnection: close\r\n\r\n")
+		_, err := io.ReadFull(connection, make([]byte, len("HTTP/1.1 200")))
+		require.NoError(t, err)
+		streams = append(streams, connection)
+	}
+
+	// A fault in the node's own files must not keep the CA trusted.
+	require.NoError(t, os.Remove(filepath.Join(f.nodeDirectory, pki.NodeKeyFileName)))
+	require.NoError(t, os.Remove(path))
+	f.listener.identity.ReloadFiles()
+	require.Equal(t, http.StatusServiceUnavailable, sendWrite(), "after the removal of the CA")
+	sendText(t, delayed, "v")
+	require.NotEqual(t, http.StatusOK, readStatusCode(t, delayed), "a body that follows the removal of the CA")
+	for _, connection := range streams {
+		require.Contains(t, requireClosed(t, connection), "has expired or was removed")
+	}
+}
+
+// isolatedBackend answers only session reads once isCutOff is set.
+type isolatedBackend struct {
+	*memoryBackend
+	isCutOff atomic.Bool
+	// onSessionRead runs before a session read.
+	onSessionRead func()
+}
+
+func (b *isolatedBackend) GetItems(ctx context.Context, keys [][]byte, maxBytes int, consistency service.Consistency) (transaction.Page, error) {
+	if consistency.Session {
+		b.onSessionRead()
+	} else if b.isCutOff.Load() {
+		return transaction.Page{}, cluster.ErrUnavailable
+	}
+	return b.memoryBackend.GetItems(ctx, keys, maxBytes, consistency)
+}
+
+func TestDelayedReadOfAnIsolatedNodeIsRefused(t *testing.T) {
+	t.Parallel()
+	backend := &isolatedBackend{}
+	backend.onSessionRead = func() {
+		backend.isCutOff.Store(true)
+		time.Sleep(5 * time.Second) // The age of the principals that docs/security.md allows.
+	}
+	f := startTLSFixture(t, time.Hour, func(options *service.Options, _ *testLimits) {
+		backend.memoryBackend = options.Backend.(*memoryBackend)
+		options.Backend = backend
+	})
+	connection := tls.Client(f.dialServer(), f.options.TLSConfig)
+	sendText(t, connection, "GET /v1/kv/key?consistency=session&min_transaction_id=1.1 HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer "+f.options.Token+"\r\n\r\n")
+	require.Equal(t, http.StatusServiceUnavailable, readStatusCode(t, connection))
+	require.True(t, backend.isCutOff.Load(), "the request reached the store")
+}

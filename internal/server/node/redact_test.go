@@ -1,0 +1,24 @@
+package node
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestReasonsShowNoQuotedKey(t *testing.T) {
+	n := &Node{repairs: newRepairState(), members: &memberState{}}
+	cause := fmt.Sprintf("scan prefix %q: read table 7.sst", `container/"secret\`)
+	n.setUnavailableReason("waiting: %s", cause)
+	require.Equal(t, "waiting: scan prefix [redacted]: read table 7.sst", n.getReplicaStatus().Detail)
+	n.repairs.storeDamage.Store(&cause)
+	require.ErrorContains(t, n.repairs.checkStore(), "scan prefix [redacted]: read table 7.sst")
+}
+
+func FuzzRedactQuotedText(f *testing.F) {
+	f.Add("a\"\\\n\xff")
+	f.Fuzz(func(t *testing.T, key string) {
+		require.Equal(t, "key [redacted] follows [redacted].", redactQuotedText(fmt.Sprintf("key %q follows %.4q.", key, key)))
+	})
+}
