@@ -110,3 +110,17 @@ func TestRestoreAndRecoverShareNoDamagedChunkThatTheirSourceHasIntact(t *testing
 		requireCustody(ctx, t, child, expected)
 	}
 }
+
+func TestRecoverRecognizesASurvivorByItsStoreAlone(t *testing.T) {
+	t.Parallel()
+	ctx := newContext(t)
+	options := localcluster.Options{NodeCount: 1, ChunkSizeBytes: 1 << 20, SnapshotInterval: 10}
+	cluster, other := startCluster(ctx, t, options), startCluster(ctx, t, options)
+	last := writeDocuments(ctx, t, cluster, 15)
+	runCommand(ctx, t, listBackupArguments(cluster, t.TempDir())...)
+	require.NoError(t, cluster.Stop(ctx))
+	data := cluster.Nodes[0].DataDirectory
+	require.NoError(t, errors.Join(os.Truncate(filepath.Join(data, "identity.json"), 0), os.RemoveAll(filepath.Join(data, "ledger"))))
+	require.GreaterOrEqual(t, runJSONCommand[backup.RecoverResult](ctx, t, listDryRunArguments(t, cluster, "recover", data)...).Parent.TransactionID.Version, last)
+	require.Contains(t, runFailingCommand(ctx, t, 1, listDryRunArguments(t, other, "recover", data)...), "expected a node's data directory")
+}

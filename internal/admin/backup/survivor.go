@@ -50,14 +50,14 @@ func openSurvivor(ctx context.Context, directory string, genesis *ledger.Genesis
 	if err := cmp.Or(checkStopped(directory), s.readLedger(ctx, genesis)); err != nil {
 		return s, err
 	}
-	// A readable chunk also shows that the directory belongs to this ledger.
-	if identityErr != nil && s.ledgerID.IsZero() {
+	// A readable chunk or delta also shows that the directory belongs to this ledger.
+	s.CommittedID = selectLaterID(s.CommittedID, s.findLastFlushedID(genesis))
+	if identityErr != nil && s.CommittedID.IsZero() {
 		return s, identityErr
 	}
 	if identityErr != nil {
 		s.Damage = "its " + datadir.IdentityFileName + " is damaged, so its node ID is unknown"
 	}
-	s.CommittedID = selectLaterID(s.CommittedID, s.findLastFlushedID(genesis))
 	return s, s.readLog()
 }
 
