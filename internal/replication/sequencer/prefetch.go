@@ -135,8 +135,7 @@ func (s *Sequencer) completePrefetchTask(attempt *prefetch) {
 	if attempt.fence != s.fence {
 		return
 	}
-	index := slices.Index(s.speculation.running, attempt)
-	s.speculation.running = slices.Delete(s.speculation.running, index, index+1)
+	s.speculation.running = slices.DeleteFunc(s.speculation.running, func(other *prefetch) bool { return other == attempt })
 	ready := &s.speculation.ready[attempt.job.priority]
 	*ready = append(*ready, attempt)
 	s.speculation.readyRequestCounts[attempt.job.priority] += len(attempt.requests)

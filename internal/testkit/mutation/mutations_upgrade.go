@@ -8,7 +8,7 @@ func init() {
 			replaceText("replication/replica/upgrade.go", "if !slices.Contains(caughtUpIDs, id) {", "if false && !slices.Contains(caughtUpIDs, id) {")),
 		newSimulationMutation("upgrade/record-precedes-minimum", "TestRepeatedFinalizationCommitsOneSignedRecord", "the minimum cluster version is 1",
 			replaceText("replication/replica/upgrade.go", "target := r.options.MinVersion.GetMinClusterVersion()", "target := r.options.Build.MaxClusterVersion")),
-		newSimulationMutation("upgrade/later-leader-refuses", "TestFinalizationThatOnlyAStoppedLeaderKnowsIsNotReportedAsRefused", "membership change refused",
+		newSimulationMutation("upgrade/later-leader-refuses", "TestFinalizationThatOnlyAStoppedLeaderKnowsIsNotReportedAsRefused", "a voter has not answered",
 			replaceText("replication/replica/member_requests.go", "refusal.Term != refused.firstTerm", "false")),
 		mutation{
 			name: "upgrade/stream-outlives-minimum", packagePath: "./internal/network/transport",
