@@ -1,11 +1,13 @@
 package tests
 
 import (
+	"crypto/tls"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -84,16 +86,25 @@ func TestNodeWithAnExpiredCertificateIsNotReady(t *testing.T) {
 	options, err := client.LoadCredentials(c.AdminDirectory)
 	require.NoError(t, err)
 	options.TLSConfig.InsecureSkipVerify = true
+	var wasExpired atomic.Bool
+	options.TLSConfig.VerifyConnection = func(state tls.ConnectionState) error {
+		wasExpired.Store(time.Now().After(state.PeerCertificates[0].NotAfter))
+		return nil
+	}
+	options.DisableDiscovery = true
 	connection := connectToCluster(t, options)
 	// The node loads only a valid certificate, so a loaded machine may need a longer validity.
 	var expiresAt time.Time
 	validity := time.Second
-	waitUntil(ctx, t, "the node reports the expiry", func() bool {
+	waitUntil(ctx, t, "the node presents an expired certificate", func() bool {
+		requestedAt := time.Now()
 		status, err := connection.GetNodeStatus(ctx, c.Nodes[0].Endpoint)
-		if err == nil && !status.Ready && strings.Contains(status.Detail, "expired at") {
+		if err == nil && wasExpired.Load() {
+			require.False(t, status.Ready, "the node is ready with an expired certificate")
+			require.Contains(t, status.Detail, "expired at")
 			return true
 		}
-		if time.Since(expiresAt) > time.Second {
+		if err == nil && requestedAt.After(expiresAt) {
 			validity += 2 * time.Second
 			pair, err := authority.IssueNodeCertificate(options.LedgerID, 1, nil, validity)
 			require.NoError(t, err)
