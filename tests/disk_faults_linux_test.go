@@ -2,10 +2,14 @@ package tests
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -120,4 +124,31 @@ func TestReplicaStaysClosedWithoutThePruningReserve(t *testing.T) {
 	removeFile(t, fillerPath)
 	require.NoError(t, c.WaitUntilReady(c.ctx))
 	require.FileExists(t, filepath.Join(c.target.DataDirectory, datadir.ReserveFileName))
+}
+
+func TestRequestsEndAtTheirTimeoutWhileAChunkStalls(t *testing.T) {
+	t.Parallel()
+	c := startStorageCluster(t)
+	id, err := c.writer.Put(c.ctx, "first", []byte("value"))
+	require.NoError(t, err)
+	c.trimWALs(c.Nodes...)
+	// Opening a pipe blocks until it has a writer.
+	path, savedPath, pipePath := c.listFiles("ledger/*.chunk")[0], filepath.Join(t.TempDir(), "saved"), filepath.Join(t.TempDir(), "pipe")
+	require.NoError(t, errors.Join(os.Link(path, savedPath), syscall.Mkfifo(pipePath, 0o600), os.Rename(pipePath, path)))
+	httpClient := http.Client{Timeout: 20 * time.Second}
+	getStatusCode := func(target string) int {
+		response, err := httpClient.Get(c.target.Endpoint + target)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		return response.StatusCode
+	}
+	for _, target := range []string{"/v1/history/first?", fmt.Sprintf("/v1/transactions/%s/receipt?", id), "/v1/backup/records?from=1&"} {
+		require.Equal(t, http.StatusGatewayTimeout, getStatusCode(target+"timeout=500ms"), target)
+	}
+	waitUntil(c.ctx, t, "the node is not ready", func() bool { return getStatusCode("/readyz") == http.StatusServiceUnavailable })
+	for _, target := range []string{"/v1/status", "/metrics", "/v1/kv/first"} {
+		require.Equal(t, http.StatusOK, getStatusCode(target), target)
+	}
+	require.NoError(t, errors.Join(c.target.Kill(), os.Rename(savedPath, path), c.target.Start()))
+	c.requireRecovery()
 }

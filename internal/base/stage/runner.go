@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"hubbard.example/ledgerkv/internal/base/reactor"
 )
@@ -32,6 +33,8 @@ type pool struct {
 	tasks []Task
 	// idle is a stack, whose top has the warmest caches.
 	idle []*reactor.Task
+	// startedAt is when the running task of Flush or Maintenance began, or nil.
+	startedAt atomic.Pointer[time.Time]
 }
 
 // StartRunner starts the stages. They pass each completion to postEvent.
@@ -102,12 +105,28 @@ func (r *Runner) runTasks(stage Stage, coroutine *reactor.Task) {
 		} else {
 			coroutine.Detach()
 		}
-		if completion := task(); completion != nil {
+		if completion := r.runTask(stage, task); completion != nil {
 			// The same thread then runs the loop, unless the stage has another task.
 			coroutine.Attach()
 			r.postEvent(completion)
 		}
 	}
+}
+
+func (r *Runner) runTask(stage Stage, task Task) Event {
+	if stage == Flush || stage == Maintenance {
+		r.pools[stage].startedAt.Store(new(time.Now()))
+		defer r.pools[stage].startedAt.Store(nil)
+	}
+	return task()
+}
+
+// GetTaskDuration returns how long the current task of Flush or Maintenance has run, or 0. It never blocks.
+func (r *Runner) GetTaskDuration(stage Stage) time.Duration {
+	if startedAt := r.pools[stage].startedAt.Load(); startedAt != nil {
+		return time.Since(*startedAt)
+	}
+	return 0
 }
 
 // takeTask returns nil once it has made coroutine idle.

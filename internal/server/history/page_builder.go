@@ -58,7 +58,11 @@ func (b *pageBuilder) scanState(keyCount int) (transaction.Page, error) {
 		}
 		defer release()
 	}
-	return b.replica.State.ScanItems(transaction.ScanRange{Prefix: b.scan.Prefix, StartAfter: b.page.NextStartAfter, Limit: keyCount, MaxBytes: b.scan.MaxBytes})
+	scanState := State.ScanItems
+	if b.replica.ScanState != nil {
+		scanState = b.replica.ScanState
+	}
+	return scanState(b.replica.State, transaction.ScanRange{Prefix: b.scan.Prefix, StartAfter: b.page.NextStartAfter, Limit: keyCount, MaxBytes: b.scan.MaxBytes})
 }
 
 // extendIndex advances the index towards lastVersion, by at least one block.

@@ -38,6 +38,8 @@ type Replica struct {
 	// OpenEarlierState, unless nil, returns a state from shortly before the scan's version, or nil.
 	OpenEarlierState func() (Snapshot, ledger.Version)
 	OpenSource       SourceFactory
+	// ScanState, unless nil, makes each call of State.ScanItems. That call may continue after ScanState has failed.
+	ScanState func(State, transaction.ScanRange) (transaction.Page, error)
 	// AdmitScan, unless nil, precedes each scan of a State.
 	AdmitScan func() (release func(), err error)
 }

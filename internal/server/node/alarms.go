@@ -16,5 +16,5 @@ func (n *Node) listFileAlarms() (alarms []string) {
 			alarms = append(alarms, fmt.Sprintf("it has pruned the versions before %d, and its configuration has no [archive] section to read them from", first))
 		}
 	}
-	return alarms
+	return append(alarms, n.listStallAlarms(stageStallTimeout)...)
 }

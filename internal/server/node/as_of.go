@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -55,11 +56,8 @@ func (s *ledgerService) GetItemsAsOf(ctx context.Context, keys [][]byte, maxByte
 		if ctx.Err() != nil {
 			return entry, fmt.Errorf("%w while reading %d keys", cluster.ErrTimeout, len(keys))
 		}
-		err = current.readStore(func(committed *store.Store) (err error) {
-			entry, err = committed.GetEntry(key)
-			return err
-		})
-		return entry, err
+		key = bytes.Clone(key)
+		return queryStore(ctx, current, func(committed *store.Store) (transaction.Entry, error) { return committed.GetEntry(key) })
 	}, func(releaseSource func()) history.DeleteFinder {
 		return s.newDeleteFinder(ctx, current, releaseSource)
 	}, keys, asOf, maxBytes)
@@ -76,6 +74,10 @@ func (s *ledgerService) ScanItemsAsOf(ctx context.Context, scan transaction.Scan
 		OpenSnapshot:     current.openReadSnapshot,
 		OpenEarlierState: func() (history.Snapshot, ledger.Version) { return current.openScanState(asOf.Version) },
 		OpenSource:       s.newSourceFactory(ctx, current),
+		ScanState: func(state history.State, scan transaction.ScanRange) (transaction.Page, error) {
+			scan = cloneScanRange(scan)
+			return readDiskUntilDone(ctx, current.gates.store, func() (transaction.Page, error) { return state.ScanItems(scan) })
+		},
 		AdmitScan: func() (func(), error) {
 			var slot admission.Slot
 			return slot.Release, slot.Acquire(ctx, admission.Workers, nil)
@@ -97,20 +99,49 @@ func (g guardedState) ScanItems(scan transaction.ScanRange) (page transaction.Pa
 	return page, err
 }
 
+// guardedSnapshot can still be in use by a scan that its request has abandoned.
 type guardedSnapshot struct {
 	guardedState
+	mutex sync.Mutex
+	// opened is nil after Close.
 	opened *store.ReadSnapshot
 }
 
-func (g guardedSnapshot) Close() {
-	g.opened.Close()
+func newGuardedSnapshot(current *instance, opened *store.ReadSnapshot) *guardedSnapshot {
+	return &guardedSnapshot{guardedState: guardedState{current, opened}, opened: opened}
+}
+
+func (g *guardedSnapshot) ScanItems(scan transaction.ScanRange) (transaction.Page, error) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.opened == nil {
+		return transaction.Page{}, fmt.Errorf("%w: the scan has expired", cluster.ErrUnavailable)
+	}
+	return g.guardedState.ScanItems(scan)
+}
+
+// Close does not wait for a scan.
+func (g *guardedSnapshot) Close() {
+	closeAndUnlock := func() {
+		defer g.mutex.Unlock()
+		g.opened.Close()
+		g.opened = nil
+	}
+	if g.mutex.TryLock() {
+		closeAndUnlock()
+		return
+	}
+	go func() {
+		g.mutex.Lock()
+		closeAndUnlock()
+	}()
 }
 
 func (i *instance) openReadSnapshot() (guarded history.Snapshot, err error) {
 	err = i.readStore(func(committed *store.Store) error {
 		opened, err := committed.OpenReadSnapshot()
 		if err == nil {
-			guarded = guardedSnapshot{guardedState{i, opened}, opened}
+			guarded = newGuardedSnapshot(i, opened)
 		}
 		return err
 	})

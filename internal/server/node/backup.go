@@ -11,10 +11,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"hubbard.example/ledgerkv/internal/base/blocking"
 	"hubbard.example/ledgerkv/internal/base/timing"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/server/admission"
@@ -29,6 +31,7 @@ const (
 	// A lease ends when it is idle for backupLeaseTimeout, or is the least recently used beyond maxBackupLeases.
 	backupLeaseTimeout = 5 * time.Minute
 	maxBackupLeases    = 4
+	maxBackupReads     = 16
 	flushPollInterval  = 20 * time.Millisecond
 )
 
@@ -37,6 +40,8 @@ type backupService struct {
 	node *Node
 	// planSlot is a semaphore of one, held while a snapshot is staged.
 	planSlot chan struct{}
+	// fileReads outlives a replica, as the leases do.
+	fileReads *blocking.Gate
 
 	mutex  sync.Mutex
 	leases []*backupLease // Least recently used first.
@@ -55,7 +60,7 @@ type backupLease struct {
 
 // newBackupService removes the leases of an earlier process. The data directory is locked.
 func newBackupService(n *Node) *backupService {
-	s := &backupService{node: n, planSlot: make(chan struct{}, 1)}
+	s := &backupService{node: n, planSlot: make(chan struct{}, 1), fileReads: blocking.NewGate(maxBackupReads)}
 	s.removeLinks(filepath.Join(n.options.DataDirectory, datadir.BackupDirectoryName))
 	s.loadCompletion()
 	return s
@@ -189,7 +194,8 @@ func (s *backupService) ReadBackupFile(ctx context.Context, id string, offset in
 	if err := slot.Acquire(ctx, admission.Workers, nil); err != nil {
 		return nil, err
 	}
-	return s.readLeasedFile(id, offset, maxBytes)
+	id = strings.Clone(id)
+	return readDiskUntilDone(ctx, s.fileReads, func() ([]byte, error) { return s.readLeasedFile(id, offset, maxBytes) })
 }
 
 func (s *backupService) readLeasedFile(id string, offset int64, maxBytes int) ([]byte, error) {
@@ -218,9 +224,5 @@ func (s *backupService) ReadBackupFrames(ctx context.Context, first ledger.Versi
 	if err != nil {
 		return nil, err
 	}
-	err = s.node.ledger.readChunksFrom(ctx, current, first, func(chunks *chunkstore.Store) (err error) {
-		frames, err = chunks.ReadConfirmedFrames(first, maxBytes)
-		return err
-	})
-	return frames, err
+	return queryChunks(ctx, s.node.ledger, current, first, func(chunks *chunkstore.Store) ([]byte, error) { return chunks.ReadConfirmedFrames(first, maxBytes) })
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 
+	"hubbard.example/ledgerkv/internal/base/blocking"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/server/admission"
@@ -26,12 +27,13 @@ func (s *ledgerService) VisitHistory(ctx context.Context, query service.HistoryQ
 	}
 	// The entry is read last, so no write up to ReadAt follows it.
 	var latest transaction.Entry
-	page, err := clientBackend{s.node}.readPage(ctx, query.Consistency, func(committed *store.Store) (page transaction.Page, err error) {
+	key := bytes.Clone(query.Key)
+	page, err := clientBackend{s.node}.readPage(ctx, query.Consistency, nil, func(committed *store.Store) (page transaction.Page, err error) {
 		if committed != current.replica.GetStore() {
 			return page, fmt.Errorf("%w: it has reopened its data directory", cluster.ErrUnavailable)
 		}
 		page.ReadAt = committed.GetPosition().LastID
-		latest, _, err = committed.GetSmallEntry(query.Key, nil)
+		latest, _, err = committed.GetSmallEntry(key, nil)
 		return page, err
 	})
 	if err != nil {
@@ -58,10 +60,17 @@ func (s *ledgerService) newSourceFactory(ctx context.Context, current *instance)
 				if err := current.waitForVersion(ctx, last); err != nil {
 					return err
 				}
-				if err := current.admitChunkRead(ctx, &slot, first, reader.Close); err != nil {
-					return err
+				used := reader
+				isAbandoned, err := s.runChunkRead(ctx, current, chunkRead{
+					first: first, slot: &slot, freeBuffers: used.Close, cleanUp: used.Close,
+					run: func(call *blocking.Call, _ *chunkstore.Store) error {
+						return used.VisitBodies(first, last, func(body []byte) error { return call.Deliver(func() error { return visitBody(body) }) })
+					},
+				})
+				if isAbandoned {
+					reader = current.replica.GetChunks().NewRecordReader()
 				}
-				return s.readChunks(current, func(*chunkstore.Store) error { return reader.VisitBodies(first, last, visitBody) })
+				return err
 			}, func() {
 				reader.Close()
 				slot.Release()
@@ -70,7 +79,7 @@ func (s *ledgerService) newSourceFactory(ctx context.Context, current *instance)
 }
 
 // ReadRecord implements service.LedgerBackend.
-func (s *ledgerService) ReadRecord(ctx context.Context, id ledger.TransactionID) (body []byte, err error) {
+func (s *ledgerService) ReadRecord(ctx context.Context, id ledger.TransactionID) ([]byte, error) {
 	current, err := s.node.getInstanceAt(ctx, id)
 	if err == nil {
 		err = current.waitForVersion(ctx, id.Version)
@@ -78,13 +87,13 @@ func (s *ledgerService) ReadRecord(ctx context.Context, id ledger.TransactionID)
 	if err != nil {
 		return nil, err
 	}
-	err = s.readChunksFrom(ctx, current, id.Version, func(chunks *chunkstore.Store) error {
+	return queryChunks(ctx, s, current, id.Version, func(chunks *chunkstore.Store) (body []byte, err error) {
 		reader := chunks.NewRecordReader()
 		defer reader.Close()
-		return reader.VisitBodies(id.Version, id.Version, func(read []byte) error {
+		err = reader.VisitBodies(id.Version, id.Version, func(read []byte) error {
 			body = bytes.Clone(read)
 			return nil
 		})
+		return body, err
 	})
-	return body, err
 }

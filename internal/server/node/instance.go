@@ -36,6 +36,7 @@ type instance struct {
 	scanner    *history.Scanner
 	scanStates scanStates
 	deletions  *deletionindex.Index
+	gates      *readGates
 	events     *stage.Mailbox[stage.Event]
 	// requests holds clients' events, which still run after the replica stops, to be refused.
 	requests   *stage.Mailbox[stage.Event]
@@ -96,6 +97,7 @@ func (n *Node) getReplicaOptions() replica.Options {
 // runReplica opens a replica and runs it until it fails or ctx ends.
 func (n *Node) runReplica(ctx context.Context) error {
 	current := &instance{events: stage.NewMailbox[stage.Event](), requests: stage.NewMailbox[stage.Event]()}
+	current.gates = newReadGates(n.admission.GetLimits())
 	var err error
 	if current.deletions, err = n.newDeletionIndex(current); err != nil {
 		return err
@@ -219,12 +221,14 @@ func (i *instance) close(cause error) error {
 
 // useReplica calls use unless the replica is closed, and keeps it open meanwhile.
 func (i *instance) useReplica(use func() error) error {
-	i.lifetime.RLock()
-	defer i.lifetime.RUnlock()
-	if i.closed {
-		return fmt.Errorf("%w: it is reopening its data directory", cluster.ErrUnavailable)
+	// The lock is refused only to let close proceed, which may be waiting for a stalled read.
+	if i.lifetime.TryRLock() {
+		defer i.lifetime.RUnlock()
+		if !i.closed {
+			return use()
+		}
 	}
-	return use()
+	return fmt.Errorf("%w: it is reopening its data directory", cluster.ErrUnavailable)
 }
 
 // postRequest queues a client's event. If it returns nil, the event will run.

@@ -1,17 +1,14 @@
 package node
 
 import (
-	"context"
 	"errors"
 	"fmt"
 
 	"golang.org/x/sync/singleflight"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
-	"hubbard.example/ledgerkv/internal/server/admission"
 	"hubbard.example/ledgerkv/internal/server/watch"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
-	"hubbard.example/ledgerkv/ledger"
 )
 
 // ledgerService implements service.LedgerBackend and watch.Source.
@@ -50,25 +47,4 @@ func (s *ledgerService) readChunks(current *instance, read func(*chunkstore.Stor
 		return fmt.Errorf("%w: its chunk %s is damaged and will be repaired", cluster.ErrUnavailable, damage.FileName)
 	}
 	return err
-}
-
-// readChunksFrom is readChunks for a client's read of versions from first.
-func (s *ledgerService) readChunksFrom(ctx context.Context, current *instance, first ledger.Version, read func(*chunkstore.Store) error) error {
-	var slot admission.Slot
-	defer slot.Release()
-	if err := current.admitChunkRead(ctx, &slot, first, nil); err != nil {
-		return err
-	}
-	return s.readChunks(current, read)
-}
-
-// admitChunkRead makes slot cover the descriptors and buffers of a read from version first, unless ctx has ended.
-func (i *instance) admitChunkRead(ctx context.Context, slot *admission.Slot, first ledger.Version, freeBuffers func()) error {
-	if ctx.Err() != nil {
-		return fmt.Errorf("%w while reading the ledger at version %d", cluster.ErrTimeout, first)
-	}
-	if first < i.replica.GetChunks().GetFirstLocalVersion() {
-		return slot.Acquire(ctx, admission.RemoteReaders, freeBuffers)
-	}
-	return slot.Acquire(ctx, admission.Workers, freeBuffers)
 }

@@ -25,9 +25,8 @@ func (s *ledgerService) ProveRecord(ctx context.Context, id ledger.TransactionID
 	}
 	checkpoint, signed := current.getSignedCheckpoint()
 	receipt := &ledger.Receipt{FormatVersion: ledger.ProofFormatVersion, TransactionID: id, Record: body, SignedCheckpoint: signed}
-	if err := s.readChunksFrom(ctx, current, id.Version, func(chunks *chunkstore.Store) (err error) {
-		receipt.InclusionProof, err = chunks.ProveInclusion(id.Version, checkpoint.Version)
-		return err
+	if receipt.InclusionProof, err = queryChunks(ctx, s, current, id.Version, func(chunks *chunkstore.Store) ([][]byte, error) {
+		return chunks.ProveInclusion(id.Version, checkpoint.Version)
 	}); err != nil {
 		return nil, err
 	}
@@ -53,10 +52,10 @@ func (s *ledgerService) ProveConsistency(ctx context.Context, from ledger.Versio
 	if from == 0 || from >= checkpoint.Version {
 		return proof, nil
 	}
-	return proof, s.readChunksFrom(ctx, current, from, func(chunks *chunkstore.Store) (err error) {
-		proof.Hashes, err = chunks.ProveConsistency(from, checkpoint.Version)
-		return err
+	proof.Hashes, err = queryChunks(ctx, s, current, from, func(chunks *chunkstore.Store) ([][]byte, error) {
+		return chunks.ProveConsistency(from, checkpoint.Version)
 	})
+	return proof, err
 }
 
 // GetLedgerRoot implements service.Backend.
@@ -65,9 +64,5 @@ func (n *Node) GetLedgerRoot(ctx context.Context, version ledger.Version) (root 
 	if err != nil {
 		return root, err
 	}
-	err = n.ledger.readChunksFrom(ctx, current, version, func(chunks *chunkstore.Store) (err error) {
-		root, err = chunks.GetRootHash(version)
-		return err
-	})
-	return root, err
+	return queryChunks(ctx, n.ledger, current, version, func(chunks *chunkstore.Store) (ledger.Hash, error) { return chunks.GetRootHash(version) })
 }

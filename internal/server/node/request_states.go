@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"time"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
@@ -22,16 +23,20 @@ func (s *ledgerService) GetRequestStates(ctx context.Context, keys []service.Req
 		return nil, err
 	}
 	defer client.Release(admission.StoreReads, 1)
-	states := make([]transaction.RequestState, len(keys))
-	return states, current.readStore(func(committed *store.Store) (err error) {
-		var clientKey []byte
-		for index := 0; index < len(keys) && err == nil; index++ {
-			if ctx.Err() != nil {
-				return cluster.ErrTimeout
+	clientKeys, numbers := make([][]byte, len(keys)), make([]uint64, len(keys))
+	for index, key := range keys {
+		clientKeys[index], numbers[index] = (&forward.Request{Principal: key.Principal, ClientID: key.ClientID}).AppendClientKey(nil), key.Number
+	}
+	// The lookups may outlive the request, whose context is then reused.
+	deadline := getDeadline(ctx)
+	return queryStore(ctx, current, func(committed *store.Store) (states []transaction.RequestState, err error) {
+		states = make([]transaction.RequestState, len(numbers))
+		for index := 0; index < len(numbers) && err == nil; index++ {
+			if time.Now().After(deadline) {
+				return nil, cluster.ErrTimeout
 			}
-			clientKey = (&forward.Request{Principal: keys[index].Principal, ClientID: keys[index].ClientID}).AppendClientKey(clientKey[:0])
-			states[index], _, err = committed.GetOutcome(clientKey, keys[index].Number)
+			states[index], _, err = committed.GetOutcome(clientKeys[index], numbers[index])
 		}
-		return err
+		return states, err
 	})
 }

@@ -89,7 +89,7 @@ func (i *instance) openScanState(asOf ledger.Version) (earlier history.Snapshot,
 		}
 		opened, err := committed.OpenScanState(asOf)
 		if err == nil {
-			earlier, version = guardedSnapshot{guardedState{i, opened}, opened}, opened.GetVersion()
+			earlier, version = newGuardedSnapshot(i, opened), opened.GetVersion()
 		}
 		return err
 	})

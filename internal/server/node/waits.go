@@ -50,13 +50,15 @@ func (i *instance) waitUntilCommitted(ctx context.Context, id ledger.Transaction
 	} else if err != nil {
 		return err
 	}
-	return i.readStore(func(committed *store.Store) error {
-		status, err := committed.GetTransactionStatus(id)
-		if err == nil && status != transaction.StatusCommitted {
-			err = fmt.Errorf("%w: %s%s", cluster.ErrTransactionInvalid, id, describeDiscard(i.replica.GetGenesis(), id))
-		}
-		return err
-	})
+	status, err := i.readTransactionStatus(ctx, id)
+	if err == nil && status != transaction.StatusCommitted {
+		err = fmt.Errorf("%w: %s%s", cluster.ErrTransactionInvalid, id, describeDiscard(i.replica.GetGenesis(), id))
+	}
+	return err
+}
+
+func (i *instance) readTransactionStatus(ctx context.Context, id ledger.TransactionID) (transaction.Status, error) {
+	return queryStore(ctx, i, func(committed *store.Store) (transaction.Status, error) { return committed.GetTransactionStatus(id) })
 }
 
 // describeDiscard names the last kept record, after which a watch can resume, if a restore can have discarded id.

@@ -56,7 +56,7 @@ func (s *Store) DeferChunksBefore(start *ledger.ChunkHeader, isArchived bool) er
 		return fmt.Errorf("record that the versions before %d are deferred: %w", start.GetFirstVersion(), err)
 	}
 	sealed, unsealed, err := listChunks(s.fs, s.directory)
-	if s.start = *start; err == nil {
+	if s.setStart(*start); err == nil {
 		_, err = s.detachChunks(append(sealed, unsealed...))
 	}
 	if err == nil && isArchived {
@@ -125,7 +125,8 @@ func (s *Store) PrependChunk(name ledger.ChunkName, source io.Reader) error {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.start, s.sealedFirsts = start, slices.Insert(s.sealedFirsts, 0, name.FirstVersion)
+	s.setStart(start)
+	s.sealedFirsts = slices.Insert(s.sealedFirsts, 0, name.FirstVersion)
 	return err
 }
 
@@ -182,10 +183,10 @@ func (s *Store) recoverDeferredStart(names []ledger.ChunkName) error {
 		}
 	}
 	if s.isIncomplete.Store(start.GetFirstVersion() > s.genesis.GetFirstAvailableVersion()); !s.IsIncomplete() {
-		s.start = s.genesis.GetFirstChunkHeader()
+		s.setStart(s.genesis.GetFirstChunkHeader())
 		return s.removeStartMarkers()
 	}
-	s.start = start
+	s.setStart(start)
 	return nil
 }
 

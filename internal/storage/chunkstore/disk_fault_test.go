@@ -1,10 +1,13 @@
 package chunkstore
 
 import (
+	"errors"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 )
@@ -47,4 +50,30 @@ func TestOpenCutsATornRecordOnAFullDisk(t *testing.T) {
 	}))
 	require.NoError(t, store.GetRecoveredDamage(), "a torn write is no damage")
 	f.completeAndCompare(t, store)
+}
+
+func TestPositionsAreKnownDuringAStalledWrite(t *testing.T) {
+	f := newFixture(t, 20_000, 600, 1)
+	var store *Store
+	var answerCount int
+	store = f.openStore(t, wrapFS(vfs.NewMem(), func(operation errorfs.Op) error {
+		if store == nil || operation.Kind != errorfs.OpFileWriteAt {
+			return nil
+		}
+		answered := make(chan struct{})
+		go func() {
+			defer close(answered)
+			_, _, _ = store.GetLastDeferredVersion(), store.GetArchivedVersion(), store.GetConfirmedID()
+		}()
+		select {
+		case <-answered:
+			answerCount++
+			return nil
+		case <-time.After(10 * time.Second):
+			return errors.New("a position waits for the write")
+		}
+	}))
+	require.NoError(t, store.AppendFrames(f.joinFrames(0, 10)))
+	require.NoError(t, store.WriteBuffered())
+	require.Positive(t, answerCount)
 }

@@ -14,11 +14,15 @@ import (
 // errPruned tells the caller to use the archive, after releasing its locks.
 var errPruned = errors.New("version is pruned")
 
-// GetFirstLocalVersion returns the version at which the local files start: 1, unless earlier ones are pruned.
+// GetFirstLocalVersion returns the version at which the local files start: 1, unless earlier ones are pruned. It never waits for the disk.
 func (s *Store) GetFirstLocalVersion() ledger.Version {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.start.GetFirstVersion()
+	return ledger.Version(s.firstLocalVersion.Load())
+}
+
+// setStart requires mutex once the Store is shared.
+func (s *Store) setStart(start ledger.ChunkHeader) {
+	s.start = start
+	s.firstLocalVersion.Store(uint64(start.GetFirstVersion()))
 }
 
 // IsRootPruned reports whether GetRootHash needs the Archive for version.
@@ -80,7 +84,8 @@ func (s *Store) advanceStart(start *ledger.ChunkHeader) (pruned []ledger.ChunkNa
 		pruned = append(pruned, s.getSealedNameLocked(index))
 		s.verifiedStamps.Delete(pruned[index])
 	}
-	s.start, s.sealedFirsts = *start, s.sealedFirsts[count:]
+	s.setStart(*start)
+	s.sealedFirsts = s.sealedFirsts[count:]
 	return pruned
 }
 
@@ -112,12 +117,12 @@ func (s *Store) recoverPrunedStart(names []ledger.ChunkName) error {
 	case err != nil:
 		return err
 	case isValid:
-		s.start = start
+		s.setStart(start)
 	case len(names) > 0:
 		if start, err = s.readChunkHeader(names[0]); err != nil {
 			return ignoreInvalid(err)
 		}
-		s.start = start
+		s.setStart(start)
 		return s.writeStart(&start, false)
 	}
 	return nil

@@ -54,7 +54,7 @@ func (s *Store) recoverLedger() error {
 	if err := s.checkOwnership(sealed, unsealed); err != nil {
 		return err
 	}
-	s.start = s.genesis.GetFirstChunkHeader()
+	s.setStart(s.genesis.GetFirstChunkHeader())
 	if err := s.recoverStart(slices.Concat(sealed[:min(len(sealed), 1)], unsealed)); err != nil {
 		return err
 	}

@@ -49,21 +49,17 @@ func (s *Store) compareReplayedFrames(frames []byte) error {
 
 // ConfirmThrough records that the caller has checked the tree through id.
 func (s *Store) ConfirmThrough(id ledger.TransactionID) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.confirmThroughLocked(id)
-}
-
-func (s *Store) confirmThroughLocked(id ledger.TransactionID) {
+	s.confirmedMutex.Lock()
+	defer s.confirmedMutex.Unlock()
 	if id.Version > s.confirmedID.Version {
 		s.confirmedID = id
 	}
 }
 
 // GetConfirmedID returns the last record that is known to be committed. Later ones
-// were found by Open and are not yet replayed, so anyone may have written them.
+// were found by Open and are not yet replayed, so anyone may have written them. It never waits for the disk.
 func (s *Store) GetConfirmedID() ledger.TransactionID {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	s.confirmedMutex.Lock()
+	defer s.confirmedMutex.Unlock()
 	return s.confirmedID
 }

@@ -48,6 +48,8 @@ type Store struct {
 	archive         atomic.Pointer[Archive]
 	archivedVersion atomic.Uint64
 	appendedBytes   atomic.Int64
+	// firstLocalVersion repeats that of start, for callers that must not wait for the write that holds mutex.
+	firstLocalVersion atomic.Uint64
 	// isIncomplete is set while chunks are deferred.
 	isIncomplete atomic.Bool
 	// verifiedStamps holds the fileStamp that each local sealed chunk had when this Store last authenticated it.
@@ -84,8 +86,9 @@ type Store struct {
 	sealedFirsts []ledger.Version
 	// unsealed holds the pending chunks, then the open chunk.
 	unsealed []*unsealedChunk
-	// confirmedID is the highest record that AppendFrames or ConfirmThrough has received.
-	confirmedID ledger.TransactionID
+	// confirmedID is the highest record that AppendFrames or ConfirmThrough has received. Only confirmedMutex guards it.
+	confirmedID    ledger.TransactionID
+	confirmedMutex sync.Mutex
 	// attestations holds those of the last chunks that this Store has written from their start, once computesAttestations is set.
 	attestations         []*ledger.ChunkAttestation
 	computesAttestations bool
@@ -193,7 +196,7 @@ func (s *Store) appendFrameLocked(frame []byte) error {
 	case id.Version == lastID.Version && id != lastID:
 		return fmt.Errorf("%w: replayed record is %s", ErrDiverged, id)
 	case id.Version <= lastID.Version:
-		s.confirmThroughLocked(id)
+		s.ConfirmThrough(id)
 		return nil
 	case id.Version > lastID.Version+1:
 		return fmt.Errorf("%w: record has version %d, expected %d", ErrVersionGap, id.Version, lastID.Version+1)
@@ -210,7 +213,7 @@ func (s *Store) appendFrameLocked(frame []byte) error {
 	}
 	s.addAppendedLeafLocked(id.Version, leaf{hash: s.getOpenChunkLocked().builder.GetLastLeafHash(), frameBytes: len(frame)})
 	s.buffer = append(s.buffer, frame...)
-	s.confirmedID = id
+	s.ConfirmThrough(id)
 	return nil
 }
 

@@ -10,7 +10,7 @@ import (
 )
 
 func TestCredentialProcessEndsAtItsTimeout(t *testing.T) {
-	_, err := runCredentialProcess("sleep 20", time.Millisecond)
+	_, err := runCredentialProcess("sleep 5", time.Millisecond)
 	require.ErrorContains(t, err, "did not end within 1ms")
 }
 

@@ -38,6 +38,6 @@ func init() {
 		newMutation("unreadable-run-is-kept", "./internal/storage/deletionindex", "TestUnreadableRunIsVerifiedAndReported", "Not equal",
 			replaceText("storage/deletionindex/run_reader.go", "!x.options.IsShared && iofault", "false && iofault")),
 		newMutation("credential-process-has-no-timeout", "./internal/storage/objectstore", "TestCredentialProcessEndsAtItsTimeout", "did not end within",
-			replaceText("storage/objectstore/s3_credential_process.go", "exec.CommandContext(ctx, words[0], words[1:]...)", "exec.Command(\"sleep\", \"0\")")),
+			replaceText("storage/objectstore/s3_credential_process.go", "exec.CommandContext(ctx, words[0], words[1:]...)", "exec.Command(words[0], words[1:]...)")),
 	)
 }

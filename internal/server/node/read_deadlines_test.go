@@ -1,0 +1,54 @@
+package node
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/internal/base/blocking"
+	"hubbard.example/ledgerkv/internal/base/stage"
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/replication/replica"
+	"hubbard.example/ledgerkv/internal/storage/store"
+)
+
+func TestStalledStoreReadEndsItsRequestAndTheReadiness(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		current := &instance{replica: &replica.Replica{}, gates: &readGates{store: blocking.NewGate(1), chunks: blocking.NewGate(1)}}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, err := queryStore(ctx, current, func(*store.Store) (int, error) {
+			time.Sleep(time.Minute)
+			return 0, nil
+		})
+		require.ErrorIs(t, err, cluster.ErrTimeout)
+		require.Empty(t, current.describeStall())
+		time.Sleep(2 * readStallTimeout)
+		require.Contains(t, current.describeStall(), "stalled")
+		time.Sleep(time.Minute)
+		require.Empty(t, current.describeStall())
+	})
+}
+
+func TestFlushThatHangsRaisesAnAlarm(t *testing.T) {
+	n, started, resume := &Node{}, make(chan struct{}), make(chan struct{})
+	current := &instance{runner: stage.StartRunner(func(stage.Event) {})}
+	n.instance.Store(current)
+	current.runner.Schedule(stage.Flush, func() stage.Event {
+		close(started)
+		<-resume
+		return nil
+	})
+	<-started
+	time.Sleep(time.Millisecond)
+	recentAlarms, alarms := n.listStallAlarms(time.Hour), n.listStallAlarms(0)
+	close(resume)
+	current.runner.Stop()
+	require.Empty(t, recentAlarms)
+	require.Len(t, alarms, 1)
+	require.Contains(t, alarms[0], "a flush has not ended")
+	require.Empty(t, n.listStallAlarms(0))
+}
