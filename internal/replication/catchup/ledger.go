@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -39,6 +40,7 @@ func (s *session) copyLedger(ctx context.Context, version ledger.Version) error 
 	}
 	if first := s.chunks.GetLastID().Version + 1; first <= version {
 		s.startStep("copying ledger versions %d to %d", first, version)
+		s.firstUnconfirmedVersion = cmp.Or(s.firstUnconfirmedVersion, first)
 		if err := s.fetchFrames(ctx, first, version); err != nil {
 			return fmt.Errorf("copy ledger versions %d to %d: %w", first, version, err)
 		}
@@ -58,7 +60,10 @@ func (s *session) checkRoot(ctx context.Context, version ledger.Version, expecte
 		}
 	}
 	if err == nil && root != expectedRoot {
-		err = fmt.Errorf("%w: the first difference is in versions 1 to %d: tree root is %v, expected %v", replica.ErrDiverged, version, root, expectedRoot)
+		return s.handleRootMismatch(version, fmt.Errorf("%w: the first difference is in versions 1 to %d: tree root is %v, expected %v", replica.ErrDiverged, version, root, expectedRoot))
+	}
+	if err == nil && s.firstUnconfirmedVersion != 0 {
+		s.firstUnconfirmedVersion = max(s.firstUnconfirmedVersion, version+1)
 	}
 	return err
 }

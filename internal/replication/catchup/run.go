@@ -14,7 +14,6 @@ import (
 	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
-	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/storage/store"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -82,6 +81,9 @@ type receiver struct {
 	committed     *store.Store
 	staging       stagingArea
 	downloadSlots chan struct{}
+	// firstUnconfirmedVersion, unless 0, starts the copied frames that no root covers yet. mismatchCount peers have sent some that gave a wrong root.
+	firstUnconfirmedVersion ledger.Version
+	mismatchCount           int
 
 	// mutex guards progress and the lease fields of a session, and serializes the callbacks of Options.
 	mutex    sync.Mutex
@@ -101,8 +103,7 @@ func newReceiver(options Options) *receiver {
 func Run(ctx context.Context, options Options) (err error) {
 	options.Store.OmitsRequestTable, options.Store.HasVerifiedDeltas, options.Store.WorkerCount = true, true, workerCount
 	r := newReceiver(options)
-	fs := r.Store.FS
-	if r.chunks, err = chunkstore.Open(fs, fs.PathJoin(options.Store.DataDirectory, datadir.LedgerDirectoryName), options.Store.Genesis); err != nil {
+	if err := r.openLedger(); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, r.closeStore(), r.chunks.Close()) }()
@@ -188,6 +189,7 @@ type session struct {
 	*receiver
 	peer           Peer
 	holdsLease     bool
+	hasMismatch    bool
 	unrenewedBytes int
 	// previousDeltaCount is the number of deltas that the previous round applied.
 	previousDeltaCount int

@@ -18,6 +18,7 @@ import (
 	"hubbard.example/ledgerkv/internal/replication/catchup"
 	"hubbard.example/ledgerkv/internal/replication/consensus"
 	"hubbard.example/ledgerkv/internal/replication/replica"
+	"hubbard.example/ledgerkv/internal/storage/chunkstore"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/storage/store"
 	"hubbard.example/ledgerkv/internal/storage/wal"
@@ -90,6 +91,7 @@ func (s *supervisor) observeLoadUntilOpen(ctx context.Context) {
 func (s *supervisor) handleFailure(ctx context.Context, cause error) error {
 	_, isBehind := errors.AsType[*consensus.BehindError](cause)
 	_, isMismatch := errors.AsType[*store.DigestMismatchError](cause)
+	altered, isAltered := errors.AsType[*chunkstore.AlteredRecordError](cause)
 	class := iofault.Classify(cause)
 	if errors.Is(cause, store.ErrDamaged) && iofault.FindUnreadablePath(cause) == "" {
 		s.recordStoreDamage(cause)
@@ -97,6 +99,10 @@ func (s *supervisor) handleFailure(ctx context.Context, cause error) error {
 	switch {
 	case errors.Is(cause, consensus.ErrRemoved):
 		s.refuseAfterRemoval(ctx)
+	case isAltered && class == iofault.WriteFailed:
+		return s.newIOError(cause)
+	case isAltered:
+		return s.discardAlteredRecords(ctx, altered)
 	case errors.Is(cause, replica.ErrDiverged):
 		if err := durable.ReplaceFile(vfs.Default, s.getDataPath(datadir.DivergedFileName), []byte(cause.Error())); err != nil {
 			return errors.Join(cause, err)

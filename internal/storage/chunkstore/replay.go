@@ -39,6 +39,9 @@ func (s *Store) compareReplayedFrames(frames []byte) error {
 				}
 			}
 			if !bytes.HasPrefix(stored.frames, frames[:frameBytes]) {
+				if storedID, _, _ := ledger.DecodeRecordPrefix(stored.frames[min(ledger.FrameHeaderBytes, len(stored.frames)):]); storedID == id {
+					return &AlteredRecordError{ID: id}
+				}
 				return fmt.Errorf("%w: replayed record %s has other bytes", ErrDiverged, id)
 			}
 			stored.first, stored.frames = id.Version+1, stored.frames[frameBytes:]

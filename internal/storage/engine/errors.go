@@ -21,6 +21,21 @@ var (
 	errCompactionAborted = errors.New("compaction aborted by Close")
 )
 
+// TableError is the failure of a read of one table.
+type TableError struct {
+	Path string
+	Err  error
+}
+
+func (e *TableError) Error() string {
+	return fmt.Sprintf("read table %s: %v", e.Path, e.Err)
+}
+
+// Unwrap returns the cause.
+func (e *TableError) Unwrap() error {
+	return e.Err
+}
+
 // firstError retains the first error that it is given.
 type firstError struct {
 	pointer atomic.Pointer[error]

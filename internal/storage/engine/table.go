@@ -110,7 +110,7 @@ func (t *table) describeError(err error) error {
 	if err == nil || errors.Is(err, host.ErrNotCached) {
 		return err
 	}
-	return fmt.Errorf("read table %s: %w", t.path, ClassifyParseError(err))
+	return &TableError{Path: t.path, Err: ClassifyParseError(err)}
 }
 
 func (t *table) releaseReference() {

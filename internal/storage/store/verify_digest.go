@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"math"
+	"slices"
 
 	"hubbard.example/ledgerkv/internal/base/codec"
 	"hubbard.example/ledgerkv/internal/base/pacing"
@@ -43,6 +45,28 @@ func (s *Store) VerifyDigest(throttle pacing.Throttle) error {
 func (s *Store) ResumeDigestVerification(cursor DigestCursor, throttle pacing.Throttle, recordCursor func(DigestCursor)) (err error) {
 	s.scrubMutex.Lock()
 	defer s.scrubMutex.Unlock()
+	for err = s.runDigestPass(cursor, throttle, recordCursor); errors.Is(err, errRetiredTableDamaged); {
+		s.options.Logger.Warn("the scrub starts again", "cause", err)
+		err = s.runDigestPass(nil, throttle, recordCursor)
+	}
+	return err
+}
+
+// errRetiredTableDamaged ends a pass without a verdict on the store.
+var errRetiredTableDamaged = errors.New("a table that the store no longer has is damaged")
+
+// isRetiredTableDamage reports whether err is damage to a table that a compaction has removed from the store.
+func (s *Store) isRetiredTableDamage(err error) bool {
+	failure, isTableError := errors.AsType[*engine.TableError](err)
+	if !isTableError || !errors.Is(err, ErrDamaged) {
+		return false
+	}
+	view := s.database.AcquireView()
+	defer view.Release()
+	return !slices.ContainsFunc(view.ListTablePaths(), func(path string) bool { return s.options.FS.PathBase(path) == s.options.FS.PathBase(failure.Path) })
+}
+
+func (s *Store) runDigestPass(cursor DigestCursor, throttle pacing.Throttle, recordCursor func(DigestCursor)) (err error) {
 	if err := s.checkUsable(); err != nil {
 		return err
 	}
@@ -59,7 +83,10 @@ func (s *Store) ResumeDigestVerification(cursor DigestCursor, throttle pacing.Th
 	if err == nil {
 		s.scrubbed.Store(&HashedState{Index: pass.reader.point.Log.Index, Statement: statement})
 	}
-	if err = s.database.CheckError(cmp.Or(err, pass.reader.Close())); err == nil || errors.Is(err, ErrDamaged) {
+	if err = cmp.Or(err, pass.reader.Close()); s.isRetiredTableDamage(err) {
+		return fmt.Errorf("%w: %s", errRetiredTableDamaged, err.Error())
+	}
+	if err = s.database.CheckError(err); err == nil || errors.Is(err, ErrDamaged) {
 		return cmp.Or(err, s.options.FS.RemoveAll(s.options.getPath(datadir.ScrubbedStateDirectoryName)))
 	}
 	return err
