@@ -129,7 +129,7 @@ func TestReplicaStaysClosedWithoutThePruningReserve(t *testing.T) {
 func TestRequestsEndAtTheirTimeoutWhileAChunkStalls(t *testing.T) {
 	t.Parallel()
 	c := startStorageCluster(t)
-	id, err := c.writer.Put(c.ctx, "first", []byte("value"))
+	result, err := c.writer.Put(c.ctx, "first", []byte("value"))
 	require.NoError(t, err)
 	c.trimWALs(c.Nodes...)
 	// Opening a pipe blocks until it has a writer.
@@ -142,7 +142,7 @@ func TestRequestsEndAtTheirTimeoutWhileAChunkStalls(t *testing.T) {
 		require.NoError(t, response.Body.Close())
 		return response.StatusCode
 	}
-	for _, target := range []string{"/v1/history/first?", fmt.Sprintf("/v1/transactions/%s/receipt?", id), "/v1/backup/records?from=1&"} {
+	for _, target := range []string{"/v1/history/first?", fmt.Sprintf("/v1/transactions/%s/receipt?", result.TransactionID), "/v1/backup/records?from=1&"} {
 		require.Equal(t, http.StatusGatewayTimeout, getStatusCode(target+"timeout=500ms"), target)
 	}
 	waitUntil(c.ctx, t, "the node is not ready", func() bool { return getStatusCode("/readyz") == http.StatusServiceUnavailable })

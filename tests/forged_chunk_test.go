@@ -98,3 +98,31 @@ func TestRecordAppendedToAStoppedNodeIsNotWatched(t *testing.T) {
 	require.Contains(t, events.String(), "held by A")
 	require.NotContains(t, events.String(), "held by Z")
 }
+
+func TestRecordThatIsAlteredOnAStoppedNodeIsTakenFromItsLog(t *testing.T) {
+	t.Parallel()
+	c := startStorageCluster(t)
+	result, err := c.writer.Put(c.ctx, "container", []byte("held by A"))
+	require.NoError(t, err)
+	waitUntil(c.ctx, t, "the write is signed", func() bool { return getStatus(c.ctx, t, c.target).CheckpointVersion >= result.TransactionID.Version })
+	require.NoError(t, c.target.Terminate(c.ctx))
+	path := c.listFiles("ledger/*.open")[0]
+	visitChunkRecords(t, path, func(offset int, record *ledger.Record) {
+		if record.ID.Version == result.TransactionID.Version {
+			record.Writes[0].Value = []byte("held by Z")
+			editFile(t, path, func(content []byte) []byte {
+				copy(content[offset:], record.AppendFrame(nil))
+				return content
+			})
+		}
+	})
+	runCommand(c.ctx, t, listDryRunArguments(t, c.Cluster, "recover", c.target.DataDirectory)...)
+
+	require.NoError(t, c.target.Start())
+	waitUntil(c.ctx, t, "the node is ready", func() bool {
+		require.Zero(t, c.getMetric("diverged"), "the node is marked as diverged")
+		return c.getMetric("ready") > 0
+	})
+	c.writeKeys(4 * storageSnapshotInterval)
+	c.requireRecovery()
+}

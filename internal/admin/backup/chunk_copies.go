@@ -40,6 +40,8 @@ type ledgerCopies struct {
 	copies []chunkCopy
 	// logs each return the frame of a version from a write-ahead log, or nil.
 	logs []func(ledger.Version) []byte
+	// prefersLogs takes a record from a log that has the same ID, even if a chunk has a valid frame.
+	prefersLogs bool
 }
 
 // frameVisitor receives a frame that is valid during the call, and the state after it.
@@ -165,7 +167,7 @@ func newGapError(version ledger.Version) error {
 // readChunk visits the frames of the chunk that starts with header, at most through
 // version last. visit may be nil. Damage is no error, but a failed request is.
 func (l *ledgerCopies) readChunk(ctx context.Context, header *ledger.ChunkHeader, last ledger.Version, visit frameVisitor) (chunkEnd, error) {
-	merger := chunkMerger{builder: ledger.NewChunkBuilder(l.genesis, header), logs: l.logs}
+	merger := chunkMerger{builder: ledger.NewChunkBuilder(l.genesis, header), logs: l.logs, prefersLogs: l.prefersLogs}
 	for _, candidate := range l.listCopies(header.GetFirstVersion()) {
 		merger.cursors = append(merger.cursors, &copyCursor{chunkCopy: candidate, genesis: l.genesis, release: func() {}})
 	}
@@ -202,8 +204,18 @@ type chunkMerger struct {
 	logs    []func(ledger.Version) []byte
 	builder *ledger.ChunkBuilder
 	// frame is the last one that builder has added, or empty.
-	frame    []byte
-	isSealed bool
+	frame                 []byte
+	isSealed, prefersLogs bool
+}
+
+// selectFrame returns stored, or a log's version of that record.
+func (m *chunkMerger) selectFrame(stored []byte) []byte {
+	for index := 0; m.prefersLogs && index < len(m.logs); index++ {
+		if logged := m.logs[index](getFrameID(stored).Version); logged != nil && getFrameID(logged) == getFrameID(stored) {
+			return logged
+		}
+	}
+	return stored
 }
 
 // addNextFrame reports whether a copy or a log supplied the next frame.
@@ -212,6 +224,7 @@ func (m *chunkMerger) addNextFrame() bool {
 	for _, cursor := range m.cursors {
 		frame, err := cursor.readFrame(m.builder, m.frame)
 		if err == nil {
+			frame = m.selectFrame(frame)
 			err = m.builder.AddFrame(frame)
 		}
 		if cursor.failure = err; err == nil {

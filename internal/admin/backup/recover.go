@@ -227,11 +227,12 @@ func describeRemedies(last ledger.Version) string {
 }
 
 // loadThrough returns the merged ledger also if no state leads to its end. A record that
-// was altered together with its checksum fails only the signature, so each survivor's copy is tried.
+// was altered together with its checksum fails only the signature, so each survivor's copy is tried, and then the logs'.
 func (r *recovery) loadThrough(ctx context.Context, directory string, last ledger.Version) (merged *mergedLedger, err error) {
 	parentDirectory := filepath.Join(directory, ParentDirectoryName)
-	for index := range r.candidates {
+	for index := range len(r.candidates) + 1 {
 		r.preferCopiesOf(index)
+		r.copies.prefersLogs = index == len(r.candidates)
 		if err := os.RemoveAll(parentDirectory); err != nil {
 			return nil, err
 		}

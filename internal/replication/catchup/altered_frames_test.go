@@ -45,7 +45,6 @@ func TestAlteredFramesOfOnePeerAreCopiedAgainFromAnother(t *testing.T) {
 	for _, flushCount := range []int{0, 2} {
 		node := h.newNode(t, flushCount)
 		require.NoError(t, Run(t.Context(), node.getOptions(alteringPeer{peer}, peer)))
-		node.openSource()
 		node.requireEqual(source)
 	}
 }

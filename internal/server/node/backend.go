@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"hubbard.example/ledgerkv/internal/base/host"
-	"hubbard.example/ledgerkv/internal/base/reactor"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/replication/forward"
@@ -51,7 +50,9 @@ func (i *instance) readStore(read func(*store.Store) error) error {
 	return err
 }
 
-func (b clientBackend) readPage(ctx context.Context, consistency service.Consistency, read func(*store.Store) (transaction.Page, error)) (page transaction.Page, err error) {
+// readPage calls read under the rules of queryStore. readCached, unless nil, goes first on the
+// request's own goroutine, and fails with host.ErrNotCached where it would wait for the disk.
+func (b clientBackend) readPage(ctx context.Context, consistency service.Consistency, readCached, read func(*store.Store) (transaction.Page, error)) (page transaction.Page, err error) {
 	current, err := b.getInstance()
 	if err != nil {
 		return page, err
@@ -64,38 +65,47 @@ func (b clientBackend) readPage(ctx context.Context, consistency service.Consist
 		return page, err
 	}
 	defer client.Release(admission.StoreReads, 1)
-	err = current.readStore(func(committed *store.Store) error {
-		if consistency.Session {
-			if status, err := committed.GetTransactionStatus(consistency.MinID); err != nil {
-				return err
-			} else if status != transaction.StatusCommitted {
-				return fmt.Errorf("%w: min_transaction_id=%v", cluster.ErrTransactionInvalid, consistency.MinID)
-			}
+	// The versions of an earlier term may be on the disk.
+	if readCached != nil && (!consistency.Session || consistency.MinID.Term >= current.replica.GetStore().GetPosition().LastID.Term) {
+		if err = current.readStore(func(committed *store.Store) (err error) {
+			page, err = readInSession(committed, consistency, readCached)
+			return err
+		}); !errors.Is(err, host.ErrNotCached) {
+			return page, err
 		}
-		page, err = read(committed)
-		return err
+	}
+	return queryStore(ctx, current, func(committed *store.Store) (transaction.Page, error) {
+		return readInSession(committed, consistency, read)
 	})
-	return page, err
+}
+
+func readInSession(committed *store.Store, consistency service.Consistency, read func(*store.Store) (transaction.Page, error)) (transaction.Page, error) {
+	if consistency.Session {
+		if status, err := committed.GetTransactionStatus(consistency.MinID); err != nil {
+			return transaction.Page{}, err
+		} else if status != transaction.StatusCommitted {
+			return transaction.Page{}, fmt.Errorf("%w: min_transaction_id=%v", cluster.ErrTransactionInvalid, consistency.MinID)
+		}
+	}
+	return read(committed)
 }
 
 // GetItems implements service.Backend.
 func (b clientBackend) GetItems(ctx context.Context, keys [][]byte, maxBytes int, consistency service.Consistency) (transaction.Page, error) {
-	return b.readPage(ctx, consistency, func(committed *store.Store) (transaction.Page, error) {
-		if task := reactor.GetTask(ctx); task != nil {
-			if page, err := committed.GetCachedItems(keys, maxBytes); !errors.Is(err, host.ErrNotCached) {
-				return page, err
-			}
-			task.Detach()
+	ownKeys := cloneKeys(keys)
+	var readCached func(*store.Store) (transaction.Page, error)
+	if len(keys) <= 1 {
+		readCached = func(committed *store.Store) (transaction.Page, error) {
+			return committed.GetCachedItems(ownKeys, maxBytes)
 		}
-		return committed.GetItems(keys, maxBytes)
-	})
+	}
+	return b.readPage(ctx, consistency, readCached, func(committed *store.Store) (transaction.Page, error) { return committed.GetItems(ownKeys, maxBytes) })
 }
 
 // ScanItems implements service.Backend.
 func (b clientBackend) ScanItems(ctx context.Context, scan transaction.ScanRange, consistency service.Consistency) (transaction.Page, error) {
-	return b.readPage(ctx, consistency, func(committed *store.Store) (transaction.Page, error) {
-		return committed.ScanItems(scan)
-	})
+	scan = cloneScanRange(scan)
+	return b.readPage(ctx, consistency, nil, func(committed *store.Store) (transaction.Page, error) { return committed.ScanItems(scan) })
 }
 
 // GetTransactionStatus implements service.Backend. The leader answers a write
@@ -106,21 +116,14 @@ func (b clientBackend) GetTransactionStatus(ctx context.Context, id ledger.Trans
 	if err != nil {
 		return "", err
 	}
-	err = current.readStore(func(committed *store.Store) (err error) {
-		status, err = committed.GetTransactionStatus(id)
-		return err
-	})
+	status, err = current.readTransactionStatus(ctx, id)
 	if err != nil || status != transaction.StatusUnknown {
 		return status, err
 	}
 	if err := current.waitUntilReadable(ctx, service.Consistency{}); err != nil {
 		return "", fmt.Errorf("confirm that %s is not committed: %w", id, err)
 	}
-	err = current.readStore(func(*store.Store) (err error) {
-		status, err = current.replica.GetTransactionStatus(id)
-		return err
-	})
-	return status, err
+	return queryStore(ctx, current, func(*store.Store) (transaction.Status, error) { return current.replica.GetTransactionStatus(id) })
 }
 
 // GetCheckpoint implements service.Backend.
@@ -143,6 +146,7 @@ func (n *Node) getReplicaStatus() replica.Status {
 		if err := n.repairs.checkStore(); err != nil {
 			status.Role, status.Detail = cluster.RoleRecovering, err.Error()
 		}
+		status.Detail = cmp.Or(status.Detail, current.describeStall())
 		return status
 	}
 	var status replica.Status

@@ -7,7 +7,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"hubbard.example/ledgerkv/internal/base/durable"
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/storage/engine"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -69,4 +71,33 @@ func TestExportedStateHashResumesAfterItsFlushPointHasExpired(t *testing.T) {
 	_, err := store.OpenResumableState(expected.Index)
 	require.ErrorIs(t, err, ErrNotRetained)
 	require.Empty(t, store.ListResumableStates())
+}
+
+func TestDamageInARetiredTableOnlyRestartsThePass(t *testing.T) {
+	errInterrupted := errors.New("interrupted")
+	h, options := generateHistory(1, 600), newTestOptions(vfs.NewMem())
+	store := openTestStore(t, options)
+	h.applyThrough(t, store, 150)
+	var cursor DigestCursor
+	var interruption error
+	err := store.ResumeDigestVerification(nil, func(int) error { return interruption }, func(next DigestCursor) { cursor, interruption = next, errInterrupted })
+	if testClusterVersion == ledger.ClusterVersion1 {
+		require.NoError(t, err, "a pass is resumable only from cluster version 2")
+		return
+	}
+	require.ErrorIs(t, err, errInterrupted)
+	h.applyThrough(t, store, h.getLastIndex())
+	current, damagedCount := readFiles(t, options.FS, "/data/store", engine.TableSuffix), 0
+	for name, content := range readFiles(t, options.FS, "/data/scrub.tmp", engine.TableSuffix) {
+		if _, isCurrent := current[name]; !isCurrent {
+			damaged := []byte(content)
+			damaged[10]++
+			require.NoError(t, durable.ReplaceFile(options.FS, "/data/scrub.tmp/"+name, damaged))
+			damagedCount++
+		}
+	}
+	require.Positive(t, damagedCount)
+	require.NoError(t, store.ResumeDigestVerification(cursor, nil, func(DigestCursor) {}))
+	require.NoError(t, store.GetDamage())
+	require.Equal(t, store.GetDurableIndex(), store.GetScrubbedState().Index)
 }
