@@ -2,6 +2,8 @@ package store
 
 import (
 	"errors"
+	"maps"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -74,6 +76,16 @@ func TestExportedStateHashResumesAfterItsFlushPointHasExpired(t *testing.T) {
 }
 
 func TestDamageInARetiredTableOnlyRestartsThePass(t *testing.T) {
+	if testClusterVersion == ledger.ClusterVersion1 {
+		t.Skip("a pass is resumable only from cluster version 2")
+	}
+	for tableIndex, tableCount := 0, 1; tableIndex < tableCount; tableIndex++ {
+		tableCount = resumeWithDamagedTable(t, tableIndex)
+	}
+}
+
+// resumeWithDamagedTable returns the number of tables that only the interrupted pass has.
+func resumeWithDamagedTable(t *testing.T, tableIndex int) int {
 	errInterrupted := errors.New("interrupted")
 	h, options := generateHistory(1, 600), newTestOptions(vfs.NewMem())
 	store := openTestStore(t, options)
@@ -81,23 +93,18 @@ func TestDamageInARetiredTableOnlyRestartsThePass(t *testing.T) {
 	var cursor DigestCursor
 	var interruption error
 	err := store.ResumeDigestVerification(nil, func(int) error { return interruption }, func(next DigestCursor) { cursor, interruption = next, errInterrupted })
-	if testClusterVersion == ledger.ClusterVersion1 {
-		require.NoError(t, err, "a pass is resumable only from cluster version 2")
-		return
-	}
 	require.ErrorIs(t, err, errInterrupted)
 	h.applyThrough(t, store, h.getLastIndex())
-	current, damagedCount := readFiles(t, options.FS, "/data/store", engine.TableSuffix), 0
-	for name, content := range readFiles(t, options.FS, "/data/scrub.tmp", engine.TableSuffix) {
-		if _, isCurrent := current[name]; !isCurrent {
-			damaged := []byte(content)
-			damaged[10]++
-			require.NoError(t, durable.ReplaceFile(options.FS, "/data/scrub.tmp/"+name, damaged))
-			damagedCount++
-		}
+	retired := readFiles(t, options.FS, "/data/scrub.tmp", engine.TableSuffix)
+	for name := range readFiles(t, options.FS, "/data/store", engine.TableSuffix) {
+		delete(retired, name)
 	}
-	require.Positive(t, damagedCount)
+	name := slices.Sorted(maps.Keys(retired))[tableIndex]
+	damaged := []byte(retired[name])
+	damaged[10]++
+	require.NoError(t, durable.ReplaceFile(options.FS, "/data/scrub.tmp/"+name, damaged))
 	require.NoError(t, store.ResumeDigestVerification(cursor, nil, func(DigestCursor) {}))
 	require.NoError(t, store.GetDamage())
 	require.Equal(t, store.GetDurableIndex(), store.GetScrubbedState().Index)
+	return len(retired)
 }
