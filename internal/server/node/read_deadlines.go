@@ -93,18 +93,29 @@ func (s *ledgerService) runChunkRead(ctx context.Context, current *instance, rea
 		return false, err
 	}
 	err = gate.Run(ctx, func(call *blocking.Call) error {
-		if isRemote && gates.remoteStallCount.Load() != stallCount {
-			// Otherwise each group of waiters would wait for a timeout of its own.
-			return fmt.Errorf("%w: the read that this one waited for got no answer", chunkstore.ErrArchiveUnavailable)
+		run := func() error {
+			return s.readChunks(current, func(chunks *chunkstore.Store) error { return read.run(call, chunks) })
 		}
-		startedAt := time.Now()
-		err := s.readChunks(current, func(chunks *chunkstore.Store) error { return read.run(call, chunks) })
-		if errors.Is(err, chunkstore.ErrArchiveUnavailable) && time.Since(startedAt) >= remoteStallTimeout {
-			gates.remoteStallCount.Add(1)
+		if isRemote {
+			return gates.runRemoteRead(stallCount, run)
 		}
-		return err
+		return run()
 	}, read.cleanUp)
 	return errors.Is(err, blocking.ErrAbandoned), convertAbandonment(err, source)
+}
+
+// runRemoteRead fails at once if a source has hung since remoteStallCount was stallCount.
+// Otherwise each group of the reads that waited meanwhile would meet a timeout of its own.
+func (g *readGates) runRemoteRead(stallCount uint64, read func() error) error {
+	if g.remoteStallCount.Load() != stallCount {
+		return fmt.Errorf("%w: the read that this one waited for got no answer", chunkstore.ErrArchiveUnavailable)
+	}
+	startedAt := time.Now()
+	err := read()
+	if errors.Is(err, chunkstore.ErrArchiveUnavailable) && time.Since(startedAt) >= remoteStallTimeout {
+		g.remoteStallCount.Add(1)
+	}
+	return err
 }
 
 // queryChunks returns the result of a client's read of the versions from first, under the rules of readDiskUntilDone.

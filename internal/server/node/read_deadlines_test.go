@@ -12,6 +12,7 @@ import (
 	"hubbard.example/ledgerkv/internal/base/stage"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/replication/replica"
+	"hubbard.example/ledgerkv/internal/storage/chunkstore"
 	"hubbard.example/ledgerkv/internal/storage/store"
 )
 
@@ -51,4 +52,22 @@ func TestFlushThatHangsRaisesAnAlarm(t *testing.T) {
 	require.Len(t, alarms, 1)
 	require.Contains(t, alarms[0], "a flush has not ended")
 	require.Empty(t, n.listStallAlarms(0))
+}
+
+func TestOnlyTheWaitersOfAHungRemoteReadFailWithIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var gates readGates
+		failAfter := func(duration time.Duration) {
+			require.Error(t, gates.runRemoteRead(0, func() error {
+				time.Sleep(duration)
+				return chunkstore.ErrArchiveUnavailable
+			}))
+		}
+		succeed := func() error { return nil }
+		failAfter(time.Second)
+		require.NoError(t, gates.runRemoteRead(0, succeed))
+		failAfter(remoteStallTimeout)
+		require.ErrorIs(t, gates.runRemoteRead(0, succeed), cluster.ErrUnavailable)
+		require.NoError(t, gates.runRemoteRead(gates.remoteStallCount.Load(), succeed))
+	})
 }

@@ -100,6 +100,9 @@ func (p *pruner) removeDetachedChunks(ctx context.Context) error {
 		if err == nil {
 			err = p.Chunks.RemoveDetachedChunk(name)
 		}
+		if err != nil && isAlarmCause(err) && name.FirstVersion < p.getFirstRequiredVersion() {
+			continue // The loss is accepted. The file stays, since it may be the only copy.
+		}
 		remaining[name.FirstVersion] = err != nil
 		if err := p.updateAlarm(alarmKey{alarmDetached, name.FirstVersion}, err); err != nil {
 			return err

@@ -1,6 +1,8 @@
 package archive
 
 import (
+	"errors"
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -35,4 +37,23 @@ func TestChunkThatWasHashedWhileWrittenIsNotReadAgain(t *testing.T) {
 	report, err := c.nodes[0].archive.NewAuditSource(t.Context(), c.directory).CompareAttestations(c.genesis, 0)
 	require.NoError(t, err)
 	require.Equal(t, len(sealed), report.Replicas[1].ChunkCount)
+}
+
+func TestDetachedChunkOfAnAcceptedLossIsKeptWithoutAnAlarm(t *testing.T) {
+	c := newTestCluster(t, 4096, 600)
+	c.commitSnapshots(4)
+	stale := c.nodes[2]
+	c.nodes = c.nodes[:2]
+	c.commitSnapshots(4)
+	lost := c.nodes[0].Chunks.ListSealedChunks()[0]
+	c.nodes[0].archiveAndPrune()
+	start, err := c.nodes[0].Chunks.ReadChunkHeader(1)
+	require.NoError(t, errors.Join(err, stale.Chunks.DeferChunksBefore(&start, true), stale.Chunks.EndDeferral(), os.Remove(c.getChunkPath(lost))))
+	stale.options.AcceptedLossVersion = lost.LastVersion
+	stale.restartArchiver()
+	stale.archiveAndPrune()
+	remaining, err := stale.Chunks.ListDetachedChunks()
+	require.NoError(t, err)
+	require.Len(t, remaining, 1)
+	require.Empty(t, stale.GetStatus().Alarms)
 }

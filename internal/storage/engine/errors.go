@@ -18,6 +18,7 @@ var (
 	// ErrIncompatible reports intact files of another ledger or format version.
 	ErrIncompatible = errors.New("incompatible store")
 
+	errRowOrder          = errors.New("rows are out of order")
 	errCompactionAborted = errors.New("compaction aborted by Close")
 )
 

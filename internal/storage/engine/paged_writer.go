@@ -73,7 +73,7 @@ func createPagedTable(fs vfs.FS, path string, id tableID, extraBitsPerKey int) (
 
 func (w *pagedWriter) AddRow(key, value []byte) error {
 	if w.footer.RowCount > 0 && bytes.Compare(key, w.data.lastKey) <= 0 {
-		return fmt.Errorf("key %.64q does not follow %.64q", key, w.data.lastKey)
+		return fmt.Errorf("%w: key %.64q does not follow %.64q", errRowOrder, key, w.data.lastKey)
 	}
 	limitBytes := pageBytes - blockTagBytes
 	if w.isCompressing {

@@ -3,6 +3,7 @@ package engine
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -178,7 +179,9 @@ func (s *step) mergeRows() (err error) {
 				writer, err = s.createOutput()
 			}
 			if err == nil {
-				err = writer.AddRow(row.Key, row.Value)
+				if err = writer.AddRow(row.Key, row.Value); errors.Is(err, errRowOrder) {
+					err = MarkDamage(err) // The order is that of an input table.
+				}
 			}
 		}
 		input.Advance()

@@ -55,5 +55,11 @@ func init() {
 			replaceText("base/stage/runner.go", "stage == Flush || stage == Maintenance", "stage == Maintenance")),
 		newMutation("status-waits-for-chunk-write", chunks, "TestPositionsAreKnownDuringAStalledWrite", "a position waits",
 			replaceText("storage/chunkstore/prune.go", "return ledger.Version(s.firstLocalVersion.Load())", "s.mutex.Lock(); defer s.mutex.Unlock(); return s.start.GetFirstVersion()")),
+		newMutation("remote-waiters-repeat-the-timeout", node, "TestOnlyTheWaitersOfAHungRemoteReadFailWithIt", "node is unavailable",
+			replaceText("server/node/read_deadlines.go", "g.remoteStallCount.Load() != stallCount", "false")),
+		newMutation("unordered-input-is-a-failed-write", "./internal/storage/engine", "TestUnorderedInputOfACompactionIsDamage", "store is damaged",
+			replaceText("storage/engine/step.go", "err = MarkDamage(err) // The order", "_ = err // The order")),
+		newMutation("accepted-loss-raises-an-alarm", "./internal/storage/archive", "TestDetachedChunkOfAnAcceptedLossIsKeptWithoutAnAlarm", "Should be empty",
+			replaceText("storage/archive/pruner.go", "name.FirstVersion < p.getFirstRequiredVersion() {", "false {")),
 	)
 }
