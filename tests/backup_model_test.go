@@ -83,37 +83,44 @@ type backupModel struct {
 	isArchiveDamaged bool
 	// highestTerm is that of any ledger so far, also an abandoned one.
 	highestTerm ledger.Term
+	// hasExtendedSteps adds repeated restores, restores during a backup and --skip-history, which change the sequence of a seed.
+	hasExtendedSteps bool
 }
 
 // After any backup that succeeded, or with an archive that has no alarm, a restore gives the model's state.
 func TestBackupModel(t *testing.T) {
 	t.Parallel()
 	for seed := *firstModelSeed; seed < *firstModelSeed+*modelSeedCount; seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			m := &backupModel{t: t, ctx: newContext(t), random: rand.New(rand.NewPCG(seed, 0)), location: t.TempDir()}
-			if seed%2 == 0 {
-				m.archiveLocation = t.TempDir()
-			}
-			m.startCluster()
-			m.writeKeys()
-			m.runSteps()
-		})
+		for suffix, hasExtendedSteps := range map[string]bool{"": false, "-extended": true} {
+			t.Run(fmt.Sprint(seed)+suffix, func(t *testing.T) {
+				t.Parallel()
+				m := &backupModel{t: t, ctx: newContext(t), random: rand.New(rand.NewPCG(seed, 0)), location: t.TempDir(), hasExtendedSteps: hasExtendedSteps}
+				if seed%2 == 0 {
+					m.archiveLocation = t.TempDir()
+				}
+				m.startCluster()
+				m.writeKeys()
+				m.runSteps()
+			})
+		}
 	}
 }
 
 func (m *backupModel) runSteps() {
-	steps := []struct {
+	type modelStep struct {
 		name   string
 		weight int
 		run    func()
-	}{
+	}
+	steps := []modelStep{
 		{"write", 6, m.writeKeys}, {"back up", 4, m.backUp}, {"damage the backup", 5, m.damageBackup},
 		{"interrupt a backup", 1, m.interruptBackup}, {"run concurrent backups", 1, m.runConcurrentBackups},
 		{"lose a disk", 1, m.loseDisk}, {"replace a member", 1, m.replaceMember}, {"force a rejoin", 1, m.forceRejoin},
 		{"check the archive", 2, m.checkArchive}, {"damage the archive", 1, m.damageArchive},
 		{"restore", 2, m.restoreCluster}, {"restore the archive", 1, m.restoreArchive}, {"recover", 2, m.recoverCluster},
-		{"restore twice", 1, m.restoreTwice}, {"restore after each step of a backup", 2, m.restoreDuringBackup},
+	}
+	if m.hasExtendedSteps {
+		steps = append(steps, modelStep{"restore twice", 1, m.restoreTwice}, modelStep{"restore after each step of a backup", 2, m.restoreDuringBackup})
 	}
 	var choices []int
 	for index, step := range steps {
@@ -403,7 +410,7 @@ func (m *backupModel) restoreCluster() {
 	if _, err := m.tryDryRun("restore", m.location, "--to", fmt.Sprint(version)); err == nil && m.random.IntN(2) == 0 {
 		command, m.history = append(command, "--to", fmt.Sprint(version)), m.history.selectThrough(version)
 	}
-	if m.random.IntN(4) == 0 {
+	if m.hasExtendedSteps && m.random.IntN(4) == 0 {
 		command = append(command, "--skip-history")
 	}
 	m.replaceCluster(command)

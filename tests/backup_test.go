@@ -144,7 +144,7 @@ func requireWritesThrough(ctx context.Context, t *testing.T, connection *client.
 		require.NoError(t, err)
 		require.Equal(t, map[bool]client.TransactionStatus{true: client.StatusCommitted, false: client.StatusInvalid}[isKept], status, write.id)
 		retry, err := connection.Commit(ctx, write.transaction)
-		if isKept && isOutcomeEvicted(writes, write.transaction.RequestID) && errors.Is(err, client.ErrRequestExpired) {
+		if isKept && isOutcomeEvicted(writes, write.transaction.RequestID, lastID) && errors.Is(err, client.ErrRequestExpired) {
 			continue
 		} else if isKept {
 			require.NoError(t, err, "retry of %s", write.id)
@@ -159,11 +159,11 @@ func requireWritesThrough(ctx context.Context, t *testing.T, connection *client.
 	}
 }
 
-// isOutcomeEvicted reports whether the client of id has gone beyond the 1,024 outcomes that a cluster retains for it, as it does in a slow test.
-func isOutcomeEvicted(writes []acknowledgedWrite, id client.RequestID) bool {
+// isOutcomeEvicted reports whether the client of id had gone beyond the 1,024 outcomes that a cluster retains for it by lastID, as it does in a slow test.
+func isOutcomeEvicted(writes []acknowledgedWrite, id client.RequestID, lastID ledger.TransactionID) bool {
 	return slices.ContainsFunc(writes, func(later acknowledgedWrite) bool {
 		// The last request of a stopped terminal may have committed without an acknowledgement.
-		return later.transaction.RequestID.ClientID == id.ClientID && later.transaction.RequestID.Number+1 >= id.Number+1024
+		return !later.id.IsAfter(lastID) && later.transaction.RequestID.ClientID == id.ClientID && later.transaction.RequestID.Number+1 >= id.Number+1024
 	})
 }
 

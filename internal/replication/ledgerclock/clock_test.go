@@ -2,6 +2,7 @@ package ledgerclock
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -38,15 +39,25 @@ func TestMinorityOfClocksDoesNotMoveTheTime(t *testing.T) {
 				clock.AddReading(ledger.NodeID(index+2), ledger.NewTimestamp(startTime.Add(offset-time.Duration(random.Int64N(int64(maxDelay))))))
 			}
 		}
-		for _, peer := range clock.peers {
-			peer.observedTime = settlingTime
-		}
-		actual, isKnown := clock.GetMajorityTime(newMembership(voterCount))
-		require.Equal(t, readingCount > voterCount/2, isKnown, "seed %d", seed)
-		deviation := actual.Subtract(ledger.NewTimestamp(startTime))
-		require.LessOrEqual(t, deviation, Tolerance, "seed %d", seed)
-		if readingCount == voterCount {
-			require.GreaterOrEqual(t, deviation, -Tolerance-maxDelay, "seed %d", seed)
+		for _, isSettled := range []bool{false, true} {
+			if isSettled {
+				// Each call must decide from the readings alone.
+				clock.agreed = reading{}
+				for _, peer := range clock.peers {
+					peer.observedTime = settlingTime
+				}
+			}
+			actual, isKnown := clock.GetMajorityTime(newMembership(voterCount))
+			// Only a wrong clock may leave the time unknown until the readings have settled.
+			if !isSettled && !isKnown && slices.ContainsFunc(offsets, func(offset time.Duration) bool { return offset.Abs() > (Tolerance-maxDelay)/2 }) {
+				continue
+			}
+			require.Equal(t, readingCount > voterCount/2, isKnown, "seed %d", seed)
+			deviation := actual.Subtract(ledger.NewTimestamp(startTime))
+			require.LessOrEqual(t, deviation, Tolerance, "seed %d", seed)
+			if readingCount == voterCount {
+				require.GreaterOrEqual(t, deviation, -Tolerance-maxDelay, "seed %d", seed)
+			}
 		}
 	}
 }
@@ -130,14 +141,19 @@ func TestReadingsFromBeforeAPauseDoNotBackdateTheTime(t *testing.T) {
 
 func TestDelayedReadingIsIgnoredAndCorrectedClockIsFollowed(t *testing.T) {
 	leader := &testLeader{Clock: New(1), offset: time.Hour}
+	leader.advanceTime(0)
+	_, isKnown := leader.GetPeerTime(2)
+	require.False(t, isKnown)
 	leader.runHeartbeats(settlingTime+heartbeatInterval, 100*time.Second)
 	leader.requireDeviation(t, 100*time.Second)
 	leader.runHeartbeats(readingWindow, 0)
 	leader.requireDeviation(t, 100*time.Second)
 	leader.runHeartbeats(readingWindow, 0)
 	leader.requireDeviation(t, 0)
-	leader.advanceTime(readingLifetime + heartbeatInterval)
-	_, isKnown := leader.getDeviation()
+	leader.advanceTime(readingLifetime)
+	leader.requireDeviation(t, 0)
+	leader.advanceTime(heartbeatInterval)
+	_, isKnown = leader.getDeviation()
 	require.False(t, isKnown)
 }
 

@@ -159,10 +159,11 @@ func TestInspectionStoresWhatTheNodeStillHas(t *testing.T) {
 		require.NoError(t, os.Remove(path))
 	}
 	node.inspectArchive()
-	require.NoError(t, node.runUntilIdle(node.uploader.uploadChunks)) // The uploader continues at the last chunk.
-	for _, path := range paths {
+	for _, path := range paths[:len(paths)-1] {
 		require.FileExists(t, path)
 	}
+	require.NoError(t, node.runUntilIdle(node.uploader.uploadChunks)) // The uploader continues at the last chunk.
+	require.FileExists(t, paths[len(paths)-1])
 	require.True(t, node.isKnownWhole())
 
 	c.flipByte(handoverPath, 0)

@@ -113,6 +113,9 @@ func TestCrashAtEachStepOfPruneAndSkip(t *testing.T) {
 		first := store.GetFirstLocalVersion()
 		if !store.IsIncomplete() || first == start.GetFirstVersion() {
 			seenFirsts[first] = true
+		} else {
+			require.GreaterOrEqual(t, first, f.sealed[3].FirstVersion, "only the deferral marks the store as incomplete")
+			require.Less(t, first, start.GetFirstVersion())
 		}
 		require.NoError(t, errors.Join(store.AppendFrames(f.joinFrames(int(store.GetLastID().Version), 400)), store.Close()))
 		expected := map[string][]byte{}
@@ -126,6 +129,11 @@ func TestCrashAtEachStepOfPruneAndSkip(t *testing.T) {
 			detached, err := store.ListDetachedChunks()
 			require.NoError(t, err)
 			require.Contains(t, detached, f.sealed[3], "an unverified chunk is never deleted")
+			for _, name := range f.sealed[4:] {
+				if name.FirstVersion < first && name.LastVersion < 150 {
+					require.Contains(t, detached, name, "an unverified chunk is never deleted")
+				}
+			}
 		}
 	}
 	require.Equal(t, map[ledger.Version]bool{1: true, f.sealed[3].FirstVersion: true, start.GetFirstVersion(): true}, seenFirsts)

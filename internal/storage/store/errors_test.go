@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"log/slog"
 	"maps"
 	"slices"
 	"strings"
@@ -80,10 +81,12 @@ func TestDivergedEntryChangesNothing(t *testing.T) {
 func TestCommittedRecordThatContradictsTheSnapshotIntervalIsApplied(t *testing.T) {
 	for name, interval := range map[string]ledger.Version{"transaction at a snapshot version": 2, "snapshot at another version": 900} {
 		options := newTestOptions(vfs.NewMem())
-		options.Genesis.SnapshotInterval = interval
+		var log strings.Builder
+		options.Genesis.SnapshotInterval, options.Logger = interval, slog.New(slog.NewTextHandler(&log, &slog.HandlerOptions{Level: slog.LevelError}))
 		store := openTestStore(t, options)
 		flush, err := newTestEntry().applyTo(store)
 		require.NoError(t, err, name)
+		require.Contains(t, log.String(), "contradicts the snapshot interval", name)
 		require.NoError(t, writeTestFlush(store, flush), name)
 		stored, err := store.GetEntry([]byte("key"))
 		require.NoError(t, err)
