@@ -12,3 +12,5 @@ func lockFile(*os.File) error {
 }
 
 func getInode(os.FileInfo) uint64 { return 0 }
+
+func measureFreeBytes(*os.File) (int64, error) { return 0, errors.ErrUnsupported }

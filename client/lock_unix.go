@@ -15,3 +15,10 @@ func lockFile(file *os.File) error {
 func getInode(info os.FileInfo) uint64 {
 	return info.Sys().(*syscall.Stat_t).Ino
 }
+
+// measureFreeBytes returns the space that an unprivileged process has on the file system of file.
+func measureFreeBytes(file *os.File) (int64, error) {
+	var usage syscall.Statfs_t
+	err := syscall.Fstatfs(int(file.Fd()), &usage)
+	return int64(usage.Bavail) * int64(usage.Bsize), err //nolint:unconvert // The type of Bsize depends on the platform.
+}

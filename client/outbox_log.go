@@ -7,21 +7,27 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 )
 
 const (
 	outboxLogName = "outbox.log"
 	// minCompactedBytes of acknowledged records make a log worth rewriting.
 	minCompactedBytes = 1 << 20
+	// An append leaves free entryReserveBytes per pending entry, for its batch and acknowledgement records, and
+	// compactionReserveBytes for the file that replaces an empty log.
+	entryReserveBytes      = 384
+	compactionReserveBytes = 16 << 10
 )
 
 // outboxLog is the append-only file of an outbox. Its memory does not grow with the backlog. It is not safe for concurrent use.
 type outboxLog struct {
-	path           string
-	directory      *os.File // locked
-	directoryInode uint64
-	file           *os.File
-	syncMarker     *os.File
+	path             string
+	directory        *os.File // locked
+	directoryInode   uint64
+	file             *os.File
+	syncMarker       *os.File
+	measureFreeBytes func(*os.File) (int64, error)
 	// failure is set once the content of the file is unknown, or after closeFiles.
 	failure error
 
@@ -44,7 +50,7 @@ func openOutboxLog(directory string) (*outboxLog, error) {
 	if err == nil {
 		err = createDirectory(directory)
 	}
-	l := &outboxLog{path: filepath.Join(directory, outboxLogName)}
+	l := &outboxLog{path: filepath.Join(directory, outboxLogName), measureFreeBytes: measureFreeBytes}
 	var info os.FileInfo
 	if err == nil {
 		info, err = os.Stat(directory)
@@ -171,6 +177,12 @@ func (l *outboxLog) writeRecords(records []outboxRecord, isDurable bool) (err er
 			return err
 		}
 	}
+	if len(records) > 0 && records[0].Type == recordEntry {
+		pendingCount := int64(l.lastSequence-l.acknowledgedSequence) + int64(len(records))
+		if neededBytes := int64(len(lines)) + pendingCount*entryReserveBytes + compactionReserveBytes; !l.hasFreeBytes(neededBytes) {
+			return fmt.Errorf("%s: %w: storing and sending the entries needs %d free bytes", l.path, syscall.ENOSPC, neededBytes)
+		}
+	}
 	if _, err := l.file.WriteAt(lines, l.sizeBytes); err != nil {
 		return errors.Join(err, l.recordFailure(l.file.Truncate(l.sizeBytes)), l.syncFile())
 	}
@@ -204,7 +216,7 @@ func (l *outboxLog) recordFailure(err error) error {
 }
 
 // readPendingEntries returns the oldest entries without an acknowledgement, as many as fit one batch.
-// If those are all, it also drops the acknowledged ones from a large file.
+// If those are all, it also drops the acknowledged ones from a large file, or on a disk that is filling.
 func (l *outboxLog) readPendingEntries() (entries []outboxRecord, err error) {
 	if l.failure != nil {
 		return nil, l.failure
@@ -226,10 +238,29 @@ func (l *outboxLog) readPendingEntries() (entries []outboxRecord, err error) {
 			l.pendingOffset += int64(len(lines.Bytes()))
 		}
 	}
-	if len(entries) == pendingCount && l.pendingOffset >= minCompactedBytes {
-		return entries, l.recordFailure(l.rewriteFile(entries))
+	// The sync marker relies on a higher sequence in each new header.
+	if len(entries) == pendingCount && l.acknowledgedSequence > l.headerSequence && (l.pendingOffset >= minCompactedBytes || !l.hasFreeBytes(l.pendingOffset+compactionReserveBytes)) {
+		return entries, l.compactFile(entries)
 	}
 	return entries, nil
+}
+
+// hasFreeBytes leaves the decision to the write if the file system cannot be queried.
+func (l *outboxLog) hasFreeBytes(neededBytes int64) bool {
+	freeBytes, err := l.measureFreeBytes(l.file)
+	return err != nil || freeBytes >= neededBytes
+}
+
+// compactFile ignores a failure that precedes the rename, such as a full disk, because the log is then unchanged.
+func (l *outboxLog) compactFile(entries []outboxRecord) error {
+	previous, err := l.file.Stat()
+	if err == nil {
+		err = l.rewriteFile(entries)
+	}
+	if current, statErr := os.Stat(l.path); statErr == nil && os.SameFile(previous, current) {
+		return nil
+	}
+	return l.recordFailure(err)
 }
 
 // rewriteFile replaces the file with one that has the state and the pending entries.

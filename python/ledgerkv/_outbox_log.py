@@ -3,8 +3,11 @@
 from __future__ import annotations
 
 import contextlib
+import errno
 import json
 import os
+import shutil
+import weakref
 import zlib
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -20,6 +23,10 @@ MAX_BATCH_ENTRIES = 32
 MAX_BATCH_BYTES = 1 << 20
 # This many bytes of acknowledged records make a log worth rewriting.
 MIN_COMPACTED_BYTES = 1 << 20
+# An append leaves free ENTRY_RESERVE_BYTES per pending entry, for its batch and acknowledgement records, and
+# COMPACTION_RESERVE_BYTES for the file that replaces an empty log.
+ENTRY_RESERVE_BYTES = 384
+COMPACTION_RESERVE_BYTES = 16 << 10
 # The first line of this file states how much of the log was synced. Nothing follows the log's
 # last append, so without the marker its damage would equal a write that a power loss interrupted.
 SYNC_MARKER_NAME = "outbox.synced"
@@ -66,6 +73,7 @@ class OutboxLog:
         create_directory(directory)
         self.directory_inode = directory.stat().st_ino
         self._directory_descriptor = os.open(directory, os.O_RDONLY)
+        _open_logs.add(self)
         try:
             try:
                 lock_file(self._directory_descriptor)
@@ -92,11 +100,24 @@ class OutboxLog:
                         cleanup.callback(os.close, descriptor)
                         cleanup.callback(sync_file, descriptor)
 
+    def release_inherited_files(self) -> None:
+        """Runs in a forked child, whose copy of the descriptor would hold the parent's lock."""
+        if not self._is_closed:
+            self._is_closed = True
+            for descriptor in (self._directory_descriptor, self._marker_descriptor, self._descriptor):
+                if descriptor >= 0:
+                    os.close(descriptor)
+
     def append_records(self, records: Sequence[JsonObject], is_durable: bool) -> None:
         """After a failed write or sync the log is unchanged. A full disk can cause either."""
         lines = bytearray()
         for record in records:
             lines += encode_record(record, self._size_bytes - self._synced_bytes + len(lines))
+        if records and records[0]["type"] == "entry":
+            self._check_usable()
+            pending_count = self.last_sequence - self.acknowledged_sequence + len(records)
+            if not self._has_free_bytes(needed_bytes := len(lines) + pending_count * ENTRY_RESERVE_BYTES + COMPACTION_RESERVE_BYTES):
+                raise OSError(errno.ENOSPC, f"storing and sending the entries needs {needed_bytes} bytes of free space", str(self._path))
         write_error, previous_size_bytes = None, self._size_bytes
         with self._guard_change():
             try:
@@ -124,7 +145,7 @@ class OutboxLog:
             written_bytes += os.pwrite(self._descriptor, content[written_bytes:], offset + written_bytes)
 
     def read_pending_entries(self) -> list[JsonObject]:
-        """Returns the oldest entries without an acknowledgement, as many as fit one batch. If those are all, it also compacts a large file."""
+        """Returns the oldest entries without an acknowledgement, as many as fit one batch. If those are all, it also compacts a large file, or one on a disk that is filling."""
         self._check_usable()
         entries: list[JsonObject] = []
         pending_count, content_bytes = self.last_sequence - self.acknowledged_sequence, 0
@@ -142,10 +163,28 @@ class OutboxLog:
                     content_bytes += len(line)
                 elif not entries:
                     self._pending_offset += len(line)
-        if len(entries) == pending_count and self._pending_offset >= MIN_COMPACTED_BYTES:
-            with self._guard_change():
-                self._rewrite_file(entries)
+        # The sync marker relies on a higher sequence in each new header.
+        if len(entries) == pending_count and self.acknowledged_sequence > self._header_sequence:
+            if self._pending_offset >= MIN_COMPACTED_BYTES or not self._has_free_bytes(self._pending_offset + COMPACTION_RESERVE_BYTES):
+                self._compact_file(entries)
         return entries
+
+    def _has_free_bytes(self, needed_bytes: int) -> bool:
+        """Leaves the decision to the write if the file system cannot be queried."""
+        try:
+            return shutil.disk_usage(self._path).free >= needed_bytes
+        except OSError:
+            return True
+
+    def _compact_file(self, entries: Sequence[JsonObject]) -> None:
+        """Ignores a failure that precedes the rename, such as a full disk, because the log is then unchanged."""
+        previous = os.fstat(self._descriptor)
+        with self._guard_change():
+            try:
+                self._rewrite_file(entries)
+            except OSError:
+                if not os.path.samestat(previous, self._path.stat()):
+                    raise
 
     def _check_usable(self) -> None:
         if self._is_closed:
@@ -237,3 +276,15 @@ class OutboxLog:
             records.append({"type": "abandonment", "sequence": self.abandoned_sequence})
         replace_file(self._path, ".tmp", b"".join(encode_record(record, 0) for record in records), 0o600)
         self._recover_file()
+
+
+_open_logs: weakref.WeakSet[OutboxLog] = weakref.WeakSet()
+
+
+def _release_inherited_logs() -> None:
+    for log in _open_logs:
+        log.release_inherited_files()
+
+
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_release_inherited_logs)

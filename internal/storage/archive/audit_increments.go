@@ -81,7 +81,7 @@ func (s *AuditSource) readTail(names []ledger.ChunkName, tail *assembledTail) ([
 		last = names[len(names)-1].LastVersion
 	}
 	// An increment is deleted after its chunk appears, so the increments are listed first.
-	increments, err := s.archive.listIncrements(s.ctx, last)
+	increments, err := s.archive.listIncrements(objectstore.WithCompleteListings(s.ctx), last)
 	if err != nil {
 		return names, err
 	} else if len(names)+len(increments) == 0 {

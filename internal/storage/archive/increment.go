@@ -74,7 +74,11 @@ func (a *Archive) listIncrements(ctx context.Context, version ledger.Version) (i
 
 // ListIncrementsAsTails returns the increments that end after version, for a search of their unverified frames with OpenTail.
 func (a *Archive) ListIncrementsAsTails(ctx context.Context, version ledger.Version) (tails []Tail, _ error) {
-	increments, err := a.listIncrements(ctx, version)
+	var increments []increment
+	err := retryRequest(ctx, func() (err error) {
+		increments, err = a.listIncrements(objectstore.WithCompleteListings(ctx), version)
+		return err
+	})
 	for _, stored := range increments {
 		tails = append(tails, Tail{ledger.ChunkName{FirstVersion: stored.firstVersion}, stored.lastVersion, a.getIncrementName(stored), stored.sizeBytes})
 	}

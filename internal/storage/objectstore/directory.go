@@ -174,7 +174,7 @@ func (b *directoryBucket) GetObjectSize(_ context.Context, name string) (sizeByt
 }
 
 // ListObjects reads only the directories that hold the result.
-func (b *directoryBucket) ListObjects(_ context.Context, directory, startAfter string, limit int) (objects []Object, err error) {
+func (b *directoryBucket) ListObjects(ctx context.Context, directory, startAfter string, limit int) (objects []Object, err error) {
 	var visitDirectory func(directory string) error
 	visitDirectory = func(directory string) error {
 		for name, err := range b.lister.iterateNames(b.path, directory, startAfter) {
@@ -186,8 +186,8 @@ func (b *directoryBucket) ListObjects(_ context.Context, directory, startAfter s
 				err = visitDirectory(subdirectory)
 			} else if info, err = os.Stat(filepath.Join(b.path, name)); err == nil {
 				objects = append(objects, Object{Name: name, SizeBytes: info.Size(), ModifiedAt: info.ModTime()})
-			} else {
-				err = b.confirmRemoval(name, err)
+			} else if err = b.confirmRemoval(name, err); err == nil && ctx.Value(completeListingKey{}) != nil {
+				err = errListingChanged
 			}
 			if err != nil || len(objects) >= limit {
 				return err

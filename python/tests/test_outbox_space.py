@@ -1,0 +1,65 @@
+"""Tests of an outbox on a small disk, and of its lock."""
+
+import os
+import tempfile
+import unittest
+from pathlib import Path
+from unittest import mock
+
+from ledgerkv import Client, Credentials, Outbox, Put, Transaction
+
+VOLUME_BYTES = 64 << 10
+
+
+def acknowledge_entry(outbox: Outbox) -> None:
+    status = outbox.get_status()
+    outbox.abandon_entry(status.last_sequence - status.pending_count + 1, lambda _: None)
+
+
+class OutboxSpaceTest(unittest.TestCase):
+    def setUp(self) -> None:
+        directory = tempfile.TemporaryDirectory()
+        self.addCleanup(directory.cleanup)
+        self.directory = Path(directory.name)
+        # No test sends a request.
+        self.client = Client(Credentials(["http://127.0.0.1:1"]), discover_members=False)
+        self.addCleanup(self.client.close)
+
+    def test_space_to_send_the_entries_is_kept(self) -> None:
+        def measure_free_bytes(_: object = None) -> int:
+            return VOLUME_BYTES - (self.directory / "outbox.log").stat().st_size
+
+        with Outbox(self.client, self.directory) as outbox, mock.patch("shutil.disk_usage", lambda _: mock.Mock(free=measure_free_bytes())):
+            for _ in range(2):  # The second round needs the space of the first.
+                with self.assertRaisesRegex(OSError, "space"):
+                    while measure_free_bytes() > 0:
+                        outbox.append_transaction(Transaction([Put("key", bytes(100))]))
+                self.assertGreater(outbox.get_status().pending_count, 32)
+                while outbox.get_status().pending_count:
+                    acknowledge_entry(outbox)
+                    self.assertGreaterEqual(measure_free_bytes(), 0)
+
+    def test_failed_compaction_changes_nothing(self) -> None:
+        with Outbox(self.client, self.directory) as outbox:
+            (self.directory / "outbox.log.tmp").mkdir()
+            for value_bytes in (1 << 20, 1):
+                outbox.append_transaction(Transaction([Put("key", bytes(value_bytes))]))
+            acknowledge_entry(outbox)
+            acknowledge_entry(outbox)
+            self.assertEqual(3, outbox.append_transaction(Transaction([Put("key", b"later")])))
+
+    def test_forked_child_holds_no_lock(self) -> None:
+        (started_reader, started_writer), (exit_reader, exit_writer) = os.pipe(), os.pipe()
+        with Outbox(self.client, self.directory):
+            if (process_id := os.fork()) == 0:
+                os.write(started_writer, b"1")
+                os.read(exit_reader, 1)
+                os._exit(0)
+        try:
+            os.read(started_reader, 1)
+            Outbox(self.client, self.directory).close()
+        finally:
+            os.write(exit_writer, b"1")
+            os.waitpid(process_id, 0)
+            for descriptor in (started_reader, started_writer, exit_reader, exit_writer):
+                os.close(descriptor)
