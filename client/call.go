@@ -62,10 +62,14 @@ func (c *Client) executeRequest(ctx context.Context, r request) (result callResu
 		r.principalName = *name
 	}
 	hedgeDelay := c.hedging.beginCall(r.class)
-	if r.isUnrepeatable {
+	if r.isUnrepeatable || c.link.isExceeded(len(r.body)) {
 		hedgeDelay = hedgingDisabled
 	}
-	defer func() { c.hedging.endCall(r.class, result.latency) }()
+	defer func() {
+		if c.hedging.endCall(r.class, result.latency); result.failure == nil {
+			c.link.recordResponse(len(r.body), result.latency, c.options.AttemptTimeout)
+		}
+	}()
 	defer c.maintainStandby(now)
 
 	first := attempt{endpoint: c.balancer.acquireEndpoint(now, nil), startTime: now}
@@ -104,6 +108,7 @@ type hedgedCall struct {
 	backoffCount   int
 	lastFailure    *Error
 	unsuitable     []*endpoint
+	isSerial       bool
 	maybeSubmitted bool
 }
 
@@ -173,11 +178,27 @@ func (h *hedgedCall) waitForFinalAttempt(ctx context.Context) *attempt {
 			if a.isFinal() {
 				return a
 			}
-			if h.scheduleRetry(a); h.recordUnsuitable(a) || h.request.isUnrepeatable && h.maybeSubmitted {
+			isLinkSuspected := h.recordLinkTimeout(a)
+			if h.scheduleRetry(a); h.recordUnsuitable(a) || isLinkSuspected && h.request.isDivisible || h.request.isUnrepeatable && h.maybeSubmitted {
 				return a
 			}
 		}
 	}
+}
+
+// recordLinkTimeout reports whether failed was a large request that timed out. The call then continues with one copy at a time.
+func (h *hedgedCall) recordLinkTimeout(failed *attempt) bool {
+	if !failed.sent || len(h.request.body) <= minLinkLimitBytes || !errors.Is(failed.failure, errNoResponse) {
+		return false
+	}
+	h.client.link.recordTimeout()
+	if !h.isSerial {
+		h.isSerial = true
+		for _, other := range h.inFlight {
+			other.cancel()
+		}
+	}
+	return true
 }
 
 // recordUnsuitable reports whether every endpoint has now shown an untrusted
@@ -193,7 +214,7 @@ func (h *hedgedCall) recordUnsuitable(failed *attempt) bool {
 }
 
 func (h *hedgedCall) startDueAttempt() {
-	if len(h.inFlight) >= min(maxConcurrentAttempts, len(h.client.balancer.listEndpoints())) {
+	if len(h.inFlight) >= min(maxConcurrentAttempts, len(h.client.balancer.listEndpoints())) || h.isSerial && len(h.inFlight) > 0 {
 		return // The next failure resets the timer.
 	}
 	now := time.Now()

@@ -86,6 +86,7 @@ type Client struct {
 	window   requestWindow
 	balancer *balancer
 	hedging  hedgePolicy
+	link     linkLimit
 	pool     connectionPool
 	// discovery is nil if the endpoints are fixed.
 	discovery *memberDiscovery

@@ -39,9 +39,11 @@ type request struct {
 	asksForMembers bool
 	// isUnrepeatable ends the call with the first attempt that may have been submitted.
 	isUnrepeatable bool
-	body           []byte
-	class          latencyClass
-	deadline       time.Time
+	// isDivisible ends the call with the first attempt that the link may have failed to carry.
+	isDivisible bool
+	body        []byte
+	class       latencyClass
+	deadline    time.Time
 }
 
 // response is a complete HTTP response.

@@ -133,7 +133,7 @@ func (r *importRun) executeRows(ctx context.Context, c *Client, spool *importSpo
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	identity := &clientIdentity{base: r.result.ClientID, mayTakeTag: r.options.AfterRestore}
-	stream := &Stream{client: c, identity: identity, committedBefore: r.committedBefore, matching: requestMatching{taggedPrefix: r.result.ClientID}, handleResult: func(result Result, err error) {
+	stream := &Stream{client: c, identity: identity, class: classBulk, committedBefore: r.committedBefore, matching: requestMatching{taggedPrefix: r.result.ClientID}, handleResult: func(result Result, err error) {
 		if r.failure == nil {
 			r.failure = r.countResult(result, err)
 		}

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"time"
 
 	"hubbard.example/ledgerkv/internal/base/timing"
 )
@@ -63,8 +64,8 @@ func newStreamEntry(transaction *Transaction) streamEntry {
 // NewStream starts a stream, which the caller must close. handleResult runs on
 // the stream's goroutine, in order, exactly once for each successful Send, and
 // must not call Send or Close. A refused transaction does not end the stream.
-// The stream fails when ctx ends or, if ctx has no deadline, when a batch is
-// incomplete after Options.Timeout.
+// The stream fails when ctx ends or, if ctx has no deadline, when a batch gets
+// no result for Options.Timeout.
 func (c *Client) NewStream(ctx context.Context, handleResult func(Result, error)) *Stream {
 	s := &Stream{client: c, handleResult: handleResult, identity: generateIdentity(c.options.ClientID), class: classBulk, done: make(chan struct{})}
 	s.changed.L = &s.mutex
@@ -158,17 +159,19 @@ func (s *Stream) reportFailure(entries []streamEntry, maybeSubmitted bool) {
 // executeBatch reports the batch's results. On failure it returns the entries without one.
 func (s *Stream) executeBatch(ctx context.Context, batch []streamEntry) ([]streamEntry, callResult) {
 	deadline := s.client.getDeadline(ctx)
-	ctx, cancel := context.WithDeadline(ctx, deadline)
-	defer cancel()
 	maybeSubmitted := false
 	for retryCount := 0; ; retryCount++ {
 		sent := s.selectOrderedPrefix(s.selectFittingPrefix(batch))
 		r := request{target: "/v1/transactions/stream", contentType: "application/x-ndjson", body: joinLines(sent), class: s.class, deadline: deadline, matching: s.matching}
+		r.isDivisible = len(sent) > 1
 		result := s.client.executeTransactions(ctx, r)
 		if result.failure != nil {
 			maybeSubmitted = maybeSubmitted || result.maybeSubmitted
 			if len(sent) > 1 && errors.Is(result.failure, errProxyBodyLimit) {
 				s.requestLimitBytes = len(r.body) / 2
+				continue
+			}
+			if r.isDivisible && result.failure.Code == ErrUnavailable && errors.Is(result.failure, errNoResponse) {
 				continue
 			}
 			result.maybeSubmitted = maybeSubmitted
@@ -178,6 +181,9 @@ func (s *Stream) executeBatch(ctx context.Context, batch []streamEntry) ([]strea
 		if batch = batch[reportedCount:]; len(batch) == 0 {
 			return nil, callResult{}
 		}
+		if reportedCount > 0 {
+			retryCount, deadline = 0, s.client.getDeadline(ctx)
+		}
 		if lineFailure == nil {
 			continue
 		}
@@ -186,20 +192,18 @@ func (s *Stream) executeBatch(ctx context.Context, batch []streamEntry) ([]strea
 			return batch, callResult{failure: lineFailure, maybeSubmitted: true}
 		}
 		s.client.recordFailure(result.endpoint, lineFailure)
-		if reportedCount > 0 {
-			retryCount = 0
-		}
-		if !timing.SleepContext(ctx, computeBackoff(minRetryBackoff, maxRetryBackoff, retryCount)) {
-			return batch, callResult{failure: newContextError(ctx.Err(), lineFailure), maybeSubmitted: true}
+		timing.SleepContext(ctx, min(computeBackoff(minRetryBackoff, maxRetryBackoff, retryCount), time.Until(deadline)))
+		if ctx.Err() != nil || !time.Now().Before(deadline) {
+			return batch, callResult{failure: newContextError(cmp.Or(ctx.Err(), context.DeadlineExceeded), lineFailure), maybeSubmitted: true}
 		}
 	}
 }
 
-// selectFittingPrefix returns the entries within requestLimitBytes, and at least one.
+// selectFittingPrefix returns the entries within requestLimitBytes and the limit of the link, and at least one.
 func (s *Stream) selectFittingPrefix(batch []streamEntry) []streamEntry {
 	sizeBytes := len(batch[0].line)
-	for index := 1; index < len(batch) && s.requestLimitBytes > 0; index++ {
-		if sizeBytes += len(batch[index].line); sizeBytes > s.requestLimitBytes {
+	for index := 1; index < len(batch); index++ {
+		if sizeBytes += len(batch[index].line); s.requestLimitBytes > 0 && sizeBytes > s.requestLimitBytes || s.client.link.isExceeded(sizeBytes) {
 			return batch[:index]
 		}
 	}

@@ -23,6 +23,7 @@ class Attempt:
         self.body = b""
         self.failure: LedgerError | None = None
         self._is_sent = False
+        self.has_timed_out = False
         self._steps = self._exchange_messages(transport, request)
         # None once the attempt is complete.
         self.wait: Wait | None = None
@@ -82,4 +83,5 @@ def advance_attempts(attempts: Sequence[Attempt], wake_time: float) -> None:
         if attempt.wait in ready:
             attempt.advance_exchange()
         if attempt.wait and time.monotonic() >= attempt.deadline:
+            attempt.has_timed_out = True
             attempt.cancel_exchange()

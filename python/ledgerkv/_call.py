@@ -11,6 +11,7 @@ from ._attempt import Attempt, advance_attempts
 from ._background import CLOSE_POLL_SECONDS, drain_attempt, maintain_standby
 from ._balancer import Endpoint, compute_backoff
 from ._errors import LedgerError, create_timeout_error, decide_outcome, is_unsuitable
+from ._hedging import MIN_LINK_LIMIT_BYTES
 from ._transport import Request, Transport
 
 # Reaches a live node while two of five are paused.
@@ -40,6 +41,8 @@ class Call:
         self._failure_count = self._backoff_count = 0
         self._last_failure: LedgerError | None = None
         self._may_be_submitted = False
+        self._size_bytes = len(request.body or b"")
+        self._is_serial = self._size_bytes > transport.hedging.link.size_bytes
 
     def execute_request(self) -> Attempt:
         """Returns the attempt that got status 200. The LedgerError of a write has an outcome that covers every attempt."""
@@ -55,6 +58,7 @@ class Call:
             maintain_standby(transport)
             if winner.failure:
                 raise winner.failure
+            transport.hedging.link.record_response(self._size_bytes, latency, transport.attempt_timeout)
             return winner
         except LedgerError as failure:
             self._cancel_attempts()
@@ -71,6 +75,8 @@ class Call:
                 if attempt.failure is None or attempt.is_final():
                     return attempt
                 self._schedule_retry(attempt.endpoint, attempt.failure)
+                if attempt.has_timed_out and attempt.may_be_submitted() and self._size_bytes > MIN_LINK_LIMIT_BYTES:
+                    self._record_link_timeout(attempt.failure)
             now = time.monotonic()
             if self._canceled.is_set() or self._transport.closed.is_set():
                 raise LedgerError("closed", "the client or the outbox was closed during the call")
@@ -84,9 +90,18 @@ class Call:
             if all(attempt.wait for attempt in self._in_flight):
                 advance_attempts(self._in_flight, min(self._next_attempt_time, self._deadline, now + CLOSE_POLL_SECONDS))
 
+    def _record_link_timeout(self, failure: LedgerError) -> None:
+        """Continues with one copy at a time, unless the caller can divide the request."""
+        self._transport.hedging.link.record_timeout()
+        if self._request.is_divisible:
+            raise failure
+        self._is_serial = True
+        for attempt in [attempt for attempt in self._in_flight if attempt.wait]:
+            self._release_attempt(attempt).cancel_exchange()
+
     def _start_due_attempt(self, now: float) -> None:
         endpoint = self._transport.balancer.select_endpoint(self._attempt_counts, [attempt.endpoint for attempt in self._in_flight])
-        if endpoint is None or len(self._in_flight) >= MAX_CONCURRENT_ATTEMPTS:
+        if endpoint is None or len(self._in_flight) >= (1 if self._is_serial else MAX_CONCURRENT_ATTEMPTS):
             self._next_attempt_time = math.inf  # The next failure resets it.
             return
         is_presumed_dead = now - self._last_start_time >= FAILOVER_MULTIPLIER * self._hedge_delay

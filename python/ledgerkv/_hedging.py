@@ -19,6 +19,11 @@ BULK_MULTIPLIER = 20
 HEDGE_COST_TOKENS = 5
 BURST_HEDGE_COUNT = 10
 OVERLOAD_SECONDS = 1.0
+# Up to this size, a timeout is not attributed to the link.
+MIN_LINK_LIMIT_BYTES = 4 << 10
+MAX_LINK_LIMIT_BYTES = 1 << 20
+# Three copies of a request of twice the size still fit the attempt timeout if one needed an eighth of it.
+LINK_MARGIN_DIVISOR = 8
 
 
 class LatencyClass(enum.Enum):
@@ -50,6 +55,7 @@ class HedgePolicy:
         self._token_count = BURST_HEDGE_COUNT * HEDGE_COST_TOKENS
         self._call_count = 0
         self._overloaded_until = 0.0
+        self.link = LinkLimit()
 
     def begin_call(self, latency_class: LatencyClass) -> float:
         """Returns the hedge delay in seconds."""
@@ -74,3 +80,21 @@ class HedgePolicy:
                 return False
             self._token_count -= HEDGE_COST_TOKENS
             return True
+
+
+class LinkLimit:
+    """The size above which a request is not hedged and a batch is divided.
+
+    A client cannot see how much of a request has arrived, and copies share its link. So the limit
+    falls to the minimum when a larger request times out, and doubles with each fast response.
+    """
+
+    def __init__(self) -> None:
+        self.size_bytes = math.inf
+
+    def record_timeout(self) -> None:
+        self.size_bytes = MIN_LINK_LIMIT_BYTES
+
+    def record_response(self, request_bytes: int, latency: float, attempt_timeout: float) -> None:
+        if 2 * request_bytes > self.size_bytes and latency <= attempt_timeout / LINK_MARGIN_DIVISOR:
+            self.size_bytes = 2 * request_bytes if 2 * request_bytes <= MAX_LINK_LIMIT_BYTES else math.inf

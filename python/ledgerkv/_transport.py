@@ -30,6 +30,8 @@ class Request:
     is_write: bool = False
     header_lines: str = ""
     """Further headers, each with its CRLF."""
+    is_divisible: bool = False
+    """Ends the call with the first attempt that the link may have failed to carry."""
 
 
 def describe_io_error(endpoint: Endpoint, error: OSError) -> LedgerError:

@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import dataclasses
+import itertools
 import threading
 import time
 from collections.abc import Iterator, Sequence
@@ -71,17 +73,22 @@ def commit_in_order(transport: Transport, writes: Sequence[EncodedWrite], deadli
 
 
 def _stream_writes(transport: Transport, writes: Sequence[EncodedWrite], deadline: float, canceled: threading.Event, header_lines: str) -> Iterator[CommitResult | LedgerError]:
-    max_line_count, retry_count = len(writes), 0
+    """Each result renews the time until deadline."""
+    max_line_count, retry_count, timeout = len(writes), 0, deadline - time.monotonic()
     while writes:
-        sent = _select_ordered_prefix(transport, writes[:max_line_count])
+        fitting_count = sum(size_bytes <= transport.hedging.link.size_bytes for size_bytes in itertools.accumulate(len(write.body) + 1 for write in writes))
+        sent = _select_ordered_prefix(transport, writes[: min(max_line_count, max(fitting_count, 1))])
         if len(sent) == 1:
             yield commit_request(transport, sent[0], deadline, canceled, header_lines)
-            writes = writes[1:]
+            writes, deadline = writes[1:], time.monotonic() + timeout
             continue
         body = b"".join(write.body + b"\n" for write in sent)
         try:
-            winner = _execute_write(transport, _create_request("/v1/transactions/stream", body, "application/x-ndjson", header_lines), deadline, canceled)
+            request = dataclasses.replace(_create_request("/v1/transactions/stream", body, "application/x-ndjson", header_lines), is_divisible=True)
+            winner = _execute_write(transport, request, deadline, canceled)
         except LedgerError as failure:
+            if failure.code == "unavailable" and len(body) > transport.hedging.link.size_bytes:
+                continue
             if failure.code != "too_large":
                 raise
             max_line_count = len(sent) // 2  # A proxy limits the size of a body.
@@ -98,5 +105,5 @@ def _stream_writes(transport: Transport, writes: Sequence[EncodedWrite], deadlin
                 if time.monotonic() >= deadline:
                     raise create_timeout_error(result)
                 break
-            writes = writes[1:]
+            writes, deadline = writes[1:], time.monotonic() + timeout
             yield result

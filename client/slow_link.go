@@ -1,0 +1,41 @@
+package client
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// minLinkLimitBytes is the size up to which a timeout is not attributed to the link.
+	minLinkLimitBytes = 4 << 10
+	// Three copies of a request of twice the size still fit the attempt timeout if one needed an eighth of it.
+	linkMarginDivisor = 8
+)
+
+// linkLimit is the size above which a request is not hedged and a batch is divided, or 0 for none.
+//
+// A client cannot see how much of a request has arrived, and copies share its link. So the limit
+// falls to the minimum when a larger request times out, and doubles with each fast response.
+type linkLimit struct {
+	sizeBytes atomic.Int64
+}
+
+func (l *linkLimit) isExceeded(requestBytes int) bool {
+	limit := int(l.sizeBytes.Load())
+	return limit != 0 && requestBytes > limit
+}
+
+func (l *linkLimit) recordTimeout() {
+	l.sizeBytes.Store(minLinkLimitBytes)
+}
+
+func (l *linkLimit) recordResponse(requestBytes int, latency, attemptTimeout time.Duration) {
+	limit, raised := l.sizeBytes.Load(), 2*int64(requestBytes)
+	if limit == 0 || raised <= limit || latency > attemptTimeout/linkMarginDivisor {
+		return
+	}
+	if raised > maxBatchBytes {
+		raised = 0
+	}
+	l.sizeBytes.CompareAndSwap(limit, raised)
+}
