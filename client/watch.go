@@ -60,13 +60,12 @@ type watchCall struct {
 	startDeadline time.Time
 }
 
-// getSilenceTimeout shares Options.Timeout among the nodes that a call would try, until the first event.
+// getSilenceTimeout ends with Options.Timeout, until the first event.
 func (w *watchCall) getSilenceTimeout() time.Duration {
 	if w.eventCount > 0 {
 		return watchSilenceTimeout
 	}
-	nodeCount := min(len(w.client.balancer.listEndpoints()), maxConcurrentAttempts)
-	return min(watchSilenceTimeout, w.client.options.Timeout/time.Duration(nodeCount), time.Until(w.startDeadline))
+	return min(watchSilenceTimeout, time.Until(w.startDeadline))
 }
 
 // Watch iterates over the committed transactions that write under a prefix, in

@@ -8,11 +8,10 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestWatchTriesAnotherNodeWithinAShortTimeout(t *testing.T) {
-	paused, other := startMockNode(t, blockUntilDisconnect), startMockNode(t, blockUntilDisconnect)
-	c := newMockClient(t, Options{Timeout: watchSilenceTimeout - time.Millisecond}, paused, other)
+func TestWatchOfAPausedNodeEndsBeforeTheSilenceTimeout(t *testing.T) {
+	c, startTime := newMockClient(t, Options{Timeout: 10 * time.Millisecond}, startMockNode(t, blockUntilDisconnect)), time.Now()
 	for _, err := range c.Watch(t.Context(), WatchOptions{}) {
 		require.ErrorIs(t, err, context.DeadlineExceeded)
 	}
-	require.NotEmpty(t, other.getRequests())
+	require.Less(t, time.Since(startTime), watchSilenceTimeout)
 }

@@ -12,16 +12,16 @@ Both clients gave every connection a fixed silence limit of 3 s, and looked at t
 
 ## Fix
 
-Until the first event, the silence limit is also at most a third of `Timeout` (a half with two endpoints, all of it with one), and at most the time that remains.
+Until the first event, the silence limit is also at most the time that remains.
 
 ## Options that lost, and wrong guesses
 
-Hedging the start would need two open watches and a rule for dropping one, for a gain only at short timeouts.
+The first fix gave each of three nodes a third of the timeout. That kept a watch from starting on a slow link (`watch_never_starts_on_slow_link`), and was undone.
 
 ## Test
 
-`client/TestWatchTriesAnotherNodeWithinAShortTimeout`, and `test_watch_tries_another_node_within_a_short_timeout` in python/tests. Both failed before the fix, and pass with it.
+`client/TestWatchOfAPausedNodeEndsBeforeTheSilenceTimeout`, and its counterpart in python/tests/test_connections.py. Both fail without the fix, and pass with it.
 
 ## Cost
 
-With a `Timeout` below 9 s, a node must answer each step of the start within a third of it. The default is unchanged.
+None. The start of a watch is still not hedged: with a `Timeout` of 3 s or less it fails on a paused node, which the next watch then avoids.

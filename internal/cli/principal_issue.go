@@ -122,7 +122,9 @@ func (f *issueFlags) issueCredential(command *cobra.Command, flags *clientFlags,
 		return err
 	}
 	f.printCredential(printer, principal.Name, id, secrets.Token)
-	if err != nil {
+	if err != nil && dropsLater {
+		return fmt.Errorf(`%w; the earlier credentials are still valid, and the new token may be too: repeat this command`, err)
+	} else if err != nil {
 		return fmt.Errorf(`%w; the new credential may be valid, which "principal whoami" with it shows`, err)
 	}
 	if err := errors.Join(printer.Flush(), syncOutput(command.OutOrStdout())); err != nil && secrets.Token != "" {

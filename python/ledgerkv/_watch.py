@@ -10,7 +10,7 @@ from collections import Counter
 from collections.abc import Callable, Generator, Iterable, Iterator
 
 from ._balancer import Endpoint, compute_backoff
-from ._call import MAX_BACKOFF_SECONDS, MAX_CONCURRENT_ATTEMPTS, MIN_BACKOFF_SECONDS
+from ._call import MAX_BACKOFF_SECONDS, MIN_BACKOFF_SECONDS
 from ._codec import decode_event, decode_failure, decode_json, decode_transaction_id, format_position
 from ._dial import dial_endpoint
 from ._errors import LedgerError, create_timeout_error, is_retryable, is_unsuitable
@@ -85,11 +85,10 @@ def watch_prefix(transport: Transport, prefix: str, after: Position | None, star
     unsuitable: set[Endpoint] = set()
 
     def get_silence_timeout() -> float:
-        """Shares start_timeout among the nodes that a call would try, until the first event."""
+        """Ends with start_timeout, until the first event."""
         if start_deadline is None:
             return SILENCE_TIMEOUT_SECONDS
-        node_count = min(len(transport.balancer.endpoints), MAX_CONCURRENT_ATTEMPTS)
-        return min(SILENCE_TIMEOUT_SECONDS, start_timeout / node_count, max(start_deadline - time.monotonic(), 0))
+        return min(SILENCE_TIMEOUT_SECONDS, max(start_deadline - time.monotonic(), 0))
 
     while endpoint := transport.balancer.select_endpoint(failure_counts):
         try:

@@ -18,15 +18,12 @@ class ConnectionTest(unittest.TestCase):
         self.addCleanup(listener.close)
         return listener
 
-    def test_watch_tries_another_node_within_a_short_timeout(self) -> None:
-        listeners = [self.create_listener(), self.create_listener()]
-        urls = [f"http://127.0.0.1:{listener.getsockname()[1]}" for listener in listeners]
-        with Client(Credentials(urls), timeout=SILENCE_TIMEOUT_SECONDS - 0.001, discover_members=False) as client:
+    def test_watch_of_a_paused_node_ends_before_the_silence_timeout(self) -> None:
+        url, start_time = f"http://127.0.0.1:{self.create_listener().getsockname()[1]}", time.monotonic()
+        with Client(Credentials([url]), timeout=0.01, discover_members=False) as client:
             with self.assertRaisesRegex(LedgerError, "timeout"):
                 next(client.watch_prefix())
-        for listener in listeners:
-            listener.setblocking(False)
-            listener.accept()[0].close()
+        self.assertLess(time.monotonic() - start_time, SILENCE_TIMEOUT_SECONDS)
 
     def test_spare_connections_close_without_another_call(self) -> None:
         address = self.create_listener().getsockname()
