@@ -2,6 +2,7 @@ package cosign
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -63,6 +64,22 @@ func (c *Confirmer) ConfirmMismatch(ctx context.Context, mismatch *store.DigestM
 // ConfirmDelta fails with store.ErrDamaged if the voters contradict delta.
 func (c *Confirmer) ConfirmDelta(ctx context.Context, delta store.HashedState, sourceID ledger.NodeID) error {
 	return c.confirmStatement(ctx, Request{Index: delta.Index, IsDelta: true}, delta.Statement, sourceID, ctx.Err)
+}
+
+// HasOnlyUnconfirmedMajority reports whether this node, whose store is an unconfirmed copy, is
+// one of a connected majority of voters in which every store is one. It starts no hash.
+func (c *Confirmer) HasOnlyUnconfirmedMajority(ctx context.Context, isConnected func(ledger.NodeID) bool) bool {
+	voterIDs := c.GetVoterIDs()
+	peerIDs := slices.DeleteFunc(slices.Clone(voterIDs), func(id ledger.NodeID) bool { return id == c.NodeID || !isConnected(id) })
+	if !slices.Contains(voterIDs, c.NodeID) || len(peerIDs)+1 < cluster.GetMajority(len(voterIDs)) {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	return !slices.ContainsFunc(peerIDs, func(id ledger.NodeID) bool {
+		_, err := c.AskPeer(ctx, id, Request{Priority: PriorityNone})
+		return !errors.Is(err, errUnconfirmedCopy)
+	})
 }
 
 func (c *Confirmer) confirmStatement(ctx context.Context, request Request, statement ledger.StateStatement, sourceID ledger.NodeID, onPending func() error) error {

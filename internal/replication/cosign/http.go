@@ -19,6 +19,8 @@ const (
 	Path           = "/cosign/v1/hash"
 	queryFormat    = "index=%d&priority=%d&delta=%t"
 	maxAnswerBytes = 1 << 10
+	// UnconfirmedCopyMessage is the body of status 404 from a node whose store is an unconfirmed copy.
+	UnconfirmedCopyMessage = "the store is an unconfirmed copy"
 )
 
 // ServeHTTP answers the requests of NewAskFunc.
@@ -56,6 +58,8 @@ func NewAskFunc(get func(ctx context.Context, id ledger.NodeID, path string, hea
 			cause := errNoWitness
 			if bytes.Contains(body, []byte(store.ErrNotRetained.Error())) {
 				cause = errNoHash
+			} else if bytes.Contains(body, []byte(UnconfirmedCopyMessage)) {
+				cause = errUnconfirmedCopy
 			}
 			return Answer{}, fmt.Errorf("%w: %q", cause, bytes.TrimSpace(body))
 		}

@@ -22,6 +22,8 @@ var (
 	// errNoWitness reports one whose later answers cannot confirm a copy either: the receiver,
 	// a node of release 0.1.0, or one whose own store is an unconfirmed copy.
 	errNoWitness = fmt.Errorf("%w", errNoHash)
+	// errUnconfirmedCopy is the errNoWitness of a voter that answers UnconfirmedCopyMessage.
+	errUnconfirmedCopy = fmt.Errorf("%w", errNoWitness)
 )
 
 // vote is the result of asking one voter.

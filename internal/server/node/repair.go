@@ -82,7 +82,7 @@ func (s *repairState) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 	if service := s.hashes.service.Load(); service != nil && request.URL.Path == cosign.Path {
 		service.ServeHTTP(writer, request)
 	} else if request.URL.Path == cosign.Path && s.unconfirmedSourceID.Load() != nil {
-		http.Error(writer, "the store is an unconfirmed copy", http.StatusNotFound)
+		http.Error(writer, cosign.UnconfirmedCopyMessage, http.StatusNotFound)
 	} else if handler := s.sourceHandler.Load(); handler != nil {
 		(*handler).ServeHTTP(writer, request)
 	} else {

@@ -25,8 +25,13 @@ import (
 // it has copied from a peer without a majority's confirmation. It votes, but neither evaluates nor answers
 // a request until it has compared its state hash with the voters'.
 
-// interimLeaderDelay is far longer than an election that another node can win.
-const interimLeaderDelay = 2 * time.Second
+const (
+	// interimLeaderDelay is far longer than an election that another node can win.
+	interimLeaderDelay = 2 * time.Second
+	// witnessTimeout lets a voter that starts together with a majority of unconfirmed copies connect.
+	witnessTimeout      = 5 * time.Second
+	witnessPollInterval = time.Second
+)
 
 var (
 	// errStoreConfirmed stops a replica that may now serve, so that it is opened as any other.
@@ -117,6 +122,25 @@ func (m *maintainer) confirmCopiedStore(ctx context.Context) {
 			return
 		}
 		m.logger.Debug("the confirmation of the copied state must be repeated", "error", err)
+	}
+}
+
+// acceptCopyIfNobodyServes accepts an unconfirmed copy if a majority is connected and all its stores are
+// unconfirmed. No voter could otherwise evaluate a request, not even the removal of the absent voters.
+// The comparison with the voters stays due, so it follows their return.
+func (m *maintainer) acceptCopyIfNobodyServes(ctx context.Context) {
+	if m.repairs.unconfirmedSourceID.Load() == nil || m.repairs.needsRebuild() {
+		return
+	}
+	confirmer := m.newConfirmer(0, nil)
+	for deadline := time.Now().Add(witnessTimeout); timing.SleepContext(ctx, witnessPollInterval); {
+		if !confirmer.HasOnlyUnconfirmedMajority(ctx, m.transport.IsConnected) {
+			deadline = time.Now().Add(witnessTimeout)
+		} else if time.Now().After(deadline) {
+			m.logger.Warn("every connected voter holds an unconfirmed copy; this node serves from its own, and compares it when more voters return")
+			m.current.stopWithError(errStoreConfirmed)
+			return
+		}
 	}
 }
 

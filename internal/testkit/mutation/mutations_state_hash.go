@@ -13,6 +13,8 @@ func init() {
 		store, "TestRestoreRefusesEveryAlteredRow", "in chain but got nil")
 	register("copy-ignores-contradiction", replaceText("replication/cosign/confirm.go", "len(counted.listOtherStatements(statement)) > 0", "false"),
 		cosign, "TestCopiedFilesNeedAMajorityOrNoContradiction", "in chain but got nil")
+	register("copy-accepted-beside-confirmed-voter", replaceText("replication/cosign/confirm.go", "!errors.Is(err, errUnconfirmedCopy)", "!errors.Is(err, errNoHash)"),
+		cosign, "TestOnlyAConnectedMajorityOfUnconfirmedCopiesLacksAWitness", "Not equal")
 	register("minority-outvotes", replaceText("replication/cosign/collect.go", " && counted.hasMajority(other)", ""),
 		cosign, "TestMinorityOutvotesNobody", "has another state hash")
 }

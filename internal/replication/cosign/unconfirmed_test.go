@@ -1,0 +1,42 @@
+package cosign
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/internal/storage/store"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+func TestOnlyAConnectedMajorityOfUnconfirmedCopiesLacksAWitness(t *testing.T) {
+	t.Parallel()
+	const unconfirmed = UnconfirmedCopyMessage
+	for name, testCase := range map[string]struct {
+		nodeID ledger.NodeID
+		// bodies holds the 404 response of each connected peer.
+		bodies   map[ledger.NodeID]string
+		expected bool
+	}{
+		"majority":        {1, map[ledger.NodeID]string{2: unconfirmed, 3: unconfirmed}, true},
+		"minority":        {1, map[ledger.NodeID]string{2: unconfirmed, 6: unconfirmed}, false},
+		"confirmed voter": {1, map[ledger.NodeID]string{2: unconfirmed, 3: unconfirmed, 4: store.ErrNotRetained.Error()}, false},
+		"release 0.1.0":   {1, map[ledger.NodeID]string{2: unconfirmed, 3: "404 page not found"}, false},
+		"non-voter":       {6, map[ledger.NodeID]string{1: unconfirmed, 2: unconfirmed, 3: unconfirmed}, false},
+	} {
+		confirmer := Confirmer{
+			NodeID:      testCase.nodeID,
+			GetVoterIDs: func() []ledger.NodeID { return []ledger.NodeID{1, 2, 3, 4, 5} },
+			AskPeer: NewAskFunc(func(_ context.Context, id ledger.NodeID, _ string, _ http.Header) (*http.Response, error) {
+				recorder := httptest.NewRecorder()
+				http.Error(recorder, testCase.bodies[id], http.StatusNotFound)
+				return recorder.Result(), nil
+			}),
+		}
+		actual := confirmer.HasOnlyUnconfirmedMajority(t.Context(), func(id ledger.NodeID) bool { return testCase.bodies[id] != "" })
+		require.Equal(t, testCase.expected, actual, name)
+	}
+}
