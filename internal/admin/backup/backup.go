@@ -176,10 +176,14 @@ func (c *copier) completeRun(ctx context.Context, check *chunkCheck) (err error)
 		if err != nil {
 			return err
 		}
-		// The later snapshots of concurrent runs may still lack their records, so they replace none.
-		laterVersions := slices.DeleteFunc(versions, func(version ledger.Version) bool { return version <= c.plan.LastVersion })
+		keptCount, restorableCount := 0, 0
+		for ; keptCount < len(versions) && restorableCount < c.options.KeptSnapshotCount; keptCount++ {
+			if c.hasRecord(versions[len(versions)-1-keptCount]) {
+				restorableCount++
+			}
+		}
 		// A concurrent run may have deleted a snapshot of the listing. The next run deletes the files.
-		if err := c.destination.ExpireSnapshots(ctx, c.options.KeptSnapshotCount+len(laterVersions)); err != nil && !isDamage(err) {
+		if err := c.destination.ExpireSnapshots(ctx, max(keptCount, c.options.KeptSnapshotCount)); err != nil && !isDamage(err) {
 			return err
 		}
 	}
@@ -191,6 +195,16 @@ func (c *copier) completeRun(ctx context.Context, check *chunkCheck) (err error)
 		c.result.FirstRestorableVersion = slices.Min(append(versions, c.plan.Snapshot.GetVersion()))
 	}
 	return c.destination.ExpireTails(ctx)
+}
+
+// hasRecord reports whether this run or an earlier one has stored version. The snapshot of a failed or a
+// concurrent run may lack its record, and must then not replace one that can be restored.
+func (c *copier) hasRecord(version ledger.Version) bool {
+	return version <= c.plan.LastVersion && (version >= c.result.FirstVersion ||
+		slices.ContainsFunc(c.listing.chunks, func(chunk archive.StoredChunk) bool {
+			return chunk.Name.FirstVersion <= version && version <= chunk.Name.LastVersion
+		}) ||
+		slices.ContainsFunc(c.listing.tails, func(tail archive.Tail) bool { return tail.Name.FirstVersion <= version && version <= tail.LastVersion }))
 }
 
 // reportCompletion sets the cluster's backup age. The backup is valid without that.

@@ -82,9 +82,11 @@ func (r *recovery) assessLoss() error {
 // checkConflictsDecided fails if a record that is not kept may have committed. A log with a higher
 // term does not rule that out: its leader may have lost the next election to a holder of the record.
 func (r *recovery) checkConflictsDecided() error {
+	// The kept records include those of the locations. Without a checkpoint, the version is 0.
+	signed, _ := r.Genesis.ParseNote(r.parent.store.GetPosition().CheckpointNote)
 	for _, survivor := range r.candidates {
 		first := survivor.Conflict
-		if first == nil || r.PreferredDirectory != "" {
+		if first == nil || first.Version <= signed.Version || r.PreferredDirectory != "" {
 			continue
 		}
 		// Every committed record precedes a committed entry of a later term, and each version commits once.
