@@ -40,6 +40,10 @@ func (f *authorityFile) reloadFile() {
 	f.readAt.Store(new(time.Now()))
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	// Opening a named pipe again would block.
+	if info, err := os.Stat(f.path); err != nil || !info.Mode().IsRegular() {
+		return
+	}
 	content, err := os.ReadFile(f.path)
 	if err != nil || string(content) == f.content {
 		return

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"slices"
 
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -16,7 +17,9 @@ func (c *historyCopier) isHistoryLost(ctx context.Context, locations []*storedLe
 	for _, stored := range locations {
 		isArchive, err := stored.archive.IsWrittenByNodes(ctx)
 		isConfirmed := stored.completeFromVersion != 0 && stored.completeFromVersion < first && first <= stored.completedVersion
-		if err != nil || isConfirmed || isArchive && stored.findStart(first) != 0 {
+		// A chunk that is listed was not omitted, which also decides for a run record without its first version.
+		isListed := slices.ContainsFunc(stored.copies, func(listed chunkCopy) bool { return listed.name.LastVersion == first-1 })
+		if err != nil || isConfirmed || isListed || isArchive && stored.findStart(first) != 0 {
 			return true, err
 		}
 		// A run with --skip-history starts at the chunk of its snapshot.

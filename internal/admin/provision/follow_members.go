@@ -74,8 +74,10 @@ func planMemberFiles(clusterDirectory string, list client.MemberList) (map[strin
 		address := strings.TrimPrefix(endpoint, "https://")
 		return slices.Contains(removedAddresses, address) && !slices.ContainsFunc(list.Members, func(member ledger.Node) bool { return member.ClientAddress == address })
 	})
+	// A file that names no current or former member names a proxy, behind which the members may be unreachable.
+	namesMember := len(endpoints) < len(previous) || slices.ContainsFunc(list.Members, func(member ledger.Node) bool { return slices.Contains(endpoints, "https://"+member.ClientAddress) })
 	for _, member := range list.Members {
-		if endpoint := "https://" + member.ClientAddress; !slices.Contains(endpoints, endpoint) {
+		if endpoint := "https://" + member.ClientAddress; namesMember && !slices.Contains(endpoints, endpoint) {
 			endpoints = append(endpoints, endpoint)
 		}
 	}

@@ -20,14 +20,20 @@ func (i *Identity) ListUnusedAuthorities(peerIDs []ledger.NodeID) (subjects []st
 		}
 		used = append(used, chain.([]*x509.Certificate)...)
 	}
-	for _, authority := range current.authorities {
-		// A chain ends at the first trusted CA, so ca.crt may also hold the issuer of that one.
-		isUsed := slices.ContainsFunc(used, func(certificate *x509.Certificate) bool {
-			return certificate.Equal(authority) || string(certificate.RawIssuer) == string(authority.RawSubject) && certificate.CheckSignatureFrom(authority) == nil
+	// A chain ends at the first trusted CA, so ca.crt may also hold the issuers of that one, in any order.
+	unused := slices.Clone(current.authorities)
+	for index := 0; index < len(used); index++ {
+		certificate := used[index]
+		unused = slices.DeleteFunc(unused, func(authority *x509.Certificate) bool {
+			isUsed := certificate.Equal(authority) || string(certificate.RawIssuer) == string(authority.RawSubject) && certificate.CheckSignatureFrom(authority) == nil
+			if isUsed {
+				used = append(used, authority)
+			}
+			return isUsed
 		})
-		if isUsed {
-			used = append(used, authority)
-		} else if canIssueMembers(authority) {
+	}
+	for _, authority := range unused {
+		if canIssueMembers(authority) {
 			subjects = append(subjects, authority.Subject.String())
 		}
 	}
