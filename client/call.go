@@ -58,7 +58,7 @@ func (c *Client) executeRequest(ctx context.Context, r request) (result callResu
 		c.discovery.hasRecentCall.Store(true)
 	}
 	r.ledgerID = c.getLedgerID()
-	if name := c.principalName.Load(); name != nil {
+	if name := c.principalName.Load(); name != nil && r.principalName == "" {
 		r.principalName = *name
 	}
 	hedgeDelay := c.hedging.beginCall(r.class)

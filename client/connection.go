@@ -132,8 +132,8 @@ func (c *connection) writeRequest(r *request) error {
 	if r.matching.taggedPrefix != "" {
 		message = append(append(message, "\r\n"+headerMatchTags+": "...), r.matching.taggedPrefix...)
 	}
-	if r.matching.otherPrincipals != "" {
-		message = append(append(message, "\r\n"+headerMatchPrincipals+": "...), r.matching.otherPrincipals...)
+	if r.matching.includesPrincipals {
+		message = append(message, "\r\n"+headerMatchPrincipals+": retained"...)
 	}
 	if r.asksForMembers {
 		message = append(message, "\r\n"+cluster.AdvertisementHeader+": "+unknownMembersTag...)

@@ -28,8 +28,6 @@ type entryIdentity struct {
 	DirectoryInode uint64 `json:"directory_inode"`
 	// LedgerTag is that of the ledger which the outbox knew when the entry was appended, if any.
 	LedgerTag string `json:"ledger_tag,omitzero"`
-	// Principal is that of the last batch before the append, if any.
-	Principal string `json:"principal,omitzero"`
 }
 
 // generateSuccessor returns the identity of the next entry. isPending states that the entry of i has no acknowledgement.

@@ -77,7 +77,7 @@ func (o *Outbox) sendBatch(ctx context.Context, records []outboxRecord, pending 
 	if err != nil {
 		return nil, err
 	}
-	matching := requestMatching{taggedPrefix: "*", otherPrincipals: o.selectOtherOutcomes(&records[0])}
+	matching := requestMatching{taggedPrefix: "*", includesPrincipals: o.needsPrincipalSearch(&records[0])}
 	commitRange := func(first, end int, ledgerTag string) ([]OutboxResult, error) {
 		transactions := make([]Transaction, end-first)
 		for index := range transactions {
@@ -110,16 +110,9 @@ func (o *Outbox) sendBatch(ctx context.Context, records []outboxRecord, pending 
 	return results, err
 }
 
-// selectOtherOutcomes returns requestMatching.otherPrincipals for a batch that starts with entry, which an image of the directory may
-// have sent as another principal. The search is too slow for every handoff. Images share a client ID, so an expired number is only a suspicion.
-func (o *Outbox) selectOtherOutcomes(entry *outboxRecord) string {
-	switch {
-	case entry.Identity.Principal != *o.principal:
-		return "any"
-	case entry.Sequence <= o.backlogSequence || entry.Identity.getAge() > maxUncheckedEntryAge:
-		return "retained"
-	}
-	return ""
+// needsPrincipalSearch reports whether an image of the directory may have sent entry as another principal. The search is too slow for every handoff.
+func (o *Outbox) needsPrincipalSearch(entry *outboxRecord) bool {
+	return entry.Sequence <= o.backlogSequence || entry.Identity.getAge() > maxUncheckedEntryAge
 }
 
 // commitEntries executes transactions, which belong to a prefix of pending, and has the results of sendBatch.

@@ -11,14 +11,16 @@ const (
 	headerPrincipal       = "Ledger-Principal"
 	headerMatchTags       = "Ledger-Match-Tags"
 	headerMatchPrincipals = "Ledger-Match-Principals"
+	// anyPrincipal as headerPrincipal lets a relaying node answer whoamiPath.
+	anyPrincipal = "*"
 )
 
 // requestMatching asks a node to look for attempts that an earlier process may have made in another scope.
 type requestMatching struct {
 	// taggedPrefix, unless empty, starts the client IDs that may have run under any ledger's tag. "*" selects all.
 	taggedPrefix string
-	// otherPrincipals, unless empty, selects their outcomes that make a request a conflict: "retained" or "any".
-	otherPrincipals string
+	// includesPrincipals makes a request a conflict if another principal has a retained outcome for its ID.
+	includesPrincipals bool
 }
 
 // executeChange is executeRequest for a request that changes the cluster.
@@ -50,7 +52,7 @@ func (c *Client) bindPrincipal(ctx context.Context, deadline time.Time) *Error {
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	var own Principal
-	if failure := c.fetchJSON(ctx, request{target: whoamiPath, class: classLinearizableRead}, &own); failure != nil {
+	if failure := c.fetchJSON(ctx, request{target: whoamiPath, principalName: anyPrincipal, class: classLinearizableRead}, &own); failure != nil {
 		return failure
 	}
 	c.principalName.CompareAndSwap(nil, &own.Name)

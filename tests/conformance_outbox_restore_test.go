@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"hubbard.example/ledgerkv/client"
 	"hubbard.example/ledgerkv/internal/testkit/conformance"
 	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 )
@@ -67,10 +66,7 @@ func TestConformanceOfOutboxImageUnderAnotherPrincipal(t *testing.T) {
 			return startDriver(ctx, t, program, conformance.Configuration{Credentials: credentials[name]})
 		}
 		// The first copy sends a backlog that was appended as "old". The second is an image in the same directory.
-		for _, test := range []struct {
-			key, first, second string
-			isExpired          bool
-		}{{"forward", "old", "new", false}, {"backward", "new", "old", false}, {"expired", "old", "new", true}} {
+		for _, test := range []struct{ key, first, second string }{{"forward", "old", "new"}, {"backward", "new", "old"}} {
 			d, directory, increment := startTerminal("old"), t.TempDir(), formatEntry(`{"writes":[{"key":%q,"add":1}]}`, test.key)
 			d.openOutbox(directory)
 			d.appendEntries(newPutEntry("sent", nil))
@@ -81,11 +77,6 @@ func TestConformanceOfOutboxImageUnderAnotherPrincipal(t *testing.T) {
 			d = startTerminal(test.first).restoreOutbox(directory, image)
 			require.Len(t, d.runCommand(flushCommand), 2)
 			d.killProcess()
-			if test.isExpired {
-				options, err := client.LoadCredentials(credentials[test.first])
-				require.NoError(t, err)
-				expireLastRequest(ctx, t, connectToCluster(t, options), test.key)
-			}
 
 			d = startTerminal(test.second).restoreOutbox(directory, image)
 			d.appendEntries(increment)

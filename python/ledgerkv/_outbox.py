@@ -140,7 +140,7 @@ class Outbox:
             ledger_tag = get_ledger_tag(ledger_id) if ledger_id else (self._log.batch or {}).get("ledger_tag", "")
             for sequence, record in enumerate(records, self._log.last_sequence + 1):
                 identity = generate_identity(identity, self._client._name, self._log.directory_inode, sequence - 1 > self._log.acknowledged_sequence)
-                record["sequence"], record["identity"] = sequence, {**identity, "ledger_tag": ledger_tag, "principal": (self._log.batch or {}).get("principal", "")}
+                record["sequence"], record["identity"] = sequence, {**identity, "ledger_tag": ledger_tag}
             self._log.append_records(records, is_durable=True)
             self._appended.set()
             return self._log.last_sequence
@@ -252,10 +252,7 @@ class Outbox:
         writes = [EncodedWrite(get_request_id(entry["identity"], ledger_tag), entry["transaction"]) for entry in entries]
         header_lines = "Ledger-Match-Tags: *\r\n"
         # An image of the directory may have sent an entry as another principal. The search is too slow for every handoff.
-        # Images share a client ID, so an expired number is only a suspicion.
-        if entries[0]["identity"].get("principal", "") != self._principal:
-            header_lines += "Ledger-Match-Principals: any\r\n"
-        elif entries[0]["sequence"] <= self._backlog_sequence or get_age_seconds(entries[0]["identity"]) > MAX_UNCHECKED_ENTRY_AGE_SECONDS:
+        if entries[0]["sequence"] <= self._backlog_sequence or get_age_seconds(entries[0]["identity"]) > MAX_UNCHECKED_ENTRY_AGE_SECONDS:
             header_lines += "Ledger-Match-Principals: retained\r\n"
         outcomes = commit_in_order(self._transport, writes, deadline, self._closed, header_lines)
         for write, entry in zip(writes, entries):

@@ -9,6 +9,8 @@ import (
 var (
 	// ErrUnavailable means that the node is recovering, stopping or cut off from the majority.
 	ErrUnavailable = errors.New("node is unavailable")
+	// ErrRelayOnly is the ErrUnavailable of a read on a node that can still submit writes.
+	ErrRelayOnly = fmt.Errorf("%w: it reaches the leader only through a peer, which serves writes but not reads", ErrUnavailable)
 	// ErrTimeout means that the deadline passed first.
 	ErrTimeout = errors.New("deadline exceeded")
 	// ErrOverloaded means that a bounded queue is full.

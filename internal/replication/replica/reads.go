@@ -99,6 +99,10 @@ func (r *Replica) advanceReads() {
 		queue.completeReads(queue.rounds[0].reads, nil, selectAll)
 		queue.rounds = slices.Delete(queue.rounds, 0, 1)
 	}
+	if r.routing.reachability == detector.RelayOnly {
+		queue.failAll(cluster.ErrRelayOnly)
+		return
+	}
 	if r.routing.reachability != detector.Reachable {
 		queue.failAll(errNoLeader)
 		return

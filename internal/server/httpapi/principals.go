@@ -23,13 +23,13 @@ func (s *Server) writePrincipalJSON(e *exchange, body any) *service.Error {
 }
 
 func (s *Server) handleOwnPrincipal(e *exchange) *service.Error {
-	own, readAt, failure := s.service.GetOwnPrincipal(e.call)
+	own, readAt, failure := s.service.GetOwnPrincipal(e.call, string(e.Request.Header.PeekCanonical([]byte(headerPrincipal))) == anyPrincipal)
 	if failure != nil {
 		return failure
 	}
 	return s.writePrincipalJSON(e, struct {
 		service.VersionedPrincipal
-		ReadAt ledger.TransactionID `json:"read_at"`
+		ReadAt ledger.TransactionID `json:"read_at,omitzero"`
 	}{own, readAt})
 }
 

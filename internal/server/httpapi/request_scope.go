@@ -8,22 +8,24 @@ const (
 	headerPrincipal = "Ledger-Principal"
 	// headerMatchTags is a prefix of the client IDs that name one client under every ledger's tag, or * for all.
 	headerMatchTags = "Ledger-Match-Tags"
-	// headerMatchPrincipals refuses a request ID for which another principal has a "retained" outcome, or "any" outcome.
+	// headerMatchPrincipals refuses a request ID for which another principal has a "retained" outcome.
 	headerMatchPrincipals = "Ledger-Match-Principals"
+	// anyPrincipal as headerPrincipal lets a relaying node answer /v1/whoami from its own table.
+	anyPrincipal = "*"
 )
 
 // applyRequestScope follows authentication.
 func (e *exchange) applyRequestScope() *service.Error {
 	header := &e.Request.Header
-	if expected, actual := header.PeekCanonical([]byte(headerPrincipal)), e.call.GetPrincipal().Name; len(expected) > 0 && string(expected) != actual {
+	if expected, actual := header.PeekCanonical([]byte(headerPrincipal)), e.call.GetPrincipal().Name; len(expected) > 0 && string(expected) != anyPrincipal && string(expected) != actual {
 		return service.NewError(service.CodeUnauthenticated, "header %s is %.80q, but the credential belongs to principal %q; a client keeps one principal, so restart it", headerPrincipal, expected, actual)
 	}
 	prefix := header.PeekCanonical([]byte(headerMatchTags))
 	outcomes := string(header.PeekCanonical([]byte(headerMatchPrincipals)))
-	if outcomes != "" && outcomes != "retained" && outcomes != "any" {
-		return service.NewError(service.CodeInvalidRequest, "header %s is %.40q, expected retained or any", headerMatchPrincipals, outcomes)
+	if outcomes != "" && outcomes != "retained" {
+		return service.NewError(service.CodeInvalidRequest, "header %s is %.40q, expected retained", headerMatchPrincipals, outcomes)
 	}
-	e.call.Matching = service.RequestMatching{IncludesTags: len(prefix) > 0, IncludesPrincipals: outcomes != "", IncludesExpired: outcomes == "any"}
+	e.call.Matching = service.RequestMatching{IncludesTags: len(prefix) > 0, IncludesPrincipals: outcomes != ""}
 	if string(prefix) != "*" {
 		e.call.Matching.ClientPrefix = string(prefix)
 	}

@@ -14,8 +14,15 @@ import (
 
 // GetRequestStates implements service.LedgerBackend.
 func (s *ledgerService) GetRequestStates(ctx context.Context, keys []service.RequestKey) ([]transaction.RequestState, error) {
-	current, err := s.node.waitUntilCurrent(ctx)
+	current, err := s.node.getInstance()
 	if err != nil {
+		return nil, err
+	}
+	consistency := service.Consistency{Session: true}
+	if genesis := current.replica.GetGenesis(); genesis != nil && genesis.Parent != nil {
+		consistency.MinID = genesis.Parent.TransactionID
+	}
+	if err := current.waitUntilReadable(ctx, consistency); err != nil {
 		return nil, err
 	}
 	client := admission.GetClient(ctx)

@@ -36,7 +36,7 @@ type LedgerBackend interface {
 	ScanItemsAsOf(ctx context.Context, scan transaction.ScanRange, asOf ledger.TransactionID) (transaction.Page, error)
 	// ConfirmClusterVersion returns an active cluster version. If that is below minimum, it was still the newest after the call began.
 	ConfirmClusterVersion(ctx context.Context, minimum ledger.ClusterVersion) (ledger.ClusterVersion, error)
-	// GetRequestStates looks up keys in the request table. It is linearizable.
+	// GetRequestStates looks up keys in this node's request table, which includes all that a restore kept.
 	GetRequestStates(ctx context.Context, keys []RequestKey) ([]transaction.RequestState, error)
 	// FindLastID returns the ID of the last record whose time is at most limit, or the first ID if limit
 	// precedes the ledger. It waits until the answer is final, or fails with cluster.ErrFutureTime.

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"hubbard.example/ledgerkv/internal/model/access"
+	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -32,10 +33,10 @@ type PrincipalPage struct {
 	ChangedAt ledger.TransactionID `json:"changed_at,omitzero"`
 }
 
-// GetOwnPrincipal is the one linearizable read that needs no right.
-func (s *Service) GetOwnPrincipal(call *Call) (own VersionedPrincipal, readAt ledger.TransactionID, failure *Error) {
+// GetOwnPrincipal is the one linearizable read that needs no right. With allowsStale, a relaying node answers from its own table, and readAt is zero.
+func (s *Service) GetOwnPrincipal(call *Call, allowsStale bool) (own VersionedPrincipal, readAt ledger.TransactionID, failure *Error) {
 	page, err := s.backend.GetItems(call, nil, 0, Consistency{})
-	if err != nil {
+	if err != nil && (!allowsStale || !errors.Is(err, cluster.ErrRelayOnly)) {
 		return own, readAt, s.ConvertError(err)
 	}
 	if s.principals != nil {

@@ -2,9 +2,12 @@ package service
 
 import (
 	"bytes"
+	"errors"
+	"regexp"
 	"slices"
 
 	"hubbard.example/ledgerkv/internal/model/access"
+	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -15,10 +18,21 @@ type RequestMatching struct {
 	// IncludesTags equates the client IDs that start with ClientPrefix and differ only in a ledger's tag.
 	IncludesTags bool
 	ClientPrefix string
-	// IncludesPrincipals makes a request ID that another principal has used a conflict.
+	// IncludesPrincipals makes an outbox's request ID a conflict if another principal has a retained outcome for it.
+	// An expired number does not count: the devices of one disk image share a client ID, and expire each other's unsent numbers.
 	IncludesPrincipals bool
-	// IncludesExpired extends that to an ID that the other principal may have used, because its number has expired there.
-	IncludesExpired bool
+}
+
+// minOutboxRequestNumber is below the time-based number of every outbox entry.
+const minOutboxRequestNumber = 1 << 32
+
+// outboxClientIDPattern matches a client ID that ends in a client index and an optional tag.
+var outboxClientIDPattern = regexp.MustCompile(`\.[0-9]{1,2}(@[^.@]+)?$`)
+
+// hasOutboxID reports whether the ID of request has an outbox's form, which is random. Any other ID may
+// depend on data, as an import's hash does, so its use by one principal is never disclosed to another.
+func hasOutboxID(request *transaction.Request) bool {
+	return request.Number >= minOutboxRequestNumber && outboxClientIDPattern.Match(request.ClientID)
 }
 
 // listClientTags returns the empty tag, and the tags of the ledger of genesis and of its ancestors.
@@ -58,13 +72,17 @@ func (s *Service) isRestored() bool {
 }
 
 // matchRequests gives each request the client ID under which its principal has already run it, so that the leader answers
-// a retry. It returns how many requests may be submitted: none from the first new one on, if another principal has run that.
+// a retry. It returns how many requests may be submitted: those before the first new one that another principal has run.
 func (s *Service) matchRequests(call *Call, requests []transaction.Request) (permittedCount int, err error) {
 	checksPrincipals := call.Matching.IncludesPrincipals && s.principals != nil
 	if !checksPrincipals && (!call.Matching.IncludesTags || !s.isRestored()) {
 		return len(requests), nil
 	}
 	call.detachTask()
+	// A relaying node cannot catch up, but must accept writes. It searches the outcomes that it has.
+	if _, err := s.backend.GetItems(call, nil, 0, Consistency{}); err != nil && !errors.Is(err, cluster.ErrRelayOnly) {
+		return 0, err
+	}
 	var keys []RequestKey
 	endIndexes := make([]int, len(requests))
 	for index := range requests {
@@ -79,20 +97,17 @@ func (s *Service) matchRequests(call *Call, requests []transaction.Request) (per
 	if err != nil {
 		return 0, err
 	}
-	firstNewIndex, startIndex := -1, 0
+	startIndex := 0
 	for index, endIndex := range endIndexes {
 		if match := findRecordedState(states[startIndex:endIndex]); match >= 0 {
 			requests[index].ClientID = keys[startIndex+match].ClientID
-		} else if firstNewIndex < 0 && requests[index].Number != 0 {
-			firstNewIndex = index
+		} else if checksPrincipals && hasOutboxID(&requests[index]) {
+			// Each request needs its own search, since the other sender may have abandoned the earlier ones.
+			if isUsed, err := s.isUsedByAnotherPrincipal(call, &requests[index]); isUsed || err != nil {
+				return index, err
+			}
 		}
 		startIndex = endIndex
-	}
-	// The other sender kept the same order, so it ran no later request unless it ran this one.
-	if checksPrincipals && firstNewIndex >= 0 {
-		if isUsed, err := s.isUsedByAnotherPrincipal(call, &requests[firstNewIndex]); isUsed || err != nil {
-			return firstNewIndex, err
-		}
 	}
 	return len(requests), nil
 }
@@ -118,5 +133,5 @@ func (s *Service) isUsedByAnotherPrincipal(call *Call, request *transaction.Requ
 		}
 	}
 	states, err := s.ledger.GetRequestStates(call, keys)
-	return slices.Contains(states, transaction.RequestDecided) || call.Matching.IncludesExpired && slices.Contains(states, transaction.RequestEvicted), err
+	return slices.Contains(states, transaction.RequestDecided), err
 }
