@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -152,11 +151,12 @@ func (m *maintainer) repairSnapshots(ctx context.Context) {
 		if !timing.SleepContext(ctx, retries.getNextDelay(maxOnlineRepairDelay)) {
 			return
 		}
+		// An absent voter must not block the repair: this node's signature may be needed for a backup.
 		confirmer := m.newConfirmer(m.current.getStatus().LeaderID, func(sourceID ledger.NodeID) error {
-			if sourceID == 0 {
-				return nil // The file is this node's own.
+			if sourceID != 0 {
+				m.logger.Warn("no majority of the voters can confirm the copied snapshot file now; the state is compared once one can", "source_id", sourceID)
 			}
-			return fmt.Errorf("%w: %w", catchup.ErrNoSource, errWitnessMissing)
+			return nil
 		})
 		err := catchup.RepairSnapshots(ctx, committed, catchup.Options{
 			Store: m.getStoreOptions(), NodeID: m.config.NodeID, Peers: m.listPeers(m.current.getStatus().LeaderID), Confirmer: confirmer,
