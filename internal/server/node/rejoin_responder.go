@@ -7,6 +7,7 @@ import (
 	"os"
 
 	"hubbard.example/ledgerkv/internal/base/durable"
+	"hubbard.example/ledgerkv/internal/base/iofault"
 	"hubbard.example/ledgerkv/internal/replication/replica"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/storage/wal"
@@ -33,7 +34,7 @@ func (n *Node) queueProbe(peerID ledger.NodeID, message []byte) {
 }
 
 // runWithResponder answers rejoin probes during work, which needs the replica
-// closed and must not open the WAL. A failure of the WAL cancels work and is returned.
+// closed and must not open the WAL. A failed write to the WAL cancels work and is returned.
 func (s *supervisor) runWithResponder(ctx context.Context, work func(context.Context)) error {
 	ctx, cancel := context.WithCancel(ctx)
 	result := make(chan error)
@@ -75,9 +76,10 @@ func (s *supervisor) answerProbes(ctx context.Context, responder *replica.Respon
 		if err == nil {
 			err = responder.HandleMessage(next.peerID, next.message)
 		}
-		switch {
+		switch class := iofault.Classify(err); {
 		case err == nil:
-		case errors.Is(err, wal.ErrCorrupt):
+		case errors.Is(err, wal.ErrCorrupt), class == iofault.Unreadable, class == iofault.Exhausted:
+			// The peer repeats its message, which reopens the WAL.
 			s.logger.Warn("cannot read the log for a peer", "peer_id", next.peerID, "error", err)
 		case !durable.IsDiskFull(err):
 			return err
