@@ -20,7 +20,7 @@ Repeating every listing of the bucket was rejected: while a node deletes the fil
 
 ## Test
 
-`objectstore/TestCompleteListingFailsIfAListedObjectIsGone` failed before the fix, and passes with it. The case covers the callers.
+`objectstore/TestCompleteListingFailsIfAListedObjectIsGone` failed before the fix, and passes with it. The case covers the callers. With its delays, the fixed restore took 77 s, so three attempts exceeded the limit of a case; the script now starts none after 45 s.
 
 ## Cost
 

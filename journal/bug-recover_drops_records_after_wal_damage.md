@@ -13,3 +13,6 @@ Case: `recover_drops_records_after_wal_damage`. Found by a model tester.
 **Test.** `backup/TestRecoverReadsALogBeyondItsDamage`, `wal/TestSalvageKeepsTheEntriesAfterDamage`, `wal/FuzzSalvage`, and the mutations `restore-source/log-end-not-checked` and `overwritten-entry-kept`.
 
 **Cost.** A sole survivor whose last group is corrupt needs `--accept-loss`, although a power loss may merely have torn it. A last group whose final block is all zeros still counts as torn.
+
+`tests/TestRecoverJoinsTheLedgerAndTheLogOfOneSurvivor` failed once after this fix, because `recover` succeeded with all records. The test assumed that a damaged log and damaged chunks
+always hide a record, but the one record that the log lacked lay in the intact start of a chunk. The test now damages that record in the chunks too.

@@ -124,6 +124,10 @@ func TestRecoverJoinsTheLedgerAndTheLogOfOneSurvivor(t *testing.T) {
 		actual := runJSONCommand[backup.RecoverResult](ctx, t, arguments...).Parent
 		require.Equal(t, []any{expected.TreeRoot, expected.StateDigest, expected.FirstVersion}, []any{actual.TreeRoot, actual.StateDigest, actual.FirstVersion})
 	}
+	// The record that the log lacks could otherwise lie in the intact start of a chunk.
+	for _, path := range findPaths(t, node.GetLedgerDirectory(), "*") {
+		editFile(t, path, func(content []byte) []byte { return bytes.Replace(content, []byte("gate-3/2"), []byte("gate-3/x"), 1) })
+	}
 	damageChunks()
 	require.Contains(t, runFailingCommand(ctx, t, 1, arguments...), "--accept-loss")
 }
