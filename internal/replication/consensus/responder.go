@@ -15,6 +15,8 @@ type Responder struct {
 	disk          *diskState
 	isDiskCurrent bool
 	isReadOnly    bool
+	// hasValidMarker is set while the sync marker of a read-only WAL would let the next start skip the recovery query.
+	hasValidMarker bool
 }
 
 // NewResponder uses only the options that describe the WAL and the node, and Network, Random and Logger.
@@ -35,13 +37,10 @@ func NewResponder(options Options) (*Responder, error) {
 }
 
 // NewReadOnlyResponder is NewResponder for a WAL that accepts no write. It forgets each registration, as if it lost its disk after
-// the answer. So it reports its log as that of a lost disk, and makes the next start query the peers.
+// the answer. So it reports its log as that of a lost disk, and after a registration the next start queries the peers.
 func NewReadOnlyResponder(options Options) (*Responder, error) {
 	disk := &diskState{options: &options, startID: options.Random.Uint64(), writer: logWriter{network: options.Network}}
 	result, err := disk.checkMetadata()
-	if err == nil && result == rejoin.DiskIsCurrent {
-		err = options.SyncMarker.Revoke()
-	}
 	if err == nil {
 		err = disk.loadLogEnd()
 	}
@@ -52,7 +51,7 @@ func NewReadOnlyResponder(options Options) (*Responder, error) {
 	if disk.metadata.Disk != rejoin.DiskNew || options.HasJoined {
 		disk.metadata.Disk = rejoin.DiskLost
 	}
-	return &Responder{disk: disk, isReadOnly: true}, nil
+	return &Responder{disk: disk, isReadOnly: true, hasValidMarker: result == rejoin.DiskIsCurrent}, nil
 }
 
 // HandleProbe registers the peer's incarnation and reports to it. An error ends the Responder.
@@ -62,8 +61,10 @@ func (r *Responder) HandleProbe(peerID ledger.NodeID, probe rejoin.Probe) error 
 		// Such a report permits a first start, and only the store shows whether the node has data.
 		return nil
 	}
-	if r.isDiskCurrent && probe.RecipientIncarnation > disk.metadata.Incarnations[disk.options.NodeID] {
-		r.isDiskCurrent, disk.writer.writerID = false, 0
+	isOutdated := probe.RecipientIncarnation > disk.metadata.Incarnations[disk.options.NodeID]
+	// The first phase of a recovery query has Incarnation=0 and registers nothing that a read-only WAL could forget.
+	if r.isDiskCurrent && isOutdated || r.hasValidMarker && (isOutdated || probe.Incarnation != 0) {
+		r.isDiskCurrent, r.hasValidMarker, disk.writer.writerID = false, false, 0
 		if err := disk.options.SyncMarker.Revoke(); err != nil {
 			return err
 		}

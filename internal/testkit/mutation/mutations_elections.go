@@ -44,7 +44,7 @@ func init() {
 		newSimulationMutation("elections/copy-keeps-the-term", "TestCopyThatReplacesEntriesEndsTheTerm", "the term after the copy",
 			replaceText("replication/consensus/log_copy.go", "term++", "")),
 		newSimulationMutation("elections/read-only-node-stays-current", "TestNodeThatStoresNoRegistrationCountsAsLostAndQueriesItsPeers", "the state after the answers",
-			replaceText("replication/consensus/responder.go", "err = options.SyncMarker.Revoke()", "")),
+			replaceText("replication/consensus/responder.go", "isOutdated || probe.Incarnation != 0", "isOutdated")),
 		newSimulationMutation("elections/read-only-node-counts-as-intact", "TestNodeThatStoresNoRegistrationCountsAsLostAndQueriesItsPeers", "recovering",
 			replaceText("replication/consensus/responder.go", "disk.metadata.Disk = rejoin.DiskLost", "")),
 		newSimulationMutation("elections/uncertain-refusal-is-final", "TestLaterFinalizationIsNotRefusedWhileAFormerLeaderIsDown", "should not be in err chain",

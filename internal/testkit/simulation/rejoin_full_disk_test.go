@@ -88,3 +88,20 @@ func TestNodeThatStoresNoRegistrationCountsAsLostAndQueriesItsPeers(t *testing.T
 	require.Equal(t, cluster.RejoinWaiting, nodeC.GetStatus().Rejoin, "the state after the answers")
 	requireWriteSurvives(t, c, id)
 }
+
+func TestReadOnlyAnswerWithoutRegistrationKeepsTheSyncMarker(t *testing.T) {
+	t.Parallel()
+	c := startLedCluster(t, Config{})
+	nodeA, nodeB, nodeC, nodeD, nodeE := getFiveNodes(c)
+	id := commitWrites(nodeA, 1)
+	nodeC.KillProcess()
+	nodeC.StartWithFullDisk(false)
+	nodeD.KillProcess()
+	nodeE.CutPower()
+	nodeE.StartProcess()
+	c.RunFor(time.Second)
+	requireRecovering(t, nodeE, "waiting for nodes")
+	restartProcess(nodeC)
+	commitWrites(c.WaitUntilReady(nodeA, nodeB, nodeC), 1)
+	requireWriteSurvives(t, c, id)
+}
