@@ -52,6 +52,9 @@ func (d *Detector) RecordCommitLatency(latency time.Duration) {
 	if sustained := min(latency, d.latencyHistory.lastSample); sustained > maxLatencySample {
 		d.commitLatency = min(sustained, maxCommitLatency)
 	} else {
+		if max(latency, d.latencyHistory.lastSample) <= maxLatencySample {
+			d.commitLatency = min(d.commitLatency, maxLatencySample) // Two short samples end a period of long ones.
+		}
 		d.commitLatency = SmoothLatency(d.commitLatency, latency)
 	}
 	d.latencyHistory.lastSample = latency
