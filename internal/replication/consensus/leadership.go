@@ -29,6 +29,10 @@ type leadership struct {
 	// One proposal at a time is timed, for the commit latency.
 	timedIndex cluster.LogIndex
 	timedAt    time.Time
+
+	// transmissionTime is the longest of the large proposals, until the last of them, largeProposalIndex, is committed.
+	transmissionTime   time.Duration
+	largeProposalIndex cluster.LogIndex
 }
 
 // followerContact describes the last Raft message of a follower.
@@ -60,6 +64,9 @@ func (l *leadership) recordProposal(payloadBytes int) {
 	if l.timedIndex == 0 {
 		l.timedIndex, l.timedAt = n.disk.lastPosition.Index, n.now
 	}
+	if duration := detector.GetTransmissionTime(payloadBytes); duration > 0 {
+		l.transmissionTime, l.largeProposalIndex = max(l.transmissionTime, duration), n.disk.lastPosition.Index
+	}
 	n.detector.RecordProposal(payloadBytes)
 	l.backlogPacer.recordProposal(payloadBytes)
 }
@@ -74,6 +81,9 @@ func (l *leadership) checkTimers() time.Time {
 	if l.timedIndex != 0 && n.state.CommitIndex >= l.timedIndex {
 		n.detector.RecordCommitLatency(n.now.Sub(l.timedAt))
 		l.timedIndex = 0
+	}
+	if n.state.CommitIndex >= l.largeProposalIndex {
+		l.transmissionTime = 0
 	}
 	l.backlogPacer.refillCredit(n.now, n.detector.GetCommitLatency())
 	hadMajority := n.detector.HasResponsiveMajority()

@@ -75,6 +75,7 @@ func (s *succession) advanceTransfer() time.Time {
 	n := s.node
 	progress := detector.Progress{
 		LastIndex: n.disk.lastPosition.Index, CommitIndex: n.state.CommitIndex, SyncedIndex: n.disk.writer.syncedPosition.Index, AppliedIndex: n.applied.index,
+		TransmissionTime: n.leadership.transmissionTime,
 	}
 	if stall := n.detector.CheckStall(&s.stalls, progress, n.requestProgress); stall != detector.NotSlow {
 		s.replaceStalledLeader(stall)

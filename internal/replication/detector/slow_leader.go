@@ -43,6 +43,8 @@ const (
 // Progress is the state of a leader's own log.
 type Progress struct {
 	LastIndex, CommitIndex, SyncedIndex, AppliedIndex cluster.LogIndex
+	// TransmissionTime is at least the GetTransmissionTime of the largest uncommitted proposal.
+	TransmissionTime time.Duration
 }
 
 // stalledDiskBackoff follows the transfers for StalledDisk of all leaders.

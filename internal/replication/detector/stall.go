@@ -12,7 +12,14 @@ const (
 	storeBehindTimeoutFactor = 6
 	// Requests count as waiting across a gap of maxRetryGap between a timeout and its retry.
 	maxRetryGap = time.Second
+	// minLinkBytesPerSecond is the lowest rate at which a large message does not count as a stall.
+	minLinkBytesPerSecond = 64 << 10
 )
+
+// GetTransmissionTime returns the whole seconds that sizeBytes need on the slowest supported link.
+func GetTransmissionTime(sizeBytes int) time.Duration {
+	return time.Duration(sizeBytes/minLinkBytesPerSecond) * time.Second
+}
 
 // RequestProgress is the state of the requests that a leader has received.
 type RequestProgress struct {
@@ -67,6 +74,7 @@ func (d *Detector) CheckStall(m *StallMonitor, progress Progress, requests Reque
 		if slowness = StalledCommits; requests.IsStoreBehind {
 			timeout *= storeBehindTimeoutFactor
 		}
+		timeout += progress.TransmissionTime
 		if m.commitStalledSince.IsZero() || m.waitedAt.Sub(m.commitStalledSince) < timeout {
 			return NotSlow
 		}

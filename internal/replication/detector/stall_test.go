@@ -22,6 +22,9 @@ func TestStallMonitor(t *testing.T) {
 		"uncommitted entry": {func(count uint64) (Progress, RequestProgress) {
 			return Progress{LastIndex: 1}, RequestProgress{ReplyCount: count, OldestPrefetch: count}
 		}, StalledCommits, 5 * time.Second},
+		"large entry": {func(uint64) (Progress, RequestProgress) {
+			return Progress{LastIndex: 1, TransmissionTime: GetTransmissionTime(1 << 20)}, RequestProgress{}
+		}, StalledCommits, 21 * time.Second},
 		"long prefetch": {func(count uint64) (Progress, RequestProgress) {
 			return Progress{}, RequestProgress{OldestPrefetch: 1, ReadCount: count / 30}
 		}, NotSlow, time.Minute},

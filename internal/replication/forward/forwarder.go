@@ -11,6 +11,7 @@ import (
 
 	"hubbard.example/ledgerkv/internal/base/stage"
 	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/replication/detector"
 )
 
 const (
@@ -60,6 +61,11 @@ type Forwarder struct {
 
 	// abandoned holds the numbers of the submissions that ended unanswered after they were sent.
 	abandoned []uint64
+
+	// A large message may be in transit until transmittedAt. Only one that exceeds largestSentBytes,
+	// the maximum since the last reply, postpones that, so retries cannot hide a stalled leader.
+	transmittedAt    time.Time
+	largestSentBytes int
 }
 
 // NewForwarder returns an empty Forwarder. random must be unique to this process start.
@@ -120,10 +126,22 @@ func (f *Forwarder) SendRequests(now time.Time, send func([]Request)) {
 		// The leader evaluates a message when it has read all of its keys, so a bulk submission shares none.
 		if f.firstUnsent == nil || messageBytes >= maxMessageBytes || submission.cost.IsBulk() || f.firstUnsent.Value.(*Submission).cost.IsBulk() {
 			submission.sentAt = f.Timer.StartStep()
+			f.recordTransmission(now, messageBytes)
 			send(requests)
 			requests, messageBytes = nil, 0
 		}
 	}
+}
+
+func (f *Forwarder) recordTransmission(now time.Time, messageBytes int) {
+	if endAt := now.Add(detector.GetTransmissionTime(messageBytes)); messageBytes > f.largestSentBytes && endAt.After(f.transmittedAt) {
+		f.transmittedAt, f.largestSentBytes = endAt, messageBytes
+	}
+}
+
+// IsWaitingForLeader reports whether a request is unanswered, unless a large one may still be in transit.
+func (f *Forwarder) IsWaitingForLeader(now time.Time) bool {
+	return f.heldRequests > 0 && !now.Before(f.transmittedAt)
 }
 
 func (f *Forwarder) isSendDeferred(now time.Time) bool {
@@ -144,6 +162,9 @@ func (f *Forwarder) HandleReplies(replies []Reply) {
 			f.Timer.FinishStep(stage.StepRoundTrip, submission.sentAt)
 			submission.onComplete()
 		}
+	}
+	if f.largestSentBytes = 0; f.heldRequests == 0 {
+		f.transmittedAt = time.Time{}
 	}
 }
 

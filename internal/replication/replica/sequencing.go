@@ -55,7 +55,7 @@ func (r *Replica) advanceSequencer() {
 
 // reportRequestProgress lets the detector find a leader for which requests wait in vain.
 func (r *Replica) reportRequestProgress() {
-	r.detector.SetHoldsWrites(r.forwarder.GetHeldCount() > 0)
+	r.detector.SetHoldsWrites(r.forwarder.IsWaitingForLeader(r.now))
 	progress := detector.RequestProgress{ReplyCount: r.replyCount, IsStoreBehind: r.applier.pendingFlushes >= maxPendingFlushes}
 	progress.OldestPrefetch, progress.ReadCount = r.sequencer.GetOldestPrefetch()
 	r.consensus.SetRequestProgress(progress)
