@@ -18,6 +18,7 @@ type leadership struct {
 	firstIndex cluster.LogIndex
 	// electedAt is zero once that entry is committed.
 	electedAt time.Time
+	startedAt time.Time
 
 	heartbeatAt  time.Time
 	followers    map[ledger.NodeID]followerContact
@@ -46,6 +47,7 @@ func newLeadership(n *Node) leadership {
 	l := leadership{
 		node:        n,
 		electedAt:   n.now,
+		startedAt:   n.now,
 		heartbeatAt: n.now.Add(detector.MinHeartbeatInterval),
 		followers:   map[ledger.NodeID]followerContact{},
 		succession:  succession{node: n, slowness: n.detector.NewSlownessMonitor()},

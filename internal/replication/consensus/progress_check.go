@@ -40,6 +40,11 @@ func (n *Node) GetCaughtUpIDs(check ProgressCheck) []ledger.NodeID {
 	return ids
 }
 
+// IsSilentFor reports whether this leader has led for timeout, and has had no message from member id in that time.
+func (n *Node) IsSilentFor(id ledger.NodeID, timeout time.Duration) bool {
+	return id != n.options.NodeID && n.now.Sub(n.leadership.startedAt) >= timeout && n.now.Sub(n.leadership.followers[id].at) >= timeout
+}
+
 // HasUnheardVoter reports whether this leader has had no message from some voter in its term.
 func (n *Node) HasUnheardVoter() bool {
 	return slices.ContainsFunc(n.membership.GetVoterIDs(), func(id ledger.NodeID) bool {

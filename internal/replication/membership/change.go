@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/ledger"
@@ -13,6 +14,9 @@ import (
 
 // MaxMemberCount bounds the voters and learners of a cluster.
 const MaxMemberCount = 15
+
+// SilentMemberTimeout is how long a member must be silent before its copies of the old chunks count as lost.
+const SilentMemberTimeout = 30 * time.Second
 
 // ErrRefused reports a change that was not made, and that no delayed copy of the request will make.
 var ErrRefused = errors.New("membership change refused")
@@ -167,7 +171,8 @@ func HasRemainingSteps(current *ledger.Membership) bool {
 }
 
 // PlanRemainingStep returns the membership after the first such step that is safe now, or nil.
-func PlanRemainingStep(current *ledger.Membership, caughtUpIDs, incompleteIDs []ledger.NodeID) *ledger.Membership {
+// lostIDs have been silent for SilentMemberTimeout.
+func PlanRemainingStep(current *ledger.Membership, caughtUpIDs, incompleteIDs []ledger.NodeID, lostIDs ...ledger.NodeID) *ledger.Membership {
 	for index, node := range current.Nodes {
 		var next *ledger.Membership
 		switch {
@@ -176,7 +181,7 @@ func PlanRemainingStep(current *ledger.Membership, caughtUpIDs, incompleteIDs []
 		case node.IsLearner:
 			next = copyMembership(current)
 			next.Nodes[index].IsLearner = false
-		case slices.Contains(incompleteIDs, node.ID) && slices.Contains(caughtUpIDs, node.ReplacedID):
+		case slices.Contains(incompleteIDs, node.ID) && !slices.Contains(lostIDs, node.ReplacedID):
 			continue // The replaced node may have the last intact copy of a chunk.
 		case node.ReplacedID != 0:
 			next = removeNode(current, node.ReplacedID)

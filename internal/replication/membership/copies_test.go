@@ -20,7 +20,8 @@ func TestRunningNodeStaysUntilItsReplacementHasTheOldChunks(t *testing.T) {
 	current, incompleteIDs := newMembership(4), []ledger.NodeID{4}
 	current.Nodes[3].ReplacedID = 1
 	require.Nil(t, PlanRemainingStep(current, []ledger.NodeID{1, 2, 3, 4}, incompleteIDs), "a holder is removed")
-	require.NotNil(t, PlanRemainingStep(current, []ledger.NodeID{2, 3, 4}, incompleteIDs))
+	require.Nil(t, PlanRemainingStep(current, []ledger.NodeID{2, 3, 4}, incompleteIDs), "a holder is removed after one late answer")
+	require.NotNil(t, PlanRemainingStep(current, []ledger.NodeID{2, 3, 4}, incompleteIDs, 1))
 	require.NotNil(t, PlanRemainingStep(current, []ledger.NodeID{1, 2, 3, 4}, nil))
 }
 

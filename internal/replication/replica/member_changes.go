@@ -97,9 +97,18 @@ func (r *Replica) advanceMemberChanges() {
 		r.decideUpgradeRequest(caughtUpIDs, hasCheckEnded)
 	} else if state.request != nil {
 		r.decideChangeRequest(r.addConfiguredAddresses(current), caughtUpIDs, hasCheckEnded)
-	} else if next := membership.PlanRemainingStep(current, caughtUpIDs, r.consensus.GetIncompleteIDs(caughtUpIDs)); next != nil {
+	} else if next := membership.PlanRemainingStep(current, caughtUpIDs, r.consensus.GetIncompleteIDs(caughtUpIDs), r.listLostIDs(current)...); next != nil {
 		r.proposeMembership(next)
 	}
+}
+
+func (r *Replica) listLostIDs(current *ledger.Membership) (ids []ledger.NodeID) {
+	for _, node := range current.Nodes {
+		if r.consensus.IsSilentFor(node.ID, membership.SilentMemberTimeout) {
+			ids = append(ids, node.ID)
+		}
+	}
+	return ids
 }
 
 func (r *Replica) decideChangeRequest(current *ledger.Membership, caughtUpIDs []ledger.NodeID, hasCheckEnded bool) {

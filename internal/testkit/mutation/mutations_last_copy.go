@@ -17,7 +17,7 @@ func init() {
 	register("remove-without-verification", processes, "TestRemovalVerifiesTheRemainingCopies", "the last intact copy was removed",
 		replaceText("server/node/member_backend.go", "change.Kind != membership.RemoveMember {", "true {"))
 	register("remove-before-the-replacement-has-copied", "./internal/replication/membership", "TestRunningNodeStaysUntilItsReplacementHasTheOldChunks", "a holder is removed",
-		replaceText("replication/membership/change.go", "slices.Contains(caughtUpIDs, node.ReplacedID)", "false"))
+		replaceText("replication/membership/change.go", "!slices.Contains(lostIDs, node.ReplacedID)", "false"))
 	register("count-an-unread-chunk", catchup, "TestOnlyAuthenticatedBytesCountAsACopy/altered", "too few copies",
 		replaceText("storage/chunkstore/holding.go", "usesEarlierReads && isKnown && stamp == s.readFileStamp(name)", "isKnown || stamp == nil"))
 	register("prune-by-losing-a-marker", catchup, "TestLossOfTheIncompleteMarkerPrunesNothing", "count as pruned",
