@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"hubbard.example/ledgerkv/internal/replication/membership"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -35,6 +36,8 @@ type CopyCheck struct {
 	VerifyArchive func(ctx context.Context, versions chunkstore.VersionRange) error
 	// WaitForBytes, unless nil, paces the reads of all members.
 	WaitForBytes func(ctx context.Context, bytes int) error
+	// Silences, unless nil, makes a silent peer a possible holder of every chunk for membership.SilentMemberTimeout.
+	Silences *SilenceTracker
 }
 
 // memberCopies is what is known of one member. With err, it may have more than Verified.
@@ -42,6 +45,12 @@ type memberCopies struct {
 	holder Holder
 	chunkstore.Holding
 	err error
+	// isAwaited is set for a silent member whose timeout has not expired.
+	isAwaited bool
+}
+
+func hasAwaitedMember(members []*memberCopies) bool {
+	return slices.ContainsFunc(members, func(member *memberCopies) bool { return member.isAwaited })
 }
 
 func (m *memberCopies) hasVerified(version ledger.Version) bool {
@@ -56,7 +65,7 @@ func (m *memberCopies) isSilent() bool {
 	return m.FirstVersion == 0 && !m.isEarlierRelease()
 }
 
-func surveyMembers(ctx context.Context, holders []Holder) []*memberCopies {
+func (c *CopyCheck) surveyMembers(ctx context.Context, holders []Holder) []*memberCopies {
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
 	var members []*memberCopies
@@ -64,17 +73,23 @@ func surveyMembers(ctx context.Context, holders []Holder) []*memberCopies {
 	for _, holder := range holders {
 		member := &memberCopies{holder: holder}
 		members = append(members, member)
-		queries.Go(func() { member.Holding, member.err = queryHolding(ctx, holder, HoldingQuery{}) })
+		queries.Go(func() {
+			member.Holding, member.err = queryHolding(ctx, holder, HoldingQuery{})
+			if peer, isPeer := holder.(Client); isPeer && c.Silences != nil {
+				silence := c.Silences.recordSurvey(peer.PeerID, member.isSilent(), time.Now())
+				member.isAwaited = member.isSilent() && silence < membership.SilentMemberTimeout
+			}
+		})
 	}
 	queries.Wait()
 	return members
 }
 
 // FindFirstHeldVersion returns the version before which Members have pruned everything, so that only the
-// archive is left. isUnanimous is false if a member did not answer, and may have earlier chunks.
-func (c *CopyCheck) FindFirstHeldVersion(ctx context.Context) (first ledger.Version, isUnanimous bool) {
-	members := surveyMembers(ctx, c.Members)
-	return c.getFirstHeldVersion(members), !slices.ContainsFunc(members, (*memberCopies).isSilent)
+// archive is left. isFinal is false while a silent member, which may have earlier chunks, is awaited.
+func (c *CopyCheck) FindFirstHeldVersion(ctx context.Context) (first ledger.Version, isFinal bool) {
+	members := c.surveyMembers(ctx, c.Members)
+	return c.getFirstHeldVersion(members), !hasAwaitedMember(members)
 }
 
 func (c *CopyCheck) getFirstHeldVersion(members []*memberCopies) ledger.Version {
@@ -97,8 +112,15 @@ func (c *CopyCheck) CheckVersions(ctx context.Context, last ledger.Version) erro
 	if c.Leaving != nil {
 		holders = append(slices.Clip(holders), c.Leaving)
 	}
-	members := surveyMembers(ctx, holders)
+	members := c.surveyMembers(ctx, holders)
 	staying, versions := members[:len(c.Members)], chunkstore.VersionRange{First: c.getFirstHeldVersion(members), Last: last}
+	if c.VerifyArchive != nil && hasAwaitedMember(members) {
+		// A read of the whole archive must not outlast the wait that it replaces.
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, membership.SilentMemberTimeout)
+		defer cancel()
+		versions.First = c.FirstAvailableVersion
+	}
 	var leaving *memberCopies
 	if c.Leaving != nil {
 		if leaving = members[len(staying)]; leaving.err == nil {

@@ -22,8 +22,6 @@ const (
 	minChunkCopyBytesPerSecond = 64 << 20
 	// surveyInterval separates a deferred copy's questions where the peers' ledgers start.
 	surveyInterval = time.Second
-	// silentMemberTimeout is how long a deferred copy waits for a member that may have earlier chunks than the others.
-	silentMemberTimeout = 30 * time.Second
 )
 
 func (n *Node) newChunkCopyThrottle(ctx context.Context) pacing.Throttle {
@@ -87,7 +85,9 @@ func (m *maintainer) newPeerCopyCheck() *catchup.CopyCheck {
 			peerIDs = append(peerIDs, member.ID)
 		}
 	}
-	return m.newCopyCheck(m.current, peerIDs, cluster.GetMajority(len(members)))
+	check := m.newCopyCheck(m.current, peerIDs, cluster.GetMajority(len(members)))
+	check.Silences = &m.current.peerSilences
+	return check
 }
 
 // confirmDeferredCopies lets the node report that it is ready, which tells an operator that the next disk may go.
@@ -122,7 +122,7 @@ func (n *Node) describeUnconfirmedCopies() string {
 // deferredCopier decides where the deferred copy of a node with an archive ends.
 type deferredCopier struct {
 	*maintainer
-	startedAt, surveyDueAt time.Time
+	surveyDueAt time.Time
 	// firstHeldVersion starts the chunks that some peer has.
 	firstHeldVersion ledger.Version
 }
@@ -138,7 +138,7 @@ func (m *maintainer) copyDeferredChunks(ctx context.Context) {
 	if m.archive != nil {
 		m.archive.archiver.RestartAttestations()
 	}
-	copier := deferredCopier{maintainer: m, startedAt: time.Now()}
+	copier := deferredCopier{maintainer: m}
 	var retries backoff
 	var leaderID ledger.NodeID
 	var peers []catchup.Peer
@@ -181,8 +181,8 @@ func (c *deferredCopier) mayOmitRest(ctx context.Context, hasCopyFailed bool) bo
 		c.surveyDueAt = time.Now().Add(max(surveyInterval, 4*time.Since(startedAt)))
 	}(time.Now())
 	check := c.newPeerCopyCheck()
-	first, isUnanimous := check.FindFirstHeldVersion(ctx)
-	if c.firstHeldVersion = first; !isUnanimous && time.Since(c.startedAt) < silentMemberTimeout {
+	first, isFinal := check.FindFirstHeldVersion(ctx)
+	if c.firstHeldVersion = first; !isFinal {
 		return false
 	}
 	isRetained := chunks.CountSealedChunks() < c.archive.archiver.GetRetainedChunkCount()

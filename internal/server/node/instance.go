@@ -14,6 +14,7 @@ import (
 	"hubbard.example/ledgerkv/internal/base/reactor"
 	"hubbard.example/ledgerkv/internal/base/stage"
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/replication/catchup"
 	"hubbard.example/ledgerkv/internal/replication/replica"
 	"hubbard.example/ledgerkv/internal/server/history"
 	"hubbard.example/ledgerkv/internal/storage/deletionindex"
@@ -43,6 +44,7 @@ type instance struct {
 	inboxBytes atomic.Int64
 	// hasConfirmedCopies is set once the deferred chunks have passed a catchup.CopyCheck.
 	hasConfirmedCopies atomic.Bool
+	peerSilences       catchup.SilenceTracker
 
 	// lifetime is held for reading by every use of the replica outside the loop.
 	lifetime sync.RWMutex
