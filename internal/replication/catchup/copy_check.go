@@ -139,7 +139,37 @@ func (c *CopyCheck) CheckVersions(ctx context.Context, last ledger.Version) erro
 			return err
 		}
 	}
+	if leaving == nil {
+		return nil
+	}
+	return c.checkDetachedChunks(ctx, staying, leaving)
+}
+
+// checkDetachedChunks applies the rule to the detached chunks of leaving.
+func (c *CopyCheck) checkDetachedChunks(ctx context.Context, staying []*memberCopies, leaving *memberCopies) error {
+	for _, versions := range leaving.Detached {
+		for _, member := range staying {
+			member.Verified = nil
+			c.verifyMember(ctx, member, versions)
+		}
+		holder := &memberCopies{Holding: chunkstore.Holding{Verified: []chunkstore.VersionRange{versions}}}
+		for _, short := range c.listShortfalls(staying, holder, versions) {
+			if err := c.findOtherCopies(ctx, staying, short); err != nil {
+				return fmt.Errorf("%w; the node has them in ledger.detached", err)
+			}
+		}
+	}
 	return nil
+}
+
+// CheckReplacedMember applies the rule to the detached chunks of Leaving, which its replacement cannot copy.
+func (c *CopyCheck) CheckReplacedMember(ctx context.Context) error {
+	members := c.surveyMembers(ctx, append(slices.Clip(c.Members), c.Leaving))
+	leaving := members[len(c.Members)]
+	if leaving.isAwaited {
+		return fmt.Errorf("%w: the replaced node did not answer: %w", ErrTooFewCopies, leaving.err)
+	}
+	return c.checkDetachedChunks(ctx, members[:len(c.Members)], leaving)
 }
 
 func (c *CopyCheck) verifyMember(ctx context.Context, member *memberCopies, versions chunkstore.VersionRange) {

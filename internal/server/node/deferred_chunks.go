@@ -12,6 +12,7 @@ import (
 	"hubbard.example/ledgerkv/internal/base/timing"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/replication/catchup"
+	"hubbard.example/ledgerkv/internal/replication/membership"
 	"hubbard.example/ledgerkv/internal/storage/archive"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
 	"hubbard.example/ledgerkv/ledger"
@@ -149,7 +150,9 @@ func (m *maintainer) copyDeferredChunks(ctx context.Context) {
 		}
 		switch {
 		case m.archive != nil && copier.mayOmitRest(ctx, err != nil):
-			err = chunks.EndDeferral()
+			if err = nil; m.waitForDetachedCopies(ctx) {
+				err = chunks.EndDeferral()
+			}
 		case chunks.GetLastDeferredVersion() < copier.firstHeldVersion:
 			timing.SleepContext(ctx, pollInterval)
 		default:
@@ -168,6 +171,32 @@ func (m *maintainer) copyDeferredChunks(ctx context.Context) {
 		}
 	}
 	m.logger.Info("copied the old chunks", "first_version", chunks.GetFirstLocalVersion())
+}
+
+// waitForDetachedCopies delays the end of a replacement's copy, which lets the leader remove the replaced node.
+// It reports whether that node's detached chunks have other copies, and otherwise returns after a delay.
+func (m *maintainer) waitForDetachedCopies(ctx context.Context) bool {
+	members := m.current.getStatus().Membership
+	var own ledger.Node
+	if members != nil {
+		own, _ = members.GetNode(m.config.NodeID)
+	}
+	if own.ID == 0 { // The node has not yet applied its own addition.
+		timing.SleepContext(ctx, pollInterval)
+		return false
+	}
+	if own.ReplacedID == 0 {
+		return true
+	}
+	voterIDs := slices.DeleteFunc(slices.Clone(members.GetVoterIDs()), func(id ledger.NodeID) bool { return id == own.ReplacedID })
+	check := m.newCopyCheck(m.current, voterIDs, membership.GetRequiredCopyCount(len(voterIDs)))
+	check.Leaving, check.Silences = m.getHolder(m.current, own.ReplacedID), &m.current.peerSilences
+	err := check.CheckReplacedMember(ctx)
+	if err != nil && ctx.Err() == nil {
+		m.logger.Warn("the replaced node must stay", "replaced_id", own.ReplacedID, "reason", err)
+		timing.SleepContext(ctx, maxRepairDelay)
+	}
+	return err == nil
 }
 
 // mayOmitRest reports whether each deferred chunk is on no peer, or has just been read from the archive.

@@ -29,6 +29,8 @@ type Holding struct {
 	Verified            []VersionRange `json:"verified"`
 	LastExaminedVersion ledger.Version `json:"last_examined_version"`
 	ReadBytes           int64          `json:"read_bytes"`
+	// Detached lists the versions of the detached chunks, which no peer can copy. An unsealed one is listed by its first version.
+	Detached []VersionRange `json:"detached,omitempty"`
 }
 
 // fileStamp changes when a file is written or replaced.
@@ -59,6 +61,13 @@ func (s *Store) recordVerification(name ledger.ChunkName, stamp fileStamp, resul
 // It passes each damaged chunk to reportDamage.
 func (s *Store) VerifyHolding(versions VersionRange, usesEarlierReads bool, reportDamage func(error)) (Holding, error) {
 	holding := Holding{IsDeferred: s.IsIncomplete(), FirstVersion: s.GetFirstLocalVersion(), LastVersion: s.GetLastID().Version, LastExaminedVersion: versions.Last}
+	detached, err := s.ListDetachedChunks()
+	if err != nil {
+		return Holding{}, err
+	}
+	for _, name := range detached {
+		holding.Detached = AppendVersionRange(holding.Detached, VersionRange{First: name.FirstVersion, Last: max(name.FirstVersion, name.LastVersion)})
+	}
 	next := max(versions.First, holding.FirstVersion)
 	for chunkCount := 0; next <= min(versions.Last, holding.LastVersion); chunkCount++ {
 		if holding.ReadBytes >= holdingStepBytes || chunkCount == holdingStepChunkCount {
