@@ -5,11 +5,16 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"time"
 
 	"hubbard.example/ledgerkv/ledger"
 )
 
-const membersPath = "/v1/members"
+const (
+	membersPath = "/v1/members"
+	// defaultServerTimeout applies to a request without the parameter timeout.
+	defaultServerTimeout = 10 * time.Second
+)
 
 // MemberList is a cluster's committed membership.
 type MemberList struct {
@@ -45,7 +50,12 @@ func (c *Client) AddMember(ctx context.Context, node ledger.Node) (MemberList, e
 
 // RemoveMember removes a member permanently. The call may be repeated.
 func (c *Client) RemoveMember(ctx context.Context, id ledger.NodeID) (MemberList, error) {
-	return c.changeMembers(ctx, request{method: http.MethodDelete, target: fmt.Sprintf("%s/%d", membersPath, id)}, nil)
+	target := fmt.Sprintf("%s/%d", membersPath, id)
+	// The node verifies the remaining copies of the chunks within the request's timeout.
+	if timeout := min(c.options.AttemptTimeout, time.Until(c.getDeadline(ctx))).Truncate(time.Second); timeout > defaultServerTimeout {
+		target += fmt.Sprintf("?timeout=%ds", timeout/time.Second)
+	}
+	return c.changeMembers(ctx, request{method: http.MethodDelete, target: target}, nil)
 }
 
 // TransferLeadership makes the voter id the leader, or any other voter if id is 0. A repetition of the

@@ -9,6 +9,7 @@ import (
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/replication/catchup"
 	"hubbard.example/ledgerkv/internal/replication/membership"
+	"hubbard.example/ledgerkv/internal/storage/archive"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -19,6 +20,8 @@ const (
 	removalCheckDelay    = 200 * time.Millisecond
 	// removalCheckPercent of a request's timeout leaves the rest for the refusal to arrive.
 	removalCheckPercent = 75
+	// removalResumeTimeout is how long after a failed check its repetition may use its archive reads.
+	removalResumeTimeout = 10 * time.Minute
 )
 
 // newCopyCheck returns the check for the members memberIDs, which may include this node.
@@ -30,11 +33,30 @@ func (n *Node) newCopyCheck(current *instance, memberIDs []ledger.NodeID, requir
 	maxBytesPerSecond := float64(len(memberIDs) * catchUpBytesPerSecond)
 	check.WaitForBytes = n.governor.NewLimiter(int64(maxBytesPerSecond), func(float64) float64 { return maxBytesPerSecond }).WaitN
 	if n.archive != nil {
-		check.VerifyArchive = func(ctx context.Context, versions chunkstore.VersionRange) error {
-			return n.archive.archiver.VerifyVersions(ctx, n.archive.describeReplica(current), versions)
-		}
+		check.VerifyArchive = n.newArchiveVerifier(current, nil)
 	}
 	return check
+}
+
+func (n *Node) newArchiveVerifier(current *instance, earlier *archive.VerifiedChunks) func(context.Context, chunkstore.VersionRange) error {
+	return func(ctx context.Context, versions chunkstore.VersionRange) error {
+		return n.archive.archiver.VerifyVersions(ctx, n.archive.describeReplica(current), versions, earlier)
+	}
+}
+
+// interruptedRemoval holds the archive reads of a removal check that failed.
+type interruptedRemoval struct {
+	removedID ledger.NodeID
+	expiresAt time.Time
+	verified  *archive.VerifiedChunks
+}
+
+// resumeRemoval returns the reads that a check of the removal of removedID need not repeat.
+func (i *instance) resumeRemoval(removedID ledger.NodeID) *archive.VerifiedChunks {
+	if earlier := i.interruptedRemoval.Load(); earlier != nil && earlier.removedID == removedID && time.Now().Before(earlier.expiresAt) {
+		return earlier.verified
+	}
+	return new(archive.VerifiedChunks)
 }
 
 func (n *Node) getHolder(current *instance, id ledger.NodeID) catchup.Holder {
@@ -62,6 +84,16 @@ func (n *Node) checkRemoval(ctx context.Context, current *instance, members *led
 	defer cancel()
 	check := n.newCopyCheck(current, voterIDs, membership.GetRequiredCopyCount(len(voterIDs)))
 	check.Leaving = n.getHolder(current, removedID)
+	if n.archive != nil {
+		verified := current.resumeRemoval(removedID)
+		check.VerifyArchive = n.newArchiveVerifier(current, verified)
+		defer func() {
+			// A throttle fails before the deadline if its wait would exceed it, so any failure may be a timeout.
+			if err != nil {
+				current.interruptedRemoval.Store(&interruptedRemoval{removedID, time.Now().Add(removalResumeTimeout), verified})
+			}
+		}()
+	}
 	last := current.replica.GetChunks().GetLastSealedVersion()
 	for checkCount := 1; ; checkCount++ {
 		if err = check.CheckVersions(ctx, last); err == nil {

@@ -45,6 +45,7 @@ type instance struct {
 	// hasConfirmedCopies is set once the deferred chunks have passed a catchup.CopyCheck.
 	hasConfirmedCopies atomic.Bool
 	peerSilences       catchup.SilenceTracker
+	interruptedRemoval atomic.Pointer[interruptedRemoval]
 
 	// lifetime is held for reading by every use of the replica outside the loop.
 	lifetime sync.RWMutex

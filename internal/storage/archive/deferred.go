@@ -22,7 +22,8 @@ func (a *Archiver) LacksRecords() bool {
 
 // VerifyVersions reads the archived chunks that hold versions, and authenticates them against the
 // Merkle tree of replica. Damage to a chunk of which replica has no copy raises an alarm.
-func (a *Archiver) VerifyVersions(ctx context.Context, replica Replica, versions chunkstore.VersionRange) error {
+// It skips the chunks in earlier, which may be nil, and adds those that it reads.
+func (a *Archiver) VerifyVersions(ctx context.Context, replica Replica, versions chunkstore.VersionRange, earlier *VerifiedChunks) error {
 	a.mutex.Lock()
 	isTrusted := a.hasInspected.Load() && !a.lacksRecordsLocked() && a.unreachableSince.IsZero()
 	a.mutex.Unlock()
@@ -31,6 +32,10 @@ func (a *Archiver) VerifyVersions(ctx context.Context, replica Replica, versions
 	}
 	reader := &scrubber{session: &session{Archiver: a, Replica: replica}, throttle: a.options.NewThrottle(ctx, TransferPrune)}
 	for next := versions.First; next <= versions.Last; {
+		if last, isVerified := earlier.getLastVersion(next); isVerified {
+			next = last + 1
+			continue
+		}
 		last, err := reader.verifyArchivedChunk(objectstore.WithDurableReads(ctx), next, func(ledger.ChunkName) {})
 		if isAlarmCause(err) && last >= a.getFirstRequiredVersion() && last < replica.Chunks.GetFirstLocalVersion() && !errors.Is(err, errProofDamaged) {
 			_ = a.updateAlarm(alarmKey{alarmPruned, last}, err)
@@ -38,6 +43,7 @@ func (a *Archiver) VerifyVersions(ctx context.Context, replica Replica, versions
 		if err != nil {
 			return fmt.Errorf("verify the archived version %d: %w", next, err)
 		}
+		earlier.addVersions(next, last)
 		next = last + 1
 	}
 	return nil
