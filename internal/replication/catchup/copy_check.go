@@ -32,6 +32,8 @@ type CopyCheck struct {
 	RequiredCount int
 	// FirstAvailableVersion starts the ledger.
 	FirstAvailableVersion ledger.Version
+	// AcceptedLossVersion ends the versions that no member of an earlier release is assumed to have.
+	AcceptedLossVersion ledger.Version
 	// VerifyArchive reads and authenticates the archived chunks of versions. It is nil without an archive.
 	VerifyArchive func(ctx context.Context, versions chunkstore.VersionRange) error
 	// WaitForBytes, unless nil, paces the reads of all members.
@@ -47,6 +49,8 @@ type memberCopies struct {
 	err error
 	// isAwaited is set for a silent member whose timeout has not expired.
 	isAwaited bool
+	// lastAbsentVersion, for a member of an earlier release, ends the versions that it has shown to lack.
+	lastAbsentVersion ledger.Version
 }
 
 func hasAwaitedMember(members []*memberCopies) bool {
@@ -65,7 +69,7 @@ func (m *memberCopies) isSilent() bool {
 	return m.FirstVersion == 0 && !m.isEarlierRelease()
 }
 
-func (c *CopyCheck) surveyMembers(ctx context.Context, holders []Holder) []*memberCopies {
+func (c *CopyCheck) surveyMembers(ctx context.Context, holders []Holder, last ledger.Version) []*memberCopies {
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
 	var members []*memberCopies
@@ -75,7 +79,11 @@ func (c *CopyCheck) surveyMembers(ctx context.Context, holders []Holder) []*memb
 		members = append(members, member)
 		queries.Go(func() {
 			member.Holding, member.err = queryHolding(ctx, holder, HoldingQuery{})
-			if peer, isPeer := holder.(Client); isPeer && c.Silences != nil {
+			peer, isPeer := holder.(Client)
+			if isPeer && member.isEarlierRelease() && c.VerifyArchive != nil && c.Leaving == nil && lacksVersion(ctx, peer, last) {
+				member.lastAbsentVersion = last
+			}
+			if isPeer && c.Silences != nil {
 				silence := c.Silences.recordSurvey(peer.PeerID, member.isSilent(), time.Now())
 				member.isAwaited = member.isSilent() && silence < membership.SilentMemberTimeout
 			}
@@ -85,10 +93,24 @@ func (c *CopyCheck) surveyMembers(ctx context.Context, holders []Holder) []*memb
 	return members
 }
 
+// lacksVersion reports whether a peer of an earlier release serves its recent chunks, but not version. Such a peer does
+// not say where its files start, and serves pruned chunks from the archive. Its files are contiguous, so it lacks the earlier ones too.
+func lacksVersion(ctx context.Context, peer Client, version ledger.Version) bool {
+	if _, err := readChunkRange(ctx, peer, version, 0, nil); err == nil || readFrames(ctx, peer, chunkstore.VersionRange{First: version, Last: version}) == nil {
+		return false
+	}
+	stream, err := peer.OpenRecentStart(ctx)
+	if errors.Is(err, errEarlierRelease) {
+		stream, err = peer.OpenLedgerStart(ctx)
+	}
+	return err == nil && stream.Close() == nil
+}
+
 // FindFirstHeldVersion returns the version before which Members have pruned everything, so that only the
 // archive is left. isFinal is false while a silent member, which may have earlier chunks, is awaited.
-func (c *CopyCheck) FindFirstHeldVersion(ctx context.Context) (first ledger.Version, isFinal bool) {
-	members := c.surveyMembers(ctx, c.Members)
+// last is the newest version that the caller lacks.
+func (c *CopyCheck) FindFirstHeldVersion(ctx context.Context, last ledger.Version) (first ledger.Version, isFinal bool) {
+	members := c.surveyMembers(ctx, c.Members, last)
 	return c.getFirstHeldVersion(members), !hasAwaitedMember(members)
 }
 
@@ -97,9 +119,11 @@ func (c *CopyCheck) getFirstHeldVersion(members []*memberCopies) ledger.Version 
 	for _, member := range members {
 		if member.err == nil {
 			first, hasPruned = min(first, member.FirstVersion), hasPruned || !member.IsDeferred
+		} else if member.isEarlierRelease() {
+			first, hasPruned = min(first, max(c.FirstAvailableVersion, c.AcceptedLossVersion+1, member.lastAbsentVersion+1)), true
 		}
 	}
-	isUnknown := slices.ContainsFunc(members, (*memberCopies).isEarlierRelease) || !hasPruned && slices.ContainsFunc(members, (*memberCopies).isSilent)
+	isUnknown := !hasPruned && slices.ContainsFunc(members, (*memberCopies).isSilent)
 	if c.VerifyArchive == nil || isUnknown || len(members) == 0 {
 		return c.FirstAvailableVersion
 	}
@@ -112,7 +136,7 @@ func (c *CopyCheck) CheckVersions(ctx context.Context, last ledger.Version) erro
 	if c.Leaving != nil {
 		holders = append(slices.Clip(holders), c.Leaving)
 	}
-	members := c.surveyMembers(ctx, holders)
+	members := c.surveyMembers(ctx, holders, last)
 	staying, versions := members[:len(c.Members)], chunkstore.VersionRange{First: c.getFirstHeldVersion(members), Last: last}
 	if c.VerifyArchive != nil && hasAwaitedMember(members) {
 		// A read of the whole archive must not outlast the wait that it replaces.
@@ -164,7 +188,7 @@ func (c *CopyCheck) checkDetachedChunks(ctx context.Context, staying []*memberCo
 
 // CheckReplacedMember applies the rule to the detached chunks of Leaving, which its replacement cannot copy.
 func (c *CopyCheck) CheckReplacedMember(ctx context.Context) error {
-	members := c.surveyMembers(ctx, append(slices.Clip(c.Members), c.Leaving))
+	members := c.surveyMembers(ctx, append(slices.Clip(c.Members), c.Leaving), 0)
 	leaving := members[len(c.Members)]
 	if leaving.isAwaited {
 		return fmt.Errorf("%w: the replaced node did not answer: %w", ErrTooFewCopies, leaving.err)

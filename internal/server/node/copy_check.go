@@ -33,7 +33,7 @@ func (n *Node) newCopyCheck(current *instance, memberIDs []ledger.NodeID, requir
 	maxBytesPerSecond := float64(len(memberIDs) * catchUpBytesPerSecond)
 	check.WaitForBytes = n.governor.NewLimiter(int64(maxBytesPerSecond), func(float64) float64 { return maxBytesPerSecond }).WaitN
 	if n.archive != nil {
-		check.VerifyArchive = n.newArchiveVerifier(current, nil)
+		check.VerifyArchive, check.AcceptedLossVersion = n.newArchiveVerifier(current, nil), n.archive.archiver.GetAcceptedLossVersion()
 	}
 	return check
 }

@@ -210,7 +210,7 @@ func (c *deferredCopier) mayOmitRest(ctx context.Context, hasCopyFailed bool) bo
 		c.surveyDueAt = time.Now().Add(max(surveyInterval, 4*time.Since(startedAt)))
 	}(time.Now())
 	check := c.newPeerCopyCheck()
-	first, isFinal := check.FindFirstHeldVersion(ctx)
+	first, isFinal := check.FindFirstHeldVersion(ctx, last)
 	if c.firstHeldVersion = first; !isFinal {
 		return false
 	}

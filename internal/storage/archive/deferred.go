@@ -49,6 +49,11 @@ func (a *Archiver) VerifyVersions(ctx context.Context, replica Replica, versions
 	return nil
 }
 
+// GetAcceptedLossVersion returns the setting accept_loss_through.
+func (a *Archiver) GetAcceptedLossVersion() ledger.Version {
+	return a.options.AcceptedLossVersion
+}
+
 // GetRetainedChunkCount returns the number of sealed chunks that the node should keep now.
 func (a *Archiver) GetRetainedChunkCount() int {
 	if a.options.RetentionBytes == 0 || a.options.IsDiskLow != nil && a.options.IsDiskLow() {
