@@ -23,3 +23,6 @@ A node of 1ef112a opened a store with tagged tables, and rebuilt its own beside 
 `store/TestAcceptedDigestOffsetCoversLaterRecordsAndNoOtherMismatch`, `tests/TestDigestMismatchThatAMajoritySharesIsNoDamage` and `tests/TestBackupAndRecoveryKeepALedgerWithAWrongRecord`.
 
 **Cost.** Four bytes and one short hash per block, a scan of each block that is read from an older table, and one more pass over the state in `restore` and `recover`. I did not time them.
+
+The first version computed a block's tag after writing the block. `vfs.File` may modify a written buffer, which its in-memory implementation does under the race detector, so
+`engine/TestPagedTablesHoldRowsOfEverySizeAndEntropy` failed there. The tag is now computed first.

@@ -171,8 +171,10 @@ func (w *pagedWriter) writeBytes(content []byte) location {
 
 // writeBlock returns a location that excludes the tag.
 func (w *pagedWriter) writeBlock(block []byte) location {
+	// A vfs.File may modify the buffer of a write.
+	tag := w.id.appendTag(w.tag[:0], block, w.offset)
 	written := w.writeBytes(block)
-	w.writeBytes(w.id.appendTag(w.tag[:0], block, written.Offset))
+	w.writeBytes(tag)
 	return written
 }
 
