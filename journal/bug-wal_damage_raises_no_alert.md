@@ -8,7 +8,7 @@ Case: `tests/cases/09-disks/wal_damage_raises_no_alert.py`. A model tester found
 
 **Fix.** The replica reports the damage that it finds while it opens the WAL and the ledger, and the damaged segments that the scrub drops. A record that the end of the file cuts off is a torn write, and does not count.
 
-**Limit.** A power loss that leaves other bytes than those written at the end of the open chunk also counts, since the node cannot tell it from damage.
+**Limit.** A power loss that leaves other bytes than zeros or those written at the end of the open chunk also counts, since the node cannot tell it from damage.
 
 **Tests.** `tests/TestDamageThatAStartCorrectsIsCounted`.
 

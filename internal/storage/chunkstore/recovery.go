@@ -233,7 +233,7 @@ func (s *Store) recoverUnsealedChunks(next *ledger.ChunkHeader, names []ledger.C
 			return replayErr
 		}
 		if builder == nil || *builder.GetHeader() != *next {
-			if !errors.Is(replayErr, ledger.ErrTruncated) {
+			if !errors.Is(replayErr, ledger.ErrTruncated) && !s.hasUnwrittenTail(names[0], 0) {
 				s.recoveredDamage = cmp.Or(replayErr, s.recoveredDamage)
 			}
 			break
@@ -246,7 +246,7 @@ func (s *Store) recoverUnsealedChunks(next *ledger.ChunkHeader, names []ledger.C
 		} else if replayErr != nil {
 			// A full disk tears the last record, and pruning must then work without space for a copy of that fragment.
 			isTorn := errors.Is(replayErr, ledger.ErrTruncated)
-			if !isTorn {
+			if !isTorn && !s.hasUnwrittenTail(names[0], sizeBytes) {
 				s.recoveredDamage = replayErr
 			}
 			if err := s.truncateChunk(names[0], sizeBytes, isTorn); err != nil {
