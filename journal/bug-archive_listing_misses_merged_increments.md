@@ -20,7 +20,7 @@ Repeating every listing of the bucket was rejected: while a node deletes the fil
 
 ## Test
 
-`objectstore/TestCompleteListingFailsIfAListedObjectIsGone` failed before the fix, and passes with it. The case covers the callers. With its delays, the fixed restore took 77 s, so three attempts exceeded the limit of a case; the script now starts none after 45 s.
+`objectstore/TestCompleteListingFailsIfAListedObjectIsGone` failed before the fix, and passes with it. **The case has no verdict on the fixed build.** With its delays, the one restore that was timed took 77 s and exited with status 0, and each of three runs exceeded the limit of 115 s. Starting fewer attempts did not help, so the script is unchanged and stays among the open cases.
 
 ## Cost
 

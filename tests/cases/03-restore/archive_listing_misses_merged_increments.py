@@ -10,13 +10,10 @@ import shutil
 import subprocess
 import sys
 import threading
-import time
 
 from harness import create_directory, parse_version, require_setup, run_case, start_cluster, start_process, wait_until
 
 ATTEMPT_COUNT = 3
-# A restore that repeats its listing takes over a minute, so a later attempt would exceed the time limit of a case.
-LAST_ATTEMPT_SECONDS = 45
 
 
 def check_restore():
@@ -35,7 +32,6 @@ def check_restore():
         return len(os.listdir(increments)) if increments.is_dir() else 0
 
     threading.Thread(target=write_values, daemon=True).start()
-    start_time = time.monotonic()
     for _ in range(ATTEMPT_COUNT):
         require_setup(wait_until(lambda: count_increments() >= 8, 25), "8 increments within 25 s", count_increments())
         if os.environ.get("CASE_CONTROL") == "1":
@@ -53,7 +49,7 @@ def check_restore():
         kept_version = parse_version(summary["parent"]["transaction_id"])
         # The last archived record is the checkpoint that signs the earlier ones, and is not kept.
         passed = summary["last_version"] >= restorable_version
-        if not passed or is_stopped.is_set() or time.monotonic() - start_time > LAST_ATTEMPT_SECONDS:
+        if not passed or is_stopped.is_set():
             break
     return passed, f"restorable_version was {restorable_version}; restore exits with status 0, keeps version {kept_version} and warns of {summary['warnings']}"
 
