@@ -11,3 +11,6 @@ Case: `tests/cases/09-disks/file_lost_under_running_node.py`. A model tester fou
 **Tests.** `tests/TestFilesThatARunningNodeLosesAreRepaired`, `node/TestLackOfDescriptorsReopensTheReplica`, `node/TestLossOfTheWholeVolumeEndsTheProcess`.
 
 **Cost.** None.
+
+The first fix was incomplete. If the first scrub had already ended, the lost snapshot files stayed missing for an hour, and `tests/TestFilesThatARunningNodeLosesAreRepaired` timed out
+once on a loaded machine. Reopening now makes both scrubs due, and the test first waits for the end of the first scrub.

@@ -68,6 +68,8 @@ func TestFilesThatARunningNodeLosesAreRepaired(t *testing.T) {
 			t.Parallel()
 			c := startStorageCluster(t)
 			c.trimWALs(c.Nodes...)
+			// The first scrub would find the loss by itself.
+			c.waitForMetric(`scrub_passes_total{kind="store"}`)
 			path := filepath.Join(c.target.DataDirectory, name)
 			require.NoError(t, os.Rename(path, filepath.Join(t.TempDir(), name)))
 			waitUntil(c.ctx, t, name+" exists again", func() bool {

@@ -127,6 +127,8 @@ func (s *supervisor) isRepairedByReopening() bool {
 
 func (s *supervisor) delayReopening(ctx context.Context, cause error) {
 	s.logger.Error("reopening the data directory", "cause", cause)
+	// Other files may be lost too, which only a scrub finds.
+	s.repairs.storeScrubDueAt, s.repairs.chunkScrubDueAt = time.Time{}, time.Time{}
 	s.setUnavailableReason("reopening its data directory: %v", cause)
 	timing.SleepContext(ctx, s.reopenBackoff.getNextDelay(maxRepairDelay))
 }
