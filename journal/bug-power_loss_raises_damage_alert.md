@@ -12,3 +12,5 @@ To ignore everything after the store's flush point would also have hidden the in
 **Tests.** The case and `TestZerosAtTheEndOfTheOpenChunkAreNoDamage`.
 
 **Cost.** A disk that zeroes the synced end of the open chunk raises no alert. A hole that starts within a record and is followed by written data still raises one.
+
+A second reader found a gap: an inverted byte in an open chunk that also ends in zeros raises no alert.

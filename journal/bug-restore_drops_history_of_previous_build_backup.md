@@ -14,6 +14,10 @@ The run records of that build lack their first version, so a snapshot in the fir
 
 A listed chunk that ends directly before that one was not omitted, so its damage needs `--accept-missing-history`.
 
+## Options that lost, and wrong guesses
+
+The first change counted every listed chunk as lost history, also one before the start that a newer run record states. `backup/TestRestoreGivesUpHistoryOnlyWithConsent` failed on that.
+
 ## Test
 
 The case, which failed before this change and passes with it.

@@ -17,13 +17,12 @@ func (c *historyCopier) isHistoryLost(ctx context.Context, locations []*storedLe
 	for _, stored := range locations {
 		isArchive, err := stored.archive.IsWrittenByNodes(ctx)
 		isConfirmed := stored.completeFromVersion != 0 && stored.completeFromVersion < first && first <= stored.completedVersion
-		// A chunk that is listed was not omitted, which also decides for a run record without its first version.
-		isListed := slices.ContainsFunc(stored.copies, func(listed chunkCopy) bool { return listed.name.LastVersion == first-1 })
-		if err != nil || isConfirmed || isListed || isArchive && stored.findStart(first) != 0 {
+		if err != nil || isConfirmed || isArchive && stored.findStart(first) != 0 {
 			return true, err
 		}
-		// A run with --skip-history starts at the chunk of its snapshot.
-		isSkipped = isSkipped || first <= stored.completeFromVersion || stored.hasSnapshotInChunk(first)
+		// A run with --skip-history starts at the chunk of its snapshot, and omits the chunk before that.
+		isPreviousListed := slices.ContainsFunc(stored.copies, func(listed chunkCopy) bool { return listed.name.LastVersion == first-1 })
+		isSkipped = isSkipped || first <= stored.completeFromVersion || stored.hasSnapshotInChunk(first) && !isPreviousListed
 	}
 	for index := 0; index < len(c.sources) && !isSkipped; index++ {
 		if listed, err := c.sources[index].list(); err != nil || listed.findStart(first-1) != 0 {
