@@ -1,0 +1,19 @@
+# What the first fixes cost
+
+The fixes added a tag to each table block, a goroutine and a timer to most reads, and checks to record times. Did the main job slow down?
+
+Commits 1ef112a and bd26835 were built without cgo, and ran alternately on a separate 32 vCPU machine:
+
+    ledgerkv bench --local --tls --rate 30000 --duration 15s [--fault leader-kill]
+
+Each cell has the p50 and the p99 in ms, and the nodes' CPU time per handoff in µs. All twelve runs were valid and passed their checks.
+
+| Round | 1ef112a, calm | bd26835, calm | 1ef112a, kills | bd26835, kills |
+|---|---|---|---|---|
+| 1, on a contended host | 2.80, 7.68, 301 | 2.59, 5.31, 277 | 3.39, 13.25, 295 | 3.41, 30.21, 293 |
+| 2 | 2.45, 4.93, 272 | 2.21, 4.16, 263 | 2.62, 6.78, 285 | 2.54, 7.36, 280 |
+| 3 | 2.37, 4.51, 268 | 2.42, 4.45, 270 | 2.61, 6.72, 284 | 2.56, 7.04, 281 |
+
+No cost shows in CPU time or in the calm runs. Under leader kills the p99 was higher in every pair, but its median lies within the old build's range.
+
+This load has a small state, no reads and no archive. So it does not measure the reads' deadlines, each node's read of a chunk before pruning, or the outbox's two further syncs.
