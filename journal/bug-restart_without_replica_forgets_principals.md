@@ -11,3 +11,5 @@ Case: `restart_without_replica_forgets_principals`. Found by a model tester.
 **Test.** `tests/TestRemovedNodeKeepsItsPrincipalsAndGetsNoCertificate`; only the case covers full disks.
 
 **Cost.** A new file of format version 1, which earlier releases ignore, and up to 1 MiB/s of writes while principals change.
+
+**A gap in the first fix.** On a machine with faster syncs, the test failed in 20 of 20 runs. A removal ended within the 100 ms pause, and the test killed the node as soon as it reported `removed`, as an operator may. A removed node never gets the table again, so it now saves it before it records or reports the removal. The test is unchanged.

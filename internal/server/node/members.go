@@ -158,6 +158,10 @@ func (n *Node) handleRemoval() {
 func (s *supervisor) refuseAfterRemoval(ctx context.Context) {
 	s.members.isRemoved.Store(true)
 	s.transport.SetPeers(s.members.getPeers())
+	// The process may be killed once it reports its removal, and no peer sends it the principals after that.
+	if err := s.security.savePrincipals(); err != nil {
+		s.logger.Warn("cannot save the principals", "error", err)
+	}
 	// A marker without an owner gets none here, since it may be that of an earlier node.
 	if !s.config.IsRemoved {
 		if err := s.config.MarkRemoved(); err != nil {

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -47,7 +48,8 @@ type savedPrincipals struct {
 	// loaded is nil without a file, and once the node was ready.
 	loaded  atomic.Pointer[access.Table]
 	changed chan struct{}
-	// fileRevision is owned by maintainFile.
+	// fileMutex guards the file and fileRevision.
+	fileMutex    sync.Mutex
 	fileRevision ledger.Version
 }
 
@@ -116,6 +118,8 @@ func (s *savedPrincipals) maintainFile(ctx context.Context, isReady func() bool)
 }
 
 func (s *savedPrincipals) saveIfChanged() (sizeBytes int, err error) {
+	s.fileMutex.Lock()
+	defer s.fileMutex.Unlock()
 	table := s.getNewestTable()
 	revision := table.GetRevision()
 	if revision == s.fileRevision {

@@ -79,6 +79,15 @@ func (s security) maintainFiles(isReady func() bool) (stop func()) {
 	}
 }
 
+// savePrincipals writes a change that maintainFiles has not yet saved.
+func (s security) savePrincipals() error {
+	if s.identity == nil {
+		return nil
+	}
+	_, err := s.saved.saveIfChanged()
+	return err
+}
+
 // listUnusedAuthorities is that of pki.Identity, for the members other than ownID.
 func (s security) listUnusedAuthorities(members []cluster.MemberStatus, ownID ledger.NodeID) []string {
 	if s.identity == nil {
