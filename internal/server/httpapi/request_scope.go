@@ -15,10 +15,12 @@ const (
 )
 
 // applyRequestScope follows authentication.
-func (e *exchange) applyRequestScope() *service.Error {
+func (e *exchange) applyRequestScope(policy *service.Service) *service.Error {
 	header := &e.Request.Header
-	if expected, actual := header.PeekCanonical([]byte(headerPrincipal)), e.call.GetPrincipal().Name; len(expected) > 0 && string(expected) != anyPrincipal && string(expected) != actual {
-		return service.NewError(service.CodeUnauthenticated, "header %s is %.80q, but the credential belongs to principal %q; a client keeps one principal, so restart it", headerPrincipal, expected, actual)
+	if expected := header.PeekCanonical([]byte(headerPrincipal)); len(expected) > 0 && string(expected) != anyPrincipal {
+		if failure := policy.RequirePrincipal(e.call, string(expected)); failure != nil {
+			return failure
+		}
 	}
 	prefix := header.PeekCanonical([]byte(headerMatchTags))
 	outcomes := string(header.PeekCanonical([]byte(headerMatchPrincipals)))

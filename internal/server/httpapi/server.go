@@ -197,7 +197,7 @@ func (s *Server) runHandler(e *exchange) *service.Error {
 	if e.call.GetPrincipal() != nil {
 		e.markAuthenticated()
 		s.advertiseMembers(e)
-		failure = cmp.Or(e.applyRequestScope(), failure)
+		failure = cmp.Or(e.applyRequestScope(s.service), failure)
 	}
 	if failure != nil {
 		return failure

@@ -57,12 +57,42 @@ func (s *Service) refreshPrincipal(call *Call) *Error {
 	if failure := s.syncPrincipals(call); failure != nil {
 		return failure
 	}
+	return s.reloadPrincipal(call)
+}
+
+// reloadPrincipal is the only way in which the principal of an authenticated call changes.
+func (s *Service) reloadPrincipal(call *Call) *Error {
 	principal := s.findPrincipal(call)
 	if principal == nil {
 		return errUnknownCredential
 	}
 	call.principal = principal
-	return nil
+	return call.checkExpectedPrincipal()
+}
+
+// RequirePrincipal follows Authorize, and restricts call to the principal with the given name.
+func (s *Service) RequirePrincipal(call *Call, name string) *Error {
+	call.expectedPrincipal = name
+	if failure := call.checkExpectedPrincipal(); failure == nil || !s.needsRecentPrincipals(call) {
+		return failure
+	}
+	// This node may not yet have applied the change that gave the credential to name.
+	if failure := s.refreshPrincipal(call); failure != nil {
+		return failure
+	}
+	return call.operation.checkPrincipal(call.principal)
+}
+
+func (c *Call) checkExpectedPrincipal() *Error {
+	if c.expectedPrincipal == "" || c.expectedPrincipal == c.principal.Name {
+		return nil
+	}
+	return NewError(CodeUnauthenticated, "header Ledger-Principal is %.80q, but the credential belongs to principal %q; a client keeps one principal, so restart it", c.expectedPrincipal, c.principal.Name)
+}
+
+// needsRecentPrincipals is false for the operations that a node answers from its own table.
+func (s *Service) needsRecentPrincipals(call *Call) bool {
+	return s.principals != nil && call.operation.Scope != ScopeLocal && !call.operation.worksWithoutLeader
 }
 
 // syncPrincipals waits until the table holds every change committed before the call.

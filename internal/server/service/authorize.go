@@ -8,6 +8,12 @@ import (
 	"hubbard.example/ledgerkv/internal/model/transaction"
 )
 
+// These bound the time by which ConfirmPrincipalsRecent may exceed a request's timeout.
+const (
+	confirmationTimeoutDivisor = 5
+	maxConfirmationTimeout     = time.Second
+)
+
 var ErrPrincipalChanged = NewError(CodeUnavailable, "the principal was changed or revoked while the request was in progress; send the request again")
 
 // Authorize authenticates call and checks what operation demands. It needs no request body.
@@ -115,16 +121,18 @@ func (s *Service) attributeRequests(principal *access.Principal, requests []tran
 }
 
 // ConfirmPrincipalsRecent repeats the check of Authorize for a read that has waited since: for its body, its turn or its
-// version. failure is the result of the read, and timeout bounds the wait for the leader.
+// version. failure is the result of the read, and timeout is that of the request.
 func (s *Service) ConfirmPrincipalsRecent(call *Call, failure *Error, timeout time.Duration) *Error {
-	if s.principals == nil || call.principal == nil || call.operation.Scope == ScopeLocal || call.operation.worksWithoutLeader || s.arePrincipalsRecent() {
+	if call.principal == nil || !s.needsRecentPrincipals(call) || s.arePrincipalsRecent() {
 		return nil
 	}
 	// These disclose nothing.
 	if failure != nil && slices.Contains([]*Code{CodeTimeout, CodeUnavailable, CodeOverloaded, CodeQuorumLost, CodeRequestTimeout}, failure.Code) {
 		return nil
 	}
-	call.RestartTimeout(timeout)
+	// A page that ended at the deadline needs some time beyond it, or paging would never advance.
+	deadline, _ := call.Deadline()
+	call.RestartTimeout(max(time.Until(deadline), min(timeout/confirmationTimeoutDivisor, maxConfirmationTimeout)))
 	return s.syncPrincipals(call)
 }
 

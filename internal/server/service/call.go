@@ -31,6 +31,8 @@ type Call struct {
 	operation         *Operation
 	principal         *access.Principal
 	hasAuthorizedKeys bool
+	// expectedPrincipal, unless empty, is the only name as which the call may execute.
+	expectedPrincipal string
 
 	keys     [1][]byte
 	requests [1]transaction.Request
@@ -58,7 +60,7 @@ func (c *Call) Finish() {
 	c.resetContext(context.Background(), time.Time{})
 	c.Credentials, c.CredentialFailure = [2]access.Credential{}, nil
 	c.operation, c.principal, c.hasAuthorizedKeys = nil, nil, false
-	c.Matching = RequestMatching{}
+	c.Matching, c.expectedPrincipal = RequestMatching{}, ""
 	c.keys[0] = nil
 	c.SetTask(nil)
 }

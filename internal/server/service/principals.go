@@ -40,8 +40,8 @@ func (s *Service) GetOwnPrincipal(call *Call, allowsStale bool) (own VersionedPr
 		return own, readAt, s.ConvertError(err)
 	}
 	if s.principals != nil {
-		if call.principal = s.findPrincipal(call); call.principal == nil {
-			return own, readAt, errUnknownCredential
+		if failure := s.reloadPrincipal(call); failure != nil {
+			return own, readAt, failure
 		}
 	}
 	return VersionedPrincipal{call.principal.Record, call.principal.ID}, page.ReadAt, nil
