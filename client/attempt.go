@@ -28,6 +28,8 @@ type attempt struct {
 	sent bool
 	// cancel interrupts an attempt that runs on its own goroutine.
 	cancel context.CancelFunc
+	// transfer, unless nil, is shared by the attempts of a call.
+	transfer *responseTransfer
 
 	// The result: a latency if there was a response, and a body or a failure.
 	latency time.Duration
@@ -77,8 +79,10 @@ func (c *Client) runInline(ctx context.Context, a *attempt, r *request, timeout 
 func (c *Client) runAttempt(ctx context.Context, a *attempt, r *request) {
 	ctx, cancel := context.WithDeadline(ctx, a.startTime.Add(c.options.AttemptTimeout))
 	defer cancel()
+	rotationCount := a.endpoint.dialer.rotationCount.Load()
 	result, err := c.exchangeMessages(ctx, a, r)
 	if err != nil && ctx.Err() != nil {
+		a.endpoint.dialer.rotateAddresses(rotationCount)
 		err = fmt.Errorf("%w after %v", errNoResponse, time.Since(a.startTime).Round(time.Millisecond))
 	}
 	c.completeAttempt(a, result, err)
@@ -99,7 +103,7 @@ func (c *Client) exchangeMessages(ctx context.Context, a *attempt, r *request) (
 		err = a.connection.writeRequest(r)
 	}
 	// A node may refuse a request and close the connection before it has read the body.
-	result, readErr := a.connection.readResponse()
+	result, readErr := a.connection.readResponse(a.transfer)
 	result.keepAlive = stopWatching() && result.keepAlive && err == nil
 	return result, readErr
 }
@@ -118,6 +122,9 @@ func (c *Client) completeAttempt(a *attempt, result response, err error) {
 	if mismatch == nil {
 		c.recordResponse(a.endpoint, result.statusCode, result.members)
 	}
+	if mismatch == nil && err == nil && result.statusCode < http.StatusInternalServerError {
+		c.clock.recordResponse(now, result.date[:])
+	}
 	switch {
 	case mismatch != nil:
 		a.failure = mismatch
@@ -126,7 +133,7 @@ func (c *Client) completeAttempt(a *attempt, result response, err error) {
 	case err != nil:
 		a.failure = newError(ErrUnavailable, "%s: %v", a.endpoint.url, err)
 		a.failure.causes = []error{err}
-		if !errors.Is(err, errNoResponse) {
+		if !errors.Is(err, errNoResponse) && !errors.Is(err, errRedundantResponse) {
 			c.pool.closeConnections(a.endpoint) // A restart of the node has broken them too.
 		}
 	case result.statusCode == http.StatusOK || result.statusCode == http.StatusAccepted:

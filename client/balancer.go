@@ -31,6 +31,7 @@ type endpoint struct {
 	host    string // the Host header
 	address string // host:port
 	useTLS  bool
+	dialer  *rotatingDialer
 	// authorization is the Authorization header, or empty.
 	authorization string
 	// tlsConfig is created by the first dial. It caches this node's session.
@@ -58,6 +59,7 @@ func parseEndpoint(text string) (*endpoint, error) {
 		address: net.JoinHostPort(parsed.Hostname(), cmp.Or(parsed.Port(), defaultPorts[parsed.Scheme])),
 		useTLS:  parsed.Scheme == "https",
 
+		dialer:    &rotatingDialer{lookupHost: net.DefaultResolver.LookupHost},
 		tlsConfig: new(atomic.Pointer[tls.Config]),
 	}, nil
 }

@@ -83,6 +83,7 @@ func (c *Client) executeRequest(ctx context.Context, r request) (result callResu
 		request:    r,
 		hedgeDelay: hedgeDelay,
 		usage:      callUsage{},
+		transfer:   responseTransfer{stallTimeout: c.options.AttemptTimeout / stallTimeoutDivisor},
 		completed:  make(chan *attempt, maxConcurrentAttempts),
 	}
 	return call.runAttempts(ctx, first, complete)
@@ -97,6 +98,7 @@ type hedgedCall struct {
 	usage      callUsage
 	inFlight   []*attempt
 	completed  chan *attempt
+	transfer   responseTransfer
 
 	// timer fires when the next attempt is due: a retry if retryDue, else a hedge.
 	timer         *time.Timer
@@ -217,6 +219,10 @@ func (h *hedgedCall) startDueAttempt() {
 	if len(h.inFlight) >= min(maxConcurrentAttempts, len(h.client.balancer.listEndpoints())) || h.isSerial && len(h.inFlight) > 0 {
 		return // The next failure resets the timer.
 	}
+	if delay := h.transfer.getTimeUntilStall(); delay > 0 {
+		h.timer.Reset(delay)
+		return
+	}
 	now := time.Now()
 	presumedDead := now.Sub(h.lastStartTime) >= failoverMultiplier*h.hedgeDelay
 	if !h.retryDue && !presumedDead && !h.client.hedging.tryAcquireHedge(now) {
@@ -233,7 +239,7 @@ func (h *hedgedCall) startDueAttempt() {
 // launchAttempt runs a on its own goroutine, which can outlive the call.
 func (h *hedgedCall) launchAttempt(a *attempt) {
 	ctx, cancel := context.WithCancel(context.Background())
-	a.cancel = cancel
+	a.cancel, a.transfer = cancel, &h.transfer
 	go func() {
 		defer cancel()
 		h.client.runAttempt(ctx, a, &h.request)
@@ -264,6 +270,9 @@ func (h *hedgedCall) releaseAttempt(a *attempt) {
 // recordFailure moves later attempts away from an endpoint that failed.
 // An overload concerns the whole cluster, and suspends hedging instead.
 func (c *Client) recordFailure(source *endpoint, failure *Error) {
+	if errors.Is(failure, errRedundantResponse) {
+		return
+	}
 	if failure.Code == ErrOverloaded {
 		c.hedging.recordOverload(time.Now())
 		return

@@ -83,6 +83,7 @@ type Options struct {
 type Client struct {
 	options  Options
 	identity *clientIdentity
+	clock    clusterClock
 	window   requestWindow
 	balancer *balancer
 	hedging  hedgePolicy
@@ -130,7 +131,7 @@ func New(options Options) (*Client, error) {
 
 	c := &Client{options: options, identity: &clientIdentity{base: options.ClientID}, balancer: balancer}
 	if options.FirstRequestNumber == 0 {
-		c.identity = generateIdentity(options.ClientID)
+		c.identity = generateIdentity(options.ClientID, &c.clock)
 	}
 	if options.LedgerID != "" {
 		c.ledgerID.Store(&options.LedgerID)
@@ -169,7 +170,7 @@ func setDefault(duration *time.Duration, defaultValue time.Duration) {
 }
 
 // GetClientID returns the client ID of this client's requests, with its suffix.
-// The suffix ends with a date, which changes once a day.
+// The suffix ends with a date, which changes once a day, and at the first response if the local clock is a day behind.
 // In a restored ledger, the first write appends that ledger's tag.
 func (c *Client) GetClientID() string {
 	return c.identity.getClientID()

@@ -23,6 +23,7 @@ type clientIdentity struct {
 	// mayTakeTag is false for an ID that the caller chose, and may have sent to the ledger's parent.
 	mayTakeTag bool
 	isDated    bool
+	clock      *clusterClock
 
 	mutex sync.Mutex
 	date  time.Time
@@ -37,21 +38,27 @@ const (
 	maxDatedBaseBytes = transaction.MaxClientIDBytes - len("~t1234567890@12345678")
 )
 
-// generateIdentity appends 80 random bits to name.
-func generateIdentity(name string) *clientIdentity {
+// generateClientID appends 80 random bits to name.
+func generateClientID(name string) string {
 	clientID := strings.ToLower(rand.Text()[:16])
 	if name != "" {
 		clientID = name + "." + clientID
 	}
-	return &clientIdentity{base: clientID, mayTakeTag: true, isDated: len(clientID) <= maxDatedBaseBytes}
+	return clientID
+}
+
+func generateIdentity(name string, clock *clusterClock) *clientIdentity {
+	clientID := generateClientID(name)
+	return &clientIdentity{base: clientID, clock: clock, mayTakeTag: true, isDated: len(clientID) <= maxDatedBaseBytes}
 }
 
 func (i *clientIdentity) getClientID() string {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	// Round removes the monotonic reading, which stops while the machine is suspended.
-	if now := time.Now().Round(0); i.isDated && now.Sub(i.date).Abs() > maxClientIDAge {
-		i.date, i.current = now, ""
+	if i.isDated {
+		if now := i.clock.getTime(); now.Sub(i.date).Abs() > maxClientIDAge {
+			i.date, i.current = now, ""
+		}
 	}
 	if i.current == "" {
 		i.current = i.formatUntaggedID(i.date) + i.tag

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"net/http"
 	"os"
 	"strconv"
 	"sync"
@@ -53,6 +54,7 @@ type response struct {
 	keepAlive  bool
 	ledgerID   string // set only in the response to anyLedgerID
 	members    string // set only if the node has another list than it last sent
+	date       [len(http.TimeFormat)]byte
 }
 
 // connection is an HTTP/1.1 connection with at most one request in flight.
@@ -71,10 +73,8 @@ type connection struct {
 
 func dialEndpoint(ctx context.Context, target *endpoint, options *Options) (link *connection, err error) {
 	link = &connection{endpoint: target, buffer: make([]byte, 0, connectionBufferBytes)}
-	if target.useTLS {
-		link.socket, link.trust, err = dialTLS(ctx, target.address, options, target.getTLSConfig(options))
-	} else {
-		link.socket, err = new(net.Dialer).DialContext(ctx, "tcp", target.address)
+	if link.socket, err = target.dialer.dialAddress(ctx, target.address); err == nil && target.useTLS {
+		link.socket, link.trust, err = startTLS(ctx, link.socket, target.address, options, target.getTLSConfig(options))
 	}
 	if err != nil {
 		return nil, err
@@ -82,12 +82,18 @@ func dialEndpoint(ctx context.Context, target *endpoint, options *Options) (link
 	return link, nil
 }
 
-func dialTLS(ctx context.Context, address string, options *Options, config *tls.Config) (net.Conn, serverTrust, error) {
-	socket, err := (&tls.Dialer{Config: config}).DialContext(ctx, "tcp", address)
-	if err != nil {
+// startTLS closes plain if the handshake fails.
+func startTLS(ctx context.Context, plain net.Conn, address string, options *Options, config *tls.Config) (net.Conn, serverTrust, error) {
+	if config.ServerName == "" {
+		config = config.Clone()
+		config.ServerName, _, _ = net.SplitHostPort(address) // The dial has parsed it.
+	}
+	socket := tls.Client(plain, config)
+	if err := socket.HandshakeContext(ctx); err != nil {
+		_ = plain.Close() // The first error is the cause.
 		return nil, serverTrust{}, err
 	}
-	return socket, newServerTrust(options, config, socket.(*tls.Conn).ConnectionState()), nil
+	return socket, newServerTrust(options, config, socket.ConnectionState()), nil
 }
 
 // isCertificateAccepted reports false if the server has been removed from the cluster since the handshake, or is no longer trusted.
@@ -180,14 +186,23 @@ func (c *connection) fillBuffer() error {
 }
 
 // readResponse takes a parser only after the first bytes have arrived, so that
-// the attempts that wait out an election do not allocate one each.
-func (c *connection) readResponse() (response, error) {
+// the attempts that wait out an election do not allocate one each. transfer may be nil.
+func (c *connection) readResponse(transfer *responseTransfer) (response, error) {
 	if len(c.buffer) == 0 {
 		if err := c.fillBuffer(); len(c.buffer) == 0 {
 			return response{}, cmp.Or(err, io.ErrNoProgress)
 		}
 	}
-	return parseResponse(c.buffer, c.socket)
+	if transfer == nil {
+		return parseResponse(c.buffer, c.socket)
+	}
+	reader := &transferReader{transfer: transfer, socket: c.socket, receivedBytes: len(c.buffer)}
+	defer transfer.releaseLink(reader)
+	result, err := parseResponse(c.buffer, reader)
+	if reader.isRedundant {
+		return response{}, errRedundantResponse
+	}
+	return result, err
 }
 
 // responseParser is pooled so that an idle connection holds only one small buffer.
@@ -215,7 +230,10 @@ func parseResponse(prefix []byte, remainder io.Reader) (response, error) {
 	if err := parser.response.ReadLimitBody(parser.reader, maxResponseBodyBytes); err != nil {
 		return response{}, err
 	}
+	var date [len(http.TimeFormat)]byte
+	copy(date[:], parser.response.Header.Peek(fasthttp.HeaderDate))
 	return response{
+		date:       date,
 		statusCode: parser.response.StatusCode(),
 		body:       bytes.Clone(parser.response.Body()),
 		ledgerID:   string(parser.response.Header.Peek(headerLedgerID)),

@@ -129,19 +129,19 @@ func (c *Client) recordResponse(source *endpoint, statusCode int, membersHeader 
 	}
 	if advertisement, isValid := cluster.ParseAdvertisement(membersHeader); isValid {
 		c.discovery.applyAdvertisement(source, c.getLedgerID(), advertisement)
-		source.discovery.membersTag.Store(&advertisement.Tag)
 	}
 }
 
 func (d *memberDiscovery) applyAdvertisement(source *endpoint, ledgerID string, advertisement cluster.Advertisement) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	source.discovery.membersTag.Store(&advertisement.Tag)
 	addresses, isFirst := advertisement.Addresses, d.members == nil
 	// A source that is not in its own list is a proxy or a translated address, so the list may be unreachable.
 	if isFirst && !slices.ContainsFunc(addresses, source.hasAddress) || advertisement.Revision < d.known.Revision {
 		return
 	}
-	if advertisement.Revision == d.known.Revision {
+	if advertisement.Revision == d.known.Revision && !d.isUnanimousLocked(advertisement) {
 		// The nodes disagree while their config.toml files are being changed.
 		addresses = slices.Concat(addresses, d.known.Addresses)
 	}
@@ -158,6 +158,17 @@ func (d *memberDiscovery) applyAdvertisement(source *endpoint, ledgerID string, 
 	if len(d.members) != len(previousEndpoints) || !containsAll(previousEndpoints, d.members) || !slices.Equal(previousRemovedIDs, d.known.RemovedIDs) {
 		d.startSaveLocked()
 	}
+}
+
+// isUnanimousLocked reports whether advertisement is the latest list from every address in it.
+func (d *memberDiscovery) isUnanimousLocked(advertisement cluster.Advertisement) bool {
+	for _, address := range advertisement.Addresses {
+		index := slices.IndexFunc(d.members, func(member *endpoint) bool { return member.hasAddress(address) })
+		if index < 0 || *d.members[index].discovery.membersTag.Load() != advertisement.Tag {
+			return false
+		}
+	}
+	return true
 }
 
 func containsAll(superset, subset []*endpoint) bool {

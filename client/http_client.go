@@ -76,7 +76,11 @@ func (t *credentialTransport) dialNode(ctx context.Context, _, address string) (
 	// The transport does not cancel a dial when its request ends.
 	ctx, cancel := context.WithTimeout(ctx, DefaultTimeout)
 	defer cancel()
-	socket, trust, err := dialTLS(ctx, address, t.options, t.options.newNodeTLSConfig(address, t.options.LedgerID))
+	plain, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	socket, trust, err := startTLS(ctx, plain, address, t.options, t.options.newNodeTLSConfig(address, t.options.LedgerID))
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if trust.presented != nil && !slices.ContainsFunc(t.servers, func(known serverTrust) bool { return known.presented[0].Equal(trust.presented[0]) }) {

@@ -94,5 +94,5 @@ func (f membersFile) saveMembers(saved savedMembers) error {
 		return err
 	}
 	// Several processes may share the file.
-	return replaceFile(f.path, f.path+"."+generateIdentity("").base, append(content, '\n'), 0o644)
+	return replaceFile(f.path, f.path+"."+generateClientID(""), append(content, '\n'), 0o644)
 }

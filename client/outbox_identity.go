@@ -34,7 +34,7 @@ type entryIdentity struct {
 func (i entryIdentity) generateSuccessor(clientName string, directoryInode uint64, isPending bool) entryIdentity {
 	next := entryIdentity{ClientID: i.ClientID, DirectoryInode: directoryInode}
 	if i.ClientID == "" || i.DirectoryInode != directoryInode {
-		next.ClientID = generateIdentity(clientName).base
+		next.ClientID = generateClientID(clientName)
 	}
 	if isPending {
 		next.ClientIndex = (i.ClientIndex + 1) % maxOutboxBatchEntries

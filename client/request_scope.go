@@ -25,15 +25,23 @@ type requestMatching struct {
 
 // executeChange is executeRequest for a request that changes the cluster.
 func (c *Client) executeChange(ctx context.Context, r request) callResult {
-	if c.getLedgerID() == anyLedgerID && !c.hasAskedForLedgerID.Load() {
-		result := c.executeRequest(ctx, request{target: probePath, class: classLocalRead, deadline: r.deadline})
+	if failure := c.probeCluster(ctx, r.deadline, false); failure != nil {
+		return callResult{failure: failure}
+	}
+	return c.executeRequest(ctx, r)
+}
+
+// probeCluster sends a request if no response has yet named the ledger or, with needsDate, the cluster's time.
+func (c *Client) probeCluster(ctx context.Context, deadline time.Time, needsDate bool) *Error {
+	if c.getLedgerID() == anyLedgerID && !c.hasAskedForLedgerID.Load() || needsDate && c.clock.needsMeasurement(time.Now()) {
+		result := c.executeRequest(ctx, request{target: probePath, class: classLocalRead, deadline: deadline})
 		// Any final response will do. Behind a proxy that drops the header, no request can learn the ID.
 		if result.failure != nil && (result.endpoint == nil || result.failure.Code.isRetryable()) {
-			return callResult{failure: result.failure}
+			return result.failure
 		}
 		c.hasAskedForLedgerID.Store(true)
 	}
-	return c.executeRequest(ctx, r)
+	return nil
 }
 
 // executeTransactions is executeChange for a request with request IDs.

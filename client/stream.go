@@ -55,6 +55,16 @@ type streamEntry struct {
 	requestID   RequestID
 	line        []byte
 	hasAddition bool
+	// hasAssignedID is set if Send, and not its caller, chose requestID.
+	hasAssignedID bool
+}
+
+func (e *streamEntry) setClientID(clientID string) {
+	if clientID != e.requestID.ClientID {
+		content := e.line[len(e.requestID.appendJSONPrefix(nil)):]
+		e.requestID.ClientID = clientID
+		e.line = append(e.requestID.appendJSONPrefix(nil), content...)
+	}
 }
 
 func newStreamEntry(transaction *Transaction) streamEntry {
@@ -67,7 +77,7 @@ func newStreamEntry(transaction *Transaction) streamEntry {
 // The stream fails when ctx ends or, if ctx has no deadline, when a batch gets
 // no result for Options.Timeout.
 func (c *Client) NewStream(ctx context.Context, handleResult func(Result, error)) *Stream {
-	s := &Stream{client: c, handleResult: handleResult, identity: generateIdentity(c.options.ClientID), class: classBulk, done: make(chan struct{})}
+	s := &Stream{client: c, handleResult: handleResult, identity: generateIdentity(c.options.ClientID, &c.clock), class: classBulk, done: make(chan struct{})}
 	s.changed.L = &s.mutex
 	go s.sendBatches(ctx)
 	return s
@@ -90,11 +100,13 @@ func (s *Stream) Send(transaction Transaction) error {
 	case s.closed:
 		return newError(ErrClosed, "the stream is closed").attributeToWrite(transaction.RequestID, false)
 	}
-	if transaction.RequestID.Number == 0 {
+	needsID := transaction.RequestID.Number == 0
+	if needsID {
 		s.lastNumber++
 		transaction.RequestID = RequestID{ClientID: s.identity.getClientID(), Number: s.lastNumber}
 	}
 	entry := newStreamEntry(&transaction)
+	entry.hasAssignedID = needsID
 	s.queue = append(s.queue, entry)
 	s.queueBytes += len(entry.line)
 	s.changed.Broadcast()
@@ -122,7 +134,10 @@ func (s *Stream) Close() error {
 func (s *Stream) sendBatches(ctx context.Context) {
 	defer close(s.done)
 	for batch := s.takeBatch(); len(batch) > 0; batch = s.takeBatch() {
-		remainder, result := s.executeBatch(ctx, batch)
+		remainder, result := batch, callResult{failure: s.dateEntries(ctx, batch)}
+		if result.failure == nil {
+			remainder, result = s.executeBatch(ctx, batch)
+		}
 		if result.failure == nil {
 			continue
 		}
@@ -135,6 +150,18 @@ func (s *Stream) sendBatches(ctx context.Context) {
 		s.reportFailure(s.takeBatch(), false)
 		return
 	}
+}
+
+// dateEntries gives the current client ID to the entries that Send numbered. None of batch has been sent.
+func (s *Stream) dateEntries(ctx context.Context, batch []streamEntry) *Error {
+	failure := s.client.probeCluster(ctx, s.client.getDeadline(ctx), s.identity.isDated)
+	clientID := s.identity.getClientID()
+	for index := range batch {
+		if batch[index].hasAssignedID {
+			batch[index].setClientID(clientID)
+		}
+	}
+	return failure
 }
 
 // takeBatch empties the queue. It waits for a transaction while the stream is open.
@@ -232,9 +259,7 @@ func (s *Stream) tagEntries(batch []streamEntry, body []byte) {
 		var decoded failureBody
 		line, body, _ = bytes.Cut(body, []byte{'\n'})
 		if entry := &batch[index]; s.identity.isTaggable(entry.requestID) && decodeBody(line, &decoded) == nil && decoded.Error.Code == ErrLedgerRestored {
-			content := entry.line[len(entry.requestID.appendJSONPrefix(nil)):]
-			entry.requestID.ClientID = s.identity.addTag(s.client.getLedgerID())
-			entry.line = append(entry.requestID.appendJSONPrefix(nil), content...)
+			entry.setClientID(s.identity.addTag(s.client.getLedgerID()))
 		}
 	}
 }

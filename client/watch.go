@@ -91,6 +91,10 @@ func (w *watchCall) runConnections(ctx context.Context) *Error {
 	}
 	c := w.client
 	w.startDeadline = time.Now().Add(c.options.Timeout)
+	if c.options.MinHedgeDelay >= 0 && len(c.balancer.listEndpoints()) > 1 {
+		// A hedged probe makes the balancer avoid a paused node. The watch itself reports any failure.
+		c.executeRequest(ctx, request{target: probePath, class: classLocalRead, deadline: time.Now().Add(min(watchSilenceTimeout, c.options.Timeout/2))})
+	}
 	usage := callUsage{}
 	foreign := map[*endpoint]bool{}
 	var failure *Error
@@ -98,7 +102,7 @@ func (w *watchCall) runConnections(ctx context.Context) *Error {
 		// A watch is no attempt in flight: it must not divert this client's other calls.
 		target := c.balancer.acquireEndpoint(time.Now(), usage)
 		c.balancer.releaseEndpoint(target)
-		previousCount := w.eventCount
+		previousCount, rotationCount := w.eventCount, target.dialer.rotationCount.Load()
 		if failure = w.receiveEvents(ctx, target); failure == nil || !failure.Code.isRetryable() {
 			return failure
 		}
@@ -106,6 +110,7 @@ func (w *watchCall) runConnections(ctx context.Context) *Error {
 			failure = nil // It is only the effect of the cancellation.
 			break
 		}
+		target.dialer.rotateAddresses(rotationCount)
 		c.balancer.penalizeEndpoint(target, time.Now())
 		if c.discovery != nil {
 			c.discovery.recordFailure(target)

@@ -69,7 +69,12 @@ func (c *Client) sendTransaction(ctx context.Context, transaction *Transaction, 
 			return resultBody{}, newContextError(err, nil).attributeToWrite(RequestID{}, false)
 		}
 		defer c.window.releaseNumber(number)
+		failure := c.probeCluster(ctx, r.deadline, c.identity.isDated)
 		transaction.RequestID = RequestID{ClientID: c.identity.getClientID(), Number: number}
+		if failure != nil {
+			failure.Outcome = "" // It describes the probe.
+			return resultBody{}, failure.attributeToWrite(transaction.RequestID, false)
+		}
 	} else if failure := c.checkCallerRequestID(transaction.RequestID); failure != nil {
 		return resultBody{}, failure
 	}

@@ -9,12 +9,14 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/client"
 	"hubbard.example/ledgerkv/internal/testkit/conformance"
 	"hubbard.example/ledgerkv/internal/testkit/localcluster"
+	"hubbard.example/ledgerkv/ledger"
 )
 
 const mockCommitBody = `{"transaction_id":"2.2","status":"committed"}`
@@ -53,6 +55,23 @@ func TestConformanceOfTheFirstWriteWithTwoLedgers(t *testing.T) {
 		}
 		startDriver(ctx, t, program, conformance.Configuration{Endpoints: endpoints}).putValue("key", nil)
 		require.Zero(t, writeCounts[0].Load()*writeCounts[1].Load(), "both ledgers executed the write")
+	})
+}
+
+func TestConformanceOfAClockThatIsBehind(t *testing.T) {
+	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
+		clusterTime, bodies := time.Now().Add(2*ledger.DatedClientLifetime), make(chan string, 100)
+		endpoint := startMockEndpoint(t, func(writer http.ResponseWriter, request *http.Request) {
+			if request.Method == http.MethodPost {
+				bodies <- readRequestBody(request)
+			}
+			writer.Header().Set("Date", clusterTime.UTC().Format(http.TimeFormat))
+			fmt.Fprint(writer, mockCommitBody)
+		})
+		configuration := writeMockCredentials(t, &mockMember{Server: &httptest.Server{URL: endpoint}})
+		startDriver(ctx, t, program, configuration).putValue("key", nil)
+		date, _ := ledger.ParseClientDate([]byte(<-bodies))
+		require.WithinDuration(t, clusterTime, time.UnixMicro(int64(date)), time.Hour)
 	})
 }
 

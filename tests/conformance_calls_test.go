@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -140,8 +141,9 @@ func TestConformanceOfOutcomesAfterATimeout(t *testing.T) {
 		require.NoError(t, err)
 		defer release()
 		closedEndpoint := "http://" + addresses[0]
-		for endpoint, expected := range map[string]string{closedEndpoint: "not_submitted", startGateway(t, closedEndpoint).url: "unknown"} {
-			// Without a ledger ID, the client would send no write before its first response.
+		// A client sends no write before its first response.
+		failingOnWrites := startMockLedger(t, mockLedgerID, func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusBadGateway) })
+		for endpoint, expected := range map[string]string{closedEndpoint: "not_submitted", failingOnWrites: "unknown"} {
 			credentials := t.TempDir()
 			for name, content := range map[string]string{"endpoints": endpoint, "ledger_id": mockLedgerID} {
 				require.NoError(t, os.WriteFile(filepath.Join(credentials, name), []byte(content), 0o600))
@@ -149,6 +151,14 @@ func TestConformanceOfOutcomesAfterATimeout(t *testing.T) {
 			d := startDriver(ctx, t, program, conformance.Configuration{Credentials: credentials, TimeoutSeconds: 2})
 			d.requireFailure(newCommit(newPutEntry("key", nil)), "timeout", expected)
 		}
+
+		// After a first response, the write's own attempts find the port closed.
+		stopped := startMockMember(t, "")
+		stopped.Config.SetKeepAlivesEnabled(false)
+		d := startDriver(ctx, t, program, conformance.Configuration{Endpoints: []string{stopped.URL}, TimeoutSeconds: 2})
+		d.putValue("key", nil)
+		stopped.Close()
+		d.requireFailure(newCommit(newPutEntry("key", nil)), "timeout", "not_submitted")
 	})
 }
 

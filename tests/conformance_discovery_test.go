@@ -189,13 +189,29 @@ func TestConformanceOfDiscoveryWithARemovedNode(t *testing.T) {
 			handshakeCount := removed.handshakeCount.Load()
 			d.sendCommand(newCommit(newPutEntry("key", nil)))
 			waitUntil(ctx, t, "the client has dialled the removed node twice", func() bool {
-				require.Equal(t, int64(2), removed.requestCount.Load(), "restartCount=%d", restartCount)
+				require.Equal(t, int64(3), removed.requestCount.Load(), "one probe and two writes; restartCount=%d", restartCount)
 				return removed.handshakeCount.Load() >= handshakeCount+2
 			})
 			member.isUnavailable.Store(false)
 			require.Equal(t, "2.2", d.readMessage().TransactionID)
 			d.stopProcess()
 		}
+	})
+}
+
+func TestConformanceOfDiscoveryAfterAnAddressChange(t *testing.T) {
+	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
+		member, former := startMockMember(t, mockLedgerID), startMockMember(t, mockLedgerID)
+		former.isUnavailable.Store(true)
+		member.advertiseMembers(1, member, former)
+		configuration := writeMockCredentials(t, member, member, former)
+		d := startDriver(ctx, t, program, configuration)
+		d.putValue("key", nil)
+		require.Len(t, d.getEndpoints(), 2)
+		member.advertiseMembers(1, member)
+		d.putValue("key", nil)
+		d.stopProcess()
+		require.Equal(t, []string{member.URL}, startDriver(ctx, t, program, configuration).getEndpoints())
 	})
 }
 

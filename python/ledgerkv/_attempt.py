@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 import ssl
 import time
 from collections.abc import Sequence
@@ -9,8 +10,13 @@ from collections.abc import Sequence
 from ._balancer import Endpoint
 from ._dial import dial_endpoint
 from ._errors import LedgerError, is_retryable
+from ._hedging import MIN_LINK_LIMIT_BYTES
+from ._http import Connection
 from ._steps import Steps, Wait, wait_for_sockets
 from ._transport import Request, Transport, describe_io_error, describe_response
+
+# A response has stalled after this fraction of the attempt timeout without a byte.
+STALL_TIMEOUT_DIVISOR = 5
 
 
 class Attempt:
@@ -22,7 +28,9 @@ class Attempt:
         self.deadline = self.start_time + transport.attempt_timeout
         self.body = b""
         self.failure: LedgerError | None = None
-        self._is_sent = False
+        # It is set once any byte of the request may have left this process.
+        self._connection: Connection | None = None
+        self._stall_timeout = transport.attempt_timeout / STALL_TIMEOUT_DIVISOR
         self.has_timed_out = False
         self._steps = self._exchange_messages(transport, request)
         # None once the attempt is complete.
@@ -33,12 +41,20 @@ class Attempt:
         return self.wait is None and (self.failure is None or not is_retryable(self.failure))
 
     def may_be_submitted(self) -> bool:
-        return self._is_sent and (self.failure is None or self.failure.outcome != "not_submitted")
+        return self._connection is not None and (self.failure is None or self.failure.outcome != "not_submitted")
+
+    def get_stall_time(self) -> float:
+        """Returns a future time while a large response is arriving."""
+        if self.wait and self._connection and self._connection.received_bytes >= MIN_LINK_LIMIT_BYTES:
+            return self._connection.last_receive_time + self._stall_timeout
+        return -math.inf
 
     def advance_exchange(self) -> None:
         self.wait = next(self._steps, None)
 
     def cancel_exchange(self) -> None:
+        if self.wait and self._connection and not self._connection.received_bytes:  # A paused node accepts connections.
+            self.endpoint.address_index = self._connection.address_index + 1
         self._steps.close()
         elapsed_seconds = time.monotonic() - self.start_time
         self.wait, self.failure = None, LedgerError("unavailable", f"{self.endpoint.url}: no response after {elapsed_seconds:.3f} s")
@@ -52,7 +68,7 @@ class Attempt:
                 connection.socket.close()
                 connection = balancer.take_connection(endpoint)
             connection = connection or (yield from dial_endpoint(endpoint, transport.get_tls_context()))
-            self._is_sent = True
+            self._connection = connection
             head = yield from connection.send_request(transport.encode_request(endpoint, request))
             transport.record_response(endpoint, head)
             self.body = yield from connection.read_body()

@@ -8,8 +8,7 @@ from collections import Counter
 
 from ._attempt import Attempt, advance_attempts
 from ._balancer import Endpoint
-from ._hedging import LatencyClass
-from ._transport import Request, Transport
+from ._transport import PROBE_REQUEST, Transport
 
 # Below the idle timeout of nodes and common proxies.
 MAX_STANDBY_IDLE_SECONDS = 30.0
@@ -37,7 +36,7 @@ def drain_attempt(transport: Transport, attempt: Attempt, grace_seconds: float) 
 
 
 def _probe_endpoint(transport: Transport, endpoint: Endpoint) -> None:
-    _finish_draining(transport, Attempt(transport, endpoint, Request("/healthz", LatencyClass.LOCAL_READ)), math.inf)
+    _finish_draining(transport, Attempt(transport, endpoint, PROBE_REQUEST), math.inf)
 
 
 def maintain_standby(transport: Transport) -> None:

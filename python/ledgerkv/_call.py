@@ -33,6 +33,7 @@ class Call:
         self._deadline = deadline
         self._canceled = canceled or transport.closed
         self._in_flight: list[Attempt] = []
+        self._receiver: Attempt | None = None
         self._attempt_counts: Counter[Endpoint] = Counter()
         self._unsuitable: set[Endpoint] = set()
         self._hedge_delay = self._last_start_time = self._next_attempt_time = 0.0
@@ -85,10 +86,21 @@ class Call:
                 for attempt in self._in_flight:
                     self._transport.record_failure(attempt.endpoint, failure)
                 raise failure
+            self._keep_one_receiver(now)
             if now >= self._next_attempt_time:
                 self._start_due_attempt(now)
             if all(attempt.wait for attempt in self._in_flight):
                 advance_attempts(self._in_flight, min(self._next_attempt_time, self._deadline, now + CLOSE_POLL_SECONDS))
+
+    def _keep_one_receiver(self, now: float) -> None:
+        """Lets one attempt at a time receive a large response, since copies would share the link."""
+        if receivers := [attempt for attempt in self._in_flight if attempt.get_stall_time() > now]:
+            if self._receiver is None or self._receiver not in receivers:
+                self._receiver = receivers[0]
+            self._next_attempt_time = self._receiver.get_stall_time()
+            for attempt in receivers:
+                if attempt is not self._receiver:
+                    self._release_attempt(attempt).cancel_exchange()
 
     def _record_link_timeout(self, failure: LedgerError) -> None:
         """Continues with one copy at a time, unless the caller can divide the request."""

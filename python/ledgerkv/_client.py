@@ -39,7 +39,7 @@ from ._model import (
 )
 from ._request_ids import RequestIdAllocator
 from ._transport import Request, Transport
-from ._writes import EncodedWrite, commit_request
+from ._writes import EncodedWrite, commit_request, probe_cluster
 
 BULK_KEY_COUNT = 32
 DEFAULT_PAGE_LIMIT = 100
@@ -103,8 +103,8 @@ class Client:
                 raise ValueError(f"{name} is {seconds}, expected a positive, finite number of seconds")
         self._name = _codec.check_type("client_name", client_name, str)
         self._timeout = timeout
-        self._request_ids = RequestIdAllocator(client_name)
         self._transport = Transport(credentials, preferred_endpoint, attempt_timeout, min_hedge_delay, discover_members)
+        self._request_ids = RequestIdAllocator(client_name, self._transport.clock)
         self._session_lock = threading.Lock()
         self._session_token = GENESIS_ID
         weakref.finalize(self, self._transport.closed.set).atexit = False
@@ -136,11 +136,14 @@ class Client:
 
     def commit_transaction(self, transaction: Transaction, *, request_id: RequestId | None = None) -> CommitResult:
         """Returns once the transaction is durable on a majority. Pass request_id to resolve an UnknownOutcomeError."""
+        return self._commit_transaction(transaction, request_id, time.monotonic() + self._timeout)
+
+    def _commit_transaction(self, transaction: Transaction, request_id: RequestId | None, deadline: float) -> CommitResult:
         self._transport.check_usable()
-        content, deadline = _codec.encode_transaction(transaction), time.monotonic() + self._timeout
+        content = _codec.encode_transaction(transaction)
         assigned_id = self._request_ids.acquire_id(deadline) if request_id is None else _codec.check_request_id(request_id)
         try:
-            return self._commit_content(content, assigned_id, deadline)
+            return self._commit_content(content, request_id or self._date_request_id(assigned_id, deadline), deadline)
         except UnknownOutcomeError as failure:
             failure.transaction = transaction
             raise
@@ -162,11 +165,11 @@ class Client:
         keys = _list_keys(keys)
         deadline, conflict_count = time.monotonic() + self._timeout, 0
         while True:
-            items = {item.key: item for item in self.get_items(keys).items}
+            items = {item.key: item for item in self._read_items(keys, "linearizable", None, deadline).items}
             conditions: list[Condition] = [RequireTransactionId(key, items[key].transaction_id) if key in items else RequireAbsent(key) for key in keys]
             writes = list(compute_writes(items) or ())
             try:
-                return self.commit_transaction(Transaction(writes, conditions)) if writes else None
+                return self._commit_transaction(Transaction(writes, conditions), None, deadline) if writes else None
             except RefusedError as failure:
                 if failure.code != "condition_failed" or time.monotonic() >= deadline:
                     raise
@@ -189,9 +192,11 @@ class Client:
 
     def get_items(self, keys: Sequence[str], *, consistency: Consistency = "linearizable", as_of: Position | None = None) -> Page:
         """Returns those of keys that exist, all at one version."""
-        keys = _list_keys(keys)
+        return self._read_items(_list_keys(keys), consistency, as_of)
+
+    def _read_items(self, keys: list[str], consistency: Consistency, as_of: Position | None, deadline: float | None = None) -> Page:
         body = _codec.encode_json({"keys": keys})
-        page = self._read_json("/v1/reads", {"as_of": format_position(as_of)}, _codec.decode_page, consistency, len(keys) >= BULK_KEY_COUNT, body)
+        page = self._read_json("/v1/reads", {"as_of": format_position(as_of)}, _codec.decode_page, consistency, len(keys) >= BULK_KEY_COUNT, body, deadline)
         self.advance_session_token(page.read_at)
         return page
 
@@ -274,6 +279,13 @@ class Client:
         self.advance_session_token(transaction_id)
         return receipt
 
+    def _date_request_id(self, unsent_id: RequestId, deadline: float) -> RequestId:
+        try:
+            probe_cluster(self._transport, deadline, needs_date=True)
+        except LedgerError as failure:
+            raise attribute_to_write(failure, unsent_id) from None
+        return self._request_ids.format_id(unsent_id.number)
+
     def _commit_content(self, content: JsonObject, request_id: RequestId, deadline: float) -> CommitResult:
         result = commit_request(self._transport, EncodedWrite(request_id, content), deadline)
         if isinstance(result, CommitResult):
@@ -296,6 +308,7 @@ class Client:
         consistency: Consistency = "linearizable",
         is_bulk: bool = False,
         body: bytes | None = None,
+        deadline: float | None = None,
     ) -> T:
         if consistency not in ("linearizable", "session"):
             raise ValueError(f"consistency is {consistency!r:.64}, expected 'linearizable' or 'session'")
@@ -307,4 +320,4 @@ class Client:
         if is_bulk or "as_of" in parameters:
             latency_class = LatencyClass.BULK
         request = Request(f"{path}?{urllib.parse.urlencode(parameters)}".removesuffix("?"), latency_class, body)
-        return _codec.decode_json(Call(self._transport, request, time.monotonic() + self._timeout).execute_request().body, decode)
+        return _codec.decode_json(Call(self._transport, request, deadline or time.monotonic() + self._timeout).execute_request().body, decode)

@@ -98,6 +98,6 @@ def dial_endpoint(endpoint: Endpoint, tls_context: ssl.SSLContext | None) -> Ste
         except OSError as error:
             failure = error
         else:
-            endpoint.address_index = index
+            endpoint.address_index = connection.address_index = index
             return connection
     raise failure

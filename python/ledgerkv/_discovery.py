@@ -76,7 +76,7 @@ class MemberDiscovery:
             # A source that is not in its own list is a proxy or a translated address, so the list may be unreachable.
             if not self._members and source not in members or revision < self._revision:
                 return
-            if revision == self._revision:
+            if revision == self._revision and any(member.members_tag != tag for member in members):
                 # The nodes disagree while their config.toml files are being changed.
                 members = list(dict.fromkeys(members + self._members))[:MAX_ADDRESS_COUNT]
             is_changed = set(members) != set(self._members or self._configured) or removed_ids != self._removed_ids

@@ -7,6 +7,7 @@ import re
 import selectors
 import socket
 import ssl
+import time
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import TypeVar
@@ -56,6 +57,10 @@ class Connection:
         self.certificate_expiry_time = certificate_expiry_time
         self.socket = link
         self.response_count = 0
+        # The position of the peer among the addresses of the endpoint's host.
+        self.address_index = 0
+        # These describe the response to the latest request.
+        self.received_bytes, self.last_receive_time = 0, 0.0
         self._buffer = bytearray()
         self._keeps_alive = False
         # The unread bytes of the body or of its current chunk. None reads until the server closes.
@@ -66,7 +71,7 @@ class Connection:
         return self._keeps_alive and self._remaining_bytes == 0 and not self._has_more_chunks and not self._buffer
 
     def send_request(self, message: bytes) -> Steps[ResponseHead]:
-        unsent = memoryview(message)
+        unsent, self.received_bytes = memoryview(message), 0
         try:
             while unsent:
                 sent_bytes = yield from retry_until_ready(self.socket, lambda: self.socket.send(unsent[:_TRANSFER_BYTES]), selectors.EVENT_WRITE)
@@ -142,3 +147,4 @@ class Connection:
         if not received and not may_end:
             raise ProtocolError("the connection closed before the end of the response")
         self._buffer += received
+        self.received_bytes, self.last_receive_time = self.received_bytes + len(received), time.monotonic()

@@ -7,11 +7,11 @@ import secrets
 import threading
 import time
 
+from ._cluster_clock import MAX_DATE_AGE_SECONDS, ClusterClock
 from ._errors import LedgerError
 from ._model import RequestId
 
 RETAINED_OUTCOME_COUNT = 1024
-MAX_DATE_AGE_SECONDS = 24 * 3600
 MAX_NAME_BYTES = 128 - len(".12345678901234567890~t1234567890@12345678")
 _DATE_PATTERN = re.compile(r"~t[0-9]{10}")
 
@@ -31,7 +31,8 @@ def generate_client_id(name: str) -> str:
 class RequestIdAllocator:
     """Invariant: the numbers in flight span at most RETAINED_OUTCOME_COUNT, so no write evicts the outcome of one that is being retried."""
 
-    def __init__(self, name: str) -> None:
+    def __init__(self, name: str, clock: ClusterClock) -> None:
+        self._clock = clock
         self._base = generate_client_id(name)
         self._tag = ""
         self._date = int(time.time())
@@ -46,9 +47,13 @@ class RequestIdAllocator:
             number = self._next_number
             self._in_flight[number] = None
             self._next_number += 1
-            # The date lets the cluster forget the ID after 30 days.
-            if abs(time.time() - self._date) > MAX_DATE_AGE_SECONDS:
-                self._date = int(time.time())
+            return self.format_id(number)
+
+    def format_id(self, number: int) -> RequestId:
+        """Returns the ID with the current date, which lets the cluster forget it after 30 days. number must not have been sent."""
+        with self._released:
+            if abs((now := self._clock.get_time()) - self._date) > MAX_DATE_AGE_SECONDS:
+                self._date = int(now)
             return RequestId(f"{self._base}~t{self._date:010d}{self._tag}", number)
 
     def release_id(self, request_id: RequestId) -> None:

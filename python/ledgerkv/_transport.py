@@ -10,6 +10,7 @@ import time
 from dataclasses import dataclass
 
 from ._balancer import Balancer, Endpoint
+from ._cluster_clock import ClusterClock
 from ._codec import decode_failure, decode_json
 from ._credentials import Credentials
 from ._discovery import LEDGER_ID_PATTERN, MemberDiscovery
@@ -32,6 +33,9 @@ class Request:
     """Further headers, each with its CRLF."""
     is_divisible: bool = False
     """Ends the call with the first attempt that the link may have failed to carry."""
+
+
+PROBE_REQUEST = Request("/healthz", LatencyClass.LOCAL_READ)
 
 
 def describe_io_error(endpoint: Endpoint, error: OSError) -> LedgerError:
@@ -65,6 +69,7 @@ class Transport:
         self._authority = credentials._authority if credentials._authority and credentials._authority.initial_context is self._tls_context else None
         self.attempt_timeout = attempt_timeout
         self.hedging = HedgePolicy(min_hedge_delay)
+        self.clock = ClusterClock()
         self.closed = threading.Event()
         self.last_call_time = 0.0
         self.next_standby_check: float | None = None
@@ -119,6 +124,8 @@ class Transport:
                     self.ledger_id = actual
             if actual != self.ledger_id:
                 raise LedgerError("wrong_ledger", f"{source.url} serves ledger {actual!r:.64}, expected {self.ledger_id!r}")
+        if head.status < 500:
+            self.clock.record_response(head.headers.get("date", ""))
         if head.status == 200:
             source.has_failed = False
         if self.discovery and self.ledger_id and (header := head.headers.get("ledger-members")):

@@ -10,7 +10,7 @@ from collections import Counter
 from collections.abc import Callable, Generator, Iterable, Iterator
 
 from ._balancer import Endpoint, compute_backoff
-from ._call import MAX_BACKOFF_SECONDS, MIN_BACKOFF_SECONDS
+from ._call import MAX_BACKOFF_SECONDS, MIN_BACKOFF_SECONDS, Call
 from ._codec import decode_event, decode_failure, decode_json, decode_transaction_id, format_position
 from ._dial import dial_endpoint
 from ._errors import LedgerError, create_timeout_error, is_retryable, is_unsuitable
@@ -18,7 +18,7 @@ from ._hedging import LatencyClass
 from ._http import MAX_HEAD_BYTES, ProtocolError
 from ._model import Event, Position, Progress, TransactionId
 from ._steps import run_steps
-from ._transport import Request, Transport, describe_io_error, describe_response
+from ._transport import PROBE_REQUEST, Request, Transport, describe_io_error, describe_response
 
 # Outlasts a node's progress interval and its wait for an election.
 SILENCE_TIMEOUT_SECONDS = 3.0
@@ -63,8 +63,10 @@ def _receive_events(
     if position := format_position(after):
         query["after"] = position
     message = transport.encode_request(endpoint, Request("/v1/watch?" + urllib.parse.urlencode(query), LatencyClass.BULK))
+    address_index = endpoint.address_index
     try:
         connection = run_steps(dial_endpoint(endpoint, transport.get_tls_context()), get_silence_timeout())
+        address_index = connection.address_index
         with connection.socket:
             head = run_steps(connection.send_request(message), get_silence_timeout())
             transport.record_response(endpoint, head)
@@ -76,6 +78,7 @@ def _receive_events(
                 yield event
         raise ProtocolError("the watch ended")
     except OSError as error:
+        endpoint.address_index = address_index + 1
         raise describe_io_error(endpoint, error) from error
 
 
@@ -90,6 +93,10 @@ def watch_prefix(transport: Transport, prefix: str, after: Position | None, star
             return SILENCE_TIMEOUT_SECONDS
         return min(SILENCE_TIMEOUT_SECONDS, max(start_deadline - time.monotonic(), 0))
 
+    if transport.hedging.is_enabled and len(transport.balancer.endpoints) > 1:
+        # A hedged probe makes the balancer avoid a paused node. The watch itself reports any failure.
+        with contextlib.suppress(LedgerError):
+            Call(transport, PROBE_REQUEST, time.monotonic() + min(SILENCE_TIMEOUT_SECONDS, start_timeout / 2)).execute_request()
     while endpoint := transport.balancer.select_endpoint(failure_counts):
         try:
             transport.check_usable()

@@ -15,7 +15,7 @@ from ._codec import JsonObject, decode_json, decode_write_result, encode_json
 from ._errors import LedgerError, create_timeout_error, decide_outcome, is_retryable
 from ._hedging import LatencyClass
 from ._model import CommitResult, RequestId
-from ._transport import Request, Transport
+from ._transport import PROBE_REQUEST, Request, Transport
 
 # From this size, transfer time dominates latency.
 BULK_BODY_BYTES = 64 << 10
@@ -37,16 +37,21 @@ def _create_request(target: str, body: bytes, content_type: str, header_lines: s
 
 def _execute_write(transport: Transport, request: Request, deadline: float, canceled: threading.Event | None) -> Attempt:
     """Fixes the ledger before the first attempt, since a request ID executes once in each ledger."""
-    if transport.ledger_id is None and not transport.has_asked_for_ledger_id:
+    probe_cluster(transport, deadline, canceled)
+    return Call(transport, request, deadline, canceled).execute_request()
+
+
+def probe_cluster(transport: Transport, deadline: float, canceled: threading.Event | None = None, needs_date: bool = False) -> None:
+    """Sends a request if no response has yet named the ledger or, with needs_date, the cluster's time."""
+    if transport.ledger_id is None and not transport.has_asked_for_ledger_id or needs_date and transport.clock.needs_measurement():
         try:
-            Call(transport, Request("/healthz", LatencyClass.LOCAL_READ), deadline, canceled).execute_request()
+            Call(transport, PROBE_REQUEST, deadline, canceled).execute_request()
         except LedgerError as failure:
             # Any final response will do. Behind a proxy that drops the header, no request can learn the ID.
             if is_retryable(failure) or failure.code == "closed":
                 failure.outcome = decide_outcome(failure, may_be_submitted=False)
                 raise
         transport.has_asked_for_ledger_id = True
-    return Call(transport, request, deadline, canceled).execute_request()
 
 
 def _select_ordered_prefix(transport: Transport, writes: Sequence[EncodedWrite]) -> Sequence[EncodedWrite]:

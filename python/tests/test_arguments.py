@@ -44,6 +44,6 @@ class ArgumentTest(unittest.TestCase):
                     self.assertRaises((TypeError, ValueError), call)
 
     def test_update_has_a_condition_for_each_key_of_an_iterator(self) -> None:
-        with mock.patch.object(self.client, "_read_json", return_value=Page([], TransactionId(2, 2))), mock.patch.object(self.client, "commit_transaction") as commit:
+        with mock.patch.object(self.client, "_read_json", return_value=Page([], TransactionId(2, 2))), mock.patch.object(self.client, "_commit_transaction") as commit:
             self.client.update_keys(iter(["key"]), lambda _: iter(WRITES))
-        commit.assert_called_once_with(Transaction(WRITES, [RequireAbsent("key")]))
+        commit.assert_called_once_with(Transaction(WRITES, [RequireAbsent("key")]), None, mock.ANY)

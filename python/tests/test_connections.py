@@ -3,10 +3,14 @@
 import socket
 import time
 import unittest
+from unittest import mock
 
 from ledgerkv import Client, Credentials, LedgerError
+from ledgerkv._attempt import Attempt, advance_attempts
 from ledgerkv._balancer import Balancer
+from ledgerkv._hedging import LatencyClass
 from ledgerkv._http import Connection
+from ledgerkv._transport import Request, Transport
 from ledgerkv._watch import SILENCE_TIMEOUT_SECONDS
 
 TEST_TIMEOUT_SECONDS = 60
@@ -24,6 +28,19 @@ class ConnectionTest(unittest.TestCase):
             with self.assertRaisesRegex(LedgerError, "timeout"):
                 next(client.watch_prefix())
         self.assertLess(time.monotonic() - start_time, SILENCE_TIMEOUT_SECONDS)
+
+    def test_name_with_a_paused_address_leads_to_the_next_one(self) -> None:
+        listeners = [self.create_listener(), self.create_listener()]
+        addresses = [(socket.AF_INET, socket.SOCK_STREAM, 0, "", listener.getsockname()) for listener in listeners]
+        transport = Transport(Credentials(["http://ledger.invalid"]), None, 0.1, None, False)
+        with mock.patch("socket.getaddrinfo", return_value=addresses):
+            for _ in listeners:
+                attempt = Attempt(transport, transport.balancer.endpoints[0], Request("/healthz", LatencyClass.LOCAL_READ))
+                while attempt.wait:
+                    advance_attempts([attempt], attempt.deadline)
+        for listener in listeners:
+            listener.settimeout(TEST_TIMEOUT_SECONDS / 6)
+            listener.accept()[0].close()
 
     def test_spare_connections_close_without_another_call(self) -> None:
         address = self.create_listener().getsockname()

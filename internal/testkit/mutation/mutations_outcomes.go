@@ -30,7 +30,11 @@ func init() {
 	register("transfer-is-repeated", "./client", "TestTransferToAnyVoterIsSubmittedOnce", "count of transfer requests",
 		"client/members.go", ", isUnrepeatable: id == 0", "")
 	register("first-write-has-no-ledger", "./client", "TestFirstWriteWaitsForTheLedgerID", "count of requests for the ledger ID",
-		"client/request_scope.go", "!c.hasAskedForLedgerID.Load()", "false")
+		"client/request_scope.go", "!c.hasAskedForLedgerID.Load() || needsDate", "false")
+	register("stream-keeps-local-date", "./client", "TestStreamTakesTheClusterDateAfterAStepOfTheLocalClock", "date of the client ID",
+		"client/stream.go", "entry.hasAssignedID = needsID", "")
+	register("paused-address-is-dialled-again", "./client", "TestNameWithAPausedAddressLeadsToTheNextOne", "no response",
+		"client/dialer.go", "rotationCount, rotationCount+1", "rotationCount, rotationCount")
 	register("old-node-refuses-addition", "./client", "TestNoEntryFollowsAnAdditionToRelease010", "upgrade_required",
 		"client/attempt.go", "case unknownAdditionPattern.MatchString(b.Error.Message):", "case false:")
 	register("entry-overtakes-addition", "./client", "TestNoEntryFollowsAnAdditionToRelease010", "should not contain",
