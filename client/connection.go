@@ -140,6 +140,11 @@ func (c *connection) writeRequest(r *request) error {
 	}
 	if r.matching.includesPrincipals {
 		message = append(message, "\r\n"+headerMatchPrincipals+": retained"...)
+	} else if r.matching.claimsIDs {
+		message = append(message, "\r\n"+headerMatchPrincipals+": claimed"...)
+	}
+	if r.matching.soughtNumber != 0 {
+		message = strconv.AppendUint(append(message, "\r\n"+headerFindRequest+": "...), r.matching.soughtNumber, 10)
 	}
 	if r.asksForMembers {
 		message = append(message, "\r\n"+cluster.AdvertisementHeader+": "+unknownMembersTag...)

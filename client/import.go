@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"sort"
 	"sync"
 
 	"hubbard.example/ledgerkv/ledger"
@@ -147,6 +149,7 @@ func (r *importRun) executeRows(ctx context.Context, c *Client, spool *importSpo
 		if batch, r.pending, err = spool.readBatch(); err != nil {
 			return err
 		}
+		stream.findExecutedRows(ctx, batch)
 		if _, result := stream.executeBatch(ctx, batch); result.failure != nil && r.failure == nil {
 			result.failure.Outcome = ""
 			r.failure = fmt.Errorf("line %d: %w", r.pending[0].line, result.failure)
@@ -154,6 +157,31 @@ func (r *importRun) executeRows(ctx context.Context, c *Client, spool *importSpo
 	}
 	r.reportProgress()
 	return r.failure
+}
+
+// findExecutedRows advances executedNumber if batch mixes the import's IDs with others. A lookup that fails costs only round trips.
+func (s *Stream) findExecutedRows(ctx context.Context, batch []streamEntry) {
+	assigned := slices.DeleteFunc(slices.Clone(batch), func(entry streamEntry) bool { return !s.identity.isUntaggedID(entry.requestID.ClientID) })
+	if s.acceptsUntagged || len(assigned) == 0 || len(assigned) == len(batch) {
+		return
+	}
+	deadline := s.client.getDeadline(ctx)
+	isNew := func(index int) bool {
+		var body struct {
+			HasExecuted bool `json:"request_executed"`
+		}
+		r := request{target: whoamiPath, class: classLinearizableRead, deadline: deadline, matching: s.matching}
+		r.matching.soughtNumber = assigned[index].requestID.Number
+		result := s.client.executeRequest(ctx, r)
+		return result.failure != nil || decodeBody(result.body, &body) != nil || !body.HasExecuted
+	}
+	executedCount := len(assigned)
+	if isNew(executedCount - 1) {
+		executedCount = sort.Search(executedCount-1, isNew)
+	}
+	if executedCount > 0 {
+		s.executedNumber = assigned[executedCount-1].requestID.Number
+	}
 }
 
 // countResult returns an error if the row was not executed and could still be. The node

@@ -64,6 +64,8 @@ type OutboxStatus struct {
 // docs/outbox.md states what holds for a copied or restored directory.
 type Outbox struct {
 	client *Client
+	// clientID is new at each opening, because a disk image cannot tell that it is a copy.
+	clientID string
 	// lifetime ends at Close.
 	lifetime    context.Context
 	endLifetime context.CancelFunc
@@ -93,7 +95,7 @@ func (c *Client) OpenOutbox(directory string) (*Outbox, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open outbox %s: %w", directory, err)
 	}
-	o := &Outbox{client: c, log: log, appended: make(chan struct{}, 1), sendSemaphore: make(chan struct{}, 1)}
+	o := &Outbox{client: c, clientID: generateClientID(c.options.ClientID), log: log, appended: make(chan struct{}, 1), sendSemaphore: make(chan struct{}, 1)}
 	o.lifetime, o.endLifetime = context.WithCancel(c.lifetime)
 	return o, nil
 }
@@ -115,7 +117,7 @@ func (o *Outbox) Append(entries ...OutboxEntry) (lastSequence uint64, err error)
 	}
 	for index := range records {
 		previousSequence := o.log.lastSequence + uint64(index)
-		identity = identity.generateSuccessor(o.client.options.ClientID, o.log.directoryInode, previousSequence > o.log.acknowledgedSequence)
+		identity = identity.generateSuccessor(o.clientID, o.log.directoryInode, previousSequence > o.log.acknowledgedSequence)
 		identity.LedgerTag = ledgerTag
 		records[index].Sequence, records[index].Identity = previousSequence+1, identity
 	}

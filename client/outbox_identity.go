@@ -31,11 +31,8 @@ type entryIdentity struct {
 }
 
 // generateSuccessor returns the identity of the next entry. isPending states that the entry of i has no acknowledgement.
-func (i entryIdentity) generateSuccessor(clientName string, directoryInode uint64, isPending bool) entryIdentity {
-	next := entryIdentity{ClientID: i.ClientID, DirectoryInode: directoryInode}
-	if i.ClientID == "" || i.DirectoryInode != directoryInode {
-		next.ClientID = generateClientID(clientName)
-	}
+func (i entryIdentity) generateSuccessor(clientID string, directoryInode uint64, isPending bool) entryIdentity {
+	next := entryIdentity{ClientID: clientID, DirectoryInode: directoryInode}
 	if isPending {
 		next.ClientIndex = (i.ClientIndex + 1) % maxOutboxBatchEntries
 	}

@@ -77,7 +77,7 @@ func (o *Outbox) sendBatch(ctx context.Context, records []outboxRecord, pending 
 	if err != nil {
 		return nil, err
 	}
-	matching := requestMatching{taggedPrefix: "*", includesPrincipals: o.needsPrincipalSearch(&records[0])}
+	matching := requestMatching{taggedPrefix: "*", claimsIDs: true, includesPrincipals: o.needsPrincipalSearch(&records[0])}
 	commitRange := func(first, end int, ledgerTag string) ([]OutboxResult, error) {
 		transactions := make([]Transaction, end-first)
 		for index := range transactions {
@@ -110,7 +110,7 @@ func (o *Outbox) sendBatch(ctx context.Context, records []outboxRecord, pending 
 	return results, err
 }
 
-// needsPrincipalSearch reports whether an image of the directory may have sent entry as another principal. The search is too slow for every handoff.
+// needsPrincipalSearch reports whether an image of the directory may have sent entry as another principal, without a claim. The search is too slow for every handoff.
 func (o *Outbox) needsPrincipalSearch(entry *outboxRecord) bool {
 	return entry.Sequence <= o.backlogSequence || entry.Identity.getAge() > maxUncheckedEntryAge
 }

@@ -11,6 +11,7 @@ const (
 	headerPrincipal       = "Ledger-Principal"
 	headerMatchTags       = "Ledger-Match-Tags"
 	headerMatchPrincipals = "Ledger-Match-Principals"
+	headerFindRequest     = "Ledger-Find-Request"
 	// anyPrincipal as headerPrincipal lets a relaying node answer whoamiPath.
 	anyPrincipal = "*"
 )
@@ -19,8 +20,12 @@ const (
 type requestMatching struct {
 	// taggedPrefix, unless empty, starts the client IDs that may have run under any ledger's tag. "*" selects all.
 	taggedPrefix string
-	// includesPrincipals makes a request a conflict if another principal has a retained outcome for its ID.
+	// includesPrincipals makes a request a conflict if another principal has a retained or expired outcome for its ID.
 	includesPrincipals bool
+	// claimsIDs makes it a conflict if another principal has claimed its ID. includesPrincipals implies it.
+	claimsIDs bool
+	// soughtNumber, unless zero, asks whoamiPath whether that request of the client taggedPrefix has executed.
+	soughtNumber uint64
 }
 
 // executeChange is executeRequest for a request that changes the cluster.

@@ -33,6 +33,8 @@ type Stream struct {
 	acceptsUntagged bool
 	// committedBefore bounds the outcomes that identity may have from earlier streams.
 	committedBefore TransactionID
+	// executedNumber is a request of identity that an earlier stream has executed, so nothing can overtake a lower one.
+	executedNumber uint64
 	// matching is that of every request.
 	matching requestMatching
 	// requestLimitBytes, unless zero, is half of the last request that a proxy refused for its size.
@@ -243,7 +245,8 @@ func (s *Stream) selectOrderedPrefix(batch []streamEntry) []streamEntry {
 	supportsAdditions := s.client.supportsAdditions.Load()
 	for index := 1; index < len(batch); index++ {
 		previous := &batch[index-1]
-		mayNeedTag := !s.acceptsUntagged && s.identity.isUntaggedID(previous.requestID.ClientID) && !s.identity.isUntaggedID(batch[index].requestID.ClientID)
+		mayNeedTag := !s.acceptsUntagged && previous.requestID.Number >= s.executedNumber &&
+			s.identity.isUntaggedID(previous.requestID.ClientID) && !s.identity.isUntaggedID(batch[index].requestID.ClientID)
 		if mayNeedTag || previous.hasAddition && !supportsAdditions {
 			return batch[:index]
 		}

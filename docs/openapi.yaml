@@ -1310,6 +1310,7 @@ components:
         grants: {type: array, items: {$ref: "#/components/schemas/Grant"}}
         credentials: {type: array, items: {$ref: "#/components/schemas/Credential"}}
         revoked: {type: boolean}
+        request_executed: {type: boolean, description: The answer of `/v1/whoami` to the header `Ledger-Find-Request`.}
         read_at: {$ref: "#/components/schemas/TransactionID"}
         transaction_id: {$ref: "#/components/schemas/TransactionID"}
     PrincipalChange:

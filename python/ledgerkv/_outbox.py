@@ -20,7 +20,7 @@ from ._errors import LedgerError, attribute_to_write, is_retryable
 from ._model import CommitResult, RequestId, Transaction, TransactionId
 from ._outbox_identity import generate_identity, get_age_seconds, get_request_id
 from ._outbox_log import OutboxLog
-from ._request_ids import get_ledger_tag
+from ._request_ids import generate_client_id, get_ledger_tag
 from ._writes import EncodedWrite, commit_in_order
 
 MAX_REFERENCE_BYTES = 1 << 10
@@ -103,6 +103,8 @@ class Outbox:
             raise ValueError("directory is empty")
         self._client = client
         self._transport = client._transport
+        # It is new at each opening, because a disk image cannot tell that it is a copy.
+        self._client_id = generate_client_id(client._name)
         self._closed = threading.Event()
         self._appended = threading.Event()
         self._log_lock = threading.Lock()
@@ -139,7 +141,7 @@ class Outbox:
             identity, ledger_id = self._log.last_identity, self._transport.ledger_id
             ledger_tag = get_ledger_tag(ledger_id) if ledger_id else (self._log.batch or {}).get("ledger_tag", "")
             for sequence, record in enumerate(records, self._log.last_sequence + 1):
-                identity = generate_identity(identity, self._client._name, self._log.directory_inode, sequence - 1 > self._log.acknowledged_sequence)
+                identity = generate_identity(identity, self._client_id, self._log.directory_inode, sequence - 1 > self._log.acknowledged_sequence)
                 record["sequence"], record["identity"] = sequence, {**identity, "ledger_tag": ledger_tag}
             self._log.append_records(records, is_durable=True)
             self._appended.set()
@@ -251,9 +253,11 @@ class Outbox:
     def _commit_entries(self, entries: Sequence[JsonObject], ledger_tag: str, deadline: float) -> Iterator[OutboxResult]:
         writes = [EncodedWrite(get_request_id(entry["identity"], ledger_tag), entry["transaction"]) for entry in entries]
         header_lines = "Ledger-Match-Tags: *\r\n"
-        # An image of the directory may have sent an entry as another principal. The search is too slow for every handoff.
+        # An image of the directory may have sent an entry as another principal, without a claim. The search is too slow for every handoff.
         if entries[0]["sequence"] <= self._backlog_sequence or get_age_seconds(entries[0]["identity"]) > MAX_UNCHECKED_ENTRY_AGE_SECONDS:
             header_lines += "Ledger-Match-Principals: retained\r\n"
+        else:
+            header_lines += "Ledger-Match-Principals: claimed\r\n"
         outcomes = commit_in_order(self._transport, writes, deadline, self._closed, header_lines)
         for write, entry in zip(writes, entries):
             try:

@@ -14,7 +14,6 @@ import time
 from ._codec import JsonObject
 from ._model import RequestId
 from ._outbox_log import MAX_BATCH_ENTRIES
-from ._request_ids import generate_client_id
 
 # The low bits of a request number, below the Unix time in milliseconds.
 RANDOM_BITS = 20
@@ -22,12 +21,12 @@ RANDOM_BITS = 20
 MAX_MILLISECONDS = 1 << 42
 
 
-def generate_identity(previous: JsonObject, client_name: str, directory_inode: int, is_previous_pending: bool) -> JsonObject:
+def generate_identity(previous: JsonObject, client_id: str, directory_inode: int, is_previous_pending: bool) -> JsonObject:
     """previous is empty for the first entry."""
     # The time puts the new entries of a restored directory above the numbers that have expired since its backup.
     milliseconds = min(time.time_ns() // 1_000_000, MAX_MILLISECONDS)
     return {
-        "client_id": previous["client_id"] if previous.get("directory_inode") == directory_inode else generate_client_id(client_name),
+        "client_id": client_id,
         "client_index": (previous["client_index"] + 1) % MAX_BATCH_ENTRIES if is_previous_pending else 0,
         "request_number": max(previous.get("request_number", 0), milliseconds << RANDOM_BITS) + 1 + secrets.randbits(RANDOM_BITS),
         "directory_inode": directory_inode,

@@ -27,10 +27,15 @@ func (s *Server) handleOwnPrincipal(e *exchange) *service.Error {
 	if failure != nil {
 		return failure
 	}
+	hasExecuted, failure := s.findOwnRequest(e)
+	if failure != nil {
+		return failure
+	}
 	return s.writePrincipalJSON(e, struct {
 		service.VersionedPrincipal
-		ReadAt ledger.TransactionID `json:"read_at,omitzero"`
-	}{own, readAt})
+		ReadAt      ledger.TransactionID `json:"read_at,omitzero"`
+		HasExecuted bool                 `json:"request_executed,omitzero"`
+	}{own, readAt, hasExecuted})
 }
 
 func (s *Server) handleListPrincipals(e *exchange) *service.Error {

@@ -8,8 +8,10 @@ const (
 	headerPrincipal = "Ledger-Principal"
 	// headerMatchTags is a prefix of the client IDs that name one client under every ledger's tag, or * for all.
 	headerMatchTags = "Ledger-Match-Tags"
-	// headerMatchPrincipals refuses a request ID for which another principal has a "retained" outcome.
+	// headerMatchPrincipals refuses a request ID that another principal has "claimed" or, with "retained", has otherwise used.
 	headerMatchPrincipals = "Ledger-Match-Principals"
+	// headerFindRequest asks /v1/whoami whether that request number of the client in headerMatchTags has executed.
+	headerFindRequest = "Ledger-Find-Request"
 	// anyPrincipal as headerPrincipal lets a relaying node answer /v1/whoami from its own table.
 	anyPrincipal = "*"
 )
@@ -24,10 +26,10 @@ func (e *exchange) applyRequestScope(policy *service.Service) *service.Error {
 	}
 	prefix := header.PeekCanonical([]byte(headerMatchTags))
 	outcomes := string(header.PeekCanonical([]byte(headerMatchPrincipals)))
-	if outcomes != "" && outcomes != "retained" {
-		return service.NewError(service.CodeInvalidRequest, "header %s is %.40q, expected retained", headerMatchPrincipals, outcomes)
+	if outcomes != "" && outcomes != "retained" && outcomes != "claimed" {
+		return service.NewError(service.CodeInvalidRequest, "header %s is %.40q, expected retained or claimed", headerMatchPrincipals, outcomes)
 	}
-	e.call.Matching = service.RequestMatching{IncludesTags: len(prefix) > 0, IncludesPrincipals: outcomes != ""}
+	e.call.Matching = service.RequestMatching{IncludesTags: len(prefix) > 0, IncludesPrincipals: outcomes == "retained", ClaimsIDs: outcomes != ""}
 	if string(prefix) != "*" {
 		e.call.Matching.ClientPrefix = string(prefix)
 	}

@@ -67,13 +67,15 @@ func (c *Call) RetainResponse(sizeBytes int) {
 
 // submitAdmitted waits until the node has room for the cost of requests, and then submits them.
 func (s *Service) submitAdmitted(call *Call, requests []transaction.Request, results []transaction.Result, waitAccepted bool) {
-	permittedCount, err := s.matchRequests(call, requests)
+	permittedCount, remainderCode := s.countPermittedRequests(call, requests)
 	for index := permittedCount; index < len(results); index++ {
-		if results[index] = (transaction.Result{Code: transaction.RequestConflict}); err != nil {
-			results[index].Code = transaction.Unavailable
-		}
+		results[index] = transaction.Result{Code: remainderCode}
 	}
-	if requests, results = requests[:permittedCount], results[:permittedCount]; permittedCount == 0 {
+	s.submitPermitted(call, requests[:permittedCount], results[:permittedCount], waitAccepted)
+}
+
+func (s *Service) submitPermitted(call *Call, requests []transaction.Request, results []transaction.Result, waitAccepted bool) {
+	if len(requests) == 0 {
 		return
 	}
 	var cost transaction.Cost

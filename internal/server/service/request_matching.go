@@ -18,9 +18,11 @@ type RequestMatching struct {
 	// IncludesTags equates the client IDs that start with ClientPrefix and differ only in a ledger's tag.
 	IncludesTags bool
 	ClientPrefix string
-	// IncludesPrincipals makes an outbox's request ID a conflict if another principal has a retained outcome for it.
-	// An expired number does not count: the devices of one disk image share a client ID, and expire each other's unsent numbers.
+	// IncludesPrincipals makes an outbox's request ID a conflict if another principal has a retained or expired outcome for it.
+	// One process appends all entries of a client ID, so only a copy that has passed an entry can expire its number.
 	IncludesPrincipals bool
+	// ClaimsIDs reserves an outbox's request ID for its principal before the request is submitted.
+	ClaimsIDs bool
 }
 
 // minOutboxRequestNumber is below the time-based number of every outbox entry.
@@ -53,12 +55,7 @@ func (s *Service) listClientIDs(matching RequestMatching, request *transaction.R
 	if !matching.IncludesTags || !s.isRestored() || !bytes.HasPrefix(request.ClientID, []byte(matching.ClientPrefix)) {
 		return clientIDs
 	}
-	untagged := request.ClientID
-	for _, tag := range s.clientTags[1:] {
-		if prefix, hasTag := bytes.CutSuffix(request.ClientID, []byte(tag)); hasTag {
-			untagged = prefix
-		}
-	}
+	untagged := s.removeClientTag(request.ClientID)
 	for _, tag := range s.clientTags {
 		if clientID := slices.Concat(untagged, []byte(tag)); !bytes.Equal(clientID, request.ClientID) {
 			clientIDs = append(clientIDs, clientID)
@@ -67,14 +64,24 @@ func (s *Service) listClientIDs(matching RequestMatching, request *transaction.R
 	return clientIDs
 }
 
+func (s *Service) removeClientTag(clientID []byte) []byte {
+	for _, tag := range s.clientTags[1:] {
+		if prefix, hasTag := bytes.CutSuffix(clientID, []byte(tag)); hasTag {
+			return prefix
+		}
+	}
+	return clientID
+}
+
 func (s *Service) isRestored() bool {
 	return s.genesis != nil && s.genesis.Parent != nil
 }
 
 // matchRequests gives each request the client ID under which its principal has already run it, so that the leader answers
 // a retry. It returns how many requests may be submitted: those before the first new one that another principal has run.
-func (s *Service) matchRequests(call *Call, requests []transaction.Request) (permittedCount int, err error) {
-	checksPrincipals := call.Matching.IncludesPrincipals && s.principals != nil
+// claims is nil, or has the result of each request's claim.
+func (s *Service) matchRequests(call *Call, requests []transaction.Request, claims []transaction.ResultCode) (permittedCount int, err error) {
+	checksPrincipals := call.Matching.IncludesPrincipals && s.principals != nil || claims != nil
 	if !checksPrincipals && (!call.Matching.IncludesTags || !s.isRestored()) {
 		return len(requests), nil
 	}
@@ -101,6 +108,8 @@ func (s *Service) matchRequests(call *Call, requests []transaction.Request) (per
 	for index, endIndex := range endIndexes {
 		if match := findRecordedState(states[startIndex:endIndex]); match >= 0 {
 			requests[index].ClientID = keys[startIndex+match].ClientID
+		} else if claims != nil && claims[index] == transaction.RequestConflict {
+			return index, nil
 		} else if checksPrincipals && hasOutboxID(&requests[index]) {
 			// Each request needs its own search, since the other sender may have abandoned the earlier ones.
 			if isUsed, err := s.isUsedByAnotherPrincipal(call, &requests[index]); isUsed || err != nil {
@@ -110,6 +119,19 @@ func (s *Service) matchRequests(call *Call, requests []transaction.Request) (per
 		startIndex = endIndex
 	}
 	return len(requests), nil
+}
+
+// HasExecutedRequest reports whether this node has a retained or expired outcome of the caller's request.
+func (s *Service) HasExecutedRequest(call *Call, clientID string, number uint64) (bool, *Error) {
+	requests := []transaction.Request{{ClientID: []byte(clientID)}}
+	s.attributeRequests(call.principal, requests)
+	var keys []RequestKey
+	for _, matchingID := range s.listClientIDs(call.Matching, &requests[0]) {
+		keys = append(keys, RequestKey{requests[0].Principal, matchingID, number})
+	}
+	call.detachTask()
+	states, err := s.ledger.GetRequestStates(call, keys)
+	return findRecordedState(states) >= 0, s.ConvertError(err)
 }
 
 // findRecordedState returns the index of the first retained outcome, or else of the first expired one, or else -1.
@@ -133,5 +155,5 @@ func (s *Service) isUsedByAnotherPrincipal(call *Call, request *transaction.Requ
 		}
 	}
 	states, err := s.ledger.GetRequestStates(call, keys)
-	return slices.Contains(states, transaction.RequestDecided), err
+	return findRecordedState(states) >= 0, err
 }

@@ -25,6 +25,12 @@ func init() {
 		"client/import.go", " matching: requestMatching{taggedPrefix: r.result.ClientID},", "")
 	register("own-id-overtakes-stopped-row", "./tests", "TestImportExecutesEachRowOnceAcrossRestores", "not_found",
 		"client/stream.go", "if mayNeedTag ||", "if mayNeedTag && s.identity.mayTakeTag ||")
+	register("executed-rows-are-sent-in-pairs", "./tests", "TestRepeatedImportOfMixedRowsSendsBatches", "requests of the second run",
+		"client/import.go", "stream.findExecutedRows(ctx, batch)", "")
+	register("outbox-entry-is-not-claimed", "./tests", "TestOutboxEntryExecutesUnderOnePrincipal", "statuses of concurrent copies",
+		"internal/server/service/request_claim.go", "call.Matching.ClaimsIDs", "false")
+	register("expired-entry-of-another-principal-repeats", "./tests", "TestOutboxEntryExecutesUnderOnePrincipal", "status of an expired entry",
+		"internal/server/service/request_matching.go", "findRecordedState(states) >= 0, err", "slices.Contains(states, transaction.RequestDecided), err")
 	register("principal-is-not-bound", "./tests", "TestClientKeepsItsPrincipalWhenItsCertificateIsReplaced", "unauthenticated",
 		"client/call.go", "r.principalName = *name", "")
 	register("transfer-is-repeated", "./client", "TestTransferToAnyVoterIsSubmittedOnce", "count of transfer requests",

@@ -1,0 +1,74 @@
+package service
+
+import (
+	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+const (
+	// claimPrincipal is no valid name, so no caller shares its request IDs.
+	claimPrincipal = "(claim)"
+	// claimGranted is the result of the first claim of an ID, and of each repetition by the same principal.
+	claimGranted = transaction.ConditionFailed
+)
+
+// newClaim returns a request that can only be refused, and so leaves no record. All principals share its ID, and its content
+// names one of them. The request table therefore grants the ID to the first, and answers any other with RequestConflict.
+func (s *Service) newClaim(request *transaction.Request) transaction.Request {
+	principal, key := claimPrincipal, append([]byte(claimPrincipal), request.Principal...)
+	if s.isRestored() {
+		principal += ledger.GetClientTag(s.genesis.LedgerID)
+	}
+	return transaction.Request{
+		Principal: []byte(principal), ClientID: s.removeClientTag(request.ClientID), Number: request.Number,
+		Conditions: []transaction.Condition{{Kind: transaction.KeyExists, Key: key}, {Kind: transaction.KeyAbsent, Key: key}},
+		Writes:     []transaction.Write{{Key: key}},
+	}
+}
+
+// claimRequests returns a result for each request. One that is not from an outbox needs no claim.
+func (s *Service) claimRequests(call *Call, requests []transaction.Request) []transaction.ResultCode {
+	var claims []transaction.Request
+	for index := range requests {
+		if hasOutboxID(&requests[index]) {
+			claims = append(claims, s.newClaim(&requests[index]))
+		}
+	}
+	results, codes := make([]transaction.Result, len(claims)), make([]transaction.ResultCode, len(requests))
+	call.detachTask()
+	s.submitPermitted(call, claims, results, false)
+	for index := range requests {
+		if codes[index] = claimGranted; hasOutboxID(&requests[index]) {
+			codes[index], results = results[0].Code, results[1:]
+		}
+	}
+	return codes
+}
+
+// countPermittedRequests applies call.Matching. It returns how many of requests may be submitted, and the result of the others.
+func (s *Service) countPermittedRequests(call *Call, requests []transaction.Request) (int, transaction.ResultCode) {
+	// The search comes first, so that a copy which it stops claims nothing that the original has yet to send.
+	count, err := s.matchRequests(call, requests, nil)
+	if err == nil && call.Matching.ClaimsIDs && s.principals != nil {
+		claims, needsSearch := s.claimRequests(call, requests[:count]), false
+		for _, code := range claims {
+			switch code {
+			case claimGranted:
+			case transaction.RequestConflict, transaction.RequestExpired:
+				// A retry keeps its outcome. Any writer can expire claims, so expiry alone must not stop a request.
+				needsSearch = true
+			case transaction.Overloaded:
+				return 0, code
+			default:
+				return 0, transaction.Unavailable
+			}
+		}
+		if needsSearch {
+			count, err = s.matchRequests(call, requests[:count], claims)
+		}
+	}
+	if err != nil {
+		return 0, transaction.Unavailable
+	}
+	return count, transaction.RequestConflict
+}

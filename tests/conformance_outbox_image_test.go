@@ -1,0 +1,115 @@
+package tests
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/client"
+	"hubbard.example/ledgerkv/internal/testkit/conformance"
+	"hubbard.example/ledgerkv/internal/testkit/localcluster"
+)
+
+func TestConformanceOfOutboxImages(t *testing.T) {
+	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
+		cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 1, UseTLS: true})
+		admin, other := cluster.AdminDirectory, issueTerminalCredentials(ctx, t, cluster.AdminDirectory, "other", "--grant", "read,write")
+		connection := connectToCluster(t, cluster.GetClientOptions())
+		startTerminal := func(t *testing.T, credentials string) *driverProcess {
+			return startDriver(ctx, t, program, conformance.Configuration{Credentials: credentials})
+		}
+		newIncrement := func(t *testing.T) conformance.Entry { return formatEntry(`{"writes":[{"key":%q,"add":1}]}`, t.Name()) }
+		// sendOriginal sends two entries. The second is pending in image, and is too recent for a search among the principals.
+		sendOriginal := func(t *testing.T, credentials string) (directory string, image []byte) {
+			d, directory := startTerminal(t, credentials), t.TempDir()
+			d.openOutbox(directory)
+			for range 2 {
+				d.appendEntries(newIncrement(t))
+				image = readOutboxLog(t, directory)
+				d.runCommand(flushCommand)
+			}
+			d.killProcess()
+			return directory, image
+		}
+
+		t.Run("new-entry-does-not-expire", func(t *testing.T) {
+			directory, _ := sendOriginal(t, admin)
+			image := readOutboxLog(t, directory)
+			d := startTerminal(t, admin).restoreOutbox(directory, image)
+			d.appendEntries(newIncrement(t))
+			d.killProcess()
+			offlineLog := readOutboxLog(t, directory)
+			d = startTerminal(t, admin).restoreOutbox(directory, image)
+			d.appendEntries(newIncrement(t))
+			d.runCommand(flushCommand)
+			d.killProcess()
+			expireLastRequest(ctx, t, connection, t.Name())
+			results := startTerminal(t, admin).restoreOutbox(directory, offlineLog).runCommand(flushCommand)
+			require.Equal(t, map[string]int64{t.Name(): 4}, results[0].Sums)
+		})
+		t.Run("expired-under-another-principal", func(t *testing.T) {
+			directory, image := sendOriginal(t, admin)
+			expireLastRequest(ctx, t, connection, t.Name())
+			startTerminal(t, other).restoreOutbox(directory, image).requireFailure(flushCommand, "outbox_copied", "unknown")
+		})
+		t.Run("first-principal-lost-the-key", func(t *testing.T) {
+			directory, image := sendOriginal(t, issueTerminalCredentials(ctx, t, admin, "moved", "--grant", "read,write"))
+			moved, err := connection.GetPrincipal(ctx, "moved")
+			require.NoError(t, err)
+			moved.Grants = []client.Grant{{Prefix: "elsewhere/", Rights: []client.Right{client.RightWrite}}}
+			_, err = connection.PutPrincipal(ctx, moved)
+			require.NoError(t, err)
+			startTerminal(t, other).restoreOutbox(directory, image).requireFailure(flushCommand, "outbox_copied", "unknown")
+		})
+	})
+}
+
+func TestOutboxEntryExecutesUnderOnePrincipal(t *testing.T) {
+	t.Parallel()
+	const firstNumber, entryCount = 1 << 40, 20
+	c := startSecuredCluster(t)
+	var options [2]client.Options
+	var httpClients [2]*http.Client
+	for index := range options {
+		options[index] = c.loadOptions(c.addPrincipal(fmt.Sprint("gate-", index), "--grant", "read,write"), c.Nodes[index%len(c.Nodes)])
+		httpClients[index] = options[index].NewHTTPClient(1)
+		defer httpClients[index].CloseIdleConnections()
+	}
+	// sendEntry returns the first final status, or 0 if the test's context ends.
+	sendEntry := func(index int, matching, clientID string, number int) int {
+		body := fmt.Sprintf(`{"client_id":%q,"request_number":%d,"writes":[{"key":%[1]q,"add":1}]}`, clientID, number)
+		for c.ctx.Err() == nil {
+			request, _ := http.NewRequestWithContext(c.ctx, http.MethodPost, options[index].Endpoints[0]+"/v1/transactions", strings.NewReader(body)) // The URL is valid.
+			request.Header = http.Header{"Content-Type": {"application/json"}, "Ledger-Match-Principals": {matching}}
+			if response, err := httpClients[index].Do(request); err == nil {
+				_, _ = io.Copy(io.Discard, response.Body) // Only the status matters.
+				if response.Body.Close(); response.StatusCode < http.StatusTooManyRequests {
+					return response.StatusCode
+				}
+			}
+		}
+		return 0
+	}
+	for offset := range entryCount {
+		statusCodes := make(chan int, len(options))
+		for index := range options {
+			go func() { statusCodes <- sendEntry(index, []string{"retained", "claimed"}[offset%2], "concurrent.0", firstNumber+offset) }()
+		}
+		require.ElementsMatch(t, []int{http.StatusOK, http.StatusUnprocessableEntity}, []int{<-statusCodes, <-statusCodes}, "statuses of concurrent copies")
+	}
+	connection := c.newClient(options[0])
+	item, err := connection.Get(c.ctx, "concurrent.0")
+	require.NoError(t, err)
+	require.Equal(t, strconv.Itoa(entryCount), string(item.Value))
+
+	// A client or a node of an earlier release leaves no claim.
+	require.Equal(t, http.StatusOK, sendEntry(0, "", "unclaimed.0", firstNumber))
+	expireLastRequest(c.ctx, t, connection, "unclaimed.0")
+	require.Equal(t, http.StatusUnprocessableEntity, sendEntry(1, "retained", "unclaimed.0", firstNumber), "status of an expired entry")
+}
