@@ -20,7 +20,7 @@ func TestNameWithAPausedAddressLeadsToTheNextOne(t *testing.T) {
 		t.Skipf("needs a second loopback address: %v", err)
 	}
 	server := &http.Server{Handler: respondCommitted}
-	defer server.Close()
+	defer live.Close()
 	go func() { _ = server.Serve(live) }()
 
 	c := newMockClient(t, Options{Endpoints: []string{"http://localhost:" + port}, AttemptTimeout: 500 * time.Millisecond})

@@ -99,7 +99,9 @@ func TestOutboxEntryExecutesUnderOnePrincipal(t *testing.T) {
 	for offset := range entryCount {
 		statusCodes := make(chan int, len(options))
 		for index := range options {
-			go func() { statusCodes <- sendEntry(index, []string{"retained", "claimed"}[offset%2], "concurrent.0", firstNumber+offset) }()
+			go func() {
+				statusCodes <- sendEntry(index, []string{"retained", "claimed"}[offset%2], "concurrent.0", firstNumber+offset)
+			}()
 		}
 		require.ElementsMatch(t, []int{http.StatusOK, http.StatusUnprocessableEntity}, []int{<-statusCodes, <-statusCodes}, "statuses of concurrent copies")
 	}
