@@ -6,8 +6,8 @@ Case: `outbox_image_repeats_expired_entry`. Found by a model tester.
 
 **Cause.** The search among principals ignored expired numbers. An [earlier attempt](bug-outbox_image_stops_under_own_principal.md) to count them stopped devices that shared a client ID.
 
-**Fix.** [One process now appends all entries of a client ID](bug-outbox_image_expires_new_entries.md). An expired number therefore shows that a copy has passed the entry, and the search counts it.
+**Fix.** [One process now appends all entries of a client ID](bug-outbox_image_expires_new_entries.md). An expired number therefore shows that a copy has passed the entry, and the search counts it. The case reopens the outbox, so its entry no longer expires; the tests expire it explicitly.
 
 **Test.** `tests/TestConformanceOfOutboxImages/*/expired-under-another-principal`, and `TestOutboxEntryExecutesUnderOnePrincipal` with the mutation `outcomes/expired-entry-of-another-principal-repeats`.
 
-**Cost.** An unsent entry that an earlier client appended under an image's shared ID can stop with `outbox_copied`. The search still skips a principal that now writes only other keys, since any writer could otherwise stop any outbox. An entry that such a principal sent repeats once its claim has expired too.
+**Cost.** An unsent entry that an earlier client appended under an image's shared ID can stop with `outbox_copied`. The search still skips a principal that now writes only other keys, since any writer could otherwise stop any outbox. An entry that such a principal sent repeats once its claim has expired too, as the open case `outbox_image_repeats_expired_entry_of_restricted_principal` shows.
