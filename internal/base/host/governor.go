@@ -146,6 +146,7 @@ func watchProcess() {
 		g.mutex.Lock()
 		g.applyTimerSlackLocked()
 		g.mutex.Unlock()
+		limitResidentMemory()
 		limitHeapGoal()
 		releaser.releaseIfIdle()
 	}

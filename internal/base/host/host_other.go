@@ -5,6 +5,7 @@ package host
 import (
 	"errors"
 	"net"
+	"runtime/debug"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -18,6 +19,10 @@ func NewFileSystem() vfs.FS {
 func adviseHugePages(int64) {}
 
 func allowHugePages(bool) {}
+
+func limitMemory(budgetBytes int64) { debug.SetMemoryLimit(budgetBytes) }
+
+func limitResidentMemory() bool { return false }
 
 func allocatePrefaultedPages() bool { return false }
 

@@ -56,10 +56,17 @@ func getAddress(piece []byte) uintptr {
 
 // allowHugePages overrides the advice and the system's setting for later page faults, and starts or stops the prefaulter.
 func allowHugePages(isAllowed bool) {
+	limiter.mutex.Lock()
+	defer limiter.mutex.Unlock()
+	limiter.isBusy = isAllowed
+	limiter.applyHugePagesLocked()
+	prefaulter.setEnabled(isAllowed)
+}
+
+func (l *residentLimiter) applyHugePagesLocked() {
 	var disable uintptr
-	if !isAllowed {
+	if !l.isBusy || l.isNearBudget {
 		disable = 1
 	}
 	_ = unix.Prctl(unix.PR_SET_THP_DISABLE, disable, 0, 0, 0) // A failure costs memory only.
-	prefaulter.setEnabled(isAllowed)
 }

@@ -44,7 +44,7 @@ func (p *heapPrefaulter) setEnabled(isEnabled bool) {
 func (p *heapPrefaulter) followHeap() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for p.isEnabled.Load() && p.mapPages() == nil {
+	for p.isEnabled.Load() && (!limitResidentMemory() || p.mapPages() == nil) {
 		time.Sleep(prefaultInterval)
 	}
 }

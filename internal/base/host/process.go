@@ -45,7 +45,7 @@ func TuneServer(heapBudgetBytes int64) {
 		debug.SetGCPercent(serverGCPercent)
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(heapBudgetBytes)
+		limitMemory(heapBudgetBytes)
 	}
 }
 
