@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 
@@ -18,6 +19,8 @@ const (
 	// A paused, cut-off or starved member stays connected. This many requests on new connections between two polls
 	// suggest that its clients are moving here, so every member is asked.
 	minArrivalBurst = 16
+	// A member that has never been connected is in an outage after firstConnectionTimeout.
+	firstConnectionTimeout = time.Second
 )
 
 // rebalancer selects the connections that were accepted during a member's outage, once that member is
@@ -42,7 +45,9 @@ type rebalanceState struct {
 type memberAvailability struct {
 	// lastAvailableAt is zero if no poll has found the member connected.
 	lastAvailableAt time.Time
-	lastOutage      memberOutage
+	// unknownAt is the poll before firstPolledAt. It is zero for the members at the start of the process.
+	firstPolledAt, unknownAt time.Time
+	lastOutage               memberOutage
 }
 
 // memberOutage runs from the poll before a member disconnected to the first that found it ready.
@@ -81,12 +86,18 @@ func (r *rebalancer) pollMembers(now time.Time) {
 	previous, next := r.state.Load(), &rebalanceState{polledAt: now, members: map[ledger.NodeID]memberAvailability{}}
 	status, hasArrivals := r.getStatus(), r.arrivalCount.Swap(0) >= minArrivalBurst
 	for _, member := range status.Members {
-		availability := previous.members[member.ID]
-		isInOutage := !availability.lastAvailableAt.IsZero() && availability.lastAvailableAt.Before(previous.polledAt)
+		availability, isKnown := previous.members[member.ID]
+		if !isKnown {
+			availability.firstPolledAt, availability.unknownAt = now, previous.polledAt
+		}
+		isInOutage := availability.lastAvailableAt.Before(previous.polledAt)
+		if availability.lastAvailableAt.IsZero() {
+			isInOutage = previous.polledAt.Sub(availability.firstPolledAt) >= firstConnectionTimeout
+		}
 		isSuspected := isInOutage || hasArrivals && member.ID != status.NodeID
 		if member.Connected && (!isSuspected || r.isMemberReady(member.ID)) {
 			if isInOutage {
-				availability.lastOutage = memberOutage{startTime: availability.lastAvailableAt, endTime: now}
+				availability.lastOutage = memberOutage{startTime: cmp.Or(availability.lastAvailableAt, availability.unknownAt), endTime: now}
 			}
 			if !availability.lastOutage.endTime.IsZero() {
 				next.outages = append(next.outages, availability.lastOutage)

@@ -94,3 +94,12 @@ func TestRebalancedConnectionReceivesItsResponseBeforeTheClose(t *testing.T) {
 	readResponse(t, response).requireBody(http.StatusOK, `{"status":"ok"}`)
 	require.Empty(t, requireClosed(t, connection))
 }
+
+func TestRebalancerCountsAnOutageThatPrecedesItsFirstPoll(t *testing.T) {
+	f := newRebalanceFixture()
+	f.setConnected(1000, false)
+	f.setConnected(2000, false)
+	f.setConnected(3000, true)
+	require.Equal(t, rebalanceStepCount, f.countClosedConnections(500, 5000), "accepted during the outage")
+	require.Zero(t, f.countClosedConnections(3001, 5000), "accepted after the outage")
+}
