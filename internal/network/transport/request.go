@@ -15,6 +15,9 @@ import (
 // this long. The whole transfer has no limit, because it may hold many gigabytes.
 const inactivityTimeout = 30 * time.Second
 
+// maxRequestConnections to one peer include the dials that outlive a canceled request. A further Get waits.
+const maxRequestConnections = 48
+
 // Get sends a GET request to the Routes of peer. path starts with a slash and
 // may have a query; header may be nil. The caller checks the status and closes
 // the body. A refusal by the identity check is ErrIdentityMismatch.
@@ -77,6 +80,7 @@ func (t *Transport) newHTTPClient(peer *peerState) *http.Transport {
 		},
 		// Short, so that a connection from before a partition is not reused after it.
 		IdleConnTimeout:        time.Second,
+		MaxConnsPerHost:        maxRequestConnections,
 		DisableCompression:     true,
 		MaxResponseHeaderBytes: maxHeaderBytes,
 	}

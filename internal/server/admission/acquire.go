@@ -24,10 +24,25 @@ var errWaitEnded = errors.New("resource is no longer needed")
 
 // Acquire takes amount of resource, and waits for it if necessary. It fails with cluster.ErrOverloaded.
 func (c *Client) Acquire(ctx context.Context, resource Resource, amount int) error {
-	if c == nil || c.controller.pools[resource].tryAcquire(amount) {
+	if c.TryAcquire(resource, amount) {
 		return nil
 	}
 	return c.waitForResource(ctx, resource, amount, amount, nil)
+}
+
+// TryAcquire takes amount of resource, if that needs no wait.
+func (c *Client) TryAcquire(resource Resource, amount int) bool {
+	return c == nil || c.controller.pools[resource].tryAcquire(amount)
+}
+
+// newWaitTimeout returns nil if ctx has no deadline.
+func newWaitTimeout(ctx context.Context) <-chan time.Time {
+	deadline, hasDeadline := ctx.Deadline()
+	if !hasDeadline {
+		return nil
+	}
+	remaining := time.Until(deadline)
+	return time.After(remaining - remaining/executionShareDivisor)
 }
 
 // Release returns what Acquire took.
@@ -49,11 +64,8 @@ func (c *Client) waitForResource(ctx context.Context, resource Resource, amount,
 			return controller.refuseRequest(resource, "too many requests wait")
 		}
 	}
-	var timeout, reclaim <-chan time.Time
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		remaining := time.Until(deadline)
-		timeout = time.After(remaining - remaining/executionShareDivisor)
-	}
+	timeout := newWaitTimeout(ctx)
+	var reclaim <-chan time.Time
 	if resource == SmallMemory || resource == LargeMemory || resource == Overdraft {
 		controller.reclaimMemory()
 		reclaim = time.Tick(reclaimInterval)

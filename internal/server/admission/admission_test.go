@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -221,11 +222,51 @@ func TestOnePrincipalCannotKeepOthersFromConnectingOrWaiting(t *testing.T) {
 			require.NotNil(t, terminal)
 			terminal.StartRequest("terminals")
 		}
-		require.Nil(t, controller.AdmitConnection(nil))
+		require.Equal(t, limit, controller.GetConnectionCount())
 		require.Equal(t, []bool{false, true}, []bool{connections[limit/2-1].isClosed.Load(), connections[limit/2].isClosed.Load()})
 		defer terminal.Close()
 		go func() { _ = terminal.Acquire(terminal, Workers, 1) }()
 		synctest.Wait()
 		require.Equal(t, 1, controller.pools[Workers].countWaiters("terminals"))
+	})
+}
+
+func TestUnauthenticatedConnectionsTakeOnlyTheirShareFromPrincipals(t *testing.T) {
+	const limit = 512
+	for principalCount, expectedCount := range map[int]int{2: limit/unownedShareDivisor + 1, limit: 0} {
+		controller, connections := newTestController(t), make([]testConnection, limit)
+		for index := range connections {
+			controller.AdmitConnection(&connections[index]).StartRequest(strconv.Itoa(index % principalCount))
+		}
+		for range limit {
+			require.Equal(t, expectedCount > 0, controller.AdmitConnection(&testConnection{}) != nil)
+			require.Equal(t, limit, controller.GetConnectionCount())
+		}
+		closedCount := 0
+		for index := range connections {
+			if connections[index].isClosed.Load() {
+				closedCount++
+			}
+		}
+		require.Equal(t, expectedCount, closedCount)
+	}
+}
+
+func TestPreemptedHolderThatDoesNotFinishLosesItsConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		controller := newTestController(t)
+		controller.pools[Streams].capacity = 2
+		var connections [2]testConnection
+		for index := range connections {
+			client := controller.AdmitConnection(&connections[index])
+			client.StartRequest("gateway")
+			lease, err := client.AcquireLease(client, Streams)
+			require.NoError(t, err)
+			context.AfterFunc(client, lease.Release)
+		}
+		_, err := controller.AdmitConnection(nil).AcquireLease(t.Context(), Streams)
+		require.NoError(t, err)
+		require.Equal(t, []bool{false, true}, []bool{connections[0].isClosed.Load(), connections[1].isClosed.Load()})
+		require.Equal(t, 2, controller.pools[Streams].used)
 	})
 }

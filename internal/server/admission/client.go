@@ -23,9 +23,10 @@ type Client struct {
 	connection io.Closer
 	// principal is that of the current request.
 	principal string
-	// owner is the last principal that was not empty. Controller.mutex guards ownerElement.
-	owner        string
-	ownerElement *list.Element
+	// owner is the last principal that was not empty. Controller.mutex guards the client's entries.
+	owner          string
+	ownerEntry     shareEntry
+	unownedElement *list.Element
 
 	// isHeavy is set once the current request has waited for a resource that no small request uses.
 	isHeavy          atomic.Bool
@@ -33,7 +34,7 @@ type Client struct {
 	// lastTurn is the duration for which the client last held a Slot.
 	lastTurn atomic.Int64
 	// transferStarts holds, per Direction, the value of getUptime at the start of the transfer in progress, or 0.
-	transferStarts [2]atomic.Int64
+	transferStarts [directionCount]atomic.Int64
 	isClosed       atomic.Bool
 	// isSmallWrite describes the current or last request, and hasWritten any.
 	isSmallWrite atomic.Bool
@@ -52,8 +53,11 @@ func GetClient(ctx context.Context) *Client {
 	return client
 }
 
-// StartRequest names the principal in whose queues the client waits. The client must hold nothing.
+// StartRequest names the principal in whose queues the client waits. The client must hold no lease.
 func (c *Client) StartRequest(principal string) {
+	if c == nil {
+		return
+	}
 	c.principal = principal
 	c.isHeavy.Store(false)
 	c.isSmallWrite.Store(false)
@@ -95,6 +99,12 @@ func (c *Client) Cancel() {
 	}
 }
 
+// closeConnection makes the connection's owner see its transfer fail, and release what it holds.
+func (c *Client) closeConnection() {
+	c.Cancel()
+	_ = c.connection.Close() // It fails if the connection is closed already.
+}
+
 // Close follows the close of the connection. It may be repeated.
 func (c *Client) Close() {
 	if !c.isClosed.Swap(true) {
@@ -112,6 +122,9 @@ type Direction uint8
 const (
 	Receiving Direction = iota
 	Sending
+	// AwaitingVersion is a wait for a version that the client chose, which may never be committed.
+	AwaitingVersion
+	directionCount
 )
 
 // TransferBytes is the most that one transfer may cover.
@@ -125,7 +138,7 @@ func getUptime() int64 {
 
 // HoldsMemory reports whether the client's transfers must be reported.
 func (c *Client) HoldsMemory() bool {
-	return c.reservationCount.Load() > 0
+	return c != nil && c.reservationCount.Load() > 0
 }
 
 // StartTransfer states that the node waits for the client from now on.

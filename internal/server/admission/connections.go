@@ -1,10 +1,12 @@
 package admission
 
 import (
-	"container/list"
 	"context"
 	"io"
 )
+
+// unownedShareDivisor gives the part of the connections that new clients can take from principals before they authenticate.
+const unownedShareDivisor = 16
 
 // AdmitConnection returns nil if the node has no room for another connection. The
 // controller closes connection if others need its descriptor, or its memory while it stalls.
@@ -16,6 +18,9 @@ func (c *Controller) AdmitConnection(connection io.Closer) *Client {
 	}
 	client := &Client{controller: c, connection: connection}
 	client.Context, client.cancel = context.WithCancel(context.WithValue(context.Background(), clientKey{}, client))
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	client.unownedElement = c.unowned.PushBack(client)
 	return client
 }
 
@@ -29,14 +34,9 @@ func (c *Controller) GetConnectionLimit() int {
 	return min(c.limits.ConnectionCount, c.limits.SharedDescriptorCount-c.countStoreDescriptors()*3/2)
 }
 
-// evictConnection closes the newest connection of a principal that has over half of limit, if there is one.
+// evictConnection reports whether it has closed a connection.
 func (c *Controller) evictConnection(limit int) bool {
-	var evicted *Client
-	c.mutex.Lock()
-	if clients := c.largestOwner; clients != nil && clients.Len() > max(limit/2, 0) {
-		evicted = clients.Back().Value.(*Client)
-	}
-	c.mutex.Unlock()
+	evicted := c.selectEvictedClient(limit)
 	if evicted != nil {
 		c.metrics.refusedConnectionCount.Add(1)
 		_ = evicted.connection.Close() // Its owner sees the next transfer fail.
@@ -45,27 +45,27 @@ func (c *Controller) evictConnection(limit int) bool {
 	return evicted != nil
 }
 
-// setOwner counts client among the connections of principal, or of none if that is empty.
+// selectEvictedClient leaves each principal one connection. Without principals it returns nil,
+// since nothing suggests that a new client matters more than an old one.
+func (c *Controller) selectEvictedClient(limit int) *Client {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if client := c.owners.findExcessUnit(limit / 2); client != nil || len(c.owners.shares) == 0 {
+		return client
+	}
+	if c.unowned.Len() > max(limit/unownedShareDivisor, 0) {
+		return c.unowned.Front().Value.(*Client)
+	}
+	return c.owners.findExcessUnit(1)
+}
+
+// setOwner counts client among the connections of principal, or of none once it is closed.
 func (c *Controller) setOwner(client *Client, principal string) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if element := client.ownerElement; element != nil {
-		clients := c.owners[client.owner]
-		if clients.Remove(element); clients.Len() == 0 {
-			delete(c.owners, client.owner)
-		}
-		client.ownerElement = nil
-	}
-	if principal == "" || client.isClosed.Load() {
-		return
-	}
-	clients := c.owners[principal]
-	if clients == nil {
-		clients = list.New()
-		c.owners[principal] = clients
-	}
-	client.owner, client.ownerElement = principal, clients.PushBack(client)
-	if c.largestOwner == nil || clients.Len() > c.largestOwner.Len() {
-		c.largestOwner = clients
+	c.owners.removeUnit(&client.ownerEntry)
+	c.unowned.Remove(client.unownedElement)
+	if !client.isClosed.Load() {
+		client.owner, client.ownerEntry = principal, c.owners.addUnit(principal, client)
 	}
 }

@@ -6,6 +6,7 @@
 //     request waits while it holds the last two, and none can take all connections.
 //   - A request that does not fit waits in a queue that is fair between principals and
 //     connections. It leaves the queue when its context ends.
+//   - When connections or leases are exhausted, the principal with the most loses its newest.
 //   - A client that has stopped sending or receiving loses its memory to those that wait.
 //   - While small commits are late, heavy work runs at a lower rate, but never stops.
 package admission
@@ -40,14 +41,15 @@ type Controller struct {
 	reclaimedAt time.Time
 	// writers has the clients that have sent a small write.
 	writers map[*Client]struct{}
-	// owners lists the clients of each principal, oldest first. largestOwner was the longest list when it last grew.
-	owners       map[string]*list.List
-	largestOwner *list.List
+	// Each open client is in owners or, until it has authenticated, in unowned, oldest first.
+	owners  shareTable[*Client]
+	unowned list.List
+	leases  [resourceCount]shareTable[*Lease]
 }
 
 // NewController returns an idle Controller. It calls countStoreDescriptors for each new connection.
 func NewController(limits Limits, countStoreDescriptors func() int) *Controller {
-	c := &Controller{limits: limits, countStoreDescriptors: countStoreDescriptors, holders: map[*Client]struct{}{}, owners: map[string]*list.List{}}
+	c := &Controller{limits: limits, countStoreDescriptors: countStoreDescriptors, holders: map[*Client]struct{}{}}
 	c.writers = map[*Client]struct{}{}
 	for resource := range resourceCount {
 		c.pools[resource] = pool{capacity: limits.Capacities[resource], maxWeight: limits.Capacities[resource] / 64, principals: map[string]*principalQueue{}}
@@ -102,7 +104,6 @@ func (c *Controller) reclaimMemory() {
 	c.mutex.Unlock()
 	for _, client := range stalled {
 		c.metrics.stallCount.Add(1)
-		client.Cancel()
-		_ = client.connection.Close() // Its owner sees the transfer fail, and releases the memory.
+		client.closeConnection()
 	}
 }

@@ -12,8 +12,14 @@ type Resource uint8
 
 // A request that holds a resource waits only for a later one, so no waits form a cycle.
 const (
+	// LargeHeaders counts the requests with more header or trailer fields than connectionBytes covers. None waits for it.
+	LargeHeaders Resource = iota
 	// Streams counts the streams of transactions, for their buffers and goroutines.
-	Streams Resource = iota
+	Streams
+	// Watchers counts the open watches.
+	Watchers
+	// MetricsResponses counts the responses of /metrics that are being gathered or sent.
+	MetricsResponses
 	// SmallMemory counts the bytes of reservations up to maxSmallBytes.
 	SmallMemory
 	// LargeMemory counts the bytes of all other reservations.
@@ -24,6 +30,8 @@ const (
 	SmallWrites
 	// BulkWrites counts the cost of all other submissions in flight.
 	BulkWrites
+	// PeerRequests counts the requests that open a connection to every member.
+	PeerRequests
 	// RemoteReaders counts the reads from the archive or from a peer, which mostly wait for the network.
 	RemoteReaders
 	// Workers counts the requests that read local chunks, or decode or encode a large body.
@@ -36,6 +44,7 @@ const (
 var resourceNames = [resourceCount]string{
 	Streams: "streams", SmallMemory: "small_memory", LargeMemory: "large_memory", Overdraft: "overdraft", SmallWrites: "small_writes",
 	BulkWrites: "bulk_writes", RemoteReaders: "remote_readers", Workers: "workers", StoreReads: "store_reads",
+	LargeHeaders: "large_headers", Watchers: "watchers", MetricsResponses: "metrics_responses", PeerRequests: "peer_requests",
 }
 
 func (r Resource) String() string {
@@ -46,6 +55,11 @@ const (
 	// connectionBytes covers a connection's stack, its HTTP and TLS buffers, and a typical small request.
 	connectionBytes    = 48 << 10
 	maxConnectionCount = 1 << 16
+	// largeHeaderBytes covers the parsed form of a header and of trailers with the most fields.
+	largeHeaderBytes = 512 << 10
+	// peerRequestCount is the same on all members, so it also bounds the connections that they open to this node.
+	peerRequestCount     = 8
+	metricsResponseCount = 4
 
 	// MinDescriptorLimit leaves baseDescriptorCount to the node, and about as many to clients.
 	MinDescriptorLimit = 1024
@@ -81,13 +95,18 @@ func ComputeLimits(memoryBytes, descriptorLimit, processorCount int) (Limits, er
 	scanCount := min(descriptorLimit/64, 128)
 	sharedCount := descriptorLimit - baseDescriptorCount - scanCount - readerCount*chunkstore.MaxReaderDescriptors
 	connectionCount := min(memoryBytes/2/connectionBytes, descriptorLimit-min(descriptorLimit/2, maxReservedDescriptors), sharedCount, maxConnectionCount)
+	watcherCount := min(connectionCount*5/8, 10_000)
 	return Limits{
 		Capacities: [resourceCount]int{
-			Streams:     max(connectionCount/16, 1),
-			SmallMemory: memoryBytes / 48,
-			LargeMemory: memoryBytes / 6,
-			Overdraft:   1,
-			SmallWrites: memoryBytes / 48,
+			LargeHeaders:     max(memoryBytes/48/largeHeaderBytes, 1),
+			Watchers:         watcherCount,
+			MetricsResponses: metricsResponseCount,
+			PeerRequests:     peerRequestCount,
+			Streams:          max(connectionCount/16, 1),
+			SmallMemory:      memoryBytes / 48,
+			LargeMemory:      memoryBytes / 6,
+			Overdraft:        1,
+			SmallWrites:      memoryBytes / 48,
 			// More would not commit sooner, but only wait on the leader.
 			BulkWrites:    min(memoryBytes/48, 4<<20),
 			RemoteReaders: readerCount - workerCount,
@@ -96,7 +115,7 @@ func ComputeLimits(memoryBytes, descriptorLimit, processorCount int) (Limits, er
 		},
 		ConnectionCount:       connectionCount,
 		SharedDescriptorCount: sharedCount,
-		WatcherCount:          min(connectionCount*5/8, 10_000),
+		WatcherCount:          watcherCount,
 		WatchBytes:            memoryBytes / 12,
 		ScanCount:             scanCount,
 		ScanIndexBytes:        memoryBytes / 16,

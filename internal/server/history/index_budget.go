@@ -11,6 +11,8 @@ import (
 type indexBudget struct {
 	options                ScannerOptions
 	memoryBytes, fileBytes atomic.Int64
+	// redoBytes is the part of memoryBytes in redo states, which cannot spill.
+	redoBytes atomic.Int64
 }
 
 // needsSpill lets one buffer take a quarter of the memory. While all of it is used,

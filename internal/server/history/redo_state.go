@@ -10,7 +10,7 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-var errRedoTooLarge = errors.New("the writes after the earlier state exceed half of the memory of the indexes")
+var errRedoTooLarge = errors.New("the writes after the earlier state exceed their share of the memory of the indexes")
 
 // redoState is the Snapshot at asOf that an earlier Snapshot and the writes in between give. Its cost does not grow with the age of asOf.
 // The items of those writes are unloaded.
@@ -34,7 +34,7 @@ func (r *redoState) indexWrites(openSource SourceFactory, shouldStop func() bool
 	for r.indexedVersion < r.asOf.Version {
 		first := r.indexedVersion + 1
 		if err := source(first, min(getBlockStart(first)+ledger.BlockVersions-1, r.asOf.Version), func(body []byte) error {
-			if r.sizeBytes > r.budget.options.Limits.IndexMemoryBytes/2 {
+			if limitBytes := r.budget.options.Limits.IndexMemoryBytes; r.sizeBytes > limitBytes/2 || r.budget.redoBytes.Load() > limitBytes {
 				return errRedoTooLarge
 			}
 			if err := record.DecodeBody(body); err != nil {
@@ -60,6 +60,7 @@ func (r *redoState) addRecord(record *ledger.Record) {
 		}
 		if _, isReplaced := r.writes.Set(string(write.Key), version); !isReplaced {
 			r.sizeBytes += int64(len(write.Key) + entryOverheadBytes)
+			r.budget.redoBytes.Add(int64(len(write.Key) + entryOverheadBytes))
 			r.budget.memoryBytes.Add(int64(len(write.Key) + entryOverheadBytes))
 		}
 	}
@@ -109,6 +110,7 @@ func (r *redoState) applyWrites(earlier transaction.Page, scan transaction.ScanR
 // Close implements Snapshot.
 func (r *redoState) Close() {
 	r.budget.memoryBytes.Add(-r.sizeBytes)
+	r.budget.redoBytes.Add(-r.sizeBytes)
 	r.earlier.Close()
 }
 

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"encoding/base64"
 	"unicode/utf8"
 
 	"github.com/go-faster/jx"
@@ -47,6 +48,26 @@ func (e *encoder) writeItemFields(item transaction.Item) {
 	}
 	e.RawStr(`,"transaction_id":`)
 	e.writeID(item.ID)
+}
+
+// measureEncoding bounds the size that writeItemFields gives a key or a value.
+func measureEncoding(text []byte) int {
+	const maxEscapeBytes, maxUnscannedBytes = 6, 1 << 10
+	if len(text) <= maxUnscannedBytes {
+		return maxEscapeBytes * len(text)
+	}
+	if !utf8.Valid(text) {
+		return base64.StdEncoding.EncodedLen(len(text))
+	}
+	sizeBytes := len(text)
+	for _, character := range text {
+		if character < ' ' {
+			sizeBytes += maxEscapeBytes - 1
+		} else if character == '"' || character == '\\' {
+			sizeBytes++
+		}
+	}
+	return sizeBytes
 }
 
 // writeReadAt writes the last field of a read's body, and ends the body.

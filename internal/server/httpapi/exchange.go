@@ -44,6 +44,7 @@ type exchange struct {
 	call        *service.Call
 	certificate certificateValidity
 	client      *admission.Client
+	headers     *headerGuard
 	// sharedSocket is set while any goroutine may read from it.
 	sharedSocket *clientSocket
 	// isBodyRead is set once the request body has been read to its end.
@@ -68,7 +69,7 @@ var exchangePool = sync.Pool{New: func() any {
 
 func (s *Server) acquireExchange(ctx *fasthttp.RequestCtx) *exchange {
 	e := exchangePool.Get().(*exchange)
-	e.RequestCtx, e.client = ctx, getClient(ctx.Conn())
+	e.RequestCtx, e.client, e.headers = ctx, getClient(ctx.Conn()), &getSocket(ctx.Conn()).headers
 	e.call.Start(e.client)
 	ctx.SetUserValue(exchangeKey{}, e)
 	ctx.Response.Header.SetContentType("application/json")
@@ -84,6 +85,7 @@ func (s *Server) acquireExchange(ctx *fasthttp.RequestCtx) *exchange {
 // response is written or has failed, and before it closes the connection.
 func (e *exchange) Close() error {
 	connection := e.lingerConnection
+	e.headers.releaseFields(&e.Request)
 	if socket := e.sharedSocket; socket != nil {
 		socket.SetReader(socket.task)
 	}
@@ -262,6 +264,9 @@ func (r *bodyReader) Read(buffer []byte) (int, error) {
 func convertTransferError(err error) *service.Error {
 	if _, ok := errors.AsType[*fasthttp.ErrSmallBuffer](err); ok {
 		return service.NewError(service.CodeTooLarge, "the request line and headers exceed the limit of %d bytes", maxHeaderBytes)
+	}
+	if errors.Is(err, errTooManyLargeHeaders) {
+		return service.NewError(service.CodeOverloaded, "%v", errTooManyLargeHeaders)
 	}
 	var timeoutError interface{ Timeout() bool }
 	if errors.As(err, &timeoutError) && timeoutError.Timeout() {

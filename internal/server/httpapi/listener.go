@@ -62,6 +62,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 		}
 		socket := &clientSocket{Socket: reactor.NewSocket(connection)}
 		if socket.client = l.server.admission.AdmitConnection(socket.Socket); socket.client != nil {
+			socket.headers.client = socket.client
 			socket.Register(socket.handlePeerClose)
 			return socket, nil
 		}
@@ -92,7 +93,9 @@ func (l taskListener) Accept() (net.Conn, error) {
 			return nil, err
 		}
 		socket := getSocket(connection)
+		_, socket.isBelowTLS = connection.(*tlsConnection)
 		socket.task = reactor.NewTask(reactor.Normal, func(task *reactor.Task) {
+			defer socket.headers.releaseCharge() // A connection can end without a response.
 			socket.SetReader(task)
 			socket.SetWriter(task)
 			if l.server.shutdownContext.Err() != nil {

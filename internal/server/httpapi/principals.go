@@ -14,12 +14,21 @@ import (
 // maxPrincipalBodyBytes holds the largest valid record, with escape sequences.
 const maxPrincipalBodyBytes = 512 << 10
 
+// writePrincipalJSON follows the reservation of the memory for body.
 func (s *Server) writePrincipalJSON(e *exchange, body any) *service.Error {
 	if err := json.MarshalWrite(&e.output, body); err != nil {
 		return s.service.ConvertError(err)
 	}
 	e.output.RawStr("\n")
-	return e.call.ReserveMemory(0)
+	return nil
+}
+
+// writePrincipal writes body, which holds record.
+func (s *Server) writePrincipal(e *exchange, record *access.Record, body any) *service.Error {
+	if failure := e.call.ReserveMemory(len(record.Encode())); failure != nil {
+		return failure
+	}
+	return s.writePrincipalJSON(e, body)
 }
 
 func (s *Server) handleOwnPrincipal(e *exchange) *service.Error {
@@ -31,7 +40,7 @@ func (s *Server) handleOwnPrincipal(e *exchange) *service.Error {
 	if failure != nil {
 		return failure
 	}
-	return s.writePrincipalJSON(e, struct {
+	return s.writePrincipal(e, &own.Record, struct {
 		service.VersionedPrincipal
 		ReadAt      ledger.TransactionID `json:"read_at,omitzero"`
 		HasExecuted bool                 `json:"request_executed,omitzero"`
@@ -66,7 +75,7 @@ func (s *Server) handleGetPrincipal(e *exchange) *service.Error {
 	if failure != nil {
 		return failure
 	}
-	return s.writePrincipalJSON(e, principal)
+	return s.writePrincipal(e, &principal.Record, principal)
 }
 
 func (s *Server) handlePutPrincipal(e *exchange) *service.Error {

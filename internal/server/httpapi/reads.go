@@ -106,10 +106,13 @@ func (e *exchange) writeItems(items []transaction.Item) *service.Error {
 	return nil
 }
 
-// writeItem writes the fields of item and reserves their memory.
+// writeItem reserves the memory of the fields of item, and then writes them.
 func (e *exchange) writeItem(item transaction.Item) *service.Error {
+	if failure := e.call.ReserveMemory(measureEncoding(item.Key) + measureEncoding(item.Value)); failure != nil {
+		return failure
+	}
 	e.output.writeItemFields(item)
-	return e.call.ReserveMemory(0)
+	return nil
 }
 
 func (s *Server) handleTransactionStatus(e *exchange) *service.Error {

@@ -83,6 +83,7 @@ func newServerWithLimits(options Options, limits serverLimits) *Server {
 		Handler:       s.handleRequest,
 		ExpectHandler: s.handleExpect,
 		ErrorHandler:  s.handleProtocolError,
+		ConnState:     observeConnectionState,
 		// fasthttp logs only errors of single connections, which clients cause.
 		Logger: slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug),
 		// With streaming, MaxRequestBodySize is what fasthttp buffers before it
@@ -129,6 +130,10 @@ func (s *Server) Shutdown(ctx context.Context) error {
 }
 
 func (s *Server) handleRequest(ctx *fasthttp.RequestCtx) {
+	if !getSocket(ctx.Conn()).headers.admitHeader(&ctx.Request.Header) {
+		s.handleProtocolError(ctx, errTooManyLargeHeaders)
+		return
+	}
 	startTime := time.Now()
 	e := s.acquireExchange(ctx)
 	failure := s.dispatchRequest(e)
@@ -142,13 +147,17 @@ func (s *Server) handleRequest(ctx *fasthttp.RequestCtx) {
 		e.closeAfterResponse()
 	}
 	e.finishResponse()
-	// A deadline from the handler makes fasthttp flush this response before it reads the next pipelined request.
-	// Otherwise the response waits for that request, and sendCloseDelimited would overtake it.
-	_ = ctx.SetWriteDeadline(time.Now().Add(s.limits.transferTimeout)) // The write reports a closed connection.
+	s.setResponseDeadline(ctx)
 	metrics.recordRequest(ctx.Response.StatusCode(), time.Since(startTime))
 	if ctx.Response.IsBodyStream() && !ctx.Request.Header.IsHTTP11() {
 		s.sendCloseDelimited(ctx)
 	}
+}
+
+// setResponseDeadline also makes fasthttp flush the response before it reads the next pipelined request, and then clear
+// the deadline. Otherwise the response waits for that request, and a later "100 Continue" meets an expired deadline.
+func (s *Server) setResponseDeadline(ctx *fasthttp.RequestCtx) {
+	_ = ctx.SetWriteDeadline(time.Now().Add(s.limits.transferTimeout)) // The write reports a closed connection.
 }
 
 func (s *Server) dispatchRequest(e *exchange) (failure *service.Error) {
@@ -219,6 +228,11 @@ func (s *Server) runHandler(e *exchange) *service.Error {
 func (s *Server) handleExpect(ctx *fasthttp.RequestCtx) int {
 	route, _, _ := s.findRoute(ctx.Method(), ctx.URI().PathOriginal())
 	if route == nil || !route.isBodyTooLarge(&ctx.Request.Header) {
+		if !getSocket(ctx.Conn()).headers.admitHeader(&ctx.Request.Header) {
+			s.handleProtocolError(ctx, errTooManyLargeHeaders)
+			return ctx.Response.StatusCode()
+		}
+		s.setResponseDeadline(ctx)
 		return http.StatusContinue
 	}
 	s.handleRequest(ctx) // It fails in checkBodyHeaders at the latest.
@@ -232,6 +246,8 @@ func (s *Server) handleProtocolError(ctx *fasthttp.RequestCtx, err error) {
 	e.setError(convertTransferError(err), true)
 	e.closeAfterResponse()
 	e.finishResponse()
+	freeHeader(&ctx.Request) // The client may never read the response.
+	s.setResponseDeadline(ctx)
 	s.metrics.unmatched.countRequest(ctx.Response.StatusCode())
 }
 

@@ -17,6 +17,9 @@ const halfCloseTimeout = 250 * time.Millisecond
 type clientSocket struct {
 	*reactor.Socket
 	client *admission.Client
+	// headers sees the reads of the TLS connection, if isBelowTLS, or else those of this socket.
+	headers    headerGuard
+	isBelowTLS bool
 	// task serves the connection.
 	task *reactor.Task
 	// writeSequence is odd during a write.
@@ -34,6 +37,13 @@ func getSocket(connection net.Conn) *clientSocket {
 		connection = secured.socket.Conn
 	}
 	return connection.(*clientSocket)
+}
+
+func (s *clientSocket) Read(buffer []byte) (int, error) {
+	if s.isBelowTLS {
+		return s.Socket.Read(buffer)
+	}
+	return s.headers.readInput(s.Socket, buffer)
 }
 
 // Write reports its progress while the client holds memory.

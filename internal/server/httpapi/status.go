@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/common/expfmt"
 
+	"hubbard.example/ledgerkv/internal/server/admission"
 	"hubbard.example/ledgerkv/internal/server/service"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -46,6 +47,10 @@ func (s *Server) handleReadiness(e *exchange) *service.Error {
 }
 
 func (s *Server) handleMetrics(e *exchange) *service.Error {
+	// It has its own resource, because an operator needs the metrics most when memory and workers are exhausted.
+	if failure := e.call.AcquireLease(admission.MetricsResponses); failure != nil {
+		return failure
+	}
 	families, err := s.registry.Gather()
 	if err != nil {
 		// Gather still returns the metrics of the other collectors.

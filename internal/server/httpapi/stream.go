@@ -38,6 +38,8 @@ type stream struct {
 	principal *access.Principal
 	// The end of the certificate's validity ends the stream too.
 	certificate certificateValidity
+	// preemption ends the input, when another principal needs the stream's lease.
+	preemption context.Context
 	// timeout bounds the execution of each group.
 	timeout time.Duration
 	// isBatch is set if the connection outlives the stream.
@@ -79,6 +81,7 @@ func (s *Server) handleStream(e *exchange) *service.Error {
 		body:         new(getBodyReader(e.RequestCtx)),
 		principal:    e.call.GetPrincipal(),
 		certificate:  e.certificate,
+		preemption:   e.call.GetPreemption(),
 		timeout:      e.query.timeout,
 		resultMemory: e.client.NewReservation(),
 		client:       e.client,
@@ -124,6 +127,8 @@ func (s *stream) WriteTo(writer io.Writer) (sentBytes int64, err error) {
 		case <-s.principal.GetSupersededSignal():
 			s.updateState(func() { s.limitInputLocked(streamShutdownTimeout) })
 		case <-certificateEnded:
+			s.updateState(func() { s.limitInputLocked(0) })
+		case <-s.preemption.Done():
 			s.updateState(func() { s.limitInputLocked(0) })
 		case <-finished:
 		}

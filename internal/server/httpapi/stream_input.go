@@ -28,6 +28,8 @@ type lineGroup struct {
 	// the keys and values. memory covers it.
 	sizeBytes int
 	memory    admission.Reservation
+	// retainedBytes estimates the buffers that remain from earlier uses.
+	retainedBytes int
 }
 
 var groupPool = sync.Pool{New: func() any { return new(lineGroup) }}
@@ -36,8 +38,16 @@ func (g *lineGroup) releaseGroup() {
 	g.memory.Release()
 	g.decoder.resetBuffers(maxPooledGroupBytes)
 	g.RemoveLines()
-	g.sizeBytes = 0
+	g.retainedBytes, g.sizeBytes = max(g.retainedBytes, min(g.sizeBytes, maxPooledGroupBytes)), 0
 	groupPool.Put(g)
+}
+
+// adoptMemory gives memory to an empty group, which keeps its buffers only if memory can cover them.
+func (g *lineGroup) adoptMemory(memory admission.Reservation) {
+	if !memory.TryGrow(g.retainedBytes) {
+		*g = lineGroup{}
+	}
+	g.memory = memory
 }
 
 // tryAddLine adds a line, or failure in its place. It reports false if the
@@ -123,6 +133,9 @@ func (s *stream) convertInputError(err error) *service.Error {
 	if failure := s.certificate.checkValidity(); failure != nil {
 		return failure
 	}
+	if cause := context.Cause(s.preemption); cause != nil {
+		return service.NewError(service.CodeUnavailable, "not executed, because the %v; continue in a new stream", cause)
+	}
 	if convertTransferError(err).Code == service.CodeRequestTimeout {
 		return service.NewError(service.CodeUnavailable, "the stream was closed after %v without input", s.server.limits.idleTimeout)
 	}
@@ -150,7 +163,8 @@ func (s *stream) enqueueLine(line []byte, failure *service.Error, lineMemory *ad
 		line, failure = nil, refusal
 	}
 	group := groupPool.Get().(*lineGroup)
-	group.memory, *lineMemory = *lineMemory, s.client.NewReservation()
+	group.adoptMemory(*lineMemory)
+	*lineMemory = s.client.NewReservation()
 	group.tryAddLine(line, failure) // It is empty, and has the memory.
 	s.updateState(func() { s.pending = group })
 	return true

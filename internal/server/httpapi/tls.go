@@ -120,6 +120,10 @@ func (c *tlsConnection) Handshake() error {
 	return errors.Join(err, c.socket.Close())
 }
 
+func (c *tlsConnection) Read(buffer []byte) (int, error) {
+	return getSocket(c).headers.readInput(c.Conn, buffer)
+}
+
 // Close does not wait for a client that has stopped reading.
 func (c *tlsConnection) Close() error {
 	if getSocket(c).isPeerClosed.Load() {

@@ -32,6 +32,15 @@ func (n *Node) newAdmissionController() (*admission.Controller, error) {
 	}), nil
 }
 
+// admitPeerRequests precedes a client's requests to all members. Until release, the caller waits for nothing that the client controls.
+func admitPeerRequests(ctx context.Context) (release func(), _ error) {
+	client := admission.GetClient(ctx)
+	if err := client.Acquire(ctx, admission.PeerRequests, 1); err != nil {
+		return nil, err
+	}
+	return func() { client.Release(admission.PeerRequests, 1) }, nil
+}
+
 // loopWait is a client's submission or read, which the loop completes by its deadline.
 type loopWait struct {
 	instance   *instance

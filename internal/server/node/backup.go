@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"hubbard.example/ledgerkv/internal/base/blocking"
+	"hubbard.example/ledgerkv/internal/base/bufferpool"
 	"hubbard.example/ledgerkv/internal/base/timing"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/server/admission"
@@ -207,7 +208,7 @@ func (s *backupService) readLeasedFile(id string, offset int64, maxBytes int) ([
 	if err != nil {
 		return nil, err
 	}
-	page := make([]byte, maxBytes)
+	page := bufferpool.AcquireBuffer(maxBytes)[:maxBytes]
 	count, err := file.ReadAt(page, offset)
 	if errors.Is(err, io.EOF) {
 		err = nil

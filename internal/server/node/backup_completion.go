@@ -139,6 +139,11 @@ func (s *backupService) CompleteBackup(ctx context.Context, version ledger.Versi
 	if err != nil {
 		return nil, err
 	}
+	release, err := admitPeerRequests(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	s.exchangeCompletions(ctx)
 	completion := &backupCompletion{backupCompletionFormatVersion, s.completion.Load().Sequence + 1, cluster.BackupStatus{Version: version, CompletedAt: time.Now().UTC()}}
 	if err := s.mergeCompletion(completion); err != nil {

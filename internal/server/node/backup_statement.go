@@ -20,6 +20,11 @@ func (s *backupService) ReadBackupStatement(ctx context.Context, holderID ledger
 	if _, err := s.node.waitUntilCurrent(ctx); err != nil {
 		return nil, err
 	}
+	release, err := admitPeerRequests(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	ctx, cancel := context.WithTimeout(ctx, statementPollTimeout)
 	defer cancel()
 	statement, err := s.node.repairs.hashes.collectStatement(ctx, index, holderID)

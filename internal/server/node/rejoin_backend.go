@@ -46,6 +46,11 @@ func (b memberBackend) GetRejoinPlan(ctx context.Context, principalName string) 
 	if b.members.isRemoved.Load() {
 		return plan, nil, fmt.Errorf("%w: node %d was removed from the cluster", cluster.ErrUnavailable, b.config.NodeID)
 	}
+	release, err := admitPeerRequests(ctx)
+	if err != nil {
+		return plan, nil, err
+	}
+	defer release()
 	voterSets := b.getVoterSets()
 	plan.LedgerID = b.config.Genesis.LedgerID
 	reports := b.queryRejoinNodes(ctx, voterSets[len(voterSets)-1], nil, principalName)
@@ -86,6 +91,11 @@ func (b memberBackend) addRunningCommits(ctx context.Context, nodes []cluster.Re
 
 // ConfirmDisks implements service.MemberBackend.
 func (b memberBackend) ConfirmDisks(ctx context.Context, plan cluster.RejoinPlan) (cluster.RejoinPlan, error) {
+	release, err := admitPeerRequests(ctx)
+	if err != nil {
+		return plan, err
+	}
+	defer release()
 	startIDs := map[ledger.NodeID]uint64{}
 	for _, node := range plan.Nodes {
 		startIDs[node.ID] = node.StartID

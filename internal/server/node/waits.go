@@ -10,6 +10,7 @@ import (
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/replication/replica"
+	"hubbard.example/ledgerkv/internal/server/admission"
 	"hubbard.example/ledgerkv/internal/server/service"
 	"hubbard.example/ledgerkv/internal/storage/store"
 	"hubbard.example/ledgerkv/ledger"
@@ -118,6 +119,10 @@ func (i *instance) waitForStatus(ctx context.Context) error {
 
 // waitUntilReadable blocks until the store satisfies consistency.
 func (i *instance) waitUntilReadable(ctx context.Context, consistency service.Consistency) error {
+	if client := admission.GetClient(ctx); consistency.Session && client.HoldsMemory() && consistency.MinID.Version > i.replica.GetChunks().GetConfirmedID().Version {
+		client.StartTransfer(admission.AwaitingVersion)
+		defer client.FinishTransfer(admission.AwaitingVersion)
+	}
 	wait := &loopWait{instance: i}
 	wait.read = &replica.Read{Session: consistency.Session, MinID: consistency.MinID, Deadline: getDeadline(ctx), OnComplete: wait.completeRead}
 	return wait.waitForCompletion(ctx)

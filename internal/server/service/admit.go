@@ -1,6 +1,7 @@
 package service
 
 import (
+	"context"
 	"time"
 
 	"hubbard.example/ledgerkv/internal/model/transaction"
@@ -36,6 +37,18 @@ func (c *Call) tryReserveMemory(extraBytes int) bool {
 func (c *Call) waitForMemory(extraBytes int) *Error {
 	c.memory.Resize(c.GetBufferedBytes())
 	return c.ReserveMemory(extraBytes)
+}
+
+// AcquireLease holds a unit of resource until Finish. A call has at most one.
+func (c *Call) AcquireLease(resource admission.Resource) *Error {
+	var err error
+	c.lease, err = c.client.AcquireLease(c, resource)
+	return convertRefusal(err)
+}
+
+// GetPreemption returns a context that ends when another principal needs the call's lease.
+func (c *Call) GetPreemption() context.Context {
+	return c.lease.GetPreemption()
 }
 
 // AcquireWorker precedes decoding or encoding sizeBytes. The call holds the worker until

@@ -31,13 +31,16 @@ func (s *Service) Authorize(call *Call, operation *Operation) *Error {
 			call.principal = s.findRotatedAdmin(call)
 		}
 		if call.principal != nil {
+			call.client.StartRequest(call.principal.Name)
 			return operation.checkPrincipal(call.principal)
 		}
 	}
-	if failure := s.authenticateRequest(call); failure != nil || operation.Scope == ScopeLocal {
+	if failure := s.authenticateRequest(call); failure != nil {
 		return failure
 	}
-	call.client.StartRequest(call.principal.Name)
+	if call.client.StartRequest(call.principal.Name); operation.Scope == ScopeLocal {
+		return nil
+	}
 	// The leader checks the principal of a write.
 	if operation.needsCurrentPrincipal || operation != OperationWrite && !s.arePrincipalsRecent() {
 		if failure := s.refreshPrincipal(call); failure != nil {

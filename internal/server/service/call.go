@@ -26,6 +26,7 @@ type Call struct {
 	client   *admission.Client
 	memory   admission.Reservation
 	worker   admission.Slot
+	lease    *admission.Lease
 	isStream bool
 
 	operation         *Operation
@@ -53,10 +54,8 @@ func (c *Call) RestartTimeout(timeout time.Duration) {
 // Finish releases all that the request holds.
 func (c *Call) Finish() {
 	c.RetainResponse(0)
-	if c.isStream {
-		c.client.Release(admission.Streams, 1)
-	}
-	c.client, c.memory, c.isStream = nil, admission.Reservation{}, false
+	c.lease.Release()
+	c.client, c.memory, c.lease, c.isStream = nil, admission.Reservation{}, nil, false
 	c.resetContext(context.Background(), time.Time{})
 	c.Credentials, c.CredentialFailure = [2]access.Credential{}, nil
 	c.operation, c.principal, c.hasAuthorizedKeys = nil, nil, false

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"hubbard.example/ledgerkv/internal/base/durable"
+	"hubbard.example/ledgerkv/internal/base/iofault"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/ledger"
@@ -130,6 +131,8 @@ func (s *Service) ConvertError(err error) *Error {
 	case durable.IsDiskFull(err):
 		// A read of the ledger first writes the open chunk's buffer.
 		return NewError(CodeUnavailable, "this node's disk is full; send the same request again to another node")
+	case iofault.Classify(err) == iofault.Exhausted:
+		return NewError(CodeUnavailable, "this node has reached its open-file limit; send the same request again to any node")
 	default:
 		s.logger.Error("request failed", "error", err)
 		return ErrInternal

@@ -1,10 +1,12 @@
 package service
 
 import (
+	"context"
 	"errors"
 	"time"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/server/admission"
 	"hubbard.example/ledgerkv/internal/server/watch"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -82,6 +84,12 @@ func (s *Service) StartWatcher(call *Call, prefix []byte, after *ledger.Transact
 	if failure := s.authorizeKey(call, ledgerReadRights, prefix); failure != nil {
 		return nil, failure
 	}
+	if failure := call.AcquireLease(admission.Watchers); failure != nil {
+		return nil, failure
+	}
 	watcher, err := s.ledger.StartWatcher(call, prefix, after)
+	if preemption := call.GetPreemption(); err == nil {
+		context.AfterFunc(preemption, func() { watcher.Close(context.Cause(preemption)) })
+	}
 	return watcher, s.ConvertError(err)
 }

@@ -63,10 +63,21 @@ func (s *Service) ListPrincipals(call *Call, startAfter string, itemLimit int) (
 	if failure := s.syncAdmin(call); failure != nil {
 		return page, failure
 	}
-	if failure := call.AcquireWorker(MaxPageBytes); failure != nil {
-		return page, failure
+	for {
+		if failure := call.AcquireWorker(MaxPageBytes); failure != nil {
+			return page, failure
+		}
+		listed, pageBytes := s.buildPrincipalPage(call, startAfter, itemLimit)
+		if call.tryReserveMemory(pageMemoryFactor * pageBytes) {
+			return listed, nil
+		}
+		if failure := call.waitForMemory(pageMemoryFactor * pageBytes); failure != nil {
+			return page, failure
+		}
 	}
-	pageBytes := 0
+}
+
+func (s *Service) buildPrincipalPage(call *Call, startAfter string, itemLimit int) (page PrincipalPage, pageBytes int) {
 	for _, principal := range s.principals.ListPrincipals() {
 		if principal.ID.Version > page.ChangedAt.Version {
 			page.ChangedAt = principal.ID
@@ -78,9 +89,9 @@ func (s *Service) ListPrincipals(call *Call, startAfter string, itemLimit int) (
 			continue
 		}
 		page.Items = append(page.Items, VersionedPrincipal{principal.Record, principal.ID})
-		pageBytes += len(principal.Encode())
+		pageBytes += len(principal.Encode()) + itemOverheadBytes
 	}
-	return page, nil
+	return page, pageBytes
 }
 
 // GetPrincipal returns a principal that the caller manages.

@@ -79,9 +79,8 @@ func (s *Service) ExecuteGroup(call *Call, group *Group, stopReason *Error, answ
 
 // StartStream admits a stream. It precedes the calls of ExecuteGroup, which authorize the keys.
 func (s *Service) StartStream(call *Call) *Error {
-	err := call.client.Acquire(call, admission.Streams, 1)
-	call.hasAuthorizedKeys, call.isStream = true, err == nil
-	return convertRefusal(err)
+	call.hasAuthorizedKeys, call.isStream = true, true
+	return call.AcquireLease(admission.Streams)
 }
 
 // authorizeGroup gives a failure to the first valid line that the principal may

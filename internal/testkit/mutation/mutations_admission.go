@@ -1,0 +1,34 @@
+package main
+
+import "hubbard.example/ledgerkv/internal/testkit/overlay"
+
+// These mutations leave a resource uncounted, or let one principal keep all of it.
+func init() {
+	register := func(name, packagePath, test, expectedFailure, path, oldText, newText string) {
+		registerMutations(mutation{
+			name: "admission/" + name, packagePath: "./internal/" + packagePath, test: test, expectedFailure: expectedFailure,
+			edits: []overlay.Replacement{{Path: "internal/" + path, Old: oldText, New: newText}},
+		})
+	}
+	const httpapi = "server/httpapi"
+	register("status-has-no-owner", httpapi, "TestStatusConnectionsOfTwoPrincipalsDoNotExcludeAThird", "status of principal third",
+		"server/service/authorize.go", "if call.client.StartRequest(call.principal.Name); ", "if ")
+	register("lease-is-not-preempted", httpapi, "TestPrincipalLosesItsNewestLeaseToAnother", "status of the second principal",
+		"server/admission/lease.go", "leases.countUnits(principal) + 1", "1 << 30")
+	register("fields-are-not-refused", httpapi, "TestManyFieldsAreChargedWhileTheyAreParsed", "429",
+		"server/httpapi/header_guard.go", "return isAdmitted", "return isAdmitted || true")
+	register("principal-list-is-not-reserved", httpapi, "TestPrincipalListIsReservedBeforeItIsEncoded", "reserved bytes",
+		"server/service/principals.go", "call.tryReserveMemory(pageMemoryFactor * pageBytes)", "call.tryReserveMemory(0)")
+	register("pooled-group-is-not-reserved", httpapi, "TestPooledGroupReservesItsRetainedBuffers", "reserved bytes",
+		"server/httpapi/stream_input.go", "memory.TryGrow(g.retainedBytes)", "memory.TryGrow(0)")
+	register("write-deadline-remains", httpapi, "TestWriteDeadlineEndsWithItsResponse", "100 Continue",
+		"server/httpapi/server.go", "_ = ctx.SetWriteDeadline(", "_ = (")
+	register("pipelined-response-is-held", httpapi, "TestResponseDoesNotWaitForTheNextPipelinedRequest", "must still wait",
+		"server/httpapi/server.go", "_ = ctx.SetWriteDeadline(", "_ = (")
+	register("peer-requests-are-not-counted", "server/node", "TestRequestsToAllMembersAreAdmitted", "overloaded",
+		"server/node/admission.go", "client.Acquire(ctx, admission.PeerRequests, 1)", "client.Acquire(ctx, admission.PeerRequests, 0)")
+	register("redo-states-have-no-total", "server/history", "TestRedoStatesShareOneLimit", "result of the redo",
+		"server/history/redo_state.go", " || r.budget.redoBytes.Load() > limitBytes", "")
+	register("released-pages-are-not-counted", "base/host", "TestLimitExcludesUncountedPagesOnlyNearTheBudget", "limit after",
+		"base/host/resident_linux.go", "max(residentBytes-countedBytes, 0)", "0")
+}
