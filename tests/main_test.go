@@ -39,7 +39,10 @@ func runWithBinary(m *testing.M) int {
 	}
 	defer func() { _ = os.RemoveAll(directory) }()
 	binaryPath = filepath.Join(directory, "ledgerkv")
-	if output, err := exec.Command("go", "build", "-C", "..", "-o", binaryPath, "./cmd/ledgerkv").CombinedOutput(); err != nil {
+	build := exec.Command("go", "build", "-C", "..", "-o", binaryPath, "./cmd/ledgerkv")
+	// Releases have no cgo, and the runtime's threads and system calls differ with it.
+	build.Env = append(os.Environ(), "CGO_ENABLED=0")
+	if output, err := build.CombinedOutput(); err != nil {
 		fmt.Fprintf(os.Stderr, "build ledgerkv: %v\n%s", err, output)
 		return 1
 	}
