@@ -155,22 +155,30 @@ func TestClosedLoop(t *testing.T) {
 
 // stallingDriver withholds each answer until its context ends, the first time
 // that each terminal sends request number 3. It is not a Streamer.
-type stallingDriver struct{ Driver }
+type stallingDriver struct {
+	Driver
+	// stallCount counts the answers that were withheld before their context ended.
+	stallCount *atomic.Int64
+}
 
 type stallingConnection struct {
 	Connection
 	hasStalled bool
+	stallCount *atomic.Int64
 }
 
 func (d stallingDriver) NewConnection(terminalIndex int) (Connection, error) {
 	connection, err := d.Driver.NewConnection(terminalIndex)
-	return &stallingConnection{Connection: connection, hasStalled: terminalIndex < preloadTerminalCount}, err
+	return &stallingConnection{Connection: connection, hasStalled: terminalIndex < preloadTerminalCount, stallCount: d.stallCount}, err
 }
 
 func (c *stallingConnection) Execute(ctx context.Context, transaction *Transaction) (Outcome, error) {
 	outcome, err := c.Connection.Execute(ctx, transaction)
 	if transaction.RequestNumber == 3 && !c.hasStalled {
 		c.hasStalled = true
+		if ctx.Err() == nil {
+			c.stallCount.Add(1)
+		}
 		<-ctx.Done()
 		return Outcome{}, ctx.Err()
 	}
@@ -179,11 +187,19 @@ func (c *stallingConnection) Execute(ctx context.Context, transaction *Transacti
 
 func TestUnknownAndUnsentRequestsCountAndAreResolved(t *testing.T) {
 	t.Parallel()
-	store := startMockStore(t, &mockStore{})
 	options := getTestOptions(WorkloadHandoff)
-	options.DrainTimeout = 2 * time.Second
-	result, err := runAndCheckLedger(t, options, Target{Driver: stallingDriver{newTestTarget(t, store).Driver}}, store)
-	require.NoError(t, err)
+	var result *Result
+	// On a loaded machine, a run can end before every terminal has reached its third request.
+	for _, options.DrainTimeout = range []time.Duration{2 * time.Second, 10 * time.Second, time.Minute} {
+		store := startMockStore(t, &mockStore{})
+		driver := stallingDriver{newTestTarget(t, store).Driver, new(atomic.Int64)}
+		var err error
+		result, err = runAndCheckLedger(t, options, Target{Driver: driver}, store)
+		require.NoError(t, err)
+		if driver.stallCount.Load() == int64(options.TerminalCount) {
+			break
+		}
+	}
 	require.EqualValues(t, options.TerminalCount, result.Writes.UnknownCount)
 	require.InEpsilon(t, 800, result.Writes.UnsentCount, 0.15)
 	require.GreaterOrEqual(t, result.Writes.Latency.P50, toMilliseconds(options.DrainTimeout))

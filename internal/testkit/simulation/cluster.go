@@ -99,6 +99,9 @@ type Cluster struct {
 	Checker  *checker.Checker
 	Coverage Coverage
 
+	// maxWallClockOffset is the highest offset that any node's clock has had.
+	maxWallClockOffset time.Duration
+
 	// allNodes[i] has node ID i+1.
 	allNodes []*Node
 	reporter Reporter
@@ -167,6 +170,9 @@ func (c *Cluster) createNodes() error {
 	}
 	if c.Checker, err = checker.New(genesis); err == nil {
 		c.Checker.DeactivatesClients = c.config.RequestLimits != requesttable.Limits{}
+		c.Checker.GetMinRetainedDate = func() ledger.Timestamp {
+			return ledger.Timestamp(c.GetTime().Add(c.maxWallClockOffset - c.config.RequestLimits.DatedLifetime).UnixMicro())
+		}
 	}
 	return err
 }

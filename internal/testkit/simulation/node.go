@@ -155,6 +155,7 @@ func (n *Node) ForceRejoin() {
 func (n *Node) ShiftWallClock(offset time.Duration) {
 	n.cluster.recordEvent("wall clock jump", n)
 	n.wallClockOffset += offset
+	n.cluster.maxWallClockOffset = max(n.cluster.maxWallClockOffset, n.wallClockOffset)
 }
 
 func (n *Node) trackRecovery(status *replica.Status) {

@@ -18,6 +18,8 @@ type Checker struct {
 	// DeactivatesClients is set if the request table's limits are so small that
 	// a client may lose every outcome but its highest at any time.
 	DeactivatesClients bool
+	// GetMinRetainedDate returns the earliest date of a client ID that no clock has yet made old enough to be forgotten.
+	GetMinRetainedDate func() ledger.Timestamp
 	// ExpiredLinkCount counts the writes that have no link to the preceding delete.
 	ExpiredLinkCount int
 

@@ -198,9 +198,10 @@ func (c *Checker) mayHaveExpired(request *Request) bool {
 			higherCount++
 		}
 	}
-	_, isDated := ledger.ParseClientDate(request.ClientID)
+	date, isDated := ledger.ParseClientDate(request.ClientID)
+	mayBeForgotten := isDated && date < c.GetMinRetainedDate()
 	// The reserved client of an anonymous request is unknown here.
-	return higherCount >= transaction.RetainedOutcomeCount || c.DeactivatesClients && (higherCount > 0 || request.client == nil || isDated)
+	return higherCount >= transaction.RetainedOutcomeCount || c.DeactivatesClients && (higherCount > 0 || request.client == nil || mayBeForgotten)
 }
 
 // CheckAnswers checks every answer against the ledger, which must by now hold all that has committed.
