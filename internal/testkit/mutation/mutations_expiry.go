@@ -24,4 +24,8 @@ func init() {
 			packagePath: "./internal/" + path.Dir(defect.file), test: defect.test, expectedFailure: defect.expectedFailure,
 		})
 	}
+	registerMutations(mutation{
+		name: "expiry/recent-client-forgotten", edits: []overlay.Replacement{replaceText("storage/requesttable/forget.go", "date < d.End", "d.End != 0")},
+		packagePath: "./internal/testkit/simulation", test: "TestRandomExpiry", expectedFailure: "too few higher request numbers",
+	})
 }
