@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -129,4 +130,20 @@ func TestSecondCheckOfSignaturesNeedsTheSameChunk(t *testing.T) {
 	require.NoError(t, err)
 	_, err = new(trustChecker).confirmTrust(t.Context(), scan, signers)
 	require.ErrorIs(t, err, errChunkChanged)
+}
+
+func TestFindLastWriteWaitsForTheSignatureOfItsVersion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newTestLedger(t, 1, 1<<20, 1000)
+		l.appendTransaction(ledger.Write{Key: []byte("key"), Value: []byte("1")})
+		l.appendCheckpoint(2)
+		l.appendTransaction(ledger.Write{Key: []byte("other"), Value: []byte("2")})
+		source := Source{Directory: l.writeDirectory(), Signatures: &SignatureOptions{TailTimeout: time.Hour}}
+		l.appendCheckpoint(4)
+		chunk := l.encodeChunks()[0]
+		defer time.AfterFunc(tailPollInterval/2, func() { chunk.writeContent(t, source.Directory, chunk.content) }).Stop()
+		record, err := source.FindLastWrite(t.Context(), []byte("key"), 4)
+		require.NoError(t, err)
+		require.EqualValues(t, 2, record.ID.Version)
+	})
 }

@@ -20,7 +20,7 @@ func (s Source) FindLastWrite(ctx context.Context, key []byte, to ledger.Version
 		return nil, err
 	}
 	isOtherKey := func(write ledger.Write) bool { return !bytes.Equal(write.Key, key) }
-	selector := recordSelector{versions: Range{To: to}, matches: func(record *ledger.Record) bool {
+	selector := recordSelector{versions: Range{To: to}, needsSignedEnd: true, matches: func(record *ledger.Record) bool {
 		return slices.ContainsFunc(record.Writes, func(write ledger.Write) bool { return !isOtherKey(write) })
 	}}
 	options := s.getSignatureOptions()

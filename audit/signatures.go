@@ -86,11 +86,11 @@ func (s Source) readSignedBatches(ctx context.Context, selector recordSelector, 
 	}
 	// The wait releases no record after those of the first pass, so the coverage ends with them.
 	examinedVersion := reader.coverage.lastVersion
-	for deadline := getTailDeadline(reader.lastFile, options.TailTimeout); reader.coverage.UnsignedCount > 0 && !options.IncludeUnsigned && time.Now().Before(deadline); {
+	for deadline := getTailDeadline(reader.lastFile, options.TailTimeout); selector.getAwaitedVersion(reader.coverage) != 0 && !options.IncludeUnsigned && time.Now().Before(deadline); {
 		if !timing.SleepContext(ctx, tailPollInterval) {
 			return Coverage{}, ctx.Err()
 		}
-		reader.selector.versions = Range{From: max(selector.versions.From, reader.releasedVersion+1), To: reader.coverage.UnsignedVersions.To}
+		reader.selector.versions = Range{From: max(selector.versions.From, reader.releasedVersion+1), To: selector.getAwaitedVersion(reader.coverage)}
 		if err := reader.readChunks(ctx); err != nil {
 			return Coverage{}, err
 		}
@@ -104,6 +104,14 @@ func (s Source) readSignedBatches(ctx context.Context, selector recordSelector, 
 		options.ReportCoverage(coverage)
 	}
 	return coverage, nil
+}
+
+// getAwaitedVersion returns the last version whose signature the read still needs, or 0.
+func (s recordSelector) getAwaitedVersion(coverage Coverage) ledger.Version {
+	if last := s.versions.To; s.needsSignedEnd && coverage.SignedVersion < last && last <= coverage.lastVersion {
+		return last
+	}
+	return coverage.UnsignedVersions.To
 }
 
 // getTailDeadline returns a past time unless a node may still be appending to file.

@@ -19,6 +19,8 @@ var errChunkChanged = errors.New("the chunk changed after it was checked")
 type recordSelector struct {
 	versions Range
 	matches  func(*ledger.Record) bool
+	// needsSignedEnd is set if the absence of a match is a result, which needs a signature of versions.To.
+	needsSignedEnd bool
 }
 
 func (s recordSelector) selectsRecord(record *ledger.Record) bool {
