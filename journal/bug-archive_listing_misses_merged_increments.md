@@ -12,15 +12,17 @@ A directory's names are read before their files. Increments that were merged in 
 
 ## Fix
 
-Audits and restores list the increments with `WithCompleteListings`, which fails if a name has vanished. The listing is tried five times, and the command then fails.
+Audits and restores list the increments with `WithCompleteListings`, which keeps a name that has vanished. The reader must then reach the end of that name, and lists again for its replacement. A restore reuses its listing for the earlier chunks.
 
 ## Options that lost, and wrong guesses
 
 Repeating every listing of the bucket was rejected: while a node deletes the files of a snapshot, other listings would never be stable.
 
+The first fix failed each listing with a vanished name, and so discarded its progress: one restore of the case took 77 s.
+
 ## Test
 
-`objectstore/TestCompleteListingFailsIfAListedObjectIsGone` failed before the fix, and passes with it. **The case has no verdict on the fixed build.** With its delays, the one restore that was timed took 77 s and exited with status 0, and each of three runs exceeded the limit of 115 s. Starting fewer attempts did not help, so the script is unchanged and stays among the open cases.
+`objectstore/TestCompleteListingReportsAListedObjectThatIsGone`. The case passes, with its three restores in 92 s.
 
 ## Cost
 

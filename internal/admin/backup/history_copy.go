@@ -46,6 +46,10 @@ func (t Target) newHistoryCopier(ctx context.Context, genesis *ledger.Genesis, p
 		c.sources = append(c.sources, newDirectoryChunkSource(directory, genesis))
 	}
 	c.directoryCount = len(c.sources)
+	// A location is listed again only for a chunk that its first listing does not supply.
+	for _, stored := range parent.locations {
+		c.sources = append(c.sources, chunkSource{func() (*ledgerCopies, error) { return &stored.ledgerCopies, nil }})
+	}
 	buckets := slices.Concat(parent.buckets, t.HistoryBuckets)
 	if archiveConfig != nil {
 		buckets, c.localBytes = append(buckets, c.archiveBucket), archiveConfig.LocalRetentionBytes

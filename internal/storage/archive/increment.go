@@ -34,6 +34,8 @@ const (
 type increment struct {
 	firstVersion, lastVersion ledger.Version
 	sizeBytes                 int64
+	// isDeleted marks a name whose object was gone at the end of a complete listing.
+	isDeleted bool
 }
 
 // getMaxChainBytes bounds the increments that a further one may follow, and so the memory of a reader.
@@ -55,7 +57,7 @@ func (a *Archive) parseIncrementName(object objectstore.Object) (increment, bool
 	// A number that does not parse fails the comparison.
 	last, _ := strconv.ParseUint(lastText, 10, 63)
 	first, _ := strconv.ParseUint(firstText, 10, 63)
-	stored := increment{ledger.Version(first), ledger.Version(last), object.SizeBytes}
+	stored := increment{ledger.Version(first), ledger.Version(last), object.SizeBytes, object.IsDeleted}
 	return stored, first != 0 && first <= last && a.getIncrementName(stored) == object.Name
 }
 
@@ -77,6 +79,9 @@ func (a *Archive) ListIncrementsAsTails(ctx context.Context, version ledger.Vers
 	var increments []increment
 	err := retryRequest(ctx, func() (err error) {
 		increments, err = a.listIncrements(objectstore.WithCompleteListings(ctx), version)
+		if slices.ContainsFunc(increments, func(stored increment) bool { return stored.isDeleted }) {
+			return errors.New("an increment was deleted during the listing, which may lack its replacement")
+		}
 		return err
 	})
 	for _, stored := range increments {

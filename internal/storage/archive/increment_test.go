@@ -207,7 +207,7 @@ func FuzzParseIncrement(f *testing.F) {
 	genesis, _, err := ledger.NewGenesis("test", 1<<10, 10, []ledger.NodeID{1}, 1, rand.NewChaCha8([32]byte{}))
 	require.NoError(f, err)
 	archived, record := New(nil, genesis.LedgerID), genesis.GetRecord()
-	f.Add(archived.getIncrementName(increment{1, 1, 0}), record.AppendFrame(new(ledger.ChunkHeader).AppendEncoding(nil, genesis)))
+	f.Add(archived.getIncrementName(increment{1, 1, 0, false}), record.AppendFrame(new(ledger.ChunkHeader).AppendEncoding(nil, genesis)))
 	f.Fuzz(func(t *testing.T, name string, encoded []byte) {
 		if stored, isValid := archived.parseIncrementName(objectstore.Object{Name: name}); isValid {
 			if content, err := parseIncrement(genesis, stored, encoded, stored.firstVersion); err == nil {

@@ -60,6 +60,10 @@ func (s *scrubber) scrubNextObject(ctx context.Context) (hasMore bool, err error
 	switch next := max(position.ChunkVersion+1, s.getFirstRequiredVersion()); {
 	case position.EndVersion == 0:
 		end := max(archived, s.getProgress().SnapshotVersion)
+		if end == 0 {
+			// Nothing is archived that a pass reads, so none is overdue.
+			s.updateProgress(func(*progress) { s.scrubbedAt = time.Now() })
+		}
 		if end == 0 || position.HasCompleted && status.ScrubAge < scrubInterval {
 			return false, nil
 		}

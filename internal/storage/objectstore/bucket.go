@@ -66,6 +66,8 @@ type Object struct {
 	SizeBytes int64
 	// ModifiedAt is on the clock of the storage.
 	ModifiedAt time.Time
+	// IsDeleted is set only under WithCompleteListings. The object then has no size and no time.
+	IsDeleted bool
 }
 
 // Digest identifies the content of an object.

@@ -9,7 +9,7 @@ import (
 )
 
 // A cached window holds names from before a deletion, as a slow read of the directory does.
-func TestCompleteListingFailsIfAListedObjectIsGone(t *testing.T) {
+func TestCompleteListingReportsAListedObjectThatIsGone(t *testing.T) {
 	bucket := newDirectoryBucket(t.TempDir())
 	bucket.lister.windowNameCount = 2
 	require.NoError(t, os.Mkdir(filepath.Join(bucket.path, "increments"), 0o700))
@@ -20,8 +20,10 @@ func TestCompleteListingFailsIfAListedObjectIsGone(t *testing.T) {
 	_, err := bucket.ListObjects(ctx, "increments", "", 2)
 	require.NoError(t, err)
 	require.NoError(t, bucket.DeleteObject(ctx, "increments/1"))
-	_, err = bucket.ListObjects(ctx, "increments", "", 2)
-	require.ErrorIs(t, err, errListingChanged)
-	_, err = bucket.ListObjects(t.Context(), "increments", "", 2)
+	objects, err := bucket.ListObjects(ctx, "increments", "", 2)
 	require.NoError(t, err)
+	require.Equal(t, Object{Name: "increments/1", IsDeleted: true}, objects[0])
+	objects, err = bucket.ListObjects(t.Context(), "increments", "", 2)
+	require.NoError(t, err)
+	require.Equal(t, "increments/2", objects[0].Name)
 }

@@ -181,13 +181,14 @@ func (b *directoryBucket) ListObjects(ctx context.Context, directory, startAfter
 			if err != nil {
 				return b.confirmRemoval(directory, err)
 			}
+			recordListingProgress(ctx)
 			var info fs.FileInfo
 			if subdirectory, isDirectory := strings.CutSuffix(name, "/"); isDirectory {
 				err = visitDirectory(subdirectory)
 			} else if info, err = os.Stat(filepath.Join(b.path, name)); err == nil {
 				objects = append(objects, Object{Name: name, SizeBytes: info.Size(), ModifiedAt: info.ModTime()})
 			} else if err = b.confirmRemoval(name, err); err == nil && ctx.Value(completeListingKey{}) != nil {
-				err = errListingChanged
+				objects = append(objects, Object{Name: name, IsDeleted: true})
 			}
 			if err != nil || len(objects) >= limit {
 				return err

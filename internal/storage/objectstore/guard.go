@@ -12,6 +12,9 @@ import (
 // maxCallCount bounds the goroutines and threads that a hanging storage can hold.
 const maxCallCount = 64
 
+// maxListingStepCount steps of one listing count as progress, so that a server with endless pages stalls it.
+const maxListingStepCount = 10_000
+
 // guardedBucket runs each call of backend on a goroutine that the caller can
 // abandon. It also validates names and content, and names the object in errors.
 type guardedBucket struct {
@@ -33,7 +36,21 @@ type guardedCall struct {
 	mutex       sync.Mutex
 	hasReturned bool
 	// streamErr is a failure of the caller's stream, which a backend may not pass on.
-	streamErr error
+	streamErr        error
+	listingStepCount int
+}
+
+type listingCallKey struct{}
+
+// recordListingProgress restarts the stall timeout of the listing of ctx. A page may hold no object, as in a bucket with delete markers.
+func recordListingProgress(ctx context.Context) {
+	if call, isGuarded := ctx.Value(listingCallKey{}).(*guardedCall); isGuarded {
+		call.mutex.Lock()
+		defer call.mutex.Unlock()
+		if call.listingStepCount++; !call.hasReturned && call.listingStepCount <= maxListingStepCount {
+			call.stallTimer.Reset(call.stallTimeout)
+		}
+	}
 }
 
 // guardedStream is the caller's reader or writer. It is not used after the call
@@ -138,8 +155,8 @@ func (b *guardedBucket) GetObjectSize(ctx context.Context, name string) (int64, 
 }
 
 func (b *guardedBucket) ListObjects(ctx context.Context, directory, startAfter string, limit int) ([]Object, error) {
-	return runGuarded(ctx, b, "list", directory, func(ctx context.Context, _ *guardedCall) ([]Object, error) {
-		return b.backend.ListObjects(ctx, directory, startAfter, limit)
+	return runGuarded(ctx, b, "list", directory, func(ctx context.Context, call *guardedCall) ([]Object, error) {
+		return b.backend.ListObjects(context.WithValue(ctx, listingCallKey{}, call), directory, startAfter, limit)
 	})
 }
 

@@ -152,3 +152,10 @@ func TestS3MissingBucketIsNoMissingObject(t *testing.T) {
 		require.Equal(t, !isMissing, objectstore.IsRequestFailure(err), "body %q gives %v", body, err)
 	}
 }
+
+func TestS3DeleteAcceptsStatus200WithoutABody(t *testing.T) {
+	bucket, _ := openMockBucket(t, objectstore.Options{}, respondWith(200, ""))
+	require.NoError(t, bucket.DeleteObject(t.Context(), "a"))
+	bucket, _ = openMockBucket(t, objectstore.Options{}, respondWith(200, "<html>no backend</html>"))
+	require.Error(t, bucket.DeleteObject(t.Context(), "a"))
+}

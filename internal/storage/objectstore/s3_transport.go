@@ -29,7 +29,13 @@ func (t checkedTransport) RoundTrip(request *http.Request) (*http.Response, erro
 		// Without a code, the library assumes NoSuchKey.
 		expectedElement = "<Code>"
 	case response.StatusCode == http.StatusOK && request.URL.Query().Has("list-type"):
+		recordListingProgress(request.Context())
 		expectedElement = "<ListBucket"
+	case response.StatusCode == http.StatusOK && request.Method == http.MethodDelete && response.ContentLength == 0:
+		response.StatusCode = http.StatusNoContent // The library accepts no other status.
+		return response, nil
+	case response.StatusCode == http.StatusOK && request.Method == http.MethodDelete:
+		expectedElement = "<Delete"
 	default:
 		return response, nil
 	}
