@@ -59,29 +59,35 @@ func (c Client) OpenLatestStart(ctx context.Context) (io.ReadCloser, error) {
 }
 
 // deferArchivedChunks moves the end of the ledger past what the peer has found in the archive, without contacting the
-// archive. A ledger that the peer's own files continue keeps its chunks. The next root check covers the header.
+// archive. A ledger that the peer's own files continue keeps its chunks, unless no peer supplies its next version.
+// The next root check covers the header.
 func (s *session) deferArchivedChunks(ctx context.Context) error {
 	peer, isArchiving := s.peer.(archivingPeer)
 	if !s.HasArchive || !isArchiving {
 		return nil
 	}
-	if !s.chunks.IsNew() {
+	isAtGap := s.mustDefer && s.unservedVersion > s.chunks.GetLastID().Version
+	if !s.chunks.IsNew() && !isAtGap {
 		if holding, err := queryHolding(ctx, s.peer, HoldingQuery{}); err == nil && holding.FirstVersion <= s.chunks.GetLastID().Version+1 {
 			return nil
 		}
 	}
 	start, err := s.fetchChunkHeader(ctx, peer.OpenLedgerStart)
 	isArchived := err == nil
-	if deferring, isDeferring := s.peer.(deferringPeer); isDeferring && err != nil {
-		// A peer that has deferred chunks itself says nothing about the archive.
-		if holding, holdingErr := queryHolding(ctx, s.peer, HoldingQuery{}); holdingErr == nil && holding.IsDeferred {
-			start, err = s.fetchChunkHeader(ctx, deferring.OpenRecentStart)
-		}
+	// A peer that has deferred chunks itself, or whose archive has an alarm, says nothing about the archive.
+	needsRecentStart := isAtGap && start.Tree.GetSize() <= s.chunks.GetLastID().Version
+	if err != nil && !needsRecentStart {
+		holding, holdingErr := queryHolding(ctx, s.peer, HoldingQuery{})
+		needsRecentStart = holdingErr == nil && holding.IsDeferred
 	}
-	if err != nil || start.Tree.GetSize() <= s.chunks.GetLastID().Version && !s.chunks.IsNew() {
+	if deferring, isDeferring := s.peer.(deferringPeer); isDeferring && needsRecentStart {
+		start, err = s.fetchChunkHeader(ctx, deferring.OpenRecentStart)
+		isArchived = false
+	}
+	if err != nil || start.Tree.GetSize() <= s.chunks.GetLastID().Version && !s.chunks.IsNew() && !isAtGap {
 		return err
 	}
-	if latest, err := s.fetchChunkHeader(ctx, peer.OpenLatestStart); err == nil {
+	if latest, err := s.fetchChunkHeader(ctx, peer.OpenLatestStart); err == nil && latest.Tree.GetSize() > start.Tree.GetSize() {
 		start = latest
 	}
 	if start.Tree.GetSize() <= s.chunks.GetLastID().Version {

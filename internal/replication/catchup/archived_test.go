@@ -55,3 +55,17 @@ type latestStartPeer struct{ *Source }
 func (p latestStartPeer) OpenLatestStart(context.Context) (io.ReadCloser, error) {
 	return p.openChunkHeader(p.chunks.GetLastID().Version)
 }
+
+func TestReceiverWithAnArchiveDefersAChunkThatNoPeerHas(t *testing.T) {
+	h, source, peer := newDeferringFixture(t)
+	lost := source.chunks.ListSealedChunks()[4]
+	require.NoError(t, source.options.FS.Remove(source.getPath("ledger", lost.String())))
+	node := h.newNode(t, 0)
+	options := node.getOptions(peer, peer)
+	options.HasArchive = true
+	require.NoError(t, Run(t.Context(), options))
+	node.openFiles()
+	require.GreaterOrEqual(t, node.chunks.GetLastDeferredVersion(), lost.LastVersion)
+	require.Equal(t, source.committed.GetPosition(), node.committed.GetPosition())
+	node.closeFiles()
+}

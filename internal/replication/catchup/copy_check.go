@@ -169,6 +169,26 @@ func (c *CopyCheck) CheckVersions(ctx context.Context, last ledger.Version) erro
 	return c.checkDetachedChunks(ctx, staying, leaving)
 }
 
+// CheckArchivedCopies is for versions through AcceptedLossVersion. It requires the archived copy of each chunk through version
+// last that a member shows intact. It fails unless every member has answered in full, or one has and the others are no longer awaited.
+func (c *CopyCheck) CheckArchivedCopies(ctx context.Context, last ledger.Version) error {
+	members := slices.DeleteFunc(c.surveyMembers(ctx, c.Members, last), func(member *memberCopies) bool { return member.isSilent() && !member.isAwaited })
+	if len(members) == 0 || last > c.AcceptedLossVersion {
+		return fmt.Errorf("%w: %d members answer for version %d, and accept_loss_through is %d", ErrTooFewCopies, len(members), last, c.AcceptedLossVersion)
+	}
+	versions := chunkstore.VersionRange{First: c.getFirstHeldVersion(members), Last: last}
+	for _, member := range members {
+		c.verifyMember(ctx, member, versions)
+	}
+	// No number of copies on members replaces the archived one.
+	for _, held := range (&CopyCheck{RequiredCount: math.MaxInt}).listShortfalls(members, nil, versions) {
+		if err := c.VerifyArchive(ctx, held.VersionRange); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // checkDetachedChunks applies the rule to the detached chunks of leaving.
 func (c *CopyCheck) checkDetachedChunks(ctx context.Context, staying []*memberCopies, leaving *memberCopies) error {
 	for _, versions := range leaving.Detached {

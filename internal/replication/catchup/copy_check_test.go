@@ -122,3 +122,23 @@ func TestLossOfTheIncompleteMarkerPrunesNothing(t *testing.T) {
 	}
 	node.requireEqual(source)
 }
+
+func TestAcceptedLossRequiresTheArchivedCopyOfEveryHeldChunk(t *testing.T) {
+	f := newCopyFixture(t)
+	lost := f.sealed[4]
+	require.NoError(t, f.nodes[0].options.FS.Remove(f.nodes[0].getPath("ledger", lost.String())))
+	missingVersion := lost.FirstVersion
+	check := CopyCheck{Members: []Holder{f.holders[0], silentHolder{}}, FirstAvailableVersion: 1, VerifyArchive: func(_ context.Context, versions chunkstore.VersionRange) error {
+		if versions.First <= missingVersion && missingVersion <= versions.Last {
+			return ledger.ErrCorrupt
+		}
+		return nil
+	}}
+	require.ErrorIs(t, check.CheckArchivedCopies(t.Context(), f.last), ErrTooFewCopies)
+	check.AcceptedLossVersion = f.last
+	require.NoError(t, check.CheckArchivedCopies(t.Context(), f.last))
+	missingVersion = f.last
+	require.ErrorIs(t, check.CheckArchivedCopies(t.Context(), f.last), ledger.ErrCorrupt)
+	missingVersion, check.Members = lost.FirstVersion, f.holders[:2]
+	require.ErrorIs(t, check.CheckArchivedCopies(t.Context(), f.last), ledger.ErrCorrupt, "a member has the chunk")
+}

@@ -32,6 +32,7 @@ func (s *session) extendLedger(ctx context.Context, version ledger.Version, expe
 func (s *session) copyLedger(ctx context.Context, version ledger.Version) error {
 	if s.chunks.GetLastID().Version < version {
 		if err := s.deferArchivedChunks(ctx); err != nil {
+			s.unservedVersion = s.chunks.GetLastID().Version + 1
 			return err
 		}
 		if err := s.deferOldChunks(ctx); err != nil {
@@ -42,6 +43,7 @@ func (s *session) copyLedger(ctx context.Context, version ledger.Version) error 
 		s.startStep("copying ledger versions %d to %d", first, version)
 		s.firstUnconfirmedVersion = cmp.Or(s.firstUnconfirmedVersion, first)
 		if err := s.fetchFrames(ctx, first, version); err != nil {
+			s.unservedVersion = first
 			return fmt.Errorf("copy ledger versions %d to %d: %w", first, version, err)
 		}
 	}

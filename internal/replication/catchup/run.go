@@ -84,6 +84,9 @@ type receiver struct {
 	// firstUnconfirmedVersion, unless 0, starts the copied frames that no root covers yet. mismatchCount peers have sent some that gave a wrong root.
 	firstUnconfirmedVersion ledger.Version
 	mismatchCount           int
+	// unservedVersion starts the last copy of frames that failed. mustDefer is set once no peer has supplied that version.
+	unservedVersion ledger.Version
+	mustDefer       bool
 
 	// mutex guards progress and the lease fields of a session, and serializes the callbacks of Options.
 	mutex    sync.Mutex
@@ -115,7 +118,13 @@ func Run(ctx context.Context, options Options) (err error) {
 			return err
 		}
 	}
-	if err := tryPeers(ctx, r.orderPeers(ctx), func(peer Peer) error { return (&session{receiver: r, peer: peer}).copyStateWithRetries(ctx) }); err != nil {
+	copyState := func(peer Peer) error { return (&session{receiver: r, peer: peer}).copyStateWithRetries(ctx) }
+	err = tryPeers(ctx, r.orderPeers(ctx), copyState)
+	if errors.Is(err, ErrNoSource) && r.HasArchive && r.unservedVersion > r.chunks.GetLastID().Version {
+		r.mustDefer = true
+		err = tryPeers(ctx, r.orderPeers(ctx), copyState)
+	}
+	if err != nil {
 		return err
 	}
 	return r.staging.removeAll()

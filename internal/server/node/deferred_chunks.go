@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"time"
 
@@ -13,7 +12,6 @@ import (
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/replication/catchup"
 	"hubbard.example/ledgerkv/internal/replication/membership"
-	"hubbard.example/ledgerkv/internal/storage/archive"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -49,32 +47,12 @@ func (n *Node) attachChunkReader(ctx context.Context, current *instance) {
 	chunks := current.replica.GetChunks()
 	peers := catchup.NewPeerChunks(ctx, func() []catchup.Peer { return n.listPeers(current.getStatus().LeaderID) })
 	if n.archive != nil {
-		chunks.SetArchive(chunkReader{n.archive.newReader(ctx, current), peers, func() bool { return chunks.IsIncomplete() && n.archive.archiver.LacksRecords() }})
+		chunks.SetArchive(&chunkReader{
+			archiveReader: n.archive.newReader(ctx, current), peers: peers, isIncomplete: chunks.IsIncomplete, isArchiveImpaired: n.archive.archiver.IsImpaired,
+		})
 	} else if chunks.IsIncomplete() {
 		chunks.SetArchive(peers)
 	}
-}
-
-// chunkReader implements chunkstore.Archive for a node with an archive.
-type chunkReader struct {
-	*archive.Reader
-	peers      chunkstore.Archive
-	needsPeers func() bool
-}
-
-func (r chunkReader) selectSource() chunkstore.Archive {
-	if r.needsPeers() {
-		return r.peers
-	}
-	return r.Reader
-}
-
-func (r chunkReader) OpenChunk(version ledger.Version) (ledger.ChunkName, *io.SectionReader, error) {
-	return r.selectSource().OpenChunk(version)
-}
-
-func (r chunkReader) ReportDamage(name ledger.ChunkName, err error) {
-	r.selectSource().ReportDamage(name, err)
 }
 
 // newPeerCopyCheck requires a majority, so that the deferred chunks survive the loss of any minority of disks.
@@ -215,7 +193,8 @@ func (c *deferredCopier) mayOmitRest(ctx context.Context, hasCopyFailed bool) bo
 		return false
 	}
 	isRetained := chunks.CountSealedChunks() < c.archive.archiver.GetRetainedChunkCount()
-	return last < first || (!isRetained || hasCopyFailed) && check.VerifyArchive(ctx, chunkstore.VersionRange{First: first, Last: last}) == nil
+	return last < first || (!isRetained || hasCopyFailed) && check.VerifyArchive(ctx, chunkstore.VersionRange{First: first, Last: last}) == nil ||
+		hasCopyFailed && check.CheckArchivedCopies(ctx, last) == nil
 }
 
 // reportMissingChunks starts the repair of the files that were gone at the start, which a scrub may reach only after days.

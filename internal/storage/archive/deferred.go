@@ -13,21 +13,18 @@ import (
 // errNotTrusted fails a verification that would only wait for the archive, or repeat an alarm.
 var errNotTrusted = errors.New("it is unreachable, has an alarm or has not been inspected")
 
-// LacksRecords reports whether an alarm shows that the archive cannot supply every record.
-func (a *Archiver) LacksRecords() bool {
+// IsImpaired reports whether the archive lacks records, or failed its last inspection.
+func (a *Archiver) IsImpaired() bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	return a.lacksRecordsLocked()
+	return a.lacksRecordsLocked() || !a.unreachableSince.IsZero()
 }
 
 // VerifyVersions reads the archived chunks that hold versions, and authenticates them against the
 // Merkle tree of replica. Damage to a chunk of which replica has no copy raises an alarm.
 // It skips the chunks in earlier, which may be nil, and adds those that it reads.
 func (a *Archiver) VerifyVersions(ctx context.Context, replica Replica, versions chunkstore.VersionRange, earlier *VerifiedChunks) error {
-	a.mutex.Lock()
-	isTrusted := a.hasInspected.Load() && !a.lacksRecordsLocked() && a.unreachableSince.IsZero()
-	a.mutex.Unlock()
-	if !isTrusted {
+	if !a.hasInspected.Load() || a.IsImpaired() {
 		return errNotTrusted
 	}
 	reader := &scrubber{session: &session{Archiver: a, Replica: replica}, throttle: a.options.NewThrottle(ctx, TransferPrune)}
