@@ -3,6 +3,7 @@ package tests
 import (
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -34,6 +35,15 @@ func TestLedgerWithoutHistoryIsBackedUpFromItsStartAndBetweenSnapshotPoints(t *t
 	require.Less(t, runJSONCommand[backup.Result](ctx, t, listBackupArguments(child, location)...).FirstRestorableVersion, early)
 	runCommand(ctx, t, listDryRunArguments(t, child, "restore", location, "--to", fmt.Sprint(early))...)
 
+	// The oldest snapshot loses its signature, as it does when its signers are replaced.
+	first := runJSONCommand[backup.Result](ctx, t, listBackupArguments(child, location)...)
+	editFile(t, findPaths(t, location, first.LedgerID, "snapshots", "*")[0], func(content []byte) []byte {
+		return []byte(strings.Replace(string(content), `"statement"`, `"ignored"`, 1))
+	})
+	reported := runJSONCommand[backup.Result](ctx, t, listBackupArguments(child, location)...).FirstRestorableVersion
+	require.Greater(t, reported, first.FirstRestorableVersion, "an unsigned snapshot is reported as restorable")
+	runCommand(ctx, t, listDryRunArguments(t, child, "restore", location, "--to", fmt.Sprint(reported))...)
+
 	// Every 1,024 chunks end at a flush point, so the first snapshot point expires.
 	child = start(1<<40, 1<<10)
 	connection := connectToCluster(t, child.GetClientOptions())
@@ -47,6 +57,32 @@ func TestLedgerWithoutHistoryIsBackedUpFromItsStartAndBetweenSnapshotPoints(t *t
 	restored := runJSONCommand[backup.RestoreResult](ctx, t, listDryRunArguments(t, child, "restore", location)...)
 	require.GreaterOrEqual(t, restored.Parent.TransactionID.Version, last)
 	require.NotZero(t, restored.SnapshotVersion)
+
+	// The command of commit 1ef112a sends no Ledger-Snapshot, and cannot copy a flush point.
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, child.Nodes[0].Endpoint+"/v1/backup", nil)
+	require.NoError(t, err)
+	request.Header.Set("Ledger-Max-Cluster-Version", "2")
+	clientOptions := child.GetClientOptions()
+	response, err := clientOptions.NewHTTPClient(1).Do(request)
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	require.Equal(t, http.StatusServiceUnavailable, response.StatusCode, "the caller cannot use this plan")
+}
+
+func TestExtractRefusesAGap(t *testing.T) {
+	t.Parallel()
+	ctx, location, output := newContext(t), t.TempDir(), filepath.Join(t.TempDir(), "ledger")
+	cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 1, ChunkSizeBytes: 1 << 10})
+	writeDocuments(ctx, t, cluster, 8)
+	runCommand(ctx, t, listBackupArguments(cluster, location)...)
+	path := findPaths(t, location, "*", "ledger", "*.chunk")[1]
+	lost, _ := ledger.ParseChunkName(filepath.Base(path))
+	require.NoError(t, os.Remove(path))
+	arguments := []string{"audit", "extract", output, "--archive", location}
+	for _, flags := range [][]string{nil, {"--from", fmt.Sprint(lost.FirstVersion)}, {"--to", fmt.Sprint(lost.FirstVersion)}} {
+		require.Contains(t, runFailingCommand(ctx, t, 1, slices.Concat(arguments, flags)...), "no chunk holds versions")
+	}
+	runCommand(ctx, t, append(arguments, "--from", fmt.Sprint(lost.LastVersion+1))...)
 }
 
 func TestRestoreSharesNoChunkThatALaterMemberAttested(t *testing.T) {

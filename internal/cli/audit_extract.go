@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -56,6 +57,9 @@ node's files. The command checks no signature: verify the directory afterwards.`
 			}); len(names) == 0 {
 				return fmt.Errorf("%s has no chunk with the selected versions", source.GetLocation())
 			}
+			if err := checkChunksAreConsecutive(names, versions); err != nil {
+				return fmt.Errorf("%s: %w", source.GetLocation(), err)
+			}
 			if err := extractChunks(command.Context(), source, names, directory); err != nil {
 				return err
 			}
@@ -69,6 +73,23 @@ node's files. The command checks no signature: verify the directory afterwards.`
 	command.Flag("ledger-id").Usage = "`ID` of the ledger in the archive (default: the only one)"
 	command.Flag("to").Usage = "last `version` (default: the last one)"
 	return command
+}
+
+// checkChunksAreConsecutive fails at a gap or an overlap, and if a given end of versions is in no chunk.
+func checkChunksAreConsecutive(names []ledger.ChunkName, versions audit.Range) error {
+	next := min(cmp.Or(versions.From, names[0].FirstVersion), names[0].FirstVersion)
+	for _, name := range names {
+		if name.FirstVersion > next {
+			return fmt.Errorf("no chunk holds versions %d to %d; select the versions on one side with --from or --to", next, name.FirstVersion-1)
+		} else if name.FirstVersion < next {
+			return fmt.Errorf("chunk %s overlaps the chunk that ends at version %d", name, next-1)
+		}
+		next = name.LastVersion + 1
+	}
+	if names[len(names)-1].IsSealed() && versions.To >= next {
+		return fmt.Errorf("no chunk holds versions %d to %d; lower --to", next, versions.To)
+	}
+	return nil
 }
 
 // extractChunks renames a temporary directory, because a partial one would pass for a shorter ledger.

@@ -50,7 +50,7 @@ type Result struct {
 	SignedVersion ledger.Version `json:"signed_version"`
 	// SnapshotVersion is the newest snapshot in the destination, or 0.
 	SnapshotVersion ledger.Version `json:"snapshot_version"`
-	// FirstRestorableVersion is the oldest snapshot in the destination, or 0 if the ledger's records give its state without one.
+	// FirstRestorableVersion is the oldest snapshot in the destination that a restore accepts, or 0 if the ledger's records give its state without one.
 	FirstRestorableVersion ledger.Version `json:"first_restorable_version,omitempty"`
 	// FirstVersion is the first record that this run copied.
 	FirstVersion    ledger.Version `json:"first_copied_version"`
@@ -188,13 +188,34 @@ func (c *copier) completeRun(ctx context.Context, check *chunkCheck) (err error)
 		}
 	}
 	if c.plan.NeedsSnapshot() {
-		versions, err := c.destination.ListSnapshots(ctx)
-		if err != nil {
+		if c.result.FirstRestorableVersion, err = c.findFirstRestorableVersion(ctx); err != nil {
 			return err
 		}
-		c.result.FirstRestorableVersion = slices.Min(append(versions, c.plan.Snapshot.GetVersion()))
 	}
 	return c.destination.ExpireTails(ctx)
+}
+
+// findFirstRestorableVersion returns the oldest snapshot that has its record, and a statement of the current voters.
+func (c *copier) findFirstRestorableVersion(ctx context.Context) (ledger.Version, error) {
+	versions, err := c.destination.ListSnapshots(ctx)
+	for _, version := range versions {
+		if version >= c.plan.Snapshot.GetVersion() || !c.hasRecord(version) {
+			continue
+		}
+		stored, err := c.destination.ReadSnapshot(ctx, version)
+		if err == nil {
+			stored, err = c.destination.SelectStatement(ctx, stored, c.verifier)
+		}
+		if isDamage(err) {
+			continue
+		} else if err != nil {
+			return 0, err
+		}
+		if _, err := stored.OpenStatement(c.verifier); err == nil {
+			return version, nil
+		}
+	}
+	return c.plan.Snapshot.GetVersion(), err
 }
 
 // hasRecord reports whether this run or an earlier one has stored version. The snapshot of a failed or a

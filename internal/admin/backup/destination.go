@@ -73,11 +73,34 @@ func (c *copier) upgradeDestination(ctx context.Context) error {
 	if isUpgraded, err := c.destination.IsUpgraded(ctx); err != nil || isUpgraded {
 		return err
 	}
-	if c.listing.getLastVersion() != 0 && !c.options.UpgradeLocation {
+	if c.listing.getLastVersion() != 0 && !c.options.UpgradeLocation && !c.hasRunAfterUpgrade(ctx) {
 		return errors.New("the cluster is at cluster version 2, and this run would keep release 0.1.0 from restoring or continuing the backups in the location; " +
 			"back up to a new location, or give that up with --upgrade-location")
 	}
 	return c.destination.MarkUpgraded(ctx)
+}
+
+// hasRunAfterUpgrade recognizes a location that an earlier build continued after the finalize step, without a marker:
+// it has the upgrade record, and ends with a run record, which release 0.1.0 does not write. An unreadable location needs consent.
+func (c *copier) hasRunAfterUpgrade(ctx context.Context) bool {
+	if c.listing.lastRun.LastVersion < c.listing.getLastVersion() {
+		return false
+	}
+	stored, err := listStoredLedger(ctx, c.options.Bucket, c.plan.Genesis)
+	if err != nil {
+		return false
+	}
+	isFound := false
+	for first := stored.findStart(math.MaxUint64); first != 0 && err == nil && !isFound; first = stored.findStart(first - 1) {
+		var header ledger.ChunkHeader
+		if header, err = stored.findHeader(ctx, first); err == nil {
+			_, err = stored.readChunk(ctx, &header, math.MaxUint64, func(frame []byte, _ *ledger.ChunkHeader) error {
+				isFound = isFound || getRecordKind(frame) == ledger.KindUpgrade
+				return nil
+			})
+		}
+	}
+	return isFound
 }
 
 func (c *copier) listDestination(ctx context.Context) (err error) {

@@ -13,16 +13,23 @@ const (
 	termMargin = 1 << 20
 	// clockTermModulus bounds what one restore with a wrong clock adds to the term. It is 127 days.
 	clockTermModulus = 1 << 40
+	// recordTermModulus bounds what a clock that is behind the source's newest record adds to that record's time. It is 10.5 s.
+	recordTermModulus = 1 << 20
 )
 
 // selectFirstTerm returns the time of the restore as a term. No ledger's terms grow as fast as that clock, so
 // the result exceeds the terms of every earlier ledger: also those of another restore from the same source.
+// If now precedes newestTime, the time of the source's newest record, that is the better lower bound of the time.
 //
 // Invariant: the result always depends on now, which is all that distinguishes two restores of one source.
-func selectFirstTerm(highestTerm ledger.Term, now time.Time) ledger.Term {
+func selectFirstTerm(highestTerm ledger.Term, newestTime ledger.Timestamp, now time.Time) ledger.Term {
 	clockTerm := ledger.Term(max(now.UnixMicro(), 0) / microsecondsPerTerm)
-	if clockTerm > max(highestTerm, termMargin) {
-		return clockTerm
+	term := clockTerm
+	if recordTerm := ledger.Term(newestTime / microsecondsPerTerm); clockTerm < recordTerm {
+		term = recordTerm + clockTerm%recordTermModulus
+	}
+	if term > max(highestTerm, termMargin) {
+		return term
 	}
 	// This clock is behind, or that of an earlier restore was ahead.
 	return highestTerm + termMargin + clockTerm%clockTermModulus

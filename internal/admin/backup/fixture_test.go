@@ -30,6 +30,8 @@ type testLedger struct {
 	verifier *ledger.Verifier
 	// frames[index] has version index+1.
 	frames [][]byte
+	// recordTime is the time of the next records.
+	recordTime ledger.Timestamp
 }
 
 func newTestLedger(t testing.TB) *testLedger {
@@ -53,7 +55,7 @@ func (l *testLedger) computeRoot(version ledger.Version) ledger.Hash {
 }
 
 func (l *testLedger) appendRecord(record ledger.Record) {
-	record.ID, record.Time = ledger.TransactionID{Term: 2, Version: l.getLastVersion() + 1}, 1
+	record.ID, record.Time = ledger.TransactionID{Term: 2, Version: l.getLastVersion() + 1}, max(l.recordTime, 1)
 	l.frames = append(l.frames, record.AppendFrame(nil))
 }
 

@@ -22,7 +22,7 @@ func (c *historyCopier) isHistoryLost(ctx context.Context, locations []*storedLe
 		}
 		// A run with --skip-history starts at the chunk of its snapshot, and omits the chunk before that.
 		isPreviousListed := slices.ContainsFunc(stored.copies, func(listed chunkCopy) bool { return listed.name.LastVersion == first-1 })
-		isSkipped = isSkipped || first <= stored.completeFromVersion || stored.hasSnapshotInChunk(first) && !isPreviousListed
+		isSkipped = isSkipped || first <= stored.completeFromVersion || !isPreviousListed && (stored.hasSnapshotInChunk(first) || stored.mayHaveExpiredSnapshotInChunk(first))
 	}
 	for index := 0; index < len(c.sources) && !isSkipped; index++ {
 		if listed, err := c.sources[index].list(); err != nil || listed.findStart(first-1) != 0 {
@@ -30,6 +30,13 @@ func (c *historyCopier) isHistoryLost(ctx context.Context, locations []*storedLe
 		}
 	}
 	return false, nil
+}
+
+// mayHaveExpiredSnapshotInChunk is for a run record without its first version. It reports whether the location is what
+// runs with --skip-history and --keep-snapshots leave: a full run stores the first chunk, and snapshots expire oldest first.
+func (s *storedLedger) mayHaveExpiredSnapshotInChunk(first ledger.Version) bool {
+	return s.completedVersion != 0 && s.completeFromVersion == 0 && s.findStart(s.genesis.GetFirstAvailableVersion()) == 0 &&
+		len(s.snapshotVersions) > 1 && s.snapshotVersions[0] > first
 }
 
 // canExtendHistory reports whether a source has the chunk before the first one of parent.

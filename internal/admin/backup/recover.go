@@ -52,6 +52,8 @@ type recovery struct {
 	parent *parentState
 	// candidates holds the survivors, the most up-to-date first.
 	candidates []*Survivor
+	// preferred is the survivor in PreferredDirectory, or nil.
+	preferred *Survivor
 	// stored lists HistoryBuckets, which also supply the records and snapshots that the survivors lack.
 	stored []*storedLedger
 	copies *ledgerCopies

@@ -28,16 +28,19 @@ func (r *recovery) orderSurvivors() error {
 		if index < 0 {
 			return fmt.Errorf("%w: --prefer is %q, expected one of the data directories %q", provision.ErrInvalidOptions, r.PreferredDirectory, r.Directories)
 		}
-		// A log that continues the preferred one is on the same side of every conflict.
-		end := r.candidates[index].log.End
-		index = slices.IndexFunc(r.candidates, func(s *Survivor) bool {
-			return s == r.candidates[index] || s.hasEntry(end) && (s.log.End.Term == end.Term || s.log.CommitIndex > end.Index)
-		})
+		r.preferred = r.candidates[index]
+		index = slices.IndexFunc(r.candidates, func(s *Survivor) bool { return !r.contradictsPreferredLog(s) })
 		preferred := r.candidates[index]
 		r.candidates = slices.Insert(slices.Delete(r.candidates, index, index+1), 0, preferred)
 	}
 	r.result.SourceID = r.candidates[0].NodeID
 	return nil
+}
+
+// contradictsPreferredLog reports whether --prefer gives up the records of s. It does not if the
+// log of s continues the preferred one, or has committed the index at which that ends.
+func (r *recovery) contradictsPreferredLog(s *Survivor) bool {
+	return r.preferred != nil && s != r.preferred && !s.hasEntry(r.preferred.log.End) && s.log.CommitIndex < r.preferred.log.End.Index
 }
 
 // findLogLoss returns nil unless damage may hide the end of a log, and no log with a known end reaches as far.
@@ -86,7 +89,7 @@ func (r *recovery) checkConflictsDecided() error {
 	signed, _ := r.Genesis.ParseNote(r.parent.store.GetPosition().CheckpointNote)
 	for _, survivor := range r.candidates {
 		first := survivor.Conflict
-		if first == nil || first.Version <= signed.Version || r.PreferredDirectory != "" {
+		if first == nil || first.Version <= signed.Version || r.contradictsPreferredLog(survivor) {
 			continue
 		}
 		// Every committed record precedes a committed entry of a later term, and each version commits once.

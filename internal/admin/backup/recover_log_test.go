@@ -106,3 +106,16 @@ func TestRecoverNeverChoosesBetweenConflictingLogs(t *testing.T) {
 		require.NotNil(t, result.Survivors[0].Conflict)
 	}
 }
+
+func TestPreferringAStaleSurvivorDropsNoLogThatContinuesIt(t *testing.T) {
+	source := newTestLedger(t).extendLedger(2, 'a')
+	shared := loggedWrite{2, "shared"}
+	stale, newer := source.writeLoggingSurvivor(0, shared), source.writeLoggingSurvivor(0, shared, loggedWrite{3, ""}, loggedWrite{3, "acknowledged"})
+	options := RecoverOptions{PreferredDirectory: stale}
+	result, err := source.recoverDirectories(options, stale, newer)
+	require.NoError(t, err)
+	require.Equal(t, ledger.TransactionID{Term: 3, Version: 23}, result.Parent.TransactionID)
+
+	_, err = source.recoverDirectories(options, stale, newer, source.writeLoggingSurvivor(0, shared, loggedWrite{2, "other"}))
+	require.ErrorIs(t, err, errLogsConflict, "both logs continue the preferred one")
+}

@@ -2,10 +2,12 @@ package backup
 
 import (
 	"io"
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"hubbard.example/ledgerkv/internal/storage/archive"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -65,6 +67,32 @@ func TestRestoreGivesUpHistoryOnlyWithConsent(t *testing.T) {
 	}
 }
 
+func TestGapBeforeAnExpiredSnapshotNeedsNoConsent(t *testing.T) {
+	source := newTestLedger(t).extendLedger(20, 'a')
+	for description, testCase := range map[string]struct {
+		removedIndexes   []int
+		snapshotVersions []ledger.Version
+		expected         bool
+	}{
+		"no run was a full one":        {[]int{0, 2}, []ledger.Version{190, 200}, false},
+		"a full run stored chunk 0":    {[]int{2}, []ledger.Version{190, 200}, true},
+		"an older snapshot is present": {[]int{0, 2}, []ledger.Version{40, 200}, true},
+		"the previous chunk is listed": {[]int{0}, []ledger.Version{190, 200}, true},
+	} {
+		location := newTestLocation(source)
+		for _, index := range testCase.removedIndexes {
+			location.replaceChunk(location.chunks[index].name, nil)
+		}
+		stored, err := listStoredLedger(t.Context(), openTestBucket(t, location.directory), source.genesis)
+		require.NoError(t, err)
+		stored.completeFromVersion, stored.snapshotVersions = 0, testCase.snapshotVersions
+		copier := &historyCopier{genesis: source.genesis, sources: []chunkSource{newArchivedChunkSource(t.Context(), stored.archive, source.genesis)}}
+		actual, err := copier.isHistoryLost(t.Context(), []*storedLedger{stored}, location.chunks[3].name.FirstVersion)
+		require.NoError(t, err)
+		require.Equal(t, testCase.expected, actual, description)
+	}
+}
+
 func TestRestoreOutlastsTheBackupsThatDeleteItsTail(t *testing.T) {
 	location := newTestLocation(newTestLedger(t).extendLedger(14, 'a'))
 	bucket := openTestBucket(t, location.directory)
@@ -83,4 +111,28 @@ func TestRestoreOutlastsTheBackupsThatDeleteItsTail(t *testing.T) {
 	result, err := restoreLocation(t.Context(), RestoreOptions{Target: location.newDryRun(), Bucket: bucket, Genesis: location.genesis}, stored, location.verifier)
 	require.NoError(t, err)
 	require.EqualValues(t, 140, result.SignedVersion)
+}
+
+func TestLocationWithARunAfterTheUpgradeNeedsNoConsent(t *testing.T) {
+	before := newTestLedger(t).extendLedger(5, 'a')
+	after := before.extendLedger(1, 'a')
+	after.appendRecord(ledger.Record{Kind: ledger.KindUpgrade, Payload: []byte(`{"cluster_version":2}`)})
+	after = after.extendLedger(8, 'b')
+	for description, testCase := range map[string]struct {
+		source                 *testLedger
+		hasRunRecord, expected bool
+	}{
+		"a run before the upgrade": {before, true, false},
+		"a run after the upgrade":  {after, true, true},
+		"a job of release 0.1.0":   {after, false, false},
+	} {
+		location := newTestLocation(testCase.source)
+		if !testCase.hasRunRecord {
+			require.NoError(t, os.Remove(location.listPaths("runs/*")[0]))
+		}
+		c := &copier{options: Options{Bucket: openTestBucket(t, location.directory)}, plan: archive.NewBackupPlan(location.genesis, "lease")}
+		c.destination.Archive = archive.New(c.options.Bucket, location.genesis.LedgerID)
+		require.NoError(t, c.listDestination(t.Context()))
+		require.Equal(t, testCase.expected, c.hasRunAfterUpgrade(t.Context()), description)
+	}
 }

@@ -71,8 +71,9 @@ type parentState struct {
 	stateWriter
 	root ledger.Hash
 	kept keptCheckpoint
-	// highestTerm also covers the records that are discarded.
+	// highestTerm and newestTime also cover the records that are discarded.
 	highestTerm ledger.Term
+	newestTime  ledger.Timestamp
 	principals  discardedPrincipals
 	// archiveBucket is the new cluster's archive, which is often the old one's too, or nil.
 	archiveBucket objectstore.Bucket
@@ -186,7 +187,7 @@ func (p *parentState) describeState(genesis *ledger.Genesis) (*NewLedger, error)
 		return nil, err
 	}
 	position := p.store.GetPosition()
-	p.highestTerm = max(p.highestTerm, position.Log.Term)
+	p.highestTerm, p.newestTime = max(p.highestTerm, position.Log.Term), max(p.newestTime, position.Time)
 	if genesis.Parent != nil {
 		p.highestTerm = max(p.highestTerm, genesis.Parent.FirstTerm)
 	}
@@ -200,7 +201,7 @@ func (p *parentState) describeState(genesis *ledger.Genesis) (*NewLedger, error)
 	return &NewLedger{
 		Parent: ledger.Parent{
 			LedgerID: genesis.LedgerID, TransactionID: position.LastID, TreeRoot: p.root.String(),
-			StateDigest: position.Digest.String(), KeyCount: position.KeyCount, FirstTerm: selectFirstTerm(p.highestTerm, time.Now()),
+			StateDigest: position.Digest.String(), KeyCount: position.KeyCount, FirstTerm: selectFirstTerm(p.highestTerm, p.newestTime, time.Now()),
 			Genesis: genesis, Chain: position.Chain,
 		},
 		ParentTime:      time.UnixMicro(int64(position.Time)).UTC(),

@@ -107,7 +107,7 @@ func (s *backupService) PlanBackup(ctx context.Context, maxClusterVersion ledger
 		Directory: filepath.Join(s.node.options.DataDirectory, datadir.BackupDirectoryName, plan.LeaseID),
 	}
 	// No record has the outcomes that a restore inherited. Release 0.1.0 cannot have the voters sign a flush point.
-	acceptsFlushPoint := (plan.Genesis.Parent != nil || selection == archive.SelectAny) && maxClusterVersion >= ledger.ClusterVersion2
+	acceptsFlushPoint := (plan.Genesis.Parent != nil && selection != archive.SelectDefault || selection == archive.SelectAny) && maxClusterVersion >= ledger.ClusterVersion2
 	for isFlushPending := true; err == nil && isFlushPending; {
 		err = current.readStore(func(committed *store.Store) (err error) {
 			durableVersion, _, _ := committed.GetDurableRoot()
@@ -118,6 +118,10 @@ func (s *backupService) PlanBackup(ctx context.Context, maxClusterVersion ledger
 		if err == nil && isFlushPending && !timing.SleepContext(ctx, flushPollInterval) {
 			err = fmt.Errorf("%w while the node writes its first snapshot", cluster.ErrTimeout)
 		}
+	}
+	if err == nil && selection == archive.SelectDefault && maxClusterVersion >= ledger.ClusterVersion2 && plan.NeedsSnapshot() && plan.Snapshot.GetVersion() == 0 {
+		err = fmt.Errorf("%w: a backup of this restored ledger needs a snapshot, the node retains no snapshot point, and a caller without the header "+
+			"Ledger-Snapshot copies no flush point; upgrade the backup command", cluster.ErrUnavailable)
 	}
 	if err == nil {
 		err = s.node.ledger.readChunks(current, func(chunks *chunkstore.Store) error {

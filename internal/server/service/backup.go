@@ -1,7 +1,6 @@
 package service
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -35,8 +34,8 @@ type BackupBackend interface {
 
 // PlanBackup retains a snapshot, and returns the files and versions that a backup must copy.
 func (s *Service) PlanBackup(call *Call, maxClusterVersion ledger.ClusterVersion, selectionText string) (*archive.BackupPlan, *Error) {
-	selection := cmp.Or(archive.SnapshotSelection(selectionText), archive.SelectNewest)
-	if selection != archive.SelectNewest && selection != archive.SelectOldest && selection != archive.SelectAny {
+	selection := archive.SnapshotSelection(selectionText)
+	if selection != archive.SelectDefault && selection != archive.SelectNewest && selection != archive.SelectOldest && selection != archive.SelectAny {
 		return nil, NewError(CodeInvalidRequest, "header Ledger-Snapshot is %.40q, expected newest, oldest or any", selection)
 	}
 	plan, err := s.backups.PlanBackup(call, maxClusterVersion, selection)

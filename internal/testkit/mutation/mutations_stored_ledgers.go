@@ -1,0 +1,35 @@
+package main
+
+import "hubbard.example/ledgerkv/internal/testkit/overlay"
+
+// These mutations misjudge what a backup, an archive, a peer or a survivor can supply.
+func init() {
+	register := func(name, file, oldText, newText, packagePath, test, expectedFailure string) {
+		registerMutations(mutation{
+			name: "stored-ledger/" + name, edits: []overlay.Replacement{replaceText(file, oldText, newText)},
+			packagePath: packagePath, test: test, expectedFailure: expectedFailure,
+		})
+	}
+	const (
+		backupPackage, catchupPackage = "./internal/admin/backup", "./internal/replication/catchup"
+		restoredLedgerTest            = "TestLedgerWithoutHistoryIsBackedUpFromItsStartAndBetweenSnapshotPoints"
+	)
+	register("term-ignores-records", "admin/backup/first_term.go", "clockTerm < recordTerm", "false",
+		backupPackage, "TestRestoreTakesItsTermFromKeptAndDiscardedRecords", "precedes the newest record")
+	register("prefer-drops-continuation", "admin/backup/recover_conflicts.go", "!s.hasEntry(r.preferred.log.End) && ", "",
+		backupPackage, "TestPreferringAStaleSurvivorDropsNoLogThatContinuesIt", "Not equal")
+	register("expired-snapshot-is-loss", "admin/backup/history_loss.go", "return s.completedVersion != 0 &&", "return false &&",
+		backupPackage, "TestGapBeforeAnExpiredSnapshotNeedsNoConsent", "no run was a full one")
+	register("unsigned-snapshot-reported", "admin/backup/backup.go", "stored.OpenStatement(c.verifier); err == nil", "stored.OpenStatement(c.verifier); true || err == nil",
+		"./tests", restoredLedgerTest, "reported as restorable")
+	register("flush-point-for-any-caller", "server/node/backup.go", " && selection != archive.SelectDefault", "",
+		"./tests", restoredLedgerTest, "cannot use this plan")
+	register("extract-across-gap", "cli/audit_extract.go", "checkChunksAreConsecutive(names, versions); err != nil", "checkChunksAreConsecutive(names, versions); false",
+		"./tests", "TestExtractRefusesAGap", "Not equal")
+	register("lost-chunk-not-deferred", "replication/catchup/run.go", "r.mustDefer = true", "",
+		catchupPackage, "TestReceiverWithAnArchiveDefersAChunkThatNoPeerHas", "no peer can supply")
+	register("loss-not-accepted", "replication/catchup/copy_check.go", " || last > c.AcceptedLossVersion", "",
+		catchupPackage, "TestAcceptedLossRequiresTheArchivedCopyOfEveryHeldChunk", "too few copies")
+	register("peers-not-asked", "server/node/chunk_reader.go", "{r.archiveReader, r.peers}", "{r.archiveReader}",
+		"./internal/server/node", "TestDeferredChunkIsReadFromAnySourceThatHasIt", "the archive fails to")
+}

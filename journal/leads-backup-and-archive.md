@@ -1,0 +1,16 @@
+# Leads in backups and the archive
+
+| Lead | Result |
+|---|---|
+| A snapshot with an altered `format_version` is never replaced | By reading, it cannot occur: `Archive.readJSON` reports an unknown version as damage to a running node |
+| `audit verify` reads a chunk again without comparing it | By reading, it cannot occur: `confirmTrust` requires the same root after the second read |
+| `recover` picks the higher term, or drops a log without its manifest | Fixed earlier: `TestRecoverNeverChoosesBetweenConflictingLogs` and `TestRecoverReadsALogBeyondItsDamage` |
+| The claim of a killed uploader delays a required snapshot | By reading, `isUploader` ignores the claim of a member that is not live, and shortens its wait for a required snapshot |
+| Takeover timers restart with the process | Open, and not reproduced. The first live member has no timer for chunks and attestations, so a stall needs that member to be live and unable to upload while every other one restarts within its delay |
+| `TestS3ArchiveThatHangs` failed once | The cause is still unknown |
+
+## A job of 0.1.0 after the finalize step
+
+The case `old_backup_job_after_finalize_prevents_old_restore` stays open. Release 0.1.0 fails to restore a location with the upgrade record, also with `--to`.
+A backup of any later write must hold that record, because the Merkle tree covers it. So the job must either fail or end that release's restore of its location.
+The case `old_backup_job_after_new_backup` requires that the same job, on the same location, succeeds and stores the last write. No node satisfies both, and current backups matter more.
