@@ -24,7 +24,8 @@ func (a *Archiver) IsImpaired() bool {
 // Merkle tree of replica. Damage to a chunk of which replica has no copy raises an alarm.
 // It skips the chunks in earlier, which may be nil, and adds those that it reads.
 func (a *Archiver) VerifyVersions(ctx context.Context, replica Replica, versions chunkstore.VersionRange, earlier *VerifiedChunks) error {
-	if !a.hasInspected.Load() || a.IsImpaired() {
+	isTrusted := a.hasInspected.Load() && !a.IsImpaired()
+	if !isTrusted {
 		return errNotTrusted
 	}
 	reader := &scrubber{session: &session{Archiver: a, Replica: replica}, throttle: a.options.NewThrottle(ctx, TransferPrune)}
