@@ -51,3 +51,21 @@ func TestClosedConnectionEndsTheWaitOfItsRead(t *testing.T) {
 		require.Contains(t, string(response), http.StatusText(http.StatusGatewayTimeout))
 	}
 }
+
+func TestWaitForAFutureVersionLosesItsMemory(t *testing.T) {
+	node := startCluster(newContext(t), t, localcluster.Options{NodeCount: 1}).Nodes[0]
+	// Each scan reserves 30 MiB, so some wait for memory.
+	const scanCount = 12
+	results := make(chan error, scanCount)
+	for range scanCount {
+		connection, err := net.Dial("tcp", strings.TrimPrefix(node.Endpoint, "http://"))
+		require.NoError(t, err)
+		defer connection.Close()
+		fmt.Fprint(connection, "GET /v1/kv?limit=10000&timeout=20s&as_of=1000.1000000 HTTP/1.1\r\nHost: localhost\r\n\r\n")
+		go func() {
+			_, err := connection.Read(make([]byte, 1))
+			results <- err
+		}()
+	}
+	require.ErrorIs(t, <-results, io.EOF, "a holder must lose its connection before a waiter gets 429")
+}
