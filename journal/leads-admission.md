@@ -9,4 +9,4 @@ Model testers reported these leads.
 | Pooled stream arenas are not counted | A group reserves its retained buffers, or drops them | `httpapi/TestPooledGroupReservesItsRetainedBuffers` |
 | Redo states are not counted | Each of four could take half of the indexes' memory. Their sum is now bounded by that memory | `history/TestRedoStatesShareOneLimit` |
 | EMFILE gives clients 500 | It gives 503 | `httpapi/TestLackOfDescriptorsIsUnavailable` |
-| A lack of descriptors during a flush ends the process | The supervisor [reopens the replica](bug-file_lost_under_running_node.md) for that class of error. A real flush without descriptors was not run | `node/TestLackOfDescriptorsReopensTheReplica` |
+| A lack of descriptors during a flush ends the process | The supervisor [reopens the replica](bug-file_lost_under_running_node.md) for that class of error. A node survived 50 s of writes while its open-file limit was repeatedly lowered to 3. The failures seen were in the WAL and the chunks, and none in a flush | `node/TestLackOfDescriptorsReopensTheReplica` |
