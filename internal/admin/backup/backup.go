@@ -159,15 +159,16 @@ func (c *copier) selectOldestSnapshot(ctx context.Context) error {
 }
 
 // completeRun deletes nothing before the older objects are checked.
-func (c *copier) completeRun(ctx context.Context, check *chunkCheck) (err error) {
-	run := archive.BackupRun{LastVersion: c.plan.LastVersion, Number: c.listing.lastRun.Number + 1}
+func (c *copier) completeRun(ctx context.Context, check *chunkCheck) error {
 	if err := check.checkTails(ctx); err != nil {
 		return err
 	}
-	if run.ScrubVersion, err = check.scrubHistory(ctx); err != nil {
+	scrubVersion, err := check.scrubHistory(ctx)
+	if err != nil {
 		return err
 	}
-	run.FirstVersion, run.CompletedAt = cmp.Or(check.unbrokenStart, check.next), time.Now().UTC()
+	run := c.listing.lastRun.NewSuccessor(c.plan.Genesis, cmp.Or(check.unbrokenStart, check.next), c.plan.LastVersion)
+	run.ScrubVersion, run.CompletedAt = scrubVersion, time.Now().UTC()
 	if err := c.destination.WriteRun(ctx, run); err != nil {
 		return err
 	}

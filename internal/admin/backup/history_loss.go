@@ -16,13 +16,11 @@ func (c *historyCopier) isHistoryLost(ctx context.Context, locations []*storedLe
 	isSkipped := false
 	for _, stored := range locations {
 		isArchive, err := stored.archive.IsWrittenByNodes(ctx)
-		isConfirmed := stored.completeFromVersion != 0 && stored.completeFromVersion < first && first <= stored.completedVersion
-		if err != nil || isConfirmed || isArchive && stored.findStart(first) != 0 {
+		if err != nil || stored.hasStoredChunkBefore(first) || isArchive && stored.findStart(first) != 0 {
 			return true, err
 		}
 		// A run with --skip-history starts at the chunk of its snapshot, and omits the chunk before that.
-		isPreviousListed := slices.ContainsFunc(stored.copies, func(listed chunkCopy) bool { return listed.name.LastVersion == first-1 })
-		isSkipped = isSkipped || first <= stored.completeFromVersion || !isPreviousListed && (stored.hasSnapshotInChunk(first) || stored.mayHaveExpiredSnapshotInChunk(first))
+		isSkipped = isSkipped || first <= stored.completeFromVersion || stored.hasSnapshotInChunk(first) || stored.mayHaveExpiredSnapshotInChunk(first)
 	}
 	for index := 0; index < len(c.sources) && !isSkipped; index++ {
 		if listed, err := c.sources[index].list(); err != nil || listed.findStart(first-1) != 0 {
@@ -30,6 +28,12 @@ func (c *historyCopier) isHistoryLost(ctx context.Context, locations []*storedLe
 		}
 	}
 	return false, nil
+}
+
+// hasStoredChunkBefore reports whether the listing or a run record shows that the chunk before version first was stored.
+func (s *storedLedger) hasStoredChunkBefore(first ledger.Version) bool {
+	return first <= s.fullHistoryVersion || s.completeFromVersion != 0 && s.completeFromVersion < first && first <= s.completedVersion ||
+		slices.ContainsFunc(s.copies, func(listed chunkCopy) bool { return listed.name.LastVersion == first-1 })
 }
 
 // mayHaveExpiredSnapshotInChunk is for a run record without its first version. It reports whether the location is what

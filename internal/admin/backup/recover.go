@@ -206,14 +206,22 @@ func (r *recovery) loadNewestState(ctx context.Context, directory string) error 
 			if err := r.parent.examineDamagedIncrements(ctx, stored, merged.lastID.Version); err != nil {
 				return err
 			}
+			discarded := &replay{RestoreOptions: RestoreOptions{Genesis: r.Genesis}, source: stored.archive, parent: r.parent, directory: filepath.Join(directory, scratchName, "parent")}
+			discarded.keptVersion, discarded.result.LastVersion = merged.lastID.Version, merged.lastID.Version
+			if err := discarded.examineLaterSnapshot(ctx, stored.snapshotVersions); err != nil {
+				return err
+			}
 		}
 		return r.parent.examineDamagedChunks(ctx, r.copies, merged.lastID.Version, merged.lastID.Version+1, math.MaxUint64)
 	}
 	return nil
 }
 
-// findTailLoss returns nil unless damaged increments may hide records after version.
+// findTailLoss returns nil unless a run record or a snapshot shows records after version, or damaged increments may hide some.
 func findTailLoss(ctx context.Context, stored *storedLedger, version ledger.Version) error {
+	if reached := slices.Max(append([]ledger.Version{stored.completedVersion}, stored.snapshotVersions...)); reached > version {
+		return fmt.Errorf("%w; a backup or a snapshot reached version %d", newGapError(version+1), reached)
+	}
 	if stored.tailDamage == nil {
 		return nil
 	}

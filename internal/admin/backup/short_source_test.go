@@ -1,13 +1,16 @@
 package backup
 
 import (
+	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/internal/storage/archive"
+	"hubbard.example/ledgerkv/internal/storage/objectstore"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -44,9 +47,11 @@ func TestSourceMustContainTheKeptCheckpoint(t *testing.T) {
 func TestRestoreGivesUpHistoryOnlyWithConsent(t *testing.T) {
 	source := newTestLedger(t).extendLedger(14, 'a')
 	location := newTestLocation(source)
+	first := location.chunks[2].name.FirstVersion
+	location.replaceChunk(location.chunks[1].name, nil)
 	stored, err := listStoredLedger(t.Context(), openTestBucket(t, location.directory), source.genesis)
 	require.NoError(t, err)
-	first := location.chunks[2].name.FirstVersion
+	stored.fullHistoryVersion = 0
 	for description, testCase := range map[string]struct {
 		completeFromVersion ledger.Version
 		hasOlderChunks      bool
@@ -85,7 +90,7 @@ func TestGapBeforeAnExpiredSnapshotNeedsNoConsent(t *testing.T) {
 		}
 		stored, err := listStoredLedger(t.Context(), openTestBucket(t, location.directory), source.genesis)
 		require.NoError(t, err)
-		stored.completeFromVersion, stored.snapshotVersions = 0, testCase.snapshotVersions
+		stored.completeFromVersion, stored.fullHistoryVersion, stored.snapshotVersions = 0, 0, testCase.snapshotVersions
 		copier := &historyCopier{genesis: source.genesis, sources: []chunkSource{newArchivedChunkSource(t.Context(), stored.archive, source.genesis)}}
 		actual, err := copier.isHistoryLost(t.Context(), []*storedLedger{stored}, location.chunks[3].name.FirstVersion)
 		require.NoError(t, err)
@@ -134,5 +139,70 @@ func TestLocationWithARunAfterTheUpgradeNeedsNoConsent(t *testing.T) {
 		c.destination.Archive = archive.New(c.options.Bucket, location.genesis.LedgerID)
 		require.NoError(t, c.listDestination(t.Context()))
 		require.Equal(t, testCase.expected, c.hasRunAfterUpgrade(t.Context()), description)
+	}
+}
+
+func TestLaterRunsWithoutHistoryHideNoLostChunk(t *testing.T) {
+	for description, testCase := range map[string]struct {
+		isDeleted, isRunRecordKept bool
+	}{
+		"a damaged chunk": {false, false},
+		"a deleted chunk": {true, true},
+	} {
+		location := newTestLocation(newTestLedger(t).extendLedger(14, 'a'))
+		bucket := openTestBucket(t, location.directory)
+		destination := archive.New(bucket, location.genesis.LedgerID)
+		run, err := destination.ReadLastRun(t.Context())
+		require.NoError(t, err)
+		if !testCase.isRunRecordKept {
+			run = archive.BackupRun{Number: run.Number}
+		}
+		for index := range ledger.Version(3) {
+			run = run.NewSuccessor(location.genesis, 1000*(index+1), 1000*(index+1)+10)
+			require.NoError(t, destination.WriteRun(t.Context(), run))
+		}
+		if testCase.isDeleted {
+			location.replaceChunk(location.chunks[1].name, nil)
+		}
+		stored, err := listStoredLedger(t.Context(), bucket, location.genesis)
+		require.NoError(t, err)
+		copier := &historyCopier{genesis: location.genesis}
+		isLost, err := copier.isHistoryLost(t.Context(), []*storedLedger{stored}, location.chunks[2].name.FirstVersion)
+		require.NoError(t, err)
+		require.True(t, isLost, description)
+	}
+}
+
+func TestRecoverNeedsConsentToEndBeforeItsHistory(t *testing.T) {
+	earlier := newTestLedger(t).extendLedger(14, 'a')
+	survivor := earlier.buildChunks(damageVersions())
+	source := earlier.extendLedger(1, 'a')
+	for _, evidence := range []string{"run", "snapshot", "none"} {
+		location := newTestLocation(source)
+		paths := location.listPaths("tails/*")
+		if evidence != "run" {
+			paths = append(paths, location.listPaths("runs/*")...)
+		}
+		for _, path := range paths {
+			require.NoError(t, os.Remove(path))
+		}
+		bucket := openTestBucket(t, location.directory)
+		if evidence == "snapshot" {
+			path := filepath.Join(location.directory, source.genesis.LedgerID, "snapshots", fmt.Sprintf("%020d.json", location.getLastVersion()-1))
+			require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
+			require.NoError(t, os.WriteFile(path, nil, 0o600))
+		}
+		options := RecoverOptions{Target: Target{HistoryBuckets: []objectstore.Bucket{bucket}}}
+		_, err := source.runRecover(options, survivor)
+		if evidence == "none" {
+			require.NoError(t, err)
+			continue
+		}
+		require.ErrorContains(t, err, "--accept-loss", evidence)
+		options.AcceptLoss = true
+		result, err := source.runRecover(options, survivor)
+		require.NoError(t, err, evidence)
+		require.True(t, result.MayLoseWrites)
+		require.Equal(t, earlier.getLastVersion(), result.Parent.TransactionID.Version)
 	}
 }

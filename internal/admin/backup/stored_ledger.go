@@ -24,6 +24,8 @@ type storedLedger struct {
 	completedVersion ledger.Version
 	// completeFromVersion is where the unbroken records of that backup started, or 0 if that is unknown.
 	completeFromVersion ledger.Version
+	// fullHistoryVersion is the last version through which any backup confirmed every record, or 0.
+	fullHistoryVersion ledger.Version
 	// isBackup is set if a backup has stored its open chunk.
 	isBackup bool
 	// tailDamage is why the last increments of an archive are unreadable, or nil.
@@ -34,7 +36,7 @@ type storedLedger struct {
 func listStoredLedger(ctx context.Context, bucket objectstore.Bucket, genesis *ledger.Genesis) (*storedLedger, error) {
 	s := &storedLedger{ledgerCopies: ledgerCopies{genesis: genesis}, archive: archive.NewWithAncestors(bucket, genesis)}
 	run, err := s.archive.ReadLastRun(ctx)
-	if s.completedVersion, s.completeFromVersion = run.LastVersion, run.FirstVersion; err != nil {
+	if s.completedVersion, s.completeFromVersion, s.fullHistoryVersion = run.LastVersion, run.FirstVersion, run.FullHistoryVersion; err != nil {
 		return nil, err
 	}
 	if s.snapshotVersions, err = s.archive.ListSnapshots(ctx); err != nil {

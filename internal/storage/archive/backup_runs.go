@@ -27,10 +27,21 @@ type BackupRun struct {
 	CompletedAt time.Time      `json:"completed_at"`
 	// FirstVersion starts the records that the run confirmed without a gap. Earlier releases omit it.
 	FirstVersion ledger.Version `json:"first_version,omitempty"`
+	// FullHistoryVersion is the last version through which this or an earlier run confirmed the whole history. Earlier releases omit it.
+	FullHistoryVersion ledger.Version `json:"full_history_version,omitempty"`
 	// ScrubVersion is the version below which the pass over the history continues, or 0 after a whole pass.
 	ScrubVersion ledger.Version `json:"scrub_version"`
 	// ModifiedAt is that of the object.
 	ModifiedAt time.Time `json:"-"`
+}
+
+// NewSuccessor returns the record of the next run, which confirmed the versions first through last of the ledger of genesis.
+func (r BackupRun) NewSuccessor(genesis *ledger.Genesis, first, last ledger.Version) BackupRun {
+	next := BackupRun{FirstVersion: first, LastVersion: last, Number: r.Number + 1, FullHistoryVersion: r.FullHistoryVersion}
+	if first <= genesis.GetFirstAvailableVersion() {
+		next.FullHistoryVersion = max(next.FullHistoryVersion, last)
+	}
+	return next
 }
 
 func (a *Archive) getRunName(run BackupRun) string {

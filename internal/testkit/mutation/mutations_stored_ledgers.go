@@ -20,6 +20,12 @@ func init() {
 		backupPackage, "TestPreferringAStaleSurvivorDropsNoLogThatContinuesIt", "Not equal")
 	register("expired-snapshot-is-loss", "admin/backup/history_loss.go", "return s.completedVersion != 0 &&", "return false &&",
 		backupPackage, "TestGapBeforeAnExpiredSnapshotNeedsNoConsent", "no run was a full one")
+	register("listed-chunk-counts-as-skipped", "admin/backup/history_loss.go", "listed.name.LastVersion == first-1", "false",
+		backupPackage, "TestLaterRunsWithoutHistoryHideNoLostChunk", "a damaged chunk")
+	register("full-run-is-forgotten", "admin/backup/history_loss.go", "first <= s.fullHistoryVersion", "false",
+		backupPackage, "TestLaterRunsWithoutHistoryHideNoLostChunk", "a deleted chunk")
+	register("recover-ignores-source-end", "admin/backup/recover.go", "reached > version", "false",
+		backupPackage, "TestRecoverNeedsConsentToEndBeforeItsHistory", "An error is expected")
 	register("unsigned-snapshot-reported", "admin/backup/backup.go", "stored.OpenStatement(c.verifier); err == nil", "stored.OpenStatement(c.verifier); true || err == nil",
 		"./tests", restoredLedgerTest, "reported as restorable")
 	register("flush-point-for-any-caller", "server/node/backup.go", " && selection != archive.SelectDefault", "",
