@@ -8,7 +8,7 @@ A model tester found this on commit 1ef112a. The case is `tests/cases/04-electio
 
 **Fix.** The WAL reports a dropped tail: an invalid last group, or an invalid header that still has the expected salt or sequence. The manifest keeps that report until the next metadata is written, and the node then stores a reserved writer ID until its next recovery query completes. Such a node is `unconfirmable`. It rejoins by the usual rule once enough peers are confirmed.
 
-**What remains.** A last write whose header is erased completely leaves the bytes of a disk on which it never happened, so it equals an earlier copy of the disk. docs/guarantees.md says so. Counting every dropped tail as a lost disk was rejected: three torn writes in one power loss would stop a cluster whose five nodes all return.
+**What remains.** A last write whose header is erased completely leaves the bytes of a disk on which it never happened, so it equals an earlier copy of the disk. [End markers](bug-confirmed_rejoin_with_erased_wal_tail.md) have since fixed that. Counting every dropped tail as a lost disk was rejected: three torn writes in one power loss would stop a cluster whose five nodes all return.
 
 **Tests.** `wal/TestDroppedTailIsReportedUntilMetadataIsAppended` and `TestNodeThatDroppedItsLastWriteIsNotConfirmed`.
 

@@ -10,7 +10,7 @@ import (
 // maxRetainedBufferBytes keeps one large group from pinning its buffer.
 const maxRetainedBufferBytes = 4 << 20
 
-// Append persists updates atomically, with one write and one fdatasync. Invalid
+// Append persists updates atomically, with one write and one fdatasync, or two when it starts a segment. Invalid
 // updates are refused without effect. After an I/O error every write fails.
 func (l *Log) Append(updates []Update) (Sequence, error) {
 	defer l.options.Timer.FinishStep(stage.StepWALSync, l.options.Timer.StartStep())
@@ -22,12 +22,13 @@ func (l *Log) Append(updates []Update) (Sequence, error) {
 		payloadBytes:    uint64(len(group) - groupHeaderBytes),
 		payloadChecksum: computeChecksum(group[groupHeaderBytes:]),
 	}
-	group = padToBlock(group)
+	group = appendEndMarkerBlock(group)
+	groupBytes := int64(len(group) - blockBytes)
 	if cap(group) <= maxRetainedBufferBytes {
 		l.groupBuffer = group
 	}
 
-	state, target, err := l.planAppend(updates, int64(len(group)))
+	state, active, target, err := l.planAppend(updates, int64(len(group)))
 	if err != nil {
 		return 0, fmt.Errorf("append to write-ahead log: %w", err)
 	}
@@ -36,10 +37,16 @@ func (l *Log) Append(updates []Update) (Sequence, error) {
 	}
 	header.salt, header.sequence, header.hardState = target.salt, state.sequence, state.hardState
 	header.encodeInto(group)
+	encodeEndMarker(group[groupBytes:], target.salt, state.sequence)
 	offset := target.usedBytes
 	if err := writeAndSync(target.file, group, offset); err != nil {
 		return 0, l.refuseWrites(fmt.Errorf("append %d bytes to %s at offset %d: %w",
 			len(group), l.getSegmentPath(target.number), offset, err))
+	}
+	if target != active {
+		if err := active.overwriteEndMarker(make([]byte, blockBytes)); err != nil {
+			return 0, l.refuseWrites(fmt.Errorf("erase the end marker of %s: %w", l.getSegmentPath(active.number), err))
+		}
 	}
 
 	l.mutex.Lock()
@@ -47,7 +54,7 @@ func (l *Log) Append(updates []Update) (Sequence, error) {
 	if target != l.segments[l.activeIndex] {
 		l.activeIndex++
 	}
-	target.recordGroup(state.sequence, offset+int64(len(group)))
+	target.recordGroup(state.sequence, offset+groupBytes)
 	l.state = state
 	l.index.addGroup(payload.records, target, offset)
 	l.index.evictEntries(l.options.CacheBytes)
@@ -55,12 +62,12 @@ func (l *Log) Append(updates []Update) (Sequence, error) {
 }
 
 // planAppend validates updates. It returns the state with the next sequence
-// number and hard state, and the segment for a group of groupBytes.
-func (l *Log) planAppend(updates []Update, groupBytes int64) (logState, *segment, error) {
+// number and hard state, the active segment, and the segment for a write of groupBytes.
+func (l *Log) planAppend(updates []Update, groupBytes int64) (_ logState, active, target *segment, _ error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.writeErr != nil {
-		return logState{}, nil, l.writeErr
+		return logState{}, nil, nil, l.writeErr
 	}
 	state := l.state
 	state.sequence++
@@ -73,16 +80,17 @@ func (l *Log) planAppend(updates []Update, groupBytes int64) (logState, *segment
 		for _, entry := range update.Entries {
 			index := cluster.LogIndex(entry.GetIndex())
 			if index < minIndex || index > lastIndex+1 {
-				return logState{}, nil, fmt.Errorf("entry has index=%d, expected %d to %d", index, minIndex, lastIndex+1)
+				return logState{}, nil, nil, fmt.Errorf("entry has index=%d, expected %d to %d", index, minIndex, lastIndex+1)
 			}
 			lastIndex, minIndex = index, index+1
 		}
 	}
 
 	// Without a spare, the write extends the active segment.
-	target := l.segments[l.activeIndex]
+	active = l.segments[l.activeIndex]
+	target = active
 	if target.usedBytes > 0 && target.usedBytes+groupBytes > target.sizeBytes && l.getSpareCountLocked() > 0 {
 		target = l.segments[l.activeIndex+1]
 	}
-	return state, target, nil
+	return state, active, target, nil
 }

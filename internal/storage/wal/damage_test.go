@@ -43,7 +43,7 @@ func newFixture(t testing.TB) (*vfs.MemFS, logContents) {
 // selectFlipOffsets returns the offset of every data byte of block, and a sample of its padding.
 func selectFlipOffsets(block []byte) (offsets []int64) {
 	// The margin covers data that ends in zero bytes.
-	dataBytes := len(bytes.TrimRight(block[:blockBytes], "\x00")) + 8
+	dataBytes := len(bytes.TrimRight(block[:blockBytes-1], "\x00")) + 8
 	for offset := range blockBytes {
 		if offset < dataBytes || offset%64 == 63 {
 			offsets = append(offsets, int64(offset))
@@ -160,14 +160,16 @@ func TestDamageIsReportedUntilMetadataIsAppended(t *testing.T) {
 // Two torn attempts at the same group must not combine into an intact one.
 func TestDroppedGroupIsNotCompletedByALaterTornWrite(t *testing.T) {
 	fs, name := vfs.NewCrashableMem(), formatSegmentName(1)
-	log, _ := openLog(t, newTestOptions(fs))
+	options := newTestOptions(fs)
+	options.MinSegmentBytes = 2 * blockBytes
+	log, _ := openLog(t, options)
 	_, err := log.Append(nil)
 	require.NoError(t, err)
 	_, err = log.Append([]Update{{Entries: []*raftpb.Entry{newEntry(1, 2, blockBytes)}}})
 	require.NoError(t, err)
 	require.NoError(t, log.Close())
 	complete := readFile(t, fs, name)
-	require.Len(t, complete, 3*blockBytes)
+	require.Len(t, complete, 4*blockBytes)
 
 	// The first attempt persists only the header block, the second only the other block.
 	writeFile(t, fs, name, complete[:2*blockBytes])

@@ -13,7 +13,7 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// A group starts at a block boundary and is zero-padded to the next one.
+// A group starts at a block boundary and is padded to the next one, where its end marker follows.
 //
 //	header:  salt, sequence, term, vote, commit, payload length (8 bytes each),
 //	         payload CRC-32C, header CRC-32C (4 bytes each); little-endian

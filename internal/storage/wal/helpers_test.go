@@ -16,7 +16,7 @@ import (
 const testDirectory = "data/wal"
 
 func newTestOptions(fs vfs.FS) Options {
-	return Options{FS: fs, Directory: testDirectory, CacheBytes: 8 << 10, MinSegmentBytes: 2 * blockBytes, MaxSegmentBytes: 8 * blockBytes}
+	return Options{FS: fs, Directory: testDirectory, CacheBytes: 8 << 10, MinSegmentBytes: 3 * blockBytes, MaxSegmentBytes: 8 * blockBytes}
 }
 
 func openLog(t testing.TB, options Options) (*Log, Recovery) {

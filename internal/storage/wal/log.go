@@ -10,7 +10,7 @@
 //     never updates the manifest and a missing segment is always detected.
 //   - A group is written only after its predecessor is synced, so a group header
 //     proves that every lower sequence number was durable.
-//   - Append never writes to a block that holds synced data.
+//   - Append never writes to a block that holds a synced group.
 //
 // The package has no goroutine, timer or clock. One goroutine may call Append,
 // another Trim and PrepareSpare, and any number the read methods. Reset and
@@ -106,7 +106,7 @@ type Recovery struct {
 	// the vote and Metadata are the newest readable. Every Open reports it
 	// until an Append with Metadata succeeds.
 	Damage error
-	// HasDroppedTail is set if the last group was invalid and nothing proves that it was synced: it was
+	// HasDroppedTail is set if the last group or its end marker was invalid and nothing proves that it was synced: it was
 	// torn, or damaged afterwards. Every Open reports it until an Append with Metadata succeeds.
 	HasDroppedTail bool
 }

@@ -151,8 +151,10 @@ func TestSteadyStateAppendIsOneWriteAndOneSync(t *testing.T) {
 		var lastIndex cluster.LogIndex
 		for range groupCount {
 			kinds = nil
+			activeIndex := log.activeIndex
 			lastIndex = appendEntries(t, log, 1, 10)
-			require.Equal(t, []errorfs.OpKind{errorfs.OpFileWriteAt, errorfs.OpFileSyncData}, kinds)
+			// The first group of a segment also erases the end marker of the previous one.
+			require.Equal(t, slices.Repeat([]errorfs.OpKind{errorfs.OpFileWriteAt, errorfs.OpFileSyncData}, 1+log.activeIndex-activeIndex), kinds)
 		}
 		require.NoError(t, log.Trim(lastIndex, lastIndex, 0))
 	}

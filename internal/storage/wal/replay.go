@@ -36,6 +36,7 @@ type replay struct {
 	droppedOffsets map[*segment][]int64
 	// hasDroppedTail is set if the remains of a group follow the prefix.
 	hasDroppedTail bool
+	endMarkers     endMarkerCheck
 	// damage is the first damage that this replay found.
 	damage string
 }
@@ -106,6 +107,9 @@ func (r *replay) scanGroup(segment *segment, offset int64) (int64, error) {
 	if !ok && offset == segment.usedBytes && resemblesGroupHeader(block, segment.salt, r.last.sequence+1) {
 		r.hasDroppedTail = true
 	}
+	if ok {
+		r.endMarkers.addHeader(header, segment.salt)
+	}
 	if !ok || header.salt != segment.salt {
 		_, err := r.reader.Discard(blockBytes)
 		return blockBytes, err
@@ -147,6 +151,7 @@ func (r *replay) scanGroup(segment *segment, offset int64) (int64, error) {
 		return sizeBytes, nil
 	}
 	r.last, r.lastOffset, r.hasDroppedTail = header, offset, false
+	r.endMarkers.addGroup(header, r.buffer)
 	r.log.activeIndex = len(r.log.segments) - 1
 	segment.recordGroup(header.sequence, offset+sizeBytes)
 	r.log.index.addGroup(payload.records, segment, offset)
@@ -192,7 +197,7 @@ func (r *replay) finishState() {
 	state, index := &r.log.state, &r.log.index
 	state.sequence = r.last.sequence
 	if r.damage == "" {
-		if r.hasDroppedTail && state.damage == "" {
+		if (r.hasDroppedTail || r.endMarkers.isMarkerMissing(r.last.sequence)) && state.damage == "" {
 			state.damage = droppedTailDamage
 		}
 		return

@@ -77,6 +77,7 @@ type salvager struct {
 	groups      []salvagedGroup
 	// mayHideGroups is set if a lost part of a segment may have held the last groups.
 	mayHideGroups bool
+	endMarkers    endMarkerCheck
 }
 
 // OpenSalvage reads the log in directory. A missing directory is an empty log.
@@ -201,6 +202,9 @@ func (s *salvager) scanSegment(source *segment) error {
 	}
 	for offset := int64(0); offset < int64(len(content)); offset += blockBytes {
 		header, isValid := decodeGroupHeader(content[offset:])
+		if isValid {
+			s.endMarkers.addHeader(header, source.salt)
+		}
 		if !isValid || header.salt != source.salt {
 			// A sector is written whole, so a header with one of its first two fields is damaged, and not torn.
 			salt, sequence := binary.LittleEndian.Uint64(content[offset:]), Sequence(binary.LittleEndian.Uint64(content[offset+8:]))
@@ -221,6 +225,7 @@ func (s *salvager) scanSegment(source *segment) error {
 				payload.records[index].segment, payload.records[index].offset = source, payload.records[index].offset+offset
 			}
 			group.groupPayload, group.isIntact = payload, err == nil
+			s.endMarkers.addGroup(header, content[offset:end])
 		}
 		s.groups, nextSequence, offset = append(s.groups, group), header.sequence+1, end-blockBytes
 		// A later group reveals an earlier loss by its sequence number. Only a manifest gives the order of the segments.
@@ -237,12 +242,14 @@ func (s *salvager) replayGroups() {
 	previous, highestCommit := s.stored.baseSequence, s.stored.state.hardState.commit
 	// hasGap is set from a lost group to the next entry. hasLostEntry is set if a header shows that such a group had a payload.
 	hasGap, hasLostEntry := false, false
+	hasTornTail := false
 	for index, group := range s.groups {
 		if group.sequence != previous+1 && (s.hasManifest || index > 0) {
 			s.reportDamage("group sequence=%d is missing", previous+1)
 			hasGap = true
 		}
 		if !group.isIntact && group.isTorn && index == len(s.groups)-1 && group.sequence > s.stored.state.sequence {
+			hasTornTail = true
 			break // Its write was never synced.
 		}
 		if !group.isIntact && group.payloadBytes > emptyPayloadBytes {
@@ -265,6 +272,8 @@ func (s *salvager) replayGroups() {
 	}
 	if previous < s.stored.state.sequence {
 		s.reportHiddenGroups("the last group has sequence=%d, but sequence=%d was synced", previous, s.stored.state.sequence)
+	} else if (!hasTornTail || slices.Contains(s.endMarkers.markerSequences, previous+1)) && s.endMarkers.isMarkerMissing(previous) {
+		s.reportHiddenGroups("the end marker after group sequence=%d is missing", previous)
 	}
 	s.Entries = slices.DeleteFunc(s.Entries, func(entry SalvagedEntry) bool { return entry.GetPosition().Index <= s.stored.start.Index })
 	if s.End = cmp.Or(s.stored.start, cluster.GenesisPosition); len(s.Entries) > 0 {
