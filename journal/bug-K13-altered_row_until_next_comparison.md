@@ -10,5 +10,6 @@ misdirected writes, lost writes and replaced tables, now [fail the read](bug-lea
 **Not fixed.** Somebody who writes to a node's disk and recomputes the checksum and the tag is still detected only at the next comparison.
 A key for the tags would have to be on the same host, and shared by every node and restore that reads the table. Checking each read against the ledger
 needs the archive for pruned records, and cannot cover refusals or show that a row is the newest. What remains is to read every row on a majority, which is another design. I attempted none of these.
+A [hash tree](bug-forged_row_is_served_until_comparison.md) has since fixed the edit of a table alone.
 
 **Cost.** One member of `scrub.json`.

@@ -84,6 +84,7 @@ func changePagedTableByte(t *testing.T, table []byte, offset, rowEnd int, addend
 	for ; computeChecksum(start) != binary.LittleEndian.Uint32(table[checksumOffset:]); start-- {
 		require.Positive(t, start, "no block ends with the row")
 	}
+	oldDigest := computeBlockDigest(table, start, checksumOffset+4)
 	table[offset] += addend
 	binary.LittleEndian.PutUint32(table[checksumOffset:], computeChecksum(start))
 
@@ -91,6 +92,7 @@ func changePagedTableByte(t *testing.T, table []byte, offset, rowEnd int, addend
 	const idDistanceBytes = 13 + 69 + len("LKVTABL2")
 	tagInput := binary.LittleEndian.AppendUint64(bytes.Clone(table[len(table)-idDistanceBytes:][:8]), uint64(start))
 	binary.LittleEndian.PutUint32(table[checksumOffset+4:], uint32(xxhash.Sum64(append(tagInput, table[checksumOffset:][:4]...))))
+	replaceBlockDigest(table[:len(table)-idDistanceBytes], oldDigest, computeBlockDigest(table, start, checksumOffset+4))
 }
 
 // forgeNodeFiles writes in place, so that the store's links to the snapshot files change too.
@@ -103,10 +105,23 @@ func forgeNodeFiles(t *testing.T, node *localcluster.Node, id ledger.Transaction
 		require.NoError(t, err)
 		if forgeTerm(t, table, id) {
 			require.NoError(t, os.WriteFile(path, table, 0o600))
+			forgeManifests(t, node)
 			return
 		}
 	}
 	require.Fail(t, "no delta has the row")
+}
+
+// forgeManifests makes the store and the bases of node accept any tables.
+func forgeManifests(t *testing.T, node *localcluster.Node) {
+	t.Helper()
+	for _, pattern := range []string{"../store/MANIFEST", "base-*/MANIFEST"} {
+		paths, err := filepath.Glob(filepath.Join(node.GetSnapshotDirectory(), pattern))
+		require.NoError(t, err)
+		for _, path := range paths {
+			editFile(t, path, removeTablesHash)
+		}
+	}
 }
 
 func (c *storageCluster) requireCommittedID(node *localcluster.Node, expected ledger.TransactionID) {

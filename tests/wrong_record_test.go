@@ -31,10 +31,10 @@ func startClusterWithWrongRecord(t *testing.T) (c *storageCluster, id ledger.Tra
 	c.writeKeys(2 * storageSnapshotInterval)
 	c.waitUntilFlushed(c.Nodes...)
 	c.waitForFirstScrubs()
-	c.moveLeadership(c.target)
-	paths := c.listFiles("store/*.sst")
 	for _, change := range []byte{1, 0xff} {
-		for _, path := range paths {
+		// A running node would detect the edit through the roots of its tables.
+		require.NoError(t, c.target.Terminate(c.ctx))
+		for _, path := range c.listFiles("store/*.sst") {
 			table, err := os.ReadFile(path)
 			require.NoError(t, err)
 			if offset := bytes.Index(table, []byte(forgedKeyValue[1:])) - 1; offset >= 0 {
@@ -45,6 +45,10 @@ func startClusterWithWrongRecord(t *testing.T) (c *storageCluster, id ledger.Tra
 				require.NoError(t, errors.Join(err, file.Close()))
 			}
 		}
+		forgeManifests(t, c.target)
+		require.NoError(t, c.target.Start())
+		require.NoError(t, c.WaitUntilReady(c.ctx))
+		c.moveLeadership(c.target)
 		if change == 1 {
 			id = putForgeableKey(c.ctx, t, c.writer)
 		}

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -31,13 +32,32 @@ func writeManifest(fs vfs.FS, directory string, stored layout, lastNumber uint64
 	return durable.ReplaceFile(fs, fs.PathJoin(directory, manifestName), encodeManifest(stored, lastNumber))
 }
 
-// hashTables binds each table's number to the ID and the size of its file. The tables must be open.
+// hashTables binds each table's number to its ID, size, footer and hash tree. The tables must be open. The result is even and positive.
 func (l *layout) hashTables() int64 {
+	content := l.encodeTableIDs()
+	for _, listed := range l.listTables() {
+		if paged, isPaged := listed.reader.(*pagedReader); isPaged {
+			content = append(codec.AppendUvarint(content, listed.number), paged.fixedBlocksDigest[:]...)
+		}
+	}
+	hash := sha256.Sum256(content)
+	return max(int64(binary.LittleEndian.Uint64(hash[:])>>2<<1), 2)
+}
+
+// matchesTablesHash accepts a manifest without a hash, and an odd hash, which covers only IDs and sizes.
+func (l *layout) matchesTablesHash() bool {
+	if l.tablesHash%2 == 1 {
+		return l.tablesHash == int64(xxhash.Sum64(l.encodeTableIDs())>>1|1)
+	}
+	return l.tablesHash == 0 || l.tablesHash == l.hashTables()
+}
+
+func (l *layout) encodeTableIDs() []byte {
 	var content []byte
 	for _, listed := range l.listTables() {
 		content = codec.AppendUvarint(codec.AppendUvarint(codec.AppendUvarint(content, listed.number), listed.id), listed.fileBytes)
 	}
-	return int64(xxhash.Sum64(content)>>1 | 1)
+	return content
 }
 
 // readManifest returns a layout whose tables are not open.

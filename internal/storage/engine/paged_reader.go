@@ -21,6 +21,7 @@ import (
 //	index blocks, whose rows map the last key of each data block to its location, and that of its fingerprints if it has some
 //	the filter, as the content of one block
 //	the top index, whose rows map the last key of each index block to its location
+//	the hash tree of all those blocks
 //	the table's ID, as the content of one block
 //	the footer, as the content of one block, and pagedMagic
 const (
@@ -67,6 +68,8 @@ type pagedFooter struct {
 type pagedReader struct {
 	file   *tableFile
 	footer pagedFooter
+	// fixedBlocksDigest covers the footer, the root of the hash tree and the ID.
+	fixedBlocksDigest digest
 	// topIndex is nil until its first use, so that opening a table takes the same time at any size.
 	topIndex atomic.Pointer[topIndex]
 }
@@ -77,7 +80,11 @@ func openPagedReader(file *tableFile) (*pagedReader, error) {
 	footerOffset := file.fileBytes - int64(len(pagedMagic)) - footerBytes
 	err := r.readFixedBlock(location{footerOffset, footerBytes}, &r.footer)
 	if top := r.footer.TopIndex; err == nil && top.Offset+top.SizeBytes != footerOffset {
-		err = r.readFixedBlock(location{footerOffset - tableIDBlockBytes, tableIDBlockBytes}, &file.id)
+		// The fixed blocks have no tag or digest, so they are read before the file expects either.
+		idOffset := footerOffset - tableIDBlockBytes
+		root, treeOffset, rootErr := r.readDigestRoot(idOffset)
+		err = cmp.Or(rootErr, r.readFixedBlock(location{idOffset, tableIDBlockBytes}, &file.id))
+		file.hashTree.root, file.hashTree.offset = root, treeOffset
 	}
 	return r, err
 }
@@ -85,6 +92,7 @@ func openPagedReader(file *tableFile) (*pagedReader, error) {
 func (r *pagedReader) readFixedBlock(block location, target any) error {
 	content, err := r.readBlock(block)
 	if err == nil {
+		r.fixedBlocksDigest = computeDigest(slices.Concat(r.fixedBlocksDigest[:], content))
 		_, err = binary.Decode(content, binary.LittleEndian, target)
 	}
 	return err
@@ -96,7 +104,7 @@ func (r *pagedReader) loadTopIndex(ctx context.Context) (*topIndex, error) {
 	}
 	var loaded topIndex
 	top := pagedLevel{handle: readaheadHandle{file: r.file}}
-	err := errors.Join(top.loadBlock(ctx, r.footer.TopIndex), top.handle.Close())
+	err := errors.Join(top.loadBlock(ctx, r.footer.TopIndex), top.closeHandles())
 	for err == nil && len(top.remainder) > 0 {
 		if err = top.advanceRow(); err == nil {
 			var block blockLocations
@@ -117,7 +125,7 @@ func (r *pagedReader) loadTopIndex(ctx context.Context) (*topIndex, error) {
 func (r *pagedReader) readBlock(block location) ([]byte, error) {
 	level := pagedLevel{handle: readaheadHandle{file: r.file}}
 	err := level.loadBlock(context.Background(), block)
-	return level.remainder, errors.Join(err, level.handle.Close())
+	return level.remainder, errors.Join(err, level.closeHandles())
 }
 
 func (r *pagedReader) getProperties() (size, int64) {
@@ -129,7 +137,11 @@ func (r *pagedReader) findFilter(tail fileRegion) (bloomFilter, error) {
 		return nil, err
 	}
 	filter, id := r.footer.Filter, r.file.id
-	return id.decodeTaggedBlock(tail.getSlice(location{filter.Offset, filter.SizeBytes + id.getTagBytes()}), filter.Offset, new([]byte))
+	content, err := id.decodeTaggedBlock(tail.getSlice(location{filter.Offset, filter.SizeBytes + id.getTagBytes()}), filter.Offset, new([]byte))
+	if err != nil {
+		return nil, err
+	}
+	return content, r.file.verifyBlockDigest(context.Background(), tail.getSlice(filter), filter.Offset, new(digestGroup))
 }
 
 func (r *pagedReader) readLastKey() ([]byte, error) {
@@ -212,7 +224,7 @@ func (r *pagedReader) verifyBlocks() error {
 			previousKey = append(previousKey[:0], row.Key...)
 		}
 	}
-	return errors.Join(err, cursor.closeCursor(), fingerprints.handle.Close())
+	return errors.Join(err, cursor.closeCursor(), fingerprints.closeHandles())
 }
 
 // pagedLevel is a cursor's position among the index blocks or the data blocks.
@@ -222,6 +234,7 @@ type pagedLevel struct {
 	stored, decompressed []byte
 	// largeBuffer replaces stored for a large block, so that few cursors hold one.
 	largeBuffer *[]byte
+	digests     digestGroup
 }
 
 var largeBlockBuffers = sync.Pool{New: func() any { return new([]byte) }}
@@ -243,10 +256,20 @@ func (l *pagedLevel) loadBlock(ctx context.Context, block location) (err error) 
 		return err
 	}
 	l.Key = l.Key[:0]
-	if l.remainder, err = id.decodeTaggedBlock(*buffer, block.Offset, &l.decompressed); err != nil {
+	if l.remainder, err = id.decodeTaggedBlock(*buffer, block.Offset, &l.decompressed); err == nil {
+		err = l.handle.file.verifyBlockDigest(ctx, (*buffer)[:block.SizeBytes-id.getTagBytes()], block.Offset, &l.digests)
+	}
+	if err != nil {
+		l.remainder = nil
 		return fmt.Errorf("offset %d: %w", block.Offset, err)
 	}
 	return nil
+}
+
+func (l *pagedLevel) closeHandles() error {
+	err := errors.Join(l.handle.Close(), l.digests.handle.Close())
+	l.digests.handle, l.digests.sizeBytes = readaheadHandle{}, 0
+	return err
 }
 
 // loadRows is loadBlock for a block that an index lists under lastKey.
@@ -337,7 +360,7 @@ func (c *pagedCursor) matchesIndexes() bool {
 }
 
 func (c *pagedCursor) closeCursor() error {
-	err := errors.Join(c.index.handle.Close(), c.data.handle.Close())
+	err := errors.Join(c.index.closeHandles(), c.data.closeHandles())
 	c.index.handle.file, c.data.handle.file, c.topIndex, c.indexLastKey = nil, nil, topIndex{}, nil
 	if c.data.largeBuffer != nil {
 		largeBlockBuffers.Put(c.data.largeBuffer)

@@ -35,6 +35,7 @@ type pagedWriter struct {
 	indexBlocks []blockBuilder
 	filter      filterWriter
 	footer      pagedFooter
+	hashTree    hashTreeBuilder
 	// isCompressing is set if the last block was worth compressing.
 	isCompressing bool
 	// skippedBlockCount counts down to the next attempt to compress.
@@ -173,6 +174,7 @@ func (w *pagedWriter) writeBytes(content []byte) location {
 func (w *pagedWriter) writeBlock(block []byte) location {
 	// A vfs.File may modify the buffer of a write.
 	tag := w.id.appendTag(w.tag[:0], block, w.offset)
+	w.hashTree.addBlock(block, w.offset)
 	written := w.writeBytes(block)
 	w.writeBytes(tag)
 	return written
@@ -199,6 +201,7 @@ func (w *pagedWriter) Close() error {
 	keyHashBuffers.Put(new(w.filter.keyHashes))
 	w.filter.keyHashes = nil
 	w.footer.TopIndex = w.writePlainBlock(top.content)
+	w.writeBytes(w.hashTree.encodeTree())
 	footer, err := binary.Append(nil, binary.LittleEndian, w.footer)
 	w.writeBytes(appendBlockTrailer(binary.LittleEndian.AppendUint64(nil, uint64(w.id)), encodingPlain))
 	w.writeBytes(appendBlockTrailer(footer, encodingPlain))

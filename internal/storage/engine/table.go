@@ -165,7 +165,7 @@ func (e *Engine) openTables(listed layout) (err error) {
 			workers.Go(open)
 		}
 	}
-	if err = cmp.Or(workers.Wait(), err); err == nil && listed.tablesHash != 0 && listed.tablesHash != listed.hashTables() {
+	if err = cmp.Or(workers.Wait(), err); err == nil && !listed.matchesTablesHash() {
 		err = fmt.Errorf("%w: a table in %s is not the file that the manifest lists under its name", ErrDamaged, e.directory)
 	}
 	if err != nil {

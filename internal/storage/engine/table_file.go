@@ -28,6 +28,7 @@ type tableFile struct {
 	descriptor uintptr
 	fileBytes  int64
 	id         tableID
+	hashTree   hashTree
 	// tail is nil unless the end of the file is in memory.
 	tail atomic.Pointer[tableTail]
 	// throttle is nil unless reads are paced.

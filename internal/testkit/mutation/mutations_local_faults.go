@@ -21,7 +21,7 @@ func init() {
 		newMutation("untagged-block-not-compared-with-index", "./internal/storage/engine", "TestMisplacedBlockOfAnEarlierReleaseIsDamage", "Expected error with",
 			replaceText("storage/engine/block_tag.go", "if !bytes.Equal(rows.Key, expected) {", "if false {")),
 		newMutation("table-not-bound-to-manifest", "./internal/storage/engine", "TestReplacedTableIsDamage", "Expected error with",
-			replaceText("storage/engine/table.go", "listed.tablesHash != 0 &&", "false &&")),
+			replaceText("storage/engine/table.go", "!listed.matchesTablesHash()", "false")),
 		newMutation("live-tables-not-scrubbed", "./internal/storage/store", "TestScrubVerifiesTablesThatAreInNoSnapshot", "Expected error with",
 			replaceText("storage/store/verify_snapshots.go", "return s.verifyLiveTables(names, cursor, throttle, recordCursor)", "return nil")),
 		newMutation("any-digest-offset-accepted", "./internal/storage/store", "TestAcceptedDigestOffsetCoversLaterRecordsAndNoOtherMismatch", "Expected error with",

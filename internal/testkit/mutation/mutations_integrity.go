@@ -1,0 +1,21 @@
+package main
+
+import "hubbard.example/ledgerkv/internal/testkit/overlay"
+
+// These mutations hide an erased WAL write or a forged table.
+func init() {
+	const wal, engine = "./internal/storage/wal", "./internal/storage/engine"
+	newMutation := func(name, packagePath, test, expectedFailure string, edits ...overlay.Replacement) mutation {
+		return mutation{name: "integrity/" + name, edits: edits, packagePath: packagePath, test: test, expectedFailure: expectedFailure}
+	}
+	registerMutations(
+		newMutation("end-marker-is-ignored", wal, "TestErasedLastGroupIsReported", "Should be true",
+			replaceText("storage/wal/replay.go", " || r.endMarkers.isMarkerMissing(r.last.sequence)", "")),
+		newMutation("full-segment-keeps-end-marker", wal, "TestErasedLastGroupIsReported", "Should be true",
+			replaceText("storage/wal/append.go", "if target != active {", "if active == nil {")),
+		newMutation("block-digest-is-ignored", engine, "TestForgedTableIsDamage", "last_forged_part=blocks",
+			replaceText("storage/engine/block_digest.go", "if tree.root.BlockCount == 0 {", "if tree.root.BlockCount >= 0 {")),
+		newMutation("manifest-omits-root", engine, "TestForgedTableIsDamage", "last_forged_part=root",
+			replaceText("storage/engine/manifest.go", "paged.fixedBlocksDigest[:]", "paged.fixedBlocksDigest[:0]")),
+	)
+}
