@@ -105,6 +105,7 @@ func newReceiver(options Options) *receiver {
 // the local file system.
 func Run(ctx context.Context, options Options) (err error) {
 	options.Store.OmitsRequestTable, options.Store.HasVerifiedDeltas, options.Store.WorkerCount = true, true, workerCount
+	options.Store.CheckCancellation = ctx.Err
 	r := newReceiver(options)
 	if err := r.openLedger(); err != nil {
 		return err

@@ -42,7 +42,7 @@ func (s *archiveService) allocateReserve() error {
 
 // reclaimSpace releases the reserve, and archives and prunes until ctx ends. The replica is closed.
 func (s *archiveService) reclaimSpace(ctx context.Context) error {
-	if s == nil || s.node.repairs.needsRebuild() {
+	if s == nil {
 		return nil
 	}
 	n := s.node

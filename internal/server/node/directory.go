@@ -43,6 +43,9 @@ func openDataDirectory(options Options) (_ *dataDirectory, err error) {
 	if err := d.lockFile(filepath.Join(options.DataDirectory, datadir.LockFileName), "data directory "+options.DataDirectory); err != nil {
 		return nil, err
 	}
+	if err := checkSingleMount(options.DataDirectory); err != nil {
+		return nil, err
+	}
 	if err := d.identity.CheckOrCreate(); err != nil && !durable.IsDiskFull(err) {
 		return nil, err
 	}
@@ -59,6 +62,19 @@ func openDataDirectory(options Options) (_ *dataDirectory, err error) {
 		}
 	}
 	return d, d.openSyncMarker(options)
+}
+
+// checkSingleMount refuses a data directory within which files cannot be linked or renamed.
+func checkSingleMount(dataDirectory string) error {
+	const absentName = "mount-probe"
+	for _, name := range []string{datadir.LedgerDirectoryName, datadir.StoreDirectoryName, datadir.SnapshotsDirectoryName} {
+		// Linux compares the mounts before it looks for the file. Device numbers would not reveal a bind mount.
+		path := filepath.Join(dataDirectory, name)
+		if err := os.Rename(filepath.Join(path, absentName), filepath.Join(dataDirectory, absentName)); errors.Is(err, syscall.EXDEV) {
+			return fmt.Errorf("%s is on another mount than the data directory %s, which must be one file system; move its files there", path, dataDirectory)
+		}
+	}
+	return nil
 }
 
 func (d *dataDirectory) lockFile(path, description string) error {

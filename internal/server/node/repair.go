@@ -54,6 +54,8 @@ type repairState struct {
 	// copied from that peer. It is 0 for several peers. unconfirmedMutex orders its writes.
 	unconfirmedSourceID atomic.Pointer[ledger.NodeID]
 	unconfirmedMutex    sync.Mutex
+	// lacksLocalSource is set once the node's own files have failed to repair storeDamage.
+	lacksLocalSource atomic.Bool
 	// isDiverged is set once the node refuses service because its ledger differs from the cluster's.
 	isDiverged atomic.Bool
 	// hasSnapshotDamage does not affect service.
@@ -131,6 +133,7 @@ func (s *supervisor) clearDamage() error {
 	if s.repairs.storeDamage.Swap(nil) != nil {
 		// The rebuild has replaced the snapshot files too.
 		s.repairs.hasSnapshotDamage.Store(false)
+		s.repairs.lacksLocalSource.Store(false)
 	}
 	return durable.SyncDirectory(vfs.Default, s.options.DataDirectory)
 }

@@ -192,7 +192,7 @@ func (m *maintainer) requestRebuild(ctx context.Context) {
 			return
 		}
 		status := m.current.getStatus()
-		if !catchup.HasSource(ctx, m.listPeers(status.LeaderID), m.config.NodeID, m.current.replica.GetStore().GetDurableIndex()) {
+		if !m.canRebuildLocally() && !catchup.HasSource(ctx, m.listPeers(status.LeaderID), m.config.NodeID, m.current.replica.GetStore().GetDurableIndex()) {
 			continue
 		}
 		if status.Role == cluster.RoleLeader {

@@ -138,7 +138,11 @@ func (s *supervisor) repairFiles(ctx context.Context, cause error) error {
 	var err error
 	if responderErr := s.runWithResponder(ctx, func(ctx context.Context) {
 		timing.SleepContext(ctx, s.reopenBackoff.getNextDelay(maxRepairDelay))
-		err = s.runCatchUp(ctx, cause)
+		if s.canRebuildLocally() {
+			err = s.rebuildLocally(ctx)
+		} else {
+			err = s.runCatchUp(ctx, cause)
+		}
 	}); responderErr != nil {
 		return responderErr
 	}

@@ -14,10 +14,11 @@ func TestZerosAtTheEndOfTheOpenChunkAreNoDamage(t *testing.T) {
 		content  []byte
 		isDamage bool
 	}{
-		"zeros after a record": {slices.Concat(original, make([]byte, 100)), false},
-		"zeros in a record":    {slices.Concat(original[:len(original)-3], make([]byte, 100)), false},
-		"only zeros":           {make([]byte, len(original)), false},
-		"inverted byte":        {slices.Concat(original[:len(original)-1], []byte{^original[len(original)-1]}), true},
+		"zeros after a record":       {slices.Concat(original, make([]byte, 100)), false},
+		"zeros in a record":          {slices.Concat(original[:len(original)-3], make([]byte, 100)), false},
+		"only zeros":                 {make([]byte, len(original)), false},
+		"inverted byte before zeros": {slices.Concat(original[:len(original)-2], []byte{^original[len(original)-2], 1}, make([]byte, 100)), true},
+		"inverted byte":              {slices.Concat(original[:len(original)-1], []byte{^original[len(original)-1]}), true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			fs := f.copyFiles(t)

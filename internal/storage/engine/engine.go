@@ -44,7 +44,7 @@ type Options struct {
 	Governor *pacing.Governor
 	// MemoryBytes bounds the filters and indexes in memory, which the newest tables get first.
 	MemoryBytes int64
-	// TailGate, unless nil, delays the loading of filters and indexes until it is closed. Deterministic ignores it.
+	// TailGate, unless nil, delays the loading of filters and indexes, and the compaction of a backlog, until it is closed. Deterministic ignores it.
 	TailGate <-chan struct{}
 	Shape    Shape
 	// ShortLivedKeysEnd bounds the keys that are few, and soon deleted. Steps merge them directly into
@@ -103,7 +103,20 @@ func Open(options Options, directory string) (*Engine, error) {
 	if err = cmp.Or(e.GetWriteFailure(), err); err != nil {
 		return nil, fmt.Errorf("open database %s: %w", directory, errors.Join(e.CheckError(ClassifyParseError(err)), e.Close()))
 	}
+	if !options.Deterministic {
+		e.workers.Go(e.resumeBacklog)
+	}
 	return e, nil
+}
+
+// resumeBacklog continues the compactions that the previous process left, which an idle store would otherwise never do.
+func (e *Engine) resumeBacklog() {
+	e.waitForTailGate()
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.pebble == nil {
+		e.startSteps()
+	}
 }
 
 func (e *Engine) recoverDirectory() error {

@@ -44,15 +44,19 @@ func (t *table) loadTail() error {
 	return t.describeError(err)
 }
 
-// balanceTails keeps the tails of the newest tables in memory, up to Options.MemoryBytes.
-// Open does not wait for it: a lookup without a tail is slower, but right.
-func (e *Engine) balanceTails() {
+func (e *Engine) waitForTailGate() {
 	if e.options.TailGate != nil && !e.options.Deterministic {
 		select {
 		case <-e.options.TailGate:
 		case <-e.background.Done():
 		}
 	}
+}
+
+// balanceTails keeps the tails of the newest tables in memory, up to Options.MemoryBytes.
+// Open does not wait for it: a lookup without a tail is slower, but right.
+func (e *Engine) balanceTails() {
+	e.waitForTailGate()
 	e.tailMutex.Lock()
 	defer e.tailMutex.Unlock()
 	view := e.AcquireView()

@@ -74,6 +74,11 @@ func (s *Store) waitForCompactions() error {
 		if err := cmp.Or(s.checkUsable(), s.database.GetWriteFailure()); err != nil {
 			return err
 		}
+		if s.options.CheckCancellation != nil {
+			if err := s.options.CheckCancellation(); err != nil {
+				return err
+			}
+		}
 		if time.Since(s.lastDeltaAt) >= s.database.GetIngestDelay() {
 			s.lastDeltaAt = time.Now()
 			return nil

@@ -1,6 +1,9 @@
 package store
 
 import (
+	"errors"
+	"slices"
+
 	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/storage/snapshot"
 	"hubbard.example/ledgerkv/ledger"
@@ -32,18 +35,19 @@ func (m *metadata) describePruning(genesis *ledger.Genesis) PruningState {
 	return PruningState{CheckpointVersion: checkpoint.Version, LastPrunableVersion: min(m.retention.OldestBase.Version, checkpoint.Version), Chain: m.Chain}
 }
 
-// ReadPruningState describes the flush point at which a closed store will open.
+// ReadPruningState describes the flush point at which a closed store will open, or the last one whose delta is intact.
 // Unlike Open, it writes nothing, and so works on a full disk.
 func ReadPruningState(options Options) (PruningState, error) {
 	options = options.applyDefaults()
 	snapshots := snapshot.NewDirectory(options.FS, options.getPath(datadir.SnapshotsDirectoryName))
 	contents, err := snapshots.ListContents()
-	if err != nil || len(contents.Deltas) == 0 {
-		return PruningState{}, err
+	for _, index := range slices.Backward(contents.Deltas) {
+		var point metadata
+		if point, err = verifyDeltaFile(options, snapshots.GetPath(snapshot.FormatDeltaName(index)), nil); err == nil {
+			return point.describePruning(options.Genesis), nil
+		} else if !errors.Is(err, ErrDamaged) {
+			break
+		}
 	}
-	newest, err := verifyDeltaFile(options, snapshots.GetPath(snapshot.FormatDeltaName(contents.Deltas[len(contents.Deltas)-1])), nil)
-	if err != nil {
-		return PruningState{}, err
-	}
-	return newest.describePruning(options.Genesis), nil
+	return PruningState{}, err
 }

@@ -29,14 +29,23 @@ func Rebuild(options Options, snapshotsDirectory string) (*Store, error) {
 		if err != nil {
 			return err
 		}
-		return replaceFiles(options, func(stagingOptions Options) error {
-			if count := len(contents.Bases); count > 0 {
-				if err := stageBase(stagingOptions, source.GetPath(snapshot.FormatBaseName(contents.Bases[count-1]))); err != nil {
-					return err
-				}
+		var basePath string
+		if count := len(contents.Bases); count > 0 {
+			basePath = source.GetPath(snapshot.FormatBaseName(contents.Bases[count-1]))
+		}
+		return rebuildFiles(options, basePath, source, contents.Deltas)
+	})
+}
+
+// rebuildFiles starts from the empty store if basePath is empty.
+func rebuildFiles(options Options, basePath string, source *snapshot.Directory, deltaIndexes []cluster.LogIndex) error {
+	return replaceFiles(options, func(stagingOptions Options) error {
+		if basePath != "" {
+			if err := stageBase(stagingOptions, basePath); err != nil {
+				return err
 			}
-			return stageDeltas(stagingOptions, source, contents.Deltas)
-		})
+		}
+		return stageDeltas(stagingOptions, source, deltaIndexes)
 	})
 }
 

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"strings"
 	"sync"
 	"testing"
@@ -36,6 +37,9 @@ func TestFlushWaitsForBlockedCompactionsUntilItIsAborted(t *testing.T) {
 
 	store.AbortStalledFlushes()
 	store.lastDeltaAt = time.Now().Add(time.Hour)
+	store.options.CheckCancellation = func() error { return context.Canceled }
+	require.ErrorIs(t, store.waitForCompactions(), context.Canceled)
+	store.options.CheckCancellation = nil
 	require.ErrorIs(t, store.waitForCompactions(), ErrClosed)
 	unblockCompactions()
 	require.NoError(t, store.Close())

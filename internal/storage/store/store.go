@@ -61,6 +61,8 @@ type Options struct {
 	OmitsRequestTable bool
 	// HasVerifiedDeltas is set if the caller of ApplyDeltas or Rebuild has called VerifyDelta for each file.
 	HasVerifiedDeltas bool
+	// CheckCancellation, if set, is called before each delta and while it waits for compactions. Its error ends the work.
+	CheckCancellation func() error
 	// WorkerCount bounds the concurrent calls of RunTasks. Zero selects a count for a node that serves.
 	WorkerCount int
 	// Deterministic compacts within each flush, without goroutines or pacing, for the simulator.
