@@ -31,7 +31,7 @@ func replaceBlockDigest(content, oldDigest, newDigest []byte) {
 	blockCount := int(binary.LittleEndian.Uint64(root))
 	directoryOffset := len(content) - rootBytes - (blockCount+digestsPerGroup-1)/digestsPerGroup*entryBytes
 	digests, directory := content[directoryOffset-blockCount*tableDigestBytes:directoryOffset], content[directoryOffset:len(content)-rootBytes]
-	copy(digests[bytes.Index(digests, oldDigest):], newDigest)
+	copy(digests, bytes.Replace(digests, oldDigest, newDigest, 1))
 	for index, group := range slices.Collect(slices.Chunk(digests, digestsPerGroup*tableDigestBytes)) {
 		copy(directory[index*entryBytes+8:], computeTableDigest(group))
 	}
