@@ -115,13 +115,23 @@ func (f CredentialFiles) LoadOptions() (Options, error) {
 	var lastLoaded atomic.Pointer[tls.Certificate]
 	lastLoaded.Store(&initial)
 	options.TLSConfig.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+		certificatePEM, certificateErr := rereadFile(f.Certificate)
+		keyPEM, keyErr := rereadFile(f.Key)
 		// The two files do not match while they are being replaced.
-		if current, err := tls.LoadX509KeyPair(f.Certificate, f.Key); err == nil {
+		if current, err := tls.X509KeyPair(certificatePEM, keyPEM); errors.Join(certificateErr, keyErr, err) == nil {
 			lastLoaded.Store(&current)
 		}
 		return lastLoaded.Load(), nil
 	}
 	return options, nil
+}
+
+// rereadFile reads only a regular file, since opening a named pipe again would block.
+func rereadFile(path string) ([]byte, error) {
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+		return nil, fmt.Errorf("%s is not a regular file", path)
+	}
+	return os.ReadFile(path)
 }
 
 // reloadsCertificate reports whether two handshakes may authenticate with different certificates.

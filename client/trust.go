@@ -4,7 +4,6 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
-	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -40,11 +39,7 @@ func (f *authorityFile) reloadFile() {
 	f.readAt.Store(new(time.Now()))
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	// Opening a named pipe again would block.
-	if info, err := os.Stat(f.path); err != nil || !info.Mode().IsRegular() {
-		return
-	}
-	content, err := os.ReadFile(f.path)
+	content, err := rereadFile(f.path)
 	if err != nil || string(content) == f.content {
 		return
 	}

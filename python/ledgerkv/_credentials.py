@@ -4,12 +4,12 @@ from __future__ import annotations
 
 import os
 import ssl
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
 from ._files import read_text_file
-from ._trust import AuthorityFile, create_tls_context
+from ._trust import AuthorityFile, KeyPair, create_tls_context
 
 
 @dataclass(frozen=True)
@@ -41,11 +41,12 @@ def load_credentials(directory: str | os.PathLike[str]) -> Credentials:
     if not names & {"ca.crt", "endpoints", "token", "client.crt"}:
         raise ValueError(f"{path} has none of the files ca.crt, endpoints, token and client.crt")
     try:
-        authority_pem, has_certificate = read_file("ca.crt"), bool(names & {"client.crt", "client.key"})
-        context = create_tls_context(authority_pem)
-        if has_certificate:
-            context.load_cert_chain(path / "client.crt", path / "client.key")
-        authority = AuthorityFile(path, authority_pem, context, has_certificate) if authority_pem else None
+        authority_pem = read_file("ca.crt")
+        create_context: Callable[[str | None], ssl.SSLContext] = create_tls_context
+        if names & {"client.crt", "client.key"}:
+            create_context = KeyPair(path).create_context
+        context = create_context(authority_pem)
+        authority = AuthorityFile(path / "ca.crt", authority_pem, context, create_context) if authority_pem else None
     except OSError as error:
         raise ValueError(f"load ca.crt, client.crt and client.key of {path}: {error}") from error
     return Credentials((read_file("endpoints") or "").split(), read_file("ledger_id"), read_file("token"), context, path / "discovered.json", authority)

@@ -7,6 +7,7 @@ import math
 import ssl
 import tempfile
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 from ._files import read_text_file
@@ -24,21 +25,49 @@ def create_tls_context(authority_pem: str | None = None) -> ssl.SSLContext:
     return context
 
 
+class KeyPair:
+    """The first content of client.crt and client.key. A later one may belong to another principal, under which a retry would execute again."""
+
+    def __init__(self, directory: Path) -> None:
+        self._paths = (directory / "client.crt", directory / "client.key")
+        self._content = self._read_files()
+
+    def create_context(self, authority_pem: str | None) -> ssl.SSLContext:
+        """Loads one pair into a context, and never a second: OpenSSL keeps a pair for each key type, and may present either."""
+        with contextlib.suppress(OSError):
+            if self._is_unchanged():
+                context = create_tls_context(authority_pem)
+                context.load_cert_chain(*self._paths)
+                if self._is_unchanged():
+                    return context
+        context = create_tls_context(authority_pem)
+        # The ssl module loads a key only from a file. Only this user can enter the directory.
+        with tempfile.TemporaryDirectory() as directory:
+            path = Path(directory) / "client.pem"
+            path.write_bytes(self._content)
+            context.load_cert_chain(path)
+        return context
+
+    def _is_unchanged(self) -> bool:
+        """Reports False for a named pipe, since opening it again would block."""
+        return all(path.is_file() for path in self._paths) and self._read_files() == self._content
+
+    def _read_files(self) -> bytes:
+        return b"\n".join(path.read_bytes() for path in self._paths)
+
+
 def _get_next_expiry(context: ssl.SSLContext) -> float:
     expiries = (ssl.cert_time_to_seconds(str(authority["notAfter"])) for authority in context.get_ca_certs())
     return min((expiry for expiry in expiries if expiry >= time.time()), default=math.inf)
 
 
 class AuthorityFile:
-    """Replaces the context when ca.crt changes or one of its CAs expires, since a context can neither drop a CA nor verify a connection again.
+    """Replaces the context when ca.crt changes or one of its CAs expires, since a context can neither drop a CA nor verify a connection again."""
 
-    The client certificate stays the first one: another may belong to another principal, under which a retry would execute again.
-    """
-
-    def __init__(self, directory: Path, authority_pem: str, context: ssl.SSLContext, has_certificate: bool) -> None:
+    def __init__(self, path: Path, authority_pem: str, context: ssl.SSLContext, create_context: Callable[[str], ssl.SSLContext]) -> None:
         self.initial_context = context
-        self._directory = directory
-        self._key_pair = self._read_key_pair() if has_certificate else None
+        self._path = path
+        self._create_context = create_context
         # Replaced as a whole, so that threads need no lock.
         self._state = (authority_pem, context, _get_next_expiry(context))
         self._read_time = time.monotonic()
@@ -51,29 +80,13 @@ class AuthorityFile:
         self._read_time = time.monotonic()
         candidates = [previous_pem]
         with contextlib.suppress(OSError, ValueError):
-            candidates.insert(0, read_text_file(self._directory / "ca.crt").strip() or previous_pem)
+            if self._path.is_file():  # Opening a named pipe again would block.
+                candidates.insert(0, read_text_file(self._path).strip() or previous_pem)
         for authority_pem in candidates:
             if authority_pem == previous_pem and time.time() <= expiry_time:
                 break
             with contextlib.suppress(OSError, ValueError):
-                created = create_tls_context(authority_pem)
-                self._load_key_pair(created)
+                created = self._create_context(authority_pem)
                 self._state = (authority_pem, created, _get_next_expiry(created))
                 return created
         return context
-
-    def _read_key_pair(self) -> bytes:
-        return b"\n".join((self._directory / name).read_bytes() for name in ("client.crt", "client.key"))
-
-    def _load_key_pair(self, context: ssl.SSLContext) -> None:
-        if self._key_pair is None:
-            return
-        with contextlib.suppress(OSError):
-            context.load_cert_chain(self._directory / "client.crt", self._directory / "client.key")
-            if self._read_key_pair() == self._key_pair:
-                return
-        # The ssl module loads a key only from a file. Only this user can enter the directory.
-        with tempfile.TemporaryDirectory() as directory:
-            path = Path(directory) / "client.pem"
-            path.write_bytes(self._key_pair)
-            context.load_cert_chain(path)
