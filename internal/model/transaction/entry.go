@@ -1,6 +1,11 @@
 package transaction
 
-import "hubbard.example/ledgerkv/ledger"
+import (
+	"errors"
+	"time"
+
+	"hubbard.example/ledgerkv/ledger"
+)
 
 // Entry is the last write of a key. The zero value means never written, or deleted at or below the tombstone horizon.
 type Entry struct {
@@ -40,4 +45,10 @@ type ScanRange struct {
 	StartAfter []byte
 	Limit      int
 	MaxBytes   int
+	// Deleted rows count toward neither limit. A scan that skips them fails soon after MaxSkippedRows or Deadline, unless that is zero.
+	MaxSkippedRows int
+	Deadline       time.Time
 }
+
+// ErrTooManySkippedRows ends a scan that exceeds its MaxSkippedRows.
+var ErrTooManySkippedRows = errors.New("the scan skipped more than MaxSkippedRows rows")

@@ -27,6 +27,8 @@ type Status struct {
 	Chain        []ledger.Handover
 	HeldRequests int
 	WALBytes     int64
+	// RelayID is the peer through which this node sends its writes, or 0.
+	RelayID ledger.NodeID
 	// LeaderTimeout is the silence after which this node suspects a leader.
 	LeaderTimeout time.Duration
 	// ClockOffset and LedgerTimeLead are those of consensus.Node.CompareClocks.
@@ -54,6 +56,7 @@ func (r *Replica) GetStatus() Status {
 		IsChanging:     r.applied.PendingMembership != nil || !r.isMembershipSettled(),
 		HeldRequests:   r.forwarder.GetHeldCount(),
 		WALBytes:       r.log.GetSizeBytes(),
+		RelayID:        r.routing.usedRoute.RelayID,
 		LeaderTimeout:  r.detector.GetLeaderTimeout(),
 		Rejoin:         r.consensus.GetRejoiner().GetRejoinState(),
 	}

@@ -62,7 +62,7 @@ func TestHistoryAndReadsCrossExpiredDeletes(t *testing.T) {
 				}
 			}
 			query := Query{Key: key, LatestVersion: stored.ID.Version, MaxVersion: maxVersion}
-			require.NoError(t, VisitWrites(l.visitBodies, findDelete, query, func(record *ledger.Record, _ *ledger.Write, isOldest bool) bool {
+			require.NoError(t, NewGetter().VisitWrites(l.visitBodies, findDelete, query, func(record *ledger.Record, _ *ledger.Write, isOldest bool) bool {
 				actual = append(actual, record.ID)
 				return !isOldest
 			}))
@@ -77,7 +77,7 @@ func TestHistoryAndReadsCrossExpiredDeletes(t *testing.T) {
 
 func TestNoWriteIsTheOldestWhileTheIndexIsUnavailable(t *testing.T) {
 	l, visitCount := newMemoryLedger(3, func(ledger.Version) []string { return []string{"key"} }), 0
-	err := VisitWrites(l.visitBodies, func([]byte, ledger.Version, ledger.Version) (ledger.Version, error) {
+	err := NewGetter().VisitWrites(l.visitBodies, func([]byte, ledger.Version, ledger.Version) (ledger.Version, error) {
 		return 0, cluster.ErrIndexUnavailable
 	},
 		Query{Key: []byte("key"), LatestVersion: 3, MaxVersion: 3}, func(_ *ledger.Record, _ *ledger.Write, isOldest bool) bool {

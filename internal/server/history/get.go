@@ -16,7 +16,7 @@ const (
 	progressOverheadBytes = 160
 )
 
-// Getter reads keys as of an earlier version. It is safe for concurrent use.
+// Getter reads keys and their histories as of an earlier version. It is safe for concurrent use.
 type Getter struct {
 	// progress holds the version that a recent search reached, so that a retry after a timeout continues it.
 	progress *lru.Cache[keyAsOf, ledger.Version]
@@ -56,7 +56,7 @@ func (g *Getter) GetItems(openSource SourceFactory, readEntry EntryReader, newFi
 			}
 		}
 	}
-	if err := g.continueSearch(openSource, newFinder, changed, asOf.Version); err != nil {
+	if err := g.searchNewSource(openSource, newFinder, changed, asOf.Version); err != nil {
 		return transaction.Page{}, err
 	}
 	for index, key := range keys {
@@ -78,15 +78,20 @@ func (g *Getter) GetItems(openSource SourceFactory, readEntry EntryReader, newFi
 	return page, nil
 }
 
-func (g *Getter) continueSearch(openSource SourceFactory, newFinder DeleteFinderFactory, versions map[string]ledger.Version, asOf ledger.Version) error {
+func (g *Getter) searchNewSource(openSource SourceFactory, newFinder DeleteFinderFactory, versions map[string]ledger.Version, asOf ledger.Version) error {
+	source, release := openSource()
+	defer release()
+	return g.continueSearch(source, newFinder(release), versions, asOf)
+}
+
+// continueSearch is findVersions from the versions that earlier attempts reached.
+func (g *Getter) continueSearch(source Source, findDelete DeleteFinder, versions map[string]ledger.Version, asOf ledger.Version) error {
 	for key := range versions {
 		if reached, found := g.progress.Get(keyAsOf{key, asOf}); found {
 			versions[key] = reached
 		}
 	}
-	source, release := openSource()
-	defer release()
-	err := findVersions(source, newFinder(release), versions, asOf)
+	err := findVersions(source, findDelete, versions, asOf)
 	for key, reached := range versions {
 		g.progress.Put(keyAsOf{key, asOf}, reached, len(key)+progressOverheadBytes)
 	}

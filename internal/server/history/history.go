@@ -30,10 +30,13 @@ type Query struct {
 }
 
 // VisitWrites passes the selected writes to visit, newest first, reading one record for each.
-func VisitWrites(source Source, findDelete DeleteFinder, query Query, visit Visitor) error {
+func (g *Getter) VisitWrites(source Source, findDelete DeleteFinder, query Query, visit Visitor) error {
 	key, firstVersion := query.Key, ledger.GenesisID.Version
 	versions := map[string]ledger.Version{string(key): cmp.Or(query.LatestVersion, afterAllVersions)}
-	err := findVersions(source, findDelete, versions, query.MaxVersion)
+	var err error
+	if versions[string(key)] > query.MaxVersion {
+		err = g.continueSearch(source, findDelete, versions, query.MaxVersion)
+	}
 	version := versions[string(key)]
 	if err == nil && version == 0 {
 		version, err = findExpiredDelete(source, findDelete, key, firstVersion, query.MaxVersion)

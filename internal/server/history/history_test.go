@@ -52,7 +52,7 @@ func (l *memoryLedger) visitBodies(first, last ledger.Version, visit func([]byte
 func (l *memoryLedger) readPage(t *testing.T, key string, maxVersion ledger.Version, limit int) (versions []ledger.Version) {
 	t.Helper()
 	query := Query{Key: []byte(key), LatestVersion: l.getLatestVersion(key), MaxVersion: maxVersion}
-	require.NoError(t, VisitWrites(l.visitBodies, findNoDelete, query, func(record *ledger.Record, write *ledger.Write, _ bool) bool {
+	require.NoError(t, NewGetter().VisitWrites(l.visitBodies, findNoDelete, query, func(record *ledger.Record, write *ledger.Write, _ bool) bool {
 		require.Equal(t, key, string(write.Key))
 		versions = append(versions, record.ID.Version)
 		return len(versions) < limit
@@ -113,8 +113,33 @@ func TestReadCountFollowsTheResult(t *testing.T) {
 func TestErrorsEndTheSearch(t *testing.T) {
 	l := newMemoryLedger(10, func(version ledger.Version) []string { return []string{fmt.Sprint(version % 2)} })
 	acceptAll := func(*ledger.Record, *ledger.Write, bool) bool { return true }
-	require.ErrorIs(t, VisitWrites(l.visitBodies, findNoDelete, Query{Key: []byte("0"), LatestVersion: 9, MaxVersion: 10}, acceptAll), ledger.ErrCorrupt)
+	require.ErrorIs(t, NewGetter().VisitWrites(l.visitBodies, findNoDelete, Query{Key: []byte("0"), LatestVersion: 9, MaxVersion: 10}, acceptAll), ledger.ErrCorrupt)
 
 	expire := func(ledger.Version, ledger.Version, func([]byte) error) error { return cluster.ErrTimeout }
-	require.ErrorIs(t, VisitWrites(expire, findNoDelete, Query{Key: []byte("0"), LatestVersion: 10, MaxVersion: 3}, acceptAll), cluster.ErrTimeout)
+	require.ErrorIs(t, NewGetter().VisitWrites(expire, findNoDelete, Query{Key: []byte("0"), LatestVersion: 10, MaxVersion: 3}, acceptAll), cluster.ErrTimeout)
+}
+
+func TestRetriedHistoryContinuesItsSearch(t *testing.T) {
+	l, getter := newMemoryLedger(10_100, func(version ledger.Version) []string {
+		if version == 1 || version > 10_000 {
+			return []string{"key"}
+		}
+		return nil
+	}), NewGetter()
+	var versions []ledger.Version
+	attemptHistory := func() error {
+		l.readCount = 0
+		return getter.VisitWrites(func(first, last ledger.Version, visit func([]byte) error) error {
+			if l.readCount >= 150 {
+				return cluster.ErrTimeout
+			}
+			return l.visitBodies(first, last, visit)
+		}, findNoDelete, Query{Key: []byte("key"), LatestVersion: 10_100, MaxVersion: 5000}, func(record *ledger.Record, _ *ledger.Write, _ bool) bool {
+			versions = append(versions, record.ID.Version)
+			return true
+		})
+	}
+	require.ErrorIs(t, attemptHistory(), cluster.ErrTimeout)
+	require.NoError(t, attemptHistory())
+	require.Equal(t, []ledger.Version{1}, versions)
 }

@@ -13,7 +13,7 @@ import (
 func TestWalkKeepsNoBodyWhileItsSourceWaits(t *testing.T) {
 	var previous weak.Pointer[byte]
 	key, visitCount := []byte("key"), 0
-	require.NoError(t, VisitWrites(func(version, _ ledger.Version, visit func([]byte) error) error {
+	require.NoError(t, NewGetter().VisitWrites(func(version, _ ledger.Version, visit func([]byte) error) error {
 		runtime.GC()
 		require.Nil(t, previous.Value(), "the body before version %d", version)
 		record := ledger.Record{

@@ -12,7 +12,7 @@ const (
 	headerMatchPrincipals = "Ledger-Match-Principals"
 	// headerFindRequest asks /v1/whoami whether that request number of the client in headerMatchTags has executed.
 	headerFindRequest = "Ledger-Find-Request"
-	// anyPrincipal as headerPrincipal lets a relaying node answer /v1/whoami from its own table.
+	// anyPrincipal as headerPrincipal lets a relaying node answer /v1/whoami, without read_at.
 	anyPrincipal = "*"
 )
 

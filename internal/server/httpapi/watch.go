@@ -154,6 +154,7 @@ func (s *eventStream) Write(data []byte) (sentBytes int, err error) {
 		var count int
 		count, err = s.chunks.Write(data[sentBytes:min(sentBytes+watchWriteBytes, len(data))])
 		sentBytes += count
+		s.watcher.RecordSend()
 	}
 	return sentBytes, err
 }

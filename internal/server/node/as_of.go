@@ -76,6 +76,7 @@ func (s *ledgerService) ScanItemsAsOf(ctx context.Context, scan transaction.Scan
 		OpenSource:       s.newSourceFactory(ctx, current),
 		ScanState: func(state history.State, scan transaction.ScanRange) (transaction.Page, error) {
 			scan = cloneScanRange(scan)
+			scan.Deadline = getDeadline(ctx)
 			return readDiskUntilDone(ctx, current.gates.store, func() (transaction.Page, error) { return state.ScanItems(scan) })
 		},
 		AdmitScan: func() (func(), error) {

@@ -105,6 +105,7 @@ func (b clientBackend) GetItems(ctx context.Context, keys [][]byte, maxBytes int
 // ScanItems implements service.Backend.
 func (b clientBackend) ScanItems(ctx context.Context, scan transaction.ScanRange, consistency service.Consistency) (transaction.Page, error) {
 	scan = cloneScanRange(scan)
+	scan.Deadline = getDeadline(ctx)
 	return b.readPage(ctx, consistency, nil, func(committed *store.Store) (transaction.Page, error) { return committed.ScanItems(scan) })
 }
 

@@ -47,7 +47,7 @@ func (s *ledgerService) VisitHistory(ctx context.Context, query service.HistoryQ
 	}
 	source, release := s.newSourceFactory(ctx, current)()
 	defer release()
-	return page.ReadAt, history.VisitWrites(source, s.newDeleteFinder(ctx, current, release), selection, visit)
+	return page.ReadAt, current.getter.VisitWrites(source, s.newDeleteFinder(ctx, current, release), selection, visit)
 }
 
 // newSourceFactory reads the versions that the store of current has applied, until ctx ends.

@@ -144,7 +144,7 @@ func (n *Node) startTransport(listener net.Listener) {
 		Peers:          n.members.getPeers(),
 		OnRemoved:      n.handleRemoval,
 		Handler:        peerHandler{n},
-		Routes:         n.backups.addPeerRoutes(n.security.addPrincipalsRoute(memberBackend{n}.addRejoinRoute(n.addReadinessRoute(n.addScanStateRoute(n.repairs))))),
+		Routes:         n.backups.addPeerRoutes(n.security.addPrincipalsRoute(memberBackend{n}.addRejoinRoute(n.addReadinessRoute(n.addScanStateRoute(n.addRelayRoutes(n.repairs)))))),
 		Logger:         n.logger,
 	})
 	n.members.setPeers = n.transport.SetPeers

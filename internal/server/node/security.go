@@ -161,15 +161,19 @@ func (s security) addPrincipalsRoute(routes http.Handler) http.Handler {
 			routes.ServeHTTP(writer, request)
 			return
 		}
-		// The entity tag of the caller's table avoids the transfer if this one is no newer.
-		var known ledger.Version
-		_, _ = fmt.Sscan(request.Header.Get("If-None-Match"), &known)
-		if s.principals.GetRevision() <= known {
-			writer.WriteHeader(http.StatusNotModified)
-			return
-		}
-		_ = json.NewEncoder(writer).Encode(s.principals.GetItems()) // The peer detects a truncated body.
+		s.servePrincipals(writer, request)
 	})
+}
+
+func (s security) servePrincipals(writer http.ResponseWriter, request *http.Request) {
+	// The entity tag of the caller's table avoids the transfer if this one is no newer.
+	var known ledger.Version
+	_, _ = fmt.Sscan(request.Header.Get("If-None-Match"), &known)
+	if s.principals.GetRevision() <= known {
+		writer.WriteHeader(http.StatusNotModified)
+		return
+	}
+	_ = json.NewEncoder(writer).Encode(s.principals.GetItems()) // The peer detects a truncated body.
 }
 
 // followPeerPrincipals copies the peers' principals while this node is recovering.
@@ -183,7 +187,7 @@ func (s security) followPeerPrincipals(ctx context.Context, peers *transport.Tra
 		}
 		for _, member := range status.Members {
 			if member.Connected && member.ID != status.NodeID {
-				if err := s.fetchPrincipals(ctx, peers, member.ID); err != nil {
+				if err := s.fetchPrincipals(ctx, peers, member.ID, principalsPath); err != nil {
 					s.logger.Debug("fetch principals failed", "peer_id", member.ID, "error", err)
 				}
 			}
@@ -191,16 +195,19 @@ func (s security) followPeerPrincipals(ctx context.Context, peers *transport.Tra
 	}
 }
 
-func (s security) fetchPrincipals(ctx context.Context, peers *transport.Transport, peerID ledger.NodeID) error {
+func (s security) fetchPrincipals(ctx context.Context, peers *transport.Transport, peerID ledger.NodeID, path string) error {
 	ctx, cancel := context.WithTimeout(ctx, principalsFetchTimeout)
 	defer cancel()
-	response, err := peers.Get(ctx, peerID, principalsPath, http.Header{"If-None-Match": {fmt.Sprint(s.principals.GetRevision())}})
+	response, err := peers.Get(ctx, peerID, path, http.Header{"If-None-Match": {fmt.Sprint(s.principals.GetRevision())}})
 	if err != nil {
 		return err
 	}
 	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
+	if response.StatusCode == http.StatusNotModified {
 		return nil
+	}
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("get %q: status %d, expected 200 or 304", path, response.StatusCode)
 	}
 	var items []transaction.Item
 	if err := json.NewDecoder(io.LimitReader(response.Body, maxPrincipalsBytes)).Decode(&items); err != nil {

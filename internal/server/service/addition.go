@@ -59,6 +59,9 @@ func (s *Service) completeResult(call *Call, request *transaction.Request, resul
 	}
 	var record ledger.Record
 	body, err := s.ledger.ReadRecord(call, result.ID)
+	if errors.Is(err, cluster.ErrRelayOnly) {
+		body, err = s.ledger.ReadRelayedRecord(call, result.ID)
+	}
 	if err == nil {
 		err = record.DecodeBody(body)
 	}

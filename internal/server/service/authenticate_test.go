@@ -96,3 +96,30 @@ func TestConfirmationOfPrincipalsDoesNotRestartTheTimeout(t *testing.T) {
 		})
 	}
 }
+
+// relayingBackend is a follower that reaches the leader only through relay.
+type relayingBackend struct {
+	Backend
+	LedgerBackend
+	relay *laggingBackend
+}
+
+func (relayingBackend) GetItems(context.Context, [][]byte, int, Consistency) (transaction.Page, error) {
+	return transaction.Page{}, cluster.ErrRelayOnly
+}
+
+func (b relayingBackend) SyncRelayedPrincipals(ctx context.Context) error {
+	_, err := b.relay.GetItems(ctx, nil, 0, Consistency{})
+	return err
+}
+
+func TestRelayingNodeConfirmsTheCallerOfWhoami(t *testing.T) {
+	s, relay, call := startGateCall(t, OperationInspectNode)
+	s.backend, s.ledger = relayingBackend{relay: relay}, relayingBackend{relay: relay}
+	_, _, failure := s.GetOwnPrincipal(call, true)
+	require.Nil(t, failure)
+
+	relay.pendingRecords = []access.Record{{Name: "gate-old", Revoked: true}}
+	_, _, failure = s.GetOwnPrincipal(call, true)
+	require.Equal(t, errUnknownCredential, failure)
+}

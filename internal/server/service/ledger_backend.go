@@ -43,6 +43,10 @@ type LedgerBackend interface {
 	FindLastID(ctx context.Context, limit ledger.Timestamp) (ledger.TransactionID, error)
 	// ReadRecord returns the body of a record, once it is committed.
 	ReadRecord(ctx context.Context, id ledger.TransactionID) ([]byte, error)
+	// ReadRelayedRecord is ReadRecord on the peer that relays this node's writes. The body is only as trusted as a relayed reply.
+	ReadRelayedRecord(ctx context.Context, id ledger.TransactionID) ([]byte, error)
+	// SyncRelayedPrincipals copies every change of a principal that committed before the call from that peer.
+	SyncRelayedPrincipals(ctx context.Context) error
 	// ProveRecord returns the receipt of a result of ReadRecord, once a checkpoint covers it.
 	ProveRecord(ctx context.Context, id ledger.TransactionID, body []byte) (*ledger.Receipt, error)
 	// ProveConsistency proves that the newest checkpoint extends the tree of

@@ -33,10 +33,15 @@ type PrincipalPage struct {
 	ChangedAt ledger.TransactionID `json:"changed_at,omitzero"`
 }
 
-// GetOwnPrincipal is the one linearizable read that needs no right. With allowsStale, a relaying node answers from its own table, and readAt is zero.
-func (s *Service) GetOwnPrincipal(call *Call, allowsStale bool) (own VersionedPrincipal, readAt ledger.TransactionID, failure *Error) {
+// GetOwnPrincipal is the one linearizable read that needs no right. With allowsRelay, a relaying node takes the principals from its relay, and readAt is zero.
+func (s *Service) GetOwnPrincipal(call *Call, allowsRelay bool) (own VersionedPrincipal, readAt ledger.TransactionID, failure *Error) {
 	page, err := s.backend.GetItems(call, nil, 0, Consistency{})
-	if err != nil && (!allowsStale || !errors.Is(err, cluster.ErrRelayOnly)) {
+	if allowsRelay && errors.Is(err, cluster.ErrRelayOnly) {
+		if err = nil; s.principals != nil {
+			err = s.ledger.SyncRelayedPrincipals(call)
+		}
+	}
+	if err != nil {
 		return own, readAt, s.ConvertError(err)
 	}
 	if s.principals != nil {

@@ -1,8 +1,11 @@
 package service
 
 import (
+	"errors"
+
 	"hubbard.example/ledgerkv/internal/model/access"
 	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/server/admission"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -13,6 +16,8 @@ const (
 	MaxPageBytes = 16 << 20
 	// maxInlineKeyCount is the most keys that are looked up without a worker.
 	maxInlineKeyCount = 32
+	// maxInlineSkippedRows is the most deleted rows that a scan skips without a worker.
+	maxInlineSkippedRows = 1024
 	// A scan with as_of has a size limit of asOfItemBytes for each requested item, and at least minAsOfPageBytes.
 	asOfItemBytes    = 1 << 10
 	minAsOfPageBytes = 1 << 20
@@ -93,10 +98,29 @@ func (s *Service) ScanItems(call *Call, scan transaction.ScanRange, consistency 
 		}
 		return page, call.AcquireWorker(measurePage(page))
 	}
+	scan.MaxSkippedRows = maxInlineSkippedRows
 	return s.readPage(call, pageRead{consistency: consistency, itemLimit: scan.Limit, mayEndEarly: true}, func(maxBytes int, consistency Consistency) (transaction.Page, error) {
 		scan.MaxBytes = maxBytes
-		return s.backend.ScanItems(call, scan, consistency)
+		page, err := s.backend.ScanItems(call, scan, consistency)
+		if errors.Is(err, transaction.ErrTooManySkippedRows) {
+			return s.scanWithWorker(call, scan, consistency)
+		}
+		return page, err
 	})
+}
+
+// scanWithWorker skips any number of deleted rows.
+func (s *Service) scanWithWorker(call *Call, scan transaction.ScanRange, consistency Consistency) (transaction.Page, error) {
+	// A worker must not wait for the leader, so the version is chosen first.
+	empty, err := s.backend.GetItems(call, nil, 0, consistency)
+	if err == nil {
+		err = call.worker.Acquire(call, admission.Workers, func() {})
+	}
+	if err != nil {
+		return empty, err
+	}
+	scan.MaxSkippedRows = 0
+	return s.backend.ScanItems(call, scan, Consistency{Session: true, MinID: empty.ReadAt})
 }
 
 // GetTransactionStatus returns what this node knows of id.

@@ -41,11 +41,18 @@ type recipient struct {
 type prefixGroup struct {
 	events []byte
 	starts []eventStart
+	// buffer is nil until a watcher has queued a part of events.
+	buffer *eventBuffer
 	// events is complete from minVersion through lastID.
 	minVersion ledger.Version
 	lastID     ledger.TransactionID
 	// writes holds the matches of the record that is being encoded.
 	writes []ledger.Write
+}
+
+// eventBuffer accounts once for the events of a prefixGroup, however many watchers retain them. hub.mutex guards it.
+type eventBuffer struct {
+	sizeBytes, referenceCount int
 }
 
 type eventStart struct {

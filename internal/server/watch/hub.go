@@ -27,6 +27,9 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
+// queueEntryBytes is a watcher's own memory for the shared events of one batch, with the spare capacity of its slices.
+const queueEntryBytes = 64
+
 // Source is the committed ledger of a node.
 type Source interface {
 	// ReadFrames returns the frames from version first that fit in maxBytes:
@@ -42,6 +45,7 @@ type Source interface {
 type Limits struct {
 	MaxWatchers int
 	// A watcher receives no batch while its unsent events exceed QueueBytes, or those of all watchers TotalBytes.
+	// Events that watchers share count once toward TotalBytes.
 	QueueBytes, TotalBytes int
 	// ReadBytes bounds the frames of a batch, and EncodedBytes its events; one record may exceed either.
 	ReadBytes, EncodedBytes int
@@ -121,7 +125,14 @@ func (h *Hub) queueEventsLocked(w *Watcher, group *prefixGroup) (sizeBytes int) 
 	if len(events) > 0 {
 		w.queue = append(w.queue, events)
 		w.unsentBytes += len(events)
-		h.unsentBytes += len(events)
+		if group.buffer == nil {
+			group.buffer = &eventBuffer{sizeBytes: len(group.events)}
+		}
+		if group.buffer.referenceCount++; group.buffer.referenceCount == 1 {
+			h.unsentBytes += group.buffer.sizeBytes
+		}
+		w.buffers = append(w.buffers, group.buffer)
+		h.unsentBytes += queueEntryBytes
 		sendSignal(w.signal)
 	}
 	w.position = group.lastID
@@ -134,7 +145,7 @@ func (h *Hub) removeWatcherLocked(w *Watcher, cause error) {
 		return
 	}
 	w.cancel(cause)
-	h.releaseBytesLocked(w, w.unsentBytes)
+	h.releaseBytesLocked(w, w.unsentBytes, len(w.buffers))
 	w.queue, w.takenBytes = nil, 0
 
 	lastIndex := len(h.watchers) - 1
@@ -158,10 +169,16 @@ func (h *Hub) removeWatchersLocked(cause error, isSelected func(*Watcher) bool) 
 }
 
 // releaseBytesLocked accounts for sent or discarded events, and wakes the readers that this unblocks.
-func (h *Hub) releaseBytesLocked(w *Watcher, sizeBytes int) {
+func (h *Hub) releaseBytesLocked(w *Watcher, sizeBytes, bufferCount int) {
 	wasExhausted := h.isExhaustedLocked()
 	w.unsentBytes -= sizeBytes
-	h.unsentBytes -= sizeBytes
+	for _, buffer := range w.buffers[:bufferCount] {
+		if buffer.referenceCount--; buffer.referenceCount == 0 {
+			h.unsentBytes -= buffer.sizeBytes
+		}
+	}
+	h.unsentBytes -= bufferCount * queueEntryBytes
+	w.buffers = append([]*eventBuffer(nil), w.buffers[bufferCount:]...)
 	if wasExhausted && !h.isExhaustedLocked() {
 		h.readers.recent.wake()
 		h.readers.old.wake()

@@ -40,6 +40,9 @@ type readerGroup struct {
 
 type catchUpReader struct {
 	signal chan struct{}
+	// Every second batch belongs to a sweep, which has yet to serve the positions from sweepStart up to sweepEnd, exclusive.
+	isSweepTurn          bool
+	sweepStart, sweepEnd ledger.Version
 }
 
 func (r *catchUpReader) wake() {
@@ -158,6 +161,9 @@ func (g *readerGroup) selectFirstVersionLocked(reader *catchUpReader) ledger.Ver
 	if next == nil {
 		return 0
 	}
+	if reader.isSweepTurn = !reader.isSweepTurn; reader.isSweepTurn {
+		return g.advanceSweepLocked(reader)
+	}
 	g.turnCount++
 	next.lastTurn = g.turnCount
 	lowest := next.position.Version
@@ -167,6 +173,24 @@ func (g *readerGroup) selectFirstVersionLocked(reader *catchUpReader) ledger.Ver
 		}
 	}
 	return lowest + 1
+}
+
+// advanceSweepLocked returns the start of the sweep's next batch; reader must have a watcher. A sweep never
+// turns back, so watchers that keep starting behind it cannot starve those ahead.
+func (g *readerGroup) advanceSweepLocked(reader *catchUpReader) ledger.Version {
+	lowest, lowestAhead := g.liveVersion, reader.sweepEnd
+	for _, w := range g.hub.watchers {
+		if version := w.position.Version; g.getReaderLocked(w) == reader {
+			if lowest = min(lowest, version); version >= reader.sweepStart {
+				lowestAhead = min(lowestAhead, version)
+			}
+		}
+	}
+	if lowestAhead == reader.sweepEnd {
+		lowestAhead, reader.sweepEnd = lowest, g.liveVersion
+	}
+	reader.sweepStart = lowestAhead + 1
+	return reader.sweepStart
 }
 
 // deliverBatch reads from version first, which the ledger holds, and serves
@@ -251,7 +275,7 @@ func (g *readerGroup) reportProgress() {
 		}
 		g.updateHub(func() {
 			for _, w := range hub.watchers {
-				w.isStalled, w.isProgressDue = w.isProgressDue, true
+				w.isStalled, w.isProgressDue = !w.hasSent.Swap(false) && w.isProgressDue, true
 				sendSignal(w.signal)
 			}
 			// Watchers that do not read must not keep the memory from those that do.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -19,6 +20,8 @@ type Watcher struct {
 	cancel context.CancelCauseFunc
 	// signal announces a change of queue or isProgressDue.
 	signal chan struct{}
+	// hasSent is set by RecordSend, until the next progress interval.
+	hasSent atomic.Bool
 
 	// Guarded by hub.mutex.
 	index    int // in hub.watchers
@@ -27,9 +30,12 @@ type Watcher struct {
 	queue [][]byte
 	// unsentBytes counts queue and takenBytes, which the owner is sending.
 	unsentBytes, takenBytes int
+	// buffers holds the memory of the unsent events. The first takenBufferCount are those of takenBytes.
+	buffers          []*eventBuffer
+	takenBufferCount int
 	// isProgressDue is set at each progress interval, until the owner takes events.
 	isProgressDue bool
-	// isStalled is set if the owner took no events during the last progress interval.
+	// isStalled is set if the owner neither took nor sent events during the last progress interval.
 	isStalled bool
 	// lastTurn orders the watchers that are behind, for round-robin service.
 	lastTurn uint64
@@ -61,6 +67,11 @@ func (w *Watcher) TakeEvents() ([][]byte, error) {
 	}
 }
 
+// RecordSend states that the client has accepted a part of the taken events, and so is not stalled.
+func (w *Watcher) RecordSend() {
+	w.hasSent.Store(true)
+}
+
 func (w *Watcher) pollEvents() ([][]byte, error) {
 	w.hub.mutex.Lock()
 	defer w.hub.mutex.Unlock()
@@ -68,10 +79,10 @@ func (w *Watcher) pollEvents() ([][]byte, error) {
 		return nil, err
 	}
 	if w.takenBytes > 0 {
-		w.hub.releaseBytesLocked(w, w.takenBytes)
+		w.hub.releaseBytesLocked(w, w.takenBytes, w.takenBufferCount)
 	}
 	events := w.queue
-	w.queue, w.takenBytes = nil, w.unsentBytes
+	w.queue, w.takenBytes, w.takenBufferCount = nil, w.unsentBytes, len(w.buffers)
 	if w.isProgressDue {
 		w.isProgressDue = false
 		events = append(events, encodeProgress(w.position))

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"slices"
 
 	"hubbard.example/ledgerkv/internal/model/transaction"
@@ -51,14 +52,30 @@ func (m *mergeIterator) countSkippedRows() int {
 	return m.deleteCount + m.disk.CountPassedRows() - m.diskRowCount
 }
 
-// recordEmptyRange records the range from start to the first key of the page that merged filled.
+// getUnreadStart returns the lowest of end and the keys that m may not have read.
+func (m *mergeIterator) getUnreadStart(end string) string {
+	if row := m.disk.GetRow(); row != nil {
+		end = min(end, string(row.Key[1:]))
+	}
+	for index := range m.memory {
+		if cursor := &m.memory[index]; cursor.isValid {
+			end = min(end, cursor.Key())
+		}
+	}
+	return min(end, cmp.Or(m.lastKey, end))
+}
+
+// recordEmptyRange records the range from start to the first key of the page that merged filled, or to where it was interrupted.
 func (s *Store) recordEmptyRange(merged *mergeIterator, start string, page transaction.Page) {
 	// If no key is left, none is below this one; with the empty prefix, the system keys begin here.
 	end := merged.prefix + transaction.SystemKeyPrefix
-	if len(page.Items) > 0 {
+	switch {
+	case len(page.Items) > 0:
 		end = string(page.Items[0].Key)
-	} else if page.HasMore {
+	case page.HasMore || merged.disk.GetError() != nil:
 		return
+	case merged.isInterrupted:
+		end = merged.getUnreadStart(end)
 	}
 	s.scanMutex.Lock()
 	defer s.scanMutex.Unlock()

@@ -1,13 +1,16 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -37,6 +40,13 @@ func TestEmptyRangesChangeNoScan(t *testing.T) {
 				scan := transaction.ScanRange{Prefix: key[:random.IntN(len(key)+1)], Limit: random.IntN(3), MaxBytes: 1 << 20}
 				if random.IntN(2) == 0 {
 					scan.StartAfter = formatKey(random.IntN(testKeyCount))
+				}
+				// Every second entry's scans follow an interrupted one.
+				if interrupted := scan; state.position.Log.Index%2 == 0 {
+					interrupted.MaxSkippedRows = 1 + int(state.position.Log.Index%3)
+					if _, err := store.scanItems(interrupted, 0); !errors.Is(err, transaction.ErrTooManySkippedRows) {
+						require.NoError(t, err)
+					}
 				}
 				page, err := store.scanItems(scan, 0)
 				require.NoError(t, err)
@@ -74,5 +84,31 @@ func TestScanSkipsTheDeletedHeadOfAQueueOnce(t *testing.T) {
 		requireHead(deletedCount + 1)
 		addVisibleWrite(store, keyWrite{key: formatQueueKey(7), entry: transaction.Entry{ID: ledger.GenesisID}})
 		requireHead(7)
+	}
+}
+
+func TestRetriedScanContinuesAfterTheRowsThatItSkipped(t *testing.T) {
+	const deletedCount = 3500
+	for _, isFlushed := range []bool{false, true} {
+		for expectedErr, scan := range map[error]transaction.ScanRange{
+			cluster.ErrTimeout: {Deadline: time.Unix(1, 0)}, transaction.ErrTooManySkippedRows: {MaxSkippedRows: 1000},
+		} {
+			store := openTestStore(t, newTestOptions(vfs.NewMem()))
+			for index := range deletedCount + 1 {
+				addVisibleWrite(store, keyWrite{key: fmt.Sprintf("queue/%05d", index), entry: transaction.Entry{ID: ledger.GenesisID, Deleted: index < deletedCount}})
+			}
+			for states := generateHistory(0, 100); isFlushed && store.flushCount.Load() == 0; {
+				states.applyThrough(t, store, store.GetPosition().Log.Index+1)
+			}
+			scan.Prefix, scan.Limit, scan.MaxBytes = []byte("queue/"), 1, 1<<20
+			page, err := store.ScanItems(scan)
+			require.ErrorIs(t, err, expectedErr)
+			for attempt := 0; attempt < 3 && errors.Is(err, expectedErr); attempt++ {
+				page, err = store.ScanItems(scan)
+			}
+			require.NoError(t, err)
+			require.Len(t, page.Items, 1)
+			require.Equal(t, fmt.Sprintf("queue/%05d", deletedCount), string(page.Items[0].Key))
+		}
 	}
 }

@@ -7,9 +7,11 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tidwall/btree"
 
+	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/storage/engine"
 	"hubbard.example/ledgerkv/ledger"
@@ -63,8 +65,8 @@ func (s *Store) readPage(scan transaction.ScanRange, window scanWindow, minSkipp
 	defer merged.view.Release()
 	merged.seekKey(merged.start)
 	err := merged.fillPage(&page, scan)
-	// Renewing a range that was used moves it to the active memtable.
-	if err == nil && (merged.start != window.start || merged.countSkippedRows() >= minSkippedRows) {
+	// Renewing a range that was used moves it to the active memtable. The retry of an interrupted scan starts at its end.
+	if (err == nil || merged.isInterrupted) && (merged.start != window.start || merged.countSkippedRows() >= minSkippedRows) {
 		s.recordEmptyRange(&merged, window.start, page)
 	}
 	return page, cmp.Or(err, merged.disk.Close())
@@ -128,6 +130,22 @@ type mergeIterator struct {
 	// deleteCount is the number of the memtables' deletes that fillPage has skipped.
 	deleteCount int
 	copies      byteArena
+	// skipCount is the number of calls of checkSkipLimits, and isInterrupted is set once it has failed.
+	skipCount     int
+	isInterrupted bool
+}
+
+// checkSkipLimits follows each deleted row.
+func (m *mergeIterator) checkSkipLimits(scan *transaction.ScanRange) (err error) {
+	const rowsPerClockRead = 1024
+	switch m.skipCount++; {
+	case scan.MaxSkippedRows > 0 && m.skipCount > scan.MaxSkippedRows:
+		err = transaction.ErrTooManySkippedRows
+	case m.skipCount%rowsPerClockRead == 0 && !scan.Deadline.IsZero() && time.Now().After(scan.Deadline):
+		err = cluster.ErrTimeout
+	}
+	m.isInterrupted = err != nil
+	return err
 }
 
 func (m *mergeIterator) seekKey(key string) {
@@ -138,9 +156,12 @@ func (m *mergeIterator) seekKey(key string) {
 }
 
 // readNext returns the zero entry at the end. The results do not alias the disk iterator.
-func (m *mergeIterator) readNext() (key []byte, entry transaction.Entry, err error) {
+func (m *mergeIterator) readNext(scan *transaction.ScanRange) (key []byte, entry transaction.Entry, err error) {
 	row := m.disk.GetRow()
 	for ; row != nil && row.Value == nil; row = m.disk.GetRow() {
+		if err := m.checkSkipLimits(scan); err != nil {
+			return nil, entry, err
+		}
 		m.disk.Advance()
 	}
 	if err := m.disk.GetError(); err != nil {
@@ -176,7 +197,7 @@ func (m *mergeIterator) readNext() (key []byte, entry transaction.Entry, err err
 
 func (m *mergeIterator) fillPage(page *transaction.Page, scan transaction.ScanRange) error {
 	for pageBytes := 0; ; {
-		key, entry, err := m.readNext()
+		key, entry, err := m.readNext(&scan)
 		if err == nil && m.lastKey != "" && (entry.ID.IsZero() || string(key) > m.lastKey) {
 			return errWindowExhausted
 		}
@@ -185,6 +206,9 @@ func (m *mergeIterator) fillPage(page *transaction.Page, scan transaction.ScanRa
 		}
 		if entry.Deleted {
 			m.deleteCount++
+			if err := m.checkSkipLimits(&scan); err != nil {
+				return err
+			}
 			continue
 		}
 		if len(page.Items) >= scan.Limit || len(page.Items) > 0 && pageBytes >= scan.MaxBytes {
