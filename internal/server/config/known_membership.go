@@ -46,6 +46,9 @@ func (c *Config) loadKnownMembership() error {
 	content, err := ReadTextFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
+	} else if _, isReadError := errors.AsType[*fs.PathError](err); isReadError {
+		// The file may be intact.
+		return fmt.Errorf("read the known members: %w", err)
 	}
 	if err == nil {
 		c.HasMembershipChecksum, err = checkedjson.Verify(content)

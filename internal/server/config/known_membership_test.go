@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -82,4 +83,14 @@ func TestNoInvertedBitChangesTheKnownMembership(t *testing.T) {
 	// The file of an earlier release has no checksum.
 	_, err = config.ParseKnownMembership(bytes.Replace(content, []byte(`"previous":`), []byte(`"previout":`), 1), nodeConfig.Genesis)
 	require.ErrorContains(t, err, "previout")
+}
+
+func TestFailedReadOfKnownMembershipGivesNoAdviceToDelete(t *testing.T) {
+	nodeConfig, _ := saveTestKnownMembership(t)
+	path := filepath.Join(nodeConfig.Directory, "members.json")
+	require.NoError(t, os.Remove(path))
+	require.NoError(t, os.Symlink("members.json", path))
+	_, err := config.Load(filepath.Join(nodeConfig.Directory, "config.toml"))
+	require.ErrorIs(t, err, syscall.ELOOP)
+	require.NotContains(t, err.Error(), "delete the file")
 }

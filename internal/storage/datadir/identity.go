@@ -76,7 +76,11 @@ func (f *IdentityFile) CheckOrCreate() error {
 	}
 	expected := f.member
 	expected.FormatVersion, expected.GenesisHash = actual.FormatVersion, actual.GenesisHash
+	_, isReadError := errors.AsType[*fs.PathError](err)
 	switch {
+	case isReadError:
+		// The file may be intact.
+		return fmt.Errorf("read the identity of the data directory: %w", err)
 	case err != nil && actual.FormatVersion > int(ledger.MaxClusterVersion):
 		return fmt.Errorf("read %s: %w; it has format version %d, and this release reads 1 to %d: use a newer ledgerkv if one has run here, and otherwise delete that file",
 			f.getPath(), err, actual.FormatVersion, ledger.MaxClusterVersion)

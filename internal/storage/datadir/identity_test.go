@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -52,4 +53,13 @@ func TestDamagedIdentityIsNotBlamedOnTheTrustFile(t *testing.T) {
 	content[bytes.Index(content, []byte(newTestGenesis().ComputeHash().String()))] ^= 1
 	require.NoError(t, os.WriteFile(path, content, 0o600))
 	require.ErrorContains(t, datadir.NewIdentityFile(directory, newTestGenesis(), 1).CheckOrCreate(), "its checksum does not match; if this is node 1's data directory, delete that file")
+}
+
+func TestFailedReadOfIdentityGivesNoAdviceToDelete(t *testing.T) {
+	directory := t.TempDir()
+	// A symbolic link to itself makes open fail for every user, as a lack of descriptors does.
+	require.NoError(t, os.Symlink(datadir.IdentityFileName, filepath.Join(directory, datadir.IdentityFileName)))
+	err := datadir.NewIdentityFile(directory, newTestGenesis(), 1).CheckOrCreate()
+	require.ErrorIs(t, err, syscall.ELOOP)
+	require.NotRegexp(t, `delete that file`, err.Error())
 }
