@@ -9,9 +9,6 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// pollsPerLeaseRenewal polls of the voters, of about a second each, pass between two renewals.
-const pollsPerLeaseRenewal = 16
-
 // Confirmer authenticates files whose checksums and state digest are valid, which
 // whoever can write to one peer's disk could achieve. A contradiction wraps store.ErrDamaged.
 // sourceID is the node from which the files come, or 0 for the receiver's own.
@@ -49,13 +46,13 @@ func (s *session) confirmBase(ctx context.Context, base store.HashedState, sourc
 		return nil
 	}
 	s.startStep("waiting for the voters' hashes of the base at log index %d", base.Index)
-	return s.Confirmer.ConfirmBase(ctx, base, sourceID, func() error { return s.renewLease(ctx, leaseRenewalBytes/pollsPerLeaseRenewal) })
+	return s.Confirmer.ConfirmBase(ctx, base, sourceID, func() error { return s.renewLease(ctx) })
 }
 
 // confirmMismatch accepts a base whose rows differ from its state digest if a majority has the same rows.
 func (s *session) confirmMismatch(ctx context.Context, mismatch *store.DigestMismatchError) error {
 	s.startStep("waiting for the voters' hashes of the base at log index %d, which differs from its state digest", mismatch.State.Index)
-	if err := s.Confirmer.ConfirmMismatch(ctx, mismatch, func() error { return s.renewLease(ctx, leaseRenewalBytes/pollsPerLeaseRenewal) }); err != nil {
+	if err := s.Confirmer.ConfirmMismatch(ctx, mismatch, func() error { return s.renewLease(ctx) }); err != nil {
 		return err
 	}
 	return store.AcceptDigestMismatch(s.Store, mismatch)

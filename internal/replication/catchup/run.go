@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -27,10 +28,10 @@ const (
 	// maxReplayedFlushes is a distance that the leader's write-ahead log covers: a
 	// flush spans at most 64 MiB of log, and the default retention is twice this many.
 	maxReplayedFlushes = 16
-	// leaseRenewalBytes of transfer pass between two renewals.
-	leaseRenewalBytes = 128 << 20
-	// verificationSpeedRatio bytes of local verification count as one of transfer.
-	verificationSpeedRatio = 8
+	// LeaseInterval separates a source's calls of ExpireLeases, so a lease ends after one to two without a renewal.
+	LeaseInterval = time.Minute
+	// leaseRenewalInterval leaves time to repeat a renewal that fails.
+	leaseRenewalInterval = LeaseInterval / 4
 )
 
 // Options configures Run.
@@ -200,7 +201,7 @@ type session struct {
 	peer           Peer
 	holdsLease     bool
 	hasMismatch    bool
-	unrenewedBytes int
+	leaseRenewedAt time.Time
 	// previousDeltaCount is the number of deltas that the previous round applied.
 	previousDeltaCount int
 	// stagedBytes counts the verified downloads that the store does not yet hold.
@@ -282,20 +283,21 @@ func (s *session) canApplyDeltas(inventory Inventory) bool {
 
 func (s *session) getInventory(ctx context.Context) (Inventory, error) {
 	inventory, err := s.peer.GetInventory(ctx, s.NodeID)
-	s.holdsLease, s.unrenewedBytes = err == nil, 0
+	s.leaseRenewedAt = time.Now()
 	if err != nil {
 		return Inventory{}, newPeerError("%v", err)
 	}
+	s.holdsLease = true
 	return inventory, nil
 }
 
-// renewLease accounts for work, and renews the lease after enough of it. A
+// renewLease follows each step of work, and renews the lease if that is due. A
 // failed renewal does not stop local work; the next request to the peer reports it.
-func (s *session) renewLease(ctx context.Context, workBytes int) error {
+func (s *session) renewLease(ctx context.Context) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.reportProgress()
-	if s.unrenewedBytes += workBytes; s.holdsLease && s.unrenewedBytes >= leaseRenewalBytes {
+	if s.holdsLease && time.Since(s.leaseRenewedAt) >= leaseRenewalInterval {
 		_, _ = s.getInventory(ctx)
 	}
 	if s.checkProgress != nil {
@@ -308,7 +310,7 @@ func (s *session) renewLease(ctx context.Context, workBytes int) error {
 func (s *session) noteLeaseRenewal() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.unrenewedBytes = 0
+	s.leaseRenewedAt = time.Now()
 }
 
 // releaseLease ignores a failure, because the lease also expires.
@@ -319,6 +321,6 @@ func (s *session) releaseLease(ctx context.Context) {
 
 func (s *session) newTransferThrottle(ctx context.Context) pacing.Throttle {
 	return func(bytes int) error {
-		return cmp.Or(s.recordReceivedBytes(bytes), s.renewLease(ctx, bytes))
+		return cmp.Or(s.recordReceivedBytes(bytes), s.renewLease(ctx))
 	}
 }

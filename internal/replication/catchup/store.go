@@ -138,7 +138,7 @@ func (s *session) downloadBase(ctx context.Context, inventory Inventory) error {
 			return err
 		}
 		// A file of an earlier attempt was verified without any request to the peer.
-		return s.renewLease(ctx, int(file.SizeBytes/verificationSpeedRatio))
+		return s.renewLease(ctx)
 	})
 	if err != nil {
 		return err
@@ -161,7 +161,7 @@ func (s *session) verifyRetainedBase(ctx context.Context, index cluster.LogIndex
 func (s *session) verifyBase(ctx context.Context, path string, index cluster.LogIndex, sourceID ledger.NodeID, verify func(store.Options, string, pacing.Throttle) (store.HashedState, error)) error {
 	s.startStep("verifying the base at log index %d", index)
 	base, err := verify(s.Store, path, func(bytes int) error {
-		return cmp.Or(s.VerificationThrottle.WaitForBytes(bytes), s.renewLease(ctx, bytes/verificationSpeedRatio))
+		return cmp.Or(s.VerificationThrottle.WaitForBytes(bytes), s.renewLease(ctx))
 	})
 	if mismatch, found := errors.AsType[*store.DigestMismatchError](err); found && mismatch.State.Index == index && s.Confirmer != nil {
 		return s.confirmMismatch(ctx, mismatch)

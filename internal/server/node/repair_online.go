@@ -16,12 +16,8 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-const (
-	// A lease ends after one to two leaseIntervals without a renewal.
-	leaseInterval = time.Minute
-	// maxOnlineRepairDelay spaces the attempts of a node that is serving.
-	maxOnlineRepairDelay = 30 * time.Second
-)
+// maxOnlineRepairDelay spaces the attempts of a node that is serving.
+const maxOnlineRepairDelay = 30 * time.Second
 
 // servePeers makes the replica a source for catch-up, unless its store is damaged.
 func (m *maintainer) servePeers(ctx context.Context) {
@@ -38,7 +34,7 @@ func (m *maintainer) servePeers(ctx context.Context) {
 	}
 	m.repairs.sourceHandler.Store(new(m.paceResponses(catchup.NewHandler(source, source.ReportDamage))))
 	defer m.repairs.sourceHandler.Store(nil)
-	for timing.SleepContext(ctx, leaseInterval) {
+	for timing.SleepContext(ctx, catchup.LeaseInterval) {
 		source.ExpireLeases()
 	}
 }
