@@ -47,9 +47,13 @@ func FindUnreadablePath(err error) (path string) {
 	return path
 }
 
+// IsDeviceError reports EIO and EBADMSG. File systems report a wrong checksum of their own as either.
+func IsDeviceError(err error) bool {
+	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG)
+}
+
 func classifyCause(cause error, operation *fs.PathError) Class {
-	// File systems report a wrong checksum of their own as EBADMSG or EIO.
-	isDeviceError := errors.Is(cause, syscall.EIO) || errors.Is(cause, syscall.EBADMSG)
+	isDeviceError := IsDeviceError(cause)
 	switch {
 	case isDeviceError && operation != nil && slices.Contains(readOperations, operation.Op):
 		return Unreadable

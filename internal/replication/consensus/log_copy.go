@@ -76,7 +76,7 @@ func DecodeLogEntries(body []byte) (LogEntries, error) {
 
 // HandleLogRequest sends the next entries, if it has any. An error ends the Responder.
 func (r *Responder) HandleLogRequest(peerID ledger.NodeID, request LogRequest) error {
-	log, logEnd := r.disk.options.Log, r.disk.lastPosition
+	log, logEnd := r.log, r.disk.lastPosition
 	firstIndex, _ := log.FirstIndex()
 	afterIndex := max(uint64(request.AfterIndex), firstIndex-1)
 	if logEnd.Compare(request.MinEnd) < 0 || afterIndex >= uint64(logEnd.Index) {

@@ -1,8 +1,11 @@
 package consensus
 
 import (
+	"go.etcd.io/raft/v3/raftpb"
+
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/replication/rejoin"
+	"hubbard.example/ledgerkv/internal/storage/wal"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -13,10 +16,18 @@ import (
 // update of the sync marker. Unlike a Node, a Responder blocks on that write.
 type Responder struct {
 	disk          *diskState
+	log           entryReader
 	isDiskCurrent bool
 	isReadOnly    bool
 	// hasValidMarker is set while the sync marker of a read-only WAL would let the next start skip the recovery query.
 	hasValidMarker bool
+}
+
+// entryReader is the part of a WAL that answers a LogRequest.
+type entryReader interface {
+	FirstIndex() (uint64, error)
+	Term(index uint64) (uint64, error)
+	Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error)
 }
 
 // NewResponder uses only the options that describe the WAL and the node, and Network, Random and Logger.
@@ -33,7 +44,7 @@ func NewResponder(options Options) (*Responder, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Responder{disk: disk, isDiskCurrent: result == rejoin.DiskIsCurrent}, nil
+	return &Responder{disk: disk, log: options.Log, isDiskCurrent: result == rejoin.DiskIsCurrent}, nil
 }
 
 // NewReadOnlyResponder is NewResponder for a WAL that accepts no write. It forgets each registration, as if it lost its disk after
@@ -47,11 +58,27 @@ func NewReadOnlyResponder(options Options) (*Responder, error) {
 	if err != nil {
 		return nil, err
 	}
+	return newLostDiskResponder(disk, options.Log, result == rejoin.DiskIsCurrent), nil
+}
+
+// NewSalvageResponder is NewReadOnlyResponder for a WAL with unreadable blocks. The peers elect no leader
+// that lacks the reported end of the log, so it reports only entries that they can copy. salvage must stay open.
+func NewSalvageResponder(options Options, salvage *wal.Salvage) (_ *Responder, err error) {
+	disk := &diskState{options: &options, startID: options.Random.Uint64(), writer: logWriter{network: options.Network}}
+	if disk.metadata, err = rejoin.DecodeMetadata(salvage.Metadata); err != nil {
+		return nil, err
+	}
+	run := salvage.SelectLastRun()
+	disk.lastPosition, disk.hardState = run.GetEnd(), &raftpb.HardState{Term: new(uint64(max(salvage.Term, salvage.End.Term)))}
+	return newLostDiskResponder(disk, run, true), nil
+}
+
+func newLostDiskResponder(disk *diskState, log entryReader, hasValidMarker bool) *Responder {
 	disk.adoptKnownMemberships()
-	if disk.metadata.Disk != rejoin.DiskNew || options.HasJoined {
+	if disk.metadata.Disk != rejoin.DiskNew || disk.options.HasJoined {
 		disk.metadata.Disk = rejoin.DiskLost
 	}
-	return &Responder{disk: disk, isReadOnly: true, hasValidMarker: result == rejoin.DiskIsCurrent}, nil
+	return &Responder{disk: disk, log: log, isReadOnly: true, hasValidMarker: hasValidMarker}
 }
 
 // HandleProbe registers the peer's incarnation and reports to it. An error ends the Responder.

@@ -2,10 +2,12 @@ package replica
 
 import (
 	"errors"
+	"io"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/replication/consensus"
 	"hubbard.example/ledgerkv/internal/replication/rejoin"
+	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/storage/wal"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -13,9 +15,11 @@ import (
 // Responder answers rejoin probes and log requests while the replica is closed. It opens the WAL at
 // the first probe, and must be closed before the replica opens. One goroutine owns it.
 type Responder struct {
-	options   Options
-	log       *wal.Log
-	consensus *consensus.Responder
+	options Options
+	// files is the open *wal.Log or *wal.Salvage, or nil.
+	files       io.Closer
+	consensus   *consensus.Responder
+	usesSalvage bool
 }
 
 // NewResponder performs no I/O. options needs no Scheduler.
@@ -50,6 +54,12 @@ func (r *Responder) StopWriting() {
 	r.options.WAL.IsReadOnly = true
 }
 
+// SetSalvage closes the WAL, and selects whether to answer from its readable blocks; see consensus.NewSalvageResponder.
+func (r *Responder) SetSalvage(usesSalvage bool) error {
+	r.usesSalvage = usesSalvage
+	return r.Close()
+}
+
 func (r *Responder) useLog(use func() error) (err error) {
 	if r.consensus == nil {
 		err = r.openLog()
@@ -63,23 +73,38 @@ func (r *Responder) useLog(use func() error) (err error) {
 	return nil
 }
 
-func (r *Responder) openLog() (err error) {
-	var recovery wal.Recovery
+func (r *Responder) openSalvage() error {
+	fileSystem := r.options.Store.FS
+	salvage, err := wal.OpenSalvage(fileSystem, fileSystem.PathJoin(r.options.Store.DataDirectory, datadir.WALDirectoryName))
+	if err != nil {
+		return err
+	}
+	r.files = salvage
+	r.consensus, err = consensus.NewSalvageResponder(r.options.getConsensusOptions(nil, wal.Recovery{}), salvage)
+	return err
+}
+
+func (r *Responder) openLog() error {
+	if r.usesSalvage {
+		return r.openSalvage()
+	}
 	newResponder := consensus.NewResponder
 	if r.options.WAL.IsReadOnly {
 		newResponder = consensus.NewReadOnlyResponder
 	}
-	if r.log, recovery, err = r.options.openLog(); err == nil {
-		r.consensus, err = newResponder(r.options.getConsensusOptions(r.log, recovery))
+	log, recovery, err := r.options.openLog()
+	if err == nil {
+		r.files = log
+		r.consensus, err = newResponder(r.options.getConsensusOptions(log, recovery))
 	}
 	return err
 }
 
 // Close releases the WAL, if it is open.
 func (r *Responder) Close() error {
-	log := r.log
-	if r.log, r.consensus = nil, nil; log == nil {
+	files := r.files
+	if r.files, r.consensus = nil, nil; files == nil {
 		return nil
 	}
-	return log.Close()
+	return files.Close()
 }

@@ -27,9 +27,14 @@ func (n *Node) addReadinessRoute(routes http.Handler) http.Handler {
 	})
 }
 
-// isMemberReady is false for release 0.1.0, which lacks the route.
+// isMemberReady selects the members to which connections move, so it may exclude a distant one.
 func (n *Node) isMemberReady(id ledger.NodeID) bool {
-	ctx, cancel := context.WithTimeout(context.Background(), peerReadinessTimeout)
+	return n.fetchMemberReadiness(context.Background(), id, peerReadinessTimeout)
+}
+
+// fetchMemberReadiness is false for release 0.1.0, which lacks the route.
+func (n *Node) fetchMemberReadiness(ctx context.Context, id ledger.NodeID, timeout time.Duration) bool {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	response, err := n.transport.Get(ctx, id, peerReadinessPath, nil)
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"time"
 
 	"hubbard.example/ledgerkv/internal/base/durable"
 	"hubbard.example/ledgerkv/internal/base/iofault"
@@ -34,7 +35,7 @@ func (n *Node) queueProbe(peerID ledger.NodeID, message []byte) {
 }
 
 // runWithResponder answers rejoin probes during work, which needs the replica
-// closed and must not open the WAL. A failed write to the WAL cancels work and is returned.
+// closed and must not write the WAL. A failed write to the WAL cancels work and is returned.
 func (s *supervisor) runWithResponder(ctx context.Context, work func(context.Context)) error {
 	ctx, cancel := context.WithCancel(ctx)
 	result := make(chan error)
@@ -61,6 +62,10 @@ func (s *supervisor) refuseAfterDivergence(ctx context.Context, reason string) {
 }
 
 func (s *supervisor) answerProbes(ctx context.Context, responder *replica.Responder) error {
+	var readErrors readErrorTracker
+	// unreadablePath is set while responder answers from a salvage. It is read again at recheckAt.
+	var unreadablePath string
+	var recheckAt time.Time
 	for isReadOnly := false; ; {
 		var next peerProbe
 		select {
@@ -68,8 +73,15 @@ func (s *supervisor) answerProbes(ctx context.Context, responder *replica.Respon
 			return nil
 		case next = <-s.probes:
 		}
+		startedAt := time.Now()
 		var err error
-		if !isReadOnly {
+		if unreadablePath != "" && startedAt.After(recheckAt) {
+			if !iofault.IsUnreadable(s.fileSystem, unreadablePath) {
+				unreadablePath, err = "", responder.SetSalvage(false)
+			}
+			recheckAt = time.Now().Add(unreadableTimeout)
+		}
+		if err == nil && !isReadOnly {
 			// The identity must precede the WAL, and is missing if the disk was full at start-up.
 			err = s.directory.identity.CheckOrCreate()
 		}
@@ -78,6 +90,12 @@ func (s *supervisor) answerProbes(ctx context.Context, responder *replica.Respon
 		}
 		switch class := iofault.Classify(err); {
 		case err == nil:
+		case class == iofault.Unreadable && readErrors.recordFailure(startedAt, time.Now()) >= unreadableTimeout:
+			s.logger.Warn("answering rejoining peers as a damaged disk while the log is unreadable", "error", err)
+			unreadablePath = iofault.FindUnreadablePath(err)
+			if err := responder.SetSalvage(true); err != nil {
+				return err
+			}
 		case errors.Is(err, wal.ErrCorrupt), class == iofault.Unreadable, class == iofault.Exhausted:
 			// The peer repeats its message, which reopens the WAL.
 			s.logger.Warn("cannot read the log for a peer", "peer_id", next.peerID, "error", err)
@@ -89,6 +107,20 @@ func (s *supervisor) answerProbes(ctx context.Context, responder *replica.Respon
 			responder.StopWriting()
 		}
 	}
+}
+
+// readErrorTracker measures a series of failed reads. An interval of unreadableTimeout without a failure ends the series.
+type readErrorTracker struct {
+	firstFailureAt, lastFailureAt time.Time
+}
+
+// recordFailure returns the time from the first failure of the series to the start of this attempt.
+func (t *readErrorTracker) recordFailure(startedAt, failedAt time.Time) time.Duration {
+	if startedAt.Sub(t.lastFailureAt) >= unreadableTimeout {
+		t.firstFailureAt = failedAt
+	}
+	t.lastFailureAt = failedAt
+	return startedAt.Sub(t.firstFailureAt)
 }
 
 // allocateRejoinReserve runs before the replica opens.

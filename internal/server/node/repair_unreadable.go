@@ -13,9 +13,12 @@ import (
 	"hubbard.example/ledgerkv/internal/base/timing"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/replication/catchup"
+	"hubbard.example/ledgerkv/internal/replication/consensus"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
+	"hubbard.example/ledgerkv/internal/storage/snapshot"
 	"hubbard.example/ledgerkv/internal/storage/store"
+	"hubbard.example/ledgerkv/internal/storage/wal"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -35,9 +38,7 @@ func (s *supervisor) handleUnreadableFile(ctx context.Context, cause error) erro
 	s.setUnavailableReason("waiting until a file is readable, or a peer can replace it: %v", cause)
 	var mustReplace bool
 	wait := func(ctx context.Context) { mustReplace = s.waitForReplacementSource(ctx, path, kind) }
-	if kind == kindWAL {
-		wait(ctx)
-	} else if err := s.runWithResponder(ctx, wait); err != nil {
+	if err := s.runWithResponder(ctx, wait); err != nil {
 		return err
 	}
 	if !mustReplace {
@@ -47,6 +48,9 @@ func (s *supervisor) handleUnreadableFile(ctx context.Context, cause error) erro
 	if kind == kindStore {
 		if reason := new(cause.Error()); s.repairs.storeDamage.CompareAndSwap(nil, reason) {
 			defer s.repairs.storeDamage.CompareAndSwap(reason, nil)
+		}
+		if requiredIndex, err := s.readRequiredIndex(); err == nil {
+			return s.repairFiles(ctx, fmt.Errorf("%w: %w", errRebuildDue, &consensus.BehindError{RequiredIndex: requiredIndex}))
 		}
 		return s.repairFiles(ctx, errRebuildDue)
 	}
@@ -87,22 +91,42 @@ func (s *supervisor) waitForReplacementSource(ctx context.Context, path, kind st
 }
 
 // hasReplacementSource accepts a ready peer, whose leader has every committed entry. For a file
-// outside the WAL, a peer at this node's flush point suffices, because the WAL holds the rest.
+// outside the WAL, a peer's store at readRequiredIndex suffices, because the WAL holds the rest.
 func (s *supervisor) hasReplacementSource(ctx context.Context, kind string) bool {
 	if slices.ContainsFunc(s.listMemberStatuses(), func(member cluster.MemberStatus) bool {
-		return member.ID != s.config.NodeID && s.isMemberReady(member.ID)
+		return member.ID != s.config.NodeID && member.Connected && s.fetchMemberReadiness(ctx, member.ID, peerStallTimeout)
 	}) {
 		return true
 	}
 	if kind == kindWAL {
 		return false
 	}
+	requiredIndex, err := s.readRequiredIndex()
+	return err == nil && catchup.HasSource(ctx, s.listPeers(0), s.config.NodeID, requiredIndex)
+}
+
+// readRequiredIndex returns a log index after which the WAL holds all that the store may hold.
+func (s *supervisor) readRequiredIndex() (cluster.LogIndex, error) {
 	committed, err := store.Open(s.getStoreOptions())
-	if err != nil {
-		return false
+	if err == nil {
+		return committed.GetDurableIndex(), committed.Close()
 	}
-	durableIndex := committed.GetDurableIndex()
-	return committed.Close() == nil && catchup.HasSource(ctx, s.listPeers(0), s.config.NodeID, durableIndex)
+	contents, err := snapshot.NewDirectory(s.fileSystem, s.getDataPath(datadir.SnapshotsDirectoryName)).ListContents()
+	if err != nil {
+		return 0, err
+	}
+	log, recovery, err := wal.Open(wal.Options{FS: s.fileSystem, Directory: s.getDataPath(datadir.WALDirectoryName), IsReadOnly: true})
+	if err != nil {
+		return 0, err
+	}
+	firstIndex, firstErr := log.FirstIndex()
+	lastIndex, lastErr := log.LastIndex()
+	err = errors.Join(recovery.Damage, firstErr, lastErr, log.Close())
+	// The newest delta bounds the flush point, which exceeds lastIndex after an interrupted catch-up.
+	if flushIndex := slices.Max(append(contents.Deltas, 0)); flushIndex > cluster.LogIndex(lastIndex) {
+		return flushIndex, err
+	}
+	return cluster.LogIndex(firstIndex - 1), err
 }
 
 func (s *supervisor) newIOError(cause error) error {

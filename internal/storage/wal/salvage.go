@@ -9,11 +9,11 @@ import (
 	"io"
 	"os"
 	"slices"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"hubbard.example/ledgerkv/internal/base/iofault"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -40,6 +40,8 @@ type Salvage struct {
 	// MinLastIndex is 0 unless damage may hide entries after End. The log then reached at least this index.
 	MinLastIndex cluster.LogIndex
 
+	// start is the position before the log, or that of the genesis record if the manifest is lost.
+	start    cluster.LogPosition
 	segments []*segment
 }
 
@@ -124,7 +126,7 @@ func (s *salvager) scanDirectory(log *Log) error {
 	case err == nil:
 		s.hasManifest = true
 	case errors.Is(err, os.ErrNotExist) && len(names) == 0:
-	case errors.Is(err, os.ErrNotExist) || errors.Is(err, ErrCorrupt) || errors.Is(err, syscall.EIO):
+	case errors.Is(err, os.ErrNotExist) || errors.Is(err, ErrCorrupt) || iofault.IsDeviceError(err):
 		s.reportDamage("read %s: %v", manifestName, err)
 		s.mayHideGroups = len(numbers) == 0
 		for _, number := range numbers {
@@ -161,7 +163,7 @@ func (s *salvager) readBlocks(source *segment) (content []byte, lostOffset int64
 	}
 	content, lostOffset = make([]byte, alignToBlock(info.Size())), -1
 	for offset := int64(0); offset < info.Size(); offset += blockBytes {
-		if _, err := source.file.ReadAt(content[offset:offset+blockBytes], offset); errors.Is(err, syscall.EIO) {
+		if _, err := source.file.ReadAt(content[offset:offset+blockBytes], offset); iofault.IsDeviceError(err) {
 			s.reportDamage("%s at offset %d: %v", formatSegmentName(source.number), offset, err)
 			lostOffset = offset
 		} else if err != nil && !errors.Is(err, io.EOF) {
@@ -276,7 +278,8 @@ func (s *salvager) replayGroups() {
 		s.reportHiddenGroups("the end marker after group sequence=%d is missing", previous)
 	}
 	s.Entries = slices.DeleteFunc(s.Entries, func(entry SalvagedEntry) bool { return entry.GetPosition().Index <= s.stored.start.Index })
-	if s.End = cmp.Or(s.stored.start, cluster.GenesisPosition); len(s.Entries) > 0 {
+	s.start = cmp.Or(s.stored.start, cluster.GenesisPosition)
+	if s.End = s.start; len(s.Entries) > 0 {
 		s.End = s.Entries[len(s.Entries)-1].GetPosition()
 	}
 	if hasGap || s.mayHideGroups {

@@ -11,6 +11,8 @@ func init() {
 	registerMutations(
 		newMutation("failed-read-moves-chunk", chunks, "TestOpenChangesNothingBecauseOfAFailedRead", "reads fail from number",
 			replaceText("storage/chunkstore/errors.go", "isDamage(err) && !errors.Is(err, syscall.EIO)", "isDamage(err)")),
+		newMutation("salvage-reports-entries-after-an-uncommitted-gap", "./internal/storage/wal", "TestLastRunFollowsACommittedPosition", "Not equal",
+			replaceText("storage/wal/salvaged_run.go", "position.Index <= s.CommitIndex", "position.Index > 0")),
 		newMutation("torn-record-needs-space", chunks, "TestOpenCutsATornRecordOnAFullDisk", "no space left",
 			replaceText("storage/chunkstore/recovery.go", "sizeBytes, isTorn)", "sizeBytes, false)")),
 		newMutation("unreadable-table-is-no-damage", "./internal/storage/engine", "TestOnlyAFailedReadIsDamage", "store is damaged",

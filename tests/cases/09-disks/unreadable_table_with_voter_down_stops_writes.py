@@ -38,7 +38,10 @@ def check_behavior():
         path.write_bytes(b"\xa5" * path.stat().st_size)
         cluster.start_nodes(2)
     else:
-        start_with_read_errors(cluster, 2, path, "a")
+        # strace selects by path. The link keeps the errors with this file, since a rebuilt table may get its name.
+        failing_path = path.rename(cluster.get_node_directory(2) / "failing.sst").resolve()
+        path.symlink_to(failing_path)
+        start_with_read_errors(cluster, 2, failing_path, "a")
     if harness.wait_until(lambda: cluster.send_request(1, "PUT", "/v1/kv/last?timeout=2s", b"1")[0] == 200, 40, 0.5):
         return True, "a write commits"
     reasons = {node_id: cluster.get_status(node_id).get("detail") for node_id in (1, 2)}

@@ -1,0 +1,70 @@
+package tests
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/internal/testkit/localcluster"
+)
+
+func TestUnreadableWALIsReplacedAfterRebootOfAllNodes(t *testing.T) {
+	t.Parallel()
+	c := startStorageCluster(t)
+	c.trimWALs(c.Nodes...)
+	_, err := c.WaitUntilConverged(c.ctx)
+	require.NoError(t, err)
+	c.stopTarget()
+	forEachNode(t, c.Nodes[:2], (*localcluster.Node).Kill)
+	forEachNode(t, c.Nodes, (*localcluster.Node).ClearRuntimeDirectory)
+	makeUnreadable(t, c.listFiles("wal/MANIFEST")[0])
+	forEachNode(t, c.Nodes, (*localcluster.Node).Start)
+	c.requireRecovery()
+}
+
+func TestUnreadableStoreIsRebuiltWhileAVoterIsDown(t *testing.T) {
+	t.Parallel()
+	c := startStorageCluster(t)
+	c.trimWALs(c.Nodes...)
+	forEachNode(t, c.Nodes[1:], (*localcluster.Node).Kill)
+	makeUnreadable(t, c.listFiles("store/MANIFEST")[0])
+	require.NoError(t, c.target.Start())
+	waitUntil(c.ctx, t, "the target has a leader", func() bool {
+		status, err := c.target.GetStatus(c.ctx)
+		return err == nil && status.LeaderID != 0
+	})
+	c.writeKeys(1)
+	require.NoError(t, c.Nodes[1].Start())
+	c.requireRecovery()
+}
+
+func TestUnreadableWALIsReplacedOverDistantLinks(t *testing.T) {
+	t.Parallel()
+	c := startStorageClusterWithOptions(t, localcluster.Options{UseProxies: true})
+	c.trimWALs(c.Nodes...)
+	c.stopTarget()
+	makeUnreadable(t, c.listFiles("wal/MANIFEST")[0])
+	links := c.Network.GetBoundaryLinks(c.target.ID)
+	links.SetDelay(250*time.Millisecond, 0)
+	require.NoError(t, c.target.Start())
+	c.waitForMetric(`damage_found_total{kind="wal"}`)
+	links.SetDelay(0, 0)
+	c.requireRecovery()
+}
+
+// Node 1 missed the writes and the disk of node 2 is restored, so only the unreadable WAL holds them.
+func TestPeersCopyTheLongestLogFromAnUnreadableWAL(t *testing.T) {
+	t.Parallel()
+	c := startStorageCluster(t)
+	forEachNode(t, c.Nodes[:2], (*localcluster.Node).Kill)
+	require.NoError(t, c.Nodes[1].SaveDisk())
+	require.NoError(t, c.Nodes[1].Start())
+	c.writeKeys(3)
+	forEachNode(t, c.Nodes[1:], (*localcluster.Node).Kill)
+	require.NoError(t, c.Nodes[1].RestoreDisk())
+	forEachNode(t, c.Nodes, (*localcluster.Node).ClearRuntimeDirectory)
+	makeUnreadable(t, c.listFiles("wal/MANIFEST")[0])
+	forEachNode(t, c.Nodes, (*localcluster.Node).Start)
+	c.requireRecovery()
+}
