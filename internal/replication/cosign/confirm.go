@@ -67,7 +67,7 @@ func (c *Confirmer) ConfirmDelta(ctx context.Context, delta store.HashedState, s
 }
 
 // HasOnlyUnconfirmedMajority reports whether this node, whose store is an unconfirmed copy, is
-// one of a connected majority of voters in which every store is one. It starts no hash.
+// one of a connected majority of such voters, and every other connected voter answers ErrReplicaClosed. It starts no hash.
 func (c *Confirmer) HasOnlyUnconfirmedMajority(ctx context.Context, isConnected func(ledger.NodeID) bool) bool {
 	voterIDs := c.GetVoterIDs()
 	peerIDs := slices.DeleteFunc(slices.Clone(voterIDs), func(id ledger.NodeID) bool { return id == c.NodeID || !isConnected(id) })
@@ -76,10 +76,17 @@ func (c *Confirmer) HasOnlyUnconfirmedMajority(ctx context.Context, isConnected 
 	}
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	return !slices.ContainsFunc(peerIDs, func(id ledger.NodeID) bool {
-		_, err := c.AskPeer(ctx, id, Request{Priority: PriorityNone})
-		return !errors.Is(err, errUnconfirmedCopy)
-	})
+	copyCount := 1
+	for _, id := range peerIDs {
+		switch _, err := c.AskPeer(ctx, id, Request{Priority: PriorityNone}); {
+		case errors.Is(err, ErrReplicaClosed):
+		case !errors.Is(err, errUnconfirmedCopy):
+			return false
+		default:
+			copyCount++
+		}
+	}
+	return copyCount >= cluster.GetMajority(len(voterIDs))
 }
 
 func (c *Confirmer) confirmStatement(ctx context.Context, request Request, statement ledger.StateStatement, sourceID ledger.NodeID, onPending func() error) error {

@@ -63,6 +63,9 @@ func NewAskFunc(get func(ctx context.Context, id ledger.NodeID, path string, hea
 			}
 			return Answer{}, fmt.Errorf("%w: %q", cause, bytes.TrimSpace(body))
 		}
+		if response.StatusCode == http.StatusServiceUnavailable && bytes.Contains(body, []byte(ErrReplicaClosed.Error())) {
+			return Answer{}, ErrReplicaClosed
+		}
 		if response.StatusCode != http.StatusOK {
 			return Answer{}, fmt.Errorf("HTTP status %d: %q", response.StatusCode, bytes.TrimSpace(body))
 		}

@@ -24,6 +24,8 @@ var (
 	errNoWitness = fmt.Errorf("%w", errNoHash)
 	// errUnconfirmedCopy is the errNoWitness of a voter that answers UnconfirmedCopyMessage.
 	errUnconfirmedCopy = fmt.Errorf("%w", errNoWitness)
+	// ErrReplicaClosed is the body of a 503 from a voter that can neither hash nor serve, as on a full disk. It counts as absent.
+	ErrReplicaClosed = errors.New("replica is closed until a repair")
 )
 
 // vote is the result of asking one voter.

@@ -14,16 +14,19 @@ import (
 
 func TestOnlyAConnectedMajorityOfUnconfirmedCopiesLacksAWitness(t *testing.T) {
 	t.Parallel()
-	const unconfirmed = UnconfirmedCopyMessage
+	unconfirmed, closed, opening := UnconfirmedCopyMessage, ErrReplicaClosed.Error(), "replica is closed or damaged"
 	for name, testCase := range map[string]struct {
 		nodeID ledger.NodeID
-		// bodies holds the 404 response of each connected peer.
+		// bodies holds the response of each connected peer.
 		bodies   map[ledger.NodeID]string
 		expected bool
 	}{
 		"majority":        {1, map[ledger.NodeID]string{2: unconfirmed, 3: unconfirmed}, true},
 		"minority":        {1, map[ledger.NodeID]string{2: unconfirmed, 6: unconfirmed}, false},
 		"confirmed voter": {1, map[ledger.NodeID]string{2: unconfirmed, 3: unconfirmed, 4: store.ErrNotRetained.Error()}, false},
+		"closed voter":    {1, map[ledger.NodeID]string{2: closed, 3: unconfirmed, 4: unconfirmed}, true},
+		"opening voter":   {1, map[ledger.NodeID]string{2: opening, 3: unconfirmed, 4: unconfirmed}, false},
+		"closed majority": {1, map[ledger.NodeID]string{2: unconfirmed, 3: closed, 4: closed, 5: closed}, false},
 		"release 0.1.0":   {1, map[ledger.NodeID]string{2: unconfirmed, 3: "404 page not found"}, false},
 		"non-voter":       {6, map[ledger.NodeID]string{1: unconfirmed, 2: unconfirmed, 3: unconfirmed}, false},
 	} {
@@ -32,7 +35,11 @@ func TestOnlyAConnectedMajorityOfUnconfirmedCopiesLacksAWitness(t *testing.T) {
 			GetVoterIDs: func() []ledger.NodeID { return []ledger.NodeID{1, 2, 3, 4, 5} },
 			AskPeer: NewAskFunc(func(_ context.Context, id ledger.NodeID, _ string, _ http.Header) (*http.Response, error) {
 				recorder := httptest.NewRecorder()
-				http.Error(recorder, testCase.bodies[id], http.StatusNotFound)
+				statusCode := http.StatusNotFound
+				if testCase.bodies[id] == closed || testCase.bodies[id] == opening {
+					statusCode = http.StatusServiceUnavailable
+				}
+				http.Error(recorder, testCase.bodies[id], statusCode)
 				return recorder.Result(), nil
 			}),
 		}

@@ -37,6 +37,8 @@ func (n *Node) queueProbe(peerID ledger.NodeID, message []byte) {
 // runWithResponder answers rejoin probes during work, which needs the replica
 // closed and must not write the WAL. A failed write to the WAL cancels work and is returned.
 func (s *supervisor) runWithResponder(ctx context.Context, work func(context.Context)) error {
+	s.repairs.isClosedForRepair.Store(true)
+	defer s.repairs.isClosedForRepair.Store(false)
 	ctx, cancel := context.WithCancel(ctx)
 	result := make(chan error)
 	go func() {

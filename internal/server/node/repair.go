@@ -58,6 +58,8 @@ type repairState struct {
 	lacksLocalSource atomic.Bool
 	// isDiverged is set once the node refuses service because its ledger differs from the cluster's.
 	isDiverged atomic.Bool
+	// isClosedForRepair is unset while the replica opens, after which it may confirm a peer's copy.
+	isClosedForRepair atomic.Bool
 	// hasSnapshotDamage does not affect service.
 	hasSnapshotDamage atomic.Bool
 	metrics           repairMetrics
@@ -85,6 +87,8 @@ func (s *repairState) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 		service.ServeHTTP(writer, request)
 	} else if request.URL.Path == cosign.Path && s.unconfirmedSourceID.Load() != nil {
 		http.Error(writer, cosign.UnconfirmedCopyMessage, http.StatusNotFound)
+	} else if request.URL.Path == cosign.Path && s.isClosedForRepair.Load() {
+		http.Error(writer, cosign.ErrReplicaClosed.Error(), http.StatusServiceUnavailable)
 	} else if handler := s.sourceHandler.Load(); handler != nil {
 		(*handler).ServeHTTP(writer, request)
 	} else {

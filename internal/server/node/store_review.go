@@ -125,7 +125,7 @@ func (m *maintainer) confirmCopiedStore(ctx context.Context) {
 	}
 }
 
-// acceptCopyIfNobodyServes accepts an unconfirmed copy if a majority is connected and all its stores are
+// acceptCopyIfNobodyServes accepts an unconfirmed copy if a majority is connected and all open stores are
 // unconfirmed. No voter could otherwise evaluate a request, not even the removal of the absent voters.
 // The comparison with the voters stays due, so it follows their return.
 func (m *maintainer) acceptCopyIfNobodyServes(ctx context.Context) {
