@@ -10,4 +10,4 @@ Case: `outbox_image_repeats_expired_entry`. Found by a model tester.
 
 **Test.** `tests/TestConformanceOfOutboxImages/*/expired-under-another-principal`, and `TestOutboxEntryExecutesUnderOnePrincipal` with the mutation `outcomes/expired-entry-of-another-principal-repeats`.
 
-**Cost.** An unsent entry that an earlier client appended under an image's shared ID can stop with `outbox_copied`. The search still skips a principal that now writes only other keys, since any writer could otherwise stop any outbox. An entry that such a principal sent repeats once its claim has expired too, as the open case `outbox_image_repeats_expired_entry_of_restricted_principal` shows.
+**Cost.** An unsent entry that an earlier client appended under an image's shared ID can stop with `outbox_copied`. The search skipped a principal that now writes only other keys, which was [fixed later](bug-outbox_image_repeats_expired_entry_of_restricted_principal.md).

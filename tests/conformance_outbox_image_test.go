@@ -60,14 +60,19 @@ func TestConformanceOfOutboxImages(t *testing.T) {
 		})
 		t.Run("first-principal-lost-the-key", func(t *testing.T) {
 			directory, image := sendOriginal(t, issueTerminalCredentials(ctx, t, admin, "moved", "--grant", "read,write"))
-			moved, err := connection.GetPrincipal(ctx, "moved")
-			require.NoError(t, err)
-			moved.Grants = []client.Grant{{Prefix: "elsewhere/", Rights: []client.Right{client.RightWrite}}}
-			_, err = connection.PutPrincipal(ctx, moved)
-			require.NoError(t, err)
+			restrictPrincipal(ctx, t, connection, "moved")
 			startTerminal(t, other).restoreOutbox(directory, image).requireFailure(flushCommand, "outbox_copied", "unknown")
 		})
 	})
+}
+
+// restrictPrincipal leaves the principal name only the right to write other keys than those of the tests.
+func restrictPrincipal(ctx context.Context, t *testing.T, admin *client.Client, name string) {
+	principal, err := admin.GetPrincipal(ctx, name)
+	require.NoError(t, err)
+	principal.Grants = []client.Grant{{Prefix: "elsewhere/", Rights: []client.Right{client.RightWrite}}}
+	_, err = admin.PutPrincipal(ctx, principal)
+	require.NoError(t, err)
 }
 
 func TestOutboxEntryExecutesUnderOnePrincipal(t *testing.T) {
@@ -114,4 +119,14 @@ func TestOutboxEntryExecutesUnderOnePrincipal(t *testing.T) {
 	require.Equal(t, http.StatusOK, sendEntry(0, "", "unclaimed.0", firstNumber))
 	expireLastRequest(c.ctx, t, connection, "unclaimed.0")
 	require.Equal(t, http.StatusUnprocessableEntity, sendEntry(1, "retained", "unclaimed.0", firstNumber), "status of an expired entry")
+
+	require.Equal(t, http.StatusOK, sendEntry(0, "", "restricted.0", firstNumber))
+	restrictPrincipal(c.ctx, t, c.admin, "gate-0")
+	require.Equal(t, http.StatusUnprocessableEntity, sendEntry(1, "retained", "restricted.0", firstNumber), "status of an entry of a restricted principal")
+
+	// A principal that could never write the key cannot stop the entry.
+	outsider := c.newClient(c.loadOptions(c.addPrincipal("outsider", "--grant", "write:elsewhere/")))
+	_, err = outsider.Commit(c.ctx, client.Transaction{RequestID: client.RequestID{ClientID: "unsent.0", Number: firstNumber}, Writes: []client.Write{{Key: "elsewhere/key"}}})
+	require.NoError(t, err)
+	require.Equal(t, http.StatusOK, sendEntry(1, "retained", "unsent.0", firstNumber), "status of an entry whose ID a writer of other keys has used")
 }

@@ -142,18 +142,43 @@ func findRecordedState(states []transaction.RequestState) int {
 	return slices.Index(states, transaction.RequestEvicted)
 }
 
-// isUsedByAnotherPrincipal ignores the writers of other keys, who must not be able to block request.
+// isUsedByAnotherPrincipal ignores those that could never write the key of request, who must not be able to block it.
 func (s *Service) isUsedByAnotherPrincipal(call *Call, request *transaction.Request) (bool, error) {
 	var keys []RequestKey
 	clientIDs := s.listClientIDs(call.Matching, request)
-	for _, other := range s.principals.ListPrincipals() {
-		if other.Name == call.principal.Name || other.HasRight(access.Write) && !other.Allows(access.Write, request.Writes[0].Key) {
-			continue
-		}
+	others := slices.DeleteFunc(s.principals.ListPrincipals(), func(other *access.Principal) bool { return other.Name == call.principal.Name })
+	for _, other := range others {
 		for _, clientID := range clientIDs {
 			keys = append(keys, RequestKey{other.GetNameBytes(), clientID, request.Number})
 		}
 	}
 	states, err := s.ledger.GetRequestStates(call, keys)
-	return findRecordedState(states) >= 0, err
+	if err != nil {
+		return false, err
+	}
+	for index, other := range others {
+		if findRecordedState(states[index*len(clientIDs):][:len(clientIDs)]) >= 0 {
+			if wasWriter, err := s.wasEverWriter(call, other, request.Writes[0].Key); wasWriter || err != nil {
+				return wasWriter, err
+			}
+		}
+	}
+	return false, nil
+}
+
+// wasEverWriter reports false only if the whole history of principal's grants shows no right to write key.
+func (s *Service) wasEverWriter(call *Call, principal *access.Principal, key []byte) (wasWriter bool, err error) {
+	if principal.Allows(access.Write, key) {
+		return true, nil
+	}
+	query := HistoryQuery{Key: transaction.GetPrincipalKey(principal.Name)}
+	_, err = s.ledger.VisitHistory(call, query, func(record *ledger.Record, write *ledger.Write, _ bool) bool {
+		earlier, err := access.DecodeRecord(write.Value)
+		wasWriter = err != nil || s.isRestoredRecord(record.ID) || access.NewPrincipal(earlier, record.ID).Allows(access.Write, key)
+		return !wasWriter
+	})
+	if errors.Is(err, cluster.ErrHistoryUnavailable) {
+		return true, nil
+	}
+	return wasWriter, err
 }

@@ -30,7 +30,9 @@ func init() {
 	register("outbox-entry-is-not-claimed", "./tests", "TestOutboxEntryExecutesUnderOnePrincipal", "statuses of concurrent copies",
 		"internal/server/service/request_claim.go", "call.Matching.ClaimsIDs", "false")
 	register("expired-entry-of-another-principal-repeats", "./tests", "TestOutboxEntryExecutesUnderOnePrincipal", "status of an expired entry",
-		"internal/server/service/request_matching.go", "findRecordedState(states) >= 0, err", "slices.Contains(states, transaction.RequestDecided), err")
+		"internal/server/service/request_matching.go", "findRecordedState(states[index*len(clientIDs):][:len(clientIDs)]) >= 0", "states[index*len(clientIDs)] == transaction.RequestDecided")
+	register("entry-of-restricted-principal-repeats", "./tests", "TestOutboxEntryExecutesUnderOnePrincipal", "status of an entry of a restricted principal",
+		"internal/server/service/request_matching.go", "access.NewPrincipal(earlier, record.ID).Allows(access.Write, key)", "earlier.Name == \"\"")
 	register("principal-is-not-bound", "./tests", "TestClientKeepsItsPrincipalWhenItsCertificateIsReplaced", "unauthenticated",
 		"client/call.go", "r.principalName = *name", "")
 	register("transfer-is-repeated", "./client", "TestTransferToAnyVoterIsSubmittedOnce", "count of transfer requests",
