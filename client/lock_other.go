@@ -11,6 +11,8 @@ func lockFile(*os.File) error {
 	return errors.New("an outbox needs Linux or macOS")
 }
 
+func unlockFile(*os.File) error { return nil }
+
 func getInode(os.FileInfo) uint64 { return 0 }
 
 func measureFreeBytes(*os.File) (int64, error) { return 0, errors.ErrUnsupported }

@@ -12,6 +12,11 @@ func lockFile(file *os.File) error {
 	return syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
 }
 
+// unlockFile also ends the lock of a child process that has inherited file and not yet run exec.
+func unlockFile(file *os.File) error {
+	return syscall.Flock(int(file.Fd()), syscall.LOCK_UN)
+}
+
 func getInode(info os.FileInfo) uint64 {
 	return info.Sys().(*syscall.Stat_t).Ino
 }

@@ -270,7 +270,7 @@ func (o *Outbox) runAsSender(ctx context.Context, send func(context.Context) err
 	return o.describeInterruption(ctx)
 }
 
-// readPendingResults returns the next batch of entries, as records and as results. Only an abandoned one has an outcome.
+// readPendingResults returns the next batch of entries, as records and as results. Only an abandoned or lost one has an outcome.
 func (o *Outbox) readPendingResults() ([]outboxRecord, []OutboxResult, error) {
 	o.mutex.Lock()
 	records, err := o.log.readPendingEntries()
@@ -282,6 +282,10 @@ func (o *Outbox) readPendingResults() ([]outboxRecord, []OutboxResult, error) {
 	pending := make([]OutboxResult, len(records))
 	for index, record := range records {
 		pending[index].Sequence, pending[index].RequestNumber, pending[index].Reference = record.Sequence, record.Identity.RequestNumber, record.Reference
+		if record.Transaction == nil {
+			pending[index].Failure = newError(ErrAbandoned, "the entry was lost with a damaged record of %s", outboxLogName).attributeToWrite(RequestID{}, true)
+			continue
+		}
 		if record.Sequence == abandonedSequence {
 			pending[index].Failure = newAbandonedError()
 		}

@@ -78,11 +78,7 @@ func openOutboxLog(directory string) (*outboxLog, error) {
 
 // createFile starts an empty log, unless the sync marker shows that there was one.
 func (l *outboxLog) createFile() error {
-	info, err := l.syncMarker.Stat()
-	if err != nil {
-		return err
-	}
-	if info.Size() > 0 {
+	if !l.isLossAccepted() {
 		return fmt.Errorf("%s is missing, but %s shows that it existed; to discard its entries, delete that file too", l.path, outboxSyncMarkerName)
 	}
 	return l.rewriteFile(nil)
@@ -103,8 +99,8 @@ func (l *outboxLog) recoverFile() (err error) {
 		case offset == l.sizeBytes:
 			err = l.applyRecord(record)
 			l.sizeBytes += int64(len(lines.Bytes()))
-		case offset-record.UnsyncedBytes > l.sizeBytes:
-			return fmt.Errorf("%s: the synced record at offset %d is damaged", l.path, l.sizeBytes)
+		case offset-record.UnsyncedBytes > l.sizeBytes || l.isLossAccepted():
+			return l.salvageFile()
 		}
 		if err != nil {
 			return fmt.Errorf("%s: record at offset %d: %w", l.path, offset, err)
@@ -114,7 +110,7 @@ func (l *outboxLog) recoverFile() (err error) {
 		return err
 	}
 	if l.sizeBytes == 0 {
-		return fmt.Errorf("%s: the header is damaged", l.path)
+		return l.salvageFile()
 	}
 	syncedBytes, err := l.checkSyncedRecords()
 	if err != nil {
@@ -297,5 +293,5 @@ func (l *outboxLog) closeFiles() (err error) {
 		err = errors.Join(err, l.syncMarker.Close())
 	}
 	l.failure = newError(ErrClosed, "the outbox is closed")
-	return errors.Join(err, l.directory.Close())
+	return errors.Join(err, unlockFile(l.directory), l.directory.Close())
 }

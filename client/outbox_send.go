@@ -71,7 +71,7 @@ func (o *Outbox) prepareBatch(ctx context.Context, pending []outboxRecord) (outb
 // sendBatch returns a prefix of pending, the decoded records, with its outcomes. The error is why the next entry has none.
 func (o *Outbox) sendBatch(ctx context.Context, records []outboxRecord, pending []OutboxResult) ([]OutboxResult, error) {
 	if pending[0].Failure != nil {
-		return pending[:1], nil // It was abandoned.
+		return pending[:1], nil // It was abandoned or lost.
 	}
 	batch, err := o.prepareBatch(ctx, records)
 	if err != nil {
@@ -91,7 +91,7 @@ func (o *Outbox) sendBatch(ctx context.Context, records []outboxRecord, pending 
 		return cmp.Or(record.Identity.LedgerTag, batch.LedgerTag) != batch.LedgerTag
 	}
 	count := 1
-	for count < len(records) && records[count].Sequence <= batch.LastSequence && hasOtherTag(records[count]) == hasOtherTag(records[0]) {
+	for count < len(records) && pending[count].Failure == nil && records[count].Sequence <= batch.LastSequence && hasOtherTag(records[count]) == hasOtherTag(records[0]) {
 		count++
 	}
 	if !hasOtherTag(records[0]) {
@@ -143,6 +143,9 @@ func (c *Client) commitInOrder(ctx context.Context, transactions []Transaction, 
 	if len(transactions) == 1 {
 		result, err := c.commitTransaction(ctx, transactions[0], matching)
 		if err != nil && !isFinalOutcome(err) {
+			if failure, isFailure := errors.AsType[*Error](err); isFailure {
+				c.link.recordCallFailure(transactions[0].countContentBytes(), failure, failure.Outcome == OutcomeUnknown)
+			}
 			return err
 		}
 		handleResult(result, err)

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"syscall"
 	"testing"
@@ -45,4 +46,17 @@ func TestOutboxWorksAfterAFailedCompaction(t *testing.T) {
 	appendTestEntries(t, outbox, newTestEntry("large", minCompactedBytes), newTestEntry("last", 1))
 	acknowledgeEntries(t, outbox, 2)
 	appendTestEntries(t, outbox, newTestEntry("later", 1))
+}
+
+func TestClosedOutboxIsNotLockedByAChildProcess(t *testing.T) {
+	c, _ := newOutboxClient(t)
+	directory := t.TempDir()
+	outbox := openTestOutbox(t, c, directory)
+	// Every child has such a copy of the descriptor between fork and exec.
+	child := exec.CommandContext(t.Context(), "sleep", "3600")
+	child.ExtraFiles = []*os.File{outbox.log.directory}
+	require.NoError(t, child.Start())
+	t.Cleanup(func() { _ = child.Wait() }) // The context has killed it.
+	require.NoError(t, outbox.Close())
+	openTestOutbox(t, c, directory)
 }

@@ -32,7 +32,7 @@ func (l *outboxLog) checkSyncedRecords() (syncedBytes int64, err error) {
 		syncedBytes = marker.SyncedBytes
 	}
 	if marker.Sequence > l.headerSequence || syncedBytes > l.sizeBytes {
-		return 0, fmt.Errorf("%s: the synced record at offset %d is damaged or missing; to discard the entries after sequence %d, delete %s", l.path, l.sizeBytes, l.lastSequence, outboxSyncMarkerName)
+		return 0, fmt.Errorf("%s: the synced record at offset %d is damaged or missing; to accept a loss of entries after sequence %d, delete %s", l.path, l.sizeBytes, l.lastSequence, outboxSyncMarkerName)
 	}
 	return syncedBytes, lines.Err()
 }

@@ -29,6 +29,13 @@ func (l *linkLimit) recordTimeout() {
 	l.sizeBytes.Store(minLinkLimitBytes)
 }
 
+// recordCallFailure covers a call whose deadline precedes the timeout of its attempts.
+func (l *linkLimit) recordCallFailure(requestBytes int, failure *Error, maybeSubmitted bool) {
+	if failure.Code == ErrTimeout && maybeSubmitted && requestBytes > minLinkLimitBytes {
+		l.recordTimeout()
+	}
+}
+
 func (l *linkLimit) recordResponse(requestBytes int, latency, attemptTimeout time.Duration) {
 	limit, raised := l.sizeBytes.Load(), 2*int64(requestBytes)
 	if limit == 0 || raised <= limit || latency > attemptTimeout/linkMarginDivisor {

@@ -188,14 +188,23 @@ func (s *Stream) reportFailure(entries []streamEntry, maybeSubmitted bool) {
 // executeBatch reports the batch's results. On failure it returns the entries without one.
 func (s *Stream) executeBatch(ctx context.Context, batch []streamEntry) ([]streamEntry, callResult) {
 	deadline := s.client.getDeadline(ctx)
-	maybeSubmitted := false
+	maybeSubmitted, hasShortenedDeadline := false, false
 	for retryCount := 0; ; retryCount++ {
 		sent := s.selectOrderedPrefix(s.selectFittingPrefix(batch))
 		r := request{target: "/v1/transactions/stream", contentType: "application/x-ndjson", body: joinLines(sent), class: s.class, deadline: deadline, matching: s.matching}
 		r.isDivisible = len(sent) > 1
+		// A batch that the link cannot carry must leave time for its first part.
+		if half := time.Until(deadline) / 2; r.isDivisible && len(r.body) > minLinkLimitBytes && half < s.client.options.AttemptTimeout && !hasShortenedDeadline {
+			r.deadline = deadline.Add(-half)
+		}
 		result := s.client.executeTransactions(ctx, r)
 		if result.failure != nil {
 			maybeSubmitted = maybeSubmitted || result.maybeSubmitted
+			s.client.link.recordCallFailure(len(r.body), result.failure, result.maybeSubmitted)
+			if result.failure.Code == ErrTimeout && r.deadline.Before(deadline) {
+				hasShortenedDeadline = true
+				continue
+			}
 			if len(sent) > 1 && errors.Is(result.failure, errProxyBodyLimit) {
 				s.requestLimitBytes = len(r.body) / 2
 				continue
@@ -211,7 +220,7 @@ func (s *Stream) executeBatch(ctx context.Context, batch []streamEntry) ([]strea
 			return nil, callResult{}
 		}
 		if reportedCount > 0 {
-			retryCount, deadline = 0, s.client.getDeadline(ctx)
+			retryCount, deadline, hasShortenedDeadline = 0, s.client.getDeadline(ctx), false
 		}
 		if lineFailure == nil {
 			continue

@@ -80,12 +80,13 @@ def _encode_entry(entry: OutboxEntry) -> JsonObject:
 
 def _create_result(entry: JsonObject, outcome: CommitResult | LedgerError) -> OutboxResult:
     transaction_id, failure, sums = (outcome.transaction_id, None, outcome.sums) if isinstance(outcome, CommitResult) else (None, outcome, {})
-    transaction = decode_transaction(entry["transaction"])
+    transaction = decode_transaction(entry.get("transaction", {"writes": []}))
     return OutboxResult(entry["sequence"], entry["identity"]["request_number"], entry.get("reference", ""), transaction, transaction_id, failure, sums)
 
 
 def _create_abandoned_result(entry: JsonObject) -> OutboxResult:
-    return _create_result(entry, attribute_to_write(LedgerError("abandoned", "the entry was removed without an outcome"), None))
+    message = "the entry was removed without an outcome" if "transaction" in entry else "the entry was lost with a damaged record of outbox.log"
+    return _create_result(entry, attribute_to_write(LedgerError("abandoned", message), None))
 
 
 class Outbox:
@@ -226,7 +227,7 @@ class Outbox:
             self._log.append_records([{"type": "acknowledgement", "sequence": result.sequence}], is_durable=False)
 
     def _send_batch(self, entries: Sequence[JsonObject]) -> Iterator[OutboxResult]:
-        if entries[0]["sequence"] == self._log.abandoned_sequence:
+        if entries[0]["sequence"] == self._log.abandoned_sequence or "transaction" not in entries[0]:
             yield _create_abandoned_result(entries[0])
             return
         deadline = time.monotonic() + self._client._timeout
@@ -238,7 +239,7 @@ class Outbox:
         # A copy of the directory may have sent an entry before a restore. The tag from the time of the append therefore
         # comes first, and only ledger_restored, which proves that the entry has no effect here, permits the batch's tag.
         first_tag = get_first_tag(entries[0])
-        entries = list(itertools.takewhile(lambda entry: entry["sequence"] <= batch["last_sequence"] and get_first_tag(entry) == first_tag, entries))
+        entries = list(itertools.takewhile(lambda entry: "transaction" in entry and entry["sequence"] <= batch["last_sequence"] and get_first_tag(entry) == first_tag, entries))
         if first_tag == batch["ledger_tag"]:
             yield from self._commit_entries(entries, first_tag, deadline)
             return

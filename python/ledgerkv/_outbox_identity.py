@@ -13,8 +13,9 @@ import time
 
 from ._codec import JsonObject
 from ._model import RequestId
-from ._outbox_log import MAX_BATCH_ENTRIES
 
+# Keeps the client IDs of 4,000 outboxes within the cluster's 200,000 active clients.
+MAX_BATCH_ENTRIES = 32
 # The low bits of a request number, below the Unix time in milliseconds.
 RANDOM_BITS = 20
 # Keeps request numbers below 2^63 with any clock.

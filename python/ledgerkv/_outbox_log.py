@@ -14,12 +14,13 @@ from pathlib import Path
 
 from ._codec import DECODING_ERRORS, JsonObject, encode_json
 from ._errors import LedgerError
-from ._files import create_directory, lock_file, replace_file, sync_file
+from ._files import create_directory, lock_file, replace_file, sync_file, unlock_file
+from ._outbox_identity import MAX_BATCH_ENTRIES, generate_identity
 
 FORMAT_VERSION = 2
 MAX_RECORD_BYTES = 16 << 20
-# Keeps the client IDs of 4,000 outboxes within the cluster's 200,000 active clients.
-MAX_BATCH_ENTRIES = 32
+# Follows the checksum of a record, and occurs nowhere else.
+RECORD_START = b' {"type":"'
 MAX_BATCH_BYTES = 1 << 20
 # This many bytes of acknowledged records make a log worth rewriting.
 MIN_COMPACTED_BYTES = 1 << 20
@@ -83,7 +84,7 @@ class OutboxLog:
             try:
                 self._recover_file()
             except FileNotFoundError:
-                if os.fstat(self._marker_descriptor).st_size > 0:
+                if not self._is_loss_accepted():
                     raise OutboxFileError(f"{self._path} is missing, but {SYNC_MARKER_NAME} shows that it existed; to discard its entries, delete that file too") from None
                 self._rewrite_file([])
         except BaseException:
@@ -95,6 +96,8 @@ class OutboxLog:
             self._is_closed = True
             with contextlib.ExitStack() as cleanup:
                 cleanup.callback(os.close, self._directory_descriptor)
+                # A child that another thread forks from now on keeps its copy of the descriptor.
+                cleanup.callback(unlock_file, self._directory_descriptor)
                 for descriptor in (self._marker_descriptor, self._descriptor):
                     if descriptor >= 0:
                         cleanup.callback(os.close, descriptor)
@@ -214,7 +217,7 @@ class OutboxLog:
         # A compaction raises the header's sequence, and changes every offset.
         if (marker.get("sequence", 0), marker.get("synced_bytes", 0)) > (self._header_sequence, self._size_bytes):
             raise OutboxFileError(
-                f"{self._path}: the synced record at offset {self._size_bytes} is damaged or missing; to discard the entries after sequence {self.last_sequence}, delete {SYNC_MARKER_NAME}"
+                f"{self._path}: the synced record at offset {self._size_bytes} is damaged or missing; to accept a loss of entries after sequence {self.last_sequence}, delete {SYNC_MARKER_NAME}"
             )
         return int(marker.get("synced_bytes", 0)) if marker.get("sequence") == self._header_sequence else 0
 
@@ -224,6 +227,7 @@ class OutboxLog:
         if previous_descriptor >= 0:
             os.close(previous_descriptor)
         offset = self._size_bytes = self._pending_offset = 0
+        needs_salvage = False
         with open(self._descriptor, "rb", closefd=False) as file:
             while line := file.readline(MAX_RECORD_BYTES):
                 try:
@@ -231,13 +235,15 @@ class OutboxLog:
                     if record is not None and offset == self._size_bytes:
                         self._apply_record(record)
                         self._size_bytes += len(line)
-                    elif record is not None and offset - record["unsynced_bytes"] > self._size_bytes:
-                        raise OutboxFileError(f"{self._path}: the synced record at offset {self._size_bytes} is damaged")
+                    elif record is not None and (offset - record["unsynced_bytes"] > self._size_bytes or self._is_loss_accepted()):
+                        needs_salvage = True
+                        break
                 except DECODING_ERRORS as error:
                     raise OutboxFileError(f"{self._path}: record at offset {offset}: {error!r}") from error
                 offset += len(line)
-        if self._size_bytes == 0:
-            raise OutboxFileError(f"{self._path}: the header is damaged")
+        if needs_salvage or self._size_bytes == 0:
+            self._salvage_file()
+            return
         synced_bytes = self._check_synced_records()
         os.ftruncate(self._descriptor, self._size_bytes)
         # After a failed writeback the tail is only in clean pages of the cache, which no sync writes.
@@ -249,6 +255,56 @@ class OutboxLog:
         # An earlier process may have crashed between its rename and this sync. The marker must not describe a log that can still vanish.
         sync_file(self._directory_descriptor)
         self._sync_log()
+
+    def _is_loss_accepted(self) -> bool:
+        """Returns whether the operator has deleted the sync marker, which opening creates empty."""
+        return os.fstat(self._marker_descriptor).st_size == 0
+
+    def _salvage_file(self) -> None:
+        """Replaces a damaged log with what its intact records show, if that loss is accepted.
+
+        A lost pending entry keeps its sequence, and has no transaction.
+        """
+        if not self._is_loss_accepted():
+            raise OutboxFileError(f"{self._path}: the synced record at offset {self._size_bytes} is damaged; to continue with the intact records, delete {SYNC_MARKER_NAME}")
+        try:
+            intact = self._replay_intact_records()
+        except DECODING_ERRORS as error:
+            raise OutboxFileError(f"{self._path}: {error!r}") from error
+        if self._size_bytes == 0:
+            # Without the header, an entry before the first intact one cannot be told from a compacted one.
+            self.acknowledged_sequence = min(intact, default=self.last_sequence + 1) - 1
+        entries, identity = [], self.last_identity
+        for sequence in range(self.acknowledged_sequence + 1, self.last_sequence + 1):
+            if sequence not in intact:
+                # The request number only identifies the result.
+                identity = generate_identity(identity, "", self.directory_inode, bool(identity))
+            entries.append(intact.get(sequence, {"type": "entry", "sequence": sequence, "identity": identity}))
+        self._rewrite_file(entries)
+
+    def _replay_intact_records(self) -> dict[int, JsonObject]:
+        """Sets the state that the intact records imply, and returns the pending entries among them by sequence."""
+        entries: dict[int, JsonObject] = {}
+        with open(self._descriptor, "rb", closefd=False) as file:
+            file.seek(0)
+            while line := file.readline(MAX_RECORD_BYTES):
+                # A damaged line end joins a record to the previous one.
+                if (record := decode_record(line[max(line.rfind(RECORD_START) - 8, 0) :])) is None:
+                    continue
+                sequence = record["sequence"]
+                self.last_sequence = max(self.last_sequence, sequence, record.get("last_sequence", 0))
+                if record["type"] == "entry":
+                    self.last_reference, self.last_identity = record.get("reference", ""), record["identity"]
+                    if sequence > self.acknowledged_sequence:
+                        entries[sequence] = record
+                elif record["type"] == "batch":
+                    self.batch, self.acknowledged_sequence = record, max(self.acknowledged_sequence, sequence - 1)
+                elif record["type"] == "abandonment":
+                    self.abandoned_sequence, self.acknowledged_sequence = sequence, max(self.acknowledged_sequence, sequence - 1)
+                elif record["type"] == "acknowledgement":
+                    self.acknowledged_sequence = max(self.acknowledged_sequence, sequence)
+                    entries.pop(sequence, None)
+        return {sequence: entry for sequence, entry in entries.items() if sequence > self.acknowledged_sequence}
 
     def _apply_record(self, record: JsonObject) -> None:
         record_type, sequence = record["type"], record["sequence"]

@@ -13,7 +13,7 @@ from ._balancer import compute_backoff
 from ._call import MAX_BACKOFF_SECONDS, MIN_BACKOFF_SECONDS, Call
 from ._codec import JsonObject, decode_json, decode_write_result, encode_json
 from ._errors import LedgerError, create_timeout_error, decide_outcome, is_retryable
-from ._hedging import LatencyClass
+from ._hedging import MIN_LINK_LIMIT_BYTES, LatencyClass
 from ._model import CommitResult, RequestId
 from ._transport import PROBE_REQUEST, Request, Transport
 
@@ -77,21 +77,38 @@ def commit_in_order(transport: Transport, writes: Sequence[EncodedWrite], deadli
         yield result
 
 
+def _record_call_failure(transport: Transport, size_bytes: int, failure: LedgerError) -> None:
+    """Lowers the limit of the link after a call whose deadline precedes the timeout of its attempts."""
+    if failure.code == "timeout" and failure.outcome == "unknown" and size_bytes > MIN_LINK_LIMIT_BYTES:
+        transport.hedging.link.record_timeout()
+
+
 def _stream_writes(transport: Transport, writes: Sequence[EncodedWrite], deadline: float, canceled: threading.Event, header_lines: str) -> Iterator[CommitResult | LedgerError]:
     """Each result renews the time until deadline."""
     max_line_count, retry_count, timeout = len(writes), 0, deadline - time.monotonic()
+    has_shortened_deadline = False
     while writes:
         fitting_count = sum(size_bytes <= transport.hedging.link.size_bytes for size_bytes in itertools.accumulate(len(write.body) + 1 for write in writes))
         sent = _select_ordered_prefix(transport, writes[: min(max_line_count, max(fitting_count, 1))])
         if len(sent) == 1:
-            yield commit_request(transport, sent[0], deadline, canceled, header_lines)
-            writes, deadline = writes[1:], time.monotonic() + timeout
+            result = commit_request(transport, sent[0], deadline, canceled, header_lines)
+            if isinstance(result, LedgerError):
+                _record_call_failure(transport, len(sent[0].body), result)
+            yield result
+            writes, deadline, has_shortened_deadline = writes[1:], time.monotonic() + timeout, False
             continue
         body = b"".join(write.body + b"\n" for write in sent)
+        # A batch that the link cannot carry must leave time for its first part.
+        half_seconds = (deadline - time.monotonic()) / 2
+        shortens_deadline = len(body) > MIN_LINK_LIMIT_BYTES and half_seconds < transport.attempt_timeout and not has_shortened_deadline
         try:
             request = dataclasses.replace(_create_request("/v1/transactions/stream", body, "application/x-ndjson", header_lines), is_divisible=True)
-            winner = _execute_write(transport, request, deadline, canceled)
+            winner = _execute_write(transport, request, deadline - half_seconds if shortens_deadline else deadline, canceled)
         except LedgerError as failure:
+            _record_call_failure(transport, len(body), failure)
+            if failure.code == "timeout" and shortens_deadline:
+                has_shortened_deadline = True
+                continue
             if failure.code == "unavailable" and len(body) > transport.hedging.link.size_bytes:
                 continue
             if failure.code != "too_large":
@@ -110,5 +127,5 @@ def _stream_writes(transport: Transport, writes: Sequence[EncodedWrite], deadlin
                 if time.monotonic() >= deadline:
                     raise create_timeout_error(result)
                 break
-            writes, deadline = writes[1:], time.monotonic() + timeout
+            writes, deadline, has_shortened_deadline = writes[1:], time.monotonic() + timeout, False
             yield result

@@ -48,6 +48,29 @@ class OutboxSpaceTest(unittest.TestCase):
             acknowledge_entry(outbox)
             self.assertEqual(3, outbox.append_transaction(Transaction([Put("key", b"later")])))
 
+    def test_child_forked_during_close_holds_no_lock(self) -> None:
+        (exit_reader, exit_writer), process_ids = os.pipe(), []
+
+        def fork_child(_: int) -> None:
+            if (process_id := os.fork()) == 0:
+                os.close(exit_writer)
+                os.read(exit_reader, 1)
+                os._exit(0)
+            process_ids.append(process_id)
+
+        outbox = Outbox(self.client, self.directory)
+        try:
+            # Another thread can fork while close waits for a sync.
+            with mock.patch("ledgerkv._outbox_log.sync_file", fork_child):
+                outbox.close()
+            self.assertTrue(process_ids)
+            Outbox(self.client, self.directory).close()
+        finally:
+            os.close(exit_writer)
+            os.close(exit_reader)
+            for process_id in process_ids:
+                os.waitpid(process_id, 0)
+
     def test_forked_child_holds_no_lock(self) -> None:
         (started_reader, started_writer), (exit_reader, exit_writer) = os.pipe(), os.pipe()
         with Outbox(self.client, self.directory):

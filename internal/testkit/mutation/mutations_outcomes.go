@@ -52,7 +52,9 @@ func init() {
 	register("truncated-request-is-refused", httpapi, "TestTruncatedRequestIsNotRefused", "should not contain",
 		"internal/server/httpapi/exchange.go", "isBroken || strings.Contains(err.Error(), io.EOF.Error())", "isBroken")
 	register("missing-outbox-opens", "./client", "TestOutboxReportsMissingRecords", "a missing log",
-		"client/outbox_log.go", "info.Size() > 0", "info.Size() < 0")
+		"client/outbox_log.go", "if !l.isLossAccepted() {", "if false {")
+	register("damaged-outbox-opens", "./client", "TestOutboxDropsOnlyAnUnsyncedTail", "An error is expected",
+		"client/outbox_salvage.go", "if !l.isLossAccepted() {", "if false {")
 	register("title-hides-empty-value", "./internal/base/importfile", "TestAmbiguousInputNamesItsCause", "An error is expected",
 		"internal/base/importfile/csv_layout.go", "if !isTitle ||", "if !isTitle && false ||")
 	register("null-is-absent", "./client", "FuzzDecodersAreAsStrictAsTheAPI", "null",
