@@ -28,8 +28,8 @@ type attempt struct {
 	sent bool
 	// cancel interrupts an attempt that runs on its own goroutine.
 	cancel context.CancelFunc
-	// transfer, unless nil, is shared by the attempts of a call.
-	transfer *responseTransfer
+	// progress is nil unless a call compares this attempt with others.
+	progress *responseProgress
 
 	// The result: a latency if there was a response, and a body or a failure.
 	latency time.Duration
@@ -81,7 +81,13 @@ func (c *Client) runAttempt(ctx context.Context, a *attempt, r *request) {
 	defer cancel()
 	rotationCount := a.endpoint.dialer.rotationCount.Load()
 	result, err := c.exchangeMessages(ctx, a, r)
-	if err != nil && ctx.Err() != nil {
+	if a.connection != nil {
+		rotationCount = a.connection.rotationCount
+	}
+	switch {
+	case err != nil && a.progress != nil && a.progress.isRedundant.Load():
+		err = errRedundantResponse
+	case err != nil && ctx.Err() != nil:
 		a.endpoint.dialer.rotateAddresses(rotationCount)
 		err = fmt.Errorf("%w after %v", errNoResponse, time.Since(a.startTime).Round(time.Millisecond))
 	}
@@ -103,7 +109,7 @@ func (c *Client) exchangeMessages(ctx context.Context, a *attempt, r *request) (
 		err = a.connection.writeRequest(r)
 	}
 	// A node may refuse a request and close the connection before it has read the body.
-	result, readErr := a.connection.readResponse(a.transfer)
+	result, readErr := a.connection.readResponse(a.progress)
 	result.keepAlive = stopWatching() && result.keepAlive && err == nil
 	return result, readErr
 }
@@ -111,7 +117,14 @@ func (c *Client) exchangeMessages(ctx context.Context, a *attempt, r *request) (
 // completeAttempt stores the result and disposes of the connection.
 func (c *Client) completeAttempt(a *attempt, result response, err error) {
 	now, link := time.Now(), a.connection
-	if result.keepAlive && result.statusCode != http.StatusUnauthorized {
+	if link != nil && link.probeTarget != "" && result.statusCode >= http.StatusInternalServerError {
+		a.endpoint.avoidsProbePath.Store(link.probeTarget == probePath)
+	}
+	if result.statusCode == http.StatusMisdirectedRequest {
+		a.endpoint.dialer.rotateAddresses(link.rotationCount)
+	}
+	// A new connection can present another certificate, or reach another node.
+	if result.keepAlive && result.statusCode != http.StatusUnauthorized && result.statusCode != http.StatusMisdirectedRequest {
 		c.pool.putConnection(a.connection, now)
 	} else if a.connection != nil {
 		a.connection.close()
@@ -131,8 +144,7 @@ func (c *Client) completeAttempt(a *attempt, result response, err error) {
 	case errors.Is(err, fasthttp.ErrBodyTooLarge):
 		a.failure = newError(ErrInvalidResponse, "%s: response body exceeds %d bytes", a.endpoint.url, maxResponseBodyBytes)
 	case err != nil:
-		a.failure = newError(ErrUnavailable, "%s: %v", a.endpoint.url, err)
-		a.failure.causes = []error{err}
+		a.failure = newConnectionError(a.endpoint, err)
 		if !errors.Is(err, errNoResponse) && !errors.Is(err, errRedundantResponse) {
 			c.pool.closeConnections(a.endpoint) // A restart of the node has broken them too.
 		}
@@ -141,6 +153,12 @@ func (c *Client) completeAttempt(a *attempt, result response, err error) {
 	default:
 		a.latency, a.failure = now.Sub(a.startTime), c.retryWithCurrentCertificate(link, decodeFailure(a.endpoint, result))
 	}
+}
+
+func newConnectionError(source *endpoint, err error) *Error {
+	failure := newError(ErrUnavailable, "%s: %v", source.url, err)
+	failure.causes = []error{err}
+	return failure
 }
 
 // failureBody is the JSON form of an error.

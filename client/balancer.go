@@ -38,6 +38,8 @@ type endpoint struct {
 	tlsConfig *atomic.Pointer[tls.Config]
 	// discovery is nil if the client's endpoints are fixed.
 	discovery *endpointDiscovery
+	// avoidsProbePath changes when a probe gets a 5xx status, as from a proxy that does not route its path.
+	avoidsProbePath *atomic.Bool
 
 	// Guarded by balancer.mutex.
 	attemptCount   int // in flight
@@ -59,13 +61,21 @@ func parseEndpoint(text string) (*endpoint, error) {
 		address: net.JoinHostPort(parsed.Hostname(), cmp.Or(parsed.Port(), defaultPorts[parsed.Scheme])),
 		useTLS:  parsed.Scheme == "https",
 
-		dialer:    &rotatingDialer{lookupHost: net.DefaultResolver.LookupHost},
-		tlsConfig: new(atomic.Pointer[tls.Config]),
+		dialer:          &rotatingDialer{lookupHost: net.DefaultResolver.LookupHost},
+		tlsConfig:       new(atomic.Pointer[tls.Config]),
+		avoidsProbePath: new(atomic.Bool),
 	}, nil
 }
 
 func (e *endpoint) hasAddress(address string) bool {
 	return strings.EqualFold(e.address, address)
+}
+
+func (e *endpoint) getProbeTarget() string {
+	if e.avoidsProbePath.Load() {
+		return fallbackProbePath
+	}
+	return probePath
 }
 
 // setToken makes every request to the endpoint carry token, unless that is empty.

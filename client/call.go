@@ -83,7 +83,6 @@ func (c *Client) executeRequest(ctx context.Context, r request) (result callResu
 		request:    r,
 		hedgeDelay: hedgeDelay,
 		usage:      callUsage{},
-		transfer:   responseTransfer{stallTimeout: c.options.AttemptTimeout / stallTimeoutDivisor},
 		completed:  make(chan *attempt, maxConcurrentAttempts),
 	}
 	return call.runAttempts(ctx, first, complete)
@@ -109,7 +108,7 @@ type hedgedCall struct {
 	failureCount   int
 	backoffCount   int
 	lastFailure    *Error
-	unsuitable     []*endpoint
+	unsuitable     unsuitableEndpoints
 	isSerial       bool
 	maybeSubmitted bool
 }
@@ -169,10 +168,14 @@ func (h *hedgedCall) interruptAttempts(contextErr error) callResult {
 
 // waitForFinalAttempt returns the first attempt with a final response, or nil when ctx ends.
 func (h *hedgedCall) waitForFinalAttempt(ctx context.Context) *attempt {
+	comparison := time.NewTicker(max(min(h.client.options.AttemptTimeout, time.Until(h.request.deadline))/comparisonIntervalDivisor, minHedgeWait))
+	defer comparison.Stop()
 	for {
 		select {
 		case <-ctx.Done():
 			return nil
+		case <-comparison.C:
+			h.compareCopies(time.Now())
 		case <-h.timer.C:
 			h.startDueAttempt()
 		case a := <-h.completed:
@@ -206,20 +209,20 @@ func (h *hedgedCall) recordLinkTimeout(failed *attempt) bool {
 // recordUnsuitable reports whether every endpoint has now shown an untrusted
 // certificate, another ledger or an older API. No retry corrects that.
 func (h *hedgedCall) recordUnsuitable(failed *attempt) bool {
-	if !isForeign(failed.failure) && !isUnsupportedParameter(failed.failure) {
-		return false
-	}
-	if !slices.Contains(h.unsuitable, failed.endpoint) {
-		h.unsuitable = append(h.unsuitable, failed.endpoint)
-	}
-	return containsAll(h.unsuitable, h.client.balancer.listEndpoints())
+	isUnsuitable := isForeign(failed.failure) || isUnsupportedParameter(failed.failure)
+	return h.unsuitable.recordFailure(failed.endpoint, failed.failure, isUnsuitable, h.client.balancer.listEndpoints())
+}
+
+// getMaxAttemptCount limits the attempts that one call has in flight.
+func (c *Client) getMaxAttemptCount() int {
+	return min(maxConcurrentAttempts, len(c.balancer.listEndpoints()))
 }
 
 func (h *hedgedCall) startDueAttempt() {
-	if len(h.inFlight) >= min(maxConcurrentAttempts, len(h.client.balancer.listEndpoints())) || h.isSerial && len(h.inFlight) > 0 {
+	if len(h.inFlight) >= h.client.getMaxAttemptCount() || h.isSerial && len(h.inFlight) > 0 {
 		return // The next failure resets the timer.
 	}
-	if delay := h.transfer.getTimeUntilStall(); delay > 0 {
+	if delay := h.getTransferDelay(); delay > 0 {
 		h.timer.Reset(delay)
 		return
 	}
@@ -239,7 +242,7 @@ func (h *hedgedCall) startDueAttempt() {
 // launchAttempt runs a on its own goroutine, which can outlive the call.
 func (h *hedgedCall) launchAttempt(a *attempt) {
 	ctx, cancel := context.WithCancel(context.Background())
-	a.cancel, a.transfer = cancel, &h.transfer
+	a.cancel, a.progress = cancel, &responseProgress{}
 	go func() {
 		defer cancel()
 		h.client.runAttempt(ctx, a, &h.request)

@@ -67,12 +67,16 @@ type connection struct {
 	trust    serverTrust
 	// checkedRevision is the revision of the members at which the server's certificate was last accepted.
 	checkedRevision uint64
+	// rotationCount is that of the endpoint's dialer before the dial.
+	rotationCount uint64
+	// probeTarget is the path of the latest request if that is a probe, and otherwise empty.
+	probeTarget string
 	// buffer holds the request while it is written, then the first bytes of the response.
 	buffer []byte
 }
 
 func dialEndpoint(ctx context.Context, target *endpoint, options *Options) (link *connection, err error) {
-	link = &connection{endpoint: target, buffer: make([]byte, 0, connectionBufferBytes)}
+	link = &connection{endpoint: target, rotationCount: target.dialer.rotationCount.Load(), buffer: make([]byte, 0, connectionBufferBytes)}
 	if link.socket, err = target.dialer.dialAddress(ctx, target.address); err == nil && target.useTLS {
 		link.socket, link.trust, err = startTLS(ctx, link.socket, target.address, options, target.getTLSConfig(options))
 	}
@@ -124,7 +128,11 @@ func (c *connection) writeRequest(r *request) error {
 	if r.contentType != "" {
 		method = "POST"
 	}
-	message := append(append(append(c.buffer[:0], cmp.Or(r.method, method)...), ' '), r.target...)
+	c.probeTarget = ""
+	if r.target == probePath {
+		c.probeTarget = c.endpoint.getProbeTarget()
+	}
+	message := append(append(append(c.buffer[:0], cmp.Or(r.method, method)...), ' '), cmp.Or(c.probeTarget, r.target)...)
 	message = append(append(message, " HTTP/1.1\r\nHost: "...), c.endpoint.host...)
 	if c.endpoint.authorization != "" {
 		message = append(append(message, "\r\nAuthorization: "...), c.endpoint.authorization...)
@@ -191,23 +199,18 @@ func (c *connection) fillBuffer() error {
 }
 
 // readResponse takes a parser only after the first bytes have arrived, so that
-// the attempts that wait out an election do not allocate one each. transfer may be nil.
-func (c *connection) readResponse(transfer *responseTransfer) (response, error) {
+// the attempts that wait out an election do not allocate one each. progress may be nil.
+func (c *connection) readResponse(progress *responseProgress) (response, error) {
 	if len(c.buffer) == 0 {
 		if err := c.fillBuffer(); len(c.buffer) == 0 {
 			return response{}, cmp.Or(err, io.ErrNoProgress)
 		}
 	}
-	if transfer == nil {
+	if progress == nil {
 		return parseResponse(c.buffer, c.socket)
 	}
-	reader := &transferReader{transfer: transfer, socket: c.socket, receivedBytes: len(c.buffer)}
-	defer transfer.releaseLink(reader)
-	result, err := parseResponse(c.buffer, reader)
-	if reader.isRedundant {
-		return response{}, errRedundantResponse
-	}
-	return result, err
+	progress.receivedBytes.Add(int64(len(c.buffer)))
+	return parseResponse(c.buffer, progressReader{progress, c.socket})
 }
 
 // responseParser is pooled so that an idle connection holds only one small buffer.

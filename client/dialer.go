@@ -13,28 +13,40 @@ import (
 type rotatingDialer struct {
 	lookupHost    func(ctx context.Context, host string) ([]string, error)
 	rotationCount atomic.Uint64
+	// lastAddress is the IP address of the latest dial, and failedAddress its value at the latest rotation.
+	lastAddress, failedAddress atomic.Pointer[string]
 }
 
-// rotateAddresses takes the rotationCount from the start of the attempt, so that concurrent attempts rotate once.
+// rotateAddresses takes the rotationCount from before the dial, so that all connections to one address rotate once.
 func (d *rotatingDialer) rotateAddresses(rotationCount uint64) {
-	d.rotationCount.CompareAndSwap(rotationCount, rotationCount+1)
+	if lastAddress := d.lastAddress.Load(); d.rotationCount.CompareAndSwap(rotationCount, rotationCount+1) {
+		d.failedAddress.Store(lastAddress)
+	}
 }
 
 func (d *rotatingDialer) dialAddress(ctx context.Context, address string) (socket net.Conn, err error) {
 	var dialer net.Dialer
-	rotationCount := d.rotationCount.Load()
-	if rotationCount == 0 {
-		return dialer.DialContext(ctx, "tcp", address)
+	if d.rotationCount.Load() == 0 {
+		if socket, err = dialer.DialContext(ctx, "tcp", address); err == nil {
+			ipAddress, _, _ := net.SplitHostPort(socket.RemoteAddr().String())
+			d.lastAddress.Store(&ipAddress)
+		}
+		return socket, err
 	}
 	host, port, _ := net.SplitHostPort(address) // parseEndpoint has joined them.
 	ipAddresses, err := d.lookupHost(ctx, host)
 	slices.Sort(ipAddresses) // A resolver that rotates too could cancel the rotation.
+	firstIndex := 0
+	if failedAddress := d.failedAddress.Load(); failedAddress != nil {
+		firstIndex = slices.Index(ipAddresses, *failedAddress) + 1
+	}
 	for index := range ipAddresses {
 		if deadline, exists := ctx.Deadline(); exists {
 			dialer.Timeout = time.Until(deadline) / time.Duration(len(ipAddresses)-index)
 		}
-		ipAddress := ipAddresses[(rotationCount+uint64(index))%uint64(len(ipAddresses))]
-		if socket, err = dialer.DialContext(ctx, "tcp", net.JoinHostPort(ipAddress, port)); err == nil {
+		ipAddress := ipAddresses[(firstIndex+index)%len(ipAddresses)]
+		d.lastAddress.Store(&ipAddress)
+		if socket, err = dialer.DialContext(ctx, "tcp", net.JoinHostPort(ipAddress, port)); err == nil || ctx.Err() != nil {
 			break
 		}
 	}

@@ -3,12 +3,15 @@ package client
 import (
 	"crypto/tls"
 	"errors"
+	"slices"
 )
 
 const (
 	headerLedgerID = "Ledger-Id"
 	// anyLedgerID asks a node to serve the request, and to name its ledger.
 	anyLedgerID = "*"
+	// minWrongLedgerCount responses end a call. One address can lead to several nodes, of which only some serve another ledger.
+	minWrongLedgerCount = 5
 )
 
 // GetConfiguredLedgerID returns Options.LedgerID. A node reports its status whichever ledger it serves.
@@ -35,6 +38,24 @@ func (c *Client) checkLedgerID(source *endpoint, actual string) *Error {
 		return newError(ErrWrongLedger, "%s serves ledger %.64q, expected %.64q", source.url, actual, expected)
 	}
 	return nil
+}
+
+// unsuitableEndpoints are those whose last failure in one call is one that no retry on the same node corrects.
+type unsuitableEndpoints struct {
+	endpoints []*endpoint
+	// failureCount counts the consecutive failures of that kind.
+	failureCount int
+}
+
+// recordFailure reports whether the call ends with failure, because none of all is suitable.
+func (u *unsuitableEndpoints) recordFailure(source *endpoint, failure *Error, isUnsuitable bool, all []*endpoint) bool {
+	u.endpoints = slices.DeleteFunc(u.endpoints, func(other *endpoint) bool { return other == source })
+	if !isUnsuitable {
+		u.failureCount = 0
+		return false
+	}
+	u.endpoints, u.failureCount = append(u.endpoints, source), u.failureCount+1
+	return containsAll(u.endpoints, all) && (failure.Code != ErrWrongLedger || u.failureCount >= minWrongLedgerCount)
 }
 
 // isForeign reports whether a failure shows that the endpoint is no node of the client's cluster.

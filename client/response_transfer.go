@@ -1,67 +1,91 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"io"
-	"sync"
+	"slices"
+	"sync/atomic"
 	"time"
 )
 
-// A response has stalled after this fraction of the attempt timeout without a byte.
-const stallTimeoutDivisor = 5
+const (
+	// A response has stalled after this fraction of the attempt timeout without a byte.
+	stallTimeoutDivisor = 5
+	// Copies of a response are compared at this fraction of the time that an attempt has.
+	comparisonIntervalDivisor = 20
+	// A copy that is behind continues only if it is this many times as fast as the leading one.
+	minSpeedRatio = 2
+)
 
 // errRedundantResponse is no fault of the endpoint.
 var errRedundantResponse = errors.New("another attempt is receiving the response")
 
-// responseTransfer lets one attempt of a call at a time receive a large response, since copies would share the link.
-type responseTransfer struct {
-	stallTimeout time.Duration
-
-	mutex     sync.Mutex
-	receiver  *transferReader
-	stallTime time.Time
+// responseProgress is the part of one attempt's response that has arrived.
+type responseProgress struct {
+	receivedBytes atomic.Int64
+	isRedundant   atomic.Bool
+	// comparedBytes is receivedBytes at the last comparison, and gainedBytes its increase since the one before. Only the call uses them.
+	comparedBytes, gainedBytes int64
 }
 
-// acquireLink records progress of reader. It reports false while another reader makes progress.
-func (t *responseTransfer) acquireLink(reader *transferReader) bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if now := time.Now(); t.receiver == reader || !now.Before(t.stallTime) {
-		t.receiver, t.stallTime = reader, now.Add(t.stallTimeout)
-	}
-	return t.receiver == reader
+// progressReader reads the response of one attempt.
+type progressReader struct {
+	progress *responseProgress
+	socket   io.Reader
 }
 
-func (t *responseTransfer) releaseLink(reader *transferReader) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.receiver == reader {
-		t.receiver, t.stallTime = nil, time.Time{}
-	}
-}
-
-// getTimeUntilStall is positive while a large response is arriving.
-func (t *responseTransfer) getTimeUntilStall() time.Duration {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return time.Until(t.stallTime)
-}
-
-// transferReader reads the response of one attempt.
-type transferReader struct {
-	transfer      *responseTransfer
-	socket        io.Reader
-	receivedBytes int
-	// isRedundant outlives errRedundantResponse, which the parser may replace.
-	isRedundant bool
-}
-
-func (r *transferReader) Read(buffer []byte) (int, error) {
-	if r.receivedBytes >= minLinkLimitBytes && !r.transfer.acquireLink(r) {
-		r.isRedundant = true
-		return 0, errRedundantResponse
-	}
+func (r progressReader) Read(buffer []byte) (int, error) {
 	byteCount, err := r.socket.Read(buffer)
-	r.receivedBytes += byteCount
+	r.progress.receivedBytes.Add(int64(byteCount))
 	return byteCount, err
+}
+
+// responseTransfer selects among the copies of a large response. Only a second copy
+// shows whether the slow link is a node's, or the client's own, which all copies share.
+type responseTransfer struct {
+	// leading has the most bytes among the copies that are arriving. It has stalled at stallTime.
+	leading      *attempt
+	stallTime    time.Time
+	droppedCount int
+}
+
+// compareCopies cancels each copy of a large response that is behind another and is not much faster.
+func (h *hedgedCall) compareCopies(now time.Time) {
+	var copies []*attempt
+	for _, a := range h.inFlight {
+		if progress := a.progress; progress != nil && !progress.isRedundant.Load() {
+			progress.gainedBytes = progress.receivedBytes.Load() - progress.comparedBytes
+			if progress.comparedBytes += progress.gainedBytes; progress.comparedBytes >= minLinkLimitBytes {
+				copies = append(copies, a)
+			}
+		}
+	}
+	slices.SortStableFunc(copies, func(a, b *attempt) int { return cmp.Compare(b.progress.comparedBytes, a.progress.comparedBytes) })
+	index := slices.IndexFunc(copies, func(a *attempt) bool { return a.progress.gainedBytes > 0 })
+	if index < 0 {
+		return
+	}
+	leading := copies[index]
+	h.transfer.leading, h.transfer.stallTime = leading, now.Add(h.client.options.AttemptTimeout/stallTimeoutDivisor)
+	for _, a := range copies[index+1:] {
+		hasFullInterval := a.progress.comparedBytes-a.progress.gainedBytes >= minLinkLimitBytes
+		if !hasFullInterval || a.progress.gainedBytes > minSpeedRatio*leading.progress.gainedBytes {
+			continue
+		}
+		if a.startTime.Before(leading.startTime) {
+			h.client.balancer.penalizeEndpoint(a.endpoint, now)
+		}
+		h.transfer.droppedCount++
+		a.progress.isRedundant.Store(true)
+		a.cancel()
+	}
+}
+
+// getTransferDelay is positive while a large response is arriving that has been compared with enough copies.
+func (h *hedgedCall) getTransferDelay() time.Duration {
+	if h.transfer.droppedCount < h.client.getMaxAttemptCount()-1 || !slices.Contains(h.inFlight, h.transfer.leading) {
+		return 0
+	}
+	return time.Until(h.transfer.stallTime)
 }

@@ -1,22 +1,13 @@
 package client
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"errors"
-	"io"
 	"iter"
-	"maps"
 	"net"
-	"net/http"
-	"net/url"
-	"slices"
 	"time"
 	"unicode/utf8"
-
-	"hubbard.example/ledgerkv/internal/base/timing"
-	"hubbard.example/ledgerkv/internal/model/cluster"
 )
 
 const (
@@ -58,6 +49,9 @@ type watchCall struct {
 	eventCount int
 	// startDeadline applies until the first event.
 	startDeadline time.Time
+	// inFlight holds the requests that await their response, each of which arrives on completed.
+	inFlight  map[*endpoint]*watchConnection
+	completed chan *watchConnection
 }
 
 // getSilenceTimeout ends with Options.Timeout, until the first event.
@@ -77,7 +71,7 @@ func (c *Client) Watch(ctx context.Context, options WatchOptions) iter.Seq2[Even
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		defer context.AfterFunc(c.lifetime, cancel)()
-		call := &watchCall{client: c, options: options, yield: yield}
+		call := &watchCall{client: c, options: options, yield: yield, inFlight: map[*endpoint]*watchConnection{}, completed: make(chan *watchConnection, maxConcurrentAttempts)}
 		if failure := call.runConnections(ctx); failure != nil {
 			yield(Event{}, failure)
 		}
@@ -91,35 +85,34 @@ func (w *watchCall) runConnections(ctx context.Context) *Error {
 	}
 	c := w.client
 	w.startDeadline = time.Now().Add(c.options.Timeout)
-	if c.options.MinHedgeDelay >= 0 && len(c.balancer.listEndpoints()) > 1 {
-		// A hedged probe makes the balancer avoid a paused node. The watch itself reports any failure.
-		c.executeRequest(ctx, request{target: probePath, class: classLocalRead, deadline: time.Now().Add(min(watchSilenceTimeout, c.options.Timeout/2))})
-	}
+	defer w.cancelConnections(time.Time{})
 	usage := callUsage{}
-	foreign := map[*endpoint]bool{}
+	var foreign unsuitableEndpoints
 	var failure *Error
+	var delay time.Duration
 	for failureCount := 0; c.lifetime.Err() == nil && ctx.Err() == nil; {
-		// A watch is no attempt in flight: it must not divert this client's other calls.
-		target := c.balancer.acquireEndpoint(time.Now(), usage)
-		c.balancer.releaseEndpoint(target)
-		previousCount, rotationCount := w.eventCount, target.dialer.rotationCount.Load()
-		if failure = w.receiveEvents(ctx, target); failure == nil || !failure.Code.isRetryable() {
+		opened := w.waitForConnection(ctx, usage, delay)
+		if opened == nil {
+			break
+		}
+		target, previousCount := opened.endpoint, w.eventCount
+		if failure = opened.failure; failure == nil {
+			failure = w.receiveEvents(ctx, opened)
+		}
+		if failure == nil || !failure.Code.isRetryable() {
 			return failure
 		}
 		if ctx.Err() != nil {
 			failure = nil // It is only the effect of the cancellation.
 			break
 		}
-		target.dialer.rotateAddresses(rotationCount)
-		c.balancer.penalizeEndpoint(target, time.Now())
+		w.penalizeConnection(opened)
 		if c.discovery != nil {
 			c.discovery.recordFailure(target)
 		}
 		endpoints := c.balancer.listEndpoints()
-		if isForeign(failure) && (w.eventCount == 0 || failure.Code == ErrWrongLedger) {
-			if foreign[target] = true; containsAll(slices.Collect(maps.Keys(foreign)), endpoints) {
-				return failure // The client trusts the wrong CA, or the ledger was replaced.
-			}
+		if foreign.recordFailure(target, failure, isForeign(failure) && (w.eventCount == 0 || failure.Code == ErrWrongLedger), endpoints) {
+			return failure // The client trusts the wrong CA, or the ledger was replaced.
 		}
 		if w.eventCount == 0 && !time.Now().Before(w.startDeadline) {
 			return newContextError(context.DeadlineExceeded, failure)
@@ -133,8 +126,10 @@ func (w *watchCall) runConnections(ctx context.Context) *Error {
 			failureCount = 0
 		}
 		usage[target] = endpointUsage{attemptCount: usage[target].attemptCount + 1}
-		if failureCount++; failureCount >= len(endpoints) {
-			timing.SleepContext(ctx, computeBackoff(minRetryBackoff, maxRetryBackoff, failureCount-len(endpoints))) // The loop checks ctx.
+		delay = 0
+		// An endpoint with a request in flight cannot take the next one.
+		if failureCount++; failureCount+len(w.inFlight) >= len(endpoints) {
+			delay = computeBackoff(minRetryBackoff, maxRetryBackoff, max(failureCount-len(endpoints), 0))
 		}
 	}
 	if c.lifetime.Err() != nil {
@@ -144,50 +139,18 @@ func (w *watchCall) runConnections(ctx context.Context) *Error {
 }
 
 // receiveEvents yields the events of one connection. It returns nil if the caller ended the iteration.
-func (w *watchCall) receiveEvents(ctx context.Context, target *endpoint) *Error {
-	describeFailure := func(err error) *Error {
-		failure := newError(ErrUnavailable, "%s: %v", target.url, err)
-		failure.causes = []error{err}
-		return failure
-	}
-	dialContext, cancel := context.WithTimeout(ctx, w.getSilenceTimeout())
-	defer cancel()
-	link, err := dialEndpoint(dialContext, target, &w.client.options)
-	if err != nil {
-		return describeFailure(err)
-	}
-	defer link.close()
-	defer context.AfterFunc(ctx, link.close)()
-
-	query := url.Values{"prefix": {w.options.Prefix}, "timeout": {watchStartTimeout.String()}}
-	if failure := setIDOrTime(query, "after", w.options.After, w.options.AfterTime); failure != nil {
-		return failure
-	}
-	if err := link.writeRequest(&request{target: "/v1/watch?" + query.Encode(), ledgerID: w.client.getLedgerID()}); err != nil {
-		return describeFailure(err)
-	}
-	// The body is not closed, since that would read it to its end. The socket is.
-	reply, err := http.ReadResponse(bufio.NewReader(silenceLimitedReader{link.socket, w.getSilenceTimeout}), nil)
-	if err != nil {
-		return describeFailure(err)
-	}
-	if mismatch := w.client.checkLedgerID(target, reply.Header.Get(headerLedgerID)); mismatch != nil {
-		return mismatch
-	}
-	w.client.recordResponse(target, reply.StatusCode, reply.Header.Get(cluster.AdvertisementHeader))
-	if reply.StatusCode != http.StatusOK {
-		body, _ := io.ReadAll(io.LimitReader(reply.Body, maxResponseHeadBytes)) // decodeFailure accepts any part.
-		return w.client.retryWithCurrentCertificate(link, decodeFailure(target, response{statusCode: reply.StatusCode, body: body}))
-	}
-	for events := newEventScanner(reply.Body); ; {
+func (w *watchCall) receiveEvents(ctx context.Context, opened *watchConnection) *Error {
+	defer opened.cancel()
+	target := opened.endpoint
+	for events := newEventScanner(opened.body); ; {
 		event, err := events.readEvent()
 		if failure, isFailure := errors.AsType[*Error](err); isFailure {
 			return failure
 		} else if err = cmp.Or(err, ctx.Err()); err != nil {
-			return describeFailure(err)
+			return newConnectionError(target, err)
 		}
-		if !link.trust.isTrusted() {
-			return describeFailure(errServerUntrusted)
+		if !opened.link.trust.isTrusted() {
+			return newConnectionError(target, errServerUntrusted)
 		}
 		isProgress, id := len(event.Writes) == 0, event.TransactionID
 		if id.Version <= w.options.After.Version && (!isProgress || id != w.options.After) {

@@ -7,10 +7,12 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/client"
@@ -58,6 +60,40 @@ func TestConformanceOfTheFirstWriteWithTwoLedgers(t *testing.T) {
 	})
 }
 
+func TestConformanceOfOneAddressForTwoLedgers(t *testing.T) {
+	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
+		// The proxy balances connections. Its first two reach a node of another ledger, and later all do.
+		var isForeignByAddress sync.Map
+		var connectionCount atomic.Int64
+		var isReplaced atomic.Bool
+		endpoint := startMockEndpoint(t, func(writer http.ResponseWriter, request *http.Request) {
+			isForeign, exists := isForeignByAddress.Load(request.RemoteAddr)
+			if !exists {
+				isForeign = connectionCount.Add(1) <= 2
+				isForeignByAddress.Store(request.RemoteAddr, isForeign)
+			}
+			switch {
+			case isForeign == true || isReplaced.Load():
+				http.Error(writer, `{"error":{"code":"wrong_ledger","message":"mock"},"outcome":"not_submitted"}`, http.StatusMisdirectedRequest)
+			case request.URL.Path == "/v1/watch":
+				fmt.Fprint(writer, mockEvent)
+			default:
+				fmt.Fprint(writer, mockCommitBody)
+			}
+		})
+		d := startDriver(ctx, t, program, writeMockCredentials(t, &mockMember{Server: &httptest.Server{URL: endpoint}}))
+		d.putValue("key", nil)
+		connectionCount.Store(0)
+		watchCommand := conformance.Command{Operation: conformance.Watch, Number: 1}
+		require.Len(t, d.runCommand(watchCommand), 1)
+
+		isReplaced.Store(true)
+		d.requireFailure(newCommit(newPutEntry("key", nil)), "wrong_ledger", "not_submitted")
+		_, completion := d.tryCommand(watchCommand)
+		require.Equal(t, "wrong_ledger", completion.Code)
+	})
+}
+
 func TestConformanceOfAClockThatIsBehind(t *testing.T) {
 	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
 		clusterTime, bodies := time.Now().Add(2*ledger.DatedClientLifetime), make(chan string, 100)
@@ -72,6 +108,39 @@ func TestConformanceOfAClockThatIsBehind(t *testing.T) {
 		startDriver(ctx, t, program, configuration).putValue("key", nil)
 		date, _ := ledger.ParseClientDate([]byte(<-bodies))
 		require.WithinDuration(t, clusterTime, time.UnixMicro(int64(date)), time.Hour)
+	})
+}
+
+func TestConformanceBehindAProxyThatRoutesOnlyWrites(t *testing.T) {
+	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
+		for _, knowsLedgerID := range []bool{true, false} {
+			clusterTime, bodies := time.Now().Add(2*ledger.DatedClientLifetime), make(chan string, 100)
+			var requestCount atomic.Int64
+			endpoint := startMockEndpoint(t, func(writer http.ResponseWriter, request *http.Request) {
+				// The proxy has no node for the first requests.
+				if requestCount.Add(1) <= 3 || request.URL.Path != "/v1/transactions" {
+					writer.WriteHeader(http.StatusServiceUnavailable)
+					return
+				}
+				writer.Header().Set("Date", clusterTime.UTC().Format(http.TimeFormat))
+				writer.Header().Set("Ledger-Id", mockLedgerID)
+				if request.Method != http.MethodPost {
+					http.Error(writer, `{"error":{"code":"method_not_allowed","message":"mock"}}`, http.StatusMethodNotAllowed)
+					return
+				}
+				assert.Equal(t, mockLedgerID, request.Header.Get("Ledger-Id"))
+				bodies <- readRequestBody(request)
+				fmt.Fprint(writer, mockCommitBody)
+			})
+			configuration := conformance.Configuration{Endpoints: []string{endpoint}}
+			if knowsLedgerID {
+				configuration = writeMockCredentials(t, &mockMember{Server: &httptest.Server{URL: endpoint}})
+			}
+			configuration.TimeoutSeconds = 30
+			startDriver(ctx, t, program, configuration).putValue("key", nil)
+			date, _ := ledger.ParseClientDate([]byte(<-bodies))
+			require.WithinDuration(t, clusterTime, time.UnixMicro(int64(date)), time.Hour)
+		}
 	})
 }
 

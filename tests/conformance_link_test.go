@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/internal/base/timing"
@@ -44,20 +45,59 @@ func TestConformanceOfASlowDownlink(t *testing.T) {
 	})
 }
 
+func TestConformanceOfANodeWithASlowLink(t *testing.T) {
+	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
+		// The responses to the first two attempts arrive steadily and never end. The third needs several intervals of the comparison.
+		var requestCount, disconnectCount atomic.Int64
+		handler := func(writer http.ResponseWriter, request *http.Request) {
+			isSlow, blockBytes := requestCount.Add(1) <= 2, 16<<10
+			if isSlow {
+				blockBytes = 256
+				defer disconnectCount.Add(1)
+			}
+			fmt.Fprint(writer, strings.Repeat(" ", 8<<10))
+			for (isSlow || disconnectCount.Load() < 2) && timing.SleepContext(request.Context(), 10*time.Millisecond) {
+				fmt.Fprint(writer, strings.Repeat(" ", blockBytes))
+				_ = http.NewResponseController(writer).Flush() // The context reports a disconnect.
+			}
+			fmt.Fprint(writer, `{"key":"photo","value":"large","transaction_id":"2.2","read_at":"2.2"}`)
+		}
+		endpoints := []string{startMockEndpoint(t, handler), startMockEndpoint(t, handler), startMockEndpoint(t, handler)}
+		d := startDriver(ctx, t, program, conformance.Configuration{Endpoints: endpoints, TimeoutSeconds: 30, AttemptTimeoutSeconds: 3600})
+		require.Equal(t, "large", string(d.runCommand(conformance.Command{Operation: conformance.Get, Key: "photo"})[0].Value))
+	})
+}
+
+const mockEvent = `data: {"transaction_id":"2.2","time":"2027-01-01T00:00:00Z","writes":[{"key":"key","value":"value"}]}` + "\n\n"
+
 func TestConformanceOfAWatchThatStartsBesideAPausedNode(t *testing.T) {
 	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
-		var stalledWatchCount atomic.Int64
+		var stalledCount, abandonedCount atomic.Int64
 		paused := startMockEndpoint(t, func(_ http.ResponseWriter, request *http.Request) {
-			if request.URL.Path == "/v1/watch" {
-				stalledWatchCount.Add(1)
-			}
+			stalledCount.Add(1)
 			<-request.Context().Done()
+			abandonedCount.Add(1)
 		})
 		live := startMockEndpoint(t, func(writer http.ResponseWriter, _ *http.Request) {
-			fmt.Fprint(writer, `data: {"transaction_id":"2.2","time":"2027-01-01T00:00:00Z","writes":[{"key":"key","value":"value"}]}`+"\n\n")
+			// The pause lets the other handler receive its request, and notice a connection that has closed.
+			for timing.SleepContext(ctx, 100*time.Millisecond) && stalledCount.Load() == 0 {
+			}
+			assert.Zero(t, abandonedCount.Load(), "watches that waited for the paused node until their timeout")
+			fmt.Fprint(writer, mockEvent)
 		})
 		d := startDriver(ctx, t, program, conformance.Configuration{Endpoints: []string{paused, live}, PreferredEndpoint: paused})
 		require.Len(t, d.runCommand(conformance.Command{Operation: conformance.Watch, Number: 1}), 1)
-		require.Zero(t, stalledWatchCount.Load(), "watches that waited for the paused node")
+		waitUntil(ctx, t, "the client has closed its connection to the paused node", func() bool { return abandonedCount.Load() > 0 })
+	})
+}
+
+func TestConformanceOfAWatchThatStartsInOneRoundTrip(t *testing.T) {
+	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
+		handler := func(writer http.ResponseWriter, request *http.Request) {
+			assert.Equal(t, "/v1/watch", request.URL.Path)
+			fmt.Fprint(writer, mockEvent)
+		}
+		d := startDriver(ctx, t, program, conformance.Configuration{Endpoints: []string{startMockEndpoint(t, handler), startMockEndpoint(t, handler)}})
+		require.Len(t, d.runCommand(conformance.Command{Operation: conformance.Watch, Number: 1}), 1)
 	})
 }

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import math
 import ssl
 import time
 from collections.abc import Sequence
@@ -10,13 +9,9 @@ from collections.abc import Sequence
 from ._balancer import Endpoint
 from ._dial import dial_endpoint
 from ._errors import LedgerError, is_retryable
-from ._hedging import MIN_LINK_LIMIT_BYTES
 from ._http import Connection
 from ._steps import Steps, Wait, wait_for_sockets
-from ._transport import Request, Transport, describe_io_error, describe_response
-
-# A response has stalled after this fraction of the attempt timeout without a byte.
-STALL_TIMEOUT_DIVISOR = 5
+from ._transport import FALLBACK_PROBE_REQUEST, PROBE_REQUEST, Request, Transport, describe_io_error, describe_response
 
 
 class Attempt:
@@ -30,7 +25,6 @@ class Attempt:
         self.failure: LedgerError | None = None
         # It is set once any byte of the request may have left this process.
         self._connection: Connection | None = None
-        self._stall_timeout = transport.attempt_timeout / STALL_TIMEOUT_DIVISOR
         self.has_timed_out = False
         self._steps = self._exchange_messages(transport, request)
         # None once the attempt is complete.
@@ -43,11 +37,8 @@ class Attempt:
     def may_be_submitted(self) -> bool:
         return self._connection is not None and (self.failure is None or self.failure.outcome != "not_submitted")
 
-    def get_stall_time(self) -> float:
-        """Returns a future time while a large response is arriving."""
-        if self.wait and self._connection and self._connection.received_bytes >= MIN_LINK_LIMIT_BYTES:
-            return self._connection.last_receive_time + self._stall_timeout
-        return -math.inf
+    def get_received_bytes(self) -> int:
+        return self._connection.received_bytes if self._connection else 0
 
     def advance_exchange(self) -> None:
         self.wait = next(self._steps, None)
@@ -61,6 +52,9 @@ class Attempt:
 
     def _exchange_messages(self, transport: Transport, request: Request) -> Steps[None]:
         endpoint, balancer = self.endpoint, transport.balancer
+        is_probe = request is PROBE_REQUEST
+        if is_probe and endpoint.uses_fallback_probe:
+            request = FALLBACK_PROBE_REQUEST
         balancer.count_attempts(endpoint, 1)
         connection, is_reusable = balancer.take_connection(endpoint), False
         try:
@@ -70,12 +64,17 @@ class Attempt:
             connection = connection or (yield from dial_endpoint(endpoint, transport.get_tls_context()))
             self._connection = connection
             head = yield from connection.send_request(transport.encode_request(endpoint, request))
+            if is_probe and head.status >= 500:
+                endpoint.uses_fallback_probe = request is PROBE_REQUEST
+            if head.status == 421:
+                endpoint.address_index = connection.address_index + 1
             transport.record_response(endpoint, head)
             self.body = yield from connection.read_body()
             # TLS 1.3 sends the ticket after the handshake.
             if connection.response_count == 1 and isinstance(connection.socket, ssl.SSLSocket):
                 endpoint.tls_session = (connection.socket.context, connection.socket.session)
-            is_reusable = connection.is_reusable() and head.status != 401
+            # A new connection can present another certificate, or reach another node.
+            is_reusable = connection.is_reusable() and head.status not in (401, 421)
             if head.status != 200:
                 self.failure = describe_response(endpoint, head.status, self.body)
         except LedgerError as failure:

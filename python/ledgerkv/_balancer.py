@@ -44,6 +44,8 @@ class Endpoint:
         self.refused_uris: frozenset[str] = frozenset()
         self.members_tag = "0"
         self.has_failed = False
+        # It changes when a probe gets a 5xx status, as from a proxy that does not route its path.
+        self.uses_fallback_probe = False
         self.address_index = 0
         self.tls_session: tuple[ssl.SSLContext, ssl.SSLSession | None] | None = None
         # Guarded by the lock of the balancer.

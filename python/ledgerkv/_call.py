@@ -22,6 +22,33 @@ FAILOVER_MULTIPLIER = 20
 GRACE_MULTIPLIER = 2
 MIN_BACKOFF_SECONDS = 0.01
 MAX_BACKOFF_SECONDS = 0.5
+# A response has stalled after this fraction of the attempt timeout without a byte.
+STALL_TIMEOUT_DIVISOR = 5
+# Copies of a response are compared at this fraction of the time that an attempt has.
+COMPARISON_INTERVAL_DIVISOR = 20
+# A copy that is behind continues only if it is this many times as fast as the leading one.
+MIN_SPEED_RATIO = 2
+# One address can lead to several nodes, of which only some serve another ledger.
+MIN_WRONG_LEDGER_COUNT = 5
+
+
+class UnsuitableEndpoints:
+    """Those whose last failure in one call is one that no retry on the same node corrects."""
+
+    def __init__(self, transport: Transport) -> None:
+        self._balancer = transport.balancer
+        self._endpoints: set[Endpoint] = set()
+        self._consecutive_count = 0
+
+    def record_failure(self, source: Endpoint, failure: LedgerError, is_lasting: bool) -> bool:
+        """Reports whether the call ends with failure, because no endpoint is suitable."""
+        if not is_lasting:
+            self._endpoints.discard(source)
+            self._consecutive_count = 0
+            return False
+        self._endpoints.add(source)
+        self._consecutive_count += 1
+        return self._endpoints.issuperset(self._balancer.endpoints) and (failure.code != "wrong_ledger" or self._consecutive_count >= MIN_WRONG_LEDGER_COUNT)
 
 
 class Call:
@@ -33,9 +60,13 @@ class Call:
         self._deadline = deadline
         self._canceled = canceled or transport.closed
         self._in_flight: list[Attempt] = []
-        self._receiver: Attempt | None = None
+        # The copy of a large response that has the most bytes among those that are arriving. It has stalled at _stall_time.
+        self._leading: Attempt | None = None
+        self._stall_time = 0.0
+        self._compared_bytes: Counter[Attempt] = Counter()
+        self._dropped_count = 0
         self._attempt_counts: Counter[Endpoint] = Counter()
-        self._unsuitable: set[Endpoint] = set()
+        self._unsuitable = UnsuitableEndpoints(transport)
         self._hedge_delay = self._last_start_time = self._next_attempt_time = 0.0
         # Whether the next attempt replaces a failed one. Otherwise it is a hedge.
         self._is_retry_due = True
@@ -70,6 +101,8 @@ class Call:
             transport.hedging.end_call(self._request.latency_class, latency)
 
     def _wait_for_final_attempt(self) -> Attempt:
+        comparison_interval = min(self._transport.attempt_timeout, self._deadline - time.monotonic()) / COMPARISON_INTERVAL_DIVISOR
+        comparison_time = time.monotonic() + comparison_interval
         while True:
             for attempt in [attempt for attempt in self._in_flight if attempt.wait is None]:
                 self._release_attempt(attempt)
@@ -86,21 +119,32 @@ class Call:
                 for attempt in self._in_flight:
                     self._transport.record_failure(attempt.endpoint, failure)
                 raise failure
-            self._keep_one_receiver(now)
+            if now >= comparison_time:
+                self._compare_copies(now)
+                comparison_time = now + comparison_interval
             if now >= self._next_attempt_time:
                 self._start_due_attempt(now)
             if all(attempt.wait for attempt in self._in_flight):
-                advance_attempts(self._in_flight, min(self._next_attempt_time, self._deadline, now + CLOSE_POLL_SECONDS))
+                advance_attempts(self._in_flight, min(self._next_attempt_time, comparison_time, self._deadline, now + CLOSE_POLL_SECONDS))
 
-    def _keep_one_receiver(self, now: float) -> None:
-        """Lets one attempt at a time receive a large response, since copies would share the link."""
-        if receivers := [attempt for attempt in self._in_flight if attempt.get_stall_time() > now]:
-            if self._receiver is None or self._receiver not in receivers:
-                self._receiver = receivers[0]
-            self._next_attempt_time = self._receiver.get_stall_time()
-            for attempt in receivers:
-                if attempt is not self._receiver:
-                    self._release_attempt(attempt).cancel_exchange()
+    def _compare_copies(self, now: float) -> None:
+        """Cancels each copy of a large response that is behind another and is not much faster.
+
+        Only a second copy shows whether the slow link is a node's, or the client's own, which all copies share.
+        """
+        previous_bytes, self._compared_bytes = self._compared_bytes, Counter({attempt: attempt.get_received_bytes() for attempt in self._in_flight})
+        gained_bytes, leading = self._compared_bytes - previous_bytes, None
+        for attempt, received_bytes in self._compared_bytes.most_common():
+            if leading is None:
+                if received_bytes >= MIN_LINK_LIMIT_BYTES and gained_bytes[attempt]:
+                    self._leading = leading = attempt
+                    self._stall_time = now + self._transport.attempt_timeout / STALL_TIMEOUT_DIVISOR
+            elif previous_bytes[attempt] >= MIN_LINK_LIMIT_BYTES and gained_bytes[attempt] <= MIN_SPEED_RATIO * gained_bytes[leading]:
+                if attempt.start_time < leading.start_time:
+                    self._transport.balancer.penalize_endpoint(attempt.endpoint)
+                self._dropped_count += 1
+                self._release_attempt(attempt).cancel_exchange()
+                self._is_retry_due, self._next_attempt_time = True, now
 
     def _record_link_timeout(self, failure: LedgerError) -> None:
         """Continues with one copy at a time, unless the caller can divide the request."""
@@ -116,6 +160,10 @@ class Call:
         if endpoint is None or len(self._in_flight) >= (1 if self._is_serial else MAX_CONCURRENT_ATTEMPTS):
             self._next_attempt_time = math.inf  # The next failure resets it.
             return
+        is_compared = self._dropped_count >= min(MAX_CONCURRENT_ATTEMPTS, len(self._transport.balancer.endpoints)) - 1
+        if is_compared and self._leading in self._in_flight and now < self._stall_time:
+            self._next_attempt_time = self._stall_time
+            return
         is_presumed_dead = now - self._last_start_time >= FAILOVER_MULTIPLIER * self._hedge_delay
         self._next_attempt_time = now + self._hedge_delay
         if self._is_retry_due or is_presumed_dead or self._transport.hedging.try_acquire_hedge():
@@ -129,10 +177,8 @@ class Call:
         """Retries at once while other nodes are untried, and after a backoff if all have failed or the cluster is overloaded."""
         self._transport.record_failure(source, failure)
         endpoints = self._transport.balancer.endpoints
-        if is_unsuitable(failure):
-            self._unsuitable.add(source)
-            if self._unsuitable.issuperset(endpoints):
-                raise failure
+        if self._unsuitable.record_failure(source, failure, is_unsuitable(failure)):
+            raise failure
         self._last_failure = failure
         self._failure_count += 1
         is_overloaded = failure.code == "overloaded"

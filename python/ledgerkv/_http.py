@@ -7,7 +7,6 @@ import re
 import selectors
 import socket
 import ssl
-import time
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import TypeVar
@@ -59,8 +58,8 @@ class Connection:
         self.response_count = 0
         # The position of the peer among the addresses of the endpoint's host.
         self.address_index = 0
-        # These describe the response to the latest request.
-        self.received_bytes, self.last_receive_time = 0, 0.0
+        # The part of the response to the latest request that has arrived.
+        self.received_bytes = 0
         self._buffer = bytearray()
         self._keeps_alive = False
         # The unread bytes of the body or of its current chunk. None reads until the server closes.
@@ -147,4 +146,4 @@ class Connection:
         if not received and not may_end:
             raise ProtocolError("the connection closed before the end of the response")
         self._buffer += received
-        self.received_bytes, self.last_receive_time = self.received_bytes + len(received), time.monotonic()
+        self.received_bytes += len(received)

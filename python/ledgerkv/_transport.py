@@ -36,6 +36,8 @@ class Request:
 
 
 PROBE_REQUEST = Request("/healthz", LatencyClass.LOCAL_READ)
+# Its path is routed wherever writes are. A node answers it with 405, its ledger and its time.
+FALLBACK_PROBE_REQUEST = Request("/v1/transactions", LatencyClass.LOCAL_READ)
 
 
 def describe_io_error(endpoint: Endpoint, error: OSError) -> LedgerError:

@@ -2,23 +2,25 @@
 
 from __future__ import annotations
 
-import contextlib
 import logging
+import math
 import time
 import urllib.parse
 from collections import Counter
 from collections.abc import Callable, Generator, Iterable, Iterator
 
+from ._attempt import Attempt, advance_attempts
+from ._background import CLOSE_POLL_SECONDS
 from ._balancer import Endpoint, compute_backoff
-from ._call import MAX_BACKOFF_SECONDS, MIN_BACKOFF_SECONDS, Call
+from ._call import FAILOVER_MULTIPLIER, MAX_BACKOFF_SECONDS, MAX_CONCURRENT_ATTEMPTS, MIN_BACKOFF_SECONDS, UnsuitableEndpoints
 from ._codec import decode_event, decode_failure, decode_json, decode_transaction_id, format_position
 from ._dial import dial_endpoint
 from ._errors import LedgerError, create_timeout_error, is_retryable, is_unsuitable
 from ._hedging import LatencyClass
-from ._http import MAX_HEAD_BYTES, ProtocolError
+from ._http import MAX_HEAD_BYTES, Connection, ProtocolError
 from ._model import Event, Position, Progress, TransactionId
-from ._steps import run_steps
-from ._transport import PROBE_REQUEST, Request, Transport, describe_io_error, describe_response
+from ._steps import Steps, run_steps
+from ._transport import Request, Transport, describe_io_error, describe_response
 
 # Outlasts a node's progress interval and its wait for an election.
 SILENCE_TIMEOUT_SECONDS = 3.0
@@ -55,72 +57,151 @@ def parse_events(parts: Iterable[bytes]) -> Iterator[Event | Progress]:
             raise LedgerError("invalid_response", f"an event exceeds {MAX_EVENT_BYTES} bytes")
 
 
-def _receive_events(
-    transport: Transport, endpoint: Endpoint, prefix: str, after: Position | None, get_silence_timeout: Callable[[], float]
-) -> Generator[Event | Progress, None, None]:
-    """Yields the events of one connection, and then raises LedgerError."""
-    query = {"prefix": prefix, "timeout": START_TIMEOUT}
-    if position := format_position(after):
-        query["after"] = position
-    message = transport.encode_request(endpoint, Request("/v1/watch?" + urllib.parse.urlencode(query), LatencyClass.BULK))
-    address_index = endpoint.address_index
-    try:
-        connection = run_steps(dial_endpoint(endpoint, transport.get_tls_context()), get_silence_timeout())
-        address_index = connection.address_index
-        with connection.socket:
-            head = run_steps(connection.send_request(message), get_silence_timeout())
-            transport.record_response(endpoint, head)
-            if head.status != 200:
-                raise describe_response(endpoint, head.status, run_steps(connection.read_body(MAX_HEAD_BYTES), get_silence_timeout()))
-            for event in parse_events(iter(lambda: run_steps(connection.read_body_part(), get_silence_timeout()), b"")):
-                if not transport.is_trusted(connection):
+class _WatchAttempt(Attempt):
+    """Completes with the head of the response, on a connection of its own."""
+
+    def __init__(self, transport: Transport, endpoint: Endpoint, request: Request, get_silence_timeout: Callable[[], float]) -> None:
+        self._transport = transport
+        self._get_silence_timeout = get_silence_timeout
+        super().__init__(transport, endpoint, request)
+
+    def advance_exchange(self) -> None:
+        super().advance_exchange()
+        self.deadline = time.monotonic() + self._get_silence_timeout()
+
+    def close_connection(self) -> None:
+        if self.wait:
+            self.cancel_exchange()
+        if self._connection:
+            self._connection.socket.close()
+
+    def receive_events(self) -> Generator[Event | Progress, None, None]:
+        """Yields the events of the completed attempt, and then raises LedgerError."""
+        if self.failure:
+            raise self.failure
+        assert self._connection
+        connection: Connection = self._connection
+        try:
+            for event in parse_events(iter(lambda: run_steps(connection.read_body_part(), self._get_silence_timeout()), b"")):
+                if not self._transport.is_trusted(connection):
                     raise ConnectionError("the trusted CAs have changed, or the server's certificate has expired")
                 yield event
-        raise ProtocolError("the watch ended")
-    except OSError as error:
-        endpoint.address_index = address_index + 1
-        raise describe_io_error(endpoint, error) from error
+            raise ProtocolError("the watch ended")
+        except OSError as error:
+            raise describe_io_error(self.endpoint, error) from error
+
+    def rotate_addresses(self) -> None:
+        if self._connection:
+            self.endpoint.address_index = self._connection.address_index + 1
+
+    def _exchange_messages(self, transport: Transport, request: Request) -> Steps[None]:
+        try:
+            self._connection = connection = yield from dial_endpoint(self.endpoint, transport.get_tls_context())
+            head = yield from connection.send_request(transport.encode_request(self.endpoint, request))
+            transport.record_response(self.endpoint, head)
+            if head.status != 200:
+                self.failure = describe_response(self.endpoint, head.status, (yield from connection.read_body(MAX_HEAD_BYTES)))
+        except LedgerError as failure:
+            self.failure = failure
+        except OSError as error:
+            self.failure = describe_io_error(self.endpoint, error)
+
+
+class _Watch:
+    def __init__(self, transport: Transport, prefix: str, after: Position | None, start_timeout: float) -> None:
+        self._transport = transport
+        self._prefix = prefix
+        self._after = after
+        # None from the first event.
+        self._start_deadline: float | None = time.monotonic() + start_timeout
+        self._failure_counts: Counter[Endpoint] = Counter()
+        self._in_flight: list[_WatchAttempt] = []
+
+    def run_attempts(self) -> Generator[Event | Progress, None, None]:
+        transport, unsuitable, delay = self._transport, UnsuitableEndpoints(self._transport), 0.0
+        while True:
+            attempt = self._wait_for_attempt(delay)
+            try:
+                yield from self._follow_attempt(attempt)
+            except LedgerError as failure:
+                if not is_retryable(failure):
+                    raise
+                attempt.rotate_addresses()
+                transport.record_failure(attempt.endpoint, failure)
+                if unsuitable.record_failure(attempt.endpoint, failure, is_unsuitable(failure) and (self._start_deadline is not None or failure.code == "wrong_ledger")):
+                    raise
+                if self._start_deadline and time.monotonic() >= self._start_deadline:
+                    raise create_timeout_error(failure) from failure
+                _logger.debug("reconnecting the watch of prefix %r: %s", self._prefix, failure)
+            finally:
+                attempt.close_connection()
+            self._failure_counts[attempt.endpoint] += 1
+            # An endpoint with an attempt in flight cannot take the next one.
+            retry_count = self._failure_counts.total() - len(transport.balancer.endpoints)
+            delay = compute_backoff(MIN_BACKOFF_SECONDS, MAX_BACKOFF_SECONDS, max(retry_count, 0)) if retry_count + len(self._in_flight) >= 0 else 0.0
+
+    def cancel_attempts(self, winner_start_time: float = -math.inf) -> None:
+        """Penalizes the endpoints of the attempts that started before winner_start_time."""
+        while self._in_flight:
+            loser = self._in_flight.pop()
+            loser.close_connection()
+            if loser.start_time < winner_start_time:
+                self._transport.balancer.penalize_endpoint(loser.endpoint)
+
+    def _follow_attempt(self, attempt: _WatchAttempt) -> Iterator[Event | Progress]:
+        for index, event in enumerate(attempt.receive_events()):
+            self._transport.check_usable()
+            after = self._after
+            if isinstance(after, TransactionId) and event.transaction_id.version <= after.version and event != Progress(after):
+                raise LedgerError("invalid_response", f"{attempt.endpoint.url}: event {event.transaction_id} does not follow {after}")
+            self._after, self._start_deadline = event.transaction_id, None
+            if index == 1:  # Every connection starts with a progress event, so one event shows no health.
+                self._failure_counts.clear()
+            yield event
+
+    def _get_silence_timeout(self) -> float:
+        """Ends with the start timeout, until the first event."""
+        if self._start_deadline is None:
+            return SILENCE_TIMEOUT_SECONDS
+        return min(SILENCE_TIMEOUT_SECONDS, max(self._start_deadline - time.monotonic(), 0))
+
+    def _wait_for_attempt(self, delay: float) -> _WatchAttempt:
+        """Returns the next attempt that a node has accepted or that has failed.
+
+        It starts one after delay. Until the first event it also hedges, and the other attempts continue after a failure.
+        """
+        hedging, due_time, last_start_time = self._transport.hedging, time.monotonic() + delay, None
+        hedge_delay = hedging.begin_call(LatencyClass.LINEARIZABLE_READ)
+        try:
+            while not (completed := [attempt for attempt in self._in_flight if attempt.wait is None]):
+                self._transport.check_usable()
+                if (now := time.monotonic()) < due_time:
+                    advance_attempts(self._in_flight, min(due_time, now + CLOSE_POLL_SECONDS))
+                    continue
+                due_time = now + hedge_delay if self._start_deadline else math.inf
+                endpoint = self._transport.balancer.select_endpoint(self._failure_counts, [attempt.endpoint for attempt in self._in_flight])
+                if endpoint is None or len(self._in_flight) >= MAX_CONCURRENT_ATTEMPTS:
+                    due_time = math.inf  # The next attempt follows a failure.
+                elif last_start_time is None or now - last_start_time >= FAILOVER_MULTIPLIER * hedge_delay or len(self._in_flight) == 1 and hedging.try_acquire_hedge():
+                    self._in_flight.append(_WatchAttempt(self._transport, endpoint, self._create_request(), self._get_silence_timeout))
+                    last_start_time = now
+        finally:
+            hedging.end_call(LatencyClass.LINEARIZABLE_READ, None)
+        self._in_flight.remove(completed[0])
+        if completed[0].failure is None:
+            self.cancel_attempts(completed[0].start_time)
+        return completed[0]
+
+    def _create_request(self) -> Request:
+        query = {"prefix": self._prefix, "timeout": START_TIMEOUT}
+        if position := format_position(self._after):
+            query["after"] = position
+        return Request("/v1/watch?" + urllib.parse.urlencode(query), LatencyClass.BULK)
 
 
 def watch_prefix(transport: Transport, prefix: str, after: Position | None, start_timeout: float) -> Generator[Event | Progress, None, None]:
-    start_deadline: float | None = time.monotonic() + start_timeout
-    failure_counts: Counter[Endpoint] = Counter()
-    unsuitable: set[Endpoint] = set()
-
-    def get_silence_timeout() -> float:
-        """Ends with start_timeout, until the first event."""
-        if start_deadline is None:
-            return SILENCE_TIMEOUT_SECONDS
-        return min(SILENCE_TIMEOUT_SECONDS, max(start_deadline - time.monotonic(), 0))
-
-    if transport.hedging.is_enabled and len(transport.balancer.endpoints) > 1:
-        # A hedged probe makes the balancer avoid a paused node. The watch itself reports any failure.
-        with contextlib.suppress(LedgerError):
-            Call(transport, PROBE_REQUEST, time.monotonic() + min(SILENCE_TIMEOUT_SECONDS, start_timeout / 2)).execute_request()
-    while endpoint := transport.balancer.select_endpoint(failure_counts):
-        try:
-            transport.check_usable()
-            with contextlib.closing(_receive_events(transport, endpoint, prefix, after, get_silence_timeout)) as events:
-                for index, event in enumerate(events):
-                    transport.check_usable()
-                    if isinstance(after, TransactionId) and event.transaction_id.version <= after.version and event != Progress(after):
-                        raise LedgerError("invalid_response", f"{endpoint.url}: event {event.transaction_id} does not follow {after}")
-                    after, start_deadline = event.transaction_id, None
-                    if index == 1:  # Every connection starts with a progress event, so one event shows no health.
-                        failure_counts.clear()
-                        unsuitable.clear()
-                    yield event
-        except LedgerError as failure:
-            if not is_retryable(failure):
-                raise
-            transport.record_failure(endpoint, failure)
-            if is_unsuitable(failure) and (start_deadline or failure.code == "wrong_ledger"):
-                unsuitable.add(endpoint)
-                if unsuitable.issuperset(transport.balancer.endpoints):
-                    raise
-            if start_deadline and time.monotonic() > start_deadline:
-                raise create_timeout_error(failure) from failure
-            _logger.debug("reconnecting the watch of prefix %r: %s", prefix, failure)
-        failure_counts[endpoint] += 1
-        if (retry_count := failure_counts.total() - len(transport.balancer.endpoints)) >= 0:
-            transport.closed.wait(compute_backoff(MIN_BACKOFF_SECONDS, MAX_BACKOFF_SECONDS, retry_count))
+    watch = _Watch(transport, prefix, after, start_timeout)
+    try:
+        yield from watch.run_attempts()
+    finally:
+        watch.cancel_attempts()
