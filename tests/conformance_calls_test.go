@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -158,6 +159,14 @@ func TestConformanceOfOutcomesAfterATimeout(t *testing.T) {
 		d := startDriver(ctx, t, program, conformance.Configuration{Endpoints: []string{stopped.URL}, TimeoutSeconds: 2})
 		d.putValue("key", nil)
 		stopped.Close()
+		// A child process that another test has forked shares the listener until its exec.
+		waitUntil(ctx, t, "the port is closed", func() bool {
+			socket, err := net.Dial("tcp", stopped.Listener.Addr().String())
+			if err == nil {
+				require.NoError(t, socket.Close())
+			}
+			return err != nil
+		})
 		d.requireFailure(newCommit(newPutEntry("key", nil)), "timeout", "not_submitted")
 	})
 }

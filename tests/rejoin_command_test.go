@@ -81,7 +81,9 @@ func TestRejoinFollowsThePrincipalsInTheLogs(t *testing.T) {
 	require.NoError(t, err)
 	rebootSite(c.ctx, t, c.Cluster, c.Nodes[:2])
 
-	require.Regexp(t, "removes the credential|has been revoked", runRejoin(c.ctx, t, c.Cluster, 1, confirmFlag, "--credentials", revoked, "--endpoints", c.Nodes[0].Endpoint))
+	// If a checkpoint followed the revocation, node 2 knows that it is committed, and node 1 may have copied it. The token is then unknown.
+	require.Regexp(t, "removes the credential|cannot check the credential", runRejoin(c.ctx, t, c.Cluster, 1, confirmFlag, "--credentials", revoked, "--endpoints", c.Nodes[0].Endpoint))
+	require.Contains(t, runRejoin(c.ctx, t, c.Cluster, 1, "--credentials", added, "--endpoints", c.Nodes[0].Endpoint), "nodes [1 2] wait")
 	require.Contains(t, runRejoin(c.ctx, t, c.Cluster, 0, confirmFlag, "--credentials", added, "--endpoints", c.Nodes[0].Endpoint), "The cluster has a leader")
 }
 
