@@ -195,3 +195,34 @@ func TestLaggingStoreHoldsBackOnlyBulkRequests(t *testing.T) {
 		require.Equal(t, index+1, decisionCount)
 	}
 }
+
+func TestJobThatHashesManyLargeValuesAdvancesInTurns(t *testing.T) {
+	const valueBytes, keyCount = 1 << 20, 4
+	l, turnReadCount := newTestLeader(t, 1, ledger.DefaultSnapshotInterval), maxJobLargeValueBytes/valueBytes
+	var deletes []transaction.Write
+	for index := range keyCount {
+		l.submitGroup(newPutRequest(fmt.Sprint("large", index), make([]byte, valueBytes)))
+		deletes = append(deletes, transaction.Write{Key: fmt.Append(nil, "large", index), Delete: true})
+	}
+	l.requireDrained()
+	// Each refused request hashes the values that it would delete. The others show the order.
+	var requests []transaction.Request
+	for index := range 3 * turnReadCount / keyCount {
+		absentKey := transaction.Condition{Kind: transaction.KeyExists, Key: fmt.Append(nil, "absent", index)}
+		requests = append(requests, newPutRequest(fmt.Sprint("put", index), nil), transaction.Request{Conditions: []transaction.Condition{absentKey}, Writes: deletes})
+	}
+	l.submitGroup(requests...)
+	l.completePrefetches()
+	l.submitGroup(newPutRequest("other", make([]byte, 20<<10)))
+	for turn := 0; l.store.entries["other"].ID.IsZero(); turn++ {
+		require.Less(t, turn, 100)
+		require.LessOrEqual(t, l.store.largeReadCount, (turn+1)*(turnReadCount+keyCount))
+		l.completePrefetches()
+		l.applyLog()
+	}
+	l.requireDrained()
+	requireGroupOrder(t, l, l.groups[keyCount])
+	lastPutKey := requests[len(requests)-2].Writes[0].Key
+	require.Less(t, l.store.entries["other"].ID.Version, l.store.entries[string(lastPutKey)].ID.Version)
+	require.LessOrEqual(t, l.store.largeReadCount, 4*turnReadCount+2*keyCount, "only the first turn discards reads")
+}

@@ -14,12 +14,16 @@ import (
 // maxLargeValueReads bounds the memory and the processors that reading and hashing large values take.
 const maxLargeValueReads = 2
 
+// maxJobLargeValueBytes bounds the large values that one prefetch reads, apart from those of its first request.
+// The requests that need more become a new job, so that the earlier ones commit and other jobs get their turn.
+const maxJobLargeValueBytes = 128 << 20
+
 // maxWindowKeys bounds the memory of a task, and its share of the disk's queue.
 const maxWindowKeys = 32
 
 var (
 	errJobDiscarded = errors.New("job is canceled or rolled back")
-	errNeedsBulkJob = errors.New("request of a small job needs a large value")
+	errNeedsBulkJob = errors.New("request needs a large value that its job may not read")
 )
 
 // entryReader reads the store for one prefetch task, until its job is discarded. It starts
@@ -28,6 +32,8 @@ type entryReader struct {
 	committed       CommittedState
 	job             *job
 	largeValueSlots chan struct{}
+	// isFirstRequest is set while the task prepares the first request of job.
+	isFirstRequest bool
 
 	// upcoming holds the keys that the task will read after those in window, in order.
 	upcoming []announcedRead
@@ -133,7 +139,7 @@ func (r *entryReader) getSmallEntry(key []byte) (entry transaction.Entry, omitte
 
 // useLargeEntry passes the whole entry to use. It may be newer than that of getSmallEntry.
 func (r *entryReader) useLargeEntry(key []byte, use func(transaction.Entry)) error {
-	if r.job.priority == prioritySmall {
+	if r.job.priority == prioritySmall || !r.isFirstRequest && r.job.largeValueBytes.Load() >= maxJobLargeValueBytes {
 		return errNeedsBulkJob
 	}
 	r.largeValueSlots <- struct{}{}
@@ -143,6 +149,7 @@ func (r *entryReader) useLargeEntry(key []byte, use func(transaction.Entry)) err
 	}
 	entry, err := r.committed.GetEntry(key)
 	use(entry)
+	r.job.largeValueBytes.Add(int64(len(entry.Value)))
 	r.job.readCount.Add(1)
 	return err
 }

@@ -63,7 +63,7 @@ type preparedRequest struct {
 	additions      []preparedAddition
 	// principalVersion is 0 if loadPrincipal had no need to read it.
 	principalVersion ledger.Version
-	// needsBulkJob means that the fields above are incomplete: the request is small, but its stored values are not.
+	// needsBulkJob means that the fields above are incomplete: the request needs large stored values that its job may not read.
 	needsBulkJob bool
 
 	// sums is set once the request is executed.
@@ -98,7 +98,9 @@ func (s *Sequencer) startPrefetch(job *job) {
 	attempt.startedAt = s.options.Timer.StartStep()
 	state.started = append(state.started, attempt)
 	taskRequests := max(minTaskRequests, (len(job.requests)+maxJobTasks-1)/maxJobTasks)
-	if job.priority == priorityBulk && len(job.requests) > minBulkTaskRequests {
+	if job.isDemoted {
+		taskRequests = len(job.requests)
+	} else if job.priority == priorityBulk && len(job.requests) > minBulkTaskRequests {
 		taskRequests = max(taskRequests, minBulkTaskRequests)
 	}
 	attempt.remainingTaskCount = (len(job.requests) + taskRequests - 1) / taskRequests
@@ -113,7 +115,7 @@ func (s *Sequencer) startPrefetch(job *job) {
 		task, start, end := &attempt.buffers.tasks[index], index*taskRequests, min((index+1)*taskRequests, len(job.requests))
 		*task = prefetchTask{
 			requests: job.requests[start:end], prepared: attempt.requests[start:end], systemVersion: systemVersion,
-			reader:     entryReader{committed: s.options.Committed, job: job, largeValueSlots: s.largeValueSlots, window: task.reader.window},
+			reader:     entryReader{committed: s.options.Committed, job: job, largeValueSlots: s.largeValueSlots, isFirstRequest: index == 0, window: task.reader.window},
 			completion: completion, arrays: task.arrays, announcements: task.announcements,
 		}
 		if lookups, canPoll := s.options.Scheduler.(stage.LookupScheduler); canPoll && job.priority == prioritySmall {

@@ -61,11 +61,16 @@ func (t *prefetchTask) finishReads() stage.Event {
 
 func (t *prefetchTask) loadEntries() stage.Event {
 	for index := range t.requests {
+		// The rest of a submission is demoted with its predecessor, so nothing would use its reads.
+		if index > 0 && t.prepared[index-1].needsBulkJob && !isLastOfSubmission(t.requests, index-1) {
+			t.prepared[index].needsBulkJob = true
+			continue
+		}
 		err := t.prepared[index].loadEntries(&t.reader)
 		if err == nil {
 			err = t.prepared[index].loadPrincipal(&t.requests[index], t.systemVersion, &t.reader)
 		}
-		if errors.Is(err, errNeedsBulkJob) {
+		if t.reader.isFirstRequest = false; errors.Is(err, errNeedsBulkJob) {
 			t.prepared[index].needsBulkJob = true
 		} else if err != nil {
 			return t.reportError(index, err)

@@ -36,6 +36,10 @@ type job struct {
 	isDiscarded atomic.Bool
 	// readCount counts the completed reads of those tasks that may have waited for the disk.
 	readCount atomic.Uint64
+	// largeValueBytes is the size of the large values that they have read.
+	largeValueBytes atomic.Int64
+	// isDemoted jobs have one task, which spends maxJobLargeValueBytes on the requests that are evaluated first.
+	isDemoted bool
 }
 
 type submissionKey struct {
@@ -121,15 +125,15 @@ func (q *jobQueue) removeFirstRequest(job *job) {
 	}
 }
 
-// demoteFirstSubmission moves the rest of the submission to a bulk job, which keeps its order.
-func (q *jobQueue) demoteFirstSubmission(small *job) {
-	requests, count := small.requests, 0
+// demoteFirstSubmission moves the rest of the submission to a new bulk job, which keeps its order.
+func (q *jobQueue) demoteFirstSubmission(source *job) {
+	requests, count := source.requests, 0
 	for isLast := false; !isLast; count++ {
 		isLast = isLastOfSubmission(requests, count)
-		q.removeFirstRequest(small)
+		q.removeFirstRequest(source)
 	}
-	demoted := newJob(small.origin, requests[:count])
-	demoted.priority = priorityBulk
+	demoted := newJob(source.origin, requests[:count])
+	demoted.priority, demoted.isDemoted = priorityBulk, true
 	q.insertJob(demoted)
 }
 
