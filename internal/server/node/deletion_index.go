@@ -35,6 +35,7 @@ func (n *Node) newDeletionIndex(current *instance) (*deletionindex.Index, error)
 	options := deletionindex.Options{
 		Replica: indexedReplica{n, current}, HistoryStart: genesis.GetFirstAvailableVersion(), TombstoneLimit: n.config.TombstoneLimit,
 		PollInterval: indexPollInterval, Logger: n.logger, WaitForBytes: n.governor.NewLimiter(maxIndexBytesPerSecond, pacing.FollowLedger).WaitN,
+		WaitForRebuildBytes: n.governor.NewLimiter(maxIndexBytesPerSecond, func(float64) float64 { return maxIndexBytesPerSecond }).WaitN,
 	}
 	if n.archive != nil {
 		options.IsShared, options.AcceptedLossVersion = true, n.config.Archive.AcceptedLossVersion

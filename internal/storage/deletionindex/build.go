@@ -20,6 +20,13 @@ const (
 
 var errScanFull = errors.New("scan has reached its limit")
 
+func (x *Index) waitForBytes(ctx context.Context, bytes int) error {
+	if x.isRebuilding.Load() {
+		return x.options.WaitForRebuildBytes(ctx, bytes)
+	}
+	return x.options.WaitForBytes(ctx, bytes)
+}
+
 // scanLedger stores the run of a prefix of versions.
 func (x *Index) scanLedger(ctx context.Context, versions versionRange) (run, error) {
 	if err := x.scanSlot.Acquire(ctx, 1); err != nil {
@@ -43,7 +50,7 @@ func (x *Index) scanLedger(ctx context.Context, versions versionRange) (run, err
 			return errScanFull
 		}
 		if readBytes-pacedBytes >= scanUnitBytes {
-			err, pacedBytes = x.options.WaitForBytes(ctx, readBytes-pacedBytes), readBytes
+			err, pacedBytes = x.waitForBytes(ctx, readBytes-pacedBytes), readBytes
 		}
 		return err
 	})

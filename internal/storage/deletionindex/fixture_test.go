@@ -113,9 +113,10 @@ func openLocation(t testing.TB, directory string) Location {
 }
 
 func newTestIndex(replica Replica, locations ...Location) *Index {
+	skipWait := func(ctx context.Context, _ int) error { return ctx.Err() }
 	return New(Options{
-		WaitForBytes: func(ctx context.Context, _ int) error { return ctx.Err() },
-		Replica:      replica, Locations: locations, HistoryStart: 1, TombstoneLimit: testTombstoneLimit, PollInterval: time.Millisecond, Logger: slog.New(slog.DiscardHandler),
+		WaitForBytes: skipWait, WaitForRebuildBytes: skipWait,
+		Replica: replica, Locations: locations, HistoryStart: 1, TombstoneLimit: testTombstoneLimit, PollInterval: time.Millisecond, Logger: slog.New(slog.DiscardHandler),
 	})
 }
 

@@ -72,10 +72,10 @@ type Options struct {
 	AcceptedLossVersion ledger.Version
 	// TombstoneLimit is the number of deletes after which the index is extended.
 	TombstoneLimit uint64
-	// WaitForBytes paces the scans of the ledger and the merges.
-	WaitForBytes func(ctx context.Context, bytes int) error
-	PollInterval time.Duration
-	Logger       *slog.Logger
+	// WaitForBytes paces the scans of the ledger and the merges. WaitForRebuildBytes replaces it while lookups fail for lack of a run.
+	WaitForBytes, WaitForRebuildBytes func(ctx context.Context, bytes int) error
+	PollInterval                      time.Duration
+	Logger                            *slog.Logger
 }
 
 // Index is the deletion index of one open replica. It is safe for concurrent use.
@@ -89,6 +89,8 @@ type Index struct {
 	committed atomic.Pointer[committedManifest]
 	// storedRuns holds the runs of current and earlier manifests that the first location had at its last listing.
 	storedRuns atomic.Pointer[[]run]
+	// isRebuilding is set while the first location does not cover the versions through the horizon.
+	isRebuilding atomic.Bool
 	// suspects holds the versionRange of each run that is due for a verification.
 	suspects sync.Map
 	failures failureTracker

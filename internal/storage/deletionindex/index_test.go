@@ -100,6 +100,29 @@ func (prunedReplica) VisitBodies(context.Context, ledger.Version, ledger.Version
 	return cluster.ErrUnavailable
 }
 
+func TestOnlyARebuildIsExemptFromTheBackgroundRate(t *testing.T) {
+	c, random := newModelCluster(), rand.New(rand.NewPCG(10, 0))
+	c.appendRecordLocked(ledger.Write{Key: []byte("large"), Value: make([]byte, scanUnitBytes)})
+	rejectWait := func(context.Context, int) error {
+		t.Error("the other limiter was expected")
+		return nil
+	}
+	builder := newTestIndex(modelReplica{modelCluster: c}, openLocation(t, t.TempDir()))
+	builder.options.WaitForRebuildBytes = rejectWait
+	lastVersion := c.commitDeletes(random, testTombstoneLimit)
+	stop := startMaintainer(t, builder)
+	c.waitForHorizon(t, lastVersion)
+	waitUntilIdle(t, builder)
+	stop()
+
+	rebuilt := newTestIndex(modelReplica{modelCluster: c, rank: 1}, openLocation(t, t.TempDir()))
+	rebuilt.options.WaitForBytes = rejectWait
+	startMaintainer(t, rebuilt)
+	waitUntilIdle(t, rebuilt)
+	require.NoError(t, c.checkLookups(t, rebuilt, random))
+	waitUntil(t, "the background rate applies again", func() bool { return !rebuilt.isRebuilding.Load() })
+}
+
 func TestRunsOfAnotherLocationAreReadAndCopied(t *testing.T) {
 	random := rand.New(rand.NewPCG(3, 0))
 	c, parent, parentDirectory := buildIndex(t, random)

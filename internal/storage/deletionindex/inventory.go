@@ -29,15 +29,19 @@ func (m *maintainer) maintainStoredRuns(ctx context.Context, current *committedM
 	if err := m.refreshInventory(ctx, current); err != nil || current.HistoryStart != m.options.HistoryStart {
 		return err
 	}
+	state := &m.inventory
+	isUnreadable := func(listed run) bool {
+		return !state.isComplete[listed.versionRange] && listed.First <= current.Horizon && m.findMergeInputs(listed.versionRange, current.Horizon) == nil
+	}
+	m.isRebuilding.Store(current.getIndexedVersion() < current.Horizon || slices.ContainsFunc(current.Runs, isUnreadable))
 	m.startVerifications(ctx, &current.manifest)
 	if mayWrite {
 		m.startRepairs(ctx, &current.manifest)
 	}
-	state := &m.inventory
 	index := slices.IndexFunc(current.Runs, func(listed run) bool { return !state.isComplete[listed.versionRange] })
 	if index < 0 || current.Runs[index].First > current.Horizon {
 		state.completeAt = time.Now()
-	} else if m.hasElapsed(state.completeAt, horizonPolls) && m.findMergeInputs(current.Runs[index].versionRange, current.Horizon) == nil {
+	} else if m.hasElapsed(state.completeAt, horizonPolls) && isUnreadable(current.Runs[index]) {
 		m.recordResult(task{kind: taskMissingRun}, fmt.Errorf("the run of versions %d to %d is being rebuilt", current.Runs[index].First, current.Runs[index].Last))
 	}
 	if index >= 0 || state.hasRemovedFormer {

@@ -150,5 +150,5 @@ func (c *runCursor) readPendingBlock(ctx context.Context) error {
 	if c.leaves, err = c.index.readBlocks(ctx, c.versions, block.children...); err != nil {
 		return err
 	}
-	return c.index.options.WaitForBytes(ctx, len(c.leaves))
+	return c.index.waitForBytes(ctx, len(c.leaves))
 }
