@@ -15,6 +15,7 @@ import (
 
 	"hubbard.example/ledgerkv/internal/server/config"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
+	"hubbard.example/ledgerkv/internal/storage/snapshot"
 	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 )
 
@@ -150,6 +151,30 @@ func TestRequestsEndAtTheirTimeoutWhileAChunkStalls(t *testing.T) {
 	waitUntil(c.ctx, t, "the node is not ready", func() bool { return getStatusCode("/readyz") == http.StatusServiceUnavailable })
 	for _, target := range []string{"/v1/status", "/metrics", "/v1/kv/first"} {
 		require.Equal(t, http.StatusOK, getStatusCode(target), target)
+	}
+	require.NoError(t, errors.Join(c.target.Kill(), os.Rename(savedPath, path), c.target.Start()))
+	c.requireRecovery()
+}
+
+func TestBackupEndsAtItsTimeoutWhileItsStagingStalls(t *testing.T) {
+	t.Parallel()
+	c := startStorageCluster(t)
+	c.writeKeys(2 * storageSnapshotInterval)
+	c.waitUntilFlushed(c.Nodes...)
+	// Opening a pipe blocks until it has a writer.
+	paths := c.listFiles("snapshots/*" + snapshot.DeltaSuffix)
+	path, savedPath, pipePath := paths[0], filepath.Join(t.TempDir(), "saved"), filepath.Join(t.TempDir(), "pipe")
+	require.NoError(t, errors.Join(os.Link(path, savedPath), syscall.Mkfifo(pipePath, 0o600), os.Rename(pipePath, path)))
+	httpClient := http.Client{Timeout: 20 * time.Second}
+	// The second request waits for the staging of the first.
+	for range 2 {
+		request, err := http.NewRequestWithContext(c.ctx, http.MethodGet, c.target.Endpoint+"/v1/backup?timeout=2s", nil)
+		require.NoError(t, err)
+		request.Header.Set("Ledger-Max-Cluster-Version", "2")
+		response, err := httpClient.Do(request)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, http.StatusGatewayTimeout, response.StatusCode)
 	}
 	require.NoError(t, errors.Join(c.target.Kill(), os.Rename(savedPath, path), c.target.Start()))
 	c.requireRecovery()

@@ -2,13 +2,16 @@ package tests
 
 import (
 	"bytes"
-	"errors"
+	"crypto/rand"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"hubbard.example/ledgerkv/internal/base/pacing"
+	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 	"hubbard.example/ledgerkv/ledger"
@@ -22,38 +25,55 @@ func (c *storageCluster) waitForFirstScrubs() {
 	}
 }
 
+// restartWithChangedValue adds addend to the first byte of forgedKeyValue in the target's tables. A running node would detect that.
+func (c *storageCluster) restartWithChangedValue(addend byte) {
+	t := c.t
+	require.NoError(t, c.target.Terminate(c.ctx))
+	for _, path := range c.listFiles("store/*.sst") {
+		table, err := os.ReadFile(path)
+		require.NoError(t, err)
+		if offset := bytes.Index(table, []byte(forgedKeyValue[1:])) - 1; offset >= 0 && (table[offset] == forgedKeyValue[0]) == (addend == 1) {
+			changePagedTableByte(t, table, offset, offset+len(forgedKeyValue), addend)
+			require.NoError(t, os.WriteFile(path, table, 0o600))
+		}
+	}
+	forgeManifests(t, c.target)
+	require.NoError(t, c.target.Start())
+	require.NoError(t, c.WaitUntilReady(c.ctx))
+}
+
 // startClusterWithWrongRecord returns a cluster whose files are intact, and whose leader has
 // read an altered row for the record of id. The digest of every replica then differs from its rows.
 func startClusterWithWrongRecord(t *testing.T) (c *storageCluster, id ledger.TransactionID) {
 	t.Helper()
 	c = startStorageCluster(t)
-	firstID := putForgeableKey(c.ctx, t, c.writer)
-	c.writeKeys(2 * storageSnapshotInterval)
-	c.waitUntilFlushed(c.Nodes...)
-	c.waitForFirstScrubs()
-	for _, change := range []byte{1, 0xff} {
-		// A running node would detect the edit through the roots of its tables.
-		require.NoError(t, c.target.Terminate(c.ctx))
-		for _, path := range c.listFiles("store/*.sst") {
-			table, err := os.ReadFile(path)
-			require.NoError(t, err)
-			if offset := bytes.Index(table, []byte(forgedKeyValue[1:])) - 1; offset >= 0 {
-				changePagedTableByte(t, table, offset, offset+len(forgedKeyValue), change)
-				file, err := os.OpenFile(path, os.O_WRONLY, 0)
-				require.NoError(t, err)
-				_, err = file.Write(table)
-				require.NoError(t, errors.Join(err, file.Close()))
-			}
-		}
-		forgeManifests(t, c.target)
-		require.NoError(t, c.target.Start())
-		require.NoError(t, c.WaitUntilReady(c.ctx))
-		c.moveLeadership(c.target)
-		if change == 1 {
-			id = putForgeableKey(c.ctx, t, c.writer)
-		}
+	// Each start begins a scrub. At the lowest rate, it stays within these rows until the test restarts the node.
+	padding := make([]byte, 100<<10)
+	for index := range 2 * pacing.BurstBytes / len(padding) {
+		_, _ = rand.Read(padding)
+		_, err := c.writer.Put(c.ctx, fmt.Sprintf("a-padding-%d", index), padding)
+		require.NoError(t, err)
 	}
-	require.Greater(t, id.Version, firstID.Version)
+	replaceScrubRate := func(oldRate, newRate string) {
+		editFile(t, c.getConfigPath(c.target), func(content []byte) []byte {
+			return bytes.Replace(content, []byte(`scrub_per_second = "`+oldRate), []byte(`scrub_per_second = "`+newRate), 1)
+		})
+	}
+	c.waitForFirstScrubs()
+	replaceScrubRate("100 MiB", "1 KiB")
+	// On a busy machine, another node can take the leadership back before the write.
+	for isWrong := false; !isWrong; {
+		putForgeableKey(c.ctx, t, c.writer)
+		c.writeKeys(2 * storageSnapshotInterval)
+		c.waitUntilFlushed(c.Nodes...)
+		c.restartWithChangedValue(1)
+		c.moveLeadership(c.target)
+		id = putForgeableKey(c.ctx, t, c.writer)
+		status, err := c.target.GetStatus(c.ctx)
+		isWrong = err == nil && status.Role == cluster.RoleLeader && status.Term == id.Term
+		c.restartWithChangedValue(0xff)
+	}
+	replaceScrubRate("1 KiB", "100 MiB")
 	c.writeKeys(baseWriteCount)
 	c.trimWALs(c.Nodes...)
 	return c, id

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -18,6 +19,9 @@ import (
 const (
 	// Removed files wait for reuse until no file of their kind has been created for reuseTimeout.
 	reuseTimeout = 5 * time.Second
+	// maxReuseDelay covers the time between two bases of a busy store. More files of a kind may be
+	// removed than created, as when a delta outlasts its name as a table, and the excess must not accumulate.
+	maxReuseDelay = time.Minute
 	// maxReusableBytes holds the files of a busy store's snapshot, which are removed together.
 	maxReusableBytes = 3 << 30
 	// The pool shrinks with the free space, so that little remains to be freed at once when the disk is low.
@@ -38,6 +42,7 @@ func getFileKind(path string) fileKind {
 type removedFile struct {
 	path      string
 	sizeBytes int64
+	removedAt time.Time
 }
 
 // reusePool holds the files in the trash that Create may take, and that no batch frees.
@@ -48,12 +53,15 @@ type reusePool struct {
 }
 
 // replaceFiles keeps those of files that are in demand, up to maxBytes, and returns the others.
+// The newest are reused first, so that the excess reaches maxReuseDelay.
 func (p *reusePool) replaceFiles(files []removedFile, maxBytes int64) (unused []removedFile) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	clear(p.paths)
+	slices.SortStableFunc(files, func(a, b removedFile) int { return b.removedAt.Compare(a.removedAt) })
 	for _, file := range files {
-		if kind := getFileKind(file.path); time.Since(p.requestedAt[kind]) < reuseTimeout && file.sizeBytes <= maxBytes {
+		kind := getFileKind(file.path)
+		if time.Since(p.requestedAt[kind]) < reuseTimeout && time.Since(file.removedAt).Abs() < maxReuseDelay && file.sizeBytes <= maxBytes {
 			p.paths[kind], maxBytes = append(p.paths[kind], file.path), maxBytes-file.sizeBytes
 		} else {
 			unused = append(unused, file)

@@ -87,3 +87,28 @@ func TestReusableFilesAreFreedWithoutDemandOrSpace(t *testing.T) {
 		})
 	}
 }
+
+func TestExcessOfRemovedTablesDoesNotAccumulate(t *testing.T) {
+	skipWithoutLeases(t)
+	for _, isRestarting := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			const interval, maxExcessCount = 4 * time.Second, 16
+			directory, base := t.TempDir(), &fixedUsageFS{vfs.Default, 100 * minFreeBytes}
+			f := newFileSystem(base, directory)
+			for range 2 * maxExcessCount {
+				if isRestarting {
+					f = newFileSystem(base, directory)
+				}
+				createFile(t, f, "1.sst", host.TableCategory, stepBytes+1)
+				require.NoError(t, f.Remove(filepath.Join(directory, "1.sst")))
+				require.NoError(t, f.Remove(writeLargeFile(t, directory, "2.sst")))
+				require.True(t, f.freeBatch(t.Context(), interval))
+			}
+			if isRestarting {
+				require.LessOrEqual(t, len(listTrashSizes(t, f)), 2*maxExcessCount)
+			} else {
+				require.LessOrEqual(t, len(listTrashSizes(t, f)), maxExcessCount)
+			}
+		})
+	}
+}

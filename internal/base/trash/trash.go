@@ -120,7 +120,8 @@ func (f *FileSystem) moveToTrash(path string) bool {
 	}
 	_ = os.Mkdir(f.directory, 0o700) // If it is missing, Rename fails.
 	// No other file in the trash has this inode number.
-	if os.Rename(path, filepath.Join(f.directory, fmt.Sprintf("%d.%s%s", info.Sys().(*syscall.Stat_t).Ino, getFileKind(path), fileSuffix))) != nil {
+	name := fmt.Sprintf("%d-%d.%s%s", info.Sys().(*syscall.Stat_t).Ino, time.Now().Unix(), getFileKind(path), fileSuffix)
+	if os.Rename(path, filepath.Join(f.directory, name)) != nil {
 		return false
 	}
 	select {
@@ -160,7 +161,9 @@ func (f *FileSystem) listFiles() (files []removedFile) {
 	entries, _ := os.ReadDir(f.directory)
 	for _, entry := range entries {
 		if info, err := entry.Info(); err == nil && strings.HasSuffix(entry.Name(), fileSuffix) {
-			files = append(files, removedFile{filepath.Join(f.directory, entry.Name()), info.Size()})
+			var inode, removedSeconds uint64
+			_, _ = fmt.Sscanf(entry.Name(), "%d-%d.", &inode, &removedSeconds) // A file of an earlier release counts as old.
+			files = append(files, removedFile{filepath.Join(f.directory, entry.Name()), info.Size(), time.Unix(int64(removedSeconds), 0)})
 		}
 	}
 	return files

@@ -84,6 +84,15 @@ func (s *Source) ExpireLeases() {
 	}
 }
 
+// ReleaseAllLeases makes each receiver start its copy again.
+func (s *Source) ReleaseAllLeases() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for receiverID := range s.leases {
+		s.releaseLeaseLocked(receiverID)
+	}
+}
+
 // Close refuses new leases, and ends those that the next Source cannot restore.
 func (s *Source) Close() {
 	s.mutex.Lock()

@@ -165,3 +165,21 @@ func BenchmarkRunOverLoopback(b *testing.B) {
 		require.NoError(b, Run(b.Context(), options))
 	}
 }
+
+func TestFilesThatOnlyLeasesRetainAreListedAndFreed(t *testing.T) {
+	node := generateSmallHistory(t, 1, baseFlushCount+1).newNode(t, 1)
+	source := node.openSource()
+	inventory, err := source.GetInventory(t.Context(), 2)
+	require.NoError(t, err)
+	retained, err := source.store.ListRetainedPaths()
+	require.NoError(t, err)
+	require.Empty(t, retained.Pinned)
+
+	node.applyThrough(baseFlushCount)
+	retained, err = source.store.ListRetainedPaths()
+	require.NoError(t, err)
+	require.Len(t, retained.Pinned, snapshot.BaseIntervalFlushes)
+	require.Equal(t, inventory.Deltas[0].Name, path.Base(retained.Pinned[0]))
+	source.ReleaseAllLeases()
+	require.Empty(t, node.listFiles("snapshots", inventory.Deltas[0].Name))
+}

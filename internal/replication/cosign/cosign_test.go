@@ -261,3 +261,18 @@ func TestConfirmationSparesTheLeaderAndTheSourceWhileOthersAgree(t *testing.T) {
 		require.NotZero(t, askedCounts[2].Load())
 	})
 }
+
+func TestCanceledJobEndsAndCanStartAgain(t *testing.T) {
+	runWithCluster(t, 0, func(t *testing.T, c *testCluster) {
+		node, request := c.nodes[1], Request{Index: 2, Priority: PriorityExport}
+		node.readDuration.Store(int64(time.Hour))
+		_, err := node.AnswerRequest(t.Context(), request)
+		require.NoError(t, err)
+		node.CancelJobs()
+		time.Sleep(answerTimeout)
+		_, err = node.AnswerRequest(t.Context(), Request{Index: 2})
+		require.ErrorContains(t, err, "no state hash was requested")
+		node.readDuration.Store(0)
+		require.Equal(t, c.getStatement(t, 2, request), c.getStatement(t, 1, request))
+	})
+}

@@ -97,6 +97,7 @@ type Service struct {
 type job struct {
 	priority  atomic.Int32
 	idleTimer *time.Timer
+	cancel    context.CancelFunc
 	// done is closed once answer or err is set.
 	done   chan struct{}
 	answer Answer
@@ -141,6 +142,15 @@ func (s *Service) Close() {
 	s.stop()
 	s.mutex.Unlock()
 	s.workers.Wait()
+}
+
+// CancelJobs frees the files of every job. A later request starts its job again, if the store still retains that state.
+func (s *Service) CancelJobs() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, found := range s.jobs {
+		found.cancel()
+	}
 }
 
 // AnswerRequest returns this node's result. It blocks for about answerTimeout at most.
@@ -215,7 +225,7 @@ func (s *Service) startJobLocked(request Request) (*job, error) {
 		return nil, err
 	}
 	ctx, cancel := context.WithCancel(s.ctx)
-	started := &job{done: make(chan struct{}), idleTimer: time.AfterFunc(jobIdleTimeout, cancel)}
+	started := &job{done: make(chan struct{}), idleTimer: time.AfterFunc(jobIdleTimeout, cancel), cancel: cancel}
 	started.priority.Store(int32(request.Priority))
 	s.jobs[request.Index] = started
 	s.workers.Go(func() {

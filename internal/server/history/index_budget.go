@@ -2,6 +2,7 @@ package history
 
 import (
 	"fmt"
+	"sync"
 	"sync/atomic"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
@@ -13,6 +14,8 @@ type indexBudget struct {
 	memoryBytes, fileBytes atomic.Int64
 	// redoBytes is the part of memoryBytes in redo states, which cannot spill.
 	redoBytes atomic.Int64
+	// closings counts the files that are being closed.
+	closings sync.WaitGroup
 }
 
 // needsSpill lets one buffer take a quarter of the memory. While all of it is used,

@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"iter"
 	"sort"
+	"sync"
 
 	"hubbard.example/ledgerkv/internal/base/codec"
 	"hubbard.example/ledgerkv/internal/model/cluster"
@@ -31,10 +33,18 @@ type TemporaryFile interface {
 // runFile holds sorted runs of undoIndex entries. It does not outlive the process.
 type runFile struct {
 	budget    *indexBudget
-	file      TemporaryFile
 	sizeBytes int64
 	runs      [][]runBlock
+
+	// mutex orders the calls of file, which can outlast their page on a stalled disk.
+	mutex sync.Mutex
+	// file is nil until the first call.
+	file     TemporaryFile
+	isClosed bool
 }
+
+// diskCaller returns the result of call, or cluster.ErrTimeout while call may still be running.
+type diskCaller func(call func() error) error
 
 // runBlock locates and authenticates a part of a run.
 type runBlock struct {
@@ -44,12 +54,25 @@ type runBlock struct {
 	digest    ledger.Hash
 }
 
-func createRunFile(budget *indexBudget) (*runFile, error) {
-	file, err := budget.options.CreateFile()
-	if err != nil {
-		return nil, newRunFileError(err)
-	}
-	return &runFile{budget: budget, file: file}, nil
+func (f *runFile) useFile(callDisk diskCaller, use func(TemporaryFile) error) error {
+	return callDisk(func() error {
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		if f.isClosed {
+			return newRunFileError(fs.ErrClosed)
+		}
+		if f.file == nil {
+			created, err := f.budget.options.CreateFile()
+			if err != nil {
+				return newRunFileError(err)
+			}
+			f.file = created
+		}
+		if err := use(f.file); err != nil {
+			return newRunFileError(err)
+		}
+		return nil
+	})
 }
 
 // newRunFileError hides cause, which is no failure of the replica's files.
@@ -57,12 +80,19 @@ func newRunFileError(cause error) error {
 	return fmt.Errorf("%w: the temporary file of a scan with as_of failed: %s", cluster.ErrUnavailable, cause.Error())
 }
 
+// closeFile does not wait for the disk, because its caller may hold the lock of all sessions.
 func (f *runFile) closeFile() {
-	_ = f.file.Close() // The content is discarded.
+	f.budget.closings.Go(func() {
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		if f.isClosed = true; f.file != nil {
+			_ = f.file.Close() // The content is discarded.
+		}
+	})
 	f.budget.fileBytes.Add(-f.sizeBytes)
 }
 
-func (f *runFile) appendRun(entries iter.Seq2[string, ledger.Version]) (err error) {
+func (f *runFile) appendRun(callDisk diskCaller, entries iter.Seq2[string, ledger.Version]) (err error) {
 	if f.budget.options.IsDiskLow() {
 		return newRunFileError(errors.New("the disk is almost full"))
 	}
@@ -81,11 +111,12 @@ func (f *runFile) appendRun(entries iter.Seq2[string, ledger.Version]) (err erro
 			return err
 		}
 		run = append(run, runBlock{lastKey: lastKey, offset: f.sizeBytes, sizeBytes: len(content), digest: sha256.Sum256(content)})
-		_, err := f.file.WriteAt(content, f.sizeBytes)
-		if f.sizeBytes, content = f.sizeBytes+int64(len(content)), content[:0]; err != nil {
-			return newRunFileError(err)
-		}
-		return nil
+		block, offset := content, f.sizeBytes
+		f.sizeBytes, content = f.sizeBytes+int64(len(content)), content[:0]
+		return f.useFile(callDisk, func(file TemporaryFile) error {
+			_, err := file.WriteAt(block, offset)
+			return err
+		})
 	}
 	for key, version := range entries {
 		if len(content) >= blockSizeFactor*(len(lastKey)+runBlockOverheadBytes) {
@@ -103,14 +134,14 @@ func (f *runFile) appendRun(entries iter.Seq2[string, ledger.Version]) (err erro
 }
 
 // openRuns returns a reader of each run's entries after startAfter.
-func (f *runFile) openRuns(startAfter []byte) (readers []itemReader) {
+func (f *runFile) openRuns(callDisk diskCaller, startAfter []byte) (readers []itemReader) {
 	for _, blocks := range f.runs {
 		blocks = blocks[sort.Search(len(blocks), func(index int) bool { return blocks[index].lastKey > string(startAfter) }):]
 		var unread []byte
 		readers = append(readers, func() (item transaction.Item, err error) {
 			for len(unread) > 0 || len(blocks) > 0 {
 				if len(unread) == 0 {
-					if unread, err = f.readBlock(&blocks[0]); err != nil {
+					if unread, err = f.readBlock(callDisk, &blocks[0]); err != nil {
 						return item, err
 					}
 					blocks = blocks[1:]
@@ -127,10 +158,15 @@ func (f *runFile) openRuns(startAfter []byte) (readers []itemReader) {
 	return readers
 }
 
-func (f *runFile) readBlock(block *runBlock) ([]byte, error) {
+func (f *runFile) readBlock(callDisk diskCaller, block *runBlock) ([]byte, error) {
 	content := make([]byte, block.sizeBytes)
-	if count, err := f.file.ReadAt(content, block.offset); count < len(content) {
-		return nil, newRunFileError(err)
+	if err := f.useFile(callDisk, func(file TemporaryFile) error {
+		if count, err := file.ReadAt(content, block.offset); count < len(content) {
+			return err
+		}
+		return nil
+	}); err != nil {
+		return nil, err
 	}
 	if sha256.Sum256(content) != block.digest {
 		return nil, newRunFileError(fmt.Errorf("the block at offset %d has changed", block.offset))

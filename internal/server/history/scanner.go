@@ -42,6 +42,8 @@ type Replica struct {
 	ScanState func(State, transaction.ScanRange) (transaction.Page, error)
 	// AdmitScan, unless nil, precedes each scan of a State.
 	AdmitScan func() (release func(), err error)
+	// CallDisk, unless nil, makes each call of a TemporaryFile. That call may continue after CallDisk has failed.
+	CallDisk func(call func() error) error
 }
 
 // ScanLimits bounds all the scans of a node together.
@@ -97,6 +99,8 @@ type session struct {
 	userCount         int
 	createdAt, usedAt time.Time
 	isFinished        bool
+	// mustEndSnapshot is set by EndSnapshotSessions during a page.
+	mustEndSnapshot bool
 }
 
 // NewScanner returns a Scanner. The caller calls ExpireSessions every second or so, and Close before it closes the store.
@@ -107,16 +111,20 @@ func NewScanner(options ScannerOptions) *Scanner {
 // ScanItems returns one page at asOf. Once pageEnd has passed and it has made some
 // progress, it ends the page, which may then be empty. The scan continues at NextStartAfter.
 func (s *Scanner) ScanItems(ctx context.Context, replica Replica, scan transaction.ScanRange, asOf ledger.TransactionID, pageEnd time.Time) (page transaction.Page, err error) {
-	current, err := s.acquireSession(sessionKey{asOf.Version, string(scan.Prefix)}, scan.StartAfter)
+	key := sessionKey{asOf.Version, string(scan.Prefix)}
+	current, err := s.acquireSession(key, scan.StartAfter)
 	if err != nil {
 		return page, err
 	}
-	defer func() { s.releaseSession(current, err == nil && !page.HasMore) }()
+	defer func() { s.releaseSession(key, current, err == nil && !page.HasMore) }()
 	select {
 	case current.lock <- struct{}{}:
 		defer func() { <-current.lock }()
 	case <-ctx.Done():
 		return page, fmt.Errorf("%w while another page with as_of=%s was read", cluster.ErrTimeout, asOf)
+	}
+	if current.index.callDisk = replica.CallDisk; replica.CallDisk == nil {
+		current.index.callDisk = func(call func() error) error { return call() }
 	}
 	if bytes.Compare(scan.StartAfter, current.index.startAfter) < 0 {
 		current.index.resetIndex(scan.StartAfter)
@@ -178,12 +186,35 @@ func (s *Scanner) acquireSession(key sessionKey, startAfter []byte) (*session, e
 	return current, nil
 }
 
-func (s *Scanner) releaseSession(current *session, isFinished bool) {
+func (s *Scanner) releaseSession(key sessionKey, current *session, isFinished bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	current.userCount--
 	current.usedAt, current.isFinished = time.Now(), isFinished
+	if s.sessions != nil {
+		s.endSnapshotSessionLocked(key, current)
+	}
 	s.pages.Done()
+}
+
+// EndSnapshotSessions frees the tables that the sessions retain. A session that is in use ends after its page.
+func (s *Scanner) EndSnapshotSessions() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for key, current := range s.sessions {
+		current.mustEndSnapshot = true
+		s.endSnapshotSessionLocked(key, current)
+	}
+}
+
+func (s *Scanner) endSnapshotSessionLocked(key sessionKey, current *session) {
+	if current.userCount > 0 {
+		return
+	}
+	if current.mustEndSnapshot && current.snapshot != nil {
+		s.endSessionLocked(key, current)
+	}
+	current.mustEndSnapshot = false
 }
 
 // evictSessionLocked ends the unused session that would expire first, if there is one.
@@ -253,4 +284,5 @@ func (s *Scanner) Close() {
 	for key, idle := range sessions {
 		s.endSessionLocked(key, idle)
 	}
+	s.budget.closings.Wait()
 }

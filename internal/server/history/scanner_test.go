@@ -333,3 +333,28 @@ func TestScanOfARetainedStateReadsNoLaterRecord(t *testing.T) {
 	require.Equal(t, []ledger.Version{earlier.id.Version}, scanner.ListLongScans(time.Now(), time.Hour))
 	require.Empty(t, scanner.ListLongScans(time.Now().Add(2*time.Hour), time.Hour))
 }
+
+func TestScanContinuesAfterItsSnapshotWasEnded(t *testing.T) {
+	r := newModelReplica()
+	r.commitKeys("key-%03d", 100, []byte("old"))
+	earlier, scanner := r.copyState(), r.newScanner(t, DefaultScanLimits)
+	scan := transaction.ScanRange{Limit: 30, MaxBytes: 1 << 20}
+	for index, isInUse := range []bool{false, true, false} {
+		r.commitKeys("key-%03d", 100, []byte("new"))
+		page, err := r.readPage(t.Context(), scanner, scan, earlier.id, time.Hour)
+		require.NoError(t, err)
+		require.Equal(t, earlier.listItems("")[30*index:][:30], page.Items)
+		scan.StartAfter = page.NextStartAfter
+		require.Equal(t, 1, scanner.snapshotCount)
+		if key := (sessionKey{asOf: earlier.id.Version}); isInUse {
+			current, err := scanner.acquireSession(key, nil)
+			require.NoError(t, err)
+			scanner.EndSnapshotSessions()
+			require.Equal(t, 1, scanner.snapshotCount)
+			scanner.releaseSession(key, current, false)
+		} else {
+			scanner.EndSnapshotSessions()
+		}
+		require.Zero(t, scanner.snapshotCount)
+	}
+}

@@ -27,6 +27,8 @@ type undoIndex struct {
 	bufferBytes int64
 	// spilled is nil until the buffer has overflowed.
 	spilled *runFile
+	// callDisk belongs to the current page.
+	callDisk diskCaller
 }
 
 // indexNextBlock reads at most one block of the ledger, through lastVersion at most.
@@ -62,13 +64,11 @@ func (x *undoIndex) resizeBuffer(sizeBytes int64) {
 	x.bufferBytes = sizeBytes
 }
 
-func (x *undoIndex) spillBuffer() (err error) {
+func (x *undoIndex) spillBuffer() error {
 	if x.spilled == nil {
-		if x.spilled, err = createRunFile(x.budget); err != nil {
-			return err
-		}
+		x.spilled = &runFile{budget: x.budget}
 	}
-	if err := x.spilled.appendRun(x.buffer.Scan); err != nil {
+	if err := x.spilled.appendRun(x.callDisk, x.buffer.Scan); err != nil {
 		return err
 	}
 	x.buffer.Clear()
@@ -81,7 +81,7 @@ func (x *undoIndex) resetIndex(startAfter []byte) {
 	if x.resizeBuffer(0); x.spilled != nil {
 		x.spilled.closeFile()
 	}
-	*x = undoIndex{budget: x.budget, prefix: x.prefix, startAfter: bytes.Clone(startAfter), asOf: x.asOf, indexedVersion: x.asOf}
+	*x = undoIndex{budget: x.budget, prefix: x.prefix, startAfter: bytes.Clone(startAfter), asOf: x.asOf, indexedVersion: x.asOf, callDisk: x.callDisk}
 }
 
 // listItems returns the first limit entries after startAfter, as unloaded items.
@@ -96,7 +96,7 @@ func (x *undoIndex) listItems(startAfter []byte, limit int) (items []transaction
 		return item, nil
 	}}
 	if x.spilled != nil {
-		readers = append(readers, x.spilled.openRuns(startAfter)...)
+		readers = append(readers, x.spilled.openRuns(x.callDisk, startAfter)...)
 	}
 	var cursors cursorHeap
 	for _, readNext := range readers {

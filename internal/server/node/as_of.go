@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"hubbard.example/ledgerkv/internal/base/blocking"
 	"hubbard.example/ledgerkv/internal/base/timing"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
@@ -72,12 +73,15 @@ func (s *ledgerService) ScanItemsAsOf(ctx context.Context, scan transaction.Scan
 	return current.scanner.ScanItems(ctx, history.Replica{
 		State:            guardedState{current, current.replica.GetStore()},
 		OpenSnapshot:     current.openReadSnapshot,
-		OpenEarlierState: func() (history.Snapshot, ledger.Version) { return current.openScanState(asOf.Version) },
+		OpenEarlierState: func() (history.Snapshot, ledger.Version) { return current.openScanState(ctx, asOf.Version) },
 		OpenSource:       s.newSourceFactory(ctx, current),
 		ScanState: func(state history.State, scan transaction.ScanRange) (transaction.Page, error) {
 			scan = cloneScanRange(scan)
 			scan.Deadline = getDeadline(ctx)
 			return readDiskUntilDone(ctx, current.gates.store, func() (transaction.Page, error) { return state.ScanItems(scan) })
+		},
+		CallDisk: func(call func() error) error {
+			return convertAbandonment(current.gates.store.Run(ctx, func(*blocking.Call) error { return call() }, nil), "the disk")
 		},
 		AdmitScan: func() (func(), error) {
 			var slot admission.Slot

@@ -39,8 +39,8 @@ const (
 // backupService implements service.BackupBackend. Its leases outlive a replica, but not the process.
 type backupService struct {
 	node *Node
-	// planSlot is a semaphore of one, held while a snapshot is staged.
-	planSlot chan struct{}
+	// stagings admits one staging of a snapshot at a time.
+	stagings *blocking.Gate
 	// fileReads outlives a replica, as the leases do.
 	fileReads *blocking.Gate
 
@@ -61,7 +61,7 @@ type backupLease struct {
 
 // newBackupService removes the leases of an earlier process. The data directory is locked.
 func newBackupService(n *Node) *backupService {
-	s := &backupService{node: n, planSlot: make(chan struct{}, 1), fileReads: blocking.NewGate(maxBackupReads)}
+	s := &backupService{node: n, stagings: blocking.NewGate(1), fileReads: blocking.NewGate(maxBackupReads)}
 	s.removeLinks(filepath.Join(n.options.DataDirectory, datadir.BackupDirectoryName))
 	s.loadCompletion()
 	return s
@@ -96,16 +96,39 @@ func (s *backupService) PlanBackup(ctx context.Context, maxClusterVersion ledger
 		// The caller cannot read the tables. Without a snapshot it copies every record, which a restore replays.
 		signedVersion = 0
 	}
-	select {
-	case s.planSlot <- struct{}{}:
-	case <-ctx.Done():
-		return nil, fmt.Errorf("%w while another backup starts", cluster.ErrTimeout)
-	}
-	defer func() { <-s.planSlot }()
 	staging := archive.Staging{
 		FS: s.node.fileSystem, DataDirectory: s.node.options.DataDirectory, Genesis: plan.Genesis, NodeID: s.node.config.NodeID,
 		Directory: filepath.Join(s.node.options.DataDirectory, datadir.BackupDirectoryName, plan.LeaseID),
 	}
+	// The staging can outlast the request, so it uses none of its memory.
+	selection = archive.SnapshotSelection(strings.Clone(string(selection)))
+	stagingContext, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	defer context.AfterFunc(ctx, cancel)()
+	hasLinks := false
+	removeLinks := func() {
+		if hasLinks {
+			s.removeLinks(staging.Directory)
+		}
+	}
+	if err := s.stagings.Run(ctx, func(*blocking.Call) error {
+		hasLinks = true
+		err := s.stagePlan(stagingContext, current, staging, plan, signedVersion, maxClusterVersion, selection)
+		if err != nil {
+			removeLinks()
+		}
+		return err
+	}, removeLinks); err != nil {
+		return nil, convertAbandonment(err, "the disk or the start of another backup")
+	}
+	s.startLease(plan, staging.Directory)
+	return plan, nil
+}
+
+// stagePlan links the newest snapshot through signedVersion, and adds it and its chunk header to plan.
+func (s *backupService) stagePlan(ctx context.Context, current *instance, staging archive.Staging, plan *archive.BackupPlan,
+	signedVersion ledger.Version, maxClusterVersion ledger.ClusterVersion, selection archive.SnapshotSelection,
+) (err error) {
 	// No record has the outcomes that a restore inherited. Release 0.1.0 cannot have the voters sign a flush point.
 	acceptsFlushPoint := (plan.Genesis.Parent != nil && selection != archive.SelectDefault || selection == archive.SelectAny) && maxClusterVersion >= ledger.ClusterVersion2
 	for isFlushPending := true; err == nil && isFlushPending; {
@@ -130,12 +153,7 @@ func (s *backupService) PlanBackup(ctx context.Context, maxClusterVersion ledger
 			return err
 		})
 	}
-	if err != nil {
-		s.removeLinks(staging.Directory)
-		return nil, err
-	}
-	s.startLease(plan, staging.Directory)
-	return plan, nil
+	return err
 }
 
 // stageSnapshot returns the zero Snapshot if the node retains none through lastVersion.
@@ -159,16 +177,28 @@ func (s *backupService) startLease(plan *archive.BackupPlan, directory string) {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	lease.expiry = time.AfterFunc(backupLeaseTimeout, func() {
-		s.mutex.Lock()
-		s.leases = slices.DeleteFunc(s.leases, func(other *backupLease) bool { return other == lease })
-		s.mutex.Unlock()
-		s.removeLinks(directory)
-	})
+	lease.expiry = time.AfterFunc(backupLeaseTimeout, func() { s.endLease(lease) })
 	if s.leases = append(s.leases, lease); len(s.leases) > maxBackupLeases {
 		s.leases[0].expiry.Reset(0)
 		s.leases = slices.Delete(s.leases, 0, 1)
 	}
+}
+
+// listRetainers returns one retainer per lease, the least recently used first.
+func (s *backupService) listRetainers() (retainers []retainer) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, lease := range s.leases {
+		retainers = append(retainers, retainer{name: "a backup", paths: []string{lease.directory}, release: func() { s.endLease(lease) }})
+	}
+	return retainers
+}
+
+func (s *backupService) endLease(lease *backupLease) {
+	s.mutex.Lock()
+	s.leases = slices.DeleteFunc(s.leases, func(other *backupLease) bool { return other == lease })
+	s.mutex.Unlock()
+	s.removeLinks(lease.directory)
 }
 
 // renewLease returns the path of a file, if a lease has it.

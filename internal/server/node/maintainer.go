@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/internal/base/timing"
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/replication/catchup"
 	"hubbard.example/ledgerkv/internal/replication/cosign"
 )
 
@@ -17,6 +19,9 @@ type maintainer struct {
 	current      *instance
 	scrubLimiter *pacing.Limiter
 	hashService  *cosign.Service
+	// source and cancelDigestPass are nil until their first use.
+	source           atomic.Pointer[catchup.Source]
+	cancelDigestPass atomic.Pointer[context.CancelFunc]
 
 	snapshotSignal chan struct{}
 	chunkSignal    chan struct{}
@@ -59,7 +64,7 @@ func (n *Node) maintainReplica(ctx context.Context, current *instance) {
 		maintenance.reportReadDamage, maintenance.repairChunks, maintenance.repairSnapshots, maintenance.runScrubs,
 		maintenance.compareStates, maintenance.confirmCopiedStore, maintenance.acceptCopyIfNobodyServes, maintenance.leadIfNobodyCan, maintenance.pollClocksOfFirstRelease,
 		maintenance.checkKnownMemberships, maintenance.copyDeferredChunks, maintenance.maintainScanStates,
-		maintenance.confirmDeferredCopies, maintenance.reportMissingChunks,
+		maintenance.confirmDeferredCopies, maintenance.reportMissingChunks, maintenance.limitRetainedFiles,
 	} {
 		workers.Go(func() { work(ctx) })
 	}

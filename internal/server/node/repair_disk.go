@@ -18,6 +18,7 @@ const (
 	// stops at none, so a few freed blocks do not make it restart repeatedly.
 	resumeFractionDivisor = 10
 	maxResumeBytes        = 1 << 30
+	lowDiskFactor         = 2
 	// maxDiskDelay spaces the retries if writes fail although the file system
 	// reports free space, as under a quota or without free inodes.
 	maxDiskDelay = 30 * time.Second
@@ -39,7 +40,7 @@ func (n *Node) preallocateFile(name string, sizeBytes int64) error {
 // isDiskLow turns true before the disk is full, and stays true until a node has resumed.
 func (n *Node) isDiskLow() bool {
 	freeBytes, resumeBytes, err := n.getDiskSpace()
-	return err == nil && freeBytes < 2*resumeBytes
+	return err == nil && freeBytes < lowDiskFactor*resumeBytes
 }
 
 // waitForDiskSpace returns when the disk has enough free space, or ctx ends.

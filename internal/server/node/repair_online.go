@@ -26,6 +26,7 @@ func (m *maintainer) servePeers(ctx context.Context) {
 	}
 	source := catchup.NewSource(m.current.replica.GetStore(), m.current.replica.GetChunks())
 	defer source.Close()
+	m.source.Store(source)
 	source.ReportDamage = func(err error) {
 		// A request that outlives the replica may fail because of the repair itself.
 		if ctx.Err() == nil {

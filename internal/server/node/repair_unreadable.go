@@ -66,13 +66,12 @@ func (s *supervisor) handleUnreadableFile(ctx context.Context, cause error) erro
 
 // classifyUnreadableFile returns no kind for a file that no peer can replace.
 func (s *supervisor) classifyUnreadableFile(path string, cause error) (kind, keptDirectory string) {
-	const keptSuffix = ".damaged"
 	ledgerPath, logPath := s.getDataPath(datadir.LedgerDirectoryName), s.getDataPath(datadir.WALDirectoryName)
 	switch directory := filepath.Dir(path); {
 	case directory == logPath:
-		return kindWAL, logPath + keptSuffix
+		return kindWAL, logPath + datadir.DamagedSuffix
 	case directory == ledgerPath, path == ledgerPath+ledger.PrunedMarkerSuffix, path == ledgerPath+ledger.IncompleteMarkerSuffix:
-		return kindChunk, ledgerPath + keptSuffix
+		return kindChunk, ledgerPath + datadir.DamagedSuffix
 	case errors.Is(cause, store.ErrDamaged), directory == s.getDataPath(datadir.StoreDirectoryName), directory == s.getDataPath(datadir.SnapshotsDirectoryName):
 		return kindStore, ""
 	}

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"hubbard.example/ledgerkv/internal/base/blocking"
 	"hubbard.example/ledgerkv/internal/base/timing"
 	"hubbard.example/ledgerkv/internal/server/history"
 	"hubbard.example/ledgerkv/internal/storage/store"
@@ -82,18 +83,23 @@ func (i *instance) useScanStates(use func(*store.Store, map[ledger.Version]time.
 }
 
 // openScanState is history.Replica.OpenEarlierState.
-func (i *instance) openScanState(asOf ledger.Version) (earlier history.Snapshot, version ledger.Version) {
-	_ = i.useScanStates(func(committed *store.Store, expiries map[ledger.Version]time.Time) error {
-		if expiries[asOf].IsZero() {
-			return nil
+func (i *instance) openScanState(ctx context.Context, asOf ledger.Version) (history.Snapshot, ledger.Version) {
+	var opened *store.ReadSnapshot
+	if err := i.gates.store.Run(ctx, func(*blocking.Call) error {
+		return i.useScanStates(func(committed *store.Store, expiries map[ledger.Version]time.Time) (err error) {
+			if !expiries[asOf].IsZero() {
+				opened, err = committed.OpenScanState(asOf)
+			}
+			return err
+		})
+	}, func() {
+		if opened != nil {
+			opened.Close()
 		}
-		opened, err := committed.OpenScanState(asOf)
-		if err == nil {
-			earlier, version = newGuardedSnapshot(i, opened), opened.GetVersion()
-		}
-		return err
-	})
-	return earlier, version
+	}); err != nil || opened == nil {
+		return nil, 0
+	}
+	return newGuardedSnapshot(i, opened), opened.GetVersion()
 }
 
 // maintainScanStates renews the states of this node's long scans, and removes the expired ones.

@@ -82,11 +82,7 @@ func (m *maintainer) scrubStore(ctx context.Context) {
 			state.scrubs.updatePosition(func(p *scrubPosition) { p.SnapshotFiles = cursor })
 		})
 	}
-	verifyDigest := func(throttle pacing.Throttle) error {
-		return committed.ResumeDigestVerification(state.scrubs.getPosition().Digest, throttle, func(cursor store.DigestCursor) {
-			state.scrubs.updatePosition(func(p *scrubPosition) { p.Digest, p.IsDigestNext = cursor, true })
-		})
-	}
+	verifyDigest := func(throttle pacing.Throttle) error { return m.verifyDigest(ctx, throttle) }
 	for state.checkStore() == nil && waitForScrub(ctx, state.storeScrubDueAt) {
 		// An interrupted digest goes first. One without a cursor does so only once,
 		// so that restarts keep neither part from its turn.
@@ -101,6 +97,26 @@ func (m *maintainer) scrubStore(ctx context.Context) {
 		// The service reports a result itself. Without one, compareStates follows.
 		if scrubbed := committed.GetScrubbedState(); scrubbed != nil && committed.GetDamage() == nil {
 			_ = m.hashService.CompareState(ctx, cosign.Request{Index: scrubbed.Index, Priority: cosign.PriorityScrub}, scrubbed.Statement)
+		}
+	}
+}
+
+// verifyDigest starts its pass again after each call of m.cancelDigestPass.
+func (m *maintainer) verifyDigest(ctx context.Context, throttle pacing.Throttle) error {
+	committed, scrubs := m.current.replica.GetStore(), &m.repairs.scrubs
+	for {
+		passContext, cancel := context.WithCancel(context.Background())
+		m.cancelDigestPass.Store(&cancel)
+		err := committed.ResumeDigestVerification(scrubs.getPosition().Digest, func(bytes int) error {
+			return cmp.Or(throttle(bytes), passContext.Err())
+		}, func(cursor store.DigestCursor) {
+			scrubs.updatePosition(func(p *scrubPosition) { p.Digest, p.IsDigestNext = cursor, true })
+		})
+		if cancel(); ctx.Err() != nil || !errors.Is(err, context.Canceled) {
+			return err
+		}
+		if err := committed.DiscardDigestPass(); err != nil {
+			return err
 		}
 	}
 }

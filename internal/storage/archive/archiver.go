@@ -141,6 +141,8 @@ type Archiver struct {
 	saved progress
 
 	lag lagMeter
+	// cancelSnapshot is nil until the first upload of a snapshot.
+	cancelSnapshot atomic.Pointer[context.CancelFunc]
 	// uploadCount chunks are being uploaded.
 	uploadCount atomic.Int32
 	// uploadedChunks saves the attester a second read of the local chunks that this process has uploaded.

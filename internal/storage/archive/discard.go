@@ -15,5 +15,10 @@ func (a *Archive) DiscardChunk(ctx context.Context, name ledger.ChunkName, nodeI
 	for _, id := range nodeIDs {
 		err = errors.Join(err, a.bucket.DeleteObject(ctx, a.getAttestationName(attestationKey{name.LastVersion, id})))
 	}
-	return errors.Join(err, a.bucket.DeleteObject(ctx, a.getChunkObjectName(name)))
+	// Deleting an absent object succeeds, so a wrong layout would go unnoticed.
+	stored, findErr := a.FindChunk(ctx, name)
+	if findErr != nil {
+		return errors.Join(err, findErr)
+	}
+	return errors.Join(err, a.bucket.DeleteObject(ctx, stored.ObjectName))
 }

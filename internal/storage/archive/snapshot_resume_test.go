@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -74,4 +75,25 @@ func TestResumedUploadNeedsNoSecondSignature(t *testing.T) {
 	newest, err := restarted.readNewestSnapshot(t.Context())
 	require.NoError(t, err)
 	require.NotEmpty(t, newest.Statement)
+}
+
+func TestCanceledUploadFreesItsFilesAndIsRepeated(t *testing.T) {
+	c := newTestCluster(t, 1<<20, 600)
+	node := c.nodes[0]
+	c.commitSnapshots(6)
+	canceled := newSnapshotter(t.Context(), node.session)
+	canceled.throttle = func(int) error {
+		node.CancelSnapshotUpload()
+		return nil
+	}
+	_, err := canceled.archiveSnapshotIfDue(t.Context())
+	require.ErrorIs(t, err, context.Canceled)
+	_, err = node.options.FS.Stat(node.getStagedPath(""))
+	require.ErrorIs(t, err, fs.ErrNotExist)
+
+	require.NoError(t, node.archiveSnapshot())
+	newest, err := canceled.readNewestSnapshot(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, node.archive.DownloadSnapshot(t.Context(), newest, vfs.NewMem(), "/files", nil))
+	require.Equal(t, node.Chunks.GetLastID().Version, newest.GetVersion())
 }

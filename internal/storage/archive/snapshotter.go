@@ -258,6 +258,13 @@ func (s *snapshotter) uploadSnapshot(ctx context.Context, previous Snapshot, sig
 	return s.uploadStagedSnapshot(ctx, previous, staged)
 }
 
+// CancelSnapshotUpload ends the running upload of a snapshot, if any, which frees its staged files. A later upload takes a newer snapshot.
+func (a *Archiver) CancelSnapshotUpload() {
+	if cancel := a.cancelSnapshot.Load(); cancel != nil {
+		(*cancel)()
+	}
+}
+
 func (s *snapshotter) uploadStagedSnapshot(ctx context.Context, previous, staged Snapshot) error {
 	claimContext, stopClaim := context.WithCancel(ctx)
 	var claimer sync.WaitGroup
@@ -268,7 +275,10 @@ func (s *snapshotter) uploadStagedSnapshot(ctx context.Context, previous, staged
 		s.deleteClaimsExcept(ctx, "")
 	}()
 
-	if err := staged.CopyWhileSigning(ctx,
+	copyContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	s.cancelSnapshot.Store(&cancel)
+	if err := staged.CopyWhileSigning(copyContext,
 		func(ctx context.Context) error { return s.uploadFiles(ctx, previous, &staged) },
 		func(ctx context.Context) (string, error) { return s.signSnapshot(ctx, &staged) },
 	); err != nil {
@@ -305,6 +315,9 @@ func (s *snapshotter) uploadFiles(ctx context.Context, previous Snapshot, staged
 	upload.ReuseThrottle = s.throttle
 	for index := range staged.Files {
 		file := &staged.Files[index]
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
 		if isUploaded(*file) {
 			continue
 		}

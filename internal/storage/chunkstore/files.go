@@ -10,12 +10,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"hubbard.example/ledgerkv/internal/base/durable"
+	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/ledger"
 )
 
 const (
 	stagingSuffix    = ".tmp"
-	quarantineSuffix = ".damaged"
+	quarantineSuffix = datadir.DamagedSuffix
 	directoryMode    = 0o750
 )
 

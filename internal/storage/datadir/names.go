@@ -13,6 +13,9 @@ const (
 	SnapshotsDirectoryName = "snapshots"
 )
 
+// DamagedSuffix follows the name of the ledger's or the WAL's directory in that of the directory for its damaged originals.
+const DamagedSuffix = ".damaged"
+
 // The directories of work in progress.
 const (
 	// CatchUpDirectoryName exists while a catch-up is incomplete.

@@ -249,6 +249,8 @@ func (e *Engine) publishLayout(next layout) (obsoleteNumbers []uint64) {
 		if !isCurrent[listed] {
 			listed.tail.Store(nil)
 			listed.isObsolete.Store(e.background.Err() == nil)
+			listed.obsoleteBytes.Store(&e.counters.obsoleteBytes)
+			e.counters.obsoleteBytes.Add(listed.fileBytes)
 			obsoleteNumbers = append(obsoleteNumbers, listed.number)
 		}
 	}

@@ -26,12 +26,15 @@ func (c *readCounter) countBytes(count int) { c.readBytes.Add(uint64(count)) }
 type counters struct {
 	lookups, scans, compactions readCounter
 	seekCount, compactionBytes  atomic.Uint64
+	obsoleteBytes               atomic.Int64
 }
 
 // Metrics are an Engine's gauges, and its counters since Open.
 type Metrics struct {
 	TableCount, RunCount, FirstTierRunCount int
 	DiskBytes                               uint64
+	// ObsoleteBytes is the size of the removed tables that an earlier View keeps open.
+	ObsoleteBytes uint64
 	// UnmergedBytes is the size of the tables above the bottom run.
 	UnmergedBytes uint64
 	// TailBytes is the size of all indexes and filters, and ResidentTailBytes that of those in memory.
@@ -50,7 +53,7 @@ func (e *Engine) GetMetrics() Metrics {
 		TableCount: len(view.tables), RunCount: len(view.runs), FirstTierRunCount: view.layout.countFirstTierRuns(),
 		SeekCount: e.counters.seekCount.Load(), CompactionBytes: e.counters.compactionBytes.Load(),
 		LookupReadBytes: e.counters.lookups.readBytes.Load(), ScanReadBytes: e.counters.scans.readBytes.Load(),
-		CompactionReadBytes: e.counters.compactions.readBytes.Load(),
+		CompactionReadBytes: e.counters.compactions.readBytes.Load(), ObsoleteBytes: uint64(e.counters.obsoleteBytes.Load()),
 	}
 	bottomCount := len((&layout{bottom: view.layout.bottom}).listTables())
 	for index, listed := range view.tables {

@@ -96,11 +96,14 @@ func (l *layout) planTier(shape Shape, tierIndex int) tierPlan {
 
 // exceedsPlan reports whether a tier has more than factor times its planned runs.
 func (l *layout) exceedsPlan(shape Shape, tierIndex int, factor float64) bool {
-	plan := l.planTier(shape, tierIndex)
-	if !plan.mergesIntoBottom {
-		plan.runCount = float64(shape.RunsPerTier) // Fewer runs are not worth a burst.
+	return float64(len(l.tiers[tierIndex].runs)) > factor*l.getPlannedRunCount(shape, tierIndex)+1
+}
+
+func (l *layout) getPlannedRunCount(shape Shape, tierIndex int) float64 {
+	if plan := l.planTier(shape, tierIndex); plan.mergesIntoBottom {
+		return plan.runCount
 	}
-	return float64(len(l.tiers[tierIndex].runs)) > factor*plan.runCount+1
+	return float64(shape.RunsPerTier) // Fewer runs are not worth a burst.
 }
 
 // grantCredit follows the arrival of rows in a tier. completed is nil unless they complete a run.
@@ -135,11 +138,23 @@ func (l *layout) countFirstTierRuns() int {
 	return len(l.tiers[0].runs)
 }
 
+// countExcessLowerRuns converts the backlog of the worst lower tier to runs of the first. The result ends at that of
+// urgentFactor, because a plan can shrink at once, as after many deletes, and a sweep of a lower tier can take an hour.
+func (l *layout) countExcessLowerRuns(shape Shape) int {
+	var excessFactor float64
+	for tierIndex := 1; tierIndex < maxTierCount; tierIndex++ {
+		if runCount := len(l.tiers[tierIndex].runs); runCount > 1 {
+			excessFactor = max(excessFactor, float64(runCount-1)/l.getPlannedRunCount(shape, tierIndex)-behindFactor)
+		}
+	}
+	return int(min(excessFactor, urgentFactor-behindFactor) * float64(shape.RunsPerTier))
+}
+
 // GetIngestDelay returns the least time between two ingests. It grows with the backlog, so it slows bulk
 // writes to the rate that compactions sustain long before it affects slower ones.
 func (e *Engine) GetIngestDelay() time.Duration {
 	if e.options.Deterministic {
 		return 0
 	}
-	return time.Duration(e.countExcessRuns(behindFactor)) * intervalPerRun
+	return time.Duration(max(e.countExcessRuns(behindFactor), e.current.Load().layout.countExcessLowerRuns(e.options.Shape))) * intervalPerRun
 }

@@ -70,6 +70,8 @@ type table struct {
 	referenceCount atomic.Int32
 	// isObsolete is set once compactions have consumed the table. A snapshot may keep its file for another minute.
 	isObsolete atomic.Bool
+	// obsoleteBytes is the engine's counter, from the removal of the table until its last reference ends.
+	obsoleteBytes atomic.Pointer[atomic.Int64]
 }
 
 func (t *table) openFile(fs vfs.FS, path string) (err error) {
@@ -117,6 +119,9 @@ func (t *table) releaseReference() {
 	if t.referenceCount.Add(-1) == 0 {
 		if t.isObsolete.Load() {
 			host.EvictPages(t.descriptor, 0, 0)
+		}
+		if counter := t.obsoleteBytes.Load(); counter != nil {
+			counter.Add(-t.fileBytes)
 		}
 		_ = t.Close() // The file is only read.
 	}

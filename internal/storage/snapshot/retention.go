@@ -171,6 +171,20 @@ func (d *Directory) ApplyRetention(retention Retention, spareBytes int64) (hasEx
 	return d.removeExpiredLocked(contents)
 }
 
+// ListExpiredNames returns the bases and the deltas that only a pin keeps.
+func (d *Directory) ListExpiredNames() (names []string, err error) {
+	d.retentionMutex.Lock()
+	defer d.retentionMutex.Unlock()
+	contents, err := d.ListContents()
+	for _, index := range contents.Bases[:countBelow(contents.Bases, d.retained.OldestBase.Index)] {
+		names = append(names, FormatBaseName(index))
+	}
+	for _, index := range contents.Deltas[:countBelow(contents.Deltas, d.retained.FirstDelta)] {
+		names = append(names, FormatDeltaName(index))
+	}
+	return names, err
+}
+
 // RemoveUnpinnedFiles repeats the last ApplyRetention, after a pin has ended.
 func (d *Directory) RemoveUnpinnedFiles() (hasExpiredBases bool, err error) {
 	d.retentionMutex.Lock()

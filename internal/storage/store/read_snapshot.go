@@ -19,6 +19,8 @@ type ReadSnapshot struct {
 	// writes and indexes have an element for each memtable, newest first.
 	writes  []*writeList
 	indexes []*btree.Map[string, uint32]
+	// scanStateBytes is the snapshot's part of Store.scanStateBytes.
+	scanStateBytes int64
 }
 
 // OpenReadSnapshot returns the applied state. The caller closes it before the store.
@@ -58,5 +60,6 @@ func (r *ReadSnapshot) ScanItems(scan transaction.ScanRange) (page transaction.P
 
 // Close releases the snapshot.
 func (r *ReadSnapshot) Close() {
+	r.store.scanStateBytes.Add(-r.scanStateBytes)
 	r.view.Release()
 }

@@ -59,7 +59,9 @@ func (s *Store) OpenScanState(asOf ledger.Version) (*ReadSnapshot, error) {
 	if version := reader.point.LastID.Version; version > asOf {
 		return nil, errors.Join(fmt.Errorf("%w: the scan state is at version %d, expected at most %d", ErrNotRetained, version, asOf), reader.Close())
 	}
-	return &ReadSnapshot{store: s, readAt: reader.point.LastID, view: reader.view}, nil
+	opened := &ReadSnapshot{store: s, readAt: reader.point.LastID, view: reader.view, scanStateBytes: int64(s.GetMetrics().DiskBytes)}
+	s.scanStateBytes.Add(opened.scanStateBytes)
+	return opened, nil
 }
 
 // ListScanStates returns the argument of each CreateScanState whose result remains.

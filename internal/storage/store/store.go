@@ -128,6 +128,8 @@ type Store struct {
 	restoredPins atomic.Pointer[map[string]*Pin]
 	// readerCount numbers the readers of retained states.
 	readerCount atomic.Uint64
+	// scanStateBytes counts each open scan state as a copy of the store, since its tables outlast their links.
+	scanStateBytes atomic.Int64
 	// scrubbed is the result of the last VerifyDigest that succeeded, or nil.
 	scrubbed atomic.Pointer[HashedState]
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"hubbard.example/ledgerkv/internal/base/timing"
+	"hubbard.example/ledgerkv/internal/storage/archive"
 	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -52,6 +53,24 @@ func (m *archiveLagMeter) addStatus(now time.Time, committed, restorable ledger.
 	m.commits = slices.DeleteFunc(m.commits, func(commit observedCommit) bool { return commit.version <= m.restorableVersion })
 }
 
+// archiveEndFinder lists the archive of nodes that accept the loss of every chunk, as in a soak. Those report no restorable version.
+type archiveEndFinder struct {
+	archive       *archive.Archive
+	sealedVersion ledger.Version
+}
+
+// findLastVersion returns an earlier version if a listing fails.
+func (f *archiveEndFinder) findLastVersion(ctx context.Context) (lastVersion ledger.Version) {
+	// An increment is deleted after its chunk appears, so the increments are listed first.
+	if increments, _ := f.archive.ListIncrementsAsTails(ctx, f.sealedVersion); len(increments) > 0 {
+		lastVersion = increments[len(increments)-1].LastVersion
+	}
+	for stored := range f.archive.IterateChunks(ctx, f.sealedVersion+1) {
+		f.sealedVersion = max(f.sealedVersion, stored.Name.LastVersion)
+	}
+	return max(lastVersion, f.sealedVersion)
+}
+
 // sampleArchiveLag polls every node until stopSampling, which returns the highest lag.
 func sampleArchiveLag(ctx context.Context, cluster *localcluster.Cluster) (stopSampling func() time.Duration) {
 	ctx, cancel := context.WithCancel(ctx)
@@ -61,8 +80,12 @@ func sampleArchiveLag(ctx context.Context, cluster *localcluster.Cluster) (stopS
 		samplers.Go(func() {
 			httpClient := localcluster.NewHTTPClient(node.GetClientOptions(), true)
 			defer httpClient.CloseIdleConnections()
+			finder := archiveEndFinder{archive: cluster.Archive.Archive}
 			for timing.SleepContext(ctx, lagSampleInterval) {
 				if status, err := node.FetchStatus(ctx, httpClient); err == nil && status.Archive != nil {
+					if acceptsFutureLoss(status.Archive.Alarms) {
+						status.Archive.RestorableVersion = finder.findLastVersion(ctx)
+					}
 					meter.addStatus(time.Now(), status.Committed.Version, status.Archive.RestorableVersion, status.Archive.LagSeconds > 0)
 				}
 			}

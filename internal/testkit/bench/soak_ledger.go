@@ -88,10 +88,14 @@ func (f *ledgerFollower) readArchiveStatuses(ctx context.Context) error {
 
 // hasUnexpectedAlarm permits only the alarm about the setting of acceptArchiveLoss.
 func hasUnexpectedAlarm(alarmCount int, alarms []string) bool {
-	if len(alarms) > 0 && strings.HasPrefix(alarms[0], archive.ErrFutureLossAccepted.Error()) {
+	if acceptsFutureLoss(alarms) {
 		alarmCount--
 	}
 	return alarmCount > 0
+}
+
+func acceptsFutureLoss(alarms []string) bool {
+	return len(alarms) > 0 && strings.HasPrefix(alarms[0], archive.ErrFutureLossAccepted.Error())
 }
 
 // listArchivedChunks returns the chunks that end after version after, through version through.

@@ -1,0 +1,20 @@
+package main
+
+import "hubbard.example/ledgerkv/internal/testkit/overlay"
+
+// These mutations let files accumulate on a disk.
+func init() {
+	newMutation := func(name, packagePath, test, expectedFailure string, edits ...overlay.Replacement) mutation {
+		return mutation{name: "disk-space/" + name, edits: edits, packagePath: "./internal/" + packagePath, test: test, expectedFailure: expectedFailure}
+	}
+	registerMutations(
+		newMutation("removed-table-waits-without-limit", "base/trash", "TestExcessOfRemovedTablesDoesNotAccumulate", "is not less than or equal to",
+			replaceText("base/trash/reuse.go", " && time.Since(file.removedAt).Abs() < maxReuseDelay", "")),
+		newMutation("discard-assumes-a-layout", "testkit/bench", "TestArchiveEndIsFoundAndChunksOfBothLayoutsAreDiscarded", "exists",
+			replaceText("storage/archive/discard.go", "stored.ObjectName", "a.getChunkObjectName(stored.Name)")),
+		newMutation("lower-tier-delays-nothing", "storage/engine", "TestBacklogOfALowerTierDelaysIngests", "run_count=",
+			replaceText("storage/engine/policy.go", "runCount > 1 {", "runCount < 0 {")),
+		newMutation("shared-table-counts-twice", "server/node", "TestRetainersCountEachReplacedTableOnce", "Not equal",
+			replaceText("server/node/retained_files.go", " - min(later[inode], sizeBytes)", "")),
+	)
+}

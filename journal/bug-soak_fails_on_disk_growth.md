@@ -1,0 +1,21 @@
+# The soak failed on growing disk use
+
+A model tester found this on commit 1ef112a with `ledgerkv soak --duration 10m30s`. There is no case script.
+
+**How it showed.** From the second quarter to the last, each node's disk use rose by about 2.6 GiB, the archive's by 3.1 GiB, and the p99 from 36 to 178 ms. The reported archive lag was the whole duration.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| The nodes' disks | A delta is created with one extension and, since a base links it, removed as a table. New deltas never took those files from `trash/`, and removed tables waited without limit while any table was being created. The pool therefore rose to its 3 GiB, over the very minutes that the soak compares | A removed file waits for a minute at most, and the newest is reused first. Its name holds the time of its removal, so that restarts do not extend the wait |
+| The archive | The soak deleted each chunk under its name in layout 1, which succeeds for an absent object. It reported 35 discarded chunks, and had deleted 3 | `DiscardChunk` looks the object up |
+| The lag | The soak's `accept_loss_through` raises an alarm, with which a node rightly reports `restorable_version` 0 | The meter lists the archive instead |
+
+**Measured.** One node took 10 MB/s of values on a shared machine. After successive bases, `trash/` held 994, 1,917, 2,990 and 3,993 MiB before the fix,
+and 951, 1,812, 2,147, 2,325, 2,366, 2,475 and 2,555 MiB with it.
+
+**Not shown.** That machine could not carry 30,000 tx/s, so the soak was not repeated at a size that applies its growth limits, and the cause of the p99 is not established.
+It may be the same: while the pool filled, no table was freed, and in the last quarter the whole excess was. That work now starts a minute after the first base expires.
+
+**Tests.** `trash/TestExcessOfRemovedTablesDoesNotAccumulate`, `bench/TestArchiveEndIsFoundAndChunksOfBothLayoutsAreDiscarded`, and two mutations. The soak's limits are unchanged.
+
+**Cost.** A store whose bases are over a minute apart reuses fewer tables.
