@@ -12,6 +12,7 @@ A model tester found this on commit 1ef112a with `ledgerkv soak --duration 10m30
 
 **Measured.** One node took 10 MB/s of values on a shared machine. After successive bases, `trash/` held 994, 1,917, 2,990 and 3,993 MiB before the fix,
 and 951, 1,812, 2,147, 2,325, 2,366, 2,475 and 2,555 MiB with it.
+A soak of five minutes at 3,000 tx/s then exited 0, with a peak lag of 3.3 s and about 60 to 80 MiB of archived chunks.
 
 **Not shown.** That machine could not carry 30,000 tx/s, so the soak was not repeated at a size that applies its growth limits, and the cause of the p99 is not established.
 It may be the same: while the pool filled, no table was freed, and in the last quarter the whole excess was. That work now starts a minute after the first base expires.

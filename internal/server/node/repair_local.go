@@ -7,6 +7,7 @@ import (
 	"io/fs"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/storage/chunkstore"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/storage/store"
 	"hubbard.example/ledgerkv/internal/storage/wal"
@@ -43,9 +44,17 @@ func (s *supervisor) replaceStoreFromOwnFiles(ctx context.Context) error {
 	if err := errors.Join(recovery.Damage, firstErr, lastErr, log.Close()); err != nil {
 		return err
 	}
+	chunks, err := chunkstore.Open(s.fileSystem, s.getDataPath(datadir.LedgerDirectoryName), s.config.Genesis)
+	if err != nil {
+		return err
+	}
+	bounds := store.ReplayBounds{LogStartIndex: cluster.LogIndex(firstIndex - 1), LogEndIndex: cluster.LogIndex(lastIndex), PrunedVersion: chunks.GetFirstLocalVersion() - 1}
+	if err := chunks.Close(); err != nil {
+		return err
+	}
 	options := s.getStoreOptions()
 	options.OmitsRequestTable, options.CheckCancellation = true, ctx.Err
-	rebuilt, err := store.RebuildLocally(options, cluster.LogIndex(firstIndex-1), cluster.LogIndex(lastIndex), func(int) error { return ctx.Err() })
+	rebuilt, err := store.RebuildLocally(options, bounds, func(int) error { return ctx.Err() })
 	if err != nil {
 		return err
 	}

@@ -26,6 +26,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"hubbard.example/ledgerkv/internal/base/durable"
@@ -267,7 +268,12 @@ func (e *Engine) WriteCheckpoint(path string) error {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if e.pebble != nil {
-		return e.CheckError(e.pebble.Checkpoint(path))
+		// Pebble reads its manifest again, and does not mark an invalid record as corruption.
+		err := e.pebble.Checkpoint(path)
+		if record.IsInvalidRecord(err) {
+			err = MarkDamage(err)
+		}
+		return e.CheckError(err)
 	}
 	fs, view := e.options.FS, e.current.Load()
 	err := fs.MkdirAll(path, directoryMode)

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -9,59 +10,83 @@ import (
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/storage/snapshot"
+	"hubbard.example/ledgerkv/ledger"
 )
 
-// RebuildLocally is Rebuild from the intact snapshot files of options.DataDirectory itself. The caller's log has the
-// entries after logStartIndex through logEndIndex, and replays the rest. Unless the files and
-// that log together cover every flush point, the error wraps ErrDamaged and nothing changes.
-func RebuildLocally(options Options, logStartIndex, logEndIndex cluster.LogIndex, throttle pacing.Throttle) (*Store, error) {
+// ReplayBounds describes what the caller of RebuildLocally can replay.
+type ReplayBounds struct {
+	// The log has the entries after LogStartIndex through LogEndIndex.
+	LogStartIndex, LogEndIndex cluster.LogIndex
+	// PrunedVersion is the last version that the local ledger lacks. No replay can start before it.
+	PrunedVersion ledger.Version
+}
+
+// localSource is a base, or the empty store, and the intact deltas that continue it to end.
+type localSource struct {
+	basePath     string
+	deltaIndexes []cluster.LogIndex
+	end          Position
+}
+
+// RebuildLocally is Rebuild from the intact snapshot files of options.DataDirectory itself that reach furthest. Unless
+// they reach a flush point from which the caller can replay the rest, the error wraps ErrDamaged and nothing changes.
+func RebuildLocally(options Options, bounds ReplayBounds, throttle pacing.Throttle) (*Store, error) {
 	return openLocked(options, func(options Options) error {
-		source := snapshot.NewDirectory(options.FS, options.getPath(datadir.SnapshotsDirectoryName))
-		contents, err := source.ListContents()
+		directory := snapshot.NewDirectory(options.FS, options.getPath(datadir.SnapshotsDirectoryName))
+		contents, err := directory.ListContents()
 		if err != nil {
 			return err
 		}
-		// The empty store is the first base. An older base keeps more of the snapshot points.
 		baseIndexes := append([]cluster.LogIndex{cluster.GenesisPosition.Index}, contents.Bases...)
-		if newestIndex := slices.Max(slices.Concat(baseIndexes, contents.Deltas)); newestIndex > logEndIndex {
-			return fmt.Errorf("%w: the snapshot files reach log index %d, but the log ends at %d", ErrDamaged, newestIndex, logEndIndex)
+		if newestIndex := slices.Max(slices.Concat(baseIndexes, contents.Deltas)); newestIndex > bounds.LogEndIndex {
+			return fmt.Errorf("%w: the snapshot files reach log index %d, but the log ends at %d", ErrDamaged, newestIndex, bounds.LogEndIndex)
 		}
+		var sources []localSource
 		for _, baseIndex := range baseIndexes {
-			indexes, err := listIntactDeltas(options, source, baseIndex, contents.Deltas, throttle)
-			if err != nil {
+			source, err := findLocalSource(options, directory, baseIndex, contents.Deltas, throttle)
+			if err != nil && !errors.Is(err, ErrDamaged) {
 				return err
 			}
-			if slices.Max(append([]cluster.LogIndex{baseIndex}, indexes...)) < logStartIndex {
-				continue
+			if err == nil && source.end.Log.Index >= bounds.LogStartIndex && source.end.LastID.Version >= bounds.PrunedVersion {
+				sources = append(sources, source)
 			}
-			var basePath string
-			if baseIndex != cluster.GenesisPosition.Index {
-				basePath = source.GetPath(snapshot.FormatBaseName(baseIndex))
-				if _, err := VerifyBase(options, basePath, throttle); errors.Is(err, ErrDamaged) {
+		}
+		// Among equal ends, an older base keeps more of the snapshot points.
+		slices.SortStableFunc(sources, func(a, b localSource) int { return cmp.Compare(b.end.Log.Index, a.end.Log.Index) })
+		for _, source := range sources {
+			if source.basePath != "" {
+				if _, err := VerifyBase(options, source.basePath, throttle); errors.Is(err, ErrDamaged) {
 					continue
 				} else if err != nil {
 					return err
 				}
 			}
-			return rebuildFiles(options, basePath, source, indexes)
+			return rebuildFiles(options, source.basePath, directory, source.deltaIndexes)
 		}
-		return fmt.Errorf("%w: no intact base and deltas reach log index %d, where the log starts", ErrDamaged, logStartIndex)
+		return fmt.Errorf("%w: no intact base and deltas reach both log index %d, where the log starts, and the pruned version %d", ErrDamaged, bounds.LogStartIndex, bounds.PrunedVersion)
 	})
 }
 
-// listIntactDeltas returns those of indexes that continue baseIndex without damage or a gap.
-func listIntactDeltas(options Options, source *snapshot.Directory, baseIndex cluster.LogIndex, indexes []cluster.LogIndex, throttle pacing.Throttle) ([]cluster.LogIndex, error) {
-	indexes = selectAfter(indexes, baseIndex)
-	previousIndex := baseIndex
-	for count, index := range indexes {
-		delta, err := verifyDeltaFile(options, source.GetPath(snapshot.FormatDeltaName(index)), throttle)
-		if err != nil && !errors.Is(err, ErrDamaged) {
-			return nil, err
+// findLocalSource verifies the deltas, but reads only the position of the base.
+func findLocalSource(options Options, directory *snapshot.Directory, baseIndex cluster.LogIndex, deltaIndexes []cluster.LogIndex, throttle pacing.Throttle) (localSource, error) {
+	source := localSource{end: newGenesisMetadata(options.Genesis).Position}
+	if baseIndex != cluster.GenesisPosition.Index {
+		source.basePath = directory.GetPath(snapshot.FormatBaseName(baseIndex))
+		base, err := readBase(options, source.basePath, nil)
+		if err != nil {
+			return source, err
 		}
-		if delta.previousIndex != previousIndex || delta.Log.Index != index {
-			return indexes[:count], nil
-		}
-		previousIndex = index
+		source.end = base.Position
 	}
-	return indexes, nil
+	for _, index := range selectAfter(deltaIndexes, baseIndex) {
+		delta, err := verifyDeltaFile(options, directory.GetPath(snapshot.FormatDeltaName(index)), throttle)
+		if err != nil && !errors.Is(err, ErrDamaged) {
+			return source, err
+		}
+		if err != nil || delta.previousIndex != source.end.Log.Index || delta.Log.Index != index {
+			break
+		}
+		source.deltaIndexes, source.end = append(source.deltaIndexes, index), delta.Position
+	}
+	return source, nil
 }

@@ -55,6 +55,7 @@ func (l *Log) Append(updates []Update) (Sequence, error) {
 		l.activeIndex++
 	}
 	target.recordGroup(state.sequence, offset+groupBytes)
+	target.sizeBytes = max(target.sizeBytes, offset+int64(len(group))) // The size includes the marker, which must be erased later.
 	l.state = state
 	l.index.addGroup(payload.records, target, offset)
 	l.index.evictEntries(l.options.CacheBytes)

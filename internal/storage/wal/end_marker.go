@@ -1,5 +1,10 @@
 package wal
 
+import (
+	"maps"
+	"slices"
+)
+
 // An erased last group would equal a write that never happened. Each write of a group therefore includes
 // an end marker in the next block, which the next group overwrites. A log that does not end with its
 // marker has a torn or damaged last write.
@@ -29,37 +34,54 @@ func (s *segment) overwriteEndMarker(block []byte) error {
 	return writeAndSync(s.file, block, s.usedBytes)
 }
 
+// blockAddress names a segment by its salt.
+type blockAddress struct {
+	salt   uint64
+	offset int64
+}
+
 // endMarkerCheck collects what a scan of the segments shows about the end of the log.
 type endMarkerCheck struct {
-	// isExpected is set if the group lastSequence was written with a marker.
-	isExpected   bool
-	lastSequence Sequence
-	// markerSequences holds those of all valid markers. A torn write may leave one after the log's own.
-	markerSequences []Sequence
+	// isExpected is set if the group lastSequence was written with a marker, which is then at expectedAddress.
+	isExpected      bool
+	lastSequence    Sequence
+	expectedAddress blockAddress
+	// markers holds the sequence number of each valid marker. A torn write may leave one after the log's own.
+	markers map[blockAddress]Sequence
 }
 
 // addGroup takes an intact group with its padding. One without padding counts as its predecessor does.
-func (c *endMarkerCheck) addGroup(header groupHeader, padded []byte) {
+func (c *endMarkerCheck) addGroup(header groupHeader, padded []byte, offset int64) {
 	if header.sequence < c.lastSequence {
 		return
 	}
-	if c.lastSequence = header.sequence; groupHeaderBytes+header.payloadBytes < uint64(len(padded)) {
+	c.lastSequence, c.expectedAddress = header.sequence, blockAddress{header.salt, offset + int64(len(padded))}
+	if groupHeaderBytes+header.payloadBytes < uint64(len(padded)) {
 		c.isExpected = padded[len(padded)-1] != 0
 	}
 }
 
-// addHeader takes a valid header of a segment with salt, and ignores it unless it is a marker.
-func (c *endMarkerCheck) addHeader(header groupHeader, salt uint64) {
-	if header.salt == ^salt {
-		c.markerSequences = append(c.markerSequences, header.sequence)
+// addHeader takes a valid header, and ignores it unless it is a marker.
+func (c *endMarkerCheck) addHeader(header groupHeader, address blockAddress) {
+	if header.salt == ^address.salt {
+		if c.markers == nil {
+			c.markers = map[blockAddress]Sequence{}
+		}
+		c.markers[address] = header.sequence
 	}
 }
 
-// isMarkerMissing reports whether a group after lastSequence may have been synced.
+func (c *endMarkerCheck) hasMarker(sequence Sequence) bool {
+	return slices.Contains(slices.Collect(maps.Values(c.markers)), sequence)
+}
+
+// isMarkerMissing reports whether a group after lastSequence may have been synced. A marker of lastSequence
+// elsewhere than after that group is from a torn write whose sequence number was used again.
 func (c *endMarkerCheck) isMarkerMissing(lastSequence Sequence) bool {
-	isMissing := c.isExpected && c.lastSequence == lastSequence
-	for _, sequence := range c.markerSequences {
-		if sequence == lastSequence {
+	isScanned := c.lastSequence == lastSequence
+	isMissing := c.isExpected && isScanned
+	for address, sequence := range c.markers {
+		if sequence == lastSequence && (!isScanned || address == c.expectedAddress) {
 			return false
 		}
 		isMissing = isMissing || sequence > lastSequence

@@ -108,7 +108,7 @@ func (r *replay) scanGroup(segment *segment, offset int64) (int64, error) {
 		r.hasDroppedTail = true
 	}
 	if ok {
-		r.endMarkers.addHeader(header, segment.salt)
+		r.endMarkers.addHeader(header, blockAddress{segment.salt, offset})
 	}
 	if !ok || header.salt != segment.salt {
 		_, err := r.reader.Discard(blockBytes)
@@ -151,7 +151,7 @@ func (r *replay) scanGroup(segment *segment, offset int64) (int64, error) {
 		return sizeBytes, nil
 	}
 	r.last, r.lastOffset, r.hasDroppedTail = header, offset, false
-	r.endMarkers.addGroup(header, r.buffer)
+	r.endMarkers.addGroup(header, r.buffer, offset)
 	r.log.activeIndex = len(r.log.segments) - 1
 	segment.recordGroup(header.sequence, offset+sizeBytes)
 	r.log.index.addGroup(payload.records, segment, offset)

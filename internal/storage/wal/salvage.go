@@ -205,7 +205,7 @@ func (s *salvager) scanSegment(source *segment) error {
 	for offset := int64(0); offset < int64(len(content)); offset += blockBytes {
 		header, isValid := decodeGroupHeader(content[offset:])
 		if isValid {
-			s.endMarkers.addHeader(header, source.salt)
+			s.endMarkers.addHeader(header, blockAddress{source.salt, offset})
 		}
 		if !isValid || header.salt != source.salt {
 			// A sector is written whole, so a header with one of its first two fields is damaged, and not torn.
@@ -227,7 +227,7 @@ func (s *salvager) scanSegment(source *segment) error {
 				payload.records[index].segment, payload.records[index].offset = source, payload.records[index].offset+offset
 			}
 			group.groupPayload, group.isIntact = payload, err == nil
-			s.endMarkers.addGroup(header, content[offset:end])
+			s.endMarkers.addGroup(header, content[offset:end], offset)
 		}
 		s.groups, nextSequence, offset = append(s.groups, group), header.sequence+1, end-blockBytes
 		// A later group reveals an earlier loss by its sequence number. Only a manifest gives the order of the segments.
@@ -274,7 +274,7 @@ func (s *salvager) replayGroups() {
 	}
 	if previous < s.stored.state.sequence {
 		s.reportHiddenGroups("the last group has sequence=%d, but sequence=%d was synced", previous, s.stored.state.sequence)
-	} else if (!hasTornTail || slices.Contains(s.endMarkers.markerSequences, previous+1)) && s.endMarkers.isMarkerMissing(previous) {
+	} else if (!hasTornTail || s.endMarkers.hasMarker(previous+1)) && s.endMarkers.isMarkerMissing(previous) {
 		s.reportHiddenGroups("the end marker after group sequence=%d is missing", previous)
 	}
 	s.Entries = slices.DeleteFunc(s.Entries, func(entry SalvagedEntry) bool { return entry.GetPosition().Index <= s.stored.start.Index })
