@@ -24,7 +24,8 @@ const driverVariable = "LEDGERKV_CONFORMANCE_DRIVER"
 
 var buildGoDriver = sync.OnceValues(func() (string, error) {
 	path := filepath.Join(filepath.Dir(binaryPath), "godriver")
-	if output, err := exec.Command("go", "build", "-o", path, "../internal/testkit/conformance/godriver").CombinedOutput(); err != nil {
+	// The paths in the overlay of a mutation are relative to the module's root.
+	if output, err := exec.Command("go", "-C", "..", "build", "-o", path, "./internal/testkit/conformance/godriver").CombinedOutput(); err != nil {
 		return "", fmt.Errorf("%w: %s", err, output)
 	}
 	return path, nil

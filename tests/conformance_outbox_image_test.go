@@ -2,11 +2,17 @@ package tests
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -25,7 +31,7 @@ func TestConformanceOfOutboxImages(t *testing.T) {
 			return startDriver(ctx, t, program, conformance.Configuration{Credentials: credentials})
 		}
 		newIncrement := func(t *testing.T) conformance.Entry { return formatEntry(`{"writes":[{"key":%q,"add":1}]}`, t.Name()) }
-		// sendOriginal sends two entries. The second is pending in image, and is too recent for a search among the principals.
+		// sendOriginal sends two entries. The second is pending in image, and only its claim shows who sent it.
 		sendOriginal := func(t *testing.T, credentials string) (directory string, image []byte) {
 			d, directory := startTerminal(t, credentials), t.TempDir()
 			d.openOutbox(directory)
@@ -63,6 +69,51 @@ func TestConformanceOfOutboxImages(t *testing.T) {
 			restrictPrincipal(ctx, t, connection, "moved")
 			startTerminal(t, other).restoreOutbox(directory, image).requireFailure(flushCommand, "outbox_copied", "unknown")
 		})
+	})
+}
+
+func TestConformanceOfSearchesAmongPrincipals(t *testing.T) {
+	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
+		var header atomic.Value
+		startTerminal := func(ledgerID string) *driverProcess {
+			server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				if request.Method == http.MethodPost {
+					header.Store(request.Header.Get("Ledger-Match-Principals"))
+				}
+				fmt.Fprint(writer, `{"name":"gate","transaction_id":"2.2","status":"committed"}`)
+			}))
+			t.Cleanup(server.Close)
+			credentials := t.TempDir()
+			for name, content := range map[string]string{"endpoints": server.URL, "ledger_id": ledgerID} {
+				require.NoError(t, os.WriteFile(filepath.Join(credentials, name), []byte(content), 0o600))
+			}
+			return startDriver(ctx, t, program, conformance.Configuration{Credentials: credentials})
+		}
+		d, directory := startTerminal(mockLedgerID), t.TempDir()
+		d.openOutbox(directory)
+		d.appendEntries(newPutEntry("key", nil))
+		d.killProcess()
+		image, earlierImage := readOutboxLog(t, directory), []byte{}
+		for line := range strings.Lines(string(image)) {
+			_, record, _ := strings.Cut(strings.TrimSuffix(line, "\n"), " ")
+			record = strings.ReplaceAll(record, `,"uses_claim":true`, "")
+			earlierImage = fmt.Appendf(earlierImage, "%08x %s\n", crc32.ChecksumIEEE([]byte(record)), record)
+		}
+		for description, testCase := range map[string]struct {
+			ledgerID string
+			image    []byte
+			expected string
+		}{
+			"a backlog":                      {mockLedgerID, image, "claimed"},
+			"an entry from before a restore": {strings.Repeat("f", len(mockLedgerID)), image, "retained"},
+			"an entry of an earlier release": {mockLedgerID, earlierImage, "retained"},
+		} {
+			header.Store("")
+			d := startTerminal(testCase.ledgerID).restoreOutbox(directory, testCase.image)
+			d.runCommand(flushCommand)
+			d.killProcess()
+			require.Equal(t, testCase.expected, header.Load(), description)
+		}
 	})
 }
 
@@ -114,6 +165,21 @@ func TestOutboxEntryExecutesUnderOnePrincipal(t *testing.T) {
 	item, err := connection.Get(c.ctx, "concurrent.0")
 	require.NoError(t, err)
 	require.Equal(t, strconv.Itoa(entryCount), string(item.Value))
+
+	require.Equal(t, http.StatusOK, sendEntry(0, "claimed", "batch.0", firstNumber))
+	_, err = c.newClient(options[1]).Get(c.ctx, "batch.0") // The copy's node applies the claim.
+	require.NoError(t, err)
+	const lineFormat = `{"client_id":"batch.%d","request_number":%d,"writes":[{"key":"batch","add":1}]}` + "\n"
+	request, err := http.NewRequestWithContext(c.ctx, http.MethodPost, options[1].Endpoints[0]+"/v1/transactions/stream",
+		strings.NewReader(fmt.Sprintf(lineFormat+lineFormat, 0, firstNumber, 1, firstNumber)))
+	require.NoError(t, err)
+	request.Header = http.Header{"Content-Type": {"application/x-ndjson"}, "Ledger-Match-Principals": {"claimed"}}
+	response, err := httpClients[1].Do(request)
+	require.NoError(t, err)
+	lines, err := io.ReadAll(response.Body)
+	require.NoError(t, errors.Join(err, response.Body.Close()))
+	require.Contains(t, string(lines), "request_conflict")
+	require.Equal(t, http.StatusOK, sendEntry(0, "claimed", "batch.1", firstNumber), "status of an entry that follows a copy's conflict")
 
 	// A client or a node of an earlier release leaves no claim.
 	require.Equal(t, http.StatusOK, sendEntry(0, "", "unclaimed.0", firstNumber))

@@ -14,6 +14,21 @@ import (
 
 // GetRequestStates implements service.LedgerBackend.
 func (s *ledgerService) GetRequestStates(ctx context.Context, keys []service.RequestKey) ([]transaction.RequestState, error) {
+	return queryRequestTable(ctx, s, keys, func(committed *store.Store, client []byte, number uint64) (transaction.RequestState, error) {
+		state, _, err := committed.GetOutcome(client, number)
+		return state, err
+	})
+}
+
+// HasClients implements service.LedgerBackend.
+func (s *ledgerService) HasClients(ctx context.Context, keys []service.RequestKey) ([]bool, error) {
+	return queryRequestTable(ctx, s, keys, func(committed *store.Store, client []byte, _ uint64) (bool, error) {
+		return committed.HasClient(client)
+	})
+}
+
+// queryRequestTable returns the result of queryRow for each key.
+func queryRequestTable[T any](ctx context.Context, s *ledgerService, keys []service.RequestKey, queryRow func(*store.Store, []byte, uint64) (T, error)) ([]T, error) {
 	current, err := s.node.getInstance()
 	if err != nil {
 		return nil, err
@@ -36,14 +51,14 @@ func (s *ledgerService) GetRequestStates(ctx context.Context, keys []service.Req
 	}
 	// The lookups may outlive the request, whose context is then reused.
 	deadline := getDeadline(ctx)
-	return queryStore(ctx, current, func(committed *store.Store) (states []transaction.RequestState, err error) {
-		states = make([]transaction.RequestState, len(numbers))
+	return queryStore(ctx, current, func(committed *store.Store) (results []T, err error) {
+		results = make([]T, len(numbers))
 		for index := 0; index < len(numbers) && err == nil; index++ {
 			if time.Now().After(deadline) {
 				return nil, cluster.ErrTimeout
 			}
-			states[index], _, err = committed.GetOutcome(clientKeys[index], numbers[index])
+			results[index], err = queryRow(committed, clientKeys[index], numbers[index])
 		}
-		return states, err
+		return results, err
 	})
 }

@@ -49,24 +49,45 @@ func (s *Service) claimRequests(call *Call, requests []transaction.Request) []tr
 func (s *Service) countPermittedRequests(call *Call, requests []transaction.Request) (int, transaction.ResultCode) {
 	// The search comes first, so that a copy which it stops claims nothing that the original has yet to send.
 	count, err := s.matchRequests(call, requests, nil)
-	if err == nil && call.Matching.ClaimsIDs && s.principals != nil {
-		claims, needsSearch := s.claimRequests(call, requests[:count]), false
-		for _, code := range claims {
-			switch code {
-			case claimGranted:
-			case transaction.RequestConflict, transaction.RequestExpired:
-				// A retry keeps its outcome. Any writer can expire claims, so expiry alone must not stop a request.
-				needsSearch = true
-			case transaction.Overloaded:
+	if err != nil {
+		return 0, transaction.Unavailable
+	} else if !call.Matching.ClaimsIDs || s.principals == nil {
+		return count, transaction.RequestConflict
+	}
+	// For the same reason, a first request that has a claim learns its holder before the others are claimed.
+	if count > 1 && hasOutboxID(&requests[0]) {
+		claim := s.newClaim(&requests[0])
+		call.detachTask()
+		if states, err := s.ledger.GetRequestStates(call, []RequestKey{{claim.Principal, claim.ClientID, claim.Number}}); err != nil {
+			return 0, transaction.Unavailable
+		} else if findRecordedState(states) >= 0 {
+			if firstCount, code := s.countClaimedRequests(call, requests[:1]); firstCount == 0 {
 				return 0, code
-			default:
-				return 0, transaction.Unavailable
 			}
 		}
-		if needsSearch {
-			count, err = s.matchRequests(call, requests[:count], claims)
+	}
+	return s.countClaimedRequests(call, requests[:count])
+}
+
+// countClaimedRequests claims requests, and has the results of countPermittedRequests.
+func (s *Service) countClaimedRequests(call *Call, requests []transaction.Request) (int, transaction.ResultCode) {
+	claims, needsSearch := s.claimRequests(call, requests), false
+	for _, code := range claims {
+		switch code {
+		case claimGranted:
+		case transaction.RequestConflict, transaction.RequestExpired:
+			// A retry keeps its outcome. Any writer can expire claims, so expiry alone must not stop a request.
+			needsSearch = true
+		case transaction.Overloaded:
+			return 0, code
+		default:
+			return 0, transaction.Unavailable
 		}
 	}
+	if !needsSearch {
+		return len(requests), transaction.RequestConflict
+	}
+	count, err := s.matchRequests(call, requests, claims)
 	if err != nil {
 		return 0, transaction.Unavailable
 	}

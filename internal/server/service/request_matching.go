@@ -6,7 +6,6 @@ import (
 	"regexp"
 	"slices"
 
-	"hubbard.example/ledgerkv/internal/model/access"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/ledger"
@@ -110,9 +109,9 @@ func (s *Service) matchRequests(call *Call, requests []transaction.Request, clai
 			requests[index].ClientID = keys[startIndex+match].ClientID
 		} else if claims != nil && claims[index] == transaction.RequestConflict {
 			return index, nil
-		} else if checksPrincipals && hasOutboxID(&requests[index]) {
+		} else if checksPrincipals && hasOutboxID(&requests[index]) && (claims == nil || claims[index] != claimGranted) {
 			// Each request needs its own search, since the other sender may have abandoned the earlier ones.
-			if isUsed, err := s.isUsedByAnotherPrincipal(call, &requests[index]); isUsed || err != nil {
+			if isUsed, err := s.isUsedByAnotherPrincipal(call, &requests[index], claims != nil); isUsed || err != nil {
 				return index, err
 			}
 		}
@@ -140,45 +139,4 @@ func findRecordedState(states []transaction.RequestState) int {
 		return index
 	}
 	return slices.Index(states, transaction.RequestEvicted)
-}
-
-// isUsedByAnotherPrincipal ignores those that could never write the key of request, who must not be able to block it.
-func (s *Service) isUsedByAnotherPrincipal(call *Call, request *transaction.Request) (bool, error) {
-	var keys []RequestKey
-	clientIDs := s.listClientIDs(call.Matching, request)
-	others := slices.DeleteFunc(s.principals.ListPrincipals(), func(other *access.Principal) bool { return other.Name == call.principal.Name })
-	for _, other := range others {
-		for _, clientID := range clientIDs {
-			keys = append(keys, RequestKey{other.GetNameBytes(), clientID, request.Number})
-		}
-	}
-	states, err := s.ledger.GetRequestStates(call, keys)
-	if err != nil {
-		return false, err
-	}
-	for index, other := range others {
-		if findRecordedState(states[index*len(clientIDs):][:len(clientIDs)]) >= 0 {
-			if wasWriter, err := s.wasEverWriter(call, other, request.Writes[0].Key); wasWriter || err != nil {
-				return wasWriter, err
-			}
-		}
-	}
-	return false, nil
-}
-
-// wasEverWriter reports false only if the whole history of principal's grants shows no right to write key.
-func (s *Service) wasEverWriter(call *Call, principal *access.Principal, key []byte) (wasWriter bool, err error) {
-	if principal.Allows(access.Write, key) {
-		return true, nil
-	}
-	query := HistoryQuery{Key: transaction.GetPrincipalKey(principal.Name)}
-	_, err = s.ledger.VisitHistory(call, query, func(record *ledger.Record, write *ledger.Write, _ bool) bool {
-		earlier, err := access.DecodeRecord(write.Value)
-		wasWriter = err != nil || s.isRestoredRecord(record.ID) || access.NewPrincipal(earlier, record.ID).Allows(access.Write, key)
-		return !wasWriter
-	})
-	if errors.Is(err, cluster.ErrHistoryUnavailable) {
-		return true, nil
-	}
-	return wasWriter, err
 }

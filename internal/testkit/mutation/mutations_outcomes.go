@@ -28,11 +28,17 @@ func init() {
 	register("executed-rows-are-sent-in-pairs", "./tests", "TestRepeatedImportOfMixedRowsSendsBatches", "requests of the second run",
 		"client/import.go", "stream.findExecutedRows(ctx, batch)", "")
 	register("outbox-entry-is-not-claimed", "./tests", "TestOutboxEntryExecutesUnderOnePrincipal", "statuses of concurrent copies",
-		"internal/server/service/request_claim.go", "call.Matching.ClaimsIDs", "false")
+		"internal/server/service/request_claim.go", "!call.Matching.ClaimsIDs", "true")
+	register("stopped-copy-claims-its-batch", "./tests", "TestOutboxEntryExecutesUnderOnePrincipal", "follows a copy's conflict",
+		"internal/server/service/request_claim.go", "count > 1 &&", "false &&")
+	register("every-backlog-is-searched", "./tests", "TestConformanceOfSearchesAmongPrincipals", "a backlog",
+		"client/outbox_send.go", "!entry.Identity.UsesClaim", "true")
+	register("expired-claim-trusts-earlier-search", "./internal/server/service", "TestUnsharedClientIDIsSearchedOnce", "claim has expired",
+		"internal/server/service/principal_search.go", "!isClaimExpired && ", "")
 	register("expired-entry-of-another-principal-repeats", "./tests", "TestOutboxEntryExecutesUnderOnePrincipal", "status of an expired entry",
-		"internal/server/service/request_matching.go", "findRecordedState(states[index*len(clientIDs):][:len(clientIDs)]) >= 0", "states[index*len(clientIDs)] == transaction.RequestDecided")
+		"internal/server/service/principal_search.go", "findRecordedState(states[index*len(clientIDs):][:len(clientIDs)]) >= 0", "states[index*len(clientIDs)] == transaction.RequestDecided")
 	register("entry-of-restricted-principal-repeats", "./tests", "TestOutboxEntryExecutesUnderOnePrincipal", "status of an entry of a restricted principal",
-		"internal/server/service/request_matching.go", "access.NewPrincipal(earlier, record.ID).Allows(access.Write, key)", "earlier.Name == \"\"")
+		"internal/server/service/principal_search.go", "access.NewPrincipal(earlier, record.ID).Allows(access.Write, key)", "earlier.Name == \"\"")
 	register("principal-is-not-bound", "./tests", "TestClientKeepsItsPrincipalWhenItsCertificateIsReplaced", "unauthenticated",
 		"client/call.go", "r.principalName = *name", "")
 	register("transfer-is-repeated", "./client", "TestTransferToAnyVoterIsSubmittedOnce", "count of transfer requests",
