@@ -11,6 +11,7 @@ import (
 	"sort"
 
 	"hubbard.example/ledgerkv/internal/storage/archive"
+	"hubbard.example/ledgerkv/internal/storage/objectstore"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -220,26 +221,44 @@ func (m *chunkMerger) selectFrame(stored []byte) []byte {
 
 // addNextFrame reports whether a copy or a log supplied the next frame.
 func (m *chunkMerger) addNextFrame() bool {
-	previousID := m.builder.GetLastID()
+	// A failed read can take seconds, so it is repeated only for a frame that nothing else supplies.
+	var deferred []*copyCursor
 	for _, cursor := range m.cursors {
-		frame, err := cursor.readFrame(m.builder, m.frame)
-		if err == nil {
-			frame = m.selectFrame(frame)
-			err = m.builder.AddFrame(frame)
-		}
-		if cursor.failure = err; err == nil {
-			m.frame, m.isSealed = append(m.frame[:0], frame...), cursor.name.LastVersion == previousID.Version+1
+		if isOutage(cursor.failure) || errors.Is(cursor.failure, objectstore.ErrUnreadable) {
+			deferred = append(deferred, cursor)
+		} else if m.addCopiedFrame(cursor) {
 			return true
 		}
-		cursor.frames = nil
 	}
+	return m.addLoggedFrame() || !m.isSealed && slices.ContainsFunc(deferred, m.addCopiedFrame)
+}
+
+func (m *chunkMerger) addCopiedFrame(cursor *copyCursor) bool {
+	frame, err := cursor.readFrame(m.builder, m.frame)
+	if err == nil {
+		frame = m.selectFrame(frame)
+		err = m.builder.AddFrame(frame)
+	}
+	if cursor.failure = err; err != nil {
+		cursor.frames = nil
+		return false
+	}
+	m.frame, m.isSealed = append(m.frame[:0], frame...), cursor.name.LastVersion == m.builder.GetLastID().Version
+	return true
+}
+
+func (m *chunkMerger) addLoggedFrame() bool {
+	previousID := m.builder.GetLastID()
 	for _, findFrame := range m.logs {
 		if logged := findFrame(previousID.Version); logged != nil && getFrameID(logged) != previousID {
 			continue
 		}
 		if frame := findFrame(previousID.Version + 1); frame != nil && getFrameID(frame).Term >= previousID.Term {
-			m.frame, m.isSealed = append(m.frame[:0], frame...), !m.builder.HasCapacity(len(frame))
-			return !m.isSealed && m.builder.AddFrame(frame) == nil
+			if m.isSealed = !m.builder.HasCapacity(len(frame)); m.isSealed || m.builder.AddFrame(frame) != nil {
+				return false
+			}
+			m.frame = append(m.frame[:0], frame...)
+			return true
 		}
 	}
 	return false
@@ -334,7 +353,7 @@ func (c *copyCursor) openCopy(expected *ledger.ChunkHeader) error {
 	switch header, err := readHeader(c.genesis, c.name.FirstVersion, content); {
 	case err == nil && header.Tree != expected.Tree:
 		return errOtherHistory
-	case errors.Is(err, ledger.ErrForeignLedger) || errors.Is(err, ledger.ErrUnsupportedFormat):
+	case isOutage(err) || errors.Is(err, ledger.ErrForeignLedger) || errors.Is(err, ledger.ErrUnsupportedFormat):
 		return err
 	}
 	return nil

@@ -9,7 +9,6 @@ import (
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/storage/archive"
-	"hubbard.example/ledgerkv/internal/storage/objectstore"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -32,16 +31,6 @@ func (l *destinationListing) getLastVersion() ledger.Version {
 		last = max(last, chunk.Name.LastVersion+1)
 	}
 	return last
-}
-
-// isDamage reports whether err is a verdict on stored bytes, and not a failed request.
-func isDamage(err error) bool {
-	for _, kind := range []error{archive.ErrDamaged, objectstore.ErrNotFound, ledger.ErrCorrupt, ledger.ErrTruncated, ledger.ErrForeignLedger, errNotAuthentic} {
-		if errors.Is(err, kind) {
-			return true
-		}
-	}
-	return false
 }
 
 // openDestination writes no record unless the destination holds a prefix of the cluster's history.

@@ -4,8 +4,11 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"math"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -52,7 +55,11 @@ func (t Target) newHistoryCopier(ctx context.Context, genesis *ledger.Genesis, p
 	}
 	buckets := slices.Concat(parent.buckets, t.HistoryBuckets)
 	if archiveConfig != nil {
-		buckets, c.localBytes = append(buckets, c.archiveBucket), archiveConfig.LocalRetentionBytes
+		// The new nodes create the directory of a new archive.
+		if _, err := os.Stat(archiveConfig.Location.Directory); archiveConfig.Location.Directory == "" || !errors.Is(err, fs.ErrNotExist) {
+			buckets = append(buckets, c.archiveBucket)
+		}
+		c.localBytes = archiveConfig.LocalRetentionBytes
 	}
 	for _, bucket := range buckets {
 		for ancestor := genesis; ancestor != nil; ancestor = ancestor.GetContinuedGenesis() {

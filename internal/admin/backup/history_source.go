@@ -4,13 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"io/fs"
-	"slices"
 	"sync"
-	"syscall"
 
 	"hubbard.example/ledgerkv/internal/storage/archive"
-	"hubbard.example/ledgerkv/internal/storage/objectstore"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -88,16 +84,4 @@ func (s chunkSource) readSealedChunk(ctx context.Context, genesis *ledger.Genesi
 	}
 	chunk.content = chunk.AppendFooter(chunk.content)
 	return chunk, nil
-}
-
-// isChunkLost reports whether err describes the stored chunk, and not a failure that another attempt may not have.
-func isChunkLost(err error) bool {
-	return isDamage(err) || slices.ContainsFunc([]error{
-		errChunkMissing, errRecordsUnreadable, errOtherHistory, ledger.ErrUnsupportedFormat, fs.ErrNotExist, syscall.EIO,
-	}, func(cause error) bool { return errors.Is(err, cause) })
-}
-
-// isOutage reports whether a location failed to answer. No older or partial state may then replace what it holds.
-func isOutage(err error) bool {
-	return objectstore.IsRequestFailure(err) && !errors.Is(err, syscall.EIO)
 }

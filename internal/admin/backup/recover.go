@@ -195,7 +195,11 @@ func (r *recovery) loadNewestState(ctx context.Context, directory string) error 
 	signed, _ := r.Genesis.ParseNote(r.parent.store.GetPosition().CheckpointNote)
 	loss = cmp.Or(loss, checkFirstTermSigned(r.Genesis, signed.Version), r.findLogLoss())
 	for _, stored := range r.stored {
-		loss = cmp.Or(loss, findTailLoss(ctx, stored, merged.lastID.Version))
+		tailLoss := findTailLoss(ctx, stored, merged.lastID.Version)
+		if isOutage(tailLoss) {
+			return tailLoss
+		}
+		loss = cmp.Or(loss, tailLoss)
 	}
 	if loss != nil && !r.AcceptLoss {
 		return fmt.Errorf("%w\n%s", loss, describeRemedies(merged.lastID.Version))
@@ -226,8 +230,8 @@ func findTailLoss(ctx context.Context, stored *storedLedger, version ledger.Vers
 		return nil
 	}
 	later, err := stored.archive.ListIncrementsAsTails(ctx, version)
-	if err == nil && len(later) == 0 {
-		return nil
+	if isOutage(err) || err == nil && len(later) == 0 {
+		return err
 	}
 	return errors.Join(fmt.Errorf("%w: %w", errRecordsUnreadable, stored.tailDamage), err)
 }

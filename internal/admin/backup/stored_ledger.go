@@ -119,7 +119,10 @@ func (s *storedLedger) checkOneHistory(last ledger.Version) error {
 		}
 		if current.name.FirstVersion <= previous.name.LastVersion {
 			_, previousErr := previous.readHeader(s.genesis)
-			if _, err := current.readHeader(s.genesis); err == nil && previousErr == nil {
+			_, currentErr := current.readHeader(s.genesis)
+			if err := errors.Join(previousErr, currentErr); isOutage(err) {
+				return err
+			} else if err == nil {
 				return fmt.Errorf("%w: %s overlaps %s; move the chunks and snapshots of one history away", archive.ErrOtherHistory, current.location, previous.location)
 			}
 		}

@@ -13,6 +13,7 @@ import (
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
+	"hubbard.example/ledgerkv/internal/storage/objectstore"
 	"hubbard.example/ledgerkv/internal/storage/wal"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -51,7 +52,11 @@ func openSurvivor(ctx context.Context, directory string, genesis *ledger.Genesis
 		return s, err
 	}
 	// A readable chunk or delta also shows that the directory belongs to this ledger.
-	s.CommittedID = selectLaterID(s.CommittedID, s.findLastFlushedID(genesis))
+	flushedID, err := s.findLastFlushedID(genesis)
+	if isOutage(objectstore.MarkUnreadable(err)) {
+		return s, err
+	}
+	s.CommittedID = selectLaterID(s.CommittedID, flushedID)
 	if identityErr != nil && s.CommittedID.IsZero() {
 		return s, identityErr
 	}
@@ -98,6 +103,8 @@ func (s *Survivor) readLedger(ctx context.Context, genesis *ledger.Genesis) (err
 				return err
 			}
 			s.ledgerID = end.builder.GetLastID()
+		} else if isOutage(err) {
+			return err
 		}
 	}
 	s.CommittedID, s.LastID = s.ledgerID, s.ledgerID
@@ -119,11 +126,21 @@ func newFileCopy(name ledger.ChunkName, path string) chunkCopy {
 		// The type is checked first because opening a named pipe blocks.
 		info, err := os.Stat(path)
 		if err != nil {
-			return nil, nil, err
+			return nil, nil, objectstore.MarkUnreadable(err)
 		} else if !info.Mode().IsRegular() {
 			return nil, nil, fmt.Errorf("file mode is %s, expected a regular file", info.Mode())
 		}
 		file, err := os.Open(path)
-		return io.NewSectionReader(file, 0, info.Size()), func() { _ = file.Close() }, err
+		return io.NewSectionReader(sourceFile{file}, 0, info.Size()), func() { _ = file.Close() }, objectstore.MarkUnreadable(err)
 	}}
+}
+
+// sourceFile reports a device error as damage of the source.
+type sourceFile struct {
+	file *os.File
+}
+
+func (f sourceFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	count, err := f.file.ReadAt(buffer, offset)
+	return count, objectstore.MarkUnreadable(err)
 }

@@ -10,6 +10,7 @@ import (
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
+	"hubbard.example/ledgerkv/internal/storage/objectstore"
 	"hubbard.example/ledgerkv/internal/storage/snapshot"
 	"hubbard.example/ledgerkv/internal/storage/store"
 	"hubbard.example/ledgerkv/ledger"
@@ -20,7 +21,7 @@ func (s *Survivor) rebuildStore(options store.Options, last ledger.Version) (_ *
 	source := snapshot.NewDirectory(vfs.Default, filepath.Join(s.Directory, datadir.SnapshotsDirectoryName))
 	contents, err := source.ListContents()
 	if ignoreNotExist(err) != nil {
-		return nil, err
+		return nil, objectstore.MarkUnreadable(err)
 	}
 	intact := snapshot.NewDirectory(vfs.Default, options.DataDirectory+".intact")
 	defer func() { err = errors.Join(err, os.RemoveAll(intact.GetPath(""))) }()
@@ -35,7 +36,9 @@ func (s *Survivor) rebuildStore(options store.Options, last ledger.Version) (_ *
 	// A compaction may have rewritten the damaged table of a base, so the store itself comes first.
 	for _, path := range slices.Insert(basePaths, 0, filepath.Join(s.Directory, datadir.StoreDirectoryName)) {
 		base, err := store.VerifyBase(options, path, nil)
-		if damage = errors.Join(damage, err); err != nil || base.Statement.ID.Version > last {
+		if damage = errors.Join(damage, objectstore.MarkUnreadable(err)); isOutage(damage) {
+			return nil, damage
+		} else if err != nil || base.Statement.ID.Version > last {
 			continue
 		}
 		if err := cloneDirectory(path, intact.GetPath(snapshot.FormatBaseName(base.Index)), isImmutableFile); err != nil {
@@ -50,7 +53,9 @@ func (s *Survivor) rebuildStore(options store.Options, last ledger.Version) (_ *
 		}
 		name := snapshot.FormatDeltaName(deltaIndex)
 		delta, err := store.VerifyDelta(options, source.GetPath(name))
-		if damage = errors.Join(damage, err); err != nil || delta.PreviousIndex != index || delta.Position.LastID.Version > last {
+		if damage = errors.Join(damage, objectstore.MarkUnreadable(err)); isOutage(damage) {
+			return nil, damage
+		} else if err != nil || delta.PreviousIndex != index || delta.Position.LastID.Version > last {
 			break
 		}
 		if err := vfs.LinkOrCopy(vfs.Default, source.GetPath(name), intact.GetPath(name)); err != nil {
@@ -64,15 +69,17 @@ func (s *Survivor) rebuildStore(options store.Options, last ledger.Version) (_ *
 	return store.Rebuild(options, intact.GetPath(""))
 }
 
-// findLastFlushedID returns the last record of the newest delta, or the zero ID if that is unreadable.
+// findLastFlushedID returns the last record of the newest delta, or the zero ID if there is no readable one.
 // It shows records that both the ledger and the log have lost.
-func (s *Survivor) findLastFlushedID(genesis *ledger.Genesis) ledger.TransactionID {
+func (s *Survivor) findLastFlushedID(genesis *ledger.Genesis) (ledger.TransactionID, error) {
 	source := snapshot.NewDirectory(vfs.Default, filepath.Join(s.Directory, datadir.SnapshotsDirectoryName))
-	if contents, err := source.ListContents(); err == nil && len(contents.Deltas) > 0 {
-		path := source.GetPath(snapshot.FormatDeltaName(slices.Max(contents.Deltas)))
-		if delta, err := store.VerifyDelta(getStoreOptions(s.Directory, genesis), path); err == nil {
-			return delta.Position.LastID
-		}
+	contents, err := source.ListContents()
+	if err != nil || len(contents.Deltas) == 0 {
+		return ledger.TransactionID{}, err
 	}
-	return ledger.TransactionID{}
+	delta, err := store.VerifyDelta(getStoreOptions(s.Directory, genesis), source.GetPath(snapshot.FormatDeltaName(slices.Max(contents.Deltas))))
+	if err != nil {
+		return ledger.TransactionID{}, err
+	}
+	return delta.Position.LastID, nil
 }

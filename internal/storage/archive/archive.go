@@ -147,8 +147,19 @@ func (a *Archive) createJSON(ctx context.Context, name string, value any) error 
 	return objectstore.CreateSmallObject(ctx, a.bucket, name, append(content, '\n'))
 }
 
+// readJSON repeats a failed read for a command. A node repeats its whole task instead.
 func (a *Archive) readJSON(ctx context.Context, name string, value any) error {
-	content, err := objectstore.ReadSmallObject(ctx, a.bucket, name, maxJSONObjectBytes)
+	var content []byte
+	readContent := func() (err error) {
+		content, err = objectstore.ReadSmallObject(ctx, a.bucket, name, maxJSONObjectBytes)
+		return err
+	}
+	var err error
+	if a.isOwn {
+		err = readContent()
+	} else {
+		err = retryRequest(ctx, readContent)
+	}
 	if err != nil {
 		return err
 	}

@@ -52,14 +52,12 @@ func (s *AuditSource) GetLocation() string {
 func (s *AuditSource) ListChunks(from ledger.Version) (names []ledger.ChunkName, err error) {
 	from = max(from, maxChunkVersions) - maxChunkVersions
 	// Listed first, a tail never follows a chunk that the second listing lacks.
-	var tails []Tail
-	var run BackupRun
-	if err := retryRequest(s.ctx, func() (err error) {
-		if run, err = s.archive.ReadLastRun(s.ctx); err == nil {
-			tails, err = s.archive.ListTails(s.ctx)
-		}
-		return err
-	}); err != nil {
+	run, err := s.archive.ReadLastRun(s.ctx)
+	if err != nil {
+		return nil, err
+	}
+	tails, err := s.archive.ListTails(s.ctx)
+	if err != nil {
 		return nil, err
 	}
 	var foreignName string

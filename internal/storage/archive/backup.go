@@ -84,7 +84,10 @@ func (p *BackupPlan) GetFileID(index int) string {
 // IsWrittenByNodes reports whether a is a cluster's own archive, and not a backup.
 func (a *Archive) IsWrittenByNodes(ctx context.Context) (bool, error) {
 	// An archive can briefly have chunks alone, between the removal of its increments and its first attestation.
-	if stored := (description{}); a.readJSON(ctx, a.getName(descriptionName), &stored) == nil && stored.IsWrittenByNodes {
+	var stored description
+	if err := a.readJSON(ctx, a.getName(descriptionName), &stored); objectstore.IsRequestFailure(err) {
+		return false, err
+	} else if err == nil && stored.IsWrittenByNodes {
 		return true, nil
 	}
 	for _, directory := range []string{incrementDirectory, attestationDirectory} {

@@ -86,9 +86,10 @@ func (d Destination) RepairDescription(ctx context.Context, genesis *ledger.Gene
 	name := d.getName(descriptionName)
 	return d.replaceDamaged(ctx, name, func() error {
 		var stored description
-		if err := retryRequest(ctx, func() error {
-			return errors.Join(d.createDescription(ctx, description{Genesis: genesis}), d.readJSON(ctx, name, &stored))
-		}); err != nil {
+		if err := retryRequest(ctx, func() error { return d.createDescription(ctx, description{Genesis: genesis}) }); err != nil {
+			return err
+		}
+		if err := d.readJSON(ctx, name, &stored); err != nil {
 			return err
 		}
 		switch {

@@ -81,11 +81,19 @@ func (a *Archive) ReadLastRun(ctx context.Context) (BackupRun, error) {
 		return BackupRun{}, err
 	}
 	run := runs[len(runs)-1]
-	if err := a.readJSON(ctx, a.getRunName(run), &run); err != nil {
-		// Without the content, a pass over the history only starts again.
-		return runs[len(runs)-1], ctx.Err()
+	if err := a.readJSON(ctx, a.getRunName(run), &run); err == nil || objectstore.IsRequestFailure(err) {
+		return run, err
 	}
-	return run, nil
+	// The content is damaged. An earlier record still shows that the location had the whole history.
+	run = runs[len(runs)-1]
+	for _, earlier := range runs[:len(runs)-1] {
+		if err := a.readJSON(ctx, a.getRunName(earlier), &earlier); objectstore.IsRequestFailure(err) {
+			return run, err
+		} else if err == nil {
+			run.FullHistoryVersion = max(run.FullHistoryVersion, earlier.FullHistoryVersion)
+		}
+	}
+	return run, ctx.Err()
 }
 
 // WriteRun records run, unless a concurrent run has taken its name, and deletes older records.

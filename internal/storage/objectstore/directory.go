@@ -151,6 +151,8 @@ func (b *directoryBucket) ReadObject(ctx context.Context, name string, offset, l
 		defer copyBuffers.Put(buffer)
 		// A section of negative length extends to the end.
 		copiedBytes, err := io.CopyBuffer(&evictingWriter{output: output, descriptor: file.Fd(), offset: offset}, io.NewSectionReader(file, offset, lengthBytes), buffer[:])
+		// A network file system that does not answer also gives EIO, but then fails to open the file.
+		err = MarkUnreadable(err)
 		if copiedBytes >= evictionBytes {
 			host.EvictPages(file.Fd(), 0, offset+copiedBytes)
 		}

@@ -124,7 +124,7 @@ func runGuarded[Result any](ctx context.Context, b *guardedBucket, action, name 
 		completed.err = call.streamErr
 	case ctx.Err() != nil:
 		completed.err = requestError{context.Cause(ctx)}
-	case !errors.Is(completed.err, ErrNotFound) && !errors.Is(completed.err, ErrExists):
+	case !errors.Is(completed.err, ErrNotFound) && !errors.Is(completed.err, ErrExists) && !errors.Is(completed.err, ErrUnreadable):
 		completed.err = requestError{completed.err}
 	}
 	return completed.result, fmt.Errorf("%s %.512q: %w", action, b.description+"/"+name, completed.err)

@@ -29,8 +29,12 @@ func init() {
 		"./tests", "TestRestoreAddsHistoryBeforeASharedArchive", "history_unavailable")
 	register("kept-checkpoint-ignored", "admin/backup/kept_checkpoint.go", "if content == nil {", "if true {",
 		backupPackage, "TestSourceMustContainTheKeptCheckpoint", "An error is expected")
-	register("outage-skips-snapshot", "admin/backup/history_source.go", "return objectstore.IsRequestFailure(err) &&", "return false && objectstore.IsRequestFailure(err) &&",
+	register("outage-skips-snapshot", "admin/backup/error_classes.go", "return objectstore.IsRequestFailure(err) || iofault.IsEnvironmentError(err)", "return false && iofault.IsEnvironmentError(err)",
 		"./tests", "TestRestoreTakesNoOutageForDamage", "Not equal")
+	register("local-failure-is-damage", "admin/backup/error_classes.go", "|| iofault.IsEnvironmentError(err)", "|| false && iofault.IsEnvironmentError(err)",
+		"./tests", "TestFailedLocalWriteIsNoDamageOfTheSource", "ignores the failed write")
+	register("failed-read-repeated", "admin/backup/chunk_copies.go", "if isOutage(cursor.failure) || errors", "if false && errors",
+		backupPackage, "TestFailedReadIsRepeatedOnlyForAFrameThatNothingElseSupplies", "was repeated")
 	register("shares-unknown-attester", "storage/archive/shared_attestations.go", "case err != nil || !checksChunk:\n\t\t\t\t\treturn err", "case err != nil || !checksChunk:\n\t\t\t\t\treturn nil",
 		"./tests", "TestRestoreSharesNoChunkThatALaterMemberAttested", "Not equal")
 	register("shares-damaged-chunk", "storage/archive/shared_attestations.go", "key.lastVersion >= firstRead", "false",
