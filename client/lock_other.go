@@ -15,4 +15,4 @@ func unlockFile(*os.File) error { return nil }
 
 func getInode(os.FileInfo) uint64 { return 0 }
 
-func measureFreeBytes(*os.File) (int64, error) { return 0, errors.ErrUnsupported }
+func isDiskFull(error) bool { return false }

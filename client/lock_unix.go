@@ -3,6 +3,7 @@
 package client
 
 import (
+	"errors"
 	"os"
 	"syscall"
 )
@@ -21,9 +22,6 @@ func getInode(info os.FileInfo) uint64 {
 	return info.Sys().(*syscall.Stat_t).Ino
 }
 
-// measureFreeBytes returns the space that an unprivileged process has on the file system of file.
-func measureFreeBytes(file *os.File) (int64, error) {
-	var usage syscall.Statfs_t
-	err := syscall.Fstatfs(int(file.Fd()), &usage)
-	return int64(usage.Bavail) * int64(usage.Bsize), err //nolint:unconvert // The type of Bsize depends on the platform.
+func isDiskFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }

@@ -271,7 +271,7 @@ func (o *Outbox) runAsSender(ctx context.Context, send func(context.Context) err
 // readPendingResults returns the next batch of entries, as records and as results. Only an abandoned or lost one has an outcome.
 func (o *Outbox) readPendingResults() ([]outboxRecord, []OutboxResult, error) {
 	o.mutex.Lock()
-	records, err := o.log.readPendingEntries()
+	records, err := o.log.readPendingEntries(minCompactedBytes)
 	abandonedSequence := o.log.abandonedSequence
 	o.mutex.Unlock()
 	if err != nil {

@@ -7,27 +7,23 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"syscall"
 )
 
 const (
 	outboxLogName = "outbox.log"
 	// minCompactedBytes of acknowledged records make a log worth rewriting.
 	minCompactedBytes = 1 << 20
-	// An append leaves free entryReserveBytes per pending entry, for its batch and acknowledgement records, and
-	// compactionReserveBytes for the file that replaces an empty log.
-	entryReserveBytes      = 384
-	compactionReserveBytes = 16 << 10
 )
 
 // outboxLog is the append-only file of an outbox. Its memory does not grow with the backlog. It is not safe for concurrent use.
 type outboxLog struct {
-	path             string
-	directory        *os.File // locked
-	directoryInode   uint64
-	file             *os.File
-	syncMarker       *os.File
-	measureFreeBytes func(*os.File) (int64, error)
+	path           string
+	directory      *os.File // locked
+	directoryInode uint64
+	file           *os.File
+	syncMarker     *os.File
+	// writeAt writes to any file of the outbox. Tests replace it to simulate a full disk.
+	writeAt func(file *os.File, content []byte, offset int64) (int, error)
 	// failure is set once the content of the file is unknown, or after closeFiles.
 	failure error
 
@@ -50,7 +46,7 @@ func openOutboxLog(directory string) (*outboxLog, error) {
 	if err == nil {
 		err = createDirectory(directory)
 	}
-	l := &outboxLog{path: filepath.Join(directory, outboxLogName), measureFreeBytes: measureFreeBytes}
+	l := &outboxLog{path: filepath.Join(directory, outboxLogName), writeAt: (*os.File).WriteAt}
 	var info os.FileInfo
 	if err == nil {
 		info, err = os.Stat(directory)
@@ -64,16 +60,28 @@ func openOutboxLog(directory string) (*outboxLog, error) {
 	}
 	if err = lockFile(l.directory); err != nil {
 		err = fmt.Errorf("lock the directory, which another outbox may have open: %w", err)
-	} else if l.syncMarker, err = os.OpenFile(filepath.Join(directory, outboxSyncMarkerName), os.O_RDWR|os.O_CREATE, 0o600); err == nil {
-		if err = l.recoverFile(); errors.Is(err, fs.ErrNotExist) {
-			err = l.createFile()
-		}
+	} else {
+		err = l.retryIfDiskFull(l.openFiles)
 	}
 	if err != nil {
 		_ = l.closeFiles() // The first error is the cause.
 		return nil, err
 	}
 	return l, nil
+}
+
+// openFiles can be repeated after an error.
+func (l *outboxLog) openFiles() (err error) {
+	l.failure = nil
+	if l.syncMarker == nil {
+		if l.syncMarker, err = os.OpenFile(filepath.Join(filepath.Dir(l.path), outboxSyncMarkerName), os.O_RDWR|os.O_CREATE, 0o600); err != nil {
+			return err
+		}
+	}
+	if err = l.recoverFile(); errors.Is(err, fs.ErrNotExist) {
+		return l.createFile()
+	}
+	return err
 }
 
 // createFile starts an empty log, unless the sync marker shows that there was one.
@@ -86,6 +94,7 @@ func (l *outboxLog) createFile() error {
 
 // recoverFile opens and replays the file, and truncates a tail that was never synced.
 func (l *outboxLog) recoverFile() (err error) {
+	_ = l.file.Close() // It is nil, unlinked, or from a failed attempt to open.
 	if l.file, err = os.OpenFile(l.path, os.O_RDWR, 0); err != nil {
 		return err
 	}
@@ -161,8 +170,19 @@ func (l *outboxLog) appendDurably(records ...outboxRecord) error {
 	return l.writeRecords(records, true)
 }
 
-// writeRecords leaves the log unchanged after a failed write or sync. A full disk can cause either.
-func (l *outboxLog) writeRecords(records []outboxRecord, isDurable bool) (err error) {
+// writeRecords tries again on a full disk, with the space of the reserve and of acknowledged records.
+func (l *outboxLog) writeRecords(records []outboxRecord, isDurable bool) error {
+	if err := l.writeRecordsOnce(records, isDurable); !isDiskFull(err) || l.failure != nil {
+		return err
+	}
+	if _, err := l.readPendingEntries(0); err != nil {
+		return err
+	}
+	return l.writeRecordsOnce(records, isDurable)
+}
+
+// writeRecordsOnce leaves the log unchanged after a failed write or sync. A full disk can cause either, and releases the reserve.
+func (l *outboxLog) writeRecordsOnce(records []outboxRecord, isDurable bool) (err error) {
 	if l.failure != nil {
 		return l.failure
 	}
@@ -175,15 +195,15 @@ func (l *outboxLog) writeRecords(records []outboxRecord, isDurable bool) (err er
 	}
 	if len(records) > 0 && records[0].Type == recordEntry {
 		pendingCount := int64(l.lastSequence-l.acknowledgedSequence) + int64(len(records))
-		if neededBytes := int64(len(lines)) + pendingCount*entryReserveBytes + compactionReserveBytes; !l.hasFreeBytes(neededBytes) {
-			return fmt.Errorf("%s: %w: storing and sending the entries needs %d free bytes", l.path, syscall.ENOSPC, neededBytes)
+		if err := l.releaseIfDiskFull(l.allocateReserve(pendingCount, int64(len(lines)))); err != nil {
+			return err
 		}
 	}
-	if _, err := l.file.WriteAt(lines, l.sizeBytes); err != nil {
+	if _, err := l.writeAt(l.file, lines, l.sizeBytes); l.releaseIfDiskFull(err) != nil {
 		return errors.Join(err, l.recordFailure(l.file.Truncate(l.sizeBytes)), l.syncFile())
 	}
 	l.sizeBytes += int64(len(lines))
-	if isDurable && l.syncFile() != nil {
+	if isDurable && l.releaseIfDiskFull(l.syncFile()) != nil {
 		return errors.Join(l.failure, l.file.Truncate(l.sizeBytes-int64(len(lines))), l.file.Sync())
 	}
 	for _, record := range records {
@@ -212,8 +232,8 @@ func (l *outboxLog) recordFailure(err error) error {
 }
 
 // readPendingEntries returns the oldest entries without an acknowledgement, as many as fit one batch.
-// If those are all, it also drops the acknowledged ones from a large file, or on a disk that is filling.
-func (l *outboxLog) readPendingEntries() (entries []outboxRecord, err error) {
+// If those are all, and at least thresholdBytes precede them, it also drops the acknowledged ones from the file.
+func (l *outboxLog) readPendingEntries(thresholdBytes int64) (entries []outboxRecord, err error) {
 	if l.failure != nil {
 		return nil, l.failure
 	}
@@ -235,20 +255,15 @@ func (l *outboxLog) readPendingEntries() (entries []outboxRecord, err error) {
 		}
 	}
 	// The sync marker relies on a higher sequence in each new header.
-	if len(entries) == pendingCount && l.acknowledgedSequence > l.headerSequence && (l.pendingOffset >= minCompactedBytes || !l.hasFreeBytes(l.pendingOffset+compactionReserveBytes)) {
+	if len(entries) == pendingCount && l.acknowledgedSequence > l.headerSequence && l.pendingOffset >= thresholdBytes {
 		return entries, l.compactFile(entries)
 	}
 	return entries, nil
 }
 
-// hasFreeBytes leaves the decision to the write if the file system cannot be queried.
-func (l *outboxLog) hasFreeBytes(neededBytes int64) bool {
-	freeBytes, err := l.measureFreeBytes(l.file)
-	return err != nil || freeBytes >= neededBytes
-}
-
 // compactFile ignores a failure that precedes the rename, such as a full disk, because the log is then unchanged.
 func (l *outboxLog) compactFile(entries []outboxRecord) error {
+	l.releaseReserve()
 	previous, err := l.file.Stat()
 	if err == nil {
 		err = l.rewriteFile(entries)
@@ -278,7 +293,6 @@ func (l *outboxLog) rewriteFile(entries []outboxRecord) (err error) {
 	if err := replaceFile(l.path, l.path+".tmp", content, 0o600); err != nil {
 		return err
 	}
-	_ = l.file.Close() // It is nil or unlinked.
 	return l.recoverFile()
 }
 

@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
 
@@ -18,24 +19,52 @@ func acknowledgeEntries(t *testing.T, outbox *Outbox, count int) {
 	}
 }
 
+func measureUsedBytes(t *testing.T, directory string) (usedBytes int64) {
+	files, err := os.ReadDir(directory)
+	require.NoError(t, err)
+	for _, file := range files {
+		info, err := file.Info()
+		require.NoError(t, err)
+		usedBytes += info.Size()
+	}
+	return usedBytes
+}
+
+// limitVolume fails each write that would take the outbox's directory beyond *volumeBytes. As on a copy-on-write file system, an overwrite needs space too.
+func limitVolume(t *testing.T, outbox *Outbox, volumeBytes *int64) {
+	outbox.log.writeAt = func(file *os.File, content []byte, offset int64) (int, error) {
+		if measureUsedBytes(t, filepath.Dir(outbox.log.path))+int64(len(content)) > *volumeBytes {
+			return 0, syscall.ENOSPC
+		}
+		return file.WriteAt(content, offset)
+	}
+}
+
 func TestOutboxKeepsTheSpaceToSendItsEntries(t *testing.T) {
-	const volumeBytes = 64 << 10
+	volumeBytes := int64(64 << 10)
 	c, _ := newOutboxClient(t)
 	outbox := openTestOutbox(t, c, t.TempDir())
-	outbox.log.measureFreeBytes = func(*os.File) (int64, error) { return volumeBytes - outbox.log.sizeBytes, nil }
+	limitVolume(t, outbox, &volumeBytes)
 	// The second round needs the space of the first.
 	for range 2 {
 		var err error
-		for err == nil && outbox.log.sizeBytes < volumeBytes {
+		for err == nil {
 			_, err = outbox.Append(newTestEntry("scan", 100))
 		}
 		require.ErrorIs(t, err, syscall.ENOSPC)
 		require.Greater(t, outbox.GetStatus().PendingCount, maxOutboxBatchEntries)
-		for outbox.GetStatus().PendingCount > 0 {
-			acknowledgeEntries(t, outbox, 1)
-			require.LessOrEqual(t, outbox.log.sizeBytes, int64(volumeBytes))
-		}
+		acknowledgeEntries(t, outbox, outbox.GetStatus().PendingCount)
 	}
+}
+
+func TestOutboxSendsAfterAnotherProgramFillsTheDisk(t *testing.T) {
+	c, _ := newOutboxClient(t)
+	directory := t.TempDir()
+	outbox := openTestOutbox(t, c, directory)
+	appendTestEntries(t, outbox, slices.Repeat([]OutboxEntry{newTestEntry("scan", 100)}, 100)...)
+	volumeBytes := measureUsedBytes(t, directory)
+	limitVolume(t, outbox, &volumeBytes)
+	acknowledgeEntries(t, outbox, 100)
 }
 
 func TestOutboxWorksAfterAFailedCompaction(t *testing.T) {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"fmt"
 	"io"
 )
@@ -17,8 +18,10 @@ const (
 func (l *outboxLog) writeSyncMarker() {
 	record := outboxRecord{Type: recordSync, Sequence: l.headerSequence, SyncedBytes: l.syncedBytes}
 	if line, err := record.appendLine(nil); err == nil {
-		_, _ = l.syncMarker.WriteAt(line, 0)
-		_ = l.syncMarker.Sync()
+		_ = l.retryIfDiskFull(func() error {
+			_, err := l.writeAt(l.syncMarker, line, 0)
+			return errors.Join(err, l.syncMarker.Sync())
+		})
 	}
 }
 

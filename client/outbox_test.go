@@ -149,7 +149,7 @@ func TestOutboxSyncsAnAbandonmentBeforeItsResult(t *testing.T) {
 	appendTestEntries(t, outbox, newTestEntry("1", 1))
 	require.ErrorIs(t, outbox.AbandonEntry(t.Context(), 1, func(OutboxResult) error { return errHandler }), errHandler)
 	require.Equal(t, outbox.log.sizeBytes, outbox.log.syncedBytes)
-	entries, err := outbox.log.readPendingEntries()
+	entries, err := outbox.log.readPendingEntries(minCompactedBytes)
 	require.NoError(t, errors.Join(err, outbox.log.rewriteFile(entries), outbox.Close()))
 
 	require.ErrorIs(t, openTestOutbox(t, c, directory).Flush(t.Context(), func(result OutboxResult) error {

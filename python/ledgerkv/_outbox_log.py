@@ -3,10 +3,8 @@
 from __future__ import annotations
 
 import contextlib
-import errno
 import json
 import os
-import shutil
 import weakref
 import zlib
 from collections.abc import Iterator, Sequence
@@ -16,6 +14,7 @@ from ._codec import DECODING_ERRORS, JsonObject, encode_json
 from ._errors import LedgerError
 from ._files import create_directory, lock_file, replace_file, sync_file, unlock_file
 from ._outbox_identity import MAX_BATCH_ENTRIES, generate_identity
+from ._outbox_reserve import SpaceReserve, is_disk_full
 
 FORMAT_VERSION = 2
 MAX_RECORD_BYTES = 16 << 20
@@ -24,10 +23,6 @@ RECORD_START = b' {"type":"'
 MAX_BATCH_BYTES = 1 << 20
 # This many bytes of acknowledged records make a log worth rewriting.
 MIN_COMPACTED_BYTES = 1 << 20
-# An append leaves free ENTRY_RESERVE_BYTES per pending entry, for its batch and acknowledgement records, and
-# COMPACTION_RESERVE_BYTES for the file that replaces an empty log.
-ENTRY_RESERVE_BYTES = 384
-COMPACTION_RESERVE_BYTES = 16 << 10
 # The first line of this file states how much of the log was synced. Nothing follows the log's
 # last append, so without the marker its damage would equal a write that a power loss interrupted.
 SYNC_MARKER_NAME = "outbox.synced"
@@ -64,6 +59,7 @@ class OutboxLog:
         # The newest batch record.
         self.batch: JsonObject | None = None
         self._path = directory / "outbox.log"
+        self._reserve = SpaceReserve(directory)
         self._size_bytes = self._synced_bytes = 0
         # No pending entry precedes this offset.
         self._pending_offset = 0
@@ -80,16 +76,20 @@ class OutboxLog:
                 lock_file(self._directory_descriptor)
             except BlockingIOError as error:
                 raise OutboxFileError(f"cannot lock {directory}, which another outbox has open") from error
-            self._marker_descriptor = os.open(directory / SYNC_MARKER_NAME, os.O_RDWR | os.O_CREAT, 0o600)
-            try:
-                self._recover_file()
-            except FileNotFoundError:
-                if not self._is_loss_accepted():
-                    raise OutboxFileError(f"{self._path} is missing, but {SYNC_MARKER_NAME} shows that it existed; to discard its entries, delete that file too") from None
-                self._rewrite_file([])
+            self._reserve.retry_if_full(self._open_files)
         except BaseException:
             self.close_files()
             raise
+
+    def _open_files(self) -> None:
+        if self._marker_descriptor < 0:
+            self._marker_descriptor = os.open(self._path.with_name(SYNC_MARKER_NAME), os.O_RDWR | os.O_CREAT, 0o600)
+        try:
+            self._recover_file()
+        except FileNotFoundError:
+            if not self._is_loss_accepted():
+                raise OutboxFileError(f"{self._path} is missing, but {SYNC_MARKER_NAME} shows that it existed; to discard its entries, delete that file too") from None
+            self._rewrite_file([])
 
     def close_files(self) -> None:
         if not self._is_closed:
@@ -112,19 +112,29 @@ class OutboxLog:
                     os.close(descriptor)
 
     def append_records(self, records: Sequence[JsonObject], is_durable: bool) -> None:
-        """After a failed write or sync the log is unchanged. A full disk can cause either."""
+        """On a full disk, tries again with the space of the reserve and of acknowledged records."""
+        try:
+            self._write_records(records, is_durable)
+        except OSError as error:
+            if not is_disk_full(error) or not self._is_consistent:
+                raise
+            self.read_pending_entries(min_compacted_bytes=0)
+            self._write_records(records, is_durable)
+
+    def _write_records(self, records: Sequence[JsonObject], is_durable: bool) -> None:
+        """After a failed write or sync the log is unchanged. A full disk can cause either, and releases the reserve."""
         lines = bytearray()
         for record in records:
             lines += encode_record(record, self._size_bytes - self._synced_bytes + len(lines))
         if records and records[0]["type"] == "entry":
             self._check_usable()
-            pending_count = self.last_sequence - self.acknowledged_sequence + len(records)
-            if not self._has_free_bytes(needed_bytes := len(lines) + pending_count * ENTRY_RESERVE_BYTES + COMPACTION_RESERVE_BYTES):
-                raise OSError(errno.ENOSPC, f"storing and sending the entries needs {needed_bytes} bytes of free space", str(self._path))
+            with self._reserve.release_if_full():
+                self._reserve.allocate_space(self.last_sequence - self.acknowledged_sequence + len(records), self._size_bytes, len(lines))
         write_error, previous_size_bytes = None, self._size_bytes
         with self._guard_change():
             try:
-                self._write_bytes(bytes(lines), previous_size_bytes)
+                with self._reserve.release_if_full():
+                    self._write_bytes(bytes(lines), previous_size_bytes)
             except OSError as error:
                 write_error = error
                 os.ftruncate(self._descriptor, previous_size_bytes)
@@ -132,7 +142,8 @@ class OutboxLog:
                 self._size_bytes += len(lines)
             try:
                 if is_durable or write_error:
-                    self._sync_log()
+                    with self._reserve.release_if_full():
+                        self._sync_log()
             except OSError:
                 os.ftruncate(self._descriptor, previous_size_bytes)
                 sync_file(self._descriptor)
@@ -147,8 +158,8 @@ class OutboxLog:
         while written_bytes < len(content):
             written_bytes += os.pwrite(self._descriptor, content[written_bytes:], offset + written_bytes)
 
-    def read_pending_entries(self) -> list[JsonObject]:
-        """Returns the oldest entries without an acknowledgement, as many as fit one batch. If those are all, it also compacts a large file, or one on a disk that is filling."""
+    def read_pending_entries(self, min_compacted_bytes: int = MIN_COMPACTED_BYTES) -> list[JsonObject]:
+        """Returns the oldest entries without an acknowledgement, as many as fit one batch. If those are all, and min_compacted_bytes precede them, it also compacts the file."""
         self._check_usable()
         entries: list[JsonObject] = []
         pending_count, content_bytes = self.last_sequence - self.acknowledged_sequence, 0
@@ -167,21 +178,14 @@ class OutboxLog:
                 elif not entries:
                     self._pending_offset += len(line)
         # The sync marker relies on a higher sequence in each new header.
-        if len(entries) == pending_count and self.acknowledged_sequence > self._header_sequence:
-            if self._pending_offset >= MIN_COMPACTED_BYTES or not self._has_free_bytes(self._pending_offset + COMPACTION_RESERVE_BYTES):
-                self._compact_file(entries)
+        if len(entries) == pending_count and self.acknowledged_sequence > self._header_sequence and self._pending_offset >= min_compacted_bytes:
+            self._compact_file(entries)
         return entries
-
-    def _has_free_bytes(self, needed_bytes: int) -> bool:
-        """Leaves the decision to the write if the file system cannot be queried."""
-        try:
-            return shutil.disk_usage(self._path).free >= needed_bytes
-        except OSError:
-            return True
 
     def _compact_file(self, entries: Sequence[JsonObject]) -> None:
         """Ignores a failure that precedes the rename, such as a full disk, because the log is then unchanged."""
         previous = os.fstat(self._descriptor)
+        self._reserve.release_space()
         with self._guard_change():
             try:
                 self._rewrite_file(entries)
@@ -208,8 +212,11 @@ class OutboxLog:
         self._synced_bytes = self._size_bytes
         # The marker is synced too, so that a power loss cannot hide later damage. The records are durable by now, so a failure here must not report them as lost.
         with contextlib.suppress(OSError):
-            os.pwrite(self._marker_descriptor, encode_record({"type": "sync", "sequence": self._header_sequence, "synced_bytes": self._synced_bytes}, 0), 0)
-            sync_file(self._marker_descriptor)
+            self._reserve.retry_if_full(self._write_sync_marker)
+
+    def _write_sync_marker(self) -> None:
+        os.pwrite(self._marker_descriptor, encode_record({"type": "sync", "sequence": self._header_sequence, "synced_bytes": self._synced_bytes}, 0), 0)
+        sync_file(self._marker_descriptor)
 
     def _check_synced_records(self) -> int:
         """Returns the size through which the log is known to be synced."""

@@ -1,8 +1,10 @@
 """Tests of an outbox on a small disk, and of its lock."""
 
+import errno
 import os
 import tempfile
 import unittest
+from contextlib import AbstractContextManager
 from pathlib import Path
 from unittest import mock
 
@@ -25,19 +27,38 @@ class OutboxSpaceTest(unittest.TestCase):
         self.client = Client(Credentials(["http://127.0.0.1:1"]), discover_members=False)
         self.addCleanup(self.client.close)
 
-    def test_space_to_send_the_entries_is_kept(self) -> None:
-        def measure_free_bytes(_: object = None) -> int:
-            return VOLUME_BYTES - (self.directory / "outbox.log").stat().st_size
+    def measure_used_bytes(self) -> int:
+        return sum(path.stat().st_size for path in self.directory.iterdir())
 
-        with Outbox(self.client, self.directory) as outbox, mock.patch("shutil.disk_usage", lambda _: mock.Mock(free=measure_free_bytes())):
+    def limit_volume(self, volume_bytes: int) -> AbstractContextManager[object]:
+        """As on a copy-on-write file system, an overwrite needs space too."""
+        write_at_offset = os.pwrite
+
+        def write_within_limit(descriptor: int, content: bytes, offset: int) -> int:
+            if self.measure_used_bytes() + len(content) > volume_bytes:
+                raise OSError(errno.ENOSPC, "no space")
+            return write_at_offset(descriptor, content, offset)
+
+        return mock.patch("os.pwrite", write_within_limit)
+
+    def test_space_to_send_the_entries_is_kept(self) -> None:
+        with Outbox(self.client, self.directory) as outbox, self.limit_volume(VOLUME_BYTES):
             for _ in range(2):  # The second round needs the space of the first.
                 with self.assertRaisesRegex(OSError, "space"):
-                    while measure_free_bytes() > 0:
+                    while True:
                         outbox.append_transaction(Transaction([Put("key", bytes(100))]))
                 self.assertGreater(outbox.get_status().pending_count, 32)
                 while outbox.get_status().pending_count:
                     acknowledge_entry(outbox)
-                    self.assertGreaterEqual(measure_free_bytes(), 0)
+
+    def test_outbox_opens_and_sends_after_another_program_fills_the_disk(self) -> None:
+        with Outbox(self.client, self.directory) as outbox:
+            for _ in range(100):
+                outbox.append_transaction(Transaction([Put("key", bytes(100))]))
+            acknowledge_entry(outbox)  # Opening writes the acknowledgement again.
+        with self.limit_volume(self.measure_used_bytes()), Outbox(self.client, self.directory) as outbox:
+            for _ in range(99):
+                acknowledge_entry(outbox)
 
     def test_failed_compaction_changes_nothing(self) -> None:
         with Outbox(self.client, self.directory) as outbox:

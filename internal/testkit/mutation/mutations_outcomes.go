@@ -53,6 +53,8 @@ func init() {
 		"client/attempt.go", "case unknownAdditionPattern.MatchString(b.Error.Message):", "case false:")
 	register("entry-overtakes-addition", "./client", "TestNoEntryFollowsAnAdditionToRelease010", "should not contain",
 		"client/stream.go", "previous.hasAddition && !supportsAdditions", "false && supportsAdditions")
+	register("outbox-reserves-no-space", "./client", "TestOutboxSendsAfterAnotherProgramFillsTheDisk", "no space left on device",
+		"client/outbox_reserve.go", "err == nil && sizeBytes < neededBytes", "false && sizeBytes < neededBytes")
 	register("truncated-outbox-opens", "./client", "TestOutboxReportsMissingRecords", "a truncated log",
 		"client/outbox_sync_marker.go", " || syncedBytes > l.sizeBytes", "")
 	register("truncated-request-is-refused", httpapi, "TestTruncatedRequestIsNotRefused", "should not contain",
