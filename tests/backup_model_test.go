@@ -81,6 +81,8 @@ type backupModel struct {
 	backedUp modelHistory
 	// isArchiveDamaged is set once pruned records may be unavailable.
 	isArchiveDamaged bool
+	// mayLackHistory is set from damage to location until a backup without --skip-history has repaired it.
+	mayLackHistory bool
 	// highestTerm is that of any ledger so far, also an abandoned one.
 	highestTerm ledger.Term
 	// hasExtendedSteps adds repeated restores, restores during a backup and --skip-history, which change the sequence of a seed.
@@ -173,8 +175,16 @@ func (m *backupModel) tryCommand(ctx context.Context, arguments ...string) ([]by
 	return output, nil
 }
 
+// addConsentFlag lets a restore give up earlier records only while the damage of the location is unrepaired.
+func (m *backupModel) addConsentFlag(arguments []string) []string {
+	if m.mayLackHistory && arguments[0] == "restore" && arguments[1] == m.location && !slices.Contains(arguments, "--skip-history") {
+		return append(arguments, "--accept-missing-history")
+	}
+	return arguments
+}
+
 func (m *backupModel) tryDryRun(arguments ...string) (kept backup.NewLedger, _ error) {
-	output, err := m.tryCommand(m.ctx, listDryRunArguments(m.t, m.cluster, append(arguments, "--json")...)...)
+	output, err := m.tryCommand(m.ctx, listDryRunArguments(m.t, m.cluster, append(m.addConsentFlag(arguments), "--json")...)...)
 	if err == nil {
 		require.NoError(m.t, json.Unmarshal(output, &kept))
 	}
@@ -218,7 +228,7 @@ func (m *backupModel) backUp() {
 		m.location, m.backedUp = m.t.TempDir(), nil
 		return
 	}
-	m.backedUp = slices.Clone(m.history)
+	m.backedUp, m.mayLackHistory = slices.Clone(m.history), m.mayLackHistory && slices.Contains(arguments, "--skip-history")
 	m.requireRestorable(m.history)
 	if !slices.Contains(arguments, "--skip-history") {
 		runCommand(m.ctx, m.t, "audit", "verify", "--archive", m.location, "--trust", m.cluster.TrustPath)
@@ -247,6 +257,7 @@ func (m *backupModel) damageBackup() {
 	})
 	m.damageFiles(paths, 1+m.random.IntN(4))
 	_ = m.tryLastBackup()
+	m.mayLackHistory = true
 	if m.random.IntN(2) == 0 {
 		m.writeKeys()
 	}
@@ -447,7 +458,7 @@ func (m *backupModel) recoverCluster() {
 
 func (m *backupModel) replaceCluster(command []string) {
 	forEachNode(m.t, m.cluster.Nodes, (*localcluster.Node).Kill)
-	m.startCluster(append(command, "--trust", m.cluster.TrustPath)...)
+	m.startCluster(append(m.addConsentFlag(command), "--trust", m.cluster.TrustPath)...)
 	require.Greater(m.t, m.loadGenesis().Parent.FirstTerm, m.highestTerm, "the new ledger may issue a transaction ID again")
 	m.requireNoPartialParent()
 	m.backedUp, m.isArchiveDamaged = nil, false
