@@ -119,7 +119,9 @@ func (r *recovery) listSources(ctx context.Context) (err error) {
 	}
 	r.stored = make([]*storedLedger, len(r.HistoryBuckets))
 	for index := 0; index < len(r.stored) && err == nil; index++ {
-		r.stored[index], err = listStoredLedger(ctx, r.HistoryBuckets[index], r.Genesis)
+		if r.stored[index], err = listStoredLedger(ctx, r.HistoryBuckets[index], r.Genesis); err == nil && len(r.stored[index].copies) == 0 {
+			err = r.checkEmptyHistory(ctx, index)
+		}
 	}
 	if err == nil && r.parent.archiveBucket != nil {
 		// The new nodes create the directory of a new archive. Any other may hold records that the survivors lack.
@@ -132,6 +134,16 @@ func (r *recovery) listSources(ctx context.Context) (err error) {
 		}
 	}
 	return err
+}
+
+// checkEmptyHistory requires that HistoryBuckets[index] was written for the ledger or an ancestor. An unmounted directory or a wrong prefix lists nothing.
+func (r *recovery) checkEmptyHistory(ctx context.Context, index int) error {
+	for ancestor := r.Genesis; ancestor != nil; ancestor = ancestor.GetContinuedGenesis() {
+		if objects, err := r.HistoryBuckets[index].ListObjects(ctx, ancestor.LedgerID, "", 1); err != nil || len(objects) > 0 {
+			return err
+		}
+	}
+	return fmt.Errorf("location %d of --history holds no object of ledger %s; check its path and its mount, or omit it", index+1, r.Genesis.LedgerID)
 }
 
 // preferCopiesOf sets r.copies, with the chunks of candidates[preferredIndex] first.

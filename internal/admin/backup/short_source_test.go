@@ -206,3 +206,10 @@ func TestRecoverNeedsConsentToEndBeforeItsHistory(t *testing.T) {
 		require.Equal(t, earlier.getLastVersion(), result.Parent.TransactionID.Version)
 	}
 }
+
+func TestRecoverRefusesAHistoryLocationWithoutTheLedger(t *testing.T) {
+	source := newTestLedger(t).extendLedger(2, 'a')
+	options := RecoverOptions{Target: Target{HistoryBuckets: []objectstore.Bucket{openTestBucket(t, t.TempDir())}}}
+	_, err := source.runRecover(options, source.buildChunks(damageVersions()))
+	require.ErrorContains(t, err, "holds no object of ledger")
+}

@@ -125,6 +125,9 @@ func (b *s3Bucket) requestSize(ctx context.Context, name string) (int64, error) 
 	return info.Size, translateS3Error(err)
 }
 
+// probeName is requested to confirm an empty listing. No object has it.
+const probeName = ".probe"
+
 func (b *s3Bucket) ListObjects(ctx context.Context, directory, startAfter string, limit int) (objects []Object, err error) {
 	keyPrefix := strings.TrimPrefix(b.prefix+"/", "/")
 	options := minio.ListObjectsOptions{Prefix: keyPrefix + strings.TrimPrefix(directory+"/", "/"), Recursive: true, MaxKeys: min(limit, listPageObjects)}
@@ -149,7 +152,14 @@ func (b *s3Bucket) ListObjects(ctx context.Context, directory, startAfter string
 		}
 	}
 	// The iterator ends silently when ctx does.
-	return objects, ctx.Err()
+	if len(objects) > 0 || ctx.Err() != nil {
+		return objects, ctx.Err()
+	}
+	// A server whose metadata service is down may list no object with status 200, but fails a GET.
+	if err := b.ReadObject(ctx, path.Join(directory, probeName), 0, 1, io.Discard); err != nil && !errors.Is(err, ErrNotFound) {
+		return nil, fmt.Errorf("confirm the empty listing: %w", err)
+	}
+	return nil, nil
 }
 
 func (b *s3Bucket) DeleteObject(ctx context.Context, name string) error {

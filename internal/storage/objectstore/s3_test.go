@@ -86,6 +86,21 @@ func TestS3ListingMustBeOrdered(t *testing.T) {
 	require.ErrorContains(t, err, `lists "d/2" after "d/3"`)
 }
 
+func TestS3EmptyListingOfAFailingServerIsAnOutage(t *testing.T) {
+	for statusCode, code := range map[int]string{404: "NoSuchKey", 500: "InternalError"} {
+		bucket, _ := openMockBucket(t, objectstore.Options{}, func(writer http.ResponseWriter, request *http.Request) {
+			if request.URL.Query().Has("list-type") {
+				respondWith(200, "<ListBucketResult></ListBucketResult>")(writer, request)
+			} else {
+				respondWith(statusCode, "<Error><Code>"+code+"</Code></Error>")(writer, request)
+			}
+		})
+		objects, err := bucket.ListObjects(t.Context(), "d", "", 2)
+		require.Empty(t, objects)
+		require.Equal(t, statusCode == 500, objectstore.IsRequestFailure(err), "status %d gives %v", statusCode, err)
+	}
+}
+
 func TestS3RedirectNamesRegion(t *testing.T) {
 	bucket, _ := openMockBucket(t, objectstore.Options{}, func(writer http.ResponseWriter, _ *http.Request) {
 		writer.Header().Set("X-Amz-Bucket-Region", "eu-west-1")
