@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/storage/archive"
@@ -62,34 +63,45 @@ func (c *copier) upgradeDestination(ctx context.Context) error {
 	if isUpgraded, err := c.destination.IsUpgraded(ctx); err != nil || isUpgraded {
 		return err
 	}
-	if c.listing.getLastVersion() != 0 && !c.options.UpgradeLocation && !c.hasRunAfterUpgrade(ctx) {
-		return errors.New("the cluster is at cluster version 2, and this run would keep release 0.1.0 from restoring or continuing the backups in the location; " +
-			"back up to a new location, or give that up with --upgrade-location")
+	if c.listing.getLastVersion() != 0 && !c.options.UpgradeLocation {
+		if isContinued, err := c.hasRunAfterUpgrade(ctx); err != nil {
+			return err
+		} else if !isContinued {
+			return errors.New("the cluster is at cluster version 2, and this run would keep release 0.1.0 from restoring or continuing the backups in the location; " +
+				"back up to a new location, or give that up with --upgrade-location")
+		}
 	}
 	return c.destination.MarkUpgraded(ctx)
 }
 
-// hasRunAfterUpgrade recognizes a location that an earlier build continued after the finalize step, without a marker:
-// it has the upgrade record, and ends with a run record, which release 0.1.0 does not write. An unreadable location needs consent.
-func (c *copier) hasRunAfterUpgrade(ctx context.Context) bool {
-	if c.listing.lastRun.LastVersion < c.listing.getLastVersion() {
-		return false
-	}
+// hasRunAfterUpgrade recognizes a location that an earlier build continued after the finalize step, without a marker. Release 0.1.0
+// writes neither a snapshot of cluster version 2, nor a run record that covers the upgrade record. A damaged object shows nothing.
+func (c *copier) hasRunAfterUpgrade(ctx context.Context) (isFound bool, _ error) {
 	stored, err := listStoredLedger(ctx, c.options.Bucket, c.plan.Genesis)
 	if err != nil {
-		return false
+		return false, err
 	}
-	isFound := false
-	for first := stored.findStart(math.MaxUint64); first != 0 && err == nil && !isFound; first = stored.findStart(first - 1) {
-		var header ledger.ChunkHeader
-		if header, err = stored.findHeader(ctx, first); err == nil {
-			_, err = stored.readChunk(ctx, &header, math.MaxUint64, func(frame []byte, _ *ledger.ChunkHeader) error {
+	for _, version := range slices.Backward(stored.snapshotVersions) {
+		clusterVersion, err := stored.archive.ReadSnapshotClusterVersion(ctx, version, c.plan.Genesis)
+		if clusterVersion >= ledger.ClusterVersion2 || err != nil && !isChunkLost(err) {
+			return err == nil, err
+		} else if err == nil {
+			break
+		}
+	}
+	for first := stored.findStart(stored.completedVersion); first != 0 && !isFound; first = stored.findStart(first - 1) {
+		header, err := stored.findHeader(ctx, first)
+		if err == nil {
+			_, err = stored.readChunk(ctx, &header, stored.completedVersion, func(frame []byte, _ *ledger.ChunkHeader) error {
 				isFound = isFound || getRecordKind(frame) == ledger.KindUpgrade
 				return nil
 			})
 		}
+		if err != nil && !isChunkLost(err) {
+			return false, err
+		}
 	}
-	return isFound
+	return isFound, nil
 }
 
 func (c *copier) listDestination(ctx context.Context) (err error) {

@@ -138,7 +138,20 @@ func TestLocationWithARunAfterTheUpgradeNeedsNoConsent(t *testing.T) {
 		c := &copier{options: Options{Bucket: openTestBucket(t, location.directory)}, plan: archive.NewBackupPlan(location.genesis, "lease")}
 		c.destination.Archive = archive.New(c.options.Bucket, location.genesis.LedgerID)
 		require.NoError(t, c.listDestination(t.Context()))
-		require.Equal(t, testCase.expected, c.hasRunAfterUpgrade(t.Context()), description)
+		requireExpected := func() {
+			actual, err := c.hasRunAfterUpgrade(t.Context())
+			require.NoError(t, err)
+			require.Equal(t, testCase.expected, actual, description)
+		}
+		requireExpected()
+
+		// A later run stores the upgrade record and more, and is interrupted before its run record.
+		earlierRunCount := len(location.listPaths("runs/*"))
+		_, err := after.extendLedger(1, 'c').runBackup(c.options.Bucket)
+		require.NoError(t, err)
+		require.NoError(t, os.Remove(location.listPaths("runs/*")[earlierRunCount]))
+		require.NoError(t, c.listDestination(t.Context()))
+		requireExpected()
 	}
 }
 

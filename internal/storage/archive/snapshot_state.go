@@ -33,15 +33,20 @@ func (a *Archive) VerifySnapshotState(ctx context.Context, stored Snapshot, gene
 	return nil
 }
 
-// hashSnapshot reads the rows of stored from the bucket as a restore would, without
-// local files. It fails with ErrDamaged if the files do not form that snapshot.
-func (a *Archive) hashSnapshot(ctx context.Context, stored Snapshot, genesis *ledger.Genesis, throttle pacing.Throttle) (statement ledger.StateStatement, err error) {
-	mounted, err := a.mountSnapshot(ctx, stored)
-	var reader *store.StateReader
+// ReadSnapshotClusterVersion returns the cluster version in the files of the snapshot of version. It authenticates nothing.
+func (a *Archive) ReadSnapshotClusterVersion(ctx context.Context, version ledger.Version, genesis *ledger.Genesis) (clusterVersion ledger.ClusterVersion, _ error) {
+	stored, err := a.ReadSnapshot(ctx, version)
 	if err == nil {
-		reader, err = store.OpenSnapshot(store.Options{FS: mounted, Genesis: genesis}, mountDirectory, stored.GetVersion())
+		err = a.readSnapshotState(ctx, stored, genesis, func(reader *store.StateReader) error {
+			clusterVersion = reader.GetClusterVersion()
+			return nil
+		})
 	}
-	if err == nil {
+	return clusterVersion, err
+}
+
+func (a *Archive) hashSnapshot(ctx context.Context, stored Snapshot, genesis *ledger.Genesis, throttle pacing.Throttle) (statement ledger.StateStatement, _ error) {
+	err := a.readSnapshotState(ctx, stored, genesis, func(reader *store.StateReader) (err error) {
 		statement, err = reader.ComputeStatement(func(bytes int) error {
 			if throttle == nil {
 				return ctx.Err()
@@ -52,14 +57,28 @@ func (a *Archive) hashSnapshot(ctx context.Context, stored Snapshot, genesis *le
 			// The voters' statement also authenticates rows that differ from the digest.
 			statement, _, err = store.CutDigestMismatch(statement, err)
 		}
-		err = errors.Join(err, reader.Close())
+		return err
+	})
+	return statement, err
+}
+
+// readSnapshotState lets read take the rows of stored from the bucket as a restore would, without
+// local files. It fails with ErrDamaged if the files do not form that snapshot.
+func (a *Archive) readSnapshotState(ctx context.Context, stored Snapshot, genesis *ledger.Genesis, read func(*store.StateReader) error) error {
+	mounted, err := a.mountSnapshot(ctx, stored)
+	var reader *store.StateReader
+	if err == nil {
+		reader, err = store.OpenSnapshot(store.Options{FS: mounted, Genesis: genesis}, mountDirectory, stored.GetVersion())
+	}
+	if err == nil {
+		err = errors.Join(read(reader), reader.Close())
 	}
 	if failure := mounted.requestFailure.Load(); failure != nil {
-		return statement, *failure
+		return *failure
 	} else if err != nil && ctx.Err() == nil {
-		return statement, fmt.Errorf("%w: read the snapshot of version %d: %w", ErrDamaged, stored.GetVersion(), err)
+		return fmt.Errorf("%w: read the snapshot of version %d: %w", ErrDamaged, stored.GetVersion(), err)
 	}
-	return statement, ctx.Err()
+	return ctx.Err()
 }
 
 // snapshotFS shows the objects of a snapshot as files. The embedded FS has an empty file for each.

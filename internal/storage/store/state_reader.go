@@ -31,6 +31,11 @@ type StateReader struct {
 	cursorPath string
 }
 
+// GetClusterVersion returns the cluster version of the flush point.
+func (r *StateReader) GetClusterVersion() ledger.ClusterVersion {
+	return r.point.ClusterVersion
+}
+
 // Close releases the files of r.
 func (r *StateReader) Close() error {
 	if r.view != nil {
