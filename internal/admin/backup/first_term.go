@@ -1,6 +1,8 @@
 package backup
 
 import (
+	"context"
+	"os"
 	"time"
 
 	"hubbard.example/ledgerkv/ledger"
@@ -33,4 +35,30 @@ func selectFirstTerm(highestTerm ledger.Term, newestTime ledger.Timestamp, now t
 	}
 	// This clock is behind, or that of an earlier restore was ahead.
 	return highestTerm + termMargin + clockTerm%clockTermModulus
+}
+
+// limitNewestTime lowers p.newestTime to the time at which the sources were last written. A record from a clock that was ahead
+// keeps all later record times in the future, and would make a correct clock look behind. It reads nothing unless now is behind.
+func (p *parentState) limitNewestTime(ctx context.Context, now time.Time) error {
+	if now.UnixMicro() >= int64(p.newestTime) {
+		return nil
+	}
+	var writeMicroseconds int64
+	for _, stored := range p.locations {
+		writeTime, err := stored.archive.ReadLastWriteTime(ctx)
+		if err != nil {
+			return err
+		}
+		writeMicroseconds = max(writeMicroseconds, writeTime.UnixMicro())
+	}
+	for _, path := range p.lastChunkPaths {
+		// A chunk that cannot be inspected has supplied no record.
+		if info, err := os.Stat(path); err == nil {
+			writeMicroseconds = max(writeMicroseconds, info.ModTime().UnixMicro())
+		}
+	}
+	if writeMicroseconds > 0 {
+		p.newestTime = min(p.newestTime, ledger.Timestamp(writeMicroseconds))
+	}
+	return nil
 }

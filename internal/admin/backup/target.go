@@ -82,7 +82,9 @@ type parentState struct {
 	buckets           []objectstore.Bucket
 	// locations are the listings of the backups and archives from which the state was built.
 	locations []*storedLedger
-	warnings  []string
+	// lastChunkPaths holds the last chunk of each survivor.
+	lastChunkPaths []string
+	warnings       []string
 }
 
 func (p *parentState) addWarning(format string, arguments ...any) {
@@ -122,7 +124,7 @@ func (t Target) createLedger(ctx context.Context, genesis *ledger.Genesis, load 
 	if err := load(parent, directory); err != nil {
 		return nil, err
 	}
-	result, err := parent.describeState(genesis)
+	result, err := parent.describeState(ctx, genesis)
 	if err != nil {
 		return nil, err
 	}
@@ -182,12 +184,15 @@ func getStagedDataPath(directory string) string {
 	return filepath.Join(directory, scratchName, datadir.DefaultName)
 }
 
-func (p *parentState) describeState(genesis *ledger.Genesis) (*NewLedger, error) {
+func (p *parentState) describeState(ctx context.Context, genesis *ledger.Genesis) (*NewLedger, error) {
 	if err := p.applyPending(); err != nil {
 		return nil, err
 	}
 	position := p.store.GetPosition()
 	p.highestTerm, p.newestTime = max(p.highestTerm, position.Log.Term), max(p.newestTime, position.Time)
+	if err := p.limitNewestTime(ctx, time.Now()); err != nil {
+		return nil, err
+	}
 	if genesis.Parent != nil {
 		p.highestTerm = max(p.highestTerm, genesis.Parent.FirstTerm)
 	}

@@ -52,10 +52,25 @@ func TestRestoreTakesItsTermFromKeptAndDiscardedRecords(t *testing.T) {
 	source := newTestLedger(t).extendLedger(1, 'a')
 	source.recordTime = ledger.Timestamp(time.Now().AddDate(1, 0, 0).UnixMicro())
 	location := newTestLocation(source.extendLedger(1, 'b'))
+	// The storage agrees with the records, so this host's clock is behind.
+	require.NoError(t, os.Chtimes(location.listPaths("tails/*")[0], time.Time{}, time.UnixMicro(int64(source.recordTime)).Add(time.Minute)))
 	for _, version := range []ledger.Version{0, 5} {
 		result, err := location.runRestore(location.directory, version)
 		require.NoError(t, err)
 		require.GreaterOrEqual(t, result.Parent.FirstTerm, ledger.Term(source.recordTime/microsecondsPerTerm), "the term precedes the newest record")
+	}
+}
+
+func TestRecordFromAClockThatWasAheadLeavesTheTermToTheClock(t *testing.T) {
+	source := newTestLedger(t)
+	source.recordTime = ledger.Timestamp(time.Now().AddDate(1, 0, 0).UnixMicro())
+	location := newTestLocation(source.extendLedger(1, 'a'))
+	restored, err := location.runRestore(location.directory, 0)
+	require.NoError(t, err)
+	recovered, err := location.runRecover(RecoverOptions{}, location.chunks)
+	require.NoError(t, err)
+	for _, created := range []*NewLedger{restored.NewLedger, recovered.NewLedger} {
+		require.Less(t, created.Parent.FirstTerm, selectFirstTerm(7, 0, time.Now().Add(time.Minute)), "a later restore has a lower term")
 	}
 }
 
