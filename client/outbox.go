@@ -116,7 +116,7 @@ func (o *Outbox) Append(entries ...OutboxEntry) (lastSequence uint64, err error)
 	for index := range records {
 		previousSequence := o.log.lastSequence + uint64(index)
 		identity = identity.generateSuccessor(o.clientID, o.log.directoryInode, previousSequence > o.log.acknowledgedSequence)
-		identity.LedgerTag = ledgerTag
+		identity.LedgerTag, identity.OriginChangeTime = ledgerTag, o.log.originChangeTime
 		records[index].Sequence, records[index].Identity = previousSequence+1, identity
 	}
 	if err := o.log.appendDurably(records...); err != nil {

@@ -24,8 +24,9 @@ type entryIdentity struct {
 	// ClientIndex differs among any maxOutboxBatchEntries consecutive pending entries.
 	ClientIndex   uint   `json:"client_index"`
 	RequestNumber uint64 `json:"request_number"`
-	// DirectoryInode identifies the directory in which the entry was appended.
-	DirectoryInode uint64 `json:"directory_inode"`
+	// DirectoryInode and OriginChangeTime, in Unix nanoseconds, each identify the directory in which the entry was appended.
+	DirectoryInode   uint64 `json:"directory_inode"`
+	OriginChangeTime int64  `json:"origin_ctime_ns,omitzero"`
 	// LedgerTag is that of the ledger which the outbox knew when the entry was appended, if any.
 	LedgerTag string `json:"ledger_tag,omitzero"`
 	// UsesClaim is set by a release that has each entry claimed for its principal.

@@ -17,11 +17,12 @@ const (
 
 // outboxLog is the append-only file of an outbox. Its memory does not grow with the backlog. It is not safe for concurrent use.
 type outboxLog struct {
-	path           string
-	directory      *os.File // locked
-	directoryInode uint64
-	file           *os.File
-	syncMarker     *os.File
+	path             string
+	directory        *os.File // locked
+	directoryInode   uint64
+	originChangeTime int64
+	file             *os.File
+	syncMarker       *os.File
 	// writeAt writes to any file of the outbox. Tests replace it to simulate a full disk.
 	writeAt func(file *os.File, content []byte, offset int64) (int, error)
 	// failure is set once the content of the file is unknown, or after closeFiles.
@@ -67,6 +68,7 @@ func openOutboxLog(directory string) (*outboxLog, error) {
 		_ = l.closeFiles() // The first error is the cause.
 		return nil, err
 	}
+	l.originChangeTime = loadOriginChangeTime(directory)
 	return l, nil
 }
 

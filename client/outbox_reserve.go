@@ -16,9 +16,10 @@ const (
 	outboxReserveName = "outbox.reserve"
 	// entryReserveBytes covers the batch and acknowledgement records of one pending entry.
 	entryReserveBytes = 384
-	// baseReserveBytes covers the file that replaces an empty log. The reserve grows in multiples of it.
-	baseReserveBytes = 16 << 10
-	// The reserve is as large as the log up to this size, because btrfs can need megabytes of metadata space for a write or a rename.
+	// baseReserveBytes covers the file that replaces an empty log.
+	baseReserveBytes  = 16 << 10
+	reserveBlockBytes = 4 << 10
+	// The reserve is half as large as the log up to this size, because btrfs can need megabytes of metadata space for a write or a rename.
 	maxMetadataReserveBytes = 4 << 20
 )
 
@@ -29,14 +30,14 @@ func (l *outboxLog) getReservePath() string {
 // allocateReserve includes appendedBytes, because opening writes an interrupted append again.
 // A power loss only frees the space, so nothing is synced.
 func (l *outboxLog) allocateReserve(pendingCount, appendedBytes int64) error {
-	neededBytes := baseReserveBytes + max(pendingCount*entryReserveBytes, min(l.sizeBytes, maxMetadataReserveBytes)) + appendedBytes
+	neededBytes := baseReserveBytes + max(pendingCount*entryReserveBytes, min(l.sizeBytes/2, maxMetadataReserveBytes)) + appendedBytes
 	file, err := os.OpenFile(l.getReservePath(), os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}
 	sizeBytes, err := file.Seek(0, io.SeekEnd)
-	for ; err == nil && sizeBytes < neededBytes; sizeBytes += baseReserveBytes {
-		content := make([]byte, baseReserveBytes)
+	for ; err == nil && sizeBytes < neededBytes; sizeBytes += reserveBlockBytes {
+		content := make([]byte, reserveBlockBytes)
 		_, _ = rand.Read(content) // It never fails. Random bytes cannot be compressed or deduplicated.
 		_, err = l.writeAt(file, content, sizeBytes)
 	}

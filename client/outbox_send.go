@@ -53,7 +53,7 @@ func (o *Outbox) prepareBatch(ctx context.Context, pending []outboxRecord) (outb
 			Type: recordBatch, Sequence: pending[0].Sequence, LastSequence: pending[len(pending)-1].Sequence,
 			LedgerTag: ledger.GetClientTag(o.client.getLedgerID()), Principal: *o.principal,
 		}
-		if pending[0].Identity.DirectoryInode != o.log.directoryInode && (batch.LedgerTag != o.log.batch.LedgerTag || batch.Principal != o.log.batch.Principal) {
+		if o.log.isCopied(pending[0].Identity) && (batch.LedgerTag != o.log.batch.LedgerTag || batch.Principal != o.log.batch.Principal) {
 			return batch, newError(ErrOutboxCopied, "the entry was copied from another directory, which may have sent it as another principal than %q or before a restore of the ledger; %s", batch.Principal, copiedEntryRemedy)
 		}
 		return batch, o.log.appendDurably(batch)

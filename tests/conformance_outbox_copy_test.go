@@ -1,12 +1,18 @@
 package tests
 
 import (
+	"bytes"
 	"context"
+	"fmt"
+	"hash/crc32"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -29,6 +35,17 @@ func (d *driverProcess) restoreOutbox(directory string, content []byte) *driverP
 	require.NoError(d.t, os.WriteFile(filepath.Join(directory, "outbox.log"), content, 0o600))
 	d.openOutbox(directory)
 	return d
+}
+
+// replaceDirectoryInodes returns a log whose entries name another inode number than that of their directory.
+func replaceDirectoryInodes(log []byte) (replaced []byte) {
+	pattern := regexp.MustCompile(`"directory_inode":\d+`)
+	for line := range bytes.Lines(log) {
+		_, body, _ := bytes.Cut(bytes.TrimSpace(line), []byte(" "))
+		body = pattern.ReplaceAll(body, []byte(`"directory_inode":0`))
+		replaced = fmt.Appendf(replaced, "%08x %s\n", crc32.ChecksumIEEE(body), body)
+	}
+	return replaced
 }
 
 func TestConformanceOfOutboxCopies(t *testing.T) {
@@ -83,6 +100,31 @@ func TestConformanceOfOutboxCopies(t *testing.T) {
 			d.runCommand(conformance.Command{Operation: conformance.Abandon, Number: 2})
 			require.Len(t, d.runCommand(flushCommand), 1)
 			requireCount(d, "3")
+		})
+		t.Run("renumbered-directory", func(t *testing.T) {
+			d, directory, backup := startOriginal(t, 0, 3)
+			d.killProcess()
+			d = startTerminal(t).restoreOutbox(directory, replaceDirectoryInodes(backup))
+			require.Len(t, d.runCommand(flushCommand), 3, "results after a mount that renumbers inodes")
+			requireCount(d, "3")
+		})
+		t.Run("changed-permissions", func(t *testing.T) {
+			d, directory, _ := startOriginal(t, 0, 3)
+			d.killProcess()
+			require.NoError(t, os.Chmod(filepath.Join(directory, "outbox.origin"), 0o640))
+			d = startTerminal(t)
+			d.openOutbox(directory)
+			require.Len(t, d.runCommand(flushCommand), 3)
+		})
+		t.Run("archive-copy", func(t *testing.T) {
+			d, directory, _ := startOriginal(t, 0, 1)
+			d.killProcess()
+			time.Sleep(20 * time.Millisecond) // A change time can be as coarse as the kernel's tick.
+			target := filepath.Join(t.TempDir(), "copy")
+			require.NoError(t, exec.CommandContext(ctx, "cp", "-a", directory, target).Run())
+			d = startTerminal(t)
+			d.openOutbox(target)
+			require.Empty(t, d.requireFailure(flushCommand, "outbox_copied", ""))
 		})
 		t.Run("expired-outcome", func(t *testing.T) {
 			d, directory, backup := startOriginal(t, 0, 1)

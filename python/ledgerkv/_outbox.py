@@ -111,7 +111,6 @@ class Outbox:
         # Admits one sender, which owns the fields below.
         self._send_lock = threading.Lock()
         self._principal: str | None = None
-        # The last entry when the cluster named the principal.
         self._last_failure: LedgerError | None = None
 
     def __enter__(self) -> Outbox:
@@ -140,7 +139,7 @@ class Outbox:
             ledger_tag = get_ledger_tag(ledger_id) if ledger_id else (self._log.batch or {}).get("ledger_tag", "")
             for sequence, record in enumerate(records, self._log.last_sequence + 1):
                 identity = generate_identity(identity, self._client_id, self._log.directory_inode, sequence - 1 > self._log.acknowledged_sequence)
-                record["sequence"], record["identity"] = sequence, {**identity, "ledger_tag": ledger_tag}
+                record["sequence"], record["identity"] = sequence, {**identity, "ledger_tag": ledger_tag, "origin_ctime_ns": self._log.origin_change_time}
             self._log.append_records(records, is_durable=True)
             self._appended.set()
             return self._log.last_sequence
@@ -294,7 +293,7 @@ class Outbox:
                     "principal": self._principal,
                 }
                 previous_batch = self._log.batch or {}
-                is_copied = entries[0]["identity"]["directory_inode"] != self._log.directory_inode
+                is_copied = self._log.is_copied(entries[0]["identity"])
                 if is_copied and any(batch[field] != previous_batch.get(field, "") for field in ("ledger_tag", "principal")):
                     raise LedgerError(
                         "outbox_copied",

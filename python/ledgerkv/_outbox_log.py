@@ -12,7 +12,7 @@ from pathlib import Path
 
 from ._codec import DECODING_ERRORS, JsonObject, encode_json
 from ._errors import LedgerError
-from ._files import create_directory, lock_file, replace_file, sync_file, unlock_file
+from ._files import create_directory, lock_file, replace_file, sync_directory, sync_file, unlock_file
 from ._outbox_identity import MAX_BATCH_ENTRIES, generate_identity
 from ._outbox_reserve import SpaceReserve, is_disk_full
 
@@ -27,6 +27,8 @@ MIN_COMPACTED_BYTES = 1 << 20
 # last append, so without the marker its damage would equal a write that a power loss interrupted.
 SYNC_MARKER_NAME = "outbox.synced"
 MAX_SYNC_MARKER_BYTES = 1 << 10
+# This empty file is never written. Its change time survives a mount that renumbers inodes, and no program can set it in a copy.
+ORIGIN_NAME = "outbox.origin"
 
 
 class OutboxFileError(OSError):
@@ -45,6 +47,20 @@ def decode_record(line: bytes) -> JsonObject | None:
     if not line.endswith(b"\n") or not line.startswith(b"%08x " % zlib.crc32(body)):
         return None
     return dict(json.loads(body))
+
+
+def _load_origin_change_time(directory: Path) -> int:
+    """Creates the file if it is missing. Returns 0 on an error, such as a full disk, which must not prevent sending."""
+    try:
+        descriptor = os.open(directory / ORIGIN_NAME, os.O_RDONLY | os.O_CREAT, 0o600)
+        try:
+            sync_file(descriptor)
+            sync_directory(directory)
+            return os.fstat(descriptor).st_ctime_ns
+        finally:
+            os.close(descriptor)
+    except OSError:
+        return 0
 
 
 class OutboxLog:
@@ -77,6 +93,7 @@ class OutboxLog:
             except BlockingIOError as error:
                 raise OutboxFileError(f"cannot lock {directory}, which another outbox has open") from error
             self._reserve.retry_if_full(self._open_files)
+            self.origin_change_time = _load_origin_change_time(directory)
         except BaseException:
             self.close_files()
             raise
@@ -90,6 +107,11 @@ class OutboxLog:
             if not self._is_loss_accepted():
                 raise OutboxFileError(f"{self._path} is missing, but {SYNC_MARKER_NAME} shows that it existed; to discard its entries, delete that file too") from None
             self._rewrite_file([])
+
+    def is_copied(self, identity: JsonObject) -> bool:
+        """Either value can change without a copy: the inode number at a mount, and the change time at a chown."""
+        has_same_origin = self.origin_change_time != 0 and identity.get("origin_ctime_ns") == self.origin_change_time
+        return identity["directory_inode"] != self.directory_inode and not has_same_origin
 
     def close_files(self) -> None:
         if not self._is_closed:

@@ -12,9 +12,10 @@ from pathlib import Path
 RESERVE_NAME = "outbox.reserve"
 # Covers the batch and acknowledgement records of one pending entry.
 ENTRY_RESERVE_BYTES = 384
-# Covers the file that replaces an empty log. The reserve grows in multiples of it.
+# Covers the file that replaces an empty log.
 BASE_RESERVE_BYTES = 16 << 10
-# The reserve is as large as the log up to this size, because btrfs can need megabytes of metadata space for a write or a rename.
+RESERVE_BLOCK_BYTES = 4 << 10
+# The reserve is half as large as the log up to this size, because btrfs can need megabytes of metadata space for a write or a rename.
 MAX_METADATA_RESERVE_BYTES = 4 << 20
 
 
@@ -30,13 +31,13 @@ class SpaceReserve:
 
     def allocate_space(self, pending_count: int, log_bytes: int, appended_bytes: int) -> None:
         """Includes appended_bytes, because opening writes an interrupted append again. A power loss only frees the space, so nothing is synced."""
-        needed_bytes = BASE_RESERVE_BYTES + max(pending_count * ENTRY_RESERVE_BYTES, min(log_bytes, MAX_METADATA_RESERVE_BYTES)) + appended_bytes
+        needed_bytes = BASE_RESERVE_BYTES + max(pending_count * ENTRY_RESERVE_BYTES, min(log_bytes // 2, MAX_METADATA_RESERVE_BYTES)) + appended_bytes
         descriptor = os.open(self._path, os.O_WRONLY | os.O_CREAT, 0o600)
         try:
             size_bytes = os.fstat(descriptor).st_size
             while size_bytes < needed_bytes:
                 # Random bytes cannot be compressed or deduplicated.
-                size_bytes += os.pwrite(descriptor, os.urandom(BASE_RESERVE_BYTES), size_bytes)
+                size_bytes += os.pwrite(descriptor, os.urandom(RESERVE_BLOCK_BYTES), size_bytes)
         finally:
             os.close(descriptor)
 
