@@ -45,11 +45,16 @@ func (d *diskState) adoptKnownMemberships() {
 	}
 }
 
-// checkMetadata loads the metadata and compares it with the sync marker. It writes nothing.
+// checkMetadata loads the metadata, adds the sync marker's registrations, and compares it with the sync marker. It writes nothing.
 func (d *diskState) checkMetadata() (_ rejoin.DiskCheckResult, err error) {
 	if d.metadata, err = rejoin.DecodeMetadata(d.options.Recovery.Metadata); err != nil {
 		return rejoin.DiskUnverified, err
 	}
+	registrations, err := d.options.SyncMarker.GetRegistrations()
+	if err != nil {
+		return rejoin.DiskUnverified, err
+	}
+	d.metadata.Incarnations.Merge(registrations)
 	return d.options.SyncMarker.CheckDisk(d.metadata.WriterID, d.metadata.Certified, d.options.Recovery.Sequence)
 }
 

@@ -47,8 +47,8 @@ func NewResponder(options Options) (*Responder, error) {
 	return &Responder{disk: disk, log: options.Log, isDiskCurrent: result == rejoin.DiskIsCurrent}, nil
 }
 
-// NewReadOnlyResponder is NewResponder for a WAL that accepts no write. It forgets each registration, as if it lost its disk after
-// the answer. So it reports its log as that of a lost disk, and after a registration the next start queries the peers.
+// NewReadOnlyResponder is NewResponder for a WAL that accepts no write. It stores registrations only in the
+// sync marker, which a reboot erases, so it reports its log as that of a lost disk.
 func NewReadOnlyResponder(options Options) (*Responder, error) {
 	disk := &diskState{options: &options, startID: options.Random.Uint64(), writer: logWriter{network: options.Network}}
 	result, err := disk.checkMetadata()
@@ -89,10 +89,14 @@ func (r *Responder) HandleProbe(peerID ledger.NodeID, probe rejoin.Probe) error 
 		return nil
 	}
 	isOutdated := probe.RecipientIncarnation > disk.metadata.Incarnations[disk.options.NodeID]
-	// The first phase of a recovery query has Incarnation=0 and registers nothing that a read-only WAL could forget.
-	if r.isDiskCurrent && isOutdated || r.hasValidMarker && (isOutdated || probe.Incarnation != 0) {
+	if isOutdated && (r.isDiskCurrent || r.hasValidMarker) {
 		r.isDiskCurrent, r.hasValidMarker, disk.writer.writerID = false, false, 0
 		if err := disk.options.SyncMarker.Revoke(); err != nil {
+			return err
+		}
+	}
+	if r.hasValidMarker {
+		if err := disk.options.SyncMarker.RecordRegistration(peerID, probe.Incarnation); err != nil {
 			return err
 		}
 	}

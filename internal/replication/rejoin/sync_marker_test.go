@@ -84,3 +84,37 @@ func TestSyncMarkerOfAnEarlierIncarnationShowsNoLoss(t *testing.T) {
 	require.NoError(t, syncMarker.RecordSync(4, 20))
 	requireResult(DiskIsOutdated, 6)
 }
+
+func TestSyncMarkerKeepsRegistrationsUntilTheNextSync(t *testing.T) {
+	syncMarker, err := OpenSyncMarker(vfs.NewMem(), "marker", "boot")
+	require.NoError(t, err)
+	requireContent := func(expectedResult DiskCheckResult, expected Incarnations) {
+		t.Helper()
+		result, err := syncMarker.CheckDisk(3, 1, 10)
+		require.NoError(t, err)
+		require.Equal(t, expectedResult, result)
+		actual, err := syncMarker.GetRegistrations()
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+	}
+	require.NoError(t, syncMarker.RecordSync(3, 10))
+	require.NoError(t, syncMarker.RecordRegistration(2, 7))
+	require.NoError(t, syncMarker.RecordRegistration(4, 5))
+	require.NoError(t, syncMarker.RecordRegistration(2, 6))
+	require.NoError(t, syncMarker.RecordClaim(3, 4, 10))
+	requireContent(DiskIsCurrent, Incarnations{2: 7, 4: 5})
+
+	header := syncMarker.boot
+	_, err = syncMarker.file.ReadAt(header[:], 0)
+	require.NoError(t, err)
+	require.NotEqual(t, syncMarker.boot, header, "an earlier release would accept the marker without its registrations")
+
+	require.NoError(t, syncMarker.RecordSync(3, 10))
+	requireContent(DiskIsCurrent, Incarnations{})
+	require.NoError(t, syncMarker.RecordRegistration(2, 8))
+	requireContent(DiskIsCurrent, Incarnations{2: 8})
+
+	require.NoError(t, syncMarker.Revoke())
+	require.NoError(t, syncMarker.RecordRegistration(2, 9))
+	requireContent(DiskUnverified, nil)
+}

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/replication/rejoin"
 )
 
 func TestRandomFullDisks(t *testing.T) {
@@ -84,8 +85,53 @@ func TestNodeThatStoresNoRegistrationCountsAsLostAndQueriesItsPeers(t *testing.T
 	nodeB.StartProcess()
 	c.RunFor(time.Second)
 	requireRecovering(t, nodeB, "2 of 3 nodes have an empty")
-	restartProcess(nodeC)
+	nodeC.CutPower()
+	nodeC.StartProcess()
 	require.Equal(t, cluster.RejoinWaiting, nodeC.GetStatus().Rejoin, "the state after the answers")
+	requireWriteSurvives(t, c, id)
+}
+
+func TestReadOnlyNodeKeepsARegistrationInItsSyncMarker(t *testing.T) {
+	t.Parallel()
+	c := startLedCluster(t, Config{})
+	nodeA, nodeB, nodeC, nodeD, nodeE := getFiveNodes(c)
+	id := commitWrites(nodeA, 1)
+	var registered, reported rejoin.Incarnation
+	c.WatchMessages(From(nodeC), OfKind(cluster.ReportMessage), func(message *Message) bool {
+		report, err := rejoin.DecodeReport(message.payload[1:])
+		require.NoError(t, err)
+		reported = report.Incarnations[nodeE.ID]
+		return true
+	})
+	c.WatchMessages(From(nodeE), To(nodeC), OfKind(cluster.ProbeMessage), func(message *Message) bool {
+		probe, err := rejoin.DecodeProbe(message.payload[1:])
+		require.NoError(t, err)
+		registered = max(registered, probe.Incarnation)
+		return true
+	})
+	nodeC.KillProcess()
+	nodeC.StartWithFullDisk(false)
+	nodeE.CutPower()
+	nodeE.StartProcess()
+	c.WaitUntilReady(nodeA, nodeB, nodeD, nodeE)
+	c.RunFor(deliveryWindow)
+	require.Greater(t, registered, rejoin.Incarnation(1))
+
+	// Node C can learn the incarnation from no peer.
+	nodeD.KillProcess()
+	nodeE.CutPower()
+	isolation := c.IsolateNodes(nodeA, nodeB)
+	for range 2 {
+		restartProcess(nodeC)
+		c.RunFor(time.Second)
+		require.Equal(t, cluster.RejoinJoined, nodeC.GetStatus().Rejoin, "the state after a restart")
+	}
+	reported = 0
+	nodeE.StartProcess()
+	c.RunFor(time.Second)
+	require.Equal(t, registered, reported, "the incarnation of node E")
+	isolation.Remove()
+	commitWrites(c.WaitUntilReady(nodeA, nodeB, nodeC), 1)
 	requireWriteSurvives(t, c, id)
 }
 
