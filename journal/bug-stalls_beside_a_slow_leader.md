@@ -11,9 +11,7 @@ The wait of a catch-up in steps of 5 s was fixed as [paused_catch_up_source_stop
 | The leader's links carry 100 kB/s, with values of 200 bytes | 277 writes/s, and a longest gap of 0.1 s |
 | The leader's links carry 20 kB/s, with values of 2 kB | No successful answer for 23 s. The commit index kept rising at the rate of the links, and followers changed relays |
 
-**Still open.** In the last row, the leader commits behind a backlog that exceeds the clients' timeout. Every check of a leader takes a commit for progress, so none replaces it.
-`tests/cases/04-elections/leader_with_saturated_links_is_not_replaced.py` failed in 2 of 4 runs; an election by chance ends the state. No fix was attempted: a node does not measure the bandwidth between its peers,
-and a rule on latency alone would undo the fix of [large_write_on_slow_link_replaces_leader](bug-large_write_on_slow_link_replaces_leader.md).
+The last row is fixed as [leader_with_saturated_links_is_not_replaced](bug-leader_with_saturated_links_is_not_replaced.md).
 
 **Tried and dropped.** With all links saturated, an append that has waited for seconds carries an outdated, short timeout, and followers suspect the leader.
 Letting only heartbeats shorten the timeout cut the suspicions in four runs from 40 to 6. It restored no answers, and two of those runs committed nothing for over 10 s.

@@ -58,6 +58,7 @@ func newLeadership(n *Node) leadership {
 			l.firstIndex = cluster.LogIndex(progress.Match) + 1
 		}
 	})
+	l.succession.saturation = n.detector.NewSaturationMonitor(l.firstIndex)
 	return l
 }
 
@@ -70,6 +71,7 @@ func (l *leadership) recordProposal(payloadBytes int) {
 		l.transmissionTime, l.largeProposalIndex = max(l.transmissionTime, duration), n.disk.lastPosition.Index
 	}
 	n.detector.RecordProposal(payloadBytes)
+	l.succession.saturation.RecordProposal(n.disk.lastPosition.Index, payloadBytes)
 	l.backlogPacer.recordProposal(payloadBytes)
 }
 

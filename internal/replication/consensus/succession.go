@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -25,6 +26,7 @@ type succession struct {
 
 	slowness         detector.SlownessMonitor
 	stalls           detector.StallMonitor
+	saturation       detector.SaturationMonitor
 	transferAbortAt  time.Time
 	lastTransfereeID ledger.NodeID
 }
@@ -77,7 +79,7 @@ func (s *succession) advanceTransfer() time.Time {
 		LastIndex: n.disk.lastPosition.Index, CommitIndex: n.state.CommitIndex, SyncedIndex: n.disk.writer.syncedPosition.Index, AppliedIndex: n.applied.index,
 		TransmissionTime: n.leadership.transmissionTime,
 	}
-	if stall := n.detector.CheckStall(&s.stalls, progress, n.requestProgress); stall != detector.NotSlow {
+	if stall := cmp.Or(n.detector.CheckStall(&s.stalls, progress, n.requestProgress), s.saturation.CheckProgress(progress)); stall != detector.NotSlow {
 		s.replaceStalledLeader(stall)
 	} else if !n.state.Transferring {
 		s.startTransferIfNeeded(progress)

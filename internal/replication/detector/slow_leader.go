@@ -38,6 +38,8 @@ const (
 	// StalledCommits and StalledRead are the results of a StallMonitor.
 	StalledCommits Slowness = "requests wait and nothing commits"
 	StalledRead    Slowness = "stalled read"
+	// SaturatedLinks is the result of a SaturationMonitor.
+	SaturatedLinks Slowness = "saturated links"
 )
 
 // Progress is the state of a leader's own log.

@@ -79,9 +79,14 @@ func (d *Detector) CheckStall(m *StallMonitor, progress Progress, requests Reque
 			return NotSlow
 		}
 	}
-	*m, d.resignedUntil = StallMonitor{}, now.Add(LeaderlessTimeout+getElectionCost(d.commitLatency))
-	d.RecordStalledDiskTransfer()
+	*m = StallMonitor{}
+	d.resignAfterStall()
 	return slowness
+}
+
+func (d *Detector) resignAfterStall() {
+	d.resignedUntil = d.round.now.Add(LeaderlessTimeout + getElectionCost(d.commitLatency))
+	d.RecordStalledDiskTransfer()
 }
 
 func (d *Detector) isAnyWriteHeld() bool {

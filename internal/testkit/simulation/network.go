@@ -49,6 +49,9 @@ type network struct {
 	faults     NetworkFaults
 	rules      []*Rule
 	deliveryAt map[streamKey]time.Duration
+	// Each stream from or to one of slowNodes carries linkBytesPerSecond.
+	slowNodes          []*Node
+	linkBytesPerSecond int
 }
 
 type streamKey struct {
@@ -59,6 +62,11 @@ type streamKey struct {
 // SetNetworkFaults replaces the random faults of all links.
 func (c *Cluster) SetNetworkFaults(faults NetworkFaults) {
 	c.network.faults = faults
+}
+
+// LimitLinkRate gives each stream from or to one of nodes a rate of bytesPerSecond.
+func (c *Cluster) LimitLinkRate(bytesPerSecond int, nodes ...*Node) {
+	c.network.slowNodes, c.network.linkBytesPerSecond = nodes, bytesPerSecond
 }
 
 func (n *network) sendMessage(message *Message) {
@@ -107,7 +115,11 @@ func (n *network) inspectMessage(message *Message) error {
 }
 
 func (n *network) transmitMessage(message *Message) {
-	n.scheduleInOrder(streamKey{message.From, message.To, message.StreamType}, func() { n.deliverMessage(message) })
+	link := streamKey{message.From, message.To, message.StreamType}
+	if len(n.slowNodes) > 0 && (From(n.slowNodes...)(message) || To(n.slowNodes...)(message)) {
+		n.deliveryAt[link] = max(n.deliveryAt[link], n.cluster.timeline.now) + time.Duration(len(message.payload))*time.Second/time.Duration(n.linkBytesPerSecond)
+	}
+	n.scheduleInOrder(link, func() { n.deliverMessage(message) })
 }
 
 func (n *network) scheduleInOrder(link streamKey, deliver func()) {
