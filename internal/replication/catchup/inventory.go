@@ -52,6 +52,14 @@ func (i Inventory) GetDurableIndex() cluster.LogIndex {
 	return i.Deltas[len(i.Deltas)-1].Index
 }
 
+// getDurableVersion returns the last version of the peer's newest flush point, or 0 before the first.
+func (i Inventory) getDurableVersion() ledger.Version {
+	if len(i.Deltas) == 0 {
+		return 0
+	}
+	return i.Deltas[len(i.Deltas)-1].Version
+}
+
 // selectDeltasAfter returns the deltas that follow the flush point at index, if any do.
 func (i Inventory) selectDeltasAfter(index cluster.LogIndex) []Delta {
 	start := slices.IndexFunc(i.Deltas, func(delta Delta) bool { return delta.PreviousIndex == index })

@@ -240,6 +240,11 @@ func (s *session) runRound(ctx context.Context, inventory Inventory) (isCurrent 
 		s.releaseLease(ctx)
 		return false, newPeerError("its store is at log index %d, expected at least %d", peerIndex, s.RequiredIndex)
 	}
+	if peerVersion := inventory.getDurableVersion(); s.committed == nil && s.chunks.IsRootPruned(peerVersion) {
+		// No replica opens with such a store, and the rebuild would delete the local snapshot files.
+		s.releaseLease(ctx)
+		return false, newPeerError("its store is at version %d, and this node has pruned through version %d", peerVersion, s.chunks.GetFirstLocalVersion()-1)
+	}
 	if deltas := inventory.Deltas; len(deltas) > 0 && s.chunks.GetLastID().Version < deltas[0].Version && !s.canApplyDeltas(inventory) {
 		// Copying a long ledger can take hours, and needs no retained snapshot files.
 		s.releaseLease(ctx)

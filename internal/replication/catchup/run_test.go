@@ -274,6 +274,27 @@ func TestDamagedStoreIsNotReplacedByAnOlderOne(t *testing.T) {
 	require.True(t, HasSource(t.Context(), []Peer{peer}, 9, getFlushIndex(5)))
 }
 
+func TestStoreIsNotReplacedByOneBehindThePrunedVersion(t *testing.T) {
+	h := generateSmallHistory(t, 1, baseFlushCount+2)
+	node := h.newNode(t, len(h.batches))
+	node.openFiles()
+	require.NoError(t, node.chunks.Prune(node.chunks.ListSealedChunks()[8].FirstVersion))
+	node.closeFiles()
+	// A store that does not open cannot raise RequiredIndex.
+	node.flipByte(node.getPath("store", "MANIFEST"), 30)
+	deltas, lagging := node.readFiles("snapshots", ".delta"), h.newNode(t, 1).openSource()
+	err := Run(t.Context(), node.getOptions(lagging))
+	require.ErrorIs(t, err, ErrNoSource)
+	require.ErrorContains(t, err, "this node has pruned through")
+	require.Equal(t, deltas, node.readFiles("snapshots", ".delta"))
+
+	source := h.newNode(t, len(h.batches))
+	require.NoError(t, Run(t.Context(), node.getOptions(lagging, source.openSource())))
+	node.openFiles()
+	require.Equal(t, source.committed.GetPosition(), node.committed.GetPosition())
+	node.closeFiles()
+}
+
 func TestLostLedgerOrStoreIsRestored(t *testing.T) {
 	h := generateSmallHistory(t, 9, baseFlushCount)
 	source := h.newNode(t, len(h.batches))

@@ -1,0 +1,13 @@
+# A read error made a pruned node rebuild from a lagging peer
+
+**Found by** a model tester, in `tests/cases/09-disks/read_error_rebuilds_pruned_node_from_lagging_peer.py`. It was a regression of the rebuild without a leader.
+
+**How it showed.** One of three nodes was down and one lagged. The `MANIFEST` of the third was unreadable for 12 s. That node replaced its intact store and snapshots with the lagging peer's, could not open them, and the cluster waited for the first node.
+
+**Cause.** A catch-up compared the peer's store only with the start of the WAL. A replica also refuses a store that precedes its pruned version.
+
+**Fix.** A node without an open store refuses such a peer before it changes a file. This covers a damaged `MANIFEST` too.
+
+**Tests.** The case and `catchup/TestStoreIsNotReplacedByOneBehindThePrunedVersion`.
+
+**What remains.** If the store is really damaged, the node waits for a peer that has reached its pruned version. Only a sole voter rebuilds from its own snapshot files.
