@@ -283,7 +283,7 @@ func TestStoreIsNotReplacedByOneBehindThePrunedVersion(t *testing.T) {
 	// A store that does not open cannot raise RequiredIndex.
 	node.flipByte(node.getPath("store", "MANIFEST"), 30)
 	deltas, lagging := node.readFiles("snapshots", ".delta"), h.newNode(t, 1).openSource()
-	err := Run(t.Context(), node.getOptions(lagging))
+	err := Run(t.Context(), Options{Store: node.options, Peers: []Peer{lagging}, StoreDamaged: true})
 	require.ErrorIs(t, err, ErrNoSource)
 	require.ErrorContains(t, err, "this node has pruned through")
 	require.Equal(t, deltas, node.readFiles("snapshots", ".delta"))

@@ -28,7 +28,7 @@ func init() {
 		newSimulationMutation("elections/quorum-check-ignores-latency", "TestRandomLatencies", "every node has committed a write",
 			replaceText("replication/consensus/leadership.go", "checkQuorumLatencies = 3", "checkQuorumLatencies = 0")),
 		newSimulationMutation("elections/stalled-leader-only-transfers", stalls+"entries_are_lost", "no write commits",
-			replaceText(stall, "now.Add(LeaderlessTimeout+getElectionCost(d.commitLatency))", "now")),
+			replaceText(stall, "now.Add(LeaderlessTimeout + getElectionCost(d.commitLatency))", "now")),
 		newSimulationMutation("elections/stalled-leader-never-transfers", stalls+"reads_stall_and_a_follower_is_down", "no write commits",
 			replaceText("replication/consensus/succession.go", "s.startTransfer(s.successorID, string(stall))", "")),
 		newSimulationMutation("elections/held-writes-are-ignored", stalls+"requests_are_lost", "no write commits",
