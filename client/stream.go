@@ -188,28 +188,26 @@ func (s *Stream) reportFailure(entries []streamEntry, maybeSubmitted bool) {
 // executeBatch reports the batch's results. On failure it returns the entries without one.
 func (s *Stream) executeBatch(ctx context.Context, batch []streamEntry) ([]streamEntry, callResult) {
 	deadline := s.client.getDeadline(ctx)
-	maybeSubmitted, hasShortenedDeadline := false, false
+	maybeSubmitted, hasRenewedDeadline := false, false
 	for retryCount := 0; ; retryCount++ {
 		sent := s.selectOrderedPrefix(s.selectFittingPrefix(batch))
 		r := request{target: "/v1/transactions/stream", contentType: "application/x-ndjson", body: joinLines(sent), class: s.class, deadline: deadline, matching: s.matching}
 		r.isDivisible = len(sent) > 1
-		// A batch that the link cannot carry must leave time for its first part.
-		if half := time.Until(deadline) / 2; r.isDivisible && len(r.body) > minLinkLimitBytes && half < s.client.options.AttemptTimeout && !hasShortenedDeadline {
-			r.deadline = deadline.Add(-half)
-		}
 		result := s.client.executeTransactions(ctx, r)
 		if result.failure != nil {
 			maybeSubmitted = maybeSubmitted || result.maybeSubmitted
 			s.client.link.recordCallFailure(len(r.body), result.failure, result.maybeSubmitted)
-			if result.failure.Code == ErrTimeout && r.deadline.Before(deadline) {
-				hasShortenedDeadline = true
+			isUnanswered := result.failure.Code == ErrUnavailable && errors.Is(result.failure, errNoResponse)
+			// The first part of a batch that the link cannot carry may need a whole timeout itself.
+			if (isUnanswered || result.failure.Code == ErrTimeout) && !hasRenewedDeadline && ctx.Err() == nil && len(s.selectFittingPrefix(sent)) < len(sent) {
+				deadline, hasRenewedDeadline = s.client.getDeadline(ctx), true
 				continue
 			}
 			if len(sent) > 1 && errors.Is(result.failure, errProxyBodyLimit) {
 				s.requestLimitBytes = len(r.body) / 2
 				continue
 			}
-			if r.isDivisible && result.failure.Code == ErrUnavailable && errors.Is(result.failure, errNoResponse) {
+			if r.isDivisible && isUnanswered {
 				continue
 			}
 			result.maybeSubmitted = maybeSubmitted
@@ -220,7 +218,7 @@ func (s *Stream) executeBatch(ctx context.Context, batch []streamEntry) ([]strea
 			return nil, callResult{}
 		}
 		if reportedCount > 0 {
-			retryCount, deadline, hasShortenedDeadline = 0, s.client.getDeadline(ctx), false
+			retryCount, deadline, hasRenewedDeadline = 0, s.client.getDeadline(ctx), false
 		}
 		if lineFailure == nil {
 			continue

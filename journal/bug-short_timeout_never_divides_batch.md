@@ -8,6 +8,8 @@ Case: `short_timeout_never_divides_batch`. Found by a model tester.
 
 **Fix.** If less than two attempt timeouts remain, a batch above 4 KiB gets half of that time, and its first part the rest. A timeout of any large request of an outbox or a stream lowers the limit, so a single large entry is not hedged again either.
 
+The halved deadline was [replaced](bug-halved_deadline_fails_batch_that_fits.md).
+
 **Rejected.** Lowering the limit only at the deadline does not help `import`, which starts each run without one.
 
 **Test.** `tests/TestConformanceOfBatchDivisionWithAShortTimeout` for both clients. `import` shares the Go code.

@@ -84,9 +84,9 @@ def _record_call_failure(transport: Transport, size_bytes: int, failure: LedgerE
 
 
 def _stream_writes(transport: Transport, writes: Sequence[EncodedWrite], deadline: float, canceled: threading.Event, header_lines: str) -> Iterator[CommitResult | LedgerError]:
-    """Each result renews the time until deadline."""
+    """Each result, and the first division of a batch, renews the time until deadline."""
     max_line_count, retry_count, timeout = len(writes), 0, deadline - time.monotonic()
-    has_shortened_deadline = False
+    has_renewed_deadline = False
     while writes:
         fitting_count = sum(size_bytes <= transport.hedging.link.size_bytes for size_bytes in itertools.accumulate(len(write.body) + 1 for write in writes))
         sent = _select_ordered_prefix(transport, writes[: min(max_line_count, max(fitting_count, 1))])
@@ -95,21 +95,20 @@ def _stream_writes(transport: Transport, writes: Sequence[EncodedWrite], deadlin
             if isinstance(result, LedgerError):
                 _record_call_failure(transport, len(sent[0].body), result)
             yield result
-            writes, deadline, has_shortened_deadline = writes[1:], time.monotonic() + timeout, False
+            writes, deadline, has_renewed_deadline = writes[1:], time.monotonic() + timeout, False
             continue
         body = b"".join(write.body + b"\n" for write in sent)
-        # A batch that the link cannot carry must leave time for its first part.
-        half_seconds = (deadline - time.monotonic()) / 2
-        shortens_deadline = len(body) > MIN_LINK_LIMIT_BYTES and half_seconds < transport.attempt_timeout and not has_shortened_deadline
         try:
             request = dataclasses.replace(_create_request("/v1/transactions/stream", body, "application/x-ndjson", header_lines), is_divisible=True)
-            winner = _execute_write(transport, request, deadline - half_seconds if shortens_deadline else deadline, canceled)
+            winner = _execute_write(transport, request, deadline, canceled)
         except LedgerError as failure:
             _record_call_failure(transport, len(body), failure)
-            if failure.code == "timeout" and shortens_deadline:
-                has_shortened_deadline = True
+            exceeds_link = len(body) > transport.hedging.link.size_bytes
+            # The first part of a batch that the link cannot carry may need a whole timeout itself.
+            if failure.code in ("timeout", "unavailable") and exceeds_link and not has_renewed_deadline:
+                deadline, has_renewed_deadline = time.monotonic() + timeout, True
                 continue
-            if failure.code == "unavailable" and len(body) > transport.hedging.link.size_bytes:
+            if failure.code == "unavailable" and exceeds_link:
                 continue
             if failure.code != "too_large":
                 raise
@@ -127,5 +126,5 @@ def _stream_writes(transport: Transport, writes: Sequence[EncodedWrite], deadlin
                 if time.monotonic() >= deadline:
                     raise create_timeout_error(result)
                 break
-            writes, deadline, has_shortened_deadline = writes[1:], time.monotonic() + timeout, False
+            writes, deadline, has_renewed_deadline = writes[1:], time.monotonic() + timeout, False
             yield result
