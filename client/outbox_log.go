@@ -150,7 +150,10 @@ func (l *outboxLog) applyRecord(record outboxRecord) error {
 		l.headerSequence = record.Sequence
 		l.lastSequence, l.acknowledgedSequence, l.lastReference, l.lastIdentity = record.Sequence, record.Sequence, record.Reference, record.Identity
 	case record.Type == recordEntry && record.Sequence == l.lastSequence+1:
-		l.lastSequence, l.lastReference, l.lastIdentity = record.Sequence, record.Reference, record.Identity
+		l.lastSequence, l.lastIdentity = record.Sequence, record.Identity
+		if record.Transaction != nil || record.Reference != "" { // The reference of a lost entry may be unknown.
+			l.lastReference = record.Reference
+		}
 	case record.Type == recordBatch && record.Sequence <= l.acknowledgedSequence+1 && record.LastSequence <= l.lastSequence:
 		l.batch = record
 	case record.Type == recordAbandonment && record.Sequence == l.acknowledgedSequence+1 && record.Sequence <= l.lastSequence:
@@ -190,6 +193,10 @@ func (l *outboxLog) writeRecordsOnce(records []outboxRecord, isDurable bool) (er
 	}
 	var lines []byte
 	for _, record := range records {
+		// The newest reference must survive the damage of an entry that is no longer pending.
+		if record.Sequence == l.lastSequence {
+			record.Reference = l.lastReference
+		}
 		record.UnsyncedBytes = l.sizeBytes - l.syncedBytes + int64(len(lines))
 		if lines, err = record.appendLine(lines); err != nil {
 			return err

@@ -6,7 +6,6 @@ import (
 	"io"
 	"maps"
 	"math"
-	"slices"
 )
 
 // recordStart follows the checksum of a record, and occurs nowhere else.
@@ -30,17 +29,21 @@ func (l *outboxLog) salvageFile() error {
 	}
 	if l.sizeBytes == 0 {
 		// Without the header, an entry before the first intact one cannot be told from a compacted one.
-		firstSequence := slices.Min(append(slices.Collect(maps.Keys(intact)), l.lastSequence+1))
-		l.acknowledgedSequence = firstSequence - 1
+		l.acknowledgedSequence = l.lastSequence
+		for sequence, entry := range intact {
+			if entry.Type == recordEntry {
+				l.acknowledgedSequence = min(l.acknowledgedSequence, sequence-1)
+			}
+		}
 	}
 	var entries []outboxRecord
 	identity := l.lastIdentity
 	for sequence := l.acknowledgedSequence + 1; sequence <= l.lastSequence; sequence++ {
-		entry, isIntact := intact[sequence]
-		if !isIntact {
+		entry := intact[sequence]
+		if entry.Type != recordEntry {
 			// The request number only identifies the result.
 			identity = identity.generateSuccessor("", l.directoryInode, true)
-			entry = outboxRecord{Type: recordEntry, Sequence: sequence, Identity: identity}
+			entry = outboxRecord{Type: recordEntry, Sequence: sequence, Reference: entry.Reference, Identity: identity}
 		}
 		entries = append(entries, entry)
 	}
@@ -48,8 +51,10 @@ func (l *outboxLog) salvageFile() error {
 }
 
 // replayIntactRecords sets the state that the intact records imply, and returns the pending entries among them by sequence.
+// A lost entry whose reference is the newest one appears with only that field.
 func (l *outboxLog) replayIntactRecords() (map[uint64]outboxRecord, error) {
 	entries := map[uint64]outboxRecord{}
+	referenceSequence := l.headerSequence
 	lines := newLineScanner(io.NewSectionReader(l.file, 0, math.MaxInt64))
 	for lines.Scan() {
 		// A damaged line end joins a record to the previous one.
@@ -61,9 +66,12 @@ func (l *outboxLog) replayIntactRecords() (map[uint64]outboxRecord, error) {
 			continue
 		}
 		l.lastSequence = max(l.lastSequence, record.Sequence, record.LastSequence)
+		if sequence := max(record.Sequence, record.LastSequence); record.Reference != "" && sequence > referenceSequence || record.Transaction != nil {
+			l.lastReference, referenceSequence = record.Reference, sequence
+		}
 		switch record.Type {
 		case recordEntry:
-			l.lastReference, l.lastIdentity = record.Reference, record.Identity
+			l.lastIdentity = record.Identity
 			if record.Sequence > l.acknowledgedSequence {
 				entries[record.Sequence] = record
 			}
@@ -75,6 +83,9 @@ func (l *outboxLog) replayIntactRecords() (map[uint64]outboxRecord, error) {
 			l.acknowledgedSequence = max(l.acknowledgedSequence, record.Sequence)
 			delete(entries, record.Sequence)
 		}
+	}
+	if _, isIntact := entries[referenceSequence]; !isIntact && referenceSequence > l.acknowledgedSequence {
+		entries[referenceSequence] = outboxRecord{Reference: l.lastReference}
 	}
 	maps.DeleteFunc(entries, func(sequence uint64, _ outboxRecord) bool { return sequence <= l.acknowledgedSequence })
 	return entries, lines.Err()

@@ -51,7 +51,7 @@ func (o *Outbox) prepareBatch(ctx context.Context, pending []outboxRecord) (outb
 	if pending[0].Sequence > batch.LastSequence {
 		batch = outboxRecord{
 			Type: recordBatch, Sequence: pending[0].Sequence, LastSequence: pending[len(pending)-1].Sequence,
-			LedgerTag: ledger.GetClientTag(o.client.getLedgerID()), Principal: *o.principal,
+			LedgerTag: ledger.GetClientTag(o.client.getLedgerID()), Principal: *o.principal, Reference: pending[len(pending)-1].Reference,
 		}
 		if o.log.isCopied(pending[0].Identity) && (batch.LedgerTag != o.log.batch.LedgerTag || batch.Principal != o.log.batch.Principal) {
 			return batch, newError(ErrOutboxCopied, "the entry was copied from another directory, which may have sent it as another principal than %q or before a restore of the ledger; %s", batch.Principal, copiedEntryRemedy)

@@ -78,3 +78,45 @@ func TestConformanceOfOutboxWithAcceptedDamage(t *testing.T) {
 		}
 	})
 }
+
+func TestConformanceOfOutboxReferenceAfterAcceptedDamage(t *testing.T) {
+	// The log is zeroed from the reference of the newest entry through lastText.
+	cases := []struct {
+		name, lastText string
+		commands       []conformance.Command
+	}{
+		{"acknowledged", "scan-2", []conformance.Command{flushCommand}},
+		{"acknowledged-without-batch", "batch", []conformance.Command{flushCommand}},
+		{"abandoned", "scan-2", []conformance.Command{{Operation: conformance.Abandon, Number: 1}, {Operation: conformance.Abandon, Number: 2}}},
+	}
+	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
+		configuration := conformance.Configuration{Endpoints: startCluster(ctx, t, localcluster.Options{NodeCount: 1}).GetEndpoints()}
+		for _, damage := range cases {
+			d, directory := startDriver(ctx, t, program, configuration), t.TempDir()
+			d.openOutbox(directory)
+			for _, reference := range []string{"scan-1", "scan-2"} {
+				entry := newPutEntry("key", nil)
+				entry.Reference = reference
+				d.appendEntries(entry)
+			}
+			for _, command := range damage.commands {
+				d.runCommand(command)
+			}
+			d.killProcess()
+			content := readOutboxLog(t, directory)
+			start := bytes.Index(content, []byte("scan-2"))
+			clear(content[start : start+bytes.Index(content[start:], []byte(damage.lastText))+len(damage.lastText)])
+			logs := [][]byte{content}
+			if damage.name != "acknowledged-without-batch" {
+				// Without the last acknowledgement, the entry is pending.
+				logs = append(logs, content[:bytes.LastIndexByte(content[:len(content)-1], '\n')+1])
+			}
+			for _, log := range logs {
+				startDriver(ctx, t, program, configuration).restoreOutbox(directory, log).killProcess()
+				d = startDriver(ctx, t, program, configuration)
+				require.Equal(t, conformance.Message{Sequence: 2, Reference: "scan-2"}, d.openOutbox(directory), damage.name)
+				d.killProcess()
+			}
+		}
+	})
+}

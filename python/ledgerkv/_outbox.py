@@ -289,6 +289,7 @@ class Outbox:
                     "type": "batch",
                     "sequence": entries[0]["sequence"],
                     "last_sequence": entries[-1]["sequence"],
+                    "reference": entries[-1].get("reference", ""),
                     "ledger_tag": get_ledger_tag(self._transport.ledger_id),
                     "principal": self._principal,
                 }

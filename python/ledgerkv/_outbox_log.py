@@ -147,6 +147,9 @@ class OutboxLog:
         """After a failed write or sync the log is unchanged. A full disk can cause either, and releases the reserve."""
         lines = bytearray()
         for record in records:
+            # The newest reference must survive the damage of an entry that is no longer pending.
+            if record["sequence"] == self.last_sequence:
+                record = {**record, "reference": self.last_reference}
             lines += encode_record(record, self._size_bytes - self._synced_bytes + len(lines))
         if records and records[0]["type"] == "entry":
             self._check_usable()
@@ -302,18 +305,24 @@ class OutboxLog:
             raise OutboxFileError(f"{self._path}: {error!r}") from error
         if self._size_bytes == 0:
             # Without the header, an entry before the first intact one cannot be told from a compacted one.
-            self.acknowledged_sequence = min(intact, default=self.last_sequence + 1) - 1
+            self.acknowledged_sequence = min((sequence for sequence, entry in intact.items() if "identity" in entry), default=self.last_sequence + 1) - 1
         entries, identity = [], self.last_identity
         for sequence in range(self.acknowledged_sequence + 1, self.last_sequence + 1):
-            if sequence not in intact:
+            entry = intact.get(sequence, {})
+            if "identity" not in entry:
                 # The request number only identifies the result.
                 identity = generate_identity(identity, "", self.directory_inode, bool(identity))
-            entries.append(intact.get(sequence, {"type": "entry", "sequence": sequence, "identity": identity}))
+                entry = {"type": "entry", "sequence": sequence, "identity": identity, **entry}
+            entries.append(entry)
         self._rewrite_file(entries)
 
     def _replay_intact_records(self) -> dict[int, JsonObject]:
-        """Sets the state that the intact records imply, and returns the pending entries among them by sequence."""
+        """Sets the state that the intact records imply, and returns the pending entries among them by sequence.
+
+        A lost entry whose reference is the newest one appears with only that field.
+        """
         entries: dict[int, JsonObject] = {}
+        reference_sequence = self._header_sequence
         with open(self._descriptor, "rb", closefd=False) as file:
             file.seek(0)
             while line := file.readline(MAX_RECORD_BYTES):
@@ -321,9 +330,12 @@ class OutboxLog:
                 if (record := decode_record(line[max(line.rfind(RECORD_START) - 8, 0) :])) is None:
                     continue
                 sequence = record["sequence"]
-                self.last_sequence = max(self.last_sequence, sequence, record.get("last_sequence", 0))
+                highest_sequence = max(sequence, record.get("last_sequence", 0))
+                self.last_sequence = max(self.last_sequence, highest_sequence)
+                if record.get("reference") and highest_sequence > reference_sequence or "transaction" in record:
+                    self.last_reference, reference_sequence = record.get("reference", ""), highest_sequence
                 if record["type"] == "entry":
-                    self.last_reference, self.last_identity = record.get("reference", ""), record["identity"]
+                    self.last_identity = record["identity"]
                     if sequence > self.acknowledged_sequence:
                         entries[sequence] = record
                 elif record["type"] == "batch":
@@ -333,6 +345,7 @@ class OutboxLog:
                 elif record["type"] == "acknowledgement":
                     self.acknowledged_sequence = max(self.acknowledged_sequence, sequence)
                     entries.pop(sequence, None)
+        entries.setdefault(reference_sequence, {"reference": self.last_reference})
         return {sequence: entry for sequence, entry in entries.items() if sequence > self.acknowledged_sequence}
 
     def _apply_record(self, record: JsonObject) -> None:
@@ -343,7 +356,9 @@ class OutboxLog:
             self.last_sequence = self.acknowledged_sequence = self._header_sequence = int(sequence)
             self.last_reference, self.last_identity = record.get("reference", ""), record.get("identity", {})
         elif record_type == "entry" and sequence == self.last_sequence + 1:
-            self.last_sequence, self.last_reference, self.last_identity = sequence, record.get("reference", ""), record["identity"]
+            self.last_sequence, self.last_identity = sequence, record["identity"]
+            if "transaction" in record or record.get("reference"):  # The reference of a lost entry may be unknown.
+                self.last_reference = record.get("reference", "")
         elif record_type == "batch" and sequence <= self.acknowledged_sequence + 1 and record["last_sequence"] <= self.last_sequence:
             self.batch = record
         elif record_type == "abandonment" and sequence == self.acknowledged_sequence + 1 <= self.last_sequence:
