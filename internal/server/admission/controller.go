@@ -6,7 +6,7 @@
 //     request waits while it holds the last two, and none can take all connections.
 //   - A request that does not fit waits in a queue that is fair between principals and
 //     connections. It leaves the queue when its context ends.
-//   - When connections or leases are exhausted, the principal with the most loses its newest.
+//   - When connections, leases or large headers are exhausted, the principal with the most loses its newest.
 //   - A client that has stopped sending or receiving loses its memory to those that wait.
 //   - While small commits are late, heavy work runs at a lower rate, but never stops.
 package admission
@@ -45,6 +45,8 @@ type Controller struct {
 	owners  shareTable[*Client]
 	unowned list.List
 	leases  [resourceCount]shareTable[*Lease]
+	// largeHeaders has the holders of LargeHeaders by owner, except for preempted ones.
+	largeHeaders shareTable[*Client]
 }
 
 // NewController returns an idle Controller. It calls countStoreDescriptors for each new connection.

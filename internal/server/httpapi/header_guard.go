@@ -40,6 +40,8 @@ type headerGuard struct {
 	client  *admission.Client
 	phase   requestPhase
 	counter fieldCounter
+	// hasPrincipals is false without authentication, when no request matters more than an earlier one.
+	hasPrincipals bool
 	// hasManyFields describes the last read.
 	hasManyFields bool
 	// isCharged is set while the request holds a unit of admission.LargeHeaders.
@@ -68,7 +70,7 @@ func (g *headerGuard) readInput(input io.Reader, buffer []byte) (int, error) {
 // chargeFields reports whether the request may continue. A refusal is final, because input may have been dropped.
 func (g *headerGuard) chargeFields() bool {
 	if (g.phase == phaseHeader || g.phase == phaseChunkedBody) && g.hasManyFields && !g.isCharged && !g.isRefused {
-		g.isCharged = g.client.TryAcquire(admission.LargeHeaders, 1)
+		g.isCharged = g.client.AcquireLargeHeader(g.hasPrincipals)
 		g.isRefused = !g.isCharged
 	}
 	return !g.isRefused || g.phase == phaseIdle
@@ -116,7 +118,7 @@ func (g *headerGuard) releaseFields(request *fasthttp.Request) {
 func (g *headerGuard) releaseCharge() {
 	if g.isCharged {
 		g.isCharged = false
-		g.client.Release(admission.LargeHeaders, 1)
+		g.client.ReleaseLargeHeader()
 	}
 }
 

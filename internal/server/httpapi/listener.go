@@ -62,7 +62,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 		}
 		socket := &clientSocket{Socket: reactor.NewSocket(connection)}
 		if socket.client = l.server.admission.AdmitConnection(socket.Socket); socket.client != nil {
-			socket.headers.client = socket.client
+			socket.headers.client, socket.headers.hasPrincipals = socket.client, l.server.service.HasPrincipals()
 			socket.Register(socket.handlePeerClose)
 			return socket, nil
 		}

@@ -1,7 +1,9 @@
 package httpapi
 
 import (
+	"io"
 	"io/fs"
+	"os"
 	"strings"
 	"syscall"
 	"testing"
@@ -83,6 +85,39 @@ func TestManyFieldsAreChargedWhileTheyAreParsed(t *testing.T) {
 		require.Equal(t, 200, f.sendRequest("PUT", "/v1/kv/b", fields).statusCode)
 		require.Equal(t, 200, holder.sendText(parts[1]).receiveResponse().statusCode)
 		require.Equal(t, 200, holder.sendHeader("GET /v1/kv/a").receiveResponse().statusCode)
+	}
+}
+
+func TestHoldersOfLargeHeadersDoNotExcludeAnotherPrincipal(t *testing.T) {
+	const holderCount = 3
+	fields := strings.Repeat("a:\r\n", 150)
+	// A principal loses its newest request, and connections without one their oldest.
+	for authorization, preemptedIndex := range map[string]int{"Authorization: Bearer " + getToken("first") + "\r\n\r\n": holderCount - 1, "": 0} {
+		f := startSharedFixture(t, func(limits *testLimits) { limits.Capacities[admission.LargeHeaders] = holderCount })
+		var holders []*rawClient
+		for len(holders) < holderCount {
+			holders = append(holders, f.dialServer().sendText("GET /v1/watch HTTP/1.1\r\nHost: localhost\r\n"+fields+authorization))
+			f.waitUntil(func() bool {
+				used, _ := f.server.admission.GetUsage(admission.LargeHeaders)
+				return used == len(holders)
+			})
+			if authorization != "" {
+				require.Equal(t, 200, holders[len(holders)-1].receiveHeader().StatusCode)
+			}
+		}
+		if authorization != "" {
+			repeater := f.startRequestAs("first", "GET /v1/whoami")
+			require.Equal(t, 200, repeater.receiveResponse().statusCode)
+			require.Equal(t, 429, repeater.sendText("GET /v1/whoami HTTP/1.1\r\nHost: localhost\r\n"+fields+authorization).receiveResponse().statusCode)
+		}
+		response := f.startRequestAs("second", "GET /v1/whoami", strings.TrimSpace(fields)).receiveResponse()
+		require.Equal(t, 200, response.statusCode, "status of the second principal")
+		_, err := io.Copy(io.Discard, holders[preemptedIndex].reader)
+		require.NotErrorIs(t, err, os.ErrDeadlineExceeded, "end of the preempted connection")
+		f.waitUntil(func() bool {
+			used, _ := f.server.admission.GetUsage(admission.LargeHeaders)
+			return used == holderCount-1
+		})
 	}
 }
 

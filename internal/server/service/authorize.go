@@ -16,6 +16,11 @@ const (
 
 var ErrPrincipalChanged = NewError(CodeUnavailable, "the principal was changed or revoked while the request was in progress; send the request again")
 
+// HasPrincipals reports whether requests are authenticated.
+func (s *Service) HasPrincipals() bool {
+	return s.principals != nil
+}
+
 // Authorize authenticates call and checks what operation demands. It needs no request body.
 func (s *Service) Authorize(call *Call, operation *Operation) *Error {
 	call.operation = operation

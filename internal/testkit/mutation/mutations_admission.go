@@ -17,6 +17,8 @@ func init() {
 		"server/admission/lease.go", "leases.countUnits(principal) + 1", "1 << 30")
 	register("fields-are-not-refused", httpapi, "TestManyFieldsAreChargedWhileTheyAreParsed", "429",
 		"server/httpapi/header_guard.go", "return isAdmitted", "return isAdmitted || true")
+	register("large-header-is-not-preempted", httpapi, "TestHoldersOfLargeHeadersDoNotExcludeAnotherPrincipal", "status of the second principal",
+		"server/admission/large_header.go", "findExcessUnit(ownCount + 1)", "findExcessUnit(ownCount + 1<<30)")
 	register("principal-list-is-not-reserved", httpapi, "TestPrincipalListIsReservedBeforeItIsEncoded", "reserved bytes",
 		"server/service/principals.go", "call.tryReserveMemory(pageMemoryFactor * pageBytes)", "call.tryReserveMemory(0)")
 	register("pooled-group-is-not-reserved", httpapi, "TestPooledGroupReservesItsRetainedBuffers", "reserved bytes",
