@@ -8,12 +8,12 @@ Case: `backlog_search_of_all_principals_stalls_outboxes`. Found by a model teste
 The search predates claims, which decide the same question with one row, and it was kept beside them.
 
 **Fix.** A client asks for the search only where a claim can be missing: the entry lacks the current ledger's tag, because a restore drops claims, or an earlier release appended it.
-A node remembers each client ID that no other principal had used, because any later use leaves a claim, so the backlog after a restore costs one search per client ID. An expired claim always causes a search.
+[One scan](bug-backlog_search_after_restore_stalls_outboxes.md) serves the searches that remain. An expired claim always causes a search.
 The search also kept a stopped copy from claiming the rest of its batch. A local read of the first claim now does that.
 
 **Options that lost.** A worker queue for searches ends the timeouts, but 120 entries a second per core never catch up with the arrivals. One search per client ID for all entries still costs about 1,000 s of processor time after the first outage of 4,000 terminals.
 
-**Test.** The case, which now drains in 0.5 s, `tests/TestConformanceOfSearchesAmongPrincipals`, `service/TestUnsharedClientIDIsSearchedOnce`, a new step of `TestOutboxEntryExecutesUnderOnePrincipal`, and three mutations.
+**Test.** The case, which now drains in 0.5 s, `tests/TestConformanceOfSearchesAmongPrincipals`, `service/TestOpeningIsSearchedOnce`, a new step of `TestOutboxEntryExecutesUnderOnePrincipal`, and three mutations.
 
-**Cost.** One optional field in an entry, and up to 10 MiB on a node. An entry that this release appended, that an earlier release then sent without a claim, and that an image sends as another principal, executes twice; the search used to catch that.
+**Cost.** One optional field in an entry, and a few MiB on a node. An entry that this release appended, that an earlier release then sent without a claim, and that an image sends as another principal, executes twice; the search used to catch that.
 A client ID that several principals share, as devices from one image of an earlier release do, is still searched for each entry.

@@ -42,13 +42,16 @@ type Request struct {
 	Content []byte
 }
 
+// ClientKeySeparator lies between the principal and the client ID in a key of the request table.
+const ClientKeySeparator = "\x00"
+
 // AppendClientKey appends the request table's key for the client. A principal is
 // UTF-8 without NUL, so no two principals and no reserved ID share a key.
 func (r *Request) AppendClientKey(buffer []byte) []byte {
 	if r.Reserved {
 		return append(append(buffer, 0xff), r.ClientID...)
 	}
-	return append(append(append(buffer, r.Principal...), 0), r.ClientID...)
+	return append(append(append(buffer, r.Principal...), ClientKeySeparator...), r.ClientID...)
 }
 
 func (r *Request) appendEncoding(buffer []byte) []byte {

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
@@ -12,23 +13,39 @@ import (
 	"hubbard.example/ledgerkv/internal/storage/store"
 )
 
+const (
+	clientPageRowCount = 10_000
+	clientPageTimeout  = 30 * time.Second
+)
+
+// ListClients implements service.LedgerBackend.
+func (s *ledgerService) ListClients(isSelected func(clientID string) bool) (keys []service.RequestKey, _ error) {
+	current, err := s.node.getInstance()
+	if err != nil {
+		return nil, err
+	}
+	for page, isFirst := (store.ClientPage{}), true; isFirst || page.NextStart != nil; isFirst = false {
+		start := page.NextStart
+		ctx, cancel := context.WithTimeout(context.Background(), clientPageTimeout)
+		page, err = queryStore(ctx, current, func(committed *store.Store) (store.ClientPage, error) {
+			return committed.ListClients(start, clientPageRowCount, func(name string) bool {
+				_, clientID, hasPrincipal := strings.Cut(name, forward.ClientKeySeparator)
+				return hasPrincipal && isSelected(clientID)
+			})
+		})
+		if cancel(); err != nil {
+			return nil, err
+		}
+		for _, name := range page.Names {
+			principal, clientID, _ := strings.Cut(name, forward.ClientKeySeparator)
+			keys = append(keys, service.RequestKey{Principal: []byte(principal), ClientID: []byte(clientID)})
+		}
+	}
+	return keys, nil
+}
+
 // GetRequestStates implements service.LedgerBackend.
 func (s *ledgerService) GetRequestStates(ctx context.Context, keys []service.RequestKey) ([]transaction.RequestState, error) {
-	return queryRequestTable(ctx, s, keys, func(committed *store.Store, client []byte, number uint64) (transaction.RequestState, error) {
-		state, _, err := committed.GetOutcome(client, number)
-		return state, err
-	})
-}
-
-// HasClients implements service.LedgerBackend.
-func (s *ledgerService) HasClients(ctx context.Context, keys []service.RequestKey) ([]bool, error) {
-	return queryRequestTable(ctx, s, keys, func(committed *store.Store, client []byte, _ uint64) (bool, error) {
-		return committed.HasClient(client)
-	})
-}
-
-// queryRequestTable returns the result of queryRow for each key.
-func queryRequestTable[T any](ctx context.Context, s *ledgerService, keys []service.RequestKey, queryRow func(*store.Store, []byte, uint64) (T, error)) ([]T, error) {
 	current, err := s.node.getInstance()
 	if err != nil {
 		return nil, err
@@ -51,14 +68,14 @@ func queryRequestTable[T any](ctx context.Context, s *ledgerService, keys []serv
 	}
 	// The lookups may outlive the request, whose context is then reused.
 	deadline := getDeadline(ctx)
-	return queryStore(ctx, current, func(committed *store.Store) (results []T, err error) {
-		results = make([]T, len(numbers))
+	return queryStore(ctx, current, func(committed *store.Store) (states []transaction.RequestState, err error) {
+		states = make([]transaction.RequestState, len(numbers))
 		for index := 0; index < len(numbers) && err == nil; index++ {
 			if time.Now().After(deadline) {
 				return nil, cluster.ErrTimeout
 			}
-			results[index], err = queryRow(committed, clientKeys[index], numbers[index])
+			states[index], _, err = committed.GetOutcome(clientKeys[index], numbers[index])
 		}
-		return results, err
+		return states, err
 	})
 }

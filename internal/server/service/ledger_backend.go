@@ -38,8 +38,8 @@ type LedgerBackend interface {
 	ConfirmClusterVersion(ctx context.Context, minimum ledger.ClusterVersion) (ledger.ClusterVersion, error)
 	// GetRequestStates looks up keys in this node's request table, which includes all that a restore kept.
 	GetRequestStates(ctx context.Context, keys []RequestKey) ([]transaction.RequestState, error)
-	// HasClients reports for each key whether that table has a row of its principal and client ID.
-	HasClients(ctx context.Context, keys []RequestKey) ([]bool, error)
+	// ListClients reads that whole table, and returns the principal and the ID of each undated client that isSelected accepts.
+	ListClients(isSelected func(clientID string) bool) ([]RequestKey, error)
 	// FindLastID returns the ID of the last record whose time is at most limit, or the first ID if limit
 	// precedes the ledger. It waits until the answer is final, or fails with cluster.ErrFutureTime.
 	FindLastID(ctx context.Context, limit ledger.Timestamp) (ledger.TransactionID, error)

@@ -2,49 +2,54 @@ package service
 
 import (
 	"context"
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/internal/model/access"
+	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 )
 
-// mockRequestTable gives every key the same state.
+// mockRequestTable has an expired outcome for every request of the principal "other", but lists only listedID.
 type mockRequestTable struct {
 	LedgerBackend
-	state      transaction.RequestState
-	queryCount int
+	listedID  string
+	scanError error
+	scanCount int
 }
 
-func (m *mockRequestTable) HasClients(context.Context, []RequestKey) ([]bool, error) {
-	m.queryCount++
-	return []bool{m.state != transaction.RequestNew}, nil
+func (m *mockRequestTable) ListClients(isSelected func(string) bool) ([]RequestKey, error) {
+	if m.scanCount++; !isSelected(m.listedID) {
+		return nil, m.scanError
+	}
+	return []RequestKey{{Principal: []byte("other"), ClientID: []byte(m.listedID)}}, m.scanError
 }
 
 func (m *mockRequestTable) GetRequestStates(context.Context, []RequestKey) ([]transaction.RequestState, error) {
-	return []transaction.RequestState{m.state}, nil
+	return []transaction.RequestState{transaction.RequestEvicted}, nil
 }
 
-func TestUnsharedClientIDIsSearchedOnce(t *testing.T) {
-	table := &mockRequestTable{state: transaction.RequestNew}
+func TestOpeningIsSearchedOnce(t *testing.T) {
+	table := &mockRequestTable{listedID: "shared.7@tag"}
 	s := &Service{ledger: table, principals: access.NewTable(access.Record{Name: "other", Grants: []access.Grant{{Rights: access.Write}}})}
-	call := &Call{principal: &access.Principal{Record: access.Record{Name: "gate"}}}
-	number := uint64(minOutboxRequestNumber)
+	call := &Call{lazyContext: lazyContext{parent: t.Context(), deadline: time.Now().Add(time.Minute)}, principal: &access.Principal{Record: access.Record{Name: "gate"}}}
 	isUsed := func(clientID string, isClaimExpired bool) bool {
-		number++
-		request := transaction.Request{Principal: []byte("gate"), ClientID: []byte(clientID), Number: number, Writes: []transaction.Write{{Key: []byte("key")}}}
+		request := transaction.Request{Principal: []byte("gate"), ClientID: []byte(clientID), Number: minOutboxRequestNumber, Writes: []transaction.Write{{Key: []byte("key")}}}
 		result, err := s.isUsedByAnotherPrincipal(call, &request, isClaimExpired)
 		require.NoError(t, err)
 		return result
 	}
-	for range 3 {
-		require.False(t, isUsed("first.0", false))
+	table.scanError = cluster.ErrUnavailable
+	_, err := s.openings.findPrincipals(t.Context(), table, "shared")
+	require.ErrorIs(t, err, cluster.ErrUnavailable)
+	table.scanError, table.scanCount = nil, 0
+	for index := range 32 {
+		require.False(t, isUsed(fmt.Sprintf("own.%d@tag%d", index, index%3), false))
+		require.True(t, isUsed(fmt.Sprint("shared.", index), false), "a shared opening")
 	}
-	require.Equal(t, 1, table.queryCount, "searches of one client ID")
-	table.state = transaction.RequestEvicted
-	require.True(t, isUsed("first.0", true), "a request whose claim has expired")
-	for range 2 {
-		require.True(t, isUsed("second.0", false), "a shared client ID")
-	}
+	require.Equal(t, 2, table.scanCount, "scans for two openings")
+	require.True(t, isUsed("own.0", true), "a request whose claim has expired")
 }

@@ -43,7 +43,7 @@ type Service struct {
 	logger     *slog.Logger
 	// clientTags is the result of listClientTags.
 	clientTags         []string
-	unsharedClients    unsharedClientSet
+	openings           openingIndex
 	getLocalPrincipals func() *access.Table
 	// principalsSyncedAt is a time before which every committed change is in principals.
 	principalsSyncedAt atomic.Pointer[time.Time]

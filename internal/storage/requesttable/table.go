@@ -9,6 +9,8 @@ package requesttable
 
 import (
 	"cmp"
+	"maps"
+	"slices"
 	"time"
 
 	"hubbard.example/ledgerkv/internal/model/transaction"
@@ -69,6 +71,11 @@ func New(limits Limits) *Table {
 // SetLimits selects the limits of the following batches.
 func (t *Table) SetLimits(limits Limits) {
 	t.limits = limits
+}
+
+// ListActiveNames returns the clients in memory.
+func (t *Table) ListActiveNames() []string {
+	return slices.AppendSeq(make([]string, 0, len(t.clients)), maps.Keys(t.clients))
 }
 
 // IsActive reports whether the client is in memory.

@@ -145,16 +145,6 @@ func (s *Store) GetOutcome(client []byte, number uint64) (state transaction.Requ
 	return state, outcome, s.reportIfInvalid(err)
 }
 
-// HasClient reports whether the committed request table has an active or inactive row of client.
-func (s *Store) HasClient(client []byte) (bool, error) {
-	var isActive bool
-	value, err := s.readRow(keyspaceInactive.encodeKey(client), func() bool {
-		_, _, isActive = s.requests.GetOutcome(client, 0)
-		return isActive
-	})
-	return isActive || value != nil, err
-}
-
 // GetTransactionStatus returns committed, invalid or unknown. Only the holder
 // of the log can refine unknown to pending.
 func (s *Store) GetTransactionStatus(id ledger.TransactionID) (transaction.Status, error) {

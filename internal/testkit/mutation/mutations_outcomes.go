@@ -33,8 +33,8 @@ func init() {
 		"internal/server/service/request_claim.go", "count > 1 &&", "false &&")
 	register("every-backlog-is-searched", "./tests", "TestConformanceOfSearchesAmongPrincipals", "a backlog",
 		"client/outbox_send.go", "!entry.Identity.UsesClaim", "true")
-	register("expired-claim-trusts-earlier-search", "./internal/server/service", "TestUnsharedClientIDIsSearchedOnce", "claim has expired",
-		"internal/server/service/principal_search.go", "!isClaimExpired && ", "")
+	register("expired-claim-trusts-earlier-search", "./internal/server/service", "TestOpeningIsSearchedOnce", "claim has expired",
+		"internal/server/service/principal_search.go", "if isClaimExpired {", "if false {")
 	register("expired-entry-of-another-principal-repeats", "./tests", "TestOutboxEntryExecutesUnderOnePrincipal", "status of an expired entry",
 		"internal/server/service/principal_search.go", "findRecordedState(states[index*len(clientIDs):][:len(clientIDs)]) >= 0", "states[index*len(clientIDs)] == transaction.RequestDecided")
 	register("entry-of-restricted-principal-repeats", "./tests", "TestOutboxEntryExecutesUnderOnePrincipal", "status of an entry of a restricted principal",

@@ -1,0 +1,112 @@
+package service
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"hubbard.example/ledgerkv/internal/model/cluster"
+)
+
+const (
+	// maxIndexedNameCount bounds the opening IDs and principals in an openingIndex, to a few MiB.
+	maxIndexedNameCount = 50_000
+	// minOpeningScanInterval lets the openings of many terminals share a scan.
+	minOpeningScanInterval = 100 * time.Millisecond
+)
+
+// getOpeningID returns the part of an outbox's client ID that all entries of one opening share.
+func getOpeningID(clientID string) string {
+	return clientID[:max(strings.LastIndexByte(clientID, '.'), 0)]
+}
+
+// openingIndex finds the principals that have used the client IDs of an outbox's opening. The request table is ordered by principal,
+// so one scan of it answers all waiting calls. An answer is kept, because any later use leaves a claim.
+type openingIndex struct {
+	mutex      sync.Mutex
+	principals map[string][]string
+	nameCount  int
+	// next collects the opening IDs for the next scan, or is nil.
+	next       *openingScan
+	isScanning bool
+}
+
+type openingScan struct {
+	openingIDs map[string]bool
+	// principals and err are set before done is closed.
+	principals map[string][]string
+	err        error
+	done       chan struct{}
+}
+
+// findPrincipals returns names that the caller must not modify.
+func (i *openingIndex) findPrincipals(ctx context.Context, backend LedgerBackend, openingID string) ([]string, error) {
+	i.mutex.Lock()
+	if names, isKnown := i.principals[openingID]; isKnown {
+		i.mutex.Unlock()
+		return names, nil
+	}
+	if i.next == nil {
+		i.next = &openingScan{openingIDs: map[string]bool{}, principals: map[string][]string{}, done: make(chan struct{})}
+	}
+	scan := i.next
+	if len(scan.openingIDs) >= maxIndexedNameCount {
+		i.mutex.Unlock()
+		return nil, fmt.Errorf("%w: %d openings of outboxes wait for a search", cluster.ErrUnavailable, maxIndexedNameCount)
+	}
+	if scan.openingIDs[openingID] = true; !i.isScanning {
+		i.isScanning = true
+		go i.runScans(backend)
+	}
+	i.mutex.Unlock()
+	select {
+	case <-scan.done:
+		return scan.principals[openingID], scan.err
+	case <-ctx.Done():
+		return nil, cluster.ErrTimeout
+	}
+}
+
+// runScans outlives the calls, so that a retry finds the answer. It uses at most half of one processor.
+func (i *openingIndex) runScans(backend LedgerBackend) {
+	for scan := i.takeNextScan(); scan != nil; scan = i.takeNextScan() {
+		startTime := time.Now()
+		var keys []RequestKey
+		keys, scan.err = backend.ListClients(func(clientID string) bool { return scan.openingIDs[getOpeningID(clientID)] })
+		for _, key := range keys {
+			openingID := getOpeningID(string(key.ClientID))
+			scan.principals[openingID] = append(scan.principals[openingID], string(key.Principal))
+		}
+		for openingID, names := range scan.principals {
+			slices.Sort(names)
+			scan.principals[openingID] = slices.Clone(slices.Compact(names))
+		}
+		if scan.err == nil {
+			i.addResults(scan)
+		}
+		close(scan.done)
+		time.Sleep(max(time.Since(startTime), minOpeningScanInterval))
+	}
+}
+
+func (i *openingIndex) takeNextScan() (scan *openingScan) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	scan, i.next, i.isScanning = i.next, nil, i.next != nil
+	return scan
+}
+
+func (i *openingIndex) addResults(scan *openingScan) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if i.principals == nil || i.nameCount >= maxIndexedNameCount {
+		i.principals, i.nameCount = map[string][]string{}, 0
+	}
+	for openingID := range scan.openingIDs {
+		i.principals[openingID] = scan.principals[openingID]
+		i.nameCount += 1 + len(scan.principals[openingID])
+	}
+}
