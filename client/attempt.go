@@ -77,29 +77,37 @@ func (c *Client) runInline(ctx context.Context, a *attempt, r *request, timeout 
 
 // runAttempt starts or continues an attempt, and completes it.
 func (c *Client) runAttempt(ctx context.Context, a *attempt, r *request) {
-	ctx, cancel := context.WithDeadline(ctx, a.startTime.Add(c.options.AttemptTimeout))
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	deadline := a.startTime.Add(c.options.AttemptTimeout)
+	timeout := time.AfterFunc(time.Until(deadline), cancel)
+	defer timeout.Stop()
+	if a.progress != nil {
+		a.progress.timeout.Store(timeout)
+	}
 	rotationCount := a.endpoint.dialer.rotationCount.Load()
-	result, err := c.exchangeMessages(ctx, a, r)
+	result, err := c.exchangeMessages(ctx, a, r, deadline)
 	if a.connection != nil {
 		rotationCount = a.connection.rotationCount
 	}
 	switch {
 	case err != nil && a.progress != nil && a.progress.isRedundant.Load():
 		err = errRedundantResponse
-	case err != nil && ctx.Err() != nil:
+	case err != nil && (ctx.Err() != nil || a.connection == nil && !time.Now().Before(deadline)):
 		a.endpoint.dialer.rotateAddresses(rotationCount)
 		err = fmt.Errorf("%w after %v", errNoResponse, time.Since(a.startTime).Round(time.Millisecond))
 	}
 	c.completeAttempt(a, result, err)
 }
 
-func (c *Client) exchangeMessages(ctx context.Context, a *attempt, r *request) (result response, err error) {
+func (c *Client) exchangeMessages(ctx context.Context, a *attempt, r *request, dialDeadline time.Time) (result response, err error) {
 	if a.connection == nil {
 		a.connection = c.pool.takeConnection(a.endpoint)
 	}
 	if a.connection == nil {
-		if a.connection, err = dialEndpoint(ctx, a.endpoint, &c.options); err != nil {
+		dialCtx, cancel := context.WithDeadline(ctx, dialDeadline)
+		defer cancel()
+		if a.connection, err = dialEndpoint(dialCtx, a.endpoint, &c.options); err != nil {
 			return response{}, err
 		}
 	}

@@ -25,6 +25,8 @@ var errRedundantResponse = errors.New("another attempt is receiving the response
 type responseProgress struct {
 	receivedBytes atomic.Int64
 	isRedundant   atomic.Bool
+	// timeout cancels the attempt. It is set before the first byte is counted.
+	timeout atomic.Pointer[time.Timer]
 	// comparedBytes is receivedBytes at the last comparison, and gainedBytes its increase since the one before. Only the call uses them.
 	comparedBytes, gainedBytes int64
 }
@@ -79,6 +81,25 @@ func (h *hedgedCall) compareCopies(now time.Time) {
 		h.transfer.droppedCount++
 		a.progress.isRedundant.Store(true)
 		a.cancel()
+	}
+	h.extendAttempts(copies, now)
+}
+
+// extendAttempts restarts the attempt timeout of each copy that is arriving, since other copies may have delayed it.
+// A further attempt after each AttemptTimeout replaces the failover that the timeout would have caused.
+// A call that cannot hedge has no other failover, so its timeout is fixed.
+func (h *hedgedCall) extendAttempts(copies []*attempt, now time.Time) {
+	if h.hedgeDelay >= hedgingDisabled || h.isSerial || h.client.getMaxAttemptCount() == 1 {
+		return
+	}
+	for _, a := range copies {
+		if a.progress.gainedBytes > 0 && !a.progress.isRedundant.Load() {
+			a.progress.timeout.Load().Reset(h.client.options.AttemptTimeout)
+		}
+	}
+	if now.Sub(h.lastStartTime) >= h.client.options.AttemptTimeout {
+		h.retryDue, h.transfer.stallTime = true, now
+		h.startDueAttempt()
 	}
 }
 

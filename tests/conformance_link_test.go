@@ -68,6 +68,52 @@ func TestConformanceOfANodeWithASlowLink(t *testing.T) {
 	})
 }
 
+func TestConformanceOfAResponseThatOutlastsTheAttemptTimeout(t *testing.T) {
+	const attemptTimeout = 2 * time.Second
+	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
+		// Every response arrives steadily, and ends after the attempt timeout, as it does when copies share the link.
+		handler := func(writer http.ResponseWriter, request *http.Request) {
+			writeSlowResponse(writer, request, attemptTimeout*5/4)
+		}
+		endpoints := []string{startMockEndpoint(t, handler), startMockEndpoint(t, handler), startMockEndpoint(t, handler)}
+		d := startDriver(ctx, t, program, conformance.Configuration{Endpoints: endpoints, TimeoutSeconds: 30, AttemptTimeoutSeconds: attemptTimeout.Seconds()})
+		require.Equal(t, "large", string(d.runCommand(conformance.Command{Operation: conformance.Get, Key: "photo"})[0].Value))
+	})
+}
+
+func TestConformanceOfFailoverFromAResponseThatKeepsArriving(t *testing.T) {
+	for _, endpointCount := range []int{1, 3} {
+		t.Run(fmt.Sprintf("%d endpoints", endpointCount), func(t *testing.T) {
+			runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
+				// The responses to the first four attempts are equally slow and outlast the call. The fifth is immediate.
+				var requestCount atomic.Int64
+				var endpoints []string
+				for range endpointCount {
+					endpoints = append(endpoints, startMockEndpoint(t, func(writer http.ResponseWriter, request *http.Request) {
+						duration := time.Hour
+						if requestCount.Add(1) > 4 {
+							duration = 0
+						}
+						writeSlowResponse(writer, request, duration)
+					}))
+				}
+				d := startDriver(ctx, t, program, conformance.Configuration{Endpoints: endpoints, TimeoutSeconds: 30, AttemptTimeoutSeconds: 1})
+				require.Equal(t, "large", string(d.runCommand(conformance.Command{Operation: conformance.Get, Key: "photo"})[0].Value))
+			})
+		})
+	}
+}
+
+// writeSlowResponse sends 8 KiB at once, then 256 bytes every 10 ms for duration, and then the item.
+func writeSlowResponse(writer http.ResponseWriter, request *http.Request, duration time.Duration) {
+	fmt.Fprint(writer, strings.Repeat(" ", 8<<10))
+	for startTime := time.Now(); time.Since(startTime) < duration && timing.SleepContext(request.Context(), 10*time.Millisecond); {
+		fmt.Fprint(writer, strings.Repeat(" ", 256))
+		_ = http.NewResponseController(writer).Flush() // The context reports a disconnect.
+	}
+	fmt.Fprint(writer, `{"key":"photo","value":"large","transaction_id":"2.2","read_at":"2.2"}`)
+}
+
 const mockEvent = `data: {"transaction_id":"2.2","time":"2027-01-01T00:00:00Z","writes":[{"key":"key","value":"value"}]}` + "\n\n"
 
 func TestConformanceOfAWatchThatStartsBesideAPausedNode(t *testing.T) {

@@ -145,6 +145,23 @@ class Call:
                 self._dropped_count += 1
                 self._release_attempt(attempt).cancel_exchange()
                 self._is_retry_due, self._next_attempt_time = True, now
+        if leading:
+            self._extend_attempts(gained_bytes, now)
+
+    def _extend_attempts(self, gained_bytes: Counter[Attempt], now: float) -> None:
+        """Restarts the attempt timeout of each copy that is arriving, since other copies may have delayed it.
+
+        A further attempt after each attempt_timeout replaces the failover that the timeout would have caused.
+        A call that cannot hedge has no other failover, so its timeout is fixed.
+        """
+        transport = self._transport
+        if not transport.hedging.is_enabled or self._is_serial or len(transport.balancer.endpoints) == 1:
+            return
+        for attempt in self._in_flight:
+            if gained_bytes[attempt] and self._compared_bytes[attempt] >= MIN_LINK_LIMIT_BYTES:
+                attempt.deadline = now + transport.attempt_timeout
+        if now - self._last_start_time >= transport.attempt_timeout:
+            self._is_retry_due, self._next_attempt_time, self._stall_time = True, now, now
 
     def _record_link_timeout(self, failure: LedgerError) -> None:
         """Continues with one copy at a time, unless the caller can divide the request."""
